@@ -21,7 +21,7 @@ linters:
         x:
           files: ["${config-path}/x/**", "!$test"]
           list-mode: lax
-          allow: [example.org/changeover/handoff, example.org/changeover/x, example.org/changeover/internal/absence, example.org/changeover/internal/wired]
+          allow: [example.org/changeover/handoff, example.org/changeover/x, example.org/changeover/internal/absence, example.org/changeover/internal/wired, example.org/changeover/internal/compat/cosmos]
           deny:
             - {pkg: example.org/changeover, desc: imports run one way}
         # Larkspur is the exception: a whole chain, which the tests of every part run.
@@ -35,7 +35,7 @@ linters:
         store:
           files: ["${config-path}/store/**", "${config-path}/internal/multistore/**", "${config-path}/internal/tree/**", "!$test"]
           list-mode: lax
-          allow: [example.org/changeover/internal/multistore, example.org/changeover/internal/tree, example.org/changeover/internal/priority]
+          allow: [example.org/changeover/internal/multistore, example.org/changeover/internal/tree, example.org/changeover/internal/priority, example.org/changeover/internal/compat/cosmos]
           deny:
             - {pkg: example.org/changeover, desc: the store knows nothing of changeovers}
         # A daemon that does not ask for the fast node must not link it.
@@ -43,6 +43,21 @@ linters:
           files: ["${config-path}/node/**", "!${config-path}/node/fast/**", "!$test"]
           deny:
             - {pkg: example.org/changeover/node/fast, desc: the fast node plugs in through node/internal/seam}
+        # The root of node only wires its parts together.
+        parts:
+          files: ["${config-path}/node/internal/**", "!$test"]
+          deny:
+            - {pkg: example.org/changeover/node$, desc: "a part is given what it needs, and knows nothing of the whole"}
+        # One seam holds what a new release of CometBFT may move.
+        seam:
+          files: ["$all", "!$test", "!${config-path}/internal/compat/**", "!${config-path}/lab/**", "!${config-path}/internal/ibcclient/ibcclienttest/**"]
+          deny:
+            - {pkg: github.com/cometbft/cometbft/consensus, desc: use internal/compat/comet}
+            - {pkg: github.com/cometbft/cometbft/blocksync, desc: use internal/compat/comet}
+            - {pkg: github.com/cometbft/cometbft/state$, desc: use internal/compat/comet}
+            - {pkg: github.com/cometbft/cometbft/state/, desc: use internal/compat/comet}
+            - {pkg: github.com/cometbft/cometbft/store, desc: use internal/compat/comet}
+            - {pkg: github.com/cometbft/cometbft/node, desc: use internal/compat/comet}
         # The program that holds a courier's keys is no node, and injects no faults.
         operator:
           files: ["${config-path}/operator/**"]

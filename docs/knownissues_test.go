@@ -18,8 +18,7 @@ var (
 
 func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
 	tree := os.DirFS("..")
-	_, issues, _ := strings.Cut(prose(t, tree, "README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
+	issues := prose(t, tree, "docs/known-issues.md")
 
 	var tests strings.Builder
 	require.NoError(t, fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {

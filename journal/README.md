@@ -27,7 +27,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 
 ## Known and still open
 
-The bugs that are open are in [the README](../README.md#known-issues), each with a test. What follows is the limits around them, and what has not been tried.
+The bugs that are open are in [the README](../docs/known-issues.md), each with a test. What follows is the limits around them, and what has not been tried.
 
 **Other people's chains.** [Adopting](../docs/adopting.md#what-is-not-supported) has the details of the first three.
 
@@ -241,7 +241,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 
 ## Bugs
 
-Each of these tells how a bug showed, its cause, its fix, and what that cost. [The README](../README.md#known-issues) lists those that are still open.
+Each of these tells how a bug showed, its cause, its fix, and what that cost. [The README](../docs/known-issues.md) lists those that are still open.
 
 - [G1. A node that mended its data lost its lock, and the chain forked](bug-G1-lost-lock.md)
 - [G2. A validator that had lost its lock stopped being counted after a restart](bug-G2-forgetting-forgotten.md)

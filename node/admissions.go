@@ -13,8 +13,8 @@ import (
 
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/failures"
-	"example.org/changeover/node/internal/seam"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/node/internal/txindex"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -24,7 +24,7 @@ const admissionsKept = 100_000
 // admissions notes what the application lets into CometBFT's mempool, which cannot be asked for one transaction, and what blocks have failed.
 type admissions struct {
 	abci.Application
-	lastBlock func() seam.Block // nil until CometBFT is built, and nothing is checked before
+	lastBlock func() tip.Block // nil until CometBFT is built, and nothing is checked before
 	recent    *lru.Cache[cmttypes.TxKey, admission]
 	seals     copies.Admitted
 	doubted   sync.Map // of the keys whose next recheck is to be in full
@@ -46,7 +46,7 @@ func newAdmissions(app abci.Application) *admissions {
 }
 
 // open comes before anything is checked.
-func (a *admissions) open(lastBlock func() seam.Block) {
+func (a *admissions) open(lastBlock func() tip.Block) {
 	a.lastBlock = lastBlock
 	a.failures.Open(lastBlock().Height)
 }
@@ -63,7 +63,7 @@ func (a *admissions) noteFailures(height int64, txs [][]byte, results []*abci.Ex
 	a.failures.Open(height - 1) // a block that is replayed at the start comes before open, and a peer may have halted just short of it
 	a.failures.Begin(height)
 	for i, result := range results {
-		if txsearch.ChangedNothing(&abci.TxResult{Result: *result}) && !types.IsHeartbeatTx(txs[i]) {
+		if txindex.ChangedNothing(&abci.TxResult{Result: *result}) && !types.IsHeartbeatTx(txs[i]) {
 			a.failures.Add(cmttypes.Tx(txs[i]).Key(), height)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
-	"example.org/changeover/node/internal/seam"
+	"example.org/changeover/node/internal/tip"
 )
 
 func TestADoubtedTransactionIsKeptThoughTheApplicationsMempoolIsFull(t *testing.T) {
@@ -28,7 +28,7 @@ func TestADoubtedTransactionIsKeptThoughTheApplicationsMempoolIsFull(t *testing.
 	_, err = app.InitChain(&abci.RequestInitChain{ChainId: larkspurtest.ChainID, AppStateBytes: state, InitialHeight: 1, ConsensusParams: &params})
 	require.NoError(t, err)
 	admitted := newAdmissions(server.NewCometABCIWrapper(app))
-	admitted.lastBlock = func() seam.Block { return seam.Block{Height: app.LastBlockHeight()} }
+	admitted.lastBlock = func() tip.Block { return tip.Block{Height: app.LastBlockHeight()} }
 
 	tx := cmttypes.Tx(larkspurtest.Payment(t, people, 0, 1, 0))
 	for _, kind := range []abci.CheckTxType{abci.CheckTxType_New, abci.CheckTxType_Recheck} {

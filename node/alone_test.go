@@ -18,7 +18,7 @@ import (
 	"github.com/syndtr/goleveldb/leveldb/util"
 
 	"example.org/changeover/node"
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
 )
 
 // spoilAnOldBlock runs a chain's only node, and starts it again with one byte wrong in a block that consensus does not need.
@@ -34,7 +34,7 @@ func spoilAnOldBlock(validator *process) (height int64) {
 	validator.awaitReady(height + 35)
 	validator.stop()
 
-	tables, err := filepath.Glob(validator.path("data", disk.Blocks, "*.ldb"))
+	tables, err := filepath.Glob(validator.path("data", datadir.Blocks, "*.ldb"))
 	require.NoError(t, err)
 	require.NotEmpty(t, tables)
 	content, err := os.ReadFile(tables[0])
@@ -116,12 +116,12 @@ func TestANodeThatIsAloneGoesOnThoughAClientAsksForABadOldState(t *testing.T) {
 		validator.awaitReady(height)
 		validator.stop()
 	}
-	db, err := leveldb.OpenFile(validator.path("data", disk.Application), &opt.Options{ReadOnly: true})
+	db, err := leveldb.OpenFile(validator.path("data", datadir.Application), &opt.Options{ReadOnly: true})
 	require.NoError(t, err)
 	root := append(binary.BigEndian.AppendUint64([]byte("s/k:staking/s"), old), 0, 0, 0, 1)
 	before, err := db.SizeOf([]util.Range{{Limit: root}})
 	require.NoError(t, errors.Join(err, db.Close()))
-	tables, err := filepath.Glob(validator.path("data", disk.Application, "*.ldb"))
+	tables, err := filepath.Glob(validator.path("data", datadir.Application, "*.ldb"))
 	require.NoError(t, err)
 	content, err := os.ReadFile(tables[0])
 	require.NoError(t, err)
@@ -181,7 +181,7 @@ func TestADamagedNodeStartsFromGenesisOnlyOnceItHasAPeerToReplayFrom(t *testing.
 	start(victim)
 	victim.await("decide", func() bool { return victim.logLines("waits for a peer", "Starting from genesis") != "" })
 	require.Empty(t, victim.logLines("Starting from genesis"))
-	for _, entry := range []string{disk.Application, disk.Blocks, disk.Results} {
+	for _, entry := range []string{datadir.Application, datadir.Blocks, datadir.Results} {
 		require.DirExists(t, victim.path("data", "set-aside", entry))
 	}
 	start(validator)
@@ -208,7 +208,7 @@ func TestANodeThatIsAloneGoesOnFromTheBackupThatItAsksFor(t *testing.T) {
 		start(validator)
 		validator.awaitLog("restore a backup")
 		validator.stop()
-		require.NoDirExists(t, validator.path("data", disk.Blocks), "a backup may be unpacked there")
+		require.NoDirExists(t, validator.path("data", datadir.Blocks), "a backup may be unpacked there")
 		for _, name := range databases {
 			require.NoError(t, errors.Join(os.RemoveAll(validator.path("data", name)), os.Rename(filepath.Join(backup, name), validator.path("data", name))))
 		}
@@ -220,7 +220,7 @@ func TestANodeThatIsAloneGoesOnFromTheBackupThatItAsksFor(t *testing.T) {
 		require.Empty(t, validator.logLines("restore a backup"))
 		require.Equal(t, height, validator.awaitSaved(tx))
 		validator.awaitSignature(validator)
-		require.DirExists(t, validator.path("data", "kept", "1", "set-aside", disk.Blocks))
+		require.DirExists(t, validator.path("data", "kept", "1", "set-aside", datadir.Blocks))
 	})
 }
 
@@ -230,8 +230,8 @@ func TestANodeThatLacksAPartOfItsTreeOrOfItsBlocksIsMended(t *testing.T) {
 		database, prefix string
 		chosen           func(key []byte) bool
 	}{
-		"a whole tree":    {disk.Application, "s/k:staking/s", func([]byte) bool { return true }},
-		"the last commit": {disk.Blocks, "", func(key []byte) bool { return bytes.Contains(key, []byte("C:")) }},
+		"a whole tree":    {datadir.Application, "s/k:staking/s", func([]byte) bool { return true }},
+		"the last commit": {datadir.Blocks, "", func(key []byte) bool { return bytes.Contains(key, []byte("C:")) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes := newNetwork(t, 1, 1)

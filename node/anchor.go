@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/admit"
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 )
 
@@ -21,13 +21,13 @@ const (
 // renewAnchor keeps the anchor at the highest block that the node has executed.
 func (f *follower) renewAnchor(ctx context.Context) {
 	for wait.Sleep(ctx, anchorInterval) {
-		height := f.app.progress().Height
-		if height <= f.anchor.Read().Height {
+		height := f.tip.Last().Height
+		if height <= f.Anchor.Read().Height {
 			continue
 		}
 		if meta := f.cmt.BlockStore().LoadBlockMeta(height); meta != nil {
-			if err := f.anchor.SaveUpgraded(height, meta.BlockID.Hash, f.app.upgraded.Load()); err != nil {
-				f.log.Error("Cannot save the trust anchor", "err", err)
+			if err := f.Anchor.SaveUpgraded(height, meta.BlockID.Hash, f.app.Upgraded.Load()); err != nil {
+				f.Log.Error("Cannot save the trust anchor", "err", err)
 			}
 		}
 	}
@@ -39,17 +39,17 @@ func (f *follower) anchorAhead(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if trust, _ := f.anchor.RootOfTrust(); trust.Height > state.LastBlockHeight {
+	if trust, _ := f.Anchor.RootOfTrust(); trust.Height > state.LastBlockHeight {
 		return nil
 	}
-	if len(f.comet.StateSync.RPCServers) < 2 {
+	if len(f.Comet.StateSync.RPCServers) < 2 {
 		return errors.New("config.toml, [statesync]: two rpc_servers are needed")
 	}
 	var failures error
-	for _, server := range f.comet.StateSync.RPCServers {
-		block, err := nextBlock(ctx, server, state, f.comet.StateSync.TrustPeriod)
+	for _, server := range f.Comet.StateSync.RPCServers {
+		block, err := nextBlock(ctx, server, state, f.Comet.StateSync.TrustPeriod)
 		if err == nil {
-			return f.anchor.Save(block.Height, block.Hash())
+			return f.Anchor.Save(block.Height, block.Hash())
 		}
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", server, err))
 	}
@@ -57,7 +57,7 @@ func (f *follower) anchorAhead(ctx context.Context) error {
 }
 
 // nextBlock succeeds only if the validators that state names have signed one.
-func nextBlock(ctx context.Context, server string, state sm.State, trustPeriod time.Duration) (_ *cmttypes.LightBlock, err error) {
+func nextBlock(ctx context.Context, server string, state comet.State, trustPeriod time.Duration) (_ *cmttypes.LightBlock, err error) {
 	defer admit.Recover(&err)
 	if time.Since(state.LastBlockTime) > trustPeriod {
 		return nil, errors.New("the node's state is older than trust_period: remove its data, and give it a new trust_hash")

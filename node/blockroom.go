@@ -4,14 +4,15 @@ import (
 	"sync"
 
 	"github.com/cometbft/cometbft/mempool"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // blockRoom knows how large a transaction the coming blocks can hold. That falls when the set grows, or governance lowers max_bytes.
 // CometBFT looks at the size only as a transaction enters its mempool, and ends every block at the first that does not fit.
 type blockRoom struct {
-	state func() (sm.State, error) // the last that CometBFT has saved; nil until it is built
+	state func() (comet.State, error) // the last that CometBFT has saved; nil until it is built
 
 	mu     sync.Mutex
 	height int64 // of the state that bytes is from
@@ -34,7 +35,7 @@ func (r *blockRoom) check(tx cmttypes.Tx, height int64) error {
 }
 
 // roomAfter is CometBFT's MaxDataBytesNoEvidence for the next set, but that it does not panic if nothing is left.
-func roomAfter(state sm.State) int64 {
+func roomAfter(state comet.State) int64 {
 	block := state.ConsensusParams.Block.MaxBytes
 	if block == -1 {
 		block = cmttypes.MaxBlockSizeBytes

@@ -13,7 +13,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/node/internal/seam"
+	"example.org/changeover/node/internal/tip"
 )
 
 // cramped is a standard node's mempool on a chain of small blocks.
@@ -26,7 +26,7 @@ type cramped struct {
 func newCramped(t *testing.T) *cramped {
 	c := &cramped{crowded: newCrowded(1)}
 	c.admitted = newAdmissions(abci.BaseApplication{})
-	c.host.LastBlock = func() seam.Block { return seam.Block{Height: c.height} }
+	c.host.LastBlock = func() tip.Block { return tip.Block{Height: c.height} }
 	c.admitted.open(c.host.LastBlock)
 	c.admitted.room.state = func() (sm.State, error) { return c.saved, nil }
 	c.Mempool = mempool.NewCListMempool(cmtconfig.TestMempoolConfig(), proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, c.admitted), proxy.NopMetrics()), 0)

@@ -8,6 +8,8 @@ import (
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+
+	"example.org/changeover/node/internal/tip"
 )
 
 // serveByHash lets CometBFT's null, which says that there is no such block, stand only if the node has them all.
@@ -16,13 +18,13 @@ func (f *follower) serveByHash(routes rpccore.RoutesMap, env *rpccore.Environmen
 		if !caughtUp {
 			return fmt.Errorf("%w: this node may not have reached block %X", ErrCatchingUp, hash)
 		}
-		if base := env.BlockStore.Base(); base != f.genesis.InitialHeight {
+		if base := env.BlockStore.Base(); base != f.Genesis.InitialHeight {
 			return fmt.Errorf("block %X is not available by its hash, lowest height is %d: if it is older, ask by its height", hash, base)
 		}
 		return nil
 	}
 	routes["header_by_hash"] = rpcserver.NewRPCFunc(func(ctx *rpctypes.Context, hash bytes.HexBytes) (*coretypes.ResultHeader, error) {
-		caughtUp := f.caughtUp() // judged first, so that the search is no older than the judgement
+		caughtUp := f.tip.Now().Standing == tip.Current // judged first, so that the search is no older than the judgement
 		result, err := env.HeaderByHash(ctx, hash)
 		if err == nil && result.Header == nil {
 			err = unlessComplete(caughtUp, hash)
@@ -30,7 +32,7 @@ func (f *follower) serveByHash(routes rpccore.RoutesMap, env *rpccore.Environmen
 		return result, err
 	}, "hash", rpcserver.Cacheable())
 	routes["block_by_hash"] = rpcserver.NewRPCFunc(func(ctx *rpctypes.Context, hash []byte) (*coretypes.ResultBlock, error) {
-		caughtUp := f.caughtUp()
+		caughtUp := f.tip.Now().Standing == tip.Current
 		result, err := env.BlockByHash(ctx, hash)
 		if err == nil && result.Block == nil {
 			err = unlessComplete(caughtUp, hash)

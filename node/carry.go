@@ -18,10 +18,11 @@ import (
 
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/failures"
+	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/seam"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/txindex"
 )
 
 // luggage is what a standard node's mempool held when its process ended. Its clients have had their yes, and it cannot
@@ -40,7 +41,7 @@ type luggage struct {
 type carrier struct {
 	path     string
 	block    func(height int64) *cmttypes.Block // nil if the node lacks it
-	ask      func(context.Context, cmttypes.Txs, txsearch.Span) map[cmttypes.TxKey]failures.Fate
+	ask      func(context.Context, cmttypes.Txs, txindex.Span) map[cmttypes.TxKey]failures.Fate
 	claimsOf func(tx []byte) (claims []claim, signed bool)
 	log      log.Logger
 
@@ -48,14 +49,14 @@ type carrier struct {
 	unpacked bool // the file has nothing more for the mempool
 }
 
-func (h *home) newCarrier(host seam.Host) carrier {
-	return carrier{path: h.data.Path(disk.CarriedTxs), block: host.Env.BlockStore.LoadBlock, ask: host.AskServers, claimsOf: h.claimsOf, log: h.log}
+func newCarrier(h *home.Home, host seam.Host) carrier {
+	return carrier{path: h.Data.Path(datadir.CarriedTxs), block: host.Env.BlockStore.LoadBlock, ask: host.AskServers, claimsOf: func(tx []byte) ([]claim, bool) { return claimsOf(h, tx) }, log: h.Log}
 }
 
 // takeCarried is [seam.Host.TakeCarried].
 func (f *follower) takeCarried(ctx context.Context, offer func(cmttypes.Tx) error) {
 	host := f.host()
-	c := f.newCarrier(host)
+	c := newCarrier(f.Home, host)
 	c.unpack(ctx, host, offer)
 }
 
@@ -120,7 +121,7 @@ func (c *carrier) unpack(ctx context.Context, host seam.Host, offer func(cmttype
 
 // takeBack leaves out what any block has had since, as the mempool would have: one that failed there may be valid again. It returns false if ctx ends.
 func (c *carrier) takeBack(ctx context.Context, host seam.Host, left luggage, offer func(cmttypes.Tx) error) bool {
-	waiting, read, skipped := map[cmttypes.TxKey]bool{}, left.Height, txsearch.Span{}
+	waiting, read, skipped := map[cmttypes.TxKey]bool{}, left.Height, txindex.Span{}
 	for _, tx := range left.Txs {
 		waiting[tx.Key()] = true
 	}
@@ -139,7 +140,7 @@ func (c *carrier) takeBack(ctx context.Context, host seam.Host, left luggage, of
 				return
 			}
 			if block == nil {
-				skipped = txsearch.Span{First: cmp.Or(skipped.First, read+1), Last: read + 1}
+				skipped = txindex.Span{First: cmp.Or(skipped.First, read+1), Last: read + 1}
 				continue
 			}
 			for _, tx := range block.Txs {

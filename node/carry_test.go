@@ -23,14 +23,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node/internal/failures"
-	"example.org/changeover/node/internal/seam"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/node/internal/txindex"
 )
 
 // restarted is a process that has just started at some height, with these blocks.
 func restarted(path string, size int, height int64, blocks map[int64]cmttypes.Txs) *crowded {
 	c := newCrowded(size)
-	c.host.LastBlock = func() seam.Block { return seam.Block{Height: height} }
+	c.host.LastBlock = func() tip.Block { return tip.Block{Height: height} }
 	c.carrier = carrier{path: path, log: log.NewNopLogger(), block: func(height int64) *cmttypes.Block {
 		if txs, held := blocks[height]; held {
 			return &cmttypes.Block{Data: cmttypes.Data{Txs: txs}}
@@ -153,8 +153,8 @@ func TestANodeThatSkippedBlocksAsksItsServersWhatTheyHad(t *testing.T) {
 func TestAStoppedNodeThatLacksOnlyItsLastBlockOffersWhatIsKnownToHaveWaited(t *testing.T) {
 	for stopped, offered := range map[bool][]string{false: {"waiting", "unknown"}, true: {"waiting"}} {
 		c := restarted(packed(t, stopped, "waiting", "failed", "unknown"), 100, 7, map[int64]cmttypes.Txs{6: nil, 7: nil})
-		c.carrier.ask = func(_ context.Context, _ cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate {
-			require.Equal(t, txsearch.Span{First: 5, Last: 5}, skipped)
+		c.carrier.ask = func(_ context.Context, _ cmttypes.Txs, skipped txindex.Span) map[cmttypes.TxKey]failures.Fate {
+			require.Equal(t, txindex.Span{First: 5, Last: 5}, skipped)
 			return map[cmttypes.TxKey]failures.Fate{
 				cmttypes.Tx("waiting").Key(): failures.LeftWaiting, cmttypes.Tx("failed").Key(): failures.Included, cmttypes.Tx("unknown").Key(): failures.Unknown,
 			}

@@ -11,51 +11,29 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/proxy"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
-	sm "github.com/cometbft/cometbft/state"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
-	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/node/internal/seam"
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/application"
+	"example.org/changeover/node/internal/tip"
 )
 
-// ErrCatchingUp begins every refusal of a node that is not at the tip. Another node may answer.
-var ErrCatchingUp = seam.ErrCatchingUp
-
-// admit refuses a request whose answer depends on being at the tip, unless the node is.
-func (f *follower) admit() error {
-	switch view := f.view(); {
-	case f.tracker.CaughtUp(view):
-		return nil
-	case f.tracker.Level(view):
-		return fmt.Errorf("%w: %s", ErrCatchingUp, nodestatus.MayHaveStalled(view.Height))
-	default:
-		return f.errBehind()
-	}
-}
-
-func (f *follower) errBehind() error {
-	return fmt.Errorf("%w: this node is at height %d, and the chain may be further on", ErrCatchingUp, f.app.progress().Height)
-}
-
 // admitTx lets a transaction in during a stall too, once the mempool has a state to check against.
-// To take one says nothing of the latest state. To refuse one does: see blockIsOverdue.
+// To take one says nothing of the latest state. To refuse one does: see [tip.Snapshot.Overdue].
 func (f *follower) admitTx() error {
-	switch {
-	case !f.mempool.Open():
+	if !f.mempool.Open() {
 		return fmt.Errorf("%w: this node takes transactions once it has committed a block", ErrCatchingUp)
-	case !f.follows():
-		return f.errBehind()
 	}
-	return nil
+	return f.tip.Now().Require(tip.Following)
 }
 
 // admitQuery lets in at any time a query of a height that the node has, and one for what is final.
 func (f *follower) admitQuery(method string, height int64) error {
 	in := func(service string) bool { return strings.HasPrefix(method, service) }
-	if slices.Contains(timeless, method) || height > 0 && height <= f.app.progress().Height && !slices.ContainsFunc(heightless, in) {
+	if slices.Contains(timeless, method) || height > 0 && height <= f.tip.Last().Height && !slices.ContainsFunc(heightless, in) {
 		return nil
 	}
-	return f.admit()
+	return f.tip.Now().Require(tip.Current)
 }
 
 const txService, cometService = "/cosmos.tx.v1beta1.Service/", "/cosmos.base.tendermint.v1beta1.Service/"
@@ -77,7 +55,7 @@ func (f *follower) caughtUpEnvironment() *rpccore.Environment {
 	env := *f.env
 	env.Mempool = f.mempool // it has its own gate
 	env.ProxyAppMempool = caughtUpCheck{env.ProxyAppMempool, f}
-	env.StateStore = ownResults{env.StateStore, f.app}
+	env.StateStore = ownResults{env.StateStore, f.app, f.tip}
 	env.ProxyAppQuery = caughtUpQuery{env.ProxyAppQuery, f}
 	if env.Config.MaxSubscriptionClients > 0 {
 		env.Config.MaxSubscriptionClients = math.MaxInt // the server shares that many websockets out, and first come would be first served here
@@ -90,15 +68,16 @@ func (f *follower) caughtUpEnvironment() *rpccore.Environment {
 
 // ownResults hides those of a block that is still to be executed. Any that are stored are from before a rollback, and may be wrong.
 type ownResults struct {
-	sm.Store
-	app *observedApp
+	comet.StateStore
+	app *application.Observed
+	tip *tip.Tip
 }
 
 func (g ownResults) LoadFinalizeBlockResponse(height int64) (*abci.ResponseFinalizeBlock, error) {
-	if height > max(g.app.committing.Load(), g.app.progress().Height) {
-		return nil, sm.ErrNoABCIResponsesForHeight{Height: height}
+	if height > max(g.app.Committing.Load(), g.tip.Last().Height) {
+		return nil, comet.ErrNoResults{Height: height}
 	}
-	return g.Store.LoadFinalizeBlockResponse(height)
+	return g.StateStore.LoadFinalizeBlockResponse(height)
 }
 
 type caughtUpCheck struct {
@@ -107,11 +86,11 @@ type caughtUpCheck struct {
 }
 
 func (g caughtUpCheck) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	if err := cmp.Or(g.f.admitTx(), g.f.admit()); err != nil {
+	if err := cmp.Or(g.f.admitTx(), g.f.tip.Now().Require(tip.Current)); err != nil {
 		return nil, err
 	}
 	verdict, err := g.AppConnMempool.CheckTx(context.WithValue(ctx, onlyAsking{}, true), req)
-	if err == nil && verdict.IsErr() && g.f.blockIsOverdue() {
+	if err == nil && verdict.IsErr() && g.f.tip.Now().Overdue {
 		return nil, fmt.Errorf("%w, or cut off: on this node's state, which may be old, %s", ErrCatchingUp, verdict.Log)
 	}
 	return verdict, err

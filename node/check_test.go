@@ -11,6 +11,8 @@ import (
 	serverconfig "github.com/cosmos/cosmos-sdk/server/config"
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/home"
 )
 
 func TestANodeRefusesAnApplicationThatTakesNoHeartbeats(t *testing.T) {
@@ -30,19 +32,19 @@ func TestANodeThatFailsPrintsNoUsage(t *testing.T) {
 }
 
 func TestACheckRefusesSettingsThatNoFlagReaches(t *testing.T) {
-	for setting, spoil := range map[string]func(*home){
-		"":                       func(*home) {},
-		"[api]: address":         func(h *home) { h.sdk.API.Enable, h.sdk.API.Address = true, "localhost:1317" },
-		"prometheus_listen_addr": func(h *home) { h.comet.Instrumentation.PrometheusListenAddr = "x" },
-		"[blocksync]: version":   func(h *home) { h.comet.BlockSync.Version = "v1" },
-		"external_address":       func(h *home) { h.comet.P2P.ExternalAddress = "example.org" },
-		"two rpc_servers":        func(h *home) { h.comet.StateSync.Enable = true },
-		"swarm-port":             func(h *home) { h.config.SwarmPort = 26656 },
+	for setting, spoil := range map[string]func(*home.Home){
+		"":                       func(*home.Home) {},
+		"[api]: address":         func(h *home.Home) { h.SDK.API.Enable, h.SDK.API.Address = true, "localhost:1317" },
+		"prometheus_listen_addr": func(h *home.Home) { h.Comet.Instrumentation.PrometheusListenAddr = "x" },
+		"[blocksync]: version":   func(h *home.Home) { h.Comet.BlockSync.Version = "v1" },
+		"external_address":       func(h *home.Home) { h.Comet.P2P.ExternalAddress = "example.org" },
+		"two rpc_servers":        func(h *home.Home) { h.Comet.StateSync.Enable = true },
+		"swarm-port":             func(h *home.Home) { h.Settings.SwarmPort = 26656 },
 	} {
-		h := &home{comet: cmtconfig.DefaultConfig().SetRoot(t.TempDir()), sdk: *serverconfig.DefaultConfig(), config: appSettings{Store: chunkedStore}}
-		h.anchor.Config, h.comet.Moniker, h.comet.Instrumentation.Prometheus = h.comet, "alder", true
+		h := &home.Home{Comet: cmtconfig.DefaultConfig().SetRoot(t.TempDir()), SDK: *serverconfig.DefaultConfig(), Settings: home.Settings{Store: home.ChunkedStore}}
+		h.Anchor.Config, h.Comet.Moniker, h.Comet.Instrumentation.Prometheus = h.Comet, "alder", true
 		spoil(h)
-		if err := h.checkSettings(t.TempDir()); setting == "" {
+		if err := checkSettings(h, t.TempDir()); setting == "" {
 			require.NoError(t, err)
 		} else {
 			require.ErrorContains(t, err, setting)
@@ -51,13 +53,13 @@ func TestACheckRefusesSettingsThatNoFlagReaches(t *testing.T) {
 }
 
 func TestACheckRefusesAnAddressJustIfTheMachineCannotListenOnIt(t *testing.T) {
-	h := &home{comet: cmtconfig.DefaultConfig()}
-	h.comet.RPC.ListenAddress = "tcp://203.0.113.77:26657"
+	h := &home.Home{Comet: cmtconfig.DefaultConfig()}
+	h.Comet.RPC.ListenAddress = "tcp://203.0.113.77:26657"
 	listener, lacked := new(net.ListenConfig).Listen(t.Context(), "tcp", "203.0.113.77:0")
 	if lacked == nil { // some machines allow any address
 		require.NoError(t, listener.Close())
 	}
-	require.Equal(t, lacked != nil, h.checkListeners() != nil)
+	require.Equal(t, lacked != nil, checkListeners(h) != nil)
 }
 
 func TestANodeRefusesToListenWhereItWouldNotServe(t *testing.T) {

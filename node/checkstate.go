@@ -43,10 +43,10 @@ func (f *follower) datePastQueries(app servertypes.Application) error {
 	router := built.GetBaseApp().GRPCQueryRouter()
 	fromState := querytime.FromState(router)
 	return querytime.Install(router, func(query sdk.Context) time.Time {
-		if f.app.chunked == nil && !query.BlockTime().IsZero() {
+		if f.app.Chunked == nil && !query.BlockTime().IsZero() {
 			return query.BlockTime()
 		}
-		height, last := query.BlockHeight(), f.app.progress()
+		height, last := query.BlockHeight(), f.tip.Last()
 		if height == last.Height && !last.Time.IsZero() { // as most are, which need not read the disk
 			return last.Time
 		}
@@ -57,7 +57,7 @@ func (f *follower) datePastQueries(app servertypes.Application) error {
 			if state, err := f.env.StateStore.Load(); err == nil && state.LastBlockHeight == height {
 				return state.LastBlockTime
 			}
-			return cmp.Or(query.BlockTime(), f.genesis.GenesisTime)
+			return cmp.Or(query.BlockTime(), f.Genesis.GenesisTime)
 		}
 		return fromState(query)
 	})

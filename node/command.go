@@ -14,8 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/node/internal/cli"
-	"example.org/changeover/node/internal/errand"
+	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/recovery"
+	"example.org/changeover/node/internal/subprocess"
 
 	"example.org/changeover/internal/rehearsable"
 	"example.org/changeover/internal/version"
@@ -68,19 +69,19 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 	ctx, cancel := context.WithCancel(signalled)
 	defer cancel()
 
-	h, err := readHome(serverCtx, clientCtx, options)
+	h, err := home.Read(serverCtx, clientCtx, home.Built{ChunkedStore: options.ChunkedStore, Fast: options.Replace != nil})
 	if err != nil {
 		return err
 	}
 	if serverCtx.Viper.GetBool(checkFlag) {
-		return h.check(newApp, os.Stdout)
+		return check(h, newApp, options, os.Stdout)
 	}
-	n := newNode(h, newApp)
-	if errand.Asked() {
+	n := newNode(h, newApp, options)
+	if subprocess.Asked() {
 		return n.runErrand()
 	}
-	SyncConfig(h.comet.RootDir)
-	n.log.Info("Starting", "changeover_version", version.Number)
+	SyncConfig(h.Comet.RootDir)
+	n.Log.Info("Starting", "changeover_version", version.Number)
 	defer n.carryMempool(true) // what no block has taken while the node handed it on
 	ended := make(chan error, 1)
 	go func() { ended <- n.run(ctx) }()
@@ -90,13 +91,13 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 		if signalled.Err() == nil {
 			return err
 		}
-	case err := <-n.recovery.Quits():
+	case err := <-n.Recovery.Quits():
 		return err
 	case <-signalled.Done():
 		n.carryMempool(true) // a supervisor may kill the node while it hands on
 		n.awaitStop(ended)
-	case reason := <-n.recovery.Restarts():
-		n.log.Info("Restarting", "reason", reason)
+	case reason := <-n.Recovery.Restarts():
+		n.Log.Info("Restarting", "reason", reason)
 		if n.carryMempool(false); signalled.Err() == nil {
 			return recovery.ReplaceProcess()
 		}
@@ -108,12 +109,12 @@ func (n *node) awaitStop(ended <-chan error) {
 	for {
 		select {
 		case err := <-ended:
-			n.log.Info("Stopped", "err", err)
+			n.Log.Info("Stopped", "err", err)
 			return
-		case <-n.stillParting:
-			n.log.Info("Stopping once blocks have taken what this node had accepted")
+		case <-n.StillParting:
+			n.Log.Info("Stopping once blocks have taken what this node had accepted")
 		case <-time.After(stopTimeout):
-			n.log.Error("Gave up waiting for a clean stop")
+			n.Log.Error("Gave up waiting for a clean stop")
 			return
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node"
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
 )
 
 // command runs one of the daemon's commands on a stopped node.
@@ -28,8 +28,8 @@ func TestBothKindsOfStoreShareAChainAndOneConverts(t *testing.T) {
 	start(nodes...)
 	stock.submit(payment(t, 1))
 	chunked.awaitReady(chunked.awaitSaved(payment(t, 1)) + 3)
-	require.DirExists(t, chunked.path("data", disk.Chunked))
-	require.NoDirExists(t, stock.path("data", disk.Chunked))
+	require.DirExists(t, chunked.path("data", datadir.Chunked))
+	require.NoDirExists(t, stock.path("data", datadir.Chunked))
 
 	output, err := stock.command("convert-store")
 	require.Error(t, err)

@@ -7,12 +7,13 @@ import (
 
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/home"
 )
 
 // The kinds of store, for the tests that run whole nodes.
-type StoreKind = storeKind
+type StoreKind = home.StoreKind
 
-const ChunkedStore, StockStore = chunkedStore, stockStore
+const ChunkedStore, StockStore = home.ChunkedStore, home.StockStore
 
 // OnSync has the process call seen with each of an extension's files that it makes durable.
 func OnSync(seen func(path string) error) {

@@ -11,7 +11,8 @@ import (
 
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
+	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/extension"
 	"example.org/changeover/node/internal/statesync/join"
 	"example.org/changeover/node/internal/statesync/swarm"
@@ -19,7 +20,7 @@ import (
 
 // openWholeApp returns the application only if it has all that its state names. A node that lacks any of it fetches the state again.
 func (n *node) openWholeApp(ctx context.Context) (servertypes.Application, error) {
-	if n.data.Has(disk.Building) { // so the last process ended there, perhaps for want of a file
+	if n.Data.Has(datadir.Building) { // so the last process ended there, perhaps for want of a file
 		if err := n.closeChunked(); err != nil {
 			return nil, err
 		}
@@ -33,7 +34,7 @@ func (n *node) openWholeApp(ctx context.Context) (servertypes.Application, error
 	if err != nil || n.arrival.extensionsChecked {
 		return app, err
 	}
-	if lack := n.checkExtensions(app); lack != nil {
+	if lack := checkExtensions(n.Home, app); lack != nil {
 		return nil, errors.Join(n.healExtensions(ctx, lack), n.closeChunked(), app.Close())
 	}
 	return app, nil
@@ -41,53 +42,53 @@ func (n *node) openWholeApp(ctx context.Context) (servertypes.Application, error
 
 // openAppOrRestart leaves a mark for the next process if the application panics or exits as it is built. Only a second panic ends the node.
 func (n *node) openAppOrRestart() (servertypes.Application, error) {
-	if !n.data.Has(disk.Building) {
-		if err := os.WriteFile(n.data.Path(disk.Building), nil, 0o600); err != nil {
+	if !n.Data.Has(datadir.Building) {
+		if err := os.WriteFile(n.Data.Path(datadir.Building), nil, 0o600); err != nil {
 			return nil, err
 		}
 		defer func() {
 			if cause := recover(); cause != nil {
-				n.recovery.Restart(fmt.Sprint("the application cannot be built: ", cause))
+				n.Recovery.Restart(fmt.Sprint("the application cannot be built: ", cause))
 				select {}
 			}
 		}()
 	}
 	app, err := n.openApp()
-	return app, errors.Join(err, os.Remove(n.data.Path(disk.Building)))
+	return app, errors.Join(err, os.Remove(n.Data.Path(datadir.Building)))
 }
 
 // healExtensions gives up the node's data only once an RPC server answers, and so has passed the same
 // check. Otherwise a fault in an extension's own code would have every node of a chain give up its data at once.
 func (n *node) healExtensions(ctx context.Context, lack error) error {
-	n.log.Error("The node's data is damaged", "where", "outside the multistore", "why", lack, "remedy", disk.RemedyRefetch)
-	trust, err := n.anchor.RootOfTrust()
+	n.Log.Error("The node's data is damaged", "where", "outside the multistore", "why", lack, "remedy", datadir.RemedyRefetch)
+	trust, err := n.Anchor.RootOfTrust()
 	if err != nil {
 		return fmt.Errorf("%w: copy its files from another node, since this one cannot fetch them: %w", lack, err)
 	}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = rpcTimeout {
-		err := join.CheckServers(ctx, n.genesis.ChainID, trust.Height, n.comet.StateSync.RPCServers)
+		err := join.CheckServers(ctx, n.Genesis.ChainID, trust.Height, n.Comet.StateSync.RPCServers)
 		if err == nil {
-			n.recovery.Refetch("a snapshot extension lacks what the state names")
+			n.Recovery.Refetch("a snapshot extension lacks what the state names")
 			<-ctx.Done()
 		} else {
-			n.log.Error("Waiting for one of the rpc_servers to show that the chain has sound nodes", "err", err)
+			n.Log.Error("Waiting for one of the rpc_servers to show that the chain has sound nodes", "err", err)
 		}
 	}
 	return ctx.Err()
 }
 
 // checkExtensions fails if an extension cannot find what the application's latest state names.
-func (h *home) checkExtensions(app servertypes.Application) error {
+func checkExtensions(h *home.Home, app servertypes.Application) error {
 	height := app.CommitMultiStore().LastCommitID().Version
-	if !h.canCheckExtensions(height) {
+	if !canCheckExtensions(h, height) {
 		return nil
 	}
 	return extension.Of(app.SnapshotManager()).Check(height)
 }
 
 // canCheckExtensions is false just before an upgrade, since a new binary's extensions may read only the state that it has migrated.
-func (h *home) canCheckExtensions(height int64) bool {
-	return h.config.CheckExtensions && height > 0 && h.haltedForUpgrade() != height+1
+func canCheckExtensions(h *home.Home, height int64) bool {
+	return h.Settings.CheckExtensions && height > 0 && haltedForUpgrade(h) != height+1
 }
 
 func (n *node) restoreExtensions(ctx context.Context, inventory extension.Inventory, from extension.Folder) error {
@@ -103,37 +104,37 @@ var syncFile = durable.Sync
 
 // syncExtensions makes durable the files that the node has just fetched, or that a killed process left. Each commit then does so for its own.
 func (f *follower) syncExtensions() error {
-	if len(extension.Of(f.app.snapshots)) == 0 {
+	if len(extension.Of(f.app.Snapshots)) == 0 {
 		return nil
 	}
-	f.app.extensionFiles = extension.FilesIn(f.comet.RootDir, f.config.ExtensionFolders, syncFile)
-	found, err := f.app.extensionFiles.Sync()
+	f.app.ExtensionFiles = extension.FilesIn(f.Comet.RootDir, f.Settings.ExtensionFolders, syncFile)
+	found, err := f.app.ExtensionFiles.Sync()
 	if err != nil {
 		return fmt.Errorf("sync the extension-folders of app.toml: %w", err)
 	}
-	if found == 0 && len(f.config.ExtensionFolders) > 0 {
-		f.log.Error("The application has snapshot extensions, and none of the extension-folders of app.toml exists. "+
+	if found == 0 && len(f.Settings.ExtensionFolders) > 0 {
+		f.Log.Error("The application has snapshot extensions, and none of the extension-folders of app.toml exists. "+
 			"Name the folders of their files, or a loss of power may take them. If they have no files, give an empty list.",
-			"extension-folders", f.config.ExtensionFolders)
+			"extension-folders", f.Settings.ExtensionFolders)
 	}
 	return nil
 }
 
 // watchExtensions looks for files that are lost while the node runs. It leaves the verdict to the next start.
 func (f *follower) watchExtensions(ctx context.Context) {
-	extensions, pause := extension.Of(f.app.snapshots), f.config.ScrubInterval
-	if !f.canCheckExtensions(f.app.progress().Height) {
+	extensions, pause := extension.Of(f.app.Snapshots), f.Settings.ScrubInterval
+	if !canCheckExtensions(f.Home, f.tip.Last().Height) {
 		pause = time.Second // to make up for the check at the start
 	}
-	for len(extensions) > 0 && f.config.CheckExtensions && wait.Sleep(ctx, pause) {
-		height := f.app.progress().Height
-		if !f.canCheckExtensions(height) {
+	for len(extensions) > 0 && f.Settings.CheckExtensions && wait.Sleep(ctx, pause) {
+		height := f.tip.Last().Height
+		if !canCheckExtensions(f.Home, height) {
 			continue
 		}
-		pause = f.config.ScrubInterval
+		pause = f.Settings.ScrubInterval
 		if lack := extensions.Check(height); lack != nil {
-			if _, pruned := f.app.store.CacheMultiStoreWithVersion(height); pruned == nil {
-				f.recovery.Restart(lack.Error())
+			if _, pruned := f.app.Store.CacheMultiStoreWithVersion(height); pruned == nil {
+				f.Recovery.Restart(lack.Error())
 			}
 		}
 	}
@@ -141,12 +142,12 @@ func (f *follower) watchExtensions(ctx context.Context) {
 
 // supplyExtensions serves them in the swarm.
 func (f *follower) supplyExtensions(ctx context.Context) {
-	extensions := extension.Of(f.app.snapshots)
+	extensions := extension.Of(f.app.Snapshots)
 	if len(extensions) == 0 || f.swarmPort == 0 {
 		return
 	}
-	height := func() int64 { return swarm.InventoryHeight(f.app.progress().Height) }
-	supplier := extension.NewSupplier(extensions, extension.Folder(f.data.Path(disk.Outgoing)), height, f.log)
-	f.swarm.OfferExtensions(supplier, f.key.PrivKey)
+	height := func() int64 { return swarm.InventoryHeight(f.tip.Last().Height) }
+	supplier := extension.NewSupplier(extensions, extension.Folder(f.Data.Path(datadir.Outgoing)), height, f.Log)
+	f.swarm.OfferExtensions(supplier, f.Key.PrivKey)
 	supplier.Run(ctx)
 }

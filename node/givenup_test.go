@@ -19,7 +19,7 @@ import (
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/tree"
 	"example.org/changeover/node"
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/statesync/swarm"
 )
 
@@ -112,7 +112,7 @@ func TestANodeTakesBackTheStateThatItGaveUpForASnapshot(t *testing.T) {
 			sleeper.awaitAnchor()
 			left := sleeper.stopAndTellHeight()
 
-			data := disk.New(sleeper.path("data"), nil)
+			data := datadir.New(sleeper.path("data"), nil)
 			require.NoError(t, data.GiveUp(left))
 			if c.importing {
 				require.NoError(t, data.SetStoreAside())
@@ -168,7 +168,7 @@ func TestANodeKeepsItsStateFromAPeerThatGivesAManifestAndNoChunks(t *testing.T) 
 
 			start(sleeper)
 			sleeper.awaitLog("Fetching a checkpoint")
-			require.NoDirExists(t, sleeper.path("data", "set-aside", disk.Blocks))
+			require.NoDirExists(t, sleeper.path("data", "set-aside", datadir.Blocks))
 			if killed {
 				sleeper.kill()
 			}
@@ -188,7 +188,7 @@ func TestANodeKeepsItsStateFromAPeerThatGivesAManifestAndNoChunks(t *testing.T) 
 
 // It keeps 362,880 versions, but is nobody's wish for an archive without a gap.
 func TestANodeWithTheDefaultPruningRejoinsAndKeepsItsOldVersions(t *testing.T) {
-	for store, folder := range map[node.StoreKind]string{node.ChunkedStore: disk.Chunked, node.StockStore: disk.Application} {
+	for store, folder := range map[node.StoreKind]string{node.ChunkedStore: datadir.Chunked, node.StockStore: datadir.Application} {
 		t.Run(string(store), func(t *testing.T) {
 			nodes := newNetwork(t, 1, 1)
 			validator, sleeper := nodes[0], nodes[1]
@@ -204,7 +204,7 @@ func TestANodeWithTheDefaultPruningRejoinsAndKeepsItsOldVersions(t *testing.T) {
 			})
 			sleeper.stop()
 
-			kept, err := filepath.Glob(sleeper.path("data", disk.History, "*", folder))
+			kept, err := filepath.Glob(sleeper.path("data", datadir.History, "*", folder))
 			require.NoError(t, err)
 			require.NotEmpty(t, kept)
 			if store == node.ChunkedStore {
@@ -229,13 +229,13 @@ func TestADamagedNodeKeepsItsStateFromAPeerThatGivesAManifestAndNoChunks(t *test
 	victim.awaitAnchor()
 	left := victim.stopAndTellHeight()
 	validator.awaitReady(left + 2*snapshotEvery)
-	require.NoError(t, os.RemoveAll(victim.path("data", disk.Blocks)))
+	require.NoError(t, os.RemoveAll(victim.path("data", datadir.Blocks)))
 	start(victim)
 	victim.awaitLog("Fetching a checkpoint")
 	victim.kill()
 
-	require.DirExists(t, victim.path("data", "set-aside", disk.Chunked))
-	db, err := tree.Open(victim.path("data", "set-aside", disk.Chunked), tree.Options{})
+	require.DirExists(t, victim.path("data", "set-aside", datadir.Chunked))
+	db, err := tree.Open(victim.path("data", "set-aside", datadir.Chunked), tree.Options{})
 	require.NoError(t, err)
 	_, err = db.View(left)
 	require.NoError(t, errors.Join(err, db.Close()))

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node"
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
 )
 
 // flip damages the middle of each file under the node's data that matches.
@@ -232,9 +232,9 @@ func TestANodeWhoseDatabasesAreLinksMendsItselfOnTheirDisk(t *testing.T) {
 		nodes, elsewhere := newNetwork(t, 1, 1), t.TempDir()
 		validator, victim := nodes[0], nodes[1]
 		victim.useStore(store)
-		entries := []string{disk.Application, disk.Blocks, disk.Results, disk.Snapshots}
+		entries := []string{datadir.Application, datadir.Blocks, datadir.Results, datadir.Snapshots}
 		if store == node.ChunkedStore {
-			entries = append(entries, disk.Chunked)
+			entries = append(entries, datadir.Chunked)
 		}
 		for _, entry := range entries {
 			target := filepath.Join(elsewhere, "my-"+entry)
@@ -257,7 +257,7 @@ func TestANodeWhoseDatabasesAreLinksMendsItselfOnTheirDisk(t *testing.T) {
 			_, err := os.Readlink(victim.path("data", entry))
 			require.NoError(t, err)
 		}
-		require.NoDirExists(t, victim.path("data", disk.History))
+		require.NoDirExists(t, victim.path("data", datadir.History))
 	})
 }
 

@@ -26,7 +26,8 @@ import (
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/statesync/swarm"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/node/internal/txindex"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -57,7 +58,7 @@ type besieged struct {
 
 func newBesieged(t *testing.T) *besieged {
 	b, config := &besieged{}, cmtconfig.TestMempoolConfig()
-	lastBlock := func() seam.Block { return seam.Block{Height: 1, Committed: time.Now()} }
+	lastBlock := func() tip.Block { return tip.Block{Height: 1, Committed: time.Now()} }
 	admitted := newAdmissions(&b.app)
 	admitted.open(lastBlock)
 	lane := heartbeat.NewLane(admitted)
@@ -196,24 +197,24 @@ func TestAPeerIsHeardThatLacksOnlyTheBlocksReplayedAtTheStart(t *testing.T) {
 	admitted, failed, waiting := newAdmissions(&countingApp{}), cmttypes.Tx("failed"), cmttypes.Tx("waiting")
 	_, err := admitted.FinalizeBlock(t.Context(), &abci.RequestFinalizeBlock{Height: 12, Txs: [][]byte{failed}})
 	require.NoError(t, err)
-	admitted.open(func() seam.Block { return seam.Block{Height: 12} })
+	admitted.open(func() tip.Block { return tip.Block{Height: 12} })
 	halted := failures.Sighting{Height: 11, Repeated: true}
 	require.False(t, admitted.mayHaveFailed(waiting.Key(), halted))
 	require.True(t, admitted.mayHaveFailed(failed.Key(), halted))
 	require.True(t, admitted.mayHaveFailed(waiting.Key(), failures.Sighting{Height: 10, Repeated: true}))
 }
 
-func indexOfTwoBlocks(_ context.Context, hash []byte) (found *abci.TxResult, _ txsearch.Span, _ error) {
+func indexOfTwoBlocks(_ context.Context, hash []byte) (found *abci.TxResult, _ txindex.Span, _ error) {
 	if bytes.Equal(hash, cmttypes.Tx("failed in block 1").Hash()) {
 		found = &abci.TxResult{Height: 1}
 	}
-	return found, txsearch.Span{First: 1, Last: 2}, nil
+	return found, txindex.Span{First: 1, Last: 2}, nil
 }
 
 // The peer is about to be stopped, and will never see block 2.
 func TestAHaltedPeerIsHeardByANodeThatHasStartedSince(t *testing.T) {
 	admitted := newAdmissions(&countingApp{})
-	admitted.open(func() seam.Block { return seam.Block{Height: 2} })
+	admitted.open(func() tip.Block { return tip.Block{Height: 2} })
 	admitted.index = indexOfTwoBlocks
 	require.False(t, admitted.mayHaveFailed(cmttypes.Tx("in no block").Key(), failures.Sighting{Height: 1, Repeated: true}))
 }
@@ -223,7 +224,7 @@ func TestAHaltedPeerIsHeardByANodeWithNoIndex(t *testing.T) {
 		return
 	}
 	admitted := newAdmissions(&countingApp{})
-	admitted.open(func() seam.Block { return seam.Block{Height: 2} })
+	admitted.open(func() tip.Block { return tip.Block{Height: 2} })
 	require.False(t, admitted.mayHaveFailed(cmttypes.Tx("in no block").Key(), failures.Sighting{Height: 1, Repeated: true}))
 }
 

@@ -12,40 +12,39 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
-	blockindexer "github.com/cometbft/cometbft/state/indexer/block"
-	blocknull "github.com/cometbft/cometbft/state/indexer/block/null"
-	txnull "github.com/cometbft/cometbft/state/txindex/null"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/seam"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/node/internal/txindex"
 	"example.org/changeover/x/changeover/types"
 )
 
 // indexes is false if the operator has turned the index off, or keeps it in a database that the node cannot search.
-func (f *follower) indexes() bool { return f.comet.TxIndex.Indexer == "kv" }
+func (f *follower) indexes() bool { return f.Comet.TxIndex.Indexer == "kv" }
 
 // openKVIndex opens CometBFT's own index.
-func (f *follower) openKVIndex(host seam.Host) (txsearch.Index, error) {
-	txs, events, err := blockindexer.IndexerFromConfig(f.comet, txsearch.IgnoreRepeats(f.data.CometDB), f.genesis.ChainID)
+func (f *follower) openKVIndex(host seam.Host) (txindex.Index, error) {
+	txs, events, err := comet.IndexerFromConfig(f.Comet, txindex.IgnoreRepeats(f.Data.CometDB), f.Genesis.ChainID)
 	if err != nil {
 		return nil, err
 	}
-	txs.SetLogger(f.cometLog.With("module", "txindex"))
-	events.SetLogger(f.cometLog.With("module", "txindex"))
-	db, err := f.data.CometDB(&cmtconfig.DBContext{ID: "tx_index", Config: f.comet})
+	txs.SetLogger(f.CometLog.With("module", "txindex"))
+	events.SetLogger(f.CometLog.With("module", "txindex"))
+	db, err := f.Data.CometDB(&cmtconfig.DBContext{ID: "tx_index", Config: f.Comet})
 	if err != nil {
 		return nil, err
 	}
-	return txsearch.OpenKV(db, txs, events, host.Env.BlockStore, host.Env.StateStore, func() int64 { return host.LastBlock().Height })
+	return txindex.OpenKV(db, txs, events, host.Env.BlockStore, host.Env.StateStore, func() int64 { return host.LastBlock().Height })
 }
 
 // rollBackIndexes takes out the blocks that are above the state, before any is executed again. It sees to the
 // index of either kind of node, whichever this is now: the other may be used again, and could not tell by then.
 func (n *node) rollBackIndexes() error {
-	states, _, err := n.recovery.CometStores()
+	states, _, err := n.Recovery.CometStores()
 	if err != nil {
 		return err
 	}
@@ -54,13 +53,13 @@ func (n *node) rollBackIndexes() error {
 		return err
 	}
 	for id, rollBack := range map[string]func(dbm.DB) error{
-		"index":    func(db dbm.DB) error { return txsearch.RollBackFast(db, state.LastBlockHeight) },
-		"tx_index": func(db dbm.DB) error { return txsearch.RollBackKV(db, states, state.LastBlockHeight) },
+		"index":    func(db dbm.DB) error { return txindex.RollBackFast(db, state.LastBlockHeight) },
+		"tx_index": func(db dbm.DB) error { return txindex.RollBackKV(db, states, state.LastBlockHeight) },
 	} {
-		if !n.data.Has(id + ".db") {
+		if !n.Data.Has(id + ".db") {
 			continue
 		}
-		db, err := n.data.CometDB(&cmtconfig.DBContext{ID: id, Config: n.comet})
+		db, err := n.Data.CometDB(&cmtconfig.DBContext{ID: id, Config: n.Comet})
 		if err != nil {
 			return err
 		}
@@ -73,16 +72,16 @@ func (n *node) rollBackIndexes() error {
 
 func (f *follower) keepIndex(ctx context.Context) {
 	if f.index != nil {
-		f.index.Run(ctx, func(err error) { f.log.Error("Cannot write the index", "err", err) })
+		f.index.Run(ctx, func(err error) { f.Log.Error("Cannot write the index", "err", err) })
 	}
 }
 
 var errNoIndex = errors.New("the node keeps no index, or that is behind")
 
 // searchUnlessBehind is [seam.Host.Search]. Its caller holds up the mempool, and a fast node's index would wait to catch up.
-func (f *follower) searchUnlessBehind(ctx context.Context, hash []byte) (*abci.TxResult, txsearch.Span, error) {
-	if height := f.app.progress().Height; f.index == nil || f.index.Last() < height-1 {
-		return nil, txsearch.Span{}, errNoIndex
+func (f *follower) searchUnlessBehind(ctx context.Context, hash []byte) (*abci.TxResult, txindex.Span, error) {
+	if height := f.tip.Last().Height; f.index == nil || f.index.Last() < height-1 {
+		return nil, txindex.Span{}, errNoIndex
 	}
 	return f.index.Tx(ctx, hash)
 }
@@ -104,7 +103,7 @@ type lookup struct {
 
 // pending reports whether the node will know better soon.
 func (l lookup) pending() bool {
-	return l.unindexed || errors.Is(l.missing, ErrCatchingUp) || errors.Is(l.missing, txsearch.ErrFilling)
+	return l.unindexed || errors.Is(l.missing, ErrCatchingUp) || errors.Is(l.missing, txindex.ErrFilling)
 }
 
 func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
@@ -115,20 +114,20 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	if len(hash) == cmttypes.TxKeySize {
 		absentUpTo, mayRun = f.mempool.ValidAt(cmttypes.TxKey(hash)), f.mempool.MayRun(cmttypes.TxKey(hash))
 	}
-	behind, height := f.admit(), f.app.progress().Height
-	if behind == nil && f.blockIsOverdue() {
+	behind, height := f.tip.Now().Require(tip.Current), f.tip.Last().Height
+	if behind == nil && f.tip.Now().Overdue {
 		behind = fmt.Errorf("%w, or cut off, or the chain has stalled: no block has come since %d", ErrCatchingUp, height)
 	}
 	found, searched, err := f.index.Tx(ctx, hash)
 	// A chain that begins above height 1 began from an export, and the blocks before that are gone.
-	searched.First = max(searched.First, f.genesis.InitialHeight)
+	searched.First = max(searched.First, f.Genesis.InitialHeight)
 	result := lookup{found: found, certain: behind == nil && err == nil && searched.First <= absentUpTo+1}
 	switch {
-	case found != nil && txsearch.ChangedNothing(found) && (behind != nil || !restored):
+	case found != nil && txindex.ChangedNothing(found) && (behind != nil || !restored):
 		return lookup{missing: errMayHaveRunSince(found.Tx, found.Height)}
-	case found != nil && txsearch.ChangedNothing(found) && mayRun && !types.IsHeartbeatTx(found.Tx): // whose failures a standard node does not note
+	case found != nil && txindex.ChangedNothing(found) && mayRun && !types.IsHeartbeatTx(found.Tx): // whose failures a standard node does not note
 		return lookup{missing: errWaitsAgain(found.Tx, found.Height)}
-	case found != nil && txsearch.ChangedNothing(found) && searched.First > 1 && f.mayHaveRun(found.Tx):
+	case found != nil && txindex.ChangedNothing(found) && searched.First > 1 && f.mayHaveRun(found.Tx):
 		return lookup{missing: errPerhapsARepeat(hash, found.Height, searched.First)}
 	case found != nil:
 	case behind != nil || err != nil:
@@ -137,7 +136,7 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 		result.unindexed = searched.Last < height
 		result.missing = fmt.Errorf("tx (%X) %w up to height %d", hash, errNotFound, searched.Last)
 	default:
-		result.unindexed = searched.Last < f.app.progress().Height
+		result.unindexed = searched.Last < f.tip.Last().Height
 		gone := "earlier ones"
 		if base := f.env.BlockStore.Base(); 0 < base && base < searched.First {
 			gone = "the results of earlier ones"
@@ -146,17 +145,6 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	}
 	return result
 }
-
-// A block is late, and then overdue, this long after the pause that validators make between blocks.
-const lateAfter, overdueAfter = time.Second, 2 * time.Second
-
-// sinceBlockWasDue goes by the steady clock, which no skew affects.
-func (f *follower) sinceBlockWasDue() time.Duration {
-	return time.Since(f.app.progress().Committed.Add(f.comet.Consensus.TimeoutCommit))
-}
-
-// blockIsOverdue reports whether the chain may have gone on without this node. From inside, that looks just like a stall.
-func (f *follower) blockIsOverdue() bool { return f.sinceBlockWasDue() > overdueAfter || !f.caughtUp() }
 
 // lookUpSurely is for wallets, which take an error for the payment's failure, and an empty search for its not being
 // committed yet. A node that is behind, or whose next block is late, can give neither answer. So it waits until it can.
@@ -173,9 +161,9 @@ func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
 	for began, searchedAt := time.Now(), int64(-1); ; {
 		// A crowd may be waiting, so each does next to nothing until there is news.
 		// A block that has only just come may be an old one, from a neighbour that is cut off too.
-		sure := f.sinceBlockWasDue() < lateAfter && !f.view().Slow() && f.caughtUp() && f.mempool.Restored()
+		sure := !f.tip.Now().Late && f.mempool.Restored()
 		sure = sure && f.index.Last() >= shown
-		if height := f.app.progress().Height; sure || height != searchedAt {
+		if height := f.tip.Last().Height; sure || height != searchedAt {
 			result, searchedAt = f.lookUp(ctx, hash), height
 		}
 		if result.found != nil || sure && !result.pending() {
@@ -192,7 +180,7 @@ func (f *follower) lookUpSoon(ctx context.Context, hash []byte) lookup {
 	if result := f.lookUp(ctx, hash); !result.unindexed {
 		return result
 	}
-	if err := f.awaitIndex(ctx, f.app.progress().Height); err != nil {
+	if err := f.awaitIndex(ctx, f.tip.Last().Height); err != nil {
 		return lookup{missing: fmt.Errorf("tx (%X) is unknown here: %w", hash, err)}
 	}
 	return f.lookUp(ctx, hash)
@@ -200,7 +188,7 @@ func (f *follower) lookUpSoon(ctx context.Context, hash []byte) lookup {
 
 // txIndex is the index as CometBFT's RPC uses it.
 type txIndex struct {
-	*txnull.TxIndex
+	*comet.NullTxIndexer
 	f *follower
 }
 
@@ -213,7 +201,7 @@ func (x txIndex) Get(hash []byte) (*abci.TxResult, error) {
 // Search by hash returns an error if it finds nothing that may yet be in a pruned block. Wallets wait
 // for a payment with such searches, and give up at an error; so for one that waits, nothing is the answer.
 func (x txIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
-	hash, byHash, err := txsearch.HashSought(q)
+	hash, byHash, err := txindex.HashSought(q)
 	if err != nil {
 		return nil, err
 	} else if !byHash {
@@ -233,7 +221,7 @@ func (x txIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, 
 }
 
 type blockIndex struct {
-	*blocknull.BlockerIndexer
+	*comet.NullBlockIndexer
 	f *follower
 }
 

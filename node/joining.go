@@ -10,9 +10,10 @@ import (
 	"github.com/cometbft/cometbft/light"
 	"github.com/cometbft/cometbft/p2p"
 
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/dial"
-	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/hearsay"
+	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/join"
 )
 
@@ -26,16 +27,16 @@ const (
 
 // joinIfEmpty gives a node that has no state one from its peers, unless it is to start from genesis.
 func (n *node) joinIfEmpty(ctx context.Context) error {
-	states, _, err := n.recovery.CometStores()
+	states, _, err := n.Recovery.CometStores()
 	if err != nil {
 		return err
 	}
 	if state, err := states.Load(); err != nil || state.LastBlockHeight > 0 {
 		return err
 	}
-	trust, err := n.anchor.RootOfTrust()
+	trust, err := n.Anchor.RootOfTrust()
 	if err != nil {
-		if n.comet.StateSync.Enable && n.data.GivenUpAt() == 0 {
+		if n.Comet.StateSync.Enable && n.Data.GivenUpAt() == 0 {
 			return err
 		}
 		return n.startWithout(ctx, err)
@@ -47,7 +48,7 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 	}
 
 	// Until the last write below, a restart finds the data condemned and comes here again.
-	if err := errors.Join(n.data.MarkUnusable(), n.data.Clear()); err != nil {
+	if err := errors.Join(n.Data.MarkUnusable(), n.Data.Clear()); err != nil {
 		return err
 	}
 	joined, err := n.fetchState(ctx, trust, extensions)
@@ -59,7 +60,7 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 
 // doWithout is for a node whose search has failed, and which has no state in place.
 func (n *node) doWithout(ctx context.Context, failure error) error {
-	if ctx.Err() != nil || !errors.Is(failure, join.ErrNothingOffered) && n.data.GivenUpAt() == 0 {
+	if ctx.Err() != nil || !errors.Is(failure, join.ErrNothingOffered) && n.Data.GivenUpAt() == 0 {
 		return failure
 	}
 	return n.startWithout(ctx, failure)
@@ -70,23 +71,23 @@ func (n *node) startWithout(ctx context.Context, why error) error {
 	if err := n.closeChunked(); err != nil {
 		return err
 	}
-	taken, err := n.data.TakeBack()
+	taken, err := n.Data.TakeBack()
 	if err != nil {
 		return err
 	}
 	if !taken {
 		return n.startFromGenesis(ctx, why)
 	}
-	n.log.Info("Going back to the state that was set aside", "no_state_because", why)
+	n.Log.Info("Going back to the state that was set aside", "no_state_because", why)
 	n.arrival = arrival{skipFailed: true}
 	return n.undoSkip()
 }
 
 func (n *node) startFromGenesis(ctx context.Context, why error) error {
-	if n.genesisIsHearsay {
-		return fmt.Errorf("%w, and the genesis file is only an RPC server's word: run join, or check the file and remove %s", why, hearsay.Path(n.comet))
+	if n.GenesisIsUnverified {
+		return fmt.Errorf("%w, and the genesis file is only an RPC server's word: run join, or check the file and remove %s", why, hearsay.Path(n.Comet))
 	}
-	if err := n.checkReplayable(); err != nil {
+	if err := checkReplayable(n.Home); err != nil {
 		return fmt.Errorf("%w, and %w", why, err)
 	}
 	if n.lostItsState() { // Replaying is then a repair, which takes another node's blocks.
@@ -94,57 +95,57 @@ func (n *node) startFromGenesis(ctx context.Context, why error) error {
 			return err
 		}
 	}
-	n.log.Info("Starting from genesis", "no_state_because", why)
-	if n.data.IsUnusable() {
+	n.Log.Info("Starting from genesis", "no_state_because", why)
+	if n.Data.IsUnusable() {
 		if err := n.setStoreAside(); err != nil {
 			return err
 		}
 	}
-	return n.data.MarkUsable()
+	return n.Data.MarkUsable()
 }
 
-func (n *node) lostItsState() bool { return n.anchor.Read().Height > 0 && n.data.IsUnusable() }
+func (n *node) lostItsState() bool { return n.Anchor.Read().Height > 0 && n.Data.IsUnusable() }
 
 func (n *node) complainOfNoFollower() {
-	n.log.Error("The node has lost its state, and waits for a peer that follows the chain. If none can, stop it and restore a backup",
-		"height", n.anchor.Read().Height, "its_former_data_is_under", n.data.Path())
+	n.Log.Error("The node has lost its state, and waits for a peer that follows the chain. If none can, stop it and restore a backup",
+		"height", n.Anchor.Read().Height, "its_former_data_is_under", n.Data.Path())
 }
 
-func (n *node) setStoreAside() error { return errors.Join(n.closeChunked(), n.data.SetStoreAside()) }
+func (n *node) setStoreAside() error { return errors.Join(n.closeChunked(), n.Data.SetStoreAside()) }
 
 func (n *node) joinConfig(trust light.TrustOptions) join.Config {
 	config := join.Config{
-		Comet:   n.comet,
-		Genesis: n.genesis,
-		NodeKey: n.key,
+		Comet:   n.Comet,
+		Genesis: n.Genesis,
+		NodeKey: n.Key,
 		Trust:   trust,
-		Listed:  n.listed,
-		Dir:     n.data.Path("incoming"),
+		Listed:  n.Listed,
+		Dir:     n.Data.Path("incoming"),
 		KeepPeers: func(ctx context.Context, sw *p2p.Switch) {
-			dial.Keep(ctx, sw, n.comet.P2P.PersistentPeers+","+n.introducers)
+			dial.Keep(ctx, sw, n.Comet.P2P.PersistentPeers+","+n.Introducers)
 		},
 		Import:   n.importSnapshot,
 		Progress: &n.fetched,
-		Log:      n.cometLog.With("module", "join"),
+		Log:      n.CometLog.With("module", "join"),
 	}
-	if n.config.Store == chunkedStore {
-		config.Swarm = &join.Swarm{Store: swarmStore{n}, Server: n.swarm, Port: n.swarmPort, Peers: n.config.SwarmPeers, Restore: n.restoreExtensions}
+	if n.Settings.Store == home.ChunkedStore {
+		config.Swarm = &join.Swarm{Store: swarmStore{n}, Server: n.swarm, Port: n.swarmPort, Peers: n.Settings.SwarmPeers, Restore: n.restoreExtensions}
 	}
 	return config
 }
 
 func (n *node) fetchState(ctx context.Context, trust light.TrustOptions, extensions []string) (join.Result, error) {
 	config := n.joinConfig(trust)
-	config.Extensions, config.Holds = extensions, n.data.GivenUpAt
+	config.Extensions, config.Holds = extensions, n.Data.GivenUpAt
 	if n.lostItsState() {
 		config.Unfollowed = n.complainOfNoFollower
 	}
-	switch noReplay := n.checkReplayable(); {
+	switch noReplay := checkReplayable(n.Home); {
 	case noReplay != nil:
-		n.log.Info("The node will wait for a state, and not start from genesis", "why", noReplay)
-	case n.comet.StateSync.Enable, n.genesisLacksState(), n.genesisIsHearsay:
-	case n.data.Has(refutedFile): // The same blocks would most likely come to the same again.
-	case n.data.Has(disk.Chunked):
+		n.Log.Info("The node will wait for a state, and not start from genesis", "why", noReplay)
+	case n.Comet.StateSync.Enable, n.genesisLacksState(), n.GenesisIsUnverified:
+	case n.Data.Has(refutedFile): // The same blocks would most likely come to the same again.
+	case n.Data.Has(datadir.Chunked):
 		config.Patience, config.WaitsAlone = storePatience, true
 	default:
 		config.Patience = genesisPatience
@@ -165,19 +166,19 @@ func (n *node) importSnapshot(ctx context.Context, snapshot snapshottypes.Snapsh
 		return err
 	}
 	if _, err := restoreSnapshot.Send(ctx, snapshotFiles{snapshot, chunks}); err != nil {
-		return errors.Join(err, n.data.Clear(), n.data.SetStoreAside())
+		return errors.Join(err, n.Data.Clear(), n.Data.SetStoreAside())
 	}
 	return nil
 }
 
 // bootstrap tells CometBFT where the imported state stands in the chain, which makes the data usable.
 func (n *node) bootstrap(joined join.Result) error {
-	if err := n.recovery.Bootstrap(joined.State, joined.Commit); err != nil {
+	if err := n.Recovery.Bootstrap(joined.State, joined.Commit); err != nil {
 		return err
 	}
-	if others := n.data.OtherDatabases(); len(others) > 0 {
-		n.log.Error("The node has fetched a state, and left these as they were. Any that follows the chain is now out of date", "databases", others)
+	if others := n.Data.OtherDatabases(); len(others) > 0 {
+		n.Log.Error("The node has fetched a state, and left these as they were. Any that follows the chain is now out of date", "databases", others)
 	}
 	n.arrival.nearTip, n.arrival.extensionsChecked = joined.NearTip, true
-	return n.data.MarkReplaced()
+	return n.Data.MarkReplaced()
 }

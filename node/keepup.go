@@ -8,8 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
-
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/catchup"
@@ -32,13 +31,13 @@ func (f *follower) keepUp(ctx context.Context) {
 	var complained time.Time
 	stage := nodestatus.Joining
 	for wait.Sleep(ctx, 500*time.Millisecond) {
-		view := f.view()
+		view := f.tip.Now().View
 		if now := f.stage(); now != stage {
 			stage = now
-			f.log.Info("The node's stage has changed", "stage", stage, "height", view.Height, "following_for", time.Since(f.started).Round(time.Millisecond).String())
+			f.Log.Info("The node's stage has changed", "stage", stage, "height", view.Height, "following_for", time.Since(f.started).Round(time.Millisecond).String())
 		}
 		var obstacle error
-		switch pace.Advise(view, f.genesis.InitialHeight) {
+		switch pace.Advise(view, f.Genesis.InitialHeight) {
 		case catchup.Refetch:
 			obstacle = f.rejoin(ctx, view)
 		case catchup.Replay:
@@ -46,7 +45,7 @@ func (f *follower) keepUp(ctx context.Context) {
 		case catchup.BlockSync:
 			if !f.blocksTheChain() && !f.peers.Starved() {
 				_ = os.Setenv(provenVariable, strconv.FormatInt(view.Proven, 10)) // it only saves asking again
-				f.recovery.Restart("far behind, and only a node that is starting can fetch blocks in bulk")
+				f.Recovery.Restart("far behind, and only a node that is starting can fetch blocks in bulk")
 			}
 		case catchup.CarryOn:
 			if view.SteadilyLate > 0 {
@@ -57,7 +56,7 @@ func (f *follower) keepUp(ctx context.Context) {
 		}
 		if obstacle != nil && time.Since(complained) > complainInterval {
 			complained = time.Now()
-			f.log.Error("Cannot catch up", "why", obstacle)
+			f.Log.Error("Cannot catch up", "why", obstacle)
 		}
 	}
 }
@@ -67,14 +66,14 @@ func (f *follower) rejoin(ctx context.Context, view catchup.View) error {
 	if view.Executing {
 		return nil // It has the next block, and meanwhile hears only peers that take no part in consensus.
 	}
-	if err := f.retention().Forbids(f.heldBlocks(), f.genesis.InitialHeight, view.Proven); err != nil {
+	if err := retention(f.Home).Forbids(f.heldBlocks(), f.Genesis.InitialHeight, view.Proven); err != nil {
 		return fmt.Errorf("no peer has block %d, and the node will wait for one that does: %w. "+
 			"Add an archive node to persistent_peers; or, to skip to the tip, lower that setting and restart", view.Height+1, err)
 	}
-	if err := f.checkNoHaltBy(view.Proven, time.Now()); err != nil {
+	if err := checkNoHaltBy(f.Home, view.Proven, time.Now()); err != nil {
 		return fmt.Errorf("no peer has block %d, and %w. Add an archive node to persistent_peers; or, to skip to the tip, remove that setting and restart", view.Height+1, err)
 	}
-	if err := f.data.CheckMovable(); err != nil {
+	if err := f.Data.CheckMovable(); err != nil {
 		return fmt.Errorf("no peer has block %d, and %w", view.Height+1, err)
 	}
 	if f.arrival.skipFailed && time.Since(f.started) < rejoinRetry {
@@ -84,11 +83,11 @@ func (f *follower) rejoin(ctx context.Context, view catchup.View) error {
 		return fmt.Errorf("no peer has block %d, and the node cannot yet fetch a newer state: %w", view.Height+1, err)
 	}
 	if f.cmt.BlockStore().Height() <= view.Height { // or it came after all
-		f.log.Error("The peers have pruned the next block: fetching the state again", "height", view.Height)
+		f.Log.Error("The peers have pruned the next block: fetching the state again", "height", view.Height)
 		if err := os.Setenv(skipVariable, byAnyMeans); err != nil {
 			return err
 		}
-		f.recovery.Restart("left behind")
+		f.Recovery.Restart("left behind")
 	}
 	return nil
 }
@@ -96,13 +95,13 @@ func (f *follower) rejoin(ctx context.Context, view catchup.View) error {
 // skipByChangesets has a node that is far behind apply changesets in place of blocks. That is only faster, so
 // a node that keeps history goes on executing.
 func (f *follower) skipByChangesets(ctx context.Context, view catchup.View) error {
-	if !f.maySkip(f.heldBlocks(), view.Proven) || f.app.chunked == nil || len(f.announcer.Addresses()) == 0 {
+	if !maySkip(f.Home, f.heldBlocks(), view.Proven) || f.app.Chunked == nil || len(f.announcer.Addresses()) == 0 {
 		return nil
 	}
 	if f.arrival.skipFailed && time.Since(f.started) < skipRetry {
 		return nil
 	}
-	if len(extension.Of(f.app.snapshots)) > 0 && len(f.announcer.AddressesOf(f.listed)) == 0 {
+	if len(extension.Of(f.app.Snapshots)) > 0 && len(f.announcer.AddressesOf(f.Listed)) == 0 {
 		return errors.New("the node is far behind, and will go on executing blocks: with changesets it would need the " +
 			"application's snapshot extensions too, and no peer in persistent_peers is on the chunked store")
 	}
@@ -112,7 +111,7 @@ func (f *follower) skipByChangesets(ctx context.Context, view catchup.View) erro
 	if err := errors.Join(os.Setenv(skipVariable, byChangesets), os.Setenv(provenVariable, strconv.FormatInt(view.Proven, 10))); err != nil {
 		return err
 	}
-	f.recovery.Restart("far behind, and only a node that is starting can apply changesets")
+	f.Recovery.Restart("far behind, and only a node that is starting can apply changesets")
 	return nil
 }
 
@@ -121,7 +120,7 @@ func (f *follower) skipByChangesets(ctx context.Context, view catchup.View) erro
 func (f *follower) reviveConsensus(ctx context.Context) {
 	stopped := make(chan struct{})
 	go func() {
-		f.env.ConsensusState.(*consensus.State).Wait()
+		f.env.ConsensusState.(*comet.Consensus).Wait()
 		close(stopped)
 	}()
 	select {
@@ -129,18 +128,18 @@ func (f *follower) reviveConsensus(ctx context.Context) {
 		return
 	case <-stopped:
 	}
-	f.recovery.ConsensusStopped()
+	f.Recovery.ConsensusStopped()
 	if f.archive == nil || !f.archive.LackedHistory() {
 		return
 	}
-	f.log.Error("Consensus stopped at evidence that is older than the archive: the node will restart when that is filled in")
+	f.Log.Error("Consensus stopped at evidence that is older than the archive: the node will restart when that is filled in")
 	// Its queue would fill, and block the connections on which the archive's answers come.
 	if err := f.cmt.ConsensusReactor().Stop(); err != nil {
-		f.log.Error("Cannot stop the consensus reactor", "err", err)
+		f.Log.Error("Cannot stop the consensus reactor", "err", err)
 	}
 	for wait.Sleep(ctx, time.Second) {
-		if extent := f.archive.Extent(); extent.BlocksComplete && extent.Executed >= f.app.progress().Height {
-			f.recovery.Restart("the archive can now vouch for old evidence")
+		if extent := f.archive.Extent(); extent.BlocksComplete && extent.Executed >= f.tip.Last().Height {
+			f.Recovery.Restart("the archive can now vouch for old evidence")
 			return
 		}
 	}

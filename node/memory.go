@@ -10,6 +10,7 @@ import (
 	"example.org/changeover/internal/memory"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/home"
 )
 
 // largeHeap is of live objects. In a smaller heap, huge pages would mostly waste memory.
@@ -17,10 +18,10 @@ const largeHeap = 400 << 20
 
 // tuneMemory lasts until it has nothing more to set, or ctx ends.
 func (n *node) tuneMemory(ctx context.Context) {
-	if n.config.Store == chunkedStore {
+	if n.Settings.Store == home.ChunkedStore {
 		const forTheRest = 1400 << 20
 		asked := debug.SetMemoryLimit(-1) // GOMEMLIMIT is a ceiling, and no reason to use more
-		limit := min(asked, forTheRest+5*n.config.storeOptions().MemoryBytes/2)
+		limit := min(asked, forTheRest+5*n.Settings.StoreOptions().MemoryBytes/2)
 		debug.SetMemoryLimit(limit)
 		collectLessOften()
 		n.growHeap(ctx, limit)
@@ -28,7 +29,7 @@ func (n *node) tuneMemory(ctx context.Context) {
 	}
 	// Until the first block, stock IAVL has the whole of the genesis state in memory.
 	for wait.Sleep(ctx, time.Second) {
-		if f := n.following.Load(); f != nil && f.app.progress().Height >= n.genesis.InitialHeight {
+		if f := n.following.Load(); f != nil && f.tip.Last().Height >= n.Genesis.InitialHeight {
 			debug.FreeOSMemory()
 			collectLessOften()
 			return
@@ -43,7 +44,7 @@ func (n *node) tuneMemory(ctx context.Context) {
 func (n *node) growHeap(ctx context.Context, limit int64) {
 	spare := memory.Total() / 2
 	growsEarly := func() bool {
-		return n.following.Load() == nil && n.fetched.Read().Total > n.config.storeOptions().MemoryBytes && limit <= spare
+		return n.following.Load() == nil && n.fetched.Read().Total > n.Settings.StoreOptions().MemoryBytes && limit <= spare
 	}
 	for memory.LiveHeap() < largeHeap && !growsEarly() {
 		if !wait.Sleep(ctx, 100*time.Millisecond) {

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/home"
 )
 
 func TestTheOperatorsGOGCLeavesTheMemoryLimitInForce(t *testing.T) {
@@ -15,7 +17,7 @@ func TestTheOperatorsGOGCLeavesTheMemoryLimitInForce(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
 	ended, end := context.WithCancel(t.Context())
 	end()
-	(&node{home: &home{config: appSettings{Store: chunkedStore, StoreMemoryMB: 1536}}}).tuneMemory(ended)
+	(&node{Home: &home.Home{Settings: home.Settings{Store: home.ChunkedStore, StoreMemoryMB: 1536}}}).tuneMemory(ended)
 	require.Less(t, debug.SetMemoryLimit(-1), int64(5.6e9))
 	require.Equal(t, 50, debug.SetGCPercent(50))
 }

@@ -22,7 +22,7 @@ import (
 // serveMetrics stands in for CometBFT's server of metrics, at the same address and under the same
 // switch. That one would start only once the node has state, which is when there is most to watch.
 func (n *node) serveMetrics() (stop func(), err error) {
-	config := n.comet.Instrumentation
+	config := n.Comet.Instrumentation
 	if !config.IsPrometheusEnabled() {
 		return func() {}, nil
 	}
@@ -52,7 +52,7 @@ func (metrics) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements [prometheus.Collector].
 func (m metrics) Collect(out chan<- prometheus.Metric) {
-	status, g := m.status(), overview.Gauges{Chain: m.genesis.ChainID, Out: out}
+	status, g := m.status(), overview.Gauges{Chain: m.Genesis.ChainID, Out: out}
 	for _, stage := range []nodestatus.Stage{nodestatus.Joining, nodestatus.CatchingUp, nodestatus.FillingArchive, nodestatus.Uncounted, nodestatus.Ready} {
 		g.Flag("node_stage", "1 for the stage that the node is in.", status.Stage == stage, "stage", string(stage))
 	}
@@ -90,6 +90,6 @@ func (f *follower) picture() *overview.Picture {
 		return nil
 	}
 	picture := overview.Draw(&status, nil, nil)
-	picture.Chain, picture.BlockTime = f.genesis.ChainID, f.app.progress().Time
+	picture.Chain, picture.BlockTime = f.Genesis.ChainID, f.tip.Last().Time
 	return picture
 }

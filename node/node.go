@@ -13,13 +13,15 @@ import (
 
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/statesync/swarm"
 )
 
 // node is what lasts for the whole of a process, with state or without.
 type node struct {
-	*home
+	*home.Home
+	options   Options
 	newApp    servertypes.AppCreator
 	rpc       *rpc.Server
 	chunked   *multistore.Store // nil unless it is open
@@ -40,13 +42,13 @@ type arrival struct {
 	skipFailed        bool
 }
 
-func newNode(h *home, newApp servertypes.AppCreator) *node {
-	n := &node{home: h, newApp: newApp}
-	n.hold = &pruningLimit{listed: n.listed, limit: n.config.HoldBlocks, needs: map[p2p.ID]need{}}
-	n.swarm = swarm.NewServer(n.genesis.ChainID, swarmHost{n}, n.config.HoldBlocks)
-	n.rpc = rpc.NewServer(n.comet.RPC, n.joiningRoutes(), n.cometLog)
-	if n.config.RPCPublicShare > 0 {
-		n.rpc.LimitPublic(n.config.RPCPublicShare)
+func newNode(h *home.Home, newApp servertypes.AppCreator, options Options) *node {
+	n := &node{Home: h, newApp: newApp, options: options}
+	n.hold = &pruningLimit{listed: n.Listed, limit: n.Settings.HoldBlocks, needs: map[p2p.ID]need{}}
+	n.swarm = swarm.NewServer(n.Genesis.ChainID, swarmHost{n}, n.Settings.HoldBlocks)
+	n.rpc = rpc.NewServer(n.Comet.RPC, n.joiningRoutes(), n.CometLog)
+	if n.Settings.RPCPublicShare > 0 {
+		n.rpc.LimitPublic(n.Settings.RPCPublicShare)
 	}
 	return n
 }
@@ -64,15 +66,15 @@ func (n *node) run(ctx context.Context) error {
 	}
 	defer stopMetrics()
 
-	if err := n.recovery.CheckDiskSpace(); err != nil {
+	if err := n.Recovery.CheckDiskSpace(); err != nil {
 		return err
 	}
-	go n.recovery.WatchDiskSpace(ctx)
+	go n.Recovery.WatchDiskSpace(ctx)
 	go n.tuneMemory(ctx)
-	if err := n.recovery.CheckData(string(server.GetAppDBBackend(n.serverCtx.Viper))); err != nil {
+	if err := n.Recovery.CheckData(string(server.GetAppDBBackend(n.ServerCtx.Viper))); err != nil {
 		return fmt.Errorf("check the data: %w", err)
 	}
-	defer n.data.Close()
+	defer n.Data.Close()
 	defer n.closeChunked() //nolint:errcheck // every commit is already durable
 	if err := n.serveSwarm(ctx); err != nil {
 		return err
@@ -119,13 +121,13 @@ func (n *node) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.data.KeepOpen()
+	n.Data.KeepOpen()
 	defer app.Close()
 	defer n.swarm.Offer(nil) // the store closes with the application
 	if err := checkWiring(app); err != nil {
 		return err
 	}
-	if err := n.recovery.Reconcile(n.genesis.InitialHeight, n.executedHeight(app)); err != nil {
+	if err := n.Recovery.Reconcile(n.Genesis.InitialHeight, n.executedHeight(app)); err != nil {
 		return err
 	}
 	if err := n.rollBackIndexes(); err != nil {
@@ -135,8 +137,8 @@ func (n *node) follow(ctx context.Context) error {
 		return err
 	}
 	f := &follower{
-		home: n.home, rpc: n.rpc, hold: n.hold, swarm: n.swarm, swarmPort: n.swarmPort, arrival: n.arrival,
-		started: time.Now(), reached: n.anchor.Read().Height, waiters: rpc.NewWaiters(n.comet.RPC.MaxOpenConnections),
+		Home: n.Home, options: n.options, rpc: n.rpc, hold: n.hold, swarm: n.swarm, swarmPort: n.swarmPort, arrival: n.arrival,
+		started: time.Now(), reached: n.Anchor.Read().Height, waiters: rpc.NewWaiters(n.Comet.RPC.MaxOpenConnections),
 	}
 	return f.run(ctx, app, func(routes rpc.Routes) {
 		n.following.Store(f)
@@ -148,13 +150,13 @@ func (n *node) follow(ctx context.Context) error {
 // genesisLacksState reports whether the genesis file only names a finished state, by its app hash, as that of a
 // shadow fork does. A node that has lost that state cannot start from genesis.
 func (n *node) genesisLacksState() bool {
-	return len(n.genesis.AppHash) > 0 && string(n.genesis.AppState) == "{}"
+	return len(n.Genesis.AppHash) > 0 && string(n.Genesis.AppState) == "{}"
 }
 
 // executedHeight is the last block that the application has executed: none, if it holds the state that the genesis file names.
 func (n *node) executedHeight(app servertypes.Application) int64 {
 	last := app.CommitMultiStore().LastCommitID()
-	if n.genesisLacksState() && last.Version == n.genesis.InitialHeight-1 && bytes.Equal(last.Hash, n.genesis.AppHash) {
+	if n.genesisLacksState() && last.Version == n.Genesis.InitialHeight-1 && bytes.Equal(last.Hash, n.Genesis.AppHash) {
 		return 0
 	}
 	return last.Version

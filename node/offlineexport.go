@@ -10,16 +10,16 @@ import (
 	cmtdb "github.com/cometbft/cometbft-db"
 	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
-	sm "github.com/cometbft/cometbft/state"
-	"github.com/cometbft/cometbft/store"
 	cmttypes "github.com/cometbft/cometbft/types"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/server"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/node/internal/catchup"
 	"example.org/changeover/node/internal/cli"
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
+	"example.org/changeover/node/internal/home"
 )
 
 // A start replays the blocks that the state lacks, and replaces a state that is condemned or refuted. An export does neither, so it refuses.
@@ -34,8 +34,8 @@ func (r offlineRun) checkExport() error {
 		return err
 	}
 	var stored int64
-	if err := r.readComet(disk.Blocks, "blockstore", func(db cmtdb.DB) error {
-		stored = store.LoadBlockStoreState(db).Height
+	if err := r.readComet(datadir.Blocks, "blockstore", func(db cmtdb.DB) error {
+		stored = comet.LoadBlockStoreState(db).Height
 		return nil
 	}); err != nil {
 		return err
@@ -63,14 +63,14 @@ func (r offlineRun) checkState() (height int64, named bool, err error) {
 	if from, err := r.data.SkippingFrom(); err != nil || from > 0 { // its store may hold changes that were never verified
 		return 0, false, cmp.Or(err, errors.New("nothing was exported, since the node stopped while it was skipping ahead. Start it first"))
 	}
-	config := appSettings{Store: stockStore}
+	config := home.Settings{Store: home.StockStore}
 	if r.chunked {
-		if config, err = readConfig(server.GetServerContextFromCmd(r.Command).Viper); err != nil {
+		if config, err = home.ReadSettings(server.GetServerContextFromCmd(r.Command).Viper); err != nil {
 			return 0, false, err
 		}
 	}
 	height, _ = r.Flags().GetInt64(server.FlagHeight)
-	if config.Store == stockStore { // the other checks all that it reads
+	if config.Store == home.StockStore { // the other checks all that it reads
 		if err := r.data.CheckState(r.backend, height); err != nil {
 			return 0, false, err
 		}
@@ -83,16 +83,16 @@ func (r offlineRun) checkState() (height int64, named bool, err error) {
 	return height, named, r.checkNotRefuted(height)
 }
 
-func (r offlineRun) latestHeight(config appSettings) (int64, error) {
+func (r offlineRun) latestHeight(config home.Settings) (int64, error) {
 	stock, err := dbm.NewDB("application", r.backend, r.data.Path())
 	if err != nil {
 		return 0, err
 	}
 	defer stock.Close()
 	var chunked *multistore.Store
-	dir := r.data.Path(disk.Chunked)
+	dir := r.data.Path(datadir.Chunked)
 	if _, err := chooseStore(stock, config, dir, func() (_ *multistore.Store, err error) {
-		chunked, err = multistore.Open(dir, config.storeOptions())
+		chunked, err = multistore.Open(dir, config.StoreOptions())
 		return chunked, err
 	}); err != nil {
 		return 0, err
@@ -128,9 +128,9 @@ func (r offlineRun) checkNotRefuted(height int64) error {
 		"Use another node's data, or name a lower height with --height", height)
 }
 
-func (r offlineRun) cometState() (state sm.State, _ error) {
-	err := r.readComet(disk.Results, "state", func(db cmtdb.DB) (err error) {
-		state, err = sm.NewStore(db, sm.StoreOptions{}).Load()
+func (r offlineRun) cometState() (state comet.State, _ error) {
+	err := r.readComet(datadir.Results, "state", func(db cmtdb.DB) (err error) {
+		state, err = comet.NewStateStore(db, comet.StateStoreOptions{}).Load()
 		return err
 	})
 	return state, err

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
 )
 
 func TestNoStateIsExportedThatIsBehindCondemnedOrRefuted(t *testing.T) {
@@ -42,7 +42,7 @@ func TestNoStateIsExportedThatIsBehindCondemnedOrRefuted(t *testing.T) {
 			require.NoError(t, db.Close())
 			older := fmt.Sprint("export --height ", state.LastBlockHeight-1)
 			later := t.TempDir()
-			require.NoError(t, os.CopyFS(later, os.DirFS(p.path("data", disk.Results))))
+			require.NoError(t, os.CopyFS(later, os.DirFS(p.path("data", datadir.Results))))
 
 			header, err := cmtjson.Marshal(cmttypes.Header{Height: state.LastBlockHeight + 1, LastBlockID: state.LastBlockID})
 			require.NoError(t, err)
@@ -53,12 +53,12 @@ func TestNoStateIsExportedThatIsBehindCondemnedOrRefuted(t *testing.T) {
 			passes("rollback")
 			passes("export") // with a block stored and not executed, as at a halt
 
-			require.NoError(t, os.RemoveAll(p.path("data", disk.Results)))
-			require.NoError(t, os.CopyFS(p.path("data", disk.Results), os.DirFS(later)))
+			require.NoError(t, os.RemoveAll(p.path("data", datadir.Results)))
+			require.NoError(t, os.CopyFS(p.path("data", datadir.Results), os.DirFS(later)))
 			refused("export", "the node had reached")
 			passes(older)
 
-			data := disk.New(p.path("data"), nil)
+			data := datadir.New(p.path("data"), nil)
 			require.NoError(t, data.BeginSkip(state.LastBlockHeight-2))
 			refused(older, "skipping")
 			refused("snapshots export", "skipping")

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/node/internal/seam"
+	"example.org/changeover/node/internal/tip"
 )
 
 // Options say what a daemon was built with. The zero value is a standard node on stock IAVL.
@@ -33,3 +34,6 @@ type Options struct {
 	// PostSetup starts the chain's own servers, once the node has state and runs. It is as in the SDK's server.StartCmdOptions.
 	PostSetup func(*server.Context, client.Context, context.Context, *errgroup.Group) error
 }
+
+// ErrCatchingUp begins every refusal of a node that is not at the tip. Another node may answer.
+var ErrCatchingUp = tip.ErrCatchingUp

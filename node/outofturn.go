@@ -9,7 +9,7 @@ import (
 
 	"example.org/changeover/node/internal/failures"
 	"example.org/changeover/node/internal/fair"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/txindex"
 )
 
 // A block can fail a transaction without using its sequence, and a later one run it: a fast node keeps one that a proposer
@@ -30,7 +30,7 @@ func errMayHaveRunSince(tx cmttypes.Tx, height int64) error {
 // vetOutcome returns an error if the first block that had a transaction is not the last word on it.
 func (f *follower) vetOutcome(from fair.Client, tx cmttypes.Tx, outcome *coretypes.ResultBroadcastTxCommit) error {
 	switch {
-	case !txsearch.ChangedNothing(&abci.TxResult{Result: outcome.TxResult}):
+	case !txindex.ChangedNothing(&abci.TxResult{Result: outcome.TxResult}):
 		return nil
 	case f.mempool.MayRun(tx.Key()):
 		return errWaitsAgain(tx, outcome.Height)

@@ -11,7 +11,7 @@ import (
 // takeParamsFromState gives a node that has just joined the consensus parameters in its verified state. A signed hash covers only
 // the block's limits, so until now the rest are an RPC server's word. From the next block on, the application hands them over itself.
 func (n *node) takeParamsFromState(app servertypes.Application) error {
-	states, blocks, err := n.recovery.CometStores()
+	states, blocks, err := n.Recovery.CometStores()
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func (n *node) narrateJoining(ctx context.Context) {
 			rate += (latest - rate) / 3
 		}
 		if line := describeProgress(now, rate); line != "" {
-			n.log.Info(line)
+			n.Log.Info(line)
 		}
 		last, at = now, time.Now()
 	}

@@ -12,47 +12,49 @@ import (
 	"github.com/cometbft/cometbft/privval"
 
 	"example.org/changeover/node/internal/heartbeat"
+	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/x/changeover/types"
 )
 
 // followValidatorStatus asks the chain, after every block, what it wants of this validator.
 func (f *follower) followValidatorStatus(ctx context.Context) {
 	validator := heartbeat.Validator{
-		ChainID: f.genesis.ChainID,
+		ChainID: f.Genesis.ChainID,
 		Address: f.env.PubKey.Address(),
 		Key:     f.consensusKey(),
 		Query:   f.env.ProxyAppQuery.Query,
-		AppHash: f.app.appHash,
+		AppHash: f.app.AppHash,
 		Backlog: func() bool { return recentTraffic(f.cmt.BlockStore()).fallsShortOf(f.mempool.Size()) },
 		Submit: func(tx []byte) error {
-			f.app.heartbeats.Sent(tx)
+			f.app.Heartbeats.Sent(tx)
 			return f.mempool.SubmitHeartbeat(tx)
 		},
 	}
 	if validator.Key == nil {
 		validator.Key = ed25519.GenPrivKey() // it lives as long as this process, so there is no secret to keep
 		validator.Grant = func(to crypto.PubKey) (*types.HeartbeatKeyGrant, error) {
-			return f.guard.Grant(to, f.app.progress().Height)
+			return f.guard.Grant(to, f.tip.Last().Height)
 		}
 	}
 	var lastFailure string
 	for {
+		committed := f.tip.Next()
 		err := f.actOnValidatorStatus(ctx, validator)
 		if failure := fmt.Sprint(err); failure != lastFailure {
 			if lastFailure = failure; err != nil {
-				f.log.Error("Cannot answer the chain's call for a heartbeat", "err", err)
+				f.Log.Error("Cannot answer the chain's call for a heartbeat", "err", err)
 			}
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-f.app.committed:
+		case <-committed:
 		}
 	}
 }
 
 func (f *follower) actOnValidatorStatus(ctx context.Context, validator heartbeat.Validator) error {
-	if f.app.progress().Height == 0 {
+	if f.tip.Last().Height == 0 {
 		return nil
 	}
 	validatorStatus, err := validator.Status(ctx)
@@ -63,7 +65,7 @@ func (f *follower) actOnValidatorStatus(ctx context.Context, validator heartbeat
 	if f.custodian != nil {
 		f.custodian.Follow(validatorStatus)
 	}
-	if f.follows() || f.claimsReady() {
+	if f.tip.Now().Standing >= tip.Following || f.claimsReady() {
 		f.noteRelease(validatorStatus.MayLeave)
 	}
 	obstacle := f.unfit()
@@ -78,29 +80,29 @@ func (f *follower) actOnValidatorStatus(ctx context.Context, validator heartbeat
 func (f *follower) noteRelease(released bool) {
 	mayLeave := f.mempool.Drained(released)
 	if was := f.mayLeave.Swap(mayLeave); mayLeave && !was {
-		f.log.Info("This validator may leave: the new set has committed a block, and what this node had accepted by then is saved",
-			"height", f.app.progress().Height)
+		f.Log.Info("This validator may leave: the new set has committed a block, and what this node had accepted by then is saved",
+			"height", f.tip.Last().Height)
 	}
 }
 
 // noteCount logs each change in whether the chain counts this validator, and why not.
 func (f *follower) noteCount(validatorStatus types.QueryValidatorStatusResponse, obstacle error) {
-	before := f.app.heartbeats.Verdict()
-	switch now := f.app.heartbeats.Note(f.app.progress().Height, validatorStatus, obstacle); {
+	before := f.app.Heartbeats.Verdict()
+	switch now := f.app.Heartbeats.Note(f.tip.Last().Height, validatorStatus, obstacle); {
 	case now == before || errors.Is(obstacle, ErrCatchingUp):
 	case now.Overdue:
-		f.log.Error("The chain does not count this validator as ready", "reason", now.Why)
+		f.Log.Error("The chain does not count this validator as ready", "reason", now.Why)
 	case validatorStatus.Unplanned:
-		f.log.Info("The chain does not count this node as a new validator", "reason", now.Why, "address", f.env.PubKey.Address())
+		f.Log.Info("The chain does not count this node as a new validator", "reason", now.Why, "address", f.env.PubKey.Address())
 	case validatorStatus.Counted:
-		f.log.Info("The chain counts this validator as ready")
+		f.Log.Info("The chain counts this validator as ready")
 	}
 }
 
 // unfit says why the node cannot claim what a heartbeat does, or nil if it can.
 func (f *follower) unfit() error {
 	switch {
-	case !f.follows(): // a heartbeat names its height, so the chain can tell an old one
+	case f.tip.Now().Standing < tip.Following: // a heartbeat names its height, so the chain can tell an old one
 		return ErrCatchingUp
 	case f.archive != nil && !f.archive.Complete():
 		return f.archive.Lack()
@@ -111,15 +113,15 @@ func (f *follower) unfit() error {
 	return nil
 }
 
-func (f *follower) claimsReady() bool { return f.hooks.ClaimReady != nil && f.hooks.ClaimReady() }
+func (f *follower) claimsReady() bool { return f.Hooks.ClaimReady != nil && f.Hooks.ClaimReady() }
 
 // consensusKey returns nil if the key is with a remote signer.
 func (f *follower) consensusKey() crypto.PrivKey {
-	if f.serverCtx.Viper.GetString("priv_validator_laddr") != "" {
+	if f.ServerCtx.Viper.GetString("priv_validator_laddr") != "" {
 		return nil // even if a copy lies here: a heartbeat should show that the signer works
 	}
 	var file privval.FilePVKey
-	text, err := os.ReadFile(f.comet.PrivValidatorKeyFile())
+	text, err := os.ReadFile(f.Comet.PrivValidatorKeyFile())
 	if err != nil || cmtjson.Unmarshal(text, &file) != nil || file.PrivKey == nil || !file.PrivKey.PubKey().Equals(f.env.PubKey) {
 		return nil
 	}

@@ -10,16 +10,15 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	cmtconfig "github.com/cometbft/cometbft/config"
-	"github.com/cometbft/cometbft/consensus"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/archive"
 	"example.org/changeover/node/internal/catchup"
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/statesync/join"
 )
 
@@ -38,10 +37,10 @@ const (
 // watchForRefutation restarts a node that is refuted.
 func (f *follower) watchForRefutation(ctx context.Context) {
 	var height int64
-	var state sm.State
+	var state comet.State
 	var serversDue time.Time
 	for wait.Sleep(ctx, 100*time.Millisecond) {
-		if now := f.app.progress().Height; now != height || f.cmt.BlockStore().Height() > now {
+		if now := f.tip.Last().Height; now != height || f.cmt.BlockStore().Height() > now {
 			height, serversDue = now, time.Now().Add(rpcTimeout)
 			continue
 		}
@@ -55,23 +54,23 @@ func (f *follower) watchForRefutation(ctx context.Context) {
 		if header == nil {
 			header = f.refutationInConsensus(state)
 		}
-		if header == nil && time.Now().After(serversDue) && f.view().Proven > height {
+		if header == nil && time.Now().After(serversDue) && f.tip.Now().View.Proven > height {
 			header, serversDue = f.refutationFromServers(ctx, state), time.Now().Add(2*rpcTimeout)
 		}
 		if header != nil {
 			text, err := cmtjson.Marshal(header)
-			if err = errors.Join(err, durable.WriteFile(f.data.Path(refutedFile), text)); err != nil {
-				f.log.Error("Cannot note that the node's state is wrong", "err", err)
+			if err = errors.Join(err, durable.WriteFile(f.Data.Path(refutedFile), text)); err != nil {
+				f.Log.Error("Cannot note that the node's state is wrong", "err", err)
 			}
-			f.recovery.Restart(catchup.Refutes(header, state).Error())
+			f.Recovery.Restart(catchup.Refutes(header, state).Error())
 			return
 		}
 	}
 }
 
 // refutationInConsensus counts prevotes too, since CometBFT stops at those, and takes no precommit afterwards.
-func (f *follower) refutationInConsensus(state sm.State) *cmttypes.Header {
-	now := f.env.ConsensusState.(*consensus.State).GetRoundState()
+func (f *follower) refutationInConsensus(state comet.State) *cmttypes.Header {
+	now := f.env.ConsensusState.(*comet.Consensus).GetRoundState()
 	if now.Height != state.LastBlockHeight+1 || now.ProposalBlock == nil || catchup.Refutes(&now.ProposalBlock.Header, state) == nil {
 		return nil
 	}
@@ -84,9 +83,9 @@ func (f *follower) refutationInConsensus(state sm.State) *cmttypes.Header {
 }
 
 // refutationFromServers is for a node that no peer gives the next block.
-func (f *follower) refutationFromServers(ctx context.Context, state sm.State) *cmttypes.Header {
-	for _, server := range f.comet.StateSync.RPCServers {
-		if block, err := nextBlock(ctx, server, state, f.comet.StateSync.TrustPeriod); err == nil && catchup.Refutes(block.Header, state) != nil {
+func (f *follower) refutationFromServers(ctx context.Context, state comet.State) *cmttypes.Header {
+	for _, server := range f.Comet.StateSync.RPCServers {
+		if block, err := nextBlock(ctx, server, state, f.Comet.StateSync.TrustPeriod); err == nil && catchup.Refutes(block.Header, state) != nil {
 			return block.Header
 		}
 	}
@@ -95,13 +94,13 @@ func (f *follower) refutationFromServers(ctx context.Context, state sm.State) *c
 
 // giveUpIfRefuted treats a refuted state as a damaged one, once a peer offers another. Where that would not help, it fails, and moves nothing.
 func (n *node) giveUpIfRefuted(ctx context.Context) error {
-	text, err := os.ReadFile(n.data.Path(refutedFile))
-	if errors.Is(err, fs.ErrNotExist) || n.data.IsUnusable() {
+	text, err := os.ReadFile(n.Data.Path(refutedFile))
+	if errors.Is(err, fs.ErrNotExist) || n.Data.IsUnusable() {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	states, _, err := n.recovery.CometStores()
+	states, _, err := n.Recovery.CometStores()
 	if err != nil {
 		return err
 	}
@@ -122,28 +121,28 @@ func (n *node) giveUpIfRefuted(ctx context.Context) error {
 	if err := n.mendArchive(archive.Retract, state.LastBlockHeight); err != nil {
 		return err
 	}
-	trust, err := n.anchor.RootOfTrust()
-	if err := errors.Join(err, n.checkWorthRefetching(state.LastBlockHeight), n.data.CheckMovable()); err != nil {
+	trust, err := n.Anchor.RootOfTrust()
+	if err := errors.Join(err, n.checkWorthRefetching(state.LastBlockHeight), n.Data.CheckMovable()); err != nil {
 		return fmt.Errorf("the node's state is wrong: %w. %s. It does not fetch another state: %w", wrong, byHand, err)
 	}
-	n.log.Error("The node's state is wrong, and it will fetch another", "why", wrong)
+	n.Log.Error("The node's state is wrong, and it will fetch another", "why", wrong)
 	if err := join.AwaitOffer(ctx, n.joinConfig(trust), func() {
-		n.log.Error("The node's state is wrong, and no peer offers another yet. It can be stopped", "why", wrong, "by_hand", byHand)
+		n.Log.Error("The node's state is wrong, and no peer offers another yet. It can be stopped", "why", wrong, "by_hand", byHand)
 	}); err != nil {
 		return err
 	}
-	if err := n.data.Damaged(); err != nil {
+	if err := n.Data.Damaged(); err != nil {
 		return err
 	}
-	return errors.Join(durable.WriteFile(n.data.Path(refetchedFile), text), n.data.Clear())
+	return errors.Join(durable.WriteFile(n.Data.Path(refetchedFile), text), n.Data.Clear())
 }
 
 func (n *node) checkWorthRefetching(height int64) error {
-	if file, err := os.Stat(n.data.Path(refetchedFile)); err == nil && time.Since(file.ModTime()) < refetchInterval {
-		return fmt.Errorf("it did that at %s, to no avail; remove %s to let it try again", file.ModTime().Format(time.RFC3339), n.data.Path(refetchedFile))
+	if file, err := os.Stat(n.Data.Path(refetchedFile)); err == nil && time.Since(file.ModTime()) < refetchInterval {
+		return fmt.Errorf("it did that at %s, to no avail; remove %s to let it try again", file.ModTime().Format(time.RFC3339), n.Data.Path(refetchedFile))
 	}
-	replaying := n.anchor.Read().Height > height+1
-	if keep := n.retention(); keep.Versions.Long() && !keep.ByDefault && !replaying {
+	replaying := n.Anchor.Read().Height > height+1
+	if keep := retention(n.Home); keep.Versions.Long() && !keep.ByDefault && !replaying {
 		return errors.New("that would leave a gap in the old states, which pruning in app.toml asks it to keep")
 	}
 	return nil
@@ -151,10 +150,10 @@ func (n *node) checkWorthRefetching(height int64) error {
 
 // mendArchive comes before a state is given up, since the archive outlasts both a repair and a rollback.
 func (n *node) mendArchive(mend func(dbm.DB, int64) error, height int64) error {
-	if !n.data.Has(disk.Archive) {
+	if !n.Data.Has(datadir.Archive) {
 		return nil
 	}
-	db, err := n.data.CometDB(&cmtconfig.DBContext{ID: "archive", Config: n.comet})
+	db, err := n.Data.CometDB(&cmtconfig.DBContext{ID: "archive", Config: n.Comet})
 	if err != nil {
 		return err
 	}
@@ -162,4 +161,4 @@ func (n *node) mendArchive(mend func(dbm.DB, int64) error, height int64) error {
 }
 
 // dropRefutation is for when the node has another state.
-func (n *node) dropRefutation() error { return os.RemoveAll(n.data.Path(refutedFile)) }
+func (n *node) dropRefutation() error { return os.RemoveAll(n.Data.Path(refutedFile)) }

@@ -18,7 +18,7 @@ import (
 	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/node"
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
 )
 
 // bungler fails the first transaction of every block.
@@ -87,7 +87,7 @@ func (p *process) requireStopsAsWrong(why string) {
 	p.t.Helper()
 	require.Eventually(p.t, func() bool { return len(p.exited) > 0 }, patience, patience/1000)
 	require.Contains(p.t, p.logLines("the node's state is wrong"), why)
-	require.DirExists(p.t, p.path("data", disk.Blocks))
+	require.DirExists(p.t, p.path("data", datadir.Blocks))
 	require.NoFileExists(p.t, p.path("data", "condemned"))
 }
 
@@ -202,7 +202,7 @@ func TestANodeThatDiscardsResultsKeepsNoSnapshotOfBlocksThatAreRolledBack(t *tes
 	validator.config.Consensus.TimeoutCommit *= 6
 	start(nodes...)
 	victim.awaitReady(taken + 1)
-	snapshot := victim.path("data", disk.Snapshots, strconv.Itoa(taken), "3")
+	snapshot := victim.path("data", datadir.Snapshots, strconv.Itoa(taken), "3")
 	victim.awaitLog("completed state snapshot")
 	victim.stop()
 	validator.stop()
@@ -230,7 +230,7 @@ func TestASnapshotOfABlockThatIsRolledBackIsMadeAgain(t *testing.T) {
 	savedAt := validator.awaitSaved(payment(t, 1))
 	victim.requireStopsAsWrong("run rollback")
 	validator.stop()
-	chunk := victim.path("data", disk.Snapshots, strconv.FormatInt(savedAt, 10), "3", "0")
+	chunk := victim.path("data", datadir.Snapshots, strconv.FormatInt(savedAt, 10), "3", "0")
 	wrong, _ := os.ReadFile(chunk) // a crowded machine may not have made it
 
 	victim.kind = "honest"

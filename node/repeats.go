@@ -8,6 +8,8 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+
+	"example.org/changeover/node/internal/home"
 )
 
 // Any proposer can repeat a committed transaction, which then fails. To call it failed could make its sender pay twice.
@@ -23,7 +25,7 @@ func (f *follower) mayHaveRun(tx []byte) bool {
 	if f.custodian != nil {
 		return f.custodian.MayHaveRun(tx)
 	}
-	claims, signed := f.claimsOf(tx)
+	claims, signed := claimsOf(f.Home, tx)
 	return signed && !f.anyIsUnused(claims)
 }
 
@@ -38,9 +40,9 @@ func (c claim) equals(other claim) bool {
 }
 
 // claimsOf returns none for an unordered transaction, which may be signed all the same.
-func (h *home) claimsOf(encoded []byte) (claims []claim, signed bool) {
+func claimsOf(h *home.Home, encoded []byte) (claims []claim, signed bool) {
 	defer func() { _ = recover() }() // as the SDK's decoder and getters may, at a stranger's bytes
-	decoded, err := h.clientCtx.TxConfig.TxDecoder()(encoded)
+	decoded, err := h.ClientCtx.TxConfig.TxDecoder()(encoded)
 	tx, ok := decoded.(authsigning.SigVerifiableTx)
 	if err != nil || !ok {
 		return nil, false
@@ -65,8 +67,8 @@ func (f *follower) anyIsUnused(claims []claim) bool {
 		return false
 	}
 	defer func() { _ = recover() }() // a store has no other way to fail
-	state, err := f.app.store.CacheMultiStoreWithVersion(f.app.progress().Height)
-	named, ok := f.app.store.(interface {
+	state, err := f.app.Store.CacheMultiStoreWithVersion(f.tip.Last().Height)
+	named, ok := f.app.Store.(interface {
 		StoreKeysByName() map[string]storetypes.StoreKey
 	})
 	if err != nil || !ok {
@@ -76,6 +78,6 @@ func (f *follower) anyIsUnused(claims []claim) bool {
 	return slices.ContainsFunc(claims, func(c claim) bool {
 		encoded := accounts.Get(slices.Concat(authtypes.AddressStoreKeyPrefix.Bytes(), c.account))
 		var account sdk.AccountI
-		return encoded == nil || f.clientCtx.Codec.UnmarshalInterface(encoded, &account) == nil && account.GetSequence() <= c.sequence
+		return encoded == nil || f.ClientCtx.Codec.UnmarshalInterface(encoded, &account) == nil && account.GetSequence() <= c.sequence
 	})
 }

@@ -13,26 +13,27 @@ import (
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/history"
+	"example.org/changeover/node/internal/home"
 )
 
 // retention reads app.toml.
-func (h *home) retention() history.Retention {
-	keep := history.Retention{Blocks: history.Window(h.sdk.MinRetainBlocks), Versions: 1}
-	switch strings.ToLower(h.sdk.Pruning) {
+func retention(h *home.Home) history.Retention {
+	keep := history.Retention{Blocks: history.Window(h.SDK.MinRetainBlocks), Versions: 1}
+	switch strings.ToLower(h.SDK.Pruning) {
 	case pruningtypes.PruningOptionNothing:
 		keep.Versions = history.All
 	case pruningtypes.PruningOptionDefault:
 		keep.Versions, keep.ByDefault = history.Window(pruningtypes.NewPruningOptions(pruningtypes.PruningDefault).KeepRecent), true
 	case pruningtypes.PruningOptionCustom:
-		keep.Versions = history.Window(max(1, cast.ToInt64(h.sdk.PruningKeepRecent)))
+		keep.Versions = history.Window(max(1, cast.ToInt64(h.SDK.PruningKeepRecent)))
 	}
 	return keep
 }
 
 func (f *follower) openShelf() (err error) {
-	height := max(f.app.progress().Height, f.reached)
-	f.shelf, err = history.Open(f.data, dbm.BackendType(f.comet.DBBackend), server.GetAppDBBackend(f.serverCtx.Viper),
-		f.retention(), height, f.cometLog.With("module", "history"))
+	height := max(f.tip.Last().Height, f.reached)
+	f.shelf, err = history.Open(f.Data, dbm.BackendType(f.Comet.DBBackend), server.GetAppDBBackend(f.ServerCtx.Viper),
+		retention(f.Home), height, f.CometLog.With("module", "history"))
 	if err == nil {
 		f.shelf.Header = f.header
 	}
@@ -50,15 +51,15 @@ func (f *follower) dropFormerData(ctx context.Context) {
 			return
 		}
 	}
-	if err := f.data.DropSetAside(); err != nil {
-		f.log.Error("Cannot delete the data that was set aside", "err", err)
+	if err := f.Data.DropSetAside(); err != nil {
+		f.Log.Error("Cannot delete the data that was set aside", "err", err)
 	}
 	for ok := true; ok; ok = wait.Sleep(ctx, 10*time.Second) {
-		f.shelf.Prune(f.heldBlocks(), f.genesis.InitialHeight, f.hasState)
+		f.shelf.Prune(f.heldBlocks(), f.Genesis.InitialHeight, f.hasState)
 	}
 }
 
 func (f *follower) hasState(height int64) bool {
-	_, err := f.app.store.CacheMultiStoreWithVersion(height)
+	_, err := f.app.Store.CacheMultiStoreWithVersion(height)
 	return err == nil
 }

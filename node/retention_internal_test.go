@@ -5,10 +5,12 @@ import (
 
 	pruningtypes "cosmossdk.io/store/pruning/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/home"
 )
 
 func TestTheSDKsDefaultPruningCountsAsKeepingHistory(t *testing.T) {
-	var h home
-	h.sdk.Pruning = pruningtypes.PruningOptionDefault // which keeps 362,880 versions
-	require.True(t, h.retention().Versions.Long())
+	h := &home.Home{}
+	h.SDK.Pruning = pruningtypes.PruningOptionDefault // which keeps 362,880 versions
+	require.True(t, retention(h).Versions.Long())
 }

@@ -10,19 +10,19 @@ import (
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/server"
 
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
 )
 
 // rollBackSnapshots deletes those of blocks that were rolled back, which may come out otherwise this time: the SDK makes none at a height
 // that has one. Such a block is above the state, and has been executed. One that has not is from before a backup was restored, and its snapshot stays.
 func (n *node) rollBackSnapshots() error {
-	folders, err := os.ReadDir(n.data.Path(disk.Snapshots))
+	folders, err := os.ReadDir(n.Data.Path(datadir.Snapshots))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	states, _, err := n.recovery.CometStores()
+	states, _, err := n.Recovery.CometStores()
 	if err != nil {
 		return err
 	}
@@ -49,12 +49,12 @@ func (n *node) rollBackSnapshots() error {
 
 // deleteSnapshots is for while the application is not open.
 func (n *node) deleteSnapshots(height uint64) error {
-	db, err := dbm.NewDB("metadata", server.GetAppDBBackend(n.serverCtx.Viper), n.data.Path(disk.Snapshots))
+	db, err := dbm.NewDB("metadata", server.GetAppDBBackend(n.ServerCtx.Viper), n.Data.Path(datadir.Snapshots))
 	if err != nil {
 		return err
 	}
 	defer db.Close()
-	store, err := snapshots.NewStore(db, n.data.Path(disk.Snapshots))
+	store, err := snapshots.NewStore(db, n.Data.Path(datadir.Snapshots))
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,8 @@ import (
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/seam"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/node/internal/txindex"
 )
 
 // joiningRoutes are those of a node with no state: it says how it is getting on, and refuses the rest.
@@ -47,7 +48,7 @@ func (n *node) answerJoining(method string) (any, error) {
 		return &coretypes.ResultHealth{}, nil
 	case "status":
 		return &coretypes.ResultStatus{
-			NodeInfo: p2p.DefaultNodeInfo{DefaultNodeID: n.key.ID(), Network: n.genesis.ChainID, Moniker: n.comet.Moniker},
+			NodeInfo: p2p.DefaultNodeInfo{DefaultNodeID: n.Key.ID(), Network: n.Genesis.ChainID, Moniker: n.Comet.Moniker},
 			SyncInfo: coretypes.SyncInfo{CatchingUp: true},
 		}, nil
 	case nodestatus.Route:
@@ -61,23 +62,23 @@ func (n *node) answerJoining(method string) (any, error) {
 func (f *follower) routes() rpc.Routes {
 	env := f.caughtUpEnvironment()
 	routes := env.GetRoutes()
-	if f.comet.RPC.Unsafe {
+	if f.Comet.RPC.Unsafe {
 		env.AddUnsafeRoutes(routes)
 	}
 	f.shelf.Serve(routes, env)
 	f.serveByHash(routes, env)
-	if f.genesisIsHearsay {
+	if f.GenesisIsUnverified {
 		refuseGenesis(routes)
 	}
 	f.serveBroadcasts(routes, env)
-	routes["block_search"] = rpcserver.NewRPCFunc(txsearch.WholePages(env, env.BlockStore), "query,page,per_page,order_by")
+	routes["block_search"] = rpcserver.NewRPCFunc(txindex.WholePages(env, env.BlockStore), "query,page,per_page,order_by")
 	// The lookups answer a lone call sooner. Any other, such as one in a batch, still goes to the same handler in routes.
 	lookups := rpc.Lookups{ABCIQuery: env.ABCIQuery, Tx: env.Tx, TxSearch: env.TxSearch}
 	if f.archive != nil {
 		lookups.TxSearch = f.archive.Serve(routes, env)
 	}
 	routes["status"] = rpcserver.NewRPCFunc(func(ctx *rpctypes.Context) (*coretypes.ResultStatus, error) {
-		catchingUp := !f.caughtUp() // judged first, so that the height is no older than the judgement
+		catchingUp := f.tip.Now().Standing < tip.Current // judged first, so that the height is no older than the judgement
 		status, err := env.Status(ctx)
 		if err == nil {
 			status.SyncInfo.CatchingUp = catchingUp
@@ -89,17 +90,17 @@ func (f *follower) routes() rpc.Routes {
 	}, "")
 	served := rpc.Routes{Stock: routes, Shortcuts: []rpc.Shortcut{lookups.Answer}, Events: f.cmt.EventBus(), Time: f.clock.Now}
 	if m, standard := f.mempool.(*stockMempool); standard {
-		served.Shortcuts = append(served.Shortcuts, newBatches(m, f.comet.RPC.MaxRequestBatchSize).answer)
+		served.Shortcuts = append(served.Shortcuts, newBatches(m, f.Comet.RPC.MaxRequestBatchSize).answer)
 	}
 	if f.parts.Routes != nil {
 		f.parts.Routes(f.host(), &served)
 	}
-	if f.hooks.Routes != nil {
-		f.hooks.Routes(served.Stock)
+	if f.Hooks.Routes != nil {
+		f.Hooks.Routes(served.Stock)
 	}
-	if f.hooks.WrapShortcut != nil {
+	if f.Hooks.WrapShortcut != nil {
 		for i, shortcut := range served.Shortcuts {
-			served.Shortcuts[i] = f.hooks.WrapShortcut(shortcut)
+			served.Shortcuts[i] = f.Hooks.WrapShortcut(shortcut)
 		}
 	}
 	return served

@@ -10,12 +10,13 @@ import (
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/rpc"
 )
 
 func TestANodeWithNoStateSaysSoHoweverItIsAsked(t *testing.T) {
-	n := &node{home: &home{comet: cmtconfig.DefaultConfig(), cometLog: cmtlog.NewNopLogger()}}
-	n.rpc = rpc.NewServer(n.comet.RPC, n.joiningRoutes(), n.cometLog)
+	n := &node{Home: &home.Home{Comet: cmtconfig.DefaultConfig(), CometLog: cmtlog.NewNopLogger()}}
+	n.rpc = rpc.NewServer(n.Comet.RPC, n.joiningRoutes(), n.CometLog)
 	for _, call := range []string{
 		`"method":"broadcast_tx_sync","params":["AAEC"]`,
 		`"method":"broadcast_tx_sync","params":{"tx":"AAEC"}`,

@@ -18,12 +18,12 @@ func (f *follower) scrub(ctx context.Context) {
 		if !f.awaitMender(ctx) {
 			return
 		}
-		if f.app.chunked != nil && !verified {
-			_ = f.app.chunked.DB().Scrub(ctx) // it reports damage to onDamage
+		if f.app.Chunked != nil && !verified {
+			_ = f.app.Chunked.DB().Scrub(ctx) // it reports damage to onDamage
 		}
-		f.data.Scrub(ctx)
-		f.app.scrubSnapshots(ctx)
-		if !wait.Sleep(ctx, f.config.ScrubInterval) {
+		f.Data.Scrub(ctx)
+		f.app.ScrubSnapshots(ctx)
+		if !wait.Sleep(ctx, f.Settings.ScrubInterval) {
 			return
 		}
 	}
@@ -33,10 +33,10 @@ func (f *follower) scrub(ctx context.Context) {
 func (f *follower) mendWhatRequestsMeet(ctx context.Context) {
 	select {
 	case <-ctx.Done():
-	case damage := <-f.data.Met():
-		f.log.Error("A request has failed on damaged data, which the node will mend once a peer can give it the chain", "why", damage)
+	case damage := <-f.Data.Met():
+		f.Log.Error("A request has failed on damaged data, which the node will mend once a peer can give it the chain", "why", damage)
 		if f.awaitMender(ctx) {
-			f.data.Report(damage)
+			f.Data.Report(damage)
 		}
 	}
 }
@@ -44,16 +44,16 @@ func (f *follower) mendWhatRequestsMeet(ctx context.Context) {
 // awaitMender waits for a peer that has come as far as the node is now, and that has a state to give or every block to replay.
 func (f *follower) awaitMender(ctx context.Context) bool {
 	const askInterval = 5 * time.Second
-	height, asked := max(1, f.app.progress().Height), time.Time{}
+	height, asked := max(1, f.tip.Last().Height), time.Time{}
 	for ok := true; ok; ok = wait.Sleep(ctx, 100*time.Millisecond) {
 		ask := time.Since(asked) > askInterval
-		for _, report := range f.view().Peers {
+		for _, report := range f.tip.Now().View.Peers {
 			peer := f.cmt.Switch().Peers().Get(report.Peer)
 			switch {
 			case peer == nil || report.Height < height:
-			case report.Base <= f.genesis.InitialHeight:
+			case report.Base <= f.Genesis.InitialHeight:
 				return true
-			case len(f.comet.StateSync.RPCServers) == 0: // so no state could be verified
+			case len(f.Comet.StateSync.RPCServers) == 0: // so no state could be verified
 			case peer.Get(offersSnapshots) != nil, f.sharesSwarmWith(report.Peer):
 				return true
 			case ask:
@@ -66,5 +66,5 @@ func (f *follower) awaitMender(ctx context.Context) bool {
 }
 
 func (f *follower) sharesSwarmWith(id p2p.ID) bool {
-	return f.app.chunked != nil && len(f.config.SwarmPeers)+len(f.announcer.AddressesOf(func(peer p2p.ID) bool { return peer == id })) > 0
+	return f.app.Chunked != nil && len(f.Settings.SwarmPeers)+len(f.announcer.AddressesOf(func(peer p2p.ID) bool { return peer == id })) > 0
 }

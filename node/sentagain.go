@@ -22,7 +22,7 @@ import (
 
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/fair"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/txindex"
 )
 
 const (
@@ -83,14 +83,14 @@ func (f *follower) vetCodeNow(from fair.Client, tx cmttypes.Tx, verdict *abci.Re
 	case result.pending() && sequenceIsUsed(verdict.Log):
 		return result.unindexed, errNotYet
 	}
-	claims, signed := f.claimsOf(tx)
+	claims, signed := claimsOf(f.Home, tx)
 	switch {
 	case !signed || f.anyIsUnused(claims):
 		return false, nil
 	case !f.indexes():
 		return false, errUnsearched
 	}
-	behind := f.index.Last() < f.app.progress().Height
+	behind := f.index.Last() < f.tip.Last().Height
 	rival, err := f.rivalOf(tx, claims)
 	switch {
 	case rival != nil && bytes.Equal(rival, tx):
@@ -99,7 +99,7 @@ func (f *follower) vetCodeNow(from fair.Client, tx cmttypes.Tx, verdict *abci.Re
 		return false, copies.ErrCopied
 	case rival != nil:
 		return false, nil
-	case behind || errors.Is(err, txsearch.ErrFilling):
+	case behind || errors.Is(err, txindex.ErrFilling):
 		return behind, errNotYet
 	case len(claims) == 0 && err == nil && (result.found != nil || result.certain): // unordered, so nothing need have taken its place
 		return false, nil
@@ -113,7 +113,7 @@ func (f *follower) rivalOf(tx cmttypes.Tx, claims []claim) (cmttypes.Tx, error) 
 	defer cancel()
 	if len(claims) > 0 {
 		return f.findByEvent(ctx, sdk.AttributeKeyAccountSequence, fmt.Sprintf("%s/%d", claims[0].account, claims[0].sequence), func(other cmttypes.Tx) bool {
-			made, _ := f.claimsOf(other) // a chain's own handler may leave that event of an unordered transaction too
+			made, _ := claimsOf(f.Home, other) // a chain's own handler may leave that event of an unordered transaction too
 			return slices.ContainsFunc(made, claims[0].equals)
 		})
 	}
@@ -143,7 +143,7 @@ func (f *follower) findByEvent(ctx context.Context, key, value string, fits func
 	return nil, err
 }
 
-func (l lookup) ran() bool { return l.found != nil && !txsearch.ChangedNothing(l.found) }
+func (l lookup) ran() bool { return l.found != nil && !txindex.ChangedNothing(l.found) }
 
 func sequenceIsUsed(complaint string) bool {
 	match := sequenceMismatch.FindStringSubmatch(complaint)
@@ -176,7 +176,7 @@ func (c servicesClient) broadcast(ctx context.Context, tx cmttypes.Tx, send func
 		return result, nil
 	}
 	cached := strings.Contains(err.Error(), mempool.ErrTxInCache.Error())
-	if m, standard := c.f.mempool.(*stockMempool); cached && standard && c.f.comet.Mempool.KeepInvalidTxsInCache {
+	if m, standard := c.f.mempool.(*stockMempool); cached && standard && c.f.Comet.Mempool.KeepInvalidTxsInCache {
 		cached = m.holds(tx) // or else it may be there for having been refused
 	}
 	if cached || c.f.indexes() && c.f.lookUp(ctx, tx.Hash()).ran() {

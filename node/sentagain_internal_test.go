@@ -18,12 +18,13 @@ import (
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/node/internal/fair"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/txindex"
 )
 
 // onlyTx is an index whose one transaction has every event.
 type onlyTx struct {
-	txsearch.Index
+	txindex.Index
 	tx []byte
 }
 
@@ -32,8 +33,8 @@ func (x onlyTx) Txs(context.Context, *query.Query) ([]*abci.TxResult, error) {
 }
 
 func vetter(indexed []byte) *follower {
-	h := &home{comet: cmtconfig.DefaultConfig(), clientCtx: client.Context{TxConfig: larkspur.Encoding().TxConfig}}
-	return &follower{home: h, index: onlyTx{tx: indexed}}
+	h := &home.Home{Comet: cmtconfig.DefaultConfig(), ClientCtx: client.Context{TxConfig: larkspur.Encoding().TxConfig}}
+	return &follower{Home: h, index: onlyTx{tx: indexed}}
 }
 
 func TestAnUnorderedTransactionIsTheRivalOnlyOfItsCopies(t *testing.T) {
@@ -44,7 +45,7 @@ func TestAnUnorderedTransactionIsTheRivalOnlyOfItsCopies(t *testing.T) {
 	}
 	f := vetter(append([]byte{0x0a, 0}, unordered("copied")...))
 	hasRival := func(tx []byte) bool {
-		claims, signed := f.claimsOf(tx)
+		claims, signed := claimsOf(f.Home, tx)
 		require.True(t, signed)
 		rival, err := f.rivalOf(tx, claims)
 		require.NoError(t, err)
@@ -57,7 +58,7 @@ func TestAnUnorderedTransactionIsTheRivalOnlyOfItsCopies(t *testing.T) {
 
 func TestOnlyAFewRefusalsAreLookedIntoAtOnce(t *testing.T) {
 	f, junk, verdict := vetter(nil), []byte("junk"), &abci.ResponseCheckTx{Code: 2}
-	f.comet.TxIndex.Indexer = "null"
+	f.Comet.TxIndex.Indexer = "null"
 	require.NoError(t, f.vetCode(fair.Client{}, junk, verdict))
 	for range vettedAtOnce {
 		end, err := vetting.Await(t.Context(), fair.Client{})
@@ -70,7 +71,7 @@ func TestOnlyAFewRefusalsAreLookedIntoAtOnce(t *testing.T) {
 func TestOneAddressCannotKeepAnothersRefusalFromBeingLookedInto(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, stranger := vetter(nil), fair.ClientAt("192.0.2.1:1")
-		f.comet.TxIndex.Indexer = "null"
+		f.Comet.TxIndex.Indexer = "null"
 		var flood sync.WaitGroup
 		defer flood.Wait()
 		for range 100 * vettedAtOnce {

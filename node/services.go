@@ -35,10 +35,10 @@ func (f *follower) registerServices(app servertypes.Application) (client.Context
 	if err != nil {
 		return client.Context{}, err
 	}
-	clientCtx := f.clientCtx.WithClient(servicesClient{self, f}).WithChainID(f.genesis.ChainID).WithHomeDir(f.comet.RootDir)
+	clientCtx := f.ClientCtx.WithClient(servicesClient{self, f}).WithChainID(f.Genesis.ChainID).WithHomeDir(f.Comet.RootDir)
 	app.RegisterTxService(clientCtx)
 	storequery.RegisterTendermintService(app, clientCtx)
-	app.RegisterNodeService(clientCtx, f.sdk)
+	app.RegisterNodeService(clientCtx, f.SDK)
 	if built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp }); ok {
 		err = storequery.GuardServices(built.GetBaseApp())
 	}
@@ -48,21 +48,21 @@ func (f *follower) registerServices(app servertypes.Application) (client.Context
 // serveSDK serves gRPC and REST, as far as app.toml enables them, until ctx ends.
 func (f *follower) serveSDK(ctx context.Context, clientCtx client.Context, app servertypes.Application, metrics *telemetry.Metrics) error {
 	servers, ctx := errgroup.WithContext(ctx)
-	grpcServer, clientCtx, err := server.StartGrpcServer(ctx, servers, f.sdk.GRPC, clientCtx, f.serverCtx, caughtUpServices{app, f})
+	grpcServer, clientCtx, err := server.StartGrpcServer(ctx, servers, f.SDK.GRPC, clientCtx, f.ServerCtx, caughtUpServices{app, f})
 	if err != nil {
 		return err
 	}
-	if f.sdk.API.Enable {
-		rest := api.New(clientCtx, f.serverCtx.Logger.With("module", "api-server"), grpcServer)
+	if f.SDK.API.Enable {
+		rest := api.New(clientCtx, f.ServerCtx.Logger.With("module", "api-server"), grpcServer)
 		rest.Router.Use(func(next http.Handler) http.Handler { return f.senders.noteREST(rest.GRPCGatewayRouter, next) })
-		app.RegisterAPIRoutes(rest, f.sdk.API)
-		if f.sdk.Telemetry.Enabled {
+		app.RegisterAPIRoutes(rest, f.SDK.API)
+		if f.SDK.Telemetry.Enabled {
 			rest.SetTelemetry(metrics)
 		}
-		servers.Go(func() error { return rest.Start(ctx, f.sdk) })
+		servers.Go(func() error { return rest.Start(ctx, f.SDK) })
 	}
 	if f.options.PostSetup != nil {
-		servers.Go(func() error { return f.options.PostSetup(f.serverCtx, clientCtx, ctx, servers) })
+		servers.Go(func() error { return f.options.PostSetup(f.ServerCtx, clientCtx, ctx, servers) })
 	}
 	<-ctx.Done()
 	return servers.Wait()

@@ -12,9 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/internal/multistore"
+	"example.org/changeover/node/internal/application"
 	"example.org/changeover/node/internal/archive"
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/history"
+	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/join"
 )
 
@@ -38,7 +40,7 @@ func (n *node) skipIfFarBehind(ctx context.Context) error {
 	if err := errors.Join(os.Unsetenv(skipVariable), n.undoSkip()); err != nil {
 		return err
 	}
-	states, blocks, err := n.recovery.CometStores()
+	states, blocks, err := n.Recovery.CometStores()
 	if err != nil {
 		return err
 	}
@@ -48,16 +50,16 @@ func (n *node) skipIfFarBehind(ctx context.Context) error {
 		return err
 	case wish == byAnyMeans:
 		return n.skip(ctx, state.LastBlockHeight, wish)
-	case n.config.Store != chunkedStore:
+	case n.Settings.Store != home.ChunkedStore:
 		return nil
 	}
 	wished := wish != ""
 	perSecond := recentTraffic(blocks).perSecond
 	missedMany := func(by time.Time) bool {
-		return n.config.SkipAfterTxs > 0 && perSecond*by.Sub(state.LastBlockTime).Seconds() >= float64(n.config.SkipAfterTxs)
+		return n.Settings.SkipAfterTxs > 0 && perSecond*by.Sub(state.LastBlockTime).Seconds() >= float64(n.Settings.SkipAfterTxs)
 	}
 	held := history.Span{Base: blocks.Base(), Height: blocks.Height()}
-	if worthTrying := wished || missedMany(time.Now()) && n.maySkip(held, held.Height); !worthTrying {
+	if worthTrying := wished || missedMany(time.Now()) && maySkip(n.Home, held, held.Height); !worthTrying {
 		return nil
 	}
 
@@ -70,7 +72,7 @@ func (n *node) skipIfFarBehind(ctx context.Context) error {
 		preparing.Go(func() error { return n.scout(ctx, state.LastBlockHeight, missedMany) })
 	}
 	if err := preparing.Wait(); err != nil {
-		n.log.Info("Not skipping ahead by changesets", "height", state.LastBlockHeight, "why", err)
+		n.Log.Info("Not skipping ahead by changesets", "height", state.LastBlockHeight, "why", err)
 		return ctx.Err()
 	}
 	return n.skip(ctx, state.LastBlockHeight, byChangesets)
@@ -78,7 +80,7 @@ func (n *node) skipIfFarBehind(ctx context.Context) error {
 
 // scout fails unless skipping seems worth trying. If it is, the verified tip becomes the anchor.
 func (n *node) scout(ctx context.Context, height int64, missedMany func(by time.Time) bool) error {
-	trust, err := n.anchor.RootOfTrust()
+	trust, err := n.Anchor.RootOfTrust()
 	if err != nil {
 		return err
 	}
@@ -89,48 +91,48 @@ func (n *node) scout(ctx context.Context, height int64, missedMany func(by time.
 	if !missedMany(tip.Time) {
 		return errors.New("the chain has done little since")
 	}
-	if err := n.checkNoHaltBy(tip.Height, tip.Time); err != nil {
+	if err := checkNoHaltBy(n.Home, tip.Height, tip.Time); err != nil {
 		return err
 	}
-	return n.anchor.Save(tip.Height, tip.Hash())
+	return n.Anchor.Save(tip.Height, tip.Hash())
 }
 
 // skip gives up the node's blocks only once its store is near the tip, and the light client has vouched for it; or else
 // for a whole snapshot that has been verified. Until then a failure, or a crash, leaves the node where it was.
 func (n *node) skip(ctx context.Context, height int64, means string) error {
 	from := height
-	if n.config.Store == chunkedStore {
+	if n.Settings.Store == home.ChunkedStore {
 		chunked, err := n.openChunked()
 		if err != nil {
 			return nil //nolint:nilerr // it will be met again, where damage is dealt with
 		}
 		from = chunked.DB().Latest().Version
-		if err := n.data.BeginSkip(from); err != nil {
+		if err := n.Data.BeginSkip(from); err != nil {
 			return err
 		}
 	}
-	n.log.Info("The node is far behind: fetching the changes since its state", "height", from)
+	n.Log.Info("The node is far behind: fetching the changes since its state", "height", from)
 	reached, err := n.fetchNewer(ctx, from, means)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if !n.data.IsUnusable() && err == nil && reached.State.LastBlockHeight <= from {
+	if !n.Data.IsUnusable() && err == nil && reached.State.LastBlockHeight <= from {
 		err = errors.New("the rpc_servers are no further on than this node")
 	}
-	if !n.data.IsUnusable() && err == nil { // the chain has gone on since the node chose to skip
-		err = n.checkNoHaltBy(reached.State.LastBlockHeight, reached.State.LastBlockTime)
+	if !n.Data.IsUnusable() && err == nil { // the chain has gone on since the node chose to skip
+		err = checkNoHaltBy(n.Home, reached.State.LastBlockHeight, reached.State.LastBlockTime)
 	}
 	if err == nil && means == byChangesets {
 		var chunked *multistore.Store
 		if chunked, err = n.openChunked(); err == nil {
-			err = checkNoUpgradeSince(chunked.DB(), from)
+			err = application.CheckNoUpgradeSince(chunked.DB(), from)
 		}
 	}
 	switch {
-	case err != nil && n.data.IsUnusable():
+	case err != nil && n.Data.IsUnusable():
 		return n.doWithout(ctx, err)
 	case err != nil:
-		n.log.Error("Cannot skip ahead, and will execute the blocks", "height", from, "why", err)
+		n.Log.Error("Cannot skip ahead, and will execute the blocks", "height", from, "why", err)
 		n.arrival = arrival{skipFailed: true}
 		return n.undoSkip()
 	}
@@ -143,27 +145,27 @@ func (n *node) skip(ctx context.Context, height int64, means string) error {
 // giveUpData sets aside what the node has, unless it has done so already. Until [node.bootstrap], a restart finds it condemned.
 // What is left there from an earlier repair goes first, or it would be kept in the place of this.
 func (n *node) giveUpData(version int64) error {
-	if n.data.IsUnusable() {
+	if n.Data.IsUnusable() {
 		return nil
 	}
 	if err := n.mendArchive(archive.RollBack, version); err != nil {
 		return err
 	}
-	if err := n.data.DropSetAside(append(n.retention().Entries(), disk.Archive)...); err != nil {
+	if err := n.Data.DropSetAside(append(retention(n.Home).Entries(), datadir.Archive)...); err != nil {
 		return err
 	}
-	return n.data.GiveUp(version)
+	return n.Data.GiveUp(version)
 }
 
 func (n *node) fetchNewer(ctx context.Context, from int64, means string) (join.Result, error) {
-	trust, err := n.anchor.RootOfTrust()
-	if err := errors.Join(err, n.data.CheckMovable()); err != nil {
+	trust, err := n.Anchor.RootOfTrust()
+	if err := errors.Join(err, n.Data.CheckMovable()); err != nil {
 		return join.Result{}, err
 	}
 	config := n.joinConfig(trust)
 	config.ChangesetsOnly, config.Patience = means == byChangesets, storePatience
 	config.Import = func(ctx context.Context, snapshot snapshottypes.Snapshot, chunks []string) error {
-		if err := n.checkNoHaltBy(int64(snapshot.Height), time.Now()); err != nil {
+		if err := checkNoHaltBy(n.Home, int64(snapshot.Height), time.Now()); err != nil {
 			return err
 		}
 		if err := n.giveUpData(from); err != nil {
@@ -172,8 +174,8 @@ func (n *node) fetchNewer(ctx context.Context, from int64, means string) (join.R
 		return n.importSnapshot(ctx, snapshot, chunks)
 	}
 	config.Holds = func() int64 {
-		if n.data.IsUnusable() {
-			return n.data.GivenUpAt()
+		if n.Data.IsUnusable() {
+			return n.Data.GivenUpAt()
 		}
 		return from
 	}
@@ -186,25 +188,25 @@ func (n *node) fetchNewer(ctx context.Context, from int64, means string) (join.R
 // undoSkip takes the store back to the node's blocks, if a skip has failed or was interrupted. The
 // store still has that version, since it prunes nothing until the application is opened on it.
 func (n *node) undoSkip() error {
-	from, err := n.data.SkippingFrom()
+	from, err := n.Data.SkippingFrom()
 	if err != nil {
 		return err
 	}
-	if !n.data.IsUnusable() {
+	if !n.Data.IsUnusable() {
 		if err := n.takeStoreBack(from); err != nil {
 			return fmt.Errorf("undo skipping ahead: %w", err)
 		}
 	}
-	return n.data.EndSkip()
+	return n.Data.EndSkip()
 }
 
 func (n *node) takeStoreBack(version int64) error {
-	if n.data.HasSpare() {
-		if err := errors.Join(n.closeChunked(), n.data.RestoreSpare()); err != nil {
+	if n.Data.HasSpare() {
+		if err := errors.Join(n.closeChunked(), n.Data.RestoreSpare()); err != nil {
 			return err
 		}
 	}
-	if version == 0 || n.config.Store != chunkedStore {
+	if version == 0 || n.Settings.Store != home.ChunkedStore {
 		return nil
 	}
 	chunked, err := n.openChunked()
@@ -217,15 +219,15 @@ func (n *node) takeStoreBack(version int64) error {
 }
 
 // maySkip is false of a node that keeps history, or that is to halt on the way, since skipping is only faster.
-func (h *home) maySkip(held history.Span, tip int64) bool {
-	keep := h.retention()
-	return keep.Blocks != history.All && keep.Forbids(held, h.genesis.InitialHeight, tip) == nil && h.checkNoHaltBy(tip, time.Now()) == nil
+func maySkip(h *home.Home, held history.Span, tip int64) bool {
+	keep := retention(h)
+	return keep.Blocks != history.All && keep.Forbids(held, h.Genesis.InitialHeight, tip) == nil && checkNoHaltBy(h, tip, time.Now()) == nil
 }
 
 // checkNoHaltBy fails if the operator has asked for the state from before a block. BaseApp looks at these settings only as it executes one.
-func (h *home) checkNoHaltBy(height int64, at time.Time) error {
+func checkNoHaltBy(h *home.Home, height int64, at time.Time) error {
 	for setting, reached := range map[string]int64{server.FlagHaltHeight: height, server.FlagHaltTime: at.Unix()} {
-		if halt := h.serverCtx.Viper.GetInt64(setting); halt > 0 && reached >= halt {
+		if halt := h.ServerCtx.Viper.GetInt64(setting); halt > 0 && reached >= halt {
 			return fmt.Errorf("the node is to halt at %s = %d, which the chain has reached", setting, halt)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // signerForComet is the guard. A fetched state comes without the vote extensions of its last commit, and a proposer that lacks
 // them panics. So CometBFT fetches one block before it starts consensus, but not for a set's only validator, which is therefore disguised.
 func (f *follower) signerForComet() (cmttypes.PrivValidator, error) {
-	states, blocks, err := f.recovery.CometStores()
+	states, blocks, err := f.Recovery.CometStores()
 	if err != nil || blocks.Height() > 0 {
 		return f.guard, err
 	}

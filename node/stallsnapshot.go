@@ -17,32 +17,32 @@ func (f *follower) snapshotInAStall(ctx context.Context) {
 		stalledAfter = 5 * time.Second
 		proofBlocks  = 2 // a joiner needs so many after a state
 	)
-	if f.app.chunked == nil || f.app.snapshots == nil || f.sdk.StateSync.SnapshotInterval == 0 {
+	if f.app.Chunked == nil || f.app.Snapshots == nil || f.SDK.StateSync.SnapshotInterval == 0 {
 		return
 	}
 	for height := int64(-1); wait.Sleep(ctx, stalledAfter); {
-		view, held := f.view(), f.app.listSnapshots()
+		view, held := f.tip.Now().View, f.app.Held()
 		if slices.ContainsFunc(held, func(s *snapshottypes.Snapshot) bool { return int64(s.Height)+proofBlocks <= view.Height }) {
 			return
 		}
 		stalled := view.Height == height && !view.BlockSyncing && !view.Executing
-		if height = view.Height; !stalled || height <= proofBlocks || f.heldBlocks().Base <= f.genesis.InitialHeight {
+		if height = view.Height; !stalled || height <= proofBlocks || f.heldBlocks().Base <= f.Genesis.InitialHeight {
 			continue
 		}
 		// As after a backup is restored. It may be the only record of that state.
 		if slices.ContainsFunc(held, func(s *snapshottypes.Snapshot) bool { return int64(s.Height) > height }) {
 			continue
 		}
-		if _, err := f.app.chunked.DB().View(height - proofBlocks); err != nil { // so it could make none in their place
+		if _, err := f.app.Chunked.DB().View(height - proofBlocks); err != nil { // so it could make none in their place
 			continue
 		}
 		// Any that it has is too late to be proven, and the SDK makes none below another. This fails while one is being made.
-		if _, err := f.app.snapshots.Prune(0); err != nil {
+		if _, err := f.app.Snapshots.Prune(0); err != nil {
 			continue
 		}
 		go func() { // as the SDK does, since it cannot be interrupted
-			if _, err := f.app.snapshots.Create(uint64(height - proofBlocks)); err != nil {
-				f.log.Error("The chain has stalled, and the node cannot make a snapshot for its peers: it will try again", "err", err)
+			if _, err := f.app.Snapshots.Create(uint64(height - proofBlocks)); err != nil {
+				f.Log.Error("The chain has stalled, and the node cannot make a snapshot for its peers: it will try again", "err", err)
 			}
 		}()
 	}

@@ -24,7 +24,9 @@ import (
 	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/seam"
+	"example.org/changeover/node/internal/tip"
 )
 
 const checkTime = 10 * time.Millisecond
@@ -49,7 +51,7 @@ func newCrowded(size int) *crowded {
 	config := cmtconfig.TestMempoolConfig()
 	config.Size = size
 	admitted := newAdmissions(slowApp{})
-	admitted.open(func() seam.Block { return seam.Block{Height: 1} })
+	admitted.open(func() tip.Block { return tip.Block{Height: 1} })
 	app := proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, admitted), proxy.NopMetrics())
 	host := seam.Host{AdmitTx: func() error { return nil }, BlockIsOverdue: func() bool { return false }, LastBlock: admitted.lastBlock}
 	host.VetCode = func(fair.Client, cmttypes.Tx, *abci.ResponseCheckTx) error { return nil }
@@ -108,7 +110,7 @@ func TestOneLateBlockDoesNotEndTheHandingOn(t *testing.T) {
 		c := newCrowded(10)
 		require.NotEmpty(t, c.request("payment"))
 		c.gossips, c.host.BlockIsOverdue = true, func() bool { return true }
-		c.host.LastBlock = func() seam.Block { return seam.Block{Height: -1} } // at which nothing is sent, for it has no switch
+		c.host.LastBlock = func() tip.Block { return tip.Block{Height: -1} } // at which nothing is sent, for it has no switch
 		began := time.Now()
 		c.HandOn()
 		require.Greater(t, time.Since(began), 4*time.Second, "a second round would have brought a block")
@@ -122,10 +124,10 @@ func stopWhileBlocksCome(t *testing.T, released bool, blocksFor time.Duration) (
 		c.Drained(released)
 		require.NotEmpty(t, c.request("payment"))
 		began, ended := time.Now(), make(chan error)
-		n := &node{home: &home{log: log.NewNopLogger(), stillParting: make(chan struct{}, 1)}}
-		c.gossips, c.stillParting = true, n.stillParting
-		c.host.LastBlock = func() seam.Block {
-			return seam.Block{Height: -1, Committed: began.Add(min(time.Since(began), blocksFor).Truncate(5 * time.Second))}
+		n := &node{Home: &home.Home{Log: log.NewNopLogger(), StillParting: make(chan struct{}, 1)}}
+		c.gossips, c.stillParting = true, n.StillParting
+		c.host.LastBlock = func() tip.Block {
+			return tip.Block{Height: -1, Committed: began.Add(min(time.Since(began), blocksFor).Truncate(5 * time.Second))}
 		}
 		go func() { c.HandOn(); close(ended) }()
 		n.awaitStop(ended)
@@ -160,7 +162,7 @@ func TestANodeThatHasHaltedForAnUpgradeWaitsForNoBlock(t *testing.T) {
 		c := newCrowded(10)
 		require.NotEmpty(t, c.request("payment"))
 		c.gossips, c.admitted.Application = true, haltedApp{}
-		c.host.LastBlock = func() seam.Block { return seam.Block{Height: -1} }
+		c.host.LastBlock = func() tip.Block { return tip.Block{Height: -1} }
 		_, err := c.admitted.FinalizeBlock(t.Context(), &abci.RequestFinalizeBlock{})
 		require.Error(t, err)
 		began := time.Now()

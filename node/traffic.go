@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	sm "github.com/cometbft/cometbft/state"
+	"example.org/changeover/internal/compat/comet"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 // traffic is how many transactions the last blocks had. It is zero if there are too few blocks to tell.
 type traffic struct{ perBlock, perSecond float64 }
 
-func recentTraffic(blocks sm.BlockStore) traffic {
+func recentTraffic(blocks comet.Blocks) traffic {
 	last := blocks.Height()
 	first := max(blocks.Base(), last-sampledBlocks)
 	var txs float64

@@ -30,7 +30,7 @@ import (
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast"
 	"example.org/changeover/node/internal/seam"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/txindex"
 )
 
 // giveUpSoon has a node hold back the answer to a broadcast for only three seconds.
@@ -269,12 +269,12 @@ func TestACourierSendsItsNextTransactionWithoutWaitingForABlock(t *testing.T) {
 
 // slowIndex is that of a node whose blocks begin at first, and which has so busy a disk that it indexes a transaction's block a second late.
 type slowIndex struct {
-	txsearch.Index
+	txindex.Index
 	first      int64
 	firstFound sync.Map
 }
 
-func (x *slowIndex) Tx(ctx context.Context, hash []byte) (*abci.TxResult, txsearch.Span, error) {
+func (x *slowIndex) Tx(ctx context.Context, hash []byte) (*abci.TxResult, txindex.Span, error) {
 	found, searched, err := x.Index.Tx(ctx, hash)
 	if searched.First = x.first; found != nil {
 		if at, _ := x.firstFound.LoadOrStore(found.Height, time.Now()); time.Since(at.(time.Time)) < time.Second {
@@ -302,7 +302,7 @@ func withSlowIndex(first int64) node.Options {
 	return node.Options{Replace: func(setup seam.Setup) (seam.Parts, error) {
 		parts, err := fast.Parts(setup)
 		open := parts.Index
-		parts.Index = func(host seam.Host) (txsearch.Index, error) {
+		parts.Index = func(host seam.Host) (txindex.Index, error) {
 			index, err := open(host)
 			return &slowIndex{Index: index, first: first}, err
 		}

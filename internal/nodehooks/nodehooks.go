@@ -7,11 +7,12 @@ import (
 	"net/http"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // Hooks are each applied last, around the node's own parts. Any may be nil.
@@ -26,7 +27,7 @@ type Hooks struct {
 	WrapShortcut func(Shortcut) Shortcut
 	// Reactors is given the node before it starts, and returns reactors to add.
 	// One that takes the name of an existing reactor replaces it.
-	Reactors func(*cmtnode.Node) map[string]p2p.Reactor
+	Reactors func(*comet.Node) map[string]p2p.Reactor
 	// Routes edits the RPC's routes before they are served.
 	Routes func(rpccore.RoutesMap)
 	// ClaimReady, while it returns true, stands in for the node's own judgement

@@ -15,8 +15,8 @@ import (
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node"
-	"example.org/changeover/node/fast/internal/mempool"
 	"example.org/changeover/node/internal/fair"
+	mempool "example.org/changeover/node/internal/mempool/pool"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/seam"
 )

@@ -3,9 +3,9 @@ package fast
 import (
 	"reflect"
 
-	cmtconsensus "github.com/cometbft/cometbft/consensus"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // lateEvents publishes a block's events in their order, but not on consensus's thread. CometBFT spells out
@@ -16,7 +16,7 @@ type lateEvents struct {
 	listeners *listeners
 }
 
-func publishLate(state *cmtconsensus.State, heard *listeners) {
+func publishLate(state *comet.Consensus, heard *listeners) {
 	if executor, found := executorOf(state); found {
 		late := lateEvents{heard.bus, make(chan func() error, eventsQueued), heard}
 		executor.SetEventBus(late)
@@ -25,12 +25,12 @@ func publishLate(state *cmtconsensus.State, heard *listeners) {
 }
 
 // executorOf reads a private field, since nothing else leads there.
-func executorOf(state *cmtconsensus.State) (_ *sm.BlockExecutor, found bool) {
+func executorOf(state *comet.Consensus) (_ *comet.BlockExecutor, found bool) {
 	field := reflect.ValueOf(state).Elem().FieldByName("blockExec")
-	if !field.IsValid() || field.Type() != reflect.TypeFor[*sm.BlockExecutor]() {
+	if !field.IsValid() || field.Type() != reflect.TypeFor[*comet.BlockExecutor]() {
 		return nil, false
 	}
-	return (*sm.BlockExecutor)(field.UnsafePointer()), true
+	return (*comet.BlockExecutor)(field.UnsafePointer()), true
 }
 
 func (l lateEvents) run() {

@@ -6,22 +6,22 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
 
-	"example.org/changeover/node/fast/internal/txindex"
+	"example.org/changeover/node/fast/internal/fastindex"
 	"example.org/changeover/node/internal/seam"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/txindex"
 )
 
-// replaceIndex puts package txindex in the place of the kv index.
+// replaceIndex puts package fastindex in the place of the kv index.
 func replaceIndex(setup seam.Setup, parts *seam.Parts, retainedBlocks int64) {
 	setup.Comet.TxIndex, setup.Comet.Storage = &cmtconfig.TxIndexConfig{Indexer: "null"}, cmtconfig.DefaultStorageConfig() // ours reads the results
 	app := &indexedApp{Application: parts.App}
 	parts.App = app
-	parts.Index = func(host seam.Host) (txsearch.Index, error) {
+	parts.Index = func(host seam.Host) (txindex.Index, error) {
 		db, err := setup.Data.CometDB(&cmtconfig.DBContext{ID: "index", Config: setup.Comet})
 		if err != nil {
 			return nil, err
 		}
-		app.index, err = txindex.Open(db, storedBlocks{host.Env.BlockStore, host.Env.StateStore, host.LastBlock().Height}, retainedBlocks)
+		app.index, err = fastindex.Open(db, storedBlocks{host.Env.BlockStore, host.Env.StateStore, host.LastBlock().Height}, retainedBlocks)
 		return app.index, err
 	}
 }
@@ -29,7 +29,7 @@ func replaceIndex(setup seam.Setup, parts *seam.Parts, retainedBlocks int64) {
 // indexedApp tells the index of a block before any mempool lets go of its transactions, so that each is always in one of them.
 type indexedApp struct {
 	abci.Application
-	index *txindex.Index // nil while blocks are replayed at the start
+	index *fastindex.Index // nil while blocks are replayed at the start
 
 	block   *abci.RequestFinalizeBlock
 	results *abci.ResponseFinalizeBlock

@@ -14,7 +14,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
-	"example.org/changeover/node/fast/internal/mempool"
+	mempool "example.org/changeover/node/internal/mempool/pool"
 )
 
 const (

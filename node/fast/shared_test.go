@@ -19,7 +19,7 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
-	"example.org/changeover/node/fast/internal/mempool"
+	mempool "example.org/changeover/node/internal/mempool/pool"
 )
 
 // Payments are checked again only after blocks have passed them over, and here no block would ever come.

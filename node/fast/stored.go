@@ -4,18 +4,18 @@ import (
 	"context"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/failures"
 	"example.org/changeover/node/internal/seam"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/txindex"
 )
 
 // storedBlocks is what the index and the mempool read of CometBFT's stores.
 type storedBlocks struct {
-	sm.BlockStore
-	states   sm.Store
+	comet.Blocks
+	states   comet.StateStore
 	executed int64
 }
 
@@ -51,6 +51,6 @@ type history struct {
 	host seam.Host
 }
 
-func (h history) Ask(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate {
+func (h history) Ask(ctx context.Context, txs cmttypes.Txs, skipped txindex.Span) map[cmttypes.TxKey]failures.Fate {
 	return h.host.AskServers(ctx, txs, skipped)
 }

@@ -4,7 +4,7 @@ package nodetest
 
 import (
 	"example.org/changeover/node/internal/archive"
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/statesync/swarm"
 )
 
@@ -21,13 +21,13 @@ const (
 	// SwarmStatusPath is where a node tells peers what state it can serve.
 	SwarmStatusPath = swarm.PathStatus
 	// ChunkedDir is the folder of the chunked store, in a node's data.
-	ChunkedDir = disk.Chunked
+	ChunkedDir = datadir.Chunked
 	// SnapshotsDir is the folder of the SDK's snapshots there.
-	SnapshotsDir = disk.Snapshots
+	SnapshotsDir = datadir.Snapshots
 )
 
 // DropUnfinishedStores is what a node does at its start about an upgrade that it was killed in.
-var DropUnfinishedStores = disk.DropUnfinishedStores
+var DropUnfinishedStores = datadir.DropUnfinishedStores
 
 // FastSwitches returns the settings of app.toml's [changeover.fast] that turn every replacement on, or off.
 func FastSwitches(on bool) map[string]any {

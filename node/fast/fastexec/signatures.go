@@ -14,7 +14,7 @@ import (
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 	"google.golang.org/protobuf/types/known/anypb"
 
-	"example.org/changeover/node/fast/internal/signed"
+	"example.org/changeover/node/internal/mempool/signed"
 )
 
 // statelessModes are those in which what is signed depends on nothing but the transaction and its signer.

@@ -7,21 +7,21 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
-	sm "github.com/cometbft/cometbft/state"
-	cmtstore "github.com/cometbft/cometbft/store"
 	cmt "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // cometStores reads CometBFT's own databases. Its node cannot be asked for them, because it
 // replays blocks while it is still being constructed.
 type cometStores struct {
 	blockDB dbm.DB
-	blocks  *cmtstore.BlockStore // its Base and Height are stale; only what is loaded by height counts
-	states  sm.Store
+	blocks  *comet.BlockStore // its Base and Height are stale; only what is loaded by height counts
+	states  comet.StateStore
 }
 
 // lightBlock assembles a light block from what CometBFT has not pruned. state is its latest.
-func (c cometStores) lightBlock(height int64, state sm.State) (*lightBlock, error) {
+func (c cometStores) lightBlock(height int64, state comet.State) (*lightBlock, error) {
 	meta, commit := c.blocks.LoadBlockMeta(height), c.blocks.LoadBlockCommit(height)
 	if meta == nil || commit == nil {
 		return nil, errNotHeld
@@ -88,7 +88,7 @@ func (c cometStores) emissions(lowest, highest int64) ([]Emission, error) {
 //
 // A node that discards results has only that one's. If it is a later block, there will be nothing to compare by the time
 // the node reaches it, so it counts as another state now. Any send that it called cleared either stands now, or is still to be made.
-func (c cometStores) hadOtherState(height int64, appHash []byte, furthest int64, state sm.State) bool {
+func (c cometStores) hadOtherState(height int64, appHash []byte, furthest int64, state comet.State) bool {
 	former, _ := c.states.LoadFinalizeBlockResponse(height)
 	if former == nil && state.LastBlockHeight < furthest {
 		former, _ = c.states.LoadLastFinalizeBlockResponse(furthest)
@@ -98,7 +98,7 @@ func (c cometStores) hadOtherState(height int64, appHash []byte, furthest int64,
 
 // validators prefers the state, because loading a set by height replays every turn of proposers
 // since the set last changed.
-func (c cometStores) validators(height int64, state sm.State) (*cmt.ValidatorSet, error) {
+func (c cometStores) validators(height int64, state comet.State) (*cmt.ValidatorSet, error) {
 	switch height {
 	case state.LastBlockHeight:
 		return state.LastValidators, nil
@@ -117,7 +117,7 @@ func (c cometStores) validators(height int64, state sm.State) (*cmt.ValidatorSet
 func (c cometStores) dropLeftovers(archived Extent) error {
 	batch := c.blockDB.NewBatch()
 	defer batch.Close()
-	for height := cmtstore.LoadBlockStoreState(c.blockDB).Base - 1; archived.holds(height); height-- {
+	for height := comet.LoadBlockStoreState(c.blockDB).Base - 1; archived.holds(height); height-- {
 		header, commit := fmt.Appendf(nil, "%s:%d", headerRow, height), fmt.Appendf(nil, "%s:%d", commitRow, height)
 		if left, err := c.blockDB.Has(header); err != nil {
 			return err

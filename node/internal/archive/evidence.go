@@ -10,10 +10,10 @@ import (
 	dbm "github.com/cometbft/cometbft-db"
 	cmtcfg "github.com/cometbft/cometbft/config"
 	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
-	sm "github.com/cometbft/cometbft/state"
-	cmtstore "github.com/cometbft/cometbft/store"
 	cmt "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/gogoproto/proto"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // Databases wraps CometBFT's databases, so that a node can judge evidence from before it joined.
@@ -30,10 +30,10 @@ func (a *Archive) Databases(open cmtcfg.DBProvider) cmtcfg.DBProvider {
 		}
 		switch context.ID {
 		case "blockstore":
-			a.comet.blockDB, a.comet.blocks = db, cmtstore.NewBlockStore(db)
+			a.comet.blockDB, a.comet.blocks = db, comet.NewBlockStore(db)
 			return backedDB{db, a}, nil
 		case "state":
-			a.comet.states = sm.NewStore(db, sm.StoreOptions{})
+			a.comet.states = comet.NewStateStore(db, comet.StateStoreOptions{})
 			return backedDB{db, a}, a.dropUnvouched()
 		case "evidence":
 			return evidenceDB{db, a}, nil

@@ -8,8 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	sm "github.com/cometbft/cometbft/state"
 	cmt "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 
 // anchor begins a new run of light blocks at a state that the archive did not see executed. It does
 // not wait for the next block, which may carry evidence that only the archive can vouch for.
-func (k *filler) anchor(ctx context.Context, stale Extent, state sm.State) (anchored bool, err error) {
+func (k *filler) anchor(ctx context.Context, stale Extent, state comet.State) (anchored bool, err error) {
 	height := state.LastBlockHeight
 	var fetched *lightBlock
 	if k.comet.blocks.LoadBlockMeta(height) == nil {
@@ -42,7 +43,7 @@ func (k *filler) anchor(ctx context.Context, stale Extent, state sm.State) (anch
 }
 
 // fillBlocks extends the run of light blocks downwards, by one round of requests.
-func (k *filler) fillBlocks(ctx context.Context, extent Extent, state sm.State) (advanced bool, err error) {
+func (k *filler) fillBlocks(ctx context.Context, extent Extent, state comet.State) (advanced bool, err error) {
 	lowest, err := k.Header(extent.Lowest)
 	if err != nil {
 		return false, err
@@ -87,7 +88,7 @@ func (k *filler) fillBlocks(ctx context.Context, extent Extent, state sm.State) 
 
 // localAncestors finds blocks that this node has already: from before it jumped ahead, or from
 // before it kept an archive.
-func (k *filler) localAncestors(child *cmt.Header, floor int64, state sm.State) []*lightBlock {
+func (k *filler) localAncestors(child *cmt.Header, floor int64, state comet.State) []*lightBlock {
 	var blocks []*lightBlock
 	for len(blocks) < maxBlocks && child.Height > floor {
 		block, err := k.store.lightBlock(child.Height - 1)

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
-	sm "github.com/cometbft/cometbft/state"
 	cmt "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/proposers"
 )
 
@@ -32,7 +32,7 @@ type orderWatch struct {
 	ended  bool // the node is about to restart
 }
 
-func (k *filler) watchProposers(ctx context.Context, extent Extent, state sm.State) (err error) {
+func (k *filler) watchProposers(ctx context.Context, extent Extent, state comet.State) (err error) {
 	w := &k.order
 	if w.own == nil || w.height+1 < extent.Lowest {
 		*w = orderWatch{height: state.LastBlockHeight}
@@ -127,7 +127,7 @@ func (k *filler) adoptRival(block *lightBlock) error {
 }
 
 // MendProposers puts into CometBFT's state the order that the node has chosen to restart with, if there is one. It is for before CometBFT is built.
-func (a *Archive) MendProposers(states sm.Store) error {
+func (a *Archive) MendProposers(states comet.StateStore) error {
 	var mended Block
 	if err := a.store.read(mendTable.key(), &mended); err != nil {
 		return unlessNotHeld(err)
@@ -144,7 +144,7 @@ func (a *Archive) MendProposers(states sm.Store) error {
 	return a.store.apply(func(c *change) { c.delete(mendTable.key()) })
 }
 
-func (s *store) mend(state *sm.State, from *Block) error {
+func (s *store) mend(state *comet.State, from *Block) error {
 	block, err := from.unpack(s.storedSet)
 	if err != nil {
 		return err

@@ -8,7 +8,8 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
-	cmtstore "github.com/cometbft/cometbft/store"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // Record wraps the application so that each block reaches the archive's disk before the application
@@ -37,7 +38,7 @@ func (r recorder) FinalizeBlock(ctx context.Context, block *abci.RequestFinalize
 // that has just adopted the module, every other node is pruning the same ones.
 func (r recorder) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
 	res, err := r.Application.Commit(ctx, req)
-	if extent := r.archive.Extent(); err == nil && !extent.BlocksComplete && cmtstore.LoadBlockStoreState(r.archive.comet.blockDB).Base < extent.Lowest {
+	if extent := r.archive.Extent(); err == nil && !extent.BlocksComplete && comet.LoadBlockStoreState(r.archive.comet.blockDB).Base < extent.Lowest {
 		res.RetainHeight = 0
 	}
 	return res, err

@@ -7,9 +7,9 @@ import (
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
-	sm "github.com/cometbft/cometbft/state"
 	cmt "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/results"
 )
 
@@ -110,14 +110,14 @@ func (h handlers) blockchain(ctx *rpctypes.Context, lowest, highest int64) (*cor
 
 // deepBlocks is a block store with no base, which has a pruned block's header if the archive does.
 type deepBlocks struct {
-	sm.BlockStore
+	comet.Blocks
 	archive *Archive
 }
 
 func (deepBlocks) Base() int64 { return 1 }
 
 func (s deepBlocks) LoadBlockMeta(height int64) *cmt.BlockMeta {
-	if meta := s.BlockStore.LoadBlockMeta(height); meta != nil {
+	if meta := s.Blocks.LoadBlockMeta(height); meta != nil {
 		return meta
 	}
 	block, err := s.archive.store.lightBlock(height)
@@ -128,14 +128,14 @@ func (s deepBlocks) LoadBlockMeta(height int64) *cmt.BlockMeta {
 }
 
 type deepStates struct {
-	sm.Store
-	blocks  sm.BlockStore
+	comet.StateStore
+	blocks  comet.Blocks
 	archive *Archive
 }
 
 func (s deepStates) LoadValidators(height int64) (*cmt.ValidatorSet, error) {
 	if height >= s.blocks.Base() {
-		if set, err := s.Store.LoadValidators(height); err == nil {
+		if set, err := s.StateStore.LoadValidators(height); err == nil {
 			return set, nil
 		}
 	}

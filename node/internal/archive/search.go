@@ -15,15 +15,11 @@ import (
 	"github.com/cometbft/cometbft/libs/pubsub/query/syntax"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
-	sm "github.com/cometbft/cometbft/state"
-	"github.com/cometbft/cometbft/state/indexer"
-	blocknull "github.com/cometbft/cometbft/state/indexer/block/null"
-	"github.com/cometbft/cometbft/state/txindex"
-	txnull "github.com/cometbft/cometbft/state/txindex/null"
 	cmt "github.com/cometbft/cometbft/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/txindex"
 )
 
 // maxMatches bounds the memory that one search can take.
@@ -163,14 +159,14 @@ func (a *Archive) admit(ctx context.Context, q *query.Query, heightKey string) e
 
 // deepTxIndex adds the archive's transactions to the node's index, if it keeps one.
 type deepTxIndex struct {
-	txindex.TxIndexer
+	comet.TxIndexer
 	archive *Archive
 }
 
 func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
 	like, forPackets := packetsSought(q)
 	var behind error
-	switch _, disabled := x.TxIndexer.(*txnull.TxIndex); {
+	switch _, disabled := x.TxIndexer.(*comet.NullTxIndexer); {
 	case disabled && !forPackets:
 		return nil, errNoIndex
 	case !forPackets:
@@ -259,13 +255,13 @@ func (x deepTxIndex) resultAt(at place, found map[PacketID]bool) (*abci.TxResult
 
 // deepBlockIndex does the same for packets that a block sent outside its transactions.
 type deepBlockIndex struct {
-	indexer.BlockIndexer
+	comet.BlockIndexer
 	archive *Archive
 }
 
 func (x deepBlockIndex) Search(ctx context.Context, q *query.Query) (heights []int64, err error) {
 	like, forPackets := packetsSought(q)
-	if _, disabled := x.BlockIndexer.(*blocknull.BlockerIndexer); !disabled {
+	if _, disabled := x.BlockIndexer.(*comet.NullBlockIndexer); !disabled {
 		if heights, err = x.BlockIndexer.Search(ctx, q); err != nil || !forPackets {
 			return heights, err
 		}
@@ -287,16 +283,16 @@ func (x deepBlockIndex) Search(ctx context.Context, q *query.Query) (heights []i
 func (h handlers) blockSearch(ctx *rpctypes.Context, q string, page, perPage *int, order string) (*coretypes.ResultBlockSearch, error) {
 	env := *h.deep
 	env.BlockStore = hollowBlocks{h.deep.BlockStore, h.archive}
-	return txsearch.WholePages(&env, h.stock.BlockStore)(ctx, q, page, perPage, order)
+	return txindex.WholePages(&env, h.stock.BlockStore)(ctx, q, page, perPage, order)
 }
 
 type hollowBlocks struct {
-	sm.BlockStore
+	comet.Blocks
 	archive *Archive
 }
 
 func (s hollowBlocks) LoadBlock(height int64) *cmt.Block {
-	if block := s.BlockStore.LoadBlock(height); block != nil {
+	if block := s.Blocks.LoadBlock(height); block != nil {
 		return block
 	}
 	packets, _ := s.archive.store.packetsAt(place{height, outsideTxs})

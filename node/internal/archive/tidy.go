@@ -5,15 +5,16 @@ import (
 	"errors"
 	"slices"
 
-	sm "github.com/cometbft/cometbft/state"
 	cmt "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // tidyBatch bounds how many rows of a kind one change removes, so that recording never waits long.
 const tidyBatch = 1024
 
 // tidy removes what has left the window, and the events of sends that have been cleared.
-func (a *Archive) tidy(ctx context.Context, state sm.State) error {
+func (a *Archive) tidy(ctx context.Context, state comet.State) error {
 	window, err := a.window(ctx, state)
 	if err != nil {
 		return err

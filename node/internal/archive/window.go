@@ -4,8 +4,9 @@ import (
 	"context"
 	"time"
 
-	sm "github.com/cometbft/cometbft/state"
 	cmt "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // A window is the stretch of history that still matters. No light client may trust a header for
@@ -18,7 +19,7 @@ type window struct {
 	age       time.Duration
 }
 
-func (a *Archive) window(ctx context.Context, state sm.State) (window, error) {
+func (a *Archive) window(ctx context.Context, state comet.State) (window, error) {
 	unbonding, err := a.ledger.UnbondingPeriod(ctx)
 	evidence := state.ConsensusParams.Evidence
 	return window{

@@ -47,7 +47,7 @@ func (r *Reactor) askAgain(gone p2p.Peer) {
 	pause := func() { time.Sleep(10*time.Millisecond + rand.N(40*time.Millisecond)) }
 	pause()
 	if !r.Switch.Peers().Has(gone.ID()) {
-		r.Reactor.RemovePeer(gone, nil) // after a false block, two peers go at once
+		r.BlockSyncReactor.RemovePeer(gone, nil) // after a false block, two peers go at once
 	}
 	pause()
 	r.mu.Lock()
@@ -56,7 +56,7 @@ func (r *Reactor) askAgain(gone p2p.Peer) {
 	for height, senders := range wasted {
 		for _, id := range senders {
 			if peer := r.Switch.Peers().Get(id); peer != nil {
-				r.Reactor.Receive(p2p.Envelope{Src: peer, Message: &blocksyncproto.NoBlockResponse{Height: height}})
+				r.BlockSyncReactor.Receive(p2p.Envelope{Src: peer, Message: &blocksyncproto.NoBlockResponse{Height: height}})
 			}
 		}
 	}

@@ -80,7 +80,7 @@ func (r *Reactor) steerBlockSync(v View) {
 	for peer, state := range r.peers {
 		if state.dismissed && state.told == (Report{}) {
 			// Block sync may have missed the news, if the other peer that it had asked for a block went at the same time.
-			r.Reactor.RemovePeer(peer, nil)
+			r.BlockSyncReactor.RemovePeer(peer, nil)
 		}
 		if !stuck && state.delivered && (state.report.Listed || !r.sync.listedServe) && v.mayTell(state.report, needed) {
 			r.admit(peer, state)
@@ -93,9 +93,9 @@ func (r *Reactor) steerBlockSync(v View) {
 	}
 	if !needed && r.sync.finisher == nil && anyone != nil {
 		r.sync.finisher = finisher{anyone}
-		r.Reactor.Receive(p2p.Envelope{Src: r.sync.finisher, Message: &blocksyncproto.StatusResponse{}})
+		r.BlockSyncReactor.Receive(p2p.Envelope{Src: r.sync.finisher, Message: &blocksyncproto.StatusResponse{}})
 	} else if needed && r.sync.finisher != nil {
-		r.Reactor.RemovePeer(r.sync.finisher, nil)
+		r.BlockSyncReactor.RemovePeer(r.sync.finisher, nil)
 		r.sync.finisher = nil
 	}
 	r.sync.measure(v)
@@ -106,14 +106,14 @@ func (r *Reactor) admit(peer p2p.Peer, state *peerState) {
 		if state.told = claim; state.early == nil {
 			state.early = map[int64]p2p.Envelope{}
 		}
-		r.Reactor.Receive(p2p.Envelope{Src: peer, Message: &blocksyncproto.StatusResponse{Base: claim.Base, Height: claim.Height}})
+		r.BlockSyncReactor.Receive(p2p.Envelope{Src: peer, Message: &blocksyncproto.StatusResponse{Base: claim.Base, Height: claim.Height}})
 	}
 }
 
 func (r *Reactor) dismiss(peer p2p.Peer, state *peerState) {
 	if state.told != (Report{}) {
 		state.admission = admission{dismissed: true}
-		r.Reactor.RemovePeer(peer, nil)
+		r.BlockSyncReactor.RemovePeer(peer, nil)
 		go r.askAgain(peer)
 	}
 }

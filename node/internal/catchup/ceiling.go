@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
-	sm "github.com/cometbft/cometbft/state"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/lastblock"
 )
@@ -28,7 +28,7 @@ type outlook struct {
 	last bool // it is a set's last
 }
 
-func outlookOf(state sm.State) outlook {
+func outlookOf(state comet.State) outlook {
 	return outlook{max(state.LastBlockHeight+1, state.InitialHeight), lastblock.IsLast(state.Validators, state.NextValidators)}
 }
 
@@ -46,7 +46,7 @@ func (r *Reactor) takeBlock(e p2p.Envelope, height int64) {
 	r.answering.Lock()
 	defer r.answering.Unlock()
 	if r.noteAnswer(e, height) {
-		r.Reactor.Receive(e)
+		r.BlockSyncReactor.Receive(e)
 	}
 }
 

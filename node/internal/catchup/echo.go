@@ -3,10 +3,11 @@ package catchup
 import (
 	"time"
 
-	"github.com/cometbft/cometbft/blocksync"
 	"github.com/cometbft/cometbft/p2p"
 	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // A slow clock hides a slow link, but a round trip is timed on the node's steady clock alone. Peers' reports do not
@@ -54,7 +55,7 @@ func (e echoing) due(v View) bool {
 func (r *Reactor) askForEchoes(v View) {
 	question := &blocksyncproto.BlockRequest{Height: echoBase + int64(time.Since(r.echoes.began))}
 	for peer, state := range r.peers {
-		if state.echo.due(v) && peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: question}) {
+		if state.echo.due(v) && peer.TrySend(p2p.Envelope{ChannelID: comet.BlockSyncChannel, Message: question}) {
 			state.echo.sent = v.Now
 		}
 	}
@@ -88,7 +89,7 @@ func (r *Reactor) answerEcho(peer p2p.Peer, height int64) {
 		block.Data.Txs = [][]byte{e.told}
 	}
 	r.mu.Unlock()
-	peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: &blocksyncproto.BlockResponse{Block: block}})
+	peer.TrySend(p2p.Envelope{ChannelID: comet.BlockSyncChannel, Message: &blocksyncproto.BlockResponse{Block: block}})
 }
 
 // noteEcho takes any one peer's word, so that no stranger can keep a node waiting. A stock peer's answer has no block.

@@ -8,14 +8,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cometbft/cometbft/blocksync"
-	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 )
 
@@ -73,7 +72,7 @@ func (r *Reactor) suppliers() (suppliers []supplier) {
 	defer r.mu.Unlock()
 	for peer, state := range r.peers {
 		if claim := state.report; claim.Listed {
-			if live, ok := peer.Get(cmttypes.PeerStateKey).(*consensus.PeerState); ok { // which is newer than any report
+			if live, ok := peer.Get(cmttypes.PeerStateKey).(*comet.PeerState); ok { // which is newer than any report
 				claim.Height = max(claim.Height, live.GetHeight()-1)
 			}
 			suppliers = append(suppliers, supplier{claim, peer, state})
@@ -114,7 +113,7 @@ func (f *feeder) order(v View, suppliers []supplier) (busy bool) {
 			s := holders[rand.N(len(holders))]
 			s.state.supplies.Store(true)
 			f.orders[height] = &order{from: s.peer, moved: v.Now}
-			s.peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: &blocksyncproto.BlockRequest{Height: height}})
+			s.peer.TrySend(p2p.Envelope{ChannelID: comet.BlockSyncChannel, Message: &blocksyncproto.BlockRequest{Height: height}})
 		}
 	}
 	return true
@@ -166,7 +165,7 @@ func votesOf(commit *cmttypes.ExtendedCommit, from p2p.Peer) (votes []p2p.Envelo
 	for i, signature := range commit.ExtendedSignatures {
 		if signature.BlockIDFlag == cmttypes.BlockIDFlagCommit {
 			vote := commit.GetExtendedVote(int32(i)).ToProto()
-			votes = append(votes, p2p.Envelope{ChannelID: consensus.VoteChannel, Src: from, Message: &consensusproto.Vote{Vote: vote}})
+			votes = append(votes, p2p.Envelope{ChannelID: comet.VoteChannel, Src: from, Message: &consensusproto.Vote{Vote: vote}})
 		}
 	}
 	return votes
@@ -185,7 +184,7 @@ func partsOf(block *cmtproto.Block, commit *cmttypes.ExtendedCommit, from p2p.Pe
 			return nil
 		}
 		message := &consensusproto.BlockPart{Height: commit.Height, Round: commit.Round, Part: *part}
-		parts = append(parts, p2p.Envelope{ChannelID: consensus.DataChannel, Src: from, Message: message})
+		parts = append(parts, p2p.Envelope{ChannelID: comet.DataChannel, Src: from, Message: message})
 	}
 	return parts
 }

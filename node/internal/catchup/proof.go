@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cometbft/cometbft/blocksync"
 	"github.com/cometbft/cometbft/light"
 	"github.com/cometbft/cometbft/p2p"
 	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 const (
@@ -33,7 +33,7 @@ const (
 
 // provenBy returns the height that a commit shows the chain to have reached. The node knows who signs the next two
 // blocks. Beyond those, a third of its set includes someone honest, who votes only once the block before is decided.
-func provenBy(state sm.State, commit *cmttypes.Commit) (int64, error) {
+func provenBy(state comet.State, commit *cmttypes.Commit) (int64, error) {
 	switch next := max(state.LastBlockHeight+1, state.InitialHeight); commit.Height {
 	case next:
 		return next, state.Validators.VerifyCommitLight(state.ChainID, commit.BlockID, next, commit)
@@ -212,7 +212,7 @@ func (p *peerState) send(v View, peer p2p.Peer) {
 }
 
 func (p *peerState) ask(v View, peer p2p.Peer, height int64) {
-	if p.sent, p.tried = v.Now, true; peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: &blocksyncproto.BlockRequest{Height: height}}) {
+	if p.sent, p.tried = v.Now, true; peer.TrySend(p2p.Envelope{ChannelID: comet.BlockSyncChannel, Message: &blocksyncproto.BlockRequest{Height: height}}) {
 		p.open = height
 	}
 }
@@ -255,7 +255,7 @@ func (r *Reactor) FilterMsgBytes(channel byte, peer p2p.Peer, message []byte) er
 	expected := state != nil && (state.open != 0 || state.told != Report{} || state.dismissed || state.supplies.Load())
 	r.mu.Unlock()
 	if !expected {
-		return r.Reactor.FilterMsgBytes(channel, peer, message)
+		return r.BlockSyncReactor.FilterMsgBytes(channel, peer, message)
 	}
 	var counts blocksyncproto.SigCountMessage
 	if err := counts.Unmarshal(message); err != nil {

@@ -7,12 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cometbft/cometbft/blocksync"
 	"github.com/cometbft/cometbft/p2p"
 	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 )
 
@@ -23,10 +22,10 @@ const round = 100 * time.Millisecond
 // asking peers for their heights after block sync has finished, has them prove those heights (proof.go), and
 // tells block sync only of those who have (blocksync.go), and keeps it from getting past the hold (ceiling.go). Stock nodes answer too.
 type Reactor struct {
-	*blocksync.Reactor
+	*comet.BlockSyncReactor
 
 	height func() int64
-	states sm.Store
+	states comet.StateStore
 	listed func(p2p.ID) bool
 
 	// answering has block sync take the copies of a block in the order in which answers notes them. It is taken before mu.
@@ -69,9 +68,9 @@ type peerState struct {
 
 // NewReactor wraps a node's block sync reactor. height returns that of its last block, and
 // listed whether the operator has named a peer. Block sync makes no progress without [Reactor.Run].
-func NewReactor(inner *blocksync.Reactor, height func() int64, states sm.Store, listed func(p2p.ID) bool) *Reactor {
+func NewReactor(inner *comet.BlockSyncReactor, height func() int64, states comet.StateStore, listed func(p2p.ID) bool) *Reactor {
 	return &Reactor{
-		Reactor: inner, height: height, states: states, listed: listed, echoes: echoes{began: time.Now()},
+		BlockSyncReactor: inner, height: height, states: states, listed: listed, echoes: echoes{began: time.Now()},
 		peers: map[p2p.Peer]*peerState{}, answers: answers{}, cameEarly: make(chan struct{}, 1), feeder: feeder{orders: map[int64]*order{}},
 	}
 }
@@ -108,19 +107,19 @@ func (r *Reactor) Run(ctx context.Context, view func() View) {
 
 // InitPeer counts the connection as the first question, since a peer reports as soon as it is made.
 func (r *Reactor) InitPeer(peer p2p.Peer) p2p.Peer {
-	if info, ok := peer.NodeInfo().(p2p.DefaultNodeInfo); ok && info.HasChannel(blocksync.BlocksyncChannel) {
+	if info, ok := peer.NodeInfo().(p2p.DefaultNodeInfo); ok && info.HasChannel(comet.BlockSyncChannel) {
 		r.mu.Lock()
 		r.peers[peer] = &peerState{asked: time.Now(), probe: probe{sent: time.Now(), reach: farthest}}
 		r.mu.Unlock()
 	}
-	return r.Reactor.InitPeer(peer)
+	return r.BlockSyncReactor.InitPeer(peer)
 }
 
 // RemovePeer forgets the peer's report.
 func (r *Reactor) RemovePeer(peer p2p.Peer, reason any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if _, invalid := reason.(blocksync.ErrReactorValidation); invalid {
+	if _, invalid := reason.(comet.ErrInvalidBlock); invalid {
 		r.rejected.after = r.height()
 	}
 	if state := r.peers[peer]; state != nil {
@@ -133,7 +132,7 @@ func (r *Reactor) RemovePeer(peer p2p.Peer, reason any) {
 func (r *Reactor) Receive(e p2p.Envelope) {
 	switch message := e.Message.(type) {
 	case *blocksyncproto.StatusResponse:
-		if blocksync.ValidateMsg(message) == nil {
+		if comet.ValidateBlockSyncMessage(message) == nil {
 			r.noteReport(e.Src, message)
 			return
 		}
@@ -164,7 +163,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 			return
 		}
 	}
-	r.Reactor.Receive(e)
+	r.BlockSyncReactor.Receive(e)
 }
 
 func (r *Reactor) noteReport(peer p2p.Peer, status *blocksyncproto.StatusResponse) {
@@ -211,7 +210,7 @@ func (r *Reactor) Poll() {
 		if state.asked.IsZero() {
 			state.asked = time.Now()
 		}
-		peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: &blocksyncproto.StatusRequest{}})
+		peer.TrySend(p2p.Envelope{ChannelID: comet.BlockSyncChannel, Message: &blocksyncproto.StatusRequest{}})
 	}
 }
 

@@ -8,13 +8,14 @@ import (
 
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // Refutes returns how a header, if it follows the node's last block, disagrees with what the node made of that block.
 // It proves nothing unless the header is signed.
-func Refutes(header *cmttypes.Header, state sm.State) error {
+func Refutes(header *cmttypes.Header, state comet.State) error {
 	if state.LastBlockHeight == 0 || header.Height != state.LastBlockHeight+1 || !header.LastBlockID.Equals(state.LastBlockID) {
 		return nil
 	}
@@ -86,7 +87,7 @@ func (r *Reactor) isListed(peer p2p.Peer) bool {
 }
 
 // Refutation returns a header that peers have sent, if it refutes the state and over two-thirds of that state's validators have signed it.
-func (r *Reactor) Refutation(state sm.State) *cmttypes.Header {
+func (r *Reactor) Refutation(state comet.State) *cmttypes.Header {
 	for _, heard := range []*overheard{&r.fromListed, &r.fromStrangers} {
 		header, err := cmttypes.HeaderFromProto(heard.header.Load())
 		if err != nil || Refutes(&header, state) == nil {

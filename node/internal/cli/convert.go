@@ -22,7 +22,7 @@ import (
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/tree"
 	"example.org/changeover/internal/volume"
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
 )
 
 // ConvertStore returns the command convert-store. options reads those of the chunked store from app.toml.
@@ -48,12 +48,12 @@ so the command can be interrupted at any point, and run again.`,
 }
 
 func convertStore(ctx context.Context, serverCtx *server.Context, options tree.Options, out io.Writer) (err error) {
-	data := disk.InHome(serverCtx.Config, func(error) {}) // the read that met the damage fails too
+	data := datadir.InHome(serverCtx.Config, func(error) {}) // the read that met the damage fails too
 	if !data.Has("application.db") {
 		return fmt.Errorf("%s has no state in stock IAVL: name the --home of a node that has, and is stopped", data.Path())
 	}
 	defer data.Close()
-	if err := LockAndCheck(serverCtx, data, disk.Application); err != nil {
+	if err := LockAndCheck(serverCtx, data, datadir.Application); err != nil {
 		return err
 	}
 	db, err := data.AppDB(server.GetAppDBBackend(serverCtx.Viper))
@@ -83,13 +83,13 @@ func convertStore(ctx context.Context, serverCtx *server.Context, options tree.O
 		return err
 	}
 	fmt.Fprintf(out, "Height %d, app hash %X, is in %s, and app.toml says so.\nOnce the node has run on it, stop it and remove %s.\n",
-		stock.Version, stock.Hash, data.Path(disk.Chunked), data.Path("application.db"))
+		stock.Version, stock.Hash, data.Path(datadir.Chunked), data.Path("application.db"))
 	return nil
 }
 
 // openToConvert sets aside the work of a run that ended before it changed app.toml, if the node has since gone further on stock IAVL.
-func openToConvert(data *disk.Data, stock *multistore.Stock, options tree.Options) (*multistore.Store, error) {
-	chunked, err := multistore.Open(data.Path(disk.Chunked), options)
+func openToConvert(data *datadir.Data, stock *multistore.Stock, options tree.Options) (*multistore.Store, error) {
+	chunked, err := multistore.Open(data.Path(datadir.Chunked), options)
 	if err != nil || chunked.LatestVersion() == 0 || chunked.LatestVersion() >= stock.Version {
 		return chunked, err
 	}
@@ -99,7 +99,7 @@ func openToConvert(data *disk.Data, stock *multistore.Stock, options tree.Option
 	if err := data.SetStoreAside(); err != nil {
 		return nil, err
 	}
-	return multistore.Open(data.Path(disk.Chunked), options)
+	return multistore.Open(data.Path(datadir.Chunked), options)
 }
 
 func checkSpaceToConvert(stock *multistore.Stock, dir string) error {

@@ -7,9 +7,10 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	cmtevidence "github.com/cometbft/cometbft/evidence"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 	gogotypes "github.com/cosmos/gogoproto/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // keptKey is there if the database has been written only through this package since it was last checked in full.
@@ -67,7 +68,7 @@ func (p *poolDB) forgetAbove(batch dbm.Batch, height int64) error {
 }
 
 // recall records the evidence of the blocks down to lowest, as far as it has not expired.
-func (p *poolDB) recall(batch dbm.Batch, state sm.State, lowest int64) error {
+func (p *poolDB) recall(batch dbm.Batch, state comet.State, lowest int64) error {
 	blocks := p.blocks()
 	for height := state.LastBlockHeight; height >= max(lowest, blocks.Base(), 1); height-- {
 		meta := blocks.LoadBlockMeta(height)

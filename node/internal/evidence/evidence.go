@@ -20,9 +20,9 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/libs/log"
-	sm "github.com/cometbft/cometbft/state"
-	cmtstore "github.com/cometbft/cometbft/store"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // The pool's keys are one of these bytes, the height of the offence, and the evidence's hash.
@@ -48,7 +48,7 @@ func offenceOf(kind byte, key []byte) (height int64, ok bool) {
 type poolDB struct {
 	dbm.DB
 	blockDB dbm.DB
-	states  sm.Store
+	states  comet.StateStore
 	log     log.Logger
 
 	mu sync.Mutex
@@ -68,7 +68,7 @@ func Wrap(app abci.Application, open cmtconfig.DBProvider, logger log.Logger) (a
 		case "blockstore":
 			pool.blockDB = db
 		case "state":
-			pool.states = sm.NewStore(db, sm.StoreOptions{})
+			pool.states = comet.NewStateStore(db, comet.StateStoreOptions{})
 		case "evidence": // CometBFT opens it once it has replayed blocks, and before it reads anything from it.
 			pool.DB = db
 			return pool, pool.reconcile()
@@ -78,4 +78,4 @@ func Wrap(app abci.Application, open cmtconfig.DBProvider, logger log.Logger) (a
 }
 
 // blocks returns the block store as it now is. Each one keeps its own idea of the height.
-func (p *poolDB) blocks() *cmtstore.BlockStore { return cmtstore.NewBlockStore(p.blockDB) }
+func (p *poolDB) blocks() *comet.BlockStore { return comet.NewBlockStore(p.blockDB) }

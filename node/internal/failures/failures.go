@@ -14,7 +14,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/statesync/swarm"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/txindex"
 )
 
 // kept bounds each of the two generations of a [Record].
@@ -38,7 +38,7 @@ func By(peer p2p.Peer) Sighting {
 }
 
 // Search looks a transaction up in the node's index, and says which blocks it has searched.
-type Search func(ctx context.Context, hash []byte) (*abci.TxResult, txsearch.Span, error)
+type Search func(ctx context.Context, hash []byte) (*abci.TxResult, txindex.Span, error)
 
 // Record is safe for concurrent use.
 type Record struct {
@@ -104,5 +104,5 @@ func (r *Record) MayBeAfter(seen Sighting, key cmttypes.TxKey, index Search) boo
 	if found != nil { // the index gives the first failure, which hides any later one
 		return found.Height > seen.Height || seen.Repeated
 	}
-	return seen.Repeated && (err != nil || !covers(searched, txsearch.Span{First: seen.Height + 1, Last: since}))
+	return seen.Repeated && (err != nil || !covers(searched, txindex.Span{First: seen.Height + 1, Last: since}))
 }

@@ -9,7 +9,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/txindex"
 )
 
 func numbered(number int) cmttypes.TxKey { return cmttypes.Tx(fmt.Append(nil, number)).Key() }
@@ -46,12 +46,12 @@ func TestTheIndexSpeaksOnlyForTheBlocksThatItHasSearched(t *testing.T) {
 		"all that the peer lacks":   {first: 6, last: 10},
 		"not the first":             {first: 7, last: 10, ours: true},
 		"not the last":              {first: 1, last: 9, ours: true},
-		"filling":                   {first: 1, last: 10, err: txsearch.ErrFilling, ours: true},
+		"filling":                   {first: 1, last: 10, err: txindex.ErrFilling, ours: true},
 		"failed since":              {found: &abci.TxResult{Height: 6}, ours: true, stock: true},
 		"failed, and perhaps again": {found: &abci.TxResult{Height: 5}, first: 1, last: 10, ours: true},
 	} {
-		search := func(context.Context, []byte) (*abci.TxResult, txsearch.Span, error) {
-			return index.found, txsearch.Span{First: index.first, Last: index.last}, index.err
+		search := func(context.Context, []byte) (*abci.TxResult, txindex.Span, error) {
+			return index.found, txindex.Span{First: index.first, Last: index.last}, index.err
 		}
 		require.Equal(t, index.ours, r.MayBeAfter(Sighting{5, true}, numbered(1), search), name)
 		require.Equal(t, index.stock, r.MayBeAfter(Sighting{5, false}, numbered(1), search), name)
@@ -59,7 +59,7 @@ func TestTheIndexSpeaksOnlyForTheBlocksThatItHasSearched(t *testing.T) {
 }
 
 func TestAServersDenialCountsOnlyIfItHasSearchedTheSkippedBlocks(t *testing.T) {
-	tx, skipped := cmttypes.Tx("payment"), txsearch.Span{First: 5, Last: 9}
+	tx, skipped := cmttypes.Tx("payment"), txindex.Span{First: 5, Last: 9}
 	bare := fmt.Sprintf("RPC error -32603 - Internal error: tx (%X) not found", tx.Hash())
 	for answer, fate := range map[string]Fate{
 		bare:                                 LeftWaiting,
@@ -72,5 +72,5 @@ func TestAServersDenialCountsOnlyIfItHasSearchedTheSkippedBlocks(t *testing.T) {
 	} {
 		require.Equal(t, fate, fateIn(answer, tx, skipped, skipped), answer)
 	}
-	require.Equal(t, Unknown, fateIn(bare, tx, txsearch.Span{First: 6, Last: 20}, skipped))
+	require.Equal(t, Unknown, fateIn(bare, tx, txindex.Span{First: 6, Last: 20}, skipped))
 }

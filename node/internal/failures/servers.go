@@ -20,7 +20,7 @@ import (
 
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/txindex"
 )
 
 const (
@@ -66,7 +66,7 @@ type witness struct {
 }
 
 // Ask returns the fates that a block proves, or that more servers speak for than against, leaving out those that a block refutes.
-func (s Servers) Ask(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]Fate {
+func (s Servers) Ask(ctx context.Context, txs cmttypes.Txs, skipped txindex.Span) map[cmttypes.TxKey]Fate {
 	var witnesses []witness
 	for _, address := range slices.Compact(slices.Sorted(slices.Values(s.Addresses))) { // config.toml must name a lone server twice
 		if server, err := admit.Dial(address); err == nil && len(txs) > 0 {
@@ -90,7 +90,7 @@ func (s Servers) Ask(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Spa
 
 // hear returns once most of the servers say that each transaction was left waiting, or none has more to say.
 // No number of words for "included" ends it, since that drops a yes, and a liar is always the quickest.
-func (s Servers) hear(ctx context.Context, witnesses []witness, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]tally {
+func (s Servers) hear(ctx context.Context, witnesses []witness, txs cmttypes.Txs, skipped txindex.Span) map[cmttypes.TxKey]tally {
 	ctx, done := context.WithTimeout(ctx, askAtMostFor)
 	defer done()
 	var mu sync.Mutex
@@ -130,11 +130,11 @@ func (s Servers) hear(ctx context.Context, witnesses []witness, txs cmttypes.Txs
 }
 
 // question notes each fate that a server speaks for, with the block that it gives for an included one, or 0.
-func (s Servers) question(ctx context.Context, w witness, txs cmttypes.Txs, skipped txsearch.Span, note func(cmttypes.Tx, Fate, int64)) {
-	var held txsearch.Span
+func (s Servers) question(ctx context.Context, w witness, txs cmttypes.Txs, skipped txindex.Span, note func(cmttypes.Tx, Fate, int64)) {
+	var held txindex.Span
 	if status, err := w.Status(ctx); err == nil {
 		// Its last block may not be indexed yet.
-		held = txsearch.Span{First: status.SyncInfo.EarliestBlockHeight, Last: status.SyncInfo.LatestBlockHeight - 1}
+		held = txindex.Span{First: status.SyncInfo.EarliestBlockHeight, Last: status.SyncInfo.LatestBlockHeight - 1}
 	}
 	var questions errgroup.Group
 	questions.SetLimit(askedAtOnce)
@@ -146,7 +146,7 @@ func (s Servers) question(ctx context.Context, w witness, txs cmttypes.Txs, skip
 			}
 			if err == nil {
 				// A server that has only been told the hash cannot give the bytes. An earlier failure hides any later one, and the node reads later blocks itself.
-				if bytes.Equal(found.Tx, tx) && covers(skipped, txsearch.Span{First: found.Height, Last: found.Height}) {
+				if bytes.Equal(found.Tx, tx) && covers(skipped, txindex.Span{First: found.Height, Last: found.Height}) {
 					note(tx, Included, found.Height)
 				}
 			} else if fate := fateIn(err.Error(), tx, held, skipped); fate == LeftWaiting || fate == Included && s.MayHaveRun(tx) {
@@ -244,16 +244,16 @@ var (
 )
 
 // fateIn reads a server's error. A stock one does not say where it has searched, so that is taken to be the blocks that it holds.
-func fateIn(answer string, tx cmttypes.Tx, held, skipped txsearch.Span) Fate {
+func fateIn(answer string, tx cmttypes.Tx, held, skipped txindex.Span) Fate {
 	height := func(digits string) int64 {
 		number, _ := strconv.ParseInt(digits, 10, 64)
 		return number
 	}
-	var searched txsearch.Span
+	var searched txindex.Span
 	if match := perhapsARepeat.FindStringSubmatch(answer); match != nil && height(match[1]) >= skipped.First {
 		return Included
 	} else if match := notFound.FindStringSubmatch(answer); match != nil {
-		searched = txsearch.Span{First: height(match[1]), Last: height(match[2])}
+		searched = txindex.Span{First: height(match[1]), Last: height(match[2])}
 	} else if strings.HasSuffix(answer, fmt.Sprintf("tx (%X) not found", tx.Hash())) {
 		searched = held
 	}
@@ -263,7 +263,7 @@ func fateIn(answer string, tx cmttypes.Tx, held, skipped txsearch.Span) Fate {
 	return Unknown
 }
 
-func covers(a, b txsearch.Span) bool { return a.First <= b.First && b.Last <= a.Last }
+func covers(a, b txindex.Span) bool { return a.First <= b.First && b.Last <= a.Last }
 
 // Fingerprint ends an error that withholds a failure. It shows that the server has the transaction's bytes, and does not give them away.
 func Fingerprint(tx []byte) string {

@@ -16,7 +16,7 @@ import (
 
 	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/failures"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/txindex"
 )
 
 var payment = cmttypes.Tx("payment")
@@ -71,7 +71,7 @@ func fateBy(t *testing.T, truth *cmttypes.Block, servers ...server) failures.Fat
 		asked.Addresses = append(asked.Addresses, s.start(t))
 	}
 	asked.Addresses = append(asked.Addresses, asked.Addresses[0]) // which gives it no second voice
-	return asked.Ask(t.Context(), cmttypes.Txs{payment}, txsearch.Span{First: 5, Last: 7})[payment.Key()]
+	return asked.Ask(t.Context(), cmttypes.Txs{payment}, txindex.Span{First: 5, Last: 7})[payment.Key()]
 }
 
 var (

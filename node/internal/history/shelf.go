@@ -9,12 +9,11 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/libs/log"
-	sm "github.com/cometbft/cometbft/state"
-	cmtstore "github.com/cometbft/cometbft/store"
 	cmttypes "github.com/cometbft/cometbft/types"
 	appdb "github.com/cosmos/cosmos-db"
 
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/datadir"
 )
 
 // Shelf is the databases that a node had before it fetched a newer state. Each such time
@@ -23,7 +22,7 @@ type Shelf struct {
 	// Header gives one that is known to be the chain's, or nil. It must be set before anything is served.
 	Header func(height int64) *cmttypes.Header
 
-	data *disk.Data
+	data *datadir.Data
 	keep Retention
 	log  log.Logger
 
@@ -36,22 +35,22 @@ type folder struct {
 	height int64
 	empty  bool // of blocks and of states, as a node leaves it that joins for the first time
 	dbs    []dbm.DB
-	blocks *cmtstore.BlockStore // nil if it is damaged: the files are kept all the same
-	states sm.Store
+	blocks *comet.BlockStore // nil if it is damaged: the files are kept all the same
+	states comet.StateStore
 }
 
 // Entries are those of the data directory that may hold what is to be kept.
 func (r Retention) Entries() []string {
 	if r.Versions.Long() {
-		return []string{disk.Blocks, disk.Results, disk.Application, disk.Chunked}
+		return []string{datadir.Blocks, datadir.Results, datadir.Application, datadir.Chunked}
 	}
-	return []string{disk.Blocks, disk.Results}
+	return []string{datadir.Blocks, datadir.Results}
 }
 
 // Open shelves what the node has set aside, and opens the shelf. height is no lower than any that the node has had.
-func Open(data *disk.Data, backend dbm.BackendType, appBackend appdb.BackendType, keep Retention, height int64, logger log.Logger) (*Shelf, error) {
-	err := disk.ErrShelfTaken // as it is if the node is mended twice below one anchor
-	for ; errors.Is(err, disk.ErrShelfTaken); height++ {
+func Open(data *datadir.Data, backend dbm.BackendType, appBackend appdb.BackendType, keep Retention, height int64, logger log.Logger) (*Shelf, error) {
+	err := datadir.ErrShelfTaken // as it is if the node is mended twice below one anchor
+	for ; errors.Is(err, datadir.ErrShelfTaken); height++ {
 		err = data.Shelve(strconv.FormatInt(height, 10), keep.Entries())
 	}
 	if err != nil {
@@ -68,7 +67,7 @@ func Open(data *disk.Data, backend dbm.BackendType, appBackend appdb.BackendType
 			continue // the operator's own
 		}
 		if err := f.open(data, backend); err != nil {
-			logger.Error("Keeping former data that cannot all be served", "folder", data.Path(disk.History, name), "err", err)
+			logger.Error("Keeping former data that cannot all be served", "folder", data.Path(datadir.History, name), "err", err)
 		}
 		f.empty = f.blocks != nil && f.blocks.Height() == 0 && !data.ShelfHasState(name, appBackend)
 		s.folders = append(s.folders, f)
@@ -76,28 +75,28 @@ func Open(data *disk.Data, backend dbm.BackendType, appBackend appdb.BackendType
 	return s, nil
 }
 
-func (f *folder) open(data *disk.Data, backend dbm.BackendType) (err error) {
+func (f *folder) open(data *datadir.Data, backend dbm.BackendType) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // it is how CometBFT's stores report a failed read
 			err = fmt.Errorf("%v", cause)
 		}
 	}()
-	blockDB, err := f.openDB(data.Path(disk.History, f.name, disk.Blocks), backend)
+	blockDB, err := f.openDB(data.Path(datadir.History, f.name, datadir.Blocks), backend)
 	if err != nil {
 		return err
 	}
-	f.blocks = cmtstore.NewBlockStore(blockDB)
+	f.blocks = comet.NewBlockStore(blockDB)
 	f.height = max(f.height, f.blocks.Height())
-	stateDB, err := f.openDB(data.Path(disk.History, f.name, disk.Results), backend)
+	stateDB, err := f.openDB(data.Path(datadir.History, f.name, datadir.Results), backend)
 	if err != nil {
 		stateDB = dbm.NewMemDB() // the blocks are served without their results
 	}
-	f.states = sm.NewStore(stateDB, sm.StoreOptions{})
+	f.states = comet.NewStateStore(stateDB, comet.StateStoreOptions{})
 	return err
 }
 
 func (f *folder) openDB(path string, backend dbm.BackendType) (dbm.DB, error) {
-	db, err := disk.OpenShelved(path, backend)
+	db, err := datadir.OpenShelved(path, backend)
 	if err == nil {
 		f.dbs = append(f.dbs, db)
 	}
@@ -134,7 +133,7 @@ func (s *Shelf) Prune(live Span, first int64, hasState func(height int64) bool) 
 		}
 		f.close()
 		if err := s.data.DropShelf(f.name); err != nil {
-			s.log.Error("Cannot delete former data", "folder", s.data.Path(disk.History, f.name), "err", err)
+			s.log.Error("Cannot delete former data", "folder", s.data.Path(datadir.History, f.name), "err", err)
 		}
 		return true
 	})

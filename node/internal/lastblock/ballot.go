@@ -4,11 +4,11 @@ import (
 	"errors"
 	"time"
 
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // ownVoteTime is how long after its step the node's own precommit may take to be counted: it is first written to disk.
@@ -32,7 +32,7 @@ type sentVote struct {
 	sent p2p.Envelope
 }
 
-func newBallot(chain sm.State, round, self int32) *ballot {
+func newBallot(chain comet.State, round, self int32) *ballot {
 	height, newVotes := nextHeight(chain), cmttypes.NewVoteSet
 	if chain.ConsensusParams.ABCI.VoteExtensionsEnabled(height) {
 		newVotes = cmttypes.NewExtendedVoteSet
@@ -46,7 +46,7 @@ func newBallot(chain sm.State, round, self int32) *ballot {
 
 // holds takes a precommit for a block, and reports whether it is kept from consensus.
 // What is wrong with a vote is for consensus to find, and to punish.
-func (b *ballot) holds(vote *cmttypes.Vote, e p2p.Envelope, state *cstypes.RoundState, now time.Time) bool {
+func (b *ballot) holds(vote *cmttypes.Vote, e p2p.Envelope, state *comet.RoundState, now time.Time) bool {
 	added, err := b.votes.AddVote(vote)
 	switch conflict := new(cmttypes.ErrVoteConflictingVotes); {
 	case errors.As(err, &conflict):
@@ -63,7 +63,7 @@ func (b *ballot) holds(vote *cmttypes.Vote, e p2p.Envelope, state *cstypes.Round
 }
 
 // spare gives up the votes that turn out to make no quorum. Without them the round might never end.
-func (b *ballot) spare(state *cstypes.RoundState, now time.Time) (spared []p2p.Envelope) {
+func (b *ballot) spare(state *comet.RoundState, now time.Time) (spared []p2p.Envelope) {
 	for index, e := range b.held {
 		if b.pass(index, state, now) {
 			spared = append(spared, e)
@@ -73,7 +73,7 @@ func (b *ballot) spare(state *cstypes.RoundState, now time.Time) (spared []p2p.E
 }
 
 // pass lets go of a vote, unless consensus could commit with it.
-func (b *ballot) pass(index int32, state *cstypes.RoundState, now time.Time) bool {
+func (b *ballot) pass(index int32, state *comet.RoundState, now time.Time) bool {
 	block, counted := b.votes.GetByIndex(index).BlockID, state.Votes.Precommits(b.round)
 	isFor := func(vote *cmttypes.Vote) bool { return vote != nil && vote.BlockID.Equals(block) }
 	var power int64
@@ -93,8 +93,8 @@ func (b *ballot) pass(index int32, state *cstypes.RoundState, now time.Time) boo
 }
 
 // ownVoteMayCome matters because the node's own vote goes straight to consensus: room must be left for it.
-func (b *ballot) ownVoteMayCome(state *cstypes.RoundState, now time.Time) bool {
-	if state.Round < b.round || state.Round == b.round && state.Step < cstypes.RoundStepPrecommit {
+func (b *ballot) ownVoteMayCome(state *comet.RoundState, now time.Time) bool {
+	if state.Round < b.round || state.Round == b.round && state.Step < comet.RoundStepPrecommit {
 		return true
 	}
 	if b.ownDue.IsZero() {
@@ -104,7 +104,7 @@ func (b *ballot) ownVoteMayCome(state *cstypes.RoundState, now time.Time) bool {
 }
 
 // known returns every precommit for a block that the node has, its own among them.
-func (b *ballot) known(state *cstypes.RoundState) (votes []*cmttypes.Vote) {
+func (b *ballot) known(state *comet.RoundState) (votes []*cmttypes.Vote) {
 	counted := state.Votes.Precommits(b.round)
 	for i := range int32(b.validators.Size()) {
 		vote := b.votes.GetByIndex(i)
@@ -119,7 +119,7 @@ func (b *ballot) known(state *cstypes.RoundState) (votes []*cmttypes.Vote) {
 }
 
 // all adds to those the validators' votes for a second block.
-func (b *ballot) all(state *cstypes.RoundState) []*cmttypes.Vote {
+func (b *ballot) all(state *comet.RoundState) []*cmttypes.Vote {
 	votes := b.known(state)
 	for _, rival := range b.rivals {
 		votes = append(votes, rival.Vote)
@@ -128,7 +128,7 @@ func (b *ballot) all(state *cstypes.RoundState) []*cmttypes.Vote {
 }
 
 // uncounted returns the votes that are held, and those that were passed on and may have been dropped: consensus takes only two far rounds from one peer.
-func (b *ballot) uncounted(state *cstypes.RoundState) (votes []p2p.Envelope) {
+func (b *ballot) uncounted(state *comet.RoundState) (votes []p2p.Envelope) {
 	counted := state.Votes.Precommits(b.round)
 	for i := range int32(b.validators.Size()) {
 		if vote := b.votes.GetByIndex(i); vote != nil && (!b.passed[i] || counted.GetByIndex(i) == nil) {
@@ -142,7 +142,7 @@ func (b *ballot) uncounted(state *cstypes.RoundState) (votes []p2p.Envelope) {
 }
 
 // decided returns the block that has a quorum, if one has.
-func (b *ballot) decided(state *cstypes.RoundState) (cmttypes.BlockID, bool) {
+func (b *ballot) decided(state *comet.RoundState) (cmttypes.BlockID, bool) {
 	power := map[string]int64{}
 	for _, vote := range b.all(state) {
 		block := vote.BlockID.Key()

@@ -6,12 +6,12 @@ import (
 	"path/filepath"
 	"time"
 
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/libs/protoio"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/durable"
 )
 
@@ -24,7 +24,7 @@ type blockCopy struct {
 }
 
 // copy returns nil until the hold has the whole block. It has one round's votes: a later life has room for only a few far rounds.
-func (h *hold) copy(state *cstypes.RoundState) *blockCopy {
+func (h *hold) copy(state *comet.RoundState) *blockCopy {
 	if !h.hasBlock() {
 		return nil
 	}

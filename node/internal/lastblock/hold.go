@@ -3,10 +3,10 @@ package lastblock
 import (
 	"time"
 
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 const (
@@ -33,8 +33,8 @@ func IsLast(set, next *cmttypes.ValidatorSet) bool {
 
 // hold is the precommits that a node keeps from its own consensus at one last block.
 type hold struct {
-	chain   sm.State // before the block
-	self    int32    // in the block's set, or -1
+	chain   comet.State // before the block
+	self    int32       // in the block's set, or -1
 	ballots map[int32]*ballot
 	ahead   map[int32]int // rounds that each validator has opened early
 	since   time.Time     // when the first vote was held
@@ -45,7 +45,7 @@ type hold struct {
 	guardAsked bool
 }
 
-func newHold(chain sm.State, self cmttypes.Address) *hold {
+func newHold(chain comet.State, self cmttypes.Address) *hold {
 	index, _ := chain.Validators.GetByAddress(self)
 	return &hold{chain: chain, self: index, ballots: map[int32]*ballot{}, ahead: map[int32]int{}}
 }
@@ -53,10 +53,10 @@ func newHold(chain sm.State, self cmttypes.Address) *hold {
 func (h *hold) height() int64 { return nextHeight(h.chain) }
 
 // nextHeight allows for a chain whose first block is not 1.
-func nextHeight(chain sm.State) int64 { return max(chain.LastBlockHeight+1, chain.InitialHeight) }
+func nextHeight(chain comet.State) int64 { return max(chain.LastBlockHeight+1, chain.InitialHeight) }
 
 // keeps takes a precommit for a block at the hold's height, and reports whether consensus must not have it now.
-func (h *hold) keeps(vote *cmttypes.Vote, e p2p.Envelope, state *cstypes.RoundState, now time.Time) bool {
+func (h *hold) keeps(vote *cmttypes.Vote, e p2p.Envelope, state *comet.RoundState, now time.Time) bool {
 	if state.Height > h.height() { // the node's own vote has just decided it, and these are another set's votes
 		return false
 	}
@@ -75,7 +75,7 @@ func (h *hold) keeps(vote *cmttypes.Vote, e p2p.Envelope, state *cstypes.RoundSt
 }
 
 // tend passes on what is held, and returns the votes that turn out to make no quorum.
-func (h *hold) tend(state *cstypes.RoundState, peers []*peer, now time.Time) (spared []p2p.Envelope) {
+func (h *hold) tend(state *comet.RoundState, peers []*peer, now time.Time) (spared []p2p.Envelope) {
 	for _, b := range h.ballots {
 		if spared = append(spared, b.spare(state, now)...); len(b.held)+len(b.rivals) == 0 {
 			continue
@@ -115,7 +115,7 @@ func (h *hold) waited(now time.Time) time.Duration {
 }
 
 // end returns every vote that consensus lacks. A quorum comes last: votes of a later round would take consensus out of its commit.
-func (h *hold) end(state *cstypes.RoundState) []p2p.Envelope {
+func (h *hold) end(state *comet.RoundState) []p2p.Envelope {
 	var others, quorums []p2p.Envelope
 	for _, b := range h.ballots {
 		if _, decided := b.decided(state); decided {

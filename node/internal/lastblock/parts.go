@@ -3,11 +3,11 @@ package lastblock
 import (
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // CometBFT gossips a block only during its round, or once it is committed. A held block may be in neither
@@ -17,7 +17,7 @@ import (
 const partsTime = time.Second
 
 // gather copies what consensus has of the block that has a quorum, if one has.
-func (h *hold) gather(state *cstypes.RoundState) {
+func (h *hold) gather(state *comet.RoundState) {
 	for _, b := range h.ballots {
 		if h.parts != nil {
 			break
@@ -67,16 +67,16 @@ func takePart(parts *cmttypes.PartSet, sent *consensusproto.BlockPart) {
 }
 
 // askForParts says which parts of a decided block the node has, as consensus does when it comes to commit one.
-func (p *peer) askForParts(state *cstypes.RoundState, parts *cmttypes.PartSet) {
+func (p *peer) askForParts(state *comet.RoundState, parts *cmttypes.PartSet) {
 	header := parts.Header()
-	p.TrySend(p2p.Envelope{ChannelID: consensus.StateChannel, Message: &consensusproto.NewValidBlock{
+	p.TrySend(p2p.Envelope{ChannelID: comet.StateChannel, Message: &consensusproto.NewValidBlock{
 		Height: state.Height, Round: state.Round, BlockPartSetHeader: header.ToProto(), BlockParts: parts.BitArray().ToProto(), IsCommit: true,
 	}})
 }
 
 // sendParts sends those that the peer is waiting for.
 func (p *peer) sendParts(height int64, parts *cmttypes.PartSet) {
-	if at := p.state.GetRoundState(); at.Height == height && at.Step == cstypes.RoundStepCommit {
+	if at := p.state.GetRoundState(); at.Height == height && at.Step == comet.RoundStepCommit {
 		p.state.InitProposalBlockParts(parts.Header()) // a stock node names the block only once, perhaps on an earlier connection
 	}
 	at := p.state.GetRoundState()
@@ -88,7 +88,7 @@ func (p *peer) sendParts(height int64, parts *cmttypes.PartSet) {
 			continue
 		}
 		part, err := parts.GetPart(i).ToProto()
-		if err != nil || !p.TrySend(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &consensusproto.BlockPart{Height: height, Round: at.Round, Part: *part}}) {
+		if err != nil || !p.TrySend(p2p.Envelope{ChannelID: comet.DataChannel, Message: &consensusproto.BlockPart{Height: height, Round: at.Round, Part: *part}}) {
 			return
 		}
 		p.state.SetHasProposalBlockPart(height, at.Round, i)

@@ -4,11 +4,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 // peer is a connection, and what it has been sent. Where a peer says that it is decides only what it is sent.
 type peer struct {
 	p2p.Peer
-	state *consensus.PeerState
+	state *comet.PeerState
 
 	relayed map[*cmttypes.Vote]time.Time
 	told    told
@@ -34,7 +34,7 @@ type told struct {
 }
 
 func newPeer(connection p2p.Peer) *peer {
-	return &peer{Peer: connection, state: connection.Get(cmttypes.PeerStateKey).(*consensus.PeerState), relayed: map[*cmttypes.Vote]time.Time{}}
+	return &peer{Peer: connection, state: connection.Get(cmttypes.PeerStateKey).(*comet.PeerState), relayed: map[*cmttypes.Vote]time.Time{}}
 }
 
 func peerOf(connection p2p.Peer) *peer { return connection.Get(peerKey).(*peer) }
@@ -55,7 +55,7 @@ func (p *peer) relay(votes []*cmttypes.Vote, quorum bool, now time.Time) {
 		if !due || at.Height != vote.Height {
 			continue
 		}
-		if !p.TrySend(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &consensusproto.Vote{Vote: vote.ToProto()}}) {
+		if !p.TrySend(p2p.Envelope{ChannelID: comet.VoteChannel, Message: &consensusproto.Vote{Vote: vote.ToProto()}}) {
 			return
 		}
 		p.relayed[vote] = now
@@ -80,7 +80,7 @@ func (p *peer) forward(w *witnesses) {
 	for p.told.receipts < len(receipts) && p.TrySend(p2p.Envelope{ChannelID: Channel, Message: receipts[p.told.receipts]}) {
 		p.told.receipts++
 	}
-	for p.told.votes < len(votes) && p.TrySend(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: votes[p.told.votes].sent.Message}) {
+	for p.told.votes < len(votes) && p.TrySend(p2p.Envelope{ChannelID: comet.VoteChannel, Message: votes[p.told.votes].sent.Message}) {
 		p.told.votes++
 	}
 }
@@ -88,8 +88,8 @@ func (p *peer) forward(w *witnesses) {
 // askForVotes has a peer that says it has reached a height prove it. A stock node carries no receipts,
 // but it sends that height's votes to whoever says that they are there too.
 func (p *peer) askForVotes(height int64) {
-	step := &consensusproto.NewRoundStep{Height: height, Step: uint32(cstypes.RoundStepNewHeight)}
-	if p.askedAt.Load() != height && p.state.GetHeight() >= height && p.TrySend(p2p.Envelope{ChannelID: consensus.StateChannel, Message: step}) {
+	step := &consensusproto.NewRoundStep{Height: height, Step: uint32(comet.RoundStepNewHeight)}
+	if p.askedAt.Load() != height && p.state.GetHeight() >= height && p.TrySend(p2p.Envelope{ChannelID: comet.StateChannel, Message: step}) {
 		p.askedAt.Store(height)
 	}
 }

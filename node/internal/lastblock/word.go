@@ -4,10 +4,10 @@ import (
 	"os"
 	"time"
 
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 )
 
@@ -42,7 +42,7 @@ func (r *Reactor) awaitCommit(height int64) {
 			}
 			return
 		}
-		if state := r.consensus.GetRoundState(); state.Step == cstypes.RoundStepCommit && state.ProposalBlockParts != nil {
+		if state := r.consensus.GetRoundState(); state.Step == comet.RoundStepCommit && state.ProposalBlockParts != nil {
 			for _, p := range r.peers() {
 				p.askForParts(state, state.ProposalBlockParts)
 			}

@@ -5,10 +5,9 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	cmtconfig "github.com/cometbft/cometbft/config"
-	sm "github.com/cometbft/cometbft/state"
-	"github.com/cometbft/cometbft/store"
 
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/datadir"
 )
 
 // CheckData locks the data, and sets aside what is damaged. It comes before any database is opened.
@@ -22,7 +21,7 @@ func (r *Recovery) CheckData(appBackend string) error {
 	}
 	findings, err := r.data.Repair(levelDB)
 	for _, finding := range findings {
-		if finding.Remedy == disk.RemedyKeep {
+		if finding.Remedy == datadir.RemedyKeep {
 			r.log.Error("The node keeps this until you delete it", "folder", finding.Entry, "why", finding.Err)
 			continue
 		}
@@ -34,8 +33,8 @@ func (r *Recovery) CheckData(appBackend string) error {
 // OnDamage is called by whichever goroutine met damaged data. It never returns,
 // so that nothing is signed or answered on the strength of a failed read.
 func (r *Recovery) OnDamage(err error) {
-	r.log.Error("The node's data is damaged", "why", err, "remedy", disk.Remedy(err))
-	if disk.Remedy(err) == disk.RemedyRefetch {
+	r.log.Error("The node's data is damaged", "why", err, "remedy", datadir.Remedy(err))
+	if datadir.Remedy(err) == datadir.RemedyRefetch {
 		r.condemn(r.data.Damaged, "damaged data")
 	} else {
 		r.Restart("damaged data")
@@ -58,13 +57,13 @@ func (r *Recovery) condemn(mark func() error, reason string) {
 }
 
 // CometStores opens CometBFT's own stores. The node gets the same databases later.
-func (r *Recovery) CometStores() (sm.Store, *store.BlockStore, error) {
+func (r *Recovery) CometStores() (comet.StateStore, *comet.BlockStore, error) {
 	stateDB, blockDB, err := r.cometDBs(r.openUnlessSetAside)
 	if err != nil {
 		return nil, nil, err
 	}
-	options := sm.StoreOptions{DiscardABCIResponses: r.config.Storage.DiscardABCIResponses}
-	return sm.NewStore(stateDB, options), store.NewBlockStore(blockDB), nil
+	options := comet.StateStoreOptions{DiscardABCIResponses: r.config.Storage.DiscardABCIResponses}
+	return comet.NewStateStore(stateDB, options), comet.NewBlockStore(blockDB), nil
 }
 
 func (r *Recovery) cometDBs(open cmtconfig.DBProvider) (state, blocks dbm.DB, err error) {
@@ -115,7 +114,7 @@ func (r *Recovery) Reconcile(firstHeight, appHeight int64) error {
 }
 
 // checkNeededBlocks looks for those that CometBFT is about to replay, and for the last commit. It panics if one is absent.
-func (r *Recovery) checkNeededBlocks(found heights, blocks *store.BlockStore) {
+func (r *Recovery) checkNeededBlocks(found heights, blocks *comet.BlockStore) {
 	for height := max(min(found.app, found.state)+1, found.base); height <= found.blocks; height++ {
 		if blocks.LoadBlock(height) == nil {
 			r.OnDamage(fmt.Errorf("the block store lacks block %d, which is to be executed", height))
@@ -148,7 +147,7 @@ func (h heights) consistent() bool {
 
 // recallResults lets CometBFT catch its state up with the application's last block. For that it reads only the results that it
 // saved last, and those are of a later block if one has been rolled back, and the rollback of this one was then cut short.
-func recallResults(states sm.Store, height int64) error {
+func recallResults(states comet.StateStore, height int64) error {
 	if _, err := states.LoadLastFinalizeBlockResponse(height); err == nil {
 		return nil
 	}

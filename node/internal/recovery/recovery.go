@@ -13,23 +13,23 @@ import (
 	"cosmossdk.io/log"
 	cmtconfig "github.com/cometbft/cometbft/config"
 
-	"example.org/changeover/node/internal/disk"
-	"example.org/changeover/node/internal/errand"
+	"example.org/changeover/node/internal/datadir"
+	"example.org/changeover/node/internal/subprocess"
 )
 
 // Recovery is safe for concurrent use.
 type Recovery struct {
 	config   *cmtconfig.Config
 	log      log.Logger
-	data     *disk.Data
+	data     *datadir.Data
 	restarts chan string
 	quits    chan error
 }
 
 // New also returns the node's data, which reports any damage to the Recovery.
-func New(config *cmtconfig.Config, logger log.Logger) (*Recovery, *disk.Data) {
+func New(config *cmtconfig.Config, logger log.Logger) (*Recovery, *datadir.Data) {
 	r := &Recovery{config: config, log: logger, restarts: make(chan string, 1), quits: make(chan error, 1)}
-	r.data = disk.InHome(config, r.OnDamage)
+	r.data = datadir.InHome(config, r.OnDamage)
 	r.data.OnFailedWrite(r.onFailedWrite)
 	return r, r.data
 }
@@ -58,7 +58,7 @@ func (r *Recovery) Quits() <-chan error { return r.quits }
 // ReplaceProcess runs the same command line again under the same process id,
 // so that whoever supervises the node need not know. It returns only on failure.
 func ReplaceProcess() error {
-	program, err := errand.Program()
+	program, err := subprocess.Program()
 	if err == nil {
 		err = syscall.Exec(program, os.Args, os.Environ())
 	}

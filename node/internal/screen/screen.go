@@ -12,17 +12,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // Consensus is CometBFT's state machine.
 type Consensus interface {
-	GetState() sm.State
-	GetRoundState() *cstypes.RoundState
+	GetState() comet.State
+	GetRoundState() *comet.RoundState
 }
 
 // Screen judges peers' messages. Each peer's must come one at a time.
@@ -43,36 +42,36 @@ func (s *Screen) Admits(e p2p.Envelope) bool {
 	if s.listed(e.Src.ID()) {
 		return true
 	}
-	message, err := consensus.MsgFromProto(e.Message)
+	message, err := comet.ConsensusMessageFromProto(e.Message)
 	if err != nil { // It is not CometBFT's, or CometBFT will drop its sender.
 		return true
 	}
-	if e.ChannelID != channelOf(message) || e.ChannelID != consensus.StateChannel && s.syncing() { // each would be logged
+	if e.ChannelID != channelOf(message) || e.ChannelID != comet.StateChannel && s.syncing() { // each would be logged
 		return false
 	}
 	switch message := message.(type) {
-	case *consensus.VoteMessage:
+	case *comet.VoteMessage:
 		round := s.consensus.GetRoundState()
 		return strangerOf(e.Src).admitsVote(message.Vote, round, s.setsAt(round.Height), time.Now())
-	case *consensus.ProposalMessage:
+	case *comet.ProposalMessage:
 		round := s.consensus.GetRoundState()
 		return strangerOf(e.Src).admitsProposal(message.Proposal, round, s.setsAt(round.Height).chainID)
-	case *consensus.BlockPartMessage:
+	case *comet.BlockPartMessage:
 		return strangerOf(e.Src).admitsPart(message, s.consensus.GetRoundState())
 	}
 	return true
 }
 
-func channelOf(message consensus.Message) byte {
+func channelOf(message comet.ConsensusMessage) byte {
 	switch message.(type) {
-	case *consensus.VoteMessage:
-		return consensus.VoteChannel
-	case *consensus.ProposalMessage, *consensus.ProposalPOLMessage, *consensus.BlockPartMessage:
-		return consensus.DataChannel
-	case *consensus.VoteSetBitsMessage:
-		return consensus.VoteSetBitsChannel
+	case *comet.VoteMessage:
+		return comet.VoteChannel
+	case *comet.ProposalMessage, *comet.ProposalPOLMessage, *comet.BlockPartMessage:
+		return comet.DataChannel
+	case *comet.VoteSetBitsMessage:
+		return comet.VoteSetBitsChannel
 	}
-	return consensus.StateChannel
+	return comet.StateChannel
 }
 
 // sets are the validators whose votes can matter at one height: its own, and those of the heights on either side.

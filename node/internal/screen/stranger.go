@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 // stranger is what an unlisted peer has sent lately. Only validators' signatures can fill it.
 type stranger struct {
 	// gossip is CometBFT's record of what the peer has. A copy that is discarded is noted there, or it would be sent back.
-	gossip *consensus.PeerState
+	gossip *comet.PeerState
 
 	votes      map[string]bool // by signature
 	forged     bool            // it has sent a false one
@@ -34,14 +34,14 @@ type stranger struct {
 func strangerOf(peer p2p.Peer) *stranger {
 	s, known := peer.Get(strangerKey).(*stranger)
 	if !known {
-		s = &stranger{gossip: peer.Get(cmttypes.PeerStateKey).(*consensus.PeerState)}
+		s = &stranger{gossip: peer.Get(cmttypes.PeerStateKey).(*comet.PeerState)}
 		peer.Set(strangerKey, s)
 	}
 	return s
 }
 
 // admitsVote verifies one forgery a second at most. An honest node passes on only votes that it has verified.
-func (s *stranger) admitsVote(vote *cmttypes.Vote, round *cstypes.RoundState, sets *sets, now time.Time) bool {
+func (s *stranger) admitsVote(vote *cmttypes.Vote, round *comet.RoundState, sets *sets, now time.Time) bool {
 	if now.Sub(s.votesSince) >= repeatAfter {
 		s.votes, s.forged, s.votesSince = map[string]bool{}, false, now
 	}
@@ -63,11 +63,11 @@ func (s *stranger) admitsVote(vote *cmttypes.Vote, round *cstypes.RoundState, se
 }
 
 // isLate is true of a vote for a decided height, but for the precommits that are still gathered until the next begins.
-func isLate(vote *cmttypes.Vote, round *cstypes.RoundState) bool {
-	return vote.Height < round.Height && (vote.Type != cmtproto.PrecommitType || round.Step != cstypes.RoundStepNewHeight)
+func isLate(vote *cmttypes.Vote, round *comet.RoundState) bool {
+	return vote.Height < round.Height && (vote.Type != cmtproto.PrecommitType || round.Step != comet.RoundStepNewHeight)
 }
 
-func isCounted(vote *cmttypes.Vote, round *cstypes.RoundState) bool {
+func isCounted(vote *cmttypes.Vote, round *comet.RoundState) bool {
 	var votes *cmttypes.VoteSet // whose methods take nil for empty
 	switch {
 	case vote.Height == round.Height && vote.Type == cmtproto.PrevoteType:
@@ -85,7 +85,7 @@ func isCounted(vote *cmttypes.Vote, round *cstypes.RoundState) bool {
 }
 
 // admitsProposal verifies one for each round. An honest peer sends no more.
-func (s *stranger) admitsProposal(proposal *cmttypes.Proposal, round *cstypes.RoundState, chainID string) bool {
+func (s *stranger) admitsProposal(proposal *cmttypes.Proposal, round *comet.RoundState, chainID string) bool {
 	if !isFor(round, proposal) || isFor(round, s.proposal) {
 		return false
 	}
@@ -94,12 +94,12 @@ func (s *stranger) admitsProposal(proposal *cmttypes.Proposal, round *cstypes.Ro
 	return s.signed
 }
 
-func isFor(round *cstypes.RoundState, proposal *cmttypes.Proposal) bool {
+func isFor(round *comet.RoundState, proposal *cmttypes.Proposal) bool {
 	return proposal != nil && proposal.Height == round.Height && proposal.Round == round.Round
 }
 
 // admitsPart discards one of a block that the node does not know of yet. The peer sends it again once it is told that the node does.
-func (s *stranger) admitsPart(message *consensus.BlockPartMessage, round *cstypes.RoundState) bool {
+func (s *stranger) admitsPart(message *comet.BlockPartMessage, round *comet.RoundState) bool {
 	s.gossip.SetHasProposalBlockPart(message.Height, message.Round, int(message.Part.Index))
 	part, held := message.Part, round.ProposalBlockParts
 	block := held.Header()

@@ -5,26 +5,25 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"cosmossdk.io/log"
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/blocksync"
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/mempool"
-	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/codec"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/failures"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/lastblock"
 	"example.org/changeover/node/internal/rpc"
-	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/node/internal/txindex"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -35,7 +34,7 @@ type Setup struct {
 	// Comet is a copy of config.toml, which CometBFT will be given. What is replaced is turned off here.
 	Comet *cmtconfig.Config
 	Codec codec.Codec
-	Data  *disk.Data
+	Data  *datadir.Data
 	Log   log.Logger
 }
 
@@ -47,7 +46,7 @@ type Parts struct {
 	Mempool func(Host) (Mempool, error)
 	// QueryTurn goes with Mempool. It is called before each query of a client's, and done after it.
 	QueryTurn func(path string) (done func())
-	Index     func(Host) (txsearch.Index, error)
+	Index     func(Host) (txindex.Index, error)
 	// Consensus is given CometBFT's reactor, within the hold on the old set's last block.
 	Consensus func(Host, *lastblock.Reactor) Consensus
 	// Routes may edit what the RPC is about to serve.
@@ -58,7 +57,7 @@ type Parts struct {
 
 // Host is the node as a part sees it.
 type Host struct {
-	Comet *cmtnode.Node
+	Comet *comet.Node
 	// Env reaches CometBFT's own parts.
 	Env *rpccore.Environment
 	// Listed reports whether the operator has named a peer in config.toml.
@@ -66,7 +65,7 @@ type Host struct {
 	// JoinedNearTip is set if changesets have just brought the node to within a few blocks of the tip.
 	JoinedNearTip bool
 	// LastBlock returns the last that was committed.
-	LastBlock func() Block
+	LastBlock func() tip.Block
 	// AdmitTx returns an error that begins with node.ErrCatchingUp while the node cannot judge a transaction.
 	AdmitTx func() error
 	// BlockIsOverdue reports whether the chain may have gone on without this node.
@@ -78,7 +77,7 @@ type Host struct {
 	// Search finds nothing, and says so by an error, if the node keeps no index or that is behind.
 	Search failures.Search
 	// AskServers is [failures.Servers.Ask] for the node's rpc_servers.
-	AskServers func(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate
+	AskServers func(ctx context.Context, txs cmttypes.Txs, skipped txindex.Span) map[cmttypes.TxKey]failures.Fate
 	// TakeCarried offers what a standard node's process left in its file, if anything, once the node has caught up.
 	// It offers a transaction again for as long as the mempool is full.
 	TakeCarried func(ctx context.Context, offer func(cmttypes.Tx) error)
@@ -99,25 +98,14 @@ func (h Host) VetSize(from fair.Client, tx cmttypes.Tx, refusal error) error {
 	return cmp.Or(h.VetCode(from, tx, &abci.ResponseCheckTx{Log: "the mempool has no room for one of its size"}), refusal)
 }
 
-// ErrCatchingUp is node.ErrCatchingUp.
-var ErrCatchingUp = errors.New("catching up")
-
 // unsureRefusal is that of a node whose state may be old: a block that it has not seen may have run the transaction.
 type unsureRefusal struct{ cause error }
 
 func (r unsureRefusal) Error() string {
-	return ErrCatchingUp.Error() + ", or cut off, so this node has not kept the transaction: it has no room for one of its size"
+	return tip.ErrCatchingUp.Error() + ", or cut off, so this node has not kept the transaction: it has no room for one of its size"
 }
 
-func (r unsureRefusal) Unwrap() []error { return []error{ErrCatchingUp, r.cause} }
-
-// Block is one that the node has committed. Its times are known only if this process executed it.
-type Block struct {
-	Height int64
-	Time   time.Time
-	// Committed is by this machine's steady clock, which no skew affects.
-	Committed time.Time
-}
+func (r unsureRefusal) Unwrap() []error { return []error{tip.ErrCatchingUp, r.cause} }
 
 // SharedApp is an application that does its own locking, so that CometBFT need not make all callers take turns.
 type SharedApp interface {
@@ -164,7 +152,7 @@ type Custodian interface {
 // Consensus is what carries blocks and votes between nodes.
 type Consensus interface {
 	Reactor() p2p.Reactor
-	BlockSync() *blocksync.Reactor
+	BlockSync() *comet.BlockSyncReactor
 	// Run lasts from CometBFT's start until ctx ends.
 	Run(ctx context.Context)
 }

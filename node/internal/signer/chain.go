@@ -6,12 +6,11 @@ import (
 	"iter"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // commitsToRecall is how far back a node reads its commits when it starts, or
@@ -21,9 +20,9 @@ const commitsToRecall = 256
 // chain is the guard's window on its own node.
 type chain struct {
 	self      types.Address
-	consensus *consensus.State
+	consensus *comet.Consensus
 	syncing   func() bool
-	blocks    *store.BlockStore
+	blocks    *comet.BlockStore
 	started   time.Time
 
 	recalled int64 // the last height whose commit went into the record of signatures
@@ -42,15 +41,15 @@ func (c *chain) view() view {
 		Voted:        c.votersAt(height, round),
 		Following:    following,
 		Late:         round.Height == height && time.Since(round.StartTime) > lateAfter,
-		Locked:       round.LockedBlock != nil || round.Step == cstypes.RoundStepCommit,
+		Locked:       round.LockedBlock != nil || round.Step == comet.RoundStepCommit,
 		// A block's time is that of the votes for its parent, so it can't be
 		// later than our start unless the block was made after it.
 		Moved: state.LastBlockTime.After(c.started),
 
 		Turn: Position{Height: round.Height, Round: round.Round}, Prevoted: map[int32][]byte{},
-		AwaitsOwnPrevote: round.Step == cstypes.RoundStepPrevote && round.Votes.Prevotes(round.Round).HasTwoThirdsAny(),
+		AwaitsOwnPrevote: round.Step == comet.RoundStepPrevote && round.Votes.Prevotes(round.Round).HasTwoThirdsAny(),
 	}
-	if round.Step >= cstypes.RoundStepPrevote {
+	if round.Step >= comet.RoundStepPrevote {
 		v.Turn.Step = stepPrevote
 	}
 	for r := range round.Round + 1 {
@@ -62,7 +61,7 @@ func (c *chain) view() view {
 }
 
 // votersAt lists those who have voted at a height since this process started.
-func (c *chain) votersAt(height int64, round *cstypes.RoundState) map[address]bool {
+func (c *chain) votersAt(height int64, round *comet.RoundState) map[address]bool {
 	voters := map[address]bool{}
 	for vote := range votesOf(round) {
 		if vote.Height == height && vote.Timestamp.After(c.started) {
@@ -117,7 +116,7 @@ func (c *chain) seenCommit(height int64) *types.ExtendedCommit {
 }
 
 // votesOf yields the votes that consensus holds, for the last height and this one.
-func votesOf(state *cstypes.RoundState) iter.Seq[*types.Vote] {
+func votesOf(state *comet.RoundState) iter.Seq[*types.Vote] {
 	sets := []*types.VoteSet{state.LastCommit}
 	// A validator's last vote is in the latest round that it reached, and
 	// consensus keeps votes for up to one round ahead of its own.
@@ -136,7 +135,7 @@ func votesOf(state *cstypes.RoundState) iter.Seq[*types.Vote] {
 	}
 }
 
-func noteRound(l *seenSignatures, state *cstypes.RoundState) {
+func noteRound(l *seenSignatures, state *comet.RoundState) {
 	for vote := range votesOf(state) {
 		l.noteVote(vote.ToProto())
 	}

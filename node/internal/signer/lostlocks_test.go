@@ -23,7 +23,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/signer"
 )
 
@@ -156,7 +156,7 @@ func (n *node) tearLog() {
 
 // checkData does what the node does at each start, before it opens a database.
 func (n *node) checkData() {
-	findings, err := disk.New(n.data(), nil).Repair(true)
+	findings, err := datadir.New(n.data(), nil).Repair(true)
 	require.NoError(n.t, err)
 	for _, finding := range findings {
 		n.t.Log(n.name, finding.Entry, finding.Err, finding.Remedy)
@@ -171,7 +171,7 @@ func TestValidatorsThatMendTheirDataDoNotCommitARivalBlock(t *testing.T) {
 		"no log":                                func(n *node) { require.NoError(n.t, os.Remove(n.config().Consensus.WalFile())) },
 		"a log that does not fit the order":     (*node).shiftProposers,
 		"a damaged database": func(n *node) {
-			require.NoError(n.t, disk.New(n.data(), nil).MarkUnusable())
+			require.NoError(n.t, datadir.New(n.data(), nil).MarkUnusable())
 			n.checkData()
 		},
 	} {
@@ -208,7 +208,7 @@ func requireResumesWith(t *testing.T, saved types.BlockID, witness *node) {
 func TestValidatorsThatMendTheirDataProposeTheBlockThatTheyAreLockedOn(t *testing.T) {
 	saved, b, c, d := commitAlone(t)
 	for _, mended := range []*node{b, c} {
-		require.NoError(t, disk.New(mended.data(), nil).MarkUnusable())
+		require.NoError(t, datadir.New(mended.data(), nil).MarkUnusable())
 		mended.checkData()
 		require.NoError(t, os.RemoveAll(filepath.Join(mended.home, "config", "prevoted")))
 	}

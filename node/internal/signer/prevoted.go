@@ -9,11 +9,11 @@ import (
 	"slices"
 	"sync"
 
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/libs/protoio"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/volume"
 )
@@ -43,7 +43,7 @@ func blockFileName(height int64, id types.BlockID) string {
 }
 
 // keep comes before the key signs a vote, and may be called only while consensus waits for that.
-func (f *prevotedFolder) keep(state *cstypes.RoundState, vote *cmtproto.Vote) {
+func (f *prevotedFolder) keep(state *comet.RoundState, vote *cmtproto.Vote) {
 	f.keepRound(state)
 	id, err := types.BlockIDFromProto(&vote.BlockID)
 	if f.path == "" || err != nil || !id.IsComplete() {
@@ -65,7 +65,7 @@ func (f *prevotedFolder) keep(state *cstypes.RoundState, vote *cmtproto.Vote) {
 
 // keepRound saves the quorum that brought consensus to its round. Without a log it starts again in the first, where the key may no longer
 // sign, and it sends a peer only the votes of that peer's round. So a set that had lost them all would never meet in the round that it had reached.
-func (f *prevotedFolder) keepRound(state *cstypes.RoundState) {
+func (f *prevotedFolder) keepRound(state *comet.RoundState) {
 	round := Position{Height: state.Height, Round: state.Round}
 	if f.path == "" || state.Round == 0 || round == f.round {
 		return
@@ -176,8 +176,8 @@ func loggedBlocksOf(self types.Address, earlier []*cmtproto.Vote, logFile string
 }
 
 // supply gives consensus a block that is decided, and that it lacks. No round follows in which that could be proposed again, and no peer may have it.
-func (c *chain) supply(state *cstypes.RoundState, kept func(int64, types.BlockID) *types.PartSet) {
-	if state.Step != cstypes.RoundStepCommit || state.ProposalBlock != nil || state.Height == c.supplied {
+func (c *chain) supply(state *comet.RoundState, kept func(int64, types.BlockID) *types.PartSet) {
+	if state.Step != comet.RoundStepCommit || state.ProposalBlock != nil || state.Height == c.supplied {
 		return
 	}
 	id, _ := state.Votes.Precommits(state.CommitRound).TwoThirdsMajority()

@@ -1,12 +1,12 @@
 package signer
 
 import (
-	"github.com/cometbft/cometbft/consensus"
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtconsensus "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // A release is the last quorum of prevotes, once its round has ended with no block. A key that missed it may be held by an earlier lock.
@@ -18,7 +18,7 @@ type release struct {
 }
 
 // releaseOf gives a quorum for no block one more round, since every absent proposer leaves one.
-func releaseOf(state *cstypes.RoundState) release {
+func releaseOf(state *comet.RoundState) release {
 	round, id := state.Votes.POLInfo()
 	if round < 0 || state.Round <= round || id.IsZero() && state.Round == round+1 {
 		return release{}
@@ -31,7 +31,7 @@ func releaseOf(state *cstypes.RoundState) release {
 
 // sendRelease sends as much as the peer's queue takes, and goes on from there the next time.
 func (l *peerState) sendRelease(r release) {
-	state, ok := l.peer.Get(types.PeerStateKey).(*consensus.PeerState)
+	state, ok := l.peer.Get(types.PeerStateKey).(*comet.PeerState)
 	if !ok || len(r.votes) == 0 {
 		return
 	}
@@ -39,10 +39,10 @@ func (l *peerState) sendRelease(r release) {
 		return
 	}
 	// Without the claim, the peer would refuse the vote of a validator that had sent it another.
-	if l.releasedDuring != r.during && l.peer.TrySend(p2p.Envelope{ChannelID: consensus.StateChannel, Message: r.claim}) {
+	if l.releasedDuring != r.during && l.peer.TrySend(p2p.Envelope{ChannelID: comet.StateChannel, Message: r.claim}) {
 		l.releasedDuring, l.unsent = r.during, r.votes
 	}
-	for len(l.unsent) > 0 && l.peer.TrySend(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtconsensus.Vote{Vote: l.unsent[0]}}) {
+	for len(l.unsent) > 0 && l.peer.TrySend(p2p.Envelope{ChannelID: comet.VoteChannel, Message: &cmtconsensus.Vote{Vote: l.unsent[0]}}) {
 		l.unsent = l.unsent[1:]
 	}
 }

@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/cometbft/cometbft/consensus"
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // A key may have its lock and not the block, and then prevotes round after round for one that it cannot propose. A quorum
@@ -20,7 +20,7 @@ import (
 
 // repropose has consensus propose such a block, if it is this validator's turn next and it has none that a later quorum has prevoted for.
 // It writes to consensus's state, so it may be called only while consensus waits for the precommit that ends a round.
-func repropose(state *cstypes.RoundState, self types.Address, kept *prevotedFolder, logFile string) {
+func repropose(state *comet.RoundState, self types.Address, kept *prevotedFolder, logFile string) {
 	if state.ValidRound < 0 {
 		state.ValidBlock, state.ValidBlockParts = nil, nil
 	}
@@ -44,7 +44,7 @@ func repropose(state *cstypes.RoundState, self types.Address, kept *prevotedFold
 }
 
 // strandedBlocks have a prevote in this round, though they were not proposed there.
-func strandedBlocks(state *cstypes.RoundState) map[string]types.BlockID {
+func strandedBlocks(state *comet.RoundState) map[string]types.BlockID {
 	stranded, prevotes := map[string]types.BlockID{}, state.Votes.Prevotes(state.Round)
 	for i := range int32(prevotes.Size()) {
 		if vote := prevotes.GetByIndex(i); vote != nil && vote.BlockID.IsComplete() {
@@ -58,7 +58,7 @@ func strandedBlocks(state *cstypes.RoundState) map[string]types.BlockID {
 }
 
 // historyOf returns the last round in which a quorum prevoted for a block, or -1, and whether this validator ever did.
-func historyOf(state *cstypes.RoundState, id types.BlockID, self types.Address) (quorum int32, ours bool) {
+func historyOf(state *comet.RoundState, id types.BlockID, self types.Address) (quorum int32, ours bool) {
 	quorum = -1
 	for round := range state.Round + 1 {
 		prevotes := state.Votes.Prevotes(round)
@@ -98,12 +98,12 @@ func blockOf(parts *types.PartSet, id types.BlockID) (*types.Block, *types.PartS
 
 func addLoggedParts(parts *types.PartSet, file string, height int64) {
 	content, _ := os.ReadFile(filepath.Clean(file))
-	for records := consensus.NewWALDecoder(bytes.NewReader(content)); ; {
+	for records := comet.NewWALDecoder(bytes.NewReader(content)); ; {
 		record, err := records.Decode()
 		if err != nil {
 			return
 		}
-		message, _ := consensus.WALToProto(record.Msg)
+		message, _ := comet.WALToProto(record.Msg)
 		if info := message.GetMsgInfo(); info != nil && info.Msg.GetBlockPart().GetHeight() == height {
 			if part, err := types.PartFromProto(&info.Msg.GetBlockPart().Part); err == nil {
 				_, _ = parts.AddPart(part) // which refuses another block's

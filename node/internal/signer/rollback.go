@@ -4,9 +4,9 @@ import (
 	"fmt"
 
 	cmtcfg "github.com/cometbft/cometbft/config"
-	sm "github.com/cometbft/cometbft/state"
-	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // BeforeRollback does for a stopped node what its guard would do at a start, before the only copy of its last block is removed:
@@ -24,10 +24,10 @@ func BeforeRollback(cfg *cmtcfg.Config) error {
 	}
 	defer stateDB.Close()
 
-	return keepSignedBlock(cfg, store.NewBlockStore(blockDB), sm.NewStore(stateDB, sm.StoreOptions{}))
+	return keepSignedBlock(cfg, comet.NewBlockStore(blockDB), comet.NewStateStore(stateDB, comet.StateStoreOptions{}))
 }
 
-func keepSignedBlock(cfg *cmtcfg.Config, blocks *store.BlockStore, states sm.Store) (err error) {
+func keepSignedBlock(cfg *cmtcfg.Config, blocks *comet.BlockStore, states comet.StateStore) (err error) {
 	defer func() { // CometBFT panics at damage, which may be the very reason for the rollback
 		if damage := recover(); damage != nil {
 			err = fmt.Errorf("%v", damage)

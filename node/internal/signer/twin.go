@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // A twin is another node at work with the same key, such as a spare that took over while this one hung. If the twin's vote
@@ -68,7 +69,7 @@ func (o *ownVotes) compareProposed(chainID string, commit *types.Commit) {
 
 // lookForTwin comes before each vote, and may be called only while consensus waits for that. The next tick would be too late:
 // the key would have signed there by then. A guard in doubt signs nothing, and leaves it to the tick, whose view is not stale.
-func (g *Guard) lookForTwin(state *cstypes.RoundState) {
+func (g *Guard) lookForTwin(state *comet.RoundState) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	j := g.policy

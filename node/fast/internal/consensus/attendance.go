@@ -3,8 +3,9 @@ package consensus
 import (
 	"time"
 
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // presence is what a validator's votes say of its chances as a proposer.
@@ -38,11 +39,11 @@ type attendance struct {
 
 type voters struct {
 	validators *cmttypes.ValidatorSet
-	votes      *cstypes.HeightVoteSet
+	votes      *comet.HeightVoteSet
 }
 
 // proposer must be asked at each height.
-func (a *attendance) proposer(state *cstypes.RoundState) presence {
+func (a *attendance) proposer(state *comet.RoundState) presence {
 	if a.heights[0].votes != state.Votes {
 		a.heights = [...]voters{{state.Validators, state.Votes}, a.heights[0], a.heights[1]}
 	}

@@ -7,8 +7,9 @@ import (
 	"sync"
 	"time"
 
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // Waiting for one peer saves fetching a part from several. But an offer is unsigned and identities are free,
 // so only peers that the operator has listed are waited for. Any other is asked at once, and then forgotten.
 type fetcher struct {
-	state func() *cstypes.RoundState // waits while a block is executed
+	state func() *comet.RoundState // waits while a block is executed
 	// bringer returns the peer that the relay has asked for the block, if there is one.
 	bringer func(*Notice) *peer
 
@@ -38,7 +39,7 @@ type partID struct {
 	hash   [sha256.Size]byte
 }
 
-func newFetcher(state func() *cstypes.RoundState, bringer func(*Notice) *peer) *fetcher {
+func newFetcher(state func() *comet.RoundState, bringer func(*Notice) *peer) *fetcher {
 	return &fetcher{state: state, bringer: bringer, awaited: map[partID][]*peer{}}
 }
 
@@ -84,7 +85,7 @@ func (f *fetcher) await(id partID, line []*peer) {
 }
 
 // lacks reports whether consensus could still use a part. Peers offer parts only of the height that it has told them of.
-func lacks(state *cstypes.RoundState, id partID) bool {
+func lacks(state *comet.RoundState, id partID) bool {
 	parts := state.ProposalBlockParts
 	if id.height != state.Height {
 		return false

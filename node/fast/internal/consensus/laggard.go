@@ -1,9 +1,10 @@
 package consensus
 
 import (
-	"github.com/cometbft/cometbft/consensus"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // commits is the part of CometBFT's block store that a peer which is behind needs.
@@ -27,8 +28,8 @@ func (l laggards) helps(p *peer, news *consensusproto.NewRoundStep) bool {
 	if news.Height >= l.commits.Height() {
 		return false
 	}
-	message, err := consensus.MsgFromProto(news)
-	step, ok := message.(*consensus.NewRoundStepMessage)
+	message, err := comet.ConsensusMessageFromProto(news)
+	step, ok := message.(*comet.NewRoundStepMessage)
 	if err != nil || !ok || step.ValidateHeight(l.initialHeight) != nil {
 		return false
 	}
@@ -43,7 +44,7 @@ func (l laggards) helps(p *peer, news *consensusproto.NewRoundStep) bool {
 }
 
 // sendCommit may leave out any vote: CometBFT sends those later.
-func (l laggards) sendCommit(to *consensus.PeerState, height int64) {
+func (l laggards) sendCommit(to *comet.PeerState, height int64) {
 	commit := l.commits.LoadBlockExtendedCommit(height)
 	if commit == nil {
 		plain := l.commits.LoadBlockCommit(height)

@@ -7,13 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/gogoproto/proto"
 	"golang.org/x/sync/semaphore"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 const (
@@ -39,8 +40,8 @@ type peer struct {
 	whole   *Notice                     // its last request for a block that the relay does not send it
 }
 
-func (p *peer) state() *consensus.PeerState {
-	return p.Get(cmttypes.PeerStateKey).(*consensus.PeerState)
+func (p *peer) state() *comet.PeerState {
+	return p.Get(cmttypes.PeerStateKey).(*comet.PeerState)
 }
 
 // relays reports whether the peer is a fast node too.
@@ -82,7 +83,7 @@ func (p *peer) serve(wanted *Notice) {
 		return part.Part.Index == wanted.Index && bytes.Equal(part.Part.Proof.LeafHash, wanted.Hash)
 	})
 	if i >= 0 {
-		p.insist(p2p.Envelope{ChannelID: consensus.DataChannel, Message: p.offered[i]})
+		p.insist(p2p.Envelope{ChannelID: comet.DataChannel, Message: p.offered[i]})
 		p.offered = slices.Delete(p.offered, i, i+1)
 	}
 }
@@ -95,7 +96,7 @@ func (p *peer) serveAll(wanted *Notice) {
 	p.whole = wanted
 	p.offered = slices.DeleteFunc(p.offered, func(part *consensusproto.BlockPart) bool {
 		if covers(wanted, part) {
-			p.insist(p2p.Envelope{ChannelID: consensus.DataChannel, Message: part})
+			p.insist(p2p.Envelope{ChannelID: comet.DataChannel, Message: part})
 		}
 		return covers(wanted, part)
 	})

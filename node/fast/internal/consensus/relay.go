@@ -4,10 +4,10 @@ import (
 	"sync"
 
 	"github.com/cometbft/cometbft/p2p"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 )
 
@@ -66,7 +66,7 @@ func (r *relay) enter(height int64, round int32) {
 }
 
 // learn is told of the state after each block, which names the validators of the next two.
-func (r *relay) learn(chain sm.State) {
+func (r *relay) learn(chain comet.State) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, validators := range []*cmttypes.ValidatorSet{chain.Validators, chain.NextValidators} {

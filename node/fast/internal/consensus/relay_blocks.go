@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 )
 
@@ -82,7 +82,7 @@ func (r *relay) begin(h *heard, proposal *cmttypes.Proposal, source *peer, own b
 	b.askers, h.blocks[proposal.Round] = new([]p2p.ID), b
 	r.askers.Add(proposer, b.askers)
 	for _, p := range r.near(proposal.Height, source) {
-		if !p.TrySend(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &consensusproto.Proposal{Proposal: *proposal.ToProto()}}) {
+		if !p.TrySend(p2p.Envelope{ChannelID: comet.DataChannel, Message: &consensusproto.Proposal{Proposal: *proposal.ToProto()}}) {
 			continue
 		}
 		if p.state().SetHasProposal(proposal); own || askedLast != nil && slices.Contains(*askedLast, p.ID()) {
@@ -139,7 +139,7 @@ func (b *block) send(part *cmttypes.Part, to ...*peer) {
 		return
 	}
 	for _, p := range to {
-		p.insist(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &consensusproto.BlockPart{Height: b.proposal.Height, Round: b.proposal.Round, Part: *encoded}})
+		p.insist(p2p.Envelope{ChannelID: comet.DataChannel, Message: &consensusproto.BlockPart{Height: b.proposal.Height, Round: b.proposal.Round, Part: *encoded}})
 		p.state().SetHasProposalBlockPart(b.proposal.Height, b.proposal.Round, int(part.Index))
 	}
 }

@@ -3,10 +3,10 @@ package consensus
 import (
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // partPoll is how often the relay looks for the parts that consensus gets by itself. CometBFT has no event for one.
@@ -18,9 +18,9 @@ func (r *Reactor) relayed(e p2p.Envelope, from *peer) bool {
 	case *consensusproto.Vote:
 		r.relay.vote(message, from)
 	case *consensusproto.Proposal:
-		return e.ChannelID == consensus.DataChannel && from.relays() && r.relay.proposal(e, message, from)
+		return e.ChannelID == comet.DataChannel && from.relays() && r.relay.proposal(e, message, from)
 	case *consensusproto.BlockPart:
-		return e.ChannelID == consensus.DataChannel && r.relay.part(e, message)
+		return e.ChannelID == comet.DataChannel && r.relay.part(e, message)
 	}
 	return false
 }
@@ -34,9 +34,9 @@ func (r *Reactor) starting() int64 {
 }
 
 // entered is called by consensus, with its lock held, as it begins a height or a round.
-func (r *Reactor) entered(state *cstypes.RoundState, proposes bool) {
+func (r *Reactor) entered(state *comet.RoundState, proposes bool) {
 	r.relay.enter(state.Height, state.Round)
-	if state.Step == cstypes.RoundStepNewHeight {
+	if state.Step == comet.RoundStepNewHeight {
 		go func() { r.relay.learn(r.state.GetState()) }()
 		go r.offenders.note(state.Height - 1)
 	} else if proposes {
@@ -46,12 +46,12 @@ func (r *Reactor) entered(state *cstypes.RoundState, proposes bool) {
 
 // follow gives the relay a block that it did not bring, as consensus gets it.
 func (r *Reactor) follow(height int64, round int32, own bool) {
-	var state *cstypes.RoundState
+	var state *comet.RoundState
 	isOn := func() bool {
 		state = r.state.GetRoundState()
 		return r.IsRunning() && state.Height == height && state.Round == round
 	}
-	for isOn() && state.Proposal == nil && state.Step <= cstypes.RoundStepPropose {
+	for isOn() && state.Proposal == nil && state.Step <= comet.RoundStepPropose {
 		time.Sleep(partPoll)
 	}
 	proposal, parts := state.Proposal, state.ProposalBlockParts

@@ -1,11 +1,12 @@
 package consensus
 
 import (
-	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // voteID is all that tells a validator's honest votes at one height apart. So the relay passes on only the first
@@ -42,7 +43,7 @@ func (r *relay) vote(message *consensusproto.Vote, from *peer) {
 		return
 	}
 	for _, p := range r.near(vote.Height, from) {
-		if p.TrySend(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: message}) {
+		if p.TrySend(p2p.Envelope{ChannelID: comet.VoteChannel, Message: message}) {
 			p.state().SetHasVote(vote)
 		}
 	}

@@ -5,9 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
-	cstypes "github.com/cometbft/cometbft/consensus/types"
-
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 )
 
@@ -16,10 +14,10 @@ const pointlessPoll = 10 * time.Millisecond
 
 // timeout has the shape of CometBFT's own type, which has no name that we can use.
 type timeout = struct {
-	Duration time.Duration         `json:"duration"`
-	Height   int64                 `json:"height"`
-	Round    int32                 `json:"round"`
-	Step     cstypes.RoundStepType `json:"step"`
+	Duration time.Duration       `json:"duration"`
+	Height   int64               `json:"height"`
+	Round    int32               `json:"round"`
+	Step     comet.RoundStepType `json:"step"`
 }
 
 // A timing gives a wait its length, and a way to tell when it has become pointless.
@@ -27,7 +25,7 @@ type timing func(timeout) (length time.Duration, pointless func() bool)
 
 // ticker is CometBFT's, with each wait timed by us. Consensus ignores a second end of the same wait.
 type ticker[T ~timeout] struct {
-	consensus.TimeoutTicker
+	comet.TimeoutTicker
 	schedule func(T)
 	timing   timing
 	ends     chan T
@@ -38,7 +36,7 @@ type ticker[T ~timeout] struct {
 }
 
 // retime is given two of stock's own methods, from which the compiler learns the type's name.
-func retime[T ~timeout](stock consensus.TimeoutTicker, schedule func(T), ends <-chan T, timing timing, starting func() int64, quit <-chan struct{}) *ticker[T] {
+func retime[T ~timeout](stock comet.TimeoutTicker, schedule func(T), ends <-chan T, timing timing, starting func() int64, quit <-chan struct{}) *ticker[T] {
 	t := &ticker[T]{TimeoutTicker: stock, schedule: schedule, timing: timing, starting: starting, ends: make(chan T, cap(ends)), unwatch: func() {}}
 	go func() {
 		for {
@@ -71,7 +69,7 @@ func (t *ticker[T]) end(ended T, unless <-chan struct{}) {
 // starts consensus sets the pause before a height that has begun already, while the other is at work. That is left as it is.
 func (t *ticker[T]) ScheduleTimeout(wanted T) {
 	changed := timeout(wanted)
-	if changed.Step == cstypes.RoundStepNewHeight && t.height.Swap(changed.Height) >= changed.Height {
+	if changed.Step == comet.RoundStepNewHeight && t.height.Swap(changed.Height) >= changed.Height {
 		t.schedule(wanted)
 		return
 	}

@@ -4,28 +4,28 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // setTimers has consensus, which must not be running yet, wait less for what is not coming, and less after a commit if much is waiting.
 // Timeouts are set by the goroutine that owns the round's state, which may therefore be read without its lock.
 func (r *Reactor) setTimers(pace Pace, self cmttypes.Address, logger cmtlog.Logger) {
-	stock := consensus.NewTimeoutTicker()
+	stock := comet.NewTimeoutTicker()
 	stock.SetLogger(logger)
 	seen := attendance{relayed: r.relay.hasVoted, offended: r.offenders.has}
-	length := func(t timeout, state *cstypes.RoundState) time.Duration {
+	length := func(t timeout, state *comet.RoundState) time.Duration {
 		proposes := bytes.Equal(state.Validators.GetProposer().Address, self)
 		switch t.Step {
-		case cstypes.RoundStepNewHeight:
+		case comet.RoundStepNewHeight:
 			r.entered(state, proposes)
 			// The others need not hurry, since they prevote as soon as they have a block.
 			if seen.proposer(state) != present || proposes {
 				return pace.pause(t.Duration, r.sinceProposal(state))
 			}
-		case cstypes.RoundStepPropose:
+		case comet.RoundStepPropose:
 			r.entered(state, proposes)
 			return seen.proposer(state).timeout(t.Duration, pace.Propose)
 		}
@@ -69,7 +69,7 @@ func (v voters) haveLost(round int32) bool {
 }
 
 // sinceProposal errs on the short side if the relay never had the last block.
-func (r *Reactor) sinceProposal(state *cstypes.RoundState) time.Duration {
+func (r *Reactor) sinceProposal(state *comet.RoundState) time.Duration {
 	if came, known := r.relay.proposed(state.Height - 1); known {
 		return time.Since(came)
 	}

@@ -21,9 +21,9 @@ import (
 	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/light"
 	"github.com/cometbft/cometbft/p2p"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/statesync/extension"
 	"example.org/changeover/node/internal/statesync/swarm"
@@ -89,7 +89,7 @@ type Swarm struct {
 
 // Result is CometBFT's half of the state that was imported.
 type Result struct {
-	State  sm.State
+	State  comet.State
 	Commit *cmttypes.Commit
 	// NearTip is set if the state is only a few blocks old.
 	NearTip bool

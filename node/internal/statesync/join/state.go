@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"slices"
 
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/proposers"
 )
 
@@ -66,7 +66,7 @@ func inTurn(order *proposers.Order, block *cmttypes.LightBlock) (*cmttypes.Light
 	return &cmttypes.LightBlock{SignedHeader: block.SignedHeader, ValidatorSet: order.Set()}, nil
 }
 
-func sameProposers(a, b sm.State) bool {
+func sameProposers(a, b comet.State) bool {
 	return samePriorities(a.Validators, b.Validators) && samePriorities(a.NextValidators, b.NextValidators)
 }
 
@@ -77,10 +77,10 @@ func samePriorities(a, b *cmttypes.ValidatorSet) bool {
 
 // stateAfter is CometBFT's state between two blocks. A block's results are in the
 // next one's header, and a change of validators takes effect in the one after that.
-func stateAfter(last, next, afterNext *cmttypes.LightBlock, params cmttypes.ConsensusParams, genesis *cmttypes.GenesisDoc) sm.State {
-	version := sm.InitStateVersion
+func stateAfter(last, next, afterNext *cmttypes.LightBlock, params cmttypes.ConsensusParams, genesis *cmttypes.GenesisDoc) comet.State {
+	version := comet.InitStateVersion
 	version.Consensus = next.Version
-	return sm.State{
+	return comet.State{
 		Version: version, ChainID: genesis.ChainID, InitialHeight: genesis.InitialHeight,
 		LastBlockHeight: last.Height, LastBlockID: next.LastBlockID, LastBlockTime: last.Time,
 		AppHash: next.AppHash, LastResultsHash: next.LastResultsHash,

@@ -1,0 +1,38 @@
+//go:build ignore
+
+package cosmos
+
+import (
+	"cosmossdk.io/log"
+	dbm "github.com/cosmos/cosmos-db"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+)
+
+// Create builds an application.
+func Create(newApp servertypes.AppCreator, logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
+	return newApp(logger, db, options)
+}
+
+// CreateOn has an application built on another database than it is given.
+func CreateOn(newApp servertypes.AppCreator, swap func(dbm.DB, servertypes.AppOptions) dbm.DB) servertypes.AppCreator {
+	return func(logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
+		return newApp(logger, swap(db, options), options)
+	}
+}
+
+// An Export exports a database.
+type Export = func(dbm.DB) (servertypes.ExportedApp, error)
+
+// AroundExport lets a function choose the database that is exported. It is nil if export is.
+func AroundExport(export servertypes.AppExporter, around func(dbm.DB, servertypes.AppOptions, Export) (servertypes.ExportedApp, error)) servertypes.AppExporter {
+	if export == nil {
+		return nil
+	}
+	return func(logger log.Logger, db dbm.DB, height int64, forZeroHeight bool, unjailed []string,
+		options servertypes.AppOptions, modules []string,
+	) (servertypes.ExportedApp, error) {
+		return around(db, options, func(db dbm.DB) (servertypes.ExportedApp, error) {
+			return export(logger, db, height, forZeroHeight, unjailed, options, modules)
+		})
+	}
+}

@@ -1,0 +1,50 @@
+//go:build ignore
+
+package cosmos
+
+import (
+	"cmp"
+	"reflect"
+
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/baseapp/state"
+	"github.com/cosmos/cosmos-sdk/baseapp/txnrunner"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+)
+
+var gathered = map[string]string{
+	"checkTxHandler": "CheckTxHandler", "prepareProposal": "PrepareProposalHandler", "processProposal": "ProcessProposalHandler",
+	"initChainer": "InitChainer", "beginBlocker": "BeginBlocker", "endBlocker": "EndBlocker", "extendVote": "ExtendVoteHandler",
+}
+
+// HandlerField finds one of BaseApp's handlers, by its name in SDK 0.53.
+func HandlerField(app *baseapp.BaseApp, name string) reflect.Value {
+	fields := reflect.ValueOf(app).Elem()
+	if handlers := fields.FieldByName("abciHandlers"); handlers.IsValid() && gathered[name] != "" {
+		return handlers.FieldByName(gathered[name])
+	}
+	return fields.FieldByName(name)
+}
+
+// CheckState is BaseApp's state for checks, or nil if it keeps that elsewhere.
+func CheckState(app *baseapp.BaseApp) any {
+	field := reflect.ValueOf(app).Elem().FieldByName("stateManager")
+	if !field.IsValid() || field.Type() != reflect.TypeFor[*state.Manager]() {
+		return nil
+	}
+	return (*state.Manager)(field.UnsafePointer()).GetState(sdk.ExecModeCheck)
+}
+
+// Authority is the address that governs, given the one that the keepers were built with.
+func Authority(ctx sdk.Context, builtWith string) string {
+	return cmp.Or(ctx.ConsensusParams().Authority.GetAuthority(), builtWith)
+}
+
+// RunsInOrder reports whether BaseApp executes a block's transactions one after another.
+func RunsInOrder(app *baseapp.BaseApp) bool {
+	runner := reflect.ValueOf(app).Elem().FieldByName("txRunner")
+	return runner.IsValid() && (runner.IsNil() || runner.Elem().Type() == reflect.TypeFor[*txnrunner.DefaultRunner]())
+}
+
+// AtTx tells a context which of the block's transactions it is for. From SDK 0.54 on, a new account's number depends on that.
+func AtTx(ctx sdk.Context, index int) sdk.Context { return ctx.WithTxIndex(index) }

@@ -1,0 +1,94 @@
+package application
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	storetypes "cosmossdk.io/store/types"
+	upgradetypes "cosmossdk.io/x/upgrade/types"
+
+	"example.org/changeover/internal/durable"
+	"example.org/changeover/internal/tree"
+)
+
+// A supervisor such as cosmovisor changes the binary when x/upgrade writes upgrade-info.json, in the block of an upgrade.
+// A node that fetches a later state never executes that block.
+
+// lastUpgrade takes those keys, from the last. It returns the zero plan if there are none.
+func lastUpgrade(done interface {
+	Valid() bool
+	Key() []byte
+},
+) upgradetypes.Plan {
+	const nameAt = 1 + 8
+	if !done.Valid() || len(done.Key()) <= nameAt {
+		return upgradetypes.Plan{}
+	}
+	return upgradetypes.Plan{Name: string(done.Key()[nameAt:]), Height: int64(binary.BigEndian.Uint64(done.Key()[1:]))}
+}
+
+// x/upgrade notes each upgrade that is done under a key with this prefix, then its height (8 bytes), and then its name.
+var doneUpgrades = []byte{upgradetypes.DoneByte}
+
+// CheckNoUpgradeSince is for a node that can execute the blocks instead, and so halt for an upgrade as any other does.
+func CheckNoUpgradeSince(db *tree.DB, height int64) error {
+	upgrades := db.Tree(upgradetypes.StoreKey)
+	if upgrades == nil {
+		return nil
+	}
+	done := upgrades.Iterator(doneUpgrades, storetypes.PrefixEndBytes(doneUpgrades), false)
+	defer done.Close()
+	if last := lastUpgrade(done); last.Height > height {
+		return fmt.Errorf("the chain had the upgrade %q at height %d", last.Name, last.Height)
+	}
+	return done.Error()
+}
+
+// storeNamed returns nil if there is none. It must not be read while a block is being executed.
+func (a *Observed) storeNamed(name string) storetypes.KVStore {
+	stores, ok := a.Store.(interface {
+		StoreKeysByName() map[string]storetypes.StoreKey
+	})
+	if !ok || stores.StoreKeysByName()[name] == nil {
+		return nil
+	}
+	return a.Store.GetKVStore(stores.StoreKeysByName()[name])
+}
+
+func (a *Observed) lastUpgrade() upgradetypes.Plan {
+	store := a.storeNamed(upgradetypes.StoreKey)
+	if store == nil {
+		return upgradetypes.Plan{}
+	}
+	done := storetypes.KVStoreReversePrefixIterator(store, doneUpgrades)
+	defer done.Close()
+	return lastUpgrade(done)
+}
+
+// callForUpgrade is for one that could not. It writes the file if a block has failed because the binary is older than the state.
+func (a *Observed) callForUpgrade(ctx context.Context, failure error) {
+	if !strings.Contains(failure.Error(), "upgrade handler is missing") { // x/upgrade has no value for this error
+		return
+	}
+	plan := a.lastUpgrade()
+	if plan.Height == 0 {
+		return
+	}
+	if whole, err := a.FetchPlan(ctx, plan.Height); err != nil {
+		if plan.Info = infoAsPassed(plan, a.passedProposals()); plan.Info == "" {
+			a.log.Error("Cannot find out the upgrade's info, so its binary must be installed by hand", "upgrade", plan.Name, "err", err)
+		}
+	} else if whole.Name == plan.Name {
+		plan.Info = whole.Info
+	}
+	text, err := json.Marshal(plan)
+	if err == nil {
+		err = durable.WriteFile(a.data.Path(upgradetypes.UpgradeInfoFilename), text)
+	}
+	if err != nil {
+		a.log.Error("Cannot call for the upgrade that the state has had", "err", err)
+	}
+}

@@ -1,0 +1,45 @@
+package datadir
+
+import (
+	"io"
+	"path/filepath"
+
+	cometdb "github.com/cometbft/cometbft-db"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	appdb "github.com/cosmos/cosmos-db"
+	"github.com/syndtr/goleveldb/leveldb/filter"
+	"github.com/syndtr/goleveldb/leveldb/opt"
+)
+
+// levelDBOptions keep LevelDB from rewriting a database over and over. By
+// default a table that reads often pass through is compacted, and a tree's
+// random reads pass through all of them. See journal/rough-rehearsal.md.
+func levelDBOptions(bufferBytes int) *opt.Options {
+	const bloomBitsPerKey = 10
+	return &opt.Options{
+		DisableSeeksCompaction: true,
+		Filter:                 filter.NewBloomFilter(bloomBitsPerKey),
+		WriteBuffer:            bufferBytes,
+		BlockCacheCapacity:     2 * bufferBytes,
+	}
+}
+
+func openCometDB(ctx *cmtconfig.DBContext) (io.Closer, error) {
+	if cometdb.BackendType(ctx.Config.DBBackend) != cometdb.GoLevelDBBackend {
+		return cmtconfig.DefaultDBProvider(ctx)
+	}
+	options := levelDBOptions(opt.DefaultWriteBuffer)
+	if ctx.ID == "state" || ctx.ID == "blockstore" {
+		// Each block writes keys at both ends of these, so every few blocks the whole first level is
+		// written again. It is ten times this size. Below it, blocks lie side by side, and just move down.
+		options.CompactionTotalSize = opt.MiB
+	}
+	return openLevelDB[cometdb.GoLevelDB](filepath.Join(ctx.Config.DBDir(), ctx.ID+".db"), options)
+}
+
+func openAppDB(backend appdb.BackendType, dir string) (io.Closer, error) {
+	if backend != appdb.GoLevelDBBackend {
+		return appdb.NewDB(applicationDB, backend, dir)
+	}
+	return openLevelDB[appdb.GoLevelDB](filepath.Join(dir, Application), levelDBOptions(32*opt.MiB))
+}

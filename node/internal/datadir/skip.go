@@ -1,0 +1,39 @@
+package datadir
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"strconv"
+
+	"example.org/changeover/internal/durable"
+)
+
+// While a node skips ahead, the chunked store moves on and the other databases stay. This file has the version at which they parted.
+// It lies in the folder of [Results], so that it goes with them if an operator restores others.
+const skipping = "skipping-from"
+
+// BeginSkip notes the version to which the chunked store must go back, unless the skip is completed.
+func (d *Data) BeginSkip(version int64) error {
+	return durable.WriteFile(d.Path(Results, skipping), strconv.AppendInt(nil, version, 10))
+}
+
+// SkippingFrom returns that version, or zero if no skip is unfinished.
+func (d *Data) SkippingFrom() (int64, error) {
+	text, err := os.ReadFile(d.Path(Results, skipping))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	version, _ := strconv.ParseInt(string(text), 10, 64) // If it is spoilt, the databases are found to be from different moments.
+	return version, nil
+}
+
+// EndSkip is for when the store has gone back, or the other databases have been condemned.
+func (d *Data) EndSkip() error {
+	if err := d.SetSpareAside(); err != nil || !d.Has(Results, skipping) {
+		return err
+	}
+	return durable.Remove(d.Path(Results, skipping))
+}

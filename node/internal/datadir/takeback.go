@@ -1,0 +1,79 @@
+package datadir
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strconv"
+)
+
+// A node may give up sound data for a verified state, and then fail to make that its own. The mark
+// that condemns such data has the version at which the node left it.
+
+// core is what a node needs to go on from its own blocks, beside any chunked store.
+var core = []string{Application, Blocks, Results}
+
+// GiveUp sets aside data that is sound, unless it is condemned already. It cannot be
+// taken back if older data has been set aside, since that is kept in its place.
+func (d *Data) GiveUp(version int64) error {
+	if d.IsUnusable() {
+		return nil
+	}
+	if err := d.CheckMovable(); err != nil {
+		return err
+	}
+	var note []byte
+	if !slices.ContainsFunc(core, d.HasSetAside) && !d.HasSetAside(Chunked) {
+		note = strconv.AppendInt(nil, version, 10)
+	}
+	if err := d.markUnusable(note); err != nil {
+		return err
+	}
+	if err := d.EndSkip(); err != nil {
+		return err
+	}
+	return d.Clear()
+}
+
+// GivenUpAt returns that version, or zero if there is nothing to take back.
+func (d *Data) GivenUpAt() int64 {
+	if slices.ContainsFunc(core, func(entry string) bool { return !d.HasSetAside(entry) }) {
+		return 0
+	}
+	note, _, _ := d.readMark()
+	version, _ := strconv.ParseInt(string(note), 10, 64)
+	return version
+}
+
+// TakeBack returns to such data. The chunked store must be closed. It may have moved on, and is left as by an unfinished skip.
+// After a crash half way, [Data.Repair] sets aside again what had been moved, but for that store.
+func (d *Data) TakeBack() (taken bool, _ error) {
+	version := d.GivenUpAt()
+	if version == 0 {
+		return false, nil
+	}
+	if err := errors.Join(d.KeepDoubtedStore(), d.Clear()); err != nil {
+		return false, err
+	}
+	if err := d.endReplacing(); err != nil {
+		return false, err
+	}
+	for _, entry := range chainEntries {
+		if entry != Archive && d.HasSetAside(entry) { // which is set aside only when it is damaged
+			if err := replace(d.Path(entry), d.Path(setAside, entry)); err != nil {
+				return false, err
+			}
+		}
+	}
+	if err := d.BeginSkip(version); err != nil {
+		return false, err
+	}
+	return true, errors.Join(d.ClearStoreOfSuspicion(), d.MarkUsable())
+}
+
+func replace(path, with string) error {
+	if err := os.RemoveAll(path); err != nil {
+		return err
+	}
+	return move(with, path)
+}

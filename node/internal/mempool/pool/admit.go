@@ -1,0 +1,328 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/mempool"
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/copies"
+)
+
+const (
+	// A client's transaction may be ahead of those before it, which are still on their way from other
+	// nodes. It is told what sequence is expected only if they are missing from a block that comes gapWait later.
+	gapWait = 2 * time.Second
+	// longestGapWait is less than the 10 s that Hermes gives a node to answer.
+	longestGapWait = 8 * time.Second
+)
+
+var (
+	// ErrClosed means that the pool has no state to check against yet.
+	ErrClosed = errors.New("no block has been committed yet")
+	// ErrAhead means that the transaction was not kept, though there may be nothing wrong with it.
+	ErrAhead = errors.New("this node lacks an earlier transaction of the signer, and cannot tell whether others have it")
+)
+
+// Invalid is the application's refusal of a transaction. Any other error is the pool's own.
+type Invalid struct{ error }
+
+func (i Invalid) Unwrap() error { return i.error }
+
+// gap is the refusal of a transaction whose predecessor is missing. It is not [Invalid], since no node can tell late from never.
+type gap struct {
+	// expected is the sequence that is next here.
+	expected uint64
+	// claimed is the transaction's own claim that is ahead of its turn.
+	claimed claim
+	class   class
+}
+
+func (g gap) Error() string { return ErrAhead.Error() + ": " + mismatch(g.expected, g.claimed).Error() }
+
+func (gap) Unwrap() error { return ErrAhead }
+
+type origin int
+
+const (
+	fromClient origin = iota
+	fromPeer
+	// asQuestion is from a client that only wants to know what the answer would be.
+	asQuestion
+)
+
+// Submit admits a client's transaction.
+func (p *Pool) Submit(tx []byte) error {
+	return p.SubmitSince(context.Background(), tx, time.Now(), func() {})
+}
+
+// SubmitSince is Submit for a client that has been waiting since some time, as for the rest of a batch.
+// It calls idle before it waits for a missing predecessor, which it does at most until ctx ends.
+// After any error but mempool.ErrTxInCache, the transaction has been neither kept nor shown to anyone.
+func (p *Pool) SubmitSince(ctx context.Context, tx []byte, asked time.Time, idle func()) error {
+	if err := p.refuseUnread(tx, fromClient); err != nil {
+		return err
+	}
+	e, decoded, err := p.read(tx)
+	if err != nil {
+		return err
+	}
+	e.local = true
+	for {
+		v, g, whole := p.view.Load(), gap{}, p.Restored() // until then the predecessor may be in the log
+		if err = p.admitInTurn(e, decoded); !errors.As(err, &g) || whole && v.wellAfter(asked) && !p.mayBeHeldUp(g) {
+			return err
+		}
+		if idle(); !p.awaitChange(ctx, v, g.claimed, asked.Add(longestGapWait)) {
+			return ErrAhead
+		}
+	}
+}
+
+// wellAfter reports whether a view's block came gapWait after a moment, and was not made before it:
+// to a node that was cut off, old blocks come late.
+func (v *view) wellAfter(asked time.Time) bool {
+	return v.since.Sub(asked) > gapWait && v.ctx.BlockTime().After(asked)
+}
+
+// mayBeHeldUp reports whether overload could explain a missing predecessor: the peers have yet to bring it, or it waits for room.
+func (p *Pool) mayBeHeldUp(g gap) bool {
+	return p.peers.backlogged() || g.class == payments && p.isHalfFull()
+}
+
+// admitInTurn lets only a few clients' payments line up at the check slots, or the peers' would never get there.
+func (p *Pool) admitInTurn(e *entry, tx sdk.Tx) error {
+	if e.class == payments {
+		p.clients <- struct{}{}
+		defer func() { <-p.clients }()
+	}
+	return p.admit(e, tx, fromClient)
+}
+
+// awaitChange reports whether, before a deadline, a block came after a view, or a claim's turn did.
+func (p *Pool) awaitChange(ctx context.Context, v *view, c claim, deadline time.Time) bool {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	bell := make(chan struct{}, 1)
+	p.mu.Lock()
+	p.early[c] = append(p.early[c], bell)
+	p.mu.Unlock()
+	defer p.stopWaiting(c, bell)
+	if p.view.Load() == v && !p.hasReached(c) {
+		select {
+		case <-bell:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+func (p *Pool) stopWaiting(c claim, bell chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.early[c] = slices.DeleteFunc(p.early[c], func(other chan struct{}) bool { return other == bell }); len(p.early[c]) == 0 {
+		delete(p.early, c)
+	}
+}
+
+// wakeClients is called under the lock, for those whose transactions make a claim.
+func (p *Pool) wakeClients(c claim) {
+	for _, bell := range p.early[c] {
+		wait.Ring(bell)
+	}
+}
+
+// hasReached reports whether a claim's predecessor waits here.
+func (p *Pool) hasReached(c claim) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.queue.lanes[c.account]
+	return l != nil && l.next() >= c.sequence
+}
+
+// Check says whether Submit would admit a transaction.
+func (p *Pool) Check(tx []byte) error {
+	e, decoded, err := p.read(tx)
+	if err != nil {
+		return err
+	}
+	return p.admit(e, decoded, asQuestion)
+}
+
+// hear admits a transaction that another node has passed on.
+func (p *Pool) hear(tx []byte, how depth) error {
+	if err := p.screen(tx); err != nil {
+		return err
+	}
+	if p.refusedLately(IDOf(tx)) {
+		return Invalid{errRefusedLately}
+	}
+	if err := p.refuseUnread(tx, fromPeer); err != nil {
+		return err
+	}
+	if how == signatures {
+		if judged, err := p.admitSkimmed(tx); judged {
+			return err
+		}
+	}
+	e, decoded, err := p.read(tx)
+	if err != nil {
+		return err
+	}
+	if err = p.admit(e, decoded, fromPeer); err != nil && !isFault(err) && p.skimsAsAnother(e) {
+		return Invalid{sdkerrors.ErrInvalidPubKey.Wrap("it is signed by an account that its messages do not name")}
+	}
+	return err
+}
+
+var errRefusedLately = errors.New("refused since the last block")
+
+func (p *Pool) noteRefusal(id ID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.refused) < p.limits.Txs {
+		p.refused[id] = true
+	}
+}
+
+// refusedLately keeps a rival relayer's transaction from being fetched and checked once for each peer that took it.
+func (p *Pool) refusedLately(id ID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.refused[id]
+}
+
+// screen turns away what needs no decoding to be turned away.
+func (p *Pool) screen(tx []byte) error {
+	v := p.view.Load()
+	if v == nil {
+		return ErrClosed
+	}
+	if p.Knows(IDOf(tx)) { // first, since the limit may have fallen
+		return mempool.ErrTxInCache
+	}
+	if largest := p.largestTx(v); len(tx) > largest {
+		return mempool.ErrTxTooLarge{Max: largest, Actual: len(tx)}
+	}
+	if p.limits.NoPadding && copies.IsPadded(tx) {
+		return Invalid{sdkerrors.ErrTxDecode.Wrap(copies.ErrPadded.Error())}
+	}
+	return nil
+}
+
+// largestTx is what CometBFT lets a proposer take, and no less: other kinds of node say yes to all of that.
+func (p *Pool) largestTx(v *view) int {
+	block := v.blockLimits().bytes
+	if block <= 0 {
+		block = cmttypes.MaxBlockSizeBytes
+	}
+	// MaxDataBytesNoEvidence would panic if nothing were left.
+	room := int(block - cmttypes.MaxOverheadForBlock - cmttypes.MaxHeaderBytes - cmttypes.MaxCommitBytes(int(p.validators.Load())))
+	largest := max(0, min(p.limits.TxBytes, room))
+	for largest > 0 && protowire.SizeTag(1)+protowire.SizeBytes(largest) > room { // in a block it has a tag and a length
+		largest--
+	}
+	return largest
+}
+
+func (p *Pool) read(tx []byte) (*entry, sdk.Tx, error) {
+	if err := p.screen(tx); err != nil {
+		return nil, nil, err
+	}
+	e, decoded, err := p.ledger.read(tx)
+	if err != nil {
+		return nil, nil, Invalid{err}
+	}
+	return e, decoded, nil
+}
+
+func (p *Pool) admit(e *entry, tx sdk.Tx, from origin) error {
+	d := p.checkSlotOf(e)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	p.refresh(d, e.class)
+	bases := d.view.sequences(e.claims)
+	if err := p.place(e, d.view, bases, from, false); err != nil {
+		return err
+	}
+	attempt := d.branch.CacheMultiStore()
+	err := d.view.check(attempt, e, tx, inFull)
+	if errors.Is(err, sdkerrors.ErrPanic) { // stock IAVL can trip a reader while it is being written to
+		attempt = d.branch.CacheMultiStore()
+		err = d.view.check(attempt, e, tx, inFull)
+	}
+	if err != nil && from != fromPeer && p.unorderedCopyWaits(e) {
+		return copies.ErrCopied
+	} else if err != nil {
+		return Invalid{err}
+	}
+	if from == asQuestion {
+		return nil
+	}
+	e.height = d.view.height()
+	if err := p.place(e, d.view, bases, from, true); err != nil {
+		return err
+	}
+	attempt.Write()
+	p.peers.spread(e)
+	return nil
+}
+
+func (p *Pool) checkSlotOf(e *entry) *checkSlot {
+	if e.class != payments {
+		return &p.checkSlots[e.class]
+	}
+	spread := p.checkSlots[payments:]
+	return &spread[maphash.String(p.seed, e.claims[0].account)%uint64(len(spread))]
+}
+
+// place says why there is no place for an entry. If there is one, it may take it. bases are its signers' sequences in a view.
+func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.queue.byID[e.id] != nil || p.included.Has(e.id) {
+		return mempool.ErrTxInCache
+	}
+	if latest := p.view.Load(); latest != v {
+		bases = latest.sequences(e.claims)
+	}
+	p.queue.advance(e.claims, bases)
+	for i, c := range e.claims {
+		switch next := p.queue.lane(c.account, bases[i]).next(); {
+		case c.sequence > next:
+			return gap{next, c, e.class}
+		case c.sequence < next && from != fromPeer && p.isCopied(e, c):
+			return copies.ErrCopied
+		case c.sequence < next:
+			return Invalid{mismatch(next, c)}
+		}
+	}
+	e.heavy = v.blockLimits().isHeavy(e)
+	if err := p.checkCapacity(e, from != fromPeer); err != nil {
+		return err
+	}
+	if take {
+		p.queue.add(e)
+		p.log.note(e)
+		if e.class == unordered {
+			p.unordered.Add(e.tx)
+		}
+		for _, c := range e.claims {
+			p.wakeClients(claim{c.account, c.sequence + 1})
+		}
+	}
+	return nil
+}
+
+// mismatch has the very words that wallets and relayers read.
+func mismatch(expected uint64, c claim) error {
+	return sdkerrors.ErrWrongSequence.Wrapf("account sequence mismatch, expected %d, got %d", expected, c.sequence)
+}

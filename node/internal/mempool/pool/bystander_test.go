@@ -1,0 +1,63 @@
+package pool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// besideABystander returns a validator that has heard what its one peer is. Their leisure lasts until the test ends.
+func besideABystander(t *testing.T) (validator, bystander *member, txs [][]byte) {
+	members, txs := newMembers(t, 2), stream(t, 2)
+	validator, bystander = members[0], members[1]
+	bystander.StandBy(true)
+	line(members...)
+	validator.submit(txs[0])
+	bystander.await(txs[:1])
+	require.Eventually(t, validator.hearsABystander, patience, time.Millisecond)
+	for _, m := range members {
+		m.mu.Lock()
+		m.peers[0].briefed = time.Now().Add(time.Hour)
+		m.mu.Unlock()
+	}
+
+	validator.submit(txs[1])
+	require.Never(t, func() bool { return bystander.Holds(IDOf(txs[1])) }, 100*time.Millisecond, time.Millisecond)
+	return validator, bystander, txs
+}
+
+func (m *member) hearsABystander() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.peers[0].bystander
+}
+
+func TestABystanderGetsEveryTransactionInTheEnd(t *testing.T) {
+	validator, bystander, txs := besideABystander(t)
+	validator.mu.Lock()
+	validator.peers[0].briefed = time.Now()
+	validator.mu.Unlock()
+	bystander.await(txs)
+}
+
+func TestABystanderWhoseSetIsArmedIsOneNoLonger(t *testing.T) {
+	_, bystander, txs := besideABystander(t)
+	bystander.StandBy(false)
+	bystander.await(txs)
+}
+
+func TestABystanderHoldsUpNoClient(t *testing.T) {
+	validator, bystander, _ := besideABystander(t)
+	tx := pay(t, 2, 0)
+	bystander.submit(tx)
+	require.Eventually(t, func() bool { return validator.Holds(IDOf(tx)) }, patience, time.Millisecond)
+}
+
+func TestABystanderTellsOfAHeartbeatAtOnce(t *testing.T) {
+	validator, bystander, _ := besideABystander(t)
+	relayed := pay(t, 2, 0)
+	require.NoError(t, bystander.Pool.hear(relayed, inFull))
+	bystander.spread(&entry{id: ID{1}, class: heartbeats})
+	require.Eventually(t, func() bool { return validator.Holds(IDOf(relayed)) }, patience, time.Millisecond, "with all its other news")
+}

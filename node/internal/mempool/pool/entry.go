@@ -1,0 +1,126 @@
+package pool
+
+import (
+	"slices"
+	"strings"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
+)
+
+// A class has room of its own, in the pool and in a block.
+type class int
+
+const (
+	heartbeats class = iota
+	// protocolTxs keep the chain and its links running: relaying, governance and evidence.
+	protocolTxs
+	// unordered transactions have no sequence numbers.
+	unordered
+	// payments are all the rest: any ordinary transaction, whether or not it moves coins. Only they are independent of each other's checks.
+	payments
+	classes
+)
+
+const (
+	heartbeatURL  = "/changeover.v1.MsgHeartbeat"
+	recvPacketURL = "MsgRecvPacket"
+)
+
+var protocolURLs = []string{"/ibc.core.", "/cosmos.gov.", "/cosmos.evidence.", "/changeover.", "/interchain_security."}
+
+func isProtocol(messageURL string) bool {
+	return slices.ContainsFunc(protocolURLs, func(prefix string) bool { return strings.HasPrefix(messageURL, prefix) })
+}
+
+// isBulky is true of a transaction that is several times as large as a payment needs to be.
+func isBulky(tx []byte) bool { return len(tx) > 1<<10 }
+
+// claim is a sequence number that a transaction would use up.
+type claim struct {
+	account  string
+	sequence uint64
+}
+
+// entry is a transaction that waits. It keeps nothing decoded, which would be ten times as large.
+type entry struct {
+	id     ID
+	tx     []byte
+	class  class
+	claims []claim
+	gas    uint64
+	// delivers packets. ibc-go looks at their deadlines only in a first check.
+	delivers bool
+	// heavy may have to wait long for a block; see [blockLimits.isHeavy].
+	heavy bool
+	// local is set if a client of this node sent it.
+	local bool
+
+	// When it came: after which block, and as which of the queue's arrivals.
+	height  int64
+	arrival uint64
+	lane    *lane // its first signer's, while it waits
+
+	gone   bool          // from the queue
+	spent  bool          // the chain has used its sequence, so it can never be valid again
+	left   chan struct{} // closed once it is gone; nil unless a client has waited
+	primed int64         // the last height at which a simulation was shown it
+
+	announced bool // to the peers; under the reactor's lock
+}
+
+// heaviness is what an entry adds to a count of the heavy ones.
+func (e *entry) heaviness() int {
+	if e.heavy {
+		return 1
+	}
+	return 0
+}
+
+func describe(bytes []byte, tx sdk.Tx) (*entry, error) {
+	e := &entry{id: IDOf(bytes), tx: bytes, class: protocolTxs}
+	if fee, ok := tx.(sdk.FeeTx); ok {
+		e.gas = fee.GetGas()
+	}
+	messages := tx.GetMsgs()
+	if len(messages) == 1 && sdk.MsgTypeURL(messages[0]) == heartbeatURL {
+		e.class = heartbeats
+		return e, nil
+	}
+	for _, message := range messages {
+		url := sdk.MsgTypeURL(message)
+		e.delivers = e.delivers || strings.HasSuffix(url, recvPacketURL)
+		if !isProtocol(url) {
+			e.class = payments
+		}
+	}
+	var err error
+	if e.claims, err = claimsOf(tx); len(e.claims) == 0 {
+		e.class = unordered
+	}
+	return e, err
+}
+
+func claimsOf(tx sdk.Tx) ([]claim, error) {
+	signed, ok := tx.(authsigning.SigVerifiableTx)
+	if free, can := tx.(sdk.TxWithUnordered); !ok || can && free.GetUnordered() {
+		return nil, nil
+	}
+	signatures, err := signed.GetSignaturesV2()
+	if err != nil || len(signatures) == 0 {
+		return nil, err
+	}
+	signers, err := signed.GetSigners()
+	if err != nil {
+		return nil, err
+	}
+	if len(signers) != len(signatures) {
+		return nil, sdkerrors.ErrUnauthorized.Wrapf("wrong number of signers; expected %d, got %d", len(signers), len(signatures))
+	}
+	claims := make([]claim, len(signers))
+	for i, signer := range signers {
+		claims[i] = claim{string(signer), signatures[i].Sequence}
+	}
+	return claims, nil
+}

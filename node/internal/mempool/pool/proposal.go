@@ -1,0 +1,224 @@
+package pool
+
+import (
+	"math/bits"
+	"slices"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+const (
+	// maxMisfits ends the search of a long queue for something that the chain's limits still let in.
+	maxMisfits = 100
+	// A heavy transaction weighs more than this part of a block.
+	heavyShare = 16
+	// heavyEvery is how many blocks there are for each that begins with a heavy transaction, if one has waited as many.
+	heavyEvery = 4
+)
+
+// blockLimits is what a block may hold.
+type blockLimits struct {
+	// bytes and gas are the chain's limits. Gas is unlimited if it is negative.
+	bytes, gas int64
+	// enough is the size at which no more is added. The last transaction may take a block past it.
+	enough int
+	// height is that of the last block.
+	height int64
+}
+
+// isHeavy reports whether block after block may pass an entry over: it asks for much of what the chain allows, or is larger than
+// proposers with CometBFT's default take. The node's own limit does not count, since the last transaction may take a block past that.
+func (r blockLimits) isHeavy(e *entry) bool {
+	return len(e.tx) > stockTxBytes || r.bytes > 0 && int64(len(e.tx)) > r.bytes/heavyShare || r.gas > 0 && e.gas > uint64(r.gas/heavyShare)
+}
+
+// proposal is a block being filled.
+type proposal struct {
+	queue       *queue
+	blockLimits blockLimits
+	taken       map[*lane]uint64 // how many of each lane's entries are in the block
+	unnumbered  map[*entry]bool  // those in the block that taken cannot show to be
+	// size counts each transaction by its weight, and perGas is the weight of a unit of gas.
+	size   int
+	perGas float64
+	txs    [][]byte
+}
+
+// takes says what a turn may add while it is short of its limit.
+type takes int
+
+const (
+	anything takes = iota
+	nothingBulky
+	// whatFits does not go past the limit.
+	whatFits
+)
+
+// turn is one pass over the queue.
+type turn struct {
+	*proposal
+	limit   int // the block's size at which it is over
+	takes   takes
+	tried   map[*entry]bool
+	misfits int
+}
+
+// propose fills a block, with each account's transactions in order. Classes take turns, each until the
+// block is so full. Anyone can send a protocol transaction, so they cannot have it all while payments wait.
+func (q *queue) propose(r blockLimits) [][]byte {
+	q.proposals++
+	r.enough = int(min(int64(r.enough), r.bytes))
+	p := &proposal{queue: q, blockLimits: r, taken: map[*lane]uint64{}, unnumbered: map[*entry]bool{}}
+	if r.gas > 0 {
+		p.perGas = float64(r.enough) / float64(r.gas)
+	}
+	p.heavyFirst()
+	p.oldestFirst(heartbeats, p.size+r.enough, anything)
+	p.oldestFirst(protocolTxs, r.enough/2, whatFits)
+	p.oldestFirst(unordered, r.enough/4*3, whatFits)
+	p.sharePayments(max(r.enough-p.size, r.enough/4))
+	p.oldestFirst(protocolTxs, r.enough, anything)
+	p.oldestFirst(unordered, r.enough, anything)
+	return p.txs
+}
+
+// heavyFirst now and then begins a block with the heavy transaction that has waited longest, of each class in turn. It may fit
+// no block that has anything else. Then it would never pay, and nor would all that holds room in the pool behind it.
+//
+// A validator may propose only at such heights, and be the only one that takes heartbeats. So while those wait, it does not do this twice running.
+func (p *proposal) heavyFirst() {
+	const kinds = int64(classes - protocolTxs)
+	height, t := p.blockLimits.height, turn{proposal: p}
+	heartbeatsTurn := p.queue.beganHeavy && p.queue.held[heartbeats].count > 0
+	p.queue.beganHeavy = false
+	if height%heavyEvery != 0 || heartbeatsTurn {
+		return
+	}
+	for i := range kinds {
+		for _, e := range p.queue.arrived[protocolTxs+class((height/heavyEvery+i)%kinds)] {
+			if height-e.height < heavyEvery {
+				break
+			}
+			if !e.gone && p.weight(e) > p.blockLimits.enough/heavyShare && t.add(e) {
+				p.queue.beganHeavy = true
+				return
+			}
+		}
+	}
+}
+
+// weight is a transaction's bytes or, if that is more, its gas as the same share of a block.
+func (p *proposal) weight(e *entry) int {
+	return max(len(e.tx), int(min(p.perGas*float64(e.gas), float64(p.blockLimits.enough))))
+}
+
+// paymentsExceed reports whether those that wait weigh more than so much.
+func (p *proposal) paymentsExceed(weight int) bool {
+	for _, e := range p.queue.arrived[payments] {
+		if e.gone {
+			continue
+		}
+		if weight -= p.weight(e); weight < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// sharePayments gives payments so much weight. If more wait, half go to the accounts that ask least, so
+// that a flood holds up only itself. The rest go by age, so that a busy account is not left to the
+// end of a backlog; and a quarter go by age alone, so that nothing waits for ever.
+func (p *proposal) sharePayments(weight int) {
+	start, fit := p.size, int(min(int64(weight), p.blockLimits.bytes))
+	if p.paymentsExceed(fit) {
+		p.lightestFirst(start + fit/2)
+		p.oldestFirst(payments, start+fit/4*3, nothingBulky)
+	}
+	p.oldestFirst(payments, start+weight, anything)
+}
+
+func (p *proposal) oldestFirst(c class, limit int, what takes) {
+	t := turn{proposal: p, limit: limit, takes: what, tried: map[*entry]bool{}}
+	for _, e := range p.queue.arrived[c] {
+		if t.isOver() {
+			return
+		}
+		t.take(e)
+	}
+}
+
+// lightestFirst ranks each payment by the weight that its account would have had, to within a factor of two.
+func (p *proposal) lightestFirst(limit int) {
+	var ranks [bits.UintSize][]*entry
+	for _, first := range p.queue.arrived[payments] {
+		if first.gone || first.lane.ranked == p.queue.proposals {
+			continue
+		}
+		first.lane.ranked = p.queue.proposals
+		weight := 0
+		for _, e := range first.lane.entries {
+			if weight += p.weight(e); weight > limit {
+				break
+			}
+			rank := bits.Len(uint(weight))
+			ranks[rank] = append(ranks[rank], e)
+		}
+	}
+	t := turn{proposal: p, limit: limit}
+	for _, rank := range ranks {
+		for _, e := range rank {
+			if p.size+p.weight(e) > limit || t.isOver() {
+				return
+			}
+			if e.class == payments {
+				t.add(e)
+			}
+		}
+	}
+}
+
+func (t *turn) isOver() bool { return t.size >= t.limit || t.misfits > maxMisfits }
+
+// take adds an entry, after any of its signers' that must come before it. It reports whether it did.
+func (t *turn) take(e *entry) bool {
+	if e == nil || e.gone || t.tried[e] || t.takes == nothingBulky && isBulky(e.tx) {
+		return false
+	}
+	t.tried[e] = true
+	for _, c := range e.claims {
+		for t.nextOf(c.account) < c.sequence {
+			if !t.take(t.queue.lanes[c.account].at(t.nextOf(c.account))) {
+				return false
+			}
+		}
+	}
+	return t.size < t.limit && (t.takes != whatFits || t.size+t.weight(e) <= t.limit) && t.add(e)
+}
+
+// add puts an entry in the block, if it is each of its signers' next and the chain's limits allow.
+func (t *turn) add(e *entry) bool {
+	if t.unnumbered[e] || slices.ContainsFunc(e.claims, func(c claim) bool { return t.nextOf(c.account) != c.sequence }) {
+		return false
+	}
+	size := cmttypes.ComputeProtoSizeForTxs([]cmttypes.Tx{e.tx})
+	if size > t.blockLimits.bytes || t.blockLimits.gas >= 0 && e.gas > uint64(t.blockLimits.gas) {
+		t.misfits++
+		return false
+	}
+	if t.blockLimits.bytes -= size; t.blockLimits.gas >= 0 {
+		t.blockLimits.gas -= int64(e.gas)
+	}
+	for _, c := range e.claims {
+		t.taken[t.queue.lanes[c.account]]++
+	}
+	if len(e.claims) == 0 {
+		t.unnumbered[e] = true
+	}
+	t.txs, t.size = append(t.txs, e.tx), t.size+t.weight(e)
+	return true
+}
+
+func (p *proposal) nextOf(account string) uint64 {
+	l := p.queue.lanes[account]
+	return l.base + p.taken[l]
+}

@@ -1,0 +1,190 @@
+package pool
+
+import (
+	"cmp"
+	"slices"
+)
+
+// queue is what the pool holds, by arrival and by account. It has no lock, clock or application.
+//
+// It never has a gap: each entry could go into a block after those that came before it. So all that
+// is passed on to peers can be made to pay its fee, and whoever holds an entry holds its predecessors.
+type queue struct {
+	byID      map[ID]*entry
+	arrived   [classes][]*entry // may still list some that are gone
+	arrivals  uint64
+	held      [classes]amount
+	heavy     int // how many entries are
+	lanes     map[string]*lane
+	proposals uint64
+	// beganHeavy is of the last proposal: see [proposal.heavyFirst].
+	beganHeavy bool
+	// dropped have left since the log was written, and could be valid again.
+	dropped []ID
+	// sequence returns an account's in the latest state. A lane's base may be behind that.
+	sequence func(account string) uint64
+}
+
+type amount struct{ count, bytes int }
+
+// lane is one account's entries, by sequence from base on.
+type lane struct {
+	entries []*entry
+	base    uint64
+	bytes   int
+	heavy   int    // how many of its entries are
+	ranked  uint64 // by which of the queue's proposals, last
+}
+
+func (l *lane) next() uint64 { return l.base + uint64(len(l.entries)) }
+
+// at returns nil if no entry claims the sequence.
+func (l *lane) at(sequence uint64) *entry {
+	if sequence < l.base || sequence >= l.next() {
+		return nil
+	}
+	return l.entries[sequence-l.base]
+}
+
+// take appends to a list some entries that have just been cut from the lane, and lets go of them.
+func (l *lane) take(list, cut []*entry) []*entry {
+	for _, e := range cut {
+		list, l.bytes = append(list, e), l.bytes-len(e.tx)
+		l.heavy -= e.heaviness()
+	}
+	clear(cut)
+	return list
+}
+
+// advance notes that the chain has used the sequences below base, and appends to a list the entries that claimed them.
+func (l *lane) advance(list []*entry, base uint64) []*entry {
+	if base <= l.base {
+		return list
+	}
+	used := min(base, l.next()) - l.base
+	for _, e := range l.entries[:used] {
+		e.spent = true
+	}
+	list = l.take(list, l.entries[:used])
+	l.entries, l.base = l.entries[used:], base
+	return list
+}
+
+func newQueue(sequence func(account string) uint64) *queue {
+	return &queue{byID: map[ID]*entry{}, lanes: map[string]*lane{}, sequence: sequence}
+}
+
+// lane returns an account's lane, or else what it would be, given the account's sequence in the state.
+func (q *queue) lane(account string, base uint64) *lane {
+	if l := q.lanes[account]; l != nil {
+		return l
+	}
+	return &lane{base: base}
+}
+
+// add files an entry that is the next of each of its signers.
+func (q *queue) add(e *entry) {
+	q.arrivals++
+	q.byID[e.id], e.arrival = e, q.arrivals
+	q.arrived[e.class] = append(q.arrived[e.class], e)
+	q.held[e.class].count++
+	q.held[e.class].bytes += len(e.tx)
+	q.heavy += e.heaviness()
+	for _, c := range e.claims {
+		l := q.lane(c.account, c.sequence)
+		l.entries, l.bytes, q.lanes[c.account] = append(l.entries, e), l.bytes+len(e.tx), l
+		e.lane, l.heavy = cmp.Or(e.lane, l), l.heavy+e.heaviness()
+	}
+}
+
+// isFirst reports whether an entry could be the next of each of its signers in a block.
+func (q *queue) isFirst(e *entry) bool {
+	return !e.gone && !slices.ContainsFunc(e.claims, func(c claim) bool { return c.sequence != q.lanes[c.account].base })
+}
+
+// advance notes that the chain has used the sequences below bases, of the accounts of claims, and removes what claimed them.
+func (q *queue) advance(claims []claim, bases []uint64) {
+	var spent []*entry
+	for i, c := range claims {
+		if l := q.lanes[c.account]; l != nil {
+			spent = l.advance(spent, bases[i])
+		}
+	}
+	q.remove(spent...)
+}
+
+// remove takes entries out, and with them all that their signers sent later, which no block could take now.
+// Where the chain has used a signer's sequence there is no gap, so what that signer sent later stays.
+func (q *queue) remove(entries ...*entry) {
+	for i := 0; i < len(entries); i++ {
+		e := entries[i]
+		if e.gone {
+			continue
+		}
+		for _, c := range e.claims {
+			l := q.lanes[c.account]
+			if l != nil && l.at(c.sequence) == e {
+				entries = l.advance(entries, q.sequence(c.account))
+			}
+			if l != nil && l.at(c.sequence) == e {
+				kept := c.sequence - l.base
+				entries, l.entries = l.take(entries, l.entries[kept:]), l.entries[:kept]
+			}
+		}
+		if e.gone = true; e.left != nil {
+			close(e.left)
+		}
+		if delete(q.byID, e.id); !e.spent && e.class != heartbeats {
+			q.dropped = append(q.dropped, e.id)
+		}
+		q.held[e.class].count--
+		q.held[e.class].bytes -= len(e.tx)
+		q.heavy -= e.heaviness()
+	}
+}
+
+// hogs reports whether a payment's signer has a long line already, which takes more room than is left.
+func (q *queue) hogs(e *entry, left amount) bool {
+	return e.class == payments && slices.ContainsFunc(e.claims, func(c claim) bool {
+		l := q.lanes[c.account]
+		return l != nil && len(l.entries) > longLine && (len(l.entries) > left.count || l.bytes > left.bytes)
+	})
+}
+
+// joinsAJam reports whether an entry is heavy, or behind one that is, while several wait for their turns. One alone is soon gone.
+func (q *queue) joinsAJam(e *entry) bool {
+	return q.heavy > 1 && (e.heavy || slices.ContainsFunc(e.claims, func(c claim) bool { return q.lane(c.account, 0).heavy > 0 }))
+}
+
+// oldest returns up to limit entries of a class, in order of arrival.
+func (q *queue) oldest(c class, limit int) (entries []*entry) {
+	for _, e := range q.arrived[c] {
+		if len(entries) == limit {
+			break
+		}
+		if !e.gone {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// all returns every entry, class by class.
+func (q *queue) all() (entries []*entry) {
+	for c := range classes {
+		entries = append(entries, q.oldest(c, -1)...)
+	}
+	return entries
+}
+
+// tidy forgets entries that are gone, and lanes that are empty.
+func (q *queue) tidy() {
+	for c := range q.arrived {
+		q.arrived[c] = slices.DeleteFunc(q.arrived[c], func(e *entry) bool { return e.gone })
+	}
+	for account, l := range q.lanes {
+		if len(l.entries) == 0 {
+			delete(q.lanes, account)
+		}
+	}
+}

@@ -1,0 +1,263 @@
+package pool
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/failures"
+	"example.org/changeover/x/changeover/types"
+)
+
+const (
+	// Channel is the pool's channel on a peer connection. Version 0.1.0 had another, and is spoken to as a stock node is.
+	Channel = 0x77
+
+	// keepers is how many peers are sent a client's transaction unasked, so that it spreads sooner.
+	keepers = 6
+	// flushTime is how long a connection is given to send what it has taken.
+	flushTime = 100 * time.Millisecond
+
+	peerKey = "pool.peer"
+)
+
+// Gossip says how a pool talks to its peers.
+type Gossip struct {
+	// Interval is how long news is gathered before it is told.
+	Interval time.Duration
+	// Silent keeps the pool from passing anything on.
+	Silent bool
+	// Ready reports whether the node is at the tip. Until it is, what peers send waits unchecked.
+	Ready func() bool
+	// Listed reports whether the operator has named a peer.
+	Listed func(p2p.ID) bool
+	// Search is nil if there is no index to say what the blocks before this start have failed.
+	Search failures.Search
+}
+
+// Reactor passes transactions between pools. To a stock node it speaks as a stock mempool does.
+type Reactor struct {
+	p2p.BaseReactor
+	pool    *Pool
+	gossip  Gossip
+	running sync.WaitGroup
+	// strangers holds a token for each stranger whose turn it is to have its transactions checked.
+	strangers chan struct{}
+	// penance holds a token while one of them waits out a penalty.
+	penance chan struct{}
+	// strangersHeartbeat is held while one is checked.
+	strangersHeartbeat sync.Mutex
+
+	mu    sync.Mutex // of the peers too; taken before the pool's
+	peers []*peer
+	// fetching holds what has been asked for and not yet checked, and of whom, so that it is seldom fetched twice.
+	fetching map[ID]*peer
+
+	awaited    bool // as a validator
+	lastClient time.Time
+}
+
+// NewReactor connects a pool, which must not be in use yet.
+func NewReactor(pool *Pool, gossip Gossip) *Reactor {
+	r := &Reactor{
+		pool: pool, gossip: gossip, strangers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), penance: make(chan struct{}, 1),
+		fetching: map[ID]*peer{},
+	}
+	r.BaseReactor = *p2p.NewBaseReactor("Pool", r)
+	pool.peers = r
+	return r
+}
+
+// GetChannels puts transactions below every part of consensus.
+func (r *Reactor) GetChannels() []*p2p.ChannelDescriptor {
+	return []*p2p.ChannelDescriptor{
+		{ID: Channel, Priority: 5, SendQueueCapacity: 2, RecvMessageCapacity: largestMessage, MessageType: &Message{}},
+		{ID: mempool.MempoolChannel, Priority: 5, RecvMessageCapacity: max(largestMessage, r.pool.limits.TxBytes+messageBytes), MessageType: &mempoolproto.Message{}},
+	}
+}
+
+// FilterMsgBytes counts the items of a message's lists before they are decoded, since an empty transaction takes
+// twelve times the room in memory that it does on the wire.
+func (r *Reactor) FilterMsgBytes(channel byte, _ p2p.Peer, message []byte) error {
+	if channel == mempool.MempoolChannel {
+		_, _, tag := protowire.ConsumeTag(message)
+		inner, size := protowire.ConsumeBytes(message[max(tag, 0):])
+		if tag+size != len(message) {
+			return errMalformed
+		}
+		message = inner
+	}
+	var counts [16]int // by the number of the field
+	for len(message) > 0 {
+		field, _, size := protowire.ConsumeField(message)
+		if size < 0 {
+			return errMalformed
+		}
+		count := &counts[min(int(field), len(counts)-1)]
+		if *count++; *count > 2*messageItems {
+			return errMalformed
+		}
+		message = message[size:]
+	}
+	return nil
+}
+
+var errMalformed = fmt.Errorf("a malformed message, or one with a list of over %d items", 2*messageItems)
+
+// InitPeer readies the peer's queues, since it may speak before it is added.
+func (r *Reactor) InitPeer(connection p2p.Peer) p2p.Peer {
+	connection.Set(peerKey, newPeer(connection, r.gossip.Listed(connection.ID()), r.pool.limits))
+	return connection
+}
+
+// AddPeer offers the peer all that waits.
+func (r *Reactor) AddPeer(connection p2p.Peer) {
+	p := connection.Get(peerKey).(*peer)
+	if !p.hasPool() {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.IsRunning() {
+		return
+	}
+	r.peers = append(r.peers, p)
+	if !r.gossip.Silent {
+		r.offer(p, r.pool.entries())
+	}
+	p.hurry() // it may have spoken already
+	r.running.Go(func() { r.check(p) })
+	r.running.Go(func() { r.checkHeartbeats(p) })
+	go func() {
+		r.talk(p)
+		r.forget(p)
+	}()
+}
+
+// OnStop waits for the checks, since the application is closed next.
+func (r *Reactor) OnStop() {
+	r.mu.Lock()
+	for _, p := range r.peers {
+		p.leave()
+	}
+	r.mu.Unlock()
+	r.running.Wait()
+}
+
+func (r *Reactor) forget(gone *peer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	gone.leave()
+	r.peers = slices.DeleteFunc(r.peers, func(p *peer) bool { return p == gone })
+	for id := range gone.asked {
+		r.release(id, gone)
+	}
+}
+
+// Receive never waits, because the peer's votes arrive on the same goroutine. What there is no room
+// for is dropped, and is offered again once blocks have passed it over.
+func (r *Reactor) Receive(e p2p.Envelope) {
+	p := e.Src.Get(peerKey).(*peer)
+	message, ours := e.Message.(*Message)
+	if flood, ok := e.Message.(*mempoolproto.Txs); ok {
+		message = &Message{Txs: flood.Txs}
+	}
+	if message == nil || !p.isHeard(message) {
+		return
+	}
+	inboxTxs := make([]inboxTx, len(message.Txs))
+	for i, tx := range message.Txs {
+		isHeartbeat := types.IsHeartbeatTx(tx)
+		inboxTxs[i] = inboxTx{id: IDOf(tx), tx: tx, seen: r.pool.sighting(e.Src, message, isHeartbeat), isHeartbeat: isHeartbeat}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.deliver(p, inboxTxs); !ours || p.hasLeft() {
+		return
+	}
+	for _, id := range message.Lack {
+		r.release(id, p)
+	}
+	p.bystander = message.Bystander
+	p.offered = appendUpTo(p.offered, r.pool.limits.Txs, message.Have...)
+	if !r.gossip.Silent {
+		p.owed = appendUpTo(p.owed, r.pool.limits.Txs, message.Want...)
+	}
+	p.hurry()
+}
+
+// spread tells the peers of entries.
+func (r *Reactor) spread(entries ...*entry) {
+	if len(entries) == 0 {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	first := entries[0]
+	push := first.local && !first.announced
+	for _, e := range entries {
+		if !e.announced {
+			e.announced = true
+			r.wakeSuccessors(e)
+			r.noteNew(e)
+		}
+	}
+	if r.gossip.Silent {
+		return
+	}
+	for _, p := range r.peers {
+		r.offer(p, entries)
+	}
+	if push {
+		r.push(first)
+	}
+}
+
+// push sends a client's new transaction outright to a few peers, who change each second.
+func (r *Reactor) push(e *entry) {
+	turn, pushed := int(time.Now().Unix()), 0
+	for i := 0; i < len(r.peers) && pushed < keepers; i++ {
+		p := r.peers[(turn+i)%len(r.peers)]
+		if p.bystander {
+			continue
+		}
+		if pushed++; p.pulls && e.class != heartbeats {
+			p.owed = appendUpTo(p.owed, r.pool.limits.Txs, e.id)
+		}
+		p.hurry()
+	}
+}
+
+// HandOn sends every peer what this node's clients left with it, and waits a little for that to go.
+func (r *Reactor) HandOn(ctx context.Context) {
+	var left []ID
+	for _, e := range r.pool.entries() {
+		if e.local {
+			left = append(left, e.id)
+		}
+	}
+	if len(left) == 0 || r.gossip.Silent {
+		return
+	}
+	r.mu.Lock()
+	for _, p := range r.peers {
+		p.owed, p.credit = append(p.owed, left...), p.credit+r.pool.limits.Bytes
+		p.hurry()
+	}
+	r.mu.Unlock()
+	for owing := true; owing && wait.Sleep(ctx, flushTime); {
+		r.mu.Lock()
+		owing = slices.ContainsFunc(r.peers, (*peer).isOwed)
+		r.mu.Unlock()
+	}
+	time.Sleep(flushTime)
+}

@@ -1,0 +1,76 @@
+package pool
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/ibcclient/ibcclienttest"
+)
+
+func TestAWaitingDeliveryIsEvictedOnceItsPacketExpires(t *testing.T) {
+	ctx := t.Context()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	channel, err := p.Link.OpenTransfer(ctx)
+	require.NoError(t, err)
+	sender := p.A.NewAccount()
+	sent, err := sender.Submit(ctx, ibcclienttest.Transfer(channel.A, sender.Address(), sender.Address(), 0))
+	require.NoError(t, err)
+	packet := sentPacket(t, sent)
+
+	key := ibcclienttest.Key(0)
+	signer := sdk.AccAddress(key.PubKey().Address()).String()
+	at, updates, err := p.Link.ToB().Anchor(ctx, sent.Height+1)
+	require.NoError(t, err)
+	_, err = p.Link.ToB().To.Sender.Submit(ctx, updates...)
+	require.NoError(t, err)
+	proven, err := p.A.Prove(ctx, at, "ibc", host.PacketCommitmentKey(channel.A.Port, channel.A.ID, packet.Sequence))
+	require.NoError(t, err)
+	delivery := channeltypes.NewMsgRecvPacket(packet, proven.Proof, proven.Height, signer)
+	tx, err := ibcclient.Tx{ChainID: p.B.ID(), Gas: 1_000_000, Msgs: []sdk.Msg{delivery}}.Sign(key)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		header, err := p.B.Latest(ctx)
+		return err == nil && uint64(header.Time.UnixNano()) > packet.TimeoutTimestamp
+	}, ibcclienttest.Patience, 50*time.Millisecond)
+
+	pool, err := New(p.B.App.BaseApp, p.B.App.AppCodec(), testLimits)
+	require.NoError(t, err)
+	deadline := time.Unix(0, int64(packet.TimeoutTimestamp))
+	var stock *abci.ResponseCheckTx
+	var held []int
+	var inTime, late error
+	p.B.AtEndBlock(func(sdk.Context) { // which keeps the node's own calls out
+		commit := func(blockTime time.Time) {
+			err = errors.Join(err, pool.Committed(p.B.App.LastBlockHeight(), blockTime, nil, nil))
+			pool.tend()
+			held = append(held, len(pool.Txs()))
+		}
+		commit(deadline.Add(-2 * time.Second))
+		inTime = pool.Submit(tx)
+		commit(deadline.Add(-time.Second))
+		commit(deadline)
+		late = pool.Submit(tx)
+		stock, _ = p.B.App.CheckTx(&abci.RequestCheckTx{Tx: tx, Type: abci.CheckTxType_Recheck})
+	})
+	require.NoError(t, errors.Join(err, inTime))
+	require.Equal(t, []int{0, 1, 0}, held)
+	require.ErrorIs(t, late, channeltypes.ErrTimeoutElapsed)
+	require.Empty(t, stock.Log, "ibc-go has mended this, and entry.delivers can go")
+}
+
+func sentPacket(t *testing.T, receipt *ibcclient.Receipt) channeltypes.Packet {
+	i := slices.IndexFunc(receipt.Events, func(e abci.Event) bool { return e.Type == channeltypes.EventTypeSendPacket })
+	require.NotEqual(t, -1, i)
+	event, err := ibcclient.ParsePacketEvent(receipt.Events[i])
+	require.NoError(t, err)
+	return event.Packet
+}

@@ -1,0 +1,42 @@
+package pool
+
+import (
+	"testing"
+
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/larkspur/larkspurtest"
+)
+
+// Only an account's first transaction needs to bring its key. Without that one, the second fails before its sequence is looked at.
+func TestAProposerCannotLoseAPaymentByLeavingOutItsPredecessor(t *testing.T) {
+	c, txs := newChain(t, testLimits), stream(t, 3)
+	txs[1] = larkspurtest.Edited(t, people, 1, txs[1], func(_ *txtypes.TxBody, auth *txtypes.AuthInfo) { auth.SignerInfos[0].PublicKey = nil })
+	c.submit(txs...)
+	require.Equal(t, 1, c.commit(txs[1]))
+	require.Equal(t, len(txs), len(c.Txs()), "payments that are as valid as ever")
+	require.Zero(t, c.commit(c.proposal()...))
+}
+
+// Its wallet is told that it failed, and may pay again.
+func TestAPaymentThatFailsInItsTurnIsNotTriedAgain(t *testing.T) {
+	c := newChain(t, testLimits)
+	c.submit(spendAll(t), pay(t, 1, 1), pay(t, 1, 2), topUp(t))
+	require.Equal(t, 2, c.commit(c.proposal()...))
+	require.Empty(t, c.Txs())
+}
+
+func TestAPaymentThatFailsInItsTurnIsNotTriedAgainThoughItsPredecessorWasNeverHere(t *testing.T) {
+	c := newChain(t, testLimits)
+	c.submit(stream(t, 2)...)
+	require.Equal(t, 1, c.commit(spendAll(t), pay(t, 1, 1), topUp(t)))
+	require.Empty(t, c.Txs())
+}
+
+func TestAPaymentThatIsAheadOfAPredecessorThatWasNeverHereGoesOnWaiting(t *testing.T) {
+	c := newChain(t, testLimits)
+	c.submit(stream(t, 2)...)
+	require.Equal(t, 1, c.commit(pay(t, 1, 1), larkspurtest.Payment(t, people, 1, 7, 0)))
+	require.Equal(t, [][]byte{pay(t, 1, 1)}, c.Txs())
+}

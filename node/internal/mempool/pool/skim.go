@@ -1,0 +1,91 @@
+package pool
+
+import (
+	"bytes"
+	"slices"
+
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	"github.com/cosmos/cosmos-sdk/types/tx/signing"
+
+	"example.org/changeover/node/internal/mempool/signed"
+)
+
+const plainKeyURL = "/cosmos.crypto.secp256k1.PubKey"
+
+// skimmed is a payment with one plain signature, read only as far as its envelope. That takes a tenth of the time of the SDK's decoder.
+//
+// Its messages are not read, so it is taken for a payment of the account whose key signed it. If they name another signer a block
+// will refuse it, as it would one that cannot pay its fee. So only a trusted peer's payments are skimmed.
+type skimmed struct {
+	*entry
+	raw txtypes.TxRaw
+	key secp256k1.PubKey
+}
+
+// skim returns nil for any other transaction.
+func skim(tx []byte) *skimmed {
+	s := &skimmed{}
+	var body txtypes.TxBody
+	var auth txtypes.AuthInfo
+	if s.raw.Unmarshal(tx) != nil || body.Unmarshal(s.raw.BodyBytes) != nil || auth.Unmarshal(s.raw.AuthInfoBytes) != nil ||
+		len(s.raw.Signatures) != 1 || len(auth.SignerInfos) != 1 || auth.Fee == nil || body.Unordered || len(body.Messages) == 0 ||
+		slices.ContainsFunc(body.Messages, func(message *codectypes.Any) bool { return isProtocol(message.TypeUrl) }) {
+		return nil
+	}
+	signer := auth.SignerInfos[0]
+	if signer.ModeInfo.GetSingle().GetMode() != signing.SignMode_SIGN_MODE_DIRECT || signer.PublicKey.GetTypeUrl() != plainKeyURL ||
+		s.key.Unmarshal(signer.PublicKey.Value) != nil || len(s.key.Key) != secp256k1.PubKeySize {
+		return nil
+	}
+	s.entry = &entry{id: IDOf(tx), tx: tx, class: payments, gas: auth.Fee.GasLimit, claims: []claim{{string(s.key.Address()), signer.Sequence}}}
+	return s
+}
+
+// signerIn returns the sequence of the signer's account, if the signature is that account's.
+func (s *skimmed) signerIn(v *view) (sequence uint64, ok bool) {
+	defer func() { _ = recover() }() // the state may have been pruned meanwhile
+	account := v.account(v.ctx.MultiStore(), s.claims[0].account)
+	if account == nil || account.GetPubKey() != nil && !bytes.Equal(account.GetPubKey().Bytes(), s.key.Key) {
+		return 0, false
+	}
+	document := txtypes.SignDoc{BodyBytes: s.raw.BodyBytes, AuthInfoBytes: s.raw.AuthInfoBytes, ChainId: v.ctx.ChainID(), AccountNumber: account.GetAccountNumber()}
+	return account.GetSequence(), signed.Check(s.tx, document.ChainId, []signed.Signer{{Number: document.AccountNumber, Key: s.key.Key}}, func() bool {
+		message, err := document.Marshal()
+		return err == nil && signed.Verify(s.key.Key, message, s.raw.Signatures[0])
+	})
+}
+
+// skimsAsAnother reports whether skimming would admit a transaction in the name of an account that is not its signer's.
+// Its sequence is then that account's too, so a full check stops at the sequence, which is held against nobody.
+func (p *Pool) skimsAsAnother(e *entry) bool {
+	s := skim(e.tx)
+	if s == nil || slices.Equal(s.claims, e.claims) {
+		return false
+	}
+	_, isSigned := s.signerIn(p.view.Load())
+	return isSigned
+}
+
+// admitSkimmed admits a payment on its signature alone. If it has not judged it, a full check must.
+func (p *Pool) admitSkimmed(tx []byte) (judged bool, _ error) {
+	s := skim(tx)
+	if s == nil {
+		return false, nil
+	}
+	slot := p.checkSlotOf(s.entry) // only to bound how many are checked at once
+	slot.mu.Lock()
+	defer slot.mu.Unlock()
+	v := p.view.Load()
+	sequence, ok := s.signerIn(v)
+	if !ok {
+		return false, nil
+	}
+	s.height = v.height()
+	err := p.place(s.entry, v, []uint64{sequence}, fromPeer, true)
+	if err == nil {
+		p.peers.spread(s.entry)
+	}
+	return true, err
+}

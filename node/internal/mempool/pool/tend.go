@@ -1,0 +1,227 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/copies"
+)
+
+const (
+	// A transaction is passed over if this many blocks have come since it did. The oldest such are
+	// offered to the peers again, and the very oldest are checked again.
+	passedOver   = 3
+	sweepLimit   = 2000
+	recheckLimit = 100
+)
+
+// Committed tells the pool of the application's latest block, before another is executed.
+// At a start, txs and results may be left out.
+func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, results []*abci.ExecTxResult) error {
+	v, err := p.ledger.viewAt(height, blockTime)
+	if err != nil {
+		return err
+	}
+	ids, seals := make([]ID, len(txs)), make([]copies.Seal, len(txs))
+	for i, tx := range txs {
+		ids[i], seals[i] = IDOf(tx), copies.SealsOf(tx)[0]
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.failures.Begin(height)
+	p.view.Store(v)
+	outcomes := make([]outcome, len(txs))
+	for i, id := range ids {
+		if outcomes[i] = (outcome{txs[i], p.queue.byID[id], results[i]}); outcomes[i].entry == nil && len(p.queue.byID) > 0 {
+			p.unmet = append(p.unmet, txs[i])
+		}
+		if ran(results[i]) {
+			p.included.Add(id)
+			p.seals.Add(seals[i])
+		} else {
+			p.failures.Add(cmttypes.TxKey(id), height)
+		}
+	}
+	p.settle(v, outcomes)
+	for c := range p.early {
+		p.wakeClients(c)
+	}
+	wait.Ring(p.committed)
+	return nil
+}
+
+// Tend does what is due after each block, until ctx ends.
+func (p *Pool) Tend(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.committed:
+			p.tend()
+		}
+	}
+}
+
+// catchUp drops what has lost its sequence to a transaction that was never here, so that a proposal need not
+// look up each of its thousands of accounts. If a module has moved a sequence, [Pool.settle] or [Pool.Vet] finds out.
+func (p *Pool) catchUp() {
+	p.catchingUp.Lock()
+	defer p.catchingUp.Unlock()
+	p.mu.Lock()
+	unmet, v := p.unmet, p.view.Load()
+	p.unmet = nil
+	p.mu.Unlock()
+	for _, tx := range unmet {
+		if claims := p.ledger.claimsIn(tx); p.hasLane(claims) {
+			p.advance(v, claims)
+		}
+	}
+}
+
+func (p *Pool) hasLane(claims []claim) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(claims, func(c claim) bool { return p.queue.lanes[c.account] != nil })
+}
+
+func (p *Pool) advance(v *view, claims []claim) {
+	bases := v.sequences(claims)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.queue.advance(claims, bases)
+}
+
+func (p *Pool) tend() {
+	p.catchUp()
+	for c := range payments {
+		d := &p.checkSlots[c]
+		d.mu.Lock()
+		p.refresh(d, c)
+		d.mu.Unlock()
+	}
+	p.mu.Lock()
+	p.refused = map[ID]bool{}
+	p.queue.tidy()
+	p.mu.Unlock()
+	p.peers.retry()
+	p.sweep(p.view.Load())
+}
+
+// refresh moves a check slot, which is locked, on to the latest block. Relays and heartbeats make each
+// other redundant, and expire, so those that still wait are checked again, in order. Payments are not.
+func (p *Pool) refresh(d *checkSlot, c class) {
+	v := p.view.Load()
+	if d.view == v {
+		return
+	}
+	if d.view, d.branch = v, v.branch(); c == payments {
+		return
+	}
+	for _, e := range p.oldest(c, -1) {
+		if p.stillWaits(v, e) {
+			p.evictIf(v.recheck(d.branch, e), e)
+		}
+	}
+}
+
+// sweep sees to what blocks have passed over: the proposers may lack it, or know better.
+func (p *Pool) sweep(v *view) {
+	var passed []*entry
+	rechecks := 0
+	for c := range classes {
+		for _, e := range p.oldest(c, sweepLimit) {
+			if v.height()-e.height < passedOver {
+				break
+			}
+			if !p.stillWaits(v, e) {
+				continue
+			}
+			if !p.fitsABlock(v, e) {
+				p.evict(e)
+				continue
+			}
+			if c == payments && rechecks < recheckLimit && p.isFirst(e) {
+				rechecks++
+				p.evictIf(v.recheck(v.branch(), e), e)
+			}
+			if (v.height()-e.height)%passedOver == 0 {
+				passed = append(passed, e)
+			}
+		}
+	}
+	p.peers.spread(passed...)
+}
+
+// fitsABlock is false once governance has lowered the chain's limits, or the set has grown, too far for an entry.
+func (p *Pool) fitsABlock(v *view, e *entry) bool {
+	gas := v.blockLimits().gas
+	return len(e.tx) <= p.largestTx(v) && (gas <= 0 || e.gas <= uint64(gas))
+}
+
+// Vet checks a proposal in full and in order, on one branch, as its check slots have not: each knows nothing of the fees
+// that the others have charged. It drops what fails, here and from the pool, with all that follows it.
+func (p *Pool) Vet(proposal [][]byte, blockTime time.Time) [][]byte {
+	v := p.view.Load()
+	if v == nil {
+		return proposal
+	}
+	v = v.dated(blockTime) // a deadline may have passed since the last block
+	branch := v.branch()
+	return slices.DeleteFunc(proposal, func(tx []byte) bool {
+		e := p.get(IDOf(tx))
+		if e == nil || !p.stillWaits(v, e) { // a check takes the sequence for granted
+			return true
+		}
+		_, decoded, err := v.read(tx)
+		attempt := branch.CacheMultiStore()
+		if err == nil {
+			err = v.check(attempt, e, decoded, inFull)
+		}
+		if err != nil {
+			p.evict(e)
+			return true
+		}
+		attempt.Write()
+		return false
+	})
+}
+
+func (p *Pool) oldest(c class, limit int) []*entry {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queue.oldest(c, limit)
+}
+
+// stillWaits drops an entry if another transaction has used its sequence.
+func (p *Pool) stillWaits(v *view, e *entry) bool {
+	p.advance(v, e.claims)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !e.gone
+}
+
+func (p *Pool) isFirst(e *entry) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queue.isFirst(e)
+}
+
+// evictIf takes a panic for no verdict: the state that was read may have been pruned meanwhile.
+func (p *Pool) evictIf(err error, e *entry) {
+	if err != nil && !errors.Is(err, sdkerrors.ErrPanic) {
+		p.evict(e)
+	}
+}
+
+func (p *Pool) evict(e *entry) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.queue.remove(e)
+}

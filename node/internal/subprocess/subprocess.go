@@ -1,0 +1,114 @@
+// Package subprocess has a node do one task in a second process, which runs the same command line and then ends.
+//
+// An application can be built only once in a process: wasmvm, for one, keeps its folder locked until the process
+// ends, and panics if it finds it so. The node saves that once for following the chain, and makes an errand of every other use.
+package subprocess
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+)
+
+// variable holds the name of the errand that a process is to run.
+const variable = "CHANGEOVER_ERRAND"
+
+// The pipes between the two processes, as the second sees them.
+const (
+	requestFile = 3
+	replyFile   = 4
+)
+
+// An Errand takes a Request and gives a Result, both of which travel as JSON. Its value is its name.
+type Errand[Request, Result any] string
+
+type reply[Result any] struct {
+	Result  Result
+	Failure string
+}
+
+// Asked reports whether this process is there only to run an errand.
+func Asked() bool { return os.Getenv(variable) != "" }
+
+// Program returns a path of the very program that is running. The next version may have been installed in its place, ahead of an upgrade.
+func Program() (string, error) {
+	const running = "/proc/self/exe"
+	path, err := os.Executable()
+	self, noProc := os.Stat(running)
+	if installed, _ := os.Stat(path); noProc != nil || os.SameFile(self, installed) {
+		return path, err // which keeps the name of the process
+	}
+	return running, nil
+}
+
+// Send has a new process run the errand, and returns once that has ended.
+func (e Errand[Request, Result]) Send(ctx context.Context, request Request) (result Result, err error) {
+	program, err := Program()
+	if err != nil {
+		return result, err
+	}
+	theirRequests, requests, err := os.Pipe()
+	if err != nil {
+		return result, err
+	}
+	defer requests.Close() // and no sooner: see Serve
+	replies, theirReplies, err := os.Pipe()
+	if err != nil {
+		return result, errors.Join(err, theirRequests.Close())
+	}
+	defer replies.Close()
+
+	cmd := exec.CommandContext(ctx, program)
+	cmd.Args, cmd.Env = os.Args, append(os.Environ(), variable+"="+string(e))
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirRequests, theirReplies}
+	if err := errors.Join(cmd.Start(), theirRequests.Close(), theirReplies.Close()); err != nil {
+		return result, err
+	}
+	var answer reply[Result]
+	err = errors.Join(json.NewEncoder(requests).Encode(request), json.NewDecoder(replies).Decode(&answer))
+	if ended := cmd.Wait(); err != nil {
+		return result, fmt.Errorf("the process that was to %s gave no answer: %w", e, errors.Join(ended, err))
+	}
+	if answer.Failure != "" {
+		return result, errors.New(answer.Failure)
+	}
+	return answer.Result, nil
+}
+
+// Serve runs the errand, if it is the one that this process was asked for. A panic is a failure like any other.
+func (e Errand[Request, Result]) Serve(run func(Request) (Result, error)) error {
+	if os.Getenv(variable) != string(e) {
+		return nil
+	}
+	requests, replies := os.NewFile(requestFile, "requests"), os.NewFile(replyFile, "replies")
+	var request Request
+	if err := json.NewDecoder(requests).Decode(&request); err != nil {
+		return err
+	}
+	// The node may have been killed while this process started, and the next be running. The watch below can be too late for that.
+	if _, err := replies.WriteString("\n"); err != nil {
+		return fmt.Errorf("the node is gone: %w", err)
+	}
+	go func() {
+		_, _ = io.Copy(io.Discard, requests)
+		os.Exit(1) // The node is gone, and the next must not find its files in use.
+	}()
+	return json.NewEncoder(replies).Encode(attempt(run, request))
+}
+
+func attempt[Request, Result any](run func(Request) (Result, error), request Request) (answer reply[Result]) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			answer.Failure = fmt.Sprint(cause)
+		}
+	}()
+	var err error
+	if answer.Result, err = run(request); err != nil {
+		answer.Failure = err.Error()
+	}
+	return answer
+}

@@ -1,0 +1,96 @@
+package tip
+
+import (
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/catchup"
+)
+
+// A block is late, and then overdue, this long after the pause that validators make between blocks.
+const lateAfter, overdueAfter = time.Second, 2 * time.Second
+
+// Sources are what a snapshot is judged from.
+type Sources struct {
+	Comet  *comet.Node
+	States comet.StateStore
+	Timers *cmtconfig.ConsensusConfig
+	Peers  *catchup.Reactor
+	Clock  *catchup.Clock
+	// Self is the address of the node's consensus key.
+	Self cmttypes.Address
+	// Reached is a height that the chain is known to have reached, from outside the node's data.
+	Reached       int64
+	InitialHeight int64
+	// Undecided reports whether validators have said, within some time, that a height is still open.
+	Undecided func(height int64, within, lead time.Duration) bool
+}
+
+type judge struct {
+	Sources
+	tracker catchup.Tracker
+}
+
+// Attach gives the tip its sources. Until then the node is [Behind].
+func (t *Tip) Attach(sources Sources) { t.judge.Store(&judge{Sources: sources}) }
+
+// Now is judged afresh for each caller, so that the first request after a pause is not answered on what was true before it.
+func (t *Tip) Now() Snapshot {
+	last := t.Last()
+	now := Snapshot{Block: last, Vouched: last.Height, Late: true, Overdue: true}
+	j := t.judge.Load()
+	if j == nil {
+		return now
+	}
+	switch now.View = j.view(last); {
+	case j.tracker.CaughtUp(now.View):
+		now.Standing = Current
+	case j.tracker.Following(now.View):
+		now.Standing = Following
+	case j.tracker.Level(now.View):
+		now.Standing = Level
+	}
+	sinceDue := time.Since(last.Committed.Add(j.Timers.TimeoutCommit))
+	now.Late = sinceDue >= lateAfter || now.View.Slow() || now.Standing < Current
+	now.Overdue = sinceDue > overdueAfter || now.Standing < Current
+	return now
+}
+
+func (j *judge) view(last Block) catchup.View {
+	view := catchup.View{
+		Now:           time.Now(),
+		Self:          j.Self,
+		Height:        last.Height,
+		Reached:       j.Reached,
+		BlockInterval: j.Timers.TimeoutCommit,
+		Idles:         j.Timers.WaitForTxs(),
+		BlockSyncing:  j.Comet.ConsensusReactor().WaitSync(),
+		Executing:     j.Comet.BlockStore().Height() > last.Height,
+	}
+	view = j.Clock.Complete(j.Peers.Complete(view), func() (catchup.Arrival, bool) { return j.arrivalOf(last) })
+	view.Undecided = j.Undecided(max(last.Height+1, j.InitialHeight), catchup.BlockSlack, view.Lead)
+	return view
+}
+
+// arrivalOf dates a block by its own commit, as the next block will be. Its own time is that of its parent's.
+func (j *judge) arrivalOf(block Block) (catchup.Arrival, bool) {
+	if block.Committed.IsZero() {
+		return catchup.Arrival{}, false
+	}
+	commit := j.Comet.BlockStore().LoadSeenCommit(block.Height)
+	state, err := j.States.Load()
+	if commit == nil || err != nil || state.LastBlockHeight > block.Height {
+		return catchup.Arrival{}, false
+	}
+	signers := state.LastValidators
+	if state.LastBlockHeight < block.Height { // CometBFT saves its state after the application has
+		signers = state.Validators
+	}
+	_, self := signers.GetByAddress(j.Self)
+	needed := self != nil && 3*self.VotingPower >= signers.TotalVotingPower() // the set has no quorum without this key
+	decided, err := comet.MedianTime(commit, signers)
+	return catchup.Arrival{Proposed: block.Time, Decided: decided, Committed: block.Committed, Needed: needed}, err == nil
+}

@@ -1,0 +1,70 @@
+// Package txindex finds transactions, and says which blocks it has searched.
+//
+// CometBFT's index says "not found" alike of a transaction that never happened, of one from before
+// the node joined, and of one that it has yet to index. A wallet that believes it may pay twice.
+package txindex
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/libs/pubsub/query"
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+)
+
+// ErrFilling means that what was sought may be in a block that the node holds and has yet to index.
+var ErrFilling = errors.New("catching up: the index is still being filled in")
+
+// Index is safe for concurrent use.
+type Index interface {
+	// Tx returns a transaction or nil, and the blocks that were searched.
+	Tx(ctx context.Context, hash []byte) (*abci.TxResult, Span, error)
+	// Last returns the last block that is indexed.
+	Last() int64
+	// Txs returns the transactions whose events match. Like Blocks, it covers all that the node holds up to Last, or fails.
+	Txs(context.Context, *query.Query) ([]*abci.TxResult, error)
+	// Blocks returns the heights of the blocks whose own events match.
+	Blocks(context.Context, *query.Query) ([]int64, error)
+	// Run indexes what is missing, until ctx ends.
+	Run(ctx context.Context, report func(error))
+}
+
+// HashSought returns the hash of the one transaction that a query asks for, if it does.
+func HashSought(q *query.Query) (hash []byte, sought bool, err error) {
+	for _, condition := range q.Syntax() {
+		if condition.Tag == cmttypes.TxHashKey && condition.Arg != nil {
+			hash, err = hex.DecodeString(condition.Arg.Value())
+			return hash, true, err
+		}
+	}
+	return nil, false, nil
+}
+
+// ChangedNothing reports whether a transaction failed in the ante handler, and so did not use its sequence.
+// One that got further has that handler's events, even if it then failed.
+func ChangedNothing(tx *abci.TxResult) bool { return tx.Result.IsErr() && len(tx.Result.Events) == 0 }
+
+// Outranks compares two places of one transaction. A proposer may repeat it, or have it too early,
+// but only one place can use its sequence. Among equals the first counts.
+func Outranks(a, b *abci.TxResult) bool {
+	if rank(a) != rank(b) {
+		return rank(a) > rank(b)
+	}
+	return a.Height < b.Height || a.Height == b.Height && a.Index < b.Index
+}
+
+func rank(tx *abci.TxResult) int {
+	switch result := tx.Result; {
+	case result.IsOK():
+		return 3
+	case !ChangedNothing(tx):
+		return 2
+	case result.Codespace == sdkerrors.ErrWrongSequence.Codespace() && result.Code == sdkerrors.ErrWrongSequence.ABCICode():
+		return 0
+	default:
+		return 1
+	}
+}
