@@ -1,0 +1,61 @@
+// Package mempool is the one front end for transactions, by RPC, gRPC and REST. It gives every answer, and a [Backend]
+// holds what waits for a block. See docs/reference/transactions.md.
+package mempool
+
+import (
+	"context"
+	"errors"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/fair"
+)
+
+// A Backend holds transactions in memory, passes them to peers, and offers them to blocks. It promises clients nothing,
+// and may drop any: the front end offers again what it has answered for. It is safe for concurrent use.
+type Backend interface {
+	// Admit returns nil if the transaction now waits here, whether or not it did before. After an error it has been neither
+	// kept nor shown to a peer. Any number may call at once, so this is where they take turns.
+	Admit(ctx context.Context, offer Offer) error
+	// Holds reports whether a transaction waits here. It must be cheap.
+	Holds(key cmttypes.TxKey) bool
+	// Claimant returns the waiting transaction that claims a signer's sequence, or nil.
+	Claimant(claim Claim) cmttypes.Tx
+}
+
+// An Offer is a transaction for a [Backend].
+type Offer struct {
+	Tx cmttypes.Tx
+	// From is zero for what the node itself offers.
+	From fair.Client
+	// Patient lets the backend wait for room, or for the signer's earlier transactions, until the context ends.
+	// Otherwise it waits only for its turn.
+	Patient bool
+	// Owed is set if some node has given code 0 for it. It then comes before any new transaction, for a turn and for room.
+	Owed bool
+}
+
+// A Claim is a signer's sequence.
+type Claim struct {
+	// Account is the bytes of the address.
+	Account  string
+	Sequence uint64
+}
+
+// A backend's own refusals. It may wrap them, to say more. None of them is final, and none becomes a code.
+var (
+	ErrClosed = errors.New("no block has been committed yet")
+	// ErrFull avoids CometBFT's words, of which the SDK's clients make a code.
+	ErrFull = errors.New("the mempool has no room")
+	// ErrTooLarge avoids them too.
+	ErrTooLarge = errors.New("the transaction is larger than this node takes")
+	ErrAhead    = errors.New("this node lacks an earlier transaction of the signer, and cannot tell whether others have it")
+	// ErrSeen says that the backend has met these bytes lately, in a block or otherwise, and neither holds them nor will check them again.
+	ErrSeen = errors.New("this node has lately seen the transaction, and does not hold it")
+)
+
+// Refusal is the application's. The front end decides whether the client gets its code.
+type Refusal struct{ *abci.ResponseCheckTx }
+
+func (r Refusal) Error() string { return r.Log }
