@@ -1,4 +1,4 @@
-# Nothing here needs root. Binaries go into bin/, and tools into .tools/.
+# Nothing here needs root. Binaries go into bin/, and tools into .tools/. The slow tools are also kept in ~/.cache/changeover.
 
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
@@ -9,13 +9,20 @@ MODULES := . operator lab lab/wasmchain examples/adopter
 each = failed=; for module in $(MODULES); do (cd $$module && $(1)) || failed="$$failed $$module"; done; \
 	[ -z "$$failed" ] || { echo "Failed in:$$failed"; exit 1; }
 
-.PHONY: build bench baseline demo test unit adopter adoption wasmd wasmd-test e2e faults power links review planted browser alerts interop pricefeed guides hermes verifiers spec lint tidy proto release clean
+.PHONY: build bench baseline demo test costs unit race adopter adoption wasmd wasmd-test e2e faults power links review planted browser alerts interop pricefeed guides hermes verifiers spec lint types tidy proto release clean
+.PHONY: build-operator build-lab build-wasm chromium curl jq
 
 # Go decides for itself which of our own binaries are stale.
-build: bin/interchain-security-pd
+build: bin/interchain-security-pd build-operator build-lab build-wasm
+
+build-operator:
 	go build -C operator -o ../bin/ ./cmd/changeover
+
+build-lab:
 	go build -C lab -o ../bin/ ./cmd/changeover-lab ./cmd/larkspurd ./cmd/larkspurd-rogue ./cmd/larkspurd-stock ./cmd/linkd
 	go build -C lab -o ../bin/changeover-review ./review
+
+build-wasm:
 	go build -C lab/wasmchain -o ../../bin/ ./cmd/larkspurd-wasm
 	install -C -m 644 "$$(go list -C lab/wasmchain -m -f '{{.Dir}}' github.com/CosmWasm/wasmvm/v3)/internal/api/libwasmvm.$$(uname -m).so" bin/
 
@@ -38,11 +45,25 @@ demo: build
 	rm -rf out/demo
 	bin/changeover rehearse lab/scenarios/demo.toml --out out/demo
 
-test: unit e2e
+# lab/ci runs suites from one pool of cores, and comes back here for what they need. PKG and RUN are regular expressions,
+# for the folders and the top-level tests to run.
+SUITES ?= unit e2e
+CI = go build -C lab -o ../bin/ci ./ci && exec bin/ci -pkg '$(value PKG)' -run '$(value RUN)'
 
-# The tests of package node run real nodes, a few at a time, and on a laptop outlast the ten minutes that Go allows.
-unit:
-	@$(call each,go test -timeout 60m ./...)
+test:
+	@$(CI) $(SUITES)
+
+# race:     the unit tests of the small packages, under the race detector.
+# adoption: a chain outside the tree depends on the library by the commands in docs/adopting.md.
+# browser:  the live page and the report, in Chromium. With SCREENSHOTS=DIR it leaves pictures there.
+# interop:  clients that nobody here wrote, each across a handoff. Needs Node.js 20.19 or later.
+# guides:   changeovers to each source on the practice networks, by the commands in docs/guides.
+unit e2e race adoption browser interop guides:
+	@$(CI) $@
+
+# Renews the table by which tests are scheduled, from the last run.
+costs:
+	cp out/ci/costs.tsv lab/ci/costs.tsv
 
 # A network wants about four cores.
 NETWORKS ?= $(shell n=$$(($$(getconf _NPROCESSORS_ONLN) / 4)); echo $$((n < 1 ? 1 : n > 4 ? 4 : n)))
@@ -51,10 +72,6 @@ E2E := go test -C lab -count=1 -parallel $(NETWORKS) -timeout 60m
 # Another chain's daemon, before and after it adopts the module.
 adopter:
 	go build -C examples/adopter -o ../../bin/adopter/ ./before ./after
-
-# A chain outside the tree depends on the library by the commands in docs/adopting.md.
-adoption:
-	go test -C examples/adopter -count=1 -tags slow .
 
 # CosmWasm's own daemon, as it was released and with the patch in examples/wasmd.
 wasmd:
@@ -69,9 +86,6 @@ wasmd-test: build wasmd
 SEEDS ?= 50
 power:
 	go test -count=1 -tags slow -parallel $(NETWORKS) -timeout 3h -run FreshSeeds ./node -args -seeds $(SEEDS)
-
-e2e: build adopter
-	$(E2E) -tags e2e ./e2e
 
 # Rehearsals that between them use every kind of fault.
 faults: build
@@ -96,26 +110,19 @@ review: build
 planted: build
 	$(E2E) -tags e2e,slow -run Planted ./e2e
 
-# The live page and the report, in Chromium. With SCREENSHOTS=DIR it leaves pictures there.
-browser: build
+chromium:
 	.ci/need.sh chromium chromium chromium-browser google-chrome
-	$(E2E) -tags e2e,slow -run Browser ./e2e
+
+curl jq:
+	.ci/need.sh $@ $@
 
 # Shows that each alert rule fires when it should, and not otherwise.
 alerts:
 	.ci/need.sh prometheus promtool
 	promtool test rules operator/monitoring/alerts_test.yml
 
-# Clients that nobody here wrote, each across a handoff. Needs Node.js 20.19 or later.
-# The two Rust builds run side by side, but not by make -j2, whose limit cargo would take for its own.
-interop: build lab/interop/node_modules
-	.ci/need.sh cargo cargo
-	$(MAKE) verifiers & $(MAKE) hermes && wait $$!
-	.ci/need.sh nodejs node
-	go test -C lab -count=1 -tags slow -run Hermes ./rehearsal/relayer
-	cd lab/interop && node --test --test-concurrency=1 *.test.js
-
 lab/interop/node_modules: lab/interop/package-lock.json
+	.ci/need.sh nodejs node
 	.ci/need.sh npm npm
 	cd lab/interop && npm ci
 	@touch $@
@@ -124,43 +131,43 @@ lab/interop/node_modules: lab/interop/package-lock.json
 pricefeed:
 	go build -o bin/ ./examples/pricefeed
 
-# Changeovers to each source on the practice networks, by the commands in docs/guides. Needs curl and jq.
-guides: build hermes pricefeed
-	.ci/need.sh curl curl
-	.ci/need.sh jq jq
-	$(E2E) -tags e2e,slow -run Guides ./e2e
-
 hermes: .tools/hermes
 
 .tools/hermes:
-	.ci/need.sh cargo cargo
-	.ci/need.sh g++ c++
-	.ci/need.sh python3-pip pip3
-	lab/interop/install-hermes.sh .tools
+	.ci/cached.sh $@ "$(HERMES_VERSION) $$(sha256sum <lab/interop/install-hermes.sh)" sh -ec '\
+		.ci/need.sh cargo cargo; .ci/need.sh g++ c++; .ci/need.sh python3-pip pip3; \
+		lab/interop/install-hermes.sh .tools'
 
 # The light clients of tendermint-rs and ibc-rs.
 verifiers: .tools/verifiers
 
-.tools/verifiers: $(wildcard lab/interop/verifiers/Cargo.* lab/interop/verifiers/src/*)
-	.ci/need.sh cargo cargo
-	cargo build --locked --manifest-path lab/interop/verifiers/Cargo.toml --target-dir .tools/cargo
-	cp .tools/cargo/debug/verifiers $@
+.tools/verifiers: $(sort $(wildcard lab/interop/verifiers/Cargo.* lab/interop/verifiers/src/*))
+	.ci/cached.sh $@ "$$(sha256sum $^)" sh -ec '\
+		.ci/need.sh cargo cargo; \
+		cargo build --locked --manifest-path lab/interop/verifiers/Cargo.toml --target-dir .tools/cargo; \
+		cp .tools/cargo/debug/verifiers $@'
 
 # Checks the protocol's model over every run, and that each property fails without its rules. Needs a C compiler.
 spec: .tools/spin
 	handoff/spec/check.sh .tools/spin
 
 .tools/spin:
-	handoff/spec/get-spin.sh $@
+	.ci/cached.sh $@ "$$(sha256sum <handoff/spec/get-spin.sh)" handoff/spec/get-spin.sh $@
 
 lint: $(GOLANGCI_LINT)
 	@$(call each,go mod tidy -diff && $(abspath $(GOLANGCI_LINT)) run ./...)
+
+# Type-checks the JavaScript: the clients in lab/interop, and the dashboard's page.
+types: lab/interop/node_modules
+	lab/interop/node_modules/.bin/tsc -p lab/interop
+	lab/interop/node_modules/.bin/tsc -p operator/dashboard/web
 
 tidy:
 	@$(call each,go mod tidy)
 
 .tools/golangci-lint:
-	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+	.ci/cached.sh $@ "$(GOLANGCI_LINT_VERSION) $$(go env GOVERSION)" \
+		env GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
 proto:
 	proto/generate.sh

@@ -10,6 +10,9 @@ if ! command -v apt-get >/dev/null; then
 	echo "This needs $1 on the PATH. Install your system's $package package." >&2
 	exit 1
 fi
+# Several targets may be made at once, and apt-get runs only alone.
+exec 9<"$0"
+flock 9
 as_root=$([ "$(id -u)" = 0 ] || echo sudo)
 $as_root apt-get update -qq
 $as_root apt-get install -y -qq --no-install-recommends "$package"

@@ -25,9 +25,10 @@ jobs:
       - uses: actions/setup-node@v4
         with:
           node-version: 22
-      # Hermes takes longer to build than anything else.
+      # Hermes and the other tools take longer to build than anything else.
       - uses: actions/cache@v4
         with:
-          path: .tools/hermes
-          key: hermes-${{ runner.os }}-${{ hashFiles('lab/interop/install-hermes.sh') }}
+          path: ~/.cache/changeover
+          key: tools-${{ runner.os }}-${{ hashFiles('Makefile', 'lab/interop/install-hermes.sh', 'lab/interop/verifiers/**') }}
+          restore-keys: tools-${{ runner.os }}-
       - run: .ci/run

@@ -12,6 +12,7 @@ async function connect(chain) {
   const { wallet, address } = await guest(chain);
   // As a string, since the relayer has a CosmJS of its own, with another GasPrice class.
   const options = { gasPrice: gasPrice(chain), estimatedBlockTime: 1000, estimatedIndexerTime: 500, broadcastPollIntervalMs: 250 };
+  // @ts-expect-error That CosmJS is older, and its type for a wallet knows fewer kinds of key.
   return IbcClient.connectWithSigner(chain.rpc, wallet, address, options);
 }
 

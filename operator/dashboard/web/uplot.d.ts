@@ -1,0 +1,2 @@
+// The page loads uplot/uPlot.iife.min.js, which defines this.
+declare const uPlot: any;
