@@ -24,8 +24,8 @@ import (
 	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/failures"
 	"example.org/changeover/node/internal/heartbeat"
+	"example.org/changeover/node/internal/mux"
 	"example.org/changeover/node/internal/seam"
-	"example.org/changeover/node/internal/statesync/swarm"
 	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/node/internal/txindex"
 	"example.org/changeover/x/changeover/types"
@@ -170,7 +170,7 @@ func (n *neighbour) NodeInfo() p2p.NodeInfo {
 	if n.stock {
 		return p2p.DefaultNodeInfo{}
 	}
-	return p2p.DefaultNodeInfo{Channels: []byte{swarm.Channel}}
+	return p2p.DefaultNodeInfo{Channels: mux.Channels}
 }
 
 func (n *neighbour) Send(e p2p.Envelope) bool {

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
+	"net/url"
 	"time"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
@@ -74,31 +74,42 @@ func DialPlain(address string) (*jsonrpc.Client, error) {
 	return jsonrpc.NewWithHTTPClient(address, client)
 }
 
-func httpClient(address string) (url string, _ *http.Client, err error) {
-	inner := &http.Client{Transport: network}
-	if strings.HasPrefix(address, "unix://") {
-		if inner, err = jsonrpc.DefaultHTTPClient(address); err != nil {
-			return "", nil, err
-		}
-		inner.Transport.(*http.Transport).IdleConnTimeout = network.IdleConnTimeout
-	} else if !strings.Contains(address, "://") {
-		address = "http://" + address
+// httpClient returns a name for CometBFT's client, which quotes it in errors, and a client that goes to the whole address.
+func httpClient(address string) (name string, _ *http.Client, err error) {
+	server, err := parse(address)
+	if err != nil {
+		return "", nil, err
 	}
+	if server.Scheme != unixScheme {
+		return server.Scheme + "://" + server.Host, &http.Client{Transport: door{&http.Client{Transport: network, Timeout: longestCall}, server}}, nil
+	}
+	inner, err := jsonrpc.DefaultHTTPClient(server.String())
+	if err != nil {
+		return "", nil, err
+	}
+	inner.Transport.(*http.Transport).IdleConnTimeout = network.IdleConnTimeout
 	inner.Timeout = longestCall
-	return address, &http.Client{Transport: door{inner}}, nil
+	return server.String(), &http.Client{Transport: door{inner: inner}}, nil
 }
 
-// door has a whole client behind it, so that an answer which comes by a redirection is still held to the method that was called.
-type door struct{ inner *http.Client }
+// door lets in only well-formed answers. Redirections are followed within it, so that the last answer is held to the call's method.
+type door struct {
+	inner  *http.Client
+	server *url.URL // nil for a unix socket
+}
 
 func (d door) RoundTrip(request *http.Request) (*http.Response, error) {
 	method, err := methodOf(request)
 	if err != nil {
 		return nil, err
 	}
+	if d.server != nil {
+		request = request.Clone(request.Context())
+		request.URL = d.server
+	}
 	response, err := d.inner.Do(request) //nolint:gosec // the operator has named the server
 	if err != nil {
-		return nil, err
+		return nil, errors.Unwrap(err) // a url.Error, which quotes the whole address
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(response.Body, int64(maxBytes(method))+1))

@@ -20,7 +20,9 @@ func announceAFalseSwarm(r *peerRaid) {
 	server := &http.Server{Handler: http.HandlerFunc(r.campaign.serveFalseSwarm), ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
-	r.every(10*time.Second, func() { r.send(swarmChannel, fields{}.number(1, int64(listener.Addr().(*net.TCPAddr).Port))) })
+	r.every(10*time.Second, func() {
+		r.send(urgentChannel, framed(portProtocol, fields{}.number(1, int64(listener.Addr().(*net.TCPAddr).Port))))
+	})
 }
 
 func (c *campaign) serveFalseSwarm(w http.ResponseWriter, r *http.Request) {

@@ -12,6 +12,6 @@ func forgeReceipts(r *peerRaid) {
 	const height, validator, signature = 1, 2, 3
 	r.every(250*time.Millisecond, func() {
 		address := ed25519.PubKey(r.campaign.scout.latest.Load().anyValidator()).Address()
-		r.send(lastBlockChannel, fields{}.number(height, r.height()).bytes(validator, address).bytes(signature, noise(64)))
+		r.send(urgentChannel, framed(receiptProtocol, fields{}.number(height, r.height()).bytes(validator, address).bytes(signature, noise(64))))
 	})
 }

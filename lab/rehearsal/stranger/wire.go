@@ -25,14 +25,25 @@ const (
 
 // The channels that our nodes have, or once had.
 const (
-	guardChannel     = 0x70
-	archiveChannel   = 0x71
-	lastBlockChannel = 0x72
-	roundsChannel    = 0x74
-	swarmChannel     = 0x75
-	stallChannel     = 0x76
-	poolChannel      = 0x77
+	guardChannel   = 0x70
+	archiveChannel = 0x71
+	roundsChannel  = 0x74
+	stallChannel   = 0x76
+	poolChannel    = 0x77
+	urgentChannel  = 0x78
+	bulkChannel    = 0x79
 )
+
+// The protocols that share the last two.
+const (
+	receiptProtocol = 1
+	portProtocol    = 2
+)
+
+// framed is a message of one of those.
+func framed(protocol byte, message fields) fields {
+	return fields{}.bytes(1, append([]byte{protocol}, message...))
+}
 
 var stockChannels = []byte{
 	stateChannel, dataChannel, voteChannel, voteBitsChannel, mempoolChannel, evidenceChannel, blockSyncChannel, snapshotChannel, chunkChannel,

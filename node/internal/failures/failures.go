@@ -13,7 +13,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/node/internal/statesync/swarm"
+	"example.org/changeover/node/internal/mux"
 	"example.org/changeover/node/internal/txindex"
 )
 
@@ -34,7 +34,7 @@ func By(peer p2p.Peer) Sighting {
 		return Sighting{}
 	}
 	info, _ := peer.NodeInfo().(p2p.DefaultNodeInfo)
-	return Sighting{state.GetHeight() - 1, info.HasChannel(swarm.Channel)} // as every node of ours has, and no stock one
+	return Sighting{state.GetHeight() - 1, info.HasChannel(byte(mux.Urgent))} // as every node of ours has, and no stock one
 }
 
 // Search looks a transaction up in the node's index, and says which blocks it has searched.

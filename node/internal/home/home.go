@@ -21,6 +21,7 @@ import (
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/hearsay"
 	"example.org/changeover/node/internal/recovery"
+	"example.org/changeover/node/internal/remote"
 )
 
 // Home is a node's folder, as it was read when the process began. No field changes afterwards.
@@ -37,13 +38,15 @@ type Home struct {
 	GenesisIsUnverified bool
 	// Introducers are the RPC servers' own nodes, as far as the node is to stay connected to them.
 	Introducers string
-	Key         *p2p.NodeKey
-	Listed      func(p2p.ID) bool
-	Anchor      anchor.File
-	Log         log.Logger
-	CometLog    cmtlog.Logger
-	Data        *datadir.Data
-	Recovery    *recovery.Recovery
+	// Servers are config.toml's rpc_servers.
+	Servers  remote.Servers
+	Key      *p2p.NodeKey
+	Listed   func(p2p.ID) bool
+	Anchor   anchor.File
+	Log      log.Logger
+	CometLog cmtlog.Logger
+	Data     *datadir.Data
+	Recovery *recovery.Recovery
 	// StillParting holds a token if a stop has been given longer to hand on the mempool.
 	StillParting chan struct{}
 }
@@ -79,6 +82,9 @@ func Read(serverCtx *server.Context, clientCtx client.Context, built Built) (_ *
 	}
 	if err := h.SDK.ValidateBasic(); err != nil {
 		return nil, err
+	}
+	if h.Servers, err = remote.Dial(h.Comet.StateSync.RPCServers); err != nil {
+		return nil, fmt.Errorf("config.toml, [statesync]: rpc_servers: %w", err)
 	}
 	if h.Key, err = p2p.LoadOrGenNodeKey(h.Comet.NodeKeyFile()); err != nil {
 		return nil, err

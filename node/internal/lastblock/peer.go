@@ -77,7 +77,7 @@ func (p *peer) forward(w *witnesses) {
 		p.told.at, p.told.votes = at, 0
 	}
 	receipts, votes := w.word()
-	for p.told.receipts < len(receipts) && p.TrySend(p2p.Envelope{ChannelID: Channel, Message: receipts[p.told.receipts]}) {
+	for p.told.receipts < len(receipts) && receiptProtocol.TrySend(p, receipts[p.told.receipts]) {
 		p.told.receipts++
 	}
 	for p.told.votes < len(votes) && p.TrySend(p2p.Envelope{ChannelID: comet.VoteChannel, Message: votes[p.told.votes].sent.Message}) {

@@ -14,6 +14,7 @@ import (
 
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/node/internal/mux"
 	"example.org/changeover/node/internal/statesync/swarm"
 )
 
@@ -34,6 +35,7 @@ func connect(ctx context.Context, config Config, snapshots *reactor, announcer *
 	sw.SetNodeKey(config.NodeKey)
 	sw.AddReactor("STATESYNC", snapshots)
 	sw.AddReactor(swarm.ReactorName, announcer)
+	sw.AddReactor(mux.ReactorName, mux.New(swarm.Announcements()))
 	sw.AddReactor(dial.StraysName, dial.Strays())
 	if settings.PexReactor {
 		book := pex.NewAddrBook(settings.AddrBookFile(), settings.AddrBookStrict)
@@ -80,7 +82,7 @@ func nodeInfo(config Config) p2p.DefaultNodeInfo {
 		ListenAddr:      cmp.Or(settings.ExternalAddress, settings.ListenAddress),
 		Network:         config.Genesis.ChainID,
 		Version:         version.TMCoreSemVer,
-		Channels:        []byte{statesync.SnapshotChannel, statesync.ChunkChannel, swarm.Channel},
+		Channels:        append([]byte{statesync.SnapshotChannel, statesync.ChunkChannel}, mux.Channels...),
 		Moniker:         config.Comet.Moniker,
 	}
 	if settings.PexReactor {

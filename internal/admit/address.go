@@ -1,0 +1,50 @@
+package admit
+
+import (
+	"errors"
+	"net/url"
+	"strings"
+)
+
+const unixScheme = "unix"
+
+// errAddress does not quote the address, which may hold a credential.
+var errAddress = errors.New("the address is neither a host:port, nor a URL that begins with http://, https://, tcp:// or unix://")
+
+// parse reads a server's address. The scheme tcp is CometBFT's word for http.
+func parse(address string) (*url.URL, error) {
+	if address = strings.TrimSpace(address); !strings.Contains(address, "://") {
+		address = "http://" + address
+	}
+	server, err := url.Parse(address)
+	if err != nil {
+		return nil, errAddress
+	}
+	switch server.Scheme {
+	case unixScheme:
+		return server, nil
+	case "tcp", "ws":
+		server.Scheme = "http"
+	case "wss":
+		server.Scheme = "https"
+	}
+	if server.Scheme != "http" && server.Scheme != "https" || server.Host == "" {
+		return nil, errAddress
+	}
+	return server, nil
+}
+
+// Name is all of an address that may be shown: its scheme, host and port. Hosted servers take a key in any of the rest.
+func Name(address string) string {
+	server, err := parse(address)
+	switch {
+	case err != nil:
+		return "a malformed address"
+	case server.Scheme == unixScheme:
+		return server.String()
+	case !strings.Contains(address, "://"):
+		return server.Host
+	}
+	scheme, _, _ := strings.Cut(strings.TrimSpace(address), "://")
+	return scheme + "://" + server.Host
+}
