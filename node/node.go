@@ -14,6 +14,7 @@ import (
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/migrate"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/statesync/swarm"
 )
@@ -76,6 +77,9 @@ func (n *node) run(ctx context.Context) error {
 	}
 	defer n.Data.Close()
 	defer n.closeChunked() //nolint:errcheck // every commit is already durable
+	if err := migrate.Run(ctx, n.Home); err != nil {
+		return err
+	}
 	if err := n.serveSwarm(ctx); err != nil {
 		return err
 	}

@@ -17,9 +17,9 @@ func TestEachReleaseBuildsItsDaemon(t *testing.T) {
 	for _, release := range All {
 		t.Run(release.String(), func(t *testing.T) {
 			t.Parallel()
-			help, err := exec.CommandContext(t.Context(), release.Daemon(t), "--help", "--home", t.TempDir()).CombinedOutput()
+			help, err := exec.CommandContext(t.Context(), release.Daemon(t), "version", "--home="+t.TempDir(), "--help").CombinedOutput()
 			require.NoError(t, err, "%s", help)
-			require.Contains(t, string(help), "changeover")
+			require.Contains(t, string(help), "larkspurd version")
 		})
 	}
 }

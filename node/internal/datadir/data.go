@@ -143,8 +143,11 @@ func (d *Data) Lock() error {
 	return nil
 }
 
-// CheckPlaces refuses a state that is under db_dir, where version 0.1.0 put it. The node would take it for lost.
-func (d *Data) CheckPlaces() error {
+// CheckLayout refuses a home in a newer format, and a state that is under db_dir, where version 0.1.0 put it. The node would take it for lost.
+func (d *Data) CheckLayout() error {
+	if _, err := d.Format(); err != nil {
+		return err
+	}
 	for _, entry := range []string{Application, Chunked} {
 		if _, err := os.Stat(filepath.Join(d.cometDir, entry)); err == nil && !d.Has(entry) {
 			return fmt.Errorf("%s is in %s, but db_dir is only for %s: move all else from there to %s",

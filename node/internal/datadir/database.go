@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -70,8 +71,14 @@ func (d *Data) opened(name string, open func() (io.Closer, error)) (*database, e
 		return nil, err
 	}
 	own := d.Has(replacing) && d.isOwn(name+".db")
+	isNewResults := name+".db" == Results && !d.holdsData(Results)
 	if db.inner, err = open(); err != nil {
 		return nil, db.check(openError(err))
+	}
+	if isNewResults {
+		if err := d.markNewResults(); err != nil {
+			return nil, errors.Join(err, db.inner.Close())
+		}
 	}
 	if own {
 		d.stamp(name + ".db")

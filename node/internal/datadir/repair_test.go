@@ -270,9 +270,9 @@ func TestCometBFTsDatabasesStayUnderTheirDBDir(t *testing.T) {
 	require.NoError(t, data.Lock())
 	defer data.Close()
 	require.NoError(t, os.Mkdir(filepath.Join(config.DBPath, Application), 0o700))
-	require.ErrorContains(t, data.CheckPlaces(), "move all else")
+	require.ErrorContains(t, data.CheckLayout(), "move all else")
 	require.NoError(t, os.Rename(filepath.Join(config.DBPath, Application), filepath.Join(config.RootDir, "data", Application)))
-	require.NoError(t, data.CheckPlaces())
+	require.NoError(t, data.CheckLayout())
 
 	require.NoError(t, os.Mkdir(filepath.Join(config.DBPath, Blocks), 0o700))
 	require.NoError(t, data.Clear())

@@ -63,7 +63,7 @@ func Read(serverCtx *server.Context, clientCtx client.Context, built Built) (_ *
 		StillParting: make(chan struct{}, 1),
 	}
 	h.Recovery, h.Data = recovery.New(h.Comet, h.Log)
-	if err := h.Data.CheckPlaces(); err != nil {
+	if err := h.Data.CheckLayout(); err != nil {
 		return nil, err
 	}
 	if h.Settings, err = ReadSettings(serverCtx.Viper); err != nil {

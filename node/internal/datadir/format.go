@@ -1,0 +1,83 @@
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"example.org/changeover/internal/durable"
+)
+
+// The formats of a home. Both releases that called themselves 0.1.0 wrote the first, and left no mark.
+const (
+	FirstFormat   = 1
+	CurrentFormat = 2
+)
+
+// formatFile lies in the data directory, and again in the folder of [Results], where it goes with the databases into a backup, and comes back with them.
+const formatFile = "format.json"
+
+// ErrNewerFormat means that a later version has used the home.
+var ErrNewerFormat = errors.New("the home is in a newer format than this binary knows")
+
+type formatMark struct {
+	Format int `json:"format"`
+	// MigratingFrom is set until all of the home is in that format.
+	MigratingFrom int `json:"migrating_from,omitempty"`
+}
+
+// Format returns the format that all of the home has reached. It changes nothing, and fails if any part is too new.
+func (d *Data) Format() (int, error) {
+	format := CurrentFormat
+	for _, path := range d.formatFiles() {
+		mark := formatMark{Format: FirstFormat}
+		text, err := os.ReadFile(path)
+		if err == nil && (json.Unmarshal(text, &mark) != nil || mark.Format < FirstFormat) {
+			err = errors.New("it is malformed: if no later version has used this home, remove the file")
+		}
+		switch {
+		case err != nil && !errors.Is(err, fs.ErrNotExist):
+			return 0, fmt.Errorf("%s: %w", path, err)
+		case mark.Format > CurrentFormat:
+			return 0, fmt.Errorf("%w: %s says %d, and this binary reads up to %d. Nothing was changed: run the later version", ErrNewerFormat, path, mark.Format, CurrentFormat)
+		case mark.MigratingFrom > 0:
+			mark.Format = mark.MigratingFrom
+		}
+		format = min(format, mark.Format)
+	}
+	return format, nil
+}
+
+// MarkFormat notes the format that the home has reached. From the first call, no binary that knows only that one will open it.
+func (d *Data) MarkFormat(reached int) error {
+	mark := formatMark{Format: CurrentFormat}
+	if reached < CurrentFormat {
+		mark.MigratingFrom = reached
+	}
+	return mark.write(d.formatFiles()...)
+}
+
+func (d *Data) formatFiles() []string {
+	if d.holdsData(Results) {
+		return []string{d.Path(formatFile), d.Path(Results, formatFile)}
+	}
+	return []string{d.Path(formatFile)}
+}
+
+// markNewResults is for a database that this binary has just made. If a kill comes first, the next start only migrates in vain.
+func (d *Data) markNewResults() error {
+	if !d.holdsData(Results) { // with a backend that names its files otherwise
+		return nil
+	}
+	return formatMark{Format: CurrentFormat}.write(d.Path(Results, formatFile))
+}
+
+func (m formatMark) write(paths ...string) error {
+	text, err := json.Marshal(m)
+	for _, path := range paths {
+		err = errors.Join(err, durable.WriteFile(path, append(text, '\n')))
+	}
+	return err
+}
