@@ -5,9 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 
-	errorsmod "cosmossdk.io/errors"
-	abci "github.com/cometbft/cometbft/abci/types"
-	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -32,24 +29,4 @@ func (f *follower) missingTx(ctx context.Context, request *txtypes.GetTxRequest)
 	default:
 		return status.Error(codes.Unknown, result.missing.Error())
 	}
-}
-
-// getTx is for a call that comes as an ABCI query, as CosmJS's does, and REST's if gRPC is off.
-func (g caughtUpQuery) getTx(ctx context.Context, req *abci.RequestQuery) (res *abci.ResponseQuery, err error) {
-	var request txtypes.GetTxRequest
-	_ = request.Unmarshal(req.Data) // the SDK says what is wrong
-	missing := g.f.missingTx(ctx, &request)
-	if missing == nil {
-		if res, err = g.query(ctx, req); err != nil || res.Code != sdkerrors.ErrKeyNotFound.ABCICode() {
-			return res, err
-		}
-		if missing = g.f.missingTx(ctx, &request); missing == nil {
-			return res, nil
-		}
-	}
-	kind := sdkerrors.ErrUnknownRequest // these are the codes that BaseApp would give
-	if status.Code(missing) == codes.NotFound {
-		kind = sdkerrors.ErrKeyNotFound
-	}
-	return sdkerrors.QueryResult(errorsmod.Wrap(kind, missing.Error()), false), nil
 }

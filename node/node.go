@@ -13,6 +13,7 @@ import (
 
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/migrate"
 	"example.org/changeover/node/internal/rpc"
@@ -47,7 +48,7 @@ func newNode(h *home.Home, newApp servertypes.AppCreator, options Options) *node
 	n := &node{Home: h, newApp: newApp, options: options}
 	n.hold = &pruningLimit{listed: n.Listed, limit: n.Settings.HoldBlocks, needs: map[p2p.ID]need{}}
 	n.swarm = swarm.NewServer(n.Genesis.ChainID, swarmHost{n}, n.Settings.HoldBlocks)
-	n.rpc = rpc.NewServer(n.Comet.RPC, n.joiningRoutes(), n.CometLog)
+	n.rpc = rpc.NewServer(n.Comet.RPC, api.JoiningRoutes(h, n.status), n.CometLog)
 	if n.Settings.RPCPublicShare > 0 {
 		n.rpc.LimitPublic(n.Settings.RPCPublicShare)
 	}
@@ -146,7 +147,7 @@ func (n *node) follow(ctx context.Context) error {
 	}
 	return f.run(ctx, app, func(routes rpc.Routes) {
 		n.following.Store(f)
-		routes.Stock[nodestatus.Route] = n.statusRoute()
+		routes.Stock[nodestatus.Route] = api.StatusRoute(n.status)
 		n.rpc.Serve(routes)
 	})
 }

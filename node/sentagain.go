@@ -15,7 +15,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	"github.com/cometbft/cometbft/mempool"
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -158,16 +158,16 @@ func sequenceIsUsed(complaint string) bool {
 // servicesClient is the node as gRPC and REST reach it. The SDK makes codes of the mempool's errors,
 // and a wallet takes any code for final. So a transaction that waits, or has run, gets code 0 there.
 type servicesClient struct {
-	*rpchttp.HTTP
+	rpcclient.Client
 	f *follower
 }
 
 func (c servicesClient) BroadcastTxSync(ctx context.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
-	return c.broadcast(ctx, tx, c.HTTP.BroadcastTxSync)
+	return c.broadcast(ctx, tx, c.Client.BroadcastTxSync)
 }
 
 func (c servicesClient) BroadcastTxAsync(ctx context.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
-	return c.broadcast(ctx, tx, c.HTTP.BroadcastTxAsync)
+	return c.broadcast(ctx, tx, c.Client.BroadcastTxAsync)
 }
 
 func (c servicesClient) broadcast(ctx context.Context, tx cmttypes.Tx, send func(context.Context, cmttypes.Tx) (*coretypes.ResultBroadcastTx, error)) (*coretypes.ResultBroadcastTx, error) {

@@ -2,7 +2,7 @@ package node
 
 import (
 	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/node/internal/api"
 )
 
 func (n *node) status() nodestatus.Status {
@@ -22,14 +22,6 @@ func (n *node) status() nodestatus.Status {
 	return status
 }
 
-// stage is how far the node is by its own account.
 func (f *follower) stage() nodestatus.Stage {
-	// Before the first block, no quorum has signed for any state.
-	if f.tip.Now().Standing < tip.Current || f.tip.Last().Height == 0 {
-		return nodestatus.CatchingUp
-	}
-	if f.archive != nil && !f.archive.Complete() {
-		return nodestatus.FillingArchive
-	}
-	return nodestatus.Ready
+	return api.Stage(f.tip.Now(), f.archive == nil || f.archive.Complete())
 }

@@ -44,7 +44,6 @@ type Observed struct {
 	ExtensionFiles *extension.Files // nil if the application has no snapshot extensions
 	Code           *wasmfiles.Copier
 
-	Committing  atomic.Int64 // the last height whose commit has begun, and so whose results CometBFT has saved
 	BytesServed atomic.Int64
 	Heartbeats  heartbeat.Watch
 
@@ -91,9 +90,6 @@ func (a *Observed) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeB
 
 // Commit first makes the files of extensions durable, and then announces the block.
 func (a *Observed) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
-	a.mu.Lock()
-	a.Committing.Store(a.executing.Height)
-	a.mu.Unlock()
 	if a.ExtensionFiles != nil {
 		if _, err := a.ExtensionFiles.Sync(); err != nil {
 			return nil, err

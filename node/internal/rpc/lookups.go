@@ -20,7 +20,7 @@ type Lookups struct {
 }
 
 // Answer is a [Shortcut] for a lone call of one of them.
-func (l Lookups) Answer(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
+func (l *Lookups) Answer(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
 	var (
 		call               = calls[0]
 		request            = &rpctypes.Context{JSONReq: &call, HTTPReq: new(http.Request).WithContext(ctx)}

@@ -39,6 +39,8 @@ type Routes struct {
 	Stock rpccore.RoutesMap
 	// Shortcuts are offered each JSON-RPC request first.
 	Shortcuts []Shortcut
+	// Lookups, if set, are what the first shortcut calls. Whoever replaces one of their routes replaces it here too.
+	Lookups *Lookups
 	// Events feeds the websocket. Without it there is none.
 	Events *cmttypes.EventBus
 	// Subscribing, if set, is called before a client that has no budget subscribes, and done afterwards.

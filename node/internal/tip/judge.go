@@ -4,6 +4,7 @@ import (
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
@@ -19,7 +20,11 @@ type Sources struct {
 	States comet.StateStore
 	Timers *cmtconfig.ConsensusConfig
 	Peers  *catchup.Reactor
-	Clock  *catchup.Clock
+	// Servers are the rpc_servers.
+	Servers []string
+	Rounds  *comet.Consensus
+	// Consensus takes a message as the consensus reactor does.
+	Consensus func(p2p.Envelope)
 	// Self is the address of the node's consensus key.
 	Self cmttypes.Address
 	// Reached is a height that the chain is known to have reached, from outside the node's data.
@@ -31,11 +36,12 @@ type Sources struct {
 
 type judge struct {
 	Sources
+	clock   *catchup.Clock
 	tracker catchup.Tracker
 }
 
 // Attach gives the tip its sources. Until then the node is [Behind].
-func (t *Tip) Attach(sources Sources) { t.judge.Store(&judge{Sources: sources}) }
+func (t *Tip) Attach(sources Sources) { t.judge.Store(&judge{Sources: sources, clock: &t.clock}) }
 
 // Now is judged afresh for each caller, so that the first request after a pause is not answered on what was true before it.
 func (t *Tip) Now() Snapshot {
@@ -70,7 +76,7 @@ func (j *judge) view(last Block) catchup.View {
 		BlockSyncing:  j.Comet.ConsensusReactor().WaitSync(),
 		Executing:     j.Comet.BlockStore().Height() > last.Height,
 	}
-	view = j.Clock.Complete(j.Peers.Complete(view), func() (catchup.Arrival, bool) { return j.arrivalOf(last) })
+	view = j.clock.Complete(j.Peers.Complete(view), func() (catchup.Arrival, bool) { return j.arrivalOf(last) })
 	view.Undecided = j.Undecided(max(last.Height+1, j.InitialHeight), catchup.BlockSlack, view.Lead)
 	return view
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"example.org/changeover/node/internal/catchup"
 )
 
 // Block is one that the node has committed. Its times are known only if this process executed it.
@@ -19,6 +21,7 @@ type Block struct {
 type Tip struct {
 	last  atomic.Pointer[commit]
 	judge atomic.Pointer[judge] // nil until CometBFT is built
+	clock catchup.Clock
 }
 
 type commit struct {
@@ -58,3 +61,6 @@ func (t *Tip) Await(ctx context.Context, height int64) error {
 		}
 	}
 }
+
+// ValidatorsTime is the time by the validators' clocks, as far as the node knows.
+func (t *Tip) ValidatorsTime() time.Time { return t.clock.Now() }

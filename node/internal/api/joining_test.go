@@ -1,4 +1,4 @@
-package node
+package api
 
 import (
 	"net/http"
@@ -12,11 +12,12 @@ import (
 
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/tip"
 )
 
 func TestANodeWithNoStateSaysSoHoweverItIsAsked(t *testing.T) {
-	n := &node{Home: &home.Home{Comet: cmtconfig.DefaultConfig(), CometLog: cmtlog.NewNopLogger()}}
-	n.rpc = rpc.NewServer(n.Comet.RPC, n.joiningRoutes(), n.CometLog)
+	h := &home.Home{Comet: cmtconfig.DefaultConfig()}
+	server := rpc.NewServer(h.Comet.RPC, JoiningRoutes(h, nil), cmtlog.NewNopLogger())
 	for _, call := range []string{
 		`"method":"broadcast_tx_sync","params":["AAEC"]`,
 		`"method":"broadcast_tx_sync","params":{"tx":"AAEC"}`,
@@ -24,7 +25,7 @@ func TestANodeWithNoStateSaysSoHoweverItIsAsked(t *testing.T) {
 		`"method":"net_info","params":[]`,
 	} {
 		reply := httptest.NewRecorder()
-		n.rpc.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(`{"jsonrpc":"2.0","id":1,`+call+`}`)))
-		require.Contains(t, reply.Body.String(), ErrCatchingUp.Error(), call)
+		server.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(`{"jsonrpc":"2.0","id":1,`+call+`}`)))
+		require.Contains(t, reply.Body.String(), tip.ErrCatchingUp.Error(), call)
 	}
 }

@@ -1,4 +1,4 @@
-package node
+package api
 
 import (
 	"cmp"
@@ -6,24 +6,37 @@ import (
 
 	"cosmossdk.io/core/header"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"example.org/changeover/internal/multistore"
 	"example.org/changeover/node/internal/checkstate"
 	"example.org/changeover/node/internal/querytime"
 )
 
+// DateQueries gives every query the height and time of its block. header returns that of an old block, or nil. It comes after [API.RegisterServices].
+func (a *API) DateQueries(app servertypes.Application, header func(height int64) *cmttypes.Header) error {
+	built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp })
+	if !ok {
+		return nil
+	}
+	if err := a.dateCheckState(built.GetBaseApp()); err != nil {
+		return err
+	}
+	return a.datePastQueries(built.GetBaseApp(), header)
+}
+
 // dateCheckState tells the application the height and time of its last block. From a start until its next commit
 // BaseApp has neither, so CosmWasm would fail every query and simulation, and a vesting account would seem all locked.
 // Only the SDK's own multistore makes up for that, and only in queries of a block that the node itself has executed.
-func (f *follower) dateCheckState(app servertypes.Application) error {
-	built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp })
-	last, err := f.env.StateStore.Load()
-	if !ok || err != nil || last.LastBlockHeight == 0 {
+func (a *API) dateCheckState(app *baseapp.BaseApp) error {
+	last, err := a.env.StateStore.Load()
+	if err != nil || last.LastBlockHeight == 0 {
 		return err
 	}
-	state, err := checkstate.Of(built.GetBaseApp())
+	state, err := checkstate.Of(app)
 	if err != nil || state.Context().BlockHeight() != 0 { // the start has replayed a block
 		return err
 	}
@@ -35,29 +48,26 @@ func (f *follower) dateCheckState(app servertypes.Application) error {
 
 // datePastQueries does for the chunked store what BaseApp does for the SDK's. That one lacks the time of a height
 // that it was restored or rolled back to.
-func (f *follower) datePastQueries(app servertypes.Application) error {
-	built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp })
-	if !ok {
-		return nil
-	}
-	router := built.GetBaseApp().GRPCQueryRouter()
+func (a *API) datePastQueries(app *baseapp.BaseApp, headerAt func(int64) *cmttypes.Header) error {
+	_, chunked := app.CommitMultiStore().(*multistore.Store)
+	router := app.GRPCQueryRouter()
 	fromState := querytime.FromState(router)
 	return querytime.Install(router, func(query sdk.Context) time.Time {
-		if f.app.Chunked == nil && !query.BlockTime().IsZero() {
+		if !chunked && !query.BlockTime().IsZero() {
 			return query.BlockTime()
 		}
-		height, last := query.BlockHeight(), f.tip.Last()
+		height, last := query.BlockHeight(), a.tip.Last()
 		if height == last.Height && !last.Time.IsZero() { // as most are, which need not read the disk
 			return last.Time
 		}
-		if header := f.header(height); header != nil {
+		if header := headerAt(height); header != nil {
 			return header.Time
 		}
 		if height >= last.Height { // see dateCheckState
-			if state, err := f.env.StateStore.Load(); err == nil && state.LastBlockHeight == height {
+			if state, err := a.env.StateStore.Load(); err == nil && state.LastBlockHeight == height {
 				return state.LastBlockTime
 			}
-			return cmp.Or(query.BlockTime(), f.Genesis.GenesisTime)
+			return cmp.Or(query.BlockTime(), a.home.Genesis.GenesisTime)
 		}
 		return fromState(query)
 	})

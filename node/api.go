@@ -1,0 +1,73 @@
+package node
+
+import (
+	"context"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/proxy"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+
+	"example.org/changeover/node/internal/api"
+	"example.org/changeover/node/internal/rpc"
+)
+
+// openAPI registers the SDK's services. They are queries too, so they must exist before the node makes or lets in any.
+func (f *follower) openAPI(app servertypes.Application) (*api.API, client.Context, error) {
+	a := api.New(f.Home, f.tip, f.env)
+	f.plugInLookups(a)
+	f.plugInBroadcasts(a)
+	f.plugInLocks(a)
+	a.Extend(api.Extension{Routes: func(routes *rpc.Routes, _ *rpccore.Environment) {
+		if f.GenesisIsUnverified {
+			refuseGenesis(routes.Stock)
+		}
+		if f.parts.Routes != nil {
+			f.parts.Routes(f.host(), routes)
+		}
+	}})
+	self, err := f.rpc.Client()
+	if err != nil {
+		return nil, client.Context{}, err
+	}
+	clientCtx, err := a.RegisterServices(app, self)
+	if err != nil {
+		return nil, client.Context{}, err
+	}
+	return a, clientCtx, a.DateQueries(app, f.header)
+}
+
+// plugInLocks has clients' queries take the application's locks.
+func (f *follower) plugInLocks(a *api.API) {
+	a.Extend(api.Extension{Env: func(env *rpccore.Environment) {
+		env.ProxyAppQuery = queryInTurn{env.ProxyAppQuery, f.parts.QueryTurn}
+	}})
+	if f.shared == nil {
+		return
+	}
+	api.Intercept(a, api.Simulate, func(ctx context.Context, request *txtypes.SimulateRequest, next func(context.Context) (*txtypes.SimulateResponse, error)) (*txtypes.SimulateResponse, error) {
+		if !api.OverABCI(ctx) {
+			defer f.shared.Simulation(request.TxBytes)()
+		}
+		return next(ctx)
+	})
+	api.Intercept(a, api.ABCIQuery, func(ctx context.Context, request *cmtservice.ABCIQueryRequest, next func(context.Context) (*cmtservice.ABCIQueryResponse, error)) (*cmtservice.ABCIQueryResponse, error) {
+		if !api.OverABCI(ctx) {
+			defer f.shared.DirectQuery(request.Path, request.Data)()
+		}
+		return next(ctx)
+	})
+}
+
+type queryInTurn struct {
+	proxy.AppConnQuery
+	turn func(path string) (done func())
+}
+
+func (q queryInTurn) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	defer q.turn(req.Path)()
+	return q.AppConnQuery.Query(ctx, req)
+}

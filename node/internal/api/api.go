@@ -1,0 +1,48 @@
+// Package api is what clients reach: CometBFT's RPC, and the SDK's gRPC and REST. One gate (gate.go) stands before all three.
+//
+// Broadcasts, lookups and searches belong to other parts, which plug in through [API.Extend] and [Intercept].
+package api
+
+import (
+	"net/http"
+
+	rpcclient "github.com/cometbft/cometbft/rpc/client"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	sdkapi "github.com/cosmos/cosmos-sdk/server/api"
+
+	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/tip"
+)
+
+// API is put together before it serves, and does not change afterwards.
+type API struct {
+	home *home.Home
+	tip  *tip.Tip
+	env  *rpccore.Environment
+
+	extensions   []Extension
+	interceptors map[string][]interceptor // by method, outermost first
+}
+
+// New is for a node that has a state. env reaches CometBFT's parts, with no gate.
+func New(h *home.Home, chain *tip.Tip, env *rpccore.Environment) *API {
+	a := &API{home: h, tip: chain, env: env, interceptors: map[string][]interceptor{}}
+	Intercept(a, ABCIQuery, a.admitABCIQuery)
+	return a
+}
+
+// An Extension is a part's share of what is served. Any field may be nil.
+type Extension struct {
+	// Env puts the part in the place of one of CometBFT's, before the routes are built. The gate then goes in front of it.
+	Env func(*rpccore.Environment)
+	// Routes adds to the RPC, or replaces a route. env is the gated one.
+	Routes func(routes *rpc.Routes, env *rpccore.Environment)
+	// Client wraps what the SDK's services take for the node's RPC. A broadcast by REST goes to it, and to no interceptor.
+	Client func(rpcclient.Client) rpcclient.Client
+	// REST comes before the gateway.
+	REST func(server *sdkapi.Server, next http.Handler) http.Handler
+}
+
+// Extend applies extensions in the order in which they are given.
+func (a *API) Extend(extensions ...Extension) { a.extensions = append(a.extensions, extensions...) }

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"cmp"
+	"context"
+
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"example.org/changeover/node/internal/api"
+	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/txindex"
+)
+
+// plugInLookups gives the API the index, the archive and the retained history.
+func (f *follower) plugInLookups(a *api.API) {
+	a.Extend(api.Extension{
+		Env: func(env *rpccore.Environment) {
+			if f.indexes() {
+				env.TxIndexer, env.BlockIndexer = txIndex{f: f}, blockIndex{f: f}
+			}
+		},
+		Routes: func(routes *rpc.Routes, env *rpccore.Environment) {
+			f.shelf.Serve(routes.Stock, env)
+			f.serveByHash(routes.Stock, env)
+			routes.Stock["block_search"] = rpcserver.NewRPCFunc(txindex.WholePages(env, env.BlockStore), "query,page,per_page,order_by")
+			if f.archive != nil {
+				routes.Lookups.TxSearch = f.archive.Serve(routes.Stock, env)
+			}
+		},
+	})
+	api.Intercept(a, api.GetTx, func(ctx context.Context, request *txtypes.GetTxRequest, next func(context.Context) (*txtypes.GetTxResponse, error)) (*txtypes.GetTxResponse, error) {
+		if err := f.missingTx(ctx, request); err != nil {
+			return nil, err
+		}
+		reply, err := next(ctx)
+		if status.Code(err) == codes.NotFound {
+			err = cmp.Or(f.missingTx(ctx, request), err)
+		}
+		return reply, err
+	})
+	api.Intercept(a, api.GetTxsEvent, func(ctx context.Context, request *txtypes.GetTxsEventRequest, next func(context.Context) (*txtypes.GetTxsEventResponse, error)) (*txtypes.GetTxsEventResponse, error) {
+		if err := f.admitSDKSearch(ctx, request); err != nil {
+			return nil, err
+		}
+		reply, err := next(ctx)
+		if status.Code(err) == codes.Internal && f.tip.Now().Overdue { // the SDK keeps only the words of the RPC's refusal
+			err = status.Error(codes.Unavailable, status.Convert(err).Message())
+		}
+		return reply, err
+	})
+}
