@@ -6,7 +6,7 @@ run:
 
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, depguard, durationcheck, errorlint, gocritic, misspell, nilerr, nolintlint, revive, unconvert, unparam, usestdlibvars]
+  enable: [bodyclose, copyloopvar, depguard, durationcheck, errorlint, forbidigo, gocritic, misspell, nilerr, nolintlint, revive, unconvert, unparam, usestdlibvars]
   settings:
     # Imports run one way: lab -> operator and node; node -> store -> internal -> x -> handoff.
     # Go itself keeps the library from importing operator or lab, and operator from importing lab: they are not in go.mod.
@@ -77,6 +77,11 @@ linters:
             - {pkg: example.org/changeover/internal/larkspur, desc: only for tests and lab/}
             - {pkg: example.org/changeover/node/nodetest, desc: only for tests and lab/}
             - {pkg: example.org/changeover/internal/knownbug, desc: only for tests}
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - {pattern: '^reflect\.(NewAt|Value\.FieldByName|Value\.UnsafePointer)$', msg: only internal/compat reaches private fields}
+        - {pattern: '^runtime\.(Callers|CallersFrames|FuncForPC)$', msg: a caller says what it is; nothing goes by names on the stack}
     misspell:
       ignore-rules: [cosmos]
     nolintlint:
@@ -85,6 +90,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
+      - {linters: [forbidigo], path: '(^|/)(internal/compat|ibcclienttest)/|_test\.go$'}
       # The SDK's convention for a module's messages and state.
       - {linters: [revive], text: "avoid meaningless package names"}
       # These methods are the SDK's module interfaces, and documented there.

@@ -7,7 +7,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
-	"example.org/changeover/node/internal/checkstate"
+	"example.org/changeover/internal/compat/cosmos"
 )
 
 // onlyAsking marks the context of a check that a client asks for by check_tx, after which no mempool has the transaction.
@@ -33,7 +33,7 @@ func (q questions) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci
 	if ctx.Value(onlyAsking{}) == nil {
 		return q.Application.CheckTx(ctx, req)
 	}
-	state, err := checkstate.Of(q.base)
+	state, err := cosmos.CheckState(q.base)
 	if err != nil {
 		return nil, err
 	}

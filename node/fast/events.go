@@ -1,8 +1,6 @@
 package fast
 
 import (
-	"reflect"
-
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
@@ -17,20 +15,11 @@ type lateEvents struct {
 }
 
 func publishLate(state *comet.Consensus, heard *listeners) {
-	if executor, found := executorOf(state); found {
+	if executor, err := comet.ExecutorOf(state); err == nil {
 		late := lateEvents{heard.bus, make(chan func() error, eventsQueued), heard}
 		executor.SetEventBus(late)
 		go late.run()
 	}
-}
-
-// executorOf reads a private field, since nothing else leads there.
-func executorOf(state *comet.Consensus) (_ *comet.BlockExecutor, found bool) {
-	field := reflect.ValueOf(state).Elem().FieldByName("blockExec")
-	if !field.IsValid() || field.Type() != reflect.TypeFor[*comet.BlockExecutor]() {
-		return nil, false
-	}
-	return (*comet.BlockExecutor)(field.UnsafePointer()), true
 }
 
 func (l lateEvents) run() {

@@ -3,16 +3,10 @@ package fast
 import (
 	"testing"
 
-	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
-
-func TestThisCometBFTStillHasTheFieldThatLeadsToItsBlockExecutor(t *testing.T) {
-	_, found := executorOf(new(cmtconsensus.State))
-	require.True(t, found)
-}
 
 func TestTransactionsArePublishedUnlessEverySubscriptionIsKnownToBeForSomethingElse(t *testing.T) {
 	bus := cmttypes.NewEventBus()

@@ -5,7 +5,7 @@ import (
 
 	storetypes "cosmossdk.io/store/types"
 
-	"example.org/changeover/node/internal/checkstate"
+	"example.org/changeover/internal/compat/cosmos"
 )
 
 // Simulation readies the application to simulate a transaction, which is to follow at once. done is called after that.
@@ -33,7 +33,7 @@ func (a *sharedApp) Simulation(tx []byte) (done func()) {
 
 // settleCheckState moves BaseApp's check state off the stores that blocks are written to. It returns nil if there is no version to move it to.
 func (a *sharedApp) settleCheckState() *settledStore {
-	state, err := checkstate.Of(a.base)
+	state, err := cosmos.CheckState(a.base)
 	if err != nil || !a.pool.Open() {
 		return nil
 	}

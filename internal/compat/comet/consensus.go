@@ -51,3 +51,6 @@ var (
 	WALToProto                = consensus.WALToProto
 	NewTimeoutTicker          = consensus.NewTimeoutTicker
 )
+
+// WALFailure is what CometBFT logs once it cannot write the consensus log. It says so in no other way.
+const WALFailure = "Periodic WAL flush failed"

@@ -7,13 +7,13 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 )
 
-// HandlerField finds one of BaseApp's handlers, by its name in SDK 0.53.
-func HandlerField(app *baseapp.BaseApp, name string) reflect.Value {
+// handlerField finds one of BaseApp's handlers, by its name in SDK 0.53.
+func handlerField(app *baseapp.BaseApp, name string) reflect.Value {
 	return reflect.ValueOf(app).Elem().FieldByName(name)
 }
 
-// CheckState is BaseApp's state for checks, or nil if it keeps that elsewhere.
-func CheckState(app *baseapp.BaseApp) any {
+// checkState is BaseApp's state for checks, or nil if it keeps that elsewhere.
+func checkState(app *baseapp.BaseApp) any {
 	field := reflect.ValueOf(app).Elem().FieldByName("checkState")
 	if !field.IsValid() {
 		return nil

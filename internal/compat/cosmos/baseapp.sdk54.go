@@ -17,8 +17,8 @@ var gathered = map[string]string{
 	"initChainer": "InitChainer", "beginBlocker": "BeginBlocker", "endBlocker": "EndBlocker", "extendVote": "ExtendVoteHandler",
 }
 
-// HandlerField finds one of BaseApp's handlers, by its name in SDK 0.53.
-func HandlerField(app *baseapp.BaseApp, name string) reflect.Value {
+// handlerField finds one of BaseApp's handlers, by its name in SDK 0.53.
+func handlerField(app *baseapp.BaseApp, name string) reflect.Value {
 	fields := reflect.ValueOf(app).Elem()
 	if handlers := fields.FieldByName("abciHandlers"); handlers.IsValid() && gathered[name] != "" {
 		return handlers.FieldByName(gathered[name])
@@ -26,8 +26,8 @@ func HandlerField(app *baseapp.BaseApp, name string) reflect.Value {
 	return fields.FieldByName(name)
 }
 
-// CheckState is BaseApp's state for checks, or nil if it keeps that elsewhere.
-func CheckState(app *baseapp.BaseApp) any {
+// checkState is BaseApp's state for checks, or nil if it keeps that elsewhere.
+func checkState(app *baseapp.BaseApp) any {
 	field := reflect.ValueOf(app).Elem().FieldByName("stateManager")
 	if !field.IsValid() || field.Type() != reflect.TypeFor[*state.Manager]() {
 		return nil

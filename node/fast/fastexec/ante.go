@@ -8,6 +8,8 @@ import (
 	"github.com/cosmos/cosmos-sdk/x/auth/ante"
 	authkeeper "github.com/cosmos/cosmos-sdk/x/auth/keeper"
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
+
+	"example.org/changeover/internal/compat/cosmos"
 )
 
 // Ante returns the SDK's own ante handler, which is the only one that [Ordinary] stands in for: no probe could tell what
@@ -63,10 +65,8 @@ func codeOf(function any) uintptr { return reflect.ValueOf(function).Pointer() }
 // time, and the keeper has no way to ask.
 func plainness(bank bankkeeper.Keeper) (isPlain func() bool) {
 	if base, ok := bank.(bankkeeper.BaseKeeper); ok {
-		if holder := reflect.ValueOf(base.BaseSendKeeper).FieldByName("sendRestriction"); holder.Kind() == reflect.Pointer && !holder.IsNil() {
-			if restriction := holder.Elem().FieldByName("fn"); restriction.Kind() == reflect.Func {
-				return restriction.IsNil
-			}
+		if restriction, err := cosmos.SendRestriction(base); err == nil {
+			return func() bool { return *restriction == nil }
 		}
 	}
 	return func() bool { return false }

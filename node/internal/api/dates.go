@@ -11,8 +11,8 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/multistore"
-	"example.org/changeover/node/internal/checkstate"
 	"example.org/changeover/node/internal/querytime"
 )
 
@@ -36,7 +36,7 @@ func (a *API) dateCheckState(app *baseapp.BaseApp) error {
 	if err != nil || last.LastBlockHeight == 0 {
 		return err
 	}
-	state, err := checkstate.Of(app)
+	state, err := cosmos.CheckState(app)
 	if err != nil || state.Context().BlockHeight() != 0 { // the start has replayed a block
 		return err
 	}

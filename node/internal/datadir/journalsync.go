@@ -2,13 +2,12 @@ package datadir
 
 import (
 	"errors"
-	"reflect"
 	"sync/atomic"
 
-	"github.com/syndtr/goleveldb/leveldb"
 	"github.com/syndtr/goleveldb/leveldb/opt"
 	"github.com/syndtr/goleveldb/leveldb/storage"
 
+	"example.org/changeover/internal/compat/goleveldb"
 	"example.org/changeover/internal/durable"
 )
 
@@ -20,7 +19,7 @@ import (
 // openFolder is replaced by the test that watches what is synced.
 var openFolder = storage.OpenFile
 
-// openLevelDB returns CometBFT's or the SDK's GoLevelDB. Neither can be given a database that is open already, but by its private field.
+// openLevelDB returns CometBFT's or the SDK's GoLevelDB.
 func openLevelDB[GoLevelDB any](path string, options *opt.Options) (*GoLevelDB, error) {
 	if err := durable.MkdirAll(path); err != nil {
 		return nil, err
@@ -29,21 +28,7 @@ func openLevelDB[GoLevelDB any](path string, options *opt.Options) (*GoLevelDB, 
 	if err != nil {
 		return nil, err
 	}
-	db, err := leveldb.Open(syncingJournals{notingSyncs{folder, path}, path, new(atomic.Pointer[error])}, options)
-	if err != nil {
-		_ = folder.Close()
-		return nil, err
-	}
-	setPrivate(db, "closer", folder) // as leveldb.OpenFile does
-	wrapped := new(GoLevelDB)
-	setPrivate(wrapped, "db", db)
-	return wrapped, nil
-}
-
-// setPrivate panics, at the first start, on a version that lacks the field.
-func setPrivate(of any, name string, value any) {
-	field := reflect.ValueOf(of).Elem().FieldByName(name)
-	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(value))
+	return goleveldb.Open[GoLevelDB](syncingJournals{notingSyncs{folder, path}, path, new(atomic.Pointer[error])}, options)
 }
 
 type syncingJournals struct {

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"example.org/changeover/node/internal/queryhook"
+	"example.org/changeover/internal/compat/cosmos"
 )
 
 // Times returns the time of a query's block, or zero if it is not known.
@@ -25,7 +25,7 @@ type Times func(query sdk.Context) time.Time
 // Install dates the queries of every service that the router has. It comes before any is served.
 // Nothing tells whether a query reads the time, so each is refused if that is not known.
 func Install(router *baseapp.GRPCQueryRouter, times Times) error {
-	return queryhook.Install(router, func(_ string, query sdk.Context, answer func(sdk.Context) error) error {
+	return cosmos.HookQueries(router, func(_ string, query sdk.Context, answer func(sdk.Context) error) error {
 		then := times(query)
 		if then.IsZero() {
 			return status.Errorf(codes.FailedPrecondition, "this node does not have the time of height %d, on which an answer may depend", query.BlockHeight())

@@ -1,6 +1,10 @@
 package recovery
 
-import cmtlog "github.com/cometbft/cometbft/libs/log"
+import (
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+
+	"example.org/changeover/internal/compat/comet"
+)
 
 // Overhear returns a logger for CometBFT that restarts the node once the consensus log cannot be written. That log keeps
 // its first error for good, so a disk that was full for a moment would stop every later vote, and CometBFT only says so.
@@ -17,7 +21,7 @@ func (o overheard) With(keyvals ...any) cmtlog.Logger {
 
 func (o overheard) Error(message string, keyvals ...any) {
 	o.Logger.Error(message, keyvals...)
-	if message == "Periodic WAL flush failed" {
+	if message == comet.WALFailure {
 		o.recovery.Restart("the consensus log cannot be written")
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"example.org/changeover/node/internal/queryhook"
+	"example.org/changeover/internal/compat/cosmos"
 )
 
 // mayBePruned is asked once a height has been read. IAVL prunes with no regard for readers, and ends a list, with no error, at the first node that is gone.
@@ -31,7 +31,7 @@ func GuardServices(app *baseapp.BaseApp) error {
 	if !stock {
 		return nil
 	}
-	return queryhook.Install(app.GRPCQueryRouter(), func(method string, query sdk.Context, answer func(sdk.Context) error) error {
+	return cosmos.HookQueries(app.GRPCQueryRouter(), func(method string, query sdk.Context, answer func(sdk.Context) error) error {
 		err := answer(query)
 		if readsState(method) && mayBePruned(store, query.BlockHeight()) {
 			return status.Errorf(codes.FailedPrecondition, "the state of height %d was pruned before this query ended: ask a node with a greater pruning-keep-recent", query.BlockHeight())

@@ -14,6 +14,8 @@ import (
 	"github.com/cosmos/cosmos-sdk/x/slashing"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+
+	"example.org/changeover/internal/compat/cosmos"
 )
 
 // check refuses an application that is not ready for [Install].
@@ -64,17 +66,17 @@ func (cfg Config) checkModules() error {
 }
 
 // checkBlocks refuses an application that would not run the module, or that has validators from elsewhere.
-func (c *Changeover) checkBlocks(own handlers) error {
+func (c *Changeover) checkBlocks(own cosmos.Handlers) error {
 	app, m := c.cfg.App, c.cfg.Modules
 	switch {
 	case app.IsSealed():
 		return errors.New("the state is loaded already: remove LoadLatestVersion, and call Load once")
-	case own.initChain == nil || own.beginBlock == nil || own.endBlock == nil:
+	case own.InitChain == nil || own.BeginBlock == nil || own.EndBlock == nil:
 		return errors.New("the application would run no modules: call SetInitChainer, SetBeginBlocker and SetEndBlocker before Load, " +
 			"or, if it is built with depinject, use the module's config in place of Install")
 	case app.AnteHandler() == nil:
 		return errors.New("there is no ante handler: call SetAnteHandler before Load")
-	case own.extendsVotes() && !c.knowsVoters:
+	case own.ExtendsVotes() && !c.knowsVoters:
 		return errors.New("the application extends votes, and would halt after the switch if it looked their voters up in x/staking: " +
 			"give Changeover.ValidatorStore() to baseapp.ValidateVoteExtensions, in place of the staking keeper")
 	case c.cfg.Upgrade != nil && app.PreBlocker() == nil:

@@ -12,6 +12,8 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/types/module"
+
+	"example.org/changeover/internal/compat/cosmos"
 )
 
 // Load takes heartbeats around the handlers that the application has by now, makes x/changeover the one module that returns
@@ -65,7 +67,7 @@ func (c *Changeover) wire() error {
 			return err
 		}
 	}
-	own, err := handlersOf(c.cfg.App)
+	own, err := cosmos.HandlersOf(c.cfg.App)
 	if err != nil {
 		return err
 	}
@@ -88,7 +90,7 @@ func (c *Changeover) wire() error {
 
 // insistOnLoad has the application's own LoadLatestVersion fail, after which it would run half wired.
 func (c *Changeover) insistOnLoad(app *baseapp.BaseApp) error {
-	own, err := handlersOf(app)
+	own, err := cosmos.HandlersOf(app)
 	if err != nil {
 		return err
 	}
@@ -96,7 +98,7 @@ func (c *Changeover) insistOnLoad(app *baseapp.BaseApp) error {
 		if !c.wired {
 			return wrong(errors.New("the application loads its state itself: call Changeover.Load instead"))
 		}
-		return own.loadStores(stores)
+		return own.LoadStores(stores)
 	})
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/wired"
 	"example.org/changeover/x/changeover/types"
 )
@@ -53,11 +54,11 @@ func without(order, names []string) []string {
 }
 
 // muteOthers makes x/changeover the one module that speaks to CometBFT of validators. The others bond and unbond as ever.
-func (c *Changeover) muteOthers(own handlers) {
+func (c *Changeover) muteOthers(own cosmos.Handlers) {
 	manager := c.cfg.Modules
 	c.cfg.App.SetInitChainer(func(ctx sdk.Context, req *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
 		defer standIn(manager, func(m module.HasABCIGenesis) any { return mutedGenesis{m, &c.dropped} })()
-		res, err := own.initChain(ctx, req)
+		res, err := own.InitChain(ctx, req)
 		if err != nil && lacksSection(req.AppStateBytes) { // the SDK skips the module, and then blames the stake
 			err = fmt.Errorf("the genesis file has no section %q, so no module returned validators: "+
 				"copy it from the default genesis, and give init the application's own basic manager (%w)", types.ModuleName, err)
@@ -66,7 +67,7 @@ func (c *Changeover) muteOthers(own handlers) {
 	})
 	c.cfg.App.SetEndBlocker(func(ctx sdk.Context) (sdk.EndBlock, error) {
 		defer standIn(manager, func(m module.HasABCIEndBlock) any { return mutedEndBlock{m, &c.dropped} })()
-		return own.endBlock(ctx)
+		return own.EndBlock(ctx)
 	})
 }
 

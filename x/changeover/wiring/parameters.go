@@ -1,27 +1,24 @@
 package wiring
 
 import (
-	"errors"
-	"reflect"
-
 	upgradetypes "cosmossdk.io/x/upgrade/types"
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+
+	"example.org/changeover/internal/compat/cosmos"
 )
 
 // guardParameters keeps the old stake liable. It wraps the handlers in the router's own map, since governance,
 // authz, groups and contracts all go by that, and the router lets nobody replace a route.
 func (c *Changeover) guardParameters() error {
-	field := reflect.ValueOf(c.cfg.App.MsgServiceRouter()).Elem().FieldByName("routes")
-	if !field.IsValid() || field.Type() != reflect.TypeFor[map[string]baseapp.MsgServiceHandler]() {
-		return errors.New("this SDK's router of messages has no map called routes: use SDK 0.53, or a fork that keeps it")
+	routes, err := cosmos.MsgRoutes(c.cfg.App.MsgServiceRouter())
+	if err != nil {
+		return err
 	}
-	routes := *(*map[string]baseapp.MsgServiceHandler)(field.Addr().UnsafePointer())
 	for _, msg := range []sdk.Msg{&stakingtypes.MsgUpdateParams{}, &slashingtypes.MsgUpdateParams{}, &consensustypes.MsgUpdateParams{}} {
 		if handle := routes[sdk.MsgTypeURL(msg)]; handle != nil {
 			routes[sdk.MsgTypeURL(msg)] = c.keeper.KeepLiable(handle)

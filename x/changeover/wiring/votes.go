@@ -2,9 +2,6 @@ package wiring
 
 import (
 	"context"
-	"reflect"
-	"runtime"
-	"strings"
 
 	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
 	"github.com/cosmos/cosmos-sdk/baseapp"
@@ -30,9 +27,4 @@ func (v voters) GetPubKeyByConsAddr(ctx context.Context, address sdk.ConsAddress
 		}
 	}
 	return key.Comet(), err
-}
-
-// extendsVotes goes by the function's name, since BaseApp puts its own in where an application sets none.
-func (h handlers) extendsVotes() bool {
-	return h.extendVote != nil && !strings.Contains(runtime.FuncForPC(reflect.ValueOf(h.extendVote).Pointer()).Name(), "NoOpExtendVote")
 }

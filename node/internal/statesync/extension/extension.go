@@ -11,24 +11,27 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"reflect"
 	"slices"
 
 	"cosmossdk.io/store/snapshots"
 	snapshottypes "cosmossdk.io/store/snapshots/types"
+
+	"example.org/changeover/internal/compat/cosmos"
 )
 
 // Set is an application's extensions, by name.
 type Set map[string]snapshottypes.ExtensionSnapshotter
 
-// Of returns those that an application has registered. The SDK has no way to ask, so this reads
-// the manager's own field. A version that lacks it panics here, which is better than to answer "none".
+// Of returns those that an application has registered. On an SDK that hides them it panics, which is better than to answer "none".
 func Of(manager *snapshots.Manager) Set {
 	if manager == nil {
 		return nil
 	}
-	field := reflect.ValueOf(manager).Elem().FieldByName("extensions")
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(map[string]snapshottypes.ExtensionSnapshotter)
+	extensions, err := cosmos.SnapshotExtensions(manager)
+	if err != nil {
+		panic(err)
+	}
+	return extensions
 }
 
 // Names are in the order of the SDK's snapshots.
