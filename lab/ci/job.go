@@ -21,7 +21,7 @@ type job struct {
 
 	// cores is how much of the pool it takes, and rank how many seconds of work begin with it.
 	cores, rank float64
-	// A job that no load can upset, such as a build, runs at the lowest priority, on what the tests leave idle.
+	// A job that no load can upset, such as a build, runs at a low priority, on what the tests leave idle.
 	background bool
 	// A step is no test. It is counted only if it fails.
 	step bool
@@ -78,7 +78,7 @@ func execute(ctx context.Context, j *job, out string, env ...string) (r result) 
 
 	command := j.command
 	if j.background {
-		command = append([]string{"nice", "-n", "19"}, command...)
+		command = append([]string{"nice", "-n", "10"}, command...)
 	}
 	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
 	cmd.Dir = j.dir

@@ -16,36 +16,45 @@ const crowdedAbove = 0.8
 func watchLoad(ctx context.Context) func() bool {
 	var crowded atomic.Bool
 	go func() {
-		busyBefore, allBefore := cpuSeconds()
+		before := readUsage()
 		for tick := time.Tick(time.Second); ; {
 			select {
 			case <-ctx.Done():
 				return
 			case <-tick:
 			}
-			busy, all := cpuSeconds()
-			crowded.Store(busy-busyBefore > crowdedAbove*(all-allBefore))
-			busyBefore, allBefore = busy, all
+			now := readUsage()
+			crowded.Store(now.crowdedSince(before))
+			before = now
 		}
 	}()
 	return crowded.Load
 }
 
-func cpuSeconds() (busy, all float64) {
+// usage is how the cores have spent their seconds.
+type usage struct{ user, nice, kernel, all float64 }
+
+// crowdedSince shares the kernel's time between the two priorities, as they shared the rest.
+func (u usage) crowdedSince(before usage) bool {
+	user, nice := u.user-before.user, u.nice-before.nice
+	return user > 0 && user+(u.kernel-before.kernel)*user/(user+nice) > crowdedAbove*(u.all-before.all)
+}
+
+func readUsage() (u usage) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, 0
+		return u
 	}
 	self, err := proc.Self()
 	if err != nil {
-		return 0, 0
+		return u
 	}
 	status, _ := self.NewStatus()
 	machine, _ := proc.Stat()
 	for _, core := range status.CpusAllowedList {
 		c := machine.CPU[int64(core)]
-		used := c.User + c.System + c.IRQ + c.SoftIRQ + c.Steal
-		busy, all = busy+used, all+used+c.Nice+c.Idle+c.Iowait
+		kernel := c.System + c.IRQ + c.SoftIRQ + c.Steal
+		u = usage{u.user + c.User, u.nice + c.Nice, u.kernel + kernel, u.all + c.User + c.Nice + kernel + c.Idle + c.Iowait}
 	}
-	return busy, all
+	return u
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -89,4 +90,13 @@ func TestTheTableIsRenewedOnlyByWhatPassed(t *testing.T) {
 		ran("e2e", "Broken", failed, 1), ran("e2e", "Sound", passed, 7),
 		ran("review", "Shortened", passed, 4), ran("review", "Quick", passed, 1),
 	}, ".."))
+}
+
+func TestOnlyWorkAtFullPriorityCrowdsTheCores(t *testing.T) {
+	require.True(t, usage{user: 6, kernel: 3, all: 10}.crowdedSince(usage{}))
+	require.False(t, usage{user: 5, nice: 2, kernel: 3, all: 10}.crowdedSince(usage{}))
+	require.False(t, usage{}.crowdedSince(usage{}))
+	if runtime.GOOS == "linux" {
+		require.Positive(t, readUsage().all)
+	}
 }
