@@ -103,6 +103,7 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 - [Who may supply the hub's updates](hijacked-channels.md)
 - [The hub's newest set](the-hubs-newest-set.md)
 - [Shed until heard from](shed-until-heard.md)
+- [Two rules for transactions](rules-for-transactions.md)
 - [Leaving a hub](leaving-a-hub.md)
 - [What the hub is paid, and who decides](paying-the-hub.md)
 - [Heartbeats from a remote signer](remote-signers.md)
@@ -425,7 +426,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V23. `GetTx` said a bare "not found" by any route but gRPC](bug-V23-bare-not-found.md)
 - [V24. On stock IAVL, a key was called absent at a height that the node lacked](bug-V24-absent-at-a-lost-height.md)
 - [V25. A node without the block in its index gave code 32 to bytes that were saved](bug-V25-sent-again-to-a-joiner.md)
-- [V26. A stock node can still revive a payment that a block has failed (open)](bug-V26-revived-by-a-stock-node.md)
+- [V26. A stock node could revive a payment that a block had failed](bug-V26-revived-by-a-stock-node.md)
 - [V27. A round trip from before a delay excused it](bug-V27-an-old-round-trip.md)
 - [V28. A standard node that lacked old blocks never said that a payment had failed for its fee](bug-V28-a-failure-called-a-repeat.md)
 - [V29. At a software upgrade, a standard validator took nothing from a node that was still halted](bug-V29-yeses-lost-at-an-upgrade.md)
@@ -474,7 +475,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F20. One stranger shut a standard node's door to all wallets](bug-F20-the-door.md)
 - [F21. A standard node that restarted itself lost the payments that it had accepted](bug-F21-lost-in-a-restart.md)
 - [F22. A stranger's copy of a multisig's payment got the original a final code](bug-F22-a-multisigs-copy.md)
-- [F23. A copy can take a payment's place (open)](bug-F23-a-copy-takes-its-place.md)
+- [F23. A copy could burn a payment's fee](bug-F23-a-copy-takes-its-place.md)
 - [F24. A fast node that skipped blocks dropped what it had kept (open)](bug-F24-kept-and-skipped.md)
 - [F25. A fast node called for an upgrade before it had voted for that block](bug-F25-an-upgrade-called-too-soon.md)
 - [F26. A block of payments with two signers made a fast node drop valid ones](bug-F26-two-signers.md)

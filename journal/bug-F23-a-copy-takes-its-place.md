@@ -1,4 +1,4 @@
-# F23. A copy can take a payment's place (open)
+# F23. A copy could burn a payment's fee
 
 **How it showed.** This is what [F14's fix](bug-F14-padding.md) left, and an internal tester of that fix showed it on real nodes. A stranger with a path 150 ms shorter copied payments that were signed as amino JSON.
 With one byte of padding the copy paid, under another hash. With 13 KB it ran out of gas, and the payer lost the fee and the sequence. A node that had restarted since then gave the original code 32. No original had a yes.
@@ -18,3 +18,5 @@ A standard node remembers a signature's digest for each of the last 100,000 tran
 **What is open** is the copy itself. Both encodings are valid by the chain's rules, so no node can tell which came first, nor refuse a block for having either. A proposer that puts the original after the copy also leaves a true failure under the original's hash.
 
 **Test.** `TestAProposerCannotSpendAPaymentsFeeAndSequenceOnAPaddedCopy` is expected to fail. It is F14's first test, which that fix had replaced with a weaker one.
+
+**Fixed** by [a rule of the chain](rules-for-transactions.md): a block charges no gas for bytes that nobody signed, so a copy does what the original would. It still has another hash. `TestAStrangersPaddedCopyCannotBurnAFee` replaces the marked test, which wanted the copy to be refused.

@@ -1,4 +1,4 @@
-# V26. A stock node can still revive a payment that a block has failed (open)
+# V26. A stock node could revive a payment that a block had failed
 
 **How it shows.** Found by the author of the fixes of V16 and F21, which leave it.
 A payment that fails before its sequence is used stays valid. A stock node that missed that block passes it on.
@@ -19,3 +19,5 @@ A stock proposer needs no node of ours at all. Only the chain's own rules could 
 **What was tried.** To refuse whatever a peer sends from below the height at which this node started. That is the second row: it lost a payment that had had a yes, and was kept only for our own nodes, which send again.
 
 **Test.** `TestAStockPeerCannotPassOnWhatAnotherHasRevived`, which is the first row, is expected to fail.
+
+**Fixed** by [a rule of the chain](rules-for-transactions.md): a well-signed transaction that fails in its turn uses up its sequence. The marked test asked that of a mempool, and `TestAStockProposerCannotReviveWhatABlockHasFailed` replaces it.

@@ -254,22 +254,6 @@ func TestAStockPeerCannotReviveWhatFailedBeforeThisNodeStarted(t *testing.T) {
 	})
 }
 
-// One stock node has missed the block, and another, which has not, has taken the payment from it.
-// That is all that TestAPeerThatMissedABlockCannotReviveWhatItFailed shows a node of a wallet that sends it again.
-func TestAStockPeerCannotPassOnWhatAnotherHasRevived(t *testing.T) {
-	if knownbug.Open(t, "V26") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		b := newBesieged(t)
-		b.fail(t, 2, []byte("failed"))
-		sentry := b.meetAfter(2)
-		sentry.stock = true
-		b.hear(sentry, []byte("failed"))
-		require.Empty(t, b.ReapMaxTxs(-1))
-	})
-}
-
 // The peer accepted the payment and was paused. Its wallet sent it here too, while the account was empty.
 func TestAPeerThatWasAwayCannotBringWhatWasRefusedMeanwhile(t *testing.T) {
 	if knownbug.Open(t, "V34") {

@@ -7,6 +7,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 	"github.com/cosmos/cosmos-sdk/x/auth/ante"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
@@ -47,7 +48,7 @@ func (o *Ordinary) plainTx(encoded []byte, whole sdk.Tx, by signer) *plainTx {
 	single, isSingle := signatures[0].Data.(*signing.SingleSignatureData)
 	key, isPlain := signatures[0].PubKey.(*secp256k1.PubKey)
 	fee, gas, message := tx.GetFee(), tx.GetGas(), tx.GetMsgs()[0]
-	if !isSingle || !isPlain || !bytes.Equal(key.Key, by.key.Key) || len(fee) != 1 || !fee[0].Amount.IsInt64() || gas == 0 {
+	if !isSingle || !isChargedInFull(encoded, single) || !isPlain || !bytes.Equal(key.Key, by.key.Key) || len(fee) != 1 || !fee[0].Amount.IsInt64() || gas == 0 {
 		return nil
 	}
 	p := &plainTx{
@@ -56,6 +57,12 @@ func (o *Ordinary) plainTx(encoded []byte, whole sdk.Tx, by signer) *plainTx {
 	}
 	p.module, p.events = sdk.GetModuleNameFromTypeURL(p.action), anteEvents(p, o.collectorName(), single.Signature)
 	return p
+}
+
+// isChargedInFull is false if a block may charge for fewer bytes than the transaction has, as it does for those that no signature covers.
+func isChargedInFull(encoded []byte, signature *signing.SingleSignatureData) bool {
+	var raw txtypes.TxRaw
+	return signature.SignMode == signing.SignMode_SIGN_MODE_DIRECT && raw.Unmarshal(encoded) == nil && raw.Size() == len(encoded)
 }
 
 // admit follows the decorators of the SDK's ante handler, in their order.

@@ -13,6 +13,8 @@ import (
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+
+	"example.org/changeover/x/changeover/types"
 )
 
 // ErrFilling means that what was sought may be in a block that the node holds and has yet to index.
@@ -43,9 +45,11 @@ func HashSought(q *query.Query) (hash []byte, sought bool, err error) {
 	return nil, false, nil
 }
 
-// ChangedNothing reports whether a transaction failed in the ante handler, and so did not use its sequence.
+// ChangedNothing reports whether a transaction failed in the ante handler, and did not use its sequence.
 // One that got further has that handler's events, even if it then failed.
-func ChangedNothing(tx *abci.TxResult) bool { return tx.Result.IsErr() && len(tx.Result.Events) == 0 }
+func ChangedNothing(tx *abci.TxResult) bool {
+	return tx.Result.IsErr() && len(tx.Result.Events) == 0 && !types.UsedSequence(&tx.Result)
+}
 
 // Outranks compares two places of one transaction. A proposer may repeat it, or have it too early,
 // but only one place can use its sequence. Among equals the first counts.

@@ -80,7 +80,9 @@ func (c *Changeover) wire() error {
 	c.findUpgrades()
 	c.takeTurns()
 	c.muteOthers(own)
-	c.routeHeartbeats(own)
+	if err := c.routeHeartbeats(own); err != nil {
+		return err
+	}
 	// IAVL's index has no versions, and a commit writes to it while queries of the last height still read it,
 	// so they would get the next block's values.
 	c.cfg.App.CommitMultiStore().SetIAVLDisableFastNode(true)

@@ -54,8 +54,7 @@ func TestWhatABlockRanGetsItsYesWhereverItIsSentAgainThoughItFailed(t *testing.T
 
 func TestWhatIsDroppedWhileItsClientWaitsGetsNoYes(t *testing.T) {
 	for name, blocks := range map[string]func(*chain){
-		"passed over":        func(c *chain) { c.commit(); c.commit() },
-		"failed for its fee": func(c *chain) { require.Equal(t, 1, c.commit(pay(t, 1, 1))) },
+		"passed over": func(c *chain) { c.commit(); c.commit() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, txs := newChain(t, testLimits), stream(t, 3)

@@ -22,8 +22,7 @@ func TestAPeerThatMissedABlockCannotReviveWhatItFailed(t *testing.T) {
 	current.await([][]byte{waiting})
 
 	paused.failUnlogged()
-	paused.submit(failed) // its wallet may
-	current.await([][]byte{waiting, failed})
+	require.Error(t, paused.Submit(failed), "nor can its wallet")
 }
 
 func TestWhatWaitedUncheckedWhileTheNodeCaughtUpIsNotRevived(t *testing.T) {
@@ -56,8 +55,8 @@ func TestAStockPeerThatMissedABlockCannotReviveWhatItFailed(t *testing.T) {
 	m.failUnlogged()
 	say(before, failed, waiting)
 	m.await([][]byte{waiting})
-	say(m.Height(), failed) // its wallet has sent it again
-	m.await([][]byte{waiting, failed})
+	say(m.Height(), failed, pay(t, 4, 0)) // nor can one that has the block
+	m.await([][]byte{waiting, pay(t, 4, 0)})
 }
 
 type consensusAt int64

@@ -114,7 +114,7 @@ func TestWhatTheApplicationRefusesIsNotKept(t *testing.T) {
 
 func TestAPaymentThatCanNoLongerPayIsEvictedWithThoseAfterIt(t *testing.T) {
 	for name, blocks := range map[string]func(*chain){
-		"in a block":  func(c *chain) { require.Equal(t, 1, c.commit(c.proposal()[0])) },
+		"in a block":  func(c *chain) { require.Equal(t, 2, c.commit(c.proposal()...)) },
 		"passed over": func(c *chain) { c.commit(); c.commit() },
 	} {
 		t.Run(name, func(t *testing.T) {

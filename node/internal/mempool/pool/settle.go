@@ -6,6 +6,8 @@ import (
 	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+
+	"example.org/changeover/x/changeover/types"
 )
 
 // outcome is what a block made of a transaction.
@@ -59,8 +61,10 @@ func (p *Pool) claimsOf(o outcome) []claim {
 	return p.ledger.claimsIn(o.tx)
 }
 
-// ran is true of what got past the ante handler, and so has used its sequence. That leaves events, even if it then fails.
-func ran(result *abci.ExecTxResult) bool { return result.IsOK() || len(result.Events) > 0 }
+// ran is true of what has used its sequence. To get past the ante handler leaves events, even if it then fails.
+func ran(result *abci.ExecTxResult) bool {
+	return result.IsOK() || len(result.Events) > 0 || types.UsedSequence(result)
+}
 
 // hadNoGasLeft is true of what came after the block's gas was spent. BaseApp does not so much as read its own limit.
 func hadNoGasLeft(result *abci.ExecTxResult) bool {

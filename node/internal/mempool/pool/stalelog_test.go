@@ -90,7 +90,7 @@ func TestAKillBeforeTheLogIsWrittenRevivesNoFailedPayment(t *testing.T) {
 		"again, while catching up": func(c *chain) *chain { c = c.restarted(); c.failUnlogged(); return c },
 		"once its sequence is used": func(c *chain) *chain {
 			c.failUnlogged()
-			require.Zero(c.t, c.commit(larkspurtest.Payment(c.t, people, 1, 7, 1))) // so the third could follow
+			require.Zero(c.t, c.commit(larkspurtest.Payment(c.t, people, 1, 7, 3)))
 			return c
 		},
 	} {

@@ -15,7 +15,7 @@ import (
 )
 
 // Ante lets heartbeats in with no account and no fee. Every other transaction
-// goes to the chain's own handler untouched, in every phase.
+// goes to the ordinary handler, in every phase.
 func (k *Keeper) Ante(ordinary sdk.AnteHandler) sdk.AnteHandler {
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
 		if msgs := tx.GetMsgs(); len(msgs) == 1 {

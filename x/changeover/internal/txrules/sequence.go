@@ -1,0 +1,57 @@
+package txrules
+
+import (
+	storetypes "cosmossdk.io/store/types"
+	"github.com/cosmos/cosmos-sdk/codec"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/tx/signing"
+	"github.com/cosmos/cosmos-sdk/x/auth/ante"
+	authtx "github.com/cosmos/cosmos-sdk/x/auth/tx"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+)
+
+// sequences uses up those of a transaction that the chain's ante handler has failed.
+type sequences struct {
+	// advance is the SDK's own steps for keys, signatures and sequences, and none for fees. It fails unless every signer has
+	// signed this very transaction at its next sequence. It fails too for one that is malformed or has expired: that
+	// can never run anyway, and must not take the sequence from the one that its wallet has signed in its place.
+	advance sdk.AnteHandler
+}
+
+func newSequences(cdc codec.Codec, accounts ante.AccountKeeper) (sequences, error) {
+	modes, err := authtx.NewSigningHandlerMap(authtx.ConfigOptions{SigningContext: cdc.InterfaceRegistry().SigningContext()})
+	return sequences{sdk.ChainAnteDecorators(
+		ante.NewValidateBasicDecorator(),
+		ante.NewTxTimeoutHeightDecorator(),
+		ante.NewSetPubKeyDecorator(accounts),
+		ante.NewValidateSigCountDecorator(accounts),
+		ante.NewSigGasConsumeDecorator(accounts, chargeAnyKey),
+		ante.NewSigVerificationDecorator(accounts, modes),
+		ante.NewIncrementSequenceDecorator(accounts),
+	)}, err
+}
+
+// chargeAnyKey lets through a kind of key that only the chain knows.
+func chargeAnyKey(meter storetypes.GasMeter, signature signing.SignatureV2, params authtypes.Params) error {
+	if ante.DefaultSigVerificationGasConsumer(meter, signature, params) != nil {
+		meter.ConsumeGas(params.SigVerifyCostSecp256k1, "ante verify")
+	}
+	return nil
+}
+
+// useUp is given the branch that BaseApp made for the ante handler, with nothing written to it.
+// BaseApp drops that branch after a failure, so this writes it through.
+func (s sequences) useUp(ctx sdk.Context, tx sdk.Tx) (used bool) {
+	defer func() { _ = recover() }() // a transaction that the SDK cannot read, or that finds no block gas, keeps its sequence
+	branch, ok := ctx.MultiStore().(storetypes.CacheMultiStore)
+	if !ok {
+		return false
+	}
+	meter := storetypes.NewInfiniteGasMeter() // the transaction's own may have run out
+	_, err := s.advance(ctx.WithGasMeter(meter).WithEventManager(sdk.NewEventManager()).WithIsSigverifyTx(true), tx, false)
+	// Nobody pays for this work, so the block's limit must bound it.
+	if ctx.BlockGasMeter().ConsumeGas(meter.GasConsumed(), "failed transaction's sequence"); err == nil {
+		branch.Write()
+	}
+	return err == nil
+}

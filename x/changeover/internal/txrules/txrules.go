@@ -1,0 +1,42 @@
+// Package txrules holds the two rules that the module adds to a chain's own for transactions in blocks. Both are for
+// what no node can mend by its answers, since any proposer can do it, and the block's results then say so to everyone.
+//
+//   - A transaction that fails in its turn uses up its sequence, so nobody can run it later (journal/bug-V26-revived-by-a-stock-node.md).
+//   - Bytes that no signature covers cost no gas, so nobody can fail a transaction by padding it (journal/bug-F23-a-copy-takes-its-place.md).
+//
+// Neither applies in CheckTx or in a simulation.
+package txrules
+
+import (
+	"fmt"
+
+	"github.com/cosmos/cosmos-sdk/codec"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/x/auth/ante"
+
+	"example.org/changeover/x/changeover/types"
+)
+
+// Around wraps a chain's own ante handler.
+func Around(own sdk.AnteHandler, cdc codec.Codec, accounts ante.AccountKeeper) (sdk.AnteHandler, error) {
+	sequences, err := newSequences(cdc, accounts)
+	if err != nil {
+		return nil, fmt.Errorf("build the sign modes: %w", err)
+	}
+	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
+		if simulate || ctx.ExecMode() != sdk.ExecModeFinalize {
+			return own(ctx, tx, simulate)
+		}
+		trial := ctx.MultiStore().CacheMultiStore()
+		next, err := own(ctx.WithMultiStore(trial).WithTxBytes(signedContent(ctx.TxBytes(), tx, cdc.InterfaceRegistry())), tx, simulate)
+		if err == nil {
+			trial.Write()
+		} else if sequences.useUp(ctx, tx) {
+			err = types.MarkSequenceUsed(err)
+		}
+		if next.IsZero() {
+			return next, err
+		}
+		return next.WithMultiStore(ctx.MultiStore()).WithTxBytes(ctx.TxBytes()), err
+	}, nil
+}
