@@ -90,7 +90,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
-      - {linters: [forbidigo], path: '(^|/)(internal/compat|ibcclienttest)/|_test\.go$'}
+      - {linters: [forbidigo], path: '(^|/)(internal/compat|internal/serving|ibcclienttest)/|_test\.go$'}
       # The SDK's convention for a module's messages and state.
       - {linters: [revive], text: "avoid meaningless package names"}
       # These methods are the SDK's module interfaces, and documented there.

@@ -55,7 +55,10 @@ func (g gatedQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.Re
 	if err := g.api.admit(req.Path, req.Height); err != nil {
 		return nil, err
 	}
-	return g.api.overABCI(ctx, req, g.AppConnQuery.Query)
+	return g.api.overABCI(ctx, req, func(ctx context.Context, req *abci.RequestQuery) (res *abci.ResponseQuery, err error) {
+		asQuery(ctx, req.Path, func() { res, err = g.AppConnQuery.Query(ctx, req) })
+		return res, err
+	})
 }
 
 // gatedResults hides those of a block that is still to be executed. Any that are stored are from before a rollback, and may be wrong.

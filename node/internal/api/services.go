@@ -93,8 +93,9 @@ func (g gatedRegistrar) RegisterService(service *grpc.ServiceDesc, implementatio
 	for i, method := range service.Methods {
 		name := "/" + service.ServiceName + "/" + method.MethodName
 		gated.Methods[i].Handler = func(srv any, ctx context.Context, decode func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
-			reply, err := g.api.overGRPC(ctx, name, decode, func(ctx context.Context, decode func(any) error) (any, error) {
-				return method.Handler(srv, ctx, decode, next)
+			reply, err := g.api.overGRPC(ctx, name, decode, func(ctx context.Context, decode func(any) error) (reply any, err error) {
+				asQuery(ctx, name, func() { reply, err = method.Handler(srv, ctx, decode, next) })
+				return reply, err
 			})
 			return reply, forGRPC(err)
 		}
@@ -128,7 +129,7 @@ func (a *API) admitABCIQuery(ctx context.Context, request *cmtservice.ABCIQueryR
 	if err := a.admit(request.Path, request.Height); err != nil {
 		return nil, err
 	}
-	return next(ctx)
+	return next(context.WithValue(ctx, innerPath{}, request.Path))
 }
 
 // heightNamed reads a call's header as the SDK does. It returns 0 for the latest.

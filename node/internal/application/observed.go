@@ -114,11 +114,6 @@ func (a *Observed) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.R
 	return res, nil
 }
 
-// Query is here for its name, by which package datadir finds a query on the stack. A promoted method would leave none.
-func (a *Observed) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
-	return a.Application.Query(ctx, req)
-}
-
 // AppHash returns what this process computed for a recent height, or nil.
 func (a *Observed) AppHash(height int64) []byte {
 	a.mu.Lock()

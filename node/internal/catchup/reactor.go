@@ -13,6 +13,7 @@ import (
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/serving"
 )
 
 // round is how often the reactor asks for proofs and brings block sync up to date.
@@ -163,7 +164,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 			return
 		}
 	}
-	r.BlockSyncReactor.Receive(e)
+	serving.As(serving.Request, func() { r.BlockSyncReactor.Receive(e) })
 }
 
 func (r *Reactor) noteReport(peer p2p.Peer, status *blocksyncproto.StatusResponse) {

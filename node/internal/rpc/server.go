@@ -24,6 +24,7 @@ import (
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/serving"
 )
 
 const (
@@ -77,14 +78,14 @@ func (s *Server) LimitPublic(part float64) { s.shares.public = fair.NewBudget(pa
 // Listen takes the addresses that config.toml names.
 func (s *Server) Listen() error {
 	server := &http.Server{
-		Handler:        s,
+		Handler:        serving.HTTP(s),
 		ReadTimeout:    rpcserver.DefaultConfig().ReadTimeout,
 		WriteTimeout:   max(minReplyTime, s.config.TimeoutBroadcastTxCommit+time.Second),
 		MaxHeaderBytes: s.config.MaxHeaderBytes,
 		ConnContext:    fair.WithConn,
 	}
 	s.listeners = []net.Listener{s.inProcess}
-	go func() { _ = (&http.Server{Handler: s, BaseContext: markInProcess}).Serve(s.inProcess) }() // it ends with the listener
+	go func() { _ = (&http.Server{Handler: serving.HTTP(s), BaseContext: markInProcess}).Serve(s.inProcess) }() // it ends with the listener
 
 	for _, address := range commas.Split(s.config.ListenAddress) {
 		listener, err := rpcserver.Listen(address, 0)

@@ -18,6 +18,7 @@ import (
 	"example.org/changeover/internal/tree"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/serving"
 )
 
 const (
@@ -79,7 +80,7 @@ func (s *Server) Served() int64 { return s.served.Load() }
 
 // Serve answers on listener until ctx ends. The handler is the server's own, or one around it.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadTimeout: s.silence, IdleTimeout: s.silence, MaxHeaderBytes: 4 << 10, ConnContext: fair.WithConn}
+	server := &http.Server{Handler: serving.HTTP(handler), ReadTimeout: s.silence, IdleTimeout: s.silence, MaxHeaderBytes: 4 << 10, ConnContext: fair.WithConn}
 	go func() {
 		var y yield
 		for wait.Sleep(ctx, 200*time.Millisecond) {
