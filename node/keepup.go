@@ -12,6 +12,7 @@ import (
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/catchup"
+	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/statesync/extension"
 )
 
@@ -66,7 +67,7 @@ func (f *follower) rejoin(ctx context.Context, view catchup.View) error {
 	if view.Executing {
 		return nil // It has the next block, and meanwhile hears only peers that take no part in consensus.
 	}
-	if err := retention(f.Home).Forbids(f.heldBlocks(), f.Genesis.InitialHeight, view.Proven); err != nil {
+	if err := history.RetentionOf(f.Home).Forbids(f.heldBlocks(), f.Genesis.InitialHeight, view.Proven); err != nil {
 		return fmt.Errorf("no peer has block %d, and the node will wait for one that does: %w. "+
 			"Add an archive node to persistent_peers; or, to skip to the tip, lower that setting and restart", view.Height+1, err)
 	}

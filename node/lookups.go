@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.org/changeover/node/internal/api"
+	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/txindex"
 )
@@ -18,14 +19,10 @@ import (
 // plugInLookups gives the API the index, the archive and the retained history.
 func (f *follower) plugInLookups(a *api.API) {
 	a.Extend(api.Extension{
-		Env: func(env *rpccore.Environment) {
-			if f.indexes() {
-				env.TxIndexer, env.BlockIndexer = txIndex{f: f}, blockIndex{f: f}
-			}
-		},
+		Env: f.finder.Serve,
 		Routes: func(routes *rpc.Routes, env *rpccore.Environment) {
 			f.shelf.Serve(routes.Stock, env)
-			f.serveByHash(routes.Stock, env)
+			history.ServeByHash(routes.Stock, env, f.tip, f.Genesis.InitialHeight)
 			routes.Stock["block_search"] = rpcserver.NewRPCFunc(txindex.WholePages(env, env.BlockStore), "query,page,per_page,order_by")
 			if f.archive != nil {
 				routes.Lookups.TxSearch = f.archive.Serve(routes.Stock, env)
@@ -33,17 +30,17 @@ func (f *follower) plugInLookups(a *api.API) {
 		},
 	})
 	api.Intercept(a, api.GetTx, func(ctx context.Context, request *txtypes.GetTxRequest, next func(context.Context) (*txtypes.GetTxResponse, error)) (*txtypes.GetTxResponse, error) {
-		if err := f.missingTx(ctx, request); err != nil {
+		if err := f.finder.MissingTx(ctx, request); err != nil {
 			return nil, err
 		}
 		reply, err := next(ctx)
 		if status.Code(err) == codes.NotFound {
-			err = cmp.Or(f.missingTx(ctx, request), err)
+			err = cmp.Or(f.finder.MissingTx(ctx, request), err)
 		}
 		return reply, err
 	})
 	api.Intercept(a, api.GetTxsEvent, func(ctx context.Context, request *txtypes.GetTxsEventRequest, next func(context.Context) (*txtypes.GetTxsEventResponse, error)) (*txtypes.GetTxsEventResponse, error) {
-		if err := f.admitSDKSearch(ctx, request); err != nil {
+		if err := f.finder.AdmitSDKSearch(ctx, request); err != nil {
 			return nil, err
 		}
 		reply, err := next(ctx)

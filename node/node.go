@@ -14,6 +14,7 @@ import (
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/api"
+	"example.org/changeover/node/internal/derived"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/migrate"
 	"example.org/changeover/node/internal/rpc"
@@ -135,8 +136,8 @@ func (n *node) follow(ctx context.Context) error {
 	if err := n.Recovery.Reconcile(n.Genesis.InitialHeight, n.executedHeight(app)); err != nil {
 		return err
 	}
-	if err := n.rollBackIndexes(); err != nil {
-		return fmt.Errorf("roll back the index: %w", err)
+	if err := n.truncateDerived(); err != nil {
+		return fmt.Errorf("take out what came of blocks that were rolled back: %w", err)
 	}
 	if err := n.takeParamsFromState(app); err != nil {
 		return err
@@ -150,6 +151,19 @@ func (n *node) follow(ctx context.Context) error {
 		routes.Stock[nodestatus.Route] = api.StatusRoute(n.status)
 		n.rpc.Serve(routes)
 	})
+}
+
+// truncateDerived comes before any block is executed again.
+func (n *node) truncateDerived() error {
+	states, _, err := n.Recovery.CometStores()
+	if err != nil {
+		return err
+	}
+	state, err := states.Load()
+	if err != nil {
+		return err
+	}
+	return derived.TruncateAbove(n.Home, state.LastBlockHeight)
 }
 
 // genesisLacksState reports whether the genesis file only names a finished state, by its app hash, as that of a

@@ -8,17 +8,15 @@ import (
 	"os"
 	"time"
 
-	dbm "github.com/cometbft/cometbft-db"
-	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/archive"
 	"example.org/changeover/node/internal/catchup"
-	"example.org/changeover/node/internal/datadir"
+	"example.org/changeover/node/internal/derived"
+	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/statesync/join"
 )
 
@@ -118,7 +116,7 @@ func (n *node) giveUpIfRefuted(ctx context.Context) error {
 	}
 
 	const byHand = "Check that this is the chain's binary, and run rollback to execute that block again"
-	if err := n.mendArchive(archive.Retract, state.LastBlockHeight); err != nil {
+	if err := derived.TruncateAbove(n.Home, state.LastBlockHeight-1); err != nil {
 		return err
 	}
 	trust, err := n.Anchor.RootOfTrust()
@@ -142,22 +140,10 @@ func (n *node) checkWorthRefetching(height int64) error {
 		return fmt.Errorf("it did that at %s, to no avail; remove %s to let it try again", file.ModTime().Format(time.RFC3339), n.Data.Path(refetchedFile))
 	}
 	replaying := n.Anchor.Read().Height > height+1
-	if keep := retention(n.Home); keep.Versions.Long() && !keep.ByDefault && !replaying {
+	if keep := history.RetentionOf(n.Home); keep.Versions.Long() && !keep.ByDefault && !replaying {
 		return errors.New("that would leave a gap in the old states, which pruning in app.toml asks it to keep")
 	}
 	return nil
-}
-
-// mendArchive comes before a state is given up, since the archive outlasts both a repair and a rollback.
-func (n *node) mendArchive(mend func(dbm.DB, int64) error, height int64) error {
-	if !n.Data.Has(datadir.Archive) {
-		return nil
-	}
-	db, err := n.Data.CometDB(&cmtconfig.DBContext{ID: "archive", Config: n.Comet})
-	if err != nil {
-		return err
-	}
-	return mend(db, height)
 }
 
 // dropRefutation is for when the node has another state.

@@ -73,15 +73,15 @@ func (f *follower) vetCodeNow(from fair.Client, tx cmttypes.Tx, verdict *abci.Re
 		return false, errNotYet
 	}
 	defer endTurn()
-	var result lookup
+	var result txindex.Lookup
 	if f.indexes() {
-		result = f.lookUp(context.Background(), tx.Hash())
+		result = f.finder.LookUp(context.Background(), tx.Hash())
 	}
 	switch {
-	case result.ran():
+	case result.Ran():
 		return false, mempool.ErrTxInCache
-	case result.pending() && sequenceIsUsed(verdict.Log):
-		return result.unindexed, errNotYet
+	case result.Pending() && sequenceIsUsed(verdict.Log):
+		return result.Unindexed, errNotYet
 	}
 	claims, signed := claimsOf(f.Home, tx)
 	switch {
@@ -101,7 +101,7 @@ func (f *follower) vetCodeNow(from fair.Client, tx cmttypes.Tx, verdict *abci.Re
 		return false, nil
 	case behind || errors.Is(err, txindex.ErrFilling):
 		return behind, errNotYet
-	case len(claims) == 0 && err == nil && (result.found != nil || result.certain): // unordered, so nothing need have taken its place
+	case len(claims) == 0 && err == nil && (result.Found != nil || result.Certain): // unordered, so nothing need have taken its place
 		return false, nil
 	}
 	return false, errUnsearched
@@ -143,8 +143,6 @@ func (f *follower) findByEvent(ctx context.Context, key, value string, fits func
 	return nil, err
 }
 
-func (l lookup) ran() bool { return l.found != nil && !txindex.ChangedNothing(l.found) }
-
 func sequenceIsUsed(complaint string) bool {
 	match := sequenceMismatch.FindStringSubmatch(complaint)
 	if match == nil {
@@ -179,7 +177,7 @@ func (c servicesClient) broadcast(ctx context.Context, tx cmttypes.Tx, send func
 	if m, standard := c.f.mempool.(*stockMempool); cached && standard && c.f.Comet.Mempool.KeepInvalidTxsInCache {
 		cached = m.holds(tx) // or else it may be there for having been refused
 	}
-	if cached || c.f.indexes() && c.f.lookUp(ctx, tx.Hash()).ran() {
+	if cached || c.f.indexes() && c.f.finder.LookUp(ctx, tx.Hash()).Ran() {
 		return &coretypes.ResultBroadcastTx{Hash: tx.Hash()}, nil
 	}
 	return nil, err

@@ -13,8 +13,8 @@ import (
 
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/node/internal/application"
-	"example.org/changeover/node/internal/archive"
 	"example.org/changeover/node/internal/datadir"
+	"example.org/changeover/node/internal/derived"
 	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/join"
@@ -148,10 +148,10 @@ func (n *node) giveUpData(version int64) error {
 	if n.Data.IsUnusable() {
 		return nil
 	}
-	if err := n.mendArchive(archive.RollBack, version); err != nil {
+	if err := derived.TruncateAbove(n.Home, version); err != nil {
 		return err
 	}
-	if err := n.Data.DropSetAside(append(retention(n.Home).Entries(), datadir.Archive)...); err != nil {
+	if err := n.Data.DropSetAside(append(history.RetentionOf(n.Home).Entries(), datadir.Archive)...); err != nil {
 		return err
 	}
 	return n.Data.GiveUp(version)
@@ -220,7 +220,7 @@ func (n *node) takeStoreBack(version int64) error {
 
 // maySkip is false of a node that keeps history, or that is to halt on the way, since skipping is only faster.
 func maySkip(h *home.Home, held history.Span, tip int64) bool {
-	keep := retention(h)
+	keep := history.RetentionOf(h)
 	return keep.Blocks != history.All && keep.Forbids(held, h.Genesis.InitialHeight, tip) == nil && checkNoHaltBy(h, tip, time.Now()) == nil
 }
 

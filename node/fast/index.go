@@ -16,12 +16,12 @@ func replaceIndex(setup seam.Setup, parts *seam.Parts, retainedBlocks int64) {
 	setup.Comet.TxIndex, setup.Comet.Storage = &cmtconfig.TxIndexConfig{Indexer: "null"}, cmtconfig.DefaultStorageConfig() // ours reads the results
 	app := &indexedApp{Application: parts.App}
 	parts.App = app
-	parts.Index = func(host seam.Host) (txindex.Index, error) {
-		db, err := setup.Data.CometDB(&cmtconfig.DBContext{ID: "index", Config: setup.Comet})
+	parts.Index = func(chain txindex.Chain) (txindex.Index, error) {
+		db, err := setup.Data.CometDB(&cmtconfig.DBContext{ID: txindex.FastName, Config: setup.Comet})
 		if err != nil {
 			return nil, err
 		}
-		app.index, err = fastindex.Open(db, storedBlocks{host.Env.BlockStore, host.Env.StateStore, host.LastBlock().Height}, retainedBlocks)
+		app.index, err = fastindex.Open(db, storedBlocks{chain.Blocks, chain.States, chain.Executed()}, retainedBlocks)
 		return app.index, err
 	}
 }

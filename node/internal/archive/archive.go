@@ -16,6 +16,9 @@ import (
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 )
 
+// Name is that of the archive's database.
+const Name = "archive"
+
 // Config holds an operator's choices. The zero value suits a chain that has always kept an archive.
 type Config struct {
 	// Since is the first height that the chain's nodes archived. Nothing older is asked for.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
 
 	"example.org/changeover/internal/compat/comet"
@@ -68,7 +67,8 @@ func (a *Archive) record(block *abci.RequestFinalizeBlock, results *abci.Respons
 		}
 		// Any block may have been executed before, and wrongly: a rollback can take back many.
 		otherState := a.comet.hadOtherState(block.Height, results.AppHash, c.extent.Executed, state)
-		c.dropPacketsAt(block.Height, otherState)
+		c.dropPacketsIn(block.Height, block.Height, otherState)
+		c.delete(undoneTable.key())
 		if otherState { // which may have called sends cleared, and so had them tidied away
 			c.extent.PacketsComplete = false
 		}
@@ -82,70 +82,4 @@ func (a *Archive) record(block *abci.RequestFinalizeBlock, results *abci.Respons
 		}
 		c.extent.Executed = block.Height
 	})
-}
-
-// Retract takes out of an archive that is not open the packet events of a block that the node executed wrongly. It will ask for the true ones.
-func Retract(db dbm.DB, height int64) error {
-	s, err := openStore(db)
-	if err != nil {
-		return err
-	}
-	return s.retract(height)
-}
-
-// RollBack is for an archive that is not open, of a node that will skip ahead from a height. If that has
-// executed later blocks, it may have rolled them back for being wrong, and will now never execute them again.
-func RollBack(db dbm.DB, height int64) error {
-	s, err := openStore(db)
-	if err != nil {
-		return err
-	}
-	return s.retractAbove(height)
-}
-
-// dropUnvouched is for a node that starts on a state that it did not execute. No header has shown it that its
-// own last block came out right, and it will not execute that again. It will ask for that block's events.
-func (a *Archive) dropUnvouched() error {
-	state, err := a.comet.states.Load()
-	last := a.Extent().Executed
-	if err != nil || last == 0 || state.LastBlockHeight < last || state.LastBlockHeight == last && a.comet.blocks.LoadBlockMeta(last) != nil {
-		return err
-	}
-	return a.store.retractAbove(last - 1)
-}
-
-func (s *store) retractAbove(height int64) error {
-	later := map[int64]bool{}
-	if s.extent.Executed > height {
-		later[s.extent.Executed] = true
-	}
-	err := s.scanPlaces(nil, func(_ Packet, at place) error {
-		if at.height > height {
-			later[at.height] = true
-		}
-		return nil
-	})
-	for undone := range later {
-		err = errors.Join(err, s.retract(undone))
-	}
-	return err
-}
-
-func (s *store) retract(height int64) error {
-	return s.apply(func(c *change) {
-		c.dropPacketsAt(height, true)
-		c.durable, c.extent.PacketsComplete = true, false
-	})
-}
-
-// dropPacketsAt removes a block's packet events. The unplaced sends that are filed there rest only on its state.
-func (c *change) dropPacketsAt(height int64, unplacedToo bool) {
-	doomed := map[place][]PacketID{}
-	c.fail(c.store.scanPlaces(encodeHeight(height), func(packet Packet, at place) error {
-		if unplacedToo || !at.isUnplaced() {
-			doomed[at] = append(doomed[at], packet.ID)
-		}
-		return nil
-	}))
-	c.dropPackets(doomed)
 }

@@ -55,7 +55,7 @@ func TestANodeThatSkipsAheadKeepsNoEventsOfABlockThatItRolledBack(t *testing.T) 
 		c.extent.Executed = 5
 	}))
 	for _, from := range []int64{5, 3} {
-		require.NoError(t, RollBack(db, from))
+		require.NoError(t, TruncateAbove(db, from))
 		require.Equal(t, from == 5, must(must(openStore(db)).holdsPacket(wrong.ID)))
 	}
 }
@@ -75,7 +75,7 @@ func TestNoWrongEventOutlivesARollbackOfSeveralBlocks(t *testing.T) {
 
 		execute(5)
 		if skips {
-			require.NoError(t, RollBack(db, 5))
+			require.NoError(t, TruncateAbove(db, 5))
 		} else {
 			execute(6)
 		}

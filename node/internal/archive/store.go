@@ -24,6 +24,7 @@ const (
 	mendTable     table = 'm' // → Block, with the priorities that the node is to restart with
 	unplacedTable table = 'n' // packet id → place, again, for the sends that are unplaced
 	placeTable    table = 'p' // packet id → place
+	undoneTable   table = 'r' // → the height that the node was rolled back to, until it executes a block
 	setTable      table = 's' // hash → Members
 	txTable       table = 't' // place → ProvenTx
 	lastUseTable  table = 'u' // hash → the highest height whose header names that set
@@ -101,7 +102,12 @@ type row struct{ key, value []byte }
 // No iterator is open during a visit. That of a database in memory holds a read lock, so a visit that
 // read the database would wait for a block's write, and the write for the iterator, for ever.
 func (s *store) scan(prefix []byte, visit func(key, value []byte) error) error {
-	for from, end := prefix, storetypes.PrefixEndBytes(prefix); from != nil; {
+	return s.scanRange(prefix, storetypes.PrefixEndBytes(prefix), visit)
+}
+
+// scanRange is scan for the keys from one up to, and without, another.
+func (s *store) scanRange(from, end []byte, visit func(key, value []byte) error) error {
+	for from != nil {
 		page, next, err := s.readPage(from, end)
 		if err != nil {
 			return err

@@ -73,13 +73,22 @@ func (s *store) scanPackets(like PacketID, visit func(Packet, place) error) erro
 
 // scanPlaces visits packets in the order of the chain. prefix is an encoded place, or nil for all.
 func (s *store) scanPlaces(prefix []byte, visit func(Packet, place) error) error {
-	return s.scan(packetTable.key(prefix), func(key, value []byte) error {
+	return s.scan(packetTable.key(prefix), packetRows(visit))
+}
+
+// scanHeights does so for the blocks from first to last.
+func (s *store) scanHeights(first, last int64, visit func(Packet, place) error) error {
+	return s.scanRange(packetTable.key(encodeHeight(first)), packetTable.key(encodeHeight(last+1)), packetRows(visit))
+}
+
+func packetRows(visit func(Packet, place) error) func(key, value []byte) error {
+	return func(key, value []byte) error {
 		var packet Packet
 		if err := packet.Unmarshal(value); err != nil {
 			return err
 		}
 		return visit(packet, decodePlace(key[1:]))
-	})
+	}
 }
 
 func (s *store) packetsAt(at place) ([]Packet, error) {

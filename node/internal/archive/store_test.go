@@ -2,8 +2,10 @@ package archive
 
 import (
 	"testing"
+	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
+	cmtcfg "github.com/cometbft/cometbft/config"
 	"github.com/stretchr/testify/require"
 )
 
@@ -26,16 +28,27 @@ func TestTheArchiveCanBeWrittenDuringAScan(t *testing.T) {
 	require.EqualValues(t, packets, visited)
 }
 
-func TestARetractedBlocksEventsAreAskedForAgain(t *testing.T) {
-	db, kept, wrong := dbm.NewMemDB(), testPacket(false, 1), testPacket(false, 2)
+func TestTheEventsOfTruncatedBlocksAreAskedForAgainIfThoseAreSkipped(t *testing.T) {
+	source, kept, wrong, unplaced := newChain(t, time.Hour).start(), testPacket(false, 1), testPacket(false, 2), testPacket(false, 3)
+	source.reach(8)
+	node := newTestNode(t, source.genesis)
+	db := node.db("archive")
 	require.NoError(t, must(openStore(db)).apply(func(c *change) {
+		c.extent = Extent{Lowest: 1, Executed: 5, BlocksComplete: true, PacketsComplete: true}
 		c.putEmission(Emission{Height: 4, Packets: []Packet{kept}})
 		c.putEmission(Emission{Height: 5, Packets: []Packet{wrong}})
-		c.extent.PacketsComplete = true
+		c.putUnplaced(unplaced)
+		c.extent.Executed = 7
 	}))
-	require.NoError(t, Retract(db, 5))
-	s := must(openStore(db))
-	require.True(t, must(s.holdsPacket(kept.ID)))
-	require.False(t, must(s.holdsPacket(wrong.ID)))
-	require.False(t, s.currentExtent().PacketsComplete)
+	require.NoError(t, TruncateAbove(db, 4))
+	require.False(t, must(must(openStore(db)).holdsPacket(wrong.ID)))
+
+	node.restoreFrom(source, 6)
+	a := must(Open(db, nil, Config{}, nil))
+	for _, name := range []string{"blockstore", "state"} {
+		must(a.Databases(func(*cmtcfg.DBContext) (dbm.DB, error) { return node.db(name), nil })(&cmtcfg.DBContext{ID: name}))
+	}
+	require.True(t, must(a.store.holdsPacket(kept.ID)))
+	require.False(t, must(a.store.holdsPacket(unplaced.ID)))
+	require.False(t, a.Extent().PacketsComplete)
 }

@@ -31,7 +31,7 @@ func (s *Shelf) vouchedFor(f *folder, results *coretypes.ResultBlockResults) boo
 	if results.Height < f.blocks.Height() {
 		return true
 	}
-	next := s.Header(results.Height + 1)
+	next := s.header(results.Height + 1)
 	return next != nil && bytes.Equal(next.LastResultsHash, cmttypes.NewResults(results.TxsResults).Hash()) && bytes.Equal(next.AppHash, results.AppHash)
 }
 

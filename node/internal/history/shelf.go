@@ -10,21 +10,21 @@ import (
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/libs/log"
 	cmttypes "github.com/cometbft/cometbft/types"
-	appdb "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/cosmos-sdk/server"
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/datadir"
+	"example.org/changeover/node/internal/home"
 )
 
 // Shelf is the databases that a node had before it fetched a newer state. Each such time
 // has a folder, which is named for a height that none of its blocks is above.
 type Shelf struct {
-	// Header gives one that is known to be the chain's, or nil. It must be set before anything is served.
-	Header func(height int64) *cmttypes.Header
-
-	data *datadir.Data
-	keep Retention
-	log  log.Logger
+	header func(height int64) *cmttypes.Header
+	first  int64 // the chain's first block
+	data   *datadir.Data
+	keep   Retention
+	log    log.Logger
 
 	mu      sync.RWMutex
 	folders []*folder
@@ -48,7 +48,10 @@ func (r Retention) Entries() []string {
 }
 
 // Open shelves what the node has set aside, and opens the shelf. height is no lower than any that the node has had.
-func Open(data *datadir.Data, backend dbm.BackendType, appBackend appdb.BackendType, keep Retention, height int64, logger log.Logger) (*Shelf, error) {
+// header gives one that is known to be the chain's, or nil.
+func Open(h *home.Home, height int64, header func(height int64) *cmttypes.Header) (*Shelf, error) {
+	data, keep, logger := h.Data, RetentionOf(h), h.CometLog.With("module", "history")
+	backend, appBackend := dbm.BackendType(h.Comet.DBBackend), server.GetAppDBBackend(h.ServerCtx.Viper)
 	err := datadir.ErrShelfTaken // as it is if the node is mended twice below one anchor
 	for ; errors.Is(err, datadir.ErrShelfTaken); height++ {
 		err = data.Shelve(strconv.FormatInt(height, 10), keep.Entries())
@@ -60,7 +63,7 @@ func Open(data *datadir.Data, backend dbm.BackendType, appBackend appdb.BackendT
 	if err != nil {
 		return nil, err
 	}
-	s := &Shelf{data: data, keep: keep, log: logger}
+	s := &Shelf{header: header, first: h.Genesis.InitialHeight, data: data, keep: keep, log: logger}
 	for _, name := range names {
 		f := &folder{name: name}
 		if f.height, err = strconv.ParseInt(name, 10, 64); err != nil {

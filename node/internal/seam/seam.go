@@ -46,7 +46,7 @@ type Parts struct {
 	Mempool func(Host) (Mempool, error)
 	// QueryTurn goes with Mempool. It is called before each query of a client's, and done after it.
 	QueryTurn func(path string) (done func())
-	Index     func(Host) (txindex.Index, error)
+	Index     func(txindex.Chain) (txindex.Index, error)
 	// Consensus is given CometBFT's reactor, within the hold on the old set's last block.
 	Consensus func(Host, *lastblock.Reactor) Consensus
 	// Routes may edit what the RPC is about to serve.

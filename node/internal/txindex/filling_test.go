@@ -90,7 +90,7 @@ func (c *chain) indexAsCometBFT(t *testing.T, from, to, hole int64) {
 }
 
 func (c *chain) open(t *testing.T) *KV {
-	x, err := OpenKV(c.db, txkv.NewTxIndex(c.db), countedLookups{c.events(), c}, c, states{chain: c}, func() int64 { return c.executed })
+	x, err := openKV(c.db, txkv.NewTxIndex(c.db), countedLookups{c.events(), c}, Chain{c, states{chain: c}, func() int64 { return c.executed }}, &News{})
 	require.NoError(t, err)
 	return x
 }

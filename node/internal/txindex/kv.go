@@ -34,6 +34,7 @@ type KV struct {
 	blocks   comet.Blocks
 	states   comet.StateStore
 	executed func() int64
+	written  *News
 	started  int64 // the last block that was executed before CometBFT began to run
 
 	first  atomic.Int64 // from which every block is indexed
@@ -43,16 +44,17 @@ type KV struct {
 	last int64
 }
 
-// OpenKV is called before CometBFT starts. The indexers must not be those that CometBFT writes through, which
-// are not safe for two writers, but others on the same database, db. executed returns the node's last block.
-func OpenKV(db dbm.DB, txs comet.TxIndexer, events comet.BlockIndexer, blocks comet.Blocks, states comet.StateStore, executed func() int64) (*KV, error) {
-	x := &KV{db: db, txs: txs, events: events, blocks: blocks, states: states, executed: executed, started: executed(), last: executed()}
+// The indexers must not be those that CometBFT writes through, which are not safe for two writers, but others on the same database, db.
+func openKV(db dbm.DB, txs comet.TxIndexer, events comet.BlockIndexer, chain Chain, written *News) (*KV, error) {
+	x := &KV{db: db, txs: txs, events: events, blocks: chain.Blocks, states: chain.States, executed: chain.Executed, written: written}
+	x.started = x.executed()
+	x.last = x.started
 	x.first.Store(x.started + 1)
 	if x.started == 0 || x.has(x.started) {
 		return x, nil
 	}
 	// A node that discards results still has its last block's, until it executes the next.
-	results, _ := states.LoadLastFinalizeBlockResponse(x.started)
+	results, _ := x.states.LoadLastFinalizeBlockResponse(x.started)
 	_, err := x.index(x.started, results)
 	return x, err
 }
@@ -169,6 +171,9 @@ func (x *KV) Last() int64 {
 	}
 	return x.last
 }
+
+// Next implements [Index].
+func (x *KV) Next() <-chan struct{} { return x.written.Next() }
 
 // Tx implements [Index]. It waits for nothing, since it may be called under the application's lock.
 func (x *KV) Tx(_ context.Context, hash []byte) (*abci.TxResult, Span, error) {

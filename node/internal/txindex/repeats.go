@@ -3,32 +3,30 @@ package txindex
 import (
 	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
-	cmtconfig "github.com/cometbft/cometbft/config"
 	cmttypes "github.com/cometbft/cometbft/types"
 )
 
-// IgnoreRepeats keeps a transaction's result in the kv index if a later block repeats it. The index
+// resultsDB keeps a transaction's result in the kv index if a later block repeats it. The index
 // files a result under its transaction's hash, and would put the repeat's failure in its place.
-func IgnoreRepeats(databases cmtconfig.DBProvider) cmtconfig.DBProvider {
-	return func(which *cmtconfig.DBContext) (dbm.DB, error) {
-		db, err := databases(which)
-		if err != nil || which.ID != "tx_index" {
-			return db, err
-		}
-		return resultsDB{db}, nil
-	}
+type resultsDB struct {
+	dbm.DB
+	written *News
 }
 
-type resultsDB struct{ dbm.DB }
-
 func (db resultsDB) NewBatch() dbm.Batch {
-	return resultsBatch{db.DB.NewBatch(), db.DB, map[cmttypes.TxKey][]byte{}}
+	return resultsBatch{db.DB.NewBatch(), db, map[cmttypes.TxKey][]byte{}}
 }
 
 type resultsBatch struct {
 	dbm.Batch
-	db      dbm.DB
+	db      resultsDB
 	pending map[cmttypes.TxKey][]byte
+}
+
+// WriteSync is how CometBFT writes each block's events, and then its transactions.
+func (b resultsBatch) WriteSync() error {
+	defer b.db.written.Tell()
+	return b.Batch.WriteSync()
 }
 
 func (b resultsBatch) Set(key, value []byte) (err error) {

@@ -22,8 +22,8 @@ import (
 // RolledBackKey has, in a fast node's index, the height above which that is to be made again. It is eight bytes, big-endian.
 var RolledBackKey = []byte("rolled back")
 
-// RollBackFast leaves word in a fast node's index that is not open. That checks what it finds against the blocks, so nothing need be deleted.
-func RollBackFast(db dbm.DB, height int64) error {
+// TruncateFastAbove leaves word in a fast node's index that is not open. That checks what it finds against the blocks, so nothing need be deleted.
+func TruncateFastAbove(db dbm.DB, height int64) error {
 	earlier, err := db.Get(RolledBackKey)
 	if err != nil || len(earlier) == 8 && int64(binary.BigEndian.Uint64(earlier)) <= height {
 		return err
@@ -31,8 +31,8 @@ func RollBackFast(db dbm.DB, height int64) error {
 	return db.SetSync(RolledBackKey, binary.BigEndian.AppendUint64(nil, uint64(height)))
 }
 
-// RollBackKV deletes from a kv index that is not open all that it has above a height. If it is interrupted, it can be run again.
-func RollBackKV(db dbm.DB, states comet.StateStore, height int64) error {
+// TruncateKVAbove deletes from a kv index that is not open all that it has above a height. If it is interrupted, it can be run again.
+func TruncateKVAbove(db dbm.DB, states comet.StateStore, height int64) error {
 	if known := remembered(db); known.Last > height {
 		if err := db.SetSync(spanKey, noteOf(Span{min(known.First, height+1), height})); err != nil {
 			return err

@@ -14,11 +14,20 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/x/changeover/types"
 )
 
 // ErrFilling means that what was sought may be in a block that the node holds and has yet to index.
 var ErrFilling = errors.New("catching up: the index is still being filled in")
+
+// Chain is what an index is made from.
+type Chain struct {
+	Blocks comet.Blocks
+	States comet.StateStore
+	// Executed returns the last block that the node has committed.
+	Executed func() int64
+}
 
 // Index is safe for concurrent use.
 type Index interface {
@@ -26,6 +35,8 @@ type Index interface {
 	Tx(ctx context.Context, hash []byte) (*abci.TxResult, Span, error)
 	// Last returns the last block that is indexed.
 	Last() int64
+	// Next is closed when Last may have changed. Call it before Last.
+	Next() <-chan struct{}
 	// Txs returns the transactions whose events match. Like Blocks, it covers all that the node holds up to Last, or fails.
 	Txs(context.Context, *query.Query) ([]*abci.TxResult, error)
 	// Blocks returns the heights of the blocks whose own events match.

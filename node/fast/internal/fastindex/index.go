@@ -145,6 +145,13 @@ func (x *Index) setFloor(height int64) {
 // Last returns the last block that is indexed.
 func (x *Index) Last() int64 { return x.span().Last }
 
+// Next is closed when the index next changes.
+func (x *Index) Next() <-chan struct{} {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.moved
+}
+
 func (x *Index) span() Span {
 	x.mu.Lock()
 	defer x.mu.Unlock()

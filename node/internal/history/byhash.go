@@ -1,4 +1,4 @@
-package node
+package history
 
 import (
 	"fmt"
@@ -12,19 +12,19 @@ import (
 	"example.org/changeover/node/internal/tip"
 )
 
-// serveByHash lets CometBFT's null, which says that there is no such block, stand only if the node has them all.
-func (f *follower) serveByHash(routes rpccore.RoutesMap, env *rpccore.Environment) {
+// ServeByHash lets CometBFT's null, which says that there is no such block, stand only if the node has them all.
+func ServeByHash(routes rpccore.RoutesMap, env *rpccore.Environment, chain *tip.Tip, initialHeight int64) {
 	unlessComplete := func(caughtUp bool, hash []byte) error {
 		if !caughtUp {
-			return fmt.Errorf("%w: this node may not have reached block %X", ErrCatchingUp, hash)
+			return fmt.Errorf("%w: this node may not have reached block %X", tip.ErrCatchingUp, hash)
 		}
-		if base := env.BlockStore.Base(); base != f.Genesis.InitialHeight {
+		if base := env.BlockStore.Base(); base != initialHeight {
 			return fmt.Errorf("block %X is not available by its hash, lowest height is %d: if it is older, ask by its height", hash, base)
 		}
 		return nil
 	}
 	routes["header_by_hash"] = rpcserver.NewRPCFunc(func(ctx *rpctypes.Context, hash bytes.HexBytes) (*coretypes.ResultHeader, error) {
-		caughtUp := f.tip.Now().Standing == tip.Current // judged first, so that the search is no older than the judgement
+		caughtUp := chain.Now().Standing == tip.Current // judged first, so that the search is no older than the judgement
 		result, err := env.HeaderByHash(ctx, hash)
 		if err == nil && result.Header == nil {
 			err = unlessComplete(caughtUp, hash)
@@ -32,7 +32,7 @@ func (f *follower) serveByHash(routes rpccore.RoutesMap, env *rpccore.Environmen
 		return result, err
 	}, "hash", rpcserver.Cacheable())
 	routes["block_by_hash"] = rpcserver.NewRPCFunc(func(ctx *rpctypes.Context, hash []byte) (*coretypes.ResultBlock, error) {
-		caughtUp := f.tip.Now().Standing == tip.Current
+		caughtUp := chain.Now().Standing == tip.Current
 		result, err := env.BlockByHash(ctx, hash)
 		if err == nil && result.Block == nil {
 			err = unlessComplete(caughtUp, hash)

@@ -1,4 +1,4 @@
-package node
+package history
 
 import (
 	"testing"
@@ -12,5 +12,5 @@ import (
 func TestTheSDKsDefaultPruningCountsAsKeepingHistory(t *testing.T) {
 	h := &home.Home{}
 	h.SDK.Pruning = pruningtypes.PruningOptionDefault // which keeps 362,880 versions
-	require.True(t, retention(h).Versions.Long())
+	require.True(t, RetentionOf(h).Versions.Long())
 }

@@ -1,0 +1,77 @@
+package txindex
+
+import (
+	"context"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/tip"
+)
+
+// Mempool is what a lookup needs to know of the transactions that wait.
+type Mempool interface {
+	// Restored reports whether it has taken back all that it will of what an earlier process held.
+	Restored() bool
+	// ValidAt returns a height after which it found a transaction valid, so that no block up to there ran it; or 0.
+	ValidAt(cmttypes.TxKey) int64
+	// Doubt returns an error if a failure that changed nothing is not the last word on a transaction.
+	Doubt(failed *abci.TxResult, behind bool, firstSearched int64) error
+}
+
+// A Finder answers clients from an index. It gives nothing above the tip's vouched height, and says what it has not searched.
+type Finder struct {
+	// Index is nil if the node keeps none. Only the archive's packets can be searched for then.
+	Index         Index
+	Tip           *tip.Tip
+	Blocks        comet.Blocks
+	InitialHeight int64
+	Mempool       Mempool
+	Waiters       *rpc.Waiters
+}
+
+// Serve puts the finder in the place of CometBFT's indexers.
+func (f *Finder) Serve(env *rpccore.Environment) {
+	if f.Index != nil {
+		env.TxIndexer, env.BlockIndexer = txIndex{f: f}, blockIndex{f: f}
+	}
+}
+
+// searchable is the last block that may be searched. The archive has a block's packets once that is committed.
+func (f *Finder) searchable() int64 {
+	vouched := f.Tip.Vouched()
+	if f.Index == nil {
+		return vouched
+	}
+	return min(vouched, f.Index.Last())
+}
+
+// rejudge is how often a wait looks again without news, since a node's standing also changes with its peers and the clock.
+const rejudge = 250 * time.Millisecond
+
+// await calls done at once, and whenever the vouched height or the index moves, until that is true or time is up.
+func (f *Finder) await(ctx context.Context, patience time.Duration, done func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		vouched := f.Tip.NextVouched()
+		var indexed <-chan struct{}
+		if f.Index != nil {
+			indexed = f.Index.Next()
+		}
+		if done() {
+			return true
+		}
+		select {
+		case <-vouched:
+		case <-indexed:
+		case <-time.After(rejudge):
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package txindex
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/tip"
+)
+
+// errNotFound is always given with the blocks that were searched.
+var errNotFound = errors.New("not found")
+
+// Lookup is what the node knows of one transaction.
+type Lookup struct {
+	Found *abci.TxResult
+	// Missing says exactly what it means that none was found. It never claims that the transaction
+	// did not happen, unless the node can know that.
+	Missing error
+	// Certain is set if the transaction is in no block, pruned or not, unless in the last few seconds'.
+	Certain bool
+	// Unindexed is set if it may have left the mempool for a block that cannot be searched yet.
+	Unindexed bool
+}
+
+// Pending reports whether the node will know better soon.
+func (l Lookup) Pending() bool {
+	return l.Unindexed || errors.Is(l.Missing, tip.ErrCatchingUp) || errors.Is(l.Missing, ErrFilling)
+}
+
+// Ran reports whether a block has used the transaction's sequence for it.
+func (l Lookup) Ran() bool { return l.Found != nil && !ChangedNothing(l.Found) }
+
+// LookUp waits for no block. It is for a node that keeps an index.
+func (f *Finder) LookUp(ctx context.Context, hash []byte) Lookup {
+	// These come first, or they could be of a later moment than the search.
+	var absentUpTo int64
+	if len(hash) == cmttypes.TxKeySize {
+		absentUpTo = f.Mempool.ValidAt(cmttypes.TxKey(hash))
+	}
+	now := f.Tip.Now()
+	behind := now.Require(tip.Current)
+	if behind == nil && now.Overdue {
+		behind = fmt.Errorf("%w, or cut off, or the chain has stalled: no block has come since %d", tip.ErrCatchingUp, now.Height)
+	}
+	found, searched, err := f.Index.Tx(ctx, hash)
+	// A chain that begins above height 1 began from an export, and the blocks before that are gone.
+	searched = Span{max(searched.First, f.InitialHeight), min(searched.Last, f.Tip.Vouched())}
+	unvouched := found != nil && found.Height > f.Tip.Vouched()
+	if found != nil && !unvouched && ChangedNothing(found) {
+		if doubt := f.Mempool.Doubt(found, behind != nil, searched.First); doubt != nil {
+			return Lookup{Missing: doubt}
+		}
+	}
+	result := Lookup{Certain: behind == nil && err == nil && searched.First <= absentUpTo+1}
+	switch {
+	case found != nil && !unvouched:
+		result.Found = found
+	case behind != nil || err != nil:
+		result.Missing = fmt.Errorf("tx (%X) is unknown here: %w", hash, cmp.Or(behind, err))
+	case result.Certain:
+		result.Unindexed = unvouched || searched.Last < now.Vouched
+		result.Missing = fmt.Errorf("tx (%X) %w up to height %d", hash, errNotFound, searched.Last)
+	default:
+		result.Unindexed = unvouched || searched.Last < f.Tip.Last().Height
+		gone := "earlier ones"
+		if base := f.Blocks.Base(); 0 < base && base < searched.First {
+			gone = "the results of earlier ones"
+		}
+		result.Missing = fmt.Errorf("tx (%X) %w in blocks %d to %d; %s are pruned", hash, errNotFound, searched.First, searched.Last, gone)
+	}
+	return result
+}
+
+// lookUpSurely is for wallets, which take an error for the payment's failure, and an empty search for its not being
+// committed yet. A node that is behind, or whose next block is late, can give neither answer. So it waits until it can.
+func (f *Finder) lookUpSurely(ctx context.Context, hash []byte) Lookup {
+	if rpc.InProcess(ctx) { // it has waited in AdmitSDKSearch
+		return f.LookUp(ctx, hash)
+	} else if f.Waiters.Crowded(ctx) {
+		return f.lookUpSoon(ctx, hash)
+	}
+	shown := f.Blocks.Height()
+	defer f.Waiters.Enter(ctx)()
+	rpc.EndTurn(ctx)
+	var result Lookup
+	searchedAt := int64(-1)
+	if f.await(ctx, rpc.LongestHold, func() bool {
+		// A crowd may be waiting, so each does next to nothing until there is news.
+		// A block that has only just come may be an old one, from a neighbour that is cut off too.
+		searchable := f.searchable()
+		sure := !f.Tip.Now().Late && f.Mempool.Restored() && searchable >= shown
+		if sure || searchable != searchedAt {
+			result, searchedAt = f.LookUp(ctx, hash), searchable
+		}
+		return result.Found != nil || sure && !result.Pending()
+	}) {
+		return result
+	}
+	return f.LookUp(ctx, hash)
+}
+
+// lookUpSoon is for a call that cannot be held until another block comes. It waits only for the index to have those that are committed.
+func (f *Finder) lookUpSoon(ctx context.Context, hash []byte) Lookup {
+	if result := f.LookUp(ctx, hash); !result.Unindexed {
+		return result
+	}
+	if err := f.awaitSearchable(ctx, f.Tip.Last().Height); err != nil {
+		return Lookup{Missing: fmt.Errorf("tx (%X) is unknown here: %w", hash, err)}
+	}
+	return f.LookUp(ctx, hash)
+}

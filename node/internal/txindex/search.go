@@ -1,0 +1,120 @@
+package txindex
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/libs/pubsub/query"
+	cmttypes "github.com/cometbft/cometbft/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/tip"
+)
+
+// indexPatience is time enough to execute and index a full block, on a node that is overloaded.
+const indexPatience = 10 * time.Second
+
+// AdmitSearch lets a search go on once the index has every block that the client can have heard of from this node.
+// A block is stored, and so named by /status, before it is executed, and it is indexed after that.
+func (f *Finder) AdmitSearch(ctx context.Context, q *query.Query, heightKey string) error {
+	now := f.Tip.Now()
+	if err := now.Require(tip.Current); err != nil {
+		return err
+	}
+	last := f.Blocks.Height()
+	if rpc.InProcess(ctx) {
+		// The caller may hold the application's lock, without which the last block gets no further. It has waited in AdmitSDKSearch.
+		last = now.Height - 1
+	}
+	sought, _ := HeightsSought(q, heightKey) // the index says what is wrong with a query
+	if sought.First > last {
+		return nil
+	}
+	return f.awaitSearchable(ctx, min(last, sought.Last))
+}
+
+// AdmitSDKSearch is for a call of the SDK's GetTxsEvent, before it takes any lock. No later block can change what a search by hash
+// finds of a transaction that has run, and a node that has halted for an upgrade never executes its last.
+func (f *Finder) AdmitSDKSearch(ctx context.Context, request *txtypes.GetTxsEventRequest) error {
+	if q, err := query.New(request.Query); err == nil && f.Index != nil {
+		if hash, byHash, err := HashSought(q); err == nil && byHash && f.LookUp(ctx, hash).Ran() {
+			return nil
+		}
+	}
+	return f.awaitSearchable(ctx, f.Blocks.Height())
+}
+
+func (f *Finder) awaitSearchable(ctx context.Context, height int64) error {
+	if f.searchable() >= height {
+		return nil
+	}
+	rpc.EndTurn(ctx)
+	if !f.await(ctx, indexPatience, func() bool { return f.searchable() >= height }) {
+		return fmt.Errorf("%w, and has yet to reach block %d", ErrFilling, height)
+	}
+	if !rpc.ResumeTurn(ctx) {
+		return context.Canceled
+	}
+	return nil
+}
+
+// txIndex is the index as CometBFT's RPC uses it.
+type txIndex struct {
+	*comet.NullTxIndexer
+	f *Finder
+}
+
+// Get returns a transaction that it has at any time, since a committed one is final.
+func (x txIndex) Get(hash []byte) (*abci.TxResult, error) {
+	result := x.f.LookUp(context.Background(), hash)
+	return result.Found, result.Missing
+}
+
+// Search by hash returns an error if it finds nothing that may yet be in a pruned block. Wallets wait
+// for a payment with such searches, and give up at an error; so for one that waits, nothing is the answer.
+func (x txIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
+	hash, byHash, err := HashSought(q)
+	if err != nil {
+		return nil, err
+	} else if !byHash {
+		return x.f.txs(ctx, q)
+	}
+	switch result := x.f.lookUpSurely(ctx, hash); {
+	case result.Found != nil:
+		return []*abci.TxResult{result.Found}, nil
+	case result.Certain:
+		return nil, nil
+	default:
+		return nil, result.Missing
+	}
+}
+
+func (f *Finder) txs(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
+	if err := f.AdmitSearch(ctx, q, cmttypes.TxHeightKey); err != nil {
+		return nil, err
+	}
+	last := f.searchable() // first, or the search could have part of a later block
+	found, err := f.Index.Txs(ctx, q)
+	return slices.DeleteFunc(found, func(tx *abci.TxResult) bool { return tx.Height > last }), err
+}
+
+type blockIndex struct {
+	*comet.NullBlockIndexer
+	f *Finder
+}
+
+func (x blockIndex) Search(ctx context.Context, q *query.Query) ([]int64, error) {
+	if err := x.f.AdmitSearch(ctx, q, cmttypes.BlockHeightKey); err != nil {
+		return nil, err
+	}
+	last := x.f.searchable()
+	heights, err := x.f.Index.Blocks(ctx, q)
+	// An index outlasts its blocks. CometBFT would count those, and leave their places on the pages empty.
+	base := x.f.Blocks.Base()
+	return slices.DeleteFunc(heights, func(height int64) bool { return height < base || height > last }), err
+}
