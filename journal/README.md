@@ -604,7 +604,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K4. The doctor passed a gas price that a link would refuse](bug-K4-the-doctors-blind-spots.md)
 - [K5. Standard nodes that are short of cores starve senders and relayers (open)](bug-K5-few-cores.md)
 - [K6. L was committed once a single new validator had it](bug-K6-one-new-validator.md)
-- [K7. A set that was restored whole, and cut off, forked (open)](bug-K7-restored-whole.md)
+- [K7. A set that was restored whole, and cut off, forked](bug-K7-restored-whole.md)
 - [K8. Behind stock nodes, a stall can need an operator (open)](bug-K8-stock-sentries.md)
 - [K9. The copy of the last commit could be lost by itself](bug-K9-last-commit.md)
 - [K10. A standard node once stood still for 30 s in block sync](bug-K10-block-sync-stands-still.md)

@@ -50,20 +50,10 @@ func (s Signer) receipt(chainID string, height int64, next *cmttypes.ValidatorSe
 	return receipt, receipt.verify(chainID, next) // peers drop whoever sends a bad receipt
 }
 
-func (r *Receipt) verify(chainID string, next *cmttypes.ValidatorSet) (err error) {
+func (r *Receipt) verify(chainID string, next *cmttypes.ValidatorSet) error {
 	_, validator := next.GetByAddress(r.Validator)
 	if validator == nil {
 		return errForgedReceipt
 	}
-	key := validator.PubKey
-	if r.Grant != nil {
-		// A warrant does not expire, since a signer that has passed the height can give no other.
-		if key, err = r.Grant.Grantee(key, chainID, r.Grant.Height); err != nil {
-			return err
-		}
-	}
-	if !key.VerifySignature(r.signBytes(chainID), r.Signature) {
-		return errForgedReceipt
-	}
-	return nil
+	return types.Attestation{Signature: r.Signature, Grant: r.Grant}.Verify(chainID, validator.PubKey, r.signBytes(chainID))
 }

@@ -105,7 +105,8 @@ func (j *policy) listenAhead(v view, heard map[string]bulletin) {
 	}
 	j.behindStock = j.votesNext(v) && (v.UnguardedAbove || j.anyNeighbour(heard, func(b bulletin) bool { return b.Unguarded == next.Height }))
 	level, allLevel := j.levelWithNeighbours(next)
-	j.noRollCallAhead.keep(next.Height, j.behindStock && level && !j.forgotLately(next.Height) && v.NextProposer != j.address, allLevel)
+	listens := j.behindStock && level && !j.forgotLately(next.Height) && v.NextProposer != j.address && j.unconfirmed(next.Height) == nil
+	j.noRollCallAhead.keep(next.Height, listens, allLevel)
 }
 
 func (j *policy) listenedAhead(at Position) bool {

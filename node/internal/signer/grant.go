@@ -29,7 +29,7 @@ func (g *Guard) grantAt(decided int64) error {
 	if g.grantee == nil || decided < 1 {
 		return nil
 	}
-	grant, err := g.grantTo(g.grantee, decided, g.policy.permit)
+	grant, err := g.grantTo(g.grantee, decided, g.policy.permitAnywhere)
 	if grant != nil || err != nil {
 		// A signer that no longer signs is not ready, whatever it signed before.
 		g.grantee, g.grant = nil, grant

@@ -37,6 +37,8 @@ type Config struct {
 	// key, it needs the signer's warrant, which is kept in WarrantFile.
 	CallKey     crypto.PrivKey
 	WarrantFile string
+	// Reach, if set, is asked at every tick.
+	Reach func() Reach
 }
 
 // Guard is a signer that withholds signatures until they are safe. It signs
@@ -44,6 +46,7 @@ type Config struct {
 type Guard struct {
 	chainID string
 	signer  types.PrivValidator
+	reach   func() Reach
 
 	mu              sync.Mutex
 	policy          *policy
@@ -62,6 +65,7 @@ type Guard struct {
 	grant   *changeover.HeartbeatKeyGrant // the last that was signed
 
 	undecided  atomic.Pointer[undecidedCalls]
+	warrant    atomic.Pointer[changeover.HeartbeatKeyGrant] // the last that the signer gave
 	lastStatus atomic.Pointer[nodestatus.Signing]
 
 	warrantFile string
@@ -86,8 +90,11 @@ func New(cfg Config) (*Guard, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the signer's key: %w", err)
 	}
-	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, policy: j, signStateBackup: readBackup(cfg.BackupFile, cfg.ChainID, pub)}
+	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, reach: cfg.Reach, policy: j, signStateBackup: readBackup(cfg.BackupFile, cfg.ChainID, pub)}
 	g.warrantFile, j.voice.warrant = cfg.WarrantFile, readWarrant(cfg.WarrantFile, &j.voice)
+	if j.voice.warrant != nil {
+		g.warrant.Store(j.voice.warrant.grant())
+	}
 	g.prevoted, g.lockFiles = prevotedFolderBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
 	g.recollect(cfg, pub)
 	g.lastStatus.Store(new(g.status()))

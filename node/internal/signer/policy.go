@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,6 +56,8 @@ type view struct {
 	Asked map[string]bool
 	// NextProposer is that of the next height's first round.
 	NextProposer address
+
+	Reach Reach
 }
 
 // standing is how sure a node is that it may sign.
@@ -86,6 +89,8 @@ type policy struct {
 	restored     bool     // the key's files are copies: see [policy.dateRestore]
 	// kept is what the sign state backup held at the start: the last signature, and the last precommit.
 	kept, keptPrecommit Position
+
+	reach Reach // as of the last tick
 
 	standing   standing
 	clearedAt  int64
@@ -153,6 +158,11 @@ var (
 // permit says why the key must not sign at a position, or nil if it may. It does not leave to the wrapped signer
 // what it remembers itself, since a remote one may have lost its state. The last vote may be asked for again: see [repeat].
 func (j *policy) permit(at Position) error {
+	return cmp.Or(j.permitAnywhere(at), j.decided(at.Height))
+}
+
+// permitAnywhere is enough for a grant, which is no vote, and is made at a decided height.
+func (j *policy) permitAnywhere(at Position) error {
 	switch {
 	case !at.after(j.forgotten):
 		return errForgotten
@@ -178,6 +188,7 @@ func (j *policy) signed(at Position) {
 // tick weighs the peers' bulletins, by name. It returns ours for each, and the peers who lied.
 func (j *policy) tick(v view, heard map[string]bulletin) (map[string]bulletin, map[string]error) {
 	j.age++
+	j.reach = v.Reach
 	if v.Following {
 		j.following++
 	}
@@ -246,7 +257,7 @@ func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b
 		b.Unguarded = v.Height
 	}
 	say(asking, asks)
-	say(present, voter && j.forgotten.Height <= v.Height && (unsure || j.wantedAt(v.Height) || v.Late && j.forgetful.hasWordAt(v.Height)))
+	say(present, voter && j.forgotten.Height <= v.Height && j.unconfirmed(v.Height) == nil && (unsure || j.wantedAt(v.Height) || v.Late && j.forgetful.hasWordAt(v.Height)))
 	say(forgot, unsure && voter && j.forgotLately(v.Height))
 	say(missing, asks && j.standing == doubting && (b.Missing || j.anyNeighbour(heard, func(b bulletin) bool { return b.Missing })))
 	say(answered, asks && j.standing == cleared)
@@ -317,6 +328,8 @@ func (j *policy) objection(v view, says statement) error {
 		return fmt.Errorf("%w: this key signed at %s", errCatchingUp, j.forgotten)
 	case says&present == 0 && j.needsOverrideAhead(v):
 		return fmt.Errorf("%w, and cannot tell the others that it has the old set's last block", errForgotten)
+	case j.votes(v) && j.unconfirmed(v.Height) != nil:
+		return j.unconfirmed(v.Height)
 	case says&present == 0:
 		return errCatchingUp
 	case 3*j.presentPower(v) <= 2*totalPower(v):

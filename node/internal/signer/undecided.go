@@ -25,7 +25,7 @@ type undecidedCall struct {
 // vouches reports whether the validator can say that it has helped to decide no block at its height.
 // Whoever has helped to is locked on that block for good, unless it has lost its data.
 func (j *policy) vouches(v view) bool {
-	return v.Late && !v.Locked && j.votes(v) && j.standing != doubting && !j.shownLately(v.Height) && !j.forgotLately(v.Height)
+	return v.Late && !v.Locked && j.votes(v) && j.standing != doubting && j.reach.Proven < v.Height && !j.shownLately(v.Height) && !j.forgotLately(v.Height)
 }
 
 // noteUndecided never changes what it has published, so that queries need not wait for the guard's lock.

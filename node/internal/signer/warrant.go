@@ -125,7 +125,7 @@ func (j *policy) needsFreshVote(v view) bool {
 }
 
 // seekWarrant asks a remote signer for one, if there is none to rely on and the key has not passed the decided height.
-func (g *Guard) seekWarrant(decided int64) { g.seekWarrantIf(decided, g.policy.permit) }
+func (g *Guard) seekWarrant(decided int64) { g.seekWarrantIf(decided, g.policy.permitAnywhere) }
 
 // seekWarrantInDoubt is for a key that is cleared only once it has been heard: it has lost its machine, or its warrant has been replaced.
 // A warrant is no vote, and is for a height that is decided. So it may be given once peers have had time to show that the key has passed that height, and have not.
@@ -172,6 +172,7 @@ func (g *Guard) seekWarrantIf(decided int64, permit func(Position) error) {
 
 func (g *Guard) keepWarrant(given *changeover.HeartbeatKeyGrant) {
 	g.policy.voice.warrant, g.policy.voice.suspect = &warrant{given.Key, given.Height, given.Time.UnixNano(), given.Signature}, false
+	g.warrant.Store(given)
 	if encoded, err := json.Marshal(g.policy.voice.warrant); err == nil && g.warrantFile != "" {
 		_ = durable.WriteFile(g.warrantFile, encoded) // or the next start asks again
 	}

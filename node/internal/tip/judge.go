@@ -38,10 +38,13 @@ type judge struct {
 	Sources
 	clock   *catchup.Clock
 	tracker catchup.Tracker
+	survey  *survey
 }
 
 // Attach gives the tip its sources. Until then the node is [Behind].
-func (t *Tip) Attach(sources Sources) { t.judge.Store(&judge{Sources: sources, clock: &t.clock}) }
+func (t *Tip) Attach(sources Sources) {
+	t.judge.Store(&judge{Sources: sources, clock: &t.clock, survey: newSurvey(sources.Servers)})
+}
 
 // Now is judged afresh for each caller, so that the first request after a pause is not answered on what was true before it.
 func (t *Tip) Now() Snapshot {
@@ -51,6 +54,7 @@ func (t *Tip) Now() Snapshot {
 	if j == nil {
 		return now
 	}
+	now.Surveyed = j.survey.completeAt(last.Height) // before the view, which then has whatever the answers proved
 	switch now.View = j.view(last); {
 	case j.tracker.CaughtUp(now.View):
 		now.Standing = Current

@@ -38,6 +38,8 @@ type Snapshot struct {
 	Late bool
 	// Overdue is set if the chain may have gone on without this node. From inside, that looks just like a stall.
 	Overdue bool
+	// Surveyed is set once each of the rpc_servers has answered, or failed to, when asked for the commit of the next block.
+	Surveyed bool
 	// View is the evidence.
 	View catchup.View
 }

@@ -3,10 +3,13 @@ package tip
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/wait"
@@ -49,20 +52,40 @@ func (t *Tip) Run(ctx context.Context) {
 func (t *Tip) askServer(ctx context.Context, j *judge, address string) {
 	server, err := admit.DialDated(address, t.clock.Expect(address))
 	if err != nil {
+		j.survey.note(address, math.MaxInt64)
 		return
 	}
-	proves := func(height *int64) bool {
+	var last time.Time
+	for more := true; more; more = wait.Sleep(ctx, pollInterval/10) {
+		view, since := t.Now().View, time.Since(last)
+		if view.WantsProof() && since >= pollInterval || !view.BlockSyncing && since >= 2*pollInterval {
+			j.seekProof(ctx, server, view)
+			j.survey.note(address, view.Height)
+			last = time.Now()
+		}
+	}
+}
+
+// seekProof begins with the commit of the node's next block, which can be checked whatever became of the validators after it.
+// A server seldom has that, so it costs little.
+func (j *judge) seekProof(ctx context.Context, server *rpchttp.HTTP, view catchup.View) {
+	ask := func(height *int64) (proved, timedOut bool) {
 		asking, cancel := context.WithTimeout(ctx, rpcTimeout)
 		defer cancel()
 		answer, err := server.Commit(asking, height)
-		return err == nil && j.Peers.Consider(answer.Commit)
+		return err == nil && j.Peers.Consider(answer.Commit), asking.Err() != nil
 	}
-	for turn := 0; wait.Sleep(ctx, pollInterval); turn++ {
-		switch view := t.Now().View; {
-		case view.WantsProof():
-			proves(new(max(view.Height+1, j.InitialHeight) + 1))
-		case turn%2 == 0 && !view.BlockSyncing && proves(new(view.Height+1)): // which a server seldom has, so that it costs little
-			proves(nil)
+	next := max(view.Height+1, j.InitialHeight)
+	switch proved, timedOut := ask(&next); {
+	case proved && view.WantsProof():
+		ask(new(next + 1))
+	case proved:
+		ask(nil)
+	case view.WantsProof() && !timedOut: // it may have pruned that block, and in a stall it gives its latest only by height
+		asking, cancel := context.WithTimeout(ctx, rpcTimeout)
+		defer cancel()
+		if status, err := server.Status(asking); err == nil && status.SyncInfo.LatestBlockHeight > next {
+			ask(&status.SyncInfo.LatestBlockHeight)
 		}
 	}
 }

@@ -1,30 +1,31 @@
-package node
+package signer
 
 import (
 	"sync/atomic"
 
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
-	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
-// signerForComet is the guard. A fetched state comes without the vote extensions of its last commit, and a proposer that lacks
-// them panics. So CometBFT fetches one block before it starts consensus, but not for a set's only validator, which is therefore disguised.
-func (f *follower) signerForComet() (cmttypes.PrivValidator, error) {
-	states, blocks, err := f.Recovery.CometStores()
-	if err != nil || blocks.Height() > 0 {
-		return f.guard, err
+// ForComet is the guard as CometBFT is to be given it. A fetched state comes without the vote extensions of its last commit, and a proposer that
+// lacks them panics. So CometBFT fetches one block before it starts consensus, but not for a set's only validator, which is therefore disguised.
+func (g *Guard) ForComet(states comet.StateStore, blocks *comet.BlockStore) (types.PrivValidator, error) {
+	if blocks.Height() > 0 {
+		return g, nil
 	}
 	state, err := states.Load()
 	if err != nil || state.LastBlockHeight == 0 || state.Validators.Size() > 1 || !state.ConsensusParams.ABCI.VoteExtensionsEnabled(state.LastBlockHeight) {
-		return f.guard, err
+		return g, err
 	}
-	return &disguised{PrivValidator: f.guard}, nil
+	return &disguised{PrivValidator: g}, nil
 }
 
 // A disguised signer names a stranger's key the first time that it is asked, which is when CometBFT decides on block sync. Consensus and the RPC ask again.
 type disguised struct {
-	cmttypes.PrivValidator
+	types.PrivValidator
 	asked atomic.Bool
 }
 

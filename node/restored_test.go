@@ -1,0 +1,142 @@
+package node_test
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/privval"
+	"github.com/stretchr/testify/require"
+)
+
+// carryOnInACopy leaves a stopped node's home untouched, as a snapshot of its disk would bring it back. It returns the way there.
+func (p *process) carryOnInACopy() (restore func()) {
+	snapshot, copied := p.config.RootDir, p.t.TempDir()
+	require.NoError(p.t, os.CopyFS(copied, os.DirFS(snapshot)))
+	p.config.SetRoot(copied)
+	for _, file := range []string{"config/last_signatures.json", "config/signing_lock.json", "data/signing_lock.json"} {
+		require.NoError(p.t, os.RemoveAll(p.path(file))) // or this life would be taken for the restored one
+	}
+	return func() { p.config.SetRoot(snapshot) }
+}
+
+func (p *process) listOnly(peers ...*process) {
+	p.config.P2P.PersistentPeers = ""
+	for _, peer := range peers {
+		if peer != p {
+			p.config.P2P.PersistentPeers += fmt.Sprintf("%s@%s,", peer.id, peer.config.P2P.ListenAddress)
+		}
+	}
+}
+
+func (p *process) lastSignBytes() []byte {
+	return privval.LoadFilePV(p.config.PrivValidatorKeyFile(), p.config.PrivValidatorStateFile()).LastSignState.SignBytes
+}
+
+// slowServer answers as a node does, and later than validators take to find their quorum.
+func slowServer(p *process) string {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: p.rpc})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(2500 * time.Millisecond)
+		proxy.ServeHTTP(w, r)
+	}))
+	p.t.Cleanup(server.Close)
+	return server.URL
+}
+
+// restoreApart takes snapshots of some nodes, lets the chain go on for nine blocks, and then restores them with only each other as
+// peers. The others stay up to date, and are their RPC servers. It returns what each restored key had last signed.
+func restoreApart(restored, others []*process) (signed [][]byte) {
+	witness := others[len(others)-1]
+	start(append(others[:len(others):len(others)], restored...)...)
+	for _, p := range restored {
+		p.await("have some blocks", func() bool {
+			status, err := p.Status(p.t.Context())
+			return err == nil && status.SyncInfo.LatestBlockHeight > 3
+		})
+	}
+	for _, p := range restored {
+		p.kill()
+	}
+	var restores []func()
+	for _, p := range restored {
+		restores = append(restores, p.carryOnInACopy())
+	}
+	left := witness.status().Height
+	start(restored...)
+	witness.awaitReady(left + 9)
+	restored[0].awaitSignature(witness)
+	for i, p := range restored {
+		p.kill()
+		restores[i]()
+	}
+	for _, p := range others {
+		p.kill()
+		p.listOnly(others...)
+	}
+	start(others...)
+	witness.await("serve its blocks", func() bool { _, err := witness.Commit(witness.t.Context(), new(left)); return err == nil })
+	slow := slowServer(witness)
+	for _, p := range restored {
+		p.listOnly(restored...)
+		p.config.StateSync.RPCServers = []string{slow, slow}
+		signed = append(signed, p.lastSignBytes())
+	}
+	return signed
+}
+
+// requireToWithhold waits until a restored validator says why it signs nothing, or has signed.
+func (p *process) requireToWithhold(signed []byte) {
+	p.t.Helper()
+	const reason = "proven to have decided this height"
+	p.await("withhold or sign", func() bool { return p.logLines(reason) != "" || string(p.lastSignBytes()) != string(signed) })
+	require.Equal(p.t, signed, p.lastSignBytes(), "it signed at a height that the chain had passed")
+}
+
+func TestASetRestoredFromSnapshotsSignsNothingWhileItsServersAreAhead(t *testing.T) {
+	nodes := newNetwork(t, 4, 1)
+	validators := nodes[:4]
+	signed := restoreApart(validators, nodes[4:])
+	start(validators...)
+	for i, p := range validators {
+		p.requireToWithhold(signed[i])
+	}
+	time.Sleep(6 * time.Second) // longer than a quorum listens
+	for i, p := range validators {
+		p.requireToWithhold(signed[i])
+		require.Equal(t, "catching_up", p.status().Signing.Cause)
+	}
+}
+
+func TestAValidatorRestoredWithItsStockSentrySignsNothingWhileItsServersAreAhead(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	validator, sentry := nodes[0], nodes[1]
+	sentry.kind = stockDaemon
+	signed := restoreApart(nodes[:2], nodes[2:])
+	start(validator, sentry)
+	validator.requireToWithhold(signed[0])
+	time.Sleep(8 * time.Second) // longer than it listens behind a stock node
+	validator.requireToWithhold(signed[0])
+}
+
+func TestASetResumesThoughAServerNeverAnswersOrNoneIsListed(t *testing.T) {
+	nodes := newNetwork(t, 2, 0)
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	nodes[0].config.StateSync.RPCServers = []string{"http://" + silent.Addr().String(), "http://" + nodes[1].rpc}
+	nodes[1].config.StateSync.RPCServers = nil
+	for range 2 {
+		start(nodes...)
+		nodes[0].awaitReady(1)
+		nodes[0].awaitSignature(nodes[0])
+		nodes[0].kill()
+		nodes[1].kill()
+	}
+}

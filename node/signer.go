@@ -1,0 +1,31 @@
+package node
+
+import (
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/signer"
+)
+
+func (f *follower) openSigner() (*signer.Guard, error) {
+	config, err := signer.Open(f.Comet, f.Genesis.ChainID, f.CometLog)
+	if err != nil {
+		return nil, err
+	}
+	SyncConfig(f.Comet.RootDir) // the key may be new
+	if f.Hooks.WrapSigner != nil {
+		config.Signer = f.Hooks.WrapSigner(config.Signer)
+	}
+	config.Reach = func() signer.Reach {
+		now := f.tip.Now()
+		return signer.Reach{Proven: now.View.Proven, Unasked: !now.Surveyed}
+	}
+	return signer.New(config)
+}
+
+func (f *follower) signerForComet() (cmttypes.PrivValidator, error) {
+	states, blocks, err := f.Recovery.CometStores()
+	if err != nil {
+		return nil, err
+	}
+	return f.guard.ForComet(states, blocks)
+}

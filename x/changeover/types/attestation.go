@@ -1,0 +1,34 @@
+package types
+
+import (
+	"errors"
+
+	"github.com/cometbft/cometbft/crypto"
+)
+
+// An Attestation is a validator's signature on something other than a vote, such as a receipt for a block.
+// What is signed must be text that begins with "changeover" and its purpose, and names the chain, so that it can pass for nothing else.
+type Attestation struct {
+	Signature []byte
+	// Grant names the key that signed, if the consensus key is with a remote signer, which signs only votes and proposals.
+	// It does not expire, since no signer can give another while the chain stalls.
+	Grant *HeartbeatKeyGrant
+}
+
+var errNotAttested = errors.New("neither the validator nor its grantee signed that")
+
+// Verify checks it against the validator's consensus key.
+func (a Attestation) Verify(chainID string, validator crypto.PubKey, text []byte) (err error) {
+	if a.Grant != nil {
+		if !a.Grant.wellFormed() {
+			return errNotAttested
+		}
+		if validator, err = a.Grant.Grantee(validator, chainID, a.Grant.Height); err != nil {
+			return err
+		}
+	}
+	if !validator.VerifySignature(text, a.Signature) {
+		return errNotAttested
+	}
+	return nil
+}
