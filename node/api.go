@@ -13,6 +13,7 @@ import (
 
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/unverified"
 )
 
 // openAPI registers the SDK's services. They are queries too, so they must exist before the node makes or lets in any.
@@ -23,7 +24,7 @@ func (f *follower) openAPI(app servertypes.Application) (*api.API, client.Contex
 	f.plugInLocks(a)
 	a.Extend(api.Extension{Routes: func(routes *rpc.Routes, _ *rpccore.Environment) {
 		if f.GenesisIsUnverified {
-			refuseGenesis(routes.Stock)
+			unverified.RefuseGenesis(routes.Stock)
 		}
 		if f.parts.Routes != nil {
 			f.parts.Routes(f.host(), routes)

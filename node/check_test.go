@@ -12,12 +12,13 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/home"
 )
 
 func TestANodeRefusesAnApplicationThatTakesNoHeartbeats(t *testing.T) {
 	stock := baseapp.NewBaseApp("stock", log.NewNopLogger(), dbm.NewMemDB(), nil)
-	require.ErrorContains(t, checkWiring(stock), "call wiring.Install")
+	require.ErrorContains(t, appstore.CheckWiring(stock), "call wiring.Install")
 }
 
 // A root command seldom silences it, and a hundred lines of flags would bury the end of a failed node's log.

@@ -13,6 +13,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/cli"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/recovery"
@@ -34,8 +35,8 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 	root.AddCommand(cli.Join(defaultHome, newApp, options.AddFlags, startNode), cli.Listing(), signer.OverrideCommand())
 	newAppOffline := newApp // the node opens its own store, to hear of damage
 	if options.ChunkedStore {
-		root.AddCommand(cli.ConvertStore(readStoreOptions))
-		newAppOffline, export = WithStore(newApp), exportWithStore(export)
+		root.AddCommand(cli.ConvertStore(appstore.ReadOptions))
+		newAppOffline, export = WithStore(newApp), appstore.ExportWithStore(export)
 	}
 	newAppOffline, export = strictly(withoutIndex(newAppOffline)), exportStrictly(exportWithoutIndex(export))
 	root.AddCommand(cli.Rehearsal(newAppOffline, options.AddFlags, rehearsable.Description{ChunkedStore: options.ChunkedStore, Fast: options.Replace != nil}))
@@ -76,10 +77,10 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 	if serverCtx.Viper.GetBool(checkFlag) {
 		return check(h, newApp, options, os.Stdout)
 	}
-	n := newNode(h, newApp, options)
 	if subprocess.Asked() {
-		return n.runErrand()
+		return appstore.RunSubprocess(h, newApp)
 	}
+	n := newNode(h, newApp, options)
 	SyncConfig(h.Comet.RootDir)
 	n.Log.Info("Starting", "changeover_version", version.Number)
 	defer n.carryMempool(true) // what no block has taken while the node handed it on

@@ -8,6 +8,7 @@ import (
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/statesync"
 )
 
 // The kinds of store, for the tests that run whole nodes.
@@ -17,7 +18,7 @@ const ChunkedStore, StockStore = home.ChunkedStore, home.StockStore
 
 // OnSync has the process call seen with each of an extension's files that it makes durable.
 func OnSync(seen func(path string) error) {
-	syncFile = func(path string) error { return errors.Join(durable.Sync(path), seen(path)) }
+	statesync.SyncFile = func(path string) error { return errors.Join(durable.Sync(path), seen(path)) }
 }
 
 // FloodVetting keeps 10 s of refusals waiting for each place, as of a client that the node cannot tell from others.

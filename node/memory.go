@@ -44,7 +44,7 @@ func (n *node) tuneMemory(ctx context.Context) {
 func (n *node) growHeap(ctx context.Context, limit int64) {
 	spare := memory.Total() / 2
 	growsEarly := func() bool {
-		return n.following.Load() == nil && n.fetched.Read().Total > n.Settings.StoreOptions().MemoryBytes && limit <= spare
+		return n.following.Load() == nil && n.sync.Fetched().Total > n.Settings.StoreOptions().MemoryBytes && limit <= spare
 	}
 	for memory.LiveHeap() < largeHeap && !growsEarly() {
 		if !wait.Sleep(ctx, 100*time.Millisecond) {

@@ -16,6 +16,7 @@ import (
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/multistore"
+	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/catchup"
 	"example.org/changeover/node/internal/cli"
 	"example.org/changeover/node/internal/datadir"
@@ -91,7 +92,7 @@ func (r offlineRun) latestHeight(config home.Settings) (int64, error) {
 	defer stock.Close()
 	var chunked *multistore.Store
 	dir := r.data.Path(datadir.Chunked)
-	if _, err := chooseStore(stock, config, dir, func() (_ *multistore.Store, err error) {
+	if _, err := appstore.Choose(stock, config, dir, func() (_ *multistore.Store, err error) {
 		chunked, err = multistore.Open(dir, config.StoreOptions())
 		return chunked, err
 	}); err != nil {
@@ -106,13 +107,13 @@ func (r offlineRun) latestHeight(config home.Settings) (int64, error) {
 
 // checkNotRefuted passes any other height than the refuted one: the node agreed with the validators below it, and executed nothing above.
 func (r offlineRun) checkNotRefuted(height int64) error {
-	if !r.data.Has(refutedFile) {
+	if !r.data.Has(datadir.Mismatch) {
 		return nil
 	}
 	var header cmttypes.Header
-	text, err := os.ReadFile(r.data.Path(refutedFile))
+	text, err := os.ReadFile(r.data.Path(datadir.Mismatch))
 	if err := errors.Join(err, cmtjson.Unmarshal(text, &header)); err != nil {
-		return fmt.Errorf("nothing was exported, since the node has found its state wrong, and %s does not say where: %w", refutedFile, err)
+		return fmt.Errorf("nothing was exported, since the node has found its state wrong, and %s does not say where: %w", datadir.Mismatch, err)
 	}
 	if height != header.Height-1 {
 		return nil

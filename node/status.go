@@ -6,8 +6,8 @@ import (
 )
 
 func (n *node) status() nodestatus.Status {
-	fetched := n.fetched.Read()
-	status := nodestatus.Status{Stage: nodestatus.Joining, StateBytesFetched: fetched.Held, StateBytesTotal: fetched.Total, StateBytesServed: n.swarm.Served()}
+	fetched := n.sync.Fetched()
+	status := nodestatus.Status{Stage: nodestatus.Joining, StateBytesFetched: fetched.Held, StateBytesTotal: fetched.Total, StateBytesServed: n.sync.Served()}
 	if f := n.following.Load(); f != nil {
 		status.Stage = f.stage()
 		status.Height = f.tip.Last().Height

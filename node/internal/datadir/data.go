@@ -35,9 +35,10 @@ const (
 	Chunked     = "chunked.db" // the state, unless it is in stock IAVL
 	Snapshots   = "snapshots"
 	PendingTxs  = "pending-txs"
-	CarriedTxs  = "carried-txs" // a standard node's mempool, from one process to the next
-	Outgoing    = "outgoing"    // snapshot extensions' payloads, for peers
-	Building    = "building"    // a file that is there while the application is being built
+	CarriedTxs  = "carried-txs"  // a standard node's mempool, from one process to the next
+	Outgoing    = "outgoing"     // snapshot extensions' payloads, for peers
+	Building    = "building"     // a file that is there while the application is being built
+	Mismatch    = "refuted.json" // a signed header that shows the state to be wrong, so that no later process answers from it
 
 	consensusLog = "cs.wal"
 	setAside     = "set-aside"

@@ -19,9 +19,9 @@ import (
 	"example.org/changeover/node/internal/anchor"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/dial"
-	"example.org/changeover/node/internal/hearsay"
 	"example.org/changeover/node/internal/recovery"
 	"example.org/changeover/node/internal/remote"
+	"example.org/changeover/node/internal/unverified"
 )
 
 // Home is a node's folder, as it was read when the process began. No field changes afterwards.
@@ -101,7 +101,7 @@ func Read(serverCtx *server.Context, clientCtx client.Context, built Built) (_ *
 
 // doubtFetchedGenesis takes the first height of a fetched genesis file to be 1, which can only make the node ask for more history, and claim less.
 func (h *Home) doubtFetchedGenesis() error {
-	record, err := hearsay.Read(h.Comet)
+	record, err := unverified.Read(h.Comet)
 	if err != nil {
 		return err
 	}

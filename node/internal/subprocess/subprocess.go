@@ -1,7 +1,7 @@
 // Package subprocess has a node do one task in a second process, which runs the same command line and then ends.
 //
 // An application can be built only once in a process: wasmvm, for one, keeps its folder locked until the process
-// ends, and panics if it finds it so. The node saves that once for following the chain, and makes an errand of every other use.
+// ends, and panics if it finds it so. The node saves that once for following the chain, and leaves every other use to a subprocess.
 package subprocess
 
 import (
@@ -14,8 +14,8 @@ import (
 	"os/exec"
 )
 
-// variable holds the name of the errand that a process is to run.
-const variable = "CHANGEOVER_ERRAND"
+// variable holds the name of the task that a process is to run.
+const variable = "CHANGEOVER_SUBPROCESS"
 
 // The pipes between the two processes, as the second sees them.
 const (
@@ -23,15 +23,15 @@ const (
 	replyFile   = 4
 )
 
-// An Errand takes a Request and gives a Result, both of which travel as JSON. Its value is its name.
-type Errand[Request, Result any] string
+// A Task takes a Request and gives a Result, both of which travel as JSON. Its value is its name.
+type Task[Request, Result any] string
 
 type reply[Result any] struct {
 	Result  Result
 	Failure string
 }
 
-// Asked reports whether this process is there only to run an errand.
+// Asked reports whether this process is there only to run a task.
 func Asked() bool { return os.Getenv(variable) != "" }
 
 // Program returns a path of the very program that is running. The next version may have been installed in its place, ahead of an upgrade.
@@ -45,8 +45,8 @@ func Program() (string, error) {
 	return running, nil
 }
 
-// Send has a new process run the errand, and returns once that has ended.
-func (e Errand[Request, Result]) Send(ctx context.Context, request Request) (result Result, err error) {
+// Send has a new process run the task, and returns once that has ended.
+func (t Task[Request, Result]) Send(ctx context.Context, request Request) (result Result, err error) {
 	program, err := Program()
 	if err != nil {
 		return result, err
@@ -63,7 +63,7 @@ func (e Errand[Request, Result]) Send(ctx context.Context, request Request) (res
 	defer replies.Close()
 
 	cmd := exec.CommandContext(ctx, program)
-	cmd.Args, cmd.Env = os.Args, append(os.Environ(), variable+"="+string(e))
+	cmd.Args, cmd.Env = os.Args, append(os.Environ(), variable+"="+string(t))
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirRequests, theirReplies}
 	if err := errors.Join(cmd.Start(), theirRequests.Close(), theirReplies.Close()); err != nil {
 		return result, err
@@ -71,7 +71,7 @@ func (e Errand[Request, Result]) Send(ctx context.Context, request Request) (res
 	var answer reply[Result]
 	err = errors.Join(json.NewEncoder(requests).Encode(request), json.NewDecoder(replies).Decode(&answer))
 	if ended := cmd.Wait(); err != nil {
-		return result, fmt.Errorf("the process that was to %s gave no answer: %w", e, errors.Join(ended, err))
+		return result, fmt.Errorf("the process that was to %s gave no answer: %w", t, errors.Join(ended, err))
 	}
 	if answer.Failure != "" {
 		return result, errors.New(answer.Failure)
@@ -79,9 +79,9 @@ func (e Errand[Request, Result]) Send(ctx context.Context, request Request) (res
 	return answer.Result, nil
 }
 
-// Serve runs the errand, if it is the one that this process was asked for. A panic is a failure like any other.
-func (e Errand[Request, Result]) Serve(run func(Request) (Result, error)) error {
-	if os.Getenv(variable) != string(e) {
+// Serve runs the task, if it is the one that this process was asked for. A panic is a failure like any other.
+func (t Task[Request, Result]) Serve(run func(Request) (Result, error)) error {
+	if os.Getenv(variable) != string(t) {
 		return nil
 	}
 	requests, replies := os.NewFile(requestFile, "requests"), os.NewFile(replyFile, "replies")

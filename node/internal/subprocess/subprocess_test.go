@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	obey   Errand[string, int] = "obey"
-	occupy Errand[string, int] = "occupy"
-	// nodeVariable makes the test binary a node, which sends an errand to lock the file that it names.
+	obey   Task[string, int] = "obey"
+	occupy Task[string, int] = "occupy"
+	// nodeVariable makes the test binary a node, which sends a task to lock the file that it names.
 	nodeVariable = "ERRAND_TEST_NODE"
-	// replacedVariable makes it one that has another program installed in its place, and then sends an errand.
+	// replacedVariable makes it one that has another program installed in its place, and then sends a task.
 	replacedVariable = "ERRAND_TEST_REPLACED"
 )
 
@@ -62,7 +62,7 @@ func serveOccupy(path string) (int, error) {
 	return 0, err
 }
 
-func TestAnErrandRunsInAnotherProcessAndCannotEndThisOne(t *testing.T) {
+func TestAnTaskRunsInAnotherProcessAndCannotEndThisOne(t *testing.T) {
 	pid, err := obey.Send(t.Context(), "succeed")
 	require.NoError(t, err)
 	require.NotContains(t, []int{0, os.Getpid()}, pid)
@@ -72,7 +72,7 @@ func TestAnErrandRunsInAnotherProcessAndCannotEndThisOne(t *testing.T) {
 	}
 }
 
-func TestAnErrandEndsWithItsNode(t *testing.T) {
+func TestAnTaskEndsWithItsNode(t *testing.T) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "lock"))
 	require.NoError(t, err)
 	defer file.Close()
@@ -100,16 +100,16 @@ func TestTheRunningProgramIsUsedThoughAnotherHasBeenInstalled(t *testing.T) {
 }
 
 // The request is already in the pipe, and the end of that is not noticed at once.
-func TestAnErrandDoesNotBeginIfItsNodeIsGone(t *testing.T) {
+func TestAnTaskDoesNotBeginIfItsNodeIsGone(t *testing.T) {
 	theirRequests, requests, err := os.Pipe()
 	require.NoError(t, err)
 	replies, theirReplies, err := os.Pipe()
 	require.NoError(t, err)
 	_, err = requests.WriteString(`"exit"` + "\n")
 	require.NoError(t, errors.Join(err, replies.Close()))
-	errand := exec.CommandContext(t.Context(), os.Args[0])
-	errand.Env, errand.ExtraFiles = append(os.Environ(), variable+"="+string(obey)), []*os.File{theirRequests, theirReplies}
-	said, _ := errand.CombinedOutput()
+	task := exec.CommandContext(t.Context(), os.Args[0])
+	task.Env, task.ExtraFiles = append(os.Environ(), variable+"="+string(obey)), []*os.File{theirRequests, theirReplies}
+	said, _ := task.CombinedOutput()
 	require.NoError(t, errors.Join(requests.Close(), theirRequests.Close(), theirReplies.Close()))
 	require.Contains(t, string(said), "the node is gone")
 }

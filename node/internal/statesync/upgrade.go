@@ -1,15 +1,14 @@
-package node
+package statesync
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"os"
 	"slices"
 
 	upgradetypes "cosmossdk.io/x/upgrade/types"
 	"github.com/cosmos/cosmos-sdk/server"
 
+	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/join"
 )
@@ -20,7 +19,7 @@ func checkReplayable(h *home.Home) error {
 	at := known.Upgraded
 	// It may have halted for one on this chain, though an earlier version, or a start that met damage, noted nothing.
 	skipped := h.ServerCtx.Viper.GetIntSlice(server.FlagUnsafeSkipUpgrades)
-	if halted := haltedForUpgrade(h); known.Height > 0 && !slices.Contains(skipped, int(halted)) {
+	if halted := appstore.HaltedForUpgrade(h); known.Height > 0 && !slices.Contains(skipped, int(halted)) {
 		at = max(at, halted)
 	}
 	if at > h.Genesis.InitialHeight {
@@ -29,18 +28,9 @@ func checkReplayable(h *home.Home) error {
 	return nil
 }
 
-// haltedForUpgrade returns the height in upgrade-info.json, or zero.
-func haltedForUpgrade(h *home.Home) int64 {
-	var upgrade struct{ Height int64 }
-	if text, err := os.ReadFile(h.Data.Path(upgradetypes.UpgradeInfoFilename)); err == nil {
-		_ = json.Unmarshal(text, &upgrade) // x/upgrade refuses it if it is malformed
-	}
-	return upgrade.Height
-}
-
-// fetchPlan is for an upgrade that is done, of which the state keeps only the name and the height. A supervisor
+// FetchPlan is for an upgrade that is done, of which the state keeps only the name and the height. A supervisor
 // may run whatever the plan's info names, so that is taken only with a proof from the state before the upgrade.
-func fetchPlan(ctx context.Context, h *home.Home, height int64) (plan upgradetypes.Plan, _ error) {
+func FetchPlan(ctx context.Context, h *home.Home, height int64) (plan upgradetypes.Plan, _ error) {
 	trust, err := h.Anchor.RootOfTrust()
 	if err != nil {
 		return plan, err

@@ -1,4 +1,4 @@
-package node
+package appstore
 
 import (
 	"path/filepath"
@@ -17,16 +17,16 @@ import (
 func TestANodeDoesNotStartEmptyBesideItsState(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "chunked")
 	open := func() (*multistore.Store, error) { return multistore.Open(dir, tree.Options{}) }
-	db, err := chooseStore(dbm.NewMemDB(), home.Settings{Store: home.ChunkedStore}, dir, open)
+	db, err := Choose(dbm.NewMemDB(), home.Settings{Store: home.ChunkedStore}, dir, open)
 	require.NoError(t, err)
 	require.NoError(t, db.Close())
-	_, err = chooseStore(dbm.NewMemDB(), home.Settings{Store: home.StockStore}, dir, open)
+	_, err = Choose(dbm.NewMemDB(), home.Settings{Store: home.StockStore}, dir, open)
 	require.ErrorContains(t, err, `set store = "chunked"`)
 
 	db = dbm.NewMemDB()
 	stock := cosmos.NewRootStore(db, log.NewNopLogger())
 	require.NoError(t, stock.LoadLatestVersion())
 	stock.Commit()
-	_, err = chooseStore(db, home.Settings{Store: home.ChunkedStore}, dir, open)
+	_, err = Choose(db, home.Settings{Store: home.ChunkedStore}, dir, open)
 	require.ErrorContains(t, err, "convert-store")
 }

@@ -1,4 +1,4 @@
-package node
+package statesync
 
 import (
 	"math"
@@ -108,9 +108,9 @@ func (s snapshotServer) Receive(e p2p.Envelope) {
 }
 
 // limitPruning has the node keep what its peers need, and returns the reactor that learns what that is.
-func (f *follower) limitPruning() p2p.Reactor {
-	f.app.Retain = func(wanted int64) int64 {
-		return f.hold.retain(wanted, f.cmt.BlockStore().Base(), f.tip.Now().View.Peers, time.Now())
+func (k *Keeper) limitPruning() p2p.Reactor {
+	k.App.Retain = func(wanted int64) int64 {
+		return k.hold.retain(wanted, k.Node.BlockStore().Base(), k.Tip.Now().View.Peers, time.Now())
 	}
-	return snapshotServer{comet.Reactor(f.cmt.Switch(), "STATESYNC").(*statesync.Reactor), f.hold}
+	return snapshotServer{comet.Reactor(k.Node.Switch(), "STATESYNC").(*statesync.Reactor), k.hold}
 }

@@ -1,4 +1,4 @@
-package node
+package statesync
 
 import (
 	"context"
@@ -12,37 +12,37 @@ import (
 
 // snapshotInAStall is for a node that came by the swarm, and so has no snapshot until the chain reaches the next interval.
 // The chain may be waiting for a validator on stock IAVL that has no other peer.
-func (f *follower) snapshotInAStall(ctx context.Context) {
+func (k *Keeper) snapshotInAStall(ctx context.Context) {
 	const (
 		stalledAfter = 5 * time.Second
 		proofBlocks  = 2 // a joiner needs so many after a state
 	)
-	if f.app.Chunked == nil || f.app.Snapshots == nil || f.SDK.StateSync.SnapshotInterval == 0 {
+	if k.App.Chunked == nil || k.App.Snapshots == nil || k.SDK.StateSync.SnapshotInterval == 0 {
 		return
 	}
 	for height := int64(-1); wait.Sleep(ctx, stalledAfter); {
-		view, held := f.tip.Now().View, f.app.Held()
+		view, held := k.Tip.Now().View, k.App.Held()
 		if slices.ContainsFunc(held, func(s *snapshottypes.Snapshot) bool { return int64(s.Height)+proofBlocks <= view.Height }) {
 			return
 		}
 		stalled := view.Height == height && !view.BlockSyncing && !view.Executing
-		if height = view.Height; !stalled || height <= proofBlocks || f.heldBlocks().Base <= f.Genesis.InitialHeight {
+		if height = view.Height; !stalled || height <= proofBlocks || k.heldBlocks().Base <= k.Genesis.InitialHeight {
 			continue
 		}
 		// As after a backup is restored. It may be the only record of that state.
 		if slices.ContainsFunc(held, func(s *snapshottypes.Snapshot) bool { return int64(s.Height) > height }) {
 			continue
 		}
-		if _, err := f.app.Chunked.DB().View(height - proofBlocks); err != nil { // so it could make none in their place
+		if _, err := k.App.Chunked.DB().View(height - proofBlocks); err != nil { // so it could make none in their place
 			continue
 		}
 		// Any that it has is too late to be proven, and the SDK makes none below another. This fails while one is being made.
-		if _, err := f.app.Snapshots.Prune(0); err != nil {
+		if _, err := k.App.Snapshots.Prune(0); err != nil {
 			continue
 		}
 		go func() { // as the SDK does, since it cannot be interrupted
-			if _, err := f.app.Snapshots.Create(uint64(height - proofBlocks)); err != nil {
-				f.Log.Error("The chain has stalled, and the node cannot make a snapshot for its peers: it will try again", "err", err)
+			if _, err := k.App.Snapshots.Create(uint64(height - proofBlocks)); err != nil {
+				k.Log.Error("The chain has stalled, and the node cannot make a snapshot for its peers: it will try again", "err", err)
 			}
 		}()
 	}

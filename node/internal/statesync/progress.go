@@ -1,4 +1,4 @@
-package node
+package statesync
 
 import (
 	"context"
@@ -14,18 +14,18 @@ import (
 const progressInterval = 2 * time.Second
 
 // narrateJoining logs how the download is getting on, until ctx ends.
-func (n *node) narrateJoining(ctx context.Context) {
+func (s *Syncer) narrateJoining(ctx context.Context) {
 	var rate float64
-	last, at := n.fetched.Read(), time.Now()
+	last, at := s.fetched.Read(), time.Now()
 	for wait.Sleep(ctx, progressInterval) {
-		now := n.fetched.Read()
+		now := s.fetched.Read()
 		if latest := float64(now.Received-last.Received) / time.Since(at).Seconds(); rate == 0 {
 			rate = latest
 		} else {
 			rate += (latest - rate) / 3
 		}
 		if line := describeProgress(now, rate); line != "" {
-			n.Log.Info(line)
+			s.Log.Info(line)
 		}
 		last, at = now, time.Now()
 	}

@@ -1,5 +1,5 @@
-// Package hearsay records what join has put in a home on an RPC server's word alone, so that the node never takes it for the operator's.
-package hearsay
+// Package unverified records what join has put in a home on an RPC server's word alone, so that the node never takes it for the operator's.
+package unverified
 
 import (
 	"crypto/sha256"

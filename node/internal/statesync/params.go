@@ -1,7 +1,8 @@
-package node
+package statesync
 
 import (
 	"cosmossdk.io/log"
+	"example.org/changeover/internal/compat/comet"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
@@ -10,17 +11,12 @@ import (
 
 // takeParamsFromState gives a node that has just joined the consensus parameters in its verified state. A signed hash covers only
 // the block's limits, so until now the rest are an RPC server's word. From the next block on, the application hands them over itself.
-func (n *node) takeParamsFromState(app servertypes.Application) error {
-	states, blocks, err := n.Recovery.CometStores()
-	if err != nil {
-		return err
-	}
-	state, err := states.Load()
+func takeParamsFromState(app servertypes.Application, states comet.StateStore, state comet.State) error {
 	keeper, keepsThem := app.(interface {
 		GetConsensusParams(sdk.Context) cmtproto.ConsensusParams
 	})
-	if err != nil || !keepsThem || blocks.Height() > 0 || state.LastBlockHeight == 0 || state.LastBlockHeight != n.executedHeight(app) {
-		return err
+	if !keepsThem {
+		return nil
 	}
 	kept := keeper.GetConsensusParams(sdk.NewContext(app.CommitMultiStore().CacheMultiStore(), cmtproto.Header{}, false, log.NewNopLogger()))
 	if kept.Block == nil { // it stores none

@@ -1,4 +1,4 @@
-package node
+package statesync
 
 import (
 	"errors"
@@ -10,29 +10,22 @@ import (
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/server"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/datadir"
 )
 
 // rollBackSnapshots deletes those of blocks that were rolled back, which may come out otherwise this time: the SDK makes none at a height
 // that has one. Such a block is above the state, and has been executed. One that has not is from before a backup was restored, and its snapshot stays.
-func (n *node) rollBackSnapshots() error {
-	folders, err := os.ReadDir(n.Data.Path(datadir.Snapshots))
+func (s *Syncer) rollBackSnapshots(states comet.StateStore, executed int64) error {
+	folders, err := os.ReadDir(s.Data.Path(datadir.Snapshots))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	states, _, err := n.Recovery.CometStores()
-	if err != nil {
-		return err
-	}
-	state, err := states.Load()
-	if err != nil {
-		return err
-	}
 	for _, folder := range folders {
 		height, err := strconv.ParseInt(folder.Name(), 10, 64)
-		if err != nil || height <= state.LastBlockHeight {
+		if err != nil || height <= executed {
 			continue
 		}
 		// Even a node that discards results has the parameters that it saved after each block, and the results of the last, which may have got no further.
@@ -40,7 +33,7 @@ func (n *node) rollBackSnapshots() error {
 		if last, _ := states.LoadLastFinalizeBlockResponse(height); err != nil && last == nil {
 			continue
 		}
-		if err := n.deleteSnapshots(uint64(height)); err != nil {
+		if err := s.deleteSnapshots(uint64(height)); err != nil {
 			return err
 		}
 	}
@@ -48,13 +41,13 @@ func (n *node) rollBackSnapshots() error {
 }
 
 // deleteSnapshots is for while the application is not open.
-func (n *node) deleteSnapshots(height uint64) error {
-	db, err := dbm.NewDB("metadata", server.GetAppDBBackend(n.ServerCtx.Viper), n.Data.Path(datadir.Snapshots))
+func (s *Syncer) deleteSnapshots(height uint64) error {
+	db, err := dbm.NewDB("metadata", server.GetAppDBBackend(s.ServerCtx.Viper), s.Data.Path(datadir.Snapshots))
 	if err != nil {
 		return err
 	}
 	defer db.Close()
-	store, err := snapshots.NewStore(db, n.Data.Path(datadir.Snapshots))
+	store, err := snapshots.NewStore(db, s.Data.Path(datadir.Snapshots))
 	if err != nil {
 		return err
 	}

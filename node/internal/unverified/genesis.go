@@ -1,4 +1,4 @@
-package node
+package unverified
 
 import (
 	"bytes"
@@ -14,21 +14,22 @@ import (
 
 // No hash covers a genesis file, so one that join has fetched is neither handed on nor kept anywhere else.
 
-var errGenesisIsHearsay = errors.New("this node joined from a later state, and cannot vouch for a genesis file: ask a node that has the chain's own")
+var errUnverified = errors.New("this node joined from a later state, and cannot vouch for a genesis file: ask a node that has the chain's own")
 
-func refuseGenesis(routes rpccore.RoutesMap) {
+// RefuseGenesis replaces the routes that give the file.
+func RefuseGenesis(routes rpccore.RoutesMap) {
 	routes["genesis"] = rpcserver.NewRPCFunc(func(*rpctypes.Context) (*coretypes.ResultGenesis, error) {
-		return nil, errGenesisIsHearsay
+		return nil, errUnverified
 	}, "")
 	routes["genesis_chunked"] = rpcserver.NewRPCFunc(func(*rpctypes.Context, uint) (*coretypes.ResultGenesisChunk, error) {
-		return nil, errGenesisIsHearsay
+		return nil, errUnverified
 	}, "chunk")
 }
 
 var genesisKey = []byte("genesisDoc")
 
-// keepNoGenesis denies CometBFT its copy in state.db, which it would serve for good, even once the operator has put the true file in its place.
-func keepNoGenesis(databases cmtconfig.DBProvider) cmtconfig.DBProvider {
+// KeepNoGenesis denies CometBFT its copy in state.db, which it would serve for good, even once the operator has put the true file in its place.
+func KeepNoGenesis(databases cmtconfig.DBProvider) cmtconfig.DBProvider {
 	return func(which *cmtconfig.DBContext) (dbm.DB, error) {
 		db, err := databases(which)
 		if err != nil || which.ID != "state" {

@@ -1,4 +1,4 @@
-package node
+package statesync
 
 import (
 	"context"
@@ -24,76 +24,63 @@ import (
 )
 
 // serveSwarm gives peers whatever state the node has, from now until ctx ends.
-func (n *node) serveSwarm(ctx context.Context) error {
-	if n.Settings.Store != home.ChunkedStore || n.Settings.SwarmPort < 0 {
+func (s *Syncer) serveSwarm(ctx context.Context) error {
+	if s.Settings.Store != home.ChunkedStore || s.Settings.SwarmPort < 0 {
 		return nil
 	}
 
-	host, _, err := net.SplitHostPort(strings.TrimPrefix(n.Comet.P2P.ListenAddress, "tcp://"))
+	host, _, err := net.SplitHostPort(strings.TrimPrefix(s.Comet.P2P.ListenAddress, "tcp://"))
 	if err != nil {
 		return fmt.Errorf("config.toml, [p2p]: laddr: %w", err)
 	}
 	var network net.ListenConfig
-	listener, err := network.Listen(ctx, "tcp", net.JoinHostPort(host, strconv.Itoa(n.Settings.SwarmPort)))
+	listener, err := network.Listen(ctx, "tcp", net.JoinHostPort(host, strconv.Itoa(s.Settings.SwarmPort)))
 	if err != nil {
-		n.Log.Error("Cannot serve state on swarm-port, and will use any free one", "err", err)
+		s.Log.Error("Cannot serve state on swarm-port, and will use any free one", "err", err)
 		if listener, err = network.Listen(ctx, "tcp", net.JoinHostPort(host, "0")); err != nil {
 			return err
 		}
 	}
-	n.swarmPort = listener.Addr().(*net.TCPAddr).Port
-	handler := n.swarm.Handler()
-	if n.Hooks.WrapSwarm != nil {
-		handler = n.Hooks.WrapSwarm(handler)
+	s.swarmPort = listener.Addr().(*net.TCPAddr).Port
+	handler := s.swarm.Handler()
+	if s.Hooks.WrapSwarm != nil {
+		handler = s.Hooks.WrapSwarm(handler)
 	}
 	go func() {
-		if err := n.swarm.Serve(ctx, listener, handler); err != nil {
-			n.Log.Error("Cannot serve state any more", "err", err)
+		if err := s.swarm.Serve(ctx, listener, handler); err != nil {
+			s.Log.Error("Cannot serve state any more", "err", err)
 		}
 	}()
 	return nil
 }
 
 // swarmHost is the node as its swarm server sees it.
-type swarmHost struct{ *node }
+type swarmHost struct{ *Syncer }
 
 func (h swarmHost) Header(height int64) *cmttypes.Header {
-	f := h.following.Load()
-	if f == nil {
+	k := h.keeper.Load()
+	if k == nil {
 		return nil
 	}
-	return f.header(height)
-}
-
-// header returns one that the node has stored or verified, or nil.
-func (f *follower) header(height int64) *cmttypes.Header {
-	if meta := f.cmt.BlockStore().LoadBlockMeta(height); meta != nil {
-		return &meta.Header
-	}
-	if f.archive != nil {
-		if header, err := f.archive.Header(height); err == nil {
-			return header
-		}
-	}
-	return nil
+	return k.Header(height)
 }
 
 // Validating gives peers less while blocks are late, but not in a stall, which only their joining may end.
 func (h swarmHost) Validating() (validating bool, spare float64) {
-	f := h.following.Load()
-	if f == nil || !f.env.ConsensusState.GetState().Validators.HasAddress(f.env.PubKey.Address()) {
+	k := h.keeper.Load()
+	if k == nil || !k.Env.ConsensusState.GetState().Validators.HasAddress(k.Env.PubKey.Address()) {
 		return false, 0
 	}
 	spare = float64(h.Settings.SwarmValidatorMB) * 1e6
-	if view := f.tip.Now().View; view.Slow() && !view.Quiet() {
+	if view := k.Tip.Now().View; view.Slow() && !view.Quiet() {
 		spare /= 4
 	}
 	return true, spare
 }
 
 func (h swarmHost) LastBlock() (height int64, committed time.Time) {
-	if f := h.following.Load(); f != nil {
-		last := f.tip.Last()
+	if k := h.keeper.Load(); k != nil {
+		last := k.Tip.Last()
 		return last.Height, last.Committed
 	}
 	return 0, time.Time{}
@@ -102,12 +89,12 @@ func (h swarmHost) LastBlock() (height int64, committed time.Time) {
 // Hold goes by the peer's own name, so that the need ends as soon as the peer reports a height.
 // A name counts only from the address at which that peer is connected, or anyone could speak for it.
 func (h swarmHost) Hold(name string, at netip.Addr, from int64) {
-	f := h.following.Load()
-	if f == nil {
+	k := h.keeper.Load()
+	if k == nil {
 		return
 	}
-	if peer := f.cmt.Switch().Peers().Get(p2p.ID(name)); peer != nil && peer.RemoteIP().Equal(at.AsSlice()) {
-		h.hold.ask(peer.ID(), max(from, f.cmt.BlockStore().Base()), time.Now())
+	if peer := k.Node.Switch().Peers().Get(p2p.ID(name)); peer != nil && peer.RemoteIP().Equal(at.AsSlice()) {
+		h.hold.ask(peer.ID(), max(from, k.Node.BlockStore().Base()), time.Now())
 	}
 }
 
@@ -115,20 +102,20 @@ func (h swarmHost) Friend(at netip.Addr) bool {
 	if strings.Contains(h.Comet.P2P.PersistentPeers, "@"+net.JoinHostPort(at.String(), "")) {
 		return true
 	}
-	f := h.following.Load()
-	return f != nil && slices.ContainsFunc(comet.Peers(f.cmt.Switch()), func(peer p2p.Peer) bool {
+	k := h.keeper.Load()
+	return k != nil && slices.ContainsFunc(comet.Peers(k.Node.Switch()), func(peer p2p.Peer) bool {
 		return h.Listed(peer.ID()) && peer.RemoteIP().Equal(at.AsSlice())
 	})
 }
 
 // swarmStore is the chunked store's folder as a swarm client sees it.
-type swarmStore struct{ *node }
+type swarmStore struct{ *Syncer }
 
 func (s swarmStore) Open() (*tree.DB, error) {
 	if s.Data.StoreIsSuspect() {
 		return nil, tree.ErrDamaged
 	}
-	chunked, err := s.openChunked()
+	chunked, err := s.store.OpenChunked()
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +123,7 @@ func (s swarmStore) Open() (*tree.DB, error) {
 }
 
 func (s swarmStore) Import() (*tree.Importer, error) {
-	if err := s.closeChunked(); err != nil {
+	if err := s.store.CloseChunked(); err != nil {
 		s.Log.Error("Cannot close the state that is being given up", "err", err)
 	}
 	if err := s.Data.KeepDoubtedStore(); err != nil {

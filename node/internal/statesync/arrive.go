@@ -1,0 +1,179 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/cometbft/cometbft/light"
+
+	"example.org/changeover/internal/durable"
+	"example.org/changeover/node/internal/datadir"
+	"example.org/changeover/node/internal/derived"
+	"example.org/changeover/node/internal/history"
+	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/statesync/join"
+	"example.org/changeover/node/internal/unverified"
+)
+
+// A driver performs the effects of the machine in machine.go.
+type driver struct {
+	*Syncer
+	facts
+	missedManyBy func(time.Time) bool
+	from         int64       // the height that a skip began at
+	reached      join.Result // of the last search
+}
+
+// arrive returns once the node has a state to follow the chain from, or is to start from genesis.
+func (s *Syncer) arrive(ctx context.Context) error {
+	d := &driver{Syncer: s}
+	var failure error
+	for at := inspecting; at != following; {
+		if err := d.readFacts(); err != nil {
+			return err
+		}
+		step := at.advance(d.facts, failure)
+		for _, effect := range step.effects {
+			if failure = d.perform(ctx, effect, step.why); ctx.Err() != nil {
+				return ctx.Err()
+			} else if failure != nil && !effect.isSearch() {
+				return failure
+			}
+		}
+		if at = step.next; at == stopped {
+			return step.why
+		}
+	}
+	return nil
+}
+
+func (d *driver) readFacts() error {
+	states, blocks, err := d.Recovery.CometStores()
+	if err != nil {
+		return err
+	}
+	state, err := states.Load()
+	if err != nil {
+		return err
+	}
+	perSecond, held := txsPerSecond(blocks), history.Span{Base: blocks.Base(), Height: blocks.Height()}
+	d.missedManyBy = func(by time.Time) bool {
+		return d.Settings.SkipAfterTxs > 0 && perSecond*by.Sub(state.LastBlockTime).Seconds() >= float64(d.Settings.SkipAfterTxs)
+	}
+	if d.intent.Height > state.LastBlockHeight+1 { // so it was of other data
+		d.intent = intent{}
+	}
+	d.facts = facts{
+		height: state.LastBlockHeight, quarantined: d.Data.IsUnusable(), givenUpAt: d.Data.GivenUpAt(),
+		hasFollowed: d.Anchor.Read().Height > 0, hasStore: d.Data.Has(datadir.Chunked),
+		chunked:     d.Settings.Store == home.ChunkedStore,
+		missedMany:  d.missedManyBy(time.Now()) && checkSkip(d.Home, byChangesets, held, held.Height) == nil,
+		hadMismatch: d.Data.Has(datadir.Mismatch),
+		syncIsOn:    d.Comet.StateSync.Enable, mustJoin: d.Comet.StateSync.Enable || d.genesisLacksState(),
+		noReplay: checkReplayable(d.Home),
+	}
+	if checkSkip(d.Home, d.intent.Means, held, d.intent.Proven) == nil {
+		d.wanted = d.intent.Means
+	}
+	if d.GenesisIsUnverified {
+		d.noReplay = fmt.Errorf("the genesis file is only an RPC server's word: run join, or check the file and remove %s", unverified.Path(d.Comet))
+	}
+	_, d.noTrust = d.Anchor.RootOfTrust()
+	if d.hadMismatch && !d.quarantined {
+		d.noRefetch = errors.Join(d.noTrust, d.checkWorthRefetching(d.height), d.Data.CheckMovable())
+		d.mismatch, err = d.readMismatch(state)
+	}
+	return err
+}
+
+func (d *driver) perform(ctx context.Context, e effect, why error) (err error) {
+	switch e {
+	case retractBlock:
+		return derived.TruncateAbove(d.Home, d.height-1)
+	case awaitOffer:
+		d.Log.Error("The node's state is wrong, and it will fetch another", "why", why)
+		trust, err := d.Anchor.RootOfTrust()
+		if err != nil {
+			return err
+		}
+		return join.AwaitOffer(ctx, d.joinConfig(trust), func() {
+			d.Log.Error("The node's state is wrong, and no peer offers another yet. It can be stopped", "why", why, "by_hand", rollBackByHand)
+		})
+	case quarantine:
+		if err := d.Data.Damaged(); err != nil {
+			return err
+		}
+		return errors.Join(durable.WriteFile(d.Data.Path(refetchedFile), []byte(why.Error())), d.Data.Clear())
+	case forgetMismatch:
+		return os.RemoveAll(d.Data.Path(datadir.Mismatch))
+	case undoSkip:
+		return d.undoSkip()
+	case giveUp:
+		return d.giveUp()
+	case install:
+		return d.install()
+	case takeBack:
+		d.Log.Info("Going back to the state that was set aside", "no_state_because", why)
+		d.arrival = arrival{skipFailed: true}
+		if err := d.store.CloseChunked(); err != nil {
+			return err
+		}
+		_, err = d.Data.TakeBack()
+	case noteFailedSkip:
+		d.Log.Error("Cannot skip ahead, and will execute the blocks", "height", d.from, "why", why)
+		d.arrival = arrival{skipFailed: true}
+	case awaitFollower:
+		return join.AwaitFollower(ctx, d.joinConfig(light.TrustOptions{}), d.complainOfNoFollower)
+	case startFromGenesis:
+		d.Log.Info("Starting from genesis", "no_state_because", why)
+		if d.quarantined {
+			if err := d.setStoreAside(); err != nil {
+				return err
+			}
+		}
+		return errors.Join(d.store.CloseChunked(), d.Data.MarkUsable())
+	case scout:
+		if err = d.scout(ctx); err != nil {
+			d.Log.Info("Not skipping ahead by changesets", "height", d.height, "why", err)
+		}
+	case fetchChangesets:
+		return d.skip(ctx, byChangesets)
+	case fetchNewer:
+		return d.skip(ctx, byAnyMeans)
+	case fetchState:
+		if err = d.join(ctx); err != nil {
+			return fmt.Errorf("fetch the state: %w", err)
+		}
+	}
+	return err
+}
+
+// giveUp sets aside what the node has, unless it has done so already. Until [driver.install], a restart finds it quarantined.
+// What is left there from an earlier repair goes first, or it would be kept in the place of this.
+func (d *driver) giveUp() error {
+	if d.Data.IsUnusable() {
+		return nil
+	}
+	if err := derived.TruncateAbove(d.Home, d.from); err != nil {
+		return err
+	}
+	if err := d.Data.DropSetAside(append(history.RetentionOf(d.Home).Entries(), datadir.Archive)...); err != nil {
+		return err
+	}
+	return d.Data.GiveUp(d.from)
+}
+
+// install tells CometBFT where the fetched state stands in the chain. Its last write, a rename, makes that the node's data.
+func (d *driver) install() error {
+	if err := d.Recovery.Bootstrap(d.reached.State, d.reached.Commit); err != nil {
+		return err
+	}
+	if others := d.Data.OtherDatabases(); len(others) > 0 {
+		d.Log.Error("The node has fetched a state, and left these as they were. Any that follows the chain is now out of date", "databases", others)
+	}
+	d.arrival.nearTip, d.arrival.extensionsChecked = d.reached.NearTip, true
+	return d.Data.MarkReplaced()
+}

@@ -1,0 +1,49 @@
+package statesync
+
+import (
+	"encoding/json"
+	"os"
+
+	"example.org/changeover/internal/durable"
+	"example.org/changeover/node/internal/home"
+)
+
+// means are ways to the tip that only a node which is starting can take.
+type means string
+
+const (
+	byBlockSync  means = "block-sync"
+	byChangesets means = "changesets"
+	byAnyMeans   means = "any" // of a node whose peers have pruned its next block
+)
+
+const intentFile = "intent.json"
+
+// An intent is what a running node asks of its next start. It only saves time: a node that has lost one comes to the same again.
+type intent struct {
+	Chain  string `json:"chain_id"`
+	Means  means  `json:"means"`
+	Height int64  `json:"height"` // the node's own
+	// Proven is a height that the chain has reached. A node that is slow might otherwise leave
+	// block sync before the proof has come again, and so restart over and over.
+	Proven int64 `json:"proven"`
+}
+
+func (i intent) save(h *home.Home) error {
+	text, err := json.Marshal(i)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(h.Data.Path(intentFile), text)
+}
+
+// takeIntent removes it too, so that a skip which kills the node is not tried at every start.
+func takeIntent(h *home.Home) (taken intent, _ error) {
+	if !h.Data.Has(intentFile) {
+		return intent{}, nil
+	}
+	if text, _ := os.ReadFile(h.Data.Path(intentFile)); json.Unmarshal(text, &taken) != nil || taken.Chain != h.Genesis.ChainID {
+		taken = intent{}
+	}
+	return taken, durable.Remove(h.Data.Path(intentFile))
+}

@@ -1,0 +1,98 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+
+	snapshottypes "cosmossdk.io/store/snapshots/types"
+	"github.com/cometbft/cometbft/light"
+	"github.com/cometbft/cometbft/p2p"
+
+	"example.org/changeover/node/internal/appstore"
+	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/statesync/join"
+)
+
+// join is the search of a node that has no state in place.
+func (d *driver) join(ctx context.Context) error {
+	config, err := d.searchConfig(ctx)
+	if err != nil {
+		return err
+	}
+	// Until a state is installed, a restart finds the data quarantined and comes here again.
+	if err := errors.Join(d.Data.MarkUnusable(), d.Data.Clear()); err != nil {
+		return err
+	}
+	if err := d.readFacts(); err != nil {
+		return err
+	}
+	if d.hasFollowed {
+		config.Unfollowed = d.complainOfNoFollower
+	}
+	if d.noReplay != nil {
+		d.Log.Info("The node will wait for a state, and not start from genesis", "why", d.noReplay)
+	}
+	config.Holds, config.Patience = d.Data.GivenUpAt, d.patience()
+	config.WaitsAlone = config.Patience == storePatience
+	return d.search(ctx, config)
+}
+
+func (d *driver) searchConfig(ctx context.Context) (join.Config, error) {
+	trust, err := d.Anchor.RootOfTrust()
+	if err != nil {
+		return join.Config{}, err
+	}
+	config := d.joinConfig(trust)
+	config.Extensions, err = appstore.NameExtensions(ctx)
+	return config, err
+}
+
+func (d *driver) search(ctx context.Context, config join.Config) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go d.narrateJoining(ctx)
+	d.reached, err = join.Run(ctx, config)
+	return err
+}
+
+func (s *Syncer) complainOfNoFollower() {
+	s.Log.Error("The node has lost its state, and waits for a peer that follows the chain. If none can, stop it and restore a backup",
+		"height", s.Anchor.Read().Height, "its_former_data_is_under", s.Data.Path())
+}
+
+func (s *Syncer) setStoreAside() error {
+	return errors.Join(s.store.CloseChunked(), s.Data.SetStoreAside())
+}
+
+func (s *Syncer) joinConfig(trust light.TrustOptions) join.Config {
+	config := join.Config{
+		Comet:   s.Comet,
+		Genesis: s.Genesis,
+		NodeKey: s.Key,
+		Trust:   trust,
+		Listed:  s.Listed,
+		Dir:     s.Data.Path("incoming"),
+		KeepPeers: func(ctx context.Context, sw *p2p.Switch) {
+			dial.Keep(ctx, sw, s.Comet.P2P.PersistentPeers+","+s.Introducers)
+		},
+		Import:   s.importSnapshot,
+		Progress: &s.fetched,
+		Log:      s.CometLog.With("module", "join"),
+	}
+	if s.Settings.Store == home.ChunkedStore {
+		config.Swarm = &join.Swarm{Store: swarmStore{s}, Server: s.swarm, Port: s.swarmPort, Peers: s.Settings.SwarmPeers, Restore: s.store.RestoreExtensions}
+	}
+	return config
+}
+
+// importSnapshot loads a verified snapshot into the application. If that fails, it leaves nothing behind.
+func (s *Syncer) importSnapshot(ctx context.Context, snapshot snapshottypes.Snapshot, chunks []string) error {
+	if err := s.setStoreAside(); err != nil {
+		return err
+	}
+	if err := appstore.RestoreSnapshot(ctx, snapshot, chunks); err != nil {
+		return errors.Join(err, s.Data.Clear(), s.Data.SetStoreAside())
+	}
+	return nil
+}

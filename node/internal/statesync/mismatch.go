@@ -1,0 +1,106 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/durable"
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/catchup"
+	"example.org/changeover/node/internal/datadir"
+	"example.org/changeover/node/internal/history"
+)
+
+// A node has an app hash mismatch if it has executed a block, and the next header, signed by over two-thirds of the power, shows another
+// outcome. CometBFT then stands still, and goes on answering from that block. Validators who disagree among themselves show nothing.
+
+const (
+	// refetchedFile is written when such a state is given up.
+	refetchedFile = "refetched"
+	// refetchInterval keeps a wrong binary, which no state can cure, from fetching one after another.
+	refetchInterval = 24 * time.Hour
+)
+
+// watchForMismatch restarts a node that has one.
+func (k *Keeper) watchForMismatch(ctx context.Context) {
+	var height int64
+	var state comet.State
+	var serversDue time.Time
+	for wait.Sleep(ctx, 100*time.Millisecond) {
+		if now := k.Tip.Last().Height; now != height || k.Node.BlockStore().Height() > now {
+			height, serversDue = now, time.Now().Add(rpcTimeout)
+			continue
+		}
+		if state.LastBlockHeight != height {
+			state, _ = k.Env.StateStore.Load() // or else it is empty, and is read again
+		}
+		if state.LastBlockHeight == 0 {
+			continue
+		}
+		header := k.Peers.Refutation(state)
+		if header == nil {
+			header = k.mismatchInConsensus(state)
+		}
+		if header == nil && time.Now().After(serversDue) && k.Tip.Now().View.Proven > height {
+			header, serversDue = k.mismatchFromServers(ctx, state), time.Now().Add(2*rpcTimeout)
+		}
+		if header != nil {
+			text, err := cmtjson.Marshal(header)
+			if err = errors.Join(err, durable.WriteFile(k.Data.Path(datadir.Mismatch), text)); err != nil {
+				k.Log.Error("Cannot note that the node's state is wrong", "err", err)
+			}
+			k.Recovery.Restart(catchup.Refutes(header, state).Error())
+			return
+		}
+	}
+}
+
+// mismatchInConsensus counts prevotes too, since CometBFT stops at those, and takes no precommit afterwards.
+func (k *Keeper) mismatchInConsensus(state comet.State) *cmttypes.Header {
+	now := k.Env.ConsensusState.(*comet.Consensus).GetRoundState()
+	if now.Height != state.LastBlockHeight+1 || now.ProposalBlock == nil || catchup.Refutes(&now.ProposalBlock.Header, state) == nil {
+		return nil
+	}
+	for _, votes := range []*cmttypes.VoteSet{now.Votes.Prevotes(now.Round), now.Votes.Precommits(now.Round), now.Votes.Precommits(now.CommitRound)} {
+		if block, agreed := votes.TwoThirdsMajority(); agreed && now.ProposalBlock.HashesTo(block.Hash) {
+			return &now.ProposalBlock.Header
+		}
+	}
+	return nil
+}
+
+// mismatchFromServers is for a node that no peer gives the next block.
+func (k *Keeper) mismatchFromServers(ctx context.Context, state comet.State) *cmttypes.Header {
+	if block, err := k.nextBlock(ctx, state); err == nil && catchup.Refutes(block.Header, state) != nil {
+		return block.Header
+	}
+	return nil
+}
+
+// readMismatch returns how the header that was noted shows a state to be wrong. After a rollback it does not.
+func (s *Syncer) readMismatch(state comet.State) (mismatch, err error) {
+	text, err := os.ReadFile(s.Data.Path(datadir.Mismatch))
+	var header cmttypes.Header
+	if err == nil && cmtjson.Unmarshal(text, &header) == nil { // or else it will be found afresh
+		mismatch = catchup.Refutes(&header, state)
+	}
+	return mismatch, err
+}
+
+func (s *Syncer) checkWorthRefetching(height int64) error {
+	if file, err := os.Stat(s.Data.Path(refetchedFile)); err == nil && time.Since(file.ModTime()) < refetchInterval {
+		return fmt.Errorf("it did that at %s, to no avail; remove %s to let it try again", file.ModTime().Format(time.RFC3339), s.Data.Path(refetchedFile))
+	}
+	replaying := s.Anchor.Read().Height > height+1
+	if keep := history.RetentionOf(s.Home); keep.Versions.Long() && !keep.ByDefault && !replaying {
+		return errors.New("that would leave a gap in the old states, which pruning in app.toml asks it to keep")
+	}
+	return nil
+}

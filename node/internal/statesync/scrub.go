@@ -1,0 +1,70 @@
+package statesync
+
+import (
+	"context"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+	syncproto "github.com/cometbft/cometbft/proto/tendermint/statesync"
+	"github.com/cometbft/cometbft/statesync"
+
+	"example.org/changeover/internal/wait"
+)
+
+// scrub looks for damage in data that nothing else reads. A node that is alone does not look: it could
+// not replace its data, and would stop for what a stock node never notices.
+func (k *Keeper) scrub(ctx context.Context) {
+	for verified := k.arrival.verified; ; verified = false {
+		if !k.awaitMender(ctx) {
+			return
+		}
+		if k.App.Chunked != nil && !verified {
+			_ = k.App.Chunked.DB().Scrub(ctx) // it reports damage to onDamage
+		}
+		k.Data.Scrub(ctx)
+		k.App.ScrubSnapshots(ctx)
+		if !wait.Sleep(ctx, k.Settings.ScrubInterval) {
+			return
+		}
+	}
+}
+
+// mendWhatRequestsMeet goes on with damage that only a client or a peer has read, for as long as nobody could mend it.
+func (k *Keeper) mendWhatRequestsMeet(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case damage := <-k.Data.Met():
+		k.Log.Error("A request has failed on damaged data, which the node will mend once a peer can give it the chain", "why", damage)
+		if k.awaitMender(ctx) {
+			k.Data.Report(damage)
+		}
+	}
+}
+
+// awaitMender waits for a peer that has come as far as the node is now, and that has a state to give or every block to replay.
+func (k *Keeper) awaitMender(ctx context.Context) bool {
+	const askInterval = 5 * time.Second
+	height, asked := max(1, k.Tip.Last().Height), time.Time{}
+	for ok := true; ok; ok = wait.Sleep(ctx, 100*time.Millisecond) {
+		ask := time.Since(asked) > askInterval
+		for _, report := range k.Tip.Now().View.Peers {
+			peer := k.Node.Switch().Peers().Get(report.Peer)
+			switch {
+			case peer == nil || report.Height < height:
+			case report.Base <= k.Genesis.InitialHeight:
+				return true
+			case len(k.Comet.StateSync.RPCServers) == 0: // so no state could be verified
+			case peer.Get(offersSnapshots) != nil, k.sharesSwarmWith(report.Peer):
+				return true
+			case ask:
+				asked = time.Now()
+				peer.TrySend(p2p.Envelope{ChannelID: statesync.SnapshotChannel, Message: &syncproto.SnapshotsRequest{}})
+			}
+		}
+	}
+	return false
+}
+
+func (k *Keeper) sharesSwarmWith(id p2p.ID) bool {
+	return k.App.Chunked != nil && len(k.Settings.SwarmPeers)+len(k.announcer.AddressesOf(func(peer p2p.ID) bool { return peer == id })) > 0
+}

@@ -1,0 +1,149 @@
+// Package statesync is how a node comes by its state, and keeps a sound one near the tip.
+//
+// Only a node that is starting changes its state: see machine.go. One that runs watches, in a [Keeper]. If it finds itself wrong, damaged or far
+// behind, it notes that on the disk and starts again, which is no more than a crash.
+package statesync
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cosmos/cosmos-sdk/server"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+
+	"example.org/changeover/node/internal/appstore"
+	"example.org/changeover/node/internal/derived"
+	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/migrate"
+	"example.org/changeover/node/internal/statesync/swarm"
+)
+
+// Syncer lasts for the whole of a process, with state or without.
+type Syncer struct {
+	*home.Home
+	store     *appstore.Store
+	swarm     *swarm.Server
+	swarmPort int // zero if it is not served
+	hold      *pruningLimit
+	fetched   swarm.Progress
+	intent    intent
+	arrival   arrival
+	keeper    atomic.Pointer[Keeper] // nil until CometBFT runs
+}
+
+// arrival is how this process came by its state. It is zero if it simply opened what was on the disk.
+type arrival struct {
+	verified bool // every chunk of it
+	nearTip  bool
+
+	extensionsChecked bool
+	skipFailed        bool
+}
+
+// New opens nothing.
+func New(h *home.Home, newApp servertypes.AppCreator) *Syncer {
+	s := &Syncer{Home: h, hold: &pruningLimit{listed: h.Listed, limit: h.Settings.HoldBlocks, needs: map[p2p.ID]need{}}}
+	s.swarm = swarm.NewServer(h.Genesis.ChainID, swarmHost{s}, h.Settings.HoldBlocks)
+	s.store = appstore.New(h, newApp, s.swarm.Offer)
+	return s
+}
+
+// Fetched is how far any download has come.
+func (s *Syncer) Fetched() swarm.Reading { return s.fetched.Read() }
+
+// Served is the bytes of state that the swarm's server has given to peers.
+func (s *Syncer) Served() int64 { return s.swarm.Served() }
+
+// JoinedNearTip reports whether this process has fetched a state that was only a few blocks old.
+func (s *Syncer) JoinedNearTip() bool { return s.arrival.nearTip }
+
+// Run checks the data, comes by a state if it must, and calls follow with the application open on that. The data is closed when it returns.
+func (s *Syncer) Run(ctx context.Context, follow func(servertypes.Application) error) (err error) {
+	if err := s.Recovery.CheckDiskSpace(); err != nil {
+		return err
+	}
+	go s.Recovery.WatchDiskSpace(ctx)
+	if err := s.Recovery.CheckData(string(server.GetAppDBBackend(s.ServerCtx.Viper))); err != nil {
+		return fmt.Errorf("check the data: %w", err)
+	}
+	defer s.Data.Close()
+	defer s.store.CloseChunked() //nolint:errcheck // every commit is already durable
+	if s.intent, err = takeIntent(s.Home); err != nil {
+		return err
+	}
+	migration := func(ctx context.Context) error { return migrate.Run(ctx, s.Home) }
+	for _, prepare := range []func(context.Context) error{migration, s.serveSwarm, s.arrive, migration} { // since data that is taken back may be older
+		if err := prepare(ctx); err != nil {
+			return err
+		}
+	}
+
+	// This also covers a block that has failed while the node ran, since the next start executes that again.
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.store.MendAnyHole(cause)
+			panic(cause)
+		}
+	}()
+	if err = s.open(ctx, follow); err != nil && ctx.Err() == nil && s.keeper.Load() == nil {
+		s.store.MendAnyHole(err)
+	}
+	return err
+}
+
+func (s *Syncer) open(ctx context.Context, follow func(servertypes.Application) error) error {
+	states, blocks, err := s.Recovery.CometStores()
+	if err != nil {
+		return err
+	}
+	state, err := states.Load()
+	if err != nil {
+		return err
+	}
+	if err := s.store.DropUnfinishedCommit(state.LastBlockHeight, blocks.Height()); err != nil {
+		return err
+	}
+	if err := s.rollBackSnapshots(states, state.LastBlockHeight); err != nil {
+		return fmt.Errorf("roll back the snapshots: %w", err)
+	}
+	app, err := s.openWholeApp(ctx)
+	if err != nil {
+		return err
+	}
+	s.Data.KeepOpen()
+	defer app.Close()
+	defer s.swarm.Offer(nil) // the store closes with the application
+	if err := appstore.CheckWiring(app); err != nil {
+		return err
+	}
+	if err := s.Recovery.Reconcile(s.Genesis.InitialHeight, s.executedHeight(app)); err != nil {
+		return err
+	}
+	if err := derived.TruncateAbove(s.Home, state.LastBlockHeight); err != nil {
+		return fmt.Errorf("take out what came of blocks that were rolled back: %w", err)
+	}
+	if blocks.Height() == 0 && state.LastBlockHeight > 0 && state.LastBlockHeight == s.executedHeight(app) {
+		if err := takeParamsFromState(app, states, state); err != nil {
+			return err
+		}
+	}
+	return follow(app)
+}
+
+// genesisLacksState reports whether the genesis file only names a finished state, by its app hash, as that of a
+// shadow fork does. A node that has lost that state cannot start from genesis.
+func (s *Syncer) genesisLacksState() bool {
+	return len(s.Genesis.AppHash) > 0 && string(s.Genesis.AppState) == "{}"
+}
+
+// executedHeight is the last block that the application has executed: none, if it holds the state that the genesis file names.
+func (s *Syncer) executedHeight(app servertypes.Application) int64 {
+	last := app.CommitMultiStore().LastCommitID()
+	if s.genesisLacksState() && last.Version == s.Genesis.InitialHeight-1 && bytes.Equal(last.Hash, s.Genesis.AppHash) {
+		return 0
+	}
+	return last.Version
+}
