@@ -239,7 +239,7 @@ func firstToAnswer(ctx context.Context, servers []string, limit time.Duration, a
 		if err == nil {
 			return nil
 		}
-		failures = errors.Join(failures, fmt.Errorf("%s: %w", server, err))
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", admit.Name(server), err))
 	}
 	return failures
 }

@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/admit"
+	"example.org/changeover/node/internal/remote"
 )
 
 const (
@@ -47,16 +49,12 @@ func (l *lightClient) dial() error {
 	if err := l.trust.ValidateBasic(); err != nil {
 		return err
 	}
-	var dialled []*server
-	for _, address := range distinct(l.servers) {
-		s, err := dialServer(l.genesis.ChainID, address, l.trust)
-		if err != nil {
-			return err
-		}
-		dialled = append(dialled, s)
+	servers, err := remote.Dial(l.servers)
+	for _, rpc := range servers {
+		l.dialled = append(l.dialled, &server{rpc: rpc, chainID: l.genesis.ChainID, trust: l.trust, fetches: map[int64]*fetch{}, grace: firstGrace})
 	}
-	if l.dialled = dialled; len(dialled) == 0 {
-		return errors.New("config.toml names no rpc_servers")
+	if len(servers) == 0 {
+		return cmp.Or(err, errors.New("config.toml names no rpc_servers"))
 	}
 	return nil
 }
@@ -81,7 +79,7 @@ func (l *lightClient) ask(ctx context.Context, pace pace, question func(context.
 		}
 		if a.err == nil {
 			proven = append(proven, a)
-		} else if failures = errors.Join(failures, fmt.Errorf("%s: %w", a.from.address, a.err)); errors.Is(a.err, errFork) {
+		} else if failures = errors.Join(failures, fmt.Errorf("%s: %w", a.from.rpc, a.err)); errors.Is(a.err, errFork) {
 			return nil, failures
 		}
 	}

@@ -10,11 +10,11 @@ import (
 
 	"github.com/cometbft/cometbft/light"
 	"github.com/cometbft/cometbft/light/provider"
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/remote"
 )
 
 const (
@@ -28,8 +28,7 @@ const (
 // server is an RPC server, and what it has proven. It is put one question at a time. Within that,
 // a block may be asked of it ahead of need, since each takes two round trips.
 type server struct {
-	address string
-	rpc     *rpchttp.HTTP
+	rpc     *remote.Server
 	chainID string
 	trust   light.TrustOptions
 
@@ -46,14 +45,6 @@ type fetch struct {
 	done  chan struct{}
 	block *cmttypes.LightBlock
 	err   error
-}
-
-func dialServer(chainID, address string, trust light.TrustOptions) (*server, error) {
-	rpc, err := admit.Dial(address)
-	if err != nil {
-		return nil, err
-	}
-	return &server{address: address, rpc: rpc, chainID: chainID, trust: trust, fetches: map[int64]*fetch{}, grace: firstGrace}, nil
 }
 
 // unverified takes a height of zero for the latest. The block is of the right chain and height, and has the validators that it names.
@@ -88,7 +79,7 @@ func (s *server) awaitBlock(ctx context.Context, height int64) (*cmttypes.LightB
 	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()
 	for began := time.Now(); ; {
-		block, err := admit.LightBlock(ctx, s.rpc, s.chainID, height)
+		block, err := admit.LightBlock(ctx, s.rpc.HTTP, s.chainID, height)
 		if !errors.Is(err, provider.ErrHeightTooHigh) || time.Since(began) > serverLag || !wait.Sleep(ctx, serverLag/30) {
 			return block, err
 		}

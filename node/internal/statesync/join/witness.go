@@ -30,9 +30,9 @@ func (l *lightClient) crossCheck(ctx context.Context, a answer) (err error) {
 		}
 		if err := a.from.leadsOn(ctx, known, a.block); err != nil {
 			if own, failure := a.from.block(ctx, known.Height); failure == nil && !sameBlock(own, known) {
-				return fmt.Errorf("%w, at height %d: the other is %s", errFork, known.Height, other.address)
+				return fmt.Errorf("%w, at height %d: the other is %s", errFork, known.Height, other.rpc)
 			}
-			return fmt.Errorf("its block %d does not follow from block %d of %s: %w", a.block.Height, known.Height, other.address, err)
+			return fmt.Errorf("its block %d does not follow from block %d of %s: %w", a.block.Height, known.Height, other.rpc, err)
 		}
 	}
 	return nil
@@ -50,7 +50,7 @@ func (l *lightClient) hearWitnesses(ctx context.Context, a answer) (err error) {
 		}
 		if err := witness.bearsOut(ctx, a); err != nil {
 			return fmt.Errorf("only %s proves block %d, and it does not fit the chain of %s: %w: name another in rpc_servers",
-				a.from.address, a.block.Height, witness.address, err)
+				a.from.rpc, a.block.Height, witness.rpc, err)
 		}
 	}
 	return nil
