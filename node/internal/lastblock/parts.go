@@ -66,6 +66,27 @@ func takePart(parts *cmttypes.PartSet, sent *consensusproto.BlockPart) {
 	}
 }
 
+// askAgain asks for the rest of a decided block, at any height, while none of it comes. Consensus asks only once, and a peer
+// notes a part as had only after sending it. So a part that was sent too early, and discarded, can be noted after the
+// request, and a node with no other peer would wait for it for ever.
+func (r *Reactor) askAgain() {
+	var height int64
+	var had string
+	for r.sleep(partsTime) {
+		state := r.consensus.GetRoundState()
+		if state.Step != comet.RoundStepCommit || state.ProposalBlockParts == nil {
+			continue
+		}
+		has := state.ProposalBlockParts.BitArray().String()
+		if state.Height == height && has == had {
+			for _, p := range r.peers() {
+				p.askForParts(state, state.ProposalBlockParts)
+			}
+		}
+		height, had = state.Height, has
+	}
+}
+
 // askForParts says which parts of a decided block the node has, as consensus does when it comes to commit one.
 func (p *peer) askForParts(state *comet.RoundState, parts *cmttypes.PartSet) {
 	header := parts.Header()
