@@ -23,6 +23,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/types/bech32"
 
+	"example.org/changeover/internal/textfile"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -106,7 +107,7 @@ func (l *Listing) proposal() *cmtproto.Proposal {
 
 // Read returns a listing only if it is for that chain, and its key has signed all of it.
 func Read(r io.Reader, chain string) (*Listing, error) {
-	text, err := io.ReadAll(io.LimitReader(r, maxBytes+1))
+	text, err := io.ReadAll(io.LimitReader(textfile.Decode(r), maxBytes+1))
 	if err != nil {
 		return nil, err
 	}
@@ -187,11 +188,11 @@ var peerForm = regexp.MustCompile(`^[0-9a-f]{40}@([\w.-]+|\[[0-9a-fA-F:.]+\]):\d
 
 // Validate checks what the validator wrote.
 func (l *Listing) Validate() error {
-	if l.Name == "" || len(l.Name) > types.MaxNameBytes || !isOneLine(l.Name) {
-		return fmt.Errorf("the name %q must be one line of 1 to %d bytes", l.Name, types.MaxNameBytes)
+	if l.Name == "" || len(l.Name) > types.MaxNameBytes {
+		return fmt.Errorf("the name %q has %d bytes, and must have 1 to %d", l.Name, len(l.Name), types.MaxNameBytes)
 	}
-	if !isOneLine(l.Contact) {
-		return fmt.Errorf("the contact %q must be one line", l.Contact)
+	if err := errors.Join(checkLine("name", l.Name), checkLine("contact", l.Contact)); err != nil {
+		return err
 	}
 	if _, _, err := bech32.DecodeAndConvert(l.Payee); err != nil && l.Payee != "" {
 		return fmt.Errorf("the payee %q is not an address", l.Payee)
@@ -207,6 +208,15 @@ func isPeer(peer string) bool {
 	return err == nil && peerForm.MatchString(peer)
 }
 
-func isOneLine(text string) bool {
-	return text == strings.TrimSpace(text) && !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) || r == unicode.ReplacementChar })
+// checkLine refuses what would show as other than it is. The joiners, with which emoji and some scripts are spelt, do not.
+func checkLine(field, text string) error {
+	if text != strings.TrimSpace(text) {
+		return fmt.Errorf("the %s %q begins or ends with a space", field, text)
+	}
+	for _, r := range text {
+		if !unicode.IsGraphic(r) && !unicode.Is(unicode.Join_Control, r) || r == unicode.ReplacementChar {
+			return fmt.Errorf("the %s %q must be one line of visible text, and has the character %U", field, text, r)
+		}
+	}
+	return nil
 }

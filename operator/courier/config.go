@@ -13,6 +13,8 @@ import (
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/pelletier/go-toml/v2"
+
+	"example.org/changeover/internal/textfile"
 )
 
 // Config is a courier's whole configuration. docs/reference/courier.toml is a commented example.
@@ -69,7 +71,7 @@ func LoadConfig(path string) (Config, error) {
 	defer file.Close()
 
 	var cfg Config
-	if err := toml.NewDecoder(file).DisallowUnknownFields().Decode(&cfg); err != nil {
+	if err := toml.NewDecoder(textfile.Decode(file)).DisallowUnknownFields().Decode(&cfg); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, explainTOML(err))
 	}
 	cfg.SpendingFile = cmp.Or(cfg.SpendingFile, strings.TrimSuffix(filepath.Base(path), ".toml")+".spending.json")

@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
@@ -16,6 +15,7 @@ import (
 	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/textfile"
 )
 
 const (
@@ -87,7 +87,7 @@ func dial(config ChainConfig, wrap func(*ibcclient.Account) ibcclient.Submitter)
 func (h *host) end() ibcclient.End { return ibcclient.End{Chain: h.chain, Sender: h.sender} }
 
 func readKey(path string) (cryptotypes.PrivKey, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("key_file: %w: put a mnemonic, or a secp256k1 key in hex, in that file", err)
 	}

@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
+
+	"example.org/changeover/internal/textfile"
 )
 
 // registryChain is the part of a chain-registry chain.json that a courier uses.
@@ -92,7 +93,7 @@ func (c *ChainConfig) adoptClient(link registryLink) error {
 }
 
 func readJSON(path string, into any) error {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}

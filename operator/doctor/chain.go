@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -21,6 +22,7 @@ var chainRules = []rule{
 	{"shed", "No more power is shed than the plan allows", func(f *Facts) bool { return f.ShedPower > 0 }, shed},
 	{"evidence", "Evidence lasts as long as the old stake answers for it", func(f *Facts) bool { return f.Phase != handoff.Settled || f.Draft != nil }, evidence},
 	{"room", "Blocks have room for the new set", (*Facts).knowsRoom, room},
+	{"submission", "Governance will take the file", (*Facts).submitting, submission},
 	{"proposal", "Governance can carry the proposal out", func(f *Facts) bool { return f.Draft != nil }, proposal},
 	{"bonus", "The community pool can pay the handoff bonus", func(f *Facts) bool { return f.ahead() && f.Subject.Bonus != "" }, bonus},
 	{"gate", "The new set is ready", func(f *Facts) bool { return f.Gate != nil && f.Draft == nil }, gate},
@@ -36,6 +38,8 @@ func unread(f *Facts, found *findings) {
 		mend("Try again, or name other endpoints.")
 }
 
+func (f *Facts) submitting() bool { return f.Draft != nil && f.Draft.Submission != nil }
+
 func blocks(f *Facts, found *findings) {
 	if stalled := f.Stalled(); stalled > 0 {
 		found.add(Problem, "Its last block, %s, is %s old.", overview.Count(f.Height), overview.Span(stalled)).
@@ -45,8 +49,12 @@ func blocks(f *Facts, found *findings) {
 
 func margin(f *Facts, found *findings) {
 	if set := f.Signing(); set.Thin() {
+		var paid string
+		if f.Phase.Pending() {
+			paid = " Old validators are paid until the new set has made a block."
+		}
 		found.add(Warning, "Only %s more of the power can go before the chain stalls. Silent: %s.", overview.Percent(set.Share(max(0, set.Spare()))), named(set, set.Those(overview.Silent))).
-			mend("Ask them to come back. Old validators are paid until the new set has made a block.")
+			mend("Ask them to come back.%s", paid)
 	}
 }
 
@@ -164,8 +172,13 @@ func gate(f *Facts, found *findings) {
 func source(f *Facts, found *findings) {
 	if f.Alarm != "" {
 		found.add(problemIf(!f.ahead()), "The chain runs on its last set, whose stake may be leaving: %s.", f.Alarm).
-			mend("See that a courier is running. If the source is gone for good, move on with `changeover propose plan --to staking`.")
+			mend("%s", cmp.Or(sourceRemedies[f.InPower], "See that a courier is running. If the provider is gone for good, move on with `changeover propose plan --to staking`."))
 	}
+}
+
+var sourceRemedies = map[string]string{
+	overview.Staking: "Have validators bond stake, or leave jail. If none will, move on with `changeover propose plan --list ROSTER`.",
+	overview.List:    "Name other validators with `changeover propose plan --list ROSTER`, or move on with `changeover propose plan --to staking`.",
 }
 
 func held(f *Facts, found *findings) {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
+
 	cryptoenc "github.com/cometbft/cometbft/crypto/encoding"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/bech32"
@@ -93,6 +95,13 @@ func (f *Facts) readChain(ctx context.Context, network gather.Network) error {
 	f.Unbonding, f.EvidenceWindow = staking.UnbondingTime, consensus.Params.GetEvidence().GetMaxAgeDuration()
 	if consensus.Params != nil {
 		f.Consensus = *consensus.Params
+	}
+	if f.submitting() {
+		answer, err := gov.NewQueryClient(network.Chain).Params(ctx, &gov.QueryParamsRequest{})
+		if err != nil {
+			return err
+		}
+		f.Gov = *cmp.Or(answer.Params, &gov.Params{})
 	}
 	f.Governance, err = network.Governance(ctx)
 	return err

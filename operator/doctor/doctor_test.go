@@ -73,6 +73,23 @@ func drafted(f *Facts) {
 	f.Draft, f.Provider.Consumer.Phase = &Draft{Plan: f.Subject, Authority: "gov"}, "registered"
 }
 
+func inAFile(edit func(*Submission)) func(*Facts) {
+	return func(f *Facts) {
+		drafted(f)
+		f.Gov.MinDeposit, f.Gov.ExpeditedMinDeposit = sdk.NewCoins(sdk.NewInt64Coin("ulark", 1000)), sdk.NewCoins(sdk.NewInt64Coin("ulark", 5000))
+		f.Gov.MinDepositRatio, f.Gov.MinInitialDepositRatio = "0.01", "0"
+		f.Draft.Submission = &Submission{Title: "Title", Summary: "Summary", Deposit: "1000ulark"}
+		edit(f.Draft.Submission)
+	}
+}
+
+func TestAnEmptyStakingIsNotMendedByACourier(t *testing.T) {
+	var found findings
+	source(&Facts{Picture: &overview.Picture{Alarm: "the set is empty", InPower: overview.Staking}}, &found)
+	require.Contains(t, fmt.Sprint(found), "bond stake")
+	require.NotRegexp(t, "courier|--to staking", fmt.Sprint(found))
+}
+
 // limited is a draft for so many validators, on a chain with a limit on its blocks.
 func limited(f *Facts, blockBytes int64, validators int) {
 	drafted(f)
@@ -104,6 +121,17 @@ var cases = []ruleCase{
 	{"room", Warning, "block.max_bytes from 200000 to 287008", func(f *Facts) { limited(f, 200_000, 60) }},
 	{"room", Warning, "evidence.max_bytes from 50000 to 55024", func(f *Facts) { limited(f, -1, 180) }},
 	{"room", Warning, "hold 461376 bytes of transactions where it now holds 985536", func(f *Facts) { limited(f, 1_000_000, 160) }},
+	{"submission", Sound, "", inAFile(func(*Submission) {})},
+	{"submission", Sound, "", inAFile(func(s *Submission) {
+		s.Deposit, s.Summary, s.Metadata = "10ulark", strings.Repeat("x", 10200), "ipfs://plan"
+	})},
+	{"submission", Problem, "no title", inAFile(func(s *Submission) { s.Title = "" })},
+	{"submission", Problem, "summary has 10201 bytes", inAFile(func(s *Submission) { s.Summary = strings.Repeat("x", 10201) })},
+	{"submission", Problem, "another title", inAFile(func(s *Submission) { s.Metadata = `{"title": "Other"}` })},
+	{"submission", Problem, "is less than", inAFile(func(s *Submission) { s.Deposit = "" })},
+	{"submission", Problem, "is less than", inAFile(func(s *Submission) { s.Deposit, s.Expedited = "10ulark", true })},
+	{"submission", Problem, "a coin that", inAFile(func(s *Submission) { s.Deposit = "1000uother" })},
+	{"submission", Problem, "not an amount", inAFile(func(s *Submission) { s.Deposit = "a lot" })},
 	{"proposal", Sound, "", drafted},
 	{"proposal", Problem, "authority", func(f *Facts) { drafted(f); f.Draft.Authority = "me" }},
 	{"proposal", Problem, "none is pending", func(f *Facts) { drafted(f); f.Draft.Cancels = true }},

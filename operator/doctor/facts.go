@@ -3,6 +3,8 @@ package doctor
 import (
 	"time"
 
+	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
+
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
@@ -19,6 +21,7 @@ type Facts struct {
 	// Subject is the plan in question: a draft, or else the latest that was not cancelled. It may be nil.
 	Subject *overview.Plan
 	Draft   *Draft
+	Gov     gov.Params // if the draft is still to be submitted
 
 	Unbonding      time.Duration
 	EvidenceWindow time.Duration            // as it will be, if the draft changes it
@@ -38,6 +41,7 @@ type Facts struct {
 // A Draft is a proposal that has not been put to the vote.
 type Draft struct {
 	Plan           *overview.Plan
+	Submission     *Submission // nil once governance has taken it
 	Authority      string
 	Cancels        bool                              // it first cancels the plan that is pending
 	EvidenceWindow time.Duration                     // that it sets before the plan; zero if none

@@ -14,6 +14,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/internal/textfile"
 	"example.org/changeover/internal/volume"
 	"example.org/changeover/operator/dashboard/gather"
 )
@@ -41,7 +42,7 @@ func ReadHome(dir string) (*Home, error) {
 		into any
 	}{{"config.toml", &comet}, {"app.toml", &app}} {
 		path := filepath.Join(dir, "config", file.name)
-		text, err := os.ReadFile(path)
+		text, err := textfile.Read(path)
 		if err != nil {
 			return nil, fmt.Errorf("%w: name the folder that the node is given as its --home", err)
 		}

@@ -43,7 +43,10 @@ func (f *Facts) listed() overview.Set {
 }
 
 func published(f *Facts, found *findings) {
-	const remedy = "Do not vote for it until the team has said why. A listing may have changed since the plan was drafted."
+	remedy := "Ask the team why. A listing may have changed since the plan was drafted."
+	if f.Draft != nil {
+		remedy = "Do not vote for it until the team has said why. A listing may have changed since the plan was drafted."
+	}
 	switch {
 	case f.Published == nil:
 		found.add(Skipped, "No roster was given, so nothing shows that these keys are their validators'.").mend("Add --list, with the roster that the team has published.")
@@ -58,14 +61,14 @@ func published(f *Facts, found *findings) {
 	}
 	for _, planned := range f.Subject.List.Validators {
 		if theirs, known := unplanned[planned.Member().Address]; !known {
-			found.add(Problem, "The plan gives %q a key that is in no listing of the roster.", f.nameOf(planned)).mend(remedy)
+			found.add(Problem, "The plan gives %q a key that is in no listing of the roster.", f.nameOf(planned)).mend("%s", remedy)
 		} else if ours := particulars(planned); ours != particulars(theirs) {
-			found.add(Problem, "The plan has %s, where the roster has %s.", ours, particulars(theirs)).mend(remedy)
+			found.add(Problem, "The plan has %s, where the roster has %s.", ours, particulars(theirs)).mend("%s", remedy)
 		}
 		delete(unplanned, planned.Member().Address)
 	}
 	for _, address := range slices.SortedFunc(maps.Keys(unplanned), handoff.Address.Compare) {
-		found.add(Problem, "The plan leaves out the key that %q has published.", unplanned[address].Name).mend(remedy)
+		found.add(Problem, "The plan leaves out the key that %q has published.", unplanned[address].Name).mend("%s", remedy)
 	}
 }
 
@@ -107,7 +110,7 @@ func listSpread(f *Facts, found *findings) {
 		seen[payeeOf(v)] = true
 		together := f.listedWhere(func(other types.ListedValidator) bool { return payeeOf(other) == payeeOf(v) })
 		if len(together.Validators) > 1 && set.Total-together.Total < set.Quorum {
-			found.add(Warning, "These have one payee, and so perhaps one operator, who could stall the chain: %s.", named(set, together.Validators)).mend(remedy)
+			found.add(Warning, "These have one payee, and so perhaps one operator, who could stall the chain: %s.", named(set, together.Validators)).mend("%s", remedy)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -19,16 +20,14 @@ import (
 
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
+	"example.org/changeover/operator/doctor"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
 // proposal is the file that `tx gov submit-proposal` takes.
 type proposal struct {
-	Title    string            `json:"title"`
-	Summary  string            `json:"summary"`
-	Metadata string            `json:"metadata"`
-	Deposit  string            `json:"deposit"`
+	doctor.Submission
 	Messages []json.RawMessage `json:"messages"`
 }
 
@@ -88,7 +87,10 @@ func validate(msg *types.MsgPlan) error {
 	if prefix, _, err := bech32.DecodeAndConvert(msg.Authority); err == nil {
 		sdk.GetConfig().SetBech32PrefixForAccount(prefix, prefix+sdk.PrefixPublic)
 	}
-	return msg.ValidateBasic()
+	if err := msg.ValidateBasic(); err != nil {
+		return errors.New(err.Error()) // or the SDK would print the path of its own source
+	}
+	return nil
 }
 
 func summarise(chain, to string, plan types.Plan) string {
@@ -138,7 +140,7 @@ func write(ctx context.Context, network gather.Network, title, summary string, m
 	if err != nil {
 		return nil, err
 	}
-	file := proposal{Title: title, Summary: summary, Deposit: sdk.Coins(params.Params.GetMinDeposit()).String()}
+	file := proposal{Submission: doctor.Submission{Title: title, Summary: summary, Deposit: sdk.Coins(params.Params.GetMinDeposit()).String()}}
 	for _, msg := range msgs {
 		text, err := messageCodec().MarshalInterfaceJSON(msg)
 		if err != nil {

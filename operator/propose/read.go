@@ -32,7 +32,11 @@ func Read(text []byte) (*doctor.Draft, error) {
 		}
 		msgs = append(msgs, msg)
 	}
-	return draftOf(msgs)
+	draft, err := draftOf(msgs)
+	if err == nil {
+		draft.Submission = &file.Submission
+	}
+	return draft, err
 }
 
 // Fetch is Read for a proposal that has been submitted, and is yet to be decided.

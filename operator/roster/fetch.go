@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"example.org/changeover/internal/textfile"
 )
 
 const (
@@ -87,5 +89,5 @@ func readAll(ctx context.Context, location string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(http.MaxBytesReader(nil, file, maxRosterBytes))
+	return io.ReadAll(textfile.Decode(http.MaxBytesReader(nil, file, maxRosterBytes)))
 }

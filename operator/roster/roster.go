@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -59,6 +60,8 @@ func Read(ctx context.Context, location, chain string) (Roster, error) {
 	return r, nil
 }
 
+var comment = regexp.MustCompile(`(^|\s)#.*`)
+
 func readLines(ctx context.Context, location string) (r Roster, _ error) {
 	if files, isFolder := listingsIn(location); isFolder {
 		for _, file := range files {
@@ -71,15 +74,17 @@ func readLines(ctx context.Context, location string) (r Roster, _ error) {
 		return nil, err
 	}
 	for i, line := range strings.Split(string(text), "\n") {
-		words := strings.Fields(line)
-		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
+		line = strings.TrimSpace(comment.ReplaceAllString(line, ""))
+		if line == "" {
 			continue
 		}
-		power, err := strconv.ParseInt(words[0], 10, 64)
-		if len(words) != 2 || err != nil || power <= 0 {
-			return nil, fmt.Errorf("%s, line %d: it is not a positive power followed by a file or URL", location, i+1)
+		number := strings.Fields(line)[0]
+		name := strings.TrimSpace(line[len(number):])
+		power, err := strconv.ParseInt(number, 10, 64)
+		if name == "" || err != nil || power <= 0 {
+			return nil, fmt.Errorf("%s, line %d: %q is not a positive power followed by a file or URL", location, i+1, line)
 		}
-		from, err := resolve(location, words[1])
+		from, err := resolve(location, name)
 		if err != nil {
 			return nil, fmt.Errorf("%s, line %d: %w", location, i+1, err)
 		}
@@ -98,11 +103,14 @@ func (m *Member) fetch(ctx context.Context, chain string) error {
 	return err
 }
 
+// joiners are invisible between most letters.
+var joiners = strings.NewReplacer("\u200c", "", "\u200d", "")
+
 // checkDistinct refuses a key that is there twice, which would halt CometBFT, and a name, which would mislead voters.
 func (r Roster) checkDistinct() (twice error) {
 	first := map[string]string{}
 	for _, m := range r {
-		for _, own := range [][2]string{{"key", m.Key.String()}, {"name", strings.ToLower(overview.Plain(m.Name))}} {
+		for _, own := range [][2]string{{"key", m.Key.String()}, {"name", strings.ToLower(overview.Plain(joiners.Replace(m.Name)))}} {
 			what, value := own[0], own[0]+own[1]
 			if other, taken := first[value]; taken {
 				twice = errors.Join(twice, fmt.Errorf("%s: it has the same %s as %s", overview.Plain(m.From), what, overview.Plain(other)))

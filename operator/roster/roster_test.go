@@ -31,7 +31,7 @@ func site(t *testing.T) (dir, url string) {
 		"good/alder.json": {"a", listing.Listing{Chain: chain, Name: "Alder", Peer: peer}},
 		"good/birch.json": {"b", listing.Listing{Chain: chain, Name: "Birch"}},
 		"same-key.json":   {"a", listing.Listing{Chain: chain, Name: "Cedar"}},
-		"same-name.json":  {"c", listing.Listing{Chain: chain, Name: "ALDER"}},
+		"same-name.json":  {"c", listing.Listing{Chain: chain, Name: "AL\u200dDER"}},
 		"foreign.json":    {"d", listing.Listing{Chain: "sorrel-1", Name: "Damson"}},
 	} {
 		require.NoError(t, c.Sign(listing.LocalKey{PrivKey: ed25519.GenPrivKeyFromSecret([]byte(c.key))}, 1, time.Now()))
@@ -55,7 +55,7 @@ func write(t *testing.T, dir, lines string) string {
 
 func TestARosterIsAFileAURLOrAFolder(t *testing.T) {
 	dir, url := site(t)
-	file := write(t, dir, "# power  listing\n\n3 good/alder.json\r\n  5\t"+url+"/good/birch.json\n")
+	file := write(t, dir, "\ufeff# power  listing\n\n3 good/alder.json # the oldest\r\n  5\t"+url+"/good/birch.json\n")
 	for location, powers := range map[string][]int64{file: {3, 5}, url + "/roster.txt": {3, 5}, filepath.Join(dir, "good"): {1, 1}} {
 		r, err := Read(t.Context(), location, chain)
 		require.NoError(t, err)
@@ -79,8 +79,8 @@ func TestARosterWithABadListingIsRefused(t *testing.T) {
 		"1 http://birch.example/b.json":   "only https",
 		"1 " + dir + "/good/birch.json":   "status 404", // and not this machine's file
 		"1 file:" + dir + "/foreign.json": "is not a URL",
-		"0 good/birch.json":               "line 2: it is not a positive power",
-		"good/birch.json":                 "line 2: it is not a positive power",
+		"0 good/birch.json":               `line 2: "0 good/birch.json" is not a positive power`,
+		"good/birch.json":                 `line 2: "good/birch.json" is not a positive power`,
 	} {
 		write(t, dir, "1 good/alder.json\n"+line)
 		_, err := Read(t.Context(), url+"/roster.txt", chain)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	autocliv1 "cosmossdk.io/api/cosmos/autocli/v1"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
@@ -18,6 +17,7 @@ import (
 	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/textfile"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -65,7 +65,7 @@ const planAdvice = `name a file such as {"source": {"@type": "/changeover.v1.Sta
 	"or give what `changeover propose plan` drafts to `tx gov submit-proposal`"
 
 func readPlan(clientCtx client.Context, args []string) (sdk.Msg, error) {
-	text, err := os.ReadFile(args[0])
+	text, err := textfile.Read(args[0])
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", err, planAdvice)
 	}

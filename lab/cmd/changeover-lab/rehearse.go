@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/textfile"
 	"example.org/changeover/lab/rehearsal"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/scenario"
@@ -84,7 +85,7 @@ func readHosts(path, self string) ([]layout.Host, error) {
 		return nil, nil
 	}
 	var hosts []layout.Host
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err == nil {
 		hosts, err = layout.ParseHosts(string(text))
 	}

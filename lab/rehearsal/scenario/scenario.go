@@ -7,11 +7,12 @@ package scenario
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/internal/textfile"
 )
 
 // Scenario is one rehearsal: a network, its load, and what goes wrong.
@@ -211,7 +212,7 @@ const (
 
 // Read parses the scenario in a file, with the settings that [Parse] takes.
 func Read(path string, settings ...string) (Scenario, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return Scenario{}, err
 	}

@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/textfile"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/doctor"
 	"example.org/changeover/operator/propose"
@@ -163,7 +163,7 @@ With --list, the plan must have exactly the roster's validators, as each has pub
 func findDraft(ctx context.Context, where *networkFlags, fileOrID string) (target doctor.Target, err error) {
 	id, notID := strconv.ParseUint(fileOrID, 10, 64)
 	if notID != nil {
-		text, err := os.ReadFile(fileOrID)
+		text, err := textfile.Read(fileOrID)
 		if err != nil {
 			return target, fmt.Errorf("%w: name a file that `changeover propose plan` wrote", err)
 		}
