@@ -430,11 +430,11 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V27. A round trip from before a delay excused it](bug-V27-an-old-round-trip.md)
 - [V28. A standard node that lacked old blocks never said that a payment had failed for its fee](bug-V28-a-failure-called-a-repeat.md)
 - [V29. At a software upgrade, a standard validator took nothing from a node that was still halted](bug-V29-yeses-lost-at-an-upgrade.md)
-- [V30. A standard node that was stopped below the height at which its peers started lost its yeses (open)](bug-V30-stopped-below-its-peers-start.md)
+- [V30. A standard node that was stopped below the height at which its peers started lost its yeses](bug-V30-stopped-below-its-peers-start.md)
 - [V31. A node that had halted for an upgrade refused a search by hash over REST and gRPC](bug-V31-a-search-of-a-halted-node.md)
 - [V32. On stock IAVL, a prefix was read from the latest state, whatever height was named](bug-V32-a-prefix-at-a-height.md)
 - [V33. V24 was still there by gRPC and REST](bug-V33-absent-by-grpc.md)
-- [V34. A payment that one node refuses can take effect from another that had accepted it (open)](bug-V34-refused-and-held-elsewhere.md)
+- [V34. A payment that one node refuses can take effect from another that had accepted it](bug-V34-refused-and-held-elsewhere.md)
 - [V35. On stock IAVL, a node that had joined could call a key absent below its snapshot](bug-V35-absent-below-a-snapshot.md)
 - [V36. With IAVL's index on, a query of one height could get the next block's values](bug-V36-the-next-blocks-values.md)
 - [V39. On stock IAVL, a list was cut short if its height was pruned meanwhile](bug-V39-a-list-cut-short.md)
@@ -447,9 +447,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V44. Bytes that had been saved were called too large once the limit had fallen](bug-V44-saved-and-called-too-large.md)
 - [V45. `block_search` counted blocks that were pruned, and left their places empty](bug-V45-pruned-blocks-were-counted.md)
 - [V47. On stock IAVL, a node that had joined answered for one older height from a part of its tree](bug-V47-a-part-for-the-whole.md)
-- [V46. One late block ended a stopping node's handing on, and a stall still does (open)](bug-V46-one-late-block.md)
+- [V46. One late block ended a stopping node's handing on, and a stall still does](bug-V46-one-late-block.md)
 - [V51. On a standard node, `check_tx` used up the sequence](bug-V51-a-question-used-the-sequence.md)
-- [V52. One lying RPC server had a node drop its yeses, and can where no other speaks (open)](bug-V52-a-liar-struck-out-yeses.md)
+- [V52. One lying RPC server had a node drop its yeses, and can where no other speaks](bug-V52-a-liar-struck-out-yeses.md)
 - [V48. Bytes that had been saved were told that the mempool is full](bug-V48-saved-and-told-full.md)
 - [V49. A node reported a payment's failure while it held it for another block](bug-V49-failed-and-still-waiting.md)
 - [V50. `block_search` counted a block that was pruned as the page was read](bug-V50-pruned-under-the-page.md)
@@ -476,7 +476,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F21. A standard node that restarted itself lost the payments that it had accepted](bug-F21-lost-in-a-restart.md)
 - [F22. A stranger's copy of a multisig's payment got the original a final code](bug-F22-a-multisigs-copy.md)
 - [F23. A copy could burn a payment's fee](bug-F23-a-copy-takes-its-place.md)
-- [F24. A fast node that skipped blocks dropped what it had kept (open)](bug-F24-kept-and-skipped.md)
+- [F24. A fast node that skipped blocks dropped what it had kept](bug-F24-kept-and-skipped.md)
 - [F25. A fast node called for an upgrade before it had voted for that block](bug-F25-an-upgrade-called-too-soon.md)
 - [F26. A block of payments with two signers made a fast node drop valid ones](bug-F26-two-signers.md)
 - [F27. Over a websocket a fast node took one transaction a block](bug-F27-one-payment-a-block.md)

@@ -1,4 +1,4 @@
-# F24. A fast node that skipped blocks dropped what it had kept (open)
+# F24. A fast node that skipped blocks dropped what it had kept
 
 **How it showed.** Found by an internal tester of [F8's fix](bug-F8-stale-log.md). A payment was answered "it is kept here and may still take effect". The node stopped, came back far behind, applied changesets, and never offered the payment again. It had had no yes.
 

@@ -46,8 +46,8 @@ It brought the slowest payment from 108 s to between 52 and 73 s. One run in thr
 **The fixes.**
 
 - Only a success now shows a relayer that the chain is quick, and a full mempool shows that it is slow.
-- A proposer fills the room that a large transaction leaves with later ones of other signers ([`topup.go`](../node/topup.go)).
-- What the mempool holds already takes no turn in a batch, and after a transaction that is admitted the next keeps the place, for longer the longer the batch ([`batches.go`](../node/batches.go)).
+- A proposer fills the room that a large transaction leaves with later ones of other signers (`topup.go`).
+- What the mempool holds already takes no turn in a batch, and after a transaction that is admitted the next keeps the place, for longer the longer the batch (`batches.go`).
   A refusal ends that, and so do 100 ms. Nothing is remembered, nobody waits for room, and none is kept for anybody, so the causes of F18 to F20 are not back.
 
 | Every run, on 5 cores, with the outside checker | Slowest, in seconds | Whose | In perfect order |

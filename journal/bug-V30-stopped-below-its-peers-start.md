@@ -1,4 +1,4 @@
-# V30. A standard node that was stopped below the height at which its peers started lost its yeses (open)
+# V30. A standard node that was stopped below the height at which its peers started lost its yeses
 
 Found by an internal tester of the index and the mempools, with [V29](bug-V29-yeses-lost-at-an-upgrade.md).
 

@@ -1,4 +1,4 @@
-# V34. A payment that one node refuses can take effect from another that had accepted it (open)
+# V34. A payment that one node refuses can take effect from another that had accepted it
 
 **How it shows.** Found by an internal tester of [V30](bug-V30-stopped-below-its-peers-start.md)'s fix. A node says yes to two payments of one account, and is stopped or paused. The wallet sends both to another node.
 The first empties the account, so the second gets code 5. The account is topped up, the first node comes back, and the second payment is saved. Promise 1.11 forbids that.

@@ -1,4 +1,4 @@
-# V46. One late block ended a stopping node's handing on, and a stall still does (open)
+# V46. One late block ended a stopping node's handing on, and a stall still does
 
 Found by [a check of the promises from outside](internal-review-18.md). It broke D19, 4.2 and 5.4.
 

@@ -1,4 +1,4 @@
-# V52. One lying RPC server had a node drop its yeses, and can where no other speaks (open)
+# V52. One lying RPC server had a node drop its yeses, and can where no other speaks
 
 Found by an internal tester of lying servers.
 

@@ -27,7 +27,7 @@ func (f *follower) openAPI(app servertypes.Application) (*api.API, client.Contex
 			unverified.RefuseGenesis(routes.Stock)
 		}
 		if f.parts.Routes != nil {
-			f.parts.Routes(f.host(), routes)
+			f.parts.Routes(routes, f.env)
 		}
 	}})
 	self, err := f.rpc.Client()
@@ -44,20 +44,20 @@ func (f *follower) openAPI(app servertypes.Application) (*api.API, client.Contex
 // plugInLocks has clients' queries take the application's locks.
 func (f *follower) plugInLocks(a *api.API) {
 	a.Extend(api.Extension{Env: func(env *rpccore.Environment) {
-		env.ProxyAppQuery = queryInTurn{env.ProxyAppQuery, f.parts.QueryTurn}
+		env.ProxyAppQuery = queryInTurn{env.ProxyAppQuery, f.mempool.QueryTurn}
 	}})
-	if f.shared == nil {
+	if f.mempool.Services == nil {
 		return
 	}
 	api.Intercept(a, api.Simulate, func(ctx context.Context, request *txtypes.SimulateRequest, next func(context.Context) (*txtypes.SimulateResponse, error)) (*txtypes.SimulateResponse, error) {
 		if !api.OverABCI(ctx) {
-			defer f.shared.Simulation(request.TxBytes)()
+			defer f.mempool.Services.Simulation(request.TxBytes)()
 		}
 		return next(ctx)
 	})
 	api.Intercept(a, api.ABCIQuery, func(ctx context.Context, request *cmtservice.ABCIQueryRequest, next func(context.Context) (*cmtservice.ABCIQueryResponse, error)) (*cmtservice.ABCIQueryResponse, error) {
 		if !api.OverABCI(ctx) {
-			defer f.shared.DirectQuery(request.Path, request.Data)()
+			defer f.mempool.Services.DirectQuery(request.Path, request.Data)()
 		}
 		return next(ctx)
 	})

@@ -83,7 +83,6 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 	n := newNode(h, newApp, options)
 	SyncConfig(h.Comet.RootDir)
 	n.Log.Info("Starting", "changeover_version", version.Number)
-	defer n.carryMempool(true) // what no block has taken while the node handed it on
 	ended := make(chan error, 1)
 	go func() { ended <- n.run(ctx) }()
 
@@ -95,11 +94,10 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 	case err := <-n.Recovery.Quits():
 		return err
 	case <-signalled.Done():
-		n.carryMempool(true) // a supervisor may kill the node while it hands on
 		n.awaitStop(ended)
 	case reason := <-n.Recovery.Restarts():
 		n.Log.Info("Restarting", "reason", reason)
-		if n.carryMempool(false); signalled.Err() == nil {
+		if signalled.Err() == nil {
 			return recovery.ReplaceProcess()
 		}
 	}

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -47,10 +49,10 @@ func TestAStandardNodeDropsARelayWhosePacketHasExpired(t *testing.T) {
 		}
 		packets++
 		packet := channeltypes.NewPacket(data, packets, port, "channel-0", port, "channel-1", deadline, 0)
-		res, err := entry.BroadcastTxSync(t.Context(), larkspurtest.Tx(t, people, relayer, 0, channeltypes.NewMsgRecvPacket(packet, proof, at, signer)))
-		return err == nil && res.Code == 0
+		err := entry.hasten(larkspurtest.Tx(t, people, relayer, 0, channeltypes.NewMsgRecvPacket(packet, proof, at, signer)))
+		return strings.Contains(fmt.Sprint(err), "may still take effect")
 	})
-	entry.submit(larkspurtest.Payment(t, people, relayer, 0, 1))
+	entry.leave(larkspurtest.Payment(t, people, relayer, 0, 1))
 	entry.await("drop both", func() bool {
 		held, err := entry.NumUnconfirmedTxs(t.Context())
 		return err == nil && held.Total == 0

@@ -218,7 +218,7 @@ func TestWhatANodeKeptInAStallOutlivesItAndItsPeerTogether(t *testing.T) {
 	_, err := entry.BroadcastTxSync(t.Context(), tx)
 	require.ErrorContains(t, err, "may still take effect")
 	entry.await("write its log", func() bool {
-		log, _ := os.ReadFile(entry.path("data", "pending-txs"))
+		log, _ := os.ReadFile(entry.path("data", "accepted-txs"))
 		return bytes.Contains(log, tx)
 	})
 	entry.kill()

@@ -2,16 +2,13 @@ package node
 
 import (
 	"context"
-	"errors"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/history"
-	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/txindex"
-	"example.org/changeover/x/changeover/types"
 )
 
 // indexes is false if the operator has turned the index off, or keeps it in a database that the node cannot search.
@@ -23,7 +20,7 @@ func (f *follower) openIndex() (err error) {
 		f.index, err = f.parts.Index(txindex.Chain{Blocks: f.env.BlockStore, States: f.env.StateStore, Executed: func() int64 { return f.tip.Last().Height }})
 	}
 	*f.finder = txindex.Finder{
-		Index: f.index, Tip: f.tip, Blocks: f.env.BlockStore, InitialHeight: f.Genesis.InitialHeight, Mempool: doubts{f.mempool, f}, Waiters: f.waiters,
+		Index: f.index, Tip: f.tip, Blocks: f.env.BlockStore, InitialHeight: f.Genesis.InitialHeight, Mempool: doubts{f}, Waiters: f.waiters,
 	}
 	return err
 }
@@ -40,30 +37,12 @@ func (f *follower) dropFormerData(ctx context.Context) {
 	f.shelf.Run(ctx, f.tip, f.cmt.BlockStore(), f.app.Store, func() bool { return f.stage() == nodestatus.Ready })
 }
 
-var errNoIndex = errors.New("the node keeps no index, or that is behind")
+// doubts is [txindex.Mempool]. The front end is opened after the index, which it searches.
+type doubts struct{ f *follower }
 
-// searchUnlessBehind is [seam.Host.Search]. Its caller holds up the mempool, and a fast node's index would wait to catch up.
-func (f *follower) searchUnlessBehind(ctx context.Context, hash []byte) (*abci.TxResult, txindex.Span, error) {
-	if height := f.tip.Last().Height; f.index == nil || f.index.Last() < height-1 {
-		return nil, txindex.Span{}, errNoIndex
-	}
-	return f.index.Tx(ctx, hash)
-}
+func (d doubts) Restored() bool                   { return d.f.front.Restored() }
+func (d doubts) ValidAt(key cmttypes.TxKey) int64 { return d.f.front.ValidAt(key) }
 
-// doubts is [txindex.Mempool].
-type doubts struct {
-	seam.Mempool
-	f *follower
-}
-
-func (d doubts) Doubt(failed *abci.TxResult, behind bool, first int64) error {
-	switch tx := cmttypes.Tx(failed.Tx); {
-	case behind || !d.Restored():
-		return errMayHaveRunSince(tx, failed.Height)
-	case d.MayRun(tx.Key()) && !types.IsHeartbeatTx(tx): // whose failures a standard node does not note
-		return errWaitsAgain(tx, failed.Height)
-	case first > 1 && d.f.mayHaveRun(tx):
-		return errPerhapsARepeat(tx.Hash(), failed.Height, first)
-	}
-	return nil
+func (d doubts) Doubt(failed *abci.TxResult, _ bool, first int64) error {
+	return d.f.front.Doubt(failed, first)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	jsonrpc "github.com/cometbft/cometbft/rpc/jsonrpc/client"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/stretchr/testify/require"
@@ -272,10 +273,20 @@ func (p *process) submit(tx cmttypes.Tx) {
 func (p *process) leave(tx cmttypes.Tx) {
 	p.t.Helper()
 	p.await("take a payment", func() bool {
-		_, err := p.BroadcastTxAsync(p.t.Context(), tx)
-		waiting, _ := p.UnconfirmedTxs(p.t.Context(), new(100))
-		return err != nil && strings.Contains(err.Error(), mempool.ErrTxInCache.Error()) || waiting != nil && cmttypes.Txs(waiting.Txs).Index(tx) >= 0
+		err := p.hasten(tx)
+		return err == nil || strings.Contains(err.Error(), mempool.ErrTxInCache.Error())
 	})
+}
+
+// hasten broadcasts as a courier does, which waits for no block. It returns a code as an error.
+func (p *process) hasten(tx cmttypes.Tx) error {
+	client, err := jsonrpc.New("http://" + p.rpc)
+	require.NoError(p.t, err)
+	var res coretypes.ResultBroadcastTx
+	if _, err = client.Call(p.t.Context(), "broadcast_tx_sync", map[string]any{"tx": tx, "hasty": true}, &res); err == nil && res.Code != 0 {
+		err = fmt.Errorf("code %d: %s", res.Code, res.Log)
+	}
+	return err
 }
 
 // awaitSaved returns the height at which the node says that tx succeeded.

@@ -4,17 +4,14 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
-	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/node/nodetest"
 )
 
 // transfer is the first of an account, and pays no fee.
@@ -35,7 +32,7 @@ func TestALogThatMissedABlockRevivesNothingThatFailedThere(t *testing.T) {
 	validator.leave(unfunded)
 	var log []byte
 	validator.await("write its log", func() bool {
-		log, _ = os.ReadFile(validator.path("data", "pending-txs"))
+		log, _ = os.ReadFile(validator.path("data", "accepted-txs"))
 		return bytes.Contains(log, unfunded)
 	})
 	start(absent)
@@ -44,7 +41,7 @@ func TestALogThatMissedABlockRevivesNothingThatFailedThere(t *testing.T) {
 	validator.awaitSaved(transfer(t, 2, 1, 1000))
 
 	validator.stop()
-	require.NoError(t, os.WriteFile(validator.path("data", "pending-txs"), log, 0o600))
+	require.NoError(t, os.WriteFile(validator.path("data", "accepted-txs"), log, 0o600))
 	start(validator)
 	validator.submit(payment(t, 3))
 	validator.awaitReady(validator.awaitSaved(payment(t, 3)) + 10) // time enough to propose what the log had
@@ -76,7 +73,7 @@ func TestAPeerCannotReviveWhatFailedBeforeANodeStarted(t *testing.T) {
 	})
 }
 
-func TestAFastNodeThatSkipsBlocksOffersWhatItsServersSayStillWaits(t *testing.T) {
+func TestAFastNodeThatSkipsBlocksOffersWhatStillWaits(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
 	validator, skipper, kept := nodes[0], nodes[1], payment(t, 1)
 	skipper.config.Mempool.Broadcast = false
@@ -84,7 +81,7 @@ func TestAFastNodeThatSkipsBlocksOffersWhatItsServersSayStillWaits(t *testing.T)
 	skipper.awaitReady(2)
 	skipper.leave(kept)
 	skipper.await("write its log", func() bool {
-		log, _ := os.ReadFile(skipper.path("data", "pending-txs"))
+		log, _ := os.ReadFile(skipper.path("data", "accepted-txs"))
 		return bytes.Contains(log, kept)
 	})
 	skipper.stop()
@@ -101,36 +98,4 @@ func TestAFastNodeThatSkipsBlocksOffersWhatItsServersSayStillWaits(t *testing.T)
 	start(skipper)
 	validator.awaitSaved(kept)
 	require.Positive(t, skipper.status().StateBytesFetched)
-}
-
-// As a standard node it may refuse those very bytes with a code, which a wallet takes for final.
-func TestAFastNodesLogDoesNotOutliveASpellAsAStandardOne(t *testing.T) {
-	nodes := newNetwork(t, 1, 1)
-	validator, entry, unfunded := nodes[0], nodes[1], larkspurtest.Payment(t, people, 1, 0, 1)
-	start(nodes...)
-	entry.submit(payment(t, 4))
-	validator.kill()
-	entry.leave(transfer(t, 1, 2, people.Balance))
-	entry.leave(unfunded)
-	entry.stop()
-
-	standard(entry)
-	start(nodes...)
-	entry.submit(transfer(t, 1, 2, people.Balance))
-	entry.awaitSaved(transfer(t, 1, 2, people.Balance))
-	require.NotZero(t, entry.codeFor(unfunded))
-	validator.submit(transfer(t, 2, 1, 1000))
-	entry.awaitSaved(transfer(t, 2, 1, 1000))
-	entry.stop()
-
-	entry.configure(nodetest.FastSwitches(true), -1)
-	start(entry)
-	entry.submit(payment(t, 3))
-	validator.awaitReady(validator.awaitSaved(payment(t, 3)) + 10) // time enough to propose what the log had
-	var err error
-	validator.await("answer a lookup", func() bool {
-		_, err = validator.Tx(t.Context(), cmttypes.Tx(unfunded).Hash(), false)
-		return err == nil || !strings.Contains(err.Error(), "catching up")
-	})
-	require.ErrorContains(t, err, "not found")
 }

@@ -62,11 +62,9 @@ func (f *follower) actOnValidatorStatus(ctx context.Context, validator heartbeat
 		return err
 	}
 	// Even a node that is behind: it may find itself at the tip with no further block, in a stall.
-	if f.custodian != nil {
-		f.custodian.Follow(validatorStatus)
-	}
+	f.mempool.Follow(validatorStatus)
 	if f.tip.Now().Standing >= tip.Following || f.claimsReady() {
-		f.noteRelease(validatorStatus.MayLeave)
+		f.noteRelease(validatorStatus)
 	}
 	obstacle := f.unfit()
 	if obstacle == nil || f.claimsReady() {
@@ -77,8 +75,8 @@ func (f *follower) actOnValidatorStatus(ctx context.Context, validator heartbeat
 	return err
 }
 
-func (f *follower) noteRelease(released bool) {
-	mayLeave := f.mempool.Drained(released)
+func (f *follower) noteRelease(validatorStatus types.QueryValidatorStatusResponse) {
+	mayLeave := f.drained(validatorStatus)
 	if was := f.mayLeave.Swap(mayLeave); mayLeave && !was {
 		f.Log.Info("This validator may leave: the new set has committed a block, and what this node had accepted by then is saved",
 			"height", f.tip.Last().Height)

@@ -175,7 +175,7 @@ func TestFastValidatorsThatDisagreeDoNotRunThroughRounds(t *testing.T) {
 	}
 	start(nodes...)
 	nodes[0].awaitReady(2)
-	_, _ = nodes[0].BroadcastTxAsync(t.Context(), payment(t, 1)) // whose error only says that it is kept
+	_ = nodes[0].hasten(payment(t, 1)) // whose error only says that it is kept
 	round := func() int {
 		state, err := nodes[0].ConsensusState(t.Context())
 		require.NoError(t, err)

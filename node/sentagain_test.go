@@ -12,6 +12,7 @@ import (
 	"github.com/cometbft/cometbft/mempool"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/cosmos-sdk/client"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
@@ -90,7 +91,6 @@ func TestBytesThatWereSavedAreNotCalledTooLargeOnceTheLimitHasFallen(t *testing.
 	})
 }
 
-// The SDK's client makes a code of those words too.
 func TestBytesThatWereSavedAreNotToldThatTheMempoolIsFull(t *testing.T) {
 	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
 		validator, saved := nodes[0], payment(t, 1)
@@ -103,16 +103,17 @@ func TestBytesThatWereSavedAreNotToldThatTheMempoolIsFull(t *testing.T) {
 		validator.leave(payment(t, 2))
 		validator.await("refuse other bytes", func() bool {
 			_, err := validator.BroadcastTxAsync(t.Context(), payment(t, 3))
-			return err != nil && strings.Contains(err.Error(), "mempool is full")
+			require.Nil(t, client.CheckCometError(err, payment(t, 3)), "the SDK's client would make a code of it")
+			return err != nil && strings.Contains(err.Error(), "no room")
 		})
 		validator.await("answer", func() bool {
-			_, err := validator.BroadcastTxAsync(t.Context(), saved)
-			require.NotContains(t, fmt.Sprint(err), "mempool is full")
-			return strings.Contains(fmt.Sprint(err), mempool.ErrTxInCache.Error())
+			res, err := validator.BroadcastTxAsync(t.Context(), saved)
+			require.NotContains(t, fmt.Sprint(err), "no room")
+			return err == nil && res.Code == 0
 		})
 		validator.await("answer a batch", func() bool {
 			answers := validator.broadcastBatch(payment(t, 3), saved)
-			require.NotContains(t, string(answers[1]), "mempool is full")
+			require.NotContains(t, string(answers[1]), "no room")
 			return !strings.Contains(string(answers[1]), "catching up")
 		})
 	})
@@ -126,7 +127,7 @@ func TestANodeThatIsCutOffDoesNotSayThatItsMempoolIsFull(t *testing.T) {
 	other.config.Mempool.Size, other.config.Mempool.Broadcast = 1, false
 	start(validator, other)
 	other.awaitReady(2)
-	other.submit(payment(t, 1))
+	other.leave(payment(t, 1))
 	validator.kill()
 	other.await("know that it is cut off", func() bool {
 		_, err := other.ABCIQuery(t.Context(), "/cosmos.bank.v1beta1.Query/Params", nil)
@@ -134,7 +135,7 @@ func TestANodeThatIsCutOffDoesNotSayThatItsMempoolIsFull(t *testing.T) {
 	})
 	_, err := other.BroadcastTxSync(t.Context(), payment(t, 2))
 	require.ErrorContains(t, err, "catching up")
-	require.NotContains(t, err.Error(), "mempool is full")
+	require.Nil(t, client.CheckCometError(err, payment(t, 2)))
 	for _, answer := range other.broadcastBatch(payment(t, 2), payment(t, 3)) {
 		require.Contains(t, string(answer), "catching up")
 	}

@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cometbft/cometbft/privval"
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	jsonrpc "github.com/cometbft/cometbft/rpc/jsonrpc/client"
 	cmttypes "github.com/cometbft/cometbft/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
@@ -106,12 +108,12 @@ func TestAStandardNodeThatIsCutOffTakesAPaymentAndSendsItUntilItIsSaved(t *testi
 	validator.stop()
 	entry.await("find that it is alone", func() bool { return entry.status().Stage == "catching_up" })
 
-	res, err := entry.BroadcastTxSync(t.Context(), tx)
-	require.NoError(t, err)
-	require.Zero(t, res.Code)
-	_, err = entry.BroadcastTxSync(t.Context(), larkspurtest.Payment(t, people, 3, 0, 1))
+	answered, answer := asking(t, func() (*coretypes.ResultBroadcastTx, error) { return entry.BroadcastTxSync(context.Background(), tx) })
+	_, err := entry.BroadcastTxSync(t.Context(), larkspurtest.Payment(t, people, 3, 0, 1))
 	require.ErrorContains(t, err, "catching up", "the account's first payment may have been saved meanwhile")
+	require.False(t, answered(), "no other node has it")
 	start(validator)
+	require.Zero(t, answer().Code)
 	validator.awaitSaved(tx)
 }
 
@@ -120,7 +122,7 @@ func TestAStandardNodeListsAnAccountsPaymentsInOrder(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
 	entry := nodes[1]
 	standard(nodes...)
-	entry.config.Mempool.Broadcast, entry.config.RPC.Unsafe, entry.cores = false, true, 4
+	entry.config.Mempool.Broadcast, entry.cores = false, 4
 	start(nodes...)
 	entry.awaitReady(3)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -134,7 +136,7 @@ func TestAStandardNodeListsAnAccountsPaymentsInOrder(t *testing.T) {
 		for client := range clients {
 			sending.Go(func() {
 				for i := client; i < payments && ctx.Err() == nil; {
-					if res, err := entry.BroadcastTxSync(ctx, txs[i]); err == nil && res.Code == 0 {
+					if err := entry.hasten(txs[i]); strings.Contains(fmt.Sprint(err), "may still take effect") {
 						i += clients
 					}
 				}
@@ -145,7 +147,10 @@ func TestAStandardNodeListsAnAccountsPaymentsInOrder(t *testing.T) {
 		listed, err := entry.UnconfirmedTxs(t.Context(), new(payments))
 		require.NoError(t, err)
 		require.Equal(t, txs.Hash(), cmttypes.Txs(listed.Txs[:payments]).Hash())
-		require.NoError(t, entry.flushMempool())
+		entry.stop()
+		require.NoError(t, os.Remove(entry.path("data", "accepted-txs"))) // after a flush it would offer them again
+		start(entry)
+		entry.awaitReady(3)
 	}
 }
 

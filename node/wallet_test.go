@@ -76,7 +76,7 @@ func TestAWalletOnANodeThatIsCutOffWaitsAndIsToldNothingFalse(t *testing.T) {
 	searched, found := asking(t, func() (*coretypes.ResultTxSearch, error) { return entry.search(t.Context(), tx) })
 	entry.await("answer a payment that is ahead of its turn", ahead)
 	require.Contains(t, answer(), "catching up")
-	_, err := entry.BroadcastTxSync(t.Context(), cmttypes.Tx("nonsense"))
+	_, err := entry.BroadcastTxSync(t.Context(), larkspurtest.Tx(t, people, 3, 0, banktypes.NewMsgSend(people.Address(4), people.Address(0), sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, 1)))))
 	require.ErrorContains(t, err, "catching up", "its state may be old")
 	require.False(t, sent(), "it can say neither yes nor no")
 	require.False(t, searched(), "nor that the payment is in no block")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -65,17 +66,24 @@ func Attributes(event abci.Event) map[string]string {
 // to be at genesis, where all accounts sign with the number 0. That is the endpoint's trouble, and not the chain's "no".
 const noBlockYet = "please verify account number (0)"
 
+// refusedForNow is how a node of ours that is at the tip passes on the application's refusal of bytes that may be valid later.
+var refusedForNow = regexp.MustCompile(`(?s)this node has not kept the transaction, which the application refuses for now \((\S*) (\d+)\): (.*)`)
+
 // Broadcast hands a signed transaction to a mempool. It is no error if the node already has it.
 func (c *Chain) Broadcast(ctx context.Context, tx []byte) error {
 	refusal, err := callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (*Refusal, error) {
-		// A fast node would wait for the block, and hold up the account's next transaction. Other nodes ignore "hasty".
+		// A node of ours may wait for the block, and hold up the account's next transaction. Stock nodes ignore "hasty".
 		var result coretypes.ResultBroadcastTx
 		_, err := e.plain.Call(ctx, "broadcast_tx_sync", map[string]any{"tx": cmttypes.Tx(tx), "hasty": true}, &result)
 		switch {
 		case err != nil && strings.Contains(err.Error(), mempool.ErrTxInCache.Error()):
 			return nil, nil
-		case err != nil && sequenceMismatch.MatchString(err.Error()): // a fast node gives no code for one that is too high
+		case err != nil && sequenceMismatch.MatchString(err.Error()): // a node of ours gives a code only once another transaction has used it
 			return &Refusal{sdkerrors.ErrWrongSequence.Codespace(), sdkerrors.ErrWrongSequence.ABCICode(), err.Error()}, nil
+		case err != nil && refusedForNow.MatchString(err.Error()):
+			said := refusedForNow.FindStringSubmatch(err.Error())
+			code, _ := strconv.ParseUint(said[2], 10, 32)
+			return &Refusal{said[1], uint32(code), said[3]}, nil
 		case err != nil:
 			return nil, err
 		case result.Code != abci.CodeTypeOK && strings.Contains(result.Log, noBlockYet):
@@ -143,14 +151,14 @@ func (c *Chain) receipt(ctx context.Context, hash []byte) (*Receipt, error) {
 }
 
 // tooLarge is in the words of a block's limit, a mempool's, the RPC server's and a proxy's. None of them has a code.
-var tooLarge = regexp.MustCompile(`(?i)tx size is too big|tx too large|request body too large|status: 413`)
+var tooLarge = regexp.MustCompile(`(?i)tx size is too big|tx too large|transaction is too large|request body too large|status: 413`)
 
 // IsTooLarge reports whether a transaction was turned away for its size in bytes.
 func IsTooLarge(err error) bool { return err != nil && tooLarge.MatchString(err.Error()) }
 
 // FoundNoRoom reports whether a transaction was turned away by a mempool that is full.
 func FoundNoRoom(err error) bool {
-	return err != nil && strings.Contains(err.Error(), "mempool is full")
+	return err != nil && (strings.Contains(err.Error(), "mempool is full") || strings.Contains(err.Error(), "mempool has no room"))
 }
 
 func isRefusal(err error) bool {

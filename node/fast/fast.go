@@ -5,12 +5,16 @@ package fast
 
 import (
 	"context"
-	"fmt"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/server"
 	"github.com/spf13/cast"
 
+	"example.org/changeover/node/fast/fastexec"
+	"example.org/changeover/node/internal/mempool/backends"
+	"example.org/changeover/node/internal/mempool/pool"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/storequery"
@@ -31,29 +35,31 @@ func Parts(setup seam.Setup) (seam.Parts, error) {
 	}
 	demand := func() float64 { return 0 }
 	if config.Mempool {
-		pool, err := replaceMempool(setup, &parts, config)
-		if err != nil {
-			return parts, fmt.Errorf("app.toml, [changeover.fast]: mempool: %w", err)
+		parts.ShareWait = config.ShareWait
+		parts.Parallel = &backends.Parallel{
+			BlockBytes: config.BlockBytes, Accounts: fastexec.AccountCodec(setup.Codec),
+			Share: func(app abci.Application, base *baseapp.BaseApp, p *pool.Pool) backends.SharedApp {
+				demand = p.Demand
+				return share(app, base, p)
+			},
 		}
-		demand = pool.Demand
 	}
 	if config.Consensus {
-		replaceConsensus(&parts, demand)
+		replaceConsensus(setup, &parts, func() float64 { return demand() })
 	}
 	if config.Execution {
-		outermost := parts.App
-		parts.Stopped = func() { abandonProposal(outermost) }
+		parts.Stopped = func() { abandonProposal(parts.App) }
 	}
 	return parts, nil
 }
 
-func addRoutes(parts *seam.Parts, more func(seam.Host, *rpc.Routes)) {
+func addRoutes(parts *seam.Parts, more func(*rpc.Routes, *rpccore.Environment)) {
 	earlier := parts.Routes
-	parts.Routes = func(host seam.Host, routes *rpc.Routes) {
+	parts.Routes = func(routes *rpc.Routes, env *rpccore.Environment) {
 		if earlier != nil {
-			earlier(host, routes)
+			earlier(routes, env)
 		}
-		more(host, routes)
+		more(routes, env)
 	}
 }
 

@@ -6,10 +6,10 @@ import (
 
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	"github.com/cometbft/cometbft/libs/pubsub/query/syntax"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/rpc"
-	"example.org/changeover/node/internal/seam"
 )
 
 // listeners tells when nobody wants to hear of single transactions, whose events cost a twentieth of a busy node to publish.
@@ -25,7 +25,9 @@ type listeners struct {
 	others map[string]int
 }
 
-func (l *listeners) watch(_ seam.Host, routes *rpc.Routes) { routes.Subscribing = l.subscribing }
+func (l *listeners) watch(routes *rpc.Routes, _ *rpccore.Environment) {
+	routes.Subscribing = l.subscribing
+}
 
 // subscribing is called before a client subscribes, and done after, whether or not it could.
 func (l *listeners) subscribing(client, text string) (done func()) {

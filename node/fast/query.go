@@ -41,7 +41,7 @@ func (a *sharedApp) beginQuery(req *abci.RequestQuery) (sdk.Context, error) {
 	if err != nil {
 		return ctx, err
 	}
-	return ctx.WithMultiStore(a.iavl.guard(ctx.MultiStore())), nil
+	return ctx.WithMultiStore(a.pool.Guard(ctx.MultiStore())), nil
 }
 
 // kindOf gives a service's error the code that clients know from stock nodes.

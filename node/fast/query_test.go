@@ -6,17 +6,22 @@ import (
 	"testing"
 	"time"
 
+	"cosmossdk.io/log"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto/ed25519"
+	dbm "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/client"
 	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
 	"github.com/cosmos/cosmos-sdk/server"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	"github.com/spf13/viper"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
+	mempool "example.org/changeover/node/internal/mempool/pool"
 )
 
 func TestAQueryIsAnsweredAsBaseAppWouldAnswerIt(t *testing.T) {
@@ -31,7 +36,7 @@ func TestAQueryIsAnsweredAsBaseAppWouldAnswerIt(t *testing.T) {
 	_, err = app.Commit()
 	require.NoError(t, err)
 
-	shared := share(server.NewCometABCIWrapper(app), app.BaseApp, nil)
+	shared := share(server.NewCometABCIWrapper(app), app.BaseApp, mempool.New(app.BaseApp, app.Codec, mempool.Limits{}))
 	account := func(address string) []byte {
 		return app.Codec.MustMarshal(&authtypes.QueryAccountRequest{Address: address})
 	}
@@ -57,8 +62,8 @@ func TestAQueryIsAnsweredAsBaseAppWouldAnswerIt(t *testing.T) {
 func TestTheServiceABCIQueryWaitsForACommit(t *testing.T) {
 	app, shared := newShared(t, larkspur.Plain)
 	app.RegisterTendermintService(client.Context{})
-	for path, lock := range map[string]*sync.RWMutex{"/store/acc/key": &shared.committed, simulatePath: &shared.working} {
-		request := &abci.RequestQuery{Path: abciQueryMethod, Data: app.Codec.MustMarshal(&cmtservice.ABCIQueryRequest{Path: path, Data: []byte{1}})}
+	for path, lock := range map[string]*sync.RWMutex{"/store/acc/key": &shared.committed, mempool.SimulatePath: &shared.working} {
+		request := &abci.RequestQuery{Path: mempool.ABCIQueryMethod, Data: app.Codec.MustMarshal(&cmtservice.ABCIQueryRequest{Path: path, Data: []byte{1}})}
 		var answer atomic.Pointer[abci.ResponseQuery]
 		answered := func() bool { return answer.Load() != nil }
 		lock.Lock()
@@ -71,4 +76,22 @@ func TestTheServiceABCIQueryWaitsForACommit(t *testing.T) {
 		require.Eventually(t, answered, time.Minute, time.Millisecond, path)
 		require.Zero(t, answer.Load().Code, answer.Load().Log)
 	}
+}
+
+// newShared has committed its first block.
+func newShared(t *testing.T, variant *larkspur.Variant) (*larkspur.App, *sharedApp) {
+	app, err := variant.New(log.NewNopLogger(), dbm.NewMemDB(), viper.New(), baseapp.SetChainID(larkspurtest.ChainID))
+	require.NoError(t, err)
+	genesis := larkspurtest.Genesis(t, population.New(1, 3, 0), ed25519.GenPrivKey().PubKey())
+	_, err = app.InitChain(&abci.RequestInitChain{
+		ChainId: larkspurtest.ChainID, AppStateBytes: genesis.AppState, InitialHeight: 1, ConsensusParams: new(genesis.Consensus.Params.ToProto()),
+	})
+	require.NoError(t, err)
+	pool := mempool.New(app.BaseApp, app.Codec, mempool.Limits{Txs: 100, Bytes: 1 << 20, TxBytes: 10_000, BlockBytes: 1 << 20})
+	shared := share(pool.Wrap(server.NewCometABCIWrapper(app)), app.BaseApp, pool)
+	_, err = shared.FinalizeBlock(t.Context(), &abci.RequestFinalizeBlock{Height: 1})
+	require.NoError(t, err)
+	_, err = shared.Commit(t.Context(), &abci.RequestCommit{})
+	require.NoError(t, err)
+	return app, shared
 }

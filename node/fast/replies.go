@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	cmtjson "github.com/cometbft/cometbft/libs/json"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -62,11 +63,11 @@ func shareBlocks(setup seam.Setup, parts *seam.Parts) {
 	if !setup.Comet.Storage.DiscardABCIResponses {
 		parts.App = app
 	}
-	addRoutes(parts, func(host seam.Host, routes *rpc.Routes) {
+	addRoutes(parts, func(routes *rpc.Routes, env *rpccore.Environment) {
 		holds := func(height int64) bool {
-			return height >= host.Env.BlockStore.Base() && height <= host.LastBlock().Height
+			return height >= env.BlockStore.Base() && height <= setup.Tip.Last().Height
 		}
-		routes.Shortcuts = append(routes.Shortcuts, shareReplies(*newExecutedBlocks(routesWithLast{host.Env, app}, holds)))
+		routes.Shortcuts = append(routes.Shortcuts, shareReplies(*newExecutedBlocks(routesWithLast{env, app}, holds)))
 	})
 }
 

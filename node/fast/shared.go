@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
@@ -15,20 +14,6 @@ import (
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	mempool "example.org/changeover/node/internal/mempool/pool"
-)
-
-const (
-	simulateMethod  = "/cosmos.tx.v1beta1.Service/Simulate"
-	abciQueryMethod = "/cosmos.base.tendermint.v1beta1.Service/ABCIQuery"
-	simulatePath    = "/app/simulate"
-
-	// stalledAfter is a wait for a block that only failed rounds explain.
-	stalledAfter = 3 * time.Second
-
-	// waryBlocks is for how long proposals are checked in full, once the application has rejected one. Not for ever, since any proposer can bring that about.
-	waryBlocks = 100
-	// After mostRejections at one height, the application minds something that no check shows. An empty block lets the chain go on.
-	mostRejections = 4
 )
 
 // sharedApp is the application, shared between blocks, the pool and queries.
@@ -48,45 +33,18 @@ type sharedApp struct {
 	committed sync.RWMutex
 	// replacing guards which states BaseApp has in hand, which a query looks at as it begins.
 	replacing sync.RWMutex
-	iavl      *iavlLock
 	// queries and simulations hold a token for each that is running, to leave blocks a core.
 	queries, simulations chan struct{}
 
-	accepted   []byte // the hash of the last proposal, if BaseApp has readied a state for it
-	rejected   int64  // the last height at which the application rejected a proposal
-	rejections int    // at that height
-	block      *abci.RequestFinalizeBlock
-	results    *abci.ResponseFinalizeBlock
-	executed   time.Time
-	took       time.Duration
+	accepted []byte // the hash of the last proposal, if BaseApp has readied a state for it
 }
 
 func share(app abci.Application, base *baseapp.BaseApp, pool *mempool.Pool) *sharedApp {
 	cores := runtime.GOMAXPROCS(0)
 	return &sharedApp{
-		Application: app, base: base, pool: pool, iavl: newIAVLLock(base.CommitMultiStore()),
+		Application: app, base: base, pool: pool,
 		queries: make(chan struct{}, max(2, cores-1)), simulations: make(chan struct{}, max(1, cores/2)),
 	}
-}
-
-// CheckTx only answers a client's question. Transactions go to the pool.
-func (a *sharedApp) CheckTx(_ context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	return verdictOf(a.pool.Check(req.Tx))
-}
-
-// PrepareProposal offers the application what the pool chooses.
-func (a *sharedApp) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	offer := *req
-	// While proposers are absent, blocks are few, and must be larger to keep up. Not so if it is execution that is slow.
-	waited := time.Since(a.executed)
-	offer.Txs = a.pool.Propose(req.MaxTxBytes, waited > stalledAfter && waited > 3*a.took)
-	switch {
-	case a.rejected == req.Height && a.rejections >= mostRejections:
-		offer.Txs = nil
-	case a.rejected > 0 && req.Height < a.rejected+waryBlocks: // perhaps for what every pool holds, and none would look at again before the next block
-		offer.Txs = a.pool.Vet(offer.Txs, req.Time)
-	}
-	return a.Application.PrepareProposal(ctx, &offer)
 }
 
 func (a *sharedApp) ProcessProposal(ctx context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
@@ -95,28 +53,18 @@ func (a *sharedApp) ProcessProposal(ctx context.Context, req *abci.RequestProces
 	res, err := a.Application.ProcessProposal(ctx, req)
 	if a.accepted = nil; err == nil && res.IsAccepted() {
 		a.accepted = req.Hash
-	} else {
-		if a.rejected != req.Height {
-			a.rejected, a.rejections = req.Height, 0
-		}
-		a.rejections++
 	}
 	return res, err
 }
 
-func (a *sharedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (_ *abci.ResponseFinalizeBlock, err error) {
+func (a *sharedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	a.working.Lock()
 	defer a.working.Unlock()
 	if !bytes.Equal(req.Hash, a.accepted) {
 		a.replacing.Lock()
 		defer a.replacing.Unlock()
 	}
-	defer a.iavl.write()()
-	a.block = req
-	began := time.Now()
-	a.results, err = a.Application.FinalizeBlock(ctx, req)
-	a.executed, a.took = time.Now(), time.Since(began)
-	return a.results, err
+	return a.Application.FinalizeBlock(ctx, req)
 }
 
 func (a *sharedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
@@ -124,18 +72,8 @@ func (a *sharedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.
 	defer a.working.Unlock()
 	a.committed.Lock()
 	defer a.committed.Unlock()
-	res, err := a.commit(ctx, req)
-	if err != nil {
-		return nil, err
-	}
-	a.pool.SetValidators(len(a.block.DecidedLastCommit.Votes)) // which lists the absent too
-	return res, a.pool.Committed(a.block.Height, a.block.Time, a.block.Txs, a.results.TxResults)
-}
-
-func (a *sharedApp) commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
 	a.replacing.Lock()
 	defer a.replacing.Unlock()
-	defer a.iavl.write()()
 	return a.Application.Commit(ctx, req)
 }
 
@@ -154,11 +92,11 @@ func (a *sharedApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.Re
 	return a.queryService(func(ctx sdk.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
 		// These two go back to BaseApp, whatever state they are given. It will say what is wrong with a request.
 		switch req.Path {
-		case simulateMethod:
+		case mempool.SimulateMethod:
 			var simulate txtypes.SimulateRequest
 			_ = simulate.Unmarshal(req.Data)
 			defer a.Simulation(simulate.TxBytes)()
-		case abciQueryMethod:
+		case mempool.ABCIQueryMethod:
 			var inner cmtservice.ABCIQueryRequest
 			_ = inner.Unmarshal(req.Data)
 			defer a.DirectQuery(inner.Path, inner.Data)()
@@ -169,20 +107,20 @@ func (a *sharedApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.Re
 
 // DirectQuery takes the locks for a query that BaseApp answers by itself, and not through one of its services.
 func (a *sharedApp) DirectQuery(path string, data []byte) (done func()) {
-	if strings.HasPrefix("/"+strings.TrimPrefix(path, "/"), simulatePath) {
-		return a.Simulation(data)
+	if tx, simulates := mempool.Simulated(path, data); simulates {
+		return a.Simulation(tx)
 	}
 	a.committed.RLock()
-	read := a.iavl.read()
+	read := a.pool.Reading()
 	return func() {
 		read()
 		a.committed.RUnlock()
 	}
 }
 
-// queryTurn has a client's query wait for a core. Those that wait for something else take none.
-func (a *sharedApp) queryTurn(path string) (done func()) {
-	if path == simulatePath || strings.HasPrefix(path, "/cosmos.tx.") || strings.HasPrefix(path, "/cosmos.base.") {
+// QueryTurn has a client's query wait for a core. Those that wait for something else take none.
+func (a *sharedApp) QueryTurn(path string) (done func()) {
+	if path == mempool.SimulatePath || strings.HasPrefix(path, "/cosmos.tx.") || strings.HasPrefix(path, "/cosmos.base.") {
 		return func() {}
 	}
 	a.queries <- struct{}{}

@@ -45,7 +45,7 @@ func (a *sharedApp) settleCheckState() *settledStore {
 	if err != nil {
 		return nil
 	}
-	store := &settledStore{MultiStore: a.iavl.guard(version)}
+	store := &settledStore{MultiStore: a.pool.Guard(version)}
 	state.SetContext(state.Context().WithMultiStore(store))
 	return store
 }

@@ -1,18 +1,13 @@
 package fast
 
 import (
-	"context"
-
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/node/internal/failures"
-	"example.org/changeover/node/internal/seam"
-	"example.org/changeover/node/internal/txindex"
 )
 
-// storedBlocks is what the index and the mempool read of CometBFT's stores.
+// storedBlocks is what the index reads of CometBFT's stores.
 type storedBlocks struct {
 	comet.Blocks
 	states   comet.StateStore
@@ -35,22 +30,4 @@ func (s storedBlocks) Txs(height int64) (txs cmttypes.Txs, held bool) {
 		return block.Txs, true
 	}
 	return nil, false
-}
-
-func (s storedBlocks) Results(height int64) []*abci.ExecTxResult {
-	results, err := s.states.LoadFinalizeBlockResponse(height)
-	if err != nil {
-		return nil
-	}
-	return results.TxResults
-}
-
-// history is [mempool.History].
-type history struct {
-	storedBlocks
-	host seam.Host
-}
-
-func (h history) Ask(ctx context.Context, txs cmttypes.Txs, skipped txindex.Span) map[cmttypes.TxKey]failures.Fate {
-	return h.host.AskServers(ctx, txs, skipped)
 }

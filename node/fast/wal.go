@@ -16,8 +16,8 @@ const trimInterval = 30 * time.Second
 // trimLog deletes the files of CometBFT's log that end before the last two blocks. Only
 // the undecided height is ever replayed, but CometBFT keeps a gigabyte.
 func (c fastConsensus) trimLog(ctx context.Context) {
-	for then, height := time.Now(), c.LastBlock().Height; wait.Sleep(ctx, trimInterval); {
-		if now := c.LastBlock().Height; now > height+2 {
+	for then, height := time.Now(), c.Comet.BlockStore().Height(); wait.Sleep(ctx, trimInterval); {
+		if now := c.Comet.BlockStore().Height(); now > height+2 {
 			deleteFinished(c.Comet.Config().Consensus.WalFile(), then)
 			then, height = time.Now(), now
 		}

@@ -15,6 +15,7 @@ import (
 var gathered = map[string]string{
 	"checkTxHandler": "CheckTxHandler", "prepareProposal": "PrepareProposalHandler", "processProposal": "ProcessProposalHandler",
 	"initChainer": "InitChainer", "beginBlocker": "BeginBlocker", "endBlocker": "EndBlocker", "extendVote": "ExtendVoteHandler",
+	"prepareCheckStater": "PrepareCheckStater",
 }
 
 // handlerField finds one of BaseApp's handlers, by its name in SDK 0.53.

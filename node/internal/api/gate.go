@@ -30,7 +30,7 @@ const (
 var (
 	// timeless are the methods that say nothing of the latest state, or ask through the RPC and so meet its gates.
 	timeless = []string{
-		GetTx, GetTxsEvent, txService + "GetBlockWithTxs",
+		BroadcastTx, GetTx, GetTxsEvent, txService + "GetBlockWithTxs",
 		cometService + "GetBlockByHeight", cometService + "GetValidatorSetByHeight", cometService + "GetSyncing", cometService + "GetNodeInfo",
 	}
 	// heightless are the services whose other methods answer from the latest state, whatever height is named.

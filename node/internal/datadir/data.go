@@ -34,8 +34,9 @@ const (
 	Archive     = "archive.db"
 	Chunked     = "chunked.db" // the state, unless it is in stock IAVL
 	Snapshots   = "snapshots"
-	PendingTxs  = "pending-txs"
-	CarriedTxs  = "carried-txs"  // a standard node's mempool, from one process to the next
+	AcceptedTxs = "accepted-txs"
+	PendingTxs  = "pending-txs" // version 0.1.0 left these two in its place
+	CarriedTxs  = "carried-txs"
 	Outgoing    = "outgoing"     // snapshot extensions' payloads, for peers
 	Building    = "building"     // a file that is there while the application is being built
 	Mismatch    = "refuted.json" // a signed header that shows the state to be wrong, so that no later process answers from it

@@ -23,6 +23,17 @@ const ConfigTemplate = `
 # was built without the other. A node that has state in IAVL changes over with the command convert-store.
 store = "chunked"
 
+# What holds the transactions that wait for a block. "pool" files them by account, and verifies an ordinary signature
+# outside the application's lock. "cometbft" is CometBFT's own mempool. That is used whatever this says if the
+# application has a mempool or a CheckTx of its own. Both obey [mempool] in config.toml.
+mempool = "pool"
+
+# What a broadcast waits for before it gets code 0. With "receipt", the transaction is on this node's disk and on that of
+# a peer that config.toml names, or else in a block. With "block", only a block will do, so a client that waits for each
+# answer gets one transaction a block. With "check", code 0 comes at once and promises nothing, as on a stock node.
+# If this is empty it is "receipt", or "block" with the fast node's mempool.
+broadcast-waits-for = ""
+
 # What the chunked store may use for its caches and recent heights, and the blocks between its checkpoints.
 # Each checkpoint within pruning-keep-recent takes disk, about as much as the busy part of the state.
 store-memory-mb = 1536
@@ -87,6 +98,18 @@ const (
 	StockStore   StoreKind = "iavl"
 )
 
+// MempoolKind is what holds a node's transactions. Nodes of both kinds share one chain.
+type MempoolKind string
+
+// The kinds of mempool.
+const (
+	PoolMempool MempoolKind = "pool" // package pool
+	// StockMempool gains an application CometBFT's own CheckTx, with the SDK's check of every signature. It is off because that
+	// check holds the application's lock, and room goes to whoever is quickest. Choose it if the pool judges a transaction
+	// otherwise than the application's CheckTx would. See journal/one-pool.md.
+	StockMempool MempoolKind = "cometbft"
+)
+
 // StoreOptions are those of the chunked store.
 func (c Settings) StoreOptions() tree.Options {
 	return tree.Options{MemoryBytes: c.StoreMemoryMB << 20, CheckpointInterval: c.CheckpointInterval, KeepChangesets: c.KeepChangesets}
@@ -95,6 +118,8 @@ func (c Settings) StoreOptions() tree.Options {
 // Settings is the [changeover] section of app.toml.
 type Settings struct {
 	Store              StoreKind     `mapstructure:"store"`
+	Mempool            MempoolKind   `mapstructure:"mempool"`
+	BroadcastWaitsFor  string        `mapstructure:"broadcast-waits-for"`
 	StoreMemoryMB      int64         `mapstructure:"store-memory-mb"`
 	CheckpointInterval int64         `mapstructure:"checkpoint-interval"`
 	KeepChangesets     time.Duration `mapstructure:"keep-changesets"`
@@ -121,7 +146,7 @@ func ReadSettings(settings *viper.Viper) (Settings, error) {
 	config := Settings{
 		// The chunked store is off unless app.toml names it, as a new home's does: a home from before adoption has its state in
 		// IAVL. Name it after convert-store, for the gain that node.Options.ChunkedStore gives. See journal/multistore.md.
-		Store: StockStore, StoreMemoryMB: 1536, CheckpointInterval: 100, SwarmPort: 26661, SwarmValidatorMB: 20,
+		Store: StockStore, Mempool: PoolMempool, StoreMemoryMB: 1536, CheckpointInterval: 100, SwarmPort: 26661, SwarmValidatorMB: 20,
 		KeepChangesets: 30 * time.Minute, SkipAfterTxs: 20_000,
 		RPCPublicShare: 0.1, ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true, CheckExtensions: true,
 	}
@@ -135,6 +160,12 @@ func ReadSettings(settings *viper.Viper) (Settings, error) {
 	}
 	if config.Store != ChunkedStore && config.Store != StockStore {
 		return config, fmt.Errorf("app.toml, [changeover]: store is %q, and must be %q or %q", config.Store, ChunkedStore, StockStore)
+	}
+	if config.Mempool != PoolMempool && config.Mempool != StockMempool {
+		return config, fmt.Errorf("app.toml, [changeover]: mempool is %q, and must be %q or %q", config.Mempool, PoolMempool, StockMempool)
+	}
+	if !slices.Contains([]string{"", "receipt", "block", "check"}, config.BroadcastWaitsFor) {
+		return config, fmt.Errorf(`app.toml, [changeover]: broadcast-waits-for is %q, and must be "receipt", "block", "check" or empty`, config.BroadcastWaitsFor)
 	}
 	if config.SwarmValidatorMB <= 0 {
 		return config, fmt.Errorf("app.toml, [changeover]: swarm-validator-mb is %d, and must be positive", config.SwarmValidatorMB)

@@ -5,6 +5,7 @@ package mempool
 import (
 	"context"
 	"errors"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -29,6 +30,8 @@ type Offer struct {
 	Tx cmttypes.Tx
 	// From is zero for what the node itself offers.
 	From fair.Client
+	// Since is when the request arrived, and so the same for all of a batch. The oldest is served first.
+	Since time.Time
 	// Patient lets the backend wait for room, or for the signer's earlier transactions, until the context ends.
 	// Otherwise it waits only for its turn.
 	Patient bool
@@ -49,7 +52,7 @@ var (
 	// ErrFull avoids CometBFT's words, of which the SDK's clients make a code.
 	ErrFull = errors.New("the mempool has no room")
 	// ErrTooLarge avoids them too.
-	ErrTooLarge = errors.New("the transaction is larger than this node takes")
+	ErrTooLarge = errors.New("the transaction is too large for this node")
 	ErrAhead    = errors.New("this node lacks an earlier transaction of the signer, and cannot tell whether others have it")
 	// ErrSeen says that the backend has met these bytes lately, in a block or otherwise, and neither holds them nor will check them again.
 	ErrSeen = errors.New("this node has lately seen the transaction, and does not hold it")

@@ -11,8 +11,6 @@ import (
 // get only one. So one that has taken effect steps aside to wait. It has no connection of its own to count it by, and takes room instead.
 
 const (
-	syncBroadcast = "broadcast_tx_sync"
-
 	// asideBytes is room for all the calls that have stepped aside: some 4,000 payments.
 	asideBytes = 128 << 20
 	// A call is counted as its goroutine and so many copies of its text.

@@ -18,6 +18,8 @@ import (
 	"example.org/changeover/node/internal/fair"
 )
 
+const syncBroadcast = "broadcast_tx_sync"
+
 // A stalledSite takes broadcasts, and answers none until its block comes.
 type stalledSite struct {
 	site

@@ -83,7 +83,7 @@ func (d dispatcher) answerOneByOne(w http.ResponseWriter, r *http.Request, calls
 			return
 		}
 		before = ","
-		if ahead[i] == nil && call.Method == syncBroadcast {
+		if ahead[i] == nil && isBroadcast(call.Method) {
 			var waits bool
 			ahead[i], waits = d.beginBroadcast(r, call)
 			for later := i + 1; waits && later < len(calls); later++ { // so that they wait for the same block

@@ -205,7 +205,7 @@ func isBroadcast(method string) bool { return strings.HasPrefix(method, "broadca
 // goesWhole is true of a batch of broadcasts, and of a few light calls. Those that may wait for a block go together only among themselves.
 func goesWhole(batch []rpctypes.RPCRequest) bool {
 	return !slices.ContainsFunc(batch, func(call rpctypes.RPCRequest) bool {
-		return (call.Method == syncBroadcast) != (batch[0].Method == syncBroadcast) ||
+		return isBroadcast(call.Method) != isBroadcast(batch[0].Method) ||
 			costOf(call.Method) != light || len(batch) > fewCalls && !isBroadcast(call.Method)
 	})
 }

@@ -116,7 +116,7 @@ func (p *socket) take(message []byte) {
 			_ = p.write(answer) // if it fails, so does the next read
 		}
 	}
-	if call.Method == syncBroadcast {
+	if isBroadcast(call.Method) {
 		p.server.shares.begin(ctx, len(message), respond)
 	} else {
 		respond(ctx)

@@ -1,13 +1,14 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"hash/maphash"
 	"slices"
 	"time"
 
-	"github.com/cometbft/cometbft/mempool"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -15,6 +16,7 @@ import (
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/copies"
+	"example.org/changeover/node/internal/mempool"
 )
 
 const (
@@ -23,13 +25,6 @@ const (
 	gapWait = 2 * time.Second
 	// longestGapWait is less than the 10 s that Hermes gives a node to answer.
 	longestGapWait = 8 * time.Second
-)
-
-var (
-	// ErrClosed means that the pool has no state to check against yet.
-	ErrClosed = errors.New("no block has been committed yet")
-	// ErrAhead means that the transaction was not kept, though there may be nothing wrong with it.
-	ErrAhead = errors.New("this node lacks an earlier transaction of the signer, and cannot tell whether others have it")
 )
 
 // Invalid is the application's refusal of a transaction. Any other error is the pool's own.
@@ -46,43 +41,48 @@ type gap struct {
 	class   class
 }
 
-func (g gap) Error() string { return ErrAhead.Error() + ": " + mismatch(g.expected, g.claimed).Error() }
+func (g gap) Error() string {
+	return mempool.ErrAhead.Error() + ": " + mismatch(g.expected, g.claimed).Error()
+}
 
-func (gap) Unwrap() error { return ErrAhead }
+func (gap) Unwrap() []error { return []error{mempool.ErrAhead, sdkerrors.ErrWrongSequence} }
 
 type origin int
 
 const (
 	fromClient origin = iota
+	// asOwed is from a client that has had code 0 for it.
+	asOwed
 	fromPeer
 	// asQuestion is from a client that only wants to know what the answer would be.
 	asQuestion
 )
 
-// Submit admits a client's transaction.
-func (p *Pool) Submit(tx []byte) error {
-	return p.SubmitSince(context.Background(), tx, time.Now(), func() {})
-}
-
-// SubmitSince is Submit for a client that has been waiting since some time, as for the rest of a batch.
-// It calls idle before it waits for a missing predecessor, which it does at most until ctx ends.
-// After any error but mempool.ErrTxInCache, the transaction has been neither kept nor shown to anyone.
-func (p *Pool) SubmitSince(ctx context.Context, tx []byte, asked time.Time, idle func()) error {
-	if err := p.refuseUnread(tx, fromClient); err != nil {
-		return err
+// submit admits a client's transaction. After any error but ErrSeen, that has been neither kept nor shown to anyone.
+func (p *Pool) submit(ctx context.Context, offer mempool.Offer) error {
+	asked, from := cmp.Or(offer.Since, time.Now()), fromClient
+	patient, giveUp := context.WithDeadline(ctx, asked.Add(longestGapWait))
+	defer giveUp()
+	if !offer.Patient {
+		giveUp()
 	}
-	e, decoded, err := p.read(tx)
-	if err != nil {
-		return err
+	rank := asked
+	if offer.Owed {
+		rank, from = time.Time{}, asOwed
 	}
-	e.local = true
+	leaveDoor, queued := p.awaitRoom(patient, offer.Tx, from, rank, asked)
+	defer leaveDoor()
+	if queued { // and its predecessor may be in line still, here or elsewhere, so the blocks so far say nothing of its sequence
+		asked = time.Now()
+	}
 	for {
-		v, g, whole := p.view.Load(), gap{}, p.Restored() // until then the predecessor may be in the log
-		if err = p.admitInTurn(e, decoded); !errors.As(err, &g) || whole && v.wellAfter(asked) && !p.mayBeHeldUp(g) {
+		v, g := p.view.Load(), gap{}
+		err := p.admitInTurn(ctx, offer.Tx, from, rank)
+		if leaveDoor(); !errors.As(err, &g) || v.wellAfter(asked) && !p.mayBeHeldUp(g) {
 			return err
 		}
-		if idle(); !p.awaitChange(ctx, v, g.claimed, asked.Add(longestGapWait)) {
-			return ErrAhead
+		if !p.awaitChange(patient, v, g.claimed) {
+			return mempool.ErrAhead
 		}
 	}
 }
@@ -98,19 +98,33 @@ func (p *Pool) mayBeHeldUp(g gap) bool {
 	return p.peers.backlogged() || g.class == payments && p.isHalfFull()
 }
 
-// admitInTurn lets only a few clients' payments line up at the check slots, or the peers' would never get there.
-func (p *Pool) admitInTurn(e *entry, tx sdk.Tx) error {
-	if e.class == payments {
-		p.clients <- struct{}{}
-		defer func() { <-p.clients }()
+func (p *Pool) admitInTurn(ctx context.Context, tx []byte, from origin, rank time.Time) error {
+	if err := p.refuseUnread(tx, from); err != nil {
+		return err
 	}
-	return p.admit(e, tx, fromClient)
+	line := p.wallets
+	if p.goesAhead(tx) {
+		line = p.relayers
+	}
+	leave, err := line.Enter(ctx, rank)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	return p.readAndAdmit(tx, from)
 }
 
-// awaitChange reports whether, before a deadline, a block came after a view, or a claim's turn did.
-func (p *Pool) awaitChange(ctx context.Context, v *view, c claim, deadline time.Time) bool {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
+func (p *Pool) readAndAdmit(tx []byte, from origin) error {
+	e, decoded, err := p.read(tx, from)
+	if err != nil {
+		return err
+	}
+	e.local = from != asQuestion
+	return p.admit(e, decoded, from)
+}
+
+// awaitChange reports whether, before ctx ends, a block came after a view, or a claim's turn did.
+func (p *Pool) awaitChange(ctx context.Context, v *view, c claim) bool {
 	bell := make(chan struct{}, 1)
 	p.mu.Lock()
 	p.early[c] = append(p.early[c], bell)
@@ -148,18 +162,9 @@ func (p *Pool) hasReached(c claim) bool {
 	return l != nil && l.next() >= c.sequence
 }
 
-// Check says whether Submit would admit a transaction.
-func (p *Pool) Check(tx []byte) error {
-	e, decoded, err := p.read(tx)
-	if err != nil {
-		return err
-	}
-	return p.admit(e, decoded, asQuestion)
-}
-
 // hear admits a transaction that another node has passed on.
 func (p *Pool) hear(tx []byte, how depth) error {
-	if err := p.screen(tx); err != nil {
+	if err := p.screen(tx, fromPeer); err != nil {
 		return err
 	}
 	if p.refusedLately(IDOf(tx)) {
@@ -173,7 +178,7 @@ func (p *Pool) hear(tx []byte, how depth) error {
 			return err
 		}
 	}
-	e, decoded, err := p.read(tx)
+	e, decoded, err := p.read(tx, fromPeer)
 	if err != nil {
 		return err
 	}
@@ -201,19 +206,19 @@ func (p *Pool) refusedLately(id ID) bool {
 }
 
 // screen turns away what needs no decoding to be turned away.
-func (p *Pool) screen(tx []byte) error {
+func (p *Pool) screen(tx []byte, from origin) error {
 	v := p.view.Load()
 	if v == nil {
-		return ErrClosed
+		return mempool.ErrClosed
 	}
 	if p.Knows(IDOf(tx)) { // first, since the limit may have fallen
-		return mempool.ErrTxInCache
+		return mempool.ErrSeen
 	}
 	if largest := p.largestTx(v); len(tx) > largest {
-		return mempool.ErrTxTooLarge{Max: largest, Actual: len(tx)}
+		return fmt.Errorf("%w: it has %d bytes, and the most is %d", mempool.ErrTooLarge, len(tx), largest)
 	}
-	if p.limits.NoPadding && copies.IsPadded(tx) {
-		return Invalid{sdkerrors.ErrTxDecode.Wrap(copies.ErrPadded.Error())}
+	if (p.limits.NoPadding || from == fromClient) && copies.IsPadded(tx) { // which fast nodes would never propose
+		return Invalid{copies.ErrPadded}
 	}
 	return nil
 }
@@ -233,11 +238,11 @@ func (p *Pool) largestTx(v *view) int {
 	return largest
 }
 
-func (p *Pool) read(tx []byte) (*entry, sdk.Tx, error) {
-	if err := p.screen(tx); err != nil {
+func (p *Pool) read(tx []byte, from origin) (*entry, sdk.Tx, error) {
+	if err := p.screen(tx, from); err != nil {
 		return nil, nil, err
 	}
-	e, decoded, err := p.ledger.read(tx)
+	e, decoded, err := p.decode(tx)
 	if err != nil {
 		return nil, nil, Invalid{err}
 	}
@@ -245,20 +250,28 @@ func (p *Pool) read(tx []byte) (*entry, sdk.Tx, error) {
 }
 
 func (p *Pool) admit(e *entry, tx sdk.Tx, from origin) error {
-	d := p.checkSlotOf(e)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	p.refresh(d, e.class)
-	bases := d.view.sequences(e.claims)
-	if err := p.place(e, d.view, bases, from, false); err != nil {
+	p.verify(e)
+	if err := p.check(e, tx, from); err != nil || from == asQuestion {
 		return err
 	}
-	attempt := d.branch.CacheMultiStore()
-	err := d.view.check(attempt, e, tx, inFull)
-	if errors.Is(err, sdkerrors.ErrPanic) { // stock IAVL can trip a reader while it is being written to
-		attempt = d.branch.CacheMultiStore()
-		err = d.view.check(attempt, e, tx, inFull)
+	p.peers.spread(e)
+	return nil
+}
+
+// check files an entry if the application accepts it.
+func (p *Pool) check(e *entry, tx sdk.Tx, from origin) error {
+	d := p.checkSlotOf(e)
+	defer p.lock(d)()
+	p.refresh(d, e.class)
+	p.recheckBefore(d, e)
+	bases := d.view.sequences(e.claims)
+	err := p.place(e, d.view, bases, from, false)
+	if errors.Is(err, sdkerrors.ErrWrongSequence) && p.ignoresSequences(d, e, tx, bases) {
+		e.class, e.claims, e.verified, e.opaque, bases = unordered, nil, nil, true, nil
+	} else if err != nil {
+		return err
 	}
+	attempt, err := d.view.try(d.branch, e, tx, inFull)
 	if err != nil && from != fromPeer && p.unorderedCopyWaits(e) {
 		return copies.ErrCopied
 	} else if err != nil {
@@ -267,21 +280,30 @@ func (p *Pool) admit(e *entry, tx sdk.Tx, from origin) error {
 	if from == asQuestion {
 		return nil
 	}
-	e.height = d.view.height()
+	e.height, e.checked = d.view.height(), d.view.height()
 	if err := p.place(e, d.view, bases, from, true); err != nil {
 		return err
 	}
 	attempt.Write()
-	p.peers.spread(e)
 	return nil
 }
 
 func (p *Pool) checkSlotOf(e *entry) *checkSlot {
 	if e.class != payments {
-		return &p.checkSlots[e.class]
+		return p.slotOf(e.class, "")
 	}
-	spread := p.checkSlots[payments:]
-	return &spread[maphash.String(p.seed, e.claims[0].account)%uint64(len(spread))]
+	return p.slotOf(payments, e.claims[0].account)
+}
+
+func (p *Pool) slotOf(c class, account string) *checkSlot {
+	switch spread := p.checkSlots[payments:]; {
+	case p.app != nil && c != heartbeats:
+		return &spread[0]
+	case c != payments:
+		return &p.checkSlots[c]
+	default:
+		return &spread[maphash.String(p.seed, account)%uint64(len(spread))]
+	}
 }
 
 // place says why there is no place for an entry. If there is one, it may take it. bases are its signers' sequences in a view.
@@ -289,7 +311,7 @@ func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.queue.byID[e.id] != nil || p.included.Has(e.id) {
-		return mempool.ErrTxInCache
+		return mempool.ErrSeen
 	}
 	if latest := p.view.Load(); latest != v {
 		bases = latest.sequences(e.claims)
@@ -306,12 +328,12 @@ func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) 
 		}
 	}
 	e.heavy = v.blockLimits().isHeavy(e)
-	if err := p.checkCapacity(e, from != fromPeer); err != nil {
+	if err := p.checkCapacity(e, from); err != nil {
 		return err
 	}
 	if take {
 		p.queue.add(e)
-		p.log.note(e)
+		p.notify()
 		if e.class == unordered {
 			p.unordered.Add(e.tx)
 		}

@@ -33,9 +33,8 @@ func newChainWithGas(t *testing.T, limits Limits, blockGas int64) *chain {
 		ChainId: larkspurtest.ChainID, AppStateBytes: larkspurtest.Genesis(t, people, validator).AppState, InitialHeight: 1, ConsensusParams: &params,
 	})
 	require.NoError(t, err)
-	c := &chain{t: t, app: app, blocks: &blocks{}}
-	c.Pool, err = New(app.BaseApp, app.Codec, limits)
-	require.NoError(t, err)
+	c := &chain{t: t, app: app}
+	c.Pool = New(app.BaseApp, app.Codec, limits)
 	c.commit()
 	return c
 }
@@ -112,7 +111,7 @@ func TestProtocolTxsGetOnlyHalfOfABlockThatPaymentsCouldFill(t *testing.T) {
 		c.submit(payment)
 		for sequence := range uint64(60) {
 			c.submit(askingGas(t, 9, sequence, blockGas, ballotOf(9)))
-			if c.commit(c.proposal()...); !c.Holds(IDOf(payment)) {
+			if c.commit(c.proposal()...); !c.holds(IDOf(payment)) {
 				return
 			}
 		}

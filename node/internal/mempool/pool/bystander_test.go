@@ -23,7 +23,7 @@ func besideABystander(t *testing.T) (validator, bystander *member, txs [][]byte)
 	}
 
 	validator.submit(txs[1])
-	require.Never(t, func() bool { return bystander.Holds(IDOf(txs[1])) }, 100*time.Millisecond, time.Millisecond)
+	require.Never(t, func() bool { return bystander.holds(IDOf(txs[1])) }, 100*time.Millisecond, time.Millisecond)
 	return validator, bystander, txs
 }
 
@@ -51,7 +51,7 @@ func TestABystanderHoldsUpNoClient(t *testing.T) {
 	validator, bystander, _ := besideABystander(t)
 	tx := pay(t, 2, 0)
 	bystander.submit(tx)
-	require.Eventually(t, func() bool { return validator.Holds(IDOf(tx)) }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return validator.holds(IDOf(tx)) }, patience, time.Millisecond)
 }
 
 func TestABystanderTellsOfAHeartbeatAtOnce(t *testing.T) {
@@ -59,5 +59,5 @@ func TestABystanderTellsOfAHeartbeatAtOnce(t *testing.T) {
 	relayed := pay(t, 2, 0)
 	require.NoError(t, bystander.Pool.hear(relayed, inFull))
 	bystander.spread(&entry{id: ID{1}, class: heartbeats})
-	require.Eventually(t, func() bool { return validator.Holds(IDOf(relayed)) }, patience, time.Millisecond, "with all its other news")
+	require.Eventually(t, func() bool { return validator.holds(IDOf(relayed)) }, patience, time.Millisecond, "with all its other news")
 }

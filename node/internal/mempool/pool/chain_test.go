@@ -3,7 +3,6 @@ package pool
 import (
 	"context"
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
@@ -22,8 +21,7 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
-	"example.org/changeover/node/internal/failures"
-	"example.org/changeover/node/internal/txindex"
+	"example.org/changeover/node/internal/mempool"
 )
 
 var (
@@ -35,62 +33,27 @@ var (
 // chain is a pool on a real application, whose blocks and clock the test makes.
 type chain struct {
 	*Pool
-	t      *testing.T
-	app    *larkspur.App
-	blocks *blocks
-}
-
-// blocks is a [History].
-type blocks struct {
-	txs, results sync.Map
-	server       *blocks // nil if none answers
-}
-
-func (b *blocks) Ask(_ context.Context, txs cmttypes.Txs, skipped txindex.Span) map[cmttypes.TxKey]failures.Fate {
-	if b.server == nil {
-		return nil
-	}
-	fates := map[cmttypes.TxKey]failures.Fate{}
-	for _, tx := range txs {
-		fates[tx.Key()] = failures.LeftWaiting
-		for height := skipped.First; height <= skipped.Last; height++ {
-			if block, _ := b.server.Txs(height); block.Index(tx) >= 0 {
-				fates[tx.Key()] = failures.Included
-			}
-		}
-	}
-	return fates
-}
-
-func (b *blocks) Txs(height int64) (cmttypes.Txs, bool) {
-	_, held := b.txs.Load(height)
-	return loadFrom[cmttypes.Txs](&b.txs, height), held
-}
-
-func (b *blocks) Results(height int64) []*abci.ExecTxResult {
-	return loadFrom[[]*abci.ExecTxResult](&b.results, height)
-}
-
-func loadFrom[T any](byHeight *sync.Map, height int64) T {
-	found, _ := byHeight.Load(height)
-	value, _ := found.(T)
-	return value
+	t   *testing.T
+	app *larkspur.App
 }
 
 func newChain(t *testing.T, limits Limits) *chain { return newChainOf(t, limits, larkspur.Plain) }
 
 func newChainOf(t *testing.T, limits Limits, variant *larkspur.Variant) *chain {
-	app, err := variant.New(log.NewNopLogger(), dbm.NewMemDB(), viper.New(), baseapp.SetChainID(larkspurtest.ChainID))
+	return newChainWith(t, limits, variant, viper.New())
+}
+
+func newChainWith(t *testing.T, limits Limits, variant *larkspur.Variant, settings *viper.Viper) *chain {
+	app, err := variant.New(log.NewNopLogger(), dbm.NewMemDB(), settings, baseapp.SetChainID(larkspurtest.ChainID))
 	require.NoError(t, err)
 	state := larkspurtest.Genesis(t, people, validator).AppState
 	params := cmttypes.DefaultConsensusParams().ToProto()
 	_, err = app.InitChain(&abci.RequestInitChain{ChainId: larkspurtest.ChainID, AppStateBytes: state, InitialHeight: 1, ConsensusParams: &params})
 	require.NoError(t, err)
 
-	c := &chain{t: t, app: app, blocks: &blocks{}}
-	c.Pool, err = New(app.BaseApp, app.Codec, limits)
-	require.NoError(t, err)
-	require.ErrorIs(t, c.Submit(pay(t, 1, 0)), ErrClosed)
+	c := &chain{t: t, app: app}
+	c.Pool = New(app.BaseApp, app.Codec, limits)
+	require.ErrorIs(t, c.Submit(pay(t, 1, 0)), mempool.ErrClosed)
 	c.commit()
 	return c
 }
@@ -99,15 +62,18 @@ func newChainOf(t *testing.T, limits Limits, variant *larkspur.Variant) *chain {
 func (c *chain) commit(txs ...[]byte) (failed int) { return c.commitDated(time.Now(), txs...) }
 
 func (c *chain) commitDated(now time.Time, txs ...[]byte) (failed int) {
+	defer c.tend()
+	return c.commitUntended(now, txs...)
+}
+
+// commitUntended leaves out what the pool does after a block, in its own time.
+func (c *chain) commitUntended(now time.Time, txs ...[]byte) (failed int) {
 	height := c.app.LastBlockHeight() + 1
 	res, err := c.app.FinalizeBlock(&abci.RequestFinalizeBlock{Height: height, Time: now, Txs: txs})
 	require.NoError(c.t, err)
 	_, err = c.app.Commit()
 	require.NoError(c.t, err)
-	c.blocks.txs.Store(height, cmttypes.ToTxs(txs))
-	c.blocks.results.Store(height, res.TxResults)
 	require.NoError(c.t, c.Committed(height, now, txs, res.TxResults))
-	c.tend()
 	for _, result := range res.TxResults {
 		if result.IsErr() {
 			failed++
@@ -125,12 +91,14 @@ func (c *chain) submit(txs ...[]byte) {
 	}
 }
 
-// hasYes allows a yes ample time to come.
-func (c *chain) hasYes(tx []byte) bool {
-	soon, cancel := context.WithTimeout(c.t.Context(), 100*time.Millisecond)
-	defer cancel()
-	return c.AwaitBlock(soon, IDOf(tx)) == nil
+// Submit is a patient client's.
+func (c *chain) Submit(tx []byte) error { return c.submitSince(c.t.Context(), tx, time.Now()) }
+
+func (c *chain) submitSince(ctx context.Context, tx []byte, asked time.Time) error {
+	return c.Pool.submit(ctx, mempool.Offer{Tx: tx, Since: asked, Patient: true})
 }
+
+func (c *chain) holds(id ID) bool { return c.get(id) != nil }
 
 func pay(t *testing.T, from, sequence uint64) []byte {
 	return larkspurtest.Payment(t, people, from, 0, sequence)

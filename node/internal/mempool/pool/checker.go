@@ -4,9 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cometbft/cometbft/mempool"
-
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/mempool"
 )
 
 const (
@@ -116,16 +115,13 @@ func (r *Reactor) punish(p *peer, took time.Duration) {
 // hear lets all strangers together have at most half of the cores, and takes nothing on trust from them.
 func (r *Reactor) hear(p *peer, l inboxTx) (took time.Duration, err error) {
 	how := inFull
-	if p.listed {
+	if p.listed && r.pool.app == nil {
 		how = p.trust.depth()
-	} else {
+	} else if !p.listed {
 		p.turns.await(r.strangers)
 		defer func() { p.turns.spend(r.strangers, took) }()
 	}
 	began := time.Now()
-	if r.mayHaveFailed(l) { // if it still waits once the peer has caught up, it will be offered again
-		return time.Since(began), nil
-	}
 	err = r.pool.hear(l.tx, how)
 	p.trust.learn(how, err)
 	return time.Since(began), err
@@ -138,7 +134,7 @@ func (r *Reactor) file(p *peer, in *inbox, l inboxTx, verdict error) {
 	}
 	var g gap
 	switch {
-	case verdict == nil || errors.Is(verdict, mempool.ErrTxInCache):
+	case verdict == nil || errors.Is(verdict, mempool.ErrSeen):
 	case errors.As(verdict, &g):
 		if in.holdForTurn(l, g, time.Now()); r.pool.hasReached(g.claimed) { // since the check
 			r.wake(p, g.claimed)

@@ -20,6 +20,7 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/node/internal/copies"
+	"example.org/changeover/node/internal/mempool"
 )
 
 // restuffed is a payment with a second auth_info_bytes before the true one. The SDK's decoder takes the last, so the signature stays good.
@@ -65,15 +66,11 @@ func TestABlockWithANamesakeDoesNotLeaveAnAccountsLineStuck(t *testing.T) {
 	}
 }
 
-func TestAPaymentGetsNoYesBecauseItsNamesakeIsInABlock(t *testing.T) {
+func TestAPaymentIsNotTakenForItsNamesakeInABlock(t *testing.T) {
 	first, namesake := namesakes(t)
 	m := newMembers(t, 1)[0]
 	require.Zero(t, m.commit(namesake))
-	// broadcast_tx_sync takes ErrTxInCache for code 0, and then awaits the same ID.
-	_ = m.Submit(first)
-	if m.hasYes(first) {
-		require.Contains(t, m.Txs(), first, "it got a yes, though no block has it and no node holds it")
-	}
+	require.NotErrorIs(t, m.Submit(first), mempool.ErrSeen, "no block has it")
 }
 
 func TestAStrangerCannotPutAPaddedCopyInAPaymentsPlace(t *testing.T) {
@@ -81,9 +78,9 @@ func TestAStrangerCannotPutAPaddedCopyInAPaymentsPlace(t *testing.T) {
 	limits.NoPadding = true
 	c := newChain(t, limits)
 	for _, padded := range [][]byte{restuffed(t, payment, 0), slices.Concat([]byte{0x8a, 0x00}, payment[1:])} { // the second has a longer tag
-		require.ErrorIs(t, c.Submit(padded), sdkerrors.ErrTxDecode)
-		require.ErrorIs(t, c.hear(padded, inFull), sdkerrors.ErrTxDecode)
-		require.ErrorIs(t, c.hear(padded, signatures), sdkerrors.ErrTxDecode)
+		require.ErrorIs(t, c.Submit(padded), copies.ErrPadded)
+		require.ErrorIs(t, c.hear(padded, inFull), copies.ErrPadded)
+		require.ErrorIs(t, c.hear(padded, signatures), copies.ErrPadded)
 	}
 	c.submit(payment)
 }
@@ -105,9 +102,8 @@ func TestAProposerCannotVoidAYesByPaddingThePayment(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, other := newChain(t, testLimits), newChain(t, testLimits)
 			c.submit(payment)
-			require.False(t, c.hasYes(payment), "a proposer can still void it")
 			require.Equal(t, block.failed, c.commit(block.txs...))
-			require.ErrorIs(t, c.AwaitBlock(t.Context(), IDOf(payment)), ErrDropped)
+			require.False(t, c.Knows(IDOf(payment)), "it neither waits nor has run")
 
 			other.commit(block.txs...)
 			for _, node := range []*chain{c, other} {
@@ -128,7 +124,7 @@ func TestAPaymentGetsNoCodeWhileItsCopyWaits(t *testing.T) {
 func TestAnUnorderedPaymentGetsNoCodeWhileItsCopyWaits(t *testing.T) {
 	c := newChain(t, testLimits)
 	payment := larkspurtest.Edited(t, people, 1, pay(t, 1, 0), func(body *txtypes.TxBody, _ *txtypes.AuthInfo) { body.Unordered = true })
-	copied, _, err := c.read(restuffed(t, payment, 0))
+	copied, _, err := c.read(restuffed(t, payment, 0), fromPeer)
 	require.NoError(t, err)
 	require.NoError(t, c.place(copied, c.view.Load(), nil, fromPeer, true))
 	require.ErrorIs(t, c.Submit(payment), copies.ErrCopied)

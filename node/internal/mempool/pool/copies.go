@@ -16,5 +16,5 @@ func (p *Pool) isCopied(e *entry, c claim) bool {
 
 // unorderedCopyWaits is for an entry that has no claim by which to find its rival.
 func (p *Pool) unorderedCopyWaits(e *entry) bool {
-	return e.class == unordered && p.unordered.HasCopy(e.tx, func(key cmttypes.TxKey) bool { return p.Holds(ID(key)) })
+	return e.class == unordered && p.unordered.HasCopy(e.tx, func(key cmttypes.TxKey) bool { return p.get(ID(key)) != nil })
 }

@@ -7,6 +7,8 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
+
+	"example.org/changeover/x/changeover/types"
 )
 
 // A class has room of its own, in the pool and in a block.
@@ -23,10 +25,7 @@ const (
 	classes
 )
 
-const (
-	heartbeatURL  = "/changeover.v1.MsgHeartbeat"
-	recvPacketURL = "MsgRecvPacket"
-)
+const recvPacketURL = "MsgRecvPacket"
 
 var protocolURLs = []string{"/ibc.core.", "/cosmos.gov.", "/cosmos.evidence.", "/changeover.", "/interchain_security."}
 
@@ -57,15 +56,22 @@ type entry struct {
 	// local is set if a client of this node sent it.
 	local bool
 
+	// opaque is set if the application orders it by something else than sequences, such as an EVM's nonces. Such
+	// transactions keep their order of arrival: after is the last that came before it.
+	opaque bool
+	after  *entry
+	// verified is whom the pool has found it signed by. It is nil if that is left to the application.
+	verified *signer
+	// checked is the height of the last state that it was checked on. Only a pool that rechecks reads it, under the application's lock.
+	checked int64
+
 	// When it came: after which block, and as which of the queue's arrivals.
 	height  int64
 	arrival uint64
 	lane    *lane // its first signer's, while it waits
 
-	gone   bool          // from the queue
-	spent  bool          // the chain has used its sequence, so it can never be valid again
-	left   chan struct{} // closed once it is gone; nil unless a client has waited
-	primed int64         // the last height at which a simulation was shown it
+	gone   bool  // from the queue
+	primed int64 // the last height at which a simulation was shown it
 
 	announced bool // to the peers; under the reactor's lock
 }
@@ -83,12 +89,11 @@ func describe(bytes []byte, tx sdk.Tx) (*entry, error) {
 	if fee, ok := tx.(sdk.FeeTx); ok {
 		e.gas = fee.GetGas()
 	}
-	messages := tx.GetMsgs()
-	if len(messages) == 1 && sdk.MsgTypeURL(messages[0]) == heartbeatURL {
+	if types.IsHeartbeatTx(bytes) {
 		e.class = heartbeats
 		return e, nil
 	}
-	for _, message := range messages {
+	for _, message := range tx.GetMsgs() {
 		url := sdk.MsgTypeURL(message)
 		e.delivers = e.delivers || strings.HasSuffix(url, recvPacketURL)
 		if !isProtocol(url) {
@@ -97,7 +102,8 @@ func describe(bytes []byte, tx sdk.Tx) (*entry, error) {
 	}
 	var err error
 	if e.claims, err = claimsOf(tx); len(e.claims) == 0 {
-		e.class = unordered
+		free, can := tx.(sdk.TxWithUnordered)
+		e.class, e.opaque = unordered, !can || !free.GetUnordered()
 	}
 	return e, err
 }

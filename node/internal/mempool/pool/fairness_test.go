@@ -8,13 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/node/internal/mempool"
 )
 
 const paymentBytes, blockBytes = 330, 2_000_000
@@ -137,7 +137,7 @@ func TestAFloodOfLargeTransactionsLeavesRoomForPayments(t *testing.T) {
 	for from := uint64(2); err == nil; from++ {
 		err = c.hear(bulky(t, from, 0), inFull)
 	}
-	require.ErrorAs(t, err, &mempool.ErrMempoolIsFull{})
+	require.ErrorIs(t, err, mempool.ErrFull)
 	c.submit(stream(t, 100)...)
 }
 
@@ -147,7 +147,7 @@ func TestOneAccountCannotFillThePool(t *testing.T) {
 	for sequence := uint64(0); err == nil; sequence++ {
 		err = c.Submit(pay(t, 2, sequence))
 	}
-	require.ErrorAs(t, err, &mempool.ErrMempoolIsFull{})
+	require.ErrorIs(t, err, mempool.ErrFull)
 	c.submit(stream(t, 100)...)
 }
 

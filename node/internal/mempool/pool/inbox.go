@@ -1,10 +1,6 @@
 package pool
 
-import (
-	"time"
-
-	"example.org/changeover/node/internal/failures"
-)
+import "time"
 
 const (
 	// These bound what one peer has sent that is not yet checked. As much again may be set aside.
@@ -35,7 +31,6 @@ type inbox struct {
 type inboxTx struct {
 	id          ID
 	tx          []byte
-	seen        failures.Sighting
 	setAside    time.Time // for the first time
 	hasFailed   bool
 	isHeartbeat bool

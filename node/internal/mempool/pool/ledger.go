@@ -11,10 +11,12 @@ import (
 	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/wired"
-	"example.org/changeover/node/fast/fastexec"
+	"example.org/changeover/node/internal/mempool"
 )
 
 // ledger is all that the pool knows of the SDK.
@@ -22,23 +24,50 @@ type ledger struct {
 	app      *baseapp.BaseApp
 	codec    codec.Codec
 	accounts storetypes.StoreKey
-	post     sdk.PostHandler                                   // may be nil
-	guard    func(storetypes.MultiStore) storetypes.MultiStore // see Pool.GuardReads
+	post     sdk.PostHandler // may be nil
+	iavl     *iavlLock
+	// decode may be called at any time, as the SDK's gRPC server does.
+	decode sdk.TxDecoder
 }
 
-func newLedger(app *baseapp.BaseApp, cdc codec.Codec) (*ledger, error) {
-	named, ok := app.CommitMultiStore().(interface {
-		StoreKeysByName() map[string]storetypes.StoreKey
-	})
-	if !ok || named.StoreKeysByName()[authtypes.StoreKey] == nil {
-		return nil, errors.New("the pool cannot find the store of x/auth")
-	}
+func newLedger(app *baseapp.BaseApp, cdc codec.Codec) *ledger {
 	parts, _ := wired.Of(app)
-	if parts.HandlesCheckTx {
-		return nil, errors.New("the application has a CheckTxHandler, which would never be called: turn this off")
+	return &ledger{app, cdc, accountsKey(app), parts.Post, newIAVLLock(app.CommitMultiStore()), app.TxDecode}
+}
+
+// accountsKey is nil if the application has no store by x/auth's name.
+func accountsKey(app *baseapp.BaseApp) storetypes.StoreKey {
+	if named, ok := app.CommitMultiStore().(interface {
+		StoreKeysByName() map[string]storetypes.StoreKey
+	}); ok {
+		return named.StoreKeysByName()[authtypes.StoreKey]
 	}
-	unguarded := func(version storetypes.MultiStore) storetypes.MultiStore { return version }
-	return &ledger{app, fastexec.AccountCodec(cdc), named.StoreKeysByName()[authtypes.StoreKey], parts.Post, unguarded}, nil
+	return nil
+}
+
+// Suits returns an application's BaseApp, or why the pool cannot serve it. The pool runs the ante handler by itself,
+// on the committed state, and so would go around whatever else an application has put in the way of CheckTx.
+func Suits(app any) (*baseapp.BaseApp, error) {
+	built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp })
+	if !ok {
+		return nil, errors.New("the application does not embed the SDK's BaseApp")
+	}
+	base := built.GetBaseApp()
+	parts, _ := wired.Of(base)
+	_, noMempool := base.Mempool().(sdkmempool.NoOpMempool)
+	switch {
+	case !noMempool:
+		return nil, errors.New("the application has a mempool of its own, from SetMempool or from max-txs under [mempool] in app.toml")
+	case parts.HandlesCheckTx:
+		return nil, errors.New("the application has a CheckTxHandler")
+	case cosmos.OverridesCheckTx(app):
+		return nil, errors.New("the application has a CheckTx method of its own")
+	case cosmos.PreparesCheckState(base):
+		return nil, errors.New("the application has a PrepareCheckStater")
+	case accountsKey(base) == nil:
+		return nil, errors.New("the application has no store of x/auth under its usual name")
+	}
+	return base, nil
 }
 
 // checkState is where the application's own checks leave their effects, until the next block.
@@ -60,7 +89,7 @@ func (l *ledger) viewAt(height int64, blockTime time.Time) (*view, error) {
 		return nil, err
 	}
 	// After a start the SDK's own context may be at height 0, where it calls every signature false.
-	ctx := l.app.GetContextForCheckTx(nil).WithMultiStore(l.guard(store)).WithBlockHeight(height).WithBlockTime(blockTime)
+	ctx := l.app.GetContextForCheckTx(nil).WithMultiStore(l.iavl.guard(store)).WithBlockHeight(height).WithBlockTime(blockTime)
 	return &view{l, ctx.WithHeaderInfo(header.Info{ChainID: ctx.ChainID(), Height: height, Time: blockTime}), time.Now()}, nil
 }
 
@@ -153,14 +182,24 @@ func (l *ledger) read(bytes []byte) (e *entry, tx sdk.Tx, err error) {
 	return e, tx, err
 }
 
+func (l *ledger) claimsIn(bytes []byte) []claim { return claimsIn(l.decode, bytes) }
+
 // claimsIn returns none for what cannot be read.
-func (l *ledger) claimsIn(bytes []byte) (claims []claim) {
+func claimsIn(decode sdk.TxDecoder, bytes []byte) (claims []claim) {
 	defer func() { _ = recover() }()
 	if s := skim(bytes); s != nil {
 		return s.claims
 	}
-	if tx, err := l.app.TxDecode(bytes); err == nil {
+	if tx, err := decode(bytes); err == nil {
 		claims, _ = claimsOf(tx)
+	}
+	return claims
+}
+
+// Claims returns the sequences that a valid transaction would use.
+func Claims(decode sdk.TxDecoder, tx []byte) (claims []mempool.Claim) {
+	for _, c := range claimsIn(decode, tx) {
+		claims = append(claims, mempool.Claim{Account: c.account, Sequence: c.sequence})
 	}
 	return claims
 }
@@ -185,11 +224,17 @@ func (v *view) check(branch storetypes.MultiStore, e *entry, tx sdk.Tx, d depth)
 	if d == again && !e.delivers {
 		ctx = ctx.WithIsReCheckTx(true)
 	}
+	if e.verified != nil {
+		ctx = ctx.WithIsSigverifyTx(false)
+	}
 	if ante := v.app.AnteHandler(); ante != nil {
 		var next sdk.Context
 		if next, err = ante(ctx, tx, false); !next.IsZero() {
 			ctx = next
 		}
+	}
+	if err == nil && e.verified != nil && !e.verified.is(v.account(branch, e.claims[0].account)) {
+		return errOtherSigner
 	}
 	if err == nil && v.post != nil {
 		_, err = v.post(ctx.WithMultiStore(branch.CacheMultiStore()), tx, false, true)
@@ -203,11 +248,25 @@ func (v *view) recheck(branch storetypes.MultiStore, e *entry) error {
 	if err != nil {
 		return err
 	}
-	attempt := branch.CacheMultiStore()
-	if err = v.check(attempt, e, tx, again); err == nil {
+	attempt, err := v.try(branch, e, tx, again)
+	if err == nil {
 		attempt.Write()
 	}
 	return err
+}
+
+// try checks a transaction on a branch of a branch, which it returns for the caller to keep.
+func (v *view) try(branch storetypes.MultiStore, e *entry, tx sdk.Tx, d depth) (storetypes.CacheMultiStore, error) {
+	attempt := branch.CacheMultiStore()
+	err := v.check(attempt, e, tx, d)
+	switch {
+	case errors.Is(err, errOtherSigner):
+		e.verified = nil
+	case !errors.Is(err, sdkerrors.ErrPanic): // stock IAVL can trip a reader while it is being written to
+		return attempt, err
+	}
+	attempt = branch.CacheMultiStore()
+	return attempt, v.check(attempt, e, tx, d)
 }
 
 func recoverInto(err *error) {

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ const (
 	// A message is closed once it has this many bytes of transactions, or any of its lists this many items.
 	messageBytes = 256 << 10
 	messageItems = 4096
-	// No transaction of over fastTxBytes is sent to a peer, and every pool can read a message with one, whatever its own max_tx_bytes:
+	// Every pool can read a message with a transaction of fastTxBytes, whatever its own max_tx_bytes:
 	// CometBFT hangs up on a message that is too large for its channel, and votes go by the same connection.
 	fastTxBytes    = 4 << 20
 	largestMessage = fastTxBytes + 4*messageBytes
@@ -53,7 +54,7 @@ type peer struct {
 
 	// Only its checker uses these.
 	trust trust
-	turns turns
+	turns standing
 	// prepaid is how much more penalty it has served than it has earned.
 	prepaid time.Duration
 
@@ -106,11 +107,14 @@ func (r *Reactor) offer(p *peer, entries []*entry) {
 		p.news, entries = nil, r.pool.entries()
 	}
 	for _, e := range entries {
+		if r.gossip.Silent && e.class != heartbeats {
+			continue
+		}
 		p.credit = min(p.credit+2*len(e.tx), 4*r.pool.limits.Bytes)
 		if p.pulls {
 			p.news = append(p.news, e.id)
 		}
-		if e.class == heartbeats && !p.bystander {
+		if e.class == heartbeats && (!p.bystander || r.gossip.Silent) {
 			p.owedHeartbeats = appendUpTo(p.owedHeartbeats, messageItems, e.id)
 		} else if p.floods {
 			p.owed = appendUpTo(p.owed, r.pool.limits.Txs, e.id)
@@ -147,11 +151,14 @@ func (r *Reactor) talk(p *peer) {
 
 // send gives up on a message that takes too long to go. Only its offers are made again.
 func (r *Reactor) send(p *peer, message *Message) {
-	if p.floods {
-		for _, tx := range message.Txs {
+	message.Txs = slices.DeleteFunc(message.Txs, func(tx []byte) bool {
+		asStock := p.floods || len(tx) > fastTxBytes
+		if asStock {
 			p.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}})
 		}
-	} else if !p.Send(p2p.Envelope{ChannelID: Channel, Message: message}) {
+		return asStock
+	})
+	if p.pulls && !p.Send(p2p.Envelope{ChannelID: Channel, Message: message}) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		p.news = append(message.Have, p.news...)
@@ -165,15 +172,14 @@ func (r *Reactor) compose(p *peer, withNews bool) *Message {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	withNews = withNews && r.takeTurnForNews(p)
-	height := r.pool.Height() // first, so that all that is paid has outlived that block
-	message := r.pay(p, ready)
+	message := r.pay(p)
 	if ready {
 		message.Want = r.want(p, withNews)
 	}
 	if withNews || message.Size() > 0 && !r.isLeisurely(p) { // a frame is paid for whole
 		message.Have = takeSome(&p.news)
 	}
-	if p.isOwed() && p.mayBePaid(ready) {
+	if p.isOwed() {
 		p.hurry()
 	}
 	if p.isOwed() || len(p.news)+len(p.offered)+len(p.spare)+len(p.asked) > 0 {
@@ -183,22 +189,18 @@ func (r *Reactor) compose(p *peer, withNews bool) *Message {
 	if message.Size() == 0 && bystander == p.toldBystander {
 		return nil
 	}
-	message.Height, message.Bystander, p.toldBystander = height, bystander, bystander
+	message.Bystander, p.toldBystander = bystander, bystander
 	return message
 }
 
 // pay starts a message with what a peer is owed. Bulky transactions wait until nothing else does.
-func (r *Reactor) pay(p *peer, ready bool) *Message {
+func (r *Reactor) pay(p *peer) *Message {
 	message, size := &Message{}, 0
-	lists := []*[]ID{&p.owedHeartbeats}
-	if p.mayBePaid(ready) {
-		lists = append(lists, &p.owed, &p.owedBulky)
-	}
-	for _, list := range lists {
+	for _, list := range []*[]ID{&p.owedHeartbeats, &p.owed, &p.owedBulky} {
 		for ; len(*list) > 0 && size < messageBytes && len(message.Txs)+len(message.Lack) < messageItems; *list = (*list)[1:] {
 			id := (*list)[0]
 			switch e := r.pool.get(id); {
-			case e == nil || len(e.tx) > p.credit || len(e.tx) > fastTxBytes || p.floods && len(e.tx) > stockTxBytes:
+			case e == nil || len(e.tx) > p.credit || !r.gossip.Uniform && len(e.tx) > p.largestTx():
 				message.Lack = append(message.Lack, id)
 			case list == &p.owed && p.pulls && e.class == payments && isBulky(e.tx):
 				p.owedBulky = appendUpTo(p.owedBulky, r.pool.limits.Txs, id)
@@ -210,8 +212,13 @@ func (r *Reactor) pay(p *peer, ready bool) *Message {
 	return message
 }
 
-// mayBePaid is false of a stock mempool while this node is behind: it cannot be told so, and would revive what has failed since.
-func (p *peer) mayBePaid(ready bool) bool { return ready || !p.floods }
+// largestTx is what the peer is sure to read.
+func (p *peer) largestTx() int {
+	if p.floods {
+		return stockTxBytes
+	}
+	return fastTxBytes
+}
 
 func (p *peer) isOwed() bool { return len(p.owedHeartbeats)+len(p.owed)+len(p.owedBulky) > 0 }
 

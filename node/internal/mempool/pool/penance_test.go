@@ -81,7 +81,7 @@ func TestStrangersCannotHoldUpWhatAnHonestStrangerBrings(t *testing.T) {
 
 			urgent := vote(t, 1, 0)
 			joiner.submit(urgent)
-			require.Eventually(t, func() bool { return old.Holds(IDOf(urgent)) }, heartbeatLife, 10*time.Millisecond, "it is still in the joiner's inbox")
+			require.Eventually(t, func() bool { return old.holds(IDOf(urgent)) }, heartbeatLife, 10*time.Millisecond, "it is still in the joiner's inbox")
 		})
 	}
 }

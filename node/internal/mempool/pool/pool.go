@@ -13,8 +13,9 @@ import (
 	"github.com/cosmos/cosmos-sdk/codec"
 
 	"example.org/changeover/internal/recent"
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/copies"
-	"example.org/changeover/node/internal/failures"
+	"example.org/changeover/node/internal/mempool/turns"
 )
 
 // includedKept is over a minute of a very busy chain.
@@ -27,8 +28,8 @@ type Limits struct {
 	TxBytes    int
 	// BlockBytes is the size at which a proposal is full, whatever the chain would allow.
 	BlockBytes int
-	// NoPadding refuses a transaction whose envelope has bytes that the decoder skips. The signature does not cover them, so anyone
-	// could make such a copy of another's, which would use up its sequence under another hash, and might run out of gas.
+	// NoPadding refuses even a peer's transaction whose envelope has bytes that the decoder skips. The signature does not
+	// cover them, so anyone could make such a copy of another's, which would use up its sequence under another hash.
 	NoPadding bool
 }
 
@@ -38,19 +39,22 @@ type Pool struct {
 	limits Limits
 	view   atomic.Pointer[view] // nil until there is a committed state
 
-	// Payments are spread over the check slots by account. Every other class has one check slot.
+	app      *turns.App // nil if checks run side by side
+	rechecks bool       // of all that waits, after each block
+	// Payments are spread over the check slots by account. Every other class has one check slot. But see [Pool.TakeTurns].
 	checkSlots []checkSlot
-	clients    chan struct{} // holds a token for each client's payment that is at a check slot, or next
-	door       chan struct{} // holds a token for the first of the clients that wait for room
-	seed       maphash.Seed
-	committed  chan struct{}            // holds a token if a block was committed since it was last read
-	included   *recent.Set[ID]          // by recent blocks, which ran them
-	seals      *recent.Set[copies.Seal] // of those
-	unordered  copies.Admitted
-	log        *txLog // nil unless it was opened
-	peers      network
-	failures   failures.Record
-	validators atomic.Int64 // see SetValidators
+	// Only a few of the clients' transactions are worked on at once. Go shares the cores equally among goroutines, and one
+	// executes the blocks, so a crowd would leave that next to nothing. Relayers do not wait behind wallets.
+	wallets, relayers *turns.Line
+	door              *turns.Line   // the first of the clients that wait for room has its place
+	available         chan struct{} // holds a token if consensus has yet to hear that something waits
+	seed              maphash.Seed
+	committed         chan struct{}            // holds a token if a block was committed since it was last read
+	included          *recent.Set[ID]          // by recent blocks, which ran them
+	seals             *recent.Set[copies.Seal] // of those
+	unordered         copies.Admitted
+	peers             network
+	validators        atomic.Int64 // see SetValidators
 
 	mu      sync.Mutex
 	queue   *queue
@@ -58,6 +62,8 @@ type Pool struct {
 	unmet   [][]byte    // were in blocks, but never here; see catchUp
 	// early has a bell for each client whose transaction is ahead of its turn.
 	early map[claim][]chan struct{}
+	// notified is set once consensus has been told, since the last block, that something waits.
+	notified bool
 
 	catchingUp sync.Mutex // taken before mu
 }
@@ -85,35 +91,29 @@ type checkSlot struct {
 	branch storetypes.CacheMultiStore
 }
 
-// New returns a pool that admits nothing until it is told of a committed state.
-func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
-	ledger, err := newLedger(app, cdc)
+// New returns a pool for an application that [Suits] it. It admits nothing until it is told of a committed state.
+func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) *Pool {
 	p := &Pool{
-		ledger: ledger, limits: limits,
+		ledger: newLedger(app, cdc), limits: limits,
 		// One core is left for blocks.
 		checkSlots: make([]checkSlot, int(payments)+max(1, runtime.GOMAXPROCS(0)-1)),
-		clients:    make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
-		door:       make(chan struct{}, 1),
-		seed:       maphash.MakeSeed(),
-		committed:  make(chan struct{}, 1),
-		included:   recent.New[ID](includedKept),
-		seals:      recent.New[copies.Seal](includedKept),
-		unordered:  copies.NewAdmitted(includedKept),
-		peers:      noNetwork{},
-		refused:    map[ID]bool{},
-		early:      map[claim][]chan struct{}{},
+		wallets:    turns.NewLine(max(2, runtime.GOMAXPROCS(0)/2)), relayers: turns.NewLine(2), door: turns.NewLine(1),
+		available: make(chan struct{}, 1),
+		seed:      maphash.MakeSeed(),
+		committed: make(chan struct{}, 1),
+		included:  recent.New[ID](includedKept),
+		seals:     recent.New[copies.Seal](includedKept),
+		unordered: copies.NewAdmitted(includedKept),
+		peers:     noNetwork{},
+		refused:   map[ID]bool{},
+		early:     map[claim][]chan struct{}{},
 	}
 	p.queue = newQueue(func(account string) uint64 { return p.view.Load().sequence(account) })
-	return p, err
+	return p
 }
 
 // SetValidators tells the pool the size of the set, since a block keeps room for each member's vote.
 func (p *Pool) SetValidators(count int) { p.validators.Store(int64(count)) }
-
-// GuardReads has the pool read each committed version through a wrapper. It must be called before [Pool.Committed].
-func (p *Pool) GuardReads(guard func(storetypes.MultiStore) storetypes.MultiStore) {
-	p.ledger.guard = guard
-}
 
 // Open reports whether the pool has a state to check against.
 func (p *Pool) Open() bool { return p.view.Load() != nil }
@@ -127,37 +127,37 @@ func (p *Pool) Height() int64 {
 }
 
 // Propose returns the transactions for a block of at most maxBytes, which may be of double the usual size.
+// The caller has the application's lock, if there is one.
 func (p *Pool) Propose(maxBytes int64, double bool) [][]byte {
 	v := p.view.Load()
 	if v == nil {
 		return nil
 	}
 	p.catchUp()
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	r := blockLimits{bytes: maxBytes, gas: v.blockLimits().gas, enough: p.limits.BlockBytes, height: v.height()}
 	if double {
 		r.enough *= 2
 	}
-	return p.queue.propose(r)
+	return p.recheckProposal(func() [][]byte {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return p.queue.propose(r)
+	})
+}
+
+// TxsAvailable fires once for each height at which something waits, for a consensus that makes no empty blocks.
+func (p *Pool) TxsAvailable() <-chan struct{} { return p.available }
+
+// notify is called under the lock.
+func (p *Pool) notify() {
+	if !p.notified && len(p.queue.byID) > 0 {
+		p.notified = true
+		wait.Ring(p.available)
+	}
 }
 
 // Knows reports whether a transaction waits here, or was in a recent block.
 func (p *Pool) Knows(id ID) bool { return p.get(id) != nil || p.included.Has(id) }
-
-// Holds reports whether a transaction waits here.
-func (p *Pool) Holds(id ID) bool { return p.get(id) != nil }
-
-// MayHaveRun reports whether the state leaves it open that some block ran a transaction: every sequence
-// that it claims has been used.
-func (p *Pool) MayHaveRun(tx []byte) bool {
-	e, _, err := p.ledger.read(tx)
-	if err != nil || e.class == heartbeats {
-		return false
-	}
-	v := p.view.Load()
-	return v == nil || !slices.ContainsFunc(e.claims, func(c claim) bool { return v.sequence(c.account) <= c.sequence })
-}
 
 func (p *Pool) get(id ID) *entry {
 	p.mu.Lock()

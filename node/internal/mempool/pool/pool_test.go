@@ -1,19 +1,19 @@
 package pool
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/mempool"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
-	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/mempool"
 )
 
 func TestABusyAccountGoesOnAcrossBlocksThatTakeOnlySomeOfIt(t *testing.T) {
@@ -22,8 +22,8 @@ func TestABusyAccountGoesOnAcrossBlocksThatTakeOnlySomeOfIt(t *testing.T) {
 	require.Zero(t, c.commit(txs[:5]...))
 	c.submit(txs[20:]...)
 	require.Equal(t, txs[5:], c.proposal())
-	require.ErrorIs(t, c.Submit(txs[0]), mempool.ErrTxInCache)
-	require.ErrorIs(t, c.Submit(txs[5]), mempool.ErrTxInCache)
+	require.ErrorIs(t, c.Submit(txs[0]), mempool.ErrSeen)
+	require.ErrorIs(t, c.Submit(txs[5]), mempool.ErrSeen)
 	require.ErrorContains(t, c.Submit(larkspurtest.Payment(t, people, 1, 2, 7)), "account sequence mismatch, expected 30, got 7")
 	require.Zero(t, c.commit(c.proposal()...))
 	require.Empty(t, c.Txs())
@@ -31,9 +31,20 @@ func TestABusyAccountGoesOnAcrossBlocksThatTakeOnlySomeOfIt(t *testing.T) {
 
 // submitting sends a transaction, and returns once it is waiting for its predecessor.
 func (c *chain) submitting(tx []byte, asked time.Time) <-chan error {
-	answer, idle := make(chan error, 1), make(chan struct{}, 1)
-	go func() { answer <- c.SubmitSince(c.t.Context(), tx, asked, func() { wait.Ring(idle) }) }()
-	<-idle
+	return c.sending(c.t.Context(), tx, asked, c.isEarly)
+}
+
+func (c *chain) isEarly() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.early) > 0
+}
+
+// sending returns once a client's transaction waits, or has had its answer.
+func (c *chain) sending(ctx context.Context, tx []byte, asked time.Time, waits func() bool) <-chan error {
+	answer := make(chan error, 1)
+	go func() { answer <- c.submitSince(ctx, tx, asked) }()
+	require.Eventually(c.t, func() bool { return len(answer) > 0 || waits() }, patience, time.Millisecond)
 	return answer
 }
 
@@ -51,7 +62,7 @@ func TestAClientThatIsAheadOfItsTurnWaitsForItsPredecessor(t *testing.T) {
 func TestTheExpectedSequenceIsNamedOnlyByANodeThatGetsBlocks(t *testing.T) {
 	c, tx := newChain(t, testLimits), pay(t, 1, 2)
 	c.view.Load().since = time.Now().Add(-time.Hour)
-	require.Equal(t, ErrAhead, <-c.submitting(tx, time.Now().Add(-longestGapWait)))
+	require.Equal(t, mempool.ErrAhead, <-c.submitting(tx, time.Now().Add(-longestGapWait)))
 
 	answer := c.submitting(tx, time.Now().Add(-gapWait))
 	c.commit()
@@ -82,7 +93,6 @@ func TestWhatFollowsATransactionThatRanStaysForEverySigner(t *testing.T) {
 	q.advance(entries[0].claims, []uint64{1, 2})
 	require.Equal(t, entries[2:], q.all())
 	require.True(t, q.isFirst(entries[2]))
-	require.Empty(t, q.dropped)
 }
 
 func TestWhatFollowsARemovedTransactionGoesWithItForEverySigner(t *testing.T) {
@@ -102,10 +112,10 @@ func TestWhatTheApplicationRefusesIsNotKept(t *testing.T) {
 		return larkspurtest.SignedTx(t, people.Key(1), population.AccountNumber(1), sequence, coins(fee), send)
 	}
 	require.ErrorIs(t, c.Submit([]byte("nonsense")), sdkerrors.ErrTxDecode)
-	require.ErrorAs(t, c.Submit(make([]byte, testLimits.TxBytes+1)), &mempool.ErrTxTooLarge{})
+	require.ErrorIs(t, c.Submit(make([]byte, testLimits.TxBytes+1)), mempool.ErrTooLarge)
 	require.ErrorIs(t, c.Submit(larkspurtest.SignedTx(t, people.Key(1), 7, 0, nil, send)), sdkerrors.ErrUnauthorized)
 	require.ErrorIs(t, c.hear(larkspurtest.SignedTx(t, people.Key(2), population.AccountNumber(1), 0, nil, send), inFull), sdkerrors.ErrInvalidPubKey)
-	require.NoError(t, c.Check(paying(0, 1)))
+	require.NoError(t, c.readAndAdmit(paying(0, 1), asQuestion))
 	require.Empty(t, c.Txs())
 
 	c.submit(paying(0, people.Balance*2/3))
@@ -160,11 +170,11 @@ func TestOverloadIsRefusedAndStarvesNoProtocolTx(t *testing.T) {
 	c := newChain(t, Limits{Txs: 100, Bytes: 1 << 20, TxBytes: 10_000, BlockBytes: 20 * size})
 	flood := stream(t, 101)
 	c.submit(flood[:90]...)
-	require.ErrorAs(t, c.Submit(flood[90]), &mempool.ErrMempoolIsFull{})
+	require.ErrorIs(t, c.Submit(flood[90]), mempool.ErrFull)
 	for _, tx := range flood[90:100] {
 		require.NoError(t, c.hear(tx, inFull), "what another node accepted")
 	}
-	require.ErrorAs(t, c.hear(flood[100], inFull), &mempool.ErrMempoolIsFull{})
+	require.ErrorIs(t, c.hear(flood[100], inFull), mempool.ErrFull)
 
 	c.submit(vote(t, 2, 0))
 	block := c.proposal()
@@ -203,17 +213,18 @@ func TestASimulationFollowsWhatWaits(t *testing.T) {
 
 func TestAValidatorMayLeaveOnceWhatItHeldIsGone(t *testing.T) {
 	c, txs := newChain(t, testLimits), stream(t, 2)
-	var leaving Drain
-	require.False(t, leaving.Update(false, c.Pool))
+	var leaving mempool.Drain
+	b := &Backend{pool: c.Pool}
+	require.False(t, leaving.Update(false, b))
 
 	c.submit(txs[0])
-	require.False(t, leaving.Update(true, c.Pool))
+	require.False(t, leaving.Update(true, b))
 	c.submit(txs[1])
-	require.False(t, leaving.Update(true, c.Pool))
+	require.False(t, leaving.Update(true, b))
 
 	c.commit(txs[0])
-	require.True(t, leaving.Update(true, c.Pool), "a busy chain's pool is never empty")
-	require.False(t, leaving.Update(false, c.Pool), "a new plan wants it back")
+	require.True(t, leaving.Update(true, b), "a busy chain's pool is never empty")
+	require.False(t, leaving.Update(false, b), "a new plan wants it back")
 }
 
 func TestATrustedPeerCannotForgeAndIsSoonCaughtIfItsPaymentsCannotPay(t *testing.T) {
@@ -240,14 +251,6 @@ func TestATrustedPeerCannotForgeAndIsSoonCaughtIfItsPaymentsCannotPay(t *testing
 		}
 	}
 	require.True(t, caught)
-}
-
-func TestOnlyATransactionWhoseSequenceIsUsedMayHaveRun(t *testing.T) {
-	c, txs := newChain(t, testLimits), stream(t, 2)
-	require.Zero(t, c.commit(txs[0]))
-	require.True(t, c.MayHaveRun(txs[0]))
-	require.False(t, c.MayHaveRun(txs[1]))
-	require.False(t, c.MayHaveRun([]byte("nonsense")))
 }
 
 // A block trusts a signature that skimming has found good, so that must never vouch for one account's key in another's name.

@@ -48,6 +48,6 @@ func TestThePoolWillNotTakeThePlaceOfACheckTxHandler(t *testing.T) {
 		})
 	}).NewInMemory("any", "")
 	require.NoError(t, err)
-	_, err = New(app.BaseApp, app.Codec, testLimits)
+	_, err = Suits(app)
 	require.ErrorContains(t, err, "CheckTxHandler")
 }

@@ -197,7 +197,7 @@ func (t *turn) take(e *entry) bool {
 
 // add puts an entry in the block, if it is each of its signers' next and the chain's limits allow.
 func (t *turn) add(e *entry) bool {
-	if t.unnumbered[e] || slices.ContainsFunc(e.claims, func(c claim) bool { return t.nextOf(c.account) != c.sequence }) {
+	if t.unnumbered[e] || e.after != nil && !e.after.gone && !t.unnumbered[e.after] || slices.ContainsFunc(e.claims, func(c claim) bool { return t.nextOf(c.account) != c.sequence }) {
 		return false
 	}
 	size := cmttypes.ComputeProtoSizeForTxs([]cmttypes.Tx{e.tx})

@@ -10,17 +10,16 @@ import (
 // It never has a gap: each entry could go into a block after those that came before it. So all that
 // is passed on to peers can be made to pay its fee, and whoever holds an entry holds its predecessors.
 type queue struct {
-	byID      map[ID]*entry
-	arrived   [classes][]*entry // may still list some that are gone
-	arrivals  uint64
-	held      [classes]amount
-	heavy     int // how many entries are
-	lanes     map[string]*lane
-	proposals uint64
+	byID       map[ID]*entry
+	arrived    [classes][]*entry // may still list some that are gone
+	arrivals   uint64
+	held       [classes]amount
+	heavy      int // how many entries are
+	lanes      map[string]*lane
+	proposals  uint64
+	lastOpaque *entry
 	// beganHeavy is of the last proposal: see [proposal.heavyFirst].
 	beganHeavy bool
-	// dropped have left since the log was written, and could be valid again.
-	dropped []ID
 	// sequence returns an account's in the latest state. A lane's base may be behind that.
 	sequence func(account string) uint64
 }
@@ -62,9 +61,6 @@ func (l *lane) advance(list []*entry, base uint64) []*entry {
 		return list
 	}
 	used := min(base, l.next()) - l.base
-	for _, e := range l.entries[:used] {
-		e.spent = true
-	}
 	list = l.take(list, l.entries[:used])
 	l.entries, l.base = l.entries[used:], base
 	return list
@@ -90,6 +86,9 @@ func (q *queue) add(e *entry) {
 	q.held[e.class].count++
 	q.held[e.class].bytes += len(e.tx)
 	q.heavy += e.heaviness()
+	if e.opaque {
+		e.after, q.lastOpaque = q.lastOpaque, e
+	}
 	for _, c := range e.claims {
 		l := q.lane(c.account, c.sequence)
 		l.entries, l.bytes, q.lanes[c.account] = append(l.entries, e), l.bytes+len(e.tx), l
@@ -131,12 +130,8 @@ func (q *queue) remove(entries ...*entry) {
 				entries, l.entries = l.take(entries, l.entries[kept:]), l.entries[:kept]
 			}
 		}
-		if e.gone = true; e.left != nil {
-			close(e.left)
-		}
-		if delete(q.byID, e.id); !e.spent && e.class != heartbeats {
-			q.dropped = append(q.dropped, e.id)
-		}
+		e.gone, e.after = true, nil
+		delete(q.byID, e.id)
 		q.held[e.class].count--
 		q.held[e.class].bytes -= len(e.tx)
 		q.heavy -= e.heaviness()

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/failures"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -34,14 +33,14 @@ const (
 type Gossip struct {
 	// Interval is how long news is gathered before it is told.
 	Interval time.Duration
-	// Silent keeps the pool from passing anything on.
+	// Silent keeps the pool from passing anything on but heartbeats.
 	Silent bool
+	// Uniform takes each peer's max_tx_bytes to be this node's, as CometBFT does. Otherwise none is sent more than any is sure to read.
+	Uniform bool
 	// Ready reports whether the node is at the tip. Until it is, what peers send waits unchecked.
 	Ready func() bool
 	// Listed reports whether the operator has named a peer.
 	Listed func(p2p.ID) bool
-	// Search is nil if there is no index to say what the blocks before this start have failed.
-	Search failures.Search
 }
 
 // Reactor passes transactions between pools. To a stock node it speaks as a stock mempool does.
@@ -131,9 +130,7 @@ func (r *Reactor) AddPeer(connection p2p.Peer) {
 		return
 	}
 	r.peers = append(r.peers, p)
-	if !r.gossip.Silent {
-		r.offer(p, r.pool.entries())
-	}
+	r.offer(p, r.pool.entries())
 	p.hurry() // it may have spoken already
 	r.running.Go(func() { r.check(p) })
 	r.running.Go(func() { r.checkHeartbeats(p) })
@@ -176,8 +173,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	}
 	inboxTxs := make([]inboxTx, len(message.Txs))
 	for i, tx := range message.Txs {
-		isHeartbeat := types.IsHeartbeatTx(tx)
-		inboxTxs[i] = inboxTx{id: IDOf(tx), tx: tx, seen: r.pool.sighting(e.Src, message, isHeartbeat), isHeartbeat: isHeartbeat}
+		inboxTxs[i] = inboxTx{id: IDOf(tx), tx: tx, isHeartbeat: types.IsHeartbeatTx(tx)}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -211,13 +207,10 @@ func (r *Reactor) spread(entries ...*entry) {
 			r.noteNew(e)
 		}
 	}
-	if r.gossip.Silent {
-		return
-	}
 	for _, p := range r.peers {
 		r.offer(p, entries)
 	}
-	if push {
+	if push && !r.gossip.Silent {
 		r.push(first)
 	}
 }

@@ -42,8 +42,7 @@ func TestAWaitingDeliveryIsEvictedOnceItsPacketExpires(t *testing.T) {
 		return err == nil && uint64(header.Time.UnixNano()) > packet.TimeoutTimestamp
 	}, ibcclienttest.Patience, 50*time.Millisecond)
 
-	pool, err := New(p.B.App.BaseApp, p.B.App.AppCodec(), testLimits)
-	require.NoError(t, err)
+	pool := New(p.B.App.BaseApp, p.B.App.AppCodec(), testLimits)
 	deadline := time.Unix(0, int64(packet.TimeoutTimestamp))
 	var stock *abci.ResponseCheckTx
 	var held []int
@@ -55,10 +54,10 @@ func TestAWaitingDeliveryIsEvictedOnceItsPacketExpires(t *testing.T) {
 			held = append(held, len(pool.Txs()))
 		}
 		commit(deadline.Add(-2 * time.Second))
-		inTime = pool.Submit(tx)
+		inTime = pool.readAndAdmit(tx, fromClient)
 		commit(deadline.Add(-time.Second))
 		commit(deadline)
-		late = pool.Submit(tx)
+		late = pool.readAndAdmit(tx, fromClient)
 		stock, _ = p.B.App.CheckTx(&abci.RequestCheckTx{Tx: tx, Type: abci.CheckTxType_Recheck})
 	})
 	require.NoError(t, errors.Join(err, inTime))

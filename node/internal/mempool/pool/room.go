@@ -5,12 +5,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/cometbft/cometbft/mempool"
-
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/mempool"
 )
 
 const (
@@ -26,46 +24,28 @@ const (
 	roomPoll        = 10 * time.Millisecond
 )
 
-// SubmitInLine is [Pool.SubmitSince] for a client that also waits for room.
-func (p *Pool) SubmitInLine(ctx context.Context, tx []byte, asked time.Time, idle func()) error {
-	ctx, cancel := context.WithDeadline(ctx, asked.Add(longestGapWait))
-	defer cancel()
-	queued := false
-	leave := p.awaitRoom(ctx, tx, asked, func() { queued = true; idle() })
-	defer leave()
-	if queued { // and its predecessor may be in line still, here or elsewhere, so the blocks so far say nothing of its sequence
-		asked = time.Now()
-	}
-	return p.SubmitSince(ctx, tx, asked, func() { leave(); idle() })
-}
-
 // awaitRoom keeps a client's payment in line, unread, while the pool is too full for it. A crowd that is refused comes
 // straight back, and to refuse it as fast as it can ask takes half of a node. To keep it waiting costs nothing.
 //
-// It calls idle before it waits. Once it returns the payment is to be submitted, whether or not room was found.
-// The next in line goes on after leave is called, so that a block does not set them all running at once.
-func (p *Pool) awaitRoom(ctx context.Context, tx []byte, asked time.Time, idle func()) (leave func()) {
-	if isBulky(tx) || p.isRoomy(tx) || p.goesAhead(tx) { // a bulky one has less room, so it would hold up those that fit
-		return func() {}
+// Once it returns the payment is to be submitted, whether or not room was found. Room goes to the oldest request, and is kept
+// for none. The next in line goes on after leave is called, so that a block does not set them all running at once.
+func (p *Pool) awaitRoom(ctx context.Context, tx []byte, from origin, rank, asked time.Time) (leave func(), queued bool) {
+	if isBulky(tx) || p.isRoomy(tx, from) && p.door.Len() == 0 || p.goesAhead(tx) { // a bulky one has less room, so it would hold up those that fit
+		return func() {}, false
 	}
-	idle()
 	ctx, cancel := context.WithDeadline(ctx, asked.Add(longestRoomWait))
 	defer cancel()
-	select {
-	case p.door <- struct{}{}:
-	case <-ctx.Done():
-		return func() {}
-	}
-	for patient := true; patient && !p.isRoomy(tx); {
+	leave, err := p.door.Enter(ctx, rank)
+	for patient := err == nil; patient && !p.isRoomy(tx, from); {
 		patient = wait.Sleep(ctx, roomPoll)
 	}
-	return sync.OnceFunc(func() { <-p.door })
+	return leave, true
 }
 
 // isRoomy leaves the second half of the pool to the peers, while much that they hold has yet to be taken in. Otherwise
 // each node would fill the same room with its own clients' payments, and have none for the others'.
-func (p *Pool) isRoomy(tx []byte) bool {
-	return p.checkPaymentsRoom(tx, fromClient) == nil && (!p.isHalfFull() || !p.peers.backlogged())
+func (p *Pool) isRoomy(tx []byte, from origin) bool {
+	return p.checkPaymentsRoom(tx, from) == nil && (from == asOwed || !p.isHalfFull() || !p.peers.backlogged())
 }
 
 // isHalfFull is true whenever clients may be waiting for room, here or at other nodes.
@@ -94,13 +74,13 @@ func (p *Pool) refuseUnread(tx []byte, from origin) error {
 func (p *Pool) checkPaymentsRoom(tx []byte, from origin) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.checkCapacity(&entry{class: payments, tx: tx}, from != fromPeer)
+	return p.checkCapacity(&entry{class: payments, tx: tx}, from)
 }
 
-// checkCapacity turns clients away a little early, so that what they were promised finds room on other nodes.
+// checkCapacity turns clients away a little early, so that what they were promised finds room on other nodes, and here again.
 // Nothing is dropped to make room, so a flood is stopped while there still is some: bulky payments
 // at half, as are those that only a heavy one's turn would move, and an account once it holds more than is left for all the others.
-func (p *Pool) checkCapacity(e *entry, early bool) error {
+func (p *Pool) checkCapacity(e *entry, from origin) error {
 	held, most := p.queue.held[e.class], amount{p.limits.Txs, p.limits.Bytes}
 	if e.class != payments {
 		most = amount{max(most.count/sideShare, 1000), max(min(most.bytes/sideShare, sideBytes), 2*p.limits.TxBytes)}
@@ -110,13 +90,16 @@ func (p *Pool) checkCapacity(e *entry, early bool) error {
 	if p.queue.joinsAJam(e) {
 		most.count /= 2
 	}
-	if early {
+	switch from {
+	case fromClient, asQuestion:
 		most = amount{most.count - most.count/sideShare, most.bytes - most.bytes/sideShare}
+	case asOwed:
+		most = amount{most.count + most.count/sideShare, most.bytes + most.bytes/sideShare}
+	case fromPeer:
 	}
 	left := amount{most.count - held.count, most.bytes - held.bytes}
 	if left.count > 0 && left.bytes >= len(e.tx) && !p.queue.hogs(e, left) {
 		return nil
 	}
-	full := mempool.ErrMempoolIsFull{NumTxs: held.count, MaxTxs: most.count, TxsBytes: int64(held.bytes), MaxTxsBytes: int64(most.bytes)}
-	return fmt.Errorf("%w; the chain is overloaded, so send it again later", full)
+	return fmt.Errorf("%w: it has %d transactions of %d, and %d bytes of %d", mempool.ErrFull, held.count, most.count, held.bytes, most.bytes)
 }

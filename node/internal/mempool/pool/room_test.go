@@ -5,10 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cometbft/cometbft/mempool"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/mempool"
 )
 
 // fullChain has no room for a client's payment until a block takes some of the stream that it returns.
@@ -22,42 +21,45 @@ func fullChain(t *testing.T) (*chain, [][]byte) {
 
 // queueing returns once a client's transaction waits for room, or has had its answer.
 func (c *chain) queueing(ctx context.Context, tx []byte, asked time.Time) <-chan error {
-	answer, idle := make(chan error, 1), make(chan struct{}, 1)
-	go func() {
-		answer <- c.SubmitInLine(ctx, tx, asked, func() { wait.Ring(idle) })
-		wait.Ring(idle)
-	}()
-	<-idle
-	return answer
+	before := c.door.Len()
+	return c.sending(ctx, tx, asked, func() bool { return c.door.Len() > before })
 }
 
 func TestAClientWaitsForTheRoomThatABlockMakes(t *testing.T) {
 	c, txs := fullChain(t)
 	patient := time.Now().Add(patience)
 	first, second := c.queueing(t.Context(), pay(t, 2, 0), patient), c.queueing(t.Context(), pay(t, 3, 0), patient)
-	require.ErrorIs(t, <-c.queueing(t.Context(), txs[0], patient), mempool.ErrTxInCache, "what is sent again needs no room")
+	require.ErrorIs(t, <-c.queueing(t.Context(), txs[0], patient), mempool.ErrSeen, "what is sent again needs no room")
 	require.NoError(t, <-c.queueing(t.Context(), vote(t, 4, 0), patient), "nor does governance")
 	require.Empty(t, first)
 
 	c.commit(txs[:2]...)
 	require.NoError(t, <-first)
 	require.NoError(t, <-second)
-	require.Empty(t, c.door, "the line is free again")
+	require.Zero(t, c.door.Len(), "the line is free again")
+}
+
+func TestRoomGoesToWhatIsOwedAndThenToTheOldestRequest(t *testing.T) {
+	c, txs := fullChain(t)
+	patient := time.Now().Add(patience)
+	ctx, hangUp := context.WithCancel(t.Context())
+	atTheDoor := c.queueing(ctx, pay(t, 2, 0), patient)
+	newer, older := c.queueing(t.Context(), pay(t, 3, 0), patient), c.queueing(t.Context(), pay(t, 4, 0), patient.Add(-time.Second))
+	hangUp()
+	require.ErrorIs(t, <-atTheDoor, mempool.ErrFull)
+	c.commit(txs[0])
+	require.NoError(t, <-older)
+	require.Empty(t, newer)
+	require.NoError(t, c.hear(pay(t, 5, 0), inFull))
+	require.NoError(t, c.Pool.submit(t.Context(), mempool.Offer{Tx: pay(t, 6, 0), Owed: true}), "though clients and peers have filled the pool")
 }
 
 func TestASequenceIsNotCalledWrongWhileItsPredecessorIsInLine(t *testing.T) {
 	c, txs := fullChain(t)
-	answer, idle := make(chan error, 1), make(chan struct{}, 1)
-	go func() {
-		answer <- c.SubmitInLine(t.Context(), pay(t, 2, 1), time.Now().Add(-gapWait), func() { wait.Ring(idle) })
-	}()
-	<-idle
+	answer := c.queueing(t.Context(), pay(t, 2, 1), time.Now().Add(-gapWait))
 	c.commit(txs...)
-	select {
-	case <-idle: // now for its predecessor
-	case err := <-answer:
-		require.Fail(t, "it did not wait", err)
-	}
+	require.Eventually(t, func() bool { return len(answer) > 0 || c.isEarly() }, patience, time.Millisecond)
+	require.Empty(t, answer, "it did not wait for its predecessor")
 	c.submit(pay(t, 2, 0))
 	require.NoError(t, <-answer)
 }
@@ -66,19 +68,22 @@ func TestAClientThatFindsNoRoomInTimeIsRefusedUnread(t *testing.T) {
 	c, _ := fullChain(t)
 	ctx, hangUp := context.WithCancel(t.Context())
 	first := c.queueing(ctx, pay(t, 2, 0), time.Now().Add(patience))
-	require.ErrorAs(t, <-c.queueing(t.Context(), []byte("nonsense"), time.Now().Add(-longestRoomWait)), &mempool.ErrMempoolIsFull{})
-	c.awaitRoom(t.Context(), pay(t, 3, 0), time.Now().Add(-longestRoomWait), func() {})() // by its own deadline, and not the whole call's
+	require.ErrorIs(t, <-c.queueing(t.Context(), []byte("nonsense"), time.Now().Add(-longestRoomWait)), mempool.ErrFull)
+	longAgo := time.Now().Add(-longestRoomWait)
+	c.awaitRoom(t.Context(), pay(t, 3, 0), fromClient, longAgo, longAgo) // by its own deadline, and not the whole call's
 	hangUp()
-	require.ErrorAs(t, <-first, &mempool.ErrMempoolIsFull{})
+	require.ErrorIs(t, <-first, mempool.ErrFull)
 
 	require.NoError(t, c.hear(pay(t, 2, 0), inFull), "the last tenth is the peers'")
-	require.ErrorAs(t, c.hear([]byte("nonsense"), inFull), &mempool.ErrMempoolIsFull{})
+	require.ErrorIs(t, c.hear([]byte("nonsense"), inFull), mempool.ErrFull)
 }
 
 func TestABulkyTransactionCannotHoldUpTheLine(t *testing.T) {
 	c, _ := fullChain(t)
-	err := c.SubmitInLine(t.Context(), make([]byte, 2<<10), time.Now(), func() { t.Error("it took a place in the line") })
-	require.ErrorAs(t, err, &mempool.ErrMempoolIsFull{})
+	bulky := make([]byte, 2<<10)
+	_, queued := c.awaitRoom(t.Context(), bulky, fromClient, time.Now(), time.Now())
+	require.False(t, queued, "it took a place in the line")
+	require.ErrorIs(t, c.Submit(bulky), mempool.ErrFull)
 }
 
 func TestClientsLeaveTheSecondHalfOfThePoolToPeersThatAreAhead(t *testing.T) {
@@ -88,11 +93,11 @@ func TestClientsLeaveTheSecondHalfOfThePoolToPeersThatAreAhead(t *testing.T) {
 	r, txs := NewReactor(c.Pool, Gossip{}), stream(t, 5)
 	r.peers = []*peer{{listed: true, offered: make([]ID, maxAsked), inbox: newInbox(true)}}
 	c.submit(txs[:4]...)
-	require.True(t, c.isRoomy(tx))
+	require.True(t, c.isRoomy(tx, fromClient))
 	c.submit(txs[4])
-	require.False(t, c.isRoomy(tx))
+	require.False(t, c.isRoomy(tx, fromClient))
 	r.peers[0].listed = false
-	require.True(t, c.isRoomy(tx), "a stranger's offers hold nobody up")
+	require.True(t, c.isRoomy(tx, fromClient), "a stranger's offers hold nobody up")
 }
 
 func TestASequenceIsNotCalledWrongWhileItsPredecessorMayBeWaitingForRoom(t *testing.T) {
@@ -101,8 +106,8 @@ func TestASequenceIsNotCalledWrongWhileItsPredecessorMayBeWaitingForRoom(t *test
 	c, txs, ahead := newChain(t, limits), stream(t, 5), pay(t, 2, 1)
 	longAgo := time.Now().Add(-longestGapWait)
 	c.submit(txs[:4]...)
-	require.ErrorContains(t, c.SubmitSince(t.Context(), ahead, longAgo, func() {}), "account sequence mismatch")
+	require.ErrorContains(t, c.submitSince(t.Context(), ahead, longAgo), "account sequence mismatch")
 	c.submit(txs[4])
-	require.Equal(t, ErrAhead, c.SubmitSince(t.Context(), ahead, longAgo, func() {}))
-	require.ErrorContains(t, c.SubmitSince(t.Context(), vote(t, 2, 1), longAgo, func() {}), "account sequence mismatch", "a relayer needs to hear it")
+	require.Equal(t, mempool.ErrAhead, c.submitSince(t.Context(), ahead, longAgo))
+	require.ErrorContains(t, c.submitSince(t.Context(), vote(t, 2, 1), longAgo), "account sequence mismatch", "a relayer needs to hear it")
 }

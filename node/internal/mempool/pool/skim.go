@@ -6,6 +6,7 @@ import (
 
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 
@@ -26,12 +27,20 @@ type skimmed struct {
 
 // skim returns nil for any other transaction.
 func skim(tx []byte) *skimmed {
+	if s := skimAny(tx); s != nil && s.class == payments {
+		return s
+	}
+	return nil
+}
+
+// skimAny also reads a transaction with the protocol's messages.
+func skimAny(tx []byte) *skimmed {
 	s := &skimmed{}
 	var body txtypes.TxBody
 	var auth txtypes.AuthInfo
 	if s.raw.Unmarshal(tx) != nil || body.Unmarshal(s.raw.BodyBytes) != nil || auth.Unmarshal(s.raw.AuthInfoBytes) != nil ||
 		len(s.raw.Signatures) != 1 || len(auth.SignerInfos) != 1 || auth.Fee == nil || body.Unordered || len(body.Messages) == 0 ||
-		slices.ContainsFunc(body.Messages, func(message *codectypes.Any) bool { return isProtocol(message.TypeUrl) }) {
+		len(body.ExtensionOptions)+len(body.NonCriticalExtensionOptions) > 0 {
 		return nil
 	}
 	signer := auth.SignerInfos[0]
@@ -40,18 +49,21 @@ func skim(tx []byte) *skimmed {
 		return nil
 	}
 	s.entry = &entry{id: IDOf(tx), tx: tx, class: payments, gas: auth.Fee.GasLimit, claims: []claim{{string(s.key.Address()), signer.Sequence}}}
+	if slices.ContainsFunc(body.Messages, func(message *codectypes.Any) bool { return isProtocol(message.TypeUrl) }) {
+		s.class = protocolTxs
+	}
 	return s
 }
 
-// signerIn returns the sequence of the signer's account, if the signature is that account's.
-func (s *skimmed) signerIn(v *view) (sequence uint64, ok bool) {
+// signerIn returns the signer's account, if the signature is that account's.
+func (s *skimmed) signerIn(v *view) (_ sdk.AccountI, ok bool) {
 	defer func() { _ = recover() }() // the state may have been pruned meanwhile
 	account := v.account(v.ctx.MultiStore(), s.claims[0].account)
 	if account == nil || account.GetPubKey() != nil && !bytes.Equal(account.GetPubKey().Bytes(), s.key.Key) {
-		return 0, false
+		return nil, false
 	}
 	document := txtypes.SignDoc{BodyBytes: s.raw.BodyBytes, AuthInfoBytes: s.raw.AuthInfoBytes, ChainId: v.ctx.ChainID(), AccountNumber: account.GetAccountNumber()}
-	return account.GetSequence(), signed.Check(s.tx, document.ChainId, []signed.Signer{{Number: document.AccountNumber, Key: s.key.Key}}, func() bool {
+	return account, signed.Check(s.tx, document.ChainId, []signed.Signer{{Number: document.AccountNumber, Key: s.key.Key}}, func() bool {
 		message, err := document.Marshal()
 		return err == nil && signed.Verify(s.key.Key, message, s.raw.Signatures[0])
 	})
@@ -78,12 +90,12 @@ func (p *Pool) admitSkimmed(tx []byte) (judged bool, _ error) {
 	slot.mu.Lock()
 	defer slot.mu.Unlock()
 	v := p.view.Load()
-	sequence, ok := s.signerIn(v)
+	account, ok := s.signerIn(v)
 	if !ok {
 		return false, nil
 	}
 	s.height = v.height()
-	err := p.place(s.entry, v, []uint64{sequence}, fromPeer, true)
+	err := p.place(s.entry, v, []uint64{account.GetSequence()}, fromPeer, true)
 	if err == nil {
 		p.peers.spread(s.entry)
 	}

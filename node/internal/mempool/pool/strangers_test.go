@@ -79,7 +79,7 @@ func TestStrangersCannotKeepATransactionOutByOfferingIt(t *testing.T) {
 			victim.mu.Lock()
 			stranger := victim.peers[0]
 			victim.mu.Unlock()
-			for began := time.Now(); !victim.Holds(IDOf(tx)); time.Sleep(time.Millisecond) {
+			for began := time.Now(); !victim.holds(IDOf(tx)); time.Sleep(time.Millisecond) {
 				require.Less(t, time.Since(began), patience)
 				victim.mu.Lock()
 				victim.release(IDOf(tx), stranger)

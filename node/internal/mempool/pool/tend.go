@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
-	cmttypes "github.com/cometbft/cometbft/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/wait"
@@ -35,7 +35,6 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.failures.Begin(height)
 	p.view.Store(v)
 	outcomes := make([]outcome, len(txs))
 	for i, id := range ids {
@@ -45,14 +44,14 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 		if ran(results[i]) {
 			p.included.Add(id)
 			p.seals.Add(seals[i])
-		} else {
-			p.failures.Add(cmttypes.TxKey(id), height)
 		}
 	}
 	p.settle(v, outcomes)
 	for c := range p.early {
 		p.wakeClients(c)
 	}
+	p.notified = false
+	p.notify()
 	wait.Ring(p.committed)
 	return nil
 }
@@ -101,10 +100,10 @@ func (p *Pool) advance(v *view, claims []claim) {
 func (p *Pool) tend() {
 	p.catchUp()
 	for c := range payments {
-		d := &p.checkSlots[c]
-		d.mu.Lock()
+		d := p.slotOf(c, "")
+		unlock := p.lock(d)
 		p.refresh(d, c)
-		d.mu.Unlock()
+		unlock()
 	}
 	p.mu.Lock()
 	p.refused = map[ID]bool{}
@@ -112,16 +111,22 @@ func (p *Pool) tend() {
 	p.mu.Unlock()
 	p.peers.retry()
 	p.sweep(p.view.Load())
+	p.recheckAll()
 }
 
 // refresh moves a check slot, which is locked, on to the latest block. Relays and heartbeats make each
-// other redundant, and expire, so those that still wait are checked again, in order. Payments are not.
+// other redundant, and expire, so those that still wait are checked again at once, in order. Payments are not.
 func (p *Pool) refresh(d *checkSlot, c class) {
 	v := p.view.Load()
 	if d.view == v {
 		return
 	}
-	if d.view, d.branch = v, v.branch(); c == payments {
+	d.view, d.branch = v, v.branch()
+	if p.app != nil && c != heartbeats {
+		p.recheck(d, p.oldest(protocolTxs, -1)...)
+		p.recheck(d, p.oldest(unordered, -1)...)
+		return
+	} else if c == payments {
 		return
 	}
 	for _, e := range p.oldest(c, -1) {
@@ -147,7 +152,7 @@ func (p *Pool) sweep(v *view) {
 				p.evict(e)
 				continue
 			}
-			if c == payments && rechecks < recheckLimit && p.isFirst(e) {
+			if c == payments && p.app == nil && rechecks < recheckLimit && p.isFirst(e) {
 				rechecks++
 				p.evictIf(v.recheck(v.branch(), e), e)
 			}
@@ -167,6 +172,7 @@ func (p *Pool) fitsABlock(v *view, e *entry) bool {
 
 // Vet checks a proposal in full and in order, on one branch, as its check slots have not: each knows nothing of the fees
 // that the others have charged. It drops what fails, here and from the pool, with all that follows it.
+// The caller has the application's lock, if there is one.
 func (p *Pool) Vet(proposal [][]byte, blockTime time.Time) [][]byte {
 	v := p.view.Load()
 	if v == nil {
@@ -180,9 +186,9 @@ func (p *Pool) Vet(proposal [][]byte, blockTime time.Time) [][]byte {
 			return true
 		}
 		_, decoded, err := v.read(tx)
-		attempt := branch.CacheMultiStore()
+		var attempt storetypes.CacheMultiStore
 		if err == nil {
-			err = v.check(attempt, e, decoded, inFull)
+			attempt, err = v.try(branch, e, decoded, inFull)
 		}
 		if err != nil {
 			p.evict(e)

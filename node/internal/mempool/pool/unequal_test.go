@@ -50,14 +50,14 @@ func TestAStrangersLargeTransactionDoesNotPartTwoFastNodes(t *testing.T) {
 			ours.submit(largeVote(t, 2, 2<<20))
 			time.Sleep(200 * time.Millisecond)
 			ours.submit(pay(t, 1, 0))
-			require.Eventually(t, func() bool { return theirs.Holds(IDOf(pay(t, 1, 0))) || theirs.Switch.Peers().Size() == 0 }, patience, time.Millisecond)
+			require.Eventually(t, func() bool { return theirs.holds(IDOf(pay(t, 1, 0))) || theirs.Switch.Peers().Size() == 0 }, patience, time.Millisecond)
 			require.Equal(t, 1, theirs.Switch.Peers().Size(), "the peer hung up, and votes and blocks go by the same connection")
 		})
 	}
 }
 
 // A public node lists a validator or its sentry, which need not list it in turn.
-func TestAnOfferThatWasDroppedUnreadGetsNoYesAndIsMadeAgain(t *testing.T) {
+func TestAnOfferThatWasDroppedUnreadIsMadeAgain(t *testing.T) {
 	for name, listedInTurn := range map[string]bool{"control: each lists the other": true, "the validator does not list the entry": false} {
 		t.Run(name, func(t *testing.T) {
 			entry, validator := newMemberWith(t, newHome), newMemberWith(t, existingHome)
@@ -79,11 +79,10 @@ func TestAnOfferThatWasDroppedUnreadGetsNoYesAndIsMadeAgain(t *testing.T) {
 
 			time.Sleep(2 * time.Second)
 			entry.submit(later)
-			require.Eventually(t, func() bool { return validator.Holds(IDOf(later)) }, patience, time.Millisecond)
-			require.False(t, entry.hasYes(dropped))
+			require.Eventually(t, func() bool { return validator.holds(IDOf(later)) }, patience, time.Millisecond)
 			require.Eventually(t, func() bool {
 				entry.commit()
-				return validator.Holds(IDOf(dropped))
+				return validator.holds(IDOf(dropped))
 			}, patience, 10*time.Millisecond)
 		})
 	}

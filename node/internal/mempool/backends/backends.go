@@ -1,0 +1,194 @@
+// Package backends chooses what holds a node's transactions, and so how its application is locked. See docs/reference/node.md.
+package backends
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	cmtmempool "github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/proxy"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/codec"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/pool"
+	"example.org/changeover/node/internal/mempool/stock"
+	"example.org/changeover/node/internal/mempool/turns"
+	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/x/changeover/types"
+)
+
+// Backend is either of them, as the whole node uses it.
+type Backend interface {
+	mempool.Backend
+	// Mempool is for the RPC's routes that list what waits. No transaction enters by it.
+	cmtmempool.Mempool
+	// Check says what Admit would, and keeps nothing.
+	Check(tx cmttypes.Tx) error
+	// Open reports whether it has a state to check transactions against.
+	Open() bool
+	Reactor() p2p.Reactor
+	// Run lasts from CometBFT's start until ctx ends.
+	Run(ctx context.Context)
+	SubmitHeartbeat(tx []byte) error
+	// Follow is told after each block what the chain says of this validator and its set.
+	Follow(types.QueryValidatorStatusResponse)
+	// HandOn gives peers what they may lack, before a clean stop.
+	HandOn()
+}
+
+// Services readies the application for the calls by gRPC that go straight to BaseApp. Each done is called after the call.
+type Services interface {
+	Simulation(tx []byte) (done func())
+	// DirectQuery is for the service ABCIQuery.
+	DirectQuery(path string, data []byte) (done func())
+}
+
+// SharedApp is an application that does its own locking, so that its callers need not all take turns.
+type SharedApp interface {
+	abci.Application
+	Services
+	// QueryTurn is called before each query of a client's, and done after it.
+	QueryTurn(path string) (done func())
+}
+
+// Parallel is the fast node's use of the pool: checks run beside each other, and beside blocks.
+type Parallel struct {
+	// BlockBytes is the size at which a proposal is full.
+	BlockBytes int
+	// Accounts is the codec with which those are read.
+	Accounts codec.Codec
+	// Share puts its own locks in the place of the application's.
+	Share func(abci.Application, *baseapp.BaseApp, *pool.Pool) SharedApp
+}
+
+// Mempool is the backend that was chosen, with the application as that needs it to be called.
+type Mempool struct {
+	// Backend is nil until [Mempool.Connect].
+	Backend
+	// App is what CometBFT is to call.
+	App abci.Application
+	// Services is nil if those calls need nothing.
+	Services Services
+	// QueryTurn is called before each query of a client's, and done after it.
+	QueryTurn func(path string) (done func())
+
+	lock    *turns.App // nil if App is a SharedApp
+	connect func(*comet.Node, *rpccore.Environment) (Backend, error)
+	leaving mempool.Drain
+}
+
+// Choose comes before CometBFT is built, and changes its copy of the settings. called is built, as CometBFT would call it.
+// parallel is nil unless the fast node's mempool is on.
+func Choose(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built servertypes.Application, called abci.Application, parallel *Parallel) (*Mempool, error) {
+	base, unsuited := pool.Suits(built)
+	if h.Settings.Mempool == home.StockMempool {
+		unsuited = fmt.Errorf("[changeover] has mempool = %q", home.StockMempool)
+	}
+	switch {
+	case parallel != nil && unsuited != nil:
+		return nil, fmt.Errorf("app.toml, [changeover.fast]: mempool is on, but %w: set it to false", unsuited)
+	case parallel != nil:
+		return parallelPool(h, chain, config, base, called, parallel), nil
+	case config.Mempool.Type == cmtconfig.MempoolTypeNop:
+		return nil, errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)
+	case unsuited != nil:
+		h.Log.Info("Using CometBFT's mempool", "reason", unsuited)
+		return stockMempool(h, chain, config, built, called), nil
+	default:
+		return serialPool(h, chain, config, base, called), nil
+	}
+}
+
+func limitsOf(config *cmtconfig.MempoolConfig, blockBytes int) pool.Limits {
+	return pool.Limits{Txs: config.Size, Bytes: int(config.MaxTxsBytes), TxBytes: config.MaxTxBytes, BlockBytes: blockBytes}
+}
+
+func serialPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, base *baseapp.BaseApp, called abci.Application) *Mempool {
+	p, lock := pool.New(base, h.ClientCtx.Codec, limitsOf(config.Mempool, cmttypes.MaxBlockSizeBytes)), turns.NewApp()
+	p.TakeTurns(lock, h.ClientCtx.TxConfig.TxDecoder(), config.Mempool.Recheck)
+	app := pool.SerialApp{App: p.Wrap(called)}
+	return &Mempool{App: app, Services: app, QueryTurn: lock.Query, lock: lock, connect: connectPool(h, chain, config, p, true)}
+}
+
+func parallelPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, base *baseapp.BaseApp, called abci.Application, parallel *Parallel) *Mempool {
+	config.Consensus.CreateEmptyBlocks, config.Consensus.CreateEmptyBlocksInterval = true, 0 // the fast node's timers count on them
+	limits := limitsOf(config.Mempool, parallel.BlockBytes)
+	limits.NoPadding = true
+	p := pool.New(base, parallel.Accounts, limits)
+	app := parallel.Share(p.Wrap(called), base, p)
+	return &Mempool{App: app, Services: app, QueryTurn: app.QueryTurn, connect: connectPool(h, chain, config, p, false)}
+}
+
+func connectPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, p *pool.Pool, uniform bool) func(*comet.Node, *rpccore.Environment) (Backend, error) {
+	config.Mempool.Type = cmtconfig.MempoolTypeNop
+	return func(_ *comet.Node, env *rpccore.Environment) (Backend, error) {
+		state, err := env.StateStore.Load()
+		if err == nil && config.Consensus.WaitForTxs() {
+			err = comet.SetTxNotifier(env.ConsensusState.(*comet.Consensus), p)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return pool.Connect(p, state, env.PubKey.Address(), pool.Gossip{
+			Interval: min(max(config.Consensus.TimeoutCommit/12, 2*time.Millisecond), 40*time.Millisecond),
+			Silent:   !config.Mempool.Broadcast,
+			Uniform:  uniform,
+			Ready:    func() bool { return p.Open() && chain.Now().Standing >= tip.Following },
+			Listed:   h.Listed,
+		})
+	}
+}
+
+func stockMempool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built servertypes.Application, called abci.Application) *Mempool {
+	lock := turns.NewApp()
+	backend, app := stock.New(built, called, stock.Config{
+		Mempool: config.Mempool, Lock: lock, Tip: chain, Listed: h.Listed,
+		Claims: func(tx []byte) []mempool.Claim { return pool.Claims(h.ClientCtx.TxConfig.TxDecoder(), tx) },
+	})
+	connect := func(cmt *comet.Node, env *rpccore.Environment) (Backend, error) {
+		return backend, backend.Connect(cmt, env.StateStore)
+	}
+	return &Mempool{App: app, QueryTurn: lock.Query, lock: lock, connect: connect}
+}
+
+// Connections are CometBFT's to an application, which is [Mempool.App] or something around it.
+func (m *Mempool) Connections(app abci.Application) proxy.ClientCreator {
+	if m.lock == nil {
+		return proxy.NewConnSyncLocalClientCreator(app)
+	}
+	return m.lock.Connections(app)
+}
+
+// Connect comes once CometBFT is built around app, and before it starts.
+func (m *Mempool) Connect(cmt *comet.Node, env *rpccore.Environment, app abci.Application) (err error) {
+	if m.lock == nil {
+		env.ProxyAppQuery = directQuery{env.ProxyAppQuery, app}
+	}
+	m.Backend, err = m.connect(cmt, env)
+	return err
+}
+
+// directQuery is CometBFT's connection for queries, except that a query goes straight to the application and waits for no other.
+type directQuery struct {
+	proxy.AppConnQuery
+	app abci.Application
+}
+
+func (q directQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	return q.app.Query(ctx, req)
+}
+
+// Drained is told after each block whether the chain has released this validator. It returns true
+// once the transactions that it held at that moment have gone.
+func (m *Mempool) Drained(released bool) bool { return m.leaving.Update(released, m.Backend) }

@@ -1,0 +1,97 @@
+package mempool
+
+import (
+	"context"
+	"sync"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/txindex"
+)
+
+// runsKept bounds each of the two generations of [Blocks]. It spares the index a search for what is sent again.
+const runsKept = 50_000
+
+// Blocks is the application as CometBFT calls it. It notes which transactions each block has run.
+type Blocks struct {
+	abci.Application
+
+	mu           sync.Mutex
+	newer, older map[cmttypes.TxKey]int64
+	watches      map[cmttypes.TxKey]*watch
+}
+
+// A watch is shared by all who wait for one transaction.
+type watch struct {
+	watchers int
+	run      *abci.TxResult
+}
+
+// WatchBlocks wraps an application.
+func WatchBlocks(app abci.Application) *Blocks {
+	return &Blocks{Application: app, newer: map[cmttypes.TxKey]int64{}, watches: map[cmttypes.TxKey]*watch{}}
+}
+
+// FinalizeBlock implements abci.Application.
+func (b *Blocks) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	res, err := b.Application.FinalizeBlock(ctx, req)
+	if err != nil || len(res.TxResults) != len(req.Txs) {
+		return res, err
+	}
+	keys := make([]cmttypes.TxKey, len(req.Txs))
+	for i, tx := range req.Txs {
+		keys[i] = cmttypes.Tx(tx).Key()
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.newer) >= runsKept {
+		b.older, b.newer = b.newer, map[cmttypes.TxKey]int64{}
+	}
+	for i, result := range res.TxResults {
+		if !ran(result) {
+			continue
+		}
+		b.newer[keys[i]] = req.Height
+		if w := b.watches[keys[i]]; w != nil && w.run == nil {
+			w.run = &abci.TxResult{Height: req.Height, Result: *result}
+		}
+	}
+	return res, nil
+}
+
+// ran is true of a result that has used the transaction's sequence, and so is its last.
+func ran(result *abci.ExecTxResult) bool {
+	return !txindex.ChangedNothing(&abci.TxResult{Result: *result})
+}
+
+// ranAt returns the height of the recent block that ran a transaction, or 0. That block may not be committed yet.
+func (b *Blocks) ranAt(key cmttypes.TxKey) int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return max(b.older[key], b.newer[key])
+}
+
+// watch has a transaction's result kept, if a block runs it before stop is called. run returns nil until then.
+func (b *Blocks) watch(key cmttypes.TxKey) (run func() *abci.TxResult, stop func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	w := b.watches[key]
+	if w == nil {
+		w = &watch{}
+		b.watches[key] = w
+	}
+	w.watchers++
+	run = func() *abci.TxResult {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return w.run
+	}
+	return run, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if w.watchers--; w.watchers == 0 {
+			delete(b.watches, key)
+		}
+	}
+}

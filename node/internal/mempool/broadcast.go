@@ -1,0 +1,196 @@
+package mempool
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/copies"
+	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/tip"
+)
+
+// Mode is how long a client would wait.
+type Mode int
+
+// The modes.
+const (
+	// Sync waits for the node's [Proof].
+	Sync Mode = iota
+	// Async is content with a receipt on any node.
+	Async
+	// Commit waits for the transaction's result.
+	Commit
+	// Hasty looks for the block by itself, and so would rather have an error that says "kept" than wait.
+	Hasty
+)
+
+// A Request is a client's broadcast.
+type Request struct {
+	Tx   cmttypes.Tx
+	From fair.Client
+	Mode Mode
+	// Since is when it came.
+	Since time.Time
+	// Patient is [Offer.Patient].
+	Patient bool
+}
+
+// An Answer has a code.
+type Answer struct {
+	Check abci.ResponseCheckTx
+	// Run is the transaction's result. It is nil unless the mode is [Commit], or that was at hand.
+	Run *abci.TxResult
+}
+
+// begin returns once a transaction is in the backend, or has been refused, so that the client's next can follow it.
+// answer must be called once, and waits for the rest.
+func (f *Front) begin(ctx context.Context, r Request) (admitted bool, answer func() (*Answer, error)) {
+	if err := f.open(r); err != nil {
+		return false, func() (*Answer, error) { return nil, err }
+	}
+	b := &broadcast{Front: f, Request: r, key: r.Tx.Key()}
+	var stopWatching func()
+	b.run, stopWatching = f.Blocks.watch(b.key)
+	refusal := b.admit(ctx)
+	return refusal == nil, func() (*Answer, error) {
+		defer stopWatching()
+		patience := f.Wait
+		if r.Mode == Commit {
+			patience = f.CommitWait
+		}
+		ctx, cancel := context.WithDeadline(ctx, r.Since.Add(patience))
+		defer cancel()
+		answer, err := b.await(ctx, refusal)
+		if r.Mode == Commit && errors.Is(err, errNoBlock) {
+			err = errNoCommit
+		}
+		return answer, err
+	}
+}
+
+// open lets a node that has once caught up take transactions while it lags, if a peer's receipt will do.
+func (f *Front) open(r Request) error {
+	switch {
+	case f.stopping.Load():
+		return errStopping
+	case !f.restored.Load(): // the client's transaction may follow one of those
+		return cmp.Or(f.Tip.Now().Require(tip.Following), errStarting)
+	case f.proofFor(r.Mode) != ByReceipt:
+		return f.Tip.Now().Require(tip.Following)
+	}
+	return nil
+}
+
+func (f *Front) proofFor(mode Mode) Proof {
+	switch {
+	case mode == Commit, mode == Hasty && f.Proof != ByCheck:
+		return ByBlock
+	case mode == Async && f.Proof == ByBlock:
+		return ByReceipt
+	}
+	return f.Proof
+}
+
+// A broadcast is a request that is under way.
+type broadcast struct {
+	*Front
+	Request
+	key cmttypes.TxKey
+	run func() *abci.TxResult
+	// kept is nil unless a receipt is being sought, for this and for all that must run before it.
+	kept *entry
+}
+
+func (b *broadcast) admit(ctx context.Context) error {
+	if b.Blocks.ranAt(b.key) > 0 {
+		return nil
+	}
+	if !b.Backend.Holds(b.key) {
+		err := b.Backend.Admit(ctx, Offer{Tx: b.Tx, From: b.From, Since: b.Since, Patient: b.Patient})
+		if err != nil && (errors.As(err, new(Refusal)) || !b.custody.owes(b.key)) {
+			return err
+		}
+	}
+	if b.seekReceipt(); b.kept == nil {
+		b.custody.add(b.Tx, b.key, grounds{})
+	}
+	return nil
+}
+
+func (b *broadcast) seekReceipt() {
+	if b.kept == nil && b.proofFor(b.Mode) == ByReceipt && b.Peers != nil {
+		b.kept = b.keepWithPredecessors(b.Tx, b.key)
+	}
+}
+
+func (b *broadcast) await(ctx context.Context, refusal error) (*Answer, error) {
+	if refusal != nil && b.Blocks.ranAt(b.key) == 0 {
+		return b.refuse(ctx, refusal)
+	}
+	for first := true; ; first = false {
+		round := *b.round.Load()
+		held := b.Backend.Holds(b.key) // before the look at blocks, which take it from the backend after they have run it
+		if height := b.Blocks.ranAt(b.key); height > 0 && (b.Mode != Commit || b.run() != nil) {
+			return b.ranAnswer(ctx, b.Mode, height, b.run())
+		} else if height > 0 { // before this call, so only the index has its result
+			if b.Tip.Await(ctx, height) != nil {
+				return nil, errNoBlock
+			}
+			return b.refuse(ctx, ErrSeen)
+		}
+		var safe <-chan struct{}
+		switch {
+		case b.proofFor(b.Mode) == ByCheck:
+			return &Answer{}, nil
+		case b.Mode == Hasty:
+			return nil, errOnlyKept
+		case !held && !first:
+			if answer, err := b.afterLeaving(ctx); answer != nil || err != nil {
+				return answer, err
+			}
+		}
+		if b.seekReceipt(); b.kept != nil {
+			if safe = b.custody.unsafeAmong(b.kept); safe == nil {
+				return &Answer{}, nil
+			}
+		}
+		select {
+		case <-safe:
+		case <-round:
+		case <-ctx.Done():
+			return nil, errNoBlock
+		}
+		if b.kept != nil && b.custody.hasDropped(b.kept) {
+			b.kept = nil
+		}
+	}
+}
+
+func (b *broadcast) refuse(ctx context.Context, cause error) (*Answer, error) {
+	switch answer, err := b.verdict(ctx, b.Request, cause); {
+	case answer != nil || err != nil:
+		return answer, err
+	case errors.Is(cause, copies.ErrCopied):
+		return nil, cause
+	case b.custody.has(b.key): // from an earlier call
+		return nil, explained{errDropped, cause}
+	default:
+		return nil, b.notKept(cause)
+	}
+}
+
+// afterLeaving is for a transaction that the backend has let go of, though no block has run it. It returns nothing if there is still hope.
+func (b *broadcast) afterLeaving(ctx context.Context) (*Answer, error) {
+	if answer, err := b.verdict(ctx, b.Request, nil); answer != nil || err != nil {
+		return answer, err
+	}
+	if cause := b.custody.refusalOf(b.key); cause != nil {
+		return nil, explained{errDropped, cause}
+	}
+	return nil, nil
+}

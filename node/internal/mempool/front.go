@@ -1,0 +1,135 @@
+package mempool
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cosmossdk.io/log"
+	"github.com/cometbft/cometbft/p2p"
+
+	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/node/internal/txindex"
+)
+
+// idleRound is the longest time between two rounds of [Front.tend], on a chain that makes no empty blocks or has stalled.
+const idleRound = 250 * time.Millisecond
+
+// Proof is what a node must have before it gives code 0.
+type Proof string
+
+// The proofs. A block that has run the transaction does for any of them.
+const (
+	// ByReceipt is the bytes on this node's disk, and a configured peer's word that they are on its own.
+	ByReceipt Proof = "receipt"
+	// ByBlock accepts nothing less than that block, and so takes no peer's word. It is off on a standard node because a client that
+	// waits for each answer then gets one transaction a block. Choose it where blocks are quick. See journal/what-code-0-waits-for.md.
+	ByBlock Proof = "block"
+	// ByCheck is the application's check alone, and promises nothing.
+	ByCheck Proof = "check"
+)
+
+// Config is all that a [Front] needs.
+type Config struct {
+	Backend Backend
+	Blocks  *Blocks
+	Ledger  *Ledger
+	Tip     *tip.Tip
+	// Index is nil if the node keeps none.
+	Index txindex.Index
+	// IndexesAll is false if the chain began from an export, or the operator has left signatures out of the index.
+	IndexesAll bool
+	Waiters    *rpc.Waiters
+
+	Proof Proof
+	// Wait and CommitWait bound broadcast_tx_sync and broadcast_tx_commit.
+	Wait, CommitWait time.Duration
+
+	// Dir has the log of what is in custody, of up to MaxTxs.
+	Dir    string
+	MaxTxs int
+	// Peers lists those that are connected. It is nil if the node passes no transactions on.
+	Peers func() []p2p.Peer
+	// Configured reports whether the operator has named a peer, so that its word counts.
+	Configured func(p2p.ID) bool
+	Log        log.Logger
+}
+
+// Front answers every broadcast.
+//
+// Code 0 means that a block has run the transaction, or that two nodes have it in custody: each has it on its disk, and offers it to
+// its backend until committed state shows that it can no longer run. Any other code means that no block has run it or ever will.
+type Front struct {
+	Config
+	custody *custody
+	// searches shares the index among the addresses whose refusals are being looked into, which cost a stranger nothing.
+	searches *fair.Turns
+	// calls is room for those who wait by gRPC and REST.
+	calls                         *fair.Pool
+	fromConfigured, fromStrangers inbox
+
+	preferred atomic.Pointer[p2p.Peer]
+	round     atomic.Pointer[chan struct{}] // closed at the end of the next
+	// restored is set once the node has caught up, and has offered its backend what earlier processes left.
+	restored atomic.Bool
+	stopping atomic.Bool
+	// retiring is set while the chain has released this validator.
+	retiring atomic.Bool
+	owing    []*entry // what was owed at that moment; only Drained uses it
+	served   bool     // in a set, at some time; likewise
+}
+
+// New reads what earlier processes left in custody.
+func New(config Config) (*Front, error) {
+	kept, err := openCustody(config.Dir, config.MaxTxs)
+	if err != nil {
+		return nil, fmt.Errorf("read the accepted transactions: %w", err)
+	}
+	f := &Front{
+		Config: config, custody: kept, searches: fair.NewTurns(searchesAtOnce, time.Hour), calls: fair.NewPool(callsBytes),
+		fromConfigured: newInbox(), fromStrangers: newInbox(),
+	}
+	f.round.Store(new(make(chan struct{})))
+	return f, nil
+}
+
+// Run lasts until ctx ends, which must be after [Front.HandOn].
+func (f *Front) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { f.custody.write(ctx, f.Log) })
+	tasks.Go(func() { f.seekReceipts(ctx) })
+	tasks.Go(func() { f.serveRequests(ctx, &f.fromConfigured) })
+	tasks.Go(func() { f.serveRequests(ctx, &f.fromStrangers) })
+	tasks.Go(func() { f.eachRound(ctx, func() { f.tend(ctx) }) })
+	f.eachRound(ctx, func() { close(*f.round.Swap(new(make(chan struct{})))) })
+}
+
+func (f *Front) eachRound(ctx context.Context, work func()) {
+	for ctx.Err() == nil {
+		moved := f.Tip.Next()
+		work()
+		select {
+		case <-moved:
+		case <-time.After(idleRound):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Restored reports whether the backend has been offered what earlier processes left.
+func (f *Front) Restored() bool { return f.restored.Load() }
+
+// vouched is the last block whose state may be served. It has the time of the very last, which is no result of execution.
+func (f *Front) vouched() tip.Block {
+	height := f.Tip.Vouched()
+	last := f.Tip.Last()
+	if last.Height > height+1 {
+		last.Time = time.Time{}
+	}
+	return tip.Block{Height: height, Time: last.Time}
+}

@@ -1,0 +1,161 @@
+package mempool
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	errorsmod "cosmossdk.io/errors"
+	storetypes "cosmossdk.io/store/types"
+	"github.com/cosmos/cosmos-sdk/codec"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+
+	"example.org/changeover/node/internal/tip"
+)
+
+// readsPerBranch bounds what a branch of the state caches while no block comes.
+const readsPerBranch = 1024
+
+// Ledger reads from committed state whether a transaction can still run. It takes no lock of the application's.
+type Ledger struct {
+	decode sdk.TxDecoder
+	codec  codec.Codec
+	store  storetypes.MultiStore
+
+	mu       sync.Mutex
+	accounts storetypes.KVStore // at height
+	height   int64
+	reads    int
+}
+
+// NewLedger takes the application's committed store.
+func NewLedger(decode sdk.TxDecoder, cdc codec.Codec, store storetypes.MultiStore) *Ledger {
+	return &Ledger{decode: decode, codec: cdc, store: store}
+}
+
+// terms are what decides whether a transaction can still run.
+type terms struct {
+	// malformed is why no block can run it, whatever the state.
+	malformed error
+	// claims is empty if the transaction is unordered, or is not signed in the SDK's way.
+	claims        []Claim
+	unordered     bool
+	timeoutHeight uint64
+	timeout       time.Time
+}
+
+// traceable reports whether the state will show when a transaction can no longer run.
+func (t terms) traceable() bool { return len(t.claims) > 0 || t.unordered && !t.timeout.IsZero() }
+
+func (l *Ledger) termsOf(encoded []byte) (t terms) {
+	defer func() { _ = recover() }() // as the SDK's decoder and getters may, at a stranger's bytes
+	decoded, err := l.decode(encoded)
+	if err != nil {
+		return terms{malformed: sdkerrors.ErrTxDecode.Wrap(err.Error())}
+	}
+	for _, msg := range decoded.GetMsgs() { // BaseApp does this itself, before any handler of the application's
+		if checked, ok := msg.(sdk.HasValidateBasic); ok {
+			if err := checked.ValidateBasic(); err != nil {
+				return terms{malformed: err}
+			}
+		}
+	}
+	if tx, ok := decoded.(sdk.TxWithTimeoutHeight); ok {
+		t.timeoutHeight = tx.GetTimeoutHeight()
+	}
+	if tx, ok := decoded.(sdk.TxWithUnordered); ok {
+		if t.unordered = tx.GetUnordered(); tx.GetTimeoutTimeStamp().Unix() > 0 {
+			t.timeout = tx.GetTimeoutTimeStamp()
+		}
+	}
+	tx, ok := decoded.(authsigning.SigVerifiableTx)
+	if !ok || t.unordered {
+		return t
+	}
+	signers, _ := tx.GetSigners()
+	signatures, _ := tx.GetSignaturesV2()
+	if len(signers) == len(signatures) {
+		for i, signer := range signers {
+			t.claims = append(t.claims, Claim{string(signer), signatures[i].Sequence})
+		}
+	}
+	return t
+}
+
+// A fate is what one committed state shows of a transaction. No later state takes back its end.
+type fate struct {
+	// end is the SDK's error for why no later block can run it, or nil if one may.
+	end error
+	// neverRan is set if no earlier block can have run it, or a copy of it.
+	neverRan bool
+}
+
+func (l *Ledger) fateOf(t terms, after tip.Block) (f fate) {
+	if t.malformed != nil {
+		return fate{t.malformed, true}
+	}
+	for _, c := range t.claims {
+		switch next, err := l.sequence(c.Account, after.Height); {
+		case err != nil:
+		case next <= c.Sequence:
+			f.neverRan = true
+		default: // in the very words that wallets and relayers read
+			f.end = errorsmod.Wrapf(sdkerrors.ErrWrongSequence, "account sequence mismatch, expected %d, got %d", next, c.Sequence)
+		}
+	}
+	switch {
+	case f.end != nil:
+	case t.timeoutHeight > 0 && uint64(after.Height) >= t.timeoutHeight:
+		f.end = sdkerrors.ErrTxTimeoutHeight.Wrapf("block height: %d, timeout height: %d", after.Height, t.timeoutHeight)
+	case !t.timeout.IsZero() && t.timeout.Before(after.Time):
+		f.end = sdkerrors.ErrTxTimeout.Wrapf("block time: %s, timeout timestamp: %s", after.Time, t.timeout)
+	}
+	return f
+}
+
+// sequence is the next of an account after a block, and 0 if there is no such account.
+func (l *Ledger) sequence(address string, height int64) (_ uint64, err error) {
+	defer func() { // a store has no other way to fail
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("read an account: %v", cause)
+		}
+	}()
+	accounts, err := l.accountsAt(height)
+	if err != nil {
+		return 0, err
+	}
+	encoded := accounts.Get(slices.Concat(authtypes.AddressStoreKeyPrefix.Bytes(), []byte(address)))
+	if encoded == nil {
+		return 0, nil
+	}
+	var account sdk.AccountI
+	if err := l.codec.UnmarshalInterface(encoded, &account); err != nil {
+		return 0, err
+	}
+	return account.GetSequence(), nil
+}
+
+func (l *Ledger) accountsAt(height int64) (storetypes.KVStore, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.reads++; l.accounts != nil && l.height == height && l.reads < readsPerBranch {
+		return l.accounts, nil
+	}
+	named, ok := l.store.(interface {
+		StoreKeysByName() map[string]storetypes.StoreKey
+	})
+	if !ok || height == 0 {
+		return nil, errors.New("there is no store of accounts")
+	}
+	state, err := l.store.CacheMultiStoreWithVersion(height)
+	if err != nil {
+		return nil, err
+	}
+	l.accounts, l.height, l.reads = state.GetKVStore(named.StoreKeysByName()[authtypes.StoreKey]), height, 0
+	return l.accounts, nil
+}

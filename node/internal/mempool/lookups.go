@@ -1,0 +1,51 @@
+package mempool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/copies"
+	"example.org/changeover/node/internal/tip"
+)
+
+// ValidAt returns a height up to which no block has run a transaction, or 0.
+func (f *Front) ValidAt(key cmttypes.TxKey) int64 {
+	last, held := f.Tip.Last(), f.Backend.Holds(key)
+	if height := f.Blocks.ranAt(key); height > 0 {
+		return height - 1
+	}
+	var tx cmttypes.Tx
+	if held || f.custody.is(key, func(e *entry) bool { tx = e.tx; return true }) && f.Ledger.fateOf(f.Ledger.termsOf(tx), last).neverRan {
+		return last.Height
+	}
+	return 0
+}
+
+// Doubt returns an error if a failure that changed nothing is not the last word on a transaction. Any proposer can have one out of
+// its turn, or repeat one that has run. A wallet that is told of such a failure signs again, and pays twice.
+func (f *Front) Doubt(failed *abci.TxResult, firstSearched int64) error {
+	tx, after := cmttypes.Tx(failed.Tx), f.vouched()
+	t, said := f.Ledger.termsOf(tx), fmt.Sprintf("tx (%X) changed nothing in block %d", tx.Hash(), failed.Height)
+	askAgain := fmt.Errorf("%w: %s, and may still take effect", tip.ErrCatchingUp, said)
+	switch fate := f.Ledger.fateOf(t, after); {
+	case !t.traceable(), fate.end != nil && fate.neverRan:
+		return nil
+	case fate.end == nil:
+		return askAgain
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 2*searchPatience)
+	defer cancel()
+	switch run, err := f.findRun(ctx, Request{Tx: tx}, t, after.Height); {
+	case run != nil, errors.Is(err, errNotYet): // since it was looked up
+		return askAgain
+	case errors.Is(err, copies.ErrCopied):
+		return fmt.Errorf("%s: %w", said, err)
+	case err != nil && firstSearched > 1:
+		return fmt.Errorf("%s, its sequence having been used; it may have been saved before %d, and those blocks are pruned", said, firstSearched)
+	}
+	return nil
+}

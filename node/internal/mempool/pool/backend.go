@@ -1,0 +1,134 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	errorsmod "cosmossdk.io/errors"
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtmempool "github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/copies"
+	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/x/changeover/types"
+)
+
+// partingTimeout bounds how long a node that is stopping sends its peers what it holds.
+const partingTimeout = time.Second
+
+// Backend is a pool as the rest of the node uses it. To CometBFT's RPC it is a mempool that can be listed and flushed.
+type Backend struct {
+	*cmtmempool.NopMempool
+	pool   *Pool
+	gossip *Reactor
+	self   handoff.Address
+}
+
+// Connect starts a pool on the state that CometBFT has, for the node with a consensus address.
+func Connect(p *Pool, state comet.State, self cmttypes.Address, gossip Gossip) (*Backend, error) {
+	b := &Backend{pool: p, gossip: NewReactor(p, gossip), self: types.AddressOf(self)}
+	if state.LastBlockHeight == 0 {
+		return b, nil
+	}
+	p.SetValidators(state.Validators.Size())
+	return b, p.Committed(state.LastBlockHeight, state.LastBlockTime, nil, nil)
+}
+
+// Admit is [mempool.Backend]'s.
+func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) error {
+	err := b.pool.submit(ctx, offer)
+	if errors.Is(err, mempool.ErrSeen) && b.Holds(offer.Tx.Key()) {
+		return nil
+	}
+	return refusalOf(err)
+}
+
+// Check says what Admit would of a new transaction, and keeps nothing.
+func (b *Backend) Check(tx cmttypes.Tx) error { return refusalOf(b.pool.readAndAdmit(tx, asQuestion)) }
+
+// refusalOf puts the application's refusal where clients look for it.
+func refusalOf(err error) error {
+	var invalid Invalid
+	switch {
+	case !errors.As(err, &invalid):
+		return err
+	case errors.Is(err, copies.ErrPadded):
+		return copies.ErrPadded
+	}
+	codespace, code, log := errorsmod.ABCIInfo(invalid.Unwrap(), false)
+	return mempool.Refusal{ResponseCheckTx: &abci.ResponseCheckTx{Codespace: codespace, Code: code, Log: log}}
+}
+
+// Holds is [mempool.Backend]'s.
+func (b *Backend) Holds(key cmttypes.TxKey) bool { return b.pool.get(ID(key)) != nil }
+
+// Claimant is [mempool.Backend]'s.
+func (b *Backend) Claimant(c mempool.Claim) cmttypes.Tx {
+	b.pool.mu.Lock()
+	defer b.pool.mu.Unlock()
+	if e := b.pool.queue.lane(c.Account, 0).at(c.Sequence); e != nil {
+		return e.tx
+	}
+	return nil
+}
+
+// SubmitHeartbeat waits in no line.
+func (b *Backend) SubmitHeartbeat(tx []byte) error {
+	if err := b.pool.readAndAdmit(tx, asOwed); !errors.Is(err, mempool.ErrSeen) {
+		return err
+	}
+	return nil
+}
+
+// Follow is told after each block what the chain says of this validator and its set.
+func (b *Backend) Follow(status types.QueryValidatorStatusResponse) {
+	isSelf := func(member handoff.Member) bool { return member.Address == b.self }
+	proposesSoon := slices.ContainsFunc(types.SetOf(status.Active), isSelf) || slices.ContainsFunc(types.SetOf(status.Armed), isSelf)
+	b.gossip.StandBy(status.Awaited && !proposesSoon)
+}
+
+// HandOn gives peers what this node's clients have left with it, before a clean stop.
+func (b *Backend) HandOn() {
+	ctx, cancel := context.WithTimeout(context.Background(), partingTimeout)
+	defer cancel()
+	b.gossip.HandOn(ctx)
+}
+
+// Run lasts from CometBFT's start until ctx ends.
+func (b *Backend) Run(ctx context.Context) { b.pool.Tend(ctx) }
+
+// Reactor takes the place of CometBFT's.
+func (b *Backend) Reactor() p2p.Reactor { return b.gossip }
+
+// Open reports whether there is a state to check against.
+func (b *Backend) Open() bool { return b.pool.Open() }
+
+// ReapMaxTxs lists the oldest that wait, or all for a negative limit.
+func (b *Backend) ReapMaxTxs(limit int) cmttypes.Txs {
+	txs := b.pool.Txs()
+	if limit >= 0 {
+		txs = txs[:min(limit, len(txs))]
+	}
+	return cmttypes.ToTxs(txs)
+}
+
+// Size is how many wait.
+func (b *Backend) Size() int {
+	count, _ := b.pool.Size()
+	return count
+}
+
+// SizeBytes is the size of all that wait.
+func (b *Backend) SizeBytes() int64 {
+	_, bytes := b.pool.Size()
+	return int64(bytes)
+}
+
+// Flush forgets all that wait.
+func (b *Backend) Flush() { b.pool.Flush() }

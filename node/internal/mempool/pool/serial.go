@@ -1,0 +1,178 @@
+package pool
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/node/internal/mempool/turns"
+	"example.org/changeover/x/changeover/types"
+)
+
+const (
+	// longestRecheck is how long the recheck after a block keeps the application's lock at a time.
+	longestRecheck = 5 * time.Millisecond
+	// refills is how many times a proposal is filled again, after the recheck has dropped some of it.
+	refills = 3
+)
+
+// TakeTurns has a pool, which must not be in use yet, treat the application as CometBFT's mempool would. It calls that only under
+// its lock, and checks each transaction on the effects of all that wait. If recheck is set, it does so again after each block.
+// decode must be safe to call without the lock.
+func (p *Pool) TakeTurns(app *turns.App, decode sdk.TxDecoder, recheck bool) {
+	p.app, p.ledger.decode, p.rechecks = app, decode, recheck
+}
+
+// lock takes a check slot, and then the application's lock, if there is one. That alone then guards what the slot holds.
+// The slot keeps all but one of the checks from waiting for it, ahead of a block.
+func (p *Pool) lock(d *checkSlot) (unlock func()) {
+	d.mu.Lock()
+	if p.app == nil {
+		return d.mu.Unlock
+	}
+	done := p.app.Check()
+	return func() {
+		done()
+		d.mu.Unlock()
+	}
+}
+
+// decode takes the application's lock too, since its decoder and its messages' own checks are its code.
+func (p *Pool) decode(tx []byte) (*entry, sdk.Tx, error) {
+	if p.app != nil {
+		c := payments
+		if types.IsHeartbeatTx(tx) {
+			c = heartbeats
+		}
+		defer p.lock(p.slotOf(c, ""))()
+	}
+	return p.ledger.read(tx)
+}
+
+// signer is all that a signature's validity takes from the state.
+type signer struct {
+	number uint64
+	key    []byte
+}
+
+// errOtherSigner says that the ante handler has left the account with another key or number than the signature was verified for.
+var errOtherSigner = errors.New("the account's key is not the one that signed")
+
+func (s *signer) is(account sdk.AccountI) bool {
+	if account == nil {
+		return false
+	}
+	key, plain := account.GetPubKey().(*secp256k1.PubKey)
+	return plain && bytes.Equal(key.Key, s.key) && account.GetAccountNumber() == s.number
+}
+
+// verify checks an ordinary signature before the application's lock is taken, so that the ante handler need not. It does both
+// things that the SDK then leaves out: it matches the key to the signer's address, and the signature to the key.
+// Any other signature is left to the ante handler, as is one that seems bad. No block relies on this.
+func (p *Pool) verify(e *entry) {
+	if p.app == nil || len(e.claims) != 1 {
+		return
+	}
+	if s := skimAny(e.tx); s != nil && slices.Equal(s.claims, e.claims) {
+		if account, ok := s.signerIn(p.view.Load()); ok {
+			e.verified = &signer{account.GetAccountNumber(), s.key.Key}
+		}
+	}
+}
+
+// ignoresSequences reports whether the application accepts a transaction that is not the next of its signers, as one does that
+// takes a time for a nonce. Its slot is locked.
+func (p *Pool) ignoresSequences(d *checkSlot, e *entry, tx sdk.Tx, bases []uint64) bool {
+	if p.app == nil {
+		return false
+	}
+	asIfNext := &entry{tx: e.tx}
+	p.mu.Lock()
+	for i, c := range e.claims {
+		asIfNext.claims = append(asIfNext.claims, claim{c.account, p.queue.lane(c.account, bases[i]).next()})
+	}
+	p.mu.Unlock()
+	return !slices.Equal(asIfNext.claims, e.claims) && d.view.check(d.branch.CacheMultiStore(), asIfNext, tx, inFull) == nil
+}
+
+// recheck checks on a slot's state those entries that have not been yet, each after what its signers sent before it.
+// So a transaction waits only for the recheck of its own account, and a proposal only for its own.
+func (p *Pool) recheck(d *checkSlot, entries ...*entry) {
+	for _, e := range entries {
+		if !p.rechecks || e.checked >= d.view.height() {
+			continue
+		}
+		p.recheckBefore(d, e)
+		if e.checked = d.view.height(); p.stillWaits(d.view, e) {
+			p.evictIf(d.view.recheck(d.branch, e), e)
+		}
+	}
+}
+
+func (p *Pool) recheckBefore(d *checkSlot, e *entry) {
+	if !p.rechecks {
+		return
+	}
+	for _, c := range e.claims {
+		p.recheck(d, p.uncheckedBefore(c, d.view.height())...)
+	}
+}
+
+func (p *Pool) uncheckedBefore(c claim, height int64) []*entry {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.queue.lanes[c.account]
+	if l == nil || c.sequence < l.base {
+		return nil
+	}
+	end := min(c.sequence, l.next()) - l.base
+	start := end
+	for start > 0 && l.entries[start-1].checked < height {
+		start--
+	}
+	return slices.Clone(l.entries[start:end])
+}
+
+// recheckAll stops at the next block, after which it begins again with the oldest.
+func (p *Pool) recheckAll() {
+	if !p.rechecks {
+		return
+	}
+	d, v := p.slotOf(payments, ""), p.view.Load()
+	for entries := p.oldest(payments, -1); len(entries) > 0 && p.view.Load() == v; {
+		unlock := p.lock(d)
+		p.refresh(d, payments)
+		for began := time.Now(); len(entries) > 0 && time.Since(began) < longestRecheck; entries = entries[1:] {
+			p.recheck(d, entries[0])
+		}
+		unlock()
+	}
+}
+
+// recheckProposal returns what fill does, with nothing that fails its recheck. The caller has the application's lock.
+func (p *Pool) recheckProposal(fill func() [][]byte) [][]byte {
+	if !p.rechecks {
+		return fill()
+	}
+	d := p.slotOf(payments, "")
+	p.refresh(p.slotOf(heartbeats, ""), heartbeats)
+	p.refresh(d, payments)
+	for round := 0; ; round++ {
+		txs := fill()
+		offered := len(txs)
+		txs = slices.DeleteFunc(txs, func(tx []byte) bool {
+			id := IDOf(tx)
+			if e := p.get(id); e != nil && e.class != heartbeats {
+				p.recheck(d, e)
+			}
+			return p.get(id) == nil
+		})
+		if len(txs) == offered || round == refills {
+			return txs
+		}
+	}
+}

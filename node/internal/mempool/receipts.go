@@ -1,0 +1,260 @@
+package mempool
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
+	gogotypes "github.com/cosmos/gogoproto/types"
+
+	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/mux"
+)
+
+const (
+	// largestKept is twice CometBFT's default limit on a transaction.
+	largestKept = 2 << 20
+	// A request is full at so many transactions, or bytes.
+	requestTxs, requestBytes = 256, 128 << 10
+	// inboxBytes bounds the requests that wait to be served, of configured peers and of strangers.
+	inboxBytes = 16 << 20
+
+	// firstPatience is how long the first peer has, before two others are asked. Each later round has twice as long.
+	firstPatience, longestPatience = 500 * time.Millisecond, 4 * time.Second
+	seekEvery                      = 100 * time.Millisecond
+
+	// partingPatience is how long a node that is stopping waits for any progress. Container runtimes allow 10 s.
+	partingPatience, longestParting = 8 * time.Second, time.Minute
+)
+
+// The first byte of a request says whether a client may have had code 0 for its transactions. They follow as in a [txFile].
+const fresh, owed = 0, 1
+
+func newBytes() *gogotypes.BytesValue { return new(gogotypes.BytesValue) }
+
+var (
+	requests = mux.Protocol[*gogotypes.BytesValue]{ID: mux.Custody, Lane: mux.Bulk, MaxBytes: largestKept + 2*requestBytes, New: newBytes}
+	// receipts are hashes, end to end.
+	receipts = mux.Protocol[*gogotypes.BytesValue]{ID: mux.CustodyReceipts, Lane: mux.Urgent, MaxBytes: requestTxs*cmttypes.TxKeySize + 8, New: newBytes}
+)
+
+// Requests takes peers' requests for custody.
+func (f *Front) Requests() mux.Handler {
+	return requests.Handler(func(from p2p.Peer, message *gogotypes.BytesValue) error {
+		if len(message.Value) == 0 {
+			return errors.New("a request for custody is empty")
+		}
+		if f.Configured(from.ID()) {
+			f.fromConfigured.put(request{from, message.Value})
+		} else {
+			f.fromStrangers.put(request{from, message.Value})
+		}
+		return nil
+	})
+}
+
+// Receipts takes peers' answers. A stranger's word is worth nothing: it costs nothing to give, and cannot be checked.
+func (f *Front) Receipts() mux.Handler {
+	return receipts.Handler(func(from p2p.Peer, message *gogotypes.BytesValue) error {
+		if len(message.Value)%cmttypes.TxKeySize != 0 {
+			return errors.New("a receipt is no list of hashes")
+		}
+		for key := range slices.Chunk(message.Value, cmttypes.TxKeySize) {
+			if f.Configured(from.ID()) && f.custody.noteReceipt(cmttypes.TxKey(key), from) {
+				f.preferred.Store(&from)
+			}
+		}
+		return nil
+	})
+}
+
+// seekReceipts sees to it that a second node has each transaction: a new one at once, and any other when its twin has gone.
+func (f *Front) seekReceipts(ctx context.Context) {
+	overdue := time.NewTicker(seekEvery)
+	defer overdue.Stop()
+	for f.Peers != nil {
+		select {
+		case <-f.custody.wanting:
+			f.ask(f.custody.takeUnasked())
+		case <-overdue.C:
+			if f.restored.Load() { // until then most may have run long ago
+				f.ask(f.custody.list((*entry).isDue))
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *custody) takeUnasked() (entries []*entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entries, c.unasked = c.unasked, nil
+	return entries
+}
+
+func (e *entry) lacksTwin() bool {
+	return e.wanted && len(e.tx) <= largestKept && (e.twin == nil || !e.twin.IsRunning())
+}
+
+func (e *entry) isDue() bool {
+	return e.lacksTwin() && (e.asks == 0 || time.Since(e.askedAt) > min(firstPatience<<min(e.asks-1, 8), longestPatience))
+}
+
+// ask goes first to the peer that last gave a receipt, so that an account's transactions reach one peer in order.
+func (f *Front) ask(entries []*entry) {
+	if len(entries) == 0 {
+		return
+	}
+	peers := slices.DeleteFunc(f.Peers(), func(peer p2p.Peer) bool { return !mux.Speaks(peer) || !f.Configured(peer.ID()) })
+	if len(peers) == 0 {
+		return
+	}
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	first := peers[:1]
+	if preferred := f.preferred.Load(); preferred != nil && (*preferred).IsRunning() {
+		first = []p2p.Peer{*preferred}
+	} else {
+		f.preferred.Store(&peers[0])
+	}
+	if len(peers) > 1 {
+		peers = slices.DeleteFunc(slices.Clone(peers), func(peer p2p.Peer) bool { return peer == first[0] && len(peers) > 2 })
+	}
+	var groups [2][2]cmttypes.Txs // by whether they were asked for before, and by kind
+	f.custody.mu.Lock()
+	for _, e := range entries {
+		kind := fresh
+		if e.owed {
+			kind = owed
+		}
+		groups[min(e.asks, 1)][kind] = append(groups[min(e.asks, 1)][kind], e.tx)
+		e.asks, e.askedAt = e.asks+1, time.Now()
+	}
+	f.custody.mu.Unlock()
+	for _, kind := range []byte{owed, fresh} {
+		send(peers[:min(2, len(peers))], kind, groups[1][kind])
+		send(first, kind, groups[0][kind])
+	}
+}
+
+// send leaves out what finds no room, which is asked for again.
+func send(peers []p2p.Peer, kind byte, txs cmttypes.Txs) {
+	for len(txs) > 0 {
+		text := []byte{kind}
+		for count := 0; len(txs) > 0 && count < requestTxs && len(text) < requestBytes; count++ {
+			text, txs = appendRecord(text, txs[0]), txs[1:]
+		}
+		envelope := requests.Envelope(&gogotypes.BytesValue{Value: text})
+		for _, peer := range peers {
+			peer.TrySend(envelope)
+		}
+	}
+}
+
+type request struct {
+	from p2p.Peer
+	text []byte
+}
+
+type inbox struct {
+	waiting chan request
+	bytes   *atomic.Int64
+}
+
+func newInbox() inbox { return inbox{make(chan request, 4096), new(atomic.Int64)} }
+
+func (in inbox) put(r request) {
+	if in.bytes.Add(int64(len(r.text))) <= inboxBytes {
+		select {
+		case in.waiting <- r:
+			return
+		default:
+		}
+	}
+	in.bytes.Add(-int64(len(r.text)))
+}
+
+func (f *Front) serveRequests(ctx context.Context, in *inbox) {
+	for {
+		select {
+		case r := <-in.waiting:
+			if taken := f.take(ctx, r); len(taken) > 0 {
+				go f.giveReceipt(ctx, r.from, taken)
+			}
+			in.bytes.Add(-int64(len(r.text)))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// take keeps only what its own backend holds, so a stranger can have it store no more than a broadcast would, and a full node
+// gives no receipt. The exception is what a configured peer owes, and may be about to take away. A node that is leaving takes nothing.
+func (f *Front) take(ctx context.Context, r request) (taken []*entry) {
+	configured := f.Configured(r.from.ID())
+	urgent := configured && r.text[0] == owed
+	for _, tx := range readRecords(r.text[1:], requestTxs) {
+		if f.Peers == nil || f.stopping.Load() || f.retiring.Load() || !f.restored.Load() && !urgent {
+			break
+		}
+		key := tx.Key()
+		if !urgent && !f.Backend.Holds(key) {
+			err := f.Backend.Admit(ctx, Offer{Tx: tx, From: fair.ClientAt(r.from.RemoteAddr().String()), Since: time.Now(), Owed: configured})
+			if err != nil && !configured {
+				break
+			} else if err != nil {
+				continue
+			}
+		}
+		if e := f.custody.add(bytes.Clone(tx), key, grounds{twin: r.from, stranger: !configured}); e != nil {
+			taken = append(taken, e)
+		}
+	}
+	return taken
+}
+
+func (f *Front) giveReceipt(ctx context.Context, to p2p.Peer, taken []*entry) {
+	ctx, cancel := context.WithTimeout(ctx, longestPatience)
+	defer cancel()
+	var keys []byte
+	for _, e := range taken {
+		select {
+		case <-e.synced:
+			keys = append(keys, e.key[:]...)
+		case <-ctx.Done():
+			return
+		}
+	}
+	if !f.stopping.Load() && !f.retiring.Load() { // or else it may have missed the count of what is to be seen to first
+		receipts.TrySend(to, &gogotypes.BytesValue{Value: keys})
+	}
+}
+
+// HandOn comes before a clean stop. It returns once all that the node owes is in a block, or with a peer that is not leaving too.
+// It gives up if nothing comes of that, since it is all on the disk. progress is called when there is some.
+func (f *Front) HandOn(progress func()) {
+	f.stopping.Store(true)
+	owing := f.custody.list(func(e *entry) bool {
+		e.twin, e.asks = nil, 0 // which may be stopping too
+		return e.owed
+	})
+	for began, since := time.Now(), time.Now(); time.Since(since) < partingPatience && time.Since(began) < longestParting; time.Sleep(10 * time.Millisecond) {
+		before := len(owing)
+		owing = slices.DeleteFunc(owing, func(e *entry) bool {
+			return !f.custody.is(e.key, func(e *entry) bool { return e.lacksTwin() && !errors.As(e.refusal, new(Refusal)) })
+		})
+		if len(owing) == 0 || f.Peers == nil || len(f.Peers()) == 0 || !f.restored.Load() {
+			return
+		}
+		if len(owing) < before && time.Since(since) > time.Second {
+			since = time.Now()
+			progress()
+		}
+	}
+}

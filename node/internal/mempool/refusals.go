@@ -1,0 +1,55 @@
+package mempool
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+
+	cmtmempool "github.com/cometbft/cometbft/mempool"
+
+	"example.org/changeover/node/internal/tip"
+)
+
+// Errors that begin with "catching up" tell a client that another node may do better.
+// Those that say "may still take effect", "may have been saved" or "timed out waiting" leave the outcome open.
+var (
+	errNoBlock = fmt.Errorf("%w, or cut off, or the chain is slow: no block is known to have the transaction yet. "+
+		"It is kept here and may still take effect; send the same bytes to another node too", tip.ErrCatchingUp)
+	errNoCommit = errors.New("timed out waiting for tx to be included in a block")
+	errOnlyKept = fmt.Errorf("%w: it is in no block yet, and may still take effect", cmtmempool.ErrTxInCache)
+	errDropped  = errors.New("this node has dropped the transaction, which a block made invalid while it waited. " +
+		"It may still take effect, or a copy of it may have under another hash: look at the account before paying again")
+	errNotYet     = fmt.Errorf("%w: it is not yet known here whether a block has run this very transaction, which may have been saved", tip.ErrCatchingUp)
+	errUnsearched = errors.New("this very transaction may have been saved, or a copy of it, in a block that this node cannot search; ask one that has older blocks")
+
+	errStarting       = fmt.Errorf("%w: this node has just started, and takes no transaction yet", tip.ErrCatchingUp)
+	errStopping       = fmt.Errorf("%w: this node is stopping, and has not kept the transaction", tip.ErrCatchingUp)
+	errTooManyWaiters = fmt.Errorf("%w, or cut off: too many clients are waiting for an answer, so this node has not kept the transaction", tip.ErrCatchingUp)
+)
+
+// codeWords are those of which the SDK's clients make a code, wherever they stand in an error.
+var codeWords = regexp.MustCompile(`(?i)(mempool is|tx too|tx already exists in) (full|large|cache)`)
+
+// explained is an error that quotes a refusal.
+type explained struct{ verdict, cause error }
+
+func (e explained) Error() string {
+	return e.verdict.Error() + ": " + codeWords.ReplaceAllString(e.cause.Error(), "$1 '$2'")
+}
+
+func (e explained) Unwrap() []error { return []error{e.verdict, e.cause} }
+
+var (
+	errNotKept = errors.New("this node has not kept the transaction")
+	errAdrift  = fmt.Errorf("%w, or cut off, so %w", tip.ErrCatchingUp, errNotKept)
+)
+
+// notKept is the answer for a transaction that may be valid elsewhere, or later.
+func (f *Front) notKept(cause error) error {
+	if now := f.Tip.Now(); now.Overdue || now.Standing < tip.Following || errors.Is(cause, ErrAhead) || errors.Is(cause, ErrClosed) {
+		return explained{errAdrift, cause}
+	} else if refusal, refused := errors.AsType[Refusal](cause); refused {
+		return explained{fmt.Errorf("%w, which the application refuses for now (%s %d)", errNotKept, refusal.Codespace, refusal.Code), cause}
+	}
+	return explained{errNotKept, cause}
+}

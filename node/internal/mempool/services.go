@@ -1,0 +1,106 @@
+package mempool
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	gateway "github.com/grpc-ecosystem/grpc-gateway/runtime"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/tip"
+)
+
+const (
+	restPath = "/cosmos/tx/v1beta1/txs"
+
+	// callsBytes is room for all who wait by gRPC and REST: some 8,000. A call is counted as its goroutine and so many copies of its text.
+	callsBytes, goroutineBytes, copiesOfACall = 256 << 20, 32 << 10, 3
+)
+
+var serviceModes = map[txtypes.BroadcastMode]Mode{txtypes.BroadcastMode_BROADCAST_MODE_SYNC: Sync, txtypes.BroadcastMode_BROADCAST_MODE_ASYNC: Async}
+
+// ServeGRPC takes the place of the SDK's BroadcastTx, which would lose the caller, and make codes of errors.
+func (f *Front) ServeGRPC(ctx context.Context, request *txtypes.BroadcastTxRequest) (*txtypes.BroadcastTxResponse, error) {
+	var address string
+	if caller, ok := peer.FromContext(ctx); ok && caller.Addr != nil {
+		address = caller.Addr.String()
+	}
+	return f.answerService(ctx, address, request)
+}
+
+// ServeREST takes broadcasts aside, and reads and answers them as routes would. The SDK's server has limited their size.
+func (f *Front) ServeREST(routes *gateway.ServeMux, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost || r.URL.Path != restPath {
+			next.ServeHTTP(w, r)
+			return
+		}
+		ctx := gateway.NewServerMetadataContext(r.Context(), gateway.ServerMetadata{})
+		in, out := gateway.MarshalerForRequest(routes, r)
+		var request txtypes.BroadcastTxRequest
+		if err := in.NewDecoder(r.Body).Decode(&request); err != nil && !errors.Is(err, io.EOF) {
+			gateway.HTTPError(ctx, routes, out, w, r, status.Error(codes.InvalidArgument, err.Error()))
+		} else if response, err := f.answerService(ctx, r.RemoteAddr, &request); err != nil {
+			gateway.HTTPError(ctx, routes, out, w, r, err)
+		} else {
+			gateway.ForwardResponseMessage(ctx, routes, out, w, r, response, routes.GetForwardResponseOptions()...)
+		}
+	})
+}
+
+func (f *Front) answerService(ctx context.Context, address string, request *txtypes.BroadcastTxRequest) (*txtypes.BroadcastTxResponse, error) {
+	mode, known := serviceModes[request.Mode]
+	if len(request.TxBytes) == 0 {
+		return nil, status.Error(codes.InvalidArgument, "invalid empty tx")
+	} else if !known {
+		return nil, status.Errorf(codes.InvalidArgument, "unsupported return type %s; supported types: sync, async", request.Mode)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := Request{Tx: request.TxBytes, From: fair.ClientAt(address), Mode: mode, Since: time.Now(), Patient: mode != Async}
+	room := f.calls.Take(r.From, int64(goroutineBytes+copiesOfACall*len(r.Tx)), cancel)
+	if room == nil {
+		return nil, status.Error(codes.Unavailable, errTooManyWaiters.Error())
+	}
+	defer room.Leave()
+	_, await := f.begin(ctx, r)
+	switch answer, err := await(); {
+	case err == nil:
+		return &txtypes.BroadcastTxResponse{TxResponse: sdk.NewResponseFormatBroadcastTx(answer.brief(r.Tx))}, nil
+	case errors.Is(err, tip.ErrCatchingUp):
+		return nil, status.Error(codes.Unavailable, err.Error())
+	case errors.Is(err, ErrFull):
+		return nil, status.Error(codes.ResourceExhausted, err.Error())
+	case errors.Is(err, errNotKept):
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	default:
+		return nil, status.Error(codes.Unknown, err.Error())
+	}
+}
+
+var sequenceMismatch = regexp.MustCompile(`(account sequence mismatch, expected (\d+),) (got (\d+))`)
+
+// UrgeRefresh rewords a simulation's complaint that a sequence is too high. In the SDK's words Hermes passes over that, and
+// counts on the broadcast's code 32, which no node of ours gives for it. In these it reads its sequence afresh.
+func UrgeRefresh(err error) error {
+	failure := status.Convert(err)
+	match := sequenceMismatch.FindStringSubmatch(failure.Message())
+	if match == nil {
+		return err
+	}
+	expected, _ := strconv.ParseUint(match[2], 10, 64)
+	if got, _ := strconv.ParseUint(match[4], 10, 64); got < expected {
+		return err
+	}
+	return status.Error(failure.Code(), sequenceMismatch.ReplaceAllString(failure.Message(), "$1 but $3"))
+}

@@ -1,0 +1,73 @@
+package stock
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	errorsmod "cosmossdk.io/errors"
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+
+	"example.org/changeover/internal/compat/cosmos"
+)
+
+// checkedApp is the application, as CometBFT's mempool calls it.
+type checkedApp struct {
+	abci.Application
+	built   any
+	doubted sync.Map // of the keys whose next recheck is to be in full
+}
+
+// doubt has each of the transactions checked after the next block as if it were new, which is how a peer that lacks it checks it.
+//
+// A recheck may leave out what can change. ibc-go's ignores a packet's deadline, so a node that proposes no blocks would hold a relay
+// that has expired for good. All later transactions of that account would wait behind it, and other relayers' would seem redundant.
+func (a *checkedApp) doubt(txs cmttypes.Txs) {
+	a.doubted.Clear()
+	for _, tx := range txs {
+		a.doubted.Store(tx.Key(), nil)
+	}
+}
+
+func (a *checkedApp) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	if req.Type != abci.CheckTxType_Recheck {
+		return a.Application.CheckTx(ctx, req)
+	}
+	if _, doubted := a.doubted.LoadAndDelete(cmttypes.Tx(req.Tx).Key()); !doubted {
+		return a.Application.CheckTx(ctx, req)
+	}
+	res, err := a.Application.CheckTx(ctx, &abci.RequestCheckTx{Tx: req.Tx, Type: abci.CheckTxType_New})
+	if err == nil && res.Codespace == errorsmod.UndefinedCodespace {
+		// So the SDK's mempools refuse to take it again, if they are full or allow no replacement. That is no fault of the transaction's.
+		return &abci.ResponseCheckTx{GasWanted: res.GasWanted}, nil
+	}
+	return res, err
+}
+
+// ask checks a transaction under the application's lock, and leaves no trace. BaseApp would count its sequence as used until
+// the next block, and so refuse it when it is sent, and accept a successor that no block can take.
+func (a *checkedApp) ask(tx []byte) (*abci.ResponseCheckTx, error) {
+	built, ok := a.built.(interface{ GetBaseApp() *baseapp.BaseApp })
+	if !ok {
+		return nil, errors.New("this application cannot check a transaction without keeping it")
+	}
+	base := built.GetBaseApp()
+	state, err := cosmos.CheckState(base)
+	if err != nil {
+		return nil, err
+	}
+	kept := state.Context()
+	state.SetContext(kept.WithMultiStore(kept.MultiStore().CacheMultiStore()))
+	defer state.SetContext(kept)
+	own := base.Mempool()
+	waiting := own.CountTx()
+	verdict, err := a.Application.CheckTx(context.Background(), &abci.RequestCheckTx{Tx: tx})
+	if own.CountTx() > waiting { // or else the application has no mempool, or that had the transaction already
+		if decoded, err := base.TxDecode(tx); err == nil {
+			_ = own.Remove(decoded) // fails only if a block has just done so
+		}
+	}
+	return verdict, err
+}

@@ -1,0 +1,247 @@
+// Package stock is a thin layer over CometBFT's mempool, for an application that has a mempool or a CheckTx of its own.
+//
+// It adds what a changeover cannot do without. Heartbeats have a lane of their own, a peer's transactions do not hold up
+// its votes, an account's keep their order, and what blocks pass over is sent again.
+package stock
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	cmtmempool "github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/proxy"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/copies"
+	"example.org/changeover/node/internal/heartbeat"
+	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/turns"
+	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/x/changeover/types"
+)
+
+const (
+	// reserve is the part by which CometBFT's mempool is larger than config.toml says. Only what is owed may use that.
+	reserve = 10
+	// longestRoomWait is less than the 10 s that Hermes gives a node to answer.
+	longestRoomWait = 5 * time.Second
+	roomPoll        = 10 * time.Millisecond
+)
+
+// Config is what the layer needs before CometBFT is built.
+type Config struct {
+	// Mempool is CometBFT's own copy of its settings, which [New] changes.
+	Mempool *cmtconfig.MempoolConfig
+	Lock    *turns.App
+	Tip     *tip.Tip
+	// Listed reports whether the operator has named a peer.
+	Listed func(p2p.ID) bool
+	// Claims returns the sequences that a transaction would use.
+	Claims func(tx []byte) []mempool.Claim
+}
+
+// Backend is CometBFT's mempool as the rest of the node uses it.
+type Backend struct {
+	*cmtmempool.CListMempool
+	config  Config
+	limits  cmtconfig.MempoolConfig // as the operator has set them
+	app     *checkedApp
+	lane    *heartbeat.Lane
+	holds   func(cmttypes.TxKey) bool
+	reactor reactor
+	peers   comet.Switch
+	state   func() (comet.State, error)
+
+	// order has transactions enter one at a time. CometBFT checks each under the application's lock and lists it after letting go.
+	// So two of one account could change places, the later would fail in its block, and all that follow it would be refused.
+	order *turns.Line
+	// Clients have one place in the line for that between them, so that a crowd does not hold up the peers. So have strangers.
+	clients, strangers *turns.Line
+	door               *turns.Line // the first of the clients that wait for room has its place
+
+	mu        sync.Mutex
+	claimants map[mempool.Claim]claimant // some may have left
+}
+
+type claimant struct {
+	key cmttypes.TxKey
+	tx  cmttypes.Tx
+}
+
+// New also returns the application as CometBFT is to call it. built is the same application, as the SDK has built it.
+func New(built any, app abci.Application, config Config) (*Backend, abci.Application) {
+	b := &Backend{
+		config: config, limits: *config.Mempool, claimants: map[mempool.Claim]claimant{},
+		order: turns.NewLine(1), clients: turns.NewLine(1), strangers: turns.NewLine(1), door: turns.NewLine(1),
+	}
+	config.Mempool.Size += 1 + config.Mempool.Size/reserve
+	config.Mempool.MaxTxsBytes += config.Mempool.MaxTxsBytes / reserve
+	b.app = &checkedApp{Application: app, built: built}
+	b.lane = heartbeat.NewLane(b.app)
+	return b, b.lane
+}
+
+// Connect comes once CometBFT is built, and before it starts.
+func (b *Backend) Connect(cmt *comet.Node, states comet.StateStore) error {
+	b.peers, b.state = cmt.Switch(), states.Load
+	return b.connect(cmt.Mempool().(*cmtmempool.CListMempool), cmt.MempoolReactor().(*cmtmempool.Reactor), cmt.ProxyApp().Mempool())
+}
+
+func (b *Backend) connect(list *cmtmempool.CListMempool, gossip *cmtmempool.Reactor, app proxy.AppConnMempool) (err error) {
+	b.CListMempool, b.reactor = list, reactor{heartbeat.NewReactor(gossip, b.lane, app), b}
+	b.holds, err = comet.MempoolIndex(list)
+	return err
+}
+
+// Admit is [mempool.Backend]'s.
+func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) error {
+	switch {
+	case !b.Open():
+		return mempool.ErrClosed
+	case b.holds(offer.Tx.Key()):
+		return nil
+	case !offer.Owed && copies.IsPadded(offer.Tx): // which fast nodes would never propose
+		return copies.ErrPadded
+	}
+	rank := cmp.Or(offer.Since, time.Now())
+	if offer.Owed {
+		rank = time.Time{}
+	} else if offer.Patient {
+		defer b.awaitRoom(ctx, offer.Tx, rank)()
+	}
+	leave, err := b.clients.Enter(ctx, rank)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	return b.enter(offer.Tx, offer.Owed, func() (err error) {
+		var verdict *abci.ResponseCheckTx // an application in the same process gives it at once
+		err = b.CheckTx(offer.Tx, func(res *abci.ResponseCheckTx) { verdict = res }, cmtmempool.TxInfo{})
+		return b.refusalOf(offer.Tx, verdict, err)
+	})
+}
+
+// awaitRoom returns when there is some, or the request has waited long enough. The next in line goes on after leave is called.
+func (b *Backend) awaitRoom(ctx context.Context, tx cmttypes.Tx, since time.Time) (leave func()) {
+	if len(tx) > b.limits.MaxTxBytes || b.hasRoom(tx) && b.door.Len() == 0 {
+		return func() {}
+	}
+	ctx, cancel := context.WithDeadline(ctx, since.Add(longestRoomWait))
+	defer cancel()
+	leave, err := b.door.Enter(ctx, since)
+	for patient := err == nil; patient && !b.hasRoom(tx); {
+		patient = wait.Sleep(ctx, roomPoll)
+	}
+	return leave
+}
+
+func (b *Backend) hasRoom(tx cmttypes.Tx) bool {
+	return b.Size() < b.limits.Size && b.SizeBytes()+int64(len(tx)) <= b.limits.MaxTxsBytes
+}
+
+// enter calls check, which gives a transaction to CometBFT, in its turn and if there is room.
+func (b *Backend) enter(tx cmttypes.Tx, owed bool, check func() error) (err error) {
+	defer b.config.Lock.Checking()()
+	leave, _ := b.order.Enter(context.Background(), time.Now()) // which cannot end
+	defer leave()
+	if !owed && !b.hasRoom(tx) && len(tx) <= b.limits.MaxTxBytes && !b.holds(tx.Key()) {
+		return b.errFull()
+	}
+	defer func() {
+		if failure := recover(); failure != nil { // as CometBFT does if CheckTx returns an error
+			err = fmt.Errorf("%w: %v", errCheckFailed, failure)
+		}
+	}()
+	if err = check(); err == nil {
+		b.noteClaims(tx)
+	}
+	return err
+}
+
+var errCheckFailed = errors.New("the application's CheckTx has failed")
+
+func (b *Backend) errFull() error {
+	return fmt.Errorf("%w: it has %d transactions of %d, and %d bytes of %d", mempool.ErrFull, b.Size(), b.limits.Size, b.SizeBytes(), b.limits.MaxTxsBytes)
+}
+
+// refusalOf returns nil if a transaction waits.
+func (b *Backend) refusalOf(tx cmttypes.Tx, verdict *abci.ResponseCheckTx, err error) error {
+	switch {
+	case b.holds(tx.Key()):
+		return nil
+	case errors.Is(err, cmtmempool.ErrTxInCache):
+		return mempool.ErrSeen
+	case errors.As(err, new(cmtmempool.ErrTxTooLarge)), cmtmempool.IsPreCheckError(err):
+		return fmt.Errorf("%w: it has %d bytes", mempool.ErrTooLarge, len(tx))
+	case errors.As(err, new(cmtmempool.ErrMempoolIsFull)), errors.Is(err, cmtmempool.ErrRecheckFull):
+		return b.errFull()
+	case err != nil:
+		return err
+	case verdict.IsErr():
+		return mempool.Refusal{ResponseCheckTx: verdict}
+	default: // it asks for more gas than a block has, or a block has taken it just now
+		return mempool.ErrSeen
+	}
+}
+
+func (b *Backend) noteClaims(tx cmttypes.Tx) {
+	claims, made := b.config.Claims(tx), claimant{tx.Key(), tx}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, c := range claims {
+		b.claimants[c] = made
+	}
+}
+
+func (b *Backend) forgetClaims() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	maps.DeleteFunc(b.claimants, func(_ mempool.Claim, made claimant) bool { return !b.holds(made.key) })
+}
+
+// Claimant is [mempool.Backend]'s.
+func (b *Backend) Claimant(c mempool.Claim) cmttypes.Tx {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if made, ok := b.claimants[c]; ok && b.holds(made.key) {
+		return made.tx
+	}
+	return nil
+}
+
+// Holds is [mempool.Backend]'s.
+func (b *Backend) Holds(key cmttypes.TxKey) bool { return b.holds(key) }
+
+// Check says what the application would of a new transaction, and keeps nothing.
+func (b *Backend) Check(tx cmttypes.Tx) error {
+	leave, _ := b.clients.Enter(context.Background(), time.Now()) // which cannot end
+	defer leave()
+	defer b.config.Lock.Check()()
+	verdict, err := b.app.ask(tx)
+	if err == nil && verdict.IsErr() {
+		return mempool.Refusal{ResponseCheckTx: verdict}
+	}
+	return err
+}
+
+// Open is false until a block is committed: till then the SDK has no more of a header than a height and a time.
+func (b *Backend) Open() bool { return !b.config.Tip.Last().Committed.IsZero() }
+
+// Reactor takes the place of CometBFT's.
+func (b *Backend) Reactor() p2p.Reactor { return b.reactor }
+
+// SubmitHeartbeat waits in no line, and needs no room.
+func (b *Backend) SubmitHeartbeat(tx []byte) error { return b.reactor.Submit(tx) }
+
+// Follow has no use for what the chain says of this validator.
+func (*Backend) Follow(types.QueryValidatorStatusResponse) {}

@@ -1,0 +1,158 @@
+package mempool
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	errorsmod "cosmossdk.io/errors"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/libs/pubsub/query"
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/copies"
+	"example.org/changeover/node/internal/txindex"
+)
+
+const (
+	// verdictPatience is how long a refusal waits for the index to reach the last block, and for a turn to search it.
+	verdictPatience = 2 * time.Second
+	searchPatience  = 200 * time.Millisecond
+	// vouchingPatience is more than a block of a chain whose validators vouch only by the next.
+	vouchingPatience = 10 * time.Second
+	// signaturesSought is more than the SDK lets a transaction have by default.
+	signaturesSought = 16
+	// shortestSignature keeps a stranger from a search for nothing, which CometBFT takes for the start of many values.
+	shortestSignature = 32
+)
+
+var searchesAtOnce = max(1, runtime.GOMAXPROCS(0)/4)
+
+// verdict is the last word on a transaction that does not wait here: the block that ran it, or a code if none has and none can.
+// It returns neither an answer nor an error if a block may yet run it. cause is why the backend does not hold it, and may be nil.
+func (f *Front) verdict(ctx context.Context, r Request, cause error) (*Answer, error) {
+	brief, cancel := context.WithTimeout(ctx, verdictPatience)
+	defer cancel()
+	t, last := f.Ledger.termsOf(r.Tx), f.Tip.Last()
+	fate := f.Ledger.fateOf(t, last)
+	if cause == nil || fate.end != nil && !errors.As(cause, new(Refusal)) {
+		cause = fate.end
+	}
+	if !fate.neverRan && (fate.end != nil || len(t.claims) == 0) {
+		run, err := f.findRun(brief, r, t, last.Height)
+		switch {
+		case run != nil:
+			return f.ranAnswer(ctx, r.Mode, run.Height, run)
+		case errors.Is(err, copies.ErrCopied):
+			return nil, err
+		case err != nil && fate.end != nil:
+			return nil, explained{err, cause}
+		}
+	}
+	if fate.end == nil {
+		return nil, nil
+	}
+	if f.Ledger.fateOf(t, f.vouched()).end == nil && f.Tip.AwaitVouched(brief, last.Height) != nil {
+		return nil, explained{errAdrift, cause}
+	}
+	if refusal := (Refusal{}); errors.As(cause, &refusal) {
+		return &Answer{Check: *refusal.ResponseCheckTx}, nil
+	}
+	codespace, code, log := errorsmod.ABCIInfo(cause, false)
+	return &Answer{Check: abci.ResponseCheckTx{Codespace: codespace, Code: code, Log: log}}, nil
+}
+
+// ranAnswer waits until the block is vouched for, since the client's next query is answered at that height.
+// Code 0 is true without that, and so waits only for a while. A result is not.
+func (f *Front) ranAnswer(ctx context.Context, mode Mode, height int64, run *abci.TxResult) (*Answer, error) {
+	if f.Tip.Await(ctx, height) != nil {
+		return nil, errNoBlock
+	}
+	if mode != Commit {
+		var cancel func()
+		ctx, cancel = context.WithDeadline(ctx, f.Tip.Last().Committed.Add(vouchingPatience))
+		defer cancel()
+	}
+	if f.Tip.AwaitVouched(ctx, height) != nil && mode == Commit {
+		return nil, errNoBlock
+	}
+	return &Answer{Run: run}, nil
+}
+
+// findRun returns the place where a block up to a height ran a transaction. With no error either, none ran it or a copy of it.
+func (f *Front) findRun(ctx context.Context, r Request, t terms, height int64) (*abci.TxResult, error) {
+	if f.Index == nil {
+		return nil, errUnsearched
+	}
+	for f.Index.Last() < height {
+		if !wait.Sleep(ctx, 5*time.Millisecond) {
+			return nil, errNotYet
+		}
+	}
+	endTurn, err := f.searches.Await(ctx, r.From)
+	if err != nil {
+		return nil, errNotYet
+	}
+	defer endTurn()
+	found, searched, failure := f.Index.Tx(ctx, r.Tx.Hash())
+	if found != nil && ran(&found.Result) {
+		return found, nil
+	}
+	rival, err := f.rivalOf(ctx, r.Tx, t.claims)
+	switch err = errors.Join(failure, err); {
+	case rival != nil && bytes.Equal(rival.Tx, r.Tx):
+		return rival, nil
+	case rival != nil && copies.IsCopy(rival.Tx, r.Tx):
+		return nil, copies.ErrCopied
+	case rival != nil:
+		return nil, nil
+	case errors.Is(err, txindex.ErrFilling):
+		return nil, errNotYet
+	case len(t.claims) == 0 && err == nil && searched.First <= 1 && f.IndexesAll: // unordered, so nothing need have taken its place
+		return nil, nil
+	}
+	return nil, errUnsearched
+}
+
+// rivalOf returns what has used a transaction's first claim or, if it makes none, its signature; or nil. It goes by the ante handler's events.
+func (f *Front) rivalOf(ctx context.Context, tx cmttypes.Tx, claims []Claim) (*abci.TxResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, searchPatience)
+	defer cancel()
+	if len(claims) > 0 {
+		first := fmt.Sprintf("%s/%d", sdk.AccAddress(claims[0].Account), claims[0].Sequence)
+		return f.findByEvent(ctx, sdk.AttributeKeyAccountSequence, first, func(other cmttypes.Tx) bool {
+			return slices.Contains(f.Ledger.termsOf(other).claims, claims[0]) // a chain's own handler may leave that event of an unordered transaction too
+		})
+	}
+	signatures := slices.DeleteFunc(copies.Signatures(tx), func(signature []byte) bool { return len(signature) < shortestSignature })
+	for _, signature := range signatures[:min(len(signatures), signaturesSought)] {
+		rival, err := f.findByEvent(ctx, sdk.AttributeKeySignature, base64.StdEncoding.EncodeToString(signature), func(other cmttypes.Tx) bool {
+			return copies.IsCopy(other, tx)
+		})
+		if rival != nil || err != nil {
+			return rival, err
+		}
+	}
+	return nil, nil
+}
+
+func (f *Front) findByEvent(ctx context.Context, key, value string, fits func(cmttypes.Tx) bool) (*abci.TxResult, error) {
+	q, err := query.New(fmt.Sprintf("%s.%s='%s'", sdk.EventTypeTx, key, value))
+	if err != nil {
+		return nil, err
+	}
+	found, err := f.Index.Txs(ctx, q)
+	for _, other := range found {
+		if fits(other.Tx) {
+			return other, nil
+		}
+	}
+	return nil, err
+}
