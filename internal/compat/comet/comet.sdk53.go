@@ -1,6 +1,8 @@
 package comet
 
 import (
+	"slices"
+
 	"github.com/cometbft/cometbft/blocksync"
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/p2p"
@@ -15,7 +17,7 @@ type Switch = *p2p.Switch
 func Own(sw Switch) *p2p.Switch { return sw }
 
 // Peers are those that are connected.
-func Peers(sw Switch) []p2p.Peer { return sw.Peers().List() }
+func Peers(sw Switch) []p2p.Peer { return slices.Clone(sw.Peers().List()) }
 
 // Reactor is nil if there is none of that name.
 func Reactor(sw Switch, name string) p2p.Reactor {
