@@ -201,6 +201,7 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 - [Fresh seeds on a shared machine](seeds-on-a-shared-machine.md)
 - [Five failures, and whose they were](failed-rehearsals.md)
 - [The shape of the laboratory](laboratory.md)
+- [CI from one pool of cores](ci.md)
 - [A last read, as a newcomer](last-read.md)
 - [Three modules, and what a chain may import](three-modules.md)
 - [A review of the code that holds money](code-review.md)
