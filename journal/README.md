@@ -164,6 +164,7 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 ### Using it
 
 - [The ecosystem's names, with a table of the old ones](names.md)
+- [One seam, and a root that only wires](one-seam.md)
 - [Adoption by another chain](adoption.md)
 - [Around an application's own handlers](own-handlers.md)
 - [Vote extensions across a switch](vote-extensions.md)

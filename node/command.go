@@ -16,6 +16,7 @@ import (
 	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/cli"
 	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/offline"
 	"example.org/changeover/node/internal/recovery"
 	"example.org/changeover/node/internal/subprocess"
 
@@ -38,7 +39,7 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 		root.AddCommand(cli.ConvertStore(appstore.ReadOptions))
 		newAppOffline, export = WithStore(newApp), appstore.ExportWithStore(export)
 	}
-	newAppOffline, export = strictly(withoutIndex(newAppOffline)), exportStrictly(exportWithoutIndex(export))
+	newAppOffline, export = offline.App(newAppOffline), offline.Export(export)
 	root.AddCommand(cli.Rehearsal(newAppOffline, options.AddFlags, rehearsable.Description{ChunkedStore: options.ChunkedStore, Fast: options.Replace != nil}))
 	server.AddCommandsWithStartCmdOptions(root, defaultHome, newAppOffline, export, server.StartCmdOptions{
 		AddFlags: func(start *cobra.Command) {
@@ -60,7 +61,7 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 			cli.GuardRollback(command, newAppOffline)
 		}
 	}
-	guardOfflineCommands(root, options.ChunkedStore)
+	offline.Guard(root, options.ChunkedStore)
 }
 
 // start runs a node until it is told to stop, fails, or asks for a restart.

@@ -9,7 +9,9 @@ import (
 
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/api"
+	"example.org/changeover/node/internal/heap"
 	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/metrics"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/statesync"
 )
@@ -39,13 +41,13 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer n.rpc.Close()
-	stopMetrics, err := n.serveMetrics()
+	stopMetrics, err := metrics.Serve(n.Home, n.status, n.view)
 	if err != nil {
 		return err
 	}
 	defer stopMetrics()
 
-	go n.tuneMemory(ctx)
+	go heap.Tune(ctx, n.Home, n.status)
 	return n.sync.Run(ctx, func(app servertypes.Application) error { return n.follow(ctx, app) })
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/api"
+	"example.org/changeover/node/internal/metrics"
 )
 
 func (n *node) status() nodestatus.Status {
@@ -24,4 +25,12 @@ func (n *node) status() nodestatus.Status {
 
 func (f *follower) stage() nodestatus.Stage {
 	return api.Stage(f.tip.Now(), f.archive == nil || f.archive.Complete())
+}
+
+func (n *node) view() *metrics.View {
+	f := n.following.Load()
+	if f == nil {
+		return nil
+	}
+	return &metrics.View{Last: f.tip.Last(), Query: f.env.ProxyAppQuery, Self: f.env.PubKey.Address().Bytes()}
 }

@@ -1,4 +1,5 @@
-package node
+// Package heap sets the garbage collector for a node's store.
+package heap
 
 import (
 	"context"
@@ -16,20 +17,20 @@ import (
 // largeHeap is of live objects. In a smaller heap, huge pages would mostly waste memory.
 const largeHeap = 400 << 20
 
-// tuneMemory lasts until it has nothing more to set, or ctx ends.
-func (n *node) tuneMemory(ctx context.Context) {
-	if n.Settings.Store == home.ChunkedStore {
+// Tune lasts until it has nothing more to set, or ctx ends.
+func Tune(ctx context.Context, h *home.Home, status func() nodestatus.Status) {
+	if h.Settings.Store == home.ChunkedStore {
 		const forTheRest = 1400 << 20
 		asked := debug.SetMemoryLimit(-1) // GOMEMLIMIT is a ceiling, and no reason to use more
-		limit := min(asked, forTheRest+5*n.Settings.StoreOptions().MemoryBytes/2)
+		limit := min(asked, forTheRest+5*h.Settings.StoreOptions().MemoryBytes/2)
 		debug.SetMemoryLimit(limit)
 		collectLessOften()
-		n.growHeap(ctx, limit)
+		grow(ctx, limit, h.Settings.StoreOptions().MemoryBytes, status)
 		return
 	}
 	// Until the first block, stock IAVL has the whole of the genesis state in memory.
 	for wait.Sleep(ctx, time.Second) {
-		if f := n.following.Load(); f != nil && f.tip.Last().Height >= n.Genesis.InitialHeight {
+		if status().Height >= h.Genesis.InitialHeight {
 			debug.FreeOSMemory()
 			collectLessOften()
 			return
@@ -37,14 +38,18 @@ func (n *node) tuneMemory(ctx context.Context) {
 	}
 }
 
-// growHeap asks for huge pages once the heap is large, or is about to be.
+// grow asks for huge pages once the heap is large, or is about to be.
 //
 // The first touch of a gigabyte can cost a virtual machine seconds. A node that fetches a large state had better pay that
 // while it waits for the network than while it chases the tip. So until then it lets its garbage fill all that it may use.
-func (n *node) growHeap(ctx context.Context, limit int64) {
+func grow(ctx context.Context, limit, storeBytes int64, status func() nodestatus.Status) {
 	spare := memory.Total() / 2
+	now := nodestatus.Status{Stage: nodestatus.Joining}
 	growsEarly := func() bool {
-		return n.following.Load() == nil && n.sync.Fetched().Total > n.Settings.StoreOptions().MemoryBytes && limit <= spare
+		if now.Stage == nodestatus.Joining { // to which it never returns
+			now = status()
+		}
+		return now.Stage == nodestatus.Joining && now.StateBytesTotal > storeBytes && limit <= spare
 	}
 	for memory.LiveHeap() < largeHeap && !growsEarly() {
 		if !wait.Sleep(ctx, 100*time.Millisecond) {
@@ -57,7 +62,7 @@ func (n *node) growHeap(ctx context.Context, limit int64) {
 	}
 	debug.SetGCPercent(-1)
 	defer collectLessOften()
-	for wait.Sleep(ctx, time.Second) && !slices.Contains([]nodestatus.Stage{nodestatus.Uncounted, nodestatus.Ready}, n.status().Stage) {
+	for wait.Sleep(ctx, time.Second) && !slices.Contains([]nodestatus.Stage{nodestatus.Uncounted, nodestatus.Ready}, status().Stage) {
 		continue
 	}
 }

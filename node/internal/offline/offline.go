@@ -1,4 +1,5 @@
-package node
+// Package offline guards the commands that open a stopped node's data: export, rollback, prune, snapshots and the like.
+package offline
 
 import (
 	"errors"
@@ -18,14 +19,14 @@ import (
 
 // The SDK's and CometBFT's commands open a stopped node's databases by themselves, before they call anything of ours. So they are known by name.
 
-// offlineUse is what such a command does with the data.
-type offlineUse struct {
+// dataUse is what such a command does with the data.
+type dataUse struct {
 	opens []string
 	// check, if there is one, reads what the command is about to rely on, and would not notice the lack of.
-	check func(offlineRun) error
+	check func(invocation) error
 }
 
-type offlineRun struct {
+type invocation struct {
 	*cobra.Command
 	args    []string
 	data    *datadir.Data
@@ -33,16 +34,16 @@ type offlineRun struct {
 	chunked bool // the daemon may have its state in that store
 }
 
-// offlineUseOf returns one that opens nothing for any other command.
-func offlineUseOf(cmd *cobra.Command) offlineUse {
+// useOf returns one that opens nothing for any other command.
+func useOf(cmd *cobra.Command) dataUse {
 	app := []string{datadir.Application, datadir.Snapshots} // the SDK opens the second as it builds an application
 	comet := []string{datadir.Blocks, datadir.Results}
 	name := cmd.Name()
 	if name == "module-hash-by-height" {
-		return offlineUse{opens: app}
+		return dataUse{opens: app}
 	}
 	if cmd.Flags().Lookup(flags.FlagNode) != nil { // a module's query or transaction, whatever it is called
-		return offlineUse{}
+		return dataUse{}
 	}
 	if cmd.HasParent() && cmd.Parent().Name() == "snapshots" {
 		name = "snapshots " + name
@@ -50,31 +51,31 @@ func offlineUseOf(cmd *cobra.Command) offlineUse {
 	switch name {
 	case "export":
 		if cmd.Flags().Lookup(server.FlagForZeroHeight) != nil { // keys have an export too
-			return offlineUse{[]string{datadir.Application}, offlineRun.checkExport}
+			return dataUse{[]string{datadir.Application}, invocation.checkExport}
 		}
 	case "snapshots export":
-		return offlineUse{app, offlineRun.checkSnapshotExport}
+		return dataUse{app, invocation.checkSnapshotExport}
 	case "snapshots restore":
-		return offlineUse{app, offlineRun.checkSnapshot}
+		return dataUse{app, invocation.checkSnapshot}
 	case "snapshots dump":
-		return offlineUse{[]string{datadir.Snapshots}, offlineRun.checkSnapshot}
+		return dataUse{[]string{datadir.Snapshots}, invocation.checkSnapshot}
 	case "snapshots list", "snapshots load", "snapshots delete":
-		return offlineUse{opens: []string{datadir.Snapshots}}
+		return dataUse{opens: []string{datadir.Snapshots}}
 	case "prune": // IAVL deletes what it does not find in the next height
 		if cmd.Flags().Lookup(server.FlagPruningKeepRecent) != nil {
-			return offlineUse{app, func(r offlineRun) error { return r.data.CheckEveryHeight(r.backend) }}
+			return dataUse{app, func(r invocation) error { return r.data.CheckEveryHeight(r.backend) }}
 		}
 	case "rollback", "bootstrap-state", "in-place-testnet":
-		return offlineUse{opens: slices.Concat(app, comet)}
+		return dataUse{opens: slices.Concat(app, comet)}
 	case "experimental-compact-goleveldb":
-		return offlineUse{opens: comet}
+		return dataUse{opens: comet}
 	case "reindex-event", "inspect":
-		return offlineUse{opens: append(comet, "tx_index.db")}
+		return dataUse{opens: append(comet, "tx_index.db")}
 	}
-	return offlineUse{}
+	return dataUse{}
 }
 
-func (r offlineRun) checkSnapshot() error {
+func (r invocation) checkSnapshot() error {
 	if len(r.args) != 2 {
 		return nil
 	}
@@ -86,12 +87,12 @@ func (r offlineRun) checkSnapshot() error {
 	return r.data.CheckSnapshot(r.backend, height, uint32(format))
 }
 
-// guardOfflineCommands has them refuse damaged data: those that root has, and those that it is given later.
-func guardOfflineCommands(root *cobra.Command, chunked bool) {
+// Guard has the commands refuse damaged data: those that root has, and those that it is given later.
+func Guard(root *cobra.Command, chunked bool) {
 	const guarded = "changeover-checks-data" // noted in the command, since roots share some of the SDK's
 	var guard func(*cobra.Command)
 	guard = func(cmd *cobra.Command) {
-		if use := offlineUseOf(cmd); use.opens != nil && cmd.Runnable() && cmd.Annotations[guarded] == "" {
+		if use := useOf(cmd); use.opens != nil && cmd.Runnable() && cmd.Annotations[guarded] == "" {
 			if cmd.Annotations == nil {
 				cmd.Annotations = map[string]string{}
 			}
@@ -111,7 +112,7 @@ func guardOfflineCommands(root *cobra.Command, chunked bool) {
 	}
 }
 
-func (u offlineUse) guard(command *cobra.Command, chunked bool) {
+func (u dataUse) guard(command *cobra.Command, chunked bool) {
 	runE, run := command.RunE, command.Run
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := server.GetServerContextFromCmd(cmd)
@@ -125,7 +126,7 @@ func (u offlineUse) guard(command *cobra.Command, chunked bool) {
 		if data.IsUnusable() || data.Has(datadir.Chunked) || slices.ContainsFunc(u.opens, func(entry string) bool { return data.Has(entry) }) {
 			err := cli.LockAndCheck(ctx, data, u.opens...)
 			if err == nil && u.check != nil {
-				err = cli.Refusal(u.check(offlineRun{cmd, args, data, server.GetAppDBBackend(ctx.Viper), chunked}))
+				err = cli.Refusal(u.check(invocation{cmd, args, data, server.GetAppDBBackend(ctx.Viper), chunked}))
 			}
 			if err != nil {
 				cmd.SilenceUsage = true
@@ -140,13 +141,14 @@ func (u offlineUse) guard(command *cobra.Command, chunked bool) {
 	}
 }
 
-// strictly ends a command at a read that fails.
-func strictly(newApp servertypes.AppCreator) servertypes.AppCreator {
-	return cosmos.CreateOn(newApp, func(db dbm.DB, _ servertypes.AppOptions) dbm.DB { return datadir.Strict(db) })
+// App is newApp for such a command, which then ends at a read that fails.
+func App(newApp servertypes.AppCreator) servertypes.AppCreator {
+	return cosmos.CreateOn(withoutIndex(newApp), func(db dbm.DB, _ servertypes.AppOptions) dbm.DB { return datadir.Strict(db) })
 }
 
-func exportStrictly(export servertypes.AppExporter) servertypes.AppExporter {
-	return cosmos.AroundExport(export, func(db dbm.DB, _ servertypes.AppOptions, export cosmos.Export) (servertypes.ExportedApp, error) {
+// Export is the same for an exporter.
+func Export(export servertypes.AppExporter) servertypes.AppExporter {
+	return cosmos.AroundExport(exportWithoutIndex(export), func(db dbm.DB, _ servertypes.AppOptions, export cosmos.Export) (servertypes.ExportedApp, error) {
 		return export(datadir.Strict(db))
 	})
 }

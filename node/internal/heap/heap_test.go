@@ -1,4 +1,4 @@
-package node
+package heap
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/home"
 )
 
@@ -17,7 +18,7 @@ func TestTheOperatorsGOGCLeavesTheMemoryLimitInForce(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
 	ended, end := context.WithCancel(t.Context())
 	end()
-	(&node{Home: &home.Home{Settings: home.Settings{Store: home.ChunkedStore, StoreMemoryMB: 1536}}}).tuneMemory(ended)
+	Tune(ended, &home.Home{Settings: home.Settings{Store: home.ChunkedStore, StoreMemoryMB: 1536}}, func() nodestatus.Status { return nodestatus.Status{} })
 	require.Less(t, debug.SetMemoryLimit(-1), int64(5.6e9))
 	require.Equal(t, 50, debug.SetGCPercent(50))
 }

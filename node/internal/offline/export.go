@@ -1,4 +1,4 @@
-package node
+package offline
 
 import (
 	"cmp"
@@ -25,7 +25,7 @@ import (
 
 // A start replays the blocks that the state lacks, and replaces a state that is condemned or refuted. An export does neither, so it refuses.
 
-func (r offlineRun) checkExport() error {
+func (r invocation) checkExport() error {
 	height, named, err := r.checkState()
 	if err != nil || named {
 		return err
@@ -50,13 +50,13 @@ func (r offlineRun) checkExport() error {
 }
 
 // checkSnapshotExport passes an old state, since whoever restores a snapshot goes on with the blocks after it.
-func (r offlineRun) checkSnapshotExport() error {
+func (r invocation) checkSnapshotExport() error {
 	_, _, err := r.checkState()
 	return err
 }
 
 // checkState returns the height that is about to be exported, and whether the operator has named it.
-func (r offlineRun) checkState() (height int64, named bool, err error) {
+func (r invocation) checkState() (height int64, named bool, err error) {
 	if r.data.IsUnusable() {
 		return 0, false, errors.New("nothing was exported, since the node has condemned its data, or has not finished fetching a state. " +
 			"Use another node's data, or start this node first, also if you have restored a backup")
@@ -84,7 +84,7 @@ func (r offlineRun) checkState() (height int64, named bool, err error) {
 	return height, named, r.checkNotRefuted(height)
 }
 
-func (r offlineRun) latestHeight(config home.Settings) (int64, error) {
+func (r invocation) latestHeight(config home.Settings) (int64, error) {
 	stock, err := dbm.NewDB("application", r.backend, r.data.Path())
 	if err != nil {
 		return 0, err
@@ -106,7 +106,7 @@ func (r offlineRun) latestHeight(config home.Settings) (int64, error) {
 }
 
 // checkNotRefuted passes any other height than the refuted one: the node agreed with the validators below it, and executed nothing above.
-func (r offlineRun) checkNotRefuted(height int64) error {
+func (r invocation) checkNotRefuted(height int64) error {
 	if !r.data.Has(datadir.Mismatch) {
 		return nil
 	}
@@ -129,7 +129,7 @@ func (r offlineRun) checkNotRefuted(height int64) error {
 		"Use another node's data, or name a lower height with --height", height)
 }
 
-func (r offlineRun) cometState() (state comet.State, _ error) {
+func (r invocation) cometState() (state comet.State, _ error) {
 	err := r.readComet(datadir.Results, "state", func(db cmtdb.DB) (err error) {
 		state, err = comet.NewStateStore(db, comet.StateStoreOptions{}).Load()
 		return err
@@ -138,7 +138,7 @@ func (r offlineRun) cometState() (state comet.State, _ error) {
 }
 
 // readComet passes over a database that is absent, as after a snapshot was restored into an empty home.
-func (r offlineRun) readComet(entry, id string, read func(cmtdb.DB) error) error {
+func (r invocation) readComet(entry, id string, read func(cmtdb.DB) error) error {
 	if !r.data.Has(entry) {
 		return nil
 	}

@@ -1,4 +1,5 @@
-package node
+// Package metrics serves a node's figures to Prometheus.
+package metrics
 
 import (
 	"context"
@@ -6,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/cometbft/cometbft/proxy"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -15,14 +18,25 @@ import (
 
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/signer"
+	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/x/changeover/types"
 )
 
-// serveMetrics stands in for CometBFT's server of metrics, at the same address and under the same
+// A View is what a node that has state knows of the chain.
+type View struct {
+	Last  tip.Block
+	Query proxy.AppConnQuery
+	// Self is the address of the node's consensus key.
+	Self sdk.ConsAddress
+}
+
+// Serve stands in for CometBFT's server of metrics, at the same address and under the same
 // switch. That one would start only once the node has state, which is when there is most to watch.
-func (n *node) serveMetrics() (stop func(), err error) {
-	config := n.Comet.Instrumentation
+// view returns nil until then.
+func Serve(h *home.Home, status func() nodestatus.Status, view func() *View) (stop func(), err error) {
+	config := h.Comet.Instrumentation
 	if !config.IsPrometheusEnabled() {
 		return func() {}, nil
 	}
@@ -36,7 +50,7 @@ func (n *node) serveMetrics() (stop func(), err error) {
 	config.PrometheusListenAddr = ""
 
 	own := prometheus.NewRegistry()
-	own.MustRegister(metrics{n})
+	own.MustRegister(metrics{h.Genesis.ChainID, status, view})
 	handler := promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, own}, promhttp.HandlerOpts{})
 	server := &http.Server{Handler: handler, ReadTimeout: 10 * time.Second}
 	server.SetKeepAlivesEnabled(false) // an idle scraper must not hold one of the few connections
@@ -45,14 +59,18 @@ func (n *node) serveMetrics() (stop func(), err error) {
 }
 
 // metrics are worked out when they are asked for. docs/reference/tools.md lists them.
-type metrics struct{ *node }
+type metrics struct {
+	chain  string
+	status func() nodestatus.Status
+	view   func() *View
+}
 
 // Describe implements [prometheus.Collector].
 func (metrics) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements [prometheus.Collector].
 func (m metrics) Collect(out chan<- prometheus.Metric) {
-	status, g := m.status(), overview.Gauges{Chain: m.Genesis.ChainID, Out: out}
+	status, g := m.status(), overview.Gauges{Chain: m.chain, Out: out}
 	for _, stage := range []nodestatus.Stage{nodestatus.Joining, nodestatus.CatchingUp, nodestatus.FillingArchive, nodestatus.Uncounted, nodestatus.Ready} {
 		g.Flag("node_stage", "1 for the stage that the node is in.", status.Stage == stage, "stage", string(stage))
 	}
@@ -65,16 +83,16 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 		g.Flag("node_signatures_withheld", "1 for the cause for which the signing guard withholds signatures.", status.Signing.Cause == cause, "cause", cause)
 	}
 
-	f := m.following.Load()
-	if f == nil {
+	view := m.view()
+	if view == nil {
 		return
 	}
-	picture := f.picture()
+	picture := view.picture(m.chain)
 	if picture == nil {
 		return
 	}
 	overview.Metrics(func() *overview.Picture { return picture }).Collect(out)
-	address := sdk.ConsAddress(f.env.PubKey.Address()).String()
+	address := view.Self.String()
 	for set, members := range map[string]overview.Set{"old": picture.Old, "new": picture.New} {
 		if self, found := members.Find(address); found {
 			g.Set("node_validator", "1 for what the chain has lately heard from this node's key.", 1, "set", set, "state", string(self.State))
@@ -83,13 +101,13 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 }
 
 // picture is the changeover as of the node's last block, or nil.
-func (f *follower) picture() *overview.Picture {
+func (v *View) picture(chain string) *overview.Picture {
 	var status types.QueryStatusResponse
-	response, err := f.env.ProxyAppQuery.Query(context.Background(), &abci.RequestQuery{Path: "/changeover.v1.Query/Status"})
+	response, err := v.Query.Query(context.Background(), &abci.RequestQuery{Path: "/changeover.v1.Query/Status"})
 	if err != nil || response.IsErr() || status.Unmarshal(response.Value) != nil {
 		return nil
 	}
 	picture := overview.Draw(&status, nil, nil)
-	picture.Chain, picture.BlockTime = f.Genesis.ChainID, f.tip.Last().Time
+	picture.Chain, picture.BlockTime = chain, v.Last.Time
 	return picture
 }
