@@ -137,7 +137,7 @@ func answersInAStall(t *testing.T, nodes []*process) {
 	entry.awaitReady(2)
 	height := last.status().Height + 1
 	last.await("commit a block", func() bool { return last.status().Height >= height })
-	entry.await("commit it", func() bool { return entry.status().Height >= height })
+	entry.await("have it vouched for", func() bool { return entry.status().Vouched >= height })
 	nodes[0].kill()
 	nodes[1].kill()
 	time.Sleep(8 * time.Second) // until the last block is too old to go by

@@ -15,7 +15,6 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/node"
 	"example.org/changeover/node/internal/datadir"
@@ -122,9 +121,6 @@ func TestARefutedValidatorMendsItsChunkedStoreAndVotesAgain(t *testing.T) {
 
 func TestANodeDoesNotAnswerFromAWrongExecutionBeforeTheNextBlock(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
-	if knownbug.Open(t, "J32") {
-		return
-	}
 	validator, victim := nodes[0], nodes[1]
 	victim.kind = "bungler"
 	standard(validator)

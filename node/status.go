@@ -11,7 +11,7 @@ func (n *node) status() nodestatus.Status {
 	status := nodestatus.Status{Stage: nodestatus.Joining, StateBytesFetched: fetched.Held, StateBytesTotal: fetched.Total, StateBytesServed: n.sync.Served()}
 	if f := n.following.Load(); f != nil {
 		status.Stage = f.stage()
-		status.Height = f.tip.Last().Height
+		status.Vouched, status.Height = f.tip.Vouched(), f.tip.Last().Height
 		status.StateBytesServed += f.app.BytesServed.Load()
 		status.MayLeave = f.mayLeave.Load()
 		status.Signing = f.guard.StatusAtOnce()

@@ -28,6 +28,8 @@ const (
 type Status struct {
 	Stage  Stage `json:"stage"`
 	Height int64 `json:"height"`
+	// Vouched is the last block whose state and results the node serves: that one, or the one before.
+	Vouched int64 `json:"vouched"`
 	// The bytes of state that this process has fetched, has to fetch in all, and has served.
 	StateBytesFetched int64 `json:"state_bytes_fetched"`
 	StateBytesTotal   int64 `json:"state_bytes_total"`

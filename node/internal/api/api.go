@@ -28,7 +28,7 @@ type API struct {
 // New is for a node that has a state. env reaches CometBFT's parts, with no gate.
 func New(h *home.Home, chain *tip.Tip, env *rpccore.Environment) *API {
 	a := &API{home: h, tip: chain, env: env, interceptors: map[string][]interceptor{}}
-	Intercept(a, ABCIQuery, a.admitABCIQuery)
+	Intercept(a, ABCIQuery, a.gateABCIQuery)
 	return a
 }
 

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -10,11 +12,12 @@ import (
 	"github.com/cometbft/cometbft/proxy"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 )
 
-// patience is how long a request is held for a block that the node has, and may not serve yet.
-const patience = 3 * time.Second
+// longestHold is how long a request waits for a quorum to vouch for a block. That may take the next block, and Hermes waits 10 s.
+const longestHold = 8 * time.Second
 
 const txService, cometService = "/cosmos.tx.v1beta1.Service/", "/cosmos.base.tendermint.v1beta1.Service/"
 
@@ -37,41 +40,110 @@ var (
 	heightless = []string{txService, cometService, "/app/simulate", "app/simulate"}
 )
 
-// admit is the gate for every query, by any interface. It lets in at any time one of a height that the node has, and one for what is final.
-func (a *API) admit(method string, height int64) error {
-	in := func(service string) bool { return strings.HasPrefix(method, service) }
-	if slices.Contains(timeless, method) || height > 0 && height <= a.tip.Last().Height && !slices.ContainsFunc(heightless, in) {
-		return nil
+// gate stands before every query, by any interface. It lets in at any time one for what is final, and one of a height that is vouched for.
+// height is 0 for the latest state. answer is given the height to read, and its reply must be dropped if gate fails.
+func (a *API) gate(ctx context.Context, method string, height int64, answer func(height int64) error) (err error) {
+	switch {
+	case slices.Contains(timeless, method):
+		return answer(height)
+	case slices.ContainsFunc(heightless, func(service string) bool { return strings.HasPrefix(method, service) }), height < 0:
+		if err := a.tip.Now().Require(tip.Current); err != nil {
+			return err
+		}
+		return answer(height)
+	case height == 0:
+		now := a.tip.Now()
+		if height, err = now.Latest(); err != nil {
+			return err
+		} else if height < a.home.Genesis.InitialHeight { // there is no state before the first block's
+			height = now.Height
+		}
+	case height > a.tip.Last().Height:
+		if err := a.tip.Now().Require(tip.Current); err != nil {
+			return err
+		}
 	}
-	return a.tip.Now().Require(tip.Current)
+	if err := a.holdIfCommitted(ctx, height); err != nil {
+		return err
+	}
+	failure := answer(height) // the SDK refuses a height that is still to come, unless that has come meanwhile
+	return cmp.Or(a.holdIfCommitted(ctx, height), failure)
 }
 
+func (a *API) holdIfCommitted(ctx context.Context, height int64) error {
+	if height > a.tip.Last().Height {
+		return nil
+	}
+	return a.hold(ctx, height)
+}
+
+// hold returns once a block is vouched for. Other clients' calls go on meanwhile.
+func (a *API) hold(ctx context.Context, height int64) error {
+	if height <= a.tip.Vouched() {
+		return nil
+	}
+	if now := a.tip.Now(); !now.Stuck() && !now.Halted {
+		rpc.EndTurn(ctx)
+		waiting, cancel := context.WithTimeout(ctx, longestHold)
+		defer cancel()
+		if _ = a.tip.AwaitVouched(waiting, height); !rpc.ResumeTurn(ctx) {
+			return context.Canceled
+		}
+	}
+	if vouched := a.tip.Vouched(); height > vouched {
+		return fmt.Errorf("%w: this node has yet to see a quorum sign what block %d came to; ask at height %d, or ask another node", tip.ErrCatchingUp, height, vouched)
+	}
+	return nil
+}
+
+// gatedQuery is the application as CometBFT's handlers reach it.
 type gatedQuery struct {
 	proxy.AppConnQuery
 	api *API
 }
 
-func (g gatedQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
-	if err := g.api.admit(req.Path, req.Height); err != nil {
+func (g gatedQuery) Query(ctx context.Context, req *abci.RequestQuery) (res *abci.ResponseQuery, err error) {
+	err = g.api.gate(ctx, req.Path, req.Height, func(height int64) (err error) {
+		pinned := *req
+		pinned.Height = height
+		res, err = g.api.overABCI(ctx, &pinned, func(ctx context.Context, req *abci.RequestQuery) (res *abci.ResponseQuery, err error) {
+			asQuery(ctx, req.Path, func() { res, err = g.AppConnQuery.Query(ctx, req) })
+			return res, err
+		})
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
-	return g.api.overABCI(ctx, req, func(ctx context.Context, req *abci.RequestQuery) (res *abci.ResponseQuery, err error) {
-		asQuery(ctx, req.Path, func() { res, err = g.AppConnQuery.Query(ctx, req) })
-		return res, err
-	})
+	return res, nil
 }
 
-// gatedResults hides those of a block that is still to be executed. Any that are stored are from before a rollback, and may be wrong.
+// Info names the block that is vouched for, since Hermes goes on to ask at that height.
+func (g gatedQuery) Info(ctx context.Context, req *abci.RequestInfo) (*abci.ResponseInfo, error) {
+	res, err := g.AppConnQuery.Info(ctx, req)
+	if vouched := g.api.tip.Vouched(); err == nil && res.LastBlockHeight > vouched {
+		res.LastBlockHeight, res.LastBlockAppHash = vouched, nil
+		if next := g.api.env.BlockStore.LoadBlockMeta(vouched + 1); next != nil {
+			res.LastBlockAppHash = next.Header.AppHash
+		}
+	}
+	return res, err
+}
+
+// gatedResults is CometBFT's store as its handlers reach it.
 type gatedResults struct {
 	comet.StateStore
-	tip *tip.Tip
+	api *API
 }
 
+// LoadFinalizeBlockResponse gives none of a block that is still to be executed. Any that are stored are from before a rollback.
 func (g gatedResults) LoadFinalizeBlockResponse(height int64) (*abci.ResponseFinalizeBlock, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	if g.tip.AwaitVouched(ctx, height) != nil {
+	switch err := g.api.hold(context.Background(), height); {
+	case err == nil:
+		return g.StateStore.LoadFinalizeBlockResponse(height)
+	case height > g.api.tip.Last().Height:
 		return nil, comet.ErrNoResults{Height: height}
+	default:
+		return nil, err
 	}
-	return g.StateStore.LoadFinalizeBlockResponse(height)
 }

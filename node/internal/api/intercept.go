@@ -88,6 +88,10 @@ func (a *API) overABCI(ctx context.Context, req *abci.RequestQuery, query func(c
 	}
 	res := &abci.ResponseQuery{Height: req.Height}
 	reply, err := intercept(context.WithValue(ctx, overABCIKey{}, true), chain, request, func(ctx context.Context) (any, error) {
+		var err error
+		if req.Data, err = request.Marshal(); err != nil { // an interceptor may have changed it
+			return nil, err
+		}
 		answer, err := query(ctx, req)
 		if err != nil {
 			return nil, err

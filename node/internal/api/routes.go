@@ -1,28 +1,40 @@
 package api
 
 import (
+	"context"
 	"math"
 
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 
 	"example.org/changeover/node/internal/rpc"
-	"example.org/changeover/node/internal/tip"
 )
 
 // Routes are CometBFT's own behind the gate, with what the extensions add.
 func (a *API) Routes() rpc.Routes {
 	env := a.environment()
-	routes := rpc.Routes{Stock: env.GetRoutes(), Events: env.EventBus, Time: a.tip.ValidatorsTime}
+	// CometBFT's handler drops the call's context, without which one that is held would keep its turn.
+	query := func(call *rpctypes.Context, path string, data cmtbytes.HexBytes, height int64, prove bool) (*coretypes.ResultABCIQuery, error) {
+		res, err := env.ProxyAppQuery.Query(call.Context(), &abci.RequestQuery{Path: path, Data: data, Height: height, Prove: prove})
+		if err != nil {
+			return nil, err
+		}
+		return &coretypes.ResultABCIQuery{Response: *res}, nil
+	}
+	routes := rpc.Routes{Stock: env.GetRoutes(), Events: env.EventBus, Tip: a.tip, Time: a.tip.ValidatorsTime}
 	if a.home.Comet.RPC.Unsafe {
 		env.AddUnsafeRoutes(routes.Stock)
 	}
 	routes.Stock["status"] = rpcserver.NewRPCFunc(a.status, "")
+	routes.Stock["abci_query"] = rpcserver.NewRPCFunc(query, "path,data,height,prove")
+	routes.Stock["consensus_params"] = rpcserver.NewRPCFunc(a.consensusParams, "height", rpcserver.Cacheable("height"))
 	// The lookups answer a lone call sooner. Any other, such as one in a batch, still goes to the same handler in the routes.
-	routes.Lookups = &rpc.Lookups{ABCIQuery: env.ABCIQuery, Tx: env.Tx, TxSearch: env.TxSearch}
-	routes.Shortcuts = []rpc.Shortcut{routes.Lookups.Answer}
+	routes.Lookups = &rpc.Lookups{ABCIQuery: query, Tx: env.Tx, TxSearch: env.TxSearch}
+	routes.Shortcuts = []rpc.Shortcut{routes.Lookups.Answer, a.holdBlockResults}
 	for _, extension := range a.extensions {
 		if extension.Routes != nil {
 			extension.Routes(&routes, env)
@@ -47,7 +59,7 @@ func (a *API) environment() *rpccore.Environment {
 			extension.Env(&env)
 		}
 	}
-	env.StateStore = gatedResults{env.StateStore, a.tip}
+	env.StateStore = gatedResults{env.StateStore, a}
 	env.ProxyAppQuery = gatedQuery{env.ProxyAppQuery, a}
 	if env.Config.MaxSubscriptionClients > 0 {
 		env.Config.MaxSubscriptionClients = math.MaxInt // the server shares that many websockets out, and first come would be first served here
@@ -55,16 +67,51 @@ func (a *API) environment() *rpccore.Environment {
 	return &env
 }
 
-// status has a catching_up that can be believed.
+// status has a catching_up that can be believed. Its latest block is the one that is vouched for, since clients go on to ask
+// at that height. But a node that has halted names the block at which it did, which is what tools wait for before an upgrade.
 func (a *API) status(call *rpctypes.Context) (*coretypes.ResultStatus, error) {
-	catchingUp := a.tip.Now().Standing < tip.Current // judged first, so that the height is no older than the judgement
+	now := a.tip.Now() // judged first, so that the height is no older than the judgement
+	_, behind := now.Latest()
 	status, err := a.env.Status(call)
 	if err != nil {
 		return nil, err
 	}
-	status.SyncInfo.CatchingUp = catchingUp
+	sync := &status.SyncInfo
+	sync.CatchingUp = behind != nil
+	if vouched := a.tip.Vouched(); sync.LatestBlockHeight > vouched && !now.Halted {
+		if meta := a.env.BlockStore.LoadBlockMeta(vouched); meta == nil { // the node's first block is on its way
+			sync.CatchingUp = true
+		} else {
+			sync.LatestBlockHeight, sync.LatestBlockTime = vouched, meta.Header.Time.Local()
+			sync.LatestBlockHash, sync.LatestAppHash = meta.BlockID.Hash, meta.Header.AppHash
+		}
+	}
 	if a.home.Comet.TxIndex.Indexer == "kv" { // CometBFT may have been told that there is none
 		status.NodeInfo.Other.TxIndex = "on"
 	}
 	return status, nil
+}
+
+// consensusParams has a gate, since those of a block come of the one before.
+func (a *API) consensusParams(call *rpctypes.Context, height *int64) (*coretypes.ResultConsensusParams, error) {
+	if vouched := a.tip.Vouched(); height == nil && a.env.BlockStore.Height() > vouched {
+		height = new(max(vouched+1, a.home.Genesis.InitialHeight))
+	}
+	params, err := a.env.ConsensusParams(call, height)
+	if err == nil && params.BlockHeight > a.home.Genesis.InitialHeight {
+		err = a.hold(call.Context(), params.BlockHeight-1)
+	}
+	return params, err
+}
+
+// holdBlockResults answers nothing that is vouched for. It only lets the call wait without its turn, which CometBFT's handler cannot.
+func (a *API) holdBlockResults(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
+	var height *int64
+	if len(calls) > 1 || calls[0].Method != "block_results" || !rpc.Params(calls[0], "height", &height) || height == nil {
+		return nil
+	}
+	if err := a.holdIfCommitted(ctx, *height); err != nil {
+		return []rpctypes.RPCResponse{rpc.Answer(calls[0], nil, err)}
+	}
+	return nil
 }

@@ -103,12 +103,30 @@ func (g gatedRegistrar) RegisterService(service *grpc.ServiceDesc, implementatio
 	g.server.RegisterService(&gated, implementation)
 }
 
-func (a *API) overGRPC(ctx context.Context, method string, decode func(any) error, sdk func(context.Context, func(any) error) (any, error)) (any, error) {
-	if method != ABCIQuery { // which names its height within
-		if err := a.admit(method, heightNamed(ctx)); err != nil {
-			return nil, err
-		}
+type grpcHandler func(ctx context.Context, decode func(any) error) (any, error)
+
+func (a *API) overGRPC(ctx context.Context, method string, decode func(any) error, sdk grpcHandler) (reply any, err error) {
+	if method == ABCIQuery { // which names its height within
+		return a.interceptGRPC(ctx, method, decode, sdk)
 	}
+	named := heightNamed(ctx)
+	err = a.gate(ctx, method, named, func(height int64) (err error) {
+		if height != named {
+			given, _ := metadata.FromIncomingContext(ctx)
+			header := given.Copy()
+			header.Set(grpctypes.GRPCBlockHeightHeader, strconv.FormatInt(height, 10))
+			ctx = metadata.NewIncomingContext(ctx, header)
+		}
+		reply, err = a.interceptGRPC(ctx, method, decode, sdk)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+func (a *API) interceptGRPC(ctx context.Context, method string, decode func(any) error, sdk grpcHandler) (any, error) {
 	chain := a.interceptors[method]
 	if len(chain) == 0 {
 		return sdk(ctx, decode)
@@ -125,19 +143,26 @@ func (a *API) overGRPC(ctx context.Context, method string, decode func(any) erro
 	})
 }
 
-func (a *API) admitABCIQuery(ctx context.Context, request *cmtservice.ABCIQueryRequest, next func(context.Context) (*cmtservice.ABCIQueryResponse, error)) (*cmtservice.ABCIQueryResponse, error) {
-	if err := a.admit(request.Path, request.Height); err != nil {
-		return nil, err
-	}
-	return next(context.WithValue(ctx, innerPath{}, request.Path))
+func (a *API) gateABCIQuery(
+	ctx context.Context, request *cmtservice.ABCIQueryRequest, next func(context.Context) (*cmtservice.ABCIQueryResponse, error),
+) (reply *cmtservice.ABCIQueryResponse, err error) {
+	err = a.gate(ctx, request.Path, request.Height, func(height int64) (err error) {
+		request.Height = height
+		reply, err = next(context.WithValue(ctx, innerPath{}, request.Path))
+		return err
+	})
+	return reply, err
 }
 
-// heightNamed reads a call's header as the SDK does. It returns 0 for the latest.
+// heightNamed reads a call's header as the SDK does. It returns 0 for the latest, and less for what the SDK refuses.
 func heightNamed(ctx context.Context) int64 {
 	named := metadata.ValueFromIncomingContext(ctx, grpctypes.GRPCBlockHeightHeader)
 	if len(named) != 1 {
 		return 0
 	}
-	height, _ := strconv.ParseInt(named[0], 10, 64) // the SDK refuses what is no number
+	height, err := strconv.ParseInt(named[0], 10, 64)
+	if err != nil {
+		return -1
+	}
 	return height
 }

@@ -15,7 +15,6 @@ package catchup
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
@@ -135,34 +134,43 @@ func median(sorted []Report) int64 {
 	return sorted[(len(sorted)-1)/2].Height
 }
 
-// Tracker decides whether a node is caught up. It asks more of a node that was
-// behind than of one that was not, so that the verdict does not flap with each
-// block. The zero value has a node behind. It is safe for concurrent use.
-type Tracker struct {
-	level, arrived atomic.Bool
+// Standing is how near the tip a node knows itself to be. Each implies those before it.
+type Standing int
+
+// The standings.
+const (
+	// Behind is also that of a node which knows nothing yet.
+	Behind Standing = iota
+	// Level says that nothing shows the node to be behind. It may yet be cut off together with its peers.
+	Level
+	// Following says that it has also kept up since it started. That stays true in a stall, and is enough
+	// for what says nothing of the latest state: taking a transaction, or sending a heartbeat.
+	Following
+	// Current says that it may speak of the latest state.
+	Current
+)
+
+// A Verdict is a standing, and all that the next judgement needs to know of the past. The zero value is that of a node which has just started.
+type Verdict struct {
+	Standing Standing
+	arrived  bool // it has been current
 }
 
-// CaughtUp reports whether the node may speak of the latest state. A stall and a cut look
-// the same from inside, so once the next block is overdue only the validators can say which it is.
-func (j *Tracker) CaughtUp(v View) bool {
-	verdict := j.Level(v) && (!v.Slow() && !v.ClockUnset && !v.outdated() || v.Undecided && !v.Far && v.Proven <= v.Height)
-	if verdict {
-		j.arrived.Store(true)
+// Judge asks more of a node that was behind than of one that was not, so that the verdict does not flap with each block.
+// A stall and a cut look the same from inside, so once the next block is overdue only the validators can say which it is.
+func Judge(v View, before Verdict) Verdict {
+	recent := !v.Slow() && !v.ClockUnset && !v.outdated()
+	stalled := v.Undecided && !v.Far && v.Proven <= v.Height
+	switch {
+	case !level(v, before.Standing >= Level):
+		return Verdict{Behind, before.arrived}
+	case recent || stalled:
+		return Verdict{Current, true}
+	case before.arrived || v.SteadilyLate > 0:
+		return Verdict{Following, before.arrived}
+	default:
+		return Verdict{Level, false}
 	}
-	return verdict
-}
-
-// Level reports whether nothing shows the node to be behind. It may yet be cut off together with its peers.
-func (j *Tracker) Level(v View) bool {
-	verdict := level(v, j.level.Load())
-	j.level.Store(verdict)
-	return verdict
-}
-
-// Following reports whether the node is level, and has kept up with the chain since it started. That is enough for what says
-// nothing of the latest state, and must go on in a stall or on a wrong clock: taking a transaction, or sending a heartbeat.
-func (j *Tracker) Following(v View) bool {
-	return j.CaughtUp(v) || (j.arrived.Load() || v.SteadilyLate > 0) && j.Level(v)
 }
 
 func level(v View, was bool) bool {

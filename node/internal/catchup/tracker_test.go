@@ -72,7 +72,7 @@ func TestCaughtUp(t *testing.T) {
 		"woken with reports from before":       {woken, false, false},
 	} {
 		var behind, level Tracker
-		level.level.Store(true)
+		level.Standing = Level
 		require.Equal(t, test.becomes, behind.CaughtUp(test.view), "%s: becomes", name)
 		require.Equal(t, test.stays, level.CaughtUp(test.view), "%s: stays", name)
 	}
@@ -124,3 +124,15 @@ func TestANodeThatIsProvenBehindSaysSoWhateverItsClock(t *testing.T) {
 		})
 	}
 }
+
+// Tracker judges one view after another.
+type Tracker struct{ Verdict }
+
+func (j *Tracker) judge(v View) Standing {
+	j.Verdict = Judge(v, j.Verdict)
+	return j.Standing
+}
+
+func (j *Tracker) CaughtUp(v View) bool  { return j.judge(v) == Current }
+func (j *Tracker) Following(v View) bool { return j.judge(v) >= Following }
+func (j *Tracker) Level(v View) bool     { return j.judge(v) >= Level }

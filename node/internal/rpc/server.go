@@ -25,6 +25,7 @@ import (
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/serving"
+	"example.org/changeover/node/internal/tip"
 )
 
 const (
@@ -44,6 +45,8 @@ type Routes struct {
 	Lookups *Lookups
 	// Events feeds the websocket. Without it there is none.
 	Events *cmttypes.EventBus
+	// Tip, if set, keeps back the events of a block until that is vouched for.
+	Tip *tip.Tip
 	// Subscribing, if set, is called before a client that has no budget subscribes, and done afterwards.
 	Subscribing func(client, query string) (done func())
 	// Time, if set, is told with each answer.

@@ -14,6 +14,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/tip"
 )
 
 // These are as in CometBFT.
@@ -34,6 +35,7 @@ const (
 type subscriptions struct {
 	config *cmtconfig.RPCConfig
 	bus    *cmttypes.EventBus
+	tip    *tip.Tip
 	// budget is for public addresses, and nil for the operator's own. CometBFT encodes every event at once, afresh
 	// for each subscriber, and a large block takes seconds. Here each of the public's waits for its turn.
 	budget *fair.Budget
@@ -72,7 +74,25 @@ func (s subscriptions) subscribe(call *rpctypes.Context, text string) (*coretype
 // forward returns nil if it was the client that ended the subscription. It never goes on past an event that it could not send.
 func (s subscriptions) forward(open context.Context, call *rpctypes.Context, text string, subscription cmttypes.Subscription) error {
 	var behindSince time.Time
+	var queue []pubsub.Message // the next to send, and any that came while a block's were kept back
+	var needed int64           // by the first of those
 	for subscription.Err() == nil {
+		coming := subscription.Out()
+		var vouched <-chan struct{}
+		if len(queue) > 0 {
+			if vouched = s.withholds(needed); vouched == nil {
+				if err := s.send(open, call, text, queue[0]); err != nil {
+					return err
+				}
+				if queue[0], queue = (pubsub.Message{}), queue[1:]; len(queue) > 0 {
+					needed = s.heightOf(queue[0])
+				}
+				continue
+			}
+			if behindSince = (time.Time{}); len(queue) >= burstEvents {
+				coming = nil
+			}
+		}
 		select {
 		case <-open.Done():
 			return open.Err()
@@ -80,21 +100,18 @@ func (s subscriptions) forward(open context.Context, call *rpctypes.Context, tex
 			if subscription.Err() == nil {
 				return errors.New("the node is stopping")
 			}
-		case event := <-subscription.Out():
+		case <-vouched:
+		case event := <-coming:
 			switch {
-			case len(subscription.Out()) <= s.config.SubscriptionBufferSize:
+			case len(coming) <= s.config.SubscriptionBufferSize:
 				behindSince = time.Time{}
 			case behindSince.IsZero():
 				behindSince = time.Now()
 			case time.Since(behindSince) > burstTime:
 				return pubsub.ErrOutOfCapacity
 			}
-			answer, err := s.encode(open, call, &coretypes.ResultEvent{Query: text, Data: event.Data(), Events: event.Events()})
-			if err != nil {
-				return err
-			}
-			if err := send(open, call, answer); err != nil {
-				return err
+			if queue = append(queue, event); len(queue) == 1 {
+				needed = s.heightOf(event)
 			}
 		}
 	}
@@ -115,8 +132,44 @@ func (s subscriptions) encode(open context.Context, call *rpctypes.Context, even
 	return rpctypes.NewRPCSuccessResponse(call.JSONReq.ID, event), nil
 }
 
-func send(open context.Context, call *rpctypes.Context, answer rpctypes.RPCResponse) error {
+func (s subscriptions) send(open context.Context, call *rpctypes.Context, text string, event pubsub.Message) error {
+	answer, err := s.encode(open, call, &coretypes.ResultEvent{Query: text, Data: event.Data(), Events: event.Events()})
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(open, eventTimeout)
 	defer cancel()
 	return call.WSConn.WriteRPCResponse(ctx, answer)
+}
+
+// heightOf returns the block that an event tells the outcome of, or leads a client to ask about. It is 0 for those of consensus.
+func (s subscriptions) heightOf(event pubsub.Message) int64 {
+	if s.tip == nil {
+		return 0
+	}
+	switch data := event.Data().(type) {
+	case cmttypes.EventDataTx:
+		return data.Height
+	case cmttypes.EventDataNewBlockEvents:
+		return data.Height
+	case cmttypes.EventDataNewBlock:
+		return data.Block.Height
+	case cmttypes.EventDataNewBlockHeader:
+		return data.Header.Height
+	case cmttypes.EventDataValidatorSetUpdates: // which names none
+		return s.tip.Last().Height
+	default:
+		return 0
+	}
+}
+
+// withholds returns nil if a block is vouched for, and otherwise what is closed when that may have changed.
+func (s subscriptions) withholds(height int64) <-chan struct{} {
+	if height == 0 {
+		return nil
+	}
+	if next := s.tip.NextVouched(); s.tip.Vouched() < height {
+		return next
+	}
+	return nil
 }

@@ -18,6 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/tip"
 )
 
 // subscribeToTxs returns a function that requires the next message to be no error.
@@ -110,7 +112,7 @@ func TestASubscriberThatMissesEventsIsTold(t *testing.T) {
 				defer func() { require.NoError(t, bus.Stop()) }()
 				socket := &slowSocket{open: t.Context(), takes: c.takes, sent: make(chan rpctypes.RPCResponse, c.events+1)}
 				call := &rpctypes.Context{JSONReq: &rpctypes.RPCRequest{ID: rpctypes.JSONRPCIntID(7)}, WSConn: socket}
-				_, err := subscriptions{cmtconfig.DefaultRPCConfig(), bus, nil}.subscribe(call, "tm.event='Tx'")
+				_, err := subscriptions{config: cmtconfig.DefaultRPCConfig(), bus: bus}.subscribe(call, "tm.event='Tx'")
 				require.NoError(t, err)
 				for range c.events {
 					require.NoError(t, bus.PublishEventTx(cmttypes.EventDataTx{}))
@@ -125,4 +127,32 @@ func TestASubscriberThatMissesEventsIsTold(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A public subscriber's buffer is smaller than the block.
+func TestABlocksEventsWaitUntilItIsVouchedForAndNoneIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const txs = 1000
+		bus, chain := cmttypes.NewEventBus(), tip.New(4)
+		require.NoError(t, bus.Start())
+		defer func() { require.NoError(t, bus.Stop()) }()
+		socket := &slowSocket{open: t.Context(), takes: []time.Duration{0}, sent: make(chan rpctypes.RPCResponse, txs+1)}
+		call := &rpctypes.Context{JSONReq: &rpctypes.RPCRequest{ID: rpctypes.JSONRPCIntID(7)}, WSConn: socket}
+		_, err := subscriptions{config: cmtconfig.DefaultRPCConfig(), bus: bus, tip: chain, budget: fair.NewBudget(1)}.subscribe(call, "tm.event EXISTS")
+		require.NoError(t, err)
+		chain.Executing(5)
+		chain.Commit(tip.Block{Height: 5})
+		require.NoError(t, bus.PublishEventValidatorSetUpdates(cmttypes.EventDataValidatorSetUpdates{}))
+		for range txs {
+			synctest.Wait()
+			require.NoError(t, bus.PublishEventTx(cmttypes.EventDataTx{TxResult: abci.TxResult{Height: 5}}))
+		}
+		time.Sleep(time.Hour)
+		require.Empty(t, socket.sent)
+		chain.Vouch(5)
+		time.Sleep(time.Hour)
+		for range txs + 1 {
+			require.Nil(t, (<-socket.sent).Error)
+		}
+	})
 }

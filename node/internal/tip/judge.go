@@ -1,6 +1,7 @@
 package tip
 
 import (
+	"sync/atomic"
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -37,32 +38,31 @@ type Sources struct {
 type judge struct {
 	Sources
 	clock   *catchup.Clock
-	tracker catchup.Tracker
+	verdict atomic.Pointer[catchup.Verdict] // the last
 	survey  *survey
 }
 
 // Attach gives the tip its sources. Until then the node is [Behind].
 func (t *Tip) Attach(sources Sources) {
-	t.judge.Store(&judge{Sources: sources, clock: &t.clock, survey: newSurvey(sources.Servers)})
+	j := &judge{Sources: sources, clock: &t.clock, survey: newSurvey(sources.Servers)}
+	j.verdict.Store(new(catchup.Verdict))
+	t.judge.Store(j)
 }
 
 // Now is judged afresh for each caller, so that the first request after a pause is not answered on what was true before it.
 func (t *Tip) Now() Snapshot {
-	last := t.Last()
-	now := Snapshot{Block: last, Vouched: last.Height, Late: true, Overdue: true}
+	at := t.last.Load()
+	last := at.Block
+	now := Snapshot{Block: last, Vouched: at.vouched(), Halted: at.halted, Late: true, Overdue: true}
 	j := t.judge.Load()
 	if j == nil {
 		return now
 	}
 	now.Surveyed = j.survey.completeAt(last.Height) // before the view, which then has whatever the answers proved
-	switch now.View = j.view(last); {
-	case j.tracker.CaughtUp(now.View):
-		now.Standing = Current
-	case j.tracker.Following(now.View):
-		now.Standing = Following
-	case j.tracker.Level(now.View):
-		now.Standing = Level
-	}
+	now.View = j.view(last)
+	verdict := catchup.Judge(now.View, *j.verdict.Load())
+	j.verdict.Store(&verdict)
+	now.Standing = verdict.Standing
 	sinceDue := time.Since(last.Committed.Add(j.Timers.TimeoutCommit))
 	now.Late = sinceDue >= lateAfter || now.View.Slow() || now.Standing < Current
 	now.Overdue = sinceDue > overdueAfter || now.Standing < Current

@@ -12,26 +12,21 @@ import (
 var ErrCatchingUp = errors.New("catching up")
 
 // Standing is how near the tip a node knows itself to be. Each implies those before it.
-type Standing int
+type Standing = catchup.Standing
 
-// The standings.
+// The standings, which [catchup.Standing] describes.
 const (
-	// Behind is also that of a node which knows nothing yet.
-	Behind Standing = iota
-	// Level says that nothing shows the node to be behind. It may yet be cut off together with its peers.
-	Level
-	// Following says that it has also kept up since it started. That stays true in a stall, and is enough
-	// for what says nothing of the latest state: taking a transaction, or sending a heartbeat.
-	Following
-	// Current says that it may speak of the latest state.
-	Current
+	Behind    = catchup.Behind
+	Level     = catchup.Level
+	Following = catchup.Following
+	Current   = catchup.Current
 )
 
 // Snapshot is where the chain is at one moment. It never changes.
 type Snapshot struct {
 	// Block is the last that the node has committed.
 	Block
-	// Vouched is the highest block whose state, results and events may be served.
+	// Vouched is the highest block whose state, results and events may be served, since a quorum has signed what it came to.
 	Vouched  int64
 	Standing Standing
 	// Late is set once the next block should have come.
@@ -40,6 +35,8 @@ type Snapshot struct {
 	Overdue bool
 	// Surveyed is set once each of the rpc_servers has answered, or failed to, when asked for the commit of the next block.
 	Surveyed bool
+	// Halted is set once the application has refused a block, as it does for an upgrade.
+	Halted bool
 	// View is the evidence.
 	View catchup.View
 }
@@ -50,8 +47,23 @@ func (s Snapshot) Require(standing Standing) error {
 	case s.Standing >= standing:
 		return nil
 	case standing == Current && s.Standing >= Level:
-		return fmt.Errorf("%w: %s", ErrCatchingUp, nodestatus.MayHaveStalled(s.Height))
+		return s.mayHaveStalled()
 	default:
 		return fmt.Errorf("%w: this node is at height %d, and the chain may be further on", ErrCatchingUp, s.Height)
 	}
+}
+
+// Stuck reports whether the last block is not vouched for, though the next should long have come.
+func (s Snapshot) Stuck() bool { return s.Vouched < s.Height && s.Overdue && s.View.Slow() }
+
+// Latest returns the height whose state may be called the latest. Its error begins with [ErrCatchingUp].
+func (s Snapshot) Latest() (int64, error) {
+	if s.Standing == Current && s.Stuck() {
+		return 0, s.mayHaveStalled()
+	}
+	return s.Vouched, s.Require(Current)
+}
+
+func (s Snapshot) mayHaveStalled() error {
+	return fmt.Errorf("%w: %s", ErrCatchingUp, nodestatus.MayHaveStalled(s.Vouched))
 }

@@ -3,6 +3,8 @@ package tip
 
 import (
 	"context"
+	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,33 +21,53 @@ type Block struct {
 
 // Tip is safe for concurrent use.
 type Tip struct {
-	last  atomic.Pointer[commit]
-	judge atomic.Pointer[judge] // nil until CometBFT is built
-	clock catchup.Clock
+	moving sync.Mutex
+	last   atomic.Pointer[position]
+	judge  atomic.Pointer[judge] // nil until CometBFT is built
+	clock  catchup.Clock
 }
 
-type commit struct {
+// A position is how far the node itself has come. It is replaced, and never changed.
+type position struct {
 	Block
-	superseded chan struct{}
+	agreed int64 // no block above it is vouched for
+	halted bool
+
+	next, nextVouched chan struct{}
 }
 
 // New begins at the height of the state that the node has opened.
 func New(height int64) *Tip {
 	t := &Tip{}
-	t.last.Store(&commit{Block{Height: height}, make(chan struct{})})
+	t.last.Store(&position{Block: Block{Height: height}, agreed: math.MaxInt64, next: make(chan struct{}), nextVouched: make(chan struct{})})
 	return t
+}
+
+func (t *Tip) move(change func(*position)) {
+	t.moving.Lock()
+	defer t.moving.Unlock()
+	old := t.last.Load()
+	now := *old
+	if change(&now); now.vouched() != old.vouched() {
+		now.nextVouched = make(chan struct{})
+		defer close(old.nextVouched)
+	}
+	if now.next != old.next {
+		defer close(old.next)
+	}
+	t.last.Store(&now)
 }
 
 // Commit announces a block, once the application has committed it.
 func (t *Tip) Commit(block Block) {
-	close(t.last.Swap(&commit{block, make(chan struct{})}).superseded)
+	t.move(func(p *position) { p.Block, p.next = block, make(chan struct{}) })
 }
 
 // Last is the last block that was committed. It costs less than [Tip.Now], and says nothing of the rest of the chain.
 func (t *Tip) Last() Block { return t.last.Load().Block }
 
 // Next is closed at the next commit. Call it before reading what that commit would change.
-func (t *Tip) Next() <-chan struct{} { return t.last.Load().superseded }
+func (t *Tip) Next() <-chan struct{} { return t.last.Load().next }
 
 // Await returns once the node has committed a height, or with ctx's error.
 func (t *Tip) Await(ctx context.Context, height int64) error {
@@ -55,7 +77,7 @@ func (t *Tip) Await(ctx context.Context, height int64) error {
 			return nil
 		}
 		select {
-		case <-last.superseded:
+		case <-last.next:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -107,7 +107,8 @@ func (f *Finder) lookUpSurely(ctx context.Context, hash []byte) Lookup {
 
 // lookUpSoon is for a call that cannot be held until another block comes. It waits only for the index to have those that are committed.
 func (f *Finder) lookUpSoon(ctx context.Context, hash []byte) Lookup {
-	if result := f.LookUp(ctx, hash); !result.Unindexed {
+	committed := f.Tip.Last().Height
+	if result := f.LookUp(ctx, hash); result.Found != nil || !result.Unindexed && (!result.Certain || f.searchable() >= committed) {
 		return result
 	}
 	if err := f.awaitSearchable(ctx, f.Tip.Last().Height); err != nil {

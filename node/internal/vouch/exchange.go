@@ -1,0 +1,146 @@
+package vouch
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/mux"
+)
+
+// A signature crosses a link at most once each way, and none does once the receiver has a quorum.
+
+const (
+	// perReport signatures, with their grants, fit a message.
+	perReport = 128
+	// inboxBytes is room for a quorum of the largest sets, from a peer that has executed a block sooner.
+	inboxBytes = 256 << 10
+	// strangersAfter is how long a peer that is not configured waits for less than a quorum. The first that a validator has is its own.
+	strangersAfter = 100 * time.Millisecond
+)
+
+var protocol = mux.Protocol[*Report]{ID: mux.Outcomes, Lane: mux.Urgent, MaxBytes: 60 << 10, New: func() *Report { return new(Report) }}
+
+// peer is what has passed on one connection.
+type peer struct {
+	// last is its latest report, without the signatures. They wait in the inbox until the node has executed that block too.
+	last   Report
+	inbox  []Signature
+	filled int
+
+	// sent is what it has been sent of the block at height told.
+	told     int64
+	toldDone bool
+	sent     bits
+}
+
+// Handler takes peers' reports.
+func (w *Witness) Handler() mux.Handler { return protocol.Handler(w.receive) }
+
+func (w *Witness) receive(from p2p.Peer, report *Report) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	p := w.peer(from)
+	if report.Height != p.last.Height || !bytes.Equal(report.Outcome, p.last.Outcome) {
+		p.inbox, p.filled = nil, 0
+	}
+	// An entry takes memory, however short its encoding.
+	if size := report.Size() + 64*len(report.Signatures); len(report.Signatures) > 0 && p.filled+size <= inboxBytes {
+		p.inbox, p.filled = append(p.inbox, report.Signatures...), p.filled+size
+	}
+	p.last, p.last.Signatures = *report, nil
+	wait.Ring(w.news)
+	return nil
+}
+
+func (w *Witness) peer(connection p2p.Peer) *peer {
+	if w.peers[connection] == nil {
+		w.peers[connection] = new(peer)
+	}
+	return w.peers[connection]
+}
+
+// gather reports whether it has just completed the quorum. It verifies with no lock held, since votes come behind reports.
+func (w *Witness) gather(count *tally) bool {
+	if count.done() {
+		return false
+	}
+	w.sign(count)
+	for from, signatures := range w.takeInboxes(count) {
+		for _, signature := range signatures {
+			if err := count.add(signature); err != nil {
+				w.network.StopPeerForError(from, err)
+				break
+			}
+		}
+	}
+	return count.done()
+}
+
+func (w *Witness) takeInboxes(count *tally) map[p2p.Peer][]Signature {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	taken := map[p2p.Peer][]Signature{}
+	for connection, p := range w.peers {
+		if len(p.inbox) > 0 && p.agrees(count) {
+			taken[connection], p.inbox, p.filled = p.inbox, nil, 0
+		}
+	}
+	return taken
+}
+
+func (p *peer) agrees(count *tally) bool {
+	return p.last.Height == count.height && bytes.Equal(p.last.Outcome, count.outcome)
+}
+
+// tell sends each peer what is new to it.
+func (w *Witness) tell(count *tally) {
+	connections := comet.Peers(w.network)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	maps.DeleteFunc(w.peers, func(connection p2p.Peer, _ *peer) bool { return !connection.IsRunning() })
+	for _, connection := range connections {
+		if !mux.Speaks(connection) {
+			continue
+		}
+		open := count.done() || w.configured(connection.ID()) || time.Since(count.opened) >= strangersAfter
+		p := w.peer(connection)
+		for report := p.next(count, open); report != nil && protocol.TrySend(connection, report); report = p.next(count, open) {
+			p.noteSent(report)
+		}
+	}
+}
+
+// next returns nil if there is nothing to say. Signatures go to a peer that is executing the block, or has done so with the same outcome.
+func (p *peer) next(count *tally, open bool) *Report {
+	if p.told != count.height {
+		p.sent, p.toldDone = nil, false
+	}
+	report := &Report{Height: count.height, Outcome: count.outcome, Done: count.done()}
+	agrees := p.agrees(count)
+	wants := agrees && !p.last.Done || p.last.Height == count.height-1
+	if open && wants {
+		report.Has = slices.Clone(count.has)
+		for i, signature := range count.signatures {
+			if count.has.get(i) && !p.sent.get(i) && !(agrees && bits(p.last.Has).get(i)) && len(report.Signatures) < perReport {
+				report.Signatures = append(report.Signatures, signature)
+			}
+		}
+	}
+	if p.told == count.height && len(report.Signatures) == 0 && (p.toldDone == report.Done || !wants) {
+		return nil
+	}
+	return report
+}
+
+func (p *peer) noteSent(report *Report) {
+	p.told, p.toldDone = report.Height, report.Done
+	for _, signature := range report.Signatures {
+		p.sent.set(int(signature.Index))
+	}
+}

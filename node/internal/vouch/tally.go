@@ -1,0 +1,66 @@
+package vouch
+
+import (
+	"crypto/sha256"
+	"errors"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	changeover "example.org/changeover/x/changeover/types"
+)
+
+var errNoSuchValidator = errors.New("an outcome is signed by a validator that its block does not have")
+
+// A tally has the signatures on the node's own outcome of one block. Any other outcome is of no use to it.
+type tally struct {
+	chainID       string
+	height        int64
+	text, outcome []byte
+	validators    *cmttypes.ValidatorSet
+	opened        time.Time
+
+	signatures []Signature // by index
+	has        bits
+	power      int64
+}
+
+func newTally(chainID string, height int64, text []byte, validators *cmttypes.ValidatorSet) *tally {
+	outcome := sha256.Sum256(text)
+	return &tally{
+		chainID: chainID, height: height, text: text, outcome: outcome[:], validators: validators,
+		opened: time.Now(), signatures: make([]Signature, validators.Size()),
+	}
+}
+
+// done is true with over two-thirds of the power, as a header needs. With less, validators whose binaries
+// differ could each have their own outcome served, though the chain will keep only one.
+func (t *tally) done() bool { return 3*t.power > 2*t.validators.TotalVotingPower() }
+
+// add verifies only what it still needs.
+func (t *tally) add(s Signature) error {
+	index := int(s.Index)
+	switch {
+	case index >= len(t.signatures):
+		return errNoSuchValidator
+	case t.has.get(index) || t.done():
+		return nil
+	}
+	validator := t.validators.Validators[index]
+	if err := (changeover.Attestation{Signature: s.Signature, Grant: s.Grant}).Verify(t.chainID, validator.PubKey, t.text); err != nil {
+		return err
+	}
+	t.signatures[index], t.power = s, t.power+validator.VotingPower
+	t.has.set(index)
+	return nil
+}
+
+// bits has one for each validator.
+type bits []byte
+
+func (b bits) get(i int) bool { return i/8 < len(b) && b[i/8]&(1<<(i%8)) != 0 }
+
+func (b *bits) set(i int) {
+	*b = append(*b, make([]byte, max(0, i/8+1-len(*b)))...)
+	(*b)[i/8] |= 1 << (i % 8)
+}
