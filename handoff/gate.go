@@ -17,6 +17,10 @@ type View struct {
 	// Backlogged lists those whose latest heartbeat says that more transactions are waiting than the next few blocks will take.
 	Backlogged AddressSet
 	Silences   Silences
+	// Leaving lists those who have given notice, and have sent no heartbeat since.
+	Leaving AddressSet
+	// Unheard holds, for each member of New that has no heartbeat, the moment from which it has had none.
+	Unheard Silences
 	// RecentBlocks counts the blocks made in the last [ConfirmationTime].
 	RecentBlocks int64
 	// BlockTime is what a block usually takes. It is needed only while the gate is armed.
@@ -58,7 +62,7 @@ func (p Progress) Gate(rules Rules, view View) Verdict {
 		return NoSet
 	case !view.New.HasQuorum(ready):
 		return NoQuorum
-	case view.longestAbsence(ready, p.dead(rules, view)) > rules.MaxAbsentProposers:
+	case !view.canBeSeated(rules, ready, p.dead(rules, view)):
 		return AbsentProposers
 	case view.Upgrade != 0 && view.Upgrade <= p.expectedHandoff(rules, view)+2: // whoever is ready now may not come back from it
 		return UpgradeDue
@@ -75,13 +79,18 @@ func (p Progress) Gate(rules Rules, view View) Verdict {
 	}
 }
 
-// dead lists those whose silence is long enough to shed them. If a shorter one counted, a few small validators could keep the gate
+// dead lists those who could be shed. If a shorter silence counted, a few small validators could keep the gate
 // shut by signing now and then. An armed gate leaves them to the confirmation, which gives more time after each miss.
 func (p Progress) dead(rules Rules, view View) AddressSet {
 	if p.Phase == Armed {
 		return nil
 	}
 	return view.sheddable(rules)
+}
+
+func (v View) canBeSeated(rules Rules, present, dead AddressSet) bool {
+	_, ok := v.seating(rules, present, dead)
+	return ok
 }
 
 func (v View) reaches(margin Fraction, ready AddressSet) bool {
@@ -98,13 +107,16 @@ func (v View) oldSetAtRisk() bool {
 	return v.Old.Share(quiet).Compare(Fraction{1, 4}) >= 0
 }
 
-// confirmed reports whether the new set could run on those alone who
+// confirm reports whether, and how, the new set could run on those alone who
 // have been heard from since arming. A heartbeat outlives a crash by many
 // blocks; the confirmation narrows that to the last few before the swap.
-func (p Progress) confirmed(rules Rules, view View) bool {
+func (p Progress) confirm(rules Rules, view View) (Seating, bool) {
 	answered := view.Heartbeats.Since(p.ArmedHeight)
 	maps.DeleteFunc(answered, func(address Address, _ bool) bool { return view.haltedSince(rules, view.Heartbeats[address]) })
-	return view.New.HasQuorum(answered) && view.longestAbsence(answered, view.Silences.since(p.ArmedHeight)) <= rules.MaxAbsentProposers
+	if !view.New.HasQuorum(answered) {
+		return Seating{}, false
+	}
+	return view.seating(rules, answered, view.Silences.since(p.ArmedHeight))
 }
 
 // haltedSince reports whether a heartbeat's whole life has passed since a block, beyond twice what the blocks after it should have taken.

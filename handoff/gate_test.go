@@ -10,7 +10,6 @@ import (
 	"pgregory.net/rapid"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/internal/knownbug"
 )
 
 func TestGate(t *testing.T) {
@@ -38,9 +37,9 @@ func TestGate(t *testing.T) {
 		"exactly two-thirds":               {next: set(2, 1), ready: []int{0}, sincePeak: 999, oldSilent: []int{0}, want: handoff.NoQuorum},
 		"a quarter of the old set gone":    {next: thirty, ready: spread, oldSilent: []int{0}, want: handoff.OldSetAtRisk},
 		"less than a quarter gone":         {next: thirty, ready: spread, oldSilent: []int{1}, want: handoff.StillArriving},
-		"six absent proposers in a row":    {next: thirty, ready: span(6, 30), sincePeak: 999, want: handoff.PatienceOver},
-		"seven absent proposers at once":   {next: thirty, ready: span(7, 30), sincePeak: 999, want: handoff.AbsentProposers},
-		"seven absent proposers later":     {next: thirty, ready: span(0, 23), sincePeak: 999, want: handoff.AbsentProposers},
+		"four absent proposers in a row":   {next: thirty, ready: span(4, 30), sincePeak: 999, want: handoff.PatienceOver},
+		"five absent proposers at once":    {next: thirty, ready: span(5, 30), sincePeak: 999, want: handoff.AbsentProposers},
+		"five absent proposers later":      {next: thirty, ready: span(0, 25), sincePeak: 999, want: handoff.AbsentProposers},
 	} {
 		t.Run(name, func(t *testing.T) {
 			progress := handoff.Progress{Phase: handoff.AwaitingReadiness, PeakTime: at(1000 - c.sincePeak).Time}
@@ -99,22 +98,17 @@ func TestNothingCommitsWithoutAQuorumHeardSinceArming(t *testing.T) {
 
 // Eight neighbours by address, on a list of 180 equal powers, are gone for good.
 func TestTheHandoffHappensThoughEightNeighboursAreGone(t *testing.T) {
-	if knownbug.Open(t, "M12") {
-		return
-	}
 	progress := handoff.Progress{Phase: handoff.AwaitingReadiness, PeakTime: at(0).Time}
 	verdict := progress.Gate(defaults, handoff.View{
-		Now: at(100_000), Old: set(1), New: set(slices.Repeat([]int64{1}, 180)...), Heartbeats: each(at(100_000), span(8, 180)...),
+		Now: at(100_000), Old: handoff.Set{{Address: address(999), Power: 300}}, New: set(slices.Repeat([]int64{1}, 180)...),
+		Heartbeats: each(at(100_000), span(8, 180)...), Unheard: each(at(0), span(0, 8)...),
 	})
 	require.True(t, verdict.Open(), verdict)
 }
 
-// The gate may open into a run of absent proposers only if the gaps of 10 s that they leave fit one minute (4.3).
+// The gate may open into a run of absent proposers that it does not pass over only if the gaps of 10 s that they leave fit one minute (4.3).
 // These are a standard node's timers alone, so real gaps are longer.
 func TestAbsentProposersThatTheGateLetsThroughDisruptForAMinuteAtMost(t *testing.T) {
-	if knownbug.Open(t, "M12") {
-		return
-	}
 	timers, next := cmtconfig.DefaultConsensusConfig(), set(slices.Repeat([]int64{1}, 180)...)
 	progress := handoff.Progress{Phase: handoff.AwaitingReadiness, PeakTime: at(0).Time}
 	for absent := 1; ; absent++ {

@@ -88,11 +88,14 @@ type Progress struct {
 	QuorumTime time.Time
 	// SwitchTime is the time of L+1, or of L+2 if the chain restarts from an export of L.
 	SwitchTime time.Time
+	// Seating has the early seats that this block must return, and from the swap on who is passed over. Only the latter need be kept.
+	Seating
 }
 
 // Advance takes a changeover through the end of one block. If the result is
 // newly [Committed], the caller must return the swap to view.New in this block.
 func (p Progress) Advance(rules Rules, view View) Progress {
+	p.Early = nil
 	switch p.Phase {
 	case Planned, AwaitingReadiness:
 		return p.await(rules, view)
@@ -159,11 +162,17 @@ func (p Progress) countDown(rules Rules, view View) Progress {
 		return p.disarm()
 	case view.Now.Height < p.Handoff-1:
 		return p
-	case !p.confirmed(rules, view):
+	}
+	switch seating, confirmed := p.confirm(rules, view); {
+	case !confirmed:
 		p.MissedConfirmations++
 		return p.disarm()
+	case len(seating.Early) > 0: // the next block finds them in the old set, and swaps if all is still well
+		p.Handoff, p.Early = view.Now.Height+2, seating.Early
+		return p
+	default:
+		return Progress{Phase: Committed, Handoff: view.Now.Height + 1, MissedConfirmations: p.MissedConfirmations, Seating: seating}
 	}
-	return Progress{Phase: Committed, Handoff: view.Now.Height + 1, MissedConfirmations: p.MissedConfirmations}
 }
 
 func (p Progress) disarm() Progress {

@@ -4,35 +4,30 @@ package handoff
 // Each turn costs a proposer one such total.
 const headStart = 2
 
-// longestAbsence is the longest run of proposers who are not present, in the first turns after the swap.
+// goneAhead lists the absent validators that may propose before all others after the swap.
 //
-// CometBFT puts newcomers far behind those who stay, however small, and the state does not hold the true priorities.
+// CometBFT puts newcomers far behind those who stay, however small, and the gate does not go by the true priorities.
 // So those who stay and are dead are taken to be as far ahead as can be. Once shed, they come back as newcomers.
 // If those who stay and sign are a quorum, there is no such danger: the turns go on much as they did.
-func (v View) longestAbsence(present, dead AddressSet) int64 {
-	signing, gone := AddressSet{}, AddressSet{}
-	for _, m := range v.New.Only(v.Old.Addresses()) {
-		if dead[m.Address] && !present[m.Address] {
-			gone[m.Address] = true
-		} else {
-			signing[m.Address] = true
-		}
+func (v View) goneAhead(present, dead AddressSet) AddressSet {
+	staying := v.New.Only(v.Old.Addresses())
+	gone := staying.Only(dead).Without(present).Addresses()
+	if v.New.HasQuorum(staying.Without(gone).Addresses()) {
+		return nil
 	}
-	if v.New.HasQuorum(signing) {
-		clear(gone)
-	}
-	return longestRun(v.New.proposers(len(v.New)+headStart*len(gone), gone), present)
+	return gone
+}
+
+// firstTurns is enough of the turns after a swap for each member to have had one, if all have one power.
+func (s Set) firstTurns(ahead AddressSet) []Address {
+	return s.proposers(len(s)+headStart*len(s.Only(ahead)), ahead)
 }
 
 // LongestAbsence is the longest run of proposers who are not present, in the first
 // turns after a swap to this set of newcomers: as many turns as it has members.
 func (s Set) LongestAbsence(present AddressSet) int64 {
-	return longestRun(s.Proposers(len(s)), present)
-}
-
-func longestRun(proposers []Address, present AddressSet) int64 {
 	var run, longest int64
-	for _, proposer := range proposers {
+	for _, proposer := range s.Proposers(len(s)) {
 		if present[proposer] {
 			run = 0
 			continue

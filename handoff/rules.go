@@ -18,7 +18,7 @@ type Rules struct {
 	HeartbeatLife time.Duration
 	// MaxAbsentProposers is the longest run of absent proposers to open into.
 	MaxAbsentProposers int64
-	// ShedAfter is how long an old validator may be silent before it is shed.
+	// ShedAfter is how long a validator that has given no notice may be silent before it is shed.
 	ShedAfter time.Duration
 	// ShedCap is the most that may be shed, of the power at approval.
 	ShedCap Fraction
@@ -44,13 +44,14 @@ func (r Rules) WithDefaults() Rules {
 		Patience:      cmp.Or(r.Patience, 2*time.Minute),
 		ArmingBlocks:  cmp.Or(r.ArmingBlocks, 6),
 		HeartbeatLife: cmp.Or(r.HeartbeatLife, 20*time.Second),
-		// Round r of an absent proposer costs 4+r seconds at CometBFT's default
-		// timeouts. Six rounds make 39 s, which leaves slack in the promised 60.
-		MaxAbsentProposers: cmp.Or(r.MaxAbsentProposers, 6),
-		ShedAfter:          cmp.Or(r.ShedAfter, 10*time.Second),
-		ShedCap:            cmp.Or(r.ShedCap, Fraction{1, 3}),
-		MaxHold:            cmp.Or(r.MaxHold, time.Hour),
-		Grace:              cmp.Or(r.Grace, time.Hour),
+		// Round r of an absent proposer costs 4+r seconds at CometBFT's default timeouts, and each height
+		// passes only one of them. Four in a row make slow blocks for 54 s, within the promised 60.
+		MaxAbsentProposers: cmp.Or(r.MaxAbsentProposers, 4),
+		// An attacker who can silence validators for this long needs less than a third of the stake to fork the chain.
+		ShedAfter: cmp.Or(r.ShedAfter, 10*time.Minute),
+		ShedCap:   cmp.Or(r.ShedCap, Fraction{1, 3}),
+		MaxHold:   cmp.Or(r.MaxHold, time.Hour),
+		Grace:     cmp.Or(r.Grace, time.Hour),
 	}
 }
 

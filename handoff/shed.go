@@ -10,7 +10,7 @@ import (
 const shedAfterBlocks = 10
 
 // Shedding keeps old validators who leave one after another from adding up to
-// a stall, by leaving the silent out of the set.
+// a stall, by leaving out of the set those who have given notice, and the long silent.
 type Shedding struct {
 	// Offered is the whole set, as its source offers it.
 	Offered Set
@@ -47,6 +47,7 @@ func (s Shedding) InsteadOfStalling(rules Rules, view View, live AddressSet) Add
 	if wanted.HasQuorum(live) {
 		return s.Shed
 	}
+	rules.ShedAfter = min(rules.ShedAfter, rules.MaxHold) // the hold has waited for as long as the plan allows
 	silent := view.sheddable(rules)
 	candidates := view.Old.Only(wanted.Addresses()).Only(silent).Without(view.Heartbeats.Ready()).Without(live)
 	already := s.Offered.Only(s.Shed).Total()
@@ -57,10 +58,14 @@ func (s Shedding) InsteadOfStalling(rules Rules, view View, live AddressSet) Add
 	return shed
 }
 
-// sheddable lists those who have been silent for long enough to be shed.
+// sheddable lists those who have given notice, or have been silent for long enough to be shed.
 func (v View) sheddable(rules Rules) AddressSet {
-	return v.Silences.lasting(window{shedAfterBlocks, rules.ShedAfter}, v.Now)
+	sheddable := v.Silences.lasting(rules.shedWindow(), v.Now)
+	maps.Copy(sheddable, v.Leaving)
+	return sheddable
 }
+
+func (r Rules) shedWindow() window { return window{shedAfterBlocks, r.ShedAfter} }
 
 // shedLargest adds to those who are shed, the largest first, as much power as is left to shed.
 func shedLargest(candidates Set, left int64, already AddressSet) AddressSet {

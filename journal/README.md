@@ -104,6 +104,9 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 - [The hub's newest set](the-hubs-newest-set.md)
 - [Shed until heard from](shed-until-heard.md)
 - [Two rules for transactions](rules-for-transactions.md)
+- [A notice of leaving](a-notice-of-leaving.md)
+- [Passing over absent proposers](passing-over.md)
+- [One consensus upgrade](one-consensus-upgrade.md)
 - [Leaving a hub](leaving-a-hub.md)
 - [What the hub is paid, and who decides](paying-the-hub.md)
 - [Heartbeats from a remote signer](remote-signers.md)
@@ -502,7 +505,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M9. The swap could rest on heartbeats that were a day old](bug-M9-old-heartbeats.md)
 - [M10. A provider channel could become impossible to close](bug-M10-late-close.md)
 - [M11. A late listed validator's pay went to the others](bug-M11-late-pay.md)
-- [M12. Absent neighbours keep the gate shut (open)](bug-M12-neighbours.md)
+- [M12. Absent neighbours kept the gate shut](bug-M12-neighbours.md)
 - [M13. Four small faults in the module](bug-M13-small-things.md)
 - [M14. A restart from an export of L settled the changeover at once](bug-M14-old-genesis-time.md)
 - [M15. Until the first plan, dead validators were said to be signing](bug-M15-signing-before-a-plan.md)

@@ -1,4 +1,4 @@
-# M12. Absent neighbours keep the gate shut (open)
+# M12. Absent neighbours kept the gate shut
 
 **How it shows.** On a list of 180 equal powers, eight dead members with adjacent addresses stop the handoff, with 96% ready. That breaks promise 4.4.
 The same goes for four dead members of both sets that [cannot be shed](bug-M3-first-proposers.md).
@@ -30,3 +30,5 @@ Any CometBFT chain with that set would do the same. A default of four would keep
 
 **Tests.** `TestTheHandoffHappensThoughEightNeighboursAreGone` and `TestAbsentProposersThatTheGateLetsThroughDisruptForAMinuteAtMost`, which are both expected to fail.
 The second adds up CometBFT's default timers, which alone make 80 s of five in a row. No value of `max_absent_proposers` passes both.
+
+**Fixed** by [passing them over](passing-over.md), which keeps 1.5 and amends 1.6 and 5.2. The default is now four. Both tests pass, the first with an old set large enough for early seats, and with ten minutes in which the eight were not heard from.

@@ -11,14 +11,12 @@ import (
 	sdkapi "github.com/cosmos/cosmos-sdk/server/api"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
-	"example.org/changeover/handoff"
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/rpc"
-	"example.org/changeover/x/changeover/types"
 )
 
 // openFront is called once the backend and the index are open.
@@ -57,14 +55,6 @@ func (f *follower) runFront(ctx context.Context) (stop func()) {
 		cancel()
 		<-ended
 	}
-}
-
-// drained is told after each block what the chain says of this validator. It reports whether all that the node held at its release has gone.
-func (f *follower) drained(status types.QueryValidatorStatusResponse) bool {
-	self := types.AddressOf(f.env.PubKey.Address())
-	member := slices.ContainsFunc(types.SetOf(status.Active), func(m handoff.Member) bool { return m.Address == self })
-	owed := f.front.Drained(member, status.MayLeave)
-	return f.mempool.Drained(status.MayLeave && f.front.Restored()) && owed
 }
 
 // plugInBroadcasts gives the API the mempool.

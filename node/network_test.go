@@ -75,6 +75,7 @@ type process struct {
 	config    *cmtconfig.Config
 	id        p2p.ID
 	kind      string
+	program   string // if set, it is run in place of the test binary
 	rpc, grpc string
 	gasPrice  string
 	cores     int
@@ -158,7 +159,7 @@ func start(nodes ...*process) {
 		p.writeConfig()
 		log, err := os.OpenFile(p.path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 		require.NoError(p.t, err)
-		p.cmd = exec.Command(os.Args[0], "start", "--home", p.config.RootDir, "--log_no_color", "--grpc.address", p.grpc,
+		p.cmd = exec.Command(cmp.Or(p.program, os.Args[0]), "start", "--home", p.config.RootDir, "--log_no_color", "--grpc.address", p.grpc,
 			fmt.Sprint("--state-sync.snapshot-interval=", cmp.Or(p.snapshotEvery, snapshotEvery)), "--state-sync.snapshot-keep-recent=3",
 			fmt.Sprint("--min-retain-blocks=", p.keepBlocks), "--minimum-gas-prices="+p.gasPrice)
 		if len(p.joinFlags) > 0 {

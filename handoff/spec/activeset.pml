@@ -12,6 +12,7 @@
 #define PROVE_SILENCE   6 /* that there has been no update can be proven too */
 #define CAP_ONLY_NEW    7 /* the allowance limits new shedding, and brings nobody back */
 #define SHED_UNOFFERED  8 /* a validator stays shed while its source does not offer it */
+#define NOTICE_ONCE     9 /* a notice of leaving is refused once a later heartbeat has undone it */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -44,11 +45,12 @@ bool  proven;
 
 byte  stake = 1;                        /* the first one's power, which a delegation raises */
 byte  offered = ALL, activeSet = ALL, shed, allowance;
+bool  noticeSent, noticeUndone;         /* the second one's. Anyone may hold it back, and send it again. */
 
 /* What the properties watch. */
 byte  atApproval, atSwap;               /* the provider's set at the last approval, and the set swapped in */
 byte  unheard;                          /* shed, and with no heartbeat since */
-bool  atRest;
+bool  replayed, atRest;
 
 /* Shedding.Next, and Keeper.activate */
 inline activate() {
@@ -57,10 +59,13 @@ inline activate() {
 	activeSet = offered & ~shed
 }
 
+#define MayShed(v) (phase == Pending && (activeSet & v) && Power((shed | v) & offered) <= allowance)
+
 #define Validator(v) \
-	:: atomic { phase == Pending && (activeSet & v) && Power((shed | v) & offered) <= allowance && !(silenced & v) -> \
+	:: atomic { MayShed(v) && !(silenced & v) -> \
 		silenced = silenced | v; shed = shed | v; unheard = unheard | v; activate() } \
-	:: atomic { (shed & offered & v) -> shed = shed & ~v; unheard = unheard & ~v; activate() } /* a heartbeat */
+	:: atomic { (shed & offered & v) -> shed = shed & ~v; unheard = unheard & ~v; \
+		noticeUndone = noticeUndone || v == 2 && noticeSent; activate() } /* a heartbeat */
 
 #define MayProve (carried && (!RULE(PROOF_PER_PLAN) || carriedPlan == plans) && \
 	(!RULE(ALL_RECEIVED) || received >= carriedSent) && (RULE(PROVE_SILENCE) || carriedDecided > 0))
@@ -101,9 +106,16 @@ active proctype world() {
 
 	/* A swap applies the whole set. The gate, which is in changeover.pml, has counted the shed as absent. */
 	:: atomic { phase == Pending && channelOpen && (proven || !RULE(PROVE_NEWEST)) ->
-		phase = Swapped; atSwap = version; shed = 0; unheard = 0; activate() }
+		phase = Swapped; atSwap = version; shed = 0; unheard = 0; activate();
+		if /* and the next block may pass one over */
+		:: shed = 4; unheard = 4; activate()
+		:: skip
+		fi }
 
 	Validator(1) Validator(2) Validator(4)
+	:: atomic { phase == Pending && !noticeSent -> noticeSent = true }
+	:: atomic { MayShed(2) && noticeSent && (!RULE(NOTICE_ONCE) || !noticeUndone) ->
+		replayed = noticeUndone; shed = shed | 2; unheard = unheard | 2; activate() }
 	:: atomic { stake < 3 -> stake++; activate() }
 	:: atomic { !jailed -> jailed = true; offered = ALL & ~1; activate() }
 	:: atomic { offered != ALL -> offered = ALL; activate() }
@@ -117,9 +129,10 @@ active proctype world() {
 #define never_a_replaced_set (phase != Swapped || atSwap >= atApproval && version >= atSwap)
 #define the_swap_is_made     (!atRest || phase == Swapped)
 #define shed_until_heard     ((activeSet & unheard) == 0)
+#define a_notice_counts_once (!replayed)
 
 #ifndef PROPERTY
-#define PROPERTY (never_a_replaced_set && the_swap_is_made && shed_until_heard)
+#define PROPERTY (never_a_replaced_set && the_swap_is_made && shed_until_heard && a_notice_counts_once)
 #endif
 
 never { do :: assert(PROPERTY) od }

@@ -20,6 +20,7 @@ properties=(
   "activeset never_a_replaced_set PROVE_NEWEST PROOF_PER_PLAN ALL_RECEIVED WHOLE_QUEUE FOLD_ONCE"
   "activeset the_swap_is_made PROVE_SILENCE"
   "activeset shed_until_heard CAP_ONLY_NEW SHED_UNOFFERED"
+  "activeset a_notice_counts_once NOTICE_ONCE"
 )
 
 # Prints "holds" only if the search was whole, and "fails" only if it was the property that did.

@@ -277,7 +277,7 @@ func (a *auditor) authorityEndsAtL() {
 		last = handoffs[0].Handoff.Height
 	}
 	for _, block := range a.Main.Changes() {
-		if block.Height < last && block.NextSet.PowerOf(a.Main.Genesis.Has) < block.NextSet.Total {
+		if block.Height < last && block.Offered().PowerOf(a.Main.Genesis.Has) < block.Offered().Total {
 			a.failf("a key outside the old set has power at height %d, before any handoff", block.Height+1)
 		}
 	}

@@ -66,7 +66,10 @@ func (a *auditor) updatesKeepOrder() {
 			if block.Height <= leg.Handoff.Height || block.Height >= leg.Until {
 				continue
 			}
-			next := leg.Find(block.NextSet, at, block.Height)
+			next := leg.Find(block.Offered(), at, block.Height)
+			if next < 0 {
+				next = a.findPassedOver(leg, block.Offered(), at, block.Height)
+			}
 			if next < 0 && i+1 < len(a.Legs) && block.Height >= a.Legs[i+1].ApprovedHeight {
 				next = a.findShed(leg, block, at)
 			}
@@ -86,16 +89,16 @@ func (a *auditor) updatesKeepOrder() {
 // shed anyone, all who are out may hold a third of the power at its approval. The source may then give
 // them more, and by 6.3 they stay out all the same.
 func (a *auditor) findShed(leg *history.Leg, block *history.Block, start int) int {
-	atApproval := a.setAtLaterPlan(leg)
+	atApproval, passed := a.setAtLaterPlan(leg), a.passedOver(leg)
 	for i := start; i < len(leg.Versions) && atApproval != nil; i++ {
 		whole := leg.Versions[i]
-		if whole.Arrived > block.Height || !block.NextSet.Within(whole.Set) {
+		if whole.Arrived > block.Height || !block.Offered().Within(whole.Set) {
 			continue
 		}
 		shedBefore := func(address verify.Address) bool {
-			return block.NextSet.Has(address) || a.wasShedBefore(leg, block, address)
+			return block.NextSet.Has(address) || a.wasShedBefore(leg, block, address) || passed[address] && !block.Set.Has(address)
 		}
-		if 3*(whole.Set.Total-block.NextSet.Total) <= atApproval.Total || whole.Set.PowerOf(shedBefore) == whole.Set.Total {
+		if 3*(whole.Set.Total-block.Offered().Total) <= atApproval.Total || whole.Set.PowerOf(shedBefore) == whole.Set.Total {
 			return i
 		}
 	}
@@ -136,7 +139,8 @@ func (a *auditor) setIsFresh() {
 		return
 	}
 	last := a.Main.Block(a.Main.TipAt(hub.DrainStart().Add(a.Drain())))
-	if last == nil || last.Height <= leg.Handoff.Height || leg.Find(last.Set, wanted, last.Height) < 0 && a.findShed(leg, last, wanted) < 0 {
+	if last == nil || last.Height <= leg.Handoff.Height || leg.Find(last.Set, wanted, last.Height) < 0 && a.findShed(leg, last, wanted) < 0 &&
+		a.findPassedOver(leg, last.Set, wanted, last.Height) < 0 {
 		a.failf("by the end of the drain the chain had not reached the hub's set number %d, its newest at the end of load", wanted)
 	}
 }

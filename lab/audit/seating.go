@@ -54,7 +54,7 @@ func (a *auditor) queueIsKnown(leg *history.Leg, height int64) bool {
 func (a *auditor) shedStayOut() {
 	heartbeats := map[verify.Address][]int64{}
 	for block, message := range a.Main.Messages() {
-		if beat, ok := message.Body.(*history.Heartbeat); ok {
+		if beat, ok := message.Body.(*history.Heartbeat); ok && !beat.Leaving {
 			heartbeats[beat.Validator] = append(heartbeats[beat.Validator], block.Height)
 		}
 	}
@@ -76,17 +76,17 @@ func (a *auditor) shedStayOut() {
 			delete(shed, address)
 		}
 		for address := range block.Set.Power {
-			if !block.NextSet.Has(address) && a.duringAPlan(block) && !a.droppedBySource(block, address) {
+			if !block.NextSet.Has(address) && a.mayShed(block) && !a.droppedBySource(block, address) {
 				shed[address] = block.Height - 1
 			}
 		}
 	}
 }
 
-// duringAPlan includes the time after a cancellation.
-func (a *auditor) duringAPlan(block *history.Block) bool {
+// mayShed is true during a plan, after its cancellation, and of L+1, which names the set without those who are passed over.
+func (a *auditor) mayShed(block *history.Block) bool {
 	return slices.ContainsFunc(a.Legs, func(leg *history.Leg) bool {
-		return leg.ApprovedHeight < block.Height && (leg.Handoff == nil || block.Height < leg.Handoff.Height)
+		return leg.ApprovedHeight < block.Height && (leg.Handoff == nil || block.Height <= leg.Handoff.Height+1)
 	})
 }
 

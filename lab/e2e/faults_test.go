@@ -30,6 +30,7 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 		"second-thoughts":        {"fault ends: replan"},
 		"delegating-to-the-dead": {"fault ends: delegate old:rank:8..10 at planned+55s [old0 old1 old2]"},
 		"queue-at-the-gate":      {"100% ready: transactions are queueing"},
+		"neighbours":             nil, // or else the gate stays shut
 		"stale-set":              nil,
 		"orphans":                nil,
 		"strangers":              {"Stopping peer for error"},

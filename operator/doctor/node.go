@@ -103,7 +103,7 @@ func key(f *Facts, found *findings) {
 		found.add(Problem, "The node says that it is ready, but the chain has no live heartbeat from %s.", next.Name).
 			mend("If that lasts for more than a few blocks, look in its log for the word heartbeat, and check its signer.")
 	case old.State == overview.Shed || next.State == overview.Shed:
-		found.add(Problem, "It has been shed for silence, and earns nothing.").
+		found.add(Problem, "It has been shed, for stopping or for silence, and earns nothing.").
 			mend("Let the node catch up: one heartbeat brings it back.")
 	case old.State == overview.Silent || next.State == overview.Silent:
 		found.add(Problem, "It is not signing blocks.").

@@ -96,8 +96,8 @@ func validate(msg *types.MsgPlan) error {
 func summarise(chain, to string, plan types.Plan) string {
 	rules := plan.Rules.Handoff()
 	text := fmt.Sprintf("This hands %s over, with no halt, to %s. The swap happens once %s of the new power is ready, or once more than two-thirds is and no more has come for %s. "+
-		"Until then the present validators carry on, governance can cancel, and silent validators with up to %s of the power may be left out.",
-		chain, to, rules.Margin, overview.Span(rules.Patience), rules.ShedCap)
+		"Until then the present validators carry on, governance can cancel, and validators with up to %s of the power may be left out if they stop, or are silent for %s.",
+		chain, to, rules.Margin, overview.Span(rules.Patience), rules.ShedCap, overview.Span(rules.ShedAfter))
 	if !plan.HandoffBonus.IsZero() {
 		text += fmt.Sprintf(" Those who sign the handoff share %s from the community pool.", plan.HandoffBonus)
 	}

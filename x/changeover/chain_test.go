@@ -156,7 +156,8 @@ func (c *chain) block(txs ...[]byte) []*abci.ExecTxResult {
 	}
 	for name := range c.beating {
 		if validatorStatus := c.validatorStatus(name); validatorStatus.HeartbeatHeight != 0 {
-			txs = append(txs, c.encode(c.heartbeat(name, validatorStatus.HeartbeatHeight)))
+			height := validatorStatus.HeartbeatHeight
+			txs = append(txs, c.encode(must(types.NewHeartbeat(consensusKey(name), chainID, validatorStatus.PlanId, height, c.hashes[height]))))
 		}
 	}
 	c.height++

@@ -145,8 +145,9 @@ func TestRefusingAForgedHeartbeatCostsTheSameForSetsOfAnySize(t *testing.T) {
 		}
 		h := shedding(t, old, "old0")
 		h.proveSet("0", next)
-		for _, victim := range []string{"nobody", "old0", "new0"} {
+		for _, victim := range []string{"nobody", "old0", "new0", "old1"} {
 			forged := h.heartbeat(victim, h.height-2)
+			forged.Leaving = victim == "old1"
 			forged.Signature[0]++
 			ctx := h.state().WithGasMeter(storetypes.NewInfiniteGasMeter())
 			_, err := h.app.Modules.Modules[types.ModuleName].(changeover.AppModule).Keeper.Heartbeat(ctx, forged)

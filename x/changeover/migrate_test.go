@@ -1,7 +1,9 @@
 package changeover_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	storetypes "cosmossdk.io/store/types"
 	upgradetypes "cosmossdk.io/x/upgrade/types"
@@ -59,4 +61,24 @@ func TestTheStateOfALaterReleaseIsRefused(t *testing.T) {
 	c.moduleStore().Set(versionKey, sdk.Uint64ToBigEndian(types.ConsensusVersion+1))
 	_, err := c.app.FinalizeBlock(&abci.RequestFinalizeBlock{Height: c.height + 1, Time: c.now})
 	require.ErrorContains(t, err, "run a later one")
+}
+
+func TestAPlanWithTheOldDefaultGetsTenMinutesBeforeItSheds(t *testing.T) {
+	for name, migrate := range map[string]func(*chain){
+		"by a handler":    func(c *chain) { c.asOfVersion1(); c.upgrade() },
+		"with no handler": func(c *chain) { c.asOfVersion1(); c.block() },
+	} {
+		for was, want := range map[time.Duration]time.Duration{10 * time.Second: 10 * time.Minute, time.Minute: time.Minute} {
+			t.Run(fmt.Sprint(name, ", from ", was), func(t *testing.T) {
+				c := newChain(t, oldSet)
+				c.do(plan(t, listOf(listedSet), types.Rules{ShedAfter: was}))
+				c.down["old1"] = true
+				c.blocks(8)
+				migrate(c)
+				c.blocks(8)
+				require.Equal(t, want, c.status().Changeover.Plan.Rules.ShedAfter)
+				c.requireActive(oldSet)
+			})
+		}
+	}
 }

@@ -60,7 +60,7 @@ func (m AppModule) RegisterServices(cfg module.Configurator) {
 }
 
 func (AppModule) DefaultGenesis(cdc codec.JSONCodec) json.RawMessage {
-	return cdc.MustMarshalJSON(&types.GenesisState{})
+	return cdc.MustMarshalJSON(&types.GenesisState{Version: types.ConsensusVersion})
 }
 
 func (AppModule) ValidateGenesis(cdc codec.JSONCodec, _ client.TxEncodingConfig, raw json.RawMessage) error {

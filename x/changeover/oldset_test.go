@@ -13,7 +13,7 @@ import (
 )
 
 func TestDeparturesOneAfterAnotherDoNotAddUpToAStall(t *testing.T) {
-	h := awaitingReadiness(t, newSet, types.Rules{})
+	h := awaitingReadiness(t, newSet, shedSoon)
 	h.down["old4"] = true
 	h.blocks(14)
 	remaining := powers{"old1": 30, "old2": 25, "old3": 25}
@@ -32,7 +32,7 @@ func TestDeparturesOneAfterAnotherDoNotAddUpToAStall(t *testing.T) {
 }
 
 func TestAShedValidatorComesBackByHeartbeatAndNotByCancellation(t *testing.T) {
-	h := awaitingReadiness(t, newSet, types.Rules{})
+	h := awaitingReadiness(t, newSet, shedSoon)
 	h.down["old4"] = true
 	h.blocks(14)
 	h.do(&types.MsgCancel{Authority: governance})

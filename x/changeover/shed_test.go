@@ -10,6 +10,9 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
+// shedSoon is for tests of what follows a shedding.
+var shedSoon = types.Rules{ShedAfter: 10 * time.Second}
+
 // shedding is a chain with a pending plan that has shed one validator.
 func shedding(t *testing.T, old powers, dead string) *providerStore {
 	h := newChain(t, old).connectProvider()
@@ -17,7 +20,7 @@ func shedding(t *testing.T, old powers, dead string) *providerStore {
 	require.NoError(t, err)
 	slashing.SignedBlocksWindow = 10_000 // as on real chains, so that jail does not come to the rescue
 	require.NoError(t, h.app.SlashingKeeper.SetParams(h.state(), slashing))
-	h.do(plan(t, terms("0"), types.Rules{}))
+	h.do(plan(t, terms("0"), shedSoon))
 	h.block()
 	h.down[dead] = true
 	h.blocks(14)
@@ -31,7 +34,7 @@ func (c *chain) grantee(to string, power int64) {
 
 func (c *chain) replan() {
 	c.do(&types.MsgCancel{Authority: governance})
-	c.do(plan(c, terms("0"), types.Rules{}))
+	c.do(plan(c, terms("0"), shedSoon))
 }
 
 func (c *chain) isActive(name string) bool {
@@ -105,7 +108,7 @@ func TestASwapCountsAShedMemberOfTheNewSetAsAbsent(t *testing.T) {
 func TestAProviderValidatorThatIsShedStaysOutThroughTheProvidersUpdates(t *testing.T) {
 	h := switched(t, newSet)
 	clear(h.beating)
-	h.do(plan(t, &types.StakingTerms{}, types.Rules{}))
+	h.do(plan(t, &types.StakingTerms{}, shedSoon))
 	h.down["new2"] = true
 	h.blocks(14)
 	for _, power := range []int64{31, 0, 90} {

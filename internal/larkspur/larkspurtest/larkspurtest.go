@@ -29,6 +29,8 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/population"
 	records "example.org/changeover/internal/larkspur/x/records/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
+	changeovertypes "example.org/changeover/x/changeover/types"
 )
 
 // ChainID is that of every test chain.
@@ -67,6 +69,9 @@ func NewGenesis(people population.Population, validators ...crypto.PubKey) (*gen
 	state[banktypes.ModuleName] = cdc.MustMarshalJSON(bank)
 	state[slashingtypes.ModuleName] = cdc.MustMarshalJSON(slashing)
 	state[genutiltypes.ModuleName] = cdc.MustMarshalJSON(&gentxs)
+	for _, module := range []string{changeovertypes.ModuleName, providertypes.ModuleName} {
+		state[module] = json.RawMessage("{}") // with no field that an earlier release would refuse
+	}
 	state[population.GenesisKey] = toJSON(people)
 
 	genesis := genutiltypes.NewAppGenesisWithVersion(ChainID, toJSON(state))

@@ -45,6 +45,8 @@ type Block struct {
 	NextSet *verify.Set // nil if the record lacks it
 	Seen    time.Time   // when a client first saw this height, or a later one
 	Body    *Body       // nil if the record has none that matches the headers
+
+	withoutEarly *verify.Set // nil unless NextSet has early seats
 }
 
 // A Source says who gave an answer, and when.

@@ -115,7 +115,10 @@ func (r *Run) findHandoffs() {
 		}
 		// Two sources of one kind may offer the very same updates, and following one is no handoff to the other.
 		planned := leg.Find(block.NextSet, 0, block.Height) >= 0 && (leg.Source != present || r.announced(block))
-		if !planned && block.NextSet.PowerOf(stranger) == 0 {
+		if !planned {
+			block.withoutEarly = r.withoutEarlySeats(block, leg)
+		}
+		if !planned && block.Offered().PowerOf(stranger) == 0 {
 			continue
 		}
 		leg.Handoff, known, present = block, []*verify.Set{block.NextSet}, leg.Source

@@ -79,7 +79,7 @@ func (r *Run) tookFalseClaims(leg *Leg) bool {
 func (r *Run) Claimed(leg *Leg) map[verify.Address]bool {
 	claimed := map[verify.Address]bool{}
 	for block, message := range r.Main.Messages() {
-		if heartbeat, ok := message.Body.(*Heartbeat); ok && leg.ApprovedHeight <= block.Height && block.Height < leg.Handoff.Height {
+		if heartbeat, ok := message.Body.(*Heartbeat); ok && !heartbeat.Leaving && leg.ApprovedHeight <= block.Height && block.Height < leg.Handoff.Height {
 			claimed[heartbeat.Validator] = true
 		}
 	}

@@ -14,14 +14,15 @@ type Heartbeat struct {
 	Validator verify.Address
 	Height    int64
 	AppHash   []byte
+	Leaving   bool // it is a notice that the validator is stopping, and no claim to be ready
 }
 
 // Unmarshal reads a MsgHeartbeat.
 func (h *Heartbeat) Unmarshal(message []byte) error {
-	const validator, height, appHash = 1, 3, 4
+	const validator, height, appHash, leaving = 1, 3, 4, 8
 	_, address, err := bech32.DecodeAndConvert(string(bytesField(message, validator)))
 	copy(h.Validator[:], address)
-	h.Height, h.AppHash = intField(message, height), bytesField(message, appHash)
+	h.Height, h.AppHash, h.Leaving = intField(message, height), bytesField(message, appHash), intField(message, leaving) != 0
 	return err
 }
 

@@ -61,7 +61,10 @@ func (g *Governance) proposal(ctx context.Context, status *types.QueryStatusResp
 	if g.hooks.Instead != nil {
 		return g.hooks.Instead(ctx, consumer)
 	}
-	plan, err := types.NewPlan(g.planTerms(leg, consumer), types.Rules{Patience: max(g.Scenario.Plan.Patience, time.Nanosecond)}) // zero would mean the default
+	plan, err := types.NewPlan(g.planTerms(leg, consumer), types.Rules{
+		Patience:  max(g.Scenario.Plan.Patience, time.Nanosecond), // zero would mean the default
+		ShedAfter: 10 * time.Second,                               // as a rehearsal shortens other timers
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -58,13 +58,18 @@ func (v Validator) Answer(status types.QueryValidatorStatusResponse) error {
 	if status.HeartbeatHeight == 0 {
 		return nil
 	}
-	appHash := v.AppHash(status.HeartbeatHeight)
-	if appHash == nil {
+	return v.send(&types.MsgHeartbeat{PlanId: status.PlanId, Height: status.HeartbeatHeight, Backlog: v.Backlog()})
+}
+
+// GiveNotice tells the chain that the validator is stopping, on the same conditions.
+func (v Validator) GiveNotice(status types.QueryValidatorStatusResponse) error {
+	return v.send(&types.MsgHeartbeat{PlanId: status.PlanId, Height: status.NoticeHeight, Leaving: true})
+}
+
+func (v Validator) send(heartbeat *types.MsgHeartbeat) error {
+	heartbeat.Validator, heartbeat.AppHash = sdk.AccAddress(v.Address).String(), v.AppHash(heartbeat.Height)
+	if heartbeat.AppHash == nil {
 		return nil
-	}
-	heartbeat := &types.MsgHeartbeat{
-		Validator: sdk.AccAddress(v.Address).String(), PlanId: status.PlanId, Height: status.HeartbeatHeight, AppHash: appHash,
-		Backlog: v.Backlog(),
 	}
 	if v.Grant != nil {
 		var err error

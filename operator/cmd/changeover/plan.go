@@ -54,6 +54,9 @@ func (f *planFlags) check() error {
 	if isList := f.source == "list"; f.consumer != "" && f.source != "provider" || (f.list != "") != isList || f.pay.Denominator != 0 && !isList {
 		return errors.New("the flags name different sources: give --consumer ID, --to staking, or --list ROSTER with any --pay")
 	}
+	if f.Rules.ShedAfter == 0 {
+		return errors.New("--shed-after: in a plan, zero stands for the default: give at least 1s")
+	}
 	if f.Rules.Patience == 0 {
 		return errors.New("--patience: in a plan, zero stands for the default: give at least 1s")
 	}
@@ -133,7 +136,8 @@ for a plan, the same proposal raises it. The checks go to standard error; with a
 	flags.Var((*fraction)(&f.feeShare), "fee-share", "the provider's share of the fees in the reward denominations")
 	flags.Var((*fraction)(&f.Rules.Margin), "margin", "the ready share at which the gate opens without waiting")
 	flags.DurationVar(&f.Rules.Patience, "patience", f.Rules.Patience, "below the margin, how long ready power must reach no new high")
-	flags.Var((*fraction)(&f.Rules.ShedCap), "shed-cap", "the most power that may be shed for silence; 0/1 sheds nobody")
+	flags.DurationVar(&f.Rules.ShedAfter, "shed-after", f.Rules.ShedAfter, "how long a validator that gave no notice may be silent before it is shed")
+	flags.Var((*fraction)(&f.Rules.ShedCap), "shed-cap", "the most power that may be shed; 0/1 sheds nobody")
 	flags.Var((*coins)(&f.Bonus), "bonus", "shared among those who sign the handoff, out of the community pool")
 	flags.BoolVar(&f.Replace, "replace", false, "cancel the pending plan in the same proposal")
 	flags.StringVar(&f.Title, "title", "", "replaces the title")

@@ -35,6 +35,7 @@ func (c Changeover) Progress() handoff.Progress {
 		PeakTime:            c.PeakTime,
 		QuorumTime:          c.QuorumTime,
 		SwitchTime:          c.SwitchTime,
+		Seating:             handoff.Seating{PassedOver: AddressSetOf(c.PassedOver)},
 	}
 }
 
@@ -48,6 +49,7 @@ func (c Changeover) WithProgress(p handoff.Progress) Changeover {
 	c.PeakTime = p.PeakTime
 	c.QuorumTime = p.QuorumTime
 	c.SwitchTime = p.SwitchTime
+	c.PassedOver = AddressesOf(p.PassedOver)
 	return c
 }
 

@@ -84,7 +84,7 @@ func (m *EventPhase) GetHandoffHeight() int64 {
 	return 0
 }
 
-// EventShed is emitted when a silent validator is left out of the set.
+// EventShed is emitted when a validator is left out of the set, for silence or on its notice.
 type EventShed struct {
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 }

@@ -52,8 +52,12 @@ func (m *MsgHeartbeat) Verify(key crypto.PubKey, chainID string, height int64) (
 // proposal, which would be evidence against the validator. Those begin with
 // their length, and zero is the length of neither.
 func (m *MsgHeartbeat) SignBytes(chainID string) []byte {
-	return fmt.Appendf(nil, "\x00changeover heartbeat\nchain %q\nplan %d\nheight %d\napp hash %X\ndelegation %X\nbacklog %t\n",
-		chainID, m.PlanId, m.Height, m.AppHash, m.Grant.GetSignature(), m.Backlog)
+	kind := "heartbeat"
+	if m.Leaving {
+		kind = "notice of leaving"
+	}
+	return fmt.Appendf(nil, "\x00changeover %s\nchain %q\nplan %d\nheight %d\napp hash %X\ndelegation %X\nbacklog %t\n",
+		kind, chainID, m.PlanId, m.Height, m.AppHash, m.Grant.GetSignature(), m.Backlog)
 }
 
 // ValidateBasic bounds every field, since nobody pays for a heartbeat's size.

@@ -28,6 +28,8 @@ type decision struct {
 	set    handoff.Set
 	shed   handoff.AddressSet
 	swap   bool
+	// early have seats for one block, beside set.
+	early handoff.Set
 	// held says why the set is not the one that the source offers, and absentees for whom it waits.
 	held      error
 	absentees handoff.Absentees
@@ -58,7 +60,7 @@ func (s situation) given() handoff.Set {
 	if s.activeSet.Unsent {
 		return types.SetOf(s.activeSet.Outgoing)
 	}
-	return s.active
+	return types.SetOf(s.activeSet.Validators)
 }
 
 // checkGiven holds a set against the header of the block after the one that gave it. CometBFT halts
@@ -105,9 +107,9 @@ func (s situation) holdRules(height int64) (_ handoff.Rules, holds bool) {
 
 // activate carries a decision out.
 func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.ValidatorUpdate, error) {
-	given := s.given()
-	changes := given.ChangesTo(d.set)
-	activeSet := s.activeSetAfter(given, d, now(ctx))
+	given, seated := s.given(), d.set.Apply(d.early)
+	changes := given.ChangesTo(seated)
+	activeSet := s.activeSetAfter(given, seated, d, now(ctx))
 	// A swap may change nothing for CometBFT, and its source must hear of it all the same.
 	if len(changes) > 0 || d.swap {
 		if err := d.source.Activated(ctx, d.set); err != nil {
@@ -115,13 +117,13 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 		}
 	}
 	// The next block has the commit of this one's signers, and the room of those who sign it. This set follows them.
-	if err := k.keepRoom(ctx, max(len(s.activeSet.Outgoing), len(s.active), len(d.set))); err != nil {
+	if err := k.keepRoom(ctx, max(len(s.activeSet.Outgoing), len(s.activeSet.Validators), len(seated))); err != nil {
 		return nil, err
 	}
 	if err := announce(ctx, s, d); err != nil {
 		return nil, err
 	}
-	if err := k.listAwaited(ctx, s.awaited(d)); err != nil {
+	if err := errors.Join(listKeys(ctx, k.awaited, s.awaited(d)), listKeys(ctx, k.leavers, s.leavers(d))); err != nil {
 		return nil, err
 	}
 	if s.activeSet.HeldFrom != unrecorded && d.held == nil && s.history.StakedAt(ctx.BlockHeight()+1) {
@@ -142,14 +144,15 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 	return types.UpdatesOf(changes), nil
 }
 
-func (s situation) activeSetAfter(given handoff.Set, d decision, now handoff.BlockInfo) types.ActiveSet {
+func (s situation) activeSetAfter(given, seated handoff.Set, d decision, now handoff.BlockInfo) types.ActiveSet {
 	activeSet := types.ActiveSet{
-		Validators: types.ValidatorsOf(d.set),
+		Validators: types.ValidatorsOf(seated),
+		Early:      types.AddressesOf(s.earlyAfter(d, now.Height)),
 		Shed:       types.AddressesOf(d.shed),
 		ShedPower:  s.current.set.Only(d.shed).Total(),
 		Absent:     types.StoredAbsentees(d.absentees),
 	}
-	if !slices.Equal(given, d.set) {
+	if !slices.Equal(given, seated) {
 		activeSet.Outgoing = types.ValidatorsOf(given)
 	}
 	if d.held != nil {
@@ -161,7 +164,7 @@ func (s situation) activeSetAfter(given handoff.Set, d decision, now handoff.Blo
 			activeSet.Departing = append(activeSet.Departing, departure)
 		}
 	}
-	for _, m := range given.Without(d.set.Addresses()) {
+	for _, m := range given.Without(seated.Addresses()) {
 		activeSet.Departing = append(activeSet.Departing, types.DepartingValidator{
 			Address: m.Address[:], PubKey: types.KeyOf(m), LastHeight: now.Height + updateDelay - 1,
 		})

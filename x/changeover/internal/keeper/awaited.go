@@ -3,6 +3,7 @@ package keeper
 import (
 	"slices"
 
+	"cosmossdk.io/collections"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
@@ -21,10 +22,18 @@ func (s situation) awaited(d decision) handoff.Set {
 	return s.current.set.Only(d.shed).Apply(s.planned.set)
 }
 
-// listAwaited stores their keys by address. Anyone may send a heartbeat for
+// leavers lists those whose notice is taken after a decision: the seated, while a plan is pending.
+func (s situation) leavers(d decision) handoff.Set {
+	if d.swap || !s.latest.Phase.Pending() {
+		return nil
+	}
+	return d.set
+}
+
+// listKeys stores a set's keys by address. Anyone may send a heartbeat for
 // nothing, so refusing one must not take reading a whole set.
-func (k *Keeper) listAwaited(ctx sdk.Context, awaited handoff.Set) error {
-	stored, err := k.awaited.Iterate(ctx, nil)
+func listKeys(ctx sdk.Context, keys collections.Map[[]byte, types.PublicKey], set handoff.Set) error {
+	stored, err := keys.Iterate(ctx, nil)
 	if err != nil {
 		return err
 	}
@@ -32,13 +41,13 @@ func (k *Keeper) listAwaited(ctx sdk.Context, awaited handoff.Set) error {
 	if err != nil {
 		return err
 	}
-	for _, m := range awaited.Without(types.AddressSetOf(addresses)) {
-		if err := k.awaited.Set(ctx, m.Address[:], types.KeyOf(m)); err != nil {
+	for _, m := range set.Without(types.AddressSetOf(addresses)) {
+		if err := keys.Set(ctx, m.Address[:], types.KeyOf(m)); err != nil {
 			return err
 		}
 	}
-	for _, address := range slices.DeleteFunc(addresses, func(address []byte) bool { return awaited.Has(types.AddressOf(address)) }) {
-		if err := k.awaited.Remove(ctx, address); err != nil {
+	for _, address := range slices.DeleteFunc(addresses, func(address []byte) bool { return set.Has(types.AddressOf(address)) }) {
+		if err := keys.Remove(ctx, address); err != nil {
 			return err
 		}
 	}

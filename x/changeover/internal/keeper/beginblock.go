@@ -1,6 +1,8 @@
 package keeper
 
 import (
+	"errors"
+
 	"cosmossdk.io/core/comet"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
@@ -18,6 +20,9 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 	if err != nil {
 		return err
 	}
+	if ctx, err = k.withoutEarlyVotes(ctx); err != nil {
+		return err
+	}
 	if err := k.handleLastCommit(ctx, history); err != nil {
 		return err
 	}
@@ -25,7 +30,7 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 		return err
 	}
 	// Even with no plan, since whoever weighs the first one asks who is signing.
-	if err := k.noteSilences(ctx); err != nil || len(history) == 0 {
+	if err := noteSilences(ctx, k.silences, votersWhere(ctx, absent).Addresses()); err != nil || len(history) == 0 {
 		return err
 	}
 
@@ -38,7 +43,7 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 	if err := k.addRecentAppHash(ctx, latest.Rules()); err != nil {
 		return err
 	}
-	return k.expireHeartbeats(ctx, latest.Rules())
+	return errors.Join(k.expireHeartbeats(ctx, latest.Rules()), k.expireNotices(ctx, latest.Rules()))
 }
 
 // handleLastCommit has the last commit paid and punished. That of L is in block L+1, so

@@ -34,34 +34,44 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 	if err := k.settle(ctx, s.latest.Id); err != nil {
 		return nil, err
 	}
-	advanced, err := k.advance(ctx, s.latest, view)
-	if err != nil {
+	if err := noteSilences(ctx, k.unheard, view.New.Without(view.Heartbeats.Ready()).Addresses()); err != nil {
 		return nil, err
 	}
-	if s.latest.Phase.Pending() && advanced.Phase.Swapped() {
+	progress := s.latest.Progress().Advance(s.latest.Rules(), view)
+	if err := k.advance(ctx, s.latest, progress, view); err != nil {
+		return nil, err
+	}
+	switch {
+	case s.latest.Phase.Pending() && progress.Phase.Swapped():
 		// The whole set, even a member that the last one had shed: the gate has counted that one as absent.
 		return k.activate(ctx, s, decision{source: s.sourceKind, set: view.New, swap: true})
+	case ctx.BlockHeight() == progress.Handoff && len(progress.PassedOver) > 0:
+		return k.activate(ctx, s, decision{source: s.incumbent, set: s.active.Without(progress.PassedOver), shed: progress.PassedOver})
 	}
-	return k.activate(ctx, s, s.follow(view, votersWhere(ctx, present).Addresses()))
+	d := s.follow(view, votersWhere(ctx, present).Addresses())
+	d.early = progress.Early.Without(d.set.Addresses())
+	return k.activate(ctx, s, d)
 }
 
-func (k *Keeper) advance(ctx sdk.Context, was types.Changeover, view handoff.View) (types.Changeover, error) {
-	progress := was.Progress().Advance(was.Rules(), view)
+func (k *Keeper) advance(ctx sdk.Context, was types.Changeover, progress handoff.Progress, view handoff.View) error {
 	next := was.WithProgress(progress)
 	switch {
 	case was.Phase.Pending() && next.Phase.Swapped():
 		next.LateValidators = types.AddressesOf(view.New.Without(view.Heartbeats.Ready()).Addresses())
+		if len(progress.PassedOver) > 0 {
+			next.ShedAllowance = was.Rules().ShedCap.Of(view.New.Total())
+		}
 		unbonding, err := k.ownStaking.UnbondingTime(ctx)
 		if err != nil {
-			return was, err
+			return err
 		}
 		next.Liability = max(next.Liability, unbonding)
 	case was.Phase == types.PhaseCommitted && view.Now.Height == was.HandoffHeight:
 		next.HandoffHash = ctx.HeaderHash()
 	case reflect.DeepEqual(progress, was.Progress()):
-		return was, nil
+		return nil
 	}
-	return next, k.save(ctx, was.Phase, next)
+	return k.save(ctx, was.Phase, next)
 }
 
 // settle looks at one changeover in each block, in turn. After weeks of unbonding, a few blocks more do not matter.

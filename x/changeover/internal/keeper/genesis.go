@@ -39,6 +39,11 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 			return nil, err
 		}
 	}
+	if genesis.Version == 0 { // an export of version 1
+		if err := k.lengthenShedAfter(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := k.CheckSources(ctx); err != nil {
 		return nil, err
 	}
@@ -74,7 +79,8 @@ func nextSigners(activeSet types.ActiveSet) []types.Validator {
 // handoffAfterRestart is L, for a chain whose first block has the given height.
 func handoffAfterRestart(changeover types.Changeover, activeSet types.ActiveSet, first int64) int64 {
 	// Exported at H: the first block returns the swap again, and the old set signs the one after.
-	if changeover.Phase == types.PhaseCommitted && activeSet.Unsent {
+	// Block L, which records its own hash, may also return a set: the one without those who are passed over.
+	if changeover.Phase == types.PhaseCommitted && activeSet.Unsent && len(changeover.HandoffHash) == 0 {
 		return first + 1
 	}
 	// The new set signs from the first block, even if the chain counts its heights from one again.
@@ -88,7 +94,7 @@ func (k *Keeper) ExportGenesis(ctx sdk.Context) (types.GenesisState, error) {
 		return types.GenesisState{}, err
 	}
 	activeSet, err := k.setToExport(ctx)
-	return types.GenesisState{Changeovers: history, ActiveSet: activeSet}, err
+	return types.GenesisState{Changeovers: history, ActiveSet: activeSet, Version: types.ConsensusVersion}, err
 }
 
 // setToExport is the active set, unless staking is in power and the export has changed its validators since the last block.

@@ -49,14 +49,18 @@ func (k *Keeper) anteHeartbeat(ctx sdk.Context, heartbeat *types.MsgHeartbeat) (
 	return ctx, err
 }
 
-// Heartbeat records that a validator holds verified state at a recent height.
+// Heartbeat records that a validator holds verified state at a recent height, or else its notice.
 func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat) (*types.MsgHeartbeatResponse, error) {
 	ctx := sdk.UnwrapSDKContext(goCtx)
 	if err := heartbeat.ValidateBasic(); err != nil {
 		return nil, err
 	}
 	address := types.AddressOf(sdk.MustAccAddressFromBech32(heartbeat.Validator))
-	awaited, err := k.awaitedKey(ctx, address)
+	keyOf, checkDue := k.awaitedKey, k.checkDue
+	if heartbeat.Leaving {
+		keyOf, checkDue = k.leaversKey, k.checkNoticeDue
+	}
+	awaited, err := keyOf(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +71,7 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 	if heartbeat.PlanId != latest.Id {
 		return nil, types.ErrForeignHeartbeat.Wrapf("it names plan %d, and the latest is %d", heartbeat.PlanId, latest.Id)
 	}
-	recent, err := k.checkDue(ctx, latest, address, heartbeat.Height)
+	recent, err := checkDue(ctx, latest, address, heartbeat.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +85,12 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 	if err := heartbeat.Verify(key, ctx.ChainID(), ctx.BlockHeight()); err != nil {
 		return nil, err
 	}
-	return &types.MsgHeartbeatResponse{}, errors.Join(k.heartbeats.Set(ctx, address[:], recent.Block), k.noteBacklog(ctx, address, heartbeat.Backlog))
+	said, unsaid := k.heartbeats, k.notices
+	if heartbeat.Leaving {
+		said, unsaid = unsaid, said
+	}
+	return &types.MsgHeartbeatResponse{}, errors.Join(
+		said.Set(ctx, address[:], recent.Block), unsaid.Remove(ctx, address[:]), k.noteBacklog(ctx, address, heartbeat.Backlog && !heartbeat.Leaving))
 }
 
 // awaitedKey is the consensus key of a validator from which heartbeats are wanted.
@@ -93,21 +102,30 @@ func (k *Keeper) awaitedKey(ctx sdk.Context, address handoff.Address) (types.Pub
 	return key, err
 }
 
-// checkDue says why an awaited validator may not send a heartbeat that names a height.
+// checkDue says why an awaited validator may not send a heartbeat that names a height. One that
+// follows a notice must name a later height than that did, so no earlier heartbeat can undo a notice.
 func (k *Keeper) checkDue(ctx sdk.Context, latest types.Changeover, address handoff.Address, height int64) (types.RecentAppHash, error) {
-	recent, err := k.appHashes.Get(ctx, height)
-	if errors.Is(err, collections.ErrNotFound) {
-		err = types.ErrStaleHeartbeat.Wrapf("it names %d, and the chain is at %d", height, ctx.BlockHeight())
-	}
+	recent, err := k.recentAppHash(ctx, height)
 	if err != nil {
 		return recent, err
 	}
 	last, err := k.heartbeats.Get(ctx, address[:])
 	if errors.Is(err, collections.ErrNotFound) {
+		last, err = k.notices.Get(ctx, address[:])
+	}
+	if errors.Is(err, collections.ErrNotFound) {
 		return recent, nil
 	}
 	if err == nil && !latest.Rules().HeartbeatDue(handoff.BlockInfo(last), handoff.BlockInfo(recent.Block), latest.ArmedHeight) {
 		err = types.ErrEarlyHeartbeat.Wrapf("it names %d, and the last named %d", height, last.Height)
+	}
+	return recent, err
+}
+
+func (k *Keeper) recentAppHash(ctx sdk.Context, height int64) (types.RecentAppHash, error) {
+	recent, err := k.appHashes.Get(ctx, height)
+	if errors.Is(err, collections.ErrNotFound) {
+		err = types.ErrStaleHeartbeat.Wrapf("it names %d, and the chain is at %d", height, ctx.BlockHeight())
 	}
 	return recent, err
 }

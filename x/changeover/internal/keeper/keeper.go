@@ -72,6 +72,9 @@ type Keeper struct {
 	awaited     collections.Map[[]byte, types.PublicKey]
 	pastHolds   collections.Map[int64, types.PastHold] // by their last height
 	version     collections.Item[uint64]
+	notices     collections.Map[[]byte, types.BlockInfo] // nobody has both a notice and a heartbeat
+	leavers     collections.Map[[]byte, types.PublicKey] // who may give notice
+	unheard     collections.Map[[]byte, types.BlockInfo]
 }
 
 // New makes a keeper.
@@ -101,6 +104,9 @@ func New(cfg Config) *Keeper {
 		pastHolds: collections.NewMap(schema, collections.NewPrefix(8), "past_holds",
 			collections.Int64Key, codec.CollValue[types.PastHold](cfg.Codec)),
 		version: collections.NewItem(schema, collections.NewPrefix(9), "version", collections.Uint64Value),
+		notices: collections.NewMap(schema, collections.NewPrefix(30), "notices", collections.BytesKey, blockInfo),
+		leavers: collections.NewMap(schema, collections.NewPrefix(32), "leavers", collections.BytesKey, codec.CollValue[types.PublicKey](cfg.Codec)),
+		unheard: collections.NewMap(schema, collections.NewPrefix(31), "unheard", collections.BytesKey, blockInfo),
 	}
 }
 

@@ -3,6 +3,7 @@ package keeper
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"cosmossdk.io/collections"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -35,5 +36,27 @@ func (k *Keeper) Migrate(ctx sdk.Context) error {
 // stepsFromVersion1 run in order, before the rest of the block. Two builds had that version. The first
 // recorded no changeover's liability or quorum time, and no hold's first height: each step must take those at zero.
 func (k *Keeper) stepsFromVersion1() []func(sdk.Context) error {
-	return []func(sdk.Context) error{}
+	return []func(sdk.Context) error{
+		k.lengthenShedAfter,
+	}
+}
+
+// lengthenShedAfter gives the new default to the plans whose rules can still shed anyone: the one in power, and any since.
+// A stored plan has its defaults spelt out, so one that asked for ten seconds cannot be told from one that asked for nothing.
+func (k *Keeper) lengthenShedAfter(ctx sdk.Context) error {
+	const oldDefault = 10 * time.Second
+	history, err := k.historySince(ctx, ctx.BlockHeight())
+	if err != nil {
+		return err
+	}
+	for _, changeover := range history {
+		if changeover.Plan.Rules.ShedAfter != oldDefault {
+			continue
+		}
+		changeover.Plan.Rules.ShedAfter = types.Rules{}.Handoff().ShedAfter
+		if err := k.changeovers.Set(ctx, changeover.Id, changeover); err != nil {
+			return err
+		}
+	}
+	return nil
 }

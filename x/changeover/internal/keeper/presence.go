@@ -104,11 +104,10 @@ func (k *Keeper) readBacklogged(ctx sdk.Context) (handoff.AddressSet, error) {
 	})
 }
 
-// noteSilences stores who is missing from the last commit and not who is in
-// it, so that a healthy set costs no writes.
-func (k *Keeper) noteSilences(ctx sdk.Context) error {
-	missing := votersWhere(ctx, absent).Addresses()
-	err := removeBlockInfos(ctx, k.silences, func(address handoff.Address, _ handoff.BlockInfo) bool {
+// noteSilences stores since when each has been missing, and nothing of those who
+// are there, so that a healthy set costs no writes. It uses missing up.
+func noteSilences(ctx sdk.Context, silences blockInfos, missing handoff.AddressSet) error {
+	err := removeBlockInfos(ctx, silences, func(address handoff.Address, _ handoff.BlockInfo) bool {
 		stillMissing := missing[address]
 		delete(missing, address)
 		return !stillMissing
@@ -117,7 +116,7 @@ func (k *Keeper) noteSilences(ctx sdk.Context) error {
 		return err
 	}
 	for _, address := range missing.Sorted() {
-		if err := k.silences.Set(ctx, address[:], types.BlockInfo(now(ctx))); err != nil {
+		if err := silences.Set(ctx, address[:], types.BlockInfo(now(ctx))); err != nil {
 			return err
 		}
 	}

@@ -88,14 +88,34 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 		validatorStatus.Awaited = true
 		_, err = q.checkDue(ctx, s.latest, address, height)
 	}
+	if err := q.offerNotice(ctx, s, address, height, validatorStatus); err != nil {
+		return nil, err
+	}
 	validatorStatus.Unplanned = !validatorStatus.Awaited && s.latest.Phase.Pending() && s.planned.lack == nil
 	switch {
 	case err == nil:
 		validatorStatus.HeartbeatHeight = height
-	case !errorsmod.IsOf(err, types.ErrForeignHeartbeat, types.ErrStaleHeartbeat, types.ErrEarlyHeartbeat):
+	case !notDue(err):
 		return nil, err
 	}
 	return validatorStatus, nil
+}
+
+func (q queries) offerNotice(ctx sdk.Context, s situation, address handoff.Address, height int64, answer *types.QueryValidatorStatusResponse) (err error) {
+	if answer.GaveNotice, err = q.notices.Has(ctx, address[:]); err != nil || !s.active.Has(address) {
+		return err
+	}
+	switch _, err := q.checkNoticeDue(ctx, s.latest, address, height); {
+	case err == nil:
+		answer.NoticeHeight = height
+	case !notDue(err):
+		return err
+	}
+	return nil
+}
+
+func notDue(err error) bool {
+	return errorsmod.IsOf(err, types.ErrForeignHeartbeat, types.ErrStaleHeartbeat, types.ErrEarlyHeartbeat)
 }
 
 func (q queries) History(ctx context.Context, _ *types.QueryHistoryRequest) (*types.QueryHistoryResponse, error) {

@@ -15,7 +15,7 @@ type situation struct {
 	history   types.History // since whoever signs this block took over
 	latest    types.Changeover
 	activeSet types.ActiveSet
-	active    handoff.Set
+	active    handoff.Set // without early seats
 
 	// undated marks a chain's first block. Its time is the genesis file's, which an export leaves as it was when the
 	// chain first began. A wait that was counted from there would be over at the next block.
@@ -37,7 +37,7 @@ func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
 		return s, err
 	}
 	s.undated = len(ctx.VoteInfos()) == 0
-	s.latest, s.active = s.history.Latest(), types.SetOf(s.activeSet.Validators)
+	s.latest, s.active = s.history.Latest(), withoutEarly(types.SetOf(s.activeSet.Validators), s.activeSet, s.history.Latest())
 
 	if s.incumbent, err = k.sourceAt(s.history, ctx.BlockHeight()+updateDelay); err != nil {
 		return s, err
@@ -54,7 +54,7 @@ func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
 
 // view adds what the chain has heard from validators, for the rules to decide on.
 func (k *Keeper) view(ctx sdk.Context, s situation) (view handoff.View, err error) {
-	view = handoff.View{Now: now(ctx), Old: s.active, New: s.planned.set}
+	view = handoff.View{Now: now(ctx), Old: types.SetOf(s.activeSet.Validators), New: s.planned.set}
 	if view.Heartbeats, err = readBlockInfos(ctx, k.heartbeats); err != nil {
 		return view, err
 	}
@@ -64,7 +64,15 @@ func (k *Keeper) view(ctx sdk.Context, s situation) (view handoff.View, err erro
 	if view.Silences, err = readBlockInfos(ctx, k.silences); err != nil {
 		return view, err
 	}
+	notices, err := readBlockInfos(ctx, k.notices)
+	if err != nil {
+		return view, err
+	}
+	view.Leaving = handoff.Heartbeats(notices).Ready()
 	if s.latest.Phase.Pending() {
+		if view.Unheard, err = readBlockInfos(ctx, k.unheard); err != nil {
+			return view, err
+		}
 		if view.Upgrade, err = k.nextUpgrade(ctx); err != nil {
 			return view, err
 		}

@@ -1,0 +1,48 @@
+package audit
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/lab/audit/history"
+	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/audit/verify"
+)
+
+func TestOnlyTheLongUnheardMayBePassedOverAndOnlyAThird(t *testing.T) {
+	key := func(n byte) []byte { return bytes.Repeat([]byte{n}, 32) }
+	setOf := func(keys ...byte) *verify.Set {
+		var members []record.Validator
+		for _, n := range keys {
+			members = append(members, record.Validator{PubKey: key(n), Power: 1})
+		}
+		return must(verify.NewSet(members))
+	}
+	whole := setOf(1, 2, 3, 4, 5, 6)
+	for name, c := range map[string]struct {
+		second, judged *verify.Set // the set of L+2, and the one that is looked for
+		heard          time.Duration
+		allowed        bool
+	}{
+		"a third":                   {setOf(1, 2, 3, 4), setOf(1, 2, 3, 4), shedAfter, true},
+		"one of them is back":       {setOf(1, 2, 3, 4), setOf(1, 2, 3, 4, 5), shedAfter, true},
+		"half":                      {setOf(1, 2, 3), setOf(1, 2, 3), shedAfter, false},
+		"one that was heard lately": {setOf(1, 2, 3, 4), setOf(1, 2, 3, 4), shedAfter - 1, false},
+		"another, later":            {setOf(1, 2, 3, 4, 5), setOf(1, 2, 3, 4), shedAfter, false},
+		"nobody at first":           {whole, setOf(1, 2, 3, 4, 5), shedAfter, false},
+	} {
+		beat := history.Message{Body: &history.Heartbeat{Validator: verify.AddressOf(key(6))}}
+		blocks := []*history.Block{
+			{Header: &cmttypes.Header{Height: 1}, Body: &history.Body{Txs: []history.Tx{{Messages: []history.Message{beat}}}}},
+			{Header: &cmttypes.Header{Height: 2, Time: time.Time{}.Add(c.heard)}, NextSet: whole},
+			{Header: &cmttypes.Header{Height: 3}, Set: whole, NextSet: c.second},
+		}
+		a := &auditor{Run: &history.Run{Main: &history.Chain{First: 1, Blocks: blocks}}}
+		leg := &history.Leg{Handoff: blocks[1], Versions: []history.Version{{Set: whole}}}
+		require.Equal(t, c.allowed, a.findPassedOver(leg, c.judged, 0, 9) >= 0, name)
+	}
+}

@@ -1,0 +1,44 @@
+package keeper
+
+import (
+	"slices"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+// earlyIn picks the early seats of a set. They are told by their power and not by their height, which a restart from an export changes.
+func earlyIn(set handoff.Set, activeSet types.ActiveSet) handoff.Set {
+	return slices.DeleteFunc(set.Only(types.AddressSetOf(activeSet.Early)), func(m handoff.Member) bool { return m.Power != 1 })
+}
+
+// withoutEarly is what the source in power gave of the active set. From the swap on, that is all of it.
+func withoutEarly(active handoff.Set, activeSet types.ActiveSet, latest types.Changeover) handoff.Set {
+	if latest.Phase.Swapped() {
+		return active
+	}
+	return active.Without(earlyIn(active, activeSet).Addresses())
+}
+
+// earlyAfter lists the early seats whose votes have yet to reach a block, after a decision.
+func (s situation) earlyAfter(d decision, height int64) handoff.AddressSet {
+	if s.latest.Phase.Swapped() && height > s.latest.HandoffHeight {
+		return nil
+	}
+	return d.early.Apply(earlyIn(s.given(), s.activeSet)).Apply(earlyIn(types.SetOf(s.activeSet.Outgoing), s.activeSet)).Addresses()
+}
+
+// withoutEarlyVotes hides those from the source that is in power, which has never heard of them, and must neither pay nor punish them.
+func (k *Keeper) withoutEarlyVotes(ctx sdk.Context) (sdk.Context, error) {
+	activeSet, err := k.activeSet.Get(ctx)
+	if err != nil || len(activeSet.Early) == 0 {
+		return ctx, err
+	}
+	early := earlyIn(votersWhere(ctx, func(abci.VoteInfo) bool { return true }), activeSet)
+	return ctx.WithVoteInfos(slices.DeleteFunc(slices.Clone(ctx.VoteInfos()), func(vote abci.VoteInfo) bool {
+		return early.Has(types.AddressOf(vote.Validator.Address))
+	})), nil
+}

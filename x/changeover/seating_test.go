@@ -1,0 +1,162 @@
+package changeover_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/x/changeover/types"
+)
+
+var largeOldSet = powers{"old1": 300, "old2": 250, "old3": 250, "old4": 200}
+
+// neighbours makes a set of one power, and splits off so many of it from a place in the order of addresses.
+func neighbours(size, from, count int) (all, present, absent powers) {
+	all, absent = powers{}, powers{}
+	for i := range size {
+		all[fmt.Sprint("new", i)] = 10
+	}
+	present = maps.Clone(all)
+	for _, name := range slices.SortedFunc(maps.Keys(all), func(a, b string) int { return bytes.Compare(consAddress(a), consAddress(b)) })[from : from+count] {
+		absent[name] = 10
+		delete(present, name)
+	}
+	return all, present, absent
+}
+
+// planWithout has the chain wait out the default shed_after for those who are absent.
+func (c *chain) planWithout(terms types.Terms, present, absent powers) {
+	c.do(plan(c, terms, types.Rules{Patience: 1}))
+	for name := range absent {
+		c.down[name] = true
+	}
+	c.block()
+	clear(c.beating)
+	c.startBeating(present)
+	c.blocks(12)
+	require.Equal(c, types.PhaseAwaitingReadiness, c.phase(), "ten minutes have not passed")
+	c.now = c.now.Add(10 * time.Minute)
+}
+
+// lostRounds follows the chain's sets by CometBFT's own code, and counts the absent proposers that each height meets.
+func (c *chain) lostRounds() map[int64]int {
+	down, lost := map[string]bool{}, map[int64]int{}
+	for name := range c.down {
+		down[string(consAddress(name))] = true
+	}
+	set := cmttypes.NewValidatorSet(c.sets[1].Copy().Validators)
+	for height := int64(2); height <= c.height; height++ {
+		var changes []*cmttypes.Validator
+		for _, validator := range c.sets[height].Validators {
+			if _, was := set.GetByAddress(validator.Address); was == nil || was.VotingPower != validator.VotingPower {
+				changes = append(changes, cmttypes.NewValidator(validator.PubKey, validator.VotingPower))
+			}
+		}
+		for _, validator := range set.Validators {
+			if !c.sets[height].HasAddress(validator.Address) {
+				changes = append(changes, cmttypes.NewValidator(validator.PubKey, 0))
+			}
+		}
+		require.NoError(c, set.UpdateWithChangeSet(changes))
+		set.IncrementProposerPriority(1)
+		for round := set; down[string(round.GetProposer().Address)]; round = round.CopyIncrementProposerPriority(1) {
+			lost[height]++
+		}
+	}
+	return lost
+}
+
+// Checks 4.3 and 4.4: the handoff happens, and no round is lost in a whole turn of the new set.
+func TestFiftyNineDeadNeighboursOf180CostNoRound(t *testing.T) {
+	for name, from := range map[string]int{"they would propose first": 0, "they would propose second": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			all, present, absent := neighbours(180, from, 59)
+			c := newChain(t, largeOldSet)
+			c.planWithout(listOf(all), present, absent)
+			c.until(types.PhaseSwitched)
+			handoff := c.status().Changeover.HandoffHeight
+			clear(c.beating)
+			c.blocks(200)
+
+			require.Empty(t, c.lostRounds())
+			c.requireSet(handoff-1, largeOldSet)
+			require.Len(t, c.sets[handoff].Validators, len(largeOldSet)+3*(1-from))
+			c.requireSet(handoff+1, all)
+			c.requireSet(handoff+2, present)
+			c.requireActive(present)
+			require.Len(t, c.status().Shed, 59)
+
+			for name := range absent {
+				delete(c.down, name)
+			}
+			c.startBeating(absent)
+			c.block()
+			c.requireActive(all)
+		})
+	}
+}
+
+// untilEarlySeats stops at the block that returns them.
+func (c *chain) untilEarlySeats() {
+	c.until(types.PhaseArmed)
+	for seated := c.sets[c.height+2].Size(); c.sets[c.height+2].Size() == seated; {
+		require.Equal(c, types.PhaseArmed, c.phase())
+		c.block()
+	}
+	require.Equal(c, types.PhaseArmed, c.phase())
+}
+
+func TestEarlySeatsHarmNoSourceWhateverFollowsThem(t *testing.T) {
+	all, present, absent := neighbours(16, 0, 5)
+	members := powers{"first1": 300, "first2": 300, "first3": 300}
+	for source, begin := range map[string]func(*testing.T) (*providerStore, powers){
+		"staking": func(t *testing.T) (*providerStore, powers) {
+			return newChain(t, largeOldSet).connectProvider(), largeOldSet
+		},
+		"list": func(t *testing.T) (*providerStore, powers) {
+			h := newChain(t, oldSet).connectProvider()
+			h.handOver(listOf(members), members)
+			return h, members
+		},
+		"provider": func(t *testing.T) (*providerStore, powers) { return switched(t, members), members },
+	} {
+		for name, follow := range map[string]func(*providerStore) (swapped bool){
+			"the swap":              func(*providerStore) bool { return true },
+			"a cancellation":        func(h *providerStore) bool { h.do(&types.MsgCancel{Authority: governance}); return false },
+			"an export at once":     func(h *providerStore) bool { h.restartFromExport(); return true },
+			"an export at the swap": func(h *providerStore) bool { h.block(); h.restartFromExport(); return true },
+			"an export at L":        func(h *providerStore) bool { h.blocks(2); h.restartFromExport(); return true },
+			"a cancellation, and an export": func(h *providerStore) bool {
+				h.do(&types.MsgCancel{Authority: governance})
+				h.block()
+				h.restartFromExport()
+				return false
+			},
+		} {
+			t.Run(source+", "+name, func(t *testing.T) {
+				t.Parallel()
+				h, old := begin(t)
+				h.planWithout(listOf(all), present, absent)
+				h.untilEarlySeats()
+				if !follow(h) {
+					h.blocks(6)
+					h.requireActive(old)
+					return
+				}
+				h.startBeating(present)
+				h.blocks(15)
+				h.now = h.now.Add(10 * time.Minute) // an export forgets who was heard from
+				h.until(types.PhaseSwitched)
+				h.blocks(6)
+				h.requireActive(present)
+			})
+		}
+	}
+}
