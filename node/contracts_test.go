@@ -32,7 +32,9 @@ const withContracts = "pseudowasm"
 const (
 	lieFile  = "lie"  // says how it falsifies what it gives its peers
 	bareFile = "bare" // has it start without registering the extension
-	slowFile = "slow" // has it dawdle over each block
+	// uncheckedFile has it keep each payload as the contract that the state has in that place, whatever it holds.
+	uncheckedFile = "unchecked"
+	slowFile      = "slow" // has it dawdle over each block
 )
 
 // syncedFolder, in a node's home, has an empty file in the name of each contract that has been made durable.
@@ -125,6 +127,11 @@ func (contracts) SnapshotName() string       { return withContracts }
 func (contracts) SnapshotFormat() uint32     { return 1 }
 func (contracts) SupportedFormats() []uint32 { return []uint32{1} }
 
+func (c contracts) ChecksPayloads() bool {
+	_, err := os.Stat(filepath.Join(c.home, uncheckedFile))
+	return err != nil
+}
+
 func (c contracts) SnapshotExtension(height uint64, write snapshottypes.ExtensionPayloadWriter) error {
 	state, err := c.app.CommitMultiStore().CacheMultiStoreWithVersion(int64(height))
 	if err != nil {
@@ -149,12 +156,18 @@ func (c contracts) RestoreExtension(height uint64, _ uint32, read snapshottypes.
 	if c.app.CommitMultiStore().LastCommitID().Version != int64(height) {
 		return errors.New("the state is not at the height that is being restored")
 	}
-	for {
+	state, err := c.app.CommitMultiStore().CacheMultiStoreWithVersion(int64(height))
+	if err != nil {
+		return err
+	}
+	for place := uint64(0); ; place++ {
 		code, err := read()
 		if errors.Is(err, io.EOF) {
 			return c.pin()
-		} else if err == nil {
+		} else if err == nil && c.ChecksPayloads() {
 			_, err = c.save(code)
+		} else if err == nil {
+			err = os.WriteFile(c.path(c.store(state).Get(sdk.Uint64ToBigEndian(place))), code, 0o600)
 		}
 		if err != nil {
 			return err

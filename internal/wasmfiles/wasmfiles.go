@@ -30,8 +30,7 @@ const (
 // Mend discards what any VM in the home has compiled, and puts back code whose writing was cut short. No VM may be running there.
 func Mend(home string) error {
 	for _, module := range find(home, modules, deepest) {
-		// A link may lead to it twice, and a folder that cannot be written is some backup's.
-		if err := os.Remove(module); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
+		if err := discard(module); err != nil {
 			return err
 		}
 	}
@@ -39,6 +38,14 @@ func Mend(home string) error {
 		if err := mendCode(path, filepath.Join(copiesIn(home), filepath.Base(path))); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// discard passes over a module that a link has led to twice, and over a folder that cannot be written, which is some backup's.
+func discard(module string) error {
+	if err := os.Remove(module); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
+		return err
 	}
 	return nil
 }
@@ -72,6 +79,7 @@ type Copier struct {
 	copies  string
 	folders []string
 	copied  map[string]bool
+	cache   cache
 }
 
 // NewCopier comes after the application is built, since a VM makes its folders then.
@@ -79,8 +87,11 @@ func NewCopier(home string) *Copier {
 	return &Copier{copies: copiesIn(home), folders: find(home, codeFolder, deepest), copied: map[string]bool{}}
 }
 
-// Copy copies the code that is new. It comes before each commit, which may name that code.
+// Copy copies the code that is new, and discards compiled code that has changed. It comes before each commit, which may name that code.
 func (c *Copier) Copy() error {
+	if err := c.cache.sweep(c.folders); err != nil {
+		return err
+	}
 	for _, folder := range c.folders {
 		entries, _ := os.ReadDir(folder) // what is lost is for the check of extensions to find
 		for _, entry := range entries {

@@ -22,7 +22,7 @@ import (
 
 // These are the uses of the application before the node follows the chain. The node must not have its state open during one.
 const (
-	nameExtensions   subprocess.Task[nothing, []string]      = "name the snapshot extensions"
+	nameExtensions   subprocess.Task[nothing, Extensions]    = "name the snapshot extensions"
 	restoreSnapshot  subprocess.Task[snapshotFiles, nothing] = "restore a snapshot"
 	restoreInventory subprocess.Task[payloadFiles, nothing]  = "restore the snapshot extensions"
 	findLack         subprocess.Task[nothing, string]        = "check the snapshot extensions"
@@ -40,8 +40,11 @@ type payloadFiles struct {
 	Folder    extension.Folder
 }
 
-// NameExtensions returns the names of the application's snapshot extensions.
-func NameExtensions(ctx context.Context) ([]string, error) {
+// Extensions are the names of an application's snapshot extensions, and of those that cannot tell a false payload.
+type Extensions struct{ All, Unchecked []string }
+
+// NameExtensions builds the application to find out.
+func NameExtensions(ctx context.Context) (Extensions, error) {
 	return nameExtensions.Send(ctx, nothing{})
 }
 
@@ -78,9 +81,13 @@ func (s *Store) serve() error {
 	}
 }
 
-func (s *Store) serveNames(nothing) ([]string, error) {
+func (s *Store) serveNames(nothing) (Extensions, error) {
 	app := cosmos.Create(s.newApp, s.ServerCtx.Logger, dbm.NewMemDB(), s.ServerCtx.Viper)
-	return extension.Of(app.SnapshotManager()).Names(), app.Close()
+	extensions := extension.Of(app.SnapshotManager())
+	if !s.Settings.CheckExtensions { // so an omission would pass
+		return Extensions{extensions.Names(), extensions.Names()}, app.Close()
+	}
+	return Extensions{extensions.Names(), extensions.Unchecked()}, app.Close()
 }
 
 // serveSnapshot loads a snapshot into the application, which also keeps it to serve to others.

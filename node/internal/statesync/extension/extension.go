@@ -37,6 +37,17 @@ func Of(manager *snapshots.Manager) Set {
 // Names are in the order of the SDK's snapshots.
 func (s Set) Names() []string { return slices.Sorted(maps.Keys(s)) }
 
+// Unchecked names those that would take an altered payload from a peer, for all that the node knows.
+// An application's own says that it would not by a method ChecksPayloads() bool.
+func (s Set) Unchecked() []string {
+	return slices.DeleteFunc(s.Names(), func(name string) bool {
+		if own, says := s[name].(interface{ ChecksPayloads() bool }); says {
+			return own.ChecksPayloads()
+		}
+		return name == "wasm" || name == "08-wasm" // which keep each payload under its hash, and look it up by the hash in the state
+	})
+}
+
 // Check fails if an extension cannot find what the state at a height names.
 func (s Set) Check(height int64) error {
 	_, err := s.list(height, func([]byte) (Payload, error) { return Payload{}, nil })

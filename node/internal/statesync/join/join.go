@@ -68,6 +68,8 @@ type Config struct {
 	Swarm     *Swarm // nil for a node on stock IAVL
 	// Extensions are the application's snapshot extensions. With any, only a listed peer's snapshot will do.
 	Extensions []string
+	// NeedsTwo takes them only if two listed peers give the same.
+	NeedsTwo bool
 	// Dir is for a snapshot's chunks and extensions' payloads on their way in. It is deleted afterwards.
 	Dir string
 	// Import loads a verified snapshot into the application, from a file for each chunk. If it fails, another is tried.
@@ -166,7 +168,7 @@ func (j *joiner) enterSwarm(announcer *swarm.Announcer) (*swarm.Client, error) {
 		Chain: j.Genesis.ChainID, Self: string(j.NodeKey.ID()), Peers: peers, Listed: listed, Tip: j.light.tip, Header: j.light.header,
 		UnverifiedHeaders: j.light.unverifiedHeaders, Store: j.Swarm.Store, Server: j.Swarm.Server, Progress: j.Progress, Log: j.Log,
 		ChangesetsOnly: j.ChangesetsOnly, ListedAt: listedAt,
-		Extensions: swarm.Extensions{Names: j.Extensions, Folder: extension.Folder(filepath.Join(j.Dir, "extensions")), Restore: j.Swarm.Restore},
+		Extensions: swarm.Extensions{Names: j.Extensions, NeedsTwo: j.NeedsTwo, Folder: extension.Folder(filepath.Join(j.Dir, "extensions")), Restore: j.Swarm.Restore},
 	})
 }
 
@@ -229,7 +231,9 @@ func (j *joiner) unfollowed() bool { return j.Unfollowed != nil && !j.snapshots.
 func (j *joiner) complainOfNothing() {
 	if j.unfollowed() {
 		j.Unfollowed()
-	} else if peers := j.snapshots.Switch.Peers().Size(); len(j.Extensions) > 0 {
+	} else if peers := j.snapshots.Switch.Peers().Size(); j.NeedsTwo {
+		j.Log.Error("No two listed peers offer the same state yet", "peers", peers, "why", onlyFromListed(j.Extensions)+". Some do not check themselves, so two such nodes must agree")
+	} else if len(j.Extensions) > 0 {
 		j.Log.Error("No listed peer offers state yet", "peers", peers, "why", onlyFromListed(j.Extensions))
 	} else {
 		j.Log.Info("No peer offers state yet", "peers", peers)

@@ -17,8 +17,10 @@ func InventoryHeight(latest int64) int64 { return latest - headersAhead }
 
 // Extensions are what a client needs in order to fetch the application's snapshot extensions.
 type Extensions struct {
-	Names  []string
-	Folder extension.Folder
+	Names []string
+	// NeedsTwo takes an inventory only if two listed peers give it.
+	NeedsTwo bool
+	Folder   extension.Folder
 	// Restore closes the store, gives the application the payloads in the folder, and has it check them against the state.
 	Restore func(context.Context, extension.Inventory, extension.Folder) error
 }

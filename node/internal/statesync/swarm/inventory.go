@@ -20,7 +20,7 @@ const (
 	inventoryLimit = 30 * time.Minute
 )
 
-// ErrNoInventory means that the node has the multistore, and no listed peer to give it the rest.
+// ErrNoInventory means that the node has the multistore, and too few listed peers to give it the rest.
 var ErrNoInventory = errors.New("no listed peer offers the snapshot extensions in the swarm")
 
 // backedInventory is an inventory, and the peers that gave one like it.
@@ -36,21 +36,22 @@ func (c *Client) chooseInventory(ctx context.Context) (backedInventory, error) {
 		return cmp.Or(cmp.Compare(a.strikes, b.strikes), compareBools(a.Validator, b.Validator))
 	})
 	answers := c.gatherInventories(ctx, peers, c.db.Latest().Version)
-	if len(answers) == 0 {
+	needsTwo := c.config.Extensions.NeedsTwo
+	if len(answers) == 0 || len(answers) == 1 && needsTwo {
 		return backedInventory{}, cmp.Or(ctx.Err(), ErrNoInventory)
 	}
-	if len(answers) < inventoriesAsked || twoAgree(answers) {
+	if len(answers) < inventoriesAsked && !needsTwo || twoAgree(answers) {
 		return mostBacked(answers), nil
 	}
 	// Honest peers differ if something was uploaded between their heights. The middle height is not one liar's to choose.
-	heights := []int64{answers[0].Height, answers[1].Height, answers[2].Height}
-	slices.Sort(heights)
-	for _, atLeast := range []int64{heights[1], heights[1] + 1} {
+	slices.SortFunc(answers, func(a, b backedInventory) int { return cmp.Compare(a.Height, b.Height) })
+	middle := answers[1].Height
+	for _, atLeast := range []int64{middle, middle + 1} {
 		if answers = c.gatherInventories(ctx, peers, atLeast); twoAgree(answers) {
 			return mostBacked(answers), nil
 		}
 	}
-	return backedInventory{}, cmp.Or(ctx.Err(), errors.New("no two listed peers agree on the snapshot extensions"))
+	return backedInventory{}, cmp.Or(ctx.Err(), errors.New("no two listed peers agree on the snapshot extensions: if that lasts, name another peer that has the state"))
 }
 
 func twoAgree(answers []backedInventory) bool {
