@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node/internal/appstore"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
 )
 
@@ -44,8 +45,9 @@ func TestACheckRefusesSettingsThatNoFlagReaches(t *testing.T) {
 	} {
 		h := &home.Home{Comet: cmtconfig.DefaultConfig().SetRoot(t.TempDir()), SDK: *serverconfig.DefaultConfig(), Settings: home.Settings{Store: home.ChunkedStore}}
 		h.Anchor.Config, h.Comet.Moniker, h.Comet.Instrumentation.Prometheus = h.Comet, "alder", true
+		h.Data = datadir.InHome(h.Comet, nil)
 		spoil(h)
-		if err := checkSettings(h, t.TempDir()); setting == "" {
+		if err := checkSettings(h); setting == "" {
 			require.NoError(t, err)
 		} else {
 			require.ErrorContains(t, err, setting)
@@ -55,12 +57,13 @@ func TestACheckRefusesSettingsThatNoFlagReaches(t *testing.T) {
 
 func TestACheckRefusesAnAddressJustIfTheMachineCannotListenOnIt(t *testing.T) {
 	h := &home.Home{Comet: cmtconfig.DefaultConfig()}
+	h.Comet.SetRoot(t.TempDir()).Moniker = "alder"
 	h.Comet.RPC.ListenAddress = "tcp://203.0.113.77:26657"
 	listener, lacked := new(net.ListenConfig).Listen(t.Context(), "tcp", "203.0.113.77:0")
 	if lacked == nil { // some machines allow any address
 		require.NoError(t, listener.Close())
 	}
-	require.Equal(t, lacked != nil, checkListeners(h) != nil)
+	require.Equal(t, lacked != nil, h.CheckSettings() != nil)
 }
 
 func TestANodeRefusesToListenWhereItWouldNotServe(t *testing.T) {

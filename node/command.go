@@ -33,7 +33,7 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 	startNode := func(serverCtx *server.Context, clientCtx client.Context) error {
 		return start(serverCtx, clientCtx, newApp, options)
 	}
-	root.AddCommand(cli.Join(defaultHome, newApp, options.AddFlags, startNode), cli.Listing(), signer.OverrideCommand())
+	root.AddCommand(cli.Join(defaultHome, options.built(), newApp, options.AddFlags, startNode), cli.Listing(), signer.OverrideCommand())
 	newAppOffline := newApp // the node opens its own store, to hear of damage
 	if options.ChunkedStore {
 		root.AddCommand(cli.ConvertStore(appstore.ReadOptions))
@@ -64,6 +64,10 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 	offline.Guard(root, options.ChunkedStore)
 }
 
+func (o Options) built() home.Built {
+	return home.Built{ChunkedStore: o.ChunkedStore, Fast: o.Replace != nil}
+}
+
 // start runs a node until it is told to stop, fails, or asks for a restart.
 func start(serverCtx *server.Context, clientCtx client.Context, newApp servertypes.AppCreator, options Options) error {
 	signalled, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -71,7 +75,7 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 	ctx, cancel := context.WithCancel(signalled)
 	defer cancel()
 
-	h, err := home.Read(serverCtx, clientCtx, home.Built{ChunkedStore: options.ChunkedStore, Fast: options.Replace != nil})
+	h, err := home.Read(serverCtx, clientCtx, options.built())
 	if err != nil {
 		return err
 	}
@@ -80,6 +84,9 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 	}
 	if subprocess.Asked() {
 		return appstore.RunSubprocess(h, newApp)
+	}
+	if err := h.CheckBeforeJoining(); err != nil {
+		return err
 	}
 	n := newNode(h, newApp, options)
 	SyncConfig(h.Comet.RootDir)

@@ -27,12 +27,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/node/internal/configfile"
 )
 
 var daemons = map[string]nodehooks.Hooks{
@@ -289,16 +289,22 @@ func TestANodeThatSkippedBlockSyncServesBlocks(t *testing.T) {
 }
 
 func TestValidatorsThatOnceJoinedBeginAChainFromAnExport(t *testing.T) {
-	if knownbug.OpenFor(t, "J45", 45*time.Second) {
-		return
-	}
 	nodes := newNetwork(t, 2, 0)
 	start(nodes...)
 	nodes[0].awaitReady(3)
 	for _, p := range nodes {
+		p.awaitAnchor()
 		p.trust(nodes[0]) // what join leaves in config.toml
 	}
-	nodes[0].awaitReady(nodes[0].status().Height + 2)
+	for _, p := range nodes {
+		p.stop()
+		require.NoError(t, os.Remove(p.path("config", "trust_anchor.json"))) // to see when the next is saved
+	}
+	start(nodes...)
+	for _, p := range nodes {
+		p.awaitReady(1)
+		p.awaitAnchor()
+	}
 	for _, p := range nodes {
 		p.stop()
 	}
@@ -315,6 +321,34 @@ func TestValidatorsThatOnceJoinedBeginAChainFromAnExport(t *testing.T) {
 	}
 	start(nodes...)
 	nodes[0].awaitReady(1)
+	saved, err := configfile.Read(nodes[0].path("config", "config.toml"))
+	require.NoError(t, err)
+	require.Equal(t, []any{false, ""}, []any{saved["statesync.enable"], saved["statesync.trust_hash"]})
+}
+
+// The home has followed another chain. Its operator names a block of the new one, and has a liar's genesis file for that.
+func TestABlockThatIsNewlyTrustedOutweighsTheGenesisFileOfANewChain(t *testing.T) {
+	p := newNetwork(t, 1, 0)[0]
+	start(p)
+	p.awaitReady(3)
+	p.awaitAnchor()
+	p.trust(p)
+	p.stop()
+	require.NoError(t, os.Remove(p.path("config", "trust_anchor.json")))
+	start(p)
+	p.awaitAnchor()
+	p.stop()
+	genesis, err := os.ReadFile(p.config.GenesisFile())
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(p.config.GenesisFile(), bytes.ReplaceAll(genesis, []byte(`"`+larkspurtest.ChainID+`"`), []byte(`"restarted-2"`)), 0o600))
+	output, err := p.command("comet", "unsafe-reset-all")
+	require.NoError(t, err, output)
+	require.NoError(t, os.Remove(p.path("log")))
+
+	p.config.StateSync.TrustHash = strings.Repeat("AB", 32)
+	start(p)
+	p.awaitLog("No peer offers state yet") // which comes after a node that could start from genesis has done so
+	require.Empty(t, p.logLines("Starting from genesis"))
 }
 
 // The file is a liar's, and begins after the trusted block. Its validator is the node itself, which would at once make blocks.

@@ -157,22 +157,26 @@ func (p *process) writeConfig() {
 func start(nodes ...*process) {
 	for _, p := range nodes {
 		p.writeConfig()
-		log, err := os.OpenFile(p.path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-		require.NoError(p.t, err)
-		p.cmd = exec.Command(cmp.Or(p.program, os.Args[0]), "start", "--home", p.config.RootDir, "--log_no_color", "--grpc.address", p.grpc,
+		cmd := exec.Command(cmp.Or(p.program, os.Args[0]), "start", "--home", p.config.RootDir, "--log_no_color", "--grpc.address", p.grpc,
 			fmt.Sprint("--state-sync.snapshot-interval=", cmp.Or(p.snapshotEvery, snapshotEvery)), "--state-sync.snapshot-keep-recent=3",
 			fmt.Sprint("--min-retain-blocks=", p.keepBlocks), "--minimum-gas-prices="+p.gasPrice)
 		if len(p.joinFlags) > 0 {
-			p.cmd.Args = append(p.cmd.Args, p.joinFlags...)
-			p.cmd.Args[1] = "join"
+			cmd.Args = append(cmd.Args, p.joinFlags...)
+			cmd.Args[1] = "join"
 		}
-		p.cmd.Env = append(os.Environ(), daemonVariable+"="+p.kind, fmt.Sprint("GOMAXPROCS=", max(1, p.cores)))
-		p.cmd.Stdout, p.cmd.Stderr = log, log
-		require.NoError(p.t, p.cmd.Start())
-		require.NoError(p.t, log.Close())
-		p.exited = make(chan error, 1)
-		go func(cmd *exec.Cmd, exited chan<- error) { exited <- cmd.Wait() }(p.cmd, p.exited)
+		p.launch(cmd)
 	}
+}
+
+func (p *process) launch(cmd *exec.Cmd) {
+	log, err := os.OpenFile(p.path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	require.NoError(p.t, err)
+	cmd.Env = append(os.Environ(), daemonVariable+"="+p.kind, fmt.Sprint("GOMAXPROCS=", max(1, p.cores)))
+	cmd.Stdout, cmd.Stderr = log, log
+	require.NoError(p.t, cmd.Start())
+	require.NoError(p.t, log.Close())
+	p.cmd, p.exited = cmd, make(chan error, 1)
+	go func(exited chan<- error) { exited <- cmd.Wait() }(p.exited)
 }
 
 func (p *process) signal(signal syscall.Signal) { require.NoError(p.t, p.cmd.Process.Signal(signal)) }

@@ -25,6 +25,8 @@ type Anchor struct {
 	Hash    cmtbytes.HexBytes `json:"hash"`
 	// Upgraded is the height of a software upgrade that the chain has had, or 0. No one binary can execute the blocks on both sides of it.
 	Upgraded int64 `json:"upgraded,omitempty"`
+	// Configured is the trust_hash that config.toml had while the node followed this chain.
+	Configured string `json:"configured,omitempty"`
 }
 
 // File is where one home keeps its anchor for one chain.
@@ -61,11 +63,17 @@ func (f File) Save(height int64, hash []byte) error { return f.SaveUpgraded(heig
 
 // SaveUpgraded also notes an upgrade, unless a later one is known.
 func (f File) SaveUpgraded(height int64, hash []byte, upgraded int64) error {
-	text, err := json.Marshal(Anchor{ChainID: f.ChainID, Height: height, Hash: hash, Upgraded: max(upgraded, f.Read().Upgraded)})
+	text, err := json.Marshal(Anchor{ChainID: f.ChainID, Height: height, Hash: hash, Upgraded: max(upgraded, f.Read().Upgraded), Configured: f.Config.StateSync.TrustHash})
 	if err != nil {
 		return err
 	}
 	return durable.WriteFile(f.Path(), text)
+}
+
+// TrustsFormerChain reports whether config.toml's trusted block is one that the node has used on a chain with another id.
+func (f File) TrustsFormerChain() bool {
+	former := OfAnyChain(f.Config)
+	return former.ChainID != f.ChainID && former.Configured != "" && former.Configured == f.Config.StateSync.TrustHash
 }
 
 // IsFresh reports whether the node has lately followed the chain, and so needs nobody else's word.

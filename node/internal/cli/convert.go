@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"regexp"
 	"syscall"
 	"time"
 
@@ -18,10 +17,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/viper"
 
-	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/tree"
 	"example.org/changeover/internal/volume"
+	"example.org/changeover/node/internal/configfile"
 	"example.org/changeover/node/internal/datadir"
 )
 
@@ -49,6 +48,9 @@ so the command can be interrupted at any point, and run again.`,
 
 func convertStore(ctx context.Context, serverCtx *server.Context, options tree.Options, out io.Writer) (err error) {
 	data := datadir.InHome(serverCtx.Config, func(error) {}) // the read that met the damage fails too
+	if err := data.CheckLayout(); err != nil {
+		return err
+	}
 	if !data.Has("application.db") {
 		return fmt.Errorf("%s has no state in stock IAVL: name the --home of a node that has, and is stopped", data.Path())
 	}
@@ -79,7 +81,7 @@ func convertStore(ctx context.Context, serverCtx *server.Context, options tree.O
 			return err
 		}
 	}
-	if err := useChunkedStore(filepath.Join(serverCtx.Config.RootDir, "config", "app.toml")); err != nil {
+	if err := configfile.Set(filepath.Join(serverCtx.Config.RootDir, "config", "app.toml"), map[string]any{"changeover.store": "chunked"}); err != nil {
 		return err
 	}
 	fmt.Fprintf(out, "Height %d, app hash %X, is in %s, and app.toml says so.\nOnce the node has run on it, stop it and remove %s.\n",
@@ -126,35 +128,4 @@ func reportLeaves(out io.Writer, total int64) func() {
 			fmt.Fprintf(out, "%s of %s entries\n", humanize.Comma(done), humanize.Comma(total))
 		}
 	}
-}
-
-var (
-	ownSection   = regexp.MustCompile(`(?m)^\s*\[changeover\].*\n?`)
-	nextSection  = regexp.MustCompile(`(?m)^\s*\[`)
-	storeSetting = regexp.MustCompile(`(?m)^[ \t]*store[ \t]*=.*$`)
-)
-
-// useChunkedStore edits the file as text, to keep the operator's comments.
-func useChunkedStore(appToml string) error {
-	text, err := os.ReadFile(appToml)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(appToml, []byte(withChunkedStore(string(text))))
-}
-
-func withChunkedStore(text string) string {
-	const setting = `store = "chunked"`
-	header := ownSection.FindStringIndex(text)
-	if header == nil {
-		return text + "\n[changeover]\n" + setting + "\n"
-	}
-	before, section, after := text[:header[1]], text[header[1]:], ""
-	if next := nextSection.FindStringIndex(section); next != nil {
-		section, after = section[:next[0]], section[next[0]:]
-	}
-	if storeSetting.MatchString(section) {
-		return before + storeSetting.ReplaceAllString(section, setting) + after
-	}
-	return before + "\n" + setting + "\n" + section + after
 }

@@ -29,7 +29,9 @@ func TestANodeThatHasFollowedTheChainStartsThoughNobodyAnswers(t *testing.T) {
 		config := home.Config.SetRoot(t.TempDir())
 		config.P2P.Seeds = "a seed"
 		require.NoError(t, os.Mkdir(config.RootDir+"/config", 0o700))
+		require.NoError(t, os.WriteFile(config.RootDir+"/config/config.toml", nil, 0o600))
 		require.NoError(t, genutiltypes.NewAppGenesisWithVersion("chain", []byte("{}")).SaveAs(config.GenesisFile()))
+		require.NoError(t, flags.apply(config))
 		require.ErrorContains(t, flags.prepareHome(t.Context(), home), "gave up", "an empty folder has nothing to trust")
 
 		file := anchor.File{Config: config, ChainID: "chain"}
@@ -53,10 +55,12 @@ func TestAnRPCServerCannotChooseWhomANodeLists(t *testing.T) {
 	home := server.NewDefaultContext()
 	config := home.Config.SetRoot(t.TempDir())
 	require.NoError(t, os.Mkdir(config.RootDir+"/config", 0o700))
+	require.NoError(t, os.WriteFile(config.RootDir+"/config/config.toml", nil, 0o600))
 	require.NoError(t, genutiltypes.NewAppGenesisWithVersion("chain", []byte("{}")).SaveAs(config.GenesisFile()))
 	require.NoError(t, anchor.File{Config: config, ChainID: "chain"}.Save(7, bytes.Repeat([]byte{1}, 32)))
 
 	flags := joinFlags{rpc: []string{rpc.URL}, trustHeight: 7, trustHash: strings.Repeat("01", 32), wait: time.Nanosecond}
+	require.NoError(t, flags.apply(config))
 	if flags.prepareHome(t.Context(), home) == nil { // it may insist on --peers
 		require.False(t, dial.Listed(config.P2P)(chosen), "config.toml now has persistent_peers = %q", config.P2P.PersistentPeers)
 	}

@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
+	"io/fs"
 	"strings"
 	"time"
 
@@ -21,6 +21,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/listing"
+	"example.org/changeover/node/internal/home"
 )
 
 const listingHelp = `Prints this validator's listing: its consensus key, name, payee and peer address, signed by that key for
@@ -41,6 +42,7 @@ func Listing() *cobra.Command {
 		Use: "listing", Short: "Print this validator's signed entry for a list of validators", Long: listingHelp, Args: cobra.NoArgs,
 		Example: "listing --chain-id larkspur-1 --name Alder --payee cosmos1... --peer alder.example.org:26656 > alder.json",
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			cmd.SilenceUsage = true
 			config := server.GetServerContextFromCmd(cmd).Config
 			entry.Chain = cmp.Or(entry.Chain, client.GetClientContextFromCmd(cmd).ChainID)
 			if err := complete(&entry, config); err != nil {
@@ -88,10 +90,12 @@ func sign(ctx context.Context, entry *listing.Listing, config *cmtconfig.Config,
 	if config.PrivValidatorListenAddr != "" {
 		return signRemotely(ctx, entry, config.PrivValidatorListenAddr, trustedRPC)
 	}
-	if _, err := os.Stat(config.PrivValidatorKeyFile()); err != nil {
+	key, err := home.ReadConsensusKey(config.PrivValidatorKeyFile())
+	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: run init first, or name the node's --home", err)
+	} else if err != nil {
+		return err
 	}
-	key := privval.LoadFilePVEmptyState(config.PrivValidatorKeyFile(), "").Key.PrivKey
 	return entry.Sign(listing.LocalKey{PrivKey: key}, 1, time.Now())
 }
 

@@ -3,6 +3,7 @@ package home
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"cosmossdk.io/log"
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -54,8 +55,8 @@ type Home struct {
 // Built says what a daemon was built with.
 type Built struct{ ChunkedStore, Fast bool }
 
-// Read reads the settings, the node's key and the genesis file.
-func Read(serverCtx *server.Context, clientCtx client.Context, built Built) (_ *Home, err error) {
+// ReadConfig reads only the settings, and writes nothing.
+func ReadConfig(serverCtx *server.Context, clientCtx client.Context, built Built) (_ *Home, err error) {
 	h := &Home{
 		Hooks:     nodehooks.From(clientCtx.CmdContext),
 		ServerCtx: serverCtx, ClientCtx: clientCtx, Comet: serverCtx.Config, Listed: dial.Listed(serverCtx.Config.P2P),
@@ -85,6 +86,15 @@ func Read(serverCtx *server.Context, clientCtx client.Context, built Built) (_ *
 	}
 	if h.Servers, err = remote.Dial(h.Comet.StateSync.RPCServers); err != nil {
 		return nil, fmt.Errorf("config.toml, [statesync]: rpc_servers: %w", err)
+	}
+	return h, nil
+}
+
+// Read also reads the node's key and the genesis file.
+func Read(serverCtx *server.Context, clientCtx client.Context, built Built) (*Home, error) {
+	h, err := ReadConfig(serverCtx, clientCtx, built)
+	if err != nil {
+		return nil, err
 	}
 	if h.Key, err = p2p.LoadOrGenNodeKey(h.Comet.NodeKeyFile()); err != nil {
 		return nil, err
@@ -122,4 +132,9 @@ func readGenesis(path string) (*cmttypes.GenesisDoc, error) {
 		return nil, err
 	}
 	return genesis, genesis.ValidateAndComplete()
+}
+
+// ConfigFile is the path of config.toml.
+func ConfigFile(config *cmtconfig.Config) string {
+	return filepath.Join(config.RootDir, cmtconfig.DefaultConfigDir, cmtconfig.DefaultConfigFileName)
 }

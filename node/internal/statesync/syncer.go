@@ -15,6 +15,8 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/node/internal/appstore"
+	"example.org/changeover/node/internal/configfile"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/derived"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/migrate"
@@ -71,6 +73,7 @@ func (s *Syncer) Run(ctx context.Context, follow func(servertypes.Application) e
 	}
 	defer s.Data.Close()
 	defer s.store.CloseChunked() //nolint:errcheck // every commit is already durable
+	s.forgetFormerChain()
 	if s.intent, err = takeIntent(s.Home); err != nil {
 		return err
 	}
@@ -92,6 +95,18 @@ func (s *Syncer) Run(ctx context.Context, follow func(servertypes.Application) e
 		s.store.MendAnyHole(err)
 	}
 	return err
+}
+
+// forgetFormerChain clears what join set, once the operator has reset the data and put in the genesis file of a chain with another id.
+// A block of the former chain can verify nothing on that one. Any other trusted block still outweighs a genesis file.
+func (s *Syncer) forgetFormerChain() {
+	if s.Data.Has(datadir.Results) || s.GenesisIsUnverified || !s.Anchor.TrustsFormerChain() {
+		return
+	}
+	settings := s.Comet.StateSync
+	settings.Enable, settings.TrustHeight, settings.TrustHash = false, 0, ""
+	err := configfile.Set(home.ConfigFile(s.Comet), map[string]any{"statesync.enable": false, "statesync.trust_height": 0, "statesync.trust_hash": ""})
+	s.Log.Info("State sync is turned off, since its trusted block is of the former chain", "err", err)
 }
 
 func (s *Syncer) open(ctx context.Context, follow func(servertypes.Application) error) error {
