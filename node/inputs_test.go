@@ -42,9 +42,9 @@ func TestANodeWithNoStateRefusesAtOnceWhatCometBFTWould(t *testing.T) {
 	trust := joiner.config.StateSync
 	for _, command := range [][]string{{"start"}, {"join", fmt.Sprint("--trust-height=", trust.TrustHeight), "--trust-hash", trust.TrustHash}} {
 		for flag, cause := range map[string]string{
-			"--moniker=Oak 🌳":                    "moniker: it must be ASCII",
-			"--p2p.external-address=example.org": "external_address",
-			"--p2p.laddr=" + joiner.rpc:          "has that port too",
+			"--moniker=Oak 🌳":               "moniker: it must be ASCII",
+			"--p2p.persistent_peers=nobody": "persistent_peers",
+			"--p2p.laddr=" + joiner.rpc:     "has that port too",
 		} {
 			_, said := joiner.refusal(append(command, flag, "--minimum-gas-prices=0ulark", "--grpc.address", joiner.grpc)...)
 			require.Contains(t, said, cause)
