@@ -13,16 +13,15 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/rehearsable"
+	"example.org/changeover/internal/version"
 	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/cli"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/offline"
 	"example.org/changeover/node/internal/recovery"
-	"example.org/changeover/node/internal/subprocess"
-
-	"example.org/changeover/internal/rehearsable"
-	"example.org/changeover/internal/version"
 	"example.org/changeover/node/internal/signer"
+	"example.org/changeover/node/internal/subprocess"
 )
 
 // stopTimeout bounds a clean stop, but begins anew with each block that the mempool stays for. Giving up on one is no worse than a crash.

@@ -162,11 +162,12 @@ func (c contracts) RestoreExtension(height uint64, _ uint32, read snapshottypes.
 	}
 	for place := uint64(0); ; place++ {
 		code, err := read()
-		if errors.Is(err, io.EOF) {
+		switch {
+		case errors.Is(err, io.EOF):
 			return c.pin()
-		} else if err == nil && c.ChecksPayloads() {
+		case err == nil && c.ChecksPayloads():
 			_, err = c.save(code)
-		} else if err == nil {
+		case err == nil:
 			err = os.WriteFile(c.path(c.store(state).Get(sdk.Uint64ToBigEndian(place))), code, 0o600)
 		}
 		if err != nil {

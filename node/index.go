@@ -7,7 +7,6 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/txindex"
 )
 
@@ -30,8 +29,6 @@ func (f *follower) keepIndex(ctx context.Context) {
 		f.index.Run(ctx, func(err error) { f.Log.Error("Cannot write the index", "err", err) })
 	}
 }
-
-func (f *follower) heldBlocks() history.Span { return history.Held(f.cmt.BlockStore()) }
 
 func (f *follower) dropFormerData(ctx context.Context) {
 	f.shelf.Run(ctx, f.tip, f.cmt.BlockStore(), f.app.Store, func() bool { return f.stage() == nodestatus.Ready })

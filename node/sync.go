@@ -4,13 +4,14 @@ import (
 	"context"
 	"time"
 
+	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/statesync"
-	"github.com/cometbft/cometbft/p2p"
-	cmttypes "github.com/cometbft/cometbft/types"
-	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 )
 
 // WithStore makes newApp use the store that app.toml names. It is for commands that

@@ -5,9 +5,10 @@ import (
 	"os"
 
 	upgradetypes "cosmossdk.io/x/upgrade/types"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/extension"
-	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 )
 
 // CheckExtensions fails if an extension cannot find what the application's latest state names.

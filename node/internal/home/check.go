@@ -11,17 +11,17 @@ import (
 	"strconv"
 	"strings"
 
-	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/node/internal/datadir"
+	cometdb "github.com/cometbft/cometbft-db"
+	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
-
-	cometdb "github.com/cometbft/cometbft-db"
-	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtnet "github.com/cometbft/cometbft/libs/net"
 	cmtstrings "github.com/cometbft/cometbft/libs/strings"
 	"github.com/cometbft/cometbft/p2p"
+
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/datadir"
 )
 
 // CheckBeforeJoining is [Home.CheckSettings] for a node that has no state. It might otherwise wait for ever for

@@ -59,7 +59,7 @@ func (d *driver) readFacts() error {
 	if err != nil {
 		return err
 	}
-	perSecond, held := txsPerSecond(blocks), history.Span{Base: blocks.Base(), Height: blocks.Height()}
+	perSecond, held := txsPerSecond(blocks), history.Held(blocks)
 	d.missedManyBy = func(by time.Time) bool {
 		return d.Settings.SkipAfterTxs > 0 && perSecond*by.Sub(state.LastBlockTime).Seconds() >= float64(d.Settings.SkipAfterTxs)
 	}

@@ -13,7 +13,6 @@ import (
 	"example.org/changeover/node/internal/application"
 	"example.org/changeover/node/internal/archive"
 	"example.org/changeover/node/internal/catchup"
-	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/statesync/swarm"
 	"example.org/changeover/node/internal/tip"
 )
@@ -55,8 +54,4 @@ func (k *Keeper) Run(ctx context.Context) {
 		tasks.Go(func() { task(ctx) })
 	}
 	tasks.Wait()
-}
-
-func (k *Keeper) heldBlocks() history.Span {
-	return history.Span{Base: k.Node.BlockStore().Base(), Height: k.Node.BlockStore().Height()}
 }

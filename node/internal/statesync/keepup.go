@@ -10,6 +10,7 @@ import (
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/catchup"
+	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/statesync/extension"
 )
 
@@ -69,7 +70,7 @@ func (k *Keeper) rejoin(ctx context.Context, view catchup.View) error {
 	if view.Executing {
 		return nil // It has the next block, and meanwhile hears only peers that take no part in consensus.
 	}
-	if err := cmp.Or(checkSkip(k.Home, byAnyMeans, k.heldBlocks(), view.Proven), k.Data.CheckMovable()); err != nil {
+	if err := cmp.Or(checkSkip(k.Home, byAnyMeans, history.Held(k.Node.BlockStore()), view.Proven), k.Data.CheckMovable()); err != nil {
 		return err
 	}
 	if k.arrival.skipFailed && time.Since(k.started) < rejoinRetry {
@@ -88,7 +89,7 @@ func (k *Keeper) rejoin(ctx context.Context, view catchup.View) error {
 // skipByChangesets has a node that is far behind apply changesets in place of blocks. That is only faster, so
 // a node that keeps history goes on executing.
 func (k *Keeper) skipByChangesets(ctx context.Context, view catchup.View) error {
-	allowed := checkSkip(k.Home, byChangesets, k.heldBlocks(), view.Proven) == nil
+	allowed := checkSkip(k.Home, byChangesets, history.Held(k.Node.BlockStore()), view.Proven) == nil
 	if !allowed || k.App.Chunked == nil || len(k.announcer.Addresses()) == 0 || k.arrival.skipFailed && time.Since(k.started) < skipRetry {
 		return nil
 	}

@@ -2,11 +2,12 @@ package statesync
 
 import (
 	"cosmossdk.io/log"
-	"example.org/changeover/internal/compat/comet"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // takeParamsFromState gives a node that has just joined the consensus parameters in its verified state. A signed hash covers only

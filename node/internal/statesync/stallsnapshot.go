@@ -8,6 +8,7 @@ import (
 	snapshottypes "cosmossdk.io/store/snapshots/types"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/history"
 )
 
 // snapshotInAStall is for a node that came by the swarm, and so has no snapshot until the chain reaches the next interval.
@@ -26,7 +27,7 @@ func (k *Keeper) snapshotInAStall(ctx context.Context) {
 			return
 		}
 		stalled := view.Height == height && !view.BlockSyncing && !view.Executing
-		if height = view.Height; !stalled || height <= proofBlocks || k.heldBlocks().Base <= k.Genesis.InitialHeight {
+		if height = view.Height; !stalled || height <= proofBlocks || history.Held(k.Node.BlockStore()).Base <= k.Genesis.InitialHeight {
 			continue
 		}
 		// As after a backup is restored. It may be the only record of that state.
