@@ -51,6 +51,7 @@ type Clock struct {
 
 	servers     serverTimes
 	unexplained time.Duration
+	disowned    bool // blocks come so late though a third of the power is near, so the lead is gone
 
 	spanBegan             time.Time
 	soonest, soonestPrior time.Duration // the least that a block was late by, in this span and the one before; 0 if none
@@ -72,10 +73,13 @@ func (c *Clock) Expect(server string) (hear func(asked, answered, told time.Time
 }
 
 // Now is the time by the validators' clocks, as far as the node knows.
-// Other nodes go by it, so no peer's word on a distance may set it back past what the node's own servers tell.
+// It tells of no lead that is gone, or nodes that are each other's servers would hold each other to that for good.
 func (c *Clock) Now() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.disowned {
+		return time.Now().Add(min(c.lead, 0))
+	}
 	return time.Now().Add(c.lead)
 }
 
@@ -138,10 +142,12 @@ func (c *Clock) note(v View, block Arrival) {
 	case late < oddlyLate || !steady:
 		c.spanBegan = time.Time{}
 	default:
-		c.noteLate(block.Committed, late, near, block.Needed || v.Measured.After(c.spanBegan))
+		c.noteLate(block.Committed, late, near, block.Needed || v.Measured.After(c.spanBegan), v.ThirdMeasured.After(c.spanBegan))
 	}
-	if c.lateness(block) < oddlyLate {
-		c.unexplained = 0
+	if late := c.lateness(block); late < oddlyLate {
+		c.unexplained, c.disowned = 0, false
+	} else if late > c.unexplained+oddlyLate { // a delay may have come on top
+		c.disowned = false
 	}
 	c.height, c.last, c.synced = v.Height, block, v.BlockSyncing
 }
@@ -157,7 +163,7 @@ func (c *Clock) excuse(late time.Duration) time.Duration {
 
 // noteLate blames no clock while each block is later than the last, as it is for a node that gets them too slowly, nor while every link is slow.
 // A distance outlives its link, so the span goes on until the node has measured one since it began, or is far.
-func (c *Clock) noteLate(now time.Time, late time.Duration, near, measured bool) {
+func (c *Clock) noteLate(now time.Time, late time.Duration, near, measured, toAThird bool) {
 	switch {
 	case c.spanBegan.IsZero():
 		c.spanBegan, c.soonest, c.soonestPrior = now, late, 0
@@ -167,6 +173,7 @@ func (c *Clock) noteLate(now time.Time, late time.Duration, near, measured bool)
 		if c.unexplained = min(c.soonest, late); near && measured {
 			c.unexplained = c.excuse(c.unexplained)
 		}
+		c.disowned = c.unexplained > 0 && near && toAThird
 		if !near || measured {
 			c.spanBegan = time.Time{}
 		}

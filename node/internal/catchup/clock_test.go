@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 // follower is a node's clock on a chain whose validators' clocks are ahead of it by skew.
@@ -20,6 +18,7 @@ type follower struct {
 	far           bool          // no peer answers promptly, whatever the distance
 	remote        bool          // one does, but is itself far from the validators
 	distance      time.Duration // or else from the validators, or from a stock node
+	toAThird      bool          // the distance is from a third of the power, by configured peers
 	idles         bool
 	pause, set    time.Duration // between blocks, on the chain and by the node's setting; a second if zero
 	height        int64
@@ -50,6 +49,9 @@ func (f *follower) gets(late time.Duration) bool {
 	}
 	if v.Far = f.remote || f.distance > farthestTrip; !v.Far {
 		v.Measured = v.Now.Add(-fading * f.distance)
+	}
+	if f.toAThird {
+		v.ThirdMeasured = v.Measured
 	}
 	f.view = f.Complete(v, func() (Arrival, bool) { return block, true })
 	return new(Tracker).CaughtUp(f.view)
@@ -197,14 +199,18 @@ func TestAPeersSteadyDelayIsSeenThroughASlowClockWithNoServer(t *testing.T) {
 	}
 }
 
-// The same, but that the peer cannot say how far it is from the validators.
-func TestAStockPeersSteadyDelayIsSeenThroughASlowClockWithNoServer(t *testing.T) {
-	if knownbug.Open(t, "V11") {
-		return
-	}
-	f := follower{skew: 10 * time.Second, serverless: true}
-	for range 60 {
-		require.False(t, f.gets(10*time.Second))
+// The same, but that the peer cannot say how far it is from the validators. The node then sees just what one on a healthy network
+// does, so it cannot refuse. Its state is older than it may otherwise be by no more than its clock is slow.
+func TestBehindAStockPeerADelayIsHiddenOnlyAsFarAsTheClockIsSlow(t *testing.T) {
+	const skew = 10 * time.Second
+	for late := time.Duration(0); late < time.Minute; late += time.Second {
+		f := follower{skew: skew, serverless: true}
+		var answers bool
+		for range 60 {
+			answers = f.gets(late)
+			require.False(t, answers && late > skew+time.Second+BlockSlack, late)
+		}
+		require.True(t, answers || late > skew, late)
 	}
 }
 
@@ -248,7 +254,7 @@ func (p pair) get(blocks int, late time.Duration) (answering int) {
 	return answering
 }
 
-// A stranger tells them that the validators are near.
+// A stranger, or a stock node, seems near.
 func TestNodesThatAreEachOthersServersTakeNoDelayForTheirSlowClocksOnAPeersWord(t *testing.T) {
 	p := slowPair()
 	require.Equal(t, 2, p.get(5, 0))
@@ -259,10 +265,8 @@ func TestNodesThatAreEachOthersServersTakeNoDelayForTheirSlowClocksOnAPeersWord(
 
 // Their clocks were slow, and are set. Or the validators' were fast, and are set during a stall or a cut, so that the chain's time never stands still.
 func TestNodesThatAreEachOthersServersAnswerAgainOnceTheClocksAgree(t *testing.T) {
-	if knownbug.Open(t, "V15") {
-		return
-	}
 	p := slowPair()
+	p[0].toAThird, p[1].toAThird = true, true
 	require.Equal(t, 2, p.get(5, 0))
 	for _, f := range p {
 		f.made, f.skew = f.made.Add(f.skew), 0

@@ -10,13 +10,9 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 )
 
-// A peer that answers promptly may itself be behind a slow link. So each node of ours also tells how far it is from each validator:
+// A peer that answers promptly may itself be behind a slow link. So each node of ours also tells its configured peers how far it is from each validator:
 // the sum of the round trips on the way, each timed on one steady clock. The chain cannot get ahead of a third of the power,
 // so a node that is near a third gets no block much later than it seems to, whatever its clock says.
-//
-// Nothing of it is signed, and what any peer tells is passed on. The least distance counts, so no stranger can make a node refuse.
-// Anyone can pass for a stock node, beyond which nobody can see. So that a false distance gains no more than that,
-// nothing may depend on whether it is a third of the power or a stock node that is near.
 
 const (
 	// farthestTrip leaves a second for what the distances grow by while they wait to be passed on.
@@ -35,9 +31,12 @@ type landmark [landmarkBytes]byte
 var (
 	// aThird is any validators with a third of the power. It outlasts their set, which gives the next one's distances time to spread.
 	aThird = landmark{landmarkBytes - 1: 1}
-	// aStockNode tells of no distance, and may be the only way to the validators.
-	aStockNode = landmark{landmarkBytes - 1: 2}
+	// These tell of no distance, and may be the only way to the validators: see ways.go.
+	aConfiguredEnd = landmark{landmarkBytes - 1: 2}
+	aStranger      = landmark{landmarkBytes - 1: 3}
 )
+
+func (l landmark) isValidator() bool { return l != aThird && l != aConfiguredEnd && l != aStranger }
 
 func landmarkOf(address cmttypes.Address) (l landmark) {
 	copy(l[:], address)
@@ -52,23 +51,17 @@ type distances struct {
 	nought map[landmark]time.Time
 }
 
-func (d *distances) to(l landmark, now time.Time) (distance time.Duration, near bool) {
-	nought, known := d.nought[l]
-	distance = now.Sub(nought) / fading
-	return distance, known && distance <= farthestTrip
-}
+func (d *distances) to(l landmark, now time.Time) time.Duration { return now.Sub(d.nought[l]) / fading }
 
-// goal is the nearer of the two landmarks that make a node near.
-func (d *distances) goal() landmark {
-	if d.nought[aStockNode].After(d.nought[aThird]) {
-		return aStockNode
-	}
-	return aThird
+func (d *distances) near(l landmark, now time.Time) bool { return isNear(d.nought[l], now) }
+
+func isNear(nought, now time.Time) bool {
+	return !nought.IsZero() && now.Sub(nought)/fading <= farthestTrip
 }
 
 // learn gives no place to a key outside the set.
 func (d *distances) learn(l landmark, distance time.Duration, now time.Time) {
-	if d.power[l] == 0 && l != aThird && l != aStockNode {
+	if d.power[l] == 0 && l.isValidator() {
 		return
 	}
 	if d.nought == nil {
@@ -84,12 +77,12 @@ func (d *distances) seat(set *cmttypes.ValidatorSet) {
 	for _, validator := range set.Validators {
 		d.power[landmarkOf(validator.Address)] = validator.VotingPower
 	}
-	maps.DeleteFunc(d.nought, func(l landmark, _ time.Time) bool { return d.power[l] == 0 && l != aThird && l != aStockNode })
+	maps.DeleteFunc(d.nought, func(l landmark, _ time.Time) bool { return d.power[l] == 0 && l.isValidator() })
 }
 
 // nearest lists the landmarks that are near, nearest first.
 func (d *distances) nearest(now time.Time) []landmark {
-	near := slices.DeleteFunc(slices.Collect(maps.Keys(d.nought)), func(l landmark) bool { _, near := d.to(l, now); return !near })
+	near := slices.DeleteFunc(slices.Collect(maps.Keys(d.nought)), func(l landmark) bool { return !d.near(l, now) })
 	slices.SortFunc(near, func(a, b landmark) int { return cmp.Or(d.nought[b].Compare(d.nought[a]), slices.Compare(a[:], b[:])) })
 	return near
 }
@@ -99,8 +92,7 @@ func (d *distances) weigh(now time.Time) {
 	var power int64
 	for _, l := range d.nearest(now) {
 		if power += d.power[l]; power > 0 && 3*power >= d.total {
-			distance, _ := d.to(l, now)
-			d.learn(aThird, distance, now)
+			d.learn(aThird, d.to(l, now), now)
 			return
 		}
 	}
@@ -110,8 +102,7 @@ func (d *distances) weigh(now time.Time) {
 func (d *distances) encode(now time.Time) (encoded []byte) {
 	near := d.nearest(now)
 	for _, l := range near[:min(len(near), maxEntries)] {
-		distance, _ := d.to(l, now)
-		encoded = binary.BigEndian.AppendUint16(append(encoded, l[:]...), uint16(distance.Milliseconds()+1)) //nolint:gosec // it is near
+		encoded = binary.BigEndian.AppendUint16(append(encoded, l[:]...), uint16(d.to(l, now).Milliseconds()+1)) //nolint:gosec // it is near
 	}
 	return encoded
 }

@@ -4,11 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cometbft/cometbft/blocksync"
-	"github.com/cometbft/cometbft/p2p"
-	"github.com/cometbft/cometbft/p2p/mock"
-	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
@@ -58,10 +53,7 @@ func (m *mesh) pass(seconds int) {
 	}
 }
 
-func (m *mesh) isNear(node int) bool {
-	_, near := m.nodes[node].to(aThird, m.now)
-	return near
-}
+func (m *mesh) isNear(node int) bool { return m.nodes[node].near(aThird, m.now) }
 
 func TestNodesBehindASlowLinkAreFarThoughNearEachOtherAndAValidator(t *testing.T) {
 	m := newMesh(2)
@@ -106,7 +98,7 @@ func TestADeepNetworkStaysNearThroughAHandoff(t *testing.T) {
 	}
 }
 
-func TestAStrangerCanNeitherLengthenADistanceNorFillTheTable(t *testing.T) {
+func TestAPeerCanNeitherLengthenADistanceNorFillTheTable(t *testing.T) {
 	m := newMesh(1)
 	m.link(time.Millisecond, 0, 1, 2, 3, 4)
 	m.pass(5)
@@ -116,42 +108,4 @@ func TestAStrangerCanNeitherLengthenADistanceNorFillTheTable(t *testing.T) {
 	}
 	require.True(t, m.isNear(4))
 	require.Len(t, m.nodes[4].nought, m.set.Size()+1)
-}
-
-func TestAPeerOfOursTellsItsDistancesUnlessItIsBehindAndAStockPeerEndsTheWay(t *testing.T) {
-	peer, _ := emptyNode()
-	isFar := func() bool {
-		r, _ := emptyNode()
-		r.echoes.began = time.Now().Add(-time.Hour)
-		back := &answering{mock.NewPeer(nil), func(e p2p.Envelope) {
-			encoded, err := e.Message.(*blocksyncproto.BlockResponse).Wrap().(*blocksyncproto.Message).Marshal()
-			require.NoError(t, err)
-			require.NoError(t, r.FilterMsgBytes(blocksync.BlocksyncChannel, e.Src, encoded))
-			r.Receive(e)
-		}}
-		peer.Receive(p2p.Envelope{Src: back, Message: &blocksyncproto.BlockRequest{Height: echoBase + int64(time.Hour)}})
-		return r.Complete(View{Now: time.Now()}).Far
-	}
-	peer.measure(View{Now: time.Now()})
-	require.True(t, isFar())
-
-	stock := mock.NewPeer(nil)
-	peer.peers[stock] = new(peerState)
-	peer.Receive(p2p.Envelope{Src: stock, Message: &blocksyncproto.NoBlockResponse{Height: echoBase + int64(time.Since(peer.echoes.began))}})
-	peer.measure(View{Now: time.Now()})
-	require.False(t, isFar())
-
-	peer.measure(View{Now: time.Now(), LackingSince: time.Now().Add(-2 * BlockSlack)})
-	require.True(t, isFar())
-}
-
-func TestTheLongestAnswerIsAnEchoAndNoLongerOneIs(t *testing.T) {
-	isOne := func(entries int) bool {
-		block := &cmtproto.Block{Header: cmtproto.Header{Height: echoBase}, Data: cmtproto.Data{Txs: [][]byte{make([]byte, entries*entryBytes)}}}
-		encoded, err := (&blocksyncproto.BlockResponse{Block: block}).Wrap().(*blocksyncproto.Message).Marshal()
-		require.NoError(t, err)
-		return isEcho(encoded)
-	}
-	require.True(t, isOne(maxEntries))
-	require.False(t, isOne(2*maxEntries))
 }

@@ -246,7 +246,7 @@ var errTooManySignatures = errors.New("a block has more signatures than there ca
 
 // FilterMsgBytes lets in the blocks that CometBFT does not know were asked for, within the bounds that it sets for its own.
 func (r *Reactor) FilterMsgBytes(channel byte, peer p2p.Peer, message []byte) error {
-	if isEcho(message) {
+	if isStockAnswer(message) {
 		return nil
 	}
 	r.mu.Lock()

@@ -13,6 +13,7 @@ import (
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/mux"
 	"example.org/changeover/node/internal/serving"
 )
 
@@ -28,6 +29,7 @@ type Reactor struct {
 	height func() int64
 	states comet.StateStore
 	listed func(p2p.ID) bool
+	began  time.Time
 
 	// answering has block sync take the copies of a block in the order in which answers notes them. It is taken before mu.
 	answering sync.Mutex
@@ -43,7 +45,7 @@ type Reactor struct {
 	proven      int64
 	proof       *cmttypes.Commit // of that height
 	lacking     []lack           // lowest first
-	echoes      echoes
+	ways        ways
 	sync        syncState
 	answers     answers
 	outlook     outlook
@@ -62,7 +64,7 @@ type peerState struct {
 	// supplies is set once the feeder has asked it for a block. Block sync has ended by then, and does not begin again.
 	supplies atomic.Bool
 
-	echo echoing
+	ping pinging
 	probe
 	admission
 }
@@ -71,7 +73,7 @@ type peerState struct {
 // listed whether the operator has named a peer. Block sync makes no progress without [Reactor.Run].
 func NewReactor(inner *comet.BlockSyncReactor, height func() int64, states comet.StateStore, listed func(p2p.ID) bool) *Reactor {
 	return &Reactor{
-		BlockSyncReactor: inner, height: height, states: states, listed: listed, echoes: echoes{began: time.Now()},
+		BlockSyncReactor: inner, height: height, states: states, listed: listed, began: time.Now(),
 		peers: map[p2p.Peer]*peerState{}, answers: answers{}, cameEarly: make(chan struct{}, 1), feeder: feeder{orders: map[int64]*order{}},
 	}
 }
@@ -95,8 +97,8 @@ func (r *Reactor) Run(ctx context.Context, view func() View) {
 		}
 		r.askForRejected(v)
 		r.askForProof(v)
-		r.measure(v)
-		r.askForEchoes(v)
+		r.ways.update(v)
+		r.ping(v)
 		if v.BlockSyncing {
 			r.steerBlockSync(v)
 		} else {
@@ -137,16 +139,11 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 			r.noteReport(e.Src, message)
 			return
 		}
-	case *blocksyncproto.BlockRequest:
-		if message.Height >= echoBase {
-			r.answerEcho(e.Src, message.Height)
-			return
-		}
 	case *blocksyncproto.BlockResponse:
 		r.overhear(r.isListed(e.Src), message.Block)
 		switch height := message.GetBlock().GetHeader().Height; {
-		case height >= echoBase:
-			r.noteEcho(e.Src, height, message.Block)
+		case height >= stockPingBase:
+			r.noteStockAnswer(e.Src, height)
 		case r.closeProbe(e.Src, height):
 			r.judgeProbe(e.Src, height, message.Block.LastCommit)
 		case r.supplies(e.Src):
@@ -156,8 +153,8 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 		}
 		return
 	case *blocksyncproto.NoBlockResponse:
-		if message.Height >= echoBase {
-			r.noteEcho(e.Src, message.Height, nil)
+		if message.Height >= stockPingBase {
+			r.noteStockAnswer(e.Src, message.Height)
 			return
 		}
 		if r.closeProbe(e.Src, message.Height) || r.supplies(e.Src) {
@@ -175,6 +172,9 @@ func (r *Reactor) noteReport(peer p2p.Peer, status *blocksyncproto.StatusRespons
 		return
 	}
 	state.report = Report{Peer: peer.ID(), Base: status.Base, Height: status.Height, Listed: r.listed(peer.ID()), Asked: state.asked}
+	if state.report.Listed && !mux.Speaks(peer) {
+		r.ways.hearEnd(time.Now())
+	}
 	if time.Since(r.lastReport) > reportLife { // the node was paused, cut off, or has just started
 		r.askingSince = time.Now()
 	}
@@ -189,9 +189,7 @@ func (r *Reactor) Complete(v View) View {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	v.Proven, v.AskingSince, v.Peers = r.proven, r.askingSince, make([]Report, 0, len(r.peers))
-	goal := r.echoes.goal()
-	_, near := r.echoes.to(goal, v.Now)
-	v.Echoed, v.Far, v.Measured = r.echoes.echoed, !near, r.echoes.nought[goal]
+	v = r.ways.complete(v)
 	if r.lacking = slices.DeleteFunc(r.lacking, func(l lack) bool { return l.height <= v.Height }); len(r.lacking) > 0 {
 		v.LackingSince = r.lacking[0].since
 	}

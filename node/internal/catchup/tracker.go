@@ -85,10 +85,12 @@ type View struct {
 	LackingSince time.Time
 	// Echoed is when the node sent the last question that a peer answered promptly, or zero.
 	Echoed time.Time
-	// Far is set if neither a third of the power nor a stock node is a short round trip away.
+	// Far is set if neither a third of the power nor a peer that tells no distances is a short round trip away: see ways.go.
 	Far bool
 	// Measured is a time since which every link on the way to the nearer of those has been timed, or zero. It is the earlier, the longer the way.
 	Measured time.Time
+	// ThirdMeasured is the same for a third of the power alone, to which only configured peers lead.
+	ThirdMeasured time.Time
 	// AskingSince is when the node got in touch with its peers or, if that is later, when it was last proven behind.
 	AskingSince time.Time
 }
