@@ -104,7 +104,7 @@ func startChain(t testing.TB, appState []byte, params cmtproto.ConsensusParams, 
 	set := cmttypes.NewValidatorSet(validators)
 	return &chain{
 		TB: t, app: app, db: db, height: height - 1, now: now,
-		sets:   map[int64]*cmttypes.ValidatorSet{height - 1: {}, height: set, height + 1: set},
+		sets:   map[int64]*cmttypes.ValidatorSet{height - 1: {}, height: set, height + 1: set.CopyIncrementProposerPriority(1)},
 		hashes: map[int64][]byte{}, down: map[string]bool{}, beating: map[string]bool{},
 	}
 }
@@ -176,6 +176,8 @@ func (c *chain) block(txs ...[]byte) []*abci.ExecTxResult {
 	require.NoError(c, err)
 	c.sets[c.height+2] = c.sets[c.height+1].Copy()
 	require.NoError(c, c.sets[c.height+2].UpdateWithChangeSet(changes))
+	c.sets[c.height+2].IncrementProposerPriority(1)
+	c.requirePriorities()
 	return result.TxResults
 }
 

@@ -120,6 +120,9 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 	if err := k.keepRoom(ctx, max(len(s.activeSet.Outgoing), len(s.activeSet.Validators), len(seated))); err != nil {
 		return nil, err
 	}
+	if err := k.followPriorities(ctx, given, seated, changes); err != nil {
+		return nil, err
+	}
 	if err := announce(ctx, s, d); err != nil {
 		return nil, err
 	}

@@ -63,6 +63,8 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 		if err := checkGiven(ctx, first); err != nil {
 			return nil, err
 		}
+	} else if err := k.startPriorities(ctx, first); err != nil {
+		return nil, err
 	}
 	return types.UpdatesOf(first), k.activeSet.Set(ctx, activeSet)
 }

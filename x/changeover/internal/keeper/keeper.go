@@ -75,6 +75,7 @@ type Keeper struct {
 	notices     collections.Map[[]byte, types.BlockInfo] // nobody has both a notice and a heartbeat
 	leavers     collections.Map[[]byte, types.PublicKey] // who may give notice
 	unheard     collections.Map[[]byte, types.BlockInfo]
+	priorities  collections.Map[uint64, types.ProposerPriorities] // by height
 }
 
 // New makes a keeper.
@@ -107,6 +108,8 @@ func New(cfg Config) *Keeper {
 		notices: collections.NewMap(schema, collections.NewPrefix(30), "notices", collections.BytesKey, blockInfo),
 		leavers: collections.NewMap(schema, collections.NewPrefix(32), "leavers", collections.BytesKey, codec.CollValue[types.PublicKey](cfg.Codec)),
 		unheard: collections.NewMap(schema, collections.NewPrefix(31), "unheard", collections.BytesKey, blockInfo),
+		priorities: collections.NewMap(schema, collections.NewPrefix(types.PrioritiesPrefix), "proposer_priorities",
+			collections.Uint64Key, codec.CollValue[types.ProposerPriorities](cfg.Codec)),
 	}
 }
 
