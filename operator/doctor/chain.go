@@ -22,6 +22,7 @@ var chainRules = []rule{
 	{"shed", "No more power is shed than the plan allows", func(f *Facts) bool { return f.ShedPower > 0 }, shed},
 	{"evidence", "Evidence lasts as long as the old stake answers for it", func(f *Facts) bool { return f.Phase != handoff.Settled || f.Draft != nil }, evidence},
 	{"room", "Blocks have room for the new set", (*Facts).knowsRoom, room},
+	{"history", "The old blocks outlast the old set", (*Facts).knowsHolders, history},
 	{"submission", "Governance will take the file", (*Facts).submitting, submission},
 	{"proposal", "Governance can carry the proposal out", func(f *Facts) bool { return f.Draft != nil }, proposal},
 	{"bonus", "The community pool can pay the handoff bonus", func(f *Facts) bool { return f.ahead() && f.Subject.Bonus != "" }, bonus},

@@ -204,6 +204,17 @@ var cases = []ruleCase{
 	{"funds", Warning, "could not be read", func(f *Facts) { f.Couriers["sorrel-4"] = errors.New("down") }},
 	{"funds", Skipped, "No courier", func(f *Facts) { f.Couriers = nil }},
 
+	{"history", Warning, "only old validators have every block: alder", func(f *Facts) {
+		f.Holders = []Holder{{"alder", "old0-key", 1, true}, {"birch", "new0-key", 80, false}}
+	}},
+	{"history", Warning, "blocks below 60", func(f *Facts) {
+		switched(f)
+		f.Holders = []Holder{{"alder", "old0-key", 60, false}, {"birch", "new0-key", 80, false}}
+	}},
+	{"history", Sound, "", func(f *Facts) {
+		f.Holders = []Holder{{"alder", "old0-key", 1, true}, {"cedar", "no validator's", 1, true}}
+	}},
+
 	{"node", Problem, "Nothing", func(f *Facts) { f.Node.Stage = overview.Unanswered }},
 	{"node", Warning, "50% of the state", func(f *Facts) { f.Node.Node = overview.Node{Stage: overview.Joining, Fetched: 20, Total: 40} }},
 	{"node", Warning, "catching_up", func(f *Facts) { f.Node.Stage = "catching_up" }},

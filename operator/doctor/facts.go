@@ -35,6 +35,7 @@ type Facts struct {
 	Couriers  map[string]error        // why a courier cannot pay, by chain; nil with no courier's configuration
 	Signers   map[string]string       // that courier's address, by chain
 	Kept      map[string]courier.Kept // the clients that it would keep, by each chain that it serves
+	Holders   []Holder                // the chain's endpoints that have said which blocks they have
 	Node      *Node                   // nil with no node's home
 }
 
