@@ -68,7 +68,7 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 **Safety, at the edges.** [What you are trusting](../docs/trust.md#what-nobody-can-promise) has what no design could mend.
 
 - Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator.
-- Proposer priorities are under no hash, so RPC servers that all tell the same lie [can mislead a joining node](bug-J18-false-proposer-priorities.md) about them, until enough headers have refuted it.
+- Until [the module knows them](derived-priorities.md#what-is-left), proposer priorities are under no hash, so RPC servers that all tell the same lie [can mislead a joining node](bug-J18-false-proposer-priorities.md) about them, until enough headers have refuted it.
 - A node whose clock is behind the chain's [cannot see that a stock peer's blocks come late](bug-V11-slow-clock-and-delay.md), by up to as much, unless another peer or a server knows better.
 
 **Wallets and anonymous peers.**
@@ -120,6 +120,10 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 - [The courier: when to pay, and whom to believe](courier.md)
 - [What a block of the archive costs, and how long 14 days take to fill in](archive-layout.md)
 - [Evidence and packets from before a node joined](archive-trust.md)
+- [N1. Joiners dropped acknowledgements that were written after their deliveries](bug-N1-late-acknowledgements.md)
+- [N4. A joiner's search was partial, and gave no error](bug-N4-partial-searches.md)
+- [N9. Wrong data from 0.1.0 survived the upgrade](bug-N9-wrong-data-of-the-first-release.md)
+- [Proposer priorities are derived, not believed (J18, N7)](derived-priorities.md)
 - [A relayer that remembers nothing](relaying-from-state.md)
 - [Clearing a backlog, and what rivals waste](backlogs.md)
 - [Couriers as relayers of last resort](rescue.md)
@@ -379,7 +383,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J15. With the indexer off, a node that was behind found no packet](bug-J15-no-index-no-gate.md)
 - [J16. Behind stock peers a node was never ready](bug-J16-behind-stock-peers.md)
 - [J17. Without `--peers`, the RPC server chose a listed peer](bug-J17-the-server-chose-a-listed-peer.md)
-- [J18. An RPC server could give false proposer priorities (open in part)](bug-J18-false-proposer-priorities.md)
+- [J18. An RPC server could give false proposer priorities](bug-J18-false-proposer-priorities.md)
 - [J19. The archive does not answer `tx` (open, and no fix is possible)](bug-J19-tx-by-hash.md)
 - [J20. Small departures from a stock node](bug-J20-small-departures.md)
 - [J21. `tx` answered from the archive with only the packet events](bug-J21-half-of-the-events.md)

@@ -1,4 +1,4 @@
-# J18. An RPC server could give false proposer priorities (open in part) (open)
+# J18. An RPC server could give false proposer priorities
 
 **How it showed.** A server rotated the priorities, and the node would have refused the true proposer.
 
@@ -40,3 +40,5 @@ So it does the same in both: it believes the lie, or it cannot join an honest ch
 - Validators could sign their priorities, in a new message. Those that run stock CometBFT would not, nor would those that are down in a stall, and a node must be able to join both such chains. Where it may do without that word, whoever surrounds it withholds it.
 - The module could keep the priorities in its state, under the app hash. But ABCI never shows them to an application, so on a running chain they would have to be seeded on some node's word, which the stock validators would sign unchecked. It would also be a change of consensus, with a write in every block.
 - To ask peers too, or to try their orders from the first header that disagrees, adds words and no proof. It would halve the wait, but adopt an order that has stood fewer headers, and so let a stranger's cruder lie restart the node again and again.
+
+**Later.** The module now [derives them](derived-priorities.md), and a joiner reads them from proven state. That entry has the limit which is left.

@@ -22,3 +22,5 @@ In one rehearsal on a build that placed no send at all, Hermes and our own relay
 **Cost.** Also with honest peers, a joiner no longer names the transaction or block of a send that is older than its headers, or that a contract, an interchain account, a forward or a block's own logic made.
 Three tests that expected such a block of a joiner now expect a stand-in. Every peer is asked once for each such send.
 If the only peer that could place it is away just then, it stays in a stand-in. A node that joined before this fix keeps the places that it was told.
+
+**Later.** A start now [proves those places again](bug-N9-wrong-data-of-the-first-release.md).

@@ -12,3 +12,5 @@ The kv index loses those blocks' keys. The fast one only posts them again, since
 
 **Cost.** We depend on the layout of CometBFT's keys. A fast node's index has one new key. If the results of a block that was rolled back are gone, as after two rollbacks with `discard_abci_responses`, that start reads the keys of every block's own events.
 An index that went wrong under an earlier version is not mended: delete it.
+
+**Later.** A start now [rebuilds such an index](bug-N9-wrong-data-of-the-first-release.md), as far as its blocks are held.

@@ -13,3 +13,5 @@ Found by an internal tester of the storage.
 **Cost.** None.
 
 **What it left** was [V50](bug-V50-pruned-under-the-page.md).
+
+**Later.** Such a search now [fails](bug-N4-partial-searches.md).

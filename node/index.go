@@ -40,6 +40,6 @@ type doubts struct{ f *follower }
 func (d doubts) Restored() bool                   { return d.f.front.Restored() }
 func (d doubts) ValidAt(key cmttypes.TxKey) int64 { return d.f.front.ValidAt(key) }
 
-func (d doubts) Doubt(failed *abci.TxResult, _ bool, first int64) error {
+func (d doubts) Doubt(failed *abci.TxResult, first int64) error {
 	return d.f.front.Doubt(failed, first)
 }

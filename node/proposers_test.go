@@ -1,10 +1,21 @@
 package node_test
 
 import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	dbm "github.com/cometbft/cometbft-db"
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
@@ -42,4 +53,54 @@ func TestANodeMendsAFalseOrderOfProposers(t *testing.T) {
 	require.Equal(t, want, got)
 	misled.awaitSignature(honest)
 	require.Empty(t, honest.logLines("order of proposers"))
+}
+
+// lieAboutPriorities stands before a node's RPC. It moves one unit between two validators, which changes no proposer.
+func lieAboutPriorities(t *testing.T, p *process) (address string) {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: p.rpc})
+	priority := regexp.MustCompile(`("proposer_priority":\s*")(-?\d+)`)
+	proxy.ModifyResponse = func(answer *http.Response) error {
+		body, err := io.ReadAll(answer.Body)
+		shifts := []int64{1, 0, 0, -1}
+		if len(priority.FindAll(body, -1)) == len(shifts) {
+			body = priority.ReplaceAllFunc(body, func(field []byte) []byte {
+				parts := priority.FindSubmatch(field)
+				truth, _ := strconv.ParseInt(string(parts[2]), 10, 64)
+				defer func() { shifts = shifts[1:] }()
+				return fmt.Append(slices.Clone(parts[1]), truth+shifts[0])
+			})
+		}
+		answer.Body = io.NopCloser(bytes.NewReader(body))
+		answer.Header.Del("Content-Length")
+		return err
+	}
+	front := httptest.NewServer(proxy)
+	t.Cleanup(front.Close)
+	return front.URL
+}
+
+func TestAJoinerTakesItsPrioritiesFromProvenStateThoughEveryServerLies(t *testing.T) {
+	nodes := newNetwork(t, 4, 1)
+	honest, joiner := nodes[0], nodes[4]
+	start(nodes[:4]...)
+	honest.awaitReady(3 * snapshotEvery)
+	liar := lieAboutPriorities(t, honest)
+	validators := func(server *rpchttp.HTTP, height int64) []*cmttypes.Validator {
+		answer, err := server.Validators(t.Context(), &height, nil, nil)
+		require.NoError(t, err)
+		return answer.Validators
+	}
+	lying, err := rpchttp.New(liar, "/websocket")
+	require.NoError(t, err)
+	require.NotEqual(t, validators(honest.HTTP, 5), validators(lying, 5))
+
+	joiner.config.StateSync.RPCServers = []string{liar, liar}
+	joiner.trust(honest)
+	start(joiner)
+	last := honest.status().Height + 5
+	joiner.awaitReady(last)
+	honest.awaitReady(last)
+	for height := int64(1); height <= last; height++ {
+		require.Equal(t, validators(honest.HTTP, height), validators(joiner.HTTP, height), "height %d", height)
+	}
 }

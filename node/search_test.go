@@ -265,7 +265,7 @@ func TestTheHandoffHeaderOutlivesARestartFromAnExport(t *testing.T) {
 	})
 }
 
-func TestASearchForBlocksCountsNoneThatIsPruned(t *testing.T) {
+func TestASearchForPrunedBlocksFails(t *testing.T) {
 	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
 		validator := nodes[0]
 		validator.keepBlocks = 1
@@ -275,15 +275,7 @@ func TestASearchForBlocksCountsNoneThatIsPruned(t *testing.T) {
 			return err == nil && status.SyncInfo.EarliestBlockHeight > 3
 		})
 		validator.awaitReady(3)
-		validator.await("answer a search", func() bool {
-			found, err := validator.BlockSearch(t.Context(), "block.height <= 3", nil, nil, "asc")
-			if err != nil {
-				require.ErrorContains(t, err, "catching up") // as after a late block
-				return false
-			}
-			require.Empty(t, found.Blocks)
-			require.Zero(t, found.TotalCount)
-			return true
-		})
+		_, err := validator.countBlocks("block.height <= 3")
+		require.ErrorContains(t, err, "cannot search blocks below")
 	})
 }

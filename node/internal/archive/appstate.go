@@ -3,9 +3,11 @@ package archive
 import (
 	"context"
 	"time"
+
+	"example.org/changeover/x/changeover/types"
 )
 
-// A AppState is the chain's latest committed state, which says what the archive must hold and vouches
+// An AppState is the chain's latest committed state, which says what the archive must hold and vouches
 // for what peers send.
 type AppState interface {
 	// UnbondingPeriod bounds the trusting period of every light client of the chain.
@@ -17,11 +19,13 @@ type AppState interface {
 	// Commitments visits the commitments to the sends or the acknowledgements of one channel, as
 	// named by like, in pages of at most [PageSize]. A page is the visitor's to change.
 	Commitments(ctx context.Context, like PacketID, visit func(page map[PacketID][]byte) error) error
+	// Priorities returns the module's record of the proposer priorities at a height, or nil.
+	Priorities(ctx context.Context, height int64) (*types.ProposerPriorities, error)
 	// SentBy lists the sends that a successful transaction and the data of its result name. It may have made others.
 	SentBy(tx, resultData []byte) []PacketID
 }
 
-// PageSize is the most commitments that a [AppState] may hand over at once.
+// PageSize is the most commitments that an [AppState] may hand over at once.
 const PageSize = maxPackets
 
 // A Handoff is the last block that an outgoing validator set signed.

@@ -18,6 +18,7 @@ import (
 	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
 
 	"example.org/changeover/internal/v2clients"
+	"example.org/changeover/node/internal/proposers"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -76,6 +77,11 @@ func (app QueriedState) Handoffs(ctx context.Context) ([]Handoff, error) {
 		}
 	}
 	return handoffs, err
+}
+
+// Priorities implements [AppState].
+func (app QueriedState) Priorities(ctx context.Context, height int64) (*types.ProposerPriorities, error) {
+	return proposers.Recorded(ctx, proposers.Query(app), height)
 }
 
 // Channels implements [AppState].

@@ -14,6 +14,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+
+	"example.org/changeover/node/internal/remote"
 )
 
 // Name is that of the archive's database.
@@ -33,12 +35,14 @@ type Config struct {
 	BlockResults func(env *rpccore.Environment, height *int64) (*coretypes.ResultBlockResults, error)
 	// HandoffCopies is a folder that outlasts the node's data, for a copy of each handoff header. Without one, none is made.
 	HandoffCopies string
-	// Servers are the node's RPC servers, which are asked for what its peers do not give.
-	Servers []string
+	// Servers are asked for what the node's peers do not give.
+	Servers remote.Servers
 	// Listed reports whether the operator has named a peer. Any other, unless it is persistent, is a stranger.
 	Listed func(p2p.ID) bool
 	// Admit, if set, returns an error if the node may lack the latest packets that a search asks for. It may wait for them.
 	Admit func(_ context.Context, _ *query.Query, heightKey string) error
+	// Vouched, if set, returns the last block whose events may be served.
+	Vouched func() int64
 	// Restart, if set, has the node start again, and so call [Archive.MendProposers].
 	Restart func(reason string)
 }
@@ -101,6 +105,11 @@ var errNoSource = errors.New("its archive cannot be filled in, since none of its
 // Extent says how much the archive holds.
 func (a *Archive) Extent() Extent {
 	return a.store.currentExtent()
+}
+
+// packetsAreWhole reports whether every packet that state commits to is held, or is in a gap.
+func (e Extent) packetsAreWhole() bool {
+	return e.BlocksComplete && e.PacketsComplete && !e.PacketsUnchecked
 }
 
 // holds reports whether height lies in the unbroken run of light blocks that ends at the tip.

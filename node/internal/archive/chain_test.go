@@ -17,6 +17,8 @@ import (
 	sdktx "github.com/cosmos/cosmos-sdk/types/tx"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
+
+	"example.org/changeover/x/changeover/types"
 )
 
 var testRoute = Route{CounterpartyPort: "transfer", CounterpartyChannel: "channel-7", Connection: "connection-0"}
@@ -63,6 +65,15 @@ func deliveryTx(packet Packet) []byte {
 	return must((&sdktx.TxRaw{BodyBytes: body}).Marshal())
 }
 
+// firstLate is the first sequence whose delivery writes no acknowledgement.
+const firstLate = 1 << 20
+
+func receipt(packet Packet) abci.Event {
+	event := packet.event()
+	event.Type = channeltypes.EventTypeRecvPacket
+	return event
+}
+
 type chainState struct {
 	height      int64
 	commitments map[PacketID][]byte
@@ -77,13 +88,14 @@ func (s chainState) hash() []byte {
 }
 
 // chainApp is the least application that has packets, handoffs and pruning. Its transactions are a
-// delivery, "send N", "send-later N" (from the block's own logic), "clear N", and "swap OLD NEW".
+// delivery, "send N", "send-later N" (from the block's own logic), "reply N", "reply-later N", "clear N", and "swap OLD NEW".
 // After N, "v2" asks for a packet of IBC v2.
 type chainApp struct {
 	abci.BaseApplication
 	unbonding    time.Duration
 	retain       atomic.Int64
 	failCommit   atomic.Bool
+	priorities   map[int64]*types.ProposerPriorities
 	listingTakes time.Duration // to list the channels
 
 	mutex     sync.Mutex
@@ -145,6 +157,10 @@ func (s *chainState) execute(tx []byte, block *abci.ResponseFinalizeBlock) *abci
 		emit(&result.Events, packetOf(false, sequence))
 	case "send-later":
 		emit(&block.Events, packetOf(false, sequence))
+	case "reply":
+		emit(&result.Events, packetOf(true, sequence))
+	case "reply-later":
+		emit(&block.Events, packetOf(true, sequence))
 	case "clear":
 		delete(s.commitments, packetOf(false, sequence).ID)
 	case "swap":
@@ -158,7 +174,11 @@ func (s *chainState) execute(tx []byte, block *abci.ResponseFinalizeBlock) *abci
 			if packet.id.isV2() {
 				packetOf = testV2Packet
 			}
-			emit(&result.Events, packetOf(true, packet.id.Sequence))
+			if ack := packetOf(true, packet.id.Sequence); packet.id.Sequence < firstLate {
+				emit(&result.Events, ack)
+			} else {
+				result.Events = append(result.Events, receipt(ack))
+			}
 		}
 	}
 	return result
@@ -179,6 +199,10 @@ func (app *chainApp) UnbondingPeriod(context.Context) (time.Duration, error) {
 }
 
 func (app *chainApp) Handoffs(context.Context) ([]Handoff, error) { return app.state().handoffs, nil }
+
+func (app *chainApp) Priorities(_ context.Context, height int64) (*types.ProposerPriorities, error) {
+	return app.priorities[height], nil
+}
 
 func (app *chainApp) Channels(context.Context) ([]ChannelEnd, error) {
 	time.Sleep(app.listingTakes)

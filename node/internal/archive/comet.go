@@ -43,7 +43,7 @@ func (c cometStores) lightBlock(height int64, state comet.State) (*lightBlock, e
 	if err != nil {
 		return nil, err
 	}
-	block.priorities = prioritiesOf(signers)
+	block.priorities, block.executed = prioritiesOf(signers), true
 	if block.signers, err = storedSetOf(signers); err != nil {
 		return nil, err
 	}

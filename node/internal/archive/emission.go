@@ -18,7 +18,8 @@ func emissionsOf(block *abci.RequestFinalizeBlock, results *abci.ResponseFinaliz
 	var txProofs, resultProofs []*merkle.Proof
 	for i, result := range results.TxResults {
 		packets := packetsIn(result.Events)
-		if !result.IsOK() || len(packets) == 0 {
+		awaits := awaitsReply(block.Txs[i], result, packets)
+		if !result.IsOK() || len(packets) == 0 && !awaits {
 			continue
 		}
 		if txProofs == nil {
@@ -27,7 +28,7 @@ func emissionsOf(block *abci.RequestFinalizeBlock, results *abci.ResponseFinaliz
 				return nil, err
 			}
 		}
-		emissions = append(emissions, Emission{Height: block.Height, Packets: packets, Tx: &ProvenTx{
+		emissions = append(emissions, Emission{Height: block.Height, Packets: packets, AwaitsReply: awaits, Tx: &ProvenTx{
 			Bytes: block.Txs[i], Proof: *txProofs[i].ToProto(), Landmarks: landmarksOf(i, block.Txs, txProofs),
 			Data: result.Data, GasWanted: result.GasWanted, GasUsed: result.GasUsed, ResultProof: *resultProofs[i].ToProto(),
 		}})
@@ -81,6 +82,7 @@ func verifyLeaf(untrusted *cmtcrypto.Proof, root, leaf []byte) error {
 
 // provenPackets returns those of a peer's packets that can be shown to be the chain's, and an error
 // if one is shown not to be. wanted maps each packet that was asked for to its commitment in state.
+// Each packet is left with only what its commitment and its route cover.
 //
 // A send's commitment covers the whole packet. An acknowledgement's covers only the reply, so the
 // packet must also be one that provenTx, which may be nil, delivered.
@@ -90,7 +92,8 @@ func provenPackets(untrusted []Packet, provenTx *ProvenTx, route Route, wanted m
 		delivered = deliveredBy(provenTx.Bytes, provenTx.Data)
 	}
 	var proven []Packet
-	for _, packet := range untrusted {
+	for n := range untrusted {
+		packet := &untrusted[n]
 		if packet.Route = route; !packet.ID.isV2() {
 			packet.Envelope = nil // no commitment would cover it
 		}
@@ -99,10 +102,10 @@ func provenPackets(untrusted []Packet, provenTx *ProvenTx, route Route, wanted m
 		}
 		if !packet.ID.Acknowledged {
 			packet.Acknowledgement = nil
-			proven = append(proven, packet)
+			proven = append(proven, *packet)
 			continue
 		}
-		// An honest peer may hold an acknowledgement that was written later than the delivery.
+		// It may have been written after the delivery: see [store.wasDelivered].
 		i := slices.IndexFunc(delivered, func(d delivery) bool { return d.id == packet.ID })
 		if i < 0 {
 			continue
@@ -110,7 +113,7 @@ func provenPackets(untrusted []Packet, provenTx *ProvenTx, route Route, wanted m
 		if !bytes.Equal(delivered[i].sendCommitment, packet.sendCommitment()) {
 			return nil, fmt.Errorf("packet %v is not the one that was delivered", &packet.ID)
 		}
-		proven = append(proven, packet)
+		proven = append(proven, *packet)
 	}
 	return proven, nil
 }

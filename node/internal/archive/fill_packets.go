@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -19,21 +20,38 @@ type tally struct {
 	servers          []*server   // to ask for what peers lack
 	answered         atomic.Bool // by a peer that this node chose, or by all its servers, since a stranger's "no" proves nothing
 	within           gaps        // if set, nothing else is asked for
+	wasLost          gaps
 
 	mutex sync.Mutex
-	gaps  gaps // of what is missing
+	// gaps span all that is missing, which is either lost or past.
+	gaps, lost, past gaps
 }
 
-func (t *tally) miss(ids map[PacketID][]byte, by int64) {
+// miss notes what a pass could not get.
+func (k *filler) miss(t *tally, ids map[PacketID][]byte) error {
 	t.missing.Add(int64(len(ids)))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.gaps == nil {
-		t.gaps = gaps{}
+		t.gaps, t.lost, t.past = gaps{}, gaps{}, gaps{}
 	}
+	extent := k.Extent()
 	for id := range ids {
+		by := extent.Executed
+		if g, known := t.within[gapKey(id)]; known {
+			by = g.by
+		}
 		t.gaps.add(id, by)
+		switch lost, err := k.isLost(id, t.wasLost, extent); {
+		case err != nil:
+			return err
+		case lost:
+			t.lost.add(id, by)
+		default:
+			t.past.add(id, by)
+		}
 	}
+	return nil
 }
 
 // fillPackets fetches the event of every commitment in state that the archive has none for.
@@ -54,7 +72,8 @@ func (k *filler) fillPackets(ctx context.Context, extent Extent) (advanced bool,
 			k.serversRestUntil = time.Now().Add(max(serversRest, k.config.Patience/5))
 		}
 	}
-	if fetched > 0 || !pass.answered.Load() && !k.serversAnswered || k.lackingSince.IsZero() {
+	// A node that an earlier release called complete may be the only one there is.
+	if fetched > 0 || !pass.answered.Load() && !k.serversAnswered && !extent.PacketsComplete || k.lackingSince.IsZero() {
 		k.lackingSince = time.Now()
 	}
 	if missing > 0 && time.Since(k.lackingSince) < k.config.Patience {
@@ -65,10 +84,9 @@ func (k *filler) fillPackets(ctx context.Context, extent Extent) (advanced bool,
 	}
 	k.lackingSince = time.Time{}
 	k.logger.Info("The archive is complete", "lowest", extent.Lowest, "packet_events_that_no_peer_has", missing)
-	left := k.unsettled(&pass, k.unheard)
 	return true, k.advance(extent, func(c *change) {
-		c.replaceGaps(left)
-		c.extent.PacketsComplete = true
+		k.noteGaps(c, &pass, k.unheard)
+		c.extent.PacketsComplete, c.extent.PacketsUnchecked = true, false
 	})
 }
 
@@ -77,6 +95,11 @@ func (k *filler) fillPass(ctx context.Context, pass *tally) error {
 	channels, err := k.ledger.Channels(ctx)
 	if err != nil {
 		return err
+	}
+	if len(channels) > 0 {
+		if err := k.fetchDeliveries(ctx); err != nil {
+			return err
+		}
 	}
 	var pages errgroup.Group
 	pages.SetLimit(maxParallel)
@@ -109,6 +132,11 @@ func (e Extent) trialHeight() int64 {
 
 // fillPage asks one peer after another for what is missing among some commitments of one channel.
 func (k *filler) fillPage(ctx context.Context, route Route, wanted map[PacketID][]byte, pass *tally) error {
+	if k.Extent().PacketsUnchecked {
+		if err := k.dropFalse(wanted); err != nil {
+			return err
+		}
+	}
 	if err := k.dropHeld(wanted); err != nil {
 		return err
 	}
@@ -122,7 +150,7 @@ func (k *filler) fillPage(ctx context.Context, route Route, wanted map[PacketID]
 		response, err := peers[0].ask(ctx, Request{Packets: inOrder(wanted)})
 		if err == nil {
 			pass.answered.CompareAndSwap(false, peers[0].listed || peers[0].IsOutbound())
-			if err := k.acceptPackets(peers[0], response.Emissions, route, wanted); err != nil {
+			if err := k.takePackets(ctx, peers[0], response.Emissions, route, wanted); err != nil {
 				return err
 			}
 		}
@@ -148,8 +176,7 @@ func (k *filler) fillPage(ctx context.Context, route Route, wanted map[PacketID]
 		return err
 	}
 	pass.fetched.Add(int64(lacked - len(wanted)))
-	pass.miss(wanted, k.Extent().Executed)
-	return ctx.Err()
+	return errors.Join(k.miss(pass, wanted), ctx.Err())
 }
 
 func (k *filler) dropHeld(wanted map[PacketID][]byte) error {
@@ -169,6 +196,48 @@ func inOrder(packets map[PacketID][]byte) []PacketID {
 	return slices.SortedFunc(maps.Keys(packets), func(a, b PacketID) int { return cmp.Compare(a.Sequence, b.Sequence) })
 }
 
+// takePackets asks a peer for its deliveries too, if it has given an acknowledgement that needs one.
+func (k *filler) takePackets(ctx context.Context, from *peer, untrusted []Emission, route Route, wanted map[PacketID][]byte) error {
+	if err := k.acceptPackets(from, untrusted, route, wanted); err != nil {
+		return err
+	}
+	unproven, err := k.unproven(untrusted, wanted, from.listed)
+	if len(unproven) == 0 || err != nil {
+		return err
+	}
+	if err := k.deliveriesFrom(ctx, from); err != nil {
+		return err
+	}
+	return k.acceptPackets(from, keepOnly(untrusted, unproven), route, wanted)
+}
+
+// unproven returns the acknowledgements that have been given, are within the window, and are not held all the same.
+// Anyone can make one up for a reply that state commits to. So it is remembered only if the operator has named its source.
+func (k *filler) unproven(given []Emission, wanted map[PacketID][]byte, named bool) (map[PacketID][]byte, error) {
+	unproven := map[PacketID][]byte{}
+	for _, emission := range given {
+		for _, packet := range emission.Packets {
+			if packet.ID.Acknowledged && wanted[packet.ID] != nil && emission.Height >= k.Extent().Lowest {
+				unproven[packet.ID] = wanted[packet.ID]
+			}
+		}
+	}
+	err := k.dropHeld(unproven)
+	for id := range unproven {
+		if named {
+			k.offered.Store(id, true)
+		}
+	}
+	return unproven, err
+}
+
+func keepOnly(emissions []Emission, wanted map[PacketID][]byte) []Emission {
+	for i := range emissions {
+		emissions[i].Packets = slices.DeleteFunc(emissions[i].Packets, func(p Packet) bool { return wanted[p.ID] == nil })
+	}
+	return emissions
+}
+
 // acceptPackets is storePackets for a peer, which is dropped if it has lied.
 func (k *filler) acceptPackets(from *peer, untrusted []Emission, route Route, wanted map[PacketID][]byte) error {
 	lie, err := k.storePackets(untrusted, route, wanted)
@@ -178,24 +247,33 @@ func (k *filler) acceptPackets(from *peer, untrusted []Emission, route Route, wa
 	return err
 }
 
-// storePackets keeps what comes before the first lie, and takes it off wanted. An unplaced send stays wanted, since another may place it.
+// storePackets keeps what comes before the first lie, and takes it off wanted. An unplaced packet stays wanted, since another may place it.
 func (k *filler) storePackets(untrusted []Emission, route Route, wanted map[PacketID][]byte) (lie, err error) {
 	var placed []Emission
 	unplaced := map[PacketID]Packet{}
 	for _, emission := range untrusted {
-		if len(emission.Packets) == 0 {
+		if len(emission.Packets) == 0 && !emission.AwaitsReply {
 			continue
 		}
-		var packets []Packet
+		var packets, late []Packet
 		if emission.Tx, lie, err = k.provenTx(emission); err != nil {
 			return nil, err
 		}
 		if lie == nil {
 			packets, lie = provenPackets(emission.Packets, emission.Tx, route, wanted)
 		}
-		if lie != nil {
+		if lie == nil {
+			late, lie, err = k.provenLate(emission.Packets, packets)
+		}
+		if err != nil {
+			return nil, err
+		} else if lie != nil {
 			break
 		}
+		for _, packet := range late {
+			unplaced[packet.ID] = packet
+		}
+		emission.AwaitsReply = emission.AwaitsReply && emission.Tx != nil && len(deliveredBy(emission.Tx.Bytes, emission.Tx.Data)) > 0
 		var sent []PacketID
 		if emission.Packets = nil; emission.Tx != nil {
 			sent = k.ledger.SentBy(emission.Tx.Bytes, emission.Tx.Data)
@@ -209,7 +287,7 @@ func (k *filler) storePackets(untrusted []Emission, route Route, wanted map[Pack
 			delete(unplaced, packet.ID)
 			delete(wanted, packet.ID)
 		}
-		if len(emission.Packets) > 0 {
+		if len(emission.Packets) > 0 || emission.AwaitsReply {
 			placed = append(placed, emission)
 		}
 	}
@@ -221,6 +299,21 @@ func (k *filler) storePackets(untrusted []Emission, route Route, wanted map[Pack
 			c.putUnplaced(packet)
 		}
 	})
+}
+
+// provenLate returns the acknowledgements, among those whose replies are proven, whose packets are so only by an earlier delivery.
+func (k *filler) provenLate(given, proven []Packet) (late []Packet, lie, err error) {
+	for _, packet := range given {
+		if slices.ContainsFunc(proven, func(p Packet) bool { return p.ID == packet.ID }) {
+			continue
+		}
+		if delivered, lie, err := k.store.wasDelivered(packet); lie != nil || err != nil {
+			return nil, lie, err
+		} else if delivered {
+			late = append(late, packet)
+		}
+	}
+	return late, nil, nil
 }
 
 // provenTx returns the emission's transaction if headers prove it. One that comes with no proof, or whose headers this node lacks, is no lie.

@@ -12,11 +12,12 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmt "github.com/cometbft/cometbft/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 
 	"example.org/changeover/internal/admit"
+	"example.org/changeover/node/internal/remote"
 )
 
 // A stock node keeps no archive, but its RPC gives all that goes into one, for as long as it has the blocks.
@@ -24,15 +25,17 @@ import (
 const (
 	serversAfter = 10 * time.Second
 	// serverTimeout is for one block, and pageTimeout for the search for a page of packets, or for their blocks.
-	serverTimeout, pageTimeout = 10 * time.Second, time.Minute
+	serverTimeout, pageTimeout = remote.Timeout, time.Minute
 	// serversRest follows a round in which they gave nothing either.
 	serversRest = 5 * time.Second
 	searchPage  = 100
+	// deliveriesTried is how many of the transactions that deliver a packet are read. The first is the one that took effect.
+	deliveriesTried = 2
 )
 
-// server is dialled for one round.
+// server is one of the node's, and what it has shown in one round.
 type server struct {
-	*rpchttp.HTTP
+	*remote.Server
 	// bulky is held while it is asked for transactions or events. One such answer may take a gigabyte to read.
 	bulky sync.Mutex
 	// up and down record, under that, whether it has answered at all. A silent one would cost every page a timeout.
@@ -42,20 +45,13 @@ type server struct {
 	waitsAt atomic.Int32
 }
 
-func dialServer(address string) (*server, error) {
-	rpc, err := admit.Dial(address)
-	return &server{HTTP: rpc}, err
-}
-
 // serversToAsk returns none until the peers have had their time.
 func (k *filler) serversToAsk() (servers []*server) {
 	if time.Since(k.began) < serversAfter || time.Since(k.peersHelped) < serversAfter || time.Now().Before(k.serversRestUntil) {
 		return nil
 	}
-	for _, address := range slices.Compact(slices.Clone(k.config.Servers)) { // a lone server is named twice
-		if s, err := dialServer(address); err == nil {
-			servers = append(servers, s)
-		}
+	for _, s := range k.config.Servers {
+		servers = append(servers, &server{Server: s})
 	}
 	return servers
 }
@@ -160,7 +156,8 @@ func (s *server) lightBlock(ctx context.Context, chainID string, height int64) (
 func (k *filler) packetsFromServers(ctx context.Context, servers []*server, route Route, wanted map[PacketID][]byte) (answered bool, _ error) {
 	// State commits for ever to acknowledgements that have long expired. If peers have an archive, servers are spared the search for those.
 	if inOrder(wanted)[0].Acknowledged && !k.peersHelped.IsZero() {
-		return false, nil
+		wanted = maps.Clone(wanted)
+		maps.DeleteFunc(wanted, func(id PacketID, _ []byte) bool { _, offered := k.offered.Load(id); return !offered })
 	}
 	// Nor does their denial count then: the peer that has the packets may only be away.
 	answered = len(servers) > 0 && k.peersHelped.IsZero()
@@ -188,24 +185,71 @@ func (k *filler) packetsFrom(ctx context.Context, s *server, route Route, wanted
 	answered = err == nil
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout) // what is left is asked for in the next pass
 	defer cancel()
+	given, inTime, err := k.takeFrom(ctx, s, found, route, wanted)
+	if !inTime || err != nil {
+		return false, err
+	}
+	late, err := k.unproven(given, wanted, true)
+	if len(late) == 0 || err != nil {
+		return answered, err
+	}
+	delivered := map[int64][]Emission{}
+	answered = s.searchDeliveries(ctx, inOrder(late), k.Extent().Lowest, delivered) == nil && answered
+	if _, inTime, err = k.takeFrom(ctx, s, delivered, route, nil); !inTime || err != nil {
+		return false, err
+	}
+	_, err = k.storePackets(keepOnly(given, late), route, wanted) // a lie has been logged, or leaves them missing
+	return answered, err
+}
+
+// takeFrom stores what the blocks that a search has found prove, and returns what they gave.
+func (k *filler) takeFrom(ctx context.Context, s *server, found map[int64][]Emission, route Route, wanted map[PacketID][]byte) (given []Emission, inTime bool, _ error) {
 	for _, height := range slices.Sorted(maps.Keys(found)) {
 		emissions, err := s.emissions(ctx, height)
 		if errors.Is(err, context.DeadlineExceeded) {
-			return false, nil
+			return nil, false, nil
 		} else if err != nil { // the block is pruned, and the index is not
 			emissions = found[height]
 		}
-		for i := range emissions {
-			emissions[i].Packets = slices.DeleteFunc(emissions[i].Packets, func(p Packet) bool { return wanted[p.ID] == nil })
-		}
-		if lie, err := k.storePackets(emissions, route, wanted); err != nil {
-			return false, err
+		if lie, err := k.storePackets(keepOnly(emissions, wanted), route, wanted); err != nil {
+			return nil, false, err
 		} else if lie != nil {
-			k.logger.Error("An RPC server has served a false packet", "server", s.Remote(), "err", lie)
+			k.logger.Error("An RPC server has served a false packet", "server", s.String(), "err", lie)
 			break
 		}
+		given = append(given, slices.DeleteFunc(keepOnly(emissions, wanted), func(e Emission) bool { return len(e.Packets) == 0 })...)
 	}
-	return answered, nil
+	return given, true, nil
+}
+
+// searchDeliveries finds the blocks that delivered the packets of some acknowledgements.
+func (s *server) searchDeliveries(ctx context.Context, ids []PacketID, lowest int64, found map[int64][]Emission) (err error) {
+	defer admit.Recover(&err)
+	for _, id := range ids {
+		query := fmt.Sprintf("%s AND %s>=%d", packetQuery(channeltypes.EventTypeRecvPacket, id, id), cmt.TxHeightKey, lowest)
+		answer, err := s.TxSearch(ctx, query, false, nil, new(deliveriesTried), "asc")
+		if rpcErr := new(rpctypes.RPCError); errors.As(err, &rpcErr) { // it is up, and has not those blocks
+			continue
+		} else if err != nil {
+			return err
+		}
+		for _, tx := range answer.Txs[:min(len(answer.Txs), deliveriesTried)] {
+			found[tx.Height] = nil
+		}
+	}
+	return nil
+}
+
+// packetQuery asks for the events of one type, for a span of packets.
+func packetQuery(event string, first, last PacketID) string {
+	end := endKeys(first.Acknowledged).channel
+	if first.isV2() {
+		end = endKeys(first.Acknowledged).client
+	}
+	if first == last {
+		return fmt.Sprintf("%[1]s.%[2]s='%[3]s' AND %[1]s.%[4]s='%[5]d'", event, end, first.Channel, channeltypes.AttributeKeySequence, first.Sequence)
+	}
+	return fmt.Sprintf("%[1]s.%[2]s='%[3]s' AND %[1]s.%[4]s>=%[5]d AND %[1]s.%[4]s<=%[6]d", event, end, first.Channel, channeltypes.AttributeKeySequence, first.Sequence, last.Sequence)
 }
 
 func (s *server) isUp(ctx context.Context) bool {
@@ -235,7 +279,9 @@ func (s *server) searchByHalves(ctx context.Context, ids []PacketID, lowest int6
 			s.waitsAt.Store(removes)
 		}
 		return nil
-	case says(err, errHoldsSome) && len(ids) > 1:
+	case says(err, errGivenUp) && len(ids) == 1:
+		return nil
+	case (says(err, errHoldsSome) || says(err, errGivenUp)) && len(ids) > 1:
 		if err := s.searchByHalves(ctx, ids[:len(ids)/2], lowest, found); err != nil {
 			return err
 		}
@@ -247,27 +293,18 @@ func (s *server) searchByHalves(ctx context.Context, ids []PacketID, lowest int6
 
 func (s *server) searchSpan(ctx context.Context, ids []PacketID, lowest int64, found map[int64][]Emission) error {
 	first, last := ids[0], ids[len(ids)-1]
-	event, end := channeltypes.EventTypeSendPacket, endKeys(first.Acknowledged).channel
+	query := packetQuery(channeltypes.EventTypeSendPacket, first, last)
+	provable := func(string) string { return query }
 	if first.Acknowledged {
-		event = channeltypes.EventTypeWriteAck
-	}
-	if first.isV2() {
-		end = endKeys(first.Acknowledged).client
-	}
-	query := fmt.Sprintf("%[1]s.%[2]s='%[3]s' AND %[1]s.%[4]s>=%[5]d AND %[1]s.%[4]s<=%[6]d", event, end, first.Channel, channeltypes.AttributeKeySequence, first.Sequence, last.Sequence)
-	if len(ids) == 1 {
-		query = fmt.Sprintf("%[1]s.%[2]s='%[3]s' AND %[1]s.%[4]s='%[5]d'", event, end, first.Channel, channeltypes.AttributeKeySequence, first.Sequence)
-	}
-	provable := ""
-	if first.Acknowledged {
-		provable = fmt.Sprintf(" AND %s>=%d", cmt.TxHeightKey, lowest)
+		query = packetQuery(channeltypes.EventTypeWriteAck, first, last)
+		provable = func(heightKey string) string { return fmt.Sprintf("%s AND %s>=%d", query, heightKey, lowest) }
 	}
 	unfound, before := map[PacketID]bool{}, len(found)
 	for _, id := range ids {
 		unfound[id] = true
 	}
 	for page := 1; len(unfound) > 0; page++ {
-		answer, err := s.TxSearch(ctx, query+provable, false, &page, new(searchPage), "asc")
+		answer, err := s.TxSearch(ctx, provable(cmt.TxHeightKey), false, &page, new(searchPage), "asc")
 		if err != nil {
 			return err
 		}
@@ -284,8 +321,8 @@ func (s *server) searchSpan(ctx context.Context, ids []PacketID, lowest int64, f
 			break
 		}
 	}
-	for page := 1; !first.Acknowledged && len(unfound) > 0 && len(found) < before+2*len(ids); page++ {
-		answer, err := s.BlockSearch(ctx, query, &page, new(searchPage), "asc")
+	for page := 1; len(unfound) > 0 && len(found) < before+2*len(ids); page++ {
+		answer, err := s.BlockSearch(ctx, provable(cmt.BlockHeightKey), &page, new(searchPage), "asc")
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,8 @@ import (
 
 	cmt "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/remote"
 )
 
 // Beside the stock node's RPC, the joiner names one that is down, and one of another chain with the same id.
@@ -35,7 +37,7 @@ func TestAnArchiveIsFilledFromTheRPCOfAStockNode(t *testing.T) {
 	liar.start().submit([]byte("send 1"))
 
 	joiner := stock.snapshot()
-	joiner.config.Servers = []string{"127.0.0.1:1", liar.rpc.Remote(), stock.rpc.Remote()}
+	joiner.config.Servers = serversAt("127.0.0.1:1", liar.rpc.Remote(), stock.rpc.Remote())
 	joiner.start(stock).complete()
 	require.Equal(t, want, joiner.answers(int64(len(want))))
 	require.Equal(t, stock.findTxs(send), joiner.findTxs(send))
@@ -43,6 +45,10 @@ func TestAnArchiveIsFilledFromTheRPCOfAStockNode(t *testing.T) {
 	joiner.reach(joiner.archive.Extent().Executed)
 	joiner.requireUnplaced(t, hermesQuery(late), late)
 }
+
+func serversAt(addresses ...string) remote.Servers { return must(remote.Dial(addresses)) }
+
+func serverAt(address string) *server { return &server{Server: serversAt(address)[0]} }
 
 func placeOf(t *testing.T, n *testNode, packet Packet) place {
 	_, at, err := n.archive.store.packet(packet.ID)
@@ -62,7 +68,7 @@ func TestEvidenceAndAHandoffAreTakenFromTheRPCOfAStockNode(t *testing.T) {
 	handoff := stock.handOver(successor.start(stock))
 
 	joiner := successor.snapshot()
-	joiner.config.Servers = []string{successor.rpc.Remote()}
+	joiner.config.Servers = serversAt(successor.rpc.Remote())
 	joiner.start(successor).complete()
 	require.ErrorContains(t, joiner.EvidencePool().CheckEvidence(cmt.EvidenceList{punished}), "already committed")
 	want := successor.lightBlock(handoff)
@@ -80,7 +86,7 @@ func TestAServersDenialCountsOnlyIfNoPeerHasHelped(t *testing.T) {
 	denied := func(k *filler, addresses ...string) bool {
 		var servers []*server
 		for _, address := range addresses {
-			servers = append(servers, must(dialServer(address)))
+			servers = append(servers, serverAt(address))
 		}
 		return must(k.packetsFromServers(t.Context(), servers, send.Route, map[PacketID][]byte{send.ID: send.commitment()}))
 	}
@@ -105,7 +111,7 @@ func TestAServerIsAskedForOneBulkyAnswerAtATime(t *testing.T) {
 	front := httptest.NewServer(proxy)
 	defer front.Close()
 
-	k, servers := &filler{Archive: node.archive}, []*server{must(dialServer(front.URL))}
+	k, servers := &filler{Archive: node.archive}, []*server{serverAt(front.URL)}
 	var pages sync.WaitGroup
 	for sequence := range uint64(maxParallel) {
 		send := testPacket(false, sequence+1)
@@ -127,7 +133,7 @@ func TestAServerThatIsDownDoesNotKeepANodeFromGivingUpOnAPacket(t *testing.T) {
 	lacking := other.start().rpc.Remote()
 	for _, servers := range [][]string{{lacking}, {lacking, "127.0.0.1:1"}} {
 		joiner := source.snapshot()
-		joiner.config.Servers, joiner.config.Patience = servers, time.Second
+		joiner.config.Servers, joiner.config.Patience = serversAt(servers...), time.Second
 		k := &filler{Archive: joiner.start().archive, peers: newPeers()}
 		require.Eventually(t, func() bool { return must(k.fillPackets(t.Context(), k.Extent())) }, 8*time.Second, idlePause, "with %v", servers)
 	}
@@ -156,7 +162,7 @@ func TestANodeThatIsReadyGoesOnAskingAServerThatWasDown(t *testing.T) {
 		return front.URL
 	}
 	joiner := stock.snapshot()
-	joiner.config.Servers, joiner.config.Patience = []string{serve(new(atomic.Bool), 0), serve(&down, 1)}, 100*time.Millisecond
+	joiner.config.Servers, joiner.config.Patience = serversAt(serve(new(atomic.Bool), 0), serve(&down, 1)), 100*time.Millisecond
 	search := func(query string) error {
 		_, err := joiner.rpc.TxSearch(t.Context(), query, false, nil, nil, "")
 		return err
@@ -173,9 +179,9 @@ func TestANodeThatIsReadyGoesOnAskingAServerThatWasDown(t *testing.T) {
 	}
 
 	down.Store(false)
-	eventually(t, "every server's answer", func() bool { return search(hermesQuery(lost)) == nil })
+	eventually(t, "every server's answer", func() bool { return says(search(hermesQuery(lost)), errGivenUp) })
 	require.Equal(t, stock.findTxs(kept), joiner.findTxs(kept))
-	require.Empty(t, joiner.findTxs(lost))
+	require.ErrorContains(t, search(sends), errGivenUp.Error())
 }
 
 // As a node does that names itself, or one that names it. It holds the first and the last of the three.
@@ -191,9 +197,9 @@ func TestAServerThatHasAGapSaysWhatItHolds(t *testing.T) {
 	}
 	lacking := gaps{}
 	lacking.add(testPacket(false, 2).ID, source.height())
-	require.NoError(t, source.archive.store.apply(func(c *change) { c.replaceGaps(lacking) }))
+	require.NoError(t, source.archive.store.apply(func(c *change) { c.replaceGaps(gapTable, lacking) }))
 
-	found, err := must(dialServer(source.rpc.Remote())).search(t.Context(), wanted, 1)
+	found, err := serverAt(source.rpc.Remote()).search(t.Context(), wanted, 1)
 	require.NoError(t, err)
 	require.Len(t, found, 2)
 }
@@ -204,9 +210,9 @@ func TestAGapLastsWhileAServersServerIsDownAndEndsInARing(t *testing.T) {
 	source.submit([]byte("send 1"))
 	lacking := gaps{}
 	lacking.add(send.ID, source.height())
-	hasGap := func(n *testNode) bool { return len(must(n.archive.store.gaps(nil))) > 0 }
+	hasGap := func(n *testNode) bool { return len(must(n.archive.store.gaps(gapTable, nil))) > 0 }
 	round := func(n *testNode, servers ...string) {
-		n.archive.config.Servers = servers
+		n.archive.config.Servers = serversAt(servers...)
 		k := &filler{Archive: n.archive, peers: newPeers()}
 		require.NoError(t, k.fillGaps(t.Context(), k.Extent()))
 	}
@@ -215,7 +221,7 @@ func TestAGapLastsWhileAServersServerIsDownAndEndsInARing(t *testing.T) {
 		n := source.snapshot().start()
 		n.archive.reactor.OnStop() // which ends its own filler
 		require.NoError(t, n.archive.store.apply(func(c *change) {
-			c.replaceGaps(lacking)
+			c.replaceGaps(gapTable, lacking)
 			c.extent.BlocksComplete, c.extent.PacketsComplete = true, true
 		}))
 		nodes[i] = n

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,7 +34,11 @@ type filler struct {
 	unheard            []string // those that did not, then
 	gapsRestUntil      time.Time
 
-	order orderWatch
+	deliverySources atomic.Int32 // the peers that have given all of theirs
+	offered         sync.Map     // the ids of acknowledgements that a listed peer or a server has, and could not prove
+
+	derivation derivation
+	order      orderWatch
 }
 
 func (k *filler) run(ctx context.Context) {
@@ -82,10 +87,12 @@ func (k *filler) step(ctx context.Context) (advanced bool, err error) {
 		return true, k.keepHandoffs(ctx)
 	case !extent.BlocksComplete:
 		return k.fillBlocks(ctx, extent, state)
-	case !extent.PacketsComplete && k.comet.blocks.LoadBlockMeta(extent.Executed) != nil:
+	case !extent.PrioritiesDerived:
+		return true, k.derivePriorities(ctx, extent)
+	case !extent.packetsAreWhole() && k.comet.blocks.LoadBlockMeta(extent.Executed) != nil:
 		return k.fillPackets(ctx, extent) // A snapshot's last results are proven by the block after it.
-	case extent.PacketsComplete && time.Now().After(k.gapsRestUntil):
-		return false, k.fillGaps(ctx, extent)
+	case extent.packetsAreWhole() && time.Now().After(k.gapsRestUntil):
+		return false, errors.Join(k.fillGaps(ctx, extent), k.watchProposers(ctx, extent, state))
 	default:
 		return false, k.watchProposers(ctx, extent, state)
 	}

@@ -8,13 +8,14 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/cometbft/cometbft/libs/pubsub/query"
-	cmt "github.com/cometbft/cometbft/types"
 )
 
-// An RPC server that is down must not keep a node from being ready, though it may be the only one with a packet.
-// So what the others lack is noted as a gap, which is asked for again until every server has answered.
+// A packet that nobody gives must not keep a node from being ready. It is noted in a gap, of one of three tables:
+//
+//   - gapTable, while some RPC server has yet to answer. It is asked for again, and a search that reaches it says "catching up".
+//   - lostTable, if it was emitted within the archive's window. It is asked for again, and a search that reaches it fails.
+//   - pastTable otherwise, and for acknowledgements that have left the window. Only a search that names it fails: state commits
+//     to those for ever, and a relayer that asks for all of a connection's packets could not work on any old chain.
 
 // A gap spans the missing sequences of one kind of packet on one channel.
 type gap struct {
@@ -32,21 +33,22 @@ func gapKey(id PacketID) string {
 	return string(id.prefix())
 }
 
-func (gs gaps) add(id PacketID, by int64) {
-	g, known := gs[gapKey(id)]
-	if !known {
-		g.first = id.Sequence
+func (gs gaps) add(id PacketID, by int64) { gs.widen(gapKey(id), gap{id.Sequence, id.Sequence, by}) }
+
+func (gs gaps) widen(key string, with gap) {
+	if g, known := gs[key]; known {
+		with = gap{min(g.first, with.first), max(g.last, with.last), max(g.by, with.by)}
 	}
-	gs[gapKey(id)] = gap{min(g.first, id.Sequence), max(g.last, id.Sequence), by}
+	gs[key] = with
 }
 
 // gaps returns those of the kind of like, and of its channel if it names one. With nil, it returns all.
-func (s *store) gaps(like *PacketID) (gaps, error) {
+func (s *store) gaps(in table, like *PacketID) (gaps, error) {
 	found, prefix := gaps{}, ""
 	if like != nil {
 		prefix = gapKey(*like)
 	}
-	return found, s.scan(gapTable.key([]byte(prefix)), func(key, value []byte) error {
+	return found, s.scan(in.key([]byte(prefix)), func(key, value []byte) error {
 		if len(value) != 3*8 {
 			return errors.New("the note of a gap is damaged")
 		}
@@ -55,27 +57,74 @@ func (s *store) gaps(like *PacketID) (gaps, error) {
 	})
 }
 
-func (c *change) replaceGaps(with gaps) {
-	c.fail(c.store.scan(gapTable.key(), func(key, _ []byte) error {
+func (c *change) replaceGaps(in table, with gaps) {
+	c.fail(c.store.scan(in.key(), func(key, _ []byte) error {
 		c.delete(key)
 		return nil
 	}))
 	for key, g := range with {
-		c.set(gapTable.key([]byte(key)), slices.Concat(encodeHeight(int64(g.first)), encodeHeight(int64(g.last)), encodeHeight(g.by)))
+		c.set(in.key([]byte(key)), slices.Concat(encodeHeight(int64(g.first)), encodeHeight(int64(g.last)), encodeHeight(g.by)))
 	}
 }
 
-// mayLack reports whether a search could match a packet in a gap.
-func (s *store) mayLack(q *query.Query, like PacketID) (bool, error) {
-	lowest, _ := heightsSought(q)
-	gaps, err := s.gaps(&like)
-	for _, g := range gaps {
-		if (like.Sequence == 0 || g.spans(like.Sequence)) && lowest <= g.by {
-			return true, nil
+func (c *change) widenGaps(in table, with gaps) {
+	all, err := c.store.gaps(in, nil)
+	c.fail(err)
+	for key, g := range with {
+		all.widen(key, g)
+	}
+	c.replaceGaps(in, all)
+}
+
+// isLost reports whether anything shows that a missing packet was emitted within the window.
+func (k *filler) isLost(id PacketID, wasLost gaps, extent Extent) (bool, error) {
+	if g, known := wasLost[gapKey(id)]; known && g.spans(id.Sequence) {
+		return !id.Acknowledged || g.by >= extent.Lowest, nil
+	}
+	if _, offered := k.offered.Load(id); offered || extent.Lowest <= 1 {
+		return true, nil
+	}
+	return k.store.db.Has(deliveredTable.key(id.prefix()))
+}
+
+// noteGaps stores what a pass has left. unheard are the servers that have yet to deny it.
+func (k *filler) noteGaps(c *change, pass *tally, unheard []string) {
+	var open gaps
+	if len(unheard) > 0 && len(pass.gaps) > 0 {
+		open = pass.gaps
+		k.logger.Error("The archive lacks packet events, and goes on asking for them: take any server that is gone for good out of rpc_servers",
+			"events", pass.missing.Load(), "not_answering", unheard)
+	} else if len(pass.lost) > 0 {
+		k.logger.Error("The archive lacks packet events that nobody has proven, and fails the searches that reach them: connect it to a node that has them", "channels", len(pass.lost))
+	}
+	c.replaceGaps(gapTable, open)
+	c.replaceGaps(lostTable, pass.lost)
+	c.widenGaps(pastTable, pass.past)
+}
+
+// gapReached returns the table of a gap in which a search could match a packet, or 0.
+func (s *store) gapReached(lowest int64, like PacketID) (table, error) {
+	tables := []table{gapTable, lostTable}
+	if like.namesOne() {
+		tables = append(tables, pastTable)
+	}
+	for _, in := range tables {
+		gaps, err := s.gaps(in, &like)
+		if err != nil {
+			return 0, err
+		}
+		for _, g := range gaps {
+			if (like.Sequence == 0 || g.spans(like.Sequence)) && lowest <= g.by {
+				return in, nil
+			}
 		}
 	}
-	return false, err
+	return 0, nil
 }
+
+// errGivenUp names the setting, since Hermes clears no later packet of a channel once a search has failed.
+var errGivenUp = errors.New("this node lacks a packet event that the search may match, from a block that it cannot search: " +
+	"ask a node that has the old blocks, search later heights, or have the relayer pass over it (Hermes: excluded_sequences)")
 
 // A node that has a gap still tells another's filler what it holds, by these words. Or else nodes that name each other would each wait for the other.
 var (
@@ -108,26 +157,29 @@ func (k *filler) noteUnheard(servers []*server) (addresses []string) {
 		} else if removes == 1 {
 			continue
 		}
-		addresses, nearest = append(addresses, s.Remote()), min(cmp.Or(nearest, removes), removes)
+		addresses, nearest = append(addresses, s.String()), min(cmp.Or(nearest, removes), removes)
 	}
 	k.waitsAt.Store(nearest)
 	return addresses
 }
 
 // refusal is the error for a search that the archive cannot answer in full.
-func (a *Archive) refusal(ctx context.Context, q *query.Query, like PacketID, complete bool) error {
-	if !complete {
+func (s packetSearch) refusal(ctx context.Context) error {
+	switch {
+	case !s.complete:
 		return errFilling
+	case s.gap != gapTable:
+		return errGivenUp
 	}
-	if err := a.admit(ctx, q, cmt.TxHeightKey); err != nil {
+	if err := s.archive.admit(ctx, s.query, s.heightKey); err != nil {
 		return err
 	}
 	for _, inTxs := range []bool{true, false} {
-		if held, err := a.store.search(ctx, q, like, inTxs); err != nil || len(held) > 0 {
+		if held, err := s.archive.store.search(ctx, s.query, s.like, inTxs); err != nil || len(held) > 0 {
 			return cmp.Or(err, errHoldsSome)
 		}
 	}
-	return fmt.Errorf("%w"+removesFormat, errHoldsNone, max(1, a.waitsAt.Load()))
+	return fmt.Errorf("%w"+removesFormat, errHoldsNone, max(1, s.archive.waitsAt.Load()))
 }
 
 // says reports whether a server has answered with that error.
@@ -135,17 +187,21 @@ func says(answer, err error) bool {
 	return answer != nil && strings.Contains(answer.Error(), err.Error())
 }
 
-// fillGaps is one more pass over them. It is for an archive that counts as complete.
+// fillGaps is one more pass over those that are asked for again. It is for an archive that counts as complete.
 func (k *filler) fillGaps(ctx context.Context, extent Extent) error {
-	before, err := k.store.gaps(nil)
-	if err != nil {
+	within, openErr := k.store.gaps(gapTable, nil)
+	lost, err := k.store.gaps(lostTable, nil)
+	if err := errors.Join(openErr, err); err != nil {
 		return err
 	}
-	if len(before) == 0 {
+	for key, g := range lost {
+		within.widen(key, g)
+	}
+	if len(within) == 0 {
 		k.gapsRestUntil = time.Now().Add(k.config.Patience)
 		return nil
 	}
-	pass := tally{servers: k.serversToAsk(), within: before}
+	pass := tally{servers: k.serversToAsk(), within: within, wasLost: lost}
 	if len(pass.servers) == 0 && len(k.config.Servers) > 0 {
 		return nil
 	}
@@ -153,22 +209,9 @@ func (k *filler) fillGaps(ctx context.Context, extent Extent) error {
 	if k.gapsRestUntil = time.Now().Add(k.config.Patience); err != nil {
 		return err
 	}
-	left := k.unsettled(&pass, k.noteUnheard(pass.servers))
+	unheard := k.noteUnheard(pass.servers)
 	if k.waitsAt.Load() > 1 { // since a ring takes several rounds to tell
 		k.gapsRestUntil = time.Now().Add(min(k.config.Patience/5, 3*serversRest))
 	}
-	for key, g := range left {
-		left[key] = gap{g.first, g.last, before[key].by}
-	}
-	return k.advance(extent, func(c *change) { c.replaceGaps(left) })
-}
-
-// unsettled returns what a pass has left that some server has yet to deny.
-func (k *filler) unsettled(pass *tally, unheard []string) gaps {
-	if len(unheard) == 0 || len(pass.gaps) == 0 {
-		return nil
-	}
-	k.logger.Error("The archive lacks packet events, and goes on asking for them: take any server that is gone for good out of rpc_servers",
-		"events", pass.missing.Load(), "not_answering", unheard)
-	return pass.gaps
+	return k.advance(extent, func(c *change) { k.noteGaps(c, &pass, unheard) })
 }

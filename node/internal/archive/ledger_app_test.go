@@ -1,19 +1,25 @@
 package archive
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
 
+	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdktx "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/cosmos/cosmos-sdk/x/authz"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
+	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 	hostv2 "github.com/cosmos/ibc-go/v10/modules/core/24-host/v2"
 	ibctesting "github.com/cosmos/ibc-go/v10/testing"
+	ibcmock "github.com/cosmos/ibc-go/v10/testing/mock"
+	mockv2 "github.com/cosmos/ibc-go/v10/testing/mock/v2"
 	"github.com/stretchr/testify/require"
 )
 
@@ -124,4 +130,50 @@ func TestADeliveryThatChangedNothingProvesNoV2Acknowledgement(t *testing.T) {
 	}
 	require.Len(t, accepted(truth, received.Data), 1)
 	require.Zero(t, len(accepted(forged, repeated.Data)), "the archive took an acknowledgement whose packet was never sent")
+}
+
+// An application of ibc-go's own writes no acknowledgement at the delivery, under each version of IBC.
+func TestALateAcknowledgementOfIBCIsProvenByItsDelivery(t *testing.T) {
+	coordinator := ibctesting.NewCoordinator(t, 2)
+	source, destination := coordinator.GetChain(ibctesting.GetChainID(1)), coordinator.GetChain(ibctesting.GetChainID(2))
+	classic, v2 := ibctesting.NewPath(source, destination), ibctesting.NewPath(source, destination)
+	classic.Setup()
+	v2.SetupV2()
+	relayer, keeper := destination.SenderAccount.GetAddress().String(), destination.App.GetIBCKeeper()
+	check := func(delivery sdk.Msg, reply func(sdk.Context) error) {
+		received := must(destination.SendMsgs(delivery))
+		body := must((&sdktx.TxBody{Messages: must(sdktx.SetMsgs([]sdk.Msg{delivery}))}).Marshal())
+		block := &abci.RequestFinalizeBlock{Height: 1, Txs: [][]byte{must((&sdktx.TxRaw{BodyBytes: body}).Marshal())}}
+		emissions := must(emissionsOf(block, &abci.ResponseFinalizeBlock{TxResults: []*abci.ExecTxResult{received}}))
+		require.Len(t, emissions, 1)
+		require.True(t, emissions[0].AwaitsReply)
+		s := must(openStore(dbm.NewMemDB()))
+		require.NoError(t, s.apply(func(c *change) { c.putEmission(emissions[0]) }))
+
+		ctx := destination.GetContext()
+		require.NoError(t, reply(ctx))
+		acks := packetsIn(ctx.EventManager().ABCIEvents())
+		require.Len(t, acks, 1)
+		proven, lie, err := s.wasDelivered(acks[0])
+		require.NoError(t, errors.Join(lie, err))
+		require.True(t, proven)
+	}
+
+	timeout := destination.GetTimeoutHeight()
+	a, b := classic.EndpointA, classic.EndpointB
+	packet := channeltypes.NewPacket(ibcmock.MockAsyncPacketData, must(a.SendPacket(timeout, 0, ibcmock.MockAsyncPacketData)),
+		a.ChannelConfig.PortID, a.ChannelID, b.ChannelConfig.PortID, b.ChannelID, timeout, 0)
+	proof, height := source.QueryProof(host.PacketCommitmentKey(packet.SourcePort, packet.SourceChannel, packet.Sequence))
+	check(channeltypes.NewMsgRecvPacket(packet, proof, height, relayer), func(ctx sdk.Context) error {
+		return keeper.ChannelKeeper.WriteAcknowledgement(ctx, packet, ibcmock.MockAcknowledgement)
+	})
+
+	destination.GetSimApp().MockModuleV2B.IBCApp.OnRecvPacket = func(sdk.Context, string, string, uint64, channelv2.Payload, sdk.AccAddress) channelv2.RecvPacketResult {
+		return channelv2.RecvPacketResult{Status: channelv2.PacketStatus_Async}
+	}
+	packetV2 := must(v2.EndpointA.MsgSendPacket(source.GetTimeoutTimestampSecs(), mockv2.NewMockPayload(mockv2.ModuleNameA, mockv2.ModuleNameB)))
+	proof, height = source.QueryProof(hostv2.PacketCommitmentKey(packetV2.SourceClient, packetV2.Sequence))
+	check(channelv2.NewMsgRecvPacket(packetV2, proof, height, relayer), func(ctx sdk.Context) error {
+		return keeper.ChannelKeeperV2.WriteAcknowledgement(ctx, packetV2.DestinationClient, packetV2.Sequence, channelv2.NewAcknowledgement([]byte("late")))
+	})
 }

@@ -14,7 +14,8 @@ type lightBlock struct {
 	header     *cmt.Header
 	commit     *cmt.Commit
 	evidence   cmtproto.EvidenceList // left encoded until it has been verified
-	priorities []int64
+	priorities []int64               // nil if they are unknown
+	executed   bool                  // by this node, whose own the priorities then are
 	signers    *storedSet
 	successors *storedSet
 }
@@ -54,7 +55,7 @@ func (b *Block) unpack(find findSet) (*lightBlock, error) {
 	if block.successors, err = find(header.NextValidatorsHash); err != nil {
 		return nil, err
 	}
-	if len(b.Priorities) != len(block.signers.validators) {
+	if len(b.Priorities) > 0 && len(b.Priorities) != len(block.signers.validators) {
 		return nil, fmt.Errorf("%d priorities for %d validators", len(b.Priorities), len(block.signers.validators))
 	}
 	if block.commit, err = b.Commit.unpack(&header, block.signers); err != nil {

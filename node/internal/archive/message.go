@@ -99,7 +99,9 @@ func countFields(message []byte, path []protowire.Number) (int, error) {
 // answer builds the response to a peer's request.
 func (s *store) answer(request *Request) (*Response, error) {
 	response := &Response{ID: request.ID}
-	if len(request.Packets) > 0 {
+	if request.Deliveries != nil {
+		return response, s.addDeliveries(response, request.Deliveries)
+	} else if len(request.Packets) > 0 {
 		return response, s.addPackets(response, request.Packets)
 	}
 	return response, unlessNotHeld(s.addBlocks(response, request.Top, min(request.Count, maxBlocks)))
@@ -110,6 +112,9 @@ func (s *store) addBlocks(response *Response, top, count int64) error {
 	for i := int64(0); i < count && size < responseBytes; i++ {
 		block, err := s.block(top - i)
 		if err != nil {
+			return err
+		}
+		if block.Priorities, err = s.priorities(top - i); err != nil {
 			return err
 		}
 		for _, hash := range [][]byte{block.Header.ValidatorsHash, block.Header.NextValidatorsHash} {

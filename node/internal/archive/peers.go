@@ -42,6 +42,9 @@ type peer struct {
 	owed     atomic.Int64 // how many of our requests it has yet to answer
 	proven   atomic.Bool  // a stranger that has served a true block, and has not been slow since
 
+	delivering sync.Mutex
+	delivered  bool // it has given all its deliveries
+
 	resting   sync.Mutex
 	restUntil time.Time
 }

@@ -1,11 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,7 +31,7 @@ const maxScans = 2
 var (
 	errNoIndex  = errors.New("indexing is disabled: only packet events can be searched for")
 	errFilling  = errors.New("catching up: the archive is still being filled in, and may yet come to hold such a packet")
-	errUnplaced = errors.New("this node has such a send, and cannot tell whether it was made by that height: search with no upper bound on tx.height")
+	errUnplaced = errors.New("this node has such a packet, and cannot tell whether it was emitted by that height: search with no upper bound on tx.height")
 )
 
 // packetsSought returns as much of a packet's id as the query fixes, if it asks for packet events.
@@ -72,27 +72,12 @@ func heightSought(q *query.Query) (int64, bool) {
 	return 0, false
 }
 
-// heightsSought returns heights outside which a query matches no transaction.
-func heightsSought(q *query.Query) (lowest, highest int64) {
-	highest = math.MaxInt64
-	for _, c := range q.Syntax() {
-		if c.Tag != cmt.TxHeightKey || c.Arg == nil {
-			continue
-		}
-		height, err := strconv.ParseInt(c.Arg.Value(), 10, 64)
-		switch {
-		case err != nil:
-		case c.Op == syntax.TEq:
-			lowest, highest = max(lowest, height), min(highest, height)
-		case c.Op == syntax.TGt, c.Op == syntax.TGeq:
-			lowest = max(lowest, height)
-		case c.Op == syntax.TLeq:
-			highest = min(highest, height)
-		case c.Op == syntax.TLt:
-			highest = min(highest, height-1)
-		}
-	}
-	return lowest, highest
+// onlyPackets reports whether a query asks for nothing that the archive does not keep of a transaction.
+func onlyPackets(q *query.Query) bool {
+	return !slices.ContainsFunc(q.Syntax(), func(c syntax.Condition) bool {
+		event, _, _ := strings.Cut(c.Tag, ".")
+		return event != channeltypes.EventTypeSendPacket && event != channeltypes.EventTypeWriteAck && c.Tag != cmt.TxHeightKey && c.Tag != cmt.BlockHeightKey
+	})
 }
 
 func (id PacketID) namesOne() bool { return id.Channel != "" && id.Sequence != 0 }
@@ -157,6 +142,61 @@ func (a *Archive) admit(ctx context.Context, q *query.Query, heightKey string) e
 	return a.config.Admit(ctx, q, heightKey)
 }
 
+// A packetSearch is a client's, with what the archive may lack for it.
+type packetSearch struct {
+	archive   *Archive
+	query     *query.Query
+	heightKey string
+	like      PacketID
+	complete  bool
+	gap       table // that it reaches, or 0
+}
+
+// begin fails a search that may reach what the archive lacks, unless it names one packet, which is a whole answer by itself.
+// A relayer would take some of the packets for all, and never look back.
+func (a *Archive) begin(ctx context.Context, q *query.Query, like PacketID, heightKey string) (s packetSearch, err error) {
+	s = packetSearch{archive: a, query: q, heightKey: heightKey, like: like, complete: a.Extent().packetsAreWhole()}
+	sought, _ := txindex.HeightsSought(q, heightKey) // a bound that cannot be read is none
+	if s.gap, err = a.store.gapReached(sought.First, like); err == nil && !s.whole() && !like.namesOne() {
+		err = s.refusal(ctx)
+	}
+	return s, err
+}
+
+func (s packetSearch) whole() bool { return s.complete && s.gap == 0 }
+
+// archived leaves out the blocks that are not vouched for. An unplaced packet is from none of them.
+func (s packetSearch) archived(ctx context.Context) (map[place]bool, error) {
+	found, err := s.archive.store.search(ctx, s.query, s.like, s.heightKey == cmt.TxHeightKey)
+	if vouched := s.archive.config.Vouched; vouched != nil {
+		last := vouched()
+		maps.DeleteFunc(found, func(at place, _ bool) bool { return at.height > last && !at.isUnplaced() })
+	}
+	return found, err
+}
+
+// completes takes the index's error. The archive makes up for the blocks that the index lacks, but for the sends that have been cleared.
+func (s *packetSearch) completes(err error) error {
+	if !errors.As(err, new(txindex.PartialError)) || !onlyPackets(s.query) {
+		return err
+	}
+	if s.like.namesOne() && !s.like.Acknowledged {
+		s.gap = cmp.Or(s.gap, pastTable)
+	}
+	return nil
+}
+
+// unlessDenied is for a search that has found nothing. A relayer looks outside transactions only once it has been told that the packet is in none.
+func (s packetSearch) unlessDenied(ctx context.Context) error {
+	if s.whole() {
+		return nil
+	}
+	if held, err := s.archive.store.holdsLike(s.like); held || err != nil {
+		return err
+	}
+	return s.refusal(ctx)
+}
+
 // deepTxIndex adds the archive's transactions to the node's index, if it keeps one.
 type deepTxIndex struct {
 	comet.TxIndexer
@@ -167,27 +207,21 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 	like, forPackets := packetsSought(q)
 	var behind error
 	switch _, disabled := x.TxIndexer.(*comet.NullTxIndexer); {
-	case disabled && !forPackets:
+	case disabled && (!forPackets || !onlyPackets(q)):
 		return nil, errNoIndex
 	case !forPackets:
 		return x.TxIndexer.Search(ctx, q)
 	case disabled:
 		behind = x.archive.admit(ctx, q, cmt.TxHeightKey)
 	}
-	complete := x.archive.Complete()
-	inGap, err := x.archive.store.mayLack(q, like)
+	search, err := x.archive.begin(ctx, q, like, cmt.TxHeightKey)
 	if err != nil {
 		return nil, err
-	}
-	// A relayer would take some of the packets for all, and never look back. Only one that is named is a whole answer by itself.
-	whole := complete && !inGap
-	if !whole && !like.namesOne() {
-		return nil, x.archive.refusal(ctx, q, like, complete)
 	}
 	if err := x.archive.store.checkUnplaced(ctx, q, like); err != nil {
 		return nil, err
 	}
-	archived, err := x.archive.store.search(ctx, q, like, true)
+	archived, err := search.archived(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -198,7 +232,8 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 		if behind != nil {
 			return nil, behind
 		}
-		if results, err = x.TxIndexer.Search(ctx, q); err != nil {
+		results, err = x.TxIndexer.Search(ctx, q)
+		if err := search.completes(err); err != nil {
 			return nil, err
 		}
 	}
@@ -212,30 +247,30 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 		}
 	}
 	for at := range archived {
-		if result, err := x.resultAt(at, indexed); err == nil {
+		if result, err := x.resultAt(at, q, indexed); err == nil {
 			results = append(results, result)
 		} else if !errors.Is(err, errNotHeld) {
 			return nil, err
 		}
 	}
-	if len(results) > 0 || whole {
+	if len(results) > 0 {
 		return results, nil
 	}
-	// A relayer looks outside transactions only once it has been told that the packet is in none.
-	if outside, err := x.archive.store.search(ctx, q, like, false); err != nil || len(outside) > 0 {
-		return nil, err
-	}
-	return nil, x.archive.refusal(ctx, q, like, complete)
+	return nil, search.unlessDenied(ctx)
 }
 
-// resultAt prefers the index's result, which has the transaction's other events too. It makes no stand-in for sends that are found already.
-func (x deepTxIndex) resultAt(at place, found map[PacketID]bool) (*abci.TxResult, error) {
+// resultAt prefers the index's result, which has the transaction's other events too. It makes no stand-in for packets that are found already.
+func (x deepTxIndex) resultAt(at place, q *query.Query, found map[PacketID]bool) (*abci.TxResult, error) {
 	packets, err := x.archive.store.packetsAt(at)
 	if err != nil {
 		return nil, err
 	}
 	if at.isUnplaced() {
-		if packets = slices.DeleteFunc(packets, func(p Packet) bool { return found[p.ID] }); len(packets) == 0 {
+		packets = slices.DeleteFunc(packets, func(p Packet) bool {
+			matches, _ := p.matches(q, at.height) // those of other channels may share its place
+			return found[p.ID] || !matches
+		})
+		if len(packets) == 0 {
 			return nil, errNotHeld
 		}
 		return standIn(at, eventsOf(packets)), nil
@@ -261,18 +296,27 @@ type deepBlockIndex struct {
 
 func (x deepBlockIndex) Search(ctx context.Context, q *query.Query) (heights []int64, err error) {
 	like, forPackets := packetsSought(q)
-	if _, disabled := x.BlockIndexer.(*comet.NullBlockIndexer); !disabled {
-		if heights, err = x.BlockIndexer.Search(ctx, q); err != nil || !forPackets {
-			return heights, err
-		}
-	} else if !forPackets {
+	var indexErr error
+	switch _, disabled := x.BlockIndexer.(*comet.NullBlockIndexer); {
+	case disabled && (!forPackets || !onlyPackets(q)):
 		return nil, errNoIndex
-	} else if err := x.archive.admit(ctx, q, cmt.BlockHeightKey); err != nil {
+	case !forPackets:
+		return x.BlockIndexer.Search(ctx, q)
+	case disabled:
+		indexErr = x.archive.admit(ctx, q, cmt.BlockHeightKey)
+	default:
+		heights, indexErr = x.BlockIndexer.Search(ctx, q)
+	}
+	search, err := x.archive.begin(ctx, q, like, cmt.BlockHeightKey)
+	if err := cmp.Or(search.completes(indexErr), err); err != nil {
 		return nil, err
 	}
-	archived, err := x.archive.store.search(ctx, q, like, false)
+	archived, err := search.archived(ctx)
 	for at := range archived {
 		heights = append(heights, at.height)
+	}
+	if len(heights) == 0 && err == nil {
+		return nil, search.unlessDenied(ctx)
 	}
 	slices.Sort(heights)
 	return slices.Compact(heights), err

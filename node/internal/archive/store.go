@@ -17,18 +17,24 @@ import (
 type table byte
 
 const (
-	extentTable   table = 'a' // → Extent
-	blockTable    table = 'b' // height → Block
-	packetTable   table = 'e' // place, packet id → Packet
-	gapTable      table = 'g' // kind and channel → gap
-	mendTable     table = 'm' // → Block, with the priorities that the node is to restart with
-	unplacedTable table = 'n' // packet id → place, again, for the sends that are unplaced
-	placeTable    table = 'p' // packet id → place
-	undoneTable   table = 'r' // → the height that the node was rolled back to, until it executes a block
-	setTable      table = 's' // hash → Members
-	txTable       table = 't' // place → ProvenTx
-	lastUseTable  table = 'u' // hash → the highest height whose header names that set
-	evidenceTable table = 'v' // height of the offence, hash → the height that committed it
+	extentTable    table = 'a' // → Extent
+	blockTable     table = 'b' // height → Block
+	deliveredTable table = 'c' // packet id → the place of its delivery, and the packet's commitment
+	deliveryTable  table = 'd' // place → ProvenTx, for the emissions that await a reply
+	packetTable    table = 'e' // place, packet id → Packet
+	gapTable       table = 'g' // kind and channel → gap
+	pastTable      table = 'h' // kind and channel → gap
+	lostTable      table = 'l' // kind and channel → gap
+	mendTable      table = 'm' // → Block, with the priorities that the node is to restart with
+	unplacedTable  table = 'n' // packet id → place, again, for the packets that are unplaced
+	priorityTable  table = 'o' // height → Block, with only its priorities
+	placeTable     table = 'p' // packet id → place
+	asideTable     table = 'q' // place → Emission that 0.1.0 held and nothing proves; it is never served
+	undoneTable    table = 'r' // → the height that the node was rolled back to, until it executes a block
+	setTable       table = 's' // hash → Members
+	txTable        table = 't' // place → ProvenTx
+	lastUseTable   table = 'u' // hash → the highest height whose header names that set
+	evidenceTable  table = 'v' // height of the offence, hash → the height that committed it
 )
 
 func (t table) key(parts ...[]byte) []byte {

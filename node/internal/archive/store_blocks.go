@@ -16,6 +16,9 @@ func (s *store) lightBlock(height int64) (*lightBlock, error) {
 	if err != nil {
 		return nil, err
 	}
+	if block.Priorities, err = s.priorities(height); err != nil {
+		return nil, err
+	}
 	return block.unpack(s.storedSet)
 }
 
@@ -61,7 +64,11 @@ func (s *store) evidenceCommittedAt(offence int64, hash []byte) (int64, error) {
 
 func (c *change) putBlock(block *lightBlock) {
 	height := block.header.Height
-	c.write(blockTable.key(encodeHeight(height)), block.pack())
+	packed := block.pack()
+	if packed.Priorities = nil; block.executed {
+		c.putPriorities(height, block.priorities)
+	}
+	c.write(blockTable.key(encodeHeight(height)), packed)
 	c.putSet(block.signers, height)
 	c.putSet(block.successors, height)
 	var carried cmt.EvidenceData
@@ -92,6 +99,7 @@ func (c *change) putSet(set *storedSet, usedAt int64) {
 // dropBlock removes a light block, and the evidence about its height.
 func (c *change) dropBlock(height int64) {
 	c.delete(blockTable.key(encodeHeight(height)))
+	c.delete(priorityTable.key(encodeHeight(height)))
 	c.fail(c.store.scan(evidenceTable.key(encodeHeight(height)), func(key, _ []byte) error {
 		c.delete(key)
 		return nil

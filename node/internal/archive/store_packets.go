@@ -48,6 +48,15 @@ func (s *store) holdsPacket(id PacketID) (bool, error) {
 	return s.db.Has(placeTable.key(id.prefix()))
 }
 
+// holdsLike is holdsPacket for an id that may lack its port.
+func (s *store) holdsLike(like PacketID) (held bool, _ error) {
+	err := s.scan(placeTable.key(like.prefix()), func(_, _ []byte) error {
+		held = true
+		return errStop
+	})
+	return held, err
+}
+
 func (s *store) packet(id PacketID) (Packet, place, error) {
 	var packet Packet
 	at, err := s.get(placeTable.key(id.prefix()))
@@ -111,13 +120,14 @@ func (s *store) tx(at place) (*ProvenTx, error) {
 
 func (c *change) putEmission(emission Emission) {
 	at := emission.place()
-	if emission.Tx != nil {
+	if emission.AwaitsReply {
+		c.putDelivery(at, emission.Tx)
+	}
+	if emission.Tx != nil && len(emission.Packets) > 0 {
 		c.write(txTable.key(at.encode()), emission.Tx)
 	}
 	for _, packet := range emission.Packets {
-		if !packet.ID.Acknowledged {
-			c.dropUnplaced(packet.ID)
-		}
+		c.dropUnplaced(packet.ID)
 		c.putPacket(at, packet)
 	}
 }

@@ -55,12 +55,12 @@ func prioritiesOf(set *cmt.ValidatorSet) (priorities []int64) {
 }
 
 // validatorSet returns a fresh set for one height. IBC refuses a set that names no proposer, so
-// the first member stands in when the proposer is not known. Priorities may be nil.
+// the first member stands in when the proposer is not known. Priorities are nil if they are unknown.
 func (r *storedSet) validatorSet(proposer cmt.Address, priorities []int64) *cmt.ValidatorSet {
 	set := &cmt.ValidatorSet{Validators: make([]*cmt.Validator, len(r.validators))}
 	for i, validator := range r.validators {
 		set.Validators[i] = validator.Copy()
-		if i < len(priorities) {
+		if set.Validators[i].ProposerPriority = unknownPriority; i < len(priorities) {
 			set.Validators[i].ProposerPriority = priorities[i]
 		}
 	}

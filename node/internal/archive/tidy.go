@@ -80,17 +80,18 @@ func (s *store) showsSend(height int64) (bool, error) {
 	return slices.ContainsFunc(append(own, parents...), func(p Packet) bool { return !p.ID.Acknowledged }), errors.Join(err, parentErr)
 }
 
-// dropHistory removes blocks, with their sets and acknowledgements. Only the other chain knows when
+// dropHistory removes blocks, with their sets, deliveries and acknowledgements. Only the other chain knows when
 // an acknowledgement has arrived, so each is kept for as long as its header.
 func (a *Archive) dropHistory(heights []int64, keepSets map[string]bool) error {
 	last := heights[len(heights)-1]
-	acks := map[place][]PacketID{}
+	acks, expired := map[place][]PacketID{}, gaps{}
 	err := a.store.scanPlaces(nil, func(packet Packet, at place) error {
 		if at.height > last {
 			return errStop
 		}
 		if packet.ID.Acknowledged {
 			acks[at] = append(acks[at], packet.ID)
+			expired.add(packet.ID, last)
 		}
 		return nil
 	})
@@ -100,6 +101,8 @@ func (a *Archive) dropHistory(heights []int64, keepSets map[string]bool) error {
 		}
 		c.dropSets(last, keepSets)
 		c.dropPackets(acks)
+		c.dropDeliveries(0, last)
+		c.widenGaps(pastTable, expired)
 	}))
 }
 

@@ -70,5 +70,5 @@ func (c *change) dropPacketsIn(first, last int64, unplacedToo bool) bool {
 		return nil
 	}))
 	c.dropPackets(doomed)
-	return len(doomed) > 0
+	return c.dropDeliveries(first, last) || len(doomed) > 0
 }

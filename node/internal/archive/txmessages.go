@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"slices"
+
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdktx "github.com/cosmos/cosmos-sdk/types/tx"
@@ -82,6 +84,15 @@ func deliveredBy(tx, resultData []byte) (packets []delivery) {
 		}
 	}
 	return packets
+}
+
+// repeatedBy reports whether a transaction brought a packet of IBC v2, and its delivery changed nothing.
+func repeatedBy(tx *ProvenTx, id PacketID) bool {
+	brought := slices.ContainsFunc(executedBy(tx.Bytes, tx.Data), func(e executed) bool {
+		var receive channelv2.MsgRecvPacket
+		return e.is(&receive, &channelv2.MsgRecvPacketResponse{}) && id == PacketID{true, "", receive.Packet.DestinationClient, receive.Packet.Sequence}
+	})
+	return brought && !slices.ContainsFunc(deliveredBy(tx.Bytes, tx.Data), func(d delivery) bool { return d.id == id })
 }
 
 // SentBy knows the messages that name a channel or a client, and are answered with the packet's sequence.

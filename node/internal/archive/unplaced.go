@@ -4,17 +4,20 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"math"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	cmt "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/txindex"
 )
 
 // State proves a send's packet, and no hash covers its event. So where it was emitted is known only if a transaction
 // that headers prove says so in its result. Any other send from a peer is unplaced: nothing is kept of what the
 // peer said around it. Relayers still need it, and ask tx_search first, so there it is shown in a stand-in.
+// So is an acknowledgement that was written after its delivery.
 
 const (
 	// firstUnplaced is above the index of any transaction.
@@ -24,18 +27,22 @@ const (
 
 func (p place) isUnplaced() bool { return p.index >= firstUnplaced && p.index != outsideTxs }
 
-// putUnplaced files a send that the archive lacks under a height by which it had been sent.
-// The index only spreads such sends out, so that a search for one does not bring them all.
+// putUnplaced files a packet that the archive lacks under a height by which it had been emitted.
 func (c *change) putUnplaced(packet Packet) {
 	held, err := c.store.holdsPacket(packet.ID)
 	if c.fail(err); !held {
-		at := place{c.extent.Executed, firstUnplaced + uint32(packet.ID.Sequence%(1<<30))}
-		c.putPacket(at, packet)
-		c.set(unplacedTable.key(packet.ID.prefix()), at.encode())
+		c.fileUnplaced(packet)
 	}
 }
 
-// dropUnplaced makes way for a send's true place.
+// The index only spreads such packets out, so that a search for one does not bring them all.
+func (c *change) fileUnplaced(packet Packet) {
+	at := place{c.extent.Executed, firstUnplaced + uint32(packet.ID.Sequence%(1<<30))}
+	c.putPacket(at, packet)
+	c.set(unplacedTable.key(packet.ID.prefix()), at.encode())
+}
+
+// dropUnplaced makes way for a packet's true place.
 func (c *change) dropUnplaced(id PacketID) {
 	at, err := c.store.get(placeTable.key(id.prefix()))
 	if err == nil && decodePlace(at).isUnplaced() {
@@ -46,10 +53,11 @@ func (c *change) dropUnplaced(id PacketID) {
 	}
 }
 
-// checkUnplaced refuses a search that ends below the stand-in of a send that it might otherwise match.
+// checkUnplaced refuses a search that ends below the stand-in of a packet that it might otherwise match.
 func (s *store) checkUnplaced(ctx context.Context, q *query.Query, like PacketID) error {
-	_, highest := heightsSought(q)
-	if highest == math.MaxInt64 {
+	sought, _ := txindex.HeightsSought(q, cmt.TxHeightKey)
+	highest := sought.Last
+	if highest == txindex.Unbounded {
 		return nil
 	}
 	return s.scan(unplacedTable.key(like.prefix()), func(key, at []byte) error {

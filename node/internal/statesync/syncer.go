@@ -20,6 +20,7 @@ import (
 	"example.org/changeover/node/internal/derived"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/migrate"
+	"example.org/changeover/node/internal/proposers"
 	"example.org/changeover/node/internal/statesync/swarm"
 )
 
@@ -141,6 +142,9 @@ func (s *Syncer) open(ctx context.Context, follow func(servertypes.Application) 
 		return fmt.Errorf("take out what came of blocks that were rolled back: %w", err)
 	}
 	if blocks.Height() == 0 && state.LastBlockHeight > 0 && state.LastBlockHeight == s.executedHeight(app) {
+		if err := proposers.TakeFromState(ctx, app.Query, states, &state); err != nil {
+			return err
+		}
 		if err := takeParamsFromState(app, states, state); err != nil {
 			return err
 		}

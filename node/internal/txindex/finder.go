@@ -20,7 +20,7 @@ type Mempool interface {
 	// ValidAt returns a height after which it found a transaction valid, so that no block up to there ran it; or 0.
 	ValidAt(cmttypes.TxKey) int64
 	// Doubt returns an error if a failure that changed nothing is not the last word on a transaction.
-	Doubt(failed *abci.TxResult, behind bool, firstSearched int64) error
+	Doubt(failed *abci.TxResult, firstSearched int64) error
 }
 
 // A Finder answers clients from an index. It gives nothing above the tip's vouched height, and says what it has not searched.
@@ -41,24 +41,26 @@ func (f *Finder) Serve(env *rpccore.Environment) {
 	}
 }
 
-// searchable is the last block that may be searched. The archive has a block's packets once that is committed.
-func (f *Finder) searchable() int64 {
-	vouched := f.Tip.Vouched()
+// indexed is the last block that is. The archive has a block's packets once that is committed.
+func (f *Finder) indexed() int64 {
 	if f.Index == nil {
-		return vouched
+		return f.Tip.Last().Height
 	}
-	return min(vouched, f.Index.Last())
+	return f.Index.Last()
 }
+
+// searchable is the last block that may be searched.
+func (f *Finder) searchable() int64 { return min(f.Tip.Vouched(), f.indexed()) }
 
 // rejudge is how often a wait looks again without news, since a node's standing also changes with its peers and the clock.
 const rejudge = 250 * time.Millisecond
 
-// await calls done at once, and whenever the vouched height or the index moves, until that is true or time is up.
+// await calls done at once, and whenever the tip or the index moves, until that is true or time is up.
 func (f *Finder) await(ctx context.Context, patience time.Duration, done func() bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
-		vouched := f.Tip.NextVouched()
+		committed, vouched := f.Tip.Next(), f.Tip.NextVouched()
 		var indexed <-chan struct{}
 		if f.Index != nil {
 			indexed = f.Index.Next()
@@ -67,6 +69,7 @@ func (f *Finder) await(ctx context.Context, patience time.Duration, done func() 
 			return true
 		}
 		select {
+		case <-committed:
 		case <-vouched:
 		case <-indexed:
 		case <-time.After(rejudge):

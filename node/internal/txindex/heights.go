@@ -12,10 +12,13 @@ import (
 // Span is a range of heights, both ends included.
 type Span struct{ First, Last int64 }
 
+// Unbounded ends the span of a query that sets no upper bound.
+const Unbounded = math.MaxInt64 - 1
+
 // HeightsSought returns the heights outside which a query matches nothing. It passes over a condition
 // that it cannot read, and gives an error for that too.
 func HeightsSought(q *query.Query, heightKey string) (sought Span, err error) {
-	sought = Span{First: 1, Last: math.MaxInt64 - 1}
+	sought = Span{First: 1, Last: Unbounded}
 	for _, c := range q.Syntax() {
 		if c.Tag != heightKey || c.Op == syntax.TExists {
 			continue

@@ -172,6 +172,9 @@ func (x *KV) Last() int64 {
 	return x.last
 }
 
+// First implements [Index].
+func (x *KV) First() int64 { return x.first.Load() }
+
 // Next implements [Index].
 func (x *KV) Next() <-chan struct{} { return x.written.Next() }
 

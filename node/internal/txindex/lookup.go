@@ -50,24 +50,25 @@ func (f *Finder) LookUp(ctx context.Context, hash []byte) Lookup {
 	}
 	found, searched, err := f.Index.Tx(ctx, hash)
 	// A chain that begins above height 1 began from an export, and the blocks before that are gone.
-	searched = Span{max(searched.First, f.InitialHeight), min(searched.Last, f.Tip.Vouched())}
-	unvouched := found != nil && found.Height > f.Tip.Vouched()
+	indexed, vouched := searched.Last, f.Tip.Vouched()
+	searched = Span{max(searched.First, f.InitialHeight), min(indexed, vouched)}
+	unvouched := found != nil && found.Height > vouched
 	if found != nil && !unvouched && ChangedNothing(found) {
-		if doubt := f.Mempool.Doubt(found, behind != nil, searched.First); doubt != nil {
+		if doubt := f.Mempool.Doubt(found, searched.First); doubt != nil {
 			return Lookup{Missing: doubt}
 		}
 	}
-	result := Lookup{Certain: behind == nil && err == nil && searched.First <= absentUpTo+1}
+	result := Lookup{Certain: behind == nil && err == nil && (searched.First <= absentUpTo+1 || unvouched && !ChangedNothing(found))}
 	switch {
 	case found != nil && !unvouched:
 		result.Found = found
 	case behind != nil || err != nil:
 		result.Missing = fmt.Errorf("tx (%X) is unknown here: %w", hash, cmp.Or(behind, err))
 	case result.Certain:
-		result.Unindexed = unvouched || searched.Last < now.Vouched
+		result.Unindexed = unvouched || indexed < now.Vouched
 		result.Missing = fmt.Errorf("tx (%X) %w up to height %d", hash, errNotFound, searched.Last)
 	default:
-		result.Unindexed = unvouched || searched.Last < f.Tip.Last().Height
+		result.Unindexed = unvouched || indexed < f.Tip.Last().Height
 		gone := "earlier ones"
 		if base := f.Blocks.Base(); 0 < base && base < searched.First {
 			gone = "the results of earlier ones"
@@ -111,7 +112,7 @@ func (f *Finder) lookUpSoon(ctx context.Context, hash []byte) Lookup {
 	if result := f.LookUp(ctx, hash); result.Found != nil || !result.Unindexed && (!result.Certain || f.searchable() >= committed) {
 		return result
 	}
-	if err := f.awaitSearchable(ctx, f.Tip.Last().Height); err != nil {
+	if err := f.awaitHeight(ctx, f.searchable, f.Tip.Last().Height); err != nil {
 		return Lookup{Missing: fmt.Errorf("tx (%X) is unknown here: %w", hash, err)}
 	}
 	return f.LookUp(ctx, hash)

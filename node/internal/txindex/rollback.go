@@ -38,7 +38,7 @@ func TruncateKVAbove(db dbm.DB, states comet.StateStore, height int64) error {
 			return err
 		}
 	}
-	events := dbm.NewPrefixDB(db, []byte("block_events"))
+	events := dbm.NewPrefixDB(db, []byte(comet.BlockEventsPrefix))
 	var begun []int64
 	if err := scan(events, blockKey(cmttypes.BlockHeightKey, height+1), blockKey(cmttypes.BlockHeightKey, int64(math.MaxInt64)), func(_, value []byte) {
 		begun = append(begun, heightIn(value))

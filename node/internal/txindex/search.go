@@ -20,7 +20,6 @@ import (
 const indexPatience = 10 * time.Second
 
 // AdmitSearch lets a search go on once the index has every block that the client can have heard of from this node.
-// A block is stored, and so named by /status, before it is executed, and it is indexed after that.
 func (f *Finder) AdmitSearch(ctx context.Context, q *query.Query, heightKey string) error {
 	now := f.Tip.Now()
 	if err := now.Require(tip.Current); err != nil {
@@ -32,29 +31,42 @@ func (f *Finder) AdmitSearch(ctx context.Context, q *query.Query, heightKey stri
 		last = now.Height - 1
 	}
 	sought, _ := HeightsSought(q, heightKey) // the index says what is wrong with a query
-	if sought.First > last {
-		return nil
-	}
-	return f.awaitSearchable(ctx, min(last, sought.Last))
+	return f.awaitSought(ctx, sought, last)
 }
 
 // AdmitSDKSearch is for a call of the SDK's GetTxsEvent, before it takes any lock. No later block can change what a search by hash
 // finds of a transaction that has run, and a node that has halted for an upgrade never executes its last.
 func (f *Finder) AdmitSDKSearch(ctx context.Context, request *txtypes.GetTxsEventRequest) error {
-	if q, err := query.New(request.Query); err == nil && f.Index != nil {
-		if hash, byHash, err := HashSought(q); err == nil && byHash && f.LookUp(ctx, hash).Ran() {
-			return nil
-		}
+	q, err := query.New(request.Query)
+	if err != nil {
+		return nil //nolint:nilerr // the SDK says what is wrong
 	}
-	return f.awaitSearchable(ctx, f.Blocks.Height())
+	if hash, byHash, err := HashSought(q); err == nil && byHash && f.Index != nil && f.LookUp(ctx, hash).Ran() {
+		return nil
+	}
+	sought, _ := HeightsSought(q, cmttypes.TxHeightKey)
+	return f.awaitSought(ctx, sought, f.Blocks.Height())
 }
 
-func (f *Finder) awaitSearchable(ctx context.Context, height int64) error {
-	if f.searchable() >= height {
+// awaitSought waits for the blocks up to last. A block is stored before it is executed, and indexed and vouched for after that.
+// A search up to the latest block ends at the vouched one, as every other answer does. One that names a later block waits for it.
+func (f *Finder) awaitSought(ctx context.Context, sought Span, last int64) error {
+	switch {
+	case sought.First > last:
+		return nil
+	case sought.Last == Unbounded && sought.First <= f.Tip.Vouched():
+		return f.awaitHeight(ctx, f.indexed, last)
+	default:
+		return f.awaitHeight(ctx, f.searchable, min(last, sought.Last))
+	}
+}
+
+func (f *Finder) awaitHeight(ctx context.Context, reached func() int64, height int64) error {
+	if reached() >= height {
 		return nil
 	}
 	rpc.EndTurn(ctx)
-	if !f.await(ctx, indexPatience, func() bool { return f.searchable() >= height }) {
+	if !f.await(ctx, indexPatience, func() bool { return reached() >= height }) {
 		return fmt.Errorf("%w, and has yet to reach block %d", ErrFilling, height)
 	}
 	if !rpc.ResumeTurn(ctx) {
@@ -100,7 +112,17 @@ func (f *Finder) txs(ctx context.Context, q *query.Query) ([]*abci.TxResult, err
 	}
 	last := f.searchable() // first, or the search could have part of a later block
 	found, err := f.Index.Txs(ctx, q)
-	return slices.DeleteFunc(found, func(tx *abci.TxResult) bool { return tx.Height > last }), err
+	found = slices.DeleteFunc(found, func(tx *abci.TxResult) bool { return tx.Height > last })
+	if err != nil || len(found) > 0 && namesOne(q) {
+		return found, err
+	}
+	partial := f.unlessWhole(q, cmttypes.TxHeightKey)
+	if partial != nil && namesOne(q) { // a relayer looks among the blocks' own events only once it is told that no transaction has it
+		if blocks, err := f.Index.Blocks(ctx, q); err == nil && len(blocks) > 0 {
+			return nil, nil
+		}
+	}
+	return found, partial
 }
 
 type blockIndex struct {
@@ -114,7 +136,15 @@ func (x blockIndex) Search(ctx context.Context, q *query.Query) ([]int64, error)
 	}
 	last := x.f.searchable()
 	heights, err := x.f.Index.Blocks(ctx, q)
-	// An index outlasts its blocks. CometBFT would count those, and leave their places on the pages empty.
+	if err != nil {
+		return nil, err
+	}
 	base := x.f.Blocks.Base()
+	if len(heights) == 0 || !namesOne(q) {
+		err = x.f.unlessWhole(q, cmttypes.BlockHeightKey)
+	}
+	if len(heights) > 0 && slices.Min(heights) < base { // an index outlasts its blocks, and the answer is made of those
+		err = PartialError{max(base, x.f.Index.First()), cmttypes.BlockHeightKey}
+	}
 	return slices.DeleteFunc(heights, func(height int64) bool { return height < base || height > last }), err
 }

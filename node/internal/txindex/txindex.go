@@ -33,6 +33,8 @@ type Chain struct {
 type Index interface {
 	// Tx returns a transaction or nil, and the blocks that were searched.
 	Tx(ctx context.Context, hash []byte) (*abci.TxResult, Span, error)
+	// First returns the block from which every one is indexed. It may yet fall, while the index is filled in.
+	First() int64
 	// Last returns the last block that is indexed.
 	Last() int64
 	// Next is closed when Last may have changed. Call it before Last.

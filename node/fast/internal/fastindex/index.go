@@ -36,7 +36,7 @@ type Index struct {
 // Span is a range of heights, both ends included.
 type Span = txindex.Span
 
-var metaKey = []byte("meta")
+var metaKey = txindex.FastSpanKey
 
 // Open returns the index of a node that keeps about so many blocks, or all if keep is 0.
 func Open(db dbm.DB, chain Chain, keep int64) (*Index, error) {
@@ -103,7 +103,7 @@ func (x *Index) Run(ctx context.Context, report func(error)) {
 }
 
 func (x *Index) step() (more bool, err error) {
-	have, first := x.span(), x.first()
+	have, first := x.span(), x.First()
 	switch {
 	case have.Last+1 < first: // the node has jumped
 		return true, x.write(nil, Span{First: first, Last: first - 1})
@@ -128,8 +128,8 @@ func (x *Index) step() (more bool, err error) {
 	return false, nil
 }
 
-// first is the oldest block that can be read.
-func (x *Index) first() int64 {
+// First is the oldest block that can be read.
+func (x *Index) First() int64 {
 	first := x.blocks.first()
 	x.mu.Lock()
 	defer x.mu.Unlock()

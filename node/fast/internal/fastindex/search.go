@@ -42,9 +42,9 @@ func (x *Index) Tx(ctx context.Context, hash []byte) (*abci.TxResult, Span, erro
 		}
 	}
 	if best != nil {
-		return best, Span{First: max(searched.First, x.first()), Last: searched.Last}, nil
+		return best, Span{First: max(searched.First, x.First()), Last: searched.Last}, nil
 	}
-	first := x.first() // now, since blocks may have been pruned meanwhile
+	first := x.First() // now, since blocks may have been pruned meanwhile
 	return nil, Span{First: first, Last: searched.Last}, x.checkFilled(searched, first)
 }
 
@@ -100,7 +100,7 @@ func (x *Index) search(ctx context.Context, q *query.Query, heightKey string, tr
 	if err != nil {
 		return err
 	}
-	indexed, first := x.settled(), x.first()
+	indexed, first := x.settled(), x.First()
 	if err := x.checkFilled(indexed, max(first, p.within.First)); err != nil {
 		return err
 	}

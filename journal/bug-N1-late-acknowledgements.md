@@ -1,0 +1,33 @@
+# N1. Joiners dropped acknowledgements that were written after their deliveries
+
+**How it showed.** A review ran it on the archive's test chain. An application such as packet forwarding writes its acknowledgement in a later transaction or block.
+A joiner was given that, could not prove it, and left it out. After `archive-patience` it called its archive complete, and a search for it was empty.
+Once the old nodes had gone, an error acknowledgement could never refund its sender.
+
+**Cause.** State commits to the reply alone, so the packet was proven by the transaction that emitted the event. That is the delivery only if the reply comes at once. And what every source had denied was forgotten.
+
+**Fix.** The archive keeps each transaction that delivers a packet and writes no reply, for as long as its header. A late acknowledgement is proven by that and by its commitment.
+Nothing proves where it was written, so it is shown in a stand-in, like [such a send](bug-J24-a-made-up-transaction.md). From a stock server the delivery is found by `recv_packet`.
+
+| Design | Why not |
+|---|---|
+| Send the delivery with the acknowledgement | A node that joins between the two executes the reply and never sees the delivery. That is the usual case at a handoff, and the next joiner could prove nothing |
+| Fetch only the deliveries that still await a reply | The peer is ahead of the joiner's snapshot, so it may have seen a reply that the joiner will execute itself |
+| Serve the packet unproven, since the counterparty checks it | One liar would strand the refund just the same |
+| **Fetch every such delivery in the window, first** | Chosen. Nothing shows that a list is whole, so three peers are asked, and any that gives an acknowledgement which cannot be proven |
+
+**What is given up is a gap.** A search that names a packet in a gap always fails. For wider searches there is a trade-off. State commits to acknowledgements for ever, so on a chain older than its window every joiner gives up thousands.
+`@confio/relayer` asks for all of a connection's packets, with no lower bound, and would never work again. So a wider search fails only for a gap that is known to be in the window: the archive reaches height 1,
+or holds the delivery, or a configured peer or a server has offered it. A stranger's offer does not count, since most replies are the same few bytes. Such a gap is asked for again after each `archive-patience`.
+
+**What the error costs.** By the source of Hermes 1.11 (`query_packet_events_with`), a failed search ends that round of clearing, where an empty one is passed over with a warning.
+So one packet that nobody has holds up the later ones of its channel until the operator lists it under `excluded_sequences`, which the error names. That was read, and not run.
+
+**A wrong guess.** Stand-ins were filed by sequence alone, and shown whole. The first test had the same sequence on a channel and on a client, and each search gave both packets. A stand-in now shows only what matches.
+
+**Tests,** on real CometBFT nodes within one process, since Larkspur has no application that replies late: `TestAJoinerHasAcknowledgementsThatWereWrittenAfterTheirDeliveries`,
+`TestAnAcknowledgementIsPassedOnThoughTheHandoffCameAfterItsDelivery`, `TestLateAcknowledgementsAreTakenFromTheRPCOfAStockNode`, `TestAPeerCannotChangeThePacketOfALateAcknowledgement` and
+`TestASearchThatReachesWhatWasGivenUpFailsUntilThatIsFound`. `TestALateAcknowledgementOfIBCIsProvenByItsDelivery` holds the reading of deliveries to ibc-go, for both versions of IBC.
+
+**What is left.** A delivery by a contract, or from before the window, proves nothing to a joiner. A node that filled its archive from stock servers lacks the deliveries that were then unanswered, and 0.1.0 kept none;
+a later joiner then needs a server with that block. Each case is a gap. A result does not say whether a reply was written at once, so a lying peer can show a true late acknowledgement in its delivery's transaction.

@@ -1,0 +1,29 @@
+# N4. A joiner's search was partial, and gave no error
+
+**How it showed.** A review searched a stated range of heights on a joiner, and got 933 of 1,387 transactions. After a changeover every node is a joiner.
+
+**Cause.** A search spoke "of the blocks that the node holds", as a stock node's does. A client cannot tell that from the whole answer.
+
+**Fix.** A search fails if its range reaches below the first block from which the index is whole, and the error names that height. That is one check in `txindex.Finder`, behind RPC, gRPC and REST and both indexes.
+It is made after the search, since pruning moves that block. `block_search` also fails if a match is pruned, where [V45](bug-V45-pruned-blocks-were-counted.md) had left it out.
+`doctor` warns if no endpoint that stays has the chain's first block.
+
+**A search with no range** reaches the first block.
+
+| Option | Why not |
+|---|---|
+| Answer it as before | `message.sender='…'` is how a wallet shows a history, and how an exchange looks for a deposit. It is the very case |
+| Answer if the page is full, newest first | `total_count` would be false, and clients page by it |
+| Pass it to `rpc_servers` | Nothing proves that an answer is whole |
+| **Fail it** | Chosen. The client adds `tx.height>=N`, and so knows what it gets |
+
+**Two exceptions** keep relayers working.
+
+- A search that names one occurrence, and finds it: a hash, a signature, a packet, or a client's update to one height. Hermes 1.11 asks in only those ways. By its source, an error from the last is treated as an empty answer.
+- A search for packet events alone is completed by the archive. Unless it names one packet, it leaves out the sends that were cleared before the node joined, and acknowledgements older than the window.
+  It cannot fail, since `@confio/relayer` asks with no range. It cannot be whole: once a send is cleared, no state or header commits to its event, so no joiner can verify it.
+
+**Cost.** On a joiner, and on a fast node that prunes, a client that searches with no range now gets an error. CometBFT's index outlasts pruning, so a standard node that has run from genesis is not affected,
+unless it adopted the module after pruning: it cannot tell an empty pruned block from one that a crash left out.
+
+**Tests.** `TestAJoinersSearchEqualsAnOldNodesOrFails`, by all three interfaces, and `TestAPrunedNodesSearchIsWholeOrFails`, on both kinds of node.

@@ -1,0 +1,32 @@
+# N9. Wrong data from 0.1.0 survived the upgrade
+
+**How it showed.** A review read it in two entries. The first release left a block's wrong execution in both indexes after a rollback ([T43](bug-T43-an-index-that-was-not-rolled-back.md)),
+and kept whatever a peer said of a send's place ([J24](bug-J24-a-made-up-transaction.md)). The fixes stopped new damage, and mended none.
+
+**Fix.** Two steps of the migration to format 2. No mark tells the two releases' homes apart, so both get them.
+
+*The indexes.* The fast one has nothing that the blocks lack, and begins anew in the background. The kv one outlasts its blocks, so it cannot be deleted. Every key of each block whose results the node still has is swept, and those blocks are indexed again.
+
+| Option for the kv index | Why not |
+|---|---|
+| Compare each filed result with the block's | A wrong success that was overwritten by the true one leaves its events' keys, and no result leads to those |
+| Find blocks that were indexed twice, by the counter at the end of each key | The counter begins anew in each process. A wrong binary's first block, executed again as the right one's first, has the same numbers, and that is the usual case |
+| Index again in the background | Pruning could take a block between the sweep and its turn |
+| **Sweep and index before the start** | Chosen. It reads the whole index once |
+
+*The archive.* A send keeps its place if the node's own results, its kv index or the headers show it there. Any other is served in a stand-in, and its former place is kept aside, unserved.
+An acknowledgement goes if the node's own results lack it, or if its delivery changed nothing. The running node then holds every packet against its commitment, and asks for what it lacks, which also repairs [N1](bug-N1-late-acknowledgements.md).
+It stays ready meanwhile, and a lone node ends that check by itself.
+
+**Tests.** `TestAWrongExecutionThatTheFirstReleaseIndexedDoesNotSurviveTheUpgrade`, on real processes, `TestARebuiltIndexHasNoWrongExecutionAndKeepsItsPrunedBlocks` and `TestAnOldArchiveServesNoPlaceThatItWasOnlyTold`. Each plants the damage, and none has the first release make it.
+
+**Cost.** The first start takes as long as it does to read `tx_index.db`, and to index the retained blocks. That was not measured on a large one.
+Wide searches for packets say `catching up` until the check ends, which takes `archive-patience` if any packet is missing. A send that a contract made, in a pruned block of a node with no kv index, moves to a stand-in even if its place was true.
+
+**What is left.** What the kv index has of a block whose results are pruned stays as it is. Nothing that the node has could check its events, and to delete it would lose the only copy. An operator who ran `rollback` under the first release should delete that index.
+
+## One call truncates what is derived
+
+`derived.TruncateAbove` takes the blocks above a height out of both indexes and the archive: at each start, before a skip, and for a refuted block. The archive had two calls of its own for the last two, and none for the first.
+It marks the height and does not yet call its packets incomplete, or every crash between executing and committing a block would cost five minutes. It does so if those blocks are then skipped, or come out otherwise.
+Retained history needs no such call. Its blocks are the chain's, and it serves a block's results only if the next block or header bears them out.

@@ -1,0 +1,137 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+)
+
+// State commits to an acknowledgement's reply, and not to its packet. Only the transaction that delivered the packet proves that.
+// An application may write the reply many blocks later, as packet forwarding does. So the archive keeps each delivery that wrote none,
+// for as long as its header. A node that joins fetches them all: those whose replies are still to come, it will pass on in turn.
+
+// deliverySources is how many peers are asked for their deliveries unprompted, since nothing shows that one has left some out.
+const deliverySources = 3
+
+// awaitsReply reports whether a transaction delivered a packet for which it wrote no acknowledgement. Both versions of IBC name the event alike.
+func awaitsReply(tx []byte, result *abci.ExecTxResult, written []Packet) bool {
+	if !slices.ContainsFunc(result.Events, func(e abci.Event) bool { return e.Type == channeltypes.EventTypeRecvPacket }) {
+		return false
+	}
+	return slices.ContainsFunc(deliveredBy(tx, result.Data), func(d delivery) bool {
+		return !slices.ContainsFunc(written, func(p Packet) bool { return p.ID == d.id })
+	})
+}
+
+func (c *change) putDelivery(at place, tx *ProvenTx) {
+	c.write(deliveryTable.key(at.encode()), tx)
+	for _, d := range deliveredBy(tx.Bytes, tx.Data) {
+		c.set(deliveredTable.key(d.id.prefix()), slices.Concat(at.encode(), d.sendCommitment))
+	}
+}
+
+// scanDeliveries visits them from a place to the end of a block.
+func (s *store) scanDeliveries(from place, last int64, visit func(place, *ProvenTx) error) error {
+	if from.height > last || from.height < 0 || last > lastHeight {
+		return nil
+	}
+	return s.scanRange(deliveryTable.key(from.encode()), deliveryTable.key(encodeHeight(last+1)), func(key, value []byte) error {
+		var tx ProvenTx
+		if err := tx.Unmarshal(value); err != nil {
+			return err
+		}
+		return visit(decodePlace(key[1:]), &tx)
+	})
+}
+
+// dropDeliveries removes those of some blocks, and reports whether there were any.
+func (c *change) dropDeliveries(first, last int64) (some bool) {
+	c.fail(c.store.scanDeliveries(place{height: first}, last, func(at place, tx *ProvenTx) error {
+		some = true
+		c.delete(deliveryTable.key(at.encode()))
+		for _, d := range deliveredBy(tx.Bytes, tx.Data) {
+			c.delete(deliveredTable.key(d.id.prefix()))
+		}
+		return nil
+	}))
+	return some
+}
+
+// wasDelivered reports whether a delivery that the archive holds proves an acknowledgement's packet. One that refutes it shows a lie.
+func (s *store) wasDelivered(ack Packet) (proven bool, lie, err error) {
+	row, err := s.get(deliveredTable.key(ack.ID.prefix()))
+	if err != nil {
+		return false, nil, unlessNotHeld(err)
+	}
+	if !bytes.Equal(row[len(place{}.encode()):], ack.sendCommitment()) {
+		return false, fmt.Errorf("packet %v is not the one that was delivered", &ack.ID), nil
+	}
+	return true, nil, nil
+}
+
+func (s *store) addDeliveries(response *Response, sought *Deliveries) error {
+	extent, size := s.currentExtent(), 0
+	response.NoMore = extent.BlocksComplete && extent.PacketsComplete
+	if !response.NoMore { // it would be asked for them all again
+		return nil
+	}
+	return s.scanDeliveries(place{sought.Height, sought.Index}, sought.LastHeight, func(at place, tx *ProvenTx) error {
+		if size >= responseBytes || len(response.Emissions) == maxPackets {
+			response.NoMore = false
+			return errStop
+		}
+		response.Emissions, size = append(response.Emissions, Emission{Height: at.height, Tx: tx, AwaitsReply: true}), size+tx.Size()
+		return nil
+	})
+}
+
+// fetchDeliveries asks peers until enough of them have given all of theirs.
+func (k *filler) fetchDeliveries(ctx context.Context) error {
+	peers, rested := k.peers.reliable()
+	for _, p := range peers[:rested] {
+		if k.deliverySources.Load() >= deliverySources {
+			break
+		}
+		if err := k.deliveriesFrom(ctx, p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deliveriesFrom takes all of a peer's, once.
+func (k *filler) deliveriesFrom(ctx context.Context, p *peer) error {
+	p.delivering.Lock()
+	defer p.delivering.Unlock()
+	extent := k.Extent()
+	for from := (place{height: extent.Lowest}); !p.delivered; {
+		response, err := p.ask(ctx, Request{Deliveries: &Deliveries{Height: from.height, Index: from.index, LastHeight: extent.Executed - 1}})
+		if err != nil || len(response.Emissions) == 0 && !response.NoMore {
+			return nil // it is asked again in the next pass
+		}
+		for _, emission := range response.Emissions {
+			at := emission.place()
+			if emission.Tx == nil || !emission.AwaitsReply || !extent.holds(at.height) || bytes.Compare(at.encode(), from.encode()) < 0 {
+				k.dropLiar(p, errors.New("not the deliveries that were asked for"))
+				return nil
+			}
+			from = place{at.height, at.index + 1}
+		}
+		if lie, err := k.storePackets(response.Emissions, Route{}, nil); lie != nil || err != nil {
+			if lie != nil {
+				k.dropLiar(p, lie)
+			}
+			return err
+		}
+		if response.NoMore {
+			p.delivered = true
+			k.deliverySources.Add(1)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,151 @@
+package archive
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// lateAcks are written after their deliveries, under both versions of IBC, by a transaction and by a block's own logic.
+var lateAcks = map[string]Packet{
+	fmt.Sprint("reply ", firstLate):                testPacket(true, firstLate),
+	fmt.Sprint("reply-later ", firstLate+1):        testPacket(true, firstLate+1),
+	fmt.Sprint("reply ", firstLate, " v2"):         testV2Packet(true, firstLate),
+	fmt.Sprint("reply-later ", firstLate+1, " v2"): testV2Packet(true, firstLate+1),
+}
+
+func queryFor(ack Packet) string {
+	if ack.ID.isV2() {
+		return packetQuery(ack.event().Type, ack.ID, ack.ID)
+	}
+	return hermesQuery(ack)
+}
+
+func (n *testNode) deliverLate() {
+	for _, ack := range lateAcks {
+		n.submit(deliveryTx(ack))
+	}
+}
+
+func (n *testNode) replyLate() {
+	for reply := range lateAcks {
+		n.reach(n.submit([]byte(reply)) + 1)
+	}
+}
+
+func (n *testNode) requireLateAcks(t *testing.T) {
+	t.Helper()
+	n.reach(n.archive.Extent().Executed)
+	for _, ack := range lateAcks {
+		n.requireUnplaced(t, queryFor(ack), ack)
+	}
+}
+
+func (n *testNode) searchError(query string) error {
+	_, err := n.rpc.TxSearch(n.t.Context(), query, false, nil, nil, "")
+	return err
+}
+
+func (n *testNode) impatient() *testNode {
+	n.config.Patience = 200 * time.Millisecond
+	return n
+}
+
+func TestAJoinerHasAcknowledgementsThatWereWrittenAfterTheirDeliveries(t *testing.T) {
+	old := newChain(t, time.Hour).start()
+	old.deliverLate()
+	old.replyLate()
+	old.prune()
+	joiner := old.snapshot().impatient().start(old).complete()
+	old.handOver(joiner)
+	old.stop()
+	joiner.requireLateAcks(t)
+	joiner.snapshot().impatient().start(joiner).complete().requireLateAcks(t)
+}
+
+// The heir never executed the deliveries, and the old set has gone by the time of the replies.
+func TestAnAcknowledgementIsPassedOnThoughTheHandoffCameAfterItsDelivery(t *testing.T) {
+	old := newChain(t, time.Hour).start()
+	old.deliverLate()
+	heir := old.snapshot().start(old).complete()
+	old.handOver(heir)
+	old.stop()
+	heir.replyLate()
+	heir.snapshot().impatient().start(heir).complete().requireLateAcks(t)
+}
+
+func TestLateAcknowledgementsAreTakenFromTheRPCOfAStockNode(t *testing.T) {
+	stock := newChain(t, time.Hour)
+	stock.off = true
+	stock.start().deliverLate()
+	stock.replyLate()
+	joiner := stock.snapshot()
+	joiner.config.Servers = serversAt(stock.rpc.Remote())
+	joiner.start(stock).complete().requireLateAcks(t)
+}
+
+// State commits to the reply alone, and the liar has the right one.
+func TestAPeerCannotChangeThePacketOfALateAcknowledgement(t *testing.T) {
+	old, ack := newChain(t, time.Hour).start(), testPacket(true, firstLate)
+	old.submit(deliveryTx(ack))
+	old.reach(old.submit(fmt.Append(nil, "reply ", firstLate)) + 1)
+	joiner := old.snapshot().start(old).complete()
+	k := &filler{Archive: joiner.archive}
+	require.NoError(t, k.store.apply(func(c *change) { c.dropPackets(map[place][]PacketID{placeOf(t, joiner, ack): {ack.ID}}) }))
+	forged := ack
+	forged.Data = []byte("forged")
+	lie, err := k.storePackets([]Emission{{Height: 1, Packets: []Packet{forged}}}, testRoute, map[PacketID][]byte{ack.ID: ack.commitment()})
+	require.NoError(t, err)
+	require.ErrorContains(t, lie, "not the one that was delivered")
+
+	delivery := must(old.archive.store.answer(&Request{Deliveries: &Deliveries{Height: 1, LastHeight: lastHeight}})).Emissions
+	delivery[0].Tx.Bytes = deliveryTx(forged)
+	lie, err = k.storePackets(delivery, Route{}, nil)
+	require.NoError(t, err)
+	require.Error(t, lie, "no block has that delivery")
+	require.False(t, must(k.store.holdsPacket(ack.ID)))
+}
+
+func TestASearchThatReachesWhatWasGivenUpFailsUntilThatIsFound(t *testing.T) {
+	old, lost, kept := newChain(t, time.Hour), testPacket(true, firstLate), testPacket(true, 1)
+	var withholding atomic.Bool
+	withholding.Store(true)
+	old.tamper = func(r *Response) {
+		if withholding.Load() && len(r.Emissions) > 0 && r.Emissions[0].AwaitsReply {
+			r.Emissions, r.NoMore = nil, false
+		}
+	}
+	old.start().submit(deliveryTx(kept))
+	old.submit(deliveryTx(lost))
+	old.submit(fmt.Append(nil, "reply ", firstLate))
+	joiner := old.snapshot().impatient().start(old).complete()
+
+	const acks = "write_acknowledgement.packet_connection='connection-0'"
+	for _, query := range []string{hermesQuery(lost), acks} {
+		require.ErrorContains(t, joiner.searchError(query), errGivenUp.Error(), query)
+		_, err := joiner.rpc.BlockSearch(t.Context(), query, nil, nil, "")
+		require.ErrorContains(t, err, errGivenUp.Error(), query)
+	}
+	require.Len(t, joiner.findTxs(kept), 1)
+	require.Empty(t, joiner.findTxs(testPacket(true, 2)))
+	require.Empty(t, joiner.searchTxs(fmt.Sprint(acks, " AND tx.height>", joiner.height()+1)))
+
+	withholding.Store(false)
+	eventually(t, "the gap to close", func() bool { return joiner.searchError(acks) == nil })
+	require.Len(t, joiner.searchTxs(acks), 2)
+}
+
+// State commits to it for ever. A relayer that asks for all of a connection's acknowledgements must still get those that are kept.
+func TestAnExpiredAcknowledgementFailsOnlyASearchThatNamesIt(t *testing.T) {
+	old, expired := newChain(t, 500*time.Millisecond).start(), testPacket(true, 1)
+	at := old.submit(deliveryTx(expired))
+	old.submit(deliveryTx(testPacket(true, firstLate)))
+	eventually(t, "expiry", func() bool { return old.archive.Extent().Lowest > at+30 })
+	require.False(t, must(old.archive.store.db.Has(deliveredTable.key(testPacket(true, firstLate).ID.prefix()))), "a delivery goes with its header")
+	joiner := old.snapshot().impatient().start(old).complete()
+	require.ErrorContains(t, joiner.searchError(hermesQuery(expired)), errGivenUp.Error())
+	require.NoError(t, joiner.searchError("write_acknowledgement.packet_connection='connection-0'"))
+}
