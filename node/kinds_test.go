@@ -20,7 +20,12 @@ type table = map[string]any
 
 // configure writes an app.toml with these switches. appMempool is the size of the SDK's mempool, or -1 for none.
 func (p *process) configure(switches table, appMempool int) {
-	text, err := toml.Marshal(table{"pruning": "default", "mempool": table{"max-txs": appMempool}, "changeover": table{"store": "chunked", "swarm-port": 0, "fast": switches}})
+	p.configureWith(table{"fast": switches}, appMempool)
+}
+
+func (p *process) configureWith(own table, appMempool int) {
+	own["store"], own["swarm-port"] = "chunked", 0
+	text, err := toml.Marshal(table{"pruning": "default", "mempool": table{"max-txs": appMempool}, "changeover": own})
 	require.NoError(p.t, err)
 	require.NoError(p.t, os.WriteFile(p.path("config", "app.toml"), text, 0o600))
 }
@@ -29,6 +34,35 @@ func standard(nodes ...*process) {
 	for _, p := range nodes {
 		p.configure(nodetest.FastSwitches(false), -1)
 	}
+}
+
+// stockMempool makes them standard nodes with CometBFT's mempool.
+func stockMempool(nodes ...*process) {
+	for _, p := range nodes {
+		p.configureWith(table{"mempool": "cometbft", "fast": nodetest.FastSwitches(false)}, -1)
+	}
+}
+
+// behindBothMempools runs a test with standard nodes that have the pool, and with ones that have CometBFT's mempool.
+func behindBothMempools(t *testing.T, validators, others int, test func(*testing.T, []*process)) {
+	t.Parallel()
+	for name, choose := range map[string]func(...*process){"pool": standard, "cometbft": stockMempool} {
+		t.Run(name, func(t *testing.T) {
+			nodes := newNetwork(t, validators, others)
+			choose(nodes...)
+			test(t, nodes)
+		})
+	}
+}
+
+// onEveryKind is onBothKinds for a test of what becomes of a transaction. It also runs with CometBFT's mempool.
+func onEveryKind(t *testing.T, validators, others int, test func(*testing.T, []*process)) {
+	onBothKinds(t, validators, others, test)
+	t.Run("cometbft", func(t *testing.T) {
+		nodes := newNetwork(t, validators, others)
+		stockMempool(nodes...)
+		test(t, nodes)
+	})
 }
 
 // onBothKinds runs a test with fast nodes, and with standard ones.
@@ -91,6 +125,10 @@ func TestWhatCannotWorkIsRefusedAtTheStart(t *testing.T) {
 	}
 	p.configure(nodetest.FastSwitches(true), 100)
 	refused("the application has a mempool of its own")
+	p.configureWith(table{"mempool": "cometbft"}, -1)
+	refused(`mempool is on, but [changeover] has mempool = "cometbft"`)
+	p.configureWith(table{"mempool": "flood"}, -1)
+	refused(`mempool is "flood", and must be "pool" or "cometbft"`)
 	p.configure(table{"mempol": false}, -1)
 	refused("invalid keys: mempol")
 	standard(p)

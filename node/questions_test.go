@@ -17,6 +17,7 @@ func TestCheckTxLeavesNoTrace(t *testing.T) {
 	for name, configure := range map[string]func(*process){
 		"fast":                   func(*process) {},
 		"standard":               func(p *process) { standard(p) },
+		"cometbft":               func(p *process) { stockMempool(p) },
 		"with the SDK's mempool": func(p *process) { p.configure(nodetest.FastSwitches(false), 5000) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -53,15 +53,27 @@ func planHandoff(t *testing.T, nodes []*process, from, to *process, edit func(*c
 // The new validator's only peer is a sentry on stock CometBFT, and it signs no block unless its heartbeats reach the old one.
 func TestHeartbeatsGetThroughWhateverTheSettings(t *testing.T) {
 	t.Parallel()
-	for name, setUp := range map[string]func(*process, *cmttypes.ConsensusParams){
-		"a full mempool": func(p *process, _ *cmttypes.ConsensusParams) {
-			if p.kind != stockDaemon {
-				p.config.Mempool.Size = 0
+	type settings = func(*process, *cmttypes.ConsensusParams)
+	full := func(p *process, _ *cmttypes.ConsensusParams) {
+		if p.kind != stockDaemon {
+			p.config.Mempool.Size = 0
+		}
+	}
+	quiet := func(p *process, _ *cmttypes.ConsensusParams) {
+		p.config.Mempool.Broadcast, p.config.Consensus.CreateEmptyBlocks = p.kind == stockDaemon, false
+	}
+	withCometBFTs := func(setUp settings) settings {
+		return func(p *process, params *cmttypes.ConsensusParams) {
+			if setUp(p, params); p.kind != stockDaemon {
+				stockMempool(p)
 			}
-		},
-		"no broadcast and no empty blocks": func(p *process, _ *cmttypes.ConsensusParams) {
-			p.config.Mempool.Broadcast, p.config.Consensus.CreateEmptyBlocks = p.kind == stockDaemon, false
-		},
+		}
+	}
+	for name, setUp := range map[string]settings{
+		"a full pool":                       full,
+		"a full mempool of CometBFT's":      withCometBFTs(full),
+		"no broadcast and no empty blocks":  quiet,
+		"the same, with CometBFT's mempool": withCometBFTs(quiet),
 		"the application's mempool and vote extensions": func(p *process, params *cmttypes.ConsensusParams) {
 			p.configure(nodetest.FastSwitches(false), 100)
 			params.ABCI.VoteExtensionsEnableHeight, params.Block.MaxGas = 1, 10_000_000
@@ -118,40 +130,40 @@ func TestAStandardNodeThatIsCutOffTakesAPaymentAndSendsItUntilItIsSaved(t *testi
 }
 
 func TestAStandardNodeListsAnAccountsPaymentsInOrder(t *testing.T) {
-	const payments, clients = 100, 8 // the most that the RPC lists
-	nodes := newNetwork(t, 1, 1)
-	entry := nodes[1]
-	standard(nodes...)
-	entry.config.Mempool.Broadcast, entry.cores = false, 4
-	start(nodes...)
-	entry.awaitReady(3)
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	for account := range uint64(10) {
-		var txs cmttypes.Txs
-		for sequence := range uint64(payments) {
-			txs = append(txs, larkspurtest.Payment(t, people, 1+account, 0, sequence))
-		}
-		var sending sync.WaitGroup
-		for client := range clients {
-			sending.Go(func() {
-				for i := client; i < payments && ctx.Err() == nil; {
-					if err := entry.hasten(txs[i]); strings.Contains(fmt.Sprint(err), "may still take effect") {
-						i += clients
-					}
-				}
-			})
-		}
-		sending.Wait()
-		require.NoError(t, ctx.Err(), "one that was out of order has been dropped, and no later one is taken")
-		listed, err := entry.UnconfirmedTxs(t.Context(), new(payments))
-		require.NoError(t, err)
-		require.Equal(t, txs.Hash(), cmttypes.Txs(listed.Txs[:payments]).Hash())
-		entry.stop()
-		require.NoError(t, os.Remove(entry.path("data", "accepted-txs"))) // after a flush it would offer them again
-		start(entry)
+	behindBothMempools(t, 1, 1, func(t *testing.T, nodes []*process) {
+		const payments, clients = 100, 8 // the most that the RPC lists
+		entry := nodes[1]
+		entry.config.Mempool.Broadcast, entry.cores = false, 4
+		start(nodes...)
 		entry.awaitReady(3)
-	}
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		for account := range uint64(10) {
+			var txs cmttypes.Txs
+			for sequence := range uint64(payments) {
+				txs = append(txs, larkspurtest.Payment(t, people, 1+account, 0, sequence))
+			}
+			var sending sync.WaitGroup
+			for client := range clients {
+				sending.Go(func() {
+					for i := client; i < payments && ctx.Err() == nil; {
+						if err := entry.hasten(txs[i]); strings.Contains(fmt.Sprint(err), "may still take effect") {
+							i += clients
+						}
+					}
+				})
+			}
+			sending.Wait()
+			require.NoError(t, ctx.Err(), "one that was out of order has been dropped, and no later one is taken")
+			listed, err := entry.UnconfirmedTxs(t.Context(), new(payments))
+			require.NoError(t, err)
+			require.Equal(t, txs.Hash(), cmttypes.Txs(listed.Txs[:payments]).Hash())
+			entry.stop()
+			require.NoError(t, os.Remove(entry.path("data", "accepted-txs"))) // after a flush it would offer them again
+			start(entry)
+			entry.awaitReady(3)
+		}
+	})
 }
 
 // The SDK's service holds the application's lock while it searches.
@@ -181,33 +193,34 @@ func (p *process) flushMempool() error {
 
 // A stock node sends each transaction once on a connection, and that is before a node that has just started has committed a block.
 func TestAStandardNodeThatRestartsTakesWhatItsStockSentryHolds(t *testing.T) {
-	nodes := newNetwork(t, 1, 1)
-	validator, sentry, tx := nodes[0], nodes[1], payment(t, 1)
-	standard(validator)
-	sentry.kind = stockDaemon
-	start(nodes...)
-	sentry.submit(payment(t, 2))
-	validator.awaitSaved(payment(t, 2))
-	validator.stop()
+	behindBothMempools(t, 1, 1, func(t *testing.T, nodes []*process) {
+		validator, sentry, tx := nodes[0], nodes[1], payment(t, 1)
+		sentry.kind = stockDaemon
+		require.NoError(t, os.WriteFile(sentry.path("config", "app.toml"), nil, 0o600))
+		start(nodes...)
+		sentry.submit(payment(t, 2))
+		validator.awaitSaved(payment(t, 2))
+		validator.stop()
 
-	sentry.submit(tx)
-	validator.config.Consensus.TimeoutCommit = 3 * time.Second
-	start(validator)
-	validator.awaitSaved(tx)
+		sentry.submit(tx)
+		validator.config.Consensus.TimeoutCommit = 3 * time.Second
+		start(validator)
+		validator.awaitSaved(tx)
+	})
 }
 
 func TestAStandardNodeSendsAgainWhatAFullPeerDropped(t *testing.T) {
-	nodes := newNetwork(t, 1, 1)
-	validator, entry := nodes[0], nodes[1]
-	standard(nodes...)
-	validator.config.Mempool.Size, validator.config.Consensus.TimeoutCommit = 1, 500*time.Millisecond
-	start(nodes...)
-	entry.awaitReady(2)
-	txs := cmttypes.Txs{payment(t, 1), payment(t, 2), payment(t, 3), payment(t, 4)}
-	for _, tx := range txs {
-		entry.submit(tx)
-	}
-	for _, tx := range txs {
-		validator.awaitSaved(tx)
-	}
+	behindBothMempools(t, 1, 1, func(t *testing.T, nodes []*process) {
+		validator, entry := nodes[0], nodes[1]
+		validator.config.Mempool.Size, validator.config.Consensus.TimeoutCommit = 1, 500*time.Millisecond
+		start(nodes...)
+		entry.awaitReady(2)
+		txs := cmttypes.Txs{payment(t, 1), payment(t, 2), payment(t, 3), payment(t, 4)}
+		for _, tx := range txs {
+			entry.submit(tx)
+		}
+		for _, tx := range txs {
+			validator.awaitSaved(tx)
+		}
+	})
 }

@@ -28,14 +28,15 @@ import (
 // Node is everything that goes into one home.
 type Node struct {
 	*layout.Process
-	GasPrice  string
-	Genesis   []byte
-	Pace      Pace
-	Retention Retention
-	StateSync StateSync
-	NoArchive bool
-	Public    Public
-	Daemon    *scenario.Daemon // nil unless it runs a team's own
+	GasPrice     string
+	Genesis      []byte
+	Pace         Pace
+	Retention    Retention
+	StateSync    StateSync
+	NoArchive    bool
+	StockMempool bool
+	Public       Public
+	Daemon       *scenario.Daemon // nil unless it runs a team's own
 }
 
 // StateSync says how a node fetches state. The zero value is for one that never does.
@@ -212,10 +213,13 @@ func (n Node) appConfig() table {
 		config["pruning"], config["pruning-keep-recent"], config["pruning-interval"] = "custom", fmt.Sprint(n.Retention.States), "10"
 	}
 	switches := nodetest.FastSwitches(n.Fast)
-	switches["mempool"] = n.Fast && n.Daemon.AllowsFastMempool()
+	switches["mempool"] = n.Fast && !n.StockMempool && n.Daemon.AllowsFastMempool()
 	own := table{"store": "chunked", "archive": !n.NoArchive, "fast": switches}
 	if n.Public == (Public{}) {
 		own["rpc-public-share"] = 0 // every client is the rehearsal's own, whatever its machine's address
+	}
+	if n.StockMempool {
+		own["mempool"] = string(scenario.StockMempool)
 	}
 	if n.StockStore {
 		own["store"] = "iavl"

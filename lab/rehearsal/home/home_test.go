@@ -35,6 +35,16 @@ func TestAFastNodeLeavesAnApplicationItsOwnMempool(t *testing.T) {
 	}
 }
 
+func TestAScenarioCanChooseCometBFTsMempool(t *testing.T) {
+	s, err := scenario.Parse("chain = {node = 'fast', mempool = 'cometbft'}")
+	require.NoError(t, err)
+	require.Equal(t, scenario.StockMempool, s.Chain.Mempool)
+	process := layout.New(s, layout.Host{Name: "local", Has: layout.Need{Cores: 1}}).Chain.Nodes[0]
+	own := Node{Process: process, StockMempool: true}.appConfig()["changeover"].(table)
+	require.Equal(t, "cometbft", own["mempool"])
+	require.Equal(t, false, own["fast"].(table)["mempool"])
+}
+
 // An application reads config.toml among its options, where a key that the file lacks is empty and not the default.
 // Gaia finds its chain's id in this way.
 func TestADaemonCanFindItsGenesisFileByItsOptions(t *testing.T) {

@@ -108,6 +108,7 @@ func (pr *Programs) HomeOf(chain layout.Chain, node *layout.Process) home.Node {
 		settings.Public = home.PublicFor(pr.Scenario)
 		settings.Daemon = pr.Scenario.Daemon
 		settings.NoArchive = !pr.Scenario.Chain.Archive
+		settings.StockMempool = pr.Scenario.Chain.Mempool == scenario.StockMempool
 		settings.StateSync = home.StateSync{
 			RPC:         node.Via(chain.Gateway.RPC),
 			TrustPeriod: (genesis.UnbondingTime(pr.Scenario) / 3 * 2).String(),

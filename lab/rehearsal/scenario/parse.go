@@ -79,6 +79,7 @@ func readChain(t *table) Chain {
 		KeepBlocks:    int64(get(t, "keep_blocks", 100, intBetween(0, 1<<31-1))),
 		Inflation:     get(t, "inflation", 0, asShare),
 		Node:          get(t, "node", Fast, oneOf(Standard, Fast, Mixed)),
+		Mempool:       get(t, "mempool", Pool, oneOf(Pool, StockMempool)),
 		App:           get(t, "app", Larkspur, oneOf(Larkspur, Wasm)),
 		StockNodes:    get(t, "stock_nodes", 0, asCount),
 		Sentries:      get(t, "sentries", 0, asCount),

@@ -49,6 +49,7 @@ type Chain struct {
 	KeepBlocks int64   // 0 keeps all
 	Inflation  float64 // percent a year
 	Node       NodeKind
+	Mempool    MempoolKind
 	App        App
 	StockNodes int
 	Sentries   int // full nodes in front of each validator
@@ -76,9 +77,18 @@ type NodeKind string
 
 // The kinds of node.
 const (
-	Standard NodeKind = "standard" // CometBFT's own parts
+	Standard NodeKind = "standard" // no replacement of package fast
 	Fast     NodeKind = "fast"     // every replacement of package fast
 	Mixed    NodeKind = "mixed"    // each node draws one of those two
+)
+
+// MempoolKind is what holds the transactions on the chain's nodes, as in app.toml.
+type MempoolKind string
+
+// The kinds of mempool.
+const (
+	Pool         MempoolKind = "pool"
+	StockMempool MempoolKind = "cometbft" // on fast nodes too
 )
 
 // App is which of the example chains changes hands.

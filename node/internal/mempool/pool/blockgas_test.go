@@ -20,6 +20,7 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/node/internal/mempool"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -188,9 +189,9 @@ func TestWhatTheVotesOfALargerSetLeaveNoRoomForIsDroppedAndRefused(t *testing.T)
 	c.SetValidators(validators)
 	c.commit()
 	require.Empty(t, c.Txs())
-	require.ErrorContains(t, c.Submit(large), "too large")
+	require.ErrorIs(t, c.Submit(large), mempool.ErrTooLarge)
 	setRoom(-1)
-	require.ErrorContains(t, c.Submit(pay(t, 1, 0)), "too large")
+	require.ErrorIs(t, c.Submit(pay(t, 1, 0)), mempool.ErrTooLarge)
 	setRoom(needed + 2)
 	c.submit(large)
 }
@@ -200,7 +201,7 @@ func TestWhatWaitsOrWasSavedIsKnownThoughTheSetHasLeftNoRoomForIt(t *testing.T) 
 	c.commit(saved)
 	c.submit(waiting)
 	c.SetValidators(cmttypes.MaxBlockSizeBytes / 100)
-	require.ErrorContains(t, c.Submit(pay(t, 3, 0)), "too large")
+	require.ErrorIs(t, c.Submit(pay(t, 3, 0)), mempool.ErrTooLarge)
 	require.ErrorContains(t, c.Submit(saved), "already exists")
 	require.ErrorContains(t, c.Submit(waiting), "already exists")
 }
@@ -219,7 +220,7 @@ func TestAPeersTransactionThatFillsABlockIsTakenAndProposed(t *testing.T) {
 	}
 	needed := cmttypes.ComputeProtoSizeForTxs([]cmttypes.Tx{large})
 	setRoom(needed - 1)
-	require.ErrorContains(t, c.hear(large, inFull), "too large")
+	require.ErrorIs(t, c.hear(large, inFull), mempool.ErrTooLarge)
 	setRoom(needed)
 	require.NoError(t, c.hear(large, inFull))
 	for range passedOver {

@@ -50,7 +50,8 @@ func TestABlockWithANamesakeDoesNotLeaveAnAccountsLineStuck(t *testing.T) {
 	for name, other := range map[string][]byte{"control: the block has another payment": pay(t, 2, 0), "the block has the namesake": namesake} {
 		t.Run(name, func(t *testing.T) {
 			c := newChain(t, Limits{Txs: 100, Bytes: 1 << 20, TxBytes: 10_000, BlockBytes: 1 << 20})
-			c.submit(first, pay(t, 1, 1))
+			require.NoError(t, c.hear(first, inFull))
+			c.submit(pay(t, 1, 1))
 			require.Zero(t, c.commit(other)) // from a proposer that was sent this one, and not the first
 			for sequence := uint64(2); sequence < 91; sequence++ {
 				_ = c.Submit(pay(t, 1, sequence))
@@ -116,7 +117,7 @@ func TestAProposerCannotVoidAYesByPaddingThePayment(t *testing.T) {
 
 func TestAPaymentGetsNoCodeWhileItsCopyWaits(t *testing.T) {
 	c, payment := newChain(t, testLimits), pay(t, 1, 0)
-	c.submit(restuffed(t, payment, 0))
+	require.NoError(t, c.hear(restuffed(t, payment, 0), inFull))
 	require.ErrorIs(t, c.Submit(payment), copies.ErrCopied)
 }
 
