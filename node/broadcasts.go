@@ -27,6 +27,7 @@ func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
 		Index: f.index, IndexesAll: f.Genesis.InitialHeight == 1 && (len(events) == 0 || slices.Contains(events, "tx.signature")),
 		Waiters: f.waiters, Proof: mempool.ByReceipt, Wait: rpc.LongestHold, CommitWait: f.Comet.RPC.TimeoutBroadcastTxCommit,
 		Dir: f.Data.Path(), MaxTxs: 4*f.Comet.Mempool.Size + 1000, Log: f.Log,
+		FullBatch:  min(cmp.Or(f.Comet.RPC.MaxRequestBatchSize, 100), 100),
 		Configured: func(id p2p.ID) bool { return f.Listed(id) || slices.Contains(introducers, string(id)) },
 	}
 	if f.Comet.Mempool.Broadcast {

@@ -35,7 +35,8 @@ const (
 	Chunked     = "chunked.db" // the state, unless it is in stock IAVL
 	Snapshots   = "snapshots"
 	AcceptedTxs = "accepted-txs"
-	PendingTxs  = "pending-txs" // version 0.1.0 left these two in its place
+	Ages        = "waiting-since" // of the transactions that wait for room in the mempool
+	PendingTxs  = "pending-txs"   // version 0.1.0 left these two in its place
 	CarriedTxs  = "carried-txs"
 	Outgoing    = "outgoing"     // snapshot extensions' payloads, for peers
 	Building    = "building"     // a file that is there while the application is being built

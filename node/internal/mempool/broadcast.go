@@ -38,6 +38,8 @@ type Request struct {
 	Since time.Time
 	// Patient is [Offer.Patient].
 	Patient bool
+	// So are these.
+	Followed, FullBatch bool
 }
 
 // An Answer has a code.
@@ -111,7 +113,7 @@ func (b *broadcast) admit(ctx context.Context) error {
 		return nil
 	}
 	if !b.Backend.Holds(b.key) {
-		err := b.Backend.Admit(ctx, Offer{Tx: b.Tx, From: b.From, Since: b.Since, Patient: b.Patient})
+		err := b.Backend.Admit(ctx, Offer{Tx: b.Tx, From: b.From, Since: b.Since, Patient: b.Patient, Followed: b.Followed, FullBatch: b.FullBatch})
 		if err != nil && (errors.As(err, new(Refusal)) || !b.custody.owes(b.key)) {
 			return err
 		}

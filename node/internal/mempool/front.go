@@ -52,6 +52,8 @@ type Config struct {
 	// Dir has the log of what is in custody, of up to MaxTxs.
 	Dir    string
 	MaxTxs int
+	// FullBatch is how many calls a request has if its client may have had more to send.
+	FullBatch int
 	// Peers lists those that are connected. It is nil if the node passes no transactions on.
 	Peers func() []p2p.Peer
 	// Configured reports whether the operator has named a peer, so that its word counts.

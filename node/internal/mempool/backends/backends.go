@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -19,6 +20,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/pool"
@@ -37,6 +39,7 @@ type Backend interface {
 	Check(tx cmttypes.Tx) error
 	// Open reports whether it has a state to check transactions against.
 	Open() bool
+	Ages() *turns.Ages
 	Reactor() p2p.Reactor
 	// Run lasts from CometBFT's start until ctx ends.
 	Run(ctx context.Context)
@@ -177,6 +180,16 @@ func (m *Mempool) Connect(cmt *comet.Node, env *rpccore.Environment, app abci.Ap
 	}
 	m.Backend, err = m.connect(cmt, env)
 	return err
+}
+
+// Task is to run from CometBFT's start. It keeps a file in the data folder.
+func (m *Mempool) Task(data *datadir.Data) func(context.Context) {
+	return func(ctx context.Context) {
+		var keeping sync.WaitGroup
+		defer keeping.Wait()
+		keeping.Go(func() { m.Ages().Keep(ctx, data.Path(datadir.Ages)) })
+		m.Backend.Run(ctx)
+	}
 }
 
 // directQuery is CometBFT's connection for queries, except that a query goes straight to the application and waits for no other.

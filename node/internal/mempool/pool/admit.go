@@ -59,26 +59,29 @@ const (
 )
 
 // submit admits a client's transaction. After any error but ErrSeen, that has been neither kept nor shown to anyone.
-func (p *Pool) submit(ctx context.Context, offer mempool.Offer) error {
+func (p *Pool) submit(ctx context.Context, offer mempool.Offer) (err error) {
 	asked, from := cmp.Or(offer.Since, time.Now()), fromClient
 	patient, giveUp := context.WithDeadline(ctx, asked.Add(longestGapWait))
 	defer giveUp()
 	if !offer.Patient {
 		giveUp()
 	}
-	rank := asked
 	if offer.Owed {
-		rank, from = time.Time{}, asOwed
+		from = asOwed
 	}
-	leaveDoor, queued := p.awaitRoom(patient, offer.Tx, from, rank, asked)
-	defer leaveDoor()
-	if queued { // and its predecessor may be in line still, here or elsewhere, so the blocks so far say nothing of its sequence
+	pass, err := p.awaitRoom(ctx, offer, from)
+	if err != nil {
+		return err
+	}
+	defer pass.Leave()
+	if pass.Waited { // and its predecessor may be in line still, here or elsewhere, so the blocks so far say nothing of its sequence
+		defer func() { p.door.Checked(offer.Tx, err) }()
 		asked = time.Now()
 	}
 	for {
 		v, g := p.view.Load(), gap{}
-		err := p.admitInTurn(ctx, offer.Tx, from, rank)
-		if leaveDoor(); !errors.As(err, &g) || v.wellAfter(asked) && !p.mayBeHeldUp(g) {
+		err := p.admitInTurn(ctx, offer.Tx, from, pass.Rank)
+		if pass.Leave(); !errors.As(err, &g) || v.wellAfter(asked) && !p.mayBeHeldUp(g) {
 			return err
 		}
 		if !p.awaitChange(patient, v, g.claimed) {

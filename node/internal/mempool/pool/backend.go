@@ -16,6 +16,7 @@ import (
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/turns"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -102,6 +103,9 @@ func (b *Backend) HandOn() {
 
 // Run lasts from CometBFT's start until ctx ends.
 func (b *Backend) Run(ctx context.Context) { b.pool.Tend(ctx) }
+
+// Ages are those of what waits for room.
+func (b *Backend) Ages() *turns.Ages { return b.pool.door.Ages }
 
 // Reactor takes the place of CometBFT's.
 func (b *Backend) Reactor() p2p.Reactor { return b.gossip }

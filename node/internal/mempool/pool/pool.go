@@ -46,7 +46,7 @@ type Pool struct {
 	// Only a few of the clients' transactions are worked on at once. Go shares the cores equally among goroutines, and one
 	// executes the blocks, so a crowd would leave that next to nothing. Relayers do not wait behind wallets.
 	wallets, relayers *turns.Line
-	door              *turns.Line   // the first of the clients that wait for room has its place
+	door              *turns.Door
 	available         chan struct{} // holds a token if consensus has yet to hear that something waits
 	seed              maphash.Seed
 	committed         chan struct{}            // holds a token if a block was committed since it was last read
@@ -97,7 +97,7 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) *Pool {
 		ledger: newLedger(app, cdc), limits: limits,
 		// One core is left for blocks.
 		checkSlots: make([]checkSlot, int(payments)+max(1, runtime.GOMAXPROCS(0)-1)),
-		wallets:    turns.NewLine(max(2, runtime.GOMAXPROCS(0)/2)), relayers: turns.NewLine(2), door: turns.NewLine(1),
+		wallets:    turns.NewLine(max(2, runtime.GOMAXPROCS(0)/2)), relayers: turns.NewLine(2), door: turns.NewDoor(limits.Txs),
 		available: make(chan struct{}, 1),
 		seed:      maphash.MakeSeed(),
 		committed: make(chan struct{}, 1),

@@ -2,13 +2,15 @@ package pool
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
-	"example.org/changeover/internal/wait"
+	cmttypes "github.com/cometbft/cometbft/types"
+
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/turns"
 )
 
 const (
@@ -18,28 +20,33 @@ const (
 	sideShare = 10
 	// sideBytes bounds what is checked again after every block.
 	sideBytes = 16 << 20
-
-	// longestRoomWait is about two full blocks.
-	longestRoomWait = 5 * time.Second
-	roomPoll        = 10 * time.Millisecond
 )
 
-// awaitRoom keeps a client's payment in line, unread, while the pool is too full for it. A crowd that is refused comes
-// straight back, and to refuse it as fast as it can ask takes half of a node. To keep it waiting costs nothing.
-//
-// Once it returns the payment is to be submitted, whether or not room was found. Room goes to the oldest request, and is kept
-// for none. The next in line goes on after leave is called, so that a block does not set them all running at once.
-func (p *Pool) awaitRoom(ctx context.Context, tx []byte, from origin, rank, asked time.Time) (leave func(), queued bool) {
-	if isBulky(tx) || p.isRoomy(tx, from) && p.door.Len() == 0 || p.goesAhead(tx) { // a bulky one has less room, so it would hold up those that fit
-		return func() {}, false
+// awaitRoom keeps a client's payment in line while the pool is too full for it.
+func (p *Pool) awaitRoom(ctx context.Context, offer mempool.Offer, from origin) (turns.Pass, error) {
+	if isBulky(offer.Tx) || p.goesAhead(offer.Tx) { // a bulky one has less room, so it would hold up those that fit
+		return turns.PassFor(offer), nil
 	}
-	ctx, cancel := context.WithDeadline(ctx, asked.Add(longestRoomWait))
-	defer cancel()
-	leave, err := p.door.Enter(ctx, rank)
-	for patient := err == nil; patient && !p.isRoomy(tx, from); {
-		patient = wait.Sleep(ctx, roomPoll)
+	pass, reached := p.door.Await(ctx, offer, func() bool { return p.isRoomy(offer.Tx, from) }, func(tx cmttypes.Tx) (mempool.Claim, bool) {
+		leave, _ := p.wallets.Enter(ctx, turns.PassFor(offer).Rank)
+		defer leave()
+		return p.signerOf(tx)
+	})
+	if !reached {
+		return pass, cmp.Or(p.checkPaymentsRoom(offer.Tx, from), errOthersFirst)
 	}
-	return leave, true
+	return pass, nil
+}
+
+var errOthersFirst = fmt.Errorf("%w: others have been waiting longer for what there is", mempool.ErrFull)
+
+// signerOf returns the claim of a payment that has a good, ordinary signature.
+func (p *Pool) signerOf(tx []byte) (c mempool.Claim, signed bool) {
+	if s, v := skim(tx), p.view.Load(); s != nil && v != nil {
+		_, signed = s.signerIn(v)
+		c = mempool.Claim{Account: s.claims[0].account, Sequence: s.claims[0].sequence}
+	}
+	return c, signed
 }
 
 // isRoomy leaves the second half of the pool to the peers, while much that they hold has yet to be taken in. Otherwise

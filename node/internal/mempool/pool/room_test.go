@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/turns"
 )
 
 // fullChain has no room for a client's payment until a block takes some of the stream that it returns.
@@ -68,9 +69,9 @@ func TestAClientThatFindsNoRoomInTimeIsRefusedUnread(t *testing.T) {
 	c, _ := fullChain(t)
 	ctx, hangUp := context.WithCancel(t.Context())
 	first := c.queueing(ctx, pay(t, 2, 0), time.Now().Add(patience))
-	require.ErrorIs(t, <-c.queueing(t.Context(), []byte("nonsense"), time.Now().Add(-longestRoomWait)), mempool.ErrFull)
-	longAgo := time.Now().Add(-longestRoomWait)
-	c.awaitRoom(t.Context(), pay(t, 3, 0), fromClient, longAgo, longAgo) // by its own deadline, and not the whole call's
+	require.ErrorIs(t, <-c.queueing(t.Context(), []byte("nonsense"), time.Now().Add(-turns.LongestRoomWait)), mempool.ErrFull)
+	_, err := c.awaitRoom(t.Context(), mempool.Offer{Tx: pay(t, 3, 0), Since: time.Now().Add(-turns.LongestRoomWait), Patient: true}, fromClient)
+	require.ErrorIs(t, err, mempool.ErrFull, "by its own deadline, and not the whole call's")
 	hangUp()
 	require.ErrorIs(t, <-first, mempool.ErrFull)
 
@@ -81,8 +82,9 @@ func TestAClientThatFindsNoRoomInTimeIsRefusedUnread(t *testing.T) {
 func TestABulkyTransactionCannotHoldUpTheLine(t *testing.T) {
 	c, _ := fullChain(t)
 	bulky := make([]byte, 2<<10)
-	_, queued := c.awaitRoom(t.Context(), bulky, fromClient, time.Now(), time.Now())
-	require.False(t, queued, "it took a place in the line")
+	pass, err := c.awaitRoom(t.Context(), mempool.Offer{Tx: bulky, Patient: true}, fromClient)
+	require.NoError(t, err)
+	require.False(t, pass.Waited, "it took a place in the line")
 	require.ErrorIs(t, c.Submit(bulky), mempool.ErrFull)
 }
 

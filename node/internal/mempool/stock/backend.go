@@ -5,7 +5,6 @@
 package stock
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +20,6 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/mempool"
@@ -33,9 +31,6 @@ import (
 const (
 	// reserve is the part by which CometBFT's mempool is larger than config.toml says. Only what is owed may use that.
 	reserve = 10
-	// longestRoomWait is less than the 10 s that Hermes gives a node to answer.
-	longestRoomWait = 5 * time.Second
-	roomPoll        = 10 * time.Millisecond
 )
 
 // Config is what the layer needs before CometBFT is built.
@@ -67,7 +62,7 @@ type Backend struct {
 	order *turns.Line
 	// Clients have one place in the line for that between them, so that a crowd does not hold up the peers. So have strangers.
 	clients, strangers *turns.Line
-	door               *turns.Line // the first of the clients that wait for room has its place
+	door               *turns.Door
 
 	mu        sync.Mutex
 	claimants map[mempool.Claim]claimant // some may have left
@@ -82,7 +77,7 @@ type claimant struct {
 func New(built any, app abci.Application, config Config) (*Backend, abci.Application) {
 	b := &Backend{
 		config: config, limits: *config.Mempool, claimants: map[mempool.Claim]claimant{},
-		order: turns.NewLine(1), clients: turns.NewLine(1), strangers: turns.NewLine(1), door: turns.NewLine(1),
+		order: turns.NewLine(1), clients: turns.NewLine(1), strangers: turns.NewLine(1), door: turns.NewDoor(config.Mempool.Size),
 	}
 	config.Mempool.Size += 1 + config.Mempool.Size/reserve
 	config.Mempool.MaxTxsBytes += config.Mempool.MaxTxsBytes / reserve
@@ -104,7 +99,7 @@ func (b *Backend) connect(list *cmtmempool.CListMempool, gossip *cmtmempool.Reac
 }
 
 // Admit is [mempool.Backend]'s.
-func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) error {
+func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) (err error) {
 	switch {
 	case !b.Open():
 		return mempool.ErrClosed
@@ -113,13 +108,18 @@ func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) error {
 	case !offer.Owed && copies.IsPadded(offer.Tx): // which fast nodes would never propose
 		return copies.ErrPadded
 	}
-	rank := cmp.Or(offer.Since, time.Now())
-	if offer.Owed {
-		rank = time.Time{}
-	} else if offer.Patient {
-		defer b.awaitRoom(ctx, offer.Tx, rank)()
+	pass, reached := turns.PassFor(offer), true
+	if len(offer.Tx) <= b.limits.MaxTxBytes {
+		pass, reached = b.door.Await(ctx, offer, func() bool { return offer.Owed || b.hasRoom(offer.Tx) }, nil)
 	}
-	leave, err := b.clients.Enter(ctx, rank)
+	if !reached {
+		return b.errFull()
+	}
+	defer pass.Leave()
+	if pass.Waited {
+		defer func() { b.door.Checked(offer.Tx, err) }()
+	}
+	leave, err := b.clients.Enter(ctx, pass.Rank)
 	if err != nil {
 		return err
 	}
@@ -129,20 +129,6 @@ func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) error {
 		err = b.CheckTx(offer.Tx, func(res *abci.ResponseCheckTx) { verdict = res }, cmtmempool.TxInfo{})
 		return b.refusalOf(offer.Tx, verdict, err)
 	})
-}
-
-// awaitRoom returns when there is some, or the request has waited long enough. The next in line goes on after leave is called.
-func (b *Backend) awaitRoom(ctx context.Context, tx cmttypes.Tx, since time.Time) (leave func()) {
-	if len(tx) > b.limits.MaxTxBytes || b.hasRoom(tx) && b.door.Len() == 0 {
-		return func() {}
-	}
-	ctx, cancel := context.WithDeadline(ctx, since.Add(longestRoomWait))
-	defer cancel()
-	leave, err := b.door.Enter(ctx, since)
-	for patient := err == nil; patient && !b.hasRoom(tx); {
-		patient = wait.Sleep(ctx, roomPoll)
-	}
-	return leave
 }
 
 func (b *Backend) hasRoom(tx cmttypes.Tx) bool {
@@ -236,6 +222,9 @@ func (b *Backend) Check(tx cmttypes.Tx) error {
 
 // Open is false until a block is committed: till then the SDK has no more of a header than a height and a time.
 func (b *Backend) Open() bool { return !b.config.Tip.Last().Committed.IsZero() }
+
+// Ages are those of what waits for room.
+func (b *Backend) Ages() *turns.Ages { return b.door.Ages }
 
 // Reactor takes the place of CometBFT's.
 func (b *Backend) Reactor() p2p.Reactor { return b.reactor }

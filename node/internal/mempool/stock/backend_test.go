@@ -82,8 +82,8 @@ func (b *node) offer(tx string) error {
 // request is a patient client's batch. It returns what was admitted.
 func (b *node) request(txs ...string) (admitted []string) {
 	since := time.Now()
-	for _, tx := range txs {
-		if b.Admit(b.t.Context(), mempool.Offer{Tx: cmttypes.Tx(tx), Since: since, Patient: true}) == nil {
+	for i, tx := range txs {
+		if b.Admit(b.t.Context(), mempool.Offer{Tx: cmttypes.Tx(tx), Since: since, Patient: true, Followed: i+1 < len(txs)}) == nil {
 			admitted = append(admitted, tx)
 		}
 	}
@@ -153,7 +153,7 @@ func TestRoomGoesToTheOldestRequest(t *testing.T) {
 		time.Sleep(time.Second)
 		b.makeRoom(40)
 		b.clients.Wait()
-		require.GreaterOrEqual(t, len(busiest), 20)
+		require.GreaterOrEqual(t, len(busiest), 39)
 	})
 }
 

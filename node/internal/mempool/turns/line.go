@@ -4,6 +4,7 @@ package turns
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 )
@@ -13,7 +14,8 @@ import (
 type Line struct {
 	mu           sync.Mutex
 	places, free int
-	waiting      []*waiter // oldest first
+	waiting      []*waiter   // oldest first
+	kept         *time.Timer // frees a place that is being kept; nil or spent if none is
 }
 
 type waiter struct {
@@ -27,18 +29,54 @@ func NewLine(places int) *Line { return &Line{places: places, free: places} }
 // Enter waits for a place, for a request that arrived at some time. It returns ctx's error if that ends first.
 // leave may be called more than once.
 func (l *Line) Enter(ctx context.Context, since time.Time) (leave func(), err error) {
-	w := l.join(since)
-	if w == nil {
-		return sync.OnceFunc(l.leave), nil
+	p, err := l.enter(ctx, since)
+	if err != nil {
+		return func() {}, err
 	}
-	select {
-	case <-w.placed:
-	case <-ctx.Done():
-		if l.giveUp(w) {
-			return func() {}, ctx.Err()
+	return func() { p.leaveIn(0) }, nil
+}
+
+func (l *Line) enter(ctx context.Context, since time.Time) (*place, error) {
+	if w := l.join(since); w != nil {
+		select {
+		case <-w.placed:
+		case <-ctx.Done():
+			if l.giveUp(w) {
+				return nil, ctx.Err()
+			}
 		}
 	}
-	return sync.OnceFunc(l.leave), nil
+	return &place{line: l}, nil
+}
+
+type place struct {
+	line *Line
+	left sync.Once
+}
+
+// leaveIn gives the place to the first in line after a while, unless one that is no younger comes for it before.
+func (p *place) leaveIn(while time.Duration) {
+	p.left.Do(func() {
+		l := p.line
+		if while == 0 {
+			l.leave()
+			return
+		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.kept = time.AfterFunc(while, l.leave)
+	})
+}
+
+// Ahead is how many are waiting that are no younger than a request.
+func (l *Line) Ahead(since time.Time) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ahead(since)
+}
+
+func (l *Line) ahead(since time.Time) int {
+	return sort.Search(len(l.waiting), func(i int) bool { return l.waiting[i].since.After(since) })
 }
 
 // Len is how many have a place, or wait for one.
@@ -56,13 +94,10 @@ func (l *Line) join(since time.Time) *waiter {
 		l.free--
 		return nil
 	}
-	w := &waiter{since, make(chan struct{})}
-	at, _ := slices.BinarySearchFunc(l.waiting, since, func(other *waiter, since time.Time) int {
-		if other.since.After(since) {
-			return 1
-		}
-		return -1
-	})
+	if l.kept != nil && (len(l.waiting) == 0 || !since.After(l.waiting[0].since)) && l.kept.Stop() {
+		return nil
+	}
+	w, at := &waiter{since, make(chan struct{})}, l.ahead(since)
 	l.waiting = slices.Insert(l.waiting, at, w)
 	return w
 }
