@@ -38,7 +38,7 @@ func init() {
 }
 
 func TestAFailureIsNotReportedWhileThePaymentWaitsForAnotherBlock(t *testing.T) {
-	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
+	onEveryKind(t, 1, 0, func(t *testing.T, nodes []*process) {
 		validator, second := nodes[0], cmttypes.Tx(larkspurtest.Payment(t, people, 1, 7, 1))
 		validator.kind = "out of turn"
 		start(validator)
@@ -62,7 +62,7 @@ func TestAFailureIsNotReportedWhileThePaymentWaitsForAnotherBlock(t *testing.T) 
 
 // It takes back what it held only once it has caught up. Until then it cannot know, either, that no later block has run it.
 func TestAFailureIsNotReportedByANodeThatHasRestartedInAStall(t *testing.T) {
-	onBothKinds(t, 1, 1, func(t *testing.T, nodes []*process) {
+	onEveryKind(t, 1, 1, func(t *testing.T, nodes []*process) {
 		validator, other, second := nodes[0], nodes[1], cmttypes.Tx(larkspurtest.Payment(t, people, 1, 7, 1))
 		validator.kind = "out of turn"
 		start(validator, other)

@@ -50,7 +50,7 @@ func TestALogThatMissedABlockRevivesNothingThatFailedThere(t *testing.T) {
 }
 
 func TestAPeerCannotReviveWhatFailedBeforeANodeStarted(t *testing.T) {
-	onBothKinds(t, 2, 0, func(t *testing.T, nodes []*process) {
+	onEveryKind(t, 2, 0, func(t *testing.T, nodes []*process) {
 		validator, absent, unfunded := nodes[0], nodes[1], larkspurtest.Payment(t, people, 1, 0, 1)
 		start(nodes...)
 		validator.submit(payment(t, 4))

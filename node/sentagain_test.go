@@ -47,7 +47,7 @@ func (p *process) codeByGRPC(tx cmttypes.Tx, mode txtypes.BroadcastMode) (code u
 }
 
 func TestBytesThatWereSavedGetNoCodeWhenTheyAreSentAgain(t *testing.T) {
-	onBothKinds(t, 1, 1, func(t *testing.T, nodes []*process) {
+	onEveryKind(t, 1, 1, func(t *testing.T, nodes []*process) {
 		entry, saved, waiting := nodes[1], payment(t, 1), payment(t, 2)
 		start(nodes...)
 		entry.submit(saved)
@@ -65,7 +65,7 @@ func TestBytesThatWereSavedGetNoCodeWhenTheyAreSentAgain(t *testing.T) {
 
 // A wallet that is told so would pay again in parts, and the SDK's client makes a code of those words.
 func TestBytesThatWereSavedAreNotCalledTooLargeOnceTheLimitHasFallen(t *testing.T) {
-	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
+	onEveryKind(t, 1, 0, func(t *testing.T, nodes []*process) {
 		validator, saved := nodes[0], payment(t, 1)
 		start(validator)
 		validator.submit(saved)
@@ -92,7 +92,7 @@ func TestBytesThatWereSavedAreNotCalledTooLargeOnceTheLimitHasFallen(t *testing.
 }
 
 func TestBytesThatWereSavedAreNotToldThatTheMempoolIsFull(t *testing.T) {
-	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
+	onEveryKind(t, 1, 0, func(t *testing.T, nodes []*process) {
 		validator, saved := nodes[0], payment(t, 1)
 		start(validator)
 		validator.submit(saved)
@@ -178,7 +178,7 @@ func (p *process) awaitCannotTell(tx cmttypes.Tx) {
 }
 
 func TestANodeThatLacksOldBlocksGivesACodeOnlyIfOtherBytesUsedTheSequence(t *testing.T) {
-	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
+	onEveryKind(t, 1, 0, func(t *testing.T, nodes []*process) {
 		validator, old, recent := nodes[0], payment(t, 1), payment(t, 2)
 		start(validator)
 		validator.submit(old)
@@ -193,7 +193,7 @@ func TestANodeThatLacksOldBlocksGivesACodeOnlyIfOtherBytesUsedTheSequence(t *tes
 
 // The copy has an empty body before the true one, which the SDK's decoder passes over. Only a stock node takes that from a client.
 func TestAPaymentGetsNoCodeBecauseOfItsCopy(t *testing.T) {
-	onBothKinds(t, 2, 1, func(t *testing.T, nodes []*process) {
+	onEveryKind(t, 2, 1, func(t *testing.T, nodes []*process) {
 		entry, proposer, sentry, original := nodes[0], nodes[1], nodes[2], payment(t, 1)
 		copied := append(cmttypes.Tx{0x0a, 0}, original...)
 		awaitWordOfTheCopy := func(p *process) {

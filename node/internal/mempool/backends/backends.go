@@ -188,7 +188,7 @@ func (m *Mempool) Task(data *datadir.Data) func(context.Context) {
 		var keeping sync.WaitGroup
 		defer keeping.Wait()
 		keeping.Go(func() { m.Ages().Keep(ctx, data.Path(datadir.Ages)) })
-		m.Backend.Run(ctx)
+		m.Run(ctx)
 	}
 }
 

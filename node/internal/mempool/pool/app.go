@@ -124,11 +124,12 @@ const (
 
 // Simulated returns the transaction that a query asks to have simulated. BaseApp will say what is wrong with a request.
 func Simulated(path string, data []byte) (tx []byte, simulates bool) {
-	if path == ABCIQueryMethod {
+	switch path {
+	case ABCIQueryMethod:
 		var inner cmtservice.ABCIQueryRequest
 		_ = inner.Unmarshal(data)
 		path, data = inner.Path, inner.Data
-	} else if path == SimulateMethod {
+	case SimulateMethod:
 		var simulate txtypes.SimulateRequest
 		_ = simulate.Unmarshal(data)
 		return simulate.TxBytes, true

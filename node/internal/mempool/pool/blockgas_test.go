@@ -156,7 +156,7 @@ func (c *chain) allowTinyBlocks() {
 func TestWhatTheChainsLimitsNoLongerLetInIsDropped(t *testing.T) {
 	c := newChainWithGas(t, testLimits, 50_000_000)
 	c.allowTinyBlocks()
-	c.submit(bulky(t, 1, 0), pay(t, 1, 1), pay(t, 2, 0))
+	c.submit(bulky(t, 1), pay(t, 1, 1), pay(t, 2, 0))
 	ctx := c.app.NewUncachedContext(false, cmtproto.Header{})
 	params := c.app.GetConsensusParams(ctx)
 	params.Block.MaxBytes = 4000
@@ -171,7 +171,7 @@ func TestWhatTheVotesOfALargerSetLeaveNoRoomForIsDroppedAndRefused(t *testing.T)
 	const validators = 180
 	c := newChainWithGas(t, testLimits, 50_000_000)
 	c.allowTinyBlocks()
-	large := bulky(t, 1, 0)
+	large := bulky(t, 1)
 	setRoom := func(room int64) {
 		ctx := c.app.NewUncachedContext(false, cmtproto.Header{})
 		params := c.app.GetConsensusParams(ctx)

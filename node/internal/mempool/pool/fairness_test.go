@@ -126,16 +126,16 @@ func BenchmarkProposingFromAFullPool(bench *testing.B) {
 	}
 }
 
-func bulky(t *testing.T, from, sequence uint64) []byte {
+func bulky(t *testing.T, from uint64) []byte {
 	send := &banktypes.MsgSend{FromAddress: people.Address(from).String(), ToAddress: strings.Repeat("x", 5000), Amount: coins(1)}
-	return larkspurtest.Tx(t, people, from, sequence, send)
+	return larkspurtest.Tx(t, people, from, 0, send)
 }
 
 func TestAFloodOfLargeTransactionsLeavesRoomForPayments(t *testing.T) {
 	c := newChain(t, Limits{Txs: 1000, Bytes: 100_000, TxBytes: 10_000, BlockBytes: 1 << 20})
 	var err error
 	for from := uint64(2); err == nil; from++ {
-		err = c.hear(bulky(t, from, 0), inFull)
+		err = c.hear(bulky(t, from), inFull)
 	}
 	require.ErrorIs(t, err, mempool.ErrFull)
 	c.submit(stream(t, 100)...)
@@ -152,7 +152,7 @@ func TestOneAccountCannotFillThePool(t *testing.T) {
 }
 
 func TestAPeerIsSentPaymentsBeforeBulkyTransactions(t *testing.T) {
-	members, txs := newMembers(t, 2), [][]byte{bulky(t, 2, 0), bulky(t, 3, 0), pay(t, 1, 0)}
+	members, txs := newMembers(t, 2), [][]byte{bulky(t, 2), bulky(t, 3), pay(t, 1, 0)}
 	holder, asker := members[0], members[1]
 	holder.submit(txs...)
 	asker.behind.Store(true)

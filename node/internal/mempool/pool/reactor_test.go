@@ -227,7 +227,7 @@ func TestPeersThatKeepSilentHoldNothingUp(t *testing.T) {
 }
 
 func FuzzMessage(f *testing.F) {
-	seed, err := (&Message{Have: []ID{{1}, {2}}, Want: []ID{{3}}, Lack: []ID{{1}}, Txs: [][]byte{{1}}, Height: 2}).Marshal()
+	seed, err := (&Message{Have: []ID{{1}, {2}}, Want: []ID{{3}}, Lack: []ID{{1}}, Txs: [][]byte{{1}}}).Marshal()
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(_ *testing.T, wire []byte) {

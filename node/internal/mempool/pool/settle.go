@@ -71,10 +71,6 @@ func hadNoGasLeft(result *abci.ExecTxResult) bool {
 	return failedWith(result, sdkerrors.ErrOutOfGas) && result.GasWanted == 0 && result.GasUsed == 0
 }
 
-func hadWrongSequence(result *abci.ExecTxResult) bool {
-	return failedWith(result, sdkerrors.ErrWrongSequence)
-}
-
 func failedWith(result *abci.ExecTxResult, err *errorsmod.Error) bool {
 	return result.Codespace == err.Codespace() && result.Code == err.ABCICode()
 }

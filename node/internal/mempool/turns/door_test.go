@@ -76,9 +76,9 @@ func (c *crowded) send(txs ...string) {
 
 const fullBatch = 10
 
-func batch(account string, first int, suffix string) (txs []string) {
+func batch(account, suffix string) (txs []string) {
 	for i := range fullBatch {
-		txs = append(txs, fmt.Sprintf("%s %d%s", account, first+i, suffix))
+		txs = append(txs, fmt.Sprintf("%s %d%s", account, i, suffix))
 	}
 	return txs
 }
@@ -122,16 +122,16 @@ func TestARefusedTransactionKeepsItsAgeAcrossARestart(t *testing.T) {
 func TestABatchIsNotSplitByThoseBehindIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCrowded(t)
-		c.send(batch("busy", 0, "")...)
+		c.send(batch("busy", "")...)
 		c.newcomers("new")
-		require.Equal(t, batch("busy", 0, ""), c.block(fullBatch))
+		require.Equal(t, batch("busy", ""), c.block(fullBatch))
 	})
 }
 
 func TestWhatWaitedBehindAFullBatchIsNoNewcomerUnlessItIsForged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, began := newCrowded(t), time.Now()
-		c.send(batch("busy", 0, "")...)
+		c.send(batch("busy", "")...)
 		require.Empty(t, c.block(0))
 		since := time.Now()
 		rank := func(tx string, full bool) time.Duration {
@@ -150,7 +150,7 @@ func TestWhatWaitedBehindAFullBatchIsNoNewcomerUnlessItIsForged(t *testing.T) {
 func TestJunkStartsAfreshOnceItHasBeenChecked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCrowded(t)
-		c.send(batch("rich", 0, " forged")...)
+		c.send(batch("rich", " forged")...)
 		c.newcomers("new")
 		require.Equal(t, []string{"new0 0"}, c.block(1))
 		since := time.Now()
