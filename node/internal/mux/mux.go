@@ -40,6 +40,7 @@ const (
 	Outcomes          ID = 4
 	Custody           ID = 5
 	CustodyReceipts   ID = 6
+	Ages              ID = 7
 )
 
 // A Protocol is one kind of message, of type M.

@@ -39,7 +39,7 @@ type Backend interface {
 	Check(tx cmttypes.Tx) error
 	// Open reports whether it has a state to check transactions against.
 	Open() bool
-	Ages() *turns.Ages
+	Door() *turns.Door
 	Reactor() p2p.Reactor
 	// Run lasts from CometBFT's start until ctx ends.
 	Run(ctx context.Context)
@@ -86,9 +86,11 @@ type Mempool struct {
 	// QueryTurn is called before each query of a client's, and done after it.
 	QueryTurn func(path string) (done func())
 
-	lock    *turns.App // nil if App is a SharedApp
-	connect func(*comet.Node, *rpccore.Environment) (Backend, error)
-	leaving mempool.Drain
+	lock     *turns.App // nil if App is a SharedApp
+	connect  func(*comet.Node, *rpccore.Environment) (Backend, error)
+	leaving  mempool.Drain
+	peers    comet.Switch
+	agesPath string
 }
 
 // Choose comes before CometBFT is built, and changes its copy of the settings. called is built, as CometBFT would call it.
@@ -174,7 +176,8 @@ func (m *Mempool) Connections(app abci.Application) proxy.ClientCreator {
 }
 
 // Connect comes once CometBFT is built around app, and before it starts.
-func (m *Mempool) Connect(cmt *comet.Node, env *rpccore.Environment, app abci.Application) (err error) {
+func (m *Mempool) Connect(cmt *comet.Node, env *rpccore.Environment, app abci.Application, data *datadir.Data) (err error) {
+	m.peers, m.agesPath = cmt.Switch(), data.Path(datadir.Ages)
 	if m.lock == nil {
 		env.ProxyAppQuery = directQuery{env.ProxyAppQuery, app}
 	}
@@ -182,14 +185,13 @@ func (m *Mempool) Connect(cmt *comet.Node, env *rpccore.Environment, app abci.Ap
 	return err
 }
 
-// Task is to run from CometBFT's start. It keeps a file in the data folder.
-func (m *Mempool) Task(data *datadir.Data) func(context.Context) {
-	return func(ctx context.Context) {
-		var keeping sync.WaitGroup
-		defer keeping.Wait()
-		keeping.Go(func() { m.Ages().Keep(ctx, data.Path(datadir.Ages)) })
-		m.Run(ctx)
-	}
+// Run lasts from CometBFT's start until ctx ends.
+func (m *Mempool) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { m.Door().Keep(ctx, m.agesPath) })
+	tasks.Go(func() { m.Door().Tell(ctx, func() []p2p.Peer { return comet.Peers(m.peers) }) })
+	m.Backend.Run(ctx)
 }
 
 // directQuery is CometBFT's connection for queries, except that a query goes straight to the application and waits for no other.

@@ -104,8 +104,8 @@ func (b *Backend) HandOn() {
 // Run lasts from CometBFT's start until ctx ends.
 func (b *Backend) Run(ctx context.Context) { b.pool.Tend(ctx) }
 
-// Ages are those of what waits for room.
-func (b *Backend) Ages() *turns.Ages { return b.pool.door.Ages }
+// Door is where clients wait for room.
+func (b *Backend) Door() *turns.Door { return b.pool.door }
 
 // Reactor takes the place of CometBFT's.
 func (b *Backend) Reactor() p2p.Reactor { return b.gossip }

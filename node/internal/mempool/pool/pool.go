@@ -97,7 +97,7 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) *Pool {
 		ledger: newLedger(app, cdc), limits: limits,
 		// One core is left for blocks.
 		checkSlots: make([]checkSlot, int(payments)+max(1, runtime.GOMAXPROCS(0)-1)),
-		wallets:    turns.NewLine(max(2, runtime.GOMAXPROCS(0)/2)), relayers: turns.NewLine(2), door: turns.NewDoor(limits.Txs),
+		wallets:    turns.NewLine(max(2, runtime.GOMAXPROCS(0)/2)), relayers: turns.NewLine(2), door: turns.NewDoor(),
 		available: make(chan struct{}, 1),
 		seed:      maphash.MakeSeed(),
 		committed: make(chan struct{}, 1),

@@ -27,7 +27,7 @@ func (p *Pool) awaitRoom(ctx context.Context, offer mempool.Offer, from origin) 
 	if isBulky(offer.Tx) || p.goesAhead(offer.Tx) { // a bulky one has less room, so it would hold up those that fit
 		return turns.PassFor(offer), nil
 	}
-	pass, reached := p.door.Await(ctx, offer, func() bool { return p.isRoomy(offer.Tx, from) }, func(tx cmttypes.Tx) (mempool.Claim, bool) {
+	pass, reached := p.door.Await(ctx, offer, func() turns.Room { return p.roomFor(offer.Tx) }, func(tx cmttypes.Tx) (mempool.Claim, bool) {
 		leave, _ := p.wallets.Enter(ctx, turns.PassFor(offer).Rank)
 		defer leave()
 		return p.signerOf(tx)
@@ -49,10 +49,17 @@ func (p *Pool) signerOf(tx []byte) (c mempool.Claim, signed bool) {
 	return c, signed
 }
 
-// isRoomy leaves the second half of the pool to the peers, while much that they hold has yet to be taken in. Otherwise
+// roomFor leaves the second half of the pool to the peers, while much that they hold has yet to be taken in. Otherwise
 // each node would fill the same room with its own clients' payments, and have none for the others'.
-func (p *Pool) isRoomy(tx []byte, from origin) bool {
-	return p.checkPaymentsRoom(tx, from) == nil && (from == asOwed || !p.isHalfFull() || !p.peers.backlogged())
+func (p *Pool) roomFor(tx []byte) turns.Room {
+	switch halfFull := p.isHalfFull(); {
+	case p.checkPaymentsRoom(tx, fromClient) != nil, halfFull && p.peers.backlogged():
+		return turns.NoRoom
+	case halfFull:
+		return turns.SomeRoom
+	default:
+		return turns.MuchRoom
+	}
 }
 
 // isHalfFull is true whenever clients may be waiting for room, here or at other nodes.

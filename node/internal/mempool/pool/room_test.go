@@ -95,11 +95,11 @@ func TestClientsLeaveTheSecondHalfOfThePoolToPeersThatAreAhead(t *testing.T) {
 	r, txs := NewReactor(c.Pool, Gossip{}), stream(t, 5)
 	r.peers = []*peer{{listed: true, offered: make([]ID, maxAsked), inbox: newInbox(true)}}
 	c.submit(txs[:4]...)
-	require.True(t, c.isRoomy(tx, fromClient))
+	require.NotEqual(t, turns.NoRoom, c.roomFor(tx))
 	c.submit(txs[4])
-	require.False(t, c.isRoomy(tx, fromClient))
+	require.Equal(t, turns.NoRoom, c.roomFor(tx))
 	r.peers[0].listed = false
-	require.True(t, c.isRoomy(tx, fromClient), "a stranger's offers hold nobody up")
+	require.NotEqual(t, turns.NoRoom, c.roomFor(tx), "a stranger's offers hold nobody up")
 }
 
 func TestASequenceIsNotCalledWrongWhileItsPredecessorMayBeWaitingForRoom(t *testing.T) {

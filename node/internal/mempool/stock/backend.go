@@ -77,7 +77,7 @@ type claimant struct {
 func New(built any, app abci.Application, config Config) (*Backend, abci.Application) {
 	b := &Backend{
 		config: config, limits: *config.Mempool, claimants: map[mempool.Claim]claimant{},
-		order: turns.NewLine(1), clients: turns.NewLine(1), strangers: turns.NewLine(1), door: turns.NewDoor(config.Mempool.Size),
+		order: turns.NewLine(1), clients: turns.NewLine(1), strangers: turns.NewLine(1), door: turns.NewDoor(),
 	}
 	config.Mempool.Size += 1 + config.Mempool.Size/reserve
 	config.Mempool.MaxTxsBytes += config.Mempool.MaxTxsBytes / reserve
@@ -110,7 +110,7 @@ func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) (err error) {
 	}
 	pass, reached := turns.PassFor(offer), true
 	if len(offer.Tx) <= b.limits.MaxTxBytes {
-		pass, reached = b.door.Await(ctx, offer, func() bool { return offer.Owed || b.hasRoom(offer.Tx) }, nil)
+		pass, reached = b.door.Await(ctx, offer, func() turns.Room { return b.roomFor(offer.Tx) }, nil)
 	}
 	if !reached {
 		return b.errFull()
@@ -129,6 +129,17 @@ func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) (err error) {
 		err = b.CheckTx(offer.Tx, func(res *abci.ResponseCheckTx) { verdict = res }, cmtmempool.TxInfo{})
 		return b.refusalOf(offer.Tx, verdict, err)
 	})
+}
+
+func (b *Backend) roomFor(tx cmttypes.Tx) turns.Room {
+	switch {
+	case !b.hasRoom(tx):
+		return turns.NoRoom
+	case b.Size() >= b.limits.Size/2 || b.SizeBytes() >= b.limits.MaxTxsBytes/2:
+		return turns.SomeRoom
+	default:
+		return turns.MuchRoom
+	}
 }
 
 func (b *Backend) hasRoom(tx cmttypes.Tx) bool {
@@ -223,8 +234,8 @@ func (b *Backend) Check(tx cmttypes.Tx) error {
 // Open is false until a block is committed: till then the SDK has no more of a header than a height and a time.
 func (b *Backend) Open() bool { return !b.config.Tip.Last().Committed.IsZero() }
 
-// Ages are those of what waits for room.
-func (b *Backend) Ages() *turns.Ages { return b.door.Ages }
+// Door is where clients wait for room.
+func (b *Backend) Door() *turns.Door { return b.door }
 
 // Reactor takes the place of CometBFT's.
 func (b *Backend) Reactor() p2p.Reactor { return b.reactor }

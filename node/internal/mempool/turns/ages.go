@@ -7,7 +7,6 @@ import (
 	"errors"
 	"maps"
 	"os"
-	"sync"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -21,24 +20,16 @@ const (
 	ageKept  = 90 * time.Second
 	mostAges = 100_000
 
-	// What an account has waiting beyond a full batch is taken to have been due at this interval, but no longer ago than longestBacklog.
-	// So an account gains at most 40 places a second by claiming a backlog, and none over what has really waited longer.
-	backlogPace    = 25 * time.Millisecond
-	longestBacklog = 40 * time.Second
+	// What an account has waiting beyond a full batch is taken to have been due at this interval. So to claim a backlog
+	// gains it no more than to have sent 40 transactions a second.
+	backlogPace = 25 * time.Millisecond
 	// A backlog is forgotten once no full batch has shown it for so long.
 	backlogKept = 30 * time.Second
 
 	saveEvery = time.Second
 )
 
-// Ages remembers since when transactions have been waiting for room. It decides only their order, so it may forget any.
-type Ages struct {
-	mu      sync.Mutex
-	known   known
-	changed bool
-}
-
-// known is what the file has.
+// known is since when transactions have been waiting for room. It decides only their order, so any of it may be forgotten.
 type known struct {
 	Txs map[cmttypes.TxKey]age
 	// Backlogs is by account. A batch that is as long as a request may be shows only the front of what its wallet has waiting.
@@ -51,73 +42,85 @@ type age struct {
 	Sequence    uint64 // of a backlog's first transaction
 }
 
-func newAges() *Ages {
-	return &Ages{known: known{map[cmttypes.TxKey]age{}, map[string]age{}}}
-}
-
 // rank returns since when a transaction has been waiting, given when its request came.
-func (a *Ages) rank(offer mempool.Offer, since time.Time, signer func(cmttypes.Tx) (mempool.Claim, bool)) time.Time {
+func (d *Door) rank(offer mempool.Offer, since time.Time, signer func(cmttypes.Tx) (mempool.Claim, bool)) time.Time {
 	var claim mempool.Claim
 	signed := signer != nil && (offer.Patient || offer.FullBatch)
 	if signed {
 		claim, signed = signer(offer.Tx)
 	}
 	key, now := offer.Tx.Key(), since.UnixNano()
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	rank := now
-	earlier, met := a.known.Txs[key]
-	if met {
+	if earlier, met := d.known.Txs[key]; met {
 		rank = min(rank, earlier.Since)
 	}
 	if signed && offer.FullBatch {
-		rank = min(rank, a.inBacklog(claim, rank, now))
+		rank = d.inBacklog(claim, rank, now)
 	} else if signed {
-		delete(a.known.Backlogs, claim.Account)
+		delete(d.known.Backlogs, claim.Account)
 	}
-	if met || len(a.known.Txs) < mostAges {
-		a.known.Txs[key], a.changed = age{Since: rank, Seen: now}, true
-	}
+	d.note(key, rank, now)
 	return since.Add(time.Duration(rank - now))
 }
 
-func (a *Ages) inBacklog(claim mempool.Claim, rank, now int64) int64 {
-	backlog, known := a.known.Backlogs[claim.Account]
-	if !known && len(a.known.Backlogs) >= mostAges {
+// note is called under the lock. Peers are told only what is new, so news comes to an end.
+func (d *Door) note(key cmttypes.TxKey, since, now int64) {
+	earlier, met := d.known.Txs[key]
+	if !met && len(d.known.Txs) >= mostAges {
+		return
+	}
+	if (!met || earlier.Since-since > int64(tolerance)) && len(d.untold) < mostAges {
+		d.untold = append(d.untold, key)
+	}
+	if met {
+		since = min(since, earlier.Since)
+	}
+	d.known.Txs[key], d.changed = age{Since: since, Seen: now}, true
+}
+
+// inBacklog returns a rank that is no later than the one given.
+func (d *Door) inBacklog(claim mempool.Claim, rank, now int64) int64 {
+	backlog, known := d.known.Backlogs[claim.Account]
+	if !known && len(d.known.Backlogs) >= mostAges {
 		return rank
-	} else if !known {
+	}
+	behind := min(claim.Sequence-min(claim.Sequence, backlog.Sequence), 1<<30)
+	if due := backlog.Since + int64(behind)*int64(backlogPace); known && due <= rank {
+		rank = due
+	} else if !known || rank < now {
 		backlog = age{Since: rank, Sequence: claim.Sequence}
 	}
 	backlog.Seen = now
-	a.known.Backlogs[claim.Account] = backlog
-	behind := min(claim.Sequence-min(claim.Sequence, backlog.Sequence), 1<<30)
-	return max(backlog.Since+int64(behind)*int64(backlogPace), now-int64(longestBacklog))
+	d.known.Backlogs[claim.Account] = backlog
+	return rank
 }
 
 // Checked is told what came of a transaction that has been in line. One that is refused starts afresh, so junk never grows old.
-func (a *Ages) Checked(tx cmttypes.Tx, err error) {
+func (d *Door) Checked(tx cmttypes.Tx, err error) {
 	if errors.Is(err, mempool.ErrFull) || errors.Is(err, mempool.ErrAhead) || errors.Is(err, context.Canceled) {
 		return
 	}
 	key := tx.Key()
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	delete(a.known.Txs, key)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.known.Txs, key)
 }
 
 // Keep forgets old ages, and keeps the rest in a file, until ctx ends. When every node restarts at once, all who were waiting come
 // back together, and the oldest could otherwise wait as long again. The file is not synced, and no failure to use it is an error.
-func (a *Ages) Keep(ctx context.Context, path string) {
+func (d *Door) Keep(ctx context.Context, path string) {
 	var saved known
 	if content, err := os.ReadFile(path); err == nil && gob.NewDecoder(bytes.NewReader(content)).Decode(&saved) == nil {
-		a.mu.Lock()
-		maps.Copy(a.known.Txs, saved.Txs)
-		maps.Copy(a.known.Backlogs, saved.Backlogs)
-		a.mu.Unlock()
+		d.mu.Lock()
+		maps.Copy(d.known.Txs, saved.Txs)
+		maps.Copy(d.known.Backlogs, saved.Backlogs)
+		d.mu.Unlock()
 	}
 	for wait.Sleep(ctx, saveEvery) {
 		var content bytes.Buffer
-		switch now, changed := a.tidy(); {
+		switch now, changed := d.tidy(); {
 		case !changed:
 		case len(now.Txs) == 0:
 			_ = os.Remove(path)
@@ -128,16 +131,16 @@ func (a *Ages) Keep(ctx context.Context, path string) {
 }
 
 // tidy returns a copy of what is left, if that has changed since the last call.
-func (a *Ages) tidy() (_ known, changed bool) {
+func (d *Door) tidy() (_ known, changed bool) {
 	now := time.Now().UnixNano()
 	isOld := func(of age, kept time.Duration) bool { return max(now-of.Seen, of.Seen-now) > int64(kept) } // the clock may have been set
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	before := len(a.known.Txs)
-	maps.DeleteFunc(a.known.Txs, func(_ cmttypes.TxKey, of age) bool { return isOld(of, ageKept) })
-	maps.DeleteFunc(a.known.Backlogs, func(_ string, of age) bool { return isOld(of, backlogKept) })
-	if changed, a.changed = a.changed || len(a.known.Txs) < before, false; !changed {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	before := len(d.known.Txs)
+	maps.DeleteFunc(d.known.Txs, func(_ cmttypes.TxKey, of age) bool { return isOld(of, ageKept) })
+	maps.DeleteFunc(d.known.Backlogs, func(_ string, of age) bool { return isOld(of, backlogKept) })
+	if changed, d.changed = d.changed || len(d.known.Txs) < before, false; !changed {
 		return known{}, false
 	}
-	return known{maps.Clone(a.known.Txs), maps.Clone(a.known.Backlogs)}, true
+	return known{maps.Clone(d.known.Txs), maps.Clone(d.known.Backlogs)}, true
 }

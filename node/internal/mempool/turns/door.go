@@ -3,6 +3,7 @@ package turns
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -22,18 +23,22 @@ const (
 // A Door keeps clients' transactions in line, unread, while a mempool is full. A crowd that is refused comes straight back,
 // and to refuse it as fast as it can ask takes half of a node. To keep it waiting costs nothing.
 //
-// Room goes to the transaction that has waited longest, counting from the first time that it was sent here. No room is kept
+// Room goes to the transaction that has waited longest, counting from the first time that it was sent to any node. No room is kept
 // for any, so one that turns out to be forged has cost the others only its check. See journal/bug-V13-full-mempools.md.
 type Door struct {
-	*Ages
 	line *Line
-	// hopeless is so long a line that a newcomer would not reach the front in time.
-	hopeless int
+
+	mu      sync.Mutex
+	known   known
+	changed bool             // since the file was written
+	untold  []cmttypes.TxKey // to peers
+	// peersHead is since when the first in any peer's line has been waiting, as it was heard at some time.
+	peersHead, heard time.Time
 }
 
-// NewDoor is for a mempool of so many transactions.
-func NewDoor(size int) *Door {
-	return &Door{Ages: newAges(), line: NewLine(1), hopeless: max(size/4, 100)}
+// NewDoor returns one at which nobody waits.
+func NewDoor() *Door {
+	return &Door{line: NewLine(1), known: known{map[cmttypes.TxKey]age{}, map[string]age{}}}
 }
 
 // Len is how many are in line.
@@ -57,33 +62,49 @@ func PassFor(offer mempool.Offer) Pass {
 	return Pass{Rank: cmp.Or(offer.Since, time.Now()), Leave: func() {}}
 }
 
+// Room is how much a mempool has for a transaction.
+type Room int
+
+// The amounts of room.
+const (
+	NoRoom Room = iota
+	// SomeRoom is in the second half of the mempool. That is left to the node whose clients have waited longest,
+	// since what any node admits fills them all. The first half is enough to keep blocks full.
+	SomeRoom
+	MuchRoom
+)
+
 // Await returns false if others are still ahead when the offer can wait no longer. Otherwise the transaction is to be checked,
 // whether or not room was found. signer returns its claim if it is certainly signed, and may be nil.
-func (d *Door) Await(ctx context.Context, offer mempool.Offer, hasRoom func() bool, signer func(cmttypes.Tx) (mempool.Claim, bool)) (Pass, bool) {
+// What is owed has room of its own, and needs no place in line.
+func (d *Door) Await(ctx context.Context, offer mempool.Offer, room func() Room, signer func(cmttypes.Tx) (mempool.Claim, bool)) (Pass, bool) {
 	pass := PassFor(offer)
-	if hasRoom() && (offer.Owed || d.line.Len() == 0) {
+	since := pass.Rank
+	mayGo := func() bool {
+		left := room()
+		return left == MuchRoom || left == SomeRoom && !d.olderElsewhere(pass.Rank)
+	}
+	if offer.Owed || d.line.Len() == 0 && mayGo() {
 		return pass, true
 	}
-	ctx, cancel := context.WithDeadline(ctx, cmp.Or(offer.Since, time.Now()).Add(LongestRoomWait))
+	ctx, cancel := context.WithDeadline(ctx, since.Add(LongestRoomWait))
 	defer cancel()
 	if !offer.Patient {
 		cancel()
 	}
-	if since := pass.Rank; !offer.Owed {
-		pass.Rank = d.rank(offer, since, signer)
-		if pass.Rank.Equal(since) && d.line.Ahead(since) >= d.hopeless { // it has its age now, and may find another node less busy
-			return pass, false
-		}
-	}
+	pass.Rank = d.rank(offer, since, signer)
 	place, err := d.line.enter(ctx, pass.Rank)
 	if err != nil {
-		return pass, offer.Owed
+		return pass, false
 	}
-	for !hasRoom() && wait.Sleep(ctx, roomPoll) {
+	for !mayGo() && wait.Sleep(ctx, roomPoll) {
 		continue
 	}
 	pass.Waited, pass.Leave = true, func() { place.leaveIn(0) }
-	if offer.Followed && ctx.Err() == nil {
+	if ctx.Err() != nil && room() == SomeRoom && !mayGo() {
+		pass.Leave()
+		return pass, false
+	} else if offer.Followed && ctx.Err() == nil {
 		pass.Leave = func() { place.leaveIn(linger) }
 	}
 	return pass, true

@@ -12,10 +12,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/mock"
 	cmttypes "github.com/cometbft/cometbft/types"
+	gogotypes "github.com/cosmos/gogoproto/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mux"
 )
 
 // crowded is a full mempool. A transaction is an account's name and a sequence, and is signed unless it ends in "forged".
@@ -26,20 +30,24 @@ type crowded struct {
 
 	mu       sync.Mutex
 	room     int
+	amount   Room // while there is any
 	admitted []string
 }
 
-func newCrowded(t *testing.T) *crowded { return &crowded{Door: NewDoor(400), t: t} }
+func newCrowded(t *testing.T) *crowded { return &crowded{Door: NewDoor(), t: t, amount: SomeRoom} }
 
 func signerOf(tx cmttypes.Tx) (c mempool.Claim, signed bool) {
 	_, err := fmt.Sscan(string(tx), &c.Account, &c.Sequence)
 	return c, err == nil && !strings.HasSuffix(string(tx), "forged")
 }
 
-func (c *crowded) hasRoom() bool {
+func (c *crowded) hasRoom() Room {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.room > 0
+	if c.room > 0 {
+		return c.amount
+	}
+	return NoRoom
 }
 
 func (c *crowded) check(tx string) error {
@@ -140,8 +148,6 @@ func TestWhatWaitedBehindAFullBatchIsNoNewcomerUnlessItIsForged(t *testing.T) {
 		require.Zero(t, rank("busy 10 forged", true))
 		require.Equal(t, since.Sub(began)-10*backlogPace, rank("busy 10", true))
 		require.Zero(t, rank("busy 1000", true), "an account gains only so many places")
-		since = since.Add(time.Hour)
-		require.Equal(t, longestBacklog, rank("busy 11", true))
 		require.Zero(t, rank("busy 12", false), "it has caught up")
 		require.Zero(t, rank("busy 13", true))
 	})
@@ -158,15 +164,54 @@ func TestJunkStartsAfreshOnceItHasBeenChecked(t *testing.T) {
 	})
 }
 
-func TestANewcomerIsNotKeptInALineThatItCannotGetThrough(t *testing.T) {
+func (c *crowded) tell(peer *crowded) {
+	if news := c.news(time.Now()); news != nil {
+		peer.learn(news, time.Now())
+	}
+}
+
+func TestARefusedTransactionKeepsItsAgeAtANodeTwoHopsAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCrowded(t)
-		for i := range 2 * c.hopeless {
-			c.send(fmt.Sprint("new", i, " 0"))
-		}
-		require.Equal(t, 1+c.hopeless, c.Len())
-		c.send(fmt.Sprint("new", 2*c.hopeless-1, " 0"))
-		require.Equal(t, 2+c.hopeless, c.Len(), "when it comes again it is no newcomer")
-		c.block(0)
+		first, between, last := newCrowded(t), newCrowded(t), newCrowded(t)
+		first.send("old 0")
+		require.Empty(t, first.block(0))
+		first.tell(between)
+		between.tell(last)
+		last.tell(between)
+		require.Nil(t, between.news(time.Now()), "news comes to an end")
+		last.newcomers("new")
+		last.send("old 0")
+		require.Equal(t, []string{"new0 0", "old 0"}, last.block(2))
 	})
+}
+
+func TestTheSecondHalfOfTheMempoolIsLeftToThePeerWithTheOldestClients(t *testing.T) {
+	for amount, admitted := range map[Room]int{SomeRoom: 0, MuchRoom: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			busy, quiet := newCrowded(t), newCrowded(t)
+			busy.send("old 0")
+			time.Sleep(2 * tolerance)
+			busy.tell(quiet)
+			quiet.room, quiet.amount = 1, amount
+			quiet.send("new 0")
+			time.Sleep(headKept / 2)
+			quiet.mu.Lock()
+			require.Len(t, quiet.admitted, admitted)
+			quiet.mu.Unlock()
+			quiet.clients.Wait()
+			require.Len(t, quiet.admitted, 1, "a peer that has fallen silent holds nobody up")
+			busy.block(0)
+		})
+	}
+}
+
+func TestOnlyAListedPeerIsBelieved(t *testing.T) {
+	for _, listed := range []bool{false, true} {
+		teller, door := newCrowded(t), NewDoor()
+		teller.rank(mempool.Offer{Tx: cmttypes.Tx("old 0")}, time.Now().Add(-time.Minute), nil)
+		envelope := protocol.Envelope(&gogotypes.BytesValue{Value: teller.news(time.Now())})
+		envelope.Src = mock.NewPeer(nil)
+		mux.New(door.Handler(func(p2p.ID) bool { return listed })).Receive(envelope)
+		require.Equal(t, listed, len(door.known.Txs) == 1)
+	}
 }

@@ -15,6 +15,7 @@ type Line struct {
 	mu           sync.Mutex
 	places, free int
 	waiting      []*waiter   // oldest first
+	latest       time.Time   // when the request came that last took a place
 	kept         *time.Timer // frees a place that is being kept; nil or spent if none is
 }
 
@@ -46,6 +47,9 @@ func (l *Line) enter(ctx context.Context, since time.Time) (*place, error) {
 			}
 		}
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.latest = since
 	return &place{line: l}, nil
 }
 
@@ -68,11 +72,14 @@ func (p *place) leaveIn(while time.Duration) {
 	})
 }
 
-// Ahead is how many are waiting that are no younger than a request.
-func (l *Line) Ahead(since time.Time) int {
+// oldest is for a line with one place. It returns false if nobody has that.
+func (l *Line) oldest() (since time.Time, _ bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.ahead(since)
+	if since = l.latest; len(l.waiting) > 0 && l.waiting[0].since.Before(since) {
+		since = l.waiting[0].since
+	}
+	return since, l.free < l.places
 }
 
 func (l *Line) ahead(since time.Time) int {
