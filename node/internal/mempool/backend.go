@@ -35,8 +35,9 @@ type Offer struct {
 	// Patient lets the backend wait for room, or for the signer's earlier transactions, until the context ends.
 	// Otherwise it waits only for its turn.
 	Patient bool
-	// Followed is set if its request has another after it, and FullBatch if that has as many as the RPC allows.
-	Followed, FullBatch bool
+	// Rest are those after it in its request. FullBatch is set if that has as many as the RPC allows.
+	Rest      cmttypes.Txs
+	FullBatch bool
 	// Owed is set if some node has given code 0 for it. It then comes before any new transaction, for a turn and for room.
 	Owed bool
 }

@@ -39,7 +39,8 @@ type Request struct {
 	// Patient is [Offer.Patient].
 	Patient bool
 	// So are these.
-	Followed, FullBatch bool
+	Rest      cmttypes.Txs
+	FullBatch bool
 }
 
 // An Answer has a code.
@@ -113,7 +114,7 @@ func (b *broadcast) admit(ctx context.Context) error {
 		return nil
 	}
 	if !b.Backend.Holds(b.key) {
-		err := b.Backend.Admit(ctx, Offer{Tx: b.Tx, From: b.From, Since: b.Since, Patient: b.Patient, Followed: b.Followed, FullBatch: b.FullBatch})
+		err := b.Backend.Admit(ctx, Offer{Tx: b.Tx, From: b.From, Since: b.Since, Patient: b.Patient, Rest: b.Rest, FullBatch: b.FullBatch})
 		if err != nil && (errors.As(err, new(Refusal)) || !b.custody.owes(b.key)) {
 			return err
 		}

@@ -60,13 +60,17 @@ func (f *Front) answerCalls(ctx context.Context, calls []rpctypes.RPCRequest) (a
 func (f *Front) beginCalls(ctx context.Context, requests []Request) (results []func() (any, error)) {
 	since, full, patient := time.Now(), f.Waiters.Full(ctx), !f.Waiters.Crowded(ctx)
 	defer f.Waiters.Enter(ctx)()
+	txs := make(cmttypes.Txs, len(requests))
+	for i, r := range requests {
+		txs[i] = r.Tx
+	}
 	for i, r := range requests {
 		if full {
 			results = append(results, func() (any, error) { return nil, errTooManyWaiters })
 			continue
 		}
 		r.From, r.Since, r.Patient = rpc.ClientOf(ctx), since, patient && r.Mode != Async
-		r.Followed, r.FullBatch = i+1 < len(requests), len(requests) >= max(2, f.FullBatch)
+		r.Rest, r.FullBatch = txs[i+1:], len(requests) >= max(2, f.FullBatch)
 		admitted, await := f.begin(ctx, r)
 		patient = patient && admitted // one that was turned away may be the predecessor of a later one
 		results = append(results, func() (any, error) {

@@ -81,9 +81,12 @@ func (b *node) offer(tx string) error {
 
 // request is a patient client's batch. It returns what was admitted.
 func (b *node) request(txs ...string) (admitted []string) {
-	since := time.Now()
+	since, all := time.Now(), make(cmttypes.Txs, len(txs))
 	for i, tx := range txs {
-		if b.Admit(b.t.Context(), mempool.Offer{Tx: cmttypes.Tx(tx), Since: since, Patient: true, Followed: i+1 < len(txs)}) == nil {
+		all[i] = cmttypes.Tx(tx)
+	}
+	for i, tx := range txs {
+		if b.Admit(b.t.Context(), mempool.Offer{Tx: cmttypes.Tx(tx), Since: since, Patient: true, Rest: all[i+1:]}) == nil {
 			admitted = append(admitted, tx)
 		}
 	}
@@ -179,6 +182,7 @@ func TestJunkBehindSlowQueriesHoldsUpNoWallet(t *testing.T) {
 		b.counted.takes = time.Millisecond
 		stopQueries := b.keepOn(3, func() {
 			defer b.config.Lock.Query("")()
+			defer b.config.Lock.Querying()()
 			b.counted.occupy(simulation)
 		})
 		stopJunk := b.keepOn(1, func() { b.request(numbered("forged", 100)...) })

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"os"
+	"slices"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -63,6 +64,19 @@ func (d *Door) rank(offer mempool.Offer, since time.Time, signer func(cmttypes.T
 	}
 	d.note(key, rank, now)
 	return since.Add(time.Duration(rank - now))
+}
+
+// noteRest gives the rest of a batch its age at once, in case the node stops while the first is in line.
+func (d *Door) noteRest(rest cmttypes.Txs, since time.Time) {
+	for _, tx := range slices.Backward(rest) {
+		key := tx.Key()
+		d.mu.Lock()
+		_, met := d.known.Txs[key]
+		d.note(key, since.UnixNano(), since.UnixNano())
+		if d.mu.Unlock(); met { // and so were those before it
+			return
+		}
+	}
 }
 
 // note is called under the lock. Peers are told only what is new, so news comes to an end.

@@ -22,22 +22,27 @@ type App struct {
 	checks   atomic.Int64 // how many have begun
 
 	queries *Line
-	owed    time.Duration // to checks, by queries
+	owed    atomic.Int64 // to checks by queries, in nanoseconds
 }
 
 // NewApp returns one that is free.
 func NewApp() *App { return &App{queries: NewLine(1)} }
 
 // Connections are CometBFT's to an application, which all take the lock.
-func (a *App) Connections(app abci.Application) proxy.ClientCreator { return connections{a, app} }
+func (a *App) Connections(app abci.Application) proxy.ClientCreator { return connections{app, a} }
 
 type connections struct {
+	abci.Application
 	lock *App
-	app  abci.Application
 }
 
 func (c connections) NewABCIClient() (abcicli.Client, error) {
-	return abcicli.NewLocalClient(&c.lock.mu, c.app), nil
+	return abcicli.NewLocalClient(&c.lock.mu, c), nil
+}
+
+func (c connections) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	defer c.lock.Querying()()
+	return c.Application.Query(ctx, req)
 }
 
 // Check takes the lock, for the check of a transaction.
@@ -61,19 +66,23 @@ func (a *App) Checking() (done func()) {
 // only one. While transactions are to be checked, queries get half of the time: otherwise each check would wait for a slow one.
 func (a *App) Query(string) (done func()) {
 	leave, _ := a.queries.Enter(context.Background(), time.Now()) // which cannot end
-	for seen := int64(-1); a.owed > quantum; a.owed -= quantum {
+	for seen := int64(-1); a.owed.Load() > int64(quantum); a.owed.Add(-int64(quantum)) {
 		if a.checking.Load() == 0 && seen == a.checks.Load() {
-			a.owed = 0
+			a.owed.Store(0)
 			break
 		}
 		seen = a.checks.Load()
 		time.Sleep(quantum)
 	}
+	return leave
+}
+
+// Querying is called once a query has the lock, so that its wait for a block is not held against the next.
+func (a *App) Querying() (done func()) {
 	began := time.Now()
 	return func() {
-		if a.checking.Load() > 0 {
-			a.owed += min(time.Since(began), time.Second)
+		if a.checking.Load() > 0 && a.owed.Load() < int64(time.Second) {
+			a.owed.Add(int64(min(time.Since(began), time.Second)))
 		}
-		leave()
 	}
 }

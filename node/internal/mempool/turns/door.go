@@ -93,6 +93,7 @@ func (d *Door) Await(ctx context.Context, offer mempool.Offer, room func() Room,
 		cancel()
 	}
 	pass.Rank = d.rank(offer, since, signer)
+	d.noteRest(offer.Rest, since)
 	place, err := d.line.enter(ctx, pass.Rank)
 	if err != nil {
 		return pass, false
@@ -104,7 +105,7 @@ func (d *Door) Await(ctx context.Context, offer mempool.Offer, room func() Room,
 	if ctx.Err() != nil && room() == SomeRoom && !mayGo() {
 		pass.Leave()
 		return pass, false
-	} else if offer.Followed && ctx.Err() == nil {
+	} else if len(offer.Rest) > 0 && ctx.Err() == nil {
 		pass.Leave = func() { place.leaveIn(linger) }
 	}
 	return pass, true

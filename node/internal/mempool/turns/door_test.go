@@ -69,7 +69,7 @@ func (c *crowded) send(txs ...string) {
 	c.clients.Go(func() {
 		since, patient := time.Now(), true
 		for i, tx := range txs {
-			offer := mempool.Offer{Tx: cmttypes.Tx(tx), Since: since, Patient: patient, Followed: i+1 < len(txs), FullBatch: len(txs) == fullBatch}
+			offer := mempool.Offer{Tx: cmttypes.Tx(tx), Since: since, Patient: patient, Rest: asTxs(txs[i+1:]), FullBatch: len(txs) == fullBatch}
 			pass, reached := c.Await(c.t.Context(), offer, c.hasRoom, signerOf)
 			if patient = patient && reached; reached {
 				err := c.check(tx)
@@ -80,6 +80,13 @@ func (c *crowded) send(txs ...string) {
 		}
 	})
 	time.Sleep(time.Millisecond)
+}
+
+func asTxs(texts []string) (txs cmttypes.Txs) {
+	for _, text := range texts {
+		txs = append(txs, cmttypes.Tx(text))
+	}
+	return txs
 }
 
 const fullBatch = 10
@@ -131,6 +138,9 @@ func TestABatchIsNotSplitByThoseBehindIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCrowded(t)
 		c.send(batch("busy", "")...)
+		c.Door.mu.Lock()
+		require.Len(t, c.known.Txs, fullBatch, "all have their age while the first is in line")
+		c.Door.mu.Unlock()
 		c.newcomers("new")
 		require.Equal(t, batch("busy", ""), c.block(fullBatch))
 	})

@@ -51,7 +51,9 @@ func TestQueriesLeaveChecksHalfOfTheTimeButOnlyWhileThereAreAny(t *testing.T) {
 			}
 			for range 10 {
 				done := lock.Query("")
+				ran := lock.Querying()
 				time.Sleep(query)
+				ran()
 				done()
 			}
 			stoodBack := time.Since(began) - 10*query
