@@ -202,8 +202,8 @@ func TestWhatWaitsOrWasSavedIsKnownThoughTheSetHasLeftNoRoomForIt(t *testing.T) 
 	c.submit(waiting)
 	c.SetValidators(cmttypes.MaxBlockSizeBytes / 100)
 	require.ErrorIs(t, c.Submit(pay(t, 3, 0)), mempool.ErrTooLarge)
-	require.ErrorContains(t, c.Submit(saved), "already exists")
-	require.ErrorContains(t, c.Submit(waiting), "already exists")
+	require.ErrorIs(t, c.Submit(saved), mempool.ErrSeen)
+	require.ErrorIs(t, c.Submit(waiting), mempool.ErrSeen)
 }
 
 // A standard or a stock node goes by CometBFT's bound, and may have said yes.

@@ -28,6 +28,8 @@ const (
 	resentStrangers = 2
 	// partingTimeout bounds how long a node that is stopping sends its peers what it holds.
 	partingTimeout = time.Second
+	// nextBlockTimeout bounds its wait for a block, within the 10 s that container runtimes allow.
+	nextBlockTimeout = 5 * time.Second
 	// flushTime is how long a connection is then given to send what it has taken.
 	flushTime = 100 * time.Millisecond
 )
@@ -80,14 +82,28 @@ func (b *Backend) evict(tx cmttypes.Tx) {
 	_ = b.RemoveTxByKey(tx.Key()) // fails only if a block has just done so
 }
 
-// HandOn sends peers once more all that waits, before a clean stop.
+// HandOn sends peers once more all that waits, before a clean stop, and again if the next block leaves any.
+// Until that block a peer that has dropped a transaction takes its sequence for used.
 func (b *Backend) HandOn() {
-	if b.Size() == 0 {
+	next, held := b.config.Tip.Next(), b.ReapMaxTxs(-1)
+	if len(held) == 0 || !b.limits.Broadcast || len(comet.Peers(b.peers)) == 0 {
 		return
 	}
+	if b.flush(held); b.config.Tip.Now().Overdue {
+		return
+	}
+	select {
+	case <-next:
+		time.Sleep(flushTime) // for peers to commit it too
+		b.flush(b.ReapMaxTxs(-1))
+	case <-time.After(nextBlockTimeout):
+	}
+}
+
+func (b *Backend) flush(txs cmttypes.Txs) {
 	sent := make(chan struct{})
 	go func() {
-		b.resend(b.ReapMaxTxs(-1)).Wait()
+		b.resend(txs).Wait()
 		time.Sleep(flushTime)
 		close(sent)
 	}()
