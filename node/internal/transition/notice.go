@@ -2,6 +2,7 @@ package transition
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -52,9 +53,12 @@ func (r *Readiness) giveNotice(ctx context.Context) error {
 		case status.GaveNotice: // the block after the one that sheds it still has its seat
 			taken = true
 			r.cfg.Log.Info("The chain has this validator's notice of leaving", "height", now.Height)
-		case status.NoticeHeight == 0 || r.cfg.Guard.Doubt() != nil: // another node may be the one that signs with this key
+		case status.NoticeHeight == 0:
 			return nil
 		default:
+			if err := r.cfg.Guard.Doubt(); err != nil {
+				return fmt.Errorf("another node may be the one that signs with this key: %w", err)
+			}
 			if err := r.noticeSigner(now.Height).GiveNotice(status); err != nil {
 				return err
 			}

@@ -1,0 +1,112 @@
+package transition
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"cosmossdk.io/log"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/heartbeat"
+	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/x/changeover/types"
+)
+
+// node is all the parts that a stop meets. Its chain makes a block a second, if it makes any.
+type node struct {
+	Mempool
+	Guard
+
+	mu       sync.Mutex
+	now      tip.Snapshot
+	next     chan struct{}
+	status   types.QueryValidatorStatusResponse
+	notices  int
+	doubt    error
+	stalled  bool
+	dropping bool          // no notice reaches a block
+	hung     chan struct{} // if set, the application answers nothing until it is closed
+}
+
+func (n *node) Now() tip.Snapshot     { n.mu.Lock(); defer n.mu.Unlock(); return n.now }
+func (n *node) Next() <-chan struct{} { n.mu.Lock(); defer n.mu.Unlock(); return n.next }
+func (n *node) Doubt() error          { return n.doubt }
+func (*node) AppHash(int64) []byte    { return make([]byte, 32) }
+
+func (n *node) SubmitHeartbeat([]byte) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.notices++
+	return nil
+}
+
+func (n *node) Query(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	if n.hung != nil {
+		<-n.hung
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	value, err := n.status.Marshal()
+	return &abci.ResponseQuery{Value: value}, err
+}
+
+func (n *node) makeBlocks(ctx context.Context) {
+	for time.Sleep(time.Second); ctx.Err() == nil && !n.stalled; time.Sleep(time.Second) {
+		n.mu.Lock()
+		if n.now.Height++; n.notices > 0 && !n.dropping {
+			n.status = types.QueryValidatorStatusResponse{GaveNotice: true}
+		}
+		close(n.next)
+		n.next = make(chan struct{})
+		n.mu.Unlock()
+	}
+}
+
+func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
+	for name, c := range map[string]struct {
+		setUp func(*node)
+		sends bool
+		takes time.Duration
+	}{
+		"until its seat is gone": {func(*node) {}, true, 2 * time.Second},
+		"no plan, or no seat":    {func(n *node) { n.status.NoticeHeight = 0 }, false, 0},
+		"it is behind":           {func(n *node) { n.now.Standing = tip.Level }, false, 0},
+		"its guard withholds":    {func(n *node) { n.doubt = errors.New("a twin") }, false, 0},
+		"proposers drop it":      {func(n *node) { n.dropping = true }, true, noticeTime},
+		"the chain has halted":   {func(n *node) { n.stalled, n.now.Overdue = true, true }, true, gossipTime},
+		"the application hangs":  {func(n *node) { n.hung = make(chan struct{}) }, false, noticeTime},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := &node{next: make(chan struct{}), status: types.QueryValidatorStatusResponse{NoticeHeight: 8}}
+				n.now.Height, n.now.Standing = 10, tip.Current
+				c.setUp(n)
+				key := ed25519.GenPrivKey()
+				r := New(Config{
+					Address: key.PubKey().Address(), Key: key, Tip: n, App: n, Executed: n, Mempool: n, Guard: n, Watch: &heartbeat.Watch{}, Log: log.NewNopLogger(),
+				})
+				signalled, stop := context.WithCancel(t.Context())
+				running, cancel := r.AfterNotice(signalled)
+				defer cancel()
+				go n.makeBlocks(running)
+
+				began := time.Now()
+				stop()
+				<-running.Done()
+				require.Equal(t, c.takes, time.Since(began))
+				synctest.Wait()
+				require.Equal(t, c.sends, n.notices > 0)
+				if n.hung != nil {
+					close(n.hung)
+				}
+				time.Sleep(2 * time.Second) // for the blocks to end
+			})
+		})
+	}
+}
