@@ -130,7 +130,7 @@ func TestAStoppedValidatorIsShedAtOnceAndASilentOneIsNot(t *testing.T) {
 			witness.await("go on without it", func() bool {
 				now := header()
 				require.False(t, witness.seesShed(leaver), "after %s of silence", now.Time.Sub(killed.Time))
-				return now.Height > killed.Height+15 && now.Time.Sub(killed.Time) > 15*time.Second
+				return now.Height > killed.Height+15 && now.Time.Sub(killed.Time) > 25*time.Second // its last heartbeat shields it for 20
 			})
 		})
 	}

@@ -1,6 +1,7 @@
 package changeover_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
@@ -81,4 +82,24 @@ func TestAPlanWithTheOldDefaultGetsTenMinutesBeforeItSheds(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOnlyAnExportOfVersion1HasItsPlanChanged(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.do(plan(t, listOf(listedSet), shedSoon))
+	c.block()
+	sections, err := c.app.Modules.ExportGenesis(c.state(), c.app.Codec)
+	require.NoError(t, err)
+	var genesis types.GenesisState
+	c.app.Codec.MustUnmarshalJSON(sections[types.ModuleName], &genesis)
+	require.EqualValues(t, types.ConsensusVersion, genesis.Version)
+	for version, want := range map[uint64]time.Duration{0: 10 * time.Minute, types.ConsensusVersion: 10 * time.Second} {
+		genesis.Version = version
+		sections[types.ModuleName] = c.app.Codec.MustMarshalJSON(&genesis)
+		restarted := startChain(t, must(json.Marshal(sections)), c.state().ConsensusParams(), c.height+1, c.now)
+		restarted.block()
+		require.Equal(t, want, restarted.status().Changeover.Plan.Rules.ShedAfter)
+	}
+	genesis.Version = types.ConsensusVersion + 1
+	require.ErrorContains(t, genesis.Validate(), "run a later one")
 }

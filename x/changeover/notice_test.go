@@ -106,3 +106,15 @@ func TestANoticeThatTheCapPutsOffStandsWhileItsValidatorIsSilent(t *testing.T) {
 	c.blocks(3)
 	c.requireActive(powers{"old1": 30, "old2": 25, "old3": 25})
 }
+
+func TestANodeIsAskedForItsNoticeFromTheBlockThatApprovesThePlan(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.blocks(2)
+	require.Zero(t, c.validatorStatus("old1").NoticeHeight)
+	c.do(plan(t, listOf(listedSet), types.Rules{}))
+	c.block()
+	require.NotZero(t, c.validatorStatus("old1").NoticeHeight)
+	require.ErrorIs(t, c.try(c.notice("old1")), types.ErrStaleHeartbeat, "on which its node tries again")
+	c.block()
+	require.NoError(t, c.try(c.notice("old1")))
+}

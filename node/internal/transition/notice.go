@@ -1,6 +1,7 @@
 package transition
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -41,6 +42,7 @@ func (r *Readiness) AfterNotice(stop context.Context) (context.Context, context.
 }
 
 func (r *Readiness) giveNotice(ctx context.Context) error {
+	var refusal error
 	for sent, taken := false, false; ; {
 		committed, now := r.cfg.Tip.Next(), r.cfg.Tip.Now()
 		if !sent && (now.Height == 0 || now.Standing < tip.Following) {
@@ -59,10 +61,8 @@ func (r *Readiness) giveNotice(ctx context.Context) error {
 			if err := r.cfg.Guard.Doubt(); err != nil {
 				return fmt.Errorf("another node may be the one that signs with this key: %w", err)
 			}
-			if err := r.noticeSigner(now.Height).GiveNotice(status); err != nil {
-				return err
-			}
-			sent = true
+			// A refusal may pass: just after a plan's approval, the chain has yet to record a height that a notice can name.
+			sent, refusal = true, r.noticeSigner(now.Height).GiveNotice(status)
 		}
 		select {
 		case <-committed:
@@ -73,7 +73,7 @@ func (r *Readiness) giveNotice(ctx context.Context) error {
 			if taken {
 				return nil
 			}
-			return ctx.Err()
+			return cmp.Or(refusal, ctx.Err())
 		}
 	}
 }

@@ -23,15 +23,16 @@ type node struct {
 	Mempool
 	Guard
 
-	mu       sync.Mutex
-	now      tip.Snapshot
-	next     chan struct{}
-	status   types.QueryValidatorStatusResponse
-	notices  int
-	doubt    error
-	stalled  bool
-	dropping bool          // no notice reaches a block
-	hung     chan struct{} // if set, the application answers nothing until it is closed
+	mu        sync.Mutex
+	now       tip.Snapshot
+	next      chan struct{}
+	status    types.QueryValidatorStatusResponse
+	notices   int
+	takesFrom int64
+	doubt     error
+	stalled   bool
+	dropping  bool          // no notice reaches a block
+	hung      chan struct{} // if set, the application answers nothing until it is closed
 }
 
 func (n *node) Now() tip.Snapshot     { n.mu.Lock(); defer n.mu.Unlock(); return n.now }
@@ -42,6 +43,9 @@ func (*node) AppHash(int64) []byte    { return make([]byte, 32) }
 func (n *node) SubmitHeartbeat([]byte) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.now.Height < n.takesFrom {
+		return types.ErrStaleHeartbeat
+	}
 	n.notices++
 	return nil
 }
@@ -74,13 +78,14 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 		sends bool
 		takes time.Duration
 	}{
-		"until its seat is gone": {func(*node) {}, true, 2 * time.Second},
-		"no plan, or no seat":    {func(n *node) { n.status.NoticeHeight = 0 }, false, 0},
-		"it is behind":           {func(n *node) { n.now.Standing = tip.Level }, false, 0},
-		"its guard withholds":    {func(n *node) { n.doubt = errors.New("a twin") }, false, 0},
-		"proposers drop it":      {func(n *node) { n.dropping = true }, true, noticeTime},
-		"the chain has halted":   {func(n *node) { n.stalled, n.now.Overdue = true, true }, true, gossipTime},
-		"the application hangs":  {func(n *node) { n.hung = make(chan struct{}) }, false, noticeTime},
+		"until its seat is gone":  {func(*node) {}, true, 2 * time.Second},
+		"the plan is a block old": {func(n *node) { n.takesFrom = 11 }, true, 3 * time.Second},
+		"no plan, or no seat":     {func(n *node) { n.status.NoticeHeight = 0 }, false, 0},
+		"it is behind":            {func(n *node) { n.now.Standing = tip.Level }, false, 0},
+		"its guard withholds":     {func(n *node) { n.doubt = errors.New("a twin") }, false, 0},
+		"proposers drop it":       {func(n *node) { n.dropping = true }, true, noticeTime},
+		"the chain has halted":    {func(n *node) { n.stalled, n.now.Overdue = true, true }, true, gossipTime},
+		"the application hangs":   {func(n *node) { n.hung = make(chan struct{}) }, false, noticeTime},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -1,9 +1,16 @@
 package types
 
-import codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+import (
+	"fmt"
+
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+)
 
 // Validate checks what can be checked without the other modules' state.
 func (g GenesisState) Validate() error {
+	if g.Version > ConsensusVersion {
+		return fmt.Errorf("it is of version %d, and this release knows only %d: run a later one", g.Version, ConsensusVersion)
+	}
 	if err := History(g.Changeovers).Validate(); err != nil {
 		return err
 	}

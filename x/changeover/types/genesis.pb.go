@@ -23,7 +23,7 @@ var _ = math.Inf
 // proto package needs to be updated.
 const _ = proto.GoGoProtoPackageIsVersion3 // please upgrade the proto package
 
-// GenesisState leaves out heartbeats and silences, which a running chain
+// GenesisState leaves out heartbeats, notices and silences, which a running chain
 // learns again within seconds.
 type GenesisState struct {
 	Changeovers []Changeover `protobuf:"bytes,1,rep,name=changeovers,proto3" json:"changeovers"`

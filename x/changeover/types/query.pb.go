@@ -425,7 +425,8 @@ type QueryValidatorStatusResponse struct {
 	Counted bool `protobuf:"varint,9,opt,name=counted,proto3" json:"counted,omitempty"`
 	// A plan has a set, and the chain wants no heartbeat from this validator.
 	Unplanned bool `protobuf:"varint,10,opt,name=unplanned,proto3" json:"unplanned,omitempty"`
-	// The height that this validator's notice should name, if it stops now. Zero if none would be taken.
+	// The height that this validator's notice should name, if it stops now. Zero if none is wanted.
+	// In the two blocks after a chain's first plan it is one that the chain does not know, and the node must try again.
 	NoticeHeight int64 `protobuf:"varint,11,opt,name=notice_height,json=noticeHeight,proto3" json:"notice_height,omitempty"`
 	// The chain has its notice, and no heartbeat since.
 	GaveNotice bool `protobuf:"varint,12,opt,name=gave_notice,json=gaveNotice,proto3" json:"gave_notice,omitempty"`

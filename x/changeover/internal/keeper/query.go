@@ -81,6 +81,12 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 		validatorStatus.Armed = types.ValidatorsOf(s.planned.set)
 	}
 	height := ctx.BlockHeight() - heartbeatLag
+	if validatorStatus.GaveNotice, err = q.notices.Has(ctx, address[:]); err != nil {
+		return nil, err
+	}
+	if s.latest.Phase.Pending() && s.active.Has(address) && !validatorStatus.GaveNotice {
+		validatorStatus.NoticeHeight = max(height, 0)
+	}
 	if validatorStatus.Counted, err = q.heartbeats.Has(ctx, address[:]); err != nil {
 		return nil, err
 	}
@@ -88,34 +94,14 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 		validatorStatus.Awaited = true
 		_, err = q.checkDue(ctx, s.latest, address, height)
 	}
-	if err := q.offerNotice(ctx, s, address, height, validatorStatus); err != nil {
-		return nil, err
-	}
 	validatorStatus.Unplanned = !validatorStatus.Awaited && s.latest.Phase.Pending() && s.planned.lack == nil
 	switch {
 	case err == nil:
 		validatorStatus.HeartbeatHeight = height
-	case !notDue(err):
+	case !errorsmod.IsOf(err, types.ErrForeignHeartbeat, types.ErrStaleHeartbeat, types.ErrEarlyHeartbeat):
 		return nil, err
 	}
 	return validatorStatus, nil
-}
-
-func (q queries) offerNotice(ctx sdk.Context, s situation, address handoff.Address, height int64, answer *types.QueryValidatorStatusResponse) (err error) {
-	if answer.GaveNotice, err = q.notices.Has(ctx, address[:]); err != nil || !s.active.Has(address) {
-		return err
-	}
-	switch _, err := q.checkNoticeDue(ctx, s.latest, address, height); {
-	case err == nil:
-		answer.NoticeHeight = height
-	case !notDue(err):
-		return err
-	}
-	return nil
-}
-
-func notDue(err error) bool {
-	return errorsmod.IsOf(err, types.ErrForeignHeartbeat, types.ErrStaleHeartbeat, types.ErrEarlyHeartbeat)
 }
 
 func (q queries) History(ctx context.Context, _ *types.QueryHistoryRequest) (*types.QueryHistoryResponse, error) {
