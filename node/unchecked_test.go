@@ -12,7 +12,7 @@ import (
 	"example.org/changeover/node"
 )
 
-// The liar is at first the only one of the joiner's two peers that is up.
+// The liar is at first the joiner's only configured peer, then one of two, and then one of three.
 func TestOneConfiguredPeerCannotAlterAnExtensionThatDoesNotCheckItself(t *testing.T) {
 	onBothStores(t, func(t *testing.T, store node.StoreKind) {
 		nodes := newContractNetwork(t, 3, store)
@@ -23,7 +23,7 @@ func TestOneConfiguredPeerCannotAlterAnExtensionThatDoesNotCheckItself(t *testin
 		liar.awaitReady(validator.status().Height + 2*snapshotEvery)
 
 		allThree := joiner.config.P2P.PersistentPeers
-		joiner.config.P2P.PersistentPeers = fmt.Sprintf("%s@%s,%s@%s", liar.id, liar.config.P2P.ListenAddress, honest.id, honest.config.P2P.ListenAddress)
+		joiner.config.P2P.PersistentPeers = fmt.Sprintf("%s@%s", liar.id, liar.config.P2P.ListenAddress)
 		joiner.trust(validator)
 		requireRefusal := func(words ...string) {
 			require.NoError(t, os.RemoveAll(joiner.path("log")))
@@ -39,6 +39,7 @@ func TestOneConfiguredPeerCannotAlterAnExtensionThatDoesNotCheckItself(t *testin
 		}
 		requireRefusal("No two listed peers offer")
 
+		joiner.config.P2P.PersistentPeers += fmt.Sprintf(",%s@%s", honest.id, honest.config.P2P.ListenAddress)
 		start(honest)
 		honest.awaitReady(validator.status().Height + 2*snapshotEvery)
 		requireRefusal("No two listed peers offer", "no two listed peers agree")

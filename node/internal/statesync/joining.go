@@ -3,7 +3,6 @@ package statesync
 import (
 	"context"
 	"errors"
-	"slices"
 
 	snapshottypes "cosmossdk.io/store/snapshots/types"
 	"github.com/cometbft/cometbft/light"
@@ -46,20 +45,8 @@ func (d *driver) searchConfig(ctx context.Context) (join.Config, error) {
 	}
 	config := d.joinConfig(trust)
 	extensions, err := appstore.NameExtensions(ctx)
-	config.Extensions = extensions.All
-	config.NeedsTwo = len(extensions.Unchecked) > 0 && d.hasSeveralSources()
-	if len(extensions.Unchecked) > 0 && !config.NeedsTwo {
-		d.Log.Error("The node has only one configured peer's word for snapshot extensions that do not check themselves: name a second to be safe", "extensions", extensions.Unchecked)
-	}
+	config.Extensions, config.NeedsTwo = extensions.All, len(extensions.Unchecked) > 0
 	return config, err
-}
-
-// hasSeveralSources goes by the settings, and not by who answers: a liar may be the only peer that is up.
-func (s *Syncer) hasSeveralSources() bool {
-	ids := dial.IDs(s.Comet.P2P.PersistentPeers + "," + s.Comet.P2P.UnconditionalPeerIDs + "," + s.Comet.P2P.PrivatePeerIDs)
-	others := slices.DeleteFunc(ids, func(id string) bool { return p2p.ID(id) == s.Key.ID() })
-	several := func(names []string) bool { return len(slices.Compact(slices.Clone(names))) > 1 }
-	return several(others) || several(s.Settings.SwarmPeers)
 }
 
 func (d *driver) search(ctx context.Context, config join.Config) (err error) {

@@ -232,7 +232,7 @@ func (j *joiner) complainOfNothing() {
 	if j.unfollowed() {
 		j.Unfollowed()
 	} else if peers := j.snapshots.Switch.Peers().Size(); j.NeedsTwo {
-		j.Log.Error("No two listed peers offer the same state yet", "peers", peers, "why", onlyFromListed(j.Extensions)+". Some do not check themselves, so two such nodes must agree")
+		j.Log.Error("No two listed peers offer the same state yet", "peers", peers, "why", onlyFromListed(j.Extensions)+". Some do not check themselves, so two such nodes must give the same")
 	} else if len(j.Extensions) > 0 {
 		j.Log.Error("No listed peer offers state yet", "peers", peers, "why", onlyFromListed(j.Extensions))
 	} else {
