@@ -65,7 +65,7 @@ func shareBlocks(setup seam.Setup, parts *seam.Parts) {
 	}
 	addRoutes(parts, func(routes *rpc.Routes, env *rpccore.Environment) {
 		holds := func(height int64) bool {
-			return height >= env.BlockStore.Base() && height <= setup.Tip.Last().Height
+			return height >= env.BlockStore.Base() && height <= setup.Tip.Vouched()
 		}
 		routes.Shortcuts = append(routes.Shortcuts, shareReplies(*newExecutedBlocks(routesWithLast{env, app}, holds)))
 	})
