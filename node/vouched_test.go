@@ -104,15 +104,15 @@ func (p *process) readings(tx cmttypes.Tx, height int64) map[string]bool {
 	return said
 }
 
-func (p *process) subscribeToPayments() <-chan coretypes.ResultEvent {
+func (p *process) subscribeTo(tx cmttypes.Tx) <-chan coretypes.ResultEvent {
 	require.NoError(p.t, p.Start())
 	p.t.Cleanup(func() { _ = p.Stop() })
-	events, err := p.Subscribe(p.t.Context(), "", fmt.Sprintf("tm.event='Tx' AND tx.height>%d", p.status().Height), 100)
+	events, err := p.Subscribe(p.t.Context(), "", fmt.Sprintf("tm.event='Tx' AND tx.hash='%X'", tx.Hash()), 100)
 	require.NoError(p.t, err)
 	return events
 }
 
-// The validator is killed in the pause after a payment's block, so no header follows that. One node has executed it wrongly.
+// The validator stops in the pause after a payment's block, so no header follows that. One node has executed it wrongly.
 func TestInAStallOnlyANodeThatExecutedTheLastBlockRightlyServesIt(t *testing.T) {
 	onBothKinds(t, 1, 2, func(t *testing.T, nodes []*process) {
 		validator, right, wrong, tx := nodes[0], nodes[1], nodes[2], payment(t, 1)
@@ -123,7 +123,7 @@ func TestInAStallOnlyANodeThatExecutedTheLastBlockRightlyServesIt(t *testing.T) 
 		start(nodes...)
 		right.awaitReady(2)
 		wrong.awaitReady(2)
-		rightEvents, wrongEvents := right.subscribeToPayments(), wrong.subscribeToPayments()
+		rightEvents, wrongEvents := right.subscribeTo(tx), wrong.subscribeTo(tx)
 		validator.leave(tx)
 		height := right.awaitSaved(tx)
 		wrong.await("execute the block", func() bool { return wrong.status().Height >= height })
@@ -131,15 +131,14 @@ func TestInAStallOnlyANodeThatExecutedTheLastBlockRightlyServesIt(t *testing.T) 
 		for way, succeeded := range right.readings(tx, height) {
 			assert.True(t, succeeded, way)
 		}
-		require.Empty(t, wrong.readings(tx, height))
-		require.Empty(t, wrongEvents)
-		require.Len(t, rightEvents, 1)
-
 		status, err := wrong.Status(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, height-1, status.SyncInfo.LatestBlockHeight)
 		_, err = wrong.BlockResults(t.Context(), &status.SyncInfo.LatestBlockHeight)
 		require.NoError(t, err)
+		require.Empty(t, wrong.readings(tx, height))
+		require.Empty(t, wrongEvents)
+		require.Len(t, rightEvents, 1)
 
 		validator.kill()
 		for _, p := range nodes[1:] {
@@ -155,7 +154,7 @@ func TestInAStallOnlyANodeThatExecutedTheLastBlockRightlyServesIt(t *testing.T) 
 	})
 }
 
-// awaitPause returns the node's last block, once it has committed that and has no other.
+// awaitPause returns once then is true of the node's last block, and no other has come meanwhile.
 func (p *process) awaitPause(then func(height int64) bool) {
 	p.await("be asked between two blocks", func() bool {
 		height := p.status().Height

@@ -23,7 +23,6 @@ const (
 	feedAhead = 4
 	// refetchAfter is how long a block may fail to come, or to be committed, before another peer is asked for it.
 	refetchAfter = 2 * time.Second
-	briskRound   = 5 * time.Millisecond
 )
 
 // A feeder helps a node that is a few blocks behind, and no longer in block sync.
@@ -32,8 +31,9 @@ const (
 // longer than the chain does. The feeder fetches the next blocks meanwhile, by block sync's messages and from listed peers
 // alone. It gives each to consensus as that peer's votes and parts, so they are checked as any others are.
 type feeder struct {
-	mu     sync.Mutex
-	orders map[int64]*order
+	mu      sync.Mutex
+	orders  map[int64]*order
+	arrived chan struct{}
 }
 
 // An order is the request for one block.
@@ -44,18 +44,24 @@ type order struct {
 	fed      bool
 }
 
-// Feed lasts until ctx ends. receive is that of the node's consensus reactor.
-func (r *Reactor) Feed(ctx context.Context, view func() View, receive func(p2p.Envelope)) {
-	for pause := round; wait.Sleep(ctx, pause); {
-		v := view()
-		if pause = round; v.BlockSyncing {
-			continue
+// Feed lasts until ctx ends. nextCommit returns what is closed at the node's next, and receive is that of its consensus reactor.
+func (r *Reactor) Feed(ctx context.Context, view func() View, nextCommit func() <-chan struct{}, receive func(p2p.Envelope)) {
+	rounds := time.NewTicker(round)
+	defer rounds.Stop()
+	for {
+		committed := nextCommit()
+		if v := view(); !v.BlockSyncing {
+			r.feeder.order(v, r.suppliers())
+			for _, e := range r.feeder.next(v) {
+				receive(e)
+			}
 		}
-		if r.feeder.order(v, r.suppliers()) {
-			pause = briskRound
-		}
-		for _, e := range r.feeder.next(v) {
-			receive(e)
+		select {
+		case <-ctx.Done():
+			return
+		case <-committed:
+		case <-r.feeder.arrived:
+		case <-rounds.C:
 		}
 	}
 }
@@ -87,9 +93,9 @@ func (r *Reactor) supplies(peer p2p.Peer) bool {
 	return r.peers[peer] != nil && r.peers[peer].supplies.Load()
 }
 
-// order asks for the blocks that will be needed soon, and reports whether any are in hand or on their way.
+// order asks for the blocks that will be needed soon.
 // One block ahead is no reason to begin, since its commit comes only in the next.
-func (f *feeder) order(v View, suppliers []supplier) (busy bool) {
+func (f *feeder) order(v View, suppliers []supplier) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	first := v.Height + 1
@@ -98,7 +104,7 @@ func (f *feeder) order(v View, suppliers []supplier) (busy bool) {
 	}
 	maps.DeleteFunc(f.orders, func(height int64, _ *order) bool { return height < first })
 	if !slices.ContainsFunc(suppliers, func(s supplier) bool { return s.has(first + 1) }) {
-		return false
+		return
 	}
 	for height := first; height <= first+feedAhead; height++ {
 		last := f.orders[height]
@@ -116,7 +122,6 @@ func (f *feeder) order(v View, suppliers []supplier) (busy bool) {
 			s.peer.TrySend(p2p.Envelope{ChannelID: comet.BlockSyncChannel, Message: &blocksyncproto.BlockRequest{Height: height}})
 		}
 	}
-	return true
 }
 
 // take keeps a block if it is still wanted, whichever supplier was last asked for it.
@@ -125,6 +130,7 @@ func (f *feeder) take(from p2p.Peer, height int64, response *blocksyncproto.Bloc
 	defer f.mu.Unlock()
 	if o := f.orders[height]; o != nil && o.response == nil {
 		o.from, o.response, o.moved = from, response, time.Now()
+		wait.Ring(f.arrived)
 	}
 }
 

@@ -74,7 +74,7 @@ type peerState struct {
 func NewReactor(inner *comet.BlockSyncReactor, height func() int64, states comet.StateStore, listed func(p2p.ID) bool) *Reactor {
 	return &Reactor{
 		BlockSyncReactor: inner, height: height, states: states, listed: listed, began: time.Now(),
-		peers: map[p2p.Peer]*peerState{}, answers: answers{}, cameEarly: make(chan struct{}, 1), feeder: feeder{orders: map[int64]*order{}},
+		peers: map[p2p.Peer]*peerState{}, answers: answers{}, cameEarly: make(chan struct{}, 1), feeder: feeder{orders: map[int64]*order{}, arrived: make(chan struct{}, 1)},
 	}
 }
 

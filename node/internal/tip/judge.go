@@ -10,6 +10,7 @@ import (
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/catchup"
+	"example.org/changeover/node/internal/remote"
 )
 
 // A block is late, and then overdue, this long after the pause that validators make between blocks.
@@ -17,12 +18,11 @@ const lateAfter, overdueAfter = time.Second, 2 * time.Second
 
 // Sources are what a snapshot is judged from.
 type Sources struct {
-	Comet  *comet.Node
-	States comet.StateStore
-	Timers *cmtconfig.ConsensusConfig
-	Peers  *catchup.Reactor
-	// Servers are the rpc_servers.
-	Servers []string
+	Comet   *comet.Node
+	States  comet.StateStore
+	Timers  *cmtconfig.ConsensusConfig
+	Peers   *catchup.Reactor
+	Servers remote.Servers
 	Rounds  *comet.Consensus
 	// Consensus takes a message as the consensus reactor does.
 	Consensus func(p2p.Envelope)
@@ -44,7 +44,7 @@ type judge struct {
 
 // Attach gives the tip its sources. Until then the node is [Behind].
 func (t *Tip) Attach(sources Sources) {
-	j := &judge{Sources: sources, clock: &t.clock, survey: newSurvey(sources.Servers)}
+	j := &judge{Sources: sources, clock: &t.clock, survey: newSurvey(len(sources.Servers))}
 	j.verdict.Store(new(catchup.Verdict))
 	t.judge.Store(j)
 }

@@ -3,17 +3,14 @@ package tip
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
-	"slices"
+	"strconv"
 	"sync"
 	"time"
 
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
-
-	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/catchup"
+	"example.org/changeover/node/internal/remote"
 )
 
 const (
@@ -34,9 +31,10 @@ func (t *Tip) Run(ctx context.Context) {
 	defer helpers.Wait()
 	view := func() catchup.View { return t.Now().View }
 	helpers.Go(func() { j.Peers.Run(ctx, view) })
-	helpers.Go(func() { j.Peers.Feed(ctx, view, j.Consensus) })
-	for _, address := range slices.Compact(slices.Sorted(slices.Values(j.Servers))) {
-		helpers.Go(func() { t.askServer(ctx, j, address) })
+	helpers.Go(func() { j.Peers.Feed(ctx, view, t.Next, j.Consensus) })
+	for i, server := range j.Servers {
+		dated := server.Dated(t.clock.Expect(strconv.Itoa(i))) // two may have one name
+		helpers.Go(func() { t.askServer(ctx, j, i, dated) })
 	}
 	go j.dropSilentPeers(ctx)
 	// Block sync looks once a second whether it has caught up. If it always looked
@@ -49,18 +47,13 @@ func (t *Tip) Run(ctx context.Context) {
 // askServer is for a node whose peers are cut off or delayed with it, or have pruned every commit that it could check, as after
 // a handoff. The servers in config.toml are believed no more than peers are, but they may have an archive.
 // They also tell the time, which a node needs if its own clock makes every block seem old, or an old one recent.
-func (t *Tip) askServer(ctx context.Context, j *judge, address string) {
-	server, err := admit.DialDated(address, t.clock.Expect(address))
-	if err != nil {
-		j.survey.note(address, math.MaxInt64)
-		return
-	}
+func (t *Tip) askServer(ctx context.Context, j *judge, i int, server *remote.Server) {
 	var last time.Time
 	for more := true; more; more = wait.Sleep(ctx, pollInterval/10) {
 		view, since := t.Now().View, time.Since(last)
 		if view.WantsProof() && since >= pollInterval || !view.BlockSyncing && since >= 2*pollInterval {
 			j.seekProof(ctx, server, view)
-			j.survey.note(address, view.Height)
+			j.survey.note(i, view.Height)
 			last = time.Now()
 		}
 	}
@@ -68,7 +61,7 @@ func (t *Tip) askServer(ctx context.Context, j *judge, address string) {
 
 // seekProof begins with the commit of the node's next block, which can be checked whatever became of the validators after it.
 // A server seldom has that, so it costs little.
-func (j *judge) seekProof(ctx context.Context, server *rpchttp.HTTP, view catchup.View) {
+func (j *judge) seekProof(ctx context.Context, server *remote.Server, view catchup.View) {
 	ask := func(height *int64) (proved, timedOut bool) {
 		asking, cancel := context.WithTimeout(ctx, rpcTimeout)
 		defer cancel()

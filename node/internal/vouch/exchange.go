@@ -127,7 +127,7 @@ func (p *peer) next(count *tally, open bool) *Report {
 	if open && wants {
 		report.Has = slices.Clone(count.has)
 		for i, signature := range count.signatures {
-			if count.has.get(i) && !p.sent.get(i) && !(agrees && bits(p.last.Has).get(i)) && len(report.Signatures) < perReport {
+			if count.has.get(i) && !p.sent.get(i) && (!agrees || !bits(p.last.Has).get(i)) && len(report.Signatures) < perReport {
 				report.Signatures = append(report.Signatures, signature)
 			}
 		}
