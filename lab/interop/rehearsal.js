@@ -14,9 +14,9 @@ export const root = join(import.meta.dirname, "..", "..");
 // "standard", "fast" or "mixed". Without it the scenario decides.
 const kind = process.env.CHANGEOVER_NODE;
 
-/** Starts the changeover tool, and stops it when the test ends. Its output goes to a log. */
+/** Starts the changeover tool, from the folder CHANGEOVER_BIN if that is set, and stops it when the test ends. Its output goes to a log. */
 export function changeover(t, log, ...args) {
-  const child = spawn(join(root, "bin", "changeover"), args, { cwd: root });
+  const child = spawn(join(process.env.CHANGEOVER_BIN ?? join(root, "bin"), "changeover"), args, { cwd: root });
   const output = createWriteStream(log);
   child.stdout.pipe(output, { end: false });
   child.stderr.pipe(output, { end: false });

@@ -164,6 +164,7 @@ func ReadSettings(settings *viper.Viper) (Settings, error) {
 	if config.Mempool != PoolMempool && config.Mempool != StockMempool {
 		return config, fmt.Errorf("app.toml, [changeover]: mempool is %q, and must be %q or %q", config.Mempool, PoolMempool, StockMempool)
 	}
+	config.BroadcastWaitsFor = settings.GetString("changeover.broadcast-waits-for") // the environment may set it too, as for a test net
 	if !slices.Contains([]string{"", "receipt", "block", "check"}, config.BroadcastWaitsFor) {
 		return config, fmt.Errorf(`app.toml, [changeover]: broadcast-waits-for is %q, and must be "receipt", "block", "check" or empty`, config.BroadcastWaitsFor)
 	}
