@@ -3,7 +3,6 @@ package node_test
 import (
 	"bytes"
 	"os"
-	"path/filepath"
 	"testing"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -85,11 +84,7 @@ func TestAFastNodeThatSkipsBlocksOffersWhatStillWaits(t *testing.T) {
 		return bytes.Contains(log, kept)
 	})
 	skipper.stop()
-	databases, err := filepath.Glob(skipper.path("data", "*.db"))
-	require.NoError(t, err)
-	for _, database := range databases { // so it must fetch a state
-		require.NoError(t, os.RemoveAll(database))
-	}
+	skipper.dropDatabases() // so it must fetch a state
 	validator.awaitReady(2)
 	validator.awaitReady(validator.status().Height + 4*snapshotEvery)
 
