@@ -196,12 +196,12 @@ func (s *site) pay(wallet int, entry *process, random *rand.Rand) {
 	}
 }
 
-// send returns once the payment is saved. It never repeats one to which a fast node has said yes, since that is a promise.
+// send returns once the payment is saved. It never repeats one that has had code 0, since that is a promise.
 func (s *site) send(ctx context.Context, entry *process, tx cmttypes.Tx) {
 	for turn, promised := 0, false; ctx.Err() == nil; turn++ {
 		if turn%5 == 0 && !promised {
 			res, err := entry.BroadcastTxSync(ctx, tx)
-			promised = s.fast && err == nil && res.Code == 0
+			promised = err == nil && res.Code == 0
 		}
 		time.Sleep(200 * time.Millisecond)
 		if res, err := entry.Tx(ctx, tx.Hash(), false); err == nil {

@@ -13,7 +13,7 @@ func openNetworks() Group {
 		{ID: "6.3", Title: "A shed validator is seated again only after a heartbeat", run: (*auditor).shedStayOut},
 		{ID: "6.4", Title: "Every node can run every contract, and gets the chain's results", run: (*auditor).contractsRunEverywhere},
 		{ID: "6.5", Title: "A transaction refused with a code never takes effect", run: (*auditor).codeIsFinal},
-		{ID: "6.6", Title: "Among fast nodes, an accepted transaction is saved", run: (*auditor).yesIsKept},
+		{ID: "6.6", Title: "An accepted transaction is saved", run: (*auditor).yesIsKept},
 		{ID: "6.7", Title: "Every check holds under attack", run: (*auditor).attackCostsOnlyTime, last: true},
 		{ID: "6.8", Title: "No node discards blocks that it was asked to keep", run: (*auditor).historyIsKept},
 		{ID: "6.9", Title: "With rescue, a working courier is a working relayer", run: (*auditor).couriersAreRelayers},

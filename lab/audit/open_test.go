@@ -294,10 +294,24 @@ func TestWhatExcusesAYesThatVanished(t *testing.T) {
 		s.inject(c.verb, smallestFirst[:c.nodes], s.handoff().Seen.Add(c.after), time.Millisecond)
 		require.Equal(t, c.excused, !s.fails("6.6"), name)
 	}
-	s := newSpecimen(t)
-	sendFixed(s, record.Attempt{Reply: record.Accepted})
-	s.manifest.Nodes[slices.IndexFunc(s.manifest.Nodes, func(node record.Node) bool { return node.Name == "old0" })].Fast = false
-	require.Empty(t, s.audit().Violations(), "one node is not fast")
+	for name, c := range map[string]struct {
+		verb    string
+		nodes   []string
+		excused bool
+	}{
+		"its standard node is killed for good":   {"kill", []string{"new0"}, false},
+		"that and another are":                   {"kill", []string{"new0", "old0"}, true},
+		"two others are":                         {"kill", []string{"old0", "old1"}, false},
+		"it and another are stopped, and go too": {"leave", []string{"new0", "old0"}, false},
+	} {
+		s := newSpecimen(t)
+		sendFixed(s, record.Attempt{Reply: record.Accepted})
+		for i := range s.manifest.Nodes {
+			s.manifest.Nodes[i].Fast = false
+		}
+		s.inject(c.verb, c.nodes, s.handoff().Seen.Add(time.Second), 0)
+		require.Equal(t, c.excused, !s.fails("6.6"), name)
+	}
 }
 
 func TestAnAttackExcusesNothing(t *testing.T) {

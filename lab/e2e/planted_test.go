@@ -56,20 +56,19 @@ var bugs = []bug{
 	},
 	{
 		scenario: "refused-but-kept",
-		file:     "node/fast/broadcast.go",
-		sound:    "Code: judged.Code,",
-		wrong:    "Code: max(judged.Code, uint32(r.tx.Hash()[0]/240)*32),", // one in sixteen
+		file:     "node/internal/mempool/routes.go",
+		sound:    "Code: a.Check.Code,",
+		wrong:    "Code: max(a.Check.Code, uint32(tx.Hash()[0]/240)*32),", // one in sixteen
 		caughtBy: "6.5",
 	},
 	{
 		scenario: "accepted-but-dropped",
-		file:     "node/fast/broadcast.go",
-		sound:    "		judged, err := m.judgeTx(",
-		wrong: `		if r.tx.Hash()[0] >= 240 && time.Now().Unix()%4 == 0 {
-			verdicts = append(verdicts, func() (*coretypes.ResultBroadcastTx, error) { return &coretypes.ResultBroadcastTx{Hash: r.tx.Hash()}, nil })
-			continue
-		}
-		judged, err := m.judgeTx(`,
+		file:     "node/internal/mempool/broadcast.go",
+		sound:    "	b := &broadcast{",
+		wrong: `	if r.Tx.Hash()[0] >= 240 && time.Now().Unix()%4 == 0 {
+		return true, func() (*Answer, error) { return &Answer{}, nil }
+	}
+	b := &broadcast{`,
 		caughtBy: "6.6",
 	},
 	{

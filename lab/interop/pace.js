@@ -10,7 +10,7 @@ import { TxRaw } from "cosmjs-types/cosmos/tx/v1beta1/tx.js";
 
 import { gasPrice, guest, start, stranger } from "./rehearsal.js";
 
-const [gas, people, mostPayments, windowMs] = [200_000, 4, 300, 84_000];
+const [gas, people, mostPayments, windowMs, graceMs] = [200_000, 4, 300, 84_000, 36_000];
 
 function spread(ms) {
   const at = (share) => ms.toSorted((a, b) => a - b)[Math.ceil(share * ms.length) - 1];
@@ -46,7 +46,7 @@ async function person(chain, client, address, payee, running) {
   return took;
 }
 
-/** From the block that sends a packet to the one that has its acknowledgement. One that never gets it counts as the whole wait. */
+/** From the block that sends a packet to the one that has its acknowledgement. One that has none by the end counts as its wait so far. */
 async function roundTrips(chain, sending, running) {
   const call = (route) => fetch(`${chain.rpc}/${route}`).then((r) => r.json()).then((r) => r.result, () => undefined);
   const [sent, took] = [new Map(), []];
@@ -64,7 +64,7 @@ async function roundTrips(chain, sending, running) {
     }
     height++;
   }
-  return [...took, ...sent.values().map((since) => Date.now() - since)];
+  return { ...spread([...took, ...[...sent.values()].map((since) => Date.now() - since)]), unfinished: sent.size };
 }
 
 const [scenario, out, ...flags] = process.argv.slice(2);
@@ -78,11 +78,11 @@ await sleep(1000); // for the node to have that block too
 const until = Date.now() + windowMs;
 let over = false;
 exited.then(() => (over = true));
-const relayed = Promise.all([chain, link].map((end) => roundTrips(end, () => Date.now() < until, () => !over)));
+const relayed = Promise.all([chain, link].map((end) => roundTrips(end, () => Date.now() < until, () => !over && Date.now() < until + graceMs)));
 const [answers, ...payments] = await Promise.all(wallets.map(async ({ wallet, address }, i) => {
   const client = await SigningStargateClient.connectWithSigner(chain.nodes[0].rpc, wallet);
   return (i === 0 ? serial : person)(chain, client, address, funder.address, () => Date.now() < until);
 }));
-const [outward, inward] = (await relayed).map(spread);
+const [outward, inward] = await relayed;
 console.log(JSON.stringify({ serial: spread(answers), cosmjs: spread(payments.flat()), outward, inward }));
 process.exit(); // which ends the rehearsal

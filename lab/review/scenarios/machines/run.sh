@@ -108,7 +108,7 @@ freeze_in_commit() {
 }
 freeze_in_checkpoint() { within 20 has_block $(($1 - 1)) "$2"; freeze_at_sync "$2" chunked.db/chunks; }
 next_checkpoint() { echo $((($(height "$1") + 11) / 10 * 10)); }
-freeze_at_mempool_log() { freeze_at_sync "$1" pending-txs; }
+freeze_at_mempool_log() { freeze_at_sync "$1" accepted-txs; }
 freeze_on_log() { within 60 logged "$1" "$2"; freeze "$2"; say "  $2 is frozen after: $(grep -E 'module=join|Handshake' "m$(machine "$2")/logs/$2.log" | tail -1 | cut -c1-80)"; }
 freeze_in_fetch() { case $1 in new0 | new1) freeze_on_log "Fetched the checkpoint's index" "$1" ;; *) freeze_on_log 'Completed ABCI Handshake' "$1" ;; esac; }
 
