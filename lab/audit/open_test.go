@@ -306,6 +306,7 @@ func TestWhatExcusesAYesThatVanished(t *testing.T) {
 	} {
 		s := newSpecimen(t)
 		sendFixed(s, record.Attempt{Reply: record.Accepted})
+		s.manifest.Receipts = true
 		for i := range s.manifest.Nodes {
 			s.manifest.Nodes[i].Fast = false
 		}

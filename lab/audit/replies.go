@@ -33,6 +33,9 @@ func (a *auditor) aMachineWasLost() bool {
 
 // yesIsKept rests on fixed wallets: an ordinary one sends again what is slow to come, and so hides a loss.
 func (a *auditor) yesIsKept() {
+	if !a.Manifest.Receipts && slices.ContainsFunc(a.Manifest.Nodes, func(node record.Node) bool { return node.Chain == a.Main.ID && !node.Fast }) {
+		return
+	}
 	for _, payment := range a.AllPayments() {
 		if payment.Chain != a.Main || a.Executed(payment) {
 			continue

@@ -32,6 +32,7 @@ func (w *manifest) write() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	m := &record.Manifest{
+		Receipts:       true,
 		Name:           s.Name,
 		Seed:           s.Seed,
 		Expect:         string(s.Expect),

@@ -42,7 +42,8 @@ type Manifest struct {
 	Route       []Leg          `json:"route"`
 	Nodes       []Node         `json:"nodes"`
 	Relayers    []Relayer      `json:"relayers"`
-	Rescue      bool           `json:"rescue,omitempty"` // couriers carry the packets that relayers leave waiting
+	Receipts    bool           `json:"receipts,omitempty"` // standard nodes promise to keep code 0, as none of version 0.1.0 did
+	Rescue      bool           `json:"rescue,omitempty"`   // couriers carry the packets that relayers leave waiting
 	LoadClients []string       `json:"load_clients,omitempty"`
 	Watchers    []string       `json:"watchers"`
 	Strangers   []string       `json:"strangers,omitempty"` // anonymous peers; they are not among the Nodes

@@ -180,6 +180,8 @@ func (b *broadcast) refuse(ctx context.Context, cause error) (*Answer, error) {
 		return answer, err
 	case errors.Is(cause, copies.ErrCopied):
 		return nil, cause
+	case b.Blocks.ranAt(b.key) > 0: // and its result is wanted
+		return nil, errUnsearched
 	case b.custody.has(b.key): // from an earlier call
 		return nil, explained{errDropped, cause}
 	default:
@@ -196,4 +198,34 @@ func (b *broadcast) afterLeaving(ctx context.Context) (*Answer, error) {
 		return nil, explained{errDropped, cause}
 	}
 	return nil, nil
+}
+
+// keepWithPredecessors takes a waiting transaction into custody, after all that waits before it: without those it could never run.
+// It returns nil if it cannot, and then only a block will do.
+func (f *Front) keepWithPredecessors(tx cmttypes.Tx, key cmttypes.TxKey) *entry {
+	t := f.Ledger.termsOf(tx)
+	if !t.traceable() || len(tx) > largestKept {
+		return nil
+	}
+	var after []*entry
+	for _, c := range t.claims {
+		if c.Sequence == 0 {
+			continue
+		}
+		earlier := f.Backend.Claimant(Claim{c.Account, c.Sequence - 1})
+		if earlier == nil {
+			if next, err := f.Ledger.sequence(c.Account, f.Tip.Last().Height); err != nil || next != c.Sequence {
+				return nil
+			}
+			continue
+		}
+		e := f.custody.chained(earlier.Key())
+		if e == nil {
+			if e = f.keepWithPredecessors(earlier, earlier.Key()); e == nil {
+				return nil
+			}
+		}
+		after = append(after, e)
+	}
+	return f.custody.add(tx, key, grounds{wanted: true, after: after})
 }

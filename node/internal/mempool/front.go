@@ -74,15 +74,16 @@ type Front struct {
 	calls                         *fair.Pool
 	fromConfigured, fromStrangers inbox
 
+	// preferred is the peer that is first asked for a receipt.
 	preferred atomic.Pointer[p2p.Peer]
 	round     atomic.Pointer[chan struct{}] // closed at the end of the next
 	// restored is set once the node has caught up, and has offered its backend what earlier processes left.
 	restored atomic.Bool
 	stopping atomic.Bool
-	// retiring is set while the chain has released this validator.
-	retiring atomic.Bool
-	owing    []*entry // what was owed at that moment; only Drained uses it
-	served   bool     // in a set, at some time; likewise
+	// retired is when the chain released this validator, or nil.
+	retired atomic.Pointer[time.Time]
+	owing   []*entry // what was owed at that moment; only Drained uses it
+	served  bool     // in a set, at some time; likewise
 }
 
 // New reads what earlier processes left in custody.

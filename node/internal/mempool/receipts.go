@@ -28,9 +28,6 @@ const (
 	// firstPatience is how long the first peer has, before two others are asked. Each later round has twice as long.
 	firstPatience, longestPatience = 500 * time.Millisecond, 4 * time.Second
 	seekEvery                      = 100 * time.Millisecond
-
-	// partingPatience is how long a node that is stopping waits for any progress. Container runtimes allow 10 s.
-	partingPatience, longestParting = 8 * time.Second, time.Minute
 )
 
 // The first byte of a request says whether a client may have had code 0 for its transactions. They follow as in a [txFile].
@@ -200,7 +197,7 @@ func (f *Front) take(ctx context.Context, r request) (taken []*entry) {
 	configured := f.Configured(r.from.ID())
 	urgent := configured && r.text[0] == owed
 	for _, tx := range readRecords(r.text[1:], requestTxs) {
-		if f.Peers == nil || f.stopping.Load() || f.retiring.Load() || !f.restored.Load() && !urgent {
+		if f.Peers == nil || f.isLeaving() || !f.restored.Load() && !urgent {
 			break
 		}
 		key := tx.Key()
@@ -231,30 +228,7 @@ func (f *Front) giveReceipt(ctx context.Context, to p2p.Peer, taken []*entry) {
 			return
 		}
 	}
-	if !f.stopping.Load() && !f.retiring.Load() { // or else it may have missed the count of what is to be seen to first
+	if !f.isLeaving() { // or else it may have missed the count of what is to be seen to first
 		receipts.TrySend(to, &gogotypes.BytesValue{Value: keys})
-	}
-}
-
-// HandOn comes before a clean stop. It returns once all that the node owes is in a block, or with a peer that is not leaving too.
-// It gives up if nothing comes of that, since it is all on the disk. progress is called when there is some.
-func (f *Front) HandOn(progress func()) {
-	f.stopping.Store(true)
-	owing := f.custody.list(func(e *entry) bool {
-		e.twin, e.asks = nil, 0 // which may be stopping too
-		return e.owed
-	})
-	for began, since := time.Now(), time.Now(); time.Since(since) < partingPatience && time.Since(began) < longestParting; time.Sleep(10 * time.Millisecond) {
-		before := len(owing)
-		owing = slices.DeleteFunc(owing, func(e *entry) bool {
-			return !f.custody.is(e.key, func(e *entry) bool { return e.lacksTwin() && !errors.As(e.refusal, new(Refusal)) })
-		})
-		if len(owing) == 0 || f.Peers == nil || len(f.Peers()) == 0 || !f.restored.Load() {
-			return
-		}
-		if len(owing) < before && time.Since(since) > time.Second {
-			since = time.Now()
-			progress()
-		}
 	}
 }

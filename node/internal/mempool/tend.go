@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/tip"
 )
@@ -132,53 +130,4 @@ func (f *Front) noteOffer(e *entry, err error, last tip.Block) {
 	} else if errors.As(err, new(Refusal)) && lasted > longestRest && f.custody.is(e.key, func(e *entry) bool { return !e.owed }) {
 		f.custody.drop(e, false)
 	}
-}
-
-// keepWithPredecessors takes a waiting transaction into custody, after all that waits before it: without those it could never run.
-// It returns nil if it cannot, and then only a block will do.
-func (f *Front) keepWithPredecessors(tx cmttypes.Tx, key cmttypes.TxKey) *entry {
-	t := f.Ledger.termsOf(tx)
-	if !t.traceable() || len(tx) > largestKept {
-		return nil
-	}
-	var after []*entry
-	for _, c := range t.claims {
-		if c.Sequence == 0 {
-			continue
-		}
-		earlier := f.Backend.Claimant(Claim{c.Account, c.Sequence - 1})
-		if earlier == nil {
-			if next, err := f.Ledger.sequence(c.Account, f.Tip.Last().Height); err != nil || next != c.Sequence {
-				return nil
-			}
-			continue
-		}
-		e := f.custody.chained(earlier.Key())
-		if e == nil {
-			if e = f.keepWithPredecessors(earlier, earlier.Key()); e == nil {
-				return nil
-			}
-		}
-		after = append(after, e)
-	}
-	return f.custody.add(tx, key, grounds{wanted: true, after: after})
-}
-
-// Drained is told after each block whether this validator is in the set, and whether the chain has released it.
-// It returns true once blocks have taken all that it owed at its release, and that is still valid.
-func (f *Front) Drained(member, released bool) bool {
-	f.served = f.served || member
-	released = released && f.restored.Load()
-	f.retiring.Store(released && f.served)
-	if !released {
-		f.owing = nil
-		return false
-	}
-	if f.owing == nil {
-		f.owing = append([]*entry{}, f.custody.list(func(e *entry) bool { return e.wanted })...)
-	}
-	f.owing = slices.DeleteFunc(f.owing, func(e *entry) bool {
-		return f.custody.hasDropped(e) || errors.As(f.custody.refusalOf(e.key), new(Refusal))
-	})
-	return len(f.owing) == 0
 }

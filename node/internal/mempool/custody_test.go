@@ -1,0 +1,172 @@
+package mempool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"cosmossdk.io/log"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/datadir"
+	"example.org/changeover/node/internal/tip"
+)
+
+// choosy holds whatever it has no refusal for.
+type choosy struct {
+	refusals map[string]error
+	held     sync.Map
+}
+
+func (b *choosy) Admit(_ context.Context, offer Offer) error {
+	err := b.refusals[string(offer.Tx)]
+	if err == nil {
+		b.held.Store(offer.Tx.Key(), nil)
+	}
+	return err
+}
+
+func (b *choosy) Holds(key cmttypes.TxKey) bool {
+	_, held := b.held.Load(key)
+	return held
+}
+
+func (*choosy) Claimant(Claim) cmttypes.Tx { return nil }
+
+type namedPeer struct {
+	p2p.Peer
+	id p2p.ID
+}
+
+func (p namedPeer) ID() p2p.ID         { return p.id }
+func (namedPeer) IsRunning() bool      { return true }
+func (namedPeer) RemoteAddr() net.Addr { return &net.TCPAddr{} }
+
+var (
+	configured, stranger = namedPeer{id: "configured"}, namedPeer{id: "stranger"}
+	unfunded             = Refusal{&abci.ResponseCheckTx{Code: 5, Log: "insufficient funds"}}
+)
+
+func newFront(t *testing.T, maxTxs int) *Front {
+	f, err := New(Config{
+		Backend: &choosy{refusals: map[string]error{"unfunded": unfunded, "no room": ErrFull}},
+		Dir:     t.TempDir(), MaxTxs: maxTxs, Log: log.NewNopLogger(),
+		Peers: func() []p2p.Peer { return nil }, Configured: func(id p2p.ID) bool { return id == configured.id },
+	})
+	require.NoError(t, err)
+	f.restored.Store(true)
+	t.Cleanup(f.custody.file.close)
+	return f
+}
+
+func taken(f *Front, from p2p.Peer, kind byte, txs ...string) (kept []string) {
+	text := []byte{kind}
+	for _, tx := range txs {
+		text = appendRecord(text, []byte(tx))
+	}
+	for _, e := range f.take(context.Background(), request{from, text}) {
+		kept = append(kept, string(e.tx))
+	}
+	return kept
+}
+
+func TestAPeerKeepsOnlyWhatItsBackendHoldsOrAConfiguredPeerOwes(t *testing.T) {
+	f := newFront(t, 100)
+	require.Equal(t, []string{"a"}, taken(f, stranger, owed, "a", "unfunded", "b"), "a stranger's first refusal ends its request")
+	require.Empty(t, taken(f, stranger, owed, "no room"))
+	require.Equal(t, []string{"b"}, taken(f, configured, fresh, "unfunded", "no room", "b"))
+	require.Equal(t, []string{"no room"}, taken(f, configured, owed, "no room"))
+}
+
+func TestStrangersCanFillOnlyHalfOfTheLog(t *testing.T) {
+	f := newFront(t, 4)
+	require.Len(t, taken(f, stranger, fresh, "a", "b", "c"), 2)
+	require.Len(t, taken(f, configured, fresh, "d", "e", "f"), 2)
+}
+
+func TestAReleasedValidatorTakesNothingAndStaysForWhatItHasTaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFront(t, 100)
+		require.False(t, f.Drained(true, false))
+		require.NotEmpty(t, taken(f, configured, fresh, "a"))
+		require.False(t, f.Drained(false, true))
+		require.Empty(t, taken(f, configured, owed, "b"))
+		f.custody.drop(f.custody.byKey[cmttypes.Tx("a").Key()], true)
+		require.True(t, f.Drained(false, true))
+		time.Sleep(retiringFor)
+		require.NotEmpty(t, taken(f, configured, fresh, "b"), "it has stayed on as a full node")
+	})
+}
+
+func TestANodeThatWasNeverAValidatorGivesReceiptsAfterAHandoff(t *testing.T) {
+	f := newFront(t, 100)
+	require.True(t, f.Drained(false, true))
+	require.NotEmpty(t, taken(f, configured, fresh, "a"))
+}
+
+func TestATransactionIsSafeOnlyOnceItAndThoseBeforeItAreOnBothDisks(t *testing.T) {
+	c := newFront(t, 100).custody
+	add := func(tx string, after ...*entry) *entry {
+		e := c.add([]byte(tx), cmttypes.Tx(tx).Key(), grounds{wanted: true, after: after})
+		e.asks++
+		return e
+	}
+	first := add("first")
+	second := add("second", first)
+	c.noteReceipt(second.key, configured)
+	require.NotNil(t, c.unsafeAmong(second))
+
+	draft := filepath.Join(c.file.dir, datadir.AcceptedTxs+".new")
+	require.NoError(t, os.Mkdir(draft, 0o700))
+	require.Error(t, c.sync())
+	require.False(t, isClosed(second.safe), "the write has failed")
+	require.NoError(t, os.Remove(draft))
+	require.NoError(t, c.sync())
+	require.True(t, isClosed(second.safe))
+
+	require.NotNil(t, c.unsafeAmong(second), "no peer has the first")
+	c.noteReceipt(first.key, configured)
+	require.Nil(t, c.unsafeAmong(second))
+	require.True(t, c.owes(first.key))
+}
+
+func TestWhatIsOwedIsGivenUpOnlyAfterAnHourAndManyBlocksOfRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFront(t, 100)
+		taken(f, configured, owed, "unfunded")
+		e := f.custody.byKey[cmttypes.Tx("unfunded").Key()]
+		e.terms = &terms{claims: []Claim{{}}}
+		refuse := func(after time.Duration, height int64, err error) (kept bool) {
+			time.Sleep(after)
+			f.noteOffer(e, err, tip.Block{Height: height})
+			return f.custody.has(e.key)
+		}
+		require.True(t, refuse(0, 1, ErrFull))
+		require.True(t, refuse(2*lapseTime, 1000, ErrFull), "a want of room is never a reason")
+		require.True(t, refuse(0, 1000, unfunded))
+		require.True(t, refuse(lapseTime-time.Second, 1000+lapseBlocks/2, unfunded))
+		require.True(t, refuse(lapseTime, 1000+lapseBlocks, unfunded), "the chain has stalled")
+		require.False(t, refuse(0, 1001+lapseBlocks, unfunded))
+	})
+}
+
+func TestTheSDKsClientMakesNoCodeOfARefusal(t *testing.T) {
+	for _, cause := range []error{
+		ErrFull, ErrTooLarge, ErrSeen, errors.New("Mempool is full: 5 txs"), errors.New("Tx too large. Max size is 1"), errors.New("tx already exists in cache"),
+	} {
+		err := fmt.Errorf("by the RPC: %w", explained{errNotKept, cause})
+		require.Nil(t, client.CheckCometError(err, nil), err)
+		require.ErrorIs(t, err, cause)
+	}
+}
