@@ -158,6 +158,8 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 - [What "yes" means, who goes first, and when "not found" is true](accepted-and-fair.md)
 - [Yes, once a third of the power holds it](a-third-holds-it.md)
 - [What a wallet is told](what-a-wallet-is-told.md)
+- [One front end, and custody at two nodes](one-front-end.md) (V26, V30, V34, V46, V52, F24, N2)
+- [What code 0 waits for: a receipt, or the block](what-code-0-waits-for.md)
 - [A mempool among strangers](mempool-among-strangers.md)
 - [Attacking our own nodes](attacking-our-own-nodes.md)
 - [Rounds: block parts, and absent proposers](rounds.md)

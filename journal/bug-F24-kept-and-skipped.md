@@ -16,3 +16,5 @@ A node of ours says which blocks it has searched. A stock one is taken to have s
 
 **Limits.** What no server speaks for in that time is still dropped. Nothing better is possible then: the node has the same log and the same state whether the payment failed or waits, and it has had no yes.
 An internal tester judged the first test weaker for its server, so the case without one stays open: `TestANodeWithNoServerThatSkipsBlocksKeepsWhatTheyLeftWaiting` is expected to fail.
+
+**Fixed** by [asking no server](one-front-end.md). A failure in its turn now uses up the sequence, so the state does tell a failed payment from one that waits. The test is `TestAFastNodeThatSkipsBlocksOffersWhatStillWaits`, whose server keeps no index.

@@ -19,3 +19,5 @@ So did one run of the case itself, with `halt-height` and a validator that was s
 **Limits.** A kill writes nothing. And on a chain in use, a stopped node loses what no peer took.
 So the bug stays open where no peer's index has those blocks. Such a peer cannot tell a payment that waits from one that they failed, as in [V26](bug-V26-revived-by-a-stock-node.md), unless it reads the blocks themselves, which was not tried.
 `TestAHaltedPeerIsHeardByANodeWithNoIndex`, which is the bug's first test, is expected to fail.
+
+**Fixed** by [custody at two nodes](one-front-end.md). A failure that leaves the sequence unused is no longer final, so no peer need doubt what it is sent. `TestCodeZeroOutlivesThePeerAndASkipOverBlocks` takes the place of the marked test.

@@ -14,3 +14,5 @@ The refusing node cannot know of a copy on a node that is away. It could tell ot
 A node could remember its own refusals for a while, which covers only a wallet whose node proposes next. That was not built.
 
 **Test.** `TestAPeerThatWasAwayCannotBringWhatWasRefusedMeanwhile` is expected to fail.
+
+**Fixed** by [giving a code only for what can never run](one-front-end.md). The proof above holds of the payment, but took the code as given: the refusal is now an error. `TestACodeIsOnlyForWhatCanNeverRun` and `TestCodeZeroIsKeptAfterATopUpAndNoCodeIsGivenMeanwhile` take the place of the marked test.

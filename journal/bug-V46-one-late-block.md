@@ -29,3 +29,5 @@ A stop has to end some time. The node could give no yes once it may leave, but t
 
 **Tests.** `TestOneLateBlockDoesNotEndTheHandingOn`, `TestANodeThatMayLeaveHandsOnForAsLongAsBlocksCome`, `TestANodeThatHasHaltedForAnUpgradeWaitsForNoBlock` and
 `TestAStandardNodeThatIsKilledWhileItHandsOnOffersItsPaymentsAtItsNextStart` each failed without their part. `TestANodeThatMayLeaveTakesNoYesAwayInAStall` is expected to fail.
+
+**Fixed** by [custody at two nodes](one-front-end.md). Code 0 now waits for a peer's receipt, and a node that is stopped hands what it owes to one that stays, full or not. `TestCodeZeroOutlivesBothItsNodesIfTheyAreStopped` takes the place of the marked test.

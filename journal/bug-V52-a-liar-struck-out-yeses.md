@@ -24,3 +24,5 @@ So are liars that outnumber those who speak against them, if the block that they
 The tester's two liars name a block that the honest server has pruned, so **that run still loses its yes**.
 The other way round, most servers can still have a failed payment taken for waiting, if they are heard before the one that can show its block.
 `TestALiarThatNoServerCanContradictIsNotBelieved` and `TestLiarsThatNoBlockCanRefuteDoNotOutvoteAnHonestServer` are expected to fail.
+
+**Fixed** by [asking no server](one-front-end.md): the node's own committed state says whether a transaction can still run. `TestCodeZeroOutlivesThePeerAndASkipOverBlocks` takes the place of the marked tests.

@@ -75,7 +75,7 @@ func TestAPeerCannotReviveWhatFailedBeforeANodeStarted(t *testing.T) {
 func TestAFastNodeThatSkipsBlocksOffersWhatStillWaits(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
 	validator, skipper, kept := nodes[0], nodes[1], payment(t, 1)
-	skipper.config.Mempool.Broadcast = false
+	skipper.config.Mempool.Broadcast, validator.config.TxIndex.Indexer = false, "null" // so no server can say what became of it
 	start(nodes...)
 	skipper.awaitReady(2)
 	skipper.leave(kept)
@@ -91,6 +91,6 @@ func TestAFastNodeThatSkipsBlocksOffersWhatStillWaits(t *testing.T) {
 	skipper.config.Mempool.Broadcast = true
 	skipper.trust(validator)
 	start(skipper)
-	validator.awaitSaved(kept)
+	skipper.awaitSaved(kept)
 	require.Positive(t, skipper.status().StateBytesFetched)
 }

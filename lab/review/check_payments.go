@@ -6,7 +6,6 @@ import (
 	"time"
 
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
-	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/cosmos/cosmos-sdk/types/tx"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 )
@@ -91,14 +90,11 @@ func (t *trial) checkBroadcasts() {
 }
 
 // checkRefusal rests on every payment's being good: it has the sequence that its node has just
-// given, or follows one that got a yes. Only fast nodes promise to wait for one that went elsewhere.
+// given, or follows one that got a yes.
 func (t *trial) checkRefusal(p *payment) {
 	var result coretypes.ResultBroadcastTx
 	p.into(&result)
-	outOfTurn := result.Code == sdkerrors.ErrWrongSequence.ABCICode() && p.Role == roamer
-	if t.fast || !outOfTurn {
 		t.breach(goodIsAccepted, "%s by a %s wallet, was told after %s: %s", p, p.Role, short(p.Answered.Sub(p.Asked)), result.Log)
-	}
 }
 
 func (t *trial) checkWaits() {

@@ -292,17 +292,19 @@ func TestEachLieIsCaught(t *testing.T) {
 	}
 }
 
-func TestStandardNodesMayLoseAYesAndRefuseOnlyARoamerOutOfTurn(t *testing.T) {
-	for sender, allowed := range map[role]bool{roamer: true, loyal: false} {
-		f := newForgery(t)
-		f.neverSaved()
-		x := f.neverSaved()
-		x.Role = sender
-		edit(x, mismatch)
-		verdict, err := judge(f.record, false)
-		require.NoError(t, err)
-		require.Equal(t, allowed, len(verdict.broken) == 0, verdict)
-	}
+func TestNotEvenAStandardNodeMayGiveARoamerACodeForItsTurn(t *testing.T) {
+	f := newForgery(t)
+	f.neverSaved()
+	verdict, err := judge(f.record, false)
+	require.NoError(t, err)
+	require.Empty(t, verdict.broken, "the record does not show whether both nodes that had it were lost")
+
+	x := f.neverSaved()
+	x.Role = roamer
+	edit(x, mismatch)
+	verdict, err = judge(f.record, false)
+	require.NoError(t, err)
+	require.NotEmpty(t, verdict.broken)
 }
 
 func TestALongResultIsWrittenOnceAndReadBackEverywhere(t *testing.T) {

@@ -1,0 +1,1 @@
+# What code 0 waits for: a receipt, or the block
