@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-
 	"example.org/changeover/node/internal/tip"
 )
 
