@@ -34,7 +34,7 @@ A joiner believes its servers meanwhile, so the watch that refutes a false order
 Until they name different proposers, every header, commit and ABCI call that a node or the module sees is the same on both but for hashes of blocks that nobody has. Whatever either concludes on one, it concludes on the other, and is wrong there.
 That lasts long: with 20 validators and 250 million of power, all 19 orders that were one unit off named every proposer of 100,000 blocks. So only a new signed statement, or an action that erases the difference, could help.
 
-**An action that erases it was built** (ATTEMPT, since reverted). For one height the module would give CometBFT the same members with their powers magnified to near its limit. One turn at that scale dwarfs the old priorities, and the return to the true powers divides them away.
+**An action that erases it was built** (221729a5, since reverted). For one height the module would give CometBFT the same members with their powers magnified to near its limit. One turn at that scale dwarfs the old priorities, and the return to the true powers divides them away.
 Of 20 sets, each taken through 20 random histories on CometBFT's `ValidatorSet`, so many ended with the same priorities in all:
 
 | Total power | Once, 4 validators | Once, 180 | Twice, either |

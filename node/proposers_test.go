@@ -97,9 +97,11 @@ func TestAJoinerTakesItsPrioritiesFromProvenStateThoughEveryServerLies(t *testin
 	joiner.config.StateSync.RPCServers = []string{liar, liar}
 	joiner.trust(honest)
 	start(joiner)
-	last := honest.status().Height + 5
-	joiner.awaitReady(last)
-	honest.awaitReady(last)
+	joiner.awaitReady(1)
+	last := joiner.status().Height + 5 // beyond the height at which it joined
+	joiner.awaitReady(last + 1)
+	honest.awaitReady(last + 1)
+	require.NotEmpty(t, joiner.logLines("Fetched a verified checkpoint"))
 	for height := int64(1); height <= last; height++ {
 		require.Equal(t, validators(honest.HTTP, height), validators(joiner.HTTP, height), "height %d", height)
 	}
