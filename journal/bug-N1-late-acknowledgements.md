@@ -23,7 +23,9 @@ or holds the delivery, or a configured peer or a server has offered it. A strang
 **What the error costs.** By the source of Hermes 1.11 (`query_packet_events_with`), a failed search ends that round of clearing, where an empty one is passed over with a warning.
 So one packet that nobody has holds up the later ones of its channel until the operator lists it under `excluded_sequences`, which the error names. That was read, and not run.
 
-**A wrong guess.** Stand-ins were filed by sequence alone, and shown whole. The first test had the same sequence on a channel and on a client, and each search gave both packets. A stand-in now shows only what matches.
+**Wrong guesses.** A gap first lasted a whole window from the join. On a busy chain some delivery has always just left the window while its reply has not, so wide searches would have failed on every joiner for weeks.
+A gap now takes the height at which its acknowledgement was offered, and a stand-in is offered at its delivery's height.
+Stand-ins were filed by sequence alone, and shown whole. The first test had the same sequence on a channel and on a client, and each search gave both packets. A stand-in now shows only what matches.
 
 **Tests,** on real CometBFT nodes within one process, since Larkspur has no application that replies late: `TestAJoinerHasAcknowledgementsThatWereWrittenAfterTheirDeliveries`,
 `TestAnAcknowledgementIsPassedOnThoughTheHandoffCameAfterItsDelivery`, `TestLateAcknowledgementsAreTakenFromTheRPCOfAStockNode`, `TestAPeerCannotChangeThePacketOfALateAcknowledgement` and

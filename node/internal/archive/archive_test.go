@@ -109,7 +109,7 @@ func TestNoBlockIsMissedAcrossACrash(t *testing.T) {
 		eventually(t, "a crash between executing and committing", func() bool { return !node.app.failCommit.Load() })
 		node.stop()
 		node.start().reach(node.height() + 3)
-		require.Equal(t, Extent{Lowest: 1, BlocksComplete: true, PacketsComplete: true, PrioritiesDerived: true}, node.archive.Extent().withoutTip())
+		require.Equal(t, Extent{Lowest: 1, BlocksComplete: true, PacketsComplete: true, PrioritiesDerived: true, DeliveriesFetched: true}, node.archive.Extent().withoutTip())
 	}
 	want := node.answers(node.height())
 	node.prune()

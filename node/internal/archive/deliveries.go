@@ -15,7 +15,7 @@ import (
 // An application may write the reply many blocks later, as packet forwarding does. So the archive keeps each delivery that wrote none,
 // for as long as its header. A node that joins fetches them all: those whose replies are still to come, it will pass on in turn.
 
-// deliverySources is how many peers are asked for their deliveries unprompted, since nothing shows that one has left some out.
+// deliverySources is how many peers of its own choosing are asked for their deliveries unprompted, since nothing shows that one has left some out.
 const deliverySources = 3
 
 // awaitsReply reports whether a transaction delivered a packet for which it wrote no acknowledgement. Both versions of IBC name the event alike.
@@ -74,6 +74,15 @@ func (s *store) wasDelivered(ack Packet) (proven bool, lie, err error) {
 	return true, nil, nil
 }
 
+// deliveredAt returns the height of an acknowledgement's delivery, or 0.
+func (s *store) deliveredAt(id PacketID) (int64, error) {
+	row, err := s.get(deliveredTable.key(id.prefix()))
+	if err != nil {
+		return 0, unlessNotHeld(err)
+	}
+	return decodePlace(row).height, nil
+}
+
 func (s *store) addDeliveries(response *Response, sought *Deliveries) error {
 	extent, size := s.currentExtent(), 0
 	response.NoMore = extent.BlocksComplete && extent.PacketsComplete
@@ -128,9 +137,9 @@ func (k *filler) deliveriesFrom(ctx context.Context, p *peer) error {
 			}
 			return err
 		}
-		if response.NoMore {
-			p.delivered = true
+		if p.delivered = response.NoMore; p.delivered && (p.listed || p.IsOutbound()) {
 			k.deliverySources.Add(1)
+			return k.advance(extent, func(c *change) { c.extent.DeliveriesFetched = true })
 		}
 	}
 	return nil

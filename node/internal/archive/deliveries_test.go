@@ -149,3 +149,50 @@ func TestAnExpiredAcknowledgementFailsOnlyASearchThatNamesIt(t *testing.T) {
 	require.ErrorContains(t, joiner.searchError(hermesQuery(expired)), errGivenUp.Error())
 	require.NoError(t, joiner.searchError("write_acknowledgement.packet_connection='connection-0'"))
 }
+
+// Its delivery has just left the window, as some always has on a busy chain.
+func TestAGapLeavesTheWindowWhenItsAcknowledgementDoes(t *testing.T) {
+	old, ack := newChain(t, time.Hour).start(), testPacket(true, firstLate)
+	old.submit(deliveryTx(ack))
+	repliedAt := old.submit(fmt.Append(nil, "reply ", firstLate))
+	old.reach(repliedAt + 5)
+	joiner := old.snapshot().impatient()
+	joiner.config.Since = repliedAt
+	joiner.start(old).complete()
+	const acks = "write_acknowledgement.packet_connection='connection-0'"
+	require.ErrorContains(t, joiner.searchError(acks), errGivenUp.Error())
+	require.NoError(t, joiner.searchError(fmt.Sprint(acks, " AND tx.height>", repliedAt)))
+
+	require.NoError(t, joiner.archive.dropHistory([]int64{repliedAt}, map[string]bool{string(joiner.lightBlock(repliedAt).ValidatorsHash): true}))
+	eventually(t, "the gap to leave the window", func() bool { return joiner.searchError(acks) == nil })
+	require.ErrorContains(t, joiner.searchError(hermesQuery(ack)), errGivenUp.Error())
+}
+
+// The heir has it in a stand-in, at a height long after it was written.
+func TestAStandInDoesNotMakeAnOldAcknowledgementNew(t *testing.T) {
+	old := newChain(t, time.Hour).start()
+	old.submit(deliveryTx(testPacket(true, firstLate)))
+	repliedAt := old.submit(fmt.Append(nil, "reply ", firstLate))
+	old.reach(repliedAt + 5)
+	heir := old.snapshot().start(old).complete()
+	old.handOver(heir)
+	old.stop()
+	joiner := heir.snapshot().impatient()
+	joiner.config.Since = repliedAt + 1
+	require.NoError(t, joiner.start(heir).complete().searchError("write_acknowledgement.packet_connection='connection-0'"))
+}
+
+func TestDeliveriesAreFetchedLaterIfNoPeerGivesThemAtFirst(t *testing.T) {
+	old, ack := newChain(t, time.Hour), testPacket(true, firstLate)
+	var withholding atomic.Bool
+	withholding.Store(true)
+	old.tamper = func(r *Response) {
+		if withholding.Load() {
+			r.Emissions, r.NoMore = nil, false
+		}
+	}
+	deliveredAt := old.start().submit(deliveryTx(ack))
+	joiner := old.snapshot().impatient().start(old).complete()
+	withholding.Store(false)
+	eventually(t, "the delivery", func() bool { return must(joiner.archive.store.deliveredAt(ack.ID)) == deliveredAt })
+}

@@ -40,6 +40,8 @@ func (k *filler) miss(t *tally, ids map[PacketID][]byte) error {
 		by := extent.Executed
 		if g, known := t.within[gapKey(id)]; known {
 			by = g.by
+		} else if height, offered := k.offered.Load(id); offered { // so that the gap leaves the window when the packet does
+			by = min(by, height.(int64))
 		}
 		t.gaps.add(id, by)
 		switch lost, err := k.isLost(id, t.wasLost, extent); {
@@ -214,18 +216,18 @@ func (k *filler) takePackets(ctx context.Context, from *peer, untrusted []Emissi
 // unproven returns the acknowledgements that have been given, are within the window, and are not held all the same.
 // Anyone can make one up for a reply that state commits to. So it is remembered only if the operator has named its source.
 func (k *filler) unproven(given []Emission, wanted map[PacketID][]byte, named bool) (map[PacketID][]byte, error) {
-	unproven := map[PacketID][]byte{}
+	unproven, heights := map[PacketID][]byte{}, map[PacketID]int64{}
 	for _, emission := range given {
 		for _, packet := range emission.Packets {
 			if packet.ID.Acknowledged && wanted[packet.ID] != nil && emission.Height >= k.Extent().Lowest {
-				unproven[packet.ID] = wanted[packet.ID]
+				unproven[packet.ID], heights[packet.ID] = wanted[packet.ID], emission.Height
 			}
 		}
 	}
 	err := k.dropHeld(unproven)
 	for id := range unproven {
-		if named {
-			k.offered.Store(id, true)
+		if earlier, _ := k.offered.Load(id); named && (earlier == nil || earlier.(int64) < heights[id]) {
+			k.offered.Store(id, heights[id])
 		}
 	}
 	return unproven, err

@@ -35,7 +35,7 @@ type filler struct {
 	gapsRestUntil      time.Time
 
 	deliverySources atomic.Int32 // the peers that have given all of theirs
-	offered         sync.Map     // the ids of acknowledgements that a listed peer or a server has, and could not prove
+	offered         sync.Map     // the height of each acknowledgement, by its id, that a listed peer or a server has and could not prove
 
 	derivation derivation
 	order      orderWatch

@@ -189,6 +189,11 @@ func says(answer, err error) bool {
 
 // fillGaps is one more pass over those that are asked for again. It is for an archive that counts as complete.
 func (k *filler) fillGaps(ctx context.Context, extent Extent) error {
+	if !extent.DeliveriesFetched { // no search waits for them
+		if err := k.fetchDeliveries(ctx); err != nil {
+			return err
+		}
+	}
 	within, openErr := k.store.gaps(gapTable, nil)
 	lost, err := k.store.gaps(lostTable, nil)
 	if err := errors.Join(openErr, err); err != nil {

@@ -144,7 +144,12 @@ func (s *store) addPackets(response *Response, ids []PacketID) error {
 		packet, at, err := s.packet(id)
 		if _, begun := emissions[at]; err == nil && !begun {
 			emission := Emission{Height: at.height}
-			if emission.Tx, err = s.tx(at); err == nil {
+			if at.isUnplaced() && id.Acknowledged { // whose age would otherwise begin anew with each node that passes it on
+				emission.Height, err = s.deliveredAt(id)
+			} else {
+				emission.Tx, err = s.tx(at)
+			}
+			if err == nil {
 				emissions[at] = len(response.Emissions)
 				response.Emissions = append(response.Emissions, emission)
 				size += emission.Size()

@@ -95,8 +95,10 @@ func (k *filler) deriveNext(ctx context.Context, d *derivation) error {
 			return err
 		}
 	}
-	d.order, err = proposers.New(known)
-	return err
+	if d.order, err = proposers.New(known); err != nil { // damaged, which must not keep the node from being ready
+		d.proven = false
+	}
+	return nil
 }
 
 // recorded returns the set of a height with the module's priorities, if that keeps a checkpoint there.

@@ -78,7 +78,7 @@ func (a *Archive) record(block *abci.RequestFinalizeBlock, results *abci.Respons
 		if parent == nil || block.Height < c.extent.Lowest || block.Height > c.extent.Executed+1 {
 			// The node has jumped. What lies behind is for the reactor to check and fill in.
 			first := block.Height == state.InitialHeight
-			c.extent = Extent{Lowest: block.Height, BlocksComplete: first, PacketsComplete: first, PrioritiesDerived: first}
+			c.extent = Extent{Lowest: block.Height, BlocksComplete: first, PacketsComplete: first, PrioritiesDerived: first, DeliveriesFetched: first}
 		}
 		c.extent.Executed = block.Height
 	})
