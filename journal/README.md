@@ -202,6 +202,7 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 
 ### Is it right?
 
+- [Serving only what is vouched for](vouched-height.md)
 - [What the audit may believe](audit-evidence.md)
 - [When a live check is excused](audit-excuses.md)
 - [What a pass could hide](what-a-pass-hid.md)
@@ -399,7 +400,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J29. Joiners that named each other refused packet searches for ever](bug-J29-joiners-that-name-each-other.md)
 - [J30. A stall never ended behind a sentry that had just fetched a chunked state](bug-J30-a-sentry-without-a-snapshot.md)
 - [J31. A join could leave a dead connection, and the peer then refused the node](bug-J31-a-handshake-after-the-join.md)
-- [J32. A node answers from a wrong execution until the next block is voted on (open)](bug-J32-before-the-next-block.md)
+- [J32. A node answers from a wrong execution until the next block is voted on](bug-J32-before-the-next-block.md)
 - [J33. A node that never noted an upgrade can still try genesis (open)](bug-J33-an-upgrade-never-noted.md)
 - [J34. A joiner took "none yet" for a denial](bug-J34-none-yet.md)
 - [J35. A stall at the height of a sentry's snapshot still never ended](bug-J35-a-snapshot-too-late.md)
@@ -422,11 +423,12 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V8. A fast node gave a code from an old state by `broadcast_tx_commit` and `check_tx`](bug-V8-codes-by-other-routes.md)
 - [V9. While catching up, gRPC and REST refused past heights and committed transactions](bug-V9-the-past-over-grpc.md)
 - [V10. A delay that never varied was taken for a clock that is ahead](bug-V10-steady-delay.md)
-- [V11. A slow clock hides a steady delay (open)](bug-V11-slow-clock-and-delay.md)
+- [V11. A slow clock hides a steady delay (fixed but for a limit)](bug-V11-slow-clock-and-delay.md)
 - [V12. A block was overdue by the node's own setting, and not by the chain's pace](bug-V12-the-nodes-own-pause.md)
 - [V13. Payments wait over 60 s behind full mempools, on standard nodes (open)](bug-V13-full-mempools.md)
 - [V14. A search by hash is empty between a commit and its indexing](bug-V14-empty-before-the-index.md)
-- [V15. Nodes that were each other's servers kept a lead that was gone (open)](bug-V15-each-others-time.md)
+- [V15. Nodes that were each other's servers kept a lead that was gone](bug-V15-each-others-time.md)
+- [N3. Any peer could tell which node is a validator's](bug-N3-distances.md)
 - [V16. A standard node revived a payment that a block had failed](bug-V16-revived-by-a-standard-node.md)
 - [V17. The same bytes, sent again, got a final code though they were saved](bug-V17-sent-again.md)
 - [V18. A fast node denied a saved payment whose results were damaged](bug-V18-damage-taken-for-pruning.md)

@@ -1,4 +1,4 @@
-# J32. A node answers from a wrong execution until the next block is voted on (open)
+# J32. A node answers from a wrong execution until the next block is voted on
 
 **How it shows.** Found by an internal review of [J27](bug-J27-a-refuted-node.md)'s fix. A node that has executed a block wrongly gives wrong results and balances for that height until the next block is voted on, and for a few seconds more in block sync. If the chain stalls there, so long does it last.
 
@@ -23,3 +23,6 @@ No new message helps, such as validators' signatures on the outcome, since the c
 **What to do.** Wait for the next block before acting on an answer, as a light client does.
 
 **Test.** `TestANodeDoesNotAnswerFromAWrongExecutionBeforeTheNextBlock` is expected to fail.
+
+**Fixed** by [serving only what is vouched for](vouched-height.md). That test now passes, and so does `TestInAStallOnlyANodeThatExecutedTheLastBlockRightlyServesIt`. Both fail at f060093.
+The promise that was given up is an answer at the node's last height while no quorum has signed its outcome.

@@ -1,4 +1,4 @@
-# V11. A slow clock hides a steady delay (open)
+# V11. A slow clock hides a steady delay (fixed but for a limit)
 
 **How it showed.** A node whose clock is 10 s behind the validators', and whose blocks all come 10 s late, sees blocks that come on time, and served that state as the latest. `TestASteadyDelayIsSeenThroughASlowClock` showed it.
 
@@ -51,3 +51,29 @@ A shorter life would have nodes refuse whenever a laden peer is slow to answer, 
 Take a healthy network, and a copy of it in which the validators do everything 10 s earlier by true time, but with the same readings of their clocks, and their messages take 10 s longer to reach the node's peers.
 The node's clock is 10 s behind theirs in the second, and it receives the same bytes at the same moments in both. Only a question that goes to the validators and back could tell the two apart.
 A stock node passes on no question, and the validators' votes answer none. So behind stock nodes any rule either answers in both, or refuses for good in a healthy network.
+
+## Strangers, and the limit that remains
+
+Since [N3](bug-N3-distances.md)'s fix, no stranger's word counts for a node whose configured peers offer a way to the validators. `TestStrangersCannotMakeNodesThatAreFarSeemNear` shows that on real processes, and fails at f060093.
+The distances and the servers' clocks both stay. What is left is no longer listed as a bug, for the reasons below. It takes all of these at once:
+
+1. The node's clock is behind the validators', by *s*.
+2. Its blocks have all come late by about the same time, ever since that was so. One prompt block would show it the validators' time.
+3. No peer or server proves a later block, and not all of its `rpc_servers` tell a later time.
+4. It cannot see the slow link, because that lies beyond a stock peer, or beyond strangers that are its only way, or because a configured peer lies.
+
+**The error is at most *s*.** Assume that the validators' clocks do not go back, and that the node's servers, if it has any, do not all tell a time earlier than its own. The node takes the validators' time to be its own plus a lead.
+The lead starts at 0, and under those assumptions never falls below that. The node answers only while the commit of its last block, or validators' calls, are at most *w* old by that reckoning, where *w* is 3 s, plus the chain's pace for a commit.
+Those times are signed. Its reckoning is behind the validators' by at most *s*, so they are truly at most *w* + *s* old, against *w* for a node with a true clock.
+`TestBehindAStockPeerADelayIsHiddenOnlyAsFarAsTheClockIsSlow` checks the bound at each delay up to a minute. It replaces the marked test, which asked for what the next paragraph rules out.
+
+**No rule can do better.** Let the node's peers be unmodified CometBFT nodes, let it have no server, and let it not be a validator. Run A is healthy: all clocks are true, and all links are quick.
+In run B every validator does just what it does in A, at the same reading of its clock, but *s* earlier in true time. Their clocks are thus *s* ahead of the node's. Each message from a validator to the node's peers takes *s* longer than in A.
+The peers then get the same bytes at the same moments, provided that nothing which they send alters what the validators do. Their acknowledgements only steer gossip, so let the validators' side of the slow link send everything unasked in both runs.
+By induction on its steps, the node has the same inputs at the same readings of both its clocks, and gives the same answers. If it ever answers in A, it gives in B a state that is *s* older. If it never does, it refuses for good on a healthy network.
+Strangers can behave just as stock peers do, so the same holds for a node that has only strangers to go by.
+
+**The one way out,** which the earlier argument overlooked, is that a stock node does pass on one kind of question: a transaction. A node could send one with a nonce, and time its return in a block.
+But every node would need an account, and pay for a transaction every few seconds, or the chain would have to take free ones from anyone. And a transaction also takes *s* longer on a healthy chain with a backlog of *s*, so all such nodes would refuse just when the chain is busiest. It was not built.
+
+So an operator has two cures, and either will do: a clock that is set, or `rpc_servers` with true clocks.

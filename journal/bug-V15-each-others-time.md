@@ -1,4 +1,4 @@
-# V15. Nodes that were each other's servers kept a lead that was gone (open)
+# V15. Nodes that were each other's servers kept a lead that was gone
 
 **How it showed.** Found by an internal review of [V10](bug-V10-steady-delay.md)'s fix, and shown in a test. Two nodes whose clocks were 25 s slow named only each other as `rpc_servers`. Once the clocks were set, both refused until one was restarted.
 It is the same if the validators' clocks were fast, and are set during a stall or a cut. A stall or a cut alone does not do it.
@@ -19,3 +19,7 @@ So that was not kept either. Nor could it have helped where the validators' cloc
 **What to do.** Restart one of the two, or give one a server that does not name it back.
 
 **The test,** which is expected to fail, is `TestNodesThatAreEachOthersServersAnswerAgainOnceTheClocksAgree`.
+
+**Fixed** by restoring the first fix, now that [distances come only from configured peers](bug-N3-distances.md). It is narrower than it was: the distance to a third must have been measured since the blocks became late,
+and the node tells its lead again if they get 2 s later still. `TestNodesThatAreEachOthersServersAnswerAgainOnceTheValidatorsClocksAreSet` runs real processes, and fails at f060093.
+A pair that has no configured way to a third of the power still refuses until one is restarted. It sees just what the pair behind a hidden delay does, [as V11 shows](bug-V11-slow-clock-and-delay.md#strangers-and-the-limit-that-remains), and a refusal is the lesser harm.
