@@ -1,4 +1,4 @@
-# G49. A validator that comes back beside its spare does not always fall silent in time (open)
+# G49. A validator that comes back beside its spare does not always fall silent in time
 
 Found by an internal tester.
 
@@ -25,8 +25,11 @@ The returning node had signed where its spare had, and compared only at the next
 `TestANodeStepsAsideBeforeItsNextVote` failed before. `TestANodeWithNoTwinVotesWhateverIsProposed` is of what must not silence a node. It costs the encoding of a few votes before each vote, and a check of a signature only where one differs.
 **It did not close the hole.** The same case, on standard nodes, then had a key tombstoned in 2 runs of 14, against 2 of 8 before: too few to show any gain. Both were again precommits at the height after the spares' first. They were not traced, so it is only inferred that no vote of the twin had arrived.
 
-**What remains.** `TestANodeDoesNotContradictATwinWhoseVoteHasYetToReachIt` is marked, and shows the first of these.
+**What remained after that.**
 
 - A node may sign, at a decided height or a live one, before its twin's vote reaches it. No fix is possible: all that it sees is what it would see with no twin, when it must vote.
 - A late block can clear a silent node while its twin still runs: 2 of 6 stalls of 5 s did, with no evidence. A twin that waits looks like one that has stopped, and the chain may need the key. This is unchanged.
 - Both nodes may step aside, and may then begin again at one height. The first was seen, and the second is read from the code. No rule to break the tie was tried.
+
+**Fixed on a moving chain by [leases](leases.md).** "No fix is possible" took the chain's rules as given. A node cannot know of a vote that has not reached it, but it does know of every block before the one that it votes on.
+That entry has the limit that is left, and its proof.

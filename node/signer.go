@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/signer"
@@ -19,7 +21,12 @@ func (f *follower) openSigner() (*signer.Guard, error) {
 		now := f.tip.Now()
 		return signer.Reach{Proven: now.View.Proven, Unasked: !now.Surveyed}
 	}
+	config.WatchLease = f.app.WatchLease
 	return signer.New(config)
+}
+
+func (f *follower) claimLease(ctx context.Context) {
+	f.guard.SendClaims(ctx, f.mempool.SubmitHeartbeat)
 }
 
 func (f *follower) signerForComet() (cmttypes.PrivValidator, error) {

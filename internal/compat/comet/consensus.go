@@ -19,6 +19,7 @@ type (
 // The steps of a round, in their order.
 const (
 	RoundStepNewHeight = cstypes.RoundStepNewHeight
+	RoundStepNewRound  = cstypes.RoundStepNewRound
 	RoundStepPropose   = cstypes.RoundStepPropose
 	RoundStepPrevote   = cstypes.RoundStepPrevote
 	RoundStepPrecommit = cstypes.RoundStepPrecommit

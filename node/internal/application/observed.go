@@ -49,6 +49,7 @@ type Observed struct {
 
 	Upgraded    atomic.Int64 // the height of the state's last software upgrade
 	firstCommit sync.Once
+	lease       *leaseWatch // nil if nobody watches
 
 	mu        sync.Mutex
 	appHashes map[int64][]byte
@@ -102,6 +103,7 @@ func (a *Observed) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.R
 	if err != nil {
 		return nil, err
 	}
+	a.readLease()
 	a.firstCommit.Do(func() { a.Upgraded.Store(a.lastUpgrade().Height) }) // since an upgrade's block is its binary's first
 	if a.Retain != nil {
 		res.RetainHeight = a.Retain(res.RetainHeight)

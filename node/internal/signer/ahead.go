@@ -25,6 +25,7 @@ var errVotedAhead = errors.New("this key has prevoted for nothing at the new set
 func (g *Guard) SignAhead(prevote *cmtproto.Vote, decided *types.ExtendedCommit) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.readLease()
 	at := votePosition(prevote)
 	for _, earlier := range g.held.earlier {
 		if votePosition(earlier) == at && bytes.Equal(earlier.ValidatorAddress, prevote.ValidatorAddress) {
@@ -68,7 +69,6 @@ func (g *Guard) Warrant(decided int64) (*changeover.HeartbeatKeyGrant, error) {
 		if err := g.signGrant(grant); err != nil {
 			return nil, err
 		}
-		g.policy.signed(at)
 		g.keepWarrant(grant)
 	}
 	return voice.warrant.grant(), nil

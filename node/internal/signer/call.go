@@ -26,6 +26,8 @@ const (
 	undecided
 	// answered: I have listened for long enough to sign, though I go on asking.
 	answered
+	// leased: the block at this height is late, and this process may sign with the key, or will.
+	leased
 )
 
 // A call is a validator's signed statement. It replaces any with an earlier time by the same key.
@@ -97,6 +99,15 @@ type voice struct {
 	lastAt int // a tick
 }
 
+func newestCall(a, b call) int { return cmp.Compare(b.Time, a.Time) }
+
+func (v *voice) warrantHeight() int64 {
+	if v.warrant == nil {
+		return 0
+	}
+	return v.warrant.Height
+}
+
 // mute is true of a remote signer until it has given a warrant.
 func (v *voice) mute() bool {
 	return v.key == nil || v.warrant == nil && !v.key.PubKey().Equals(v.pub)
@@ -115,8 +126,7 @@ func (v *voice) resume(heard map[string]bulletin, now time.Time, liars map[strin
 			}
 		}
 	}
-	newest := func(a, b call) int { return cmp.Compare(b.Time, a.Time) }
-	if c, found := bestTrue(offers, newest, func(c call) error { return c.verify(v.chainID) }, liars); found {
+	if c, found := bestTrue(offers, newestCall, func(c call) error { return c.verify(v.chainID) }, liars); found {
 		v.last.Time = c.Time
 	}
 }

@@ -41,6 +41,7 @@ func (c *chain) view() view {
 		Voted:        c.votersAt(height, round),
 		Following:    following,
 		Late:         round.Height == height && time.Since(round.StartTime) > lateAfter,
+		Idle:         round.Step == comet.RoundStepNewRound,
 		Locked:       round.LockedBlock != nil || round.Step == comet.RoundStepCommit,
 		// A block's time is that of the votes for its parent, so it can't be
 		// later than our start unless the block was made after it.

@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -40,8 +39,7 @@ func (j *policy) noteForgetful(v view, heard map[string]bulletin, liars map[stri
 		}
 	}
 	for from, offered := range offers {
-		newest := func(a, b call) int { return cmp.Compare(b.Time, a.Time) }
-		if c, found := bestTrue(offered, newest, func(c call) error { return c.verify(j.voice.chainID) }, liars); found {
+		if c, found := bestTrue(offered, newestCall, func(c call) error { return c.verify(j.voice.chainID) }, liars); found {
 			j.forgetful[from] = c
 		}
 	}

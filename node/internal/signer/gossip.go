@@ -23,6 +23,7 @@ func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 	j.rollCallTable.hear(j.voice.chainID, heard, known, v.Now, j.age, liars)
 	j.noteForgetful(v, heard, liars)
 	j.hearOfLaterWarrant(heard, liars)
+	j.hearRival(v, heard, liars)
 	j.findWarrant(v, heard, liars)
 	j.voice.resume(heard, v.Now, liars)
 

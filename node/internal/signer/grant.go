@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	changeover "example.org/changeover/x/changeover/types"
 )
@@ -50,19 +51,25 @@ func (g *Guard) grantTo(to crypto.PubKey, decided int64, permit func(Position) e
 	if err := g.signGrant(grant); err != nil {
 		return nil, err
 	}
-	g.policy.signed(at)
 	return grant, nil
 }
 
 func (g *Guard) signGrant(grant *changeover.HeartbeatKeyGrant) error {
-	if err := g.keepLock(grant.Height + 1); err != nil { // the sign state is about to be newer than anything that peers can show
+	proposal := grant.Proposal()
+	err := g.signBetweenHeights(proposal)
+	grant.Time, grant.Signature = proposal.Timestamp, proposal.Signature
+	return err
+}
+
+// signBetweenHeights signs a proposal that stands for something else: see [changeover.HeartbeatKeyGrant.Proposal].
+func (g *Guard) signBetweenHeights(proposal *cmtproto.Proposal) error {
+	if err := g.keepLock(proposal.Height + 1); err != nil { // the sign state is about to be newer than anything that peers can show
 		return err
 	}
-	proposal := grant.Proposal()
 	if err := g.signer.SignProposal(g.chainID, proposal); err != nil {
 		return fmt.Errorf("the signer would not grant a heartbeat key: %w", err)
 	}
-	grant.Time, grant.Signature = proposal.Timestamp, proposal.Signature
+	g.policy.signed(proposalPosition(proposal))
 	return nil
 }
 
@@ -70,5 +77,6 @@ func (g *Guard) signGrant(grant *changeover.HeartbeatKeyGrant) error {
 // when the one before is decided, and a failure here must not cost it the vote.
 func (g *Guard) beforeSigning(height int64) {
 	g.seekWarrant(height - 1)
+	g.claim(height - 1)
 	_ = g.grantAt(height - 1)
 }

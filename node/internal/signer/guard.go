@@ -39,6 +39,10 @@ type Config struct {
 	WarrantFile string
 	// Reach, if set, is asked at every tick.
 	Reach func() Reach
+	// WatchLease, if set, returns the way to read a key's lease after the node's last block, or nil if the chain has no leases.
+	WatchLease func(crypto.Address) func() changeover.LeaseState
+	// Home is the same at each start from one home, and differs in a copy of it.
+	Home []byte
 }
 
 // Guard is a signer that withholds signatures until they are safe. It signs
@@ -57,6 +61,7 @@ type Guard struct {
 	lock            lock
 	lockFiles       lockFiles
 	held            heldVotes
+	claimant        claimant
 	prevoted        prevotedFolder       // only consensus writes to it, once the guard is attached
 	logged          loggedBlocks         // fixed from then on
 	beforeVote      func(*cmtproto.Vote) // nil until then
@@ -97,6 +102,12 @@ func New(cfg Config) (*Guard, error) {
 	}
 	g.prevoted, g.lockFiles = prevotedFolderBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
 	g.recollect(cfg, pub)
+	if cfg.WatchLease != nil {
+		g.claimant = claimant{state: cfg.WatchLease(pub.Address()), outbox: make(chan []byte, 1)}
+	}
+	if g.claimant.state != nil {
+		j.lease = lease{self: holderOf(cfg.Home), remote: !cfg.CallKey.PubKey().Equals(pub)}
+	}
 	g.lastStatus.Store(new(g.status()))
 	return g, nil
 }
@@ -158,6 +169,7 @@ func (g *Guard) SignVote(chainID string, vote *cmtproto.Vote) error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.readLease()
 	asked, err := *vote, g.policy.permit(votePosition(vote))
 	if err == nil && g.lock.forbids(vote) {
 		err = errLocked
@@ -177,6 +189,7 @@ func (g *Guard) SignVote(chainID string, vote *cmtproto.Vote) error {
 func (g *Guard) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.readLease()
 	if err := g.policy.permit(proposalPosition(proposal)); err != nil {
 		return fmt.Errorf("%w: %w", errWithheld, err)
 	}
@@ -282,6 +295,7 @@ type outcome struct {
 func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignatures)) outcome {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.readLease()
 	note(g.policy.witness.seenSignatures)
 	v.Locked = v.Locked || g.lock.holdsAt(v.Height) // consensus may have lost its own
 	g.view = v
@@ -301,5 +315,6 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	} else {
 		g.seekWarrantInDoubt(v)
 	}
+	g.claim(v.Height - 1)
 	return o
 }

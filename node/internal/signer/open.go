@@ -10,7 +10,6 @@ import (
 	"time"
 
 	cmtcfg "github.com/cometbft/cometbft/config"
-	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
@@ -34,14 +33,18 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 	if err != nil {
 		return Config{}, fmt.Errorf("open the signer and %s: %w", statePath, err)
 	}
-	callKey, err := callKeyOf(signer, cfg)
+	nodeKey, err := p2p.LoadOrGenNodeKey(cfg.NodeKeyFile())
 	if err != nil {
 		return Config{}, err
+	}
+	callKey := nodeKey.PrivKey
+	if local, ok := signer.(*privval.FilePV); ok {
+		callKey = local.Key.PrivKey
 	}
 	beside := filepath.Dir(cfg.PrivValidatorKeyFile())
 	return Config{
 		ChainID: chainID, Signer: &synced{PrivValidator: signer, config: cfg}, LastSigned: last, SignStateFile: statePath, CallKey: callKey,
-		Adopting:   adopting(cfg),
+		Adopting: adopting(cfg), Home: homeOf(cfg.NodeKeyFile(), nodeKey.PrivKey),
 		Neighbours: dial.IDs(cfg.P2P.PersistentPeers), HasSeeds: cfg.P2P.Seeds != "",
 		BackupFile: backupFileOf(cfg), WarrantFile: filepath.Join(beside, "roll_call_warrant.json"),
 	}, nil
@@ -61,17 +64,6 @@ func backupFileOf(cfg *cmtcfg.Config) string {
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
-}
-
-func callKeyOf(signer types.PrivValidator, cfg *cmtcfg.Config) (crypto.PrivKey, error) {
-	if local, ok := signer.(*privval.FilePV); ok {
-		return local.Key.PrivKey, nil
-	}
-	nodeKey, err := p2p.LoadOrGenNodeKey(cfg.NodeKeyFile())
-	if err != nil {
-		return nil, err
-	}
-	return nodeKey.PrivKey, nil
 }
 
 func openLocal(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, Position, error) {

@@ -45,6 +45,8 @@ type view struct {
 	AwaitsOwnPrevote bool
 	// Late is set once the height has lasted longer than it should, and Locked while consensus is locked on a block.
 	Late, Locked bool
+	// Idle is set while consensus waits for a transaction.
+	Idle bool
 
 	// Heights are those that the neighbours' consensus reports, by name.
 	Heights map[string]int64
@@ -91,6 +93,7 @@ type policy struct {
 	kept, keptPrecommit Position
 
 	reach Reach // as of the last tick
+	lease lease
 
 	standing   standing
 	clearedAt  int64
@@ -158,7 +161,19 @@ var (
 // permit says why the key must not sign at a position, or nil if it may. It does not leave to the wrapped signer
 // what it remembers itself, since a remote one may have lost its state. The last vote may be asked for again: see [repeat].
 func (j *policy) permit(at Position) error {
-	return cmp.Or(j.permitAnywhere(at), j.decided(at.Height))
+	err := cmp.Or(j.permitAnywhere(at), j.decided(at.Height))
+	if err == nil && !j.lease.covers() {
+		return errLeasedAway
+	}
+	return err
+}
+
+// unforgotten is all that a key in doubt needs for a grant, once peers have had time to show what it has signed.
+func (j *policy) unforgotten(at Position) error {
+	if !at.after(j.forgotten) {
+		return errForgotten
+	}
+	return nil
 }
 
 // permitAnywhere is enough for a grant, which is no vote, and is made at a decided height.
@@ -235,6 +250,7 @@ func (j *policy) doubt(why error) {
 	}
 	j.standing, j.why, j.overridden = doubting, why, false
 	j.rollCall, j.noRollCall, j.noRollCallAhead, j.aside = tickCount{}, tickCount{}, tickCount{}, tickCount{}
+	j.lease.waived, j.lease.due, j.lease.dueAt = false, false, 0
 }
 
 // statement is what we have to say to all validators, and the bulletin what we have to say to our peers alone.
@@ -262,6 +278,7 @@ func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b
 	say(missing, asks && j.standing == doubting && (b.Missing || j.anyNeighbour(heard, func(b bulletin) bool { return b.Missing })))
 	say(answered, asks && j.standing == cleared)
 	say(undecided, j.vouches(v))
+	say(leased, j.assertsLease(v))
 	return says, b
 }
 
@@ -280,20 +297,22 @@ func (j *policy) wantedAt(height int64) bool {
 }
 
 func (j *policy) weigh(v view, says statement, heard map[string]bulletin) {
-	movedOn := v.Moved && j.following >= settleTicks && j.peersHadTime() && v.Height > j.forgotten.Height+1 && !j.twinMayVote(v)
+	moved := v.Moved || j.lease.held() // which needs no clock
+	movedOn := moved && j.following >= settleTicks && j.peersHadTime() && v.Height > j.forgotten.Height+1 && !j.twinMayVote(v)
+	j.reviewLease(v, movedOn)
 	switch {
 	case j.standing == sure:
 	case j.standsAside():
 		if j.stoodAsideInVain(v) {
 			j.standing = sure
 		}
-	case movedOn, j.standing == cleared && v.Height > j.clearedAt+recentHeights:
+	case j.standing == doubting && movedOn && j.leaveDoubt(v), j.standing == cleared && (movedOn || v.Height > j.clearedAt+recentHeights):
 		j.standing = sure
 	case j.standing == cleared && !j.overridden && j.tooManyForgot(v):
 		j.doubt(errTooMany) // each may have been cleared before it heard of the other
 	case j.standing == doubting:
 		if j.why = j.waitedFor(v, says, heard); j.why == nil {
-			j.standing, j.clearedAt = cleared, v.Height
+			j.standing, j.clearedAt, j.lease.waived = cleared, v.Height, true
 		}
 	}
 }
@@ -310,12 +329,13 @@ func (j *policy) waitedFor(v view, says statement, heard map[string]bulletin) er
 	if j.shownLately(v.Height) || j.forgotLately(v.Height) || j.hasSeeds && len(heard) == 0 {
 		patience = forgottenPatience
 	}
-	listened := j.rollCall.lasted(patience*settleTicks, patience*graceTicks) || j.noRollCall.lasted(graceTicks, unguardedTicks)
+	byRollCall := j.rollCall.lasted(patience*settleTicks, patience*graceTicks)
+	listened := byRollCall || j.noRollCall.lasted(graceTicks, unguardedTicks)
 	switch {
 	case listened && j.forgotLately(v.Height) && !j.notedByQuorum(v):
 		return errUnnoted
 	case listened:
-		return nil
+		return j.withoutLease(v, byRollCall)
 	case objection == nil, j.noRollCall.ticks > 0:
 		return errListening
 	}

@@ -11,7 +11,7 @@ var causes = []struct {
 	err  error
 }{
 	{"catching_up", errCatchingUp}, {"no_quorum", errNoQuorum}, {"listening", errListening},
-	{"a_third_forgot", errTooMany}, {"forgot", errForgotten}, {"replaced_warrant", errReplaced},
+	{"a_third_forgot", errTooMany}, {"forgot", errForgotten}, {"replaced_warrant", errReplaced}, {"no_lease", errNoLease},
 }
 
 // Causes lists the values of [nodestatus.Signing.Cause].
@@ -42,7 +42,7 @@ func (g *Guard) StatusAtOnce() nodestatus.Signing {
 
 func (g *Guard) status() nodestatus.Signing {
 	j, v := g.policy, g.view
-	why := j.why
+	why := j.leaseReason(v)
 	if j.unheeded(v) {
 		why = errReplaced
 	} else if j.standing != doubting {

@@ -118,8 +118,10 @@ func (j *policy) peersHadTime() bool { return j.age >= j.silencedAt+settleTicks 
 
 // twinMayVote is true if the key has voted elsewhere lately, since this process started, and the height is not yet late.
 // The pause between blocks may be longer than a roll call, and is no sign that the chain waits for this node.
-func (j *policy) twinMayVote(v view) bool {
-	if v.Late || v.Height > j.forgotten.Height+twinHeights {
+func (j *policy) twinMayVote(v view) bool { return !v.Late && j.twinVotedLately(v) }
+
+func (j *policy) twinVotedLately(v view) bool {
+	if v.Height > j.forgotten.Height+twinHeights {
 		return false
 	}
 	vote := j.shown.vote(nil)

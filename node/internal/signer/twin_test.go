@@ -8,8 +8,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 // atWork is a validator that is sure, and has precommitted at height 10.
@@ -147,15 +145,4 @@ func TestANodeWithNoTwinVotesWhateverIsProposed(t *testing.T) {
 	forged := vote
 	forged.Timestamp = forged.Timestamp.Add(time.Second)
 	require.NoError(t, h.prevotesAfter(&vote, &forged))
-}
-
-// The twin has voted for a block at height 11, and that vote is still on its way.
-func TestANodeDoesNotContradictATwinWhoseVoteHasYetToReachIt(t *testing.T) {
-	if knownbug.Open(t, "G49") {
-		return
-	}
-	h, vote := atWork(t)
-	block := types.BlockID{Hash: make([]byte, 32), PartSetHeader: types.PartSetHeader{Total: 1, Hash: make([]byte, 32)}}
-	h.byTwin(cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 11, BlockID: block.ToProto(), Timestamp: h.view.Now, ValidatorAddress: vote.ValidatorAddress})
-	require.Error(t, h.prevotesAfter(&vote, nil), "the key has prevoted both for a block and for none")
 }

@@ -140,12 +140,7 @@ func (g *Guard) seekWarrantInDoubt(v view) {
 	if j.following%unguardedTicks == 0 {
 		g.warrantDue = 0 // the signer may only have been away, and no later height will come
 	}
-	g.seekWarrantIf(v.Height-1, func(at Position) error {
-		if !at.after(j.forgotten) {
-			return errForgotten
-		}
-		return nil
-	})
+	g.seekWarrantIf(v.Height-1, j.unforgotten)
 }
 
 func (g *Guard) seekWarrantIf(decided int64, permit func(Position) error) {

@@ -11,7 +11,7 @@ import (
 // RegisterInterfaces makes the module's messages known, and the terms that need no other module.
 func RegisterInterfaces(registry codectypes.InterfaceRegistry) {
 	registry.RegisterInterface("changeover.v1.Terms", (*Terms)(nil), &StakingTerms{}, &ListTerms{})
-	registry.RegisterImplementations((*sdk.Msg)(nil), &MsgPlan{}, &MsgCancel{}, &MsgHeartbeat{})
+	registry.RegisterImplementations((*sdk.Msg)(nil), &MsgPlan{}, &MsgCancel{}, &MsgHeartbeat{}, &MsgLease{})
 	msgservice.RegisterMsgServiceDesc(registry, &_Msg_serviceDesc)
 }
 

@@ -16,4 +16,6 @@ var (
 	ErrEarlyHeartbeat     = errors.Register(ModuleName, 13, "heartbeat comes too soon after the last")
 	ErrWrongAppHash       = errors.Register(ModuleName, 14, "heartbeat names another app hash than the chain's")
 	ErrHeartbeatSignature = errors.Register(ModuleName, 15, "heartbeat is not signed by its validator")
+
+	ErrLease = errors.Register(ModuleName, 20, "the claim to a lease is refused")
 )

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -26,9 +27,13 @@ const (
 // that nobody reaches, and of a hash that no block has. So the signer's
 // high-water mark stays below everything that it will be asked to sign.
 func (g *HeartbeatKeyGrant) Proposal() *cmtproto.Proposal {
-	hash := sha256.Sum256(fmt.Appendf(nil, "changeover delegation\nheartbeat key %X\n", g.Key))
+	return harmlessProposal(fmt.Appendf(nil, "changeover delegation\nheartbeat key %X\n", g.Key), g.Height, g.Time)
+}
+
+func harmlessProposal(text []byte, height int64, at time.Time) *cmtproto.Proposal {
+	hash := sha256.Sum256(text)
 	return &cmtproto.Proposal{
-		Type: cmtproto.ProposalType, Height: g.Height, Round: grantRound, PolRound: -1, Timestamp: g.Time,
+		Type: cmtproto.ProposalType, Height: height, Round: grantRound, PolRound: -1, Timestamp: at,
 		BlockID: cmtproto.BlockID{Hash: hash[:], PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash[:]}},
 	}
 }

@@ -80,8 +80,11 @@ func (m *MsgHeartbeat) ValidateBasic() error {
 
 // HeartbeatTx is the one transaction that carries this heartbeat free of fees.
 // No other encoding is accepted, so nobody can pad a heartbeat or multiply it.
-func HeartbeatTx(heartbeat *MsgHeartbeat) ([]byte, error) {
-	message, err := codectypes.NewAnyWithValue(heartbeat)
+func HeartbeatTx(heartbeat *MsgHeartbeat) ([]byte, error) { return FreeTx(heartbeat) }
+
+// FreeTx is [HeartbeatTx] for any message of which [IsFree] is true.
+func FreeTx(msg sdk.Msg) ([]byte, error) {
+	message, err := codectypes.NewAnyWithValue(msg)
 	if err != nil {
 		return nil, err
 	}
@@ -92,12 +95,23 @@ func HeartbeatTx(heartbeat *MsgHeartbeat) ([]byte, error) {
 	return tx.Marshal()
 }
 
-// IsHeartbeatTx reports whether a transaction is a heartbeat and nothing else, valid or not.
+// IsFree reports whether a transaction's messages are a heartbeat or a claim to a lease, and nothing else. Those have no account and no fee.
+func IsFree(messages []sdk.Msg) bool {
+	if len(messages) != 1 {
+		return false
+	}
+	switch messages[0].(type) {
+	case *MsgHeartbeat, *MsgLease:
+		return true
+	}
+	return false
+}
+
+// IsHeartbeatTx is [IsFree] for a transaction's bytes, valid or not. A claim to a lease is treated as a heartbeat all the way to a block.
 func IsHeartbeatTx(tx []byte) bool {
-	const longest = 1000
+	const longest, prefix = 1000, "/changeover.v1.Msg"
 	var raw txtypes.TxRaw
 	var body txtypes.TxBody
-	url := sdk.MsgTypeURL(&MsgHeartbeat{})
-	return len(tx) <= longest && bytes.Contains(tx, []byte(url)) && raw.Unmarshal(tx) == nil && body.Unmarshal(raw.BodyBytes) == nil &&
-		len(body.Messages) == 1 && body.Messages[0].TypeUrl == url
+	return len(tx) <= longest && bytes.Contains(tx, []byte(prefix)) && raw.Unmarshal(tx) == nil && body.Unmarshal(raw.BodyBytes) == nil &&
+		len(body.Messages) == 1 && (body.Messages[0].TypeUrl == prefix+"Heartbeat" || body.Messages[0].TypeUrl == prefix+"Lease")
 }

@@ -4,50 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math"
 
 	"cosmossdk.io/collections"
-	storetypes "cosmossdk.io/store/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/types"
 )
-
-// Ante lets heartbeats in with no account and no fee. Every other transaction
-// goes to the ordinary handler, in every phase.
-func (k *Keeper) Ante(ordinary sdk.AnteHandler) sdk.AnteHandler {
-	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
-		if msgs := tx.GetMsgs(); len(msgs) == 1 {
-			if heartbeat, ok := msgs[0].(*types.MsgHeartbeat); ok {
-				return k.anteHeartbeat(ctx, heartbeat)
-			}
-		}
-		return ordinary(ctx, tx, simulate)
-	}
-}
-
-func (k *Keeper) anteHeartbeat(ctx sdk.Context, heartbeat *types.MsgHeartbeat) (sdk.Context, error) {
-	// A flat charge: by the byte, its cost would grow with the set that it is looked up in.
-	ctx = ctx.WithGasMeter(storetypes.NewGasMeter(types.HeartbeatGas)).
-		WithKVGasConfig(storetypes.GasConfig{}).
-		WithPriority(math.MaxInt64)
-	ctx.GasMeter().ConsumeGas(types.HeartbeatGas, "heartbeat")
-
-	canonical, err := types.HeartbeatTx(heartbeat)
-	if err != nil {
-		return ctx, err
-	}
-	if !bytes.Equal(ctx.TxBytes(), canonical) {
-		return ctx, types.ErrMalformedHeartbeat.Wrap("its transaction carries more than the heartbeat")
-	}
-	if mode := ctx.ExecMode(); mode == sdk.ExecModeFinalize || mode == sdk.ExecModeSimulate {
-		return ctx, nil // the message itself runs next
-	}
-	// Recording it in the mempool's state keeps a second one out of the mempool.
-	_, err = k.Heartbeat(ctx, heartbeat)
-	return ctx, err
-}
 
 // Heartbeat records that a validator holds verified state at a recent height, or else its notice.
 func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat) (*types.MsgHeartbeatResponse, error) {

@@ -71,6 +71,7 @@ type Keeper struct {
 	silences    collections.Map[[]byte, types.BlockInfo]
 	awaited     collections.Map[[]byte, types.PublicKey]
 	pastHolds   collections.Map[int64, types.PastHold] // by their last height
+	leases      collections.Map[[]byte, types.Lease]
 	version     collections.Item[uint64]
 	notices     collections.Map[[]byte, types.BlockInfo] // nobody has both a notice and a heartbeat
 	leavers     collections.Map[[]byte, types.PublicKey] // who may give notice
@@ -97,13 +98,14 @@ func New(cfg Config) *Keeper {
 			codec.CollValue[types.ActiveSet](cfg.Codec)),
 		appHashes: collections.NewMap(schema, collections.NewPrefix(3), "recent_app_hashes",
 			collections.Int64Key, codec.CollValue[types.RecentAppHash](cfg.Codec)),
-		heartbeats: collections.NewMap(schema, collections.NewPrefix(4), "heartbeats", collections.BytesKey, blockInfo),
+		heartbeats: collections.NewMap(schema, collections.NewPrefix(types.HeartbeatsPrefix), "heartbeats", collections.BytesKey, blockInfo),
 		silences:   collections.NewMap(schema, collections.NewPrefix(5), "silences", collections.BytesKey, blockInfo),
-		awaited: collections.NewMap(schema, collections.NewPrefix(6), "awaited",
+		awaited: collections.NewMap(schema, collections.NewPrefix(types.AwaitedPrefix), "awaited",
 			collections.BytesKey, codec.CollValue[types.PublicKey](cfg.Codec)),
 		backlogged: collections.NewKeySet(schema, collections.NewPrefix(7), "backlogged", collections.BytesKey),
 		pastHolds: collections.NewMap(schema, collections.NewPrefix(8), "past_holds",
 			collections.Int64Key, codec.CollValue[types.PastHold](cfg.Codec)),
+		leases:  collections.NewMap(schema, collections.NewPrefix(types.LeasesPrefix), "leases", collections.BytesKey, codec.CollValue[types.Lease](cfg.Codec)),
 		version: collections.NewItem(schema, collections.NewPrefix(9), "version", collections.Uint64Value),
 		notices: collections.NewMap(schema, collections.NewPrefix(30), "notices", collections.BytesKey, blockInfo),
 		leavers: collections.NewMap(schema, collections.NewPrefix(32), "leavers", collections.BytesKey, codec.CollValue[types.PublicKey](cfg.Codec)),

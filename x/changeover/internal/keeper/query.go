@@ -80,6 +80,9 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 	if validatorStatus.Active = s.activeSet.Validators; s.latest.Phase == types.PhaseArmed {
 		validatorStatus.Armed = types.ValidatorsOf(s.planned.set)
 	}
+	if validatorStatus.Lease, err = q.leaseOf(ctx, address); err != nil {
+		return nil, err
+	}
 	height := ctx.BlockHeight() - heartbeatLag
 	if validatorStatus.GaveNotice, err = q.notices.Has(ctx, address[:]); err != nil {
 		return nil, err

@@ -1,0 +1,112 @@
+package signer
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	changeover "example.org/changeover/x/changeover/types"
+)
+
+// homeOf tells a home from any copy of it, by the birth of its p2p key's file. The secret keeps the name from pointing to a node.
+func homeOf(nodeKeyFile string, nodeKey crypto.PrivKey) []byte {
+	born := identity(nodeKeyFile)
+	if born == "" {
+		born = fmt.Sprint(changed(nodeKeyFile).UnixNano())
+	}
+	name := sha256.Sum256(fmt.Appendf(nil, "changeover home\n%X\n%s\n", nodeKey.Bytes(), born))
+	return name[:homeBytes]
+}
+
+// holderOf names a process that has just started.
+func holderOf(home []byte) []byte {
+	name := make([]byte, changeover.LeaseHolderSize)
+	_, _ = rand.Read(name) // it never fails
+	copy(name[:homeBytes], home)
+	return name
+}
+
+// A claimant keeps the process's last claim to the lease.
+type claimant struct {
+	state func() changeover.LeaseState // nil if the chain has no leases
+	last  *changeover.MsgLease
+	// retryAt is the height from which a signer that has refused is asked again.
+	retryAt int64
+	// When the claim was last sent: at which height, and which tick.
+	sentHeight int64
+	sentAt     int
+	outbox     chan []byte
+}
+
+// readLease comes before each signature, since the next tick would be too late.
+func (g *Guard) readLease() {
+	if g.claimant.state != nil {
+		g.policy.noteLease(g.claimant.state())
+	}
+}
+
+// claim sends a claim, if one is due, and goes on sending it until it is in a block.
+func (g *Guard) claim(decided int64) {
+	j, c := g.policy, &g.claimant
+	if !j.lease.due || j.lease.held() || !j.lease.OpenAt(decided) {
+		return
+	}
+	if c.last == nil || !j.lease.OpenAt(c.last.Height) || decided > c.last.Height+changeover.LeaseClaimBlocks/2 {
+		if c.last, c.sentHeight = g.signClaim(decided), 0; c.last == nil {
+			return
+		}
+	}
+	if decided == c.sentHeight && j.age < c.sentAt+renewTicks {
+		return
+	}
+	if tx, err := changeover.FreeTx(c.last); err == nil {
+		select {
+		case c.outbox <- tx:
+			c.sentHeight, c.sentAt = decided, j.age
+		default:
+		}
+	}
+}
+
+// signClaim returns nil if it must wait. A remote signer has room for one such signature between two heights, and its warrant comes first.
+func (g *Guard) signClaim(decided int64) *changeover.MsgLease {
+	j := g.policy
+	claim := &changeover.MsgLease{Validator: sdk.AccAddress(j.address).String(), Holder: j.lease.self, Height: decided, Time: time.Now().UTC()}
+	proposal := claim.Proposal()
+	if !j.lease.remote {
+		var err error
+		if claim.Signature, err = j.voice.key.Sign(types.ProposalSignBytes(g.chainID, proposal)); err != nil {
+			return nil
+		}
+		return claim
+	}
+	g.seekWarrantIf(decided, j.unforgotten)
+	at := proposalPosition(proposal)
+	if j.voice.mute() || decided < g.claimant.retryAt || !at.after(j.remembered) || j.unforgotten(at) != nil {
+		return nil
+	}
+	if g.signBetweenHeights(proposal) != nil {
+		g.claimant.retryAt = decided + changeover.LeaseTerm
+		return nil
+	}
+	claim.Time, claim.Signature = proposal.Timestamp, proposal.Signature
+	return claim
+}
+
+// SendClaims puts the process's claims to its key's lease in the mempool, until ctx ends.
+func (g *Guard) SendClaims(ctx context.Context, submit func(tx []byte) error) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case tx := <-g.claimant.outbox:
+			_ = submit(tx) // it is refused while an earlier copy waits, and the status says if none reaches a block
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package signer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	changeover "example.org/changeover/x/changeover/types"
+)
+
+// A node votes at a height only after it has executed the block before. So if the state names the one process that may sign with a key,
+// a block that names another stops the first, however long that was paused or cut off. Each process claims the lease after its start.
+// One that the chain waits for must do without, and is then as safe as the roll call makes it. See journal/leases.md.
+
+const (
+	// A node whose claim reaches no block signs without it after so many heights and so many ticks, unless the lease is another home's.
+	claimHeights, claimTicks = 20, 100
+	// rivalTicks is how long the word of another process with this key, that it may sign, holds this one back in a stall.
+	rivalTicks = 3 * renewTicks
+	// homeBytes of a holder's name are the same for each process of one home. The rest are random.
+	homeBytes = changeover.LeaseHolderSize / 2
+)
+
+var (
+	errNoLease     = errors.New("waiting for a block to give this process the key's lease")
+	errLeasedAway  = fmt.Errorf("%w, which another node holds", errNoLease)
+	errRivalIsHere = fmt.Errorf("%w, and that node is running", errLeasedAway)
+)
+
+// A lease is a key's, as one process sees it.
+type lease struct {
+	self   []byte // nil if the chain has no leases
+	remote bool   // the key is with a remote signer
+	changeover.LeaseState
+
+	// waived says that the process may sign until the lease changes hands, though it does not hold it.
+	waived bool
+	// claimed is set once it has asked for the lease. losses counts the others that have got it since, and since it last could vote with it.
+	claimed bool
+	losses  int
+
+	due       bool // a claim is
+	dueHeight int64
+	dueAt     int // a tick, or zero if no claim has been due in the present doubt
+
+	late      tickCount
+	rivalTime int64 // of the last call in which another process said that it may sign
+	rivalAt   int   // a tick
+}
+
+func (l *lease) held() bool { return l.self != nil && bytes.Equal(l.Holder, l.self) }
+
+// covers reports whether the process may sign at the undecided height, for all that the lease says.
+func (l *lease) covers() bool { return l.self == nil || l.held() || l.waived }
+
+// inForce leaves out the first height after the block that gave the lease. The former holder may have prevoted there already: see [Guard.SignAhead].
+func (l *lease) inForce(height int64) bool { return l.self == nil || l.held() && height > l.Since+1 }
+
+// foreign is false if nobody has the lease, or an earlier process of this home, which has ended unless the disk was cloned.
+func (l *lease) foreign() bool {
+	return l.self != nil && l.Since != 0 && !l.held() && (l.losses > 0 || !bytes.HasPrefix(l.Holder, l.self[:homeBytes]))
+}
+
+// noteLease takes the state after the node's last block.
+func (j *policy) noteLease(now changeover.LeaseState) {
+	l := &j.lease
+	changed := now.Since != l.Since
+	if l.LeaseState = now; !changed {
+		return
+	}
+	if l.waived = false; !l.held() && (l.claimed || j.standing != doubting) {
+		l.losses++
+		j.doubt(errLeasedAway)
+	}
+}
+
+// mayClaim reports whether the chain would take a claim for the key.
+func (j *policy) mayClaim(v view) bool {
+	return j.votes(v) || j.votesNext(v) || v.Following && j.lease.Awaited
+}
+
+// reviewLease decides whether a claim is due. movedOn says that the node would be sure of its past, were there no leases.
+func (j *policy) reviewLease(v view, movedOn bool) {
+	l := &j.lease
+	if j.standing != doubting && !l.covers() && j.mayClaim(v) {
+		j.doubt(errLeasedAway) // its key has come back to the set
+	}
+	if j.standing != doubting && l.held() {
+		l.losses = 0
+	}
+	l.late.keep(v.Height, v.Late, false)
+	l.due = j.claimIsDue(v, movedOn)
+	l.claimed = l.claimed || l.due
+	if l.due && l.dueAt == 0 {
+		l.dueHeight, l.dueAt = v.Height, j.age
+	}
+}
+
+func (j *policy) claimIsDue(v view, movedOn bool) bool {
+	l := &j.lease
+	// Each loss doubles the time that the winner has to be seen voting. So two processes cannot take turns for ever.
+	const longestWait = 10
+	turn := l.Since + changeover.LeaseTerm<<min(l.losses, longestWait)
+	switch {
+	case l.self == nil || l.held() || !j.mayClaim(v) || v.Height <= 1 || j.reach.Proven > v.Height || l.Since != 0 && v.Height <= turn:
+		return false
+	case j.standing != doubting:
+		return true
+	case j.twinVotedLately(v) || j.rivalIsHere():
+		return false
+	case !l.foreign():
+		// A remote signer's claim becomes the key's last signature, and would hide those that peers have yet to show.
+		return movedOn || !l.remote && j.following >= settleTicks
+	case !j.votes(v):
+		return movedOn && (l.losses == 0 || !l.Counted) // it has no votes to go by, but a holder that runs sends heartbeats
+	}
+	return movedOn || !l.remote && v.Idle && l.late.ticks >= rivalTicks
+}
+
+// leaveDoubt reports whether a node may, now that the chain has moved on without it.
+func (j *policy) leaveDoubt(v view) bool {
+	l := &j.lease
+	inVain := l.dueAt != 0 && v.Height >= l.dueHeight+claimHeights && j.age >= l.dueAt+claimTicks
+	switch {
+	case l.self == nil || l.held():
+		return l.inForce(v.Height)
+	case !l.foreign():
+		l.waived = !j.votes(v) || inVain // a new validator must not wait at the handoff
+	case !j.mayClaim(v):
+		return true
+	default:
+		l.waived = inVain && l.remote && l.losses == 0 // some signers sign no claim, and each has a memory of its own
+	}
+	return l.waived
+}
+
+// withoutLease says why a node that the roll call has cleared must still wait for its lease. It need not if no block can come without it.
+func (j *policy) withoutLease(v view, byRollCall bool) error {
+	l := &j.lease
+	patience := 1
+	if l.foreign() && byRollCall {
+		patience = settleTicks // for the holder to speak up
+	} else if l.foreign() {
+		patience = graceTicks
+	}
+	switch {
+	case l.inForce(v.Height):
+		return nil
+	case j.rivalIsHere():
+		return errRivalIsHere
+	case l.late.ticks < patience, 3*j.freePower(v) > 2*totalPower(v) && (v.Idle || l.late.ticks < unguardedTicks):
+		return errNoLease
+	}
+	return nil
+}
+
+// freePower is that of the other validators at this height who are withholding nothing.
+func (j *policy) freePower(v view) int64 {
+	callers := j.rollCallTable.who(present, v.Started, j.age)
+	return powerOf(v, func(a address) bool {
+		return a != j.address && (v.Voted[a] || callers[a].Height == v.Height && callers[a].Says&(asking|answered) != asking)
+	})
+}
+
+// assertsLease reports whether to tell any other process with this key, in a stall, that this one is here and has the better right.
+func (j *policy) assertsLease(v view) bool {
+	l := &j.lease
+	return l.self != nil && v.Late && j.votes(v) && (j.standing != doubting || l.Since != 0 && !l.foreign())
+}
+
+// hearRival takes such a word. One from a process in doubt counts only against a foreign one, so it is never this process's own.
+func (j *policy) hearRival(v view, heard map[string]bulletin, liars map[string]error) {
+	l := &j.lease
+	if l.self == nil || j.standing != doubting {
+		return
+	}
+	var offers []offer[call]
+	for peer, b := range heard {
+		for _, c := range b.Calls {
+			better := c.Says&leased != 0 && (l.foreign() || c.Says&(asking|answered) != asking)
+			heeded := c.authority() >= max(j.voice.rival, j.voice.warrantHeight())
+			if c.from == j.address && better && heeded && c.Height == v.Height && c.Time > l.rivalTime && c.signedAfter(v.Started) {
+				offers = append(offers, offer[call]{peer, c})
+			}
+		}
+	}
+	if c, found := bestTrue(offers, newestCall, func(c call) error { return c.verify(j.voice.chainID) }, liars); found {
+		l.rivalTime, l.rivalAt = c.Time, j.age
+	}
+}
+
+func (j *policy) rivalIsHere() bool {
+	return j.lease.rivalAt != 0 && j.age < j.lease.rivalAt+rivalTicks
+}
+
+// leaseReason is what to tell the operator of a validator in doubt on a chain that is moving, if the lease is what it lacks.
+func (j *policy) leaseReason(v view) error {
+	l := &j.lease
+	waits := slices.ContainsFunc([]error{errNoQuorum, errListening, errNoLease}, func(e error) bool { return errors.Is(j.why, e) })
+	switch {
+	case l.inForce(v.Height) || !j.mayClaim(v) || !v.Moved || v.Late || j.votes(v) && !waits:
+		return j.why
+	case l.foreign():
+		return errLeasedAway
+	}
+	return errNoLease
+}

@@ -1,0 +1,56 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+
+	"cosmossdk.io/collections"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+// Lease gives a consensus key's lease to the process that claims it. The key must be in the set, or one from which heartbeats are wanted.
+// A lease outlasts its key's seat, since the nodes that have the key may too. An export leaves them all out, as every node starts anew.
+func (k *Keeper) Lease(goCtx context.Context, claim *types.MsgLease) (*types.MsgLeaseResponse, error) {
+	ctx := sdk.UnwrapSDKContext(goCtx)
+	if err := claim.ValidateBasic(); err != nil {
+		return nil, err
+	}
+	if err := claim.CheckAge(ctx.BlockHeight()); err != nil {
+		return nil, err
+	}
+	address := types.AddressOf(sdk.MustAccAddressFromBech32(claim.Validator))
+	lease, err := k.leaseOf(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	if !lease.OpenAt(claim.Height) {
+		return nil, types.ErrLease.Wrapf("it names height %d, and the last was given at %d", claim.Height, lease.Since)
+	}
+	stored, err := k.awaited.Get(ctx, address[:])
+	if errors.Is(err, collections.ErrNotFound) {
+		stored, err = k.VoterKey(ctx, address[:])
+	}
+	if err != nil {
+		return nil, types.ErrLease.Wrap(err.Error())
+	}
+	key, err := stored.Parse()
+	if err != nil {
+		return nil, types.ErrLease.Wrap(err.Error())
+	}
+	if err := claim.Verify(key, ctx.ChainID()); err != nil {
+		return nil, err
+	}
+	return &types.MsgLeaseResponse{}, k.leases.Set(ctx, address[:], types.Lease{Holder: claim.Holder, Since: ctx.BlockHeight()})
+}
+
+// leaseOf returns the zero lease if the key has none.
+func (k *Keeper) leaseOf(ctx sdk.Context, address handoff.Address) (types.Lease, error) {
+	lease, err := k.leases.Get(ctx, address[:])
+	if errors.Is(err, collections.ErrNotFound) {
+		return types.Lease{}, nil
+	}
+	return lease, err
+}
