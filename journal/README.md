@@ -304,7 +304,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G45. A whole set that ran `rollback --hard` over the adoption's block stalled for good](bug-G45-a-block-signed-without-a-guard.md)
 - [G46. A whole set that lost `config/prevoted` and ran `rollback --hard` stalled](bug-G46-a-lost-folder-and-a-rollback.md)
 - [G47. Damage to the last block's validators ended `rollback --hard`](bug-G47-damaged-validators-end-a-rollback.md)
-- [G48. A whole set that removes the adoption's block with the former binary can stall (open)](bug-G48-removed-by-the-former-binary.md)
+- [G48. A whole set that removes the adoption's block with the former binary can stall](bug-G48-removed-by-the-former-binary.md)
 - [G49. A validator that comes back beside its spare does not always fall silent in time](bug-G49-a-twin-in-step.md)
 - [G50. `/changeover_node` did not answer while a remote signer was away](bug-G50-no-status-without-the-signer.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)

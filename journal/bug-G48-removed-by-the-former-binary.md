@@ -1,6 +1,6 @@
-# G48. A whole set that removes the adoption's block with the former binary can stall (open)
+# G48. A whole set that removes the adoption's block with the former binary can stall
 
-It was the limit of [G45's fix](bug-G45-a-block-signed-without-a-guard.md), and an internal review saw that it had no test. **Fixed in part.**
+It was the limit of [G45's fix](bug-G45-a-block-signed-without-a-guard.md), and an internal review saw that it had no test.
 
 **How it showed.** A sole validator that had never run a guard removed its last block, and started with one. No block came. Nothing was signed twice.
 
@@ -11,7 +11,7 @@ It was the limit of [G45's fix](bug-G45-a-block-signed-without-a-guard.md), and 
 
 **Fixed if the keys are on the nodes, and votes have no extensions.** The sign state has the precommit, and the block is taken from the consensus log. `TestABlockThatTheFormerBinaryRemovedIsCommittedAgain` failed before.
 
-**What is open.** After the former binary's command, a remote signer's precommit is only in the consensus log, and so, by reading, is any vote's extension. The set needs a node or a backup that has the block, as on any chain.
-`TestABlockThatTheFormerBinaryRemovedIsCommittedAgainWithARemoteSigner` is marked as expected to fail. To take the votes from the log too would be safe, and was not built: nothing else shows that a block was removed, so every adoption would search that log.
-
-To avoid it, start the new binary once before any rollback.
+**Fixed otherwise, from the consensus log.** After the former binary's command, a remote signer's precommit is only there, and so is any vote's extension. This was first left out, since every adoption would search the log.
+But the search stops at the first file that has the end of an earlier height, which is nearly always the newest, of 10 MB at most. And only a validator whose guard has never signed makes it.
+If the log says that the undecided height has ended, the guard casts that height's precommits again, and the key's own votes at the next.
+`TestABlockThatTheFormerBinaryRemovedIsCommittedAgainWithARemoteSigner` was marked as expected to fail, and passes. So does `TestABlockThatTheFormerBinaryRemovedIsCommittedAgainWithVoteExtensions`.

@@ -17,7 +17,6 @@ import (
 	"github.com/cometbft/cometbft/store"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/signer"
 )
 
@@ -116,14 +115,19 @@ func TestAHardRollbackKeepsABlockThatARemoteSignerSignedWithoutAGuard(t *testing
 
 // The precommit, too, is then only in the consensus log.
 func TestABlockThatTheFormerBinaryRemovedIsCommittedAgainWithARemoteSigner(t *testing.T) {
-	if knownbug.OpenFor(t, "G48", 20*time.Second) {
-		return
-	}
 	removeABlockThatNoGuardSaw(t, true, func(*node) {})
 }
 
-func removeABlockThatNoGuardSaw(t *testing.T, remote bool, beforeRollback func(*node)) {
+// So is its extension, wherever the key is.
+func TestABlockThatTheFormerBinaryRemovedIsCommittedAgainWithVoteExtensions(t *testing.T) {
+	removeABlockThatNoGuardSaw(t, false, func(*node) {}, func(n *network) { n.genesis.ConsensusParams.ABCI.VoteExtensionsEnableHeight = 1 })
+}
+
+func removeABlockThatNoGuardSaw(t *testing.T, remote bool, beforeRollback func(*node), options ...func(*network)) {
 	n := newNetwork(t, true, 1)
+	for _, option := range options {
+		option(n)
+	}
 	n.backups, n.genesis.ConsensusParams.Version.App = true, kvstore.AppVersion
 	v := n.nodes[0]
 	key := privval.NewFilePV(v.key, "", filepath.Join(t.TempDir(), "state.json"))

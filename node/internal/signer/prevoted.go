@@ -198,9 +198,9 @@ func (f *prevotedFolder) votes() (votes []*cmtproto.Vote) {
 			continue
 		}
 		encoded, _ := os.ReadFile(filepath.Join(f.path, file.Name()))
-		for records := protoio.NewDelimitedReader(bytes.NewReader(encoded), maxVoteBytes); ; {
+		for reader := protoio.NewDelimitedReader(bytes.NewReader(encoded), maxVoteBytes); ; {
 			vote := new(cmtproto.Vote)
-			if _, err := records.ReadMsg(vote); err != nil {
+			if _, err := reader.ReadMsg(vote); err != nil {
 				break
 			}
 			votes = append(votes, vote)

@@ -2,11 +2,7 @@ package signer
 
 import (
 	"bytes"
-	"cmp"
 	"io"
-	"os"
-	"path/filepath"
-	"slices"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -71,19 +67,6 @@ func historyOf(state *comet.RoundState, id types.BlockID, self types.Address) (q
 	return quorum, ours
 }
 
-// blockFromLog returns nothing unless the log has the whole block. It reads the newest files first, and stops when it has that.
-func blockFromLog(logFile string, height int64, id types.BlockID) (*types.Block, *types.PartSet) {
-	older, _ := filepath.Glob(logFile + ".[0-9]*")
-	slices.SortFunc(older, func(a, b string) int { return cmp.Or(cmp.Compare(len(b), len(a)), cmp.Compare(b, a)) })
-	parts := types.NewPartSetFromHeader(id.PartSetHeader)
-	for _, file := range append([]string{logFile}, older...) {
-		if addLoggedParts(parts, file, height); parts.IsComplete() {
-			return blockOf(parts, id)
-		}
-	}
-	return nil, nil
-}
-
 // blockOf returns nothing unless the parts are that block's.
 func blockOf(parts *types.PartSet, id types.BlockID) (*types.Block, *types.PartSet) {
 	var decoded cmtproto.Block
@@ -94,20 +77,4 @@ func blockOf(parts *types.PartSet, id types.BlockID) (*types.Block, *types.PartS
 		return block, parts
 	}
 	return nil, nil
-}
-
-func addLoggedParts(parts *types.PartSet, file string, height int64) {
-	content, _ := os.ReadFile(filepath.Clean(file))
-	for records := comet.NewWALDecoder(bytes.NewReader(content)); ; {
-		record, err := records.Decode()
-		if err != nil {
-			return
-		}
-		message, _ := comet.WALToProto(record.Msg)
-		if info := message.GetMsgInfo(); info != nil && info.Msg.GetBlockPart().GetHeight() == height {
-			if part, err := types.PartFromProto(&info.Msg.GetBlockPart().Part); err == nil {
-				_, _ = parts.AddPart(part) // which refuses another block's
-			}
-		}
-	}
 }

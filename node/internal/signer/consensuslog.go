@@ -1,0 +1,87 @@
+package signer
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+
+	cmtconsensus "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
+)
+
+// logFiles are those of the consensus log, the newest first.
+func logFiles(head string) []string {
+	older, _ := filepath.Glob(head + ".[0-9]*")
+	slices.SortFunc(older, func(a, b string) int { return cmp.Or(cmp.Compare(len(b), len(a)), cmp.Compare(b, a)) })
+	return append([]string{head}, older...)
+}
+
+// records yields a file's, up to any damage.
+func records(file string) iter.Seq[*cmtconsensus.WALMessage] {
+	return func(yield func(*cmtconsensus.WALMessage) bool) {
+		content, _ := os.ReadFile(filepath.Clean(file))
+		for decoder := comet.NewWALDecoder(bytes.NewReader(content)); ; {
+			record, err := decoder.Decode()
+			if err != nil {
+				return
+			}
+			if message, err := comet.WALToProto(record.Msg); err == nil && !yield(message) {
+				return
+			}
+		}
+	}
+}
+
+// blockFromLog returns nothing unless the log has the whole block. It stops reading when it has that.
+func blockFromLog(logFile string, height int64, id types.BlockID) (*types.Block, *types.PartSet) {
+	parts := types.NewPartSetFromHeader(id.PartSetHeader)
+	for _, file := range logFiles(logFile) {
+		for record := range records(file) {
+			if info := record.GetMsgInfo(); info != nil && info.Msg.GetBlockPart().GetHeight() == height {
+				if part, err := types.PartFromProto(&info.Msg.GetBlockPart().Part); err == nil {
+					_, _ = parts.AddPart(part) // which refuses another block's
+				}
+			}
+		}
+		if parts.IsComplete() {
+			return blockOf(parts, id)
+		}
+	}
+	return nil, nil
+}
+
+// removedVotes returns nothing unless the log says that the undecided height has ended, as after `rollback --hard`. CometBFT then replays none of it.
+// They are the precommits for a block at that height, and the key's own votes at the next. Consensus verifies them.
+func removedVotes(logFile string, height int64, self types.Address) (votes []*cmtproto.Vote) {
+	var ended, began bool
+	for _, file := range logFiles(logFile) {
+		for record := range records(file) {
+			if end := record.GetEndHeight(); end != nil {
+				ended, began = ended || end.Height == height, began || end.Height < height
+			}
+			info := record.GetMsgInfo()
+			if info == nil {
+				continue
+			}
+			switch vote := info.Msg.GetVote().GetVote(); {
+			case vote == nil:
+			case vote.Height == height && vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0,
+				vote.Height == height+1 && bytes.Equal(vote.ValidatorAddress, self):
+				votes = append(votes, vote)
+			}
+		}
+		if began {
+			break
+		}
+	}
+	if !ended {
+		return nil
+	}
+	return votes
+}
