@@ -60,7 +60,7 @@ func (g *Guard) Warrant(decided int64) (*changeover.HeartbeatKeyGrant, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	voice := &g.policy.voice
-	if voice.warrant == nil {
+	if voice.warrant == nil || voice.warrant.Round != 0 {
 		grant := &changeover.HeartbeatKeyGrant{Key: voice.key.PubKey().Bytes(), Height: decided, Time: time.Now().UTC()}
 		at := proposalPosition(grant.Proposal())
 		if !at.after(g.policy.remembered) || !at.after(g.policy.forgotten) {

@@ -30,7 +30,7 @@ func TestTheLargestBulletinFitsAndSurvivesTheWire(t *testing.T) {
 	b := bulletin{Asks: long, Height: math.MinInt64, Answers: long, Following: true, Missing: true, Unguarded: math.MinInt64}
 	c := callOf(keyNumber(0), math.MaxUint8, math.MinInt64, timeAt(0))
 	c.Heard, c.Noted, c.NotedSignature = math.MinInt64, strings.Repeat("F", 2*sha256.Size), signature
-	c.Signature, c.Warrant = signature, &warrant{[]byte(long), math.MinInt64, math.MinInt64, signature}
+	c.Signature, c.Warrant = signature, &warrant{[]byte(long), math.MinInt64, math.MinInt64, signature, math.MinInt32}
 	for range maxListed {
 		at := Position{math.MinInt64, math.MinInt32, math.MinInt8}
 		b.Calls, b.Sightings = append(b.Calls, c), append(b.Sightings, sighting{long, proof{at, make([]byte, maxProofBytes-1), []byte{1}}})

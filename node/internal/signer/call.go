@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -53,11 +54,11 @@ func (c call) forgotAt(height int64) bool { return c.Says&forgot != 0 && c.Heigh
 func (c call) signedAfter(t time.Time) bool { return time.Unix(0, max(c.Time, c.Heard)).After(t) }
 
 // authority ranks a validator's own key above any warrant, and a later warrant above an earlier one.
-func (c call) authority() int64 {
+func (c call) authority() Position {
 	if c.Warrant == nil {
-		return math.MaxInt64
+		return Position{Height: math.MaxInt64}
 	}
-	return c.Warrant.Height
+	return c.Warrant.at()
 }
 
 // signBytes can't be taken for a vote's or a proposal's, which begin with their length and then a field's tag.
@@ -91,9 +92,9 @@ type voice struct {
 	pub     crypto.PubKey
 	key     crypto.PrivKey // the consensus key, or one that needs a warrant
 	warrant *warrant
-	suspect bool   // the warrant may have been replaced, so it serves only until the signer gives another
-	rival   int64  // the height of the latest warrant that it has heard of, and that was later than its own
-	noted   string // see [call.Noted]
+	suspect bool     // the warrant may have been replaced, so it serves only until the signer gives another
+	rival   Position // of the latest warrant that it has heard of, and that was later than its own
+	noted   string   // see [call.Noted]
 
 	last   call
 	lastAt int // a tick
@@ -101,11 +102,9 @@ type voice struct {
 
 func newestCall(a, b call) int { return cmp.Compare(b.Time, a.Time) }
 
-func (v *voice) warrantHeight() int64 {
-	if v.warrant == nil {
-		return 0
-	}
-	return v.warrant.Height
+// latestWarrant is of any node of this signer.
+func (v *voice) latestWarrant() Position {
+	return slices.MaxFunc([]Position{v.warrant.at(), v.rival}, Position.compare)
 }
 
 // mute is true of a remote signer until it has given a warrant.

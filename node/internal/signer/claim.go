@@ -91,7 +91,7 @@ func (g *Guard) signClaim(decided int64) *changeover.MsgLease {
 	if j.voice.mute() || decided < g.claimant.retryAt || !at.after(j.remembered) || j.unforgotten(at) != nil {
 		return nil
 	}
-	if g.signBetweenHeights(proposal) != nil {
+	if g.signStandIn(proposal, decided+1) != nil {
 		g.claimant.retryAt = decided + changeover.LeaseTerm
 		return nil
 	}

@@ -56,14 +56,14 @@ func (g *Guard) grantTo(to crypto.PubKey, decided int64, permit func(Position) e
 
 func (g *Guard) signGrant(grant *changeover.HeartbeatKeyGrant) error {
 	proposal := grant.Proposal()
-	err := g.signBetweenHeights(proposal)
+	err := g.signStandIn(proposal, grant.Height+1)
 	grant.Time, grant.Signature = proposal.Timestamp, proposal.Signature
 	return err
 }
 
-// signBetweenHeights signs a proposal that stands for something else: see [changeover.HeartbeatKeyGrant.Proposal].
-func (g *Guard) signBetweenHeights(proposal *cmtproto.Proposal) error {
-	if err := g.keepLock(proposal.Height + 1); err != nil { // the sign state is about to be newer than anything that peers can show
+// signStandIn signs a proposal that stands for something else: see [changeover.HeartbeatKeyGrant.Proposal].
+func (g *Guard) signStandIn(proposal *cmtproto.Proposal, undecided int64) error {
+	if err := g.keepLock(undecided); err != nil { // the sign state is about to be newer than anything that peers can show
 		return err
 	}
 	if err := g.signer.SignProposal(g.chainID, proposal); err != nil {

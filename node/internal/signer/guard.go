@@ -97,8 +97,8 @@ func New(cfg Config) (*Guard, error) {
 	}
 	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, reach: cfg.Reach, policy: j, signStateBackup: readBackup(cfg.BackupFile, cfg.ChainID, pub)}
 	g.warrantFile, j.voice.warrant = cfg.WarrantFile, readWarrant(cfg.WarrantFile, &j.voice)
-	if j.voice.warrant != nil {
-		g.warrant.Store(j.voice.warrant.grant())
+	if w := j.voice.warrant; w != nil && w.Round == 0 {
+		g.warrant.Store(w.grant())
 	}
 	g.prevoted, g.lockFiles = prevotedFolderBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
 	g.recollect(cfg, pub)
@@ -315,6 +315,7 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	} else {
 		g.seekWarrantInDoubt(v)
 	}
+	g.seekWarrantInStall(v)
 	g.claim(v.Height - 1)
 	return o
 }

@@ -18,6 +18,7 @@ type heldVotes struct {
 	earlier []*cmtproto.Vote
 
 	stuck, unheard tickCount // see [Guard.unstick]
+	unwarranted    tickCount // see [Guard.seekWarrantInStall]
 }
 
 func (h *heldVotes) hold(vote cmtproto.Vote) {

@@ -179,7 +179,7 @@ func (j *policy) hearRival(v view, heard map[string]bulletin, liars map[string]e
 	for peer, b := range heard {
 		for _, c := range b.Calls {
 			better := c.Says&leased != 0 && (l.foreign() || c.Says&(asking|answered) != asking)
-			heeded := c.authority() >= max(j.voice.rival, j.voice.warrantHeight())
+			heeded := !j.voice.latestWarrant().after(c.authority())
 			if c.from == j.address && better && heeded && c.Height == v.Height && c.Time > l.rivalTime && c.signedAfter(v.Started) {
 				offers = append(offers, offer[call]{peer, c})
 			}

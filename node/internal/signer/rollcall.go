@@ -23,9 +23,9 @@ type rollCallTable map[address]entry
 
 type entry struct {
 	call
-	heardAt int // a tick
-	// The height of the validator's latest warrant, and the time of the latest call by its own key.
-	warranted, ownTime int64
+	heardAt   int      // a tick
+	warranted Position // of the validator's latest warrant
+	ownTime   int64    // of the latest call by its own key
 	// noting is the last call that came with its [call.Noted]. Anyone can strip one of that, and be the first to pass it on.
 	noting call
 }
@@ -38,12 +38,12 @@ func (e entry) yieldsTo(c call, tick int) bool {
 		return e.Noted == ""
 	case c.Warrant == nil:
 		return c.Time > e.ownTime
-	case c.Warrant.Height < e.warranted:
+	case e.warranted.after(c.Warrant.at()):
 		return false
 	case e.Warrant == nil:
 		return c.Time > e.Time && (e.Time == 0 || e.lapsed(tick))
 	}
-	return c.Warrant.Height > e.warranted || c.Time > e.Time
+	return c.Warrant.at().after(e.warranted) || c.Time > e.Time
 }
 
 func (e entry) replacedBy(c call, tick int) entry {
@@ -53,7 +53,7 @@ func (e entry) replacedBy(c call, tick int) entry {
 	if e.call, e.heardAt = c, tick; c.Warrant == nil {
 		e.ownTime = c.Time
 	} else {
-		e.warranted = c.Warrant.Height
+		e.warranted = c.Warrant.at()
 	}
 	return e
 }
@@ -73,7 +73,7 @@ func (r rollCallTable) hear(chainID string, heard map[string]bulletin, wanted fu
 	}
 	for from, offered := range offers {
 		newest := func(a, b call) int {
-			return cmp.Or(cmp.Compare(b.authority(), a.authority()), cmp.Compare(b.Time, a.Time), cmp.Compare(b.Noted, a.Noted))
+			return cmp.Or(b.authority().compare(a.authority()), cmp.Compare(b.Time, a.Time), cmp.Compare(b.Noted, a.Noted))
 		}
 		if c, found := bestTrue(offered, newest, func(c call) error { return c.verify(chainID) }, liars); found {
 			r[from] = r[from].replacedBy(c, tick)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/privval"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/knownbug"
@@ -180,7 +181,7 @@ func TestTheRoundsPrecommitIsNotGivenUpInVain(t *testing.T) {
 		"the other has been cleared":    func(h *hearing) { h.say(answered, 1) },
 		"the other would lack a quorum": func(h *hearing) { delete(h.says, 4) },
 		"the key has yet to prevote":    func(h *hearing) { h.view.Turn.Round++ },
-		"its warrant is the latest":     func(h *hearing) { h.stranger, h.voice.rival = nil, 0 },
+		"its warrant is the latest":     func(h *hearing) { h.stranger, h.voice.rival = nil, Position{} },
 		"it is in doubt again":          func(h *hearing) { h.say(forgot, 1) },
 	} {
 		h, _ := waitedFor(t, prevote)
@@ -228,12 +229,18 @@ func TestAStandbyCannotTakeBackTheWordOfAnotherNode(t *testing.T) {
 
 // The standby precommitted at the undecided height. A validator that has restarted since must hear that the key is still there.
 func TestANodeThatTakesOverInAStallIsHeard(t *testing.T) {
-	if knownbug.Open(t, "G42") {
-		return
-	}
 	h, standby := waitedFor(t, precommit)
 	h.pass(4 * unguardedTicks)
 	require.True(t, h.heardOver(standby))
+	require.NoError(t, h.voice.last.verify(simChain))
+	require.NoError(t, h.guard.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 10, Round: 1}), "no vote was given up")
+
+	inStall := h.voice.last
+	h.standing = sure
+	h.guard.seekWarrant(10)
+	h.pass(renewTicks)
+	require.Zero(t, h.voice.last.Warrant.Round, "receipts need a grant")
+	require.False(t, entry{}.replacedBy(h.voice.last, 0).yieldsTo(inStall, 1))
 }
 
 // Nobody else is in doubt, the hearer heeds only the standby's calls, and the node has no word to give that it forgot.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
 	changeover "example.org/changeover/x/changeover/types"
@@ -27,6 +28,22 @@ type warrant struct {
 	Height    int64  `json:"height"`
 	Time      int64  `json:"time"`
 	Signature []byte `json:"signature"`
+	// Round, if set, takes the place of a grant's, at a height that was undecided: see [Guard.seekWarrantInStall].
+	Round int32 `json:"round,omitempty"`
+}
+
+func (w *warrant) proposal() *cmtproto.Proposal {
+	proposal := w.grant().Proposal()
+	proposal.Round = cmp.Or(w.Round, proposal.Round)
+	return proposal
+}
+
+// at orders warrants, and is zero for none.
+func (w *warrant) at() Position {
+	if w == nil {
+		return Position{}
+	}
+	return Position{w.Height, cmp.Or(w.Round, changeover.GrantRound), stepPropose}
 }
 
 func (w *warrant) grant() *changeover.HeartbeatKeyGrant {
@@ -35,7 +52,7 @@ func (w *warrant) grant() *changeover.HeartbeatKeyGrant {
 
 // holder returns the key that a validator gave the warrant to.
 func (w *warrant) holder(chainID string, validator crypto.PubKey) (crypto.PubKey, error) {
-	if len(w.Key) != ed25519.PubKeySize || !validator.VerifySignature(types.ProposalSignBytes(chainID, w.grant().Proposal()), w.Signature) {
+	if len(w.Key) != ed25519.PubKeySize || !validator.VerifySignature(types.ProposalSignBytes(chainID, w.proposal()), w.Signature) {
 		return nil, errors.New("the validator did not give that warrant")
 	}
 	return ed25519.PubKey(w.Key), nil
@@ -62,7 +79,7 @@ func (j *policy) findWarrant(v view, heard map[string]bulletin, liars map[string
 		return
 	}
 	usable := func(w *warrant) bool {
-		return bytes.Equal(w.Key, own.key.PubKey().Bytes()) && (own.warrant == nil || w.Height > own.warrant.Height)
+		return bytes.Equal(w.Key, own.key.PubKey().Bytes()) && w.at().after(own.warrant.at())
 	}
 	if c, found := j.latestOwnCall(heard, usable, liars); found {
 		own.warrant, own.suspect = c.Warrant, true
@@ -75,8 +92,8 @@ func (j *policy) hearOfLaterWarrant(heard map[string]bulletin, liars map[string]
 	if own.warrant == nil {
 		return
 	}
-	if c, found := j.latestOwnCall(heard, func(w *warrant) bool { return w.Height > max(own.warrant.Height, own.rival) }, liars); found {
-		own.rival = c.Warrant.Height
+	if c, found := j.latestOwnCall(heard, func(w *warrant) bool { return w.at().after(own.latestWarrant()) }, liars); found {
+		own.rival = c.Warrant.at()
 	}
 }
 
@@ -90,13 +107,15 @@ func (j *policy) latestOwnCall(heard map[string]bulletin, wanted func(*warrant) 
 			}
 		}
 	}
-	latest := func(a, b call) int { return cmp.Compare(b.authority(), a.authority()) }
+	latest := func(a, b call) int { return b.authority().compare(a.authority()) }
 	return bestTrue(offers, latest, func(c call) error { return c.verify(j.voice.chainID) }, liars)
 }
 
-func (v *voice) replaced() bool { return v.warrant != nil && v.warrant.Height < v.rival }
+func (v *voice) replaced() bool { return v.warrant != nil && v.rival.after(v.warrant.at()) }
 
-func (v *voice) needsWarrant() bool { return v.key != nil && (v.mute() || v.suspect || v.replaced()) }
+func (v *voice) needsWarrant() bool {
+	return v.key != nil && (v.mute() || v.suspect || v.replaced() || v.warrant != nil && v.warrant.Round != 0)
+}
 
 // unheeded reports whether a stall may be due to a replaced warrant: nobody answers our call, or another validator waits for it.
 func (j *policy) unheeded(v view) bool {
@@ -148,7 +167,7 @@ func (g *Guard) seekWarrantIf(decided int64, permit func(Position) error) {
 	if !voice.needsWarrant() || decided < g.warrantDue {
 		return
 	}
-	if voice.replaced() && decided <= voice.rival {
+	if voice.replaced() && !(&warrant{Height: decided}).at().after(voice.rival) {
 		return // the key has signed there, though its signer may have lost track of that
 	}
 	given, err := g.grantTo(voice.key.PubKey(), decided, permit)
@@ -165,9 +184,33 @@ func (g *Guard) seekWarrantIf(decided int64, permit func(Position) error) {
 	}
 }
 
+// seekWarrantInStall is for a key that must be heard, and has passed the height below. Once it has precommitted, the next round's proposal is
+// free: that is never evidence, and at worst costs the round. Any earlier place is a vote's. Such a warrant serves only until the signer gives a grant.
+func (g *Guard) seekWarrantInStall(v view) {
+	j := g.policy
+	last := slices.MaxFunc([]Position{j.remembered, j.forgotten}, Position.compare)
+	level, _ := j.levelWithNeighbours(v)
+	unheard := j.unheeded(v) || j.voice.key != nil && j.voice.mute() && j.forgotLately(v.Height) && j.votes(v)
+	free := last.Height == v.Height && last.Step == stepPrecommit && last.Round+1 < changeover.GrantRound
+	g.held.unwarranted.keep(v.Height, unheard && free && level && j.unconfirmed(v.Height) == nil && !j.rivalIsHere(), false)
+	if g.held.unwarranted.ticks < unguardedTicks {
+		return
+	}
+	g.held.unwarranted = tickCount{}
+	w := &warrant{Key: j.voice.key.PubKey().Bytes(), Height: v.Height, Round: last.Round + 1, Time: v.Now.UnixNano()}
+	if proposal := w.proposal(); w.at().after(j.voice.rival) && g.signStandIn(proposal, v.Height) == nil {
+		w.Time, w.Signature = proposal.Timestamp.UnixNano(), proposal.Signature
+		g.saveWarrant(w)
+	}
+}
+
 func (g *Guard) keepWarrant(given *changeover.HeartbeatKeyGrant) {
-	g.policy.voice.warrant, g.policy.voice.suspect = &warrant{given.Key, given.Height, given.Time.UnixNano(), given.Signature}, false
 	g.warrant.Store(given)
+	g.saveWarrant(&warrant{Key: given.Key, Height: given.Height, Time: given.Time.UnixNano(), Signature: given.Signature})
+}
+
+func (g *Guard) saveWarrant(w *warrant) {
+	g.policy.voice.warrant, g.policy.voice.suspect = w, false
 	if encoded, err := json.Marshal(g.policy.voice.warrant); err == nil && g.warrantFile != "" {
 		_ = durable.WriteFile(g.warrantFile, encoded) // or the next start asks again
 	}

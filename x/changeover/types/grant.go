@@ -17,8 +17,8 @@ const (
 	GrantBlocks = 1000
 	// grantLead lets in the heartbeat of a node that is a little ahead of this one.
 	grantLead = 2
-	// grantRound follows every round that consensus can reach. One more would overflow.
-	grantRound = math.MaxInt32 - 1
+	// GrantRound follows every round that consensus can reach. One more would overflow.
+	GrantRound = math.MaxInt32 - 1
 )
 
 // Proposal is what the consensus key signs to make a grant. A remote signer signs
@@ -33,7 +33,7 @@ func (g *HeartbeatKeyGrant) Proposal() *cmtproto.Proposal {
 func harmlessProposal(text []byte, height int64, at time.Time) *cmtproto.Proposal {
 	hash := sha256.Sum256(text)
 	return &cmtproto.Proposal{
-		Type: cmtproto.ProposalType, Height: height, Round: grantRound, PolRound: -1, Timestamp: at,
+		Type: cmtproto.ProposalType, Height: height, Round: GrantRound, PolRound: -1, Timestamp: at,
 		BlockID: cmtproto.BlockID{Hash: hash[:], PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash[:]}},
 	}
 }
