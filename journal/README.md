@@ -274,7 +274,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G15. The `unsolicited BlockResponse` was the second copy of a block](bug-G15-second-copy.md)
 - [G16. A replaced warrant still spoke for its validator](bug-G16-replaced-warrant.md)
 - [G17. A key that had its lock and not the block stalled a quorum](bug-G17-stranded-lock.md)
-- [G18. A remote signer that lost its whole machine cannot always help to end a stall (open)](bug-G18-no-warrant.md)
+- [G18. A remote signer that lost its whole machine cannot always help to end a stall](bug-G18-no-warrant.md)
 - [G19. A restart let a remote signer on a new machine vote without its lock](bug-G19-false-adoption.md)
 - [G20. A new set that started at L never voted, if a stock node joined its sentries](bug-G20-held-sentries.md)
 - [G21. Every override gave up the key's lock](bug-G21-override-drops-lock.md)

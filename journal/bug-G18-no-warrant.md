@@ -1,4 +1,4 @@
-# G18. A remote signer that lost its whole machine cannot always help to end a stall (open)
+# G18. A remote signer that lost its whole machine cannot always help to end a stall
 
 Its warrant was in `config`. Without one it cannot say that it has forgotten, and since [G2](bug-G2-forgetting-forgotten.md) it does not sign uncounted. A warrant was asked for only once the key was cleared, so it waited for a block or an override.
 
@@ -10,11 +10,17 @@ An internal review found that a signer which was away at that moment was not ask
 That is as if the file had been restored. A stranger could show one that has been replaced, so the latest counts, it is not saved, and the signer gives a new one when it can (`TestAKeyTakesBackFromPeersOnlyItsLatestTrueWarrant`).
 On real nodes, `TestARemoteSignerThatLostItsMachineInAStallGetsItsWarrantBack`, under the tag `slow`, passed 12 runs of 12. Without the fix it failed one of two, since the absent validator's last vote can end the stall.
 
-**Open otherwise** (`TestARemoteSignerThatLostItsWarrantTooHelpsToEndAStall`, marked as expected to fail). Its votes are safe only if [later keys count it](bug-G22-forgot-and-left.md), so others must have its word first.
+**Fixed if its last signature is a precommit.** The next round's proposal is then free: no vote needs that place, and a proposal is never evidence. If it is the key's own turn, that round is lost.
+After 15 s the signer is asked for a warrant there. Warrants are now ordered by height and round, and an ordinary one replaces this as soon as the signer can give it.
+This had been passed over since older nodes would take such a warrant for a forgery. This release upgrades every node at one height. It is tested with guards and no network.
+
+**The limit that is left.** The key's last signature is a proposal or a prevote at the height where the chain waits, and it has lost its p2p key or every peer has lost its warrant. It then needs the override.
+Its votes are safe only if [later keys count it](bug-G22-forgot-and-left.md), so others must have its word first.
 
 - An unsigned word will not do: any stranger could then declare an absent validator forgetful, and so stall a chain with one wiped node. To count every validator that makes no call does the same with no stranger.
-- A signer signs only beyond its last position, so a signed word must take one that consensus may need. After a prevote, that is the round's precommit or something later, which gives the precommit up.
-  The round then never ends if the quorum needs this key, and not even the override would help. To precommit first is to vote with no roll call, which signs twice if its peers are as old as it is.
-- Only after a precommit is a position free: the next round's proposal, where that is another's turn. That takes a second kind of warrant, and was not tried.
+- No other key can sign it. The node has no secret left, and no block can register a new one, so [a lease](leases.md) does not help.
+- The signer signs only beyond its last position. The next is a vote of this round, and to sign anything later gives that vote up.
+  The round then never ends if the quorum needs this key, and not even the override would help. To cast that vote first is to vote before anyone has the word, which is what must not happen.
 
+`TestARemoteSignerThatLostItsWarrantTooHelpsToEndAStallUnlessItIsWithinARound` takes the place of the marked test. It tries each step, and shows that the override ends the stall in the two that are left.
 Restoring `config/roll_call_warrant.json` with `node_key.json` avoids it.

@@ -18,14 +18,16 @@ and nodes pass on that key's last signature with it. So it is cleared on the sam
 
 **Cost.** A round. Validators renew their calls each second at a late height at which any has said that it forgot. No message has changed.
 
-**What is open.** A validator that has restarted does not hear the node if the key has precommitted in that round (`TestANodeThatTakesOverInAStallIsHeard`, marked as expected to fail). Nor is a node answered that has forgotten nothing, unless another validator asks (`TestANodeThatHasForgottenNothingIsAnsweredThoughItsWarrantIsReplaced`, marked too).
+**Fixed if the key has precommitted,** by [a warrant in the place of the next round's proposal](bug-G18-no-warrant.md). `TestANodeThatTakesOverInAStallIsHeard` was marked, and passes. It is not asked for while the lease's holder is heard, or a standby would take the warrant from a node that works.
+
+**What is open.** In the middle of a round, a node is not answered that has forgotten nothing, unless another validator asks (`TestANodeThatHasForgottenNothingIsAnsweredThoughItsWarrantIsReplaced`, marked as expected to fail).
 Only a new signature tells the node from a thief of its revoked p2p key, and the signer gives none but beyond its last. These were weighed, and not built:
 
 - To heed the earlier warrant, even only once the later is silent, lets a revoked p2p key make up a quorum. That is [G16](bug-G16-replaced-warrant.md) again, and a key that is cleared by a false quorum can sign twice.
 - To have validators answer at every late height, unasked, would clear that node though nobody had heard its question. Only its own peers would then have shown it what the standby signed, and it could vote against a lock.
 - To do without a roll call, as a node with no warrant does, weakens the guard just where another node is known to have used the key. Nor does it help the validator that waits to hear it.
 - A prevote in the next round would be safe, but CometBFT sends a peer no vote of a round that it has not reached.
-- A warrant in the place of the next round's proposal needs a round of its own, so an older node would take every call under it for a forgery, and drop the sender. See also [G18](bug-G18-no-warrant.md).
+- [The chain could list warrants](leases.md#why-warrants-stay), but in a stall the list would name the node that has stopped.
 
 **Two more ways to go unheard** were found by reading. Each has a marked test, which runs no network. Neither shows this cause.
 

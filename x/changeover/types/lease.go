@@ -9,9 +9,14 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 )
 
+// Each of these prefixes, in the module's store, is followed by a consensus address.
 const (
-	// Each of these prefixes, in the module's store, is followed by a consensus address.
-	HeartbeatsPrefix, AwaitedPrefix, LeasesPrefix = 4, 6, 10
+	HeartbeatsPrefix = 4
+	AwaitedPrefix    = 6
+	LeasesPrefix     = 10
+)
+
+const (
 	// LeaseHolderSize is the length of a holder's name.
 	LeaseHolderSize = 32
 	// LeaseTerm is how many blocks must pass before a lease can be claimed again. It bounds what a validator sends for nothing.
