@@ -6,7 +6,7 @@ Found by an internal tester.
 
 **Cause.** The guard heeded only a signature later than its own last, and only once a tick. By then it had signed there too.
 
-**Fix.** It is in `twin.go`.
+**Fix.** It is in `duplicate.go`.
 
 - The guard looks for its key's votes in consensus before each vote.
 - It compares its last signatures with the votes and commits that it sees. A second one at the same position, verified and with other sign bytes, has it withhold for five heights or until a block is 6 s late. Each counts once, so a replay does nothing.

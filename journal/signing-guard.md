@@ -1,6 +1,6 @@
 # The signing guard
 
-The roll call has since been [signed, and made to work behind stock sentries](signed-roll-call.md).
+The documents and the code now call the roll call a *quorum probe*. It has since been [signed, and made to work behind stock sentries](signed-roll-call.md).
 
 ## The problem
 

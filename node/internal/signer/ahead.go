@@ -63,7 +63,7 @@ func (g *Guard) Warrant(decided int64) (*changeover.HeartbeatKeyGrant, error) {
 	if voice.warrant == nil || voice.warrant.Round != 0 {
 		grant := &changeover.HeartbeatKeyGrant{Key: voice.key.PubKey().Bytes(), Height: decided, Time: time.Now().UTC()}
 		at := proposalPosition(grant.Proposal())
-		if !at.after(g.policy.remembered) || !at.after(g.policy.forgotten) {
+		if !at.after(g.policy.remembered) || !at.after(g.policy.lastLost) {
 			return nil, errPassed
 		}
 		if err := g.signGrant(grant); err != nil {
@@ -79,7 +79,7 @@ func (g *Guard) WentOnAt(height int64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	first := Position{Height: height, Step: stepPrevote}
-	return g.policy.remembered.after(first) || g.policy.forgotten.after(first)
+	return g.policy.remembered.after(first) || g.policy.lastLost.after(first)
 }
 
 // Show tells the guard of its key's vote that a hold is keeping from consensus, where the guard would have seen it.
@@ -90,7 +90,7 @@ func (g *Guard) Show(vote *cmtproto.Vote) {
 	g.policy.recall(g.view)
 }
 
-// listenAhead makes, for the next height, the argument by which a key signs where no roll call can be had. Peers that
+// listenAhead makes, for the next height, the argument by which a key signs where no quorum probe can be had. Peers that
 // have been asked send that height's votes to the hold, as they would to consensus, and the hold asks for no vote if it has seen the key's.
 // Nobody sends it a proposal, so the first round's proposer would have less to go by, and waits for the others.
 func (j *policy) listenAhead(v view, heard map[string]bulletin) {
@@ -105,17 +105,17 @@ func (j *policy) listenAhead(v view, heard map[string]bulletin) {
 	}
 	j.behindStock = j.votesNext(v) && (v.UnguardedAbove || j.anyNeighbour(heard, func(b bulletin) bool { return b.Unguarded == next.Height }))
 	level, allLevel := j.levelWithNeighbours(next)
-	listens := j.behindStock && level && !j.forgotLately(next.Height) && v.NextProposer != j.address && j.unconfirmed(next.Height) == nil
-	j.noRollCallAhead.keep(next.Height, listens, allLevel)
+	listens := j.behindStock && level && !j.lostStateLately(next.Height) && v.NextProposer != j.address && j.unconfirmed(next.Height) == nil
+	j.noProbeAhead.keep(next.Height, listens, allLevel)
 }
 
 func (j *policy) listenedAhead(at Position) bool {
-	return j.noRollCallAhead.height == at.Height && j.noRollCallAhead.lasted(graceTicks, unguardedTicks) && at.after(j.forgotten)
+	return j.noProbeAhead.height == at.Height && j.noProbeAhead.lasted(graceTicks, unguardedTicks) && at.after(j.lastLost)
 }
 
 // needsOverrideAhead is true of a key that would need one at the next height, which its node may not reach until it has voted there.
 func (j *policy) needsOverrideAhead(v view) bool {
-	return j.behindStock && j.forgotLately(v.Height+1)
+	return j.behindStock && j.lostStateLately(v.Height+1)
 }
 
 // votesNext is true of a validator of the next height. It must keep asking, since only one who asks is told of a neighbour's stock peers.

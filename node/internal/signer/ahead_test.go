@@ -59,7 +59,7 @@ func TestAHolderThatHasForgottenCanBeOverriddenThoughItIsNotYetInTheSet(t *testi
 	require.Error(t, h.override(h.view, order{"10/0/0", h.view.Now}), "it needs none")
 	h.restored = true
 	h.pass(2 * unguardedTicks)
-	require.ErrorIs(t, h.permit(prevoteAhead), errForgotten)
+	require.ErrorIs(t, h.permit(prevoteAhead), errLostState)
 	require.NoError(t, h.override(h.view, order{"10/0/0", h.view.Now}))
 	h.pass(1)
 	require.NoError(t, h.permit(prevoteAhead))
@@ -88,7 +88,7 @@ func TestAKeyRemembersTheWarrantThatItGaveForAReceipt(t *testing.T) {
 	h.stranger = func() bulletin {
 		return bulletin{Sightings: []sighting{{h.voice.self, proposalProof(simChain, signed)}}}
 	}
-	h.say(forgot, 1)
+	h.say(lostState, 1)
 	h.pass(2 * longEnough)
 	require.NoError(t, h.permit(prevote))
 }

@@ -78,7 +78,7 @@ func TestABackupThatWasOnlyTouchedIsNotTakenForACopy(t *testing.T) {
 	g, err = New(config)
 	require.NoError(t, err)
 	require.Equal(t, Position{1, 0, stepPrevote}, g.policy.kept)
-	require.False(t, g.policy.forgotLately(1))
+	require.False(t, g.policy.lostStateLately(1))
 }
 
 func TestAnOldBackupIsNoticedWhereFilesHaveNoTimesOfBirth(t *testing.T) {
@@ -100,11 +100,11 @@ func TestAKeyRestoredFromAnOldCopyCountsAsHavingForgottenThoughItRestarts(t *tes
 
 	h.startOn(data, copied, Position{1, 0, stepPrevote})
 	h.pass(1)
-	require.Equal(t, TellsCopies(copied), h.forgotLately(10))
+	require.Equal(t, TellsCopies(copied), h.lostStateLately(10))
 	require.NoError(t, h.guard.signVote(simChain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 10}))
 	h.startOn(data, copied, prevote)
-	require.Equal(t, TellsCopies(copied), h.forgotLately(10))
-	require.False(t, h.forgotLately(13))
+	require.Equal(t, TellsCopies(copied), h.lostStateLately(10))
+	require.False(t, h.lostStateLately(13))
 }
 
 func TestItIsTheLockFileBesideTheSignStateThatTellsWhetherThatIsACopy(t *testing.T) {
@@ -147,7 +147,7 @@ func TestAKeyThatWasRestoredOnOneChainHasForgottenNothingOnAnother(t *testing.T)
 
 	next, err := New(Config{ChainID: "the next", Signer: h.guard.signer, BackupFile: filepath.Join(copied, "backup.json")})
 	require.NoError(t, err)
-	require.False(t, next.policy.forgotLately(1))
+	require.False(t, next.policy.lostStateLately(1))
 }
 
 // A link has the time of birth of its file, so it would not be taken for a copy.
@@ -166,5 +166,5 @@ func TestABackupThatIsRestoredFromAHardLinkIsNotOld(t *testing.T) {
 
 	g, err = New(config)
 	require.NoError(t, err)
-	require.True(t, g.policy.kept.Height == 4 || g.policy.forgotLately(2) || !TellsCopies(config.BackupFile))
+	require.True(t, g.policy.kept.Height == 4 || g.policy.lostStateLately(2) || !TellsCopies(config.BackupFile))
 }

@@ -67,7 +67,7 @@ func FuzzBulletin(f *testing.F) {
 		j := policyOf(t, signer, Position{})
 		v := view{Now: timeAt(2), Height: 7, Following: true, Validators: []*types.Validator{types.NewValidator(signer.PubKey(), 1), types.NewValidator(other.PubKey(), 1)}}
 		told, _ := j.tick(v, map[string]bulletin{"peer": b})
-		require.Contains(t, []Position{{}, genuine.At}, j.forgotten)
+		require.Contains(t, []Position{{}, genuine.At}, j.lastLost)
 		ours, err := decodeBulletin(told["peer"].encode())
 		require.NoError(t, err)
 		_, liars := policyOf(t, keyNumber(2), Position{}).tick(v, map[string]bulletin{"us": ours})

@@ -11,7 +11,7 @@ import (
 	"github.com/cometbft/cometbft/crypto"
 )
 
-// A statement is a set of things that a validator says of itself in a roll call.
+// A statement is a set of things that a validator says of itself in a quorum probe.
 type statement uint8
 
 const (
@@ -19,8 +19,8 @@ const (
 	asking statement = 1 << iota
 	// present: I am a validator at this height, and it is not decided.
 	present
-	// forgot: I was signing until about this height, and have lost track of what.
-	forgot
+	// lostState: I was signing until about this height, and have lost track of what.
+	lostState
 	// missing: I am in doubt, and a neighbour who may know better is not here.
 	missing
 	// undecided: the block at this height is late, and I have helped to decide none.
@@ -39,7 +39,7 @@ type call struct {
 	Time   int64     `json:"time"` // in nanoseconds since 1970
 	// Heard is the time of the latest question that the validator had heard. It shows that the call came after that, whatever its own clock says.
 	Heard int64 `json:"heard,omitempty"`
-	// Noted is the digest of the [forgetful] that the validator has on its disk. It is signed apart, since an older node drops it unread.
+	// Noted is the digest of the [lossReports] that the validator has on its disk. It is signed apart, since an older node drops it unread.
 	Noted          string `json:"noted,omitempty"`
 	NotedSignature []byte `json:"noted_signature,omitempty"`
 
@@ -49,7 +49,7 @@ type call struct {
 	from address // Key's
 }
 
-func (c call) forgotAt(height int64) bool { return c.Says&forgot != 0 && c.Height == height }
+func (c call) lostStateAt(height int64) bool { return c.Says&lostState != 0 && c.Height == height }
 
 func (c call) signedAfter(t time.Time) bool { return time.Unix(0, max(c.Time, c.Heard)).After(t) }
 

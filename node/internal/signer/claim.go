@@ -86,9 +86,9 @@ func (g *Guard) signClaim(decided int64) *changeover.MsgLease {
 		}
 		return claim
 	}
-	g.seekWarrantIf(decided, j.unforgotten)
+	g.seekWarrantIf(decided, j.afterLost)
 	at := proposalPosition(proposal)
-	if j.voice.mute() || decided < g.claimant.retryAt || !at.after(j.remembered) || j.unforgotten(at) != nil {
+	if j.voice.mute() || decided < g.claimant.retryAt || !at.after(j.remembered) || j.afterLost(at) != nil {
 		return nil
 	}
 	if g.signStandIn(proposal, decided+1) != nil {

@@ -30,7 +30,7 @@ func TestAValidatorIsHeardOnceItsClockHasBeenSetBack(t *testing.T) {
 		require.Less(t, c.Time, forged.Time)
 		peer.stranger = func() bulletin { return bulletin{Calls: []call{c}} }
 		peer.pass(1)
-		require.Contains(t, peer.rollCallTable.who(present, time.Time{}, peer.age), c.from, "it was ahead by %s", ahead)
+		require.Contains(t, peer.probeTable.who(present, time.Time{}, peer.age), c.from, "it was ahead by %s", ahead)
 	}
 }
 

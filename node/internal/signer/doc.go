@@ -1,33 +1,22 @@
-// Package signer keeps a validator from signing twice after it has lost its disk
-// or been restored from an old copy.
+// Package signer keeps a validator's key from signing twice: after its node has lost its disk or been restored from an old copy, or beside a second node.
 //
-// A signer remembers what it last signed, but that memory is lost or rolled
-// back together with the rest of the disk, and nothing local can tell. So after
+// A sign state is lost or rolled back together with the rest of the disk, and nothing local can tell. So after
 // every start the guard withholds signatures until one of two things is so:
 //
-//   - The chain has made a block since the start. No earlier life of this node
-//     can have reached the heights that follow.
-//   - The chain seems to be waiting for us: more than two-thirds of the power
-//     answers a roll call at our height, and no node can show a signature by our
-//     key that we don't remember.
+//   - A block has given this process the key's lease (lease.go). No earlier life of the
+//     node can have reached the heights that follow, and no other node will sign there.
+//   - The chain seems to be waiting for it: more than two-thirds of the power answers a quorum probe at its height (probe.go),
+//     no peer or server proves a later block (proven.go), and no node shows a signature by the key that its sign state lacks.
 //
-// A copy of the last signatures, kept beside the key, counts as one more node.
-// The commit below them is kept too, since the key can no longer vote there.
+// A copy of the last signatures, kept beside the key, counts as one more node (backup.go).
 //
-// A node that is shown such a signature has forgotten. It never signs at or
-// below that position, and signs at the undecided height only if less than a
-// third of the power has forgotten with it, and over two-thirds have noted on disk who has. One whose sign state backup shows all that
-// it signed, and no precommit at that height, is not counted among them.
+// A node that is shown such a signature has lost its sign state. It never signs at or below that position. It signs at the undecided
+// height only if less than a third of the power has lost its own too, and over two-thirds have noted on disk who has (loststate.go).
+// The guard also keeps the key's lock, which consensus has only from its log (lock.go).
 //
-// The guard also keeps the key's lock, which consensus has only from its log, and that
-// the key may have lost one. Both outlast a restart, a repair and the loss of the data.
+// Calls and signatures are kept and passed on only if a known validator signed them, so an untrusted peer can neither crowd them out nor invent
+// them. Where no probe can pass, as behind sentries that run stock CometBFT, the node goes by the heights of its configured peers.
+// The arguments and their limits are in journal/signing-guard.md, journal/signed-roll-call.md and journal/leases.md.
 //
-// Calls and signatures are kept and passed on only if a known validator signed
-// them, so a stranger can neither crowd them out nor invent them. Where the
-// roll call can't pass, as behind sentries that run stock CometBFT, the node
-// goes by the heights of the peers that it chose. The arguments and their limits
-// are in journal/signing-guard.md and journal/signed-roll-call.md.
-//
-// The policy, the roll call table, the witness and the record of signatures are pure. Guard, the reactor,
-// its links and chain.go connect them to CometBFT.
+// The policy and all that it holds are pure. Guard, the reactor and chain.go connect them to CometBFT.
 package signer

@@ -20,15 +20,15 @@ func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 	}
 	// The seenSignatures also has those that have left the set, and may not know it.
 	known := func(a address) bool { return a != j.address && (seated[a] || j.witness.seenSignatures.has(a)) }
-	j.rollCallTable.hear(j.voice.chainID, heard, known, v.Now, j.age, liars)
-	j.noteForgetful(v, heard, liars)
+	j.probeTable.hear(j.voice.chainID, heard, known, v.Now, j.age, liars)
+	j.noteLossReports(v, heard, liars)
 	j.hearOfLaterWarrant(heard, liars)
 	j.hearRival(v, heard, liars)
 	j.findWarrant(v, heard, liars)
 	j.voice.resume(heard, v.Now, liars)
 
 	wanted := map[key]crypto.PubKey{j.voice.self: j.voice.pub}
-	for _, c := range slices.AppendSeq(j.forgetful.words(), maps.Values(j.rollCallTable.who(asking, time.Time{}, j.age))) {
+	for _, c := range slices.AppendSeq(j.lossReports.words(), maps.Values(j.probeTable.who(asking, time.Time{}, j.age))) {
 		wanted[c.Key], _ = c.Key.decode() // it verified
 	}
 	j.witness.hear(heard, wanted, j.age, liars)
@@ -38,7 +38,7 @@ func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 // tell completes a bulletin for each peer. A peer that has just spoken for the first time gets
 // the whole roll, the others what is new in it, and one that has yet to speak nothing of it.
 func (j *policy) tell(own bulletin, heard map[string]bulletin) map[string]bulletin {
-	news, whole := j.withForgetful(j.digest(own, newsTicks)), j.withForgetful(j.digest(own, callTicks))
+	news, whole := j.withLossReports(j.digest(own, newsTicks)), j.withLossReports(j.digest(own, callTicks))
 	maps.DeleteFunc(j.met, func(peer string, _ int) bool { _, connected := heard[peer]; return !connected })
 	told := make(map[string]bulletin, len(heard))
 	for peer, theirs := range heard {
@@ -61,8 +61,8 @@ func (b bulletin) spoken() bool { return b.Following || b.Asks != "" }
 
 // digest adds the calls of the last so many ticks, and for those that ask, the answers.
 func (j *policy) digest(b bulletin, ticks int) bulletin {
-	for _, from := range slices.Sorted(maps.Keys(j.rollCallTable)) {
-		e := j.rollCallTable[from]
+	for _, from := range slices.Sorted(maps.Keys(j.probeTable)) {
+		e := j.probeTable[from]
 		recent := j.age < e.heardAt+ticks
 		if recent && len(b.Calls) < maxListed {
 			b.Calls = append(b.Calls, e.call)
@@ -83,7 +83,7 @@ func (j *policy) answer(b bulletin, asked key) bulletin {
 		return b
 	}
 	b.Answers = asked
-	if last := j.rollCallTable[addressOf(pub)]; last.Time != 0 && len(b.Calls) < maxListed {
+	if last := j.probeTable[addressOf(pub)]; last.Time != 0 && len(b.Calls) < maxListed {
 		b.Calls = append(slices.Clip(b.Calls), last.call) // see [policy.findWarrant] and [voice.resume]
 	}
 	if last := j.witness.latest(pub, j.age); last.At != (Position{}) {

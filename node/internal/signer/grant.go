@@ -19,7 +19,7 @@ import (
 func (g *Guard) Grant(to crypto.PubKey, decided int64) (*changeover.HeartbeatKeyGrant, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.seekWarrant(decided) // first, so that a validator is not counted as ready while it can take no part in a roll call
+	g.seekWarrant(decided) // first, so that a validator is not counted as ready while it can take no part in a quorum probe
 	g.grantee = to
 	err := g.grantAt(decided)
 	return g.grant, err

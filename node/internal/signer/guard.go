@@ -33,7 +33,7 @@ type Config struct {
 	// BackupFile, if set, is a file for a second copy of the last signatures.
 	// It should be somewhere that isn't wiped or restored with the data. The lock, and what makes it good, are kept beside it.
 	BackupFile string
-	// CallKey signs this validator's part in a roll call. If it is not the consensus
+	// CallKey signs this validator's part in a quorum probe. If it is not the consensus
 	// key, it needs the signer's warrant, which is kept in WarrantFile.
 	CallKey     crypto.PrivKey
 	WarrantFile string
@@ -121,8 +121,8 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 		if p.At.after(j.kept) {
 			j.kept = p.At
 		}
-		if backup.copied && p.At.after(g.lock.Forgot.At) {
-			g.lock.Forgot = p // whatever was signed after the copy was made is lost
+		if backup.copied && p.At.after(g.lock.Lost.At) {
+			g.lock.Lost = p // whatever was signed after the copy was made is lost
 		}
 		j.witness.seenSignatures.note(pub.Address(), p)
 	}
@@ -131,17 +131,17 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 	// A backup vouches for a copy of the sign state only if it is no older. A crash can leave it one signature behind.
 	if g.lockFiles.copied && (g.last.At.Height > j.kept.Height+1 || j.kept == Position{} && g.last.At != Position{}) {
 		j.restored = true
-		if g.last.At.after(g.lock.Forgot.At) {
-			g.lock.Forgot = g.last
+		if g.last.At.after(g.lock.Lost.At) {
+			g.lock.Lost = g.last
 		}
 	}
-	j.forgotBefore = slices.MaxFunc([]Position{g.lock.Forgot.At, {Height: g.lock.Restored}}, Position.compare)
-	for _, c := range g.lock.Forgetful {
-		if c.Height > j.forgetful[c.from].Height {
-			j.forgetful[c.from] = c
+	j.lostBefore = slices.MaxFunc([]Position{g.lock.Lost.At, {Height: g.lock.Restored}}, Position.compare)
+	for _, c := range g.lock.LossReports {
+		if c.Height > j.lossReports[c.from].Height {
+			j.lossReports[c.from] = c
 		}
 	}
-	g.lock.Forgetful = j.forgetful.words()
+	g.lock.LossReports = j.lossReports.words()
 
 	g.held.earlier = append(backup.precommits(j.kept.Height-1), g.prevoted.votes()...)
 	signatures := slices.Clone(backup.last[:])
@@ -235,8 +235,8 @@ func (g *Guard) prepare(height int64) error {
 }
 
 func (g *Guard) keepLock(height int64) error {
-	if j := g.policy; j.forgotNow(height) {
-		g.lock.Forgot = j.shown
+	if j := g.policy; j.lostStateNow(height) {
+		g.lock.Lost = j.shown
 	}
 	return g.lockFiles.keep(g.lockToSave(), height)
 }
@@ -244,7 +244,7 @@ func (g *Guard) keepLock(height int64) error {
 // lockToSave has the height of a restore, since a file that is written anew is no longer a copy.
 func (g *Guard) lockToSave() lock {
 	if j := g.policy; j.restored {
-		g.lock.Restored = j.forgotBefore.Height
+		g.lock.Restored = j.lostBefore.Height
 	}
 	return g.lock
 }
@@ -302,7 +302,7 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	o := outcome{trouble: g.backupErr}
 	o.told, o.liars = g.policy.tick(v, heard)
 	g.lock.review(v)
-	g.keepForgetful(v)
+	g.keepLossReports(v)
 	g.noteUndecided(v)
 	o.votes = g.held.due(v)
 	if g.policy.standing != doubting {

@@ -11,7 +11,7 @@ import (
 
 // A node votes at a height only after it has executed the block before. So if the state names the one process that may sign with a key,
 // a block that names another stops the first, however long that was paused or cut off. Each process claims the lease after its start.
-// One that the chain waits for must do without, and is then as safe as the roll call makes it. See journal/leases.md.
+// One that the chain waits for must do without, and is then as safe as the quorum probe makes it. See journal/leases.md.
 
 const (
 	// A node whose claim reaches no block signs without it after so many heights and so many ticks, unless the lease is another home's.
@@ -107,7 +107,7 @@ func (j *policy) claimIsDue(v view, movedOn bool) bool {
 		return false
 	case j.standing != doubting:
 		return true
-	case j.twinVotedLately(v) || j.rivalIsHere():
+	case j.duplicateVotedLately(v) || j.rivalIsHere():
 		return false
 	case !l.foreign():
 		// A remote signer's claim becomes the key's last signature, and would hide those that peers have yet to show.
@@ -135,11 +135,11 @@ func (j *policy) leaveDoubt(v view) bool {
 	return l.waived
 }
 
-// withoutLease says why a node that the roll call has cleared must still wait for its lease. It need not if no block can come without it.
-func (j *policy) withoutLease(v view, byRollCall bool) error {
+// withoutLease says why a node that the quorum probe has cleared must still wait for its lease. It need not if no block can come without it.
+func (j *policy) withoutLease(v view, byProbe bool) error {
 	l := &j.lease
 	patience := 1
-	if l.foreign() && byRollCall {
+	if l.foreign() && byProbe {
 		patience = settleTicks // for the holder to speak up
 	} else if l.foreign() {
 		patience = graceTicks
@@ -157,7 +157,7 @@ func (j *policy) withoutLease(v view, byRollCall bool) error {
 
 // freePower is that of the other validators at this height who are withholding nothing.
 func (j *policy) freePower(v view) int64 {
-	callers := j.rollCallTable.who(present, v.Started, j.age)
+	callers := j.probeTable.who(present, v.Started, j.age)
 	return powerOf(v, func(a address) bool {
 		return a != j.address && (v.Voted[a] || callers[a].Height == v.Height && callers[a].Says&(asking|answered) != asking)
 	})

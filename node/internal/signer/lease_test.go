@@ -92,7 +92,7 @@ func TestOnAMovingChainAProcessVotesOnlyWithTheLease(t *testing.T) {
 	}
 }
 
-// The twin's vote at the next height is still on its way, and it could sign that only after a block that this node has too.
+// The duplicate signer's vote at the next height is still on its way, and it could sign that only after a block that this node has too.
 func TestANodeDoesNotContradictATwinWhoseVoteHasYetToReachIt(t *testing.T) {
 	h := newTenant(t, nil, keyNumber(0))
 	h.take()
@@ -120,7 +120,7 @@ func TestAStandbyClaimsNothingWhileTheHolderVotes(t *testing.T) {
 		h.witness.seenSignatures.noteVote(vote)
 		require.False(t, h.blocks(1))
 	}
-	h.blocks(twinHeights - 1)
+	h.blocks(duplicateHeights - 1)
 	h.take()
 }
 

@@ -22,13 +22,13 @@ import (
 type lock struct {
 	Precommit proof `json:"precommit"`
 	Released  bool  `json:"released"`
-	// Forgot is a signature that the key was shown, or had only in a copy, when it may have lost a lock.
+	// Lost is a signature that the key was shown, or had only in a copy, when it may have lost a lock.
 	// Once it has signed again its sign state is the newest, and nothing else would tell.
-	Forgot proof `json:"forgot"`
+	Lost proof `json:"forgot"`
 	// Restored is the height at which the key found the chain waiting, when its files were copies: see [policy.dateRestore].
 	Restored int64 `json:"restored,omitempty"`
-	// Forgetful is what this validator has told others that it has on its disk: see [forgetful].
-	Forgetful []call `json:"forgetful,omitempty"`
+	// LossReports is what this validator has told others that it has on its disk: see [lossReports].
+	LossReports []call `json:"forgetful,omitempty"`
 }
 
 // A lockFile names its own [identity], so that a copy of it is known for one.
@@ -100,16 +100,16 @@ func (f *lockFiles) read(chainID string, pub crypto.PubKey) (l lock) {
 			l.take(found.Precommit)
 			l.Released = l.Released || found.Released && found.Precommit.At == l.Precommit.At
 		}
-		if found.Forgot.verify(chainID, pub) == nil {
+		if found.Lost.verify(chainID, pub) == nil {
 			l.Restored = max(l.Restored, found.Restored) // only that signature shows whose height it is, and of which chain
-			if found.Forgot.At.after(l.Forgot.At) {
-				l.Forgot = found.Forgot
+			if found.Lost.At.after(l.Lost.At) {
+				l.Lost = found.Lost
 			}
 		}
-		for _, c := range found.Forgetful {
-			if from, err := c.Key.decode(); err == nil && c.forgotAt(c.Height) && c.verify(chainID) == nil {
+		for _, c := range found.LossReports {
+			if from, err := c.Key.decode(); err == nil && c.lostStateAt(c.Height) && c.verify(chainID) == nil {
 				c.from = addressOf(from)
-				l.Forgetful = append(l.Forgetful, c)
+				l.LossReports = append(l.LossReports, c)
 			}
 		}
 	}
@@ -126,7 +126,7 @@ func (f *lockFiles) begin() {
 
 // keep must succeed before the key signs at a height.
 func (f *lockFiles) keep(l lock, height int64) error {
-	if s := f.saved; s != nil && s.Forgot.At == l.Forgot.At && s.Restored == l.Restored &&
+	if s := f.saved; s != nil && s.Lost.At == l.Lost.At && s.Restored == l.Restored &&
 		(l.Precommit.At.Height != height || s.Precommit.At == l.Precommit.At && s.Released == l.Released) {
 		return nil
 	}

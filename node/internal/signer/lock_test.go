@@ -101,8 +101,8 @@ func TestThatAKeyForgotOutlastsARestartAndASecondWipe(t *testing.T) {
 	require.NoError(t, h.vote(cmtproto.PrevoteType, 1, 2))
 	for _, h.data = range []string{h.data, t.TempDir()} {
 		h.restart()
-		require.True(t, h.policy.forgotLately(10))
-		require.False(t, h.policy.forgotLately(11+recentHeights))
+		require.True(t, h.policy.lostStateLately(10))
+		require.False(t, h.policy.lostStateLately(11+recentHeights))
 	}
 }
 
@@ -112,7 +112,7 @@ func TestAKeyThatStartsFromACopyOfItsHomeCountsAsHavingForgotten(t *testing.T) {
 	require.NoError(t, os.Rename(h.config, h.config+"-moved"))
 	h.config += "-moved"
 	h.restart()
-	require.False(t, h.policy.forgotLately(10))
+	require.False(t, h.policy.lostStateLately(10))
 
 	original, copied := filepath.Join(h.config, "backup.json"), t.TempDir()
 	require.Eventually(t, func() bool { // births are timed coarsely
@@ -121,7 +121,7 @@ func TestAKeyThatStartsFromACopyOfItsHomeCountsAsHavingForgotten(t *testing.T) {
 			(identity(original) == "" || identity(original) != identity(filepath.Join(h.config, "backup.json")))
 	}, orderLife, tickInterval)
 	h.restart()
-	require.Equal(t, identity(original) != "", h.policy.forgotLately(10))
+	require.Equal(t, identity(original) != "", h.policy.lostStateLately(10))
 }
 
 func TestAnEarlierVoteIsCastThoughTheKeyIsInDoubt(t *testing.T) {
@@ -130,7 +130,7 @@ func TestAnEarlierVoteIsCastThoughTheKeyIsInDoubt(t *testing.T) {
 	require.NoError(t, h.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 11}))
 	h.data = t.TempDir()
 	h.restart()
-	h.policy.doubt(errForgotten)
+	h.policy.doubt(errLostState)
 	votes := h.tick(view{Height: 10, Following: true}, nil, func(*seenSignatures) {}).votes
 	require.Len(t, votes, 1)
 	require.Equal(t, precommit, votePosition(votes[0]))

@@ -348,7 +348,7 @@ func TestAValidatorThatLostItsLockStillCountsAfterARestart(t *testing.T) {
 				v.startDelayed(time.Second, nobodyLearnsMore)
 			}
 			for _, v := range []*node{b, c, d} {
-				v.awaitSigned(1, 3) // only a quarter has forgotten, so b may
+				v.awaitSigned(1, 3) // only a quarter has lost its sign state, so b may
 			}
 
 			stop(c)

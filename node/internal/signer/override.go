@@ -79,7 +79,7 @@ func (g *Guard) takeOrder(path string) (after string, err error) {
 	return o.After, err
 }
 
-// override gives up the lock only where a third has forgotten. Its block may then be lost
+// override gives up the lock only where a third has lost its sign state. Its block may then be lost
 // with the rest, and the operator has been told to look for it, and of the risk of a fork.
 func (g *Guard) override(o order) error {
 	warned := errors.Is(g.policy.why, errTooMany)
@@ -109,15 +109,15 @@ func (j *policy) overridable(v view) (Position, error) {
 	switch {
 	case j.standing != doubting:
 		return Position{}, errors.New("the guard is not withholding signatures")
-	case j.forgotten.Height > v.Height:
-		return Position{}, fmt.Errorf("this key signed at %s, and the node is only at height %d", j.forgotten, v.Height)
+	case j.lastLost.Height > v.Height:
+		return Position{}, fmt.Errorf("this key signed at %s, and the node is only at height %d", j.lastLost, v.Height)
 	case j.reach.Proven > v.Height:
 		return Position{}, fmt.Errorf("the chain is proven to have block %d, and the node is only at height %d", j.reach.Proven, v.Height)
 	case !j.votes(v) && !j.needsOverrideAhead(v):
 		return Position{}, errors.New("the node is still syncing, or its key is not in the validator set")
 	}
 	at := Position{Height: v.Height}
-	for _, signed := range []Position{j.remembered, j.forgotten} {
+	for _, signed := range []Position{j.remembered, j.lastLost} {
 		if signed.after(at) {
 			at = signed
 		}

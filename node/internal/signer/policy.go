@@ -18,10 +18,10 @@ const (
 	settleTicks = 10
 	// graceTicks lets a neighbour connect and answer. It is dialled about once a second.
 	graceTicks = 50
-	// A node that has forgotten waits this many times as long, so that
+	// A node that has lost its sign state waits this many times as long, so that
 	// neighbours who are merely restarting can come back with what they saw.
-	forgottenPatience = 3
-	// A node that has no roll call to go by waits this long for a neighbour that is away.
+	lostStatePatience = 3
+	// A node that has no quorum probe to go by waits this long for a neighbour that is away.
 	unguardedTicks = 150
 	// A validator whose last signature is more than this many heights old had
 	// stopped signing before the undecided height came.
@@ -73,22 +73,22 @@ const (
 
 // A policy decides when signing is safe. It is pure: it has no clock, disk or network.
 type policy struct {
-	address       address
-	neighbours    []string // the peers that the node is configured to dial
-	hasSeeds      bool
-	voice         voice
-	rollCallTable rollCallTable
-	forgetful     forgetful
-	witness       witness
-	met           map[string]int // the tick at which each peer first spoke
+	address     address
+	neighbours  []string // the peers that the node is configured to dial
+	hasSeeds    bool
+	voice       voice
+	probeTable  probeTable
+	lossReports lossReports
+	witness     witness
+	met         map[string]int // the tick at which each peer first spoke
 
-	adopting     bool     // see Config
-	remembered   Position // the last thing that we know we signed
-	ahead        Position // see [Guard.SignAhead]
-	forgotten    Position // the last that we have been shown and did not know of
-	shown        proof    // at forgotten
-	forgotBefore Position // what an earlier life had forgotten when it signed: see [lock.Forgot]
-	restored     bool     // the key's files are copies: see [policy.dateRestore]
+	adopting   bool     // see Config
+	remembered Position // the last thing that we know we signed
+	ahead      Position // see [Guard.SignAhead]
+	lastLost   Position // the last that we have been shown and did not know of
+	shown      proof    // at lastLost
+	lostBefore Position // what an earlier life had lost when it signed: see [lock.Lost]
+	restored   bool     // the key's files are copies: see [policy.dateRestore]
 	// kept is what the sign state backup held at the start: the last signature, and the last precommit.
 	kept, keptPrecommit Position
 
@@ -100,15 +100,15 @@ type policy struct {
 	overridden bool  // it was the operator who cleared it
 	why        error // why we are still doubting
 
-	age, following       int // ticks
-	rollCall, noRollCall tickCount
+	age, following int // ticks
+	probe, noProbe tickCount
 
 	silencedAt int       // the tick at which it last ceased to be sure
 	aside      tickCount // see [policy.stepAside]
 
 	// See [policy.listenAhead].
-	behindStock     bool
-	noRollCallAhead tickCount
+	behindStock  bool
+	noProbeAhead tickCount
 }
 
 // A tickCount counts the ticks for which an argument for signing at a height has held.
@@ -140,8 +140,8 @@ func newPolicy(cfg Config, pub crypto.PubKey) (*policy, error) {
 	self, err := keyOf(pub)
 	return &policy{
 		address: addressOf(pub), neighbours: cfg.Neighbours, hasSeeds: cfg.HasSeeds, remembered: cfg.LastSigned, adopting: cfg.Adopting,
-		voice:         voice{chainID: cfg.ChainID, self: self, pub: pub, key: cfg.CallKey},
-		rollCallTable: rollCallTable{}, forgetful: forgetful{}, met: map[string]int{},
+		voice:      voice{chainID: cfg.ChainID, self: self, pub: pub, key: cfg.CallKey},
+		probeTable: probeTable{}, lossReports: lossReports{}, met: map[string]int{},
 		witness: witness{seenSignatures: newSeenSignatures(cfg.ChainID, pub), proven: map[address]testimony{}},
 		why:     errCatchingUp,
 	}, err
@@ -152,10 +152,10 @@ var (
 	errNoQuorum   = errors.New("waiting for a new block, or for more than two-thirds of the power to gather at this height")
 	errListening  = errors.New("asking peers what this key has signed")
 	errTooMany    = errors.New("a third or more of the power has lost its sign state at this height, or has a standby that said so; see docs/reference/signing-guard.md")
-	errForgotten  = errors.New("this key may already have signed here")
+	errLostState  = errors.New("this key may already have signed here")
 	errPassed     = errors.New("this key has already signed there, or beyond")
 	errReplaced   = errors.New("peers do not heed this node, since another node of its signer has a later warrant; see docs/reference/signing-guard.md")
-	errUnnoted    = fmt.Errorf("%w, and is waiting for more than two-thirds of the power to take note of that", errForgotten)
+	errUnnoted    = fmt.Errorf("%w, and is waiting for more than two-thirds of the power to take note of that", errLostState)
 )
 
 // permit says why the key must not sign at a position, or nil if it may. It does not leave to the wrapped signer
@@ -168,10 +168,10 @@ func (j *policy) permit(at Position) error {
 	return err
 }
 
-// unforgotten is all that a key in doubt needs for a grant, once peers have had time to show what it has signed.
-func (j *policy) unforgotten(at Position) error {
-	if !at.after(j.forgotten) {
-		return errForgotten
+// afterLost is all that a key in doubt needs for a grant, once peers have had time to show what it has signed.
+func (j *policy) afterLost(at Position) error {
+	if !at.after(j.lastLost) {
+		return errLostState
 	}
 	return nil
 }
@@ -179,8 +179,8 @@ func (j *policy) unforgotten(at Position) error {
 // permitAnywhere is enough for a grant, which is no vote, and is made at a decided height.
 func (j *policy) permitAnywhere(at Position) error {
 	switch {
-	case !at.after(j.forgotten):
-		return errForgotten
+	case !at.after(j.lastLost):
+		return errLostState
 	case !at.after(j.ahead):
 		return errVotedAhead
 	case j.remembered.after(at), at == j.remembered && at.Step == stepPropose:
@@ -189,7 +189,7 @@ func (j *policy) permitAnywhere(at Position) error {
 		return j.why
 	case j.standing == cleared && !j.overridden && at.Step == stepPropose && j.mayHaveProposed(at.Height):
 		// After an override there may be nobody else to propose.
-		return errForgotten
+		return errLostState
 	}
 	return nil
 }
@@ -214,33 +214,33 @@ func (j *policy) tick(v view, heard map[string]bulletin) (map[string]bulletin, m
 	j.listenAhead(v, heard)
 
 	says, own := j.statement(v, heard)
-	if c, said := j.voice.say(says, v, j.rollCallTable.lastQuestion(j.age), j.age); said {
-		j.rollCallTable[j.address] = entry{call: c, heardAt: j.age}
+	if c, said := j.voice.say(says, v, j.probeTable.lastQuestion(j.age), j.age); said {
+		j.probeTable[j.address] = entry{call: c, heardAt: j.age}
 	}
 	j.weigh(v, says, heard)
 	return j.tell(own, heard), liars
 }
 
 // recall compares what the key is known to have signed with what we remember. This also
-// silences a node that finds a twin at work with its key.
+// silences a node that finds a duplicate signer at work with its key.
 func (j *policy) recall(v view) {
 	shown := j.witness.latest(j.voice.pub, j.age).proof
 	seen := shown.At
 	if j.adopting && j.standing == doubting && j.kept == (Position{}) && seen.Height <= v.Height {
 		j.signed(seen)
 	}
-	if seen.after(j.remembered) && seen.after(j.forgotten) {
-		j.forgotten, j.shown = seen, shown
+	if seen.after(j.remembered) && seen.after(j.lastLost) {
+		j.lastLost, j.shown = seen, shown
 		j.voice.suspect = j.voice.warrant != nil // whoever signed that may have a later one, of which our own peers no longer know
-		j.doubt(errForgotten)
+		j.doubt(errLostState)
 	}
 }
 
-// dateRestore has a key whose files are copies count as having forgotten at whatever height it finds the chain waiting.
+// dateRestore has a key whose files are copies count as having lost its sign state at whatever height it finds the chain waiting.
 // The copy's own signatures do not date the loss: the data may have been copied later, or the key may have been idle then.
 func (j *policy) dateRestore(v view) {
-	if j.restored && j.standing == doubting && !v.Moved && v.Height > j.forgotBefore.Height {
-		j.forgotBefore = Position{Height: v.Height}
+	if j.restored && j.standing == doubting && !v.Moved && v.Height > j.lostBefore.Height {
+		j.lostBefore = Position{Height: v.Height}
 	}
 }
 
@@ -249,7 +249,7 @@ func (j *policy) doubt(why error) {
 		j.silencedAt, j.adopting = j.age, false // what it is shown from now on is no signature of its own
 	}
 	j.standing, j.why, j.overridden = doubting, why, false
-	j.rollCall, j.noRollCall, j.noRollCallAhead, j.aside = tickCount{}, tickCount{}, tickCount{}, tickCount{}
+	j.probe, j.noProbe, j.noProbeAhead, j.aside = tickCount{}, tickCount{}, tickCount{}, tickCount{}
 	j.lease.waived, j.lease.due, j.lease.dueAt = false, false, 0
 }
 
@@ -273,8 +273,8 @@ func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b
 		b.Unguarded = v.Height
 	}
 	say(asking, asks)
-	say(present, voter && j.forgotten.Height <= v.Height && j.unconfirmed(v.Height) == nil && (unsure || j.wantedAt(v.Height) || v.Late && j.forgetful.hasWordAt(v.Height)))
-	say(forgot, unsure && voter && j.forgotLately(v.Height))
+	say(present, voter && j.lastLost.Height <= v.Height && j.unconfirmed(v.Height) == nil && (unsure || j.wantedAt(v.Height) || v.Late && j.lossReports.hasWordAt(v.Height)))
+	say(lostState, unsure && voter && j.lostStateLately(v.Height))
 	say(missing, asks && j.standing == doubting && (b.Missing || j.anyNeighbour(heard, func(b bulletin) bool { return b.Missing })))
 	say(answered, asks && j.standing == cleared)
 	say(undecided, j.vouches(v))
@@ -288,7 +288,7 @@ func (j *policy) votes(v view) bool {
 
 // wantedAt reports whether a validator at a height is waiting to learn who else is.
 func (j *policy) wantedAt(height int64) bool {
-	for from, c := range j.rollCallTable.who(asking|present, time.Time{}, j.age) {
+	for from, c := range j.probeTable.who(asking|present, time.Time{}, j.age) {
 		if from != j.address && c.Height == height {
 			return true
 		}
@@ -298,7 +298,7 @@ func (j *policy) wantedAt(height int64) bool {
 
 func (j *policy) weigh(v view, says statement, heard map[string]bulletin) {
 	moved := v.Moved || j.lease.held() // which needs no clock
-	movedOn := moved && j.following >= settleTicks && j.peersHadTime() && v.Height > j.forgotten.Height+1 && !j.twinMayVote(v)
+	movedOn := moved && j.following >= settleTicks && j.peersHadTime() && v.Height > j.lastLost.Height+1 && !j.duplicateMayVote(v)
 	j.reviewLease(v, movedOn)
 	switch {
 	case j.standing == sure:
@@ -308,7 +308,7 @@ func (j *policy) weigh(v view, says statement, heard map[string]bulletin) {
 		}
 	case j.standing == doubting && movedOn && j.leaveDoubt(v), j.standing == cleared && (movedOn || v.Height > j.clearedAt+recentHeights):
 		j.standing = sure
-	case j.standing == cleared && !j.overridden && j.tooManyForgot(v):
+	case j.standing == cleared && !j.overridden && j.tooManyLostState(v):
 		j.doubt(errTooMany) // each may have been cleared before it heard of the other
 	case j.standing == doubting:
 		if j.why = j.waitedFor(v, says, heard); j.why == nil {
@@ -320,23 +320,23 @@ func (j *policy) weigh(v view, says statement, heard map[string]bulletin) {
 // waitedFor decides whether to sign on a chain that isn't moving without us.
 func (j *policy) waitedFor(v view, says statement, heard map[string]bulletin) error {
 	objection := j.objection(v, says)
-	j.rollCall.keep(v.Height, objection == nil, says&missing == 0 && len(j.rollCallTable.who(missing, v.Started, j.age)) == 0)
-	unheard := errors.Is(objection, errNoQuorum) && j.beyondRollCall(v, heard) && !j.forgotLately(v.Height)
+	j.probe.keep(v.Height, objection == nil, says&missing == 0 && len(j.probeTable.who(missing, v.Started, j.age)) == 0)
+	unheard := errors.Is(objection, errNoQuorum) && j.beyondProbe(v, heard) && !j.lostStateLately(v.Height)
 	level, allLevel := j.levelWithNeighbours(v)
-	j.noRollCall.keep(v.Height, unheard && level, allLevel)
+	j.noProbe.keep(v.Height, unheard && level, allLevel)
 
 	patience := 1
-	if j.shownLately(v.Height) || j.forgotLately(v.Height) || j.hasSeeds && len(heard) == 0 {
-		patience = forgottenPatience
+	if j.shownLately(v.Height) || j.lostStateLately(v.Height) || j.hasSeeds && len(heard) == 0 {
+		patience = lostStatePatience
 	}
-	byRollCall := j.rollCall.lasted(patience*settleTicks, patience*graceTicks)
-	listened := byRollCall || j.noRollCall.lasted(graceTicks, unguardedTicks)
+	byProbe := j.probe.lasted(patience*settleTicks, patience*graceTicks)
+	listened := byProbe || j.noProbe.lasted(graceTicks, unguardedTicks)
 	switch {
-	case listened && j.forgotLately(v.Height) && !j.notedByQuorum(v):
+	case listened && j.lostStateLately(v.Height) && !j.notedByQuorum(v):
 		return errUnnoted
 	case listened:
-		return j.withoutLease(v, byRollCall)
-	case objection == nil, j.noRollCall.ticks > 0:
+		return j.withoutLease(v, byProbe)
+	case objection == nil, j.noProbe.ticks > 0:
 		return errListening
 	}
 	return objection
@@ -344,10 +344,10 @@ func (j *policy) waitedFor(v view, says statement, heard map[string]bulletin) er
 
 func (j *policy) objection(v view, says statement) error {
 	switch {
-	case j.forgotten.Height > v.Height:
-		return fmt.Errorf("%w: this key signed at %s", errCatchingUp, j.forgotten)
+	case j.lastLost.Height > v.Height:
+		return fmt.Errorf("%w: this key signed at %s", errCatchingUp, j.lastLost)
 	case says&present == 0 && j.needsOverrideAhead(v):
-		return fmt.Errorf("%w, and cannot tell the others that it has the old set's last block", errForgotten)
+		return fmt.Errorf("%w, and cannot tell the others that it has the old set's last block", errLostState)
 	case j.votes(v) && j.unconfirmed(v.Height) != nil:
 		return j.unconfirmed(v.Height)
 	case says&present == 0:
@@ -355,30 +355,30 @@ func (j *policy) objection(v view, says statement) error {
 	case 3*j.presentPower(v) <= 2*totalPower(v):
 		// A vote could decide nothing, so withholding it is free.
 		return errNoQuorum
-	case j.tooManyForgot(v):
-		return fmt.Errorf("%w (this key was last seen at %s)", errTooMany, slices.MaxFunc([]Position{j.forgotten, j.forgotBefore}, Position.compare))
-	case j.forgotLately(v.Height) && j.voice.mute():
-		return fmt.Errorf("%w, and without a warrant it cannot tell the others so", errForgotten)
-	case j.twinMayVote(v):
-		return errTwinAtWork
+	case j.tooManyLostState(v):
+		return fmt.Errorf("%w (this key was last seen at %s)", errTooMany, slices.MaxFunc([]Position{j.lastLost, j.lostBefore}, Position.compare))
+	case j.lostStateLately(v.Height) && j.voice.mute():
+		return fmt.Errorf("%w, and without a warrant it cannot tell the others so", errLostState)
+	case j.duplicateMayVote(v):
+		return errDuplicateAtWork
 	}
 	return nil
 }
 
-// tooManyForgot reports whether we are among a third who may have lost their locks, and so could fork the chain.
-func (j *policy) tooManyForgot(v view) bool {
-	return j.forgotLately(v.Height) && 3*j.forgetfulPower(v) >= totalPower(v)
+// tooManyLostState reports whether we are among a third who may have lost their locks, and so could fork the chain.
+func (j *policy) tooManyLostState(v view) bool {
+	return j.lostStateLately(v.Height) && 3*j.lostStatePower(v) >= totalPower(v)
 }
 
 // presentPower counts only what was signed after our start: a call or a vote from before it may be a recording of the past.
 func (j *policy) presentPower(v view) int64 {
-	callers := j.rollCallTable.who(present, v.Started, j.age)
+	callers := j.probeTable.who(present, v.Started, j.age)
 	return powerOf(v, func(a address) bool { return a == j.address || v.Voted[a] || callers[a].Height == v.Height })
 }
 
-// beyondRollCall reports whether a quorum could be waiting for us without our hearing it:
+// beyondProbe reports whether a quorum could be waiting for us without our hearing it:
 // calls don't pass through nodes that run no guard, and nobody answers a node that can't make one.
-func (j *policy) beyondRollCall(v view, heard map[string]bulletin) bool {
+func (j *policy) beyondProbe(v view, heard map[string]bulletin) bool {
 	return v.Unguarded || j.voice.mute() || j.anyNeighbour(heard, func(b bulletin) bool { return b.Unguarded == v.Height })
 }
 
@@ -400,24 +400,24 @@ func (j *policy) levelWithNeighbours(v view) (some, all bool) {
 	return level > 0, level == len(j.neighbours)
 }
 
-// forgotLately reports whether the key may hold a lock at the undecided height that we don't know of.
-func (j *policy) forgotLately(height int64) bool {
-	return j.forgotNow(height) || isRecent(j.forgotBefore, height)
+// lostStateLately reports whether the key may hold a lock at the undecided height that we don't know of.
+func (j *policy) lostStateLately(height int64) bool {
+	return j.lostStateNow(height) || isRecent(j.lostBefore, height)
 }
 
-// forgotNow goes by what this life has been shown. The key holds no such lock if the sign state backup,
+// lostStateNow goes by what this life has been shown. The key holds no such lock if the sign state backup,
 // which has outlived the sign state and which nobody can better, shows no precommit at that height.
-func (j *policy) forgotNow(height int64) bool {
-	accountedFor := j.forgotten == j.kept && j.keptPrecommit.Height < height
+func (j *policy) lostStateNow(height int64) bool {
+	accountedFor := j.lastLost == j.kept && j.keptPrecommit.Height < height
 	return j.shownLately(height) && !accountedFor
 }
 
 // mayHaveProposed is true unless the sign state backup has the key's last signature. Peers drop a round's proposal when it ends, so ours could go unreported.
 func (j *policy) mayHaveProposed(height int64) bool {
-	return j.shownLately(height) && j.forgotten != j.kept || isRecent(j.forgotBefore, height)
+	return j.shownLately(height) && j.lastLost != j.kept || isRecent(j.lostBefore, height)
 }
 
-func (j *policy) shownLately(height int64) bool { return isRecent(j.forgotten, height) }
+func (j *policy) shownLately(height int64) bool { return isRecent(j.lastLost, height) }
 
 func isRecent(signed Position, height int64) bool {
 	return signed != Position{} && signed.Height >= height-recentHeights

@@ -55,7 +55,7 @@ func newHearing(t *testing.T, remembered Position) *hearing {
 	h := &hearing{policy: policyOf(t, keyNumber(0), remembered, "peer"), t: t, says: map[int]statement{}, height: 10}
 	h.view = view{Now: timeAt(0), Started: timeAt(0), Height: 10, Following: true}
 	h.peer = bulletin{Following: true, Answers: h.voice.self}
-	h.noted = func() string { return h.forgetful.digest(h.height) }
+	h.noted = func() string { return h.lossReports.digest(h.height) }
 	for i := range 6 {
 		h.view.Validators = append(h.view.Validators, types.NewValidator(keyNumber(i).PubKey(), 1))
 	}
@@ -90,7 +90,7 @@ func (h *hearing) pass(ticks int) {
 	}
 }
 
-const longEnough = forgottenPatience * graceTicks
+const longEnough = lostStatePatience * graceTicks
 
 var prevote, precommit = Position{10, 0, stepPrevote}, Position{10, 0, stepPrecommit}
 
@@ -144,7 +144,7 @@ func TestANodeThatRemembersIsNotSilencedByOthersWhoForgot(t *testing.T) {
 	h := newHearing(t, prevote)
 	h.show(prevote)
 	h.say(present, 1, 2, 3, 4)
-	h.say(forgot, 0, 1, 2, 3, 4)
+	h.say(lostState, 0, 1, 2, 3, 4)
 	h.pass(settleTicks)
 	require.NoError(t, h.permit(precommit))
 }
@@ -154,23 +154,23 @@ func TestANodeThatForgotSignsOnlyAboveWhatItIsShownAndDoesNotPropose(t *testing.
 	h.show(prevote)
 	h.say(present, 1, 2, 3, 4)
 	h.pass(longEnough)
-	require.ErrorIs(t, h.permit(prevote), errForgotten)
+	require.ErrorIs(t, h.permit(prevote), errLostState)
 	require.NoError(t, h.permit(precommit))
-	require.ErrorIs(t, h.permit(Position{10, 1, stepPropose}), errForgotten)
+	require.ErrorIs(t, h.permit(Position{10, 1, stepPropose}), errLostState)
 }
 
 // Its turn would otherwise cost a stalled chain a round, and each is longer than the last.
 func TestANodeThatForgotProposesIfItsBackupHasItsLastSignature(t *testing.T) {
 	for name, c := range map[string]struct {
-		shown, forgotBefore Position
-		want                error
+		shown, lostBefore Position
+		want              error
 	}{
 		"nobody knows of more": {shown: precommit},
-		"a peer knows of more": {shown: Position{10, 1, stepPrevote}, want: errForgotten},
-		"the backup is a copy": {shown: precommit, forgotBefore: precommit, want: errForgotten},
+		"a peer knows of more": {shown: Position{10, 1, stepPrevote}, want: errLostState},
+		"the backup is a copy": {shown: precommit, lostBefore: precommit, want: errLostState},
 	} {
 		h := newHearing(t, Position{})
-		h.kept, h.keptPrecommit, h.forgotBefore = precommit, precommit, c.forgotBefore
+		h.kept, h.keptPrecommit, h.lostBefore = precommit, precommit, c.lostBefore
 		h.show(c.shown)
 		h.say(present, 1, 2, 3, 4)
 		h.pass(longEnough)
@@ -183,7 +183,7 @@ func TestAThirdThatForgotStaysSilentUntilTheChainMoves(t *testing.T) {
 	h := newHearing(t, Position{})
 	h.show(Position{9, 0, stepPrecommit})
 	h.say(present, 1, 2, 3, 4, 5)
-	h.say(forgot, 1)
+	h.say(lostState, 1)
 	h.pass(longEnough)
 	require.ErrorIs(t, h.permit(prevote), errTooMany)
 
@@ -198,7 +198,7 @@ func TestThoseWhoForgotAreCountedThoughTheyComeLateOrHaveGone(t *testing.T) {
 	h.say(present, 1, 2, 3, 4)
 	h.pass(longEnough)
 	require.NoError(t, h.permit(precommit))
-	h.say(present|forgot, 5)
+	h.say(present|lostState, 5)
 	h.pass(1)
 	require.ErrorIs(t, h.permit(precommit), errTooMany)
 
@@ -216,7 +216,7 @@ func TestAKeyThatCannotSayThatItForgotIsNotCleared(t *testing.T) {
 	h.show(prevote)
 	h.say(present, 1, 2, 3, 4)
 	h.pass(2 * longEnough)
-	require.ErrorIs(t, h.permit(precommit), errForgotten)
+	require.ErrorIs(t, h.permit(precommit), errLostState)
 }
 
 func TestARemoteSignerThatLostItsMachineBetweenHeightsHelpsToEndAStall(t *testing.T) {
@@ -240,7 +240,7 @@ func TestARemoteSignerThatLostItsMachineBetweenHeightsHelpsToEndAStall(t *testin
 
 		restarted, err := New(config)
 		require.NoError(t, err)
-		require.Equal(t, signs, restarted.policy.forgotLately(10), "with a warrant, no peer can show it anything newer")
+		require.Equal(t, signs, restarted.policy.lostStateLately(10), "with a warrant, no peer can show it anything newer")
 	}
 }
 
@@ -372,10 +372,10 @@ func TestASetThatForgotResumesOnlyOnKeepsakesThatShowNoLock(t *testing.T) {
 			h.kept, h.keptPrecommit = c.kept, c.keptPrecommit
 			h.show(c.shown)
 			h.say(present, 1, 2, 3, 4, 5)
-			h.say(forgot, 1, 2)
+			h.say(lostState, 1, 2)
 			h.pass(longEnough)
 			require.ErrorIs(t, h.permit(nextRound), c.want)
-			require.ErrorIs(t, h.permit(c.shown), errForgotten)
+			require.ErrorIs(t, h.permit(c.shown), errLostState)
 		})
 	}
 }
@@ -433,7 +433,7 @@ func TestAnOverrideNamesThePositionAndLiftsOneDoubt(t *testing.T) {
 
 	require.NoError(t, h.override(h.view, order{"10/0/2", h.view.Now}))
 	require.NoError(t, h.permit(precommit))
-	require.ErrorIs(t, h.permit(prevote), errForgotten)
+	require.ErrorIs(t, h.permit(prevote), errLostState)
 
 	h.show(Position{11, 0, stepPrevote})
 	h.pass(1)

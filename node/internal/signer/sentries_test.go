@@ -31,7 +31,7 @@ func sentried(t *testing.T) (n *network, validators, sentries []*node) {
 	return n, validators, sentries
 }
 
-// jammer is a stranger that greets each peer with a roll call of invented keys.
+// jammer is a stranger that greets each peer with a quorum probe of invented keys.
 type jammer struct{ p2p.BaseReactor }
 
 func (*jammer) GetChannels() []*p2p.ChannelDescriptor {

@@ -39,7 +39,7 @@ func simulate(seed uint64, guarded bool) (a accident, resumed bool) {
 	a.run(random.IntN(40))
 	a.bringBack(a.strike(backups))
 
-	// 15 s for a crash. Those who forgot must catch up, and then wait longer.
+	// 15 s for a crash. Those who lost sign state must catch up, and then wait longer.
 	if a.lostPower == 0 {
 		return a, a.advances(150)
 	}

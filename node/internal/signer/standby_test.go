@@ -33,7 +33,7 @@ func TestANodeIsHeardAgainAfterAStandbyHasUsedItsSigner(t *testing.T) {
 		heeds := func(c call) bool {
 			peer.stranger = func() bulletin { return bulletin{Calls: []call{c}} }
 			peer.pass(1)
-			return peer.rollCallTable[c.from].Time == c.Time
+			return peer.probeTable[c.from].Time == c.Time
 		}
 		hear := func(g *Guard, c call) map[string]error {
 			return g.policy.listen(peer.view, map[string]bulletin{"peer": {Calls: []call{c}}})
@@ -182,7 +182,7 @@ func TestTheRoundsPrecommitIsNotGivenUpInVain(t *testing.T) {
 		"the other would lack a quorum": func(h *hearing) { delete(h.says, 4) },
 		"the key has yet to prevote":    func(h *hearing) { h.view.Turn.Round++ },
 		"its warrant is the latest":     func(h *hearing) { h.stranger, h.voice.rival = nil, Position{} },
-		"it is in doubt again":          func(h *hearing) { h.say(forgot, 1) },
+		"it is in doubt again":          func(h *hearing) { h.say(lostState, 1) },
 	} {
 		h, _ := waitedFor(t, prevote)
 		change(h)
@@ -205,9 +205,9 @@ func TestANodeThatHasForgottenIsAnsweredThoughItsWarrantIsReplaced(t *testing.T)
 	hearer.stranger = func() bulletin { return bulletin{Following: true, Calls: []call{h.voice.last}} }
 	hearer.pass(settleTicks)
 	require.Equal(t, present, hearer.voice.last.Says)
-	require.Equal(t, h.forgetful.digest(10), hearer.voice.last.Noted)
+	require.Equal(t, h.lossReports.digest(10), hearer.voice.last.Noted)
 	require.Equal(t, hearer.peer.Sightings, hearer.told["a stranger"].Sightings)
-	require.NotContains(t, hearer.rollCallTable.who(asking, time.Time{}, hearer.age), h.address, "G16")
+	require.NotContains(t, hearer.probeTable.who(asking, time.Time{}, hearer.age), h.address, "G16")
 }
 
 // The first node may have voted against a lock that only the standby knows.
@@ -265,7 +265,7 @@ func hearerOf(t *testing.T, c call) *hearing {
 	h.standing, h.view.Late = sure, true
 	h.stranger = func() bulletin { return bulletin{Following: true, Calls: []call{c}} }
 	h.pass(1)
-	require.Equal(t, c.Time, h.rollCallTable[c.from].Time)
+	require.Equal(t, c.Time, h.probeTable[c.from].Time)
 	h.stranger = nil
 	h.age += callTicks
 	return h

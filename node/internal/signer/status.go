@@ -11,7 +11,7 @@ var causes = []struct {
 	err  error
 }{
 	{"catching_up", errCatchingUp}, {"no_quorum", errNoQuorum}, {"listening", errListening},
-	{"a_third_forgot", errTooMany}, {"forgot", errForgotten}, {"replaced_warrant", errReplaced}, {"no_lease", errNoLease},
+	{"a_third_forgot", errTooMany}, {"forgot", errLostState}, {"replaced_warrant", errReplaced}, {"no_lease", errNoLease},
 }
 
 // Causes lists the values of [nodestatus.Signing.Cause].

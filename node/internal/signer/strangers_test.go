@@ -14,7 +14,7 @@ func invented(t *testing.T) (b bulletin) {
 	t.Helper()
 	for range maxListed {
 		signer := ed25519.GenPrivKey()
-		c := callOf(signer, asking|present|forgot|missing, 10, timeAt(1))
+		c := callOf(signer, asking|present|lostState|missing, 10, timeAt(1))
 		b.Calls, b.Sightings = append(b.Calls, c), append(b.Sightings, sighting{c.Key, signedProof(t, signer, simChain, prevote)})
 	}
 	b.Following, b.Asks = true, b.Calls[0].Key
@@ -46,9 +46,9 @@ func TestInventedKeysAreNeitherKeptNorPassedOnAndHideNoEvidence(t *testing.T) {
 			require.Contains(t, []address{restored.address, sentry.address}, c.from)
 		}
 	}
-	require.Equal(t, Position{900, 0, stepPrecommit}, restored.forgotten)
+	require.Equal(t, Position{900, 0, stepPrecommit}, restored.lastLost)
 	for _, j := range []*policy{sentry, witness} {
-		require.LessOrEqual(t, len(j.rollCallTable), 2, "its own call and the validator's")
+		require.LessOrEqual(t, len(j.probeTable), 2, "its own call and the validator's")
 		require.Len(t, j.witness.proven, 1)
 	}
 }
@@ -86,7 +86,7 @@ func TestAStrangerCannotDelayAVote(t *testing.T) {
 		"by forgeries that come first": func(h *hearing) (b bulletin) {
 			for i := range 6 {
 				c := callOf(keyNumber(i), present, 10, h.view.Now.Add(maxSkew/2))
-				c.Says = missing | forgot
+				c.Says = missing | lostState
 				b.Calls = append(b.Calls, c)
 			}
 			return b
@@ -94,7 +94,7 @@ func TestAStrangerCannotDelayAVote(t *testing.T) {
 		"by recordings": func(h *hearing) (b bulletin) {
 			for i := range 6 {
 				then := timeAt(h.age - 2*longEnough) // that a validator forgot at this very height stays true, and counts
-				b.Calls = append(b.Calls, callOf(keyNumber(i), missing, 10, then), callOf(keyNumber(i), missing|forgot, 9, then.Add(time.Duration(2*(i%2)-1))))
+				b.Calls = append(b.Calls, callOf(keyNumber(i), missing, 10, then), callOf(keyNumber(i), missing|lostState, 9, then.Add(time.Duration(2*(i%2)-1))))
 			}
 			return b
 		},
@@ -104,7 +104,7 @@ func TestAStrangerCannotDelayAVote(t *testing.T) {
 			h.show(prevote)
 			h.say(present, 1, 2, 3, 4)
 			h.stranger = func() bulletin { return says(h) }
-			h.pass(forgottenPatience * settleTicks)
+			h.pass(lostStatePatience * settleTicks)
 			require.NoError(t, h.permit(precommit))
 		})
 	}
@@ -118,7 +118,7 @@ func TestForgeriesCostOneVerificationForEachPeer(t *testing.T) {
 	verified, liars := 0, map[string]error{}
 	best, found := bestTrue(append(offers, offer[int]{"honest", 0}), func(a, b int) int { return b - a }, func(n int) error {
 		if verified++; n > 0 {
-			return errForgotten
+			return errLostState
 		}
 		return nil
 	}, liars)

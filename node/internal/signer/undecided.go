@@ -25,12 +25,12 @@ type undecidedCall struct {
 // vouches reports whether the validator can say that it has helped to decide no block at its height.
 // Whoever has helped to is locked on that block for good, unless it has lost its data.
 func (j *policy) vouches(v view) bool {
-	return v.Late && !v.Locked && j.votes(v) && j.standing != doubting && j.reach.Proven < v.Height && !j.shownLately(v.Height) && !j.forgotLately(v.Height)
+	return v.Late && !v.Locked && j.votes(v) && j.standing != doubting && j.reach.Proven < v.Height && !j.shownLately(v.Height) && !j.lostStateLately(v.Height)
 }
 
 // noteUndecided never changes what it has published, so that queries need not wait for the guard's lock.
 func (g *Guard) noteUndecided(v view) {
-	callers := g.policy.rollCallTable.who(undecided, time.Time{}, g.policy.age)
+	callers := g.policy.probeTable.who(undecided, time.Time{}, g.policy.age)
 	noted := undecidedCalls{v.Height, totalPower(v), map[address]undecidedCall{}}
 	if before := g.undecided.Load(); before != nil && before.height == v.Height {
 		maps.Copy(noted.calls, before.calls)

@@ -16,7 +16,7 @@ func TestOnlyAValidatorThatCanHaveHelpedToDecideNothingSaysSo(t *testing.T) {
 		"blocks are coming":     {func(h *hearing) { h.view.Late = false }, false},
 		"it is locked":          {func(h *hearing) { h.view.Locked = true }, false},
 		"its disk may be old":   {func(h *hearing) { h.standing = doubting }, false},
-		"it has lost its votes": {func(h *hearing) { h.forgotten = prevote }, false},
+		"it has lost its votes": {func(h *hearing) { h.lastLost = prevote }, false},
 	} {
 		h := newHearing(t, Position{})
 		h.standing, h.view.Late = sure, true

@@ -20,7 +20,7 @@ import (
 	"example.org/changeover/internal/durable"
 )
 
-// A warrant lets a node's p2p key answer roll calls for a remote signer, which signs only votes and
+// A warrant lets a node's p2p key answer quorum probes for a remote signer, which signs only votes and
 // proposals. It is a grant, as for heartbeats. It is kept on disk, because a signer that has
 // voted at the undecided height can't give another, and that is when it is needed.
 type warrant struct {
@@ -75,7 +75,7 @@ func readWarrant(path string, v *voice) *warrant {
 // give no other. A peer may show one that has been replaced. So the latest counts, it is not saved, and the signer is still asked when it can be.
 func (j *policy) findWarrant(v view, heard map[string]bulletin, liars map[string]error) {
 	own := &j.voice
-	if !own.needsWarrant() || j.standing != doubting || !j.forgotLately(v.Height) {
+	if !own.needsWarrant() || j.standing != doubting || !j.lostStateLately(v.Height) {
 		return
 	}
 	usable := func(w *warrant) bool {
@@ -131,11 +131,11 @@ func (j *policy) unheeded(v view) bool {
 // needsFreshVote reports whether a validator is in doubt that would have its quorum if it heard us, while the key's prevote is its last
 // signature. Without that prevote, a precommit could leave the round short of them for good.
 func (j *policy) needsFreshVote(v view) bool {
-	last := slices.MaxFunc([]Position{j.remembered, j.forgotten}, Position.compare)
+	last := slices.MaxFunc([]Position{j.remembered, j.lastLost}, Position.compare)
 	if !j.unheeded(v) || last != (Position{v.Height, v.Turn.Round, stepPrevote}) || 3*j.presentPower(v) <= 2*totalPower(v) {
 		return false
 	}
-	for from, c := range j.rollCallTable.who(asking|present, v.Started, j.age) {
+	for from, c := range j.probeTable.who(asking|present, v.Started, j.age) {
 		if from != j.address && c.Height == v.Height && c.Says&answered == 0 {
 			return true
 		}
@@ -150,8 +150,8 @@ func (g *Guard) seekWarrant(decided int64) { g.seekWarrantIf(decided, g.policy.p
 // A warrant is no vote, and is for a height that is decided. So it may be given once peers have had time to show that the key has passed that height, and have not.
 func (g *Guard) seekWarrantInDoubt(v view) {
 	j := g.policy
-	if j.voice.mute() && !j.forgotLately(v.Height) {
-		return // it needs no roll call: see [policy.beyondRollCall]
+	if j.voice.mute() && !j.lostStateLately(v.Height) {
+		return // it needs no quorum probe: see [policy.beyondProbe]
 	}
 	if level, _ := j.levelWithNeighbours(v); !level || j.following < unguardedTicks || !j.votes(v) {
 		return
@@ -159,7 +159,7 @@ func (g *Guard) seekWarrantInDoubt(v view) {
 	if j.following%unguardedTicks == 0 {
 		g.warrantDue = 0 // the signer may only have been away, and no later height will come
 	}
-	g.seekWarrantIf(v.Height-1, j.unforgotten)
+	g.seekWarrantIf(v.Height-1, j.afterLost)
 }
 
 func (g *Guard) seekWarrantIf(decided int64, permit func(Position) error) {
@@ -188,9 +188,9 @@ func (g *Guard) seekWarrantIf(decided int64, permit func(Position) error) {
 // free: that is never evidence, and at worst costs the round. Any earlier place is a vote's. Such a warrant serves only until the signer gives a grant.
 func (g *Guard) seekWarrantInStall(v view) {
 	j := g.policy
-	last := slices.MaxFunc([]Position{j.remembered, j.forgotten}, Position.compare)
+	last := slices.MaxFunc([]Position{j.remembered, j.lastLost}, Position.compare)
 	level, _ := j.levelWithNeighbours(v)
-	unheard := j.unheeded(v) || j.voice.key != nil && j.voice.mute() && j.forgotLately(v.Height) && j.votes(v)
+	unheard := j.unheeded(v) || j.voice.key != nil && j.voice.mute() && j.lostStateLately(v.Height) && j.votes(v)
 	free := last.Height == v.Height && last.Step == stepPrecommit && last.Round+1 < changeover.GrantRound
 	g.held.unwarranted.keep(v.Height, unheard && free && level && j.unconfirmed(v.Height) == nil && !j.rivalIsHere(), false)
 	if g.held.unwarranted.ticks < unguardedTicks {

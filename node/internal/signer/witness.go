@@ -7,7 +7,7 @@ import "github.com/cometbft/cometbft/crypto"
 // that it is connected to, by however many stale ones.
 type witness struct {
 	seenSignatures *seenSignatures
-	// proven has a place only for our own key, those in the roll call table and those in the record of signatures, and forgets none.
+	// proven has a place only for our own key, those in the probe table and those in the record of signatures, and forgets none.
 	proven map[address]testimony
 }
 

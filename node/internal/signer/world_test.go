@@ -192,7 +192,7 @@ func (m *machine) lies() bulletin {
 	}
 	for _, v := range m.validators {
 		k, _ := keyOf(v.PubKey)
-		b.Calls = append(b.Calls, call{Key: k, Height: b.Height, Says: asking | present | forgot | missing, Time: timeAt(m.now + 1).UnixNano(), from: addressOf(v.PubKey)})
+		b.Calls = append(b.Calls, call{Key: k, Height: b.Height, Says: asking | present | lostState | missing, Time: timeAt(m.now + 1).UnixNano(), from: addressOf(v.PubKey)})
 		b.Sightings = append(b.Sightings, sighting{k, proof{At: Position{Height: math.MaxInt64}}})
 	}
 	return b

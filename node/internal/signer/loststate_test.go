@@ -13,7 +13,7 @@ import (
 func hearsOfASixth(t *testing.T) *hearing {
 	h := newHearing(t, Position{})
 	h.policy = policyOf(t, keyNumber(1), prevote, "peer")
-	h.say(asking|present|forgot, 5)
+	h.say(asking|present|lostState, 5)
 	h.pass(1)
 	delete(h.says, 5)
 	return h
@@ -85,7 +85,7 @@ func TestAValidatorThatForgotAndLeftIsCountedThoughAllWhoHeardItRestart(t *testi
 	for _, wiped := range []bool{false, true} {
 		hearer, data, config := newHearing(t, Position{}), t.TempDir(), t.TempDir()
 		hearer.startOn(data, config, prevote)
-		hearer.say(asking|present|forgot, 5)
+		hearer.say(asking|present|lostState, 5)
 		hearer.pass(2)
 		require.NotEmpty(t, hearer.voice.last.Noted)
 		delete(hearer.says, 5)
@@ -109,7 +109,7 @@ func TestAValidatorSaysThatItHasNotedOnlyWhatItCanAnswerFor(t *testing.T) {
 	} {
 		hearer := newHearing(t, Position{})
 		start(hearer)
-		hearer.say(asking|present|forgot, 5)
+		hearer.say(asking|present|lostState, 5)
 		hearer.pass(settleTicks)
 		require.Empty(t, hearer.voice.last.Noted, name)
 	}
@@ -119,11 +119,11 @@ func TestAKeyThatForgotSignsOnlyOnceAQuorumHasNotedJustThoseThatItCounts(t *test
 	h := newHearing(t, Position{})
 	h.show(prevote)
 	h.say(present, 1, 2, 3, 4)
-	same, hidden := h.noted, callOf(keyNumber(5), forgot, 10, timeAt(0))
+	same, hidden := h.noted, callOf(keyNumber(5), lostState, 10, timeAt(0))
 	for name, noted := range map[string]func() string{
 		"nobody": func() string { return "" },
 		"one more, whose word has not come": func() string {
-			return forgetful{h.address: h.forgetful[h.address], hidden.from: hidden}.digest(10)
+			return lossReports{h.address: h.lossReports[h.address], hidden.from: hidden}.digest(10)
 		},
 	} {
 		h.noted = noted
@@ -139,7 +139,7 @@ func TestTheWordThatAKeyForgotCrossesNodesThatAskNothing(t *testing.T) {
 	hearer := hearsOfASixth(t)
 	hearer.stranger = func() bulletin { return bulletin{Following: true} }
 	hearer.pass(2 * callTicks)
-	require.Contains(t, hearer.told["a stranger"].Calls, hearer.forgetful[addressOf(keyNumber(5).PubKey())])
+	require.Contains(t, hearer.told["a stranger"].Calls, hearer.lossReports[addressOf(keyNumber(5).PubKey())])
 }
 
 func TestOnlyAFreshCallFromAKeyThatHasListenedTakesBackItsWord(t *testing.T) {
@@ -208,5 +208,5 @@ func TestAVoteThatAHoldHasKeptEndsAnOverride(t *testing.T) {
 	require.NoError(t, h.guard.signer.SignVote(simChain, vote))
 	require.NoError(t, h.permit(votePosition(vote)))
 	h.guard.Show(vote)
-	require.ErrorIs(t, h.permit(votePosition(vote)), errForgotten)
+	require.ErrorIs(t, h.permit(votePosition(vote)), errLostState)
 }

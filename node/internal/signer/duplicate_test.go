@@ -21,8 +21,8 @@ func atWork(t *testing.T) (*hearing, cmtproto.Vote) {
 	return h, vote
 }
 
-// byTwin is the same vote, given a moment later.
-func (h *hearing) byTwin(vote cmtproto.Vote) *cmtproto.Vote {
+// byDuplicate is the same vote, given a moment later.
+func (h *hearing) byDuplicate(vote cmtproto.Vote) *cmtproto.Vote {
 	vote.Timestamp = vote.Timestamp.Add(time.Millisecond)
 	require.NoError(h.t, h.guard.signer.SignVote(simChain, &vote))
 	return &vote
@@ -36,16 +36,16 @@ func (h *hearing) sees(vote *cmtproto.Vote) {
 
 func TestANodeThatSignsInStepWithATwinFallsSilent(t *testing.T) {
 	h, vote := atWork(t)
-	h.view.Height = 12 // the next block has the twin's precommit
-	h.sees(h.byTwin(vote))
+	h.view.Height = 12 // the next block has the duplicate signer's precommit
+	h.sees(h.byDuplicate(vote))
 	require.Equal(t, "forgot", h.guard.Status().Cause)
 	for vote.Height = 12; vote.Height < 20; vote.Height++ {
-		h.sees(h.byTwin(vote))
+		h.sees(h.byDuplicate(vote))
 		h.view.Height++
 		h.pass(settleTicks)
 		require.Error(t, h.guard.Doubt())
 	}
-	h.view.Height = 19 + twinHeights
+	h.view.Height = 19 + duplicateHeights
 	h.pass(1)
 	require.Error(t, h.guard.Doubt(), "its votes may only be slow")
 	h.view.Height++
@@ -59,7 +59,7 @@ func TestANodeThatSteppedAsideForNobodySignsAgain(t *testing.T) {
 		"the chain waits, with no peers": func(h *hearing) { h.view.Late = true; h.pass(graceTicks) },
 	} {
 		h, vote := atWork(t)
-		second := h.byTwin(vote)
+		second := h.byDuplicate(vote)
 		h.view.Height = 11
 		h.sees(second)
 		h.pass(longEnough)
@@ -77,7 +77,7 @@ func TestOnlyASecondSignatureIsTakenForATwins(t *testing.T) {
 	extended.Extension = []byte("another")
 	forged.Timestamp = forged.Timestamp.Add(time.Second)
 	earlier.Height-- // from an earlier life
-	for _, seen := range []*cmtproto.Vote{&vote, &extended, &forged, h.byTwin(earlier)} {
+	for _, seen := range []*cmtproto.Vote{&vote, &extended, &forged, h.byDuplicate(earlier)} {
 		h.sees(seen)
 		require.NoError(t, h.guard.Doubt())
 	}
@@ -87,10 +87,10 @@ func TestANodeThatIsCatchingUpWithATwinAsksItsPeersBeforeItSignsAgain(t *testing
 	h, vote := atWork(t)
 	h.adopting = true
 	vote.Height, h.view.Height = 11, 13
-	h.sees(h.byTwin(vote))
+	h.sees(h.byDuplicate(vote))
 	require.Error(t, h.guard.Doubt())
 	vote.Height = 13
-	h.sees(h.byTwin(vote))
+	h.sees(h.byDuplicate(vote))
 	h.pass(settleTicks)
 	require.Error(t, h.guard.Doubt())
 }
@@ -100,11 +100,11 @@ func TestThePauseBetweenBlocksDoesNotClearANodeBesideItsTwin(t *testing.T) {
 	h.peer.Answers = h.voice.self
 	h.say(present, 0, 2, 3, 4, 5)
 	vote.Height, h.view.Height, h.height = 11, 12, 12
-	h.sees(h.byTwin(vote))
+	h.sees(h.byDuplicate(vote))
 	h.pass(longEnough)
 	require.Error(t, h.guard.Doubt())
 	h.view.Late = true
-	h.pass(forgottenPatience * settleTicks)
+	h.pass(lostStatePatience * settleTicks)
 	require.NoError(t, h.guard.Doubt(), "the twin has stopped, and the chain waits")
 }
 
@@ -127,15 +127,15 @@ func (h *hearing) prevotesAfter(held, proposed *cmtproto.Vote) error {
 		require.NoError(h.t, err)
 		state.ProposalBlock = &types.Block{LastCommit: &types.Commit{Height: 10, Signatures: []types.CommitSig{types.NewCommitSigAbsent(), vote.CommitSig()}}}
 	}
-	h.guard.beforeVote = func(*cmtproto.Vote) { h.guard.lookForTwin(state) }
+	h.guard.beforeVote = func(*cmtproto.Vote) { h.guard.lookForDuplicate(state) }
 	return h.guard.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 11, Timestamp: h.view.Now, ValidatorAddress: h.voice.pub.Address()})
 }
 
 func TestANodeStepsAsideBeforeItsNextVote(t *testing.T) {
 	h, vote := atWork(t)
-	require.ErrorIs(t, h.prevotesAfter(h.byTwin(vote), nil), errTwinInStep, "the twin's precommit reached consensus first")
+	require.ErrorIs(t, h.prevotesAfter(h.byDuplicate(vote), nil), errDuplicateInStep, "the twin's precommit reached consensus first")
 	h, vote = atWork(t)
-	require.ErrorIs(t, h.prevotesAfter(&vote, h.byTwin(vote)), errTwinInStep, "only the proposed block has it")
+	require.ErrorIs(t, h.prevotesAfter(&vote, h.byDuplicate(vote)), errDuplicateInStep, "only the proposed block has it")
 }
 
 func TestANodeWithNoTwinVotesWhateverIsProposed(t *testing.T) {

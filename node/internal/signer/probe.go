@@ -18,8 +18,8 @@ const (
 	maxSkew = 10 * time.Minute
 )
 
-// A rollCallTable holds the latest call of each known validator, verified. Nothing else gets a place in it, so nothing can be crowded out.
-type rollCallTable map[address]entry
+// A probeTable holds the latest call of each known validator, verified. Nothing else gets a place in it, so nothing can be crowded out.
+type probeTable map[address]entry
 
 type entry struct {
 	call
@@ -61,7 +61,7 @@ func (e entry) replacedBy(c call, tick int) entry {
 func (e entry) lapsed(tick int) bool { return tick >= e.heardAt+callTicks }
 
 // hear takes the calls that are new, of the validators that it may.
-func (r rollCallTable) hear(chainID string, heard map[string]bulletin, wanted func(address) bool, now time.Time, tick int, liars map[string]error) {
+func (r probeTable) hear(chainID string, heard map[string]bulletin, wanted func(address) bool, now time.Time, tick int, liars map[string]error) {
 	offers := map[address][]offer[call]{}
 	earliest, latest := now.Add(-maxSkew).UnixNano(), now.Add(maxSkew).UnixNano()
 	for peer, b := range heard {
@@ -82,7 +82,7 @@ func (r rollCallTable) hear(chainID string, heard map[string]bulletin, wanted fu
 }
 
 // who lists the validators whose call has not lapsed, makes a statement, and was signed after a time.
-func (r rollCallTable) who(says statement, since time.Time, tick int) map[address]call {
+func (r probeTable) who(says statement, since time.Time, tick int) map[address]call {
 	callers := map[address]call{}
 	for from, e := range r {
 		if e.Says&says == says && !e.lapsed(tick) && e.signedAfter(since) {
@@ -92,7 +92,7 @@ func (r rollCallTable) who(says statement, since time.Time, tick int) map[addres
 	return callers
 }
 
-func (r rollCallTable) lastQuestion(tick int) (asked int64) {
+func (r probeTable) lastQuestion(tick int) (asked int64) {
 	for _, c := range r.who(asking, time.Time{}, tick) {
 		asked = max(asked, c.Time)
 	}

@@ -13,19 +13,19 @@ import (
 	"example.org/changeover/internal/compat/comet"
 )
 
-// A twin is another node at work with the same key, such as a spare that took over while this one hung. If the twin's vote
+// A duplicate signer is another node at work with the same key, such as a spare that took over while this one hung. If the duplicate signer's vote
 // comes first, [policy.recall] silences this node. If neither's does, each signs before it sees the other's, and only a comparison tells.
 
 const (
 	// ownVotesKept covers the heights that a node can pass between two ticks, and the block that then shows its precommit.
 	ownVotesKept = 64
-	// A twin is taken to have stopped when its last vote is more than this many heights old. A block or two may be decided before its votes arrive.
-	twinHeights = 4
+	// A duplicate signer is taken to have stopped when its last vote is more than this many heights old. A block or two may be decided before its votes arrive.
+	duplicateHeights = 4
 )
 
 var (
-	errTwinAtWork = fmt.Errorf("%w: another node is voting with it", errForgotten)
-	errTwinInStep = fmt.Errorf("%w: another node has given a vote that this one gave too", errForgotten)
+	errDuplicateAtWork = fmt.Errorf("%w: another node is voting with it", errLostState)
+	errDuplicateInStep = fmt.Errorf("%w: another node has given a vote that this one gave too", errLostState)
 )
 
 // ownVotes are the last signatures of this life. Nothing but a second signature at one of their positions differs from them.
@@ -53,7 +53,7 @@ func (o *ownVotes) compare(chainID string, vote *cmtproto.Vote) {
 	}
 }
 
-// compareProposed finds a twin's precommit that consensus refused, since it held this node's own in that place.
+// compareProposed finds a duplicate signer's precommit that consensus refused, since it held this node's own in that place.
 // The block may be invalid, so nothing of it is recorded, and it costs at most one check of a signature.
 func (o *ownVotes) compareProposed(chainID string, commit *types.Commit) {
 	if commit == nil {
@@ -67,9 +67,9 @@ func (o *ownVotes) compareProposed(chainID string, commit *types.Commit) {
 	}
 }
 
-// lookForTwin comes before each vote, and may be called only while consensus waits for that. The next tick would be too late:
+// lookForDuplicate comes before each vote, and may be called only while consensus waits for that. The next tick would be too late:
 // the key would have signed there by then. A guard in doubt signs nothing, and leaves it to the tick, whose view is not stale.
-func (g *Guard) lookForTwin(state *comet.RoundState) {
+func (g *Guard) lookForDuplicate(state *comet.RoundState) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	j := g.policy
@@ -94,34 +94,36 @@ func (g *Guard) lookForTwin(state *comet.RoundState) {
 	j.stepAside()
 }
 
-// stepAside has a node that signs in step with a twin withhold its votes, so that the twin's come first.
-// It does not count as having forgotten. Both may step aside at once, and the chain may need one of them.
+// stepAside has a node that signs in step with a duplicate signer withhold its votes, so that the duplicate signer's come first.
+// It does not count as having lost its sign state. Both may step aside at once, and the chain may need one of them.
 func (j *policy) stepAside() {
 	own := &j.witness.seenSignatures.own
 	if own.doubled != own.weighed && j.standing == sure {
-		j.doubt(errTwinInStep)
+		j.doubt(errDuplicateInStep)
 	}
 	own.weighed = own.doubled
 }
 
-func (j *policy) standsAside() bool { return j.standing == doubting && errors.Is(j.why, errTwinInStep) }
+func (j *policy) standsAside() bool {
+	return j.standing == doubting && errors.Is(j.why, errDuplicateInStep)
+}
 
-// stoodAsideInVain is true if no twin has signed for some heights, or while the chain waited. That is a height more than
-// for a node that has forgotten, so that two which have silenced each other do not begin again together.
+// stoodAsideInVain is true if no duplicate signer has signed for some heights, or while the chain waited. That is a height more than
+// for a node that has lost its sign state, so that two which have silenced each other do not begin again together.
 func (j *policy) stoodAsideInVain(v view) bool {
 	j.aside.keep(v.Height, v.Late, false)
-	return j.aside.ticks >= graceTicks || j.peersHadTime() && v.Height > j.remembered.Height+twinHeights+1
+	return j.aside.ticks >= graceTicks || j.peersHadTime() && v.Height > j.remembered.Height+duplicateHeights+1
 }
 
 // peersHadTime is false just after a node has fallen silent. It may be far behind, and passing heights faster than its peers can answer.
 func (j *policy) peersHadTime() bool { return j.age >= j.silencedAt+settleTicks }
 
-// twinMayVote is true if the key has voted elsewhere lately, since this process started, and the height is not yet late.
-// The pause between blocks may be longer than a roll call, and is no sign that the chain waits for this node.
-func (j *policy) twinMayVote(v view) bool { return !v.Late && j.twinVotedLately(v) }
+// duplicateMayVote is true if the key has voted elsewhere lately, since this process started, and the height is not yet late.
+// The pause between blocks may be longer than a quorum probe, and is no sign that the chain waits for this node.
+func (j *policy) duplicateMayVote(v view) bool { return !v.Late && j.duplicateVotedLately(v) }
 
-func (j *policy) twinVotedLately(v view) bool {
-	if v.Height > j.forgotten.Height+twinHeights {
+func (j *policy) duplicateVotedLately(v view) bool {
+	if v.Height > j.lastLost.Height+duplicateHeights {
 		return false
 	}
 	vote := j.shown.vote(nil)
