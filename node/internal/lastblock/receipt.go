@@ -1,7 +1,6 @@
 package lastblock
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -15,14 +14,12 @@ import (
 // Signer gives a validator's word.
 type Signer struct {
 	Address crypto.Address
-	// Key signs receipts. Unless it is the consensus key, it needs the guard's warrant.
-	Key   crypto.PrivKey
-	Guard Guard
+	Guard   Guard
 }
 
 // Guard is what the hold needs of package signer's.
 type Guard interface {
-	Warrant(decided int64) (*types.HeartbeatKeyGrant, error)
+	AttestAfter(decided int64, text []byte) (types.Attestation, error)
 	SignAhead(prevote *cmtproto.Vote, decided *cmttypes.ExtendedCommit) error
 	Show(vote *cmtproto.Vote)
 	SignedAt(height int64) bool
@@ -39,14 +36,11 @@ func (r *Receipt) signBytes(chainID string) []byte {
 
 func (s Signer) receipt(chainID string, height int64, next *cmttypes.ValidatorSet) (receipt *Receipt, err error) {
 	receipt = &Receipt{Height: height, Validator: s.Address}
-	if !bytes.Equal(s.Key.PubKey().Address(), s.Address) {
-		if receipt.Grant, err = s.Guard.Warrant(height); err != nil {
-			return nil, err
-		}
-	}
-	if receipt.Signature, err = s.Key.Sign(receipt.signBytes(chainID)); err != nil {
+	signed, err := s.Guard.AttestAfter(height, receipt.signBytes(chainID))
+	if err != nil {
 		return nil, err
 	}
+	receipt.Signature, receipt.Grant = signed.Signature, signed.Grant
 	return receipt, receipt.verify(chainID, next) // peers drop whoever sends a bad receipt
 }
 

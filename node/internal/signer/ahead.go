@@ -5,13 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"time"
 
-	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
-
-	changeover "example.org/changeover/x/changeover/types"
 )
 
 // A next validator holds the old set's last block back from its own consensus until others have it too. So it must
@@ -49,29 +45,6 @@ func (g *Guard) SignAhead(prevote *cmtproto.Vote, decided *types.ExtendedCommit)
 	}
 	g.policy.ahead = at
 	return nil
-}
-
-// CallKey is [Config.CallKey].
-func (g *Guard) CallKey() crypto.PrivKey { return g.policy.voice.key }
-
-// Warrant returns a remote signer's leave for the call key to speak for it. If there is none, the signer is asked though the guard
-// be in doubt, which it would be for as long as the hold lasts: a grant at a decided height is never a double-sign.
-func (g *Guard) Warrant(decided int64) (*changeover.HeartbeatKeyGrant, error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	voice := &g.policy.voice
-	if voice.warrant == nil || voice.warrant.Round != 0 {
-		grant := &changeover.HeartbeatKeyGrant{Key: voice.key.PubKey().Bytes(), Height: decided, Time: time.Now().UTC()}
-		at := proposalPosition(grant.Proposal())
-		if !at.after(g.policy.remembered) || !at.after(g.policy.lastLost) {
-			return nil, errPassed
-		}
-		if err := g.signGrant(grant); err != nil {
-			return nil, err
-		}
-		g.keepWarrant(grant)
-	}
-	return voice.warrant.grant(), nil
 }
 
 // WentOnAt reports whether the key is known to have signed later than a height's first prevote. Its node had then committed the block before.

@@ -81,8 +81,11 @@ func TestAKeyRemembersTheWarrantThatItGaveForAReceipt(t *testing.T) {
 	h.loseMachine(Position{}, &away)
 	h.peer.Sightings = nil
 	h.standing = sure
-	given, err := h.guard.Warrant(9)
+	receipt, err := h.guard.AttestAfter(9, []byte("a receipt"))
 	require.NoError(t, err)
+	require.NoError(t, receipt.Verify(simChain, h.voice.pub, []byte("a receipt")))
+	require.Error(t, receipt.Verify(simChain, h.voice.pub, []byte("another")))
+	given := receipt.Grant
 	signed := given.Proposal()
 	signed.Signature = given.Signature
 	h.stranger = func() bulletin {

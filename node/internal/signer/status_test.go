@@ -33,7 +33,7 @@ func TestTheStatusIsGivenWhileTheSignerIsAway(t *testing.T) {
 	before, signed := g.Status(), make(chan error)
 	require.NotEmpty(t, before.Cause)
 	go func() {
-		_, err := g.Warrant(1)
+		_, err := g.AttestAfter(1, nil)
 		signed <- err
 	}()
 	<-away.asked
