@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -54,7 +55,7 @@ func (r *repeater) PrepareProposal(ctx context.Context, req *abci.RequestPrepare
 	if err == nil && len(r.first) >= 2 {
 		res.Txs = append(res.Txs, r.first...)
 	} else if err == nil {
-		r.first = append(r.first, res.Txs...)
+		r.first = slices.DeleteFunc(append(r.first, res.Txs...), func(tx []byte) bool { return !isPaid(tx) })
 	}
 	return res, err
 }

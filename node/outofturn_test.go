@@ -3,6 +3,7 @@ package node_test
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,14 +24,19 @@ type outOfTurn struct {
 
 func (o *outOfTurn) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	res, err := o.Application.PrepareProposal(ctx, req)
-	switch {
-	case err != nil || len(res.Txs) >= 3:
+	if err != nil {
+		return nil, err
+	}
+	claims := slices.DeleteFunc(slices.Clone(res.Txs), isPaid)
+	switch res.Txs = slices.DeleteFunc(res.Txs, func(tx []byte) bool { return !isPaid(tx) }); {
+	case len(res.Txs) >= 3:
 	case len(res.Txs) == 2 && !o.done:
 		res.Txs, o.done = res.Txs[1:], true
 	default:
 		res.Txs = nil
 	}
-	return res, err
+	res.Txs = append(res.Txs, claims...)
+	return res, nil
 }
 
 func init() {

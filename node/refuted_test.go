@@ -25,8 +25,8 @@ type bungler struct{ abci.Application }
 
 func (b bungler) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	block := *req
-	if len(block.Txs) > 0 {
-		block.Hash, block.Txs = slices.Repeat([]byte{1}, 32), append([][]byte{{0}}, block.Txs[1:]...)
+	if i := slices.IndexFunc(block.Txs, isPaid); i >= 0 {
+		block.Hash, block.Txs = slices.Repeat([]byte{1}, 32), slices.Replace(slices.Clone(block.Txs), i, i+1, []byte{0})
 	}
 	return b.Application.FinalizeBlock(ctx, &block)
 }
@@ -37,6 +37,9 @@ type embellisher struct{ abci.Application }
 func (e embellisher) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	res, err := e.Application.FinalizeBlock(ctx, req)
 	for i := range res.GetTxResults() {
+		if !isPaid(req.Txs[i]) {
+			continue
+		}
 		res.TxResults[i] = &abci.ExecTxResult{Events: []abci.Event{{Type: "made", Attributes: []abci.EventAttribute{{Key: "up", Value: "yes", Index: true}}}}}
 	}
 	return res, err

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,7 +29,7 @@ import (
 type dawdler struct{ abci.Application }
 
 func (d dawdler) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	if len(req.Txs) > 0 {
+	if slices.ContainsFunc(req.Txs, isPaid) {
 		select {}
 	}
 	return d.Application.FinalizeBlock(ctx, req)

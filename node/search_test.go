@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,7 +32,7 @@ import (
 type slowPayments struct{ abci.Application }
 
 func (s slowPayments) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	if len(req.Txs) > 0 {
+	if slices.ContainsFunc(req.Txs, isPaid) {
 		time.Sleep(time.Second / 2)
 	}
 	return s.Application.FinalizeBlock(ctx, req)
@@ -181,7 +182,7 @@ type halting struct {
 func (h *halting) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	if req.Height == h.at {
 		return nil, errors.New("halt per configuration")
-	} else if h.at == 0 && len(req.Txs) > 0 {
+	} else if h.at == 0 && slices.ContainsFunc(req.Txs, isPaid) {
 		h.at = req.Height + 3
 	}
 	return h.Application.FinalizeBlock(ctx, req)

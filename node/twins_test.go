@@ -19,6 +19,7 @@ import (
 
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/internal/testport"
+	"example.org/changeover/x/changeover/types"
 )
 
 var twinRuns = flag.Int("twin-runs", 4, "how many times one node takes a key over from another, in each test of twins")
@@ -26,6 +27,9 @@ var twinRuns = flag.Int("twin-runs", 4, "how many times one node takes a key ove
 func init() {
 	daemons["tapped"] = nodehooks.Hooks{WrapSigner: func(s cmttypes.PrivValidator) cmttypes.PrivValidator { return tapped{s} }}
 }
+
+// isPaid is false of the claim to its key's lease that each validator sends after a start.
+func isPaid(tx []byte) bool { return !types.IsHeartbeatTx(tx) }
 
 // tapped notes in the node's home the height of each vote that it signs, whether or not anyone else sees that.
 type tapped struct{ cmttypes.PrivValidator }
