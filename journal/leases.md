@@ -40,8 +40,6 @@ So the package grew, by about 370 lines, where it was meant to shrink.
 `TestTwoNodesWithOneKeyNeverVoteAtOneHeightOfAMovingChain` runs five real processes. It records every vote that either node with the key signs, and fails if both voted at one height, which is stricter than looking for evidence.
 Its runs take turns: the holder hangs and a spare is started; it hangs beside a running spare; it comes back in the midst of the takeover; both start at once. It does so with local keys, and with a remote signer for each node.
 
-RESULTS
-
 ## The limit that is left
 
 A process signs without the lease in three cases, and is then protected only by the roll call and the watch for votes, as before.
