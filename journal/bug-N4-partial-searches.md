@@ -27,3 +27,5 @@ It is made after the search, since pruning moves that block. `block_search` also
 unless it adopted the module after pruning: it cannot tell an empty pruned block from one that a crash left out.
 
 **Tests.** `TestAJoinersSearchEqualsAnOldNodesOrFails`, by all three interfaces, and `TestAPrunedNodesSearchIsWholeOrFails`, on both kinds of node.
+The outside checker, unchanged, passed `couriers-alone` on fast nodes, with 719 searches.
+It counts an error as an honest answer. Every one of its searches by sender on a joiner was an error, so it now checks those on old nodes alone.
