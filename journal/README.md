@@ -34,7 +34,7 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 - No public chain's own application has been run, nor any fork of the SDK, nor Skip's fee market, oracle or lanes.
 - An EVM would fail its transactions after the switch, because it looks the proposer up in staking, and the checks catch that only if they are given its transactions to send. A wrapped distribution, slashing or evidence module is refused.
 - The code needs Cosmos SDK 0.53, and does not compile against 0.54.
-- [Snapshot extensions](snapshot-extensions.md#what-is-left) come only from listed peers, and are checked only as well as their own code checks them. Every start reads them all, and every catch-up by changesets restores them all.
+- [Snapshot extensions](snapshot-extensions.md#what-is-left) come only from listed peers, and [from two that agree](bug-N8-unchecked-extensions.md) unless their own code checks them. Every start reads them all, and every catch-up by changesets restores them all.
 - No wasm or proof-based client has been run, only [the crates inside them](clients-beyond-couriers.md#what-is-left). The doctor cannot see when such a client expires, nor how far a proof-based one has come.
 - The conformance test calls no snapshot extension. [The eighth review](internal-review-8.md#what-is-left) has the rest.
 - Horcrux and hardware signers are untested, and so are [versions of Hermes after 1.11](installing-hermes.md), and a passage between two different providers.
@@ -149,6 +149,9 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 - [Damage, and knowing when one is behind](node-healing.md)
 - [What healing may not lose](keeping-history.md)
 - [State outside the multistore](snapshot-extensions.md)
+- [One machine for joining, skipping and repair](one-sync-machine.md)
+- [A home says its format](home-format.md)
+- [Changing an operator's settings](editing-settings.md)
 - [A height counts once it is proven](proven-heights.md)
 - [One evidence pool on every node](evidence-pool.md)
 
@@ -413,7 +416,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J42. A node skipped past its `halt-height`](bug-J42-skipped-past-its-halt.md)
 - [J43. A joiner served a liar's genesis file as its own](bug-J43-a-liars-genesis-handed-on.md)
 - [J44. One lying RPC server, if it was named first, kept a node from joining](bug-J44-the-first-servers-word.md)
-- [J45. Validators that had joined do not begin a chain from an export by themselves (open)](bug-J45-joined-and-then-exported.md)
+- [J45. Validators that had joined do not begin a chain from an export by themselves](bug-J45-joined-and-then-exported.md)
+- [N8. One peer could alter a snapshot extension, and damaged compiled code stayed until a start](bug-N8-unchecked-extensions.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)
