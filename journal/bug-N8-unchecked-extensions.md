@@ -42,7 +42,7 @@ Later damage could be told from a checksum only if the node knew which rewrites 
 Reading takes 5.8 to 7.1 GB a second from the system's cache (`BenchmarkChecksum`, three runs on a busy machine). By that rate, with blocks of a second, 200 MB of modules are all read within four blocks, and 10 GB within three minutes. From the disk it is slower, and was not measured.
 
 It is done at the commit, and not in the background. As we remember wasmvm's Rust, which we did not have to read, it stores a module and then loads it, so a removal in between would fail one node's call in a block.
-A module that was summed half written only costs one more compilation. Modules were not tried with the real VM here: the test has files in its layout.
+A module that was summed half written only costs one more compilation. With the real VM, a changed module gave a wrong answer, and the right one again after a reading (`TestDamageToCompiledCodeIsRemovedWhileTheVMRuns`).
 
 **What is left: a call between the damage and the next reading.** The VM opens the file itself, and has no hook. Whatever the node reads first, the file may change after that, so only the VM can close the gap.
 Reading all modules before each call would narrow it, at 30 ms a call for 200 MB. In a block, a wrong result is an app hash mismatch, which is not served, and which the node repairs. A query or a simulation has no such check.

@@ -29,4 +29,4 @@ Offline commands refuse a newer home, and do not migrate an older one. `export` 
 
 `TestTheHomesOfEachReleaseOpenWholeAndGoOn` builds each release from the repository's history, and runs four nodes of it: both kinds on both stores. They halt at one height.
 Each home's first start on the new binary is killed as soon as the mark appears. Then every answer about each earlier height is compared: blocks, results, commits, validators, parameters, balances, proofs, transactions and searches. None differed, and each node took a payment.
-That chain has no IBC traffic, and none of its nodes is in the middle of a repair.
+That chain has no IBC traffic, and none of its nodes is in the middle of a repair. One case of `TestANodeTakesBackTheStateThatItGaveUpForASnapshot` has unmarked data that was set aside, though by this binary.

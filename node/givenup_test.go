@@ -95,11 +95,13 @@ func TestANodeTakesBackTheStateThatItGaveUpForASnapshot(t *testing.T) {
 		store     node.StoreKind
 		importing bool
 		joined    bool // and so has state sync turned on, with which an empty node looks for ever
+		unmarked  bool // as 0.1.0 leaves it
 	}{
 		"chunked":                   {store: node.ChunkedStore, importing: true},
 		"chunked, and still in use": {store: node.ChunkedStore},
 		"iavl":                      {store: node.StockStore, importing: true},
 		"iavl, with state sync on":  {store: node.StockStore, importing: true, joined: true},
+		"iavl, in the first format": {store: node.StockStore, importing: true, unmarked: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes := newNetwork(t, 1, 1)
@@ -113,6 +115,9 @@ func TestANodeTakesBackTheStateThatItGaveUpForASnapshot(t *testing.T) {
 			left := sleeper.stopAndTellHeight()
 
 			data := datadir.New(sleeper.path("data"), nil)
+			if c.unmarked {
+				require.NoError(t, errors.Join(os.Remove(data.Path("format.json")), os.Remove(data.Path(datadir.Results, "format.json"))))
+			}
 			require.NoError(t, data.GiveUp(left))
 			if c.importing {
 				require.NoError(t, data.SetStoreAside())
@@ -124,6 +129,7 @@ func TestANodeTakesBackTheStateThatItGaveUpForASnapshot(t *testing.T) {
 			start(sleeper)
 			sleeper.awaitReady(validator.status().Height)
 			require.Empty(t, sleeper.logLines("Starting from genesis", "damaged"))
+			require.FileExists(t, data.Path(datadir.Results, "format.json"), "what is taken back is migrated")
 		})
 	}
 }
@@ -180,8 +186,18 @@ func TestANodeKeepsItsStateFromAPeerThatGivesAManifestAndNoChunks(t *testing.T) 
 				status := sleeper.status()
 				return status.Stage == nodestatus.CatchingUp && status.Height >= left
 			})
-			sleeper.requireServes(left)
+			sleeper.requireServes(left - 1)
+			block, err := sleeper.Block(t.Context(), &left)
+			require.NoError(t, err)
+			require.Equal(t, left, block.Block.Height)
 			require.Empty(t, sleeper.logLines("Starting from genesis", "damaged"))
+
+			// Alone, it may have no quorum's word for the last block's results, and then keeps them without serving them.
+			sleeper.stop()
+			db, err := dbm.NewGoLevelDB("state", sleeper.path("data"))
+			require.NoError(t, err)
+			_, err = sm.NewStore(db, sm.StoreOptions{}).LoadFinalizeBlockResponse(left)
+			require.NoError(t, errors.Join(err, db.Close()))
 		})
 	}
 }

@@ -109,7 +109,7 @@ func (c chain) restart(pattern string, spoil func([]byte) []byte) chain {
 	require.NoError(c.t, os.WriteFile(paths[0], spoil(content), 0o600))
 
 	require.NoError(c.t, wasmfiles.Mend(home))
-	app, err := Chain.New(log.NewNopLogger(), c.db, sims.AppOptionsMap{"home": home}, baseapp.SetChainID(larkspurtest.ChainID))
+	app, err := Chain.New(log.NewNopLogger(), c.db, sims.AppOptionsMap{"home": home, "wasm.memory_cache_size": 0}, baseapp.SetChainID(larkspurtest.ChainID))
 	require.NoError(c.t, err)
 	return chain{app, c.t, home, c.db}
 }
@@ -206,6 +206,30 @@ func TestDamageToCompiledCodeDoesNotOutliveARestart(t *testing.T) {
 	var response sdk.TxMsgData
 	require.NoError(t, response.Unmarshal(after.commit(call).TxResults[0].Data))
 	require.Contains(t, string(response.MsgResponses[0].Value), `"0000000001"`)
+}
+
+// The VM keeps no module in memory here, so each call loads the file.
+func TestDamageToCompiledCodeIsRemovedWhileTheVMRuns(t *testing.T) {
+	c := newChain(t, false)
+	c.commit(signed(t, 0, ampleFee, counter.Upload(user, "first")))
+	c = c.restart(compiledFile, bytes.Clone)
+	c.commit(signed(t, 1, ampleFee, counter.Call(user, contract(1))))
+	call := signed(t, 2, ampleFee, counter.Call(user, contract(1)))
+	isRight := func() bool {
+		_, result, err := c.Simulate(call)
+		return err == nil && bytes.Contains(result.Data, []byte(`"0000000002"`))
+	}
+	copier := wasmfiles.NewCopier(c.home)
+	require.NoError(t, copier.Copy())
+	require.True(t, isRight())
+
+	paths, err := filepath.Glob(filepath.Join(c.home, compiledFile))
+	require.NoError(t, err)
+	compiled, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(paths[0], bytes.ReplaceAll(compiled, []byte("ABCD"), []byte("BBCD")), 0o600))
+	require.False(t, isRight(), "the VM runs it unchecked")
+	require.Eventually(t, func() bool { return copier.Copy() == nil && isRight() }, time.Minute, 50*time.Millisecond)
 }
 
 // The VM keeps files and caches that no branch of the state takes back.
