@@ -214,7 +214,7 @@ func (l lax) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.Respo
 
 func TestAStandardNodeThatLacksOldBlocksSaysThatAPaymentFailedForItsFee(t *testing.T) {
 	validator := newNetwork(t, 1, 0)[0]
-	standard(validator)
+	stockMempool(validator)
 	validator.kind = "lax"
 	start(validator)
 	validator.awaitReady(2)
