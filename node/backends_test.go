@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/testport"
 	"example.org/changeover/node"
 )
 
@@ -110,6 +112,25 @@ func TestAStandardNodeObeysItsMinimumGasPriceAndRefusesAForgery(t *testing.T) {
 		validator.awaitRefusal(paying(2, enough), "signature verification failed")
 		validator.submit(paying(1, enough))
 		validator.awaitSaved(paying(1, enough))
+	})
+}
+
+func TestTheMempoolsSizeIsAmongCometBFTsMetrics(t *testing.T) {
+	behindBothMempools(t, 1, 1, func(t *testing.T, nodes []*process) {
+		entry, address := nodes[1], testport.Reserve(t)
+		entry.config.Mempool.Broadcast = false
+		entry.config.Instrumentation.Prometheus, entry.config.Instrumentation.PrometheusListenAddr = true, address
+		start(nodes...)
+		entry.leave(payment(t, 1))
+		entry.await("count the payment", func() bool {
+			reply, err := http.Get("http://" + address + "/metrics") //nolint:noctx // the node is ours, and await bounds it
+			if err != nil {
+				return false
+			}
+			defer reply.Body.Close()
+			text, _ := io.ReadAll(reply.Body)
+			return strings.Contains(string(text), `cometbft_mempool_size{chain_id="`+larkspurtest.ChainID+`"} 1`+"\n")
+		})
 	})
 }
 

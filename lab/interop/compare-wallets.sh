@@ -17,7 +17,7 @@ for kind; do
     go build -C "$root/lab" -o "$daemons/larkspurd" ./cmd/larkspurd-stockrpc
     ln -sf larkspurd "$daemons/larkspurd-rogue"
     ln -sf "$root/bin/interchain-security-pd" "$root/bin/linkd" "$daemons"
-    flags=(--set chain.node=standard --binaries "$daemons")
+    flags=(--set chain.node=standard --set chain.mempool=cometbft --binaries "$daemons")
   fi
   echo "$kind:"
   node "$root/lab/interop/wallets.js" "$scenario" "$out/$kind" --set load.fixed=0.1 "${flags[@]}" | tee "$out/$kind.json"

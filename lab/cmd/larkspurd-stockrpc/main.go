@@ -1,6 +1,6 @@
 // Command larkspurd-stockrpc shows a wallet what a stock node would, in a rehearsal that no stock node could
 // run. It is larkspurd-rogue, but a wallet's calls go to CometBFT's own handlers, mempool and index, with
-// none of our checks in front. It must run as a standard node, and it breaks promises that those keep.
+// none of our checks in front. It must run as a standard node with CometBFT's mempool, and it breaks promises that those keep.
 package main
 
 import (

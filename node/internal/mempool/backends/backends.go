@@ -20,6 +20,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/mempool"
@@ -91,6 +92,7 @@ type Mempool struct {
 	leaving  mempool.Drain
 	peers    comet.Switch
 	agesPath string
+	metrics  *cmtmempool.Metrics
 }
 
 // Choose comes before CometBFT is built, and changes its copy of the settings. called is built, as CometBFT would call it.
@@ -191,7 +193,19 @@ func (m *Mempool) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { m.Door().Keep(ctx, m.agesPath) })
 	tasks.Go(func() { m.Door().Tell(ctx, func() []p2p.Peer { return comet.Peers(m.peers) }) })
+	tasks.Go(func() { m.report(ctx) })
 	m.Backend.Run(ctx)
+}
+
+// ReportTo is given CometBFT's metrics as it is built.
+func (m *Mempool) ReportTo(metrics *cmtmempool.Metrics) { m.metrics = metrics }
+
+// report keeps up the two gauges that operators watch, whichever the backend is.
+func (m *Mempool) report(ctx context.Context) {
+	for wait.Sleep(ctx, time.Second) {
+		m.metrics.Size.Set(float64(m.Size()))
+		m.metrics.SizeBytes.Set(float64(m.SizeBytes()))
+	}
 }
 
 // directQuery is CometBFT's connection for queries, except that a query goes straight to the application and waits for no other.
