@@ -182,6 +182,7 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 - [Around an application's own handlers](own-handlers.md)
 - [Vote extensions across a switch](vote-extensions.md)
 - [Two kinds of node](two-kinds-of-node.md)
+- [One pool for every node, and a thin layer over CometBFT's mempool](one-pool.md)
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
 - [A changeover by hand](by-hand.md)
 - [A list from keys that their holders publish](published-keys.md)
