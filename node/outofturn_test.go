@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -14,12 +15,13 @@ import (
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/nodehooks"
+	changeovertypes "example.org/changeover/x/changeover/types"
 )
 
 // outOfTurn proposes nothing until three transactions wait, but for once the second without the first.
 type outOfTurn struct {
 	abci.Application
-	done bool
+	done atomic.Bool
 }
 
 func (o *outOfTurn) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
@@ -27,16 +29,23 @@ func (o *outOfTurn) PrepareProposal(ctx context.Context, req *abci.RequestPrepar
 	if err != nil {
 		return nil, err
 	}
-	claims := slices.DeleteFunc(slices.Clone(res.Txs), isPaid)
-	switch res.Txs = slices.DeleteFunc(res.Txs, func(tx []byte) bool { return !isPaid(tx) }); {
-	case len(res.Txs) >= 3:
-	case len(res.Txs) == 2 && !o.done:
-		res.Txs, o.done = res.Txs[1:], true
+	free := slices.DeleteFunc(slices.Clone(res.Txs), isPaid)
+	switch paid := slices.DeleteFunc(slices.Clone(res.Txs), changeovertypes.IsHeartbeatTx); {
+	case len(paid) >= 3:
+	case len(paid) == 2 && !o.done.Load():
+		res.Txs = append(free, paid[1])
 	default:
-		res.Txs = nil
+		res.Txs = free
 	}
-	res.Txs = append(res.Txs, claims...)
 	return res, nil
+}
+
+// FinalizeBlock counts only a proposal that was committed: on a busy machine a round may time out.
+func (o *outOfTurn) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	if slices.ContainsFunc(req.Txs, isPaid) {
+		o.done.Store(true)
+	}
+	return o.Application.FinalizeBlock(ctx, req)
 }
 
 func init() {
