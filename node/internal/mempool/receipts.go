@@ -13,6 +13,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	gogotypes "github.com/cosmos/gogoproto/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/mux"
 )
@@ -149,8 +150,15 @@ func send(peers []p2p.Peer, kind byte, txs cmttypes.Txs) {
 		}
 		envelope := requests.Envelope(&gogotypes.BytesValue{Value: text})
 		for _, peer := range peers {
-			peer.TrySend(envelope)
+			sendNow(peer, envelope)
 		}
+	}
+}
+
+// sendNow does not leave a message in the connection's buffer, where by default it would wait 100 ms each way, and a client with it.
+func sendNow(peer p2p.Peer, envelope p2p.Envelope) {
+	if peer.TrySend(envelope) {
+		go comet.Flush(peer, seekEvery)
 	}
 }
 
@@ -229,6 +237,6 @@ func (f *Front) giveReceipt(ctx context.Context, to p2p.Peer, taken []*entry) {
 		}
 	}
 	if !f.isLeaving() { // or else it may have missed the count of what is to be seen to first
-		receipts.TrySend(to, &gogotypes.BytesValue{Value: keys})
+		sendNow(to, receipts.Envelope(&gogotypes.BytesValue{Value: keys}))
 	}
 }
