@@ -25,7 +25,7 @@ Whoever holds a notice back can land it within that life, after its validator ha
 
 - **A remote signer that is voting gives a grant only between heights,** which with 6 s blocks is longer than a stop should take. So a seated validator keeps one throughout a plan, and renews it every 500 blocks.
 - **A stop waits 5 s at most,** and 1 s if the next block is overdue, since an upgrade's halt looks like that and every node is then stopped.
-- **A node that is stopped the moment the vote passes** finds no height that a notice can name, for two blocks. In a rehearsal, three of five gave none for that reason. The node now tries again.
+- **A node that is stopped the moment the vote passes** finds no height that a notice can name, for two blocks. In a rehearsal, three of five gave none for that reason. The node now tries again, and in the same rehearsal all five gave one.
 - **A notice that the cap puts off** stands for as long as its validator is silent.
 - **A hold that runs out** sheds those who have been silent for `shed_after` or `max_hold`, whichever is less. Or a plan with a short hold would now stall the chain where it used to shed.
 - **A forged notice must cost as little to refuse as a forged heartbeat.** The first version read the whole active set for it. The keys are now listed by address during a plan.

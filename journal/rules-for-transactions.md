@@ -47,6 +47,11 @@ account that the SDK reads when a key is offered. So it bought no equality, and 
 
 The shortcuts of `fastexec` pass the ante handler by. They now take only a transaction in direct mode with no padding, for which both rules do nothing.
 
+## What it costs
+
+A payment that goes through BaseApp makes 1,023 allocations in place of 995, for the branch and the second reading of its envelope (`BenchmarkPayment/stock`, three runs each, alternating).
+On a very busy machine it took 526 to 602 µs, against 479 to 548, which is too noisy to give a figure. A payment on the shortcut meets neither rule.
+
 ## What is left
 
 - A copy has another hash.
