@@ -50,13 +50,14 @@ func Dial(chainID string, endpoints ...string) (*Chain, error) {
 		return nil, err
 	}
 	chain := &Chain{id: chainID, sets: sets, directory: newDirectory()}
-	for _, address := range endpoints {
+	names := admit.Names(endpoints)
+	for i, address := range endpoints {
 		rpc, badRPC := admit.Dial(address)
 		plain, badPlain := admit.DialPlain(address)
 		if err := cmp.Or(badRPC, badPlain); err != nil {
-			return nil, fmt.Errorf("%s: endpoint %q: %w", chainID, address, err)
+			return nil, fmt.Errorf("%s: endpoint %d: %w", chainID, i+1, err)
 		}
-		chain.endpoints = append(chain.endpoints, &endpoint{rpc: rpc, plain: plain, index: uint32(len(chain.endpoints)), directory: newDirectory()})
+		chain.endpoints = append(chain.endpoints, &endpoint{name: names[i], rpc: rpc, plain: plain, index: uint32(i), directory: newDirectory()})
 	}
 	return chain, nil
 }

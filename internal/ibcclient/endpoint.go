@@ -21,6 +21,7 @@ const (
 )
 
 type endpoint struct {
+	name     string
 	rpc      *rpchttp.HTTP
 	plain    *jsonrpc.Client // the same endpoint, for answers that we decode ourselves
 	index    uint32
@@ -105,6 +106,9 @@ func (c *Chain) Chosen(ctx context.Context) (endpoint int, chosen bool) {
 
 // Endpoints is how many were dialled.
 func (c *Chain) Endpoints() int { return len(c.endpoints) }
+
+// EndpointName is what may be shown of an endpoint's address.
+func (c *Chain) EndpointName(endpoint int) string { return c.endpoints[endpoint].name }
 
 // Prompt lists the endpoints that have not lately kept us waiting. The preferred one comes last, as suits a second opinion.
 func (c *Chain) Prompt() (endpoints []int) {

@@ -4,9 +4,8 @@ package nodestatus
 
 import (
 	"context"
-	"strings"
 
-	rpcclient "github.com/cometbft/cometbft/rpc/jsonrpc/client"
+	"example.org/changeover/internal/admit"
 )
 
 // Route is the RPC route that returns a Status.
@@ -56,16 +55,8 @@ type Signing struct {
 
 // Fetch asks the node whose RPC is at address, a URL or host:port.
 func Fetch(ctx context.Context, address string) (Status, error) {
-	if !strings.Contains(address, "://") {
-		address = "http://" + address
-	}
 	var status Status
-	httpClient, err := rpcclient.DefaultHTTPClient(address)
-	if err != nil {
-		return status, err
-	}
-	defer httpClient.CloseIdleConnections()
-	client, err := rpcclient.NewWithHTTPClient(address, httpClient)
+	client, err := admit.DialPlain(address)
 	if err != nil {
 		return status, err
 	}

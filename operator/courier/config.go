@@ -153,9 +153,9 @@ func (c *ChainConfig) validate() error {
 	case c.DailyGas != 0 && c.DailyGas < leastDailyGas:
 		return fmt.Errorf("daily_gas must be %d or more; to carry no packets, set rescue = false", leastDailyGas)
 	}
-	for _, address := range c.RPC {
+	for i, address := range c.RPC {
 		if u, err := url.Parse(address); err != nil || u.Host == "" {
-			return fmt.Errorf("rpc: %q is not a URL such as http://host:26657", address)
+			return fmt.Errorf("rpc: address %d is not a URL such as http://host:26657", i+1)
 		}
 	}
 	if _, err := sdk.ParseDecCoin(c.GasPrice); err != nil {

@@ -36,6 +36,18 @@ func (authenticated) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func isURL(location string) bool { return strings.Contains(location, "://") }
 
+// shown leaves out a URL's user, password and query. The path stays, since it tells voters who published a listing.
+func shown(location string) string {
+	if !isURL(location) {
+		return location
+	}
+	whole, err := url.Parse(location)
+	if err != nil {
+		return "a malformed address"
+	}
+	return (&url.URL{Scheme: whole.Scheme, Host: whole.Host, Path: whole.Path}).String()
+}
+
 // resolve finds a listing from the place of the roster that names it. A roster on the web names nothing on this machine's disk.
 func resolve(roster, name string) (string, error) {
 	switch {
@@ -45,7 +57,7 @@ func resolve(roster, name string) (string, error) {
 			base, err = base.Parse(name)
 		}
 		if err != nil || !isURL(base.String()) {
-			return "", fmt.Errorf("%q is not a URL", name)
+			return "", errors.New("the listing's address is not a URL")
 		}
 		return base.String(), nil
 	case isURL(name) || filepath.IsAbs(name):
@@ -71,11 +83,11 @@ func open(ctx context.Context, location string) (io.ReadCloser, error) {
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
 	if err != nil {
-		return nil, err
+		return nil, errors.New("it is not a URL")
 	}
 	response, err := web.Do(request)
 	if err != nil {
-		return nil, err
+		return nil, errors.Unwrap(err) // a url.Error, which quotes the whole address
 	}
 	if response.StatusCode != http.StatusOK {
 		return nil, errors.Join(fmt.Errorf("its server answers with status %d", response.StatusCode), response.Body.Close())

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/listing"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/x/changeover/types"
@@ -25,8 +26,10 @@ type Roster []Member
 // A Member is a line of a roster, and the listing that it names.
 type Member struct {
 	Power int64
-	From  string // where the listing is published
+	From  string // where the listing is published, with no credential
 	*listing.Listing
+
+	location string
 }
 
 // Read takes a folder of listings, which get equal power, or a file or URL with a line for each
@@ -37,7 +40,7 @@ func Read(ctx context.Context, location, chain string) (Roster, error) {
 		return nil, err
 	}
 	if len(r) == 0 {
-		return nil, fmt.Errorf("%s names no listing", location)
+		return nil, fmt.Errorf("%s names no listing", nameOf(location))
 	}
 	failures := make([]error, len(r))
 	var group errgroup.Group
@@ -60,17 +63,27 @@ func Read(ctx context.Context, location, chain string) (Roster, error) {
 	return r, nil
 }
 
-var comment = regexp.MustCompile(`(^|\s)#.*`)
+// nameOf is what may be shown of a roster's own location, in whose path there may be a key.
+func nameOf(location string) string {
+	if isURL(location) {
+		return admit.Name(location)
+	}
+	return location
+}
+
+var comment, anyURL = regexp.MustCompile(`(^|\s)#.*`), regexp.MustCompile(`\w+://\S+`)
 
 func readLines(ctx context.Context, location string) (r Roster, _ error) {
 	if files, isFolder := listingsIn(location); isFolder {
 		for _, file := range files {
-			r = append(r, Member{Power: 1, From: file})
+			r = append(r, Member{Power: 1, From: file, location: file})
 		}
 		return r, nil
 	}
 	text, err := readAll(ctx, location)
-	if err != nil {
+	if err != nil && isURL(location) {
+		return nil, fmt.Errorf("%s: %w", nameOf(location), err)
+	} else if err != nil {
 		return nil, err
 	}
 	for i, line := range strings.Split(string(text), "\n") {
@@ -82,19 +95,24 @@ func readLines(ctx context.Context, location string) (r Roster, _ error) {
 		name := strings.TrimSpace(line[len(number):])
 		power, err := strconv.ParseInt(number, 10, 64)
 		if name == "" || err != nil || power <= 0 {
-			return nil, fmt.Errorf("%s, line %d: %q is not a positive power followed by a file or URL", location, i+1, line)
+			return nil, fmt.Errorf("%s, line %d: %q is not a positive power followed by a file or URL", nameOf(location), i+1, anyURL.ReplaceAllStringFunc(line, shown))
 		}
 		from, err := resolve(location, name)
 		if err != nil {
-			return nil, fmt.Errorf("%s, line %d: %w", location, i+1, err)
+			return nil, fmt.Errorf("%s, line %d: %w", nameOf(location), i+1, err)
 		}
-		r = append(r, Member{Power: power, From: from})
+		member := Member{Power: power, From: shown(from), location: from}
+		if isURL(location) && !isURL(name) { // it inherits the roster's path
+			file, _, _ := strings.Cut(name, "?")
+			member.From = nameOf(location) + "/…/" + file
+		}
+		r = append(r, member)
 	}
 	return r, nil
 }
 
 func (m *Member) fetch(ctx context.Context, chain string) error {
-	file, err := open(ctx, m.From)
+	file, err := open(ctx, m.location)
 	if err != nil {
 		return err
 	}

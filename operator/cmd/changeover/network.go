@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/operator/courier"
@@ -18,20 +19,42 @@ import (
 
 // networkFlags say where the chains are, in the same way for every command that reads them.
 type networkFlags struct {
-	chain, provider, links []string
+	chain, provider, links addressList
 	config, rehearsal      string
 
 	courier *courier.Config // once read
 }
+
+// addressList is a flag that may be repeated, or list several with commas. It takes any text, since Cobra would quote what it refused.
+type addressList []string
+
+func (l *addressList) Set(text string) error {
+	last := ""
+	for item := range strings.SplitSeq(text, ",") {
+		_, rest, _ := strings.Cut(last, "://")
+		switch item = strings.TrimSpace(item); {
+		case item == "":
+		case rest != "" && !strings.Contains(item, "://") && (strings.ContainsAny(strings.TrimSuffix(rest, "/"), "/?") || strings.Contains(item, "@")):
+			last += "," + item // the comma is part of a key or a password
+			(*l)[len(*l)-1] = last
+		default:
+			last, *l = item, append(*l, item)
+		}
+	}
+	return nil
+}
+
+func (l *addressList) String() string { return strings.Join(admit.Names(*l), ",") }
+func (*addressList) Type() string     { return "strings" }
 
 const networkHelp = `Say where the chains are in one of three ways: with --node, --provider and --link; with a
 courier's --config; or with the folder of a running --rehearsal. The default is a node on this machine.`
 
 func (f *networkFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.PersistentFlags()
-	flags.StringSliceVar(&f.chain, "node", nil, "the `RPC` address of a node of the chain that changes hands; more are tried in turn")
-	flags.StringSliceVar(&f.provider, "provider", nil, "the `RPC` address of a node of the provider")
-	flags.StringSliceVar(&f.links, "link", nil, "the `RPC` address of a linked chain; repeat it for each")
+	flags.Var(&f.chain, "node", "the `RPC` address of a node of the chain that changes hands; more are tried in turn")
+	flags.Var(&f.provider, "provider", "the `RPC` address of a node of the provider")
+	flags.Var(&f.links, "link", "the `RPC` address of a linked chain; repeat it for each")
 	flags.StringVar(&f.config, "config", "", "a courier's TOML `FILE`, which names them all")
 	flags.StringVar(&f.rehearsal, "rehearsal", "", "the `DIR` that a running rehearsal was given as --out")
 	cmdline.Must(cmd.MarkPersistentFlagFilename("config", "toml"))
@@ -129,13 +152,15 @@ func dialAll(configs []courier.ChainConfig) (_ gather.Network, err error) {
 
 // addFollowFlag adds the flag that names nodes to follow one by one, and returns what reads it.
 func addFollowFlag(cmd *cobra.Command) func() ([]gather.Node, error) {
-	addresses := cmd.Flags().StringSlice("follow", nil, "the `RPC` address of a node whose progress in fetching state is to be shown; repeat it for each")
+	addresses := new(addressList)
+	cmd.Flags().Var(addresses, "follow", "the `RPC` address of a node whose progress in fetching state is to be shown; repeat it for each")
 	return func() (nodes []gather.Node, _ error) {
-		for _, address := range *addresses {
-			if _, err := ibcclient.Dial("", address); err != nil {
-				return nil, cmdline.BadInput(fmt.Errorf("--follow: %q is not an address: write one such as http://localhost:26657", address))
+		for i, name := range admit.Names(*addresses) {
+			address := (*addresses)[i]
+			if _, err := admit.Dial(address); err != nil {
+				return nil, cmdline.BadInput(fmt.Errorf("--follow: %w: write one such as http://localhost:26657", err))
 			}
-			nodes = append(nodes, gather.Node{Name: address, RPC: address})
+			nodes = append(nodes, gather.Node{Name: name, RPC: address})
 		}
 		return nodes, nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
 )
@@ -38,10 +39,10 @@ func (n Network) Peer(id string) *ibcclient.Chain {
 func Dial(ctx context.Context, endpoints ...string) (*ibcclient.Chain, error) {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
-	addresses := strings.Join(endpoints, ", ")
+	addresses := strings.Join(admit.Names(endpoints), ", ")
 	chain, err := ibcclient.Dial(addresses, endpoints...)
 	if err != nil {
-		return nil, fmt.Errorf("%q is not an address: write one such as http://localhost:26657", addresses)
+		return nil, fmt.Errorf("%w: write one such as http://localhost:26657", err)
 	}
 	id, err := ibcclient.Call(ctx, chain, func(ctx context.Context, rpc *rpchttp.HTTP) (string, error) {
 		status, err := rpc.Status(ctx)

@@ -12,6 +12,7 @@ import (
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/ibcclient"
 )
 
@@ -38,8 +39,9 @@ func (n Network) Anchor(ctx context.Context) (Anchor, error) {
 	anchor, witnesses := Anchor{Height: math.MaxInt64}, map[p2p.ID]bool{}
 	var hindmost string
 	var newest time.Time
-	for _, server := range n.Servers {
-		status, err := ask(ctx, server, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultStatus, error) { return rpc.Status(ctx) })
+	names := admit.Names(n.Servers)
+	for i, server := range names {
+		status, err := ask(ctx, server, n.Servers[i], func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultStatus, error) { return rpc.Status(ctx) })
 		if err != nil {
 			return Anchor{}, err
 		}
@@ -54,8 +56,8 @@ func (n Network) Anchor(ctx context.Context) (Anchor, error) {
 			newest = status.SyncInfo.LatestBlockTime
 		}
 	}
-	for _, server := range n.Servers {
-		answer, err := ask(ctx, server, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultHeader, error) {
+	for i, server := range names {
+		answer, err := ask(ctx, server, n.Servers[i], func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultHeader, error) {
 			return rpc.Header(ctx, &anchor.Height)
 		})
 		switch {
@@ -64,7 +66,7 @@ func (n Network) Anchor(ctx context.Context) (Anchor, error) {
 		case answer.Header.Hash() == nil:
 			return Anchor{}, fmt.Errorf("%s has no block %d", server, anchor.Height)
 		case anchor.Hash != nil && !bytes.Equal(anchor.Hash, answer.Header.Hash()):
-			return Anchor{}, fmt.Errorf("%w: %s has another block %d than %s", ErrDisagree, server, anchor.Height, n.Servers[0])
+			return Anchor{}, fmt.Errorf("%w: %s has another block %d than %s", ErrDisagree, server, anchor.Height, names[0])
 		}
 		anchor.Hash, anchor.Time = answer.Header.Hash(), answer.Header.Time
 	}
@@ -75,8 +77,8 @@ func (n Network) Anchor(ctx context.Context) (Anchor, error) {
 	return anchor, nil
 }
 
-func ask[T any](ctx context.Context, server string, question func(context.Context, *rpchttp.HTTP) (T, error)) (answer T, _ error) {
-	alone, err := ibcclient.Dial(server, server)
+func ask[T any](ctx context.Context, server, address string, question func(context.Context, *rpchttp.HTTP) (T, error)) (answer T, _ error) {
+	alone, err := ibcclient.Dial(server, address)
 	if err == nil {
 		answer, err = ibcclient.Call(ctx, alone, question)
 	}
