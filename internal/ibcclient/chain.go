@@ -31,7 +31,6 @@ type Chain struct {
 	endpoints []*endpoint
 	preferred atomic.Uint32
 	sets      *lru.Cache[string, *cmttypes.ValidatorSet] // by hash
-	directory directory
 
 	poll struct { // shared by all who wait for a block
 		sync.Mutex
@@ -49,7 +48,7 @@ func Dial(chainID string, endpoints ...string) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	chain := &Chain{id: chainID, sets: sets, directory: newDirectory()}
+	chain := &Chain{id: chainID, sets: sets}
 	names := admit.Names(endpoints)
 	for i, address := range endpoints {
 		rpc, badRPC := admit.Dial(address)
@@ -57,7 +56,7 @@ func Dial(chainID string, endpoints ...string) (*Chain, error) {
 		if err := cmp.Or(badRPC, badPlain); err != nil {
 			return nil, fmt.Errorf("%s: endpoint %d: %w", chainID, i+1, err)
 		}
-		chain.endpoints = append(chain.endpoints, &endpoint{name: names[i], rpc: rpc, plain: plain, index: uint32(i), directory: newDirectory()})
+		chain.endpoints = append(chain.endpoints, &endpoint{name: names[i], rpc: rpc, plain: plain, index: uint32(i)})
 	}
 	return chain, nil
 }

@@ -26,8 +26,6 @@ type endpoint struct {
 	plain    *jsonrpc.Client // the same endpoint, for answers that we decode ourselves
 	index    uint32
 	timedOut atomic.Pointer[time.Time] // nil once it has answered again
-	// directory is what it alone has said. The chain's may hold another's lies.
-	directory directory
 }
 
 func (e *endpoint) benched() bool {

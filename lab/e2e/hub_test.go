@@ -22,6 +22,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/lab/rehearsal"
+	"example.org/changeover/lab/rehearsal/chains"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/operator/courier"
 	providertypes "example.org/changeover/x/changeover/provider/types"
@@ -117,6 +118,7 @@ func (*hubStory) reach(chain layout.Chain) courier.ChainConfig {
 func (s *hubStory) startCourier(t *testing.T, payer *layout.Process, cfg courier.Config) *courier.Courier {
 	dir := t.TempDir()
 	cfg.KeyFile = "key"
+	chains.NameClients(&cfg, s.Chains.OpenedLinks())
 	require.NoError(t, os.WriteFile(filepath.Join(dir, cfg.KeyFile), []byte(hex.EncodeToString(payer.AccountKey().Key)), 0o600))
 	require.NoError(t, cfg.Save(filepath.Join(dir, "courier.toml")))
 	cfg, err := courier.LoadConfig(filepath.Join(dir, "courier.toml"))

@@ -33,6 +33,7 @@ import (
 	"example.org/changeover/internal/testport"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/rehearsal"
+	"example.org/changeover/lab/rehearsal/chains"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/operator/courier"
 	"example.org/changeover/operator/dashboard/gather"
@@ -290,13 +291,15 @@ func (c chainTeam) shortenEvidenceWindow() {
 }
 
 func (c chainTeam) writeCourierConfig(file string, key []byte) {
-	var chains []courier.ChainConfig
+	var served []courier.ChainConfig
 	for _, chain := range c.n.Layout.Chains() {
-		chains = append(chains, courier.ChainConfig{ID: chain.ID, RPC: []string{"http://" + chain.Gateway.RPC}, GasPrice: chain.GasPrice()})
+		served = append(served, courier.ChainConfig{ID: chain.ID, RPC: []string{"http://" + chain.Gateway.RPC}, GasPrice: chain.GasPrice()})
 	}
 	path := filepath.Join(c.dir, file)
 	require.NoError(c.t, os.WriteFile(path+".key", []byte(hex.EncodeToString(key)), 0o600))
-	require.NoError(c.t, courier.Config{StatusAddr: c.courierAddress, KeyFile: path + ".key", Chain: chains[0], Provider: chains[1], Links: chains[2:]}.Save(path))
+	config := courier.Config{StatusAddr: c.courierAddress, KeyFile: path + ".key", Chain: served[0], Provider: served[1], Links: served[2:]}
+	chains.NameClients(&config, c.n.Chains.OpenedLinks())
+	require.NoError(c.t, config.Save(path))
 }
 
 // turnMetricsOn restarts a node as an operator would have set it up, and returns where its metrics are.

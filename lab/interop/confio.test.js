@@ -16,14 +16,16 @@ async function connect(chain) {
   return IbcClient.connectWithSigner(chain.rpc, wallet, address, options);
 }
 
-/** Starts a courier for one link. It is told of no client. */
-async function startCourier(t, out, chain, link) {
+/** Starts a courier for one link, and has it keep the relayer's clients. */
+async function startCourier(t, out, chain, link, { endA, endB }) {
   const [funder, courier] = await Promise.all([guest(link), stranger()]);
   assertIsDeliverTxSuccess(await funder.client.sendTokens(funder.address, courier.address, [coin(10_000_000, link.denom)], 1.6));
   const section = (c) => `id = "${c.id}"\nrpc = ["${c.rpc}"]\ngas_price = "${gasPrice(c)}"\n`;
   const config = join(out, "courier.toml");
   await writeFile(join(out, "courier.key"), courier.wallet.mnemonic, { mode: 0o600 });
   await writeFile(config, `key_file = "courier.key"\n[chain]\n${section(chain)}[[link]]\n${section(link)}`);
+  const keep = `${link.id}=${endB.clientID},${endA.clientID}`;
+  assert.equal(await changeover(t, join(out, "name-clients.log"), "courier", "name-clients", "--config", config, "--keep", keep), 0);
   changeover(t, join(out, "courier.log"), "courier", "--config", config);
 }
 
@@ -39,7 +41,7 @@ test("@confio/relayer's client is stuck without L, and works once the courier ha
   await assert.rejects(update, /cant trust new val set/);
   assert.equal(await height(), stuckAt);
 
-  await startCourier(t, out, chain, link);
+  await startCourier(t, out, chain, link, relayer);
   await until("the courier had been", async () => (await height()) > stuckAt);
   const freedAt = await height();
   await here.waitOneBlock();

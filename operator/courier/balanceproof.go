@@ -24,30 +24,44 @@ const proofTimeout = 15 * time.Second
 
 var errUnproven = errors.New("no endpoint proves the balance")
 
-// provenBalance is the newest that an endpoint proves. What is trusted is a linked chain's client of this one.
+// provenBalance is the newest that an endpoint proves. It trusts the chain's checkpoint, on which no endpoint has any say.
+// If that is too old to be of use, it trusts a linked chain's client of this one.
 func (h *host) provenBalance(ctx context.Context) (balance, error) {
-	type proof struct {
-		balance
-		height int64
+	if b, err := h.newestProven(ctx, h.tipAfterCheckpoint); err == nil {
+		return b, nil
 	}
 	for _, linked := range h.linked {
 		roots := linked.rootsOf(ctx, h.chain)
 		if len(roots) == 0 {
 			continue
 		}
-		proofs := fromEachEndpoint(ctx, h.chain, func(ctx context.Context) (proof, error) {
-			tip, err := h.verifiedTip(ctx, roots)
-			if err != nil {
-				return proof{}, err
-			}
-			b, err := h.balanceAt(ctx, tip)
-			return proof{b, tip.Height}, err
-		})
-		if len(proofs) > 0 {
-			return slices.MaxFunc(proofs, func(a, b proof) int { return int(a.height - b.height) }).balance, nil
+		if b, err := h.newestProven(ctx, func(ctx context.Context) (*cmttypes.LightBlock, error) { return h.verifiedTip(ctx, roots) }); err == nil {
+			return b, nil
 		}
 	}
 	return balance{}, errUnproven
+}
+
+func (h *host) newestProven(ctx context.Context, trustedTip func(context.Context) (*cmttypes.LightBlock, error)) (balance, error) {
+	type proof struct {
+		balance
+		height int64
+	}
+	proofs := fromEachEndpoint(ctx, h.chain, func(ctx context.Context) (proof, error) {
+		tip, err := trustedTip(ctx)
+		if err != nil {
+			return proof{}, err
+		}
+		if time.Since(tip.Time) > laggingAfter {
+			return proof{}, fmt.Errorf("the tip is of %s", tip.Time)
+		}
+		b, err := h.balanceAt(ctx, tip)
+		return proof{b, tip.Height}, err
+	})
+	if len(proofs) == 0 {
+		return balance{}, errUnproven
+	}
+	return slices.MaxFunc(proofs, func(a, b proof) int { return int(a.height - b.height) }).balance, nil
 }
 
 // fromEachEndpoint gives the answers of those that have one in time.
@@ -69,13 +83,13 @@ func fromEachEndpoint[T any](ctx context.Context, chain *ibcclient.Chain, ask fu
 	return answers
 }
 
-// rootsOf is the host's oldest client of a chain. Each of the host's endpoints has its say, so one honest one is enough there too.
+// rootsOf is the host's first named client of a chain that is live. Each of the host's endpoints has its say, so one honest one is enough there too.
 func (h *host) rootsOf(ctx context.Context, chain *ibcclient.Chain) []*ibcclient.Client {
-	return fromEachEndpoint(ctx, h.chain, func(ctx context.Context) (*ibcclient.Client, error) { return h.oldestClientOf(ctx, chain) })
+	return fromEachEndpoint(ctx, h.chain, func(ctx context.Context) (*ibcclient.Client, error) { return h.firstClientOf(ctx, chain) })
 }
 
-func (h *host) oldestClientOf(ctx context.Context, chain *ibcclient.Chain) (*ibcclient.Client, error) {
-	ids, _ := h.clientsOf(ctx, chain) // the beginning of the list will do
+func (h *host) firstClientOf(ctx context.Context, chain *ibcclient.Chain) (*ibcclient.Client, error) {
+	ids, _ := h.clientsOf(ctx, chain.ID()) // the beginning of the list will do
 	for _, id := range ids {
 		if client, err := h.chain.Client(ctx, id); err != nil || !beyondHelp(client, time.Now()) {
 			return client, err
@@ -84,14 +98,11 @@ func (h *host) oldestClientOf(ctx context.Context, chain *ibcclient.Chain) (*ibc
 	return nil, errUnproven
 }
 
-// verifiedTip is a recent header that all the clients hold, or could be led to.
+// verifiedTip is the tip, if it is one that all the clients hold, or could be led to.
 func (h *host) verifiedTip(ctx context.Context, clients []*ibcclient.Client) (*cmttypes.LightBlock, error) {
 	tip, err := h.chain.Tip(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if time.Since(tip.Time) > laggingAfter {
-		return nil, fmt.Errorf("the tip is of %s", tip.Time)
 	}
 	for _, client := range clients {
 		if err := client.Verify(ctx, h.chain, tip); err != nil {

@@ -24,7 +24,7 @@ const (
 	// cheapestTx is less than any takes. None counts for less, or a liar could have offers kept on disk without end.
 	cheapestTx = 50_000
 	// dearestShared is the most that one message may take of a reserve. A share is looked at before
-	// a transaction, so with no such limit a few senders could take all. This lets maxClients and one more have theirs.
+	// a transaction, so with no such limit a few senders could take all.
 	dearestShared = 2_500_000
 	// cappedFor is how long a refusal is reported.
 	cappedFor = 10 * time.Second
@@ -75,24 +75,16 @@ func (b *budget) Allows(sender string) bool {
 }
 
 // Spend implements [relay.Budget]. It counts what is offered: only an untrusted endpoint could say that a transaction came to nothing.
+// A transaction is billed for what it may cost beyond earlier ones with its sequence.
 func (b *budget) Spend(trial ibcclient.Trial, senders []string) error {
-	return b.spendLeaving(b.kept, trial, senders)
-}
-
-func (b *budget) spendLeaving(kept uint64, trial ibcclient.Trial, senders []string) error {
-	return b.pay(kept, trial, func(t terms, gas uint64) (bill, bool) { return newTally(b.book, t).billFor(gas, senders) })
-}
-
-// pay enters a bill for what the transaction may cost beyond earlier ones with its sequence, if the bill is covered.
-func (b *budget) pay(kept uint64, trial ibcclient.Trial, billFor func(t terms, gas uint64) (_ bill, covered bool)) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	trial.GasLimit = max(trial.GasLimit, cheapestTx)
 	if trial.Sequence != b.last.Sequence {
 		b.last = ibcclient.Trial{Sequence: trial.Sequence}
 	}
-	bill, covered := billFor(b.terms(), less(trial.GasLimit, b.last.GasLimit))
-	if !covered || !b.funds.take(trial, kept, b.pair) {
+	bill, covered := newTally(b.book, b.terms()).billFor(less(trial.GasLimit, b.last.GasLimit), senders)
+	if !covered || !b.funds.take(trial, b.kept, b.pair) {
 		b.heldBack = time.Now()
 		return relay.ErrOverBudget
 	}

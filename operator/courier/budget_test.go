@@ -260,16 +260,3 @@ func TestRefreshesLeaveEnoughInTheAccountForAHandoff(t *testing.T) {
 	p := &purse{budget: newTreasury("", chain.ID(), board).forRefreshes(payer, "b")}
 	require.EqualValues(t, keptGas-reserveGas, p.buy("07-tendermint-9", 1))
 }
-
-func TestRefreshesLeaveEnoughForEveryClientsHandoff(t *testing.T) {
-	const clients = 40
-	p := openPurse("")
-	p.kept = reserveGas
-	p.funds.setBalance(balance{gas: 100_000_000})
-	p.funds.keepForClients(clients)
-	require.Positive(t, p.buy("stranger", 1))
-	for place := range uint64(clients) {
-		p.sequence++
-		require.True(t, p.funds.take(ibcclient.Trial{GasLimit: headerGas, Sequence: p.sequence}, place*headerGas, "the only pair"), "place %d", place)
-	}
-}

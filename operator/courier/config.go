@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	"github.com/pelletier/go-toml/v2"
 
 	"example.org/changeover/internal/textfile"
@@ -38,9 +40,11 @@ type ChainConfig struct {
 	GasPrice string   `toml:"gas_price,omitempty"`
 	Prefix   string   `toml:"prefix,omitempty"    comment:"Of bech32 account addresses."`
 	KeyFile  string   `toml:"key_file,omitempty"`
-	Clients  []string `toml:"clients,omitempty"   comment:"The clients to keep. By default, every one with an open connection, or paired for IBC v2."`
+	Clients  []string `toml:"clients,omitempty"   comment:"The light clients to keep here. changeover courier name-clients writes them."`
 	Refresh  Duration `toml:"refresh,omitempty"   comment:"Update a client once it is this old. By default, at half its trusting period."`
 	DailyGas uint64   `toml:"daily_gas,omitempty" comment:"The most gas to buy here for one link's packets in 24 hours. By default, 2,000 million."`
+
+	Trust Checkpoint `toml:"trust,omitempty" comment:"HEIGHT:HASH of a block, from which the account's balance is proven if endpoints differ."`
 
 	Registry    string `toml:"registry,omitempty"     comment:"A chain-registry chain.json, which fills in what is not set here."`
 	RegistryIBC string `toml:"registry_ibc,omitempty" comment:"A chain-registry _IBC file, which names the client to keep."`
@@ -64,14 +68,15 @@ func (d *Duration) UnmarshalText(text []byte) error {
 // LoadConfig reads a TOML file and the chain-registry files that it names.
 // Relative paths are taken from the file's own folder.
 func LoadConfig(path string) (Config, error) {
-	file, err := os.Open(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return Config{}, err
 	}
-	defer file.Close()
+	return parseConfig(path, text)
+}
 
-	var cfg Config
-	if err := toml.NewDecoder(textfile.Decode(file)).DisallowUnknownFields().Decode(&cfg); err != nil {
+func parseConfig(path string, text []byte) (cfg Config, _ error) {
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&cfg); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, explainTOML(err))
 	}
 	cfg.SpendingFile = cmp.Or(cfg.SpendingFile, strings.TrimSuffix(filepath.Base(path), ".toml")+".spending.json")
@@ -120,6 +125,33 @@ func (c *Config) chains() []*ChainConfig {
 	return chains
 }
 
+// ErrUnnamed is why no courier starts with a configuration that names no client on some chain. Anyone can create a
+// client and open a connection on it, so nothing on a chain says which of them matter.
+var ErrUnnamed = errors.New("no clients are named")
+
+// CheckNamed fails with [ErrUnnamed] unless every chain's clients are.
+func (c Config) CheckNamed() error {
+	var unnamed []string
+	for _, chain := range c.chains() {
+		if len(chain.Clients) == 0 {
+			unnamed = append(unnamed, chain.ID)
+		}
+	}
+	if len(unnamed) > 0 {
+		return fmt.Errorf("%w on %s", ErrUnnamed, strings.Join(unnamed, ", "))
+	}
+	return nil
+}
+
+// NamedClients gives the clients that a courier keeps, by the id of the chain that they are on.
+func (c Config) NamedClients() map[string][]string {
+	named := map[string][]string{}
+	for _, chain := range c.chains() {
+		named[chain.ID] = chain.Clients
+	}
+	return named
+}
+
 func (c *Config) validate() error {
 	if c.RescueAfter != 0 && c.RescueAfter < Duration(time.Second) {
 		return errors.New(`rescue_after must be a second or more, as in "5s"`)
@@ -156,6 +188,14 @@ func (c *ChainConfig) validate() error {
 	for i, address := range c.RPC {
 		if u, err := url.Parse(address); err != nil || u.Host == "" {
 			return fmt.Errorf("rpc: address %d is not a URL such as http://host:26657", i+1)
+		}
+	}
+	if _, _, err := c.Trust.parse(); c.Trust != "" && err != nil {
+		return fmt.Errorf("trust: %w", err)
+	}
+	for i, id := range c.Clients {
+		if !clienttypes.IsValidClientID(id) {
+			return fmt.Errorf("clients: entry %d is not a client's id such as 07-tendermint-0", i+1)
 		}
 	}
 	if _, err := sdk.ParseDecCoin(c.GasPrice); err != nil {

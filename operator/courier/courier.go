@@ -33,6 +33,9 @@ type Courier struct {
 // New reads the keys and opens the status port. It reaches for no chain, so that one which is
 // down cannot keep a courier from starting.
 func New(cfg Config, options Options) (*Courier, error) {
+	if err := cfg.CheckNamed(); err != nil {
+		return nil, err
+	}
 	if options.Log == nil {
 		options.Log = slog.Default()
 	}
@@ -80,8 +83,9 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 	c.tasks = append(c.tasks, tips.run, c.treasury.run, func(ctx context.Context) { watchSeasons(ctx, chain.chain, c.treasury.seasons) })
 	for _, h := range append([]*host{chain}, others...) {
 		h.funds.keepIn(c.treasury.book, h.chain.ID()+": "+h.sender.Address())
+		h.checkpoints.keepIn(c.treasury.book, h.chain.ID(), h.config.Trust)
 		line := c.statusBoard.line(h.chain.ID(), "account")
-		c.tasks = append(c.tasks, func(ctx context.Context) { h.watchFunds(ctx, line) })
+		c.tasks = append(c.tasks, func(ctx context.Context) { h.watchFunds(ctx, line) }, h.renewCheckpoint)
 	}
 	memories := map[string]*relay.Memory{chain.chain.ID(): relay.NewMemory()}
 	for _, other := range others {

@@ -38,6 +38,7 @@ import (
 // The provider's side needs its binary, and is tested in e2e.
 
 const (
+	firstClient = "07-tendermint-0" // of each chain of a pair
 	fundedKey   = 0
 	unfundedKey = 1000
 	tick        = 50 * time.Millisecond
@@ -46,11 +47,16 @@ const (
 func endpoints(t *testing.T, chainID string, key int, addresses ...string) ChainConfig {
 	path := filepath.Join(t.TempDir(), "key")
 	require.NoError(t, os.WriteFile(path, []byte(hex.EncodeToString(ibcclienttest.Key(key).Key)), 0o600))
-	return ChainConfig{ID: chainID, RPC: addresses, GasPrice: "0.001" + ibcclienttest.Denom, KeyFile: path}
+	return ChainConfig{ID: chainID, RPC: addresses, GasPrice: "0.001" + ibcclienttest.Denom, KeyFile: path, Clients: []string{firstClient}}
 }
 
 func plainConfig(t *testing.T, p *ibcclienttest.Pair, key int) Config {
 	return Config{Chain: endpoints(t, p.A.ID(), key, p.A.RPC), Links: []ChainConfig{endpoints(t, p.B.ID(), key, p.B.RPC)}}
+}
+
+// naming adds the clients of another link between the pair.
+func (c *Config) naming(link *ibcclient.Link) {
+	c.Chain.Clients, c.Links[0].Clients = append(c.Chain.Clients, link.A.ClientID), append(c.Links[0].Clients, link.B.ClientID)
 }
 
 func start(t *testing.T, cfg Config) (c *Courier, stop func()) {
@@ -131,7 +137,7 @@ func TestPaysForTheHandoffAndNothingElse(t *testing.T) {
 	c, _ = start(t, plainConfig(t, p, fundedKey))
 	settled(c, handoff)
 	require.Equal(t, 1, transactions(), "a restart costs nothing")
-	require.Equal(t, strayHeight, clientHeight(t, p.B, stray), "a client without a connection is nobody's")
+	require.Equal(t, strayHeight, clientHeight(t, p.B, stray), "a client that is not named is nobody's")
 	require.NoError(t, skip(t, p))
 }
 

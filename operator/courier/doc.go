@@ -1,6 +1,6 @@
 // Package courier keeps a chain connected while it changes hands.
 //
-// On every linked chain it finds the chain's light clients, and keeps each one able to skip
+// On every linked chain it keeps each named light client of the chain able to skip
 // to the tip: across a handoff, after later churn, and before expiry. It does the same for the
 // chain's own clients of its counterparties. For the provider it also carries the proofs that the
 // changeover module waits for, the provider channel's handshake and packets, the provider's share

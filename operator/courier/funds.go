@@ -4,7 +4,6 @@ import (
 	"maps"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.org/changeover/internal/ibcclient"
@@ -28,8 +27,6 @@ type funds struct {
 	extra uint64        // what the reserve holds beyond reserveGas
 	book  *spendingBook // nil to remember nothing
 	name  string        // in the book
-
-	forClients atomic.Uint64
 
 	mu      sync.Mutex
 	known   bool // not until the balance is read, nor where gas is free
@@ -122,11 +119,7 @@ func (f *funds) covers(kept uint64) bool {
 }
 
 // withheld is all that common work leaves, given what it would leave for one pair of endpoints and one client.
-func (f *funds) withheld(kept uint64) uint64 { return kept + f.extra + f.forClients.Load() }
-
-// keepForClients has common work leave enough for so many unnamed clients to cross a handoff, or a stranger could spend it beforehand.
-// Each takes a header, and must then leave one for each that is older.
-func (f *funds) keepForClients(count int) { f.forClients.Store(less(uint64(count), 1) * 2 * headerGas) }
+func (f *funds) withheld(kept uint64) uint64 { return kept + f.extra }
 
 // take sets gas aside for a transaction, if that leaves as much as is to be kept. Only one that is on the word of a pair
 // may draw on the reserve. The caller's next entry in the book puts that on disk.

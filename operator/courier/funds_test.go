@@ -19,7 +19,6 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/knownbug"
 )
 
 // endow gives the unfunded key the price of so much gas, and has it pay fees.
@@ -182,7 +181,7 @@ func TestABalanceIsProvenThoughTheClientIsAtTheTip(t *testing.T) {
 // A false client is all that it takes, from any one endpoint of the other chain. Here that chain is simply down.
 func TestALowBalanceThatCannotBeDisprovenTakesNothingThatWasSure(t *testing.T) {
 	t.Parallel()
-	const gas = 100_000_000
+	const gas, part = 100_000_000, reserveGas + headerGas
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
 	endow(t, p.B, gas)
 	var lying atomic.Bool
@@ -196,7 +195,7 @@ func TestALowBalanceThatCannotBeDisprovenTakesNothingThatWasSure(t *testing.T) {
 	running, restarted := payerOnB(t, p, []string{"127.0.0.1:1"}, rpc), payerOnB(t, p, []string{"127.0.0.1:1"}, rpc)
 	require.NoError(t, running.checkFunds(t.Context()))
 	lying.Store(true)
-	for h, wanted := range map[*host]int{running: gas - reserveGas, restarted: reserveGas} {
+	for h, wanted := range map[*host]int{running: gas - part, restarted: part} {
 		require.ErrorContains(t, h.checkFunds(t.Context()), "none is proven")
 		assert.Equal(t, wanted, takeAll(&h.funds, "honest"))
 		require.Error(t, h.checkFunds(t.Context()))
@@ -207,15 +206,50 @@ func TestALowBalanceThatCannotBeDisprovenTakesNothingThatWasSure(t *testing.T) {
 // The courier starts with a liar on each chain, and the honest pair's part has been drawn.
 func TestALiarOnEachChainCannotHideARichAccount(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "C28") {
-		return
-	}
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
 	endow(t, p.B, 100_000_000)
 	falsely := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
-	h := payerOnB(t, p, []string{p.A.RPC, falsely.A.RPC}, []string{p.B.RPC, inFrontOf(t, p.B.RPC, saysBalance(t, 0))})
-	t.Log(h.checkFunds(t.Context()))
-	require.Greater(t, takeAll(&h.funds, "honest"), reserveGas)
+	endow(t, falsely.B, 1_000_000)
+	trust, err := agreedCheckpoint(t.Context(), p.B.Chain) // as the clients were named, before the liars began
+	require.NoError(t, err)
+	p.B.SwapValidators()
+	for _, liar := range []string{inFrontOf(t, p.B.RPC, saysBalance(t, 0)), falsely.B.RPC} {
+		h := payerOnB(t, p, []string{p.A.RPC, falsely.A.RPC}, []string{p.B.RPC, liar})
+		h.config.Trust = trust
+		require.NoError(t, h.checkFunds(t.Context()))
+		require.Equal(t, 100_000_000-3*(reserveGas+headerGas), takeAll(&h.funds, "honest"), "all but the other pairs' parts")
+	}
+}
+
+func TestACheckpointIsRenewedSoThatItOutlastsPruningAndARestart(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	trust, err := agreedCheckpoint(t.Context(), p.B.Chain)
+	require.NoError(t, err)
+	old, _, _ := trust.parse()
+	p.B.WaitBlocks(3)
+	pruned := inFrontOf(t, p.B.RPC, func(q *question) any {
+		if q.Params["height"] == strconv.FormatInt(old, 10) {
+			return "pruned"
+		}
+		return nil
+	})
+	path := filepath.Join(t.TempDir(), "spending.json")
+	restart := func(rpc ...string) *host {
+		h := payerOnB(t, p, []string{p.A.RPC}, rpc)
+		h.config.Trust = trust
+		h.checkpoints.keepIn(openPurse(path).book, p.B.ID(), trust)
+		return h
+	}
+	_, err = restart(pruned).tipAfterCheckpoint(t.Context())
+	require.Error(t, err)
+
+	h := restart(ibcclienttest.Start(t, p.B.ID()).RPC, p.B.RPC)
+	stop := inBackground(t.Context(), h.renewCheckpoint)
+	require.Eventually(t, func() bool { return h.checkpoints.get() != "" }, ibcclienttest.Patience, tick)
+	stop()
+	_, err = restart(pruned).tipAfterCheckpoint(t.Context())
+	require.NoError(t, err)
 }
 
 func TestNoFundsIsRaisedThoughALiarHoldsBackWhatItWasSent(t *testing.T) {
@@ -224,16 +258,17 @@ func TestNoFundsIsRaisedThoughALiarHoldsBackWhatItWasSent(t *testing.T) {
 	endow(t, p.B, 30_000_000)
 	h := payerOnB(t, p, []string{p.A.RPC}, []string{p.B.RPC, p.B.RPC})
 	require.NoError(t, h.checkFunds(t.Context()))
-	require.Equal(t, 25_000_000, takeAll(&h.funds, "liar"))
+	require.Equal(t, 24_000_000, takeAll(&h.funds, "liar"))
 	err := h.checkFunds(t.Context())
 	require.ErrorIs(t, err, ErrThinReserve)
-	require.ErrorContains(t, err, h.priceOf(35_000_000).String(), "that is what renews the parts")
+	require.ErrorContains(t, err, h.priceOf(36_000_000).String(), "that is what renews the parts")
 }
 
 // A pair pays only for the clients of its own link.
 func TestTheReserveGrowsWithTheLinksAndNotWithTheirSquare(t *testing.T) {
 	const links = 40
 	cfg := Config{Chain: endpoints(t, "alder-1", fundedKey, "127.0.0.1:1")}
+	cfg.Chain.Clients = nil
 	for i := range links {
 		cfg.Chain.Clients = append(cfg.Chain.Clients, fmt.Sprint("07-tendermint-", i))
 		cfg.Links = append(cfg.Links, endpoints(t, fmt.Sprint("link-", i), fundedKey, "127.0.0.1:1"))

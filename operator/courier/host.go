@@ -4,30 +4,22 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/go-bip39"
-	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/textfile"
 )
 
-const (
-	// reserveGas is what an account should be able to buy: a few updates for a large set.
-	reserveGas = 5_000_000
-	// maxClients is how many of a link's live clients, the oldest, have each a share of its budgets. The later have one between them.
-	maxClients = 32
-	// mostKept bounds the work that strangers can make for a courier on one chain.
-	mostKept = 256
-)
-
-var errCrowded = knownRisk{Crowded, fmt.Sprintf("over %d live clients are in use, and the newer are not kept: name those that matter in `clients`", mostKept)}
+// reserveGas is what an account should be able to buy: a few updates for a large set.
+const reserveGas = 5_000_000
 
 // host is a chain that the courier reads, and pays on.
 type host struct {
@@ -40,6 +32,9 @@ type host struct {
 	funds     funds
 	said      []said  // by endpoint
 	linked    []*host // whose headers it pays for, and which have clients of it
+
+	checkpoints checkpoints
+	follows     sync.Map // by the id of each named client, the chain that it was last said to follow
 }
 
 // dialAll lists the chain that changes hands first.
@@ -101,71 +96,30 @@ func readKey(path string) (cryptotypes.PrivKey, error) {
 	return ibcclient.KeyFromMnemonic(secret)
 }
 
-// clientsOf lists the clients of a chain that are worth keeping. Anyone can create a client, but
-// only one that works can open a connection, and a client for IBC v2 is of use only if the chain has one that names it.
-// A connection stays open when its client has died, so a few of those come last, to be reported.
-func (h *host) clientsOf(ctx context.Context, chain *ibcclient.Chain) ([]string, error) {
-	if len(h.config.Clients) > 0 {
-		return h.namedClientsOf(ctx, chain.ID())
+// clientsOf picks those of the named clients that follow a chain. A host with many links would read every client for each, so it
+// passes over those that another link reads. If that leaves none, or only one endpoint's word is wanted, it reads them all.
+func (h *host) clientsOf(ctx context.Context, chainID string) ([]string, error) {
+	if _, chosen := h.chain.Chosen(ctx); !chosen && len(h.linked) > 1 {
+		unclaimed := slices.DeleteFunc(slices.Clone(h.config.Clients), func(id string) bool {
+			said, _ := h.follows.Load(id)
+			return said != chainID && slices.ContainsFunc(h.linked, func(other *host) bool { return said == other.chain.ID() })
+		})
+		if ids, err := h.pickClients(ctx, unclaimed, chainID); len(ids) > 0 {
+			return ids, err
+		}
 	}
-	header, err := h.chain.Latest(ctx)
-	if err != nil {
-		return nil, err
-	}
-	candidates, err := h.chain.ClientsOf(ctx, chain.ID()) // the oldest come first, so newcomers cannot crowd out the rest
-	var live, dead []string
-	for _, id := range candidates {
-		inUse, unread := h.inUse(ctx, id, chain)
-		if err = cmp.Or(err, unread); !inUse { // the other chain may be down, which says nothing of the rest
+	return h.pickClients(ctx, h.config.Clients, chainID)
+}
+
+func (h *host) pickClients(ctx context.Context, named []string, chainID string) (ids []string, err error) {
+	for _, id := range named {
+		client, unread := h.chain.Client(ctx, id)
+		if err = cmp.Or(err, unread); unread != nil {
 			continue
 		}
-		client, unread := h.chain.Client(ctx, id)
-		switch err = cmp.Or(err, unread); {
-		case unread == nil && beyondHelp(client, header.Time):
-			dead = append(dead, id)
-		case len(live) == mostKept:
-			return live, cmp.Or(err, error(errCrowded))
-		default:
-			live = append(live, id)
-		}
-	}
-	return append(live, dead[:min(len(dead), maxClients)]...), err
-}
-
-// namedClientsOf picks from the configured clients, since one host may have some of several chains.
-func (h *host) namedClientsOf(ctx context.Context, chainID string) (ids []string, err error) {
-	for _, id := range h.config.Clients {
-		client, unread := h.chain.Client(ctx, id)
-		if unread == nil && client.State.ChainId == chainID {
+		if h.follows.Store(id, client.State.ChainId); client.State.ChainId == chainID {
 			ids = append(ids, id)
 		}
-		err = errors.Join(err, unread)
 	}
 	return ids, err
-}
-
-func (h *host) inUse(ctx context.Context, clientID string, followed *ibcclient.Chain) (bool, error) {
-	if open, err := h.hasOpenConnection(ctx, clientID); open || err != nil {
-		return open, err
-	}
-	paired, err := h.chain.PairedWith(ctx, clientID, followed)
-	return paired != "", err
-}
-
-func (h *host) hasOpenConnection(ctx context.Context, clientID string) (bool, error) {
-	response, err := connectiontypes.NewQueryClient(h.chain).ClientConnections(ctx,
-		&connectiontypes.QueryClientConnectionsRequest{ClientId: clientID})
-	if ibcclient.IsNotFound(err) {
-		return false, nil
-	}
-	if err != nil {
-		return false, err
-	}
-	for _, id := range response.ConnectionPaths {
-		connection, err := h.chain.Connection(ctx, id)
-		if err != nil || connection.State == connectiontypes.OPEN {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }

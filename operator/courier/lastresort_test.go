@@ -43,7 +43,6 @@ func TestTheHandoffHeaderIsPaidForThoughALiarHasSpentAllThatItCan(t *testing.T) 
 	for _, whose := range []string{"", onTheWordOf(1, 1)} {
 		earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s%s", p.B.ID(), p.A.ID(), whose), spending{Gas: refreshGas})
 	}
-	earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s%s", p.B.ID(), p.A.ID(), onTheWordOf(1, 1)+ownSharesOfHandoff), spending{Gas: mostKept * dearestShared})
 
 	handoff := p.A.SwapValidators()
 	_, stop := start(t, cfg)
@@ -89,10 +88,9 @@ func TestALyingEndpointCannotEmptyAModestAccount(t *testing.T) {
 }
 
 // The last survey was of a liar, and the last resort's turn is of honest endpoints.
-func TestALastResortTakesNeitherTheTimeNorAClientsPlaceFromASurvey(t *testing.T) {
+func TestALastResortDoesNotTakeTheTimeFromASurvey(t *testing.T) {
 	t.Parallel()
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
-	strangers := pairMany(t, p.A, p.B, 3)
 	cfg := plainConfig(t, p, fundedKey)
 	cfg.Links[0].Refresh = Duration(time.Second)
 	hosts, err := dialAll(cfg, func(a *ibcclient.Account) ibcclient.Submitter { return a })
@@ -112,9 +110,6 @@ func TestALastResortTakesNeitherTheTimeNorAClientsPlaceFromASurvey(t *testing.T)
 
 	p.A.SwapValidators()
 	hosts[1].funds.setBalance(balance{gas: 3 * headerGas})
-	k = updater(strangers[2])
-	k.places.Store(k.id, 0)
-	require.ErrorIs(t, k.resort(t.Context(), nil), relay.ErrOverBudget, "it was paid for with what is kept for older clients")
 	require.NoError(t, updater(p.Link.B.ClientID).resort(t.Context(), nil))
 }
 

@@ -2,7 +2,6 @@ package courier
 
 import (
 	"bytes"
-	"math"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -79,15 +78,6 @@ func (n need) worthPaying(path []ibcclient.Hop) []ibcclient.Hop {
 		return path[:len(path)-1]
 	}
 	return path
-}
-
-// canBeContrived reports whether a stranger could make a client that has the need without end. One with a short trusting period is
-// always due for a refresh. And a commit need have no more than two-thirds of the power, so one that wants more may skip no header.
-// Nor may one whose level is written in numbers so large that CometBFT's arithmetic overflows.
-func (n need) canBeContrived(trust ibcclient.Trust) bool {
-	level := trust.Level
-	overflows := level.Denominator > math.MaxInt64 || level.Numerator > uint64(math.MaxInt64/trust.Next.TotalVotingPower())
-	return n == needRefresh || overflows || float64(level.Numerator)*3 > float64(level.Denominator)*2
 }
 
 // refreshAge is how old a client may get: half its trusting period, or less if so configured.

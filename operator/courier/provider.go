@@ -26,7 +26,7 @@ type providerRelayer struct {
 	feed            *feed
 	budgets         map[string]relay.Budget // for transfers, which anyone can send
 	memories        map[string]*relay.Memory
-	channel         *line
+	channel, named  *line
 	packets         map[string]*line // of the provider channel, by destination
 	transfers       map[string]*line
 
@@ -53,6 +53,7 @@ func newProviderRelayer(chain, provider *host, feed *feed, budgets map[string]re
 	return &providerRelayer{
 		chain: chain, provider: provider, feed: feed, budgets: budgets, memories: memories,
 		channel:    statusBoard.line(provider.chain.ID(), "provider channel"),
+		named:      statusBoard.line(provider.chain.ID(), "clients of the plan"),
 		packets:    bothWays("packets"),
 		transfers:  bothWays("transfers"),
 		relays:     map[string]relaying{},
@@ -161,7 +162,7 @@ func (e *providerRelayer) carryTransfers(ctx context.Context) error {
 
 // firstConnection passes over one that the provider does not know, as when its client follows another chain of the same name.
 func (e *providerRelayer) firstConnection(ctx context.Context) (_ providertypes.ConsumerRecord, found bool, _ error) {
-	clients, unlisted := e.chain.clientsOf(ctx, e.provider.chain)
+	clients, unlisted := e.chain.clientsOf(ctx, e.provider.chain.ID())
 	for _, client := range clients {
 		connections, err := e.chain.chain.Connections(ctx, client)
 		if err != nil {
@@ -203,6 +204,7 @@ func (e *providerRelayer) attach(ctx context.Context, state providertypes.Consum
 		return true, err
 	}
 	e.link = link
+	e.reportUnnamed(state)
 	if running, found := e.relays[connectionID]; found {
 		if running.link == *link {
 			return true, nil
@@ -212,6 +214,17 @@ func (e *providerRelayer) attach(ctx context.Context, state providertypes.Consum
 	// It outlasts the step, and must not keep to the step's endpoint.
 	e.relays[connectionID] = relaying{*link, inBackground(context.Background(), func(ctx context.Context) { e.carryPackets(ctx, link) })}
 	return true, nil
+}
+
+// reportUnnamed is for a plan whose connection is on other clients than those that the courier keeps from expiry.
+func (e *providerRelayer) reportUnnamed(state providertypes.ConsumerRecord) {
+	var risk Risk
+	ours, theirs := e.link.A.ClientID, e.link.B.ClientID
+	if state.Stage < providertypes.StageLeaving && (!slices.Contains(e.chain.config.Clients, ours) || !slices.Contains(e.provider.config.Clients, theirs)) {
+		risk = Risk{NoClient, fmt.Sprintf("%s is on clients that are not named: if that is the plan's, run `changeover courier name-clients --keep %s`",
+			state.Terms.ConnectionId, Pair{e.provider.chain.ID(), theirs, ours})}
+	}
+	e.named.report(risk)
 }
 
 // carryPackets relays updates and slash requests as a duty. Transfers bring the provider its rewards,

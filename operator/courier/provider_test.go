@@ -32,7 +32,7 @@ func TestTransfersGoOverAConnectionThatTheProviderKnows(t *testing.T) {
 	live := ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.Link.A.Sender}, B: ibcclient.End{Chain: provider.Chain, Sender: provider.NewAccount()}}
 	require.NoError(t, live.Connect(t.Context(), ibcclient.ClientOptions{}))
 
-	e := &providerRelayer{chain: &host{chain: p.A.Chain}, provider: &host{chain: provider.Chain}}
+	e := &providerRelayer{chain: &host{chain: p.A.Chain, config: ChainConfig{Clients: []string{firstClient, live.A.ClientID}}}, provider: &host{chain: provider.Chain}}
 	link, found, err := e.firstConnection(t.Context())
 	require.NoError(t, err)
 	require.True(t, found)

@@ -21,7 +21,7 @@ var (
 // CheckFunds reads a courier's keys, and says for each chain's id why it could not pay there, or nil.
 // For too low a balance that is the SDK's ErrInsufficientFunds.
 func (c Config) CheckFunds(ctx context.Context) (map[string]error, error) {
-	return askEach(c, func(h, _ *host) error {
+	return askEach(c, func(h *host) error {
 		thin := h.checkFunds(ctx)
 		if thin != nil && !errors.Is(thin, ErrThinReserve) {
 			return thin
@@ -36,28 +36,8 @@ func (c Config) CheckFunds(ctx context.Context) (map[string]error, error) {
 	})
 }
 
-// Kept is the clients of the chain that a courier would keep on one other.
-type Kept struct {
-	Clients []string
-	Err     error // why there may be more
-}
-
-// KeptClients says, by the id of each chain that the courier serves, which clients it would keep there.
-func (c Config) KeptClients(ctx context.Context) (map[string]Kept, error) {
-	return askEach(c, func(h, followed *host) Kept {
-		if h == followed {
-			return Kept{}
-		}
-		clients, err := h.clientsOf(ctx, followed.chain)
-		if errors.Is(err, errCrowded) {
-			err = nil
-		}
-		return Kept{clients, err}
-	})
-}
-
-// askEach asks about all the configured chains at once. The second host is the chain that changes hands.
-func askEach[T any](c Config, ask func(h, followed *host) T) (map[string]T, error) {
+// askEach asks about all the configured chains at once.
+func askEach[T any](c Config, ask func(*host) T) (map[string]T, error) {
 	hosts, err := dialAll(c, func(account *ibcclient.Account) ibcclient.Submitter { return account })
 	if err != nil {
 		return nil, err
@@ -67,7 +47,7 @@ func askEach[T any](c Config, ask func(h, followed *host) T) (map[string]T, erro
 	answers := map[string]T{}
 	for _, h := range hosts {
 		asking.Go(func() {
-			answer := ask(h, hosts[0])
+			answer := ask(h)
 			mu.Lock()
 			defer mu.Unlock()
 			answers[h.config.ID] = answer

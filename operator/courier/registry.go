@@ -85,7 +85,9 @@ func (c *ChainConfig) adoptClient(link registryLink) error {
 	for _, end := range []registryEnd{link.First, link.Second} {
 		here := (end.ID != "" && end.ID == c.ID) || (end.Name != "" && end.Name == c.registryName)
 		if here && end.ClientID != "" {
-			c.Clients = append(c.Clients, end.ClientID)
+			if !slices.Contains(c.Clients, end.ClientID) {
+				c.Clients = append(c.Clients, end.ClientID)
+			}
 			return nil
 		}
 	}

@@ -56,20 +56,15 @@ func (r *rescuer) run(ctx context.Context) {
 	}
 }
 
-// routes lists those of the oldest live clients first.
+// routes lists those whose clients are both named.
 func (r *rescuer) routes(ctx context.Context) ([]ibcclient.Link, error) {
-	clients, err := r.chain.clientsOf(ctx, r.other.chain)
-	if errors.Is(err, errCrowded) {
-		err = nil
-	}
+	clients, err := r.chain.clientsOf(ctx, r.other.chain.ID())
 	var routes []ibcclient.Link
-	for _, client := range clients[:min(len(clients), maxClients)] {
+	for _, client := range clients {
 		found, unread := r.routesOf(ctx, client)
 		routes, err = append(routes, found...), errors.Join(err, unread)
 	}
-	if named := r.other.config.Clients; len(named) > 0 {
-		routes = slices.DeleteFunc(routes, func(route ibcclient.Link) bool { return !slices.Contains(named, route.B.ClientID) })
-	}
+	routes = slices.DeleteFunc(routes, func(route ibcclient.Link) bool { return !slices.Contains(r.other.config.Clients, route.B.ClientID) })
 	return routes[:min(len(routes), maxRoutes)], err
 }
 
@@ -85,7 +80,7 @@ func (r *rescuer) routesOf(ctx context.Context, client string) (routes []ibcclie
 		if err != nil {
 			return routes, err
 		}
-		if connection.State == connectiontypes.OPEN && len(routes) < connectionsPerClient {
+		if connection.State == connectiontypes.OPEN && len(routes) < connectionsPerClient && slices.Contains(r.other.config.Clients, connection.Counterparty.ClientId) {
 			classic := route
 			classic.A.ConnectionID, classic.B.ClientID, classic.B.ConnectionID = id, connection.Counterparty.ClientId, connection.Counterparty.ConnectionId
 			routes = append(routes, classic)

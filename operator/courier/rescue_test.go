@@ -90,7 +90,9 @@ func TestWithNoRelayerCouriersSettleEverythingAndPayForItOnce(t *testing.T) {
 
 	keys := []int{20, 21, 22}
 	for _, key := range keys {
-		start(t, rescueConfig(t, p, key))
+		cfg := rescueConfig(t, p, key)
+		cfg.naming(&v2)
+		start(t, cfg)
 	}
 	p.A.WaitCleared(unordered.A)
 	p.B.WaitCleared(unordered.B)
@@ -161,19 +163,19 @@ func TestAStrangerCannotDrainACourierNorStarveOthers(t *testing.T) {
 }
 
 // A stranger can open a connection on a client that is due for a refresh every second.
-func TestRefreshesOfAClientThatNobodyNamedHaveALimit(t *testing.T) {
+func TestRefreshesHaveALimit(t *testing.T) {
 	t.Parallel()
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
 	cfg := rescueConfig(t, p, fundedKey)
 	cfg.Links[0].Refresh = Duration(time.Second)
 	earlier, err := New(cfg, Options{})
 	require.NoError(t, err)
-	earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s", p.B.ID(), p.A.ID()), spending{Gas: refreshGas / 2})
+	earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s", p.B.ID(), p.A.ID()), spending{Gas: refreshGas - 400_000})
 
 	c, _ := start(t, cfg)
-	awaitRisk(t, c, p.B.ID(), Rationed)
+	awaitRisk(t, c, p.B.ID(), Capped)
 	gas, _ := paidBy(t, p.B, fundedKey)
-	require.Positive(t, gas, "each client has its share")
+	require.Positive(t, gas, "what was left paid for none")
 	require.Less(t, gas, int64(1_000_000))
 }
 
@@ -185,11 +187,13 @@ func TestUpdatesOfAClientThatMayNotSkipHaveALimit(t *testing.T) {
 	cfg := rescueConfig(t, p, fundedKey)
 	earlier, err := New(cfg, Options{})
 	require.NoError(t, err)
-	earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s", p.B.ID(), p.A.ID()), spending{Gas: refreshGas})
+	for _, whose := range []string{"", onTheWordOf(1, 1)} {
+		earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s%s", p.B.ID(), p.A.ID(), whose), spending{Gas: refreshGas})
+	}
 	p.A.SwapValidators()
 
 	c, _ := start(t, cfg)
-	awaitRisk(t, c, p.B.ID(), Capped)
+	awaitRisk(t, c, p.B.ID(), Rationed) // of the client, once the last resort has refused too
 	gas, _ := paidBy(t, p.B, fundedKey)
 	require.Zero(t, gas)
 }

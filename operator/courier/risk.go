@@ -18,8 +18,7 @@ type Cause string
 const (
 	Unreachable   Cause = "unreachable" // no endpoint gives a usable answer
 	NoFunds       Cause = "no_funds"    // the courier's account cannot pay
-	NoClient      Cause = "no_client"   // the chain has no client to keep
-	Crowded       Cause = "crowded"     // the chain has more live clients than a courier keeps
+	NoClient      Cause = "no_client"   // a link has no named client
 	NoPath        Cause = "no_path"     // the headers that the client needs cannot be had
 	Refused       Cause = "refused"     // the chain turned a message or a query down
 	Expiring      Cause = "expiring"    // under a quarter of the trusting period is left

@@ -144,26 +144,18 @@ func isStalledAt(ctx context.Context, chain *ibcclient.Chain, tip *cmttypes.Ligh
 	})) == 0
 }
 
-// jury is the live clients of a chain that one endpoint of a linked chain shows, oldest first.
+// jury is the named clients of a chain that are live, as one endpoint of a linked chain shows them.
 type jury struct {
 	clients  []*ibcclient.Client
 	complete bool // there are some, and none is left out, so an honest endpoint's has the true one
 }
 
-// juryOn does not ask which clients are in use: for IBC v2 that takes the word of the chain whose handoff is in question.
 func (h *host) juryOn(ctx context.Context, chain *ibcclient.Chain) (j jury) {
-	list := h.chain.ClientsOf
-	if len(h.config.Clients) > 0 {
-		list = h.namedClientsOf
-	}
-	ids, err := list(ctx, chain.ID())
+	ids, err := h.clientsOf(ctx, chain.ID())
 	for _, id := range ids {
 		client, unread := h.chain.Client(ctx, id)
 		if err = cmp.Or(err, unread); unread != nil || beyondHelp(client, time.Now()) {
 			continue
-		}
-		if len(j.clients) == mostKept {
-			return j
 		}
 		j.clients = append(j.clients, client)
 	}

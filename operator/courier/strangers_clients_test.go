@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
@@ -52,102 +51,29 @@ func pairMany(t *testing.T, a, b *ibcclienttest.Chain, pairs int) (ids []string)
 	return ids
 }
 
-// A connection stays open, and a pair stays paired, when its client has long expired.
-func TestExpiredClientsDoNotKeepALiveOneFromTheHandoffHeader(t *testing.T) {
-	t.Parallel()
-	for _, expired := range []int{maxClients - 2, maxClients - 1} {
-		t.Run(fmt.Sprint(expired, " expired"), func(t *testing.T) {
-			t.Parallel()
-			p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
-			dead := pairMany(t, p.A, p.B, expired)
-			p.B.AtEndBlock(func(ctx sdk.Context) {
-				for _, id := range dead {
-					state, _ := p.B.App.IBCKeeper.ClientKeeper.GetClientState(ctx, id)
-					state.(*ibctm.ClientState).TrustingPeriod = time.Nanosecond
-					p.B.App.IBCKeeper.ClientKeeper.SetClientState(ctx, id, state)
-				}
-			})
-			later := &ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.Link.A.Sender}, B: ibcclient.End{Chain: p.B.Chain, Sender: p.Link.B.Sender}}
-			require.NoError(t, later.Connect(t.Context(), ibcclient.ClientOptions{}))
-
-			handoff := p.A.SwapValidators()
-			cfg := plainConfig(t, p, fundedKey)
-			cfg.Rescue = new(false)
-			start(t, cfg)
-			awaitClientAt(t, p, handoff)
-			require.Eventually(t, func() bool { return clientHeight(t, p.B, later.B.ClientID) >= handoff }, 2*surveyEvery, tick,
-				"%s has an open connection, and never got the handoff header", later.B.ClientID)
-		})
-	}
-}
-
-func TestAStrangersLiveClientsDoNotKeepALaterOneFromTheHandoffHeader(t *testing.T) {
+// The stranger's clients are older, live, and in use on both chains. An earlier courier has spent the common budget on them.
+func TestAClientBehindHundredsOfAStrangersGetsTheHandoffHeader(t *testing.T) {
 	t.Parallel()
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
-	pairMany(t, p.A, p.B, maxClients)
-	later := &ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.Link.A.Sender}, B: ibcclient.End{Chain: p.B.Chain, Sender: p.Link.B.Sender}}
-	require.NoError(t, later.Connect(t.Context(), ibcclient.ClientOptions{}))
-
-	handoff := p.A.SwapValidators()
-	cfg := plainConfig(t, p, fundedKey)
-	cfg.Rescue = new(false)
-	start(t, cfg)
-	require.Eventually(t, func() bool { return clientHeight(t, p.B, later.B.ClientID) >= handoff }, ibcclienttest.Patience, tick)
-}
-
-// The stranger's clients have had the common budget, the first half of the last resort, and the one share that all later clients have.
-func TestAStrangersOlderClientsCannotSpendALaterOnesHandoffHeader(t *testing.T) {
-	t.Parallel()
-	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
-	pairMany(t, p.A, p.B, maxClients)
+	strangers := append(pairMany(t, p.A, p.B, 256), firstClient)
 	later := &ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.Link.A.Sender}, B: ibcclient.End{Chain: p.B.Chain, Sender: p.Link.B.Sender}}
 	require.NoError(t, later.Connect(t.Context(), ibcclient.ClientOptions{}))
 	cfg := rescueConfig(t, p, fundedKey)
-	cfg.Rescue = new(false)
+	cfg.Chain.Clients, cfg.Links[0].Clients = nil, nil
+	_, err := New(cfg, Options{})
+	require.ErrorIs(t, err, ErrUnnamed)
+	cfg.naming(later)
 	earlier, err := New(cfg, Options{})
 	require.NoError(t, err)
-	name := fmt.Sprintf("%s: gas for clients of %s", p.B.ID(), p.A.ID())
-	earlier.treasury.book.enter(name, spending{Gas: refreshGas})
-	earlier.treasury.book.enter(name+onTheWordOf(1, 1), spending{Gas: refreshGas / 2, Shares: map[string]uint64{fmt.Sprint("place ", maxClients): headerGas}})
+	earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s", p.B.ID(), p.A.ID()), spending{Gas: refreshGas})
 
 	handoff := p.A.SwapValidators()
 	start(t, cfg)
-	awaitClientAt(t, p, handoff)
-	require.Eventually(t, func() bool { return clientHeight(t, p.B, later.B.ClientID) >= handoff }, 15*time.Second, tick, "the later client never got the handoff header")
-}
-
-func TestAClientBehindAllThatAreKeptGetsTheHandoffHeader(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "C23") {
-		return
+	require.Eventually(t, func() bool { return clientHeight(t, p.B, later.B.ClientID) >= handoff }, ibcclienttest.Patience, tick, "the later client never got the handoff header")
+	p.B.WaitBlocks(20)
+	for _, id := range strangers {
+		require.Less(t, clientHeight(t, p.B, id), handoff, "%s was paid for", id)
 	}
-	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
-	ids := pairMany(t, p.A, p.B, mostKept)
-	kept, err := plainConfig(t, p, fundedKey).KeptClients(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, kept[p.B.ID()].Err)
-	require.True(t, slices.Contains(kept[p.B.ID()].Clients, ids[mostKept-1]), "the newest client would not be kept")
-}
-
-// Before the handoff, strangers have had every share of every budget that they can reach.
-func TestEveryKeptClientHasAHandoffHeaderThatCannotBeSpentBeforehand(t *testing.T) {
-	p := openPurse("")
-	p.terms, p.pair = func() terms { return terms{{"b", refreshGas}} }, "the only one"
-	block := &cmttypes.LightBlock{SignedHeader: &cmttypes.SignedHeader{Header: &cmttypes.Header{Height: 9}}}
-	served := func(clients int, v view) (count int) {
-		for id := range clients {
-			k := &clientUpdater{link: &link{host: new(host)}, id: fmt.Sprint(id)}
-			for headers := 0; ; headers++ {
-				if p.sequence++; k.chargeOwn(ibcclient.Trial{GasLimit: dearestShared / 2, Sequence: p.sequence}, p.budget, v) != nil {
-					count += min(headers, 1)
-					break
-				}
-			}
-		}
-		return count
-	}
-	require.Equal(t, mostKept, served(2*mostKept, view{}), "new ids gain a stranger only so much")
-	require.Equal(t, mostKept, served(mostKept, view{tip: block, handoffs: []*cmttypes.LightBlock{block}}))
 }
 
 // CometBFT multiplies the total power by the level's numerator, and refuses every skip if that overflows. So one half,
@@ -228,16 +154,15 @@ func TestAnAcknowledgementTooLargeToSendDoesNotStopOtherChannels(t *testing.T) {
 	}
 }
 
-// A client's share of the reserve is 400,000 gas, but it is checked before a transaction, which may then be of any size.
-// Each of these clients can skip no header, and wants as many as fit a transaction.
-func TestStrangersClientsCannotUseUpTheRefreshesOfAnHonestOne(t *testing.T) {
+// A share of the reserve is 400,000 gas here, but it is checked before a transaction, which may then be of any size.
+func TestAFewSendersDearTransactionsCannotUseUpTheReserveOfABudget(t *testing.T) {
 	p := openPurse("")
 	p.terms = func() terms { return terms{{"b", refreshGas}} }
 	update := func(client string, gas uint64) error {
 		p.sequence++
 		return p.Spend(ibcclient.Trial{GasLimit: gas, Sequence: p.sequence}, []string{client})
 	}
-	for stranger := 1; stranger < maxClients; stranger++ {
+	for stranger := 1; stranger < 32; stranger++ {
 		_ = update(fmt.Sprint("07-tendermint-", stranger), 9_000_000)
 	}
 	require.NoError(t, update("07-tendermint-0", 800_000), "an honest client's first refresh of the day")

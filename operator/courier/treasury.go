@@ -35,8 +35,8 @@ func (t *treasury) forPackets(chain, linked *host) map[string]relay.Budget {
 	return map[string]relay.Budget{chain.chain.ID(): on(chain, linked), linked.chain.ID(): on(linked, chain)}
 }
 
-// forRefreshes is for all updates of clients, which a stranger may have made so as to expire every few seconds. An honest
-// one matters more than packets, so it may have most of the funds that are kept from them.
+// forRefreshes is for all updates of clients. They matter more than packets,
+// so they may have most of the funds that are kept from them.
 func (t *treasury) forRefreshes(payer *host, followed string) *budget {
 	return t.open(payer, "gas for clients of "+followed, reserveGas, func(name string) terms { return terms{{name, refreshGas}} })
 }
@@ -61,11 +61,7 @@ func divided(limit uint64, source *ibcclient.Chain) uint64 {
 
 // forLostClients is the last resort of a link's clients.
 func (t *treasury) forLostClients(payer *host, followed *ibcclient.Chain) *lastResort {
-	limit := uint64(refreshGas) // less would not hold a share for each place
-	if len(payer.config.Clients) > 0 {
-		limit = divided(limit, followed)
-	}
-	return t.forLastResort(payer, followed, "clients of "+followed.ID(), limit)
+	return t.forLastResort(payer, followed, "clients of "+followed.ID(), divided(refreshGas, followed))
 }
 
 // forDuties is for proofs, set updates and evidence. No stranger can cause them, but an endpoint can say that they are wanted.

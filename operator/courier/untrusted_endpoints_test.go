@@ -32,7 +32,6 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/testport"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
@@ -106,7 +105,7 @@ func TestClientsThatALyingEndpointMadeUpDoNotKeepOutTheTrueOne(t *testing.T) {
 	falseHost := ibcclienttest.Start(t, p.B.ID())
 	_, err := ibcclient.CreateClient(t.Context(), falseHost.NewAccount(), p.B.Chain, ibcclient.ClientOptions{}) // takes the true one's id
 	require.NoError(t, err)
-	pairMany(t, p.A, falseHost, maxClients)
+	pairMany(t, p.A, falseHost, 32)
 
 	var lying sync.RWMutex
 	lies := true
@@ -121,7 +120,7 @@ func TestClientsThatALyingEndpointMadeUpDoNotKeepOutTheTrueOne(t *testing.T) {
 	cfg := plainConfig(t, p, fundedKey)
 	cfg.Rescue, cfg.Links[0].RPC = new(false), []string{liar, liar, p.B.RPC}
 	c, _ := start(t, cfg)
-	awaitStatus(t, c, p.B.ID(), func(s Status) bool { return s.Subject == fmt.Sprint("client 07-tendermint-", maxClients) })
+	awaitStatus(t, c, p.B.ID(), func(s Status) bool { return s.Cause == NoClient })
 	lying.Lock()
 	lies = false // from here on only the honest endpoint answers
 	lying.Unlock()
@@ -373,10 +372,16 @@ func store(t *testing.T, chain *ibcclienttest.Chain, changeover types.Changeover
 
 // afterOneLook is a courier's treasury once it has looked for a handoff of B, through these endpoints of B and of each link.
 func afterOneLook(t *testing.T, p *ibcclienttest.Pair, ofB []string, ofLinks ...[]string) *treasury {
+	return afterOneLookWith(t, p, []string{firstClient}, ofB, ofLinks...)
+}
+
+// afterOneLookWith names the links' clients of B.
+func afterOneLookWith(t *testing.T, p *ibcclienttest.Pair, named, ofB []string, ofLinks ...[]string) *treasury {
 	cfg := Config{Chain: endpoints(t, p.B.ID(), fundedKey, ofB...)}
 	cfg.Chain.DailyGas = testLimit
 	for _, ofA := range ofLinks {
 		cfg.Links = append(cfg.Links, endpoints(t, p.A.ID(), fundedKey, ofA...))
+		cfg.Links[len(cfg.Links)-1].Clients = named
 	}
 	hosts, err := dialAll(cfg, func(a *ibcclient.Account) ibcclient.Submitter { return a })
 	require.NoError(t, err)
@@ -403,13 +408,14 @@ func TestAFalseChainsHandoffCannotUseUpTheGasForTheRealOne(t *testing.T) {
 	}
 	before := []string{endpointWith(t, p.B.RPC, idle), endpointWith(t, falsely.B.RPC, armed)}
 	during := []string{endpointWith(t, p.B.RPC, armed), endpointWith(t, falsely.B.RPC, idle)}
-	for name, ofA := range map[string][]string{
-		"a liar on each chain":                     {p.A.RPC, falsely.A.RPC},
-		"one liar, and a stranger's oldest client": {twoClients.RPC},
+	for name, c := range map[string]struct{ ofA, named []string }{
+		"a liar on each chain":                            {[]string{p.A.RPC, falsely.A.RPC}, []string{firstClient}},
+		"one liar, and a stranger's oldest client":        {[]string{twoClients.RPC}, []string{"07-tendermint-1"}},
+		"one liar, whose client was named by mistake too": {[]string{twoClients.RPC}, []string{firstClient, "07-tendermint-1"}},
 	} {
-		early := afterOneLook(t, p, before, ofA)
+		early := afterOneLookWith(t, p, c.named, before, c.ofA)
 		assert.LessOrEqual(t, (&purse{budget: early.budgets[0]}).drain(), uint64(everyday+part), name)
-		late := afterOneLook(t, p, during, ofA)
+		late := afterOneLookWith(t, p, c.named, during, c.ofA)
 		late.book.budgets = early.book.budgets
 		assert.GreaterOrEqual(t, (&purse{budget: late.budgets[0]}).drain(), uint64(part-dearestTx), name)
 	}
@@ -479,8 +485,8 @@ func TestAStallDoesNotShutTheGasForAHandoffNorAnOldProofOpenIt(t *testing.T) {
 }
 
 // openedByAYoungerClient is the gas that is open where a link's older client follows a quiet chain, and a younger one
-// a chain of the same name that changes hands. Each chain has one endpoint. Nothing in the scene says which is the true one.
-func openedByAYoungerClient(t *testing.T) uint64 {
+// a chain of the same name that changes hands. Each chain has one endpoint. Only the client that is named says which is the true one.
+func openedByAYoungerClient(t *testing.T, named string) uint64 {
 	armed := types.Changeover{Id: 1, Phase: types.PhaseArmed, HandoffHeight: 1 << 40}
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
 	changing := ibcclienttest.Start(t, p.B.ID())
@@ -488,20 +494,17 @@ func openedByAYoungerClient(t *testing.T) uint64 {
 	link := ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.A.NewAccount()}, B: ibcclient.End{Chain: changing.Chain, Sender: changing.NewAccount()}}
 	require.NoError(t, link.Connect(t.Context(), ibcclient.ClientOptions{}))
 	ofB := []string{endpointWith(t, p.B.RPC, types.Changeover{}), endpointWith(t, changing.RPC, armed)}
-	return afterOneLook(t, p, ofB, []string{p.A.RPC}).budgets[0].terms().limit()
+	return afterOneLookWith(t, p, []string{named}, ofB, []string{p.A.RPC}).budgets[0].terms().limit()
 }
 
 // Here the quiet chain is the true one.
 func TestOneLiarsNewClientOpensNoGasForAHandoff(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "C43") {
-		return
-	}
-	require.EqualValues(t, testLimit/everydayPart, openedByAYoungerClient(t))
+	require.EqualValues(t, testLimit/everydayPart, openedByAYoungerClient(t, firstClient))
 }
 
-// Here it is the false one. No courier can pass both this test and the last.
+// Here it is the false one.
 func TestOneLiarsOldClientDoesNotShutTheGasForAHandoff(t *testing.T) {
 	t.Parallel()
-	require.Greater(t, openedByAYoungerClient(t), uint64(testLimit/everydayPart))
+	require.Greater(t, openedByAYoungerClient(t, "07-tendermint-1"), uint64(testLimit/everydayPart))
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,34 +33,26 @@ type link struct {
 	common      *budget
 	lastResort  *lastResort
 
-	surveys  uint32
-	places   sync.Map // of each client that is kept, by its id: how many came before it in the last survey that listed it
-	listings sync.Map // by the budget of each pair of endpoints
+	surveys uint32
 
 	// clock is the host's block time less our own: expiry goes by the host's clock alone.
 	clock atomic.Int64
 }
 
-// run surveys the host now and then, and starts an updater for each client that it has not seen before.
+// run surveys the host now and then, and starts an updater for each named client that it finds to follow the chain.
 func (l *link) run(ctx context.Context) {
-	updaters := newCrew(2*(mostKept+maxClients), l.keep)
+	updaters := newCrew(2*len(l.host.config.Clients), l.keep)
 	defer updaters.dismiss()
 	line := l.statusBoard.line(l.host.chain.ID(), "link to "+l.feed.chain.ID())
 
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		ids, risk := l.survey(ctx)
-		for place, id := range ids {
-			l.places.Store(id, place)
-		}
-		if l.feed.changesHands && len(l.host.config.Clients) == 0 && len(ids) > 0 {
-			l.host.funds.keepForClients(len(ids))
-		}
 		updaters.muster(ctx, ids, risk.Cause != Unreachable && risk.Cause != Refused)
 		if ctx.Err() == nil {
 			line.report(risk)
 		}
 		pause = surveyEvery
-		if risk.Cause != "" && risk.Cause != Crowded {
+		if risk.Cause != "" {
 			pause = troubledPace
 		}
 	}
@@ -71,7 +62,6 @@ func (l *link) keep(ctx context.Context, id string) {
 	k := &clientUpdater{link: l, id: id, line: l.statusBoard.line(l.host.chain.ID(), "client "+id)}
 	l.feed.each(ctx, func(v view) { k.visit(ctx, v) })
 	k.line.remove()
-	l.places.Delete(id)
 }
 
 func (l *link) survey(ctx context.Context) ([]string, Risk) {
@@ -85,9 +75,9 @@ func (l *link) survey(ctx context.Context) ([]string, Risk) {
 		return nil, riskOf(err)
 	}
 	l.clock.Store(int64(time.Until(header.Time)))
-	ids, err := l.host.clientsOf(ctx, l.feed.chain)
+	ids, err := l.host.clientsOf(ctx, l.feed.chain.ID())
 	if err == nil && len(ids) == 0 {
-		return nil, Risk{NoClient, fmt.Sprintf("no client of %s is named, has an open connection, or is paired for IBC v2", l.feed.chain.ID())}
+		return nil, Risk{NoClient, fmt.Sprintf("none of the named clients follows %s: run `changeover courier name-clients`", l.feed.chain.ID())}
 	}
 	return ids, riskOf(err)
 }
@@ -102,9 +92,17 @@ type clientUpdater struct {
 	read     time.Time // when standing was; zero if it must be read again
 	readSet  []byte    // the hash of the tip's validators then
 	trouble  backoff
-	paidTo   int64    // the height to which the last update took it, until it is next read
-	turns    int      // taken at the last resort
-	heard    *hearing // during such a turn
+	paidTo   int64 // the height to which the last update took it, until it is next read
+	turns    int   // taken at the last resort
+	// heardClock stands in for the link's during such a turn. A survey may be a liar's, which could have an honest pair pay by putting the clock forward.
+	heardClock *time.Duration
+}
+
+func (k *clientUpdater) now() time.Time {
+	if k.heardClock != nil {
+		return time.Now().Add(*k.heardClock)
+	}
+	return time.Now().Add(time.Duration(k.clock.Load()))
 }
 
 func (k *clientUpdater) visit(ctx context.Context, v view) {
@@ -122,7 +120,7 @@ func (k *clientUpdater) visit(ctx context.Context, v view) {
 // tend costs the host nothing for most views: what was last read of the client is enough to show
 // that all is well. Money is spent only on a fresh reading.
 func (k *clientUpdater) tend(ctx context.Context, v view) error {
-	if time.Since(k.read) < rereadEvery && (bytes.Equal(k.readSet, v.tip.ValidatorsHash) || k.place() >= maxClients) {
+	if time.Since(k.read) < rereadEvery && bytes.Equal(k.readSet, v.tip.ValidatorsHash) {
 		if need, _ := k.decide(v); need == needNothing && !k.standing.contradicts(v.tip) {
 			return nil
 		}
@@ -152,7 +150,7 @@ func (k *clientUpdater) tend(ctx context.Context, v view) error {
 	if len(path.msgs) == 0 {
 		return err
 	}
-	err = k.update(ctx, need, path, k.chargeCommon)
+	err = k.update(ctx, need, path, func(trial ibcclient.Trial) error { return chargeUpdate(trial, k.common, commonlyBelieved) })
 	if errors.Is(err, relay.ErrOverBudget) || errors.Is(err, errTooDear) {
 		return k.resort(ctx, err)
 	}

@@ -68,9 +68,7 @@ func Collect(ctx context.Context, p Target) (*Facts, error) {
 		if f.Couriers, err = p.Courier.CheckFunds(ctx); err != nil {
 			return nil, err
 		}
-		if f.Kept, err = p.Courier.KeptClients(ctx); err != nil {
-			return nil, err
-		}
+		f.Named, f.Unnamed = p.Courier.NamedClients(), p.Courier.CheckNamed()
 		if f.Signers, err = p.Courier.Addresses(); err != nil {
 			return nil, err
 		}

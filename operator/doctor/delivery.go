@@ -8,12 +8,15 @@ import (
 	"time"
 
 	"example.org/changeover/internal/overview"
-	"example.org/changeover/operator/dashboard/gather"
+	"example.org/changeover/operator/courier"
 )
 
 // delivery names the links to which somebody other than a courier must bring the handoff header.
-// None is a problem, since anyone can open such a link, and no one here can mend it.
+// No such link is a problem, since anyone can open such a link, and no one here can mend it.
 func delivery(f *Facts, found *findings) {
+	if f.Unnamed != nil {
+		found.add(Problem, "The courier would not start: %s.", f.Unnamed).mend("Run `changeover courier name-clients` with the same --config.")
+	}
 	for _, link := range f.Links {
 		subject := link.Chain + ", on " + link.Route()
 		switch theirs := link.Theirs; {
@@ -40,18 +43,16 @@ func delivery(f *Facts, found *findings) {
 
 // noteUnkept names a live client that the courier which was given may update, but would not.
 func (f *Facts) noteUnkept(found *findings, subject string, link overview.Link) {
-	kept, served := f.Kept[link.Chain]
+	kept, served := f.Named[link.Chain]
 	switch theirs := link.Theirs; {
-	case f.Kept == nil || slices.Contains(kept.Clients, theirs.ID) || theirs.Frozen || !theirs.Expires.After(f.Taken):
+	case f.Named == nil || served && len(kept) == 0 || slices.Contains(kept, theirs.ID) || theirs.Frozen || !theirs.Expires.After(f.Taken):
 	case !served:
 		found.add(Warning, "%s: this courier does not serve that chain.", subject).
 			mend("Add it as a [[link]]. Otherwise someone else must deliver %s", f.errand(link))
-	case kept.Err != nil:
-		found.add(Warning, "%s: there is no telling whether this courier would keep its %s: %s.", subject, theirs.ID, gather.Brief(kept.Err)).
-			mend("Try again, or name it in that link's `clients`.")
 	default:
 		found.add(Warning, "%s: this courier would not keep its %s.", subject, theirs.ID).
-			mend("Name it in that link's `clients`. Otherwise someone else must deliver %s", f.errand(link))
+			mend("If it matters, run `changeover courier name-clients --keep %s`. Otherwise someone else must deliver %s",
+				courier.Pair{Link: link.Chain, Theirs: theirs.ID, Ours: link.Ours.ID}, f.errand(link))
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
 
 	"example.org/changeover/internal/overview"
-	"example.org/changeover/operator/courier"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/x/changeover/types"
 )
@@ -34,8 +33,9 @@ type Facts struct {
 	Published []types.ListedValidator // a roster's validators; nil with no roster
 	Couriers  map[string]error        // why a courier cannot pay, by chain; nil with no courier's configuration
 	Signers   map[string]string       // that courier's address, by chain
-	Kept      map[string]courier.Kept // the clients that it would keep, by each chain that it serves
 	Holders   []Holder                // the chain's endpoints that have said which blocks they have
+	Named     map[string][]string     // the clients that it keeps, on each chain that it serves
+	Unnamed   error                   // why it would not start
 	Node      *Node                   // nil with no node's home
 }
 

@@ -2,6 +2,7 @@ package chains
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
@@ -74,14 +75,19 @@ func (c *Chains) OpenLinks(ctx context.Context) error {
 // An OpenedLink is what the other hosts need to know of a link.
 type OpenedLink struct {
 	Connection, RemoteConnection string
-	Transfer, V2                 ibcclient.Channel // V2 is zero if the link has no IBC v2
+	Counterparty                 string
+	Clients, Transfer, V2        ibcclient.Channel // V2 is zero if the link has no IBC v2
 	Ordered                      []ibcclient.Channel
 }
 
-// OpenedLinks describes the Links, once they are open.
+// OpenedLinks describes the Links, once they are open, and then the link to the hub if there is one.
 func (c *Chains) OpenedLinks() (opened []OpenedLink) {
-	for _, link := range c.Links {
-		opened = append(opened, OpenedLink{link.A.ConnectionID, link.B.ConnectionID, link.Transfer, link.V2Clients(), link.Ordered})
+	links := c.Links
+	if c.Scenario.LinksTheHub() {
+		links = append(slices.Clone(links), c.HubLink)
+	}
+	for _, link := range links {
+		opened = append(opened, OpenedLink{link.A.ConnectionID, link.B.ConnectionID, link.Counterparty.ID, link.Clients(), link.Transfer, link.V2Clients(), link.Ordered})
 	}
 	return opened
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/changeover/lab/rehearsal/chains"
 	"example.org/changeover/lab/rehearsal/gateway"
 	"example.org/changeover/lab/rehearsal/genesis"
 	"example.org/changeover/lab/rehearsal/layout"
@@ -154,9 +155,9 @@ func (pr *Programs) relayerConfig(p *layout.Process) relayer.Config {
 // courierCommand runs the courier just as an operator would, unless a fault
 // may ask it to misbehave, which the product cannot.
 func (pr *Programs) courierCommand(p *layout.Process) (process.Command, error) {
-	var chains []courier.ChainConfig
+	var served []courier.ChainConfig
 	for _, chain := range pr.Layout.Served(p) {
-		chains = append(chains, courier.ChainConfig{
+		served = append(served, courier.ChainConfig{
 			ID:       chain.ID,
 			RPC:      []string{"http://" + p.Via(p.Endpoint(chain).RPC)},
 			GasPrice: chain.GasPrice(),
@@ -164,10 +165,11 @@ func (pr *Programs) courierCommand(p *layout.Process) (process.Command, error) {
 			DailyGas: dailyGas(pr.Scenario.Load),
 		})
 	}
-	config := courier.Config{KeyFile: filepath.Join(pr.Home(p), "key"), Chain: chains[0], Links: chains[1:]}
+	config := courier.Config{KeyFile: filepath.Join(pr.Home(p), "key"), Chain: served[0], Links: served[1:]}
 	if pr.Scenario.LinksTheHub() {
-		config.Provider, config.Links = chains[1], chains[2:]
+		config.Provider, config.Links = served[1], served[2:]
 	}
+	chains.NameClients(&config, *pr.links.Load())
 	config.Rescue = &pr.Scenario.Couriers.Rescue
 	if err := os.WriteFile(config.KeyFile, []byte(hex.EncodeToString(p.AccountKey().Key)), 0o600); err != nil {
 		return process.Command{}, err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -18,11 +19,12 @@ func courierCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "courier --config FILE",
 		Short: "Keep a chain's links, and its provider, connected through a changeover",
-		Long: `Keeps every light client of the chain able to skip to the tip, and carries the provider's proofs,
+		Long: `Keeps the named light clients able to skip to the tip, and carries the provider's proofs,
 handshake, updates and evidence. Within a daily budget, it also carries the packets that relayers
 leave waiting. A courier needs funds but no trust, and any number may run.
 docs/reference/courier.toml is a commented configuration.`,
-		Example: `  changeover doctor --config courier.toml    # can it reach, and pay on, every chain?
+		Example: `  changeover courier name-clients --config courier.toml
+  changeover doctor --config courier.toml    # can it reach, and pay on, every chain?
   changeover courier --config courier.toml`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -35,6 +37,9 @@ docs/reference/courier.toml is a commented configuration.`,
 				handler = slog.NewJSONHandler(cmd.ErrOrStderr(), nil)
 			}
 			c, err := courier.New(cfg, courier.Options{Log: slog.New(handler)})
+			if errors.Is(err, courier.ErrUnnamed) {
+				err = fmt.Errorf("%w: run `changeover courier name-clients --config %s`", err, path)
+			}
 			if err != nil {
 				return cmdline.BadInput(err)
 			}
@@ -46,6 +51,7 @@ docs/reference/courier.toml is a commented configuration.`,
 	cmd.Flags().BoolVar(&asJSON, "json", false, "log in JSON")
 	cmdline.Must(cmd.MarkFlagRequired("config"))
 	cmdline.Must(cmd.MarkFlagFilename("config", "toml"))
+	cmd.AddCommand(nameClientsCommand())
 	return cmd
 }
 

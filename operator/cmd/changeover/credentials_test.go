@@ -16,26 +16,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
 	"example.org/changeover/internal/testport"
 )
 
-// asTool has the test binary be the tool, so that all that it prints is seen.
-const asTool = "CHANGEOVER_TEST_AS_TOOL"
-
-func TestMain(m *testing.M) {
-	if os.Getenv(asTool) != "" {
-		cmdline.Main(rootCommand())
-	}
-	m.Run()
-}
-
+// toolProcess runs the test binary as the tool, so that all that it prints is seen.
 func toolProcess(t *testing.T, args ...string) *exec.Cmd {
 	self, err := os.Executable()
 	require.NoError(t, err)
 	cmd := exec.CommandContext(t.Context(), self, args...)
-	cmd.Env = append(os.Environ(), asTool+"=1")
+	cmd.Args[0] = "changeover"
 	return cmd
 }
 

@@ -23,7 +23,7 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 	const nowhere = "http://127.0.0.1:1"
 	t.Chdir(t.TempDir())
 	courier := func(top string) string {
-		return fmt.Sprintf("%s\n[chain]\nid='a-1'\nrpc=[%[2]q]\ngas_price='1aaa'\n[provider]\nid='b-1'\nrpc=[%[2]q]\ngas_price='1bbb'", top, nowhere)
+		return fmt.Sprintf("%s\n[chain]\nid='a-1'\nrpc=[%[2]q]\ngas_price='1aaa'\nclients=['07-tendermint-0']\n[provider]\nid='b-1'\nrpc=[%[2]q]\ngas_price='1bbb'\nclients=['07-tendermint-0']", top, nowhere)
 	}
 	for name, text := range map[string]string{
 		"garbage":                "}{",

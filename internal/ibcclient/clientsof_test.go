@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -64,10 +63,9 @@ func asksFor(request []byte, key string) bool {
 	return bytes.Contains(bytes.ToLower(request), []byte(hex.EncodeToString([]byte(key))))
 }
 
-func TestManyWhoLookForClientsShareOneReadingAndNoneScansTheirHeaders(t *testing.T) {
+func TestLookingForClientsReadsEachOnceAndScansNoHeaders(t *testing.T) {
 	t.Parallel()
-	const clients, askers = 12, 80
-	host, ids := hostOfClients(t, clients)
+	host, ids := hostOfClients(t, 12)
 	var lookups atomic.Int64
 	chain := meddledWith(t, host, func(_ http.ResponseWriter, request []byte) bool {
 		assert.NotContains(t, string(request), "ClientStates")
@@ -76,24 +74,10 @@ func TestManyWhoLookForClientsShareOneReadingAndNoneScansTheirHeaders(t *testing
 		}
 		return false
 	})
-	began := time.Now()
-	var asking sync.WaitGroup
-	for range askers {
-		asking.Go(func() {
-			found, err := chain.ClientsOf(t.Context(), host.ID())
-			assert.NoError(t, err)
-			assert.Equal(t, ids, found)
-		})
-	}
-	asking.Wait()
-	rereadings := int64(time.Since(began) / (100 * time.Millisecond))
-	require.LessOrEqual(t, lookups.Load(), clients+rereadings)
-
-	newest, err := ibcclient.CreateClient(t.Context(), host.NewAccount(), host.Chain, ibcclient.ClientOptions{})
-	require.NoError(t, err)
 	found, err := chain.ClientsOf(t.Context(), host.ID())
 	require.NoError(t, err)
-	require.Equal(t, append(ids, newest), found)
+	require.Equal(t, ids, found)
+	require.EqualValues(t, len(ids), lookups.Load())
 }
 
 func TestAClientThatAnEndpointFailedToGiveOrDeniedIsFoundLater(t *testing.T) {

@@ -1,0 +1,153 @@
+package courier
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+
+	"example.org/changeover/internal/durable"
+)
+
+// tableEdit is what is to change in one chain's table.
+type tableEdit struct {
+	clients []string   // to add
+	trust   Checkpoint // to set, unless it is empty
+}
+
+func (e *tableEdit) addClient(to ChainConfig, id string) {
+	if !slices.Contains(to.Clients, id) && !slices.Contains(e.clients, id) {
+		e.clients = append(e.clients, id)
+	}
+}
+
+// editFile takes an edit for each of [Config.chains]. It replaces the file only if the new text says what the old did, and the edits.
+func editFile(path string, text []byte, edits []tableEdit) error {
+	var wanted, got Config
+	if err := toml.Unmarshal(text, &wanted); err != nil {
+		return explainTOML(err)
+	}
+	tables, edited := findTables(text), text
+	var splices []splice
+	for i, chain := range wanted.chains() {
+		name := "chain"
+		if chain == &wanted.Provider {
+			name = "provider"
+		} else if i > 0 {
+			name = "link"
+		}
+		if len(tables[name]) == 0 {
+			return fmt.Errorf("%s is unchanged: write each chain under a heading of its own, such as [chain] or [[link]], and run this again", path)
+		}
+		splices = append(splices, tables[name][0].splices(text, edits[i])...)
+		tables[name] = tables[name][1:]
+		chain.Clients, chain.Trust = append(chain.Clients, edits[i].clients...), cmp.Or(edits[i].trust, chain.Trust)
+	}
+	slices.SortStableFunc(splices, func(a, b splice) int { return a.from - b.from })
+	for _, s := range slices.Backward(splices) {
+		edited = slices.Concat(edited[:s.from], []byte(s.text), edited[s.to:])
+	}
+	if _, err := parseConfig(path, edited); err != nil || toml.Unmarshal(edited, &got) != nil || !reflect.DeepEqual(wanted, got) {
+		return errors.Join(fmt.Errorf("%s is unchanged, since it could not be edited safely: add the `clients` above by hand", path), err)
+	}
+	return replaceFile(path, edited)
+}
+
+type splice struct {
+	from, to int
+	text     string
+}
+
+// table is where things are in a table's text. Zero is nowhere.
+type table struct {
+	lineEnd            int // of its id, or else of its heading
+	clientsEnd         int // of the last entry, or of the bracket that opens an empty list
+	hasClients         bool
+	trustFrom, trustTo int
+}
+
+func findTables(text []byte) map[string][]*table {
+	end := func(n *unstable.Node) int { return int(n.Raw.Offset + n.Raw.Length) }
+	lineEnd := func(from int) int {
+		if i := bytes.IndexAny(text[from:], "\r\n"); i >= 0 {
+			return from + i
+		}
+		return len(text)
+	}
+	tables, current := map[string][]*table{}, new(table)
+	var parser unstable.Parser
+	for parser.Reset(text); parser.NextExpression(); {
+		expression := parser.Expression()
+		keys := expression.Key()
+		keys.Next()
+		key := keys.Node()
+		switch name := strings.ToLower(string(key.Data)); {
+		case expression.Kind != unstable.KeyValue:
+			current = &table{lineEnd: lineEnd(end(key))}
+			tables[name] = append(tables[name], current)
+		case name == "id":
+			current.lineEnd = lineEnd(end(expression.Value()))
+		case name == "trust":
+			current.trustFrom, current.trustTo = int(expression.Value().Raw.Offset), end(expression.Value())
+		case name == "clients":
+			current.clientsEnd = end(key) + bytes.IndexByte(text[end(key):], '[') + 1
+			for entries := expression.Value().Children(); entries.Next(); {
+				current.clientsEnd, current.hasClients = end(entries.Node()), true
+			}
+		}
+	}
+	return tables
+}
+
+func (t *table) splices(text []byte, edit tableEdit) (splices []splice) {
+	newline := "\n"
+	if bytes.Contains(text, []byte("\r\n")) {
+		newline = "\r\n"
+	}
+	insert := func(at int, text string) { splices = append(splices, splice{at, at, text}) }
+	switch list := `"` + strings.Join(edit.clients, `", "`) + `"`; {
+	case len(edit.clients) == 0:
+	case t.hasClients:
+		insert(t.clientsEnd, ", "+list)
+	case t.clientsEnd > 0:
+		insert(t.clientsEnd, list)
+	default:
+		insert(t.lineEnd, newline+"clients = ["+list+"]")
+	}
+	switch value := fmt.Sprintf("%q", edit.trust); {
+	case edit.trust == "":
+	case t.trustTo > 0:
+		splices = append(splices, splice{t.trustFrom, t.trustTo, value})
+	default:
+		insert(t.lineEnd, newline+"trust = "+value)
+	}
+	return splices
+}
+
+// replaceFile leaves the old text or the new. It keeps a link to the file, its mode and, if it may, its owner.
+func replaceFile(path string, text []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	old, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(path, text); err != nil {
+		return err
+	}
+	if owner, known := old.Sys().(*syscall.Stat_t); known {
+		_ = os.Chown(path, int(owner.Uid), int(owner.Gid)) // only root may give a file away
+	}
+	return os.Chmod(path, old.Mode().Perm())
+}
