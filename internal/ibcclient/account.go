@@ -161,7 +161,10 @@ func (a *Account) feeFor(gas uint64) sdk.Coins {
 	if price.Denom == "" {
 		return nil
 	}
-	return sdk.NewCoins(sdk.NewCoin(price.Denom, price.Amount.MulInt64(int64(gas)).Ceil().TruncateInt()))
+	if fee := PriceOf(gas, price); fee.IsPositive() {
+		return sdk.Coins{fee}
+	}
+	return nil
 }
 
 var sequenceMismatch = regexp.MustCompile(`account sequence mismatch, expected (\d+)`)

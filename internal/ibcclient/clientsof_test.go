@@ -122,7 +122,7 @@ func TestAClientThatOneEndpointDeniesIsListedOnAnothersWord(t *testing.T) {
 		}
 		return asksFor(request, ids[0])
 	}, host.RPC)
-	for endpoint, want := range [][]string{nil, ids} {
+	for endpoint, want := range [][]string{{}, ids} {
 		found, err := chain.ClientsOf(chain.Only(t.Context(), endpoint), host.ID())
 		require.NoError(t, err)
 		require.Equal(t, want, found)

@@ -10,6 +10,9 @@ import (
 // ErrNotIndexed is an endpoint's answer that its index lacks something, as it does until a block has it.
 var ErrNotIndexed = errors.New("not in the index")
 
+// ErrNoIndex is of an endpoint at which no transaction can ever be looked up.
+var ErrNoIndex = errors.New("has no transaction index")
+
 // Index is one endpoint's index of events.
 type Index struct{ endpoint *endpoint }
 

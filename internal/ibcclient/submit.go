@@ -1,12 +1,14 @@
 package ibcclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -22,6 +24,7 @@ import (
 const (
 	rebroadcastEvery = 2 * time.Second
 	inclusionTimeout = time.Minute
+	blindBlocks      = 3 // in which a transaction that cannot be looked up has most likely run
 )
 
 // Submitter gets messages into one chain. [Account] is the real one.
@@ -66,6 +69,9 @@ func Attributes(event abci.Event) map[string]string {
 // to be at genesis, where all accounts sign with the number 0. That is the endpoint's trouble, and not the chain's "no".
 const noBlockYet = "please verify account number (0)"
 
+// catchingUp is how a node of ours says that its state may be old, so that another may do better.
+const catchingUp = "catching up"
+
 // refusedForNow is how a node of ours that is at the tip passes on the application's refusal of bytes that may be valid later.
 var refusedForNow = regexp.MustCompile(`(?s)this node has not kept the transaction, which the application refuses for now \((\S*) (\d+)\): (.*)`)
 
@@ -75,28 +81,46 @@ func (c *Chain) Broadcast(ctx context.Context, tx []byte) error {
 		// A node of ours may wait for the block, and hold up the account's next transaction. Stock nodes ignore "hasty".
 		var result coretypes.ResultBroadcastTx
 		_, err := e.plain.Call(ctx, "broadcast_tx_sync", map[string]any{"tx": cmttypes.Tx(tx), "hasty": true}, &result)
+		refusal, err := refusalIn(result, err)
 		switch {
-		case err != nil && strings.Contains(err.Error(), mempool.ErrTxInCache.Error()):
-			return nil, nil
-		case err != nil && sequenceMismatch.MatchString(err.Error()): // a node of ours gives a code only once another transaction has used it
-			return &Refusal{sdkerrors.ErrWrongSequence.Codespace(), sdkerrors.ErrWrongSequence.ABCICode(), err.Error()}, nil
-		case err != nil && refusedForNow.MatchString(err.Error()):
-			said := refusedForNow.FindStringSubmatch(err.Error())
-			code, _ := strconv.ParseUint(said[2], 10, 32)
-			return &Refusal{said[1], uint32(code), said[3]}, nil
-		case err != nil:
-			return nil, err
-		case result.Code != abci.CodeTypeOK && strings.Contains(result.Log, noBlockYet):
-			return nil, fmt.Errorf("the node seems to have committed no block since it started: %s", result.Log)
-		case result.Code != abci.CodeTypeOK:
-			return &Refusal{result.Codespace, result.Code, result.Log}, nil
+		case refusal != nil && strings.Contains(refusal.Log, noBlockYet):
+			return nil, fmt.Errorf("the node seems to have committed no block since it started: %s", refusal.Log)
+		case refusal != nil && isLocal(refusal):
+			return nil, refusal // so that the next endpoint is asked
 		}
-		return nil, nil
+		return refusal, err
 	})
 	if refusal != nil {
 		return refusal
 	}
 	return err
+}
+
+// refusalIn reads the application's "no" from a stock node's code, or from the error that a node of ours gives unless the bytes can never run.
+func refusalIn(result coretypes.ResultBroadcastTx, err error) (*Refusal, error) {
+	if err == nil {
+		if result.Code == abci.CodeTypeOK || errors.Is(&Refusal{result.Codespace, result.Code, ""}, sdkerrors.ErrTxInMempoolCache) {
+			return nil, nil
+		}
+		return &Refusal{result.Codespace, result.Code, result.Log}, nil
+	}
+	text := err.Error()
+	if said := refusedForNow.FindStringSubmatch(text); said != nil {
+		code, _ := strconv.ParseUint(said[2], 10, 32)
+		return &Refusal{said[1], uint32(code), said[3]}, nil
+	}
+	switch {
+	case strings.Contains(text, mempool.ErrTxInCache.Error()):
+		return nil, nil
+	case sequenceMismatch.MatchString(text) && !strings.Contains(text, catchingUp):
+		return &Refusal{sdkerrors.ErrWrongSequence.Codespace(), sdkerrors.ErrWrongSequence.ABCICode(), text}, nil
+	}
+	return nil, err
+}
+
+// isLocal reports whether a refusal is by one node's own settings or load, and says nothing of the others.
+func isLocal(refusal error) bool {
+	return errors.Is(refusal, sdkerrors.ErrInsufficientFee) || errors.Is(refusal, sdkerrors.ErrMempoolIsFull)
 }
 
 // Await waits for a broadcast transaction to be in a block. It offers the transaction again now and
@@ -107,10 +131,22 @@ func (c *Chain) Await(ctx context.Context, tx []byte) (*Receipt, error) {
 	hash := cmttypes.Tx(tx).Hash()
 
 	var overtaken error // its sequence is used up: by itself, if the index is only late
+	var unseen error    // why the last look did not find it
+	var blindSince int64
 	for offered := time.Now(); wait.For(ctx, pollInterval) == nil; {
 		receipt, err := c.receipt(ctx, hash)
 		if err == nil || isRefusal(err) {
 			return receipt, err
+		}
+		if ctx.Err() == nil {
+			unseen = err
+		}
+		// No endpoint will ever show it. It is given its time all the same, or the caller would pay for its work again.
+		if errors.Is(err, ErrNoIndex) && !errors.Is(err, ErrNotIndexed) {
+			height, _ := c.polledHeight(ctx)
+			if blindSince = cmp.Or(blindSince, height); height >= blindSince+blindBlocks {
+				return nil, fmt.Errorf("transaction %X was sent, but cannot be looked up: %w", hash, err)
+			}
 		}
 		if time.Since(offered) < rebroadcastEvery {
 			continue
@@ -123,11 +159,26 @@ func (c *Chain) Await(ctx context.Context, tx []byte) (*Receipt, error) {
 			return nil, fmt.Errorf("%s: transaction %X was not seen in a block: %s", c.id, hash, err.Error())
 		case errors.Is(err, sdkerrors.ErrWrongSequence):
 			overtaken = err
-		case isRefusal(err):
+		case isRefusal(err) && !isLocal(err): // or else the node that took it may hold it still
 			return nil, err
 		}
 	}
-	return nil, fmt.Errorf("%s: transaction %X is in no block yet: %w", c.id, hash, ctx.Err())
+	return nil, fmt.Errorf("%s: transaction %X is in no block yet: %w (%v)", c.id, hash, ctx.Err(), unseen) //nolint:errorlint // that is no cause to match
+}
+
+// CheckIndexes fails with [ErrNoIndex] if any endpoints say that they have none, and names them.
+func (c *Chain) CheckIndexes(ctx context.Context) error {
+	lacking := make([]error, len(c.endpoints))
+	var asking sync.WaitGroup
+	for i := range c.endpoints {
+		asking.Go(func() {
+			if _, err := c.receipt(c.Only(ctx, i), cmttypes.Tx(nil).Hash()); errors.Is(err, ErrNoIndex) {
+				lacking[i] = errors.Unwrap(err)
+			}
+		})
+	}
+	asking.Wait()
+	return errors.Join(lacking...)
 }
 
 func (c *Chain) receipt(ctx context.Context, hash []byte) (*Receipt, error) {
@@ -136,6 +187,8 @@ func (c *Chain) receipt(ctx context.Context, hash []byte) (*Receipt, error) {
 		switch {
 		case err == nil && tx.Height == 0:
 			err = errors.New("the answer names no block")
+		case err != nil && strings.Contains(err.Error(), "indexing is disabled"):
+			err = fmt.Errorf("%s %w", e.name, ErrNoIndex)
 		case err != nil && strings.Contains(err.Error(), "not found"):
 			err = fmt.Errorf("%w: %w", ErrNotIndexed, err)
 		}
@@ -151,14 +204,18 @@ func (c *Chain) receipt(ctx context.Context, hash []byte) (*Receipt, error) {
 }
 
 // tooLarge is in the words of a block's limit, a mempool's, the RPC server's and a proxy's. None of them has a code.
-var tooLarge = regexp.MustCompile(`(?i)tx size is too big|tx too large|transaction is too large|request body too large|status: 413`)
+var tooLarge = regexp.MustCompile(`(?i)tx size is too big|tx too '?large|transaction is too large|request body too large|status: 413`)
+
+var noRoom = regexp.MustCompile(`mempool is '?full|mempool has no room`)
 
 // IsTooLarge reports whether a transaction was turned away for its size in bytes.
-func IsTooLarge(err error) bool { return err != nil && tooLarge.MatchString(err.Error()) }
+func IsTooLarge(err error) bool {
+	return err != nil && (errors.Is(err, sdkerrors.ErrTxTooLarge) || tooLarge.MatchString(err.Error()))
+}
 
 // FoundNoRoom reports whether a transaction was turned away by a mempool that is full.
 func FoundNoRoom(err error) bool {
-	return err != nil && (strings.Contains(err.Error(), "mempool is full") || strings.Contains(err.Error(), "mempool has no room"))
+	return err != nil && (errors.Is(err, sdkerrors.ErrMempoolIsFull) || noRoom.MatchString(err.Error()))
 }
 
 func isRefusal(err error) bool {

@@ -122,7 +122,7 @@ func TestPacketsOfABlockThatWasNeverIndexedAreSettledOnceItsStateIsPruned(t *tes
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
 	channel := openAndSend(t, p, 1)
 	p.A.WaitBlocks(130)
-	p.Link.A.Chain = unindexed(t, p.A)
+	p.Link.A.Chain = unindexed(t, p.A, false)
 	p.Relay(p.Link, relay.Options{})
 	require.Eventually(t, func() bool { return p.A.Uncleared(channel.A) == 0 }, 45*time.Second, ibcclienttest.BlockTime, "the packet was never settled")
 }

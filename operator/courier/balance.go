@@ -148,7 +148,7 @@ func (h *host) hear(r reading) {
 }
 
 func (h *host) priceOf(gas uint64) sdk.Coin {
-	return sdk.NewCoin(h.price.Denom, h.price.Amount.MulInt64(int64(gas)).Ceil().TruncateInt())
+	return ibcclient.PriceOf(gas, h.price)
 }
 
 // gasFor is how much gas an amount buys, up to more than any budget.

@@ -16,6 +16,7 @@ import (
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	"github.com/pelletier/go-toml/v2"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/textfile"
 )
 
@@ -198,8 +199,8 @@ func (c *ChainConfig) validate() error {
 			return fmt.Errorf("clients: entry %d is not a client's id such as 07-tendermint-0", i+1)
 		}
 	}
-	if _, err := sdk.ParseDecCoin(c.GasPrice); err != nil {
-		return fmt.Errorf("gas_price: %q is not a price such as 0.025uatom", c.GasPrice)
+	if _, err := ibcclient.ParseGasPrice(c.GasPrice); err != nil {
+		return fmt.Errorf("gas_price: %w", err)
 	}
 	return nil
 }

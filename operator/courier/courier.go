@@ -84,8 +84,8 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 	for _, h := range append([]*host{chain}, others...) {
 		h.funds.keepIn(c.treasury.book, h.chain.ID()+": "+h.sender.Address())
 		h.checkpoints.keepIn(c.treasury.book, h.chain.ID(), h.config.Trust)
-		line := c.statusBoard.line(h.chain.ID(), "account")
-		c.tasks = append(c.tasks, func(ctx context.Context) { h.watchFunds(ctx, line) }, h.renewCheckpoint)
+		line, endpoints := c.statusBoard.line(h.chain.ID(), "account"), c.statusBoard.line(h.chain.ID(), "endpoints")
+		c.tasks = append(c.tasks, func(ctx context.Context) { h.watchFunds(ctx, line) }, func(ctx context.Context) { h.watchIndexes(ctx, endpoints) }, h.renewCheckpoint)
 	}
 	memories := map[string]*relay.Memory{chain.chain.ID(): relay.NewMemory()}
 	for _, other := range others {

@@ -64,7 +64,7 @@ func dial(config ChainConfig, wrap func(*ibcclient.Account) ibcclient.Submitter)
 	if err != nil {
 		return nil, err
 	}
-	price, err := sdk.ParseDecCoin(config.GasPrice)
+	price, err := ibcclient.ParseGasPrice(config.GasPrice)
 	if err != nil {
 		return nil, err
 	}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/cosmos/cosmos-sdk/client/grpc/node"
-	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/wait"
 )
 
 // What [Config.CheckFunds] may find besides an account that is empty.
@@ -60,9 +62,27 @@ func askEach[T any](c Config, ask func(*host) T) (map[string]T, error) {
 // checkPrice compares the price with the least that an endpoint takes, if it says. A fee market may want more.
 func (h *host) checkPrice(ctx context.Context) error {
 	config, _ := node.NewServiceClient(h.chain).Config(ctx, &node.ConfigRequest{}) // not every node has the service
-	least, _ := sdk.ParseDecCoins(config.GetMinimumGasPrice())
-	if wanted := least.AmountOf(h.price.Denom); !least.IsZero() && (wanted.IsZero() || h.price.Amount.LT(wanted)) {
-		return fmt.Errorf("%w: its endpoint takes no less than %s", ErrLowGasPrice, least)
+	var refusal error
+	for text := range strings.SplitSeq(config.GetMinimumGasPrice(), ",") {
+		least, err := ibcclient.ParseGasPrice(text)
+		switch {
+		case err != nil || least.Amount.IsZero():
+		case least.Denom == h.price.Denom && h.price.Amount.GTE(least.Amount):
+			return nil
+		default:
+			refusal = fmt.Errorf("%w: its endpoint takes no less than %s", ErrLowGasPrice, config.GetMinimumGasPrice())
+		}
 	}
-	return nil
+	return refusal
+}
+
+// CheckIndexes says for each chain's id which of its endpoints have no transaction index, or nil.
+func (c Config) CheckIndexes(ctx context.Context) (map[string]error, error) {
+	return askEach(c, func(h *host) error { return h.chain.CheckIndexes(ctx) })
+}
+
+func (h *host) watchIndexes(ctx context.Context, line *line) {
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = surveyEvery {
+		line.report(riskOf(h.chain.CheckIndexes(ctx)))
+	}
 }

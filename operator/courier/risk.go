@@ -19,6 +19,7 @@ const (
 	Unreachable   Cause = "unreachable" // no endpoint gives a usable answer
 	NoFunds       Cause = "no_funds"    // the courier's account cannot pay
 	NoClient      Cause = "no_client"   // a link has no named client
+	NoIndex       Cause = "no_index"    // an endpoint has no transaction index
 	NoPath        Cause = "no_path"     // the headers that the client needs cannot be had
 	Refused       Cause = "refused"     // the chain turned a message or a query down
 	Expiring      Cause = "expiring"    // under a quarter of the trusting period is left
@@ -60,6 +61,8 @@ func riskOf(err error) Risk {
 		cause = NoFunds
 	case errors.Is(err, relay.ErrOverBudget):
 		cause = Rationed
+	case errors.Is(err, ibcclient.ErrNoIndex):
+		cause = NoIndex
 	case errors.Is(err, ibcclient.ErrNoPath):
 		cause = NoPath
 	}

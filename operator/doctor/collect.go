@@ -69,6 +69,9 @@ func Collect(ctx context.Context, p Target) (*Facts, error) {
 			return nil, err
 		}
 		f.Named, f.Unnamed = p.Courier.NamedClients(), p.Courier.CheckNamed()
+		if f.Unindexed, err = p.Courier.CheckIndexes(ctx); err != nil {
+			return nil, err
+		}
 		if f.Signers, err = p.Courier.Addresses(); err != nil {
 			return nil, err
 		}

@@ -14,9 +14,6 @@ import (
 // delivery names the links to which somebody other than a courier must bring the handoff header.
 // No such link is a problem, since anyone can open such a link, and no one here can mend it.
 func delivery(f *Facts, found *findings) {
-	if f.Unnamed != nil {
-		found.add(Problem, "The courier would not start: %s.", f.Unnamed).mend("Run `changeover courier name-clients` with the same --config.")
-	}
 	for _, link := range f.Links {
 		subject := link.Chain + ", on " + link.Route()
 		switch theirs := link.Theirs; {

@@ -203,6 +203,9 @@ var cases = []ruleCase{
 	{"funds", Problem, "On sorrel-4", func(f *Facts) { f.Couriers["sorrel-4"] = sdkerrors.ErrInsufficientFunds }},
 	{"funds", Warning, "could not be read", func(f *Facts) { f.Couriers["sorrel-4"] = errors.New("down") }},
 	{"funds", Skipped, "No courier", func(f *Facts) { f.Couriers = nil }},
+	{"courier", Problem, "would not start", func(f *Facts) {
+		f.Named, f.Unnamed = map[string][]string{"sorrel-4": nil, "meridian-1": nil}, errors.New("no clients are named")
+	}},
 
 	{"history", Warning, "only old validators have every block: alder", func(f *Facts) {
 		f.Holders = []Holder{{"alder", "old0-key", 1, true}, {"birch", "new0-key", 80, false}}

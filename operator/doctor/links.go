@@ -19,6 +19,7 @@ var linkRules = []rule{
 	{"delivery", "A courier may update every linked chain's client", (*Facts).hasLinks, delivery},
 	{"reach", "Every linked chain that can be read was asked", (*Facts).hasLinks, reach},
 	{"funds", "The courier can pay on every chain", (*Facts).hasLinks, funds},
+	{"courier", "The courier names its clients, and can look up its transactions", func(f *Facts) bool { return f.Named != nil }, courierSetup},
 }
 
 func (f *Facts) hasLinks() bool { return len(f.Links) > 0 }
@@ -80,6 +81,18 @@ func (f *Facts) chainsWhere(holds func(overview.Link) bool) (chains []string) {
 	}
 	slices.Sort(chains)
 	return slices.Compact(chains) // a chain may have several links
+}
+
+func courierSetup(f *Facts, found *findings) {
+	if f.Unnamed != nil {
+		found.add(Problem, "The courier would not start: %s.", f.Unnamed).mend("Run `changeover courier name-clients` with the same --config.")
+	}
+	for _, chain := range slices.Sorted(maps.Keys(f.Unindexed)) {
+		if err := f.Unindexed[chain]; err != nil {
+			found.add(Warning, "On %s, %s. There a courier cannot see what became of its transactions, and finds packets slowly.", chain, err).
+				mend(`Name another endpoint, or set indexer = "kv" in that node's config.toml.`)
+		}
+	}
 }
 
 func funds(f *Facts, found *findings) {

@@ -71,6 +71,17 @@ func Start(t testing.TB, chainID string) *Chain {
 // StartBehind is [Start] for a chain whose blocks are all dated so long ago, as the last one before a stall comes to be.
 func StartBehind(t testing.TB, chainID string, by time.Duration) *Chain {
 	t.Helper()
+	return start(t, chainID, by, "kv")
+}
+
+// StartUnindexed is [Start] for a node whose index is off.
+func StartUnindexed(t testing.TB, chainID string) *Chain {
+	t.Helper()
+	return start(t, chainID, 0, "null")
+}
+
+func start(t testing.TB, chainID string, by time.Duration, indexer string) *Chain {
+	t.Helper()
 	c := &Chain{t: t, RPC: testport.Reserve(t), endBlock: make(chan func(sdk.Context))}
 	c.App = simapp.NewSimApp(log.NewNopLogger(), dbm.NewMemDB(), nil, false, simtestutil.EmptyAppOptions{},
 		baseapp.SetChainID(chainID), baseapp.SetPruning(pruningtypes.NewCustomPruningOptions(keptVersions, 10)))
@@ -81,7 +92,7 @@ func StartBehind(t testing.TB, chainID string, by time.Duration) *Chain {
 	c.swapper = newSwapper(server.NewCometABCIWrapper(c.App), by)
 
 	genesis := c.genesis(chainID)
-	running, err := node.NewNode(c.config(), c.swapper, &p2p.NodeKey{PrivKey: ed25519.GenPrivKey()},
+	running, err := node.NewNode(c.config(indexer), c.swapper, &p2p.NodeKey{PrivKey: ed25519.GenPrivKey()},
 		proxy.NewLocalClientCreator(c.swapper), func() (*cmttypes.GenesisDoc, error) { return genesis, nil },
 		cmtcfg.DefaultDBProvider, node.DefaultMetricsProvider(cmtcfg.DefaultInstrumentationConfig()), cmtlog.NewNopLogger())
 	require.NoError(t, err)
@@ -97,10 +108,10 @@ func StartBehind(t testing.TB, chainID string, by time.Duration) *Chain {
 	return c
 }
 
-func (c *Chain) config() *cmtcfg.Config {
+func (c *Chain) config(indexer string) *cmtcfg.Config {
 	config := cmtcfg.DefaultConfig().SetRoot(c.t.TempDir())
 	require.NoError(c.t, os.MkdirAll(filepath.Join(config.RootDir, "data"), 0o750))
-	config.DBBackend = "memdb"
+	config.DBBackend, config.TxIndex.Indexer = "memdb", indexer
 	config.RPC.ListenAddress = "tcp://" + c.RPC
 	config.P2P.ListenAddress = "tcp://127.0.0.1:0"
 	config.P2P.PexReactor = false
