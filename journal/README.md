@@ -128,6 +128,8 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 - [A relayer that remembers nothing](relaying-from-state.md)
 - [Clearing a backlog, and what rivals waste](backlogs.md)
 - [Couriers as relayers of last resort](rescue.md)
+- [Couriers start only with named clients](named-clients.md)
+- [What a courier shows of its endpoints, and makes of their answers](courier-endpoints.md)
 - [Couriers with forty links](couriers-with-forty-links.md)
 - [IBC v2: a pair of clients in place of a channel](ibc-v2.md)
 - [Clients that no courier can update](clients-beyond-couriers.md)
@@ -571,12 +573,12 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C20. A liar could spend honest endpoints' last resort for the provider's messages](bug-C20-sending-alone-was-pinned.md)
 - [C21. The bound on events was for each route](bug-C21-events-of-many-routes.md)
 - [C22. A lying endpoint could empty an account that held less than its budgets](bug-C22-a-modest-account.md)
-- [C23. A stranger's older clients could keep an unnamed one from the handoff header (open)](bug-C23-clients-behind-a-strangers.md)
+- [C23. A stranger's older clients could keep an unnamed one from the handoff header](bug-C23-clients-behind-a-strangers.md)
 - [C24. One lying endpoint could hide evidence until the courier restarted](bug-C24-hidden-evidence.md)
 - [C25. One lying endpoint could have an innocent sender shunned for an hour](bug-C25-an-innocent-sender-shunned.md)
 - [C26. With several links, an endpoint of the chain could be preferred for good](bug-C26-turns-that-cancel.md)
 - [C27. A liar's survey could have an honest pair's last resort pay](bug-C27-a-liars-survey.md)
-- [C28. A liar on each chain can hide a courier's funds (open)](bug-C28-a-liar-on-each-chain.md)
+- [C28. A liar on each chain can hide a courier's funds](bug-C28-a-liar-on-each-chain.md)
 - [C29. One forged event had an innocent sender shunned for an hour](bug-C29-a-forged-event.md)
 - [C30. One endpoint could say that a handoff was near, for ever](bug-C30-a-handoff-that-was-made-up.md)
 - [C31. Packets on a half-open channel were never refunded](bug-C31-a-half-open-channel.md)
@@ -591,7 +593,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C40. A forgery that was repeated outlasted every honest turn](bug-C40-a-forgery-repeated.md)
 - [C41. An endpoint that had a batch split had a channel closed over an acknowledgement](bug-C41-a-split-batch.md)
 - [C42. With many endpoints and a small budget, no gas opened at the real handoff](bug-C42-parts-too-small.md)
-- [C43. One liar with a new client can have its own part of the gas for a handoff spent early (open)](bug-C43-one-liars-new-client.md)
+- [C43. One liar with a new client can have its own part of the gas for a handoff spent early](bug-C43-one-liars-new-client.md)
 - [C44. A forgery hid an event that the honest endpoint had not indexed](bug-C44-a-forgery-and-a-gap.md)
 - [C45. One sender of dear packets could take most of a handoff's small parts](bug-C45-dear-packets-and-small-parts.md)
 - [C46. A closing that waited ended the honest endpoint's turns](bug-C46-a-closing-ends-turns.md)

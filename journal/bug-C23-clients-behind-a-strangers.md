@@ -1,4 +1,4 @@
-# C23. A stranger's older clients could keep an unnamed one from the handoff header (open)
+# C23. A stranger's older clients could keep an unnamed one from the handoff header
 
 **Open for clients beyond the 256th, or beyond the account's funds.** Unless `clients` were named, all clients after the 32nd had one share of each budget between them, which a stranger could spend before the handoff. A share also belonged to a place, and could have gone to an earlier holder.
 
@@ -15,3 +15,5 @@ The courier sees the same chains whichever of them is the honest one, and leaves
 `TestAClientBehindAllThatAreKeptGetsTheHandoffHeader` is marked as expected to fail. `crowded` is raised then, and the doctor names the client.
 
 **Cost.** Without named clients, each pair of endpoints may spend up to 640 million gas more a day, and as much again after a handoff. It cannot take another pair's part of [the reserve](bug-C22-a-modest-account.md). A stranger's clients make packets stop sooner in a modest account, by up to about 570 million gas.
+
+**Closed:** [a courier starts only with named clients](named-clients.md). `TestAClientBehindHundredsOfAStrangersGetsTheHandoffHeader` replaces the marked test. The shares and places above are deleted.

@@ -1,4 +1,4 @@
-# C28. A liar on each chain can hide a courier's funds (open)
+# C28. A liar on each chain can hide a courier's funds
 
 Found by an internal review of C22's fix.
 
@@ -16,3 +16,5 @@ What it signs is valid on the true chain either way. If it pays beyond the first
 The reserve is kept since C22 was worse: it took one liar, and an account as modest as the guide advises.
 
 **Cost.** While the balance is in doubt, an account that holds less than its reserve is not divided, and liars can empty it. Nor is a withdrawal seen then. `no_funds` is raised in both cases.
+
+**Closed:** [a courier starts only with named clients](named-clients.md). Names alone did not cure it; a trusted block, which the same command writes, did. The marked test passes, also with a liar that runs a whole false chain. Without a usable `trust`, the limit above remains.

@@ -1,4 +1,4 @@
-# C43. One liar with a new client can have its own part of the gas for a handoff spent early (open)
+# C43. One liar with a new client can have its own part of the gas for a handoff spent early
 
 Found by an internal tester of [C32's fix](bug-C32-a-false-chains-handoff.md), which caused it.
 
@@ -32,3 +32,5 @@ A tester found this sound, but only for a file that names no client of the chain
 **What to do.** Name `clients`, and no such client counts.
 
 **Tests.** `TestOneLiarsNewClientOpensNoGasForAHandoff` is the first row, and is expected to fail. `TestOneLiarsOldClientDoesNotShutTheGasForAHandoff` is the second, and passes. They call one function, with no argument that differs, and ask opposite things of its result.
+
+**Closed:** [a courier starts only with named clients](named-clients.md). Both rows' tests pass, each with its true client named.

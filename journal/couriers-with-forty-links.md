@@ -19,7 +19,7 @@ at once: 328 times from four couriers. When one timed out it was asked again aft
 | Have operators name their `clients` | They already may. But the default has to work. |
 | Share one listing among a courier's links | Not built. It is 82 times less, but still grows with every update of any client. |
 | Find clients through the chain's connections | Not built. A client for IBC v2 has none. |
-| **Read the count of clients, and then each by its number** | Built, in [`directory.go`](../internal/ibcclient/directory.go). A lookup costs the same however old the chain is. |
+| **Read the count of clients, and then each by its number** | Built, in [`directory.go`](../internal/ibcclient/clientsof.go). A lookup costs the same however old the chain is. |
 
 The courier remembers what it has read, and all its links share that. A new client is found at once. Old ones are read again, at ten a second at most, since an endpoint may have lied and an upgrade can
 give a client another chain. So on a host of 3,000 clients such a change can go unseen for five minutes, where it was 30 s. A first reading there takes several calls, each of which goes on from the last.
