@@ -111,7 +111,7 @@ func TestAStandardNodeThatIsCutOffAndRestartsItselfPassesOnWhatItAccepted(t *tes
 	entry.awaitReady(3)
 	validator.signal(syscall.SIGSTOP) // so that the restart cannot come first
 	bridge.kill()
-	entry.submit(tx)
+	entry.leave(tx) // with no peer it gives no code 0
 	validator.signal(syscall.SIGCONT)
 	entry.awaitLog("Restarting")
 	start(bridge)

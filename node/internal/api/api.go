@@ -6,7 +6,6 @@ package api
 import (
 	"net/http"
 
-	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	sdkapi "github.com/cosmos/cosmos-sdk/server/api"
 
@@ -38,9 +37,7 @@ type Extension struct {
 	Env func(*rpccore.Environment)
 	// Routes adds to the RPC, or replaces a route. env is the gated one.
 	Routes func(routes *rpc.Routes, env *rpccore.Environment)
-	// Client wraps what the SDK's services take for the node's RPC. A broadcast by REST goes to it, and to no interceptor.
-	Client func(rpcclient.Client) rpcclient.Client
-	// REST comes before the gateway.
+	// REST comes before the gateway, which gives a broadcast to no interceptor.
 	REST func(server *sdkapi.Server, next http.Handler) http.Handler
 }
 

@@ -26,11 +26,6 @@ import (
 // RegisterServices adds the SDK's services for transactions, blocks and the node itself. They ask
 // the node's RPC through self, and so do the servers, by the context that is returned.
 func (a *API) RegisterServices(app servertypes.Application, self rpcclient.Client) (_ client.Context, err error) {
-	for _, extension := range a.extensions {
-		if extension.Client != nil {
-			self = extension.Client(self)
-		}
-	}
 	clientCtx := a.home.ClientCtx.WithClient(self).WithChainID(a.home.Genesis.ChainID).WithHomeDir(a.home.Comet.RootDir)
 	app.RegisterTxService(clientCtx)
 	storequery.RegisterTendermintService(app, clientCtx)
