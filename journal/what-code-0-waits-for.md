@@ -42,4 +42,17 @@ A and B are the build of a2daa694. In each round the three builds ran side by si
 - Under B Hermes is as quick as before. It was overloaded on every build, largely by its own clearings, so these runs show its capacity, and not its best time.
 - **Under B the serial client is slower than before,** by 14 to 26 ms for each payment on these busy cores. That is a round trip and two syncs side by side, and no design that keeps the promise can avoid them. Between sites it will be the round trip to the nearest configured peer, or to whichever last answered.
 
+## CometBFT's own flush timer
+
+Those runs hid a cost. CometBFT keeps a message in a buffer for `flush_throttle_timeout`, and its default, which an adopter's home has, is 100 ms. A request and its receipt each paid that.
+The node now rings that timer itself after either (aff1877c). One more round, with that default and a tenth of the packets, so that Hermes is not overloaded:
+
+| Build | Serial: median, 90th percentile | CosmJS: payments, median | Hermes, out and in: median |
+|---|---|---|---|
+| f060093 | 8 ms, 22 ms | 55, 6.1 s | 12.6 s, 12.5 s |
+| B, before | 183 ms, 254 ms | 55, 6.3 s | 12.8 s, 13.5 s |
+| B, with the flush | 10 ms, 26 ms | 52, 6.4 s | 12.6 s, 13.9 s |
+
+That is one run of each, with under 30 packets. To lower the default instead would have changed every connection, and left existing homes as they were.
+
 A first round was lost to an error in the script, and has no figures.
