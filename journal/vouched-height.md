@@ -24,7 +24,10 @@ Simulations and `CheckTx` stay on the newest state, or wallets would be told an 
 
 A node sends a peer at most one message in 10 ms, with all the signatures that the peer lacks, and none once the peer has a quorum.
 In a model of 180 validators with ten peers each, which all finish at once, each link carried 5 messages each way, with 77 signatures on average and 82 at most. Votes are up to 360 messages on each link, with as many announcements.
-A node checks 121 signatures for such a block, or twice that with remote signers, beside the 360 of the votes. The delay on a real network was not measured.
+A node checks 121 signatures for such a block, or twice that with remote signers, beside the 360 of the votes.
+
+In one run of the rehearsal with Hermes, with 25 processes on 4 shared cores and no added delay, the old validators' nodes had a block vouched for 10 ms after their own commit at the median, 42 ms at the ninth decile, and 958 ms at worst (210 samples).
+Hermes's 8,000 calls of the RPC, other than broadcasts, took 0.8 s in all. No run was made with long round trips, or with 180 validators.
 
 A validator's first signature is its own, which would show a stranger [whose node it is](bug-N3-distances.md). So a stranger is sent a quorum, or after 100 ms whatever there is, for networks in which nobody lists anybody.
 That can still be the validator's alone. The order in which CometBFT announces votes gives away about as much.
@@ -35,6 +38,12 @@ That can still be the validator's alone. The order in which CometBFT announces v
   If the validators are ours and only the node's peers are stock, it could fetch the quorum from its `rpc_servers`. That was not built.
 - If a third of the power dies between a block's precommits and its execution, that block is not served until the stall ends. Before, it was.
 - Events and logs are under no hash, here as in a header. A node that gets only those wrong is not caught.
+
+## Beside it: the pace after a start
+
+A node capped the chain's pace at its own `timeout_commit` until it had seen 16 blocks. So after each start, a node with the default setting refused for part of every block of a slower chain.
+It now reads those 16 from its block store. Only a unit test shows that. A chain that slows down while its nodes run still has them refuse for part of each of the next 15 blocks, since validators who are locked on a block make no calls.
+Dating the state by the next block's first-round votes would cover most of that, and was not built.
 
 ## Wrong guesses
 

@@ -164,7 +164,7 @@ func (p *process) awaitPause(then func(height int64) bool) {
 	})
 }
 
-// The last node is the configured peer of none, and two hops from all but one validator.
+// The last node is the configured peer of none, and two hops from all but one validator. Half of those have remote signers.
 func TestABlockIsServedBeforeTheNextOnValidatorsSignatures(t *testing.T) {
 	nodes := newNetwork(t, 4, 1)
 	entry := nodes[4]
@@ -173,6 +173,8 @@ func TestABlockIsServedBeforeTheNextOnValidatorsSignatures(t *testing.T) {
 		p.listOnly(nodes[0])
 	}
 	nodes[0].listOnly()
+	nodes[1].connectSigner()
+	nodes[2].connectSigner()
 	start(nodes...)
 	entry.awaitReady(2)
 	entry.awaitPause(func(height int64) bool {

@@ -110,6 +110,18 @@ func (c *Clock) Complete(v View, arrival func() (Arrival, bool)) View {
 	return v
 }
 
+// Recall takes the chain's pace from the blocks that the node already has, so that it need not see so many again after each start.
+// timeOf returns zero for one that it lacks.
+func (c *Clock) Recall(last int64, timeOf func(height int64) time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for height := last - pacedBy; height < last; height++ {
+		if block := (Arrival{Proposed: timeOf(height), Decided: timeOf(height + 1)}); !block.Proposed.IsZero() && !block.timeless() {
+			c.gaps = append(c.gaps, block.Decided.Sub(block.Proposed))
+		}
+	}
+}
+
 // noteGap takes the pace from the chain, since a node's own setting need not be the validators', and a handoff may change theirs.
 func (c *Clock) noteGap(gap time.Duration, v View) {
 	if c.gaps = append(c.gaps[max(0, len(c.gaps)+1-pacedBy):], gap); len(c.gaps) < 2 {

@@ -140,6 +140,22 @@ func TestABlockIsRecentByTheChainsPaceWhateverTheNodesSetting(t *testing.T) {
 	}
 }
 
+func TestAfterAStartThePaceIsThatOfTheBlocksThatTheNodeHas(t *testing.T) {
+	const pause = 6 * time.Second
+	for held, answers := range map[int64]bool{100: true, 5: false} {
+		f := follower{pause: pause}
+		f.Recall(100, func(height int64) (made time.Time) {
+			if height > 100-held {
+				made = now.Add(time.Duration(height-100) * pause)
+			}
+			return made
+		})
+		require.True(t, f.follows(2))
+		require.Equal(t, answers, f.answersAfter(pause))
+		require.False(t, f.answersAfter(pause+4*time.Second))
+	}
+}
+
 func TestOneQuickBlockDoesNotMakeTheNextOverdueSooner(t *testing.T) {
 	f := follower{set: time.Minute}
 	f.follows(1)

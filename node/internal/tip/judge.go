@@ -45,6 +45,12 @@ type judge struct {
 // Attach gives the tip its sources. Until then the node is [Behind].
 func (t *Tip) Attach(sources Sources) {
 	j := &judge{Sources: sources, clock: &t.clock, survey: newSurvey(len(sources.Servers))}
+	t.clock.Recall(t.Last().Height, func(height int64) (made time.Time) {
+		if meta := sources.Comet.BlockStore().LoadBlockMeta(height); meta != nil {
+			made = meta.Header.Time
+		}
+		return made
+	})
 	j.verdict.Store(new(catchup.Verdict))
 	t.judge.Store(j)
 }
