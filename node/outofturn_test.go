@@ -33,7 +33,7 @@ func (o *outOfTurn) PrepareProposal(ctx context.Context, req *abci.RequestPrepar
 	switch paid := slices.DeleteFunc(slices.Clone(res.Txs), changeovertypes.IsHeartbeatTx); {
 	case len(paid) >= 3:
 	case len(paid) == 2 && !o.done.Load():
-		res.Txs = append(free, paid[1])
+		res.Txs = slices.Concat(free, paid[1:])
 	default:
 		res.Txs = free
 	}
