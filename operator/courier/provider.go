@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,13 +105,16 @@ func (e *providerRelayer) advance(ctx context.Context) (moved bool, err error) {
 	records := worthTending(append(slices.Clone(response.Earlier), response.Record))
 	e.stopRelaysBut(records...)
 	var failures []error
+	var unnamed Risk
 	for _, state := range records {
 		ours, err := e.attach(ctx, state)
 		if ours && err == nil {
+			unnamed = cmp.Or(unnamed, e.unnamed(state))
 			moved, err = e.tend(ctx, state)
 		}
 		failures = append(failures, err)
 	}
+	e.named.report(unnamed)
 	return moved, errors.Join(failures...)
 }
 
@@ -204,7 +208,6 @@ func (e *providerRelayer) attach(ctx context.Context, state providertypes.Consum
 		return true, err
 	}
 	e.link = link
-	e.reportUnnamed(state)
 	if running, found := e.relays[connectionID]; found {
 		if running.link == *link {
 			return true, nil
@@ -216,15 +219,14 @@ func (e *providerRelayer) attach(ctx context.Context, state providertypes.Consum
 	return true, nil
 }
 
-// reportUnnamed is for a plan whose connection is on other clients than those that the courier keeps from expiry.
-func (e *providerRelayer) reportUnnamed(state providertypes.ConsumerRecord) {
-	var risk Risk
+// unnamed is the risk of a plan whose connection is on other clients than those that the courier keeps from expiry.
+func (e *providerRelayer) unnamed(state providertypes.ConsumerRecord) (risk Risk) {
 	ours, theirs := e.link.A.ClientID, e.link.B.ClientID
 	if state.Stage < providertypes.StageLeaving && (!slices.Contains(e.chain.config.Clients, ours) || !slices.Contains(e.provider.config.Clients, theirs)) {
 		risk = Risk{NoClient, fmt.Sprintf("%s is on clients that are not named: if that is the plan's, run `changeover courier name-clients --keep %s`",
 			state.Terms.ConnectionId, Pair{e.provider.chain.ID(), theirs, ours})}
 	}
-	e.named.report(risk)
+	return risk
 }
 
 // carryPackets relays updates and slash requests as a duty. Transfers bring the provider its rewards,

@@ -38,3 +38,14 @@ func TestTransfersGoOverAConnectionThatTheProviderKnows(t *testing.T) {
 	require.True(t, found)
 	require.Equal(t, live.A.ConnectionID, link.Terms.ConnectionId)
 }
+
+func TestAPlanOnClientsThatAreNotNamedIsARisk(t *testing.T) {
+	chain, err := ibcclient.Dial("meridian-1", "127.0.0.1:1")
+	require.NoError(t, err)
+	named := &host{chain: chain, config: ChainConfig{Clients: []string{firstClient}}}
+	e := &providerRelayer{chain: named, provider: named, link: &ibcclient.Link{A: ibcclient.End{ClientID: firstClient}, B: ibcclient.End{ClientID: firstClient}}}
+	require.Zero(t, e.unnamed(providertypes.ConsumerRecord{}))
+	e.link.B.ClientID = "07-tendermint-7"
+	require.Contains(t, e.unnamed(providertypes.ConsumerRecord{}).Detail, "--keep meridian-1=07-tendermint-7,07-tendermint-0")
+	require.Zero(t, e.unnamed(providertypes.ConsumerRecord{Stage: providertypes.StageLeaving}))
+}
