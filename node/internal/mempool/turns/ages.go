@@ -33,9 +33,9 @@ const (
 // known is since when transactions have been waiting for room. It decides only their order, so any of it may be forgotten.
 type known struct {
 	Txs map[cmttypes.TxKey]age
-	// Backlogs is by account. A batch that is as long as a request may be shows only the front of what its wallet has waiting.
+	// Backlogs is by the hash of an account. A batch that is as long as a request may be shows only the front of what its wallet has waiting.
 	// The rest would otherwise count as new when its turn came, and the busiest account would get one batch for each wait in line.
-	Backlogs map[string]age
+	Backlogs map[cmttypes.TxKey]age
 }
 
 type age struct {
@@ -60,7 +60,7 @@ func (d *Door) rank(offer mempool.Offer, since time.Time, signer func(cmttypes.T
 	if signed && offer.FullBatch {
 		rank = d.inBacklog(claim, rank, now)
 	} else if signed {
-		delete(d.known.Backlogs, claim.Account)
+		delete(d.known.Backlogs, keyOf(claim))
 	}
 	d.note(key, rank, now)
 	return since.Add(time.Duration(rank - now))
@@ -96,7 +96,8 @@ func (d *Door) note(key cmttypes.TxKey, since, now int64) {
 
 // inBacklog returns a rank that is no later than the one given.
 func (d *Door) inBacklog(claim mempool.Claim, rank, now int64) int64 {
-	backlog, known := d.known.Backlogs[claim.Account]
+	key := keyOf(claim)
+	backlog, known := d.known.Backlogs[key]
 	if !known && len(d.known.Backlogs) >= mostAges {
 		return rank
 	}
@@ -106,10 +107,15 @@ func (d *Door) inBacklog(claim mempool.Claim, rank, now int64) int64 {
 	} else if !known || rank < now {
 		backlog = age{Since: rank, Sequence: claim.Sequence}
 	}
+	if backlog.Seen != now && len(d.untoldBacklogs) < mostRecords { // once for each request
+		d.untoldBacklogs = append(d.untoldBacklogs, key)
+	}
 	backlog.Seen = now
-	d.known.Backlogs[claim.Account] = backlog
+	d.known.Backlogs[key] = backlog
 	return rank
 }
+
+func keyOf(claim mempool.Claim) cmttypes.TxKey { return cmttypes.Tx(claim.Account).Key() }
 
 // Checked is told what came of a transaction that has been in line. One that is refused starts afresh, so junk never grows old.
 func (d *Door) Checked(tx cmttypes.Tx, err error) {
@@ -152,7 +158,7 @@ func (d *Door) tidy() (_ known, changed bool) {
 	defer d.mu.Unlock()
 	before := len(d.known.Txs)
 	maps.DeleteFunc(d.known.Txs, func(_ cmttypes.TxKey, of age) bool { return isOld(of, ageKept) })
-	maps.DeleteFunc(d.known.Backlogs, func(_ string, of age) bool { return isOld(of, backlogKept) })
+	maps.DeleteFunc(d.known.Backlogs, func(_ cmttypes.TxKey, of age) bool { return isOld(of, backlogKept) })
 	if changed, d.changed = d.changed || len(d.known.Txs) < before, false; !changed {
 		return known{}, false
 	}

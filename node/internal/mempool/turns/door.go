@@ -28,17 +28,18 @@ const (
 type Door struct {
 	line *Line
 
-	mu      sync.Mutex
-	known   known
-	changed bool             // since the file was written
-	untold  []cmttypes.TxKey // to peers
+	mu             sync.Mutex
+	known          known
+	changed        bool             // since the file was written
+	untold         []cmttypes.TxKey // to peers
+	untoldBacklogs []cmttypes.TxKey
 	// peersHead is since when the first in any peer's line has been waiting, as it was heard at some time.
 	peersHead, heard time.Time
 }
 
 // NewDoor returns one at which nobody waits.
 func NewDoor() *Door {
-	return &Door{line: NewLine(1), known: known{map[cmttypes.TxKey]age{}, map[string]age{}}}
+	return &Door{line: NewLine(1), known: known{map[cmttypes.TxKey]age{}, map[cmttypes.TxKey]age{}}}
 }
 
 // Len is how many are in line.

@@ -195,6 +195,18 @@ func TestARefusedTransactionKeepsItsAgeAtANodeTwoHopsAway(t *testing.T) {
 	})
 }
 
+func TestABacklogKeepsItsAgeAtAPeerThatWasSentNoneOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, peer := newCrowded(t), newCrowded(t)
+		first.send(batch("busy", "")...)
+		require.Empty(t, first.block(0))
+		first.tell(peer)
+		now := time.Now()
+		rank := peer.rank(mempool.Offer{Tx: cmttypes.Tx("busy 20"), Patient: true, FullBatch: true}, now, signerOf)
+		require.InDelta(t, LongestRoomWait-20*backlogPace, now.Sub(rank), float64(time.Millisecond))
+	})
+}
+
 func TestTheSecondHalfOfTheMempoolIsLeftToThePeerWithTheOldestClients(t *testing.T) {
 	for amount, admitted := range map[Room]int{SomeRoom: 0, MuchRoom: 1} {
 		synctest.Test(t, func(t *testing.T) {

@@ -21,13 +21,14 @@ const (
 	// tolerance is a difference in age that is not worth telling, or standing back for.
 	tolerance = 2 * time.Second
 
-	// A message has the age of the first in the sender's line, and then any number of hashes, each with its age. All are in milliseconds.
-	ageBytes, recordBytes = 4, cmttypes.TxKeySize + ageBytes
+	// A message has the age of the first in the sender's line, and then records. Each has a hash, an age, and either 0 for a
+	// transaction, or one more than the first sequence of an account's backlog. Ages are in milliseconds.
+	ageBytes, recordBytes = 4, cmttypes.TxKeySize + ageBytes + 8
 	mostRecords           = 4096
 )
 
 var protocol = mux.Protocol[*gogotypes.BytesValue]{
-	ID: mux.Ages, Lane: mux.Bulk, MaxBytes: (mostRecords + 1) * recordBytes, New: func() *gogotypes.BytesValue { return new(gogotypes.BytesValue) },
+	ID: mux.Ages, Lane: mux.Bulk, MaxBytes: (2*mostRecords + 1) * recordBytes, New: func() *gogotypes.BytesValue { return new(gogotypes.BytesValue) },
 }
 
 // Tell has peers hear how long transactions have been waiting for room, until ctx ends. It says nothing while none are.
@@ -68,18 +69,26 @@ func (d *Door) news(now time.Time) []byte {
 	head, waits := d.line.oldest()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !waits && len(d.untold) == 0 {
+	if !waits && len(d.untold)+len(d.untoldBacklogs) == 0 {
 		return nil
 	} else if !waits {
 		head = now
 	}
 	message, count := appendAge(nil, head), min(len(d.untold), mostRecords)
+	appendRecord := func(key cmttypes.TxKey, known age, kind uint64) {
+		message = binary.BigEndian.AppendUint64(appendAge(append(message, key[:]...), time.Unix(0, known.Since)), kind)
+	}
 	for _, key := range d.untold[:count] {
 		if known, ok := d.known.Txs[key]; ok {
-			message = appendAge(append(message, key[:]...), time.Unix(0, known.Since))
+			appendRecord(key, known, 0)
 		}
 	}
-	d.untold = d.untold[count:]
+	for _, key := range d.untoldBacklogs {
+		if known, ok := d.known.Backlogs[key]; ok {
+			appendRecord(key, known, 1+known.Sequence)
+		}
+	}
+	d.untold, d.untoldBacklogs = d.untold[count:], nil
 	return message
 }
 
@@ -93,7 +102,12 @@ func (d *Door) learn(message []byte, now time.Time) {
 		d.peersHead, d.heard = head, now
 	}
 	for records := message[ageBytes:]; len(records) > 0; records = records[recordBytes:] {
-		d.note(cmttypes.TxKey(records[:cmttypes.TxKeySize]), since(records[cmttypes.TxKeySize:]).UnixNano(), now.UnixNano())
+		key, began := cmttypes.TxKey(records[:cmttypes.TxKeySize]), since(records[cmttypes.TxKeySize:]).UnixNano()
+		if kind := binary.BigEndian.Uint64(records[cmttypes.TxKeySize+ageBytes:]); kind == 0 {
+			d.note(key, began, now.UnixNano())
+		} else if len(d.known.Backlogs) < mostAges { // the latest word stands, and is not passed on
+			d.known.Backlogs[key], d.changed = age{Since: began, Seen: now.UnixNano(), Sequence: kind - 1}, true
+		}
 	}
 }
 
