@@ -23,7 +23,7 @@ func TestAQueryHasABlockTimeThoughNoBlockHasComeSinceTheStart(t *testing.T) {
 
 	var status nodeservice.StatusResponse
 	restarted.await("answer", func() bool {
-		options := rpcclient.ABCIQueryOptions{Height: restarted.status().Height}
+		options := rpcclient.ABCIQueryOptions{Height: restarted.status().Vouched}
 		answer, err := restarted.ABCIQueryWithOptions(t.Context(), "/cosmos.base.node.v1beta1.Service/Status", nil, options)
 		return err == nil && answer.Response.IsOK() && status.Unmarshal(answer.Response.Value) == nil
 	})
