@@ -77,7 +77,8 @@ count = 1`)
 	team.pass(plan)
 	require.Equal(t, handoff.Planned, team.status().Phase)
 	require.Contains(t, team.run(1, "propose", "check", plan, "--config", "funded.toml"), "Plan 1 is still pending")
-	require.Equal(t, map[string]doctor.Verdict{"gate": doctor.Warning, "launch": doctor.Warning, "opt-ins": doctor.Warning}, team.doctor(0, "--config", "funded.toml"))
+	// The only endpoint is an old validator, which will take its blocks with it.
+	require.Equal(t, map[string]doctor.Verdict{"gate": doctor.Warning, "history": doctor.Warning, "launch": doctor.Warning, "opt-ins": doctor.Warning}, team.doctor(0, "--config", "funded.toml"))
 
 	require.NoError(t, n.StartCarriers())
 	team.onHub(n.Layout.Hub.Nodes[0], "update-consumer", team.draft("launch.json", "launch", "--consumer", "0"))

@@ -17,17 +17,10 @@ type storedBlocks struct {
 func (s storedBlocks) Executed() int64 { return s.executed }
 
 func (s storedBlocks) Load(height int64) (cmttypes.Txs, *abci.ResponseFinalizeBlock) {
+	defer func() { _ = recover() }() // CometBFT panics on a damaged block
 	results, err := s.states.LoadFinalizeBlockResponse(height)
-	if txs, held := s.Txs(height); held && err == nil {
-		return txs, results
+	if block := s.LoadBlock(height); block != nil && err == nil {
+		return block.Txs, results
 	}
 	return nil, nil
-}
-
-func (s storedBlocks) Txs(height int64) (txs cmttypes.Txs, held bool) {
-	defer func() { _ = recover() }() // CometBFT panics on a damaged block
-	if block := s.LoadBlock(height); block != nil {
-		return block.Txs, true
-	}
-	return nil, false
 }
