@@ -108,9 +108,9 @@ func (c *crowded) block(room int) []string {
 }
 
 // newcomers are at the door already. The first of them has its place, and so goes before any that is older.
-func (c *crowded) newcomers(name string) {
+func (c *crowded) newcomers() {
 	for i := range 20 {
-		c.send(fmt.Sprint(name, i, " 0"))
+		c.send(fmt.Sprint("new", i, " 0"))
 	}
 }
 
@@ -126,7 +126,7 @@ func TestARefusedTransactionKeepsItsAgeAcrossARestart(t *testing.T) {
 		kill()
 
 		go after.Keep(t.Context(), path)
-		after.newcomers("new")
+		after.newcomers()
 		after.send("old 0")
 		require.Equal(t, []string{"new0 0", "old 0"}, after.block(2))
 		time.Sleep(ageKept + 2*saveEvery)
@@ -141,7 +141,7 @@ func TestABatchIsNotSplitByThoseBehindIt(t *testing.T) {
 		c.Door.mu.Lock()
 		require.Len(t, c.known.Txs, fullBatch, "all have their age while the first is in line")
 		c.Door.mu.Unlock()
-		c.newcomers("new")
+		c.newcomers()
 		require.Equal(t, batch("busy", ""), c.block(fullBatch))
 	})
 }
@@ -167,7 +167,7 @@ func TestJunkStartsAfreshOnceItHasBeenChecked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCrowded(t)
 		c.send(batch("rich", " forged")...)
-		c.newcomers("new")
+		c.newcomers()
 		require.Equal(t, []string{"new0 0"}, c.block(1))
 		since := time.Now()
 		require.Equal(t, since, c.rank(mempool.Offer{Tx: cmttypes.Tx("rich 0 forged"), Patient: true, FullBatch: true}, since, signerOf))
@@ -189,7 +189,7 @@ func TestARefusedTransactionKeepsItsAgeAtANodeTwoHopsAway(t *testing.T) {
 		between.tell(last)
 		last.tell(between)
 		require.Nil(t, between.news(time.Now()), "news comes to an end")
-		last.newcomers("new")
+		last.newcomers()
 		last.send("old 0")
 		require.Equal(t, []string{"new0 0", "old 0"}, last.block(2))
 	})
