@@ -40,8 +40,8 @@ func chargeAnyKey(meter storetypes.GasMeter, signature signing.SignatureV2, para
 }
 
 // useUp is given the branch that BaseApp made for the ante handler, with nothing written to it.
-// BaseApp drops that branch after a failure, so this writes it through.
-func (s sequences) useUp(ctx sdk.Context, tx sdk.Tx) (used bool) {
+// BaseApp drops that branch after a failure, so this writes it through. Owed is the gas that BaseApp will charge the block afterwards.
+func (s sequences) useUp(ctx sdk.Context, tx sdk.Tx, owed storetypes.Gas) (used bool) {
 	defer func() { _ = recover() }() // a transaction that the SDK cannot read, or that finds no block gas, keeps its sequence
 	branch, ok := ctx.MultiStore().(storetypes.CacheMultiStore)
 	if !ok {
@@ -50,8 +50,13 @@ func (s sequences) useUp(ctx sdk.Context, tx sdk.Tx) (used bool) {
 	meter := storetypes.NewInfiniteGasMeter() // the transaction's own may have run out
 	_, err := s.advance(ctx.WithGasMeter(meter).WithEventManager(sdk.NewEventManager()).WithIsSigverifyTx(true), tx, false)
 	// Nobody pays for this work, so the block's limit must bound it.
-	if ctx.BlockGasMeter().ConsumeGas(meter.GasConsumed(), "failed transaction's sequence"); err == nil {
-		branch.Write()
+	block := ctx.BlockGasMeter()
+	if block.ConsumeGas(meter.GasConsumed(), "failed transaction's sequence"); err != nil {
+		return false
 	}
-	return err == nil
+	// If what is owed overran the block's gas, BaseApp would give an error of its own, which would not say that the sequence is used.
+	block.ConsumeGas(owed, "failed transaction")
+	block.RefundGas(owed, "failed transaction")
+	branch.Write()
+	return true
 }

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"strings"
 
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 	authtx "github.com/cosmos/cosmos-sdk/x/auth/tx"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protodesc"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
 )
@@ -18,7 +18,7 @@ import (
 // signedContent is the shortest encoding of a transaction that its signatures allow, and so the same for every
 // copy of it. An ante handler charges for the length of this. It is the encoding itself if that is no longer,
 // as for any that a wallet has encoded in the usual way, or if the transaction is of some other kind than the SDK's.
-func signedContent(encoded []byte, tx sdk.Tx, descriptors protodesc.Resolver) (content []byte) {
+func signedContent(encoded []byte, tx sdk.Tx, registry codectypes.InterfaceRegistry) (content []byte) {
 	defer func() {
 		if recover() != nil { // the ante handler meets the same panic, and says what it comes to
 			content = encoded
@@ -39,7 +39,7 @@ func signedContent(encoded []byte, tx sdk.Tx, descriptors protodesc.Resolver) (c
 		coversBytes = coversBytes || signsBytes(data)
 		modes[i], raw.Signatures[i] = authtx.SignatureDataToModeInfoAndSig(data)
 	}
-	if !coversBytes && reencode(&raw, modes, descriptors) != nil || raw.Size() >= len(encoded) {
+	if !coversBytes && reencode(&raw, modes, registry) != nil || raw.Size() >= len(encoded) {
 		return encoded
 	}
 	if content, err = raw.Marshal(); err != nil {
@@ -75,7 +75,7 @@ func signsBytes(data signing.SignatureData) bool {
 }
 
 // reencode writes the body and the auth info with each field once, and without the tip, which nothing signs or reads.
-func reencode(raw *txtypes.TxRaw, modes []*txtypes.ModeInfo, descriptors protodesc.Resolver) (err error) {
+func reencode(raw *txtypes.TxRaw, modes []*txtypes.ModeInfo, registry codectypes.InterfaceRegistry) (err error) {
 	var body txtypes.TxBody
 	var auth txtypes.AuthInfo
 	if err := body.Unmarshal(raw.BodyBytes); err != nil {
@@ -91,9 +91,7 @@ func reencode(raw *txtypes.TxRaw, modes []*txtypes.ModeInfo, descriptors protode
 		}
 	}
 	for _, message := range packed {
-		if message.Value, err = reencodeAny(message.TypeUrl, message.Value, descriptors); err != nil {
-			return err
-		}
+		message.Value = reencodeAny(message.TypeUrl, message.Value, registry, 1)
 	}
 	if raw.BodyBytes, err = body.Marshal(); err != nil {
 		return err
@@ -102,47 +100,51 @@ func reencode(raw *txtypes.TxRaw, modes []*txtypes.ModeInfo, descriptors protode
 	return err
 }
 
+// deepest is the most Anys within each other that are counted. Each takes a copy of all that it holds, and the SDK unpacks only ten.
+const deepest = 16
+
 // reencodeAny goes by the descriptor, as amino JSON does. A message's Go type would write out empty fields, and keep the bytes of an Any within it.
-func reencodeAny(url string, value []byte, descriptors protodesc.Resolver) ([]byte, error) {
-	found, err := descriptors.FindDescriptorByName(protoreflect.FullName(url[strings.LastIndexByte(url, '/')+1:]))
+//
+// What it cannot read counts for nothing. The SDK's decoders take more than this one, such as text that is not UTF-8,
+// so a stranger could otherwise have all of a copy's padding charged by spoiling a little of it.
+func reencodeAny(url string, value []byte, registry codectypes.InterfaceRegistry, depth int) []byte {
+	// Only registered types are the same in every build of a chain. Descriptors are whatever a program happens to link.
+	if _, err := registry.Resolve(url); err != nil || depth > deepest {
+		return nil
+	}
+	found, _ := registry.FindDescriptorByName(protoreflect.FullName(url[strings.LastIndexByte(url, '/')+1:]))
 	descriptor, ok := found.(protoreflect.MessageDescriptor)
 	if !ok {
-		return value, err
+		return nil
 	}
 	message := dynamicpb.NewMessage(descriptor)
-	if err := proto.Unmarshal(value, message); err != nil {
-		return nil, err
+	if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(value, message) != nil {
+		return nil
 	}
-	if err := reencodeWithin(message, descriptors); err != nil {
-		return nil, err
+	reencodeWithin(message, registry, depth)
+	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	if err != nil {
+		return nil
 	}
-	return proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	return value
 }
 
-func reencodeWithin(message protoreflect.Message, descriptors protodesc.Resolver) error {
+func reencodeWithin(message protoreflect.Message, registry codectypes.InterfaceRegistry, depth int) {
 	fields := message.Descriptor().Fields()
 	if message.Descriptor().FullName() == "google.protobuf.Any" {
 		url, value := fields.ByName("type_url"), fields.ByName("value")
-		inner, err := reencodeAny(message.Get(url).String(), message.Get(value).Bytes(), descriptors)
-		message.Set(value, protoreflect.ValueOfBytes(inner))
-		return err
+		message.Set(value, protoreflect.ValueOfBytes(reencodeAny(message.Get(url).String(), message.Get(value).Bytes(), registry, depth+1)))
+		return
 	}
-	var within []protoreflect.Message
 	for i := range fields.Len() {
 		switch field := fields.Get(i); {
 		case field.Message() == nil || field.IsMap() || !message.Has(field): // the SDK allows no map in a message
 		case field.IsList():
 			for list, j := message.Get(field).List(), 0; j < list.Len(); j++ {
-				within = append(within, list.Get(j).Message())
+				reencodeWithin(list.Get(j).Message(), registry, depth)
 			}
 		default:
-			within = append(within, message.Get(field).Message())
+			reencodeWithin(message.Get(field).Message(), registry, depth)
 		}
 	}
-	for _, inner := range within {
-		if err := reencodeWithin(inner, descriptors); err != nil {
-			return err
-		}
-	}
-	return nil
 }

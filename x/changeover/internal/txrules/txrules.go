@@ -29,13 +29,13 @@ func Around(own sdk.AnteHandler, cdc codec.Codec, accounts ante.AccountKeeper) (
 		}
 		trial := ctx.MultiStore().CacheMultiStore()
 		next, err := own(ctx.WithMultiStore(trial).WithTxBytes(signedContent(ctx.TxBytes(), tx, cdc.InterfaceRegistry())), tx, simulate)
+		if next.IsZero() {
+			next = ctx
+		}
 		if err == nil {
 			trial.Write()
-		} else if sequences.useUp(ctx, tx) {
+		} else if sequences.useUp(ctx, tx, next.GasMeter().GasConsumedToLimit()) {
 			err = types.MarkSequenceUsed(err)
-		}
-		if next.IsZero() {
-			return next, err
 		}
 		return next.WithMultiStore(ctx.MultiStore()).WithTxBytes(ctx.TxBytes()), err
 	}, nil
