@@ -11,10 +11,13 @@ import (
 const shedAfter = 10 * time.Second
 
 // passedOver lists the members of a leg's set that had a seat in L+1 alone. It lists none unless
-// they hold a third of the power at most, and the chain had not heard from any of them for long enough.
+// they hold a third of the power at most, and the chain had not heard from any of them for long enough since the plan's approval.
 func (a *auditor) passedOver(leg *history.Leg) map[verify.Address]bool {
 	first := a.Main.Block(leg.Handoff.Height + 1)
 	if first == nil || first.NextSet == nil || !first.NextSet.Within(first.Set) || 3*(first.Set.Total-first.NextSet.Total) > first.Set.Total {
+		return nil
+	}
+	if approval := a.Main.Block(max(leg.ApprovedHeight, a.Main.First)); approval == nil || leg.Handoff.Time.Sub(approval.Time) < shedAfter {
 		return nil
 	}
 	passed := map[verify.Address]bool{}

@@ -42,7 +42,9 @@ func TestOnlyTheLongUnheardMayBePassedOverAndOnlyAThird(t *testing.T) {
 			{Header: &cmttypes.Header{Height: 3}, Set: whole, NextSet: c.second},
 		}
 		a := &auditor{Run: &history.Run{Main: &history.Chain{First: 1, Blocks: blocks}}}
-		leg := &history.Leg{Handoff: blocks[1], Versions: []history.Version{{Set: whole}}}
+		leg := &history.Leg{ApprovedHeight: 1, Handoff: blocks[1], Versions: []history.Version{{Set: whole}}}
 		require.Equal(t, c.allowed, a.findPassedOver(leg, c.judged, 0, 9) >= 0, name)
+		blocks[0].Body = &history.Body{}
+		require.Equal(t, c.allowed, a.findPassedOver(leg, c.judged, 0, 9) >= 0, "%s: silence counts from the plan's approval", name)
 	}
 }
