@@ -10,13 +10,17 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
+	cmtconsensus "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/internal/testport"
 	"example.org/changeover/x/changeover/types"
@@ -25,7 +29,27 @@ import (
 var twinRuns = flag.Int("twin-runs", 4, "how many times one node takes a key over from another, in each test of twins")
 
 func init() {
-	daemons["tapped"] = nodehooks.Hooks{WrapSigner: func(s cmttypes.PrivValidator) cmttypes.PrivValidator { return tapped{s} }}
+	daemons["tapped"] = nodehooks.Hooks{
+		WrapSigner: func(s cmttypes.PrivValidator) cmttypes.PrivValidator { return tapped{s} },
+		Reactors: func(n *comet.Node) map[string]p2p.Reactor {
+			self := privval.LoadFilePVEmptyState(n.Config().PrivValidatorKeyFile(), "").GetAddress()
+			return map[string]p2p.Reactor{"CONSENSUS": farFromItsTwin{comet.Reactor(n.Switch(), "CONSENSUS").(consensusReactor), self}}
+		},
+	}
+}
+
+// farFromItsTwin gets the other node's votes a second late, so that it is asked to vote before they have reached it.
+type farFromItsTwin struct {
+	consensusReactor
+	self []byte
+}
+
+func (r farFromItsTwin) Receive(e p2p.Envelope) {
+	if message, ok := e.Message.(*cmtconsensus.Vote); ok && slices.Equal(message.Vote.GetValidatorAddress(), r.self) {
+		time.AfterFunc(time.Second, func() { r.consensusReactor.Receive(e) })
+		return
+	}
+	r.consensusReactor.Receive(e)
 }
 
 // isPaid is false of the claim to its key's lease that each validator sends after a start.
