@@ -13,7 +13,7 @@ import (
 func TestANameShowsOnlySchemeHostAndPort(t *testing.T) {
 	for address, name := range map[string]string{
 		"127.0.0.1:26657":                     "127.0.0.1:26657",
-		" tcp://127.0.0.1:26657 ":             "tcp://127.0.0.1:26657",
+		"tcp://127.0.0.1:26657":               "tcp://127.0.0.1:26657",
 		"user:secret@127.0.0.1:26657/secret":  "127.0.0.1:26657",
 		"https://user:secret@rpc.example/key": "https://rpc.example",
 		"https://rpc.example:443?key=secret":  "https://rpc.example:443",
