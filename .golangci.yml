@@ -48,6 +48,44 @@ linters:
           files: ["${config-path}/node/internal/**", "!$test"]
           deny:
             - {pkg: example.org/changeover/node$, desc: "a part is given what it needs, and knows nothing of the whole"}
+        # The node's parts are in four layers, and none imports a higher one. Only the root and the edge import the edge.
+        below-the-edge:
+          files: ["${config-path}/node/internal/**", "!${config-path}/node/internal/{api,cli,offline,metrics,seam}/**", "!$test"]
+          deny:
+            - {pkg: example.org/changeover/node/internal/api, desc: it is at the edge}
+            - {pkg: example.org/changeover/node/internal/cli, desc: it is at the edge}
+            - {pkg: example.org/changeover/node/internal/offline, desc: it is at the edge}
+            - {pkg: example.org/changeover/node/internal/metrics, desc: it is at the edge}
+            - {pkg: example.org/changeover/node/internal/seam, desc: it is at the edge}
+        # A worker is imported by itself and the edge. The files of snapshot extensions are the stores' too.
+        not-mempool:
+          files: ["${config-path}/node/internal/**", "!${config-path}/node/internal/{mempool,api,cli,offline,metrics,seam}/**", "!$test"]
+          deny: [{pkg: example.org/changeover/node/internal/mempool, desc: the root joins workers together}]
+        not-signer:
+          files: ["${config-path}/node/internal/**", "!${config-path}/node/internal/{signer,api,cli,offline,metrics,seam}/**", "!$test"]
+          deny: [{pkg: example.org/changeover/node/internal/signer, desc: the root joins workers together}]
+        not-transition:
+          files: ["${config-path}/node/internal/**", "!${config-path}/node/internal/{transition,api,cli,offline,metrics,seam}/**", "!$test"]
+          deny: [{pkg: example.org/changeover/node/internal/transition, desc: the root joins workers together}]
+        not-vouch:
+          files: ["${config-path}/node/internal/**", "!${config-path}/node/internal/{vouch,api,cli,offline,metrics,seam}/**", "!$test"]
+          deny: [{pkg: example.org/changeover/node/internal/vouch, desc: the root joins workers together}]
+        not-statesync:
+          files: ["${config-path}/node/internal/**", "!${config-path}/node/internal/{statesync,api,cli,offline,metrics,seam}/**", "!$test"]
+          list-mode: lax
+          allow: [example.org/changeover/node/internal/statesync/extension]
+          deny: [{pkg: example.org/changeover/node/internal/statesync, desc: the root joins workers together}]
+        # Whatever is not named as a store, a worker or the edge is the foundation.
+        foundation:
+          files: ["${config-path}/node/internal/**", "!${config-path}/node/internal/{txindex,history,archive,derived,migrate,application,appstore,mempool,signer,transition,vouch,statesync,api,cli,offline,metrics,seam}/**", "!$test"]
+          deny:
+            - {pkg: example.org/changeover/node/internal/txindex, desc: the foundation imports no store}
+            - {pkg: example.org/changeover/node/internal/history, desc: the foundation imports no store}
+            - {pkg: example.org/changeover/node/internal/archive, desc: the foundation imports no store}
+            - {pkg: example.org/changeover/node/internal/derived, desc: the foundation imports no store}
+            - {pkg: example.org/changeover/node/internal/migrate, desc: the foundation imports no store}
+            - {pkg: example.org/changeover/node/internal/application, desc: the foundation imports no store}
+            - {pkg: example.org/changeover/node/internal/appstore, desc: the foundation imports no store}
         # One seam holds what a new release of CometBFT may move.
         seam:
           files: ["$all", "!$test", "!${config-path}/internal/compat/**", "!${config-path}/lab/**", "!${config-path}/internal/ibcclient/ibcclienttest/**"]
@@ -91,6 +129,8 @@ linters:
     presets: [std-error-handling]
     rules:
       - {linters: [forbidigo], path: '(^|/)(internal/compat|internal/serving|ibcclienttest)/|_test\.go$'}
+      # Each group of aliases has one comment.
+      - {linters: [revive], path: 'internal/compat/comet/', text: "comment on exported type"}
       # The SDK's convention for a module's messages and state.
       - {linters: [revive], text: "avoid meaningless package names"}
       # These methods are the SDK's module interfaces, and documented there.
