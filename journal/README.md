@@ -243,6 +243,7 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 - [The seventeenth internal review: more testers on the real system](internal-review-17.md)
 - [The eighteenth internal review: a third set of testers](internal-review-18.md)
 - [The nineteenth internal review: a fourth set of testers](internal-review-19.md)
+- [The twentieth internal review: the module's second version](internal-review-20-chain.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ### Milestones

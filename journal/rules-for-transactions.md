@@ -54,6 +54,8 @@ On a very busy machine it took 526 to 602 µs, against 479 to 548, which is too 
 
 ## What is left
 
+[A review](internal-review-20-chain.md) found two ways to pad that this missed, now closed, and limits beyond these.
+
 - A copy has another hash.
 - A copy can still cost more gas than an amino original that omits its public key, or whose amino form hides a difference, as it does white space in a contract's JSON.
 - A transaction in another sign mode than the SDK's default three, or of another kind, as an EVM's is, keeps its sequence when it fails.

@@ -118,3 +118,15 @@ func TestANodeIsAskedForItsNoticeFromTheBlockThatApprovesThePlan(t *testing.T) {
 	c.block()
 	require.NoError(t, c.try(c.notice("old1")))
 }
+
+// Without old1 there would be no quorum, and so no block for the heartbeat that seats it again.
+func TestARestartBesideADeadValidatorDoesNotHaltTheChain(t *testing.T) {
+	c := withAPlan(t, listedSet)
+	c.down["old2"] = true
+	c.blocks(2)
+	require.Zero(t, c.block(c.encode(c.notice("old1")))[0].Code)
+	for range 40 {
+		c.block()
+		c.requireActive(oldSet)
+	}
+}
