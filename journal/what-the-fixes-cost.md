@@ -51,4 +51,4 @@ And for 360a134, the round's last code:
 All twelve passed, with none refused or lost. No cost shows on fast nodes. Standard ones saved a little less in each of the three pairs, by 0.1% to 5%, and more payments were sent again after a yes: 463 to 906, against 154 to 581.
 The ranges overlap, so that may be a cost or chance. It was not traced.
 
-The larger cost is in availability under faults. In one overloaded scenario, [the slowest payment now waits longer](bug-V13-full-mempools.md): 50 to 81 s, against 44 to 53. A node in doubt refuses to speak of the latest state, and a validator that may have lost a lock waits. [The changelog](../CHANGELOG.md#unreleased) lists those.
+The larger cost is in availability under faults. In one overloaded scenario, [the slowest payment now waits longer](bug-V13-full-mempools.md): 50 to 81 s, against 44 to 53. A node in doubt refuses to speak of the latest state, and a validator that may have lost a lock waits. [The changelog](../CHANGELOG.md#010-with-fixes-f060093) lists those.
