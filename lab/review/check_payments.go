@@ -94,7 +94,7 @@ func (t *trial) checkBroadcasts() {
 func (t *trial) checkRefusal(p *payment) {
 	var result coretypes.ResultBroadcastTx
 	p.into(&result)
-		t.breach(goodIsAccepted, "%s by a %s wallet, was told after %s: %s", p, p.Role, short(p.Answered.Sub(p.Asked)), result.Log)
+	t.breach(goodIsAccepted, "%s by a %s wallet, was told after %s: %s", p, p.Role, short(p.Answered.Sub(p.Asked)), result.Log)
 }
 
 func (t *trial) checkWaits() {

@@ -16,7 +16,8 @@ import (
 func Open[GoLevelDB any](on storage.Storage, options *opt.Options) (*GoLevelDB, error) {
 	db, err := leveldb.Open(on, options)
 	if err != nil {
-		return nil, errors.Join(err, on.Close())
+		_ = on.Close()
+		return nil, err // as it is, since goleveldb tells damage by the outermost type
 	}
 	wrapped := new(GoLevelDB)
 	closer, noCloser := private.Field[io.Closer](db, "closer")
