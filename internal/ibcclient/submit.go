@@ -72,6 +72,9 @@ const noBlockYet = "please verify account number (0)"
 // catchingUp is how a node of ours says that its state may be old, so that another may do better.
 const catchingUp = "catching up"
 
+// lacksEarlier also comes after catchingUp. But a node names the sequence that it expects with it only once a fresh block has confirmed the gap.
+const lacksEarlier = "lacks an earlier transaction of the signer"
+
 // refusedForNow is how a node of ours that is at the tip passes on the application's refusal of bytes that may be valid later.
 var refusedForNow = regexp.MustCompile(`(?s)this node has not kept the transaction, which the application refuses for now \((\S*) (\d+)\): (.*)`)
 
@@ -112,7 +115,7 @@ func refusalIn(result coretypes.ResultBroadcastTx, err error) (*Refusal, error) 
 	switch {
 	case strings.Contains(text, mempool.ErrTxInCache.Error()):
 		return nil, nil
-	case sequenceMismatch.MatchString(text) && !strings.Contains(text, catchingUp):
+	case sequenceMismatch.MatchString(text) && (!strings.Contains(text, catchingUp) || strings.Contains(text, lacksEarlier)):
 		return &Refusal{sdkerrors.ErrWrongSequence.Codespace(), sdkerrors.ErrWrongSequence.ABCICode(), text}, nil
 	}
 	return nil, err
