@@ -274,6 +274,15 @@ func TestAnErrorAllowsEitherResult(t *testing.T) {
 	}
 }
 
+func TestOnlyAStockNodesOwnYesPromisesNothing(t *testing.T) {
+	for stock, excused := range map[string]bool{"new0": true, "old0": false} {
+		s := newSpecimen(t)
+		sendFixed(s, record.Attempt{Reply: record.Accepted})
+		s.manifest.Nodes[slices.IndexFunc(s.manifest.Nodes, func(node record.Node) bool { return node.Name == stock })].Stock = true
+		require.Equal(t, excused, !s.fails("6.6"), stock)
+	}
+}
+
 func TestWhatExcusesAYesThatVanished(t *testing.T) {
 	for name, c := range map[string]struct {
 		verb    string

@@ -41,7 +41,7 @@ func (a *auditor) yesIsKept() {
 			continue
 		}
 		switch yes := a.Yes(payment); {
-		case yes == nil || !yes.At.Before(a.End()) || a.mayHaveLied(yes.Node):
+		case yes == nil || !yes.At.Before(a.End()) || a.mayHaveLied(yes.Node) || a.mayBeStock(yes.Node):
 		case a.HeldByStall(a.Main, yes.At) && a.excusedByHalt():
 		case a.disksWereLost(yes.At):
 			a.caveatf("A third of a set's power lost its disks, and accepted payments with them.")
@@ -51,6 +51,13 @@ func (a *auditor) yesIsKept() {
 			a.failf("%s was accepted by %s at height %d, and never saved", payment, nodeName(yes.Node), a.Main.TipAt(yes.At))
 		}
 	}
+}
+
+// mayBeStock is true of the gateway if any node of the chain is.
+func (a *auditor) mayBeStock(giver string) bool {
+	return slices.ContainsFunc(a.Manifest.Nodes, func(node record.Node) bool {
+		return node.Chain == a.Main.ID && node.Stock && (node.Name == giver || giver == "")
+	})
 }
 
 // bothHoldersMayBeLost reports whether a standard node that gave a yes, and any other of the chain's, lost their disks or were ended

@@ -65,6 +65,7 @@ func (w *manifest) write() error {
 		case p.IsNode():
 			node := manifestNode(p)
 			node.Fast = p.Fast && !p.StockComet && s.Daemon.AllowsFastMempool()
+			node.Stock = p.StockComet
 			m.Nodes = append(m.Nodes, node)
 		case p.Role == layout.Relayer || p.Role == layout.Courier:
 			m.Relayers = append(m.Relayers, manifestRelayer(l, p))

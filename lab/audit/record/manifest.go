@@ -128,7 +128,8 @@ type Node struct {
 	Chain    string `json:"chain"`
 	Old      bool   `json:"old,omitempty"`       // it is in the first set only, or joins and leaves with those that are
 	PubKey   []byte `json:"pub_key,omitempty"`   // its consensus key
-	Fast     bool   `json:"fast,omitempty"`      // it is of the kind that promises to save what it accepts
+	Fast     bool   `json:"fast,omitempty"`      // it gives code 0 only with the block
+	Stock    bool   `json:"stock,omitempty"`     // it is CometBFT's own, whose code 0 promises nothing
 	SentryOf string `json:"sentry_of,omitempty"` // the validator's node that it stands in front of
 }
 
