@@ -13,6 +13,7 @@ import (
 
 var (
 	knownIssue = regexp.MustCompile(`(?m)^\| \[?([A-Z]\d+)\b`)
+	limit      = regexp.MustCompile(`\[([A-Z]\d+)\]\(`)
 	knownBug   = regexp.MustCompile(`knownbug\.Open\w*\(t, "(\w+)"`)
 )
 
@@ -32,7 +33,10 @@ func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
 		tests.Write(text)
 		return err
 	}))
-	require.Equal(t, idsIn(tests.String(), knownBug), idsIn(issues, knownIssue))
+	_, limits, _ := strings.Cut(prose(t, tree, "docs/trust.md"), "\n## Limits of the fault model\n")
+	marked, open := idsIn(tests.String(), knownBug), idsIn(issues, knownIssue)
+	require.Subset(t, marked, open, "a known issue has no marked test")
+	require.Subset(t, append(open, idsIn(limits, limit)...), marked, "a marked test is neither a known issue nor a stated limit")
 }
 
 func idsIn(text string, pattern *regexp.Regexp) (ids []string) {

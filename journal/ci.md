@@ -35,7 +35,12 @@ That is a floor of **7.6 minutes on 32 cores**, so 45 minutes kept about five of
 
 [`lab/ci`](../lab/ci) links each test binary once, and runs jobs longest first. A test takes 1.5 times the cores that it used on average, and at least half a core.
 Builds and the linter run at a low priority, in that slack. Nothing more starts while the cores are over 80% busy, whoever is using them. Nothing is retried.
-The weights add up to 18,600 core-seconds. With the builds that predicts **about 11 minutes** on 32 idle cores. That is a calculation: this entry has no whole run on an idle machine.
+The weights add up to 18,600 core-seconds. With the builds that predicts **about 11 minutes** on 32 idle cores. 
+
+| Whole runs, in a fresh clone | Took | |
+|---|---|---|
+| 2e5e2ac2, beside eight other builds and test runs | Stopped after 16 minutes | The load average was 400, and only 190 jobs had ended: the runner starts none while the cores are busy. |
+| 1a8d282b, on a machine that was nearly idle | **680 s**, with 15,303 s of CPU | 2,010 passed and 3 failed: a file's format, and two real faults of that day's changes. f060093 took 2,800 s. |
 
 | Option | Figures | Verdict |
 |---|---|---|

@@ -23,7 +23,7 @@ const (
 	usualLimit = 3 * time.Minute
 )
 
-// Open says that the test shows a bug that docs/known-issues.md lists under this id. It comes first in the test:
+// Open says that the test shows a bug that docs/known-issues.md lists under this id, or a limit in docs/trust.md. It comes first in the test:
 //
 //	if knownbug.Open(t, "G7") {
 //		return
