@@ -28,9 +28,9 @@ One more was found by reading, and has no test. A message's descriptor was looke
 ## The audit, and the tests that changed
 
 Checks 1.6 and 5.2 had to be amended, and the bounds on early seats are the module's own. The audit was laxer than the module in one way that mattered: a validator that had never sent a heartbeat could be passed over
-the moment the plan was approved. Silence now counts from the approval. It is still laxer in two: it does not check that those passed over stood in a long run of turns, or that an early seat had sent a heartbeat.
+the moment the plan was approved. Silence now counts from the approval, and `neighbours.toml` passed once with that. It is still laxer in two: it does not check that those passed over stood in a long run of turns, or that an early seat had sent a heartbeat.
 
-The replaced tests of V26 and F23 are as strict about the promises. Tests of what follows a shedding lose nothing by asking for 10 s. Two tests of the gate do, and nothing now bounds how long small validators can hold it under the default.
+The replaced tests of V26 and F23 are as strict about the promises. Tests of what follows a shedding lose nothing by asking for 10 s. The test of small validators that fall silent at each arming did, so it now also runs with the default, and finds the swap within 1,800 one-second blocks.
 The test of eight neighbours was given an old set of power 300, which is the stated limit.
 
 ## The limits
