@@ -107,6 +107,13 @@ func takeTurns(t *testing.T, remote bool) {
 	key, err := os.ReadFile(working.config.PrivValidatorKeyFile())
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(spare.config.PrivValidatorKeyFile(), key, 0o600))
+	t.Cleanup(func() {
+		for _, p := range nodes[3:] {
+			if t.Failed() {
+				t.Logf("what the guard of %s said:\n%s", p.rpc, p.logLines("module=guard", "module=privval"))
+			}
+		}
+	})
 	stopSigner := map[*process]func(){working: func() {}, spare: func() {}}
 	restart := func(twins ...*process) {
 		for _, p := range twins {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -42,6 +44,8 @@ type claimant struct {
 	sentHeight int64
 	sentAt     int
 	outbox     chan []byte
+	// trouble is why the signer or the mempool last refused a claim, or nil.
+	trouble atomic.Pointer[error]
 }
 
 // readLease comes before each signature, since the next tick would be too late.
@@ -91,7 +95,8 @@ func (g *Guard) signClaim(decided int64) *changeover.MsgLease {
 	if j.voice.mute() || decided < g.claimant.retryAt || !at.after(j.remembered) || j.afterLost(at) != nil {
 		return nil
 	}
-	if g.signStandIn(proposal, decided+1) != nil {
+	if err := g.signStandIn(proposal, decided+1); err != nil {
+		g.claimant.trouble.Store(&err)
 		g.claimant.retryAt = decided + changeover.LeaseTerm
 		return nil
 	}
@@ -106,7 +111,11 @@ func (g *Guard) SendClaims(ctx context.Context, submit func(tx []byte) error) {
 		case <-ctx.Done():
 			return
 		case tx := <-g.claimant.outbox:
-			_ = submit(tx) // it is refused while an earlier copy waits, and the status says if none reaches a block
+			if err := submit(tx); err == nil {
+				g.claimant.trouble.Store(nil)
+			} else if !errors.Is(err, changeover.ErrLease) { // as it is while an earlier claim waits
+				g.claimant.trouble.Store(&err)
+			}
 		}
 	}
 }

@@ -103,7 +103,7 @@ func New(cfg Config) (*Guard, error) {
 	g.prevoted, g.lockFiles = prevotedFolderBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
 	g.recollect(cfg, pub)
 	if cfg.WatchLease != nil {
-		g.claimant = claimant{state: cfg.WatchLease(pub.Address()), outbox: make(chan []byte, 1)}
+		g.claimant.state, g.claimant.outbox = cfg.WatchLease(pub.Address()), make(chan []byte, 1)
 	}
 	if g.claimant.state != nil {
 		j.lease = lease{self: holderOf(cfg.Home), remote: !cfg.CallKey.PubKey().Equals(pub)}

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"errors"
+	"fmt"
 
 	"example.org/changeover/internal/nodestatus"
 )
@@ -47,6 +48,9 @@ func (g *Guard) status() nodestatus.Signing {
 		why = errReplaced
 	} else if j.standing != doubting {
 		return nodestatus.Signing{}
+	}
+	if trouble := g.claimant.trouble.Load(); trouble != nil && errors.Is(why, errNoLease) {
+		why = fmt.Errorf("%w; its last claim was refused: %s", why, (*trouble).Error())
 	}
 	s := nodestatus.Signing{Reason: why.Error(), TotalPower: totalPower(v), PresentPower: j.presentPower(v)}
 	for _, c := range causes {
