@@ -33,12 +33,25 @@ The chain does not enforce a lease, and cannot: a vote does not say who made it.
 The plan was for the lease to name the key that answers roll calls, and so replace warrants. That was not built, since it loses cases that work today.
 A warrant is needed only in a stall, where no block can register a key. At genesis and at an upgrade no key is registered yet. A node that has lost its machine in a stall [gets a new warrant](bug-G18-no-warrant.md), and would get no new lease.
 And after a failback in a stall ([G42](bug-G42-a-failback-in-a-stall.md)) the chain would name the node that has stopped. To list both is to heed a revoked key, which is [G16](bug-G16-replaced-warrant.md).
-So the package grew, by about 370 lines, where it was meant to shrink.
+So the package grew, by about 580 lines with the rest of this work, where it was meant to shrink.
 
 ## Evidence
 
 `TestTwoNodesWithOneKeyNeverVoteAtOneHeightOfAMovingChain` runs five real processes. It records every vote that either node with the key signs, and fails if both voted at one height, which is stricter than looking for evidence.
 Its runs take turns: the holder hangs and a spare is started; it hangs beside a running spare; it comes back in the midst of the takeover; both start at once. It does so with local keys, and with a remote signer for each node.
+
+**The first version of the test passed at f060093 too.** On one machine a twin's vote nearly always arrives in time. So each node now gets the other's votes a second late, and f060093 fails in the first run, with either kind of signer.
+
+| Test, on four shared cores | Runs | Both voted at one height | Other failures |
+|---|---|---|---|
+| Late votes, local keys | 56 | 0 | 0 |
+| Late votes, remote signers | 56, and then five networks for seven minutes, at some 30 each | 0 | 0 |
+| Prompt votes, local keys | 100 | 0 | 0 |
+| Prompt votes, remote signers | About 25 | 0 | **1** |
+
+**That failure is not explained.** A running standby with a remote signer, which had voted a moment before, did not take over in two minutes while the holder was paused. It was at the tip, and said `no_lease`. Nothing was signed twice.
+By reading, it must have lost the lease once, and had every later claim refused, by its signer or its mempool. Both refusals were then dropped in silence, and the test kept no log of the guard.
+The status now gives the last refusal, and the test prints that log. It has not happened again. The machine was heavily overloaded at the time, which is no explanation.
 
 ## The limit that is left
 
