@@ -34,3 +34,6 @@ where perfect order would have meant 59 s, and 24 accounts waited over 60 s. 10,
 In one run of 6d815db, on as many cores, it waited 154 s, 10,178 of 14,922 packets were refunded, and 3.8, 4.1 and 6.9 failed. After the switch the nodes saved 170 of 200 payments a second. None was lost.
 
 **Test.** `TestStandardNodesOnFewCoresStarveNoSenderAndNoRelayer`, in `lab/e2e` under the tag `slow`, is the whole run, and is expected to fail.
+
+**Since [the pool](one-pool.md) became the default,** a batch keeps its place in line, relayers do not wait behind wallets, queries have half of the application's time, and a broadcast whose client has gone leaves the line.
+A payment costs as much CPU as before, so the load is still more than five cores can do. The test has not been run since.

@@ -95,7 +95,49 @@ These are too few to say whether V46's fix costs anything here.
   So the rule for a stop would drop everything, and to keep it would bring [V34](bug-V34-refused-and-held-elsewhere.md) and [V41](bug-V41-a-successor-carried-over-a-stop.md), which are wrong answers, to every crash.
   A safe form would check each account's first on every state since, and pass none on until the node has caught up. That was not built, and would not help the busiest account.
 
+## The fourth attempt
+
+Standard nodes now have [the pool](one-pool.md), and [a code 0 survives a crash](../docs/reference/transactions.md), so nothing waits for a wallet that believes a lost payment to be safe.
+What was left was the order of admission. The scenario, its wallets and the audit were unchanged. All runs were on 4 cores, with the outside checker, while the machine's other cores were busy.
+
+| Every run | Slowest, in seconds | Whose | In perfect order |
+|---|---|---|---|
+| A line by when the request came (f76df7ae, before it was merged) | 54 when a node died, 98 s into the load | The busiest account's | 24 until then |
+| And a node remembers when it first saw a transaction (02b49a13) | 83 | A light account's. The busiest waited 81 s. | 51 |
+| And listed peers share ages, and leave room to the oldest (d25a1afc) | 89 | A middling account's. The busiest waited 73 s. | 59 |
+| And all of a batch ages from its arrival (16c1e95b) | 65 | The busiest account's. No other waited over 56 s. | 44 |
+| And peers share accounts' backlogs (c9809c66) | 76 | A middling account's. The busiest waited 51 s. | 53 |
+| And a backlog's pace of 40 ms in place of 25, as the code now is | **54, and the audit passed** | A middling account's. The busiest waited 50 s. | 40 |
+| The same | 68 | A middling account's. The busiest waited 53 s. | 45 |
+
+That pace was fitted to this scenario. Perfect order moves by 20 s from run to run, so these do not show what each step gains by itself. In the first run, a node died because the front end had edited the switch's own list of peers.
+
+**What each step answers,** as seen in the run before it.
+
+1. **A line with a time limit serves whoever is about to give up.** With thousands waiting, a request reached the front after nearly 5 s, or not at all. The busiest account got about 50 payments for each wait, and it owes 20 a second.
+   So a refused transaction keeps its age, and a batch keeps the front of the line between its transactions. The ages are in a file, or after the crash the oldest would wait as long again.
+2. **A full batch hides what is behind it.** Those later payments count as due at a fixed pace from the first. At first they could claim no more than 40 s, to bound a flood. That held back the busiest account just when it mattered, and bounded nothing, since a flood's real transactions age too.
+3. **Wallets pick the next node at random.** The guess had been that they go round in turn. One waited 27 s at one node, and then began afresh at another. Nodes with young clients also took as much room as those with old ones.
+4. **A batch's later transactions got their age only once the first had been refused,** and the crash came before that.
+5. **A backlog was known only to the node that had seen it.** After the crash the busiest account went to another, and waited 25 s there.
+
+Refusing a newcomer at once if the line was long, so that it would get an age at every node sooner, was in 02b49a13, and went once ages were shared.
+
+**Why F18 to F20 are not back.** The front end gives no code 0 that a stop can lose. An age belongs to one transaction's bytes, which take room only if they pass their check, and lose the age if they fail it.
+An account's backlog takes a good signature. No room is kept for anyone, and the line is let go after each check but for 3 ms. Queries stand back for checks.
+
+**What is left.**
+
+- **Time is lost that no order can make up.** A crash of 3 s stopped blocks for 13 to 15 s, the pause for 9 or 10, and each turn of an absent proposer took 3.7 s. Relays had a fifth of all room.
+- **A node cannot know when a payment was due,** only when it was first sent. While the nodes were down, wallets sent nothing for 13 to 16 s, so all that fell due meanwhile has nearly one age.
+- **The outside checker ran out of wallets** in every run, which fails it. Its queries took about a second in the first minute, by gRPC as by RPC, so it learnt its accounts' numbers too slowly. In the six whole runs it had one other complaint, of a refund "before its deadline", which was in order: the last block before the crash is dated after that deadline, and the checker saw it only after the restart.
+  The scenario has not been run on more cores.
+
+**What it costs.** Under an overload that lasts, a client that sends only once never gets in, where it used to have a chance. A listed peer can put transactions ahead, and keep a node's clients out of the second half of its mempool.
+
 ## Tests
+
+`door_test.go`, in `node/internal/mempool/turns`, has a test for each step of the fourth attempt. The tests of the second, named below, went with the code that they tested.
 
 `TestARefusalForWantOfRoomKeepsExpiringPacketsOutOfTheNextBatch` in `internal/relay`, and those of `topup_test.go` and `batches_test.go` in `node`, were each seen to fail with their part of the second attempt taken out.
 

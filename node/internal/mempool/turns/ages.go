@@ -22,8 +22,8 @@ const (
 	mostAges = 100_000
 
 	// What an account has waiting beyond a full batch is taken to have been due at this interval. So to claim a backlog
-	// gains it no more than to have sent 40 transactions a second.
-	backlogPace = 25 * time.Millisecond
+	// gains it no more than to have sent 25 transactions a second.
+	backlogPace = 40 * time.Millisecond
 	// A backlog is forgotten once no full batch has shown it for so long.
 	backlogKept = 30 * time.Second
 
