@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -76,6 +77,9 @@ func LoadConfig(path string) (Config, error) {
 	return parseConfig(path, text)
 }
 
+// looksLikeKey matches a key in hex or a mnemonic, which an error about a missing file would quote.
+var looksLikeKey = regexp.MustCompile(`^\s*((0x)?[[:xdigit:]]{64}|([a-z]+\s+){11,}[a-z]+)\s*$`)
+
 func parseConfig(path string, text []byte) (cfg Config, _ error) {
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&cfg); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, explainTOML(err))
@@ -85,6 +89,9 @@ func parseConfig(path string, text []byte) (cfg Config, _ error) {
 	for _, chain := range cfg.chains() {
 		if chain.KeyFile == "" {
 			chain.KeyFile = cfg.KeyFile
+		}
+		if looksLikeKey.MatchString(chain.KeyFile) {
+			return Config{}, fmt.Errorf("%s: key_file must be the path of a file that holds the key, and not the key itself", path)
 		}
 		anchorPaths(filepath.Dir(path), &chain.KeyFile, &chain.Registry, &chain.RegistryIBC)
 		if err := chain.readRegistry(); err != nil {

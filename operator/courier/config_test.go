@@ -73,3 +73,14 @@ func TestMistakesAreNamed(t *testing.T) {
 		require.ErrorContains(t, err, want)
 	}
 }
+
+func TestAKeyInPlaceOfItsFileIsNotQuoted(t *testing.T) {
+	for _, secret := range []string{strings.Repeat("ab", 32), "0x" + strings.Repeat("ab", 32), strings.Repeat("abandon ", 11) + "about"} {
+		cfg, err := parseConfig("courier.toml", []byte(minimal+sorrel+"\nkey_file = '"+secret+"'\n"))
+		if err == nil {
+			_, err = readKey(cfg.Links[0].KeyFile)
+		}
+		require.ErrorContains(t, err, "key_file")
+		require.NotContains(t, err.Error(), secret)
+	}
+}

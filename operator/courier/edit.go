@@ -16,6 +16,7 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/internal/textfile"
 )
 
 // tableEdit is what is to change in one chain's table.
@@ -58,6 +59,9 @@ func editFile(path string, text []byte, edits []tableEdit) error {
 	}
 	if _, err := parseConfig(path, edited); err != nil || toml.Unmarshal(edited, &got) != nil || !reflect.DeepEqual(wanted, got) {
 		return errors.Join(fmt.Errorf("%s is unchanged, since it could not be edited safely: add the `clients` above by hand", path), err)
+	}
+	if now, err := textfile.Read(path); err != nil || !bytes.Equal(now, text) {
+		return errors.Join(fmt.Errorf("%s was changed meanwhile, so nothing was written: run this again", path), err)
 	}
 	return replaceFile(path, edited)
 }

@@ -65,3 +65,13 @@ func TestAFileThatCannotBeEditedIsLeftAsItWas(t *testing.T) {
 		require.Equal(t, text, string(after))
 	}
 }
+
+// Asking the chains can take minutes.
+func TestAFileThatChangedMeanwhileIsNotOverwritten(t *testing.T) {
+	path, newer := filepath.Join(t.TempDir(), "courier.toml"), "rescue = false\n"+minimal+sorrel
+	require.NoError(t, os.WriteFile(path, []byte(newer), 0o600))
+	require.ErrorContains(t, editFile(path, []byte(minimal+sorrel), []tableEdit{{clients: []string{firstClient}}, {}}), "run this again")
+	after, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, newer, string(after))
+}

@@ -221,6 +221,19 @@ func TestALiarOnEachChainCannotHideARichAccount(t *testing.T) {
 	}
 }
 
+// One block is of another chain, as after a testnet's reset. No endpoint has the other.
+func TestAUselessCheckpointLeavesTheProofFromANamedClient(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	endow(t, p.B, 100_000_000)
+	for _, height := range []string{"2", "99999999"} {
+		h := payerOnB(t, p, []string{p.A.RPC}, []string{p.B.RPC, inFrontOf(t, p.B.RPC, saysBalance(t, 0))})
+		h.config.Trust = Checkpoint(height + ":" + strings.Repeat("AB", 32))
+		require.NoError(t, h.checkFunds(t.Context()))
+		require.Equal(t, 100_000_000-(reserveGas+headerGas), takeAll(&h.funds, "honest"))
+	}
+}
+
 func TestACheckpointIsRenewedSoThatItOutlastsPruningAndARestart(t *testing.T) {
 	t.Parallel()
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})

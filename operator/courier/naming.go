@@ -61,7 +61,9 @@ func NameClients(ctx context.Context, path string, keep []Pair, out io.Writer) e
 		return fmt.Errorf("%w\nNothing was written. Give --keep for each pair that you know to be right, from the chain registry or the link's relayers", refusals)
 	}
 	for i, h := range hosts {
-		if edits[i].trust, err = agreedCheckpoint(ctx, h.chain); err != nil {
+		if h.chain.Endpoints() == 1 { // it needs no proof yet, and its word would outrank any that is added
+			fmt.Fprintf(out, "%s: `trust` is left as it was, since it has one endpoint. Run this again if you add another.\n", h.config.ID)
+		} else if edits[i].trust, err = agreedCheckpoint(ctx, h.chain); err != nil {
 			fmt.Fprintf(out, "%s: `trust` is left as it was, since %v.\n", h.config.ID, err)
 		} else {
 			fmt.Fprintf(out, "%s: trusting block %s, which %d of %[3]d endpoints have.\n", h.config.ID, edits[i].trust, h.chain.Endpoints())
@@ -93,7 +95,7 @@ func pairsToKeep(ctx context.Context, chain, linked *host, keep []Pair, out io.W
 	}
 	theirs := linked.config.Clients
 	if len(ours) > 0 && len(theirs) > 0 {
-		fmt.Fprintf(out, "%s: already named: its %s, and %s on %s.\n", id, strings.Join(theirs, ", "), strings.Join(ours, ", "), chain.config.ID)
+		fmt.Fprintf(out, "%s: already named: its %s, and %s on %s. To add a pair, give --keep.\n", id, strings.Join(theirs, ", "), strings.Join(ours, ", "), chain.config.ID)
 		return nil, nil
 	}
 

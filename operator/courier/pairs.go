@@ -81,19 +81,25 @@ func usesOfClient(ctx context.Context, chain *ibcclient.Chain, id string) (uses 
 		if err != nil {
 			return nil, err
 		}
-		var open []string
-		for _, channel := range channels {
-			if channel.State == channeltypes.OPEN {
-				open = append(open, ibcclient.ChannelOf(channel).A.String())
-			}
-		}
-		uses = append(uses, use{id, connection.Counterparty.ClientId, fmt.Sprintf("%s (%s)", name, cmp.Or(overview.Some(open, 4), "no open channel"))})
+		uses = append(uses, use{id, connection.Counterparty.ClientId, fmt.Sprintf("%s (%s)", name, openChannels(channels))})
 	}
 	named, err := chain.Counterparty(ctx, id)
 	if named != "" {
 		uses = append(uses, use{id, named, "IBC v2"})
 	}
 	return uses, err
+}
+
+// openChannels shows the oldest, since anyone can add more.
+func openChannels(channels []*channeltypes.IdentifiedChannel) string {
+	slices.SortFunc(channels, func(a, b *channeltypes.IdentifiedChannel) int { return ibcclient.OldestFirst(a.ChannelId, b.ChannelId) })
+	var open []string
+	for _, channel := range channels {
+		if channel.State == channeltypes.OPEN {
+			open = append(open, ibcclient.ChannelOf(channel).A.String())
+		}
+	}
+	return cmp.Or(overview.Some(open, 4), "no open channel")
 }
 
 // A census is what every endpoint of a link's two chains says is in use, each asked alone.
@@ -103,10 +109,8 @@ type census struct {
 	silent    []error
 }
 
-type sighting struct {
-	by   [2]map[int]bool // each end's endpoints
-	uses [2][]string
-}
+// A sighting is what rests on a pair at each end, by the endpoint that says so.
+type sighting [2]map[int][]string
 
 func takeCensus(ctx context.Context, chain, linked *ibcclient.Chain) *census {
 	c := &census{ends: [2]*ibcclient.Chain{chain, linked}, sightings: map[Pair]*sighting{}}
@@ -140,12 +144,10 @@ func (c *census) note(side, endpoint int, u use) {
 		return
 	}
 	if c.sightings[pair] == nil {
-		c.sightings[pair] = &sighting{by: [2]map[int]bool{{}, {}}}
+		c.sightings[pair] = &sighting{{}, {}}
 	}
-	s := c.sightings[pair]
-	if s.by[side][endpoint] = true; !slices.Contains(s.uses[side], u.what) {
-		s.uses[side] = append(s.uses[side], u.what)
-	}
+	said := c.sightings[pair][side]
+	said[endpoint] = append(said[endpoint], u.what)
 }
 
 // pairs lists all that any endpoint has spoken of.
@@ -160,19 +162,37 @@ func (c *census) describe(ctx context.Context, pair Pair) (lines []string, doubt
 	s := c.sightings[pair]
 	for side, id := range []string{pair.Ours, pair.Theirs} {
 		end := c.ends[side]
-		line := fmt.Sprintf("%s on %s carries %s, say %d of %d endpoints", id, end.ID(), cmp.Or(overview.Some(s.uses[side], 4), "nothing"), len(s.by[side]), end.Endpoints())
+		line := fmt.Sprintf("%s on %s carries %s", id, end.ID(), accounts(end, s[side]))
 		flaw := follows(ctx, end, id, c.ends[1-side])
 		if flaw == nil {
 			line += "; it is live, and the other chain's newest header verifies from it"
 		} else {
 			line += "; " + flaw.Error()
 		}
-		if len(s.by[side]) < end.Endpoints() {
+		if len(s[side]) < end.Endpoints() {
 			flaw = fmt.Errorf("not every endpoint of %s shows it", end.ID())
 		}
 		lines, doubt = append(lines, overview.Plain(line)), cmp.Or(doubt, flaw)
 	}
 	return lines, doubt
+}
+
+// accounts keeps apart what endpoints say differently, or a liar could show the users' channel on a stranger's pair in the name of all.
+func accounts(end *ibcclient.Chain, said map[int][]string) string {
+	by := map[string][]string{}
+	for endpoint := range end.Endpoints() {
+		account := cmp.Or(overview.Some(said[endpoint], 4), "nothing")
+		by[account] = append(by[account], end.EndpointName(endpoint))
+	}
+	var all []string
+	for _, account := range slices.Sorted(maps.Keys(by)) {
+		text := fmt.Sprintf("%s, say %d of %d endpoints", account, len(by[account]), end.Endpoints())
+		if len(by) > 1 {
+			text += " (" + strings.Join(by[account], ", ") + ")"
+		}
+		all = append(all, text)
+	}
+	return strings.Join(all, "; or ")
 }
 
 // follows fails unless a client is live and of the very chain, and not only of its name.

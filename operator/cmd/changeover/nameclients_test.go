@@ -71,6 +71,7 @@ func TestACourierStartsOnlyOnceItsClientsAreNamed(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, map[string][]string{p.A.ID(): {link.A.ClientID}, p.B.ID(): {link.B.ClientID}}, cfg.NamedClients())
 		require.NotEmpty(t, cfg.Links[0].Trust)
+		require.Empty(t, cfg.Chain.Trust, "it is on one endpoint's word, and would outrank any that is added")
 	}
 
 	// This is how 0.1.0 wrote it, with shares for clients that were not named.
