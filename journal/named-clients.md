@@ -30,7 +30,7 @@ They do not. A lying endpoint of the linked chain shows a false client *under th
 |---|---|
 | Drop a root that no endpoint can lead to its tip | It would pass the marked test, whose liar only changes the balance. A liar that runs the false chain defeats it, and while the honest endpoint is away two liars could prove a rich account, which is C22. |
 | A header's hash in the file, for good | Endpoints prune it, and its validators leave: here, all at once. |
-| **A header's hash that the courier moves on** | Built. `trust` is written only if every endpoint has that block. The courier verifies the tip from it every ten minutes, and keeps the newest in its spending file. It is not used once 14 days old. |
+| **A header's hash that the courier moves on** | Built. `trust` is written only if there are several endpoints, and all have that block. The courier verifies the tip from it every ten minutes, and keeps the newest in its spending file. It is not used once 14 days old. |
 
 The 14 days are a constant, and not read from the chain. Where unbonding is shorter, former validators who also run one of the courier's endpoints could forge a balance after it had been off for that long. Only its own funds are at stake.
 With no usable `trust` the older proof, from a named client, still serves.
