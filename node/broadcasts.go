@@ -25,7 +25,7 @@ func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
 	config := mempool.Config{
 		Backend: f.mempool, Blocks: blocks, Ledger: mempool.NewLedger(f.ClientCtx.TxConfig.TxDecoder(), f.ClientCtx.Codec, f.app.Store), Tip: f.tip,
 		Index: f.index, IndexesAll: f.Genesis.InitialHeight == 1 && (len(events) == 0 || slices.Contains(events, "tx.signature")),
-		Waiters: f.waiters, Proof: mempool.ByReceipt, Wait: rpc.LongestHold, CommitWait: f.Comet.RPC.TimeoutBroadcastTxCommit,
+		AppTurn: f.mempool.AppTurn, Waiters: f.waiters, Proof: mempool.ByReceipt, Wait: rpc.LongestHold, CommitWait: f.Comet.RPC.TimeoutBroadcastTxCommit,
 		Dir: f.Data.Path(), MaxTxs: 4*f.Comet.Mempool.Size + 1000, Log: f.Log,
 		FullBatch:  min(cmp.Or(f.Comet.RPC.MaxRequestBatchSize, 100), 100),
 		Configured: func(id p2p.ID) bool { return f.Listed(id) || slices.Contains(introducers, string(id)) },

@@ -34,8 +34,8 @@ type Request struct {
 	Tx   cmttypes.Tx
 	From fair.Client
 	Mode Mode
-	// Since is when it came.
-	Since time.Time
+	// Since is when it came. It takes its turns by that, or by Demoted if that is set.
+	Since, Demoted time.Time
 	// Patient is [Offer.Patient].
 	Patient bool
 	// So are these.
@@ -52,15 +52,15 @@ type Answer struct {
 
 // begin returns once a transaction is in the backend, or has been refused, so that the client's next can follow it.
 // answer must be called once, and waits for the rest.
-func (f *Front) begin(ctx context.Context, r Request) (admitted bool, answer func() (*Answer, error)) {
+func (f *Front) begin(ctx context.Context, r Request) (answer func() (*Answer, error), refusal error) {
 	if err := f.open(r); err != nil {
-		return false, func() (*Answer, error) { return nil, err }
+		return func() (*Answer, error) { return nil, err }, err
 	}
 	b := &broadcast{Front: f, Request: r, key: r.Tx.Key()}
 	var stopWatching func()
 	b.run, stopWatching = f.Blocks.watch(b.key)
-	refusal := b.admit(ctx)
-	return refusal == nil, func() (*Answer, error) {
+	refusal = b.admit(ctx)
+	return func() (*Answer, error) {
 		defer stopWatching()
 		patience := f.Wait
 		if r.Mode == Commit {
@@ -73,7 +73,7 @@ func (f *Front) begin(ctx context.Context, r Request) (admitted bool, answer fun
 			err = errNoCommit
 		}
 		return answer, err
-	}
+	}, refusal
 }
 
 // open lets a node that has once caught up take transactions while it lags, if a peer's receipt will do.
@@ -114,7 +114,7 @@ func (b *broadcast) admit(ctx context.Context) error {
 		return nil
 	}
 	if !b.Backend.Holds(b.key) {
-		err := b.Backend.Admit(ctx, Offer{Tx: b.Tx, From: b.From, Since: b.Since, Patient: b.Patient, Rest: b.Rest, FullBatch: b.FullBatch})
+		err := b.Backend.Admit(ctx, Offer{Tx: b.Tx, From: b.From, Since: cmp.Or(b.Demoted, b.Since), Patient: b.Patient, Rest: b.Rest, FullBatch: b.FullBatch})
 		if err != nil && (errors.As(err, new(Refusal)) || !b.custody.owes(b.key)) {
 			return err
 		}

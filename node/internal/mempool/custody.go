@@ -67,8 +67,9 @@ type grounds struct {
 	wanted bool
 	after  []*entry
 	// twin is the peer that is to get this node's receipt.
-	twin     p2p.Peer
-	stranger bool
+	twin p2p.Peer
+	// parting is set if that is a configured peer that is stopping.
+	stranger, parting bool
 }
 
 func openCustody(dir string, maxTxs int) (*custody, error) {
@@ -91,13 +92,13 @@ func (c *custody) insert(tx cmttypes.Tx, key cmttypes.TxKey) *entry {
 	return e
 }
 
-// add returns nil if there is no room. Strangers have none in the second half.
+// add returns nil if there is no room. Strangers have none in the second half, and a parting peer has as much again, which no client can fill.
 func (c *custody) add(tx cmttypes.Tx, key cmttypes.TxKey, why grounds) *entry {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e := c.byKey[key]
 	if e == nil {
-		if c.fills(1) || why.stranger && c.fills(2) {
+		if c.fills(4) || !why.parting && c.fills(2) || why.stranger && c.fills(1) {
 			return nil
 		}
 		e = c.insert(tx, key)
@@ -121,15 +122,15 @@ func (c *custody) add(tx cmttypes.Tx, key cmttypes.TxKey, why grounds) *entry {
 	return e
 }
 
-// fills reports whether the entries take up one in so many parts of the room.
-func (c *custody) fills(parts int) bool {
-	return len(c.byKey) >= c.maxTxs/parts || c.bytes >= custodyBytes/parts
+// fills reports whether the entries take up so many halves of the room.
+func (c *custody) fills(halves int) bool {
+	return len(c.byKey) >= halves*c.maxTxs/2 || c.bytes >= halves*custodyBytes/2
 }
 
 func (c *custody) isCrowded() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.fills(2)
+	return c.fills(1)
 }
 
 func (c *custody) drop(e *entry, spent bool) {

@@ -1,12 +1,14 @@
 package mempool
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -17,9 +19,12 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/gogoproto/proto"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node/internal/datadir"
+	"example.org/changeover/node/internal/mux"
 	"example.org/changeover/node/internal/tip"
 )
 
@@ -32,7 +37,7 @@ type choosy struct {
 func (b *choosy) Admit(_ context.Context, offer Offer) error {
 	err := b.refusals[string(offer.Tx)]
 	if err == nil {
-		b.held.Store(offer.Tx.Key(), nil)
+		b.held.Store(offer.Tx.Key(), offer.Tx)
 	}
 	return err
 }
@@ -93,6 +98,86 @@ func TestStrangersCanFillOnlyHalfOfTheLog(t *testing.T) {
 	f := newFront(t, 4)
 	require.Len(t, taken(f, stranger, fresh, "a", "b", "c"), 2)
 	require.Len(t, taken(f, configured, fresh, "d", "e", "f"), 2)
+}
+
+// Or else each small transaction in the mempool could keep 2 MB of junk in memory.
+func TestTheBackendKeepsNoMoreOfAStrangersRequestThanItsTransaction(t *testing.T) {
+	f, tx := newFront(t, 100), cmttypes.Tx("a")
+	text := append(appendRecord([]byte{fresh}, tx), make([]byte, largestKept)...)
+	require.Len(t, f.take(t.Context(), request{stranger, text}), 1)
+	clear(text)
+	held, _ := f.Backend.(*choosy).held.Load(tx.Key())
+	require.Equal(t, tx, held)
+}
+
+// A wiredPeer hands each request to a node, and that node's receipt straight back. One with no node is stopping too.
+type wiredPeer struct {
+	namedPeer
+	from, to *Front
+}
+
+func (wiredPeer) NodeInfo() p2p.NodeInfo {
+	return p2p.DefaultNodeInfo{Channels: []byte{byte(mux.Urgent)}}
+}
+
+// TrySend returns false, since there is no connection to flush.
+func (p wiredPeer) TrySend(envelope p2p.Envelope) bool {
+	if p.to == nil {
+		return false
+	}
+	framed, _ := proto.Marshal(envelope.Message)
+	kindAt := bytes.Index(framed, []byte(recordMark)) - 1
+	for _, e := range p.to.take(context.Background(), request{configured, framed[kindAt:]}) {
+		p.from.custody.noteReceipt(e.key, p)
+	}
+	return false
+}
+
+// handOn stops a node that owes a transaction, together with so many of its peers. One stays.
+func handOn(t *testing.T, tx string, stopping int, stays *Front) {
+	f := newFront(t, 100)
+	peers := []p2p.Peer{wiredPeer{namedPeer{id: "stays"}, f, stays}}
+	for i := range stopping {
+		peers = append(peers, wiredPeer{namedPeer{id: p2p.ID(fmt.Sprint(i))}, f, nil})
+	}
+	f.Peers, f.Configured = func() []p2p.Peer { return slices.Clone(peers) }, func(p2p.ID) bool { return true }
+	require.NotEmpty(t, taken(f, configured, owed, tx))
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	go f.seekReceipts(ctx)
+	f.HandOn(func() {})
+}
+
+func TestWhenAWholeSetStopsEachNodeFindsTheOnePeerThatStays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stays := newFront(t, 100)
+		for i := range 20 {
+			tx := fmt.Sprint("tx", i)
+			handOn(t, tx, 20, stays)
+			assert.True(t, stays.custody.owes(cmttypes.Tx(tx).Key()), tx)
+		}
+	})
+}
+
+// Any client can fill a log for a time, with transactions that it then leaves unfunded.
+func TestAFullLogStillTakesWhatAStoppingPeerOwes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stays := newFront(t, 2)
+		require.Len(t, taken(stays, configured, owed, "a", "b", "c"), 2)
+		for tx, room := 0, 2; tx <= room; tx++ {
+			handOn(t, fmt.Sprint(tx), 0, stays)
+			require.Equal(t, tx < room, stays.custody.owes(cmttypes.Tx(fmt.Sprint(tx)).Key()))
+		}
+	})
+}
+
+func TestANodeThatHasBegunToHandOnTakesNothingMore(t *testing.T) {
+	f := newFront(t, 100)
+	f.HandOn(func() {})
+	answer, _ := f.begin(t.Context(), Request{Tx: cmttypes.Tx("a")})
+	_, err := answer()
+	require.ErrorIs(t, err, errStopping)
+	require.Empty(t, taken(f, configured, owed, "a"))
 }
 
 func TestAReleasedValidatorTakesNothingAndStaysForWhatItHasTaken(t *testing.T) {

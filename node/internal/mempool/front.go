@@ -39,6 +39,8 @@ type Config struct {
 	Blocks  *Blocks
 	Ledger  *Ledger
 	Tip     *tip.Tip
+	// AppTurn comes before a call of the application's own code, and done after it.
+	AppTurn func() (done func())
 	// Index is nil if the node keeps none.
 	Index txindex.Index
 	// IndexesAll is false if the chain began from an export, or the operator has left signatures out of the index.

@@ -40,8 +40,6 @@ func NewLedger(decode sdk.TxDecoder, cdc codec.Codec, store storetypes.MultiStor
 
 // terms are what decides whether a transaction can still run.
 type terms struct {
-	// malformed is why no block can run it, whatever the state.
-	malformed error
 	// claims is empty if the transaction is unordered, or is not signed in the SDK's way.
 	claims        []Claim
 	unordered     bool
@@ -52,18 +50,28 @@ type terms struct {
 // traceable reports whether the state will show when a transaction can no longer run.
 func (t terms) traceable() bool { return len(t.claims) > 0 || t.unordered && !t.timeout.IsZero() }
 
-func (l *Ledger) termsOf(encoded []byte) (t terms) {
-	defer func() { _ = recover() }() // as the SDK's decoder and getters may, at a stranger's bytes
+// flawOf returns why no block can run a transaction, whatever the state. It calls the messages' own checks, which are the application's code.
+func (l *Ledger) flawOf(encoded []byte) error {
+	defer func() { _ = recover() }()
 	decoded, err := l.decode(encoded)
 	if err != nil {
-		return terms{malformed: sdkerrors.ErrTxDecode.Wrap(err.Error())}
+		return sdkerrors.ErrTxDecode
 	}
 	for _, msg := range decoded.GetMsgs() { // BaseApp does this itself, before any handler of the application's
 		if checked, ok := msg.(sdk.HasValidateBasic); ok {
 			if err := checked.ValidateBasic(); err != nil {
-				return terms{malformed: err}
+				return err
 			}
 		}
+	}
+	return nil
+}
+
+func (l *Ledger) termsOf(encoded []byte) (t terms) {
+	defer func() { _ = recover() }() // as the SDK's decoder and getters may, at a stranger's bytes
+	decoded, err := l.decode(encoded)
+	if err != nil {
+		return t
 	}
 	if tx, ok := decoded.(sdk.TxWithTimeoutHeight); ok {
 		t.timeoutHeight = tx.GetTimeoutHeight()
@@ -91,14 +99,11 @@ func (l *Ledger) termsOf(encoded []byte) (t terms) {
 type fate struct {
 	// end is the SDK's error for why no later block can run it, or nil if one may.
 	end error
-	// neverRan is set if no earlier block can have run it, or a copy of it.
+	// neverRan is set if no earlier block can have run it, or a copy of it, by today's rules and if the application counts sequences.
 	neverRan bool
 }
 
 func (l *Ledger) fateOf(t terms, after tip.Block) (f fate) {
-	if t.malformed != nil {
-		return fate{t.malformed, true}
-	}
 	for _, c := range t.claims {
 		switch next, err := l.sequence(c.Account, after.Height); {
 		case err != nil:

@@ -31,15 +31,16 @@ func (f *Front) Doubt(failed *abci.TxResult, firstSearched int64) error {
 	tx, after := cmttypes.Tx(failed.Tx), f.vouched()
 	t, said := f.Ledger.termsOf(tx), fmt.Sprintf("tx (%X) changed nothing in block %d", tx.Hash(), failed.Height)
 	askAgain := fmt.Errorf("%w: %s, and may still take effect", tip.ErrCatchingUp, said)
-	switch fate := f.Ledger.fateOf(t, after); {
-	case !t.traceable(), fate.end != nil && fate.neverRan:
+	fate := f.Ledger.fateOf(t, after)
+	switch { // it takes no turn of the application's, whose own query may be the caller
+	case !t.traceable(), fate.end != nil && fate.neverRan, f.Ledger.flawOf(tx) != nil:
 		return nil
 	case fate.end == nil:
 		return askAgain
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 2*searchPatience)
 	defer cancel()
-	switch run, err := f.findRun(ctx, Request{Tx: tx}, t, after.Height); {
+	switch run, err := f.findRun(ctx, Request{Tx: tx}, t, fate, after.Height); {
 	case run != nil, errors.Is(err, errNotYet): // since it was looked up
 		return askAgain
 	case errors.Is(err, copies.ErrCopied):

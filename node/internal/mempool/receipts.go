@@ -31,8 +31,9 @@ const (
 	seekEvery                      = 100 * time.Millisecond
 )
 
-// The first byte of a request says whether a client may have had code 0 for its transactions. They follow as in a [txFile].
-const fresh, owed = 0, 1
+// The first byte of a request says whether a client may have had code 0 for its transactions, and if so whether the sender is stopping.
+// They follow as in a [txFile].
+const fresh, owed, parting = 0, 1, 2
 
 func newBytes() *gogotypes.BytesValue { return new(gogotypes.BytesValue) }
 
@@ -121,22 +122,25 @@ func (f *Front) ask(entries []*entry) {
 	} else {
 		f.preferred.Store(&peers[0])
 	}
-	if len(peers) > 1 {
-		peers = slices.DeleteFunc(slices.Clone(peers), func(peer p2p.Peer) bool { return peer == first[0] && len(peers) > 2 })
+	stopping := f.stopping.Load()
+	if !stopping && len(peers) > 2 { // one that is stopping asks them all, since most may be stopping with it
+		peers = slices.DeleteFunc(slices.Clone(peers), func(peer p2p.Peer) bool { return peer == first[0] })[:2]
 	}
-	var groups [2][2]cmttypes.Txs // by whether they were asked for before, and by kind
+	var groups [2][3]cmttypes.Txs // by whether they were asked for before, and by kind
 	f.custody.mu.Lock()
 	for _, e := range entries {
 		kind := fresh
-		if e.owed {
+		if e.owed && stopping {
+			kind = parting
+		} else if e.owed {
 			kind = owed
 		}
 		groups[min(e.asks, 1)][kind] = append(groups[min(e.asks, 1)][kind], e.tx)
 		e.asks, e.askedAt = e.asks+1, time.Now()
 	}
 	f.custody.mu.Unlock()
-	for _, kind := range []byte{owed, fresh} {
-		send(peers[:min(2, len(peers))], kind, groups[1][kind])
+	for _, kind := range []byte{parting, owed, fresh} {
+		send(peers, kind, groups[1][kind])
 		send(first, kind, groups[0][kind])
 	}
 }
@@ -203,11 +207,13 @@ func (f *Front) serveRequests(ctx context.Context, in *inbox) {
 // gives no receipt. The exception is what a configured peer owes, and may be about to take away. A node that is leaving takes nothing.
 func (f *Front) take(ctx context.Context, r request) (taken []*entry) {
 	configured := f.Configured(r.from.ID())
-	urgent := configured && r.text[0] == owed
+	urgent := configured && r.text[0] != fresh
+	why := grounds{twin: r.from, stranger: !configured, parting: configured && r.text[0] == parting}
 	for _, tx := range readRecords(r.text[1:], requestTxs) {
 		if f.Peers == nil || f.isLeaving() || !f.restored.Load() && !urgent {
 			break
 		}
+		tx = bytes.Clone(tx) // or whoever keeps it would keep all of the request
 		key := tx.Key()
 		if !urgent && !f.Backend.Holds(key) {
 			err := f.Backend.Admit(ctx, Offer{Tx: tx, From: fair.ClientAt(r.from.RemoteAddr().String()), Since: time.Now(), Owed: configured})
@@ -217,7 +223,7 @@ func (f *Front) take(ctx context.Context, r request) (taken []*entry) {
 				continue
 			}
 		}
-		if e := f.custody.add(bytes.Clone(tx), key, grounds{twin: r.from, stranger: !configured}); e != nil {
+		if e := f.custody.add(tx, key, why); e != nil {
 			taken = append(taken, e)
 		}
 	}

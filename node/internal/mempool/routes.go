@@ -64,17 +64,22 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) (results []f
 	for i, r := range requests {
 		txs[i] = r.Tx
 	}
+	var demoted time.Time
 	for i, r := range requests {
 		if full {
 			results = append(results, func() (any, error) { return nil, errTooManyWaiters })
 			continue
 		}
-		r.From, r.Since, r.Patient = rpc.ClientOf(ctx), since, patient && r.Mode != Async
+		r.From, r.Since, r.Demoted, r.Patient = rpc.ClientOf(ctx), since, demoted, patient && r.Mode != Async
 		r.Rest, r.FullBatch = txs[i+1:], len(requests) >= max(2, f.FullBatch)
-		admitted, await := f.begin(ctx, r)
-		patient = patient && admitted // one that was turned away may be the predecessor of a later one
+		await, refusal := f.begin(ctx, r)
+		patient = patient && refusal == nil // one that was turned away may be the predecessor of a later one
+
+		if errors.As(refusal, new(Refusal)) { // junk costs its sender nothing, so it keeps no place in line
+			demoted = time.Now()
+		}
 		results = append(results, func() (any, error) {
-			if admitted {
+			if refusal == nil {
 				rpc.StepAside(ctx)
 			}
 			defer f.Waiters.Enter(ctx)()

@@ -73,7 +73,7 @@ func (f *Front) answerService(ctx context.Context, address string, request *txty
 		return nil, status.Error(codes.Unavailable, errTooManyWaiters.Error())
 	}
 	defer room.Leave()
-	_, await := f.begin(ctx, r)
+	await, _ := f.begin(ctx, r)
 	switch answer, err := await(); {
 	case err == nil:
 		return &txtypes.BroadcastTxResponse{TxResponse: sdk.NewResponseFormatBroadcastTx(answer.brief(r.Tx))}, nil

@@ -42,11 +42,15 @@ func (f *Front) verdict(ctx context.Context, r Request, cause error) (*Answer, e
 	defer cancel()
 	t, last := f.Ledger.termsOf(r.Tx), f.Tip.Last()
 	fate := f.Ledger.fateOf(t, last)
-	if cause == nil || fate.end != nil && !errors.As(cause, new(Refusal)) {
+	refusal, refused := errors.AsType[Refusal](cause)
+	malformed := refused && fate.end == nil && f.isMalformed(r.Tx, refusal)
+	if malformed {
+		fate.end, fate.neverRan = cause, true
+	} else if !refused && fate.end != nil {
 		cause = fate.end
 	}
-	if !fate.neverRan && (fate.end != nil || len(t.claims) == 0) {
-		run, err := f.findRun(brief, r, t, last.Height)
+	if fate.end != nil || len(t.claims) == 0 {
+		run, err := f.findRun(brief, r, t, fate, last.Height)
 		switch {
 		case run != nil:
 			return f.ranAnswer(ctx, r.Mode, run.Height, run)
@@ -59,14 +63,21 @@ func (f *Front) verdict(ctx context.Context, r Request, cause error) (*Answer, e
 	if fate.end == nil {
 		return nil, nil
 	}
-	if f.Ledger.fateOf(t, f.vouched()).end == nil && f.Tip.AwaitVouched(brief, last.Height) != nil {
+	if !malformed && f.Ledger.fateOf(t, f.vouched()).end == nil && f.Tip.AwaitVouched(brief, last.Height) != nil {
 		return nil, explained{errAdrift, cause}
 	}
-	if refusal := (Refusal{}); errors.As(cause, &refusal) {
+	if refused {
 		return &Answer{Check: *refusal.ResponseCheckTx}, nil
 	}
 	codespace, code, log := errorsmod.ABCIInfo(cause, false)
 	return &Answer{Check: abci.ResponseCheckTx{Codespace: codespace, Code: code, Log: log}}, nil
+}
+
+// isMalformed needs the application to have said so too, since its BaseApp may have a decoder that reads more.
+func (f *Front) isMalformed(tx cmttypes.Tx, refusal Refusal) bool {
+	defer f.AppTurn()()
+	codespace, code, _ := errorsmod.ABCIInfo(f.Ledger.flawOf(tx), false)
+	return codespace == refusal.Codespace && code == refusal.Code
 }
 
 // ranAnswer waits until the block is vouched for, since the client's next query is answered at that height.
@@ -87,8 +98,11 @@ func (f *Front) ranAnswer(ctx context.Context, mode Mode, height int64, run *abc
 }
 
 // findRun returns the place where a block up to a height ran a transaction. With no error either, none ran it or a copy of it.
-func (f *Front) findRun(ctx context.Context, r Request, t terms, height int64) (*abci.TxResult, error) {
-	if f.Index == nil {
+// It looks for the hash even if the state says that none did: an upgrade may have changed what is well formed.
+func (f *Front) findRun(ctx context.Context, r Request, t terms, fate fate, height int64) (*abci.TxResult, error) {
+	if f.Index == nil && fate.neverRan {
+		return nil, nil
+	} else if f.Index == nil {
 		return nil, errUnsearched
 	}
 	for f.Index.Last() < height {
@@ -104,6 +118,8 @@ func (f *Front) findRun(ctx context.Context, r Request, t terms, height int64) (
 	found, searched, failure := f.Index.Tx(ctx, r.Tx.Hash())
 	if found != nil && ran(&found.Result) {
 		return found, nil
+	} else if fate.neverRan {
+		return nil, nil
 	}
 	rival, err := f.rivalOf(ctx, r.Tx, t.claims)
 	switch err = errors.Join(failure, err); {

@@ -88,6 +88,7 @@ type Mempool struct {
 	QueryTurn func(path string) (done func())
 
 	lock     *turns.App // nil if App is a SharedApp
+	turn     sync.Mutex // keeps all but one caller of AppTurn from waiting for that, ahead of a block
 	connect  func(*comet.Node, *rpccore.Environment) (Backend, error)
 	leaving  mempool.Drain
 	peers    comet.Switch
@@ -167,6 +168,16 @@ func stockMempool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built 
 		return backend, backend.Connect(cmt, env.StateStore)
 	}
 	return &Mempool{App: app, QueryTurn: lock.Query, lock: lock, connect: connect}
+}
+
+// AppTurn comes before the front end calls the application's own code, and done after it.
+func (m *Mempool) AppTurn() (done func()) {
+	if m.lock == nil {
+		return func() {}
+	}
+	m.turn.Lock()
+	defer m.turn.Unlock()
+	return m.lock.Check()
 }
 
 // Connections are CometBFT's to an application, which is [Mempool.App] or something around it.

@@ -1,0 +1,172 @@
+package mempool
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"cosmossdk.io/log"
+	"cosmossdk.io/store"
+	"cosmossdk.io/store/metrics"
+	storetypes "cosmossdk.io/store/types"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/libs/pubsub/query"
+	cmttypes "github.com/cometbft/cometbft/types"
+	dbm "github.com/cosmos/cosmos-db"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/node/internal/txindex"
+)
+
+var (
+	people      = population.New(1, 10, 0)
+	junk        = cmttypes.Tx("junk")
+	undecodable = Refusal{&abci.ResponseCheckTx{Codespace: sdkerrors.RootCodespace, Code: sdkerrors.ErrTxDecode.ABCICode()}}
+)
+
+// onlyTx is an index whose one transaction has every event.
+type onlyTx struct {
+	txindex.Index
+	tx cmttypes.Tx
+}
+
+func (onlyTx) Last() int64 { return 1 }
+
+func (x onlyTx) Txs(context.Context, *query.Query) ([]*abci.TxResult, error) {
+	return []*abci.TxResult{{Height: 1, Tx: x.tx}}, nil
+}
+
+func (x onlyTx) Tx(_ context.Context, hash []byte) (found *abci.TxResult, _ txindex.Span, _ error) {
+	if bytes.Equal(hash, x.tx.Hash()) {
+		found = &abci.TxResult{Height: 1, Tx: x.tx}
+	}
+	return found, txindex.Span{First: 1}, nil
+}
+
+// afterBlock is a node that has started after the first block, which ran a transaction and left every sequence at 0.
+func afterBlock(t *testing.T, ran cmttypes.Tx) *Front {
+	db := dbm.NewMemDB()
+	state := store.NewCommitMultiStore(db, log.NewNopLogger(), metrics.NewNoOpMetrics())
+	state.SetIAVLSyncPruning(true)
+	state.MountStoreWithDB(storetypes.NewKVStoreKey(authtypes.StoreKey), storetypes.StoreTypeIAVL, nil)
+	require.NoError(t, state.LoadLatestVersion())
+	f := newFront(t, 100)
+	f.Tip, f.Blocks, f.Index = tip.New(state.Commit().Version), WatchBlocks(nil), onlyTx{tx: ran}
+	f.Ledger = NewLedger(larkspur.Encoding().TxConfig.TxDecoder(), larkspur.Encoding().Codec, state)
+	f.AppTurn = func() func() { return func() {} }
+	return f
+}
+
+func TestBytesThatRanGetNoCodeThoughTheStateSaysThatTheyCannotHave(t *testing.T) {
+	timeForANonce := larkspurtest.Edited(t, people, 1, larkspurtest.Payment(t, people, 1, 2, 1<<40), func(body *txtypes.TxBody, _ *txtypes.AuthInfo) { body.TimeoutHeight = 1 })
+	for name, tx := range map[string]cmttypes.Tx{"an upgrade has removed its message": junk, "it has a time for a nonce, and has expired since": timeForANonce} {
+		answer, err := afterBlock(t, tx).verdict(t.Context(), Request{Tx: tx}, undecodable)
+		require.NoError(t, err, name)
+		assert.Zero(t, answer.Check.Code, name)
+
+		answer, err = afterBlock(t, nil).verdict(t.Context(), Request{Tx: tx}, undecodable)
+		require.NoError(t, err, name)
+		assert.NotZero(t, answer.Check.Code, name)
+	}
+}
+
+// Its BaseApp may read more than the decoder that it gives its clients.
+func TestOnlyTheApplicationCanCallBytesMalformed(t *testing.T) {
+	for _, cause := range []error{nil, ErrFull, unfunded} {
+		answer, err := afterBlock(t, nil).verdict(t.Context(), Request{Tx: junk}, cause)
+		require.NoError(t, err)
+		assert.Nil(t, answer, cause)
+	}
+}
+
+// selfChecking is a transaction, and its one message.
+type selfChecking struct {
+	sdk.Tx
+	sdk.Msg
+	check func() error
+}
+
+func (s selfChecking) GetMsgs() []sdk.Msg   { return []sdk.Msg{s} }
+func (s selfChecking) ValidateBasic() error { return s.check() }
+
+func TestAMessagesOwnCheckIsCalledInTheApplicationsTurn(t *testing.T) {
+	f, inTurn := afterBlock(t, nil), false
+	f.AppTurn = func() func() {
+		inTurn = true
+		return func() { inTurn = false }
+	}
+	f.Ledger.decode = func([]byte) (sdk.Tx, error) {
+		return selfChecking{check: func() error {
+			assert.True(t, inTurn)
+			return sdkerrors.ErrInvalidCoins
+		}}, nil
+	}
+	f.keepWithPredecessors(junk, junk.Key())
+	refusal := Refusal{&abci.ResponseCheckTx{Codespace: sdkerrors.RootCodespace, Code: sdkerrors.ErrInvalidCoins.ABCICode()}}
+	answer, err := f.verdict(t.Context(), Request{Tx: junk}, refusal)
+	require.NoError(t, err)
+	require.Equal(t, refusal.Code, answer.Check.Code)
+}
+
+func TestAnUnorderedTransactionIsTheRivalOnlyOfItsCopies(t *testing.T) {
+	first := larkspurtest.Payment(t, people, 1, 2, 0)
+	unordered := func(memo string) []byte {
+		return larkspurtest.Edited(t, people, 1, first, func(body *txtypes.TxBody, _ *txtypes.AuthInfo) { body.Unordered, body.Memo = true, memo })
+	}
+	f := afterBlock(t, append([]byte{0x0a, 0}, unordered("copied")...))
+	hasRival := func(tx []byte) bool {
+		rival, err := f.rivalOf(t.Context(), tx, f.Ledger.termsOf(tx).claims)
+		require.NoError(t, err)
+		return rival != nil
+	}
+	require.False(t, hasRival(first), "it has not used sequence 0")
+	require.False(t, hasRival(unordered("another")))
+	require.True(t, hasRival(unordered("copied")))
+}
+
+func TestOnlyAFewRefusalsAreLookedIntoAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := afterBlock(t, nil)
+		_, err := f.verdict(t.Context(), Request{Tx: junk}, undecodable)
+		require.NoError(t, err)
+		for range searchesAtOnce {
+			end, err := f.searches.Await(t.Context(), fair.Client{})
+			require.NoError(t, err)
+			defer end()
+		}
+		_, err = f.verdict(t.Context(), Request{Tx: junk}, undecodable)
+		require.ErrorIs(t, err, tip.ErrCatchingUp)
+	})
+}
+
+func TestOneAddressCannotKeepAnothersRefusalFromBeingLookedInto(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := afterBlock(t, nil)
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for range 100 * searchesAtOnce {
+			flood.Go(func() {
+				end, _ := f.searches.Await(t.Context(), fair.ClientAt("192.0.2.1:1"))
+				time.Sleep(verdictPatience / 10)
+				end()
+			})
+		}
+		synctest.Wait()
+		answer, err := f.verdict(t.Context(), Request{Tx: junk, From: fair.ClientAt("192.0.2.2:1")}, undecodable)
+		require.NoError(t, err)
+		require.NotZero(t, answer.Check.Code)
+	})
+}
