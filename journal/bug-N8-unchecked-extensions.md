@@ -8,6 +8,7 @@ Found by reading the documents, which admitted both.
 The swarm outvoted a liar only if three peers answered. With one or two answers it took the first, and a snapshot had only its sender's word.
 
 **The fix.** Such an extension is taken only when two configured peers give the same payloads: two signed inventories, or two offers of one snapshot. Otherwise the node waits, and says why.
+The swarm first counted addresses, and [a review](internal-review-20-data.md) showed that one peer can have several. It now counts the keys that sign.
 `wasm` and `08-wasm` still need only one, as does an extension whose `ChecksPayloads` says so. They keep a payload under its hash, and look it up by the hash in the state, so a liar can only make the check fail.
 
 | Option | What came of it |

@@ -109,7 +109,7 @@ func TestTwoListedPeersOutvoteAThirdAndAnyNumberOfStrangers(t *testing.T) {
 // Whoever backs an inventory is shunned if the application refuses it, as it may at a height where it was not yet true.
 func TestAPeerThatCopiesAnInventoryToAnotherHeightIsAloneToBlame(t *testing.T) {
 	given := func(address string, height int64) backedInventory {
-		return backedInventory{extension.Inventory{Height: height}, []peer{{address: address}}}
+		return backedInventory{Inventory: extension.Inventory{Height: height}, from: []peer{{address: address}}}
 	}
 	other := given("other", 22)
 	other.Extensions = []extension.Listing{{Name: "notes"}}
@@ -189,6 +189,19 @@ func TestALiarDoesNotWinBecauseHonestPeersDifferByAnUpload(t *testing.T) {
 	require.Equal(t, "uploaded: true", c.joinWithNotes(liar, early, late))
 }
 
+// A peer announces a port on each connection, so it can be known at several.
+func TestAListedPeerHasOneVoteHoweverManyAddressesItHas(t *testing.T) {
+	t.Parallel()
+	c := newChain(t, 25)
+	liar, joiner := c.validator(nil).supply(always("false")), c.member(false)
+	peers := []*member{liar}
+	for range 5 {
+		peers = append(peers, c.validator(func(w http.ResponseWriter, r *http.Request, _ http.Handler) { liar.Handler().ServeHTTP(w, r) }))
+	}
+	joiner.listedAt = func(p2p.ID, string) bool { return true }
+	require.Equal(t, "true", joiner.joinWithNotes(append(peers, c.validator(nil).supply(always("true")), c.validator(nil).supply(always("true")))...))
+}
+
 // Whoever is on the path answers in the listed peer's place, with a key of its own, until it has been refused once.
 func TestAnInventoryCountsOnlyIfTheListedPeerHasSignedIt(t *testing.T) {
 	t.Parallel()
@@ -212,7 +225,9 @@ func TestAnInventoryCountsOnlyIfTheListedPeerHasSignedIt(t *testing.T) {
 	text, err := sealInventory(testChain, inventory, listed.nodeKey())
 	require.NoError(t, err)
 	client := &Client{config: Config{Chain: testChain, ListedAt: joiner.listedAt}}
-	require.NoError(t, client.checkSeal(listed.address, text, inventory))
+	_, err = client.checkSeal(listed.address, text, inventory)
+	require.NoError(t, err)
 	inventory.Height++
-	require.ErrorIs(t, client.checkSeal(listed.address, text, inventory), errUnsealed, "it was altered")
+	_, err = client.checkSeal(listed.address, text, inventory)
+	require.ErrorIs(t, err, errUnsealed, "it was altered")
 }

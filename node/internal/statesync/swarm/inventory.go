@@ -26,7 +26,8 @@ var ErrNoInventory = errors.New("no listed peer offers the snapshot extensions i
 // backedInventory is an inventory, and the peers that gave one like it.
 type backedInventory struct {
 	extension.Inventory
-	from []peer
+	from    []peer
+	witness string // see checkSeal
 }
 
 // chooseInventory returns the one that most peers give, for the store's height or a later one.
@@ -80,7 +81,8 @@ func (c *Client) gatherInventories(ctx context.Context, peers []peer, height int
 			time.AfterFunc(max(turnLimit, time.Since(began)), cancel)
 		}
 		asking--
-		if result := <-results; result.from != nil {
+		result := <-results
+		if result.from != nil && !slices.ContainsFunc(answers, func(a backedInventory) bool { return a.witness == result.witness }) {
 			answers = append(answers, result)
 		}
 	}
@@ -95,7 +97,7 @@ func (c *Client) awaitInventory(ctx context.Context, p peer, atLeast int64) (ans
 				if answer.Inventory, err = extension.ParseInventory(text, c.config.Extensions.Names, atLeast); err != nil {
 					return fmt.Errorf("an inventory: %w: %w", errLie, err)
 				}
-				if err := c.checkSeal(p.address, text, answer.Inventory); err != nil {
+				if answer.witness, err = c.checkSeal(p.address, text, answer.Inventory); err != nil {
 					c.config.Log.Error("Cannot use an inventory", "peer", p.address, "err", err)
 					return err
 				}

@@ -42,18 +42,18 @@ func sealInventory(chain string, inventory extension.Inventory, key crypto.PrivK
 	}{inventory, seal{key.PubKey().Bytes(), signature}})
 }
 
-// checkSeal is given an answer's text, and the inventory that was read from it.
-func (c *Client) checkSeal(address string, text []byte, inventory extension.Inventory) error {
+// checkSeal is given an answer's text, and the inventory that was read from it. It returns whose word that is: a peer may be known at several addresses.
+func (c *Client) checkSeal(address string, text []byte, inventory extension.Inventory) (witness string, _ error) {
 	if c.config.ListedAt == nil {
-		return nil
+		return address, nil
 	}
 	var s seal
 	message, err := sealedBytes(c.config.Chain, inventory)
 	if err != nil || json.Unmarshal(text, &s) != nil || len(s.NodeKey) != ed25519.PubKeySize {
-		return errUnsealed
+		return "", errUnsealed
 	}
 	if key := ed25519.PubKey(s.NodeKey); !c.config.ListedAt(p2p.PubKeyToID(key), address) || !key.VerifySignature(message, s.Signature) {
-		return errUnsealed
+		return "", errUnsealed
 	}
-	return nil
+	return string(s.NodeKey), nil
 }
