@@ -119,6 +119,9 @@ func TestAJoinersSearchEqualsAnOldNodesOrFails(t *testing.T) {
 			_, err = count("send_packet.packet_connection='connection-0'")
 			require.NoError(t, err)
 		}
+		// It lacks the sends that have been cleared, and no relayer states a range.
+		_, err = joiner.countTxs(fmt.Sprint("send_packet.packet_connection='connection-0' AND tx.height>=1 AND tx.height<=", later))
+		require.ErrorContains(t, err, fmt.Sprint("cannot search blocks below ", first))
 	})
 }
 

@@ -176,8 +176,14 @@ func (s packetSearch) archived(ctx context.Context) (map[place]bool, error) {
 }
 
 // completes takes the index's error. The archive makes up for the blocks that the index lacks, but for the sends that have been cleared.
+// Relayers do without those, and ask for one height or up to the latest. Whoever states a range is given all of it, or the error.
 func (s *packetSearch) completes(err error) error {
 	if !errors.As(err, new(txindex.PartialError)) || !onlyPackets(s.query) {
+		return err
+	}
+	sought, _ := txindex.HeightsSought(s.query, s.heightKey)
+	ranged := sought.First < sought.Last && sought.Last != txindex.Unbounded
+	if ranged && !s.like.namesOne() && (!s.like.Acknowledged || sought.First < s.archive.Extent().Lowest) {
 		return err
 	}
 	if s.like.namesOne() && !s.like.Acknowledged {
