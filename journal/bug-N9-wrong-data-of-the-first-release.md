@@ -30,3 +30,5 @@ Wide searches for packets say `catching up` until the check ends, which takes `a
 `derived.TruncateAbove` takes the blocks above a height out of both indexes and the archive: at each start, before a skip, and for a refuted block. The archive had two calls of its own for the last two, and none for the first.
 It marks the height and does not yet call its packets incomplete, or every crash between executing and committing a block would cost five minutes. It does so if those blocks are then skipped, or come out otherwise.
 Retained history needs no such call. Its blocks are the chain's, and it serves a block's results only if the next block or header bears them out.
+
+[A review](internal-review-20-data.md) found that this lost packets in three ways, and that the migration could lose a true packet or stop a lone node. All are mended.

@@ -54,6 +54,22 @@ func TestANodeThatIsAloneGoesOnWithABadBlockThatNothingReads(t *testing.T) {
 	require.Empty(t, validator.logLines("damaged"))
 }
 
+// A migration reads every block.
+func TestANodeThatIsAloneMigratesItsHomeThoughABlockIsBad(t *testing.T) {
+	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
+		validator := nodes[0]
+		height := spoilAnOldBlock(validator)
+		validator.awaitReady(height + 40)
+		validator.stop()
+		require.NoError(t, os.Remove(validator.path("data", "format.json")))
+		start(validator)
+		validator.await("meet the damage", func() bool { return validator.logLines("damaged") != "" })
+		require.Empty(t, validator.logLines("The node's data is damaged"))
+		validator.awaitSignature(validator)
+		require.Empty(t, validator.logLines("Restarting"))
+	})
+}
+
 // A stock node fails the one request.
 func TestANodeThatIsAloneGoesOnThoughAClientAsksForABadBlock(t *testing.T) {
 	validator := newNetwork(t, 1, 0)[0]

@@ -5,6 +5,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/serving"
 )
 
 // storedBlocks is what the index reads of CometBFT's stores.
@@ -16,11 +17,14 @@ type storedBlocks struct {
 
 func (s storedBlocks) Executed() int64 { return s.executed }
 
-func (s storedBlocks) Load(height int64) (cmttypes.Txs, *abci.ResponseFinalizeBlock) {
+// Load may fail as a request does, since the index can do without a block.
+func (s storedBlocks) Load(height int64) (txs cmttypes.Txs, results *abci.ResponseFinalizeBlock) {
 	defer func() { _ = recover() }() // CometBFT panics on a damaged block
-	results, err := s.states.LoadFinalizeBlockResponse(height)
-	if block := s.LoadBlock(height); block != nil && err == nil {
-		return block.Txs, results
-	}
-	return nil, nil
+	serving.As(serving.Request, func() {
+		found, err := s.states.LoadFinalizeBlockResponse(height)
+		if block := s.LoadBlock(height); block != nil && err == nil {
+			txs, results = block.Txs, found
+		}
+	})
+	return txs, results
 }

@@ -68,8 +68,8 @@ func (a *Archive) record(block *abci.RequestFinalizeBlock, results *abci.Respons
 		// Any block may have been executed before, and wrongly: a rollback can take back many.
 		otherState := a.comet.hadOtherState(block.Height, results.AppHash, c.extent.Executed, state)
 		c.dropPacketsIn(block.Height, block.Height, otherState)
-		c.delete(undoneTable.key())
-		if otherState { // which may have called sends cleared, and so had them tidied away
+		// Another state may have called sends cleared, and so had them tidied away.
+		if passedOver := c.endUndoing(block.Height); otherState || passedOver {
 			c.extent.PacketsComplete = false
 		}
 		for _, emission := range emissions {

@@ -60,6 +60,31 @@ func TestANodeThatSkipsAheadKeepsNoEventsOfABlockThatItRolledBack(t *testing.T) 
 	}
 }
 
+// A node that has lost its state starts from genesis if it is offered none, and fetches one after all if its peers have pruned.
+func TestAStartFromGenesisCostsTheArchiveNoPacket(t *testing.T) {
+	source, sent := newChain(t, time.Hour).start(), testPacket(false, 1)
+	source.reach(source.submit([]byte("send 1")) + 2)
+	node := source.snapshot().start(source).complete()
+	node.stop()
+	require.NoError(t, TruncateAbove(node.db("archive"), 0))
+	node.restoreFrom(source, source.height()+1)
+	require.True(t, must(node.start().archive.store.holdsPacket(sent.ID)))
+}
+
+// So it is if a node takes back data whose application was a block ahead of CometBFT.
+func TestTheEventsOfATruncatedBlockAreAskedForIfItIsNotExecutedAgain(t *testing.T) {
+	node := newChain(t, time.Hour).start()
+	node.reach(6)
+	node.stop()
+	a := node.archive
+	for _, next := range []int64{3, 4} {
+		require.NoError(t, a.store.apply(func(c *change) { c.extent.Executed = 3 }))
+		require.NoError(t, TruncateAbove(node.db("archive"), 2))
+		require.NoError(t, a.record(&abci.RequestFinalizeBlock{Height: next}, &abci.ResponseFinalizeBlock{AppHash: node.app.stateAt(next).hash()}))
+		require.Equal(t, next == 3, a.Complete())
+	}
+}
+
 func TestNoWrongEventOutlivesARollbackOfSeveralBlocks(t *testing.T) {
 	for _, skips := range []bool{false, true} {
 		db, wrong := dbm.NewMemDB(), testPacket(false, 1)

@@ -78,7 +78,7 @@ func (r *reprover) reprove(at place) error {
 		c.write(asideTable.key(at.encode()), &Emission{Height: at.height, Tx: tx, Packets: doubted})
 		c.dropPackets(map[place][]PacketID{at: idsOf(doubted)})
 		for _, packet := range doubted {
-			if !packet.ID.Acknowledged {
+			if !packet.ID.Acknowledged && c.isFiledAt(packet.ID, at) {
 				c.fileUnplaced(packet)
 			}
 		}

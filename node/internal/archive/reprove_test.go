@@ -76,6 +76,31 @@ func TestAnOldArchiveKeepsThePlacesThatItsIndexShows(t *testing.T) {
 	require.True(t, placeOf(t, node, send).isUnplaced(), "with no index, nothing shows it")
 }
 
+// The first release added a block's true execution beside its wrong one.
+func TestAWrongCopyInAnOldArchiveDoesNotTakeTheTruePacketWithIt(t *testing.T) {
+	node, send, ack := newChain(t, time.Hour).start(), testPacket(false, 1), testPacket(true, 1)
+	node.submit([]byte("send 1"))
+	node.reach(node.submit(deliveryTx(ack)) + 1)
+	node.stop()
+	s, truth := node.archive.store, map[PacketID]place{}
+	for _, packet := range []Packet{send, ack} {
+		at, wrong := placeOf(t, node, packet), packet
+		truth[packet.ID], wrong.Data = at, []byte("of a wrong execution")
+		require.NoError(t, s.apply(func(c *change) {
+			c.putEmission(Emission{Height: at.height, Packets: []Packet{wrong}})
+			c.putPacket(at, packet)
+		}))
+	}
+	node.reprove(t, false)
+	for _, packet := range []Packet{send, ack} {
+		held, at, err := s.packet(packet.ID)
+		require.NoError(t, err)
+		require.Equal(t, packet, held)
+		require.Equal(t, truth[packet.ID], at)
+		require.Empty(t, must(s.packetsAt(place{at.height, outsideTxs})))
+	}
+}
+
 func TestALoneNodeEndsTheCheckOfAnOldArchive(t *testing.T) {
 	node, lost := newChain(t, time.Hour).impatient().start(), testPacket(true, 1)
 	node.reach(node.submit(deliveryTx(lost)) + 1)

@@ -137,11 +137,20 @@ func (c *change) putPacket(at place, packet Packet) {
 	c.write(packetTable.key(at.encode(), packet.ID.prefix()), &packet)
 }
 
+// isFiledAt is false of a copy that a wrong execution left, if the true one has emitted the packet elsewhere.
+func (c *change) isFiledAt(id PacketID, at place) bool {
+	filed, err := c.store.get(placeTable.key(id.prefix()))
+	c.fail(unlessNotHeld(err))
+	return err != nil || decodePlace(filed) == at
+}
+
 // dropPackets removes packets, and each transaction that is left with none.
 func (c *change) dropPackets(doomed map[place][]PacketID) {
 	for at, ids := range doomed {
 		for _, id := range ids {
-			c.delete(placeTable.key(id.prefix()))
+			if c.isFiledAt(id, at) {
+				c.delete(placeTable.key(id.prefix()))
+			}
 			c.delete(packetTable.key(at.encode(), id.prefix()))
 			if at.isUnplaced() {
 				c.delete(unplacedTable.key(id.prefix()))

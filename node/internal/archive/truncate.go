@@ -9,9 +9,10 @@ import (
 // TruncateAbove takes the packet events of the blocks above a height out of an archive that is not open.
 //
 // If those blocks are executed again, [Archive.record] sees whether the state was wrong too. If they are skipped, dropUnvouched assumes so.
+// A node with no state has undone nothing: it has lost one, and its archive is true whichever it gets next.
 func TruncateAbove(db dbm.DB, height int64) error {
 	s, err := openStore(db)
-	if err != nil {
+	if err != nil || height == 0 {
 		return err
 	}
 	vouched, err := s.vouched()
@@ -20,7 +21,7 @@ func TruncateAbove(db dbm.DB, height int64) error {
 	}
 	return s.apply(func(c *change) {
 		c.durable = c.dropPacketsIn(height+1, lastHeight, false)
-		if height < vouched {
+		if height <= vouched {
 			c.durable = true
 			c.set(undoneTable.key(), encodeHeight(height))
 		}
@@ -36,6 +37,16 @@ func (s *store) vouched() (int64, error) {
 		return 0, err
 	}
 	return decodeHeight(undone), nil
+}
+
+// endUndoing is for a block that is executed. It reports whether one below it was truncated, and has not been executed again.
+func (c *change) endUndoing(height int64) (passedOver bool) {
+	undone, err := c.store.get(undoneTable.key())
+	if c.fail(unlessNotHeld(err)); err != nil {
+		return false
+	}
+	c.delete(undoneTable.key())
+	return height > decodeHeight(undone)+1
 }
 
 // dropUnvouched is for a node that starts on a state that it did not execute, and so will not execute its own last blocks again.

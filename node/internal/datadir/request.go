@@ -1,6 +1,10 @@
 package datadir
 
-import "example.org/changeover/node/internal/serving"
+import (
+	cometdb "github.com/cometbft/cometbft-db"
+
+	"example.org/changeover/node/internal/serving"
+)
 
 // checkRead lets damage to a block or its results fail just the request that met it, as on a stock node. The node may have nobody to mend it.
 func (db *database) checkRead(err error) error {
@@ -10,6 +14,17 @@ func (db *database) checkRead(err error) error {
 	}
 	db.data.meet(Damage{entry, err})
 	return err
+}
+
+// Lenient is for reading through old blocks or their results. A damaged record is missing from it, and is mended as if a request had met it.
+type Lenient struct{ cometdb.DB }
+
+// Get implements cometdb.DB.
+func (db Lenient) Get(key []byte) (value []byte, err error) {
+	if serving.As(serving.Request, func() { value, err = db.DB.Get(key) }); isDamage(err) {
+		return nil, nil
+	}
+	return value, err
 }
 
 // FailsOnlyAQuery does the same for damage to the state. If it is true, the caller must see that the query fails.

@@ -16,7 +16,7 @@ func RebuildIndexes(ctx context.Context, h *home.Home) error {
 	return each(h, []step{
 		{txindex.FastName, txindex.RebuildFast},
 		{txindex.KVName, func(db dbm.DB) error {
-			states, blocks, err := h.Recovery.CometStores()
+			states, blocks, err := h.Recovery.LenientStores()
 			if err != nil {
 				return err
 			}
@@ -39,7 +39,7 @@ func ReprovePackets(ctx context.Context, h *home.Home) error {
 			return nil
 		}},
 		{archive.Name, func(db dbm.DB) (err error) {
-			if own.States, own.Blocks, err = h.Recovery.CometStores(); err != nil {
+			if own.States, own.Blocks, err = h.Recovery.LenientStores(); err != nil {
 				return err
 			}
 			return archive.Reprove(ctx, db, own)

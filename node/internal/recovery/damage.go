@@ -58,7 +58,19 @@ func (r *Recovery) condemn(mark func() error, reason string) {
 
 // CometStores opens CometBFT's own stores. The node gets the same databases later.
 func (r *Recovery) CometStores() (comet.StateStore, *comet.BlockStore, error) {
-	stateDB, blockDB, err := r.cometDBs(r.openUnlessSetAside)
+	return r.cometStores(r.openUnlessSetAside)
+}
+
+// LenientStores are the same, as [datadir.Lenient]. A node that nobody could mend must not give up its data for a block that it does not need.
+func (r *Recovery) LenientStores() (comet.StateStore, *comet.BlockStore, error) {
+	return r.cometStores(func(ctx *cmtconfig.DBContext) (dbm.DB, error) {
+		db, err := r.openUnlessSetAside(ctx)
+		return datadir.Lenient{DB: db}, err
+	})
+}
+
+func (r *Recovery) cometStores(open cmtconfig.DBProvider) (comet.StateStore, *comet.BlockStore, error) {
+	stateDB, blockDB, err := r.cometDBs(open)
 	if err != nil {
 		return nil, nil, err
 	}
