@@ -50,3 +50,4 @@ Dating the state by the next block's first-round votes would cover most of that,
 - `block_results` on a fast node had a cache of its own, which went by the last commit. The gate's hold stood before it, and left only a race, which reading found and no test did.
 - A search by hash in a crowd gave an empty result for a block that was committed and not yet vouched for or indexed. An old test caught it.
 - The stall test twice failed with `EOF`. The server's idle timeout was blamed, and raised, to no effect. The test's client sent a request exactly 10 s after it had opened spare connections, which is when the server closes those. The change was dropped, and the test asks sooner.
+- A query for the next height got past the gate between the application's commit and the tip's. [A review](internal-review-20-safety.md) found and fixed that.

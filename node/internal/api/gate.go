@@ -63,15 +63,15 @@ func (a *API) gate(ctx context.Context, method string, height int64, answer func
 			return err
 		}
 	}
-	if err := a.holdIfCommitted(ctx, height); err != nil {
+	if err := a.holdIfBegun(ctx, height); err != nil {
 		return err
 	}
 	failure := answer(height) // the SDK refuses a height that is still to come, unless that has come meanwhile
-	return cmp.Or(a.holdIfCommitted(ctx, height), failure)
+	return cmp.Or(a.holdIfBegun(ctx, height), failure)
 }
 
-func (a *API) holdIfCommitted(ctx context.Context, height int64) error {
-	if height > a.tip.Last().Height {
+func (a *API) holdIfBegun(ctx context.Context, height int64) error {
+	if height > a.tip.Begun() {
 		return nil
 	}
 	return a.hold(ctx, height)

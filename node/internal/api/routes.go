@@ -107,10 +107,10 @@ func (a *API) consensusParams(call *rpctypes.Context, height *int64) (*coretypes
 // holdBlockResults answers nothing that is vouched for. It only lets the call wait without its turn, which CometBFT's handler cannot.
 func (a *API) holdBlockResults(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
 	var height *int64
-	if len(calls) > 1 || calls[0].Method != "block_results" || !rpc.Params(calls[0], "height", &height) || height == nil {
+	if len(calls) > 1 || calls[0].Method != "block_results" || !rpc.Params(calls[0], "height", &height) || height == nil || *height > a.tip.Last().Height {
 		return nil
 	}
-	if err := a.holdIfCommitted(ctx, *height); err != nil {
+	if err := a.hold(ctx, *height); err != nil {
 		return []rpctypes.RPCResponse{rpc.Answer(calls[0], nil, err)}
 	}
 	return nil

@@ -31,6 +31,7 @@ type Tip struct {
 type position struct {
 	Block
 	agreed int64 // no block above it is vouched for
+	begun  int64 // the last block that the application was given, unless it refused that
 	halted bool
 
 	next, nextVouched chan struct{}

@@ -27,10 +27,18 @@ func (t *Tip) AwaitVouched(ctx context.Context, height int64) error {
 
 // Executing withholds a block until [Tip.Vouch]. CometBFT executes one only if a quorum has
 // signed its header, and that agrees with the node on the block before, which is thereby vouched for.
-func (t *Tip) Executing(height int64) { t.move(func(p *position) { p.agreed = height - 1 }) }
+func (t *Tip) Executing(height int64) {
+	t.move(func(p *position) { p.agreed, p.begun = height-1, height })
+}
+
+// Begun is the highest block whose outcome the application may have. It has that a moment before [Tip.Commit].
+func (t *Tip) Begun() int64 {
+	last := t.last.Load()
+	return max(last.Height, last.begun)
+}
 
 // Vouch says that a quorum has signed what the node made of a block. It may come before the commit.
 func (t *Tip) Vouch(height int64) { t.move(func(p *position) { p.agreed = max(p.agreed, height) }) }
 
 // Halt says that the application has refused a block, as it does for an upgrade.
-func (t *Tip) Halt() { t.move(func(p *position) { p.halted = true }) }
+func (t *Tip) Halt() { t.move(func(p *position) { p.halted, p.begun = true, 0 }) }
