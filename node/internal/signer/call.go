@@ -51,6 +51,20 @@ type call struct {
 
 func (c call) lostStateAt(height int64) bool { return c.Says&lostState != 0 && c.Height == height }
 
+// withholds is true of a call by a process in doubt.
+func (c call) withholds() bool { return c.Says&(asking|answered) == asking }
+
+// right ranks the processes that have one key: one that may sign, one that expects to, and any other.
+func (c call) right() int {
+	switch {
+	case c.Says&leased == 0:
+		return 0
+	case c.withholds():
+		return 1
+	}
+	return 2
+}
+
 func (c call) signedAfter(t time.Time) bool { return time.Unix(0, max(c.Time, c.Heard)).After(t) }
 
 // authority ranks a validator's own key above any warrant, and a later warrant above an earlier one.
@@ -114,19 +128,23 @@ func (v *voice) mute() bool {
 
 // resume has the next call follow any that was made while the clock was ahead, since peers heed no earlier one. They show it to whoever asks.
 // One that is too far ahead for them to have taken is not followed, or they would take none of the next.
+// Peers keep one call for each key, so a standby's hides that of a process with a better right, which then calls again at once.
 func (v *voice) resume(heard map[string]bulletin, now time.Time, liars map[string]error) {
 	from, authority := addressOf(v.pub), call{Warrant: v.warrant}.authority()
 	next, latest := max(now.UnixNano(), v.last.Time), now.Add(maxSkew).UnixNano()
 	var offers []offer[call]
 	for peer, b := range heard {
 		for _, c := range b.Calls {
-			if c.from == from && c.authority() == authority && c.Time > next && c.Time < latest {
+			hides := v.last.right() > c.right() && c.Time >= v.last.Time
+			if c.from == from && c.authority() == authority && (c.Time > next || hides) && c.Time < latest {
 				offers = append(offers, offer[call]{peer, c})
 			}
 		}
 	}
 	if c, found := bestTrue(offers, newestCall, func(c call) error { return c.verify(v.chainID) }, liars); found {
-		v.last.Time = c.Time
+		if v.last.Time = c.Time; v.last.right() > c.right() {
+			v.lastAt = -renewTicks
+		}
 	}
 }
 

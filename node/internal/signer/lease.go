@@ -159,7 +159,7 @@ func (j *policy) withoutLease(v view, byProbe bool) error {
 func (j *policy) freePower(v view) int64 {
 	callers := j.probeTable.who(present, v.Started, j.age)
 	return powerOf(v, func(a address) bool {
-		return a != j.address && (v.Voted[a] || callers[a].Height == v.Height && callers[a].Says&(asking|answered) != asking)
+		return a != j.address && (v.Voted[a] || callers[a].Height == v.Height && !callers[a].withholds())
 	})
 }
 
@@ -178,7 +178,7 @@ func (j *policy) hearRival(v view, heard map[string]bulletin, liars map[string]e
 	var offers []offer[call]
 	for peer, b := range heard {
 		for _, c := range b.Calls {
-			better := c.Says&leased != 0 && (l.foreign() || c.Says&(asking|answered) != asking)
+			better := c.Says&leased != 0 && (l.foreign() || !c.withholds())
 			heeded := !j.voice.latestWarrant().after(c.authority())
 			if c.from == j.address && better && heeded && c.Height == v.Height && c.Time > l.rivalTime && c.signedAfter(v.Started) {
 				offers = append(offers, offer[call]{peer, c})

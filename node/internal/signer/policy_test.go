@@ -2,6 +2,7 @@ package signer
 
 import (
 	"cmp"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +26,7 @@ type hearing struct {
 	height int64
 	// stranger, if set, makes the bulletin of a peer that is no neighbour.
 	stranger func() bulletin
+	others   map[string]bulletin // of any further peers
 	told     map[string]bulletin
 	// noted is what the others say that they have on disk. At first that is whatever the judge has heard.
 	noted func() string
@@ -79,6 +81,7 @@ func (h *hearing) pass(ticks int) {
 			h.peer.Calls = append(h.peer.Calls, callNoting(keyNumber(i), says, h.height, h.view.Now, h.noted()))
 		}
 		heard := map[string]bulletin{"peer": h.peer}
+		maps.Copy(heard, h.others)
 		if h.stranger != nil {
 			heard["a stranger"] = h.stranger()
 		}
