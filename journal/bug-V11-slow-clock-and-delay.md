@@ -76,4 +76,4 @@ Strangers can behave just as stock peers do, so the same holds for a node that h
 **The one way out,** which the earlier argument overlooked, is that a stock node does pass on one kind of question: a transaction. A node could send one with a nonce, and time its return in a block.
 But every node would need an account, and pay for a transaction every few seconds, or the chain would have to take free ones from anyone. And a transaction also takes *s* longer on a healthy chain with a backlog of *s*, so all such nodes would refuse just when the chain is busiest. It was not built.
 
-So an operator has two cures, and either will do: a clock that is set, or `rpc_servers` with true clocks.
+So an operator has two cures, and either will do: a clock that is set, or `rpc_servers` that all answer, with true clocks.

@@ -64,3 +64,5 @@ A process signs without the lease in three cases, and is then protected only by 
 3. **The key enters the set with no lease,** until the first claim is in a block.
 
 `TestInAStallAProcessSignsWithoutTheLeaseOnlyIfItIsNeededAndTheHolderIsSilent`, `TestAClaimThatReachesNoBlockHoldsBackOnlyAnotherHome` and `TestANewValidatorWaitsForNoLease` show each edge.
+
+[A review](internal-review-20-safety.md) found that a standby's own calls could hide the holder's, which is fixed, and that the first case is wider than its proof.
