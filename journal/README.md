@@ -247,6 +247,7 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 - [The twentieth internal review: the path of a transaction](internal-review-20-txpath.md)
 - [The twentieth internal review: stored data, and what is served from it](internal-review-20-data.md)
 - [The twentieth internal review: the signing guard and the tip](internal-review-20-safety.md)
+- [The twentieth internal review: couriers](internal-review-20-links.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ### Milestones
