@@ -27,6 +27,8 @@ The first four tests were seen to fail before. The fifth fault was found by read
 Its one whole run failed checks 4.1 to 4.3: before the handoff, 125 payments waited over 60 s, and the slowest 70.9 s. All the other checks passed: four of four links followed, a relayer woke 5,024 blocks behind, and none of 1,436 packets was left.
 Its 40 processes shared four cores with other tests of nodes, and blocks took 3.6 s. To tell the causes apart, the part under load was run once more at ee123978 with the cores to itself, and stopped there: the slowest payment waited 1.2 s. That points to the crowding, but is no verdict. The scenario has not yet passed whole on this code.
 
+`no-refunds`, at ee123978 on four cores of its own, did not keep up with 200 transactions a second: blocks took up to several seconds, the slowest payment waited 75.9 s, and 282 were refused. That breaks the promise of 60 s. It was not compared with f060093, so the cause is not known.
+
 ## By reading only
 
 An expired `trust` takes the same way out as a pruned one. The checkpoint gates nothing but a disputed balance, where a hanging endpoint can now delay the proof by 15 s more.
