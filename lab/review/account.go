@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"crypto/rand"
-	"encoding/base64"
 	"encoding/hex"
 	"fmt"
 	"math"
@@ -28,6 +27,7 @@ type account struct {
 	key              *secp256k1.PrivKey
 	address          string
 	number, sequence uint64
+	timeout          uint64 // the last height at which what it signs may run, or 0
 }
 
 func (c chain) accountOf(key *secp256k1.PrivKey) account {
@@ -38,9 +38,9 @@ func (c chain) coins(amount int64) sdk.Coins { return sdk.NewCoins(sdk.NewInt64C
 
 func (c chain) fee(gas uint64) int64 { return int64(math.Ceil(float64(gas) * c.GasPrice)) }
 
-// sign gives each transaction a memo of its own, so that no bytes are ever sent twice.
+// sign gives each transaction a memo of its own, so that no two are alike.
 func (c chain) sign(a account, msg sdk.Msg, gas uint64) cmttypes.Tx {
-	body := must(proto.Marshal(&tx.TxBody{Messages: []*codectypes.Any{must(codectypes.NewAnyWithValue(msg))}, Memo: rand.Text()}))
+	body := must(proto.Marshal(&tx.TxBody{Messages: []*codectypes.Any{must(codectypes.NewAnyWithValue(msg))}, Memo: rand.Text(), TimeoutHeight: a.timeout}))
 	auth := must(proto.Marshal(&tx.AuthInfo{
 		Fee: &tx.Fee{Amount: c.coins(c.fee(gas)), GasLimit: gas},
 		SignerInfos: []*tx.SignerInfo{{
@@ -77,10 +77,6 @@ func (l line) refresh(ctx context.Context, a *account) bool {
 	}
 	a.number, a.sequence = answer.Info.AccountNumber, answer.Info.Sequence
 	return true
-}
-
-func (l line) broadcast(ctx context.Context, signed cmttypes.Tx) exchange {
-	return l.call(ctx, "broadcast_tx_sync", params{"tx": base64.StdEncoding.EncodeToString(signed)})
 }
 
 func (l line) search(ctx context.Context, hash string) exchange {

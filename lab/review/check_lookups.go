@@ -65,6 +65,41 @@ func (t *trial) checkLookups() {
 	t.note("lookups: %d; the stalest empty search was %s late; %d polls got an error for a payment that was saved", lookups, short(stalest), misled)
 }
 
+// ranged matches the queries of searchRanges.
+var ranged = regexp.MustCompile(`^transfer.recipient='(\w+)' AND tx.height<=(\d+)(?: AND tx.height>=(\d+))?$`)
+
+// checkRanges lets a search by event fail, but not come back short.
+func (t *trial) checkRanges() {
+	var answered, failed int
+	for _, x := range t.record {
+		words := ranged.FindStringSubmatch(x.Params["query"])
+		var search coretypes.ResultTxSearch
+		if words == nil {
+			continue
+		} else if !x.into(&search) {
+			if x.Error != "" {
+				failed++
+			}
+			continue
+		}
+		last, _ := strconv.ParseInt(words[2], 10, 64)
+		first, _ := strconv.ParseInt(words[3], 10, 64)
+		if last >= t.last {
+			continue
+		}
+		truth := 0
+		for _, p := range t.payments {
+			if p.saved != nil && p.to == words[1] && first <= p.saved.Height && p.saved.Height <= last {
+				truth++
+			}
+		}
+		if answered++; search.TotalCount != truth {
+			t.breach(wholeSearch, "%s: it found %d payments in blocks %d to %d, which have %d", x, search.TotalCount, first, last, truth)
+		}
+	}
+	t.note("searches of a range: %d answered, %d failed", answered, failed)
+}
+
 func (t *trial) checkFound(x exchange, p *payment, found *coretypes.ResultTx) {
 	if t.isPastTheRecord(found.Height, x) {
 		return

@@ -2,7 +2,9 @@ package main
 
 import (
 	"encoding/base64"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
@@ -16,33 +18,51 @@ const (
 	lostAfterBlocks = 15
 )
 
+// usedSequence begins the log of a failure that used its sequence, though it has no events.
+const usedSequence = "failed, and used up its sequence"
+
 type payment struct {
-	exchange // its broadcast
+	exchange            // the broadcast that first got a yes, or else the last
+	outcome  outcome    // of that
+	attempts []exchange // all of them
 	hash     string
-	outcome  outcome
-	from     string
+	from, to string
+	sequence uint64
+	timeout  int64
 	amount   int64
-	saved    *block // where it took effect
+	ran      *block // where it used its sequence
+	saved    *block // the same, if it succeeded there
 }
 
-func (p *payment) String() string { return p.hash[:12] + ", sent to " + p.exchange.String() }
+func (p *payment) String() string {
+	return fmt.Sprintf("%s, sent by a %s wallet with %s to %s", p.hash[:12], p.Role, p.Method, p.exchange)
+}
 
 func (t *trial) learnPayments() {
 	t.byHash = map[string]*payment{}
 	for _, x := range t.record {
-		if x.Method != "broadcast_tx_sync" || x.Role == funder {
+		if !slices.Contains(ways, x.Method) || x.Role == funder {
 			continue
 		}
 		var decoded tx.Tx
 		var send banktypes.MsgSend
 		signed, err := base64.StdEncoding.DecodeString(x.Params["tx"])
-		if err != nil || decoded.Unmarshal(signed) != nil || len(decoded.GetBody().GetMessages()) != 1 ||
+		if err != nil || decoded.Unmarshal(signed) != nil || len(decoded.GetBody().GetMessages()) != 1 || len(decoded.GetAuthInfo().GetSignerInfos()) != 1 ||
 			send.Unmarshal(decoded.Body.Messages[0].Value) != nil || len(send.Amount) != 1 {
 			t.breach(evidence, "%s: what was sent is no payment", x)
 			continue
 		}
-		p := &payment{exchange: x, hash: hashOf(signed), outcome: outcomeOf(x), from: send.FromAddress, amount: send.Amount[0].Amount.Int64()}
-		t.payments, t.byHash[p.hash] = append(t.payments, p), p
+		p := t.byHash[hashOf(signed)]
+		if p == nil {
+			p = &payment{
+				outcome: unsent, hash: hashOf(signed), from: send.FromAddress, to: send.ToAddress, amount: send.Amount[0].Amount.Int64(),
+				sequence: decoded.AuthInfo.SignerInfos[0].Sequence, timeout: int64(decoded.Body.TimeoutHeight),
+			}
+			t.payments, t.byHash[p.hash] = append(t.payments, p), p
+		}
+		if p.attempts = append(p.attempts, x); p.outcome != yes {
+			p.exchange, p.outcome = x, outcomeOf(x)
+		}
 	}
 	for height := t.first; height <= t.last; height++ {
 		if b := t.blocks[height]; b != nil {
@@ -53,48 +73,112 @@ func (t *trial) learnPayments() {
 
 func (t *trial) learnEffects(b *block) {
 	for i, result := range b.results {
-		if p := t.byHash[hashOf(b.Txs[i])]; p == nil || result.IsErr() {
-			continue
-		} else if p.saved != nil {
-			t.breach(atMostOnce, "%s took effect in blocks %d and %d", p, p.saved.Height, b.Height)
-		} else {
-			p.saved = b
+		switch p := t.byHash[hashOf(b.Txs[i])]; {
+		case p == nil || result.IsErr() && len(result.Events) == 0 && !strings.HasPrefix(result.Log, usedSequence):
+		case p.ran != nil:
+			t.breach(atMostOnce, "%s ran in blocks %d and %d", p, p.ran.Height, b.Height)
+		case result.IsErr():
+			p.ran = b
+		default:
+			p.ran, p.saved = b, b
 		}
 	}
 }
 
 func (t *trial) checkBroadcasts() {
-	var count, saved [unknown + 1]int
-	lost := 0
+	answers := map[string]*[unknown + 1]int{}
+	for _, way := range ways {
+		answers[way] = new([unknown + 1]int)
+	}
+	var yeses, ran, failed, voided, late, revived, orphaned int
+	var unsettled time.Duration
 	for _, p := range t.payments {
-		count[p.outcome]++
-		if p.saved != nil {
-			saved[p.outcome]++
+		shown := false
+		for _, x := range p.attempts {
+			result := outcomeOf(x)
+			answers[x.Method][result]++
+			shown = shown || result == yes || result == unknown
+			t.checkVerdict(x, p)
 		}
-		switch {
-		case p.saved != nil && p.outcome != yes && p.outcome != unknown:
-			t.breach(refusalIsFinal, "%s took effect in block %d after %s%s", p, p.saved.Height, p.Result, p.Error)
-		case p.saved == nil && p.outcome == yes && t.outdatedFor(t.last-lostAfterBlocks-1, p.Answered) == 0:
-			if lost++; t.fast {
-				t.breach(yesIsSaved, "%s got a yes and was never saved", p)
+		if p.ran != nil && !shown {
+			t.breach(refusalIsFinal, "%s ran in block %d after %s%s", p, p.ran.Height, p.Result, p.Error)
+		}
+		if p.outcome != yes {
+			continue
+		}
+		switch yeses++; {
+		case p.ran != nil:
+			if down, ok := t.lastDown(exchange{Node: p.Node, Answered: p.ran.seen}); ok && down.Asked.After(p.Answered) {
+				orphaned++
 			}
-		case p.outcome == refused:
-			t.checkRefusal(p)
+			if ran++; p.saved == nil {
+				failed++
+			} else if up := t.topUp(p); up != nil && p.Answered.Before(up.attempts[0].Asked) && p.sequence > 0 {
+				revived++
+			}
+		case t.isVoid(p):
+			voided++
+		case t.outdatedFor(t.last-lostAfterBlocks-1, t.dueFrom(p, p.Answered)) > 0:
+			late++
+			unsettled = max(unsettled, t.blocks[t.last].seen.Sub(t.dueFrom(p, p.Answered)))
+		default:
+			t.breach(yesIsSaved, "%s got a yes, and no block ran it", p)
 		}
 	}
-	t.note("payments: %d got a yes (%d saved, %d lost), %d a code, %d an error, %d no verdict (%d saved)",
-		count[yes], saved[yes], lost, count[refused], count[turnedAway], count[unknown], saved[unknown])
-	if saved[yes] == 0 {
+	t.note("payments: %d got a yes. Blocks ran %d (%d failed, %d waited for a top-up, %d outlived their node), signers voided %d, %d came due in the last %s, and %d were lost",
+		yeses, ran, failed, revived, orphaned, voided, late, short(unsettled), yeses-ran-voided-late)
+	for _, way := range ways {
+		n := answers[way]
+		t.note("  %s: %d yeses, %d codes, %d not kept, %d left open", way, n[yes], n[refused], n[turnedAway], n[unknown])
+	}
+	if ran == failed {
 		t.breach(evidence, "no payment was saved")
 	}
 }
 
-// checkRefusal rests on every payment's being good: it has the sequence that its node has just
-// given, or follows one that got a yes.
-func (t *trial) checkRefusal(p *payment) {
-	var result coretypes.ResultBroadcastTx
-	p.into(&result)
-	t.breach(goodIsAccepted, "%s by a %s wallet, was told after %s: %s", p, p.Role, short(p.Answered.Sub(p.Asked)), result.Log)
+// checkVerdict holds a node to a code, or to a result of broadcast_tx_commit. Only a signer that has voided a payment can earn it a code.
+func (t *trial) checkVerdict(x exchange, p *payment) {
+	var commit coretypes.ResultBroadcastTxCommit
+	switch code, log, _ := checkOf(x); {
+	case code != 0 && p.ran != nil:
+		t.breach(refusalIsFinal, "%s: %s gave code %d to %s, which ran in block %d: %s", x, x.Method, code, p, p.ran.Height, log)
+	case code != 0 && p.Role != rival && p.Role != expiring:
+		t.breach(goodIsAccepted, "%s: %s gave code %d to %s: %s", x, x.Method, code, p, log)
+	case code != 0 || x.Method != byCommit || !x.into(&commit) || t.isPastTheRecord(commit.Height, x):
+	case p.ran == nil || p.ran.Height != commit.Height || commit.TxResult.IsOK() != (p.saved != nil):
+		t.breach(savedIsTrue, "%s: block %d did not run %s with code %d", x, commit.Height, p, commit.TxResult.Code)
+	}
+}
+
+// isVoid reports whether a payment's signer let it expire, or used its sequence for another, having meant to.
+func (t *trial) isVoid(p *payment) bool {
+	return p.timeout > 0 && p.timeout <= t.last || p.Role == rival && slices.ContainsFunc(t.payments, func(other *payment) bool {
+		return other.from == p.from && other.sequence == p.sequence && other.ran != nil
+	})
+}
+
+// topUp returns the payment that refilled a spender's account, if one was saved.
+func (t *trial) topUp(p *payment) *payment {
+	if p.Role == spender {
+		for _, other := range t.payments {
+			if other.to == p.from && other.saved != nil {
+				return other
+			}
+		}
+	}
+	return nil
+}
+
+// dueFrom puts a moment off for as long as a payment's signer had left it without its fee.
+func (t *trial) dueFrom(p *payment, moment time.Time) time.Time {
+	switch up := t.topUp(p); {
+	case p.Role != spender || p.sequence == 0:
+	case up == nil:
+		return t.record[len(t.record)-1].Answered
+	case up.saved.seen.After(moment):
+		return up.saved.seen
+	}
+	return moment
 }
 
 func (t *trial) checkWaits() {
@@ -105,7 +189,7 @@ func (t *trial) checkWaits() {
 		if p.saved == nil {
 			continue
 		}
-		wait := p.saved.seen.Sub(p.Asked)
+		wait := max(0, p.saved.seen.Sub(t.dueFrom(p, p.Asked)))
 		if wait > longestWait {
 			t.breach(waits, "%s waited %s", p, short(wait))
 		}

@@ -51,7 +51,12 @@ func (t *trial) checkValue(x exchange, height int64, value []byte) {
 		t.breach(trueState, "%s: it answered from height %d, long before there was such a block", x, height)
 		return
 	case path == balanceQuery && balance.Unmarshal(value) == nil && balance.Balance != nil:
-		said, worth = balance.Balance.Amount.Int64(), func(p *payment) int64 { return p.amount }
+		said, worth = balance.Balance.Amount.Int64(), func(p *payment) int64 {
+			if p.Role == patron {
+				return 0
+			}
+			return p.amount
+		}
 	case path == accountQuery && account.Unmarshal(value) == nil && account.Info != nil:
 		said, worth = int64(account.Info.Sequence), func(p *payment) int64 {
 			if p.from == account.Info.Address {

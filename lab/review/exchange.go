@@ -44,6 +44,15 @@ const (
 	reader role = "reader"
 	loyal  role = "loyal"  // a wallet that uses one node, as CosmJS does
 	roamer role = "roamer" // a wallet that sends each payment to another node, without waiting for blocks
+
+	// The roles of awkward.go.
+	steady   role = "steady"
+	spender  role = "spender"
+	patron   role = "patron"
+	jumper   role = "jumper"
+	rival    role = "rival"
+	expiring role = "expiring"
+	repeater role = "repeater"
 )
 
 // into decodes the result, and reports whether there is one.
@@ -87,16 +96,26 @@ type line struct {
 }
 
 func (l line) call(ctx context.Context, method string, p params) exchange {
+	return l.exchange(ctx, method, p, func(ctx context.Context) (json.RawMessage, error) {
+		reply, err := l.post(ctx, method, p)
+		if err == nil && reply.Error != nil {
+			err = nodeError(reply.Error.Message + ": " + reply.Error.Data)
+		}
+		return reply.Result, err
+	})
+}
+
+func (l line) exchange(ctx context.Context, method string, p params, ask func(context.Context) (json.RawMessage, error)) exchange {
 	ctx, cancel := context.WithTimeout(ctx, l.patience)
 	defer cancel()
 	x := exchange{Node: l.node.Name, Role: l.role, Method: method, Params: p, Asked: l.now()}
-	switch reply, err := l.post(ctx, method, p); {
+	switch result, err := ask(ctx); {
+	case errors.As(err, new(nodeError)):
+		x.Error = err.Error()
 	case err != nil:
 		x.Silence, x.Down = err.Error(), errors.Is(err, syscall.ECONNREFUSED)
-	case reply.Error != nil:
-		x.Error = reply.Error.Message + ": " + reply.Error.Data
 	default:
-		x.Result = reply.Result
+		x.Result = result
 	}
 	x.Answered = l.write(x)
 	return x

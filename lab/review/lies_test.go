@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -20,12 +21,13 @@ import (
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 )
 
-var specimenPath = flag.String("record", "testdata/record.gz", "a record of fast nodes that kept every promise")
+var specimenPath = flag.String("record", "testdata/record.gz", "a record of nodes that kept every promise")
 
 var specimen = sync.OnceValues(func() ([]exchange, error) { return readRecord(*specimenPath) })
 
@@ -141,6 +143,13 @@ func (f *forgery) neverSaved() *exchange {
 	return x
 }
 
+// paymentOf is the parameters of a broadcast that no block has.
+func paymentOf(from account, to string) params {
+	from.key = secp256k1.GenPrivKey()
+	v := visit{chain: chain{Denom: "coin"}}
+	return params{"tx": base64.StdEncoding.EncodeToString(v.transfer(from, to, 1))}
+}
+
 func mismatch(r *coretypes.ResultBroadcastTx) { r.Code, r.Log = 32, "account sequence mismatch" }
 
 const long = 3 * lag
@@ -230,6 +239,39 @@ var lies = []struct {
 	{"turned away, and saved", refusalIsFinal, func(f *forgery) { f.broadcast().fail("catching up") }},
 	{"a yes that was lost", yesIsSaved, func(f *forgery) { f.neverSaved() }},
 	{"a good payment out of turn", goodIsAccepted, func(f *forgery) { edit(f.neverSaved(), mismatch) }},
+	{"a good payment out of turn, for a roamer", goodIsAccepted, func(f *forgery) {
+		x := f.neverSaved()
+		x.Role = roamer
+		edit(x, mismatch)
+	}},
+	{"a yes by gRPC that was lost", yesIsSaved, func(f *forgery) { f.neverSaved().Method = byGRPC }},
+	{"a yes by async that was lost", yesIsSaved, func(f *forgery) { f.neverSaved().Method = byAsync }},
+	{"a yes that was lost with no rival to void it", yesIsSaved, func(f *forgery) {
+		x := f.neverSaved()
+		x.Role, x.Params = rival, paymentOf(account{}, "payee")
+	}},
+	{"a yes that was lost long before its deadline", yesIsSaved, func(f *forgery) {
+		x := f.neverSaved()
+		x.Role, x.Params = expiring, paymentOf(account{timeout: uint64(f.truth.last + 1)}, "payee")
+	}},
+	{"a yes that was lost in spite of a top-up", yesIsSaved, func(f *forgery) {
+		x := f.neverSaved()
+		x.Role, x.Params = spender, paymentOf(account{address: f.paid.to, sequence: 1}, "payee")
+	}},
+	{"a code by REST for what had been saved", refusalIsFinal, func(f *forgery) {
+		x := f.again(f.broadcast(), long)
+		x.Method, x.Role = byREST, repeater
+		edit(x, mismatch)
+	}},
+	{"a commit that calls a success a failure", savedIsTrue, func(f *forgery) {
+		x := f.again(f.broadcast(), 0)
+		x.Method, x.Result = byCommit, must(cmtjson.Marshal(coretypes.ResultBroadcastTxCommit{Height: f.height, TxResult: abci.ExecTxResult{Code: 5}}))
+	}},
+	{"a search of a range that comes back short", wholeSearch, func(f *forgery) {
+		x := f.again(f.found(), 0)
+		x.Params = params{"query": fmt.Sprintf("transfer.recipient='%s' AND tx.height<=%d", f.paid.to, f.height)}
+		x.Result = json.RawMessage(`{"txs":[],"total_count":"0"}`)
+	}},
 	{"an empty search for what is saved", notFound, func(f *forgery) {
 		f.again(f.found(), long).Result = json.RawMessage(`{"txs":[],"total_count":"0"}`)
 	}},
@@ -274,7 +316,7 @@ var lies = []struct {
 }
 
 func TestATrueRecordPasses(t *testing.T) {
-	verdict, err := judge(newForgery(t).record, true)
+	verdict, err := judge(newForgery(t).record)
 	require.NoError(t, err)
 	require.Empty(t, verdict.broken)
 }
@@ -285,26 +327,11 @@ func TestEachLieIsCaught(t *testing.T) {
 			t.Parallel()
 			f := newForgery(t)
 			lie.plant(f)
-			verdict, err := judge(f.record, true)
+			verdict, err := judge(f.record)
 			require.NoError(t, err)
 			require.Contains(t, verdict.broken, lie.breaks, verdict)
 		})
 	}
-}
-
-func TestNotEvenAStandardNodeMayGiveARoamerACodeForItsTurn(t *testing.T) {
-	f := newForgery(t)
-	f.neverSaved()
-	verdict, err := judge(f.record, false)
-	require.NoError(t, err)
-	require.Empty(t, verdict.broken, "the record does not show whether both nodes that had it were lost")
-
-	x := f.neverSaved()
-	x.Role = roamer
-	edit(x, mismatch)
-	verdict, err = judge(f.record, false)
-	require.NoError(t, err)
-	require.NotEmpty(t, verdict.broken)
 }
 
 func TestALongResultIsWrittenOnceAndReadBackEverywhere(t *testing.T) {
@@ -357,7 +384,7 @@ func TestALieIsCaughtWhateverHeightItNames(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newForgery(t)
 			lie(f)
-			verdict, err := judge(f.record, true)
+			verdict, err := judge(f.record)
 			require.NoError(t, err)
 			require.NotEmpty(t, verdict.broken, "the verdict is that every promise was kept")
 		})

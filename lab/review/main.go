@@ -38,7 +38,6 @@ func recordCommand() *cobra.Command {
 }
 
 func checkCommand() *cobra.Command {
-	var fast bool
 	command := &cobra.Command{
 		Use:   "check RECORD.gz",
 		Short: "Judge a record, with nothing running",
@@ -48,7 +47,7 @@ func checkCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			verdict, err := judge(exchanges, fast)
+			verdict, err := judge(exchanges)
 			if err != nil {
 				return err
 			}
@@ -59,6 +58,6 @@ func checkCommand() *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().BoolVar(&fast, "fast", false, "every node was a fast one, which promises more")
+	command.Flags().Bool("fast", false, "changes nothing: every kind of node is held to the same rules")
 	return command
 }

@@ -7,8 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
 )
 
 const (
@@ -30,6 +34,8 @@ type chain struct {
 type node struct {
 	Name string `json:"name"`
 	RPC  string `json:"rpc"`
+
+	ports *ports
 }
 
 // gateway is the chain's stable address. It serves only to fund the wallets, and to tell when the rehearsal is over.
@@ -41,15 +47,24 @@ type visit struct {
 	chain
 	payee string       // receives every payment, and nothing else
 	fresh chan account // funded, and not yet used
+	small chan account // likewise, with smallFunds
+	tip   atomic.Int64 // the greatest height that any node has shown
 
 	mu   sync.Mutex
-	sent []string // the hashes of the payments that got a yes
+	sent []cmttypes.Tx // the payments that got a yes
 }
 
 func record(ctx context.Context, endpoints, path string) error {
 	chain, err := awaitEndpoints(ctx, endpoints)
 	if err != nil {
 		return err
+	}
+	homes, err := filepath.Abs(filepath.Join(filepath.Dir(endpoints), "homes"))
+	if err != nil {
+		return err
+	}
+	for i, n := range chain.Nodes {
+		chain.Nodes[i].ports = &ports{home: filepath.Join(homes, n.Name)}
 	}
 	file, err := os.Create(path)
 	if err != nil {
@@ -83,16 +98,20 @@ func (v *visit) run(ctx context.Context) error {
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	defer end()
-	stable := line{v.recorder, node{gateway, v.RPC}, funder, walletPatience}
+	stable := line{v.recorder, node{Name: gateway, RPC: v.RPC}, funder, walletPatience}
 	funded, err := v.fund(ctx, stable)
 	if err != nil {
 		return fmt.Errorf("funding the wallets: %w", err)
 	}
 	for _, n := range v.Nodes {
 		read := line{v.recorder, n, reader, readerPatience}
-		clients.Go(func() { follow(ctx, read, funded) })
+		clients.Go(func() { v.follow(ctx, read, funded) })
 		clients.Go(func() { v.readBalances(ctx, read) })
 		clients.Go(func() { v.lookUpPayments(ctx, read) })
+		clients.Go(func() { v.searchRanges(ctx, read, funded) })
+		for _, way := range []string{bySync, byGRPC, byREST} {
+			clients.Go(func() { v.eachAccount(ctx, func(a account) { v.paySteadily(ctx, n, way, a) }) })
+		}
 		for range loyalPerNode {
 			clients.Go(func() { v.eachAccount(ctx, func(a account) { v.payLoyally(ctx, n, a) }) })
 		}
@@ -100,6 +119,7 @@ func (v *visit) run(ctx context.Context) error {
 	for range roamers {
 		clients.Go(func() { v.eachAccount(ctx, func(a account) { v.payRoaming(ctx, a) }) })
 	}
+	v.startAwkward(ctx, &clients)
 	for sleep(ctx, time.Second) {
 		if stable.call(ctx, "health", nil).Down {
 			break

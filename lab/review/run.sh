@@ -10,6 +10,8 @@ out=$1 kind=$2 scenario=$3
 shift 3
 [ ! -e "$out" ] || { echo "$out exists already" >&2; exit 2; }
 mkdir -p "$out"
+out=$(realpath "$out")
+export LARKSPURD_API_ENABLE=true LARKSPURD_API_ADDRESS=tcp://127.0.0.1:0
 
 "$bin/changeover-review" record "$out/rehearsal/endpoints.json" "$out/record.gz" &
 recorder=$!
@@ -21,7 +23,7 @@ wait $recorder
 trap - EXIT
 
 echo "== $scenario, $kind nodes: the rehearsal exited with $rehearsed (see $out/rehearsal.log)"
-"$bin/changeover-review" check "$out/record.gz" --fast="$([ "$kind" = fast ] && echo true || echo false)" >"$out/verdict.txt" 2>&1
+"$bin/changeover-review" check "$out/record.gz" >"$out/verdict.txt" 2>&1
 checked=$?
 cat "$out/verdict.txt"
 [ $rehearsed = 0 ] && [ $checked = 0 ]

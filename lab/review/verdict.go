@@ -23,6 +23,7 @@ const (
 	yesIsSaved     rule = "yes-is-saved"
 	goodIsAccepted rule = "good-is-accepted"
 	notFound       rule = "not-found"
+	wholeSearch    rule = "whole-search"
 	pollHolds      rule = "poll-holds"
 	trueState      rule = "true-state"
 	catchesUp      rule = "catches-up"
@@ -66,23 +67,22 @@ func (v *verdict) String() string {
 type trial struct {
 	verdict
 	record []exchange
-	fast   bool
 
 	blocks      map[int64]*block
 	first, last int64
-	payments    []*payment // in the order in which they were answered
+	payments    []*payment // in the order in which they were first answered
 	byHash      map[string]*payment
 	downs       map[string][]exchange // by node: the calls that found nothing listening
 }
 
-func judge(record []exchange, fast bool) (*verdict, error) {
-	t := &trial{verdict: verdict{broken: map[rule][]string{}}, record: record, fast: fast}
+func judge(record []exchange) (*verdict, error) {
+	t := &trial{verdict: verdict{broken: map[rule][]string{}}, record: record}
 	if t.learnBlocks(); len(t.blocks) == 0 {
 		return nil, errors.New("the record holds no blocks")
 	}
 	t.learnPayments()
 	t.learnDowns()
-	for _, check := range []func(){t.checkCommits, t.checkChain, t.checkBroadcasts, t.checkWaits, t.checkLookups, t.checkState, t.checkPackets} {
+	for _, check := range []func(){t.checkCommits, t.checkChain, t.checkBroadcasts, t.checkWaits, t.checkLookups, t.checkRanges, t.checkState, t.checkPackets} {
 		check()
 	}
 	return &t.verdict, nil
@@ -109,7 +109,7 @@ func each[T any](t *trial, method string, visit func(exchange, *T)) {
 func (t *trial) learnDowns() {
 	t.downs = map[string][]exchange{}
 	for _, x := range t.record {
-		if x.Down {
+		if x.Down && x.Method != byGRPC && x.Method != byREST {
 			t.downs[x.Node] = append(t.downs[x.Node], x)
 		}
 	}

@@ -284,7 +284,7 @@ for m in $others; do cp -r "m$m/logs" "m$m-logs-end"; done
 
 echo "== $name, $kind nodes: the rehearsal exited with $rehearsed (see $out/rehearsal.log)"
 [ -e cuts.done ] || echo "Not every cut was made (see $out/cuts.log)"
-"$bin/changeover-review" check record.gz --fast="$([ "$kind" = fast ] && echo true || echo false)" >verdict.txt 2>&1
+"$bin/changeover-review" check record.gz >verdict.txt 2>&1
 checked=$?
 cat verdict.txt
 [ $rehearsed = 0 ] && [ $checked = 0 ] && [ -e cuts.done ]
