@@ -243,6 +243,7 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 - [The seventeenth internal review: more testers on the real system](internal-review-17.md)
 - [The eighteenth internal review: a third set of testers](internal-review-18.md)
 - [The nineteenth internal review: a fourth set of testers](internal-review-19.md)
+- [The twentieth internal review: the promises, from outside](internal-review-20.md)
 - [The twentieth internal review: the module's second version](internal-review-20-chain.md)
 - [The twentieth internal review: the path of a transaction](internal-review-20-txpath.md)
 - [The twentieth internal review: stored data, and what is served from it](internal-review-20-data.md)
