@@ -29,3 +29,7 @@ unless it adopted the module after pruning: it cannot tell an empty pruned block
 **Tests.** `TestAJoinersSearchEqualsAnOldNodesOrFails`, by all three interfaces, and `TestAPrunedNodesSearchIsWholeOrFails`, on both kinds of node.
 The outside checker, unchanged, passed `couriers-alone` on fast nodes, with 719 searches.
 It counts an error as an honest answer. Every one of its searches by sender on a joiner was an error, so it now checks those on old nodes alone.
+
+**A range that ends ahead of the node.** The promise check found the same kind at the other end. For 3 s after it was cut off, a node answered `tx.height>=83 AND tx.height<=86` with 144 of 224 transactions and no error,
+though other nodes had shown block 86. A search waited only for the blocks that the node had stored. It now waits for its upper bound, or fails, if that is up to 1,000 blocks ahead. Waiting for any bound was rejected:
+clients write a huge one to mean none. `TestASearchUpToABlockThatTheNodeLacksWaitsForItOrFails` failed before the change, on both kinds of node.

@@ -16,11 +16,14 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
@@ -278,5 +281,42 @@ func TestASearchForPrunedBlocksFails(t *testing.T) {
 		validator.awaitReady(3)
 		_, err := validator.countBlocks("block.height <= 3")
 		require.ErrorContains(t, err, "cannot search blocks below")
+	})
+}
+
+// Another node may have shown the client a block that this one has yet to get.
+func TestASearchUpToABlockThatTheNodeLacksWaitsForItOrFails(t *testing.T) {
+	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
+		p := nodes[0]
+		start(p)
+		p.awaitReady(3)
+		conn, err := grpc.NewClient(p.grpc, grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.ForceCodec(codec.NewProtoCodec(larkspur.Encoding().InterfaceRegistry).GRPCCodec())))
+		require.NoError(t, err)
+		defer conn.Close()
+		for route, search := range map[string]func(last int64) error{
+			"tx_search": func(last int64) error {
+				_, err := p.TxSearch(t.Context(), fmt.Sprint("tx.height<=", last), false, nil, nil, "")
+				return err
+			},
+			"block_search": func(last int64) error {
+				_, err := p.BlockSearch(t.Context(), fmt.Sprint("block.height=", last), nil, nil, "")
+				return err
+			},
+			"GetTxsEvent": func(last int64) error {
+				_, err := txtypes.NewServiceClient(conn).GetTxsEvent(t.Context(), &txtypes.GetTxsEventRequest{Query: fmt.Sprint("tx.height=", last)})
+				return err
+			},
+		} {
+			var last int64
+			p.await("answer "+route, func() bool {
+				last = p.status().Height + 10
+				return search(last) == nil
+			})
+			require.GreaterOrEqual(t, p.status().Vouched, last, route)
+			if route != "block_search" {
+				p.await("take a far bound for none", func() bool { return search(1<<40) == nil })
+			}
+		}
 	})
 }

@@ -19,19 +19,30 @@ import (
 // indexPatience is time enough to execute and index a full block, on a node that is overloaded.
 const indexPatience = 10 * time.Second
 
+// nearBlocks is more than any chain can be ahead of a node that takes itself to be at the tip. A bound that is further off stands for none.
+const nearBlocks = 1000
+
 // AdmitSearch lets a search go on once the index has every block that the client can have heard of from this node.
 func (f *Finder) AdmitSearch(ctx context.Context, q *query.Query, heightKey string) error {
 	now := f.Tip.Now()
 	if err := now.Require(tip.Current); err != nil {
 		return err
 	}
-	last := f.Blocks.Height()
+	sought, _ := HeightsSought(q, heightKey) // the index says what is wrong with a query
 	if rpc.InProcess(ctx) {
 		// The caller may hold the application's lock, without which the last block gets no further. It has waited in AdmitSDKSearch.
-		last = now.Height - 1
+		return f.awaitSought(ctx, sought, now.Height-1)
 	}
-	sought, _ := HeightsSought(q, heightKey) // the index says what is wrong with a query
-	return f.awaitSought(ctx, sought, last)
+	return f.awaitSought(ctx, sought, f.lastSought(sought))
+}
+
+// lastSought is the last block that the client may have heard of: from this node, or from another if the query ends a little further on.
+func (f *Finder) lastSought(sought Span) int64 {
+	stored := f.Blocks.Height()
+	if stored < sought.Last && sought.Last <= stored+nearBlocks {
+		return sought.Last
+	}
+	return stored
 }
 
 // AdmitSDKSearch is for a call of the SDK's GetTxsEvent, before it takes any lock. No later block can change what a search by hash
@@ -45,7 +56,7 @@ func (f *Finder) AdmitSDKSearch(ctx context.Context, request *txtypes.GetTxsEven
 		return nil
 	}
 	sought, _ := HeightsSought(q, cmttypes.TxHeightKey)
-	return f.awaitSought(ctx, sought, f.Blocks.Height())
+	return f.awaitSought(ctx, sought, f.lastSought(sought))
 }
 
 // awaitSought waits for the blocks up to last. A block is stored before it is executed, and indexed and vouched for after that.
