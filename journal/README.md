@@ -27,7 +27,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 
 ## Known and still open
 
-The bugs that are open are in [the README](../docs/known-issues.md), each with a test. What follows is the limits around them, and what has not been tried.
+The bugs that are open are under [known issues](../docs/known-issues.md), each with a test. What follows is the limits around them, and what has not been tried.
 
 **Other people's chains.** [Adopting](../docs/adopting.md#what-is-not-supported) has the details of the first three.
 
@@ -40,7 +40,7 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 - Horcrux and hardware signers are untested, and so are [versions of Hermes after 1.11](installing-hermes.md), and a passage between two different providers.
 - A listing shows who holds a key, and [not who that is](published-keys.md#what-is-left). The doctor cannot tell whether any node serves the state, or whether a bonded validator that does not sign has a node.
 - An extension's files are synced only if `extension-folders` names their folder.
-- wasmvm runs what it has compiled [without checking it for damage](a-cosmwasm-chain.md#what-we-had-not-expected). The node guards against that, but only at a start. The example's fee market is our own: Skip's was not tested.
+- wasmvm runs what it has compiled [without checking it for damage](a-cosmwasm-chain.md#what-we-had-not-expected). The node looks for that as it runs, but a query can meet it first. The example's fee market is our own: Skip's was not tested.
 
 **Speed and links.** [The figures](../docs/research/figures.md) has the runs.
 
@@ -67,16 +67,16 @@ The bugs that are open are in [the README](../docs/known-issues.md), each with a
 
 **Safety, at the edges.** [What you are trusting](../docs/trust.md#what-nobody-can-promise) has what no design could mend.
 
+- A standby with a remote signer once [did not take over its lease](leases.md) within two minutes. Nothing was signed twice, and about 200 more runs did not repeat it.
 - Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator.
 - Until [the module knows them](derived-priorities.md#what-is-left), proposer priorities are under no hash, so RPC servers that all tell the same lie [can mislead a joining node](bug-J18-false-proposer-priorities.md) about them, until enough headers have refuted it.
 - A node whose clock is behind the chain's [cannot see that a stock peer's blocks come late](bug-V11-slow-clock-and-delay.md), by up to as much, unless another peer or a server knows better.
 
 **Wallets and anonymous peers.**
 
-- On a fast node, [a listed peer that lies](a-third-holds-it.md) can bring about a false yes to a broadcast, and one with a higher gas price [makes cheaper transactions wait for their block](what-a-wallet-is-told.md#what-is-left). Fees buy no priority there.
 - With the fast mempool, anyone can [spoil a round](internal-review-7.md#what-is-left) of a chain whose `ProcessProposal` runs the ante handler, once in 100 blocks.
 - A node still gives up its blocks, for a later state that it has verified, if its listed peers [say that they have pruned its next one](joining-far-apart.md#nothing-is-given-up-on-a-peers-word), and none says that it has it. One that is far behind, and finds blocks but no changesets, executes the blocks however long that takes.
-- A standard node, like a stock one, loses an accepted transaction if every node that holds it stops.
+- A standard node with no configured peer of ours [answers a broadcast only with the block](what-code-0-waits-for.md), as a fast node does, and Hermes is then near its limit.
 - Wallets get [three or four times as many errors](both-kinds-checked.md#wallets) as from a stock node, on transactions that are then never committed.
 - A search for a hash that a pruning node has never seen is an error, where a stock node finds nothing.
 - `strangers.toml`, in which anonymous peers attack every public node, passes on 32 cores with each kind of node. On one 8-core machine it passed with standard nodes and with fast ones, but saturated it with a mix. The attackers' volume was cut after its first failures (0008d6e). At [the earlier volume](../lab/scenarios/strangers-full-volume.toml) it has passed on 32 cores, and [collapses on 8](attacking-our-own-nodes.md#where-it-stands).

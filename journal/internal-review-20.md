@@ -14,7 +14,7 @@ A node waits only for blocks that it has stored. If the range ends above those, 
 
 The cause is `awaitSought` in `node/internal/txindex/search.go`, which waits for `min(last, sought.Last)`, and not at all if the range begins above `last`.
 A likely cure, not built: wait for a named block that is a little above the last, and then say `catching up`. A far bound must go on meaning "no end", since clients use huge ones.
-Until it is mended, `lab/review` fails its rule `whole-search` in most runs.
+[That cure was then built](bug-N4-partial-searches.md), in cb04bc0b.
 
 ## How the check was made stricter
 

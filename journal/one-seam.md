@@ -48,3 +48,16 @@ For that reason the archive, the pool and the offers of block parts keep channel
 
 Six files dialled `rpc_servers`, each with its own policy, and each quoted the address in its errors, with any key in it. Scrubbing errors afterwards would have missed the next one.
 So CometBFT's client is now given only the scheme, host and port, and the transport puts the rest back as it sends. That also mended an address's query, which the client had dropped without a word.
+
+## What came of it
+
+| Lines, without tests or generated code | f060093 | cb04bc0b | The aim |
+|---|---|---|---|
+| The root of `node` | 7,014, in 61 files | 1,048, in 16 | Under 2,000 |
+| `node` with the seam | 41,443 | **47,928** | Under 38,000 |
+
+**The node grew by 6,500 lines, where it should have lost 3,400.** The estimate behind that aim assumed that code 0 would wait for the block, and that leases would replace warrants. Neither held.
+A client that pays in series needed [receipts](what-code-0-waits-for.md), which are a second mechanism, and [warrants stayed](leases.md) for stalls. [Vouching](vouched-height.md), late acknowledgements, derived priorities and the home's format are new,
+and made nothing needless. [Staging](one-sync-machine.md) was not built. Some hundreds of lines are only the imports and constructors of packages that used to be one.
+
+A first full run of the tests caught one fault that the seam had made: `errors.Join` around LevelDB's error hid its type, so a corrupt `CURRENT` file was not taken for damage.

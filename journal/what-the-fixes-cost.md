@@ -52,3 +52,20 @@ All twelve passed, with none refused or lost. No cost shows on fast nodes. Stand
 The ranges overlap, so that may be a cost or chance. It was not traced.
 
 The larger cost is in availability under faults. In one overloaded scenario, [the slowest payment now waits longer](bug-V13-full-mempools.md): 50 to 81 s, against 44 to 53. A node in doubt refuses to speak of the latest state, and a validator that may have lost a lock waits. [The changelog](../CHANGELOG.md#010-with-fixes-f060093) lists those.
+
+## One front end, vouching and leases
+
+f060093 against ea67543a, alternately and three times each, by the command at the top, on one machine of 32 cores that ran nothing else. There were no faults.
+
+| Nodes, and payments offered a second | Code | Slowest from the switch on, in seconds | Median around the switch | A validator's cores |
+|---|---|---|---|---|
+| Fast, 3,000 | f060093 | 2.18, 1.72, 1.62 | 0.66, 0.65, 0.64 | 1.99, 1.67, 1.73 |
+| | ea67543a | 1.33, 1.30, 2.43 | 0.59, 0.60, 0.70 | 1.53, 1.60, 1.79 |
+| Standard, 800 | f060093 | 2.03, 2.40, 5.28 | 1.15, 1.15, 1.43 | 1.47, 1.56, 1.76 |
+| | ea67543a | Cut off, 2.90, 2.95 | Cut off, 1.27, 1.29 | Cut off, 1.54, 1.56 |
+
+**The ranges overlap, so these runs show neither a cost nor a gain.** Against the two better runs of f060093, a standard node's median is a tenth of a second longer. Every run that has figures passed its audit, with nothing refused or lost.
+The time limits were too tight. Every fast run, on both codes, was told to stop at 130 s, and still wrote its report. One standard run reached the limit of the whole benchmark, and wrote none.
+A pair of runs took 272 and 283 s on the new code, against 248 to 271 s, and why was not looked into.
+
+`no-refunds.toml` [failed on four cores](internal-review-20-links.md) at ee123978, as it has on so few before ([K5](bug-K5-few-cores.md)). Its refused payments were all refused by a stock counterparty's node, for sequences that were ahead.
