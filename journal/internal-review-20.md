@@ -70,3 +70,24 @@ To repeat the strictest run, after `make build`:
 ```
 LARKSPURD_MEMPOOL_SIZE=300 lab/review/run.sh OUT standard lab/review/scenarios/one-copy-left.toml --set chain.mempool=cometbft    # and without --set
 ```
+
+## Repeated after the last fix
+
+A reviewer who wrote none of the product ran these at e0aefb5d, which has the code of cb04bc0b. They ran side by side, once each, on standard nodes. **Four passed, and one failed.** The audit passed all five.
+
+| Scenario | Mempool, cores | Verdict | Slowest of the checker's, of the load | Yeses | Lost |
+|---|---|---|---|---|---|
+| `one-copy-left`, full | Pool, 4 | Passed, with 246 ranges answered | 29.3, 31.9 s | 3,114 | 0 |
+| The same | CometBFT's, 4 | Passed, with 254 | 30.2, 32.8 s | 3,160 | 0 |
+| `full-mempools` | Pool, 8 | Passed | 20.0, 48.3 s | 898 | 0 |
+| The same | The same | **Failed** the outside checker's `packet` | 20.3, 52.8 s | 1,067 | 0 |
+| The same | The same | Passed | 22.8, 49.4 s | 888 | 0 |
+
+**The failure** is one packet that "was refunded before its deadline". By the record it was not. Its deadline was at second 10.80, and block 112 has the time 11.07. A quorum signed that block at 12.08, and half the power was paused by 12.14.
+The far chain had header 112 and refunded the packet by 12.50, and the packet was never received. The checker wants to have seen such a block within 2 s of the refund, and saw this one at 20.23, when the pause ended.
+It learns of blocks from `status`, which names only [the vouched block](vouched-height.md). So the likely cause is that a relayer can get a committed header which `status` does not yet name, and this can recur. The checker was not changed, nor the run repeated.
+
+**By reading,** the new wait cannot deadlock: it comes before the application's locks, gives up its turn, and ends after 10 s. A range with no upper bound, or one over 1,000 blocks ahead, still ends at the node's own height with no error, as documented.
+
+**Two tests that ea67543a changed** were read too. That of a parked chain keeps every assertion, and is no longer skipped. That of the known issues is **looser**: a mark is now accepted for any of the 22 bugs that the limits link to,
+fixed ones such as N4 included, and the five marked limits (J19, J33, K1, K14, T20) could lose their tests unnoticed. Naming those five, and requiring equality again, would make it as strict.
