@@ -17,6 +17,9 @@ var (
 	knownBug   = regexp.MustCompile(`knownbug\.Open\w*\(t, "(\w+)"`)
 )
 
+// markedLimits are the limits of the fault model that a marked test shows.
+var markedLimits = []string{"J19", "J33", "K1", "K14", "T20"}
+
 func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
 	tree := os.DirFS("..")
 	issues := prose(t, tree, "docs/known-issues.md")
@@ -34,9 +37,8 @@ func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
 		return err
 	}))
 	_, limits, _ := strings.Cut(prose(t, tree, "docs/trust.md"), "\n## Limits of the fault model\n")
-	marked, open := idsIn(tests.String(), knownBug), idsIn(issues, knownIssue)
-	require.Subset(t, marked, open, "a known issue has no marked test")
-	require.Subset(t, append(open, idsIn(limits, limit)...), marked, "a marked test is neither a known issue nor a stated limit")
+	require.Subset(t, idsIn(limits, limit), markedLimits)
+	require.ElementsMatch(t, append(idsIn(issues, knownIssue), markedLimits...), idsIn(tests.String(), knownBug))
 }
 
 func idsIn(text string, pattern *regexp.Regexp) (ids []string) {
