@@ -42,6 +42,7 @@ The weights add up to 18,600 core-seconds. With the builds that predicts **about
 | 2e5e2ac2, beside eight other builds and test runs | Stopped after 16 minutes | The load average was 400, and only 190 jobs had ended: the runner starts none while the cores are busy. |
 | 1a8d282b, on a machine that was nearly idle | **680 s**, with 15,303 s of CPU | 2,010 passed and 3 failed: a file's format, and two real faults of that day's changes. f060093 took 2,800 s. |
 | cb04bc0b, likewise | **672 s**, with 14,184 s of CPU | All 2,041 passed. |
+| 99aa2b87, likewise | 591 s, with 12,076 s of CPU | One failed, when a package's plain and race tests ran at once. A request for more ports than exist locked all of them before it failed. It is now refused first. |
 
 | Option | Figures | Verdict |
 |---|---|---|

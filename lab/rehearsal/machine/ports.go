@@ -28,7 +28,8 @@ type Lease struct {
 // LeasePorts finds count consecutive free ports at an address.
 func LeasePorts(address string, count int) (*Lease, error) {
 	lease := &Lease{First: firstPort}
-	for block := range blocks {
+	// A run that cannot fit is not begun, or it would lock out every other rehearsal before it failed.
+	for block := 0; block < blocks && lease.First+count <= firstPort+blocks*blockSize; block++ {
 		lock, err := lockBlock(address, block)
 		if err != nil {
 			lease.Release()
