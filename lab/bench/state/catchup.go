@@ -25,6 +25,7 @@ import (
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/tree"
+	"example.org/changeover/lab/bench/internal/homes"
 )
 
 type catchUp struct {
@@ -134,7 +135,7 @@ func (b catchUp) execute(ctx context.Context, dir string, payments *traffic) (bl
 }
 
 func (b catchUp) startChain(state *multistore.Store) (*larkspur.App, error) {
-	genesis, err := larkspurtest.NewGenesis(b.people(), validatorKey(b.seed, 0).PubKey())
+	genesis, err := larkspurtest.NewGenesis(b.people(), homes.ValidatorKey(b.seed, 0).PubKey())
 	if err != nil {
 		return nil, err
 	}

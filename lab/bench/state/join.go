@@ -77,7 +77,7 @@ func (b *joining) run(ctx context.Context) (err error) {
 	defer b.cell.remove()
 	// The one source stands for many, so it has no cap on its upload.
 	source := b.subHome("source", 0, map[string]string{"changeover.swarm-validator-mb": "100000"})
-	b.source = &daemon{remote: dial(b.address(0, rpcPort)), home: source, cell: cell{cores: runtime.NumCPU()}}
+	b.source = &daemon{remote: dial(b.rpc(0)), home: source, cell: cell{cores: runtime.NumCPU()}}
 	defer b.source.stop(syscall.SIGKILL)
 	if err := b.prepare(ctx); err != nil {
 		return err
@@ -149,7 +149,7 @@ func (b *joining) timeOurs(ctx context.Context) (hasState, ready time.Duration, 
 	if err := h.write(ctx); err != nil {
 		return 0, 0, err
 	}
-	joiner := &daemon{remote: dial(b.address(1, rpcPort)), home: h, cell: b.cell}
+	joiner := &daemon{remote: dial(b.rpc(1)), home: h, cell: b.cell}
 	defer joiner.stop(syscall.SIGKILL)
 	ctx, cancel := context.WithTimeout(ctx, genesisPatience)
 	defer cancel()

@@ -54,7 +54,7 @@ func (b soak) run(ctx context.Context) error {
 		return err
 	}
 	defer cell.remove()
-	node := &daemon{remote: dial(b.address(0, rpcPort)), home: b.home, cell: cell}
+	node := &daemon{remote: dial(b.rpc(0)), home: b.home, cell: cell}
 	defer node.stop(syscall.SIGKILL)
 
 	took, err := node.start(ctx, 2, genesisPatience)

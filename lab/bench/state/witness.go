@@ -43,7 +43,7 @@ func (w witness) run(ctx context.Context) error {
 	}
 	nodes := make([]remote, len(w.hosts))
 	for i := range nodes {
-		nodes[i] = dial(w.address(i, rpcPort))
+		nodes[i] = dial(w.rpc(i))
 	}
 	if err := nodes[0].await(ctx, 2, genesisPatience); err != nil {
 		return err

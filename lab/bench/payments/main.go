@@ -1,0 +1,117 @@
+// Command bench-payments measures what a payment costs a validator, and how many a network commits in a second.
+// It runs real nodes under signed load, checks the state that results, and prints the cost last. README.md has the method.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.org/changeover/internal/larkspur/population"
+)
+
+type options struct {
+	kind, program, dir, profiles string
+	validators, cores            int
+	app, comet                   map[string]string
+
+	seed, accounts uint64
+	gigabytes      float64
+	mix            mix
+
+	payments, rate, batch int
+	timeline              bool
+}
+
+func main() {
+	var o options
+	cmd := &cobra.Command{
+		Use: "bench-payments", Short: "Measure the cost of a payment on real nodes", Args: cobra.NoArgs, SilenceUsage: true,
+		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context()) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.kind, "node", "fast", "fast, standard or stock")
+	flags.StringVar(&o.program, "program", filepath.Join(filepath.Dir(os.Args[0]), "larkspurd"), "the nodes' program")
+	flags.StringVar(&o.dir, "dir", os.TempDir(), "where to keep the homes during the run")
+	flags.StringVar(&o.profiles, "profiles", "", "a folder for the first validator's CPU and allocation profiles")
+	flags.IntVar(&o.validators, "validators", 2, "all of equal power, and all take payments")
+	flags.IntVar(&o.cores, "cores", 4, "for each validator")
+	flags.StringToStringVar(&o.app, "app", nil, "settings of app.toml, such as changeover.store=iavl")
+	flags.StringToStringVar(&o.comet, "config", nil, "settings of config.toml")
+	flags.Uint64Var(&o.seed, "seed", uint64(time.Now().Unix()), "of the state and the traffic")
+	flags.Uint64Var(&o.accounts, "accounts", 2_000_000, "in the state")
+	flags.Float64Var(&o.gigabytes, "gb", 1, "of keys and values in the state")
+	flags.BoolVar(&o.mix.bank, "bank", false, "pay by the bank's MsgSend, which unlike Larkspur's MsgPay stores no record")
+	flags.Float64Var(&o.mix.others, "others", 0, "the share of IBC transfers, amendments, failures and transactions of two messages")
+	flags.IntVar(&o.payments, "payments", 0, "how many to send; by default about half a minute's")
+	flags.IntVar(&o.rate, "rate", 0, "payments offered in a second; by default as many as the network takes")
+	flags.IntVar(&o.batch, "batch", 100, "the most calls in one request")
+	flags.BoolVar(&o.timeline, "timeline", false, "print the rate and the waits of each five seconds")
+
+	ctx, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := cmd.ExecuteContext(ctx)
+	release()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func (o options) run(ctx context.Context) error {
+	kind, known := kinds[o.kind]
+	switch {
+	case !known:
+		return fmt.Errorf("--node is fast, standard or stock, and not %q", o.kind)
+	case o.validators < 1 || o.cores < 1 || o.batch < 1 || o.accounts < 2 || o.payments < 0 || o.rate < 0:
+		return errors.New("--validators, --cores and --batch are at least 1, --accounts at least 2, and no count is negative")
+	}
+	people := population.New(o.seed, o.accounts, uint64(o.gigabytes*1e9))
+	load := drawTraffic(people, o.mix, cmp.Or(o.payments, 30*o.rate, kind.payments))
+	fmt.Printf("%d %s validators, %d accounts, %g GB, seed %d, %d payments\n", o.validators, o.kind, o.accounts, o.gigabytes, o.seed, len(load.orders))
+	txs, err := load.sign()
+	if err != nil {
+		return err
+	}
+
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	nodes, err := startNetwork(ctx, o, people, fail)
+	if err != nil {
+		return err
+	}
+	defer nodes.close()
+	if o.mix.others > 0 {
+		if err := openChannel(ctx, load, nodes.rpcs[0]); err != nil {
+			return err
+		}
+	}
+	ledger := newLedger(txs, nodes.cpu)
+	if err := ledger.follow(ctx, nodes.rpcs, fail); err != nil {
+		return err
+	}
+	sender := newSender(ledger, nodes.rpcs, o.batch, kind.inOrder)
+	go sender.offer(ctx, load, o.rate)
+
+	if o.profiles != "" {
+		if err := cmp.Or(ledger.await(ctx, warmUp), nodes.profile(ctx, o.profiles, ledger.timeUntil(coolDown))); err != nil {
+			return err
+		}
+	}
+	if err := ledger.await(ctx, 1); err != nil {
+		return fmt.Errorf("%w; %s", err, sender)
+	}
+	for _, node := range nodes.rpcs {
+		if err := load.check(ctx, node, ledger.height()); err != nil {
+			return err
+		}
+	}
+	fmt.Printf("%s; the most memory was %d MB\n", sender, nodes.peakMemory()>>20)
+	return report(ledger.history(), o.timeline)
+}

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/changeover/internal/wait"
+)
+
+const (
+	// An account's payments all take one lane, to one node.
+	lanesPerNode = 2
+	offerEvery   = 10 * time.Millisecond
+	retryAfter   = 250 * time.Millisecond
+	// With no rate given, the load keeps this many seconds' payments waiting, and at least so many.
+	backlogSeconds, leastBacklog = 3, 3000
+)
+
+// sender offers payments, and sends again those that are refused.
+type sender struct {
+	ledger  *ledger
+	nodes   []rpc
+	batch   int
+	inOrder bool
+
+	mu       sync.Mutex
+	refusals int
+	why      error
+}
+
+func newSender(ledger *ledger, nodes []rpc, batch int, inOrder bool) *sender {
+	return &sender{ledger: ledger, nodes: nodes, batch: batch, inOrder: inOrder}
+}
+
+// offer keeps to the rate whatever the nodes answer. A rate of 0 is as fast as they commit.
+func (s *sender) offer(ctx context.Context, load *traffic, rate int) {
+	lanes := make([]chan [][]byte, lanesPerNode*len(s.nodes))
+	for i := range lanes {
+		lanes[i] = make(chan [][]byte, len(load.orders))
+		go s.drive(ctx, lanes[i], s.nodes[i%len(s.nodes)])
+	}
+	began := time.Now()
+	for next := 0; next < len(load.orders) && wait.Sleep(ctx, offerEvery); {
+		until := int(time.Since(began).Seconds() * float64(rate))
+		if rate == 0 { // a block's worth is not sent all at once
+			backlog := max(leastBacklog, int(backlogSeconds*s.ledger.rate()))
+			until = min(s.ledger.last().total+backlog, next+backlog/100)
+		}
+		shares := make([][][]byte, len(lanes))
+		for due := time.Now(); next < min(until, len(load.orders)); next++ {
+			if rate > 0 {
+				due = began.Add(time.Duration(next) * time.Second / time.Duration(rate))
+			}
+			s.ledger.offered(due)
+			lane := load.orders[next].sender % uint64(len(lanes))
+			shares[lane] = append(shares[lane], s.ledger.txs[next])
+		}
+		for lane, txs := range shares {
+			if len(txs) > 0 {
+				lanes[lane] <- txs
+			}
+		}
+	}
+}
+
+// drive waits for each answer only if the node needs that to keep an account's payments in order.
+func (s *sender) drive(ctx context.Context, lane <-chan [][]byte, node rpc) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case txs := <-lane:
+			for range len(lane) {
+				txs = append(txs, <-lane...)
+			}
+			for request := range slices.Chunk(txs, s.batch) {
+				if s.inOrder {
+					s.deliver(ctx, node, request)
+				} else {
+					go s.deliver(ctx, node, request)
+				}
+			}
+		}
+	}
+}
+
+func (s *sender) deliver(ctx context.Context, node rpc, txs [][]byte) {
+	for len(txs) > 0 {
+		refused, why := node.broadcast(ctx, txs)
+		if len(refused) == 0 || !wait.Sleep(ctx, retryAfter) {
+			return
+		}
+		s.mu.Lock()
+		s.refusals, s.why = s.refusals+len(refused), why
+		s.mu.Unlock()
+		txs = slices.DeleteFunc(refused, s.ledger.isCommitted)
+	}
+}
+
+func (s *sender) String() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.refusals == 0 {
+		return "no refusals"
+	}
+	return fmt.Sprintf("%d refusals (the last: %.200v)", s.refusals, s.why)
+}
