@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
@@ -58,13 +59,13 @@ func (a pickyApp) CheckTx(req *abci.RequestCheckTx) (*abci.ResponseCheckTx, erro
 func init() {
 	daemons[idle] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return idleApp{app} }}
 	programs[picky] = func(root *cobra.Command) {
-		node.AddCommands(root, "", func(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
+		node.AddCommands(root, "", cosmos.Creator(func(logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
 			app, err := larkspur.New(logger, db, options, server.DefaultBaseappOptions(options)...)
 			if err != nil {
 				panic(err)
 			}
 			return pickyApp{app}
-		}, nil, node.Options{})
+		}), nil, node.Options{})
 	}
 }
 

@@ -1,8 +1,6 @@
 package node_test
 
 import (
-	"io"
-
 	"cosmossdk.io/log"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/server"
@@ -10,6 +8,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/node"
@@ -31,10 +30,10 @@ func runProgram(addCommands func(*cobra.Command)) {
 	}
 }
 
-func newLarkspur(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
+var newLarkspur = cosmos.Creator(func(logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
 	app, err := larkspur.New(logger, db, options, server.DefaultBaseappOptions(options)...)
 	if err != nil {
 		panic(err)
 	}
 	return app
-}
+})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +19,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/node"
 	"example.org/changeover/node/internal/cli"
@@ -118,10 +118,10 @@ func TestAHardRollbackThatIsKilledBeforeTheStoreMovesCostsNothing(t *testing.T) 
 			}
 
 			rollback := server.NewRollbackCmd(nil, p.config.RootDir)
-			cli.GuardRollback(rollback, func(_ log.Logger, db dbm.DB, _ io.Writer, _ servertypes.AppOptions) servertypes.Application {
+			cli.GuardRollback(rollback, cosmos.Creator(func(_ log.Logger, db dbm.DB, _ servertypes.AppOptions) servertypes.Application {
 				require.NoError(t, db.Close())
 				return diesInRollback{store: dyingStore{height: height}}
-			})
+			}))
 			settings := server.NewDefaultContext()
 			settings.Config = p.config
 			rollback.SetArgs([]string{"--hard"})

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"io"
 
 	"cosmossdk.io/depinject"
 	"cosmossdk.io/log"
@@ -28,7 +27,7 @@ type app struct {
 	oracle     *oracle
 }
 
-func newApp(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
+func loadApp(logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
 	a := build(logger, db, options)
 	// For changeover: the oracle asks it for voters' keys, and not staking, and its Load takes the place of the application's.
 	a.oracle.voters = a.changeover.ValidatorStore()
@@ -46,7 +45,7 @@ func build(logger log.Logger, db dbm.DB, options servertypes.AppOptions) *app {
 		settings.MaxTx = most
 		baseOptions = append(baseOptions, baseapp.SetMempool(mempool.NewPriorityMempool(settings)))
 	}
-	a.App = builder.Build(db, nil, baseOptions...)
+	a.App = assemble(builder, db, baseOptions...)
 	a.ModuleManager.Modules["staking"] = stakingByEpoch{a.ModuleManager.Modules["staking"].(staking.AppModule)}
 	a.oracle = addOracle(a.App, cast.ToUint64(options.Get(priceFlag)))
 	return a

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"io"
 	"testing"
 
 	"cosmossdk.io/log"
@@ -10,6 +9,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/x/changeover/changeovertest"
 )
 
@@ -32,11 +32,11 @@ func TestMistakesInTheWiringAreFound(t *testing.T) {
 			return a.changeover.Load()
 		},
 	} {
-		err := changeovertest.Check(t.TempDir(), func(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
+		err := changeovertest.Check(t.TempDir(), cosmos.Creator(func(logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
 			a := build(logger, db, options)
 			must(load(a))
 			return a
-		}, somePrice)
+		}), somePrice)
 		require.Error(t, err)
 		require.Regexp(t, advice, err.Error())
 	}

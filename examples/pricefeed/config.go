@@ -11,7 +11,6 @@ import (
 	genutilv1 "cosmossdk.io/api/cosmos/genutil/module/v1"
 	govv1 "cosmossdk.io/api/cosmos/gov/module/v1"
 	mintv1 "cosmossdk.io/api/cosmos/mint/module/v1"
-	protocolpoolv1 "cosmossdk.io/api/cosmos/protocolpool/module/v1"
 	slashingv1 "cosmossdk.io/api/cosmos/slashing/module/v1"
 	stakingv1 "cosmossdk.io/api/cosmos/staking/module/v1"
 	txv1 "cosmossdk.io/api/cosmos/tx/config/v1"
@@ -30,7 +29,6 @@ import (
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 	_ "github.com/cosmos/cosmos-sdk/x/gov"
 	_ "github.com/cosmos/cosmos-sdk/x/mint"
-	_ "github.com/cosmos/cosmos-sdk/x/protocolpool"
 	_ "github.com/cosmos/cosmos-sdk/x/slashing"
 
 	"example.org/changeover/x/changeover/wiring"
@@ -42,23 +40,21 @@ func appConfig() depinject.Config {
 			AppName:     "pricefeed",
 			PreBlockers: []string{"upgrade", "auth"},
 			// For changeover: its name is in these three orders.
-			BeginBlockers: []string{"mint", "distribution", "protocolpool", "slashing", "evidence", "staking", wiring.ModuleName},
-			EndBlockers:   []string{"gov", "staking", "protocolpool", wiring.ModuleName},
-			InitGenesis: []string{
+			BeginBlockers: order("mint", "distribution", "protocolpool", "slashing", "evidence", "staking", wiring.ModuleName),
+			EndBlockers:   order("bank", "gov", "staking", "protocolpool", wiring.ModuleName),
+			InitGenesis: order(
 				"auth", "bank", "distribution", "staking", "slashing", "gov", "mint", "genutil", "evidence", "upgrade", "protocolpool", wiring.ModuleName,
-			},
+			),
 			OverrideStoreKeys: []*runtimev1.StoreKeyConfig{{ModuleName: "auth", KvStoreKey: "acc"}},
 		})},
-		{Name: "auth", Config: appconfig.WrapAny(&authv1.Module{Bech32Prefix: prefix, ModuleAccountPermissions: []*authv1.ModuleAccountPermission{
+		{Name: "auth", Config: appconfig.WrapAny(&authv1.Module{Bech32Prefix: prefix, ModuleAccountPermissions: append([]*authv1.ModuleAccountPermission{
 			{Account: "fee_collector"},
 			{Account: "distribution"},
-			{Account: "protocolpool"},
-			{Account: "protocolpool_escrow"},
 			{Account: "mint", Permissions: []string{"minter"}},
 			{Account: "gov", Permissions: []string{"burner"}},
 			{Account: "bonded_tokens_pool", Permissions: []string{"burner", "staking"}},
 			{Account: "not_bonded_tokens_pool", Permissions: []string{"burner", "staking"}},
-		}})},
+		}, moreAccounts...)})},
 		{Name: "bank", Config: appconfig.WrapAny(&bankv1.Module{})},
 		{Name: "staking", Config: appconfig.WrapAny(&stakingv1.Module{})},
 		{Name: "slashing", Config: appconfig.WrapAny(&slashingv1.Module{})},
@@ -66,7 +62,6 @@ func appConfig() depinject.Config {
 		{Name: "evidence", Config: appconfig.WrapAny(&evidencev1.Module{})},
 		{Name: "mint", Config: appconfig.WrapAny(&mintv1.Module{})},
 		{Name: "gov", Config: appconfig.WrapAny(&govv1.Module{})},
-		{Name: "protocolpool", Config: appconfig.WrapAny(&protocolpoolv1.Module{})},
 		{Name: "consensus", Config: appconfig.WrapAny(&consensusv1.Module{})},
 		{Name: "upgrade", Config: appconfig.WrapAny(&upgradev1.Module{})},
 		{Name: "genutil", Config: appconfig.WrapAny(&genutilv1.Module{})},
@@ -75,6 +70,6 @@ func appConfig() depinject.Config {
 		{Name: wiring.ModuleName, Config: appconfig.WrapAny(&wiring.ModuleConfig{Upgrade: "changeover"})},
 	}
 	return depinject.Configs(
-		appconfig.Compose(&appv1.Config{Modules: modules}),
+		appconfig.Compose(&appv1.Config{Modules: append(modules, moreModules...)}),
 		depinject.Supply(map[string]module.AppModuleBasic{"genutil": genutil.NewAppModuleBasic(genutiltypes.DefaultMessageValidator)}))
 }

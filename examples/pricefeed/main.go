@@ -1,6 +1,6 @@
 // Pricefeed is a chain that does most things its own way, and can change hands all the same.
 //
-// It is built with depinject, and has no IBC. Its addresses begin with "fern", and its community pool is x/protocolpool.
+// It is built with depinject, and has no IBC. Its addresses begin with "fern", and its community pool is x/protocolpool, if the SDK has that.
 // Its staking module changes the validators only at the end of an epoch. Its validators put a price in their
 // vote extensions, from a flag of its own, and every proposal must carry the last block's. It executes optimistically,
 // and has the SDK's priority mempool if app.toml allows one.
@@ -11,14 +11,12 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 
 	"cosmossdk.io/client/v2/autocli"
 	"cosmossdk.io/depinject"
 	"cosmossdk.io/log"
 	cmtconfig "github.com/cometbft/cometbft/config"
-	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/client"
 	clientconfig "github.com/cosmos/cosmos-sdk/client/config"
 	"github.com/cosmos/cosmos-sdk/client/keys"
@@ -27,7 +25,6 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	servercmd "github.com/cosmos/cosmos-sdk/server/cmd"
 	serverconfig "github.com/cosmos/cosmos-sdk/server/config"
-	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
@@ -108,6 +105,4 @@ func loadConfig(cmd *cobra.Command, clientCtx client.Context) error {
 	return server.InterceptConfigsPreRunHandler(cmd, serverconfig.DefaultConfigTemplate, settings, cmtconfig.DefaultConfig())
 }
 
-func noExport(log.Logger, dbm.DB, io.Writer, int64, bool, []string, servertypes.AppOptions, []string) (servertypes.ExportedApp, error) {
-	return servertypes.ExportedApp{}, errors.New("this example cannot export its state")
-}
+var errNoExport = errors.New("this example cannot export its state")

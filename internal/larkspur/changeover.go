@@ -7,7 +7,6 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/module"
 
 	"example.org/changeover/x/changeover/wiring"
-	"example.org/changeover/x/changeover/wiring/withprovider"
 )
 
 // UpgradeName is the software upgrade by which a network of version 0.1.0 comes to this one.
@@ -22,7 +21,7 @@ func (app *App) installChangeover(configurator module.Configurator) (err error) 
 		Staking: app.StakingKeeper, Distribution: &app.DistrKeeper, Slashing: &app.SlashingKeeper,
 		Evidence: app.EvidenceKeeper, Consensus: &app.ConsensusKeeper, Accounts: &app.AccountKeeper, Bank: app.BankKeeper,
 
-		Provider: &withprovider.Provider{IBC: app.IBCKeeper, Transfer: &app.TransferKeeper},
+		Provider: app.provider(),
 	})
 	app.UpgradeKeeper.SetUpgradeHandler(UpgradeName, func(ctx context.Context, _ upgradetypes.Plan, from module.VersionMap) (module.VersionMap, error) {
 		return app.Modules.RunMigrations(ctx, configurator, from)

@@ -9,6 +9,7 @@ import (
 
 	"cosmossdk.io/log"
 	"cosmossdk.io/math"
+	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -42,6 +43,11 @@ var governance = authtypes.NewModuleAddress("gov").String()
 
 // powers describes a set. A validator's keys are derived from its name.
 type powers map[string]int64
+
+var (
+	oldSet = powers{"old1": 30, "old2": 25, "old3": 25, "old4": 20}
+	newSet = powers{"new1": 40, "new2": 30, "new3": 20, "new4": 10}
+)
 
 func consensusKey(name string) crypto.PrivKey   { return ed25519.GenPrivKeyFromSecret([]byte(name)) }
 func consAddress(name string) sdk.ConsAddress   { return consensusKey(name).PubKey().Address().Bytes() }
@@ -320,4 +326,8 @@ func (c *chain) countEvents(kind string) (count int) {
 		}
 	}
 	return count
+}
+
+type storeKeys interface {
+	StoreKeysByName() map[string]storetypes.StoreKey
 }

@@ -119,23 +119,6 @@ func TestAHeartbeatIsNotAVote(t *testing.T) {
 	require.Less(t, read, len(signBytes), "a vote's sign bytes are one delimited message")
 }
 
-// No bytes may fail a block or panic, and none but a true heartbeat may count as one.
-func FuzzTransaction(f *testing.F) {
-	h := awaitingReadiness(f, newSet, types.Rules{})
-	stale := h.encode(h.heartbeat("new1", h.height-1))
-	h.blocks(30)
-	f.Add(stale)
-	f.Add(h.encode(h.heartbeat("stranger", h.height-1)))
-	f.Add(h.tx(plan(f, terms("0"), types.Rules{})))
-	f.Add(h.tx(h.launch(launchOf("0", newSet.updates()))))
-	f.Fuzz(func(t *testing.T, tx []byte) {
-		h.TB = t
-		require.NotEqual(t, errorsmod.ErrPanic.ABCICode(), h.offer(tx).Code)
-		require.NotEqual(t, errorsmod.ErrPanic.ABCICode(), h.block(tx)[0].Code)
-		require.Zero(t, h.status().Gate.ReadyPower)
-	})
-}
-
 // Gas counts what is read from the store, which is most of the cost.
 func TestRefusingAForgedHeartbeatCostsTheSameForSetsOfAnySize(t *testing.T) {
 	costs := func(size int) (gas []uint64) {

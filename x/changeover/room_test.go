@@ -9,7 +9,6 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
-	sdk "github.com/cosmos/cosmos-sdk/types"
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
 	"github.com/stretchr/testify/require"
 
@@ -54,38 +53,6 @@ func (c *chain) withSmallBlocks() {
 	c.do(c.limits(200_000, 10_000, -1))
 	c.block()
 	c.courier = c.requireRoom
-}
-
-func TestBlocksHaveRoomWhateverTheSizeOfTheSet(t *testing.T) {
-	t.Run("a list", func(t *testing.T) {
-		c := newChain(t, oldSet)
-		c.withSmallBlocks()
-		c.do(plan(t, listOf(crowd(listedSet, 60)), types.Rules{}))
-		c.startBeating(listedSet)
-		c.until(types.PhaseSwitched)
-		c.requireActive(crowd(listedSet, 60))
-	})
-	t.Run("a provider's later update", func(t *testing.T) {
-		h := newChain(t, oldSet).connectProvider()
-		h.do(h.limits(200_000, 10_000, -1))
-		h.handOverToProvider("0", crowd(listedSet, 0))
-		h.courier = h.requireRoom
-		h.update(crowd(nil, 180))
-		h.blocks(4)
-		h.requireActive(crowd(listedSet, 180))
-	})
-	t.Run("staking, in the block that lowers the limit", func(t *testing.T) {
-		c := newChain(t, crowd(oldSet, 0))
-		c.do(c.limits(1, 0, -1))
-		for name := range crowd(nil, 10) {
-			require.NoError(t, c.app.BankKeeper.SendCoins(c.state(), account("user"), account(name), sdk.NewCoins(stake(1))))
-			c.do(createValidator(t, name, 1))
-		}
-		c.block()
-		c.courier = c.requireRoom
-		c.blocks(3)
-		c.requireActive(crowd(oldSet, 10))
-	})
 }
 
 func TestBlocksHaveRoomWhateverGovernanceSets(t *testing.T) {

@@ -45,70 +45,8 @@ func (c *chain) handOver(terms types.Terms, next powers) {
 	c.complete(next)
 }
 
-func (h *providerStore) handOverToProvider(consumerID string, next powers) {
-	h.Helper()
-	h.do(plan(h, terms(consumerID), types.Rules{}))
-	h.block()
-	h.proveSet(consumerID, next)
-	h.complete(next)
-}
-
 func (c *chain) balance(address sdk.AccAddress) int64 {
 	return c.app.BankKeeper.GetBalance(c.state(), address, larkspur.Denom).Amount.Int64()
-}
-
-func TestAnySetHandsOverToAnySet(t *testing.T) {
-	h := newChain(t, oldSet).connectProvider()
-	otherList, otherProvider := powers{"listed1": 5, "listed5": 7}, powers{"new1": 1, "new5": 2}
-	// Every ordered pair of the three sources, and then a restart from each.
-	for _, step := range []func(){
-		func() { h.handOver(&types.StakingTerms{}, oldSet) },
-		func() { h.handOver(listOf(listedSet), listedSet) },
-		func() { h.handOver(listOf(otherList), otherList) },
-		func() { h.handOverToProvider("0", newSet) },
-		func() { h.handOverToProvider("1", otherProvider) },
-		func() { h.handOver(terms("1"), otherProvider) },
-		func() { h.handOver(listOf(listedSet), listedSet) },
-		func() { h.handOver(&types.StakingTerms{}, oldSet) },
-		func() { h.handOverToProvider("2", newSet) },
-		func() { h.handOver(&types.StakingTerms{}, oldSet) },
-	} {
-		step()
-		h.send(payment(account("friend")))
-		h.restartFromExport()
-		h.blocks(2)
-		require.Empty(t, h.status().Alarm)
-		require.Nil(t, h.status().HeldSince)
-	}
-	require.EqualValues(t, 10, h.status().Handoffs)
-}
-
-func TestTheWayBackWaitsForTheStakersNodes(t *testing.T) {
-	h := switched(t, newSet)
-	require.True(t, h.validatorStatus("old1").MayLeave)
-	h.do(plan(t, &types.StakingTerms{}, types.Rules{}))
-	h.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("old4").String(), stake(10)))
-	h.startBeating(powers{"old1": 0, "old4": 0})
-	h.blocks(150)
-	require.Equal(t, types.PhaseAwaitingReadiness, h.phase())
-	require.False(t, h.validatorStatus("old1").MayLeave)
-
-	h.update(powers{"new4": 11})
-	h.blocks(3)
-	h.requireActive(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
-	h.startBeating(oldSet)
-	h.until(types.PhaseCommitted)
-	h.block()
-	require.False(t, h.validatorStatus("new1").MayLeave, "it has signed L, and nobody has signed L+1")
-	h.block()
-	require.True(t, h.validatorStatus("new1").MayLeave)
-
-	h.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("old4").String(), stake(1)))
-	h.blocks(3)
-	h.requireActive(powers{"old1": 30, "old2": 25, "old3": 25, "old4": 31})
-	h.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old2", 25, h.height, h.now)
-	h.block()
-	h.requireActive(powers{"old1": 30, "old3": 25, "old4": 31})
 }
 
 func TestADutyNamesTheSetThatWillSignFromArmingOn(t *testing.T) {
@@ -134,24 +72,6 @@ func TestADutyNamesTheSetThatWillSignFromArmingOn(t *testing.T) {
 	h.do(plan(t, &types.StakingTerms{}, types.Rules{}))
 	h.block()
 	handOver(newSet, oldSet)
-}
-
-func TestNobodyMayLeaveWhileAPlansSetIsUnknown(t *testing.T) {
-	h := newChain(t, oldSet).connectProvider()
-	h.handOver(listOf(listedSet), listedSet)
-	h.do(plan(t, terms("0"), types.Rules{}))
-	h.block()
-	require.False(t, h.validatorStatus("new1").MayLeave)
-}
-
-func TestAPlanForAnotherSourceFollowsACancelledOne(t *testing.T) {
-	h := awaitingReadiness(t, newSet, types.Rules{})
-	h.startBeating(newSet)
-	h.until(types.PhaseArmed)
-	h.do(&types.MsgCancel{Authority: governance})
-	h.handOver(listOf(listedSet), listedSet)
-	h.update(powers{"new4": 11})
-	h.handOver(terms("0"), powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
 }
 
 func TestASignerWhoseStakeIsGoneFailsNoBlock(t *testing.T) {
@@ -226,15 +146,6 @@ func TestAListedKeyThatSignsTwiceIsStruckOff(t *testing.T) {
 	require.True(t, c.validator("old4").Jailed, "its stake still answers for the time before")
 }
 
-func TestAConsumerThatHasHadItsChannelCannotBePlannedOnceItIsGivenUp(t *testing.T) {
-	h := awaitingReadiness(t, newSet, types.Rules{})
-	h.do(&types.MsgCancel{Authority: governance})
-	h.do(plan(t, terms("1"), types.Rules{}))
-	h.do(&types.MsgCancel{Authority: governance})
-	require.ErrorContains(t, h.try(plan(t, terms("0"), types.Rules{})), "had its one channel")
-	require.Len(t, h.record().Spent, 1, "as the doctor reads it")
-}
-
 func TestThePayOfALateListedValidatorGoesToTheStakers(t *testing.T) {
 	for name, grace := range map[string]time.Duration{"control: after its grace": 1, "during its grace": time.Hour} {
 		t.Run(name, func(t *testing.T) {
@@ -253,4 +164,32 @@ func TestThePayOfALateListedValidatorGoesToTheStakers(t *testing.T) {
 			require.InDelta(t, minted/8, c.balance(account("listed1"))-paid, 2, "a quarter of half of %d", minted)
 		})
 	}
+}
+
+func plan(t testing.TB, terms types.Terms, rules types.Rules) *types.MsgPlan {
+	plan, err := types.NewPlan(terms, rules)
+	require.NoError(t, err)
+	return &types.MsgPlan{Authority: governance, Plan: plan}
+}
+
+func planned(t testing.TB, rules types.Rules) *providerStore {
+	h := newChain(t, oldSet).connectProvider()
+	h.do(plan(t, terms("0"), rules))
+	h.block()
+	return h
+}
+
+func awaitingReadiness(t testing.TB, next powers, rules types.Rules) *providerStore {
+	h := planned(t, rules)
+	h.proveSet("0", next)
+	h.blocks(2)
+	return h
+}
+
+func switched(t testing.TB, next powers) *providerStore {
+	h := awaitingReadiness(t, next, types.Rules{})
+	h.startBeating(next)
+	h.until(types.PhaseSwitched)
+	h.block()
+	return h
 }

@@ -105,20 +105,6 @@ func TestASwapCountsAShedMemberOfTheNewSetAsAbsent(t *testing.T) {
 	}
 }
 
-func TestAProviderValidatorThatIsShedStaysOutThroughTheProvidersUpdates(t *testing.T) {
-	h := switched(t, newSet)
-	clear(h.beating)
-	h.do(plan(t, &types.StakingTerms{}, shedSoon))
-	h.down["new2"] = true
-	h.blocks(14)
-	for _, power := range []int64{31, 0, 90} {
-		h.update(powers{"new2": power})
-		h.blocks(3)
-		h.requireActive(powers{"new1": 40, "new3": 20, "new4": 10})
-	}
-	require.EqualValues(t, 90, h.status().ShedPower)
-}
-
 func TestPlanningAgainDoesNotAddToWhatMayBeShed(t *testing.T) {
 	h := shedding(t, oldSet, "old1")
 	h.down["old4"] = true

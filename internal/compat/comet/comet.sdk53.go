@@ -5,6 +5,7 @@ import (
 
 	"github.com/cometbft/cometbft/blocksync"
 	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
@@ -30,6 +31,11 @@ func Broadcast(sw Switch, e p2p.Envelope) { sw.Broadcast(e) }
 // NewBlockSync makes a reactor that serves peers, and syncs if it is told to.
 func NewBlockSync(state sm.State, executor *sm.BlockExecutor, blocks *store.BlockStore, syncs bool, metrics *blocksync.Metrics, joinedAt int64) *blocksync.Reactor {
 	return blocksync.NewReactor(state, executor, blocks, syncs, metrics, joinedAt)
+}
+
+// NewMempoolReactor is CometBFT's own, open from the start.
+func NewMempoolReactor(c *config.MempoolConfig, list *mempool.CListMempool) *mempool.Reactor {
+	return mempool.NewReactor(c, list)
 }
 
 // OpenMempool has a mempool's reactor take and send transactions from the start. The node has its own gate.

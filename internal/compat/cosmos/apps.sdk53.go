@@ -8,6 +8,22 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 )
 
+// Creator gives a function the form that the SDK's commands take.
+func Creator(newApp NewApp) servertypes.AppCreator {
+	return func(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
+		return newApp(logger, db, options)
+	}
+}
+
+// Exporter gives a function the form that the SDK's commands take.
+func Exporter(export ExportApp) servertypes.AppExporter {
+	return func(logger log.Logger, db dbm.DB, _ io.Writer, height int64, forZeroHeight bool, unjailed []string,
+		options servertypes.AppOptions, modules []string,
+	) (servertypes.ExportedApp, error) {
+		return export(logger, db, height, forZeroHeight, unjailed, options, modules)
+	}
+}
+
 // Create builds an application.
 func Create(newApp servertypes.AppCreator, logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
 	return newApp(logger, db, nil, options)
@@ -19,9 +35,6 @@ func CreateOn(newApp servertypes.AppCreator, swap func(dbm.DB, servertypes.AppOp
 		return newApp(logger, swap(db, options), trace, options)
 	}
 }
-
-// An Export exports a database.
-type Export = func(dbm.DB) (servertypes.ExportedApp, error)
 
 // AroundExport lets a function choose the database that is exported. It is nil if export is.
 func AroundExport(export servertypes.AppExporter, around func(dbm.DB, servertypes.AppOptions, Export) (servertypes.ExportedApp, error)) servertypes.AppExporter {

@@ -8,6 +8,12 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 )
 
+// Creator gives a function the form that the SDK's commands take.
+func Creator(newApp NewApp) servertypes.AppCreator { return newApp }
+
+// Exporter gives a function the form that the SDK's commands take.
+func Exporter(export ExportApp) servertypes.AppExporter { return export }
+
 // Create builds an application.
 func Create(newApp servertypes.AppCreator, logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
 	return newApp(logger, db, options)
@@ -19,9 +25,6 @@ func CreateOn(newApp servertypes.AppCreator, swap func(dbm.DB, servertypes.AppOp
 		return newApp(logger, swap(db, options), options)
 	}
 }
-
-// An Export exports a database.
-type Export = func(dbm.DB) (servertypes.ExportedApp, error)
 
 // AroundExport lets a function choose the database that is exported. It is nil if export is.
 func AroundExport(export servertypes.AppExporter, around func(dbm.DB, servertypes.AppOptions, Export) (servertypes.ExportedApp, error)) servertypes.AppExporter {

@@ -4,7 +4,6 @@ package daemon
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -28,6 +27,7 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	genutilcli "github.com/cosmos/cosmos-sdk/x/genutil/client/cli"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/node"
@@ -92,7 +92,7 @@ func CommandOf(chain *larkspur.Variant, options node.Options) *cobra.Command {
 	if options.ChunkedStore = true; options.Replace == nil {
 		options.Replace = fast.Parts
 	}
-	node.AddCommands(root, home, Creator(chain), exporter(chain), options)
+	node.AddCommands(root, home, Creator(chain), cosmos.Exporter(exporter(chain)), options)
 	if err := chain.AutoCLI(clientCtx).EnhanceRootCommand(root); err != nil {
 		panic(err) // a mistake in the wiring, whatever the input
 	}
@@ -130,17 +130,17 @@ func loadConfig(cmd *cobra.Command, clientCtx client.Context) error {
 
 // Creator builds a variant's application for the SDK's commands.
 func Creator(chain *larkspur.Variant) servertypes.AppCreator {
-	return func(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
+	return cosmos.Creator(func(logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
 		app, err := chain.New(logger, db, options, server.DefaultBaseappOptions(options)...)
 		if err != nil {
 			panic(err) // the SDK's AppCreator cannot return it
 		}
 		return app
-	}
+	})
 }
 
-func exporter(chain *larkspur.Variant) servertypes.AppExporter {
-	return func(logger log.Logger, db dbm.DB, _ io.Writer, height int64, forZeroHeight bool, unjailed []string,
+func exporter(chain *larkspur.Variant) cosmos.ExportApp {
+	return func(logger log.Logger, db dbm.DB, height int64, forZeroHeight bool, unjailed []string,
 		options servertypes.AppOptions, modules []string,
 	) (servertypes.ExportedApp, error) {
 		if forZeroHeight {

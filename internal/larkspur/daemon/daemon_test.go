@@ -44,8 +44,8 @@ func TestFilesThatAPowerCutLeftEmptyAreMadeAgain(t *testing.T) {
 
 func TestAnExportRefusesWhatItWouldNotDo(t *testing.T) {
 	export := exporter(larkspur.Plain)
-	_, err := export(log.NewNopLogger(), dbm.NewMemDB(), nil, -1, true, nil, simtestutil.NewAppOptionsWithFlagHome(t.TempDir()), nil)
+	_, err := export(log.NewNopLogger(), dbm.NewMemDB(), -1, true, nil, simtestutil.NewAppOptionsWithFlagHome(t.TempDir()), nil)
 	require.ErrorContains(t, err, "--for-zero-height is not supported")
-	_, err = export(log.NewNopLogger(), dbm.NewMemDB(), nil, -1, false, []string{"cosmosvaloper1kept"}, simtestutil.NewAppOptionsWithFlagHome(t.TempDir()), nil)
+	_, err = export(log.NewNopLogger(), dbm.NewMemDB(), -1, false, []string{"cosmosvaloper1kept"}, simtestutil.NewAppOptionsWithFlagHome(t.TempDir()), nil)
 	require.ErrorContains(t, err, "--jail-allowed-addrs is not supported")
 }

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"cosmossdk.io/log"
-	"cosmossdk.io/store"
-	"cosmossdk.io/store/metrics"
 	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
@@ -23,6 +21,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
@@ -59,7 +58,7 @@ func (x onlyTx) Tx(_ context.Context, hash []byte) (found *abci.TxResult, _ txin
 // afterBlock is a node that has started after the first block, which ran a transaction and left every sequence at 0.
 func afterBlock(t *testing.T, ran cmttypes.Tx) *Front {
 	db := dbm.NewMemDB()
-	state := store.NewCommitMultiStore(db, log.NewNopLogger(), metrics.NewNoOpMetrics())
+	state := cosmos.NewRootStore(db, log.NewNopLogger())
 	state.SetIAVLSyncPruning(true)
 	state.MountStoreWithDB(storetypes.NewKVStoreKey(authtypes.StoreKey), storetypes.StoreTypeIAVL, nil)
 	require.NoError(t, state.LoadLatestVersion())

@@ -3,7 +3,6 @@ package changeovertest_test
 import (
 	"encoding/json"
 	"errors"
-	"io"
 	"reflect"
 	"slices"
 	"testing"
@@ -21,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/x/changeover/changeovertest"
@@ -31,12 +31,12 @@ import (
 func TestLarkspurConforms(t *testing.T) { changeovertest.Run(t, daemon.Creator(larkspur.Plain)) }
 
 func TestAnApplicationHasTheDefaultsOfItsOwnFlags(t *testing.T) {
-	newApp := func(logger log.Logger, db dbm.DB, trace io.Writer, options servertypes.AppOptions) servertypes.Application {
+	newApp := cosmos.Creator(func(logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
 		if options.Get("oracle.window") != "10s" {
 			panic("no window")
 		}
-		return daemon.Creator(larkspur.Plain)(logger, db, trace, options)
-	}
+		return cosmos.Create(daemon.Creator(larkspur.Plain), logger, db, options)
+	})
 	require.ErrorContains(t, changeovertest.Check(t.TempDir(), newApp), "the options Flags and Setting")
 	changeovertest.Run(t, newApp, changeovertest.Flags(func(start *cobra.Command) { start.Flags().String("oracle.window", "10s", "") }))
 }
@@ -50,7 +50,7 @@ type edit = func(*larkspur.App)
 
 // edited is an ordinary Larkspur, changed before it is loaded and after.
 func edited(t *testing.T, before, after edit, muted ...string) servertypes.AppCreator {
-	return func(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
+	return cosmos.Creator(func(logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
 		app, configurator, err := larkspur.Ordinary(logger, db, t.TempDir(), server.DefaultBaseappOptions(options)...)
 		require.NoError(t, err)
 		keys := map[string]*storetypes.KVStoreKey{}
@@ -69,7 +69,7 @@ func edited(t *testing.T, before, after edit, muted ...string) servertypes.AppCr
 		}
 		after(app)
 		return app
-	}
+	})
 }
 
 func nothing(*larkspur.App) {}

@@ -21,13 +21,11 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 	consensuskeeper "github.com/cosmos/cosmos-sdk/x/consensus/keeper"
-	"github.com/cosmos/cosmos-sdk/x/distribution"
 	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
-	"github.com/cosmos/cosmos-sdk/x/slashing"
 	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
-	"github.com/cosmos/cosmos-sdk/x/staking"
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
-	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+
+	"example.org/changeover/internal/compat/modules"
 )
 
 // application is the least that Install accepts.
@@ -59,7 +57,7 @@ func newAppOn(db dbm.DB) *application {
 
 	kv := func(name string) store.KVStoreService { return runtime.NewKVStoreService(a.Keys[name]) }
 	gov, addresses := authtypes.NewModuleAddress("gov").String(), address.NewBech32Codec(sdk.Bech32PrefixAccAddr)
-	accounts := map[string][]string{"distribution": nil, stakingtypes.BondedPoolName: nil, stakingtypes.NotBondedPoolName: nil}
+	accounts := modules.WithStakingAccounts(map[string][]string{"distribution": nil})
 	a.Consensus = consensuskeeper.NewKeeper(a.Codec, kv("consensus"), gov, runtime.EventService{})
 	a.Accounts = authkeeper.NewAccountKeeper(a.Codec, kv("acc"), authtypes.ProtoBaseAccount, accounts, addresses, sdk.Bech32PrefixAccAddr, gov)
 	a.Bank = bankkeeper.NewBaseKeeper(a.Codec, kv("bank"), a.Accounts, nil, gov, a.Logger())
@@ -69,11 +67,8 @@ func newAppOn(db dbm.DB) *application {
 	a.Slashing = slashingkeeper.NewKeeper(a.Codec, a.Amino, kv("slashing"), a.Staking, gov)
 	a.Evidence = evidencekeeper.NewKeeper(a.Codec, kv("evidence"), a.Staking, a.Slashing, addresses, runtime.ProvideCometInfoService())
 
-	a.Modules = module.NewManager(
-		distribution.NewAppModule(a.Codec, a.Distribution, a.Accounts, a.Bank, a.Staking, nil),
-		staking.NewAppModule(a.Codec, a.Staking, a.Accounts, a.Bank, nil),
-		slashing.NewAppModule(a.Codec, a.Slashing, a.Accounts, a.Bank, a.Staking, nil, a.InterfaceRegistry),
-		evidence.NewAppModule(*a.Evidence))
+	stock := modules.Base{Codec: a.Codec, Accounts: a.Accounts, Balances: a.Bank, Stake: a.Staking}
+	a.Modules = module.NewManager(stock.Distribution(a.Distribution), stock.Staking(), stock.Slashing(a.Slashing), evidence.NewAppModule(*a.Evidence))
 	a.Basics = module.NewBasicManagerFromManager(a.Modules, nil)
 	a.Configurator = module.NewConfigurator(a.Codec, a.MsgServiceRouter(), a.GRPCQueryRouter())
 	a.SetAnteHandler(sdk.ChainAnteDecorators(ante.NewValidateBasicDecorator()))

@@ -2,7 +2,6 @@ package wiring_test
 
 import (
 	"encoding/json"
-	"io"
 	"slices"
 	"testing"
 	"time"
@@ -51,6 +50,7 @@ import (
 	ibckeeper "github.com/cosmos/ibc-go/v10/modules/core/keeper"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/x/changeover/changeovertest"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/wiring"
@@ -123,10 +123,10 @@ func inject(t *testing.T, adopted bool, db dbm.DB, options servertypes.AppOption
 
 func TestAnInjectedApplicationWithAProviderConforms(t *testing.T) {
 	var a *injected
-	changeovertest.Run(t, func(_ log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
+	changeovertest.Run(t, cosmos.Creator(func(_ log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
 		a = inject(t, true, db, options, server.DefaultBaseappOptions(options)...)
 		return a
-	})
+	}))
 	versions, err := a.upgrade.GetModuleVersionMap(a.NewUncachedContext(false, cmtproto.Header{}))
 	require.NoError(t, err)
 	require.Contains(t, versions, providertypes.ModuleName, "or the next upgrade would begin that module again")

@@ -262,7 +262,7 @@ func (m *member) meetStock() *mempool.CListMempool {
 	config := cmtconfig.TestMempoolConfig()
 	app := proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, abci.NewBaseApplication()), proxy.NopMetrics())
 	stock := mempool.NewCListMempool(config, app, 0)
-	connect(m.Switch, start(m.t, atTheTip{mempool.NewReactor(config, stock)}))
+	connect(m.Switch, start(m.t, atTheTip{comet.NewMempoolReactor(config, stock)}))
 	return stock
 }
 

@@ -21,6 +21,7 @@ import (
 	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
@@ -150,7 +151,7 @@ func TestAStrangersLargeTransactionDoesNotPartANodeFromAStockPeer(t *testing.T) 
 	ours.Reactor = NewReactor(ours.Pool, Gossip{Interval: 5 * time.Millisecond, Ready: func() bool { return true }, Listed: ours.lists})
 	app := proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, abci.NewBaseApplication()), proxy.NopMetrics())
 	stock := mempool.NewCListMempool(config, app, 0)
-	connect(start(t, ours), start(t, atTheTip{mempool.NewReactor(config, stock)}))
+	connect(start(t, ours), start(t, atTheTip{comet.NewMempoolReactor(config, stock)}))
 
 	padded := govtypes.NewMsgVote(people.Address(2), 1, govtypes.OptionYes, strings.Repeat("x", config.MaxTxBytes))
 	large, err := ibcclient.Tx{ChainID: larkspurtest.ChainID, AccountNumber: population.AccountNumber(2), Gas: 20_000_000, Msgs: []sdk.Msg{padded}}.Sign(people.Key(2))

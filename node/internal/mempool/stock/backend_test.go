@@ -70,7 +70,7 @@ func newNode(t *testing.T, size int) *node {
 	})
 	app := proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, called), proxy.NopMetrics())
 	list := cmtmempool.NewCListMempool(config, app, 0)
-	require.NoError(t, b.connect(list, cmtmempool.NewReactor(config, list), app))
+	require.NoError(t, b.connect(list, comet.NewMempoolReactor(config, list), app))
 	require.NoError(t, b.Reactor().Start())
 	return b
 }

@@ -15,6 +15,9 @@ import (
 	"google.golang.org/protobuf/types/dynamicpb"
 )
 
+// textual is SIGN_MODE_TEXTUAL, whose name SDK 0.55 has dropped.
+const textual signing.SignMode = 2
+
 // signedContent is the shortest encoding of a transaction that its signatures allow, and so the same for every
 // copy of it. An ante handler charges for the length of this. It is the encoding itself if that is no longer,
 // as for any that a wallet has encoded in the usual way, or if the transaction is of some other kind than the SDK's.
@@ -67,7 +70,7 @@ func verified(data signing.SignatureData) signing.SignatureData {
 func signsBytes(data signing.SignatureData) bool {
 	switch data := data.(type) {
 	case *signing.SingleSignatureData:
-		return data.SignMode == signing.SignMode_SIGN_MODE_DIRECT || data.SignMode == signing.SignMode_SIGN_MODE_TEXTUAL
+		return data.SignMode == signing.SignMode_SIGN_MODE_DIRECT || data.SignMode == textual
 	case *signing.MultiSignatureData:
 		return slices.ContainsFunc(data.Signatures, signsBytes)
 	}

@@ -2,11 +2,7 @@
 // validators from an Interchain Security provider.
 package types
 
-import (
-	"encoding/binary"
-
-	consumertypes "github.com/cosmos/interchain-security/v7/x/ccv/consumer/types"
-)
+import "encoding/binary"
 
 const (
 	// ModuleName is the module's name in genesis files and on the command line.
@@ -15,10 +11,10 @@ const (
 	StoreKey = "ccvsource"
 
 	// LocalRewardsAccount is a module account for the chain's own share of fees.
-	LocalRewardsAccount = consumertypes.ConsumerRedistributeName
+	LocalRewardsAccount = "cons_redistribute"
 	// ProviderRewardsAccount is a module account for the provider's share. It must be
 	// allowed to receive, or a transfer that times out cannot be refunded.
-	ProviderRewardsAccount = consumertypes.ConsumerToSendToProviderName
+	ProviderRewardsAccount = "cons_to_send_to_provider"
 
 	// ProviderStore names the store, on the provider, that holds the keys below.
 	ProviderStore = "provider"

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"testing"
 
+	consumer "github.com/cosmos/interchain-security/v7/x/ccv/consumer/types"
 	ics "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	"github.com/stretchr/testify/require"
 )
@@ -14,6 +15,8 @@ func TestTheKeysAndPhasesAreTheProvidersOwn(t *testing.T) {
 	require.Equal(t, ics.ChannelToConsumerIdKey("channel-3"), MappingKey("channel-3"))
 	require.Equal(t, ics.ConsumerIdToPhaseKey("12"), PhaseKey("12"))
 	require.Equal(t, ics.PendingVSCsKey("12"), QueueKey("12"))
+	require.Equal(t, consumer.ConsumerRedistributeName, LocalRewardsAccount)
+	require.Equal(t, consumer.ConsumerToSendToProviderName, ProviderRewardsAccount)
 	for number := range ics.ConsumerPhase_name {
 		phase, stored := ics.ConsumerPhase(number), binary.BigEndian.AppendUint32(nil, uint32(number))
 		require.Equal(t, phase == ics.CONSUMER_PHASE_LAUNCHED, IsLaunched(stored))

@@ -4,6 +4,7 @@
 package plain_test
 
 import (
+	"maps"
 	"os/exec"
 	"testing"
 	"time"
@@ -25,23 +26,17 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 	"github.com/cosmos/cosmos-sdk/types/module/testutil"
-	"github.com/cosmos/cosmos-sdk/x/auth"
 	authkeeper "github.com/cosmos/cosmos-sdk/x/auth/keeper"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
-	"github.com/cosmos/cosmos-sdk/x/bank"
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 	consensuskeeper "github.com/cosmos/cosmos-sdk/x/consensus/keeper"
-	"github.com/cosmos/cosmos-sdk/x/distribution"
 	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
-	poolkeeper "github.com/cosmos/cosmos-sdk/x/protocolpool/keeper"
-	pooltypes "github.com/cosmos/cosmos-sdk/x/protocolpool/types"
-	"github.com/cosmos/cosmos-sdk/x/slashing"
 	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
-	"github.com/cosmos/cosmos-sdk/x/staking"
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/compat/modules"
 	"example.org/changeover/x/changeover"
 	"example.org/changeover/x/changeover/internal/community"
 	"example.org/changeover/x/changeover/types"
@@ -63,28 +58,9 @@ func TestNothingOfICSIsImported(t *testing.T) {
 
 func TestAChainWithNoProviderGoesToAListAndBack(t *testing.T) {
 	staker, listed := ed25519.GenPrivKey(), ed25519.GenPrivKey()
-	c := start(t, staker)
+	c := start(t, staker, externalPool{})
 	c.handOver(&types.ListTerms{Validators: []types.ListedValidator{{PubKey: types.PublicKey{Ed25519: listed.PubKey().Bytes()}, Power: 1}}}, listed)
 	c.handOver(&types.StakingTerms{}, staker)
-}
-
-func TestTheBonusIsPaidOutOfProtocolPool(t *testing.T) {
-	staker, listed := ed25519.GenPrivKey(), ed25519.GenPrivKey()
-	c := start(t, staker)
-	held := func(module string) int64 {
-		return c.pool.Bank.GetBalance(c.state(), authtypes.NewModuleAddress(module), "coin").Amount.Int64()
-	}
-	require.NoError(t, c.pool.Bank.MintCoins(c.state(), pooltypes.ModuleName, sdk.NewCoins(sdk.NewInt64Coin("coin", 1000))))
-	c.bonus = sdk.NewCoins(sdk.NewInt64Coin("coin", 600))
-	c.handOver(&types.ListTerms{Validators: []types.ListedValidator{{PubKey: types.PublicKey{Ed25519: listed.PubKey().Bytes()}, Power: 1}}}, listed)
-	require.EqualValues(t, 400, held(pooltypes.ModuleName))
-	require.EqualValues(t, 600, held("distribution"), "as the signer's reward")
-
-	drawn, err := c.pool.Draw(c.state(), c.bonus)
-	require.NoError(t, err)
-	require.Equal(t, "400coin", drawn.String(), "a pool that has run short pays what it has")
-	require.NoError(t, c.pool.PassOn(c.state()))
-	require.EqualValues(t, 400, held(pooltypes.ProtocolPoolEscrowAccount))
 }
 
 type chain struct {
@@ -97,7 +73,13 @@ type chain struct {
 	bonus  sdk.Coins
 }
 
-func start(t *testing.T, staker crypto.PrivKey) *chain {
+// An externalPool holds the community pool in x/distribution's place, unless it is zero.
+type externalPool struct {
+	accounts map[string][]string
+	rewards  func(modules.Base, map[string]*storetypes.KVStoreKey) distrkeeper.Keeper
+}
+
+func start(t *testing.T, staker crypto.PrivKey, external externalPool) *chain {
 	encoding := testutil.MakeTestEncodingConfig()
 	cdc := encoding.Codec
 	app := baseapp.NewBaseApp("plain", log.NewNopLogger(), dbm.NewMemDB(), encoding.TxConfig.TxDecoder(), baseapp.SetChainID(chainID))
@@ -105,31 +87,30 @@ func start(t *testing.T, staker crypto.PrivKey) *chain {
 	keys := storetypes.NewKVStoreKeys("acc", "bank", "staking", "distribution", "slashing", "evidence", "consensus", "protocolpool")
 	app.MountKVStores(keys)
 
-	addresses, staked := address.NewBech32Codec(sdk.Bech32PrefixAccAddr), []string{authtypes.Burner, authtypes.Staking}
+	addresses := address.NewBech32Codec(sdk.Bech32PrefixAccAddr)
+	permissions := modules.WithStakingAccounts(map[string][]string{authtypes.FeeCollectorName: nil, "distribution": nil})
+	maps.Copy(permissions, external.accounts)
 	consensus := consensuskeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["consensus"]), authority, runtime.EventService{})
-	accounts := authkeeper.NewAccountKeeper(cdc, runtime.NewKVStoreService(keys["acc"]), authtypes.ProtoBaseAccount, map[string][]string{
-		authtypes.FeeCollectorName: nil, "distribution": nil, stakingtypes.BondedPoolName: staked, stakingtypes.NotBondedPoolName: staked,
-		pooltypes.ModuleName: {authtypes.Minter}, pooltypes.ProtocolPoolEscrowAccount: nil,
-	}, addresses, sdk.Bech32PrefixAccAddr, authority)
+	accounts := authkeeper.NewAccountKeeper(cdc, runtime.NewKVStoreService(keys["acc"]), authtypes.ProtoBaseAccount, permissions,
+		addresses, sdk.Bech32PrefixAccAddr, authority)
 	banking := bankkeeper.NewBaseKeeper(cdc, runtime.NewKVStoreService(keys["bank"]), accounts, nil, authority, app.Logger())
 	stake := stakingkeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["staking"]), accounts, banking, authority,
 		address.NewBech32Codec(sdk.Bech32PrefixValAddr), address.NewBech32Codec(sdk.Bech32PrefixConsAddr))
-	pool := poolkeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["protocolpool"]), accounts, banking, authority)
-	rewards := distrkeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["distribution"]), accounts, banking, stake, authtypes.FeeCollectorName, authority,
-		distrkeeper.WithExternalCommunityPool(pool))
+	stock := modules.Base{Codec: cdc, Accounts: accounts, Balances: banking, Stake: stake}
+	rewards := distrkeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["distribution"]), accounts, banking, stake, authtypes.FeeCollectorName, authority)
+	if external.rewards != nil {
+		rewards = external.rewards(stock, keys)
+	}
 	slashes := slashingkeeper.NewKeeper(cdc, encoding.Amino, runtime.NewKVStoreService(keys["slashing"]), stake, authority)
 	offences := evidencekeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["evidence"]), stake, slashes, addresses, runtime.ProvideCometInfoService())
 	stake.SetHooks(stakingtypes.NewMultiStakingHooks(rewards.Hooks(), slashes.Hooks()))
 
-	modules := module.NewManager(
-		auth.NewAppModule(cdc, accounts, nil, nil), bank.NewAppModule(cdc, banking, accounts, nil),
-		distribution.NewAppModule(cdc, rewards, accounts, banking, stake, nil), staking.NewAppModule(cdc, stake, accounts, banking, nil),
-		slashing.NewAppModule(cdc, slashes, accounts, banking, stake, nil, encoding.InterfaceRegistry), evidence.NewAppModule(*offences))
-	basics := module.NewBasicManagerFromManager(modules, nil)
+	manager := module.NewManager(stock.Auth(), stock.Bank(), stock.Distribution(rewards), stock.Staking(), stock.Slashing(slashes), evidence.NewAppModule(*offences))
+	basics := module.NewBasicManagerFromManager(manager, nil)
 	basics.RegisterInterfaces(encoding.InterfaceRegistry)
 	app.SetParamStore(consensus.ParamsStore)
-	app.SetBeginBlocker(modules.BeginBlock)
-	app.SetEndBlocker(modules.EndBlock)
+	app.SetBeginBlocker(manager.BeginBlock)
+	app.SetEndBlocker(manager.EndBlock)
 	app.SetAnteHandler(sdk.ChainAnteDecorators(sdk.Terminator{})) //nolint:staticcheck // nothing but heartbeats is sent
 	app.SetInitChainer(func(ctx sdk.Context, _ *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
 		set := cmttypes.NewValidatorSet([]*cmttypes.Validator{cmttypes.NewValidator(staker.PubKey(), 1)})
@@ -137,11 +118,11 @@ func start(t *testing.T, staker crypto.PrivKey) *chain {
 		genesis, err := sims.GenesisStateWithValSet(cdc, basics.DefaultGenesis(cdc), set, []authtypes.GenesisAccount{owner})
 		require.NoError(t, err)
 		require.NoError(t, slashes.Hooks().AfterValidatorBonded(ctx, staker.PubKey().Address().Bytes(), nil))
-		return modules.InitGenesis(ctx, cdc, genesis)
+		return manager.InitGenesis(ctx, cdc, genesis)
 	})
 
 	installed, err := wiring.Install(wiring.Config{
-		App: app, Codec: cdc, Amino: encoding.Amino, Keys: keys, Modules: modules, Basics: basics,
+		App: app, Codec: cdc, Amino: encoding.Amino, Keys: keys, Modules: manager, Basics: basics,
 		Configurator: module.NewConfigurator(cdc, app.MsgServiceRouter(), app.GRPCQueryRouter()),
 		Staking:      stake, Distribution: &rewards, Slashing: &slashes, Evidence: offences, Consensus: &consensus, Accounts: &accounts, Bank: banking,
 	})
@@ -155,7 +136,7 @@ func start(t *testing.T, staker crypto.PrivKey) *chain {
 	validators, err := cmttypes.PB2TM.ValidatorUpdates(started.Validators)
 	require.NoError(t, err)
 	first := cmttypes.NewValidatorSet(validators)
-	added := modules.Modules[types.ModuleName].(changeover.AppModule)
+	added := manager.Modules[types.ModuleName].(changeover.AppModule)
 	c := &chain{t, app, added, map[int64]*cmttypes.ValidatorSet{0: {}, 1: first, 2: first}, map[int64][]byte{}, community.Pool{Distribution: rewards, Bank: banking}, nil}
 	c.block()
 	return c

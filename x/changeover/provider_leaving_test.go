@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	storetypes "cosmossdk.io/store/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
@@ -152,10 +151,6 @@ func TestOnlyAProvenStopIsADrop(t *testing.T) {
 	h.blocks(30)
 	h.requireActive(oldSet)
 	require.Contains(t, h.status().Gate.Reason, "has stopped")
-}
-
-type storeKeys interface {
-	StoreKeysByName() map[string]storetypes.StoreKey
 }
 
 func TestAProviderChannelCanBeClosedOnceItsClientIsRecovered(t *testing.T) {

@@ -3,6 +3,7 @@ package changeover_test
 import (
 	"testing"
 
+	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto/secp256k1"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
@@ -122,5 +123,22 @@ func FuzzLaunch(f *testing.F) {
 		h.blocks(3)
 		h.startBeating(newSet)
 		h.blocks(20)
+	})
+}
+
+// No bytes may fail a block or panic, and none but a true heartbeat may count as one.
+func FuzzTransaction(f *testing.F) {
+	h := awaitingReadiness(f, newSet, types.Rules{})
+	stale := h.encode(h.heartbeat("new1", h.height-1))
+	h.blocks(30)
+	f.Add(stale)
+	f.Add(h.encode(h.heartbeat("stranger", h.height-1)))
+	f.Add(h.tx(plan(f, terms("0"), types.Rules{})))
+	f.Add(h.tx(h.launch(launchOf("0", newSet.updates()))))
+	f.Fuzz(func(t *testing.T, tx []byte) {
+		h.TB = t
+		require.NotEqual(t, errorsmod.ErrPanic.ABCICode(), h.offer(tx).Code)
+		require.NotEqual(t, errorsmod.ErrPanic.ABCICode(), h.block(tx)[0].Code)
+		require.Zero(t, h.status().Gate.ReadyPower)
 	})
 }

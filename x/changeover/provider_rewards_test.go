@@ -98,3 +98,11 @@ func TestBondingAProviderValidatorsKeyHereDoesNotHideItsDowntime(t *testing.T) {
 	}
 	require.EqualValues(t, 1, h.reportsSent())
 }
+
+func TestAPaymentToTheProvidersRewardAccountBeforeTheSwitchHaltsNothing(t *testing.T) {
+	h := awaitingReadiness(t, newSet, types.Rules{})
+	h.send(payment(authtypes.NewModuleAddress(providertypes.ProviderRewardsAccount)))
+	h.startBeating(newSet)
+	h.until(types.PhaseSwitched)
+	h.blocks(3)
+}
