@@ -21,6 +21,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
+	"example.org/changeover/internal/larkspur/x/records"
 	recordstypes "example.org/changeover/internal/larkspur/x/records/types"
 	"example.org/changeover/node/fast/fastexec"
 
@@ -98,6 +99,8 @@ func (v *Variant) wire(logger log.Logger, db dbm.DB, options servertypes.AppOpti
 	}
 	if takesShortcuts(options) {
 		if v == Plain {
+			app.ordinary.AddPayment(records.Payment(app.keys[recordstypes.ModuleName]))
+			app.ordinary.ExemptPayments() // the checks are of relays
 			app.ordinary.Install(app.BaseApp, app.TxConfig, app.AccountKeeper, options,
 				&recordstypes.MsgPay{}, &recordstypes.MsgAmend{}, &banktypes.MsgSend{}, &transfertypes.MsgTransfer{})
 		} else { // a variant may have an ante handler of its own

@@ -10,12 +10,13 @@ import (
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+
+	"example.org/changeover/node/internal/mempool/typed"
 )
 
 const (
 	baseAccountURL   = "/cosmos.auth.v1beta1.BaseAccount"
 	moduleAccountURL = "/cosmos.auth.v1beta1.ModuleAccount"
-	plainKeyURL      = "/cosmos.crypto.secp256k1.PubKey"
 
 	// accountsKept need only outlast one transaction on each core.
 	accountsKept = 256
@@ -59,7 +60,9 @@ func (c *accountCodec) read(encoded []byte) sdk.AccountI {
 		return nil
 	}
 	if wrapped.TypeUrl == moduleAccountURL {
-		return moduleAccount(wrapped.Value)
+		if account := moduleAccount(wrapped.Value); account != nil {
+			return account
+		}
 	}
 	fresh := &decoded{encoded: bytes.Clone(encoded)}
 	if wrapped.TypeUrl != baseAccountURL || fresh.account.Unmarshal(wrapped.Value) != nil || !unpackKey(&fresh.account) {
@@ -70,7 +73,7 @@ func (c *accountCodec) read(encoded []byte) sdk.AccountI {
 }
 
 // moduleAccount reads the fee collector's, among others. The SDK unpacks nothing in one that has no key.
-func moduleAccount(encoded []byte) sdk.AccountI {
+func moduleAccount(encoded []byte) *authtypes.ModuleAccount {
 	account := &authtypes.ModuleAccount{}
 	if account.Unmarshal(encoded) != nil || account.BaseAccount == nil || account.PubKey != nil {
 		return nil
@@ -84,7 +87,7 @@ func unpackKey(account *authtypes.BaseAccount) bool {
 		return true
 	}
 	key := &secp256k1.PubKey{}
-	if account.PubKey.TypeUrl != plainKeyURL || key.Unmarshal(account.PubKey.Value) != nil {
+	if account.PubKey.TypeUrl != typed.KeyURL || key.Unmarshal(account.PubKey.Value) != nil {
 		return false
 	}
 	packed, err := codectypes.NewAnyWithValue(key)
@@ -93,13 +96,4 @@ func unpackKey(account *authtypes.BaseAccount) bool {
 	}
 	account.PubKey = packed
 	return true
-}
-
-// encodeAccount does without the reflection by which the SDK names the account's type.
-func encodeAccount(account *authtypes.BaseAccount) ([]byte, error) {
-	encoded, err := account.Marshal()
-	if err != nil {
-		return nil, err
-	}
-	return (&codectypes.Any{TypeUrl: baseAccountURL, Value: encoded}).Marshal()
 }

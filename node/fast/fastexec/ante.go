@@ -2,7 +2,10 @@ package fastexec
 
 import (
 	"reflect"
+	"slices"
 
+	signingapi "cosmossdk.io/api/cosmos/tx/signing/v1beta1"
+	"cosmossdk.io/core/address"
 	txsigning "cosmossdk.io/x/tx/signing"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/x/auth/ante"
@@ -21,24 +24,29 @@ func Ante(
 	if err != nil {
 		return nil, err
 	}
-	return (&stockAnte{stock, sdk.ChainAnteDecorators(checks...), bank}).handle, nil
+	takesDirect := slices.Contains(modes.SupportedModes(), signingapi.SignMode_SIGN_MODE_DIRECT)
+	return (&stockAnte{stock, sdk.ChainAnteDecorators(checks...), bank, plainness(bank), accounts.AddressCodec(), takesDirect}).handle, nil
 }
 
 type stockAnte struct {
 	stock  sdk.AnteHandler
 	checks sdk.AnteHandler // may be nil
 	bank   bankkeeper.BaseKeeper
+
+	hasPlainBank func() bool
+	addresses    address.Codec
+	takesDirect  bool
 }
 
-// bankProbe asks a stockAnte which bank takes its fees. No decoder can make one.
-type bankProbe struct {
+// anteProbe asks a handler for its stockAnte. No decoder can make one.
+type anteProbe struct {
 	sdk.Tx
-	bank bankkeeper.BaseKeeper
+	found *stockAnte
 }
 
 func (a *stockAnte) handle(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
-	if probe, probing := tx.(*bankProbe); probing {
-		probe.bank = a.bank
+	if probe, probing := tx.(*anteProbe); probing {
+		probe.found = a
 		return ctx, nil
 	}
 	ctx, err := a.stock(ctx, tx, simulate)
@@ -48,14 +56,14 @@ func (a *stockAnte) handle(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Conte
 	return a.checks(ctx, tx, simulate)
 }
 
-// bankBehind returns nil unless a handler is one of [Ante]'s, with nothing around it.
-func bankBehind(handler sdk.AnteHandler) bankkeeper.Keeper {
+// anteBehind returns nil unless a handler is one of [Ante]'s, with nothing around it.
+func anteBehind(handler sdk.AnteHandler) *stockAnte {
 	if codeOf(handler) != codeOf(new(stockAnte).handle) {
 		return nil
 	}
-	probe := &bankProbe{}
+	probe := &anteProbe{}
 	_, _ = handler(sdk.Context{}, probe, false)
-	return probe.bank
+	return probe.found
 }
 
 // codeOf tells a function from any that wraps it.

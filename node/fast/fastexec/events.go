@@ -10,66 +10,97 @@ import (
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 )
 
-// eventsOfAPayment is room for those of its fee and of one transfer.
-const eventsOfAPayment = 12
-
-// event takes keys and values in turn.
-func event(kind string, pairs ...string) abci.Event {
-	attributes := make([]abci.EventAttribute, len(pairs)/2)
-	for i := range attributes {
-		attributes[i] = abci.EventAttribute{Key: pairs[2*i], Value: pairs[2*i+1]}
-	}
-	return abci.Event{Type: kind, Attributes: attributes}
+// events is a list that is being written.
+type events struct {
+	list       []abci.Event
+	attributes []abci.EventAttribute // those of the next event, with room for the rest
+	indexed    indexed
+	ofMessage  bool // from here on
 }
 
-// transferEvents are those of x/bank's SendCoins.
-func transferEvents(sender, recipient, amount string) [4]abci.Event {
-	return [...]abci.Event{
-		event(banktypes.EventTypeCoinSpent, banktypes.AttributeKeySpender, sender, sdk.AttributeKeyAmount, amount),
-		event(banktypes.EventTypeCoinReceived, banktypes.AttributeKeyReceiver, recipient, sdk.AttributeKeyAmount, amount),
-		event(banktypes.EventTypeTransfer, banktypes.AttributeKeyRecipient, recipient, banktypes.AttributeKeySender, sender, sdk.AttributeKeyAmount, amount),
-		event(sdk.EventTypeMessage, banktypes.AttributeKeySender, sender),
+// indexed has the attributes that app.toml wants indexed, as "type.key". If it is empty all are, and if it is nil none are.
+type indexed map[string]bool
+
+// add takes keys and values in turn.
+func (e *events) add(kind string, pairs ...string) {
+	all := e.attributes
+	for i := 0; i < len(pairs); i += 2 {
+		all = append(all, abci.EventAttribute{Key: pairs[i], Value: pairs[i+1]})
+	}
+	if e.ofMessage {
+		all = append(all, abci.EventAttribute{Key: "msg_index", Value: "0"})
+	}
+	for i := range all {
+		all[i].Index = e.indexed != nil && (len(e.indexed) == 0 || e.indexed[kind+"."+all[i].Key])
+	}
+	e.list, e.attributes = append(e.list, abci.Event{Type: kind, Attributes: slices.Clip(all)}), all[len(all):]
+}
+
+// transfer adds those of x/bank's SendCoins.
+func (e *events) transfer(sender, recipient, amount string) {
+	e.add(banktypes.EventTypeCoinSpent, banktypes.AttributeKeySpender, sender, sdk.AttributeKeyAmount, amount)
+	e.add(banktypes.EventTypeCoinReceived, banktypes.AttributeKeyReceiver, recipient, sdk.AttributeKeyAmount, amount)
+	e.add(banktypes.EventTypeTransfer, banktypes.AttributeKeyRecipient, recipient, banktypes.AttributeKeySender, sender, sdk.AttributeKeyAmount, amount)
+	e.add(sdk.EventTypeMessage, banktypes.AttributeKeySender, sender)
+}
+
+// message adds what BaseApp makes of those that a transaction's one message has emitted.
+func (e *events) message(k *kind, signer string, emitted []abci.Event) {
+	e.ofMessage = true
+	heading := []string{sdk.AttributeKeyAction, k.url, sdk.AttributeKeySender, signer, sdk.AttributeKeyModule, k.module}
+	if k.module == "" || slices.ContainsFunc(emitted, namesModule) {
+		heading = heading[:4]
+	}
+	e.add(sdk.EventTypeMessage, heading...)
+	for _, event := range emitted {
+		e.attributes = append(e.attributes, event.Attributes...)
+		e.add(event.Type)
 	}
 }
 
-// anteEvents are those of the SDK's ante handler.
-func anteEvents(p *plainTx, collector string, signature []byte) []abci.Event {
-	fee := p.fee.String()
-	paid := transferEvents(p.name, collector, fee)
-	return append(append(make([]abci.Event, 0, eventsOfAPayment), paid[:]...),
-		event(sdk.EventTypeTx, sdk.AttributeKeyFee, fee, sdk.AttributeKeyFeePayer, p.name),
-		event(sdk.EventTypeTx, sdk.AttributeKeyAccountSequence, p.name+"/"+strconv.FormatUint(p.sequence, 10)),
-		event(sdk.EventTypeTx, sdk.AttributeKeySignature, base64.StdEncoding.EncodeToString(signature)))
+func namesModule(event abci.Event) bool {
+	return slices.ContainsFunc(event.Attributes, func(a abci.EventAttribute) bool { return a.Key == sdk.AttributeKeyModule })
 }
 
-// messageEvents are what BaseApp makes of those that the first message of a transaction emitted. They share nothing with them.
-func messageEvents(p *plainTx, emitted []abci.Event) []abci.Event {
-	heading, count := event(sdk.EventTypeMessage, sdk.AttributeKeyAction, p.action, sdk.AttributeKeySender, p.name, sdk.AttributeKeyModule, p.module), 0
-	namesModule := p.module == ""
-	for _, e := range emitted {
-		count += len(e.Attributes) + 1
-		namesModule = namesModule || slices.ContainsFunc(e.Attributes, func(a abci.EventAttribute) bool { return a.Key == sdk.AttributeKeyModule })
-	}
-	if namesModule {
-		heading.Attributes = heading.Attributes[:2]
-	}
-	events, room := append(append(make([]abci.Event, 0, 1+len(emitted)), heading), emitted...), make([]abci.EventAttribute, 0, count+4)
-	for i, e := range events {
-		room = append(append(room, e.Attributes...), abci.EventAttribute{Key: "msg_index", Value: "0"})
-		events[i].Attributes, room = slices.Clip(room), room[len(room):]
-	}
-	return events
+// outcome is the result that a transaction has if it succeeds, in one allocation with room for the events of a payment.
+type outcome struct {
+	result abci.ExecTxResult
+	events events
+	signer string
+
+	eventRoom     [12]abci.Event
+	attributeRoom [28]abci.EventAttribute
 }
 
-// markIndexed changes the events that it is given. The SDK's way spells out a name for every attribute, even if all are wanted.
-func (e *express) markIndexed(events []abci.Event) []abci.Event {
-	if len(e.indexed) > 0 {
-		return sdk.MarkEventsToIndex(events, e.indexed)
+// foresee writes the events of the SDK's ante handler, and then those of the message if it is to be executed as a payment.
+func (e *express) foresee(tx *signedTx, asPayment bool) *outcome {
+	var room [320]byte
+	spelt := strconv.AppendUint(append(append(room[:0], tx.name...), '/'), tx.Sequence, 10)
+	claimEnd := len(spelt)
+	spelt = base64.StdEncoding.AppendEncode(spelt, tx.Signature)
+	signatureEnd := len(spelt)
+	spelt = append(append(spelt, tx.Fee.Digits...), tx.Fee.Denom...)
+	feeEnd := len(spelt)
+	spelt = append(append(spelt, tx.coin.Digits...), tx.coin.Denom...)
+	coinEnd := len(spelt)
+	text := string(append(spelt, tx.paid.Recipient...))
+
+	o, fee := &outcome{signer: text[:len(tx.name)]}, text[signatureEnd:feeEnd]
+	o.events = events{list: o.eventRoom[:0], attributes: o.attributeRoom[:0], indexed: e.indexed}
+	if fee != "" {
+		o.events.transfer(o.signer, e.collectorName(), fee)
 	}
-	for _, event := range events {
-		for i := range event.Attributes {
-			event.Attributes[i].Index = true
-		}
+	o.events.add(sdk.EventTypeTx, sdk.AttributeKeyFee, fee, sdk.AttributeKeyFeePayer, o.signer)
+	o.events.add(sdk.EventTypeTx, sdk.AttributeKeyAccountSequence, text[:claimEnd])
+	o.events.add(sdk.EventTypeTx, sdk.AttributeKeySignature, text[claimEnd:signatureEnd])
+	if asPayment {
+		o.events.message(tx.kind, o.signer, nil)
+		o.events.transfer(o.signer, text[coinEnd:], text[feeEnd:coinEnd])
 	}
-	return events
+	return o
+}
+
+func (o *outcome) complete(wanted, used uint64, data []byte) *abci.ExecTxResult {
+	o.result = abci.ExecTxResult{GasWanted: int64(wanted), GasUsed: int64(used), Data: data, Events: o.events.list}
+	return &o.result
 }

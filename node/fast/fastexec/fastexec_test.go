@@ -39,6 +39,7 @@ type twins struct {
 	t            *testing.T
 	stock, quick *larkspur.App
 	height       int64
+	results      []*abci.ExecTxResult // of the last block
 }
 
 // settings are what the twins may differ in from the usual.
@@ -46,6 +47,7 @@ type settings struct {
 	blockGas int64
 	indexed  []string
 	home     string
+	prices   string
 	chunked  bool // the quick one has the chunked store
 }
 
@@ -63,7 +65,8 @@ func (s settings) twins(t *testing.T) *twins {
 			require.NoError(t, err)
 			db = chunked
 		}
-		app, err := larkspur.New(log.NewNopLogger(), db, options, baseapp.SetChainID(larkspurtest.ChainID), baseapp.SetIndexEvents(s.indexed), rejectNonsense)
+		app, err := larkspur.New(log.NewNopLogger(), db, options, baseapp.SetChainID(larkspurtest.ChainID), baseapp.SetIndexEvents(s.indexed),
+			baseapp.SetMinGasPrices(s.prices), rejectNonsense)
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, app.Close()) })
 		return app
@@ -118,7 +121,11 @@ func (w *twins) decide(txs [][]byte) (succeeded int) {
 		results = append(results, withoutStacks(result))
 	}
 	w.height++
+	for i, result := range results[0].TxResults {
+		require.Equal(w.t, result, results[1].TxResults[i], "transaction %d of block %d", i, w.height)
+	}
 	require.Equal(w.t, results[0], results[1])
+	w.results = slices.Clone(results[0].TxResults)
 	return len(slices.DeleteFunc(results[0].TxResults, (*abci.ExecTxResult).IsErr))
 }
 

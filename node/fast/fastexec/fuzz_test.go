@@ -36,6 +36,7 @@ type envelope struct {
 	body   txtypes.TxBody
 	fee    txtypes.Fee
 	signer txtypes.SignerInfo
+	garble func(body, auth []byte) // may change what is about to be signed
 }
 
 func pick[T any](draws *rand.Rand, among ...T) T { return among[draws.IntN(len(among))] }
@@ -91,6 +92,9 @@ func (e *envelope) carrying(t *testing.T, from uint64, message sdk.Msg) []byte {
 	}
 	e.body.Messages = []*codectypes.Any{packed(message)}
 	body, auth := encode(&e.body), encode(&txtypes.AuthInfo{SignerInfos: []*txtypes.SignerInfo{&e.signer}, Fee: &e.fee})
+	if e.garble != nil {
+		e.garble(body, auth)
+	}
 	signature, err := people.Key(from).Sign(encode(&txtypes.SignDoc{
 		BodyBytes: body, AuthInfoBytes: auth, ChainId: larkspurtest.ChainID, AccountNumber: population.AccountNumber(from),
 	}))
@@ -136,15 +140,17 @@ func (e *envelope) restated(draws *rand.Rand) sdk.Msg {
 		&records.MsgAmend{Sender: pay.Sender, Id: draws.Uint64N(40), Note: pay.Recipient})
 }
 
-// openLoopback opens channel-0 and channel-1, which lead to each other.
-func openLoopback(w *twins) {
+func openLoopback(w *twins) { require.Equal(w.t, 1, w.decide([][]byte{loopback(w.t, people)})) }
+
+// loopback opens channel-0 and channel-1, which lead to each other.
+func loopback(t testing.TB, people population.Population) []byte {
 	const port, version = transfertypes.PortID, transfertypes.V1
 	hops, proof, at, from := []string{exported.LocalhostConnectionID}, localhost.SentinelProof, clienttypes.NewHeight(1, 1), people.Address(0).String()
-	require.Equal(w.t, 1, w.decide([][]byte{larkspurtest.Tx(w.t, people, 0, 0,
+	return larkspurtest.Tx(t, people, 0, 0,
 		channeltypes.NewMsgChannelOpenInit(port, version, channeltypes.UNORDERED, hops, port, from),
 		channeltypes.NewMsgChannelOpenTry(port, version, channeltypes.UNORDERED, hops, port, "channel-0", version, proof, at, from),
 		channeltypes.NewMsgChannelOpenAck(port, "channel-0", "channel-1", version, proof, at, from),
-		channeltypes.NewMsgChannelOpenConfirm(port, "channel-1", proof, at, from))}))
+		channeltypes.NewMsgChannelOpenConfirm(port, "channel-1", proof, at, from))
 }
 
 // Most of these transactions are good, so that each meets what those before it in the block have done, by the shortcut or not.

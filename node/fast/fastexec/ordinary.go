@@ -15,57 +15,62 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 	"github.com/spf13/cast"
+
+	"example.org/changeover/node/internal/mempool/typed"
 )
 
-// Ordinary does the two things that every payment needs, charging its fee and moving its coin, straight on the stores of x/auth
-// and x/bank. The state, the events and the gas come out as the SDK's would, in half the time: it reads once what the SDK reads
-// seven times, and is charged for all seven.
+// Ordinary executes payments, and admits them to the pool, without the SDK. It reads them and writes their events on all cores, applies
+// them in order on integers, and writes each account and balance once for a run of them. State, results, events and gas come out as the SDK's would.
 //
 // It does nothing unless the bank has no send restrictions, and the ante handler is the one that [Ante] returns.
-// It follows SDK 0.53 step by step, and a test holds it to the version in go.mod. On any doubt it leaves the work to the SDK.
+// It follows the SDK step by step, and tests hold it to each release that the library supports. On any doubt it leaves the work to the SDK.
 //
 // It is off unless an application installs it, because it repeats the SDK's logic, and any difference would fork the chain.
-// In the benchmark it took a payment from 172 µs to 109, and going past BaseApp later took one from 116-136 µs to 89-95.
-// Install it only if executing plain payments is what limits the chain. See journal/across-continents.md.
+// FIGURES
+// Install it if executing payments is what limits the chain. See journal/typed-execution.md.
 type Ordinary struct {
 	codec            codec.Codec
 	authKey, bankKey storetypes.StoreKey
-	collector        sdk.AccAddress
+	collector        typed.Address
 	collectorName    func() string
+
+	payments          []Payment
+	uncheckedPayments bool
 }
 
 // NewOrdinary takes the keys of the two stores.
 func NewOrdinary(cdc codec.Codec, auth, bank storetypes.StoreKey) *Ordinary {
 	collector := authtypes.NewModuleAddress(authtypes.FeeCollectorName)
-	return &Ordinary{AccountCodec(cdc), auth, bank, collector, sync.OnceValue(collector.String)}
+	return &Ordinary{codec: cdc, authKey: auth, bankKey: bank, collector: typed.Address(collector), collectorName: sync.OnceValue(collector.String)}
 }
 
-// Install is called in place of the package's [Install]. A transaction that has one of these messages and nothing else then goes straight
-// from the shortcut for its fee to the message's own handler. If that fails it is run again, so list only cheap messages,
+// AddPayment says that a message of the chain's own is a payment, as the bank's MsgSend is. List it in [Ordinary.Install] too.
+func (o *Ordinary) AddPayment(payment Payment) { o.payments = append(o.payments, payment) }
+
+// ExemptPayments says that the checks that were given to [Ante] never refuse a payment. If there are
+// any, the pool otherwise has to admit every transaction by the SDK's decoder and ante handler.
+func (o *Ordinary) ExemptPayments() { o.uncheckedPayments = true }
+
+// Install is called in place of the package's [Install]. A transaction that has one of these messages and nothing else then goes past BaseApp.
+// If the message is no payment, its own handler still executes it. If that fails it is run again, so list only cheap messages,
 // that always have a signer and never change the consensus parameters.
 //
 // That is not done in an application that has a post handler or a mempool, since both would expect to see the transaction.
 // Nor is it if the ante handler, the pre-blocker or the decoder is wrapped afterwards, so call this last.
 func (o *Ordinary) Install(app *baseapp.BaseApp, config client.TxConfig, accounts Accounts, options servertypes.AppOptions, messages ...sdk.Msg) {
-	hasPlainFees := plainness(bankBehind(app.AnteHandler()))
-	ahead := install(app, config, accounts)
-	e := &express{
-		Ordinary: o, app: app, ahead: ahead, indexed: map[string]struct{}{},
-		hasPlainFees: hasPlainFees, installed: hooksOf(app, app.AnteHandler(), app.PreBlocker()),
-	}
-	for _, message := range messages {
-		e.messages = append(e.messages, sdk.MsgTypeURL(message))
-	}
+	e := &express{Ordinary: o, app: app, ante: anteBehind(app.AnteHandler()), indexed: indexed{}}
+	e.ahead = install(app, config, accounts)
+	e.ahead.express, e.installed = e, e.hooks(app.AnteHandler(), app.PreBlocker())
+	e.rules = sync.OnceValue(func() *rules { return e.findRules(messages) })
 	for _, name := range cast.ToStringSlice(options.Get(server.FlagIndexEvents)) {
-		e.indexed[name] = struct{}{}
+		e.indexed[name] = true
 	}
 	streaming := app.StreamingManager()
 	streaming.ABCIListeners = slices.Concat([]storetypes.ABCIListener{e}, streaming.ABCIListeners)
 	app.SetStreamingManager(streaming)
-	ahead.express = e
 }
 
-// Bank returns a keeper whose SendCoins takes the shortcut.
+// Bank returns a keeper whose SendCoins takes the shortcut, for a module whose messages are left to their handlers.
 func (o *Ordinary) Bank(stock bankkeeper.Keeper) bankkeeper.Keeper {
 	return quickBank{stock, o, plainness(stock)}
 }
@@ -76,29 +81,26 @@ type quickBank struct {
 	isPlain  func() bool
 }
 
-func (b quickBank) SendCoins(outer context.Context, from, to sdk.AccAddress, coins sdk.Coins) error {
-	if !b.isPlain() {
-		return b.Keeper.SendCoins(outer, from, to, coins)
+func (b quickBank) SendCoins(ctx context.Context, from, to sdk.AccAddress, coins sdk.Coins) error {
+	const size = len(typed.Address{})
+	if b.isPlain() && len(from) == size && len(to) == size && len(coins) == 1 && coins.IsValid() && b.send(sdk.UnwrapSDKContext(ctx), from, to, coins[0]) {
+		return nil
 	}
-	ctx := sdk.UnwrapSDKContext(outer)
-	d := b.ordinary.draft(&ctx)
-	_, isPlain := d.account(from, 1).(*authtypes.BaseAccount) // other kinds may have coins locked
-	if !isPlain || !d.has(accountKey(to)) || !d.send(from, to, coins) || !d.carryOut(ctx.GasMeter()) {
-		return b.Keeper.SendCoins(outer, from, to, coins)
-	}
-	e := transferEvents(from.String(), to.String(), coins.String())
-	ctx.EventManager().EmitEvents(sdk.Events{sdk.Event(e[0]), sdk.Event(e[1]), sdk.Event(e[2]), sdk.Event(e[3])})
-	return nil
+	return b.Keeper.SendCoins(ctx, from, to, coins)
 }
 
-// prefetch reads the signer's balance, and the account and balance of whoever the message calls its recipient.
-func (o *Ordinary) prefetch(committed sdk.Context, p *plainTx) {
-	auth, bank, denom := committed.MultiStore().GetKVStore(o.authKey), committed.MultiStore().GetKVStore(o.bankKey), p.fee[0].Denom
-	bank.Get(balanceKey(p.signer.address, denom))
-	if payment, ok := p.message.(interface{ GetRecipient() string }); ok {
-		if recipient, err := sdk.AccAddressFromBech32(payment.GetRecipient()); err == nil {
-			auth.Get(accountKey(recipient))
-			bank.Get(balanceKey(recipient, denom))
-		}
+// send does nothing if the gas would run out, since it matters at which step it does.
+func (b quickBank) send(ctx sdk.Context, from, to sdk.AccAddress, coin sdk.Coin) bool {
+	l, sent := b.ordinary.open(ctx), typed.Coin{Denom: []byte(coin.Denom)}
+	if sent.Amount.SetFromBig(coin.Amount.BigIntMut()) || !l.send(typed.Address(from), typed.Address(to), &sent) || l.gas >= ctx.GasMeter().GasRemaining() {
+		return false
 	}
+	ctx.GasMeter().ConsumeGas(l.gas, "an ordinary payment")
+	l.flush()
+	var emitted events
+	emitted.transfer(from.String(), to.String(), coin.String())
+	for _, event := range emitted.list {
+		ctx.EventManager().EmitEvent(sdk.Event(event))
+	}
+	return true
 }

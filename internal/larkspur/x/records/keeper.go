@@ -24,7 +24,7 @@ type Bank interface {
 	SendCoins(ctx context.Context, from, to sdk.AccAddress, amount sdk.Coins) error
 }
 
-var recordsPrefix = collections.NewPrefix(1)
+var countKey, recordsPrefix = collections.NewPrefix(0), collections.NewPrefix(1)
 
 // Key returns the key of a record in the module's store.
 func Key(id uint64) []byte { return binary.BigEndian.AppendUint64(slices.Clone(recordsPrefix), id) }
@@ -41,7 +41,7 @@ func NewKeeper(cdc codec.BinaryCodec, service store.KVStoreService, bank Bank) K
 	schema := collections.NewSchemaBuilder(service)
 	return Keeper{
 		bank:  bank,
-		count: collections.NewSequence(schema, collections.NewPrefix(0), "count"),
+		count: collections.NewSequence(schema, countKey, "count"),
 		records: collections.NewMap(schema, recordsPrefix, "records",
 			collections.Uint64Key, codec.CollValue[types.Record](cdc)),
 	}

@@ -1,20 +1,18 @@
-package fastexec
+package signed
 
 import (
 	"bytes"
+	"context"
 
 	signingapi "cosmossdk.io/api/cosmos/tx/signing/v1beta1"
 	storetypes "cosmossdk.io/store/types"
 	txsigning "cosmossdk.io/x/tx/signing"
-	"github.com/cosmos/cosmos-sdk/client"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 	"google.golang.org/protobuf/types/known/anypb"
-
-	"example.org/changeover/node/internal/mempool/signed"
 )
 
 // statelessModes are those in which what is signed depends on nothing but the transaction and its signer.
@@ -23,15 +21,16 @@ var statelessModes = map[signing.SignMode]signingapi.SignMode{
 	signing.SignMode_SIGN_MODE_LEGACY_AMINO_JSON: signingapi.SignMode_SIGN_MODE_LEGACY_AMINO_JSON,
 }
 
-// signatures checks those of a decoded transaction, if they are plain secp256k1 ones.
-type signatures struct {
-	accounts Accounts
-	modes    *txsigning.HandlerMap
-	encode   sdk.TxEncoder
+// A Voucher checks the signatures of a decoded transaction, if they are plain secp256k1 ones.
+type Voucher struct {
+	account func(context.Context, sdk.AccAddress) sdk.AccountI
+	modes   *txsigning.HandlerMap
+	encode  sdk.TxEncoder
 }
 
-func newSignatures(accounts Accounts, config client.TxConfig) *signatures {
-	return &signatures{accounts, config.SignModeHandler(), config.TxEncoder()}
+// NewVoucher takes a function that returns an account, or nil for one that is not to be vouched for.
+func NewVoucher(account func(context.Context, sdk.AccAddress) sdk.AccountI, modes *txsigning.HandlerMap, encode sdk.TxEncoder) *Voucher {
+	return &Voucher{account, modes, encode}
 }
 
 type signer struct {
@@ -40,11 +39,11 @@ type signer struct {
 	key     *secp256k1.PubKey
 }
 
-// spare tells an ante handler not to check signatures that are known to be good. It charges for them all the same.
-func (s *signatures) spare(ante sdk.AnteHandler) sdk.AnteHandler {
+// Spare tells an ante handler not to check signatures that are known to be good. It charges for them all the same.
+func (s *Voucher) Spare(ante sdk.AnteHandler) sdk.AnteHandler {
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
 		// At height 0 the SDK takes every account's number to be 0.
-		if simulate || ctx.IsReCheckTx() || !ctx.IsSigverifyTx() || ctx.BlockHeight() == 0 || s.vouch(ctx, tx) == nil {
+		if simulate || ctx.IsReCheckTx() || !ctx.IsSigverifyTx() || ctx.BlockHeight() == 0 || !s.Vouch(ctx, tx) {
 			return ante(ctx, tx, simulate)
 		}
 		ctx, err := ante(ctx.WithIsSigverifyTx(false), tx, simulate)
@@ -52,30 +51,27 @@ func (s *signatures) spare(ante sdk.AnteHandler) sdk.AnteHandler {
 	}
 }
 
-// vouch returns the signers of tx, as the state in ctx has them, if it is certainly signed by them.
-func (s *signatures) vouch(ctx sdk.Context, tx sdk.Tx) []signer {
+// Vouch reports whether tx is certainly signed by its signers, as the state in ctx has them.
+func (s *Voucher) Vouch(ctx sdk.Context, tx sdk.Tx) bool {
 	defer func() { _ = recover() }() // the SDK meets the same panic, and says what it comes to
 	whole, ok := tx.(authsigning.Tx)
 	if !ok {
-		return nil
+		return false
 	}
 	signers := s.signers(ctx.WithGasMeter(storetypes.NewInfiniteGasMeter()), whole)
 	if len(signers) == 0 {
-		return nil
+		return false
 	}
-	known := make([]signed.Signer, len(signers))
+	known := make([]Signer, len(signers))
 	for i, signer := range signers {
-		known[i] = signed.Signer{Number: signer.number, Key: signer.key.Key}
+		known[i] = Signer{Number: signer.number, Key: signer.key.Key}
 	}
 	encoded, err := s.encode(tx) // the caller may have left none in ctx, or another transaction's
-	if err != nil || !signed.Check(encoded, ctx.ChainID(), known, func() bool { return s.verify(ctx, whole, signers) }) {
-		return nil
-	}
-	return signers
+	return err == nil && Check(encoded, ctx.ChainID(), known, func() bool { return s.verify(ctx, whole, signers) })
 }
 
 // signers returns nil unless each has an account and a secp256k1 key.
-func (s *signatures) signers(ctx sdk.Context, tx authsigning.Tx) (signers []signer) {
+func (s *Voucher) signers(ctx sdk.Context, tx authsigning.Tx) (signers []signer) {
 	addresses, err := tx.GetSigners()
 	if err != nil {
 		return nil
@@ -85,7 +81,7 @@ func (s *signatures) signers(ctx sdk.Context, tx authsigning.Tx) (signers []sign
 		return nil
 	}
 	for i, address := range addresses {
-		account := s.accounts.GetAccount(ctx, address)
+		account := s.account(ctx, address)
 		if account == nil {
 			return nil
 		}
@@ -104,7 +100,7 @@ func (s *signatures) signers(ctx sdk.Context, tx authsigning.Tx) (signers []sign
 
 // verify does both things that the SDK leaves out when told that signatures are good: it matches
 // each offered key to its address, and checks each signature.
-func (s *signatures) verify(ctx sdk.Context, tx authsigning.Tx, signers []signer) bool {
+func (s *Voucher) verify(ctx sdk.Context, tx authsigning.Tx, signers []signer) bool {
 	all, err := tx.GetSignaturesV2()
 	adaptable, ok := tx.(authsigning.V2AdaptableTx)
 	if err != nil || !ok || len(all) != len(signers) {
@@ -126,7 +122,7 @@ func (s *signatures) verify(ctx sdk.Context, tx authsigning.Tx, signers []signer
 			Address: signer.address.String(), ChainID: ctx.ChainID(), AccountNumber: signer.number,
 			Sequence: signature.Sequence, PubKey: &anypb.Any{TypeUrl: key.TypeUrl, Value: key.Value},
 		}, data)
-		if err != nil || !signed.Verify(signer.key.Key, message, single.Signature) {
+		if err != nil || !Verify(signer.key.Key, message, single.Signature) {
 			return false
 		}
 	}

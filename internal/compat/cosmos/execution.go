@@ -1,0 +1,38 @@
+package cosmos
+
+import (
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/x/bank"
+	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
+
+	"example.org/changeover/internal/compat/internal/private"
+)
+
+// HasCircuitBreaker is also true if it cannot be told.
+func HasCircuitBreaker(router *baseapp.MsgServiceRouter) bool {
+	breaker, err := private.Field[baseapp.CircuitBreaker](router, "circuitBreaker")
+	return err != nil || *breaker != nil
+}
+
+// IsBankModuleOf reports whether a module is the SDK's own x/bank, with nothing around it, on a keeper or a copy of that.
+func IsBankModuleOf(module any, keeper bankkeeper.BaseKeeper) bool {
+	stock, _ := module.(bank.AppModule)
+	held, err := private.Field[bankkeeper.Keeper](&stock, "keeper")
+	if err != nil {
+		return false
+	}
+	base, _ := (*held).(bankkeeper.BaseKeeper)
+	its, _ := SendRestriction(base) // which all copies of a keeper share
+	wanted, err := SendRestriction(keeper)
+	return err == nil && its == wanted
+}
+
+// WrapAnte replaces the ante handler of an application that has been loaded, but is not yet in use. BaseApp's setter refuses by then.
+func WrapAnte(app *baseapp.BaseApp, wrap func(sdk.AnteHandler) sdk.AnteHandler) error {
+	ante, err := private.At[sdk.AnteHandler](handlerField(app, "anteHandler"), "BaseApp's field anteHandler")
+	if err == nil {
+		*ante = wrap(*ante)
+	}
+	return err
+}

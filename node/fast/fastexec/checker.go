@@ -1,0 +1,80 @@
+package fastexec
+
+import (
+	"runtime"
+
+	sdkmath "cosmossdk.io/math"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/holiman/uint256"
+
+	"example.org/changeover/node/internal/mempool/typed"
+)
+
+// checker admits payments to the pool. It does to each what a block would, as far as the ante handler goes, and drops that.
+type checker struct {
+	*Ordinary
+	rules *rules
+	ctx   sdk.Context
+	idle  chan *ledger // each remembers what it has read
+}
+
+// CheckerAt implements [typed.Rules].
+func (e *express) CheckerAt(ctx sdk.Context) typed.Checker {
+	// At height 0 the SDK takes every account's number to be 0.
+	if ctx.BlockHeight() == 0 || !e.mayRun() || e.ante.checks != nil && !e.uncheckedPayments {
+		return nil
+	}
+	return &checker{e.Ordinary, e.rules(), ctx, make(chan *ledger, runtime.GOMAXPROCS(0))}
+}
+
+// Admits implements [typed.Checker].
+func (c *checker) Admits(envelope *typed.Tx) (base uint64, ok bool) {
+	defer func() { _ = recover() }() // the state may have been pruned meanwhile
+	kind, message := c.rules.kindOf(envelope)
+	if kind == nil {
+		return 0, false
+	}
+	tx := &signedTx{Tx: *envelope, kind: kind}
+	if !c.rules.readPayment(tx, message) || tx.TimeoutHeight == uint64(c.ctx.BlockHeight()) || !c.paysEnough(tx) {
+		return 0, false
+	}
+	var l *ledger
+	select {
+	case l = <-c.idle:
+	default:
+		l = c.open(c.ctx)
+	}
+	base, accepted := l.wouldAccept(tx)
+	l.drop()
+	select {
+	case c.idle <- l:
+	default:
+	}
+	return base, accepted && tx.IsSigned(c.ctx.ChainID(), tx.number)
+}
+
+// paysEnough holds a fee against the node's minimum-gas-prices.
+func (c *checker) paysEnough(tx *signedTx) bool {
+	for _, price := range c.ctx.MinGasPrices() {
+		if price.Denom == string(tx.Fee.Denom) && price.IsPositive() {
+			return sdkmath.LegacyNewDecFromBigInt(tx.Fee.Amount.ToBig()).GTE(price.Amount.MulInt64(int64(tx.Gas)))
+		}
+	}
+	return c.ctx.MinGasPrices().IsZero()
+}
+
+// wouldAccept takes the signature for granted, and notes the number for which that must be good.
+func (l *ledger) wouldAccept(tx *signedTx) (base uint64, ok bool) {
+	a := l.account(tx.Signer)
+	if base, tx.number = a.sequence, a.number; !a.isPlain() || tx.Sequence < base || !l.denom(tx.coin.Denom).valid {
+		return 0, false
+	}
+	l.edit(a, a.packedKey, tx.Sequence)
+	earlier := typed.Coin{Denom: tx.Fee.Denom}
+	if _, overflow := earlier.Amount.MulOverflow(&tx.Fee.Amount, uint256.NewInt(tx.Sequence-base)); overflow ||
+		!earlier.Amount.IsZero() && !l.send(tx.Signer, l.collector, &earlier) {
+		return 0, false
+	}
+	l.gas = 0
+	return base, l.ante(tx) && l.gas <= tx.Gas
+}
