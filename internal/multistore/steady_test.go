@@ -3,98 +3,226 @@
 package multistore_test
 
 import (
+	"context"
 	"encoding/base32"
 	"encoding/binary"
-	"math"
+	"errors"
+	"flag"
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	pruningtypes "cosmossdk.io/store/pruning/types"
 	"cosmossdk.io/store/types"
 
 	heap "example.org/changeover/internal/memory"
 	"example.org/changeover/internal/multistore"
+	"example.org/changeover/internal/tree"
+)
+
+var (
+	accounts         = flag.Uint64("accounts", 2_000_000, "in BenchmarkSteadyState's ledger")
+	stateGB          = flag.Float64("gb", 1, "old records fill that ledger up to this size; its files take a little over half")
+	paymentsPerBlock = flag.Int("payments", 2000, "in each of its blocks")
+	pace             = flag.Duration("pace", 0, "between its blocks; with none, they wait for each checkpoint, so that its CPU is counted apart")
+	serveMB          = flag.Int("serve", 0, "MB of chunks to read each second meanwhile, as for a joiner")
+	follow           = flag.Bool("follow", false, "then have a joiner copy a checkpoint and replay the changesets after it")
 )
 
 const (
-	accounts         = 2_000_000
-	paymentsPerBlock = 4000
-	// What the rest of a node leaves of its memory limit, and what it throws away for each payment.
-	heapBytes, garbageBytes = 4000 << 20, 75 << 10
+	heapBytes    = 4000 << 20 // what the rest of a node leaves of its memory limit
+	interval     = 100
+	warmUpBlocks = 3*interval - 1
 )
 
-// BenchmarkSteadyState is the store's part in a busy node, minutes after its start. An operation is a block, and two are made
-// each second. It then has another store replay their changesets. Run it with -benchtime 240x -cpu 4.
+// BenchmarkSteadyState is the store's part in a busy node, minutes after its start. An operation is a block.
+// Run it with -benchtime 1000x -cpu 4.
 func BenchmarkSteadyState(b *testing.B) {
-	// The n-th busiest account is drawn about as often as 1/n, as in a rehearsal. The busy ones lie far apart.
+	random := rand.New(rand.NewPCG(rand.Uint64(), 2))
 	b.Run("skewed", func(b *testing.B) {
-		benchmarkSteadyState(b, func(r *rand.Rand) uint64 { return uint64(math.Pow(accounts, r.Float64())) * 1_234_567 % accounts })
+		zipf := rand.NewZipf(random, 1.1, 1, *accounts-1)
+		benchmarkSteadyState(b, func() uint64 { return zipf.Uint64() * 1_234_567 % *accounts }) // The busy ones lie far apart.
 	})
-	b.Run("uniform", func(b *testing.B) {
-		benchmarkSteadyState(b, func(r *rand.Rand) uint64 { return r.Uint64N(accounts) })
-	})
+	b.Run("uniform", func(b *testing.B) { benchmarkSteadyState(b, func() uint64 { return random.Uint64N(*accounts) }) })
 }
 
-func benchmarkSteadyState(b *testing.B, draw func(*rand.Rand) uint64) {
+func benchmarkSteadyState(b *testing.B, draw func() uint64) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(heapBytes))
 	defer debug.SetGCPercent(debug.SetGCPercent(200))
-	l, follower := newLedger(b), newLedger(b)
+	l := newLedger(b)
 	heap.AskForHugePages(heapBytes)
+	for range warmUpBlocks {
+		l.runBlock(b, draw, &tally{}, true)
+	}
+	if *serveMB > 0 {
+		defer l.serve(b)()
+	}
 
-	var executing, committing, slowest time.Duration
-	var live int64
-	random := rand.New(rand.NewPCG(1, 2))
-	before, pace := measure(), time.Tick(time.Second/2)
+	var t tally
+	before, statsBefore, tick := measure(), l.DB().Stats(), time.Tick(*pace)
 	for b.Loop() {
-		began, block := time.Now(), l.CacheMultiStore()
-		for range paymentsPerBlock {
-			l.pay(block, draw(random), draw(random))
+		if l.runBlock(b, draw, &t, tick == nil); tick != nil {
+			<-tick
 		}
-		executed := time.Now()
-		block.Write()
-		l.WorkingHash()
-		executing, committing = executing+executed.Sub(began), committing+time.Since(executed)
-		l.Commit()
-		slowest = max(slowest, time.Since(began))
-		makeGarbage(paymentsPerBlock * garbageBytes)
-		live = max(live, heap.LiveHeap())
-		<-pace
 	}
 	after, stats := measure(), l.DB().Stats()
-	each := func(total float64, unit string) { b.ReportMetric(total/float64(b.N*paymentsPerBlock), unit+"/payment") }
-	each(float64((after.cpu - before.cpu).Microseconds()), "cpu-µs")
-	each(float64(executing.Microseconds()), "execute-µs")
-	each(float64(committing.Microseconds()), "write-µs")
-	each(float64(after.TotalAlloc-before.TotalAlloc)-float64(b.N*paymentsPerBlock*garbageBytes), "B")
-	each(float64(stats.CacheMisses), "misses")
-	b.ReportMetric(float64(slowest.Milliseconds()), "slowest-block-ms")
-	b.ReportMetric(float64(live>>20), "live-MB")
-	b.ReportMetric(float64(stats.WrittenBytes>>20), "written-MB")
-	runtime.GC()
-	b.ReportMetric(float64(measure().HeapObjects), "objects")
+	each := func(total int64, unit string) {
+		b.ReportMetric(float64(total)/float64(b.N**paymentsPerBlock), unit+"/payment")
+	}
+	each((after.cpu - before.cpu - t.drawing).Microseconds(), "cpu-µs")
+	each(t.checkpointing.Microseconds(), "checkpoint-cpu-µs")
+	each(t.reading.Microseconds(), "read-µs")
+	each(t.writing.Microseconds(), "write-µs")
+	each(t.committing.Microseconds(), "commit-µs")
+	each(int64(after.TotalAlloc-before.TotalAlloc), "B")
+	each(int64(after.Mallocs-before.Mallocs), "allocs")
+	each(stats.CacheMisses-statsBefore.CacheMisses, "misses")
+	each(stats.WrittenBytes-statsBefore.WrittenBytes, "written-B")
+	slices.Sort(t.blocks)
+	b.ReportMetric(t.blocks[len(t.blocks)/2].Seconds()*1000, "median-block-ms")
+	b.ReportMetric(slices.Max(t.blocks).Seconds()*1000, "slowest-block-ms")
+	b.ReportMetric(t.slowestCommit.Seconds()*1000, "slowest-commit-ms")
+	b.ReportMetric(float64(t.live>>20), "live-MB")
+	b.ReportMetric(float64(stats.FileBytes>>20), "file-MB")
+	if *follow {
+		l.follow(b)
+	}
+}
 
-	var changesets, hashes [][]byte
-	for version := int64(2); version <= l.LatestVersion(); version++ {
+type tally struct {
+	drawing, checkpointing       time.Duration // of CPU
+	reading, writing, committing time.Duration
+	slowestCommit                time.Duration
+	blocks                       []time.Duration
+	live                         int64
+}
+
+func (l *ledger) runBlock(b *testing.B, draw func() uint64, t *tally, awaitCheckpoint bool) {
+	lap := time.Now()
+	took := func(total *time.Duration) time.Duration {
+		d := time.Since(lap)
+		*total, lap = *total+d, lap.Add(d)
+		return d
+	}
+	l.accesses = l.accesses[:0]
+	for range *paymentsPerBlock {
+		l.pay(draw(), draw())
+	}
+	took(&t.drawing)
+	began, block := lap, l.CacheMultiStore()
+	for _, a := range l.accesses {
+		if a.value == nil {
+			block.GetKVStore(a.store).Get(a.key)
+		} else {
+			block.GetKVStore(a.store).Set(a.key, a.value)
+		}
+	}
+	took(&t.reading)
+	block.Write()
+	l.WorkingHash()
+	took(&t.writing)
+	l.Commit()
+	t.slowestCommit = max(t.slowestCommit, took(&t.committing))
+	t.blocks, t.live = append(t.blocks, time.Since(began)), max(t.live, heap.LiveHeap())
+	// The store would soon begin one out of turn.
+	const muchUnsaved = 800 << 20
+	if awaitCheckpoint && (l.LatestVersion()%interval == 0 || l.DB().Stats().UnsavedBytes > muchUnsaved) {
+		before := measure()
+		require.NoError(b, l.DB().Checkpoint())
+		t.checkpointing += measure().cpu - before.cpu
+	}
+}
+
+// copyTo fetches a checkpoint as a joiner does, and returns the chunks' names and how long the server took over them.
+func copyTo(b *testing.B, importer *tree.Importer, pin *tree.Pin) (names []tree.Hash, bytes int, serving time.Duration) {
+	require.NoError(b, importer.Target(pin.Manifest()))
+	for piece := 0; piece < importer.Pieces(); {
+		missing := importer.Missing(piece)
+		if names = append(names, missing...); len(missing) == 0 {
+			piece++
+		}
+		for _, name := range missing {
+			began := time.Now()
+			chunk, err := pin.Chunk(name)
+			bytes, serving = bytes+len(chunk), serving+time.Since(began)
+			require.NoError(b, errors.Join(err, importer.Add(name, chunk)))
+		}
+	}
+	require.NoError(b, importer.Finish())
+	return names, bytes, serving
+}
+
+func (l *ledger) pinAndImporter(b *testing.B, version int64, dir string) (*tree.Pin, *tree.Importer) {
+	pin, err := l.DB().Pin(version)
+	require.NoError(b, err)
+	importer, err := tree.OpenImporter(dir)
+	require.NoError(b, err)
+	return pin, importer
+}
+
+func (l *ledger) serve(b *testing.B) (stop func()) {
+	pin, importer := l.pinAndImporter(b, l.LatestVersion(), b.TempDir())
+	names, _, _ := copyTo(b, importer, pin)
+	ctx, cancel := context.WithCancel(b.Context())
+	var server errgroup.Group
+	server.Go(func() error {
+		limiter := rate.NewLimiter(rate.Limit(*serveMB<<20), 1<<20)
+		for i := 0; ; i++ {
+			if chunk, err := pin.Chunk(names[i%len(names)]); err != nil || limiter.WaitN(ctx, len(chunk)) != nil {
+				return err
+			}
+		}
+	})
+	return func() {
+		cancel()
+		require.NoError(b, server.Wait())
+	}
+}
+
+func (l *ledger) follow(b *testing.B) {
+	dir, first, last := b.TempDir(), (l.LatestVersion()/interval-1)*interval, l.LatestVersion()
+	pin, importer := l.pinAndImporter(b, first, dir)
+	importer.KeepPages(tree.Options{})
+	before := measure()
+	_, bytes, serving := copyTo(b, importer, pin)
+	b.ReportMetric(float64(bytes>>20), "served-MB")
+	b.ReportMetric(serving.Seconds(), "serve-s")
+	b.ReportMetric((measure().cpu - before.cpu - serving).Seconds(), "import-cpu-s")
+
+	follower, err := tree.Open(dir, tree.Options{})
+	require.NoError(b, err)
+	follower.Inherit(importer)
+	var changesets [][]byte
+	for version := first + 1; version <= last; version++ {
 		changeset, err := l.DB().Changeset(version)
 		require.NoError(b, err)
-		changesets, hashes = append(changesets, changeset), append(hashes, l.hashes[version])
+		changesets = append(changesets, changeset)
 	}
 	require.NoError(b, l.Close())
 	l.Store = nil
+	runtime.GC()
 	before, began := measure(), time.Now()
-	for i := range min(len(changesets), 100) {
-		require.NoError(b, follower.DB().Apply(changesets[i], hashes[i]))
+	for i, changeset := range changesets {
+		require.NoError(b, follower.Apply(changeset, l.hashes[first+1+int64(i)]))
 	}
-	require.NoError(b, follower.DB().Checkpoint())
-	replayed := float64(min(len(changesets), 100) * paymentsPerBlock)
+	require.NoError(b, errors.Join(follower.Checkpoint(), follower.Close()))
+	replayed := float64(len(changesets) * *paymentsPerBlock)
 	b.ReportMetric(float64((measure().cpu-before.cpu).Microseconds())/replayed, "replay-cpu-µs/payment")
 	b.ReportMetric(float64(time.Since(began).Microseconds())/replayed, "replay-µs/payment")
+}
+
+// An access with no value is a read.
+type access struct {
+	store      types.StoreKey
+	key, value []byte
 }
 
 // A ledger has the keys that a payment touches in Larkspur, with values of their sizes.
@@ -103,10 +231,11 @@ type ledger struct {
 	auth, bank, records types.StoreKey
 	count               uint64
 	hashes              map[int64][]byte
+	accesses            []access // of the next block
 }
 
 func newLedger(b *testing.B) *ledger {
-	store, err := multistore.Open(b.TempDir(), multistore.Options{KeepChangesets: time.Hour})
+	store, err := multistore.Open(b.TempDir(), multistore.Options{CheckpointInterval: interval})
 	require.NoError(b, err)
 	l := &ledger{
 		Store: store, hashes: map[int64][]byte{},
@@ -122,8 +251,12 @@ func newLedger(b *testing.B) *ledger {
 		l.MountStoreWithDB(key, types.StoreTypeIAVL, nil)
 	}
 	require.NoError(b, l.LoadLatestVersion())
-	require.NoError(b, multistore.Seed(store, l.auth, accounts, func(i uint64) (_, _ []byte) { return address(i), account(i, 0) }))
-	require.NoError(b, multistore.Seed(store, l.bank, accounts, func(i uint64) (_, _ []byte) { return balanceKey(i), []byte("1000000000000") }))
+	require.NoError(b, multistore.Seed(store, l.auth, *accounts, func(i uint64) (_, _ []byte) { return address(i), account(i, 0) }))
+	require.NoError(b, multistore.Seed(store, l.bank, *accounts, func(i uint64) (_, _ []byte) { return balanceKey(i), []byte("1000000000000") }))
+	key, value := record(0, 0, 0)
+	accountBytes := len(address(0)) + len(account(0, 0)) + len(balanceKey(0)) + 13
+	l.count = uint64(max(0, *stateGB*1e9-float64(*accounts)*float64(accountBytes))) / uint64(len(key)+len(value))
+	require.NoError(b, multistore.Seed(store, l.records, l.count, func(i uint64) (_, _ []byte) { return record(i, i/32, i/32) }))
 	l.Commit()
 	return l
 }
@@ -133,18 +266,20 @@ func (l *ledger) Commit() {
 	l.hashes[id.Version] = id.Hash
 }
 
-func (l *ledger) pay(block types.CacheMultiStore, sender, recipient uint64) {
+func (l *ledger) pay(sender, recipient uint64) {
 	l.count++
-	auth, bank := block.GetKVStore(l.auth), block.GetKVStore(l.bank)
-	auth.Get(address(sender))
-	auth.Get(address(recipient))
-	auth.Set(address(sender), account(sender, l.count))
+	from := address(sender)
+	l.accesses = append(l.accesses, access{l.auth, from, nil}, access{l.auth, address(recipient), nil}, access{l.auth, from, account(sender, l.count)})
 	for _, party := range []uint64{sender, recipient} {
-		bank.Get(balanceKey(party))
-		bank.Set(balanceKey(party), base32.HexEncoding.AppendEncode(nil, noise(party+l.count, 8))[:13])
+		key := balanceKey(party)
+		l.accesses = append(l.accesses, access{l.bank, key, nil}, access{l.bank, key, base32.HexEncoding.AppendEncode(nil, noise(party+l.count, 8))[:13]})
 	}
-	record := base32.StdEncoding.AppendEncode(append(account(sender, 0), address(recipient)...), noise(l.count, 224))
-	block.GetKVStore(l.records).Set(binary.BigEndian.AppendUint64([]byte{1}, l.count), record)
+	key, value := record(l.count, sender, recipient)
+	l.accesses = append(l.accesses, access{l.records, key, value})
+}
+
+func record(number, sender, recipient uint64) (key, value []byte) {
+	return binary.BigEndian.AppendUint64([]byte{1}, number), base32.StdEncoding.AppendEncode(append(account(sender, 0), address(recipient)...), noise(number, 224))
 }
 
 func noise(seed uint64, length int) []byte {
@@ -168,15 +303,6 @@ func account(i, sequence uint64) []byte {
 		b = append(append(b, "\x12F\n\x1f/cosmos.crypto.secp256k1.PubKey\x12#\n!"...), noise(^i, 32)...)
 	}
 	return binary.AppendUvarint(binary.AppendUvarint(b, i), sequence)
-}
-
-var garbage []byte
-
-func makeGarbage(bytes int) {
-	const piece = 8 << 10
-	for range bytes / piece {
-		garbage = make([]byte, piece)
-	}
 }
 
 type usage struct {
