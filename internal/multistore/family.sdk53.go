@@ -56,7 +56,7 @@ func (o *observers) traced(store types.KVStore) types.KVStore {
 
 func (s *Store) branch(now *loaded, parent func(types.StoreKey) types.KVStore) types.CacheMultiStore {
 	if !s.TracingEnabled() {
-		return &branch{parent: parent, trees: s}
+		return &branch{parent: parent, trees: true}
 	}
 	// Tracing is slow in any case, and the SDK's own branch knows how.
 	stores := map[types.StoreKey]types.CacheWrapper{}

@@ -9,11 +9,13 @@ import (
 
 // A tree is cut into chunks by height alone, so every node cuts it alike, and a chunk's content follows from its root's hash.
 //
-// A data chunk is a whole subtree no higher than span. On disk as on the wire it is:
+// A data chunk is a whole subtree no higher than span. On the wire it is:
 //
 //	root's height, number of leaves,
 //	for each node, parents first: 2*version+1, or for a leaf 2*version, key's length, value's length,
 //	all keys, all values                                                   (the last two lines compressed)
+//
+// On disk that follows hashesMark and the hashes of its groups, if it has several. Earlier releases kept none.
 //
 // An index chunk holds the next span heights of inner nodes. On the wire it is:
 //
@@ -24,7 +26,8 @@ import (
 const (
 	span       = 6
 	maxTips    = 1 << span
-	maxHeight  = 90 // of a balanced tree with 2^63 leaves
+	maxHeight  = 90   // of a balanced tree with 2^63 leaves
+	hashesMark = 0xff // is no height
 	maxVersion = math.MaxInt64 / 2
 )
 
@@ -35,11 +38,30 @@ func level(rootHeight int8) int8 { return (rootHeight - 1) / span }
 // hashed. Were it to ask the children's, a peer could cut elsewhere and still match the hash.
 func atBottom(height, rootHeight int8) bool { return height <= level(rootHeight)*span+1 }
 
-func isIndexChunk(chunk []byte) bool { return len(chunk) > 0 && chunk[0] > span }
+func isIndexChunk(chunk []byte) bool {
+	return len(chunk) > 0 && chunk[0] > span && chunk[0] != hashesMark
+}
+
+func appendHashesHeader(b, groupHashes []byte) []byte {
+	if len(groupHashes) == 0 {
+		return b
+	}
+	return appendField(append(b, hashesMark), groupHashes)
+}
+
+// cutHashesHeader returns nothing if that is malformed.
+func cutHashesHeader(stored []byte) (groupHashes, wire []byte) {
+	if len(stored) == 0 || stored[0] != hashesMark {
+		return nil, stored
+	}
+	d := decoder{rest: stored[1:]}
+	groupHashes = d.field()
+	return groupHashes, d.rest
+}
 
 // dataEncoder collects a data chunk's nodes, parents first.
 type dataEncoder struct {
-	shape, keys, values []byte
+	groupHashes, shape, keys, values []byte
 }
 
 func (e *dataEncoder) inner(version int64) { e.shape = appendNumber(e.shape, 2*version+1) }
@@ -52,8 +74,9 @@ func (e *dataEncoder) leaf(key, value []byte, version int64) {
 // finish returns the chunk, and readies e for another.
 func (e *dataEncoder) finish(height int8, leaves int64) []byte {
 	body := append(append(e.shape, e.keys...), e.values...)
-	e.shape, e.keys, e.values = body[:0], e.keys[:0], e.values[:0]
-	return appendCompressed(appendNumber(appendNumber(nil, height), leaves), body)
+	header := appendNumber(appendNumber(appendHashesHeader(make([]byte, 0, 320), e.groupHashes), height), leaves)
+	e.groupHashes, e.shape, e.keys, e.values = e.groupHashes[:0], body[:0], e.keys[:0], e.values[:0]
+	return appendCompressed(header, body)
 }
 
 // decodeWire reads a chunk as peers send it.
@@ -71,7 +94,12 @@ func decodeWireInto(room, chunk []byte) (*page, error) {
 // decodeStored reads a chunk as it lies on disk.
 func decodeStored(chunk []byte) (*page, error) {
 	if !isIndexChunk(chunk) {
-		return decodeData(nil, chunk)
+		groupHashes, wire := cutHashesHeader(chunk)
+		p, err := decodeData(nil, wire)
+		if err != nil {
+			return nil, err
+		}
+		return p, p.takeGroupHashes(groupHashes)
 	}
 	d := decoder{rest: chunk}
 	p := decodeIndex(&d)
@@ -89,7 +117,8 @@ func decodeStored(chunk []byte) (*page, error) {
 // wireForm cuts a stored chunk down to what is sent.
 func wireForm(stored []byte) []byte {
 	if !isIndexChunk(stored) {
-		return stored
+		_, wire := cutHashesHeader(stored)
+		return wire
 	}
 	d := decoder{rest: stored}
 	decodeIndex(&d)
@@ -97,16 +126,14 @@ func wireForm(stored []byte) []byte {
 }
 
 // storedForm is what an importer keeps of a verified chunk.
-func storedForm(wire []byte) []byte {
+func storedForm(wire []byte, p *page) []byte {
 	if isIndexChunk(wire) {
 		return wire
 	}
 	d := decoder{rest: wire}
 	_, _ = d.height(), d.number()
-	if tight := tighten(d.rest); len(tight) < len(d.rest) {
-		return slices.Concat(wire[:len(wire)-len(d.rest)], tight)
-	}
-	return wire
+	header := appendHashesHeader(make([]byte, 0, 320), p.appendGroupHashes(make([]byte, 0, 256)))
+	return slices.Concat(header, wire[:len(wire)-len(d.rest)], tighten(d.rest))
 }
 
 // appendChild adds what only the disk holds of an index chunk's next child.

@@ -8,6 +8,7 @@ type editor struct {
 	chunks  *chunks
 	version int64
 	cost    memoryCost
+	run     func(work func()) // does the work of each goroutine that is started
 }
 
 // memoryCost is what changes have allocated, in bytes.
@@ -36,8 +37,10 @@ func (e *editor) set(n *node, key, value []byte) (*node, error) {
 	if n == nil || n.height == 0 {
 		return e.setAtLeaf(n, newLeaf(key, value, e.version)), nil
 	}
-	if revised := e.revise(n, key, value); revised != nil {
-		return revised, nil
+	if p := e.revisable(n); p != nil {
+		if next := e.revise(p, Edit{key, value}); next != nil {
+			return next.node(0), nil
+		}
 	}
 	left, right, err := e.children(n)
 	if err != nil {
@@ -54,9 +57,8 @@ func (e *editor) set(n *node, key, value []byte) (*node, error) {
 	return e.balance(n, left, right)
 }
 
-// revise is set without new nodes, if n is a stub for a whole data page that has the key. Otherwise it returns nil, and
-// leaves any error for the ordinary way to meet.
-func (e *editor) revise(n *node, key, value []byte) *node {
+// revisable returns the data page, if any, for all of which n is a stub. Like revise, it leaves errors for the ordinary way to meet.
+func (e *editor) revisable(n *node) *page {
 	if n.height > span || n.left.Load() != nil {
 		return nil
 	}
@@ -64,18 +66,20 @@ func (e *editor) revise(n *node, key, value []byte) *node {
 	if at.slot != 0 {
 		return nil
 	}
-	p, err := e.chunks.page(*at)
-	if err != nil || p.verify() != nil || p.memoryBytes()+int64(len(value)) > largestRevisedBytes {
+	p, _ := e.chunks.page(*at)
+	return p
+}
+
+// revise is set without new nodes. It returns nil unless the edit gives a new value to a key of the page.
+func (e *editor) revise(p *page, edit Edit) *page {
+	leaf, found := p.find(0, edit.Key)
+	if p.verify(leaf) != nil || !found || edit.Value == nil || p.memoryBytes()+int64(len(edit.Value)) > largestRevisedBytes {
 		return nil
 	}
-	leaf, found := p.find(0, key)
-	if !found {
-		return nil
-	}
-	next := p.revise(leaf, value, e.version)
+	next := p.revise(leaf, edit.Value, e.version)
 	p.superseded.Store(true)
 	e.cost.replace(p, next)
-	return newStub(next.hash(0), n.height, n.size, place{unsaved: next})
+	return next
 }
 
 func (c *memoryCost) replace(old, next *page) {
@@ -213,7 +217,7 @@ func (e *editor) expand(n *node, at *place) error {
 	if err != nil {
 		return err
 	}
-	if err := p.verify(); err != nil {
+	if err := p.verify(at.slot + 1); err != nil {
 		return err
 	}
 	left, right := p.node(at.slot+1), p.node(p.slots[at.slot].right)

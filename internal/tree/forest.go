@@ -3,11 +3,9 @@ package tree
 import (
 	"bytes"
 	"errors"
-	"io"
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -42,10 +40,6 @@ func (f forest) seal(changed memoryCost) {
 	trees.Wait()
 }
 
-func (f forest) isSealed() bool {
-	return !slices.ContainsFunc(slices.Collect(maps.Values(f)), func(root *node) bool { return root != nil && !root.hashed })
-}
-
 func (f forest) names() []string { return slices.Sorted(maps.Keys(f)) }
 
 // view is for a sealed forest.
@@ -75,31 +69,14 @@ func (f forest) apply(store *chunks, c changeset, run func(work func())) (cost m
 			return cost, errMalformed
 		}
 	}
-	var prefetching sync.WaitGroup
-	defer prefetching.Wait()
-	var ended atomic.Bool
-	defer ended.Store(true)
-	if before := maps.Clone(f); before.isSealed() { // so the edits change nothing that it reads
-		prefetching.Go(func() { before.prefetch(store, c, run, &ended) })
-	} else {
-		f.prefetch(store, c, run, &ended)
-	}
 	roots, editors := make([]*node, len(c.trees)), make([]editor, len(c.trees))
 	var group errgroup.Group
 	for i, change := range c.trees {
-		if editors[i] = (editor{chunks: store, version: c.version}); change.fate == edited {
+		if editors[i] = (editor{chunks: store, version: c.version, run: run}); change.fate == edited {
 			roots[i] = f[change.name]
 		}
 		group.Go(func() (err error) {
-			run(func() {
-				err = eachEdit(change.edits, func(key, value []byte) (err error) {
-					var changed bool
-					if roots[i], changed, err = editors[i].edit(roots[i], key, value); err == nil && !changed {
-						return errMalformed // No such edit is logged, so it is a peer's padding.
-					}
-					return err
-				})
-			})
+			run(func() { roots[i], err = editors[i].writeEncoded(roots[i], change.edits) })
 			return err
 		})
 	}
@@ -117,44 +94,30 @@ func (f forest) apply(store *chunks, c changeset, run func(work func())) (cost m
 
 func directly(work func()) { work() }
 
-// prefetch reads and hashes, many at once, the chunks that a changeset will touch. Edits must go one at a time, and after a
-// restart each would wait for the disk. Errors are left for the edits to meet.
-func (f forest) prefetch(store *chunks, c changeset, run func(work func()), ended *atomic.Bool) {
-	// A write takes far more memory here than in the changeset, which may be a stranger's.
-	const readers, keysPerReader, batchSize = 32, 32, 1 << 16
-	type write struct {
-		root *node
-		key  []byte
+// writeEncoded goes in batches, since an edit takes far more memory here than in the changeset, which may be a stranger's.
+func (e *editor) writeEncoded(root *node, encoded []byte) (*node, error) {
+	const batchSize = 1 << 13
+	var batch []Edit
+	flush := func() (err error) {
+		root, err = e.write(root, batch, func(_ Edit, changed bool) error {
+			if !changed {
+				return errMalformed // No such edit is logged, so it is a peer's padding.
+			}
+			return nil
+		})
+		batch = batch[:0]
+		return err
 	}
-	var writes []write
-	warm := func() {
-		var group sync.WaitGroup
-		for share := range slices.Chunk(writes, max(keysPerReader, len(writes)/readers+1)) {
-			group.Go(func() {
-				run(func() {
-					for _, w := range share {
-						store.warm(w.root, w.key)
-					}
-				})
-			})
+	err := eachEdit(encoded, func(key, value []byte) error {
+		if batch = append(batch, Edit{key, value}); len(batch) < batchSize {
+			return nil
 		}
-		group.Wait()
-		writes = writes[:0]
+		return flush()
+	})
+	if err == nil {
+		err = flush()
 	}
-	for _, change := range c.trees {
-		if root := f[change.name]; change.fate == edited && root != nil {
-			_ = eachEdit(change.edits, func(key, _ []byte) error {
-				if ended.Load() {
-					return io.EOF
-				}
-				if writes = append(writes, write{root, key}); len(writes) == batchSize {
-					warm()
-				}
-				return nil
-			})
-		}
-	}
-	warm()
+	return root, err
 }
 
 // replay applies a version from our own log. Hashing is most of the work, and is needed only where a version will be used.

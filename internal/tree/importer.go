@@ -124,7 +124,7 @@ func (im *Importer) salvage(checkpoints []int64) (map[Hash]receipt, error) {
 		var mu sync.Mutex
 		// An error means only that there is more to fetch.
 		_ = c.eachChunk(im.chunks, runtime.GOMAXPROCS(0), func(chunk chunkRoot) error {
-			if p, err := im.chunks.decode(chunk.address); err == nil && !p.isIndex() && p.verify() == nil {
+			if p, err := im.chunks.decode(chunk.address); err == nil && !p.isIndex() && p.verifyAll() == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				held[chunk.hash] = receiptFor(p, chunk.extent)
@@ -398,7 +398,7 @@ func (im *Importer) store(id Hash, chunk []byte, p *page, keep bool) (indexCompl
 	if !wanted {
 		return false, nil
 	}
-	at, err := im.chunks.write(storedForm(chunk))
+	at, err := im.chunks.write(storedForm(chunk, p))
 	if err != nil {
 		return false, err
 	}
@@ -442,7 +442,7 @@ func (im *Importer) Chunk(id Hash) ([]byte, error) {
 	}
 	chunk, err := im.chunks.read(r.extent)
 	if err == nil {
-		return chunk, nil
+		return wireForm(chunk), nil
 	}
 	// Either the importer has moved on, or the disk has spoilt the chunk, and it must be fetched again.
 	_ = im.exclusively(func() error {

@@ -3,7 +3,6 @@ package tree
 import (
 	"bytes"
 	"sort"
-	"sync"
 	"sync/atomic"
 )
 
@@ -24,9 +23,7 @@ type body struct {
 	values column
 	below  []chunkRoot // only in an index page
 	sizes  []int64     // by slot, only in an index page
-
-	hashing sync.Once
-	hashes  []Hash // of the inner nodes in order, derived on first need: reads need none
+	hashing
 }
 
 type slot struct {
@@ -88,6 +85,14 @@ func (p *page) find(i uint16, key []byte) (leaf uint16, found bool) {
 	return i, bytes.Equal(key, p.keys.at(tip))
 }
 
+// toward returns the child of slot i that leads to another slot.
+func (p *page) toward(i, slot uint16) uint16 {
+	if right := p.slots[i].right; slot >= right {
+		return right
+	}
+	return i + 1
+}
+
 func (p *page) version(i uint16) int64 {
 	if r := p.revision(i); r != nil {
 		return r.version
@@ -113,51 +118,6 @@ func (p *page) size(i uint16) int64 {
 	return int64(p.slots[i].tips)
 }
 
-// hash is for a page that has been verified. Leaves' hashes are cheaper to derive again than to keep.
-func (p *page) hash(i uint16) Hash {
-	switch s, r := p.slots[i], p.revision(i); {
-	case r != nil:
-		return r.hash
-	case s.right != 0:
-		return p.hashes[i-s.first]
-	case p.isIndex():
-		return p.below[s.first].hash
-	default:
-		return p.deriveHash(i)
-	}
-}
-
-// deriveHash is for a leaf, or for an inner node whose children's hashes are known.
-func (p *page) deriveHash(i uint16) Hash {
-	s := p.slots[i]
-	if s.right == 0 {
-		key, value, version := p.leaf(i)
-		return leafHash(version, key, value)
-	}
-	left, right := p.hash(i+1), p.hash(s.right)
-	return innerHash(s.height, p.size(i), p.version(i), &left, &right)
-}
-
-func (p *page) rootHash() Hash {
-	p.hashing.Do(func() {
-		p.hashes = make([]Hash, len(p.slots)/2)
-		for i := uint16(len(p.slots)); i > 0; {
-			if i--; p.slots[i].right != 0 {
-				p.hashes[i-p.slots[i].first] = p.deriveHash(i)
-			}
-		}
-	})
-	return p.hash(0)
-}
-
-// verify passes a page that has no address, since it was made from a verified one.
-func (p *page) verify() error {
-	if p.address != nil && p.rootHash() != p.address.hash {
-		return damaged("chunk %X has the wrong hash", p.address.hash)
-	}
-	return nil
-}
-
 func (p *page) place(i uint16) place {
 	if s := p.slots[i]; s.right == 0 && p.isIndex() {
 		return place{chunk: &p.below[s.first].address}
@@ -173,7 +133,7 @@ func (p *page) savedAt(at *address) *page {
 	return &page{body: p.body, revisions: p.revisions, address: at}
 }
 
-// node copies a slot out of a verified page, so that the page can leave the cache.
+// node copies a verified slot out of the page, so that the page can leave the cache.
 func (p *page) node(i uint16) *node {
 	s := p.slots[i]
 	if s.height > 0 {

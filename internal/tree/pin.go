@@ -159,6 +159,6 @@ func (db *DB) Scrub(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(page.verify(), ctx.Err())
+		return errors.Join(page.verifyAll(), ctx.Err())
 	}))
 }

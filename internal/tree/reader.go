@@ -63,15 +63,6 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 	}
 }
 
-// Warm readies what writes to these keys will need. Errors are left for the writes to meet.
-func (r *Reader) Warm(keys [][]byte) {
-	for _, key := range keys {
-		if r.root != nil {
-			r.db.chunks.warm(r.root, key)
-		}
-	}
-}
-
 // judge explains a failed read. Room on disk is used again, so a bad checksum is damage only if the chunk should still be
 // there. A read that a checkpoint has overtaken may have followed an old pointer, and should start again from the root.
 func (t tenure) judge(err error, forwardingsBefore int64) (again bool, _ error) {

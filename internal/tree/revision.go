@@ -61,7 +61,7 @@ func (r *revisions) revision(i uint16) *revision {
 	return &r.list[r.revised.before(i)]
 }
 
-// revise returns a verified data page with a new value in one of its leaves, and hashed. It leaves p as it was.
+// revise returns a data page with a new value in a verified leaf, and hashed. It leaves p as it was.
 func (p *page) revise(leaf uint16, value []byte, version int64) *page {
 	next, path := &page{body: p.body}, p.pathTo(leaf, make([]uint16, 0, span+1))
 	next.revised = p.revised
@@ -96,20 +96,16 @@ func (p *page) revise(leaf uint16, value []byte, version int64) *page {
 
 // pathTo appends the slots from the root down to this one.
 func (p *page) pathTo(slot uint16, path []uint16) []uint16 {
-	for i := uint16(0); i != slot; {
-		if path = append(path, i); slot < p.slots[i].right {
-			i++
-		} else {
-			i = p.slots[i].right
-		}
+	for i := uint16(0); i != slot; i = p.toward(i, slot) {
+		path = append(path, i)
 	}
 	return append(path, slot)
 }
 
 // merged returns the same page with no revisions. It shares no bytes with the old body, which would keep all of it in memory.
 func (p *page) merged() *page {
-	b := &body{slots: slices.Clone(p.slots), hashes: slices.Clone(p.hashes), keys: column{bytes.Clone(p.keys.data), p.keys.ends}}
-	b.hashing.Do(func() {})
+	b := &body{slots: slices.Clone(p.slots), keys: column{bytes.Clone(p.keys.data), p.keys.ends}}
+	b.copyFrom(&p.hashing)
 	size := len(p.values.data) + len(p.data)
 	for i := range p.revised.all {
 		s, r := &b.slots[i], p.revision(i)

@@ -69,25 +69,25 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 		return root, err
 	}
 	s.chunks.cache.add(p)
-	return root, p.verify()
+	return root, p.verifyAll()
 }
 
 // checkEncoding is for a chunk whose page is in memory already.
 func checkEncoding(at address, chunk []byte) error {
 	room := unpackingRooms.Get().(*[128 << 10]byte)
 	defer unpackingRooms.Put(room)
-	p, err := decodeData(room[:], chunk)
+	p, err := decodeData(room[:], wireForm(chunk))
 	if err != nil {
 		return damaged("the chunk at byte %d: %w", at.offset, err)
 	}
 	p.address = &at
-	return p.verify()
+	return p.verifyAll()
 }
 
 func (s saver) encodeData(root subtree) ([]byte, error) {
 	e := dataEncoders.Get().(*dataEncoder)
 	var sources []*page
-	if err := s.addData(e, root, &sources); err != nil {
+	if err := s.addData(e, root, 0, &sources); err != nil {
 		return nil, err
 	}
 	// Left in the cache beside their successors, these would double the busy part of the state, and push it out.
@@ -99,23 +99,30 @@ func (s saver) encodeData(root subtree) ([]byte, error) {
 }
 
 // addData also lists the pages that it has copied from.
-func (s saver) addData(e *dataEncoder, t subtree, sources *[]*page) error {
+func (s saver) addData(e *dataEncoder, t subtree, parentHeight int8, sources *[]*page) error {
 	if t.height() == 0 {
 		e.leaf(t.leaf())
 		return nil
+	}
+	if parentHeight > groupHeight && t.height() <= groupHeight {
+		hash, err := t.hash()
+		if err != nil {
+			return err
+		}
+		e.groupHashes = append(e.groupHashes, hash[:]...)
 	}
 	f, err := s.chunks.open(t)
 	if err != nil {
 		return err
 	}
 	e.inner(f.version)
-	if err := s.addData(e, f.left, sources); err != nil {
+	if err := s.addData(e, f.left, t.height(), sources); err != nil {
 		return err
 	}
 	if old := f.left.page; old != nil && old.address != nil && t.page == nil && !slices.Contains(*sources, old) {
 		*sources = append(*sources, old)
 	}
-	return s.addData(e, f.right, sources)
+	return s.addData(e, f.right, t.height(), sources)
 }
 
 // indexEncoder collects an index chunk's wire form and its children.

@@ -34,7 +34,7 @@ func (t subtree) hash() (Hash, error) {
 	if t.node != nil {
 		return t.node.hash, nil
 	}
-	err := t.page.verify()
+	err := t.page.verify(t.slot)
 	return t.page.hash(t.slot), err
 }
 
@@ -112,20 +112,6 @@ func (c *chunks) getStored(at place, key []byte) ([]byte, error) {
 	}
 }
 
-// warm readies the pages that a write to the key will need.
-func (c *chunks) warm(n *node, key []byte) {
-	if n = n.toward(key); n.height == 0 {
-		return
-	}
-	for at := *n.place.Load(); at.unsaved == nil; {
-		p, err := c.load(*at.chunk)
-		if err != nil || p.verify() != nil || !p.isIndex() {
-			return
-		}
-		at = place{chunk: &p.below[p.search(at.slot, key)].address}
-	}
-}
-
 // rootNode makes the node from which a stored tree hangs. Reading the first chunk finds a lost file at once.
 func (c *chunks) rootNode(root chunkRoot) (*node, error) {
 	if root.size == 0 {
@@ -135,7 +121,7 @@ func (c *chunks) rootNode(root chunkRoot) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := p.verify(); err != nil {
+	if err := p.verify(0); err != nil {
 		return nil, err
 	}
 	return p.node(0), nil

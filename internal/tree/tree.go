@@ -27,7 +27,7 @@ type Tree struct {
 func (t *Tree) reset(root *node, version int64, held tenure) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.root, t.editor, t.tenure = root, editor{chunks: t.db.chunks, version: version}, held
+	t.root, t.editor, t.tenure = root, editor{chunks: t.db.chunks, version: version, run: directly}, held
 	t.edits, t.logged, t.fresh, t.broken = nil, held.version > 0, false, nil
 }
 
@@ -63,25 +63,29 @@ func (t *Tree) Set(key, value []byte) error {
 	if value == nil {
 		return errors.New("a value may not be nil")
 	}
-	return t.edit(key, value)
+	return t.Write([]Edit{{key, value}})
 }
 
 // Delete does nothing if the key is absent.
-func (t *Tree) Delete(key []byte) error { return t.edit(key, nil) }
+func (t *Tree) Delete(key []byte) error { return t.Write([]Edit{{Key: key}}) }
 
-func (t *Tree) edit(key, value []byte) error {
+// Write is Set or Delete for each edit in turn. Where their keys ascend, it uses many cores.
+func (t *Tree) Write(edits []Edit) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.broken != nil {
 		return t.broken
 	}
-	root, changed, err := t.editor.edit(t.root, key, value)
+	root, err := t.editor.write(t.root, edits, func(edit Edit, changed bool) error {
+		if changed && t.logged {
+			t.edits = appendEdit(t.edits, edit.Key, edit.Value)
+		}
+		return nil
+	})
 	if err != nil {
 		t.broken = t.db.report(fmt.Errorf("writing to tree %s: %w", t.name, err))
 		return t.broken
 	}
-	if t.root = root; changed && t.logged {
-		t.edits = appendEdit(t.edits, key, value)
-	}
+	t.root = root
 	return nil
 }

@@ -1,0 +1,107 @@
+package tree
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync"
+)
+
+// An Edit sets a key, or with a nil value deletes it.
+type Edit struct{ Key, Value []byte }
+
+// editsPerFork are worth a goroutine. They are few, so that many reads wait for a cold disk at once.
+const editsPerFork = 64
+
+// write makes the edits as if one by one, and tells made of each whether it changed anything.
+//
+// A new value for a key that exists leaves the tree's shape alone, and renews the nodes above its leaf, whichever those are
+// by then. So it can change places with the edits of other keys, and all such are made first, side by side.
+func (e *editor) write(root *node, edits []Edit, made func(edit Edit, changed bool) error) (_ *node, err error) {
+	for len(edits) > 0 {
+		sorted := edits[:ascending(edits)]
+		updated := make([]bool, len(sorted))
+		if root != nil && len(sorted) > 1 {
+			if root, err = e.update(root, sorted, updated); err != nil {
+				return nil, err
+			}
+		}
+		for i, edit := range sorted {
+			changed := updated[i]
+			if !changed {
+				if root, changed, err = e.edit(root, edit.Key, edit.Value); err != nil {
+					return nil, err
+				}
+			}
+			if err := made(edit, changed); err != nil {
+				return nil, err
+			}
+		}
+		edits = edits[len(sorted):]
+	}
+	return root, nil
+}
+
+// ascending counts the first edits, for as long as their keys ascend.
+func ascending(edits []Edit) int {
+	count := 1
+	for count < len(edits) && bytes.Compare(edits[count-1].Key, edits[count].Key) < 0 {
+		count++
+	}
+	return count
+}
+
+// update makes and marks the edits that give a new value to a key under n. For the others, it only readies their pages.
+func (e *editor) update(n *node, edits []Edit, updated []bool) (*node, error) {
+	switch {
+	case len(edits) == 0:
+		return n, nil
+	case n.height == 0:
+		i, found := searchEdits(edits, n.key())
+		if !found || edits[i].Value == nil {
+			return n, nil
+		}
+		updated[i] = true
+		return e.setAtLeaf(n, newLeaf(edits[i].Key, edits[i].Value, e.version)), nil
+	}
+	if p := e.revisable(n); p != nil {
+		for i, edit := range edits {
+			if next := e.revise(p, edit); next != nil {
+				p, updated[i] = next, true
+			}
+		}
+		if slices.Contains(updated, true) {
+			n = p.node(0)
+		}
+		return n, nil
+	}
+	left, right, err := e.children(n)
+	if err != nil {
+		return nil, err
+	}
+	cut, _ := searchEdits(edits, n.key())
+	if min(cut, len(edits)-cut) >= editsPerFork {
+		left, right, err = e.updateBoth(left, right, edits, updated, cut)
+	} else if left, err = e.update(left, edits[:cut], updated[:cut]); err == nil {
+		right, err = e.update(right, edits[cut:], updated[cut:])
+	}
+	if err != nil || !slices.Contains(updated, true) {
+		return n, err
+	}
+	return e.relink(n, left, right), nil
+}
+
+func (e *editor) updateBoth(left, right *node, edits []Edit, updated []bool, cut int) (_, _ *node, err error) {
+	var forked sync.WaitGroup
+	var failure error
+	other := editor{chunks: e.chunks, version: e.version, run: e.run}
+	forked.Go(func() { e.run(func() { left, failure = other.update(left, edits[:cut], updated[:cut]) }) })
+	right, err = e.update(right, edits[cut:], updated[cut:])
+	forked.Wait()
+	e.cost.add(other.cost)
+	return left, right, cmp.Or(failure, err)
+}
+
+func searchEdits(edits []Edit, key []byte) (int, bool) {
+	return slices.BinarySearchFunc(edits, key, func(edit Edit, key []byte) int { return bytes.Compare(edit.Key, key) })
+}
