@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
+	"runtime/pprof"
 	"slices"
 	"syscall"
 	"testing"
@@ -67,6 +68,7 @@ func benchmarkSteadyState(b *testing.B, draw func() uint64) {
 	}
 
 	var t tally
+	pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("phase", "steady")))
 	before, statsBefore, tick := measure(), l.DB().Stats(), time.Tick(*pace)
 	for b.Loop() {
 		if l.runBlock(b, draw, &t, tick == nil); tick != nil {
@@ -93,7 +95,7 @@ func benchmarkSteadyState(b *testing.B, draw func() uint64) {
 	b.ReportMetric(float64(t.live>>20), "live-MB")
 	b.ReportMetric(float64(stats.FileBytes>>20), "file-MB")
 	if *follow {
-		l.follow(b)
+		pprof.Do(b.Context(), pprof.Labels("phase", "follow"), func(context.Context) { l.follow(b) })
 	}
 }
 
@@ -291,7 +293,7 @@ func noise(seed uint64, length int) []byte {
 }
 
 func address(i uint64) []byte {
-	return append(binary.BigEndian.AppendUint32([]byte{1}, uint32(i*2000)), noise(i, 16)...)
+	return append(binary.BigEndian.AppendUint32([]byte{1}, uint32(i<<32 / *accounts)), noise(i, 16)...)
 }
 
 func balanceKey(i uint64) []byte { return append(address(i), "\x14ulark"...) }

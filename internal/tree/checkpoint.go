@@ -35,7 +35,8 @@ func (c *checkpoint) write(dir folder, store *chunks) error {
 	return writeChecked(dir, versionedName(checkpointPrefix, c.version), b)
 }
 
-const checkpointFormat = 1
+// checkpointFormat 2 may have patches and the hashes of groups. Format 1 is the same without them.
+const checkpointFormat = 2
 
 func readCheckpoint(dir folder, version int64) (*checkpoint, error) {
 	b, err := readChecked(dir, versionedName(checkpointPrefix, version))
@@ -43,7 +44,7 @@ func readCheckpoint(dir folder, version int64) (*checkpoint, error) {
 		return nil, err
 	}
 	d := decoder{rest: b}
-	if d.number() != checkpointFormat {
+	if d.number() > checkpointFormat {
 		return nil, errFormat
 	}
 	c := &checkpoint{version: d.number()}

@@ -225,6 +225,7 @@ func (db *DB) saveCheckpoint(view *View, s saver) (err error) {
 		if r.root == nil {
 			continue
 		}
+		s.previous = db.lastSaved(r.name)
 		if c.trees[i].root, err = s.save(subtree{node: r.root}); err != nil {
 			return err
 		}
@@ -249,6 +250,20 @@ func (db *DB) saveCheckpoint(view *View, s saver) (err error) {
 		}
 	}
 	return nil
+}
+
+// lastSaved returns the root that the latest checkpoint has for a tree, if any.
+func (db *DB) lastSaved(name string) (root chunkRoot) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if len(db.checkpoints) == 0 {
+		return root
+	}
+	trees := db.checkpoints[len(db.checkpoints)-1].trees
+	if i := slices.IndexFunc(trees, func(t savedTree) bool { return t.name == name }); i >= 0 {
+		root = trees[i].root
+	}
+	return root
 }
 
 // baseOf returns the index of the last checkpoint at or before the version, or -1. db.mu is held.

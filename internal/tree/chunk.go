@@ -42,7 +42,9 @@ func isIndexChunk(chunk []byte) bool {
 	return len(chunk) > 0 && chunk[0] > span && chunk[0] != hashesMark
 }
 
-func appendHashesHeader(b, groupHashes []byte) []byte {
+// hashesHeader leaves room for the numbers that follow it.
+func hashesHeader(groupHashes []byte) []byte {
+	b := make([]byte, 0, len(groupHashes)+8)
 	if len(groupHashes) == 0 {
 		return b
 	}
@@ -73,10 +75,13 @@ func (e *dataEncoder) leaf(key, value []byte, version int64) {
 
 // finish returns the chunk, and readies e for another.
 func (e *dataEncoder) finish(height int8, leaves int64) []byte {
-	body := append(append(e.shape, e.keys...), e.values...)
-	header := appendNumber(appendNumber(appendHashesHeader(make([]byte, 0, 320), e.groupHashes), height), leaves)
-	e.groupHashes, e.shape, e.keys, e.values = e.groupHashes[:0], body[:0], e.keys[:0], e.values[:0]
-	return appendCompressed(header, body)
+	defer e.reset()
+	e.shape = append(append(e.shape, e.keys...), e.values...)
+	return appendCompressed(appendNumber(appendNumber(hashesHeader(e.groupHashes), height), leaves), e.shape)
+}
+
+func (e *dataEncoder) reset() {
+	e.groupHashes, e.shape, e.keys, e.values = e.groupHashes[:0], e.shape[:0], e.keys[:0], e.values[:0]
 }
 
 // decodeWire reads a chunk as peers send it.
@@ -91,18 +96,39 @@ func decodeWireInto(room, chunk []byte) (*page, error) {
 	return decodeIndex(&d), d.end()
 }
 
-// decodeStored reads a chunk as it lies on disk.
-func decodeStored(chunk []byte) (*page, error) {
-	if !isIndexChunk(chunk) {
-		groupHashes, wire := cutHashesHeader(chunk)
-		p, err := decodeData(nil, wire)
-		if err != nil {
-			return nil, err
+// uncompressed is a data page as it can be sent. Whoever gets it compresses it, and spares a validator that work.
+func (p *page) uncompressed() []byte {
+	e := dataEncoders.Get().(*dataEncoder)
+	defer dataEncoders.Put(e)
+	defer e.reset()
+	for i, s := range p.slots {
+		if s.height == 0 {
+			e.leaf(p.leaf(uint16(i)))
+		} else {
+			e.inner(p.version(uint16(i)))
 		}
-		return p, p.takeGroupHashes(groupHashes)
 	}
+	return slices.Concat([]byte{byte(p.slots[0].height), byte(p.slots[0].tips), 0}, e.shape, e.keys, e.values)
+}
+
+// decodeStoredData takes a nil patch for none.
+func decodeStoredData(w *workspace, whole, patch []byte) (*page, error) {
+	groupHashes, wire := cutHashesHeader(whole)
+	p, err := decodeData(w.unpacked[:], wire)
+	if err == nil && patch != nil {
+		groupHashes, err = p.decodePatch(patch, w.revisions[:])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, p.takeGroupHashes(groupHashes)
+}
+
+// decodeStoredIndex reads an index chunk as it lies on disk.
+func decodeStoredIndex(chunk []byte) (*page, error) {
 	d := decoder{rest: chunk}
 	p := decodeIndex(&d)
+	p.keys = column{make([]byte, 0, len(d.rest)/2), make([]uint32, 0, len(p.below))}
 	for i := range p.slots {
 		if s := &p.slots[i]; s.right == 0 && !d.failed {
 			child := &p.below[s.first]
@@ -132,7 +158,7 @@ func storedForm(wire []byte, p *page) []byte {
 	}
 	d := decoder{rest: wire}
 	_, _ = d.height(), d.number()
-	header := appendHashesHeader(make([]byte, 0, 320), p.appendGroupHashes(make([]byte, 0, 256)))
+	header := hashesHeader(p.appendGroupHashes(make([]byte, 0, groupHashesBytes)))
 	return slices.Concat(header, wire[:len(wire)-len(d.rest)], tighten(d.rest))
 }
 
@@ -141,16 +167,35 @@ func appendChild(b []byte, child chunkRoot, firstKey []byte) []byte {
 	return appendField(appendChunkRoot(b, child), firstKey)
 }
 
+// patchedMark is added to the height of a chunk that is a patch. Its base follows.
+const patchedMark = 128
+
 func appendChunkRoot(b []byte, c chunkRoot) []byte {
-	b = appendNumber(appendNumber(appendNumber(b, c.offset), c.length), c.checksum)
-	b = appendNumber(appendNumber(b, c.tailOffset), c.tailLength)
-	return appendNumber(appendNumber(b, c.height), c.size)
+	if b = appendExtent(b, c.extent); !c.isPatch() {
+		return appendNumber(appendNumber(b, c.height), c.size)
+	}
+	return appendExtent(appendNumber(appendNumber(b, patchedMark+int(c.height)), c.size), c.base)
 }
 
 func decodeChunkRoot(d *decoder, hash Hash) chunkRoot {
+	at, height, size := location{extent: decodeExtent(d)}, d.number(), d.number()
+	if height >= patchedMark {
+		at.base, height = decodeExtent(d), height-patchedMark
+		d.require(height <= span)
+	}
+	d.require(height <= maxHeight)
+	return chunkRoot{address{at, hash}, size, int8(min(height, maxHeight))}
+}
+
+func appendExtent(b []byte, e extent) []byte {
+	b = appendNumber(appendNumber(appendNumber(b, e.offset), e.length), e.checksum)
+	return appendNumber(appendNumber(b, e.tailOffset), e.tailLength)
+}
+
+func decodeExtent(d *decoder) extent {
 	e := extent{offset: d.number(), length: d.uint32(), checksum: d.uint32(), tailOffset: d.number(), tailLength: d.uint32()}
 	d.require(e.tailLength <= e.length)
-	return chunkRoot{address: address{e, hash}, height: d.height(), size: d.number()}
+	return e
 }
 
 func decodeData(room, chunk []byte) (*page, error) {

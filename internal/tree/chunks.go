@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -10,7 +11,7 @@ import (
 
 // An address names a stored chunk, and is enough to read and check it.
 type address struct {
-	extent
+	location
 	hash Hash
 }
 
@@ -51,8 +52,11 @@ func openChunks(dir folder, cacheBytes int64) (*chunks, error) {
 	return &chunks{file: f, cache: newCache(cacheBytes), syncEvery: syncEveryBytes, space: &space{end: size}}, nil
 }
 
-func (c *chunks) read(e extent) ([]byte, error) {
-	b, head := make([]byte, e.length), e.head()
+func (c *chunks) read(e extent) ([]byte, error) { return c.readInto(nil, e) }
+
+// readInto uses room if the bytes fit.
+func (c *chunks) readInto(room []byte, e extent) ([]byte, error) {
+	b, head := slices.Grow(room[:0], int(e.length))[:e.length], e.head()
 	if err := fill(b[:head.length], c.file, head.offset); err != nil {
 		return nil, err
 	}
@@ -65,22 +69,64 @@ func (c *chunks) read(e extent) ([]byte, error) {
 	return b, nil
 }
 
+// A workspace spares the reading of a chunk from making garbage. Most chunks fit one.
+type workspace struct {
+	whole, patch [64 << 10]byte
+	unpacked     [128 << 10]byte
+	revisions    [2 * maxTips]revision
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
 // decode reads a page past the cache.
 func (c *chunks) decode(at address) (*page, error) {
-	b, err := c.read(at.extent)
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	p, err := c.decodeIn(w, at.location)
 	if err != nil {
 		return nil, err
 	}
-	return pageAt(at, b)
+	if p.address = new(at); !p.isIndex() {
+		p.mergeInto(p.body)
+		p.keys.data, p.revisions = bytes.Clone(p.keys.data), revisions{}
+	}
+	return p, nil
 }
 
-func pageAt(at address, stored []byte) (*page, error) {
-	p, err := decodeStored(stored)
+// decodeIn returns a page that, unless it is of the index, points into the workspace.
+func (c *chunks) decodeIn(w *workspace, at location) (p *page, err error) {
+	var patch []byte
+	whole, err := c.readInto(w.whole[:], at.whole())
+	if err == nil && at.isPatch() {
+		patch, err = c.readInto(w.patch[:], at.extent)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if isIndexChunk(whole) {
+		p, err = decodeStoredIndex(whole)
+	} else {
+		p, err = decodeStoredData(w, whole, patch)
+	}
 	if err != nil {
 		return nil, damaged("the chunk at byte %d: %w", at.offset, err)
 	}
-	p.address = new(at)
 	return p, nil
+}
+
+// wire reads a chunk as peers send it.
+func (c *chunks) wire(at location) ([]byte, error) {
+	if !at.isPatch() {
+		stored, err := c.read(at.extent)
+		return wireForm(stored), err
+	}
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	p, err := c.decodeIn(w, at)
+	if err != nil {
+		return nil, err
+	}
+	return p.uncompressed(), nil
 }
 
 func (c *chunks) load(at address) (*page, error) {
@@ -112,8 +158,6 @@ func (c *chunks) write(chunk []byte) (extent, error) {
 	}
 	c.mu.Lock()
 	e := c.space.take(length)
-	c.writtenBytes += length
-	due := c.writtenBytes%c.syncEvery < length
 	c.mu.Unlock()
 
 	e.checksum = checksum(chunk)
@@ -121,10 +165,41 @@ func (c *chunks) write(chunk []byte) (extent, error) {
 	if err == nil && e.tailLength > 0 {
 		_, err = c.file.WriteAt(chunk[e.head().length:], e.tailOffset)
 	}
-	if err == nil && due {
-		err = c.sync()
+	if err != nil {
+		return e, err
 	}
-	return e, err
+	return e, c.wrote(length)
+}
+
+// writeAll is write for small pieces. It puts as many side by side as it finds a gap for.
+func (c *chunks) writeAll(pieces column) ([]extent, error) {
+	extents := make([]extent, 0, len(pieces.ends))
+	for len(extents) < len(pieces.ends) {
+		start := pieces.start(len(extents))
+		c.mu.Lock()
+		offset, count := c.space.takeForSome(start, pieces.ends[len(extents):])
+		c.mu.Unlock()
+		for range count {
+			piece := pieces.at(uint16(len(extents)))
+			at := offset + int64(pieces.start(len(extents))-start)
+			extents = append(extents, extent{offset: at, length: uint32(len(piece)), checksum: checksum(piece)})
+		}
+		if _, err := c.file.WriteAt(pieces.data[start:pieces.start(len(extents))], offset); err != nil {
+			return nil, err
+		}
+	}
+	return extents, c.wrote(int64(len(pieces.data)))
+}
+
+func (c *chunks) wrote(length int64) error {
+	c.mu.Lock()
+	c.writtenBytes += length
+	due := c.writtenBytes%c.syncEvery < length
+	c.mu.Unlock()
+	if due {
+		return c.sync()
+	}
+	return nil
 }
 
 func (c *chunks) sync() error {

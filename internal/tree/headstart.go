@@ -1,5 +1,7 @@
 package tree
 
+import "cmp"
+
 // A store that has just been imported must at once replay a hundred blocks or more, and most of that work is to read
 // and hash the chunks that they touch. The importer has read and hashed them all, so it hands on those most worth keeping.
 
@@ -15,10 +17,8 @@ func (im *Importer) KeepPages(options Options) {
 func (im *Importer) keeps(chunk []byte) bool {
 	d := decoder{rest: chunk}
 	_, leaves, length := d.height(), d.number(), d.number()
-	if d.failed || isIndexChunk(chunk) || length == 0 { // the page of one that is not compressed would point into the caller's bytes
-		return false
-	}
-	return length/smallLeafBytes < leaves && im.chunks.cache.hasRoom()
+	length = cmp.Or(length, int64(len(d.rest)))
+	return !d.failed && !isIndexChunk(chunk) && length/smallLeafBytes < leaves && im.chunks.cache.hasRoom()
 }
 
 // Inherit takes the pages of the importer that made the store. They are found by hash and checksum, so none can be stale.

@@ -83,7 +83,7 @@ func (im *Importer) resume() error {
 		return err
 	}
 	fileBytes, _, _ := im.chunks.usage()
-	maps.DeleteFunc(im.held, func(_ Hash, r receipt) bool { return max(r.head().end(), r.tail().end()) > fileBytes })
+	maps.DeleteFunc(im.held, func(_ Hash, r receipt) bool { return max(r.end(), r.base.end()) > fileBytes })
 	// From here on the folder is an import, whatever else is still in it.
 	if err := im.book.rewrite(im.held); err != nil {
 		return err
@@ -127,7 +127,7 @@ func (im *Importer) salvage(checkpoints []int64) (map[Hash]receipt, error) {
 			if p, err := im.chunks.decode(chunk.address); err == nil && !p.isIndex() && p.verifyAll() == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				held[chunk.hash] = receiptFor(p, chunk.extent)
+				held[chunk.hash] = receiptFor(p, chunk.location)
 			}
 			return nil
 		})
@@ -140,7 +140,7 @@ func (im *Importer) freeUnheld() error {
 	alive := make([]stretch, 0, len(im.held))
 	im.heldBytes = 0
 	for _, r := range im.held {
-		alive, im.heldBytes = r.appendTo(alive), im.heldBytes+int64(r.length)
+		alive, im.heldBytes = r.appendTo(alive), im.heldBytes+r.bytes()
 	}
 	return im.chunks.keepOnly(alive)
 }
@@ -228,7 +228,7 @@ func (im *Importer) readIndex(id Hash) (*page, []byte, error) {
 
 // forget drops a chunk that our own disk has spoilt. Its room is not freed before the book is rewritten.
 func (im *Importer) forget(id Hash) {
-	im.heldBytes -= int64(im.held[id].length)
+	im.heldBytes -= im.held[id].bytes()
 	delete(im.held, id)
 }
 
@@ -348,9 +348,6 @@ func (im *Importer) Progress() Progress {
 	return Progress{Chunks: total - wanted, TotalChunks: total, Bytes: im.heldBytes, Done: im.laidOut && wanted == 0}
 }
 
-// unpackingRooms spare an import from making the whole state into garbage. Most chunks fit one.
-var unpackingRooms = sync.Pool{New: func() any { return new([128 << 10]byte) }}
-
 func verifyChunk(room []byte, id Hash, chunk []byte) (*page, error) {
 	p, err := decodeWireInto(room, chunk)
 	if err != nil {
@@ -370,10 +367,12 @@ func verifyChunk(room []byte, id Hash, chunk []byte) (*page, error) {
 func (im *Importer) Add(id Hash, chunk []byte) error {
 	var room []byte
 	keep := im.keeps(chunk)
-	if !keep {
-		shared := unpackingRooms.Get().(*[128 << 10]byte)
-		defer unpackingRooms.Put(shared)
-		room = shared[:]
+	if keep {
+		chunk = slices.Clone(chunk) // The page points into one that is not compressed.
+	} else {
+		w := workspaces.Get().(*workspace)
+		defer workspaces.Put(w)
+		room = w.unpacked[:]
 	}
 	p, err := verifyChunk(room, id, chunk)
 	if err != nil {
@@ -403,13 +402,13 @@ func (im *Importer) store(id Hash, chunk []byte, p *page, keep bool) (indexCompl
 		return false, err
 	}
 	if keep {
-		p.address = &address{at, id}
+		p.address = &address{location{extent: at}, id}
 		im.chunks.cache.add(p)
 	}
 
 	im.mu.Lock()
 	if im.wanted[id] {
-		r := receiptFor(p, at)
+		r := receiptFor(p, location{extent: at})
 		delete(im.wanted, id)
 		im.held[id], im.heldBytes, im.unbooked = r, im.heldBytes+int64(at.length), appendReceipt(im.unbooked, id, r)
 		if p.isIndex() {
@@ -440,9 +439,9 @@ func (im *Importer) Chunk(id Hash) ([]byte, error) {
 	if !ok {
 		return nil, ErrNoChunk
 	}
-	chunk, err := im.chunks.read(r.extent)
+	chunk, err := im.chunks.wire(r.location)
 	if err == nil {
-		return wireForm(chunk), nil
+		return chunk, nil
 	}
 	// Either the importer has moved on, or the disk has spoilt the chunk, and it must be fetched again.
 	_ = im.exclusively(func() error {

@@ -286,7 +286,7 @@ func FuzzChunks(f *testing.F) {
 			return
 		}
 		_ = p.checkOrder()
-		receiptFor(p, extent{})
+		receiptFor(p, location{})
 		if want := honest[p.rootHash()]; want != nil {
 			require.Equal(t, []any{want.slots, want.sizes, want.keys, want.values, want.below}, []any{p.slots, p.sizes, p.keys, p.values, p.below})
 		}

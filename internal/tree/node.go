@@ -40,8 +40,8 @@ func (at place) kept() place {
 const (
 	nodeBytes    = 112
 	placeBytes   = 24
-	pageBytes    = 96
-	addressBytes = 64
+	pageBytes    = 112
+	addressBytes = 96
 )
 
 func newLeaf(key, value []byte, version int64) *node {
@@ -69,8 +69,12 @@ func (n *node) value() []byte { return n.data[n.keyLength:] }
 func (n *node) setKey(key []byte) { n.data, n.keyLength = key, uint32(len(key)) }
 
 func (n *node) link(left, right *node) {
-	n.left.Store(left)
-	n.right.Store(right)
+	if n.left.Load() != left { // A store is far dearer than a load.
+		n.left.Store(left)
+	}
+	if n.right.Load() != right {
+		n.right.Store(right)
+	}
 	n.height, n.size = max(left.height, right.height)+1, left.size+right.size
 }
 

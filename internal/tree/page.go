@@ -13,6 +13,8 @@ type page struct {
 	*body
 	revisions
 	address    *address    // nil if no checkpoint has it yet; apart, so that places can outlive the page
+	origin     *address    // of the page that an unsaved one descends from
+	patched    slotSet     // where it differs from the base of that, or of its own address
 	superseded atomic.Bool // by a write, which has made a page from this one
 }
 
@@ -46,12 +48,22 @@ type column struct {
 	ends []uint32
 }
 
-func (c *column) at(i uint16) []byte {
-	start := uint32(0)
-	if i > 0 {
-		start = c.ends[i-1]
+func (c *column) at(i uint16) []byte { return c.data[c.start(int(i)):c.ends[i]:c.ends[i]] }
+
+func (c *column) start(i int) uint32 {
+	if i == 0 {
+		return 0
 	}
-	return c.data[start:c.ends[i]:c.ends[i]]
+	return c.ends[i-1]
+}
+
+// extend copies the next strings of another column, until c has this many.
+func (c *column) extend(from *column, count uint16) {
+	start := from.start(len(c.ends))
+	for _, end := range from.ends[len(c.ends):count] {
+		c.ends = append(c.ends, uint32(len(c.data))+end-start)
+	}
+	c.data = append(c.data, from.data[start:from.start(int(count))]...)
 }
 
 func (c *column) add(b []byte) {
@@ -130,7 +142,11 @@ func (p *page) place(i uint16) place {
 
 // savedAt returns the same page, as the cache keeps it.
 func (p *page) savedAt(at *address) *page {
-	return &page{body: p.body, revisions: p.revisions, address: at}
+	saved := &page{body: p.body, revisions: p.revisions, address: at}
+	if at.isPatch() {
+		saved.patched = p.patched
+	}
+	return saved
 }
 
 // node copies a verified slot out of the page, so that the page can leave the cache.
@@ -146,7 +162,7 @@ func (p *page) node(i uint16) *node {
 
 // memoryBytes counts the hashes whether or not they have been derived yet.
 func (p *page) memoryBytes() int64 {
-	const fixed, perSlot, perChunk = 400, 16 + 16 + 4, 80 + 16
+	const fixed, perSlot, perChunk = 400, 16 + 16 + 4, 112 + 16
 	return p.ownBytes() + int64(fixed+len(p.keys.data)+len(p.values.data)+len(p.slots)*perSlot+cap(p.below)*perChunk)
 }
 

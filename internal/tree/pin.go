@@ -1,13 +1,10 @@
 package tree
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"slices"
-	"sync"
 	"sync/atomic"
 )
 
@@ -71,36 +68,11 @@ func (p *Pin) Release() {
 	}
 }
 
-// A catalog finds a checkpoint's chunks by name. Only serving needs one, so it is made on demand.
-type catalog struct {
-	once    sync.Once
-	entries []catalogEntry // by name
-	bytes   int64
-	err     error
-}
-
-type catalogEntry struct {
-	name [16]byte // half of the hash is enough to find a chunk: whoever asked verifies it
-	extent
-}
-
-func byName(a, b catalogEntry) int { return bytes.Compare(a.name[:], b.name[:]) }
-
 func (p *Pin) openCatalog() (*catalog, error) {
 	if p.version != p.base.version {
 		return nil, fmt.Errorf("%w: version %d is not a checkpoint", ErrNoChunk, p.version)
 	}
-	c := p.catalog
-	c.once.Do(func() {
-		c.err = p.base.walk(p.db.chunks, func(chunk chunkRoot) bool {
-			c.entries = append(c.entries, catalogEntry{[16]byte(chunk.hash[:]), chunk.extent})
-			c.bytes += int64(chunk.length)
-			return true
-		})
-		c.entries = slices.Clone(c.entries) // without the spare capacity
-		slices.SortFunc(c.entries, byName)
-	})
-	return c, p.explain(c.err)
+	return p.catalog, p.explain(p.catalog.open(p.db.chunks, p.base.trees))
 }
 
 func (p *Pin) explain(err error) error {
@@ -116,15 +88,15 @@ func (p *Pin) Chunk(id Hash) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	i, found := slices.BinarySearchFunc(c.entries, catalogEntry{name: [16]byte(id[:])}, byName)
-	if !found {
-		return nil, ErrNoChunk
+	at, err := c.find(p.base.trees, id)
+	if err != nil {
+		return nil, p.explain(err)
 	}
-	stored, err := p.db.chunks.read(c.entries[i].extent)
-	return wireForm(stored), p.explain(err)
+	chunk, err := p.db.chunks.wire(at.location)
+	return chunk, p.explain(err)
 }
 
-// Bytes is the disk that a pinned checkpoint takes on its own.
+// Bytes is about the disk that a pinned checkpoint takes on its own.
 func (p *Pin) Bytes() (int64, error) {
 	c, err := p.openCatalog()
 	if err != nil {

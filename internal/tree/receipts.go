@@ -7,16 +7,16 @@ import (
 
 // A receipt says that a verified chunk lies in the chunk file, and holds what its parent will need to know of it.
 type receipt struct {
-	extent
+	location
 	size           int64
 	bounds         string // a data chunk's first key, then its last
 	firstKeyLength uint32
 	height         int8
 }
 
-func receiptFor(p *page, at extent) receipt {
+func receiptFor(p *page, at location) receipt {
 	root := p.slots[0]
-	r := receipt{extent: at, size: p.size(0), height: root.height}
+	r := receipt{location: at, size: p.size(0), height: root.height}
 	if !p.isIndex() {
 		first, last := p.keys.at(0), p.keys.at(root.tips-1)
 		r.bounds, r.firstKeyLength = string(first)+string(last), uint32(len(first))
@@ -25,7 +25,7 @@ func receiptFor(p *page, at extent) receipt {
 }
 
 func (r receipt) root(id Hash) chunkRoot {
-	return chunkRoot{address: address{r.extent, id}, size: r.size, height: r.height}
+	return chunkRoot{address: address{r.location, id}, size: r.size, height: r.height}
 }
 
 func appendReceipt(b []byte, id Hash, r receipt) []byte {
@@ -58,7 +58,7 @@ func readReceipts(dir folder) (map[Hash]receipt, error) {
 		}
 		for d.more() {
 			root := decodeChunkRoot(&d, d.hash())
-			r := receipt{extent: root.extent, size: root.size, height: root.height, firstKeyLength: d.uint32(), bounds: string(d.field())}
+			r := receipt{location: root.location, size: root.size, height: root.height, firstKeyLength: d.uint32(), bounds: string(d.field())}
 			if !d.failed {
 				held[root.hash] = r
 			}

@@ -1,7 +1,7 @@
 package tree
 
 import (
-	"bytes"
+	"cmp"
 	"math/bits"
 	"slices"
 )
@@ -63,10 +63,11 @@ func (r *revisions) revision(i uint16) *revision {
 
 // revise returns a data page with a new value in a verified leaf, and hashed. It leaves p as it was.
 func (p *page) revise(leaf uint16, value []byte, version int64) *page {
-	next, path := &page{body: p.body}, p.pathTo(leaf, make([]uint16, 0, span+1))
+	next, path := &page{body: p.body, origin: cmp.Or(p.address, p.origin), patched: p.patched}, p.pathTo(leaf, make([]uint16, 0, span+1))
 	next.revised = p.revised
 	for _, i := range path {
 		next.revised.add(i)
+		next.patched.add(i)
 	}
 	size := len(p.data) + len(value)
 	if old := p.revision(leaf); old != nil {
@@ -102,24 +103,34 @@ func (p *page) pathTo(slot uint16, path []uint16) []uint16 {
 	return append(path, slot)
 }
 
-// merged returns the same page with no revisions. It shares no bytes with the old body, which would keep all of it in memory.
+// merged returns the same page with no revisions.
 func (p *page) merged() *page {
-	b := &body{slots: slices.Clone(p.slots), keys: column{bytes.Clone(p.keys.data), p.keys.ends}}
+	b := &body{slots: slices.Clone(p.slots), keys: p.keys}
 	b.copyFrom(&p.hashing)
-	size := len(p.values.data) + len(p.data)
 	for i := range p.revised.all {
-		s, r := &b.slots[i], p.revision(i)
-		if s.version = r.version; s.height > 0 {
-			b.hashes[i-s.first] = r.hash
-		} else {
-			size -= len(p.values.at(s.first))
+		if s := p.slots[i]; s.height > 0 {
+			b.hashes[i-s.first] = p.hash(i)
 		}
 	}
-	b.values = column{make([]byte, 0, size), make([]uint32, 0, len(p.values.ends))}
-	for i, s := range p.slots {
-		if s.height == 0 {
-			b.values.add(p.value(uint16(i)))
+	p.mergeInto(b)
+	return &page{body: b, origin: p.origin, patched: p.patched}
+}
+
+// mergeInto gives a body the page's versions, and a copy of its values.
+func (p *page) mergeInto(b *body) {
+	size := len(p.values.data)
+	for i := range p.revised.all {
+		if b.slots[i].version = p.version(i); p.slots[i].height == 0 {
+			size += len(p.value(i)) - len(p.values.at(p.slots[i].first))
 		}
 	}
-	return &page{body: b}
+	values := column{make([]byte, 0, size), make([]uint32, 0, len(p.values.ends))}
+	for i := range p.revised.all {
+		if s := p.slots[i]; s.height == 0 {
+			values.extend(&p.values, s.first)
+			values.add(p.value(i))
+		}
+	}
+	values.extend(&p.values, p.slots[0].tips)
+	b.values = values
 }

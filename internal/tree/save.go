@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -17,11 +18,13 @@ type saver struct {
 	begin func()
 	// rest, if set, is called after each few milliseconds of work, with when they began.
 	rest func(began time.Time)
-	// release, if set, is given each unsaved page that is let go, and its new place. Other new chunks are then put in the
-	// cache at once, so that the next block finds them ready, and every new chunk is checked against its hash.
+	// release, if set, is given each unsaved page that is let go, and its new place. The new index is then put in the
+	// cache at once, and hashed, so that the next block finds it ready.
 	release func(*page, place)
 	// stop, when closed, makes the saver give up.
 	stop <-chan struct{}
+	// previous, if set, is the tree in the latest checkpoint, whose chunks may be patched.
+	previous chunkRoot
 }
 
 var dataEncoders = sync.Pool{New: func() any { return new(dataEncoder) }}
@@ -58,30 +61,16 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 	if root.hash, err = t.hash(); err != nil {
 		return root, err
 	}
-	if root.extent, err = s.chunks.write(chunk); err != nil || s.release == nil {
+	if root.extent, err = s.chunks.write(chunk); err != nil || s.release == nil || root.height <= span {
 		return root, err
 	}
-	if at, _ := t.place(); at.unsaved != nil && at.slot == 0 {
-		return root, checkEncoding(root.address, chunk)
-	}
-	p, err := pageAt(root.address, chunk)
+	p, err := decodeStoredIndex(chunk)
 	if err != nil {
 		return root, err
 	}
+	p.address = new(root.address)
 	s.chunks.cache.add(p)
-	return root, p.verifyAll()
-}
-
-// checkEncoding is for a chunk whose page is in memory already.
-func checkEncoding(at address, chunk []byte) error {
-	room := unpackingRooms.Get().(*[128 << 10]byte)
-	defer unpackingRooms.Put(room)
-	p, err := decodeData(room[:], wireForm(chunk))
-	if err != nil {
-		return damaged("the chunk at byte %d: %w", at.offset, err)
-	}
-	p.address = &at
-	return p.verifyAll()
+	return root, p.verify(0)
 }
 
 func (s saver) encodeData(root subtree) ([]byte, error) {
@@ -176,6 +165,7 @@ func (s saver) saveAll(subtrees []subtree) ([]chunkRoot, error) {
 	roots := make([]chunkRoot, len(subtrees))
 	var group errgroup.Group
 	var err error
+	small := patches{chunks: s.chunks, previous: s.previous}
 	running, finished := 0, make(chan struct{}, len(subtrees))
 	for i, t := range subtrees {
 		if _, ok := stored(t); !ok && s.workers != nil && level(t.height()) == 1 {
@@ -194,14 +184,22 @@ func (s saver) saveAll(subtrees []subtree) ([]chunkRoot, error) {
 				finished <- struct{}{}
 				return err
 			})
-		} else if roots[i], err = s.save(t); err != nil {
+		} else if err = s.patchOrSave(&small, t, &roots[i]); err != nil {
 			break
 		}
 	}
-	if failure := group.Wait(); failure != nil {
-		return nil, failure
+	if err := cmp.Or(group.Wait(), err); err != nil {
+		return nil, err
 	}
-	return roots, err
+	return roots, small.write()
+}
+
+func (s saver) patchOrSave(small *patches, t subtree, root *chunkRoot) error {
+	patched, err := small.add(t, root)
+	if !patched && err == nil {
+		*root, err = s.save(t)
+	}
+	return err
 }
 
 // forward turns every inner node under n into a stub for its twin under saved. That frees the memory of the changes, and

@@ -19,6 +19,7 @@ type stretch struct{ offset, length int64 }
 
 func (e extent) head() stretch { return stretch{e.offset, int64(e.length - e.tailLength)} }
 func (e extent) tail() stretch { return stretch{e.tailOffset, int64(e.tailLength)} }
+func (e extent) end() int64    { return max(e.head().end(), e.tail().end()) }
 func (s stretch) end() int64   { return s.offset + s.length }
 
 func (e extent) appendTo(stretches []stretch) []stretch {
@@ -36,6 +37,7 @@ type space struct {
 	end       int64
 	freeBytes int64
 	gaps      [gapClasses][]stretch // by class
+	top       int                   // no class above it has any
 }
 
 // Each doubling of length is divided into 2^classBits classes.
@@ -57,7 +59,7 @@ func (s *space) take(length int64) extent {
 	if offset, ok := s.takeGap(length); ok {
 		return extent{offset: offset, length: uint32(length)}
 	}
-	for class := gapClass(length); class > gapClass(length/4) && s.freeBytes > 0; class-- {
+	for class := min(gapClass(length), s.top); class > gapClass(length/4); class-- {
 		if len(s.gaps[class]) == 0 {
 			continue
 		}
@@ -72,8 +74,18 @@ func (s *space) take(length int64) extent {
 	return extent{offset: s.extend(length), length: uint32(length)}
 }
 
+// takeForSome finds one stretch for the first few of some pieces, which begin at start and have these ends.
+func (s *space) takeForSome(start uint32, ends []uint32) (offset int64, count int) {
+	for count = len(ends); count > 0; count /= 2 {
+		if offset, ok := s.takeGap(int64(ends[count-1] - start)); ok {
+			return offset, count
+		}
+	}
+	return s.extend(int64(ends[len(ends)-1] - start)), len(ends)
+}
+
 func (s *space) takeGap(length int64) (offset int64, ok bool) {
-	for class := gapClass(length); class < gapClasses && s.freeBytes >= length; class++ {
+	for class := gapClass(length); class <= s.top; class++ {
 		if gaps := s.gaps[class]; len(gaps) > 0 && gaps[len(gaps)-1].length >= length {
 			g := s.pop(class)
 			s.give(stretch{g.offset + length, g.length - length})
@@ -87,6 +99,9 @@ func (s *space) pop(class int) stretch {
 	last := len(s.gaps[class]) - 1
 	g := s.gaps[class][last]
 	s.gaps[class], s.freeBytes = s.gaps[class][:last], s.freeBytes-g.length
+	for s.top > 0 && len(s.gaps[s.top]) == 0 {
+		s.top--
+	}
 	return g
 }
 
@@ -99,7 +114,7 @@ func (s *space) give(g stretch) {
 	if g.length >= smallestGap {
 		class := gapClass(g.length)
 		s.gaps[class] = append(s.gaps[class], g)
-		s.freeBytes += g.length
+		s.freeBytes, s.top = s.freeBytes+g.length, max(s.top, class)
 	}
 }
 

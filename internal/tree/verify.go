@@ -9,7 +9,10 @@ import (
 // A data chunk falls into groups: its highest subtrees of at most groupHeight, which have up to eight leaves. Their hashes are
 // kept on disk beside it. They are checked against the chunk's hash, and a group against its own once it is needed. So a write or
 // a proof hashes an eighth of a chunk.
-const groupHeight = 3
+const (
+	groupHeight      = 3
+	groupHashesBytes = maxTips >> groupHeight * len(Hash{}) // at most
+)
 
 // hashing is what a body knows of its hashes. They are derived on first need: reads need none.
 type hashing struct {
