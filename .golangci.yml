@@ -77,7 +77,7 @@ linters:
           deny: [{pkg: example.org/changeover/node/internal/statesync, desc: the root joins workers together}]
         # Whatever is not named as a store, a worker or the edge is the foundation.
         foundation:
-          files: ["${config-path}/node/internal/**", "!${config-path}/node/internal/{txindex,history,archive,derived,migrate,application,appstore,mempool,signer,transition,vouch,statesync,api,cli,offline,metrics,seam}/**", "!$test"]
+          files: ["${config-path}/node/internal/**", "!${config-path}/node/internal/{txindex,outcome,history,archive,derived,migrate,application,appstore,mempool,signer,transition,vouch,statesync,api,cli,offline,metrics,seam}/**", "!$test"]
           deny:
             - {pkg: example.org/changeover/node/internal/txindex, desc: the foundation imports no store}
             - {pkg: example.org/changeover/node/internal/history, desc: the foundation imports no store}

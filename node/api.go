@@ -26,9 +26,6 @@ func (f *follower) openAPI(app servertypes.Application) (*api.API, client.Contex
 		if f.GenesisIsUnverified {
 			unverified.RefuseGenesis(routes.Stock)
 		}
-		if f.parts.Routes != nil {
-			f.parts.Routes(routes, f.env)
-		}
 	}})
 	self, err := f.rpc.Client()
 	if err != nil {

@@ -3,25 +3,78 @@ package node
 import (
 	"context"
 
+	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/node/internal/outcome"
 	"example.org/changeover/node/internal/txindex"
 )
 
 // indexes is false if the operator has turned the index off, or keeps it in a database that the node cannot search.
 func (f *follower) indexes() bool { return f.Comet.TxIndex.Indexer == "kv" }
 
-// openIndex is called once CometBFT is built, and before it starts.
-func (f *follower) openIndex() (err error) {
+// chooseOutcomes turns CometBFT's kv index off, since the node keeps its own.
+func (f *follower) chooseOutcomes(config *cmtconfig.Config) {
 	if f.indexes() {
-		f.index, err = f.parts.Index(txindex.Chain{Blocks: f.env.BlockStore, States: f.env.StateStore, Executed: func() int64 { return f.tip.Last().Height }})
+		config.TxIndex = &cmtconfig.TxIndexConfig{Indexer: "null"}
+	}
+	if f.parts.Index == nil {
+		f.parts.Index = txindex.Open
+	}
+	if !f.feedsSQL() {
+		config.EventBusBufferCapacity = max(config.EventBusBufferCapacity, outcome.BusCapacity)
+	}
+	f.outcomes, f.finder = outcome.Keep(f.parts.App), &txindex.Finder{}
+}
+
+// feedsSQL is true if CometBFT indexes from its events. None may wait in a queue then, since a crash would leave its block out for good.
+func (f *follower) feedsSQL() bool { return f.Comet.TxIndex.Indexer == "psql" }
+
+// openOutcomes is called once CometBFT is built, and before it starts.
+func (f *follower) openOutcomes() error {
+	executor, err := comet.ExecutorOf(f.env.ConsensusState.(*comet.Consensus))
+	if err != nil {
+		return err
+	}
+	if !f.cmt.Config().Storage.DiscardABCIResponses {
+		if f.results, err = f.database("state"); err != nil {
+			return err
+		}
+	}
+	if f.indexes() {
+		if f.index, err = f.openIndex(); err != nil {
+			return err
+		}
+	}
+	if !f.feedsSQL() {
+		f.listeners = outcome.PublishLate(executor, f.cmt.EventBus())
 	}
 	*f.finder = txindex.Finder{
 		Index: f.index, Tip: f.tip, Blocks: f.env.BlockStore, InitialHeight: f.Genesis.InitialHeight, Mempool: doubts{f}, Waiters: f.waiters,
 	}
-	return err
+	return f.outcomes.Attach(executor, f.results, f.index)
+}
+
+func (f *follower) openIndex() (_ txindex.Index, err error) {
+	config := txindex.Config{
+		Chain:    txindex.Chain{Blocks: f.env.BlockStore, States: f.env.StateStore, Executed: func() int64 { return f.tip.Last().Height }},
+		Discards: f.results == nil,
+	}
+	if config.DB, err = f.database(txindex.Name); err == nil && f.Data.Has(txindex.KVName+".db") {
+		config.KV, err = f.database(txindex.KVName)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return f.parts.Index(config)
+}
+
+func (f *follower) database(name string) (dbm.DB, error) {
+	return f.Data.CometDB(&cmtconfig.DBContext{ID: name, Config: f.Comet})
 }
 
 func (f *follower) keepIndex(ctx context.Context) {

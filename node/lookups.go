@@ -12,6 +12,7 @@ import (
 
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/history"
+	"example.org/changeover/node/internal/outcome"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/txindex"
 )
@@ -21,6 +22,10 @@ func (f *follower) plugInLookups(a *api.API) {
 	a.Extend(api.Extension{
 		Env: f.finder.Serve,
 		Routes: func(routes *rpc.Routes, env *rpccore.Environment) {
+			routes.Shortcuts = append(routes.Shortcuts, outcome.ShareReplies(f.env.BlockStore, f.results, f.tip.Vouched))
+			if f.listeners != nil {
+				routes.Subscribing = f.listeners.Subscribing
+			}
 			f.shelf.Serve(routes.Stock, env)
 			history.ServeByHash(routes.Stock, env, f.tip, f.Genesis.InitialHeight)
 			routes.Stock["block_search"] = rpcserver.NewRPCFunc(txindex.WholePages(env, env.BlockStore), "query,page,per_page,order_by")

@@ -302,8 +302,8 @@ func withSlowIndex(first int64) node.Options {
 	return node.Options{Replace: func(setup seam.Setup) (seam.Parts, error) {
 		parts, err := fast.Parts(setup)
 		open := parts.Index
-		parts.Index = func(chain txindex.Chain) (txindex.Index, error) {
-			index, err := open(chain)
+		parts.Index = func(config txindex.Config) (txindex.Index, error) {
+			index, err := open(config)
 			return &slowIndex{Index: index, first: first}, err
 		}
 		return parts, err

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -125,7 +126,7 @@ func TestAJoinersSearchEqualsAnOldNodesOrFails(t *testing.T) {
 	})
 }
 
-// CometBFT's index outlasts the blocks. A fast node's has lost them after a start.
+// A standard node's index outlasts the blocks. A fast node's may not.
 func TestAPrunedNodesSearchIsWholeOrFails(t *testing.T) {
 	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
 		validator := nodes[0]
@@ -165,12 +166,13 @@ func TestAWrongExecutionThatTheFirstReleaseIndexedDoesNotSurviveTheUpgrade(t *te
 		require.NoError(t, kv.Close())
 		fast, err := dbm.NewGoLevelDB("index", validator.config.DBDir())
 		require.NoError(t, err)
-		postings, err := dbm.IteratePrefix(fast, []byte("p"))
+		postings, err := fast.Iterator(nil, nil)
 		require.NoError(t, err)
 		for ; postings.Valid(); postings.Next() {
 			require.NoError(t, fast.Delete(postings.Key()))
 		}
-		require.NoError(t, errors.Join(postings.Close(), fast.Close()))
+		indexed, _ := binary.Append(nil, binary.BigEndian, []int64{0, 1, truth.Height + 2})
+		require.NoError(t, errors.Join(postings.Close(), fast.Set([]byte("meta"), indexed), fast.Close()))
 		require.NoError(t, os.RemoveAll(validator.path("data", "format.json")))
 
 		start(validator)

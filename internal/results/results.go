@@ -5,11 +5,9 @@
 package results
 
 import (
-	"bytes"
 	"encoding/json"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	cmtjson "github.com/cometbft/cometbft/libs/json"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 )
@@ -27,21 +25,6 @@ type Block struct {
 // Of wraps CometBFT's answer.
 func Of(r *coretypes.ResultBlockResults) *Block {
 	return &Block{r.Height, r.TxsResults, r.FinalizeBlockEvents, r.ValidatorUpdates, r.ConsensusParamUpdates, r.AppHash}
-}
-
-// Encode spells an answer directly. CometBFT's encoder and server would each read all of it once more.
-func Encode(r *coretypes.ResultBlockResults) ([]byte, error) {
-	const field = `"txs_results":`
-	bare := Of(r)
-	bare.TxsResults = nil
-	around, err := cmtjson.Marshal(bare)
-	if err != nil {
-		return nil, err
-	}
-	const perPayment = 3 << 10
-	before, after, _ := bytes.Cut(around, []byte(field+"null"))
-	text := append(append(make([]byte, 0, len(around)+perPayment*len(r.TxsResults)), before...), field...)
-	return append(txs(r.TxsResults).spell(text), after...), nil
 }
 
 // Stock undoes Of.

@@ -33,9 +33,6 @@ func TestTheSpellingIsCometBFTs(t *testing.T) {
 		got, err := cmtjson.Marshal(Of(stock))
 		require.NoError(t, err)
 		require.Equal(t, string(want), string(got))
-		got, err = Encode(stock)
-		require.NoError(t, err)
-		require.Equal(t, string(want), string(got))
 
 		var read Block
 		require.NoError(t, cmtjson.Unmarshal(want, &read))

@@ -56,13 +56,25 @@ func spellBytes(text, b []byte) []byte {
 	return append(base64.StdEncoding.AppendEncode(append(text, '"'), b), '"')
 }
 
-// spellString leaves all escaping to encoding/json.
-func spellString(text []byte, s string) []byte {
-	for i := range len(s) {
-		if c := s[i]; c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' || c == '>' || c == '&' {
-			escaped, _ := json.Marshal(s) // no string fails
-			return append(text, escaped...)
+// needsEscape is 1 for each byte that encoding/json may not copy as it is.
+var needsEscape = func() (table [256]byte) {
+	for c := range table {
+		if c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' || c == '>' || c == '&' {
+			table[c] = 1
 		}
+	}
+	return table
+}()
+
+// spellString leaves all escaping to encoding/json.
+func spellString[S string | []byte](text []byte, s S) []byte {
+	var escapes byte
+	for i := range len(s) {
+		escapes |= needsEscape[s[i]]
+	}
+	if escapes != 0 {
+		escaped, _ := json.Marshal(string(s)) // no string fails
+		return append(text, escaped...)
 	}
 	return append(append(append(text, '"'), s...), '"')
 }

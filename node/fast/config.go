@@ -13,7 +13,7 @@ import (
 
 // ConfigTemplate is the fast node's section of app.toml, to follow [node.ConfigTemplate].
 const ConfigTemplate = `
-# Each of these five takes the place of a part of CometBFT or the SDK, for the sake of speed. Any may be
+# Each of these four takes the place of a part of CometBFT or the SDK, for the sake of speed. Any may be
 # turned off, and with all of them off this is a standard node. Nodes of every kind share one chain.
 [changeover.fast]
 
@@ -21,10 +21,8 @@ const ConfigTemplate = `
 mempool = true
 # Votes and blocks are relayed among listed peers, an absent proposer is waited for less, and a busy chain pauses less between blocks.
 consensus = true
-# An index that takes a twentieth of the disk, and is pruned with the blocks. It applies if indexer = "kv".
+# The index is pruned with the blocks, and a search gives at most 50,000 results. It applies if indexer = "kv".
 tx-index = true
-# A block and its results are encoded once for all the clients that ask.
-rpc = true
 # Signatures are checked once, on other cores, and a block executes while it is voted on.
 execution = true
 
@@ -42,7 +40,8 @@ type appSettings struct {
 	Mempool   bool `mapstructure:"mempool"`
 	Consensus bool `mapstructure:"consensus"`
 	TxIndex   bool `mapstructure:"tx-index"`
-	RPC       bool `mapstructure:"rpc"`
+	// RPC is only accepted. Every node now does what it turned on.
+	RPC bool `mapstructure:"rpc"`
 	// Execution is for the application to obey, by way of fastexec.Wanted.
 	Execution bool `mapstructure:"execution"`
 

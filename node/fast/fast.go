@@ -7,7 +7,6 @@ import (
 	"context"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	rpccore "github.com/cometbft/cometbft/rpc/core"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/server"
 	"github.com/spf13/cast"
@@ -15,7 +14,6 @@ import (
 	"example.org/changeover/node/fast/fastexec"
 	"example.org/changeover/node/internal/mempool/backends"
 	"example.org/changeover/node/internal/mempool/pool"
-	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/storequery"
 )
@@ -28,10 +26,7 @@ func Parts(setup seam.Setup) (seam.Parts, error) {
 	}
 	parts := seam.Parts{App: storequery.ABCI(setup.App)}
 	if config.TxIndex && setup.Comet.TxIndex.Indexer == "kv" {
-		replaceIndex(setup, &parts, cast.ToInt64(setup.Settings.Get(server.FlagMinRetainBlocks)))
-	}
-	if config.RPC {
-		shareBlocks(setup, &parts)
+		boundIndex(setup, &parts, cast.ToInt64(setup.Settings.Get(server.FlagMinRetainBlocks)))
 	}
 	demand := func() float64 { return 0 }
 	if config.Mempool {
@@ -51,16 +46,6 @@ func Parts(setup seam.Setup) (seam.Parts, error) {
 		parts.Stopped = func() { abandonProposal(parts.App) }
 	}
 	return parts, nil
-}
-
-func addRoutes(parts *seam.Parts, more func(*rpc.Routes, *rpccore.Environment)) {
-	earlier := parts.Routes
-	parts.Routes = func(routes *rpc.Routes, env *rpccore.Environment) {
-		if earlier != nil {
-			earlier(routes, env)
-		}
-		more(routes, env)
-	}
 }
 
 // abandonProposal waits for one that is being executed, which must not outlive the databases. The

@@ -2,6 +2,7 @@ package comet
 
 import (
 	dbm "github.com/cometbft/cometbft-db"
+	"github.com/cometbft/cometbft/state/indexer"
 	blockkv "github.com/cometbft/cometbft/state/indexer/block/kv"
 	txkv "github.com/cometbft/cometbft/state/txindex/kv"
 )
@@ -13,3 +14,9 @@ const BlockEventsPrefix = "block_events"
 func NewKVIndexers(db dbm.DB) (TxIndexer, BlockIndexer) {
 	return txkv.NewTxIndex(db), blockkv.New(dbm.NewPrefixDB(db, []byte(BlockEventsPrefix)))
 }
+
+// Range is what the kv index makes of all of a query's bounds on one tag.
+type Range = indexer.QueryRange
+
+// RangesOf returns those, by tag.
+var RangesOf = indexer.LookForRangesWithHeight

@@ -34,6 +34,9 @@ func openCometDB(ctx *cmtconfig.DBContext) (io.Closer, error) {
 		// written again. It is ten times this size. Below it, blocks lie side by side, and just move down.
 		options.CompactionTotalSize = opt.MiB
 	}
+	if ctx.ID == "index" { // which compresses its own pages, and appends: only its deletions have the first level written again
+		options.Compression, options.CompactionTotalSize = opt.NoCompression, opt.MiB
+	}
 	return openLevelDB[cometdb.GoLevelDB](filepath.Join(ctx.Config.DBDir(), ctx.ID+".db"), options)
 }
 

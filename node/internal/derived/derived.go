@@ -1,4 +1,4 @@
-// Package derived keeps what a node has derived from executing blocks in step with its state: both indexes, and the archive's packet events.
+// Package derived keeps what a node has derived from executing blocks in step with its state: its index, CometBFT's from before, and the archive's packet events.
 // Its functions are for while those are not open. Each can be run again if it is interrupted.
 package derived
 
@@ -14,15 +14,14 @@ import (
 )
 
 // TruncateAbove takes out what came of the blocks above a height. They were rolled back or executed wrongly, and once they
-// have been executed again, or skipped, nothing would show that. It sees to the indexes of both kinds, since the one that
-// is not in use may be used again. It costs little if there is nothing above the height.
+// have been executed again, or skipped, nothing would show that. It costs little if there is nothing above the height.
 func TruncateAbove(h *home.Home, height int64) error {
 	states, _, err := h.Recovery.CometStores()
 	if err != nil {
 		return err
 	}
 	return each(h, []step{
-		{txindex.FastName, func(db dbm.DB) error { return txindex.TruncateFastAbove(db, height) }},
+		{txindex.Name, func(db dbm.DB) error { return txindex.TruncateAbove(db, height) }},
 		{txindex.KVName, func(db dbm.DB) error { return txindex.TruncateKVAbove(db, states, height) }},
 		{archive.Name, func(db dbm.DB) error { return archive.TruncateAbove(db, height) }},
 	})

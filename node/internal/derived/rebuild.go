@@ -11,10 +11,9 @@ import (
 	"example.org/changeover/node/internal/txindex"
 )
 
-// RebuildIndexes makes both anew from the blocks and results that the node has. What the kv index has of pruned blocks stays.
+// RebuildIndexes makes CometBFT's anew from the blocks and results that the node has. What it has of pruned blocks stays.
 func RebuildIndexes(ctx context.Context, h *home.Home) error {
 	return each(h, []step{
-		{txindex.FastName, txindex.RebuildFast},
 		{txindex.KVName, func(db dbm.DB) error {
 			states, blocks, err := h.Recovery.LenientStores()
 			if err != nil {

@@ -49,7 +49,7 @@ func (d dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if method := strings.TrimPrefix(r.URL.Path, "/"); method != "" {
-		d.answer(w, r, nil, costOf(method))
+		d.answer(w, r, blockCallIn(r, method), costOf(method))
 		return
 	}
 	var calls []rpctypes.RPCRequest
@@ -145,6 +145,9 @@ func (d dispatcher) takeShortcut(w http.ResponseWriter, r *http.Request, calls [
 	}
 	for _, shortcut := range d.shortcuts {
 		if answers := shortcut(r.Context(), calls); answers != nil {
+			if answers[0].Error == nil && namesBlock(calls[0]) {
+				w.Header().Set("Cache-Control", "public, max-age=86400") // as CometBFT does
+			}
 			d.write(w, r, answers)
 			return true
 		}

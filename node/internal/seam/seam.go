@@ -16,7 +16,6 @@ import (
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/lastblock"
 	"example.org/changeover/node/internal/mempool/backends"
-	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/node/internal/txindex"
 )
@@ -43,12 +42,10 @@ type Parts struct {
 	Parallel *backends.Parallel
 	// ShareWait goes with it. It is how long a broadcast waits for its block, and with 0 it waits for nothing.
 	ShareWait time.Duration
-	Index     func(txindex.Chain) (txindex.Index, error)
+	Index     func(txindex.Config) (txindex.Index, error)
 	// Consensus is given CometBFT's reactor, within the hold on the old set's last block.
 	// joinedNearTip is set if changesets have just brought the node to within a few blocks of the tip.
 	Consensus func(cmt *comet.Node, env *rpccore.Environment, held *lastblock.Reactor, joinedNearTip bool) Consensus
-	// Routes may edit what the RPC is about to serve.
-	Routes func(*rpc.Routes, *rpccore.Environment)
 	// Stopped is called after CometBFT has stopped, and before the application is closed.
 	Stopped func()
 }

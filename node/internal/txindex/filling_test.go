@@ -25,11 +25,13 @@ type chain struct {
 	sm.BlockStore
 	base, executed int64
 	discards       bool // all results but the last
-	db             dbm.DB
+	db, log        dbm.DB
 	lookups        int // of blocks in the index
 }
 
-func newChain(executed int64) *chain { return &chain{base: 1, executed: executed, db: dbm.NewMemDB()} }
+func newChain(executed int64) *chain {
+	return &chain{base: 1, executed: executed, db: dbm.NewMemDB(), log: dbm.NewMemDB()}
+}
 
 func txAt(height int64) cmttypes.Tx { return cmttypes.Tx{byte(height)} }
 
@@ -65,14 +67,15 @@ func (states) LoadLastFinalizeBlockResponse(int64) (*abci.ResponseFinalizeBlock,
 	return &abci.ResponseFinalizeBlock{TxResults: []*abci.ExecTxResult{{Events: alicesEvents}}, Events: alicesEvents}, nil
 }
 
+// countedLookups counts those of blocks in CometBFT's index.
 type countedLookups struct {
-	*blockkv.BlockerIndexer
+	dbm.DB
 	chain *chain
 }
 
-func (c countedLookups) Has(height int64) (bool, error) {
+func (c countedLookups) Has(key []byte) (bool, error) {
 	c.chain.lookups++
-	return c.BlockerIndexer.Has(height)
+	return c.DB.Has(key)
 }
 
 func (c *chain) events() *blockkv.BlockerIndexer {
@@ -89,14 +92,14 @@ func (c *chain) indexAsCometBFT(t *testing.T, from, to, hole int64) {
 	}
 }
 
-func (c *chain) open(t *testing.T) *KV {
-	x, err := openKV(c.db, txkv.NewTxIndex(c.db), countedLookups{c.events(), c}, Chain{c, states{chain: c}, func() int64 { return c.executed }}, &News{})
+func (c *chain) open(t *testing.T) *Log {
+	x, err := openLog(Config{Chain: Chain{c, states{chain: c}, func() int64 { return c.executed }}, DB: c.log, KV: countedLookups{c.db, c}, Discards: c.discards})
 	require.NoError(t, err)
 	return x
 }
 
-// run returns once the index has noted the last block.
-func (c *chain) run(t *testing.T, x *KV) *KV {
+// run returns once the index is as whole as it can be.
+func (c *chain) run(t *testing.T, x *Log) *Log {
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan struct{})
 	go func() {
@@ -104,11 +107,18 @@ func (c *chain) run(t *testing.T, x *KV) *KV {
 		x.Run(ctx, func(err error) { t.Error(err) })
 	}()
 	defer func() { cancel(); <-done }()
-	require.Eventually(t, func() bool { return x.filled.Load() && remembered(x.db).Last == c.executed }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return x.view().filled && x.Last() == c.executed }, time.Minute, time.Millisecond)
 	return x
 }
 
-func (c *chain) requireWhole(t *testing.T, x *KV) {
+func (c *chain) grow(t *testing.T, x *Log, to int64) {
+	for c.executed < to {
+		c.executed++
+		require.NoError(t, x.Add(x.config.load(c.executed)))
+	}
+}
+
+func (c *chain) requireWhole(t *testing.T, x *Log) {
 	t.Helper()
 	txs, err := x.Txs(t.Context(), fromAlice)
 	require.NoError(t, err)
@@ -121,7 +131,7 @@ func (c *chain) requireWhole(t *testing.T, x *KV) {
 	require.Equal(t, Span{First: 1, Last: c.executed}, searched)
 }
 
-// A node rebuilds its index when that was damaged, and when it has changed from fast to standard.
+// A node rebuilds its index when that was damaged.
 func TestASearchOfAnIndexThatIsBeingRebuiltIsWholeOrSaysSo(t *testing.T) {
 	c := newChain(50)
 	x := c.open(t)
@@ -134,24 +144,53 @@ func TestASearchOfAnIndexThatIsBeingRebuiltIsWholeOrSaysSo(t *testing.T) {
 
 func TestAStartDoesNotGoAgainThroughWhatTheLastOneFoundIndexed(t *testing.T) {
 	c := newChain(200)
+	c.indexAsCometBFT(t, 1, 200, 0)
 	c.run(t, c.open(t))
+	c.indexAsCometBFT(t, 201, 230, 0)
 	c.executed = 230
 	x := c.open(t)
 	c.lookups = 0
-	c.requireWhole(t, c.run(t, x))
+	x.kv.Run(t.Context(), func(err error) { t.Error(err) })
 	require.Equal(t, 30, c.lookups)
+	c.requireWhole(t, c.run(t, x))
 }
 
-func TestTheNoteKeepsUpWithBlocksThatAreThenPruned(t *testing.T) {
+func TestAStockIndexAndTheLogAfterItOutlastTheirBlocks(t *testing.T) {
 	c := newChain(20)
+	c.indexAsCometBFT(t, 1, 20, 0)
+	c.base = 15
 	x := c.open(t)
-	c.indexAsCometBFT(t, 21, 60, 0)
-	c.executed = 60
+	c.grow(t, x, 60)
 	c.run(t, x)
-	c.base = 50
-	c.lookups = 0
-	c.requireWhole(t, c.run(t, c.open(t)))
+	c.base, c.lookups = 50, 0
+	x = c.run(t, c.open(t))
 	require.Equal(t, 1, c.lookups)
+	c.requireWhole(t, x)
+	for height := int64(1); height <= 60; height++ {
+		found, _, err := x.Tx(t.Context(), txAt(height).Hash())
+		require.NoError(t, err)
+		require.Equal(t, height, found.Height)
+	}
+}
+
+func TestANodeThatRanAsAStockOneForAWhileHasAllItsBlocksOnce(t *testing.T) {
+	c := newChain(0)
+	x := c.open(t)
+	c.grow(t, x, 20)
+	c.run(t, x)
+	c.indexAsCometBFT(t, 21, 40, 0)
+	c.executed = 40
+	c.requireWhole(t, c.run(t, c.open(t)))
+}
+
+func TestANodeThatDiscardsResultsIndexesABlockBeforeItGoesOn(t *testing.T) {
+	c := newChain(0)
+	c.discards = true
+	c.grow(t, c.open(t), 20) // and is killed, without ever having run the index
+	c.executed++
+	x := c.open(t)
+	c.grow(t, x, 22)
+	c.requireWhole(t, c.run(t, x))
 }
 
 // The node then ran as a stock one, or a fast one.

@@ -12,6 +12,8 @@ import (
 // Span is a range of heights, both ends included.
 type Span struct{ First, Last int64 }
 
+func (s Span) with(other Span) Span { return Span{min(s.First, other.First), max(s.Last, other.Last)} }
+
 // Unbounded ends the span of a query that sets no upper bound.
 const Unbounded = math.MaxInt64 - 1
 

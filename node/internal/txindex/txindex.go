@@ -29,8 +29,19 @@ type Chain struct {
 	Executed func() int64
 }
 
+// results returns nil if the node lacks them. One that discards results still has its last block's, until it executes the next.
+func (c Chain) results(height int64) *abci.ResponseFinalizeBlock {
+	results, _ := c.States.LoadFinalizeBlockResponse(height)
+	if results == nil && height == c.Executed() {
+		results, _ = c.States.LoadLastFinalizeBlockResponse(height)
+	}
+	return results
+}
+
 // Index is safe for concurrent use.
 type Index interface {
+	// Add is told of each block as it is committed. It waits for the disk only if the block could not be indexed later.
+	Add(Block) error
 	// Tx returns a transaction or nil, and the blocks that were searched.
 	Tx(ctx context.Context, hash []byte) (*abci.TxResult, Span, error)
 	// First returns the block from which every one is indexed. It may yet fall, while the index is filled in.

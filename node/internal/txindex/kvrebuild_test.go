@@ -30,7 +30,7 @@ func TestARebuiltIndexHasNoWrongExecutionAndKeepsItsPrunedBlocks(t *testing.T) {
 	const base, last = 4, 6
 	db, states := dbm.NewMemDB(), sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{})
 	x := &KV{blocks: heldFrom{}}
-	x.txs, x.events = comet.NewKVIndexers(resultsDB{db, &News{}})
+	x.txs, x.events = comet.NewKVIndexers(resultsDB{db})
 	execute := func(height int64, code uint32, value string) {
 		events := []abci.Event{{Type: "came", Attributes: []abci.EventAttribute{{Key: "out", Value: value, Index: true}}}}
 		results := &abci.ResponseFinalizeBlock{Events: events, TxResults: []*abci.ExecTxResult{{Code: code, Events: events}}, AppHash: []byte{1}}

@@ -15,45 +15,32 @@ import (
 	"example.org/changeover/internal/compat/comet"
 )
 
-// The first release left a block's wrong execution in both indexes after a rollback, and nothing shows which block that was.
-
-// FastSpanKey has, in a fast node's index, the blocks that are indexed.
-var FastSpanKey = []byte("meta")
-
-// RebuildFast has a fast node's index, which is not open, begin anew. It has nothing that its node's blocks do not.
-func RebuildFast(db dbm.DB) error { return db.DeleteSync(FastSpanKey) }
+// The first release left a block's wrong execution in the index after a rollback, and nothing shows which block that was.
 
 // RebuildKV indexes anew, in a kv index that is not open, each block whose results the node still has.
 // What it has of other blocks cannot be had again, and stays. It reads the whole index, since no result leads to a stale key.
 func RebuildKV(ctx context.Context, db dbm.DB, chain Chain) error {
 	first, last := max(1, chain.Blocks.Base()), chain.Executed()
-	results := func(height int64) *abci.ResponseFinalizeBlock {
-		results, _ := chain.States.LoadFinalizeBlockResponse(height)
-		if results == nil && height == last {
-			results, _ = chain.States.LoadLastFinalizeBlockResponse(height)
-		}
-		return results
-	}
 	var held []int64
 	for height := first; height <= last && ctx.Err() == nil; height++ {
-		if block, results := chain.Blocks.LoadBlock(height), results(height); block != nil && results != nil && len(results.TxResults) == len(block.Txs) {
+		if block, results := chain.Blocks.LoadBlock(height), chain.results(height); block != nil && results != nil && len(results.TxResults) == len(block.Txs) {
 			held = append(held, height)
 		}
 	}
-	lazy := resultsDB{unsyncedDB{db}, &News{}}
+	lazy := resultsDB{unsyncedDB{db}}
 	if err := sweep(ctx, lazy.DB, held); err != nil {
 		return err
 	}
 	x := &KV{blocks: chain.Blocks}
 	x.txs, x.events = comet.NewKVIndexers(lazy)
 	for _, height := range held {
-		if _, err := x.index(height, results(height)); err != nil {
+		if _, err := x.index(height, chain.results(height)); err != nil {
 			return err
 		} else if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
-	return db.DeleteSync(RolledBackKey) // which this index never has: a synced write is the only way to sync those before it
+	return db.DeleteSync([]byte("no such key")) // a synced write is the only way to sync those before it
 }
 
 // sweep deletes every key of some blocks, whose heights are in order.

@@ -18,7 +18,7 @@ import (
 func TestAnIndexThatIsRolledBackIsAsItWas(t *testing.T) {
 	for _, discard := range []bool{false, true} {
 		db, states := dbm.NewMemDB(), sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{DiscardABCIResponses: discard})
-		txs, blocks := kv.NewTxIndex(resultsDB{db, &News{}}), blockkv.New(dbm.NewPrefixDB(db, []byte("block_events")))
+		txs, blocks := kv.NewTxIndex(resultsDB{db}), blockkv.New(dbm.NewPrefixDB(db, []byte("block_events")))
 		execute := func(from, to int64) {
 			for height := from; height <= to; height++ {
 				events := []abci.Event{{Type: "transfer", Attributes: []abci.EventAttribute{

@@ -1,4 +1,4 @@
-package fast
+package outcome
 
 import (
 	"slices"
@@ -6,18 +6,15 @@ import (
 
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	"github.com/cometbft/cometbft/libs/pubsub/query/syntax"
-	rpccore "github.com/cometbft/cometbft/rpc/core"
 	cmttypes "github.com/cometbft/cometbft/types"
-
-	"example.org/changeover/node/internal/rpc"
 )
 
-// listeners tells when nobody wants to hear of single transactions, whose events cost a twentieth of a busy node to publish.
+// Listeners tells when nobody wants to hear of single transactions, whose events cost a twentieth of a busy node to publish.
 //
 // The bus counts its subscriptions, and does not show them. So this notes those that are for something else,
 // and any that it cannot account for is taken to want transactions. A count may be stale, so whoever subscribes
-// without a call of subscribing must not do so under a websocket's name.
-type listeners struct {
+// without a call of Subscribing must not do so under a websocket's name.
+type Listeners struct {
 	bus *cmttypes.EventBus
 
 	mu sync.Mutex
@@ -25,12 +22,8 @@ type listeners struct {
 	others map[string]int
 }
 
-func (l *listeners) watch(routes *rpc.Routes, _ *rpccore.Environment) {
-	routes.Subscribing = l.subscribing
-}
-
-// subscribing is called before a client subscribes, and done after, whether or not it could.
-func (l *listeners) subscribing(client, text string) (done func()) {
+// Subscribing is called before a client subscribes, and done after, whether or not it could.
+func (l *Listeners) Subscribing(client, text string) (done func()) {
 	l.mu.Lock()
 	before := l.bus.NumClientSubscriptions(client)
 	return func() {
@@ -43,7 +36,7 @@ func (l *listeners) subscribing(client, text string) (done func()) {
 	}
 }
 
-func (l *listeners) wantTxs() bool {
+func (l *Listeners) wantTxs() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	clients, accounted := l.bus.NumClients(), 0 // first, or one that left meanwhile would stand in for another

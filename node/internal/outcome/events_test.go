@@ -1,4 +1,4 @@
-package fast
+package outcome
 
 import (
 	"testing"
@@ -12,13 +12,13 @@ func TestTransactionsArePublishedUnlessEverySubscriptionIsKnownToBeForSomethingE
 	bus := cmttypes.NewEventBus()
 	require.NoError(t, bus.Start())
 	defer func() { require.NoError(t, bus.Stop()) }()
-	l := &listeners{bus: bus, others: map[string]int{}}
+	l := &Listeners{bus: bus, others: map[string]int{}}
 	unseen := func(client, text string) {
 		_, err := bus.Subscribe(t.Context(), client, query.MustCompile(text))
 		require.NoError(t, err)
 	}
 	subscribe := func(client, text string) {
-		defer l.subscribing(client, text)()
+		defer l.Subscribing(client, text)()
 		unseen(client, text)
 	}
 	const headers, votes, txs = "tm.event = 'NewBlockHeader'", "tm.event = 'Vote'", "tm.event = 'Tx'"

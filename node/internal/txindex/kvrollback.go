@@ -19,18 +19,6 @@ import (
 // The blocks above a node's state are yet to be executed. If an index has any, they were rolled back, and may come out otherwise
 // this time. Once they have been executed again nothing shows that, so an index is rolled back first, and durably.
 
-// RolledBackKey has, in a fast node's index, the height above which that is to be made again. It is eight bytes, big-endian.
-var RolledBackKey = []byte("rolled back")
-
-// TruncateFastAbove leaves word in a fast node's index that is not open. That checks what it finds against the blocks, so nothing need be deleted.
-func TruncateFastAbove(db dbm.DB, height int64) error {
-	earlier, err := db.Get(RolledBackKey)
-	if err != nil || len(earlier) == 8 && int64(binary.BigEndian.Uint64(earlier)) <= height {
-		return err
-	}
-	return db.SetSync(RolledBackKey, binary.BigEndian.AppendUint64(nil, uint64(height)))
-}
-
 // TruncateKVAbove deletes from a kv index that is not open all that it has above a height. If it is interrupted, it can be run again.
 func TruncateKVAbove(db dbm.DB, states comet.StateStore, height int64) error {
 	if known := remembered(db); known.Last > height {

@@ -8,10 +8,7 @@ import (
 
 // resultsDB keeps a transaction's result in the kv index if a later block repeats it. The index
 // files a result under its transaction's hash, and would put the repeat's failure in its place.
-type resultsDB struct {
-	dbm.DB
-	written *News
-}
+type resultsDB struct{ dbm.DB }
 
 func (db resultsDB) NewBatch() dbm.Batch {
 	return resultsBatch{db.DB.NewBatch(), db, map[cmttypes.TxKey][]byte{}}
@@ -21,12 +18,6 @@ type resultsBatch struct {
 	dbm.Batch
 	db      resultsDB
 	pending map[cmttypes.TxKey][]byte
-}
-
-// WriteSync is how CometBFT writes each block's events, and then its transactions.
-func (b resultsBatch) WriteSync() error {
-	defer b.db.written.Tell()
-	return b.Batch.WriteSync()
 }
 
 func (b resultsBatch) Set(key, value []byte) (err error) {
