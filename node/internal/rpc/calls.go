@@ -17,7 +17,14 @@ type sentCall struct {
 }
 
 // parse returns the calls of a well-formed request of up to so many, or of any number for 0.
-func parse(body []byte, most int) (calls []rpctypes.RPCRequest) {
+func parse(body []byte, most int) []rpctypes.RPCRequest {
+	if calls := plainCalls(body); calls != nil && (most <= 0 || len(calls) <= most) {
+		return calls
+	}
+	return anyCalls(body, most)
+}
+
+func anyCalls(body []byte, most int) (calls []rpctypes.RPCRequest) {
 	sent := make([]sentCall, 1)
 	var into any = &sent[0]
 	if bytes.HasPrefix(bytes.TrimSpace(body), []byte("[")) {

@@ -8,7 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
+	"strconv"
 	"strings"
 
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
@@ -28,6 +28,9 @@ func Answer(call rpctypes.RPCRequest, result any, err error) rpctypes.RPCRespons
 	return rpctypes.NewRPCSuccessResponse(call.ID, result)
 }
 
+// smallBytes is room for a batch of a hundred payments. An answer of less is copied to be sent in one piece.
+const smallBytes = 64 << 10
+
 // dispatcher is the one place where the node parses a request. Whatever is amiss with one, CometBFT says.
 type dispatcher struct {
 	shortcuts  []Shortcut
@@ -38,7 +41,7 @@ type dispatcher struct {
 }
 
 func (d dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	body, err := io.ReadAll(io.LimitReader(r.Body, d.limits.MaxBodyBytes+1))
+	body, err := readBody(r, d.limits.MaxBodyBytes+1)
 	if err != nil {
 		http.Error(w, "the request did not come whole", http.StatusBadRequest)
 		return
@@ -64,6 +67,16 @@ func (d dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	default:
 		d.answerOneByOne(w, r, calls)
 	}
+}
+
+// readBody believes only a small request's word for its length.
+func readBody(r *http.Request, most int64) ([]byte, error) {
+	if r.ContentLength <= 0 || r.ContentLength > min(most, smallBytes) {
+		return io.ReadAll(io.LimitReader(r.Body, most))
+	}
+	body := make([]byte, r.ContentLength)
+	_, err := io.ReadFull(r.Body, body)
+	return body, err
 }
 
 func (d dispatcher) answer(w http.ResponseWriter, r *http.Request, calls []rpctypes.RPCRequest, on cost) {
@@ -157,27 +170,43 @@ func (d dispatcher) takeShortcut(w http.ResponseWriter, r *http.Request, calls [
 
 // write gives the bytes that CometBFT would, without going over results again: they may be megabytes long.
 func (d dispatcher) write(w http.ResponseWriter, r *http.Request, answers []rpctypes.RPCResponse) {
-	var pieces net.Buffers
-	for i, answer := range answers {
-		if i > 0 {
-			pieces = append(pieces, []byte(","))
-		}
-		result := answer.Result
-		answer.Result = nil
-		envelope, _ := json.Marshal(answer) // it has only strings and numbers
-		if result == nil {
-			pieces = append(pieces, envelope)
-		} else {
-			pieces = append(pieces, envelope[:len(envelope)-1], []byte(`,"result":`), result, []byte("}"))
-		}
-	}
-	if len(answers) > 1 { // a batch of one is answered as a single call
-		pieces = slices.Concat(net.Buffers{[]byte("[")}, pieces, net.Buffers{[]byte("]")})
-	}
 	w.Header().Set("Content-Type", "application/json")
-	if _, inList := w.(element); !inList && len(answers) == 1 && len(answers[0].Result) >= worthCompressing && acceptsGzip(r) {
-		w.Header().Set("Content-Encoding", "gzip")
-		pieces = d.compressor.gzip(slices.Concat(pieces[:2]...), pieces[2], pieces[3])
+	_, inList := w.(element)
+	if result := answers[0].Result; len(answers) == 1 && len(result) > smallBytes {
+		pieces := net.Buffers{appendHead(nil, answers[0].ID), result, []byte("}")}
+		if !inList && len(result) >= worthCompressing && acceptsGzip(r) {
+			w.Header().Set("Content-Encoding", "gzip")
+			pieces = d.compressor.gzip(pieces[0], pieces[1], pieces[2])
+		}
+		_, _ = pieces.WriteTo(w) // a client that has gone is nobody's loss
+		return
 	}
-	_, _ = pieces.WriteTo(w) // a client that has gone is nobody's loss
+	text := append(make([]byte, 0, len(answers)*(64+len(answers[0].Result))), '[')
+	for _, answer := range answers {
+		text = append(appendAnswer(text, answer), ',')
+	}
+	if text[len(text)-1] = ']'; len(answers) == 1 { // a batch of one is answered as a single call
+		text = text[1 : len(text)-1]
+	}
+	_, _ = w.Write(text)
+}
+
+func appendAnswer(text []byte, answer rpctypes.RPCResponse) []byte {
+	if answer.Result == nil {
+		encoded, _ := json.Marshal(answer) // it has only strings and numbers
+		return append(text, encoded...)
+	}
+	return append(append(appendHead(text, answer.ID), answer.Result...), '}')
+}
+
+// appendHead spells what comes before a result.
+func appendHead(text []byte, id any) []byte {
+	text = append(text, `{"jsonrpc":"2.0","id":`...)
+	if number, ok := id.(rpctypes.JSONRPCIntID); ok {
+		text = strconv.AppendInt(text, int64(number), 10)
+	} else {
+		name, _ := json.Marshal(id) // it is a string
+		text = append(text, name...)
+	}
+	return append(text, `,"result":`...)
 }

@@ -60,6 +60,7 @@ type Server struct {
 
 	handler   atomic.Pointer[http.Handler]
 	shares    *shares
+	speller   speller
 	inProcess *pipes
 	listeners []net.Listener
 	open      context.Context

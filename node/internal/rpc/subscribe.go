@@ -2,8 +2,10 @@ package rpc
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -33,9 +35,10 @@ const (
 // subscriptions answers "subscribe". CometBFT's handler keeps a context for every event that it has sent, until the
 // subscription ends, so a relayer that stays connected would fill the node's memory.
 type subscriptions struct {
-	config *cmtconfig.RPCConfig
-	bus    *cmttypes.EventBus
-	tip    *tip.Tip
+	config  *cmtconfig.RPCConfig
+	bus     *cmttypes.EventBus
+	tip     *tip.Tip
+	speller *speller
 	// budget is for public addresses, and nil for the operator's own. CometBFT encodes every event at once, afresh
 	// for each subscriber, and a large block takes seconds. Here each of the public's waits for its turn.
 	budget *fair.Budget
@@ -121,7 +124,7 @@ func (s subscriptions) forward(open context.Context, call *rpctypes.Context, tex
 	return subscription.Err()
 }
 
-func (s subscriptions) encode(open context.Context, call *rpctypes.Context, event *coretypes.ResultEvent) (rpctypes.RPCResponse, error) {
+func (s subscriptions) encode(open context.Context, call *rpctypes.Context, text string, event pubsub.Message) (rpctypes.RPCResponse, error) {
 	if s.budget != nil {
 		end, err := s.budget.Await(open, fair.ClientAt(call.RemoteAddr()))
 		if err != nil {
@@ -129,11 +132,13 @@ func (s subscriptions) encode(open context.Context, call *rpctypes.Context, even
 		}
 		defer end()
 	}
-	return rpctypes.NewRPCSuccessResponse(call.JSONReq.ID, event), nil
+	rest, err := s.speller.spell(event)
+	query, _ := json.Marshal(text) // no string fails
+	return rpctypes.RPCResponse{JSONRPC: "2.0", ID: call.JSONReq.ID, Result: slices.Concat([]byte(`{"query":`), query, rest)}, err
 }
 
 func (s subscriptions) send(open context.Context, call *rpctypes.Context, text string, event pubsub.Message) error {
-	answer, err := s.encode(open, call, &coretypes.ResultEvent{Query: text, Data: event.Data(), Events: event.Events()})
+	answer, err := s.encode(open, call, text, event)
 	if err != nil {
 		return err
 	}

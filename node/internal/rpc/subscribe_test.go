@@ -112,7 +112,7 @@ func TestASubscriberThatMissesEventsIsTold(t *testing.T) {
 				defer func() { require.NoError(t, bus.Stop()) }()
 				socket := &slowSocket{open: t.Context(), takes: c.takes, sent: make(chan rpctypes.RPCResponse, c.events+1)}
 				call := &rpctypes.Context{JSONReq: &rpctypes.RPCRequest{ID: rpctypes.JSONRPCIntID(7)}, WSConn: socket}
-				_, err := subscriptions{config: cmtconfig.DefaultRPCConfig(), bus: bus}.subscribe(call, "tm.event='Tx'")
+				_, err := subscriptions{config: cmtconfig.DefaultRPCConfig(), bus: bus, speller: &speller{}}.subscribe(call, "tm.event='Tx'")
 				require.NoError(t, err)
 				for range c.events {
 					require.NoError(t, bus.PublishEventTx(cmttypes.EventDataTx{}))
@@ -138,7 +138,7 @@ func TestABlocksEventsWaitUntilItIsVouchedForAndNoneIsLost(t *testing.T) {
 		defer func() { require.NoError(t, bus.Stop()) }()
 		socket := &slowSocket{open: t.Context(), takes: []time.Duration{0}, sent: make(chan rpctypes.RPCResponse, txs+1)}
 		call := &rpctypes.Context{JSONReq: &rpctypes.RPCRequest{ID: rpctypes.JSONRPCIntID(7)}, WSConn: socket}
-		_, err := subscriptions{config: cmtconfig.DefaultRPCConfig(), bus: bus, tip: chain, budget: fair.NewBudget(1)}.subscribe(call, "tm.event EXISTS")
+		_, err := subscriptions{config: cmtconfig.DefaultRPCConfig(), bus: bus, speller: &speller{}, tip: chain, budget: fair.NewBudget(1)}.subscribe(call, "tm.event EXISTS")
 		require.NoError(t, err)
 		chain.Executing(5)
 		chain.Commit(tip.Block{Height: 5})

@@ -42,7 +42,7 @@ type socket struct {
 func (s *Server) websockets(routes Routes) http.HandlerFunc {
 	upgrader := websocket.Upgrader{CheckOrigin: func(*http.Request) bool { return true }} // as in CometBFT
 	return func(w http.ResponseWriter, r *http.Request) {
-		p := &socket{server: s, subscriptions: subscriptions{config: s.config, bus: routes.Events, tip: routes.Tip}, subscribing: routes.Subscribing}
+		p := &socket{server: s, subscriptions: subscriptions{config: s.config, bus: routes.Events, tip: routes.Tip, speller: &s.speller}, subscribing: routes.Subscribing}
 		if conn := fair.ConnOf(r.Context()); conn != nil {
 			// Or else it could still bring transactions that a stopping node would not hand on.
 			defer context.AfterFunc(s.open, func() { _ = conn.Close() })()
@@ -163,8 +163,7 @@ func (p *socket) changeSubscriptions(call rpctypes.RPCRequest) (any, error) {
 }
 
 func encodeAnswer(answer rpctypes.RPCResponse) []byte {
-	encoded, _ := json.Marshal(answer) // its result is JSON already
-	return encoded
+	return appendAnswer(make([]byte, 0, 64+len(answer.Result)), answer)
 }
 
 // write hangs up on a client that does not read in time.

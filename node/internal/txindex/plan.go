@@ -45,10 +45,10 @@ func planOf(q *query.Query, heightKey string) plan {
 	for _, c := range conditions {
 		text := []byte(c.Arg.Value())
 		switch {
+		case (c.Op == syntax.TExists || c.Op == syntax.TContains) && c.Tag == heightKey && p.ofBlocks():
+			p.within = nowhere
 		case c.Op == syntax.TExists:
 			p.require(c.Tag, func([]byte) bool { return true })
-		case c.Op == syntax.TContains && c.Tag == heightKey && p.ofBlocks():
-			p.within = nowhere
 		case c.Op == syntax.TContains:
 			p.require(c.Tag, func(value []byte) bool { return bytes.Contains(p.trim(value), text) })
 		case c.Op == syntax.TEq && c.Tag != heightKey:
