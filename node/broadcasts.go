@@ -23,7 +23,7 @@ import (
 func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
 	introducers, events := dial.IDs(f.Introducers), f.SDK.IndexEvents
 	config := mempool.Config{
-		Backend: f.mempool, Blocks: blocks, Ledger: mempool.NewLedger(f.ClientCtx.TxConfig.TxDecoder(), f.ClientCtx.Codec, f.app.Store), Tip: f.tip,
+		Backend: f.mempool.Backend, Blocks: blocks, Ledger: mempool.NewLedger(f.ClientCtx.TxConfig.TxDecoder(), f.ClientCtx.Codec, f.app.Store), Tip: f.tip,
 		Index: f.index, IndexesAll: f.Genesis.InitialHeight == 1 && (len(events) == 0 || slices.Contains(events, "tx.signature")),
 		AppTurn: f.mempool.AppTurn, Waiters: f.waiters, Proof: mempool.ByReceipt, Wait: rpc.LongestHold, CommitWait: f.Comet.RPC.TimeoutBroadcastTxCommit,
 		Dir: f.Data.Path(), MaxTxs: 4*f.Comet.Mempool.Size + 1000, Log: f.Log,

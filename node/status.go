@@ -13,6 +13,7 @@ func (n *node) status() nodestatus.Status {
 		status.Stage = f.stage()
 		status.Vouched, status.Height = f.tip.Vouched(), f.tip.Last().Height
 		status.StateBytesServed += f.app.BytesServed.Load()
+		status.AnyOrder = f.mempool.TakesAnyOrder()
 		status.MayLeave = f.readiness.MayLeave()
 		status.Signing = f.guard.StatusAtOnce()
 		count := f.app.Heartbeats.Verdict()

@@ -33,6 +33,8 @@ type Status struct {
 	StateBytesFetched int64 `json:"state_bytes_fetched"`
 	StateBytesTotal   int64 `json:"state_bytes_total"`
 	StateBytesServed  int64 `json:"state_bytes_served"`
+	// AnyOrder is set if a broadcast that comes ahead of its account's earlier ones waits for them, and is not refused.
+	AnyOrder bool `json:"any_order"`
 	// MayLeave is set once the chain needs nothing more of this validator.
 	MayLeave bool `json:"may_leave"`
 	// Uncounted says why the chain does not count this node's key as ready, while it is counting.

@@ -25,9 +25,17 @@ type Backend interface {
 	Claimant(claim Claim) cmttypes.Tx
 }
 
+// A Tracer is a [Backend] that has filed what it holds by sequence, and so spares the front end decoding it again.
+type Tracer interface {
+	// Predecessors returns what must run just before a waiting transaction, and has not. It returns false if it cannot tell.
+	Predecessors(key cmttypes.TxKey) ([]Offer, bool)
+}
+
 // An Offer is a transaction for a [Backend].
 type Offer struct {
 	Tx cmttypes.Tx
+	// Key is its hash, or zero if that is not at hand.
+	Key cmttypes.TxKey
 	// From is zero for what the node itself offers.
 	From fair.Client
 	// Since is when the request arrived, and so the same for all of a batch. The oldest is served first.
@@ -40,6 +48,14 @@ type Offer struct {
 	FullBatch bool
 	// Owed is set if some node has given code 0 for it. It then comes before any new transaction, for a turn and for room.
 	Owed bool
+}
+
+// Hash is that of the transaction.
+func (o *Offer) Hash() cmttypes.TxKey {
+	if o.Key == (cmttypes.TxKey{}) {
+		o.Key = o.Tx.Key()
+	}
+	return o.Key
 }
 
 // A Claim is a signer's sequence.

@@ -11,7 +11,7 @@ import (
 )
 
 // runsKept bounds each of the two generations of [Blocks]. It spares the index a search for what is sent again.
-const runsKept = 50_000
+const runsKept = 150_000
 
 // Blocks is the application as CometBFT calls it. It notes which transactions each block has run.
 type Blocks struct {
@@ -46,7 +46,7 @@ func (b *Blocks) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlo
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.newer) >= runsKept {
-		b.older, b.newer = b.newer, map[cmttypes.TxKey]int64{}
+		b.older, b.newer = b.newer, make(map[cmttypes.TxKey]int64, len(b.newer))
 	}
 	for i, result := range res.TxResults {
 		if !ran(result) {
@@ -72,26 +72,30 @@ func (b *Blocks) ranAt(key cmttypes.TxKey) int64 {
 	return max(b.older[key], b.newer[key])
 }
 
-// watch has a transaction's result kept, if a block runs it before stop is called. run returns nil until then.
-func (b *Blocks) watch(key cmttypes.TxKey) (run func() *abci.TxResult, stop func()) {
+// watch has a transaction's result kept, if a block runs it before unwatch is called.
+func (b *Blocks) watch(key cmttypes.TxKey) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	w := b.watches[key]
-	if w == nil {
-		w = &watch{}
-		b.watches[key] = w
+	if b.watches[key] == nil {
+		b.watches[key] = &watch{}
 	}
-	w.watchers++
-	run = func() *abci.TxResult {
-		b.mu.Lock()
-		defer b.mu.Unlock()
+	b.watches[key].watchers++
+}
+
+func (b *Blocks) unwatch(key cmttypes.TxKey) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.watches[key].watchers--; b.watches[key].watchers == 0 {
+		delete(b.watches, key)
+	}
+}
+
+// runOf returns nil unless a block has run a transaction while it was watched.
+func (b *Blocks) runOf(key cmttypes.TxKey) *abci.TxResult {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if w := b.watches[key]; w != nil {
 		return w.run
 	}
-	return run, func() {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		if w.watchers--; w.watchers == 0 {
-			delete(b.watches, key)
-		}
-	}
+	return nil
 }

@@ -53,37 +53,58 @@ type Answer struct {
 // begin returns once a transaction is in the backend, or has been refused, so that the client's next can follow it.
 // answer must be called once, and waits for the rest.
 func (f *Front) begin(ctx context.Context, r Request) (answer func() (*Answer, error), refusal error) {
-	if err := f.open(r); err != nil {
-		return func() (*Answer, error) { return nil, err }, err
+	b := &broadcast{Front: f, Request: r}
+	b.begin(ctx, f.open(r.Mode))
+	return func() (*Answer, error) { return b.answer(ctx) }, b.refusal
+}
+
+// begin is told why the node is not open, if it is not.
+func (b *broadcast) begin(ctx context.Context, closed error) {
+	if b.refusal, b.unread = closed, closed != nil; b.unread {
+		return
 	}
-	b := &broadcast{Front: f, Request: r, key: r.Tx.Key()}
-	var stopWatching func()
-	b.run, stopWatching = f.Blocks.watch(b.key)
-	refusal = b.admit(ctx)
-	return func() (*Answer, error) {
-		defer stopWatching()
-		patience := f.Wait
-		if r.Mode == Commit {
-			patience = f.CommitWait
-		}
-		ctx, cancel := context.WithDeadline(ctx, r.Since.Add(patience))
-		defer cancel()
-		answer, err := b.await(ctx, refusal)
-		if r.Mode == Commit && errors.Is(err, errNoBlock) {
-			err = errNoCommit
-		}
-		return answer, err
-	}, refusal
+	if b.key = b.Tx.Key(); b.Mode == Commit {
+		b.Blocks.watch(b.key)
+	}
+	b.refusal = b.admit(ctx)
+}
+
+func (b *broadcast) answer(ctx context.Context) (*Answer, error) {
+	if b.unread {
+		return nil, b.refusal
+	}
+	patience := b.Wait
+	switch height := b.Blocks.ranAt(b.key); {
+	case b.Mode == Commit:
+		defer b.Blocks.unwatch(b.key)
+		patience = b.CommitWait
+	case height > 0 && height <= b.Tip.Vouched(): // as for most of a batch, and for what is sent again
+		return &Answer{}, nil
+	case height == 0 && b.isPlainlyTurnedAway():
+		return nil, b.notKept(b.refusal)
+	}
+	ctx, cancel := context.WithDeadline(ctx, b.Since.Add(patience))
+	defer cancel()
+	answer, err := b.await(ctx, b.refusal)
+	if b.Mode == Commit && errors.Is(err, errNoBlock) {
+		err = errNoCommit
+	}
+	return answer, err
+}
+
+// isPlainlyTurnedAway spares an overloaded node a [Front.verdict], which would decode all that it has no room for.
+func (b *broadcast) isPlainlyTurnedAway() bool {
+	return (errors.Is(b.refusal, ErrFull) || errors.Is(b.refusal, ErrAhead)) && !b.custody.has(b.key) && b.Ledger.mayPlainlyRun(b.Tx, b.Tip.Last().Height)
 }
 
 // open lets a node that has once caught up take transactions while it lags, if a peer's receipt will do.
-func (f *Front) open(r Request) error {
+func (f *Front) open(mode Mode) error {
 	switch {
 	case f.stopping.Load():
 		return errStopping
 	case !f.restored.Load(): // the client's transaction may follow one of those
 		return cmp.Or(f.Tip.Now().Require(tip.Following), errStarting)
-	case f.proofFor(r.Mode) != ByReceipt:
+	case f.proofFor(mode) != ByReceipt:
 		return f.Tip.Now().Require(tip.Following)
 	}
 	return nil
@@ -104,7 +125,9 @@ type broadcast struct {
 	*Front
 	Request
 	key cmttypes.TxKey
-	run func() *abci.TxResult
+	// refusal is the backend's or, if the transaction is unread, the front end's own.
+	refusal error
+	unread  bool
 	// kept is nil unless a receipt is being sought, for this and for all that must run before it.
 	kept *entry
 }
@@ -114,7 +137,7 @@ func (b *broadcast) admit(ctx context.Context) error {
 		return nil
 	}
 	if !b.Backend.Holds(b.key) {
-		err := b.Backend.Admit(ctx, Offer{Tx: b.Tx, From: b.From, Since: cmp.Or(b.Demoted, b.Since), Patient: b.Patient, Rest: b.Rest, FullBatch: b.FullBatch})
+		err := b.Backend.Admit(ctx, Offer{Tx: b.Tx, Key: b.key, From: b.From, Since: cmp.Or(b.Demoted, b.Since), Patient: b.Patient, Rest: b.Rest, FullBatch: b.FullBatch})
 		if err != nil && (errors.As(err, new(Refusal)) || !b.custody.owes(b.key)) {
 			return err
 		}
@@ -135,11 +158,15 @@ func (b *broadcast) await(ctx context.Context, refusal error) (*Answer, error) {
 	if refusal != nil && b.Blocks.ranAt(b.key) == 0 {
 		return b.refuse(ctx, refusal)
 	}
+	if b.kept != nil {
+		b.custody.clients.Add(1)
+		defer b.custody.clients.Add(-1)
+	}
 	for first := true; ; first = false {
 		round := *b.round.Load()
 		held := b.Backend.Holds(b.key) // before the look at blocks, which take it from the backend after they have run it
-		if height := b.Blocks.ranAt(b.key); height > 0 && (b.Mode != Commit || b.run() != nil) {
-			return b.ranAnswer(ctx, b.Mode, height, b.run())
+		if height := b.Blocks.ranAt(b.key); height > 0 && (b.Mode != Commit || b.Blocks.runOf(b.key) != nil) {
+			return b.ranAnswer(ctx, b.Mode, height, b.Blocks.runOf(b.key))
 		} else if height > 0 { // before this call, so only the index has its result
 			if b.Tip.Await(ctx, height) != nil {
 				return nil, errNoBlock
@@ -203,29 +230,40 @@ func (b *broadcast) afterLeaving(ctx context.Context) (*Answer, error) {
 // keepWithPredecessors takes a waiting transaction into custody, after all that waits before it: without those it could never run.
 // It returns nil if it cannot, and then only a block will do.
 func (f *Front) keepWithPredecessors(tx cmttypes.Tx, key cmttypes.TxKey) *entry {
-	t := f.Ledger.termsOf(tx)
-	if !t.traceable() || len(tx) > largestKept {
+	predecessors, known := f.predecessors(tx, key)
+	if !known || len(tx) > largestKept {
 		return nil
 	}
 	var after []*entry
-	for _, c := range t.claims {
-		if c.Sequence == 0 {
-			continue
-		}
-		earlier := f.Backend.Claimant(Claim{c.Account, c.Sequence - 1})
-		if earlier == nil {
-			if next, err := f.Ledger.sequence(c.Account, f.Tip.Last().Height); err != nil || next != c.Sequence {
-				return nil
-			}
-			continue
-		}
-		e := f.custody.chained(earlier.Key())
+	for _, earlier := range predecessors {
+		e := f.custody.chained(earlier.Hash())
 		if e == nil {
-			if e = f.keepWithPredecessors(earlier, earlier.Key()); e == nil {
+			if e = f.keepWithPredecessors(earlier.Tx, earlier.Hash()); e == nil {
 				return nil
 			}
 		}
 		after = append(after, e)
 	}
 	return f.custody.add(tx, key, grounds{wanted: true, after: after})
+}
+
+// predecessors is [Tracer.Predecessors] for any backend.
+func (f *Front) predecessors(tx cmttypes.Tx, key cmttypes.TxKey) (waiting []Offer, known bool) {
+	if tracer, can := f.Backend.(Tracer); can {
+		if waiting, known = tracer.Predecessors(key); known {
+			return waiting, true
+		}
+	}
+	t := f.Ledger.termsOf(tx)
+	for _, c := range t.claims {
+		if c.Sequence == 0 {
+			continue
+		}
+		if earlier := f.Backend.Claimant(Claim{c.Account, c.Sequence - 1}); earlier != nil {
+			waiting = append(waiting, Offer{Tx: earlier})
+		} else if next, err := f.Ledger.sequence(c.Account, f.Tip.Last().Height); err != nil || next != c.Sequence {
+			return nil, false
+		}
+	}
+	return waiting, t.traceable()
 }

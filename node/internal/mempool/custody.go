@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cosmossdk.io/log"
@@ -18,6 +19,8 @@ const (
 	custodyBytes = 256 << 20
 	// lazySync is how soon the log is synced if no answer waits for that.
 	lazySync = time.Second
+	// While a crowd of clients waits for receipts, syncs and requests are so far apart. Each costs far more than what is in it.
+	gatherFor, crowd = 10 * time.Millisecond, 4
 )
 
 var errLetGo = errors.New("it is no longer valid")
@@ -28,6 +31,8 @@ type custody struct {
 	maxTxs int
 	// urgent wakes the writer, and wanting the seeker of receipts.
 	urgent, wanting chan struct{}
+	// clients is how many are waiting for a receipt.
+	clients atomic.Int64
 
 	mu        sync.Mutex
 	byKey     map[cmttypes.TxKey]*entry
@@ -261,6 +266,7 @@ func (c *custody) write(ctx context.Context, logger log.Logger) {
 		if failing = err != nil; last {
 			return
 		}
+		c.gather()
 		urgent := c.urgent
 		if failing {
 			urgent = nil
@@ -270,6 +276,13 @@ func (c *custody) write(ctx context.Context, logger log.Logger) {
 		case <-time.After(lazySync):
 		case <-ctx.Done():
 		}
+	}
+}
+
+// gather holds up no client that sends one transaction at a time to a quiet node.
+func (c *custody) gather() {
+	if c.clients.Load() >= crowd {
+		time.Sleep(gatherFor)
 	}
 }
 

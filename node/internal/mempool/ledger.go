@@ -15,6 +15,7 @@ import (
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
+	"example.org/changeover/node/internal/mempool/typed"
 	"example.org/changeover/node/internal/tip"
 )
 
@@ -93,6 +94,17 @@ func (l *Ledger) termsOf(encoded []byte) (t terms) {
 		}
 	}
 	return t
+}
+
+// mayPlainlyRun is true if a transaction's envelope shows that it has no deadline, and that its key's account has yet to use its sequence.
+// False is no verdict.
+func (l *Ledger) mayPlainlyRun(encoded []byte, after int64) bool {
+	tx, ok := typed.Parse(encoded)
+	if !ok || tx.TimeoutHeight > 0 {
+		return false
+	}
+	next, err := l.sequence(string(tx.Signer[:]), after)
+	return err == nil && (next == tx.Sequence || 0 < next && next < tx.Sequence) // a key that has signed nothing for itself may do so for another account
 }
 
 // A fate is what one committed state shows of a transaction. No later state takes back its end.

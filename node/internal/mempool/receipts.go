@@ -81,6 +81,7 @@ func (f *Front) seekReceipts(ctx context.Context) {
 		select {
 		case <-f.custody.wanting:
 			f.ask(f.custody.takeUnasked())
+			f.custody.gather()
 		case <-overdue.C:
 			if f.restored.Load() { // until then most may have run long ago
 				f.ask(f.custody.list((*entry).isDue))
@@ -216,7 +217,7 @@ func (f *Front) take(ctx context.Context, r request) (taken []*entry) {
 		tx = bytes.Clone(tx) // or whoever keeps it would keep all of the request
 		key := tx.Key()
 		if !urgent && !f.Backend.Holds(key) {
-			err := f.Backend.Admit(ctx, Offer{Tx: tx, From: fair.ClientAt(r.from.RemoteAddr().String()), Since: time.Now(), Owed: configured})
+			err := f.Backend.Admit(ctx, Offer{Tx: tx, Key: key, From: fair.ClientAt(r.from.RemoteAddr().String()), Since: time.Now(), Owed: configured})
 			if err != nil && !configured {
 				break
 			} else if err != nil {

@@ -34,7 +34,11 @@ var codeWords = regexp.MustCompile(`(?i)(mempool is|tx too|tx already exists in)
 type explained struct{ verdict, cause error }
 
 func (e explained) Error() string {
-	return e.verdict.Error() + ": " + codeWords.ReplaceAllString(e.cause.Error(), "$1 '$2'")
+	cause := e.cause.Error()
+	if !errors.Is(e.cause, ErrFull) && !errors.Is(e.cause, ErrAhead) { // which are in our own words, and come by the thousand
+		cause = codeWords.ReplaceAllString(cause, "$1 '$2'")
+	}
+	return e.verdict.Error() + ": " + cause
 }
 
 func (e explained) Unwrap() []error { return []error{e.verdict, e.cause} }

@@ -1,7 +1,9 @@
 package mempool
 
 import (
+	"bytes"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"time"
@@ -30,9 +32,12 @@ func (f *Front) Serve(routes *rpc.Routes) {
 }
 
 func route[Result any](f *Front, mode Mode) *rpcserver.RPCFunc {
-	return rpcserver.NewRPCFunc(func(call *rpctypes.Context, tx cmttypes.Tx) (Result, error) {
-		answer, err := f.beginCalls(call.Context(), []Request{{Tx: tx, Mode: mode}})[0]()
-		result, _ := answer.(Result)
+	return rpcserver.NewRPCFunc(func(call *rpctypes.Context, tx cmttypes.Tx) (result Result, _ error) {
+		b := &f.beginCalls(call.Context(), []Request{{Tx: tx, Mode: mode}})[0]
+		answer, err := b.answerCall(call.Context())
+		if err == nil {
+			result, _ = answer.result(b.Request).(Result)
+		}
 		return result, err
 	}, "tx")
 }
@@ -43,60 +48,99 @@ func (f *Front) answerCalls(ctx context.Context, calls []rpctypes.RPCRequest) (a
 	for i, call := range calls {
 		var known, hasty bool
 		r := &requests[i]
-		if r.Mode, known = modes[call.Method]; !known || !rpc.Params(call, "tx,hasty", &r.Tx, &hasty) && !rpc.Params(call, "tx", &r.Tx) {
+		if r.Mode, known = modes[call.Method]; !known || !readParams(call, &r.Tx, &hasty) {
 			return nil
 		} else if hasty && r.Mode == Sync {
 			r.Mode = Hasty
 		}
 	}
-	for i, finish := range f.beginCalls(ctx, requests) {
-		result, err := finish()
-		answers = append(answers, rpc.Answer(calls[i], result, err))
+	broadcasts := f.beginCalls(ctx, requests)
+	answers = make([]rpctypes.RPCResponse, len(calls))
+	for i, call := range calls {
+		b := &broadcasts[i]
+		switch answer, err := b.answerCall(ctx); {
+		case err != nil:
+			answers[i] = rpc.Answer(call, nil, err)
+		case b.Mode != Commit && answer.Check.IsOK():
+			answers[i] = rpctypes.RPCResponse{JSONRPC: "2.0", ID: call.ID, Result: encodeAccepted(b.key)}
+		default:
+			answers[i] = rpc.Answer(call, answer.result(b.Request), nil)
+		}
 	}
 	return answers
 }
 
-// beginCalls admits one request's transactions in order. Each result must be waited for.
-func (f *Front) beginCalls(ctx context.Context, requests []Request) (results []func() (any, error)) {
+// readParams needs no JSON decoder for what nearly every client sends.
+func readParams(call rpctypes.RPCRequest, tx *cmttypes.Tx, hasty *bool) bool {
+	text, opened := bytes.CutPrefix(call.Params, []byte(`{"tx":"`))
+	if text, closed := bytes.CutSuffix(text, []byte(`"}`)); opened && closed {
+		if decoded, err := base64.StdEncoding.AppendDecode(nil, text); err == nil {
+			*tx = decoded
+			return true
+		}
+	}
+	return rpc.Params(call, "tx,hasty", tx, hasty) || rpc.Params(call, "tx", tx)
+}
+
+// encodeAccepted is CometBFT's encoding of code 0.
+func encodeAccepted(key cmttypes.TxKey) []byte {
+	const head, digits, tail = `{"code":0,"data":"","log":"","codespace":"","hash":"`, "0123456789ABCDEF", `"}`
+	text := append(make([]byte, 0, len(head)+2*len(key)+len(tail)), head...)
+	for _, b := range key {
+		text = append(text, digits[b>>4], digits[b&15])
+	}
+	return append(text, tail...)
+}
+
+// beginCalls admits one request's transactions in order. Each answer must be waited for.
+func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast {
 	since, full, patient := time.Now(), f.Waiters.Full(ctx), !f.Waiters.Crowded(ctx)
 	defer f.Waiters.Enter(ctx)()
-	txs := make(cmttypes.Txs, len(requests))
+	broadcasts, txs := make([]broadcast, len(requests)), make(cmttypes.Txs, len(requests))
 	for i, r := range requests {
 		txs[i] = r.Tx
 	}
 	var demoted time.Time
+	var closed error
 	for i, r := range requests {
 		if full {
-			results = append(results, func() (any, error) { return nil, errTooManyWaiters })
-			continue
+			closed = errTooManyWaiters
+		} else if i == 0 || r.Mode != requests[i-1].Mode || f.stopping.Load() {
+			closed = f.open(r.Mode)
 		}
 		r.From, r.Since, r.Demoted, r.Patient = rpc.ClientOf(ctx), since, demoted, patient && r.Mode != Async
 		r.Rest, r.FullBatch = txs[i+1:], len(requests) >= max(2, f.FullBatch)
-		await, refusal := f.begin(ctx, r)
-		patient = patient && refusal == nil // one that was turned away may be the predecessor of a later one
+		b := &broadcasts[i]
+		b.Front, b.Request = f, r
+		if b.begin(ctx, closed); b.refusal == nil {
+			continue
+		}
+		patient = false // one that was turned away may be the predecessor of a later one
 
-		if errors.As(refusal, new(Refusal)) { // junk costs its sender nothing, so it keeps no place in line
+		if errors.As(b.refusal, new(Refusal)) { // junk costs its sender nothing, so it keeps no place in line
 			demoted = time.Now()
 		}
-		results = append(results, func() (any, error) {
-			if refusal == nil {
-				rpc.StepAside(ctx)
-			}
-			defer f.Waiters.Enter(ctx)()
-			answer, err := await()
-			switch {
-			case err != nil:
-				return nil, err
-			case r.Mode != Commit:
-				return answer.brief(r.Tx), nil
-			case answer.Run == nil:
-				return &coretypes.ResultBroadcastTxCommit{CheckTx: answer.Check, Hash: r.Tx.Hash()}, nil
-			}
-			answer.Check.GasWanted = answer.Run.Result.GasWanted
-			return &coretypes.ResultBroadcastTxCommit{CheckTx: answer.Check, TxResult: answer.Run.Result, Hash: r.Tx.Hash(), Height: answer.Run.Height}, nil
-		})
 	}
-	return results
+	return broadcasts
+}
+
+func (b *broadcast) answerCall(ctx context.Context) (*Answer, error) {
+	if b.refusal == nil {
+		rpc.StepAside(ctx)
+	}
+	defer b.Waiters.Enter(ctx)()
+	return b.answer(ctx)
+}
+
+func (a *Answer) result(r Request) any {
+	switch {
+	case r.Mode != Commit:
+		return a.brief(r.Tx)
+	case a.Run == nil:
+		return &coretypes.ResultBroadcastTxCommit{CheckTx: a.Check, Hash: r.Tx.Hash()}
+	}
+	a.Check.GasWanted = a.Run.Result.GasWanted
+	return &coretypes.ResultBroadcastTxCommit{CheckTx: a.Check, TxResult: a.Run.Result, Hash: r.Tx.Hash(), Height: a.Run.Height}
 }
 
 func (a *Answer) brief(tx cmttypes.Tx) *coretypes.ResultBroadcastTx {

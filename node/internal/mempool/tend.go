@@ -100,7 +100,7 @@ func (f *Front) offerAgain(ctx context.Context, e *entry, stuck map[string]stop)
 		}
 	}
 	owed := f.custody.is(e.key, func(e *entry) bool { return e.owed })
-	err := f.Backend.Admit(ctx, Offer{Tx: e.tx, Since: time.Now(), Owed: owed})
+	err := f.Backend.Admit(ctx, Offer{Tx: e.tx, Key: e.key, Since: time.Now(), Owed: owed})
 	stopAt(stuck, e.terms.claims, err)
 	return err
 }

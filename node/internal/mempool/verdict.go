@@ -86,7 +86,7 @@ func (f *Front) ranAnswer(ctx context.Context, mode Mode, height int64, run *abc
 	if f.Tip.Await(ctx, height) != nil {
 		return nil, errNoBlock
 	}
-	if mode != Commit {
+	if mode != Commit && f.Tip.Vouched() < height {
 		var cancel func()
 		ctx, cancel = context.WithDeadline(ctx, f.Tip.Last().Committed.Add(vouchingPatience))
 		defer cancel()

@@ -170,6 +170,12 @@ func stockMempool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built 
 	return &Mempool{App: app, QueryTurn: lock.Query, lock: lock, connect: connect}
 }
 
+// TakesAnyOrder reports whether a transaction may come before its predecessor.
+func (m *Mempool) TakesAnyOrder() bool {
+	_, isPool := m.Backend.(*pool.Backend)
+	return isPool
+}
+
 // AppTurn comes before the front end calls the application's own code, and done after it.
 func (m *Mempool) AppTurn() (done func()) {
 	if m.lock == nil {

@@ -12,11 +12,11 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/turns"
 )
 
 const (
@@ -25,6 +25,8 @@ const (
 	gapWait = 2 * time.Second
 	// longestGapWait is less than the 10 s that Hermes gives a node to answer.
 	longestGapWait = 8 * time.Second
+	// overtaken is as long as a gap lasts that comes only of a client's requests passing each other.
+	overtaken = 50 * time.Millisecond
 )
 
 // Invalid is the application's refusal of a transaction. Any other error is the pool's own.
@@ -51,6 +53,8 @@ type origin int
 
 const (
 	fromClient origin = iota
+	// afterGap is from a client that was given room, and then had to wait for its predecessor.
+	afterGap
 	// asOwed is from a client that has had code 0 for it.
 	asOwed
 	fromPeer
@@ -60,32 +64,43 @@ const (
 
 // submit admits a client's transaction. After any error but ErrSeen, that has been neither kept nor shown to anyone.
 func (p *Pool) submit(ctx context.Context, offer mempool.Offer) (err error) {
-	asked, from := cmp.Or(offer.Since, time.Now()), fromClient
-	patient, giveUp := context.WithDeadline(ctx, asked.Add(longestGapWait))
-	defer giveUp()
-	if !offer.Patient {
-		giveUp()
-	}
+	in, asked, from := incoming{id: ID(offer.Hash()), tx: offer.Tx}, cmp.Or(offer.Since, time.Now()), fromClient
 	if offer.Owed {
 		from = asOwed
 	}
-	pass, err := p.awaitRoom(ctx, offer, from)
-	if err != nil {
-		return err
+	if p.Knows(in.id) {
+		return mempool.ErrSeen
+	}
+	line, pass := p.relayers, turns.PassFor(offer)
+	if !goesAhead(in.tx) {
+		line = p.wallets
+		if pass, err = p.awaitRoom(ctx, offer, from); err != nil {
+			return err
+		}
 	}
 	defer pass.Leave()
+	giveUp := asked.Add(longestGapWait)
 	if pass.Waited { // and its predecessor may be in line still, here or elsewhere, so the blocks so far say nothing of its sequence
 		defer func() { p.door.Checked(offer.Tx, err) }()
 		asked = time.Now()
 	}
 	for {
-		v, g := p.view.Load(), gap{}
-		err := p.admitInTurn(ctx, offer.Tx, from, pass.Rank)
-		if pass.Leave(); !errors.As(err, &g) || v.wellAfter(asked) && !p.mayBeHeldUp(g) {
+		v := p.view.Load()
+		err := p.admitInTurn(ctx, line, in, from, pass.Rank)
+		pass.Leave()
+		if err == nil && time.Since(asked) > gapWait/2 {
+			p.lateAdmission.Store(new(time.Now()))
+		}
+		g, early := errors.AsType[gap](err)
+		isNever := func(v *view) bool { return v.wellAfter(asked) && !p.mayBeHeldUp(g) }
+		if !early || isNever(v) {
 			return err
 		}
-		if !p.awaitChange(patient, v, g.claimed) {
+		if !offer.Patient || !p.awaitTurn(ctx, giveUp, g.claimed, isNever) {
 			return mempool.ErrAhead
+		}
+		if from == fromClient { // or a busy account would have to win room twice, and lose all that follows when it did not
+			from = afterGap
 		}
 	}
 }
@@ -96,50 +111,72 @@ func (v *view) wellAfter(asked time.Time) bool {
 	return v.since.Sub(asked) > gapWait && v.ctx.BlockTime().After(asked)
 }
 
-// mayBeHeldUp reports whether overload could explain a missing predecessor: the peers have yet to bring it, or it waits for room.
+// mayBeHeldUp reports whether overload could explain a missing predecessor: the peers have yet to bring it, or it waits for room or for its check.
 func (p *Pool) mayBeHeldUp(g gap) bool {
-	return p.peers.backlogged() || g.class == payments && p.isHalfFull()
+	_, halfFull := p.fullness()
+	late := p.lateAdmission.Load()
+	return p.peers.backlogged() || g.class == payments && (halfFull || late != nil && time.Since(*late) < gapWait)
 }
 
-func (p *Pool) admitInTurn(ctx context.Context, tx []byte, from origin, rank time.Time) error {
-	if err := p.refuseUnread(tx, from); err != nil {
+func (p *Pool) admitInTurn(ctx context.Context, line *turns.Line, in incoming, from origin, rank time.Time) error {
+	if err := p.refuseUnread(in.tx, from); err != nil {
 		return err
-	}
-	line := p.wallets
-	if p.goesAhead(tx) {
-		line = p.relayers
 	}
 	leave, err := line.Enter(ctx, rank)
 	if err != nil {
 		return err
 	}
 	defer leave()
-	return p.readAndAdmit(tx, from)
+	return p.readAndAdmit(in, from)
 }
 
-func (p *Pool) readAndAdmit(tx []byte, from origin) error {
-	e, decoded, err := p.read(tx, from)
+// readAndAdmit is for a transaction that is not a peer's.
+func (p *Pool) readAndAdmit(in incoming, from origin) error {
+	if err := p.screen(in); err != nil {
+		return err
+	}
+	if judged, err := p.admitTyped(in, from); judged {
+		return err
+	}
+	e, decoded, err := p.read(in, from)
 	if err != nil {
 		return err
 	}
-	e.local = from != asQuestion
 	return p.admit(e, decoded, from)
 }
 
-// awaitChange reports whether, before ctx ends, a block came after a view, or a claim's turn did.
-func (p *Pool) awaitChange(ctx context.Context, v *view, c claim) bool {
+// awaitTurn reports whether, in time, a claim's turn came, or a block that shows that it never will.
+func (p *Pool) awaitTurn(ctx context.Context, giveUp time.Time, c claim, isNever func(*view) bool) bool {
 	bell := make(chan struct{}, 1)
 	p.mu.Lock()
 	p.early[c] = append(p.early[c], bell)
 	p.mu.Unlock()
 	defer p.stopWaiting(c, bell)
-	if p.view.Load() == v && !p.hasReached(c) {
+	timer := time.NewTimer(min(overtaken, time.Until(giveUp)))
+	defer timer.Stop()
+	for lasting := false; time.Now().Before(giveUp); {
+		if v := p.view.Load(); p.hasReached(c) || v.sequence(c.account) >= c.sequence || isNever(v) {
+			return true
+		}
+		if lasting && p.isFirstAfterGap(c) {
+			p.peers.lack()
+		}
 		select {
 		case <-bell:
+		case <-timer.C:
+			lasting = true
+			timer.Reset(time.Until(giveUp))
 		case <-ctx.Done():
+			return false
 		}
 	}
-	return ctx.Err() == nil
+	return false
+}
+
+func (p *Pool) isFirstAfterGap(c claim) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.early[claim{c.account, c.sequence - 1}] == nil
 }
 
 func (p *Pool) stopWaiting(c claim, bell chan struct{}) {
@@ -166,22 +203,25 @@ func (p *Pool) hasReached(c claim) bool {
 }
 
 // hear admits a transaction that another node has passed on.
-func (p *Pool) hear(tx []byte, how depth) error {
-	if err := p.screen(tx, fromPeer); err != nil {
+func (p *Pool) hear(in incoming, how depth) error {
+	if err := p.screen(in); err != nil {
 		return err
 	}
-	if p.refusedLately(IDOf(tx)) {
+	if p.refusedLately(in.id) {
 		return Invalid{errRefusedLately}
 	}
-	if err := p.refuseUnread(tx, fromPeer); err != nil {
+	if err := p.refuseUnread(in.tx, fromPeer); err != nil {
 		return err
 	}
-	if how == signatures {
-		if judged, err := p.admitSkimmed(tx); judged {
+	if judged, err := p.admitTyped(in, fromPeer); judged {
+		return err
+	}
+	if how == signatures && !copies.IsPadded(in.tx) {
+		if judged, err := p.admitSkimmed(in); judged {
 			return err
 		}
 	}
-	e, decoded, err := p.read(tx, fromPeer)
+	e, decoded, err := p.read(in, fromPeer)
 	if err != nil {
 		return err
 	}
@@ -209,19 +249,16 @@ func (p *Pool) refusedLately(id ID) bool {
 }
 
 // screen turns away what needs no decoding to be turned away.
-func (p *Pool) screen(tx []byte, from origin) error {
+func (p *Pool) screen(in incoming) error {
 	v := p.view.Load()
 	if v == nil {
 		return mempool.ErrClosed
 	}
-	if p.Knows(IDOf(tx)) { // first, since the limit may have fallen
+	if p.Knows(in.id) { // first, since the limit may have fallen
 		return mempool.ErrSeen
 	}
-	if largest := p.largestTx(v); len(tx) > largest {
-		return fmt.Errorf("%w: it has %d bytes, and the most is %d", mempool.ErrTooLarge, len(tx), largest)
-	}
-	if (p.limits.NoPadding || from == fromClient) && copies.IsPadded(tx) { // which fast nodes would never propose
-		return Invalid{copies.ErrPadded}
+	if largest := p.largestTx(v); len(in.tx) > largest {
+		return fmt.Errorf("%w: it has %d bytes, and the most is %d", mempool.ErrTooLarge, len(in.tx), largest)
 	}
 	return nil
 }
@@ -235,17 +272,17 @@ func (p *Pool) largestTx(v *view) int {
 	// MaxDataBytesNoEvidence would panic if nothing were left.
 	room := int(block - cmttypes.MaxOverheadForBlock - cmttypes.MaxHeaderBytes - cmttypes.MaxCommitBytes(int(p.validators.Load())))
 	largest := max(0, min(p.limits.TxBytes, room))
-	for largest > 0 && protowire.SizeTag(1)+protowire.SizeBytes(largest) > room { // in a block it has a tag and a length
+	for largest > 0 && sizeInBlock(largest) > room {
 		largest--
 	}
 	return largest
 }
 
-func (p *Pool) read(tx []byte, from origin) (*entry, sdk.Tx, error) {
-	if err := p.screen(tx, from); err != nil {
-		return nil, nil, err
+func (p *Pool) read(in incoming, from origin) (*entry, sdk.Tx, error) {
+	if (p.limits.NoPadding || from == fromClient) && copies.IsPadded(in.tx) { // which fast nodes would never propose
+		return nil, nil, Invalid{copies.ErrPadded}
 	}
-	e, decoded, err := p.decode(tx)
+	e, decoded, err := p.decode(in)
 	if err != nil {
 		return nil, nil, Invalid{err}
 	}
@@ -274,6 +311,7 @@ func (p *Pool) check(e *entry, tx sdk.Tx, from origin) error {
 	} else if err != nil {
 		return err
 	}
+	p.chargeTyped(d, e)
 	attempt, err := d.view.try(d.branch, e, tx, inFull)
 	if err != nil && from != fromPeer && p.unorderedCopyWaits(e) {
 		return copies.ErrCopied
@@ -335,6 +373,7 @@ func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) 
 		return err
 	}
 	if take {
+		e.local = from != fromPeer
 		p.queue.add(e)
 		p.notify()
 		if e.class == unordered {

@@ -44,14 +44,16 @@ func Connect(p *Pool, state comet.State, self cmttypes.Address, gossip Gossip) (
 // Admit is [mempool.Backend]'s.
 func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) error {
 	err := b.pool.submit(ctx, offer)
-	if errors.Is(err, mempool.ErrSeen) && b.Holds(offer.Tx.Key()) {
+	if errors.Is(err, mempool.ErrSeen) && b.Holds(offer.Hash()) {
 		return nil
 	}
 	return refusalOf(err)
 }
 
 // Check says what Admit would of a new transaction, and keeps nothing.
-func (b *Backend) Check(tx cmttypes.Tx) error { return refusalOf(b.pool.readAndAdmit(tx, asQuestion)) }
+func (b *Backend) Check(tx cmttypes.Tx) error {
+	return refusalOf(b.pool.readAndAdmit(incomingOf(tx), asQuestion))
+}
 
 // refusalOf puts the application's refusal where clients look for it.
 func refusalOf(err error) error {
@@ -79,9 +81,25 @@ func (b *Backend) Claimant(c mempool.Claim) cmttypes.Tx {
 	return nil
 }
 
+// Predecessors is [mempool.Tracer]'s.
+func (b *Backend) Predecessors(key cmttypes.TxKey) (waiting []mempool.Offer, known bool) {
+	b.pool.mu.Lock()
+	defer b.pool.mu.Unlock()
+	e := b.pool.queue.byID[ID(key)]
+	if e == nil || len(e.claims) == 0 {
+		return nil, false
+	}
+	for _, c := range e.claims { // a lane has no gap, and begins at a sequence that blocks have reached
+		if earlier := b.pool.queue.lanes[c.account].at(c.sequence - 1); earlier != nil {
+			waiting = append(waiting, mempool.Offer{Tx: earlier.tx, Key: cmttypes.TxKey(earlier.id)})
+		}
+	}
+	return waiting, true
+}
+
 // SubmitHeartbeat waits in no line.
 func (b *Backend) SubmitHeartbeat(tx []byte) error {
-	if err := b.pool.readAndAdmit(tx, asOwed); !errors.Is(err, mempool.ErrSeen) {
+	if err := b.pool.readAndAdmit(incomingOf(tx), asOwed); !errors.Is(err, mempool.ErrSeen) {
 		return err
 	}
 	return nil
@@ -124,12 +142,14 @@ func (b *Backend) ReapMaxTxs(limit int) cmttypes.Txs {
 
 // Size is how many wait.
 func (b *Backend) Size() int {
+	b.pool.settle()
 	count, _ := b.pool.Size()
 	return count
 }
 
 // SizeBytes is the size of all that wait.
 func (b *Backend) SizeBytes() int64 {
+	b.pool.settle()
 	_, bytes := b.pool.Size()
 	return int64(bytes)
 }

@@ -57,7 +57,7 @@ func TestABystanderHoldsUpNoClient(t *testing.T) {
 func TestABystanderTellsOfAHeartbeatAtOnce(t *testing.T) {
 	validator, bystander, _ := besideABystander(t)
 	relayed := pay(t, 2, 0)
-	require.NoError(t, bystander.Pool.hear(relayed, inFull))
+	require.NoError(t, bystander.chain.hear(relayed, inFull))
 	bystander.spread(&entry{id: ID{1}, class: heartbeats})
 	require.Eventually(t, func() bool { return validator.holds(IDOf(relayed)) }, patience, time.Millisecond, "with all its other news")
 }

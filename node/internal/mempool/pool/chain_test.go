@@ -98,6 +98,12 @@ func (c *chain) submitSince(ctx context.Context, tx []byte, asked time.Time) err
 	return c.Pool.submit(ctx, mempool.Offer{Tx: tx, Since: asked, Patient: true})
 }
 
+func (c *chain) hear(tx []byte, how depth) error { return c.Pool.hear(incomingOf(tx), how) }
+
+func (c *chain) readAndAdmit(tx []byte, from origin) error {
+	return c.Pool.readAndAdmit(incomingOf(tx), from)
+}
+
 func (c *chain) holds(id ID) bool { return c.get(id) != nil }
 
 func pay(t *testing.T, from, sequence uint64) []byte {

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	lastWords = 2 * time.Second
 	// idlePoll is how often a node that is behind looks whether it still is.
 	idlePoll = 50 * time.Millisecond
+	// staleAfter is for how long it keeps all that its peers send meanwhile.
+	staleAfter = 3 * time.Second
 	// penalty is how many times as long as a peer's invalid transaction took, its next must wait.
 	penalty          = 3
 	strangersPenalty = 10
@@ -21,17 +24,24 @@ const (
 
 // deliver puts what a peer has sent in its inbox, whether or not it was asked for.
 func (r *Reactor) deliver(p *peer, inboxTxs []inboxTx) {
+	var askedAt time.Time
 	for _, l := range inboxTxs {
-		if at, asked := p.asked[l.id]; asked && at.IsZero() {
-			continue // it is there already
-		}
-		if r.pool.Knows(l.id) || !p.post(l) {
+		at, asked := p.asked[l.id]
+		switch askedAt = cmp.Or(askedAt, at); {
+		case asked && at.IsZero(): // it is there already
+		case r.pool.Knows(l.id):
 			r.release(l.id, p)
-			continue
-		}
-		if !p.hasLeft() {
+		case !p.post(l): // it is asked for once there is room
+			r.release(l.id, p)
+			if p.pulls {
+				p.offered = appendUpTo(p.offered, r.pool.limits.Txs, l.id)
+			}
+		case !p.hasLeft():
 			r.expect(l.id, p, time.Time{})
 		}
+	}
+	if !askedAt.IsZero() {
+		p.answers += (time.Since(askedAt) - p.answers) / 4
 	}
 }
 
@@ -67,22 +77,42 @@ func (r *Reactor) checkNext(p *peer) bool {
 	if !r.gossip.Ready() {
 		p.turns.yield(r.strangers)
 		time.Sleep(idlePoll)
+		if p.idled += idlePoll; p.idled > staleAfter {
+			r.dropStale(p)
+		}
 		return true
 	}
+	p.idled = 0
 	r.mu.Lock()
 	l, ok := p.inbox.next()
 	r.mu.Unlock()
-	if !ok {
-		return false
+	for began := time.Now(); ok; {
+		took, err := r.hear(p, l)
+		r.mu.Lock()
+		if r.file(p, &p.inbox, l, err); err != nil && isFault(err) {
+			r.mu.Unlock()
+			r.punish(p, took)
+			return true
+		} else if time.Since(began) > idlePoll {
+			r.mu.Unlock()
+			return true
+		}
+		l, ok = p.inbox.next()
+		r.mu.Unlock()
 	}
-	took, err := r.hear(p, l)
+	return false
+}
+
+// dropStale keeps only the newest of what a peer has sent and offered, while this node is far behind.
+// Blocks will have run the rest before it is back, and what is new would wait behind that.
+func (r *Reactor) dropStale(p *peer) {
 	r.mu.Lock()
-	r.file(p, &p.inbox, l, err)
-	r.mu.Unlock()
-	if isFault(err) {
-		r.punish(p, took)
+	defer r.mu.Unlock()
+	p.offered = appendUpTo(p.offered, maxAsked)
+	for len(p.inbox.unread) > maxAsked {
+		l, _ := p.inbox.next()
+		r.release(l.id, p)
 	}
-	return true
 }
 
 // punish has strangers serve their penalties one after another, so that however many they are, their invalid
@@ -122,7 +152,7 @@ func (r *Reactor) hear(p *peer, l inboxTx) (took time.Duration, err error) {
 		defer func() { p.turns.spend(r.strangers, took) }()
 	}
 	began := time.Now()
-	err = r.pool.hear(l.tx, how)
+	err = r.pool.hear(incoming{l.id, l.tx, l.told}, how)
 	p.trust.learn(how, err)
 	return time.Since(began), err
 }
@@ -132,12 +162,13 @@ func (r *Reactor) file(p *peer, in *inbox, l inboxTx, verdict error) {
 	if r.release(l.id, p); len(p.offered) > 0 && len(p.asked) == maxAsked/2 {
 		p.hurry()
 	}
-	var g gap
-	switch {
+	switch g, early := errors.AsType[gap](verdict); {
 	case verdict == nil || errors.Is(verdict, mempool.ErrSeen):
-	case errors.As(verdict, &g):
+	case early:
 		if in.holdForTurn(l, g, time.Now()); r.pool.hasReached(g.claimed) { // since the check
 			r.wake(p, g.claimed)
+		} else if _, follows := in.early[claim{g.claimed.account, g.claimed.sequence - 1}]; !follows {
+			r.noteLack()
 		}
 	default:
 		if p.listed { // a stranger could send a good transaction just before it becomes valid here
@@ -172,6 +203,7 @@ func (r *Reactor) retry() {
 		for _, c := range p.inbox.afterBlock(time.Now()) {
 			r.wake(p, c)
 		}
+		p.news, p.pushes = r.pool.keepWaiting(p.news), r.pool.keepWaiting(p.pushes) // in case it has stopped reading
 		p.heartbeats.afterBlock(time.Now())
 		wait.Ring(p.mail)
 		wait.Ring(p.pulse)

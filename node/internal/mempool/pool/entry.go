@@ -55,6 +55,8 @@ type entry struct {
 	heavy bool
 	// local is set if a client of this node sent it.
 	local bool
+	// typed is set if it was admitted without the ante handler, and so has left its fee in no check slot.
+	typed bool
 
 	// opaque is set if the application orders it by something else than sequences, such as an EVM's nonces. Such
 	// transactions keep their order of arrival: after is the last that came before it.
@@ -70,11 +72,17 @@ type entry struct {
 	arrival uint64
 	lane    *lane // its first signer's, while it waits
 
+	// The last of the queue's proposals that took it, and of their passes that tried to.
+	takenBy, triedBy uint64
+
 	gone   bool  // from the queue
 	primed int64 // the last height at which a simulation was shown it
 
-	announced bool // to the peers; under the reactor's lock
+	// told are the peers that need no offer of it. It is under the reactor's lock.
+	told audience
 }
+
+func (e *entry) isGone() bool { return e.gone }
 
 // heaviness is what an entry adds to a count of the heavy ones.
 func (e *entry) heaviness() int {
@@ -84,12 +92,25 @@ func (e *entry) heaviness() int {
 	return 0
 }
 
-func describe(bytes []byte, tx sdk.Tx) (*entry, error) {
-	e := &entry{id: IDOf(bytes), tx: bytes, class: protocolTxs}
+// incoming is a transaction that is not in the pool.
+type incoming struct {
+	id   ID
+	tx   []byte
+	told audience
+}
+
+func incomingOf(tx []byte) incoming { return incoming{id: IDOf(tx), tx: tx} }
+
+func (in incoming) entry(c class) *entry {
+	return &entry{id: in.id, tx: in.tx, told: in.told, class: c}
+}
+
+func describe(in incoming, tx sdk.Tx) (*entry, error) {
+	e := in.entry(protocolTxs)
 	if fee, ok := tx.(sdk.FeeTx); ok {
 		e.gas = fee.GetGas()
 	}
-	if types.IsHeartbeatTx(bytes) {
+	if types.IsHeartbeatTx(in.tx) {
 		e.class = heartbeats
 		return e, nil
 	}

@@ -1,36 +1,40 @@
 package pool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
 const (
 	// maxAsked is how many transactions may be on their way from one peer, or waiting for their check.
-	maxAsked = 1024
-	// answerTime is how long a peer has to answer.
-	answerTime = time.Second
+	// It is a round trip of 240 ms at twice the rate of a peak.
+	maxAsked = 4096
+	// answerTime is the longest that a peer has to answer. Another is asked sooner, once it has taken twice its usual time and lateBy more.
+	answerTime, lateBy = time.Second, 50 * time.Millisecond
 )
 
 // spare is an offer that is put off, because another peer is bringing the same transaction.
 type spare struct {
-	id    ID
-	since time.Time
+	id           ID
+	since, until time.Time
 }
 
-// putOff is how long a peer's offer waits for another peer's delivery. The time runs from the offer, so
+// putOff is until when a peer's offer waits for another peer's delivery. The longest time runs from the offer, so
 // no number of strangers can lengthen it, by taking turns or by delivering into a queue of their own junk.
-func putOff(offering, other *peer) time.Duration {
+func putOff(s *spare, offering, other *peer, now time.Time) time.Time {
 	switch {
-	case other == nil || other == offering:
-		return 0
-	case other.listed: // if it fails, there is time for one more to try, before all do
-		return 3 * answerTime
-	case offering.listed:
-		return 0
-	default:
-		return answerTime / 4
+	case other == nil || other == offering, offering.listed && !other.listed:
+		return now
+	case !other.listed:
+		return s.since.Add(answerTime / 4)
 	}
+	asked := cmp.Or(other.asked[s.id], now) // if it has come, it is looked for again after its check
+	late, longest := asked.Add(min(2*other.answers+lateBy, answerTime)), s.since.Add(3*answerTime)
+	if late.After(longest) {
+		return longest
+	}
+	return late
 }
 
 // want chooses what to ask of a peer. Now and then it looks again at what it has put off, or asked before.
@@ -38,11 +42,15 @@ func (r *Reactor) want(p *peer, review bool) (wanted []ID) {
 	now := time.Now()
 	hasRoom := func() bool { return len(p.asked) < maxAsked && p.inbox.isHalfEmpty() }
 	// consider reports whether it is done with an offer.
-	consider := func(s spare) bool {
-		if now.Sub(s.since) < putOff(p, r.fetching[s.id]) {
+	consider := func(s *spare) bool {
+		other := r.fetching[s.id]
+		if s.until = putOff(s, p, other, now); now.Before(s.until) {
 			return false
 		}
 		if _, asked := p.asked[s.id]; !asked && !r.pool.Knows(s.id) && !r.pool.refusedLately(s.id) {
+			if p.listed { // it is this one's turn now
+				delete(r.fetching, s.id)
+			}
 			r.expect(s.id, p, now)
 			wanted = append(wanted, s.id)
 		}
@@ -50,10 +58,16 @@ func (r *Reactor) want(p *peer, review bool) (wanted []ID) {
 	}
 	if review {
 		r.expire(p, now)
-		p.spare = slices.DeleteFunc(p.spare, func(s spare) bool { return hasRoom() && consider(s) })
+		kept := p.spare[:0]
+		for _, s := range p.spare {
+			if now.Before(s.until) || !hasRoom() || !consider(&s) {
+				kept = append(kept, s)
+			}
+		}
+		p.spare = kept
 	}
-	for ; len(p.offered) > 0 && hasRoom() && len(p.spare) < 8*maxAsked; p.offered = p.offered[1:] {
-		if s := (spare{p.offered[0], now}); !consider(s) {
+	for ; len(p.offered) > 0 && hasRoom() && len(p.spare) < 4*maxAsked; p.offered = p.offered[1:] {
+		if s := (spare{id: p.offered[0], since: now}); !consider(&s) {
 			p.spare = append(p.spare, s)
 		}
 	}

@@ -37,7 +37,7 @@ func (r *Reactor) checkNextHeartbeat(p *peer) bool {
 	if !ok {
 		return false
 	}
-	took, err := r.hearHeartbeat(p, l.tx)
+	took, err := r.hearHeartbeat(p, l)
 	r.mu.Lock()
 	r.file(p, &p.heartbeats, l, err)
 	r.mu.Unlock()
@@ -47,13 +47,13 @@ func (r *Reactor) checkNextHeartbeat(p *peer) bool {
 	return true
 }
 
-func (r *Reactor) hearHeartbeat(p *peer, tx []byte) (took time.Duration, err error) {
+func (r *Reactor) hearHeartbeat(p *peer, l inboxTx) (took time.Duration, err error) {
 	if !p.listed {
 		r.strangersHeartbeat.Lock()
 		defer r.strangersHeartbeat.Unlock()
 	}
 	began := time.Now()
-	err = r.pool.hear(tx, inFull)
+	err = r.pool.hear(incoming{l.id, l.tx, l.told}, inFull)
 	return time.Since(began), err
 }
 

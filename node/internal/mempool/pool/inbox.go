@@ -31,6 +31,7 @@ type inbox struct {
 type inboxTx struct {
 	id          ID
 	tx          []byte
+	told        audience
 	setAside    time.Time // for the first time
 	hasFailed   bool
 	isHeartbeat bool

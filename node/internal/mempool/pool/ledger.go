@@ -3,6 +3,7 @@ package pool
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"cosmossdk.io/core/header"
@@ -17,6 +18,7 @@ import (
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/wired"
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/typed"
 )
 
 // ledger is all that the pool knows of the SDK.
@@ -80,6 +82,7 @@ type view struct {
 	*ledger
 	ctx   sdk.Context // on a store that is never written to
 	since time.Time   // by this machine's clock
+	typed func() typed.Checker
 }
 
 // viewAt must not be called while a block is being committed.
@@ -90,7 +93,8 @@ func (l *ledger) viewAt(height int64, blockTime time.Time) (*view, error) {
 	}
 	// After a start the SDK's own context may be at height 0, where it calls every signature false.
 	ctx := l.app.GetContextForCheckTx(nil).WithMultiStore(l.iavl.guard(store)).WithBlockHeight(height).WithBlockTime(blockTime)
-	return &view{l, ctx.WithHeaderInfo(header.Info{ChainID: ctx.ChainID(), Height: height, Time: blockTime}), time.Now()}, nil
+	ctx = ctx.WithHeaderInfo(header.Info{ChainID: ctx.ChainID(), Height: height, Time: blockTime})
+	return &view{l, ctx, time.Now(), sync.OnceValue(func() typed.Checker { return typed.At(l.app, ctx) })}, nil
 }
 
 // dated returns the same state at a later time.
@@ -100,7 +104,7 @@ func (v *view) dated(later time.Time) *view {
 	}
 	info := v.ctx.HeaderInfo()
 	info.Time = later
-	return &view{v.ledger, v.ctx.WithBlockTime(later).WithHeaderInfo(info), v.since}
+	return &view{v.ledger, v.ctx.WithBlockTime(later).WithHeaderInfo(info), v.since, v.typed}
 }
 
 func (v *view) height() int64 { return v.ctx.BlockHeight() }
@@ -157,9 +161,9 @@ func (l *ledger) pretend(branch storetypes.MultiStore, claims ...claim) {
 }
 
 // read decodes a transaction, and makes the checks that need no state.
-func (l *ledger) read(bytes []byte) (e *entry, tx sdk.Tx, err error) {
+func (l *ledger) read(in incoming) (e *entry, tx sdk.Tx, err error) {
 	defer recoverInto(&err)
-	if tx, err = l.app.TxDecode(bytes); err != nil {
+	if tx, err = l.app.TxDecode(in.tx); err != nil {
 		return nil, nil, sdkerrors.ErrTxDecode.Wrap(err.Error())
 	}
 	if len(tx.GetMsgs()) == 0 {
@@ -178,7 +182,7 @@ func (l *ledger) read(bytes []byte) (e *entry, tx sdk.Tx, err error) {
 	if _, err := tx.GetMsgsV2(); err != nil {
 		return nil, nil, err
 	}
-	e, err = describe(bytes, tx)
+	e, err = describe(in, tx)
 	return e, tx, err
 }
 

@@ -40,10 +40,15 @@ type peer struct {
 	toldBystander bool      // is this node's last word to it
 	briefed       time.Time // when news was last due
 
-	news           []ID // to tell it of
-	owedHeartbeats []ID // to send it unasked, since it may be too busy with this node's other offers to ask
-	owed           []ID // to send it next
-	owedBulky      []ID // and after those
+	tag uint64 // in an [audience]
+	// lacking is set if a push may have missed it, and toAsk if it is to be told that of this node.
+	lacking, toAsk bool
+	madeUpTo       uint64 // the last of the queue's arrivals for which that has been seen to
+
+	news, pushes   []*entry // to tell it of, and to send it unasked
+	owedHeartbeats []ID     // to send it unasked, since it may be too busy with this node's other offers to ask
+	owed           []ID     // to send it next
+	owedBulky      []ID     // and after those
 	// credit is how many more bytes it may be sent: twice those that it was offered.
 	credit int
 
@@ -51,12 +56,14 @@ type peer struct {
 	spare    []spare          // offered by it, and asked of another
 	asked    map[ID]time.Time // of it, and when; the time is zero while the answer waits for its check
 	reviewed time.Time
+	answers  time.Duration // how long it has lately taken to
 
 	// Only its checker uses these.
 	trust trust
 	turns standing
 	// prepaid is how much more penalty it has served than it has earned.
 	prepaid time.Duration
+	idled   time.Duration // since this node fell behind
 
 	inbox, heartbeats inbox
 
@@ -70,7 +77,8 @@ func newPeer(connection p2p.Peer, listed bool, limits Limits) *peer {
 	info, _ := connection.NodeInfo().(p2p.DefaultNodeInfo)
 	p := &peer{
 		Peer: connection, pulls: info.HasChannel(Channel), floods: !info.HasChannel(Channel) && info.HasChannel(mempool.MempoolChannel),
-		listed: listed, asked: map[ID]time.Time{}, inbox: newInbox(listed), heartbeats: inboxOf(heartbeatInboxBytes), pulse: make(chan struct{}, 1),
+		listed: listed, tag: tagOf(connection.ID()), answers: answerTime / 4,
+		asked: map[ID]time.Time{}, inbox: newInbox(listed), heartbeats: inboxOf(heartbeatInboxBytes), pulse: make(chan struct{}, 1),
 		allowance: rate.NewLimiter(strangerRate, 3*limits.Txs+8*messageItems), // at first it announces all that it holds
 		now:       make(chan struct{}, 1), soon: make(chan struct{}, 1), mail: make(chan struct{}, 1), left: make(chan struct{}),
 	}
@@ -84,7 +92,7 @@ func (p *peer) hasPool() bool { return p.pulls || p.floods }
 // isHeard reports whether a message is worth the lock that all peers share. No honest one has too long a list.
 func (p *peer) isHeard(m *Message) bool {
 	items := messageCost
-	for _, length := range []int{len(m.Have), len(m.Want), len(m.Lack), len(m.Txs)} {
+	for _, length := range []int{len(m.Have), len(m.Want), len(m.Lack), len(m.Txs), len(m.PushedTo)} {
 		if items += length; length > messageItems {
 			return false
 		}
@@ -96,7 +104,7 @@ func (p *peer) isHeard(m *Message) bool {
 func (p *peer) hurry() { wait.Ring(p.now) }
 
 // appendUpTo keeps the newest.
-func appendUpTo(list []ID, most int, more ...ID) []ID {
+func appendUpTo[T any](list []T, most int, more ...T) []T {
 	list = append(list, more...)
 	return list[max(0, len(list)-most):]
 }
@@ -110,9 +118,9 @@ func (r *Reactor) offer(p *peer, entries []*entry) {
 		if r.gossip.Silent && e.class != heartbeats {
 			continue
 		}
-		p.credit = min(p.credit+2*len(e.tx), 4*r.pool.limits.Bytes)
+		r.allow(p, e)
 		if p.pulls {
-			p.news = append(p.news, e.id)
+			p.news = append(p.news, e)
 		}
 		if e.class == heartbeats && (!p.bystander || r.gossip.Silent) {
 			p.owedHeartbeats = appendUpTo(p.owedHeartbeats, messageItems, e.id)
@@ -123,7 +131,12 @@ func (r *Reactor) offer(p *peer, entries []*entry) {
 	wait.Ring(p.soon)
 }
 
-// talk sends the peer what is due, until it leaves. News waits for the interval, and all else goes at once.
+// allow lets a peer ask for an entry twice.
+func (r *Reactor) allow(p *peer, e *entry) {
+	p.credit = min(p.credit+2*len(e.tx), 4*r.pool.limits.Bytes)
+}
+
+// talk sends the peer what is due, until it leaves. News waits for the interval, and all else goes at once unless a message has just gone.
 func (r *Reactor) talk(p *peer) {
 	var due <-chan time.Time
 	for {
@@ -143,13 +156,15 @@ func (r *Reactor) talk(p *peer) {
 		case <-due:
 			due, withNews = nil, true
 		}
-		if message := r.compose(p, withNews); message != nil {
-			r.send(p, message)
+		if message, more := r.compose(p, withNews); message != nil {
+			if r.send(p, message); !more { // a message costs both ends as much as ten payments in it
+				time.Sleep(r.gossip.Interval / 2)
+			}
 		}
 	}
 }
 
-// send gives up on a message that takes too long to go. Only its offers are made again.
+// send gives up on a message that takes too long to go. The peer is then offered all that waits, as a new one is.
 func (r *Reactor) send(p *peer, message *Message) {
 	message.Txs = slices.DeleteFunc(message.Txs, func(tx []byte) bool {
 		asStock := p.floods || len(tx) > fastTxBytes
@@ -161,23 +176,34 @@ func (r *Reactor) send(p *peer, message *Message) {
 	if p.pulls && !p.Send(p2p.Envelope{ChannelID: Channel, Message: message}) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		p.news = append(message.Have, p.news...)
-		wait.Ring(p.soon)
+		p.news, p.pushes = nil, nil
+		r.offer(p, r.pool.entries())
 	}
 }
 
-// compose returns nil if there is nothing to say.
-func (r *Reactor) compose(p *peer, withNews bool) *Message {
-	ready := r.gossip.Ready()
+// compose returns nil if there is nothing to say. more is set if the peer is owed what did not fit.
+func (r *Reactor) compose(p *peer, withNews bool) (_ *Message, more bool) {
+	r.mu.Lock()
+	fetches := len(p.offered)+len(p.spare)+len(p.asked) > 0
+	r.mu.Unlock()
+	fetches = fetches && r.gossip.Ready()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	withNews = withNews && r.takeTurnForNews(p)
 	message := r.pay(p)
-	if ready {
+	if p.lacking {
+		r.makeUp(p)
+		withNews = true
+	}
+	if fetches {
 		message.Want = r.want(p, withNews)
 	}
 	if withNews || message.Size() > 0 && !r.isLeisurely(p) { // a frame is paid for whole
-		message.Have = takeSome(&p.news)
+		p.news = r.pool.keepWaiting(p.news)
+		for _, e := range takeSome(&p.news) {
+			message.Have = append(message.Have, e.id)
+		}
+		message.Lacking, p.toAsk = p.toAsk, false
 	}
 	if p.isOwed() {
 		p.hurry()
@@ -187,15 +213,20 @@ func (r *Reactor) compose(p *peer, withNews bool) *Message {
 	}
 	bystander := p.pulls && r.isBystander()
 	if message.Size() == 0 && bystander == p.toldBystander {
-		return nil
+		return nil, false
 	}
 	message.Bystander, p.toldBystander = bystander, bystander
-	return message
+	return message, p.isOwed()
 }
 
 // pay starts a message with what a peer is owed. Bulky transactions wait until nothing else does.
 func (r *Reactor) pay(p *peer) *Message {
 	message, size := &Message{}, 0
+	for p.pushes = r.pool.keepWaiting(p.pushes); len(p.pushes) > 0 && size < messageBytes && len(message.Txs) < messageItems; p.pushes = p.pushes[1:] {
+		message.Txs, size = append(message.Txs, p.pushes[0].tx), size+len(p.pushes[0].tx)
+		message.Pushed, message.PushedTo = message.Pushed+1, r.audience
+	}
+	size /= 2 // so that what it has asked for, and heartbeats, do not wait behind all of those
 	for _, list := range []*[]ID{&p.owedHeartbeats, &p.owed, &p.owedBulky} {
 		for ; len(*list) > 0 && size < messageBytes && len(message.Txs)+len(message.Lack) < messageItems; *list = (*list)[1:] {
 			id := (*list)[0]
@@ -206,6 +237,7 @@ func (r *Reactor) pay(p *peer) *Message {
 				p.owedBulky = appendUpTo(p.owedBulky, r.pool.limits.Txs, id)
 			default:
 				message.Txs, size, p.credit = append(message.Txs, e.tx), size+len(e.tx), p.credit-len(e.tx)
+				p.lacking = p.lacking || !e.local && e.told.has(p)
 			}
 		}
 	}
@@ -220,10 +252,12 @@ func (p *peer) largestTx() int {
 	return fastTxBytes
 }
 
-func (p *peer) isOwed() bool { return len(p.owedHeartbeats)+len(p.owed)+len(p.owedBulky) > 0 }
+func (p *peer) isOwed() bool {
+	return len(p.pushes)+len(p.owedHeartbeats)+len(p.owed)+len(p.owedBulky) > 0
+}
 
 // takeSome takes from the front of a list as many as go in a message.
-func takeSome(list *[]ID) []ID {
+func takeSome(list *[]*entry) []*entry {
 	count := min(len(*list), messageItems)
 	some := (*list)[:count:count]
 	*list = (*list)[count:]

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	storetypes "cosmossdk.io/store/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
@@ -55,9 +56,12 @@ type Pool struct {
 	unordered         copies.Admitted
 	peers             network
 	validators        atomic.Int64 // see SetValidators
+	// lateAdmission is when a client's transaction last got in long after it came.
+	lateAdmission atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	queue   *queue
+	pace    pace
 	refused map[ID]bool // of the listed peers' transactions, since the last block
 	unmet   [][]byte    // were in blocks, but never here; see catchUp
 	// early has a bell for each client whose transaction is ahead of its turn.
@@ -65,13 +69,17 @@ type Pool struct {
 	// notified is set once consensus has been told, since the last block, that something waits.
 	notified bool
 
-	catchingUp sync.Mutex // taken before mu
+	catchingUp, settling sync.Mutex // taken before mu
+	unsettled            *block     // under settling
 }
 
 // network is what a pool needs of its reactor.
 type network interface {
-	// spread is told of each entry that is added, and again of those that blocks pass over.
-	spread(entries ...*entry)
+	// spread is told of each entry that is added, and remind of those that blocks pass over.
+	spread(*entry)
+	remind([]*entry)
+	// lack is called while some transaction's predecessor is missing.
+	lack()
 	// retry is called after each block.
 	retry()
 	// backlogged reports whether much that the peers hold has yet to be taken in.
@@ -80,7 +88,9 @@ type network interface {
 
 type noNetwork struct{}
 
-func (noNetwork) spread(...*entry) {}
+func (noNetwork) spread(*entry)    {}
+func (noNetwork) remind([]*entry)  {}
+func (noNetwork) lack()            {}
 func (noNetwork) retry()           {}
 func (noNetwork) backlogged() bool { return false }
 
@@ -166,16 +176,26 @@ func (p *Pool) get(id ID) *entry {
 }
 
 // entries returns all that waits, in order of arrival.
-func (p *Pool) entries() []*entry {
+func (p *Pool) entries() []*entry { return p.entriesAfter(0) }
+
+func (p *Pool) entriesAfter(arrival uint64) []*entry {
 	p.mu.Lock()
-	entries := p.queue.all()
+	entries := p.queue.after(arrival)
 	p.mu.Unlock()
 	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.arrival, b.arrival) })
 	return entries
 }
 
+// keepWaiting deletes from a list the entries that have gone.
+func (p *Pool) keepWaiting(entries []*entry) []*entry {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.DeleteFunc(entries, (*entry).isGone)
+}
+
 // Txs returns all that waits.
 func (p *Pool) Txs() (txs [][]byte) {
+	p.settle()
 	for _, e := range p.entries() {
 		txs = append(txs, e.tx)
 	}

@@ -2,9 +2,8 @@ package pool
 
 import (
 	"math/bits"
-	"slices"
 
-	cmttypes "github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 const (
@@ -36,8 +35,6 @@ func (r blockLimits) isHeavy(e *entry) bool {
 type proposal struct {
 	queue       *queue
 	blockLimits blockLimits
-	taken       map[*lane]uint64 // how many of each lane's entries are in the block
-	unnumbered  map[*entry]bool  // those in the block that taken cannot show to be
 	// size counts each transaction by its weight, and perGas is the weight of a unit of gas.
 	size   int
 	perGas float64
@@ -59,7 +56,7 @@ type turn struct {
 	*proposal
 	limit   int // the block's size at which it is over
 	takes   takes
-	tried   map[*entry]bool
+	pass    uint64
 	misfits int
 }
 
@@ -68,7 +65,7 @@ type turn struct {
 func (q *queue) propose(r blockLimits) [][]byte {
 	q.proposals++
 	r.enough = int(min(int64(r.enough), r.bytes))
-	p := &proposal{queue: q, blockLimits: r, taken: map[*lane]uint64{}, unnumbered: map[*entry]bool{}}
+	p := &proposal{queue: q, blockLimits: r}
 	if r.gas > 0 {
 		p.perGas = float64(r.enough) / float64(r.gas)
 	}
@@ -138,7 +135,8 @@ func (p *proposal) sharePayments(weight int) {
 }
 
 func (p *proposal) oldestFirst(c class, limit int, what takes) {
-	t := turn{proposal: p, limit: limit, takes: what, tried: map[*entry]bool{}}
+	p.queue.passes++
+	t := turn{proposal: p, limit: limit, takes: what, pass: p.queue.passes}
 	for _, e := range p.queue.arrived[c] {
 		if t.isOver() {
 			return
@@ -181,13 +179,13 @@ func (t *turn) isOver() bool { return t.size >= t.limit || t.misfits > maxMisfit
 
 // take adds an entry, after any of its signers' that must come before it. It reports whether it did.
 func (t *turn) take(e *entry) bool {
-	if e == nil || e.gone || t.tried[e] || t.takes == nothingBulky && isBulky(e.tx) {
+	if e == nil || e.gone || e.triedBy == t.pass || t.takes == nothingBulky && isBulky(e.tx) {
 		return false
 	}
-	t.tried[e] = true
-	for _, c := range e.claims {
-		for t.nextOf(c.account) < c.sequence {
-			if !t.take(t.queue.lanes[c.account].at(t.nextOf(c.account))) {
+	e.triedBy = t.pass
+	for signer, c := range e.claims {
+		for l := t.queue.laneOf(e, signer); t.nextOf(l) < c.sequence; {
+			if !t.take(l.at(t.nextOf(l))) {
 				return false
 			}
 		}
@@ -197,10 +195,16 @@ func (t *turn) take(e *entry) bool {
 
 // add puts an entry in the block, if it is each of its signers' next and the chain's limits allow.
 func (t *turn) add(e *entry) bool {
-	if t.unnumbered[e] || e.after != nil && !e.after.gone && !t.unnumbered[e.after] || slices.ContainsFunc(e.claims, func(c claim) bool { return t.nextOf(c.account) != c.sequence }) {
+	this := t.queue.proposals
+	if e.takenBy == this || e.after != nil && !e.after.gone && e.after.takenBy != this {
 		return false
 	}
-	size := cmttypes.ComputeProtoSizeForTxs([]cmttypes.Tx{e.tx})
+	for signer, c := range e.claims {
+		if t.nextOf(t.queue.laneOf(e, signer)) != c.sequence {
+			return false
+		}
+	}
+	size := int64(sizeInBlock(len(e.tx)))
 	if size > t.blockLimits.bytes || t.blockLimits.gas >= 0 && e.gas > uint64(t.blockLimits.gas) {
 		t.misfits++
 		return false
@@ -208,17 +212,21 @@ func (t *turn) add(e *entry) bool {
 	if t.blockLimits.bytes -= size; t.blockLimits.gas >= 0 {
 		t.blockLimits.gas -= int64(e.gas)
 	}
-	for _, c := range e.claims {
-		t.taken[t.queue.lanes[c.account]]++
+	for signer, c := range e.claims {
+		l := t.queue.laneOf(e, signer)
+		l.taken, l.takenBy = c.sequence+1-l.base, this
 	}
-	if len(e.claims) == 0 {
-		t.unnumbered[e] = true
-	}
+	e.takenBy = this
 	t.txs, t.size = append(t.txs, e.tx), t.size+t.weight(e)
 	return true
 }
 
-func (p *proposal) nextOf(account string) uint64 {
-	l := p.queue.lanes[account]
-	return l.base + p.taken[l]
+func (p *proposal) nextOf(l *lane) uint64 {
+	if l.takenBy != p.queue.proposals {
+		return l.base
+	}
+	return l.base + l.taken
 }
+
+// sizeInBlock counts a transaction's tag and length too.
+func sizeInBlock(bytes int) int { return protowire.SizeTag(1) + protowire.SizeBytes(bytes) }

@@ -10,14 +10,15 @@ import (
 // It never has a gap: each entry could go into a block after those that came before it. So all that
 // is passed on to peers can be made to pay its fee, and whoever holds an entry holds its predecessors.
 type queue struct {
-	byID       map[ID]*entry
-	arrived    [classes][]*entry // may still list some that are gone
-	arrivals   uint64
-	held       [classes]amount
-	heavy      int // how many entries are
-	lanes      map[string]*lane
-	proposals  uint64
-	lastOpaque *entry
+	byID     map[ID]*entry
+	arrived  [classes][]*entry // may still list some that are gone
+	arrivals uint64
+	held     [classes]amount
+	heavy    int // how many entries are
+	lanes    map[string]*lane
+	// These number them, so that what each has met can be marked, and need not be looked up.
+	proposals, passes uint64
+	lastOpaque        *entry
 	// beganHeavy is of the last proposal: see [proposal.heavyFirst].
 	beganHeavy bool
 	// sequence returns an account's in the latest state. A lane's base may be behind that.
@@ -33,6 +34,8 @@ type lane struct {
 	bytes   int
 	heavy   int    // how many of its entries are
 	ranked  uint64 // by which of the queue's proposals, last
+	// So many of its entries were taken, by the last of those that took any.
+	taken, takenBy uint64
 }
 
 func (l *lane) next() uint64 { return l.base + uint64(len(l.entries)) }
@@ -112,6 +115,24 @@ func (q *queue) advance(claims []claim, bases []uint64) {
 	q.remove(spent...)
 }
 
+// spend removes an entry that a block has run, and so has used its sequences.
+func (q *queue) spend(e *entry) {
+	var few [4]*entry
+	spent := append(few[:0], e)
+	for i, c := range e.claims {
+		spent = q.laneOf(e, i).advance(spent, c.sequence+1)
+	}
+	q.remove(spent...)
+}
+
+// laneOf returns that of one of a waiting entry's signers.
+func (q *queue) laneOf(e *entry, signer int) *lane {
+	if signer == 0 {
+		return e.lane
+	}
+	return q.lanes[e.claims[signer].account]
+}
+
 // remove takes entries out, and with them all that their signers sent later, which no block could take now.
 // Where the chain has used a signer's sequence there is no gap, so what that signer sent later stays.
 func (q *queue) remove(entries ...*entry) {
@@ -120,8 +141,8 @@ func (q *queue) remove(entries ...*entry) {
 		if e.gone {
 			continue
 		}
-		for _, c := range e.claims {
-			l := q.lanes[c.account]
+		for signer, c := range e.claims {
+			l := q.laneOf(e, signer)
 			if l != nil && l.at(c.sequence) == e {
 				entries = l.advance(entries, q.sequence(c.account))
 			}
@@ -138,11 +159,11 @@ func (q *queue) remove(entries ...*entry) {
 	}
 }
 
-// hogs reports whether a payment's signer has a long line already, which takes more room than is left.
-func (q *queue) hogs(e *entry, left amount) bool {
+// hogs reports whether a payment's signer has a long line already, which takes more room than is left, and more than its share of all.
+func (q *queue) hogs(e *entry, left, most amount) bool {
 	return e.class == payments && slices.ContainsFunc(e.claims, func(c claim) bool {
 		l := q.lanes[c.account]
-		return l != nil && len(l.entries) > longLine && (len(l.entries) > left.count || l.bytes > left.bytes)
+		return l != nil && len(l.entries) > longLine && (len(l.entries) > max(left.count, most.count/busyShare) || l.bytes > max(left.bytes, most.bytes/busyShare))
 	})
 }
 
@@ -164,6 +185,15 @@ func (q *queue) oldest(c class, limit int) (entries []*entry) {
 	return entries
 }
 
+// after returns the entries that came after one of the queue's arrivals.
+func (q *queue) after(arrival uint64) (entries []*entry) {
+	for _, class := range q.arrived {
+		first, _ := slices.BinarySearchFunc(class, arrival+1, func(e *entry, sought uint64) int { return cmp.Compare(e.arrival, sought) })
+		entries = append(entries, class[first:]...)
+	}
+	return slices.DeleteFunc(entries, (*entry).isGone)
+}
+
 // all returns every entry, class by class.
 func (q *queue) all() (entries []*entry) {
 	for c := range classes {
@@ -175,7 +205,7 @@ func (q *queue) all() (entries []*entry) {
 // tidy forgets entries that are gone, and lanes that are empty.
 func (q *queue) tidy() {
 	for c := range q.arrived {
-		q.arrived[c] = slices.DeleteFunc(q.arrived[c], func(e *entry) bool { return e.gone })
+		q.arrived[c] = slices.DeleteFunc(q.arrived[c], (*entry).isGone)
 	}
 	for account, l := range q.lanes {
 		if len(l.entries) == 0 {

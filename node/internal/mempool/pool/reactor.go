@@ -21,8 +21,6 @@ const (
 	// Channel is the pool's channel on a peer connection. Version 0.1.0 had another, and is spoken to as a stock node is.
 	Channel = 0x77
 
-	// keepers is how many peers are sent a client's transaction unasked, so that it spreads sooner.
-	keepers = 6
 	// flushTime is how long a connection is given to send what it has taken.
 	flushTime = 100 * time.Millisecond
 
@@ -31,7 +29,7 @@ const (
 
 // Gossip says how a pool talks to its peers.
 type Gossip struct {
-	// Interval is how long news is gathered before it is told.
+	// Interval is how long news is gathered before it is told. No peer is sent over two messages in that time, unless they are full.
 	Interval time.Duration
 	// Silent keeps the pool from passing anything on but heartbeats.
 	Silent bool
@@ -60,6 +58,7 @@ type Reactor struct {
 	peers []*peer
 	// fetching holds what has been asked for and not yet checked, and of whom, so that it is seldom fetched twice.
 	fetching map[ID]*peer
+	audience audience // of this node's own pushes
 
 	awaited    bool // as a validator
 	lastClient time.Time
@@ -130,6 +129,7 @@ func (r *Reactor) AddPeer(connection p2p.Peer) {
 		return
 	}
 	r.peers = append(r.peers, p)
+	r.countAudience()
 	r.offer(p, r.pool.entries())
 	p.hurry() // it may have spoken already
 	r.running.Go(func() { r.check(p) })
@@ -155,6 +155,7 @@ func (r *Reactor) forget(gone *peer) {
 	defer r.mu.Unlock()
 	gone.leave()
 	r.peers = slices.DeleteFunc(r.peers, func(p *peer) bool { return p == gone })
+	r.countAudience()
 	for id := range gone.asked {
 		r.release(id, gone)
 	}
@@ -171,9 +172,12 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	if message == nil || !p.isHeard(message) {
 		return
 	}
-	inboxTxs := make([]inboxTx, len(message.Txs))
+	inboxTxs, told := make([]inboxTx, len(message.Txs)), audienceOf(p, message)
 	for i, tx := range message.Txs {
-		inboxTxs[i] = inboxTx{id: IDOf(tx), tx: tx, isHeartbeat: types.IsHeartbeatTx(tx)}
+		if i == int(message.Pushed) {
+			told = audience{p.tag}
+		}
+		inboxTxs[i] = inboxTx{id: IDOf(tx), tx: tx, told: told, isHeartbeat: types.IsHeartbeatTx(tx)}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -183,50 +187,55 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	for _, id := range message.Lack {
 		r.release(id, p)
 	}
-	p.bystander = message.Bystander
+	if p.bystander != message.Bystander {
+		p.bystander = message.Bystander
+		r.countAudience()
+	}
+	p.lacking = p.lacking || message.Lacking
 	p.offered = appendUpTo(p.offered, r.pool.limits.Txs, message.Have...)
 	if !r.gossip.Silent {
 		p.owed = appendUpTo(p.owed, r.pool.limits.Txs, message.Want...)
 	}
-	p.hurry()
+	if p.lacking || p.isOwed() || len(p.offered) > 0 {
+		p.hurry()
+	}
 }
 
-// spread tells the peers of entries.
-func (r *Reactor) spread(entries ...*entry) {
-	if len(entries) == 0 {
+// spread passes a new entry on.
+func (r *Reactor) spread(e *entry) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.wakeSuccessors(e)
+	r.noteNew(e)
+	pushes := e.local && e.class != heartbeats && !r.gossip.Silent
+	if pushes {
+		e.told = r.audience
+	}
+	for _, p := range r.peers {
+		switch {
+		case !e.told.has(p):
+			r.offer(p, []*entry{e})
+		case pushes && isBulky(e.tx): // which waits its turn, and may be too large for some
+			r.offer(p, []*entry{e})
+			p.owed = appendUpTo(p.owed, r.pool.limits.Txs, e.id)
+			p.hurry()
+		case pushes:
+			r.allow(p, e)
+			p.pushes = appendUpTo(p.pushes, r.pool.limits.Txs, e)
+			p.hurry()
+		}
+	}
+}
+
+// remind offers entries again, unless it is only this node's old blocks that have passed them over.
+func (r *Reactor) remind(entries []*entry) {
+	if len(entries) == 0 || !r.gossip.Ready() {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	first := entries[0]
-	push := first.local && !first.announced
-	for _, e := range entries {
-		if !e.announced {
-			e.announced = true
-			r.wakeSuccessors(e)
-			r.noteNew(e)
-		}
-	}
 	for _, p := range r.peers {
 		r.offer(p, entries)
-	}
-	if push && !r.gossip.Silent {
-		r.push(first)
-	}
-}
-
-// push sends a client's new transaction outright to a few peers, who change each second.
-func (r *Reactor) push(e *entry) {
-	turn, pushed := int(time.Now().Unix()), 0
-	for i := 0; i < len(r.peers) && pushed < keepers; i++ {
-		p := r.peers[(turn+i)%len(r.peers)]
-		if p.bystander {
-			continue
-		}
-		if pushed++; p.pulls && e.class != heartbeats {
-			p.owed = appendUpTo(p.owed, r.pool.limits.Txs, e.id)
-		}
-		p.hurry()
 	}
 }
 

@@ -54,10 +54,10 @@ func TestAWaitingDeliveryIsEvictedOnceItsPacketExpires(t *testing.T) {
 			held = append(held, len(pool.Txs()))
 		}
 		commit(deadline.Add(-2 * time.Second))
-		inTime = pool.readAndAdmit(tx, fromClient)
+		inTime = pool.readAndAdmit(incomingOf(tx), fromClient)
 		commit(deadline.Add(-time.Second))
 		commit(deadline)
-		late = pool.readAndAdmit(tx, fromClient)
+		late = pool.readAndAdmit(incomingOf(tx), fromClient)
 		stock, _ = p.B.App.CheckTx(&abci.RequestCheckTx{Tx: tx, Type: abci.CheckTxType_Recheck})
 	})
 	require.NoError(t, errors.Join(err, inTime))

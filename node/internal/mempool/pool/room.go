@@ -16,6 +16,10 @@ import (
 const (
 	// longLine is some seconds of the busiest account.
 	longLine = 2000
+	// busyShare is the part of the pool that an account may have even when that is full. Under Zipf 1.1 the busiest sends an eighth.
+	busyShare = 4
+	// ampleRoom is for more payments than can be in line for it.
+	ampleRoom = 10_000
 	// sideShare is the part of the pool's size that each other class may hold.
 	sideShare = 10
 	// sideBytes bounds what is checked again after every block.
@@ -24,7 +28,10 @@ const (
 
 // awaitRoom keeps a client's payment in line while the pool is too full for it.
 func (p *Pool) awaitRoom(ctx context.Context, offer mempool.Offer, from origin) (turns.Pass, error) {
-	if isBulky(offer.Tx) || p.goesAhead(offer.Tx) { // a bulky one has less room, so it would hold up those that fit
+	if !offer.Owed && p.wallets.IsSlowerThan(longestQueue/2) && p.door.TurnsAway(&offer) {
+		return turns.Pass{}, errChecksBehind
+	}
+	if isBulky(offer.Tx) { // a bulky one has less room, so it would hold up those that fit
 		return turns.PassFor(offer), nil
 	}
 	pass, reached := p.door.Await(ctx, offer, func() turns.Room { return p.roomFor(offer.Tx) }, func(tx cmttypes.Tx) (mempool.Claim, bool) {
@@ -38,7 +45,10 @@ func (p *Pool) awaitRoom(ctx context.Context, offer mempool.Offer, from origin) 
 	return pass, nil
 }
 
-var errOthersFirst = fmt.Errorf("%w: others have been waiting longer for what there is", mempool.ErrFull)
+var (
+	errOthersFirst  = fmt.Errorf("%w: others have been waiting longer for what there is", mempool.ErrFull)
+	errChecksBehind = fmt.Errorf("%w: more transactions wait for their checks than this node can check in %s", mempool.ErrFull, longestQueue)
+)
 
 // signerOf returns the claim of a payment that has a good, ordinary signature.
 func (p *Pool) signerOf(tx []byte) (c mempool.Claim, signed bool) {
@@ -52,33 +62,35 @@ func (p *Pool) signerOf(tx []byte) (c mempool.Claim, signed bool) {
 // roomFor leaves the second half of the pool to the peers, while much that they hold has yet to be taken in. Otherwise
 // each node would fill the same room with its own clients' payments, and have none for the others'.
 func (p *Pool) roomFor(tx []byte) turns.Room {
-	switch halfFull := p.isHalfFull(); {
+	switch free, halfFull := p.fullness(); {
 	case p.checkPaymentsRoom(tx, fromClient) != nil, halfFull && p.peers.backlogged():
 		return turns.NoRoom
 	case halfFull:
 		return turns.SomeRoom
-	default:
+	case free < ampleRoom:
 		return turns.MuchRoom
+	default:
+		return turns.AmpleRoom
 	}
 }
 
-// isHalfFull is true whenever clients may be waiting for room, here or at other nodes.
-func (p *Pool) isHalfFull() bool {
+// fullness is of the payments' room. Half is full whenever clients may be waiting for it, here or at other nodes.
+func (p *Pool) fullness() (free int, halfFull bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	held := p.queue.held[payments]
-	return held.count >= p.limits.Txs/2 || held.bytes >= p.limits.Bytes/2
+	held, most := p.queue.held[payments], p.pace.bound(p.limits.Txs)
+	return most - held.count, held.count >= most/2 || held.bytes >= p.limits.Bytes/2
 }
 
 // goesAhead is true of a transaction that may need none of the payments' room.
-func (p *Pool) goesAhead(tx []byte) bool {
-	return p.Knows(IDOf(tx)) || slices.ContainsFunc(protocolURLs, func(url string) bool { return bytes.Contains(tx, []byte(url)) })
+func goesAhead(tx []byte) bool {
+	return slices.ContainsFunc(protocolURLs, func(url string) bool { return bytes.Contains(tx, []byte(url)) })
 }
 
 // refuseUnread turns a payment away from a full pool without decoding it.
 func (p *Pool) refuseUnread(tx []byte, from origin) error {
 	err := p.checkPaymentsRoom(tx, from)
-	if err == nil || p.goesAhead(tx) {
+	if err == nil || goesAhead(tx) {
 		return nil
 	}
 	return err
@@ -96,6 +108,9 @@ func (p *Pool) checkPaymentsRoom(tx []byte, from origin) error {
 // at half, as are those that only a heavy one's turn would move, and an account once it holds more than is left for all the others.
 func (p *Pool) checkCapacity(e *entry, from origin) error {
 	held, most := p.queue.held[e.class], amount{p.limits.Txs, p.limits.Bytes}
+	if e.class == payments && (from == fromClient || from == asQuestion) {
+		most.count = p.pace.bound(most.count)
+	}
 	if e.class != payments {
 		most = amount{max(most.count/sideShare, 1000), max(min(most.bytes/sideShare, sideBytes), 2*p.limits.TxBytes)}
 	} else if isBulky(e.tx) || p.queue.joinsAJam(e) {
@@ -107,12 +122,14 @@ func (p *Pool) checkCapacity(e *entry, from origin) error {
 	switch from {
 	case fromClient, asQuestion:
 		most = amount{most.count - most.count/sideShare, most.bytes - most.bytes/sideShare}
+	case afterGap:
+		most = amount{most.count - most.count/sideShare/2, most.bytes - most.bytes/sideShare/2}
 	case asOwed:
 		most = amount{most.count + most.count/sideShare, most.bytes + most.bytes/sideShare}
 	case fromPeer:
 	}
 	left := amount{most.count - held.count, most.bytes - held.bytes}
-	if left.count > 0 && left.bytes >= len(e.tx) && !p.queue.hogs(e, left) {
+	if left.count > 0 && left.bytes >= len(e.tx) && !p.queue.hogs(e, left, most) {
 		return nil
 	}
 	return fmt.Errorf("%w: it has %d transactions of %d, and %d bytes of %d", mempool.ErrFull, held.count, most.count, held.bytes, most.bytes)

@@ -42,15 +42,15 @@ func (p *Pool) lock(d *checkSlot) (unlock func()) {
 }
 
 // decode takes the application's lock too, since its decoder and its messages' own checks are its code.
-func (p *Pool) decode(tx []byte) (*entry, sdk.Tx, error) {
+func (p *Pool) decode(in incoming) (*entry, sdk.Tx, error) {
 	if p.app != nil {
 		c := payments
-		if types.IsHeartbeatTx(tx) {
+		if types.IsHeartbeatTx(in.tx) {
 			c = heartbeats
 		}
 		defer p.lock(p.slotOf(c, ""))()
 	}
-	return p.ledger.read(tx)
+	return p.ledger.read(in)
 }
 
 // signer is all that a signature's validity takes from the state.
@@ -91,12 +91,15 @@ func (p *Pool) ignoresSequences(d *checkSlot, e *entry, tx sdk.Tx, bases []uint6
 		return false
 	}
 	asIfNext := &entry{tx: e.tx}
+	onlyEarly := false // a little way beyond others that count up
 	p.mu.Lock()
 	for i, c := range e.claims {
-		asIfNext.claims = append(asIfNext.claims, claim{c.account, p.queue.lane(c.account, bases[i]).next()})
+		l := p.queue.lane(c.account, bases[i])
+		asIfNext.claims = append(asIfNext.claims, claim{c.account, l.next()})
+		onlyEarly = onlyEarly || len(l.entries) > 0 && c.sequence > l.next() && c.sequence-l.next() < uint64(p.limits.Txs)
 	}
 	p.mu.Unlock()
-	return !slices.Equal(asIfNext.claims, e.claims) && d.view.check(d.branch.CacheMultiStore(), asIfNext, tx, inFull) == nil
+	return !onlyEarly && !slices.Equal(asIfNext.claims, e.claims) && d.view.check(d.branch.CacheMultiStore(), asIfNext, tx, inFull) == nil
 }
 
 // recheck checks on a slot's state those entries that have not been yet, each after what its signers sent before it.

@@ -2,13 +2,79 @@ package pool
 
 import (
 	"slices"
+	"time"
 
 	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/x/changeover/types"
 )
+
+// block is one that was committed, and the state that it left.
+type block struct {
+	view    *view
+	txs     [][]byte
+	results []*abci.ExecTxResult
+	// interval is since the block before, or 0 if that is not known. Its execution took part of that.
+	interval, took time.Duration
+}
+
+// Committed tells the pool of the application's latest block, before another is executed. At a start, txs and results may be left out.
+// Consensus is waiting, so what the block means for each transaction is left to [Pool.settle].
+func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, results []*abci.ExecTxResult) error {
+	return p.moveOn(height, blockTime, &block{txs: txs, results: results})
+}
+
+func (p *Pool) moveOn(height int64, blockTime time.Time, b *block) (err error) {
+	if b.view, err = p.ledger.viewAt(height, blockTime); err != nil {
+		return err
+	}
+	p.settle()
+	p.settling.Lock()
+	defer p.settling.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if before := p.view.Swap(b.view); before != nil {
+		b.interval = b.view.since.Sub(before.since)
+	}
+	p.unsettled = b
+	wait.Ring(p.committed)
+	return nil
+}
+
+// settle takes what the last block ran out of the pool, unless that has been done.
+func (p *Pool) settle() {
+	p.settling.Lock()
+	defer p.settling.Unlock()
+	b := p.unsettled
+	if p.unsettled = nil; b == nil {
+		return
+	}
+	ids, outcomes := make([]ID, len(b.txs)), make([]outcome, len(b.txs))
+	for i, tx := range b.txs {
+		if ids[i] = IDOf(tx); ran(b.results[i]) {
+			p.included.Add(ids[i])
+			p.seals.Add(copies.SealsOf(tx)[0])
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, id := range ids {
+		if outcomes[i] = (outcome{b.txs[i], p.queue.byID[id], b.results[i]}); outcomes[i].entry == nil && len(p.queue.byID) > 0 {
+			p.unmet = append(p.unmet, b.txs[i])
+		}
+	}
+	p.settleEntries(b.view, outcomes)
+	p.pace.note(b, p.limits.BlockBytes)
+	for c := range p.early {
+		p.wakeClients(c)
+	}
+	p.notified = false
+	p.notify()
+}
 
 // outcome is what a block made of a transaction.
 type outcome struct {
@@ -19,17 +85,19 @@ type outcome struct {
 
 func (o outcome) waits() bool { return o.entry != nil && !o.entry.gone }
 
-// settle deals with the entries that a block had, under the lock. Only the state can say which sequences they have used.
+// settleEntries deals with those that a block had, under the lock. Of one that did not run, only the state can say whether its sequence is used.
 //
 // One that failed only for its place in the block is as valid as ever, and the next proposer may do better. Ahead of its turn it
 // can fail in many ways, since the sequence is looked at last. What fails in its turn goes: so nothing can fail in every honest block.
-func (p *Pool) settle(v *view, outcomes []outcome) {
+func (p *Pool) settleEntries(v *view, outcomes []outcome) {
+	for _, o := range outcomes {
+		if o.waits() && ran(o.result) {
+			p.queue.spend(o.entry)
+		}
+	}
 	for _, o := range outcomes {
 		if o.waits() {
 			p.queue.advance(o.entry.claims, v.sequences(o.entry.claims))
-		}
-		if o.waits() && ran(o.result) {
-			p.queue.remove(o.entry)
 		}
 	}
 	firstFailure := slices.IndexFunc(outcomes, outcome.waits)

@@ -48,7 +48,7 @@ func skimAny(tx []byte) *skimmed {
 		s.key.Unmarshal(signer.PublicKey.Value) != nil || len(s.key.Key) != secp256k1.PubKeySize {
 		return nil
 	}
-	s.entry = &entry{id: IDOf(tx), tx: tx, class: payments, gas: auth.Fee.GasLimit, claims: []claim{{string(s.key.Address()), signer.Sequence}}}
+	s.entry = &entry{tx: tx, class: payments, gas: auth.Fee.GasLimit, claims: []claim{{string(s.key.Address()), signer.Sequence}}}
 	if slices.ContainsFunc(body.Messages, func(message *codectypes.Any) bool { return isProtocol(message.TypeUrl) }) {
 		s.class = protocolTxs
 	}
@@ -81,8 +81,8 @@ func (p *Pool) skimsAsAnother(e *entry) bool {
 }
 
 // admitSkimmed admits a payment on its signature alone. If it has not judged it, a full check must.
-func (p *Pool) admitSkimmed(tx []byte) (judged bool, _ error) {
-	s := skim(tx)
+func (p *Pool) admitSkimmed(in incoming) (judged bool, _ error) {
+	s := skim(in.tx)
 	if s == nil {
 		return false, nil
 	}
@@ -90,11 +90,14 @@ func (p *Pool) admitSkimmed(tx []byte) (judged bool, _ error) {
 	slot.mu.Lock()
 	defer slot.mu.Unlock()
 	v := p.view.Load()
+	if next := v.sequence(s.claims[0].account); next > s.claims[0].sequence { // as is all that a peer holds after a pause
+		return true, Invalid{mismatch(next, s.claims[0])}
+	}
 	account, ok := s.signerIn(v)
 	if !ok {
 		return false, nil
 	}
-	s.height = v.height()
+	s.id, s.told, s.height = in.id, in.told, v.height()
 	err := p.place(s.entry, v, []uint64{account.GetSequence()}, fromPeer, true)
 	if err == nil {
 		p.peers.spread(s.entry)

@@ -7,11 +7,7 @@ import (
 	"time"
 
 	storetypes "cosmossdk.io/store/types"
-	abci "github.com/cometbft/cometbft/abci/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
-
-	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/copies"
 )
 
 const (
@@ -21,40 +17,6 @@ const (
 	sweepLimit   = 2000
 	recheckLimit = 100
 )
-
-// Committed tells the pool of the application's latest block, before another is executed.
-// At a start, txs and results may be left out.
-func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, results []*abci.ExecTxResult) error {
-	v, err := p.ledger.viewAt(height, blockTime)
-	if err != nil {
-		return err
-	}
-	ids, seals := make([]ID, len(txs)), make([]copies.Seal, len(txs))
-	for i, tx := range txs {
-		ids[i], seals[i] = IDOf(tx), copies.SealsOf(tx)[0]
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.view.Store(v)
-	outcomes := make([]outcome, len(txs))
-	for i, id := range ids {
-		if outcomes[i] = (outcome{txs[i], p.queue.byID[id], results[i]}); outcomes[i].entry == nil && len(p.queue.byID) > 0 {
-			p.unmet = append(p.unmet, txs[i])
-		}
-		if ran(results[i]) {
-			p.included.Add(id)
-			p.seals.Add(seals[i])
-		}
-	}
-	p.settle(v, outcomes)
-	for c := range p.early {
-		p.wakeClients(c)
-	}
-	p.notified = false
-	p.notify()
-	wait.Ring(p.committed)
-	return nil
-}
 
 // Tend does what is due after each block, until ctx ends.
 func (p *Pool) Tend(ctx context.Context) {
@@ -71,6 +33,7 @@ func (p *Pool) Tend(ctx context.Context) {
 // catchUp drops what has lost its sequence to a transaction that was never here, so that a proposal need not
 // look up each of its thousands of accounts. If a module has moved a sequence, [Pool.settle] or [Pool.Vet] finds out.
 func (p *Pool) catchUp() {
+	p.settle()
 	p.catchingUp.Lock()
 	defer p.catchingUp.Unlock()
 	p.mu.Lock()
@@ -121,6 +84,7 @@ func (p *Pool) refresh(d *checkSlot, c class) {
 	if d.view == v {
 		return
 	}
+	p.settle()
 	d.view, d.branch = v, v.branch()
 	if p.app != nil && c != heartbeats {
 		p.recheck(d, p.oldest(protocolTxs, -1)...)
@@ -154,14 +118,16 @@ func (p *Pool) sweep(v *view) {
 			}
 			if c == payments && p.app == nil && rechecks < recheckLimit && p.isFirst(e) {
 				rechecks++
-				p.evictIf(v.recheck(v.branch(), e), e)
+				if !v.stillAdmits(e) {
+					p.evictIf(v.recheck(v.branch(), e), e)
+				}
 			}
 			if (v.height()-e.height)%passedOver == 0 {
 				passed = append(passed, e)
 			}
 		}
 	}
-	p.peers.spread(passed...)
+	p.peers.remind(passed)
 }
 
 // fitsABlock is false once governance has lowered the chain's limits, or the set has grown, too far for an entry.
@@ -185,7 +151,7 @@ func (p *Pool) Vet(proposal [][]byte, blockTime time.Time) [][]byte {
 		if e == nil || !p.stillWaits(v, e) { // a check takes the sequence for granted
 			return true
 		}
-		_, decoded, err := v.read(tx)
+		_, decoded, err := v.read(incoming{id: e.id, tx: tx})
 		var attempt storetypes.CacheMultiStore
 		if err == nil {
 			attempt, err = v.try(branch, e, decoded, inFull)

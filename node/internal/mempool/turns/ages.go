@@ -46,11 +46,13 @@ type age struct {
 // rank returns since when a transaction has been waiting, given when its request came.
 func (d *Door) rank(offer mempool.Offer, since time.Time, signer func(cmttypes.Tx) (mempool.Claim, bool)) time.Time {
 	var claim mempool.Claim
-	signed := signer != nil && (offer.Patient || offer.FullBatch)
+	d.mu.Lock()
+	signed := signer != nil && offer.Patient && (offer.FullBatch || len(d.known.Backlogs) > 0)
+	d.mu.Unlock()
 	if signed {
 		claim, signed = signer(offer.Tx)
 	}
-	key, now := offer.Tx.Key(), since.UnixNano()
+	key, now := offer.Hash(), since.UnixNano()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	rank := now
@@ -64,6 +66,17 @@ func (d *Door) rank(offer mempool.Offer, since time.Time, signer func(cmttypes.T
 	}
 	d.note(key, rank, now)
 	return since.Add(time.Duration(rank - now))
+}
+
+// TurnsAway is for a node whose queue is as long as it may be. It is true of a newcomer, which has its age from now on.
+// One that comes back may wait in line, or else to refuse it again and again would take all of the node's time.
+func (d *Door) TurnsAway(offer *mempool.Offer) bool {
+	key, now := offer.Hash(), time.Now().UnixNano()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_, met := d.known.Txs[key]
+	d.note(key, now, now)
+	return !met
 }
 
 // noteRest gives the rest of a batch its age at once, in case the node stops while the first is in line.

@@ -16,6 +16,8 @@ const (
 	// LongestRoomWait is about two full blocks, and less than the 10 s that Hermes gives a node to answer.
 	LongestRoomWait = 5 * time.Second
 	roomPoll        = 10 * time.Millisecond
+	// slowLine is a wait in the middle of the line, at which one who joined its end could expect to run out of time.
+	slowLine = LongestRoomWait / 2
 	// linger is how long a batch has to bring its next transaction, before the next in line goes on.
 	linger = 3 * time.Millisecond
 )
@@ -73,6 +75,8 @@ const (
 	// since what any node admits fills them all. The first half is enough to keep blocks full.
 	SomeRoom
 	MuchRoom
+	// AmpleRoom is so much that the order does not matter, and nobody waits for another's check.
+	AmpleRoom
 )
 
 // Await returns false if others are still ahead when the offer can wait no longer. Otherwise the transaction is to be checked,
@@ -83,10 +87,13 @@ func (d *Door) Await(ctx context.Context, offer mempool.Offer, room func() Room,
 	since := pass.Rank
 	mayGo := func() bool {
 		left := room()
-		return left == MuchRoom || left == SomeRoom && !d.olderElsewhere(pass.Rank)
+		return left >= MuchRoom || left == SomeRoom && !d.olderElsewhere(pass.Rank)
 	}
 	if offer.Owed || d.line.Len() == 0 && mayGo() {
 		return pass, true
+	}
+	if d.line.IsSlowerThan(slowLine) && room() < MuchRoom && d.TurnsAway(&offer) {
+		return pass, false
 	}
 	ctx, cancel := context.WithDeadline(ctx, since.Add(LongestRoomWait))
 	defer cancel()
@@ -103,10 +110,13 @@ func (d *Door) Await(ctx context.Context, offer mempool.Offer, room func() Room,
 		continue
 	}
 	pass.Waited, pass.Leave = true, func() { place.leaveIn(0) }
-	if ctx.Err() != nil && room() == SomeRoom && !mayGo() {
+	switch left := room(); {
+	case ctx.Err() != nil && left == SomeRoom && !mayGo():
 		pass.Leave()
 		return pass, false
-	} else if len(offer.Rest) > 0 && ctx.Err() == nil {
+	case left == AmpleRoom:
+		pass.Leave()
+	case len(offer.Rest) > 0 && ctx.Err() == nil:
 		pass.Leave = func() { place.leaveIn(linger) }
 	}
 	return pass, true

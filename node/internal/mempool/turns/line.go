@@ -21,6 +21,7 @@ type Line struct {
 
 type waiter struct {
 	since  time.Time
+	joined time.Time
 	placed chan struct{}
 }
 
@@ -93,6 +94,14 @@ func (l *Line) Len() int {
 	return l.places - l.free + len(l.waiting)
 }
 
+// IsSlowerThan reports whether there is a crowd in line, and the one in its middle has been there for so long.
+func (l *Line) IsSlowerThan(wait time.Duration) bool {
+	const crowd = 32
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.waiting) >= crowd && time.Since(l.waiting[len(l.waiting)/2].joined) > wait
+}
+
 // join returns nil if there was a place.
 func (l *Line) join(since time.Time) *waiter {
 	l.mu.Lock()
@@ -104,7 +113,7 @@ func (l *Line) join(since time.Time) *waiter {
 	if l.kept != nil && (len(l.waiting) == 0 || !since.After(l.waiting[0].since)) && l.kept.Stop() {
 		return nil
 	}
-	w, at := &waiter{since, make(chan struct{})}, l.ahead(since)
+	w, at := &waiter{since, time.Now(), make(chan struct{})}, l.ahead(since)
 	l.waiting = slices.Insert(l.waiting, at, w)
 	return w
 }
