@@ -14,6 +14,12 @@ func PreparesCheckState(app *baseapp.BaseApp) bool {
 	return readHandler(app, "prepareCheckStater", &handler) != nil || handler != nil
 }
 
+// DecodesAs reports whether an application's decoder has the same code as another. It is false if there is no telling.
+func DecodesAs(app *baseapp.BaseApp, other sdk.TxDecoder) bool {
+	var own sdk.TxDecoder
+	return readHandler(app, "txDecoder", &own) == nil && reflect.ValueOf(own).Pointer() == reflect.ValueOf(other).Pointer()
+}
+
 // OverridesCheckTx reports whether an application's CheckTx is any other than the one that it gets by embedding BaseApp.
 func OverridesCheckTx(app any) bool { return overridesCheckTx(reflect.ValueOf(app)) }
 

@@ -50,3 +50,11 @@ func TestBaseAppStillKeepsItsPrepareCheckStater(t *testing.T) {
 	base.SetPrepareCheckStater(func(sdk.Context) {})
 	require.True(t, PreparesCheckState(base))
 }
+
+func TestBaseAppStillKeepsItsDecoder(t *testing.T) {
+	own := func([]byte) (sdk.Tx, error) { return nil, nil }
+	base := baseapp.NewBaseApp("", log.NewNopLogger(), dbm.NewMemDB(), own)
+	require.True(t, DecodesAs(base, own))
+	base.SetTxDecoder(func(tx []byte) (sdk.Tx, error) { return own(tx[1:]) })
+	require.False(t, DecodesAs(base, own))
+}

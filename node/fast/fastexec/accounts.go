@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	baseAccountURL   = "/cosmos.auth.v1beta1.BaseAccount"
+	baseAccountURL   = typed.BaseAccountURL
 	moduleAccountURL = "/cosmos.auth.v1beta1.ModuleAccount"
 
 	// accountsKept need only outlast one transaction on each core.

@@ -28,12 +28,8 @@ type account struct {
 func readAccount(auth storetypes.KVStore, address typed.Address) account {
 	key := slices.Concat(authtypes.AddressStoreKeyPrefix, address[:])
 	encoded := auth.Get(key)
-	base := typed.Unpack(encoded, baseAccountURL)
-	name, packedKey, number, sequence := base.Bytes(1), base.Bytes(2), base.Uint(3), base.Uint(4)
-	if len(base) > 0 {
-		return account{key: key, size: len(encoded)}
-	}
-	return account{key: key, size: len(encoded), name: name, packedKey: packedKey, number: number, sequence: sequence}
+	base, _ := typed.ParseAccount(encoded)
+	return account{key: key, size: len(encoded), name: base.Name, packedKey: base.PackedKey, number: base.Number, sequence: base.Sequence}
 }
 
 func (a *account) isPlain() bool { return a.name != nil }

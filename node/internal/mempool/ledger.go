@@ -147,8 +147,8 @@ func (l *Ledger) sequence(address string, height int64) (_ uint64, err error) {
 		return 0, err
 	}
 	encoded := accounts.Get(slices.Concat(authtypes.AddressStoreKeyPrefix.Bytes(), []byte(address)))
-	if encoded == nil {
-		return 0, nil
+	if plain, ok := typed.ParseAccount(encoded); ok || encoded == nil {
+		return plain.Sequence, nil
 	}
 	var account sdk.AccountI
 	if err := l.codec.UnmarshalInterface(encoded, &account); err != nil {

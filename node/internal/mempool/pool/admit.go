@@ -311,8 +311,7 @@ func (p *Pool) check(e *entry, tx sdk.Tx, from origin) error {
 	} else if err != nil {
 		return err
 	}
-	p.chargeTyped(d, e)
-	attempt, err := d.view.try(d.branch, e, tx, inFull)
+	attempt, err := p.tryAfterTyped(d, e, tx)
 	if err != nil && from != fromPeer && p.unorderedCopyWaits(e) {
 		return copies.ErrCopied
 	} else if err != nil {

@@ -33,17 +33,17 @@ var (
 // chain is a pool on a real application, whose blocks and clock the test makes.
 type chain struct {
 	*Pool
-	t   *testing.T
+	t   testing.TB
 	app *larkspur.App
 }
 
-func newChain(t *testing.T, limits Limits) *chain { return newChainOf(t, limits, larkspur.Plain) }
+func newChain(t testing.TB, limits Limits) *chain { return newChainOf(t, limits, larkspur.Plain) }
 
-func newChainOf(t *testing.T, limits Limits, variant *larkspur.Variant) *chain {
+func newChainOf(t testing.TB, limits Limits, variant *larkspur.Variant) *chain {
 	return newChainWith(t, limits, variant, viper.New())
 }
 
-func newChainWith(t *testing.T, limits Limits, variant *larkspur.Variant, settings *viper.Viper) *chain {
+func newChainWith(t testing.TB, limits Limits, variant *larkspur.Variant, settings *viper.Viper) *chain {
 	app, err := variant.New(log.NewNopLogger(), dbm.NewMemDB(), settings, baseapp.SetChainID(larkspurtest.ChainID))
 	require.NoError(t, err)
 	state := larkspurtest.Genesis(t, people, validator).AppState
@@ -106,19 +106,19 @@ func (c *chain) readAndAdmit(tx []byte, from origin) error {
 
 func (c *chain) holds(id ID) bool { return c.get(id) != nil }
 
-func pay(t *testing.T, from, sequence uint64) []byte {
+func pay(t testing.TB, from, sequence uint64) []byte {
 	return larkspurtest.Payment(t, people, from, 0, sequence)
 }
 
 // stream is account 1's first payments.
-func stream(t *testing.T, count uint64) (txs [][]byte) {
+func stream(t testing.TB, count uint64) (txs [][]byte) {
 	for sequence := range count {
 		txs = append(txs, pay(t, 1, sequence))
 	}
 	return txs
 }
 
-func vote(t *testing.T, from, sequence uint64) []byte {
+func vote(t testing.TB, from, sequence uint64) []byte {
 	return larkspurtest.Tx(t, people, from, sequence, govtypes.NewMsgVote(people.Address(from), 1, govtypes.OptionYes, ""))
 }
 
@@ -128,10 +128,10 @@ func idNumbered(number int) ID { return IDOf(fmt.Append(nil, number)) }
 func coins(amount int64) sdk.Coins { return sdk.Coins{sdk.NewInt64Coin(larkspur.Denom, amount)} }
 
 // spendAll leaves account 1 nothing for its second transaction's fee.
-func spendAll(t *testing.T) []byte {
+func spendAll(t testing.TB) []byte {
 	return larkspurtest.Tx(t, people, 1, 0, banktypes.NewMsgSend(people.Address(1), people.Address(2), coins(people.Balance)))
 }
 
-func topUp(t *testing.T) []byte {
+func topUp(t testing.TB) []byte {
 	return larkspurtest.Tx(t, people, 2, 0, banktypes.NewMsgSend(people.Address(2), people.Address(1), coins(1000)))
 }

@@ -118,9 +118,9 @@ func TestTheBusiestAccountIsNotLeftToTheEndOfABacklog(t *testing.T) {
 	require.Empty(t, b.all())
 }
 
-func BenchmarkProposingFromAFullPool(bench *testing.B) {
+func BenchmarkProposingFromABacklog(bench *testing.B) {
 	b := newBacklog()
-	b.sendHonest(90_000)
+	b.sendHonest(20_000)
 	for bench.Loop() {
 		b.block()
 	}

@@ -3,6 +3,7 @@ package pool
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	storetypes "cosmossdk.io/store/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/codec"
+	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
@@ -120,7 +122,7 @@ func (v *view) blockLimits() blockLimits {
 }
 
 func accountKey(address string) []byte {
-	return append(append([]byte{}, authtypes.AddressStoreKeyPrefix...), address...)
+	return slices.Concat(authtypes.AddressStoreKeyPrefix.Bytes(), []byte(address))
 }
 
 func (l *ledger) account(store storetypes.MultiStore, address string) (account sdk.AccountI) {
@@ -130,13 +132,35 @@ func (l *ledger) account(store storetypes.MultiStore, address string) (account s
 	return account
 }
 
+// signer is all that a signature's validity takes from an account.
+type signer struct {
+	number, sequence uint64
+	// key is nil unless it has one of secp256k1.
+	key    []byte
+	hasKey bool
+}
+
+// signer reads the commonest kind of account without the codec, which takes ten times as long.
+func (l *ledger) signer(store storetypes.MultiStore, address string) (s signer, exists bool) {
+	if plain, ok := typed.ParseAccount(store.GetKVStore(l.accounts).Get(accountKey(address))); ok {
+		key := typed.Unpack(plain.PackedKey, typed.KeyURL)
+		return signer{plain.Number, plain.Sequence, key.Bytes(1), plain.PackedKey != nil}, true
+	}
+	account := l.account(store, address)
+	if account == nil {
+		return s, false
+	}
+	if key, plain := account.GetPubKey().(*secp256k1.PubKey); plain {
+		s.key = key.Key
+	}
+	return signer{account.GetAccountNumber(), account.GetSequence(), s.key, account.GetPubKey() != nil}, true
+}
+
 // sequence is 0 for an account that does not exist, or cannot be read just now.
 func (v *view) sequence(address string) uint64 {
 	defer func() { _ = recover() }()
-	if account := v.account(v.ctx.MultiStore(), address); account != nil {
-		return account.GetSequence()
-	}
-	return 0
+	account, _ := v.signer(v.ctx.MultiStore(), address)
+	return account.sequence
 }
 
 func (v *view) sequences(claims []claim) []uint64 {
@@ -150,8 +174,11 @@ func (v *view) sequences(claims []claim) []uint64 {
 // pretend makes claims the next in a branch of the state, as if their predecessors had been checked there.
 func (l *ledger) pretend(branch storetypes.MultiStore, claims ...claim) {
 	for _, c := range claims {
+		if now, _ := l.signer(branch, c.account); now.sequence == c.sequence {
+			continue
+		}
 		account := l.account(branch, c.account)
-		if account == nil || account.GetSequence() == c.sequence || account.SetSequence(c.sequence) != nil {
+		if account == nil || account.SetSequence(c.sequence) != nil {
 			continue
 		}
 		if encoded, err := l.codec.MarshalInterface(account); err == nil {
@@ -160,8 +187,8 @@ func (l *ledger) pretend(branch storetypes.MultiStore, claims ...claim) {
 	}
 }
 
-// read decodes a transaction, and makes the checks that need no state.
-func (l *ledger) read(in incoming) (e *entry, tx sdk.Tx, err error) {
+// read decodes a transaction, and makes the checks that need no state. It calls turn before any message's own.
+func (l *ledger) read(in incoming, turn func()) (e *entry, tx sdk.Tx, err error) {
 	defer recoverInto(&err)
 	if tx, err = l.app.TxDecode(in.tx); err != nil {
 		return nil, nil, sdkerrors.ErrTxDecode.Wrap(err.Error())
@@ -171,6 +198,7 @@ func (l *ledger) read(in incoming) (e *entry, tx sdk.Tx, err error) {
 	}
 	for _, message := range tx.GetMsgs() {
 		if checked, ok := message.(sdk.HasValidateBasic); ok {
+			turn()
 			if err := checked.ValidateBasic(); err != nil {
 				return nil, nil, err
 			}
@@ -237,7 +265,7 @@ func (v *view) check(branch storetypes.MultiStore, e *entry, tx sdk.Tx, d depth)
 			ctx = next
 		}
 	}
-	if err == nil && e.verified != nil && !e.verified.is(v.account(branch, e.claims[0].account)) {
+	if err == nil && e.verified != nil && !e.verified.is(v.signer(branch, e.claims[0].account)) {
 		return errOtherSigner
 	}
 	if err == nil && v.post != nil {

@@ -18,9 +18,9 @@ type pace [paceBlocks]float64
 
 // note counts a block as busy if it was half full, or its execution took half of its time.
 func (p *pace) note(b *block, enough int) {
-	var bytes, gas int64
-	for i, tx := range b.txs {
-		bytes, gas = bytes+int64(len(tx)), gas+b.results[i].GasWanted
+	bytes, gas := b.bytes(), int64(0)
+	for _, result := range b.results {
+		gas += result.GasWanted
 	}
 	limits, rate := b.view.blockLimits(), 0.0
 	halfFull := 2*bytes >= int64(enough) || limits.bytes > 0 && 2*bytes >= limits.bytes || limits.gas > 0 && gas >= limits.gas/2

@@ -158,7 +158,7 @@ func (r *Reactor) talk(p *peer) {
 		}
 		if message, more := r.compose(p, withNews); message != nil {
 			if r.send(p, message); !more { // a message costs both ends as much as ten payments in it
-				time.Sleep(r.gossip.Interval / 2)
+				time.Sleep(r.gossip.Interval / 4)
 			}
 		}
 	}

@@ -42,6 +42,8 @@ type Pool struct {
 
 	app      *turns.App // nil if checks run side by side
 	rechecks bool       // of all that waits, after each block
+	// decodesInTurn is set if the application's decoder may need its lock.
+	decodesInTurn bool
 	// Payments are spread over the check slots by account. Every other class has one check slot. But see [Pool.TakeTurns].
 	checkSlots []checkSlot
 	// Only a few of the clients' transactions are worked on at once. Go shares the cores equally among goroutines, and one
@@ -71,6 +73,7 @@ type Pool struct {
 
 	catchingUp, settling sync.Mutex // taken before mu
 	unsettled            *block     // under settling
+	unsettledBytes       atomic.Int64
 }
 
 // network is what a pool needs of its reactor.
@@ -214,8 +217,9 @@ func (p *Pool) Size() (count, bytes int) {
 
 // Demand is 1 when a thirtieth of a block waits, which is enough to outweigh what any block costs.
 func (p *Pool) Demand() float64 {
+	ran := p.unsettledBytes.Load()
 	_, bytes := p.Size()
-	return 30 * float64(bytes) / float64(p.limits.BlockBytes)
+	return 30 * float64(max(0, int64(bytes)-ran)) / float64(p.limits.BlockBytes)
 }
 
 // Flush forgets all that waits.

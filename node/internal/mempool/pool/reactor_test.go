@@ -31,14 +31,22 @@ const patience = time.Minute
 type member struct {
 	*chain
 	*Reactor
-	behind   atomic.Bool
-	deaf     atomic.Bool // to requests
-	received atomic.Int64
-	unlisted sync.Map // of the IDs of its strangers
+	behind atomic.Bool
+	deaf   atomic.Bool // to requests
+	// What has come: transactions, offers, messages and bytes.
+	received, offered, messages, bytes atomic.Int64
+	unheard                            sync.Map // of the IDs of peers whose messages are lost
+	unlisted                           sync.Map // of the IDs of its strangers
 }
 
 func (m *member) Receive(e p2p.Envelope) {
+	if _, lost := m.unheard.Load(e.Src.ID()); lost {
+		return
+	}
 	if message, ok := e.Message.(*Message); ok {
+		m.offered.Add(int64(len(message.Have)))
+		m.messages.Add(1)
+		m.bytes.Add(int64(message.Size()))
 		m.received.Add(int64(len(message.Txs)))
 		if m.deaf.Load() {
 			message.Want = nil
@@ -52,14 +60,14 @@ func (m *member) lists(id p2p.ID) bool {
 	return !stranger
 }
 
-func newMemberWith(t *testing.T, limits Limits) *member {
+func newMemberWith(t testing.TB, limits Limits) *member {
 	m := &member{chain: newChain(t, limits)}
 	m.Reactor = NewReactor(m.Pool, Gossip{Interval: 5 * time.Millisecond, Ready: func() bool { return !m.behind.Load() }, Listed: m.lists})
 	start(t, m)
 	return m
 }
 
-func newMembers(t *testing.T, count int) (members []*member) {
+func newMembers(t testing.TB, count int) (members []*member) {
 	for range count {
 		members = append(members, newMemberWith(t, testLimits))
 	}
@@ -72,7 +80,7 @@ func line(members ...*member) {
 	}
 }
 
-func start(t *testing.T, reactor p2p.Reactor) *p2p.Switch {
+func start(t testing.TB, reactor p2p.Reactor) *p2p.Switch {
 	config := cmtconfig.TestP2PConfig()
 	config.FlushThrottleTimeout = time.Millisecond
 	sw := p2p.MakeSwitch(config, 0, func(_ int, sw *p2p.Switch) *p2p.Switch {

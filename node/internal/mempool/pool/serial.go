@@ -6,16 +6,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/mempool/turns"
 	"example.org/changeover/x/changeover/types"
 )
 
 const (
 	// longestRecheck is how long the recheck after a block keeps the application's lock at a time.
-	longestRecheck = 5 * time.Millisecond
+	// It then rests: a proposal and a new transaction recheck what they need, and behind a backlog all of it would take longer than a block.
+	longestRecheck, recheckRest = 5 * time.Millisecond, 100 * time.Millisecond
 	// refills is how many times a proposal is filled again, after the recheck has dropped some of it.
 	refills = 3
 )
@@ -25,6 +27,7 @@ const (
 // decode must be safe to call without the lock.
 func (p *Pool) TakeTurns(app *turns.App, decode sdk.TxDecoder, recheck bool) {
 	p.app, p.ledger.decode, p.rechecks = app, decode, recheck
+	p.decodesInTurn = !cosmos.DecodesAs(p.ledger.app, decode)
 }
 
 // lock takes a check slot, and then the application's lock, if there is one. That alone then guards what the slot holds.
@@ -41,33 +44,33 @@ func (p *Pool) lock(d *checkSlot) (unlock func()) {
 	}
 }
 
-// decode takes the application's lock too, since its decoder and its messages' own checks are its code.
+// decode takes the application's lock only for code that might need it: a decoder that clients do not have, or a message's own check.
 func (p *Pool) decode(in incoming) (*entry, sdk.Tx, error) {
-	if p.app != nil {
-		c := payments
-		if types.IsHeartbeatTx(in.tx) {
-			c = heartbeats
+	var unlock func()
+	turn := func() {
+		if p.app != nil && unlock == nil {
+			c := payments
+			if types.IsHeartbeatTx(in.tx) {
+				c = heartbeats
+			}
+			unlock = p.lock(p.slotOf(c, ""))
 		}
-		defer p.lock(p.slotOf(c, ""))()
 	}
-	return p.ledger.read(in)
-}
-
-// signer is all that a signature's validity takes from the state.
-type signer struct {
-	number uint64
-	key    []byte
+	if p.decodesInTurn {
+		turn()
+	}
+	e, tx, err := p.ledger.read(in, turn)
+	if unlock != nil {
+		unlock()
+	}
+	return e, tx, err
 }
 
 // errOtherSigner says that the ante handler has left the account with another key or number than the signature was verified for.
 var errOtherSigner = errors.New("the account's key is not the one that signed")
 
-func (s *signer) is(account sdk.AccountI) bool {
-	if account == nil {
-		return false
-	}
-	key, plain := account.GetPubKey().(*secp256k1.PubKey)
-	return plain && bytes.Equal(key.Key, s.key) && account.GetAccountNumber() == s.number
+func (s *signer) is(account signer, exists bool) bool {
+	return exists && bytes.Equal(account.key, s.key) && account.number == s.number
 }
 
 // verify checks an ordinary signature before the application's lock is taken, so that the ante handler need not. It does both
@@ -79,7 +82,7 @@ func (p *Pool) verify(e *entry) {
 	}
 	if s := skimAny(e.tx); s != nil && slices.Equal(s.claims, e.claims) {
 		if account, ok := s.signerIn(p.view.Load()); ok {
-			e.verified = &signer{account.GetAccountNumber(), s.key.Key}
+			e.verified = &signer{number: account.number, key: s.key.Key}
 		}
 	}
 }
@@ -152,7 +155,14 @@ func (p *Pool) recheckAll() {
 		for began := time.Now(); len(entries) > 0 && time.Since(began) < longestRecheck; entries = entries[1:] {
 			p.recheck(d, entries[0])
 		}
-		unlock()
+		if unlock(); len(entries) == 0 {
+			return
+		}
+		select {
+		case <-time.After(recheckRest):
+		case <-p.committed:
+			defer wait.Ring(p.committed)
+		}
 	}
 }
 

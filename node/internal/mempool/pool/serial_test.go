@@ -73,7 +73,7 @@ func TestTheApplicationIsCalledOneCallAtATime(t *testing.T) {
 	for account := range uint64(accounts) {
 		clients.Go(func() {
 			for sequence := range uint64(each) {
-				tx := []func(*testing.T, uint64, uint64) []byte{pay, vote}[sequence%2](t, 1+account, sequence)
+				tx := []func(testing.TB, uint64, uint64) []byte{pay, vote}[sequence%2](t, 1+account, sequence)
 				if account%2 == 0 {
 					require.NoError(t, c.Submit(tx))
 				} else {

@@ -22,6 +22,13 @@ type block struct {
 	interval, took time.Duration
 }
 
+func (b *block) bytes() (sum int64) {
+	for _, tx := range b.txs {
+		sum += int64(len(tx))
+	}
+	return sum
+}
+
 // Committed tells the pool of the application's latest block, before another is executed. At a start, txs and results may be left out.
 // Consensus is waiting, so what the block means for each transaction is left to [Pool.settle].
 func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, results []*abci.ExecTxResult) error {
@@ -41,6 +48,7 @@ func (p *Pool) moveOn(height int64, blockTime time.Time, b *block) (err error) {
 		b.interval = b.view.since.Sub(before.since)
 	}
 	p.unsettled = b
+	p.unsettledBytes.Store(b.bytes())
 	wait.Ring(p.committed)
 	return nil
 }
@@ -68,6 +76,7 @@ func (p *Pool) settle() {
 		}
 	}
 	p.settleEntries(b.view, outcomes)
+	p.unsettledBytes.Store(0)
 	p.pace.note(b, p.limits.BlockBytes)
 	for c := range p.early {
 		p.wakeClients(c)

@@ -6,7 +6,6 @@ import (
 
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
-	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 
@@ -56,13 +55,13 @@ func skimAny(tx []byte) *skimmed {
 }
 
 // signerIn returns the signer's account, if the signature is that account's.
-func (s *skimmed) signerIn(v *view) (_ sdk.AccountI, ok bool) {
+func (s *skimmed) signerIn(v *view) (_ signer, ok bool) {
 	defer func() { _ = recover() }() // the state may have been pruned meanwhile
-	account := v.account(v.ctx.MultiStore(), s.claims[0].account)
-	if account == nil || account.GetPubKey() != nil && !bytes.Equal(account.GetPubKey().Bytes(), s.key.Key) {
-		return nil, false
+	account, exists := v.signer(v.ctx.MultiStore(), s.claims[0].account)
+	if !exists || account.hasKey && !bytes.Equal(account.key, s.key.Key) {
+		return account, false
 	}
-	document := txtypes.SignDoc{BodyBytes: s.raw.BodyBytes, AuthInfoBytes: s.raw.AuthInfoBytes, ChainId: v.ctx.ChainID(), AccountNumber: account.GetAccountNumber()}
+	document := txtypes.SignDoc{BodyBytes: s.raw.BodyBytes, AuthInfoBytes: s.raw.AuthInfoBytes, ChainId: v.ctx.ChainID(), AccountNumber: account.number}
 	return account, signed.Check(s.tx, document.ChainId, []signed.Signer{{Number: document.AccountNumber, Key: s.key.Key}}, func() bool {
 		message, err := document.Marshal()
 		return err == nil && signed.Verify(s.key.Key, message, s.raw.Signatures[0])
@@ -98,7 +97,7 @@ func (p *Pool) admitSkimmed(in incoming) (judged bool, _ error) {
 		return false, nil
 	}
 	s.id, s.told, s.height = in.id, in.told, v.height()
-	err := p.place(s.entry, v, []uint64{account.GetSequence()}, fromPeer, true)
+	err := p.place(s.entry, v, []uint64{account.sequence}, fromPeer, true)
 	if err == nil {
 		p.peers.spread(s.entry)
 	}

@@ -151,7 +151,7 @@ func (p *Pool) Vet(proposal [][]byte, blockTime time.Time) [][]byte {
 		if e == nil || !p.stillWaits(v, e) { // a check takes the sequence for granted
 			return true
 		}
-		_, decoded, err := v.read(incoming{id: e.id, tx: tx})
+		_, decoded, err := v.read(incoming{id: e.id, tx: tx}, func() {})
 		var attempt storetypes.CacheMultiStore
 		if err == nil {
 			attempt, err = v.try(branch, e, decoded, inFull)

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"slices"
 
+	storetypes "cosmossdk.io/store/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/typed"
 )
@@ -64,26 +67,35 @@ func (v *view) stillAdmits(e *entry) bool {
 	return ok
 }
 
-// chargeTyped comes before the full check of a payment that is like the typed one before it, and so may have been doubted for
-// what their fees come to. The slot, which is locked, is then charged those since the last block, as if it had checked them.
-func (p *Pool) chargeTyped(d *checkSlot, e *entry) {
-	if p.app != nil || e.class != payments {
-		return
+// tryAfterTyped is [view.try] on a slot, which is locked. That has not seen the account's typed payments since the last block.
+// It is shown them only if they may matter: the transaction fails without them, as for want of the key that they bring,
+// or it is of their kind, and so may have been doubted for what the fees come to.
+func (p *Pool) tryAfterTyped(d *checkSlot, e *entry, tx sdk.Tx) (storetypes.CacheMultiStore, error) {
+	attempt, err := d.view.try(d.branch, e, tx, inFull)
+	unseen := p.typedBefore(e, d.view.height())
+	if len(unseen) == 0 || err == nil && !bytes.Equal(onlyMessageURL(unseen[0].tx), onlyMessageURL(e.tx)) {
+		return attempt, err
 	}
-	height := d.view.height()
-	p.mu.Lock()
-	l := p.queue.lane(e.claims[0].account, 0)
-	var owing []*entry
-	for earlier := l.at(e.claims[0].sequence - 1); earlier != nil && earlier.typed && earlier.height == height && earlier.checked < height; {
-		if len(owing) == 0 && !bytes.Equal(onlyMessageURL(earlier.tx), onlyMessageURL(e.tx)) {
-			break
-		}
-		owing, earlier = append(owing, earlier), l.at(earlier.claims[0].sequence-1)
-	}
-	p.mu.Unlock()
-	for _, earlier := range slices.Backward(owing) {
-		earlier.checked = height
+	for _, earlier := range slices.Backward(unseen) {
+		earlier.checked = d.view.height()
 		_ = d.view.recheck(d.branch, earlier) // if it cannot pay, its block will say so
+	}
+	return d.view.try(d.branch, e, tx, inFull)
+}
+
+// typedBefore returns the latest first.
+func (p *Pool) typedBefore(e *entry, height int64) (unseen []*entry) {
+	if p.app != nil || e.class != payments {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.queue.lane(e.claims[0].account, 0)
+	for {
+		if e = l.at(e.claims[0].sequence - 1); e == nil || !e.typed || e.height != height || e.checked == height {
+			return unseen
+		}
+		unseen = append(unseen, e)
 	}
 }
 

@@ -237,3 +237,26 @@ func TestOnlyAListedPeerIsBelieved(t *testing.T) {
 		require.Equal(t, listed, len(door.known.Txs) == 1)
 	}
 }
+
+func TestANewcomerIsRefusedAtOnceBehindASlowLineAndKeepsItsAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowded(t)
+		for i := range 50 {
+			c.send(fmt.Sprint("early", i, " 0"))
+		}
+		time.Sleep(slowLine)
+		began := time.Now()
+		_, reached := c.Await(t.Context(), mempool.Offer{Tx: cmttypes.Tx("late 0"), Patient: true, FullBatch: true}, c.hasRoom, func(cmttypes.Tx) (mempool.Claim, bool) {
+			t.Error("its signature was checked")
+			return mempool.Claim{}, false
+		})
+		require.False(t, reached)
+		require.Zero(t, time.Since(began))
+
+		time.Sleep(time.Second)
+		c.send("later 0")
+		c.send("later 0")
+		c.send("late 0")
+		require.Equal(t, []string{"late 0", "later 0"}, c.block(52)[50:])
+	})
+}

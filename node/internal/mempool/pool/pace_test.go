@@ -1,0 +1,70 @@
+package pool
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/mempool"
+)
+
+func TestOnlyBusyBlocksBoundTheQueue(t *testing.T) {
+	const size = 100_000
+	var p pace
+	var height int64
+	blocks := func(count, txs int, interval, took time.Duration) int {
+		for range count {
+			height++
+			v := &view{ctx: sdk.Context{}.WithBlockHeight(height)}
+			p.note(&block{v, slices.Repeat([][]byte{make([]byte, paymentBytes)}, txs), slices.Repeat([]*abci.ExecTxResult{{}}, txs), interval, took}, blockBytes)
+		}
+		return p.bound(size)
+	}
+	require.Equal(t, size, blocks(20, 100, time.Second, time.Millisecond), "a quiet chain may carry far more")
+	require.Equal(t, size, blocks(2, 6000, 20*time.Second, time.Second), "so may one that has stalled")
+	require.Equal(t, 30_000, blocks(4, 6000, 2*time.Second, 0), "ten seconds of full blocks")
+	require.Equal(t, 30_000, blocks(1, 6000, 20*time.Second, 0), "a stall takes nothing from that")
+	require.Equal(t, 10_000, blocks(paceBlocks, 1000, time.Second, 700*time.Millisecond), "or of slow execution")
+	require.Equal(t, size, blocks(5, 100, time.Second, time.Millisecond))
+}
+
+// busyChain has been found to carry so little that clients get the shortest queue, and has room for one more of their payments.
+func busyChain(t *testing.T) *chain {
+	c := newChain(t, testLimits)
+	c.pace = pace{1, 1, 1, 1}
+	for i := range shortestQueue - shortestQueue/sideShare - 1 {
+		c.queue.add(&entry{id: idNumbered(i), class: payments, claims: []claim{{fmt.Sprint(i), 0}}})
+	}
+	return c
+}
+
+func TestBeyondItsSecondsOfWorkThePoolTakesOnlyWhatOthersHaveTaken(t *testing.T) {
+	c := busyChain(t)
+	c.submit(pay(t, 1, 0))
+	require.ErrorIs(t, c.Pool.submit(t.Context(), mempool.Offer{Tx: forgeries(t, 1)[0]}), mempool.ErrFull, "before its signature is looked at")
+	require.NoError(t, c.hear(pay(t, 2, 0), inFull))
+	require.NoError(t, c.Pool.submit(t.Context(), mempool.Offer{Tx: pay(t, 3, 0), Owed: true}))
+}
+
+func TestAPaymentThatOvertookItsPredecessorNeedNotWinRoomTwice(t *testing.T) {
+	c, txs := busyChain(t), stream(t, 2)
+	second := c.submitting(txs[1], time.Now().Add(patience))
+	c.submit(txs[0])
+	require.NoError(t, <-second)
+}
+
+func TestABusyAccountKeepsItsShareOfAFullPool(t *testing.T) {
+	b, left, most := newBacklog(), amount{1, 1 << 20}, amount{80_000, 1 << 30}
+	next := &entry{class: payments, claims: []claim{{account: "busy"}}}
+	for range most.count / busyShare {
+		b.send("busy", 1)
+	}
+	require.False(t, b.hogs(next, left, most))
+	b.send("busy", 1)
+	require.True(t, b.hogs(next, left, most))
+}
