@@ -90,12 +90,22 @@ func (s settings) begin(t *testing.T, stock, quick *larkspur.App) *twins {
 	state, params := larkspurtest.Genesis(t, people, ed25519.GenPrivKey().PubKey()).AppState, cmttypes.DefaultConsensusParams().ToProto()
 	params.Block.MaxGas = s.blockGas
 	for _, app := range []*larkspur.App{stock, quick} {
+		if s.blockGas > 0 {
+			meterBlocks(app)
+		}
 		_, err := app.InitChain(&abci.RequestInitChain{ChainId: larkspurtest.ChainID, AppStateBytes: state, InitialHeight: 1, ConsensusParams: &params})
 		require.NoError(t, err)
 	}
 	w := &twins{t: t, stock: stock, quick: quick}
 	w.decide(nil)
 	return w
+}
+
+// meterBlocks turns on the count of a block's gas, which is off by default from SDK 0.54 on.
+func meterBlocks(app any) {
+	if optional, ok := app.(interface{ SetDisableBlockGasMeter(bool) }); ok {
+		optional.SetDisableBlockGasMeter(false)
+	}
 }
 
 func (w *twins) block(txs [][]byte) *abci.RequestFinalizeBlock {
