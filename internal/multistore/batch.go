@@ -13,7 +13,7 @@ func newBlockCache(parent types.KVStore) types.CacheKVStore {
 	if !ok {
 		return cachekv.NewStore(parent)
 	}
-	gathered := &batch{kvStore: store}
+	gathered := &batch{kvStore: store, writesAtFirst: store.writes.Load()}
 	return &batchingCache{cachekv.NewStore(gathered), gathered}
 }
 
@@ -31,6 +31,9 @@ func (c *batchingCache) Write() {
 type batch struct {
 	*kvStore
 	edits []tree.Edit
+
+	ahead         readAhead
+	writesAtFirst uint64
 }
 
 func (b *batch) Set(key, value []byte) { b.edits = append(b.edits, tree.Edit{Key: key, Value: value}) }

@@ -1,6 +1,7 @@
 package fastexec
 
 import (
+	"cmp"
 	"runtime"
 
 	sdkmath "cosmossdk.io/math"
@@ -43,6 +44,7 @@ func (c *checker) Admits(envelope *typed.Tx) (base uint64, ok bool) {
 	case l = <-c.idle:
 	default:
 		l = c.open(c.ctx)
+		l.auth, l.bank = cmp.Or(treeUnder(l.auth), l.auth), cmp.Or(treeUnder(l.bank), l.bank)
 	}
 	base, accepted := l.wouldAccept(tx)
 	l.drop()

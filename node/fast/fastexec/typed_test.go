@@ -308,7 +308,7 @@ func TestTheLedgerStandsAsideForAnApplicationsOwnCode(t *testing.T) {
 			app.Modules.Modules[banktypes.ModuleName] = ownBank{app.Modules.Modules[banktypes.ModuleName].(bank.AppModule)}
 		}},
 		"a decoder": {change: func(app *larkspur.App) { app.TxConfig = ownDecoder{app.TxConfig} }},
-		"a check": {onLedger: true, change: func(app *larkspur.App) { setChecks(app, refusal{}) }},
+		"a check":   {onLedger: true, change: func(app *larkspur.App) { setChecks(app, refusal{}) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			build := func(shortcuts bool) *larkspur.App {
