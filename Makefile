@@ -82,6 +82,16 @@ wasmd-test: build wasmd
 	$(E2E) -tags slow ./e2e/wasmd
 	go test -count=1 -tags slow -run FarBehind ./node
 
+# The example chain on a later SDK. "changeover rehearse --binaries bin/sdk55" runs it, beside a hub and linked chains on 0.53.
+.PHONY: sdk54 sdk55 sdk54-test sdk55-test
+sdk54 sdk55: sdk%:
+	families/run $* go build -o $(CURDIR)/bin/$@/ ./lab/cmd/...
+	ln -sf ../interchain-security-pd ../linkd bin/$@
+
+# All the library's tests on that SDK, an upgrade to it, and rehearsals.
+sdk54-test sdk55-test: %-test:
+	@$(CI) $*
+
 # Whole sets lose power amid their writes, with fresh seeds. Each takes about two and a half minutes of a core.
 SEEDS ?= 50
 power:
@@ -164,6 +174,7 @@ types: lab/interop/node_modules
 
 tidy:
 	@$(call each,go mod tidy)
+	families/tidy
 
 .tools/golangci-lint:
 	.ci/cached.sh $@ "$(GOLANGCI_LINT_VERSION) $$(go env GOVERSION)" \

@@ -3,6 +3,7 @@ package wiring
 import (
 	upgradetypes "cosmossdk.io/x/upgrade/types"
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
@@ -12,20 +13,26 @@ import (
 	"example.org/changeover/internal/compat/cosmos"
 )
 
-// guardParameters keeps the old stake liable. It wraps the handlers in the router's own map, since governance,
+// guardParameters keeps the old stake liable, and keeps out keys that cannot be seated.
+// It wraps the handlers in the router's own map, since governance,
 // authz, groups and contracts all go by that, and the router lets nobody replace a route.
 func (c *Changeover) guardParameters() error {
 	routes, err := cosmos.MsgRoutes(c.cfg.App.MsgServiceRouter())
 	if err != nil {
 		return err
 	}
-	for _, msg := range []sdk.Msg{&stakingtypes.MsgUpdateParams{}, &slashingtypes.MsgUpdateParams{}, &consensustypes.MsgUpdateParams{}} {
-		if handle := routes[sdk.MsgTypeURL(msg)]; handle != nil {
-			routes[sdk.MsgTypeURL(msg)] = c.keeper.KeepLiable(handle)
-		} else {
-			routes[sdk.MsgTypeURL(msg)] = unrouted
+	guard := func(wrap func(baseapp.MsgServiceHandler) baseapp.MsgServiceHandler, messages ...sdk.Msg) {
+		for _, msg := range messages {
+			if handle := routes[sdk.MsgTypeURL(msg)]; handle != nil {
+				routes[sdk.MsgTypeURL(msg)] = wrap(handle)
+			} else {
+				routes[sdk.MsgTypeURL(msg)] = unrouted
+			}
 		}
 	}
+	guard(c.keeper.KeepLiable, &stakingtypes.MsgUpdateParams{}, &slashingtypes.MsgUpdateParams{}, &consensustypes.MsgUpdateParams{})
+	guard(c.keeper.RefuseOtherKeys, &consensustypes.MsgUpdateParams{})
+	guard(c.keeper.RefuseOtherKeys, cosmos.KeyMessages...)
 	return nil
 }
 

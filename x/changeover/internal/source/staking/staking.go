@@ -18,6 +18,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -40,30 +41,6 @@ func (*Source) Prepare(sdk.Context, types.Terms) error { return nil }
 // Source is the same on any terms.
 func (s *Source) Source(types.Terms) types.Source { return s }
 
-// Offer is the set that staking itself would have returned to CometBFT. It does not
-// use GetLastValidators, which panics in a block that has lowered max_validators.
-func (s *Source) Offer(ctx sdk.Context) (handoff.Set, error) {
-	var members []handoff.Member
-	var failure error
-	// Not from tokens, which may have moved since: an upgrade takes this set to be CometBFT's.
-	err := s.Staking.IterateLastValidatorPowers(ctx, func(operator sdk.ValAddress, power int64) (stop bool) {
-		var key types.PublicKey
-		key, failure = s.keyOf(ctx, operator)
-		members = append(members, types.MemberOf(key, power))
-		return failure != nil
-	})
-	return handoff.NewSet(members...), errors.Join(err, failure)
-}
-
-func (s *Source) keyOf(ctx sdk.Context, operator sdk.ValAddress) (types.PublicKey, error) {
-	validator, err := s.Staking.GetValidator(ctx, operator)
-	if err != nil {
-		return types.PublicKey{}, err
-	}
-	key, err := validator.CmtConsPublicKey()
-	return types.KeyFromComet(key), err
-}
-
 // CheckNewest has nothing to check: the set is read where it is made.
 func (*Source) CheckNewest(sdk.Context) error { return nil }
 
@@ -75,11 +52,15 @@ func (s *Source) HandleLastCommit(ctx sdk.Context, commit types.LastCommit) erro
 	var paid, counted []abci.VoteInfo
 	for _, vote := range commit.Unexcused(ctx).VoteInfos() {
 		// The stock modules fail the block on a signer whose stake has gone. A held update can keep one active for that long.
-		validator, err := s.Staking.GetValidatorByConsAddr(ctx, vote.Validator.Address)
+		validator, err := cosmos.ValidatorThatSigned(ctx, s.Staking, vote.Validator.Address)
 		if errors.Is(err, stakingtypes.ErrNoValidatorFound) || err == nil && validator.IsUnbonded() {
 			continue
 		}
 		if err != nil {
+			return err
+		}
+		// They know it only by its newest key, and a hold can keep an older one in power.
+		if vote.Validator.Address, err = validator.GetConsAddr(); err != nil {
 			return err
 		}
 		paid = append(paid, vote)
@@ -96,13 +77,13 @@ func (s *Source) HandleLastCommit(ctx sdk.Context, commit types.LastCommit) erro
 
 // PayStakers shares the fees by stake, for a block that others signed.
 func (s *Source) PayStakers(ctx sdk.Context) error {
-	bonded, err := s.Offer(ctx)
+	bonded, err := s.bonded(ctx)
 	if err != nil {
 		return err
 	}
 	votes := make([]abci.VoteInfo, len(bonded))
 	for i, m := range bonded {
-		votes[i].Validator = abci.Validator{Address: m.Address[:], Power: m.Power}
+		votes[i].Validator = abci.Validator{Address: m.key.Address(), Power: m.power}
 	}
 	return s.Distribution.BeginBlocker(ctx.WithVoteInfos(votes))
 }

@@ -1,0 +1,4 @@
+package comet
+
+// SteadyBlockSync has nothing to mend before CometBFT 0.40.
+func SteadyBlockSync(*BlockSyncReactor) error { return nil }
