@@ -85,7 +85,7 @@ wasmd-test: build wasmd
 # The example chain on a later SDK. "changeover rehearse --binaries bin/sdk55" runs it, beside a hub and linked chains on 0.53.
 .PHONY: sdk54 sdk55 sdk54-test sdk55-test
 sdk54 sdk55: sdk%:
-	families/run $* go build -o $(CURDIR)/bin/$@/ ./lab/cmd/...
+	families/run $* go build -o $(CURDIR)/bin/$@/ ./lab/...
 	ln -sf ../interchain-security-pd ../linkd bin/$@
 
 # All the library's tests on that SDK, an upgrade to it, and rehearsals.

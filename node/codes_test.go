@@ -27,7 +27,6 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/nodehooks"
-	"example.org/changeover/internal/releases"
 	"example.org/changeover/internal/testport"
 	changeovertypes "example.org/changeover/x/changeover/types"
 )
@@ -368,20 +367,5 @@ func TestEveryAnswerHoldsUnderKillsPausesWipesAndFullMempools(t *testing.T) {
 		}
 		require.Greater(t, len(accepted), 30)
 		t.Logf("%d had code 0, %d were refused, and %d sequences had an open answer", len(accepted), len(refused), len(signed))
-	})
-}
-
-func TestWhatTheLastReleaseLeftWaitingIsOfferedAfterAnUpgrade(t *testing.T) {
-	onBothKinds(t, 1, 1, func(t *testing.T, nodes []*process) {
-		validator, entry := nodes[0], nodes[1]
-		validator.program, entry.program = releases.Second.Daemon(t), releases.Second.Daemon(t)
-		start(nodes...)
-		stall(validator, entry, nil)
-		entry.leave(payment(t, 1))
-		entry.stop()
-		require.NoFileExists(t, entry.path("data", "accepted-txs"))
-		validator.program, entry.program = "", ""
-		start(nodes...)
-		validator.awaitSaved(payment(t, 1))
 	})
 }

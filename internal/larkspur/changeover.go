@@ -6,6 +6,7 @@ import (
 	upgradetypes "cosmossdk.io/x/upgrade/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/x/changeover/wiring"
 )
 
@@ -23,8 +24,11 @@ func (app *App) installChangeover(configurator module.Configurator) (err error) 
 
 		Provider: app.provider(),
 	})
-	app.UpgradeKeeper.SetUpgradeHandler(UpgradeName, func(ctx context.Context, _ upgradetypes.Plan, from module.VersionMap) (module.VersionMap, error) {
-		return app.Modules.RunMigrations(ctx, configurator, from)
-	})
+	// The second is for a network that comes from an earlier SDK.
+	for _, name := range []string{UpgradeName, cosmos.Family} {
+		app.UpgradeKeeper.SetUpgradeHandler(name, func(ctx context.Context, _ upgradetypes.Plan, from module.VersionMap) (module.VersionMap, error) {
+			return app.Modules.RunMigrations(ctx, configurator, from)
+		})
+	}
 	return err
 }

@@ -1,0 +1,4 @@
+package cosmos
+
+// Family is the release of the SDK that this tree is for.
+const Family = "sdk53"
