@@ -73,20 +73,20 @@ E2E := go test -C lab -count=1 -parallel $(NETWORKS) -timeout 60m
 adopter:
 	go build -C examples/adopter -o ../../bin/adopter/ ./before ./after
 
-# CosmWasm's own daemon, as it was released and with the patch in examples/wasmd.
+# CosmWasm's own daemon, as it was released and with the patch in examples/wasmd. WASMD=0.70 chooses the one on SDK 0.54.
+WASMD ?= 0.61
 wasmd:
-	examples/wasmd/build.sh bin/wasmd
+	examples/wasmd/build.sh bin/wasmd $(WASMD)
 
 # That chain adopts the module, changes hands, and is rehearsed. Then a node that is far behind catches up on contracts.
 wasmd-test: build wasmd
-	$(E2E) -tags slow ./e2e/wasmd
+	$(E2E) -tags slow ./e2e/wasmd $(if $(filter 0.70,$(WASMD)),-args -source list)
 	go test -count=1 -tags slow -run FarBehind ./node
 
-# The example chain on a later SDK. "changeover rehearse --binaries bin/sdk55" runs it, beside a hub and linked chains on 0.53.
+# The example chain on a later SDK. "changeover rehearse --daemon bin/sdk55/larkspurd" runs it.
 .PHONY: sdk54 sdk55 sdk54-test sdk55-test
 sdk54 sdk55: sdk%:
 	families/run $* go build -o $(CURDIR)/bin/$@/ ./lab/...
-	ln -sf ../interchain-security-pd ../linkd bin/$@
 
 # All the library's tests on that SDK, an upgrade to it, and rehearsals.
 sdk54-test sdk55-test: %-test:

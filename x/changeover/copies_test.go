@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/x/changeover/types"
 )
@@ -84,6 +85,7 @@ func TestDeeplyNestedMessagesTakeLittleMemory(t *testing.T) {
 // BaseApp puts an error of its own in place of the ante handler's if the transaction's gas overruns the block's.
 func TestAResultSaysSoWheneverItsSequenceIsUsed(t *testing.T) {
 	c := newChain(t, oldSet)
+	cosmos.MeterBlocks(c.app.BaseApp)
 	w := c.wallet(direct, 1)
 	w.Gas, w.Fee = 10_000, sdk.NewCoins(stake(101))
 	params, used := c.app.GetConsensusParams(c.state()), map[bool]int{}

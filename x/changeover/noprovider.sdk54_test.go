@@ -4,6 +4,7 @@ package changeover_test
 
 import (
 	"maps"
+	"testing"
 
 	"example.org/changeover/x/changeover/types"
 )
@@ -26,4 +27,11 @@ func (h *providerStore) proveSet(_ string, validators powers) {
 		h.do(&types.MsgPlan{Authority: governance, Plan: pending})
 	}
 	h.until(types.PhaseAwaitingReadiness)
+}
+
+func awaitingReadiness(t testing.TB, next powers, rules types.Rules) *providerStore {
+	h := newChain(t, oldSet).connectProvider()
+	h.do(plan(t, listOf(next), rules))
+	h.blocks(3)
+	return h
 }

@@ -2,31 +2,14 @@ package changeover_test
 
 import (
 	"testing"
-	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	govv1 "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/x/changeover/types"
 )
-
-func TestGovernancePlansAndCancels(t *testing.T) {
-	h := newChain(t, oldSet).connectProvider()
-	require.Equal(t, types.PhaseIdle, h.phase())
-	require.ErrorIs(t, h.try(&types.MsgCancel{Authority: governance}), types.ErrNothingPending)
-
-	h.vote(plan(t, terms("0"), types.Rules{}))
-	require.Equal(t, types.PhasePlanned, h.phase())
-	require.Equal(t, 2*time.Minute, h.status().Changeover.Plan.Rules.Patience)
-	require.ErrorIs(t, h.try(plan(t, terms("1"), types.Rules{})), types.ErrPlanUnderWay)
-	require.ErrorIs(t, h.try(&types.MsgCancel{Authority: account("user").String()}), sdkerrors.ErrUnauthorized)
-
-	h.vote(&types.MsgCancel{Authority: governance})
-	require.Equal(t, types.PhaseCancelled, h.phase())
-}
 
 func TestAProposalMayLowerMaxValidatorsAndPlan(t *testing.T) {
 	for _, terms := range []types.Terms{listOf(listedSet), &types.StakingTerms{}} {

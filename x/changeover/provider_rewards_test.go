@@ -10,6 +10,7 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	"github.com/cosmos/cosmos-sdk/x/auth/vesting"
 	vestingtypes "github.com/cosmos/cosmos-sdk/x/auth/vesting/types"
+	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
@@ -105,4 +106,27 @@ func TestAPaymentToTheProvidersRewardAccountBeforeTheSwitchHaltsNothing(t *testi
 	h.startBeating(newSet)
 	h.until(types.PhaseSwitched)
 	h.blocks(3)
+}
+
+func TestAfterTheSwitchTheChainsOwnStakeStillGovernsAndEarns(t *testing.T) {
+	h := switched(t, newSet)
+	user := account("user").String()
+
+	h.send(stakingtypes.NewMsgDelegate(user, operator("old1").String(), stake(900)))
+	earned := h.rewards("old1")
+	h.blocks(10)
+	require.True(t, h.rewards("old1").GT(earned))
+	h.send(distrtypes.NewMsgWithdrawDelegatorReward(user, operator("old1").String()))
+	h.requireActive(newSet)
+
+	transfers, _ := h.app.IBCKeeper.ChannelKeeper.GetNextSequenceSend(h.state(), "transfer", "channel-0")
+	require.Greater(t, transfers, uint64(1), "the provider's share was sent")
+
+	params, err := h.app.StakingKeeper.GetParams(h.state())
+	require.NoError(t, err)
+	params.MaxEntries = 99
+	h.vote(&stakingtypes.MsgUpdateParams{Authority: governance, Params: params})
+	var answer stakingtypes.QueryParamsResponse
+	h.query("/cosmos.staking.v1beta1.Query/Params", &stakingtypes.QueryParamsRequest{}, &answer)
+	require.Equal(t, params, answer.Params)
 }

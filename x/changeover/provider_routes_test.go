@@ -8,6 +8,7 @@ import (
 	"cosmossdk.io/math"
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
@@ -186,4 +187,19 @@ func TestABadPlanIsRefused(t *testing.T) {
 	params.Evidence.MaxAgeDuration = 48 * time.Hour
 	require.NoError(t, h.app.StoreConsensusParams(h.state(), params))
 	require.ErrorContains(t, h.try(plan(t, terms("0"), types.Rules{})), "evidence.max_age_duration")
+}
+
+func TestGovernancePlansAndCancels(t *testing.T) {
+	h := newChain(t, oldSet).connectProvider()
+	require.Equal(t, types.PhaseIdle, h.phase())
+	require.ErrorIs(t, h.try(&types.MsgCancel{Authority: governance}), types.ErrNothingPending)
+
+	h.vote(plan(t, terms("0"), types.Rules{}))
+	require.Equal(t, types.PhasePlanned, h.phase())
+	require.Equal(t, 2*time.Minute, h.status().Changeover.Plan.Rules.Patience)
+	require.ErrorIs(t, h.try(plan(t, terms("1"), types.Rules{})), types.ErrPlanUnderWay)
+	require.ErrorIs(t, h.try(&types.MsgCancel{Authority: account("user").String()}), sdkerrors.ErrUnauthorized)
+
+	h.vote(&types.MsgCancel{Authority: governance})
+	require.Equal(t, types.PhaseCancelled, h.phase())
 }

@@ -172,20 +172,6 @@ func plan(t testing.TB, terms types.Terms, rules types.Rules) *types.MsgPlan {
 	return &types.MsgPlan{Authority: governance, Plan: plan}
 }
 
-func planned(t testing.TB, rules types.Rules) *providerStore {
-	h := newChain(t, oldSet).connectProvider()
-	h.do(plan(t, terms("0"), rules))
-	h.block()
-	return h
-}
-
-func awaitingReadiness(t testing.TB, next powers, rules types.Rules) *providerStore {
-	h := planned(t, rules)
-	h.proveSet("0", next)
-	h.blocks(2)
-	return h
-}
-
 func switched(t testing.TB, next powers) *providerStore {
 	h := awaitingReadiness(t, next, types.Rules{})
 	h.startBeating(next)

@@ -83,9 +83,14 @@ func TestOnlyAHeartbeatSeatsAShedValidatorAgain(t *testing.T) {
 func TestASwapCountsAShedMemberOfTheNewSetAsAbsent(t *testing.T) {
 	grown := powers{"old1": 36, "old2": 25, "old3": 25, "old4": 20}
 	for name, prepare := range map[string]func(*providerStore) types.Terms{
-		"staking":  func(h *providerStore) types.Terms { h.grantee("old1", 6); return &types.StakingTerms{} },
-		"list":     func(*providerStore) types.Terms { return listOf(grown) },
-		"provider": func(h *providerStore) types.Terms { h.proveSet("0", grown); return terms("0") },
+		"staking": func(h *providerStore) types.Terms { h.grantee("old1", 6); return &types.StakingTerms{} },
+		"list":    func(*providerStore) types.Terms { return listOf(grown) },
+		"provider": func(h *providerStore) types.Terms {
+			h.proveSet("0", grown)
+			pending := h.status().Changeover.Plan
+			require.NoError(t, pending.UnpackInterfaces(h.app.Codec))
+			return must(pending.Terms())
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := shedding(t, oldSet, "old1")

@@ -16,6 +16,7 @@ import (
 	govv1 "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/x/changeover/types"
 )
@@ -147,19 +148,24 @@ func TestAnExpiredTransactionCannotTakeTheSequenceFromItsReplacement(t *testing.
 }
 
 func TestFailuresThatPayNothingAreBoundedByTheBlocksGasAndTheRestKeepTheirSequences(t *testing.T) {
-	c := newChain(t, oldSet)
-	w := c.wallet(direct, 1)
-	params := c.app.GetConsensusParams(c.state())
-	params.Block.MaxGas = 2_000_000
-	require.NoError(t, c.app.StoreConsensusParams(c.state(), params))
-	c.block()
-	var txs [][]byte
-	for w.Gas = 0; w.Sequence < 200; w.Sequence++ {
-		txs = append(txs, w.Tx(t, paymentBy(w)))
+	for _, metered := range []bool{false, true} {
+		c := newChain(t, oldSet)
+		if metered {
+			cosmos.MeterBlocks(c.app.BaseApp)
+		}
+		w := c.wallet(direct, 1)
+		params := c.app.GetConsensusParams(c.state())
+		params.Block.MaxGas = 2_000_000
+		require.NoError(t, c.app.StoreConsensusParams(c.state(), params))
+		c.block()
+		var txs [][]byte
+		for w.Gas = 0; w.Sequence < 200; w.Sequence++ {
+			txs = append(txs, w.Tx(t, paymentBy(w)))
+		}
+		c.block(txs...)
+		require.Positive(t, c.sequenceOf(w))
+		require.Less(t, c.sequenceOf(w), uint64(150))
 	}
-	c.block(txs...)
-	require.Positive(t, c.sequenceOf(w))
-	require.Less(t, c.sequenceOf(w), uint64(150))
 }
 
 func TestCheckTxUsesUpNoSequenceAndChargesForPadding(t *testing.T) {

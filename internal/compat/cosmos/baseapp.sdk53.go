@@ -29,3 +29,9 @@ func RunsInOrder(*baseapp.BaseApp) bool { return true }
 
 // AtTx tells a context which of the block's transactions it is for. From SDK 0.54 on, a new account's number depends on that.
 func AtTx(ctx sdk.Context, _ int) sdk.Context { return ctx }
+
+// TxIndex is what [AtTx] or BaseApp has told a context. It is zero on SDK 0.53.
+func TxIndex(sdk.Context) int { return 0 }
+
+// MeterBlocks turns on the meter of a block's gas, which is off by default from SDK 0.54 on.
+func MeterBlocks(*baseapp.BaseApp) {}

@@ -49,3 +49,9 @@ func RunsInOrder(app *baseapp.BaseApp) bool {
 
 // AtTx tells a context which of the block's transactions it is for. From SDK 0.54 on, a new account's number depends on that.
 func AtTx(ctx sdk.Context, index int) sdk.Context { return ctx.WithTxIndex(index) }
+
+// TxIndex is what [AtTx] or BaseApp has told a context. It is zero on SDK 0.53.
+func TxIndex(ctx sdk.Context) int { return ctx.TxIndex() }
+
+// MeterBlocks turns on the meter of a block's gas, which is off by default from SDK 0.54 on.
+func MeterBlocks(app *baseapp.BaseApp) { app.SetDisableBlockGasMeter(false) }

@@ -143,6 +143,7 @@ func (n *testNode) reach(height int64) {
 
 // submit returns the height that holds the transaction.
 func (n *testNode) submit(tx []byte) int64 {
+	n.awaitOpenMempool()
 	height := n.height()
 	must(n.rpc.BroadcastTxSync(n.t.Context(), tx))
 	for height++; ; height++ {
@@ -227,4 +228,9 @@ func (p tamperingPeer) Send(envelope p2p.Envelope) bool {
 	}
 	p.tamper(message.Response)
 	return p.Peer.Send(p2p.Envelope{ChannelID: envelope.ChannelID, Message: &message})
+}
+
+// From CometBFT 0.39 on, even a lone validator refuses broadcasts until block sync has ended.
+func (n *testNode) awaitOpenMempool() {
+	eventually(n.t, "an open mempool", func() bool { return !n.ConsensusReactor().WaitSync() })
 }

@@ -28,10 +28,15 @@ func TestAConsensusLogThatCannotBeWrittenCallsForARestart(t *testing.T) {
 	require.Eventually(t, func() bool { // it opens the file anew every second
 		return os.RemoveAll(path) == nil && os.Mkdir(path, 0o700) == nil
 	}, time.Minute, time.Millisecond)
-	select {
-	case reason := <-r.Restarts():
-		require.Contains(t, reason, "consensus log")
-	case <-time.After(time.Minute):
-		t.Fatal("it has asked for no restart")
+	for deadline := time.After(time.Minute); ; {
+		_ = wal.Write(consensus.EndHeightMessage{}) // into its buffer, since CometBFT 0.40 flushes no idle log
+		select {
+		case reason := <-r.Restarts():
+			require.Contains(t, reason, "consensus log")
+			return
+		case <-deadline:
+			t.Fatal("it has asked for no restart")
+		case <-time.After(10 * time.Millisecond):
+		}
 	}
 }

@@ -27,7 +27,17 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 	if err != nil {
 		return nil, err
 	}
-	latest, err := k.latest(ctx)
+	if _, err := k.recentAppHash(ctx, heartbeat.Height); err != nil {
+		return nil, err
+	}
+	key, err := awaited.Parse()
+	if err != nil {
+		return nil, types.ErrHeartbeatSignature.Wrap(consAddress(address))
+	}
+	if err := heartbeat.Verify(key, ctx.ChainID(), ctx.BlockHeight()); err != nil {
+		return nil, err
+	}
+	latest, err := k.latest(ctx) // only now, since a plan is as long as its list
 	if err != nil {
 		return nil, err
 	}
@@ -40,13 +50,6 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 	}
 	if !bytes.Equal(heartbeat.AppHash, recent.AppHash) {
 		return nil, types.ErrWrongAppHash.Wrapf("%X at height %d, and not %X", heartbeat.AppHash, heartbeat.Height, recent.AppHash)
-	}
-	key, err := awaited.Parse()
-	if err != nil {
-		return nil, types.ErrHeartbeatSignature.Wrap(consAddress(address))
-	}
-	if err := heartbeat.Verify(key, ctx.ChainID(), ctx.BlockHeight()); err != nil {
-		return nil, err
 	}
 	said, unsaid := k.heartbeats, k.notices
 	if heartbeat.Leaving {

@@ -8,6 +8,8 @@ import (
 	"github.com/cosmos/cosmos-sdk/x/auth/ante"
 	authtx "github.com/cosmos/cosmos-sdk/x/auth/tx"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+
+	"example.org/changeover/internal/compat/cosmos"
 )
 
 // sequences uses up those of a transaction that the chain's ante handler has failed.
@@ -47,7 +49,7 @@ func (s sequences) useUp(ctx sdk.Context, tx sdk.Tx, owed storetypes.Gas) (used 
 	if !ok {
 		return false
 	}
-	meter := storetypes.NewInfiniteGasMeter() // the transaction's own may have run out
+	meter := meterFor(ctx, tx)
 	_, err := s.advance(ctx.WithGasMeter(meter).WithEventManager(sdk.NewEventManager()).WithIsSigverifyTx(true), tx, false)
 	// Nobody pays for this work, so the block's limit must bound it.
 	block := ctx.BlockGasMeter()
@@ -59,4 +61,17 @@ func (s sequences) useUp(ctx sdk.Context, tx sdk.Tx, owed storetypes.Gas) (used 
 	block.RefundGas(owed, "failed transaction")
 	branch.Write()
 	return true
+}
+
+// meterFor is a fresh one, since the transaction's own may have run out.
+//
+// From SDK 0.54 on a block has no meter by default, and its transactions may run side by side. So each gets the gas that it has
+// taken of the block, or else the nth gets an nth of the block's. Together, those can be only a few times the block's limit.
+func meterFor(ctx sdk.Context, tx sdk.Tx) storetypes.GasMeter {
+	limit := ctx.ConsensusParams().Block.GetMaxGas()
+	declared, hasGas := tx.(sdk.FeeTx)
+	if ctx.BlockGasMeter().Limit() != 0 || limit <= 0 || !hasGas {
+		return storetypes.NewInfiniteGasMeter()
+	}
+	return storetypes.NewGasMeter(max(declared.GetGas(), uint64(limit)/uint64(max(1, cosmos.TxIndex(ctx)+1))))
 }
