@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"runtime"
 
-	sdkmath "cosmossdk.io/math"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/holiman/uint256"
 
@@ -14,9 +13,10 @@ import (
 // checker admits payments to the pool. It does to each what a block would, as far as the ante handler goes, and drops that.
 type checker struct {
 	*Ordinary
-	rules *rules
-	ctx   sdk.Context
-	idle  chan *ledger // each remembers what it has read
+	rules  *rules
+	ctx    sdk.Context
+	prices map[string]uint256.Int
+	idle   chan *ledger // each remembers what it has read
 }
 
 // CheckerAt implements [typed.Rules].
@@ -25,7 +25,13 @@ func (e *express) CheckerAt(ctx sdk.Context) typed.Checker {
 	if ctx.BlockHeight() == 0 || !e.mayRun() || e.ante.checks != nil && !e.uncheckedPayments {
 		return nil
 	}
-	return &checker{e.Ordinary, e.rules(), ctx, make(chan *ledger, runtime.GOMAXPROCS(0))}
+	prices := map[string]uint256.Int{}
+	for _, price := range ctx.MinGasPrices() {
+		if amount, overflow := uint256.FromBig(price.Amount.BigInt()); price.IsPositive() && !overflow {
+			prices[price.Denom] = *amount
+		}
+	}
+	return &checker{e.Ordinary, e.rules(), ctx, prices, make(chan *ledger, runtime.GOMAXPROCS(0))}
 }
 
 // Admits implements [typed.Checker].
@@ -47,22 +53,24 @@ func (c *checker) Admits(envelope *typed.Tx) (base uint64, ok bool) {
 		l.auth, l.bank = cmp.Or(treeUnder(l.auth), l.auth), cmp.Or(treeUnder(l.bank), l.bank)
 	}
 	base, accepted := l.wouldAccept(tx)
+	if !accepted || !tx.IsSigned(c.ctx.ChainID(), tx.number) {
+		return 0, false // without the ledger, which a stranger could otherwise fill
+	}
 	l.drop()
 	select {
 	case c.idle <- l:
 	default:
 	}
-	return base, accepted && tx.IsSigned(c.ctx.ChainID(), tx.number)
+	return base, true
 }
 
 // paysEnough holds a fee against the node's minimum-gas-prices.
 func (c *checker) paysEnough(tx *signedTx) bool {
-	for _, price := range c.ctx.MinGasPrices() {
-		if price.Denom == string(tx.Fee.Denom) && price.IsPositive() {
-			return sdkmath.LegacyNewDecFromBigInt(tx.Fee.Amount.ToBig()).GTE(price.Amount.MulInt64(int64(tx.Gas)))
-		}
-	}
-	return c.ctx.MinGasPrices().IsZero()
+	const whole = 1e18 // of a price
+	price, listed := c.prices[string(tx.Fee.Denom)]
+	paid, tooMuch := new(uint256.Int).MulOverflow(&tx.Fee.Amount, uint256.NewInt(whole))
+	asked, tooDear := new(uint256.Int).MulOverflow(&price, uint256.NewInt(tx.Gas))
+	return listed && !tooMuch && !tooDear && !paid.Lt(asked) || c.ctx.MinGasPrices().IsZero()
 }
 
 // wouldAccept takes the signature for granted, and notes the number for which that must be good.

@@ -27,7 +27,7 @@ type Bank interface {
 var countKey, recordsPrefix = collections.NewPrefix(0), collections.NewPrefix(1)
 
 // Key returns the key of a record in the module's store.
-func Key(id uint64) []byte { return binary.BigEndian.AppendUint64(slices.Clone(recordsPrefix), id) }
+func Key(id uint64) []byte { return binary.BigEndian.AppendUint64(slices.Clip(recordsPrefix), id) }
 
 // Keeper holds the records, numbered from 0.
 type Keeper struct {

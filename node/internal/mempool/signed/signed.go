@@ -4,6 +4,8 @@ package signed
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"hash/maphash"
+	"sync/atomic"
 
 	ethcrypto "github.com/ethereum/go-ethereum/crypto"
 
@@ -43,5 +45,31 @@ func Check(tx []byte, chainID string, signers []Signer, verify func() bool) bool
 // Verify is libsecp256k1's, which the SDK also offers, at a quarter of the cost of its default.
 func Verify(key, message, signature []byte) bool {
 	digest := sha256.Sum256(message)
-	return ethcrypto.VerifySignature(key, digest[:], signature)
+	return ethcrypto.VerifySignature(uncompressed(key), digest[:], signature)
+}
+
+type point struct {
+	compressed   string
+	uncompressed []byte
+}
+
+// points has the keys of busy accounts, each in the place that its hash gives. To uncompress one is an eighth of verifying a signature.
+var (
+	points     [1 << 15]atomic.Pointer[point]
+	pointsSeed = maphash.MakeSeed()
+)
+
+// uncompressed returns nil, for which no signature is good, if a key is not on the curve.
+func uncompressed(key []byte) []byte {
+	place := &points[maphash.Bytes(pointsSeed, key)%uint64(len(points))]
+	if known := place.Load(); known != nil && known.compressed == string(key) {
+		return known.uncompressed
+	}
+	public, err := ethcrypto.DecompressPubkey(key)
+	if err != nil {
+		return nil
+	}
+	fresh := &point{string(key), ethcrypto.FromECDSAPub(public)}
+	place.Store(fresh)
+	return fresh.uncompressed
 }
