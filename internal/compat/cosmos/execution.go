@@ -1,6 +1,10 @@
 package cosmos
 
 import (
+	"reflect"
+	"runtime"
+	"strings"
+
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/x/bank"
@@ -13,6 +17,11 @@ import (
 func HasCircuitBreaker(router *baseapp.MsgServiceRouter) bool {
 	breaker, err := private.Field[baseapp.CircuitBreaker](router, "circuitBreaker")
 	return err != nil || *breaker != nil
+}
+
+// IsDefaultDecoder goes by the function's name, since the compiler may make several copies of it.
+func IsDefaultDecoder(decode sdk.TxDecoder) bool {
+	return strings.Contains(runtime.FuncForPC(reflect.ValueOf(decode).Pointer()).Name(), ".DefaultTxDecoder.")
 }
 
 // IsBankModuleOf reports whether a module is the SDK's own x/bank, with nothing around it, on a keeper or a copy of that.

@@ -51,7 +51,7 @@ func newSpelling(config *sdk.Config) spelling {
 	for _, char := range prefix {
 		s.sum = bech32Step(s.sum, char&31)
 	}
-	s.prefix = append(prefix, '1')
+	s.prefix = []byte(string(prefix) + "1")
 	return s
 }
 

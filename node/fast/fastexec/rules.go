@@ -2,8 +2,6 @@ package fastexec
 
 import (
 	"bytes"
-	"runtime"
-	"strings"
 
 	"cosmossdk.io/core/address"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
@@ -77,10 +75,9 @@ func (e *express) spellsAsTheSDK(addresses address.Codec) bool {
 	return name == e.collectorName() && bytes.Equal(read, e.collector[:])
 }
 
-// decodesAsTheSDK goes by the function's name, since the compiler may make several copies of it.
 func (e *express) decodesAsTheSDK() bool {
 	_, err := e.codec.InterfaceRegistry().Resolve(typed.KeyURL)
-	return err == nil && strings.Contains(runtime.FuncForPC(codeOf(e.ahead.decode)).Name(), ".DefaultTxDecoder.")
+	return err == nil && cosmos.IsDefaultDecoder(e.ahead.decode)
 }
 
 // isSignedBySender reports whether the application handles a message, and takes its first field for its one signer.

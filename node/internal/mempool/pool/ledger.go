@@ -20,6 +20,7 @@ import (
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/wired"
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/signed"
 	"example.org/changeover/node/internal/mempool/typed"
 )
 
@@ -36,17 +37,7 @@ type ledger struct {
 
 func newLedger(app *baseapp.BaseApp, cdc codec.Codec) *ledger {
 	parts, _ := wired.Of(app)
-	return &ledger{app, cdc, accountsKey(app), parts.Post, newIAVLLock(app.CommitMultiStore()), app.TxDecode}
-}
-
-// accountsKey is nil if the application has no store by x/auth's name.
-func accountsKey(app *baseapp.BaseApp) storetypes.StoreKey {
-	if named, ok := app.CommitMultiStore().(interface {
-		StoreKeysByName() map[string]storetypes.StoreKey
-	}); ok {
-		return named.StoreKeysByName()[authtypes.StoreKey]
-	}
-	return nil
+	return &ledger{app, cdc, signed.AccountsKey(app), parts.Post, newIAVLLock(app.CommitMultiStore()), app.TxDecode}
 }
 
 // Suits returns an application's BaseApp, or why the pool cannot serve it. The pool runs the ante handler by itself,
@@ -68,7 +59,7 @@ func Suits(app any) (*baseapp.BaseApp, error) {
 		return nil, errors.New("the application has a CheckTx method of its own")
 	case cosmos.PreparesCheckState(base):
 		return nil, errors.New("the application has a PrepareCheckStater")
-	case accountsKey(base) == nil:
+	case signed.AccountsKey(base) == nil:
 		return nil, errors.New("the application has no store of x/auth under its usual name")
 	}
 	return base, nil
