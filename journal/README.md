@@ -210,6 +210,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 ### Is it right?
 
 - [Serving only what is vouched for](vouched-height.md)
+- [Replaying a million payments in parallel](replaying-in-parallel.md)
 - [What the audit may believe](audit-evidence.md)
 - [When a live check is excused](audit-excuses.md)
 - [What a pass could hide](what-a-pass-hid.md)

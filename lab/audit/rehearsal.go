@@ -11,6 +11,7 @@ import (
 func rehearsal() Group {
 	return Group{"The rehearsal was the one written", []Check{
 		{ID: "run", Title: "The run was carried through", run: (*auditor).runWasCompleted},
+		{ID: "wallets", Title: "The wallets kept up with the load", run: (*auditor).walletsKeptUp},
 		{ID: "faults", Title: "Every fault was carried out", run: (*auditor).faultsWereCarriedOut},
 		{ID: "attacks", Title: "Every attack reached a node", run: (*auditor).attacksWereDelivered},
 		{ID: "comeback", Title: "Validators that faults let go reached the tip again", run: (*auditor).validatorsComeBack},

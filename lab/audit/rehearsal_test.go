@@ -22,6 +22,13 @@ var rehearsalDoctorings = []doctoring{
 	{"a drain under a temporary fault", "run", "was undone", nil, func(s *specimen) {
 		s.inject("kill", []string{"old0"}, s.handoff().Seen, time.Hour)
 	}},
+	{"wallets that were starved", "wallets", "held up 1001 payments", nil, func(s *specimen) {
+		seen := s.entries[slices.IndexFunc(s.entries, func(e record.Entry) bool { return e.Saved != nil && e.Saved.Code == 0 })]
+		seen.Saved = &record.Saved{Tx: seen.Saved.Tx, Height: seen.Saved.Height, Late: time.Second}
+		for range mostLate + 1 {
+			s.add(seen)
+		}
+	}},
 	{"a fault that never came due", "faults", "never came due", nil, func(s *specimen) {
 		s.manifest.Faults = []record.PlannedFault{{Do: "kill"}}
 	}},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -25,6 +26,14 @@ type Replay struct {
 	Earlier *Findings
 }
 
+// A Foreseer is an application that runs blocks sooner if it is shown them beforehand, each with the app hash in its header.
+type Foreseer interface {
+	Foresee(blocks iter.Seq2[*abci.RequestFinalizeBlock, []byte]) (stop func(), err error)
+}
+
+// worthForeseeing is how many payments repay setting a Foreseer up.
+const worthForeseeing = 5000
+
 // Findings are what came of a replay.
 type Findings struct {
 	Blocks   int64    `json:"blocks"`
@@ -42,8 +51,12 @@ func (v *Verdict) Findings() Findings {
 // replayAgrees runs every block again, and asks the application all that honest nodes were asked.
 // What nodes said of their roots is held against the same headers by 5.1.
 func (a *auditor) replayAgrees() {
-	if a.Manifest.StateBytes > history.MaxReplayBytes {
-		a.skip("The state is too large to replay.")
+	if !a.Replayable {
+		if a.Manifest.StateBytes > history.MaxReplayBytes {
+			a.skip("The state is too large to replay.")
+		} else {
+			a.skip("The replay was turned off.")
+		}
 		return
 	}
 	if r := a.replay; r != nil && r.Earlier != nil {
@@ -75,11 +88,30 @@ func (a *auditor) replayBlocks(ctx context.Context) (err error) {
 			return fmt.Errorf("block %d: %w", block.Height, err)
 		}
 		a.replayed++
+		if foreseer, can := app.(Foreseer); can && a.replayed == 1 && len(a.Payments) >= worthForeseeing {
+			stop, err := foreseer.Foresee(a.laterRequests)
+			if err != nil {
+				return fmt.Errorf("the replay could not go on: %w", err)
+			}
+			defer stop()
+		}
 		for ; len(answers) > 0 && answers[0].Response.Height <= block.Height; answers = answers[1:] {
 			a.askAgain(ctx, app, answers[0])
 		}
 	}
 	return nil
+}
+
+// laterRequests yields every block but the first, up to one that the replay will stop at.
+func (a *auditor) laterRequests(yield func(*abci.RequestFinalizeBlock, []byte) bool) {
+	for _, block := range a.Main.Blocks[1:] {
+		if block.Body == nil {
+			return
+		}
+		if request, err := a.finalizeRequest(block); err != nil || !yield(request, a.Main.RootAfter(block.Height-1)) {
+			return
+		}
+	}
 }
 
 func (r *Replay) start(ctx context.Context, chain *history.Chain) (abci.Application, error) {

@@ -39,8 +39,9 @@ var (
 	withV2        = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/v2.zip") })
 	rescued       = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/rescued.zip") })
 	forked        = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/fork.zip") })
+	timed         = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/timed.zip") })
 
-	specimens = []func() (*specimen, error){original, originalRoute, troubled, broken, refusing, withV2, withContracts, rescued, forked}
+	specimens = []func() (*specimen, error){original, originalRoute, troubled, broken, refusing, withV2, withContracts, rescued, forked, timed}
 )
 
 func readSpecimen(path string) (*specimen, error) {

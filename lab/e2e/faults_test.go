@@ -37,6 +37,7 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 		"strangers-full-volume":  {"Stopping peer for error"},
 		"stock-sentries":         {"Imported a verified snapshot"},
 		"seeds":                  {"Falling back to seeds"},
+		"seeds-cut-off":          {"Falling back to seeds"},
 		"misbehaviour":           {"verified new evidence of byzantine behavior"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -121,6 +121,9 @@ func (c *conductor) play(ctx context.Context) error {
 }
 
 func (c *conductor) handOverUnderLoad(ctx context.Context, consumer string) error {
+	if err := loadSigned.pass(ctx, c.cluster, time.Now()); err != nil {
+		return err
+	}
 	status, err := c.chains.Await(ctx, func(*types.QueryStatusResponse) bool { return true })
 	if err != nil {
 		return err

@@ -62,6 +62,9 @@ type Network struct {
 // which, and shows the end of its log.
 func (n *Network) Context() context.Context { return n.cluster.Life().Context() }
 
+// ChainBinary is the path of the program that the chain's nodes run.
+func (n *Network) ChainBinary() string { return n.conductor.binaries.Chain }
+
 // Start brings up every chain with its endpoint and the observer, opens the
 // links, and writes endpoints.json. No relayer, courier or new node runs yet.
 func (n *Network) Start(ctx context.Context) error {

@@ -92,7 +92,7 @@ func (n *Network) claimSite(ctx context.Context, options Options) (err error) {
 		}
 	}
 	for _, name := range options.Profile {
-		if p := at.Layout.Process(name); p == nil || p.Profiler == "" {
+		if p := at.Layout.Process(name); name != fleet.Conductor && (p == nil || p.Profiler == "") {
 			return fmt.Errorf("there is no process %q that can be profiled", name)
 		}
 	}
@@ -107,6 +107,7 @@ func (n *Network) assemble(options Options, binaries programs.Binaries, traps ma
 		wire: wire.New(), rival: options.Rival, profiled: options.Profile,
 	}
 	sh.playing, sh.stopPlaying = context.WithCancel(life.Context())
+	sh.wire.Publish(at.WireFile(), life.End)
 	n.share = sh
 	if sh.fleet, err = fleet.New(at, sh.programs, traps, sh.exited); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cometbft/cometbft/crypto"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	"golang.org/x/sync/errgroup"
 
@@ -90,11 +91,12 @@ func (sh *share) takePart() {
 		sh.programs.LearnLinks(opened)
 		return sh.launch(sh.Layout.Role(layout.Relayer, layout.Courier, layout.Watcher, layout.Stranger)...)
 	})
+	loadSigned.on(sh, sh.prepareLoad)
 	loadBegun.on(sh, func(ctx context.Context, height int64) error {
 		sh.life.Go(ctx, sh.fleet.SampleUsage)
 		sh.life.Go(ctx, func(ctx context.Context) error { return sh.fleet.TakeProfiles(ctx, sh.profiled) })
 		sh.life.Go(ctx, func(ctx context.Context) error { sh.faults.Run(ctx, height); return nil })
-		return sh.launch(sh.Layout.Role(layout.Load)...)
+		return os.WriteFile(sh.LoadStartFile(), nil, 0o600)
 	})
 	for leg := range sh.Scenario.Plan.Route {
 		planApproved(leg).on(sh, func(ctx context.Context, trusted programs.TrustRoot) error { return sh.startJoiners(ctx, leg, trusted) })
@@ -106,6 +108,20 @@ func (sh *share) takePart() {
 	}
 }
 
+// prepareLoad starts this host's load clients, and returns once they have signed what they can beforehand.
+func (sh *share) prepareLoad(ctx context.Context, _ time.Time) error {
+	clients := sh.Own(sh.Layout.Role(layout.Load))
+	if err := sh.launch(clients...); err != nil {
+		return err
+	}
+	return waiting.Poll(ctx, 50*time.Millisecond, func() (bool, error) {
+		return !slices.ContainsFunc(clients, func(p *layout.Process) bool {
+			_, err := os.Stat(sh.LoadProgressFile(p))
+			return err != nil
+		}), nil
+	})
+}
+
 func touch(path string) func(context.Context, time.Time) error {
 	return func(context.Context, time.Time) error { return os.WriteFile(path, nil, 0o600) }
 }
@@ -115,13 +131,8 @@ func (sh *share) startChains(ctx context.Context, founded time.Time) error {
 	if err := errors.Join(os.WriteFile(sh.FoundingMark(founded), nil, 0o600), sh.programs.EnlistAccomplices(sh.life)); err != nil {
 		return err
 	}
-	for _, route := range sh.Layout.Routes {
-		if route.From.Host.Name != sh.Host.Name {
-			continue
-		}
-		if _, err := sh.wire.Open(wire.Route{From: route.From.Name, To: route.To.Name, Listen: route.Listen, Target: route.Target}); err != nil {
-			return err
-		}
+	if err := sh.openWire(); err != nil {
+		return err
 	}
 	if err := sh.launch(sh.Layout.Role(layout.Observer, layout.Gateway, layout.Seed)...); err != nil {
 		return err
@@ -132,6 +143,29 @@ func (sh *share) startChains(ctx context.Context, founded time.Time) error {
 		}
 	}
 	return sh.holdFounders(ctx)
+}
+
+// openWire starts this host's proxies.
+func (sh *share) openWire() error {
+	for _, route := range sh.Layout.Routes {
+		if route.From.Host.Name != sh.Host.Name {
+			continue
+		}
+		if _, err := sh.wire.Open(wire.Route{From: route.From.Name, To: route.To.Name, Listen: route.Listen, Target: route.Target}); err != nil {
+			return err
+		}
+	}
+	withDoors := slices.DeleteFunc(slices.Clone(sh.Layout.Processes), func(p *layout.Process) bool { return p.Door == "" })
+	keys := map[string]crypto.PrivKey{}
+	for _, p := range withDoors {
+		keys[p.Name] = p.NodeKey().PrivKey
+	}
+	for _, p := range sh.Own(withDoors) {
+		if _, err := sh.wire.OpenDoor(wire.Door{To: p.Name, Listen: p.Host.Bind(p.Door), Target: p.P2P, Keys: keys}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // holdFounders freezes each of this host's first nodes of the chain once it has built its

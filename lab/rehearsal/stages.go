@@ -19,6 +19,7 @@ const (
 	chainsFounded   stage[time.Time]           = cluster.Founded
 	stateGenerated  stage[time.Time]           = "state generated"
 	linksOpened     stage[[]chains.OpenedLink] = "links opened"
+	loadSigned      stage[time.Time]           = "load signed"
 	loadBegun       stage[int64]               = "load begun" // at this height
 	loadEnded       stage[time.Time]           = "load ended"
 	sleepersOverdue stage[time.Time]           = "sleepers overdue"

@@ -17,7 +17,7 @@ import (
 	"example.org/changeover/lab/audit/verify"
 )
 
-// MaxReplayBytes is the largest state that the audit replays.
+// MaxReplayBytes is the largest state that the audit replays unasked.
 const MaxReplayBytes = 1 << 30
 
 // A Body is what the audit needs of a block's transactions and results. Of a plain payment that is
@@ -72,7 +72,7 @@ func (c *Chain) digestBlock(source Source, kept *record.Block) (filing, error) {
 		return nil, fmt.Errorf("block %d without a result for each transaction", block.Height)
 	}
 	body := newBody(source, block, &results)
-	if c == c.run.Main && c.run.Manifest.StateBytes <= MaxReplayBytes {
+	if c == c.run.Main && c.run.Replayable {
 		body.Raw = kept.Block
 	}
 	claim := newClaim(block.Header)

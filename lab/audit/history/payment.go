@@ -10,6 +10,9 @@ import (
 	"example.org/changeover/lab/audit/record"
 )
 
+// Punctual is the most that a client may itself add to a payment's wait, and not be late.
+const Punctual = 250 * time.Millisecond
+
 // A Payment is a transaction that a client meant to get saved, under all the signatures it was given.
 type Payment struct {
 	Chain      *Chain

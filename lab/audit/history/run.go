@@ -35,7 +35,8 @@ type Run struct {
 	Marks, Saved, Lookups, Unserved, Followed, Usage, Strain, Panics []record.Entry
 	Statuses                                                         map[string][]record.Entry // by node
 
-	Last time.Time // when the last entry was written
+	Replayable bool      // the chain's blocks have been kept whole
+	Last       time.Time // when the last entry was written
 
 	keys      verify.Keyring
 	sets      map[string]*verify.Set
@@ -46,20 +47,28 @@ type Run struct {
 }
 
 // Load reads the record at dir.
-func Load(dir string) (*Run, error) {
+func Load(dir string) (*Run, error) { return LoadForReplay(dir, MaxReplayBytes) }
+
+// LoadForReplay is Load with another limit on the state that is replayed.
+func LoadForReplay(dir string, mostBytes int64) (*Run, error) {
 	manifest, err := record.ReadManifest(dir)
 	if err != nil {
 		return nil, err
 	}
-	return Build(manifest, record.Entries(dir))
+	return build(manifest, record.Entries(dir), mostBytes)
 }
 
 // Build works out a run from its entries, which may come in any order.
 func Build(manifest *record.Manifest, entries iter.Seq2[record.Entry, error]) (*Run, error) {
+	return build(manifest, entries, MaxReplayBytes)
+}
+
+func build(manifest *record.Manifest, entries iter.Seq2[record.Entry, error], mostBytes int64) (*Run, error) {
 	r, err := newRun(manifest)
 	if err != nil {
 		return nil, err
 	}
+	r.Replayable = manifest.StateBytes <= mostBytes
 	if err := r.addAll(entries); err != nil {
 		return nil, err
 	}

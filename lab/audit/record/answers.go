@@ -30,14 +30,28 @@ func NewValidators(height int64, members []*cmttypes.Validator) *Validators {
 
 // NewBlock keeps the answers to /block and /block_results.
 func NewBlock(block *cmttypes.Block, results *coretypes.ResultBlockResults) (*Block, error) {
+	encoded, err := EncodeResults(results)
+	if err != nil {
+		return nil, err
+	}
+	return NewBlockWith(block, encoded)
+}
+
+// NewBlockWith is NewBlock for what [EncodeResults] returned.
+func NewBlockWith(block *cmttypes.Block, results []byte) (*Block, error) {
 	proto, err := block.ToProto()
 	if err != nil {
 		return nil, fmt.Errorf("encoding a block: %w", err)
 	}
-	var kept Block
+	kept := Block{Results: results}
 	if kept.Block, err = proto.Marshal(); err != nil {
 		return nil, fmt.Errorf("encoding a block: %w", err)
 	}
+	return &kept, nil
+}
+
+// EncodeResults makes an answer to /block_results into a [Block]'s Results.
+func EncodeResults(results *coretypes.ResultBlockResults) ([]byte, error) {
 	response := abci.ResponseFinalizeBlock{
 		Events:                results.FinalizeBlockEvents,
 		TxResults:             results.TxsResults,
@@ -45,10 +59,11 @@ func NewBlock(block *cmttypes.Block, results *coretypes.ResultBlockResults) (*Bl
 		ConsensusParamUpdates: results.ConsensusParamUpdates,
 		AppHash:               results.AppHash,
 	}
-	if kept.Results, err = response.Marshal(); err != nil {
+	encoded, err := response.Marshal()
+	if err != nil {
 		return nil, fmt.Errorf("encoding a block's results: %w", err)
 	}
-	return &kept, nil
+	return encoded, nil
 }
 
 // NewQuery keeps an ABCI query and its answer.

@@ -154,6 +154,9 @@ type Saved struct {
 	Tx     Hash
 	Height int64
 	Code   uint32
+
+	Late   time.Duration // how much of the wait the client itself took, in sending it and in reading the block
+	Queued bool          // it waited for a connection, since the node held all that the client may open
 }
 
 // A Lookup is an answer to /tx.
@@ -225,6 +228,9 @@ type Usage struct {
 	ResidentBytes int64 // just then
 	StoredBytes   int64 // its data on disk; zero if not measured this time
 }
+
+// Conductor names the process that runs the others on a host.
+func Conductor(host string) string { return "run-" + host }
 
 // Strain is how hard the machine that the entry's Node names has lately been working.
 type Strain struct {

@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 )
 
-// A file is one gob stream, cut into a frame for each entry:
+// A file has a frame for each entry. Those that are not compact make up one gob stream.
 //
 //	length (4 bytes) | checksum of the length (4) | checksum of the body (4) | body, S2-compressed
 //
@@ -27,13 +28,14 @@ var ErrDamaged = errors.New("the record is damaged")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func encodeFrame(payload []byte) []byte {
-	body := s2.Encode(nil, payload)
-	frame := make([]byte, 0, frameHeaderBytes+len(body))
-	frame = binary.LittleEndian.AppendUint32(frame, uint32(len(body)))
-	frame = binary.LittleEndian.AppendUint32(frame, crc32.Checksum(frame, castagnoli))
-	frame = binary.LittleEndian.AppendUint32(frame, crc32.Checksum(body, castagnoli))
-	return append(frame, body...)
+func appendFrame(frames, payload []byte) []byte {
+	start := len(frames)
+	frames = slices.Grow(frames, frameHeaderBytes+s2.MaxEncodedLen(len(payload)))
+	body := s2.Encode(frames[start+frameHeaderBytes:cap(frames)], payload)
+	frames = binary.LittleEndian.AppendUint32(frames, uint32(len(body)))
+	frames = binary.LittleEndian.AppendUint32(frames, crc32.Checksum(frames[start:], castagnoli))
+	frames = binary.LittleEndian.AppendUint32(frames, crc32.Checksum(body, castagnoli))
+	return append(frames, body...)
 }
 
 // readFrame returns the next payload. It returns io.EOF at the end, and also at a frame that the

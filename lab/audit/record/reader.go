@@ -33,6 +33,9 @@ func (r *Reader) Next() (Entry, error) {
 	if err != nil {
 		return Entry{}, err
 	}
+	if isCompact(payload) {
+		return readCompact(payload)
+	}
 	r.payload.Reset(payload)
 	var entry Entry
 	if err := r.decoder.Decode(&entry); err != nil {

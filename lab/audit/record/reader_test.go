@@ -78,6 +78,6 @@ func FuzzReader(f *testing.F) {
 	f.Add(threeEntries(f))
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		_, _ = readAll(data)
-		_, _ = readAll(encodeFrame(data))
+		_, _ = readAll(appendFrame(nil, data))
 	})
 }

@@ -19,6 +19,7 @@ func rehearseCommand() *cobra.Command {
 	var options rehearsal.Options
 	var hostsFile string
 	var seed int64
+	when := replayFlag("auto")
 	var settings []string
 	cmd := &cobra.Command{
 		Use:   "rehearse (SCENARIO.toml | --random SEED) --out DIR [--daemon PATH [--state HOME]] [--set KEY=VALUE]... [--hosts HOSTS --host NAME]",
@@ -61,7 +62,7 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 			if err != nil {
 				return cmdline.BadInput(err)
 			}
-			return rehearse(cmd, s, options)
+			return rehearse(cmd, s, options, when)
 		},
 	}
 	cmd.Flags().StringVar(&options.Out, "out", "", "a folder for the record, the logs and the report")
@@ -73,6 +74,7 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 	cmd.Flags().StringVar(&options.Host, "host", "", "the `NAME` of this machine in that list")
 	cmd.Flags().StringSliceVar(&options.Profile, "profile", nil, "keep CPU profiles of these `PROCESSES`, such as old3,new7,load0")
 	cmd.Flags().Int64Var(&seed, "random", 0, "draw a scenario from this `SEED`, with faults that the promises cover, and print it")
+	when.addTo(cmd)
 	cmdline.Must(cmd.MarkFlagRequired("out"))
 	return cmd
 }
@@ -95,7 +97,7 @@ func readHosts(path, self string) ([]layout.Host, error) {
 	return hosts, nil
 }
 
-func rehearse(cmd *cobra.Command, s scenario.Scenario, options rehearsal.Options) error {
+func rehearse(cmd *cobra.Command, s scenario.Scenario, options rehearsal.Options, when replayFlag) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -105,5 +107,9 @@ func rehearse(cmd *cobra.Command, s scenario.Scenario, options rehearsal.Options
 	if err != nil {
 		return cmdline.BadInput(err)
 	}
-	return network.Run(func() error { return conclude(cmd, options.Out, options.Daemon) })
+	replayOn := options.Daemon
+	if replayOn == "" && options.NodeBinDir != "" { // another version may have other rules
+		replayOn = network.ChainBinary()
+	}
+	return network.Run(func() error { return conclude(cmd, options.Out, replayOn, when) })
 }

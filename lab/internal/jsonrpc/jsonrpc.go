@@ -1,5 +1,5 @@
 // Package jsonrpc speaks CometBFT's JSON-RPC over HTTP, where CometBFT's own client will not do. That one
-// can neither send and read headers, nor give one error for each call of a batch, nor skip the fields of
+// can neither read headers, nor give one error for each call of a batch, nor skip the fields of
 // a large reply that its caller has no use for.
 package jsonrpc
 
@@ -10,11 +10,20 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
+	"unsafe"
 
+	"github.com/bytedance/sonic"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 )
 
 const maxReplyBytes = 256 << 20
+
+// skimming only counts the brackets of what the caller has no field for.
+var skimming = sonic.Config{NoValidateJSONSkip: true}.Froze()
+
+// spare buffers save clearing and copying megabytes for each block.
+var spare = make(chan []byte, 4)
 
 // Params are a call's, by name.
 type Params map[string]any
@@ -22,13 +31,30 @@ type Params map[string]any
 // A Client calls one address.
 type Client struct {
 	HTTP    *http.Client
-	Address string      // host:port
-	Header  http.Header // sent with each request; may be nil
+	Address string // host:port
 }
 
 // Call makes one call, and returns the headers of the reply. An error of the node's own is an *rpctypes.RPCError.
 func (c Client) Call(ctx context.Context, method string, params Params, result any) (http.Header, error) {
-	body, header, err := c.post(ctx, call(0, method, params))
+	return c.Borrow(ctx, method, params, result, nil)
+}
+
+// Borrow is Call for a large answer. If there is a use, the result's strings are good only until that returns.
+func (c Client) Borrow(ctx context.Context, method string, params Params, result any, use func() error) (http.Header, error) {
+	var body []byte
+	if use != nil {
+		select {
+		case body = <-spare:
+		default:
+		}
+		defer func() {
+			select {
+			case spare <- body:
+			default:
+			}
+		}()
+	}
+	body, header, err := c.post(ctx, call(0, method, params), body)
 	if err != nil {
 		return nil, err
 	}
@@ -37,23 +63,16 @@ func (c Client) Call(ctx context.Context, method string, params Params, result a
 		Result any
 		Error  *rpctypes.RPCError
 	}{Result: result}
-	if json.Unmarshal(body, &reply) != nil {
+	if skimming.UnmarshalFromString(unsafe.String(unsafe.SliceData(body), len(body)), &reply) != nil {
 		return nil, notAReply(body)
 	}
-	if reply.Error != nil {
-		return header, reply.Error
+	if e := reply.Error; e != nil {
+		return header, &rpctypes.RPCError{Code: e.Code, Message: strings.Clone(e.Message), Data: strings.Clone(e.Data)}
+	}
+	if use != nil {
+		return header, use()
 	}
 	return header, nil
-}
-
-// Single makes one call, and leaves the reply unread. It fails only if there was none.
-func (c Client) Single(ctx context.Context, method string, params Params) (rpctypes.RPCResponse, error) {
-	var reply rpctypes.RPCResponse
-	body, _, err := c.post(ctx, call(0, method, params))
-	if err == nil && json.Unmarshal(body, &reply) != nil {
-		err = notAReply(body)
-	}
-	return reply, err
 }
 
 // Batch makes a call for each of the params in one request, and leaves the replies unread.
@@ -62,7 +81,7 @@ func (c Client) Batch(ctx context.Context, method string, each ...Params) ([]rpc
 	for i, params := range each {
 		calls[i] = call(i, method, params)
 	}
-	body, _, err := c.post(ctx, calls)
+	body, _, err := c.post(ctx, calls, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -71,13 +90,21 @@ func (c Client) Batch(ctx context.Context, method string, each ...Params) ([]rpc
 
 // ParseReplies reads the answer to so many calls.
 func ParseReplies(body []byte, calls int) ([]rpctypes.RPCResponse, error) {
-	replies := make([]rpctypes.RPCResponse, 1)
-	var into any = &replies
-	if calls == 1 { // a batch of one is answered as a single call
-		into = &replies[0]
+	type reply struct { // CometBFT's own type would read it all twice more
+		Result json.RawMessage
+		Error  *rpctypes.RPCError
 	}
-	if json.Unmarshal(body, into) != nil || len(replies) != calls {
+	read := make([]reply, 1)
+	var into any = &read
+	if calls == 1 { // a batch of one is answered as a single call
+		into = &read[0]
+	}
+	if sonic.Unmarshal(body, into) != nil || len(read) != calls {
 		return nil, notAReply(body)
+	}
+	replies := make([]rpctypes.RPCResponse, calls)
+	for i, r := range read {
+		replies[i] = rpctypes.RPCResponse{Result: r.Result, Error: r.Error}
 	}
 	return replies, nil
 }
@@ -86,7 +113,7 @@ func call(id int, method string, params Params) Params {
 	return Params{"jsonrpc": "2.0", "id": id, "method": method, "params": params}
 }
 
-func (c Client) post(ctx context.Context, calls any) ([]byte, http.Header, error) {
+func (c Client) post(ctx context.Context, calls any, room []byte) ([]byte, http.Header, error) {
 	body, err := json.Marshal(calls)
 	if err != nil {
 		return nil, nil, err
@@ -95,16 +122,21 @@ func (c Client) post(ctx context.Context, calls any) ([]byte, http.Header, error
 	if err != nil {
 		return nil, nil, err
 	}
-	if c.Header != nil {
-		request.Header = c.Header
-	}
 	response, err := c.HTTP.Do(request)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer response.Body.Close()
-	body, err = io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	body, err = readBody(room, response)
 	return body, response.Header, err
+}
+
+// readBody overwrites room, if that is large enough.
+func readBody(room []byte, response *http.Response) ([]byte, error) {
+	body := bytes.NewBuffer(room[:0])
+	body.Grow(int(min(max(0, response.ContentLength), maxReplyBytes)) + bytes.MinRead)
+	_, err := body.ReadFrom(io.LimitReader(response.Body, maxReplyBytes))
+	return body.Bytes(), err
 }
 
 func notAReply(body []byte) error { return fmt.Errorf("not a reply: %.200s", bytes.TrimSpace(body)) }

@@ -1,11 +1,13 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -18,11 +20,14 @@ import (
 
 const profileSeconds = 20
 
+// Conductor names this process itself, which has the wire's proxies, among those to be profiled.
+const Conductor = "conductor"
+
 // TakeProfiles keeps one CPU profile after another of the chosen processes, each named by when in the load it began.
 func (f *Fleet) TakeProfiles(ctx context.Context, profiled []string) error {
 	began := time.Now()
 	var group errgroup.Group
-	for _, node := range f.Own(f.Layout.Processes) {
+	for _, node := range append(f.Own(f.Layout.Processes), &layout.Process{Name: Conductor}) {
 		if !slices.Contains(profiled, node.Name) {
 			continue
 		}
@@ -42,6 +47,15 @@ func (f *Fleet) TakeProfiles(ctx context.Context, profiled []string) error {
 }
 
 func fetchProfile(ctx context.Context, node *layout.Process) ([]byte, error) {
+	if node.Name == Conductor {
+		var profile bytes.Buffer
+		if err := pprof.StartCPUProfile(&profile); err != nil {
+			return nil, err
+		}
+		err := wait.For(ctx, profileSeconds*time.Second)
+		pprof.StopCPUProfile()
+		return profile.Bytes(), err
+	}
 	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", node.Profiler, profileSeconds)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {

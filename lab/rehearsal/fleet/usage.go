@@ -11,6 +11,7 @@ import (
 	"example.org/changeover/lab/rehearsal/internal/waiting"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/load"
+	"example.org/changeover/lab/rehearsal/process"
 )
 
 // Note says how this host and its load clients are getting on.
@@ -36,6 +37,9 @@ func (f *Fleet) SampleUsage(ctx context.Context) error {
 			}
 			f.writeUsage(p, stored)
 		}
+		if usage, ok := process.OwnUsage(); ok {
+			f.Record.Write(record.Entry{Node: record.Conductor(f.Host.Name), Usage: kept(usage, 0)})
+		}
 		strain := f.gauge.Read()
 		f.Record.Write(record.Entry{Node: f.Host.Name, Strain: &record.Strain{Busy: strain.Busy, FreeBytes: int64(strain.FreeMemory)}})
 		return false, nil
@@ -47,14 +51,12 @@ func (f *Fleet) recordUsage(p *layout.Process) { f.writeUsage(p, 0) }
 
 func (f *Fleet) writeUsage(node *layout.Process, storedBytes int64) {
 	if usage, ok := f.supervisor.Usage(node.Name); ok {
-		f.Record.Write(record.Entry{Chain: node.Chain, Node: node.Name, Usage: &record.Usage{
-			CPU:           usage.CPU,
-			Uptime:        usage.Uptime,
-			RSSBytes:      usage.PeakRSSBytes,
-			ResidentBytes: usage.RSSBytes,
-			StoredBytes:   storedBytes,
-		}})
+		f.Record.Write(record.Entry{Chain: node.Chain, Node: node.Name, Usage: kept(usage, storedBytes)})
 	}
+}
+
+func kept(usage process.Usage, storedBytes int64) *record.Usage {
+	return &record.Usage{CPU: usage.CPU, Uptime: usage.Uptime, RSSBytes: usage.PeakRSSBytes, ResidentBytes: usage.RSSBytes, StoredBytes: storedBytes}
 }
 
 // folderBytes passes over files that vanish as it goes: the node is running.

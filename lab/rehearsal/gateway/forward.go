@@ -35,6 +35,10 @@ type forwarder struct {
 }
 
 func (f *forwarder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == servicePath {
+		f.pool.streamService(w, r)
+		return
+	}
 	if r.Header.Get("Upgrade") != "" || strings.HasSuffix(r.URL.Path, "/ServerReflectionInfo") {
 		f.stream(w, r)
 		return

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -22,12 +23,17 @@ type pool struct {
 	terms    []term
 	movedAt  time.Time // when the primary last changed
 	reported int64     // the highest tip that a client has been told of
+
+	begun      int // terms, so far
+	service    Service
+	superseded chan struct{} // closed when service changes
 }
 
 // term is one stretch of a node's service. Requests and websockets on the node end with it.
 type term struct {
-	ctx context.Context
-	end context.CancelFunc
+	ctx    context.Context
+	end    context.CancelFunc
+	number int
 }
 
 // backend is a node chosen for a request.
@@ -38,7 +44,7 @@ type backend struct {
 }
 
 func newPool(nodes []Node) *pool {
-	return &pool{nodes: nodes, roster: newRoster(len(nodes)), terms: make([]term, len(nodes))}
+	return &pool{nodes: nodes, roster: newRoster(len(nodes)), terms: make([]term, len(nodes)), superseded: make(chan struct{})}
 }
 
 func (p *pool) report(node int, h health) {
@@ -71,12 +77,41 @@ func (p *pool) update(change func()) {
 			*t = term{}
 		} else if g != unfit && t.ctx == nil {
 			t.ctx, t.end = context.WithCancel(context.Background())
+			p.begun++
+			t.number = p.begun
 		}
+	}
+	if now := p.describe(); !reflect.DeepEqual(now, p.service) {
+		close(p.superseded)
+		p.service, p.superseded = now, make(chan struct{})
 	}
 	if now := p.roster.primary; now != primary {
 		p.movedAt = time.Now()
 		slog.Info("primary changed", "from", p.name(primary), "to", p.name(now), "tip", p.roster.tip())
 	}
+}
+
+func (p *pool) describe() Service {
+	names := func(nodes []int) (names []string) {
+		for _, node := range nodes {
+			names = append(names, p.name(node))
+		}
+		return names
+	}
+	fit, validators := p.roster.fit()
+	service := Service{Terms: map[string]int{}, Fit: names(fit), Validators: names(validators)}
+	if p.roster.primary >= 0 {
+		service.Primary = p.name(p.roster.primary)
+	}
+	for node, t := range p.terms {
+		if t.ctx == nil {
+			continue
+		}
+		if service.Terms[p.name(node)] = t.number; p.roster.health[node].anyOrder {
+			service.AnyOrder = append(service.AnyOrder, p.name(node))
+		}
+	}
+	return service
 }
 
 func (p *pool) name(node int) string {

@@ -56,7 +56,8 @@ func parseHealth(reply []byte, chainID string, asked time.Time) health {
 			ValidatorInfo struct {
 				Power int64 `json:"voting_power,string"`
 			} `json:"validator_info"`
-			Stage string
+			Stage    string
+			AnyOrder bool `json:"any_order"`
 		}
 	}
 	if json.Unmarshal(reply, &calls) != nil || len(calls) != 2 {
@@ -72,6 +73,7 @@ func parseHealth(reply []byte, chainID string, asked time.Time) health {
 		catchingUp: status.SyncInfo.CatchingUp || stage == "catching_up",
 		partial:    stage == "filling_archive",
 		validator:  status.ValidatorInfo.Power > 0,
+		anyOrder:   calls[1].Result.AnyOrder,
 	}
 }
 

@@ -25,6 +25,7 @@ type health struct {
 	catchingUp bool
 	partial    bool // it has the state, but not yet all the history
 	validator  bool
+	anyOrder   bool
 }
 
 func (h health) reachable() bool { return !h.asked.IsZero() }
@@ -163,24 +164,20 @@ func (r *roster) best(tried []int) int {
 	return best
 }
 
-// another returns each fit node but one in turn, validators only if there are any.
-// With nobody else, it returns the primary.
-func (r *roster) another(avoid int) int {
-	var others, validators []int
+// fit lists the nodes that are more than a last resort, and the validators among them.
+func (r *roster) fit() (nodes, validators []int) {
 	for node, h := range r.health {
-		if node != avoid && r.grades[node] >= fitButPartial {
-			others = append(others, node)
-			if h.validator {
+		if r.grades[node] >= fitButPartial {
+			if nodes = append(nodes, node); h.validator {
 				validators = append(validators, node)
 			}
 		}
 	}
-	if len(validators) > 0 {
-		others = validators
-	}
-	if len(others) == 0 {
-		return r.primary
-	}
+	return nodes, validators
+}
+
+func (r *roster) another(avoid int) int {
+	nodes, validators := r.fit()
 	r.turn++
-	return others[r.turn%len(others)]
+	return another(validators, nodes, r.primary, avoid, r.turn)
 }

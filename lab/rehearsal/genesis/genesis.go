@@ -14,7 +14,6 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 
-	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/scenario"
@@ -49,13 +48,10 @@ func UnbondingTime(s scenario.Scenario) time.Duration {
 	return max(21*24*time.Hour, s.Links.TrustingPeriod/2*3)
 }
 
-// ChainDefaults is the default app_state of the chain that changes hands. The laboratory has only Larkspur's within it.
+// ChainDefaults is the default app_state of the chain that changes hands.
 func ChainDefaults(ctx context.Context, s scenario.Scenario, binary string) ([]byte, error) {
-	switch {
-	case s.Daemon != nil:
+	if s.Daemon != nil {
 		return s.Daemon.AppState, nil
-	case s.Chain.App == scenario.Larkspur:
-		return json.Marshal(larkspur.DefaultGenesis())
 	}
 	return Defaults(ctx, binary)
 }

@@ -2,6 +2,7 @@ package genesis
 
 import (
 	"bytes"
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ func initChain(t *testing.T, text string) (*larkspur.App, *layout.Layout, *abci.
 	s, err := scenario.Parse(text)
 	require.NoError(t, err)
 	l := layout.New(s, layout.Host{})
-	defaults, err := ChainDefaults(t.Context(), s, "")
+	defaults, err := json.Marshal(larkspur.DefaultGenesis())
 	require.NoError(t, err)
 	file, err := Builder{Scenario: s, Layout: l, Time: founded}.Chain(defaults)
 	require.NoError(t, err)

@@ -96,7 +96,7 @@ func (n Node) cometConfig() table {
 			"laddr":                    "tcp://" + n.Host.Bind(n.RPC),
 			"pprof_laddr":              n.Profiler,
 			"max_request_batch_size":   100,
-			"max_open_connections":     cmp.Or(n.Public.RPCConnections, 10_000),
+			"max_open_connections":     n.Public.MostConnections(),
 			"max_subscription_clients": cmp.Or(n.Public.Websockets, 100),
 			"max_body_bytes":           8 << 20, // a path of headers of a large set
 		},
@@ -157,7 +157,7 @@ func (n Node) peers() string {
 func (n Node) seeds() string {
 	var addresses []string
 	for _, seed := range n.Seeds {
-		addresses = append(addresses, fmt.Sprintf("%s@%s", seed.NodeKey().ID(), seed.P2P))
+		addresses = append(addresses, fmt.Sprintf("%s@%s", seed.NodeKey().ID(), seed.PublicP2P()))
 	}
 	return strings.Join(addresses, ",")
 }
@@ -167,16 +167,16 @@ func (n Node) externalAddress() string {
 	if len(n.Seeds) == 0 {
 		return ""
 	}
-	return n.P2P
+	return n.PublicP2P()
 }
 
 // swarmPeers is empty where the node can go by what its peers announce, strangers too, as it does by default.
 func (n Node) swarmPeers() (addresses []string) {
 	proxied := func(peer *layout.Process) bool { return n.Via(peer.P2P) != peer.P2P }
-	if len(n.Seeds) > 0 || n.Public.ExtraPeers > 0 && !slices.ContainsFunc(n.Peers, proxied) {
+	if n.Door == "" && (len(n.Seeds) > 0 || n.Public.ExtraPeers > 0 && !slices.ContainsFunc(n.Peers, proxied)) {
 		return nil
 	}
-	for _, peer := range n.Peers {
+	for _, peer := range slices.Concat(n.Peers, n.Servers) {
 		if peer.Swarm != "" {
 			addresses = append(addresses, n.Via(peer.Swarm))
 		}

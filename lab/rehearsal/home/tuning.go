@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"time"
 
 	"example.org/changeover/lab/rehearsal/scenario"
@@ -71,6 +72,9 @@ type Public struct {
 	RPCConnections int
 	Websockets     int
 }
+
+// MostConnections is how many the node's RPC takes.
+func (p Public) MostConnections() int { return cmp.Or(p.RPCConnections, 10_000) }
 
 // PublicFor lets every stranger in as a peer, so that none of their attacks is kept out by luck. The RPC has CometBFT's
 // usual limits, so that they can reach them with few connections, unless honest clients need more. On one machine

@@ -31,11 +31,13 @@ const (
 	// The checkpoints that are kept hold old copies of what was written, up to a bound.
 	churnPerTx, maxChurn = 2e3, 1000 * mb
 
-	recordPerTx   = 1e3
-	auditPerTx    = 1e3
-	coresPerVoter = 0.004 // of a node, for each validator of its chain
-	coresPerTx    = 0.001 // of a node, a load client or its endpoint, for each one a second
-	maxNodeCores  = 4
+	recordPerTx    = 1e3
+	auditPerTx     = 1e3
+	coresPerVoter  = 0.004  // of a node, for each validator of its chain
+	coresPerTx     = 0.001  // of a node, for each one a second
+	labCoresPerTx  = 0.0001 // of a load client
+	presignedPerTx = 500
+	maxNodeCores   = 4
 )
 
 func transactions(s scenario.Scenario) float64 {
@@ -49,7 +51,6 @@ func conductorNeed(s scenario.Scenario, l *Layout) Need {
 
 func (l *Layout) needOf(s scenario.Scenario, p *Process) Need {
 	need := Need{MemoryBytes: 30 * mb, DiskBytes: 5 * mb}
-	perShard := coresPerTx * s.Load.Rate / float64(loadClients(s))
 	switch p.Role {
 	case OldNode, NewNode, Sentry:
 		return need.plus(chainNodeNeed(s, p))
@@ -61,9 +62,11 @@ func (l *Layout) needOf(s scenario.Scenario, p *Process) Need {
 		}
 		return need.plus(Need{Cores: 0.1 + coresPerVoter*float64(s.Links.Validators), MemoryBytes: 70 * mb})
 	case Load:
-		need.Cores = 0.05 + 0.8*perShard
+		shards := float64(loadClients(s))
+		need.Cores = 0.05 + labCoresPerTx*s.Load.Rate*max(1, s.Load.Burst.Times)/shards
+		need.MemoryBytes += min(transactions(s)/shards, MostPresigned) * presignedPerTx
 	case Gateway:
-		need.Cores = l.gatewayCores(s, p, perShard)
+		need.Cores = l.gatewayCores(s, p)
 	case Observer:
 		need.Cores = p.Duties.cores
 	case Relayer:
@@ -99,17 +102,15 @@ func (l *Layout) linkPrimaries() (primaries []*Process) {
 }
 
 // gatewayCores counts its messages too. Each request is two, and on a virtual network they cost more than the gateway does.
-func (l *Layout) gatewayCores(s scenario.Scenario, gateway *Process, perShard float64) float64 {
+func (l *Layout) gatewayCores(s scenario.Scenario, gateway *Process) float64 {
 	const probing, perRelayer, perWatcher = 0.2, 0.07, 0.001
 	if gateway.Chain != l.Chain.ID {
 		return 0.15
 	}
 	cores := probing
-	for _, client := range l.Role(Load, Relayer, Courier, Watcher) {
+	for _, client := range l.Role(Relayer, Courier, Watcher) {
 		switch {
 		case client.Endpoint(l.Chain) != gateway:
-		case client.Role == Load:
-			cores += 0.3 * perShard
 		case client.Role == Watcher:
 			cores += perWatcher
 		default:

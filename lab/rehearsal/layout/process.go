@@ -1,6 +1,10 @@
 package layout
 
-import "example.org/changeover/lab/rehearsal/scenario"
+import (
+	"cmp"
+
+	"example.org/changeover/lab/rehearsal/scenario"
+)
 
 // Role is what a process does. Those that faults can strike are spelled as
 // selectors spell them.
@@ -39,6 +43,7 @@ type Process struct {
 
 	// Of nodes.
 	P2P          string
+	Door         string // of a seed or a node that has one, if faults may come between them: the address that it gives out for P2P
 	Swarm        string // of the chain's own, unless it is on the stock store: where it serves state
 	Front        string // of a node that may lie, and has no rogue build: where its accomplice answers for it
 	Peers        []*Process
@@ -50,6 +55,7 @@ type Process struct {
 
 	StockComet bool       // a node of the chain that runs the SDK's own start command, and so on the stock store
 	Seeds      []*Process // through which it finds peers, if it does
+	Servers    []*Process // of a node with a door: those from which it may fetch state
 	Sentries   []*Process // of a validator: its only peers, if it has any
 	Shields    *Process   // of a sentry: its validator
 
@@ -90,6 +96,9 @@ func (p *Process) Endpoint(chain Chain) *Process {
 func (p *Process) Joins() bool {
 	return p.Principal().Role == NewNode && p.Principal().GenesisPower == 0
 }
+
+// PublicP2P is the address at which any node may dial the process.
+func (p *Process) PublicP2P() string { return cmp.Or(p.Door, p.P2P) }
 
 // Via is the address at which the process must dial a target, so that faults
 // can come between them.

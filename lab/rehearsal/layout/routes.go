@@ -16,12 +16,16 @@ type Route struct {
 // assignAddresses gives ports to processes that have their hosts.
 func (l *Layout) assignAddresses(s scenario.Scenario) {
 	l.Exchange = l.listen(l.shares[0].Host)
+	hasDoors := slices.ContainsFunc(l.Chain.Nodes, func(p *Process) bool { return l.mayStrike(p, scenario.WireVerbs...) })
 	for _, p := range l.Processes {
 		if p.IsNode() || p.Role == Gateway {
 			p.RPC, p.GRPC = l.listen(p.Host), l.listen(p.Host)
 		}
 		if p.IsNode() || p.Role == Seed {
 			p.P2P = l.listen(p.Host)
+		}
+		if hasDoors && (p.Role == Seed || len(p.Seeds) > 0) {
+			p.Door = l.listen(p.Host)
 		}
 		own := p.IsNode() && p.Chain == l.Chain.ID
 		if own || p.IsService() || p.Role == Relayer || p.Role == Stranger {
@@ -56,6 +60,12 @@ func (l *Layout) layRoutes() {
 				l.route(p, peer, peer.Swarm)
 			}
 		}
+		for _, other := range l.Chain.Nodes { // a peer announces only its swarm's port, which has no door
+			if p.IsNode() && p.Door != "" && other.Door != "" && other.Swarm != "" && other != p && !slices.Contains(p.Peers, other) {
+				p.Servers = append(p.Servers, other)
+				l.route(p, other, other.Swarm)
+			}
+		}
 		if p.Joins() {
 			l.route(p, l.Hub.Gateway, l.Hub.Gateway.RPC) // for its root of trust
 		}
@@ -66,6 +76,12 @@ func (l *Layout) layRoutes() {
 		switch p.Role { // faults do not come between the others and their endpoints
 		case OldNode, NewNode, Sentry:
 			l.route(p, l.Chain.Gateway, l.Chain.Gateway.RPC) // for the light client that checks the state that it fetches
+		case Load:
+			for _, chain := range append([]Chain{l.Chain}, l.Links...) {
+				for _, node := range p.Endpoint(chain).Backends {
+					l.route(p, node, node.RPC)
+				}
+			}
 		case Relayer, Courier:
 			for _, chain := range l.Served(p) {
 				gateway := p.Endpoint(chain)
@@ -83,7 +99,8 @@ func (l *Layout) route(from, to *Process, target string) {
 	if target == to.RPC {
 		dialled = cmp.Or(to.Front, target)
 	}
-	if l.mayStrike(from, scenario.WireVerbs...) || l.mayStrike(to, scenario.WireVerbs...) {
+	struck := l.mayStrike(from, scenario.WireVerbs...) || l.mayStrike(to, scenario.WireVerbs...)
+	if struck && !l.Mirrors(from) {
 		route := Route{From: from, To: to, Listen: l.listen(from.Host.inward()), Target: dialled}
 		l.Routes, dialled = append(l.Routes, route), route.Listen
 	}
@@ -91,6 +108,15 @@ func (l *Layout) route(from, to *Process, target string) {
 		from.via = map[string]string{}
 	}
 	from.via[target] = dialled
+}
+
+// Mirrors reports whether a process applies the network's faults to its own messages, and so needs no proxies.
+// A load client does, unless there is a cap on bandwidth, which all of a node's connections must share.
+func (l *Layout) Mirrors(p *Process) bool {
+	uses := func(verbs ...scenario.Verb) bool {
+		return slices.ContainsFunc(l.faults, func(f scenario.Fault) bool { return slices.Contains(verbs, f.Do) })
+	}
+	return p.Role == Load && uses(scenario.WireVerbs...) && !uses(scenario.Throttle)
 }
 
 func (l *Layout) mayStrike(p *Process, verbs ...scenario.Verb) bool {

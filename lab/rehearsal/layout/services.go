@@ -10,7 +10,7 @@ import (
 
 // A gateway sends all its clients to one node, so many clients need many gateways.
 const (
-	ratePerLoadClient  = 500
+	ratePerLoadClient  = 5000
 	relayersPerGateway = 4
 	watchersPerGateway = 50
 	// watchedLinksPerGateway is for couriers that rescue packets, each of which watches every link.
@@ -18,6 +18,9 @@ const (
 	// backendsPerSet is how many of the old nodes, and of the new, a further gateway knows.
 	backendsPerSet = 24
 )
+
+// MostPresigned is how many payments a load client may sign before the load begins. Each takes half a kilobyte.
+const MostPresigned = 2_000_000
 
 func loadClients(s scenario.Scenario) int { return 1 + int(s.Load.Rate/ratePerLoadClient) }
 
@@ -96,7 +99,7 @@ func (l *Layout) addObservers(s scenario.Scenario) {
 	for i, chain := range l.Chains() {
 		cores := 0.01 + coresPerNode*float64(len(chain.Nodes))
 		if i == 0 {
-			cores += coresPerTx * s.Load.Rate / 2
+			cores += labCoresPerTx * s.Load.Rate / 2
 		}
 		d := take(cores)
 		d.Blocks = append(d.Blocks, chain.ID)

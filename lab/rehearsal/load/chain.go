@@ -1,23 +1,37 @@
 package load
 
 import (
-	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/rehearsal/wire"
 )
+
+// means are what a client's chains share.
+type means struct {
+	record *record.Writer
+	tally  tally
+	wire   *wire.Network
+	flying sync.WaitGroup // of the requests whose answers are not yet on record
+	// crowds is 1, and one more for each ratePerCrowd. What wallets may do at once is bounded for each.
+	crowds int
+}
+
+const ratePerCrowd = 500
 
 // chain is the client's view of one chain, shared by its wallets there.
 type chain struct {
 	Chain
-	endpoint  endpoint
-	record    *record.Writer
-	tally     *tally
+	*means
+	endpoint  endpoint // its gateway
+	roads     roads
 	entrances entrances
 	silences  silences
 	searches  chan struct{} // holds a token for each search for a gap
+	bounces   atomic.Int64  // how often a block has turned a payment away
 
 	mu      sync.Mutex
 	awaited map[record.Hash]*signing
@@ -25,9 +39,10 @@ type chain struct {
 	moved   chan struct{} // closed when seen changes
 }
 
-func newChain(cfg Chain, writer *record.Writer, t *tally) *chain {
+func newChain(cfg Chain, m *means) *chain {
 	return &chain{
-		Chain: cfg, endpoint: newEndpoint(cfg.RPC), record: writer, tally: t, searches: make(chan struct{}, maxSearches),
+		Chain: cfg, means: m, endpoint: newEndpoint("", cfg.RPC), roads: roads{open: map[string]*road{}},
+		searches: make(chan struct{}, m.crowds*searchesPerCrowd), silences: silences{crowds: m.crowds},
 		awaited: map[record.Hash]*signing{}, moved: make(chan struct{}),
 	}
 }
@@ -70,7 +85,7 @@ func (c *chain) awaiting(hash record.Hash) *signing {
 
 // included deals with a payment found in a block. One that was turned away there, as when it stands ahead
 // of its predecessor, has not even spent its sequence number: it is not saved, and to its sender that is a refusal.
-func (c *chain) included(s *signing, in position, r result) {
+func (c *chain) included(s *signing, in position, r result, arrived time.Time) {
 	p, now, code := s.payment, time.Now(), r.Code
 	if r.wrongSequence() || c.RefusesInBlocks && r.turnedAway() {
 		if p.fixed {
@@ -79,9 +94,11 @@ func (c *chain) included(s *signing, in position, r result) {
 		log := fmt.Sprintf("turned away in block %d: %s", in.height, r.Log)
 		c.attempted(s, in.node, record.Attempt{Sent: now, Reply: record.Refused, Code: code, Codespace: r.Codespace, Log: log})
 		p.bounced.Store(true)
+		c.bounces.Add(1)
 		return
 	}
-	c.record.Write(record.Entry{At: now, Chain: c.ID, Node: in.node, Saved: &record.Saved{Tx: s.hash, Height: in.height, Code: code}})
+	late := p.offered.Sub(p.due) + time.Duration(p.late.Load()) + now.Sub(arrived)
+	c.record.Write(record.Entry{At: now, Chain: c.ID, Node: in.node, Saved: &record.Saved{Tx: s.hash, Height: in.height, Code: code, Late: late, Queued: p.queued.Load()}})
 	p.savedAt.Store(in.height)
 	if code != 0 && p.failed != nil {
 		p.failed()
@@ -96,41 +113,5 @@ func (c *chain) included(s *signing, in position, r result) {
 	defer c.mu.Unlock()
 	for _, hash := range hashes {
 		delete(c.awaited, hash)
-	}
-}
-
-// broadcast offers payments to one node, in order, and records and returns what came of each.
-func (c *chain) broadcast(ctx context.Context, node string, payments []*payment) []record.Reply {
-	txs, calls := make([]*signing, len(payments)), make([]params, len(payments))
-	for i, p := range payments {
-		txs[i] = p.toSend()
-		calls[i] = params{"tx": txs[i].bytes}
-	}
-	sent := time.Now()
-	replies, err := c.endpoint.batch(ctx, only(node), "broadcast_tx_sync", calls...)
-	outcomes := make([]record.Reply, len(payments))
-	for i, p := range payments {
-		var attempt record.Attempt
-		if err != nil {
-			attempt = record.Attempt{Reply: record.NoReply, Log: err.Error()}
-		} else {
-			attempt = readReply(replies[i])
-		}
-		if attempt.Code != 0 && p.giveUpOn(txs[i], c.await) {
-			attempt.Reply = record.RefusedFinal
-		}
-		attempt.Sent, outcomes[i] = sent, attempt.Reply
-		c.attempted(txs[i], node, attempt)
-	}
-	c.silences.note(node, outcomes[0] == record.NoReply, time.Now())
-	return outcomes
-}
-
-func (c *chain) attempted(s *signing, node string, attempt record.Attempt) {
-	attempt.Tx = s.hash
-	c.record.Write(record.Entry{Chain: c.ID, Node: node, Attempt: &attempt})
-	refused := attempt.Reply == record.Refused || attempt.Reply == record.RefusedFinal
-	if p := s.payment; refused && !p.fixed && !p.refused.Swap(true) {
-		c.tally.refused(p.kind)
 	}
 }

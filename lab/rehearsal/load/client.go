@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -12,10 +13,12 @@ import (
 	recordstypes "example.org/changeover/internal/larkspur/x/records/types"
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/rehearsal/counter"
+	"example.org/changeover/lab/rehearsal/wire"
 )
 
 // client turns one shard's orders into messages, and hands each to its sender's wallet.
 type client struct {
+	means
 	cfg        Config
 	population population.Population
 	home       *chain   // the chain that changes hands
@@ -23,23 +26,25 @@ type client struct {
 	outbound   []*direction
 	inbound    []*direction       // nil for the links of other shards
 	users      map[uint64]*wallet // of the population, made when first used
+	busiest    [1 << 17]atomic.Pointer[account]
+	kept       sync.Map // other accounts, that are needed for what is signed when it is due
 	fixed      *fixedWallets
 	contracts  contracts
-	tally      tally
 	wallets    sync.WaitGroup // of those that have payments pending
 }
 
 func newClient(cfg Config, writer *record.Writer) *client {
 	c := &client{
-		cfg: cfg, population: population.Population{Seed: cfg.Seed, Accounts: cfg.Accounts},
+		means: means{record: writer, wire: wire.New(), crowds: 1 + int(cfg.Rate)/cfg.Shards/ratePerCrowd},
+		cfg:   cfg, population: population.Population{Seed: cfg.Seed, Accounts: cfg.Accounts},
 		users: map[uint64]*wallet{}, inbound: make([]*direction, len(cfg.Links)),
 	}
-	c.home = newChain(cfg.Chain, writer, &c.tally)
-	c.chains, c.fixed = append(c.chains, c.home), newFixedWallets(cfg, c.home)
+	c.home = newChain(cfg.Chain, &c.means)
+	c.chains, c.fixed = append(c.chains, c.home), newFixedWallets(cfg, c.home, c.userSigner)
 	for i, link := range cfg.Links {
 		c.outbound = append(c.outbound, newDirection(cfg, i, false, c.home))
 		if c.owns(order{link: i, inbound: true}) {
-			remote := newChain(link.Chain, writer, &c.tally)
+			remote := newChain(link.Chain, &c.means)
 			c.chains = append(c.chains, remote)
 			c.inbound[i] = newDirection(cfg, i, true, remote)
 		}
@@ -51,13 +56,14 @@ func (c *client) owns(o order) bool { return o.shard(c.cfg.Shards) == c.cfg.Shar
 
 // offer starts an order on its way, if it is this shard's. The wallet works on it until ctx ends.
 // Only probes may be offered concurrently with other orders.
-func (c *client) offer(ctx context.Context, o order, due time.Time) {
+func (c *client) offer(ctx context.Context, next prepared, due time.Time) {
+	o, now := next.order, time.Now()
 	if !c.owns(o) {
 		return
 	}
 	if o.fixed {
 		i := c.localIntent(o)
-		i.due = due
+		i.due, i.offered = due, now
 		c.wallets.Go(func() { c.fixed.pay(ctx, i) })
 		return
 	}
@@ -69,7 +75,7 @@ func (c *client) offer(ctx context.Context, o order, due time.Time) {
 	} else {
 		sender, i = c.packetIntent(o, due)
 	}
-	i.due = due
+	i.due, i.offered, i.presigned = due, now, next.presigned
 	sender.offer(ctx, &c.wallets, i)
 }
 
@@ -120,17 +126,41 @@ func (c *client) packetIntent(o order, due time.Time) (*wallet, intent) {
 	}
 }
 
-func (c *client) address(on Chain, user uint64) string { return on.spell(c.population.Address(user)) }
+func (c *client) address(on Chain, user uint64) string {
+	if on.Prefix == c.home.Prefix {
+		return c.account(user).address
+	}
+	return on.spell(c.account(user).key.PubKey().Address())
+}
 
 // user returns a wallet that needs no query: the population starts at sequence 0, and only the
 // load spends from it.
 func (c *client) user(i uint64) *wallet {
 	w, known := c.users[i]
 	if !known {
-		w = newWallet(c.home, func(context.Context) (*signer, error) {
-			return newSigner(c.home.Chain, c.population.Key(i), c.cfg.firstUser()+i), nil
-		})
+		w = newWallet(c.home, nil)
+		w.signer = c.userSigner(i)
 		c.users[i] = w
 	}
 	return w
 }
+
+func (c *client) userSigner(i uint64) *signer {
+	return &signer{chain: &c.home.Chain, number: c.cfg.firstUser() + i, account: func() *account { return c.account(i) }}
+}
+
+// account remembers the busiest, since deriving one costs as much as a signature.
+func (c *client) account(i uint64) *account {
+	if i >= uint64(len(c.busiest)) {
+		if kept, found := c.kept.Load(i); found {
+			return kept.(*account)
+		}
+		return newAccount(&c.home.Chain, c.population.Key(i))
+	}
+	if c.busiest[i].Load() == nil {
+		c.busiest[i].Store(newAccount(&c.home.Chain, c.population.Key(i)))
+	}
+	return c.busiest[i].Load()
+}
+
+func (c *client) keepAccount(i uint64) { c.kept.Store(i, c.account(i)) }

@@ -14,6 +14,12 @@ import (
 type Config struct {
 	Name      string `json:"name"`
 	RecordDir string `json:"record_dir"`
+	// StartFile, if set, begins the load by coming to exist. The client is ready for that once there is a ProgressFile.
+	StartFile string `json:"start_file"`
+	// Expected is how much of the load is signed before it begins. It may last longer.
+	Expected time.Duration `json:"expected"`
+	// WireFile, if set, has the faults that come between the client and the nodes.
+	WireFile string `json:"wire_file"`
 	// StopFile ends the load by coming to exist: nothing more falls due, and Run returns once
 	// everything offered has been saved. Cancelling Run's context does not wait for that.
 	StopFile string `json:"stop_file"`
@@ -66,11 +72,15 @@ type Chain struct {
 	Denom    string  `json:"denom"`
 	FeeDenom string  `json:"fee_denom"`
 	GasPrice float64 `json:"gas_price"` // in FeeDenom
+	// Nodes has the host:port of each node that the gateway knows, by name.
+	Nodes map[string]string `json:"nodes"`
+	// Connections is this shard's share of those that each node takes.
+	Connections int `json:"connections"`
 	// RefusesInBlocks is for a chain that is known to put transactions in blocks only to turn them away
 	// uncharged, as a stock consumer does. Anywhere else, such a transaction is saved, and has failed.
 	RefusesInBlocks bool `json:"refuses_in_blocks"`
 	// AnyOrder names the nodes that take an account's payments in any order, so that one need not wait for the answer
-	// to the last. CometBFT's own mempool refuses a payment that has overtaken the one before.
+	// to the last. CometBFT's own mempool refuses a payment that has overtaken the one before. Other nodes may say so themselves.
 	AnyOrder []string `json:"any_order"`
 }
 

@@ -16,6 +16,7 @@ type delivery struct {
 	at      time.Time
 	height  int64 // of the last block that the client had read by then
 	resends int
+	begun   bool // it has been sent, whatever came of that
 }
 
 // overdue reports whether the payment should have been in a block by now. Time alone does not

@@ -45,10 +45,10 @@ func (d *directory) keepListing(ctx context.Context, c *chain) {
 }
 
 func (d *directory) listOnceCaughtUp(ctx context.Context, node *Node, c *chain) {
-	direct := newEndpoint(node.RPC)
+	direct := newEndpoint(node.Name, node.RPC)
 	for wait.Sleep(ctx, openingInterval) {
 		seen, _ := c.position()
-		if at, err := direct.locate(ctx, route{}); err == nil && seen.height > 0 && at.height >= seen.height {
+		if at, err := direct.locate(ctx); err == nil && seen.height > 0 && at.height >= seen.height {
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			d.listed = append(d.listed, node)

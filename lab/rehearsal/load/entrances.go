@@ -15,7 +15,7 @@ const (
 	entranceLife = time.Second
 )
 
-// entrances are the nodes that wallets may start on, other than the gateway's primary.
+// entrances are the nodes that wallets may start on.
 //
 // A stock node checks transactions and answers queries under one lock, taking callers in turn. If all
 // wallets and relayers share a node, the busiest account gets one payment in for each of theirs,
@@ -57,16 +57,26 @@ func (e *entrances) next(executed int64) string {
 	return ""
 }
 
-// keepScouting learns of the gateway's other nodes, one after another.
+// keepScouting learns of the gateway's nodes, one after another. A node that does not answer holds up no other.
 func (c *chain) keepScouting(ctx context.Context) {
-	for wait.Sleep(ctx, scoutInterval) {
+	const quickest, mostScouts = 4, 16
+	scouts := make(chan struct{}, mostScouts)
+	for wait.Sleep(ctx, scoutInterval/time.Duration(min(c.crowds, quickest))) {
 		seen, _ := c.position()
-		c.scout(ctx, seen.node)
+		scouts <- struct{}{}
+		go func() {
+			c.scout(seen.node)
+			<-scouts
+		}()
 	}
 }
 
-func (c *chain) scout(ctx context.Context, primary string) {
-	if other, err := c.endpoint.locate(ctx, anyBut(primary)); err == nil && other.node != primary {
+// scout leaves the primary to the relayers, unless the load is so heavy that every validator must take its share.
+func (c *chain) scout(primary string) {
+	if c.crowds > 1 {
+		primary = ""
+	}
+	if other, err := c.roads.locateAnother(primary); err == nil && other.node != primary {
 		c.entrances.add(other, time.Now())
 	}
 }

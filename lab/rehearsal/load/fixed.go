@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"time"
 
-	"example.org/changeover/internal/larkspur/population"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/internal/jsonrpc"
 )
@@ -30,11 +30,9 @@ const (
 // that payment in a block. So one lost payment cannot spoil later ones, and a payment that is refused or
 // lost says something about the node, and not about its sender. The load stays open because there are many.
 type fixedWallets struct {
-	chain      *chain
-	population population.Population
-	firstUser  uint64
-	nodes      *directory
-	client     *http.Client
+	chain    *chain
+	signerOf func(account uint64) *signer
+	nodes    *directory
 
 	mu sync.Mutex
 	// idle wallets have no payment that could still take effect. Those that are waiting have. The longest there is first.
@@ -50,13 +48,8 @@ type fixedWallet struct {
 	place    *list.Element
 }
 
-func newFixedWallets(cfg Config, home *chain) *fixedWallets {
-	f := &fixedWallets{
-		chain: home, firstUser: cfg.firstUser(), population: population.Population{Seed: cfg.Seed, Accounts: cfg.Accounts + cfg.Fixed.Wallets}, nodes: newDirectory(cfg.Fixed),
-		// Wallets share no connection, and one that a restarted node has closed must not count as its error.
-		client: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: fixedReplyLimit},
-		idle:   list.New(), waiting: list.New(),
-	}
+func newFixedWallets(cfg Config, home *chain, signerOf func(account uint64) *signer) *fixedWallets {
+	f := &fixedWallets{chain: home, signerOf: signerOf, nodes: newDirectory(cfg.Fixed), idle: list.New(), waiting: list.New()}
 	for i := uint64(cfg.Shard); i < cfg.Fixed.Wallets; i += uint64(cfg.Shards) {
 		w := &fixedWallet{account: cfg.Accounts + i}
 		w.place = f.idle.PushBack(w)
@@ -118,14 +111,14 @@ func (f *fixedWallets) settle(w *fixedWallet, p *payment, sequence uint64) {
 }
 
 func (f *fixedWallets) sign(w *fixedWallet, p *payment) (*signing, error) {
-	p.signer = newSigner(f.chain.Chain, f.population.Key(w.account), f.firstUser+w.account)
+	p.signer = f.signerOf(w.account)
 	return p.sign()
 }
 
 func (f *fixedWallets) send(ctx context.Context, node *Node, s *signing) (attempt record.Attempt, mayBeSaved bool) {
 	sent := time.Now()
-	// As a wallet does: not in a batch, and with no word for a gateway.
-	reply, err := jsonrpc.Client{HTTP: f.client, Address: node.RPC}.Single(ctx, "broadcast_tx_sync", params{"tx": s.bytes})
+	s.payment.late.Add(int64(sent.Sub(s.payment.offered)))
+	reply, err := sendOnce(ctx, node.RPC, s.bytes)
 	if err != nil {
 		failure, _ := errors.AsType[*net.OpError](err)
 		return record.Attempt{Sent: sent, Reply: record.NoReply, Log: err.Error()}, failure == nil || failure.Op != "dial"
@@ -138,4 +131,25 @@ func (f *fixedWallets) send(ctx context.Context, node *Node, s *signing) (attemp
 		attempt.Reply = record.Refused
 	}
 	return attempt, attempt.Reply != record.RefusedFinal
+}
+
+// sendOnce dials afresh. Wallets share no connection, and one that a restarted node has closed must not count as its error.
+func sendOnce(ctx context.Context, address string, tx []byte) (reply rpctypes.RPCResponse, err error) {
+	deadline := time.Now().Add(fixedReplyLimit)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	conn, err := jsonrpc.Dial(ctx, address)
+	if err != nil {
+		return reply, err
+	}
+	defer conn.Close()
+	answer, err := conn.Broadcast(deadline, tx)
+	if err != nil {
+		return reply, err
+	}
+	replies, err := jsonrpc.ParseReplies(answer, 1)
+	if err != nil {
+		return reply, err
+	}
+	return replies[0], nil
 }

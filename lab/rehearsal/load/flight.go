@@ -1,65 +1,82 @@
 package load
 
 import (
-	"context"
-	"slices"
-	"sync"
 	"time"
 
-	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/audit/record"
 )
 
 const (
-	// overlapAfter is how long a wallet waits for an answer before it sends more. A fast node passes a payment
-	// on at once, but says yes only with the block.
+	// maxBatch is the nodes' limit on the calls in one request.
+	maxBatch = 100
+	// mostFlights is four seconds of an account that sends a thousand payments a second.
+	mostFlights = 4096
+	// overlapAfter is how long a wallet that sends a backlog again listens for a refusal, before it sends twice as much.
 	overlapAfter = 40 * time.Millisecond
-	mostFlights  = 16
 )
 
-// flight is a batch of payments whose answers have not been looked at.
-type flight struct {
-	node    string
-	batch   []*payment
-	replies chan []record.Reply
+// sendInOrder has one request under way at a time, with all that fell due during the last. Nothing else
+// keeps a payment from overtaking the one before. It reports false if the wallet must start again.
+func (s *stream) sendInOrder() bool {
+	for s.held < len(s.pending) {
+		if s.send(min(maxBatch, len(s.pending)-s.held)); !s.land(0) {
+			return false
+		}
+	}
+	return true
 }
 
-// send offers the node the next payments that it lacks. It reports false if the wallet must start again.
-func (s *stream) send(ctx context.Context, running *sync.WaitGroup, batch []*payment) bool {
-	f, answered := flight{s.node, batch, make(chan []record.Reply, 1)}, make(chan struct{})
-	running.Go(func() {
-		replies := s.chain.broadcast(ctx, f.node, batch)
-		f.replies <- replies
-		if close(answered); !allGotThrough(replies) {
-			wait.Ring(s.wake)
+// sendAtOnce gives each payment a request of its own, and waits for no yes, which may come only with the block.
+// It reports false if the wallet must start again.
+func (s *stream) sendAtOnce() bool {
+	for resent, pauseAt := 0, maxBatch; s.held < len(s.pending); {
+		if !s.land(mostFlights - 1) {
+			return false
 		}
-	})
-	s.flights, s.held = append(s.flights, f), s.held+len(batch)
-	if !slices.Contains(s.chain.AnyOrder, s.node) {
-		return s.land(0)
-	}
-	select {
-	case <-answered:
-	case <-time.After(overlapAfter):
-	}
-	s.contacted = time.Now()
-	for _, p := range batch {
-		if p.delivery.at.IsZero() {
+		p := s.pending[s.held]
+		f := s.send(1)
+		if s.contacted = time.Now(); p.delivery.at.IsZero() {
 			s.confirm(p)
+			continue
+		}
+		lastResent := s.held == len(s.pending) || s.pending[s.held].delivery.at.IsZero()
+		if resent++; resent == pauseAt || lastResent {
+			select {
+			case <-f.landed:
+			case <-time.After(overlapAfter):
+			}
+			pauseAt, s.hindered = 2*pauseAt+maxBatch, time.Now()
 		}
 	}
 	return s.land(mostFlights)
 }
 
+// send offers the node so many of the payments that it lacks.
+func (s *stream) send(count int) *flight {
+	batch, now := s.pending[s.held:s.held+count], time.Now()
+	for _, p := range batch {
+		if !p.delivery.begun {
+			p.delivery.begun = true
+			p.late.Add(int64(min(now.Sub(p.offered), now.Sub(s.hindered))))
+		}
+	}
+	f := s.chain.broadcast(s.node, batch, s.wake)
+	s.flights, s.held = append(s.flights, f), s.held+count
+	return f
+}
+
 // land reads the answers that have come, and waits until only so many flights are left. It reports whether all got through.
 func (s *stream) land(left int) bool {
-	for len(s.flights) > left || len(s.flights) > 0 && len(s.flights[0].replies) > 0 {
+	for len(s.flights) > left || len(s.flights) > 0 && s.flights[0].hasLanded() {
 		f := s.flights[0]
-		s.flights = s.flights[1:]
-		for i, reply := range <-f.replies {
+		if s.flights = s.flights[1:]; !f.hasLanded() {
+			<-f.landed
+			s.hindered = time.Now()
+		}
+		for i, reply := range f.replies {
 			if !gotThrough(reply) {
 				s.chain.entrances.drop(f.node)
-				s.held, s.flights = 0, nil
+				s.startAgain()
 				return false
 			}
 			if reply == record.Accepted || f.batch[i].delivery.at.IsZero() {
@@ -71,6 +88,10 @@ func (s *stream) land(left int) bool {
 	return true
 }
 
-func allGotThrough(replies []record.Reply) bool {
-	return !slices.ContainsFunc(replies, func(r record.Reply) bool { return !gotThrough(r) })
+// startAgain counts on nothing that has been sent.
+func (s *stream) startAgain() {
+	for _, f := range s.flights {
+		f.abandoned.Store(true)
+	}
+	s.held, s.flights, s.search = 0, nil, nil
 }

@@ -2,12 +2,14 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -21,52 +23,75 @@ const (
 	// pollInterval matters only while the subscription is down or comes from a slower node.
 	pollInterval  = 200 * time.Millisecond
 	retryInterval = 20 * time.Millisecond
+	// eagerInterval is for a block that has been announced, and that the node does not serve yet.
+	eagerInterval = 10 * time.Millisecond
 	readWindow    = 32 // blocks
 )
 
+// A source is where blocks are read.
+type source struct {
+	endpoint
+	deliver func() error // takes as long as the news of a block does from there to the wallets
+}
+
 // follow reads every block from the tip onwards, looking for the client's payments.
+//
+// One reader serves all the wallets. It stands beside the gateway's primary, as a public endpoint's indexer would, and what
+// it finds crosses the network once, as an event does to a subscriber. If that node fails it, it asks through the gateway.
 func (c *chain) follow(ctx context.Context) {
+	var announced atomic.Int64
+	news := make(chan struct{}, 1)
+	go c.keepRoads(ctx, news)
 	go c.keepScouting(ctx)
-	announced := make(chan int64, 1)
 	go func() {
-		for ok := true; ok; ok = wait.Sleep(ctx, pollInterval) {
-			_ = c.subscribe(ctx, announced) // it ends whenever its node does
+		for ok := true; ok; ok = wait.Sleep(ctx, retryInterval) {
+			if primary := c.roads.primary(); primary != nil && !errors.Is(c.subscribe(primary, &announced, news), errReplaced) {
+				wait.Sleep(primary.term, pollInterval)
+			}
 		}
 	}()
-	for expected := int64(0); ctx.Err() == nil; {
-		interval := pollInterval
-		if err := c.readNewBlocks(ctx); err != nil {
+	for ctx.Err() == nil {
+		interval, err := pollInterval, errOutOfService
+		if primary := c.roads.primary(); primary != nil {
+			err = c.readNewBlocks(primary.term, source{primary.blocks, primary.back})
+		}
+		if err != nil {
+			err = c.readNewBlocks(ctx, source{c.endpoint, ctx.Err})
+		}
+		if err != nil {
 			slog.Debug("cannot read blocks", "chain", c.ID, "error", err)
-		} else if seen, _ := c.position(); seen.height < expected {
-			interval = retryInterval
+		} else if seen, _ := c.position(); seen.height < announced.Load() {
+			interval = eagerInterval
 		}
 		select {
-		case expected = <-announced:
+		case <-news:
 		case <-time.After(interval):
 		case <-ctx.Done():
 		}
 	}
 }
 
-// subscribe announces the heights of new blocks, but never waits for a listener.
-func (c *chain) subscribe(ctx context.Context, announced chan<- int64) error {
-	return events.Listen(ctx, c.RPC, func(event events.Event) error {
-		select {
-		case announced <- event.Header.Height:
-		default:
+var errReplaced = errors.New("the gateway has another primary")
+
+// subscribe announces the heights of the primary's new blocks, for as long as it is the primary.
+func (c *chain) subscribe(primary *road, announced *atomic.Int64, news chan<- struct{}) error {
+	return events.Listen(primary.term, c.Nodes[primary.node], func(event events.Event) error {
+		announced.Store(event.Header.Height)
+		if wait.Ring(news); c.roads.primary() != primary {
+			return errReplaced
 		}
 		return nil
 	}, cmttypes.EventNewBlockHeader)
 }
 
-func (c *chain) readNewBlocks(ctx context.Context) error {
-	tip, err := c.endpoint.locate(ctx, route{})
+func (c *chain) readNewBlocks(ctx context.Context, at source) error {
+	tip, err := at.locate(ctx)
 	if err != nil {
 		return err
 	}
 	seen, _ := c.position()
 	if seen.node == "" {
-		c.scout(ctx, tip.node) // the busiest wallets start at once, and may never choose again
+		c.scout(tip.node) // the busiest wallets start at once, and may never choose again
 	}
 	if seen.node == "" || seen.height == tip.height { // nothing is sent before the first position
 		c.advance(tip)
@@ -74,8 +99,8 @@ func (c *chain) readNewBlocks(ctx context.Context) error {
 	}
 	for from := seen.height + 1; from <= tip.height; from += readWindow {
 		upTo := min(from+readWindow-1, tip.height)
-		err := c.readBlocks(ctx, from, position{tip.node, upTo})
-		if err != nil && strings.Contains(err.Error(), "lowest height is") {
+		err := c.readBlocks(ctx, at, from, position{tip.node, upTo})
+		if askedAround := at.node == ""; err != nil && askedAround && strings.Contains(err.Error(), "lowest height is") {
 			slog.Warn("blocks were pruned before they were read", "chain", c.ID, "height", from)
 			if err = c.lookUpAwaited(ctx); err == nil {
 				c.advance(tip)
@@ -91,10 +116,11 @@ func (c *chain) readNewBlocks(ctx context.Context) error {
 
 // readBlocks fetches blocks all at once, or a node that takes longer to answer than the chain takes
 // to make a block would leave the client ever further behind. It deals with them in order.
-func (c *chain) readBlocks(ctx context.Context, from int64, upTo position) error {
+func (c *chain) readBlocks(ctx context.Context, at source, from int64, upTo position) error {
 	type fetched struct {
-		found []inclusion
-		err   error
+		found   []inclusion
+		arrived time.Time
+		err     error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -103,18 +129,25 @@ func (c *chain) readBlocks(ctx context.Context, from int64, upTo position) error
 		block := make(chan fetched, 1)
 		blocks = append(blocks, block)
 		go func() {
-			found, err := c.searchBlock(ctx, height)
-			block <- fetched{found, err}
+			found, err := c.searchBlock(ctx, at.endpoint, height)
+			if err == nil {
+				err = at.deliver()
+			}
+			block <- fetched{found, time.Now(), err}
 		}()
 	}
+	var arrived time.Time // the block, and all before it
 	for i, arriving := range blocks {
 		block := <-arriving
 		if block.err != nil {
 			return block.err
 		}
+		if block.arrived.After(arrived) {
+			arrived = block.arrived
+		}
 		for _, found := range block.found {
 			if found.tx.payment.savedAt.Load() == 0 {
-				c.included(found.tx, found.in, found.result)
+				c.included(found.tx, found.in, found.result, arrived)
 			}
 		}
 		c.advance(position{upTo.node, from + int64(i)})
@@ -125,43 +158,48 @@ func (c *chain) readBlocks(ctx context.Context, from int64, upTo position) error
 // inclusion is an awaited transaction in a block.
 type inclusion struct {
 	tx     *signing
+	index  int
 	in     position
 	result result
 }
 
 // searchBlock asks for a block's results only if it holds an awaited payment.
-func (c *chain) searchBlock(ctx context.Context, height int64) (found []inclusion, err error) {
+func (c *chain) searchBlock(ctx context.Context, from endpoint, height int64) (found []inclusion, err error) {
 	at := params{"height": strconv.FormatInt(height, 10)}
 	var block struct {
 		Block *struct{ Data struct{ Txs [][]byte } }
 	}
-	node, err := c.endpoint.call(ctx, route{}, "block", at, &block)
+	node, err := from.call(ctx, "block", at, &block)
 	if err != nil {
 		return nil, err
 	}
 	if block.Block == nil {
 		return nil, fmt.Errorf("%s has no block %d", node, height)
 	}
+	txs := block.Block.Data.Txs
+	for i, tx := range txs {
+		if s := c.awaiting(record.HashOf(tx)); s != nil {
+			found = append(found, inclusion{tx: s, index: i, in: position{node, height}})
+		}
+	}
+	if len(found) == 0 {
+		return nil, nil
+	}
 	var results struct {
 		Txs []result `json:"txs_results"`
 	}
-	txs := block.Block.Data.Txs
-	for i, tx := range txs {
-		s := c.awaiting(record.HashOf(tx))
-		if s == nil {
-			continue
-		}
-		if results.Txs == nil {
-			if _, err := c.endpoint.call(ctx, route{}, "block_results", at, &results); err != nil {
-				return nil, err
-			}
-		}
+	_, err = from.borrow(ctx, "block_results", at, &results, func() error {
 		if len(results.Txs) != len(txs) {
-			return nil, fmt.Errorf("block %d has %d transactions but %d results", height, len(txs), len(results.Txs))
+			return fmt.Errorf("block %d has %d transactions but %d results", height, len(txs), len(results.Txs))
 		}
-		found = append(found, inclusion{s, position{node, height}, results.Txs[i]})
-	}
-	return found, nil
+		for i := range found {
+			r := results.Txs[found[i].index]
+			r.Codespace, r.Log = strings.Clone(r.Codespace), strings.Clone(r.Log)
+			found[i].result = r
+		}
+		return nil
+	})
+	return found, err
 }
 
 // lookUpAwaited finds payments in the index of transactions, which outlives the blocks.
@@ -174,9 +212,9 @@ func (c *chain) lookUpAwaited(ctx context.Context) error {
 			Height int64  `json:"height,string"`
 			Result result `json:"tx_result"`
 		}
-		switch node, err := c.endpoint.call(ctx, route{}, "tx", params{"hash": s.hash[:]}, &found); {
+		switch node, err := c.endpoint.call(ctx, "tx", params{"hash": s.hash[:]}, &found); {
 		case err == nil:
-			c.included(s, position{node, found.Height}, found.Result)
+			c.included(s, position{node, found.Height}, found.Result, time.Now())
 		case node == "":
 			return err
 		}

@@ -85,7 +85,7 @@ func newOrderedChannel(controller *chain, key *secp256k1.PrivKey, connection str
 		}
 		var account controllertypes.QueryInterchainAccountResponse
 		err = controller.endpoint.query(ctx, "/ibc.applications.interchain_accounts.controller.v1.Query/InterchainAccount",
-			&controllertypes.QueryInterchainAccountRequest{Owner: owner.address, ConnectionId: connection}, &account)
+			&controllertypes.QueryInterchainAccountRequest{Owner: owner.account().address, ConnectionId: connection}, &account)
 		o.account = account.Address
 		return owner, err
 	})

@@ -17,6 +17,8 @@ type payment struct {
 	savedAt atomic.Int64 // the height of its block, once the client has read that
 	bounced atomic.Bool  // a block turned it away, and the wallet has yet to send it again
 	refused atomic.Bool  // ever
+	queued  atomic.Bool  // ever, for a connection
+	late    atomic.Int64 // nanoseconds for which the client itself has kept it from being sent, since it was offered
 
 	mu       sync.Mutex
 	signings []*signing // it has given up on all but the last
@@ -34,6 +36,10 @@ type signing struct {
 
 // sign makes the payment's next transaction. The caller holds mu, or has the payment to itself.
 func (p *payment) sign() (*signing, error) {
+	if ready := p.presigned; len(p.signings) == 0 && ready.bytes != nil && ready.sequence == p.sequence {
+		p.signings = []*signing{{payment: p, bytes: ready.bytes, hash: ready.hash}}
+		return p.signings[0], nil
+	}
 	memo := p.memo
 	if len(p.signings) > 0 {
 		memo = fmt.Sprint("attempt ", len(p.signings)+1)

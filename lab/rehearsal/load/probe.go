@@ -62,9 +62,9 @@ func (c *client) offerProbes(ctx context.Context, due time.Time) {
 	for link := range c.cfg.Links {
 		for _, inbound := range []bool{false, true} {
 			probe := order{kind: record.Probe, link: link, inbound: inbound, amount: 1, timeout: c.cfg.MaxPacketTimeout}
-			c.offer(ctx, probe, due)
+			c.offer(ctx, prepared{order: probe}, due)
 			if probe.v2 = c.cfg.Links[link].hasV2(); probe.v2 { // its clients are others, and must cross too
-				c.offer(ctx, probe, due)
+				c.offer(ctx, prepared{order: probe}, due)
 			}
 		}
 	}

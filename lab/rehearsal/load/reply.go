@@ -2,10 +2,10 @@ package load
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"strings"
 
+	"github.com/bytedance/sonic"
 	"github.com/cometbft/cometbft/mempool"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -32,7 +32,7 @@ func readReply(reply rpctypes.RPCResponse) record.Attempt {
 		return attempt
 	}
 	var r result
-	if err := json.Unmarshal(reply.Result, &r); err != nil {
+	if err := sonic.Unmarshal(reply.Result, &r); err != nil {
 		return record.Attempt{Reply: record.NoReply, Log: err.Error()}
 	}
 	attempt := record.Attempt{Reply: record.Refused, Code: r.Code, Codespace: r.Codespace, Log: r.Log}

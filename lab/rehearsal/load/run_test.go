@@ -39,6 +39,10 @@ func startLoad(t *testing.T, network *testnet.Network, changes ...func(*Config))
 			Chain: Chain{ID: testnet.ChainID, RPC: network.Gateway, Prefix: "cosmos", Denom: testnet.Denom, FeeDenom: testnet.Denom, GasPrice: 0.01},
 			Rate:  40, Skew: 2, Cold: 0.1,
 		}
+		cfg.Expected, cfg.Chain.Nodes = time.Second, map[string]string{}
+		for _, node := range network.Nodes {
+			cfg.Chain.Nodes[node.Name] = node.RPC
+		}
 		for _, change := range changes {
 			change(&cfg)
 		}
@@ -135,10 +139,10 @@ func TestAPaymentThatABlockHasOutOfTurnIsSentAgain(t *testing.T) {
 	require.NotEmpty(t, load.finish()[record.Refused])
 }
 
-// unevenRoad leads to the gateway, and holds up every third request for long enough that the next overtakes it.
-func unevenRoad(t *testing.T, gateway string) (address string) {
+// unevenRoad leads to a node, and holds up every third request for long enough that the next overtakes it.
+func unevenRoad(t *testing.T, node string) (address string) {
 	var requests atomic.Int64
-	onward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gateway})
+	onward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node})
 	road := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if requests.Add(1)%3 == 0 {
 			time.Sleep(4 * overlapAfter)
@@ -154,8 +158,8 @@ func TestPaymentsOvertakeEachOtherOnlyOnTheWayToANodeThatTakesAnyOrder(t *testin
 	for anyOrder, overtakes := range map[string]bool{"peer0": true, "another": false} {
 		t.Run(anyOrder, func(t *testing.T) {
 			network := testnet.Start(t, testnet.Options{Nodes: 1})
-			road := unevenRoad(t, network.Gateway)
-			load := startLoad(t, network, func(cfg *Config) { cfg.Chain.RPC, cfg.Chain.AnyOrder = road, []string{anyOrder} })
+			road := unevenRoad(t, network.Nodes[0].RPC)
+			load := startLoad(t, network, func(cfg *Config) { cfg.Chain.Nodes["peer0"], cfg.Chain.AnyOrder = road, []string{anyOrder} })
 			load.awaitSaved(100)
 			attempts := load.finish()
 			require.Equal(t, overtakes, len(attempts[record.Refused])+len(attempts[record.RefusedFinal]) > 0)

@@ -42,6 +42,11 @@ func (o order) isLocal() bool {
 	return o.kind == record.Payment || o.kind == record.Cold || o.kind == record.Call
 }
 
+// isUsers reports whether the order takes a sequence number of its sender in the population.
+func (o order) isUsers() bool {
+	return !o.fixed && (o.isLocal() || o.kind == record.Transfer && !o.inbound)
+}
+
 // shard says which shard sends the order: the one that owns its sender's sequence numbers.
 func (o order) shard(shards int) int {
 	if o.inbound || o.kind == record.Ordered || o.kind == record.Probe {

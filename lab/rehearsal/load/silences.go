@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// askSilentEvery is how often a node that gave no reply is tried, by all the client's wallets together.
+// askSilentEvery is how often a node that gave no reply is tried, by all the wallets of a crowd together.
 const askSilentEvery = 50 * time.Millisecond
 
 // silences are the nodes whose last word was no reply: they are unreachable, or catching up.
@@ -13,6 +13,8 @@ const askSilentEvery = 50 * time.Millisecond
 // Behind a backlog there are tens of thousands of wallets. If each tried again by itself, they
 // would keep a node too busy ever to catch up. A refusal is a reply, and holds nobody back.
 type silences struct {
+	crowds int
+
 	mu    sync.Mutex
 	asked map[string]time.Time
 }
@@ -35,7 +37,7 @@ func (s *silences) mayAsk(node string, now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last, silent := s.asked[node]
-	if silent && now.Sub(last) < askSilentEvery {
+	if silent && now.Sub(last) < askSilentEvery/time.Duration(max(1, s.crowds)) {
 		return false
 	}
 	if silent {

@@ -46,7 +46,7 @@ func (w *wallet) offer(ctx context.Context, running *sync.WaitGroup, i intent) {
 	w.signAll()
 	if !w.running {
 		w.running = true
-		running.Go(func() { w.run(ctx, running) })
+		running.Go(func() { w.run(ctx) })
 	}
 	wait.Ring(w.wake)
 }
@@ -67,7 +67,7 @@ func (w *wallet) signAll() {
 	w.unsigned = nil
 }
 
-func (w *wallet) run(ctx context.Context, running *sync.WaitGroup) {
+func (w *wallet) run(ctx context.Context) {
 	if !w.ensureOpen(ctx) {
 		return
 	}
@@ -79,7 +79,7 @@ func (w *wallet) run(ctx context.Context, running *sync.WaitGroup) {
 		}
 		wake := w.wake
 		var retry <-chan time.Time // only a block can make a payment that is held overdue
-		if w.stream.push(ctx, running, seen) {
+		if w.stream.push(seen) {
 			backoff = retryInterval
 		} else {
 			wake, retry, backoff = nil, time.After(backoff), min(2*backoff, maxBackoff)
@@ -90,6 +90,9 @@ func (w *wallet) run(ctx context.Context, running *sync.WaitGroup) {
 		case <-retry:
 		case <-ctx.Done():
 		}
+		if retry != nil {
+			w.stream.hindered = time.Now()
+		}
 	}
 }
 
@@ -97,6 +100,7 @@ func (w *wallet) run(ctx context.Context, running *sync.WaitGroup) {
 func (w *wallet) ensureOpen(ctx context.Context) bool {
 	for w.signer == nil { // only this goroutine sets it
 		signer, err := w.open(ctx)
+		w.stream.hindered = time.Now()
 		if err != nil {
 			slog.Warn("cannot open a wallet", "chain", w.chain.ID, "error", err)
 			if !wait.Sleep(ctx, maxBackoff) {

@@ -6,14 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
-	abci "github.com/cometbft/cometbft/abci/types"
-	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/internal/results"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/audit/record"
 )
@@ -26,7 +22,7 @@ type fullBlock struct {
 	from    *node
 	signed  *cmttypes.SignedHeader
 	block   *cmttypes.Block
-	results *coretypes.ResultBlockResults
+	results outcome
 }
 
 // recordBlocks records every height from the first, in order. Once stop is closed it goes no
@@ -89,16 +85,15 @@ func (c *chain) fetchBlock(ctx context.Context, height int64) *fullBlock {
 		if err != nil {
 			return nil, err
 		}
-		block, err := n.rpc.Block(ctx, &height)
+		block, err := n.block(ctx, height)
 		if err != nil {
 			return nil, err
 		}
-		if commit.Header == nil || commit.Commit == nil || block.Block == nil {
+		if commit.Header == nil || commit.Commit == nil {
 			return nil, errors.New("empty answer")
 		}
-		var outcome results.Block
-		_, err = n.calls.Call(ctx, "block_results", map[string]any{"height": height}, &outcome)
-		return &fullBlock{n, &commit.SignedHeader, block.Block, outcome.Stock()}, err
+		results, err := n.results(ctx, height)
+		return &fullBlock{n, &commit.SignedHeader, block, results}, err
 	})
 	return b
 }
@@ -118,10 +113,10 @@ func (c *chain) keep(ctx context.Context, b *fullBlock, previous *cmttypes.Heade
 		c.recordStaking(ctx, header.Height-1)
 	}
 	// A plan's set must be known even if it is never seated, or is seated already.
-	if c.ChangesHands && slices.ContainsFunc(b.results.FinalizeBlockEvents, func(e abci.Event) bool { return e.Type == "changeover.v1.EventPhase" }) {
+	if c.ChangesHands && b.results.newPhase {
 		c.recordStaking(ctx, header.Height)
 	}
-	c.recordQueues(ctx, header.Height, b.results.TxsResults)
+	c.recordQueues(ctx, header.Height, b.results.consumers)
 	return true
 }
 
@@ -131,7 +126,7 @@ func (c *chain) writeBlock(b *fullBlock, firstHeard time.Time) error {
 		return err
 	}
 	c.write(b.from, record.Entry{At: firstHeard, Header: header})
-	block, err := record.NewBlock(b.block, b.results)
+	block, err := record.NewBlockWith(b.block, b.results.encoded)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package observer
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,11 +9,11 @@ import (
 	"time"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
-	jsonrpc "github.com/cometbft/cometbft/rpc/jsonrpc/client"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/recent"
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/internal/jsonrpc"
 )
 
 // chain is what the observer knows of one chain.
@@ -37,7 +36,7 @@ type node struct {
 	Node
 	http  *http.Client
 	rpc   *rpchttp.HTTP
-	calls *jsonrpc.Client // for an answer that rpc reads too slowly
+	calls jsonrpc.Client // for an answer that rpc reads too slowly
 
 	// Guarded by the chain's lock.
 	height int64 // that it last said it had executed
@@ -58,13 +57,12 @@ func newChain(cfg Chain, writer *record.Writer) (*chain, error) {
 	}
 	for _, n := range cfg.Nodes {
 		// Nodes drop a connection that has been idle for 10 s.
-		client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: fetchWindow, IdleConnTimeout: 5 * time.Second}}
+		client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: fetchWindow, IdleConnTimeout: 5 * time.Second, DisableCompression: true}}
 		rpc, err := rpchttp.NewWithClient("http://"+n.RPC, "/websocket", client)
-		calls, callsErr := jsonrpc.NewWithHTTPClient("http://"+n.RPC, client)
-		if err := errors.Join(err, callsErr); err != nil {
+		if err != nil {
 			return nil, fmt.Errorf("node %s: %w", n.Name, err)
 		}
-		c.nodes = append(c.nodes, &node{Node: n, http: client, rpc: rpc, calls: calls})
+		c.nodes = append(c.nodes, &node{Node: n, http: client, rpc: rpc, calls: jsonrpc.Client{HTTP: client, Address: n.RPC}})
 	}
 	return c, nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	abci "github.com/cometbft/cometbft/abci/types"
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
 
 	"example.org/changeover/lab/audit/history"
@@ -13,14 +12,8 @@ import (
 
 // recordQueues records, with proofs, the updates that a hub has queued for each of its consumers after a
 // block. They show in no block until a channel is open, and by then the queue is gone.
-func (c *chain) recordQueues(ctx context.Context, height int64, results []*abci.ExecTxResult) {
-	for _, result := range results {
-		for _, event := range result.Events {
-			if event.Type == "create_consumer" {
-				c.consumers = append(c.consumers, history.Attribute(event, "consumer_id"))
-			}
-		}
-	}
+func (c *chain) recordQueues(ctx context.Context, height int64, created []string) {
+	c.consumers = append(c.consumers, created...)
 	for _, consumer := range c.consumers {
 		c.asking.Go(func() { c.recordProof(ctx, history.QueueKey(consumer), height) })
 	}

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -20,7 +21,16 @@ func (s *Supervisor) Usage(name string) (Usage, bool) {
 	if c == nil {
 		return Usage{}, false
 	}
-	proc, err := procfs.NewProc(c.process.Pid)
+	return usageOf(c.process.Pid, c.started)
+}
+
+var started = time.Now()
+
+// OwnUsage is that of the calling process.
+func OwnUsage() (Usage, bool) { return usageOf(os.Getpid(), started) }
+
+func usageOf(pid int, started time.Time) (Usage, bool) {
+	proc, err := procfs.NewProc(pid)
 	if err != nil {
 		return Usage{}, false
 	}
@@ -28,7 +38,7 @@ func (s *Supervisor) Usage(name string) (Usage, bool) {
 	status, statusErr := proc.NewStatus()
 	return Usage{
 		CPU:          time.Duration(stat.CPUTime() * float64(time.Second)),
-		Uptime:       time.Since(c.started),
+		Uptime:       time.Since(started),
 		PeakRSSBytes: int64(status.VmHWM),
 		RSSBytes:     int64(status.VmRSS),
 	}, statErr == nil && statusErr == nil

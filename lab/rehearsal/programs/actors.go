@@ -11,6 +11,7 @@ import (
 	"example.org/changeover/lab/rehearsal/chains"
 	"example.org/changeover/lab/rehearsal/gateway"
 	"example.org/changeover/lab/rehearsal/genesis"
+	"example.org/changeover/lab/rehearsal/home"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/load"
 	"example.org/changeover/lab/rehearsal/observer"
@@ -32,7 +33,7 @@ func (pr *Programs) actorCommand(p *layout.Process, config any) (process.Command
 	}
 	path := filepath.Join(pr.Home(p), "config.json")
 	command := process.Command{Path: pr.binaries.lab, Args: []string{"actor", string(p.Role), path, "--profiler", p.Profiler}, Env: []string{actorThreads}}
-	if p.IsService() { // they make much garbage and keep little
+	if p.IsService() && p.Role != layout.Load { // they make much garbage and keep little
 		command.Env = append(command.Env, "GOGC=300")
 	}
 	return command, os.WriteFile(path, text, 0o600)
@@ -79,14 +80,23 @@ func (pr *Programs) watcherConfig(p *layout.Process) watcher.Config {
 	}
 }
 
+// usualHandoff is about how long it takes from proposing a plan to the switch.
+const usualHandoff = 90 * time.Second
+
 func (pr *Programs) loadConfig(p *layout.Process) load.Config {
 	s, people := pr.Scenario, genesis.Population(pr.Scenario)
 	reach := func(chain layout.Chain) load.Chain {
-		return load.Chain{ID: chain.ID, RPC: p.Endpoint(chain).RPC, Prefix: chain.Prefixes.Account, Denom: chain.Denom, FeeDenom: chain.FeeDenom, GasPrice: chain.Price}
+		nodes := map[string]string{}
+		for _, node := range p.Endpoint(chain).Backends {
+			nodes[node.Name] = p.Via(node.RPC)
+		}
+		return load.Chain{ID: chain.ID, RPC: p.Endpoint(chain).RPC, Nodes: nodes, Prefix: chain.Prefixes.Account, Denom: chain.Denom, FeeDenom: chain.FeeDenom, GasPrice: chain.Price}
 	}
 	config := load.Config{
 		Name:             p.Name,
 		RecordDir:        pr.RecordDir(),
+		StartFile:        pr.LoadStartFile(),
+		Expected:         s.Load.Before + usualHandoff + s.Load.After,
 		StopFile:         pr.LoadStopFile(),
 		ProgressFile:     pr.LoadProgressFile(p),
 		Seed:             people.Seed,
@@ -104,12 +114,16 @@ func (pr *Programs) loadConfig(p *layout.Process) load.Config {
 		MinPacketTimeout: s.Links.PacketTimeout.Min,
 		MaxPacketTimeout: s.Links.PacketTimeout.Max,
 	}
+	if pr.Layout.Mirrors(p) {
+		config.WireFile = pr.WireFile()
+	}
 	if s.Chain.App == scenario.Wasm {
 		config.Uploader = layout.Address(pr.Layout.UploaderKey()).String()
 	}
 	if d := s.Daemon; d != nil {
 		config.Daemon = &load.Daemon{FirstUser: d.FirstUser, PaymentGas: d.PaymentGas, Messages: d.Messages}
 	}
+	config.Chain.Connections = home.PublicFor(s).MostConnections() / config.Shards
 	config.Chain.RefusesInBlocks = pr.rival != nil
 	for _, node := range pr.Layout.Chain.Public() {
 		if pr.rival == nil && node.Fast && !node.StockComet && s.Daemon.AllowsFastMempool() {

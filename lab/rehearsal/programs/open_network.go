@@ -9,7 +9,7 @@ import (
 )
 
 func (pr *Programs) seedConfig(p *layout.Process) seed.Config {
-	return seed.Config{ChainID: pr.Layout.Chain.ID, Key: p.NodeKey().PrivKey.Bytes(), Listen: p.Host.Bind(p.P2P), Home: pr.Home(p)}
+	return seed.Config{ChainID: pr.Layout.Chain.ID, Key: p.NodeKey().PrivKey.Bytes(), Listen: p.Host.Bind(p.P2P), Public: p.PublicP2P(), Home: pr.Home(p)}
 }
 
 func (pr *Programs) strangerConfig(p *layout.Process) stranger.Config {

@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -9,13 +10,13 @@ import (
 
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/record"
-	"example.org/changeover/lab/audit/verify"
 )
 
 // Cost is what a validator of the chain used.
 type Cost struct {
-	CoresMedian *float64 `json:"validator_cores_median"` // under load, while it was in the set
-	RSSBytesMax int64    `json:"validator_rss_bytes_max"`
+	CoresMedian *float64   `json:"validator_cores_median"` // under load, while it was in the set
+	RSSBytesMax int64      `json:"validator_rss_bytes_max"`
+	PerPayment  PerPayment `json:"us_per_payment"`
 }
 
 // RoleCost is what the processes of one role used under load.
@@ -54,16 +55,24 @@ func usageByProcess(run *history.Run) map[string]samples {
 	return by
 }
 
-// cores averages the stretches between samples whose middles count.
+// stretches yields the samples at the ends of those whose middles count.
+func (s samples) stretches(counts func(time.Time) bool) iter.Seq2[record.Entry, record.Entry] {
+	return func(yield func(from, to record.Entry) bool) {
+		for i := 1; i < len(s); i++ {
+			stretch := s[i].Usage.Uptime - s[i-1].Usage.Uptime
+			restarted := (s[i].At.Sub(s[i-1].At) - stretch).Abs() > time.Second
+			if !restarted && counts(s[i].At.Add(-stretch/2)) && !yield(s[i-1], s[i]) {
+				return
+			}
+		}
+	}
+}
+
+// cores averages the stretches that count.
 func (s samples) cores(counts func(time.Time) bool) (cores float64, known bool) {
 	var cpu, length time.Duration
-	for i := 1; i < len(s); i++ {
-		from, to := s[i-1].Usage, s[i].Usage
-		stretch := to.Uptime - from.Uptime
-		restarted := (s[i].At.Sub(s[i-1].At) - stretch).Abs() > time.Second
-		if !restarted && counts(s[i].At.Add(-stretch/2)) {
-			cpu, length = cpu+to.CPU-from.CPU, length+stretch
-		}
+	for from, to := range s.stretches(counts) {
+		cpu, length = cpu+to.Usage.CPU-from.Usage.CPU, length+to.Usage.Uptime-from.Usage.Uptime
 	}
 	if length <= 0 {
 		return 0, false
@@ -79,18 +88,15 @@ func (s samples) peakRSS() (peak int64) {
 }
 
 func cost(run *history.Run) Cost {
-	var c Cost
+	c := Cost{PerPayment: perPayment(run)}
 	var all []float64
-	usage, load := usageByProcess(run), underLoad(run)
+	usage := usageByProcess(run)
 	for _, node := range run.Manifest.Nodes {
 		if node.Chain != run.Main.ID || !run.Main.EverValidates(node) {
 			continue
 		}
 		c.RSSBytesMax = max(c.RSSBytesMax, usage[node.Name].peakRSS())
-		cores, known := usage[node.Name].cores(func(t time.Time) bool {
-			set := run.Main.SetAt(run.Main.TipAt(t) + 1)
-			return load.Holds(t) && set != nil && set.Has(verify.AddressOf(node.PubKey))
-		})
+		cores, known := usage[node.Name].cores(validating(run, node))
 		if known {
 			all = append(all, cores)
 		}

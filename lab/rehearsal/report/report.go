@@ -33,6 +33,7 @@ type Report struct {
 	Audit    Audit     `json:"audit"`
 	CutShort *CutShort `json:"cut_short"`
 	Payments Payments  `json:"payments"`
+	Wallets  Wallets   `json:"wallets"`
 	BlockGap BlockGap  `json:"block_gap_s"`
 	Links    Links     `json:"links"`
 	Packets  Packets   `json:"packets"`
@@ -80,11 +81,16 @@ type Size struct {
 // Conclude audits the record of the run whose output is in out, and writes the reports beside it.
 // newApp returns the chain's application as it was before its first block. If it is nil, what the last replay found stands.
 func Conclude(out string, newApp func(chainID string) (abci.Application, error)) (*Report, error) {
-	dir := record.Dir(out)
-	run, err := history.Load(dir)
+	run, err := history.Load(record.Dir(out))
 	if err != nil {
 		return nil, err
 	}
+	return ConcludeRun(out, run, newApp)
+}
+
+// ConcludeRun is Conclude for a record that has been read.
+func ConcludeRun(out string, run *history.Run, newApp func(chainID string) (abci.Application, error)) (*Report, error) {
+	dir := record.Dir(out)
 	genesis, err := record.ReadGenesis(dir, run.Main.ID)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // the audit has a word to say about a missing one
 		return nil, err
@@ -112,6 +118,7 @@ func New(run *history.Run, verdict *audit.Verdict) *Report {
 		Audit:    Audit{Passed: verdict.Passed(), Violations: verdict.Violations(), Checked: checked(run, verdict), Unchecked: verdict.Unchecked()},
 		CutShort: cut,
 		Payments: payments(run),
+		Wallets:  wallets(run),
 		BlockGap: blockGap(run),
 		Links:    links(run),
 		Packets:  packets(run),

@@ -213,9 +213,6 @@ func (s Scenario) check() error {
 	refuse(s.Uses(Attack) && s.Strangers.Count == 0, "strangers.count: an attack needs at least one")
 	refuse(s.Chain.StockSentries && s.Chain.Sentries == 0, "chain.stock_sentries: there are no sentries")
 	for i, f := range s.Faults {
-		onChain := slices.Contains([]Group{OldNodes, NewNodes, Sentries}, f.Who.Group)
-		refuse(s.Chain.Seeds > 0 && onChain && slices.Contains(WireVerbs, f.Do),
-			"faults[%d].do: %s cannot come between nodes that find each other through chain.seeds", i+1, f.Do)
 		refuse(s.Chain.StockSentries && f.Who.Group == Sentries && f.Do == Lie, "faults[%d].do: with chain.stock_sentries, a sentry cannot lie", i+1)
 		refuse(f.Leg >= max(1, len(s.Plan.Route)), "faults[%d].handoff: %d is more than the route has", i+1, f.Leg+1)
 	}

@@ -20,6 +20,7 @@ type Config struct {
 	ChainID string
 	Key     ed25519.PrivKey
 	Listen  string // host:port
+	Public  string // host:port, that it gives out
 	Home    string
 }
 
@@ -32,7 +33,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	info := p2p.DefaultNodeInfo{
 		ProtocolVersion: p2p.NewProtocolVersion(version.P2PProtocol, version.BlockProtocol, 0), Version: version.TMCoreSemVer,
-		DefaultNodeID: key.ID(), ListenAddr: cfg.Listen, Network: cfg.ChainID, Channels: []byte{pex.PexChannel}, Moniker: "seed",
+		DefaultNodeID: key.ID(), ListenAddr: cfg.Public, Network: cfg.ChainID, Channels: []byte{pex.PexChannel}, Moniker: "seed",
 	}
 	settings := config.DefaultP2PConfig()
 	settings.AllowDuplicateIP, settings.MaxNumInboundPeers = true, 1000

@@ -3,6 +3,7 @@ package survey
 import (
 	"context"
 	"errors"
+	"net/http"
 	"syscall"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/internal/jsonrpc"
 )
 
 const (
@@ -27,6 +29,7 @@ const (
 type witness struct {
 	record.Node
 	rpc    *rpchttp.HTTP
+	calls  jsonrpc.Client // for a large answer of which little is wanted
 	writer *record.Writer
 	latest int64
 	silent bool // it stopped answering at all, so there is no use in asking on
@@ -34,7 +37,8 @@ type witness struct {
 
 func newWitness(writer *record.Writer, node record.Node, address string) (*witness, error) {
 	rpc, err := rpchttp.NewWithTimeout("tcp://"+address, "/websocket", timeoutSeconds)
-	return &witness{Node: node, rpc: rpc, writer: writer}, err
+	calls := jsonrpc.Client{HTTP: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: timeoutSeconds * time.Second}, Address: address}
+	return &witness{Node: node, rpc: rpc, calls: calls, writer: writer}, err
 }
 
 // interview returns no error for a node that does not answer: faults keep some down for good, and

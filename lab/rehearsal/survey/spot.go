@@ -12,6 +12,7 @@ import (
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/internal/jsonrpc"
 	"example.org/changeover/lab/rehearsal/counter"
 )
 
@@ -71,8 +72,11 @@ func (w *witness) keepAsking(ctx context.Context, balance history.Key, contracts
 			_ = w.askTx(ctx, hash) // silence is no answer, and so no wrong one
 		}
 		if seen.due() {
-			if block, err := w.rpc.Block(ctx, nil); err == nil && block.Block != nil && len(block.Block.Txs) > 0 {
-				seen.add(record.HashOf(block.Block.Txs[0]))
+			var newest struct {
+				Block struct{ Data struct{ Txs [1][]byte } }
+			}
+			if _, err := w.calls.Call(ctx, "block", jsonrpc.Params{}, &newest); err == nil && newest.Block.Data.Txs[0] != nil {
+				seen.add(record.HashOf(newest.Block.Data.Txs[0]))
 			}
 		}
 	}

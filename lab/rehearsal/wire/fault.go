@@ -63,6 +63,7 @@ func (n *Network) change(edit func([]*fault) []*fault) {
 	old := n.conditions.Load()
 	n.conditions.Store(newConditions(edit(slices.Clone(old.faults))))
 	close(old.superseded)
+	n.publish(n.conditions.Load().faults)
 }
 
 // conditions are the faults in force at one moment. They never change, so the proxies read them

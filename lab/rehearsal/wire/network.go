@@ -29,11 +29,12 @@ type Network struct {
 
 	changing   sync.Mutex
 	conditions atomic.Pointer[conditions]
+	publish    func([]*fault)
 }
 
 // New returns a network with no routes and no faults.
 func New() *Network {
-	n := &Network{}
+	n := &Network{publish: func([]*fault) {}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.conditions.Store(newConditions(nil))
 	return n
@@ -41,12 +42,20 @@ func New() *Network {
 
 // Open starts the proxy for a route and returns the address that it listens on.
 func (n *Network) Open(route Route) (string, error) {
-	listener, err := new(net.ListenConfig).Listen(n.ctx, "tcp", route.Listen)
+	return n.listen(route.Listen, route.To, func(ctx context.Context, hangUp func(), dialler net.Conn) {
+		if target := n.dial(ctx, dialler, route); target != nil {
+			n.carry(ctx, hangUp, route, dialler, target)
+		}
+	})
+}
+
+func (n *Network) listen(address, to string, connect connector) (string, error) {
+	listener, err := new(net.ListenConfig).Listen(n.ctx, "tcp", address)
 	if err != nil {
-		return "", fmt.Errorf("proxy from %s to %s: %w", route.From, route.To, err)
+		return "", fmt.Errorf("proxy to %s: %w", to, err)
 	}
 	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
-	n.running.Go(func() { n.accept(listener, route) })
+	n.running.Go(func() { n.accept(listener, connect) })
 	return listener.Addr().String(), nil
 }
 

@@ -27,12 +27,20 @@ type segment struct {
 	due  time.Time
 }
 
-func (n *Network) accept(listener net.Listener, route Route) {
+// A connector serves one connection. Its context ends when it returns, or hangs up.
+type connector func(ctx context.Context, hangUp func(), dialler net.Conn)
+
+func (n *Network) accept(listener net.Listener, connect connector) {
 	for {
 		dialler, err := listener.Accept()
 		switch {
 		case err == nil:
-			n.running.Go(func() { n.connect(dialler, route) })
+			n.running.Go(func() {
+				ctx, hangUp := context.WithCancel(n.ctx)
+				defer hangUp()
+				context.AfterFunc(ctx, func() { _ = dialler.Close() })
+				connect(ctx, hangUp, dialler)
+			})
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:
@@ -41,20 +49,21 @@ func (n *Network) accept(listener net.Listener, route Route) {
 	}
 }
 
-// connect carries one connection until both directions have ended, or either has failed.
-func (n *Network) connect(dialler net.Conn, route Route) {
-	ctx, hangUp := context.WithCancel(n.ctx)
-	defer hangUp()
-	context.AfterFunc(ctx, func() { _ = dialler.Close() })
+// dial connects to a route's target, until ctx ends. It returns nil if it cannot.
+func (n *Network) dial(ctx context.Context, dialler net.Conn, route Route) net.Conn {
 	if !n.awaitPath(ctx, route.From, route.To) {
-		return
+		return nil
 	}
 	target, err := dialAs(dialler, route.Target).DialContext(ctx, "tcp", route.Target)
 	if err != nil {
-		return
+		return nil
 	}
 	context.AfterFunc(ctx, func() { _ = target.Close() })
+	return target
+}
 
+// carry lasts until both directions of a connection have ended, or either has failed.
+func (n *Network) carry(ctx context.Context, hangUp func(), route Route, dialler, target net.Conn) {
 	var directions sync.WaitGroup
 	carry := func(sender, receiver string, from, to net.Conn) {
 		segments := make(chan segment, segmentsInFlight)

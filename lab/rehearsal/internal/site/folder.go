@@ -20,7 +20,7 @@ const (
 
 // Open makes the run's folders, and begins this host's record and its log.
 func (s *Site) Open() (err error) {
-	if s.Record, err = record.Create(s.RecordDir(), "run-"+s.Host.Name); err != nil {
+	if s.Record, err = record.Create(s.RecordDir(), record.Conductor(s.Host.Name)); err != nil {
 		return err
 	}
 	if err := os.WriteFile(filepath.Join(s.RecordDir(), "scenario.toml"), []byte(s.Scenario.Source), 0o600); err != nil {
@@ -42,6 +42,12 @@ func (s *Site) Close() {
 
 // RecordDir holds the record, from which the audit works.
 func (s *Site) RecordDir() string { return record.Dir(s.Out) }
+
+// WireFile has the partitions and delays that are in force.
+func (s *Site) WireFile() string { return s.Path("homes", "wire.json") }
+
+// LoadStartFile tells the load clients, by existing, to begin.
+func (s *Site) LoadStartFile() string { return s.Path("homes", "load-begun") }
 
 // LoadStopFile tells the load clients, by existing, to offer no more.
 func (s *Site) LoadStopFile() string { return s.Path("homes", "load-ended") }

@@ -1,0 +1,1 @@
+# Replaying in parallel

@@ -1,0 +1,97 @@
+package load
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/rehearsal/internal/testnet"
+	"example.org/changeover/lab/rehearsal/wire"
+)
+
+func TestABusyAccountSendsEachPaymentByItselfAndWaitsForNoAnswer(t *testing.T) {
+	const wanted = 150
+	network := testnet.Start(t, testnet.Options{Nodes: 1})
+	onward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: network.Nodes[0].RPC})
+	var distinct sync.Map
+	var unanswered, batches atomic.Int64
+	mute := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		switch bytes.Count(body, []byte("broadcast_tx_sync")) {
+		case 0:
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			onward.ServeHTTP(w, r)
+		case 1:
+			if _, again := distinct.LoadOrStore(string(body), true); !again {
+				unanswered.Add(1)
+			}
+			<-r.Context().Done()
+		default:
+			batches.Add(1)
+		}
+	}))
+	t.Cleanup(mute.Close)
+	load := startLoad(t, network, func(cfg *Config) {
+		cfg.Accounts, cfg.Rate = 1, 100
+		cfg.Chain.Nodes["peer0"], cfg.Chain.AnyOrder = mute.Listener.Addr().String(), []string{"peer0"}
+	})
+	t.Cleanup(func() { require.NoError(t, load.shards.Wait()) })
+	testnet.Await(t, "many requests at once", func() bool { return unanswered.Load() >= wanted })
+	require.Zero(t, batches.Load())
+}
+
+func TestAnswersAndBlocksAreDelayedAsTheWireSays(t *testing.T) {
+	const delay = 300 * time.Millisecond
+	faults, file := wire.New(), filepath.Join(t.TempDir(), "wire")
+	faults.Publish(file, func(err error) { t.Error(err) })
+	faults.Delay(delay, "peer0")
+	load := startLoad(t, testnet.Start(t, testnet.Options{Nodes: 1}), func(cfg *Config) { cfg.WireFile = file })
+	load.awaitSaved(40)
+	load.finish()
+
+	entries, sent := testnet.Entries(t, load.dir), map[record.Hash]time.Time{}
+	for _, e := range entries {
+		if e.Attempt != nil && e.Attempt.Reply == record.Accepted {
+			require.GreaterOrEqual(t, e.At.Sub(e.Attempt.Sent), delay)
+			sent[e.Attempt.Tx] = e.Attempt.Sent
+		}
+	}
+	require.NotEmpty(t, sent)
+	for _, e := range entries {
+		if e.Saved != nil {
+			require.GreaterOrEqual(t, e.At.Sub(sent[e.Saved.Tx]), delay)
+			require.Positive(t, e.Saved.Late)
+		}
+	}
+}
+
+func TestRequestsBeyondTheConnectionsWaitInOrder(t *testing.T) {
+	cs, release := newConnections(t.Context(), "", fewConnections), make(chan struct{})
+	defer close(release)
+	for range fewConnections {
+		cs.submit(func(*connection, bool) { <-release })
+	}
+	type turn struct {
+		request int
+		waited  bool
+	}
+	turns := make(chan turn)
+	for i := range 10 {
+		cs.submit(func(_ *connection, waited bool) { turns <- turn{i, waited} })
+	}
+	release <- struct{}{}
+	for i := range 10 {
+		require.Equal(t, turn{i, true}, <-turns)
+	}
+}
