@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cosmos/cosmos-sdk/crypto/hd"
 	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/bech32"
@@ -55,15 +54,6 @@ func NewAccount(chain *Chain, key cryptotypes.PrivKey, options AccountOptions) (
 	}
 	options.MaxGas = cmp.Or(options.MaxGas, defaultMaxGas)
 	return &Account{chain: chain, key: key, address: address, options: options}, nil
-}
-
-// KeyFromMnemonic derives a mnemonic's first key on the Cosmos path, as wallets and Hermes do.
-func KeyFromMnemonic(mnemonic string) (cryptotypes.PrivKey, error) {
-	secret, err := hd.Secp256k1.Derive()(mnemonic, "", sdk.FullFundraiserPath)
-	if err != nil {
-		return nil, fmt.Errorf("mnemonic: %w", err)
-	}
-	return hd.Secp256k1.Generate()(secret), nil
 }
 
 // Address is the account's bech32 address.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/bech32"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	gogotypes "github.com/cosmos/gogoproto/types"
 
 	"example.org/changeover/internal/ibcclient"
 )
@@ -128,8 +130,17 @@ func (h *host) balanceAt(ctx context.Context, at *cmttypes.LightBlock) (b balanc
 	stored, err := h.chain.Prove(ctx, at, authtypes.StoreKey, slices.Concat(authtypes.AddressStoreKeyPrefix.Bytes(), owner))
 	var packed codectypes.Any
 	var account authtypes.BaseAccount
-	if err != nil || packed.Unmarshal(stored.Value) != nil || packed.TypeUrl != sdk.MsgTypeURL(&account) || account.Unmarshal(packed.Value) != nil {
+	if err != nil || packed.Unmarshal(stored.Value) != nil || !readAccount(&packed, &account) {
 		return b, errors.Join(errUnproven, err)
 	}
 	return balance{gasFor(amount, h.price.Amount), account.Sequence}, nil
+}
+
+// readAccount knows the SDK's account, and Ethermint's and Injective's, which have one as their first field.
+func readAccount(packed *codectypes.Any, into *authtypes.BaseAccount) (ok bool) {
+	if strings.HasSuffix(packed.TypeUrl, ".EthAccount") {
+		var first gogotypes.BytesValue
+		return first.Unmarshal(packed.Value) == nil && into.Unmarshal(first.Value) == nil
+	}
+	return packed.TypeUrl == sdk.MsgTypeURL(into) && into.Unmarshal(packed.Value) == nil
 }

@@ -42,6 +42,7 @@ type ChainConfig struct {
 	GasPrice string   `toml:"gas_price,omitempty"`
 	Prefix   string   `toml:"prefix,omitempty"    comment:"Of bech32 account addresses."`
 	KeyFile  string   `toml:"key_file,omitempty"`
+	KeyType  string   `toml:"key_type,omitempty"  comment:"For Ethereum-style keys: cosmos-evm, ethermint or injective."`
 	Clients  []string `toml:"clients,omitempty"   comment:"The light clients to keep here. changeover courier name-clients writes them."`
 	Refresh  Duration `toml:"refresh,omitempty"   comment:"Update a client once it is this old. By default, at half its trusting period."`
 	DailyGas uint64   `toml:"daily_gas,omitempty" comment:"The most gas to buy here for one link's packets in 24 hours. By default, 2,000 million."`
@@ -209,7 +210,7 @@ func (c *ChainConfig) validate() error {
 	if _, err := ibcclient.ParseGasPrice(c.GasPrice); err != nil {
 		return fmt.Errorf("gas_price: %w", err)
 	}
-	return nil
+	return c.checkKeyType()
 }
 
 func anchorPaths(dir string, paths ...*string) {

@@ -78,7 +78,7 @@ func TestAKeyInPlaceOfItsFileIsNotQuoted(t *testing.T) {
 	for _, secret := range []string{strings.Repeat("ab", 32), "0x" + strings.Repeat("ab", 32), strings.Repeat("abandon ", 11) + "about"} {
 		cfg, err := parseConfig("courier.toml", []byte(minimal+sorrel+"\nkey_file = '"+secret+"'\n"))
 		if err == nil {
-			_, err = readKey(cfg.Links[0].KeyFile)
+			_, err = cfg.Links[0].readKey()
 		}
 		require.ErrorContains(t, err, "key_file")
 		require.NotContains(t, err.Error(), secret)

@@ -3,19 +3,13 @@ package courier
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
-	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
-	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	"github.com/cosmos/go-bip39"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/textfile"
 )
 
 // reserveGas is what an account should be able to buy: a few updates for a large set.
@@ -60,7 +54,7 @@ func dialAll(cfg Config, wrap func(*ibcclient.Account) ibcclient.Submitter) (hos
 }
 
 func dial(config ChainConfig, wrap func(*ibcclient.Account) ibcclient.Submitter) (*host, error) {
-	key, err := readKey(config.KeyFile)
+	key, err := config.readKey()
 	if err != nil {
 		return nil, err
 	}
@@ -80,21 +74,6 @@ func dial(config ChainConfig, wrap func(*ibcclient.Account) ibcclient.Submitter)
 }
 
 func (h *host) end() ibcclient.End { return ibcclient.End{Chain: h.chain, Sender: h.sender} }
-
-func readKey(path string) (cryptotypes.PrivKey, error) {
-	text, err := textfile.Read(path)
-	if err != nil {
-		return nil, fmt.Errorf("key_file: %w: put a mnemonic, or a secp256k1 key in hex, in that file", err)
-	}
-	secret := strings.Join(strings.Fields(string(text)), " ")
-	if raw, err := hex.DecodeString(secret); err == nil && len(raw) == secp256k1.PrivKeySize {
-		return &secp256k1.PrivKey{Key: raw}, nil
-	}
-	if !bip39.IsMnemonicValid(secret) {
-		return nil, fmt.Errorf("key_file: %s holds neither a mnemonic nor 32 bytes in hex: put one of them in it, and nothing else", path)
-	}
-	return ibcclient.KeyFromMnemonic(secret)
-}
 
 // clientsOf picks those of the named clients that follow a chain. A host with many links would read every client for each, so it
 // passes over those that another link reads. If that leaves none, or only one endpoint's word is wanted, it reads them all.
