@@ -56,8 +56,6 @@ func CheckConfig(c *config.Config) error {
 		return errors.New("config.toml, [p2p.libp2p]: it cannot carry this node's channels, so turn it off")
 	case c.BlockSync.AdaptiveSync:
 		return errors.New("config.toml, [blocksync]: adaptive_sync would commit blocks that this node must hold, so turn it off")
-	case c.Mempool.Type == config.MempoolTypeApp:
-		return errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ import (
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/appside"
 	"example.org/changeover/node/internal/mempool/pool"
 	"example.org/changeover/node/internal/mempool/stock"
 	"example.org/changeover/node/internal/mempool/turns"
@@ -103,9 +104,13 @@ func Choose(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built server
 	if h.Settings.Mempool == home.StockMempool {
 		unsuited = fmt.Errorf("[changeover] has mempool = %q", home.StockMempool)
 	}
-	switch {
+	switch appSide := appSideMempool(h, chain, config, built, called); {
 	case parallel != nil && unsuited != nil:
 		return nil, fmt.Errorf("app.toml, [changeover.fast]: mempool is on, but %w: set it to false", unsuited)
+	case appSide != nil:
+		return appSide, nil
+	case config.Mempool.Type == appside.Type:
+		return nil, errors.New(`config.toml, [mempool]: type is "app", but the application does not handle ReapTxs: set it to "flood"`)
 	case parallel != nil:
 		return parallelPool(h, chain, config, base, called, parallel), nil
 	case config.Mempool.Type == cmtconfig.MempoolTypeNop:
