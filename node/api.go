@@ -22,6 +22,7 @@ func (f *follower) openAPI(app servertypes.Application) (*api.API, client.Contex
 	f.plugInLookups(a)
 	f.plugInBroadcasts(a)
 	f.plugInLocks(a)
+	a.Extend(api.Extension{Routes: func(_ *rpc.Routes, env *rpccore.Environment) { f.gated = env }})
 	a.Extend(api.Extension{Routes: func(routes *rpc.Routes, _ *rpccore.Environment) {
 		if f.GenesisIsUnverified {
 			unverified.RefuseGenesis(routes.Stock)

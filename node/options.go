@@ -36,6 +36,7 @@ type Options struct {
 	// AddFlags adds the chain's own flags to start and to join. It is the last argument of the SDK's server.AddCommands.
 	AddFlags func(*cobra.Command)
 	// PostSetup starts the chain's own servers, once the node has state and runs. It is as in the SDK's server.StartCmdOptions.
+	// Its client can subscribe, and [RunningIn] gives it the application.
 	PostSetup func(*server.Context, client.Context, context.Context, *errgroup.Group) error
 }
 

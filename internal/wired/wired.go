@@ -5,6 +5,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/mempool"
 	"github.com/cosmos/cosmos-sdk/types/module"
 )
 
@@ -22,6 +23,7 @@ type Parts struct {
 
 	Post           sdk.PostHandler // as BaseApp runs it; nil if there is none
 	HandlesCheckTx bool            // it has a CheckTxHandler
+	Mempool        mempool.Mempool // its own, before wiring wrapped it
 
 	Dropped *Dropped
 }

@@ -63,6 +63,7 @@ func Collect(ctx context.Context, p Target) (*Facts, error) {
 			return nil, fmt.Errorf("cannot read the stake and accounts of %s (%s): try again, or name another node", f.Chain, gather.Brief(err))
 		}
 	}
+	f.readEVM(ctx, p.Chain)
 	f.Holders = readHolders(ctx, picture, p.Servers)
 	if p.Courier != nil {
 		if f.Couriers, err = p.Courier.CheckFunds(ctx); err != nil {

@@ -27,6 +27,7 @@ type Facts struct {
 	Consensus      cmtproto.ConsensusParams // as they are now
 	CommunityPool  sdk.Coins
 	Governance     string // the module's address
+	EVMNeedsStake  bool   // it has an EVM, which looks the proposer up in x/staking
 
 	Provider  *Provider               // nil unless the subject names a provider, and its address is known
 	Own       *Own                    // nil unless the subject names a list, or staking

@@ -43,7 +43,7 @@ func (c *chain) makeBlock() error {
 	}
 	c.height, c.lastCommit, c.appHashes[block.Height] = block.Height, commit, result.AppHash
 	c.lastVote, c.evidence = cmtproto.BlockIDFlagUnknown, nil
-	return nil
+	return c.announce()
 }
 
 func (c *chain) propose(txs []waiting) (*abci.RequestFinalizeBlock, error) {
@@ -63,7 +63,7 @@ func (c *chain) propose(txs []waiting) (*abci.RequestFinalizeBlock, error) {
 		}
 		offer.Txs = append(offer.Txs, w.tx)
 	}
-	proposal, err := c.app.PrepareProposal(offer)
+	proposal, err := c.prepare(*offer)
 	if err != nil {
 		return nil, fmt.Errorf("PrepareProposal failed: %w", err)
 	}

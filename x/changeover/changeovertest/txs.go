@@ -2,6 +2,7 @@ package changeovertest
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/cosmos/cosmos-sdk/client/tx"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
@@ -26,7 +27,7 @@ type waiting struct {
 	tx   []byte
 }
 
-// sent returns the heartbeats that the chain asks for, and the user's next transaction.
+// sent returns the heartbeats that the chain asks for, any raw transactions, and the user's next transaction.
 func (c *chain) sent() (txs []waiting, _ error) {
 	if c.height == 0 {
 		return nil, nil // there is no state to ask or to check against
@@ -38,6 +39,15 @@ func (c *chain) sent() (txs []waiting, _ error) {
 		}
 		if heartbeat != nil {
 			txs = append(txs, waiting{"a heartbeat", heartbeat})
+		}
+	}
+	if c.raw != nil {
+		raw, err := c.raw(uint64(c.height - 1))
+		if err != nil {
+			return nil, fmt.Errorf("the option Transactions failed: %w", err)
+		}
+		for i, tx := range raw {
+			txs = append(txs, waiting{fmt.Sprintf("transaction %d of the option Transactions", i+1), tx})
 		}
 	}
 	signed, err := c.userTx()

@@ -30,7 +30,7 @@ func (c *Changeover) Load() error {
 	lacks := func(store string) bool { return strings.Contains(err.Error(), "version of store "+store+" mismatch") }
 	switch {
 	case err == nil:
-		return c.checkSources()
+		return errors.Join(c.checkSources(), c.checkEVM())
 	case !slices.ContainsFunc(c.Stores(), lacks):
 		return err
 	case c.cfg.Upgrade == nil:
