@@ -3,14 +3,14 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-# The library, the operator's tool, the laboratory, its CosmWasm chain, and a chain that depends on the library.
-MODULES := . operator lab lab/wasmchain examples/adopter
+# The library, the operator's tool, the laboratory, its CosmWasm chain, and two chains that depend on the library.
+MODULES := . operator lab lab/wasmchain examples/adopter examples/evm
 # $(call each,COMMAND) runs a command in every module, and fails at the end if any failed.
 each = failed=; for module in $(MODULES); do (cd $$module && $(1)) || failed="$$failed $$module"; done; \
 	[ -z "$$failed" ] || { echo "Failed in:$$failed"; exit 1; }
 
 .PHONY: build bench baseline demo test costs unit race adopter adoption wasmd wasmd-test e2e faults power links review planted browser alerts interop pricefeed guides hermes verifiers spec lint types tidy proto release clean
-.PHONY: build-operator build-lab build-wasm chromium curl jq
+.PHONY: evm-test build-operator build-lab build-wasm chromium curl jq
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd build-operator build-lab build-wasm
@@ -92,6 +92,11 @@ sdk54 sdk55: sdk%:
 sdk54-test sdk55-test: %-test:
 	@$(CI) $*
 
+# An unmodified Ethereum client across a handoff, on SDK 0.53 and 0.54, and how it fails without the library's shims.
+evm-test: build-operator examples/evm/client/node_modules
+	go test -C examples/evm -count=1 -tags slow -parallel $(NETWORKS) .
+	examples/evm/sdk54/run go test -count=1 -tags slow -parallel $(NETWORKS) .
+
 # Whole sets lose power amid their writes, with fresh seeds. Each takes about two and a half minutes of a core.
 SEEDS ?= 50
 power:
@@ -131,10 +136,10 @@ alerts:
 	.ci/need.sh prometheus promtool
 	promtool test rules operator/monitoring/alerts_test.yml
 
-lab/interop/node_modules: lab/interop/package-lock.json
+%/node_modules: %/package-lock.json
 	.ci/need.sh nodejs node
 	.ci/need.sh npm npm
-	cd lab/interop && npm ci
+	cd $* && npm ci
 	@touch $@
 
 # A chain with no IBC, built with depinject.
@@ -167,14 +172,16 @@ spec: .tools/spin
 lint: $(GOLANGCI_LINT)
 	@$(call each,go mod tidy -diff && $(abspath $(GOLANGCI_LINT)) run ./...)
 
-# Type-checks the JavaScript: the clients in lab/interop, and the dashboard's page.
-types: lab/interop/node_modules
+# Type-checks the JavaScript: the clients in lab/interop and examples/evm, and the dashboard's page.
+types: lab/interop/node_modules examples/evm/client/node_modules
+	lab/interop/node_modules/.bin/tsc -p examples/evm/client
 	lab/interop/node_modules/.bin/tsc -p lab/interop
 	lab/interop/node_modules/.bin/tsc -p operator/dashboard/web
 
 tidy:
 	@$(call each,go mod tidy)
 	families/tidy
+	examples/evm/sdk54/run go mod tidy
 
 .tools/golangci-lint:
 	.ci/cached.sh $@ "$(GOLANGCI_LINT_VERSION) $$(go env GOVERSION)" \

@@ -10,7 +10,7 @@ import (
 )
 
 // modules are those that the Makefile names.
-var modules = []string{".", "operator", "lab", "lab/wasmchain", "examples/adopter"}
+var modules = []string{".", "operator", "lab", "lab/wasmchain", "examples/adopter", "examples/evm"}
 
 // What a job is taken to cost while the table does not know it.
 var (
@@ -51,6 +51,10 @@ var suites = map[string]func(p *plan) []*job{
 	"adoption": func(p *plan) []*job {
 		return p.goTests(goSuite{name: "adoption", module: "examples/adopter", packages: ".", flags: []string{"-tags=slow"}, background: true})
 	},
+	"evm": func(p *plan) []*job {
+		return p.goTests(goSuite{name: "evm", module: "examples/evm", packages: ".", flags: []string{"-tags=slow"}, named: "Handoff",
+			networks: true, needs: p.make("build", "examples/evm/client/node_modules")})
+	},
 	"interop": func(p *plan) []*job {
 		jobs := p.goTests(goSuite{name: "interop", module: "lab", packages: "./rehearsal/relayer", flags: []string{"-tags=slow"}, named: "Hermes",
 			needs: p.make("hermes")})
@@ -64,7 +68,7 @@ var suites = map[string]func(p *plan) []*job{
 	"alerts": func(p *plan) []*job { return p.check(key{"alerts", "operator/monitoring", ""}, 1, nil, "alerts") },
 	"spec":   func(p *plan) []*job { return p.check(key{"spec", "handoff/spec", ""}, 1, nil, "spec") },
 	"types": func(p *plan) []*job {
-		return p.check(key{"types", "lab/interop", ""}, 1, p.make("lab/interop/node_modules"), "types")
+		return p.check(key{"types", "lab/interop", ""}, 1, p.make("lab/interop/node_modules", "examples/evm/client/node_modules"), "types")
 	},
 	"lint": func(p *plan) (jobs []*job) {
 		for _, module := range modules {

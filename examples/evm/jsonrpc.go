@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/server"
+	evmserver "github.com/cosmos/evm/server"
+	evmconfig "github.com/cosmos/evm/server/config"
+	vmtypes "github.com/cosmos/evm/x/vm/types"
+	"github.com/ethereum/go-ethereum/common"
+	ethtypes "github.com/ethereum/go-ethereum/core/types"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/changeover/node"
+)
+
+// addEVMFlags is for changeover: it keeps the flags of cosmos/evm's own start command, which are also the defaults of what app.toml leaves out.
+func addEVMFlags(start *cobra.Command) {
+	evmserver.StartCmd(evmserver.StartOptions{}).Flags().VisitAll(func(flag *pflag.Flag) {
+		if strings.HasPrefix(flag.Name, "evm.") || strings.HasPrefix(flag.Name, "json-rpc.") {
+			start.Flags().AddFlag(flag)
+		}
+	})
+}
+
+// serveJSONRPC is for changeover: the node's PostSetup does what cosmos/evm's own start command would.
+func serveJSONRPC(serverCtx *server.Context, clientCtx client.Context, ctx context.Context, servers *errgroup.Group) error { //nolint:revive // the SDK's order
+	config, err := evmconfig.GetConfig(serverCtx.Viper)
+	if err = errors.Join(err, config.JSONRPC.Validate()); err != nil {
+		return err
+	}
+	running := node.RunningIn(ctx)
+	a := running.App.(*app)
+	mempool := a.startMempool(ctx, running)
+	if config.JSONRPC.Enable {
+		_, err = evmserver.StartJSONRPC(ctx, serverCtx, clientCtx, servers, &config, nil, &a.pending, mempool)
+	}
+	return err
+}
+
+// pendingHashes passes the hashes of new transactions from the ante handler to the JSON-RPC server, once there is one.
+type pendingHashes struct {
+	listener atomic.Pointer[func(common.Hash)]
+}
+
+func (p *pendingHashes) RegisterPendingTxListener(listener func(common.Hash)) {
+	p.listener.Store(&listener)
+}
+
+func (p *pendingHashes) tell(hash common.Hash) {
+	if listener := p.listener.Load(); listener != nil {
+		(*listener)(hash)
+	}
+}
+
+// wrap returns a signed Ethereum transaction as a block has it.
+func wrap(config client.TxConfig, tx *ethtypes.Transaction) ([]byte, error) {
+	var msg vmtypes.MsgEthereumTx
+	if err := msg.FromSignedEthereumTx(tx, ethtypes.LatestSigner(vmtypes.GetEthChainConfig())); err != nil {
+		return nil, err
+	}
+	wrapped, err := msg.BuildTx(config.NewTxBuilder(), denom)
+	if err != nil {
+		return nil, err
+	}
+	return config.TxEncoder()(wrapped)
+}
