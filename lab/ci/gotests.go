@@ -28,7 +28,7 @@ const listing = "package\t{{.ImportPath}}\t{{.Dir}}\t{{if or .TestGoFiles .XTest
 
 // goTests lists a suite's packages, compiles them together, links each one's tests once, and runs those.
 func (p *plan) goTests(s goSuite) []*job {
-	list := p.step(key{"list", s.module, s.name}, s.module, nil, s.goCommand("list", "-e", "-test", "-f", listing, s.packages)...)
+	list := p.step(key{"list", s.module, s.name}, s.module, nil, append(s.goCommand("list", "-e", "-test", "-f", listing), strings.Fields(s.packages)...)...)
 	list.then = func(output string) (jobs []*job) {
 		paths, folders := p.choosePackages(s, output)
 		if len(paths) == 0 {
@@ -124,7 +124,8 @@ func (p *plan) runs(s goSuite, folder, binary string, tests []string) (jobs []*j
 		})
 	}
 	whole := key{s.name, folder, ""}
-	if _, quick := p.table[whole]; quick && len(chosen) > 0 {
+	_, source := familyOf(folder)
+	if _, quick := p.table[key{s.name, source, ""}]; quick && len(chosen) > 0 {
 		add(whole, chosen...)
 		return jobs
 	}

@@ -95,7 +95,7 @@ func run(ctx context.Context, args []string, stdout io.Writer) (passed bool, err
 	workers := &pool{
 		cores: float64(o.cores), crowded: watchLoad(ctx), finished: report.finished, waiting: report.waiting,
 		execute: func(ctx context.Context, j *job) result {
-			return execute(ctx, j, o.out, "KNOWN_BUGS_REPORT="+knownBugs)
+			return execute(ctx, j, o.out, append(toolchainFor(o.root, j), "KNOWN_BUGS_REPORT="+knownBugs)...)
 		},
 	}
 	fmt.Fprintf(stdout, "Running %s on %d cores.\n", strings.Join(o.suites, ", "), o.cores)

@@ -65,6 +65,16 @@ var suites = map[string]func(p *plan) []*job{
 		}
 		return jobs
 	},
+	"families": func(p *plan) (jobs []*job) {
+		for _, family := range families {
+			if !slices.Contains(p.suites, family) {
+				jobs = append(jobs, p.shortFamily(family)...)
+			}
+		}
+		return jobs
+	},
+	"sdk54":  func(p *plan) []*job { return p.wholeFamily("sdk54") },
+	"sdk55":  func(p *plan) []*job { return p.wholeFamily("sdk55") },
 	"alerts": func(p *plan) []*job { return p.check(key{"alerts", "operator/monitoring", ""}, 1, nil, "alerts") },
 	"spec":   func(p *plan) []*job { return p.check(key{"spec", "handoff/spec", ""}, 1, nil, "spec") },
 	"types": func(p *plan) []*job {
@@ -83,7 +93,8 @@ func suiteNames() []string { return slices.Sorted(maps.Keys(suites)) }
 
 func chooseSuites(names []string) ([]string, error) {
 	if slices.Equal(names, []string{"all"}) {
-		return suiteNames(), nil
+		// Each of those takes as long as unit. The suite "families" is their short form.
+		return slices.DeleteFunc(suiteNames(), func(name string) bool { return slices.Contains(families, name) }), nil
 	}
 	known := strings.Join(suiteNames(), ", ")
 	if len(names) == 0 {
@@ -123,7 +134,7 @@ func (p *plan) wantsTest(name string) bool { return p.tests == nil || p.tests.Ma
 func (p *plan) step(k key, dir string, needs []*job, command ...string) *job {
 	if p.steps[k] == nil {
 		p.steps[k] = &job{
-			key: k, dir: filepath.Join(p.root, dir), command: command, needs: needs,
+			key: k, dir: filepath.Join(p.root, dir), command: command, needs: append(p.generated(dir), needs...),
 			cores: 1, rank: math.Inf(1), background: true, step: true,
 		}
 	}
@@ -137,7 +148,7 @@ func (p *plan) compiled(modules ...string) (steps []*job) {
 	}
 	for _, module := range modules {
 		var library []*job
-		if module != "." {
+		if family, _ := familyOf(module); module != "." && family == "" {
 			library = p.compiled(".")
 		}
 		steps = append(steps, p.step(key{"compile", module, ""}, module, library, "go", "list", "-e", "-export", "./..."))
@@ -161,6 +172,11 @@ func (p *plan) make(targets ...string) (steps []*job) {
 		command, needs := []string{"make", target}, []*job(nil)
 		if from := builtFrom[target]; from != nil {
 			command, needs = append(command, fmt.Sprint("-j", (p.cores+3)/4)), p.compiled(from...)
+		}
+		if slices.Contains(families, target) { // from the tree that its tests are compiled in
+			steps = append(steps, p.step(key{suite: "make", test: target}, treeOf(target), p.compiled(treeOf(target)),
+				"go", "build", "-o", filepath.Join(p.root, "bin", target)+"/", "./lab/cmd/larkspurd"))
+			continue
 		}
 		steps = append(steps, p.step(key{suite: "make", test: target}, ".", needs, command...))
 	}

@@ -89,6 +89,7 @@ type result struct {
 	HandoffHeight int64 `json:"handoff_height"`
 	Audit         struct {
 		Passed     bool
+		Checked    struct{ Replayed int64 }
 		Violations []json.RawMessage
 	}
 	Payments struct {
@@ -112,10 +113,10 @@ func rehearse(t *testing.T, path string) result {
 }
 
 // rehearseWith does so with the binaries in a folder.
-func rehearseWith(t *testing.T, bin, path string) result {
+func rehearseWith(t *testing.T, bin, path string, flags ...string) result {
 	t.Helper()
 	r := result{Dir: outDir(t)}
-	run := tool(t, "rehearse", path, "--out", r.Dir)
+	run := tool(t, append([]string{"rehearse", path, "--out", r.Dir}, flags...)...)
 	run.Path = filepath.Join(bin, "changeover")
 	r.Exit = exitCode(t, run)
 	report, err := os.ReadFile(filepath.Join(r.Dir, "report.json"))
