@@ -33,7 +33,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 
 - No public chain's own application has been run, nor any fork of the SDK, nor Skip's fee market, oracle or lanes.
 - An EVM would fail its transactions after the switch, because it looks the proposer up in staking, and the checks catch that only if they are given its transactions to send. A wrapped distribution, slashing or evidence module is refused.
-- The code needs Cosmos SDK 0.53, and does not compile against 0.54.
+- Consensus keys must be ed25519 or secp256k1, [even on SDK 0.55](families.md#new-types-of-key).
 - [Snapshot extensions](snapshot-extensions.md#what-is-left) come only from listed peers, and [from two that agree](bug-N8-unchecked-extensions.md) unless their own code checks them. Every start reads them all, and every catch-up by changesets restores them all.
 - No wasm or proof-based client has been run, only [the crates inside them](clients-beyond-couriers.md#what-is-left). The doctor cannot see when such a client expires, nor how far a proof-based one has come.
 - The conformance test calls no snapshot extension. [The eighth review](internal-review-8.md#what-is-left) has the rest.
@@ -180,6 +180,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 
 - [The ecosystem's names, with a table of the old ones](names.md)
 - [One seam, and a root that only wires](one-seam.md)
+- [One source for three SDKs](families.md)
 - [Adoption by another chain](adoption.md)
 - [Around an application's own handlers](own-handlers.md)
 - [Vote extensions across a switch](vote-extensions.md)

@@ -7,6 +7,7 @@ import (
 
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/heap"
@@ -36,6 +37,11 @@ func newNode(h *home.Home, newApp servertypes.AppCreator, options Options) *node
 
 // run takes the node through its life, until ctx ends.
 func (n *node) run(ctx context.Context) error {
+	stopTelemetry, err := cosmos.StartOpenTelemetry(n.Comet.RootDir)
+	if err != nil {
+		return err
+	}
+	defer stopTelemetry()
 	// The RPC's address is taken first: a second node in the same home stops here.
 	if err := n.rpc.Listen(); err != nil {
 		return err

@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAChainOnSDK54ChangesHandsThoughNodesFail(t *testing.T) { rehearseOn(t, "sdk54") }
-func TestAChainOnSDK55ChangesHandsThoughNodesFail(t *testing.T) { rehearseOn(t, "sdk55") }
+func TestAChainOnSDK54ChangesHandsThoughNodesFail(t *testing.T) { rehearseFamily(t, "sdk54") }
+func TestAChainOnSDK55ChangesHandsThoughNodesFail(t *testing.T) { rehearseFamily(t, "sdk55") }
 
 // daemonOn is built by "make sdk54" or "make sdk55". Every other program is on SDK 0.53.
 func daemonOn(family string) string { return filepath.Join(binDir, family, "larkspurd") }
 
-func rehearseOn(t *testing.T, family string) {
+func rehearseFamily(t *testing.T, family string) {
 	t.Parallel()
 	r := rehearseWith(t, binDir, "../scenarios/families.toml", "--daemon", daemonOn(family))
 	require.Zero(t, r.Exit)

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -84,7 +85,7 @@ func request(id, method, params string) string {
 var goodLookups = []string{
 	request("1", "abci_query", `{"path":"/store/ibc/key","data":"00fF","height":"7","prove":true}`),
 	request(`"mine"`, "abci_query", `["\u003c","","0",true]`),
-	request("1.5", "abci_query", `{"PATH":"unread","height":null}`),
+	request(fractionalID(), "abci_query", `{"PATH":"unread","height":null}`),
 	request("-1", "tx", `{"hash":"AP8="}`),
 	request("1", "tx", `["AP8=",true]`),
 	request("1", "tx", `null`),
@@ -125,4 +126,12 @@ func BenchmarkLookups(b *testing.B) {
 			})
 		}
 	}
+}
+
+// fractionalID is one that this CometBFT takes. Later ones refuse any that is not whole, and we go on answering it.
+func fractionalID() string {
+	if json.Unmarshal([]byte(`{"id":1.5}`), new(rpctypes.RPCRequest)) != nil {
+		return "1.0"
+	}
+	return "1.5"
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/viper"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
@@ -63,6 +64,7 @@ func TestAProposerCannotLoseAPaymentByLeavingItNoBlockGas(t *testing.T) {
 	for name, included := range map[string]int{"control: it leaves the payments out": 0, "it puts the first after the gas is spent": 1} {
 		t.Run(name, func(t *testing.T) {
 			c, accepted := newChainWithGas(t, testLimits, blockGas), stream(t, 3)
+			cosmos.MeterBlocks(c.app.BaseApp)
 			c.submit(accepted...)
 
 			burner := askingGas(t, 9, 0, blockGas, slices.Repeat([]sdk.Msg{oneCoinFrom(9)}, 200)...)

@@ -146,6 +146,7 @@ func TestAStrangerThatLeavesDoesNotWaitForItsPenalty(t *testing.T) {
 
 func TestAStrangersLargeTransactionDoesNotPartANodeFromAStockPeer(t *testing.T) {
 	config, limits := cmtconfig.DefaultMempoolConfig(), testLimits
+	config.MaxTxBytes = existingHome.TxBytes
 	limits.TxBytes = 4 * config.MaxTxBytes
 	ours := &member{chain: newChain(t, limits)}
 	ours.Reactor = NewReactor(ours.Pool, Gossip{Interval: 5 * time.Millisecond, Ready: func() bool { return true }, Listed: ours.lists})

@@ -15,10 +15,10 @@ import (
 	"example.org/changeover/internal/larkspur/population"
 )
 
-// The limits of a home that `init` has made, and of one from before the upgrade, which has CometBFT's defaults.
+// The limits of a home that `init` has made, and of one from before the upgrade, which has CometBFT 0.38's defaults.
 var (
 	newHome      = Limits{Txs: 100_000, Bytes: 128 << 20, TxBytes: 4 << 20, BlockBytes: 3_000_000}
-	existingHome = Limits{Txs: cmtconfig.DefaultMempoolConfig().Size, Bytes: 1 << 30, TxBytes: cmtconfig.DefaultMempoolConfig().MaxTxBytes, BlockBytes: 3_000_000}
+	existingHome = Limits{Txs: cmtconfig.DefaultMempoolConfig().Size, Bytes: 1 << 30, TxBytes: 1 << 20, BlockBytes: 3_000_000}
 )
 
 func largeVote(t *testing.T, from uint64, size int) []byte {
