@@ -19,7 +19,7 @@ const ConfigTemplate = `
 
 # A mempool that fetches and checks each transaction once, while blocks execute.
 mempool = true
-# Votes and blocks are relayed among listed peers, an absent proposer is waited for less, and a busy chain pauses less between blocks.
+# Votes and blocks are relayed among listed peers, and a busy chain pauses less between blocks.
 consensus = true
 # The index is pruned with the blocks, and a search gives at most 50,000 results. It applies if indexer = "kv".
 tx-index = true

@@ -18,12 +18,14 @@ type (
 
 // The steps of a round, in their order.
 const (
-	RoundStepNewHeight = cstypes.RoundStepNewHeight
-	RoundStepNewRound  = cstypes.RoundStepNewRound
-	RoundStepPropose   = cstypes.RoundStepPropose
-	RoundStepPrevote   = cstypes.RoundStepPrevote
-	RoundStepPrecommit = cstypes.RoundStepPrecommit
-	RoundStepCommit    = cstypes.RoundStepCommit
+	RoundStepNewHeight     = cstypes.RoundStepNewHeight
+	RoundStepNewRound      = cstypes.RoundStepNewRound
+	RoundStepPropose       = cstypes.RoundStepPropose
+	RoundStepPrevote       = cstypes.RoundStepPrevote
+	RoundStepPrevoteWait   = cstypes.RoundStepPrevoteWait
+	RoundStepPrecommit     = cstypes.RoundStepPrecommit
+	RoundStepPrecommitWait = cstypes.RoundStepPrecommitWait
+	RoundStepCommit        = cstypes.RoundStepCommit
 )
 
 // The consensus reactor's channels.

@@ -9,7 +9,7 @@
 // behind, stay in block sync, restart or fetch another state.
 //
 // Nor does the lack of such proof show that it is at the tip. That takes fresh signatures too:
-// the commit of a recent block, or validators' calls that the next is undecided.
+// the commit of a recent block, or validators' pulses that say that the next is still to come.
 package catchup
 
 import (
@@ -59,7 +59,7 @@ type View struct {
 	BlockSyncing bool
 	// Executing is set while the node has a block that it has not finished with.
 	Executing bool
-	// Undecided is set if validators have just said that the chain has no later block.
+	// Undecided is set if validators have just said that no later block has been vouched for.
 	Undecided bool
 
 	// These are what [Clock.Complete] adds.
@@ -145,7 +145,7 @@ const (
 	Behind Standing = iota
 	// Level says that nothing shows the node to be behind. It may yet be cut off together with its peers.
 	Level
-	// Following says that it has also kept up since it started. That stays true in a stall, and is enough
+	// Following says that it has also kept up since it started. That stays true in a stall, or while it is merely slow, and is enough
 	// for what says nothing of the latest state: taking a transaction, or sending a heartbeat.
 	Following
 	// Current says that it may speak of the latest state.
@@ -156,24 +156,31 @@ const (
 type Verdict struct {
 	Standing Standing
 	arrived  bool // it has been current
+	trailing bool // it follows only by [View.trails]
 }
 
 // Judge asks more of a node that was behind than of one that was not, so that the verdict does not flap with each block.
 // A stall and a cut look the same from inside, so once the next block is overdue only the validators can say which it is.
 func Judge(v View, before Verdict) Verdict {
 	recent := !v.Slow() && !v.ClockUnset && !v.outdated()
-	stalled := v.Undecided && !v.Far && v.Proven <= v.Height
+	stalled := v.Undecided && !v.Far && (v.Proven <= v.Height || v.Executing && !v.behind())
+	isLevel := level(v, before.Standing >= Level && !before.trailing)
 	switch {
-	case !level(v, before.Standing >= Level):
-		return Verdict{Behind, before.arrived}
+	case !isLevel && before.Standing >= Following && v.trails():
+		return Verdict{Standing: Following, arrived: before.arrived, trailing: true}
+	case !isLevel:
+		return Verdict{Standing: Behind, arrived: before.arrived}
 	case recent || stalled:
-		return Verdict{Current, true}
+		return Verdict{Standing: Current, arrived: true}
 	case before.arrived || v.SteadilyLate > 0:
-		return Verdict{Following, before.arrived}
+		return Verdict{Standing: Following, arrived: before.arrived}
 	default:
-		return Verdict{Level, false}
+		return Verdict{Standing: Level}
 	}
 }
+
+// trails reports whether the node is in touch, and only seconds behind. If it then refused transactions, its clients would slow the next node too.
+func (v View) trails() bool { return !v.BlockSyncing && !v.Quiet() && len(v.fresh()) > 0 }
 
 func level(v View, was bool) bool {
 	if v.BlockSyncing || v.Height < v.Reached {
@@ -181,7 +188,7 @@ func level(v View, was bool) bool {
 	}
 	recent := !v.Slow()
 	if was && recent { // unless the blocks that it is proven to lack took longer to make than a block stays recent
-		return v.BlockInterval <= 0 || v.Proven-v.Height-1 <= int64(BlockSlack/v.BlockInterval)
+		return v.BlockInterval <= 0 || v.Proven-v.Height-1 <= int64(BlockSlack/min(v.BlockInterval, cmp.Or(v.Pace, v.BlockInterval)))
 	}
 	peers, height := v.fresh(), v.Height
 	if was {

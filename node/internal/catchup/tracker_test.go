@@ -136,3 +136,23 @@ func (j *Tracker) judge(v View) Standing {
 func (j *Tracker) CaughtUp(v View) bool  { return j.judge(v) == Current }
 func (j *Tracker) Following(v View) bool { return j.judge(v) >= Following }
 func (j *Tracker) Level(v View) bool     { return j.judge(v) >= Level }
+
+func TestANodeThatIsMerelySlowTakesTransactionsAndGivesNoStaleAnswer(t *testing.T) {
+	verdict := Judge(at(time.Second, 100), Verdict{})
+	require.Equal(t, Current, verdict.Standing)
+	for _, slow := range []View{later(at(6*time.Second, 106), 106), later(at(time.Second, 102), 102)} {
+		verdict = Judge(slow, verdict)
+		require.Equal(t, Following, verdict.Standing)
+	}
+	require.Equal(t, Current, Judge(later(at(time.Second, 100), 100), verdict).Standing)
+	require.Equal(t, Behind, Judge(later(at(time.Minute, 160), 160), verdict).Standing)
+}
+
+func TestANodeAnswersWhileItAndTheValidatorsExecuteASlowBlock(t *testing.T) {
+	executing := later(at(time.Minute, 101), 101)
+	executing.Executing = true
+	before := Judge(at(time.Second, 100), Verdict{})
+	require.Equal(t, Current, Judge(vouched(executing), before).Standing)
+	require.Less(t, Judge(executing, before).Standing, Current, "they may have finished long ago")
+	require.Less(t, Judge(vouched(later(executing, 102)), before).Standing, Current)
+}

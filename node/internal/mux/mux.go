@@ -41,6 +41,7 @@ const (
 	Custody           ID = 5
 	CustodyReceipts   ID = 6
 	Ages              ID = 7
+	Pulses            ID = 12
 )
 
 // A Protocol is one kind of message, of type M.

@@ -16,6 +16,7 @@ import (
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/lastblock"
 	"example.org/changeover/node/internal/mempool/backends"
+	"example.org/changeover/node/internal/rounds"
 	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/node/internal/txindex"
 )
@@ -45,7 +46,7 @@ type Parts struct {
 	Index     func(txindex.Config) (txindex.Index, error)
 	// Consensus is given CometBFT's reactor, within the hold on the old set's last block.
 	// joinedNearTip is set if changesets have just brought the node to within a few blocks of the tip.
-	Consensus func(cmt *comet.Node, env *rpccore.Environment, held *lastblock.Reactor, joinedNearTip bool) Consensus
+	Consensus func(cmt *comet.Node, env *rpccore.Environment, held *lastblock.Reactor, timers *rounds.Rounds, joinedNearTip bool) (Consensus, error)
 	// Stopped is called after CometBFT has stopped, and before the application is closed.
 	Stopped func()
 }

@@ -23,8 +23,7 @@ const (
 	lostState
 	// missing: I am in doubt, and a neighbour who may know better is not here.
 	missing
-	// undecided: the block at this height is late, and I have helped to decide none.
-	undecided
+	_ // said that a late block was undecided, as a pulse now does
 	// answered: I have listened for long enough to sign, though I go on asking.
 	answered
 	// leased: the block at this height is late, and this process may sign with the key, or will.

@@ -17,6 +17,9 @@ import (
 // when it has synced faster than the guard ticks.
 const commitsToRecall = 256
 
+// lateAfter is how long after the pause between blocks the next is late.
+const lateAfter = time.Second
+
 // chain is the guard's window on its own node.
 type chain struct {
 	self      types.Address

@@ -52,6 +52,7 @@ type claimant struct {
 func (g *Guard) readLease() {
 	if g.claimant.state != nil {
 		g.policy.noteLease(g.claimant.state())
+		g.publish()
 	}
 }
 

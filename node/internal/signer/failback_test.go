@@ -48,7 +48,8 @@ func TestAStallEndsThoughAValidatorFailsBackInIt(t *testing.T) {
 		hub.advance(2)
 	}
 	stalled, since := hub.height(), time.Now()
-	require.Eventually(t, func() bool { return hub.guard.Undecided(stalled+1, time.Since(since), 0) }, deadline, poll, "the hub hears the standby")
+	standby.guard.CallAgain()
+	require.Eventually(t, func() bool { return hub.guard.HeardSince(first.key.PubKey(), since) }, deadline, poll, "the hub hears the standby")
 	stop(standby)
 
 	start(first)

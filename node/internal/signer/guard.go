@@ -69,7 +69,7 @@ type Guard struct {
 	grantee crypto.PubKey                 // waits for a grant
 	grant   *changeover.HeartbeatKeyGrant // the last that was signed
 
-	undecided  atomic.Pointer[undecidedCalls]
+	knowledge  atomic.Pointer[knowledge]
 	warrant    atomic.Pointer[changeover.HeartbeatKeyGrant] // the last that the signer gave
 	lastStatus atomic.Pointer[nodestatus.Signing]
 
@@ -250,6 +250,7 @@ func (g *Guard) lockToSave() lock {
 }
 
 func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {
+	defer g.publish()
 	if votePosition(vote) == g.policy.remembered {
 		if err := repeat(g.last, chainID, vote); err != nil {
 			return err
@@ -303,7 +304,7 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	o.told, o.liars = g.policy.tick(v, heard)
 	g.lock.review(v)
 	g.keepLossReports(v)
-	g.noteUndecided(v)
+	g.publish()
 	o.votes = g.held.due(v)
 	if g.policy.standing != doubting {
 		// Also outside the set: at a new validator's first height it is too late, since its receipt has used the one before.

@@ -277,7 +277,6 @@ func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b
 	say(lostState, unsure && voter && j.lostStateLately(v.Height))
 	say(missing, asks && j.standing == doubting && (b.Missing || j.anyNeighbour(heard, func(b bulletin) bool { return b.Missing })))
 	say(answered, asks && j.standing == cleared)
-	say(undecided, j.vouches(v))
 	say(leased, j.assertsLease(v))
 	return says, b
 }

@@ -96,6 +96,7 @@ type Config struct {
 type Readiness struct {
 	cfg       Config
 	validator heartbeat.Validator
+	armed     atomic.Value // of []types.Validator
 	mayLeave  atomic.Bool
 	leaving   atomic.Bool // from then on a heartbeat would undo the notice
 
@@ -124,6 +125,12 @@ func New(cfg Config) *Readiness {
 // MayLeave reports whether the chain needs nothing more of this validator.
 func (r *Readiness) MayLeave() bool { return r.mayLeave.Load() }
 
+// Armed is the planned set, while the gate is armed.
+func (r *Readiness) Armed() []types.Validator {
+	armed, _ := r.armed.Load().([]types.Validator)
+	return armed
+}
+
 // Run acts after every block, until ctx ends.
 func (r *Readiness) Run(ctx context.Context) {
 	var lastFailure string
@@ -151,6 +158,7 @@ func (r *Readiness) act(ctx context.Context, now tip.Snapshot) error {
 	if err != nil {
 		return err
 	}
+	r.armed.Store(status.Armed)
 	r.cfg.Mempool.Follow(status) // even on a node that is behind: it may find itself at the tip with no further block, in a stall
 	claims := r.cfg.ClaimReady != nil && r.cfg.ClaimReady()
 	if now.Standing >= tip.Following || claims {

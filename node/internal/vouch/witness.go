@@ -31,8 +31,8 @@ const (
 
 	// pause gathers signatures, so that a peer is sent a few messages for each block, and not one for each validator.
 	pause = 10 * time.Millisecond
-	// idle is how soon a new peer is greeted, and a remote signer's grant is tried again.
-	idle = 100 * time.Millisecond
+	// retry is how soon a remote signer's grant is tried again. With a quorum, only a peer that is new, or had no room, is left to tell.
+	retry, idle = 100 * time.Millisecond, time.Second
 )
 
 // Witness sees each block executed, and gathers signatures on its outcome.
@@ -96,6 +96,14 @@ func (o observed) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBl
 	return res, nil
 }
 
+// Executed is the last block whose outcome the node may have signed, or 0.
+func (w *Witness) Executed() int64 {
+	if last := w.executed.Load(); last != nil {
+		return last.height
+	}
+	return 0
+}
+
 // Attach comes before anything is served. It withholds the last block of an earlier process, unless that had seen it vouched for.
 func (w *Witness) Attach(node *comet.Node, states comet.StateStore, self cmttypes.Address, attest Attest) error {
 	w.states, w.network, w.self, w.attest = states, comet.Own(node.Switch()), self, attest
@@ -120,6 +128,7 @@ func (w *Witness) Run(ctx context.Context) {
 	note, _ := os.OpenFile(w.file, os.O_WRONLY|os.O_CREATE, 0o600) // a nil file only fails each write
 	defer note.Close()
 	var count *tally
+	var told time.Time
 	for {
 		if last := w.executed.Load(); last != nil && (count == nil || count.height != last.height) {
 			count = w.open(last)
@@ -128,15 +137,20 @@ func (w *Witness) Run(ctx context.Context) {
 			w.tip.Vouch(count.height)
 			_, _ = note.WriteAt(count.outcome, 0)
 		}
-		if count != nil {
-			w.tell(count)
-		}
-		if !wait.Sleep(ctx, pause) {
-			return
+		again := retry
+		switch {
+		case count == nil:
+		case time.Since(told) < pause:
+			again = pause - time.Since(told)
+		default:
+			if w.tell(count); count.done() {
+				again = idle
+			}
+			told = time.Now()
 		}
 		select {
 		case <-w.news:
-		case <-time.After(idle):
+		case <-time.After(again):
 		case <-ctx.Done():
 			return
 		}

@@ -20,6 +20,8 @@ type relay struct {
 	chainID string
 	// peers returns the listed peers that have a relay too.
 	peers func() []*peer
+	// saw is told of each vote that has been checked.
+	saw func(*cmttypes.Vote)
 	// due holds a token if there may be something to hand to consensus.
 	due chan struct{}
 
@@ -37,11 +39,13 @@ type heard struct {
 	round  int32
 	votes  map[voteID]bool
 	blocks map[int32]*block
+	// early are the votes that came before consensus was at this height. It drops those, and would get them again a round trip later.
+	early []p2p.Envelope
 }
 
-func newRelay(chainID string, peers func() []*peer) *relay {
+func newRelay(chainID string, peers func() []*peer, saw func(*cmttypes.Vote)) *relay {
 	askers, _ := lru.New[string, *[]p2p.ID](cmttypes.MaxVotesCount) // fails only for a size of 0
-	return &relay{askers: askers, chainID: chainID, peers: peers, due: make(chan struct{}, 1), heights: map[int64]*heard{}}
+	return &relay{askers: askers, chainID: chainID, peers: peers, saw: saw, due: make(chan struct{}, 1), heights: map[int64]*heard{}}
 }
 
 // enter is told of each round that consensus begins. The height before is kept for its late precommits.
@@ -101,10 +105,14 @@ func (r *relay) near(height int64, except *peer) (near []*peer) {
 func (r *relay) handOver() (messages []p2p.Envelope) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if h := r.heights[r.height]; h != nil && h.blocks[h.round] != nil {
-		b := h.blocks[h.round]
+	h := r.heights[r.height]
+	if h == nil {
+		return nil
+	}
+	if b := h.blocks[h.round]; b != nil {
 		messages, b.kept = b.kept, nil
 	}
+	messages, h.early = append(messages, h.early...), nil
 	return messages
 }
 

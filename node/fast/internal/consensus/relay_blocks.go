@@ -3,7 +3,6 @@ package consensus
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
@@ -20,7 +19,6 @@ import (
 // usually saved: a peer that asked for a proposer's last block is sent its next unasked, since the fastest way seldom changes.
 type block struct {
 	proposal *cmttypes.Proposal
-	came     time.Time
 	parts    *cmttypes.PartSet
 	// source is the peer that was asked for it. It is nil if consensus had the proposal first, and gets the parts by itself.
 	source  *peer
@@ -76,7 +74,7 @@ func (h *heard) proposer(round int32) *cmttypes.Validator {
 }
 
 func (r *relay) begin(h *heard, proposal *cmttypes.Proposal, source *peer, own bool) *block {
-	b := &block{proposal: proposal, came: time.Now(), parts: cmttypes.NewPartSetFromHeader(proposal.BlockID.PartSetHeader), source: source}
+	b := &block{proposal: proposal, parts: cmttypes.NewPartSetFromHeader(proposal.BlockID.PartSetHeader), source: source}
 	proposer := string(h.proposer(proposal.Round).Address)
 	askedLast, _ := r.askers.Get(proposer)
 	b.askers, h.blocks[proposal.Round] = new([]p2p.ID), b
@@ -189,14 +187,4 @@ func (r *relay) bringer(offer *Notice) *peer {
 		return nil // the proposer made two
 	}
 	return b.source
-}
-
-// proposed returns when the last proposal of a height came, if the relay had it.
-func (r *relay) proposed(height int64) (came time.Time, known bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if h := r.heights[height]; h != nil && h.blocks[h.round] != nil {
-		return h.blocks[h.round].came, true
-	}
-	return came, false
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
 )
@@ -25,22 +26,43 @@ func (r *Reactor) relayed(e p2p.Envelope, from *peer) bool {
 	return false
 }
 
-// starting readies the relay for the height at which consensus starts, and returns that.
-func (r *Reactor) starting() int64 {
-	height := r.state.GetRoundState().Height
-	r.relay.learn(r.state.GetState())
-	r.relay.enter(height, 0)
-	return height
-}
-
-// entered is called by consensus, with its lock held, as it begins a height or a round.
-func (r *Reactor) entered(state *comet.RoundState, proposes bool) {
+// stepped is called by consensus, with its lock held.
+func (r *Reactor) stepped(state *comet.RoundState) {
 	r.relay.enter(state.Height, state.Round)
 	if state.Step == comet.RoundStepNewHeight {
 		go func() { r.relay.learn(r.state.GetState()) }()
-		go r.offenders.note(state.Height - 1)
-	} else if proposes {
-		go r.follow(state.Height, state.Round, true)
+	}
+}
+
+// counted passes on a vote that came by another way than the relay.
+func (r *Reactor) counted(vote *cmttypes.Vote) {
+	r.relay.pass(&consensusproto.Vote{Vote: vote.ToProto()}, nil, true)
+}
+
+// sendOwn puts what the node has signed on the wire at once. Its peers thus get its block while it is still checking that itself.
+func (r *Reactor) sendOwn(message *consensusproto.Message) {
+	switch message := message.Sum.(type) {
+	case *consensusproto.Message_Proposal:
+		if proposal, err := cmttypes.ProposalFromProto(&message.Proposal.Proposal); err == nil {
+			r.relay.adopt(proposal, true)
+		}
+	case *consensusproto.Message_BlockPart:
+		sent := message.BlockPart
+		if part, err := cmttypes.PartFromProto(&sent.Part); err == nil {
+			r.relay.adoptPart(sent.Height, sent.Round, part)
+		}
+		if int64(sent.Part.Index) == sent.Part.Proof.Total-1 {
+			r.flush()
+		}
+	case *consensusproto.Message_Vote:
+		r.relay.vote(message.Vote, nil) // it is checked, since the guard may have had it from a damaged disk
+		r.flush()
+	}
+}
+
+func (r *Reactor) flush() {
+	for _, p := range r.relaying() {
+		go comet.Flush(p.Peer, answerTime)
 	}
 }
 

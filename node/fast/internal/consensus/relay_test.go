@@ -40,7 +40,7 @@ func newRelaying(t *testing.T) *relaying {
 		p.Set(cmttypes.PeerStateKey, state)
 		r.peers = append(r.peers, p)
 	}
-	r.relay = newRelay(testChain, func() []*peer { return r.peers })
+	r.relay = newRelay(testChain, func() []*peer { return r.peers }, func(*cmttypes.Vote) {})
 	r.learn(r.chain)
 	r.enter(5, 0)
 	return r
@@ -171,21 +171,15 @@ func TestAnOfferIsTakenUpIfTheRelaysSourceFails(t *testing.T) {
 	})
 }
 
-func TestThePauseShrinksWithDemand(t *testing.T) {
-	const ms = time.Millisecond
-	for name, c := range map[string]struct {
-		demand            float64
-		left, since, want time.Duration
-	}{
-		"an idle chain keeps its pace":           {0, 1500 * ms, 200 * ms, 1500 * ms},
-		"in proportion":                          {0.25, 1200 * ms, 200 * ms, 900 * ms},
-		"never twice as often":                   {9, 1500 * ms, 200 * ms, 600 * ms},
-		"late precommits are heard":              {9, 1000 * ms, 2000 * ms, 100 * ms},
-		"even after an execution of a long time": {9, -1000 * ms, 3000 * ms, 100 * ms},
-	} {
-		pace := Pace{Commit: 1600 * ms, Demand: func() float64 { return c.demand }}
-		require.Equal(t, c.want, pace.pause(c.left, c.since), name)
-	}
+func TestAVoteThatComesAHeightEarlyIsKeptForConsensus(t *testing.T) {
+	r := newRelaying(t)
+	early := r.signedVote(6, 0, cmtproto.PrevoteType, cmttypes.BlockID{})
+	r.vote(r.signedVote(5, 0, cmtproto.PrevoteType, cmttypes.BlockID{}), r.peers[0])
+	r.vote(early, r.peers[0])
+	require.Empty(t, r.handOver())
+	r.enter(6, 0)
+	require.Equal(t, []p2p.Envelope{{ChannelID: consensus.VoteChannel, Src: r.peers[0].Peer, Message: early}}, r.handOver())
+	require.Empty(t, r.handOver())
 }
 
 // The asker lists this node and waits for the block, though this node may not list the asker.

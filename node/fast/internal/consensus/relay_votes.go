@@ -17,8 +17,11 @@ type voteID struct {
 	validator int32
 }
 
-// vote passes a vote on, if it is new. from is nil for one that consensus has taken in, which needs no check.
-func (r *relay) vote(message *consensusproto.Vote, from *peer) {
+// vote passes a vote on, if it is new and signed. from is nil for the node's own.
+func (r *relay) vote(message *consensusproto.Vote, from *peer) { r.pass(message, from, false) }
+
+// pass needs no check of a vote that consensus has counted.
+func (r *relay) pass(message *consensusproto.Vote, from *peer, counted bool) {
 	sent := message.Vote
 	if sent == nil {
 		return
@@ -33,27 +36,24 @@ func (r *relay) vote(message *consensusproto.Vote, from *peer) {
 		return
 	}
 	vote, err := cmttypes.VoteFromProto(sent)
-	if err != nil || from != nil && !r.isSigned(vote, h.validators, extended) {
+	if err != nil || !counted && !r.isSigned(vote, h.validators, extended) {
 		return
 	}
 	r.mu.Lock()
 	isNew, h.votes[id] = !h.votes[id], true
+	if isNew && from != nil && sent.Height > r.height {
+		h.early = append(h.early, p2p.Envelope{ChannelID: comet.VoteChannel, Src: from.Peer, Message: message})
+	}
 	r.mu.Unlock()
 	if !isNew {
 		return
 	}
+	r.saw(vote)
 	for _, p := range r.near(vote.Height, from) {
 		if p.TrySend(p2p.Envelope{ChannelID: comet.VoteChannel, Message: message}) {
 			p.state().SetHasVote(vote)
 		}
 	}
-}
-
-func (r *relay) hasVoted(height int64, validator int32) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	h := r.heights[height]
-	return h != nil && (h.votes[voteID{h.round, cmtproto.PrevoteType, validator}] || h.votes[voteID{h.round, cmtproto.PrecommitType, validator}])
 }
 
 func (r *relay) isSigned(vote *cmttypes.Vote, validators *cmttypes.ValidatorSet, extended bool) bool {

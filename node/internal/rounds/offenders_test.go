@@ -1,21 +1,23 @@
-package consensus
+package rounds
 
 import (
 	"testing"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
+	cmtconfig "github.com/cometbft/cometbft/config"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/store"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/pulse"
 )
 
 func TestAProposerThatABlockShowsToSignTwiceIsHurried(t *testing.T) {
 	set, keys := cmttypes.RandValidatorSet(4, 1)
 	blocks := store.NewBlockStore(dbm.NewMemDB())
-	known := newOffenders(blocks)
-	seen := attendance{relayed: func(int64, int32) bool { return true }, offended: known.has}
+	r := newRounds(nil, new(cmtconfig.ConsensusConfig), blocks, func(cmttypes.Address) pulse.Life { return pulse.Life{Until: time.Now().Add(time.Hour)} })
 	afterEvidenceAgainst := func(validator int32) presence {
 		height := blocks.Height() + 1
 		evidence, err := cmttypes.NewMockDuplicateVoteEvidenceWithValidator(height, time.Now(), keys[validator], testChain)
@@ -25,8 +27,9 @@ func TestAProposerThatABlockShowsToSignTwiceIsHurried(t *testing.T) {
 		parts, err := block.MakePartSet(cmttypes.BlockPartSizeBytes)
 		require.NoError(t, err)
 		blocks.SaveBlock(block, parts, &cmttypes.Commit{Height: height})
-		known.note(height)
-		return seen.proposer(&cstypes.RoundState{Validators: set, Votes: cstypes.NewHeightVoteSet(testChain, height+1, set)})
+		r.offenders.note(height)
+		is, _ := r.presence(set.GetProposer().Address, &cstypes.RoundState{Validators: set})
+		return is
 	}
 	proposer, _ := set.GetByAddress(set.GetProposer().Address)
 	require.Equal(t, present, afterEvidenceAgainst((proposer+1)%4))

@@ -8,84 +8,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/mock"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/gogoproto/proto"
 	"github.com/stretchr/testify/require"
 )
-
-func TestOnlyAProposerThatCouldHaveVotedAndDidNotIsHurried(t *testing.T) {
-	const chainID = "chain"
-	set, keys := cmttypes.RandValidatorSet(4, 1)
-	strangers, _ := cmttypes.RandValidatorSet(4, 1)
-	proposer, _ := set.GetByAddress(set.GetProposer().Address)
-	late := false
-	seen := attendance{relayed: func(int64, int32) bool { return late }, offended: func(cmttypes.Address) bool { return false }}
-	var state *cstypes.RoundState
-	begin := func(height int64, validators *cmttypes.ValidatorSet) presence {
-		state = &cstypes.RoundState{Height: height, Validators: validators, Votes: cstypes.NewHeightVoteSet(chainID, height, validators)}
-		return seen.proposer(state)
-	}
-	nextRound := func() presence {
-		state.Round++
-		return seen.proposer(state)
-	}
-
-	require.Equal(t, present, begin(1, strangers))
-	require.Equal(t, doubtful, begin(2, set), "a new set has had no chance yet")
-	require.Equal(t, absent, nextRound())
-	require.Equal(t, absent, begin(3, set))
-	_, err := state.Votes.AddVote(cmttypes.MakeVoteNoError(t, keys[proposer], chainID, proposer, 3, 0, cmtproto.PrevoteType, cmttypes.BlockID{}, time.Now()), "", false)
-	require.NoError(t, err)
-	require.Equal(t, present, nextRound())
-	require.Equal(t, present, begin(4, set))
-	require.Equal(t, doubtful, begin(5, set))
-	require.Equal(t, absent, begin(6, set))
-	late = true
-	require.Equal(t, present, begin(7, set))
-}
-
-func TestAWaitEndsOnceAThirdHasVotedForNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		set, keys := cmttypes.RandValidatorSet(6, 1)
-		votes := voters{set, cstypes.NewHeightVoteSet("chain", 1, set)}
-		prevote := func(index int32) {
-			_, err := votes.votes.AddVote(cmttypes.MakeVoteNoError(t, keys[index], "chain", index, 1, 0, cmtproto.PrevoteType, cmttypes.BlockID{}, time.Now()), "", false)
-			require.NoError(t, err)
-			time.Sleep(2 * pointlessPoll)
-		}
-		waits := retime(nil, func(timeout) {}, make(chan timeout, 1), func(timeout) (time.Duration, func() bool) {
-			return time.Minute, func() bool { return votes.haveLost(0) }
-		}, nil, t.Context().Done())
-		waits.ScheduleTimeout(timeout{Height: 1})
-		prevote(0)
-		require.Empty(t, waits.Chan())
-		prevote(1)
-		require.Len(t, waits.Chan(), 1)
-		require.False(t, votes.haveLost(1))
-	})
-}
-
-// CometBFT sets it from another goroutine, which may not read the round's state.
-func TestThePauseThatIsSetAsConsensusStartsIsNotTimed(t *testing.T) {
-	var timed []int64
-	stock := consensus.NewTimeoutTicker()
-	waits := retime(stock, func(timeout) {}, make(chan timeout), func(wait timeout) (time.Duration, func() bool) {
-		timed = append(timed, wait.Height)
-		return 0, func() bool { return false }
-	}, func() int64 { return 5 }, t.Context().Done())
-	require.NoError(t, waits.Start())
-	defer func() { require.NoError(t, waits.Stop()) }()
-	for _, height := range []int64{5, 6, 6, 7} { // the second 6 is as if the log had held the commit of 5
-		waits.ScheduleTimeout(timeout{Height: height, Step: cstypes.RoundStepNewHeight})
-	}
-	require.Equal(t, []int64{6, 7}, timed)
-}
 
 // wire is a connection that keeps what is sent on it.
 type wire struct {

@@ -1,0 +1,48 @@
+package pulse
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+
+	"example.org/changeover/node/internal/mux"
+)
+
+var protocol = mux.Protocol[*Pulse]{ID: mux.Pulses, Lane: mux.Urgent, MaxBytes: 1024, New: func() *Pulse { return new(Pulse) }}
+
+// Handler takes peers' pulses.
+func (p *Pulses) Handler() mux.Handler { return protocol.Handler(p.receive) }
+
+func (p *Pulses) receive(from p2p.Peer, m *Pulse) error {
+	m.ByStranger = m.ByStranger || !p.listed(from.ID())
+	return p.spread(m, from)
+}
+
+// spread sends news to every other peer, so one that withholds it changes nothing while there is any other way.
+// Strangers get it a little later, or its age would show them which node is the validator's.
+func (p *Pulses) spread(m *Pulse, from p2p.Peer) error {
+	news, err := p.take(m)
+	if news == nil {
+		return err
+	}
+	envelope := protocol.Envelope(news)
+	var strangers []p2p.Peer
+	for _, peer := range p.peers() {
+		switch {
+		case peer == from || !mux.Speaks(peer):
+		case p.listed(peer.ID()):
+			peer.TrySend(envelope)
+		default:
+			strangers = append(strangers, peer)
+		}
+	}
+	if len(strangers) > 0 {
+		time.AfterFunc(rand.N(beat), func() {
+			for _, peer := range strangers {
+				peer.TrySend(envelope)
+			}
+		})
+	}
+	return nil
+}

@@ -1,0 +1,152 @@
+package pulse
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/tip"
+	changeover "example.org/changeover/x/changeover/types"
+)
+
+// turnsAhead is how many turns before its own a validator begins to pulse.
+const turnsAhead = 12
+
+// Node is what the node knows of itself and its chain.
+type Node struct {
+	Self cmttypes.Address
+	Tip  *tip.Tip
+	// State returns that of consensus, which stands still during block sync.
+	State func() comet.State
+	// Armed returns the set that is about to take over, or nil.
+	Armed func() *cmttypes.ValidatorSet
+	// Executed is the last block whose outcome the node may have signed.
+	Executed func() int64
+	Guard    Guard
+}
+
+// Guard is the signing guard. None of its methods waits.
+type Guard interface {
+	Attest(text []byte) (changeover.Attestation, error)
+	// Knows says whether this process signs for the key, whether it knows all that the key has signed at a height, and whether it is locked there.
+	Knows(height int64) (signs, all, locked bool)
+}
+
+// A role is what the sets ask of the node.
+type role struct {
+	next           int64 // the first block that it has not committed
+	votes, soonDue bool
+}
+
+// Run follows the validator sets, and makes the node's own pulses, until ctx ends.
+func (p *Pulses) Run(ctx context.Context, n Node) {
+	var own atomic.Pointer[role]
+	var beating sync.WaitGroup
+	defer beating.Wait()
+	seated := make(chan struct{}, 1)
+	beating.Go(func() { p.beat(ctx, n, &own, seated) })
+	for ctx.Err() == nil {
+		committed, last := n.Tip.Next(), n.Tip.Last().Height
+		state := n.State()
+		if state.LastBlockHeight < last {
+			wait.Sleep(ctx, beat)
+			continue
+		}
+		sets := []*cmttypes.ValidatorSet{state.Validators, state.NextValidators}
+		if armed := n.Armed(); armed != nil {
+			sets = append(sets, armed)
+		}
+		now := &role{max(state.LastBlockHeight+1, state.InitialHeight), state.Validators.HasAddress(n.Self), slices.ContainsFunc(sets, n.proposesSoon)}
+		p.seat(now.next, sets...)
+		own.Store(now)
+		wait.Ring(seated)
+		select {
+		case <-committed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (n Node) proposesSoon(set *cmttypes.ValidatorSet) bool {
+	if !set.HasAddress(n.Self) {
+		return false
+	}
+	set = set.Copy()
+	for range turnsAhead {
+		if bytes.Equal(set.GetProposer().Address, n.Self) {
+			return true
+		}
+		set.IncrementProposerPriority(1)
+	}
+	return false
+}
+
+// beat sleeps for as long as the node is in no set.
+func (p *Pulses) beat(ctx context.Context, n Node, own *atomic.Pointer[role], seated <-chan struct{}) {
+	var promised bool
+	var sent time.Time
+	var blocks progress
+	for {
+		select {
+		case <-seated:
+		case <-ctx.Done():
+			return
+		}
+		for now := own.Load(); now.votes || now.soonDue || promised; now = own.Load() {
+			at := n.Tip.Now()
+			if late := blocks.isLate(n.Executed(), at); now.soonDue || promised || late && time.Since(sent) >= lateBeat {
+				if m := n.pulse(p.chainID, *now, at, late); m != nil {
+					_ = p.spread(m, nil) // a pulse that does not verify goes nowhere
+				}
+				promised, sent = now.soonDue, time.Now()
+			}
+			if !wait.Sleep(ctx, beat) {
+				return
+			}
+		}
+	}
+}
+
+// progress times the node's blocks on its own steady clock.
+type progress struct {
+	executed int64
+	since    time.Time
+	took     time.Duration // the last
+}
+
+// isLate is true from a second after the next block is due, so that pulses are with every node before its last block is too old to go by.
+// After a slow block it is true at once, since that one may be too old as it comes.
+func (p *progress) isLate(executed int64, at tip.Snapshot) bool {
+	if executed != p.executed {
+		*p = progress{executed, time.Now(), time.Since(p.since)}
+	}
+	due := min(at.View.BlockInterval, cmp.Or(at.View.Pace, at.View.BlockInterval))
+	return max(p.took, time.Since(p.since)) >= due+time.Second
+}
+
+// pulse returns nil if the node would sign no proposal. The time is read first, so that whatever follows was true then too.
+func (n Node) pulse(chainID string, as role, at tip.Snapshot, late bool) *Pulse {
+	m := &Pulse{Validator: n.Self, Time: time.Now().UnixNano(), Steady: as.soonDue}
+	m.Height = max(n.Executed()+1, as.next)
+	signs, knowsAll, locked := n.Guard.Knows(m.Height)
+	if !signs || at.Halted || at.View.BlockSyncing {
+		return nil
+	}
+	stored := at.View.Executing && at.Height+1 == m.Height
+	m.Undecided = late && knowsAll && !locked && !stored && at.View.Proven < m.Height
+	m.Executing = late && knowsAll && stored && at.View.Proven <= m.Height
+	signed, err := n.Guard.Attest(m.text(chainID))
+	if err != nil {
+		return nil
+	}
+	m.Signature, m.Grant = signed.Signature, signed.Grant
+	return m
+}

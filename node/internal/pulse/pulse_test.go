@@ -1,0 +1,278 @@
+package pulse
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/catchup"
+	"example.org/changeover/node/internal/mux"
+	"example.org/changeover/node/internal/tip"
+	changeover "example.org/changeover/x/changeover/types"
+)
+
+const testChain = "chain"
+
+type guard struct {
+	key                  crypto.PrivKey
+	doubts, lost, locked bool
+}
+
+func (g guard) Attest(text []byte) (a changeover.Attestation, err error) {
+	a.Signature, err = g.key.Sign(text)
+	return a, err
+}
+
+func (g guard) Knows(int64) (signs, all, locked bool) { return !g.doubts, !g.lost, g.locked }
+
+// network is a set of equals at height 10. Validator i has turn i.
+type network struct {
+	testing.TB
+	set  *cmttypes.ValidatorSet
+	keys []crypto.PrivKey
+}
+
+func newNetwork(t testing.TB, validators int) *network {
+	set, keys := cmttypes.RandValidatorSet(validators, 1)
+	n := &network{TB: t, set: set}
+	for _, key := range keys {
+		n.keys = append(n.keys, key.(cmttypes.MockPV).PrivKey)
+	}
+	return n
+}
+
+type node struct {
+	*Pulses
+	links []p2p.Peer
+}
+
+func (n *network) node() *node {
+	at := new(node)
+	at.Pulses = New(testChain, func() []p2p.Peer { return at.links }, func(id p2p.ID) bool { return id == "listed" })
+	at.seat(10, n.set, n.set)
+	return at
+}
+
+// link delivers at once.
+type link struct {
+	p2p.Peer
+	kind p2p.ID
+	to   *mux.Mux
+	back *link
+}
+
+func (l *link) ID() p2p.ID           { return l.kind }
+func (*link) NodeInfo() p2p.NodeInfo { return p2p.DefaultNodeInfo{Channels: mux.Channels} }
+
+func (l *link) TrySend(e p2p.Envelope) bool {
+	e.Src = l.back
+	l.to.Receive(e)
+	return true
+}
+
+func (n *network) join(a, b *node, kind p2p.ID) {
+	there, back := &link{kind: kind, to: mux.New(b.Handler())}, &link{kind: kind, to: mux.New(a.Handler())}
+	there.back, back.back = back, there
+	a.links, b.links = append(a.links, there), append(b.links, back)
+}
+
+func (n *network) signed(i int, m Pulse) *Pulse { return n.signedBy(n.keys[i], i, m) }
+
+func (n *network) signedBy(key crypto.PrivKey, i int, m Pulse) *Pulse {
+	m.Validator, m.Time = n.keys[i].PubKey().Address(), time.Now().UnixNano()
+	var err error
+	m.Signature, err = key.Sign(m.text(testChain))
+	require.NoError(n, err)
+	return &m
+}
+
+func (n *network) takes(at *node, m *Pulse) bool {
+	news, err := at.take(m)
+	require.NoError(n, err)
+	return news != nil
+}
+
+func (n *network) run(ctx context.Context, at *node, i int, set, armed *cmttypes.ValidatorSet) {
+	go at.Run(ctx, Node{
+		Self: n.keys[i].PubKey().Address(), Tip: tip.New(9), Guard: guard{key: n.keys[i]}, Executed: func() int64 { return 9 },
+		State: func() comet.State { return comet.State{LastBlockHeight: 9, Validators: set, NextValidators: set} },
+		Armed: func() *cmttypes.ValidatorSet { return armed },
+	})
+}
+
+func TestANewValidatorIsHeardBeforeItsSetTakesOverAndMissedOnceItStops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, old := newNetwork(t, 4), newNetwork(t, 1)
+		first, sentry, second := old.node(), old.node(), old.node()
+		n.join(first, sentry, "listed")
+		n.join(sentry, second, "listed")
+		ctx, pause := context.WithCancel(t.Context())
+		n.run(ctx, first, 0, old.set, n.set)
+		n.run(t.Context(), second, 1, old.set, n.set)
+		newNetwork(t, 1).run(t.Context(), sentry, 0, old.set, n.set)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		want := Life{time.Now().Add(leastSilence), true}
+		require.Equal(t, want, second.Life(n.set.Validators[0].Address))
+		pause()
+		time.Sleep(time.Minute)
+		require.Equal(t, want, second.Life(n.set.Validators[0].Address))
+	})
+}
+
+func TestOnlyAPulseThatNoStrangerCarriedPromisesAnother(t *testing.T) {
+	n := newNetwork(t, 4)
+	source, between, judge := n.node(), n.node(), n.node()
+	n.join(source, between, "stranger")
+	n.join(between, judge, "listed")
+	m := n.signed(0, Pulse{Height: 10, Steady: true})
+	source.links[0].TrySend(protocol.Envelope(m))
+	require.NotZero(t, judge.Life(m.Validator).Until)
+	require.False(t, judge.Life(m.Validator).Promised)
+
+	n.join(source, between, "listed")
+	source.links[1].TrySend(protocol.Envelope(m))
+	require.True(t, judge.Life(m.Validator).Promised, "a stranger that is quicker does not spoil it")
+}
+
+func TestAValidatorWhosePulsesHaveBeenLateIsMissedLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 4)
+		at := n.node()
+		allowedAfter := func(gap time.Duration) time.Duration {
+			time.Sleep(gap)
+			require.True(t, n.takes(at, n.signed(0, Pulse{Height: 10, Steady: true})))
+			return time.Until(at.Life(n.set.Validators[0].Address).Until)
+		}
+		require.Equal(t, leastSilence, allowedAfter(beat))
+		require.Equal(t, 2*time.Second, allowedAfter(time.Second))
+		require.Equal(t, mostSilence, allowedAfter(time.Minute))
+		for range 2 * forgiveness {
+			allowedAfter(beat)
+		}
+		require.Equal(t, leastSilence, allowedAfter(beat))
+	})
+}
+
+func TestOnlyANewTruePulseOfAValidatorThatKeepsUpIsTaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 4)
+		at, m := n.node(), n.signed(0, Pulse{Height: 10})
+		forged := *m
+		forged.Steady = true
+		_, err := at.take(&forged)
+		require.Error(t, err)
+		require.False(t, n.takes(at, newNetwork(t, 1).signed(0, Pulse{Height: 10})))
+		require.False(t, n.takes(at, n.signed(0, Pulse{Height: 7})))
+		require.True(t, n.takes(at, m))
+		require.False(t, n.takes(at, m))
+
+		taken := 0
+		for range 1000 {
+			if time.Sleep(time.Millisecond); n.takes(at, n.signed(0, Pulse{Height: 10})) {
+				taken++
+			}
+		}
+		require.LessOrEqual(t, taken, 30, "a validator cannot flood")
+	})
+}
+
+func TestARemoteSignersLatestGrantSpeaksForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 4)
+		at, former, latter := n.node(), ed25519.GenPrivKey(), ed25519.GenPrivKey()
+		granted := func(key crypto.PrivKey, height int64, by int) *Pulse {
+			time.Sleep(beat)
+			grant := &changeover.HeartbeatKeyGrant{Key: key.PubKey().Bytes(), Height: height}
+			grant.Signature, _ = n.keys[by].Sign(cmttypes.ProposalSignBytes(testChain, grant.Proposal()))
+			return n.signedBy(key, 0, Pulse{Height: 10, Grant: grant})
+		}
+		require.True(t, n.takes(at, granted(former, 3, 0)))
+		require.True(t, n.takes(at, granted(former, 3, 0)))
+		_, err := at.take(granted(latter, 3, 1))
+		require.Error(t, err)
+		require.True(t, n.takes(at, granted(latter, 5, 0)))
+		require.False(t, n.takes(at, granted(former, 3, 0)))
+	})
+}
+
+func TestAValidatorSaysOfAHeightOnlyWhatItKnows(t *testing.T) {
+	type says struct{ anything, undecided, executing bool }
+	for name, test := range map[string]struct {
+		guard guard
+		at    tip.Snapshot
+		want  says
+	}{
+		"it waits":                    {want: says{true, true, false}},
+		"it is locked":                {guard: guard{locked: true}, want: says{anything: true}},
+		"it executes":                 {guard{locked: true}, tip.Snapshot{View: catchup.View{Executing: true}}, says{true, false, true}},
+		"it has halted":               {at: tip.Snapshot{Halted: true, View: catchup.View{Executing: true}}},
+		"its disk may be old":         {guard: guard{doubts: true}},
+		"it has lost its votes":       {guard: guard{lost: true}, want: says{anything: true}},
+		"and executes":                {guard{lost: true}, tip.Snapshot{View: catchup.View{Executing: true}}, says{anything: true}},
+		"it has seen a commit for it": {at: tip.Snapshot{View: catchup.View{Proven: 10}}, want: says{anything: true}},
+	} {
+		test.guard.key, test.at.Height = ed25519.GenPrivKey(), 9
+		var got says
+		if m := (Node{Guard: test.guard, Executed: func() int64 { return 9 }}).pulse(testChain, role{next: 10}, test.at, true); m != nil {
+			got = says{m.Height == 10, m.Undecided, m.Executing}
+		}
+		require.Equal(t, test.want, got, name)
+	}
+}
+
+func TestAHeightIsOpenWhileAThirdOfThePowerHasJustSaidSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const within = time.Minute
+		n := newNetwork(t, 6)
+		hear := func(m Pulse, validators ...int) *node {
+			at := n.node()
+			for _, i := range validators {
+				require.True(t, n.takes(at, n.signed(i, m)))
+			}
+			return at
+		}
+		undecided, executing := Pulse{Height: 10, Undecided: true}, Pulse{Height: 10, Executing: true}
+		require.True(t, hear(undecided, 1, 2).Open(10, within, 0))
+		require.True(t, hear(executing, 1, 2).Open(10, within, 0))
+		require.False(t, hear(undecided, 1).Open(10, within, 0), "the rest are a quorum")
+		require.False(t, hear(Pulse{Height: 10}, 1, 2).Open(10, within, 0), "they are locked")
+		require.False(t, hear(Pulse{Height: 11, Undecided: true}, 1, 2).Open(10, within, 0), "they have gone on")
+		require.False(t, hear(undecided, 1, 2).Open(9, within, 0), "the node has yet to commit the block before")
+		require.False(t, hear(undecided, 1, 2).Open(10, within, 2*within), "by their clocks, the pulses were signed long ago")
+
+		last := hear(executing, 1, 2)
+		last.heights[11].set = newNetwork(t, 6).set
+		require.False(t, last.Open(10, within, 0), "the next set can go on without them")
+
+		old := hear(undecided, 1, 2)
+		time.Sleep(2 * within)
+		require.False(t, old.Open(10, within, -time.Hour), "whatever their clocks, the pulses came long ago")
+	})
+}
+
+// BenchmarkAPulse is all that one costs a node with ten peers, each of which brings it, but for the connections themselves.
+func BenchmarkAPulse(b *testing.B) {
+	n := newNetwork(b, 180)
+	at := n.node()
+	for range 10 {
+		n.join(at, &node{Pulses: New(testChain, nil, func(p2p.ID) bool { return true })}, "listed")
+	}
+	for b.Loop() {
+		b.StopTimer()
+		envelope := protocol.Envelope(n.signed(0, Pulse{Height: 10, Steady: true}))
+		at.validators[string(n.set.Validators[0].Address)].limit.SetLimit(1e9)
+		b.StartTimer()
+		for _, out := range at.links {
+			out.(*link).back.TrySend(envelope)
+		}
+	}
+}

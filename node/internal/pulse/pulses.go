@@ -1,0 +1,154 @@
+// Package pulse carries validators' signed word that they run, and how far they have come.
+//
+// It tells consensus which proposers are worth waiting for, and the tip that a late block is still to come. A validator pulses only while its turn
+// to propose is near, or a block is late, so a large set costs a healthy chain no more than a small one. Nothing here waits for consensus, the
+// application or the disk. See journal/never-wait-for-the-dead.md and journal/late-blocks.md.
+package pulse
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"golang.org/x/time/rate"
+
+	changeover "example.org/changeover/x/changeover/types"
+)
+
+const (
+	// beat is the time between steady pulses, and lateBeat between those that tell only of a late block.
+	beat, lateBeat = 200 * time.Millisecond, 800 * time.Millisecond
+	// A pulse is missed after leastSilence, or after twice the longest that its validator's have lately been apart, up to mostSilence.
+	leastSilence, mostSilence = 3 * beat, 20 * beat
+	// forgiveness is the part of that longest gap which each pulse takes away.
+	forgiveness = 200
+	// maxSkew is how far from our clock a pulse's time may be. One from the far future would hide all that follow it.
+	maxSkew = 10 * time.Minute
+	// maxLag is how many blocks behind a validator may be, and still be heard.
+	maxLag = 2
+)
+
+// Pulses has the latest pulse of each validator. It keeps none of any other key, so nothing can be crowded out.
+type Pulses struct {
+	chainID string
+	peers   func() []p2p.Peer
+	listed  func(p2p.ID) bool
+
+	mu         sync.Mutex
+	height     int64 // of the node's next block
+	heights    map[int64]*height
+	validators map[string]*validator // by address
+}
+
+type validator struct {
+	key   crypto.PubKey
+	last  Pulse
+	heard time.Time
+	gap   time.Duration
+	limit *rate.Limiter
+}
+
+// New knows no validators until [Pulses.Run].
+func New(chainID string, peers func() []p2p.Peer, listed func(p2p.ID) bool) *Pulses {
+	return &Pulses{chainID: chainID, peers: peers, listed: listed, heights: map[int64]*height{}}
+}
+
+// Life is what a validator's pulses say of it. The zero value says nothing.
+type Life struct {
+	// Until is when its last pulse ceases to show that it runs.
+	Until time.Time
+	// Promised is set if another should have come by then, by a way that no stranger can close.
+	Promised bool
+}
+
+// Life never waits for more than one signature's check.
+func (p *Pulses) Life(address cmttypes.Address) Life {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch v := p.validators[string(address)]; {
+	case v == nil || v.heard.IsZero():
+		return Life{}
+	case v.last.Steady:
+		return Life{v.heard.Add(max(leastSilence, 2*v.gap)), !v.last.ByStranger}
+	default:
+		return Life{Until: v.heard.Add(2 * lateBeat)}
+	}
+}
+
+// seat is told the validators of the node's next block, of the one after, and any that are about to take over.
+func (p *Pulses) seat(next int64, sets ...*cmttypes.ValidatorSet) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.height = next
+	maps.DeleteFunc(p.heights, func(at int64, _ *height) bool { return at < next-1 })
+	for i, set := range sets[:2] {
+		if at := next + int64(i); p.heights[at] == nil {
+			p.heights[at] = &height{set, map[string]claim{}, map[string]claim{}}
+		}
+	}
+	seated := make(map[string]*validator, len(p.validators))
+	for _, set := range sets {
+		for _, member := range set.Validators {
+			address := string(member.Address)
+			if seated[address] = p.validators[address]; seated[address] == nil {
+				seated[address] = &validator{key: member.PubKey, limit: rate.NewLimiter(rate.Every(beat/2), int(mostSilence/beat))}
+			}
+		}
+	}
+	p.validators = seated
+}
+
+// text can't be taken for a vote's or a proposal's, which begin with their length and then a field's tag.
+func (m *Pulse) text(chainID string) []byte {
+	return fmt.Appendf(nil, "changeover pulse\nchain %q\nvalidator %X\ntime %d\nheight %d\nsteady %t\nundecided %t\nexecuting %t\n",
+		chainID, m.Validator, m.Time, m.Height, m.Steady, m.Undecided, m.Executing)
+}
+
+// take returns what to pass on, or nil if a pulse is no news. It returns an error for a forgery, which no honest node passes on.
+func (p *Pulses) take(m *Pulse) (news *Pulse, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	v, now := p.validators[string(m.Validator)], time.Now()
+	switch {
+	case v == nil || m.Height < p.height-maxLag || now.Sub(time.Unix(0, m.Time)).Abs() > maxSkew:
+	case v.last.ByStranger && !m.ByStranger && bytes.Equal(m.Signature, v.last.Signature):
+		v.last.ByStranger = false
+		news = new(v.last)
+	case m.replaces(&v.last) && v.limit.TokensAt(now) >= 1:
+		if err := v.verify(p.chainID, m); err != nil {
+			return nil, err
+		}
+		if v.limit.AllowN(now, 1); v.last.Steady {
+			v.gap = min(max(now.Sub(v.heard), v.gap-v.gap/forgiveness), mostSilence/2)
+		}
+		v.last, v.heard, news = *m, now, m
+		p.heights[m.Height].note(m, now)
+	}
+	return news, nil
+}
+
+// replaces goes by the grant before the time, so that a key whose grant has been replaced cannot speak over the new one.
+func (m *Pulse) replaces(last *Pulse) bool {
+	if m.Grant != nil && last.Grant != nil && m.Grant.Height != last.Grant.Height {
+		return m.Grant.Height > last.Grant.Height
+	}
+	if m.Grant == nil && last.Grant != nil {
+		return true
+	}
+	return m.Time > last.Time && (m.Grant == nil || last.Grant != nil || m.Grant.Height >= last.Height-1)
+}
+
+// verify checks a grant only the first time.
+func (v *validator) verify(chainID string, m *Pulse) error {
+	key, signed := v.key, changeover.Attestation{Signature: m.Signature, Grant: m.Grant}
+	if known := v.last.Grant; known != nil && m.Grant != nil && known.Height == m.Grant.Height && bytes.Equal(known.Key, m.Grant.Key) {
+		key, signed.Grant, m.Grant = ed25519.PubKey(known.Key), nil, known
+	}
+	return signed.Verify(chainID, key, m.text(chainID))
+}

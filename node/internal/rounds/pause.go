@@ -1,0 +1,57 @@
+package rounds
+
+import "time"
+
+const (
+	// quickest keeps a chain under five blocks a second, which is all that Hermes can follow.
+	quickest = 210 * time.Millisecond
+	// busy is the demand at which no pause is left. It is some 30 payments.
+	busy = 0.1
+	// fullReserve is how far a busy chain may get ahead of one that makes blocks twice as often as its operators chose.
+	fullReserve = 10 * time.Minute
+)
+
+// pace says how soon a busy chain may have its next block.
+//
+// Rewards are minted by the block, and downtime, pruning and many expiries are counted in blocks. So in the long run they come at most twice as
+// often as timeout_commit would give. What a chain leaves unused of that is kept for its peaks, in which they come up to five times as often.
+type pace struct {
+	usual    time.Duration // timeout_commit
+	proposed time.Time     // the last block
+	reserve  time.Duration
+}
+
+// noteProposal believes the proposer's clock only as far as the way here can explain.
+func (p *pace) noteProposal(dated time.Time) {
+	at := time.Now().Add(-min(max(0, time.Since(dated)), p.least()/4))
+	if !p.proposed.IsZero() {
+		p.reserve = min(max(0, p.reserve+at.Sub(p.proposed)-p.usual/2), fullReserve)
+	}
+	p.proposed = at
+}
+
+// least is the time from one proposal to the next.
+func (p *pace) least() time.Duration {
+	return max(p.usual/2-p.reserve, min(p.usual/2, quickest), p.usual/5)
+}
+
+// due shortens the pause after a commit in proportion to demand.
+func (p *pace) due(committed, usual time.Time, demand float64) time.Time {
+	shortened := usual.Add(-time.Duration(min(1, demand/busy) * float64(min(p.usual, usual.Sub(committed)))))
+	return earlier(usual, later(shortened, p.proposed.Add(p.least())))
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// earlier takes a zero b for never.
+func earlier(a, b time.Time) time.Time {
+	if b.IsZero() || a.Before(b) {
+		return a
+	}
+	return b
+}

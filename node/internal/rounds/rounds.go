@@ -1,0 +1,87 @@
+// Package rounds times CometBFT's consensus. It waits for no proposer that is dead, and for no round that is lost. It waits longer
+// while the node is slow, and pauses less while the chain is busy. Any timing is safe: only how soon a block comes rests on this.
+// See journal/never-wait-for-the-dead.md.
+package rounds
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/pulse"
+)
+
+// Rounds is safe for concurrent use. Its fields may be set until consensus starts.
+type Rounds struct {
+	// Demand is how much waits for a block: from 0 for nothing, to 1 for enough to outweigh what any block costs.
+	Demand func() float64
+	// Own is shown each of the node's own messages, before consensus takes it in.
+	Own func(*consensusproto.Message)
+
+	self      cmttypes.Address
+	timers    *cmtconfig.ConsensusConfig
+	pulses    func(cmttypes.Address) pulse.Life
+	offenders offenders
+	// news holds a token once a wait should be looked at again.
+	news chan struct{}
+
+	mu     sync.Mutex
+	first  int64 // the height at which consensus started
+	height int64
+	votes  map[string]lastVote // by address
+	pace   pace
+	// commits is how long the node took to save and execute each of its last blocks.
+	commits [4]time.Duration
+}
+
+func newRounds(self cmttypes.Address, timers *cmtconfig.ConsensusConfig, blocks wholeBlocks, pulses func(cmttypes.Address) pulse.Life) *Rounds {
+	return &Rounds{
+		Demand: func() float64 { return 0 }, Own: func(*consensusproto.Message) {},
+		self: self, timers: timers, pulses: pulses, offenders: newOffenders(blocks), news: make(chan struct{}, 1),
+		votes: map[string]lastVote{}, pace: pace{usual: timers.TimeoutCommit, reserve: fullReserve},
+	}
+}
+
+// Attach takes over the timer and the log of a consensus that is not running yet.
+func Attach(state *comet.Consensus, timers *cmtconfig.ConsensusConfig, blocks comet.Blocks, self cmttypes.Address, pulses func(cmttypes.Address) pulse.Life) (*Rounds, error) {
+	log, err := comet.WALOf(state)
+	if err != nil {
+		return nil, err
+	}
+	r, stock := newRounds(self, timers, blocks, pulses), comet.NewTimeoutTicker()
+	state.SetTimeoutTicker(newTicker(stock.ScheduleTimeout, r.news, func() {
+		*log = quickLog{*log, r.Own}
+		r.startAt(state.GetRoundState().Height)
+	}, func(w waiting) ending { return r.end(w, state.GetRoundState()) }))
+	return r, comet.Overhear(state, "rounds", r.stepped, r.Saw)
+}
+
+func (r *Rounds) startAt(height int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.first, r.height = height, height
+}
+
+func (r *Rounds) stepped(state *comet.RoundState) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case state.Step == comet.RoundStepPrevote && state.Proposal != nil:
+		r.pace.noteProposal(state.Proposal.Timestamp)
+	case r.first != 0 && state.Height > r.height:
+		r.height, r.commits[state.Height%int64(len(r.commits))] = state.Height, time.Since(state.CommitTime)
+		r.forgetVotes()
+		go r.offenders.note(state.Height - 1)
+	}
+}
+
+// slack is what a proposer is allowed for being as short of cores, or of disk, as this node is.
+func (r *Rounds) slack() time.Duration {
+	const most = 4 // of timeout_propose, since the node may have been paused
+	return min(2*slices.Max(r.commits[:]), most*r.timers.TimeoutPropose)
+}

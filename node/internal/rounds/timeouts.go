@@ -1,0 +1,95 @@
+package rounds
+
+import (
+	"bytes"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
+)
+
+const (
+	// firstRounds are left as soon as they are lost. CometBFT's timeouts grow with the round, so validators that reject each other's blocks must
+	// not run through any more: the first wait after their repair would outlast the halt. Their proposers are present, so the others' rounds may still be.
+	firstRounds = 8
+	// neededPatience is how many timeouts a live proposer gets if no round could end without it.
+	neededPatience = 4
+)
+
+// end says when a wait should end, for all that is known now.
+func (r *Rounds) end(w waiting, state *comet.RoundState) ending {
+	if w.Height != state.Height || w.Round != state.Round {
+		return ending{}
+	}
+	demand := r.Demand()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	proposer := state.Validators.GetProposer().Address
+	is, until := r.presence(proposer, state)
+	if state.Proposal != nil && !r.offenders.has(proposer) {
+		is = present
+	}
+	lost := (w.Round < firstRounds || is != present) && r.isLost(state)
+	due, at := r.pace.due(state.CommitTime, state.StartTime, demand), w.began.Add(w.Duration)
+
+	switch {
+	case w.Step == comet.RoundStepPropose && state.Step == comet.RoundStepPrevote && (is >= absent || lost) && r.prevotedNil(state):
+		return ending{comet.RoundStepPrevoteWait, w.began} // the precommit goes with the prevote, so the round takes one exchange
+	case state.Step > w.Step:
+		return ending{}
+	case lost:
+		at = w.began
+	case w.Step == comet.RoundStepNewHeight && is >= absent: // its round overlaps the pause
+		at = r.afterLatePrecommits(w, state)
+	case w.Step == comet.RoundStepNewHeight && (is == doubtful || bytes.Equal(proposer, r.self)):
+		at = later(due, r.afterLatePrecommits(w, state))
+	case w.Step == comet.RoundStepNewHeight: // it need not hurry, since it prevotes as soon as it has a block
+		at = earlier(at, until)
+	case w.Step == comet.RoundStepPropose:
+		at = earlier(r.patience(w, state, is, !until.IsZero(), due), until)
+	}
+	if w.Step == comet.RoundStepPrecommitWait && due.After(at) && bytes.Equal(state.Validators.CopyIncrementProposerPriority(1).GetProposer().Address, r.self) {
+		at = due // what is left of the pause
+	}
+	return ending{w.Step, at}
+}
+
+// afterLatePrecommits leaves distant validators time to get into the last commit, since they are jailed for those that leave them out.
+func (r *Rounds) afterLatePrecommits(w waiting, state *comet.RoundState) time.Time {
+	const toCome, toBeCounted = 4, 16 // parts of timeout_commit
+	if !r.lacksPrecommits(state) {
+		return w.began
+	}
+	return later(state.CommitTime.Add(r.timers.TimeoutCommit/toCome), w.began.Add(r.timers.TimeoutCommit/toBeCounted))
+}
+
+// patience is until when a proposer is waited for. Every round hears from over two-thirds of the power,
+// so the honest among those always get their whole time, which grows with the round. Liveness rests on that.
+func (r *Rounds) patience(w waiting, state *comet.RoundState, is presence, pulsing bool, due time.Time) time.Time {
+	switch {
+	case is >= absent:
+		return w.began
+	case is == doubtful:
+		return later(w.began, due).Add(r.timers.TimeoutPropose/4 + r.slack())
+	case pulsing && r.isNeeded(state.Validators.GetProposer(), state):
+		w.Duration *= neededPatience
+	}
+	return later(w.began, state.StartTime).Add(w.Duration + r.slack())
+}
+
+// isNeeded reports whether a quorum needs the proposer's vote, now that others are silent. To give up on its block would then only add a round.
+func (r *Rounds) isNeeded(proposer *cmttypes.Validator, state *comet.RoundState) bool {
+	var power int64
+	for _, validator := range state.Validators.Validators {
+		if r.isSilent(validator.Address, state) {
+			power += validator.VotingPower
+		}
+	}
+	return 3*(power+proposer.VotingPower) >= state.Validators.TotalVotingPower() && state.Votes.Prevotes(state.Round).GetByAddress(proposer.Address) == nil
+}
+
+func (r *Rounds) prevotedNil(state *comet.RoundState) bool {
+	index, _ := state.Validators.GetByAddress(r.self)
+	return index >= 0 && state.Votes.Prevotes(state.Round).BitArrayByBlockID(cmttypes.BlockID{}).GetIndex(int(index))
+}
