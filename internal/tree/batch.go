@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 	"sync"
 )
 
@@ -57,7 +58,7 @@ func (e *editor) update(n *node, edits []Edit, updated []bool) (*node, error) {
 	case len(edits) == 0:
 		return n, nil
 	case n.height == 0:
-		i, found := searchEdits(edits, n.key())
+		i, found := slices.BinarySearchFunc(edits, n.key(), func(edit Edit, key []byte) int { return bytes.Compare(edit.Key, key) })
 		if !found || edits[i].Value == nil {
 			return n, nil
 		}
@@ -71,7 +72,7 @@ func (e *editor) update(n *node, edits []Edit, updated []bool) (*node, error) {
 			}
 		}
 		if slices.Contains(updated, true) {
-			n = p.node(0)
+			n = p.stub()
 		}
 		return n, nil
 	}
@@ -79,7 +80,7 @@ func (e *editor) update(n *node, edits []Edit, updated []bool) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	cut, _ := searchEdits(edits, n.key())
+	cut := sort.Search(len(edits), func(i int) bool { return !n.hasOnLeft(edits[i].Key) })
 	if min(cut, len(edits)-cut) >= editsPerFork {
 		left, right, err = e.updateBoth(left, right, edits, updated, cut)
 	} else if left, err = e.update(left, edits[:cut], updated[:cut]); err == nil {
@@ -100,8 +101,4 @@ func (e *editor) updateBoth(left, right *node, edits []Edit, updated []bool, cut
 	forked.Wait()
 	e.cost.add(other.cost)
 	return left, right, cmp.Or(failure, err)
-}
-
-func searchEdits(edits []Edit, key []byte) (int, bool) {
-	return slices.BinarySearchFunc(edits, key, func(edit Edit, key []byte) int { return bytes.Compare(edit.Key, key) })
 }

@@ -22,7 +22,12 @@ const (
 )
 
 func (c changeset) encode() []byte {
-	b := appendField(appendNumber(nil, c.version), c.appHash)
+	const numberBytes = 32
+	size := numberBytes + len(c.appHash)
+	for _, t := range c.trees {
+		size += numberBytes + len(t.name) + len(t.edits)
+	}
+	b := appendField(appendNumber(make([]byte, 0, size), c.version), c.appHash)
 	for _, t := range c.trees {
 		b = appendField(appendNumber(appendField(b, t.name), int8(t.fate)), t.edits)
 	}

@@ -19,8 +19,8 @@ type checkpointer struct {
 	// carried is the part of the checkpoint under way that later versions have built on, and that it therefore cannot free.
 	carried int64
 
-	swept          bool
-	writtenAtSweep int64
+	swept   bool
+	sweepAt int64 // once so many bytes have been written
 }
 
 func (c *checkpointer) unsaved() int64 { return c.grown - c.grownAtSave }
@@ -210,9 +210,7 @@ func (db *DB) checkpointAndPrune(view *View) error {
 	if err != nil || !pruned {
 		return err
 	}
-	// A sweep reads the whole index, so it waits until it can win back a share of the file.
-	const share = 200
-	if size, _, written := db.chunks.usage(); written-db.checkpointer.writtenAtSweep < size/share {
+	if _, _, written := db.chunks.usage(); written < db.checkpointer.sweepAt {
 		return nil
 	}
 	return db.sweep()
@@ -322,7 +320,9 @@ func (db *DB) sweep() error {
 			return err
 		}
 	}
-	_, _, db.checkpointer.writtenAtSweep = db.chunks.usage()
-	db.checkpointer.swept = true
+	// A sweep reads every index that is kept, so the next waits until it can win back enough for that work.
+	const bytesPerStretch = 128
+	_, _, written := db.chunks.usage()
+	db.checkpointer.swept, db.checkpointer.sweepAt = true, written+bytesPerStretch*int64(len(alive))
 	return db.chunks.keepOnly(alive)
 }

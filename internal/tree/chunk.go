@@ -261,7 +261,7 @@ func decodeIndex(d *decoder) *page {
 		p.slots[i] = s
 	}
 	read(maxHeight + 1)
-	d.require(p.isIndex())
+	d.require(p.slots[0].height > span)
 	return p
 }
 

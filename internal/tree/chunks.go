@@ -87,6 +87,7 @@ func (c *chunks) decode(at address) (*page, error) {
 		return nil, err
 	}
 	if p.address = new(at); !p.isIndex() {
+		p.tagLeaves()
 		p.mergeInto(p.body)
 		p.keys.data, p.revisions = bytes.Clone(p.keys.data), revisions{}
 	}

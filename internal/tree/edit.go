@@ -39,14 +39,14 @@ func (e *editor) set(n *node, key, value []byte) (*node, error) {
 	}
 	if p := e.revisable(n); p != nil {
 		if next := e.revise(p, Edit{key, value}); next != nil {
-			return next.node(0), nil
+			return next.stub(), nil
 		}
 	}
 	left, right, err := e.children(n)
 	if err != nil {
 		return nil, err
 	}
-	if bytes.Compare(key, n.key()) < 0 {
+	if n.hasOnLeft(key) {
 		left, err = e.set(left, key, value)
 	} else {
 		right, err = e.set(right, key, value)
@@ -72,7 +72,7 @@ func (e *editor) revisable(n *node) *page {
 
 // revise is set without new nodes. It returns nil unless the edit gives a new value to a key of the page.
 func (e *editor) revise(p *page, edit Edit) *page {
-	leaf, found := p.find(0, edit.Key)
+	leaf, found := p.find(edit.Key)
 	if p.verify(leaf) != nil || !found || edit.Value == nil || p.memoryBytes()+int64(len(edit.Value)) > largestRevisedBytes {
 		return nil
 	}
@@ -127,7 +127,7 @@ func (e *editor) remove(n *node, key []byte) (removal, error) {
 	if err != nil {
 		return removal{}, err
 	}
-	if bytes.Compare(key, n.key()) < 0 {
+	if n.hasOnLeft(key) {
 		r, err := e.remove(left, key)
 		if err != nil || !r.found {
 			return r, err
@@ -190,7 +190,7 @@ func (e *editor) balance(n, left, right *node) (*node, error) {
 func (e *editor) relink(n, left, right *node) *node {
 	if n.hashed {
 		e.cost.replaced += nodeBytes
-		return newInner(n.key(), left, right, e.version)
+		n = &node{data: n.data, keyLength: n.keyLength, prefix: n.prefix}
 	}
 	n.version = e.version
 	n.link(left, right)

@@ -403,6 +403,7 @@ func (im *Importer) store(id Hash, chunk []byte, p *page, keep bool) (indexCompl
 	}
 	if keep {
 		p.address = &address{location{extent: at}, id}
+		p.tagLeaves()
 		im.chunks.cache.add(p)
 	}
 

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"encoding/binary"
 	"sync"
 	"sync/atomic"
 )
@@ -11,6 +12,7 @@ import (
 // forms, under the eyes of readers: linked to its children, or a stub that only knows its place in a chunk.
 type node struct {
 	left, right atomic.Pointer[node]  // nil in a leaf and in a stub
+	prefix      uint64                // of an inner node's key, which spares most walks from fetching that
 	place       atomic.Pointer[place] // nil until a chunk or a page holds the node
 	data        []byte                // a leaf's key and value, or the first key on the right; unset in a stub never yet linked
 	version     int64                 // unset with data
@@ -40,7 +42,7 @@ func (at place) kept() place {
 const (
 	nodeBytes    = 112
 	placeBytes   = 24
-	pageBytes    = 112
+	pageBytes    = 144
 	addressBytes = 96
 )
 
@@ -66,7 +68,27 @@ func newStub(hash Hash, height int8, size int64, at place) *node {
 func (n *node) key() []byte   { return n.data[:n.keyLength:n.keyLength] }
 func (n *node) value() []byte { return n.data[n.keyLength:] }
 
-func (n *node) setKey(key []byte) { n.data, n.keyLength = key, uint32(len(key)) }
+func (n *node) setKey(key []byte) {
+	n.data, n.keyLength, n.prefix = key, uint32(len(key)), prefixOf(key)
+}
+
+// prefixOf orders keys as their first eight bytes do.
+func prefixOf(key []byte) uint64 {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	var padded [8]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[:])
+}
+
+// hasOnLeft reports where a key belongs under an inner node.
+func (n *node) hasOnLeft(key []byte) bool {
+	if prefix := prefixOf(key); prefix != n.prefix {
+		return prefix < n.prefix
+	}
+	return bytes.Compare(key, n.key()) < 0
+}
 
 func (n *node) link(left, right *node) {
 	if n.left.Load() != left { // A store is far dearer than a load.
@@ -90,7 +112,7 @@ func (n *node) toward(key []byte) *node {
 		switch left, right, ok := n.linked(); {
 		case !ok:
 			return n
-		case bytes.Compare(key, n.key()) < 0:
+		case n.hasOnLeft(key):
 			n = left
 		default:
 			n = right

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"hash/maphash"
 	"sort"
 	"sync/atomic"
 )
@@ -15,11 +16,14 @@ type page struct {
 	address    *address    // nil if no checkpoint has it yet; apart, so that places can outlive the page
 	origin     *address    // of the page that an unsaved one descends from
 	patched    slotSet     // where it differs from the base of that, or of its own address
+	root       place       // of an unsaved one, for its stub
 	superseded atomic.Bool // by a write, which has made a page from this one
 }
 
 // A body is what a page shares with those that are made from it by writes.
 type body struct {
+	// A search of the keys waits for memory six times in a row. A byte of each key's hash fits one cache line.
+	leaves struct{ tags, slots [maxTips]byte }
 	slots  []slot // the nodes, each followed by its left subtree and then its right
 	keys   column // for each tip, its first key; an index page lacks that of its first tip
 	values column
@@ -71,7 +75,7 @@ func (c *column) add(b []byte) {
 	c.ends = append(c.ends, uint32(len(c.data)))
 }
 
-func (p *page) isIndex() bool { return p.slots[0].height > span }
+func (p *page) isIndex() bool { return p.below != nil }
 
 // separator is an inner node's key. No hash covers it, so it is derived, never stored or sent.
 func (p *page) separator(i uint16) []byte { return p.keys.at(p.slots[p.slots[i].right].first) }
@@ -84,18 +88,32 @@ func (p *page) search(i uint16, key []byte) uint16 {
 	}))
 }
 
-// find returns the slot of the key's leaf under slot i of a data page.
-func (p *page) find(i uint16, key []byte) (leaf uint16, found bool) {
-	tip := p.search(i, key)
-	for p.slots[i].right != 0 {
-		if right := p.slots[i].right; tip < p.slots[right].first {
-			i++
-		} else {
-			i = right
+var tagSeed = maphash.MakeSeed()
+
+func tagOf(key []byte) byte { return byte(maphash.Bytes(tagSeed, key)) }
+
+// tagLeaves readies a data page for find.
+func (b *body) tagLeaves() {
+	for i, s := range b.slots {
+		if s.right == 0 {
+			b.leaves.tags[s.first], b.leaves.slots[s.first] = tagOf(b.keys.at(s.first)), byte(i)
 		}
 	}
-	return i, bytes.Equal(key, p.keys.at(tip))
 }
+
+// find returns the slot of the key's leaf in a data page.
+func (p *page) find(key []byte) (leaf uint16, found bool) {
+	tag := tagOf(key)
+	for tip, candidate := range p.leaves.tags[:len(p.keys.ends)] {
+		if candidate == tag && bytes.Equal(key, p.keys.at(uint16(tip))) {
+			return uint16(p.leaves.slots[tip]), true
+		}
+	}
+	return 0, false
+}
+
+// has reports whether a slot is under slot i.
+func (p *page) has(i, slot uint16) bool { return i == 0 || i <= slot && slot < i+2*p.slots[i].tips-1 }
 
 // toward returns the child of slot i that leads to another slot.
 func (p *page) toward(i, slot uint16) uint16 {
@@ -162,7 +180,7 @@ func (p *page) node(i uint16) *node {
 
 // memoryBytes counts the hashes whether or not they have been derived yet.
 func (p *page) memoryBytes() int64 {
-	const fixed, perSlot, perChunk = 400, 16 + 16 + 4, 112 + 16
+	const fixed, perSlot, perChunk = 500, 16 + 16 + 4, 112 + 16
 	return p.ownBytes() + int64(fixed+len(p.keys.data)+len(p.values.data)+len(p.slots)*perSlot+cap(p.below)*perChunk)
 }
 

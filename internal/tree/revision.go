@@ -95,6 +95,14 @@ func (p *page) revise(leaf uint16, value []byte, version int64) *page {
 	return next
 }
 
+// stub is called at most once for an unsaved page, before anyone else has that.
+func (p *page) stub() *node {
+	n := &node{hash: p.hash(0), hashed: true, height: p.slots[0].height, size: p.size(0)}
+	p.root.unsaved = p
+	n.place.Store(&p.root)
+	return n
+}
+
 // pathTo appends the slots from the root down to this one.
 func (p *page) pathTo(slot uint16, path []uint16) []uint16 {
 	for i := uint16(0); i != slot; i = p.toward(i, slot) {
@@ -105,7 +113,7 @@ func (p *page) pathTo(slot uint16, path []uint16) []uint16 {
 
 // merged returns the same page with no revisions.
 func (p *page) merged() *page {
-	b := &body{slots: slices.Clone(p.slots), keys: p.keys}
+	b := &body{leaves: p.leaves, slots: slices.Clone(p.slots), keys: p.keys}
 	b.copyFrom(&p.hashing)
 	for i := range p.revised.all {
 		if s := p.slots[i]; s.height > 0 {

@@ -104,7 +104,7 @@ func (c *chunks) getStored(at place, key []byte) ([]byte, error) {
 		}
 		if p.isIndex() {
 			at = place{chunk: &p.below[p.search(at.slot, key)].address}
-		} else if leaf, found := p.find(at.slot, key); found {
+		} else if leaf, found := p.find(key); found && p.has(at.slot, leaf) {
 			return p.value(leaf), nil
 		} else {
 			return nil, nil

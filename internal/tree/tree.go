@@ -28,7 +28,10 @@ func (t *Tree) reset(root *node, version int64, held tenure) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.root, t.editor, t.tenure = root, editor{chunks: t.db.chunks, version: version, run: directly}, held
-	t.edits, t.logged, t.fresh, t.broken = nil, held.version > 0, false, nil
+	if len(t.edits) < cap(t.edits)/8 { // The room of one large block is not kept for ever.
+		t.edits = nil
+	}
+	t.edits, t.logged, t.fresh, t.broken = t.edits[:0], held.version > 0, false, nil
 }
 
 // Get returns nil if the key is absent.
