@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 )
@@ -155,34 +156,47 @@ func (l *changeLog) read(version int64) ([]byte, error) {
 	return changeset, nil
 }
 
+// find holds no lock while it waits for the disk, since a peer's request must not hold up a commit.
 func (l *changeLog) find(version int64) (f file, start, end int64, err error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	after, _ := slices.BinarySearchFunc(l.segments, version, func(s *segment, version int64) int {
-		if s.first <= version {
-			return -1
-		}
-		return 1
-	})
-	if after == 0 || after == len(l.segments) && version >= l.segments[after-1].next() {
+	s, offsets := l.segmentOf(version)
+	if s == nil {
 		return nil, 0, 0, noVersion(version)
 	}
-	s := l.segments[after-1]
 	if f, err = l.dir.open(s.name(), false); errors.Is(err, os.ErrNotExist) {
+		if now, _ := l.segmentOf(version); now != s {
+			return nil, 0, 0, noVersion(version)
+		}
 		return nil, 0, 0, damaged("%w", err)
 	} else if err != nil {
 		return nil, 0, 0, err
 	}
-	if s.offsets == nil {
-		s.offsets, err = recordOffsets(f)
+	if offsets == nil {
+		offsets, err = recordOffsets(f)
+		l.mu.Lock()
+		if s.offsets == nil {
+			s.offsets = offsets
+		}
+		l.mu.Unlock()
 	}
-	if err == nil && version >= s.next() {
+	i := version - s.first
+	if err == nil && i+1 >= int64(len(offsets)) {
 		err = damaged("the changeset of version %d is missing", version)
 	}
 	if err != nil {
 		return nil, 0, 0, errors.Join(err, f.Close())
 	}
-	return f, s.offsets[version-s.first], s.offsets[version-s.first+1], nil
+	return f, offsets[i], offsets[i+1], nil
+}
+
+// segmentOf returns nil for a version before the log or after it.
+func (l *changeLog) segmentOf(version int64) (_ *segment, offsets []int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	after := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].first > version })
+	if after == 0 || after == len(l.segments) && version >= l.segments[after-1].next() {
+		return nil, nil
+	}
+	return l.segments[after-1], l.segments[after-1].offsets
 }
 
 // recordOffsets follows the headers for as long as they are sound.

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"os"
 	"sync/atomic"
+	"time"
+
+	"example.org/changeover/internal/wait"
 )
 
 // Pin is a version that is not pruned until Release, nor is the log from it to the latest. It does not outlive the process.
@@ -105,7 +108,7 @@ func (p *Pin) Bytes() (int64, error) {
 	return c.bytes, nil
 }
 
-// Scrub reads and hashes all that a restart would need: the last checkpoint and the log after it. It uses one core.
+// Scrub reads and hashes all that a restart would need: the last checkpoint and the log after it. It uses a third of a core.
 func (db *DB) Scrub(ctx context.Context) error {
 	db.mu.Lock()
 	if len(db.checkpoints) == 0 {
@@ -126,11 +129,18 @@ func (db *DB) Scrub(ctx context.Context) error {
 			return err
 		}
 	}
+	const stepBytes = 4 << 20
+	w, read, began := new(workspace), int64(0), time.Now()
 	return db.report(p.base.eachChunk(db.chunks, 1, func(chunk chunkRoot) error {
-		page, err := db.chunks.decode(chunk.address)
+		if read += chunk.bytes(); read > stepBytes {
+			wait.Sleep(ctx, 2*time.Since(began))
+			read, began = 0, time.Now()
+		}
+		page, err := db.chunks.decodeIn(w, chunk.location)
 		if err != nil {
 			return err
 		}
+		page.address = &chunk.address
 		return errors.Join(page.verifyAll(), ctx.Err())
 	}))
 }
