@@ -89,7 +89,10 @@ func (e *editor) update(n *node, edits []Edit, updated []bool) (*node, error) {
 	if err != nil || !slices.Contains(updated, true) {
 		return n, err
 	}
-	return e.relink(n, left, right), nil
+	if n = e.relink(n, left, right); !slices.Contains(updated, false) {
+		n.seal(0) // while this core has it at hand
+	}
+	return n, nil
 }
 
 func (e *editor) updateBoth(left, right *node, edits []Edit, updated []bool, cut int) (_, _ *node, err error) {

@@ -116,7 +116,7 @@ func decodeStoredData(w *workspace, whole, patch []byte) (*page, error) {
 	groupHashes, wire := cutHashesHeader(whole)
 	p, err := decodeData(w.unpacked[:], wire)
 	if err == nil && patch != nil {
-		groupHashes, err = p.decodePatch(patch, w.revisions[:])
+		groupHashes, err = p.applyPatch(patch, w.revisions[:])
 	}
 	if err != nil {
 		return nil, err

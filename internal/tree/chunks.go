@@ -15,18 +15,13 @@ type address struct {
 	hash Hash
 }
 
-// Little is left unwritten in the page cache, where it would hold up the log's next fsync. An import writes
-// fastest and longest, perhaps on the disk of a validator that needs ten fsyncs for each block.
-const (
-	syncEveryBytes       = 16 << 20
-	importSyncEveryBytes = 2 << 20
-)
+// syncEveryBytes leaves little unwritten in the page cache, where it would hold up the fsyncs of a block.
+const syncEveryBytes = 2 << 20
 
 // chunks is the one file that holds the chunks of all trees and checkpoints.
 type chunks struct {
-	file      file
-	cache     *cache
-	syncEvery int64
+	file  file
+	cache *cache
 
 	// relinking orders the two ways in which a shared node changes its form: see editor.expand and saver.forward.
 	relinking sync.Mutex
@@ -49,7 +44,7 @@ func openChunks(dir folder, cacheBytes int64) (*chunks, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return &chunks{file: f, cache: newCache(cacheBytes), syncEvery: syncEveryBytes, space: &space{end: size}}, nil
+	return &chunks{file: f, cache: newCache(cacheBytes), space: &space{end: size}}, nil
 }
 
 func (c *chunks) read(e extent) ([]byte, error) { return c.readInto(nil, e) }
@@ -86,15 +81,17 @@ func (c *chunks) decode(at address) (*page, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.address = new(at); !p.isIndex() {
-		p.tagLeaves()
-		p.mergeInto(p.body)
-		p.keys.data, p.revisions = bytes.Clone(p.keys.data), revisions{}
+	if p.address = new(at); p.isIndex() {
+		return p, nil
 	}
+	if p.keys.data = bytes.Clone(p.keys.data); !at.isPatch() {
+		p.values.data = bytes.Clone(p.values.data)
+	}
+	p.tagLeaves()
 	return p, nil
 }
 
-// decodeIn returns a page that, unless it is of the index, points into the workspace.
+// decodeIn returns a page that, unless it is of the index, may point into the workspace.
 func (c *chunks) decodeIn(w *workspace, at location) (p *page, err error) {
 	var patch []byte
 	whole, err := c.readInto(w.whole[:], at.whole())
@@ -195,7 +192,7 @@ func (c *chunks) writeAll(pieces column) ([]extent, error) {
 func (c *chunks) wrote(length int64) error {
 	c.mu.Lock()
 	c.writtenBytes += length
-	due := c.writtenBytes%c.syncEvery < length
+	due := c.writtenBytes%syncEveryBytes < length
 	c.mu.Unlock()
 	if due {
 		return c.sync()

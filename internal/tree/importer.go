@@ -61,7 +61,6 @@ func openImporter(dir folder) (*Importer, error) {
 	if err != nil {
 		return nil, errors.Join(err, dir.close())
 	}
-	store.syncEvery = importSyncEveryBytes
 	im := &Importer{dir: dir, chunks: store, book: &receiptBook{dir: dir, chunks: store}}
 	if err := im.resume(); err != nil {
 		return nil, errors.Join(err, im.Close())

@@ -48,8 +48,8 @@ func (p *page) appendPatch(b []byte) []byte {
 	return b
 }
 
-// decodePatch revises a base that has just been decoded. The revisions lack their hashes, and point into the patch.
-func (p *page) decodePatch(patch []byte, room []revision) (groupHashes []byte, _ error) {
+// applyPatch is for a base that has just been decoded. It gives that a copy of its values.
+func (p *page) applyPatch(patch []byte, room []revision) (groupHashes []byte, _ error) {
 	d := decoder{rest: patch}
 	groupHashes = d.field()
 	for w := range p.patched {
@@ -70,7 +70,12 @@ func (p *page) decodePatch(patch []byte, room []revision) (groupHashes []byte, _
 		}
 		p.list = append(p.list, r)
 	}
-	return groupHashes, d.end()
+	if err := d.end(); err != nil {
+		return nil, err
+	}
+	p.mergeInto(p.body)
+	p.revisions = revisions{}
+	return groupHashes, nil
 }
 
 // patches gathers those of one index chunk's children, to write them side by side.

@@ -19,7 +19,7 @@ type saver struct {
 	// rest, if set, is called after each few milliseconds of work, with when they began.
 	rest func(began time.Time)
 	// release, if set, is given each unsaved page that is let go, and its new place. The new index is then put in the
-	// cache at once, and hashed, so that the next block finds it ready.
+	// cache at once, with its hashes, so that the next block finds it ready.
 	release func(*page, place)
 	// stop, when closed, makes the saver give up.
 	stop <-chan struct{}
@@ -50,11 +50,14 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 		return root, errClosed
 	default:
 	}
-	encode := s.encodeData
+	var chunk []byte
+	var hashes []Hash
+	var err error
 	if root.height > span {
-		encode = s.encodeIndex
+		chunk, hashes, err = s.encodeIndex(t)
+	} else {
+		chunk, err = s.encodeData(t)
 	}
-	chunk, err := encode(t)
 	if err != nil {
 		return root, err
 	}
@@ -69,8 +72,9 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 		return root, err
 	}
 	p.address = new(root.address)
+	p.top.Do(func() { p.hashes = hashes })
 	s.chunks.cache.add(p)
-	return root, p.verify(0)
+	return root, nil
 }
 
 func (s saver) encodeData(root subtree) ([]byte, error) {
@@ -118,23 +122,27 @@ func (s saver) addData(e *dataEncoder, t subtree, parentHeight int8, sources *[]
 type indexEncoder struct {
 	rootHeight int8
 	wire       []byte
+	hashes     []Hash // of the inner nodes
 	children   []subtree
 	firstKeys  [][]byte
 }
 
-func (s saver) encodeIndex(root subtree) ([]byte, error) {
-	e := indexEncoder{rootHeight: root.height()}
+func (s saver) encodeIndex(root subtree) ([]byte, []Hash, error) {
+	e := indexEncoder{
+		rootHeight: root.height(), wire: make([]byte, 0, maxTips*128), hashes: make([]Hash, 0, maxTips),
+		children: make([]subtree, 0, maxTips), firstKeys: make([][]byte, 0, maxTips),
+	}
 	if err := s.addIndex(&e, root, nil); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	below, err := s.saveAll(e.children)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for i, child := range below {
 		e.wire = appendChild(e.wire, child, e.firstKeys[i])
 	}
-	return e.wire, nil
+	return e.wire, e.hashes, nil
 }
 
 func (s saver) addIndex(e *indexEncoder, t subtree, firstKey []byte) error {
@@ -142,7 +150,11 @@ func (s saver) addIndex(e *indexEncoder, t subtree, firstKey []byte) error {
 	if err != nil {
 		return err
 	}
-	e.wire = appendNumber(appendNumber(appendNumber(e.wire, t.height()), t.size()), f.version)
+	hash, err := t.hash()
+	if err != nil {
+		return err
+	}
+	e.wire, e.hashes = appendNumber(appendNumber(appendNumber(e.wire, t.height()), t.size()), f.version), append(e.hashes, hash)
 	if !atBottom(t.height(), e.rootHeight) {
 		if err := s.addIndex(e, f.left, firstKey); err != nil {
 			return err
