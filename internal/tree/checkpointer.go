@@ -183,14 +183,18 @@ func (db *DB) checkpointWorkers() int {
 // restCheckpointer spreads a checkpoint over three times as long. At full speed its work, and collecting its
 // garbage, take nearly half of a node with four cores, and payments wait a second longer meanwhile.
 func (db *DB) restCheckpointer(began time.Time) {
-	const longestRest = 100 * time.Millisecond // a slow disk has left the cores idle already
 	db.mu.Lock()
 	c := &db.checkpointer
 	atLeisure := c.awaited == 0 && !c.hasty && c.due == nil && c.unsaved() < db.options.unsavedBytes()*7/8
 	db.mu.Unlock()
 	if atLeisure {
-		time.Sleep(min(2*time.Since(began), longestRest))
+		restAfter(began)
 	}
+}
+
+func restAfter(workBegan time.Time) {
+	const longestRest = 100 * time.Millisecond // a slow disk has left the cores idle already
+	time.Sleep(min(2*time.Since(workBegan), longestRest))
 }
 
 func (db *DB) checkpointAndPrune(view *View) error {

@@ -7,8 +7,6 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
-
-	"example.org/changeover/internal/wait"
 )
 
 // Pin is a version that is not pruned until Release, nor is the log from it to the latest. It does not outlive the process.
@@ -133,7 +131,7 @@ func (db *DB) Scrub(ctx context.Context) error {
 	w, read, began := new(workspace), int64(0), time.Now()
 	return db.report(p.base.eachChunk(db.chunks, 1, func(chunk chunkRoot) error {
 		if read += chunk.bytes(); read > stepBytes {
-			wait.Sleep(ctx, 2*time.Since(began))
+			restAfter(began)
 			read, began = 0, time.Now()
 		}
 		page, err := db.chunks.decodeIn(w, chunk.location)
