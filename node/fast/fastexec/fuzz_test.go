@@ -85,12 +85,16 @@ func plainEnvelope(from, sequence uint64) *envelope {
 func (e *envelope) signedBy(t *testing.T, from uint64) []byte { return e.carrying(t, from, &e.pay) }
 
 func (e *envelope) carrying(t *testing.T, from uint64, message sdk.Msg) []byte {
+	return e.sealed(t, from, packed(message))
+}
+
+func (e *envelope) sealed(t *testing.T, from uint64, message *codectypes.Any) []byte {
 	encode := func(message proto.Message) []byte {
 		encoded, err := proto.Marshal(message)
 		require.NoError(t, err)
 		return encoded
 	}
-	e.body.Messages = []*codectypes.Any{packed(message)}
+	e.body.Messages = []*codectypes.Any{message}
 	body, auth := encode(&e.body), encode(&txtypes.AuthInfo{SignerInfos: []*txtypes.SignerInfo{&e.signer}, Fee: &e.fee})
 	if e.garble != nil {
 		e.garble(body, auth)

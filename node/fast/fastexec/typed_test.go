@@ -19,6 +19,7 @@ import (
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/client"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -28,6 +29,7 @@ import (
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/spf13/viper"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/larkspur"
@@ -134,6 +136,47 @@ func TestUsualPaymentsNeedNoHandlerAndNoCheckTx(t *testing.T) {
 		require.True(t, w.admits(tx), i)
 	}
 	require.Len(t, watchHandlers(w)(txs...), len(txs))
+}
+
+// Each is signed by its sender, who may write a message in any way. The SDK takes some of them.
+func TestOnlyACanonicalMessageGoesOnTheLedger(t *testing.T) {
+	w := newTwins(t)
+	decide := watchHandlers(w)
+	field := func(number protowire.Number, value string) string {
+		return string(protowire.AppendString(protowire.AppendTag(nil, number, protowire.BytesType), value))
+	}
+	coin := func(denom, amount string) string { return field(3, field(1, denom)+field(2, amount)) }
+	recipient := people.Address(2).String()
+	from, to, ten := field(1, people.Address(1).String()), field(2, recipient), coin(larkspur.Denom, "10")
+	for i, message := range []string{
+		from + to + ten,
+		to + from + ten,
+		from + to + ten + ten,
+		from + to + ten + field(1, people.Address(3).String()),
+		from + to + ten + field(2, people.Address(3).String()),
+		from + to + ten + field(4, ""),
+		from + to + ten + field(5, "x"),
+		from + to + field(3, field(1, larkspur.Denom)+field(2, "10")+field(2, "20")),
+		from + to + coin(larkspur.Denom, "010"),
+		from + to + coin(larkspur.Denom, "0x10"),
+		from + to + coin("!", "10"),
+		from + to,
+		from + field(2, recipient[:len(recipient)-6]+"qqqqqq") + ten,
+		from + field(2, sdk.ValAddress(people.Address(2)).String()) + ten,
+		field(1, recipient) + to + ten,
+	} {
+		for _, kind := range []sdk.Msg{&banktypes.MsgSend{}, &records.MsgPay{}} {
+			e := plainEnvelope(1, w.stock.AccountKeeper.GetAccount(w.stock.NewContext(true), people.Address(1)).GetSequence())
+			tx := e.sealed(t, 1, &codectypes.Any{TypeUrl: sdk.MsgTypeURL(kind), Value: []byte(message)})
+			require.Equal(t, i == 0, w.admits(tx), i)
+			require.Equal(t, i == 0, len(decide(tx)) == 1, i)
+		}
+	}
+}
+
+// The decoder cannot tell an empty transaction of the block's from any other, so the ledger must have been flushed before it.
+func TestABlockMayEndInEmptyTransactions(t *testing.T) {
+	require.Equal(t, 20, newTwins(t).decide(append(payments(t, 0), nil, []byte{})))
 }
 
 func TestAPaymentRunsOutOfGasAtTheVeryUnit(t *testing.T) {
