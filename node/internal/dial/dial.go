@@ -30,8 +30,7 @@ func Keep(ctx context.Context, sw *p2p.Switch, peers string) {
 	defer dialers.Wait()
 	for _, peer := range commas.Split(peers) {
 		dialers.Go(func() {
-			// The jitter parts two nodes that dial each other at once, which fails both.
-			for pause := rand.N(interval / 10); wait.Sleep(ctx, pause); pause = interval + rand.N(interval) {
+			for next := rand.N(interval / 10); wait.Sleep(ctx, next); next = pause() {
 				if address, err := p2p.NewNetAddressString(peer); err == nil {
 					_ = sw.DialPeerWithAddress(address) // fails at once if it is connected
 				}
@@ -39,3 +38,6 @@ func Keep(ctx context.Context, sw *p2p.Switch, peers string) {
 		})
 	}
 }
+
+// pause has a jitter to part two nodes that dial each other at once, which fails both.
+func pause() time.Duration { return interval + rand.N(interval) }

@@ -8,8 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/catchup"
+	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/remote"
 )
 
@@ -89,6 +91,7 @@ func (j *judge) dropSilentPeers(ctx context.Context) {
 		j.Rounds.GetLastHeight()
 		for _, peer := range j.Peers.Silent(silentSeconds) {
 			j.Comet.Switch().StopPeerForError(peer, errSilent)
+			go dial.Again(ctx, comet.Own(j.Comet.Switch()), peer)
 		}
 	}
 }
