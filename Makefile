@@ -34,8 +34,8 @@ bin/interchain-security-pd: lab/provider/go.mod lab/provider/go.sum
 # The benchmarks that run real nodes. lab/bench/README.md lists them.
 bench: build
 	go build -C lab -o ../bin/bench-state ./bench/state
-	go build -C lab -o ../bin/bench-baseline ./bench/baseline
-	go build -C lab -o ../bin/ ./bench/baseline/sovereignd ./bench/baseline/consumerd
+	go build -C lab -tags icsconsumer -o ../bin/bench-baseline ./bench/baseline
+	go build -C lab -tags icsconsumer -o ../bin/ ./bench/baseline/sovereignd ./bench/baseline/consumerd
 
 # The table in docs/research/figures.md: this version, the first working one and stock ICS, three times each.
 baseline: bench

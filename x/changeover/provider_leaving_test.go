@@ -9,10 +9,9 @@ import (
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
-	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
-	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/x/changeover/provider/ccv"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
@@ -20,7 +19,7 @@ import (
 var escrow = transfertypes.GetEscrowAddress("transfer", "channel-0")
 
 func (h *providerStore) providerChannel(record providertypes.ConsumerRecord) channeltypes.Channel {
-	channel, _ := h.app.IBCKeeper.ChannelKeeper.GetChannel(h.state(), ccv.ConsumerPortID, record.ChannelId)
+	channel, _ := h.app.IBCKeeper.ChannelKeeper.GetChannel(h.state(), ccv.ConsumerPort, record.ChannelId)
 	return channel
 }
 
@@ -31,7 +30,7 @@ func (h *providerStore) settle(record providertypes.ConsumerRecord) {
 	}
 }
 
-func (h *providerStore) phaseOnProvider(record providertypes.ConsumerRecord, phase icsprovider.ConsumerPhase) *providertypes.MsgReportStopped {
+func (h *providerStore) phaseOnProvider(record providertypes.ConsumerRecord, phase uint32) *providertypes.MsgReportStopped {
 	entry := h.put(providertypes.ProviderStore, providertypes.PhaseKey(record.Terms.ConsumerId), []byte{0, 0, 0, byte(phase), 0, 0, 0, 0})
 	return &providertypes.MsgReportStopped{Signer: account("user").String(), RecordId: record.Id, Phase: entry}
 }
@@ -104,11 +103,11 @@ func TestOneProviderServesWhileTheNextIsLinked(t *testing.T) {
 
 func TestAChainThatLosesItsProviderKeepsItsSetSaysSoAndCanLeave(t *testing.T) {
 	for alarm, lose := range map[string]func(*providerStore){
-		"has stopped consumer 0": func(h *providerStore) { h.do(h.phaseOnProvider(h.record().Record, icsprovider.CONSUMER_PHASE_STOPPED)) },
+		"has stopped consumer 0": func(h *providerStore) { h.do(h.phaseOnProvider(h.record().Record, phaseStopped)) },
 		"has been silent since":  func(h *providerStore) { h.now = h.now.Add(25 * time.Hour) },
 		"Expired":                func(h *providerStore) { h.now = h.now.Add(100 * unbonding) },
 		"is closed": func(h *providerStore) {
-			require.NoError(h, h.app.IBCKeeper.ChannelKeeper.ChanCloseInit(h.state(), ccv.ConsumerPortID, h.record().Record.ChannelId))
+			require.NoError(h, h.app.IBCKeeper.ChannelKeeper.ChanCloseInit(h.state(), ccv.ConsumerPort, h.record().Record.ChannelId))
 		},
 	} {
 		t.Run(alarm, func(t *testing.T) {
@@ -141,12 +140,12 @@ func TestTheAlarmEndsWhenASilentProviderIsHeardAgain(t *testing.T) {
 
 func TestOnlyAProvenStopIsADrop(t *testing.T) {
 	h := awaitingReadiness(t, newSet, types.Rules{})
-	launched := h.phaseOnProvider(h.record().Record, icsprovider.CONSUMER_PHASE_LAUNCHED)
+	launched := h.phaseOnProvider(h.record().Record, phaseLaunched)
 	require.ErrorIs(t, h.try(launched), providertypes.ErrNotStopped)
-	launched.Phase.Value[3] = byte(icsprovider.CONSUMER_PHASE_STOPPED)
+	launched.Phase.Value[3] = byte(phaseStopped)
 	require.ErrorIs(t, h.try(launched), providertypes.ErrFalseProof)
 
-	h.do(h.phaseOnProvider(h.record().Record, icsprovider.CONSUMER_PHASE_STOPPED))
+	h.do(h.phaseOnProvider(h.record().Record, phaseStopped))
 	h.startBeating(newSet)
 	h.blocks(30)
 	h.requireActive(oldSet)
@@ -163,6 +162,6 @@ func TestAProviderChannelCanBeClosedOnceItsClientIsRecovered(t *testing.T) {
 	h.hear() // as governance's MsgRecoverClient would
 	h.blocks(20)
 	record := h.record().Record
-	err := h.try(channeltypes.NewMsgChannelCloseInit(ccv.ConsumerPortID, record.ChannelId, account("user").String()))
+	err := h.try(channeltypes.NewMsgChannelCloseInit(ccv.ConsumerPort, record.ChannelId, account("user").String()))
 	require.Equal(t, channeltypes.CLOSED.String(), h.providerChannel(record).State.String(), "in %s, closing it by hand gives: %v", record.Stage, err)
 }

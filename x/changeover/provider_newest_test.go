@@ -5,10 +5,9 @@ import (
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
-	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/x/changeover/provider/ccv"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
@@ -26,10 +25,10 @@ func unproven(t *testing.T, launch powers) (h *providerStore, channelID string) 
 
 // queue makes the provider hold updates for its next epoch, with the ids that its next packets will have.
 func (h *providerStore) queue(updates ...powers) {
-	var queue icsprovider.ValidatorSetChangePackets
+	var queue ccv.Queue
 	for i, changes := range updates {
 		id := 10 * (h.sent[h.record().Record.ChannelId] + uint64(i) + 1)
-		queue.List = append(queue.List, ccv.NewValidatorSetChangePacketData(changes.updates(), id, nil))
+		queue.Updates = append(queue.Updates, ccv.Update{ValidatorUpdates: changes.updates(), ValsetUpdateId: id})
 	}
 	h.put(providertypes.ProviderStore, providertypes.QueueKey("0"), h.app.Codec.MustMarshal(&queue))
 }
@@ -44,7 +43,7 @@ func (h *providerStore) requireWaitingForProof(active powers) {
 func TestAProviderWhoseSetNeverChangesIsJoinedOnProofOfThat(t *testing.T) {
 	h, _ := unproven(t, newSet)
 	// ICS-23 alone could not prove the queue absent beside this empty value.
-	h.storeNamed(providertypes.ProviderStore).Set(icsprovider.ConsumerRewardDenomsKey("ulark"), []byte{})
+	h.storeNamed(providertypes.ProviderStore).Set(append([]byte{rewardDenomsPrefix}, "ulark"...), []byte{})
 	h.requireWaitingForProof(oldSet)
 
 	h.do(h.newest(h.record().Record))
@@ -170,7 +169,7 @@ func TestAProofOfTheNewestSetCannotHideAnUpdate(t *testing.T) {
 			return msg
 		},
 		"the provider has stopped making updates": func(h *providerStore, _ string) *providertypes.MsgProveNewest {
-			h.put(providertypes.ProviderStore, providertypes.PhaseKey("0"), phaseValue(icsprovider.CONSUMER_PHASE_STOPPED))
+			h.put(providertypes.ProviderStore, providertypes.PhaseKey("0"), phaseValue(phaseStopped))
 			return h.newest(h.record().Record)
 		},
 	} {

@@ -7,10 +7,10 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto/secp256k1"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
-	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/provider/ccv"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
@@ -41,7 +41,7 @@ func TestAProvenLaunchThatTheChainCannotUseIsRefused(t *testing.T) {
 	elsewhere.ConnectionId = "connection-5"
 	neverPaying.Params.BlocksPerDistributionTransmission = 0
 
-	for complaint, genesis := range map[string]*ccv.ConsumerGenesisState{
+	for complaint, genesis := range map[string]*ccv.Launch{
 		"the set is empty":        launchOf("0", nil),
 		"total power overflows":   launchOf("0", powers{"a": handoff.MaxPower, "b": 1}.updates()),
 		"in the set twice":        launchOf("0", append(newSet.updates(), newSet.updates()...)),
@@ -58,7 +58,7 @@ func TestOnlyTheModuleOpensTheProviderChannel(t *testing.T) {
 	h := planned(t, types.Rules{})
 	h.open("0", newSet)
 	result := h.block(h.tx(channeltypes.NewMsgChannelOpenInit(
-		ccv.ConsumerPortID, ccv.Version, channeltypes.ORDERED, []string{connectionID}, ccv.ProviderPortID, account("user").String())))[0]
+		ccv.ConsumerPort, ccv.Version, channeltypes.ORDERED, []string{connectionID}, ccv.ProviderPort, account("user").String())))[0]
 	require.Contains(t, result.Log, providertypes.ErrNotOurChannel.Error())
 }
 
@@ -100,7 +100,7 @@ func TestTheChainDoesNotJoinAProviderThatHasClosedTheChannel(t *testing.T) {
 	h := awaitingReadiness(t, newSet, types.Rules{})
 	h.startBeating(newSet)
 	h.until(types.PhaseArmed)
-	require.NoError(t, h.app.IBCKeeper.ChannelKeeper.ChanCloseInit(h.state(), ccv.ConsumerPortID, h.record().Record.ChannelId))
+	require.NoError(t, h.app.IBCKeeper.ChannelKeeper.ChanCloseInit(h.state(), ccv.ConsumerPort, h.record().Record.ChannelId))
 	h.blocks(20)
 	h.requireActive(oldSet)
 }

@@ -7,9 +7,10 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
-	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/x/changeover/provider/ccv"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
@@ -146,7 +147,9 @@ func TestAnUpdateThatWouldHaltConsensusIsAcknowledgedAndNeverSeated(t *testing.T
 // Whatever a proven packet holds, blocks go on, with a set that CometBFT accepts.
 func FuzzUpdate(f *testing.F) {
 	h := switched(f, newSet)
-	f.Add(ccv.NewValidatorSetChangePacketData(powers{"new1": 41, "new5": 1}.updates(), 1, []string{consAddress("new1").String(), "?"}).GetBytes())
+	f.Add(larkspur.Encoding().Codec.MustMarshalJSON(&ccv.Update{
+		ValidatorUpdates: powers{"new1": 41, "new5": 1}.updates(), ValsetUpdateId: 1, SlashAcks: []string{consAddress("new1").String(), "?"},
+	}))
 	f.Add([]byte(`{"validator_updates":[{"pub_key":{"ed25519":"AA=="},"power":"1"},{"power":"-1"}],"valset_update_id":"2"}`))
 	f.Add([]byte(`{`))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -33,11 +33,11 @@ import (
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/cosmos/gogoproto/proto"
-	consumertypes "github.com/cosmos/interchain-security/v7/x/ccv/consumer/types"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/lab/rehearsal/genesis"
+	"example.org/changeover/x/changeover/provider/ccv"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
@@ -235,13 +235,13 @@ func (r *rewriting) addValidator(v genesis.Validator) error {
 // forgetChangeovers leaves the module as it is just after a chain has adopted it. Whoever
 // the real chain has been handed to, or is about to be, is not here to sign.
 func (r *rewriting) forgetChangeovers() error {
-	for _, store := range []string{types.StoreKey, providertypes.StoreKey, consumertypes.StoreKey} {
+	for _, store := range []string{types.StoreKey, providertypes.StoreKey, ccv.ModuleName} {
 		for _, key := range slices.Sorted(maps.Keys(r.entries(store, nil))) {
 			r.ctx.KVStore(r.keys[store]).Delete([]byte(key))
 		}
 	}
-	if r.keys[consumertypes.StoreKey] != nil {
-		if err := r.write(consumertypes.StoreKey, consumertypes.ParametersKey(), &consumertypes.DefaultGenesisState().Params); err != nil {
+	if r.keys[ccv.ModuleName] != nil {
+		if err := r.write(ccv.ModuleName, []byte{ccv.ParamsKey}, new(ccv.DefaultParams())); err != nil {
 			return err
 		}
 	}

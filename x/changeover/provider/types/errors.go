@@ -12,4 +12,5 @@ var (
 	ErrNotOurChannel  = errors.Register(ModuleName, 7, "only the module opens the provider channel")
 	ErrNotStopped     = errors.Register(ModuleName, 8, "the provider has not stopped the consumer")
 	ErrNotNewest      = errors.Register(ModuleName, 9, "the provider may have a newer set")
+	ErrProtocol       = errors.Register(ModuleName, 10, "the provider has broken the protocol")
 )

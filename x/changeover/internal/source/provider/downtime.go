@@ -9,9 +9,10 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/x/slashing"
+	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
-	consumerkeeper "github.com/cosmos/interchain-security/v7/x/ccv/consumer/keeper"
 
+	"example.org/changeover/x/changeover/provider/ccv"
 	"example.org/changeover/x/changeover/provider/types"
 )
 
@@ -28,8 +29,8 @@ func (k *Keeper) countAbsences(ctx sdk.Context) error {
 // keepStartHeight undoes what the chain's own staking has done to a provider validator's signing info. Bonding the
 // same key there moves the start height to the present, and nobody is reported within a window of that.
 func (k *Keeper) keepStartHeight(ctx sdk.Context, address sdk.ConsAddress) error {
-	if _, active := k.consumer.GetCCValidator(ctx, address); !active {
-		return nil
+	if active, err := k.consumer.validators.Has(ctx, address); err != nil || !active {
+		return err
 	}
 	info, err := k.downtime.GetValidatorSigningInfo(ctx, address)
 	if err != nil {
@@ -46,21 +47,32 @@ func (k *Keeper) keepStartHeight(ctx sdk.Context, address sdk.ConsAddress) error
 	return k.downtime.SetValidatorSigningInfo(ctx, address, info)
 }
 
-// downtimeReporter stands in for staking when x/slashing finds a validator down.
+// downtimeReporter stands in for staking in the four calls by which x/slashing counts absences and punishes them.
 type downtimeReporter struct {
-	*consumerkeeper.Keeper
+	slashingtypes.StakingKeeper
 	provider *Keeper
 }
 
-// SlashWithInfractionReason queues a report for the provider, dated by the update
-// that is active. The stock consumer dates it from a map that grows by an
-// entry every block, and that assumes no update is ever held.
+func (r downtimeReporter) IsValidatorJailed(ctx context.Context, address sdk.ConsAddress) (bool, error) {
+	return r.provider.consumer.reported.Has(ctx, address)
+}
+
+// ValidatorByConsAddr is asked only whether the validator exists, and is not jailed.
+func (downtimeReporter) ValidatorByConsAddr(context.Context, sdk.ConsAddress) (stakingtypes.ValidatorI, error) {
+	return stakingtypes.Validator{}, nil
+}
+
+// SlashWithInfractionReason queues a report for the provider, dated by the update that is active.
 func (r downtimeReporter) SlashWithInfractionReason(
 	ctx context.Context, address sdk.ConsAddress, _, power int64, _ math.LegacyDec, infraction stakingtypes.Infraction,
 ) (math.Int, error) {
 	record, err := r.provider.recordWhere(ctx, func(record types.ConsumerRecord) bool { return record.Stage == types.StageServing })
 	if err == nil {
-		r.QueueSlashPacket(sdk.UnwrapSDKContext(ctx), abci.Validator{Address: address, Power: power}, record.ActiveValsetUpdateId, infraction)
+		err = r.provider.queueReport(sdk.UnwrapSDKContext(ctx),
+			ccv.Report{Validator: abci.Validator{Address: address, Power: power}, ValsetUpdateId: record.ActiveValsetUpdateId, Infraction: infraction})
 	}
 	return math.ZeroInt(), err
 }
+
+// Jail is left to the provider.
+func (downtimeReporter) Jail(context.Context, sdk.ConsAddress) error { return nil }

@@ -112,7 +112,7 @@ func (k *Keeper) EndBlock(ctx sdk.Context, inPower changeover.Terms) error {
 		return err
 	}
 	terms, providerInPower := inPower.(*types.Terms)
-	// Oldest first, so that one consumer has left the consumer keeper before the next takes it.
+	// Oldest first, so that one consumer has left the consumer's store before the next takes it.
 	for _, record := range recent {
 		switch {
 		case providerInPower && record.Terms.SameConsumer(*terms):

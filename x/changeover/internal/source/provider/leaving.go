@@ -10,10 +10,9 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/address"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
-	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
-	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
+	"example.org/changeover/x/changeover/provider/ccv"
 	"example.org/changeover/x/changeover/provider/types"
 )
 
@@ -22,8 +21,11 @@ const longestOffboarding = 24 * time.Hour
 
 // beginLeaving ends the first block that a consumer's validators did not sign. By
 // then the provider's share of every block that they did sign has been set aside.
-func (k *Keeper) beginLeaving(ctx sdk.Context, record types.ConsumerRecord) (err error) {
-	params := k.consumer.GetConsumerParams(ctx)
+func (k *Keeper) beginLeaving(ctx sdk.Context, record types.ConsumerRecord) error {
+	params, err := k.consumer.params.Get(ctx)
+	if err != nil {
+		return err
+	}
 	if record.ConsumerParams, err = params.Marshal(); err != nil {
 		return err
 	}
@@ -31,7 +33,7 @@ func (k *Keeper) beginLeaving(ctx sdk.Context, record types.ConsumerRecord) (err
 	record.Offboarding = &types.Offboarding{
 		// An account of its own keeps a refund from going to the next provider.
 		PayoutAccount: sdk.AccAddress(address.Module(types.ModuleName, sdk.Uint64ToBigEndian(record.Id))).String(),
-		Denoms:        k.consumer.AllowedRewardDenoms(ctx),
+		Denoms:        params.PaidDenoms(),
 	}
 	record.Offboarding.Began.Height, record.Offboarding.Began.Time = ctx.BlockHeight(), ctx.BlockTime()
 	k.claimPayoutAccount(ctx, payoutAccount(record))
@@ -72,7 +74,7 @@ func (k *Keeper) windDownOneBefore(ctx sdk.Context, id uint64) error {
 // on which the provider stops the consumer. A payment that comes back is sent again
 // at the usual interval, however long after. It is called for a consumer once in every so many blocks.
 func (k *Keeper) windDown(ctx sdk.Context, record types.ConsumerRecord, every int64) error {
-	var params ccv.ConsumerParams
+	var params ccv.Params
 	if err := params.Unmarshal(record.ConsumerParams); err != nil {
 		return err
 	}
@@ -88,61 +90,64 @@ func (k *Keeper) windDown(ctx sdk.Context, record types.ConsumerRecord, every in
 		return nil
 	}
 	k.forgetAcknowledged(ctx, record, params)
-	unfinished := k.sendReports(ctx, record) || len(offboarding.Unacknowledged) > 0 || !k.balance(ctx, payoutAccount(record), offboarding.Denoms).IsZero()
+	reporting, err := k.sendReports(ctx, record, params)
+	if err != nil {
+		return err
+	}
+	unfinished := reporting || len(offboarding.Unacknowledged) > 0 || !k.balance(ctx, payoutAccount(record), offboarding.Denoms).IsZero()
 	if unfinished && ctx.BlockTime().Sub(offboarding.Began.Time) < longestOffboarding {
 		return nil
 	}
 	k.closeChannel(ctx, record)
-	if k.reportsOn(ctx, record.ChannelId) {
-		k.forgetReports(ctx)
-		k.consumer.DeleteProviderChannel(ctx)
+	ours, err := k.reportsOn(ctx, record.ChannelId)
+	if ours {
+		err = errors.Join(err, k.forgetReports(ctx), k.consumer.channel.Remove(ctx))
+	}
+	if err != nil {
+		return err
 	}
 	return k.enter(ctx, record, types.StageLeft)
 }
 
 // closeChannel waits for an active client, as IBC demands. The chain leaves all the same, and closes the channel if governance recovers the client.
 func (k *Keeper) closeChannel(ctx sdk.Context, record types.ConsumerRecord) {
-	if !k.consumer.IsChannelClosed(ctx, record.ChannelId) && k.ibc.ClientKeeper.GetClientStatus(ctx, record.ClientId) == exported.Active {
-		attempt(ctx, record, "close the provider channel", func(ctx sdk.Context) error { return k.consumer.ChanCloseInit(ctx, Port, record.ChannelId) })
+	if !k.isClosed(ctx, record.ChannelId) && k.ibc.ClientKeeper.GetClientStatus(ctx, record.ClientId) == exported.Active {
+		attempt(ctx, record, "close the provider channel", func(ctx sdk.Context) error { return k.ibc.ChannelKeeper.ChanCloseInit(ctx, Port, record.ChannelId) })
 	}
 }
 
 // payOwed sends the provider all that is set aside for it, and notes the payments in the consumer's offboarding.
-func (k *Keeper) payOwed(ctx sdk.Context, record types.ConsumerRecord, params ccv.ConsumerParams) {
+func (k *Keeper) payOwed(ctx sdk.Context, record types.ConsumerRecord, params ccv.Params) {
 	k.forgetAcknowledged(ctx, record, params)
-	// Until another provider's share gathers there, what returns to the common account is this one's.
-	if client, _ := k.consumer.GetProviderClientID(ctx); client == record.ClientId && k.consumer.GetConsumerId(ctx) == params.ConsumerId {
-		attempt(ctx, record, "set aside the provider's rewards", func(ctx sdk.Context) error {
-			owed := k.balance(ctx, authtypes.NewModuleAddress(types.ProviderRewardsAccount), record.Offboarding.Denoms)
-			if owed.IsZero() {
-				return nil
-			}
-			return k.bank.SendCoinsFromModuleToAccount(ctx, types.ProviderRewardsAccount, payoutAccount(record), owed)
-		})
-	}
+	attempt(ctx, record, "set aside the provider's rewards", func(ctx sdk.Context) error {
+		client, err := orZero(ctx, k.consumer.client)
+		if err != nil {
+			return err
+		}
+		// Until another provider's share gathers there, what returns to the common account is this one's.
+		current, err := k.consumer.params.Get(ctx)
+		if err != nil || client != record.ClientId || current.ConsumerId != params.ConsumerId {
+			return err
+		}
+		owed := k.balance(ctx, authtypes.NewModuleAddress(types.ProviderRewardsAccount), record.Offboarding.Denoms)
+		if owed.IsZero() {
+			return nil
+		}
+		return k.bank.SendCoinsFromModuleToAccount(ctx, types.ProviderRewardsAccount, payoutAccount(record), owed)
+	})
 	for _, coin := range k.balance(ctx, payoutAccount(record), record.Offboarding.Denoms) {
 		attempt(ctx, record, "pay the provider", func(ctx sdk.Context) error {
-			memo, err := ccv.CreateTransferMemo(params.ConsumerId, ctx.ChainID())
+			sequence, err := k.sendRewards(ctx, params, payoutAccount(record), coin)
 			if err != nil {
 				return err
 			}
-			deadline := uint64(ctx.BlockTime().Add(params.TransferTimeoutPeriod).UnixNano())
-			payment := transfertypes.NewMsgTransfer(transfertypes.PortID, params.DistributionTransmissionChannel, coin,
-				record.Offboarding.PayoutAccount, params.ProviderFeePoolAddrStr, clienttypes.ZeroHeight(), deadline, memo)
-			if err := payment.ValidateBasic(); err != nil {
-				return err
-			}
-			sent, err := k.transfer.Transfer(ctx, payment)
-			if err != nil {
-				return err
-			}
-			record.Offboarding.Unacknowledged = append(record.Offboarding.Unacknowledged, sent.Sequence)
+			record.Offboarding.Unacknowledged = append(record.Offboarding.Unacknowledged, sequence)
 			return ctx.EventManager().EmitTypedEvent(&types.EventFinalRewardsSent{ConsumerId: record.Terms.ConsumerId, Amount: coin.String()})
 		})
 	}
 }
 
-func (k *Keeper) forgetAcknowledged(ctx sdk.Context, record types.ConsumerRecord, params ccv.ConsumerParams) {
+func (k *Keeper) forgetAcknowledged(ctx sdk.Context, record types.ConsumerRecord, params ccv.Params) {
 	record.Offboarding.Unacknowledged = slices.DeleteFunc(record.Offboarding.Unacknowledged, func(sequence uint64) bool {
 		return !k.ibc.ChannelKeeper.HasPacketCommitment(ctx, transfertypes.PortID, params.DistributionTransmissionChannel, sequence)
 	})

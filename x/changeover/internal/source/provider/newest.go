@@ -2,7 +2,6 @@ package provider
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -10,9 +9,9 @@ import (
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
-	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
 	"example.org/changeover/internal/absence"
+	"example.org/changeover/x/changeover/provider/ccv"
 	"example.org/changeover/x/changeover/provider/types"
 	changeover "example.org/changeover/x/changeover/types"
 )
@@ -120,7 +119,7 @@ func (k *Keeper) verifyAllReceived(ctx sdk.Context, record types.ConsumerRecord,
 }
 
 // verifyQueue returns the updates that the provider has yet to send, oldest first.
-func (k *Keeper) verifyQueue(ctx sdk.Context, record types.ConsumerRecord, header *ibctm.ConsensusState, entry types.ProvenValue) ([]ccv.ValidatorSetChangePacketData, error) {
+func (k *Keeper) verifyQueue(ctx sdk.Context, record types.ConsumerRecord, header *ibctm.ConsensusState, entry types.ProvenValue) ([]ccv.Update, error) {
 	key := types.QueueKey(record.Terms.ConsumerId)
 	if len(entry.Value) == 0 {
 		return nil, verifyAbsence(header, key, entry)
@@ -128,13 +127,9 @@ func (k *Keeper) verifyQueue(ctx sdk.Context, record types.ConsumerRecord, heade
 	if err := k.verify(ctx, record, key, entry); err != nil {
 		return nil, err
 	}
-	var queue types.Queue
+	var queue ccv.Queue
 	err := queue.Unmarshal(entry.Value)
-	updates := make([]ccv.ValidatorSetChangePacketData, len(queue.Updates))
-	for i, update := range queue.Updates {
-		err = errors.Join(err, updates[i].Unmarshal(update))
-	}
-	return updates, err
+	return queue.Updates, err
 }
 
 // verifyAbsence does not ask whether the client is active. The proof of the phase has.

@@ -7,9 +7,9 @@ import (
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
-	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/provider/ccv"
 	"example.org/changeover/x/changeover/provider/types"
 	changeover "example.org/changeover/x/changeover/types"
 )
@@ -52,8 +52,8 @@ func (k *Keeper) ProveLaunch(goCtx context.Context, msg *types.MsgProveLaunch) (
 
 // readLaunch trusts nothing in a proven genesis but that the provider wrote it:
 // whoever registered the consumer chose much of it.
-func readLaunch(ctx sdk.Context, terms types.Terms, proven []byte) (handoff.Set, ccv.ConsumerParams, error) {
-	var genesis ccv.ConsumerGenesisState
+func readLaunch(ctx sdk.Context, terms types.Terms, proven []byte) (handoff.Set, ccv.Params, error) {
+	var genesis ccv.Launch
 	if err := genesis.Unmarshal(proven); err != nil {
 		return nil, genesis.Params, types.ErrInvalidLaunch.Wrap(err.Error())
 	}

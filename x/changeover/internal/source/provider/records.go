@@ -20,30 +20,14 @@ func (k *Keeper) ConsumerRecord(ctx context.Context, _ *types.QueryConsumerRecor
 }
 
 func (k *Keeper) export(ctx context.Context) (state types.GenesisState, err error) {
-	if state.Records, err = k.allRecords(ctx); err != nil {
+	if state.Records, err = valuesOf(ctx, k.records); err != nil {
 		return state, err
 	}
-	hijacks, err := k.hijacks.Iterate(ctx, nil)
-	if err != nil {
+	if state.Hijacks, err = valuesOf(ctx, k.hijacks); err != nil {
 		return state, err
 	}
-	if state.Hijacks, err = hijacks.Values(); err != nil {
-		return state, err
-	}
-	spent, err := k.spent.Iterate(ctx, nil)
-	if err != nil {
-		return state, err
-	}
-	state.Spent, err = spent.Values()
+	state.Spent, err = valuesOf(ctx, k.spent)
 	return state, err
-}
-
-func (k *Keeper) allRecords(ctx context.Context) ([]types.ConsumerRecord, error) {
-	all, err := k.records.Iterate(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	return all.Values()
 }
 
 // recordWhere finds the newest consumer that matches. Its id is zero if none does. It reads

@@ -1,19 +1,24 @@
 package provider
 
 import (
+	"errors"
 	"slices"
 
 	"cosmossdk.io/math"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
-	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
+	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 
+	"example.org/changeover/x/changeover/provider/ccv"
 	"example.org/changeover/x/changeover/provider/types"
 )
 
 // withRewards takes from the plan all that decides what the provider is paid. The rest of the parameters
 // come from the consumer's owner on the provider, who can change them after the chain has voted.
-func withRewards(params ccv.ConsumerParams, terms types.Terms) ccv.ConsumerParams {
+func withRewards(params ccv.Params, terms types.Terms) ccv.Params {
 	share := terms.Share()
 	params.ConsumerRedistributionFraction = math.LegacyNewDec(share.Denominator - share.Numerator).QuoInt64(share.Denominator).String()
 	params.DistributionTransmissionChannel = terms.TransferChannelId
@@ -27,20 +32,91 @@ func (k *Keeper) payStakers(ctx sdk.Context) error {
 	if err := k.moveAllBut(ctx, nil, authtypes.FeeCollectorName, types.LocalRewardsAccount); err != nil {
 		return err
 	}
-	if err := k.democracy.AllocateTokens(ctx); err != nil {
+	if err := k.shareByStake(ctx); err != nil {
 		return err
 	}
 	return k.community.PassOn(ctx)
 }
 
-// splitFees ends a block, and sends the provider its share when that is due.
-// Left to itself, ICS would set aside a share of denominations that it never sends.
-func (k *Keeper) splitFees(ctx sdk.Context) error {
-	if err := k.moveAllBut(ctx, k.consumer.AllowedRewardDenoms(ctx), authtypes.FeeCollectorName, types.LocalRewardsAccount); err != nil {
+// shareByStake gives the chain's own rewards to its bonded validators, less the community's tax. They sign nothing, so x/distribution would pay them nothing.
+func (k *Keeper) shareByStake(ctx sdk.Context) error {
+	rewards := sdk.NewDecCoinsFromCoins(k.bank.GetAllBalances(ctx, authtypes.NewModuleAddress(types.LocalRewardsAccount))...)
+	distribution := k.community.Distribution
+	tax, errTax := distribution.GetCommunityTax(ctx)
+	denom, errDenom := k.staking.BondDenom(ctx)
+	validators, errValidators := k.staking.GetBondedValidatorsByPower(ctx)
+	pool, errPool := distribution.FeePool.Get(ctx)
+	if err := errors.Join(errTax, errDenom, errValidators, errPool); err != nil {
 		return err
 	}
-	k.consumer.EndBlockRD(ctx)
-	return nil
+	bonded := k.bank.GetBalance(ctx, authtypes.NewModuleAddress(stakingtypes.BondedPoolName), denom).Amount.ToLegacyDec()
+	if bonded.IsZero() {
+		validators = nil
+	}
+	afterTax := rewards.MulDecTruncate(math.LegacyOneDec().Sub(tax))
+	for _, validator := range validators {
+		share := afterTax.MulDecTruncate(validator.Tokens.ToLegacyDec().QuoTruncate(bonded))
+		if err := distribution.AllocateTokensToValidator(ctx, validator, share); err != nil {
+			return err
+		}
+		rewards = rewards.Sub(share)
+	}
+	pool.CommunityPool = pool.CommunityPool.Add(rewards...)
+	return errors.Join(distribution.FeePool.Set(ctx, pool), k.moveAllBut(ctx, nil, types.LocalRewardsAccount, distrtypes.ModuleName))
+}
+
+// splitFees ends a block. It sets aside the provider's share, rounded up, of the denominations in which that is paid.
+func (k *Keeper) splitFees(ctx sdk.Context, params ccv.Params) error {
+	keptShare, err := params.KeptShare()
+	if err != nil {
+		return err
+	}
+	fees := k.balance(ctx, authtypes.NewModuleAddress(authtypes.FeeCollectorName), params.PaidDenoms())
+	kept, _ := sdk.NewDecCoinsFromCoins(fees...).MulDec(keptShare).TruncateDecimal()
+	if owed := fees.Sub(kept...); !owed.IsZero() {
+		if err := k.bank.SendCoinsFromModuleToModule(ctx, authtypes.FeeCollectorName, types.ProviderRewardsAccount, owed); err != nil {
+			return err
+		}
+	}
+	return k.moveAllBut(ctx, nil, authtypes.FeeCollectorName, types.LocalRewardsAccount)
+}
+
+// payProvider sends what has been set aside, when that is due. What cannot be sent waits for the next time.
+func (k *Keeper) payProvider(ctx sdk.Context, record types.ConsumerRecord, params ccv.Params) error {
+	last, err := orZero(ctx, k.consumer.lastPayment)
+	if err != nil || ctx.BlockHeight()-last.Height < params.BlocksPerDistributionTransmission {
+		return err
+	}
+	attempt(ctx, record, "pay the provider", func(ctx sdk.Context) error {
+		account := authtypes.NewModuleAddress(types.ProviderRewardsAccount)
+		owed := k.balance(ctx, account, params.PaidDenoms())
+		for _, coin := range owed {
+			if _, err := k.sendRewards(ctx, params, account, coin); err != nil {
+				return err
+			}
+		}
+		ctx.EventManager().EmitEvent(sdk.NewEvent("fee_distribution", sdk.NewAttribute("provider_amount", owed.String())))
+		return nil
+	})
+	return k.consumer.lastPayment.Set(ctx, ccv.LastPayment{Height: ctx.BlockHeight()})
+}
+
+func (k *Keeper) sendRewards(ctx sdk.Context, params ccv.Params, from sdk.AccAddress, coin sdk.Coin) (sequence uint64, err error) {
+	memo, err := ccv.RewardsMemo(params.ConsumerId, ctx.ChainID())
+	if err != nil {
+		return 0, err
+	}
+	deadline := uint64(ctx.BlockTime().Add(params.TransferTimeoutPeriod).UnixNano())
+	payment := transfertypes.NewMsgTransfer(transfertypes.PortID, params.DistributionTransmissionChannel, coin,
+		from.String(), params.ProviderFeePoolAddrStr, clienttypes.ZeroHeight(), deadline, memo)
+	if err := payment.ValidateBasic(); err != nil {
+		return 0, err
+	}
+	sent, err := k.transfer.Transfer(ctx, payment)
+	if err != nil {
+		return 0, err
+	}
+	return sent.Sequence, nil
 }
 
 // moveAllBut empties one module account into another, apart from some denominations.

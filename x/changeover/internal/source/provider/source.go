@@ -56,7 +56,7 @@ func (s source) cutOff(ctx sdk.Context, record types.ConsumerRecord) string {
 	if record.Stopped {
 		return fmt.Sprintf("the provider has stopped consumer %s", s.terms.ConsumerId)
 	}
-	if s.consumer.IsChannelClosed(ctx, record.ChannelId) {
+	if s.isClosed(ctx, record.ChannelId) {
 		return fmt.Sprintf("the provider channel, %s, is closed", record.ChannelId)
 	}
 	clients := s.ibc.ClientKeeper
@@ -99,9 +99,13 @@ func (source) HandleEvidence(sdk.Context) error { return nil }
 // PayBonus adds to the provider's rewards, which it shares by power among all its
 // validators: it has no way to be told who signed.
 func (s source) PayBonus(ctx sdk.Context, amount sdk.Coins, _ handoff.Set) (sdk.DecCoins, error) {
+	params, err := s.consumer.params.Get(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var bonus sdk.Coins
 	for _, coin := range amount {
-		if slices.Contains(s.consumer.AllowedRewardDenoms(ctx), coin.Denom) {
+		if slices.Contains(params.PaidDenoms(), coin.Denom) {
 			bonus = bonus.Add(coin)
 		}
 	}

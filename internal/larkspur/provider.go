@@ -1,3 +1,5 @@
+//go:build !icsconsumer
+
 package larkspur
 
 import (

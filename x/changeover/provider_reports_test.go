@@ -1,0 +1,92 @@
+package changeover_test
+
+import (
+	"testing"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/x/changeover/provider/ccv"
+	"example.org/changeover/x/changeover/provider/ccv/consumer"
+)
+
+func (h *providerStore) reports() *consumer.QueryThrottleStateResponse {
+	state, err := h.keeper().ConsumerModule().QueryThrottleState(h.state(), nil)
+	require.NoError(h, err)
+	return state
+}
+
+func (h *providerStore) consumerParams() ccv.Params {
+	answer, err := h.keeper().ConsumerModule().QueryParams(h.state(), nil)
+	require.NoError(h, err)
+	return answer.Params
+}
+
+// acknowledge makes the provider's acknowledgement of the report that travels.
+func (h *providerStore) acknowledge(ack channeltypes.Acknowledgement) sdk.Msg {
+	state, channelID := h.reports(), h.record().Record.ChannelId
+	deadline := state.SlashRecord.SendTime.Add(h.consumerParams().CcvTimeoutPeriod)
+	packet := channeltypes.NewPacket(state.PacketDataQueue[0].Report.Packet(), h.reportsSent(),
+		ccv.ConsumerPort, channelID, ccv.ProviderPort, channelID, clienttypes.ZeroHeight(), uint64(deadline.UnixNano()))
+	entry := h.put("ibc", host.PacketAcknowledgementKey(ccv.ProviderPort, channelID, packet.Sequence), channeltypes.CommitAcknowledgement(ack.Acknowledgement()))
+	return channeltypes.NewMsgAcknowledgement(packet, ack.Acknowledgement(), entry.Proof, heightOf(entry), account("user").String())
+}
+
+func result(bytes ...byte) channeltypes.Acknowledgement {
+	return channeltypes.NewResultAcknowledgement(bytes)
+}
+
+func twoReported(t *testing.T) *providerStore {
+	h := switched(t, newSet)
+	h.down["new3"], h.down["new4"] = true, true
+	h.blocks(3 * downtimeWindow)
+	require.Len(t, h.reports().PacketDataQueue, 2)
+	require.EqualValues(t, 1, h.reportsSent())
+	return h
+}
+
+func TestReportsTravelOneAtATime(t *testing.T) {
+	h := twoReported(t)
+	require.ErrorContains(t, h.try(h.acknowledge(result(9))), "broken the protocol")
+	h.do(h.acknowledge(result(ccv.Handled)))
+	h.block()
+	require.EqualValues(t, 2, h.reportsSent())
+	h.do(h.acknowledge(result(ccv.Accepted)))
+	h.blocks(3 * downtimeWindow)
+	require.EqualValues(t, 2, h.reportsSent())
+	require.Empty(t, h.reports().PacketDataQueue)
+	require.Nil(t, h.reports().SlashRecord)
+}
+
+func TestAReportThatIsPutOffIsSentAgainAfterTheDelay(t *testing.T) {
+	h := twoReported(t)
+	before := h.reports()
+	h.do(h.acknowledge(result(ccv.PutOff)))
+	h.blocks(5)
+	require.EqualValues(t, 1, h.reportsSent())
+	h.now = before.SlashRecord.SendTime.Add(h.consumerParams().RetryDelayPeriod)
+	h.blocks(5)
+	require.EqualValues(t, 2, h.reportsSent())
+	require.Equal(t, before.PacketDataQueue, h.reports().PacketDataQueue)
+}
+
+func TestARefusedReportClosesTheChannel(t *testing.T) {
+	h := twoReported(t)
+	h.do(h.acknowledge(channeltypes.NewErrorAcknowledgement(channeltypes.ErrInvalidPacket)))
+	end, _ := h.app.IBCKeeper.ChannelKeeper.GetChannel(h.state(), ccv.ConsumerPort, h.record().Record.ChannelId)
+	require.Equal(t, channeltypes.CLOSED, end.State)
+}
+
+func TestOnlyGovernanceChangesTheConsumersParameters(t *testing.T) {
+	h := switched(t, newSet)
+	change := &consumer.MsgUpdateParams{Authority: account("user").String(), Params: h.consumerParams()}
+	require.ErrorContains(t, h.try(change), "unauthorized")
+	change.Authority, change.Params.BlocksPerDistributionTransmission = h.app.StakingKeeper.GetAuthority(), 0
+	require.ErrorContains(t, h.try(change), "must be positive")
+	change.Params.BlocksPerDistributionTransmission = 7
+	h.do(change)
+	require.Equal(t, change.Params, h.consumerParams())
+}
