@@ -108,6 +108,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Passing over absent proposers](passing-over.md)
 - [One consensus upgrade](one-consensus-upgrade.md)
 - [Leaving a hub](leaving-a-hub.md)
+- [Speaking cross-chain validation ourselves](own-ccv.md)
 - [What the hub is paid, and who decides](paying-the-hub.md)
 - [Heartbeats from a remote signer](remote-signers.md)
 - [The signing guard](signing-guard.md)
@@ -115,6 +116,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [A key's lease on chain](leases.md)
 - [Ready means counted](ready-means-counted.md)
 - [Two nodes that dial each other at once](dialling-at-once.md)
+- [A short cut, with peer exchange](dialling-again.md)
 
 ### Links
 

@@ -50,7 +50,10 @@ func twoReported(t *testing.T) *providerStore {
 
 func TestReportsTravelOneAtATime(t *testing.T) {
 	h := twoReported(t)
-	require.ErrorContains(t, h.try(h.acknowledge(result(9))), "broken the protocol")
+	unknown := h.acknowledge(result(9))
+	undone, _ := h.state().CacheContext() // IBC has written by the time it asks the module
+	_, err := h.app.MsgServiceRouter().Handler(unknown)(undone, unknown)
+	require.ErrorContains(t, err, "broken the protocol")
 	h.do(h.acknowledge(result(ccv.Handled)))
 	h.block()
 	require.EqualValues(t, 2, h.reportsSent())

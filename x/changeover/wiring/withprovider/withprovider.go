@@ -1,5 +1,5 @@
 // Package withprovider lets a plan name an Interchain Security provider. It stands apart
-// from package wiring so that a chain which wants no provider imports no ICS.
+// from package wiring so that a chain which wants no provider links none of its code.
 package withprovider
 
 import (
