@@ -102,7 +102,7 @@ func inject(t *testing.T, adopted bool, db dbm.DB, options servertypes.AppOption
 		wanted = append(wanted, &a.changeover)
 	}
 	require.NoError(t, depinject.Inject(depinject.Configs(injectedConfig(adopted), depinject.Supply(log.NewNopLogger(), options)), wanted...))
-	a.App = builder.Build(db, nil, baseOptions...)
+	a.App = buildApp(builder, db, baseOptions...)
 
 	keys, gov := storetypes.NewKVStoreKeys("ibc", "transfer"), authtypes.NewModuleAddress("gov").String()
 	require.NoError(t, a.RegisterStores(keys["ibc"], keys["transfer"]))
