@@ -134,7 +134,7 @@ linters:
       # The SDK's convention for a module's messages and state.
       - {linters: [revive], text: "avoid meaningless package names"}
       # These methods are the SDK's module interfaces, and documented there.
-      - {linters: [revive], path: 'module\.go$', text: "exported method"}
+      - {linters: [revive], path: '(module|consumergenesis)\.go$', text: "exported method"}
 
 formatters:
   enable: [gofmt, goimports]
