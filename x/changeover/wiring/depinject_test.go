@@ -44,10 +44,8 @@ import (
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 	_ "github.com/cosmos/cosmos-sdk/x/consensus"
 	"github.com/cosmos/gogoproto/proto"
-	transferkeeper "github.com/cosmos/ibc-go/v10/modules/apps/transfer/keeper"
 	ibc "github.com/cosmos/ibc-go/v10/modules/core"
 	porttypes "github.com/cosmos/ibc-go/v10/modules/core/05-port/types"
-	ibckeeper "github.com/cosmos/ibc-go/v10/modules/core/keeper"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/cosmos"
@@ -106,9 +104,7 @@ func inject(t *testing.T, adopted bool, db dbm.DB, options servertypes.AppOption
 
 	keys, gov := storetypes.NewKVStoreKeys("ibc", "transfer"), authtypes.NewModuleAddress("gov").String()
 	require.NoError(t, a.RegisterStores(keys["ibc"], keys["transfer"]))
-	core := ibckeeper.NewKeeper(a.codec, runtime.NewKVStoreService(keys["ibc"]), nil, a.upgrade, gov)
-	transfer := transferkeeper.NewKeeper(a.codec, runtime.NewKVStoreService(keys["transfer"]), nil, core.ChannelKeeper, core.ChannelKeeper,
-		a.MsgServiceRouter(), accounts, bank, gov)
+	core, transfer := a.ibcKeepers(runtime.NewKVStoreService(keys["ibc"]), runtime.NewKVStoreService(keys["transfer"]), accounts, bank, gov)
 	core.SetRouter(porttypes.NewRouter())
 	require.NoError(t, a.RegisterModules(ibc.NewAppModule(core)))
 	a.upgrade.SetInitVersionMap(a.ModuleManager.GetVersionMap())
@@ -116,7 +112,7 @@ func inject(t *testing.T, adopted bool, db dbm.DB, options servertypes.AppOption
 		require.NoError(t, a.Load(true))
 		return &a
 	}
-	a.changeover.SetProvider(&withprovider.Provider{IBC: core, Transfer: &transfer})
+	a.changeover.SetProvider(&withprovider.Provider{IBC: core, Transfer: transfer})
 	require.NoError(t, a.changeover.Load())
 	return &a
 }
