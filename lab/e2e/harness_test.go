@@ -88,8 +88,10 @@ type result struct {
 	Outcome       string
 	HandoffHeight int64 `json:"handoff_height"`
 	Audit         struct {
-		Passed     bool
-		Checked    struct{ Replayed int64 }
+		Passed  bool
+		Checked struct {
+			Replayed int64 `json:"replayed_blocks"`
+		}
 		Violations []json.RawMessage
 	}
 	Payments struct {
