@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// families are the later SDKs. A run generates each one's tree as a module, such as out/sdk55.
+// families are the later SDKs. A run generates each one's tree as a module, such as out/_trees/sdk55.
 var families = []string{"sdk54", "sdk55"}
 
 // wholeFamily is all the library's tests on a later SDK, an upgrade to it, and a rehearsal.
@@ -36,9 +36,10 @@ func (p *plan) familyNetworks(family, named string) []*job {
 		networks: true, needs: p.make("build", family)})
 }
 
-func treeOf(family string) string { return filepath.Join("out", family) }
+// treeOf has an underscore, so that the library's ./... never meets a tree that is half written.
+func treeOf(family string) string { return filepath.Join("out", "_trees", family) }
 
-var inTree = regexp.MustCompile(`^out/(sdk\d+)/?(.*)$`)
+var inTree = regexp.MustCompile(`^out/_trees/(sdk\d+)/?(.*)$`)
 
 // familyOf says in which tree a folder is, if any, and what it was generated from.
 func familyOf(folder string) (family, source string) {
