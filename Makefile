@@ -80,7 +80,7 @@ wasmd:
 
 # That chain adopts the module, changes hands, and is rehearsed. Then a node that is far behind catches up on contracts.
 wasmd-test: build wasmd
-	$(E2E) -tags slow ./e2e/wasmd $(if $(filter 0.70,$(WASMD)),-args -source list)
+	$(E2E) -tags slow ./e2e/wasmd
 	go test -count=1 -tags slow -run FarBehind ./node
 
 # The example chain on a later SDK. "changeover rehearse --daemon bin/sdk55/larkspurd" runs it.

@@ -21,7 +21,8 @@ func Overhear(state *Consensus, name string, step func(*RoundState), vote func(*
 	if err != nil {
 		return err
 	}
-	if err := (*bus).AddListenerForEvent(name, types.EventNewRoundStep, func(e events.EventData) { step(e.(*RoundState)) }); err != nil {
+	// The event itself is a pointer or a copy, by release.
+	if err := (*bus).AddListenerForEvent(name, types.EventNewRoundStep, func(events.EventData) { step(&state.RoundState) }); err != nil {
 		return err
 	}
 	return (*bus).AddListenerForEvent(name, types.EventVote, func(e events.EventData) { vote(e.(*types.Vote)) })

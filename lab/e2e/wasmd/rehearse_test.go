@@ -4,7 +4,6 @@ package wasmd
 
 import (
 	"encoding/json"
-	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,12 +15,9 @@ import (
 	"example.org/changeover/lab/rehearsal/report"
 )
 
-var source = flag.String("source", "hub", "to which the rehearsals hand the chain")
-
-// The chain has a linked chain beside it.
+// The chain goes to a provider, with a linked chain beside it.
 const scenario = `
 chain = { validators = 2, accounts = 200, block_time = "500ms" }
-plan.route = [%q]
 hub = { validators = 3, churn = "0s" }
 links = { chains = 1, ordered = 0 }
 couriers = { count = 1, links = true }
@@ -42,7 +38,7 @@ json = '''{"@type": "/cosmwasm.wasm.v1.MsgExecuteContract", "sender": "{sender}"
 
 func TestWasmdIsRehearsedFromAFreshGenesis(t *testing.T) {
 	t.Parallel()
-	rehearse(t, writeFile(t, scenario, *source))
+	rehearse(t, writeFile(t, scenario))
 }
 
 // rehearseItsState starts from the data of a validator that joined by the swarm.
@@ -51,7 +47,7 @@ func (s *story) rehearseItsState(t *testing.T) {
 	for _, n := range s.all() {
 		n.stop()
 	}
-	result := rehearse(t, writeFile(t, scenario+calls, *source, s.queue), "--state", s.entry.config.RootDir)
+	result := rehearse(t, writeFile(t, scenario+calls, s.queue), "--state", s.entry.config.RootDir)
 	require.GreaterOrEqual(t, result.Daemon.ForkHeight, reached)
 }
 
