@@ -156,8 +156,7 @@ func (s *adoptionStory) upgrade(t *testing.T) {
 	}
 }
 
-// restartForUpgrade does what cosmovisor does, without its backup.
-func (s *adoptionStory) restartForUpgrade(t *testing.T, nodes []*layout.Process) {
+func (s *hubStory) stopForUpgrade(t *testing.T, nodes []*layout.Process) {
 	for _, node := range nodes {
 		s.await(t, node.Name+" has stopped for the upgrade", func() (bool, error) {
 			_, err := os.Stat(filepath.Join(s.Fleet.Home(node), "data", upgradetypes.UpgradeInfoFilename))
@@ -169,6 +168,11 @@ func (s *adoptionStory) restartForUpgrade(t *testing.T, nodes []*layout.Process)
 		stopping.Go(func() { s.Fleet.Kill(node) })
 	}
 	stopping.Wait()
+}
+
+// restartForUpgrade does what cosmovisor does, without its backup.
+func (s *adoptionStory) restartForUpgrade(t *testing.T, nodes []*layout.Process) {
+	s.stopForUpgrade(t, nodes)
 	s.moveKeyToRemoteSigner(t, s.Layout.Role(layout.NewNode)[2])
 	for _, node := range nodes {
 		// The new binary cannot start from a snapshot of before the upgrade.

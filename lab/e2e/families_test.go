@@ -3,10 +3,17 @@
 package e2e
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
+	upgradetypes "cosmossdk.io/x/upgrade/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/releases"
+	"example.org/changeover/operator/courier"
+	"example.org/changeover/x/changeover/types"
 )
 
 func TestAChainOnSDK54ChangesHandsThoughNodesFail(t *testing.T) { rehearseFamily(t, "sdk54") }
@@ -26,4 +33,44 @@ func rehearseFamily(t *testing.T, family string) {
 	require.Equal(t, r.Payments.Offered, r.Payments.Saved)
 	require.Positive(t, r.Packets.Received)
 	require.Equal(t, r.Links.Total, r.Links.Following)
+}
+
+func TestAConsumerUpgradesToSDK54AndGoesOnServingTheHub(t *testing.T) { upgradeConsumer(t, "sdk54") }
+func TestAConsumerUpgradesToSDK55AndGoesOnServingTheHub(t *testing.T) { upgradeConsumer(t, "sdk55") }
+
+// upgradeConsumer starts on the last release, in which Interchain Security's own keeper writes the state.
+func upgradeConsumer(t *testing.T, family string) {
+	t.Parallel()
+	bin := t.TempDir()
+	install := func(program string) {
+		program, err := filepath.Abs(program)
+		require.NoError(t, err)
+		link := filepath.Join(bin, filepath.Base(program))
+		require.NoError(t, errors.Join(os.RemoveAll(link), os.Symlink(program, link)))
+	}
+	for _, name := range []string{"changeover", "changeover-lab", "linkd", "interchain-security-pd"} {
+		install(filepath.Join(binDir, name))
+	}
+	install(releases.Second.Daemon(t))
+	ctx, n := startNetworkWith(t, bin, leavingScenario)
+	s := &hubStory{Network: n, ctx: ctx}
+	s.courier = s.startCourier(t, n.Layout.Process("courier0"), courier.Config{Chain: s.reach(n.Layout.Chain), Provider: s.reach(n.Layout.Hub)})
+	s.launch(t)
+	require.NoError(t, s.Governance.ApprovePlan(ctx, 0, s.consumer))
+	s.awaitHandoffs(t, 1)
+	s.hubUpdatesApply(t)
+
+	height := s.tip(t).Height + 120 // which the vote does not outlast
+	require.NoError(t, s.Governance.Pass(ctx, "Take a later SDK",
+		&upgradetypes.MsgSoftwareUpgrade{Authority: authority, Plan: upgradetypes.Plan{Name: family, Height: height}}))
+	s.stopForUpgrade(t, s.Layout.Chain.Nodes)
+	install(daemonOn(family))
+	for _, node := range s.Layout.Chain.Nodes {
+		require.NoError(t, s.Fleet.Start(node))
+	}
+	s.awaitStatus(t, "the chain has passed the upgrade", func(status *types.QueryStatusResponse) bool { return status.Height > height+2 })
+
+	s.hubUpdatesApply(t)
+	require.Empty(t, s.status(t).Alarm)
+	s.leaveCleanly(t)
 }
