@@ -30,6 +30,7 @@ func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
 		FullBatch:  min(cmp.Or(f.Comet.RPC.MaxRequestBatchSize, 100), 100),
 		Configured: func(id p2p.ID) bool { return f.Listed(id) || slices.Contains(introducers, string(id)) },
 	}
+	config.OwnCheck = f.wired.HandlesCheckTx
 	if f.Comet.Mempool.Broadcast {
 		config.Peers = func() []p2p.Peer { return comet.Peers(f.cmt.Switch()) }
 	}
@@ -80,4 +81,15 @@ func (f *follower) plugInBroadcasts(a *api.API) {
 		}
 		return reply, err
 	})
+}
+
+// mempoolTeller returns a task that tells the application's own mempool of commits, if it needs that. It comes before CometBFT starts.
+func (f *follower) mempoolTeller() func(context.Context) {
+	notify, told := f.wired.MempoolNotifier(), f.tip.Last().Height
+	return func(ctx context.Context) {
+		for notify != nil && f.tip.Await(ctx, told+1) == nil {
+			told = f.tip.Last().Height
+			notify()
+		}
+	}
 }

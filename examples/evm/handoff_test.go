@@ -71,6 +71,7 @@ func (n network) changeHands() (last int64) {
 func TestAnEthereumClientDoesNotNoticeTheHandoff(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, sound)
+	n.successors[1].build = fastNode
 	link := newLink(t, n.first)
 	n.start(link.accounts()...)
 	client := startEthers(n.first, n.successors...)
@@ -109,11 +110,11 @@ func TestWithoutProposersEthereumFailsAfterTheSwitch(t *testing.T) {
 	n.start()
 	require.Contains(t, startProgram(t, tool, "doctor", "--node", n.first.url()).failure(), "The EVM looks the proposer up in x/staking")
 
-	client := startEthers(n.first)
-	client.awaitCall(n.first, 0)
+	before := startEthers(n.first)
+	before.awaitCall(n.first, 0)
+	before.finish()
 	n.changeHands()
-	client.failure()
-	require.Contains(t, startEthers(n.first).failure(), "failed to obtain coinbase address")
+	require.Contains(t, startEthers(n.first).failure(), "failed to load evm config") // which is where it looks for COINBASE
 }
 
 func TestWithoutAClientThatSubscribesFiltersFail(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/node"
+	"example.org/changeover/node/fast"
 	"example.org/changeover/x/changeover/wiring"
 )
 
@@ -27,7 +28,7 @@ import (
 const (
 	buildVariable = "EVM_TEST_BUILD"
 
-	sound = "sound"
+	sound, fastNode = "sound", "fast"
 	// stockStaking gives the EVM the staking keeper. So does hiddenStaking, once Load has looked.
 	stockStaking, hiddenStaking = "stock-staking", "hidden-staking"
 	// deaf gives the JSON-RPC server a client that cannot subscribe.
@@ -39,6 +40,8 @@ func TestMain(m *testing.M) {
 	switch os.Getenv(buildVariable) {
 	case "":
 		os.Exit(m.Run())
+	case fastNode:
+		options.Replace = fast.Parts
 	case stockStaking:
 		stakingForEVM = func(p *wiring.Proposers) vmtypes.StakingKeeper { return p.Keeper }
 	case hiddenStaking:

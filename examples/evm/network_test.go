@@ -56,7 +56,7 @@ func newProcess(t *testing.T, build, chainID string) *process {
 	network.PexReactor, network.AllowDuplicateIP, network.AddrBookStrict = false, true, false
 	network.FlushThrottleTimeout, consensus.PeerGossipSleepDuration = 5*time.Millisecond, 10*time.Millisecond
 	consensus.TimeoutCommit, consensus.TimeoutPropose = 300*time.Millisecond, time.Second
-	p.write("config/app.toml", fmt.Sprintf("minimum-gas-prices = '0%s'\ngrpc.address = %q\nchangeover.swarm-port = 0\nstate-sync.snapshot-interval = 10\n"+
+	p.write("config/app.toml", fmt.Sprintf("minimum-gas-prices = '0%s'\ngrpc.address = %q\nchangeover.swarm-port = 0\nchangeover.fast.mempool = false\nstate-sync.snapshot-interval = 10\n"+
 		"[json-rpc]\nenable = true\naddress = %q\nws-address = %q\n", denom, testport.Reserve(t), p.jsonRPC, p.webSocket))
 	var err error
 	p.HTTP, err = rpchttp.NewWithTimeout(p.url(), "/websocket", 30)

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"crypto/ecdsa"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -77,11 +78,16 @@ func (p *program) failure() string {
 // ethers is client/client.js.
 type ethers struct{ *program }
 
+const senderCount = 9
+
+func senderKey(i int) *ecdsa.PrivateKey {
+	return crypto.ToECDSAUnsafe(crypto.Keccak256(fmt.Append(nil, "sender ", i)))
+}
+
 // senders are its accounts.
 func senders() (addresses []string) {
-	for i := range 9 {
-		key := crypto.ToECDSAUnsafe(crypto.Keccak256(fmt.Append(nil, "sender ", i)))
-		addresses = append(addresses, sdk.AccAddress(crypto.PubkeyToAddress(key.PublicKey).Bytes()).String())
+	for i := range senderCount {
+		addresses = append(addresses, sdk.AccAddress(crypto.PubkeyToAddress(senderKey(i).PublicKey).Bytes()).String())
 	}
 	return addresses
 }

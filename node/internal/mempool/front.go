@@ -46,6 +46,8 @@ type Config struct {
 	// IndexesAll is false if the chain began from an export, or the operator has left signatures out of the index.
 	IndexesAll bool
 	Waiters    *rpc.Waiters
+	// OwnCheck is set if the application has a CheckTxHandler, which can keep a transaction and yet refuse it.
+	OwnCheck bool
 
 	Proof Proof
 	// Wait and CommitWait bound broadcast_tx_sync and broadcast_tx_commit.

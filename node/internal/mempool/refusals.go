@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 
+	errorsmod "cosmossdk.io/errors"
 	cmtmempool "github.com/cometbft/cometbft/mempool"
 
 	"example.org/changeover/node/internal/tip"
@@ -19,6 +20,7 @@ var (
 	errOnlyKept = fmt.Errorf("%w: it is in no block yet, and may still take effect", cmtmempool.ErrTxInCache)
 	errDropped  = errors.New("this node has dropped the transaction, which a block made invalid while it waited. " +
 		"It may still take effect, or a copy of it may have under another hash: look at the account before paying again")
+	errMaybeKept  = errors.New("the application refuses the transaction for now, but its mempool may have kept it, so it may still take effect")
 	errNotYet     = fmt.Errorf("%w: it is not yet known here whether a block has run this very transaction, which may have been saved", tip.ErrCatchingUp)
 	errUnsearched = errors.New("this very transaction may have been saved, or a copy of it, in a block that this node cannot search; ask one that has older blocks")
 
@@ -50,6 +52,9 @@ var (
 
 // notKept is the answer for a transaction that may be valid elsewhere, or later.
 func (f *Front) notKept(cause error) error {
+	if refusal, refused := errors.AsType[Refusal](cause); refused && f.OwnCheck && refusal.Codespace == errorsmod.UndefinedCodespace {
+		return explained{errMaybeKept, cause} // as an EVM's mempool does with a nonce that is ahead, or what it has already
+	}
 	if now := f.Tip.Now(); now.Overdue || now.Standing < tip.Following || errors.Is(cause, ErrAhead) || errors.Is(cause, ErrClosed) {
 		return explained{errAdrift, cause}
 	} else if refusal, refused := errors.AsType[Refusal](cause); refused {

@@ -43,7 +43,10 @@ func (c *chain) makeBlock() error {
 	}
 	c.height, c.lastCommit, c.appHashes[block.Height] = block.Height, commit, result.AppHash
 	c.lastVote, c.evidence = cmtproto.BlockIDFlagUnknown, nil
-	return c.announce()
+	if c.tellMempool != nil {
+		c.tellMempool()
+	}
+	return nil
 }
 
 func (c *chain) propose(txs []waiting) (*abci.RequestFinalizeBlock, error) {
@@ -54,7 +57,7 @@ func (c *chain) propose(txs []waiting) (*abci.RequestFinalizeBlock, error) {
 		ProposerAddress: signers[int(height)%len(signers)].Address, MaxTxBytes: cmttypes.MaxDataBytesNoEvidence(c.params.Block.MaxBytes, len(signers)),
 	}
 	for _, w := range txs {
-		checked, err := c.app.CheckTx(&abci.RequestCheckTx{Tx: w.tx})
+		checked, err := c.check(w.tx)
 		if err != nil {
 			return nil, fmt.Errorf("CheckTx failed on %s: %w", w.what, err)
 		}

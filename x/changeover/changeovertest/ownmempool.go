@@ -5,14 +5,16 @@ import (
 	"slices"
 	"time"
 
+	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
-	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/cosmos"
 )
 
 // mempoolPatience is how long a mempool that works in the background may take to get a transaction ready for a block.
 const mempoolPatience = 20 * time.Second
 
-// prepare asks for a proposal. A mempool that hears of blocks by events works in the background, so it is asked until it has all.
+// prepare asks for a proposal. Such a mempool is asked until it has all.
 func (c *chain) prepare(offer abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	wanted := offer.Txs
 	for deadline := time.Now().Add(mempoolPatience); ; time.Sleep(5 * time.Millisecond) {
@@ -21,14 +23,27 @@ func (c *chain) prepare(offer abci.RequestPrepareProposal) (*abci.ResponsePrepar
 		leftOut := func(tx []byte) bool {
 			return !slices.ContainsFunc(proposal.Txs, func(proposed []byte) bool { return bytes.Equal(proposed, tx) })
 		}
-		if err != nil || !c.mempoolListens || !slices.ContainsFunc(wanted, leftOut) || time.Now().After(deadline) {
+		if err != nil || c.tellMempool == nil || !slices.ContainsFunc(wanted, leftOut) || time.Now().After(deadline) {
 			return proposal, err
 		}
 	}
 }
 
-// announce tells such a mempool of the last block.
-func (c *chain) announce() error {
-	header := cmttypes.Header{ChainID: c.chainID, Height: c.height, Time: timeOf(c.height)}
-	return c.events.PublishEventNewBlockHeader(cmttypes.EventDataNewBlockHeader{Header: header})
+// check offers such a mempool a transaction again if it refuses, since it may have yet to see the last block. Its errors have no codes.
+func (c *chain) check(tx []byte) (*abci.ResponseCheckTx, error) {
+	if c.tellMempool == nil {
+		return c.app.CheckTx(&abci.RequestCheckTx{Tx: tx})
+	}
+	state, err := cosmos.CheckState(c.app.GetBaseApp())
+	if err != nil {
+		return nil, err
+	}
+	before := state.Context()
+	for deadline := time.Now().Add(mempoolPatience); ; time.Sleep(50 * time.Millisecond) {
+		state.SetContext(before.WithMultiStore(before.MultiStore().CacheMultiStore())) // or the first try would use up the sequence
+		checked, err := c.app.CheckTx(&abci.RequestCheckTx{Tx: tx})
+		if err != nil || checked.Codespace != errorsmod.UndefinedCodespace || time.Now().After(deadline) {
+			return checked, err
+		}
+	}
 }

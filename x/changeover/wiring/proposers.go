@@ -3,6 +3,7 @@ package wiring
 import (
 	"context"
 	"errors"
+	"runtime"
 
 	"cosmossdk.io/core/address"
 	"cosmossdk.io/math"
@@ -40,8 +41,7 @@ func (p *Proposers) GetValidatorByConsAddr(ctx context.Context, proposer sdk.Con
 	if p.changeover == nil { // which Load refuses
 		return p.Keeper.GetValidatorByConsAddr(ctx, proposer)
 	}
-	// This is free, or a plan would raise the gas of transactions that were signed before it.
-	terms, err := p.changeover.TermsInPower(sdk.UnwrapSDKContext(ctx).WithGasMeter(storetypes.NewInfiniteGasMeter()))
+	terms, err := p.termsInPower(sdk.UnwrapSDKContext(ctx))
 	if err != nil {
 		return stakingtypes.Validator{}, err
 	}
@@ -58,6 +58,20 @@ func (p *Proposers) GetValidatorByConsAddr(ctx context.Context, proposer sdk.Con
 	}
 	operator, err := p.ValidatorAddressCodec().BytesToString(payee)
 	return stakingtypes.Validator{OperatorAddress: operator, Tokens: math.ZeroInt(), DelegatorShares: math.LegacyZeroDec()}, err
+}
+
+// termsInPower costs no gas, or a plan would raise that of transactions that were signed before it.
+func (p *Proposers) termsInPower(ctx sdk.Context) (terms types.Terms, _ error) {
+	defer func() {
+		// A query may be of a height from before the module. SDK 0.53 then gives it a store with nil inside, which shows only when it is read.
+		thrown := recover()
+		if _, isNil := thrown.(runtime.Error); isNil && ctx.IsCheckTx() {
+			terms = &types.StakingTerms{}
+		} else if thrown != nil {
+			panic(thrown)
+		}
+	}()
+	return p.changeover.TermsInPower(ctx.WithGasMeter(storetypes.NewInfiniteGasMeter()))
 }
 
 func payeeIn(list *types.ListTerms, validator sdk.ConsAddress) sdk.AccAddress {

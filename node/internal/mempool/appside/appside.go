@@ -6,6 +6,7 @@
 package appside
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,30 +45,43 @@ type App struct {
 	copying atomic.Pointer[cmttypes.Tx] // which the application has already, and would refuse for that
 }
 
-// CheckTx asks the application only about what is new to it.
+// CheckTx asks the application only about what is new to it. It rechecks its own transactions, and refuses to be asked to.
 func (a *App) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	var err error
 	switch copying := a.copying.Load(); {
 	case types.IsHeartbeatTx(req.Tx): // which package wiring takes around its handler
 		return a.Application.CheckTx(ctx, req)
 	case req.Type == abci.CheckTxType_Recheck:
-		err = a.recheck(req.Tx)
-	case copying == nil || !slices.Equal(*copying, req.Tx):
-		var res *abci.ResponseCheckTx
-		if res, err = a.Application.CheckTx(ctx, req); err == nil {
-			return res, nil
-		} else if _, undecodable := a.Base.TxDecode(req.Tx); undecodable != nil {
-			err = undecodable // which has its code
-		}
+		return a.Judge(req.Tx, true), nil
+	case copying != nil && slices.Equal(*copying, req.Tx):
+		return verdictOf(nil), nil
 	}
+	res, err := a.Application.CheckTx(ctx, req)
 	if err != nil { // on which the ordinary mempool would panic
-		return sdkerrors.ResponseCheckTxWithEvents(err, 0, 0, nil, false), nil
+		_, undecodable := a.Base.TxDecode(req.Tx)
+		return verdictOf(cmp.Or(undecodable, err)), nil
 	}
-	return &abci.ResponseCheckTx{}, nil
+	return res, nil
 }
 
-// recheck decides about the copy alone. The application rechecks its own, and refuses to be asked.
-func (a *App) recheck(encoded []byte) (err error) {
+// Doubt is the recheck of a transaction that blocks have passed over. The application may have dropped it for want of room, so it is offered it again.
+func (a *App) Doubt(ctx context.Context, tx []byte) *abci.ResponseCheckTx {
+	verdict := a.Judge(tx, false)
+	if verdict.IsOK() {
+		_, _ = a.Application.CheckTx(ctx, &abci.RequestCheckTx{Tx: tx}) // which refuses one that it still has
+	}
+	return verdict
+}
+
+// Judge runs the ante handler on the state for checks, and leaves the application's mempool alone.
+func (a *App) Judge(tx []byte, recheck bool) *abci.ResponseCheckTx {
+	return verdictOf(a.runAnte(tx, recheck))
+}
+
+func verdictOf(err error) *abci.ResponseCheckTx {
+	return sdkerrors.ResponseCheckTxWithEvents(err, 0, 0, nil, false)
+}
+
+func (a *App) runAnte(encoded []byte, recheck bool) (err error) {
 	defer func() {
 		if thrown := recover(); thrown != nil {
 			err = fmt.Errorf("the ante handler panicked: %v", thrown)
@@ -77,7 +91,11 @@ func (a *App) recheck(encoded []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	ctx, keep := a.Base.GetContextForCheckTx(encoded).WithIsReCheckTx(true).CacheContext()
+	mode := sdk.ExecModeCheck
+	if recheck {
+		mode = sdk.ExecModeReCheck
+	}
+	ctx, keep := a.Base.GetContextForCheckTx(encoded).WithIsReCheckTx(recheck).WithExecMode(mode).CacheContext()
 	if _, err = a.Base.AnteHandler()(ctx, tx, false); err == nil {
 		keep()
 	}

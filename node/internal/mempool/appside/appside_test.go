@@ -24,6 +24,7 @@ var counterKey = storetypes.NewKVStoreKey("counter")
 type numbered struct {
 	abci.BaseApplication
 	state sdk.Context
+	asked int
 }
 
 type sequenceTx struct {
@@ -31,7 +32,8 @@ type sequenceTx struct {
 	sequence byte
 }
 
-func (*numbered) CheckTx(context.Context, *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+func (n *numbered) CheckTx(context.Context, *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	n.asked++
 	return nil, errors.New("the application was asked")
 }
 
@@ -69,6 +71,11 @@ func TestOnlyWhatIsNewIsPutToTheApplication(t *testing.T) {
 	require.True(t, check(abci.CheckTxType_Recheck, 0).IsOK())
 	require.Equal(t, sdkerrors.ErrWrongSequence.ABCICode(), check(abci.CheckTxType_Recheck, 0).Code)
 	require.True(t, check(abci.CheckTxType_Recheck, 1).IsOK(), "a failure must leave no trace")
+	require.Equal(t, 2, own.asked)
+
+	require.True(t, app.Doubt(t.Context(), []byte{2}).IsOK(), "the application refuses one that it has")
+	require.Equal(t, 3, own.asked)
+	require.True(t, check(abci.CheckTxType_Recheck, 3).IsOK(), "the successor of one that was doubted must stay")
 }
 
 func TestTheApplicationIsOfferedHeartbeatsAndNoCopies(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/baseapp"
 
 	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/node/internal/mempool/appside"
 )
 
 // checkedApp is the application, as CometBFT's mempool calls it.
@@ -38,6 +39,9 @@ func (a *checkedApp) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*ab
 	if _, doubted := a.doubted.LoadAndDelete(cmttypes.Tx(req.Tx).Key()); !doubted {
 		return a.Application.CheckTx(ctx, req)
 	}
+	if copied, ok := a.Application.(*appside.App); ok {
+		return copied.Doubt(ctx, req.Tx), nil
+	}
 	res, err := a.Application.CheckTx(ctx, &abci.RequestCheckTx{Tx: req.Tx, Type: abci.CheckTxType_New})
 	if err == nil && res.Codespace == errorsmod.UndefinedCodespace {
 		// So the SDK's mempools refuse to take it again, if they are full or allow no replacement. That is no fault of the transaction's.
@@ -61,6 +65,9 @@ func (a *checkedApp) ask(tx []byte) (*abci.ResponseCheckTx, error) {
 	kept := state.Context()
 	state.SetContext(kept.WithMultiStore(kept.MultiStore().CacheMultiStore()))
 	defer state.SetContext(kept)
+	if copied, ok := a.Application.(*appside.App); ok { // whose own CheckTx would keep it, and have it sent to peers
+		return copied.Judge(tx, false), nil
+	}
 	own := base.Mempool()
 	waiting := own.CountTx()
 	verdict, err := a.Application.CheckTx(context.Background(), &abci.RequestCheckTx{Tx: tx})
