@@ -186,6 +186,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Adoption by another chain](adoption.md)
 - [Around an application's own handlers](own-handlers.md)
 - [Vote extensions across a switch](vote-extensions.md)
+- [An EVM chain](an-evm-chain.md)
 - [Two kinds of node](two-kinds-of-node.md)
 - [One pool for every node, and a thin layer over CometBFT's mempool](one-pool.md)
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
