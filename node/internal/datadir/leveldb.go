@@ -2,7 +2,9 @@ package datadir
 
 import (
 	"io"
+	"os"
 	"path/filepath"
+	"syscall"
 
 	cometdb "github.com/cometbft/cometbft-db"
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -44,5 +46,25 @@ func openAppDB(backend appdb.BackendType, dir string) (io.Closer, error) {
 	if backend != appdb.GoLevelDBBackend {
 		return appdb.NewDB(applicationDB, backend, dir)
 	}
-	return openLevelDB[appdb.GoLevelDB](filepath.Join(dir, Application), levelDBOptions(32*opt.MiB))
+	path := filepath.Join(dir, Application)
+	return openLevelDB[appdb.GoLevelDB](path, appDBOptions(path))
+}
+
+// appDBOptions keep every table open, and its index and filter in memory, as far as the limits allow. A tree reads from all
+// tables at random, and a read that must first load those costs several times as much. See journal/store-stock-iavl.md.
+func appDBOptions(path string) *opt.Options {
+	const bytesPerCachedByte, largestCache, mostFiles = 25, 512 * opt.MiB, 1 << 14
+	options := levelDBOptions(32 * opt.MiB)
+	var size int64
+	entries, _ := os.ReadDir(path) // a new database has no folder yet
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			size += info.Size()
+		}
+	}
+	options.BlockCacheCapacity = max(options.BlockCacheCapacity, int(min(size/bytesPerCachedByte, largestCache)))
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // if it fails, the usual number stands
+	options.OpenFilesCacheCapacity = max(opt.DefaultOpenFilesCacheCapacity, int(min(files.Cur/8, mostFiles)))
+	return options
 }
