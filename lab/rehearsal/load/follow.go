@@ -39,6 +39,7 @@ type source struct {
 // One reader serves all the wallets. It stands beside the gateway's primary, as a public endpoint's indexer would, and what
 // it finds crosses the network once, as an event does to a subscriber. If that node fails it, it asks through the gateway.
 func (c *chain) follow(ctx context.Context) {
+	defer c.advance(position{height: -1}) // which wakes every wallet, so that none need watch ctx
 	var announced atomic.Int64
 	news := make(chan struct{}, 1)
 	go c.keepRoads(ctx, news)

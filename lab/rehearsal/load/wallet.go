@@ -71,10 +71,10 @@ func (w *wallet) run(ctx context.Context) {
 	if !w.ensureOpen(ctx) {
 		return
 	}
-	for backoff := retryInterval; ctx.Err() == nil; {
+	for backoff := retryInterval; ; {
 		seen, moved := w.chain.position()
 		w.stream.dropSaved()
-		if !w.handOver() {
+		if ctx.Err() != nil || !w.handOver() {
 			return
 		}
 		wake := w.wake
@@ -86,9 +86,8 @@ func (w *wallet) run(ctx context.Context) {
 		}
 		select {
 		case <-wake:
-		case <-moved:
+		case <-moved: // as it does when ctx ends
 		case <-retry:
-		case <-ctx.Done():
 		}
 		if retry != nil {
 			w.stream.hindered = time.Now()

@@ -13,8 +13,12 @@ import (
 	"example.org/changeover/internal/wait"
 )
 
-// mirrorInterval is how long a fault may take to reach a mirror.
-const mirrorInterval = 10 * time.Millisecond
+const (
+	// mirrorInterval is how long a fault may take to reach a mirror.
+	mirrorInterval = 10 * time.Millisecond
+	// briefDelay is slept through whatever happens. Thousands of goroutines that watch one context contend for its lock.
+	briefDelay = 150 * time.Millisecond
+)
 
 // published is a partition or a delay. Caps are left out: a mirror could not share their allowance.
 type published struct {
@@ -64,7 +68,14 @@ func (n *Network) Mirror(ctx context.Context, file string) error {
 // Carry takes as long as a proxy would over a message that is sent now, and fails only if ctx ends first.
 // It is for a process with too many messages to pay for a proxy's sockets.
 func (n *Network) Carry(ctx context.Context, sender, receiver string) error {
-	wait.Sleep(ctx, n.conditions.Load().delay(sender))
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if delay := n.conditions.Load().delay(sender); delay <= briefDelay {
+		time.Sleep(delay)
+	} else {
+		wait.Sleep(ctx, delay)
+	}
 	n.awaitPath(ctx, sender, receiver)
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
