@@ -76,7 +76,14 @@ func (c *chain) scout(primary string) {
 	if c.crowds > 1 {
 		primary = ""
 	}
-	if other, err := c.roads.locateAnother(primary); err == nil && other.node != primary {
-		c.entrances.add(other, time.Now())
+	other, err := c.roads.locateAnother(primary)
+	if err != nil || other.node == primary {
+		return
 	}
+	// Such a node holds a payment until it has the one before. Without this the busiest wallets,
+	// whose last block is always newer than a scout's news, would all start on the primary.
+	if r := c.roads.to(other.node); r != nil && r.anyOrder.Load() && c.crowds > 1 {
+		other.height += patienceBlocks
+	}
+	c.entrances.add(other, time.Now())
 }
