@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -94,6 +95,7 @@ func (sh *share) takePart() {
 	loadSigned.on(sh, sh.prepareLoad)
 	loadBegun.on(sh, func(ctx context.Context, height int64) error {
 		sh.life.Go(ctx, sh.fleet.SampleUsage)
+		sh.life.Go(ctx, collectSeldom)
 		sh.life.Go(ctx, func(ctx context.Context) error { return sh.fleet.TakeProfiles(ctx, sh.profiled) })
 		sh.life.Go(ctx, func(ctx context.Context) error { sh.faults.Run(ctx, height); return nil })
 		return os.WriteFile(sh.LoadStartFile(), nil, 0o600)
@@ -106,6 +108,15 @@ func (sh *share) takePart() {
 	for _, s := range []stage[time.Time]{firstSurvey, lastSurvey} {
 		s.on(sh, func(ctx context.Context, _ time.Time) error { return sh.interviewNodes(ctx, s) })
 	}
+}
+
+// collectSeldom makes the heap seem large until ctx ends, with pages that are never touched. The proxies
+// keep almost nothing of the megabytes that pass them, so the collector would otherwise hardly stop.
+func collectSeldom(ctx context.Context) error {
+	ballast := make([]byte, 128<<20)
+	<-ctx.Done()
+	runtime.KeepAlive(ballast)
+	return nil
 }
 
 // prepareLoad starts this host's load clients, and returns once they have signed what they can beforehand.

@@ -3,6 +3,7 @@ package programs
 import (
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,10 +34,18 @@ func (pr *Programs) actorCommand(p *layout.Process, config any) (process.Command
 	}
 	path := filepath.Join(pr.Home(p), "config.json")
 	command := process.Command{Path: pr.binaries.lab, Args: []string{"actor", string(p.Role), path, "--profiler", p.Profiler}, Env: []string{actorThreads}}
-	if p.IsService() && p.Role != layout.Load { // they make much garbage and keep little
+	if p.Role == layout.Load {
+		command.Env = []string{fmt.Sprint("GOMAXPROCS=", pr.loadThreads()), "GOGC=200"}
+	} else if p.IsService() { // they make much garbage and keep little
 		command.Env = append(command.Env, "GOGC=300")
 	}
 	return command, os.WriteFile(path, text, 0o600)
+}
+
+// loadThreads leaves a load client room for its bursts. When a node goes, thousands of wallets dial another at once.
+func (pr *Programs) loadThreads() int {
+	const least, most, ratePerThread = 4, 16, 250
+	return max(least, min(int(pr.Scenario.Load.Rate/ratePerThread), int(pr.Host.Has.Cores), most))
 }
 
 // stockLanes are few, since there are many such chains and none is changing hands.
