@@ -10,6 +10,7 @@ import (
 	"cosmossdk.io/log"
 	"github.com/cometbft/cometbft/p2p"
 
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
@@ -18,6 +19,9 @@ import (
 
 // idleRound is the longest time between two rounds of [Front.tend], on a chain that makes no empty blocks or has stalled.
 const idleRound = 250 * time.Millisecond
+
+// restPerTx is the least time between two of those for each transaction in custody, which keeps them to a hundredth of a core.
+const restPerTx = 50 * time.Microsecond
 
 // Proof is what a node must have before it gives code 0.
 type Proof string
@@ -112,7 +116,9 @@ func (f *Front) Run(ctx context.Context) {
 	tasks.Go(func() { f.seekReceipts(ctx) })
 	tasks.Go(func() { f.serveRequests(ctx, &f.fromConfigured) })
 	tasks.Go(func() { f.serveRequests(ctx, &f.fromStrangers) })
-	tasks.Go(func() { f.eachRound(ctx, func() { f.tend(ctx) }) })
+	tasks.Go(func() {
+		f.eachRound(ctx, func() { wait.Sleep(ctx, min(time.Duration(f.tend(ctx))*restPerTx, time.Second)) })
+	})
 	f.eachRound(ctx, func() { close(*f.round.Swap(new(make(chan struct{})))) })
 }
 

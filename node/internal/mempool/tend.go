@@ -30,13 +30,13 @@ type offers struct {
 	next         time.Time
 }
 
-// tend drops what can no longer run, and offers the backend all else that it lacks, oldest first.
-func (f *Front) tend(ctx context.Context) {
+// tend drops what can no longer run, and offers the backend all else that it lacks, oldest first. It returns how many it has looked at.
+func (f *Front) tend(ctx context.Context) (count int) {
 	last, following := f.Tip.Last(), f.Tip.Now().Standing >= tip.Following
 	stuck, whole := map[string]stop{}, following && last.Height > 0
 	for _, e := range f.custody.list(func(*entry) bool { return true }) {
-		if ctx.Err() != nil {
-			return
+		if count++; ctx.Err() != nil {
+			return count
 		}
 		if height := f.Blocks.ranAt(e.key); height > 0 {
 			if height <= last.Height {
@@ -69,6 +69,7 @@ func (f *Front) tend(ctx context.Context) {
 	if whole {
 		f.restored.Store(true)
 	}
+	return count
 }
 
 // A stop is the first of an account's sequences that the backend did not take in this round.

@@ -63,46 +63,40 @@ const (
 )
 
 // submit admits a client's transaction. After any error but ErrSeen, that has been neither kept nor shown to anyone.
-func (p *Pool) submit(ctx context.Context, offer mempool.Offer) (err error) {
-	in, asked, from := incoming{id: ID(offer.Hash()), tx: offer.Tx}, cmp.Or(offer.Since, time.Now()), fromClient
+func (p *Pool) submit(ctx context.Context, offer mempool.Offer) error {
+	if p.Knows(ID(offer.Hash())) {
+		return mempool.ErrSeen
+	}
+	offer.Since = cmp.Or(offer.Since, time.Now())
+	asked, from := offer.Since, fromClient
 	if offer.Owed {
 		from = asOwed
 	}
-	if p.Knows(in.id) {
-		return mempool.ErrSeen
-	}
-	line, pass := p.relayers, turns.PassFor(offer)
-	if !goesAhead(in.tx) {
-		line = p.wallets
-		if pass, err = p.awaitRoom(ctx, offer, from); err != nil {
-			return err
-		}
-	}
-	defer pass.Leave()
-	giveUp := asked.Add(longestGapWait)
-	if pass.Waited { // and its predecessor may be in line still, here or elsewhere, so the blocks so far say nothing of its sequence
-		defer func() { p.door.Checked(offer.Tx, err) }()
-		asked = time.Now()
-	}
 	for {
 		v := p.view.Load()
-		err := p.admitInTurn(ctx, line, in, from, pass.Rank)
-		pass.Leave()
-		if err == nil && time.Since(asked) > gapWait/2 {
-			p.lateAdmission.Store(new(time.Now()))
+		waited, err := p.admitInTurn(ctx, offer, from)
+		if err == nil {
+			p.lag.note(time.Since(offer.Since))
+			return nil
+		} else if waited { // and its predecessor may be in line still, here or elsewhere, so the blocks so far say nothing of its sequence
+			asked = time.Now()
 		}
 		g, early := errors.AsType[gap](err)
-		isNever := func(v *view) bool { return v.wellAfter(asked) && !p.mayBeHeldUp(g) }
-		if !early || isNever(v) {
+		if !early || p.isNever(g, v, asked) {
 			return err
 		}
-		if !offer.Patient || !p.awaitTurn(ctx, giveUp, g.claimed, isNever) {
+		if !offer.Patient || !p.awaitTurn(ctx, g, offer.Since, asked) {
 			return mempool.ErrAhead
 		}
-		if from == fromClient { // or a busy account would have to win room twice, and lose all that follows when it did not
+		if from == fromClient {
 			from = afterGap
 		}
 	}
+}
+
+// isNever reports whether a view shows that a missing predecessor is not merely late.
+func (p *Pool) isNever(g gap, v *view, asked time.Time) bool {
+	return v != nil && v.wellAfter(asked) && !p.mayBeHeldUp(g)
 }
 
 // wellAfter reports whether a view's block came gapWait after a moment, and was not made before it:
@@ -114,20 +108,31 @@ func (v *view) wellAfter(asked time.Time) bool {
 // mayBeHeldUp reports whether overload could explain a missing predecessor: the peers have yet to bring it, or it waits for room or for its check.
 func (p *Pool) mayBeHeldUp(g gap) bool {
 	_, halfFull := p.fullness()
-	late := p.lateAdmission.Load()
-	return p.peers.backlogged() || g.class == payments && (halfFull || late != nil && time.Since(*late) < gapWait)
+	return p.peers.backlogged() || g.class == payments && (halfFull || p.lag.isWorkingOff())
 }
 
-func (p *Pool) admitInTurn(ctx context.Context, line *turns.Line, in incoming, from origin, rank time.Time) error {
-	if err := p.refuseUnread(in.tx, from); err != nil {
-		return err
+// admitInTurn also reports whether the transaction has been in line for room.
+func (p *Pool) admitInTurn(ctx context.Context, offer mempool.Offer, from origin) (waited bool, err error) {
+	line, pass := p.relayers, turns.PassFor(offer)
+	if !goesAhead(offer.Tx) {
+		line = p.wallets
+		if pass, err = p.awaitRoom(ctx, offer, from); err != nil {
+			return true, err
+		}
 	}
-	leave, err := line.Enter(ctx, rank)
+	defer pass.Leave()
+	if pass.Waited {
+		defer func() { p.door.Checked(offer.Tx, err) }()
+	}
+	if err := p.refuseUnread(offer.Tx, from); err != nil {
+		return pass.Waited, err
+	}
+	leave, err := line.Enter(ctx, pass.Rank)
 	if err != nil {
-		return err
+		return pass.Waited, err
 	}
 	defer leave()
-	return p.readAndAdmit(in, from)
+	return pass.Waited, p.readAndAdmit(incoming{id: ID(offer.Key), tx: offer.Tx}, from)
 }
 
 // readAndAdmit is for a transaction that is not a peer's.
@@ -145,17 +150,20 @@ func (p *Pool) readAndAdmit(in incoming, from origin) error {
 	return p.admit(e, decoded, from)
 }
 
-// awaitTurn reports whether, in time, a claim's turn came, or a block that shows that it never will.
-func (p *Pool) awaitTurn(ctx context.Context, giveUp time.Time, c claim, isNever func(*view) bool) bool {
-	bell := make(chan struct{}, 1)
+// awaitTurn reports whether, in time, a transaction's turn came, or a block that shows that it never will.
+func (p *Pool) awaitTurn(ctx context.Context, g gap, came, asked time.Time) bool {
+	c, bell := g.claimed, make(chan struct{}, 1)
 	p.mu.Lock()
 	p.early[c] = append(p.early[c], bell)
 	p.mu.Unlock()
 	defer p.stopWaiting(c, bell)
-	timer := time.NewTimer(min(overtaken, time.Until(giveUp)))
+	timer := time.NewTimer(overtaken)
 	defer timer.Stop()
-	for lasting := false; time.Now().Before(giveUp); {
-		if v := p.view.Load(); p.hasReached(c) || v.sequence(c.account) >= c.sequence || isNever(v) {
+	for lasting := false; ; {
+		if waited := time.Since(came); waited >= turns.LongestQueueWait || waited >= longestGapWait && (g.class != payments || !p.lag.isWorkingOff()) {
+			return false
+		}
+		if v := p.view.Load(); p.hasReached(c) || v.sequence(c.account) >= c.sequence || p.isNever(g, v, asked) {
 			return true
 		}
 		if lasting && p.isFirstAfterGap(c) {
@@ -165,12 +173,11 @@ func (p *Pool) awaitTurn(ctx context.Context, giveUp time.Time, c claim, isNever
 		case <-bell:
 		case <-timer.C:
 			lasting = true
-			timer.Reset(time.Until(giveUp))
+			timer.Reset(longestGapWait/2 - time.Since(came)%(longestGapWait/2))
 		case <-ctx.Done():
 			return false
 		}
 	}
-	return false
 }
 
 func (p *Pool) isFirstAfterGap(c claim) bool {

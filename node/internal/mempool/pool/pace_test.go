@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -67,4 +68,35 @@ func TestABusyAccountKeepsItsShareOfAFullPool(t *testing.T) {
 	require.False(t, b.hogs(next, left, most))
 	b.send("busy", 1)
 	require.True(t, b.hogs(next, left, most))
+}
+
+func TestOnlyALastingQueueOfManyIsAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l lag
+		seconds := func(count, each int, waited time.Duration) bool {
+			for range count {
+				for range each {
+					l.note(waited)
+				}
+				time.Sleep(time.Second)
+			}
+			return l.isOverloaded()
+		}
+		require.False(t, seconds(10, 8000, 3*time.Second), "a peak")
+		require.False(t, seconds(1, 8000, time.Minute), "the end of a stall")
+		require.False(t, seconds(10, 10, time.Minute), "a few who hold their own back")
+		require.True(t, seconds(2, 1000, longestQueue))
+		require.True(t, l.isWorkingOff())
+		require.False(t, seconds(5, 1000, 0))
+		require.False(t, l.isWorkingOff())
+	})
+}
+
+func TestAPaymentGoesOnWaitingForItsPredecessorWhileAQueueMoves(t *testing.T) {
+	c, txs := newChain(t, testLimits), stream(t, 2)
+	c.lag.lastLate = time.Now().Add(patience)
+	second := c.submitting(txs[1], time.Now().Add(-longestGapWait))
+	c.commit()
+	c.commit(txs[0])
+	require.NoError(t, <-second)
 }

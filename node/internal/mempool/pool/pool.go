@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	storetypes "cosmossdk.io/store/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
@@ -58,8 +57,7 @@ type Pool struct {
 	unordered         copies.Admitted
 	peers             network
 	validators        atomic.Int64 // see SetValidators
-	// lateAdmission is when a client's transaction last got in long after it came.
-	lateAdmission atomic.Pointer[time.Time]
+	lag               lag
 
 	mu      sync.Mutex
 	queue   *queue

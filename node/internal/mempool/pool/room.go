@@ -28,8 +28,11 @@ const (
 
 // awaitRoom keeps a client's payment in line while the pool is too full for it.
 func (p *Pool) awaitRoom(ctx context.Context, offer mempool.Offer, from origin) (turns.Pass, error) {
-	if !offer.Owed && p.wallets.IsSlowerThan(longestQueue/2) && p.door.TurnsAway(&offer) {
-		return turns.Pass{}, errChecksBehind
+	if from == fromClient && p.lag.isOverloaded() && p.door.TurnsAway(&offer) {
+		return turns.Pass{}, errOverloaded
+	}
+	if from == afterGap && p.checkPaymentsRoom(offer.Tx, from) == nil { // or a busy account would have to win room twice
+		return turns.PassFor(offer), nil
 	}
 	if isBulky(offer.Tx) { // a bulky one has less room, so it would hold up those that fit
 		return turns.PassFor(offer), nil
@@ -46,8 +49,8 @@ func (p *Pool) awaitRoom(ctx context.Context, offer mempool.Offer, from origin) 
 }
 
 var (
-	errOthersFirst  = fmt.Errorf("%w: others have been waiting longer for what there is", mempool.ErrFull)
-	errChecksBehind = fmt.Errorf("%w: more transactions wait for their checks than this node can check in %s", mempool.ErrFull, longestQueue)
+	errOthersFirst = fmt.Errorf("%w: others have been waiting longer for what there is", mempool.ErrFull)
+	errOverloaded  = fmt.Errorf("%w: more transactions are waiting than this node can take in %s", mempool.ErrFull, longestQueue)
 )
 
 // signerOf returns the claim of a payment that has a good, ordinary signature.
@@ -108,7 +111,7 @@ func (p *Pool) checkPaymentsRoom(tx []byte, from origin) error {
 // at half, as are those that only a heavy one's turn would move, and an account once it holds more than is left for all the others.
 func (p *Pool) checkCapacity(e *entry, from origin) error {
 	held, most := p.queue.held[e.class], amount{p.limits.Txs, p.limits.Bytes}
-	if e.class == payments && (from == fromClient || from == asQuestion) {
+	if e.class == payments && from != fromPeer && from != asOwed {
 		most.count = p.pace.bound(most.count)
 	}
 	if e.class != payments {

@@ -41,16 +41,22 @@ func (p *Pool) catchUp() {
 	p.unmet = nil
 	p.mu.Unlock()
 	for _, tx := range unmet {
-		if claims := p.ledger.claimsIn(tx); p.hasLane(claims) {
+		if claims := p.ledger.claimsIn(tx); p.noteUnmet(claims) {
 			p.advance(v, claims)
 		}
 	}
 }
 
-func (p *Pool) hasLane(claims []claim) bool {
+// noteUnmet wakes the clients to whom a transaction's claims matter, and reports whether they may to some entry.
+func (p *Pool) noteUnmet(claims []claim) (hasLane bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return slices.ContainsFunc(claims, func(c claim) bool { return p.queue.lanes[c.account] != nil })
+	for _, c := range claims {
+		p.wakeClients(c)
+		p.wakeClients(claim{c.account, c.sequence + 1})
+		hasLane = hasLane || p.queue.lanes[c.account] != nil
+	}
+	return hasLane
 }
 
 func (p *Pool) advance(v *view, claims []claim) {

@@ -27,7 +27,7 @@ const (
 	// A backlog is forgotten once no full batch has shown it for so long.
 	backlogKept = 30 * time.Second
 
-	saveEvery = time.Second
+	saveEvery, restPerAge = time.Second, 100 * time.Microsecond
 )
 
 // known is since when transactions have been waiting for room. It decides only their order, so any of it may be forgotten.
@@ -76,7 +76,7 @@ func (d *Door) TurnsAway(offer *mempool.Offer) bool {
 	defer d.mu.Unlock()
 	_, met := d.known.Txs[key]
 	d.note(key, now, now)
-	return !met
+	return d.refused.AddNew([8]byte(key[:])) && !met
 }
 
 // noteRest gives the rest of a batch its age at once, in case the node stops while the first is in line.
@@ -86,7 +86,8 @@ func (d *Door) noteRest(rest cmttypes.Txs, since time.Time) {
 		d.mu.Lock()
 		_, met := d.known.Txs[key]
 		d.note(key, since.UnixNano(), since.UnixNano())
-		if d.mu.Unlock(); met { // and so were those before it
+		full := len(d.known.Txs) >= mostAges
+		if d.mu.Unlock(); met || full { // if it was met, so were those before it
 			return
 		}
 	}
@@ -151,9 +152,10 @@ func (d *Door) Keep(ctx context.Context, path string) {
 		maps.Copy(d.known.Backlogs, saved.Backlogs)
 		d.mu.Unlock()
 	}
-	for wait.Sleep(ctx, saveEvery) {
+	for rest := saveEvery; wait.Sleep(ctx, rest); {
 		var content bytes.Buffer
-		switch now, changed := d.tidy(); {
+		now, changed := d.tidy()
+		switch rest = max(saveEvery, time.Duration(len(now.Txs))*restPerAge); {
 		case !changed:
 		case len(now.Txs) == 0:
 			_ = os.Remove(path)

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/recent"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/mempool"
 )
@@ -15,7 +17,11 @@ import (
 const (
 	// LongestRoomWait is about two full blocks, and less than the 10 s that Hermes gives a node to answer.
 	LongestRoomWait = 5 * time.Second
-	roomPoll        = 10 * time.Millisecond
+	// LongestQueueWait is for a payment in a queue that is moving. To refuse it would only have it come straight back, with all that follow it.
+	LongestQueueWait = 45 * time.Second
+	// refusalsKept is half a minute of a great overload.
+	refusalsKept = 500_000
+	roomPoll     = 10 * time.Millisecond
 	// slowLine is a wait in the middle of the line, at which one who joined its end could expect to run out of time.
 	slowLine = LongestRoomWait / 2
 	// linger is how long a batch has to bring its next transaction, before the next in line goes on.
@@ -29,6 +35,9 @@ const (
 // for any, so one that turns out to be forged has cost the others only its check. See journal/bug-V13-full-mempools.md.
 type Door struct {
 	line *Line
+	// refused has the first bytes of their hashes, and moved is when a transaction last found room, in Unix nanoseconds.
+	refused *recent.Set[[8]byte]
+	moved   atomic.Int64
 
 	mu             sync.Mutex
 	known          known
@@ -41,7 +50,7 @@ type Door struct {
 
 // NewDoor returns one at which nobody waits.
 func NewDoor() *Door {
-	return &Door{line: NewLine(1), known: known{map[cmttypes.TxKey]age{}, map[cmttypes.TxKey]age{}}}
+	return &Door{line: NewLine(1), refused: recent.New[[8]byte](refusalsKept), known: known{map[cmttypes.TxKey]age{}, map[cmttypes.TxKey]age{}}}
 }
 
 // Len is how many are in line.
@@ -95,11 +104,8 @@ func (d *Door) Await(ctx context.Context, offer mempool.Offer, room func() Room,
 	if d.line.IsSlowerThan(slowLine) && room() < MuchRoom && d.TurnsAway(&offer) {
 		return pass, false
 	}
-	ctx, cancel := context.WithDeadline(ctx, since.Add(LongestRoomWait))
+	ctx, cancel := d.patience(ctx, &offer, since)
 	defer cancel()
-	if !offer.Patient {
-		cancel()
-	}
 	pass.Rank = d.rank(offer, since, signer)
 	d.noteRest(offer.Rest, since)
 	place, err := d.line.enter(ctx, pass.Rank)
@@ -119,5 +125,33 @@ func (d *Door) Await(ctx context.Context, offer mempool.Offer, room func() Room,
 	case len(offer.Rest) > 0 && ctx.Err() == nil:
 		pass.Leave = func() { place.leaveIn(linger) }
 	}
+	if ctx.Err() == nil {
+		d.moved.Store(time.Now().UnixNano())
+	}
 	return pass, true
+}
+
+// patience ends when an offer may wait in line no longer. One that was turned away before may stay for as long as the line moves.
+func (d *Door) patience(ctx context.Context, offer *mempool.Offer, since time.Time) (context.Context, context.CancelFunc) {
+	key := offer.Hash()
+	switch {
+	case !offer.Patient:
+		return context.WithDeadline(ctx, time.Time{})
+	case !d.refused.Has([8]byte(key[:])):
+		return context.WithDeadline(ctx, since.Add(LongestRoomWait))
+	}
+	ctx, cancel := context.WithDeadline(ctx, since.Add(LongestQueueWait))
+	var watch func()
+	watch = func() {
+		if still := time.Since(time.Unix(0, d.moved.Load())); still >= LongestRoomWait {
+			cancel()
+		} else if ctx.Err() == nil {
+			time.AfterFunc(LongestRoomWait-still, watch)
+		}
+	}
+	first := time.AfterFunc(LongestRoomWait, watch)
+	return ctx, func() {
+		first.Stop()
+		cancel()
+	}
 }

@@ -260,3 +260,23 @@ func TestANewcomerIsRefusedAtOnceBehindASlowLineAndKeepsItsAge(t *testing.T) {
 		require.Equal(t, []string{"late 0", "later 0"}, c.block(52)[50:])
 	})
 }
+
+func TestWhatComesBackWaitsOnlyWhileTheLineMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowded(t)
+		for _, tx := range batch("back", "") {
+			require.True(t, c.TurnsAway(&mempool.Offer{Tx: cmttypes.Tx(tx)}))
+			c.send(tx)
+		}
+		for range 5 {
+			time.Sleep(LongestRoomWait - time.Second)
+			c.mu.Lock()
+			c.room++
+			c.mu.Unlock()
+		}
+		stalled := time.Now()
+		c.clients.Wait()
+		require.Equal(t, batch("back", "")[:5], c.admitted)
+		require.InDelta(t, LongestRoomWait, time.Since(stalled), float64(2*roomPoll))
+	})
+}
