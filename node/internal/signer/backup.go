@@ -30,6 +30,7 @@ type signStateBackup struct {
 	commit       []byte                                   // the one below the last signature: see [signStateBackup.keepCommit]
 	commitHeight int64                                    // of the last that was kept in this life
 	loadCommit   func(height int64) *types.ExtendedCommit // nil until the guard is attached
+	remote       bool                                     // the signer would remember a signature that this machine had lost
 
 	// copied says that the file is not the one that was written, as after a restore of the whole home. It may then be as old as the rest.
 	copied bool

@@ -101,12 +101,13 @@ func New(cfg Config) (*Guard, error) {
 		g.warrant.Store(w.grant())
 	}
 	g.prevoted, g.lockFiles = prevotedFolderBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
+	g.signStateBackup.remote = cfg.CallKey == nil || !cfg.CallKey.PubKey().Equals(pub)
 	g.recollect(cfg, pub)
 	if cfg.WatchLease != nil {
 		g.claimant.state, g.claimant.outbox = cfg.WatchLease(pub.Address()), make(chan []byte, 1)
 	}
 	if g.claimant.state != nil {
-		j.lease = lease{self: holderOf(cfg.Home), remote: !cfg.CallKey.PubKey().Equals(pub)}
+		j.lease = lease{self: holderOf(cfg.Home), remote: g.signStateBackup.remote}
 	}
 	g.lastStatus.Store(new(g.status()))
 	return g, nil

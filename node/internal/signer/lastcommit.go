@@ -20,7 +20,9 @@ func (k *signStateBackup) saveCommit(commit *types.ExtendedCommit) {
 	if k.path != "" && commit != nil {
 		k.commit, _ = commit.ToProto().Marshal()
 		k.commitHeight = commit.Height
-		_ = k.write() // or the signature's own write deals with it
+		if k.remote { // or else the signature's own write comes before anyone has seen it
+			_ = k.write()
+		}
 	}
 }
 

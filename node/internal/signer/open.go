@@ -38,12 +38,13 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 		return Config{}, err
 	}
 	callKey := nodeKey.PrivKey
-	if local, ok := signer.(*privval.FilePV); ok {
-		callKey = local.Key.PrivKey
+	if here, ok := signer.(*local); ok {
+		callKey = here.key
 	}
+	signer = &recorded{PrivValidator: signer, path: statePath}
 	beside := filepath.Dir(cfg.PrivValidatorKeyFile())
 	return Config{
-		ChainID: chainID, Signer: &synced{PrivValidator: signer, config: cfg}, LastSigned: last, SignStateFile: statePath, CallKey: callKey,
+		ChainID: chainID, Signer: &synced{PrivValidator: signer, config: cfg}, LastSigned: last.At, SignStateFile: statePath, CallKey: callKey,
 		Adopting: adopting(cfg), Home: homeOf(cfg.NodeKeyFile(), nodeKey.PrivKey),
 		Neighbours: dial.IDs(cfg.P2P.PersistentPeers), HasSeeds: cfg.P2P.Seeds != "",
 		BackupFile: backupFileOf(cfg), WarrantFile: filepath.Join(beside, "roll_call_warrant.json"),
@@ -66,48 +67,46 @@ func exists(path string) bool {
 	return err == nil
 }
 
-func openLocal(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, Position, error) {
+func openLocal(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, proof, error) {
 	keyFile, stateFile := cfg.PrivValidatorKeyFile(), cfg.PrivValidatorStateFile()
 	if _, err := os.Stat(keyFile); errors.Is(err, fs.ErrNotExist) {
 		privval.GenFilePV(keyFile, stateFile).Key.Save() // as CometBFT does
 	}
-	last, err := recoverSignState(stateFile, chainID, privval.LoadFilePVEmptyState(keyFile, stateFile), logger)
-	if err != nil {
-		return nil, Position{}, err
-	}
-	return privval.LoadFilePV(keyFile, stateFile), last, nil
+	key := privval.LoadFilePVEmptyState(keyFile, stateFile)
+	last, err := recoverSignState(stateFile, chainID, key, logger)
+	return &local{key.Key.PrivKey, last}, last, err
 }
 
-func openRemote(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, Position, error) {
+func openRemote(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, proof, error) {
 	const retries, pause = 50, 100 * time.Millisecond // as in CometBFT
 	endpoint, err := privval.NewSignerListener(cfg.PrivValidatorListenAddr, logger)
 	if err != nil {
-		return nil, Position{}, err
+		return nil, proof{}, err
 	}
 	client, err := privval.NewSignerClient(endpoint, chainID)
 	if err != nil {
-		return nil, Position{}, err
+		return nil, proof{}, err
 	}
-	signer := recorded{privval.NewRetrySignerClient(client, retries, pause), cfg.PrivValidatorStateFile()}
-	last, err := recoverSignState(signer.path, chainID, signer, logger)
+	signer := privval.NewRetrySignerClient(client, retries, pause)
+	last, err := recoverSignState(cfg.PrivValidatorStateFile(), chainID, signer, logger)
 	return signer, last, err
 }
 
 // recoverSignState leaves a sound file at path, if need be an empty one.
-func recoverSignState(path, chainID string, signer types.PrivValidator, logger log.Logger) (Position, error) {
+func recoverSignState(path, chainID string, signer types.PrivValidator, logger log.Logger) (proof, error) {
 	pub, err := signer.GetPubKey()
 	if err != nil {
-		return Position{}, err
+		return proof{}, err
 	}
 	last, err := readSignState(path, chainID, pub)
 	switch {
 	case errors.Is(err, errDamaged):
 		logger.Error("the sign state is damaged, and counts as lost", "path", path, "err", err)
 		if err := os.Rename(path, path+".damaged"); err != nil {
-			return Position{}, err
+			return proof{}, err
 		}
 	case !errors.Is(err, fs.ErrNotExist):
-		return last.At, err
+		return last, err
 	}
-	return Position{}, writeSignState(path, proof{})
+	return proof{}, writeSignState(path, proof{})
 }

@@ -14,7 +14,7 @@ func TestASignerThatHasLostItsStateIsNotAskedToSignTwice(t *testing.T) {
 	state := filepath.Join(t.TempDir(), "state.json")
 	restart := func() *Guard {
 		last, _ := readSignState(state, simChain, keyNumber(0).PubKey())
-		signer := recorded{types.NewMockPVWithParams(keyNumber(0), false, false), state}
+		signer := &recorded{PrivValidator: types.NewMockPVWithParams(keyNumber(0), false, false), path: state}
 		g, err := New(Config{ChainID: simChain, Signer: signer, CallKey: keyNumber(0), LastSigned: last.At, SignStateFile: state})
 		require.NoError(t, err)
 		return g

@@ -39,37 +39,68 @@ func readSignState(path, chainID string, pub crypto.PubKey) (proof, error) {
 
 var errDamaged = errors.New("damaged")
 
-func writeSignState(path string, last proof) error {
-	encoded, err := cmtjson.MarshalIndent(privval.FilePVLastSignState{
+// sector is what a disk writes whole or not at all.
+const sector = 512
+
+// encodeSignState pads to a sector.
+func encodeSignState(last proof) []byte {
+	encoded, _ := cmtjson.Marshal(privval.FilePVLastSignState{ // only numbers and bytes
 		Height: last.At.Height, Round: last.At.Round, Step: last.At.Step,
 		SignBytes: last.SignBytes, Signature: last.Signature,
-	}, "", "  ")
-	if err != nil {
-		return err
-	}
+	})
+	return fmt.Appendf(nil, "%-*s\n", sector-1, encoded)
+}
+
+func writeSignState(path string, last proof) error {
 	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, encoded)
+	return durable.WriteFile(path, encodeSignState(last))
 }
 
-// recorded is a signer whose own state is out of our sight. It keeps a
-// sign-state file beside it, without which every restart would look like a lost disk.
+// recorded keeps a signer's last signature in a sign-state file. A remote one has a state of its own, but without ours every restart would look like a lost disk.
 type recorded struct {
 	types.PrivValidator
 	path string
+	made os.FileInfo // the file that this process last made there
 }
 
-func (r recorded) SignVote(chainID string, vote *cmtproto.Vote) error {
+func (r *recorded) SignVote(chainID string, vote *cmtproto.Vote) error {
 	if err := r.PrivValidator.SignVote(chainID, vote); err != nil {
 		return err
 	}
-	return writeSignState(r.path, voteProof(chainID, vote))
+	return r.save(voteProof(chainID, vote))
 }
 
-func (r recorded) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+func (r *recorded) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
 	if err := r.PrivValidator.SignProposal(chainID, proposal); err != nil {
 		return err
 	}
-	return writeSignState(r.path, proposalProof(chainID, proposal))
+	return r.save(proposalProof(chainID, proposal))
+}
+
+// save takes one sync if it can overwrite the file's only sector, and two if it must make a new file.
+// Were a disk to tear a sector, the signature in it would show that, and the state would count as lost.
+func (r *recorded) save(last proof) (err error) {
+	if encoded := encodeSignState(last); len(encoded) == sector && r.overwrite(encoded) {
+		return nil
+	}
+	r.made = nil
+	if err = writeSignState(r.path, last); err == nil {
+		r.made, err = os.Stat(r.path)
+	}
+	return err
+}
+
+func (r *recorded) overwrite(encoded []byte) bool {
+	file, err := os.OpenFile(r.path, os.O_WRONLY|os.O_SYNC, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	if found, err := file.Stat(); err != nil || !os.SameFile(found, r.made) || found.Size() != sector {
+		return false
+	}
+	_, err = file.Write(encoded)
+	return err == nil
 }

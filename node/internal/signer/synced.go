@@ -11,8 +11,8 @@ import (
 	"example.org/changeover/internal/durable"
 )
 
-// synced lets no signature out until the files that it rests on are sure to keep their names. CometBFT renames a new sign
-// state over the old, and begins new files of its consensus log, and syncs neither's folder. A loss of power could undo both.
+// synced lets no signature out until the consensus log that it rests on is sure to keep its name.
+// CometBFT begins new files of it, and does not sync their folder. A loss of power could undo that.
 type synced struct {
 	types.PrivValidator
 	config *cmtcfg.Config
@@ -43,5 +43,5 @@ func (s *synced) syncNames() error {
 		}
 		s.log = log
 	}
-	return durable.Sync(filepath.Dir(s.config.PrivValidatorStateFile()))
+	return nil
 }
