@@ -18,7 +18,7 @@ import (
 
 // Rounds is safe for concurrent use. Its fields may be set until consensus starts.
 type Rounds struct {
-	// Demand is how much waits for a block: from 0 for nothing, to 1 for enough to outweigh what any block costs.
+	// Demand, if set, is how much waits for a block: from 0 for nothing, to 1 for enough to outweigh what any block costs.
 	Demand func() float64
 	// Own is shown each of the node's own messages, before consensus takes it in.
 	Own func(*consensusproto.Message)
@@ -41,7 +41,7 @@ type Rounds struct {
 
 func newRounds(self cmttypes.Address, timers *cmtconfig.ConsensusConfig, blocks wholeBlocks, pulses func(cmttypes.Address) pulse.Life) *Rounds {
 	return &Rounds{
-		Demand: func() float64 { return 0 }, Own: func(*consensusproto.Message) {},
+		Own:  func(*consensusproto.Message) {},
 		self: self, timers: timers, pulses: pulses, offenders: newOffenders(blocks), news: make(chan struct{}, 1),
 		votes: map[string]lastVote{}, pace: pace{usual: timers.TimeoutCommit, reserve: fullReserve},
 	}

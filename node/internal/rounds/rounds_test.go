@@ -98,9 +98,13 @@ func (s *sitting) justCommitted() {
 // waits says for how long a step that begins now is left alone.
 func (s *sitting) waits(step cstypes.RoundStepType, asked time.Duration) time.Duration {
 	s.state.Step = step
-	end := s.end(waiting{timeout{asked, 10, s.state.Round, step}, time.Now()}, s.state)
-	require.Equal(s.t, step, end.step)
-	return time.Until(end.at)
+	for w := (waiting{timeout{asked, 10, s.state.Round, step}, time.Now()}); ; {
+		end := s.end(w, s.state)
+		if require.Equal(s.t, step, end.step); !end.at.After(time.Now()) {
+			return time.Since(w.began)
+		}
+		time.Sleep(time.Until(end.at))
+	}
 }
 
 func (s *sitting) waitsForProposer() time.Duration {
@@ -119,7 +123,7 @@ func TestAProposerIsWaitedForAsItsOwnSignaturesWarrant(t *testing.T) {
 		"its vote came too late for consensus":  {func(s *sitting) { s.lastVoted(0, 0); s.signed(0, 9, precommit, aBlock) }, whole},
 		"this node has just started":            {func(s *sitting) { s.lastVoted(0, 0); s.startAt(9) }, whole},
 		"it missed two, and pulses":             {func(s *sitting) { s.lastVoted(0, 0); s.pulseLasts(0, time.Hour) }, whole},
-		"its pulse is looked at again":          {func(s *sitting) { s.pulseLasts(0, 300*ms) }, 300 * ms},
+		"it dies while it is waited for":        {func(s *sitting) { s.pulseLasts(0, 3*time.Second) }, 3 * time.Second},
 		"it died since its last vote":           {func(s *sitting) { s.pulseLasts(0, 0) }, quarter},
 		"its pulses are withheld, but it votes": {func(s *sitting) { s.pulseLasts(0, -time.Minute) }, whole},
 		"it is new, and makes no pulses":        {(*sitting).handOver, quarter},
@@ -257,12 +261,13 @@ func TestLatePrecommitsAreWaitedForUntilTheyCome(t *testing.T) {
 		s.Demand, s.self = func() float64 { return 9 }, s.address(0)
 		s.state.LastCommit = cmttypes.NewVoteSet(testChain, 9, 0, precommit, s.state.Validators)
 		require.Equal(t, timeoutCommit/16, s.waits(cstypes.RoundStepNewHeight, -time.Second), "even after a long execution")
-		s.justCommitted()
 		for i := range 4 {
+			s.justCommitted()
 			require.Equal(t, timeoutCommit/4, s.waits(cstypes.RoundStepNewHeight, timeoutCommit))
 			_, err := s.state.LastCommit.AddVote(s.signed(i, 9, precommit, aBlock))
 			require.NoError(t, err)
 		}
+		s.justCommitted()
 		require.Zero(t, s.waits(cstypes.RoundStepNewHeight, timeoutCommit))
 	})
 }

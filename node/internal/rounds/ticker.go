@@ -86,15 +86,15 @@ func (t *ticker[T]) run(ctx context.Context) {
 		case <-due:
 		}
 		t.mu.Lock()
-		w := t.latest
+		w, asked := t.latest, time.Now()
 		t.mu.Unlock()
 		end := t.end(w)
 		w.Step, due = end.step, nil
 		if end.step == 0 || w.timeout == ended {
 			continue
 		}
-		if left := time.Until(end.at); left > 0 {
-			due = time.After(left)
+		if end.at.After(asked) {
+			due = time.After(time.Until(end.at))
 			continue
 		}
 		select {

@@ -22,7 +22,10 @@ func (r *Rounds) end(w waiting, state *comet.RoundState) ending {
 	if w.Height != state.Height || w.Round != state.Round {
 		return ending{}
 	}
-	demand := r.Demand()
+	var demand float64
+	if r.Demand != nil {
+		demand = r.Demand()
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	proposer := state.Validators.GetProposer().Address
@@ -32,6 +35,9 @@ func (r *Rounds) end(w waiting, state *comet.RoundState) ending {
 	}
 	lost := (w.Round < firstRounds || is != present) && r.isLost(state)
 	due, at := r.pace.due(state.CommitTime, state.StartTime, demand), w.began.Add(w.Duration)
+	if r.Demand != nil { // which may grow meanwhile
+		due = earlier(due, time.Now().Add(r.pace.least()/4))
+	}
 
 	switch {
 	case w.Step == comet.RoundStepPropose && state.Step == comet.RoundStepPrevote && (is >= absent || lost) && r.prevotedNil(state):

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"bytes"
+	"slices"
 	"sync"
 
 	"github.com/cometbft/cometbft/p2p"
@@ -11,10 +13,14 @@ import (
 	"example.org/changeover/internal/wait"
 )
 
+// ahead is how many heights beyond that of consensus the relay keeps. A node that is so far behind has its next blocks at hand, and catches
+// up as fast as it executes. To fetch each would take as long as a busy chain takes to make one.
+const ahead = 3
+
 // relay passes votes and blocks from listed peers on to listed peers as they come, each once its signature or proof is checked.
 //
 // CometBFT passes on only what its state machine has taken in, to peers that are known to be at the same height, when a timer
-// wakes it. So every hop waits for two nodes to finish executing. The relay waits for none of that, and works a height ahead.
+// wakes it. So every hop waits for two nodes to finish executing. The relay waits for none of that, and works some heights ahead.
 // It promises nothing: CometBFT's own gossip goes on beside it, and brings whatever the relay did not.
 type relay struct {
 	chainID string
@@ -69,17 +75,29 @@ func (r *relay) enter(height int64, round int32) {
 	wait.Ring(r.due)
 }
 
-// learn is told of the state after each block, which names the validators of the next two.
+// learn is told of the state after each block, which names the validators of the next two. It guesses that they stay, and starts afresh where they do not.
 func (r *relay) learn(chain comet.State) {
+	sets := []*cmttypes.ValidatorSet{chain.Validators, chain.NextValidators}
+	for len(sets) <= ahead {
+		sets = append(sets, sets[len(sets)-1].CopyIncrementProposerPriority(1))
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for i, validators := range []*cmttypes.ValidatorSet{chain.Validators, chain.NextValidators} {
-		height := max(chain.LastBlockHeight+1, chain.InitialHeight) + int64(i)
-		if r.heights[height] == nil {
+	next := max(chain.LastBlockHeight+1, chain.InitialHeight)
+	if next < r.height {
+		return
+	}
+	for i, validators := range sets {
+		height := next + int64(i)
+		if h := r.heights[height]; h == nil || !slices.EqualFunc(h.validators.Validators, validators.Validators, sameSeat) {
 			r.heights[height] = &heard{validators: validators, votes: map[voteID]bool{}, blocks: map[int32]*block{}}
 		}
 		r.heights[height].params = chain.ConsensusParams
 	}
+}
+
+func sameSeat(a, b *cmttypes.Validator) bool {
+	return bytes.Equal(a.Address, b.Address) && a.VotingPower == b.VotingPower && a.ProposerPriority == b.ProposerPriority
 }
 
 // at returns nil unless a round is one of which things are kept.
@@ -94,7 +112,7 @@ func (r *relay) at(height int64, round int32) *heard {
 // What is known of a peer's height is old by one while either node executes a block.
 func (r *relay) near(height int64, except *peer) (near []*peer) {
 	for _, p := range r.peers() {
-		if at := p.state().GetHeight(); p != except && height-2 <= at && at <= height+1 {
+		if at := p.state().GetHeight(); p != except && height-ahead-1 <= at && at <= height+1 {
 			near = append(near, p)
 		}
 	}

@@ -87,7 +87,7 @@ func TestAVoteIsRelayedOnceIfItIsSignedAndTimely(t *testing.T) {
 	r.vote(vote, r.peers[0])
 	require.Equal(t, []int{0, 1, 1}, r.sent(), "a height ahead, and the forgery has not taken its place")
 	r.vote(vote, r.peers[1])
-	r.vote(r.signedVote(7, 0, cmtproto.PrevoteType, cmttypes.BlockID{}), r.peers[0])
+	r.vote(r.signedVote(6+ahead, 0, cmtproto.PrevoteType, cmttypes.BlockID{}), r.peers[0])
 	r.vote(r.signedVote(5, 2, cmtproto.PrevoteType, cmttypes.BlockID{}), r.peers[0])
 	require.Equal(t, none, r.sent())
 }
@@ -133,7 +133,7 @@ func TestTheNextBlockPassesThroughWhileThisOneIsExecuted(t *testing.T) {
 	require.Equal(t, []p2p.Envelope{{Message: proposal}, {Message: parts[0]}, {Message: parts[1]}}, r.handOver())
 	require.Empty(t, r.handOver())
 
-	r.enter(8, 0)
+	r.enter(7+ahead, 0)
 	require.Empty(t, r.heights)
 }
 
@@ -180,6 +180,20 @@ func TestAVoteThatComesAHeightEarlyIsKeptForConsensus(t *testing.T) {
 	r.enter(6, 0)
 	require.Equal(t, []p2p.Envelope{{ChannelID: consensus.VoteChannel, Src: r.peers[0].Peer, Message: early}}, r.handOver())
 	require.Empty(t, r.handOver())
+}
+
+func TestWhatWasKeptOnAWrongGuessOfTheValidatorsIsForgotten(t *testing.T) {
+	for _, stay := range []bool{true, false} {
+		r := newRelaying(t)
+		r.vote(r.signedVote(7, 0, cmtproto.PrevoteType, cmttypes.BlockID{}), r.peers[0])
+		r.chain.Validators, r.chain.NextValidators = r.chain.NextValidators, r.chain.NextValidators.CopyIncrementProposerPriority(1)
+		if r.chain.LastBlockHeight++; !stay {
+			r.chain.NextValidators, _ = cmttypes.RandValidatorSet(4, 1)
+		}
+		r.learn(r.chain)
+		r.enter(7, 0)
+		require.Equal(t, stay, len(r.handOver()) == 1)
+	}
 }
 
 // The asker lists this node and waits for the block, though this node may not list the asker.
