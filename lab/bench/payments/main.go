@@ -28,7 +28,7 @@ type options struct {
 	mix            mix
 
 	payments, rate, batch int
-	timeline              bool
+	timeline, queries     bool
 }
 
 func main() {
@@ -54,6 +54,7 @@ func main() {
 	flags.IntVar(&o.payments, "payments", 0, "how many to send; by default about half a minute's")
 	flags.IntVar(&o.rate, "rate", 0, "payments offered in a second; by default as many as the network takes")
 	flags.IntVar(&o.batch, "batch", 100, "the most calls in one request")
+	flags.BoolVar(&o.queries, "queries", false, "afterwards, time queries of each kind by RPC, gRPC and REST")
 	flags.BoolVar(&o.timeline, "timeline", false, "print the rate and the waits of each five seconds")
 
 	ctx, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -109,6 +110,11 @@ func (o options) run(ctx context.Context) error {
 	}
 	for _, node := range nodes.rpcs {
 		if err := load.check(ctx, node, ledger.height()); err != nil {
+			return err
+		}
+	}
+	if o.queries {
+		if err := nodes.timeQueries(ctx, load, txs); err != nil {
 			return err
 		}
 	}

@@ -36,18 +36,18 @@ var kinds = map[string]kind{
 
 // network is the running validators.
 type network struct {
-	dir       string
-	names     []string
-	rpcs      []rpc
-	profiler  string // the first validator's
-	ports     *machine.Lease
-	processes *process.Supervisor
+	dir                  string
+	names                []string
+	rpcs                 []rpc
+	profiler, grpc, rest string // the first validator's
+	ports                *machine.Lease
+	processes            *process.Supervisor
 }
 
 // startNetwork returns once every validator serves its third block. It calls fail if one exits.
 func startNetwork(ctx context.Context, o options, people population.Population, fail func(error)) (_ *network, err error) {
 	n := &network{}
-	if n.ports, err = machine.LeasePorts(host, o.validators*homes.PortsPerNode+1); err != nil {
+	if n.ports, err = machine.LeasePorts(host, o.validators*homes.PortsPerNode+2); err != nil {
 		return nil, err
 	}
 	if n.dir, err = os.MkdirTemp(o.dir, "bench-payments"); err != nil {
@@ -67,14 +67,18 @@ func startNetwork(ctx context.Context, o options, people population.Population, 
 		return nil, err
 	}
 	n.profiler = fmt.Sprint(host, ":", n.ports.First)
-	chain := homes.Network{People: people, Hosts: slices.Repeat([]string{host}, o.validators), Validators: o.validators, FirstPort: n.ports.First + 1}
+	chain := homes.Network{People: people, Hosts: slices.Repeat([]string{host}, o.validators), Validators: o.validators, FirstPort: n.ports.First + 2}
+	n.grpc, n.rest = chain.Address(0, homes.GRPC), fmt.Sprint(host, ":", n.ports.First+1)
 	for i := range o.validators {
 		name := fmt.Sprint("validator", i)
-		home, comet := filepath.Join(n.dir, name), o.cometSettings()
+		home, comet, app := filepath.Join(n.dir, name), o.cometSettings(), o.appSettings()
 		if i == 0 {
 			comet["rpc.pprof_laddr"] = n.profiler
 		}
-		if err := chain.Write(ctx, i, o.program, home, comet, o.appSettings()); err != nil {
+		if i == 0 && o.queries {
+			app["grpc.enable"], app["api.enable"], app["api.address"], app["min-retain-blocks"] = true, true, "tcp://"+n.rest, 0
+		}
+		if err := chain.Write(ctx, i, o.program, home, comet, app); err != nil {
 			return nil, err
 		}
 		args := []string{"--cpu-list", cores[i], o.program, "start", "--home", home, "--log_no_color"}

@@ -56,7 +56,11 @@ func (r rpc) txsOf(ctx context.Context, height int64) ([][]byte, error) {
 
 // fetchResults costs the node what an indexer's reading of a block's results does. The final state shows that they were right.
 func (r rpc) fetchResults(ctx context.Context, height int64) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/block_results?height=%d", r.Address, height), nil)
+	return r.fetch(ctx, fmt.Sprintf("http://%s/block_results?height=%d", r.Address, height))
+}
+
+func (r rpc) fetch(ctx context.Context, url string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
@@ -66,7 +70,7 @@ func (r rpc) fetchResults(ctx context.Context, height int64) error {
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("the results of block %d: %s", height, response.Status)
+		return fmt.Errorf("%s: %s", url, response.Status)
 	}
 	_, err = io.Copy(io.Discard, response.Body)
 	return err
