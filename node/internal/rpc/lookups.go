@@ -17,6 +17,8 @@ type Lookups struct {
 	ABCIQuery func(_ *rpctypes.Context, path string, data cmtbytes.HexBytes, height int64, prove bool) (*coretypes.ResultABCIQuery, error)
 	Tx        func(_ *rpctypes.Context, hash []byte, prove bool) (*coretypes.ResultTx, error)
 	TxSearch  func(_ *rpctypes.Context, query string, prove bool, page, perPage *int, orderBy string) (*coretypes.ResultTxSearch, error)
+	// Block is only for [Server.Client]. Where it fails, the route is asked.
+	Block func(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlock, error)
 }
 
 // Answer is a [Shortcut] for a lone call of one of them.

@@ -3,19 +3,7 @@ package rpc
 import (
 	"context"
 	"net"
-	"net/http"
-
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 )
-
-// idlePipes is about as many calls as the SDK's services make at once.
-const idlePipes = 64
-
-// Client lets the SDK's services ask the same routes as any client, even if the RPC has no address.
-func (s *Server) Client() (*rpchttp.HTTP, error) {
-	transport := &http.Transport{DialContext: s.inProcess.dial, MaxIdleConnsPerHost: idlePipes}
-	return rpchttp.NewWithClient("http://self", "/websocket", &http.Client{Transport: transport})
-}
 
 type inProcessKey struct{}
 

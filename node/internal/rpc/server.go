@@ -59,6 +59,7 @@ type Server struct {
 	log    cmtlog.Logger
 
 	handler   atomic.Pointer[http.Handler]
+	lookups   atomic.Pointer[Lookups]
 	shares    *shares
 	speller   speller
 	inProcess *pipes
@@ -149,6 +150,7 @@ func (s *Server) Serve(routes Routes) {
 	}
 	handler = rpcserver.RecoverAndLogHandler(handler, s.log)
 	s.handler.Store(&handler)
+	s.lookups.Store(routes.Lookups)
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {

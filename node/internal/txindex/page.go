@@ -15,8 +15,8 @@ import (
 	"example.org/changeover/internal/results"
 )
 
-// pageBytes is some twenty payments: enough to compress well, and few enough to unpack for the sake of one.
-const pageBytes = 32 << 10
+// pageBytes is some ten payments: enough to compress well, and few enough to unpack for the sake of one.
+const pageBytes = 16 << 10
 
 // Block is one that has been executed.
 type Block struct {
