@@ -71,3 +71,25 @@ func TestACrashJustAfterACommitCostsTheArchiveNoPacket(t *testing.T) {
 		require.Equal(t, 1, count)
 	})
 }
+
+// CometBFT needs a second copy of that block's results, which only a node that discards them writes.
+func TestACrashJustAfterACommitLosesNoResultWhetherOrNotTheyAreDiscarded(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	standard(validator)
+	for account, discards := range [][2]bool{{false, false}, {false, true}, {true, true}, {true, false}} {
+		tx := payment(t, uint64(account+1))
+		validator.kind, validator.config.Storage.DiscardABCIResponses = "dies-once-committed", discards[0]
+		start(validator)
+		validator.awaitReady(3)
+		validator.leave(tx)
+		require.Error(t, <-validator.exited)
+
+		validator.kind, validator.cmd, validator.config.Storage.DiscardABCIResponses = "honest", nil, discards[1]
+		start(validator)
+		validator.awaitReady(validator.awaitSaved(tx) + 2)
+		count, err := validator.countTxs("message.module='records'")
+		require.NoError(t, err)
+		require.Equal(t, account+1, count)
+		validator.stop()
+	}
+}

@@ -114,7 +114,7 @@ func (r *Recovery) Reconcile(firstHeight, appHeight int64) error {
 	if found.blocks > 0 {
 		r.checkNeededBlocks(found, blocks)
 		if found.app == found.state+1 {
-			return recallResults(states, found.app)
+			return r.recallResults(states, found.app)
 		}
 		return nil
 	}
@@ -157,11 +157,20 @@ func (h heights) consistent() bool {
 	return (h.blocks == h.state || h.blocks == after(h.state)) && h.app <= h.blocks && after(h.app) >= h.base
 }
 
-// recallResults lets CometBFT catch its state up with the application's last block. For that it reads only the results that it
-// saved last, and those are of a later block if one has been rolled back, and the rollback of this one was then cut short.
-func recallResults(states comet.StateStore, height int64) error {
+// recallResults lets CometBFT catch its state up with the application's last block. For that it reads only its second copy of the results that
+// were saved last. A node that keeps results writes none, and one may be of a later block if a rollback was cut short.
+func (r *Recovery) recallResults(states comet.StateStore, height int64) error {
 	if _, err := states.LoadLastFinalizeBlockResponse(height); err == nil {
 		return nil
+	}
+	db, _, err := r.cometDBs(r.openUnlessSetAside)
+	if err != nil {
+		return err
+	}
+	if copied, err := db.Has([]byte(comet.LastResultsKey)); err != nil {
+		return err
+	} else if !copied { // so the last process kept results, whatever config.toml says now
+		states = comet.NewStateStore(db, comet.StateStoreOptions{})
 	}
 	if results, err := states.LoadFinalizeBlockResponse(height); err == nil {
 		return states.SaveFinalizeBlockResponse(height, results)

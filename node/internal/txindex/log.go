@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -46,6 +47,7 @@ type Log struct {
 	kv           *KV // or nil
 	news, sealed chan struct{}
 	runBlocks    int
+	ended        atomic.Bool // Run has, and the node is stopping
 
 	// writing is held to add a block. Its holder may read indexed and fresh, and takes mu too to change them.
 	writing sync.Mutex
@@ -103,6 +105,8 @@ func (x *Log) Add(b Block) error {
 	x.mu.Unlock()
 	if x.config.Discards {
 		return x.catchUp()
+	} else if x.ended.Load() {
+		return x.finish()
 	}
 	wait.Ring(x.news)
 	return nil
@@ -127,6 +131,19 @@ func (x *Log) Run(ctx context.Context, report func(error)) {
 		repeat(ctx, x.sealed, report, func() (bool, error) { return false, x.tidy(ctx) })
 	})
 	repeat(ctx, x.news, report, x.step)
+	x.ended.Store(true)
+	if err := x.finish(); err != nil {
+		report(err)
+	}
+}
+
+// finish indexes a stopping node's last few blocks, since it may next start with their results discarded.
+func (x *Log) finish() error {
+	const few = 10
+	if v := x.view(); v.executed-v.own.Last > few {
+		return nil
+	}
+	return x.catchUp()
 }
 
 // repeat calls step while that has more to do, when there is news, and a while after it has failed.

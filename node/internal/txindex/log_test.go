@@ -1,17 +1,20 @@
 package txindex
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/comet"
@@ -309,4 +312,40 @@ func TestASearchThatFindsTooMuchFails(t *testing.T) {
 	x.config.MostFound = 10
 	_, err := x.Txs(t.Context(), query.MustCompile("transfer.sender='user0'"))
 	require.ErrorContains(t, err, "more than 10 results")
+}
+
+func TestEverySearchIsWholeWhileBlocksAreAddedMergedAndPruned(t *testing.T) {
+	const last = 300
+	db, err := dbm.NewGoLevelDB(Name, t.TempDir())
+	require.NoError(t, err)
+	defer db.Close()
+	h := newHistory(0)
+	x, source := h.open(t, db, 100), newHistory(last)
+	h.base = last - 100
+	ctx, stop := context.WithCancel(t.Context())
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stop()
+	add := func(height int64) {
+		assert.NoError(t, x.Add(Chain{source, resultsOf{history: source}, nil}.load(height)))
+	}
+	tasks.Go(func() { x.Run(ctx, func(err error) { t.Error(err) }) })
+	tasks.Go(func() {
+		for height := range int64(last) {
+			add(height + 1)
+		}
+	})
+	for indexed := int64(0); indexed < last && !t.Failed(); {
+		indexed = x.Last()
+		heights, err := x.Blocks(t.Context(), query.MustCompile("mint.epoch EXISTS"))
+		require.NoError(t, err)
+		for height := x.First(); height <= indexed; height++ {
+			require.True(t, slices.Contains(heights, height), height)
+		}
+	}
+
+	stop()
+	tasks.Wait()
+	add(last + 1)
+	require.EqualValues(t, last+1, x.Last(), "a block that comes as the node stops is indexed too")
 }
