@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	jsonrpc "github.com/cometbft/cometbft/rpc/jsonrpc/client"
 	"github.com/stretchr/testify/require"
@@ -61,7 +62,12 @@ func TestANodeThatIsAloneMigratesItsHomeThoughABlockIsBad(t *testing.T) {
 		height := spoilAnOldBlock(validator)
 		validator.awaitReady(height + 40)
 		validator.stop()
+		// The home becomes as 0.1.0 left it: with no log in index.db, and on a standard node with CometBFT's index.
 		require.NoError(t, os.Remove(validator.path("data", "format.json")))
+		require.NoError(t, os.RemoveAll(validator.path("data", "index.db")))
+		if filepath.Base(t.Name()) == "standard" {
+			require.NoError(t, must(dbm.NewGoLevelDB("tx_index", validator.config.DBDir())).Close())
+		}
 		start(validator)
 		validator.await("meet the damage", func() bool { return validator.logLines("damaged") != "" })
 		require.Empty(t, validator.logLines("The node's data is damaged"))

@@ -83,7 +83,8 @@ func (x *KV) fill(ctx context.Context) error {
 		if known.First <= height && height <= known.Last {
 			height = known.First
 		} else if !x.has(height) {
-			results, _ := x.states.LoadFinalizeBlockResponse(height)
+			var results *abci.ResponseFinalizeBlock
+			leniently(func() { results, _ = x.states.LoadFinalizeBlockResponse(height) })
 			if done, err := x.index(height, results); err != nil {
 				return err
 			} else if !done {
@@ -141,7 +142,8 @@ func (x *KV) index(height int64, results *abci.ResponseFinalizeBlock) (done bool
 	if results == nil {
 		return false, nil
 	}
-	block := x.blocks.LoadBlock(height)
+	var block *cmttypes.Block
+	leniently(func() { block = x.blocks.LoadBlock(height) })
 	if block == nil || len(results.TxResults) != len(block.Txs) {
 		return false, nil
 	}

@@ -261,16 +261,21 @@ func (x *Log) dequeue(height int64) (b Block, found bool) {
 	return b, b.Height == height
 }
 
-// load gives no results if they or their block are missing, or cannot be read. It may fail as a request does, since the index can do without a block.
+// load gives no results if they or their block are missing, or cannot be read.
 func (c Chain) load(height int64) (b Block) {
-	defer func() { _ = recover() }() // CometBFT panics on a damaged block
-	serving.As(serving.Request, func() {
+	leniently(func() {
 		if results, block := c.results(height), c.Blocks.LoadBlock(height); block != nil && results != nil && len(results.TxResults) == len(block.Txs) {
 			b.Height, b.Txs = height, block.Txs.ToSliceOfBytes()
 			b.Results, _ = results.Marshal() // they have just been decoded
 		}
 	})
 	return b
+}
+
+// leniently lets a read fail as a request's does, since the index can do without a block.
+func leniently(read func()) {
+	defer func() { _ = recover() }() // CometBFT panics on a damaged block
+	serving.As(serving.Request, read)
 }
 
 // move changes what is indexed, and tells those who wait. Its caller holds x.writing.
