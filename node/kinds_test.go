@@ -13,6 +13,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/node/nodetest"
 )
 
@@ -77,7 +78,11 @@ func onBothKinds(t *testing.T, validators, others int, test func(*testing.T, []*
 }
 
 func TestAStandardNodeLinksNothingOfTheFastOne(t *testing.T) {
-	for dir, daemon := range map[string]string{".": ".", "../examples/adopter": "./after"} {
+	daemons := map[string]string{".": ".", "../examples/pricefeed": "."}
+	if cosmos.Family == "sdk53" {
+		daemons["../examples/adopter"] = "./after"
+	}
+	for dir, daemon := range daemons {
 		imports, err := exec.CommandContext(t.Context(), "go", "list", "-C", dir, "-deps", daemon).Output()
 		require.NoError(t, err)
 		require.Contains(t, string(imports), "example.org/changeover/node/internal/heartbeat\n")
