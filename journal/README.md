@@ -171,6 +171,9 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [A mempool among strangers](mempool-among-strangers.md)
 - [Attacking our own nodes](attacking-our-own-nodes.md)
 - [Rounds: block parts, and absent proposers](rounds.md)
+- [Never wait for the dead](never-wait-for-the-dead.md)
+- [Taking the waste out of a block](no-pause-under-load.md)
+- [Answering while blocks are slow](late-blocks.md)
 - [Three ways in which a stock node loses a good transaction](node-mempool.md)
 - [Keeping a busy account's payments in order](busy-accounts.md)
 - [Overload](overload.md)

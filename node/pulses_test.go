@@ -33,3 +33,21 @@ func TestAPausedValidatorCostsNoTimeoutAndGetsItsTurnsBack(t *testing.T) {
 		})
 	})
 }
+
+// Its node signs them with a key that the signer has named.
+func TestARemoteSignersPulsesAreHeeded(t *testing.T) {
+	nodes := newNetwork(t, 2, 1)
+	other, remote, entry := nodes[0], nodes[1], nodes[2]
+	for _, p := range nodes {
+		p.config.Consensus.TimeoutCommit = 3 * time.Second // so that the other stops between blocks
+	}
+	defer remote.signRemotely()()
+	start(nodes...)
+	entry.awaitReady(3)
+	height := remote.status().Height + 1
+	entry.await("have the next block vouched for", func() bool { return entry.status().Vouched >= height })
+	other.kill()
+	entry.stop()
+	start(entry) // so it has no recent block to go by
+	entry.await("answer", entry.answersAsLatest)
+}
