@@ -219,6 +219,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 ### Is it right?
 
 - [Serving only what is vouched for](vouched-height.md)
+- [A lab that can measure a peak](a-lab-that-can-measure.md)
 - [Replaying a million payments in parallel](replaying-in-parallel.md)
 - [What the audit may believe](audit-evidence.md)
 - [When a live check is excused](audit-excuses.md)

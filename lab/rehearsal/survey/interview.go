@@ -172,7 +172,11 @@ func (w *witness) askValidators(ctx context.Context, height int64) error {
 func (w *witness) askTx(ctx context.Context, hash record.Hash) error {
 	asked := time.Now()
 	lookup := &record.Lookup{Tx: hash, Latest: w.latest}
-	found, err := w.rpc.Tx(ctx, hash[:], false)
+	var found struct {
+		Height   int64                 `json:"height,string"`
+		TxResult struct{ Code uint32 } `json:"tx_result"`
+	}
+	_, err := w.calls.Call(ctx, "tx", jsonrpc.Params{"hash": hash[:], "prove": false}, &found)
 	switch {
 	case err == nil:
 		lookup.Height, lookup.Code = found.Height, found.TxResult.Code
