@@ -162,6 +162,8 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 ### Throughput
 
 - [Executing a payment](execution.md)
+- [Typed execution](typed-execution.md)
+- [Each signature once, on any node](signatures-once.md)
 - [The pool](pool.md)
 - [What "yes" means, who goes first, and when "not found" is true](accepted-and-fair.md)
 - [Yes, once a third of the power holds it](a-third-holds-it.md)

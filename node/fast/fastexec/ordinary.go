@@ -26,6 +26,7 @@ import (
 // It follows the SDK step by step, and tests hold it to each release that the library supports. On any doubt it leaves the work to the SDK.
 //
 // It is off unless an application installs it, because it repeats the SDK's logic, and any difference would fork the chain.
+// In the benchmark it executes a payment in 18 to 25 µs of CPU, where BaseApp takes about 300 with its signature.
 // Install it if executing payments is what limits the chain. See journal/typed-execution.md.
 type Ordinary struct {
 	codec            codec.Codec

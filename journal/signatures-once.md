@@ -1,0 +1,39 @@
+# Each signature once, on any node
+
+## The problem
+
+The default node's pool verified an ordinary signature with libsecp256k1, in 46 µs. The block then verified it again with the SDK's Go code, in 167, under the application's lock.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The SDK's build tag `libsecp256k1_sdk` | Each chain must change its build, and it still verifies twice. |
+| `fastexec.Install` | The application must call it. |
+| A type of key that remembers | The SDK charges gas by the key's Go type. |
+| **The node wraps the loaded ante handler, and has `IsSigverifyTx` say false for a signature that it knows to be good** | Chosen |
+
+That flag is the SDK's only way in, and it rests on an assumption: that a chain's handler leaves out nothing else for it, and verifies against the key in `x/auth`'s store. No probe can show that, since a rule may name one account.
+So the node does it only for a `BaseAccount`, `SIGN_MODE_DIRECT`, and a transaction without extension options. A chain for which the assumption is false must set `node.Options.OwnSignatureRules`.
+The pool checks the key again after the handler, and repeats a check if it has changed. A block cannot do so from outside, since the module's rule for failed transactions writes through BaseApp's own branch.
+
+## Figures
+
+One default validator, on 3 cores of a crowded machine, with one run of each:
+
+| | µs for a payment | A second | `deliverTx`'s share |
+|---|---|---|---|
+| Before | 2,030 | 685 | 20% |
+| With this alone | 1,864 | 797 | 13% |
+| With the new pool, index and store too | 846 | 1,805 | 24% |
+
+**Uncompressed keys.** Verifying takes 46 µs with a compressed key and 40 with an uncompressed one, and to uncompress takes 6. The node keeps 32,768 of them, in about 5 MB.
+So a known key saves 5 µs, and another costs half of one. On a real node that was lost in the noise: signatures were 21.9% and 22.3% of the profile with it, and 23.9% and 19.1% without.
+
+## What is left
+
+That last run kept only 1.5 cores busy, so the application's lock is the limit: executing is 26% of the profile, and the ante handler at admission 20%.
+
+- Decoding is 6% in all. BaseApp decodes each transaction of a block twice, but a decoder cannot tell who is calling it, and the gain would be under 2%.
+- Rechecks are 2.5%.
+- Decoding accounts is 10%, nearly all under the lock. `fastexec.AccountCodec` is for that, but the application must give it to its keeper.
