@@ -9,7 +9,7 @@ MODULES := . operator lab lab/wasmchain examples/adopter examples/evm
 each = failed=; for module in $(MODULES); do (cd $$module && $(1)) || failed="$$failed $$module"; done; \
 	[ -z "$$failed" ] || { echo "Failed in:$$failed"; exit 1; }
 
-.PHONY: build bench baseline demo test costs unit race adopter adoption wasmd wasmd-test e2e faults power links review planted browser alerts interop pricefeed guides hermes verifiers spec lint types tidy proto release clean
+.PHONY: build bench bench-payments baseline demo test costs unit race adopter adoption wasmd wasmd-test e2e faults power links review planted browser alerts interop pricefeed guides hermes verifiers spec lint types tidy proto release clean
 .PHONY: evm-test build-operator build-lab build-wasm chromium curl jq
 
 # Go decides for itself which of our own binaries are stale.
@@ -40,6 +40,12 @@ bench: build
 # The table in docs/research/figures.md: this version, the first working one and stock ICS, three times each.
 baseline: bench
 	lab/bench/baseline/compare.sh out/baseline
+
+# What a payment costs this version, f060093 and a stock node of the newest SDK.
+bench-payments: sdk55
+	go build -C lab -o ../bin/ ./cmd/larkspurd
+	go build -C lab -o ../bin/bench-payments ./bench/payments
+	lab/bench/payments/compare.sh out/payments $(FLAGS)
 
 demo: build
 	rm -rf out/demo
