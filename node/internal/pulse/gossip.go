@@ -19,8 +19,8 @@ func (p *Pulses) receive(from p2p.Peer, m *Pulse) error {
 	return p.spread(m, from)
 }
 
-// spread sends news to every other peer, so one that withholds it changes nothing while there is any other way.
-// Strangers get it a little later, or its age would show them which node is the validator's.
+// spread sends news to every other listed peer, so one that withholds it changes nothing while there is any other way.
+// Strangers get only word of a late block, and a little later: the ages of a steady stream would show which node is the validator's.
 func (p *Pulses) spread(m *Pulse, from p2p.Peer) error {
 	news, err := p.take(m)
 	if news == nil {
@@ -33,7 +33,7 @@ func (p *Pulses) spread(m *Pulse, from p2p.Peer) error {
 		case peer == from || !mux.Speaks(peer):
 		case p.listed(peer.ID()):
 			peer.TrySend(envelope)
-		default:
+		case news.Undecided || news.Executing:
 			strangers = append(strangers, peer)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 // height has what its validators last said of it. A claim stays true of the moment at which it was signed, so a later pulse does not remove it.
 type height struct {
 	set                   *cmttypes.ValidatorSet
-	undecided, unexecuted map[string]claim // by address
+	undecided, unexecuted map[string]claim // by name
 }
 
 type claim struct {
@@ -42,7 +42,7 @@ func (p *Pulses) Open(at int64, within, lead time.Duration) bool {
 		var power int64
 		for _, validator := range of.set.Validators {
 			// Its own time shows a pulse that lay in a socket or was replayed, and ours bounds one from a clock that is ahead.
-			if c := claims[string(validator.Address)]; c.signed > earliest && now.Sub(c.heard) < within {
+			if c := claims[nameOf(validator.Address)]; c.signed > earliest && now.Sub(c.heard) < within {
 				power += validator.VotingPower
 			}
 		}

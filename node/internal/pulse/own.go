@@ -134,7 +134,7 @@ func (p *progress) isLate(executed int64, at tip.Snapshot) bool {
 
 // pulse returns nil if the node would sign no proposal. The time is read first, so that whatever follows was true then too.
 func (n Node) pulse(chainID string, as role, at tip.Snapshot, late bool) *Pulse {
-	m := &Pulse{Validator: n.Self, Time: time.Now().UnixNano(), Steady: as.soonDue}
+	m := &Pulse{Validator: []byte(nameOf(n.Self)), Time: time.Now().UnixNano(), Steady: as.soonDue}
 	m.Height = max(n.Executed()+1, as.next)
 	signs, knowsAll, locked := n.Guard.Knows(m.Height)
 	if !signs || at.Halted || at.View.BlockSyncing {

@@ -87,7 +87,7 @@ func (n *network) join(a, b *node, kind p2p.ID) {
 func (n *network) signed(i int, m Pulse) *Pulse { return n.signedBy(n.keys[i], i, m) }
 
 func (n *network) signedBy(key crypto.PrivKey, i int, m Pulse) *Pulse {
-	m.Validator, m.Time = n.keys[i].PubKey().Address(), time.Now().UnixNano()
+	m.Validator, m.Time = []byte(nameOf(n.keys[i].PubKey().Address())), time.Now().UnixNano()
 	var err error
 	m.Signature, err = key.Sign(m.text(testChain))
 	require.NoError(n, err)
@@ -135,12 +135,25 @@ func TestOnlyAPulseThatNoStrangerCarriedPromisesAnother(t *testing.T) {
 	n.join(between, judge, "listed")
 	m := n.signed(0, Pulse{Height: 10, Steady: true})
 	source.links[0].TrySend(protocol.Envelope(m))
-	require.NotZero(t, judge.Life(m.Validator).Until)
-	require.False(t, judge.Life(m.Validator).Promised)
+	require.NotZero(t, judge.Life(n.set.Validators[0].Address).Until)
+	require.False(t, judge.Life(n.set.Validators[0].Address).Promised)
 
 	n.join(source, between, "listed")
 	source.links[1].TrySend(protocol.Envelope(m))
-	require.True(t, judge.Life(m.Validator).Promised, "a stranger that is quicker does not spoil it")
+	require.True(t, judge.Life(n.set.Validators[0].Address).Promised, "a stranger that is quicker does not spoil it")
+}
+
+func TestAStrangerHearsOnlyOfALateBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 4)
+		source, stranger := n.node(), n.node()
+		n.join(source, stranger, "stranger")
+		for _, late := range []bool{false, true} {
+			require.NoError(t, source.spread(n.signed(0, Pulse{Height: 10, Steady: true, Undecided: late}), nil))
+			time.Sleep(2 * beat)
+			require.Equal(t, late, stranger.Life(n.set.Validators[0].Address) != Life{})
+		}
+	})
 }
 
 func TestAValidatorWhosePulsesHaveBeenLateIsMissedLater(t *testing.T) {

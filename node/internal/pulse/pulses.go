@@ -43,7 +43,7 @@ type Pulses struct {
 	mu         sync.Mutex
 	height     int64 // of the node's next block
 	heights    map[int64]*height
-	validators map[string]*validator // by address
+	validators map[string]*validator // by name
 }
 
 type validator struct {
@@ -53,6 +53,9 @@ type validator struct {
 	gap   time.Duration
 	limit *rate.Limiter
 }
+
+// nameOf keeps addresses off the wire. It is no secret from whoever knows the set.
+func nameOf(address cmttypes.Address) string { return string(crypto.AddressHash(address)) }
 
 // New knows no validators until [Pulses.Run].
 func New(chainID string, peers func() []p2p.Peer, listed func(p2p.ID) bool) *Pulses {
@@ -71,7 +74,7 @@ type Life struct {
 func (p *Pulses) Life(address cmttypes.Address) Life {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch v := p.validators[string(address)]; {
+	switch v := p.validators[nameOf(address)]; {
 	case v == nil || v.heard.IsZero():
 		return Life{}
 	case v.last.Steady:
@@ -95,9 +98,9 @@ func (p *Pulses) seat(next int64, sets ...*cmttypes.ValidatorSet) {
 	seated := make(map[string]*validator, len(p.validators))
 	for _, set := range sets {
 		for _, member := range set.Validators {
-			address := string(member.Address)
-			if seated[address] = p.validators[address]; seated[address] == nil {
-				seated[address] = &validator{key: member.PubKey, limit: rate.NewLimiter(rate.Every(beat/2), int(mostSilence/beat))}
+			name := nameOf(member.Address)
+			if seated[name] = p.validators[name]; seated[name] == nil {
+				seated[name] = &validator{key: member.PubKey, limit: rate.NewLimiter(rate.Every(beat/2), int(mostSilence/beat))}
 			}
 		}
 	}
