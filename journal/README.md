@@ -142,6 +142,8 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Checkpoints beside blocks](store-checkpoints.md)
 - [Writing without nodes](store-revisions.md)
 - [Reclaiming disk without a second copy](store-space.md)
+- [Patches, groups and batches](store-patches.md)
+- [What can be done under stock IAVL](store-stock-iavl.md)
 - [The SDK's side of the store](multistore.md)
 - [The swarm](swarm.md)
 - [The swarm and the archive among strangers](swarm-among-strangers.md)
