@@ -47,3 +47,28 @@ These are from the profiles of one fast validator, with one client that reads ev
 
 `bench-payments --queries` times 28 kinds of call. By far the worst were those for a transaction or a block by gRPC and REST: 11 to 15 ms at f060093, where `tx` by RPC took 0.2.
 The SDK fetches the whole block to date a transaction, and did so through JSON. Its services now get blocks and transactions directly.
+
+These are medians of 41 calls, in ms, after 6,000 payments. The machine was so busy that two runs of one program differed by up to three times. The fast node was run three times each, and the standard one once.
+The new fast node's blocks were also about a quarter of the size, and the standard one's a half, which flatters every row that reads a block.
+
+| | Standard, f060093 | Now | Fast, f060093 | Now |
+|---|---|---|---|---|
+| A balance, RPC | 0.27 | 0.17 | 0.26 to 0.55 | 0.20 to 0.24 |
+| An account, gRPC | 0.27 | 0.27 | 0.22 to 0.40 | 0.26 to 0.33 |
+| A proof | 0.33 | 0.27 | 0.27 to 0.61 | 0.28 to 0.56 |
+| A simulation, gRPC | 0.55 | 0.58 | 0.48 to 1.1 | **0.59 to 1.4** |
+| A transaction, RPC | 0.21 | 0.20 | 0.19 to 0.34 | 0.23 to 0.39 |
+| A transaction, gRPC | 17 | 1.7 | 11 to 15 | 0.8 to 1.1 |
+| A busy sender's, RPC | 4.6 | 1.8 | 1.4 to 2.1 | **2.1 to 2.7** |
+| A busy sender's, REST | 56 | 8.7 | 40 to 44 | 7.5 to 11 |
+| A block, gRPC | 15 | 1.1 | 11 to 13 | 0.9 to 1.7 |
+| A block's results | 25 | 2.1 | 4.2 to 6.1 | 1.6 to 2.0 |
+| A commit | 0.30 | 0.40 | 0.30 to 0.44 | **0.33 to 0.94** |
+| The status | 0.31 | 0.33 | 0.29 to 0.40 | **0.31 to 0.68** |
+
+A fast node's search of recent blocks by RPC is slower, since it unpacks pages that the former index had in memory. Simulations, `commit` and `status` were slower in each of these pairs, and quicker in an earlier pair of fast nodes. Only a quiet machine can settle those.
+
+## The standard node
+
+One saturated validator on three cores, with 2 million accounts, cost 783, 919 and 794 µs a payment, and committed 1,934, 1,485 and 1,765 a second. That includes the same day's work on signatures and the pool.
+The machine was overloaded in the last two runs. The aim of 2,500 is missed. The node uses only 1.5 cores, because the application's lock is held four fifths of the time: half for blocks, and half for the ante handler at admission.
