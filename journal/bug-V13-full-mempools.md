@@ -135,6 +135,11 @@ An account's backlog takes a good signature. No room is kept for anyone, and the
 
 **What it costs.** Under an overload that lasts, a client that sends only once never gets in, where it used to have a chance. A listed peer can put transactions ahead, and keep a node's clients out of the second half of its mempool.
 
+## With the queue bounded in time
+
+After [that work](twice-the-load.md), the marked test's own scenario, at 100 payments a second, was run once on 4 cores at a1017826. **It failed 4.1:** five payments of 26,288 waited over 60 s, and the slowest 73 s.
+The 99th percentile was 45 s across the switch and 48 s after it, none was lost, and every other check passed. Why those five fell behind the rest was not traced.
+
 ## Tests
 
 `door_test.go`, in `node/internal/mempool/turns`, has a test for each step of the fourth attempt. The tests of the second, named below, went with the code that they tested.
