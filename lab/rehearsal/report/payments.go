@@ -24,6 +24,8 @@ type Payments struct {
 	Wait       Windows[Wait]    `json:"wait_s"`           // of those that fell due in the window
 	// SlowestFromSwitch is the longest wait from when the first switch window opens to the end of the load.
 	SlowestFromSwitch *float64 `json:"slowest_from_switch_s"`
+	// SlowestFixed is the longest wait of a fixed wallet's payment that was saved.
+	SlowestFixed *float64 `json:"slowest_fixed_s"`
 }
 
 // Fixed is how the wallets fared that use one node, and never resend.
@@ -57,6 +59,19 @@ func fixed(run *history.Run) (f Fixed) {
 	return f
 }
 
+// unsaved leaves out what a stall holds.
+func (f Fixed) unsaved() int { return f.Refused + f.Errors - f.ErrorsButSaved + f.AcceptedButLost }
+
+func slowestSaved(payments []*history.Payment) *float64 {
+	var waits []time.Duration
+	for _, payment := range payments {
+		if payment.Height != 0 {
+			waits = append(waits, payment.Saved.Sub(payment.Due))
+		}
+	}
+	return quantile(waits, 1)
+}
+
 // Wait sums up how long payments waited.
 type Wait struct {
 	P50 float64 `json:"p50"`
@@ -65,7 +80,7 @@ type Wait struct {
 }
 
 func payments(run *history.Run) Payments {
-	p := Payments{Fixed: fixed(run)}
+	p := Payments{Fixed: fixed(run), SlowestFixed: slowestSaved(run.Fixed)}
 	stalled := run.Stalled()
 	for _, payment := range run.Payments {
 		if payment.Kind != record.Probe {

@@ -114,6 +114,21 @@ func TestFixedWalletsAndAttacksHaveTheirOwnFigures(t *testing.T) {
 	require.InDelta(t, 1, *r.BlockGap.BeforeAttack, 0.1)
 }
 
+func TestTheSlowestWaitSaysWhatItLeavesOut(t *testing.T) {
+	r, out := concludeOn(t, "troubled")
+	unsaved, slowest := map[record.Hash]time.Time{}, time.Duration(0)
+	for e, err := range record.Entries(record.Dir(out)) {
+		require.NoError(t, err)
+		if e.Tx != nil && e.Tx.Fixed {
+			unsaved[record.HashOf(e.Tx.Bytes)] = e.Tx.Due
+		} else if e.Saved != nil && !unsaved[e.Saved.Tx].IsZero() {
+			slowest = max(slowest, e.At.Sub(unsaved[e.Saved.Tx]))
+			delete(unsaved, e.Saved.Tx)
+		}
+	}
+	require.Contains(t, fmt.Sprint(r.Facts()), fmt.Sprintf("their slowest took %s, %d were never saved", span(seconds(slowest)), len(unsaved)))
+}
+
 func TestAnErrorForAPaymentThatIsThenSavedIsCounted(t *testing.T) {
 	before, out := concludeOn(t, "troubled")
 	run, err := history.Load(record.Dir(out))

@@ -55,7 +55,7 @@ func (r *Report) Facts() []Fact {
 		{"Payments", fmt.Sprintf("%s offered, %s saved, %s refused, %s lost", count(p.Offered), count(p.Saved), count(p.Refused), count(p.Lost)) +
 			ifAny(p.Deferred, "told to send again") + ifAny(p.Unanswered, "sent again for want of an answer") +
 			ifAny(p.Pending, "held by a stall") + ifAny(p.Failed, "failed in their block") + ifAny(p.Resent, "sent again after a yes") + p.Fixed.inWords()},
-		{"Slowest", r.slowestInWords()},
+		{"Slowest", r.slowestInWords() + p.leftOutInWords()},
 		{"Blocks", fmt.Sprintf("every %s before and %s after; %s from L to L+1; %s at worst",
 			span(gap.BeforeMedian), span(gap.AfterMedian), span(gap.Handoff), span(gap.Max)) + gap.attackInWords()},
 		{"Links", r.linksInWords()},
@@ -76,6 +76,13 @@ func (f Fixed) inWords() string {
 	}
 	return fmt.Sprintf(". Wallets that never resend: %s sent, %s refused, %s errors (%s saved all the same), %s accepted but lost",
 		count(f.Sent), count(f.Refused), count(f.Errors), count(f.ErrorsButSaved), count(f.AcceptedButLost))
+}
+
+func (p Payments) leftOutInWords() string {
+	if p.Fixed.Sent == 0 {
+		return ""
+	}
+	return ". These waits leave out wallets that never resend: their slowest took " + span(p.SlowestFixed) + ifAny(p.Fixed.unsaved(), "were never saved")
 }
 
 func (g BlockGap) attackInWords() string {
