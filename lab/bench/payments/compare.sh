@@ -24,8 +24,9 @@ measure() {
 }
 
 for round in $(seq "${ROUNDS:-3}"); do
-	measure stock-0.55 "$root/bin/sdk55/larkspurd-peer" stock --app block-executor=block-stm,block-stm-pre-estimate=true
-	measure f060093-standard "$released/bin/larkspurd" standard --payments 30000
+	measure stock-0.55 "$root/bin/sdk55/larkspurd-peer" stock \
+		--app block-executor=block-stm,block-stm-pre-estimate=true,iavl-disable-fastnode=false,iavl-cache-size=781250
+	measure f060093-standard "$released/bin/larkspurd" stock --payments 30000 # it needs an account's payments in order
 	measure f060093-fast "$released/bin/larkspurd" fast --payments 200000
 	measure standard "$root/bin/larkspurd" standard
 	measure fast "$root/bin/larkspurd" fast

@@ -44,8 +44,8 @@ func report(run span, timeline bool) error {
 	if len(steady) < 2 {
 		return errors.New("the payments took too few blocks to measure: send more")
 	}
-	fmt.Printf("%d blocks in %.1f s, %s; a validator kept %.2f cores busy\n",
-		steady.last().height-steady.first().height, steady.seconds(), steady.waits(), steady.cpu()/steady.seconds())
+	fmt.Printf("blocks %d to %d in %.1f s, %s; a validator kept %.2f cores busy\n",
+		steady.first().height+1, steady.last().height, steady.seconds(), steady.waits(), steady.cpu()/steady.seconds())
 	fmt.Printf("%.0f payments a second, %.0f µs for a payment\n", steady.rate(), 1e6*steady.cpu()/steady.payments())
 	return nil
 }
