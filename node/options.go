@@ -28,10 +28,6 @@ type Options struct {
 	// thousands of lines more to review, and its mempool rules out the application's own. Turn it on if standard nodes fall
 	// behind in a rehearsal at the chain's peak. See journal/two-kinds-of-node.md, across-continents.md and both-kinds-checked.md.
 	Replace func(seam.Setup) (seam.Parts, error)
-	// OwnSignatureRules leaves every signature in a block to the ante handler. Without it the node verifies a BaseAccount's secp256k1 signature
-	// itself, once, and then has the context's IsSigverifyTx say false. Set it if the ante handler would then leave out any other check,
-	// or if it takes such an account's key or number from elsewhere than x/auth's store. See journal/signatures-once.md.
-	OwnSignatureRules bool
 
 	// AddFlags adds the chain's own flags to start and to join. It is the last argument of the SDK's server.AddCommands.
 	AddFlags func(*cobra.Command)

@@ -36,12 +36,3 @@ func IsBankModuleOf(module any, keeper bankkeeper.BaseKeeper) bool {
 	wanted, err := SendRestriction(keeper)
 	return err == nil && its == wanted
 }
-
-// WrapAnte replaces the ante handler of an application that has been loaded, but is not yet in use. BaseApp's setter refuses by then.
-func WrapAnte(app *baseapp.BaseApp, wrap func(sdk.AnteHandler) sdk.AnteHandler) error {
-	ante, err := private.At[sdk.AnteHandler](handlerField(app, "anteHandler"), "BaseApp's field anteHandler")
-	if err == nil {
-		*ante = wrap(*ante)
-	}
-	return err
-}

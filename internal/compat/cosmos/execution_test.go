@@ -4,7 +4,6 @@ import (
 	"context"
 	"testing"
 
-	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/cosmos"
@@ -19,14 +18,4 @@ func TestACircuitBreakerIsSeen(t *testing.T) {
 	require.False(t, cosmos.HasCircuitBreaker(app.MsgServiceRouter()))
 	app.SetCircuitBreaker(breaker{})
 	require.True(t, cosmos.HasCircuitBreaker(app.MsgServiceRouter()))
-}
-
-func TestTheAnteHandlerOfALoadedApplicationIsWrapped(t *testing.T) {
-	app := newApp()
-	require.NoError(t, app.LoadLatestVersion())
-	require.NoError(t, cosmos.WrapAnte(app, func(sdk.AnteHandler) sdk.AnteHandler {
-		return func(ctx sdk.Context, _ sdk.Tx, _ bool) (sdk.Context, error) { return ctx, errOwn }
-	}))
-	_, err := app.AnteHandler()(sdk.Context{}, nil, false)
-	require.ErrorIs(t, err, errOwn)
 }

@@ -13,6 +13,7 @@ import (
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 
 	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/wired"
 )
 
 // Ante returns the SDK's own ante handler, which is the only one that [Ordinary] stands in for: no probe could tell what
@@ -25,7 +26,8 @@ func Ante(
 		return nil, err
 	}
 	takesDirect := slices.Contains(modes.SupportedModes(), signingapi.SignMode_SIGN_MODE_DIRECT)
-	return (&stockAnte{stock, sdk.ChainAnteDecorators(checks...), bank, plainness(bank), accounts.AddressCodec(), takesDirect}).handle, nil
+	a := &stockAnte{stock, sdk.ChainAnteDecorators(checks...), bank, plainness(bank), accounts.AddressCodec(), takesDirect}
+	return wired.Label(a.handle, a), nil
 }
 
 type stockAnte struct {
@@ -38,17 +40,10 @@ type stockAnte struct {
 	takesDirect  bool
 }
 
-// anteProbe asks a handler for its stockAnte. No decoder can make one.
-type anteProbe struct {
-	sdk.Tx
-	found *stockAnte
-}
+// Stock implements [signed.AroundStock].
+func (a *stockAnte) Stock() sdk.AnteHandler { return a.stock }
 
 func (a *stockAnte) handle(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
-	if probe, probing := tx.(*anteProbe); probing {
-		probe.found = a
-		return ctx, nil
-	}
 	ctx, err := a.stock(ctx, tx, simulate)
 	if err != nil || a.checks == nil || !ctx.IsCheckTx() {
 		return ctx, err
@@ -58,12 +53,8 @@ func (a *stockAnte) handle(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Conte
 
 // anteBehind returns nil unless a handler is one of [Ante]'s, with nothing around it.
 func anteBehind(handler sdk.AnteHandler) *stockAnte {
-	if codeOf(handler) != codeOf(new(stockAnte).handle) {
-		return nil
-	}
-	probe := &anteProbe{}
-	_, _ = handler(sdk.Context{}, probe, false)
-	return probe.found
+	a, _ := wired.LabelOf(handler).(*stockAnte)
+	return a
 }
 
 // codeOf tells a function from any that wraps it.

@@ -314,7 +314,7 @@ func (p *Pool) check(e *entry, tx sdk.Tx, from origin) error {
 	bases := d.view.sequences(e.claims)
 	err := p.place(e, d.view, bases, from, false)
 	if errors.Is(err, sdkerrors.ErrWrongSequence) && p.ignoresSequences(d, e, tx, bases) {
-		e.class, e.claims, e.verified, e.opaque, bases = unordered, nil, nil, true, nil
+		e.class, e.claims, e.opaque, bases = unordered, nil, true, nil
 	} else if err != nil {
 		return err
 	}

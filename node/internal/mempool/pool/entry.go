@@ -62,8 +62,6 @@ type entry struct {
 	// transactions keep their order of arrival: after is the last that came before it.
 	opaque bool
 	after  *entry
-	// verified is whom the pool has found it signed by. It is nil if that is left to the application.
-	verified *signer
 	// checked is the height of the last state that it was checked on. Only a pool that rechecks reads it, under the application's lock.
 	checked int64
 

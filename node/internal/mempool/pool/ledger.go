@@ -247,17 +247,11 @@ func (v *view) check(branch storetypes.MultiStore, e *entry, tx sdk.Tx, d depth)
 	if d == again && !e.delivers {
 		ctx = ctx.WithIsReCheckTx(true)
 	}
-	if e.verified != nil {
-		ctx = ctx.WithIsSigverifyTx(false)
-	}
 	if ante := v.app.AnteHandler(); ante != nil {
 		var next sdk.Context
 		if next, err = ante(ctx, tx, false); !next.IsZero() {
 			ctx = next
 		}
-	}
-	if err == nil && e.verified != nil && !e.verified.is(v.signer(branch, e.claims[0].account)) {
-		return errOtherSigner
 	}
 	if err == nil && v.post != nil {
 		_, err = v.post(ctx.WithMultiStore(branch.CacheMultiStore()), tx, false, true)
@@ -281,11 +275,7 @@ func (v *view) recheck(branch storetypes.MultiStore, e *entry) error {
 // try checks a transaction on a branch of a branch, which it returns for the caller to keep.
 func (v *view) try(branch storetypes.MultiStore, e *entry, tx sdk.Tx, d depth) (storetypes.CacheMultiStore, error) {
 	attempt := branch.CacheMultiStore()
-	err := v.check(attempt, e, tx, d)
-	switch {
-	case errors.Is(err, errOtherSigner):
-		e.verified = nil
-	case !errors.Is(err, sdkerrors.ErrPanic): // stock IAVL can trip a reader while it is being written to
+	if err := v.check(attempt, e, tx, d); !errors.Is(err, sdkerrors.ErrPanic) { // stock IAVL can trip a reader while it is being written to
 		return attempt, err
 	}
 	attempt = branch.CacheMultiStore()

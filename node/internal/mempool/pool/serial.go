@@ -1,8 +1,6 @@
 package pool
 
 import (
-	"bytes"
-	"errors"
 	"slices"
 	"time"
 
@@ -66,24 +64,13 @@ func (p *Pool) decode(in incoming) (*entry, sdk.Tx, error) {
 	return e, tx, err
 }
 
-// errOtherSigner says that the ante handler has left the account with another key or number than the signature was verified for.
-var errOtherSigner = errors.New("the account's key is not the one that signed")
-
-func (s *signer) is(account signer, exists bool) bool {
-	return exists && bytes.Equal(account.key, s.key) && account.number == s.number
-}
-
-// verify checks an ordinary signature before the application's lock is taken, so that the ante handler need not. It does both
-// things that the SDK then leaves out: it matches the key to the signer's address, and the signature to the key.
-// Any other signature is left to the ante handler, as is one that seems bad. No block relies on this.
+// verify checks an ordinary signature before the application's lock is taken, so that the ante handler finds it remembered. It decides nothing.
 func (p *Pool) verify(e *entry) {
 	if p.app == nil || len(e.claims) != 1 {
 		return
 	}
 	if s := skimAny(e.tx); s != nil && slices.Equal(s.claims, e.claims) {
-		if account, ok := s.signerIn(p.view.Load()); ok {
-			e.verified = &signer{number: account.number, key: s.key.Key}
-		}
+		s.signerIn(p.view.Load())
 	}
 }
 

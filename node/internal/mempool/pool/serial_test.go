@@ -97,7 +97,7 @@ func TestTheApplicationIsCalledOneCallAtATime(t *testing.T) {
 	require.Zero(t, overlaps.Load())
 }
 
-func TestAnOrdinarySignatureIsNotVerifiedUnderTheLockButIsInABlock(t *testing.T) {
+func TestTheAnteHandlerIsNeverToldToLeaveOutAVerification(t *testing.T) {
 	var verifies []bool
 	c := newSerialChain(t, false, func(_ *larkspur.App, ctx sdk.Context, _ sdk.Tx, next func(sdk.Context) (sdk.Context, error)) (sdk.Context, error) {
 		verifies = append(verifies, ctx.IsSigverifyTx())
@@ -105,7 +105,7 @@ func TestAnOrdinarySignatureIsNotVerifiedUnderTheLockButIsInABlock(t *testing.T)
 	})
 	keyless := larkspurtest.Edited(t, people, 1, pay(t, 1, 2), func(_ *txtypes.TxBody, auth *txtypes.AuthInfo) { auth.SignerInfos[0].PublicKey = nil })
 	c.submit(pay(t, 1, 0), vote(t, 1, 1), keyless)
-	require.Equal(t, []bool{false, false, true}, verifies)
+	require.Equal(t, []bool{true, true, true}, verifies)
 	c.commit(c.proposal()...)
 	require.Equal(t, []bool{true, true, true}, verifies[3:])
 }

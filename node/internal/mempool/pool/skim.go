@@ -62,10 +62,8 @@ func (s *skimmed) signerIn(v *view) (_ signer, ok bool) {
 		return account, false
 	}
 	document := txtypes.SignDoc{BodyBytes: s.raw.BodyBytes, AuthInfoBytes: s.raw.AuthInfoBytes, ChainId: v.ctx.ChainID(), AccountNumber: account.number}
-	return account, signed.Check(s.tx, document.ChainId, []signed.Signer{{Number: document.AccountNumber, Key: s.key.Key}}, func() bool {
-		message, err := document.Marshal()
-		return err == nil && signed.Verify(s.key.Key, message, s.raw.Signatures[0])
-	})
+	message, err := document.Marshal()
+	return account, err == nil && signed.Verify(s.key.Key, message, s.raw.Signatures[0])
 }
 
 // skimsAsAnother reports whether skimming would admit a transaction in the name of an account that is not its signer's.

@@ -2,55 +2,63 @@ package signed
 
 import (
 	"context"
-	"errors"
-	"slices"
 
 	storetypes "cosmossdk.io/store/types"
-	txsigning "cosmossdk.io/x/tx/signing"
-	"cosmossdk.io/x/tx/signing/direct"
 	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
+	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/x/auth/ante"
-	authtx "github.com/cosmos/cosmos-sdk/x/auth/tx"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	"github.com/cosmos/gogoproto/proto"
 
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/wired"
 )
 
-// VerifyOnce spares any application, which must not be in use yet, the checking of signatures that are known to be good.
+// AroundStock is the label of an ante handler of ours that calls the SDK's.
+type AroundStock interface{ Stock() sdk.AnteHandler }
+
+// VerifyOnce has the SDK's own decorator verify secp256k1 signatures by [Verify], in an application's ante handler that is not yet in use.
+// It reports whether it has found that decorator. If not, the handler stays as it was.
 //
-// Its authors have vouched for nothing, so that is done only where a chain is least likely to have rules of its own:
-// for a BaseAccount that signs in SIGN_MODE_DIRECT, in a transaction of the SDK's own type with no extension options.
-func VerifyOnce(app any) error {
-	built, embeds := app.(interface{ GetBaseApp() *baseapp.BaseApp })
-	parts, isWired := wired.Of(app)
-	if !embeds || !isWired {
-		return nil
+// The handler makes every check that it did, and still chooses the key and the bytes that must be signed. Only the arithmetic is spared,
+// so the application's authors need vouch for nothing. See journal/signatures-once.md.
+func VerifyOnce(handler sdk.AnteHandler) bool {
+	if around, ok := wired.LabelOf(handler).(AroundStock); ok {
+		handler = around.Stock()
 	}
-	accounts := AccountsKey(built.GetBaseApp())
-	if accounts == nil {
-		return nil
-	}
-	baseAccount := func(ctx context.Context, address sdk.AccAddress) (account sdk.AccountI) {
-		encoded := sdk.UnwrapSDKContext(ctx).MultiStore().GetKVStore(accounts).Get(slices.Concat(authtypes.AddressStoreKeyPrefix, address.Bytes()))
-		_ = parts.Codec.UnmarshalInterface(encoded, &account) // the ante handler will say what is wrong
-		if _, plain := account.(*authtypes.BaseAccount); !plain {
-			return nil
-		}
-		return account
-	}
-	return cosmos.WrapAnte(built.GetBaseApp(), NewVoucher(baseAccount, txsigning.NewHandlerMap(direct.SignModeHandler{}), encodePlain).Spare)
+	return cosmos.WrapSigners(handler, func(own ante.AccountKeeper) ante.AccountKeeper { return quickKeeper{own} })
 }
 
-var errOptions = errors.New("the transaction has extension options")
+type quickKeeper struct{ ante.AccountKeeper }
 
-func encodePlain(tx sdk.Tx) ([]byte, error) {
-	if with, ok := tx.(ante.HasExtensionOptionsTx); ok && len(with.GetExtensionOptions())+len(with.GetNonCriticalExtensionOptions()) > 0 {
-		return nil, errOptions
+func (k quickKeeper) GetAccount(ctx context.Context, address sdk.AccAddress) sdk.AccountI {
+	if account := k.AccountKeeper.GetAccount(ctx, address); account != nil {
+		return quickAccount{account}
 	}
-	return authtx.DefaultTxEncoder()(tx)
+	return nil
 }
+
+type quickAccount struct{ sdk.AccountI }
+
+func (a quickAccount) GetPubKey() cryptotypes.PubKey {
+	key := a.AccountI.GetPubKey()
+	if plain, _ := key.(*secp256k1.PubKey); plain != nil {
+		return quickKey{plain}
+	}
+	return key
+}
+
+type quickKey struct{ *secp256k1.PubKey }
+
+// VerifySignature leaves every refusal to the SDK, which takes some signatures that libsecp256k1 does not.
+func (k quickKey) VerifySignature(message, signature []byte) bool {
+	return Verify(k.Key, message, signature) || k.PubKey.VerifySignature(message, signature)
+}
+
+// XXX_MessageName has the key packed as the plain one is, since a sign mode may sign that.
+func (k quickKey) XXX_MessageName() string { return proto.MessageName(k.PubKey) } //nolint:revive,staticcheck // gogoproto's name
 
 // AccountsKey is nil if the application has no store by x/auth's name.
 func AccountsKey(app *baseapp.BaseApp) storetypes.StoreKey {

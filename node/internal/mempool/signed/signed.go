@@ -3,10 +3,10 @@ package signed
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"hash/maphash"
 	"sync/atomic"
 
+	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	ethcrypto "github.com/ethereum/go-ethereum/crypto"
 
 	"example.org/changeover/internal/recent"
@@ -18,34 +18,22 @@ const kept = 150_000
 // good is one for the process, since what it holds is true whichever application asks.
 var good = recent.New[[sha256.Size]byte](kept)
 
-// Signer is all that a signature's validity takes from the state.
-type Signer struct {
-	Number uint64
-	Key    []byte // compressed, and so of one length
-}
-
-// Check reports whether a transaction is signed by its signers, on a chain. It calls verify unless it has found so before.
-func Check(tx []byte, chainID string, signers []Signer, verify func() bool) bool {
-	txHash := sha256.Sum256(tx)
-	whole := append(make([]byte, 0, 128), txHash[:]...)
-	for _, signer := range signers {
-		whole = append(binary.BigEndian.AppendUint64(whole, signer.Number), signer.Key...)
+// Verify reports whether a compressed key has signed a message. Unless it has found so before it asks libsecp256k1,
+// which the SDK also offers, at a quarter of the cost of its default.
+func Verify(key, message, signature []byte) bool {
+	if len(key) != secp256k1.PubKeySize {
+		return false
 	}
-	claim := sha256.Sum256(append(whole, chainID...))
+	digest := sha256.Sum256(message)
+	claim := sha256.Sum256(append(append(append(make([]byte, 0, 160), digest[:]...), key...), signature...))
 	if good.Has(claim) {
 		return true
 	}
-	if !verify() {
+	if !ethcrypto.VerifySignature(uncompressed(key), digest[:], signature) {
 		return false
 	}
 	good.Add(claim)
 	return true
-}
-
-// Verify is libsecp256k1's, which the SDK also offers, at a quarter of the cost of its default.
-func Verify(key, message, signature []byte) bool {
-	digest := sha256.Sum256(message)
-	return ethcrypto.VerifySignature(uncompressed(key), digest[:], signature)
 }
 
 type point struct {

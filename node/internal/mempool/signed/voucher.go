@@ -3,6 +3,8 @@ package signed
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 
 	signingapi "cosmossdk.io/api/cosmos/tx/signing/v1beta1"
 	storetypes "cosmossdk.io/store/types"
@@ -13,6 +15,8 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 	"google.golang.org/protobuf/types/known/anypb"
+
+	"example.org/changeover/internal/recent"
 )
 
 // statelessModes are those in which what is signed depends on nothing but the transaction and its signer.
@@ -26,11 +30,12 @@ type Voucher struct {
 	account func(context.Context, sdk.AccAddress) sdk.AccountI
 	modes   *txsigning.HandlerMap
 	encode  sdk.TxEncoder
+	vouched *recent.Set[[sha256.Size]byte] // so that what is signed need not be worked out again
 }
 
 // NewVoucher takes a function that returns an account, or nil for one that is not to be vouched for.
 func NewVoucher(account func(context.Context, sdk.AccAddress) sdk.AccountI, modes *txsigning.HandlerMap, encode sdk.TxEncoder) *Voucher {
-	return &Voucher{account, modes, encode}
+	return &Voucher{account, modes, encode, recent.New[[sha256.Size]byte](kept)}
 }
 
 type signer struct {
@@ -40,6 +45,7 @@ type signer struct {
 }
 
 // Spare tells an ante handler not to check signatures that are known to be good. It charges for them all the same.
+// It is only for a handler whose authors have said that it leaves out nothing else when IsSigverifyTx is false. [VerifyOnce] is for any.
 func (s *Voucher) Spare(ante sdk.AnteHandler) sdk.AnteHandler {
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
 		// At height 0 the SDK takes every account's number to be 0.
@@ -62,12 +68,29 @@ func (s *Voucher) Vouch(ctx sdk.Context, tx sdk.Tx) bool {
 	if len(signers) == 0 {
 		return false
 	}
-	known := make([]Signer, len(signers))
-	for i, signer := range signers {
-		known[i] = Signer{Number: signer.number, Key: signer.key.Key}
-	}
 	encoded, err := s.encode(tx) // the caller may have left none in ctx, or another transaction's
-	return err == nil && Check(encoded, ctx.ChainID(), known, func() bool { return s.verify(ctx, whole, signers) })
+	if err != nil {
+		return false
+	}
+	claim := claimOf(encoded, ctx.ChainID(), signers)
+	if s.vouched.Has(claim) {
+		return true
+	}
+	if !s.verify(ctx, whole, signers) {
+		return false
+	}
+	s.vouched.Add(claim)
+	return true
+}
+
+// claimOf covers all on which the validity of a transaction's signatures depends.
+func claimOf(tx []byte, chainID string, signers []signer) [sha256.Size]byte {
+	txHash := sha256.Sum256(tx)
+	whole := append(make([]byte, 0, 128), txHash[:]...)
+	for _, signer := range signers {
+		whole = append(binary.BigEndian.AppendUint64(whole, signer.number), signer.key.Key...)
+	}
+	return sha256.Sum256(append(whole, chainID...))
 }
 
 // signers returns nil unless each has an account and a secp256k1 key.

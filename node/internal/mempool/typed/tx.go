@@ -89,8 +89,6 @@ func (tx *Tx) Messages() iter.Seq2[[]byte, Fields] {
 
 // IsSigned reports whether the signature is good for Key, on a chain, for an account of that number. A good one is verified only once.
 func (tx *Tx) IsSigned(chainID string, number uint64) bool {
-	return signed.Check(tx.Bytes, chainID, []signed.Signer{{Number: number, Key: tx.Key}}, func() bool {
-		document, err := (&txtypes.SignDoc{BodyBytes: tx.body, AuthInfoBytes: tx.auth, ChainId: chainID, AccountNumber: number}).Marshal()
-		return err == nil && signed.Verify(tx.Key, document, tx.Signature)
-	})
+	document, err := (&txtypes.SignDoc{BodyBytes: tx.body, AuthInfoBytes: tx.auth, ChainId: chainID, AccountNumber: number}).Marshal()
+	return err == nil && signed.Verify(tx.Key, document, tx.Signature)
 }

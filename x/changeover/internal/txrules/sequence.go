@@ -50,7 +50,7 @@ func (s sequences) useUp(ctx sdk.Context, tx sdk.Tx, owed storetypes.Gas) (used 
 		return false
 	}
 	meter := meterFor(ctx, tx)
-	_, err := s.advance(ctx.WithGasMeter(meter).WithEventManager(sdk.NewEventManager()).WithIsSigverifyTx(true), tx, false)
+	_, err := s.advance(ctx.WithGasMeter(meter).WithEventManager(sdk.NewEventManager()), tx, false)
 	// Nobody pays for this work, so the block's limit must bound it.
 	block := ctx.BlockGasMeter()
 	if block.ConsumeGas(meter.GasConsumed(), "failed transaction's sequence"); err != nil {

@@ -1,0 +1,40 @@
+package wired
+
+import (
+	"reflect"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+)
+
+// Label returns an ante handler that does what the given one does, and that [LabelOf] can tell from any other.
+func Label(handler sdk.AnteHandler, label any) sdk.AnteHandler {
+	return (&labelled{handler, label}).handle
+}
+
+// LabelOf returns nil unless a handler is one of [Label]'s, with nothing around it. It calls no other.
+func LabelOf(handler sdk.AnteHandler) any {
+	asked := &labelProbe{}
+	if reflect.ValueOf(handler).Pointer() == reflect.ValueOf(new(labelled).handle).Pointer() {
+		_, _ = handler(sdk.Context{}, asked, false)
+	}
+	return asked.label
+}
+
+type labelled struct {
+	handler sdk.AnteHandler
+	label   any
+}
+
+// labelProbe asks a handler for its label. No decoder can make one.
+type labelProbe struct {
+	sdk.Tx
+	label any
+}
+
+func (l *labelled) handle(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
+	if asked, probing := tx.(*labelProbe); probing {
+		asked.label = l.label
+		return ctx, nil
+	}
+	return l.handler(ctx, tx, simulate)
+}
