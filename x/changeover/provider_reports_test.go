@@ -7,10 +7,12 @@ import (
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/x/changeover/provider/ccv"
 	"example.org/changeover/x/changeover/provider/ccv/consumer"
+	"example.org/changeover/x/changeover/types"
 )
 
 func (h *providerStore) reports() *consumer.QueryThrottleStateResponse {
@@ -92,4 +94,16 @@ func TestOnlyGovernanceChangesTheConsumersParameters(t *testing.T) {
 	change.Params.BlocksPerDistributionTransmission = 7
 	h.do(change)
 	require.Equal(t, change.Params, h.consumerParams())
+}
+
+// The SDK passes over a module that has no section in the genesis file.
+func TestAChainWhoseGenesisHadNoConsumerSectionServesAProvider(t *testing.T) {
+	h := awaitingReadiness(t, newSet, types.Rules{})
+	require.NoError(t, h.app.Store(ccv.ModuleName).OpenKVStore(h.state()).Delete([]byte{ccv.ParamsKey}))
+	module := h.keeper().ConsumerModule()
+	h.startBeating(newSet)
+	assert.NotPanics(t, func() { require.Equal(t, module.DefaultGenesis(h.app.Codec), module.ExportGenesis(h.state(), h.app.Codec)) })
+	h.until(types.PhaseSwitched)
+	h.blocks(2)
+	require.Equal(t, "0", h.consumerParams().ConsumerId)
 }

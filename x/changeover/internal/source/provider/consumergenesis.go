@@ -61,7 +61,7 @@ func (m ConsumerModule) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw js
 func (m ConsumerModule) ExportGenesis(ctx sdk.Context, cdc codec.JSONCodec) json.RawMessage {
 	store := m.keeper.consumer
 	genesis := ccv.GenesisState{
-		Params:                 got(store.params.Get(ctx)),
+		Params:                 got(orZero(ctx, store.params)),
 		ProviderClientId:       got(orZero(ctx, store.client)),
 		ProviderChannelId:      got(orZero(ctx, store.channel)),
 		PendingConsumerPackets: ccv.PendingReports{List: got(valuesOf(ctx, store.reports))},

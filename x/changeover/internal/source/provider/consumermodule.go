@@ -73,7 +73,7 @@ func (m ConsumerModule) UpdateParams(ctx context.Context, msg *consumer.MsgUpdat
 }
 
 func (m ConsumerModule) QueryParams(ctx context.Context, _ *consumer.QueryParamsRequest) (*consumer.QueryParamsResponse, error) {
-	params, err := m.keeper.consumer.params.Get(ctx)
+	params, err := orZero(ctx, m.keeper.consumer.params)
 	return &consumer.QueryParamsResponse{Params: params}, err
 }
 

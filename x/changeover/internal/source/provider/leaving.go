@@ -22,7 +22,7 @@ const longestOffboarding = 24 * time.Hour
 // beginLeaving ends the first block that a consumer's validators did not sign. By
 // then the provider's share of every block that they did sign has been set aside.
 func (k *Keeper) beginLeaving(ctx sdk.Context, record types.ConsumerRecord) error {
-	params, err := k.consumer.params.Get(ctx)
+	params, err := orZero(ctx, k.consumer.params)
 	if err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (k *Keeper) payOwed(ctx sdk.Context, record types.ConsumerRecord, params cc
 			return err
 		}
 		// Until another provider's share gathers there, what returns to the common account is this one's.
-		current, err := k.consumer.params.Get(ctx)
+		current, err := orZero(ctx, k.consumer.params)
 		if err != nil || client != record.ClientId || current.ConsumerId != params.ConsumerId {
 			return err
 		}

@@ -12,7 +12,7 @@ import (
 
 // serve splits the block's fees, and sends the provider its share and any reports that are due.
 func (k *Keeper) serve(ctx sdk.Context, record types.ConsumerRecord, terms types.Terms) error {
-	params, err := k.consumer.params.Get(ctx)
+	params, err := orZero(ctx, k.consumer.params)
 	switch {
 	case err != nil:
 	case record.Stage == types.StageJoining:

@@ -99,7 +99,7 @@ func (source) HandleEvidence(sdk.Context) error { return nil }
 // PayBonus adds to the provider's rewards, which it shares by power among all its
 // validators: it has no way to be told who signed.
 func (s source) PayBonus(ctx sdk.Context, amount sdk.Coins, _ handoff.Set) (sdk.DecCoins, error) {
-	params, err := s.consumer.params.Get(ctx)
+	params, err := orZero(ctx, s.consumer.params)
 	if err != nil {
 		return nil, err
 	}

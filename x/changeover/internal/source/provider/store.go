@@ -14,7 +14,7 @@ import (
 
 // consumerStore has room for one consumer: the one that serves, or last did.
 type consumerStore struct {
-	params          collections.Item[ccv.Params]
+	params          collections.Item[ccv.Params] // absent if the genesis file had no section for the module
 	client, channel collections.Item[string]
 	validators      collections.Map[[]byte, ccv.Validator]
 	lastPayment     collections.Item[ccv.LastPayment]
