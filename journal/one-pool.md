@@ -30,7 +30,7 @@ The pool verifies an ordinary signature with libsecp256k1 before it takes the lo
 The pool does both, and afterwards looks whether the handler has left the account with that key and number. A transaction with an extension option is not ordinary, since a second signature could be in there.
 
 Blocks do not use what the pool has verified. That would save a second verification, but if an application verified differently, nodes that had seen a transaction would disagree with those that had not.
-Only an application that installs `fastexec` vouches for that. The SDK has no hook by which the key itself could remember, which would have needed no flag.
+Only an application that installs `fastexec` vouches for that. The SDK has no hook by which the key itself could remember, which would have needed no flag. [Later](signatures-once.md) we made one, and the pool gave up the flag.
 
 ## Which applications
 

@@ -10,16 +10,22 @@ The default node's pool verified an ordinary signature with libsecp256k1, in 46 
 |---|---|
 | The SDK's build tag `libsecp256k1_sdk` | Each chain must change its build, and it still verifies twice. |
 | `fastexec.Install` | The application must call it. |
-| A type of key that remembers | The SDK charges gas by the key's Go type. |
-| **The node wraps the loaded ante handler, and has `IsSigverifyTx` say false for a signature that it knows to be good** | Chosen |
+| A type of key that remembers, in the state | The SDK charges gas by the key's Go type. |
+| The node wraps the loaded ante handler, and has `IsSigverifyTx` say false for a signature that it knows to be good | Built first (30d52ed1), and unsafe |
+| **A key that remembers, which only the SDK's `SigVerificationDecorator` sees** | Chosen |
 
-That flag is the SDK's only way in, and it rests on an assumption: that a chain's handler leaves out nothing else for it, and verifies against the key in `x/auth`'s store. No probe can show that, since a rule may name one account.
-So the node does it only for a `BaseAccount`, `SIGN_MODE_DIRECT`, and a transaction without extension options. A chain for which the assumption is false must set `node.Options.OwnSignatureRules`.
-The pool checks the key again after the handler, and repeats a check if it has changed. A block cannot do so from outside, since the module's rule for failed transactions writes through BaseApp's own branch.
+**The flag** rests on an assumption: that a chain's handler leaves out nothing else for it, and verifies against the key in `x/auth`'s store. No probe can show that, since a rule may name one account.
+A chain for which it was false had to set an option, or its blocks accepted what it should have refused. The pool used the flag too, and the option did not reach there. Now only `fastexec.Install` uses it, which an application must call.
+
+**The key** assumes nothing about the handler. That runs in full and chooses the key and the bytes, and what is remembered is only that this key has signed these bytes with this signature. A refusal is always the SDK's own.
+Its price is in `internal/compat/cosmos/decorators.go`. The SDK keeps a handler's decorators only in a closure, which the node reads with package `unsafe`, after it has checked the layout. It first knew that closure by its code's address, which failed: the compiler copies it into each caller.
+A handler with a function around it, such as cosmos/evm's, gains nothing, and nor does a fork of the SDK. The pool's early verification is then wasted.
+
+FIGURES
 
 ## Figures
 
-One default validator, on 3 cores of a crowded machine, with one run of each:
+These were taken with the flag. One default validator, on 3 cores of a crowded machine, with one run of each:
 
 | | µs for a payment | A second | `deliverTx`'s share |
 |---|---|---|---|

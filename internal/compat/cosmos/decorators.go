@@ -14,6 +14,8 @@ import (
 	"example.org/changeover/internal/compat/internal/private"
 )
 
+const sdkModule = "github.com/cosmos/cosmos-sdk"
+
 // WrapSigners replaces the keeper from which the SDK's SigVerificationDecorator takes a signer's account, in a handler that is not yet in use.
 // Every other decorator keeps its own. It is false, having done nothing, unless sdk.ChainAnteDecorators made the handler, with that
 // decorator in it. So it is with a fork of the SDK, whose decorator may do more with an account.
@@ -34,7 +36,7 @@ func WrapSigners(handler sdk.AnteHandler, wrap func(ante.AccountKeeper) ante.Acc
 }
 
 func isForkedSDK(module *debug.Module) bool {
-	return module.Path == "github.com/cosmos/cosmos-sdk" && module.Replace != nil && module.Replace.Path != module.Path
+	return module.Path == sdkModule && module.Replace != nil && module.Replace.Path != module.Path
 }
 
 // chained is a closure that sdk.ChainAnteDecorators returns.

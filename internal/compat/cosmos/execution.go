@@ -5,10 +5,14 @@ import (
 	"runtime"
 	"strings"
 
+	signingapi "cosmossdk.io/api/cosmos/tx/signing/v1beta1"
+	txsigning "cosmossdk.io/x/tx/signing"
+	"cosmossdk.io/x/tx/signing/direct"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/x/bank"
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 
 	"example.org/changeover/internal/compat/internal/private"
 )
@@ -35,4 +39,34 @@ func IsBankModuleOf(module any, keeper bankkeeper.BaseKeeper) bool {
 	its, _ := SendRestriction(base) // which all copies of a keeper share
 	wanted, err := SendRestriction(keeper)
 	return err == nil && its == wanted
+}
+
+// IsBanksOwnSend reports whether MsgSend is routed to the SDK's handler through no code but the SDK's. A Configurator can put an application's own in between.
+// It has the handler trip over a nil message, and reads the stack.
+func IsBanksOwnSend(router *baseapp.MsgServiceRouter) (is bool) {
+	defer func() {
+		_ = recover()
+		stack := make([]uintptr, 64)
+		frames := runtime.CallersFrames(stack[:runtime.Callers(2, stack)])
+		frame, _ := frames.Next()
+		for strings.HasPrefix(frame.Function, "runtime.") || strings.HasPrefix(frame.Function, sdkModule+"/") {
+			is = is || frame.Function == sdkModule+"/x/bank/keeper.msgServer.Send"
+			frame, _ = frames.Next()
+		}
+		is = is && strings.HasSuffix(frame.Function, "/compat/cosmos.IsBanksOwnSend")
+	}()
+	_, _ = router.Handler(&banktypes.MsgSend{})(sdk.Context{}, (*banktypes.MsgSend)(nil))
+	return false
+}
+
+// HasStockDirectMode reports whether SIGN_MODE_DIRECT is taken, and by the SDK's own handler.
+func HasStockDirectMode(modes *txsigning.HandlerMap) bool {
+	handlers, err := private.Field[map[signingapi.SignMode]txsigning.SignModeHandler](modes, "signModeHandlers")
+	if err == nil {
+		switch (*handlers)[signingapi.SignMode_SIGN_MODE_DIRECT].(type) {
+		case direct.SignModeHandler, *direct.SignModeHandler:
+			return true
+		}
+	}
+	return false
 }

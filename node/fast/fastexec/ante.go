@@ -2,9 +2,7 @@ package fastexec
 
 import (
 	"reflect"
-	"slices"
 
-	signingapi "cosmossdk.io/api/cosmos/tx/signing/v1beta1"
 	"cosmossdk.io/core/address"
 	txsigning "cosmossdk.io/x/tx/signing"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -25,8 +23,7 @@ func Ante(
 	if err != nil {
 		return nil, err
 	}
-	takesDirect := slices.Contains(modes.SupportedModes(), signingapi.SignMode_SIGN_MODE_DIRECT)
-	a := &stockAnte{stock, sdk.ChainAnteDecorators(checks...), bank, plainness(bank), accounts.AddressCodec(), takesDirect}
+	a := &stockAnte{stock, sdk.ChainAnteDecorators(checks...), bank, plainness(bank), accounts.AddressCodec(), cosmos.HasStockDirectMode(modes)}
 	return wired.Label(a.handle, a), nil
 }
 

@@ -47,7 +47,7 @@ func (e *express) mayRun() bool {
 	return false
 }
 
-// findRules returns nil unless the application takes SIGN_MODE_DIRECT, and every part of it spells an address in the same way.
+// findRules returns nil unless the application takes the SDK's SIGN_MODE_DIRECT, and every part of it spells an address in the same way.
 func (e *express) findRules(listed []sdk.Msg) *rules {
 	if !e.ante.takesDirect || !e.spellsAsTheSDK(e.ante.addresses) || !e.spellsAsTheSDK(e.codec.InterfaceRegistry().SigningContext().AddressCodec()) {
 		return nil
@@ -58,7 +58,7 @@ func (e *express) findRules(listed []sdk.Msg) *rules {
 		r.kinds[url] = &kind{url: url, module: sdk.GetModuleNameFromTypeURL(url)}
 	}
 	payments := e.payments
-	if parts, _ := wired.Of(e.app); cosmos.IsBankModuleOf(parts.Modules.Modules[banktypes.ModuleName], e.ante.bank) {
+	if parts, _ := wired.Of(e.app); cosmos.IsBankModuleOf(parts.Modules.Modules[banktypes.ModuleName], e.ante.bank) && cosmos.IsBanksOwnSend(e.app.MsgServiceRouter()) {
 		payments = append(payments, Payment{Message: &banktypes.MsgSend{}, Response: &banktypes.MsgSendResponse{}})
 	}
 	for _, payment := range payments {

@@ -14,6 +14,8 @@ import (
 	"cosmossdk.io/log"
 	sdkmath "cosmossdk.io/math"
 	"cosmossdk.io/store/rootmulti"
+	txsigning "cosmossdk.io/x/tx/signing"
+	"cosmossdk.io/x/tx/signing/direct"
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	dbm "github.com/cosmos/cosmos-db"
@@ -337,6 +339,7 @@ func (refusal) IsAllowed(context.Context, string) (bool, error) { return false, 
 
 func TestTheLedgerStandsAsideForAnApplicationsOwnCode(t *testing.T) {
 	type ownBank struct{ bank.AppModule }
+	type ownDirect struct{ direct.SignModeHandler }
 	setChecks := func(app *larkspur.App, checks ...sdk.AnteDecorator) {
 		ante, err := fastexec.Ante(app.AccountKeeper, app.BankKeeper, nil, app.TxConfig.SignModeHandler(), checks...)
 		require.NoError(t, err)
@@ -350,6 +353,12 @@ func TestTheLedgerStandsAsideForAnApplicationsOwnCode(t *testing.T) {
 		"a bank module": {change: func(app *larkspur.App) {
 			app.Modules.Modules[banktypes.ModuleName] = ownBank{app.Modules.Modules[banktypes.ModuleName].(bank.AppModule)}
 		}},
+		"a sign mode": {change: func(app *larkspur.App) {
+			ante, err := fastexec.Ante(app.AccountKeeper, app.BankKeeper, nil, txsigning.NewHandlerMap(ownDirect{}))
+			require.NoError(t, err)
+			app.SetAnteHandler(ante)
+		}},
+		"a handler": {change: func(app *larkspur.App) { around(t, app, func(sdk.Context, sdk.Msg) {}) }},
 		"a decoder": {change: func(app *larkspur.App) { app.TxConfig = ownDecoder{app.TxConfig} }},
 		"a check":   {onLedger: true, change: func(app *larkspur.App) { setChecks(app, refusal{}) }},
 	} {
