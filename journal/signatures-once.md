@@ -21,7 +21,7 @@ A chain for which it was false had to set an option, or its blocks accepted what
 Its price is in `internal/compat/cosmos/decorators.go`. The SDK keeps a handler's decorators only in a closure, which the node reads with package `unsafe`, after it has checked the layout. It first knew that closure by its code's address, which failed: the compiler copies it into each caller.
 A handler with a function around it, such as cosmos/evm's, gains nothing, and nor does a fork of the SDK. The pool's early verification is then wasted.
 
-FIGURES
+In `BenchmarkAnte`, three runs on a busy machine, the SDK's whole handler took 294 to 313 µs by itself, 77 to 82 with the flag, and 76 to 95 with the key. So about 96% of the gain is kept. That was not measured on a running node.
 
 ## Figures
 

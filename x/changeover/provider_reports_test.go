@@ -102,7 +102,9 @@ func TestAChainWhoseGenesisHadNoConsumerSectionServesAProvider(t *testing.T) {
 	require.NoError(t, h.app.Store(ccv.ModuleName).OpenKVStore(h.state()).Delete([]byte{ccv.ParamsKey}))
 	module := h.keeper().ConsumerModule()
 	h.startBeating(newSet)
-	assert.NotPanics(t, func() { require.Equal(t, module.DefaultGenesis(h.app.Codec), module.ExportGenesis(h.state(), h.app.Codec)) })
+	assert.NotPanics(t, func() {
+		require.Equal(t, module.DefaultGenesis(h.app.Codec), module.ExportGenesis(h.state(), h.app.Codec))
+	})
 	h.until(types.PhaseSwitched)
 	h.blocks(2)
 	require.Equal(t, "0", h.consumerParams().ConsumerId)

@@ -58,7 +58,7 @@ func (k quickKey) VerifySignature(message, signature []byte) bool {
 }
 
 // XXX_MessageName has the key packed as the plain one is, since a sign mode may sign that.
-func (k quickKey) XXX_MessageName() string { return proto.MessageName(k.PubKey) } //nolint:revive,staticcheck // gogoproto's name
+func (k quickKey) XXX_MessageName() string { return proto.MessageName(k.PubKey) } //nolint:revive // gogoproto's name
 
 // AccountsKey is nil if the application has no store by x/auth's name.
 func AccountsKey(app *baseapp.BaseApp) storetypes.StoreKey {

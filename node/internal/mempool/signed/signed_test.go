@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"testing"
 
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	"github.com/stretchr/testify/require"
 )
@@ -24,4 +25,11 @@ func TestKeysThatShareAPlaceAreToldApart(t *testing.T) {
 		require.False(t, Verify(second.PubKey().Bytes(), message, signature))
 		require.False(t, Verify(bytes.Repeat([]byte{0xff}, secp256k1.PubKeySize), message, signature))
 	}
+}
+
+func TestAKeyThatRemembersIsPackedAsThePlainOneIs(t *testing.T) {
+	plain := secp256k1.GenPrivKey().PubKey().(*secp256k1.PubKey)
+	wanted, got := codectypes.UnsafePackAny(plain), codectypes.UnsafePackAny(quickKey{plain})
+	require.Equal(t, wanted.TypeUrl, got.TypeUrl)
+	require.Equal(t, wanted.Value, got.Value)
 }
