@@ -6,7 +6,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 )
 
-// NewApp and ExportApp are the SDK's AppCreator and AppExporter, without the writer for traces that 0.53 passes.
+// These are the SDK's AppCreator and AppExporter, without the writer for traces that 0.53 passes.
 type (
 	NewApp    = func(log.Logger, dbm.DB, servertypes.AppOptions) servertypes.Application
 	ExportApp = func(logger log.Logger, db dbm.DB, height int64, forZeroHeight bool, unjailed []string,
