@@ -9,9 +9,11 @@ import (
 	"testing"
 
 	upgradetypes "cosmossdk.io/x/upgrade/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/releases"
+	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/operator/courier"
 	"example.org/changeover/x/changeover/types"
 )
@@ -72,5 +74,10 @@ func upgradeConsumer(t *testing.T, family string) {
 
 	s.hubUpdatesApply(t)
 	require.Empty(t, s.status(t).Alarm)
-	s.leaveCleanly(t)
+	// Not by validators' outstanding rewards, which each change of stake has paid out.
+	sent, voucher := s.leave(t), voucherOf(layout.ChainDenom, s.Chains.HubLink.Transfer.B)
+	s.await(t, "the hub has all that it was sent", func() (bool, error) {
+		answer, err := banktypes.NewQueryClient(s.Chains.Hub).SupplyOf(ctx, &banktypes.QuerySupplyOfRequest{Denom: voucher})
+		return err == nil && answer.Amount.Amount.Equal(sent), err
+	})
 }

@@ -108,7 +108,8 @@ func (s *hubStory) balance(t *testing.T, address string) math.Int {
 	return answer.Balance.Amount
 }
 
-func (s *hubStory) leaveCleanly(t *testing.T) {
+// leave returns all that the hub has been sent.
+func (s *hubStory) leave(t *testing.T) math.Int {
 	s.approve(t, &types.StakingTerms{}) // the hub is owed a share of this proposal's fee, at the least
 	link := s.awaitRecord(t, "the chain has left", func(l providertypes.ConsumerRecord) bool { return l.Stage == providertypes.StageLeft }).Record
 	own, err := s.Chains.Chain.Channel(s.ctx, ibcclient.ChannelEnd{Port: ccv.ConsumerPortID, ID: link.ChannelId})
@@ -123,6 +124,11 @@ func (s *hubStory) leaveCleanly(t *testing.T) {
 	require.True(t, s.balance(t, link.Offboarding.PayoutAccount).IsZero())
 	sent := s.balance(t, transfertypes.GetEscrowAddress(s.Chains.HubLink.Transfer.A.Port, s.Chains.HubLink.Transfer.A.ID).String())
 	require.True(t, sent.IsPositive())
+	return sent
+}
+
+func (s *hubStory) leaveCleanly(t *testing.T) {
+	sent := s.leave(t)
 	voucher := voucherOf(layout.ChainDenom, s.Chains.HubLink.Transfer.B)
 	s.await(t, "the hub's largest validator has its half, less tax", func() (bool, error) {
 		answer, err := distribution.NewQueryClient(s.Chains.Hub).ValidatorOutstandingRewards(s.ctx,
