@@ -23,6 +23,8 @@ To turn the meter on would rule out BlockSTM, and so in effect would a counter i
 
 **The audit's replay differed at block 1.** CometBFT 0.39 adds a consensus parameter, which is stored even when empty, and the laboratory's 0.38 cannot send it. The daemon now completes the parameters for a replay.
 
+**A rehearsal could not start from real data.** SDK 0.54 deletes the counter of accounts, so the laboratory numbered its own from zero, and met the chain's. It now goes by the index of numbers. wasmd 0.70's test found that.
+
 **CometBFT 0.40 crashed while catching up.** The trial saw it once, and lost the stack. `PopRequest` reads the time of the block that it has just verified, from a requester that drops the block if its peer goes. We dismiss peers often, but CometBFT's own timeouts do too, so to delay ours would not do.
 The goroutine is CometBFT's, so nothing can recover. The last step before that read asks the evidence pool, which is an interface: ours puts the block back, as from a peer that never leaves. A block sync of our own would be cleaner, and was not tried.
 
@@ -42,3 +44,7 @@ One validator that rotated to ML-DSA made the set unusable, so every update was 
 | **Refuse the messages, and leave out a key that comes in anyway** | The rest of the set goes on. A plan goes by `pub_key_types`, which governance can mend in the same proposal. |
 
 The price is that a chain with the module cannot have post-quantum consensus keys, even if it has no links.
+
+## What it costs
+
+CI's short form took 1,580 of a run's 17,200 s of CPU, with dependencies already compiled. Two rehearsals are 616 s of that, and they stay: a later hook compiled on both trees, and failed every node at its first round, since CometBFT 0.39 passes a value where 0.38 passed a pointer.

@@ -130,6 +130,15 @@ func (r *rewriting) write(store string, key []byte, value proto.Message) error {
 	return err
 }
 
+// overlay is write for a value with no lists, and keeps any field that only a later SDK knows: of two values for a field, the last counts.
+func (r *rewriting) overlay(store string, key []byte, value proto.Message) error {
+	encoded, err := proto.Marshal(value)
+	if kv := r.ctx.KVStore(r.keys[store]); err == nil {
+		kv.Set(key, slices.Concat(kv.Get(key), encoded))
+	}
+	return err
+}
+
 func (r *rewriting) setRules() error {
 	rules := r.Founding.Rules
 	var staking stakingtypes.Params
@@ -155,13 +164,16 @@ func (r *rewriting) setRules() error {
 		r.ctx.KVStore(key).Delete(upgradetypes.PlanKey())
 	}
 	return errors.Join(
-		r.write(stakingtypes.StoreKey, stakingtypes.ParamsKey, &staking), r.write(slashingtypes.StoreKey, slashingtypes.ParamsKey, &slashing),
+		r.overlay(stakingtypes.StoreKey, stakingtypes.ParamsKey, &staking), r.write(slashingtypes.StoreKey, slashingtypes.ParamsKey, &slashing),
 		r.write(govtypes.StoreKey, govtypes.ParamsKey, &voting), r.write(consensustypes.StoreKey, consensusKey, new(consensus.ToProto())),
 	)
 }
 
 // fund makes the rehearsal's accounts, with new coins. No real account is touched.
 func (r *rewriting) fund() error {
+	if err := r.accounts.AccountNumber.Set(r.ctx, r.nextAccount()); err != nil {
+		return err
+	}
 	var minted sdk.Coins
 	for _, account := range r.Founding.Accounts {
 		owner := sdk.MustAccAddressFromBech32(account.Address)

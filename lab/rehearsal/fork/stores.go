@@ -147,7 +147,7 @@ type State struct {
 	Modules     map[string]uint64 // their consensus versions, if the chain has x/upgrade
 	BondDenom   string
 	Operator    string // the address of any one validator
-	NextAccount uint64 // the number that a new account will get
+	NextAccount uint64 // the number of the rehearsal's first account
 	Consensus   cmttypes.ConsensusParams
 	Changeovers int    // that have been planned
 	Upgrade     string // the name of one that is scheduled
@@ -161,7 +161,7 @@ func Inspect(dir string) (state State, err error) {
 			err = fmt.Errorf("%v", cause)
 		}
 		if err != nil {
-			err = fmt.Errorf("the data is damaged, or is not that of a chain on Cosmos SDK 0.53: %w", err)
+			err = fmt.Errorf("the data is damaged, or is not that of a chain on Cosmos SDK 0.53 to 0.55: %w", err)
 		}
 	}()
 	s, err := open(dir)
@@ -179,7 +179,7 @@ func Inspect(dir string) (state State, err error) {
 	last := s.LastCommitID()
 	state = State{
 		Height: last.Version, AppHash: last.Hash, Chunked: isChunked(dir), Stores: slices.Sorted(maps.Keys(s.keys)), Modules: map[string]uint64{},
-		BondDenom: staking.BondDenom, NextAccount: sdk.BigEndianToUint64(s.kv(authtypes.StoreKey).Get(authtypes.GlobalAccountNumberKey)),
+		BondDenom: staking.BondDenom, NextAccount: s.nextAccount(),
 		Consensus: consensusParams(consensus), Changeovers: len(s.entries(types.StoreKey, changeoversKey)), Upgrade: upgrade.Name, Inherited: s.inherited(),
 	}
 	for _, stored := range s.entries(stakingtypes.StoreKey, stakingtypes.ValidatorsKey) {
@@ -198,4 +198,16 @@ func Inspect(dir string) (state State, err error) {
 // consensusParams allows for a chain that is older than some of them.
 func consensusParams(stored cmtproto.ConsensusParams) cmttypes.ConsensusParams {
 	return cmttypes.DefaultConsensusParams().Update(&stored)
+}
+
+// nextAccount follows the numbers that were given in order. From SDK 0.54 on nothing counts those, and a new number is a hash with its top bit set.
+func (s *stores) nextAccount() uint64 {
+	auth, index := s.kv(authtypes.StoreKey), authtypes.AccountNumberStoreKeyPrefix.Bytes()
+	next := sdk.BigEndianToUint64(auth.Get(authtypes.GlobalAccountNumberKey))
+	last := auth.ReverseIterator(index, slices.Concat(index, []byte{0x80}))
+	defer last.Close()
+	if last.Valid() {
+		next = max(next, sdk.BigEndianToUint64(last.Key()[len(index):])+1)
+	}
+	return next
 }

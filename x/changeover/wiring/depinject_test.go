@@ -70,6 +70,7 @@ func injectedConfig(adopted bool) depinject.Config {
 		"auth": &authv1.Module{Bech32Prefix: "cosmos", ModuleAccountPermissions: []*authv1.ModuleAccountPermission{
 			{Account: "fee_collector"}, {Account: "distribution"}, {Account: "transfer"},
 			{Account: "bonded_tokens_pool", Permissions: staked}, {Account: "not_bonded_tokens_pool", Permissions: staked},
+			{Account: "key_rotation_fee_pool", Permissions: []string{"burner"}}, // from SDK 0.55 on
 			{Account: providertypes.LocalRewardsAccount}, {Account: providertypes.ProviderRewardsAccount},
 		}},
 		"bank":    &bankv1.Module{BlockedModuleAccountsOverride: []string{"distribution"}},
