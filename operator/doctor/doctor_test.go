@@ -224,6 +224,7 @@ var cases = []ruleCase{
 	{"settings", Problem, "archive", func(f *Facts) { f.Node.Archive = false }},
 	{"settings", Warning, "needs two", func(f *Facts) { f.Node.TrustServers = 1 }},
 	{"disk", Warning, "19 B is free", func(f *Facts) { f.Node.FreeBytes = 19 }},
+	{"evm", Problem, "looks the proposer up", func(f *Facts) { f.EVMNeedsStake = true }},
 	{"peers", Problem, "no peers", func(f *Facts) { f.Node.Peers = []string{} }},
 	{"peers", Problem, "old0, old1", func(f *Facts) { f.Node.Peers = []string{"old0", "old1"} }},
 	{"peers", Sound, "", func(f *Facts) { f.Node.Peers = []string{"old0", "a sentry"} }},
