@@ -10,6 +10,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cosmos/gogoproto/proto"
 	gogotypes "github.com/cosmos/gogoproto/types"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // ReactorName is a [Mux]'s name in a switch.
@@ -128,6 +130,12 @@ func (*Mux) GetChannels() []*p2p.ChannelDescriptor {
 		{ID: byte(Urgent), Priority: 7, SendQueueCapacity: 256, RecvMessageCapacity: Urgent.maxBytes() + framing, MessageType: &gogotypes.BytesValue{}},
 		{ID: byte(Bulk), Priority: 5, SendQueueCapacity: 16, RecvMessageCapacity: Bulk.maxBytes() + framing, MessageType: &gogotypes.BytesValue{}},
 	}
+}
+
+// InitPeer makes the whole connection cheaper. It is here because every node has this reactor.
+func (*Mux) InitPeer(peer p2p.Peer) p2p.Peer {
+	comet.BatchFrames(peer)
+	return peer
 }
 
 // Receive implements p2p.Reactor.
