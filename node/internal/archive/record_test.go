@@ -20,7 +20,7 @@ func TestABlockThatIsExecutedAgainReplacesItsPacketEvents(t *testing.T) {
 		for _, packet := range packets {
 			results.TxResults[0].Events = append(results.TxResults[0].Events, packet.event())
 		}
-		require.NoError(t, a.record(&abci.RequestFinalizeBlock{Height: 5, Txs: [][]byte{{1}}}, results))
+		require.NoError(t, a.beginRecord(&abci.RequestFinalizeBlock{Height: 5, Txs: [][]byte{{1}}}, *results)())
 		require.NoError(t, a.comet.states.SaveFinalizeBlockResponse(5, results))
 	}
 	kept, madeUp := testPacket(false, 1), testPacket(true, 1)
@@ -43,7 +43,7 @@ func TestOnlyABlockThatComesOutOtherwiseHasThePacketsCheckedAgain(t *testing.T) 
 	a, height := node.archive, node.archive.Extent().Executed
 	require.NoError(t, a.comet.states.SaveFinalizeBlockResponse(height, &abci.ResponseFinalizeBlock{AppHash: []byte("same")}))
 	for _, appHash := range []string{"same", "other"} {
-		require.NoError(t, a.record(&abci.RequestFinalizeBlock{Height: height}, &abci.ResponseFinalizeBlock{AppHash: []byte(appHash)}))
+		require.NoError(t, a.beginRecord(&abci.RequestFinalizeBlock{Height: height}, abci.ResponseFinalizeBlock{AppHash: []byte(appHash)})())
 		require.Equal(t, appHash == "same", a.Complete())
 	}
 }
@@ -80,7 +80,7 @@ func TestTheEventsOfATruncatedBlockAreAskedForIfItIsNotExecutedAgain(t *testing.
 	for _, next := range []int64{3, 4} {
 		require.NoError(t, a.store.apply(func(c *change) { c.extent.Executed = 3 }))
 		require.NoError(t, TruncateAbove(node.db("archive"), 2))
-		require.NoError(t, a.record(&abci.RequestFinalizeBlock{Height: next}, &abci.ResponseFinalizeBlock{AppHash: node.app.stateAt(next).hash()}))
+		require.NoError(t, a.beginRecord(&abci.RequestFinalizeBlock{Height: next}, abci.ResponseFinalizeBlock{AppHash: node.app.stateAt(next).hash()})())
 		require.Equal(t, next == 3, a.Complete())
 	}
 }
@@ -92,7 +92,7 @@ func TestNoWrongEventOutlivesARollbackOfSeveralBlocks(t *testing.T) {
 		a.comet = cometStores{blocks: cmtstore.NewBlockStore(dbm.NewMemDB()), states: sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{})}
 		execute := func(height int64, events ...abci.Event) {
 			results := &abci.ResponseFinalizeBlock{TxResults: []*abci.ExecTxResult{{Events: events}}}
-			require.NoError(t, a.record(&abci.RequestFinalizeBlock{Height: height, Txs: [][]byte{{1}}}, results))
+			require.NoError(t, a.beginRecord(&abci.RequestFinalizeBlock{Height: height, Txs: [][]byte{{1}}}, *results)())
 		}
 		execute(5)
 		execute(6, wrong.event())
@@ -147,7 +147,7 @@ func TestANodeThatDiscardsResultsChecksItsPacketsAfterARollbackToo(t *testing.T)
 		state.LastBlockHeight = c.state
 		require.NoError(t, node.db("state").Set([]byte("stateKey"), state.Bytes()))
 		require.NoError(t, a.store.apply(func(c *change) { c.extent = extent }))
-		require.NoError(t, a.record(&abci.RequestFinalizeBlock{Height: c.again}, &abci.ResponseFinalizeBlock{AppHash: c.appHash}))
+		require.NoError(t, a.beginRecord(&abci.RequestFinalizeBlock{Height: c.again}, abci.ResponseFinalizeBlock{AppHash: c.appHash})())
 		assert.Equal(t, c.complete, a.Complete(), name)
 	}
 }
