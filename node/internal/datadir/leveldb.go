@@ -31,6 +31,13 @@ func openCometDB(ctx *cmtconfig.DBContext) (io.Closer, error) {
 		return cmtconfig.DefaultDBProvider(ctx)
 	}
 	options := levelDBOptions(opt.DefaultWriteBuffer)
+	// A write that fills the buffer waits until the last one is in a table. So a buffer holds several busy blocks, or their results.
+	switch ctx.ID {
+	case "state":
+		options.WriteBuffer = 32 * opt.MiB
+	case "blockstore":
+		options.WriteBuffer = 8 * opt.MiB
+	}
 	if ctx.ID == "state" || ctx.ID == "blockstore" {
 		// Each block writes keys at both ends of these, so every few blocks the whole first level is
 		// written again. It is ten times this size. Below it, blocks lie side by side, and just move down.

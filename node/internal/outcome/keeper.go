@@ -55,7 +55,7 @@ type saver struct {
 }
 
 func (s *saver) SaveFinalizeBlockResponse(height int64, results *abci.ResponseFinalizeBlock) (err error) {
-	if s.block.Results, err = results.Marshal(); err != nil {
+	if s.block.Results, err = marshal(results); err != nil {
 		return err
 	}
 	if s.db == nil {
