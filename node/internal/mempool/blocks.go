@@ -35,13 +35,13 @@ func WatchBlocks(app abci.Application) *Blocks {
 
 // FinalizeBlock implements abci.Application.
 func (b *Blocks) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	res, err := b.Application.FinalizeBlock(ctx, req)
-	if err != nil || len(res.TxResults) != len(req.Txs) {
-		return res, err
-	}
 	keys := make([]cmttypes.TxKey, len(req.Txs))
-	for i, tx := range req.Txs {
+	for i, tx := range req.Txs { // first, since another thread may be executing them still
 		keys[i] = cmttypes.Tx(tx).Key()
+	}
+	res, err := b.Application.FinalizeBlock(ctx, req)
+	if err != nil || len(res.TxResults) != len(keys) {
+		return res, err
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

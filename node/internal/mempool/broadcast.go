@@ -164,7 +164,7 @@ func (b *broadcast) await(ctx context.Context, refusal error) (*Answer, error) {
 	}
 	for first := true; ; first = false {
 		round := *b.round.Load()
-		held := b.Backend.Holds(b.key) // before the look at blocks, which take it from the backend after they have run it
+		held := b.Blocks.ranAt(b.key) == 0 && b.Backend.Holds(b.key) // before the look at blocks, which take it from the backend after they have run it
 		if height := b.Blocks.ranAt(b.key); height > 0 && (b.Mode != Commit || b.Blocks.runOf(b.key) != nil) {
 			return b.ranAnswer(ctx, b.Mode, height, b.Blocks.runOf(b.key))
 		} else if height > 0 { // before this call, so only the index has its result

@@ -117,14 +117,15 @@ func (f *Front) Run(ctx context.Context) {
 	tasks.Go(func() { f.serveRequests(ctx, &f.fromConfigured) })
 	tasks.Go(func() { f.serveRequests(ctx, &f.fromStrangers) })
 	tasks.Go(func() {
-		f.eachRound(ctx, func() { wait.Sleep(ctx, min(time.Duration(f.tend(ctx))*restPerTx, time.Second)) })
+		eachRound(ctx, f.Tip.Next, func() { wait.Sleep(ctx, min(time.Duration(f.tend(ctx))*restPerTx, time.Second)) })
 	})
-	f.eachRound(ctx, func() { close(*f.round.Swap(new(make(chan struct{})))) })
+	// A block answers nobody until it is vouched for. To wake thousands at its commit would only hold up the next proposal.
+	eachRound(ctx, f.Tip.NextVouched, func() { close(*f.round.Swap(new(make(chan struct{})))) })
 }
 
-func (f *Front) eachRound(ctx context.Context, work func()) {
+func eachRound(ctx context.Context, next func() <-chan struct{}, work func()) {
 	for ctx.Err() == nil {
-		moved := f.Tip.Next()
+		moved := next()
 		work()
 		select {
 		case <-moved:
