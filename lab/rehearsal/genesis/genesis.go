@@ -8,12 +8,14 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 
+	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/scenario"
@@ -48,12 +50,16 @@ func UnbondingTime(s scenario.Scenario) time.Duration {
 	return max(21*24*time.Hour, s.Links.TrustingPeriod/2*3)
 }
 
-// ChainDefaults is the default app_state of the chain that changes hands.
+// ChainDefaults is the default app_state of the chain that changes hands. A stand-in for larkspurd that has no init gets Larkspur's.
 func ChainDefaults(ctx context.Context, s scenario.Scenario, binary string) ([]byte, error) {
 	if s.Daemon != nil {
 		return s.Daemon.AppState, nil
 	}
-	return Defaults(ctx, binary)
+	defaults, err := Defaults(ctx, binary)
+	if err != nil && s.Chain.App == scenario.Larkspur && strings.Contains(err.Error(), `unknown command "init"`) {
+		return json.Marshal(larkspur.DefaultGenesis())
+	}
+	return defaults, err
 }
 
 // Chain is the genesis of the chain that changes hands, given its application's default app_state.
