@@ -46,7 +46,9 @@ func TestTheChainChangesHandsOnEitherKindOfNode(t *testing.T) {
 			for _, node := range manifest.Nodes {
 				log, err := os.ReadFile(filepath.Join(r.Dir, "logs", node.Name+".log"))
 				require.NoError(t, err)
-				require.Equal(t, node.Fast, !strings.Contains(string(log), "indexed block events"), "CometBFT's own index, on %s", node.Name)
+				for _, part := range []string{"fast_consensus", "fast_mempool"} {
+					require.Equal(t, node.Fast, strings.Contains(string(log), part+"=true"), "%s, on %s", part, node.Name)
+				}
 				if node.Fast {
 					fast++
 				}
