@@ -267,6 +267,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [The twentieth internal review: the signing guard and the tip](internal-review-20-safety.md)
 - [The twentieth internal review: couriers](internal-review-20-links.md)
 - [The twenty-first internal review: execution, signatures and cross-chain validation](internal-review-21-execution.md)
+- [The twenty-first internal review: the instrument](internal-review-21-instrument.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ### Milestones
