@@ -102,12 +102,23 @@ func (f *Front) open(mode Mode) error {
 	switch {
 	case f.stopping.Load():
 		return errStopping
-	case !f.restored.Load(): // the client's transaction may follow one of those
+	case !f.awaitRestored(): // the client's transaction may follow one of those
 		return cmp.Or(f.Tip.Now().Require(tip.Following), errStarting)
 	case f.proofFor(mode) != ByReceipt:
 		return f.Tip.Now().Require(tip.Following)
 	}
 	return nil
+}
+
+// awaitRestored waits only once the node has caught up. It then says that it is ready, and [Front.tend] may be a round behind.
+func (f *Front) awaitRestored() bool {
+	if f.restored.Load() {
+		return true
+	}
+	for began := time.Now(); !f.restored.Load() && time.Since(began) < restoreWait && f.Tip.Now().Standing >= tip.Following; {
+		time.Sleep(idleRound / 10)
+	}
+	return f.restored.Load() && !f.stopping.Load()
 }
 
 func (f *Front) proofFor(mode Mode) Proof {

@@ -20,6 +20,9 @@ import (
 // idleRound is the longest time between two rounds of [Front.tend], on a chain that makes no empty blocks or has stalled.
 const idleRound = 250 * time.Millisecond
 
+// restoreWait is how long a broadcast waits for a node that has caught up to offer its backend what earlier processes left.
+const restoreWait = 2 * time.Second
+
 // restPerTx is the least time between two of those for each transaction in custody, which keeps them to a hundredth of a core.
 const restPerTx = 50 * time.Microsecond
 
