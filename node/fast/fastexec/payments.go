@@ -64,8 +64,10 @@ func (r *rules) readPayment(tx *signedTx, message typed.Fields) bool {
 	to, isRecipient := r.spelling.read(tx.paid.Recipient)
 	coin, isCoin := typed.ParseCoin(tx.paid.Coin)
 	tx.name, tx.to, tx.coin = tx.paid.Sender, to, coin
-	return len(message) == 0 && isSender && isRecipient && isCoin && from == tx.Signer && len(tx.paid.Attached) <= tx.kind.payment.MaxAttached
+	return len(message) == 0 && isSender && isRecipient && isCoin && from == tx.Signer && tx.paysOwnFee() && len(tx.paid.Attached) <= tx.kind.payment.MaxAttached
 }
+
+func (tx *signedTx) paysOwnFee() bool { return tx.Payer == nil || string(tx.Payer) == string(tx.name) }
 
 // pay follows a payment's handler, and returns the transaction's data. It returns nil if the handler would fail, unless for want of gas.
 func (r *rules) pay(l *ledger, tx *signedTx) (data []byte) {

@@ -321,6 +321,18 @@ func TestNoMorePaymentsAreAdmittedThanTheirFeesCanBePaid(t *testing.T) {
 	require.False(t, admits(3, 3), "the account has 11")
 }
 
+func TestAPaymentMayNameItsSignerAsItsFeesPayer(t *testing.T) {
+	w := newTwins(t)
+	paidBy := func(payer uint64) []byte {
+		e := plainEnvelope(1, 0)
+		e.fee.Payer = people.Address(payer).String()
+		return e.signedBy(t, 1)
+	}
+	require.True(t, w.admits(paidBy(1)))
+	require.False(t, w.admits(paidBy(2)))
+	require.Equal(t, 1, w.decide([][]byte{paidBy(2), paidBy(1)}))
+}
+
 func TestNoForgeryIsAdmitted(t *testing.T) {
 	w := newTwins(t)
 	require.True(t, w.admits(larkspurtest.Payment(t, people, 5, 0, 0)))

@@ -25,7 +25,7 @@ const (
 // Address is of the length that a key's has.
 type Address = [20]byte
 
-// Tx is a transaction with one secp256k1 signature in SIGN_MODE_DIRECT, and a fee of at most one coin, which the signer pays.
+// Tx is a transaction with one secp256k1 signature in SIGN_MODE_DIRECT, and a fee of at most one coin, which nobody grants.
 // It has no options, and no deadline but a height. It points into its encoding.
 type Tx struct {
 	Bytes []byte
@@ -35,8 +35,10 @@ type Tx struct {
 	PackedKey      []byte // as an account holds it
 	Sequence, Gas  uint64
 	Fee            Coin // zero if there is none
-	Memo           []byte
-	TimeoutHeight  uint64
+	// Payer is nil unless the fee names one. Whoever accepts the transaction must see that it is the signer.
+	Payer         []byte
+	Memo          []byte
+	TimeoutHeight uint64
 
 	body, auth Fields
 }
@@ -72,7 +74,7 @@ func (tx *Tx) parseAuth(auth Fields) (ok bool) {
 			return false
 		}
 	}
-	tx.Key, tx.Sequence, tx.Gas = key.Bytes(1), signer.Uint(3), fee.Uint(2)
+	tx.Key, tx.Sequence, tx.Gas, tx.Payer = key.Bytes(1), signer.Uint(3), fee.Uint(2), fee.Bytes(3)
 	return len(auth)+len(signer)+len(key)+len(fee) == 0 && len(tx.Key) == secp256k1.PubKeySize && string(mode) == direct &&
 		tx.Gas > 0 && tx.Gas <= math.MaxInt64
 }

@@ -34,7 +34,7 @@ func assemble(t testing.TB, tx typed.Tx, fee sdk.Coins, messages ...*codectypes.
 	return &txtypes.TxRaw{
 		BodyBytes: encode(t, &txtypes.TxBody{Messages: messages, Memo: string(tx.Memo), TimeoutHeight: tx.TimeoutHeight}),
 		AuthInfoBytes: encode(t, &txtypes.AuthInfo{
-			SignerInfos: []*txtypes.SignerInfo{{PublicKey: packed, ModeInfo: direct, Sequence: tx.Sequence}}, Fee: &txtypes.Fee{Amount: fee, GasLimit: tx.Gas},
+			SignerInfos: []*txtypes.SignerInfo{{PublicKey: packed, ModeInfo: direct, Sequence: tx.Sequence}}, Fee: &txtypes.Fee{Amount: fee, GasLimit: tx.Gas, Payer: string(tx.Payer)},
 		}),
 		Signatures: [][]byte{tx.Signature},
 	}
