@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	sdkapi "github.com/cosmos/cosmos-sdk/server/api"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
@@ -17,6 +18,7 @@ import (
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/tip"
 )
 
 // openFront is called once the backend and the index are open.
@@ -34,6 +36,9 @@ func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
 	if f.Comet.Mempool.Broadcast {
 		config.Peers = func() []p2p.Peer { return comet.Peers(f.cmt.Switch()) }
 	}
+	if c := f.Comet.P2P; c.PersistentPeers+c.UnconditionalPeerIDs+c.PrivatePeerIDs+c.Seeds == "" && len(introducers) == 0 {
+		config.Alone = f.watchSolitude()
+	}
 	if f.parts.Parallel != nil && f.parts.ShareWait == 0 {
 		config.Proof = mempool.ByCheck
 	} else if f.parts.Parallel != nil {
@@ -42,6 +47,25 @@ func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
 	config.Proof = cmp.Or(mempool.Proof(f.Settings.BroadcastWaitsFor), config.Proof)
 	f.front, err = mempool.New(config)
 	return err
+}
+
+// watchSolitude returns [mempool.Config.Alone], for one goroutine.
+func (f *follower) watchSolitude() func() bool {
+	height, sole := int64(-1), false
+	return func() bool {
+		if f.cmt.Switch().Peers().Size() > 0 || f.tip.Now().Standing < tip.Following {
+			return false
+		}
+		if height < f.tip.Last().Height {
+			state, err := f.env.StateStore.Load()
+			if err != nil || state.IsEmpty() {
+				return false
+			}
+			isSole := func(set *cmttypes.ValidatorSet) bool { return set.Size() == 1 && set.HasAddress(f.env.PubKey.Address()) }
+			height, sole = state.LastBlockHeight, isSole(state.Validators) && isSole(state.NextValidators)
+		}
+		return sole
+	}
 }
 
 // runFront outlasts ctx, and so a stop's handing on. The function that it returns ends it.

@@ -239,6 +239,16 @@ func (c *custody) noteReceipt(key cmttypes.TxKey, from p2p.Peer) bool {
 	})
 }
 
+// waiveReceipts is for a node that is the whole chain. A block would be on no disk but its own either. A twin is still sought.
+func (c *custody) waiveReceipts(entries []*entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, e := range entries {
+		e.receipted = true
+		e.noteSafety()
+	}
+}
+
 func (e *entry) noteSafety() {
 	if e.receipted && isClosed(e.synced) && !isClosed(e.safe) {
 		close(e.safe)

@@ -69,7 +69,9 @@ type Config struct {
 	Peers func() []p2p.Peer
 	// Configured reports whether the operator has named a peer, so that its word counts.
 	Configured func(p2p.ID) bool
-	Log        log.Logger
+	// Alone reports whether this node is the whole chain: its only validator, with no peer. It may be nil.
+	Alone func() bool
+	Log   log.Logger
 }
 
 // Front answers every broadcast.

@@ -114,6 +114,9 @@ func (f *Front) ask(entries []*entry) {
 	}
 	peers := slices.DeleteFunc(f.Peers(), func(peer p2p.Peer) bool { return !mux.Speaks(peer) || !f.Configured(peer.ID()) })
 	if len(peers) == 0 {
+		if f.Alone != nil && f.Alone() {
+			f.custody.waiveReceipts(entries)
+		}
 		return
 	}
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
