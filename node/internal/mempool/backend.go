@@ -81,3 +81,6 @@ var (
 type Refusal struct{ *abci.ResponseCheckTx }
 
 func (r Refusal) Error() string { return r.Log }
+
+// A Foreseer is a [Backend] that gains by knowing which transactions it will be offered next. It must not wait.
+type Foreseer interface{ Foresee(cmttypes.Txs) }

@@ -102,6 +102,7 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 	}
 	var demoted time.Time
 	var closed error
+	foreseer, _ := f.Backend.(Foreseer)
 	for i, r := range requests {
 		if full {
 			closed = errTooManyWaiters
@@ -113,6 +114,10 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 		b := &broadcasts[i]
 		b.Front, b.Request = f, r
 		if b.begin(ctx, closed); b.refusal == nil {
+			if foreseer != nil && len(r.Rest) > 1 { // only now, so that a batch that is turned away costs nothing
+				foreseer.Foresee(r.Rest[1:])
+				foreseer = nil
+			}
 			continue
 		}
 		patient = false // one that was turned away may be the predecessor of a later one

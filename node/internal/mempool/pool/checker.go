@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	cmttypes "github.com/cometbft/cometbft/types"
+
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/mempool"
 )
@@ -25,6 +27,7 @@ const (
 // deliver puts what a peer has sent in its inbox, whether or not it was asked for.
 func (r *Reactor) deliver(p *peer, inboxTxs []inboxTx) {
 	var askedAt time.Time
+	var posted cmttypes.Txs
 	for _, l := range inboxTxs {
 		at, asked := p.asked[l.id]
 		switch askedAt = cmp.Or(askedAt, at); {
@@ -37,8 +40,13 @@ func (r *Reactor) deliver(p *peer, inboxTxs []inboxTx) {
 				p.offered = appendUpTo(p.offered, r.pool.limits.Txs, l.id)
 			}
 		case !p.hasLeft():
-			r.expect(l.id, p, time.Time{})
+			if r.expect(l.id, p, time.Time{}); p.listed && r.pool.app != nil {
+				posted = append(posted, l.tx)
+			}
 		}
+	}
+	if len(posted) > 1 {
+		r.pool.foresee(posted[1:])
 	}
 	if !askedAt.IsZero() {
 		p.answers += (time.Since(askedAt) - p.answers) / 4

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	storetypes "cosmossdk.io/store/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/codec"
 
@@ -50,6 +51,7 @@ type Pool struct {
 	wallets, relayers *turns.Line
 	door              *turns.Door
 	available         chan struct{} // holds a token if consensus has yet to hear that something waits
+	foreseen          chan cmttypes.Txs
 	seed              maphash.Seed
 	committed         chan struct{}            // holds a token if a block was committed since it was last read
 	included          *recent.Set[ID]          // by recent blocks, which ran them
@@ -110,6 +112,7 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) *Pool {
 		checkSlots: make([]checkSlot, int(payments)+max(1, runtime.GOMAXPROCS(0)-1)),
 		wallets:    turns.NewLine(max(2, runtime.GOMAXPROCS(0)/2)), relayers: turns.NewLine(2), door: turns.NewDoor(),
 		available: make(chan struct{}, 1),
+		foreseen:  make(chan cmttypes.Txs, foreseenBatches),
 		seed:      maphash.MakeSeed(),
 		committed: make(chan struct{}, 1),
 		included:  recent.New[ID](includedKept),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	storetypes "cosmossdk.io/store/types"
@@ -20,6 +21,9 @@ const (
 
 // Tend does what is due after each block, until ctx ends.
 func (p *Pool) Tend(ctx context.Context) {
+	var ahead sync.WaitGroup
+	defer ahead.Wait()
+	ahead.Go(func() { p.verifyAhead(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
