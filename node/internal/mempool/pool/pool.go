@@ -44,6 +44,7 @@ type Pool struct {
 	rechecks bool       // of all that waits, after each block
 	// decodesInTurn is set if the application's decoder may need its lock.
 	decodesInTurn bool
+	blockDecoder  *blockDecoder // may be nil
 	// Payments are spread over the check slots by account. Every other class has one check slot. But see [Pool.TakeTurns].
 	checkSlots []checkSlot
 	// Only a few of the clients' transactions are worked on at once. Go shares the cores equally among goroutines, and one

@@ -26,6 +26,9 @@ const (
 func (p *Pool) TakeTurns(app *turns.App, decode sdk.TxDecoder, recheck bool) {
 	p.app, p.ledger.decode, p.rechecks = app, decode, recheck
 	p.decodesInTurn = !cosmos.DecodesAs(p.ledger.app, decode)
+	if !p.decodesInTurn {
+		p.blockDecoder = newBlockDecoder(p.ledger.app)
+	}
 }
 
 // lock takes a check slot, and then the application's lock, if there is one. That alone then guards what the slot holds.

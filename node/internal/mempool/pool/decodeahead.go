@@ -1,0 +1,100 @@
+package pool
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/wait"
+)
+
+// decodedAhead is how far a block's decoding may be ahead of its execution. A decoded transaction is ten times as large.
+const decodedAhead = 256
+
+// blockDecoder stands in for the SDK's own decoder, which reads no state. It decodes a block on another core than executes it.
+type blockDecoder struct {
+	decode sdk.TxDecoder
+	block  atomic.Pointer[decodedBlock]
+}
+
+// decodedBlock knows its transactions by where their bytes are, so that nobody who has a copy is given the block's object.
+type decodedBlock struct {
+	encoded [][]byte
+	places  map[*byte]int
+	txs     []atomic.Pointer[sdk.Tx]
+	// reached is the last that was asked for. moved is rung now and then as that changes.
+	reached atomic.Int64
+	moved   chan struct{}
+}
+
+// newBlockDecoder returns nil for an application that has a decoder of its own, or executes transactions side by side.
+func newBlockDecoder(app *baseapp.BaseApp) *blockDecoder {
+	handlers, err := cosmos.HandlersOf(app)
+	if err != nil || !cosmos.IsDefaultDecoder(handlers.Decode) || !cosmos.RunsInOrder(app) {
+		return nil
+	}
+	d := &blockDecoder{decode: handlers.Decode}
+	app.SetTxDecoder(d.take)
+	return d
+}
+
+// take never waits.
+func (d *blockDecoder) take(encoded []byte) (sdk.Tx, error) {
+	if b := d.block.Load(); b != nil && len(encoded) > 0 {
+		if i, ok := b.places[&encoded[0]]; ok && len(encoded) == len(b.encoded[i]) {
+			if before := b.reached.Swap(int64(i)); before != int64(i) {
+				b.txs[before].Store(nil)
+			}
+			if i%(decodedAhead/4) == 0 {
+				wait.Ring(b.moved)
+			}
+			if tx := b.txs[i].Load(); tx != nil {
+				return *tx, nil
+			}
+		}
+	}
+	return d.decode(encoded)
+}
+
+func (d *blockDecoder) begin(txs [][]byte) (end func()) {
+	if d == nil || len(txs) < 2 {
+		return func() {}
+	}
+	b := &decodedBlock{encoded: txs, places: make(map[*byte]int, len(txs)), txs: make([]atomic.Pointer[sdk.Tx], len(txs)), moved: make(chan struct{}, 1)}
+	for i, tx := range txs {
+		if len(tx) > 0 {
+			b.places[&tx[0]] = i
+		}
+	}
+	d.block.Store(b)
+	var worker sync.WaitGroup
+	worker.Go(func() { d.work(b) })
+	return func() {
+		d.block.Store(nil)
+		wait.Ring(b.moved)
+		worker.Wait()
+	}
+}
+
+// work leaves every error and panic for the execution to meet in its own place.
+func (d *blockDecoder) work(b *decodedBlock) {
+	defer func() { _ = recover() }()
+	for i := 0; d.block.Load() == b; {
+		reached := int(b.reached.Load())
+		if i-reached >= decodedAhead {
+			<-b.moved
+			continue
+		}
+		if i = max(i, reached) + 1; i >= len(b.encoded) {
+			return
+		}
+		if tx, err := d.decode(b.encoded[i]); err == nil {
+			if _, err := tx.GetMsgsV2(); err == nil { // which finds its signers, and keeps them
+				b.txs[i].Store(&tx)
+			}
+		}
+	}
+}
