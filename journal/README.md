@@ -268,6 +268,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [The twentieth internal review: couriers](internal-review-20-links.md)
 - [The twenty-first internal review: execution, signatures and cross-chain validation](internal-review-21-execution.md)
 - [The twenty-first internal review: the instrument](internal-review-21-instrument.md)
+- [The twenty-first internal review: signing, pulses and rounds](internal-review-21-consensus.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ### Milestones

@@ -1,5 +1,7 @@
 # Answering while blocks are slow
 
+**[A review](internal-review-21-consensus.md) took out the claim to be executing,** since it weakened a promise. Commit 0cf6e4cb still has it. The result below was measured with it, and no longer stands.
+
 **The problem.** With 300 ms added to each `fsync`, a healthy chain made a block in 7.6 s, and all its nodes refused 522 of 2,820 queries together. Validators' calls that the block was undecided should have covered that.
 But they were made and read on the guard's tick, which waits for consensus's lock, and a validator made none from its precommit until its commit.
 

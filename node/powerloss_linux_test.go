@@ -375,9 +375,9 @@ func TestWhatIsSyncedHasItsNameSyncedToo(t *testing.T) {
 			var relied []string
 			switch base := filepath.Base(name); {
 			case base == "last_signatures.json.new":
-				hasSigned = true
+				hasSigned, relied = true, []string{"data/cs.wal/wal", "data/priv_validator_state.json"} // the vote has yet to be sent
 			case unsynced == 0:
-			case base == "wal" && hasSigned: // a vote is sent once it is here
+			case base == "wal" && hasSigned: // it has been, and the next is not signed yet
 				relied, _ = fs.Glob(os.DirFS(disk.home), "config/prevoted/*")
 				relied = append(relied, name, "data/priv_validator_state.json", "config/last_signatures.json")
 			case filepath.Ext(base) == ".log" && !strings.Contains(name, "snapshots"), filepath.Ext(base) == ".ldb":

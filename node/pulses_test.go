@@ -1,10 +1,13 @@
 package node_test
 
 import (
+	"bytes"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/privval"
 	"github.com/stretchr/testify/require"
 )
 
@@ -31,6 +34,46 @@ func TestAPausedValidatorCostsNoTimeoutAndGetsItsTurnsBack(t *testing.T) {
 			last, err := witness.Header(t.Context(), nil)
 			return err == nil && last.Header.Height > back && last.Header.ProposerAddress.String() == own.ValidatorInfo.Address.String()
 		})
+	})
+}
+
+// Two of seven are paused just before their turns, so each round needs all the rest. One of those lists no peer: it sends no steady pulses, and
+// misses none. It would wait an hour for the two, while the others give up on them.
+func TestDeadProposersInARowCostARoundEachThoughOpinionsAreSplit(t *testing.T) {
+	onBothKinds(t, 7, 0, func(t *testing.T, nodes []*process) {
+		address := func(p *process) []byte {
+			return privval.LoadFilePVEmptyState(p.config.PrivValidatorKeyFile(), "").GetAddress()
+		}
+		slices.SortFunc(nodes, func(a, b *process) int { return bytes.Compare(address(a), address(b)) }) // equals propose in this order
+		witness, dead, patient, turns := nodes[0], nodes[1:3], nodes[5], int64(len(nodes))
+		for _, p := range nodes {
+			timers := p.config.Consensus
+			timers.TimeoutCommit, timers.TimeoutPropose, timers.TimeoutPrevote, timers.TimeoutPrecommit = time.Second, 20*time.Second, time.Hour, time.Hour
+		}
+		patient.config.P2P.PersistentPeers, patient.config.Consensus.TimeoutPropose = "", time.Hour
+		start(nodes...)
+		for _, p := range nodes {
+			p.awaitReady(turns)
+			p.await("be free to sign", func() bool { return p.status().Signing.Cause == "" })
+		}
+		last := (witness.status().Height/turns+1)*turns + 1 // the witness's turn
+		witness.awaitReady(last)
+		for _, p := range dead {
+			p.signal(syscall.SIGSTOP)
+		}
+		paused := witness.status().Height
+		witness.awaitReady(paused + turns + 3)
+
+		for height := paused + 2; height <= paused+turns+2; height++ { // the first may have been proposed already
+			var lost int32
+			for slices.Contains(dead, nodes[(height-1+int64(lost))%turns]) {
+				lost++
+			}
+			signed, err := witness.Commit(t.Context(), &height)
+			require.NoError(t, err)
+			require.Equal(t, lost, signed.Commit.Round, "height %d", height)
+			require.EqualValues(t, address(nodes[(height-1+int64(lost))%turns]), signed.ProposerAddress, "height %d", height)
+		}
 	})
 }
 

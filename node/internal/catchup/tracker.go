@@ -59,7 +59,7 @@ type View struct {
 	BlockSyncing bool
 	// Executing is set while the node has a block that it has not finished with.
 	Executing bool
-	// Undecided is set if validators have just said that no later block has been vouched for.
+	// Undecided is set if validators have just said that the chain has no later block.
 	Undecided bool
 
 	// These are what [Clock.Complete] adds.

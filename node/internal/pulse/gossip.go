@@ -33,7 +33,7 @@ func (p *Pulses) spread(m *Pulse, from p2p.Peer) error {
 		case peer == from || !mux.Speaks(peer):
 		case p.listed(peer.ID()):
 			peer.TrySend(envelope)
-		case news.Undecided || news.Executing:
+		case news.Undecided:
 			strangers = append(strangers, peer)
 		}
 	}

@@ -142,7 +142,6 @@ func (n Node) pulse(chainID string, as role, at tip.Snapshot, late bool) *Pulse 
 	}
 	stored := at.View.Executing && at.Height+1 == m.Height
 	m.Undecided = late && knowsAll && !locked && !stored && at.View.Proven < m.Height
-	m.Executing = late && knowsAll && stored && at.View.Proven <= m.Height
 	signed, err := n.Guard.Attest(m.text(chainID))
 	if err != nil {
 		return nil

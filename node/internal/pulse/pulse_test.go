@@ -2,6 +2,7 @@ package pulse
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -218,15 +219,15 @@ func TestARemoteSignersLatestGrantSpeaksForIt(t *testing.T) {
 }
 
 func TestAValidatorSaysOfAHeightOnlyWhatItKnows(t *testing.T) {
-	type says struct{ anything, undecided, executing bool }
+	type says struct{ anything, undecided bool }
 	for name, test := range map[string]struct {
 		guard guard
 		at    tip.Snapshot
 		want  says
 	}{
-		"it waits":                    {want: says{true, true, false}},
+		"it waits":                    {want: says{true, true}},
 		"it is locked":                {guard: guard{locked: true}, want: says{anything: true}},
-		"it executes":                 {guard{locked: true}, tip.Snapshot{View: catchup.View{Executing: true}}, says{true, false, true}},
+		"it executes":                 {guard{locked: true}, tip.Snapshot{View: catchup.View{Executing: true}}, says{anything: true}},
 		"it has halted":               {at: tip.Snapshot{Halted: true, View: catchup.View{Executing: true}}},
 		"its disk may be old":         {guard: guard{doubts: true}},
 		"it has lost its votes":       {guard: guard{lost: true}, want: says{anything: true}},
@@ -236,7 +237,7 @@ func TestAValidatorSaysOfAHeightOnlyWhatItKnows(t *testing.T) {
 		test.guard.key, test.at.Height = ed25519.GenPrivKey(), 9
 		var got says
 		if m := (Node{Guard: test.guard, Executed: func() int64 { return 9 }}).pulse(testChain, role{next: 10}, test.at, true); m != nil {
-			got = says{m.Height == 10, m.Undecided, m.Executing}
+			got = says{m.Height == 10, m.Undecided}
 		}
 		require.Equal(t, test.want, got, name)
 	}
@@ -253,18 +254,13 @@ func TestAHeightIsOpenWhileAThirdOfThePowerHasJustSaidSo(t *testing.T) {
 			}
 			return at
 		}
-		undecided, executing := Pulse{Height: 10, Undecided: true}, Pulse{Height: 10, Executing: true}
+		undecided := Pulse{Height: 10, Undecided: true}
 		require.True(t, hear(undecided, 1, 2).Open(10, within, 0))
-		require.True(t, hear(executing, 1, 2).Open(10, within, 0))
 		require.False(t, hear(undecided, 1).Open(10, within, 0), "the rest are a quorum")
 		require.False(t, hear(Pulse{Height: 10}, 1, 2).Open(10, within, 0), "they are locked")
 		require.False(t, hear(Pulse{Height: 11, Undecided: true}, 1, 2).Open(10, within, 0), "they have gone on")
 		require.False(t, hear(undecided, 1, 2).Open(9, within, 0), "the node has yet to commit the block before")
 		require.False(t, hear(undecided, 1, 2).Open(10, within, 2*within), "by their clocks, the pulses were signed long ago")
-
-		last := hear(executing, 1, 2)
-		last.heights[11].set = newNetwork(t, 6).set
-		require.False(t, last.Open(10, within, 0), "the next set can go on without them")
 
 		old := hear(undecided, 1, 2)
 		time.Sleep(2 * within)
@@ -272,20 +268,36 @@ func TestAHeightIsOpenWhileAThirdOfThePowerHasJustSaidSo(t *testing.T) {
 	})
 }
 
-// BenchmarkAPulse is all that one costs a node with ten peers, each of which brings it, but for the connections themselves.
-func BenchmarkAPulse(b *testing.B) {
-	n := newNetwork(b, 180)
-	at := n.node()
-	for range 10 {
-		n.join(at, &node{Pulses: New(testChain, nil, func(p2p.ID) bool { return true })}, "listed")
+// A stock node serves a block as soon as it has executed it, so the one before is stale however long the validators take.
+func TestADecidedHeightIsNotOpenWhileItsValidatorsExecuteIt(t *testing.T) {
+	n := newNetwork(t, 4)
+	at, executing := n.node(), tip.Snapshot{View: catchup.View{Executing: true}}
+	executing.Height = 9
+	for _, key := range n.keys {
+		validator := Node{Self: key.PubKey().Address(), Guard: guard{key: key}, Executed: func() int64 { return 9 }}
+		require.True(t, n.takes(at, validator.pulse(testChain, role{next: 10}, executing, true)))
 	}
-	for b.Loop() {
-		b.StopTimer()
-		envelope := protocol.Envelope(n.signed(0, Pulse{Height: 10, Steady: true}))
-		at.validators[string(n.set.Validators[0].Address)].limit.SetLimit(1e9)
-		b.StartTimer()
-		for _, out := range at.links {
-			out.(*link).back.TrySend(envelope)
-		}
+	require.False(t, at.Open(10, time.Minute, 0))
+}
+
+// BenchmarkAPulse is all that one costs a node whose every peer brings it, but for the connections themselves.
+func BenchmarkAPulse(b *testing.B) {
+	for _, peers := range []int{10, 50, 179} {
+		b.Run(fmt.Sprint(peers, " peers"), func(b *testing.B) {
+			n := newNetwork(b, 180)
+			at := n.node()
+			for range peers {
+				n.join(at, &node{Pulses: New(testChain, nil, func(p2p.ID) bool { return true })}, "listed")
+			}
+			at.validators[nameOf(n.set.Validators[0].Address)].limit.SetLimit(1e9)
+			for b.Loop() {
+				b.StopTimer()
+				envelope := protocol.Envelope(n.signed(0, Pulse{Height: 10, Steady: true}))
+				b.StartTimer()
+				for _, out := range at.links {
+					out.(*link).back.TrySend(envelope)
+				}
+			}
+		})
 	}
 }

@@ -1,7 +1,7 @@
 // Package pulse carries validators' signed word that they run, and how far they have come.
 //
 // It tells consensus which proposers are worth waiting for, and the tip that a late block is still to come. A validator pulses only while its turn
-// to propose is near, or a block is late, so a large set costs a healthy chain no more than a small one. Nothing here waits for consensus, the
+// to propose is near, or a block is late, so a healthy chain's large set makes no more than a small one. Nothing here waits for consensus, the
 // application or the disk. See journal/never-wait-for-the-dead.md and journal/late-blocks.md.
 package pulse
 
@@ -92,7 +92,7 @@ func (p *Pulses) seat(next int64, sets ...*cmttypes.ValidatorSet) {
 	maps.DeleteFunc(p.heights, func(at int64, _ *height) bool { return at < next-1 })
 	for i, set := range sets[:2] {
 		if at := next + int64(i); p.heights[at] == nil {
-			p.heights[at] = &height{set, map[string]claim{}, map[string]claim{}}
+			p.heights[at] = &height{set, map[string]claim{}}
 		}
 	}
 	seated := make(map[string]*validator, len(p.validators))
@@ -109,8 +109,8 @@ func (p *Pulses) seat(next int64, sets ...*cmttypes.ValidatorSet) {
 
 // text can't be taken for a vote's or a proposal's, which begin with their length and then a field's tag.
 func (m *Pulse) text(chainID string) []byte {
-	return fmt.Appendf(nil, "changeover pulse\nchain %q\nvalidator %X\ntime %d\nheight %d\nsteady %t\nundecided %t\nexecuting %t\n",
-		chainID, m.Validator, m.Time, m.Height, m.Steady, m.Undecided, m.Executing)
+	return fmt.Appendf(nil, "changeover pulse\nchain %q\nvalidator %X\ntime %d\nheight %d\nsteady %t\nundecided %t\n",
+		chainID, m.Validator, m.Time, m.Height, m.Steady, m.Undecided)
 }
 
 // take returns what to pass on, or nil if a pulse is no news. It returns an error for a forgery, which no honest node passes on.

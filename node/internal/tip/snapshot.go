@@ -46,7 +46,7 @@ func (s Snapshot) Require(standing Standing) error {
 	switch {
 	case s.Standing >= standing:
 		return nil
-	case standing == Current && s.Standing >= Level:
+	case standing == Current && s.Standing >= Level && s.View.Proven <= s.Height+1:
 		return s.mayHaveStalled()
 	default:
 		return fmt.Errorf("%w: this node is at height %d, and the chain may be further on", ErrCatchingUp, s.Height)
