@@ -10,6 +10,7 @@ import (
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/rehearsal/internal/site"
 	"example.org/changeover/lab/rehearsal/internal/waiting"
+	"example.org/changeover/lab/rehearsal/relayer"
 )
 
 const (
@@ -80,7 +81,8 @@ func (c *conductor) awaitSleepers(ctx context.Context) error {
 	c.Narrator.Say("waiting for relayers to fall %d blocks behind", behind)
 	err := waiting.Poll(ctx, 200*time.Millisecond, func() (bool, error) {
 		s := c.monitor.LastTip().Status
-		return !site.Switched(s) || c.stalled() || s.Height >= s.Changeover.HandoffHeight+behind, nil
+		return !site.Switched(s) || c.stalled() ||
+			s.Height >= s.Changeover.HandoffHeight+behind && relayer.Rested(s.Changeover, behind, c.Scenario.Chain.BlockTime), nil
 	})
 	if err != nil {
 		return err

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
+	"time"
 
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/x/changeover/types"
@@ -26,6 +28,12 @@ func asleep(history []types.Changeover, height int64, handoffs int, behind int64
 	return true
 }
 
+// Rested reports whether as long has passed since a switch as so many blocks take at their usual pace.
+// Fast nodes make them sooner under load, which must not shorten a relayer's sleep.
+func Rested(since types.Changeover, behind int64, blockTime time.Duration) bool {
+	return time.Since(since.SwitchTime) >= time.Duration(behind)*blockTime
+}
+
 // observe reads whether to be asleep, and the height at which that was so.
 func (r *relayer) observe(ctx context.Context) (sleeping bool, height int64, err error) {
 	if height, err = r.chain.Height(ctx); err != nil {
@@ -38,7 +46,8 @@ func (r *relayer) observe(ctx context.Context) (sleeping bool, height int64, err
 	if err != nil {
 		return false, 0, err
 	}
-	return asleep(history.Changeovers, height, r.Handoffs, r.Behind), height, nil
+	tooSoon := slices.ContainsFunc(history.Changeovers, func(c types.Changeover) bool { return !Rested(c, r.Behind, r.Chain.BlockTime) })
+	return tooSoon || asleep(history.Changeovers, height, r.Handoffs, r.Behind), height, nil
 }
 
 // workUnlessAsleep alternates between working and sleeping, and records each change.
