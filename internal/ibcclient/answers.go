@@ -40,6 +40,15 @@ func (e *endpoint) tx(ctx context.Context, hash []byte) (committedTx, error) {
 	return answer.value, err
 }
 
+// ownEvents are those that a block emitted outside its transactions. A stock node ignores "without_txs", and their results are then skipped here.
+func (e *endpoint) ownEvents(ctx context.Context, height int64) ([]abci.Event, error) {
+	var answer plainJSON[struct {
+		Events results.EventList `json:"finalize_block_events"`
+	}]
+	_, err := e.plain.Call(ctx, "block_results", map[string]any{"height": height, "without_txs": true}, &answer)
+	return answer.value.Events.Stock(), err
+}
+
 // query asks about the state that the block at height left, or about the newest if that is zero.
 func (e *endpoint) query(ctx context.Context, path string, data []byte, height int64, prove bool) (queryAnswer, error) {
 	var answer plainJSON[struct{ Response queryAnswer }]

@@ -52,20 +52,29 @@ func (i Index) Txs(ctx context.Context, query string, most int) (matches []Match
 
 // Blocks returns the first blocks whose own events match, oldest first.
 func (i Index) Blocks(ctx context.Context, query string, most int) ([]Match, error) {
-	result, err := i.endpoint.rpc.BlockSearch(ctx, query, new(1), &most, "asc")
-	if err != nil {
+	var answer plainJSON[struct {
+		Blocks []struct {
+			Block struct {
+				Header struct {
+					Height int64 `json:"height,string"`
+				}
+			}
+		}
+	}]
+	if _, err := i.endpoint.plain.Call(ctx, "block_search", map[string]any{"query": query, "page": 1, "per_page": most, "order_by": "asc"}, &answer); err != nil {
 		return nil, err
 	}
 	var matches []Match
-	for _, block := range result.Blocks[:min(len(result.Blocks), most)] {
-		if block == nil || block.Block == nil {
+	for _, found := range answer.value.Blocks[:min(len(answer.value.Blocks), most)] {
+		height := found.Block.Header.Height
+		if height == 0 { // it has just been pruned
 			continue
 		}
-		results, err := i.endpoint.rpc.BlockResults(ctx, &block.Block.Height)
+		events, err := i.endpoint.ownEvents(ctx, height)
 		if err != nil {
 			return nil, err
 		}
-		matches = append(matches, Match{block.Block.Height, results.FinalizeBlockEvents})
+		matches = append(matches, Match{height, events})
 	}
 	return matches, nil
 }

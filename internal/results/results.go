@@ -49,6 +49,12 @@ type Tx struct {
 	Codespace string  `json:"codespace"`
 }
 
+// EventList is a block's own events, for the standard decoder.
+type EventList []event
+
+// Stock is the events as CometBFT has them.
+func (l EventList) Stock() []abci.Event { return each(l, stockEvent) }
+
 type event struct {
 	Type       string      `json:"type"`
 	Attributes []attribute `json:"attributes"`

@@ -16,8 +16,22 @@ var errFormerFormat = errors.New("the results are missing, or are in the format 
 
 // EncodeStored spells an answer to /block_results straight from the encoded ResponseFinalizeBlock.
 func EncodeStored(height int64, stored []byte) ([]byte, error) {
-	var results [][]byte
-	var others []byte
+	results, others := splitStored(stored)
+	var r abci.ResponseFinalizeBlock
+	if r.Unmarshal(others) != nil || r.AppHash == nil {
+		return nil, errFormerFormat
+	}
+	bare, err := cmtjson.Marshal(&Block{height, nil, r.Events, r.ValidatorUpdates, r.ConsensusParamUpdates, r.AppHash})
+	return fill(bare, `"txs_results":`, "null", 2*len(stored), results, spellStored), err
+}
+
+// WithoutTxResults is an encoded ResponseFinalizeBlock, less the results of its transactions.
+func WithoutTxResults(stored []byte) []byte {
+	_, others := splitStored(stored)
+	return others
+}
+
+func splitStored(stored []byte) (results [][]byte, others []byte) {
 	for unread := stored; len(unread) > 0; {
 		number, value, rest := CutField(unread)
 		if number == BlockResultField {
@@ -27,12 +41,7 @@ func EncodeStored(height int64, stored []byte) ([]byte, error) {
 		}
 		unread = rest
 	}
-	var r abci.ResponseFinalizeBlock
-	if r.Unmarshal(others) != nil || r.AppHash == nil {
-		return nil, errFormerFormat
-	}
-	bare, err := cmtjson.Marshal(&Block{height, nil, r.Events, r.ValidatorUpdates, r.ConsensusParamUpdates, r.AppHash})
-	return fill(bare, `"txs_results":`, "null", 2*len(stored), results, spellStored), err
+	return results, others
 }
 
 // EncodeBlock spells an answer to /block.

@@ -19,6 +19,8 @@ import (
 
 const (
 	blockMethod, resultsMethod = "block", "block_results"
+	// ownResults stands for block_results with "without_txs", which a relayer asks for when a module has sent a packet.
+	ownResults = "block_results without_txs"
 
 	repliesKept = 6
 )
@@ -61,7 +63,9 @@ func (s *sharedReplies) answer(_ context.Context, calls []rpctypes.RPCRequest) [
 	if !s.holds(height) {
 		return nil
 	}
-	if call.Method == resultsMethod {
+	if ownOnly := false; call.Method == resultsMethod && rpc.Params(call, "height,without_txs", &named, &ownOnly) && ownOnly {
+		call.Method = ownResults
+	} else if call.Method == resultsMethod {
 		s.resultsRead.Store(height)
 	} else if s.resultsRead.CompareAndSwap(height-1, -1) { // whoever read the last block's results is about to ask for these
 		go serving.As(serving.Request, func() { s.reply(question{resultsMethod, height}) })
@@ -90,10 +94,13 @@ func (s *sharedReplies) reply(q question) []byte {
 }
 
 func (s *sharedReplies) encode(q question) ([]byte, error) {
-	if q.method == resultsMethod {
+	if q.method != blockMethod {
 		stored, err := s.results.Get(comet.ResultsKey(q.height))
 		if err != nil {
 			return nil, err
+		}
+		if q.method == ownResults {
+			stored = results.WithoutTxResults(stored)
 		}
 		return results.EncodeStored(q.height, stored)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -118,6 +119,12 @@ func TestASharedReplyIsTheOneThatEachWouldHaveHad(t *testing.T) {
 			require.Equal(t, ask(stock, call), ask(shared, call), call)
 		}
 	}
+	whole := strings.NewReplacer(`"5"`, `"9"`, "block", "block_results").Replace(five)
+	own := strings.Replace(whole, `"9"`, `"9","without_txs":true`, 1)
+	require.Equal(t, ask(stock, whole), ask(stock, own))
+	require.Equal(t, regexp.MustCompile(`"txs_results":.*,"finalize`).ReplaceAllString(ask(stock, whole), `"txs_results":null,"finalize`), ask(shared, own))
+	require.Equal(t, ask(stock, whole), ask(shared, whole))
+
 	before := blocks.loaded.Load()
 	for range 2 {
 		ask(shared, strings.Replace(five, "5", "8", 1))
