@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -44,6 +45,8 @@ type Account struct {
 	known    bool
 	number   uint64
 	sequence uint64
+
+	poll sequencePoll
 }
 
 // NewAccount prepares to sign for key on chain. It does no I/O.
@@ -68,11 +71,11 @@ func (a *Account) Submit(ctx context.Context, msgs ...sdk.Msg) (*Receipt, error)
 func (a *Account) SubmitWithGas(ctx context.Context, gas uint64, msgs ...sdk.Msg) (*Receipt, error) {
 	draft := Tx{ChainID: a.chain.id, Msgs: msgs, Memo: a.options.Memo, Gas: gas}
 	for attempt := 1; ; attempt++ {
-		tx, err := a.broadcast(ctx, draft)
+		tx, sequence, err := a.broadcast(ctx, draft)
 		if err != nil {
 			return nil, err
 		}
-		receipt, err := a.chain.Await(ctx, tx)
+		receipt, err := a.chain.await(ctx, tx, a.byEffect(ctx, sequence))
 		if !errors.Is(err, sdkerrors.ErrWrongSequence) || attempt == sequenceAttempts {
 			return receipt, err
 		}
@@ -81,11 +84,11 @@ func (a *Account) SubmitWithGas(ctx context.Context, gas uint64, msgs ...sdk.Msg
 	}
 }
 
-func (a *Account) broadcast(ctx context.Context, draft Tx) ([]byte, error) {
+func (a *Account) broadcast(ctx context.Context, draft Tx) (_ []byte, sequence uint64, _ error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err := a.load(ctx); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	for attempt := 1; ; attempt++ {
 		tx, err := a.sign(ctx, draft)
@@ -94,16 +97,19 @@ func (a *Account) broadcast(ctx context.Context, draft Tx) ([]byte, error) {
 		}
 		if err == nil {
 			a.sequence++
-			return tx, nil
+			return tx, a.sequence - 1, nil
 		}
 		expected, clash := expectedSequence(err)
+		if !clash && ranMidBlock(err) {
+			expected, clash = a.sequence, true
+		}
 		if !clash || attempt == sequenceAttempts {
 			a.known = false // in case it was the account number that an endpoint got wrong
-			return nil, err
+			return nil, 0, err
 		}
 		a.sequence = expected
 		if err := wait.For(ctx, time.Duration(attempt-1)*pollInterval); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
 }
@@ -112,30 +118,32 @@ func (a *Account) load(ctx context.Context) error {
 	if a.known {
 		return nil
 	}
+	info, err := a.info(ctx)
+	if err != nil {
+		return err
+	}
+	a.known, a.number, a.sequence = true, info.AccountNumber, max(a.sequence, info.Sequence)
+	return nil
+}
+
+func (a *Account) info(ctx context.Context) (*authtypes.BaseAccount, error) {
 	response, err := authtypes.NewQueryClient(a.chain).AccountInfo(ctx, &authtypes.QueryAccountInfoRequest{Address: a.address})
 	if err != nil {
-		return fmt.Errorf("account %s: %w", a.address, err)
+		return nil, fmt.Errorf("account %s: %w", a.address, err)
 	}
 	if response.Info == nil {
-		return fmt.Errorf("account %s: empty answer", a.address)
+		return nil, fmt.Errorf("account %s: empty answer", a.address)
 	}
-	a.known, a.number, a.sequence = true, response.Info.AccountNumber, max(a.sequence, response.Info.Sequence)
-	return nil
+	return response.Info, nil
 }
 
 func (a *Account) sign(ctx context.Context, tx Tx) ([]byte, error) {
 	tx.AccountNumber, tx.Sequence = a.number, a.sequence
 	if tx.Gas == 0 {
-		tx.Fee = a.feeFor(1) // paying a fee takes gas too, however small it is
-		draft, err := tx.Sign(a.key)
+		trial, err := a.try(ctx, tx)
 		if err != nil {
 			return nil, err
 		}
-		simulated, err := a.chain.simulate(ctx, draft)
-		if err != nil {
-			return nil, err
-		}
-		trial := simulated.trialOf(tx, a.options.MaxGas)
 		trial.GasLimit = min(max(trial.GasLimit, leastGas(ctx)), a.options.MaxGas)
 		if err := trial.review(ctx); err != nil {
 			return nil, err
@@ -144,6 +152,19 @@ func (a *Account) sign(ctx context.Context, tx Tx) ([]byte, error) {
 	}
 	tx.Fee = a.feeFor(tx.Gas)
 	return tx.Sign(a.key)
+}
+
+func (a *Account) try(ctx context.Context, tx Tx) (Trial, error) {
+	if gas := givenGas(ctx); gas > 0 {
+		return Trial{Msgs: tx.Msgs, GasUsed: gas, GasLimit: gas, Sequence: tx.Sequence}, nil
+	}
+	tx.Fee = a.feeFor(1) // paying a fee takes gas too, however small it is
+	draft, err := tx.Sign(a.key)
+	if err != nil {
+		return Trial{}, err
+	}
+	simulated, err := a.chain.simulate(ctx, draft)
+	return simulated.trialOf(tx, a.options.MaxGas), err
 }
 
 func (a *Account) feeFor(gas uint64) sdk.Coins {
@@ -155,6 +176,12 @@ func (a *Account) feeFor(gas uint64) sdk.Coins {
 		return sdk.Coins{fee}
 	}
 	return nil
+}
+
+// ranMidBlock reports whether a stock node failed to make an account, as for a new recipient, between a block's execution and its commit.
+// It then has the block's accounts, but remembers the next account number from before them. Only the stack tells, since the transfer module panics again over the first.
+func ranMidBlock(err error) bool {
+	return errors.Is(err, sdkerrors.ErrPanic) && strings.Contains(err.Error(), ".SetAccount(")
 }
 
 var sequenceMismatch = regexp.MustCompile(`account sequence mismatch, expected (\d+)`)

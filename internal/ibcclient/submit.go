@@ -126,9 +126,9 @@ func isLocal(refusal error) bool {
 	return errors.Is(refusal, sdkerrors.ErrInsufficientFee) || errors.Is(refusal, sdkerrors.ErrMempoolIsFull)
 }
 
-// Await waits for a broadcast transaction to be in a block. It offers the transaction again now and
+// await waits for a broadcast transaction to be in a block. It offers the transaction again now and
 // then, which both survives the death of the node that held it and reveals that it was evicted.
-func (c *Chain) Await(ctx context.Context, tx []byte) (*Receipt, error) {
+func (c *Chain) await(ctx context.Context, tx []byte, quick shortcut) (*Receipt, error) {
 	ctx, cancel := context.WithTimeout(ctx, inclusionTimeout)
 	defer cancel()
 	hash := cmttypes.Tx(tx).Hash()
@@ -136,8 +136,21 @@ func (c *Chain) Await(ctx context.Context, tx []byte) (*Receipt, error) {
 	var overtaken error // its sequence is used up: by itself, if the index is only late
 	var unseen error    // why the last look did not find it
 	var blindSince int64
+	look := func() (*Receipt, error) {
+		if quick != nil && overtaken == nil {
+			switch receipt, err := quick(ctx); {
+			case err != nil:
+				return nil, err
+			case receipt != nil:
+				receipt.Hash = hash
+				return receipt, nil
+			}
+			quick = nil
+		}
+		return c.receipt(ctx, hash)
+	}
 	for offered := time.Now(); wait.For(ctx, pollInterval) == nil; {
-		receipt, err := c.receipt(ctx, hash)
+		receipt, err := look()
 		if err == nil || isRefusal(err) {
 			return receipt, err
 		}

@@ -66,6 +66,18 @@ func leastGas(ctx context.Context) uint64 {
 	return gas
 }
 
+type gasKey struct{}
+
+// WithGas has an [Account] buy so much gas for each transaction under the context, with no simulation. It is reviewed all the same. Zero means simulate.
+func WithGas(ctx context.Context, gas uint64) context.Context {
+	return context.WithValue(ctx, gasKey{}, gas)
+}
+
+func givenGas(ctx context.Context) uint64 {
+	gas, _ := ctx.Value(gasKey{}).(uint64)
+	return gas
+}
+
 // simulation is what matters of a node's answer.
 type simulation struct {
 	gasUsed uint64

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	gogogrpc "github.com/cosmos/gogoproto/grpc"
-	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 )
 
 // backlog is what a lane has yet to tell To. Each list of sequences ascends.
@@ -52,23 +51,16 @@ func readBacklog(ctx context.Context, from, to gogogrpc.ClientConn, l lane) (bac
 	return b, err
 }
 
-// setAsideUnwritten leaves in received only what can still be acknowledged. Only channels close, so it asks about one.
+// setAsideUnwritten leaves in received only what can still be acknowledged.
 func (b *backlog) setAsideUnwritten(ctx context.Context, from gogogrpc.ClientConn) error {
-	written := map[uint64]bool{}
-	for some := range slices.Chunk(b.received, sequencesPerQuery) {
-		response, err := channeltypes.NewQueryClient(from).PacketAcknowledgements(ctx,
-			&channeltypes.QueryPacketAcknowledgementsRequest{PortId: b.from.Port, ChannelId: b.from.ID, PacketCommitmentSequences: some})
-		if err != nil {
-			return err
-		}
-		for _, ack := range response.Acknowledgements {
-			written[ack.Sequence] = true
-		}
+	written, err := b.protocol.acknowledged(ctx, from, b.from, b.received)
+	if err != nil {
+		return err
 	}
 	received := b.received
 	b.received = nil
 	for _, sequence := range received {
-		if written[sequence] {
+		if _, found := written[sequence]; found {
 			b.received = append(b.received, sequence)
 		} else if b.unwritten = append(b.unwritten, sequence); b.ordered { // none behind it can be taken either
 			break

@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -56,19 +57,52 @@ func (classic) unreceived(ctx context.Context, state gogogrpc.ClientConn, end ib
 	return ibcclient.Unreceived(ctx, state, end, sent)
 }
 
-func (classic) parse(event abci.Event) (packet, error) {
+func (classic) uncleared(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd, sent []uint64) ([]uint64, error) {
+	response, err := channeltypes.NewQueryClient(state).UnreceivedAcks(ctx,
+		&channeltypes.QueryUnreceivedAcksRequest{PortId: end.Port, ChannelId: end.ID, PacketAckSequences: sent})
+	return response.GetSequences(), err
+}
+
+func (classic) acknowledged(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd, received []uint64) (commitments, error) {
+	written := commitments{}
+	for some := range slices.Chunk(received, sequencesPerQuery) {
+		response, err := channeltypes.NewQueryClient(state).PacketAcknowledgements(ctx,
+			&channeltypes.QueryPacketAcknowledgementsRequest{PortId: end.Port, ChannelId: end.ID, PacketCommitmentSequences: some})
+		if err != nil {
+			return nil, err
+		}
+		for _, ack := range response.Acknowledgements {
+			written[ack.Sequence] = ibcclient.CommitmentOf(ack.Data)
+		}
+	}
+	return written, nil
+}
+
+func (classic) acknowledgement(ofApp []byte) ([]byte, ibcclient.Commitment) {
+	return ofApp, ibcclient.CommitmentOf(channeltypes.CommitAcknowledgement(ofApp))
+}
+
+func (c classic) parse(event abci.Event) (packet, error) {
 	parsed, err := ibcclient.ParsePacketEvent(event)
 	if err != nil {
 		return packet{}, err
 	}
-	p := parsed.Packet
-	encoded, err := p.Marshal()
+	return c.packet(parsed.Packet, parsed.Ack), nil
+}
+
+func (c classic) transfer(msg *transfertypes.MsgTransfer, data transfertypes.FungibleTokenPacketData, to ibcclient.ChannelEnd, sequence uint64) packet {
+	return c.packet(channeltypes.NewPacket(data.GetBytes(), sequence, msg.SourcePort, msg.SourceChannel, to.Port, to.ID, msg.TimeoutHeight, msg.TimeoutTimestamp), nil)
+}
+
+func (classic) packet(p channeltypes.Packet, ack []byte) packet {
+	encoded, _ := p.Marshal() // none of its fields can fail
+	sender, plain := transferIn(p.SourcePort, p.Data, transfertypes.EncodingJSON)
 	return packet{
 		source: ibcclient.ChannelEnd{Port: p.SourcePort, ID: p.SourceChannel}, destination: ibcclient.ChannelEnd{Port: p.DestinationPort, ID: p.DestinationChannel},
-		sequence: p.Sequence, sender: senderOf(p.SourcePort, p.Data, transfertypes.EncodingJSON),
-		deadline: channeltypes.NewTimeout(p.TimeoutHeight, p.TimeoutTimestamp), encoded: encoded, ack: parsed.Ack,
+		sequence: p.Sequence, sender: sender, plain: plain,
+		deadline: channeltypes.NewTimeout(p.TimeoutHeight, p.TimeoutTimestamp), encoded: encoded, ack: ack,
 		commitment: ibcclient.CommitmentOf(channeltypes.CommitPacket(p)),
-	}, err
+	}
 }
 
 func (classic) endAttribute(eventType string) string {

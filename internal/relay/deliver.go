@@ -49,6 +49,7 @@ func (c *relayer) deliver(ctx context.Context, plannedAt int64, pendingMsgs []pe
 	if err != nil {
 		return outcome{err: err}
 	}
+	c.sample.drop()
 	var sending sync.WaitGroup
 	var mu sync.Mutex
 	var stalled *time.Timer // from the first failure on

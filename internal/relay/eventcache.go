@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	mostSought       = cachedEvents / 4 // of one kind on one lane
 	searchesPerFetch = 200
 	// parallelRequests is for a distant endpoint: each message takes a proof, and each packet a search.
 	parallelRequests = 32
@@ -44,8 +45,8 @@ func newEventCache(chain *ibcclient.Chain, options Options) *eventCache {
 // them all up. An error means that some are missing; the rest are usable all the same.
 //
 // An event counts only while it fits the state that this pass has read. One whose deadline or sender is false might
-// otherwise never be tried, and so outlast the endpoint that made it up.
-func (c *eventCache) fetch(ctx context.Context, end ibcclient.ChannelEnd, keyOf func(uint64) eventKey, sequences []uint64, fits func(packet) bool) (func(uint64) (packet, bool), error) {
+// otherwise never be tried, and so outlast the endpoint that made it up. Sends can also be rebuilt, if of is given.
+func (c *eventCache) fetch(ctx context.Context, end ibcclient.ChannelEnd, keyOf func(uint64) eventKey, sequences []uint64, fits func(packet) bool, of *sends) (func(uint64) (packet, bool), error) {
 	known := func(sequence uint64) (packet, bool) {
 		entry := c.entry(keyOf(sequence))
 		return entry.packet, entry.found && fits(entry.packet) && !time.Now().Before(entry.usableAt)
@@ -55,7 +56,7 @@ func (c *eventCache) fetch(ctx context.Context, end ibcclient.ChannelEnd, keyOf 
 		return entry.found && !fits(entry.packet)
 	}
 	var missing []eventKey
-	for _, sequence := range sequences[:min(len(sequences), cachedEvents/4)] {
+	for _, sequence := range sequences[:min(len(sequences), mostSought)] {
 		key := keyOf(sequence)
 		if unfit(key) { // no failure, since the endpoint that is asked now may be the honest one
 			c.update(key, func(e *cachedEvent) { e.packet, e.found = packet{}, false })
@@ -64,7 +65,7 @@ func (c *eventCache) fetch(ctx context.Context, end ibcclient.ChannelEnd, keyOf 
 			missing = append(missing, key)
 		}
 	}
-	if c.walking(ctx, missing) {
+	if c.walking(ctx, of, missing) {
 		return known, nil
 	}
 

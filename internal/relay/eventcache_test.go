@@ -89,7 +89,7 @@ func TestAnEventThatHasFailedIsSoughtOfEachEndpointInTurn(t *testing.T) {
 		chain.Leave(2)
 		_, err := cache.search(t.Context(), l.ackOnFrom(2), l.from)
 		require.NoError(t, err)
-		known, _ := cache.fetch(t.Context(), l.from, l.ackOnFrom, []uint64{1}, func(packet) bool { return true })
+		known, _ := cache.fetch(t.Context(), l.from, l.ackOnFrom, []uint64{1}, func(packet) bool { return true }, nil)
 		switch p, found := known(1); {
 		case found && string(p.ack) == "true":
 			return
@@ -160,7 +160,7 @@ func TestAnEventThatDoesNotFitIsSoughtOfAnEndpointThatNeverIndexedIt(t *testing.
 	cache, l := newEventCache(chain, Options{}), lane{protocol: classic{}, from: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-1"}}
 	require.Eventually(t, func() bool {
 		chain.Leave(0)
-		known, _ := cache.fetch(t.Context(), l.from, l.ackOnFrom, []uint64{1, 2}, func(p packet) bool { return string(p.ack) == "true" })
+		known, _ := cache.fetch(t.Context(), l.from, l.ackOnFrom, []uint64{1, 2}, func(p packet) bool { return string(p.ack) == "true" }, nil)
 		_, first := known(1)
 		_, second := known(2)
 		return first && second

@@ -61,7 +61,7 @@ func TestAnEventFitsOnlyIfEveryAttributeIsTrue(t *testing.T) {
 		require.NoError(t, err)
 		return p
 	}
-	fits := commitments{1: parse("").commitment}.fit(source, destination)
+	fits := sends{source, destination, commitments{1: parse("").commitment}}.fit
 	require.True(t, fits(parse("")))
 	for _, a := range attributes {
 		assert.False(t, fits(parse(a[0])), a[0])

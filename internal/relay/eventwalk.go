@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,16 +22,16 @@ const (
 	walkAlong = time.Second
 )
 
-// walking finds many of one lane's sends by asking for those of each height from the first's to the last's.
+// walking finds many of one lane's sends in the heights from the first's to the last's: from their blocks, and then by asking the index about each.
 // A stock index reads the channel's whole history for any other search that names it. It reports whether
 // the walk is still going on, in the background.
 //
 // It is only a short cut: what it fails to find is left to single searches, which report their errors.
-func (c *eventCache) walking(ctx context.Context, missing []eventKey) bool {
+func (c *eventCache) walking(ctx context.Context, of *sends, missing []eventKey) bool {
 	if len(missing) < shortestWalk || missing[0].kind != channeltypes.EventTypeSendPacket { // acknowledgements come in batches as it is
 		return false
 	}
-	w := c.walkFor(ctx, missing)
+	w := c.walkFor(ctx, of, missing)
 	if w == nil {
 		return false
 	}
@@ -61,24 +62,43 @@ func (w *walk) serves(sequence uint64) bool {
 }
 
 // walkFor returns nil if a walk is not worth taking. Both directions share one: they want the same sends, to deliver and to refund them.
-func (c *eventCache) walkFor(ctx context.Context, missing []eventKey) *walk {
+func (c *eventCache) walkFor(ctx context.Context, of *sends, missing []eventKey) *walk {
 	first, last := missing[0], missing[len(missing)-1]
 	c.beginning.Lock()
 	defer c.beginning.Unlock()
 	if w := c.walks[first.end]; w != nil && w.serves(first.sequence) {
 		return w
 	}
-	lowest, highest := c.heightOf(ctx, first), c.heightOf(ctx, last)
-	if lowest <= 0 || highest < lowest || highest-lowest > heightsPerSend*int64(len(missing)) {
+	lowest, highest, worthIt := c.heightsOf(ctx, missing)
+	if !worthIt {
 		return nil
 	}
 	w := &walk{last: last.sequence, done: make(chan struct{})}
 	c.walks[first.end] = w
 	go func() {
 		defer close(w.done)
+		if len(missing) >= shortestRebuild && of.mayBeTransfers() {
+			c.rebuildSends(ctx, *of, missing, lowest, highest)
+			left := slices.DeleteFunc(slices.Clone(missing), func(key eventKey) bool { return !c.wants(key) })
+			if lowest, highest, worthIt = c.heightsOf(ctx, left); !worthIt {
+				return
+			}
+		}
 		c.searchHeights(ctx, first, lowest, highest)
 	}()
 	return w
+}
+
+// heightsOf gives those of the first and last of some sends, and says whether a walk between them is worth taking.
+func (c *eventCache) heightsOf(ctx context.Context, missing []eventKey) (lowest, highest int64, worthIt bool) {
+	if len(missing) < shortestWalk {
+		return 0, 0, false
+	}
+	lowest, highest = c.heightOf(ctx, missing[0]), c.heightOf(ctx, missing[len(missing)-1])
+	if lowest > 0 && highest == 0 { // a busy node's index trails its state
+		highest, _ = c.chain.Height(ctx)
+	}
+	return lowest, highest, lowest > 0 && highest >= lowest && highest-lowest <= heightsPerSend*int64(len(missing))
 }
 
 func (c *eventCache) searchHeights(ctx context.Context, like eventKey, lowest, highest int64) {

@@ -23,10 +23,18 @@ type protocol interface {
 	committed(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd) (commitments, error)
 	// unreceived lists, in ascending order, those of the packets sent to an end that it has not received.
 	unreceived(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd, sent []uint64) ([]uint64, error)
+	// uncleared lists those of the packets sent from an end that are still committed.
+	uncleared(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd, sent []uint64) ([]uint64, error)
+	// acknowledged has the hashes of those acknowledgements that an end has written, of the packets given.
+	acknowledged(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd, received []uint64) (commitments, error)
+	// acknowledgement gives an application's as an event has it, and as state does.
+	acknowledgement(ofApp []byte) ([]byte, ibcclient.Commitment)
 
 	// parse reads a send_packet or write_acknowledgement event. It fails on another version's, and on
 	// any that message could not decode, since only a message that is tried shows an event to be false.
 	parse(event abci.Event) (packet, error)
+	// transfer is the packet that this version of ibc-go makes of a message.
+	transfer(msg *transfertypes.MsgTransfer, data transfertypes.FungibleTokenPacketData, to ibcclient.ChannelEnd, sequence uint64) packet
 	// endAttribute is the attribute by which such an event names the end that emitted it.
 	endAttribute(eventType string) string
 	// storeKey is what the end that emitted such an event wrote to the state with it.
@@ -49,6 +57,7 @@ type packet struct {
 	source, destination ibcclient.ChannelEnd // its lane's ends
 	commitment          ibcclient.Commitment // which its source must hold, if the event is true
 	sender              string               // the account that sent a transfer; empty if the protocol does not vouch for one
+	plain               bool                 // it is a transfer with no memo, so it calls for no further work
 	sequence            uint64
 	deadline            channeltypes.Timeout // its time is in nanoseconds
 	encoded             []byte               // the whole packet, which only its protocol reads
@@ -62,18 +71,22 @@ func (p packet) size() int {
 // commitments are an end's, by sequence.
 type commitments map[uint64]ibcclient.Commitment
 
-// fit tells whether a packet is one of those that source has sent. No commitment covers the source, and a channel's covers neither end.
-func (c commitments) fit(source, destination ibcclient.ChannelEnd) func(packet) bool {
-	return func(p packet) bool {
-		return p.commitment == c[p.sequence] && p.source == source && p.destination == destination
-	}
+// sends are what state says of the packets that one end has sent to another.
+type sends struct {
+	source, destination ibcclient.ChannelEnd
+	committed           commitments
 }
 
-// senderOf names the account that sent a transfer. On any other port, the data may say whatever a stranger likes.
-func senderOf(sourcePort string, data []byte, encoding string) string {
+// fit tells whether a packet is one of them. No commitment covers the source, and a channel's covers neither end.
+func (s sends) fit(p packet) bool {
+	return p.commitment == s.committed[p.sequence] && p.source == s.source && p.destination == s.destination
+}
+
+// transferIn names the account that sent a transfer, and says whether that is plain. On any other port, the data may say whatever a stranger likes.
+func transferIn(sourcePort string, data []byte, encoding string) (sender string, plain bool) {
 	if sourcePort != transfertypes.PortID {
-		return ""
+		return "", false
 	}
-	transfer, _ := transfertypes.UnmarshalPacketData(data, transfertypes.V1, encoding) // it is empty on failure
-	return transfer.Sender
+	transfer, err := transfertypes.UnmarshalPacketData(data, transfertypes.V1, encoding) // it is empty on failure
+	return transfer.Sender, err == nil && transfer.Memo == ""
 }

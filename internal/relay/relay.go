@@ -40,6 +40,8 @@ type Options struct {
 	// Patience makes this a relayer of last resort, which carries only what others have left waiting for
 	// about this long. A block of the destination counts as a second at most. Default: it carries all at once.
 	Patience time.Duration
+	// LookEvery has it look for work at this pace, however fast blocks come. Default: at every block, or a few times in a patience.
+	LookEvery time.Duration
 	// Budgets limit what it pays on each chain, by the chain's id. Default: no limit.
 	Budgets map[string]Budget
 	// Memories hold each chain's events, by its id. Runs that share one share its bounds. Default: one of its own.
@@ -75,6 +77,7 @@ type relayer struct {
 	transit   atomic.Int64 // how long the last transaction took to get into a block, or a later one to fail, if that was longer
 	window    int          // how many batches a pass may have under way
 	room      room
+	sample    sample // never taken under a budget, which is charged by what each simulation shows
 
 	vigils  map[string]*vigil // by the id of To's end; none without a patience
 	spent   spentLanes
@@ -84,6 +87,7 @@ type relayer struct {
 
 func newRelayer(d ibcclient.Direction, options Options, fromEvents, toEvents *eventCache) *relayer {
 	options.MaxBatch = cmp.Or(options.MaxBatch, defaultMaxBatch)
+	options.LookEvery = cmp.Or(options.LookEvery, options.Patience/looksPerPatience)
 	shunned, _ := lru.New[string, time.Time](mostShunned) // fails only on a size below one
 	return &relayer{
 		Direction: d, options: options, fromEvents: fromEvents, toEvents: toEvents,
@@ -116,12 +120,12 @@ func (c *relayer) run(ctx context.Context) {
 				c.To.Chain.Rotate()
 			}
 			_ = wait.For(ctx, retryInterval) // the next pass notices if ctx has ended
-		case c.options.Patience == 0: // one of last resort watches many links, and to poll each for blocks would double its requests
+		case c.options.LookEvery == 0:
 			idle, cancel := context.WithTimeout(ctx, idleInterval)
 			_, _ = c.From.Chain.WaitFor(idle, height+1) // a new block or the timeout: either is a reason to look
 			cancel()
 		}
-		_ = wait.For(ctx, max(passInterval, c.options.Patience/looksPerPatience)-time.Since(began))
+		_ = wait.For(ctx, max(passInterval, c.options.LookEvery)-time.Since(began))
 	}
 }
 

@@ -117,7 +117,25 @@ func (c *relayer) send(ctx context.Context, turn turn, updates []sdk.Msg, batch 
 	for _, p := range batch {
 		msgs = append(msgs, p.msg)
 	}
+	gas := c.sample.gasFor(batch, sizeOf(msgs))
+	err := c.sendWithGas(ctx, turn, msgs, batch, gas)
+	if gas == 0 || err == nil {
+		return err
+	}
+	c.sample.failed(err)
+	if _, refused := errors.AsType[*ibcclient.Refusal](err); !refused || hasExpired(err) || errors.Is(err, channeltypes.ErrRedundantTx) {
+		return err
+	}
+	return c.sendWithGas(ctx, turn, msgs, batch, 0) // only a simulation names the message that is to blame
+}
+
+// sendWithGas sends msgs, which are client updates and then the batch's. With no gas given, it simulates them first.
+func (c *relayer) sendWithGas(ctx context.Context, turn turn, msgs []sdk.Msg, batch []provenMsg, gas uint64) error {
+	updates := msgs[:len(msgs)-len(batch)]
 	review := func(trial ibcclient.Trial) error {
+		if gas == 0 && c.budget == nil {
+			c.sample.take(batch, trial)
+		}
 		err := c.review(trial, batch)
 		if err == nil {
 			turn.end() // it is about to be signed, and the next need not wait for its block
@@ -125,6 +143,7 @@ func (c *relayer) send(ctx context.Context, turn turn, updates []sdk.Msg, batch 
 		return err
 	}
 	began := time.Now()
+	ctx = ibcclient.WithEffect(ibcclient.WithGas(ctx, gas), c.effectOf(batch))
 	receipt, err := c.To.Sender.Submit(ibcclient.WithReview(ctx, review), msgs...)
 	c.noteTransit(time.Since(began), err)
 	if ibcclient.IsTooLarge(err) && len(batch) > 1 {

@@ -100,9 +100,11 @@ func (c *relayer) planLane(ctx context.Context, s survey, l lane) ([]pendingMsg,
 		sought.received = vigil.ripe(acknowledge, b.received, s.to, c.serves)
 		sought.unreceived = vigil.ripe(timeOut, b.unreceived, s.to, c.serves)
 	}
-	inbound, noInbound := c.fromEvents.fetch(ctx, l.from, l.sendOnFrom, sought.inbound, b.sentByFrom.fit(l.from, l.to))
-	acks, noAck := c.fromEvents.fetch(ctx, l.from, l.ackOnFrom, sought.received, b.sentByTo.fit(l.to, l.from))
-	outbound, noOutbound := c.toEvents.fetch(ctx, l.to, l.sendOnTo, sought.unreceived, b.sentByTo.fit(l.to, l.from))
+	ofFrom, ofTo := sends{l.from, l.to, b.sentByFrom}, sends{l.to, l.from, b.sentByTo}
+	c.guessAcks(ctx, s.provable, l, ofTo, sought.received)
+	inbound, noInbound := c.fromEvents.fetch(ctx, l.from, l.sendOnFrom, sought.inbound, ofFrom.fit, &ofFrom)
+	acks, noAck := c.fromEvents.fetch(ctx, l.from, l.ackOnFrom, sought.received, ofTo.fit, nil)
+	outbound, noOutbound := c.toEvents.fetch(ctx, l.to, l.sendOnTo, sought.unreceived, ofTo.fit, &ofTo)
 
 	planned := plan(b, contents{inbound, acks, outbound}, s.from, s.to)
 	if vigil != nil {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/query"
 	gogogrpc "github.com/cosmos/gogoproto/grpc"
+	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
 	hostv2 "github.com/cosmos/ibc-go/v10/modules/core/24-host/v2"
@@ -58,21 +60,61 @@ func (v2) unreceived(ctx context.Context, state gogogrpc.ClientConn, end ibcclie
 	return missing, nil
 }
 
-func (v2) parse(event abci.Event) (packet, error) {
+func (v2) uncleared(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd, sent []uint64) ([]uint64, error) {
+	response, err := channelv2.NewQueryClient(state).UnreceivedAcks(ctx, &channelv2.QueryUnreceivedAcksRequest{ClientId: end.ID, PacketAckSequences: sent})
+	return response.GetSequences(), err
+}
+
+func (v2) acknowledged(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd, received []uint64) (commitments, error) {
+	written := commitments{}
+	for some := range slices.Chunk(received, sequencesPerQuery) {
+		response, err := channelv2.NewQueryClient(state).PacketAcknowledgements(ctx,
+			&channelv2.QueryPacketAcknowledgementsRequest{ClientId: end.ID, PacketCommitmentSequences: some})
+		if err != nil {
+			return nil, err
+		}
+		for _, ack := range response.Acknowledgements {
+			written[ack.Sequence] = ibcclient.CommitmentOf(ack.Data)
+		}
+	}
+	return written, nil
+}
+
+func (v2) acknowledgement(ofApp []byte) ([]byte, ibcclient.Commitment) {
+	ack := channelv2.NewAcknowledgement(ofApp)
+	encoded, _ := ack.Marshal() // bytes always encode
+	return encoded, ibcclient.CommitmentOf(channelv2.CommitAcknowledgement(ack))
+}
+
+func (v v2) parse(event abci.Event) (packet, error) {
 	var p channelv2.Packet
 	encoded, badPacket := hexAttribute(event, channelv2.AttributeKeyEncodedPacketHex)
 	ack, badAck := hexAttribute(event, channelv2.AttributeKeyEncodedAckHex)
 	if err := errors.Join(badPacket, badAck, p.Unmarshal(encoded), p.ValidateBasic(), new(channelv2.Acknowledgement).Unmarshal(ack)); err != nil {
 		return packet{}, fmt.Errorf("%s event: %w", event.Type, err)
 	}
+	return v.packet(p, ack), nil
+}
+
+func (v v2) transfer(msg *transfertypes.MsgTransfer, data transfertypes.FungibleTokenPacketData, to ibcclient.ChannelEnd, sequence uint64) packet {
+	encoding := cmp.Or(msg.Encoding, transfertypes.EncodingJSON)
+	value, _ := transfertypes.MarshalPacketData(data, transfertypes.V1, encoding) // or else no chain has such a packet
+	payload := channelv2.NewPayload(transfertypes.PortID, transfertypes.PortID, transfertypes.V1, encoding, value)
+	return v.packet(channelv2.NewPacket(sequence, msg.SourceChannel, to.ID, msg.TimeoutTimestamp, payload), nil)
+}
+
+func (v2) packet(p channelv2.Packet, ack []byte) packet {
+	encoded, _ := p.Marshal() // none of its fields can fail
+
 	const second = uint64(time.Second) // in which it counts its deadline
 	deadline := channeltypes.Timeout{Timestamp: min(p.TimeoutTimestamp, math.MaxUint64/second) * second}
 	payload := p.Payloads[0] // a valid packet has one
+	sender, plain := transferIn(payload.SourcePort, payload.Value, payload.Encoding)
 	return packet{
 		source: ibcclient.ChannelEnd{ID: p.SourceClient}, destination: ibcclient.ChannelEnd{ID: p.DestinationClient}, sequence: p.Sequence, deadline: deadline,
-		sender: senderOf(payload.SourcePort, payload.Value, payload.Encoding), encoded: encoded, ack: ack,
+		sender: sender, plain: plain, encoded: encoded, ack: ack,
 		commitment: ibcclient.CommitmentOf(channelv2.CommitPacket(p)),
-	}, nil
+	}
 }
 
 func hexAttribute(event abci.Event, key string) ([]byte, error) {

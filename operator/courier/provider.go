@@ -20,6 +20,9 @@ import (
 	providertypes "example.org/changeover/x/changeover/provider/types"
 )
 
+// providerPace is how often each direction is read for packets, which come once in many blocks.
+const providerPace = time.Second
+
 // providerRelayer gives the chain what it waits for from the provider. Each step is worked out from the two
 // chains' state alone, so a step that a rival took first is merely found to be done.
 type providerRelayer struct {
@@ -255,6 +258,7 @@ func (e *providerRelayer) beginPass(ctx context.Context, direction ibcclient.Dir
 func (e *providerRelayer) carry(ctx context.Context, link *ibcclient.Link, options relay.Options, lines map[string]*line) {
 	trouble := map[string]*backoff{link.A.Chain.ID(): new(backoff), link.B.Chain.ID(): new(backoff)}
 	options.Log, options.Memories, options.TakesTurns = e.channel.statusBoard.log, e.memories, true
+	options.LookEvery = providerPace
 	options.Report = func(direction ibcclient.Direction, _ int, err error) {
 		if to := direction.To.Chain.ID(); trouble[to].note(ctx, err) {
 			lines[to].report(riskOf(err))

@@ -94,6 +94,7 @@ func (m *misbehaving) lie(ctx context.Context, msgs []sdk.Msg) (*ibcclient.Recei
 	if len(msgs) == 0 {
 		return m.Submitter.Submit(ctx)
 	}
+	ctx = ibcclient.WithEffect(ctx, nil) // which is that of the honest messages
 	m.mu.Lock()
 	victim, variant := m.random.IntN(len(msgs)), m.random.IntN(2)
 	m.mu.Unlock()
