@@ -22,7 +22,7 @@ func BenchmarkReadingABlocksOwnEvents(b *testing.B) {
 	payments := slices.Repeat([]*abci.ExecTxResult{{Events: slices.Repeat([]abci.Event{event}, 12)}}, 2000)
 	stored, err := (&abci.ResponseFinalizeBlock{Events: []abci.Event{event}, TxResults: payments, AppHash: []byte{1}}).Marshal()
 	require.NoError(b, err)
-	byCometBFT := func(e *endpoint, ctx context.Context, height int64) ([]abci.Event, error) { //nolint:revive // as a method's expression has them
+	byCometBFT := func(e *endpoint, ctx context.Context, height int64) ([]abci.Event, error) {
 		result, err := e.rpc.BlockResults(ctx, &height)
 		require.NoError(b, err)
 		return result.FinalizeBlockEvents, nil
