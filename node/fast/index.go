@@ -14,7 +14,7 @@ const mostFound = 50_000
 func boundIndex(setup seam.Setup, parts *seam.Parts, retainedBlocks int64) {
 	setup.Comet.Storage = cmtconfig.DefaultStorageConfig()
 	parts.Index = func(config txindex.Config) (txindex.Index, error) {
-		config.Keep, config.MostFound, config.KV = retainedBlocks, mostFound, nil
+		config.Keep, config.Transient, config.MostFound, config.KV = retainedBlocks, true, mostFound, nil
 		return txindex.Open(config)
 	}
 }

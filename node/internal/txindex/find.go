@@ -91,7 +91,11 @@ func search[T any](ctx context.Context, x *Log, p plan, answer func(record, int6
 			return nil, err
 		}
 	}
-	err = x.candidates(ctx, p, Span{max(p.within.First, v.own.First), min(p.within.Last, v.own.Last)}, func(at place, pg page) error {
+	first := v.own.First
+	if x.config.Keep == 0 && len(p.terms) > 0 { // whose postings also lead to the blocks before any that the node skipped
+		first = min(first, x.kv.reach()+1)
+	}
+	err = x.candidates(ctx, p, Span{max(p.within.First, first), min(p.within.Last, v.own.Last)}, func(at place, pg page) error {
 		for r := range pg.records() {
 			if (at.page == 0) != p.ofBlocks() || !p.matches(at.height, r.result) {
 				continue

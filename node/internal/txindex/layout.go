@@ -40,6 +40,9 @@ type contents struct {
 	Loose []run
 	// Made counts all the runs that there have been.
 	Made uint64
+	// Lasting is set while a standard node has the log. Kept is the last block that one had: no other node prunes up to that.
+	Lasting bool
+	Kept    int64
 }
 
 func readContents(db dbm.DB) (c contents, found bool, _ error) {
@@ -56,7 +59,7 @@ func readContents(db dbm.DB) (c contents, found bool, _ error) {
 }
 
 func (c contents) write(db dbm.DB) error {
-	text, _ := json.Marshal(c) // it has only numbers
+	text, _ := json.Marshal(c) // it has nothing that can fail
 	return db.SetSync(append(keyAt(c.At), contentsKind), text)
 }
 

@@ -34,6 +34,8 @@ type Config struct {
 	Discards bool
 	// Keep has the index pruned with the blocks, of which the node keeps about so many. With 0 it outlasts them.
 	Keep int64
+	// Transient is set if what is indexed now need not outlast its blocks. Nothing else is ever pruned, since it may be the only copy.
+	Transient bool
 	// MostFound fails a search that finds more, unless it is 0.
 	MostFound int
 }
@@ -81,7 +83,13 @@ func openLog(config Config) (*Log, error) {
 	}
 	var found bool
 	if x.contents, found, err = readContents(x.db); err == nil && !found {
-		x.contents = contents{At: x.executed, Posted: Span{x.executed + 1, x.executed}}
+		x.contents = contents{At: x.executed, Posted: Span{x.executed + 1, x.executed}, Lasting: !config.Transient}
+		err = x.contents.write(x.db)
+	}
+	if err == nil && x.contents.Lasting == config.Transient {
+		if x.contents.Lasting = !config.Transient; config.Transient {
+			x.contents.Kept = x.executed
+		}
 		err = x.contents.write(x.db)
 	}
 	if x.indexed = x.contents.Posted; err == nil && config.KV != nil {

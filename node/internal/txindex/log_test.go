@@ -80,7 +80,7 @@ func transfers(height int64) (txs cmttypes.Txs, results *abci.ResponseFinalizeBl
 
 // open gives an index whose runs are of two blocks, so that a short chain has several tiers.
 func (h *history) open(t testing.TB, db dbm.DB, keep int64) *Log {
-	x, err := openLog(Config{Chain: Chain{h, resultsOf{history: h}, func() int64 { return h.executed }}, DB: db, Keep: keep})
+	x, err := openLog(Config{Chain: Chain{h, resultsOf{history: h}, func() int64 { return h.executed }}, DB: db, Keep: keep, Transient: keep > 0})
 	require.NoError(t, err)
 	x.runBlocks = 2
 	return x
@@ -348,4 +348,35 @@ func TestEverySearchIsWholeWhileBlocksAreAddedMergedAndPruned(t *testing.T) {
 	tasks.Wait()
 	add(last + 1)
 	require.EqualValues(t, last+1, x.Last(), "a block that comes as the node stops is indexed too")
+}
+
+// CometBFT's index did so too. A search for one packet or one sequence is answered from any block.
+func TestBlocksFromBeforeASkipAreStillSearched(t *testing.T) {
+	h, db := newHistory(0), dbm.NewMemDB()
+	h.grow(t, h.open(t, db, 0), 11)
+	h.base, h.executed = 50, 52
+	for range 2 {
+		x := h.grow(t, h.open(t, db, 0), 60)
+		require.EqualValues(t, 50, x.First())
+		h.requireFrom(t, x, 50)
+		found, err := x.Txs(t.Context(), query.MustCompile("send_packet.channel='a' AND send_packet.sequence=11"))
+		require.NoError(t, err)
+		require.Equal(t, 3, len(found))
+	}
+}
+
+func TestAFastNodeKeepsWhatAStandardOneIndexed(t *testing.T) {
+	h, db := newHistory(0), dbm.NewMemDB()
+	h.grow(t, h.open(t, db, 0), 31)
+	for _, last := range []int64{100, 200} {
+		x := h.grow(t, h.open(t, db, 40), last-1)
+		h.base = last - 40
+		h.requireFrom(t, h.grow(t, x, last), h.base)
+	}
+	x := h.grow(t, h.open(t, db, 0), 201)
+	for height, kept := range map[int64]bool{3: true, 31: true, 35: false} {
+		found, _, err := x.Tx(t.Context(), txOf(height, 2).Hash())
+		require.NoError(t, err)
+		require.Equal(t, kept, found != nil, height)
+	}
 }

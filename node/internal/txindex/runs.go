@@ -215,8 +215,8 @@ func (x *Log) deleteRuns(ctx context.Context, runs []run) error {
 
 // prune deletes the runs whose blocks the node has all pruned, with those blocks' pages.
 func (x *Log) prune(ctx context.Context) error {
-	runs, base := x.listed().Runs, x.config.Blocks.Base()
-	due := slices.DeleteFunc(slices.Clone(runs[:max(0, len(runs)-sparedRuns)]), func(r run) bool { return r.Blocks.Last >= min(base, x.Last()) })
+	runs, kept, base := x.listed().Runs, x.listed().Kept, min(x.config.Blocks.Base(), x.Last())
+	due := slices.DeleteFunc(slices.Clone(runs[:max(0, len(runs)-sparedRuns)]), func(r run) bool { return r.Blocks.First <= kept || r.Blocks.Last >= base })
 	if x.config.Keep == 0 || len(due) == 0 {
 		return nil
 	}
@@ -231,5 +231,5 @@ func (x *Log) prune(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(x.deleteRuns(ctx, due), deleteRange(ctx, x.db, keyAt(0), keyAt(first), func(key []byte) bool { return key[kindAt] != runKind }))
+	return cmp.Or(x.deleteRuns(ctx, due), deleteRange(ctx, x.db, keyAt(kept+1), keyAt(first), func(key []byte) bool { return key[kindAt] != runKind }))
 }
