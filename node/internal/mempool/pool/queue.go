@@ -115,14 +115,16 @@ func (q *queue) advance(claims []claim, bases []uint64) {
 	q.remove(spent...)
 }
 
-// spend removes an entry that a block has run, and so has used its sequences.
+// spend removes an entry that a block has run. An application need not count that against a sequence,
+// so the state is read for each signer that has more waiting.
 func (q *queue) spend(e *entry) {
-	var few [4]*entry
-	spent := append(few[:0], e)
 	for i, c := range e.claims {
-		spent = q.laneOf(e, i).advance(spent, c.sequence+1)
+		if l := q.laneOf(e, i); len(l.entries) == 1 {
+			l.entries = nil
+			delete(q.lanes, c.account)
+		}
 	}
-	q.remove(spent...)
+	q.remove(e)
 }
 
 // laneOf returns that of one of a waiting entry's signers.

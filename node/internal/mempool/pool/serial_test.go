@@ -235,3 +235,19 @@ func TestConsensusHearsOnceAtEachHeightThatSomethingWaits(t *testing.T) {
 	c.commit(txs[1])
 	require.Empty(t, c.TxsAvailable())
 }
+
+func TestWhatRunsWithoutUsingItsSequenceDoesNotBlockTheAccount(t *testing.T) {
+	c := newSerialChain(t, true, func(_ *larkspur.App, ctx sdk.Context, tx sdk.Tx, next func(sdk.Context) (sdk.Context, error)) (sdk.Context, error) {
+		if _, uncounted := tx.GetMsgs()[0].(*govtypes.MsgVote); uncounted {
+			ctx.EventManager().EmitEvent(sdk.NewEvent(sdk.EventTypeTx))
+			return ctx, nil
+		}
+		return next(ctx)
+	})
+	c.submit(vote(t, 1, 0), pay(t, 1, 1), vote(t, 2, 0))
+	c.commitUntended(time.Now(), vote(t, 1, 0), vote(t, 2, 0))
+	require.Empty(t, c.proposal(), "it would fail in every block, and never pay")
+	c.submit(pay(t, 1, 0), pay(t, 1, 1), pay(t, 2, 0))
+	require.Zero(t, c.commit(c.proposal()...))
+	require.Empty(t, c.Txs())
+}
