@@ -35,7 +35,7 @@ func (d *Data) Format() (int, error) {
 		mark := formatMark{Format: FirstFormat}
 		text, err := os.ReadFile(path)
 		if err == nil && (json.Unmarshal(text, &mark) != nil || mark.Format < FirstFormat) {
-			err = errors.New("it is malformed: if no later version has used this home, remove the file")
+			mark = formatMark{Format: FirstFormat} // a damaged mark is as none: to migrate again is safe, and writes it anew
 		}
 		switch {
 		case err != nil && !errors.Is(err, fs.ErrNotExist):

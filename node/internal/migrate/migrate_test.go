@@ -56,4 +56,10 @@ func TestStepsRunUntilAllHaveEndedAndAgainForAnOlderBackup(t *testing.T) {
 	require.NoError(t, os.Remove(h.Data.Path(datadir.Results, "format.json")))
 	requireStart("12", "the databases are from an older backup")
 	requireStart("", "those are done too")
+
+	for _, mark := range []string{h.Data.Path("format.json"), h.Data.Path(datadir.Results, "format.json")} {
+		require.NoError(t, os.WriteFile(mark, []byte("{\xddfor\x92at\":2}\xf5"), 0o600))
+		requireStart("12", "a mark is damaged")
+		requireStart("", "it has been written anew")
+	}
 }
