@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"os"
+	"regexp"
 	"testing"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -16,6 +17,19 @@ import (
 // transfer is the first of an account, and pays no fee.
 func transfer(t *testing.T, from, to uint64, amount int64) []byte {
 	return larkspurtest.Tx(t, people, from, 0, banktypes.NewMsgSend(people.Address(from), people.Address(to), sdk.Coins{sdk.NewInt64Coin(larkspur.Denom, amount)}))
+}
+
+// awaitLoneVote returns once a validator has no peer, and is past the step in which it might propose.
+func (p *process) awaitLoneVote() {
+	p.t.Helper()
+	voting := regexp.MustCompile(`"height/round/step": ?"\d+/\d+/[46]"`) // prevote or precommit, with no timeout running
+	p.await("vote alone", func() bool {
+		if info, err := p.NetInfo(p.t.Context()); err != nil || info.NPeers > 0 {
+			return false
+		}
+		state, err := p.ConsensusState(p.t.Context())
+		return err == nil && voting.Match(state.RoundState)
+	})
 }
 
 // The log that is put back is what a kill would have left, between the block and the next sync.
@@ -51,10 +65,13 @@ func TestALogThatMissedABlockRevivesNothingThatFailedThere(t *testing.T) {
 func TestAPeerCannotReviveWhatFailedBeforeANodeStarted(t *testing.T) {
 	onEveryKind(t, 2, 0, func(t *testing.T, nodes []*process) {
 		validator, absent, unfunded := nodes[0], nodes[1], larkspurtest.Payment(t, people, 1, 0, 1)
+		// The two must share a block, or a recheck drops the second. So only one node can propose them, and it has both by then.
+		validator.config.Mempool.Broadcast = false
 		start(nodes...)
 		validator.submit(payment(t, 4))
 		validator.awaitReady(3)
 		absent.kill()
+		validator.awaitLoneVote()
 		validator.leave(transfer(t, 1, 2, people.Balance))
 		validator.leave(unfunded)
 		start(absent)
@@ -63,6 +80,7 @@ func TestAPeerCannotReviveWhatFailedBeforeANodeStarted(t *testing.T) {
 		height := validator.awaitSaved(transfer(t, 2, 1, 1000))
 
 		validator.stop()
+		validator.config.Mempool.Broadcast = true
 		start(validator)
 		validator.awaitReady(height + 5)
 		validator.sendAsStranger(unfunded)
