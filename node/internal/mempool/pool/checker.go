@@ -160,7 +160,7 @@ func (r *Reactor) hear(p *peer, l inboxTx) (took time.Duration, err error) {
 		defer func() { p.turns.spend(r.strangers, took) }()
 	}
 	began := time.Now()
-	err = r.pool.hear(incoming{l.id, l.tx, l.told}, how)
+	err = r.pool.hear(incoming{id: l.id, tx: l.tx, told: l.told}, how)
 	p.trust.learn(how, err)
 	return time.Since(began), err
 }

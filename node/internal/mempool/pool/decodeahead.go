@@ -91,10 +91,20 @@ func (d *blockDecoder) work(b *decodedBlock) {
 		if i = max(i, reached) + 1; i >= len(b.encoded) {
 			return
 		}
-		if tx, err := d.decode(b.encoded[i]); err == nil {
-			if _, err := tx.GetMsgsV2(); err == nil { // which finds its signers, and keeps them
-				b.txs[i].Store(&tx)
-			}
+		if tx := d.whole(b.encoded[i]); tx != nil {
+			b.txs[i].Store(&tx)
 		}
 	}
+}
+
+// whole decodes a transaction and finds its signers, which that keeps. It returns nil if either fails.
+func (d *blockDecoder) whole(encoded []byte) sdk.Tx {
+	tx, err := d.decode(encoded)
+	if err == nil {
+		_, err = tx.GetMsgsV2()
+	}
+	if err != nil {
+		return nil
+	}
+	return tx
 }

@@ -53,6 +53,8 @@ type entry struct {
 	delivers bool
 	// heavy may have to wait long for a block; see [blockLimits.isHeavy].
 	heavy bool
+	// foreseen is set if its signature was verified ahead.
+	foreseen bool
 	// local is set if a client of this node sent it.
 	local bool
 	// typed is set if it was admitted without the ante handler, and so has left its fee in no check slot.
@@ -95,12 +97,14 @@ type incoming struct {
 	id   ID
 	tx   []byte
 	told audience
+	// decoded is nil unless it was read ahead.
+	decoded sdk.Tx
 }
 
 func incomingOf(tx []byte) incoming { return incoming{id: IDOf(tx), tx: tx} }
 
 func (in incoming) entry(c class) *entry {
-	return &entry{id: in.id, tx: in.tx, told: in.told, class: c}
+	return &entry{id: in.id, tx: in.tx, told: in.told, class: c, foreseen: in.decoded != nil}
 }
 
 func describe(in incoming, tx sdk.Tx) (*entry, error) {

@@ -2,18 +2,20 @@ package pool
 
 import (
 	"context"
+	"sync"
 
 	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 )
 
-// foreseenBatches bounds what waits for [Pool.verifyAhead]. The rest is verified in its turn.
-const foreseenBatches = 16
+// These bound what waits for [Pool.readAhead], and what that has left. The rest is read in its turn.
+const foreseenBatches, preparedKept = 16, 2048
 
 // Foresee implements [mempool.Foreseer].
 func (b *Backend) Foresee(txs cmttypes.Txs) { b.pool.foresee(txs) }
 
 // foresee is told of transactions that one goroutine is about to admit in order: the rest of a batch, or a listed peer's.
-// The application would stand idle while that verified each signature.
+// The application would stand idle while that verified and decoded each.
 func (p *Pool) foresee(txs cmttypes.Txs) {
 	if p.app == nil || len(txs) == 0 {
 		return
@@ -24,27 +26,65 @@ func (p *Pool) foresee(txs cmttypes.Txs) {
 	}
 }
 
-// verifyAhead has good signatures remembered, and decides nothing. It gives up a batch at the first that seems bad, and takes one core at most.
-func (p *Pool) verifyAhead(ctx context.Context) {
+// readAhead has good signatures remembered, and decodes what has one. It decides nothing, and takes one core at most.
+func (p *Pool) readAhead(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case txs := <-p.foreseen:
-			for _, tx := range txs {
-				if v := p.view.Load(); v == nil || ctx.Err() != nil || !p.Knows(IDOf(tx)) && !v.mayBeSigned(tx) {
-					break
-				}
+			for len(txs) > 0 && ctx.Err() == nil && p.prepare(txs[0]) {
+				txs = txs[1:]
 			}
 		}
 	}
 }
 
-func (v *view) mayBeSigned(tx []byte) bool {
-	s := skimAny(tx)
+// prepare reports false for a transaction that seems bad, whose batch gets no more of this.
+func (p *Pool) prepare(encoded []byte) (ok bool) {
+	defer func() { _ = recover() }()
+	id, v := IDOf(encoded), p.view.Load()
+	if v == nil || p.Knows(id) {
+		return true
+	}
+	s := skimAny(encoded)
 	if s == nil {
 		return true
 	}
-	_, good := s.signerIn(v)
-	return good
+	if _, ok = s.signerIn(v); !ok || p.blockDecoder == nil || isBulky(encoded) { // only the SDK's own decoder is known to read no state
+		return ok
+	}
+	tx := p.blockDecoder.whole(encoded)
+	if tx != nil && !p.Knows(id) {
+		p.prepared.put(id, tx)
+	}
+	return tx != nil
+}
+
+// prepared holds the latest that have been read ahead. Some are never asked for, since their batch is turned away.
+type prepared struct {
+	mu           sync.Mutex
+	newer, older map[ID]sdk.Tx
+}
+
+func (s *prepared) put(id ID, tx sdk.Tx) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.newer == nil || len(s.newer) >= preparedKept {
+		s.older, s.newer = s.newer, map[ID]sdk.Tx{}
+	}
+	s.newer[id] = tx
+}
+
+// take gives each out once, and otherwise nil.
+func (s *prepared) take(id ID) sdk.Tx {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, kept := range [...]map[ID]sdk.Tx{s.newer, s.older} {
+		if tx := kept[id]; tx != nil {
+			delete(kept, id)
+			return tx
+		}
+	}
+	return nil
 }

@@ -53,7 +53,7 @@ func (r *Reactor) hearHeartbeat(p *peer, l inboxTx) (took time.Duration, err err
 		defer r.strangersHeartbeat.Unlock()
 	}
 	began := time.Now()
-	err = r.pool.hear(incoming{l.id, l.tx, l.told}, inFull)
+	err = r.pool.hear(incoming{id: l.id, tx: l.tx, told: l.told}, inFull)
 	return time.Since(began), err
 }
 

@@ -181,7 +181,10 @@ func (l *ledger) pretend(branch storetypes.MultiStore, claims ...claim) {
 // read decodes a transaction, and makes the checks that need no state. It calls turn before any message's own.
 func (l *ledger) read(in incoming, turn func()) (e *entry, tx sdk.Tx, err error) {
 	defer recoverInto(&err)
-	if tx, err = l.app.TxDecode(in.tx); err != nil {
+	if tx = in.decoded; tx == nil {
+		tx, err = l.app.TxDecode(in.tx)
+	}
+	if err != nil {
 		return nil, nil, sdkerrors.ErrTxDecode.Wrap(err.Error())
 	}
 	if len(tx.GetMsgs()) == 0 {

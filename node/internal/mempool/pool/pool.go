@@ -52,6 +52,7 @@ type Pool struct {
 	wallets, relayers *turns.Line
 	door              *turns.Door
 	available         chan struct{} // holds a token if consensus has yet to hear that something waits
+	prepared          prepared
 	foreseen          chan cmttypes.Txs
 	seed              maphash.Seed
 	committed         chan struct{}            // holds a token if a block was committed since it was last read

@@ -59,6 +59,8 @@ func (p *Pool) decode(in incoming) (*entry, sdk.Tx, error) {
 	}
 	if p.decodesInTurn {
 		turn()
+	} else if p.blockDecoder != nil {
+		in.decoded = p.prepared.take(in.id)
 	}
 	e, tx, err := p.ledger.read(in, turn)
 	if unlock != nil {
@@ -69,7 +71,7 @@ func (p *Pool) decode(in incoming) (*entry, sdk.Tx, error) {
 
 // verify checks an ordinary signature before the application's lock is taken, so that the ante handler finds it remembered. It decides nothing.
 func (p *Pool) verify(e *entry) {
-	if p.app == nil || len(e.claims) != 1 {
+	if p.app == nil || e.foreseen || len(e.claims) != 1 {
 		return
 	}
 	if s := skimAny(e.tx); s != nil && slices.Equal(s.claims, e.claims) {

@@ -23,7 +23,7 @@ const (
 func (p *Pool) Tend(ctx context.Context) {
 	var ahead sync.WaitGroup
 	defer ahead.Wait()
-	ahead.Go(func() { p.verifyAhead(ctx) })
+	ahead.Go(func() { p.readAhead(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
