@@ -21,6 +21,8 @@ type tracing struct {
 // newObjectStore is nil, since this SDK has none.
 func newObjectStore(types.StoreType) types.CommitStore { return nil }
 
+func objectsOf(types.MultiStore) func(types.StoreKey) types.Store { return nil }
+
 // SetTracer has every read and write logged.
 func (s *Store) SetTracer(to io.Writer) types.MultiStore {
 	s.tracer = to

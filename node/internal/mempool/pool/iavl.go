@@ -7,20 +7,17 @@ import (
 	"cosmossdk.io/store/rootmulti"
 	storetypes "cosmossdk.io/store/types"
 
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/multistore"
 )
 
 // iavlLock keeps readers of committed versions out of stock IAVL while a block is written to it, since that
 // changes the nodes that it shares with them. Each read takes it by itself, so that no reader holds up a block.
 // It is nil on the chunked store, whose versions share nothing that changes.
-type iavlLock struct {
-	mu   sync.RWMutex
-	keys map[string]storetypes.StoreKey
-}
+type iavlLock struct{ mu sync.RWMutex }
 
 func newIAVLLock(store storetypes.CommitMultiStore) *iavlLock {
-	if stock, ok := store.(*rootmulti.Store); ok {
-		return &iavlLock{keys: stock.StoreKeysByName()}
+	if _, stock := store.(*rootmulti.Store); stock {
+		return &iavlLock{}
 	}
 	return nil
 }
@@ -41,29 +38,39 @@ func (l *iavlLock) read() (done func()) {
 	return l.mu.RUnlock
 }
 
-// guard returns a branch of a committed version, whose reads take the lock.
+// guard returns a committed version whose reads take the lock. Only its branches may be written to.
 func (l *iavlLock) guard(version storetypes.MultiStore) storetypes.MultiStore {
 	if l == nil {
 		return version
 	}
-	stores := make(map[storetypes.StoreKey]storetypes.CacheWrapper, len(l.keys))
-	for _, key := range l.keys {
-		stores[key] = guardedStore{version.GetKVStore(key), l}
-	}
-	return cosmos.Branch(stores)
+	var stores sync.Map
+	return multistore.ReadThrough(version, func(key storetypes.StoreKey) storetypes.KVStore {
+		store, ok := stores.Load(key)
+		if !ok {
+			store, _ = stores.LoadOrStore(key, guardedStore{version.GetKVStore(key), l, new(sync.Map)})
+		}
+		return store.(storetypes.KVStore)
+	})
 }
 
 type guardedStore struct {
 	storetypes.KVStore
 	lock *iavlLock
+	// known is what has been read. To read that again waits neither for a block nor for another reader's disk.
+	known *sync.Map
 }
 
 // CacheWrap is how SDK 0.54 branches a store. That of the store within would go around the lock.
 func (s guardedStore) CacheWrap() storetypes.CacheWrap { return cachekv.NewStore(s) }
 
 func (s guardedStore) Get(key []byte) []byte {
+	if value, ok := s.known.Load(string(key)); ok {
+		return value.([]byte)
+	}
 	defer s.lock.read()()
-	return s.KVStore.Get(key)
+	value := s.KVStore.Get(key)
+	s.known.Store(string(key), value)
+	return value
 }
 
 func (s guardedStore) Has(key []byte) bool { return s.Get(key) != nil }
@@ -90,7 +97,10 @@ func (i guardedIterator) Next() {
 
 // Guard returns a branch of a committed version that may be read while a block is written.
 func (p *Pool) Guard(version storetypes.MultiStore) storetypes.MultiStore {
-	return p.ledger.iavl.guard(version)
+	if p.ledger.iavl == nil {
+		return version
+	}
+	return p.ledger.iavl.guard(version).CacheMultiStore()
 }
 
 // Reading comes before any other read of the store, and keeps blocks from being written until done is called.
