@@ -51,8 +51,11 @@ func (p *Pool) prepare(encoded []byte) (ok bool) {
 	if s == nil {
 		return true
 	}
-	if _, ok = s.signerIn(v); !ok || p.blockDecoder == nil || isBulky(encoded) { // only the SDK's own decoder is known to read no state
-		return ok
+	if _, signed := s.signerIn(v); !signed {
+		return false
+	}
+	if v.warm(s); p.blockDecoder == nil || isBulky(encoded) { // only the SDK's own decoder is known to read no state
+		return true
 	}
 	tx := p.blockDecoder.whole(encoded)
 	if tx != nil && !p.Knows(id) {

@@ -16,6 +16,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/wired"
@@ -29,7 +30,8 @@ type ledger struct {
 	app      *baseapp.BaseApp
 	codec    codec.Codec
 	accounts storetypes.StoreKey
-	post     sdk.PostHandler // may be nil
+	balances storetypes.StoreKey // may be nil
+	post     sdk.PostHandler     // may be nil
 	iavl     *iavlLock
 	// decode may be called at any time, as the SDK's gRPC server does.
 	decode sdk.TxDecoder
@@ -37,7 +39,7 @@ type ledger struct {
 
 func newLedger(app *baseapp.BaseApp, cdc codec.Codec) *ledger {
 	parts, _ := wired.Of(app)
-	return &ledger{app, cdc, signed.AccountsKey(app), parts.Post, newIAVLLock(app.CommitMultiStore()), app.TxDecode}
+	return &ledger{app, cdc, signed.AccountsKey(app), signed.StoreKey(app, banktypes.StoreKey), parts.Post, newIAVLLock(app.CommitMultiStore()), app.TxDecode}
 }
 
 // Suits returns an application's BaseApp, or why the pool cannot serve it. The pool runs the ante handler by itself,

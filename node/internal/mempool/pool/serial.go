@@ -75,7 +75,10 @@ func (p *Pool) verify(e *entry) {
 		return
 	}
 	if s := skimAny(e.tx); s != nil && slices.Equal(s.claims, e.claims) {
-		s.signerIn(p.view.Load())
+		v := p.view.Load()
+		if _, good := s.signerIn(v); good {
+			v.warm(s)
+		}
 	}
 }
 

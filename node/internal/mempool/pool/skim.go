@@ -6,6 +6,7 @@ import (
 
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 
@@ -22,6 +23,9 @@ type skimmed struct {
 	*entry
 	raw txtypes.TxRaw
 	key secp256k1.PubKey
+	// Neither of these has been checked.
+	firstMessage []byte
+	fee          sdk.Coins
 }
 
 // skim returns nil for any other transaction.
@@ -48,6 +52,7 @@ func skimAny(tx []byte) *skimmed {
 		return nil
 	}
 	s.entry = &entry{tx: tx, class: payments, gas: auth.Fee.GasLimit, claims: []claim{{string(s.key.Address()), signer.Sequence}}}
+	s.firstMessage, s.fee = body.Messages[0].Value, auth.Fee.Amount
 	if slices.ContainsFunc(body.Messages, func(message *codectypes.Any) bool { return isProtocol(message.TypeUrl) }) {
 		s.class = protocolTxs
 	}

@@ -61,11 +61,14 @@ func (k quickKey) VerifySignature(message, signature []byte) bool {
 func (k quickKey) XXX_MessageName() string { return proto.MessageName(k.PubKey) } //nolint:revive // gogoproto's name
 
 // AccountsKey is nil if the application has no store by x/auth's name.
-func AccountsKey(app *baseapp.BaseApp) storetypes.StoreKey {
+func AccountsKey(app *baseapp.BaseApp) storetypes.StoreKey { return StoreKey(app, authtypes.StoreKey) }
+
+// StoreKey is nil if the application has no store by that name.
+func StoreKey(app *baseapp.BaseApp, name string) storetypes.StoreKey {
 	if named, ok := app.CommitMultiStore().(interface {
 		StoreKeysByName() map[string]storetypes.StoreKey
 	}); ok {
-		return named.StoreKeysByName()[authtypes.StoreKey]
+		return named.StoreKeysByName()[name]
 	}
 	return nil
 }
