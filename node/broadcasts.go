@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/cometbft/cometbft/p2p"
-	cmttypes "github.com/cometbft/cometbft/types"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
+	cmttypes "github.com/cometbft/cometbft/types"
 	sdkapi "github.com/cosmos/cosmos-sdk/server/api"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
@@ -61,7 +61,9 @@ func (f *follower) watchSolitude() func() bool {
 			if err != nil || state.IsEmpty() {
 				return false
 			}
-			isSole := func(set *cmttypes.ValidatorSet) bool { return set.Size() == 1 && set.HasAddress(f.env.PubKey.Address()) }
+			isSole := func(set *cmttypes.ValidatorSet) bool {
+				return set.Size() == 1 && set.HasAddress(f.env.PubKey.Address())
+			}
 			height, sole = state.LastBlockHeight, isSole(state.Validators) && isSole(state.NextValidators)
 		}
 		return sole
