@@ -199,6 +199,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Two kinds of node](two-kinds-of-node.md)
 - [One pool for every node, and a thin layer over CometBFT's mempool](one-pool.md)
 - [Admission, gossip and settling, for less](cheap-admission.md)
+- [The default node: what can leave the application's lock](under-the-lock.md)
 - [Twice the load](twice-the-load.md)
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
 - [A changeover by hand](by-hand.md)
