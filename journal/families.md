@@ -25,6 +25,8 @@ To turn the meter on would rule out BlockSTM, and so in effect would a counter i
 
 **A rehearsal could not start from real data.** SDK 0.54 deletes the counter of accounts, so the laboratory numbered its own from zero, and met the chain's. It now goes by the index of numbers. wasmd 0.70's test found that.
 
+**No node came back from an upgrade to 0.54,** though one to 0.55 worked, and so did one of unequal validators. CometBFT 0.38.27 changed the median that gives a block's time, and 0.39.4 has the older one. They differ when the powers split evenly, or a vote is nil, and the new binary then refused the block at which the old one had stopped. Reading the hooks had not shown it. The node now applies that block itself.
+
 **CometBFT 0.40 crashed while catching up.** The trial saw it once, and lost the stack. `PopRequest` reads the time of the block that it has just verified, from a requester that drops the block if its peer goes. We dismiss peers often, but CometBFT's own timeouts do too, so to delay ours would not do.
 The goroutine is CometBFT's, so nothing can recover. The last step before that read asks the evidence pool, which is an interface: ours puts the block back, as from a peer that never leaves. A block sync of our own would be cleaner, and was not tried.
 
