@@ -6,12 +6,12 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 )
 
-// These are the SDK's AppCreator and AppExporter, without the writer for traces that 0.53 passes.
-type (
-	NewApp    = func(log.Logger, dbm.DB, servertypes.AppOptions) servertypes.Application
-	ExportApp = func(logger log.Logger, db dbm.DB, height int64, forZeroHeight bool, unjailed []string,
-		options servertypes.AppOptions, modules []string) (servertypes.ExportedApp, error)
-)
+// NewApp is the SDK's AppCreator, without the writer for traces that 0.53 passes.
+type NewApp = func(log.Logger, dbm.DB, servertypes.AppOptions) servertypes.Application
+
+// ExportApp is its AppExporter, likewise.
+type ExportApp = func(logger log.Logger, db dbm.DB, height int64, forZeroHeight bool, unjailed []string,
+	options servertypes.AppOptions, modules []string) (servertypes.ExportedApp, error)
 
 // An Export exports a database.
 type Export = func(dbm.DB) (servertypes.ExportedApp, error)
