@@ -103,7 +103,7 @@ func TestTheAnteHandlerIsNeverToldToLeaveOutAVerification(t *testing.T) {
 		verifies = append(verifies, ctx.IsSigverifyTx())
 		return next(ctx)
 	})
-	keyless := larkspurtest.Edited(t, people, 1, pay(t, 1, 2), func(_ *txtypes.TxBody, auth *txtypes.AuthInfo) { auth.SignerInfos[0].PublicKey = nil })
+	keyless := unusual(t, 1, pay(t, 1, 2))
 	c.submit(pay(t, 1, 0), vote(t, 1, 1), keyless)
 	require.Equal(t, []bool{true, true, true}, verifies)
 	c.commit(c.proposal()...)
