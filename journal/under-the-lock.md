@@ -30,6 +30,9 @@ One validator on three cores of a crowded machine (load average 70 to 150), 200,
 
 The last row flatters its change: it came minutes later, when the same ante handler took a fifth less. By the profiles it takes 20 to 30 µs off the serial path, and decoding the block takes 15.
 
+**At full size the aim is missed.** With 2 million accounts and 1 GB, two runs made 1,985 and 1,932 a second, at 864 and 939 µs. Between them, 9c3f6831 made 1,620 at 953.
+Two validators that shared four cores, on the small state, made 1,777 against its 1,560. Four quiet cores for each were not measured.
+
 | On stock IAVL, before any pruning | A second | µs |
 |---|---|---|
 | Before (9c3f6831, which spared signatures in another way) | 926 | 1,539 |
