@@ -129,6 +129,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Proposer priorities are derived, not believed (J18, N7)](derived-priorities.md)
 - [A relayer that remembers nothing](relaying-from-state.md)
 - [Clearing a backlog, and what rivals waste](backlogs.md)
+- [Asking less of a linked chain](asking-less-of-a-link.md)
 - [Couriers as relayers of last resort](rescue.md)
 - [Couriers start only with named clients](named-clients.md)
 - [What a courier shows of its endpoints, and makes of their answers](courier-endpoints.md)

@@ -9,3 +9,9 @@ With every state kept, no proof was refused, but the worker took 16 s for each 8
 The `hermes clear packets` of a rehearsal is for [another flaw](hermes-overlooks-a-channel.md), which `TestHermesDeliversWhatWasSentWhileItWasStopped` already meets on the same chains.
 
 It is still not known whether our nodes made Hermes slower in the run that failed. A courier with rescue on needs no old state, and `hermes-alone` turns that off.
+
+## Fast nodes under load
+
+Blocks were kept 210 ms apart for Hermes's sake, but its worker takes five a second only while they hold no packets. With 800 transactions a second for two minutes, 8 of them packets, it took 1 to 1.6.
+Within a minute it asked for states that were pruned. Both runs failed, with 125 and 73 of about 1,180 packets never received, and some 500 more not cleared.
+One run with as many packets passed, on standard nodes with 40 transactions a second and blocks 0.51 s apart. That differs in more than the pace, so it does not clear the fast node's RPC.

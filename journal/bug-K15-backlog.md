@@ -22,4 +22,6 @@ The lock was not sampled again.
 **Fix.** None. Overlapping the passes was tried then, and gained nothing. To leave out the simulation would be faster, but a courier could then neither keep to its budget nor find a bad packet before it pays.
 No packet is lost: they are settled late.
 
+The relayer has since learnt to [ask less of the chain](asking-less-of-a-link.md), which was not enough.
+
 **Test.** `TestALateRelayerOnFewCoresSettlesAGreatBacklog`, in `lab/e2e` under the tag `slow`, is marked as a known bug. It now has 5 cores, on which the run failed, in place of 7.
