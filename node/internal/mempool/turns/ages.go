@@ -70,7 +70,13 @@ func (d *Door) rank(offer mempool.Offer, since time.Time, signer func(cmttypes.T
 
 // TurnsAway is for a node whose queue is as long as it may be. It is true of a newcomer, which has its age from now on.
 // One that comes back may wait in line, or else to refuse it again and again would take all of the node's time.
+//
+// The rest of a batch that has been waiting is no newcomer. It is the front of the queue, and all behind it would wait for its return.
 func (d *Door) TurnsAway(offer *mempool.Offer) bool {
+	const justCame = time.Second
+	if !offer.Since.IsZero() && time.Since(offer.Since) > justCame {
+		return false
+	}
 	key, now := offer.Hash(), time.Now().UnixNano()
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -280,3 +280,12 @@ func TestWhatComesBackWaitsOnlyWhileTheLineMoves(t *testing.T) {
 		require.InDelta(t, LongestRoomWait, time.Since(stalled), float64(2*roomPoll))
 	})
 }
+
+func TestTheRestOfABatchThatHasWaitedIsNoNewcomer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		door, came := NewDoor(), time.Now()
+		time.Sleep(slowLine)
+		require.False(t, door.TurnsAway(&mempool.Offer{Tx: cmttypes.Tx("front"), Since: came}))
+		require.True(t, door.TurnsAway(&mempool.Offer{Tx: cmttypes.Tx("back"), Since: time.Now()}))
+	})
+}
