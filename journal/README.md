@@ -202,6 +202,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Admission, gossip and settling, for less](cheap-admission.md)
 - [The default node: what can leave the application's lock](under-the-lock.md)
 - [Twice the load](twice-the-load.md)
+- [Where a surge waits](where-a-surge-waits.md)
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
 - [A changeover by hand](by-hand.md)
 - [A list from keys that their holders publish](published-keys.md)

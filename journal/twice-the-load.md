@@ -23,6 +23,16 @@ Each of those waited 2 to 8 s for it, was refused, and came back. Refusals took 
 **Holding.** To keep a request costs next to nothing. So only a transaction's first coming is refused at once. After that it waits, for room or for its predecessor, as long as the queue moves, up to 45 s.
 In the fourth row the rate fell to about 3,000 once waits had passed that, and the refusals began again. Every block also woke all who waited, for 7% of the CPU. Now it wakes only those whose predecessors it had.
 
+**Refusing the wrong end.** A transaction counted as new when it was first looked at. For the rest of a batch, that is when it has reached the front of the queue.
+So the node refused those that all others were waiting for, and they came back only after their batch had been answered. Now only a request that has just come is turned away.
+
+One run each, on the same four cores, with 100,000 accounts, offered 17,000 a second for 35 s. Offered only what they take, the nodes commit 8,785.
+
+| Committed a second | While it is offered | Until all is done | Slowest wait |
+|---|---|---|---|
+| Before, with a profile running | 6,000, or 68% | 6,980, or 79% | 55 s |
+| After, on a later main | 6,550, or 75% | 8,000, or 91% | 43 s |
+
 **What counts as overload.** A node that is short of cores never fills its pool: the queue is in the requests. So there are two signs, [both in the manual](../docs/reference/mempool.md#while-it-is-full).
 The length of the line for checks was tried as one, and dropped: it missed batches that wait for each other, and junk can lengthen it for nothing, as in [F20](bug-F20-the-door.md).
 The chain's recent rate would not do either, since on a quiet chain it is only what was asked.
