@@ -269,6 +269,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [The twentieth internal review: stored data, and what is served from it](internal-review-20-data.md)
 - [The twentieth internal review: the signing guard and the tip](internal-review-20-safety.md)
 - [The twentieth internal review: couriers](internal-review-20-links.md)
+- [The twenty-first internal review: the promises, from outside](internal-review-21.md)
 - [The twenty-first internal review: execution, signatures and cross-chain validation](internal-review-21-execution.md)
 - [The twenty-first internal review: the instrument](internal-review-21-instrument.md)
 - [The twenty-first internal review: signing, pulses and rounds](internal-review-21-consensus.md)
