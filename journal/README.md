@@ -32,7 +32,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 **Other people's chains.** [Adopting](../docs/adopting.md#what-is-not-supported) has the details of the first three.
 
 - No public chain's own application has been run, nor any fork of the SDK, nor Skip's fee market, oracle or lanes.
-- An EVM would fail its transactions after the switch, because it looks the proposer up in staking, and the checks catch that only if they are given its transactions to send. A wrapped distribution, slashing or evidence module is refused.
+- Of EVMs only cosmos/evm has been run. A wrapped distribution, slashing or evidence module is refused.
 - Consensus keys must be ed25519 or secp256k1, [even on SDK 0.55](families.md#new-types-of-key).
 - [Snapshot extensions](snapshot-extensions.md#what-is-left) come only from listed peers, and [from two that agree](bug-N8-unchecked-extensions.md) unless their own code checks them. Every start reads them all, and every catch-up by changesets restores them all.
 - No wasm or proof-based client has been run, only [the crates inside them](clients-beyond-couriers.md#what-is-left). The doctor cannot see when such a client expires, nor how far a proof-based one has come.
@@ -46,7 +46,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 
 - **[At one site, 4,000 transactions a second is missed](across-continents.md#the-last-runs):** the chain commits 3,665. In `peak.toml` the slowest waits 6.6 to 7.1 s, which meets the limit of 8 but not the aim of 5.
   The code from before that work was compared, run for run, only in `peak.toml` and `state-race.toml`, and its runs were stopped early.
-- Clients now [wait in line](waiting-in-line.md) at a full mempool, but at twice its load a chain commits [only 60 to 85% of its best](twice-the-load.md). Standard nodes wait out the whole turn of a proposer that equivocates.
+- Clients now [wait in line](waiting-in-line.md) at a full mempool, but at twice its load a chain commits [only 75 to 89% of its best](twice-the-load.md). Standard nodes wait out the whole turn of a proposer that equivocates.
 - A node that keeps history, as it does unless `min-retain-blocks` is set, [must execute every block that it missed](joining-far-apart.md#a-restart), and gains little on a chain at its limit.
 - `rough.toml` fails on one 8-core machine, which it saturates. It [passes on 32 cores](both-kinds-checked.md) with either kind of node. One random seed in 151 failed likewise on 4 cores, and seeds with strangers need 8.
 - [Seed 320 with standard nodes](failed-rehearsals.md#seed-320-on-four-cores) failed on 4 cores, which were too few to clear the backlog of a 20 s outage: a payment waited 65 s. On 32 it waits 33 s. It has not been run on 4 since.
@@ -201,6 +201,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [One pool for every node, and a thin layer over CometBFT's mempool](one-pool.md)
 - [Admission, gossip and settling, for less](cheap-admission.md)
 - [The default node: what can leave the application's lock](under-the-lock.md)
+- [What a payment costs, and its floor](cost-of-a-payment.md)
 - [Twice the load](twice-the-load.md)
 - [Where a surge waits](where-a-surge-waits.md)
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
