@@ -82,3 +82,48 @@ The failed run's log has no blocks, so that cause is inferred. Now only one node
 | `TestAnyApplicationIsSparedOnlyGoodSignatures` | Stricter: the same forgeries must give the SDK's results, both fresh and from memory, and those that succeed are named |
 | The test of `WrapAnte` | Went with its subject. `WrapSigners` has its own. |
 | `TestTheChainChangesHandsOnEitherKindOfNode` | As strict. It goes by the parts that a node has built, in both directions, and by two of them instead of one. |
+
+## The check repeated on the final code
+
+A second reviewer, who wrote none of the code, ran five scenarios on a7a03f58, once each and unchanged.
+**All five passed, with no wrong answer, so the outside checker has now passed on fast nodes too. But `orphans` again lost transactions that had got code 0: 20, all async.**
+
+| Scenario | Nodes | Cores | Yeses | Lost | Codes | Wrong answers | Slowest | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| Outside: `orphans` | Fast | 8 | 2,438 | **20 async** | 0 | 0 | 36.0, 36.3 | Passed, since that checker only counts async losses |
+| Outside: `bad-disks` | Fast | 8 | 4,691 | 0 | 0 | 0 | 2.0, 1.8 | Passed |
+| `one-copy-left`, full | Standard | 4 | 3,421 | 0 | 130 | 0 | 30.0, 32.4 | Passed |
+| `one-copy-left`, full | Fast | 4 | 3,288 | 0 | 83 | 0 | 26.9, 28.4 | Passed |
+| `stalls-and-repairs` | Mixed | 4 | 3,264 | 0 | 120 | 0 | 21.4, 21.6 | Passed |
+
+In the last three, 250 yeses outlived their node, signers voided 10, and 31 came due too late in a record to be judged. Every payment of the rehearsals' own loads was saved.
+The load average was 30 to 80. What the first check left unchecked still is, **faults at peak traffic above all.**
+
+### The 20 that were lost are within the promise
+
+Each node's `data/accepted-txs` was copied once a second, and a second reader fetched all 313 blocks. None of the 20 is in a block.
+**Each was in the logs of exactly two nodes, both old, until they were killed, and was never seen in a new node's.** Old nodes gave these yeses, 6 of them through the gateway, in the 8 s before, while the chain stood at L.
+All four old nodes were then killed at once and never came back. None had said that it may leave.
+
+[The promise](../docs/reference/transactions.md#code-0) for a receipt covers one node that is gone for good, or any number that come back. So it held, and no sync, commit, gRPC or REST yes was lost.
+It is still a loss of what a client was told yes for, and it could be avoided: five new nodes were up, and L was known.
+`Front.ask` keeps to the peer that last gave a receipt, whichever set that is in, and an old validator gives receipts until its release, which comes only after L+1. **That is not mended.**
+A standard node's `broadcast_tx_sync` rests on the same receipt, so by reading it has the same gap. `orphans` was not run on standard nodes. [The page on trust](../docs/trust.md) names this limit for standard nodes, and not for a fast node's async.
+
+This time the checker read L+1. Each new node served its 2.7 MB of results in 22 to 62 ms, byte for byte the same. That fits the guess that the checker was starved before, and does not prove it.
+One blemish: 832 lookups by REST or gRPC got CometBFT's bare `height N is not available`, for a pruned block. That is no wrong answer, but it is not among the documented errors.
+
+### Changed tests, judged by reading
+
+| Change | Verdict |
+|---|---|
+| `TestAPeerCannotRevive...` (1a628973) | As strict. Only the setting up changed. The payment must still fail in a block, and gossip is on again before the stranger sends it. |
+| The lock in `internal/tree/mixed_test.go` | As strict. `afterPowerLoss` requires it. The copy can still fall within a checkpoint, and what is unsynced is still torn. The form without it was never committed. |
+| `relayer.Rested` (8286e787) | Stricter. It adds a time to the old count of blocks, so a relayer can only sleep longer. A plan that has not switched has no switch time, and adds no sleep. |
+| `TestOneKeyOfANewTypeDoesNotFreezeTheSet` | Stricter about freezing: it requires the exact set, no alarm and a later handoff. It no longer requires the key to be seated, [by design](families.md#new-types-of-key). |
+| `TestAnIncomingValidatorRotates...`, `TestFailuresThatPayNothing...`, `...LinksNothingOfTheFastOne` | Stricter |
+| The block gas meter in two tests, and 1 MiB in two | As strict. They state what was the default, and are the same on SDK 0.53. |
+| The faulty oracle, the consensus log, the id 1.5 and the archive's wait | As strict. Honest nodes still refuse the bad extension, and no assertion or limit changed. Nothing tests a fractional id where CometBFT refuses one. |
+| The provider's tests, moved | As strict. All 146 tests that `x/changeover` had before the move remain. The later SDKs run fewer, as their `lacks` say. |
+| A fee payer in place of a missing key (23c44d62) | **Weaker on SDK 0.54 only.** `TestAProposerCannotLoseAPaymentByLeavingOutItsPredecessor` is about a failure before the sequence is looked at, and with its key the payment fails on the sequence. The other test is as strict. |
+| The upgraded consumer's rewards (7baf3990) | Exact about what reaches the hub, but **no longer checks that a validator there gets its share.** `leaveCleanly` still does, for a consumer on SDK 0.53. |
