@@ -15,3 +15,6 @@ It is still not known whether our nodes made Hermes slower in the run that faile
 Blocks were kept 210 ms apart for Hermes's sake, but its worker takes five a second only while they hold no packets. With 800 transactions a second for two minutes, 8 of them packets, it took 1 to 1.6.
 Within a minute it asked for states that were pruned. Both runs failed, with 125 and 73 of about 1,180 packets never received, and some 500 more not cleared.
 One run with as many packets passed, on standard nodes with 40 transactions a second and blocks 0.51 s apart. That differs in more than the pace, so it does not clear the fast node's RPC.
+
+**The quicker blocks are not the cause.** The same load then ran on f060093's fast nodes, once with each block time, on four cores. Of about 1,180 packets, 702 were left pending with a `block_time` of 500 ms, and 791 with 1 s.
+Beside those, a7a03f58 with 1 s, and so blocks 0.21 s apart, left 199. All three failed. Why Hermes is slow beside a busy fast node is still open.
