@@ -29,3 +29,6 @@ These were measured on a crowded machine, each by its own benchmark, so they do 
 - **f060093's fast node** did not finish one run of three in 250 s. It was refusing payments as "catching up, or cut off", and the cause was not sought.
 - **Its standard node** finished none. That was the benchmark's fault, which sent an account's batches side by side, as that node cannot take. `compare.sh` now sends them in order.
 - **A stock node of SDK 0.55,** with BlockSTM, committed 561 and 565 a second at 5,017 and 4,957 µs, and did not finish a third run in time. But those runs had IAVL's index off and a small cache, which an internal review found unfair.
+  With the SDK's own settings for those, one run on a busy machine did not finish in 330 s. So there is no fair figure for it.
+
+On a busy machine, once each, f060093's standard node then committed 913 a second at 2,225 µs. At a7a03f58 the standard node committed 1,817 at 1,119 µs, and the fast one 12,066 at 301. Whether the machine or the later code made those dearer than the table's was not separated.

@@ -2,7 +2,7 @@
 
 A reviewer who wrote none of the speed work recorded what clients sent and got back while nodes failed under load, and judged the records.
 **Code 0 survived all that it is promised to, and no code was given for bytes that ran. One promise broke and was mended: that damage needs no operator.**
-**The outside checker passed on mixed nodes, and never on fast ones.** Twice it stopped reading blocks, and only one of those is explained.
+**The outside checker passed on mixed nodes, and on fast ones only in the last check, with eight cores.** Twice it stopped reading blocks, and only one of those is explained.
 
 ## Every run
 

@@ -38,7 +38,7 @@ The errors of wallets that never resend were those of the paused validator, to w
 | LevelDB buffers 32 MB of results and 8 of blocks, not 4 and 4 | New journals and a table for each busy block. It costs up to 64 MB of heap. |
 | Clients wake when their block is vouched for | The crowd above |
 
-**`surge.toml` was not run again for this entry, so what these gain is not measured,** singly or together.
+What each of these gains by itself is not measured.
 
 ## Wrong guesses
 
@@ -48,3 +48,11 @@ The errors of wallets that never resend were those of the paused validator, to w
 ## Next
 
 Write the trees while the votes are under way. Keep a relay's gas estimate from one pass to the next. A block is synced three times before it is committed: in the consensus log, beside the sign state, and in the block store.
+
+## On a quiet machine
+
+With those changes, and the relayers', [three runs of d704c010](../docs/research/figures.md#a-failure-at-peak-traffic) had no wait of 3 s. One run of a7a03f58, on another machine, had 2.76 s.
+The slowest 1% waited at most 1.2 s, and L to L+1 took 0.73 to 0.78 s. A payment cost a validator 446 to 485 µs, and the lab 408 to 442. In each run the slowest of all came after the switch, and was not traced.
+
+`default-rate.toml` ran beside `peak-small.toml`, and its standard nodes fell behind from the start. Its three results are in the order of how long the virtual machine waited for its host's cores.
+A tenth too little speed made a wait of a minute, so the standard node needs headroom more than it needs quicker rounds.
