@@ -81,8 +81,7 @@ func (s situation) reasonToHold(wanted handoff.Set, view handoff.View, signed ha
 	if !holds || slices.Equal(wanted, s.active) {
 		return nil, nil
 	}
-	// The votes on L+1 reach the application in block L+2.
-	if inPower, changedHands := s.history.InPowerAt(view.Now.Height + updateDelay); changedHands && view.Now.Height < inPower.HandoffHeight+2 {
+	if newSetUnseen(s.history, view.Now.Height) {
 		return nil, errNewSetNotRunning
 	}
 	if s.undated { // nobody has signed yet
@@ -93,6 +92,12 @@ func (s situation) reasonToHold(wanted handoff.Set, view handoff.View, signed ha
 		return absentees, errNoLiveQuorum
 	}
 	return nil, nil
+}
+
+// newSetUnseen reports whether a swap's set has yet to be seen signing. The votes on L+1 reach the application in block L+2.
+func newSetUnseen(history types.History, height int64) bool {
+	inPower, changedHands := history.InPowerAt(height + updateDelay)
+	return changedHands && height < inPower.HandoffHeight+2
 }
 
 // holdRules says by which rules updates are held, if they are. A chain that has never changed

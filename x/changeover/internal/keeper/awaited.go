@@ -11,15 +11,22 @@ import (
 )
 
 // awaited lists the validators from which heartbeats are wanted after a decision: the members of
-// the planned set and of a held update, and those who are shed. Nobody else may use the chain free of fees.
+// the planned set and of a held update, those who are shed, and candidates. Nobody else may use the chain free of fees.
 func (s situation) awaited(d decision) handoff.Set {
 	switch {
 	case d.swap:
-		return nil
+		return s.planned.candidates.Without(d.set.Addresses())
 	case d.held != nil:
-		return s.current.set.Apply(s.planned.set)
+		return s.current.set.Apply(slices.Concat(s.current.candidates, s.planned.candidates, s.planned.set))
 	}
-	return s.current.set.Only(d.shed).Apply(s.planned.set)
+	return s.current.set.Only(d.shed).Apply(slices.Concat(s.current.candidates.Without(d.set.Addresses()), s.planned.candidates, s.planned.set))
+}
+
+func candidatesOf(ctx sdk.Context, source types.Source) (handoff.Set, error) {
+	if recruiter, recruits := source.(types.Recruiter); recruits {
+		return recruiter.Candidates(ctx)
+	}
+	return nil, nil
 }
 
 // leavers lists those whose notice is taken after a decision: the seated, while a plan is pending.

@@ -13,6 +13,9 @@ import (
 // EndBlock advances the changeover, and returns the chain's validator updates.
 // It must run after governance and staking, which both change what it reads.
 func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
+	if err := k.takeAttendance(ctx); err != nil {
+		return nil, err
+	}
 	s, err := k.situation(ctx)
 	if err != nil {
 		return nil, err

@@ -96,7 +96,7 @@ func (s situation) mayLeave(address handoff.Address, height int64) bool {
 	}
 	_, changedHands := s.history.InPowerAt(height)
 	return changedHands && s.planned.lack == nil &&
-		!s.active.Has(address) && !s.current.set.Has(address) && !s.planned.set.Has(address)
+		!s.active.Has(address) && !s.current.wants(address) && !s.planned.wants(address)
 }
 
 func now(ctx sdk.Context) handoff.BlockInfo {

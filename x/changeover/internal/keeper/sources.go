@@ -91,6 +91,13 @@ type offer struct {
 	set handoff.Set
 	// lack says why there is no set.
 	lack error
+	// candidates are those whom it may offer later.
+	candidates handoff.Set
+}
+
+// wants reports whether the source offers a validator, or may.
+func (o offer) wants(address handoff.Address) bool {
+	return o.set.Has(address) || o.candidates.Has(address)
 }
 
 // plannedOfferOf is the set of a plan's source, if that is known to be its newest.
@@ -100,7 +107,7 @@ func plannedOfferOf(ctx sdk.Context, source types.Source) (offer, error) {
 		return planned, err
 	}
 	if err = source.CheckNewest(ctx); errors.Is(err, types.ErrNoSetYet) {
-		return offer{lack: err}, nil
+		return offer{lack: err, candidates: planned.candidates}, nil
 	}
 	return planned, err
 }
@@ -108,12 +115,16 @@ func plannedOfferOf(ctx sdk.Context, source types.Source) (offer, error) {
 // offerOf tells a source's lack of a usable set, which must never fail a
 // block, from a failure to read it.
 func offerOf(ctx sdk.Context, source types.Source) (offer, error) {
+	candidates, err := candidatesOf(ctx, source)
+	if err != nil {
+		return offer{}, err
+	}
 	set, err := source.Offer(ctx)
 	if err == nil {
 		err = types.CheckSet(ctx, set)
 	}
 	if errors.Is(err, types.ErrNoSetYet) || errors.Is(err, types.ErrUnusableSet) {
-		return offer{lack: err}, nil
+		return offer{lack: err, candidates: candidates}, nil
 	}
-	return offer{set: set}, err
+	return offer{set: set, candidates: candidates}, err
 }

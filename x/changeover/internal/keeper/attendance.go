@@ -1,0 +1,59 @@
+package keeper
+
+import (
+	"sync"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+// takeAttendance tells the kinds of source that ask who is running.
+func (k *Keeper) takeAttendance(ctx sdk.Context) error {
+	if len(ctx.VoteInfos()) == 0 { // a chain's first block knows of nobody, and has no true time
+		return nil
+	}
+	read := sync.OnceValues(func() (types.Attendance, error) { return k.attendance(ctx) })
+	for _, kind := range k.sourceKinds {
+		attentive, asks := kind.(types.Attentive)
+		if !asks {
+			continue
+		}
+		attendance, err := read()
+		if err != nil {
+			return err
+		}
+		if err := attentive.Attend(ctx, attendance); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) attendance(ctx sdk.Context) (a types.Attendance, err error) {
+	history, err := k.historySince(ctx, ctx.BlockHeight())
+	if err != nil {
+		return a, err
+	}
+	if a.Incumbent, err = k.termsAt(history, ctx.BlockHeight()+updateDelay); err != nil {
+		return a, err
+	}
+	latest := history.Latest()
+	if a.Rules = latest.Rules(); latest.Phase.Pending() {
+		if a.Planned, err = latest.Plan.Terms(); err != nil {
+			return a, err
+		}
+	}
+	var view handoff.View
+	if view.Heartbeats, err = readBlockInfos(ctx, k.heartbeats); err != nil {
+		return a, err
+	}
+	if view.Silences, err = readBlockInfos(ctx, k.silences); err != nil {
+		return a, err
+	}
+	a.Ready, a.Live = view.Heartbeats.Ready(), view.Live(votersWhere(ctx, present).Addresses())
+	activeSet, err := k.activeSet.Get(ctx)
+	a.Held = activeSet.HeldSince != nil || newSetUnseen(history, ctx.BlockHeight())
+	return a, err
+}
