@@ -16,6 +16,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/module"
 	"github.com/grpc-ecosystem/grpc-gateway/runtime"
 
+	follow "example.org/changeover/x/changeover/follow/types"
 	"example.org/changeover/x/changeover/internal/keeper"
 	"example.org/changeover/x/changeover/provider/terms"
 	"example.org/changeover/x/changeover/types"
@@ -42,7 +43,7 @@ func (AppModule) RegisterLegacyAminoCodec(cdc *codec.LegacyAmino) {
 
 func (AppModule) RegisterInterfaces(registry codectypes.InterfaceRegistry) {
 	types.RegisterInterfaces(registry)
-	registry.RegisterImplementations((*types.Terms)(nil), &terms.Terms{}) // a past plan may have named a provider
+	registry.RegisterImplementations((*types.Terms)(nil), &terms.Terms{}, &follow.Terms{}) // a past plan may have named either
 }
 
 func (AppModule) RegisterGRPCGatewayRoutes(clientCtx client.Context, mux *runtime.ServeMux) {

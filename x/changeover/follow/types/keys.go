@@ -1,0 +1,34 @@
+// Package types holds the messages and state by which a chain follows the validators of another, unmodified chain.
+// None of that chain's stake is at risk for what they sign here.
+package types
+
+import (
+	"fmt"
+
+	"github.com/cosmos/cosmos-sdk/types/address"
+	"github.com/cosmos/cosmos-sdk/types/bech32"
+)
+
+const (
+	// ModuleName is the module's name in genesis files and on the command line. Its state is in x/changeover's store.
+	ModuleName = "followsource"
+
+	// ProviderStore names the store, on the provider, that holds each [RecordKey].
+	ProviderStore = "staking"
+	recordPrefix  = 0x21
+)
+
+// OperatorBytes reads an operator's address, whatever the provider's prefix.
+func OperatorBytes(operator string) ([]byte, error) {
+	_, raw, err := bech32.DecodeAndConvert(operator)
+	if err != nil || len(raw) == 0 || len(raw) > address.MaxAddrLen {
+		return nil, fmt.Errorf("%q is not an operator's address", operator)
+	}
+	return raw, nil
+}
+
+// RecordKey is where the provider's staking module keeps an operator's validator.
+func RecordKey(operator string) ([]byte, error) {
+	raw, err := OperatorBytes(operator)
+	return append([]byte{recordPrefix, byte(len(raw))}, raw...), err
+}

@@ -1,0 +1,92 @@
+package types
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/cometbft/cometbft/crypto/merkle"
+	"github.com/cometbft/cometbft/crypto/tmhash"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"example.org/changeover/handoff"
+)
+
+// MaxMembers is the largest set that can be followed. It bounds the work of a block.
+const MaxMembers = 1000
+
+// KeyHash identifies a consensus key on the provider, given its bare bytes.
+func KeyHash(key []byte) []byte { return tmhash.SumTruncated(key) }
+
+// ProviderValidators writes a set for [MsgProveSet].
+func ProviderValidators(set *cmttypes.ValidatorSet) []ProviderValidator {
+	validators := make([]ProviderValidator, len(set.Validators))
+	for i, validator := range set.Validators {
+		_ = validators[i].Unmarshal(validator.Bytes()) // the encodings are the same
+	}
+	return validators
+}
+
+// Members reads the validators, and gives the hash that a header has for them.
+func (m *MsgProveSet) Members() (_ []ProvenMember, hash []byte, _ error) {
+	if len(m.Validators) == 0 || len(m.Validators) > MaxMembers {
+		return nil, nil, fmt.Errorf("the set has %d validators, and must have 1 to %d", len(m.Validators), MaxMembers)
+	}
+	members, leaves, set := make([]ProvenMember, len(m.Validators)), make([][]byte, len(m.Validators)), make([]handoff.Member, len(m.Validators))
+	for i, validator := range m.Validators {
+		key, err := bareKey(validator.PubKey)
+		if err != nil {
+			return nil, nil, fmt.Errorf("validator %d: %w", i+1, err)
+		}
+		if leaves[i], err = validator.Marshal(); err != nil {
+			return nil, nil, err
+		}
+		members[i] = ProvenMember{KeyHash: KeyHash(key), Power: validator.Power}
+		set[i] = handoff.Member{Address: handoff.Address(members[i].KeyHash), Power: validator.Power}
+	}
+	return members, merkle.HashFromByteSlices(leaves), handoff.NewSet(set...).Validate()
+}
+
+// bareKey takes the one field of a tendermint.crypto.PublicKey, whichever that is.
+func bareKey(encoded []byte) ([]byte, error) {
+	if _, kind, tag := protowire.ConsumeTag(encoded); tag > 0 && kind == protowire.BytesType {
+		if key, rest := protowire.ConsumeBytes(encoded[tag:]); tag+rest == len(encoded) {
+			return key, nil
+		}
+	}
+	return nil, errors.New("its key is not an encoded tendermint.crypto.PublicKey")
+}
+
+// PowerOf is zero for a key that is not in the set, or if there is no set.
+func (s *ProvenSet) PowerOf(keyHash []byte) int64 {
+	for _, member := range s.GetMembers() {
+		if bytes.Equal(member.KeyHash, keyHash) {
+			return member.Power
+		}
+	}
+	return 0
+}
+
+// Total is the power of the whole set.
+func (s *ProvenSet) Total() (total int64) {
+	for _, member := range s.GetMembers() {
+		total += member.Power
+	}
+	return total
+}
+
+// Newest is the set that was last proven, whether it counts or not. It is nil if there is none.
+func (p Provider) Newest() *ProvenSet { return cmp.Or(p.Waiting, p.Refused, p.Set) }
+
+// Has reports whether a key is in any of the sets, so that its operator may opt in.
+func (p Provider) Has(keyHash []byte) bool {
+	return p.Set.PowerOf(keyHash) > 0 || p.Waiting.PowerOf(keyHash) > 0 || p.Refused.PowerOf(keyHash) > 0
+}
+
+// KeyHash identifies the validator's consensus key.
+func (r StakingRecord) KeyHash() []byte { return KeyHash(r.ConsensusPubkey.Value.Key) }
+
+// Newest is the entry that a proof must differ from.
+func (o OptIn) Newest() *Entry { return cmp.Or(o.Waiting, o.Entry) }
