@@ -14,6 +14,9 @@ func (g GenesisState) Validate() error {
 	if err := History(g.Changeovers).Validate(); err != nil {
 		return err
 	}
+	if err := g.Payroll.Validate(); err != nil {
+		return fmt.Errorf("payroll: %w", err)
+	}
 	if len(g.Changeovers) == 0 && len(g.ActiveSet.Validators) == 0 {
 		return nil
 	}

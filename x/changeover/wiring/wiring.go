@@ -30,6 +30,7 @@ import (
 	"example.org/changeover/x/changeover/internal/keeper"
 	"example.org/changeover/x/changeover/internal/source/list"
 	"example.org/changeover/x/changeover/internal/source/staking"
+	"example.org/changeover/x/changeover/payroll"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -80,6 +81,7 @@ type Upgrade struct {
 type Changeover struct {
 	cfg         Config
 	keeper      *keeper.Keeper
+	payroll     *payroll.Payroll
 	injected    *injected // nil unless the application is built with depinject
 	added       []string  // modules
 	knowsVoters bool      // the application has asked for the ValidatorStore
@@ -111,6 +113,10 @@ func Install(cfg Config) (*Changeover, error) {
 func newChangeover(cfg Config, key *storetypes.KVStoreKey) *Changeover {
 	own := &staking.Source{Staking: cfg.Staking, Distribution: *cfg.Distribution, Slashing: *cfg.Slashing, Evidence: *cfg.Evidence}
 	c := &Changeover{cfg: cfg, added: []string{types.ModuleName}}
+	c.payroll = payroll.New(payroll.Config{
+		Codec: cfg.Codec, Store: runtime.NewKVStoreService(key), Bank: cfg.Bank,
+		Evidence: cfg.Evidence, PayRest: own.PayStakers, PayFromPool: own.Distribution.DistributeFromFeePool,
+	})
 	c.keeper = keeper.New(keeper.Config{
 		Codec:           cfg.Codec,
 		Store:           runtime.NewKVStoreService(key),
@@ -118,7 +124,8 @@ func newChangeover(cfg Config, key *storetypes.KVStoreKey) *Changeover {
 		ConsensusParams: cfg.Consensus.ParamsStore,
 		OwnStaking:      own,
 		Community:       cfg.community(),
-		SourceKinds:     []types.SourceKind{list.SourceKind{OwnStaking: own, Bank: cfg.Bank}},
+		Payroll:         c.payroll,
+		SourceKinds:     []types.SourceKind{list.SourceKind{Payroll: c.payroll}},
 		NextUpgrade:     c.nextUpgrade,
 	})
 	return c
@@ -148,6 +155,9 @@ func (cfg Config) community() community.Pool {
 func (c *Changeover) GenesisValidators(ctx sdk.Context) ([]cmttypes.GenesisValidator, error) {
 	return c.keeper.GenesisValidators(ctx)
 }
+
+// Payroll pays and punishes for any source whose validators have no stake on the chain.
+func (c *Changeover) Payroll() *payroll.Payroll { return c.payroll }
 
 // Stores names the new stores, for a chain that writes its own store upgrade. That must leave out any that an earlier one added.
 func (c *Changeover) Stores() []string {

@@ -36,7 +36,7 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 
 	latest := history.Latest()
 	if latest.Phase == types.PhaseCommitted && ctx.BlockHeight() == latest.HandoffHeight+1 {
-		if err := k.payBonus(ctx, history); err != nil {
+		if err := errors.Join(k.payBonus(ctx, history), k.payroll.Settle(ctx)); err != nil {
 			return err
 		}
 	}

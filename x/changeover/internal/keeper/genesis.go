@@ -26,6 +26,9 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	if err := k.version.Set(ctx, types.ConsensusVersion); err != nil {
 		return nil, err
 	}
+	if err := k.importSigners(ctx, genesis); err != nil {
+		return nil, err
+	}
 	activeSet := genesis.ActiveSet
 	activeSet.Departing, activeSet.Unsent = nil, len(activeSet.Outgoing) > 0
 	if activeSet.HeldFrom >= max(ctx.BlockHeight(), 1) { // the chain counts its heights from one again, and so does staking
@@ -96,7 +99,10 @@ func (k *Keeper) ExportGenesis(ctx sdk.Context) (types.GenesisState, error) {
 		return types.GenesisState{}, err
 	}
 	activeSet, err := k.setToExport(ctx)
-	return types.GenesisState{Changeovers: history, ActiveSet: activeSet, Version: types.ConsensusVersion}, err
+	if err != nil {
+		return types.GenesisState{}, err
+	}
+	return k.exportSigners(ctx, types.GenesisState{Changeovers: history, ActiveSet: activeSet, Version: types.ConsensusVersion})
 }
 
 // setToExport is the active set, unless staking is in power and the export has changed its validators since the last block.

@@ -20,6 +20,7 @@ import (
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/internal/community"
+	"example.org/changeover/x/changeover/payroll"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -47,6 +48,7 @@ type Config struct {
 	ConsensusParams ConsensusParams
 	OwnStaking      OwnStaking
 	Community       community.Pool
+	Payroll         *payroll.Payroll
 	// SourceKinds are what else a plan may name.
 	SourceKinds []types.SourceKind
 	// NextUpgrade is the height at which the chain is due to halt for new software, or zero.
@@ -60,6 +62,7 @@ type Keeper struct {
 	consensusParams ConsensusParams
 	ownStaking      OwnStaking
 	community       community.Pool
+	payroll         *payroll.Payroll
 	sourceKinds     []types.SourceKind
 	nextUpgrade     func(sdk.Context) (int64, error)
 
@@ -90,6 +93,7 @@ func New(cfg Config) *Keeper {
 		ownStaking:      cfg.OwnStaking,
 		community:       cfg.Community,
 		sourceKinds:     append([]types.SourceKind{cfg.OwnStaking}, cfg.SourceKinds...),
+		payroll:         cfg.Payroll,
 		nextUpgrade:     cfg.NextUpgrade,
 
 		changeovers: collections.NewMap(schema, collections.NewPrefix(types.ChangeoversPrefix), "changeovers",

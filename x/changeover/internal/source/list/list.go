@@ -1,23 +1,19 @@
 // Package list is the source whose set governance spells out in the plan.
 //
-// It keeps no state of its own. The set is the plan's, less any key that the
-// chain's evidence module has on record for signing twice.
+// It keeps no state of its own. The set is the plan's, less any key that has signed twice.
 package list
 
 import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/x/changeover/internal/source/staking"
+	"example.org/changeover/x/changeover/payroll"
 	"example.org/changeover/x/changeover/types"
 )
 
 // SourceKind lets a plan name a list.
 type SourceKind struct {
-	// OwnStaking goes on being paid, since its stakers still govern the chain.
-	OwnStaking *staking.Source
-	Bank       bankkeeper.Keeper
+	Payroll *payroll.Payroll
 }
 
 var _ types.SourceKind = SourceKind{}
@@ -30,7 +26,7 @@ func (SourceKind) Terms() types.Terms { return &types.ListTerms{} }
 func (d SourceKind) Prepare(ctx sdk.Context, planned types.Terms) error {
 	terms := planned.(*types.ListTerms)
 	for _, listed := range terms.Validators {
-		if listed.Payee != "" && d.Bank.BlockedAddr(sdk.MustAccAddressFromBech32(listed.Payee)) {
+		if d.Payroll.CheckPayee(listed.Payee) != nil {
 			return types.ErrInvalidPlan.Wrapf("%s may not be paid", listed.Payee)
 		}
 	}
@@ -51,9 +47,36 @@ type source struct {
 }
 
 func (s source) Offer(ctx sdk.Context) (handoff.Set, error) {
-	convicted, err := s.convicted(ctx)
+	convicted, err := s.Payroll.Convicted(ctx)
 	return s.terms.Set().Without(convicted), err
 }
+
+func (s source) Identities(sdk.Context) (types.Identities, error) {
+	who := make(types.Identities, len(s.terms.Validators))
+	for _, listed := range s.terms.Validators {
+		who[listed.Member().Address] = types.Identity{Name: listed.Name, Payee: listed.Payee}
+	}
+	return who, nil
+}
+
+// HandleLastCommit excuses nobody, since going unpaid is all that absence costs: only governance edits a list.
+func (s source) HandleLastCommit(ctx sdk.Context, _ types.LastCommit) error {
+	who, err := s.Identities(ctx)
+	if err != nil {
+		return err
+	}
+	return s.Payroll.PayLastCommit(ctx, s.terms.Pay, who)
+}
+
+func (s source) PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set) (sdk.DecCoins, error) {
+	who, err := s.Identities(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.Payroll.PayBonus(ctx, amount, signers, who)
+}
+
+func (s source) HandleEvidence(ctx sdk.Context) error { return s.Payroll.Convict(ctx) }
 
 func (source) CheckNewest(sdk.Context) error            { return nil }
 func (source) Activated(sdk.Context, handoff.Set) error { return nil }

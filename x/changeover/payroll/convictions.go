@@ -1,0 +1,60 @@
+package payroll
+
+import (
+	"cosmossdk.io/x/evidence/exported"
+	evidencetypes "cosmossdk.io/x/evidence/types"
+	"github.com/cosmos/cosmos-sdk/codec/address"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+// Convict puts the offenders in the context's evidence on record, for good. There is no stake to slash.
+// A tombstone would not do as the record: it would shield any stake behind the same key from evidence of an earlier offence.
+func (p *Payroll) Convict(ctx sdk.Context) error {
+	convicted, err := p.Convicted(ctx)
+	if err != nil {
+		return err
+	}
+	offences := ctx.CometInfo().GetEvidence()
+	for i := range offences.Len() {
+		offender := offences.Get(i).Validator().Address()
+		if convicted[types.AddressOf(offender)] {
+			continue
+		}
+		if err := p.convicted.Set(ctx, offender); err != nil {
+			return err
+		}
+		if p.cfg.Evidence == nil {
+			continue
+		}
+		record := evidencetypes.FromABCIEvidence(offences.Get(i), consensusAddresses())
+		if err := p.cfg.Evidence.Evidences.Set(ctx, record.Hash(), record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Convicted lists the keys that have signed twice on this chain, under any source.
+func (p *Payroll) Convicted(ctx sdk.Context) (handoff.AddressSet, error) {
+	convicted := handoff.AddressSet{}
+	err := p.convicted.Walk(ctx, nil, func(offender []byte) (stop bool, _ error) {
+		convicted[types.AddressOf(offender)] = true
+		return false, nil
+	})
+	if err != nil || p.cfg.Evidence == nil {
+		return convicted, err
+	}
+	return convicted, p.cfg.Evidence.Evidences.Walk(ctx, nil, func(_ []byte, record exported.Evidence) (stop bool, _ error) {
+		if offence, ok := record.(*evidencetypes.Equivocation); ok {
+			convicted[types.AddressOf(offence.GetConsensusAddress(consensusAddresses()))] = true
+		}
+		return false, nil
+	})
+}
+
+func consensusAddresses() address.Bech32Codec {
+	return address.Bech32Codec{Bech32Prefix: sdk.GetConfig().GetBech32ConsensusAddrPrefix()}
+}

@@ -1,0 +1,140 @@
+package payroll
+
+import (
+	"context"
+	"slices"
+
+	"cosmossdk.io/math"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+var feeCollector = authtypes.NewModuleAddress(authtypes.FeeCollectorName)
+
+// CheckPayee refuses an account that could never be paid. To name none is allowed.
+func (p *Payroll) CheckPayee(payee string) error {
+	if payee == "" {
+		return nil
+	}
+	account, err := sdk.AccAddressFromBech32(payee)
+	if err == nil && (p.cfg.Bank.BlockedAddr(account) || account.Equals(Account)) {
+		return sdkerrors.ErrUnauthorized.Wrapf("%s may not be paid", payee)
+	}
+	return err
+}
+
+// PayLastCommit gives a share of the collected fees to those who voted in the last commit, by power, and disposes of the rest.
+// The part of the absent goes with the rest, so nobody gains by leaving another's vote out.
+//
+// At most [PaidPerBlock] payees get a transfer in a block. If there are more, their pay waits in [Account] for their turn.
+func (p *Payroll) PayLastCommit(ctx sdk.Context, share types.Fraction, who types.Identities) error {
+	var pot sdk.Coins
+	var roll types.Roll
+	absent := handoff.AddressSet{}
+	if share.Numerator > 0 && handoff.Fraction(share).IsShare() {
+		pot = types.Portion(p.cfg.Bank.GetAllBalances(ctx, feeCollector), share.Numerator, share.Denominator)
+		for _, vote := range ctx.VoteInfos() {
+			enrol(&roll, vote.Validator.Address, vote.Validator.Power, who)
+			if vote.BlockIdFlag == cmtproto.BlockIDFlagAbsent {
+				absent[types.AddressOf(vote.Validator.Address)] = true
+			}
+		}
+	}
+	accrued, err := p.accrue(ctx, pot, roll, absent)
+	if err == nil && !accrued {
+		_, err = p.share(ctx, pot, roll, absent, p.from(feeCollector))
+	}
+	if err != nil || p.cfg.PayRest == nil {
+		return err
+	}
+	return p.cfg.PayRest(ctx)
+}
+
+// PayBonus shares an amount from the community pool among signers by power, and says what it paid.
+func (p *Payroll) PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set, who types.Identities) (sdk.DecCoins, error) {
+	if p.cfg.PayFromPool == nil {
+		return nil, nil
+	}
+	var roll types.Roll
+	for _, signer := range signers {
+		enrol(&roll, signer.Address[:], signer.Power, who)
+	}
+	paid, err := p.share(ctx, amount, roll, nil, p.cfg.PayFromPool)
+	return sdk.NewDecCoinsFromCoins(paid...), err
+}
+
+func enrol(roll *types.Roll, address []byte, power int64, who types.Identities) {
+	roll.TotalPower += power
+	if payee := who[types.AddressOf(address)].Payee; payee != "" && power > 0 {
+		roll.Earners = append(roll.Earners, types.Earner{Address: address, Power: power, Payee: payee})
+	}
+}
+
+// share pays all who were there at once.
+func (p *Payroll) share(ctx sdk.Context, amount sdk.Coins, roll types.Roll, absent handoff.AddressSet, send sender) (total sdk.Coins, _ error) {
+	for _, earner := range roll.Earners {
+		due := types.Portion(amount, earner.Power, roll.TotalPower)
+		if absent[types.AddressOf(earner.Address)] || due.IsZero() {
+			continue
+		}
+		err := p.update(ctx, earner, func(earnings *types.Earnings) {
+			if p.pay(ctx, earner.Payee, due, earnings, send) {
+				total = total.Add(due...)
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return total, nil
+}
+
+type sender = func(ctx context.Context, amount sdk.Coins, to sdk.AccAddress) error
+
+func (p *Payroll) from(account sdk.AccAddress) sender {
+	return func(ctx context.Context, amount sdk.Coins, to sdk.AccAddress) error {
+		return p.cfg.Bank.SendCoins(ctx, account, to, amount)
+	}
+}
+
+// pay lets one who cannot be paid go without, so that it holds up neither the others nor the block.
+func (p *Payroll) pay(ctx sdk.Context, payee string, due sdk.Coins, earnings *types.Earnings, send sender) (paid bool) {
+	err := p.CheckPayee(payee)
+	if err == nil {
+		err = try(ctx, send, due, sdk.MustAccAddressFromBech32(payee))
+	}
+	if err != nil {
+		ctx.Logger().Error("a validator could not be paid", "module", "x/"+types.ModuleName, "payee", payee, "err", err)
+		return false
+	}
+	earnings.Paid = earnings.Paid.Add(slices.DeleteFunc(slices.Clone(due), vast)...)
+	return true
+}
+
+// try leaves no trace of a transfer that fails.
+func try(ctx sdk.Context, send sender, amount sdk.Coins, to sdk.AccAddress) error {
+	trial, keep := ctx.CacheContext()
+	err := send(trial, amount, to)
+	if err == nil {
+		keep()
+	}
+	return err
+}
+
+func (p *Payroll) update(ctx sdk.Context, earner types.Earner, change func(*types.Earnings)) error {
+	earnings, err := orZero(p.earnings.Get(ctx, earner.Address))
+	if err != nil {
+		return err
+	}
+	earnings.Address = earner.Address
+	change(&earnings)
+	return p.earnings.Set(ctx, earner.Address, earnings)
+}
+
+// vast reports whether one such amount in each block could ever add up to the 256 bits at which the SDK panics. Anyone can mint a token of their own.
+func vast(coin sdk.Coin) bool { return coin.Amount.BigIntMut().BitLen() > math.MaxBitLen-64 }
