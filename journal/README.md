@@ -173,6 +173,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [What a wallet is told](what-a-wallet-is-told.md)
 - [One front end, and custody at two nodes](one-front-end.md) (V26, V30, V34, V46, V52, F24, N2)
 - [What code 0 waits for: a receipt, or the block](what-code-0-waits-for.md)
+- [Around a handoff, code 0 rests on a node that stays](a-holder-that-stays.md)
 - [A mempool among strangers](mempool-among-strangers.md)
 - [Attacking our own nodes](attacking-our-own-nodes.md)
 - [Rounds: block parts, and absent proposers](rounds.md)

@@ -31,6 +31,7 @@ func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
 		Dir: f.Data.Path(), MaxTxs: 4*f.Comet.Mempool.Size + 1000, Log: f.Log,
 		FullBatch:  min(cmp.Or(f.Comet.RPC.MaxRequestBatchSize, 100), 100),
 		Configured: func(id p2p.ID) bool { return f.Listed(id) || slices.Contains(introducers, string(id)) },
+		Listed:     f.Listed, Handoff: func() (near, stays bool) { return f.readiness.Handoff() },
 	}
 	config.OwnCheck = f.wired.HandlesCheckTx
 	if f.Comet.Mempool.Broadcast {

@@ -196,7 +196,7 @@ func (b *broadcast) await(ctx context.Context, refusal error) (*Answer, error) {
 			}
 		}
 		if b.seekReceipt(); b.kept != nil {
-			if safe = b.custody.unsafeAmong(b.kept); safe == nil {
+			if safe = b.custody.unsafeAmong(b.kept, b.mayGoWithPeers()); safe == nil {
 				return &Answer{}, nil
 			}
 		}

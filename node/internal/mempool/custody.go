@@ -56,12 +56,16 @@ type entry struct {
 	twin p2p.Peer
 	// receipted is set once any peer has given one, and spent if it was dropped because its sequence has been used.
 	receipted, spent bool
-	asks             int
-	askedAt          time.Time
-	// after is what must run first, if chained, until all of that is safe.
-	after   []*entry
-	chained bool
-	refusal error // the application's, at the last offer
+	// lasting is set once a peer that stays has given one, and sought if the last request was for that kind.
+	lasting, sought bool
+	// lasts is closed when lasting is set. It is nil unless a client waits for that.
+	lasts   chan struct{}
+	asks    int
+	askedAt time.Time
+	// after is what must run first, if chained, until all of that has lasting receipts. whole is set once all of it is safe.
+	after          []*entry
+	chained, whole bool
+	refusal        error // the application's, at the last offer
 
 	offers // only Front.tend uses these
 }
@@ -205,32 +209,45 @@ func (c *custody) noteOffer(e *entry, refusal error) {
 }
 
 // unsafeAmong returns what to wait for next, of an entry and those before it. If that is nothing, they are all owed from now on.
-func (c *custody) unsafeAmong(last *entry) <-chan struct{} {
+func (c *custody) unsafeAmong(last *entry, lasting bool) <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	chain, met := []*entry{last}, map[*entry]bool{last: true}
 	for i := 0; i < len(chain); i++ {
 		e := chain[i]
-		if !isClosed(e.safe) && (e == last || !e.spent) {
+		switch {
+		case e != last && e.spent:
+		case !isClosed(e.safe):
 			return e.safe
+		case lasting && !e.lasting:
+			if e.lasts == nil {
+				e.lasts = make(chan struct{})
+			}
+			return e.lasts
 		}
 		for _, earlier := range e.after {
-			if !met[earlier] {
+			if !met[earlier] && (lasting || !earlier.whole) {
 				chain, met[earlier] = append(chain, earlier), true
 			}
 		}
 	}
 	for _, e := range chain {
-		e.owed, e.after = true, nil
+		if e.owed, e.whole = true, true; lasting {
+			e.after = nil
+		}
 	}
 	return nil
 }
 
 // noteReceipt reports whether that is news.
-func (c *custody) noteReceipt(key cmttypes.TxKey, from p2p.Peer) bool {
+func (c *custody) noteReceipt(key cmttypes.TxKey, from p2p.Peer, lasting bool) bool {
 	return c.is(key, func(e *entry) bool {
-		if e.asks == 0 {
+		if e.asks == 0 || e.sought && !lasting {
 			return false
+		}
+		if e.lasting = lasting; lasting && e.lasts != nil {
+			close(e.lasts)
+			e.lasts = nil
 		}
 		e.twin, e.asks = from, 0
 		e.receipted = true

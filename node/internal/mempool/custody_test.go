@@ -128,7 +128,7 @@ func (p wiredPeer) TrySend(envelope p2p.Envelope) bool {
 	framed, _ := proto.Marshal(envelope.Message)
 	kindAt := bytes.Index(framed, []byte(recordMark)) - 1
 	for _, e := range p.to.take(context.Background(), request{configured, framed[kindAt:]}) {
-		p.from.custody.noteReceipt(e.key, p)
+		p.from.custody.noteReceipt(e.key, p, false)
 	}
 	return false
 }
@@ -209,8 +209,8 @@ func TestATransactionIsSafeOnlyOnceItAndThoseBeforeItAreOnBothDisks(t *testing.T
 	}
 	first := add("first")
 	second := add("second", first)
-	c.noteReceipt(second.key, configured)
-	require.NotNil(t, c.unsafeAmong(second))
+	c.noteReceipt(second.key, configured, false)
+	require.NotNil(t, c.unsafeAmong(second, false))
 
 	draft := filepath.Join(c.file.dir, datadir.AcceptedTxs+".new")
 	require.NoError(t, os.Mkdir(draft, 0o700))
@@ -220,9 +220,9 @@ func TestATransactionIsSafeOnlyOnceItAndThoseBeforeItAreOnBothDisks(t *testing.T
 	require.NoError(t, c.sync())
 	require.True(t, isClosed(second.safe))
 
-	require.NotNil(t, c.unsafeAmong(second), "no peer has the first")
-	c.noteReceipt(first.key, configured)
-	require.Nil(t, c.unsafeAmong(second))
+	require.NotNil(t, c.unsafeAmong(second, false), "no peer has the first")
+	c.noteReceipt(first.key, configured, false)
+	require.Nil(t, c.unsafeAmong(second, false))
 	require.True(t, c.owes(first.key))
 }
 

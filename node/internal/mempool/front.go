@@ -69,6 +69,10 @@ type Config struct {
 	Peers func() []p2p.Peer
 	// Configured reports whether the operator has named a peer, so that its word counts.
 	Configured func(p2p.ID) bool
+	// Listed is narrower: such a peer may learn that this node is a validator's.
+	Listed func(p2p.ID) bool
+	// Handoff reports whether one is near or just past, and if so whether this node is in the new set. It may be nil.
+	Handoff func() (near, stays bool)
 	// Alone reports whether this node is the whole chain: its only validator, with no peer. It may be nil.
 	Alone func() bool
 	Log   log.Logger
@@ -88,7 +92,7 @@ type Front struct {
 	fromConfigured, fromStrangers inbox
 
 	// preferred is the peer that is first asked for a receipt.
-	preferred atomic.Pointer[p2p.Peer]
+	preferred atomic.Pointer[keeper]
 	round     atomic.Pointer[chan struct{}] // closed at the end of the next
 	// restored is set once the node has caught up, and has offered its backend what earlier processes left.
 	restored atomic.Bool

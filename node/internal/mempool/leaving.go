@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/cometbft/cometbft/p2p"
 )
 
 const (
@@ -13,9 +15,34 @@ const (
 	retiringFor = 10 * time.Minute
 )
 
-func (f *Front) isLeaving() bool {
+func (f *Front) isLeaving() bool { return f.stopping.Load() || f.isRetiring() }
+
+func (f *Front) isRetiring() bool {
 	retired := f.retired.Load()
-	return f.stopping.Load() || retired != nil && time.Since(*retired) < retiringFor
+	return retired != nil && time.Since(*retired) < retiringFor
+}
+
+func (f *Front) handoff() (near, stays bool) {
+	if f.Handoff == nil {
+		return false, false
+	}
+	return f.Handoff()
+}
+
+// mayGoWithPeers reports whether this node and its twin may leave together, as the old set is meant to.
+// A yes then needs a lasting receipt, which only a validator of the new set gives.
+func (f *Front) mayGoWithPeers() bool {
+	near, stays := f.handoff()
+	return near && !stays || f.isRetiring()
+}
+
+// seeksLasting is false of a node that is stopping, for which any peer that is not is better than none.
+func (f *Front) seeksLasting() bool { return f.mayGoWithPeers() && !f.stopping.Load() }
+
+// mayPromiseToStay is false for every stranger, who would otherwise learn which nodes are validators.
+func (f *Front) mayPromiseToStay(to p2p.ID) bool {
+	_, stays := f.handoff()
+	return stays && f.Listed(to)
 }
 
 // Drained is told after each block whether this validator is in the set, and whether the chain has released it.
@@ -54,7 +81,7 @@ func (f *Front) HandOn(progress func()) {
 	for began, since := time.Now(), time.Now(); time.Since(since) < partingPatience && time.Since(began) < longestParting; time.Sleep(10 * time.Millisecond) {
 		before := len(owing)
 		owing = slices.DeleteFunc(owing, func(e *entry) bool {
-			return !f.custody.is(e.key, func(e *entry) bool { return e.lacksTwin() && !errors.As(e.refusal, new(Refusal)) })
+			return !f.custody.is(e.key, func(e *entry) bool { return e.lacksTwin(false) && !errors.As(e.refusal, new(Refusal)) })
 		})
 		if len(owing) == 0 || f.Peers == nil || len(f.Peers()) == 0 || !f.restored.Load() {
 			return

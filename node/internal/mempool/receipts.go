@@ -35,6 +35,9 @@ const (
 // They follow as in a [txFile].
 const fresh, owed, parting = 0, 1, 2
 
+// ifStaying is added to that byte if only a lasting receipt will do. Such a receipt has it before its hashes.
+const ifStaying = 0x10
+
 func newBytes() *gogotypes.BytesValue { return new(gogotypes.BytesValue) }
 
 var (
@@ -61,12 +64,16 @@ func (f *Front) Requests() mux.Handler {
 // Receipts takes peers' answers. A stranger's word is worth nothing: it costs nothing to give, and cannot be checked.
 func (f *Front) Receipts() mux.Handler {
 	return receipts.Handler(func(from p2p.Peer, message *gogotypes.BytesValue) error {
-		if len(message.Value)%cmttypes.TxKeySize != 0 {
+		keys, lasting := message.Value, false
+		if len(keys)%cmttypes.TxKeySize == 1 {
+			keys, lasting = bytes.CutPrefix(keys, []byte{ifStaying})
+		}
+		if len(keys)%cmttypes.TxKeySize != 0 {
 			return errors.New("a receipt is no list of hashes")
 		}
-		for key := range slices.Chunk(message.Value, cmttypes.TxKeySize) {
-			if f.Configured(from.ID()) && f.custody.noteReceipt(cmttypes.TxKey(key), from) {
-				f.preferred.Store(&from)
+		for key := range slices.Chunk(keys, cmttypes.TxKeySize) {
+			if f.Configured(from.ID()) && f.custody.noteReceipt(cmttypes.TxKey(key), from, lasting) {
+				f.preferred.Store(&keeper{from, lasting})
 			}
 		}
 		return nil
@@ -84,7 +91,8 @@ func (f *Front) seekReceipts(ctx context.Context) {
 			f.custody.gather()
 		case <-overdue.C:
 			if f.restored.Load() { // until then most may have run long ago
-				f.ask(f.custody.list((*entry).isDue))
+				lasting := f.seeksLasting()
+				f.ask(f.custody.list(func(e *entry) bool { return e.isDue(lasting) }))
 			}
 		case <-ctx.Done():
 			return
@@ -99,16 +107,40 @@ func (c *custody) takeUnasked() (entries []*entry) {
 	return entries
 }
 
-func (e *entry) lacksTwin() bool {
-	return e.wanted && len(e.tx) <= largestKept && (e.twin == nil || !e.twin.IsRunning())
+// lacksTwin leaves it to the node that asked for a receipt to find a lasting one, for as long as that node is there.
+func (e *entry) lacksTwin(lasting bool) bool {
+	return e.wanted && len(e.tx) <= largestKept && (e.twin == nil || !e.twin.IsRunning() || lasting && !e.lasting && (e.receipted || e.chained))
 }
 
-func (e *entry) isDue() bool {
-	return e.lacksTwin() && (e.asks == 0 || time.Since(e.askedAt) > min(firstPatience<<min(e.asks-1, 8), longestPatience))
+func (e *entry) isDue(lasting bool) bool {
+	return e.lacksTwin(lasting) && (e.asks == 0 || e.sought != e.seeks(lasting) || time.Since(e.askedAt) > min(firstPatience<<min(e.asks-1, 8), longestPatience))
 }
 
-// ask goes first to the peer that last gave a receipt, so that an account's transactions reach one peer in order.
+// seeks is whether to ask for a lasting receipt. For what is owed and has lost its twin, any peer comes first.
+func (e *entry) seeks(lasting bool) bool { return lasting && (!e.owed || !e.lacksTwin(false)) }
+
 func (f *Front) ask(entries []*entry) {
+	var ofAny, ofStaying []*entry
+	lasting := f.seeksLasting()
+	f.custody.mu.Lock()
+	for _, e := range entries {
+		if e.sought != e.seeks(lasting) {
+			e.asks, e.sought = 0, !e.sought
+		}
+		if e.sought {
+			ofStaying = append(ofStaying, e)
+		} else {
+			ofAny = append(ofAny, e)
+		}
+	}
+	f.custody.mu.Unlock()
+	f.askPeers(ofAny, false)
+	f.askPeers(ofStaying, true)
+}
+
+// askPeers goes first to the peer that last gave a receipt, so that an account's transactions reach one peer in order.
+// Only a receipt shows which peers stay, so for a lasting one it asks them all, until one has answered.
+func (f *Front) askPeers(entries []*entry, lasting bool) {
 	if len(entries) == 0 {
 		return
 	}
@@ -121,13 +153,16 @@ func (f *Front) ask(entries []*entry) {
 	}
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	first := peers[:1]
-	if preferred := f.preferred.Load(); preferred != nil && (*preferred).IsRunning() {
-		first = []p2p.Peer{*preferred}
-	} else {
-		f.preferred.Store(&peers[0])
+	switch preferred := f.preferred.Load(); {
+	case preferred != nil && preferred.IsRunning() && (preferred.stays || !lasting):
+		first = []p2p.Peer{preferred.Peer}
+	case lasting:
+		first = peers
+	default:
+		f.preferred.Store(&keeper{Peer: peers[0]})
 	}
 	stopping := f.stopping.Load()
-	if !stopping && len(peers) > 2 { // one that is stopping asks them all, since most may be stopping with it
+	if !stopping && !lasting && len(peers) > 2 { // one that is stopping asks them all, since most may be stopping with it
 		peers = slices.DeleteFunc(slices.Clone(peers), func(peer p2p.Peer) bool { return peer == first[0] })[:2]
 	}
 	var groups [2][3]cmttypes.Txs // by whether they were asked for before, and by kind
@@ -143,10 +178,20 @@ func (f *Front) ask(entries []*entry) {
 		e.asks, e.askedAt = e.asks+1, time.Now()
 	}
 	f.custody.mu.Unlock()
-	for _, kind := range []byte{parting, owed, fresh} {
-		send(peers, kind, groups[1][kind])
-		send(first, kind, groups[0][kind])
+	var condition byte
+	if lasting {
+		condition = ifStaying
 	}
+	for _, kind := range []byte{parting, owed, fresh} {
+		send(peers, kind|condition, groups[1][kind])
+		send(first, kind|condition, groups[0][kind])
+	}
+}
+
+// A keeper is a peer that is asked for receipts.
+type keeper struct {
+	p2p.Peer
+	stays bool
 }
 
 // send leaves out what finds no room, which is asked for again.
@@ -198,7 +243,7 @@ func (f *Front) serveRequests(ctx context.Context, in *inbox) {
 		select {
 		case r := <-in.waiting:
 			if taken := f.take(ctx, r); len(taken) > 0 {
-				go f.giveReceipt(ctx, r.from, taken)
+				go f.giveReceipt(ctx, r.from, r.text[0]&ifStaying != 0, taken)
 			}
 			in.bytes.Add(-int64(len(r.text)))
 		case <-ctx.Done():
@@ -210,9 +255,12 @@ func (f *Front) serveRequests(ctx context.Context, in *inbox) {
 // take keeps only what its own backend holds, so a stranger can have it store no more than a broadcast would, and a full node
 // gives no receipt. The exception is what a configured peer owes, and may be about to take away. A node that is leaving takes nothing.
 func (f *Front) take(ctx context.Context, r request) (taken []*entry) {
-	configured := f.Configured(r.from.ID())
-	urgent := configured && r.text[0] != fresh
-	why := grounds{twin: r.from, stranger: !configured, parting: configured && r.text[0] == parting}
+	if r.text[0]&ifStaying != 0 && !f.mayPromiseToStay(r.from.ID()) {
+		return nil
+	}
+	configured, kind := f.Configured(r.from.ID()), r.text[0]&^ifStaying
+	urgent := configured && kind != fresh
+	why := grounds{twin: r.from, stranger: !configured, parting: configured && kind == parting}
 	for _, tx := range readRecords(r.text[1:], requestTxs) {
 		if f.Peers == nil || f.isLeaving() || !f.restored.Load() && !urgent {
 			break
@@ -234,10 +282,13 @@ func (f *Front) take(ctx context.Context, r request) (taken []*entry) {
 	return taken
 }
 
-func (f *Front) giveReceipt(ctx context.Context, to p2p.Peer, taken []*entry) {
+func (f *Front) giveReceipt(ctx context.Context, to p2p.Peer, lasting bool, taken []*entry) {
 	ctx, cancel := context.WithTimeout(ctx, longestPatience)
 	defer cancel()
 	var keys []byte
+	if lasting {
+		keys = []byte{ifStaying}
+	}
 	for _, e := range taken {
 		select {
 		case <-e.synced:

@@ -97,6 +97,7 @@ type Readiness struct {
 	cfg       Config
 	validator heartbeat.Validator
 	armed     atomic.Value // of []types.Validator
+	outlook   atomic.Pointer[outlook]
 	mayLeave  atomic.Bool
 	leaving   atomic.Bool // from then on a heartbeat would undo the notice
 
@@ -159,6 +160,7 @@ func (r *Readiness) act(ctx context.Context, now tip.Snapshot) error {
 		return err
 	}
 	r.armed.Store(status.Armed)
+	r.noteOutlook(status)
 	r.cfg.Mempool.Follow(status) // even on a node that is behind: it may find itself at the tip with no further block, in a stall
 	claims := r.cfg.ClaimReady != nil && r.cfg.ClaimReady()
 	if now.Standing >= tip.Following || claims {

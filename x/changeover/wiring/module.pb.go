@@ -4,13 +4,12 @@
 package wiring
 
 import (
+	_ "cosmossdk.io/depinject/appconfig/v1alpha1"
 	fmt "fmt"
+	proto "github.com/cosmos/gogoproto/proto"
 	io "io"
 	math "math"
 	math_bits "math/bits"
-
-	_ "cosmossdk.io/depinject/appconfig/v1alpha1"
-	proto "github.com/cosmos/gogoproto/proto"
 )
 
 // Reference imports to suppress errors if they are not otherwise used.

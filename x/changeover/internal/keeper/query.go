@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"time"
 
 	"cosmossdk.io/collections"
 	errorsmod "cosmossdk.io/errors"
@@ -80,6 +81,7 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 	if validatorStatus.Active = s.activeSet.Validators; s.latest.Phase == types.PhaseArmed {
 		validatorStatus.Armed = types.ValidatorsOf(s.planned.set)
 	}
+	validatorStatus.Pending, validatorStatus.ChangingHands = s.latest.Phase.Pending(), changingHands(s.latest, ctx.BlockTime())
 	if validatorStatus.Lease, err = q.leaseOf(ctx, address); err != nil {
 		return nil, err
 	}
@@ -105,6 +107,11 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 		return nil, err
 	}
 	return validatorStatus, nil
+}
+
+// changingHands lasts for a minute after L+1, since that is when old validators switch their nodes off together.
+func changingHands(c types.Changeover, now time.Time) bool {
+	return c.Phase == types.PhaseArmed || c.Phase == types.PhaseCommitted || c.Phase == types.PhaseSwitched && now.Sub(c.SwitchTime) < time.Minute
 }
 
 func (q queries) History(ctx context.Context, _ *types.QueryHistoryRequest) (*types.QueryHistoryResponse, error) {
