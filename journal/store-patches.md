@@ -43,6 +43,19 @@ A sweep followed every checkpoint, and cost 26 µs a payment. It now waits for 1
 
 The next step is to hold only a page's patch while it is unsaved, and leave its body to the cache. Reads would then depend on a base that a checkpoint may free, so we did not hurry it.
 
+## Gaps that no chunk could use
+
+`TestPatchesKeepTheDiskBounded` failed in 22 runs of 120, and once in CI: the file reached 2.26 times its first size, against a bound of 2.25. Workers take room in no fixed order, so runs differ.
+
+| Tried | The largest file in 200 checkpoints |
+|---|---|
+| Sweep after an eighth of the file is written, at the latest. A wrong guess. | 2.26, as before |
+| **Place patches one at a time while over a fifth of the file is gaps** | 2.14 to 2.20, in 120 runs |
+| The same from an eighth | 2.14, in one |
+
+Patches written side by side had cut up the large gaps, and left the small ones. One at a time costs a write each, so the threshold is one that a large, mostly cold store should not reach. We did not time it.
+The test is unchanged. Over 3,000 checkpoints the file levels off at 2.5 times, before and after. Some of that is the state itself, whose versions and lengths no longer repeat.
+
 ## The slowest block
 
 2,000 payments every 250 ms, for 320 blocks, with checkpoints in the background. A block here is its reads, on one core, and its writes and commit. The disk was shared.

@@ -75,7 +75,13 @@ func (s *space) take(length int64) extent {
 }
 
 // takeForSome finds one stretch for the first few of some pieces, which begin at start and have these ends.
+//
+// Many at once need few writes, but cut up the large gaps and leave the small ones, which no chunk can use. So while over
+// a fifth of the file is gaps, it takes one at a time.
 func (s *space) takeForSome(start uint32, ends []uint32) (offset int64, count int) {
+	if s.freeBytes > s.end/5 {
+		ends = ends[:1]
+	}
 	for count = len(ends); count > 0; count /= 2 {
 		if offset, ok := s.takeGap(int64(ends[count-1] - start)); ok {
 			return offset, count
