@@ -47,5 +47,8 @@ In the test, a node takes 450 transfers in any order while the only validator is
 
 ## What is left
 
-The front end cannot read an Ethereum transaction's nonce, so only a block gives it code 0. On v0.6 `eth_sendRawTransaction` therefore takes a block's time, and a client that awaits each answer sends one a block. On v0.7 it goes around the front end, and what it has
-answered is lost if the node dies within `reap_interval`, as on a stock node. Teaching the front end those nonces would give both a receipt in milliseconds.
+The front end cannot read an Ethereum transaction's nonce, so only a block gives it code 0. On v0.6 `eth_sendRawTransaction` therefore takes a block's time, and a client that awaits each answer sends one a block.
+Teaching the front end those nonces would give it a receipt in milliseconds.
+
+On v0.7 the server goes around the front end, and so does a nonce that is ahead on v0.6. What they had answered was lost if the node died before its gossip, as on a stock node. Both now wait for `Running.Keep`, which puts the bytes
+in the custody of two nodes. A plain broadcast would have been simpler, but it would hold a nonce that is ahead until its timeout, and a client that sends out of order would never fill the gap.

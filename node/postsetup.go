@@ -24,6 +24,9 @@ type Running struct {
 	App servertypes.Application
 	// Offer gives the node's mempool a transaction, and so its peers. Unlike a broadcast it promises nothing, and waits only for CheckTx.
 	Offer func(tx []byte) error
+	// Keep is for a transaction that the application's mempool has taken without a broadcast. Call it before you tell the client so.
+	// It returns nil once a block has the transaction, or this node and a peer have it on their disks. After an error it may still run.
+	Keep func(ctx context.Context, tx []byte) error
 }
 
 type runningKey struct{}
@@ -46,7 +49,8 @@ func (f *follower) postSetup(app servertypes.Application) api.PostSetup {
 		})
 		self := rpc.Subscribing{Client: ownClient{clientCtx.Client.(rpcclient.Client), f}, Bus: f.env.EventBus, Tip: f.tip, Fail: fail}
 		offer := func(tx []byte) error { return f.mempool.Admit(ctx, mempool.Offer{Tx: tx, Since: time.Now()}) }
-		return f.options.PostSetup(serverCtx, clientCtx.WithClient(self), context.WithValue(ctx, runningKey{}, Running{app, offer}), servers)
+		keep := func(ctx context.Context, tx []byte) error { return f.front.Keep(ctx, tx) }
+		return f.options.PostSetup(serverCtx, clientCtx.WithClient(self), context.WithValue(ctx, runningKey{}, Running{app, offer, keep}), servers)
 	}
 }
 

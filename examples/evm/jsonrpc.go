@@ -37,7 +37,7 @@ func serveJSONRPC(serverCtx *server.Context, clientCtx client.Context, ctx conte
 	}
 	running := node.RunningIn(ctx)
 	a := running.App.(*app)
-	mempool := a.startMempool(ctx, running)
+	mempool, clientCtx := a.startMempool(ctx, running, clientCtx)
 	if config.JSONRPC.Enable {
 		_, err = evmserver.StartJSONRPC(ctx, serverCtx, clientCtx, servers, &config, nil, &a.pending, mempool)
 	}

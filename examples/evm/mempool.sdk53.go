@@ -1,9 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"strings"
 
+	rpcclient "github.com/cometbft/cometbft/rpc/client"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/client"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
@@ -59,8 +64,22 @@ func (m *evmMempool) Insert(ctx context.Context, tx sdk.Tx) error {
 	return nil
 }
 
-// startMempool returns the pool as the JSON-RPC server wants it.
-func (a *app) startMempool(ctx context.Context, running node.Running) *mempool.ExperimentalEVMMempool {
+// keepingClient is for changeover: the JSON-RPC server takes the refusal of a nonce that is ahead for a yes, so that must outlive this node too.
+type keepingClient struct {
+	rpcclient.Client
+	running node.Running
+}
+
+func (c keepingClient) BroadcastTxSync(ctx context.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
+	result, err := c.Client.BroadcastTxSync(ctx, tx)
+	if err != nil && strings.Contains(err.Error(), mempool.ErrNonceGap.Error()) { // as the server tells
+		err = cmp.Or(c.running.Keep(ctx, tx), err)
+	}
+	return result, err
+}
+
+// startMempool returns the pool and the client as the JSON-RPC server is to use them.
+func (a *app) startMempool(ctx context.Context, running node.Running, clientCtx client.Context) (*mempool.ExperimentalEVMMempool, client.Context) {
 	go func() {
 		for {
 			select {
@@ -75,5 +94,5 @@ func (a *app) startMempool(ctx context.Context, running node.Running) *mempool.E
 			}
 		}
 	}()
-	return a.mempool.ExperimentalEVMMempool
+	return a.mempool.ExperimentalEVMMempool, clientCtx.WithClient(keepingClient{clientCtx.Client.(rpcclient.Client), running})
 }

@@ -6,7 +6,9 @@ import (
 	"context"
 
 	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/client"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 	"github.com/cosmos/evm/mempool"
 	evmserver "github.com/cosmos/evm/server"
@@ -33,5 +35,25 @@ func (a *app) wireMempool(settings servertypes.AppOptions) {
 	a.SetMempool(a.mempool)
 }
 
-// startMempool returns the pool as the JSON-RPC server wants it.
-func (a *app) startMempool(context.Context, node.Running) *evmMempool { return a.mempool }
+// keepingMempool is for changeover: the JSON-RPC server makes no broadcast, and what it accepts must outlive this node.
+type keepingMempool struct {
+	*evmMempool
+	encode  sdk.TxEncoder
+	running node.Running
+}
+
+func (m keepingMempool) Insert(ctx context.Context, tx sdk.Tx) error {
+	encoded, err := m.encode(tx)
+	if err != nil {
+		return err
+	}
+	if err := m.evmMempool.Insert(ctx, tx); err != nil {
+		return err
+	}
+	return m.running.Keep(ctx, encoded)
+}
+
+// startMempool returns the pool and the client as the JSON-RPC server is to use them.
+func (a *app) startMempool(_ context.Context, running node.Running, clientCtx client.Context) (keepingMempool, client.Context) {
+	return keepingMempool{a.mempool, a.TxConfig.TxEncoder(), running}, clientCtx
+}

@@ -16,23 +16,14 @@ import (
 // CometBFT's mempool of type "app" would send each of these once, to nobody.
 func TestWhatANodeTakesWhileTheValidatorIsDownIsSavedOnceItIsBack(t *testing.T) {
 	t.Parallel()
-	validator, gateway := newProcess(t, sound, "evm-1"), newProcess(t, sound, "evm-1")
-	connect(validator, gateway)
-	found([]*process{validator}, senders()...)
-	validator.start("start")
-	validator.awaitHeight(13) // there is a snapshot by then
-	gateway.join(validator)
-	gateway.awaitHeight(validator.height() + 3)
+	validator, gateway := startValidatorAndGateway(t)
 	validator.kill()
 
 	const each = 50
-	ctx, recipient := t.Context(), common.Address{1}
-	client, err := ethclient.Dial("http://" + gateway.jsonRPC)
-	require.NoError(t, err)
+	ctx, client := t.Context(), ethereumAt(gateway)
 	var sending errgroup.Group
 	for i := range senderCount * each {
-		transfer := &ethtypes.LegacyTx{Nonce: uint64(i / senderCount), To: &recipient, Value: big.NewInt(1), Gas: 21_000, GasPrice: big.NewInt(1e10)}
-		signed := ethtypes.MustSignNewTx(senderKey(i%senderCount), ethtypes.LatestSignerForChainID(new(big.Int).SetUint64(evmChainID)), transfer)
+		signed := signedTransfer(i%senderCount, uint64(i/senderCount))
 		sending.Go(func() error { return client.SendTransaction(ctx, signed) }) // and so in any order
 	}
 	awaitWaiting := func(what string, count int) {
@@ -45,9 +36,51 @@ func TestWhatANodeTakesWhileTheValidatorIsDownIsSavedOnceItIsBack(t *testing.T) 
 
 	validator.start("start")
 	require.NoError(t, sending.Wait())
-	await(t, "them all to be saved", func() bool {
-		balance, err := client.BalanceAt(ctx, recipient, nil)
-		return err == nil && balance.Int64() == senderCount*each
-	})
+	awaitTransfers(gateway, senderCount*each)
 	awaitWaiting("the node to let go of them", 0)
+}
+
+// A nonce that is ahead is sent to no peer, so only this node's memory had these.
+func TestWhatANodeHasAnsweredOutlivesIt(t *testing.T) {
+	t.Parallel()
+	validator, gateway := startValidatorAndGateway(t)
+	const count = 5
+	for nonce := range uint64(count - 1) {
+		require.NoError(t, ethereumAt(gateway).SendTransaction(t.Context(), signedTransfer(0, nonce+1)))
+	}
+	gateway.kill()
+	require.NoError(t, ethereumAt(validator).SendTransaction(t.Context(), signedTransfer(0, 0)))
+	awaitTransfers(validator, count)
+}
+
+var recipient = common.Address{1}
+
+func startValidatorAndGateway(t *testing.T) (validator, gateway *process) {
+	validator, gateway = newProcess(t, sound, "evm-1"), newProcess(t, sound, "evm-1")
+	connect(validator, gateway)
+	found([]*process{validator}, senders()...)
+	validator.start("start")
+	validator.awaitHeight(13) // there is a snapshot by then
+	gateway.join(validator)
+	gateway.awaitHeight(validator.height() + 3)
+	return validator, gateway
+}
+
+func ethereumAt(p *process) *ethclient.Client {
+	client, err := ethclient.Dial("http://" + p.jsonRPC)
+	require.NoError(p.t, err)
+	return client
+}
+
+func signedTransfer(sender int, nonce uint64) *ethtypes.Transaction {
+	unsigned := &ethtypes.LegacyTx{Nonce: nonce, To: &recipient, Value: big.NewInt(1), Gas: 21_000, GasPrice: big.NewInt(1e10)}
+	return ethtypes.MustSignNewTx(senderKey(sender), ethtypes.LatestSignerForChainID(new(big.Int).SetUint64(evmChainID)), unsigned)
+}
+
+func awaitTransfers(p *process, count int64) {
+	client := ethereumAt(p)
+	await(p.t, "them all to be saved", func() bool {
+		balance, err := client.BalanceAt(p.t.Context(), recipient, nil)
+		return err == nil && balance.Int64() == count
+	})
 }

@@ -75,6 +75,8 @@ type grounds struct {
 	// wanted is for a client's transaction that awaits a receipt.
 	wanted bool
 	after  []*entry
+	// owed is for one that the application has taken already.
+	owed bool
 	// twin is the peer that is to get this node's receipt.
 	twin p2p.Peer
 	// parting is set if that is a configured peer that is stopping.
@@ -113,7 +115,7 @@ func (c *custody) add(tx cmttypes.Tx, key cmttypes.TxKey, why grounds) *entry {
 		e = c.insert(tx, key)
 	}
 	if why.wanted {
-		e.after, e.chained = why.after, true
+		e.after, e.chained, e.owed = why.after, true, e.owed || why.owed
 	}
 	switch {
 	case why.twin != nil && e.wanted: // its twin stands, or is being sought
