@@ -29,12 +29,12 @@ type Parts struct {
 }
 
 // Dropped is shown the validator updates of other modules than x/changeover, if someone has set it.
-type Dropped func([]abci.ValidatorUpdate)
+type Dropped func(module string, updates []abci.ValidatorUpdate)
 
 // Show does nothing on a node.
-func (d Dropped) Show(updates []abci.ValidatorUpdate) {
+func (d Dropped) Show(module string, updates []abci.ValidatorUpdate) {
 	if d != nil {
-		d(updates)
+		d(module, updates)
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
-	"github.com/cosmos/cosmos-sdk/x/slashing"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	porttypes "github.com/cosmos/ibc-go/v10/modules/core/05-port/types"
 	"github.com/stretchr/testify/require"
@@ -31,7 +30,6 @@ type blocksEverything struct{ bankkeeper.Keeper }
 func (blocksEverything) BlockedAddr(sdk.AccAddress) bool { return true }
 
 func TestInstallSaysWhatToMend(t *testing.T) {
-	type ownSlashing struct{ slashing.AppModule }
 	ownHandler := func(context.Context, upgradetypes.Plan, module.VersionMap) (module.VersionMap, error) {
 		return nil, nil
 	}
@@ -42,7 +40,9 @@ func TestInstallSaysWhatToMend(t *testing.T) {
 		"remove LoadLatestVersion":        func(c *wiring.Config) { require.NoError(t, c.App.LoadLatestVersion()) },
 		"call Install once":               func(c *wiring.Config) { _, _ = wiring.Install(*c) },
 		"all the application's keys":      func(c *wiring.Config) { clear(c.Keys) },
-		"register the SDK's slashing.":    func(c *wiring.Config) { c.Modules.Modules["slashing"] = ownSlashing{} },
+		"set Authority and Incumbent":     func(c *wiring.Config) { c.Staking = nil },
+		"Authority is not an address":     func(c *wiring.Config) { c.Authority = "gov" },
+		"has no such module account":      func(c *wiring.Config) { c.Treasury = "vault" },
 		"register the SDK's evidence.":    func(c *wiring.Config) { delete(c.Modules.Modules, "evidence") },
 		"has no x/evidence":               func(c *wiring.Config) { delete(c.Modules.Modules, "evidence"); c.Evidence = nil },
 		"leave Provider out":              func(c *wiring.Config) { c.Provider.(*withprovider.Provider).Transfer = nil },

@@ -80,10 +80,12 @@ func (h History) InPowerAt(height int64) (Changeover, bool) {
 	return Changeover{}, false
 }
 
-// StakedAt reports whether the chain's own staking supplies the set that signs a height.
-func (h History) StakedAt(height int64) bool {
-	changeover, changedHands := h.InPowerAt(height)
-	return !changedHands || changeover.Plan.Source.GetTypeUrl() == sdk.MsgTypeURL(&StakingTerms{})
+// StakedAt reports whether the chain's own staking supplies the set that signs a height. incumbent is as in [IncumbentTerms].
+func (h History) StakedAt(height int64, incumbent string) bool {
+	if changeover, changedHands := h.InPowerAt(height); changedHands {
+		return changeover.Plan.Source.GetTypeUrl() == sdk.MsgTypeURL(&StakingTerms{})
+	}
+	return incumbent == ""
 }
 
 // Validate checks a history that comes from a genesis file.

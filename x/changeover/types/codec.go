@@ -10,7 +10,7 @@ import (
 
 // RegisterInterfaces makes the module's messages known, and the terms that need no other module.
 func RegisterInterfaces(registry codectypes.InterfaceRegistry) {
-	registry.RegisterInterface("changeover.v1.Terms", (*Terms)(nil), &StakingTerms{}, &ListTerms{})
+	registry.RegisterInterface("changeover.v1.Terms", (*Terms)(nil), &StakingTerms{}, &ListTerms{}, &ModuleTerms{})
 	registry.RegisterImplementations((*sdk.Msg)(nil), &MsgPlan{}, &MsgCancel{}, &MsgHeartbeat{}, &MsgLease{})
 	msgservice.RegisterMsgServiceDesc(registry, &_Msg_serviceDesc)
 }
@@ -20,6 +20,7 @@ func RegisterLegacyAminoCodec(cdc *codec.LegacyAmino) {
 	cdc.RegisterInterface((*Terms)(nil), nil)
 	cdc.RegisterConcrete(&StakingTerms{}, "changeover/StakingTerms", nil)
 	cdc.RegisterConcrete(&ListTerms{}, "changeover/ListTerms", nil)
+	cdc.RegisterConcrete(&ModuleTerms{}, "changeover/ModuleTerms", nil)
 	legacy.RegisterAminoMsg(cdc, &MsgPlan{}, "changeover/MsgPlan")
 	legacy.RegisterAminoMsg(cdc, &MsgCancel{}, "changeover/MsgCancel")
 }

@@ -3,15 +3,12 @@ package wiring
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 
-	"cosmossdk.io/x/evidence"
-	evidencetypes "cosmossdk.io/x/evidence/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
-	"github.com/cosmos/cosmos-sdk/x/distribution"
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
-	"github.com/cosmos/cosmos-sdk/x/slashing"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
@@ -20,46 +17,46 @@ import (
 
 // check refuses an application that is not ready for [Install].
 func (cfg Config) check() error {
-	if cfg.Modules != nil { // first, since a chain that lacks a module has no keeper to set
-		if err := cfg.checkModules(); err != nil {
-			return err
-		}
+	optional := []string{"Provider", "Upgrade", "Muted", "Authority", "Incumbent", "Treasury", "Sources"}
+	if cfg.Staking == nil {
+		optional = append(optional, "Staking", "Distribution", "Slashing", "Evidence")
+	} else if err := cfg.checkModules(); err != nil { // first, since a chain that lacks a module has no keeper to set
+		return err
 	}
 	for field, value := range reflect.ValueOf(cfg).Fields() {
-		if value.IsNil() && !slices.Contains([]string{"Provider", "Upgrade", "Muted"}, field.Name) {
+		if !slices.Contains(optional, field.Name) && value.IsNil() {
 			return fmt.Errorf("the field Config.%s is nil: set it", field.Name)
 		}
 	}
+	_, notAnAddress := cfg.Accounts.AddressCodec().StringToBytes(cfg.Authority)
 	switch {
 	case cfg.App.IsSealed():
 		return errors.New("the state is loaded already: remove LoadLatestVersion, and call Load after Install")
+	case cfg.Staking == nil && cfg.Authority == "":
+		return errors.New("the field Config.Staking is nil: set it, or on a chain that has no staking, set Authority and Incumbent")
+	case cfg.Authority != "" && notAnAddress != nil:
+		return fmt.Errorf("Config.Authority is not an address: %w", notAnAddress)
+	case cfg.Treasury != "" && cfg.Accounts.GetModuleAddress(cfg.Treasury) == nil:
+		return fmt.Errorf("Config.Treasury is %q, and the account keeper has no such module account", cfg.Treasury)
+	case cfg.Staking == nil:
 	case cfg.Keys[slashingtypes.StoreKey] == nil:
 		return errors.New("Config.Keys lacks the store of x/slashing: pass the map of all the application's keys")
-	}
-	if err := cfg.community().Check(cfg.Accounts); err != nil {
-		return err
-	}
-	if cfg.Provider != nil {
-		if err := cfg.Provider.Check(cfg); err != nil {
+	default:
+		if err := cfg.community().Check(cfg.Accounts); err != nil {
 			return err
 		}
+	}
+	if err := cfg.checkExtensions(); err != nil {
+		return err
 	}
 	return cfg.Upgrade.check()
 }
 
-// checkModules refuses a chain's own version of a module whose turn is taken over, since what it adds would be lost.
+// checkModules refuses staking that nothing would pay or punish.
 func (cfg Config) checkModules() error {
-	for name, stock := range map[string]reflect.Type{
-		distrtypes.ModuleName:    reflect.TypeFor[distribution.AppModule](),
-		slashingtypes.ModuleName: reflect.TypeFor[slashing.AppModule](),
-		evidencetypes.ModuleName: reflect.TypeFor[evidence.AppModule](),
-	} {
-		switch found := reflect.TypeOf(cfg.Modules.Modules[name]); found {
-		case stock, reflect.PointerTo(stock):
-		case nil:
-			return fmt.Errorf("the application has no x/%s: register the SDK's %v, with its keeper and its store. A running chain must add that store in its upgrade", name, stock)
-		default:
-			return fmt.Errorf("the module %s is %v: register the SDK's %v, and move what yours adds to a module of its own", name, found, stock)
+	for _, name := range slices.Sorted(maps.Keys(stockVoters)) {
+		if cfg.Modules != nil && cfg.Modules.Modules[name] == nil {
+			return fmt.Errorf("the application has no x/%s: register the SDK's %v, with its keeper and its store. A running chain must add that store in its upgrade", name, stockVoters[name])
 		}
 	}
 	return nil
@@ -81,15 +78,20 @@ func (c *Changeover) checkBlocks(own cosmos.Handlers) error {
 			"give Changeover.ValidatorStore() to baseapp.ValidateVoteExtensions, in place of the staking keeper")
 	case c.cfg.Upgrade != nil && app.PreBlocker() == nil:
 		return errors.New("the upgrade would never run: call SetPreBlocker before Load, with x/upgrade among the pre-blockers")
+	case c.cfg.Staking == nil:
 	case !slices.Contains(m.OrderBeginBlockers, distrtypes.ModuleName):
 		return errors.New("x/distribution has no turn in a block: keep it in SetOrderBeginBlockers")
 	case !slices.Contains(m.OrderEndBlockers, stakingtypes.ModuleName) && len(c.cfg.Muted) == 0:
 		return errors.New("x/staking has no turn in a block: keep it in SetOrderEndBlockers, or name the module that stands in for it in Config.Muted")
 	}
-	for _, name := range without(m.OrderEndBlockers, slices.Concat(c.added, c.cfg.Muted, []string{stakingtypes.ModuleName})) {
+	known := slices.Concat(c.added, c.cfg.Muted, []string{stakingtypes.ModuleName})
+	for _, source := range c.modules {
+		known = append(known, source.Name)
+	}
+	for _, name := range without(m.OrderEndBlockers, known) {
 		if _, updates := m.Modules[name].(module.HasABCIEndBlock); updates {
 			return fmt.Errorf("the module %s can return validator updates, which would be dropped: name it in Config.Muted if it returns none, "+
-				"or only those of x/staking. A chain that keeps its validators elsewhere cannot change hands", name)
+				"or only those of x/staking. If it has validators of its own, make it Config.Incumbent, or one of Config.Sources", name)
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package wiring
 import (
 	"errors"
 	"fmt"
+	"reflect"
 
 	"cosmossdk.io/core/appmodule"
 	"cosmossdk.io/core/genesis"
@@ -43,10 +44,10 @@ type ModuleInputs struct {
 	// App is the runtime.App that is being built, which the runtime provides under this type alone.
 	App genesis.TxHandler
 
-	Staking      *stakingkeeper.Keeper
-	Distribution distrkeeper.Keeper
-	Slashing     slashingkeeper.Keeper
-	Evidence     evidencekeeper.Keeper
+	Staking      *stakingkeeper.Keeper `optional:"true"`
+	Distribution distrkeeper.Keeper    `optional:"true"`
+	Slashing     slashingkeeper.Keeper `optional:"true"`
+	Evidence     evidencekeeper.Keeper `optional:"true"`
 	Consensus    consensuskeeper.Keeper
 	Accounts     authkeeper.AccountKeeper
 	Bank         bankkeeper.Keeper
@@ -74,8 +75,12 @@ func ProvideModule(in ModuleInputs) (ModuleOutputs, error) {
 	}
 	cfg := Config{
 		Codec: in.Codec, Amino: in.Amino, Basics: in.Basics, Muted: in.Config.Muted,
-		Staking: in.Staking, Distribution: &in.Distribution, Slashing: &in.Slashing,
-		Evidence: &in.Evidence, Consensus: &in.Consensus, Accounts: &in.Accounts, Bank: in.Bank,
+		Staking: in.Staking, Distribution: provided(in.Distribution), Slashing: provided(in.Slashing),
+		Evidence: provided(in.Evidence), Consensus: &in.Consensus, Accounts: &in.Accounts, Bank: in.Bank,
+		Authority: in.Config.Authority, Treasury: in.Config.Treasury,
+	}
+	if cfg.Staking != nil && (cfg.Distribution == nil || cfg.Slashing == nil || cfg.Evidence == nil) {
+		return ModuleOutputs{}, wrong(errors.New("the application has x/staking, and lacks x/distribution, x/slashing or x/evidence: add that to its config"))
 	}
 	if in.Config.Upgrade != "" {
 		cfg.Upgrade = &Upgrade{Name: in.Config.Upgrade, Keeper: in.Upgrade}
@@ -86,6 +91,14 @@ func ProvideModule(in ModuleInputs) (ModuleOutputs, error) {
 	return ModuleOutputs{Changeover: c, Module: changeover.AppModule{Keeper: c.keeper}, Option: insist}, nil
 }
 
+// provided is nil for an optional keeper that no module has made.
+func provided[K any](keeper K) *K {
+	if reflect.ValueOf(keeper).IsZero() {
+		return nil
+	}
+	return &keeper
+}
+
 // injected is what the module keeps of an application that has yet to be built.
 type injected struct {
 	app     *runtime.App
@@ -94,6 +107,12 @@ type injected struct {
 
 // SetProvider is [Config.Provider] for an application that is built with depinject, which adds IBC by hand. Call it before Stores and Load.
 func (c *Changeover) SetProvider(provider Extension) { c.cfg.Provider = provider }
+
+// SetIncumbent is [Config.Incumbent], likewise.
+func (c *Changeover) SetIncumbent(incumbent *ModuleSource) { c.cfg.Incumbent = incumbent }
+
+// SetSources is [Config.Sources], likewise.
+func (c *Changeover) SetSources(sources ...Extension) { c.cfg.Sources = sources }
 
 // installInjected does what [Install] does, to an application that has been built by now.
 func (c *Changeover) installInjected() error {

@@ -9,8 +9,10 @@ import (
 
 	storetypes "cosmossdk.io/store/types"
 	upgradetypes "cosmossdk.io/x/upgrade/types"
+	abci "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 
 	"example.org/changeover/internal/compat/cosmos"
@@ -35,20 +37,22 @@ func (c *Changeover) Load() error {
 		return err
 	case c.cfg.Upgrade == nil:
 		return wrong(fmt.Errorf("this chain's state has no changeover yet: set Config.Upgrade, and pass that upgrade (%w)", err))
+	case c.cfg.Upgrade.Height > 0:
+		return fmt.Errorf("this chain's state has no changeover yet: run the earlier binary until its last block is %d, by halt-height (%w)", c.cfg.Upgrade.Height-1, err)
 	default:
 		return fmt.Errorf("this chain's state has no changeover yet: run the earlier binary until it stops for the upgrade %q (%w)",
 			c.cfg.Upgrade.Name, err)
 	}
 }
 
-// checkSources refuses a release that has dropped Provider too soon, which would otherwise fail its first block.
+// checkSources refuses a release that has dropped a source too soon, which would otherwise fail its first block.
 func (c *Changeover) checkSources() error {
 	app := c.cfg.App
-	if c.cfg.Provider != nil || app.LastBlockHeight() == 0 {
+	if app.LastBlockHeight() == 0 {
 		return nil
 	}
 	if err := c.keeper.CheckSources(app.NewUncachedContext(false, cmtproto.Header{Height: app.LastBlockHeight()})); err != nil {
-		return wrong(fmt.Errorf("keep Config.Provider until the chain has left its provider (%w)", err))
+		return wrong(fmt.Errorf("keep Config.Provider, Incumbent and each of Sources until the chain has left that source (%w)", err))
 	}
 	return nil
 }
@@ -77,8 +81,12 @@ func (c *Changeover) wire() error {
 	if err := c.guardParameters(); err != nil {
 		return err
 	}
+	if err := c.findVoters(); err != nil {
+		return err
+	}
 	c.findUpgrades()
 	c.takeTurns()
+	c.screenVotes(own)
 	c.muteOthers(own)
 	if err := c.routeHeartbeats(own); err != nil {
 		return err
@@ -124,12 +132,32 @@ func (c *Changeover) handleUpgrade() {
 		})
 }
 
+func (u *Upgrade) plan() upgradetypes.Plan { return upgradetypes.Plan{Name: u.Name, Height: u.Height} }
+
+// applyAtHeight schedules an upgrade that has a Height, in the block for which it is due. x/upgrade then applies it as any other.
+func (u *Upgrade) applyAtHeight(next sdk.PreBlocker) sdk.PreBlocker {
+	if u == nil || u.Height == 0 {
+		return next
+	}
+	return func(ctx sdk.Context, req *abci.RequestFinalizeBlock) (*sdk.ResponsePreBlock, error) {
+		if req.Height == u.Height {
+			if err := u.Keeper.ScheduleUpgrade(ctx, u.plan()); err != nil {
+				return nil, err
+			}
+		}
+		return next(ctx, req)
+	}
+}
+
 func (c *Changeover) addStoresIfDue() error {
 	upgrade := c.cfg.Upgrade
 	if upgrade == nil {
 		return nil
 	}
 	due, err := upgrade.Keeper.ReadUpgradeInfoFromDisk()
+	if upgrade.Height > due.Height {
+		due = upgrade.plan()
+	}
 	if err == nil && due.Name == upgrade.Name && !upgrade.Keeper.IsSkipHeight(due.Height) {
 		c.cfg.App.SetStoreLoader(func(stores storetypes.CommitMultiStore) error {
 			return upgradetypes.UpgradeStoreLoader(due.Height, &storetypes.StoreUpgrades{Added: lacking(stores, c.Stores())})(stores)

@@ -7,35 +7,15 @@ import (
 	"maps"
 	"slices"
 
-	evidencetypes "cosmossdk.io/x/evidence/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
-	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
-	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/wired"
 	"example.org/changeover/x/changeover/types"
 )
-
-// handlesLastCommit reports whether a stock module begins each block by paying or
-// punishing signers. Those take every signer to be in staking, and fail the
-// block on one that is not, so x/changeover calls them when that is true.
-func handlesLastCommit(name string) bool {
-	return name == distrtypes.ModuleName || name == slashingtypes.ModuleName || name == evidencetypes.ModuleName
-}
-
-// takeTurns puts the added modules where they must be, wherever the application has listed them, or if it has not.
-func (c *Changeover) takeTurns() {
-	m := c.cfg.Modules
-	begin := without(m.OrderBeginBlockers, c.added)
-	begin[slices.Index(begin, distrtypes.ModuleName)] = types.ModuleName // what fills the fee collector, or takes its cut, comes before that
-	m.OrderBeginBlockers = slices.DeleteFunc(begin, handlesLastCommit)
-	m.OrderEndBlockers = append(without(m.OrderEndBlockers, c.added), types.ModuleName)
-	c.comeLastInGenesis()
-}
 
 // comeLastInGenesis is apart from the turns in a block, since an application exports without being loaded.
 func (c *Changeover) comeLastInGenesis() {
@@ -57,7 +37,7 @@ func without(order, names []string) []string {
 func (c *Changeover) muteOthers(own cosmos.Handlers) {
 	manager := c.cfg.Modules
 	c.cfg.App.SetInitChainer(func(ctx sdk.Context, req *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
-		defer standIn(manager, func(m module.HasABCIGenesis) any { return mutedGenesis{m, &c.dropped} })()
+		defer standIn(manager, func(name string, m module.HasABCIGenesis) any { return mutedGenesis{m, name, &c.dropped} })()
 		res, err := own.InitChain(ctx, req)
 		if err != nil && lacksSection(req.AppStateBytes) { // the SDK skips the module, and then blames the stake
 			err = fmt.Errorf("the genesis file has no section %q, so no module returned validators: "+
@@ -66,7 +46,10 @@ func (c *Changeover) muteOthers(own cosmos.Handlers) {
 		return res, err
 	})
 	c.cfg.App.SetEndBlocker(func(ctx sdk.Context) (sdk.EndBlock, error) {
-		defer standIn(manager, func(m module.HasABCIEndBlock) any { return mutedEndBlock{m, &c.dropped} })()
+		defer standIn(manager, func(name string, m module.HasABCIEndBlock) any { return mutedEndBlock{m, name, &c.dropped} })()
+		if err := c.dropRetired(ctx); err != nil {
+			return sdk.EndBlock{}, err
+		}
 		return own.EndBlock(ctx)
 	})
 }
@@ -78,12 +61,12 @@ func lacksSection(appState []byte) bool {
 
 // standIn replaces the modules of one type until restore is called. It is not for good,
 // because a wrapper would hide whatever else a chain's own module can do.
-func standIn[M any](manager *module.Manager, wrap func(M) any) (restore func()) {
+func standIn[M any](manager *module.Manager, wrap func(name string, m M) any) (restore func()) {
 	modules := manager.Modules
 	manager.Modules = maps.Clone(modules)
 	for name, m := range modules {
 		if m, ok := m.(M); ok && name != types.ModuleName {
-			manager.Modules[name] = wrap(m)
+			manager.Modules[name] = wrap(name, m)
 		}
 	}
 	return func() { manager.Modules = modules }
@@ -99,18 +82,20 @@ func versionOf(m any) uint64 {
 
 type mutedGenesis struct {
 	module.HasABCIGenesis
+	name    string
 	dropped *wired.Dropped
 }
 
 func (m mutedGenesis) ConsensusVersion() uint64 { return versionOf(m.HasABCIGenesis) }
 
 func (m mutedGenesis) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.RawMessage) []abci.ValidatorUpdate {
-	m.dropped.Show(m.HasABCIGenesis.InitGenesis(ctx, cdc, raw))
+	m.dropped.Show(m.name, m.HasABCIGenesis.InitGenesis(ctx, cdc, raw))
 	return nil
 }
 
 type mutedEndBlock struct {
 	module.HasABCIEndBlock
+	name    string
 	dropped *wired.Dropped
 }
 
@@ -118,6 +103,6 @@ func (m mutedEndBlock) ConsensusVersion() uint64 { return versionOf(m.HasABCIEnd
 
 func (m mutedEndBlock) EndBlock(ctx context.Context) ([]abci.ValidatorUpdate, error) {
 	updates, err := m.HasABCIEndBlock.EndBlock(ctx)
-	m.dropped.Show(updates)
+	m.dropped.Show(m.name, updates)
 	return nil, err
 }

@@ -5,6 +5,7 @@
 package wiring
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -30,6 +31,7 @@ import (
 	"example.org/changeover/x/changeover/internal/keeper"
 	"example.org/changeover/x/changeover/internal/source/list"
 	"example.org/changeover/x/changeover/internal/source/staking"
+	"example.org/changeover/x/changeover/internal/voters"
 	"example.org/changeover/x/changeover/payroll"
 	"example.org/changeover/x/changeover/types"
 )
@@ -45,7 +47,8 @@ type Config struct {
 	Basics       module.BasicManager
 	Configurator module.Configurator
 
-	// Staking is the SDK's keeper, or the one within yours. Its authority, usually governance, may plan and cancel.
+	// Staking is the SDK's keeper, or the one within yours. A chain that has none leaves it out, with Distribution and Slashing,
+	// and sets Incumbent and Authority. It may leave Evidence out too.
 	Staking      *stakingkeeper.Keeper
 	Distribution *distrkeeper.Keeper
 	Slashing     *slashingkeeper.Keeper
@@ -54,6 +57,15 @@ type Config struct {
 	Accounts     *authkeeper.AccountKeeper
 	Bank         bankkeeper.Keeper
 
+	// Authority may plan and cancel. The default is that of Staking, which is usually governance.
+	Authority string
+	// Incumbent, if set, is the module that has the validators when this one is added, in place of staking.
+	Incumbent *ModuleSource
+	// Treasury, if set, is the module account for the fees that no signer is paid. Otherwise they stay in the
+	// fee collector, where x/distribution finds them. On a chain without that, they would be shared again in the next block.
+	Treasury string
+	// Sources, if any, are what else a plan may name.
+	Sources []Extension
 	// Provider, if set, lets a plan name a provider: see package withprovider. The chain's own
 	// staking and a list can always be named.
 	Provider Extension
@@ -64,27 +76,26 @@ type Config struct {
 	Muted []string
 }
 
-// Extension is a source of validators that needs stores and modules of its own.
-type Extension interface {
-	Stores() []string
-	Check(cfg Config) error
-	Install(cfg Config, c *Changeover) types.SourceKind
-}
-
 // Upgrade is an ordinary software upgrade, whose handler and store loader Install supplies.
 type Upgrade struct {
 	Name   string
 	Keeper *upgradekeeper.Keeper
+	// Height, if set, is for a chain that has no governance to schedule it. Every node must stop before that block, by halt-height.
+	Height int64
 }
 
 // Changeover is what Install has added to an application.
 type Changeover struct {
 	cfg         Config
 	keeper      *keeper.Keeper
+	ownStaking  *staking.Source // may be nil
+	payRest     func(sdk.Context) error
+	modules     []installedModule
+	voters      map[string]voters.Voter // those that keep their turns
+	injected    *injected               // nil unless the application is built with depinject
+	added       []string                // modules
+	knowsVoters bool                    // the application has asked for the ValidatorStore
 	payroll     *payroll.Payroll
-	injected    *injected // nil unless the application is built with depinject
-	added       []string  // modules
-	knowsVoters bool      // the application has asked for the ValidatorStore
 	wired       bool
 	dropped     wired.Dropped
 
@@ -111,33 +122,44 @@ func Install(cfg Config) (*Changeover, error) {
 }
 
 func newChangeover(cfg Config, key *storetypes.KVStoreKey) *Changeover {
-	own := &staking.Source{Staking: cfg.Staking, Distribution: *cfg.Distribution, Slashing: *cfg.Slashing, Evidence: *cfg.Evidence}
+	store, treasury := runtime.NewKVStoreService(key), community.Treasury{Account: cfg.Treasury, Bank: cfg.Bank}
 	c := &Changeover{cfg: cfg, added: []string{types.ModuleName}}
-	c.payroll = payroll.New(payroll.Config{
-		Codec: cfg.Codec, Store: runtime.NewKVStoreService(key), Bank: cfg.Bank,
-		Evidence: cfg.Evidence, PayRest: own.PayStakers, PayFromPool: own.Distribution.DistributeFromFeePool,
-	})
-	c.keeper = keeper.New(keeper.Config{
+	pay := payroll.Config{Codec: cfg.Codec, Store: store, Bank: cfg.Bank, Evidence: cfg.Evidence, PayRest: treasury.Collect}
+	parts := keeper.Config{
 		Codec:           cfg.Codec,
-		Store:           runtime.NewKVStoreService(key),
-		Authority:       cfg.Staking.GetAuthority(),
+		Store:           store,
 		ConsensusParams: cfg.Consensus.ParamsStore,
-		OwnStaking:      own,
-		Community:       cfg.community(),
-		Payroll:         c.payroll,
-		SourceKinds:     []types.SourceKind{list.SourceKind{Payroll: c.payroll}},
+		UnbondingTime:   c.unbondingTime,
 		NextUpgrade:     c.nextUpgrade,
-	})
+	}
+	if cfg.Staking != nil {
+		own := &staking.Source{
+			Staking: cfg.Staking, Distribution: *cfg.Distribution, Slashing: *cfg.Slashing, Evidence: *cfg.Evidence,
+			Treasury: treasury, Wrapped: map[string]voters.Voter{},
+		}
+		c.cfg.Authority, c.ownStaking = cmp.Or(cfg.Authority, cfg.Staking.GetAuthority()), own
+		parts.OwnStaking, parts.Community, parts.SourceKinds = own, cfg.community(), []types.SourceKind{own}
+		pay.PayRest, pay.PayFromPool = own.PayStakers, cfg.Distribution.DistributeFromFeePool
+	}
+	c.payroll, c.payRest = payroll.New(pay), pay.PayRest
+	parts.Authority, parts.Payroll = c.cfg.Authority, c.payroll
+	parts.SourceKinds = append(parts.SourceKinds, list.SourceKind{Payroll: c.payroll})
+	c.keeper = keeper.New(parts)
 	return c
 }
 
 // extend adds what the config leaves optional.
 func (c *Changeover) extend() error {
-	if c.cfg.Provider != nil {
-		for _, name := range c.cfg.Provider.Stores() {
+	for _, extension := range c.cfg.extensions() {
+		for _, name := range extension.Stores() {
 			c.mount(storetypes.NewKVStoreKey(name))
 		}
-		c.keeper.AddSourceKind(c.cfg.Provider.Install(c.cfg, c))
+		if err := c.keeper.AddSourceKind(extension.Install(c.cfg, c)); err != nil {
+			return err
+		}
+	}
+	if c.cfg.Incumbent != nil {
+		c.keeper.StartOn(c.cfg.Incumbent.Name)
 	}
 	if c.cfg.Upgrade != nil {
 		c.handleUpgrade()
@@ -146,8 +168,8 @@ func (c *Changeover) extend() error {
 	return c.cfg.Configurator.Error()
 }
 
-func (cfg Config) community() community.Pool {
-	return community.Pool{Distribution: *cfg.Distribution, Bank: cfg.Bank}
+func (cfg Config) community() *community.Pool {
+	return &community.Pool{Distribution: *cfg.Distribution, Bank: cfg.Bank}
 }
 
 // GenesisValidators is the set that signs next, for an exported genesis file. Staking's
@@ -161,10 +183,11 @@ func (c *Changeover) Payroll() *payroll.Payroll { return c.payroll }
 
 // Stores names the new stores, for a chain that writes its own store upgrade. That must leave out any that an earlier one added.
 func (c *Changeover) Stores() []string {
-	if c.cfg.Provider == nil {
-		return []string{types.StoreKey}
+	stores := []string{types.StoreKey}
+	for _, extension := range c.cfg.extensions() {
+		stores = append(stores, extension.Stores()...)
 	}
-	return append([]string{types.StoreKey}, c.cfg.Provider.Stores()...)
+	return stores
 }
 
 func (c *Changeover) mount(key *storetypes.KVStoreKey) {

@@ -19,7 +19,7 @@ var (
 	errNewSetNotRunning = errors.New("the new set has not been seen to sign yet")
 	errNoLiveQuorum     = errors.New("no more than two-thirds of its power is known to be live")
 	errOtherSet         = types.ErrUnusableSet.Wrap("CometBFT has another set than x/changeover gave it, so any update could halt the chain: " +
-		"the application must return staking's recorded powers before it adopts the module, and only the module's updates after")
+		"the application must return staking's recorded powers, or its incumbent's Current, before it adopts the module, and only the module's updates after")
 )
 
 // decision is which set CometBFT should have after this block.
@@ -49,7 +49,7 @@ func (s situation) follow(view handoff.View, signed handoff.AddressSet) decision
 		return stay
 	}
 	// Nothing jails dead stakers while others sign, or during their grace. Another source's set must be seated as it is.
-	if rules, holds := s.holdRules(view.Now.Height); holds && s.history.StakedAt(view.Now.Height+updateDelay) && !slices.Equal(wanted, s.active) {
+	if rules, holds := s.holdRules(view.Now.Height); holds && s.history.StakedAt(view.Now.Height+updateDelay, s.startedOn) && !slices.Equal(wanted, s.active) {
 		shed = handoff.Shedding{Offered: s.current.set, Shed: shed}.InsteadOfStalling(rules, view, view.Live(signed))
 	}
 	return decision{source: s.incumbent, set: s.current.set.Without(shed), shed: shed}
@@ -134,7 +134,7 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 	if err := errors.Join(listKeys(ctx, k.awaited, s.awaited(d)), listKeys(ctx, k.leavers, s.leavers(d))); err != nil {
 		return nil, err
 	}
-	if s.activeSet.HeldFrom != unrecorded && d.held == nil && s.history.StakedAt(ctx.BlockHeight()+1) {
+	if s.activeSet.HeldFrom != unrecorded && d.held == nil && s.history.StakedAt(ctx.BlockHeight()+1, s.startedOn) {
 		if err := k.rememberHold(ctx, s.activeSet.HeldFrom); err != nil {
 			return nil, err
 		}

@@ -36,7 +36,7 @@ func (k *Keeper) attendance(ctx sdk.Context) (a types.Attendance, err error) {
 	if err != nil {
 		return a, err
 	}
-	if a.Incumbent, err = k.termsAt(history, ctx.BlockHeight()+updateDelay); err != nil {
+	if a.Incumbent, err = k.termsAt(ctx, history, ctx.BlockHeight()+updateDelay); err != nil {
 		return a, err
 	}
 	latest := history.Latest()

@@ -7,6 +7,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/voters"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -50,7 +51,7 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 // old validators are paid to the last.
 func (k *Keeper) handleLastCommit(ctx sdk.Context, history types.History) error {
 	signed := ctx.BlockHeight() - 1
-	source, err := k.sourceAt(history, signed)
+	source, err := k.sourceAt(ctx, history, signed)
 	if err != nil {
 		return err
 	}
@@ -102,8 +103,8 @@ func (k *Keeper) handleEvidence(ctx sdk.Context) error {
 		}
 		// The stock module fails on a validator that staking has forgotten, and whoever holds its key
 		// can cause that. And this release may lack a source that the chain has left. Neither must fail the block.
-		trial, keep := ctx.WithCometInfo(soleOffence{block, redated{offence, staked}}).CacheContext()
-		source, err := k.sourceAt(history, offence.Height())
+		trial, keep := voters.WithEvidence(ctx, redated{offence, staked}).CacheContext()
+		source, err := k.sourceAt(ctx, history, offence.Height())
 		if err == nil {
 			err = source.HandleEvidence(trial)
 		}
@@ -117,16 +118,6 @@ func (k *Keeper) handleEvidence(ctx sdk.Context) error {
 	return nil
 }
 
-// soleOffence is a block with one piece of its evidence.
-type soleOffence struct {
-	comet.BlockInfo
-	offence comet.Evidence
-}
-
-func (s soleOffence) GetEvidence() comet.EvidenceList { return s }
-func (soleOffence) Len() int                          { return 1 }
-func (s soleOffence) Get(int) comet.Evidence          { return s.offence }
-
 // redated is an offence as of the height whose stake answers for it.
 type redated struct {
 	comet.Evidence
@@ -139,8 +130,8 @@ func (r redated) Height() int64 { return r.height }
 // cannot be called off by now, so a payment that fails must not fail the block.
 func (k *Keeper) payBonus(ctx sdk.Context, history types.History) error {
 	changeover := history.Latest()
-	outgoing, err := k.sourceAt(history, changeover.HandoffHeight)
-	if err != nil || changeover.Plan.HandoffBonus.IsZero() {
+	outgoing, err := k.sourceAt(ctx, history, changeover.HandoffHeight)
+	if err != nil || changeover.Plan.HandoffBonus.IsZero() || k.community == nil {
 		return err
 	}
 	trial, keep := ctx.CacheContext()

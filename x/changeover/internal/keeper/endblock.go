@@ -64,7 +64,7 @@ func (k *Keeper) advance(ctx sdk.Context, was types.Changeover, progress handoff
 		if len(progress.PassedOver) > 0 {
 			next.ShedAllowance = was.Rules().ShedCap.Of(view.New.Total())
 		}
-		unbonding, err := k.ownStaking.UnbondingTime(ctx)
+		unbonding, err := k.unbondingTime(ctx)
 		if err != nil {
 			return err
 		}
@@ -86,7 +86,7 @@ func (k *Keeper) settle(ctx sdk.Context, changeovers uint64) error {
 	if err != nil || changeover.Phase != types.PhaseSwitched {
 		return err
 	}
-	unbonding, err := k.ownStaking.UnbondingTime(ctx)
+	unbonding, err := k.unbondingTime(ctx)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -47,16 +48,19 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 			return nil, err
 		}
 	}
-	if err := k.CheckSources(ctx); err != nil {
-		return nil, err
-	}
 
 	if len(activeSet.Validators) == 0 {
-		staked, err := k.ownStaking.Source(k.ownStaking.Terms()).Offer(ctx)
+		genesis.Incumbent = k.startsOn
+		offered, err := k.offerOn(ctx, types.IncumbentTerms(genesis.Incumbent))
 		if err != nil {
 			return nil, err
 		}
-		activeSet.Validators = types.ValidatorsOf(staked.Without(types.AddressSetOf(activeSet.Shed)))
+		activeSet.Validators = types.ValidatorsOf(offered.Without(types.AddressSetOf(activeSet.Shed)))
+	}
+	if genesis.Incumbent != "" {
+		if err := k.firstSource.Set(ctx, genesis.Incumbent); err != nil {
+			return nil, err
+		}
 	}
 	first := types.SetOf(nextSigners(activeSet))
 	if err := errors.Join(types.CheckSet(ctx, types.SetOf(activeSet.Validators)), types.CheckSet(ctx, first)); err != nil {
@@ -69,7 +73,15 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	} else if err := k.startPriorities(ctx, first); err != nil {
 		return nil, err
 	}
-	return types.UpdatesOf(first), k.activeSet.Set(ctx, activeSet)
+	return types.UpdatesOf(first), errors.Join(k.activeSet.Set(ctx, activeSet), k.CheckSources(ctx))
+}
+
+func (k *Keeper) offerOn(ctx sdk.Context, terms types.Terms) (handoff.Set, error) {
+	source, err := k.sourceOn(terms)
+	if err != nil {
+		return nil, err
+	}
+	return source.Offer(ctx)
 }
 
 // nextSigners is the set that the last header names for the block after it. A
@@ -102,10 +114,14 @@ func (k *Keeper) ExportGenesis(ctx sdk.Context) (types.GenesisState, error) {
 	if err != nil {
 		return types.GenesisState{}, err
 	}
-	return k.exportSigners(ctx, types.GenesisState{Changeovers: history, ActiveSet: activeSet, Version: types.ConsensusVersion})
+	startedOn, err := k.startedOn(ctx)
+	if err != nil {
+		return types.GenesisState{}, err
+	}
+	return k.exportSigners(ctx, types.GenesisState{Changeovers: history, Incumbent: startedOn, ActiveSet: activeSet, Version: types.ConsensusVersion})
 }
 
-// setToExport is the active set, unless staking is in power and the export has changed its validators since the last block.
+// setToExport is the active set, unless staking or another module is in power and the export has changed its validators since the last block.
 // That is how a stalled chain restarts without those who are gone for good, as by --jail-allowed-addrs.
 func (k *Keeper) setToExport(ctx sdk.Context) (types.ActiveSet, error) {
 	activeSet, err := k.activeSet.Get(ctx)
@@ -114,10 +130,14 @@ func (k *Keeper) setToExport(ctx sdk.Context) (types.ActiveSet, error) {
 	}
 	activeSet.Departing = nil
 	history, err := k.historySince(ctx, math.MaxInt64)
-	if err != nil || !history.StakedAt(math.MaxInt64) {
+	if err != nil {
 		return activeSet, err
 	}
-	staked, err := k.ownStaking.Source(k.ownStaking.Terms()).Offer(ctx)
+	terms, err := k.termsAt(ctx, history, math.MaxInt64)
+	if _, isModule := terms.(*types.ModuleTerms); err != nil || !isModule && !types.SameKind(terms, &types.StakingTerms{}) {
+		return activeSet, err
+	}
+	staked, err := k.offerOn(ctx, terms)
 	if err != nil {
 		return activeSet, err
 	}

@@ -14,8 +14,8 @@ const unrecorded, beforeGenesis = 0, -1
 // stake that was with a validator two blocks before an offence, since on its own a seat outlasts its stake by
 // no more. While updates are held, the seats are those of the hold's beginning, and that stake must answer.
 func (k *Keeper) stakedAs(ctx sdk.Context, history types.History, height int64) (int64, error) {
-	if !history.StakedAt(height) {
-		return height, nil
+	if startedOn, err := k.startedOn(ctx); err != nil || !history.StakedAt(height, startedOn) {
+		return height, err
 	}
 	activeSet, err := k.activeSet.Get(ctx)
 	if err != nil {

@@ -12,5 +12,5 @@ func (k *Keeper) TermsInPower(ctx sdk.Context) (types.Terms, error) {
 	if err != nil {
 		return nil, err
 	}
-	return k.termsAt(history, ctx.BlockHeight())
+	return k.termsAt(ctx, history, ctx.BlockHeight())
 }

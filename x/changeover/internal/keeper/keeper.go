@@ -24,12 +24,9 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// OwnStaking is the chain's own validators: the source before any changeover.
+// OwnStaking is the chain's own staking module.
 type OwnStaking interface {
-	types.SourceKind
-	// UnbondingTime is how long stake answers for what its keys signed.
-	UnbondingTime(ctx context.Context) (time.Duration, error)
-	// Penalty is the share of that stake which signing twice costs.
+	// Penalty is the share of its stake which signing twice costs.
 	Penalty(ctx context.Context) (math.LegacyDec, error)
 }
 
@@ -46,10 +43,13 @@ type Config struct {
 	// Authority is the address that may plan and cancel: that of governance.
 	Authority       string
 	ConsensusParams ConsensusParams
-	OwnStaking      OwnStaking
-	Community       community.Pool
 	Payroll         *payroll.Payroll
-	// SourceKinds are what else a plan may name.
+	// OwnStaking and Community are nil on a chain without staking.
+	OwnStaking OwnStaking
+	Community  *community.Pool
+	// UnbondingTime is how long validators answer for what they signed.
+	UnbondingTime func(sdk.Context) (time.Duration, error)
+	// SourceKinds are what a plan may name.
 	SourceKinds []types.SourceKind
 	// NextUpgrade is the height at which the chain is due to halt for new software, or zero.
 	NextUpgrade func(sdk.Context) (int64, error)
@@ -61,7 +61,9 @@ type Keeper struct {
 	authority       string
 	consensusParams ConsensusParams
 	ownStaking      OwnStaking
-	community       community.Pool
+	community       *community.Pool
+	unbondingTime   func(sdk.Context) (time.Duration, error)
+	startsOn        string
 	payroll         *payroll.Payroll
 	sourceKinds     []types.SourceKind
 	nextUpgrade     func(sdk.Context) (int64, error)
@@ -80,6 +82,8 @@ type Keeper struct {
 	leavers     collections.Map[[]byte, types.PublicKey] // who may give notice
 	unheard     collections.Map[[]byte, types.BlockInfo]
 	priorities  collections.Map[uint64, types.ProposerPriorities] // by height
+	// firstSource is the module in power before the first handoff. Nothing is stored for staking.
+	firstSource collections.Item[string]
 }
 
 // New makes a keeper.
@@ -92,7 +96,8 @@ func New(cfg Config) *Keeper {
 		consensusParams: cfg.ConsensusParams,
 		ownStaking:      cfg.OwnStaking,
 		community:       cfg.Community,
-		sourceKinds:     append([]types.SourceKind{cfg.OwnStaking}, cfg.SourceKinds...),
+		sourceKinds:     cfg.SourceKinds,
+		unbondingTime:   cfg.UnbondingTime,
 		payroll:         cfg.Payroll,
 		nextUpgrade:     cfg.NextUpgrade,
 
@@ -116,6 +121,7 @@ func New(cfg Config) *Keeper {
 		unheard: collections.NewMap(schema, collections.NewPrefix(31), "unheard", collections.BytesKey, blockInfo),
 		priorities: collections.NewMap(schema, collections.NewPrefix(types.PrioritiesPrefix), "proposer_priorities",
 			collections.Uint64Key, codec.CollValue[types.ProposerPriorities](cfg.Codec)),
+		firstSource: collections.NewItem(schema, collections.NewPrefix(60), "first_source", collections.StringValue),
 	}
 }
 

@@ -21,10 +21,12 @@ type liability struct {
 }
 
 func (k *Keeper) liability(ctx sdk.Context) (l liability, err error) {
-	if l.unbonding, err = k.ownStaking.UnbondingTime(ctx); err != nil {
+	if l.unbonding, err = k.unbondingTime(ctx); err != nil {
 		return l, err
 	}
-	if l.penalty, err = k.ownStaking.Penalty(ctx); err != nil {
+	if k.ownStaking == nil {
+		l.penalty = math.LegacyZeroDec()
+	} else if l.penalty, err = k.ownStaking.Penalty(ctx); err != nil {
 		return l, err
 	}
 	params, err := k.consensusParams.Get(ctx)

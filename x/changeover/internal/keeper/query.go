@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -41,6 +42,10 @@ func (q queries) Status(goCtx context.Context, _ *types.QueryStatusRequest) (*ty
 		HeldSince:  s.activeSet.HeldSince,
 		Alarm:      s.activeSet.Alarm,
 		ShedPower:  s.activeSet.ShedPower,
+	}
+	answer.Incumbent, answer.Authority = s.startedOn, cosmos.Authority(ctx, q.authority)
+	if answer.UnbondingTime, err = q.unbondingTime(ctx); err != nil {
+		return nil, err
 	}
 	history, err := q.Keeper.History(ctx)
 	if err != nil {

@@ -14,6 +14,7 @@ const updateDelay = sdk.ValidatorUpdateDelay + 1
 type situation struct {
 	history   types.History // since whoever signs this block took over
 	latest    types.Changeover
+	startedOn string
 	activeSet types.ActiveSet
 	active    handoff.Set // without early seats
 
@@ -36,10 +37,13 @@ func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
 	if s.activeSet, err = k.activeSet.Get(ctx); err != nil {
 		return s, err
 	}
+	if s.startedOn, err = k.startedOn(ctx); err != nil {
+		return s, err
+	}
 	s.undated = len(ctx.VoteInfos()) == 0
 	s.latest, s.active = s.history.Latest(), withoutEarly(types.SetOf(s.activeSet.Validators), s.activeSet, s.history.Latest())
 
-	if s.incumbent, err = k.sourceAt(s.history, ctx.BlockHeight()+updateDelay); err != nil {
+	if s.incumbent, err = k.sourceAt(ctx, s.history, ctx.BlockHeight()+updateDelay); err != nil {
 		return s, err
 	}
 	if s.current, err = offerOf(ctx, s.incumbent); err != nil || !s.latest.Phase.Pending() {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"cosmossdk.io/collections"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
@@ -11,7 +12,26 @@ import (
 )
 
 // AddSourceKind lets a plan name one more kind of source. It is called while the application is built.
-func (k *Keeper) AddSourceKind(kind types.SourceKind) { k.sourceKinds = append(k.sourceKinds, kind) }
+func (k *Keeper) AddSourceKind(kind types.SourceKind) error {
+	if _, err := k.sourceKind(kind.Terms()); err == nil {
+		return fmt.Errorf("the application has two sources for %s: leave one out", types.KindOf(kind.Terms()))
+	}
+	k.sourceKinds = append(k.sourceKinds, kind)
+	return nil
+}
+
+// StartOn names the module that has the validators when this one begins, in place of staking.
+// The name is then kept in the state, so that no later release can seat another set without the gate.
+func (k *Keeper) StartOn(module string) { k.startsOn = module }
+
+// startedOn is that name.
+func (k *Keeper) startedOn(ctx sdk.Context) (string, error) {
+	module, err := k.firstSource.Get(ctx)
+	if errors.Is(err, collections.ErrNotFound) {
+		return "", nil
+	}
+	return module, err
+}
 
 // CheckSources refuses a state that needs a kind of source which the application lacks: that of the last block's signers, or of a later plan.
 func (k *Keeper) CheckSources(ctx sdk.Context) error {
@@ -27,17 +47,21 @@ func (k *Keeper) CheckSources(ctx sdk.Context) error {
 			return fmt.Errorf("plan %d is in power or under way: %w", changeover.Id, err)
 		}
 	}
-	return nil
+	if begun, err := k.activeSet.Has(ctx); err != nil || !begun { // as just before the upgrade that adds the module
+		return err
+	}
+	_, err = k.sourceAt(ctx, history, max(ctx.BlockHeight(), 1))
+	return err
 }
 
 // sourceKind is the kind of source that terms name.
 func (k *Keeper) sourceKind(terms types.Terms) (types.SourceKind, error) {
 	for _, sourceKind := range k.sourceKinds {
-		if sdk.MsgTypeURL(sourceKind.Terms()) == sdk.MsgTypeURL(terms) {
+		if types.SameKind(sourceKind.Terms(), terms) {
 			return sourceKind, nil
 		}
 	}
-	return nil, types.ErrInvalidPlan.Wrapf("this chain cannot take validators from %s", sdk.MsgTypeURL(terms))
+	return nil, types.ErrInvalidPlan.Wrapf("this chain cannot take validators from %s", types.KindOf(terms))
 }
 
 // sourceOf is the source that a plan names.
@@ -50,19 +74,20 @@ func (k *Keeper) sourceOf(plan types.Plan) (types.Source, error) {
 }
 
 // sourceAt is the source of the set that signs a height.
-func (k *Keeper) sourceAt(history types.History, height int64) (types.Source, error) {
-	terms, err := k.termsAt(history, height)
+func (k *Keeper) sourceAt(ctx sdk.Context, history types.History, height int64) (types.Source, error) {
+	terms, err := k.termsAt(ctx, history, height)
 	if err != nil {
 		return nil, err
 	}
 	return k.sourceOn(terms)
 }
 
-func (k *Keeper) termsAt(history types.History, height int64) (types.Terms, error) {
+func (k *Keeper) termsAt(ctx sdk.Context, history types.History, height int64) (types.Terms, error) {
 	if changeover, found := history.InPowerAt(height); found {
 		return changeover.Plan.Terms()
 	}
-	return k.ownStaking.Terms(), nil
+	module, err := k.startedOn(ctx)
+	return types.IncumbentTerms(module), err
 }
 
 func (k *Keeper) sourceOn(terms types.Terms) (types.Source, error) {
@@ -74,7 +99,7 @@ func (k *Keeper) sourceOn(terms types.Terms) (types.Source, error) {
 }
 
 func (k *Keeper) endSources(ctx sdk.Context, history types.History) error {
-	inPower, err := k.termsAt(history, ctx.BlockHeight())
+	inPower, err := k.termsAt(ctx, history, ctx.BlockHeight())
 	if err != nil {
 		return err
 	}

@@ -47,10 +47,13 @@ func (p *Provider) Check(cfg wiring.Config) error {
 	switch {
 	case p.IBC == nil || p.Transfer == nil:
 		return errors.New("Config.Provider lacks IBC or Transfer: set both, or leave Provider out")
+	case cfg.Staking == nil:
+		return errors.New("only a chain with staking can join a provider: leave Config.Provider out")
 	case p.IBC.PortKeeper.Router == nil:
 		return errors.New("IBC has no router yet: call Install after the IBC keeper's SetRouter")
 	case p.IBC.PortKeeper.Router.HasRoute(provider.Port) || cfg.Modules.Modules[provider.ConsumerModuleName] != nil:
-		return errors.New("the application has Interchain Security's consumer already: remove its module and its IBC route, which Install supplies")
+		return errors.New("the application has Interchain Security's consumer already: " +
+			"leave its provider first, with package fromconsumer, and only then remove its module and its IBC route")
 	case slices.Index(cfg.Modules.OrderBeginBlockers, minttypes.ModuleName) > slices.Index(cfg.Modules.OrderBeginBlockers, distrtypes.ModuleName):
 		return errors.New("x/mint begins a block after x/distribution, so a provider would take its share of inflation for fees: put it first in SetOrderBeginBlockers")
 	}
@@ -76,7 +79,7 @@ func (p *Provider) Install(cfg wiring.Config, c *wiring.Changeover) types.Source
 	keeper := provider.New(provider.Config{
 		Codec:        cfg.Codec,
 		Keys:         cfg.Keys,
-		Authority:    cfg.Staking.GetAuthority(),
+		Authority:    cfg.Authority,
 		Accounts:     *cfg.Accounts,
 		Bank:         cfg.Bank,
 		Staking:      cfg.Staking,

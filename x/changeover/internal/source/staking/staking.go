@@ -1,24 +1,28 @@
-// Package staking is the source that every chain starts on, and may return to: the validators of
+// Package staking is the source that most chains start on, and may return to: the validators of
 // its own staking module, paid and punished by the SDK's stock modules.
 package staking
 
 import (
 	"context"
 	"errors"
-	"time"
 
 	"cosmossdk.io/math"
 	evidencekeeper "cosmossdk.io/x/evidence/keeper"
+	evidencetypes "cosmossdk.io/x/evidence/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
+	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	"github.com/cosmos/cosmos-sdk/x/slashing"
 	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
+	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/x/changeover/internal/community"
+	"example.org/changeover/x/changeover/internal/voters"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -28,6 +32,10 @@ type Source struct {
 	Distribution distrkeeper.Keeper
 	Slashing     slashingkeeper.Keeper
 	Evidence     evidencekeeper.Keeper
+	// Treasury is where distribution finds the fees, if not in the fee collector.
+	Treasury community.Treasury
+	// Wrapped has the chain's own versions of those three modules, by name. They take the place of the keepers' blockers.
+	Wrapped map[string]voters.Voter
 }
 
 var _ types.SourceKind = (*Source)(nil)
@@ -69,8 +77,11 @@ func (s *Source) HandleLastCommit(ctx sdk.Context, commit types.LastCommit) erro
 		}
 		counted = append(counted, vote)
 	}
-	if err := s.Distribution.BeginBlocker(ctx.WithVoteInfos(paid)); err != nil {
+	if err := s.distribute(ctx.WithVoteInfos(paid)); err != nil {
 		return err
+	}
+	if own, wrapped := s.Wrapped[slashingtypes.ModuleName]; wrapped {
+		return own.ShowVotes(ctx.WithVoteInfos(counted))
 	}
 	return slashing.BeginBlocker(ctx.WithVoteInfos(counted), s.Slashing)
 }
@@ -85,22 +96,32 @@ func (s *Source) PayStakers(ctx sdk.Context) error {
 	for i, m := range bonded {
 		votes[i].Validator = abci.Validator{Address: m.key.Address(), Power: m.power}
 	}
-	return s.Distribution.BeginBlocker(ctx.WithVoteInfos(votes))
+	return s.distribute(ctx.WithVoteInfos(votes))
+}
+
+func (s *Source) distribute(ctx sdk.Context) error {
+	if err := s.Treasury.Collect(ctx); err != nil {
+		return err
+	}
+	if own, wrapped := s.Wrapped[distrtypes.ModuleName]; wrapped {
+		return own.ShowVotes(ctx)
+	}
+	return s.Distribution.BeginBlocker(ctx)
 }
 
 // HandleEvidence slashes, jails and tombstones.
-func (s *Source) HandleEvidence(ctx sdk.Context) error { return s.Evidence.BeginBlocker(ctx) }
+func (s *Source) HandleEvidence(ctx sdk.Context) error {
+	if own, wrapped := s.Wrapped[evidencetypes.ModuleName]; wrapped {
+		return own.ShowEvidence(ctx)
+	}
+	return s.Evidence.BeginBlocker(ctx)
+}
 
 // EndBlock has nothing to do: staking ends every block, whoever signs it.
 func (*Source) EndBlock(sdk.Context, types.Terms) error { return nil }
 
 // Alarm is never raised: a chain cannot lose touch with itself.
 func (*Source) Alarm(sdk.Context) (string, error) { return "", nil }
-
-// UnbondingTime is staking's.
-func (s *Source) UnbondingTime(ctx context.Context) (time.Duration, error) {
-	return s.Staking.UnbondingTime(ctx)
-}
 
 // Penalty is the share of its stake that a validator loses for signing twice.
 func (s *Source) Penalty(ctx context.Context) (math.LegacyDec, error) {
