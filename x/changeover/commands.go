@@ -27,6 +27,7 @@ func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
 		Service: types.Query_serviceDesc.ServiceName,
 		RpcCommandOptions: []*autocliv1.RpcCommandOptions{
 			{RpcMethod: "Status", Short: "Show the latest changeover, its gate and both sets"},
+			{RpcMethod: "Signers", Short: "List who signs the blocks, with each one's power, payee, missed blocks and earnings"},
 			{RpcMethod: "History", Short: "List every changeover"},
 			{
 				RpcMethod:      "ValidatorStatus",
@@ -38,7 +39,7 @@ func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
 	}}
 }
 
-// GetTxCmd gives autocli the two proposals. The commands that it would generate
+// GetTxCmd gives autocli the module's commands. Those that it would generate
 // check nothing, and exit with zero when the node refuses the transaction.
 func (AppModule) GetTxCmd() *cobra.Command {
 	plan := proposalCommand(readPlan, &cobra.Command{
@@ -54,9 +55,43 @@ func (AppModule) GetTxCmd() *cobra.Command {
 		Example: `cancel --title "Stay as we are" --summary "..." --deposit 10000000stake --from me`,
 		Args:    cobra.NoArgs,
 	})
-	module := &cobra.Command{Use: types.ModuleName, Short: "Propose a changeover, or its end", RunE: client.ValidateCmd}
-	module.AddCommand(plan, cancel)
+	module := &cobra.Command{Use: types.ModuleName, Short: "Propose a changeover or its end, or rotate a listed key", RunE: client.ValidateCmd}
+	module.AddCommand(plan, cancel, rotateKeyCommand())
 	return module
+}
+
+func rotateKeyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rotate-key ROTATION.json",
+		Short: "Give a listed validator's seat to its new key",
+		Long: "Give a listed validator's seat to its new key, as soon as a node with that key is ready. " +
+			"The `rotation` command prints the file, on the old key's machine. The validator's payee sends it.",
+		Example: "rotate-key rotation.json --from operator",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			clientCtx, err := client.GetClientTxContext(cmd)
+			if err != nil {
+				return err
+			}
+			var msg types.MsgRotateKey
+			text, err := textfile.Read(args[0])
+			if err == nil {
+				err = clientCtx.Codec.UnmarshalJSON(text, &msg)
+			}
+			if err == nil {
+				err = msg.ValidateBasic()
+			}
+			if err != nil {
+				return fmt.Errorf("%s is not a rotation: %s: name what the `rotation` command printed", args[0], err.Error())
+			}
+			if !clientCtx.GetFromAddress().Equals(sdk.MustAccAddressFromBech32(msg.Payee)) {
+				return fmt.Errorf("only the validator's payee may send it: give --from the key of %s", msg.Payee)
+			}
+			return send(cmd, clientCtx, &msg)
+		},
+	}
+	flags.AddTxFlagsToCmd(cmd)
+	return cmd
 }
 
 func governance() string { return authtypes.NewModuleAddress(govtypes.ModuleName).String() }
@@ -114,6 +149,10 @@ func propose(cmd *cobra.Command, clientCtx client.Context, msg sdk.Msg) error {
 	if err := proposal.SetMsgs([]sdk.Msg{msg}); err != nil {
 		return err
 	}
+	return send(cmd, clientCtx, proposal)
+}
+
+func send(cmd *cobra.Command, clientCtx client.Context, msg sdk.Msg) error {
 	factory, err := tx.NewFactoryCLI(clientCtx, cmd.Flags())
 	if err != nil {
 		return err
@@ -125,7 +164,7 @@ func propose(cmd *cobra.Command, clientCtx client.Context, msg sdk.Msg) error {
 	if clientCtx.Client != nil {
 		clientCtx = clientCtx.WithClient(refusalsFail{clientCtx.Client})
 	}
-	return tx.GenerateOrBroadcastTxWithFactory(clientCtx, factory, proposal)
+	return tx.GenerateOrBroadcastTxWithFactory(clientCtx, factory, msg)
 }
 
 // refusalsFail is a node whose refusal of a transaction is an error, and not just a result to print.

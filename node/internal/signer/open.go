@@ -42,12 +42,11 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 		callKey = here.key
 	}
 	signer = &recorded{PrivValidator: signer, path: statePath}
-	beside := filepath.Dir(cfg.PrivValidatorKeyFile())
 	return Config{
 		ChainID: chainID, Signer: &synced{PrivValidator: signer, config: cfg}, LastSigned: last.At, SignStateFile: statePath, CallKey: callKey,
 		Adopting: adopting(cfg), Home: homeOf(cfg.NodeKeyFile(), nodeKey.PrivKey),
 		Neighbours: dial.IDs(cfg.P2P.PersistentPeers), HasSeeds: cfg.P2P.Seeds != "",
-		BackupFile: backupFileOf(cfg), WarrantFile: filepath.Join(beside, "roll_call_warrant.json"),
+		BackupFile: backupFileOf(cfg), WarrantFile: warrantFileOf(cfg),
 	}, nil
 }
 

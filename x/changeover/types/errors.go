@@ -18,4 +18,6 @@ var (
 	ErrHeartbeatSignature = errors.Register(ModuleName, 15, "heartbeat is not signed by its validator")
 
 	ErrLease = errors.Register(ModuleName, 20, "the claim to a lease is refused")
+
+	ErrRotation = errors.Register(ModuleName, 40, "the key cannot be rotated")
 )

@@ -1,6 +1,7 @@
 package types
 
 import (
+	"errors"
 	"fmt"
 
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
@@ -14,8 +15,8 @@ func (g GenesisState) Validate() error {
 	if err := History(g.Changeovers).Validate(); err != nil {
 		return err
 	}
-	if err := g.Payroll.Validate(); err != nil {
-		return fmt.Errorf("payroll: %w", err)
+	if err := errors.Join(g.Payroll.Validate(), validateRecords(g.Signers, g.MissedPages), validateRotations(g.Rotations)); err != nil {
+		return fmt.Errorf("the signers' records: %w", err)
 	}
 	if len(g.Changeovers) == 0 && len(g.ActiveSet.Validators) == 0 {
 		return nil

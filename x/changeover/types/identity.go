@@ -12,6 +12,12 @@ type Namer interface {
 	Identities(ctx sdk.Context) (Identities, error)
 }
 
+// A Paymaster is a [Namer] that pays by other means than package payroll.
+type Paymaster interface {
+	// Owed is what one of its validators has earned, and not yet been paid. It must only read.
+	Owed(ctx sdk.Context, validator Identity) (sdk.Coins, error)
+}
+
 // Identities are by consensus address.
 type Identities map[handoff.Address]Identity
 

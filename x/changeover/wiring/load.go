@@ -81,7 +81,7 @@ func (c *Changeover) wire() error {
 	if err := c.guardParameters(); err != nil {
 		return err
 	}
-	if err := c.findVoters(); err != nil {
+	if err := errors.Join(c.findVoters(), c.answerForSigners()); err != nil {
 		return err
 	}
 	c.findUpgrades()

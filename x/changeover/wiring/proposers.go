@@ -3,7 +3,6 @@ package wiring
 import (
 	"context"
 	"errors"
-	"runtime"
 
 	"cosmossdk.io/core/address"
 	"cosmossdk.io/math"
@@ -41,46 +40,33 @@ func (p *Proposers) GetValidatorByConsAddr(ctx context.Context, proposer sdk.Con
 	if p.changeover == nil { // which Load refuses
 		return p.Keeper.GetValidatorByConsAddr(ctx, proposer)
 	}
-	terms, err := p.termsInPower(sdk.UnwrapSDKContext(ctx))
+	staked, named, err := p.payeeOf(sdk.UnwrapSDKContext(ctx), proposer)
 	if err != nil {
 		return stakingtypes.Validator{}, err
 	}
-	payee := make([]byte, ethereumAddressBytes)
-	switch terms := terms.(type) {
-	case *types.StakingTerms:
-		if staked, err := p.Keeper.GetValidatorByConsAddr(ctx, proposer); !errors.Is(err, stakingtypes.ErrNoValidatorFound) {
-			return staked, err
+	if staked {
+		if validator, err := p.Keeper.GetValidatorByConsAddr(ctx, proposer); !errors.Is(err, stakingtypes.ErrNoValidatorFound) {
+			return validator, err
 		}
-	case *types.ListTerms:
-		if listed := payeeIn(terms, proposer); len(listed) == len(payee) {
-			payee = listed
-		}
+	}
+	payee, err := sdk.AccAddressFromBech32(named)
+	if err != nil || len(payee) != ethereumAddressBytes {
+		payee = make([]byte, ethereumAddressBytes)
 	}
 	operator, err := p.ValidatorAddressCodec().BytesToString(payee)
 	return stakingtypes.Validator{OperatorAddress: operator, Tokens: math.ZeroInt(), DelegatorShares: math.LegacyZeroDec()}, err
 }
 
-// termsInPower costs no gas, or a plan would raise that of transactions that were signed before it.
-func (p *Proposers) termsInPower(ctx sdk.Context) (terms types.Terms, _ error) {
-	defer func() {
-		// A query may be of a height from before the module. SDK 0.53 then gives it a store with nil inside, which shows only when it is read.
-		thrown := recover()
-		if _, isNil := thrown.(runtime.Error); isNil && ctx.IsCheckTx() {
-			terms = &types.StakingTerms{}
-		} else if thrown != nil {
-			panic(thrown)
-		}
-	}()
-	return p.changeover.TermsInPower(ctx.WithGasMeter(storetypes.NewInfiniteGasMeter()))
-}
-
-func payeeIn(list *types.ListTerms, validator sdk.ConsAddress) sdk.AccAddress {
-	for _, listed := range list.Validators {
-		if listed.Payee != "" && listed.Member().Address == types.AddressOf(validator) {
-			return sdk.MustAccAddressFromBech32(listed.Payee) // the plan was checked
-		}
+// payeeOf asks the source in power, unless that is staking. It costs no gas, or a plan would raise that of transactions that were signed before it.
+func (p *Proposers) payeeOf(ctx sdk.Context, proposer sdk.ConsAddress) (staked bool, payee string, _ error) {
+	defer ifBeforeModule(ctx, func() { staked = true })
+	ctx = ctx.WithGasMeter(storetypes.NewInfiniteGasMeter())
+	terms, err := p.changeover.TermsInPower(ctx)
+	if _, staked = terms.(*types.StakingTerms); staked || err != nil {
+		return staked, "", err
 	}
-	return nil
+	who, err := p.changeover.Identities(ctx, terms)
+	return false, who[types.AddressOf(proposer)].Payee, err
 }
 
 // Raw is for cosmos/evm before v0.7, which takes the last 20 characters of an operator's address for COINBASE, without decoding them.

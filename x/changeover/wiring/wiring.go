@@ -143,7 +143,8 @@ func newChangeover(cfg Config, key *storetypes.KVStoreKey) *Changeover {
 	}
 	c.payroll, c.payRest = payroll.New(pay), pay.PayRest
 	parts.Authority, parts.Payroll = c.cfg.Authority, c.payroll
-	parts.SourceKinds = append(parts.SourceKinds, list.SourceKind{Payroll: c.payroll})
+	parts.Lists = list.New(cfg.Codec, store, c.payroll)
+	parts.SourceKinds = append(parts.SourceKinds, parts.Lists)
 	c.keeper = keeper.New(parts)
 	return c
 }

@@ -30,6 +30,9 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 	if err := k.handleEvidence(ctx); err != nil {
 		return err
 	}
+	if err := k.countMisses(ctx); err != nil {
+		return err
+	}
 	// Even with no plan, since whoever weighs the first one asks who is signing.
 	if err := noteSilences(ctx, k.silences, votersWhere(ctx, absent).Addresses()); err != nil || len(history) == 0 {
 		return err

@@ -16,6 +16,9 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 	if err := k.takeAttendance(ctx); err != nil {
 		return nil, err
 	}
+	if err := k.rotateKeys(ctx); err != nil {
+		return nil, err
+	}
 	s, err := k.situation(ctx)
 	if err != nil {
 		return nil, err

@@ -20,6 +20,8 @@ import (
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/internal/community"
+	"example.org/changeover/x/changeover/internal/source/list"
+	"example.org/changeover/x/changeover/internal/uptime"
 	"example.org/changeover/x/changeover/payroll"
 	"example.org/changeover/x/changeover/types"
 )
@@ -49,6 +51,8 @@ type Config struct {
 	Community  *community.Pool
 	// UnbondingTime is how long validators answer for what they signed.
 	UnbondingTime func(sdk.Context) (time.Duration, error)
+	// Lists is among the SourceKinds too.
+	Lists list.SourceKind
 	// SourceKinds are what a plan may name.
 	SourceKinds []types.SourceKind
 	// NextUpgrade is the height at which the chain is due to halt for new software, or zero.
@@ -65,6 +69,8 @@ type Keeper struct {
 	unbondingTime   func(sdk.Context) (time.Duration, error)
 	startsOn        string
 	payroll         *payroll.Payroll
+	lists           list.SourceKind
+	uptime          uptime.Records
 	sourceKinds     []types.SourceKind
 	nextUpgrade     func(sdk.Context) (int64, error)
 
@@ -99,6 +105,8 @@ func New(cfg Config) *Keeper {
 		sourceKinds:     cfg.SourceKinds,
 		unbondingTime:   cfg.UnbondingTime,
 		payroll:         cfg.Payroll,
+		lists:           cfg.Lists,
+		uptime:          uptime.New(cfg.Codec, cfg.Store),
 		nextUpgrade:     cfg.NextUpgrade,
 
 		changeovers: collections.NewMap(schema, collections.NewPrefix(types.ChangeoversPrefix), "changeovers",

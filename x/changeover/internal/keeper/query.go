@@ -70,7 +70,7 @@ func (q queries) Status(goCtx context.Context, _ *types.QueryStatusRequest) (*ty
 	case s.activeSet.HeldSince != nil:
 		answer.Next = describe(s.current.set, view)
 	}
-	return answer, nil
+	return answer, q.introduce(ctx, s, answer)
 }
 
 func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryValidatorStatusRequest) (*types.QueryValidatorStatusResponse, error) {

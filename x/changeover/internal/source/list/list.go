@@ -1,9 +1,12 @@
 // Package list is the source whose set governance spells out in the plan.
 //
-// It keeps no state of its own. The set is the plan's, less any key that has signed twice.
+// The set is the plan's, with each key that has been rotated replaced by its newest, and less any member that has signed twice.
 package list
 
 import (
+	"cosmossdk.io/collections"
+	"cosmossdk.io/core/store"
+	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
@@ -14,6 +17,19 @@ import (
 // SourceKind lets a plan name a list.
 type SourceKind struct {
 	Payroll *payroll.Payroll
+
+	// Both are by the old key's address.
+	rotated, requested collections.Map[[]byte, types.KeyRotation]
+}
+
+// New keeps its state in x/changeover's store.
+func New(cdc codec.BinaryCodec, store store.KVStoreService, pay *payroll.Payroll) SourceKind {
+	schema, rotation := collections.NewSchemaBuilder(store), codec.CollValue[types.KeyRotation](cdc)
+	return SourceKind{
+		Payroll:   pay,
+		rotated:   collections.NewMap(schema, collections.NewPrefix(46), "rotated_keys", collections.BytesKey, rotation),
+		requested: collections.NewMap(schema, collections.NewPrefix(47), "requested_rotations", collections.BytesKey, rotation),
+	}
 }
 
 var _ types.SourceKind = SourceKind{}
@@ -30,7 +46,11 @@ func (d SourceKind) Prepare(ctx sdk.Context, planned types.Terms) error {
 			return types.ErrInvalidPlan.Wrapf("%s may not be paid", listed.Payee)
 		}
 	}
-	return types.CheckSet(ctx, terms.Set())
+	keys, err := d.Keys(ctx)
+	if err != nil {
+		return err
+	}
+	return types.CheckSet(ctx, keys.set(terms))
 }
 
 // Source is the list in the terms.
@@ -47,16 +67,35 @@ type source struct {
 }
 
 func (s source) Offer(ctx sdk.Context) (handoff.Set, error) {
+	keys, err := s.Keys(ctx)
+	if err != nil {
+		return nil, err
+	}
 	convicted, err := s.Payroll.Convicted(ctx)
-	return s.terms.Set().Without(convicted), err
+	return keys.set(s.terms).Without(keys.heirsOf(convicted)), err
 }
 
-func (s source) Identities(sdk.Context) (types.Identities, error) {
+// Candidates are the keys that wait to take a member's seat.
+func (s source) Candidates(ctx sdk.Context) (handoff.Set, error) {
+	requests, err := s.Requests(ctx)
+	var waiting []handoff.Member
+	for _, request := range requests {
+		waiting = append(waiting, types.MemberOf(request.NewKey, 1))
+	}
+	return handoff.NewSet(waiting...), err
+}
+
+// Identities has members' former keys too, whose last votes come after the rotation.
+func (s source) Identities(ctx sdk.Context) (types.Identities, error) {
+	keys, err := s.Keys(ctx)
 	who := make(types.Identities, len(s.terms.Validators))
 	for _, listed := range s.terms.Validators {
-		who[listed.Member().Address] = types.Identity{Name: listed.Name, Payee: listed.Payee}
+		address := keys.newest(listed.Member()).Address
+		for _, address := range append(keys.Former(address), address) {
+			who[address] = types.Identity{Name: listed.Name, Payee: listed.Payee}
+		}
 	}
-	return who, nil
+	return who, err
 }
 
 // HandleLastCommit excuses nobody, since going unpaid is all that absence costs: only governance edits a list.

@@ -1,0 +1,147 @@
+package list
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+const (
+	// rotationPause is the least time between two rotations of a member. Each is kept for good, and read in every block.
+	rotationPause = 24 * time.Hour
+	// consentGas pays for two signatures, at x/auth's default price for the dearer kind.
+	consentGas = 2000
+)
+
+// Seats is a list in power.
+type Seats struct {
+	Terms  *types.ListTerms
+	Seated handoff.Set
+	// Trusted is for how long a light client may trust a set.
+	Trusted time.Duration
+}
+
+// Requests are the rotations that wait for their new keys to be running.
+func (d SourceKind) Requests(ctx sdk.Context) ([]types.KeyRotation, error) {
+	return all(ctx, d.requested)
+}
+
+// Request takes the place of any earlier one by the same member.
+func (d SourceKind) Request(ctx sdk.Context, seats Seats, msg *types.MsgRotateKey) error {
+	if msg.Listing.ChainId != ctx.ChainID() {
+		return types.ErrRotation.Wrapf("the new key's listing is for the chain %q", msg.Listing.ChainId)
+	}
+	ctx.GasMeter().ConsumeGas(consentGas, "listing")
+	if err := msg.Listing.Verify(); err != nil {
+		return types.ErrRotation.Wrapf("the new key's listing: %s", err)
+	}
+	keys, err := d.Keys(ctx)
+	if err != nil {
+		return err
+	}
+	member, err := consenter(ctx, seats.Terms, keys, msg)
+	if err != nil {
+		return err
+	}
+	request := types.KeyRotation{OldAddress: member.Address[:], NewKey: msg.Listing.PubKey}
+	if err := d.check(ctx, seats, keys, request); err != nil {
+		return err
+	}
+	return d.requested.Set(ctx, request.OldAddress, request)
+}
+
+// consenter finds the member that a message is from. A payee may have several.
+func consenter(ctx sdk.Context, terms *types.ListTerms, keys Keys, msg *types.MsgRotateKey) (handoff.Member, error) {
+	for _, listed := range terms.Validators {
+		if !strings.EqualFold(listed.Payee, msg.Payee) {
+			continue
+		}
+		ctx.GasMeter().ConsumeGas(consentGas, "consent")
+		member := keys.newest(listed.Member())
+		if key, err := types.KeyOf(member).Parse(); err != nil || !msg.ConsentedBy(key) {
+			continue
+		}
+		if listed.Name != "" && listed.Name != msg.Listing.Name {
+			return member, types.ErrRotation.Wrapf("the new key's listing has the name %q, and the list has %q", msg.Listing.Name, listed.Name)
+		}
+		return member, nil
+	}
+	return handoff.Member{}, types.ErrRotation.Wrapf("it is not signed by the present key of a validator whose payee is %s", msg.Payee)
+}
+
+// Rotate carries a request out, or drops it if that is no longer allowed.
+func (d SourceKind) Rotate(ctx sdk.Context, seats Seats, request types.KeyRotation) error {
+	keys, err := d.Keys(ctx)
+	if err != nil {
+		return err
+	}
+	if err := d.check(ctx, seats, keys, request); err != nil {
+		return d.Drop(ctx, request, err)
+	}
+	request.Time = new(ctx.BlockTime())
+	return errors.Join(d.rotated.Set(ctx, request.OldAddress, request), d.close(ctx, request, ""))
+}
+
+// Drop ends a request for a reason that is a [types.ErrRotation]. It returns any other.
+func (d SourceKind) Drop(ctx sdk.Context, request types.KeyRotation, reason error) error {
+	if !errors.Is(reason, types.ErrRotation) {
+		return reason
+	}
+	return d.close(ctx, request, reason.Error())
+}
+
+func (d SourceKind) close(ctx sdk.Context, request types.KeyRotation, refusal string) error {
+	next := request.New()
+	return errors.Join(d.requested.Remove(ctx, request.OldAddress), ctx.EventManager().EmitTypedEvent(&types.EventKeyRotation{
+		OldAddress: sdk.ConsAddress(request.OldAddress).String(), NewAddress: sdk.ConsAddress(next[:]).String(), Refusal: refusal,
+	}))
+}
+
+func (d SourceKind) check(ctx sdk.Context, seats Seats, keys Keys, request types.KeyRotation) error {
+	convicted, err := d.Payroll.Convicted(ctx)
+	if err != nil {
+		return err
+	}
+	others, err := d.Requests(ctx)
+	if err != nil {
+		return err
+	}
+	old, next, listed := request.Old(), request.New(), keys.set(seats.Terms)
+	rotatedWithin := func(address handoff.Address, span time.Duration) bool {
+		at := keys.to[address].Time
+		return at != nil && ctx.BlockTime().Sub(*at) < span
+	}
+	wanted := slices.ContainsFunc(others, func(other types.KeyRotation) bool { return other.New() == next && other.Old() != old })
+	switch {
+	case keys.heirsOf(convicted)[old] || !listed.Has(old):
+		return types.ErrRotation.Wrap("its validator is struck off the list")
+	case wanted || listed.Has(next) || convicted[next] || keys.from[next].Time != nil || keys.to[next].Time != nil:
+		return types.ErrRotation.Wrap("the new key is in use, or has been: make another")
+	case rotatedWithin(old, rotationPause):
+		return types.ErrRotation.Wrapf("it is less than a day old: try again after %s", keys.to[old].Time.Add(rotationPause).Format(time.RFC3339))
+	}
+	if err := types.CheckSet(ctx, handoff.Set{types.MemberOf(request.NewKey, 1)}); err != nil {
+		return types.ErrRotation.Wrap(err.Error())
+	}
+
+	// A client skips to a header if a third of the set that it trusts has signed. A commit has two-thirds of the seated,
+	// so that is certain while rotated + 2/3 unseated is at most a third of the list.
+	var unknown int64
+	for _, m := range listed {
+		if m.Address == old || rotatedWithin(m.Address, seats.Trusted) {
+			unknown += 3 * m.Power
+		} else if !seats.Seated.Has(m.Address) {
+			unknown += 2 * m.Power
+		}
+	}
+	if unknown > listed.Total() {
+		return types.ErrRotation.Wrapf("more than a third of the list's power would have changed within %s, and linked chains might not follow: wait, or amend the list", seats.Trusted)
+	}
+	return nil
+}
