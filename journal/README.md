@@ -185,6 +185,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Overload](overload.md)
 - [An index that can be pruned](index.md)
 - [One index, appended](one-index.md)
+- [Another binary's rollback](another-binarys-rollback.md)
 - [Results are encoded once](results-once.md)
 - [Peak traffic across continents](across-continents.md)
 - [Waiting in line, and joiners that gossip at leisure](waiting-in-line.md)

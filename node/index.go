@@ -10,6 +10,7 @@ import (
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/outcome"
 	"example.org/changeover/node/internal/txindex"
 )
@@ -44,6 +45,9 @@ func (f *follower) openOutcomes() error {
 		if f.results, err = f.database("state"); err != nil {
 			return err
 		}
+		if err := f.dropStaleResults(); err != nil {
+			return err
+		}
 	}
 	if f.indexes() {
 		if f.index, err = f.openIndex(); err != nil {
@@ -57,6 +61,18 @@ func (f *follower) openOutcomes() error {
 		Index: f.index, Tip: f.tip, Blocks: f.env.BlockStore, InitialHeight: f.Genesis.InitialHeight, Mempool: doubts{f}, Waiters: f.waiters,
 	}
 	return f.outcomes.Attach(executor, f.results, f.index)
+}
+
+func (f *follower) dropStaleResults() error {
+	states, blocks, err := f.Recovery.LenientStores()
+	if err != nil {
+		return err
+	}
+	state, err := states.Load()
+	if err != nil {
+		return err
+	}
+	return outcome.DropStale(datadir.Lenient{DB: f.results}, blocks, state)
 }
 
 func (f *follower) openIndex() (_ txindex.Index, err error) {

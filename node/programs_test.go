@@ -21,7 +21,9 @@ import (
 )
 
 func init() {
-	programs["stock"] = func(root *cobra.Command) { root.AddCommand(server.StartCmd(newLarkspur, "")) }
+	programs["stock"] = func(root *cobra.Command) {
+		root.AddCommand(server.StartCmd(newLarkspur, ""), server.NewRollbackCmd(newLarkspur, ""))
+	}
 }
 
 // programs are daemons that differ from larkspurd by more than their options. Each adds its own start command.

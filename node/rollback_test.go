@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,7 +36,19 @@ func (d dawdler) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlo
 	return d.Application.FinalizeBlock(ctx, req)
 }
 
+// annotator adds an event to every payment, which no header can refute.
+type annotator struct{ abci.Application }
+
+func (b annotator) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	res, err := b.Application.FinalizeBlock(ctx, req)
+	for _, result := range res.GetTxResults() {
+		result.Events = append(slices.Clip(result.Events), abci.Event{Type: "made", Attributes: []abci.EventAttribute{{Key: "up", Value: "yes", Index: true}}})
+	}
+	return res, err
+}
+
 func init() {
+	daemons["annotator"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return annotator{app} }}
 	daemons["dawdler"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return dawdler{app} }}
 }
 
@@ -60,6 +73,59 @@ func TestAWrongExecutionsResultsAreNotServedAfterAHardRollback(t *testing.T) {
 		_, err = victim.BlockResults(t.Context(), &savedAt)
 		require.ErrorContains(t, err, "could not find results")
 	})
+}
+
+func TestAWrongExecutionsResultsAreNotServedAfterAStockBinarysRollback(t *testing.T) {
+	t.Parallel()
+	for kind, discards := range map[string]bool{"annotator": false, "embellisher": true} {
+		t.Run(kind, func(t *testing.T) {
+			nodes := newNetwork(t, 1, 1)
+			validator, victim, tx := nodes[0], nodes[1], payment(t, 1)
+			require.NoError(t, os.WriteFile(victim.path("config", "app.toml"), []byte(unprunedIAVL), 0o600))
+			victim.kind, victim.config.StateSync.RPCServers, victim.config.Storage.DiscardABCIResponses = kind, nil, discards
+			start(nodes...)
+			victim.awaitReady(1)
+			validator.submit(tx)
+			truth := validator.awaitResult(tx)
+			last := truth.Height
+			if kind == "annotator" {
+				victim.awaitReady(truth.Height + 2)
+				require.NotEqual(t, truth.TxResult, victim.awaitResult(tx).TxResult)
+				last = victim.stopAndTellHeight()
+			} else {
+				victim.requireStopsAsWrong("run rollback")
+			}
+
+			victim.kind = stockDaemon
+			for said := ""; !strings.Contains(said, fmt.Sprintf("to height %d ", truth.Height-1)); {
+				var err error
+				said, err = victim.command("rollback", "--hard")
+				require.NoError(t, err, said)
+			}
+			start(victim)
+			victim.await("go past the block", func() bool {
+				status, err := victim.Status(t.Context())
+				return err == nil && status.SyncInfo.LatestBlockHeight > last+2
+			})
+			victim.awaitResult(tx)
+			victim.stop()
+
+			victim.kind = "honest"
+			start(victim)
+			victim.awaitReady(last + 4)
+			if discards { // so nothing that a fast node reads has the true result
+				_, err := victim.Tx(t.Context(), tx.Hash(), false)
+				require.ErrorContains(t, err, "the results of earlier ones are pruned")
+				_, err = victim.BlockResults(t.Context(), &truth.Height)
+				require.ErrorContains(t, err, "could not find results")
+				return
+			}
+			require.Equal(t, truth.TxResult, victim.awaitResult(tx).TxResult)
+			count, err := victim.countTxs("made.up='yes'")
+			require.NoError(t, err)
+			require.Zero(t, count)
+		})
+	}
 }
 
 const unprunedIAVL = "pruning = 'nothing'\n[changeover]\nstore = 'iavl'\nswarm-port = 0\n"

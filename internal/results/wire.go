@@ -9,11 +9,12 @@ import (
 
 // Results are indexed, matched and spelt as they are encoded. To decode a payment's makes a hundred objects.
 
-// The repeated fields of ResponseFinalizeBlock and ExecTxResult.
+// Fields of ResponseFinalizeBlock and ExecTxResult.
 const (
-	BlockEventField  = 1
-	BlockResultField = 2
-	ResultEventField = 7
+	BlockEventField   = 1
+	BlockResultField  = 2
+	BlockAppHashField = 5
+	ResultEventField  = 7
 )
 
 // CutField splits off a message's first field. A number's value is its encoding. What is malformed ends the message.

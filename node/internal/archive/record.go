@@ -104,5 +104,6 @@ func (a *Archive) record(block *abci.RequestFinalizeBlock, results *abci.Respons
 			c.extent = Extent{Lowest: block.Height, BlocksComplete: first, PacketsComplete: first, PrioritiesDerived: first, DeliveriesFetched: first}
 		}
 		c.extent.Executed = block.Height
+		c.putExecution(block.Height, block.Hash, results.AppHash)
 	})
 }

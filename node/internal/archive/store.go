@@ -35,6 +35,7 @@ const (
 	txTable        table = 't' // place → ProvenTx
 	lastUseTable   table = 'u' // hash → the highest height whose header names that set
 	evidenceTable  table = 'v' // height of the offence, hash → the height that committed it
+	executedTable  table = 'x' // → Header, with only what it is to say of the last block that was executed
 )
 
 func (t table) key(parts ...[]byte) []byte {

@@ -8,7 +8,9 @@ import (
 	dbm "github.com/cometbft/cometbft-db"
 	cmtconfig "github.com/cometbft/cometbft/config"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/archive"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/txindex"
 )
@@ -24,6 +26,32 @@ func TruncateAbove(h *home.Home, height int64) error {
 		{txindex.Name, func(db dbm.DB) error { return txindex.TruncateAbove(db, height) }},
 		{txindex.KVName, func(db dbm.DB) error { return txindex.TruncateKVAbove(db, states, height) }},
 		{archive.Name, func(db dbm.DB) error { return archive.TruncateAbove(db, height) }},
+	})
+}
+
+// Reconcile is for a start, with the last block that has been executed. It leaves nothing above that, and nothing that is at odds with
+// CometBFT's stores: a stock or earlier binary may have rolled blocks back, and executed those heights again.
+func Reconcile(h *home.Home, height int64) error {
+	if err := TruncateAbove(h, height); err != nil || height == 0 {
+		return err
+	}
+	states, blocks, err := h.Recovery.LenientStores()
+	if err != nil {
+		return err
+	}
+	state, err := states.Load()
+	if err != nil {
+		return err
+	}
+	stateDB, err := h.Data.CometDB(&cmtconfig.DBContext{ID: "state", Config: h.Comet})
+	if err != nil {
+		return err
+	}
+	chain := txindex.Chain{Blocks: blocks, States: states, Executed: func() int64 { return height }}
+	shown := func(at int64) comet.Execution { return comet.ExecutionAt(at, blocks, state) }
+	return each(h, []step{
+		{txindex.Name, func(db dbm.DB) error { return txindex.Reconcile(db, chain, datadir.Lenient{DB: stateDB}) }},
+		{archive.Name, func(db dbm.DB) error { return archive.Reconcile(db, height, shown) }},
 	})
 }
 

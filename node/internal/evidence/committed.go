@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	dbm "github.com/cometbft/cometbft-db"
 	cmtevidence "github.com/cometbft/cometbft/evidence"
@@ -45,26 +46,39 @@ func (p *poolDB) reconcile() (err error) {
 	}
 	batch := p.NewBatch()
 	defer batch.Close()
-	if err := errors.Join(p.forgetAbove(batch, state.LastBlockHeight), p.recall(batch, state, lowest), batch.Set(keptKey, []byte{1})); err != nil {
+	replaced, err := p.forgetUndone(batch, state.LastBlockHeight)
+	if replaced { // a later block may have the same evidence
+		lowest = 0
+	}
+	if err := errors.Join(err, p.recall(batch, state, lowest), batch.Set(keptKey, []byte{1})); err != nil {
 		return fmt.Errorf("reconcile the evidence pool with the block store: %w", err)
 	}
 	return batch.WriteSync()
 }
 
-// forgetAbove undoes the records of blocks that have been rolled back.
-func (p *poolDB) forgetAbove(batch dbm.Batch, height int64) error {
+// forgetUndone undoes the records of blocks that have been rolled back. It reports whether another binary has put other blocks in their place.
+func (p *poolDB) forgetUndone(batch dbm.Batch, height int64) (replaced bool, _ error) {
 	records, err := dbm.IteratePrefix(p.DB, []byte{committed})
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer records.Close()
-	for ; records.Valid() && err == nil; records.Next() {
+	for blocks := p.blocks(); records.Valid() && err == nil; records.Next() {
 		var carriedAt gogotypes.Int64Value
-		if err = carriedAt.Unmarshal(records.Value()); err == nil && carriedAt.Value > height {
-			err = batch.Delete(bytes.Clone(records.Key()))
+		if err = carriedAt.Unmarshal(records.Value()); err == nil && (carriedAt.Value > height || lacks(blocks, carriedAt.Value, records.Key())) {
+			err, replaced = batch.Delete(bytes.Clone(records.Key())), replaced || carriedAt.Value <= height
 		}
 	}
-	return errors.Join(err, records.Error())
+	return replaced, errors.Join(err, records.Error())
+}
+
+// lacks is true if the block that a record names is held, and does not have that evidence. CometBFT's own records name no block.
+func lacks(blocks *comet.BlockStore, height int64, key []byte) bool {
+	if offence, _ := offenceOf(committed, key); offence == height {
+		return false
+	}
+	block := blocks.LoadBlock(height)
+	return block != nil && !slices.ContainsFunc(block.Evidence.Evidence, func(e cmttypes.Evidence) bool { return bytes.Equal(keyOf(committed, e), key) })
 }
 
 // recall records the evidence of the blocks down to lowest, as far as it has not expired.

@@ -173,6 +173,17 @@ func TestABlockThatWasRolledBackIsValidAgain(t *testing.T) {
 	require.True(t, n.prevotes(evidence))
 }
 
+func TestEvidenceIsValidAgainOnceAnotherBinaryHasReplacedItsBlock(t *testing.T) {
+	n := newTestNode(t)
+	earlier, evidence := n.reported(1), n.doubleSign(2)
+	n.commit(earlier)
+	require.NoError(t, n.dbs["evidence"].Set(keyOf(committed, evidence), encodeHeight(n.blocks.Height())))
+	n.commit()
+	n.start()
+	n.requireCommitted(earlier)
+	require.True(t, n.prevotes(evidence))
+}
+
 func TestANodeWithoutTheHeaderAbstainsAndFollows(t *testing.T) {
 	n := newTestNode(t)
 	old, recent := n.doubleSign(1), n.doubleSign(3)

@@ -31,7 +31,7 @@ func (k *Keeper) Attach(executor *comet.BlockExecutor, db dbm.DB, index txindex.
 
 // FinalizeBlock implements abci.Application.
 func (k *Keeper) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	k.block = txindex.Block{Height: req.Height, Txs: req.Txs}
+	k.block = txindex.Block{Height: req.Height, Hash: req.Hash, Txs: req.Txs}
 	return k.Application.FinalizeBlock(ctx, req)
 }
 
@@ -70,5 +70,5 @@ func (s *saver) SaveFinalizeBlockResponse(height int64, results *abci.ResponseFi
 		}
 		s.hasNone = true
 	}
-	return s.db.SetSync(comet.ResultsKey(height), s.block.Results)
+	return s.db.SetSync(comet.ResultsKey(height), append(s.block.Results, txindex.OwnMark...))
 }

@@ -7,6 +7,8 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"golang.org/x/sync/errgroup"
+
+	"example.org/changeover/node/internal/txindex"
 )
 
 // resultsPerCore are worth a goroutine.
@@ -31,7 +33,7 @@ func marshal(results *abci.ResponseFinalizeBlock) ([]byte, error) {
 	for _, size := range sizes {
 		total += size
 	}
-	encoded := make([]byte, total)
+	encoded := make([]byte, total, total+len(txindex.OwnMark))
 	var encoding errgroup.Group
 	for i, left := 0, encoded; i < len(parts); i, left = i+1, left[sizes[i]:] {
 		encoding.Go(func() error {

@@ -139,7 +139,7 @@ func (s *Syncer) open(ctx context.Context, follow func(servertypes.Application) 
 		return err
 	}
 	// After a crash the application may be a block ahead, and CometBFT does not have that one executed again.
-	if err := derived.TruncateAbove(s.Home, max(state.LastBlockHeight, s.executedHeight(app))); err != nil {
+	if err := derived.Reconcile(s.Home, max(state.LastBlockHeight, s.executedHeight(app))); err != nil {
 		return fmt.Errorf("take out what came of blocks that were rolled back: %w", err)
 	}
 	if blocks.Height() == 0 && state.LastBlockHeight > 0 && state.LastBlockHeight == s.executedHeight(app) {

@@ -43,6 +43,8 @@ type contents struct {
 	// Lasting is set while a standard node has the log. Kept is the last block that one had: no other node prunes up to that.
 	Lasting bool
 	Kept    int64
+	// Left is the last block before the latest gap, once [Reconcile] has let it stand.
+	Left int64
 }
 
 func readContents(db dbm.DB) (c contents, found bool, _ error) {
@@ -70,13 +72,33 @@ func TruncateAbove(db dbm.DB, height int64) error {
 	if err != nil || !found {
 		return err
 	}
-	if c.Posted.Last > height {
-		c.Posted = Span{min(c.Posted.First, height+1), height}
-		if err := c.write(db); err != nil {
-			return err
-		}
+	if err := c.unpostAbove(db, height); err != nil {
+		return err
 	}
 	return deleteRange(context.Background(), db, keyAt(height+1), keyAt(math.MaxInt64), func(key []byte) bool { return key[kindAt] == pageKind })
+}
+
+// unpostAbove has the postings of the blocks above a height made again.
+func (c *contents) unpostAbove(db dbm.DB, height int64) error {
+	if c.Posted.Last <= height {
+		return nil
+	}
+	c.Posted = Span{min(c.Posted.First, height+1), height}
+	return c.write(db)
+}
+
+// lastHead returns the last block that is whole, or 0.
+func lastHead(db dbm.DB) (height int64, _ error) {
+	entries, err := db.ReverseIterator(keyAt(0), keyAt(math.MaxInt64))
+	if err != nil {
+		return 0, err
+	}
+	for ; height == 0 && entries.Valid(); entries.Next() {
+		if at := int64(binary.BigEndian.Uint64(entries.Key()[1:])); slices.Equal(entries.Key(), pageKey(place{at, 0})) {
+			height = at
+		}
+	}
+	return height, errors.Join(entries.Error(), entries.Close())
 }
 
 // deleteRange goes upwards. No iterator is open as it writes, which would deadlock a database in memory.

@@ -273,7 +273,7 @@ func (x *Log) dequeue(height int64) (b Block, found bool) {
 func (c Chain) load(height int64) (b Block) {
 	leniently(func() {
 		if results, block := c.results(height), c.Blocks.LoadBlock(height); block != nil && results != nil && len(results.TxResults) == len(block.Txs) {
-			b.Height, b.Txs = height, block.Txs.ToSliceOfBytes()
+			b.Height, b.Hash, b.Txs = height, block.Hash(), block.Txs.ToSliceOfBytes()
 			b.Results, _ = results.Marshal() // they have just been decoded
 		}
 	})

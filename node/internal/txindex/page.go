@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/results"
 )
 
@@ -21,6 +22,7 @@ const pageBytes = 16 << 10
 // Block is one that has been executed.
 type Block struct {
 	Height int64
+	Hash   []byte
 	Txs    [][]byte
 	// Results is its ResponseFinalizeBlock, encoded.
 	Results []byte
@@ -38,8 +40,8 @@ func (a place) compare(b place) int {
 
 // A page is a number, and then transactions, each followed by its result. The number is the first one's index in its block.
 //
-// Page 0 is the block's head. It has the block's own events, as the result of an empty transaction, and its number counts the
-// other pages. It is written last and deleted first, so a block that has a head is whole.
+// Page 0 is the block's head. It has the block's own events, as a result. In the place of the transaction are the block's hash and its app hash.
+// Its number counts the other pages. It is written last and deleted first, so a block that has a head is whole.
 type page []byte
 
 func (p page) begin(number int) page { return binary.BigEndian.AppendUint32(p[:0], uint32(number)) }
@@ -72,12 +74,15 @@ func (p page) records() iter.Seq[record] {
 func (b Block) pages() iter.Seq2[place, page] {
 	return func(yield func(place, page) bool) {
 		var events []byte
+		hashes := protowire.AppendBytes(nil, b.Hash)
 		at, p, index := place{b.Height, 1}, make(page, 0, min(2*len(b.Results), 2*pageBytes)).begin(0), 0
 		for unread := b.Results; len(unread) > 0; {
 			number, value, rest := results.CutField(unread)
 			switch unread = rest; number {
 			case results.BlockEventField:
 				events = protowire.AppendBytes(protowire.AppendTag(events, results.ResultEventField, protowire.BytesType), value)
+			case results.BlockAppHashField:
+				hashes = append(hashes, value...)
 			case results.BlockResultField:
 				if p, index = p.with(b.Txs[index], value), index+1; index == len(b.Txs) || len(p) >= pageBytes && at.page < math.MaxUint16-1 {
 					if !yield(at, p) {
@@ -87,8 +92,14 @@ func (b Block) pages() iter.Seq2[place, page] {
 				}
 			}
 		}
-		yield(place{b.Height, 0}, p.begin(int(at.page-1)).with(nil, events))
+		yield(place{b.Height, 0}, p.begin(int(at.page-1)).with(hashes, events))
 	}
+}
+
+// executionIn reads a head's record.
+func executionIn(head record) comet.Execution {
+	block, size := protowire.ConsumeBytes(head.tx)
+	return comet.Execution{Block: block, App: head.tx[max(size, 0):]}
 }
 
 var errNoPage = errors.New("the index lacks a page")

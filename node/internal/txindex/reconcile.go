@@ -1,0 +1,114 @@
+package txindex
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	dbm "github.com/cometbft/cometbft-db"
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
+)
+
+// OwnMark ends the results that this node saves in CometBFT's store. It is a field that every reader passes over: number 2047, empty.
+// A binary that knows nothing of the log saves them without it, and that shows which blocks it has executed again.
+const OwnMark = "\xfa\x7f\x00"
+
+// Reconcile deletes from a log that is not open the blocks that are at odds with CometBFT's stores, since another binary has rolled
+// them back and executed those heights again. stateDB is that of the chain's States. If it is interrupted, it can be run again.
+func Reconcile(db dbm.DB, chain Chain, stateDB dbm.DB) error {
+	c, found, err := readContents(db)
+	if err != nil || !found {
+		return err
+	}
+	state, err := chain.States.Load()
+	if err != nil {
+		return err
+	}
+	last, err := lastHead(db)
+	if err != nil {
+		return err
+	}
+	var odd []int64
+	for height := last; height > 0; height-- {
+		var shown comet.Execution
+		var saved []byte
+		leniently(func() {
+			shown = comet.ExecutionAt(height, chain.Blocks, state)
+			saved, _ = stateDB.Get(comet.ResultsKey(height))
+		})
+		held := chain.load(height)
+		stands, err := agrees(db, height, shown, held)
+		if errors.Is(err, errNoPage) {
+			break
+		} else if err != nil {
+			return err
+		}
+		// No header has confirmed the last block to the log. If another binary has pruned it since, it may be why that one took over.
+		if height == last && height != c.Left && len(shown.Block) == 0 && height < cmp.Or(chain.Blocks.Base(), state.LastBlockHeight) {
+			if stands, c.Left = chain.Blocks.Height() == 0, height; !stands { // with no blocks, this node has just fetched a state
+				c.Left--
+			}
+			if err := c.write(db); err != nil {
+				return err
+			}
+		}
+		if !stands {
+			odd = append(odd, height)
+		} else if bytes.HasSuffix(saved, []byte(OwnMark)) || held.Results == nil {
+			break // no rollback has reached it, or its hash vouches for all that CometBFT holds of earlier blocks
+		}
+	}
+	return dropBlocks(db, c, odd)
+}
+
+// agrees compares the log's block with the hashes that are known of it, and with the block and its results if those are held.
+func agrees(db dbm.DB, height int64, shown comet.Execution, held Block) (bool, error) {
+	var logged comet.Execution
+	var results []*abci.ExecTxResult
+	var pages []page
+	if err := readBlock(db, height, func(at place, p page) (err error) {
+		p = slices.Clone(p)
+		pages = append(pages, p)
+		for r := range p.records() {
+			if at.page == 0 {
+				logged = executionIn(r)
+			} else {
+				results = append(results, &abci.ExecTxResult{})
+				err = cmp.Or(err, results[len(results)-1].Unmarshal(r.result))
+			}
+		}
+		return err
+	}); err != nil {
+		return false, err
+	}
+	if held.Results != nil {
+		for at, p := range held.pages() {
+			if int(at.page) >= len(pages) || !bytes.Equal(p, pages[at.page]) {
+				return false, nil
+			}
+		}
+	}
+	logged.Results = cmttypes.NewResults(results).Hash()
+	return !logged.Contradicts(shown), nil
+}
+
+// dropBlocks takes them highest first, and deletes them lowest first, since they are found from the top.
+func dropBlocks(db dbm.DB, c contents, heights []int64) error {
+	for _, height := range slices.Backward(heights) {
+		var keys [][]byte
+		if err := scanPrefix(db, append(keyAt(height), pageKind), func(key, _ []byte) { keys = append(keys, key) }); err != nil {
+			return err
+		}
+		if err := c.unpostAbove(db, height-1); err != nil {
+			return err
+		}
+		if err := drop(db, keys); err != nil {
+			return err
+		}
+	}
+	return nil
+}
