@@ -21,13 +21,18 @@ properties=(
   "activeset the_swap_is_made PROVE_SILENCE"
   "activeset shed_until_heard CAP_ONLY_NEW SHED_UNOFFERED"
   "activeset a_notice_counts_once NOTICE_ONCE"
+  "follow no_forgery_counts WAIT_DELAY DISCARD AFTER_RECOVERY"
+  "follow no_proof_is_undone HEIGHTS_RISE"
+  "follow only_the_live_sit ONLY_READY LIVE_QUORUM"
+  "follow a_day_behind_skips SMALL_STEPS"
+  "follow enough_stay_seated FLOOR"
 )
 
 # Prints "holds" only if the search was whole, and "fails" only if it was the property that did.
 search() {
-  "$spin" "$@" -a "$model.pml" >/dev/null
-  "${CC:-cc}" -w -O1 -DSAFETY -DNOREDUCE -o pan pan.c
-  ./pan -m10000 -w22 >report
+  rm -f pan pan.c # or a model that does not compile would get the last one's verdict
+  "$spin" "$@" -a "$model.pml" >report && "${CC:-cc}" -w -O1 -DSAFETY -DNOREDUCE -o pan pan.c || return 0
+  ./pan -m1000000 -w22 >report
   if grep -q 'assertion violated' report && ! grep -q 'invalid array index' report; then
     echo fails
   elif grep -q 'errors: 0' report && ! grep -Eq 'Search not completed|depth too small' report; then
@@ -54,7 +59,7 @@ if [ $# -eq 3 ]; then
   exit
 fi
 
-for model in changeover route activeset; do
+for model in changeover route activeset follow; do
   expect "all of $model.pml" holds "in every run"
 done
 for line in "${properties[@]}"; do

@@ -8,6 +8,7 @@ import (
 
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/x/changeover/wiring"
+	"example.org/changeover/x/changeover/wiring/withfollow"
 )
 
 // UpgradeName is the software upgrade by which a network of version 0.1.0 comes to this one.
@@ -22,7 +23,7 @@ func (app *App) installChangeover(configurator module.Configurator) (err error) 
 		Staking: app.StakingKeeper, Distribution: &app.DistrKeeper, Slashing: &app.SlashingKeeper,
 		Evidence: app.EvidenceKeeper, Consensus: &app.ConsensusKeeper, Accounts: &app.AccountKeeper, Bank: app.BankKeeper,
 
-		Provider: app.provider(),
+		Provider: app.provider(), Sources: []wiring.Extension{withfollow.Source(app.IBCKeeper)},
 	})
 	// The second is for a network that comes from an earlier SDK.
 	for _, name := range []string{UpgradeName, cosmos.Family} {

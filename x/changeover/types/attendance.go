@@ -22,12 +22,14 @@ type Attentive interface {
 // Attendance is what the module knows of who is running.
 type Attendance struct {
 	// Incumbent has the terms of the set that CometBFT was last given, and Planned those of a pending plan, or nil.
-	// Either may be another kind's.
+	// Either may be another kind's. If both are, the rest may be left empty.
 	Incumbent, Planned Terms
 	// Rules are those of the latest plan.
 	Rules handoff.Rules
 	// Ready have a heartbeat. Live are in the last commit, or have a heartbeat and have not fallen silent since.
 	Ready, Live handoff.AddressSet
+	// Shed are left out of whatever the incumbent offers, until they send a heartbeat.
+	Shed handoff.AddressSet
 	// Held says that the incumbent's last offer has not been applied, or that a new one would not be yet.
 	Held bool
 }

@@ -12,10 +12,14 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/handoff"
+	changeover "example.org/changeover/x/changeover/types"
 )
 
 // MaxMembers is the largest set that can be followed. It bounds the work of a block.
 const MaxMembers = 1000
+
+// MaxListingBytes bounds a listing that the chain keeps.
+const MaxListingBytes = 2048
 
 // KeyHash identifies a consensus key on the provider, given its bare bytes.
 func KeyHash(key []byte) []byte { return tmhash.SumTruncated(key) }
@@ -31,10 +35,10 @@ func ProviderValidators(set *cmttypes.ValidatorSet) []ProviderValidator {
 
 // Members reads the validators, and gives the hash that a header has for them.
 func (m *MsgProveSet) Members() (_ []ProvenMember, hash []byte, _ error) {
-	if len(m.Validators) == 0 || len(m.Validators) > MaxMembers {
-		return nil, nil, fmt.Errorf("the set has %d validators, and must have 1 to %d", len(m.Validators), MaxMembers)
+	if len(m.Validators) > MaxMembers {
+		return nil, nil, fmt.Errorf("the set has %d validators, and may have %d", len(m.Validators), MaxMembers)
 	}
-	members, leaves, set := make([]ProvenMember, len(m.Validators)), make([][]byte, len(m.Validators)), make([]handoff.Member, len(m.Validators))
+	members, leaves := make([]ProvenMember, len(m.Validators)), make([][]byte, len(m.Validators))
 	for i, validator := range m.Validators {
 		key, err := bareKey(validator.PubKey)
 		if err != nil {
@@ -44,9 +48,16 @@ func (m *MsgProveSet) Members() (_ []ProvenMember, hash []byte, _ error) {
 			return nil, nil, err
 		}
 		members[i] = ProvenMember{KeyHash: KeyHash(key), Power: validator.Power}
-		set[i] = handoff.Member{Address: handoff.Address(members[i].KeyHash), Power: validator.Power}
 	}
-	return members, merkle.HashFromByteSlices(leaves), handoff.NewSet(set...).Validate()
+	return members, merkle.HashFromByteSlices(leaves), checkMembers(members)
+}
+
+func checkMembers(members []ProvenMember) error {
+	set := make([]handoff.Member, len(members))
+	for i, member := range members {
+		set[i] = handoff.Member{Address: changeover.AddressOf(member.KeyHash), Power: member.Power}
+	}
+	return handoff.NewSet(set...).Validate()
 }
 
 // bareKey takes the one field of a tendermint.crypto.PublicKey, whichever that is.
@@ -67,6 +78,15 @@ func (s *ProvenSet) PowerOf(keyHash []byte) int64 {
 		}
 	}
 	return 0
+}
+
+// Powers are by key hash.
+func (s *ProvenSet) Powers() map[string]int64 {
+	powers := make(map[string]int64, len(s.GetMembers()))
+	for _, member := range s.GetMembers() {
+		powers[string(member.KeyHash)] = member.Power
+	}
+	return powers
 }
 
 // Total is the power of the whole set.

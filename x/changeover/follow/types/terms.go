@@ -105,3 +105,19 @@ func (t Terms) Admission() func(operator string) bool {
 		return allowed || !found && len(t.Allow) == 0
 	}
 }
+
+// Rules are those by which the seats follow.
+func (t Terms) Rules() handoff.Following {
+	t = t.WithDefaults()
+	return handoff.Following{
+		Cap: handoff.Fraction(t.PowerCap), DailyTurnover: handoff.Fraction(t.DailyTurnover),
+		MinValidators: int(t.MinValidators), Delay: t.Delay, Step: t.Step,
+	}
+}
+
+// Same reports whether both come to the same terms.
+func (t Terms) Same(other Terms) bool {
+	a, _ := new(t.WithDefaults()).Marshal() // any duration can be written
+	b, _ := new(other.WithDefaults()).Marshal()
+	return slices.Equal(a, b)
+}

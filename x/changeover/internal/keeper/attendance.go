@@ -1,8 +1,6 @@
 package keeper
 
 import (
-	"sync"
-
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
@@ -14,13 +12,12 @@ func (k *Keeper) takeAttendance(ctx sdk.Context) error {
 	if len(ctx.VoteInfos()) == 0 { // a chain's first block knows of nobody, and has no true time
 		return nil
 	}
-	read := sync.OnceValues(func() (types.Attendance, error) { return k.attendance(ctx) })
 	for _, kind := range k.sourceKinds {
 		attentive, asks := kind.(types.Attentive)
 		if !asks {
 			continue
 		}
-		attendance, err := read()
+		attendance, err := k.attendance(ctx, kind)
 		if err != nil {
 			return err
 		}
@@ -31,7 +28,7 @@ func (k *Keeper) takeAttendance(ctx sdk.Context) error {
 	return nil
 }
 
-func (k *Keeper) attendance(ctx sdk.Context) (a types.Attendance, err error) {
+func (k *Keeper) attendance(ctx sdk.Context, kind types.SourceKind) (a types.Attendance, err error) {
 	history, err := k.historySince(ctx, ctx.BlockHeight())
 	if err != nil {
 		return a, err
@@ -45,6 +42,9 @@ func (k *Keeper) attendance(ctx sdk.Context) (a types.Attendance, err error) {
 			return a, err
 		}
 	}
+	if own := sdk.MsgTypeURL(kind.Terms()); sdk.MsgTypeURL(a.Incumbent) != own && latest.Plan.Source.GetTypeUrl() != own {
+		return a, nil
+	}
 	var view handoff.View
 	if view.Heartbeats, err = readBlockInfos(ctx, k.heartbeats); err != nil {
 		return a, err
@@ -54,6 +54,7 @@ func (k *Keeper) attendance(ctx sdk.Context) (a types.Attendance, err error) {
 	}
 	a.Ready, a.Live = view.Heartbeats.Ready(), view.Live(votersWhere(ctx, present).Addresses())
 	activeSet, err := k.activeSet.Get(ctx)
+	a.Shed = types.AddressSetOf(activeSet.Shed)
 	a.Held = activeSet.HeldSince != nil || newSetUnseen(history, ctx.BlockHeight())
 	return a, err
 }

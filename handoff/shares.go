@@ -1,0 +1,66 @@
+package handoff
+
+import (
+	"cmp"
+	"slices"
+)
+
+// WholePower is the total of a capped set. With one total for all such sets, a power is a share, and what moves between two is exact.
+// Every number up to 16 divides it, so that rounding does not give two of three equal seats a quorum.
+const WholePower = 720_720_000
+
+// Capped gives each member its share of [WholePower], but none more than the limit: the excess goes to the others, by power.
+// If they are too few for that, the limit is an equal share. One whose share rounds to nothing is left out.
+func (s Set) Capped(limit Fraction) Set {
+	if len(s) == 0 {
+		return nil
+	}
+	most := max(limit.Of(WholePower), (WholePower-1)/int64(len(s))+1)
+	rest := Set(slices.SortedStableFunc(slices.Values(s), func(a, b Member) int { return cmp.Compare(b.Power, a.Power) }))
+	left, weight := int64(WholePower), s.Total()
+	var seats []Member
+	for (Fraction{rest[0].Power, weight}).Compare(Fraction{most, left}) > 0 {
+		seat := rest[0]
+		left, weight, rest = left-most, weight-seat.Power, rest[1:]
+		seat.Power = most
+		seats = append(seats, seat)
+	}
+	return Set(nil).Apply(append(seats, apportion(left, rest)...))
+}
+
+// Toward moves at most that much power on the straight way to a target with the same total.
+func (s Set) Toward(target Set, most int64) Set {
+	var gains, losses Set
+	for _, m := range s.ChangesTo(target) {
+		old, _ := s.Find(m.Address)
+		if m.Power -= old.Power; m.Power > 0 {
+			gains = append(gains, m)
+		} else {
+			m.Power = -m.Power
+			losses = append(losses, m)
+		}
+	}
+	if gains.Total() <= most {
+		return target
+	}
+	changes := slices.Concat(apportion(most, gains), apportion(most, losses))
+	for i, m := range changes {
+		old, _ := s.Find(m.Address)
+		if changes[i].Power = old.Power + m.Power; i >= len(gains) {
+			changes[i].Power = old.Power - m.Power
+		}
+	}
+	return s.Apply(changes)
+}
+
+// apportion shares all of an amount by power. It rounds running totals, so no part is out by a whole unit.
+func apportion(amount int64, among []Member) []Member {
+	parts, total := slices.Clone(among), Set(among).Total()
+	var weight, given int64
+	for i, m := range among {
+		weight += m.Power
+		parts[i].Power = Fraction{weight, total}.Of(amount) - given
+		given += parts[i].Power
+	}
+	return parts
+}

@@ -1,0 +1,113 @@
+package changeover_test
+
+import (
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
+	"github.com/stretchr/testify/require"
+
+	followtypes "example.org/changeover/x/changeover/follow/types"
+	"example.org/changeover/x/changeover/types"
+)
+
+func TestAHaltedProviderLeavesItsLastSetLessTheAbsent(t *testing.T) {
+	f := followingFounders(t)
+	f.now = f.now.Add(24 * time.Hour)
+	f.block()
+	require.Contains(t, f.status().Alarm, "has halted, or no courier")
+	f.do(f.setProof())
+	f.blocks(followDelay)
+	require.Empty(t, f.status().Alarm)
+
+	f.now = f.now.Add(unbonding)
+	f.block()
+	require.Contains(t, f.status().Alarm, "Expired")
+	f.requireSeats(founded)
+	f.stop("e")
+	f.blocks(2 * followStep)
+	f.requireSeats(powers{"a": 25, "b": 25, "c": 25, "d": 25})
+}
+
+func TestNoSwapIsMadeToAProviderThatIsCutOff(t *testing.T) {
+	f := planToFollow(t)
+	f.optIn(founders...)
+	f.run(founders...)
+	f.until(types.PhaseArmed)
+	f.changeClient(func(client *ibctm.ClientState) { client.FrozenHeight = ibctm.FrozenHeight })
+	f.blocks(40)
+	f.requireActive(oldSet)
+	require.Contains(t, f.status().Gate.Reason, "Frozen")
+}
+
+func TestAForkThatIsReportedInTimeLeavesNoTrace(t *testing.T) {
+	f := followingFounders(t)
+	honest := f.bonded
+	f.bonded = powers{"hub/a": 1, "hub/b": 1, "hub/c": 1, "hub/thief": 1000}
+	forgedSet, forgedOptIn := f.setProof(), f.tagged("thief", f.listing("thief", "thief"))
+	f.do(forgedSet)
+	f.do(forgedOptIn)
+	f.do(f.tagged("a", f.listing("a", "old4")))
+	f.optOut("b")
+	f.run("thief", "old4")
+	f.blocks(followDelay - 1)
+	f.changeClient(func(client *ibctm.ClientState) { client.FrozenHeight = ibctm.FrozenHeight })
+	f.block()
+	require.Contains(t, f.status().Alarm, "Frozen")
+	require.Equal(t, 1, f.countEvents("changeover.follow.v1.EventProofsDiscarded"))
+	require.False(t, f.validatorStatus("thief").Awaited)
+	require.ErrorIs(t, f.try(forgedSet), followtypes.ErrCutOff)
+
+	// A client that governance recovers still has the forged headers.
+	f.changeClient(func(client *ibctm.ClientState) { client.FrozenHeight = clienttypes.ZeroHeight() })
+	require.ErrorIs(t, f.try(forgedSet), followtypes.ErrCutOff)
+	f.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old4", oldSet["old4"], 2, f.now) // which must not bar the operator that it was foisted on
+	f.block()
+	require.ErrorIs(t, f.try(forgedSet), followtypes.ErrStaleProof)
+	require.ErrorIs(t, f.try(forgedOptIn), followtypes.ErrStaleProof)
+	f.bonded = honest
+	f.block()
+	f.do(f.setProof())
+	f.steps(15)
+	f.requireSeats(founded)
+	require.Empty(t, f.status().Alarm)
+}
+
+func TestAProviderWithAnotherChainIDTakesANewPlan(t *testing.T) {
+	f := followingFounders(t)
+	f.id = "meridian-2"
+	f.changeClient(func(client *ibctm.ClientState) { client.ChainId = f.id })
+	require.ErrorIs(t, f.try(f.setProof()), followtypes.ErrCutOff)
+	f.steps(3)
+	require.Contains(t, f.status().Alarm, "is a client of meridian-2")
+	f.requireSeats(founded)
+
+	f.plan(f.terms())
+	f.optIn("a", "b", "c", "d") // with the keys that they have
+	f.until(types.PhaseSwitched)
+	f.requireSeats(powers{"a": 25, "b": 25, "c": 25, "d": 25})
+	require.Empty(t, f.status().Alarm)
+}
+
+func TestAProviderThatChangesHandsIsFollowedOnceEnoughHaveOptedIn(t *testing.T) {
+	f := followingFounders(t)
+	f.bonded = powers{"hub/a": 1, "hub/x": 1, "hub/y": 1, "hub/z": 1}
+	f.do(f.setProof())
+	f.optIn("x")
+	f.run("x", "y", "z")
+	f.steps(20)
+	require.Contains(t, f.status().Alarm, "fewer than 4 of the present validators")
+	f.requireSeats(founded)
+	require.Len(t, f.standings(), 6, "no entry has lapsed")
+
+	f.optIn("y", "z")
+	f.steps(10)
+	require.Len(t, f.standings(), 4)
+	require.Empty(t, f.status().Alarm)
+	f.steps(73)
+	require.Positive(t, f.seat("b"))
+	f.steps(1)
+	f.requireSeats(powers{"a": 25, "x": 25, "y": 25, "z": 25})
+}

@@ -1,0 +1,104 @@
+package follow
+
+import (
+	"errors"
+	"slices"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/follow/types"
+	changeover "example.org/changeover/x/changeover/types"
+)
+
+// account is an operator's address without its prefix, so that an operator is the same under any provider.
+type account string
+
+func accountOf(operator string) account {
+	raw, _ := types.OperatorBytes(operator) // it was checked before it was stored
+	return account(raw)
+}
+
+func addressOf(key changeover.PublicKey) handoff.Address { return changeover.MemberOf(key, 1).Address }
+
+// bind keeps a listing that has been checked, if its operator may have that key.
+func (k *Keeper) bind(ctx sdk.Context, provider types.Provider, listing changeover.Listing) error {
+	address := addressOf(listing.PubKey)
+	bound, err := find(ctx, k.bindings, address[:])
+	if err != nil {
+		return err
+	}
+	switch bars, err := k.bars(ctx); {
+	case err != nil:
+		return err
+	case bars.keys[address] || bars.operators[accountOf(listing.Operator)]:
+		return types.ErrInvalidListing.Wrapf("its key, or another of %s, has signed twice on this chain", listing.Operator)
+	case bound != nil && accountOf(bound.Operator) != accountOf(listing.Operator):
+		return types.ErrInvalidListing.Wrapf("its key is bound to %s: make a new one", bound.Operator)
+	// Staking takes any public key for a new validator, so one that is bound already must not be spoilt by that.
+	case bound == nil && provider.Has(types.KeyHash(slices.Concat(listing.PubKey.Ed25519, listing.PubKey.Secp256K1))):
+		return types.ErrInvalidListing.Wrapf("its key signs for %s: make a new one", provider.ChainId)
+	case bound == nil:
+		if err := k.bindings.Set(ctx, address[:], types.Binding{Address: address[:], Operator: listing.Operator}); err != nil {
+			return err
+		}
+	}
+	return k.listings.Set(ctx, listing.Tag(), listing)
+}
+
+// count has an operator answer for the key of an entry that begins to count, and be paid as its listing says.
+func (k *Keeper) count(ctx sdk.Context, entry types.Entry) error {
+	listing, err := k.listings.Get(ctx, entry.Tag)
+	address := addressOf(entry.PubKey)
+	return errors.Join(err, k.bindings.Set(ctx, address[:], types.Binding{
+		Address: address[:], Operator: entry.Operator, Counted: true, Name: listing.Name, Payee: listing.Payee,
+	}))
+}
+
+func (k *Keeper) identities(ctx sdk.Context, addresses handoff.AddressSet) (changeover.Identities, error) {
+	identities := make(changeover.Identities, len(addresses))
+	for _, address := range addresses.Sorted() {
+		binding, err := find(ctx, k.bindings, address[:])
+		if err != nil {
+			return nil, err
+		}
+		if binding.GetCounted() {
+			identities[address] = changeover.Identity{Name: binding.Name, Payee: binding.Payee, Operator: binding.Operator}
+		}
+	}
+	return identities, nil
+}
+
+// bars are the keys that have signed twice, under whatever source, and their operators.
+type bars struct {
+	keys      handoff.AddressSet
+	operators map[account]bool
+}
+
+func (k *Keeper) bars(ctx sdk.Context) (b bars, err error) {
+	if b.keys, err = k.payroll.Convicted(ctx); err != nil {
+		return b, err
+	}
+	offenders, err := k.identities(ctx, b.keys)
+	b.operators = map[account]bool{}
+	for _, offender := range offenders {
+		b.operators[accountOf(offender.Operator)] = true
+	}
+	return b, err
+}
+
+// barredAmong picks the keys whose operators are barred.
+func (k *Keeper) barredAmong(ctx sdk.Context, addresses handoff.AddressSet) (handoff.AddressSet, error) {
+	barred := handoff.AddressSet{}
+	bars, err := k.bars(ctx)
+	if err != nil || len(bars.operators) == 0 {
+		return barred, err
+	}
+	identities, err := k.identities(ctx, addresses)
+	for address, identity := range identities {
+		if bars.operators[accountOf(identity.Operator)] {
+			barred[address] = true
+		}
+	}
+	return barred, err
+}

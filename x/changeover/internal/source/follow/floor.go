@@ -1,0 +1,51 @@
+package follow
+
+import "example.org/changeover/x/changeover/follow/types"
+
+// floor keeps a proof from leaving the terms in power too few candidates. A pending plan on the same provider
+// has the same proofs, and may be the cure for just that, so it is enough that either has its min_validators.
+type floor struct {
+	seatings []types.Seating // the one in power first
+	admits   []func(operator string) bool
+	bars     bars
+}
+
+// counts has the number of candidates of each seating.
+type counts [2]int64
+
+func floorOf(seatings []types.Seating, bars bars) floor {
+	f := floor{seatings: seatings, bars: bars}
+	for _, seating := range seatings {
+		f.admits = append(f.admits, seating.Terms.Admission())
+	}
+	return f
+}
+
+func (f floor) count(entries map[string]types.Entry, set *types.ProvenSet) (c counts) {
+	powers := set.Powers()
+	for _, entry := range entries {
+		c = f.add(c, entry, powers, 1)
+	}
+	return c
+}
+
+func (f floor) add(c counts, entry types.Entry, powers map[string]int64, by int64) counts {
+	if entry.Tag == "" || powers[string(entry.KeyHash)] == 0 || f.bars.operators[accountOf(entry.Operator)] {
+		return c
+	}
+	for i, admits := range f.admits {
+		if admits(entry.Operator) {
+			c[i] += by
+		}
+	}
+	return c
+}
+
+func (f floor) allows(before, after counts) bool {
+	for i, seating := range f.seatings {
+		if after[i] >= seating.Terms.MinValidators {
+			return true
+		}
+	}
+	return !f.seatings[0].InPower || after[0] >= before[0]
+}

@@ -1,0 +1,135 @@
+package follow
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"cosmossdk.io/collections"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/follow/types"
+	changeover "example.org/changeover/x/changeover/types"
+)
+
+var _ types.MsgServer = (*Keeper)(nil)
+
+// ProveSet has a set begin its wait. Only one waits at a time, so a stream of proofs cannot put the end off.
+func (k *Keeper) ProveSet(goCtx context.Context, msg *types.MsgProveSet) (*types.MsgProveSetResponse, error) {
+	ctx := sdk.UnwrapSDKContext(goCtx)
+	h, err := k.header(ctx, msg.ClientId, msg.Height)
+	switch last := h.provider.Newest().GetHeight(); {
+	case err != nil:
+		return nil, err
+	case h.provider.Waiting != nil:
+		return nil, types.ErrSetWaiting.Wrapf("it is of height %d", last)
+	case msg.Height <= last:
+		return nil, types.ErrStaleProof.Wrapf("the set of height %d is proven already", last)
+	}
+	members, hash, err := msg.Members()
+	if err != nil {
+		return nil, types.ErrFalseProof.Wrap(err.Error())
+	}
+	if !bytes.Equal(hash, h.NextValidatorsHash) {
+		return nil, types.ErrFalseProof.Wrapf("these are not the validators that header %d names as the next", msg.Height)
+	}
+	h.provider.Waiting = &types.ProvenSet{Height: msg.Height, Time: h.Timestamp, Hash: hash, Members: members, Proven: h.proven}
+	return &types.MsgProveSetResponse{}, errors.Join(k.providers.Set(ctx, h.id, h.provider),
+		ctx.EventManager().EmitTypedEvent(&types.EventSetProven{ChainId: h.provider.ChainId, Height: msg.Height}))
+}
+
+// ProveOptIn has an entry begin its wait, in place of any of that operator's that waits. It must differ
+// from the last and be of a later header, so only the operator itself can put the end of the wait off.
+func (k *Keeper) ProveOptIn(goCtx context.Context, msg *types.MsgProveOptIn) (*types.MsgProveOptInResponse, error) {
+	ctx := sdk.UnwrapSDKContext(goCtx)
+	h, err := k.header(ctx, msg.ClientId, msg.Height)
+	if err != nil {
+		return nil, err
+	}
+	record, err := k.verifyRecord(ctx, h, msg)
+	if err != nil {
+		return nil, types.ErrFalseProof.Wrap(err.Error())
+	}
+	key := collections.Join(h.id, record.OperatorAddress)
+	waiting, waitingErr := find(ctx, k.waiting, key)
+	current, err := find(ctx, k.entries, key)
+	if err = errors.Join(err, waitingErr); err != nil {
+		return nil, err
+	}
+	entry := types.Entry{Operator: record.OperatorAddress, KeyHash: record.KeyHash(), Height: msg.Height, Proven: h.proven}
+	if msg.Listing != nil {
+		entry.Tag, entry.PubKey = msg.Listing.Tag(), msg.Listing.PubKey
+	}
+	if err := checkEntry(h.provider, *cmp.Or(waiting, current, &types.Entry{}), entry, changeover.TagsIn(record.Description.Details)); err != nil {
+		return nil, err
+	}
+	if msg.Listing != nil {
+		if err := k.checkListing(ctx, h.provider, entry.Operator, msg.Listing); err != nil {
+			return nil, types.ErrInvalidListing.Wrap(err.Error())
+		}
+		if err := k.bind(ctx, h.provider, *msg.Listing); err != nil {
+			return nil, err
+		}
+	}
+	return &types.MsgProveOptInResponse{}, errors.Join(k.waiting.Set(ctx, key, entry), ctx.EventManager().EmitTypedEvent(
+		&types.EventOptInProven{ChainId: h.provider.ChainId, Operator: entry.Operator, Tag: entry.Tag, Height: msg.Height}))
+}
+
+func (k *Keeper) verifyRecord(ctx sdk.Context, h header, msg *types.MsgProveOptIn) (record types.StakingRecord, _ error) {
+	if err := record.Unmarshal(msg.Record); err != nil {
+		return record, fmt.Errorf("the record is not a validator of x/staking: %w", err)
+	}
+	key, err := types.RecordKey(record.OperatorAddress)
+	if err != nil {
+		return record, err
+	}
+	// An address may be written in capitals, and is then stored so.
+	record.OperatorAddress = strings.ToLower(record.OperatorAddress)
+	path := commitmenttypes.NewMerklePath([]byte(types.ProviderStore), key)
+	return record, k.clients.VerifyMembership(ctx, msg.ClientId, h.height, 0, 0, msg.Proof, path, msg.Record)
+}
+
+// checkEntry holds an entry against the operator's last, which is zero if there is none, and against the tags of its record.
+func checkEntry(provider types.Provider, last, entry types.Entry, tags []string) error {
+	optsOut := entry.Tag == ""
+	switch least := max(provider.MinHeight, last.Height+1); {
+	case entry.Tag == last.Tag && (optsOut || bytes.Equal(entry.KeyHash, last.KeyHash)):
+		return types.ErrNothingNew.Wrapf("the entry of %s would stay as it is", entry.Operator)
+	case entry.Height < least:
+		return types.ErrStaleProof.Wrapf("it must be of height %d or above", least)
+	case entry.Tag != last.Tag && slices.Contains(tags, last.Tag): // or anyone could switch between two tags for ever
+		return types.ErrInvalidListing.Wrapf("the details of %s still have the tag %s, which the operator must first take out", entry.Operator, last.Tag)
+	case optsOut:
+		return nil
+	case !slices.Contains(tags, entry.Tag):
+		return types.ErrInvalidListing.Wrapf("the details of %s lack its tag, %s", entry.Operator, entry.Tag)
+	case !provider.Has(entry.KeyHash):
+		return types.ErrNotMember.Wrap(entry.Operator)
+	}
+	return nil
+}
+
+func (k *Keeper) checkListing(ctx sdk.Context, provider types.Provider, operator string, listing *changeover.Listing) error {
+	switch {
+	case listing.Size() > types.MaxListingBytes:
+		return fmt.Errorf("it has %d bytes, and may have %d", listing.Size(), types.MaxListingBytes)
+	case listing.ChainId != ctx.ChainID() || listing.ProviderChainId != provider.ChainId || !strings.EqualFold(listing.Operator, operator):
+		return fmt.Errorf("it is for %q of %q to sign %q, and not for %s of %s to sign %s",
+			listing.Operator, listing.ProviderChainId, listing.ChainId, operator, provider.ChainId, ctx.ChainID())
+	}
+	ctx.GasMeter().ConsumeGas(authtypes.DefaultSigVerifyCostSecp256k1, "a listing's signature")
+	if err := errors.Join(listing.Validate(), listing.Verify()); err != nil {
+		return err
+	}
+	if err := k.payroll.CheckPayee(listing.Payee); err != nil {
+		return fmt.Errorf("its payee: %w", err)
+	}
+	return changeover.CheckSet(ctx, handoff.Set{changeover.MemberOf(listing.PubKey, 1)})
+}

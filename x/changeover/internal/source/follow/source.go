@@ -1,0 +1,122 @@
+package follow
+
+import (
+	"errors"
+	"slices"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/follow/types"
+	changeover "example.org/changeover/x/changeover/types"
+)
+
+// source follows one provider on one plan's terms.
+type source struct {
+	*Keeper
+	terms types.Terms
+}
+
+var (
+	_ changeover.Recruiter = source{}
+	_ changeover.Namer     = source{}
+)
+
+// seating fails no block if there is none, as when a genesis file has lost this module's section.
+func (s source) seating(ctx sdk.Context) (types.Seating, error) {
+	seating, err := s.seatingOn(ctx, s.terms)
+	if seating == nil {
+		return types.Seating{Trouble: "the chain has no record of following " + s.terms.ChainId + ": pass the plan again"}, err
+	}
+	return *seating, err
+}
+
+func (s source) Offer(ctx sdk.Context) (handoff.Set, error) {
+	seating, err := s.seating(ctx)
+	if err == nil && len(seating.Seats) == 0 {
+		err = changeover.ErrNoSetYet.Wrap(seating.Trouble)
+	}
+	return changeover.SetOf(seating.Seats), err
+}
+
+func (s source) CheckNewest(ctx sdk.Context) error {
+	seating, err := s.seating(ctx)
+	if err == nil && !seating.InPower && seating.Trouble != "" {
+		return changeover.ErrNoSetYet.Wrap(seating.Trouble)
+	}
+	return err
+}
+
+func (s source) Alarm(ctx sdk.Context) (string, error) {
+	seating, err := s.seating(ctx)
+	return seating.Trouble, err
+}
+
+// Candidates has those whose entries still wait too, so that they can sync meanwhile.
+func (s source) Candidates(ctx sdk.Context) (handoff.Set, error) {
+	seating, err := s.seating(ctx)
+	if err != nil {
+		return nil, err
+	}
+	candidates := changeover.SetOf(slices.Concat(seating.Candidates, seating.Expected))
+	barred, err := s.barredAmong(ctx, candidates.Addresses())
+	return candidates.Without(barred), err
+}
+
+// Activated puts the seating in power, at the swap.
+func (s source) Activated(ctx sdk.Context, _ handoff.Set) error {
+	seating, err := s.seatingOn(ctx, s.terms)
+	if err != nil || seating == nil || seating.InPower {
+		return err
+	}
+	seating.InPower = true
+	return errors.Join(s.seatings.Set(ctx, true, *seating), s.seatings.Remove(ctx, false), s.forgetProviders(ctx),
+		s.pace.Set(ctx, types.Pace{Stepped: ctx.BlockTime(), Judged: changeover.BlockInfo(now(ctx))}))
+}
+
+func (s source) Identities(ctx sdk.Context) (changeover.Identities, error) {
+	seating, err := s.seating(ctx)
+	if err != nil {
+		return nil, err
+	}
+	known := changeover.SetOf(slices.Concat(seating.Seats, seating.Candidates))
+	return s.identities(ctx, slices.Concat(known, lastVoters(ctx)).Addresses())
+}
+
+func lastVoters(ctx sdk.Context) (voters handoff.Set) {
+	for _, vote := range ctx.VoteInfos() {
+		voters = append(voters, handoff.Member{Address: changeover.AddressOf(vote.Validator.Address)})
+	}
+	return voters
+}
+
+func (s source) HandleLastCommit(ctx sdk.Context, _ changeover.LastCommit) error {
+	voters, err := s.identities(ctx, lastVoters(ctx).Addresses())
+	if err != nil {
+		return err
+	}
+	return s.payroll.PayLastCommit(ctx, s.terms.Pay, voters)
+}
+
+func (s source) PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set) (sdk.DecCoins, error) {
+	who, err := s.identities(ctx, signers.Addresses())
+	if err != nil {
+		return nil, err
+	}
+	return s.payroll.PayBonus(ctx, amount, signers, who)
+}
+
+// HandleEvidence convicts the key, which bars its operator too. Nothing is sent to the provider, and nothing is slashed there.
+func (s source) HandleEvidence(ctx sdk.Context) error {
+	offenders := handoff.AddressSet{}
+	for i, offences := 0, ctx.CometInfo().GetEvidence(); i < offences.Len(); i++ {
+		offenders[changeover.AddressOf(offences.Get(i).Validator().Address())] = true
+	}
+	who, err := s.identities(ctx, offenders)
+	for _, address := range offenders.Sorted() {
+		if offender, known := who[address]; known {
+			err = errors.Join(err, ctx.EventManager().EmitTypedEvent(&types.EventBarred{Operator: offender.Operator, Address: sdk.ConsAddress(address[:]).String()}))
+		}
+	}
+	return errors.Join(err, s.payroll.Convict(ctx))
+}

@@ -1,0 +1,162 @@
+package follow
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"cosmossdk.io/collections"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/follow/types"
+)
+
+// proofs is all that has been proven of one provider.
+type proofs struct {
+	types.Provider
+	id string
+	// cutOff says why the client cannot be used, or is empty.
+	cutOff  string
+	delay   time.Duration
+	waiting []types.Entry
+	// entries, by operator, are nil until they are read. An ordinary block does without.
+	entries map[string]types.Entry
+}
+
+func (k *Keeper) proofsOf(ctx sdk.Context, terms types.Terms) (p *proofs, err error) {
+	p = &proofs{id: providerOf(terms), delay: terms.Delay, cutOff: k.cutOff(ctx, terms.ClientId, terms.ChainId)}
+	if p.Provider, err = k.providers.Get(ctx, p.id); err != nil {
+		return nil, err
+	}
+	p.waiting, err = entriesOf(ctx, k.waiting, p.id)
+	return p, err
+}
+
+func (k *Keeper) readEntries(ctx sdk.Context, p *proofs) error {
+	entries, err := entriesOf(ctx, k.entries, p.id)
+	p.entries = make(map[string]types.Entry, len(entries))
+	for _, entry := range entries {
+		p.entries[entry.Operator] = entry
+	}
+	return err
+}
+
+// endWaits discards what waits if the client is cut off, and otherwise applies what has waited. It reads the entries
+// if this block may have changed the candidates. The seatings are those on that provider, the one in power first.
+func (k *Keeper) endWaits(ctx sdk.Context, p *proofs, seatings []types.Seating) error {
+	if cutOff := p.cutOff != ""; cutOff != p.CutOff {
+		return errors.Join(k.readEntries(ctx, p), k.discard(ctx, p))
+	} else if cutOff {
+		return nil
+	}
+	rules := seatings[0].Terms.Rules()
+	var ripe []types.Entry
+	var due, fresh bool
+	for _, entry := range p.waiting {
+		if rules.Waited(handoff.BlockInfo(entry.Proven), now(ctx)) {
+			ripe, due = append(ripe, entry), due || !entry.Refused
+		}
+		fresh = fresh || entry.Proven.Height >= ctx.BlockHeight()-1 // a chain's first block takes no attendance
+	}
+	if p.Waiting != nil && rules.Waited(handoff.BlockInfo(p.Waiting.Proven), now(ctx)) {
+		p.Refused, p.Waiting, due = p.Waiting, nil, true // until it is found to leave enough
+	}
+	if !due && !fresh {
+		return nil
+	}
+	if err := k.readEntries(ctx, p); err != nil || !due {
+		return err
+	}
+	bars, err := k.bars(ctx)
+	if err != nil {
+		return err
+	}
+	before, set := maps.Clone(p.entries), p.Set
+	refused := p.apply(ripe, floorOf(seatings, bars))
+	if p.Set != set {
+		err = ctx.EventManager().EmitTypedEvent(&types.EventSetApplied{ChainId: p.ChainId, Height: p.Set.Height})
+	}
+	return errors.Join(err, k.saveApplied(ctx, p, before, ripe, refused))
+}
+
+// discard notes that the client has been cut off, or recovered. A recovered client still has any forged header, so only later ones will do.
+func (k *Keeper) discard(ctx sdk.Context, p *proofs) (err error) {
+	if p.Waiting != nil || p.Refused != nil || len(p.waiting) > 0 {
+		err = ctx.EventManager().EmitTypedEvent(&types.EventProofsDiscarded{ChainId: p.ChainId, Reason: p.cutOff})
+	}
+	p.CutOff, p.ProveAfter, p.Waiting, p.Refused, p.waiting = !p.CutOff, ctx.BlockTime(), nil, nil, nil
+	return errors.Join(err, k.waiting.Clear(ctx, collections.NewPrefixedPairRange[string, string](p.id)), k.providers.Set(ctx, p.id, p.Provider))
+}
+
+// apply makes the refused set and the ripe entries count, as far as the floor allows. It gives the operators whose entries do not.
+func (p *proofs) apply(ripe []types.Entry, floor floor) (refused map[string]bool) {
+	// The set is tried together with the opt-ins, since after a validator has changed its key on the provider, neither will do alone.
+	if p.Refused != nil {
+		entries := maps.Clone(p.entries)
+		for _, entry := range ripe {
+			if entry.Tag != "" {
+				entries[entry.Operator] = entry
+			}
+		}
+		if floor.allows(floor.count(p.entries, p.Set), floor.count(entries, p.Refused)) {
+			p.entries, p.Set, p.Refused, p.MinHeight = entries, p.Refused, nil, max(p.MinHeight, p.Refused.Height)
+		}
+	}
+	refused = map[string]bool{}
+	powers, counts := p.Set.Powers(), floor.count(p.entries, p.Set)
+	// Opt-outs, which have no tag, come last.
+	for _, entry := range slices.SortedStableFunc(slices.Values(ripe), func(a, b types.Entry) int { return cmp.Compare(len(b.Tag), len(a.Tag)) }) {
+		next := floor.add(floor.add(counts, p.entries[entry.Operator], powers, -1), entry, powers, 1)
+		switch {
+		case !floor.allows(counts, next):
+			refused[entry.Operator] = true
+			continue
+		case entry.Tag == "":
+			delete(p.entries, entry.Operator)
+			p.MinHeight = max(p.MinHeight, entry.Height)
+		default:
+			p.entries[entry.Operator] = entry
+		}
+		counts = next
+	}
+	p.lapse()
+	return refused
+}
+
+// lapse drops each entry whose key has left the provider's set, since another operator could register that key. Of two that have one, the later stays.
+func (p *proofs) lapse() {
+	latest := map[string]uint64{}
+	for _, entry := range p.entries {
+		latest[string(entry.KeyHash)] = max(latest[string(entry.KeyHash)], entry.Height)
+	}
+	maps.DeleteFunc(p.entries, func(_ string, entry types.Entry) bool {
+		return !p.Has(entry.KeyHash) || entry.Height < latest[string(entry.KeyHash)]
+	})
+}
+
+func (k *Keeper) saveApplied(ctx sdk.Context, p *proofs, before map[string]types.Entry, ripe []types.Entry, refused map[string]bool) (err error) {
+	for _, operator := range slices.Sorted(maps.Keys(before)) {
+		if _, stays := p.entries[operator]; !stays {
+			err = errors.Join(err, k.entries.Remove(ctx, collections.Join(p.id, operator)))
+		}
+	}
+	for _, entry := range ripe {
+		key := collections.Join(p.id, entry.Operator)
+		if entry.Refused = refused[entry.Operator]; entry.Refused {
+			err = errors.Join(err, k.waiting.Set(ctx, key, entry))
+			continue
+		}
+		err = errors.Join(err, k.waiting.Remove(ctx, key))
+		if _, counts := p.entries[entry.Operator]; counts {
+			err = errors.Join(err, k.entries.Set(ctx, key, entry), k.count(ctx, entry))
+		}
+	}
+	if err = errors.Join(err, k.providers.Set(ctx, p.id, p.Provider)); err != nil {
+		return err
+	}
+	p.waiting, err = entriesOf(ctx, k.waiting, p.id)
+	return err
+}
