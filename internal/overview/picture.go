@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/changeover/handoff"
+	followtypes "example.org/changeover/x/changeover/follow/types"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -39,6 +40,9 @@ type Picture struct {
 	// Handoffs is L of each swap there has been, oldest first.
 	Handoffs []int64 `json:"handoffs"`
 
+	// Followed are the chains whose validators the plan in power follows, and a pending one.
+	Followed []Followed `json:"followed,omitempty"`
+
 	Links []Link `json:"links"`
 	Nodes []Node `json:"nodes"`
 	// Unread says what is left out because it could not be had.
@@ -47,12 +51,14 @@ type Picture struct {
 
 // A Plan is what governance approved.
 type Plan struct {
-	ID       uint64           `json:"id"`
-	Source   string           `json:"source"` // of the new set, such as "provider"
-	Provider *ProviderTerms   `json:"provider,omitempty"`
-	List     *types.ListTerms `json:"list,omitempty"`
-	Bonus    string           `json:"bonus"`
-	Approved time.Time        `json:"approved"`
+	ID       uint64             `json:"id"`
+	Source   string             `json:"source"` // of the new set, such as "provider"
+	Provider *ProviderTerms     `json:"provider,omitempty"`
+	List     *types.ListTerms   `json:"list,omitempty"`
+	Follow   *followtypes.Terms `json:"follow,omitempty"`
+	Words    string             `json:"-"` // what matters most of those terms
+	Bonus    string             `json:"bonus"`
+	Approved time.Time          `json:"approved"`
 	// Handoff is L: expected while armed, and certain from then on.
 	Handoff  int64     `json:"handoff_height,omitempty"`
 	Switched time.Time `json:"switched,omitzero"`
@@ -67,19 +73,20 @@ type ProviderTerms struct {
 	RewardDenoms    []string `json:"reward_denoms"`
 }
 
-// The sources that are on the chain itself.
+// The sources that the tools know.
 const (
-	Staking = "staking"
-	List    = "list"
+	Staking  = "staking"
+	List     = "list"
+	Provider = "provider"
+	Follow   = "follow"
 )
 
 // sourceName finds the word in changeover.provider.v1.Terms, and in changeover.v1.StakingTerms.
 var sourceName = regexp.MustCompile(`(\w+)\.v\d+\.Terms$|(\w+)Terms$`)
 
-// PlanOf describes a plan. Package gather adds a provider's terms.
+// PlanOf describes a plan. Package gather adds its terms.
 func PlanOf(plan types.Plan) *Plan {
 	described := &Plan{Bonus: plan.HandoffBonus.String()}
-	described.List, _ = types.ListOf(plan)
 	if name := sourceName.FindStringSubmatch(plan.Source.GetTypeUrl()); name != nil {
 		described.Source = strings.ToLower(name[1] + name[2])
 	}

@@ -28,6 +28,11 @@ func (p *Picture) Print(w io.Writer, most int) {
 	if p.Held != nil {
 		absent("Holding the update up", p.Held.Set, Missing)
 	}
+	for _, followed := range p.Followed {
+		section(w, "Opted in on "+followed.Chain+", with no seat", followed.Unseated(), most, func(o OptIn) []string {
+			return []string{o.Name, Percent(followed.Share(o.Power)), string(o.State), o.Operator}
+		})
+	}
 	section(w, "Nodes", troubleFirst(p.Nodes, func(n Node) bool { return n.Stage == NodeReady }), most, Node.row)
 	section(w, "Links", troubleFirst(p.Links, func(l Link) bool { return l.State == Following }), most, p.linkRow)
 	section(w, "Could not be read", p.Unread, most, func(what string) []string { return []string{what} })
@@ -42,6 +47,9 @@ func (p *Picture) printSummary(w io.Writer) {
 	}
 	if plan := p.Plan; plan != nil {
 		line("Plan", "%d, approved %s ago; source: %s", plan.ID, Span(max(0, p.Taken.Sub(plan.Approved))), plan.Terms())
+	}
+	for _, followed := range p.Followed {
+		line("Following", "%s: %s", followed.Chain, followed.Words(p.BlockTime))
 	}
 	if gate := p.Gate; gate != nil {
 		state := "closed"

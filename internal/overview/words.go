@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -40,18 +41,7 @@ func (p *Picture) Headline() string {
 }
 
 // Terms names the plan's source, with what matters most of its terms.
-func (p *Plan) Terms() string {
-	switch {
-	case p.Provider != nil:
-		return p.Source + ", as consumer " + p.Provider.Consumer
-	case p.List != nil && p.List.Pay.Numerator > 0:
-		return fmt.Sprintf("list of %d, paid %s of the fees and inflation", len(p.List.Validators), handoff.Fraction(p.List.Pay))
-	case p.List != nil:
-		return fmt.Sprintf("list of %d, unpaid", len(p.List.Validators))
-	default:
-		return p.Source
-	}
-}
+func (p *Plan) Terms() string { return cmp.Or(p.Words, p.Source) }
 
 func (p *Picture) awaited() string {
 	ready := Percent(p.New.Share(p.New.Present)) + " of the new power is ready. "

@@ -1,7 +1,6 @@
 package doctor
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 
@@ -161,7 +160,7 @@ func gate(f *Facts, found *findings) {
 			mend("Have the new validators take the upgrade too. The gate opens after it, once they are ready again.")
 	case f.New.Total == 0:
 		found.add(Warning, "There is no new set yet: %s.", f.Gate.Reason).
-			mend("See to what the other checks find. If the source is a provider, a courier must be running.")
+			mend("See to what the other checks find. If the set comes from another chain, a courier must be running.")
 	default:
 		found.add(Warning, "%s Not ready: %s.", f.Headline(), named(f.New, f.New.Those(overview.Missing))).
 			mend("Ask the largest to start their nodes, and to run `changeover doctor --home`. Meanwhile the old set carries on, and users lose nothing.")
@@ -173,13 +172,8 @@ func gate(f *Facts, found *findings) {
 func source(f *Facts, found *findings) {
 	if f.Alarm != "" {
 		found.add(problemIf(!f.ahead()), "The chain runs on its last set, whose stake may be leaving: %s.", f.Alarm).
-			mend("%s", cmp.Or(sourceRemedies[f.InPower], "See that a courier is running. If the provider is gone for good, move on with `changeover propose plan --to staking`."))
+			mend("%s", kindNamed(f.InPower).remedy())
 	}
-}
-
-var sourceRemedies = map[string]string{
-	overview.Staking: "Have validators bond stake, or leave jail. If none will, move on with `changeover propose plan --list ROSTER`.",
-	overview.List:    "Name other validators with `changeover propose plan --list ROSTER`, or move on with `changeover propose plan --to staking`.",
 }
 
 func held(f *Facts, found *findings) {

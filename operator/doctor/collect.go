@@ -53,14 +53,9 @@ func Collect(ctx context.Context, p Target) (*Facts, error) {
 	if p.Draft != nil {
 		f.Subject, f.EvidenceWindow = p.Draft.Plan, cmp.Or(p.Draft.EvidenceWindow, f.EvidenceWindow)
 	}
-	if f.namesProvider() && p.Provider != nil {
-		if f.Provider, err = readProvider(ctx, p.Network, f.Subject.Provider); err != nil {
-			return nil, fmt.Errorf("cannot read the provider, %s (%s): try again, or name another node of it", p.Provider.ID(), gather.Brief(err))
-		}
-	}
-	if f.Subject != nil && !f.namesProvider() {
-		if err := f.readOwn(ctx, p.Network); err != nil {
-			return nil, fmt.Errorf("cannot read the stake and accounts of %s (%s): try again, or name another node", f.Chain, gather.Brief(err))
+	if f.Subject != nil {
+		if err := kindNamed(f.Subject.Source).collect(ctx, f, p.Network); err != nil {
+			return nil, err
 		}
 	}
 	f.readEVM(ctx, p.Chain)

@@ -47,7 +47,7 @@ type rule struct {
 }
 
 func rules() []rule {
-	return slices.Concat(chainRules, evmRules, providerRules, listRules, stakingRules, ownRules, linkRules, nodeRules)
+	return slices.Concat(chainRules, evmRules, sourceRules(), ownRules, linkRules, nodeRules)
 }
 
 func always(*Facts) bool { return true }

@@ -246,7 +246,7 @@ func TestNothingIsAmissWithAHealthyChangeover(t *testing.T) {
 
 func TestEachRuleFindsItsOwnTroubleAndNoOther(t *testing.T) {
 	fired := map[string]bool{}
-	for _, c := range slices.Concat(cases, ownCases) {
+	for _, c := range slices.Concat(cases, ownCases, followCases) {
 		t.Run(c.rule+" "+c.says, func(t *testing.T) {
 			facts := armed()
 			c.change(facts)

@@ -30,7 +30,8 @@ type Facts struct {
 	EVMNeedsStake  bool   // it has an EVM, which looks the proposer up in x/staking
 
 	Provider  *Provider               // nil unless the subject names a provider, and its address is known
-	Own       *Own                    // nil unless the subject names a list, or staking
+	Follow    *Follow                 // nil unless the subject follows another chain
+	Own       *Own                    // nil if the subject names a provider
 	Published []types.ListedValidator // a roster's validators; nil with no roster
 	Couriers  map[string]error        // why a courier cannot pay, by chain; nil with no courier's configuration
 	Signers   map[string]string       // that courier's address, by chain

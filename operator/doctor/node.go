@@ -89,8 +89,12 @@ func key(f *Facts, found *findings) {
 	address := f.Node.Validator
 	old, isOld := f.Old.Find(address)
 	next, isNew := f.New.Find(address)
+	optIn, optedIn := f.OptInOf(address)
 	switch {
-	case !isOld && !isNew:
+	case !isOld && !isNew && (optIn.State == overview.Denied || optIn.State == overview.Barred):
+		found.add(Problem, "It has opted in, but its operator is %s, and gets no seat.", optIn.State).
+			mend("Only another plan can change whom the terms allow. One who has signed twice is barred for good.")
+	case !isOld && !isNew && !optedIn:
 		found.add(Warning, "Its key, %s, is in neither set.", address).
 			mend("If it is meant to validate, give the new set's source this node's key (`comet show-validator`): by opting in with it on a provider, publishing its listing, or creating a validator with it.")
 	case f.Node.Override != "":

@@ -9,17 +9,10 @@ import (
 
 // plannedSize is how many validators the subject would seat, as far as that is known.
 func (f *Facts) plannedSize() int {
-	switch {
-	case f.Draft == nil && len(f.New.Validators) > 0:
+	if f.Draft == nil && len(f.New.Validators) > 0 {
 		return len(f.New.Validators)
-	case f.toList():
-		return len(f.listed().Validators)
-	case f.toStaking():
-		return len(f.Own.Stakers.Validators)
-	case f.Provider != nil:
-		return len(f.Provider.Consumer.OptedIn.Validators)
 	}
-	return 0
+	return kindNamed(f.Subject.Source).size(f)
 }
 
 func (f *Facts) knowsRoom() bool { return f.ahead() && f.Consensus.Block != nil && f.plannedSize() > 0 }

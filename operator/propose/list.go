@@ -18,10 +18,13 @@ func ListTerms(published roster.Roster, pay types.Fraction) (_ *types.ListTerms,
 	for _, m := range published {
 		names = append(names, m.Name)
 	}
-	paid := "are not paid by the chain"
-	if pay.Numerator > 0 {
-		paid = fmt.Sprintf("share %s of the fees and inflation", handoff.Fraction(pay))
-	}
 	return &types.ListTerms{Validators: published.Validators(), Pay: pay},
-		fmt.Sprintf("a list of %d validators (%s), who %s and have no stake to lose", len(names), overview.Some(names, namedInSummary), paid)
+		fmt.Sprintf("a list of %d validators (%s), who %s and have no stake to lose", len(names), overview.Some(names, namedInSummary), paid(pay))
+}
+
+func paid(pay types.Fraction) string {
+	if pay.Numerator > 0 {
+		return fmt.Sprintf("share %s of the fees and inflation", handoff.Fraction(pay))
+	}
+	return "are not paid by the chain"
 }

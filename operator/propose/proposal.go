@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	"github.com/cosmos/cosmos-sdk/codec"
@@ -21,6 +22,7 @@ import (
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/doctor"
+	followtypes "example.org/changeover/x/changeover/follow/types"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
@@ -36,6 +38,7 @@ var messageCodec = sync.OnceValue(func() *codec.ProtoCodec {
 	sdk.RegisterInterfaces(registry)
 	types.RegisterInterfaces(registry)
 	providertypes.RegisterInterfaces(registry)
+	followtypes.RegisterInterfaces(registry)
 	consensustypes.RegisterInterfaces(registry)
 	return codec.NewProtoCodec(registry)
 })
@@ -44,6 +47,7 @@ var messageCodec = sync.OnceValue(func() *codec.ProtoCodec {
 type Choices struct {
 	Terms   types.Terms
 	To      string // who gets the chain, for the voters to read
+	Caveat  string // ends the summary, even one that the team has written
 	Rules   types.Rules
 	Bonus   sdk.Coins
 	Replace bool // cancel the plan that is pending
@@ -79,7 +83,7 @@ func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error
 		msgs, summary = append(msgs, &types.MsgCancel{Authority: authority}), summary+" The plan that is pending is cancelled."
 	}
 	title := cmp.Or(c.Title, fmt.Sprintf("Hand %s over to a new validator set", network.Chain.ID()))
-	return write(ctx, network, title, cmp.Or(c.Summary, summary), append(msgs, msg))
+	return write(ctx, network, title, strings.TrimSpace(cmp.Or(c.Summary, summary)+" "+c.Caveat), append(msgs, msg))
 }
 
 // validate checks a plan as its chain would. The SDK reads addresses by a prefix that is global to the process.

@@ -1,31 +1,32 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/doctor"
 	"example.org/changeover/operator/propose"
 	"example.org/changeover/operator/roster"
-	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
 // planFlags are the flags of "propose plan".
 type planFlags struct {
 	propose.Choices
-	source, consumer, list string
-	provider               propose.ProviderChoices
-	feeShare, pay          types.Fraction
+	sources planSources
+	owners  map[string]string // the source whose flag each is
+	source  string
+	pay     types.Fraction
 
 	roster roster.Roster // once read
 }
@@ -36,23 +37,26 @@ func (f *planFlags) sourceOn(network gather.Network) (string, error) {
 	case f.source != "":
 		return f.source, nil
 	case network.Provider != nil:
-		return "provider", nil
+		return overview.Provider, nil
 	default:
-		return "", errors.New("no source of validators is named: give --list ROSTER, --to staking, or --provider RPC with --consumer ID")
+		return "", errors.New("no source of validators is named: give --list ROSTER, --to staking, or --provider RPC with --to follow or --consumer ID")
 	}
 }
 
-func (f *planFlags) check() error {
-	switch {
-	case f.source == "" && f.list != "":
-		f.source = "list"
-	case f.source == "" && f.consumer != "":
-		f.source = "provider"
-	case f.source != "" && sources[f.source] == nil:
-		return fmt.Errorf("--to: %q is no source of validators: give one of %s", f.source, strings.Join(sourceNames(), ", "))
+func (f *planFlags) check(cmd *cobra.Command) error {
+	if f.source != "" && f.sources[f.source] == nil {
+		return fmt.Errorf("--to: %q is no source of validators: give one of %s", f.source, strings.Join(f.sources.names(), ", "))
 	}
-	if isList := f.source == "list"; f.consumer != "" && f.source != "provider" || (f.list != "") != isList || f.pay.Denominator != 0 && !isList {
-		return errors.New("the flags name different sources: give --consumer ID, --to staking, or --list ROSTER with any --pay")
+	for flag, owner := range f.owners {
+		if !cmd.Flags().Changed(flag) {
+			continue
+		}
+		if f.source = cmp.Or(f.source, owner); f.source != owner {
+			return errMixedSources
+		}
+	}
+	if err := f.sources[cmp.Or(f.source, overview.Provider)].check(f); err != nil {
+		return err
 	}
 	if f.Rules.ShedAfter == 0 {
 		return errors.New("--shed-after: in a plan, zero stands for the default: give at least 1s")
@@ -63,31 +67,8 @@ func (f *planFlags) check() error {
 	return f.Rules.Handoff().Validate()
 }
 
-func sourceNames() []string { return slices.Sorted(maps.Keys(sources)) }
-
-// sources fill in a plan's terms, and say who gets the chain, for each value of --to.
-var sources = map[string]func(context.Context, gather.Network, *planFlags) error{
-	"provider": func(ctx context.Context, network gather.Network, f *planFlags) error {
-		terms, owner, err := propose.ProviderTerms(ctx, network, f.consumer, f.provider)
-		if err == nil {
-			f.Terms, terms.FeeShare = terms, f.feeShare
-			f.To = fmt.Sprintf("the validators of %s, for %s of the fees, as its consumer %s, which %s owns", network.Provider.ID(), terms.Share(), f.consumer, owner)
-		}
-		return err
-	},
-	"staking": func(_ context.Context, _ gather.Network, f *planFlags) error {
-		f.Terms, f.To = &types.StakingTerms{}, "the validators of its own staking module"
-		return nil
-	},
-	"list": func(ctx context.Context, network gather.Network, f *planFlags) (err error) {
-		f.roster, err = readRoster(ctx, network, f.list)
-		f.Terms, f.To = propose.ListTerms(f.roster, f.pay)
-		return err
-	},
-}
-
 func planCommand(where *networkFlags) *cobra.Command {
-	var f planFlags
+	f := planFlags{sources: newPlanSources(), owners: map[string]string{}}
 	cmd := &cobra.Command{
 		Use:   "plan",
 		Short: "Draft the governance proposal, and check it",
@@ -97,10 +78,11 @@ for a plan, the same proposal raises it. The checks go to standard error; with a
 ` + rosterHelp,
 		Example: `  changeover propose plan --list roster.txt --pay 1/10 > plan.json
   changeover propose plan --to staking > plan.json
+  changeover propose plan --config courier.toml --to follow --min-opted-in 1/2 --pay 1/10 > plan.json
   changeover propose plan --config courier.toml --consumer 7 --bonus 1000000000ulark > plan.json`,
 		Args: cobra.NoArgs,
-		PreRunE: func(*cobra.Command, []string) error {
-			if err := f.check(); err != nil {
+		PreRunE: func(cmd *cobra.Command, _ []string) error {
+			if err := f.check(cmd); err != nil {
 				return cmdline.BadInput(err)
 			}
 			return nil
@@ -109,7 +91,7 @@ for a plan, the same proposal raises it. The checks go to standard error; with a
 	cmd.RunE = drafting(where, "on the chain, `tx gov submit-proposal FILE`.", func(ctx context.Context, network gather.Network) ([]byte, error) {
 		source, err := f.sourceOn(network)
 		if err == nil {
-			err = sources[source](ctx, network, &f)
+			err = f.sources[source].draft(ctx, network, &f)
 		}
 		if err != nil {
 			return nil, cmdline.BadInput(err)
@@ -127,13 +109,14 @@ for a plan, the same proposal raises it. The checks go to standard error; with a
 
 	f.Rules = f.Rules.WithDefaults()
 	flags := cmd.Flags()
-	flags.StringVar(&f.source, "to", "", "the `SOURCE` of the new set, if no other flag implies it: "+strings.Join(sourceNames(), ", "))
-	flags.StringVar(&f.consumer, "consumer", "", "the `ID` that the provider assigned")
-	flags.StringVar(&f.list, "list", "", "the `ROSTER` of a list's validators: a file, a URL or a folder")
-	flags.Var((*fraction)(&f.pay), "pay", "a list's share of the fees and inflation (default: none)")
-	addProviderFlags(cmd, &f.provider)
-	f.feeShare = types.Fraction(providertypes.Terms{}.Share())
-	flags.Var((*fraction)(&f.feeShare), "fee-share", "the provider's share of the fees in the reward denominations")
+	flags.StringVar(&f.source, "to", "", "the `SOURCE` of the new set, if no other flag implies it: "+strings.Join(f.sources.names(), ", "))
+	flags.Var((*fraction)(&f.pay), "pay", "the signers' share of the fees and inflation, on a list or to follow (default: none)")
+	for name, source := range f.sources {
+		own := &cobra.Command{}
+		source.addFlags(own)
+		own.Flags().VisitAll(func(flag *pflag.Flag) { f.owners[flag.Name] = name })
+		flags.AddFlagSet(own.Flags())
+	}
 	flags.Var((*fraction)(&f.Rules.Margin), "margin", "the ready share at which the gate opens without waiting")
 	flags.DurationVar(&f.Rules.Patience, "patience", f.Rules.Patience, "below the margin, how long ready power must reach no new high")
 	flags.DurationVar(&f.Rules.ShedAfter, "shed-after", f.Rules.ShedAfter, "how long a validator that gave no notice may be silent before it is shed")
@@ -142,7 +125,7 @@ for a plan, the same proposal raises it. The checks go to standard error; with a
 	flags.BoolVar(&f.Replace, "replace", false, "cancel the pending plan in the same proposal")
 	flags.StringVar(&f.Title, "title", "", "replaces the title")
 	flags.StringVar(&f.Summary, "summary", "", "replaces the summary")
-	cmdline.Must(cmd.RegisterFlagCompletionFunc("to", cobra.FixedCompletions(sourceNames(), cobra.ShellCompDirectiveNoFileComp)))
+	cmdline.Must(cmd.RegisterFlagCompletionFunc("to", cobra.FixedCompletions(f.sources.names(), cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
 }
 

@@ -39,10 +39,9 @@ type Gatherer struct {
 	retiredAt int64 // the L that they signed
 
 	handoffs   []int64
-	inPower    *overview.Plan          // nil before the first swap
-	lists      []types.ListedValidator // of every plan, the latest last
-	consumer   string                  // of the latest plan that named a provider
-	handoffsAt types.Changeover        // the latest changeover when they were read
+	inPower    *overview.Plan   // nil before the first swap
+	plans      []*overview.Plan // the latest last
+	handoffsAt types.Changeover // the latest changeover when they were read
 
 	routes   []route
 	routedAt time.Time
@@ -87,7 +86,7 @@ func (g *Gatherer) Glance(ctx context.Context) (*overview.Picture, error) {
 
 	p := overview.Draw(status, g.retired, g.names)
 	if p.Plan != nil {
-		p.Plan.Provider = providerTerms(status.Changeover.Plan)
+		sourceNamed(p.Plan.Source).describe(status.Changeover.Plan, p.Plan)
 	}
 	p.Chain, p.BlockTime, p.Taken, p.InPower = g.Chain.ID(), tip.Time, time.Now().UTC(), overview.Staking
 	if g.inPower != nil {
@@ -96,6 +95,15 @@ func (g *Gatherer) Glance(ctx context.Context) (*overview.Picture, error) {
 	p.Handoffs, p.Unread = append(p.Handoffs, g.handoffs...), append(p.Unread, g.unnamed...)
 	if past != nil {
 		p.Unread = append(p.Unread, "past handoffs: "+Brief(past))
+	}
+	watched := []string{p.InPower}
+	if p.Phase.Pending() && p.Plan.Source != p.InPower {
+		watched = append(watched, p.Plan.Source)
+	}
+	for _, name := range watched {
+		if err := sourceNamed(name).watch(ctx, g.Network, p); err != nil {
+			p.Unread = append(p.Unread, "the source "+name+": "+Brief(err))
+		}
 	}
 	return p, nil
 }
@@ -117,17 +125,14 @@ func (g *Gatherer) readHandoffs(ctx context.Context, latest types.Changeover) er
 	}
 	// What was read may be another node's, and a block older: it is then read again next time.
 	g.handoffs, g.handoffsAt = nil, types.History(history.Changeovers).Latest()
-	g.inPower, g.lists = nil, nil
+	g.inPower, g.plans = nil, nil
 	g.names, g.namedAt = overview.Names{}, time.Time{} // a plan may rename anyone
 	for _, past := range history.Changeovers {
 		plan := PlanOf(past.Plan)
 		if past.Phase.Swapped() {
 			g.handoffs, g.inPower = append(g.handoffs, past.HandoffHeight), plan
 		}
-		if plan.Provider != nil {
-			g.consumer = plan.Provider.Consumer
-		}
-		g.lists = append(g.lists, plan.List.GetValidators()...)
+		g.plans = append(g.plans, plan)
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/bech32"
 	"github.com/cosmos/cosmos-sdk/types/query"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
-	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
@@ -39,7 +38,7 @@ func (g *Gatherer) readRetired(ctx context.Context, status *types.QueryStatusRes
 	return nil
 }
 
-// readNames looks for validators' names in the chain's staking module, in its plans' lists, and on the provider.
+// readNames looks for validators' names in the chain's staking module, and with each plan's source.
 func (g *Gatherer) readNames(ctx context.Context, status *types.QueryStatusResponse) {
 	if g.names.Cover(status.Active, status.Next, g.retired) || time.Since(g.namedAt) < renameEvery && g.namedFor == len(status.Next) {
 		return
@@ -58,11 +57,11 @@ func (g *Gatherer) readNames(ctx context.Context, status *types.QueryStatusRespo
 		name(v.Key, v.Name)
 	}
 	// These come later, since anyone can register another's key with staking, under any name.
-	for _, v := range g.lists {
-		name(v.PubKey, v.Name)
-	}
-	if err := g.eachProviderValidator(ctx, name); err != nil {
-		g.unnamed = append(g.unnamed, "the provider's validators' names: "+Brief(err))
+	for i, plan := range g.plans {
+		// A source need not remember a plan that is over.
+		if err := sourceNamed(plan.Source).names(ctx, g.Network, plan, name); err != nil && (plan == g.inPower || i == len(g.plans)-1) {
+			g.unnamed = append(g.unnamed, "the "+plan.Source+"'s validators' names: "+Brief(err))
+		}
 	}
 }
 
@@ -91,19 +90,6 @@ func Stakers(ctx context.Context, chain *ibcclient.Chain) (stakers []Staker, _ e
 		}
 	}
 	return stakers, err
-}
-
-func (g *Gatherer) eachProviderValidator(ctx context.Context, visit func(types.PublicKey, string)) error {
-	if g.Provider == nil || g.consumer == "" {
-		return nil
-	}
-	response, err := icsprovider.NewQueryClient(g.Provider).QueryConsumerValidators(ctx, &icsprovider.QueryConsumerValidatorsRequest{ConsumerId: g.consumer})
-	for _, v := range response.GetValidators() {
-		if v.ConsumerKey != nil {
-			visit(types.KeyFromComet(*v.ConsumerKey), v.Description.Moniker)
-		}
-	}
-	return err
 }
 
 // addressLike writes a consensus address with the prefix that the chain gives its own.

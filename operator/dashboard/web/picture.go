@@ -25,6 +25,16 @@ func ViewOf(p *overview.Picture) View {
 	if p.Alarm != "" {
 		view.Notices = append(view.Notices, "Alarm: "+p.Alarm+".")
 	}
+	for _, followed := range p.Followed {
+		view.Tiles = append(view.Tiles, Tile{"Of " + followed.Chain, overview.Percent(followed.Share(followed.Seated)), followed.Words(p.BlockTime), GoodIf(followed.Trouble == "", Busy)})
+		var unseated []string
+		for _, optIn := range followed.Unseated() {
+			unseated = append(unseated, fmt.Sprintf("%s (%s)", optIn.Name, optIn.State))
+		}
+		if len(unseated) > 0 {
+			view.Notices = append(view.Notices, "Opted in, with no seat: "+overview.Some(unseated, 6)+".")
+		}
+	}
 	if held := p.Held; held != nil {
 		view.Notices = append(view.Notices, fmt.Sprintf("An update of the set is held, since %s of it is ready. It is applied in %s at the latest.",
 			held.Ready(), overview.Span(max(0, held.Until.Sub(p.BlockTime)))))

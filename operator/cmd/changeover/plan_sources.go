@@ -1,0 +1,142 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"example.org/changeover/internal/overview"
+	"example.org/changeover/operator/dashboard/gather"
+	"example.org/changeover/operator/propose"
+	followtypes "example.org/changeover/x/changeover/follow/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
+	"example.org/changeover/x/changeover/types"
+)
+
+// A planSource is what "propose plan" knows of one kind of source.
+type planSource interface {
+	// addFlags adds those that are its alone. To give one is to name the source.
+	addFlags(cmd *cobra.Command)
+	// check refuses what is wrong with the flags, before any chain is asked.
+	check(f *planFlags) error
+	// draft fills in the plan's terms, and says who gets the chain.
+	draft(ctx context.Context, network gather.Network, f *planFlags) error
+}
+
+// planSources are by the value of --to.
+type planSources map[string]planSource
+
+func newPlanSources() planSources {
+	return planSources{overview.Staking: toStaking{}, overview.List: &toList{}, overview.Provider: &toProvider{}, overview.Follow: &toFollow{}}
+}
+
+func (s planSources) names() []string { return slices.Sorted(maps.Keys(s)) }
+
+var errMixedSources = errors.New("the flags name different sources: give --consumer ID, --to staking, or else --list ROSTER or --to follow, with any --pay")
+
+// unpaid is a source that takes no --pay.
+type unpaid struct{}
+
+func (unpaid) check(f *planFlags) error {
+	if f.pay.Denominator != 0 {
+		return errMixedSources
+	}
+	return nil
+}
+
+type toStaking struct{ unpaid }
+
+func (toStaking) addFlags(*cobra.Command) {}
+
+func (toStaking) draft(_ context.Context, _ gather.Network, f *planFlags) error {
+	f.Terms, f.To = &types.StakingTerms{}, "the validators of its own staking module"
+	return nil
+}
+
+type toList struct{ roster string }
+
+func (l *toList) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&l.roster, "list", "", "the `ROSTER` of a list's validators: a file, a URL or a folder")
+}
+
+func (l *toList) check(*planFlags) error {
+	if l.roster == "" {
+		return errMixedSources
+	}
+	return nil
+}
+
+func (l *toList) draft(ctx context.Context, network gather.Network, f *planFlags) (err error) {
+	f.roster, err = readRoster(ctx, network, l.roster)
+	f.Terms, f.To = propose.ListTerms(f.roster, f.pay)
+	return err
+}
+
+type toProvider struct {
+	unpaid
+	consumer string
+	choices  propose.ProviderChoices
+	feeShare types.Fraction
+}
+
+func (p *toProvider) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&p.consumer, "consumer", "", "the `ID` that the provider assigned")
+	addProviderFlags(cmd, &p.choices)
+	p.feeShare = types.Fraction(providertypes.Terms{}.Share())
+	cmd.Flags().Var((*fraction)(&p.feeShare), "fee-share", "the provider's share of the fees in the reward denominations")
+}
+
+func (p *toProvider) draft(ctx context.Context, network gather.Network, f *planFlags) error {
+	terms, owner, err := propose.ProviderTerms(ctx, network, p.consumer, p.choices)
+	if err == nil {
+		f.Terms, terms.FeeShare = terms, p.feeShare
+		f.To = fmt.Sprintf("the validators of %s, for %s of the fees, as its consumer %s, which %s owns", network.Provider.ID(), terms.Share(), p.consumer, owner)
+	}
+	return err
+}
+
+type toFollow struct{ terms followtypes.Terms }
+
+func (s *toFollow) addFlags(cmd *cobra.Command) {
+	s.terms = s.terms.WithDefaults()
+	flags, t := cmd.Flags(), &s.terms
+	flags.Var((*fraction)(&t.MinOptedIn), "min-opted-in", "to follow: the share of the provider's power that must have opted in, and be running")
+	flags.StringVar(&t.ClientId, "client", "", "to follow: the `ID` of the chain's client of the provider (default: that of its only connection)")
+	flags.Int64Var(&t.MinValidators, "min-validators", 0, "to follow: the fewest validators (default: as few as --power-cap allows)")
+	flags.Var((*fraction)(&t.PowerCap), "power-cap", "to follow: the largest share of one seat")
+	flags.StringSliceVar(&t.Allow, "allow", nil, "to follow: an `OPERATOR` that may be seated (default: any)")
+	flags.StringSliceVar(&t.Deny, "deny", nil, "to follow: an `OPERATOR` that may not")
+	flags.DurationVar(&t.Delay, "delay", t.Delay, "to follow: how long a proof waits, so that a forged header can be reported")
+	flags.DurationVar(&t.Step, "step", t.Step, "to follow: how often seats move, and absences are judged")
+	flags.Var((*fraction)(&t.DailyTurnover), "daily-turnover", "to follow: the most power that moves in 24 steps")
+	flags.DurationVar(&t.MaxSilence, "max-silence", t.MaxSilence, "to follow: how old the proven set may be before the alarm is raised")
+}
+
+func (s *toFollow) check(f *planFlags) error {
+	s.terms.Pay = f.pay
+	t := s.terms
+	switch {
+	case t.MinOptedIn.Denominator == 0:
+		return errors.New("--min-opted-in has no default: give the share of the provider's power that must opt in, such as 1/2. A third of that share could fork the chain")
+	case t.Delay == 0 || t.Step == 0 || t.MaxSilence == 0:
+		return errors.New("--delay, --step and --max-silence: in a plan, zero stands for the default: give at least 1s")
+	}
+	t.ChainId, t.ClientId = "unknown", cmp.Or(t.ClientId, "07-tendermint-0") // the chains will say
+	if err := t.Validate(); err != nil {
+		return fmt.Errorf("%s: change that flag", err.Error()) // or the SDK would print the path of its own source
+	}
+	return nil
+}
+
+func (s *toFollow) draft(ctx context.Context, network gather.Network, f *planFlags) error {
+	terms, to, err := propose.FollowTerms(ctx, network, s.terms)
+	if err == nil {
+		f.Terms, f.To, f.Caveat = terms, to, propose.FollowCaveat(terms)
+	}
+	return err
+}
