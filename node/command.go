@@ -32,7 +32,7 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 	startNode := func(serverCtx *server.Context, clientCtx client.Context) error {
 		return start(serverCtx, clientCtx, newApp, options)
 	}
-	root.AddCommand(cli.Join(defaultHome, options.built(), newApp, options.AddFlags, startNode), cli.Listing(), cli.Rotation(), signer.OverrideCommand())
+	root.AddCommand(cli.Join(defaultHome, options.built(), newApp, options.AddFlags, startNode), cli.Listing(), cli.OptIn(), cli.Rotation(), signer.OverrideCommand())
 	newAppOffline := newApp // the node opens its own store, to hear of damage
 	if options.ChunkedStore {
 		root.AddCommand(cli.ConvertStore(appstore.ReadOptions))

@@ -1,27 +1,22 @@
-// Package listing is the file by which a validator offers its consensus key for a chain's list.
+// Package listing is the file by which a validator offers a consensus key to a chain: for its list, or because it follows the validator's own.
 //
 // The key signs the file. That shows that its holder wants this name and this payee on this chain.
-// It does not show who the holder is: only the place where the file is published can.
+// It does not show who the holder is: only the place where the file is published can, or its tag on the chain that is followed.
 package listing
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
-	"strconv"
-	"strings"
 	"time"
-	"unicode"
 
 	"github.com/cometbft/cometbft/crypto"
 	cryptoenc "github.com/cometbft/cometbft/crypto/encoding"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
-	"github.com/cosmos/cosmos-sdk/types/bech32"
 
 	"example.org/changeover/internal/textfile"
 	"example.org/changeover/x/changeover/types"
@@ -38,7 +33,12 @@ type Listing struct {
 	Payee   string          `json:"payee"`   // empty if it wants no pay
 	Peer    string          `json:"peer"`    // id@host:port of its node or a sentry; may be empty
 	Contact string          `json:"contact"` // may be empty
-	Proof   Proof           `json:"proof"`
+
+	// These name the chain that is followed, and the validator there. A listing for a list has neither.
+	Provider string `json:"provider_chain_id,omitempty"`
+	Operator string `json:"operator,omitempty"`
+
+	Proof Proof `json:"proof"`
 }
 
 // Proof is the key's signature of the rest. It has the form of a proposal, as a heartbeat key grant has:
@@ -49,10 +49,6 @@ type Proof struct {
 	Time      time.Time `json:"time"`
 	Signature []byte    `json:"signature"`
 }
-
-// roundZero is when the round of a proof was zero. A signer refuses two proposals in one round, so counting
-// the seconds lets a validator correct its listing. Consensus never comes near such rounds.
-var roundZero = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // A Signer holds a consensus key. A remote signer's client is one.
 type Signer interface {
@@ -86,24 +82,25 @@ func (l *Listing) Sign(signer Signer, decided int64, now time.Time) error {
 		return err
 	}
 	l.Key = types.KeyFromComet(encoded)
-	l.Proof = Proof{Height: decided, Round: int32(now.Sub(roundZero) / time.Second), Time: now.UTC().Truncate(time.Second)}
-	proposal := l.proposal()
+	l.Proof = Proof{Height: decided, Round: int32(now.Sub(types.ListingEpoch) / time.Second), Time: now.UTC().Truncate(time.Second)}
+	proposal := l.Message().Proposal()
 	if err := signer.SignProposal(l.Chain, proposal); err != nil {
 		return err
 	}
 	l.Proof.Time, l.Proof.Signature = proposal.Timestamp, proposal.Signature
-	return l.verify()
+	return l.Message().Verify()
 }
 
-// proposal is of a hash that no block has. No field can hold a line's end, so the text reads in one way only.
-func (l *Listing) proposal() *cmtproto.Proposal {
-	hash := sha256.Sum256(fmt.Appendf(nil, "changeover listing\nkey %X%X\nname %s\npayee %s\npeer %s\ncontact %s\n",
-		l.Key.Ed25519, l.Key.Secp256K1, l.Name, l.Payee, l.Peer, l.Contact))
-	return &cmtproto.Proposal{
-		Type: cmtproto.ProposalType, Height: l.Proof.Height, Round: l.Proof.Round, PolRound: -1, Timestamp: l.Proof.Time,
-		BlockID: cmtproto.BlockID{Hash: hash[:], PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash[:]}},
+// Message is the listing as the chain takes it.
+func (l *Listing) Message() *types.Listing {
+	return &types.Listing{
+		ChainId: l.Chain, Name: l.Name, PubKey: l.Key, Payee: l.Payee, Peer: l.Peer, Contact: l.Contact,
+		ProviderChainId: l.Provider, Operator: l.Operator, Proof: types.ListingProof(l.Proof),
 	}
 }
+
+// Validate checks what the validator wrote.
+func (l *Listing) Validate() error { return l.Message().Validate() }
 
 // Read returns a listing only if it is for that chain, and its key has signed all of it.
 func Read(r io.Reader, chain string) (*Listing, error) {
@@ -132,7 +129,7 @@ func Read(r io.Reader, chain string) (*Listing, error) {
 	if err := l.Validate(); err != nil {
 		return nil, err
 	}
-	if err := l.verify(); err != nil {
+	if err := l.Message().Verify(); err != nil {
 		return nil, err
 	}
 	return &l, nil
@@ -165,57 +162,6 @@ func checkNames(value json.RawMessage) error {
 		}
 		if err := checkNames(inner); err != nil {
 			return err
-		}
-	}
-	return nil
-}
-
-func (l *Listing) verify() error {
-	key, err := l.Key.Parse()
-	if err != nil || len(l.Key.Ed25519) > 0 && len(l.Key.Secp256K1) > 0 {
-		return errors.New("its pub_key is not one ed25519 or secp256k1 key")
-	}
-	// Writing the bytes to sign panics on a time that protobuf cannot hold.
-	if l.Proof.Time.Before(roundZero) || l.Proof.Time.UTC().Year() > 9999 ||
-		!key.VerifySignature(cmttypes.ProposalSignBytes(l.Chain, l.proposal()), l.Proof.Signature) {
-		return errors.New("its key did not sign it: it is forged, or was edited")
-	}
-	return nil
-}
-
-// A peer goes onto command lines and into config.toml. It is not looked up: a listing stays true while its host is down.
-var peerForm = regexp.MustCompile(`^[0-9a-f]{40}@([\w.-]+|\[[0-9a-fA-F:.]+\]):\d+$`)
-
-// Validate checks what the validator wrote.
-func (l *Listing) Validate() error {
-	if l.Name == "" || len(l.Name) > types.MaxNameBytes {
-		return fmt.Errorf("the name %q has %d bytes, and must have 1 to %d", l.Name, len(l.Name), types.MaxNameBytes)
-	}
-	if err := errors.Join(checkLine("name", l.Name), checkLine("contact", l.Contact)); err != nil {
-		return err
-	}
-	if _, _, err := bech32.DecodeAndConvert(l.Payee); err != nil && l.Payee != "" {
-		return fmt.Errorf("the payee %q is not an address", l.Payee)
-	}
-	if l.Peer != "" && !isPeer(l.Peer) {
-		return fmt.Errorf("the peer %q must be written id@host:port", l.Peer)
-	}
-	return nil
-}
-
-func isPeer(peer string) bool {
-	_, err := strconv.ParseUint(peer[strings.LastIndex(peer, ":")+1:], 10, 16)
-	return err == nil && peerForm.MatchString(peer)
-}
-
-// checkLine refuses what would show as other than it is. The joiners, with which emoji and some scripts are spelt, do not.
-func checkLine(field, text string) error {
-	if text != strings.TrimSpace(text) {
-		return fmt.Errorf("the %s %q begins or ends with a space", field, text)
-	}
-	for _, r := range text {
-		if !unicode.IsGraphic(r) && !unicode.Is(unicode.Join_Control, r) || r == unicode.ReplacementChar {
-			return fmt.Errorf("the %s %q must be one line of visible text, and has the character %U", field, text, r)
 		}
 	}
 	return nil

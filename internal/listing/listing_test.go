@@ -42,14 +42,15 @@ func TestOnlyWhatTheKeySignedIsRead(t *testing.T) {
 		require.Equal(t, signed, *read)
 
 		for name, edit := range map[string]func(*Listing){
-			"chain":   func(l *Listing) { l.Chain = "sorrel-1" },
-			"name":    func(l *Listing) { l.Name = "Birch" },
-			"key":     func(l *Listing) { l.Key.Ed25519, l.Key.Secp256K1 = ed25519.GenPrivKey().PubKey().Bytes(), nil },
-			"payee":   func(l *Listing) { l.Payee = thief },
-			"peer":    func(l *Listing) { l.Peer = id + "@birch.example:26656" },
-			"contact": func(l *Listing) { l.Contact = "" },
-			"proof":   func(l *Listing) { l.Proof.Signature = nil },
-			"time":    func(l *Listing) { l.Proof.Time = time.Date(0, 1, 1, 0, 0, 0, 0, time.UTC) },
+			"chain":    func(l *Listing) { l.Chain = "sorrel-1" },
+			"name":     func(l *Listing) { l.Name = "Birch" },
+			"key":      func(l *Listing) { l.Key.Ed25519, l.Key.Secp256K1 = ed25519.GenPrivKey().PubKey().Bytes(), nil },
+			"payee":    func(l *Listing) { l.Payee = thief },
+			"peer":     func(l *Listing) { l.Peer = id + "@birch.example:26656" },
+			"contact":  func(l *Listing) { l.Contact = "" },
+			"operator": func(l *Listing) { l.Provider, l.Operator = "meridian-1", thief },
+			"proof":    func(l *Listing) { l.Proof.Signature = nil },
+			"time":     func(l *Listing) { l.Proof.Time = time.Date(0, 1, 1, 0, 0, 0, 0, time.UTC) },
 		} {
 			forged := signed
 			edit(&forged)

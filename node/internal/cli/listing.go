@@ -28,6 +28,9 @@ const listingHelp = `Prints this validator's listing: its consensus key, name, p
 one chain. It holds no secret. Publish it at an address that people know to be yours, and a chain's team
 can put you on a list of validators.
 
+If the chain follows one that you validate, give --provider-chain-id and --operator too. Run this in a new home, with a
+new key: your consensus key on that chain signs nothing. It then says what to do next.
+
 With a key file it needs no network, and the node may be running. With a remote signer (priv_validator_laddr)
 the node must be stopped, since the signer connects to this command in its place.`
 
@@ -39,7 +42,7 @@ func Listing() *cobra.Command {
 	var entry listing.Listing
 	var trustedRPC string
 	cmd := &cobra.Command{
-		Use: "listing", Short: "Print this validator's signed entry for a list of validators", Long: listingHelp, Args: cobra.NoArgs,
+		Use: "listing", Short: "Print this validator's signed entry for a list, or for opting in", Long: listingHelp, Args: cobra.NoArgs,
 		Example: "listing --chain-id larkspur-1 --name Alder --payee cosmos1... --peer alder.example.org:26656 > alder.json",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cmd.SilenceUsage = true
@@ -54,6 +57,9 @@ func Listing() *cobra.Command {
 			encoder := json.NewEncoder(cmd.OutOrStdout())
 			encoder.SetIndent("", "  ")
 			encoder.SetEscapeHTML(false)
+			if entry.Operator != "" {
+				defer fmt.Fprintf(cmd.ErrOrStderr(), optInSteps, entry.Provider, entry.Message().Tag(), cmd.Root().Name())
+			}
 			return encoder.Encode(entry)
 		},
 	}
@@ -63,6 +69,9 @@ func Listing() *cobra.Command {
 	set.StringVar(&entry.Payee, "payee", "", "the account that is paid for its work; with none, it goes unpaid")
 	set.StringVar(&entry.Peer, "peer", "", "host:port of this node, or id@host:port of a sentry, for the other validators to dial")
 	set.StringVar(&entry.Contact, "contact", "", "how to reach its operator, such as an email address")
+	set.StringVar(&entry.Provider, "provider-chain-id", "", "the chain that you validate, if this one follows it")
+	set.StringVar(&entry.Operator, "operator", "", "your validator's operator address on that chain, such as cosmosvaloper1...")
+	cmd.MarkFlagsRequiredTogether("provider-chain-id", "operator")
 	set.StringVar(&trustedRPC, "trusted-rpc", "", "a node of the chain that you trust; needed only by a remote signer that has voted on the chain")
 	return cmd
 }
