@@ -30,6 +30,8 @@ type Config struct {
 	RescueAfter  Duration `toml:"rescue_after,omitempty" comment:"How long to leave them to relayers, counting a block as a second at most. By default, 5s."`
 	SpendingFile string   `toml:"spending_file,omitempty" comment:"Holds the last day's spending. By default it is beside this file."`
 
+	Listings []string `toml:"listings,omitempty" comment:"Where the validators of a followed provider publish their listings: folders, files or https URLs."`
+
 	Chain    ChainConfig   `toml:"chain"          comment:"The chain that changes hands."`
 	Provider ChainConfig   `toml:"provider,omitempty"  comment:"The provider. Leave it out if the new set comes from elsewhere."`
 	Links    []ChainConfig `toml:"link,omitempty" comment:"A linked chain. With none, the courier serves the provider alone."`
@@ -87,6 +89,11 @@ func parseConfig(path string, text []byte) (cfg Config, _ error) {
 	}
 	cfg.SpendingFile = cmp.Or(cfg.SpendingFile, strings.TrimSuffix(filepath.Base(path), ".toml")+".spending.json")
 	anchorPaths(filepath.Dir(path), &cfg.SpendingFile)
+	for i, place := range cfg.Listings {
+		if !strings.Contains(place, "://") {
+			anchorPaths(filepath.Dir(path), &cfg.Listings[i])
+		}
+	}
 	for _, chain := range cfg.chains() {
 		if chain.KeyFile == "" {
 			chain.KeyFile = cfg.KeyFile
@@ -164,6 +171,9 @@ func (c Config) NamedClients() map[string][]string {
 func (c *Config) validate() error {
 	if c.RescueAfter != 0 && c.RescueAfter < Duration(time.Second) {
 		return errors.New(`rescue_after must be a second or more, as in "5s"`)
+	}
+	if len(c.Listings) > 0 && !c.hasProvider() {
+		return errors.New("listings are proven from the chain that is followed: name it as the [provider]")
 	}
 	var seen []string
 	for _, chain := range c.chains() {

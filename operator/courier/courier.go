@@ -106,7 +106,10 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 		}
 		if i == 0 && cfg.hasProvider() {
 			chain.forDuties, other.forDuties = c.treasury.forDuties(chain, other.chain), c.treasury.forDuties(other, chain.chain)
-			c.tasks = append(c.tasks, newProviderRelayer(chain, other, tips, budgets, memories, c.statusBoard).run, newEvidenceWatcher(chain, other, c.statusBoard).run)
+			between := providerLink{chain, other, tips, budgets, memories, c.treasury, c.statusBoard}
+			for _, s := range sourcesOf(cfg) {
+				c.tasks = append(c.tasks, s.duties(between)...)
+			}
 		}
 	}
 	return nil

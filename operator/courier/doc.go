@@ -4,7 +4,8 @@
 // to the tip: across a handoff, after later churn, and before expiry. It does the same for the
 // chain's own clients of its counterparties. For the provider it also carries the proofs that the
 // changeover module waits for, the provider channel's handshake and packets, the provider's share
-// of rewards, and evidence against the provider's validators.
+// of rewards, and evidence against the provider's validators. If the chain follows the provider, it
+// proves its set and its validators' opt-ins instead, and reports a fork of it.
 //
 // It is also every link's relayer of last resort: within a daily budget, it rescues the packets,
 // acknowledgements and timeouts that relayers have left waiting.

@@ -3,13 +3,11 @@ package courier
 import (
 	"bytes"
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
-	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/wait"
@@ -158,7 +156,7 @@ func (f *feed) findHandoffs(ctx context.Context, v *view, above int64) error {
 // readHistory lists a chain's changeovers: none, if it lacks the module.
 func readHistory(ctx context.Context, chain *ibcclient.Chain) ([]types.Changeover, error) {
 	response, err := types.NewQueryClient(chain).History(ctx, &types.QueryHistoryRequest{})
-	if errors.Is(err, sdkerrors.ErrUnknownRequest) {
+	if lacksModule(err) {
 		return nil, nil
 	}
 	return response.GetChangeovers(), err

@@ -221,7 +221,7 @@ func TestAPassOfTheProvidersRelayIsChargedToTheEndpointThatItRead(t *testing.T) 
 	chain.forDuties, provider.forDuties = treasury.forDuties(chain, provider.chain), treasury.forDuties(provider, chain.chain)
 	link := *p.Link
 	link.A.Chain, link.A.Sender, link.B.Chain, link.B.Sender = chain.chain, chain.forDuties, provider.chain, provider.forDuties
-	e := newProviderRelayer(chain, provider, nil, nil, nil, board)
+	e := newProviderRelayer(providerLink{chain: chain, provider: provider, statusBoard: board})
 	stop := inBackground(t.Context(), func(ctx context.Context) { e.carry(ctx, &link, relay.Options{Begin: e.beginPass}, e.packets) })
 	defer stop()
 

@@ -47,7 +47,8 @@ type relaying struct {
 	stop func()
 }
 
-func newProviderRelayer(chain, provider *host, feed *feed, budgets map[string]relay.Budget, memories map[string]*relay.Memory, statusBoard *statusBoard) *providerRelayer {
+func newProviderRelayer(between providerLink) *providerRelayer {
+	chain, provider, statusBoard := between.chain, between.provider, between.statusBoard
 	bothWays := func(what string) map[string]*line {
 		return map[string]*line{
 			provider.chain.ID(): statusBoard.line(provider.chain.ID(), what+" from "+chain.chain.ID()),
@@ -55,7 +56,7 @@ func newProviderRelayer(chain, provider *host, feed *feed, budgets map[string]re
 		}
 	}
 	return &providerRelayer{
-		chain: chain, provider: provider, feed: feed, budgets: budgets, memories: memories,
+		chain: chain, provider: provider, feed: between.tips, budgets: between.budgets, memories: between.memories,
 		channel:    statusBoard.line(provider.chain.ID(), "provider channel"),
 		named:      statusBoard.line(provider.chain.ID(), "clients of the plan"),
 		packets:    bothWays("packets"),
@@ -98,10 +99,10 @@ func (e *providerRelayer) advance(ctx context.Context) (moved bool, err error) {
 	ctx, end := step(ctx, e.chain.forDuties, e.provider.forDuties)
 	defer end()
 	response, err := providertypes.NewQueryClient(e.chain.chain).ConsumerRecord(ctx, &providertypes.QueryConsumerRecordRequest{})
-	if err != nil {
+	if err != nil && !lacksModule(err) {
 		return false, err
 	}
-	if response.Record.Id == 0 {
+	if response.GetRecord().Id == 0 {
 		return false, e.carryTransfers(ctx)
 	}
 	// A consumer that the chain has left may still be owed rewards, or have its channel to close.

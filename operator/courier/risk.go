@@ -29,6 +29,8 @@ const (
 	NotLaunched   Cause = "unlaunched"  // the provider has not launched the plan's consumer
 	AwaitingEpoch Cause = "epoch"       // the provider has more updates queued than can be proven, and sends them at its next epoch
 	Stopped       Cause = "stopped"     // the provider has stopped a consumer that the chain relies on
+	Halted        Cause = "halted"      // a followed provider has no header that is young enough to prove anything by
+	BadListing    Cause = "bad_listing" // a published listing cannot be read, or the chain refuses it
 	Rationed      Cause = "rationed"    // half of a budget is spent, and some who have had their share of the rest are left waiting
 	Capped        Cause = "capped"      // all of a budget is spent, and something is left waiting
 	Unrecorded    Cause = "unrecorded"  // the spending file cannot be written

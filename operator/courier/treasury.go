@@ -66,8 +66,15 @@ func (t *treasury) forLostClients(payer *host, followed *ibcclient.Chain) *lastR
 
 // forDuties is for proofs, set updates and evidence. No stranger can cause them, but an endpoint can say that they are wanted.
 func (t *treasury) forDuties(payer *host, source *ibcclient.Chain) *dutySender {
-	const purpose = "the provider channel"
-	limit := cmp.Or(payer.config.DailyGas, defaultDailyGas)
+	return t.dutySender(payer, source, "the provider channel", cmp.Or(payer.config.DailyGas, defaultDailyGas))
+}
+
+// forForks is apart, so that those who forge a header cannot first have all spent on their opt-ins.
+func (t *treasury) forForks(payer *host, source *ibcclient.Chain) *dutySender {
+	return t.dutySender(payer, source, "reporting forks of "+source.ID(), refreshGas)
+}
+
+func (t *treasury) dutySender(payer *host, source *ibcclient.Chain, purpose string, limit uint64) *dutySender {
 	common := t.open(payer, "gas for "+purpose, reserveGas, func(name string) terms { return terms{{name, limit}} })
 	return &dutySender{Submitter: payer.sender, common: common, lastResort: t.forLastResort(payer, source, purpose, divided(limit, source))}
 }

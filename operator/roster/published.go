@@ -1,0 +1,73 @@
+package roster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/changeover/internal/listing"
+	"example.org/changeover/internal/overview"
+)
+
+// mostPublished bounds what one index can have us fetch.
+const mostPublished = 2000
+
+// Published reads listings that need nobody to give them power, as those of a followed chain's validators do. The place is a folder
+// of them, one that ends in .json, or a file or URL that names one on each line. It returns all that are true, beside what is wrong with the rest.
+func Published(ctx context.Context, place, chain string) (found []*listing.Listing, _ error) {
+	locations, err := locationsAt(ctx, place)
+	members, failures := make([]Member, len(locations)), make([]error, len(locations))
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for i, location := range locations {
+		members[i].location = location
+		group.Go(func() error {
+			if err := members[i].fetch(ctx, chain); err != nil {
+				name := location
+				if isURL(location) { // there may be a key in its path
+					name = nameOf(location) + "/…/" + path.Base(shown(location))
+				}
+				failures[i] = fmt.Errorf("%s: %s", overview.Plain(name), overview.Plain(err.Error()))
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+	for _, m := range members {
+		if m.Listing != nil {
+			found = append(found, m.Listing)
+		}
+	}
+	return found, errors.Join(append(failures, err)...)
+}
+
+func locationsAt(ctx context.Context, place string) (locations []string, amiss error) {
+	if files, isFolder := listingsIn(place); isFolder {
+		return files, nil
+	}
+	if path.Ext(shown(place)) == ".json" {
+		return []string{place}, nil
+	}
+	text, err := readAll(ctx, place)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", nameOf(place), err)
+	}
+	for i, line := range strings.Split(string(text), "\n") {
+		if line = strings.TrimSpace(comment.ReplaceAllString(line, "")); line == "" {
+			continue
+		}
+		if len(locations) == mostPublished {
+			return locations, fmt.Errorf("%s names more than %d listings", nameOf(place), mostPublished)
+		}
+		if location, err := resolve(place, line); err == nil {
+			locations = append(locations, location)
+		} else if amiss == nil {
+			amiss = fmt.Errorf("%s, line %d: %w", nameOf(place), i+1, err)
+		}
+	}
+	return locations, amiss
+}
