@@ -10,7 +10,7 @@ each = failed=; for module in $(MODULES); do (cd $$module && $(1)) || failed="$$
 	[ -z "$$failed" ] || { echo "Failed in:$$failed"; exit 1; }
 
 .PHONY: build bench bench-payments baseline demo test costs unit race adopter adoption wasmd wasmd-test e2e faults power links review planted browser alerts interop pricefeed guides hermes verifiers spec lint types tidy proto release clean
-.PHONY: evm-test build-operator build-lab build-wasm chromium curl jq
+.PHONY: follow evm-test build-operator build-lab build-wasm chromium curl jq
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd build-operator build-lab build-wasm
@@ -112,6 +112,10 @@ power:
 faults: build
 	$(E2E) -tags e2e,slow -run "Fault|ThereAndBack" ./e2e
 	go test -count=1 -tags slow -run WarrantBack ./node/internal/signer
+
+# A chain follows another that churns, halts, forks and changes hands, and validators opt in by their own commands.
+follow: build
+	$(E2E) -tags e2e,slow -run AFollowedChain ./e2e
 
 # Links whose relayers sleep, fail or race: couriers rescue their packets, and a great backlog is cleared in time.
 links: build

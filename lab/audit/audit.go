@@ -119,7 +119,7 @@ func Outstanding(run *history.Run) []string {
 		(*auditor).paymentsAreSaved, (*auditor).clientsFollow, (*auditor).lateClientsFollow,
 		(*auditor).linksCarryPackets, (*auditor).packetsSettle, (*auditor).setIsFresh, (*auditor).hubsAreLeft,
 		(*auditor).validatorsWillComeBack, (*auditor).nodesWillCatchUp, (*auditor).fixedPaymentsHaveSettled, (*auditor).nothingHeldTheDrain,
-		(*auditor).archivesAreFilled, (*auditor).loadClientsClosed,
+		(*auditor).archivesAreFilled, (*auditor).loadClientsClosed, (*auditor).forkIsReported,
 	} {
 		check(a)
 	}

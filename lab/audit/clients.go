@@ -48,6 +48,8 @@ func (a *auditor) live(link *history.Link) bool {
 	case a.excusedByHalt():
 	case !link.WorkingAt(a.End()):
 		a.caveatf("The link to %s ended with no relayer at work, or no quorum at its far end.", link.Peer.ID)
+	case a.forkedOnPurpose(link.Peer):
+		a.caveatf("The link to %s was lost to a fork of that chain.", link.Peer.ID)
 	case a.leftIdle(link):
 		a.caveatf("A client of the link to %s expired while nobody served it.", link.Peer.ID)
 	default:
@@ -233,13 +235,15 @@ func (a *auditor) noClientFrozen() {
 }
 
 func (a *auditor) acceptedAreTrue() {
+	forged, _ := a.HubForgery()
 	for client := range a.allClients() {
 		root := client.Of.Block(int64(client.State.LatestHeight.RevisionHeight))
 		if root == nil || !bytes.Equal(root.AppHash, client.Root.Root.Hash) || !bytes.Equal(root.NextValidatorsHash, client.Root.NextValidatorsHash) {
 			a.failf("%s was created from a header that is not the chain's", client)
 		}
 		for _, update := range client.Updates {
-			if !isBlock(client.Of, update.Height, update.Hash) && !a.beyondTheRecord(client, update) {
+			planted := update == forged && a.forkedOnPurpose(client.Of)
+			if !isBlock(client.Of, update.Height, update.Hash) && !a.beyondTheRecord(client, update) && !planted {
 				a.failf("%s accepted a header at height %d that is not the chain's", client, update.Height)
 			}
 		}

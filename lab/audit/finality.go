@@ -97,7 +97,12 @@ func (a *auditor) commitsAreQuorums() {
 
 func (a *auditor) noFork() {
 	for _, chain := range a.Chains {
-		for _, fork := range a.forks(chain) {
+		forks := a.forks(chain)
+		if len(forks) > 0 && a.forkedOnPurpose(chain) {
+			a.caveatf("A fault had the hub's validators fork it.")
+			continue
+		}
+		for _, fork := range forks {
 			a.failf("%s", fork)
 		}
 	}
@@ -401,6 +406,9 @@ func (a *auditor) refusalIsFinal() {
 func (a *auditor) noDoubleSign() {
 	a.everyVoterWasHeard()
 	for _, chain := range a.Chains {
+		if a.forkedOnPurpose(chain) {
+			continue
+		}
 		for height, said := range heights(chain) {
 			signed := map[ballot]string{}
 			for ballot, block := range ballots(said) {

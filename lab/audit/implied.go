@@ -16,6 +16,8 @@ func implied() Group {
 		{ID: "5.3", Title: "The set keeps up with the hub", run: (*auditor).setIsFresh},
 		{ID: "5.4", Title: "Nothing depends on an old node after L+1", run: (*auditor).newSetStandsAlone},
 		{ID: "5.5", Title: "A hub that is left is paid, and its channel closed", run: func(a *auditor) { a.hubsAreLeft(); a.hubsArePaid() }},
+		{ID: "5.6", Title: "Each seat is what the followed chain's own record gives", run: (*auditor).seatsAreDue},
+		{ID: "5.7", Title: "A fork of the followed chain is reported within the delay", run: (*auditor).forkIsReported},
 	}}
 }
 
@@ -117,6 +119,9 @@ func (a *auditor) wasShedBefore(leg *history.Leg, block *history.Block, address 
 
 func (a *auditor) setIsFresh() {
 	leg := a.LastSwitch()
+	if leg != nil && leg.Follow != nil {
+		a.seatsKeepUp(leg)
+	}
 	if leg == nil || leg.Source != record.SourceHub {
 		return
 	}

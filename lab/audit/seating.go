@@ -15,6 +15,9 @@ func (a *auditor) handoffIsFresh() {
 		if named < 0 {
 			continue
 		}
+		if approval := a.Main.Block(leg.RenewedHeight); leg.BasedOn != nil && approval != nil && !leg.BasedOn.Time.After(approval.Time) {
+			a.failf("L = %d hands over by the hub's header %d, which is older than the plan's approval at height %d", leg.Handoff.Height, leg.BasedOn.Height, approval.Height)
+		}
 		decided := leg.NewestBy(a.sourceAtApproval(leg))
 		if leg.Find(leg.Handoff.NextSet, decided, leg.Handoff.Height) < 0 {
 			a.failf("L = %d hands over to the %s's set number %d, though it had decided on number %d when the plan was approved, at height %d",

@@ -40,8 +40,9 @@ var (
 	rescued       = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/rescued.zip") })
 	forked        = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/fork.zip") })
 	timed         = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/timed.zip") })
+	following     = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/following.zip") })
 
-	specimens = []func() (*specimen, error){original, originalRoute, troubled, broken, refusing, withV2, withContracts, rescued, forked, timed}
+	specimens = []func() (*specimen, error){original, originalRoute, troubled, broken, refusing, withV2, withContracts, rescued, forked, timed, following}
 )
 
 func readSpecimen(path string) (*specimen, error) {

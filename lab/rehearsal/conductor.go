@@ -13,6 +13,7 @@ import (
 	"example.org/changeover/lab/rehearsal/chains"
 	"example.org/changeover/lab/rehearsal/cluster"
 	"example.org/changeover/lab/rehearsal/faults"
+	"example.org/changeover/lab/rehearsal/followedhub"
 	"example.org/changeover/lab/rehearsal/governance"
 	"example.org/changeover/lab/rehearsal/internal/jobs"
 	"example.org/changeover/lab/rehearsal/internal/site"
@@ -36,6 +37,7 @@ type conductor struct {
 	binaries   programs.Binaries
 	chains     *chains.Chains
 	governance *governance.Governance
+	followed   followedhub.Hub
 	stake      *stake.Stake
 	uploads    *uploads.Uploads
 	monitor    *monitor.Monitor
@@ -100,6 +102,7 @@ func (c *conductor) play(ctx context.Context) error {
 	c.life.Go(watching, c.monitor.Follow)
 	c.life.Go(watching, c.monitor.FollowHealth)
 	c.life.Go(watching, c.monitor.ServePage)
+	c.life.Go(watching, c.followed.Narrate)
 	run, err := c.readRecord(ctx)
 	if err != nil {
 		return err

@@ -31,6 +31,10 @@ func (w *manifest) write() error {
 	retention := home.RetentionFor(s.Chain)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	route, err := w.route()
+	if err != nil {
+		return err
+	}
 	m := &record.Manifest{
 		Receipts:       true,
 		Name:           s.Name,
@@ -38,7 +42,7 @@ func (w *manifest) write() error {
 		Expect:         string(s.Expect),
 		Chain:          manifestChain(l.Chain),
 		Hub:            manifestChain(l.Hub),
-		Route:          w.route(),
+		Route:          route,
 		Contracts:      s.Chain.App == scenario.Wasm,
 		BlockTime:      s.Chain.BlockTime,
 		HubEpoch:       w.HubEpoch(),
@@ -83,7 +87,7 @@ func (w *manifest) write() error {
 	return record.WriteManifest(w.RecordDir(), m)
 }
 
-func (w *manifest) route() (route []record.Leg) {
+func (w *manifest) route() (route []record.Leg, err error) {
 	consumers := w.consumers()
 	for i, source := range w.Scenario.Plan.Route {
 		leg := record.Leg{Source: string(source)}
@@ -95,9 +99,33 @@ func (w *manifest) route() (route []record.Leg) {
 				leg.List = append(leg.List, record.Validator{PubKey: node.ConsensusKey().PubKey().Bytes(), Power: node.Power})
 			}
 		}
+		if source == scenario.FromFollow {
+			if leg.Follow, err = w.following(); err != nil {
+				return nil, err
+			}
+		}
 		route = append(route, leg)
 	}
-	return route
+	return route, nil
+}
+
+func (w *manifest) following() (*record.Following, error) {
+	share := func(f scenario.Fraction) float64 { return float64(f.Numerator) / float64(f.Denominator) }
+	terms := w.Scenario.Follow
+	following := &record.Following{
+		MinOptedIn: share(terms.MinOptedIn), PowerCap: share(terms.PowerCap), DailyTurnover: share(terms.DailyTurnover),
+		MinValidators: terms.Fewest(), Delay: terms.Delay, Step: terms.Step,
+	}
+	for _, validator := range w.Layout.Hub.Founders() {
+		entry, err := w.Layout.Listing(validator)
+		if err != nil {
+			return nil, err
+		}
+		following.Listings = append(following.Listings, record.Listing{
+			Operator: entry.Operator, HubKey: validator.ConsensusKey().PubKey().Bytes(), PubKey: entry.Key.Ed25519, Tag: entry.Message().Tag(),
+		})
+	}
+	return following, nil
 }
 
 func manifestChain(chain layout.Chain) record.Chain {

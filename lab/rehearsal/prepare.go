@@ -12,6 +12,7 @@ import (
 	"example.org/changeover/lab/rehearsal/crash"
 	"example.org/changeover/lab/rehearsal/faults"
 	"example.org/changeover/lab/rehearsal/fleet"
+	"example.org/changeover/lab/rehearsal/followedhub"
 	"example.org/changeover/lab/rehearsal/governance"
 	"example.org/changeover/lab/rehearsal/internal/site"
 	"example.org/changeover/lab/rehearsal/internal/steps"
@@ -126,6 +127,7 @@ func (n *Network) assemble(options Options, binaries programs.Binaries, traps ma
 		hooks.Instead = sh.rivalProposal
 	}
 	c.governance = governance.New(at, c.chains, c.steps, hooks)
+	c.followed = followedhub.Hub{Site: at, Chains: c.chains, Governance: c.governance}
 	if c.uploads, err = uploads.New(c.chains, c.governance); err != nil {
 		return err
 	}
@@ -134,7 +136,7 @@ func (n *Network) assemble(options Options, binaries programs.Binaries, traps ma
 	sh.faults = faults.New(faults.Config{
 		Faults: at.Scenario.Faults, Layout: at.Layout, Host: at.Host.Name, First: at.First(),
 		Fleet: sh.fleet, Crash: sh.fleet.Crash, Wire: sh.wire, Governance: c.governance, Churn: c.stake.Churn, Delegate: c.stake.Delegate,
-		Facts: n.cluster.Exchange, Report: sh.reportFault, Departed: at.AnnounceDeparture,
+		Followed: c.followed.Impose, Facts: n.cluster.Exchange, Report: sh.reportFault, Departed: at.AnnounceDeparture,
 	})
 	c.faults = sh.faults
 	n.Layout, n.Fleet, n.Chains, n.Governance, n.Stake, n.conductor = at.Layout, sh.fleet, c.chains, c.governance, c.stake, c

@@ -27,8 +27,8 @@ var (
 	dishonest  = []string{"lie", "equivocate"}
 	forgetting = []string{"wipe", "rollback"}
 	damaging   = []string{"wipe", "rollback", "corrupt"}
-	// Anyone may attack or delegate, and governance may vote, on any day.
-	everyday = []string{"attack", "delegate", "replan"}
+	// Anyone may attack or delegate, and governance may vote, on any day. Nor may anything that a followed chain does slow its follower.
+	everyday = []string{"attack", "delegate", "replan", "opt_out", "unbond", "fork", "hand_over"}
 )
 
 func (r *Run) addFault(e record.Entry) {

@@ -21,6 +21,8 @@ type Leg struct {
 	Versions       []Version // the sets that its source committed, in order
 	SourceErr      error     // why those are missing or cut short
 	Channel        *Channel  // the hub's end of the channel that carries them
+	BasedOn        *Block    // if it follows the hub: the header by which its first set was seated
+	Misseated      []error   // and each set for which the hub's record does not account
 
 	Handoff *Block // L, or nil
 	Until   int64  // the next leg's L, from which its source no longer has the say
@@ -81,6 +83,8 @@ func (r *Run) traceLegs() {
 			leg.SourceErr = r.traceStakingSets(leg)
 		case record.SourceList:
 			leg.SourceErr = r.traceListSets(leg)
+		case record.SourceFollow:
+			leg.SourceErr = r.traceFollowedSets(leg)
 		default:
 			leg.SourceErr = fmt.Errorf("%q is no source of a set", leg.Source)
 		}

@@ -9,6 +9,7 @@ import (
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	staking "github.com/cosmos/cosmos-sdk/x/staking/types"
 	icacontroller "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/controller/types"
 	transfer "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
@@ -44,6 +45,9 @@ var messageTypes = map[string]func() decoder{
 	"/changeover.provider.v1.MsgProveLaunch":                        func() decoder { return &hubProof{} },
 	"/changeover.provider.v1.MsgProveChannel":                       func() decoder { return &hubProof{} },
 	"/changeover.provider.v1.MsgProveNewest":                        func() decoder { return &queueProof{} },
+	"/changeover.follow.v1.MsgProveSet":                             func() decoder { return &setProof{} },
+	"/changeover.follow.v1.MsgProveOptIn":                           func() decoder { return &followProof{} },
+	"/cosmos.staking.v1beta1.MsgEditValidator":                      func() decoder { return &staking.MsgEditValidator{} },
 	"/cosmwasm.wasm.v1.MsgStoreAndInstantiateContract":              func() decoder { return &upload{} },
 	"/cosmwasm.wasm.v1.MsgExecuteContract":                          func() decoder { return &execution{} },
 	"/ibc.core.client.v1.MsgCreateClient":                           func() decoder { return &clienttypes.MsgCreateClient{} },

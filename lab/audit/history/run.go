@@ -41,6 +41,7 @@ type Run struct {
 	keys      verify.Keyring
 	sets      map[string]*verify.Set
 	sent      map[record.Hash]*sentTx
+	edits     map[string][]edit // on the hub, by operator
 	dishonest map[string]bool
 	voters    map[string]bool     // the nodes that are no sentries
 	sentries  map[string][]string // by the node that they stand in front of

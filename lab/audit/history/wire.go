@@ -49,6 +49,29 @@ func (p *queueProof) Unmarshal(message []byte) error {
 	return nil
 }
 
+// A followProof names a header of the hub, and the operator whose record it shows there.
+type followProof struct {
+	height   int64
+	operator string
+}
+
+// Unmarshal reads a MsgProveOptIn.
+func (p *followProof) Unmarshal(message []byte) error {
+	const height, record, operator = 3, 5, 1
+	*p = followProof{intField(message, height), string(bytesField(bytesField(message, record), operator))}
+	return nil
+}
+
+// A setProof shows the set that the header names, and has no operator.
+type setProof followProof
+
+// Unmarshal reads a MsgProveSet.
+func (p *setProof) Unmarshal(message []byte) error {
+	const height = 3
+	p.height = intField(message, height)
+	return nil
+}
+
 func proofIn(entry []byte) hubProof {
 	const proof, proofHeight = 2, 3
 	return hubProof{bytesField(entry, proof), intField(entry, proofHeight)}

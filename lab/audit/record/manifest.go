@@ -25,6 +25,7 @@ const (
 	SourceHub     = "hub"
 	SourceStaking = "staking"
 	SourceList    = "list"
+	SourceFollow  = "follow"
 )
 
 // A Manifest is what was set up. What then happened is in the entries.
@@ -120,6 +121,7 @@ type Leg struct {
 	Source     string      `json:"source"`
 	ConsumerID string      `json:"consumer_id,omitempty"` // for the hub: the consumer that the plan names
 	List       []Validator `json:"list,omitempty"`        // for a list: the one put to governance
+	Follow     *Following  `json:"follow,omitempty"`      // for following the hub
 }
 
 // A Node is a node of any chain.
@@ -163,7 +165,9 @@ func (m *Manifest) Validate() error {
 	switch {
 	case m.BlockTime <= 0:
 		return fmt.Errorf("%w: %s has no block_time", ErrDamaged, manifestFile)
-	case m.Daemon != nil && m.Daemon.NoHubLink && slices.ContainsFunc(m.Route, func(leg Leg) bool { return leg.Source == SourceHub }):
+	case slices.ContainsFunc(m.Route, func(leg Leg) bool { return (leg.Source == SourceFollow) != (leg.Follow != nil) }):
+		return fmt.Errorf("%w: %s must have the terms of following for each handoff that follows the hub, and no other", ErrDamaged, manifestFile)
+	case m.Daemon != nil && m.Daemon.NoHubLink && slices.ContainsFunc(m.Route, func(leg Leg) bool { return leg.Source == SourceHub || leg.Source == SourceFollow }):
 		return fmt.Errorf("%w: %s has a handoff to the hub, and no link to it", ErrDamaged, manifestFile)
 	}
 	return nil

@@ -62,6 +62,15 @@ func (c *Chains) Account(chain *ibcclient.Chain, key cryptotypes.PrivKey) (*ibcc
 	return ibcclient.NewAccount(chain, key, ibcclient.AccountOptions{GasPrice: price, Prefix: conventions.Prefixes.Account})
 }
 
+// AsHubOperator sends a transaction from the operator of one of the hub's validators. It waits out a hub that cannot be reached.
+func (c *Chains) AsHubOperator(ctx context.Context, validator *layout.Process, msgs ...sdk.Msg) error {
+	operator, err := c.Account(c.Hub, validator.AccountKey())
+	if err != nil {
+		return err
+	}
+	return waiting.Persist(ctx, func() error { _, err := operator.Submit(ctx, msgs...); return err })
+}
+
 func (c *Chains) denom(chain *ibcclient.Chain) string { return c.Layout.ChainOf(chain.ID()).Denom }
 
 func (c *Chains) dial() (err error) {

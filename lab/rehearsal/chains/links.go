@@ -16,6 +16,7 @@ import (
 	"example.org/changeover/lab/rehearsal/internal/waiting"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/load"
+	"example.org/changeover/lab/rehearsal/scenario"
 )
 
 // Link is the chain's connection to a counterparty. Its side A is the chain
@@ -158,6 +159,9 @@ func (c *Chains) SendLastPackets(ctx context.Context) error {
 		})
 	}
 	for _, link := range c.AllLinks() {
+		if link == c.HubLink && c.Scenario.Uses(scenario.ForkHub) { // its client is frozen
+			continue
+		}
 		for _, channel := range link.Transfers() {
 			send(link.A, link.B, channel.A)
 			send(link.B, link.A, channel.B)

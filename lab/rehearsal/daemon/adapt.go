@@ -11,6 +11,7 @@ import (
 
 	"example.org/changeover/internal/rehearsable"
 	"example.org/changeover/lab/rehearsal/scenario"
+	followtypes "example.org/changeover/x/changeover/follow/types"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 )
 
@@ -111,7 +112,11 @@ func (a *adaptation) nodes() {
 }
 
 func (a *adaptation) route() {
-	if a.Daemon.Provider = a.handles(&providertypes.MsgProveLaunch{}); a.Daemon.Provider || !slices.Contains(a.Plan.Route, scenario.FromHub) {
+	consumes, follows := a.handles(&providertypes.MsgProveLaunch{}), slices.Contains(a.Plan.Route, scenario.FromFollow)
+	if follows && !a.handles(&followtypes.MsgProveSet{}, &transfertypes.MsgTransfer{}) {
+		a.refuse(`plan.route: the daemon lacks the follow source or IBC transfers, so it cannot go to "follow": use "list" or "staking", or add them in its wiring`)
+	}
+	if a.Daemon.Provider = consumes || follows; consumes || !slices.Contains(a.Plan.Route, scenario.FromHub) {
 		return
 	}
 	if !slices.Equal(a.Plan.Route, a.defaults.Plan.Route) {

@@ -35,7 +35,8 @@ func conditionUnder(holds map[int]scenario.Fault, band behaviour.Band) condition
 			c.behaviour.Duplicate = true
 		case scenario.Drop:
 			c.behaviour.Drop = true
-		case scenario.Partition, scenario.Slow, scenario.Throttle, scenario.Churn, scenario.Cancel, scenario.Replan, scenario.Delegate:
+		case scenario.Partition, scenario.Slow, scenario.Throttle, scenario.Churn, scenario.Cancel, scenario.Replan, scenario.Delegate,
+			scenario.OptOut, scenario.Unbond, scenario.ForkHub, scenario.HandOver:
 			// These happen outside the process.
 		}
 	}

@@ -52,6 +52,8 @@ type Config struct {
 	Churn func(ctx context.Context, percent float64, among []*layout.Process) error
 	// Delegate bonds a fault's amount to the validators of some nodes.
 	Delegate func(context.Context, scenario.Fault, []*layout.Process) error
+	// Followed carries out a fault with one of [scenario.FollowVerbs]. Its undo is nil if there is nothing to undo.
+	Followed func(context.Context, scenario.Fault, []*layout.Process) (undo func() error, _ error)
 	// Departed is told, on every host, of the processes that a fault has taken away for good.
 	Departed func(names []string) error
 	// Report is told when a fault in which the host has a part begins, ends or fails. It may be called concurrently.
@@ -251,6 +253,8 @@ func (e *Engine) impose(ctx context.Context, i int, names []string) (undo func()
 		return nil, e.Churn(ctx, f.Amount.Percent, e.processes(names))
 	case scenario.Delegate:
 		return nil, e.Delegate(ctx, f, e.processes(names))
+	case scenario.OptOut, scenario.Unbond, scenario.ForkHub, scenario.HandOver:
+		return e.Followed(ctx, f, e.processes(names))
 	case scenario.Crash:
 		return infallible(func() {}), e.each(names, func(t *target) error { return e.crash(ctx, i, t) })
 	case scenario.Attack:

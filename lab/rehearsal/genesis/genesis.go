@@ -5,6 +5,7 @@
 package genesis
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -76,10 +77,14 @@ func (b Builder) Chain(defaults []byte) ([]byte, error) {
 
 // Hub is the hub's genesis, given its application's default app_state.
 func (b Builder) Hub(defaults []byte) ([]byte, error) {
-	return b.build(b.Layout.Hub, defaults, settings{
+	churning := settings{"staking.params.max_entries": 1_000_000} // churn unbonds far more often than people do
+	if b.Scenario.HubApp() != scenario.ICSProvider {
+		defaults = bytes.ReplaceAll(defaults, []byte(layout.ChainDenom), []byte(layout.HubDenom)) // if they are Larkspur's
+		return b.build(b.Layout.Hub, defaults, churning, b.rules(b.Layout.Hub).ofGovernance())
+	}
+	return b.build(b.Layout.Hub, defaults, churning, settings{
 		"provider.params.blocks_per_epoch":                  fmt.Sprint(b.Scenario.Hub.Epoch),
 		"provider.params.max_provider_consensus_validators": fmt.Sprint(max(180, b.Scenario.Hub.Validators)),
-		"staking.params.max_entries":                        1_000_000, // churn unbonds far more often than people do
 		// The default would pay no validator for the first two minutes.
 		"provider.params.number_of_epochs_to_start_receiving_rewards": "1",
 	})

@@ -120,9 +120,10 @@ func (g *Governance) spawnConsumer(ctx context.Context, id string) error {
 
 // ConsumerFor launches the consumer for a leg to the hub. It cannot be done
 // ahead of an earlier leg: the hub gives the next channel to the newest consumer.
+// A leg that follows the hub has no consumer, and its validators opt in instead.
 func (g *Governance) ConsumerFor(ctx context.Context, leg int) (string, error) {
 	if g.Scenario.Plan.Route[leg] != scenario.FromHub {
-		return "", nil
+		return "", g.optInToFollow(ctx, leg)
 	}
 	consumer, err := g.LaunchConsumer(ctx, g.NewSet())
 	if err == nil {

@@ -4,25 +4,15 @@ package governance
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
-	"time"
 
-	"cosmossdk.io/collections"
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
-	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
-	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
-	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 
-	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/lab/rehearsal/chains"
 	"example.org/changeover/lab/rehearsal/internal/site"
 	"example.org/changeover/lab/rehearsal/internal/steps"
-	"example.org/changeover/lab/rehearsal/internal/waiting"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -69,8 +59,10 @@ func (g *Governance) Consumers() []string {
 }
 
 // Authority is the account in whose name proposals take effect.
-func (g *Governance) Authority() string {
-	return g.Layout.Chain.Spell(authtypes.NewModuleAddress(govtypes.ModuleName))
+func (g *Governance) Authority() string { return g.electorate().authority() }
+
+func (g *Governance) electorate() electorate {
+	return electorate{g.Layout.Chain, g.chains.Chain, g.chains.Holder}
 }
 
 // Pass puts messages to the chain's governance, votes for them, and returns
@@ -78,45 +70,5 @@ func (g *Governance) Authority() string {
 func (g *Governance) Pass(ctx context.Context, title string, msgs ...sdk.Msg) error {
 	g.proposing.Lock() // each must know its own id beforehand
 	defer g.proposing.Unlock()
-	id, err := g.nextProposal(ctx)
-	if err != nil {
-		return err
-	}
-	deposit := sdk.NewCoins(sdk.NewCoin(g.Layout.Chain.Denom, gov.DefaultMinDepositTokens))
-	proposal, err := gov.NewMsgSubmitProposal(msgs, deposit, g.chains.Holder.Address(), "", title, title, false)
-	if err != nil {
-		return err
-	}
-	vote := &gov.MsgVote{ProposalId: id, Voter: g.chains.Holder.Address(), Option: gov.OptionYes}
-	// A second try cannot propose twice: its vote would name a proposal that is closed.
-	if err := waiting.Persist(ctx, func() error { _, err := g.chains.Holder.Submit(ctx, proposal, vote); return err }); err != nil {
-		return fmt.Errorf("proposing %q: %w", title, err)
-	}
-	var decided *gov.Proposal
-	err = waiting.Poll(ctx, 50*time.Millisecond, func() (bool, error) {
-		answer, err := gov.NewQueryClient(g.chains.Chain).Proposal(ctx, &gov.QueryProposalRequest{ProposalId: id})
-		decided = answer.GetProposal()
-		return err == nil && decided.GetStatus() != gov.StatusVotingPeriod, nil
-	})
-	if err == nil && decided.GetStatus() != gov.StatusPassed {
-		err = fmt.Errorf("the proposal %q did not take effect: %s", title, decided.GetFailedReason())
-	}
-	return err
-}
-
-// nextProposal reads the module's counter, since a chain with a past may have dropped its latest proposals.
-func (g *Governance) nextProposal(ctx context.Context) (id uint64, err error) {
-	err = waiting.Persist(ctx, func() error {
-		answer, err := ibcclient.Call(ctx, g.chains.Chain, func(ctx context.Context, node *rpchttp.HTTP) (*coretypes.ResultABCIQuery, error) {
-			return node.ABCIQuery(ctx, "/store/"+govtypes.StoreKey+"/key", govtypes.ProposalIDKey.Bytes())
-		})
-		if err != nil {
-			return err
-		}
-		if id, err = collections.Uint64Value.Decode(answer.Response.Value); err != nil {
-			return fmt.Errorf("the next proposal's id: %w: %s", err, answer.Response.Log)
-		}
-		return nil
-	})
-	return id, err
+	return g.electorate().pass(ctx, title, msgs...)
 }

@@ -111,6 +111,8 @@ func (g *Governance) planTerms(leg int, consumer string) types.Terms {
 	switch g.Scenario.Plan.Route[leg] {
 	case scenario.FromStaking:
 		return &types.StakingTerms{}
+	case scenario.FromFollow:
+		return g.followTerms()
 	case scenario.FromList:
 		list := &types.ListTerms{Pay: types.Fraction{Numerator: 1, Denominator: 4}}
 		for _, node := range g.Layout.Crew(leg + 1) {

@@ -59,7 +59,7 @@ func New(s scenario.Scenario, hosts ...Host) *Layout {
 		l.shares = append(l.shares, l.byHost[host.Name])
 	}
 	l.addChain(s)
-	l.Hub = l.addStockChain(HubID, HubDenom, HubNode, "hub", hubPowers(s))
+	l.addHub(s)
 	for i := range s.Links.Chains {
 		powers := slices.Repeat([]int64{linkPower}, s.Links.Validators)
 		l.Links = append(l.Links, l.addStockChain(LinkID(i), LinkDenom, LinkNode, fmt.Sprintf("link%d-", i), powers))
@@ -95,7 +95,7 @@ const linkPower = 100
 // hubPowers leaves the hub one validator if no set comes from it and no fault strikes it. It is then only another linked chain.
 func hubPowers(s scenario.Scenario) []int64 {
 	struck := slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Who.Group == scenario.HubNodes })
-	if struck || slices.Contains(s.Plan.Route, scenario.FromHub) {
+	if struck || s.Plan.UsesHub() {
 		return s.Hub.Powers
 	}
 	return s.Hub.Powers[:1]

@@ -188,7 +188,11 @@ func (pr *Programs) courierCommand(p *layout.Process) (process.Command, error) {
 			DailyGas: dailyGas(pr.Scenario.Load),
 		})
 	}
-	config := courier.Config{KeyFile: filepath.Join(pr.Home(p), "key"), Chain: served[0], Links: served[1:]}
+	listings, err := pr.publishListings(p)
+	if err != nil {
+		return process.Command{}, err
+	}
+	config := courier.Config{KeyFile: filepath.Join(pr.Home(p), "key"), Listings: listings, Chain: served[0], Links: served[1:]}
 	if pr.Scenario.LinksTheHub() {
 		config.Provider, config.Links = served[1], served[2:]
 	}

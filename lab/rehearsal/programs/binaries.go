@@ -18,6 +18,8 @@ var rogueVerbs = []scenario.Verb{scenario.Lie, scenario.Equivocate, scenario.Ske
 // WasmDaemon is the program of the example CosmWasm chain.
 const WasmDaemon = "larkspurd-wasm"
 
+var hubDaemons = map[scenario.HubApp]string{scenario.ICSProvider: "interchain-security-pd", scenario.StockChain: "linkd", scenario.Adopter: "larkspurd"}
+
 // Binaries are the paths of the programs that a rehearsal runs.
 type Binaries struct {
 	Chain, Hub, Link string
@@ -41,7 +43,7 @@ func FindBinaries(s scenario.Scenario, own, nodes string) (_ Binaries, err error
 	find := func(daemon string) string { return findIn(cmp.Or(nodes, own), daemon) }
 	found := Binaries{
 		tool: findIn(own, "changeover"), lab: findIn(own, "changeover-lab"),
-		Hub: find("interchain-security-pd"), Link: find("linkd"),
+		Hub: find(hubDaemons[s.HubApp()]), Link: find("linkd"),
 	}
 	findNode := find
 	if s.Chain.App == scenario.Wasm { // one program plays every part

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -42,16 +43,26 @@ const (
 	Attack     Verb = "attack"
 	Replan     Verb = "replan"
 	Delegate   Verb = "delegate"
+	OptOut     Verb = "opt_out"
+	Unbond     Verb = "unbond"
+	ForkHub    Verb = "fork"
+	HandOver   Verb = "hand_over"
 )
 
 // Verbs lists every verb.
 var Verbs = []Verb{
 	Kill, Crash, Leave, Pause, Wipe, Rollback, Corrupt, Partition, Slow, Throttle,
 	Lie, Equivocate, Skew, Reorder, Duplicate, Drop, Churn, Cancel, Replan, Delegate, Attack,
+	OptOut, Unbond, ForkHub, HandOver,
 }
 
+// FollowVerbs are what the hub's validators may do while the chain follows them.
+var FollowVerbs = []Verb{OptOut, Unbond, ForkHub, HandOver}
+
 // IsTransaction reports whether the verb is carried out on a chain, and does nothing to any process.
-func (v Verb) IsTransaction() bool { return v == Churn || v == Cancel || v == Replan || v == Delegate }
+func (v Verb) IsTransaction() bool {
+	return v == Churn || v == Cancel || v == Replan || v == Delegate || slices.Contains(FollowVerbs, v)
+}
 
 // WireVerbs are those that need a proxy on each connection.
 var WireVerbs = []Verb{Partition, Slow, Throttle}
@@ -100,6 +111,12 @@ func readWho(t *table, do Verb) Selector {
 		who := get(t, "who", Selector{Group: Strangers, Pick: All}, text(ParseSelector))
 		if who.Group != Strangers {
 			t.refuse("who", fmt.Errorf("only a stranger can attack, not %q", who))
+		}
+		return who
+	case OptOut, Unbond, ForkHub, HandOver:
+		who := get(t, "who", Selector{Group: HubNodes, Pick: All}, text(ParseSelector))
+		if who.Group != HubNodes {
+			t.refuse("who", fmt.Errorf("only the hub's validators can %s, not %q", do, who))
 		}
 		return who
 	case Churn:

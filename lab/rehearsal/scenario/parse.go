@@ -41,6 +41,7 @@ func Parse(text string, settings ...string) (Scenario, error) {
 		Load:      readLoad(file.table("load")),
 		Expect:    get(file.table("expect"), "outcome", Switched, oneOf(Switched, Waiting, Stalled)),
 	}
+	s.Follow = readFollow(file.table("follow"), s.Hub)
 	for _, t := range file.tables("faults") {
 		s.Faults = append(s.Faults, readFault(t))
 	}
@@ -105,7 +106,7 @@ func readHub(t *table) Hub {
 }
 
 func readPlan(t *table) Plan {
-	lap := get(t, "route", []Source{FromHub}, listOf(oneOf(FromHub, FromStaking, FromList)))
+	lap := get(t, "route", []Source{FromHub}, listOf(oneOf(FromHub, FromStaking, FromList, FromFollow)))
 	return Plan{
 		Route:    slices.Repeat(lap, get(t, "laps", 1, intBetween(1, maxCount))),
 		Lists:    get(t, "lists", 0, asCount),
@@ -216,5 +217,6 @@ func (s Scenario) check() error {
 		refuse(s.Chain.StockSentries && f.Who.Group == Sentries && f.Do == Lie, "faults[%d].do: with chain.stock_sentries, a sentry cannot lie", i+1)
 		refuse(f.Leg >= max(1, len(s.Plan.Route)), "faults[%d].handoff: %d is more than the route has", i+1, f.Leg+1)
 	}
+	s.checkFollow(refuse)
 	return errors.Join(problems...)
 }

@@ -45,6 +45,7 @@ func Random(seed int64) string {
 		d.reconsidered = thoughts != ""
 		d.printf("%s", thoughts)
 	}
+	d.followFaults()
 	d.realFaults()
 	rare := []func(){d.lastingOnOld, d.lastingOnNew, d.lastingOnCarrier, d.churn, d.oldSetLeaves}
 	for _, fault := range rare {

@@ -20,7 +20,10 @@ func drawItinerary(seed int64) *itinerary {
 	it := &itinerary{Rand: rand.New(rand.NewPCG(uint64(seed), 1))}
 	// A first handoff to staking would be over before any proposal could cancel it.
 	sources := []Source{FromHub, FromHub, FromList, FromStaking, FromStaking}
-	it.route = append(it.route, sources[it.IntN(3)])
+	if seed > lastSeedWithoutFollow {
+		sources = append([]Source{FromFollow, FromFollow, FromFollow}, sources...)
+	}
+	it.route = append(it.route, sources[it.IntN(len(sources)-2)])
 	for range it.IntN(3) {
 		it.route = append(it.route, sources[it.IntN(len(sources))])
 	}

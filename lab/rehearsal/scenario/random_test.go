@@ -14,8 +14,8 @@ func TestRandomScenariosAreValidRepeatableAndVaried(t *testing.T) {
 	verbs, events, picks := map[Verb]bool{}, map[Event]bool{}, map[Pick]bool{}
 	groups, apps, rescues := map[Group]bool{}, map[App]bool{}, map[bool]bool{}
 	epochs, inflations, fixed := map[int64]bool{}, map[float64]bool{}, map[float64]bool{}
-	for i := range int64(1000) {
-		seed := i/2 + i%2*(lastPlainSeed+1)
+	for i := range int64(1500) {
+		seed := i/3 + []int64{0, lastPlainSeed + 1, lastSeedWithoutFollow + 1}[i%3]
 		text := Random(seed)
 		require.Equal(t, text, Random(seed))
 		s, err := Parse(text)
@@ -46,9 +46,14 @@ func TestTheRecordedSeedsAreAsTheyWere(t *testing.T) {
 }
 
 func TestLaterSeedsHandOverFromEverySourceToEvery(t *testing.T) {
+	requirePairsOfSources(t, lastSeedWithoutRoute, 9)
+	requirePairsOfSources(t, lastSeedWithoutFollow, 16)
+}
+
+func requirePairsOfSources(t *testing.T, above int64, want int) {
 	pairs, legs := map[[2]Source]bool{}, map[int]bool{}
 	for seed := range int64(200) {
-		s, err := Parse(Random(lastSeedWithoutRoute + 1 + seed))
+		s, err := Parse(Random(above + 1 + seed))
 		require.NoError(t, err)
 		from := FromStaking
 		for _, to := range s.Plan.Route {
@@ -58,7 +63,7 @@ func TestLaterSeedsHandOverFromEverySourceToEvery(t *testing.T) {
 			legs[f.Leg] = true
 		}
 	}
-	require.Len(t, pairs, 9)
+	require.Len(t, pairs, want)
 	require.Len(t, legs, 3)
 }
 

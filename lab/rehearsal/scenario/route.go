@@ -14,10 +14,13 @@ const (
 	MainCrew
 )
 
+// UsesHub reports whether any set comes from the hub.
+func (p Plan) UsesHub() bool { return slices.ContainsFunc(p.Route, Source.IsTheHubs) }
+
 // Crews says which crew is in power at the start, and then after each handoff.
 func (p Plan) Crews() []int {
 	crews, firstList := []int{FoundingCrew}, MainCrew
-	if slices.Contains(p.Route, FromHub) {
+	if p.UsesHub() {
 		firstList++
 	}
 	lists, turns := 0, cmp.Or(p.Lists, len(p.Route))
@@ -25,7 +28,7 @@ func (p Plan) Crews() []int {
 		switch source {
 		case FromStaking:
 			crews = append(crews, FoundingCrew)
-		case FromHub:
+		case FromHub, FromFollow:
 			crews = append(crews, MainCrew)
 		case FromList:
 			crews, lists = append(crews, firstList+lists%turns), lists+1

@@ -23,6 +23,7 @@ type Scenario struct {
 	Chain     Chain
 	Hub       Hub
 	Plan      Plan
+	Follow    Follow
 	Links     Links
 	Couriers  Couriers
 	Relayers  []RelayerGroup
@@ -127,7 +128,11 @@ const (
 	FromHub     Source = "hub"
 	FromStaking Source = "staking"
 	FromList    Source = "list"
+	FromFollow  Source = "follow" // the hub's validators too, but by proofs alone
 )
+
+// IsTheHubs reports whether the hub's validators run the source's set.
+func (s Source) IsTheHubs() bool { return s == FromHub || s == FromFollow }
 
 // Links describes the linked chains. The link to the hub comes on top.
 type Links struct {

@@ -161,13 +161,18 @@ func parseBytes(s string) (int64, error) {
 }
 
 func parseTrustLevel(s string) (Fraction, error) {
+	if level, ok := parseFraction(s); ok && 3*level.Numerator >= level.Denominator {
+		return level, nil
+	}
+	return Fraction{}, fmt.Errorf(`want a fraction from "1/3" to "1/1", got %q`, s)
+}
+
+// parseFraction reads one from 0 to 1.
+func parseFraction(s string) (Fraction, bool) {
 	above, below, _ := strings.Cut(s, "/")
 	numerator, errAbove := strconv.ParseUint(above, 10, 16)
 	denominator, errBelow := strconv.ParseUint(below, 10, 16)
-	if errAbove != nil || errBelow != nil || denominator == 0 || 3*numerator < denominator || numerator > denominator {
-		return Fraction{}, fmt.Errorf(`want a fraction from "1/3" to "1/1", got %q`, s)
-	}
-	return Fraction{numerator, denominator}, nil
+	return Fraction{numerator, denominator}, errAbove == nil && errBelow == nil && denominator > 0 && numerator <= denominator
 }
 
 func parsePercent(s string) (float64, error) {

@@ -22,7 +22,7 @@ func (s *Stake) Churn(ctx context.Context, percent float64, first []*layout.Proc
 	defer s.churns.Unlock()
 	s.churns.count++
 
-	order := s.Layout.Draws(fmt.Sprint("churn/", s.churns.count)).Perm(len(s.Layout.Hub.Nodes))
+	order := s.Layout.Draws(fmt.Sprint("churn/", s.churns.count)).Perm(len(s.Layout.Hub.Founders()))
 	lateness := func(validator int) int {
 		if slices.ContainsFunc(first, func(p *layout.Process) bool { return p.Index == validator }) {
 			return 0
@@ -68,7 +68,7 @@ func shift(powers []int64, order []int, percent float64) []int64 {
 
 // delegatedPowers is how much of each hub validator's power is the holder's to move.
 func (s *Stake) delegatedPowers(ctx context.Context) ([]int64, error) {
-	validators := s.Layout.Hub.Nodes
+	validators := s.Layout.Hub.Founders()
 	answer, err := staking.NewQueryClient(s.chains.Hub).DelegatorDelegations(ctx, &staking.QueryDelegatorDelegationsRequest{
 		DelegatorAddr: s.chains.HubHolder.Address(),
 		Pagination:    &query.PageRequest{Limit: uint64(len(validators))},

@@ -60,7 +60,7 @@ func (s *Stake) validatorOf(node *layout.Process, f scenario.Fault) *layout.Proc
 		source = s.Scenario.Plan.Route[reign-1]
 	}
 	switch {
-	case source == scenario.FromHub && node.Serves(reign):
+	case source.IsTheHubs() && node.Serves(reign):
 		return s.Layout.Hub.Nodes[node.Index]
 	case source == scenario.FromStaking && node.GenesisPower > 0:
 		return node
