@@ -209,6 +209,9 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
 - [A changeover by hand](by-hand.md)
 - [A list from keys that their holders publish](published-keys.md)
+- [Rotating a listed key, and amending a list](rotating-a-listed-key.md)
+- [Paying a long list in turn](paying-in-turn.md)
+- [Telling explorers who signs](who-signs.md)
 
 ### Rehearsals
 

@@ -20,7 +20,7 @@ net=${PRACTICE_NET:-127.0.77}
 # Each machine has a folder for its home, and an address, so that all can use the usual ports.
 olds=(old1 old2 old3)
 news=(new1 new2 new3)
-machines=("${olds[@]}" "${news[@]}" rpc team courier link relayer1 relayer2 new4 new5 rpc2)
+machines=("${olds[@]}" "${news[@]}" rpc team courier link relayer1 relayer2 new4 new5 rpc2 spare)
 
 address() {
 	for i in "${!machines[@]}"; do
@@ -58,11 +58,12 @@ make_machine() {
 		export PROVIDER_RPC=http://$(provider_address $provider):26657 LINK_RPC=http://$(address link):26657
 		export MY_HOST=$ip OTHER_RPC=http://$(address rpc2):26657 LINKS="--link \$LINK_RPC"
 		export PUBLIC="$dir/public" LISTINGS="\${PRACTICE_SITE:-$dir/public}"
-		export ROSTER="\$LISTINGS/roster.txt"
+		export ROSTER="\$LISTINGS/roster.txt" CHAIN_REST=http://$(address rpc):1317 CHAIN_GRPC=$(address rpc):9090
 		# What client.toml would say.
 		export LARKSPURD_CHAIN_ID=larkspur-1 LARKSPURD_NODE=tcp://$(address rpc):26657 LARKSPURD_KEYRING_BACKEND=test
 		# What a machine of its own would not need.
 		export LARKSPURD_P2P_LADDR=tcp://$ip:26656 LARKSPURD_RPC_LADDR=tcp://$ip:26657 LARKSPURD_GRPC_ADDRESS=$ip:9090
+		export LARKSPURD_API_ADDRESS=tcp://$ip:1317
 		export LARKSPURD_P2P_ALLOW_DUPLICATE_IP=true LARKSPURD_P2P_ADDR_BOOK_STRICT=false
 	END
 	if [ "$kind" = alone ]; then
@@ -114,6 +115,7 @@ start_chain() {
 	found larkspurd .larkspur larkspur-1 ulark "$edit" "$1" "${olds[@]}"
 	for name in rpc rpc2; do
 		on "$name" larkspurd init "$name"
+		echo "export LARKSPURD_API_ENABLE=true" >>"$dir/$name/env"
 		cp "$dir/old1/.larkspur/config/genesis.json" "$dir/$name/.larkspur/config/"
 	done
 	for name in "${nodes[@]}"; do peers+=("$(on "$name" larkspurd comet show-node-id)@$(address "$name"):26656"); done

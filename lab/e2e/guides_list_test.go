@@ -44,11 +44,17 @@ func toAListWithLinks(t *testing.T, g guides, p *practice) {
 	p.listWithASignerThatHasVoted()
 	p.retireFounders(g)
 
-	p.do(g.take("list.md", "Amend the list"), "team")
+	resume := p.pause("new3") // so that no block is made without the member that rotates
+	p.askWhoSigns(g, "new3")
+	p.rotateUnderLoad(g, "new4")
+	resume()
+
+	amended := p.do(g.take("list.md", "Amend the list"), "team")
+	require.Regexp(t, `(?s)What changes:\n  "new5" joins[^\n]*\n  "new4" leaves\n\n.*who share 1/5 .*"new5" joins.*; "new4" leaves\.`, amended)
 	p.leaveRunning(g.take("list.md", "3. Join"), "new5")
 	p.passList(g)
 	p.awaitHandoff(2, "new1", "new2", "new3", "new5")
-	p.do(g.take("old-validator.md", "3. Leave"), "new4")
+	p.do(g.take("old-validator.md", "3. Leave"), "spare")
 
 	p.returnToStaking(g, 3, "new1", "new2", "new3")
 	p.await("the link to follow", func(s *overview.Picture) bool { return len(s.Links) == 1 && s.Links[0].State == overview.Following })
@@ -67,6 +73,8 @@ func toAListAlone(t *testing.T, g guides, p *practice) {
 	p.leaveRunning(g.take("staking.md", "1. Run a node"), "new5")
 	p.retireFounders(g)
 	require.Contains(t, p.do(`cat $PUBLIC/new4.json`, "team"), `"payee": "fern1`)
+	p.do(`echo export LARKSPURD_SIGN_MODE=amino-json >> env`, "new4") // as a Ledger signs
+	p.rotateUnderLoad(g, "new4")
 	p.returnToStaking(g, 2, "new1", "new2", "new5")
 }
 

@@ -202,6 +202,8 @@ type practice struct {
 	env  []string
 	// chains are the flags by which the tools find every chain.
 	chains string
+	// running has the process group that each machine was last left with.
+	running map[string]int
 }
 
 func startPractice(t *testing.T, network string) *practice {
@@ -210,7 +212,7 @@ func startPractice(t *testing.T, network string) *practice {
 	require.NoError(t, err)
 	t.Cleanup(lease.Release)
 
-	p := &practice{t: t, dir: filepath.Join(outDir(t), "practice"), chains: "--node $CHAIN_RPC $LINKS"}
+	p := &practice{t: t, dir: filepath.Join(outDir(t), "practice"), chains: "--node $CHAIN_RPC $LINKS", running: map[string]int{}}
 	if network == "provider" {
 		p.chains += " --provider $PROVIDER_RPC"
 	}
@@ -265,6 +267,7 @@ func (p *practice) leaveRunning(commands string, machines ...string) {
 		cmd, ended := p.shell(commands, name), make(chan struct{})
 		cmd.Stdout, cmd.Stderr = log, log
 		require.NoError(p.t, cmd.Start())
+		p.running[name] = cmd.Process.Pid
 		go func() {
 			defer close(ended)
 			p.fail(fmt.Errorf("what %s was to keep running has ended: %w", name, cmd.Wait()))

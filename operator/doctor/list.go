@@ -55,6 +55,10 @@ func published(f *Facts, found *findings) {
 		found.add(Problem, "A roster was given, but there is no plan that names a list.").mend("See that this is the proposal that you meant.")
 		return
 	}
+	if len(f.Own.Outdated) > 0 {
+		found.add(Warning, "These have rotated their keys since they published their listings, and the chain seats the new ones: %s.", overview.Some(f.Own.Outdated, listed)).
+			mend("Ask them to publish their new keys' listings in place of the old.")
+	}
 	unplanned := map[handoff.Address]types.ListedValidator{}
 	for _, v := range f.Published {
 		unplanned[v.Member().Address] = v
@@ -133,5 +137,8 @@ func listPay(f *Facts, found *findings) {
 	case pay.Numerator == pay.Denominator:
 		found.add(Warning, "They take all the fees and inflation. Stakers would have no reason to stay bonded, and only stakers can amend the list.").
 			mend("Leave the stakers a share, with a lower --pay.")
+	}
+	if f.listIsPaid() {
+		outEarned(f, found, pay, f.Subject.List.Validators)
 	}
 }

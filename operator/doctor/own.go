@@ -14,8 +14,10 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
+	distributiontypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	minttypes "github.com/cosmos/cosmos-sdk/x/mint/types"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
@@ -24,33 +26,40 @@ import (
 
 // Own is what matters when no provider stands behind the validators: they are a list's, or the chain's own staking's.
 type Own struct {
-	Stakers       overview.Set      // the bonded validators, with powers in proportion to their stake
-	Operators     map[string]string // the accounts that run them, by consensus address
+	Stakers       overview.Set       // the bonded validators, with powers in proportion to their stake
+	Operators     map[string]string  // the accounts that run them, by consensus address
+	Commissions   map[string]float64 // their rates, likewise
+	CommunityTax  float64
 	Bonded        sdk.Coin
 	Supply        math.Int
 	Mints         bool
 	KeyTypes      []string          // that consensus allows
 	DoubleSigners map[string]bool   // by consensus address
 	Modules       map[string]string // the names of module accounts, by address
+	Changes       []string          // that the subject makes to the list in power
+	Outdated      []string          // the names of the roster's listings whose keys have been rotated
 
 	Anchor    gather.Anchor
 	AnchorErr error
 }
 
 func (f *Facts) readOwn(ctx context.Context, network gather.Network) error {
-	f.Own = &Own{Operators: map[string]string{}}
+	f.Own = &Own{Operators: map[string]string{}, Commissions: map[string]float64{}}
 	f.Own.Anchor, f.Own.AnchorErr = network.Anchor(ctx)
 	chain := network.Chain
-	return errors.Join(f.readStake(ctx, chain), f.Own.readMint(ctx, chain), f.Own.readKeyRules(ctx, chain), f.Own.readModules(ctx, chain))
+	return errors.Join(f.readStake(ctx, chain), f.Own.readMint(ctx, chain), f.Own.readKeyRules(ctx, chain), f.Own.readModules(ctx, chain), f.readLists(ctx, chain))
 }
 
 // addressOf is a key's consensus address, as the chain writes it.
 func (f *Facts) addressOf(key types.PublicKey) string {
+	return f.addressed(types.MemberOf(key, 0).Address)
+}
+
+func (f *Facts) addressed(raw handoff.Address) string {
 	signing := f.Signing().Validators
 	if len(signing) == 0 {
 		return ""
 	}
-	raw := types.MemberOf(key, 0).Address
 	return gather.Readdress(signing[0].Address, raw[:])
 }
 
@@ -62,6 +71,13 @@ func (f *Facts) readStake(ctx context.Context, chain *ibcclient.Chain) error {
 	supply, err := banktypes.NewQueryClient(chain).SupplyOf(ctx, &banktypes.QuerySupplyOfRequest{Denom: params.BondDenom})
 	if err != nil {
 		return err
+	}
+	distribution, err := distributiontypes.NewQueryClient(chain).Params(ctx, &distributiontypes.QueryParamsRequest{})
+	if err != nil {
+		return err
+	}
+	if tax := distribution.Params.CommunityTax; !tax.IsNil() {
+		f.Own.CommunityTax, _ = tax.Float64()
 	}
 	stakers, err := gather.Stakers(ctx, chain)
 	bonded := math.ZeroInt()
@@ -77,6 +93,7 @@ func (f *Facts) readStake(ctx context.Context, chain *ibcclient.Chain) error {
 			validators = append(validators, overview.Validator{Name: v.Name, Address: f.addressOf(v.Key), Power: power})
 			_, operator, _ := bech32.DecodeAndConvert(v.Operator) // the chain wrote it
 			f.Own.Operators[f.addressOf(v.Key)] = gather.Readdress(f.Governance, operator)
+			f.Own.Commissions[f.addressOf(v.Key)] = v.Commission
 		}
 	}
 	f.Own.Stakers, f.Own.Bonded, f.Own.Supply = overview.NewSet(validators), sdk.Coin{Denom: params.BondDenom, Amount: bonded}, supply.Amount.Amount

@@ -61,6 +61,21 @@ func fromListBondedBy(operator string) func(*Facts) {
 	})
 }
 
+// commissioned has the SDK's usual rates.
+func commissioned(change func(*Facts)) func(*Facts) {
+	return toList(func(f *Facts, _ list) {
+		f.Own.CommunityTax, f.Own.Commissions, f.Own.Operators = 0.02, map[string]float64{}, map[string]string{}
+		for _, v := range f.Own.Stakers.Validators {
+			f.Own.Commissions[v.Address] = 0.1
+		}
+		change(f)
+	})
+}
+
+func afterRotation(change func(*Facts)) func(*Facts) {
+	return toList(func(f *Facts, _ list) { change(f); f.applyLists(Lists{Rotations: rotated("new1", "fresh")}) })
+}
+
 type list = []types.ListedValidator
 
 var ownCases = []ruleCase{
@@ -83,6 +98,19 @@ var ownCases = []ruleCase{
 	{"list-spread", Warning, "could sign any block", asPublished(func(l list) { l[0].Power = 81 })},
 	{"list-spread", Warning, "one payee", asPublished(func(l list) { l[0].Payee = l[3].Payee })},
 	{"list-pay", Warning, "pays them nothing", toList(func(f *Facts, _ list) { f.Subject.List.Pay = types.Fraction{} })},
+	{"list-pay", Warning, "The 4 that are only bonded keep 8.8% of the fees and inflation as commission, or 2.2% each. The 5 signers get 10%, or 2% each", commissioned(func(*Facts) {})},
+	{"list-pay", Sound, "", commissioned(func(f *Facts) { f.Subject.List.Pay = types.Fraction{Numerator: 11, Denominator: 100} })},
+	{"list-pay", Sound, "", commissioned(func(f *Facts) {
+		for _, v := range f.Own.Stakers.Validators {
+			f.Own.Operators[v.Address] = "new0-payee"
+		}
+	})},
+	{"published", Sound, "", afterRotation(func(f *Facts) { f.Published[1].PubKey = listedValidator("fresh").PubKey })},
+	{"published", Warning, "seats the new ones: new1", afterRotation(func(*Facts) {})},
+	{"listed-keys", Problem, "new1 has signed twice", afterRotation(func(f *Facts) {
+		f.Own.DoubleSigners[f.addressOf(f.Published[1].PubKey)] = true
+		f.Published[1].PubKey = listedValidator("fresh").PubKey
+	})},
 	{"list-pay", Warning, "take all", toList(func(f *Facts, _ list) { f.Subject.List.Pay.Numerator = 10 })},
 	{"list-pay", Warning, "stakers: new1 (20%), new2", asPublished(func(l list) { l[1].Payee, l[2].Payee = "", "" })},
 	{"list-spread", Warning, "one payee", asPublished(func(l list) { l[0].Payee = "NEW3-PAYEE" })},

@@ -28,6 +28,7 @@ func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
 		RpcCommandOptions: []*autocliv1.RpcCommandOptions{
 			{RpcMethod: "Status", Short: "Show the latest changeover, its gate and both sets"},
 			{RpcMethod: "Signers", Short: "List who signs the blocks, with each one's power, payee, missed blocks and earnings"},
+			{RpcMethod: "KeyRotations", Short: "List the listed keys that have been replaced"},
 			{RpcMethod: "History", Short: "List every changeover"},
 			{
 				RpcMethod:      "ValidatorStatus",

@@ -177,7 +177,7 @@ func (g *Guard) SignVote(chainID string, vote *cmtproto.Vote) error {
 	}
 	if err != nil {
 		g.held.hold(asked)
-		return fmt.Errorf("%w: %w", errWithheld, err)
+		return g.withheld(err)
 	}
 	g.beforeSigning(vote.Height)
 	if err = g.signVote(chainID, vote); err != nil {
@@ -192,7 +192,7 @@ func (g *Guard) SignProposal(chainID string, proposal *cmtproto.Proposal) error 
 	defer g.mu.Unlock()
 	g.readLease()
 	if err := g.policy.permit(proposalPosition(proposal)); err != nil {
-		return fmt.Errorf("%w: %w", errWithheld, err)
+		return g.withheld(err)
 	}
 	g.beforeSigning(proposal.Height)
 	if err := g.prepare(proposal.Height); err != nil {

@@ -71,6 +71,7 @@ func examine(ctx context.Context, target doctor.Target, out io.Writer, asJSON bo
 		err = printJSON(out, diagnosis)
 	} else {
 		target.Roster.Print(out)
+		facts.PrintChanges(out)
 		diagnosis.Print(out)
 	}
 	if err == nil && diagnosis.Count(doctor.Problem) > 0 {

@@ -76,7 +76,7 @@ func planCommand(where *networkFlags) *cobra.Command {
 for a plan, the same proposal raises it. The checks go to standard error; with a problem, the exit code is 1.
 
 ` + rosterHelp,
-		Example: `  changeover propose plan --list roster.txt --pay 1/10 > plan.json
+		Example: `  changeover propose plan --list roster.txt --pay 1/5 > plan.json
   changeover propose plan --to staking > plan.json
   changeover propose plan --config courier.toml --to follow --min-opted-in 1/2 --pay 1/10 > plan.json
   changeover propose plan --config courier.toml --consumer 7 --bonus 1000000000ulark > plan.json`,
@@ -110,7 +110,7 @@ for a plan, the same proposal raises it. The checks go to standard error; with a
 	f.Rules = f.Rules.WithDefaults()
 	flags := cmd.Flags()
 	flags.StringVar(&f.source, "to", "", "the `SOURCE` of the new set, if no other flag implies it: "+strings.Join(f.sources.names(), ", "))
-	flags.Var((*fraction)(&f.pay), "pay", "the signers' share of the fees and inflation, on a list or to follow (default: none)")
+	flags.Var((*fraction)(&f.pay), "pay", "the signers' share of the fees and inflation, on a list or to follow (default: none, but an amended list keeps its own)")
 	for name, source := range f.sources {
 		own := &cobra.Command{}
 		source.addFlags(own)

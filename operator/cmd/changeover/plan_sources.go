@@ -72,9 +72,10 @@ func (l *toList) check(*planFlags) error {
 }
 
 func (l *toList) draft(ctx context.Context, network gather.Network, f *planFlags) (err error) {
-	f.roster, err = readRoster(ctx, network, l.roster)
-	f.Terms, f.To = propose.ListTerms(f.roster, f.pay)
-	return err
+	if f.roster, err = readRoster(ctx, network, l.roster); err != nil {
+		return err
+	}
+	return f.ToList(ctx, network, f.roster, f.pay)
 }
 
 type toProvider struct {

@@ -27,7 +27,7 @@ chain's own command line takes. Nothing is signed or sent.
 
 ` + networkHelp,
 		Example: `  # To a list of validators, from the listings that they have published:
-  changeover propose plan --list roster.txt --pay 1/10 > plan.json
+  changeover propose plan --list roster.txt --pay 1/5 > plan.json
   # To the chain's own staking:
   changeover propose plan --to staking > plan.json
   # To a provider, in the order that leaves a stranger the least time to take the provider channel:

@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"strconv"
 	"time"
 
 	"cosmossdk.io/math"
@@ -67,10 +68,11 @@ func (g *Gatherer) readNames(ctx context.Context, status *types.QueryStatusRespo
 
 // A Staker is a validator of the chain's own staking module.
 type Staker struct {
-	Name     string
-	Operator string
-	Key      types.PublicKey
-	Bonded   math.Int // zero unless it is in staking's set
+	Name       string
+	Operator   string
+	Key        types.PublicKey
+	Bonded     math.Int // zero unless it is in staking's set
+	Commission float64
 }
 
 // Stakers lists them, bonded or not.
@@ -86,7 +88,8 @@ func Stakers(ctx context.Context, chain *ibcclient.Chain) (stakers []Staker, _ e
 			continue
 		}
 		if key, err := v.CmtConsPublicKey(); err == nil {
-			stakers = append(stakers, Staker{Name: overview.Plain(v.GetMoniker()), Operator: v.OperatorAddress, Key: types.KeyFromComet(key), Bonded: v.BondedTokens()})
+			rate, _ := strconv.ParseFloat(v.Commission.Rate.String(), 64) // a server may leave it out
+			stakers = append(stakers, Staker{Name: overview.Plain(v.GetMoniker()), Operator: v.OperatorAddress, Key: types.KeyFromComet(key), Bonded: v.BondedTokens(), Commission: rate})
 		}
 	}
 	return stakers, err

@@ -25,6 +25,11 @@ func (k *Keeper) RotateKey(goCtx context.Context, msg *types.MsgRotateKey) (*typ
 	return &types.MsgRotateKeyResponse{}, k.lists.Request(ctx, seats, msg)
 }
 
+func (q queries) KeyRotations(ctx context.Context, _ *types.QueryKeyRotationsRequest) (*types.QueryKeyRotationsResponse, error) {
+	rotations, err := q.lists.Rotations(sdk.UnwrapSDKContext(ctx))
+	return &types.QueryKeyRotationsResponse{Rotations: rotations}, err
+}
+
 // rotateKeys gives each new key its place once it is running at the tip, so that its member misses no block.
 func (k *Keeper) rotateKeys(ctx sdk.Context) error {
 	requests, err := k.lists.Requests(ctx)

@@ -15,10 +15,15 @@ type Keys struct {
 	from, to map[handoff.Address]types.KeyRotation
 }
 
+// Rotations are those that have been made.
+func (d SourceKind) Rotations(ctx sdk.Context) ([]types.KeyRotation, error) {
+	return all(ctx, d.rotated)
+}
+
 // Keys reads them.
 func (d SourceKind) Keys(ctx sdk.Context) (Keys, error) {
 	keys := Keys{map[handoff.Address]types.KeyRotation{}, map[handoff.Address]types.KeyRotation{}}
-	rotations, err := all(ctx, d.rotated)
+	rotations, err := d.Rotations(ctx)
 	for _, rotation := range rotations {
 		keys.from[rotation.Old()], keys.to[rotation.New()] = rotation, rotation
 	}
@@ -59,7 +64,7 @@ func (k Keys) heirsOf(addresses handoff.AddressSet) handoff.AddressSet {
 
 // Export lists the rotations that were made, and those that wait.
 func (d SourceKind) Export(ctx sdk.Context) ([]types.KeyRotation, error) {
-	made, madeErr := all(ctx, d.rotated)
+	made, madeErr := d.Rotations(ctx)
 	waiting, err := d.Requests(ctx)
 	return append(made, waiting...), errors.Join(madeErr, err)
 }
