@@ -20,7 +20,7 @@ const sdkModule = "github.com/cosmos/cosmos-sdk"
 // Every other decorator keeps its own. It is false, having done nothing, unless sdk.ChainAnteDecorators made the handler, with that
 // decorator in it. So it is with a fork of the SDK, whose decorator may do more with an account.
 func WrapSigners(handler sdk.AnteHandler, wrap func(ante.AccountKeeper) ante.AccountKeeper) (wrapped bool) {
-	if build, ok := debug.ReadBuildInfo(); !ok || slices.ContainsFunc(build.Deps, isForkedSDK) {
+	if sdkIsForked() {
 		return false
 	}
 	decorators := decoratorsOf(handler)
@@ -35,8 +35,11 @@ func WrapSigners(handler sdk.AnteHandler, wrap func(ante.AccountKeeper) ante.Acc
 	return wrapped
 }
 
-func isForkedSDK(module *debug.Module) bool {
-	return module.Path == sdkModule && module.Replace != nil && module.Replace.Path != module.Path
+func sdkIsForked() bool {
+	build, ok := debug.ReadBuildInfo()
+	return !ok || slices.ContainsFunc(build.Deps, func(module *debug.Module) bool {
+		return module.Path == sdkModule && module.Replace != nil && module.Replace.Path != module.Path
+	})
 }
 
 // chained is a closure that sdk.ChainAnteDecorators returns.
