@@ -298,6 +298,9 @@ func (p *Pool) read(in incoming, from origin) (*entry, sdk.Tx, error) {
 
 func (p *Pool) admit(e *entry, tx sdk.Tx, from origin) error {
 	p.verify(e)
+	if err := p.refuseEarly(e, tx); err != nil {
+		return err
+	}
 	if err := p.check(e, tx, from); err != nil || from == asQuestion {
 		return err
 	}
@@ -309,6 +312,16 @@ func (p *Pool) admit(e *entry, tx sdk.Tx, from origin) error {
 func (p *Pool) check(e *entry, tx sdk.Tx, from origin) error {
 	d := p.checkSlotOf(e)
 	defer p.lock(d)()
+	return p.checkIn(d, e, tx, from)
+}
+
+// checkIn is called with the slot locked.
+func (p *Pool) checkIn(d *checkSlot, e *entry, tx sdk.Tx, from origin) error {
+	if e.unvalidated {
+		if err := validate(tx); err != nil {
+			return Invalid{err}
+		}
+	}
 	p.refresh(d, e.class)
 	p.recheckBefore(d, e)
 	bases := d.view.sequences(e.claims)

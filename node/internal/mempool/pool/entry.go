@@ -55,6 +55,8 @@ type entry struct {
 	heavy bool
 	// foreseen is set if its signature was verified ahead.
 	foreseen bool
+	// unvalidated is set if its messages' own checks were left for the same turn as the ante handler's.
+	unvalidated bool
 	// local is set if a client of this node sent it.
 	local bool
 	// typed is set if it was admitted without the ante handler, and so has left its fee in no check slot.

@@ -180,7 +180,8 @@ func (l *ledger) pretend(branch storetypes.MultiStore, claims ...claim) {
 	}
 }
 
-// read decodes a transaction, and makes the checks that need no state. It calls turn before any message's own.
+// read decodes a transaction, and makes the checks that need no state. It calls turn before any message's own,
+// or leaves those to [validate] if turn is nil.
 func (l *ledger) read(in incoming, turn func()) (e *entry, tx sdk.Tx, err error) {
 	defer recoverInto(&err)
 	if tx = in.decoded; tx == nil {
@@ -193,7 +194,7 @@ func (l *ledger) read(in incoming, turn func()) (e *entry, tx sdk.Tx, err error)
 		return nil, nil, sdkerrors.ErrInvalidRequest.Wrap("must contain at least one message")
 	}
 	for _, message := range tx.GetMsgs() {
-		if checked, ok := message.(sdk.HasValidateBasic); ok {
+		if checked, ok := message.(sdk.HasValidateBasic); ok && turn != nil {
 			turn()
 			if err := checked.ValidateBasic(); err != nil {
 				return nil, nil, err
@@ -208,6 +209,16 @@ func (l *ledger) read(in incoming, turn func()) (e *entry, tx sdk.Tx, err error)
 	}
 	e, err = describe(in, tx)
 	return e, tx, err
+}
+
+func validate(tx sdk.Tx) (err error) {
+	defer recoverInto(&err)
+	for _, message := range tx.GetMsgs() {
+		if checked, ok := message.(sdk.HasValidateBasic); ok && err == nil {
+			err = checked.ValidateBasic()
+		}
+	}
+	return err
 }
 
 func (l *ledger) claimsIn(bytes []byte) []claim { return claimsIn(l.decode, bytes) }

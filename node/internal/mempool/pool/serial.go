@@ -61,6 +61,10 @@ func (p *Pool) decode(in incoming) (*entry, sdk.Tx, error) {
 		turn()
 	} else if p.blockDecoder != nil {
 		in.decoded = p.prepared.take(in.id)
+		if e, tx, err := p.ledger.read(in, nil); err == nil {
+			e.unvalidated = true
+			return e, tx, nil
+		}
 	}
 	e, tx, err := p.ledger.read(in, turn)
 	if unlock != nil {
@@ -82,6 +86,29 @@ func (p *Pool) verify(e *entry) {
 	}
 }
 
+// refuseEarly spares the application's lock a transaction that is a little way beyond others of its signer's.
+// What has been read of it is kept for its turn.
+func (p *Pool) refuseEarly(e *entry, tx sdk.Tx) error {
+	if p.app == nil || len(e.claims) != 1 {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.queue.lanes[e.claims[0].account]
+	if l == nil || !p.isOnlyEarly(l, e.claims[0]) || p.view.Load().sequence(e.claims[0].account) > l.next() {
+		return nil
+	}
+	if e.unvalidated && !isBulky(e.tx) {
+		p.prepared.put(e.id, tx)
+	}
+	return gap{l.next(), e.claims[0], e.class}
+}
+
+// isOnlyEarly reports whether a claim is a little way beyond others that count up.
+func (p *Pool) isOnlyEarly(l *lane, c claim) bool {
+	return len(l.entries) > 0 && c.sequence > l.next() && c.sequence-l.next() < uint64(p.limits.Txs)
+}
+
 // ignoresSequences reports whether the application accepts a transaction that is not the next of its signers, as one does that
 // takes a time for a nonce. Its slot is locked.
 func (p *Pool) ignoresSequences(d *checkSlot, e *entry, tx sdk.Tx, bases []uint64) bool {
@@ -89,12 +116,12 @@ func (p *Pool) ignoresSequences(d *checkSlot, e *entry, tx sdk.Tx, bases []uint6
 		return false
 	}
 	asIfNext := &entry{tx: e.tx}
-	onlyEarly := false // a little way beyond others that count up
+	onlyEarly := false
 	p.mu.Lock()
 	for i, c := range e.claims {
 		l := p.queue.lane(c.account, bases[i])
 		asIfNext.claims = append(asIfNext.claims, claim{c.account, l.next()})
-		onlyEarly = onlyEarly || len(l.entries) > 0 && c.sequence > l.next() && c.sequence-l.next() < uint64(p.limits.Txs)
+		onlyEarly = onlyEarly || p.isOnlyEarly(l, c)
 	}
 	p.mu.Unlock()
 	return !onlyEarly && !slices.Equal(asIfNext.claims, e.claims) && d.view.check(d.branch.CacheMultiStore(), asIfNext, tx, inFull) == nil

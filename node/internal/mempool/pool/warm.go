@@ -15,10 +15,11 @@ import (
 const longestAddress = 90
 
 // warm reads what a well-signed payment's check and execution are likely to, before either has the application's lock.
-// Stock IAVL takes a dozen reads of its database to find a key that is not in its cache. A wrong guess costs only its time.
+// Stock IAVL takes a dozen reads of its database to find a key that is not in its cache, and the chunked store unpacks a chunk.
+// A wrong guess costs only its time.
 func (v *view) warm(s *skimmed) {
 	defer func() { _ = recover() }() // the state may have been pruned meanwhile
-	if v.iavl == nil || v.balances == nil || s.class != payments {
+	if v.balances == nil || s.class != payments {
 		return
 	}
 	// The bank's MsgSend begins with these three, and so do most messages that pay.
