@@ -17,6 +17,7 @@ import (
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/turns"
+	"example.org/changeover/node/internal/serving"
 )
 
 const (
@@ -309,10 +310,14 @@ func (p *Pool) admit(e *entry, tx sdk.Tx, from origin) error {
 }
 
 // check files an entry if the application accepts it.
-func (p *Pool) check(e *entry, tx sdk.Tx, from origin) error {
+func (p *Pool) check(e *entry, tx sdk.Tx, from origin) (err error) {
 	d := p.checkSlotOf(e)
 	defer p.lock(d)()
-	return p.checkIn(d, e, tx, from)
+	if from == fromPeer || from == asOwed {
+		return p.checkIn(d, e, tx, from)
+	}
+	d.stack.run(func() { serving.As(serving.Request, func() { err = p.checkIn(d, e, tx, from) }) })
+	return err
 }
 
 // checkIn is called with the slot locked.

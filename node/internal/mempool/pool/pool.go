@@ -104,6 +104,7 @@ type checkSlot struct {
 	mu     sync.Mutex
 	view   *view
 	branch storetypes.CacheMultiStore
+	stack  warmStack
 }
 
 // New returns a pool for an application that [Suits] it. It admits nothing until it is told of a committed state.

@@ -24,6 +24,9 @@ func (p *Pool) Tend(ctx context.Context) {
 	var ahead sync.WaitGroup
 	defer ahead.Wait()
 	ahead.Go(func() { p.readAhead(ctx) })
+	if p.app != nil {
+		defer p.slotOf(payments, "").keepWarm()()
+	}
 	for {
 		select {
 		case <-ctx.Done():
