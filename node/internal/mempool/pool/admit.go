@@ -210,15 +210,19 @@ func (p *Pool) hasReached(c claim) bool {
 	return l != nil && l.next() >= c.sequence
 }
 
-// hear admits a transaction that another node has passed on.
-func (p *Pool) hear(in incoming, how depth) error {
+func (p *Pool) screenHeard(in incoming) error {
 	if err := p.screen(in); err != nil {
 		return err
 	}
 	if p.refusedLately(in.id) {
 		return Invalid{errRefusedLately}
 	}
-	if err := p.refuseUnread(in.tx, fromPeer); err != nil {
+	return p.refuseUnread(in.tx, fromPeer)
+}
+
+// hear admits a transaction that another node has passed on.
+func (p *Pool) hear(in incoming, how depth) error {
+	if err := p.screenHeard(in); err != nil {
 		return err
 	}
 	if judged, err := p.admitTyped(in, fromPeer); judged {

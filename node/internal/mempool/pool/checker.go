@@ -90,7 +90,9 @@ func (r *Reactor) checkNext(p *peer) bool {
 		}
 		return true
 	}
-	p.idled = 0
+	if p.idled = 0; p.listed && r.pool.app != nil {
+		return r.checkRun(p)
+	}
 	r.mu.Lock()
 	l, ok := p.inbox.next()
 	r.mu.Unlock()
