@@ -350,6 +350,7 @@ func (p *Pool) checkIn(d *checkSlot, e *entry, tx sdk.Tx, from origin) error {
 		return nil
 	}
 	e.height, e.checked = d.view.height(), d.view.height()
+	p.keepDecoded(e, tx)
 	if err := p.place(e, d.view, bases, from, true); err != nil {
 		return err
 	}

@@ -48,6 +48,7 @@ func (a *App) PrepareProposal(ctx context.Context, req *abci.RequestPreparePropo
 	case a.rejected > 0 && req.Height < a.rejected+waryBlocks: // perhaps for what every pool holds, and none would look at again before the next block
 		offer.Txs = a.pool.Vet(offer.Txs, req.Time)
 	}
+	defer a.pool.lendDecoded(offer.Txs)()
 	return a.Application.PrepareProposal(ctx, &offer)
 }
 

@@ -14,6 +14,42 @@ import (
 // decodedAhead is how far a block's decoding may be ahead of its execution. A decoded transaction is ten times as large.
 const decodedAhead = 256
 
+// decodedKept is a few busy blocks, and some 30 MB.
+const decodedKept = 8192
+
+// keepDecoded spares an entry's rechecks and proposals their decoding, as the SDK's own mempools do.
+// A block is always decoded anew, since a handler may have changed what it was given.
+func (p *Pool) keepDecoded(e *entry, tx sdk.Tx) {
+	if p.blockDecoder == nil || isBulky(e.tx) {
+		return
+	}
+	if count, _ := p.Size(); count < decodedKept {
+		e.decoded.Store(&tx)
+	}
+}
+
+func (l *ledger) decodedOf(e *entry) (sdk.Tx, error) {
+	if kept := e.decoded.Load(); kept != nil {
+		return *kept, nil
+	}
+	return l.app.TxDecode(e.tx)
+}
+
+// lendDecoded has the application's decoder give what has been kept of a proposal, until end is called.
+func (p *Pool) lendDecoded(proposal [][]byte) (end func()) {
+	if p.blockDecoder == nil {
+		return func() {}
+	}
+	b := newDecodedBlock(proposal)
+	for i, tx := range proposal {
+		if e := p.get(IDOf(tx)); e != nil {
+			b.txs[i].Store(e.decoded.Swap(nil))
+		}
+	}
+	p.blockDecoder.block.Store(b)
+	return func() { p.blockDecoder.block.Store(nil) }
+}
+
 // blockDecoder stands in for the SDK's own decoder, which reads no state. It decodes a block on another core than executes it.
 type blockDecoder struct {
 	decode sdk.TxDecoder
@@ -59,16 +95,21 @@ func (d *blockDecoder) take(encoded []byte) (sdk.Tx, error) {
 	return d.decode(encoded)
 }
 
-func (d *blockDecoder) begin(txs [][]byte) (end func()) {
-	if d == nil || len(txs) < 2 {
-		return func() {}
-	}
+func newDecodedBlock(txs [][]byte) *decodedBlock {
 	b := &decodedBlock{encoded: txs, places: make(map[*byte]int, len(txs)), txs: make([]atomic.Pointer[sdk.Tx], len(txs)), moved: make(chan struct{}, 1)}
 	for i, tx := range txs {
 		if len(tx) > 0 {
 			b.places[&tx[0]] = i
 		}
 	}
+	return b
+}
+
+func (d *blockDecoder) begin(txs [][]byte) (end func()) {
+	if d == nil || len(txs) < 2 {
+		return func() {}
+	}
+	b := newDecodedBlock(txs)
 	d.block.Store(b)
 	var worker sync.WaitGroup
 	worker.Go(func() { d.work(b) })

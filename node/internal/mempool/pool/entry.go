@@ -3,6 +3,7 @@ package pool
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -42,7 +43,7 @@ type claim struct {
 	sequence uint64
 }
 
-// entry is a transaction that waits. It keeps nothing decoded, which would be ten times as large.
+// entry is a transaction that waits.
 type entry struct {
 	id     ID
 	tx     []byte
@@ -68,6 +69,8 @@ type entry struct {
 	after  *entry
 	// checked is the height of the last state that it was checked on. Only a pool that rechecks reads it, under the application's lock.
 	checked int64
+	// decoded is ten times as large as tx, so only some keep it: see [Pool.keepDecoded].
+	decoded atomic.Pointer[sdk.Tx]
 
 	// When it came: after which block, and as which of the queue's arrivals.
 	height  int64

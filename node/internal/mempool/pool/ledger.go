@@ -277,7 +277,7 @@ func (v *view) check(branch storetypes.MultiStore, e *entry, tx sdk.Tx, d depth)
 
 // recheck checks a waiting entry again, and leaves its effects in the branch if it is still good.
 func (v *view) recheck(branch storetypes.MultiStore, e *entry) error {
-	tx, err := v.app.TxDecode(e.tx)
+	tx, err := v.decodedOf(e)
 	if err != nil {
 		return err
 	}

@@ -154,6 +154,7 @@ func (q *queue) remove(entries ...*entry) {
 			}
 		}
 		e.gone, e.after = true, nil
+		e.decoded.Store(nil)
 		delete(q.byID, e.id)
 		q.held[e.class].count--
 		q.held[e.class].bytes -= len(e.tx)
