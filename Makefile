@@ -3,8 +3,8 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-# The library, the operator's tool, the laboratory, its CosmWasm chain, and two chains that depend on the library.
-MODULES := . operator lab lab/wasmchain examples/adopter examples/evm
+# The library, the operator's tool, the laboratory, its CosmWasm chain, and the chains that depend on the library.
+MODULES := . operator lab lab/wasmchain examples/adopter examples/evm examples/incumbents
 # $(call each,COMMAND) runs a command in every module, and fails at the end if any failed.
 each = failed=; for module in $(MODULES); do (cd $$module && $(1)) || failed="$$failed $$module"; done; \
 	[ -z "$$failed" ] || { echo "Failed in:$$failed"; exit 1; }
@@ -26,9 +26,10 @@ build-wasm:
 	go build -C lab/wasmchain -o ../../bin/ ./cmd/larkspurd-wasm
 	install -C -m 644 "$$(go list -C lab/wasmchain -m -f '{{.Dir}}' github.com/CosmWasm/wasmvm/v3)/internal/api/libwasmvm.$$(uname -m).so" bin/
 
+ICS := github.com/cosmos/interchain-security/v7
 # The hub is ICS's provider, unmodified and on its own pins.
 bin/interchain-security-pd: lab/provider/go.mod lab/provider/go.sum
-	go build -C lab/provider -o ../../bin/ tool
+	go build -C lab/provider -o ../../bin/ $(ICS)/cmd/interchain-security-pd
 	@touch $@
 
 # The benchmarks that run real nodes. lab/bench/README.md lists them.
@@ -78,6 +79,19 @@ E2E := go test -C lab -count=1 -parallel $(NETWORKS) -timeout 60m
 # Another chain's daemon, before and after it adopts the module.
 adopter:
 	go build -C examples/adopter -o ../../bin/adopter/ ./before ./after
+
+# Chains that do not start on staking: ICS's two consumers, as they were released and once they have adopted the module, and proof of authority.
+.PHONY: incumbents incumbents-test
+incumbents: examples/incumbents/ics
+	go build -C lab/provider -o ../../bin/incumbents/ $(ICS)/cmd/interchain-security-cd $(ICS)/cmd/interchain-security-cdd
+	go build -C examples/incumbents -o ../../bin/incumbents/ ./consumer ./democracy ./authority
+
+examples/incumbents/ics: examples/incumbents/get-ics.sh examples/incumbents/go.mod
+	$<
+
+# Each of those changes hands under load, by the commands in its guide.
+incumbents-test: build incumbents hermes curl jq
+	$(E2E) -tags e2e,slow -run Incumbent ./e2e
 
 # CosmWasm's own daemon, as it was released and with the patch in examples/wasmd. WASMD=0.70 chooses the one on SDK 0.54.
 WASMD ?= 0.61
@@ -179,7 +193,7 @@ spec: .tools/spin
 .tools/spin:
 	.ci/cached.sh $@ "$$(sha256sum <handoff/spec/get-spin.sh)" handoff/spec/get-spin.sh $@
 
-lint: $(GOLANGCI_LINT)
+lint: $(GOLANGCI_LINT) $(addsuffix /ics,$(filter examples/incumbents,$(MODULES)))
 	@$(call each,go mod tidy -diff && $(abspath $(GOLANGCI_LINT)) run ./...)
 
 # Type-checks the JavaScript: the clients in lab/interop and examples/evm, and the dashboard's page.
@@ -188,7 +202,7 @@ types: lab/interop/node_modules examples/evm/client/node_modules
 	lab/interop/node_modules/.bin/tsc -p lab/interop
 	lab/interop/node_modules/.bin/tsc -p operator/dashboard/web
 
-tidy:
+tidy: examples/incumbents/ics
 	@$(call each,go mod tidy)
 	families/tidy
 	examples/evm/sdk54/run go mod tidy

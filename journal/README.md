@@ -109,6 +109,8 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [One consensus upgrade](one-consensus-upgrade.md)
 - [Leaving a hub](leaving-a-hub.md)
 - [Speaking cross-chain validation ourselves](own-ccv.md)
+- [Any module as a source](any-module-as-a-source.md)
+- [Leaving as a stock consumer](leaving-as-a-stock-consumer.md)
 - [What the hub is paid, and who decides](paying-the-hub.md)
 - [Heartbeats from a remote signer](remote-signers.md)
 - [The signing guard](signing-guard.md)

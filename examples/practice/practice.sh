@@ -4,7 +4,7 @@
 set -euo pipefail
 
 usage() {
-	echo "usage: $0 up DIR provider|linked|alone | down DIR [MACHINE...]" >&2
+	echo "usage: $0 up DIR provider|linked|alone|consumer|democracy|authority | down DIR [MACHINE...]" >&2
 	exit 2
 }
 fail() {
@@ -20,7 +20,7 @@ net=${PRACTICE_NET:-127.0.77}
 # Each machine has a folder for its home, and an address, so that all can use the usual ports.
 olds=(old1 old2 old3)
 news=(new1 new2 new3)
-machines=("${olds[@]}" "${news[@]}" rpc team courier link relayer1 relayer2 new4 new5 rpc2 spare)
+machines=("${olds[@]}" "${news[@]}" rpc team courier link relayer1 relayer2 new4 new5 rpc2 spare provider)
 
 address() {
 	for i in "${!machines[@]}"; do
@@ -156,7 +156,7 @@ await_blocks() {
 	fail "the node at $1 makes no blocks"
 }
 
-# hermes_chain ID ADDRESS DENOM
+# hermes_chain ID ADDRESS DENOM [PREFIX]
 hermes_chain() {
 	cat <<-END
 		[[chains]]
@@ -165,7 +165,7 @@ hermes_chain() {
 		rpc_addr = "http://$2:26657"
 		grpc_addr = "http://$2:9090"
 		event_source = { mode = "push", url = "ws://$2:26657/websocket", batch_delay = "200ms" }
-		account_prefix = "cosmos"
+		account_prefix = "${4:-cosmos}"
 		key_name = "relayer"
 		store_prefix = "ibc"
 		gas_price = { price = 0.001, denom = "$3" }
@@ -223,18 +223,8 @@ install_tools() {
 	fi
 }
 
-up() {
+start_chains() {
 	local name holders incoming="" chains relayers=()
-	[[ $kind =~ ^(provider|linked|alone)$ ]] || usage
-	[ ! -e "$dir" ] || fail "$dir exists: run $0 down $dir, and remove it"
-	! curl -s "http://$(address rpc):26657" >/dev/null || fail "a network is up at $net.x: take it down, or set PRACTICE_NET=127.0.78"
-	install_tools
-	mkdir "$dir/public"
-
-	echo "Starting the network, which takes up to a minute."
-	exec 3>&1 >"$dir/up.log" 2>&1
-	trap 'down; { grep -i -m 5 error "$dir/up.log" || true; echo "That failed: see the logs in $dir"; } >&3' EXIT
-	for name in "${machines[@]}"; do make_machine "$name"; done
 	# Every chain here spells an address in the same way, so one key serves on all.
 	holders="$(new_key relayer1 larkspurd relayer) $(new_key relayer2 larkspurd relayer) $(new_key courier larkspurd courier)"
 	jq -r .mnemonic "$dir/courier/courier.json" >"$dir/courier/courier.key"
@@ -252,6 +242,23 @@ up() {
 	fi
 	together "${chains[@]}"
 	together "${relayers[@]}"
+}
+
+up() {
+	local name
+	[[ $kind =~ ^(provider|linked|alone|consumer|democracy|authority)$ ]] || usage
+	[ ! -e "$dir" ] || fail "$dir exists: run $0 down $dir, and remove it"
+	! curl -s "http://$(address rpc):26657" >/dev/null || fail "a network is up at $net.x: take it down, or set PRACTICE_NET=127.0.78"
+	# shellcheck source=incumbents.sh
+	if [[ $kind =~ consumer|democracy|authority ]]; then source "$root/examples/practice/incumbents.sh"; fi
+	install_tools
+	mkdir "$dir/public"
+
+	echo "Starting the network, which takes up to a minute."
+	exec 3>&1 >"$dir/up.log" 2>&1
+	trap 'down; { grep -i -m 5 error "$dir/up.log" || true; echo "That failed: see the logs in $dir"; } >&3' EXIT
+	for name in "${machines[@]}"; do make_machine "$name"; done
+	start_chains
 	trap - EXIT
 	echo "It is up. To be one of its machines, in a new terminal: source $dir/team/env" >&3
 }

@@ -7,6 +7,7 @@ package overview
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -81,6 +82,14 @@ const (
 	Follow   = "follow"
 )
 
+// ModuleSource is the name of the source that another module is, or with none, of staking.
+func ModuleSource(module string) string {
+	if module == "" {
+		return Staking
+	}
+	return "x/" + Plain(module)
+}
+
 // sourceName finds the word in changeover.provider.v1.Terms, and in changeover.v1.StakingTerms.
 var sourceName = regexp.MustCompile(`(\w+)\.v\d+\.Terms$|(\w+)Terms$`)
 
@@ -89,6 +98,15 @@ func PlanOf(plan types.Plan) *Plan {
 	described := &Plan{Bonus: plan.HandoffBonus.String()}
 	if name := sourceName.FindStringSubmatch(plan.Source.GetTypeUrl()); name != nil {
 		described.Source = strings.ToLower(name[1] + name[2])
+	}
+	// A chain's own source must not pass for one that the tools know.
+	typeURL, module := plan.Source.GetTypeUrl(), types.ModuleTerms{}
+	switch ours := strings.HasPrefix(typeURL, "/changeover."); {
+	case typeURL == "":
+	case !ours && slices.Contains([]string{"", Staking, List, Provider, Follow}, described.Source):
+		described.Source = "/" + Plain(strings.TrimPrefix(typeURL, "/"))
+	case ours && described.Source == "module" && module.Unmarshal(plan.Source.Value) == nil:
+		described.Source = "x/" + Plain(module.Module)
 	}
 	return described
 }

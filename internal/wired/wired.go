@@ -26,6 +26,10 @@ type Parts struct {
 	Mempool        mempool.Mempool // its own, before wiring wrapped it
 
 	Dropped *Dropped
+	// Staked says that staking is a source. Currents has the set of each other module that is one, and Incumbent names any that the chain starts on.
+	Staked    bool
+	Currents  map[string]func(sdk.Context) ([]abci.ValidatorUpdate, error)
+	Incumbent string
 }
 
 // Dropped is shown the validator updates of other modules than x/changeover, if someone has set it.

@@ -49,8 +49,11 @@ func familyOf(folder string) (family, source string) {
 	return "", folder
 }
 
-// generated writes the tree that a folder is in.
+// generated writes the tree that a folder is in, or what its module lacks.
 func (p *plan) generated(folder string) []*job {
+	if strings.HasPrefix(folder, incumbents) {
+		return p.make(incumbents + "/ics")
+	}
 	family, _ := familyOf(folder)
 	if family == "" {
 		return nil

@@ -30,6 +30,7 @@ func repository(t *testing.T) string {
 		"broken/p_test.go":   tests("func TestIt(t *testing.T) { missing() }"),
 		"operator/p_test.go": tests("func TestPasses(t *testing.T) {}"),
 		"lab/untested/p.go":  "package p\nvar _ = missing",
+		"Makefile":           incumbents + "/ics:\n",
 	}
 	for _, module := range modules {
 		files[module+"/go.mod"], files[module+"/p.go"] = "module example.org/p\ngo 1.26\n", "package p"

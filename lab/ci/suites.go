@@ -10,7 +10,10 @@ import (
 )
 
 // modules are those that the Makefile names.
-var modules = []string{".", "operator", "lab", "lab/wasmchain", "examples/adopter", "examples/evm"}
+var modules = []string{".", "operator", "lab", "lab/wasmchain", "examples/adopter", "examples/evm", incumbents}
+
+// incumbents is the module that needs ICS's applications copied into it.
+const incumbents = "examples/incumbents"
 
 // What a job is taken to cost while the table does not know it.
 var (
@@ -47,6 +50,11 @@ var suites = map[string]func(p *plan) []*job{
 	"guides": func(p *plan) []*job {
 		return p.goTests(goSuite{name: "guides", module: "lab", packages: "./e2e", flags: []string{"-tags=e2e,slow"}, named: "Guides",
 			networks: true, fewestCores: 6, needs: p.make("build", "hermes", "pricefeed", "curl", "jq")})
+	},
+	// The short form of "make incumbents-test". Its nodes' CPU time is not measured either.
+	"incumbents": func(p *plan) []*job {
+		return p.goTests(goSuite{name: "incumbents", module: "lab", packages: "./e2e", flags: []string{"-tags=e2e,slow"}, named: "IncumbentDemocracy",
+			networks: true, fewestCores: 2, needs: p.make("build", "incumbents", "hermes", "curl", "jq")})
 	},
 	"adoption": func(p *plan) []*job {
 		return p.goTests(goSuite{name: "adoption", module: "examples/adopter", packages: ".", flags: []string{"-tags=slow"}, background: true})
@@ -165,7 +173,7 @@ func (p *plan) compiles(module string) []*job {
 }
 
 // builtFrom has the modules of those targets of the Makefile that are our own programs.
-var builtFrom = map[string][]string{"build": {"operator", "lab", "lab/wasmchain"}, "adopter": {"examples/adopter"}, "pricefeed": {"."}}
+var builtFrom = map[string][]string{"build": {"operator", "lab", "lab/wasmchain"}, "adopter": {"examples/adopter"}, "incumbents": {incumbents}, "pricefeed": {"."}}
 
 func (p *plan) make(targets ...string) (steps []*job) {
 	for _, target := range targets {

@@ -189,7 +189,7 @@ func (g guides) take(file, heading string) string {
 func (g guides) untaken() [][2]string {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(g.commands)), func(key [2]string) bool {
 		_, taken := g.taken.Load(key)
-		return taken
+		return taken || slices.Contains(incumbentsSteps, key)
 	})
 }
 

@@ -2,7 +2,11 @@ module changeover/stock/hub
 
 go 1.26
 
-tool github.com/cosmos/interchain-security/v7/cmd/interchain-security-pd
+tool (
+	github.com/cosmos/interchain-security/v7/cmd/interchain-security-cd
+	github.com/cosmos/interchain-security/v7/cmd/interchain-security-cdd
+	github.com/cosmos/interchain-security/v7/cmd/interchain-security-pd
+)
 
 require (
 	cloud.google.com/go v0.115.0 // indirect
@@ -22,6 +26,7 @@ require (
 	cosmossdk.io/store v1.1.1 // indirect
 	cosmossdk.io/tools/confix v0.1.2 // indirect
 	cosmossdk.io/x/evidence v0.1.1 // indirect
+	cosmossdk.io/x/feegrant v0.1.1 // indirect
 	cosmossdk.io/x/tx v0.13.7 // indirect
 	cosmossdk.io/x/upgrade v0.1.4 // indirect
 	filippo.io/edwards25519 v1.1.0 // indirect

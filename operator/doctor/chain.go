@@ -22,7 +22,7 @@ var chainRules = []rule{
 	{"evidence", "Evidence lasts as long as the old stake answers for it", func(f *Facts) bool { return f.Phase != handoff.Settled || f.Draft != nil }, evidence},
 	{"room", "Blocks have room for the new set", (*Facts).knowsRoom, room},
 	{"history", "The old blocks outlast the old set", (*Facts).knowsHolders, history},
-	{"submission", "Governance will take the file", (*Facts).submitting, submission},
+	{"submission", "Governance will take the file", func(f *Facts) bool { return f.submitting() && !f.NoGov }, submission},
 	{"proposal", "Governance can carry the proposal out", func(f *Facts) bool { return f.Draft != nil }, proposal},
 	{"bonus", "The community pool can pay the handoff bonus", func(f *Facts) bool { return f.ahead() && f.Subject.Bonus != "" }, bonus},
 	{"gate", "The new set is ready", func(f *Facts) bool { return f.Gate != nil && f.Draft == nil }, gate},
@@ -99,6 +99,13 @@ func proposal(f *Facts, found *findings) {
 		found.add(Problem, "Its authority is %q, which is not this chain's governance.", f.Draft.Authority).
 			mend("Set it to %s.", f.Governance)
 	}
+	if f.Draft.Foreign != "" {
+		found.add(Warning, "Its terms are of the type %q, which is not the library's. This tool cannot tell who would validate.", f.Draft.Foreign).
+			mend("Read them with the chain's own daemon.")
+	}
+	if f.NoGov {
+		found.add(Warning, "The chain has no x/gov, so there will be no vote.").mend("Have %s send it, by `tx changeover enact FILE`.", f.Governance)
+	}
 	for _, params := range f.Draft.Params {
 		if changes := consensusChanges(f.Consensus, params); len(changes) > 0 {
 			found.add(Problem, "It also changes consensus parameters that a changeover has no need to: %s.", strings.Join(changes, "; ")).
@@ -143,7 +150,9 @@ func consensusChanges(now cmtproto.ConsensusParams, msg *consensustypes.MsgUpdat
 }
 
 func bonus(f *Facts, found *findings) {
-	if coins, err := sdk.ParseCoinsNormalized(f.Subject.Bonus); err != nil || !f.CommunityPool.IsAllGTE(coins) {
+	if f.NoPool || strings.HasPrefix(f.InPower, "x/") {
+		found.add(Problem, "The chain would refuse a plan with a bonus: it has no community pool, or knows no payees of those who sign.").mend("Leave --bonus out.")
+	} else if coins, err := sdk.ParseCoinsNormalized(f.Subject.Bonus); err != nil || !f.CommunityPool.IsAllGTE(coins) {
 		found.add(Warning, "The bonus is %s, but the pool holds [%s]. It pays only as far as it reaches.", f.Subject.Bonus, f.CommunityPool).
 			mend("Fund the community pool before the handoff, or promise less.")
 	}

@@ -79,7 +79,7 @@ func Collect(ctx context.Context, p Target) (*Facts, error) {
 }
 
 func (f *Facts) readChain(ctx context.Context, network gather.Network) error {
-	staking, err := gather.Staking(ctx, network.Chain)
+	unbonding, err := network.Unbonding(ctx)
 	if err != nil {
 		return err
 	}
@@ -87,19 +87,20 @@ func (f *Facts) readChain(ctx context.Context, network gather.Network) error {
 	if err != nil {
 		return err
 	}
-	if f.CommunityPool, err = communityPool(ctx, network.Chain); err != nil {
+	if f.CommunityPool, err = communityPool(ctx, network.Chain); err != nil && !gather.NotServed(err) {
 		return err
 	}
-	f.Unbonding, f.EvidenceWindow = staking.UnbondingTime, consensus.Params.GetEvidence().GetMaxAgeDuration()
+	f.NoPool = err != nil
+	f.Unbonding, f.EvidenceWindow = unbonding, consensus.Params.GetEvidence().GetMaxAgeDuration()
 	if consensus.Params != nil {
 		f.Consensus = *consensus.Params
 	}
 	if f.submitting() {
 		answer, err := gov.NewQueryClient(network.Chain).Params(ctx, &gov.QueryParamsRequest{})
-		if err != nil {
+		if f.NoGov = gather.NotServed(err); err != nil && !f.NoGov {
 			return err
 		}
-		f.Gov = *cmp.Or(answer.Params, &gov.Params{})
+		f.Gov = *cmp.Or(answer.GetParams(), &gov.Params{})
 	}
 	f.Governance, err = network.Governance(ctx)
 	return err

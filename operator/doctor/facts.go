@@ -26,7 +26,8 @@ type Facts struct {
 	EvidenceWindow time.Duration            // as it will be, if the draft changes it
 	Consensus      cmtproto.ConsensusParams // as they are now
 	CommunityPool  sdk.Coins
-	Governance     string // the module's address
+	NoPool, NoGov  bool   // the chain lacks x/distribution, or x/gov
+	Governance     string // the address that may plan
 	EVMNeedsStake  bool   // it has an EVM, which looks the proposer up in x/staking
 
 	Provider  *Provider               // nil unless the subject names a provider, and its address is known
@@ -44,6 +45,7 @@ type Facts struct {
 
 // A Draft is a proposal that has not been put to the vote.
 type Draft struct {
+	Foreign        string // the type of its terms, if that is not the library's
 	Plan           *overview.Plan
 	Submission     *Submission // nil once governance has taken it
 	Authority      string

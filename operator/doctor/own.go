@@ -30,6 +30,7 @@ type Own struct {
 	Operators     map[string]string  // the accounts that run them, by consensus address
 	Commissions   map[string]float64 // their rates, likewise
 	CommunityTax  float64
+	Unstaked      bool // the chain has no x/staking
 	Bonded        sdk.Coin
 	Supply        math.Int
 	Mints         bool
@@ -65,6 +66,9 @@ func (f *Facts) addressed(raw handoff.Address) string {
 
 func (f *Facts) readStake(ctx context.Context, chain *ibcclient.Chain) error {
 	params, err := gather.Staking(ctx, chain)
+	if f.Own.Unstaked = gather.NotServed(err); f.Own.Unstaked {
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -124,6 +128,9 @@ func (o *Own) readKeyRules(ctx context.Context, chain *ibcclient.Chain) error {
 		if record.TypeUrl == sdk.MsgTypeURL(&offence) && offence.Unmarshal(record.Value) == nil {
 			o.DoubleSigners[offence.ConsensusAddress] = true
 		}
+	}
+	if gather.NotServed(err) {
+		return nil
 	}
 	return err
 }

@@ -13,7 +13,7 @@ import (
 
 // ownRules hold for a list and for staking alike.
 var ownRules = []rule{
-	{"stake", "Enough is bonded to guard the chain and its governance", (*Facts).hasOwn, stake},
+	{"stake", "Enough is bonded to guard the chain and its governance", func(f *Facts) bool { return f.toStaking() || f.hasOwn() && !f.Own.Unstaked }, stake},
 	{"minted", "Validators have more than fees to live on", func(f *Facts) bool { return f.toStaking() || f.toList() && f.listIsPaid() }, minted},
 	{"anchor", "New nodes have a block that they can trust", func(f *Facts) bool { return f.hasOwn() && f.ahead() && !f.hasNode() }, anchor},
 }
@@ -34,6 +34,10 @@ func (f *Facts) toStaking() bool { return f.hasOwn() && f.Subject.Source == over
 const littleBonded = 0.1
 
 func stake(f *Facts, found *findings) {
+	if f.Own.Unstaked {
+		found.add(Problem, "The chain has no staking module.").mend("Name a list, or first add staking in an upgrade.")
+		return
+	}
 	if len(f.Own.Stakers.Validators) == 0 {
 		found.add(Problem, "No validator is bonded, so staking has no set to offer, and no proposal can pass.").
 			mend("Have holders create validators, and delegate to them.")

@@ -46,8 +46,9 @@ var messageCodec = sync.OnceValue(func() *codec.ProtoCodec {
 // Choices are what a chain team decides about its plan.
 type Choices struct {
 	Terms   types.Terms
-	To      string // who gets the chain, for the voters to read
-	Caveat  string // ends the summary, even one that the team has written
+	Foreign json.RawMessage // in place of Terms, as checked by ForeignTerms
+	To      string          // who gets the chain, for the voters to read
+	Caveat  string          // ends the summary, even one that the team has written
 	Rules   types.Rules
 	Bonus   sdk.Coins
 	Replace bool // cancel the plan that is pending
@@ -58,6 +59,9 @@ type Choices struct {
 // Plan drafts the proposal for a changeover. It spells every rule out, so that voters see what
 // they approve, and first raises the evidence window if the plan would be refused without.
 func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error) {
+	if c.Foreign != nil {
+		c.Terms = standIn
+	}
 	plan, err := types.NewPlan(c.Terms, c.Rules.WithDefaults())
 	if err != nil {
 		return nil, err
@@ -83,7 +87,7 @@ func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error
 		msgs, summary = append(msgs, &types.MsgCancel{Authority: authority}), summary+" The plan that is pending is cancelled."
 	}
 	title := cmp.Or(c.Title, fmt.Sprintf("Hand %s over to a new validator set", network.Chain.ID()))
-	return write(ctx, network, title, strings.TrimSpace(cmp.Or(c.Summary, summary)+" "+c.Caveat), append(msgs, msg))
+	return write(ctx, network, title, strings.TrimSpace(cmp.Or(c.Summary, summary)+" "+c.Caveat), append(msgs, msg), c.Foreign)
 }
 
 // validate checks a plan as its chain would. The SDK reads addresses by a prefix that is global to the process.
@@ -109,16 +113,16 @@ func summarise(chain, to string, plan types.Plan) string {
 }
 
 func raiseEvidenceWindow(ctx context.Context, network gather.Network, authority string) ([]sdk.Msg, error) {
-	staking, err := gather.Staking(ctx, network.Chain)
+	unbonding, err := network.Unbonding(ctx)
 	if err != nil {
 		return nil, err
 	}
 	response, err := consensustypes.NewQueryClient(network.Chain).Params(ctx, &consensustypes.QueryParamsRequest{})
 	now := response.GetParams()
-	if err != nil || now.GetEvidence() == nil || now.Evidence.MaxAgeDuration >= staking.UnbondingTime {
+	if err != nil || now.GetEvidence() == nil || now.Evidence.MaxAgeDuration >= unbonding {
 		return nil, err
 	}
-	now.Evidence.MaxAgeDuration = staking.UnbondingTime
+	now.Evidence.MaxAgeDuration = unbonding
 	return []sdk.Msg{&consensustypes.MsgUpdateParams{Authority: authority, Block: now.Block, Evidence: now.Evidence, Validator: now.Validator, Abci: now.Abci}}, nil
 }
 
@@ -136,17 +140,20 @@ func Cancel(ctx context.Context, network gather.Network) ([]byte, error) {
 		return nil, err
 	}
 	return write(ctx, network, "Cancel the changeover", fmt.Sprintf("This withdraws plan %d, unless the swap comes first. The present validators carry on.", p.Plan.ID),
-		[]sdk.Msg{&types.MsgCancel{Authority: authority}})
+		[]sdk.Msg{&types.MsgCancel{Authority: authority}}, nil)
 }
 
-func write(ctx context.Context, network gather.Network, title, summary string, msgs []sdk.Msg) ([]byte, error) {
+func write(ctx context.Context, network gather.Network, title, summary string, msgs []sdk.Msg, foreign json.RawMessage) ([]byte, error) {
 	params, err := gov.NewQueryClient(network.Chain).Params(ctx, &gov.QueryParamsRequest{})
-	if err != nil {
+	if err != nil && !gather.NotServed(err) {
 		return nil, err
 	}
-	file := proposal{Submission: doctor.Submission{Title: title, Summary: summary, Deposit: sdk.Coins(params.Params.GetMinDeposit()).String()}}
+	file := proposal{Submission: doctor.Submission{Title: title, Summary: summary, Deposit: sdk.Coins(params.GetParams().GetMinDeposit()).String()}}
 	for _, msg := range msgs {
 		text, err := messageCodec().MarshalInterfaceJSON(msg)
+		if _, plans := msg.(*types.MsgPlan); plans && foreign != nil && err == nil {
+			text, err = withTerms(text, foreign)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package propose
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -53,14 +54,13 @@ func Fetch(ctx context.Context, network gather.Network, id uint64) (*doctor.Draf
 
 // pack keeps only the type of another module's message.
 func pack(raw json.RawMessage) (*codectypes.Any, error) {
-	var head struct {
-		Type string `json:"@type"`
-	}
-	if err := json.Unmarshal(raw, &head); err != nil {
+	switch typeURL, err := typeOf(raw); {
+	case err != nil:
 		return nil, err
-	}
-	if !isKnown(head.Type) {
-		return &codectypes.Any{TypeUrl: head.Type}, nil
+	case !isKnown(typeURL):
+		return &codectypes.Any{TypeUrl: typeURL}, nil
+	case typeURL == sdk.MsgTypeURL(&types.MsgPlan{}):
+		return packPlan(raw)
 	}
 	packed := &codectypes.Any{}
 	return packed, messageCodec().UnmarshalJSON(raw, packed)
@@ -86,11 +86,9 @@ func draftOf(msgs []*codectypes.Any) (*doctor.Draft, error) {
 }
 
 func note(draft *doctor.Draft, packed *codectypes.Any) error {
-	var msg sdk.Msg
-	if isKnown(packed.TypeUrl) {
-		if err := messageCodec().UnpackAny(packed, &msg); err != nil {
-			return err
-		}
+	msg, foreign, err := unpack(packed)
+	if err != nil {
+		return err
 	}
 	params, setsParams := msg.(*consensustypes.MsgUpdateParams)
 	plan, plans := msg.(*types.MsgPlan)
@@ -99,7 +97,9 @@ func note(draft *doctor.Draft, packed *codectypes.Any) error {
 	case planned && (plans || cancels):
 		return errors.New("it cancels or replaces the plan that comes before it")
 	case plans:
-		draft.Plan, draft.Authority = gather.PlanOf(plan.Plan), plan.Authority
+		named := plan.Plan
+		named.Source = cmp.Or(foreign, named.Source)
+		draft.Plan, draft.Authority, draft.Foreign = gather.PlanOf(named), plan.Authority, foreign.GetTypeUrl()
 		return validate(plan)
 	case cancels:
 		draft.Cancels = true

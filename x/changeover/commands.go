@@ -57,7 +57,7 @@ func (AppModule) GetTxCmd() *cobra.Command {
 		Args:    cobra.NoArgs,
 	})
 	module := &cobra.Command{Use: types.ModuleName, Short: "Propose a changeover or its end, or rotate a listed key", RunE: client.ValidateCmd}
-	module.AddCommand(plan, cancel, rotateKeyCommand())
+	module.AddCommand(plan, cancel, enactCommand(), rotateKeyCommand())
 	return module
 }
 
@@ -153,7 +153,7 @@ func propose(cmd *cobra.Command, clientCtx client.Context, msg sdk.Msg) error {
 	return send(cmd, clientCtx, proposal)
 }
 
-func send(cmd *cobra.Command, clientCtx client.Context, msg sdk.Msg) error {
+func send(cmd *cobra.Command, clientCtx client.Context, msgs ...sdk.Msg) error {
 	factory, err := tx.NewFactoryCLI(clientCtx, cmd.Flags())
 	if err != nil {
 		return err
@@ -165,7 +165,7 @@ func send(cmd *cobra.Command, clientCtx client.Context, msg sdk.Msg) error {
 	if clientCtx.Client != nil {
 		clientCtx = clientCtx.WithClient(refusalsFail{clientCtx.Client})
 	}
-	return tx.GenerateOrBroadcastTxWithFactory(clientCtx, factory, msg)
+	return tx.GenerateOrBroadcastTxWithFactory(clientCtx, factory, msgs...)
 }
 
 // refusalsFail is a node whose refusal of a transaction is an error, and not just a result to print.

@@ -63,6 +63,11 @@ func (app QueriedState) ask(ctx context.Context, path string, data []byte) ([]by
 func (app QueriedState) UnbondingPeriod(ctx context.Context) (time.Duration, error) {
 	var response stakingtypes.QueryParamsResponse
 	err := app.query(ctx, "/cosmos.staking.v1beta1.Query/Params", &stakingtypes.QueryParamsRequest{}, &response)
+	if errors.Is(err, errNotServed) { // the chain has no staking
+		var status types.QueryStatusResponse
+		err = app.query(ctx, "/changeover.v1.Query/Status", &types.QueryStatusRequest{}, &status)
+		return status.UnbondingTime, err
+	}
 	return response.Params.UnbondingTime, err
 }
 

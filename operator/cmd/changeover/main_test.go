@@ -53,7 +53,7 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 		{"doctor --config down.toml", "cannot read a-1", "name a node of it that is up"},
 		{"doctor --home absent", "absent/config/config.toml", "name the folder"},
 		{"doctor --home bad", "bad/config/config.toml", "mend the file"},
-		{"propose plan --to moon", `"moon" is no source`, "give one of follow, list, provider"},
+		{"propose plan --to moon", `"moon" is no source`, "give one of follow, list, module, provider"},
 		{"propose plan --to follow", "--min-opted-in has no default", "such as 1/2"},
 		{"propose plan --min-opted-in 1/2 --daily-turnover 1/2", "at most 1/3", "change that flag"},
 		{"propose plan --list roster.txt --power-cap 1/4", "different sources", "--to follow"},

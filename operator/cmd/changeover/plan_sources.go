@@ -32,12 +32,15 @@ type planSource interface {
 type planSources map[string]planSource
 
 func newPlanSources() planSources {
-	return planSources{overview.Staking: toStaking{}, overview.List: &toList{}, overview.Provider: &toProvider{}, overview.Follow: &toFollow{}}
+	return planSources{
+		overview.Staking: toStaking{}, overview.List: &toList{}, overview.Provider: &toProvider{}, overview.Follow: &toFollow{},
+		"module": &toModule{}, "terms": &toForeign{},
+	}
 }
 
 func (s planSources) names() []string { return slices.Sorted(maps.Keys(s)) }
 
-var errMixedSources = errors.New("the flags name different sources: give --consumer ID, --to staking, or else --list ROSTER or --to follow, with any --pay")
+var errMixedSources = errors.New("the flags name different sources: give --consumer ID, --to staking, --module NAME, --terms FILE, or else --list ROSTER or --to follow, with any --pay")
 
 // unpaid is a source that takes no --pay.
 type unpaid struct{}

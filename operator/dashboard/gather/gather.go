@@ -88,7 +88,7 @@ func (g *Gatherer) Glance(ctx context.Context) (*overview.Picture, error) {
 	if p.Plan != nil {
 		sourceNamed(p.Plan.Source).describe(status.Changeover.Plan, p.Plan)
 	}
-	p.Chain, p.BlockTime, p.Taken, p.InPower = g.Chain.ID(), tip.Time, time.Now().UTC(), overview.Staking
+	p.Chain, p.BlockTime, p.Taken, p.InPower = g.Chain.ID(), tip.Time, time.Now().UTC(), overview.ModuleSource(status.Incumbent)
 	if g.inPower != nil {
 		p.InPower = g.inPower.Source
 	}

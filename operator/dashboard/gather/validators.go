@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"time"
 
@@ -51,7 +52,7 @@ func (g *Gatherer) readNames(ctx context.Context, status *types.QueryStatusRespo
 		}
 	}
 	stakers, err := Stakers(ctx, g.Chain)
-	if err != nil {
+	if err != nil && !NotServed(err) {
 		g.unnamed = append(g.unnamed, "validators' names: "+Brief(err))
 	}
 	for _, v := range stakers {
@@ -62,6 +63,11 @@ func (g *Gatherer) readNames(ctx context.Context, status *types.QueryStatusRespo
 		// A source need not remember a plan that is over.
 		if err := sourceNamed(plan.Source).names(ctx, g.Network, plan, name); err != nil && (plan == g.inPower || i == len(g.plans)-1) {
 			g.unnamed = append(g.unnamed, "the "+plan.Source+"'s validators' names: "+Brief(err))
+		}
+	}
+	for _, m := range slices.Concat(status.Active, status.Next) { // as a source that the tools do not know has named them
+		if g.names[m.Address] == "" && m.Name != "" {
+			name(m.PubKey, m.Name)
 		}
 	}
 }

@@ -46,7 +46,7 @@ func (c *chain) makeBlock() error {
 	if c.tellMempool != nil {
 		c.tellMempool()
 	}
-	return nil
+	return c.checkModules()
 }
 
 func (c *chain) propose(txs []waiting) (*abci.RequestFinalizeBlock, error) {

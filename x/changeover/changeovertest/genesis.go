@@ -3,6 +3,7 @@ package changeovertest
 import (
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"cosmossdk.io/math"
 	upgradetypes "cosmossdk.io/x/upgrade/types"
@@ -16,7 +17,10 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 )
 
-const blockGas = 100_000_000
+const (
+	blockGas         = 100_000_000
+	longestLiability = 10 * 365 * 24 * time.Hour
+)
 
 // begin starts the chain, with vote extensions and a limit on gas.
 func (c *chain) begin(staked []validator) error {
@@ -25,6 +29,12 @@ func (c *chain) begin(staked []validator) error {
 		c.editGenesis(c.parts.Codec, state)
 	}
 	staking := stakingtypes.GetGenesisStateFromAppState(c.parts.Codec, state)
+	if !c.parts.Staked {
+		staking, staked = stakingtypes.DefaultGenesisState(), nil
+	}
+	if c.seatIncumbent != nil {
+		c.seatIncumbent(c.parts.Codec, state, updatesOf(c.newValidators("incumbent")))
+	}
 	c.hireUser(staking.Params.BondDenom)
 	if err := c.addStake(state, staking, staked); err != nil {
 		return err
@@ -35,6 +45,9 @@ func (c *chain) begin(staked []validator) error {
 	}
 	c.params = cmttypes.DefaultConsensusParams().ToProto()
 	c.params.Block.MaxGas, c.params.Evidence.MaxAgeDuration, c.params.Abci.VoteExtensionsEnableHeight = blockGas, staking.Params.UnbondingTime, 1
+	if len(c.parts.Currents) > 0 {
+		c.params.Evidence.MaxAgeDuration = longestLiability
+	}
 	started, err := c.app.InitChain(&abci.RequestInitChain{ChainId: c.chainID, Time: timeOf(0), InitialHeight: 1, ConsensusParams: &c.params, AppStateBytes: encoded})
 	if err != nil {
 		return fmt.Errorf("the genesis was refused: %w: the option Genesis can mend it", err)
@@ -63,14 +76,16 @@ func (c *chain) addStake(state map[string]json.RawMessage, staking *stakingtypes
 		staking.Validators = append(staking.Validators, entry)
 		staking.Delegations = append(staking.Delegations, stakingtypes.NewDelegation(c.user.address().String(), entry.OperatorAddress, shares))
 	}
-	state[stakingtypes.ModuleName] = cdc.MustMarshalJSON(staking)
+	if c.parts.Staked {
+		state[stakingtypes.ModuleName] = cdc.MustMarshalJSON(staking)
+	}
 
 	bank := banktypes.GetGenesisStateFromAppState(cdc, state)
 	bank.Supply, bank.Balances = nil, append(bank.Balances,
 		banktypes.Balance{Address: c.user.address().String(), Coins: c.fee.Add(stake).MulInt(math.NewInt(1000))},
 		banktypes.Balance{
 			Address: authtypes.NewModuleAddress(stakingtypes.NotBondedPoolName).String(),
-			Coins:   sdk.NewCoins(stake).MulInt(math.NewInt(int64(len(staked)))),
+			Coins:   sdk.NewCoins(sdk.NewCoin(stake.Denom, stake.Amount.MulRaw(int64(len(staked))))),
 		})
 	state[banktypes.ModuleName] = cdc.MustMarshalJSON(bank)
 

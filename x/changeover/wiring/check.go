@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 
+	evidencetypes "cosmossdk.io/x/evidence/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
@@ -39,8 +40,8 @@ func (cfg Config) check() error {
 	case cfg.Treasury != "" && cfg.Accounts.GetModuleAddress(cfg.Treasury) == nil:
 		return fmt.Errorf("Config.Treasury is %q, and the account keeper has no such module account", cfg.Treasury)
 	case cfg.Staking == nil:
-	case cfg.Keys[slashingtypes.StoreKey] == nil:
-		return errors.New("Config.Keys lacks the store of x/slashing: pass the map of all the application's keys")
+	case cfg.Keys[slashingtypes.StoreKey] == nil || cfg.Incumbent != nil && cfg.Keys[evidencetypes.StoreKey] == nil:
+		return errors.New("Config.Keys lacks the store of x/slashing or x/evidence: pass the map of all the application's keys")
 	default:
 		if err := cfg.community().Check(cfg.Accounts); err != nil {
 			return err

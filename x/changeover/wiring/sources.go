@@ -9,6 +9,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"example.org/changeover/internal/wired"
 	"example.org/changeover/x/changeover/internal/source/module"
 	"example.org/changeover/x/changeover/types"
 )
@@ -73,6 +74,16 @@ func (m *ModuleSource) Install(_ Config, c *Changeover) types.SourceKind {
 type installedModule struct {
 	*ModuleSource
 	source *module.Source
+}
+
+func (c *Changeover) showSources(parts *wired.Parts) {
+	parts.Staked, parts.Currents = c.ownStaking != nil, map[string]func(sdk.Context) ([]abci.ValidatorUpdate, error){}
+	for _, m := range c.modules {
+		parts.Currents[m.Name] = m.Current
+	}
+	if c.cfg.Incumbent != nil {
+		parts.Incumbent = c.cfg.Incumbent.Name
+	}
 }
 
 func (cfg Config) extensions() []Extension {

@@ -41,6 +41,9 @@ func (c *Changeover) findVoters() error {
 			m.source.Voters = append(m.source.Voters, c.voters[name])
 		}
 	}
+	if _, shared := c.voters[slashingtypes.ModuleName]; shared && c.ownStaking != nil {
+		c.ownStaking.SharesSlashing = true
+	}
 	for _, name := range slices.Sorted(maps.Keys(stockVoters)) {
 		_, claimed := c.voters[name]
 		begins, ok := modules[name].(appmodule.HasBeginBlocker)

@@ -47,8 +47,8 @@ type Config struct {
 	Basics       module.BasicManager
 	Configurator module.Configurator
 
-	// Staking is the SDK's keeper, or the one within yours. A chain that has none leaves it out, with Distribution and Slashing,
-	// and sets Incumbent and Authority. It may leave Evidence out too.
+	// Staking is the SDK's keeper, or the one within yours. A chain that has none leaves it out, with Distribution,
+	// and sets Incumbent and Authority. It may leave Slashing and Evidence out too.
 	Staking      *stakingkeeper.Keeper
 	Distribution *distrkeeper.Keeper
 	Slashing     *slashingkeeper.Keeper

@@ -19,7 +19,6 @@ import (
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
-	"example.org/changeover/handoff"
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/x/changeover/internal/community"
 	"example.org/changeover/x/changeover/internal/voters"
@@ -36,6 +35,8 @@ type Source struct {
 	Treasury community.Treasury
 	// Wrapped has the chain's own versions of those three modules, by name. They take the place of the keepers' blockers.
 	Wrapped map[string]voters.Voter
+	// SharesSlashing says that another source has x/slashing among its voters.
+	SharesSlashing bool
 }
 
 var _ types.SourceKind = (*Source)(nil)
@@ -51,9 +52,6 @@ func (s *Source) Source(types.Terms) types.Source { return s }
 
 // CheckNewest has nothing to check: the set is read where it is made.
 func (*Source) CheckNewest(sdk.Context) error { return nil }
-
-// Activated has nothing to do: staking's hooks have already run.
-func (*Source) Activated(sdk.Context, handoff.Set) error { return nil }
 
 // HandleLastCommit pays the last commit's signers and counts who missed it.
 func (s *Source) HandleLastCommit(ctx sdk.Context, commit types.LastCommit) error {
@@ -111,6 +109,12 @@ func (s *Source) distribute(ctx sdk.Context) error {
 
 // HandleEvidence slashes, jails and tombstones.
 func (s *Source) HandleEvidence(ctx sdk.Context) error {
+	offences := ctx.CometInfo().GetEvidence()
+	for i := range offences.Len() { // again, since an export loses slashing's record of keys
+		if err := s.makePunishable(ctx, offences.Get(i).Validator().Address()); err != nil {
+			return err
+		}
+	}
 	if own, wrapped := s.Wrapped[evidencetypes.ModuleName]; wrapped {
 		return own.ShowEvidence(ctx)
 	}
