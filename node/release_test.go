@@ -97,6 +97,16 @@ func (u upgradePath) takeWithAPlanPending(t *testing.T) {
 	for _, p := range slices.Backward(heirs) {
 		p.awaitSignature(latecomer)
 	}
+	var signers types.QuerySignersResponse
+	latecomer.await("say who signs", func() bool {
+		answer, err := latecomer.ABCIQuery(t.Context(), "/changeover.v1.Query/Signers", nil)
+		return err == nil && answer.Response.IsOK() && cdc.Unmarshal(answer.Response.Value, &signers) == nil
+	})
+	require.Len(t, signers.Signers, len(heirs))
+	for _, signer := range signers.Signers {
+		require.True(t, next.Set().Has(types.MemberOf(signer.PubKey, signer.Power).Address))
+		require.Greater(t, signer.SeatedSince, halt)
+	}
 	for _, p := range heirs[:2] {
 		require.Equal(t, savedAt, p.awaitSaved(before))
 	}

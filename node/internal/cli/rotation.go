@@ -47,9 +47,7 @@ func Rotation() *cobra.Command {
 			if next.Payee == "" {
 				return fmt.Errorf("%s names no payee: give `listing` the --payee that is on the list. With none there, only an amendment can change the key", args[0])
 			}
-			msg := &types.MsgRotateKey{Payee: next.Payee, Listing: types.Listing{
-				ChainId: next.Chain, Name: next.Name, PubKey: next.Key, Payee: next.Payee, Peer: next.Peer, Contact: next.Contact, Proof: types.ListingProof(next.Proof),
-			}}
+			msg := &types.MsgRotateKey{Payee: next.Payee, Listing: *next.Message()}
 			consent, err := attest(server.GetServerContextFromCmd(cmd).Config, msg.Consent())
 			if err != nil {
 				return fmt.Errorf("%w: name the --home of the node that signs now", err)
