@@ -20,6 +20,8 @@ One node with two keys would need two sign states, leases and warrants in the gu
 A second node needs nothing new: it is a candidate, so it claims its lease and sends heartbeats, and the seat moves in the block that has a fresh one. Each key is only ever in one process.
 A heartbeat counts for 20 s at the gate. That would seat a node that is 20 s behind, so here it must be at most five blocks old, or as young as a confirmation.
 
+On the practice networks, two runs each, the member was in every commit around the switch: at up to 60 payments a second with another of the four paused, and at 9 with 4 s blocks, vote extensions and a remote signer.
+
 ## Linked chains
 
 A client skips to a header if more than a third of the set that it trusts has signed, and a commit has more than two-thirds of the seated. With T the list's power, r that of members who have rotated within

@@ -98,6 +98,17 @@ func TestSignersUnderAProvider(t *testing.T) {
 	require.ElementsMatch(t, newSet.consAddresses(), addresses)
 }
 
+func TestSignersUnderAChainThatIsFollowed(t *testing.T) {
+	f := followingFounders(t)
+	f.miss("e", 2)
+	signer := f.signer("e")
+	require.Equal(t, types.Identity{Name: "e", Payee: account("e").String(), Operator: hubOperator("e")}, types.Identity{Name: signer.Name, Payee: signer.Payee, Operator: signer.Operator})
+	require.Positive(t, earned(signer))
+	require.Equal(t, f.balance(account("e")), earned(signer))
+	require.EqualValues(t, 2, signer.MissedBlocks)
+	require.EqualValues(t, 2, f.askSigningInfo("e").MissedBlocksCounter)
+}
+
 func TestSignersMissesAreCountedInAllAndWithinTheWindow(t *testing.T) {
 	c := onAList(t, listedSet)
 	var missed []bool
