@@ -253,10 +253,20 @@ func newLedger(b *testing.B) *ledger {
 		l.MountStoreWithDB(key, types.StoreTypeIAVL, nil)
 	}
 	require.NoError(b, l.LoadLatestVersion())
-	require.NoError(b, multistore.Seed(store, l.auth, *accounts, func(i uint64) (_, _ []byte) { return address(i), account(i, 0) }))
-	require.NoError(b, multistore.Seed(store, l.bank, *accounts, func(i uint64) (_, _ []byte) { return balanceKey(i), []byte("1000000000000") }))
+	require.NoError(b, multistore.Seed(store, l.auth, 2**accounts, func(i uint64) (_, _ []byte) {
+		if i >= *accounts {
+			return numberKey(i - *accounts), address(i - *accounts)
+		}
+		return address(i), account(i, 0)
+	}))
+	require.NoError(b, multistore.Seed(store, l.bank, 2**accounts, func(i uint64) (_, _ []byte) {
+		if i >= *accounts {
+			return holderKey(i - *accounts), []byte{}
+		}
+		return balanceKey(i), []byte("1000000000000")
+	}))
 	key, value := record(0, 0, 0)
-	accountBytes := len(address(0)) + len(account(0, 0)) + len(balanceKey(0)) + 13
+	accountBytes := len(address(0)) + len(account(0, 0)) + len(balanceKey(0)) + 13 + len(numberKey(0)) + len(address(0)) + len(holderKey(0))
 	l.count = uint64(max(0, *stateGB*1e9-float64(*accounts)*float64(accountBytes))) / uint64(len(key)+len(value))
 	require.NoError(b, multistore.Seed(store, l.records, l.count, func(i uint64) (_, _ []byte) { return record(i, i/32, i/32) }))
 	l.Commit()
@@ -272,7 +282,9 @@ func (l *ledger) pay(sender, recipient uint64) {
 	l.count++
 	from := address(sender)
 	l.accesses = append(l.accesses, access{l.auth, from, nil}, access{l.auth, address(recipient), nil}, access{l.auth, from, account(sender, l.count)})
+	l.accesses = append(l.accesses, access{l.auth, numberKey(sender), from})
 	for _, party := range []uint64{sender, recipient} {
+		l.accesses = append(l.accesses, access{l.bank, holderKey(party), []byte{}})
 		key := balanceKey(party)
 		l.accesses = append(l.accesses, access{l.bank, key, nil}, access{l.bank, key, base32.HexEncoding.AppendEncode(nil, noise(party+l.count, 8))[:13]})
 	}
@@ -297,6 +309,10 @@ func address(i uint64) []byte {
 }
 
 func balanceKey(i uint64) []byte { return append(address(i), "\x14ulark"...) }
+
+// The SDK writes these two indexes again with each account and balance.
+func numberKey(i uint64) []byte { return binary.BigEndian.AppendUint64([]byte("accountNumber"), i) }
+func holderKey(i uint64) []byte { return append([]byte("\x03ulark\x00"), address(i)...) }
 
 // account has a public key once it has signed.
 func account(i, sequence uint64) []byte {
