@@ -65,16 +65,14 @@ func (e *editor) update(n *node, edits []Edit, updated []bool) (*node, error) {
 		updated[i] = true
 		return e.setAtLeaf(n, newLeaf(edits[i].Key, edits[i].Value, e.version)), nil
 	}
-	if p := e.revisable(n); p != nil {
-		for i, edit := range edits {
-			if next := e.revise(p, edit); next != nil {
-				p, updated[i] = next, true
+	if at := amendable(n); at != nil {
+		next, err := e.amend(n, at, edits, updated)
+		if err == nil && slices.Contains(updated, false) {
+			if p, failure := e.chunks.page(*at); failure == nil {
+				_ = p.verify(0) // the edit itself meets any error
 			}
 		}
-		if slices.Contains(updated, true) {
-			n = p.stub()
-		}
-		return n, nil
+		return next, err
 	}
 	left, right, err := e.children(n)
 	if err != nil {

@@ -21,6 +21,7 @@ type checkpointer struct {
 
 	swept   bool
 	sweepAt int64 // once so many bytes have been written
+	listed  int   // stretches, by the last sweep
 }
 
 func (c *checkpointer) unsaved() int64 { return c.grown - c.grownAtSave }
@@ -50,18 +51,17 @@ func (db *DB) wantsExtraCheckpoint(version, rate int64) bool {
 // fitCache is called when what is unsaved has changed. db.mu is held.
 func (db *DB) fitCache() { db.chunks.cache.setLimit(db.options.cacheBytes(db.checkpointer.unsaved())) }
 
-// release hands a page that has been saved back to the cache, unless a later version has built on it.
-func (db *DB) release(p *page, at place) {
+// release counts an amendment that has been saved as free, unless a later version has built on it.
+func (db *DB) release(a *amendment, version int64) {
+	bytes := a.ownBytes() + a.of.memoryBytes()
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	if p.superseded.Load() {
-		db.checkpointer.carried += p.memoryBytes()
+	if a.of.until.Load() > version {
+		db.checkpointer.carried += bytes + 2*(nodeBytes+placeBytes) // with its parent and its sibling
 		return
 	}
-	db.checkpointer.grownAtSave += p.memoryBytes()
-	if db.fitCache(); at.slot == 0 {
-		db.chunks.cache.add(p.savedAt(at.chunk))
-	}
+	db.checkpointer.grownAtSave += bytes
+	db.fitCache()
 }
 
 // hurry keeps the checkpointer from resting until done is called.
@@ -203,7 +203,8 @@ func (db *DB) checkpointAndPrune(view *View) error {
 			return err
 		}
 	}
-	s := saver{chunks: db.chunks, workers: db.checkpointWorkers, begin: db.beginCheckpointWork, rest: db.restCheckpointer, release: db.release, stop: db.closing}
+	s := saver{chunks: db.chunks, workers: db.checkpointWorkers, begin: db.beginCheckpointWork, rest: db.restCheckpointer, stop: db.closing}
+	s.release, s.stale = func(a *amendment) { db.release(a, view.version) }, slices.Max(db.CheckpointVersions())
 	if err := db.saveCheckpoint(view, s); err != nil {
 		return err
 	}
@@ -220,26 +221,32 @@ func (db *DB) checkpointAndPrune(view *View) error {
 	return db.sweep()
 }
 
-func (db *DB) saveCheckpoint(view *View, s saver) (err error) {
+func (db *DB) saveCheckpoint(view *View, s saver) error {
 	c := &checkpoint{version: view.version, trees: make([]savedTree, len(view.trees))}
 	for i, r := range view.trees {
 		c.trees[i] = savedTree{name: r.name, root: chunkRoot{address: address{hash: emptyHash}}}
 		if r.root == nil {
 			continue
 		}
-		s.previous = db.lastSaved(r.name)
-		if c.trees[i].root, err = s.save(subtree{node: r.root}); err != nil {
+		roots, err := s.saveAll([]subtree{{node: r.root}})
+		if err != nil {
 			return err
 		}
+		c.trees[i].root = roots[0]
 	}
 	if err := c.write(db.dir, db.chunks); err != nil {
 		return err
 	}
 	db.mu.Lock()
+	earlier := slices.Clone(db.checkpoints)
 	db.checkpoints = append(db.checkpoints, c)
 	db.mu.Unlock()
+	for _, c := range earlier {
+		c.forgetLoans()
+	}
 
 	defer func() {
+		c.loans = db.chunks.loans.outlasting(c.version)
 		c.lastDependent = db.latest().version + 1
 		db.forwardings.Add(1)
 	}()
@@ -252,20 +259,6 @@ func (db *DB) saveCheckpoint(view *View, s saver) (err error) {
 		}
 	}
 	return nil
-}
-
-// lastSaved returns the root that the latest checkpoint has for a tree, if any.
-func (db *DB) lastSaved(name string) (root chunkRoot) {
-	db.mu.Lock()
-	defer db.mu.Unlock()
-	if len(db.checkpoints) == 0 {
-		return root
-	}
-	trees := db.checkpoints[len(db.checkpoints)-1].trees
-	if i := slices.IndexFunc(trees, func(t savedTree) bool { return t.name == name }); i >= 0 {
-		root = trees[i].root
-	}
-	return root
 }
 
 // baseOf returns the index of the last checkpoint at or before the version, or -1. db.mu is held.
@@ -307,9 +300,10 @@ func (db *DB) sweep() error {
 	db.mu.Lock()
 	kept := slices.Clone(db.checkpoints)
 	db.mu.Unlock()
-	var alive []stretch
+	alive := make([]stretch, 0, db.checkpointer.listed*5/4)
 	indexesSeen := map[int64]bool{}
 	for _, c := range kept {
+		alive = c.appendLoans(alive)
 		err := c.walk(db.chunks, func(chunk chunkRoot) bool {
 			if chunk.height > span {
 				if indexesSeen[chunk.offset] {
@@ -328,5 +322,6 @@ func (db *DB) sweep() error {
 	const bytesPerStretch = 128
 	_, _, written := db.chunks.usage()
 	db.checkpointer.swept, db.checkpointer.sweepAt = true, written+bytesPerStretch*int64(len(alive))
+	db.checkpointer.listed = len(alive)
 	return db.chunks.keepOnly(alive)
 }

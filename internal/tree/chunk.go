@@ -116,7 +116,9 @@ func decodeStoredData(w *workspace, whole, patch []byte) (*page, error) {
 	groupHashes, wire := cutHashesHeader(whole)
 	p, err := decodeData(w.unpacked[:], wire)
 	if err == nil && patch != nil {
-		groupHashes, err = p.applyPatch(patch, w.revisions[:])
+		if groupHashes, err = p.readPatch(patch, w.revisions[:]); err == nil {
+			p.merge()
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -199,41 +201,48 @@ func decodeExtent(d *decoder) extent {
 }
 
 func decodeData(room, chunk []byte) (*page, error) {
+	p := &page{body: &body{}}
+	return p, p.decode(room, chunk)
+}
+
+// decode reads a data chunk into a body, whose lists it uses again.
+func (b *body) decode(room, chunk []byte) error {
 	header := decoder{rest: chunk}
-	height, leaves := int8(header.upTo(span)), header.upTo(maxTips)
+	height, leaves := int8(header.upTo(span)), int(header.upTo(maxTips))
 	if header.failed || leaves == 0 {
-		return nil, errMalformed
+		return errMalformed
 	}
 	unpacked, err := decompressInto(room, header.rest)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	p := &page{body: &body{slots: make([]slot, 0, 2*leaves-1)}}
-	p.keys.ends, p.values.ends = make([]uint32, 0, leaves), make([]uint32, 0, leaves)
+	slots := slices.Grow(b.slots[:0], 2*leaves-1)[:2*leaves-1]
+	keyEnds, valueEnds := slices.Grow(b.keys.ends[:0], leaves), slices.Grow(b.values.ends[:0], leaves)
 	d := decoder{rest: unpacked}
 	var keyBytes, valueBytes int64
-	var read func(room int8)
-	read = func(room int8) {
-		i, tag := len(p.slots), d.number()
-		p.slots = append(p.slots, slot{version: tag / 2, first: uint16(len(p.keys.ends)), tips: 1})
-		if tag%2 == 0 {
+	for i := range slots {
+		if 2*len(keyEnds) > i { // the tree is complete already
+			return errMalformed
+		}
+		tag := d.number()
+		if slots[i] = (slot{version: tag / 2, first: uint16(len(keyEnds))}); tag%2 == 0 {
 			keyBytes, valueBytes = keyBytes+int64(d.uint32()), valueBytes+int64(d.uint32())
-			p.keys.ends, p.values.ends = append(p.keys.ends, uint32(keyBytes)), append(p.values.ends, uint32(valueBytes))
-			return
+			keyEnds, valueEnds, slots[i].tips = append(keyEnds, uint32(keyBytes)), append(valueEnds, uint32(valueBytes)), 1
 		}
-		if d.require(room > 0); d.failed {
-			return
-		}
-		read(room - 1)
-		rightSlot := len(p.slots)
-		read(room - 1)
-		s, left, right := &p.slots[i], p.slots[i+1], p.slots[rightSlot]
-		s.right, s.tips, s.height = uint16(rightSlot), left.tips+right.tips, max(left.height, right.height)+1
 	}
-	read(height)
-	p.keys.data, p.values.data = d.take(keyBytes), d.take(valueBytes)
-	d.require(p.slots[0].height == height && int64(p.slots[0].tips) == leaves)
-	return p, d.end()
+	if len(keyEnds) != leaves {
+		return errMalformed
+	}
+	for i := len(slots) - 1; i >= 0; i-- {
+		if s := &slots[i]; s.tips == 0 {
+			s.right = uint16(i) + 2*slots[i+1].tips
+			left, right := &slots[i+1], &slots[s.right]
+			s.tips, s.height = left.tips+right.tips, max(left.height, right.height)+1
+		}
+	}
+	b.slots, b.keys, b.values = slots, column{d.take(keyBytes), keyEnds}, column{d.take(valueBytes), valueEnds}
+	d.require(slots[0].height == height)
+	return d.end()
 }
 
 func decodeIndex(d *decoder) *page {

@@ -22,6 +22,7 @@ const syncEveryBytes = 2 << 20
 type chunks struct {
 	file  file
 	cache *cache
+	loans loans
 
 	// relinking orders the two ways in which a shared node changes its form: see editor.expand and saver.forward.
 	relinking sync.Mutex
@@ -77,7 +78,8 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 func (c *chunks) decode(at address) (*page, error) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	p, err := c.decodeIn(w, at.location)
+	_, base := c.cache.get(at.as(asBase))
+	p, err := c.decodeOver(w, at.location, base)
 	if err != nil {
 		return nil, err
 	}
@@ -87,14 +89,18 @@ func (c *chunks) decode(at address) (*page, error) {
 	if p.keys.data = bytes.Clone(p.keys.data); !at.isPatch() {
 		p.values.data = bytes.Clone(p.values.data)
 	}
-	p.tagLeaves()
 	return p, nil
 }
 
 // decodeIn returns a page that, unless it is of the index, may point into the workspace.
-func (c *chunks) decodeIn(w *workspace, at location) (p *page, err error) {
+func (c *chunks) decodeIn(w *workspace, at location) (*page, error) { return c.decodeOver(w, at, nil) }
+
+// decodeOver is decodeIn for a chunk whose base may be at hand.
+func (c *chunks) decodeOver(w *workspace, at location, whole []byte) (p *page, err error) {
 	var patch []byte
-	whole, err := c.readInto(w.whole[:], at.whole())
+	if whole == nil {
+		whole, err = c.readInto(w.whole[:], at.whole())
+	}
 	if err == nil && at.isPatch() {
 		patch, err = c.readInto(w.patch[:], at.extent)
 	}
@@ -128,14 +134,19 @@ func (c *chunks) wire(at location) ([]byte, error) {
 }
 
 func (c *chunks) load(at address) (*page, error) {
-	if p := c.cache.get(at); p != nil {
+	if p, _ := c.cache.get(at.as(asPage)); p != nil {
 		return p, nil
 	}
 	p, err := c.decode(at)
-	if err == nil {
-		c.cache.add(p)
+	if err != nil {
+		return nil, err
 	}
-	return p, err
+	keep := c.cache.fill
+	if _, base := c.cache.get(at.as(asBase)); base != nil {
+		keep = c.cache.add
+	}
+	keep(entry{label: at.as(asPage), page: p})
+	return p, nil
 }
 
 // page returns the one that has the place.
@@ -144,6 +155,9 @@ func (c *chunks) page(at place) (*page, error) { return at.page(c.load) }
 func (at place) page(load func(address) (*page, error)) (*page, error) {
 	if at.unsaved != nil {
 		return at.unsaved, nil
+	}
+	if at.amendment != nil {
+		return at.amendment.page(load)
 	}
 	return load(*at.chunk)
 }

@@ -199,9 +199,6 @@ func (db *DB) commit(d draft, changeset []byte) error {
 // publish makes a durable version the latest.
 func (db *DB) publish(d draft) {
 	view := d.forest.view(d.version, db.tenure(d.version))
-	for _, at := range d.cost.taken {
-		db.chunks.cache.remove(*at)
-	}
 	db.mu.Lock()
 	db.history.add(view, d.cost.replaced, db.options.historyBytes())
 	db.history.dropBefore(db.earliest())
@@ -241,6 +238,19 @@ func (db *DB) Apply(encoded, trustedAppHash []byte) error {
 	if err != nil || c.version != d.version || !bytes.Equal(c.appHash, trustedAppHash) {
 		return forged("not the changeset of version %d", d.version)
 	}
+	db.chunks.loans.take(func() []*loan {
+		if err = db.applyTo(&d, c); err != nil {
+			return nil
+		}
+		return d.cost.loans
+	})
+	if err != nil {
+		return err
+	}
+	return db.commit(d, encoded)
+}
+
+func (db *DB) applyTo(d *draft, c changeset) (err error) {
 	run := directly
 	if d.heavy {
 		run = priority.Run
@@ -250,10 +260,10 @@ func (db *DB) Apply(encoded, trustedAppHash []byte) error {
 	} else if err != nil {
 		return db.report(err)
 	}
-	if d.forest.seal(d.cost); !bytes.Equal(d.forest.manifest(d.version).AppHash(), trustedAppHash) {
+	if d.forest.seal(d.cost); !bytes.Equal(d.forest.manifest(d.version).AppHash(), c.appHash) {
 		return forged("the changeset of version %d leads to another app hash", d.version)
 	}
-	return db.commit(d, encoded)
+	return nil
 }
 
 // Rollback forgets, durably, all that came after a version. A crash during it leaves a version from that one to the latest.

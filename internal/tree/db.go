@@ -37,9 +37,9 @@ func (o Options) withDefaults() Options {
 func (o Options) unsavedBytes() int64 { return o.MemoryBytes * 3 / 4 }
 func (o Options) historyBytes() int64 { return o.MemoryBytes / 8 }
 
-// cacheBytes gives way to unsaved changes, which take their pages out of the cache.
+// cacheBytes gives way to unsaved changes.
 func (o Options) cacheBytes(unsaved int64) int64 {
-	return min(o.MemoryBytes/2, o.MemoryBytes-o.historyBytes()-min(unsaved, o.unsavedBytes()))
+	return min(o.MemoryBytes*5/8, o.MemoryBytes-o.historyBytes()-min(unsaved, o.unsavedBytes()))
 }
 
 // report passes an error on, and tells OnDamage if it is damage.
@@ -161,12 +161,17 @@ func (db *DB) resume() error {
 	db.history.add(f.view(base.version, db.tenure(base.version)), 0, db.options.historyBytes())
 	db.mu.Unlock()
 	db.resetTrees()
+	db.chunks.loans.outlasting(maxVersion) // any are of versions that have been rolled back
 
 	var pending memoryCost
 	for version, last := base.version+1, db.log.last(); version <= last; version++ {
 		seal := version > last-viewsAfterRestart || version%db.options.CheckpointInterval == 0 ||
 			pending.grown > db.options.unsavedBytes()/2
-		cost, err := f.replay(db, version, seal)
+		var cost memoryCost
+		db.chunks.loans.take(func() []*loan {
+			cost, err = f.replay(db, version, seal)
+			return cost.loans
+		})
 		if errors.Is(err, ErrNoVersion) {
 			return damaged("the log lacks version %d", version)
 		} else if err != nil {

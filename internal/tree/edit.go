@@ -13,10 +13,9 @@ type editor struct {
 
 // memoryCost is what changes have allocated, in bytes.
 type memoryCost struct {
-	grown    int64 // held until a checkpoint has saved it
-	replaced int64 // held as long as the version before is
-	// taken are the chunks whose pages are now counted in grown, and so should leave the cache.
-	taken []*address
+	grown    int64   // held until a checkpoint has saved it
+	replaced int64   // held as long as the version before is
+	loans    []*loan // that are new, and not listed yet
 }
 
 // edit sets a key, or removes it if the value is nil, and returns the new root. After an error, the nodes that were not
@@ -37,9 +36,9 @@ func (e *editor) set(n *node, key, value []byte) (*node, error) {
 	if n == nil || n.height == 0 {
 		return e.setAtLeaf(n, newLeaf(key, value, e.version)), nil
 	}
-	if p := e.revisable(n); p != nil {
-		if next := e.revise(p, Edit{key, value}); next != nil {
-			return next.stub(), nil
+	if at := amendable(n); at != nil {
+		if next, err := e.amend(n, at, []Edit{{key, value}}, []bool{false}); next != n {
+			return next, err
 		}
 	}
 	left, right, err := e.children(n)
@@ -55,45 +54,6 @@ func (e *editor) set(n *node, key, value []byte) (*node, error) {
 		return nil, err
 	}
 	return e.balance(n, left, right)
-}
-
-// revisable returns the data page, if any, for all of which n is a stub. Like revise, it leaves errors for the ordinary way to meet.
-func (e *editor) revisable(n *node) *page {
-	if n.height > span || n.left.Load() != nil {
-		return nil
-	}
-	at := n.place.Load()
-	if at.slot != 0 {
-		return nil
-	}
-	p, _ := e.chunks.page(*at)
-	return p
-}
-
-// revise is set without new nodes. It returns nil unless the edit gives a new value to a key of the page.
-func (e *editor) revise(p *page, edit Edit) *page {
-	leaf, found := p.find(edit.Key)
-	if p.verify(leaf) != nil || !found || edit.Value == nil || p.memoryBytes()+int64(len(edit.Value)) > largestRevisedBytes {
-		return nil
-	}
-	next := p.revise(leaf, edit.Value, e.version)
-	p.superseded.Store(true)
-	e.cost.replace(p, next)
-	return next
-}
-
-func (c *memoryCost) replace(old, next *page) {
-	if c.grown += next.memoryBytes(); old.address == nil {
-		c.grown -= old.memoryBytes()
-	} else {
-		c.taken = append(c.taken, old.address)
-	}
-	if old.version(0) != next.version(0) { // or else no version has the old page
-		c.replaced += nodeBytes + placeBytes + old.ownBytes()
-	}
-	if next.body != old.body {
-		c.replaced += old.memoryBytes()
-	}
 }
 
 func (e *editor) setAtLeaf(old, leaf *node) *node {
@@ -222,8 +182,11 @@ func (e *editor) expand(n *node, at *place) error {
 	}
 	left, right := p.node(at.slot+1), p.node(p.slots[at.slot].right)
 	e.cost.grown += 2*(nodeBytes+placeBytes) + int64(len(left.data)+len(right.data)+len(p.separator(at.slot)))
-	if at.slot == 0 {
+	if p.isIndex() && p.slots[at.slot+1].right == 0 {
 		e.cost.grown += 2 * addressBytes
+	}
+	if at.amendment != nil {
+		e.cost.grown += p.memoryBytes()
 	}
 
 	e.chunks.relinking.Lock()

@@ -36,6 +36,10 @@ func (d *decoder) require(ok bool) {
 func (d *decoder) more() bool { return len(d.rest) > 0 }
 
 func (d *decoder) upTo(limit int64) int64 {
+	if b := d.rest; len(b) > 0 && int64(b[0]) <= min(limit, 0x7f) {
+		d.rest = d.rest[1:]
+		return int64(b[0])
+	}
 	n, width := binary.Uvarint(d.rest)
 	if d.require(width > 0 && n <= uint64(limit)); d.failed {
 		return 0

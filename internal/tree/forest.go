@@ -22,7 +22,7 @@ const (
 func (c memoryCost) total() int64 { return c.grown + c.replaced }
 
 func (c *memoryCost) add(other memoryCost) {
-	c.grown, c.replaced, c.taken = c.grown+other.grown, c.replaced+other.replaced, append(c.taken, other.taken...)
+	c.grown, c.replaced, c.loans = c.grown+other.grown, c.replaced+other.replaced, append(c.loans, other.loans...)
 }
 
 // seal hashes all trees, side by side if that much has changed.

@@ -2,10 +2,10 @@ package tree
 
 import "cmp"
 
-// A store that has just been imported must at once replay a hundred blocks or more, and most of that work is to read
-// and hash the chunks that they touch. The importer has read and hashed them all, so it hands on those most worth keeping.
+// A store that has just been imported must at once replay a hundred blocks or more, and much of that work is to read
+// and unpack the chunks that they touch. The importer has unpacked them all, so it hands on those most worth keeping.
 
-// smallLeafBytes marks the chunks that cost most to hash for the memory they take. They hold accounts, balances and indexes.
+// smallLeafBytes marks the chunks that are most often needed for the memory they take. They hold accounts, balances and indexes.
 const smallLeafBytes = 200
 
 // KeepPages has the importer fill a cache for the store that will be opened with these options. Call it before any Add.
@@ -21,9 +21,9 @@ func (im *Importer) keeps(chunk []byte) bool {
 	return !d.failed && !isIndexChunk(chunk) && length/smallLeafBytes < leaves && im.chunks.cache.hasRoom()
 }
 
-// Inherit takes the pages of the importer that made the store. They are found by hash and checksum, so none can be stale.
+// Inherit takes the pages of the importer that made the store. They are found by place and checksum, so none can be stale.
 func (db *DB) Inherit(finished *Importer) {
-	for p := range finished.chunks.cache.all() {
-		db.chunks.cache.add(p)
+	for e := range finished.chunks.cache.all {
+		db.chunks.cache.add(e)
 	}
 }

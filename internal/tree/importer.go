@@ -364,20 +364,13 @@ func verifyChunk(room []byte, id Hash, chunk []byte) (*page, error) {
 // Add verifies a chunk, and stores it if it is wanted. It returns ErrForged, and keeps nothing, if the chunk is not what
 // its name says. Verifying takes a core, so call it from several goroutines.
 func (im *Importer) Add(id Hash, chunk []byte) error {
-	var room []byte
-	keep := im.keeps(chunk)
-	if keep {
-		chunk = slices.Clone(chunk) // The page points into one that is not compressed.
-	} else {
-		w := workspaces.Get().(*workspace)
-		defer workspaces.Put(w)
-		room = w.unpacked[:]
-	}
-	p, err := verifyChunk(room, id, chunk)
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	p, err := verifyChunk(w.unpacked[:], id, chunk)
 	if err != nil {
 		return err
 	}
-	indexComplete, err := im.store(id, chunk, p, keep)
+	indexComplete, err := im.store(id, chunk, p, im.keeps(chunk))
 	if err != nil || !indexComplete {
 		return err
 	}
@@ -401,9 +394,7 @@ func (im *Importer) store(id Hash, chunk []byte, p *page, keep bool) (indexCompl
 		return false, err
 	}
 	if keep {
-		p.address = &address{location{extent: at}, id}
-		p.tagLeaves()
-		im.chunks.cache.add(p)
+		im.chunks.cache.add(entry{label: label{extent: at, form: asBase}, bytes: p.asBase()})
 	}
 
 	im.mu.Lock()

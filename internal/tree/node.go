@@ -23,11 +23,12 @@ type node struct {
 	hashed      bool
 }
 
-// A place is a slot of a chunk on disk, or of a page that no checkpoint has yet. All the places in a chunk share its address.
+// A place is a slot of a chunk on disk, or of a page or an amendment that no checkpoint has yet. All the places in a chunk share its address.
 type place struct {
-	chunk   *address
-	unsaved *page
-	slot    uint16
+	chunk     *address
+	unsaved   *page
+	amendment *amendment // has only slot 0
+	slot      uint16
 }
 
 // kept returns a place that holds on to nothing more: a chunk's address may be part of its parent's page.
@@ -41,8 +42,8 @@ func (at place) kept() place {
 // What the allocator spends on each.
 const (
 	nodeBytes    = 112
-	placeBytes   = 24
-	pageBytes    = 144
+	placeBytes   = 32
+	pageBytes    = 80
 	addressBytes = 96
 )
 
@@ -59,10 +60,25 @@ func newInner(key []byte, left, right *node, version int64) *node {
 	return n
 }
 
+// newStub makes one object, for the collector's sake. It copies the address of a chunk's root, which may be part of its parent's page.
 func newStub(hash Hash, height int8, size int64, at place) *node {
-	n := &node{hash: hash, hashed: true, height: height, size: size}
-	n.place.Store(&at)
-	return n
+	type stub struct {
+		node
+		at place
+	}
+	var s *stub
+	if at.slot == 0 && at.chunk != nil {
+		root := &struct {
+			stub
+			chunk address
+		}{chunk: *at.chunk}
+		s, at.chunk = &root.stub, &root.chunk
+	} else {
+		s = new(stub)
+	}
+	s.hash, s.hashed, s.height, s.size, s.at = hash, true, height, size, at
+	s.place.Store(&s.at)
+	return &s.node
 }
 
 func (n *node) key() []byte   { return n.data[:n.keyLength:n.keyLength] }

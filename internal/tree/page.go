@@ -2,9 +2,7 @@ package tree
 
 import (
 	"bytes"
-	"hash/maphash"
 	"sort"
-	"sync/atomic"
 )
 
 // A page is a chunk decoded. It holds next to no pointers, so a large cache of pages costs the garbage collector little.
@@ -13,17 +11,11 @@ import (
 type page struct {
 	*body
 	revisions
-	address    *address    // nil if no checkpoint has it yet; apart, so that places can outlive the page
-	origin     *address    // of the page that an unsaved one descends from
-	patched    slotSet     // where it differs from the base of that, or of its own address
-	root       place       // of an unsaved one, for its stub
-	superseded atomic.Bool // by a write, which has made a page from this one
+	address *address // nil if no checkpoint has it yet; apart, so that places can outlive the page
 }
 
-// A body is what a page shares with those that are made from it by writes.
+// A body is what a page shares with those of its amendments.
 type body struct {
-	// A search of the keys waits for memory six times in a row. A byte of each key's hash fits one cache line.
-	leaves struct{ tags, slots [maxTips]byte }
 	slots  []slot // the nodes, each followed by its left subtree and then its right
 	keys   column // for each tip, its first key; an index page lacks that of its first tip
 	values column
@@ -88,28 +80,15 @@ func (p *page) search(i uint16, key []byte) uint16 {
 	}))
 }
 
-var tagSeed = maphash.MakeSeed()
-
-func tagOf(key []byte) byte { return byte(maphash.Bytes(tagSeed, key)) }
-
-// tagLeaves readies a data page for find.
-func (b *body) tagLeaves() {
-	for i, s := range b.slots {
-		if s.right == 0 {
-			b.leaves.tags[s.first], b.leaves.slots[s.first] = tagOf(b.keys.at(s.first)), byte(i)
-		}
-	}
-}
-
 // find returns the slot of the key's leaf in a data page.
 func (p *page) find(key []byte) (leaf uint16, found bool) {
-	tag := tagOf(key)
-	for tip, candidate := range p.leaves.tags[:len(p.keys.ends)] {
-		if candidate == tag && bytes.Equal(key, p.keys.at(uint16(tip))) {
-			return uint16(p.leaves.slots[tip]), true
+	tip := p.search(0, key)
+	for right := p.slots[0].right; right != 0; right = p.slots[leaf].right {
+		if leaf++; tip >= p.slots[right].first {
+			leaf = right
 		}
 	}
-	return 0, false
+	return leaf, bytes.Equal(key, p.keys.at(tip))
 }
 
 // has reports whether a slot is under slot i.
@@ -158,20 +137,11 @@ func (p *page) place(i uint16) place {
 	return place{chunk: p.address, slot: i}
 }
 
-// savedAt returns the same page, as the cache keeps it.
-func (p *page) savedAt(at *address) *page {
-	saved := &page{body: p.body, revisions: p.revisions, address: at}
-	if at.isPatch() {
-		saved.patched = p.patched
-	}
-	return saved
-}
-
 // node copies a verified slot out of the page, so that the page can leave the cache.
 func (p *page) node(i uint16) *node {
 	s := p.slots[i]
 	if s.height > 0 {
-		return newStub(p.hash(i), s.height, p.size(i), p.place(i).kept())
+		return newStub(p.hash(i), s.height, p.size(i), p.place(i))
 	}
 	leaf := newLeaf(p.leaf(i))
 	leaf.hash, leaf.hashed = p.hash(i), true
@@ -180,7 +150,7 @@ func (p *page) node(i uint16) *node {
 
 // memoryBytes counts the hashes whether or not they have been derived yet.
 func (p *page) memoryBytes() int64 {
-	const fixed, perSlot, perChunk = 500, 16 + 16 + 4, 112 + 16
+	const fixed, perSlot, perChunk = 370, 16 + 16 + 4, 112 + 16
 	return p.ownBytes() + int64(fixed+len(p.keys.data)+len(p.values.data)+len(p.slots)*perSlot+cap(p.below)*perChunk)
 }
 

@@ -1,7 +1,5 @@
 package tree
 
-import "encoding/binary"
-
 // A data chunk in which only a few values have changed is saved as a patch, which says how it differs from its base: the
 // last form of it that was saved whole. A later patch replaces an earlier, so a chunk never takes more than two reads. It is:
 //
@@ -34,31 +32,44 @@ func (l location) appendTo(stretches []stretch) []stretch {
 	return l.extent.appendTo(stretches)
 }
 
-// appendPatch is for an unsaved page.
-func (p *page) appendPatch(b []byte) []byte {
-	b = appendField(b, p.appendGroupHashes(make([]byte, 0, groupHashesBytes)))
-	for _, word := range p.patched {
-		b = binary.LittleEndian.AppendUint64(b, word)
+// appendOutline adds that of a chunk which is a former one with the sketch's changes.
+func (s *sketch) appendOutline(b []byte, former outline) outline {
+	leaves, groups, patch := former.parts()
+	d := decoder{rest: patch}
+	groupHashes, patched := d.field(), d.slots()
+	b = appendField(groups.appendTo(leaves.appendTo(b)), groupHashes)
+	for i, hash := range s.hashes {
+		if groups.has(i) {
+			copy(b[len(b)-len(groupHashes)+groups.before(i)*len(hash):], hash[:])
+		}
 	}
-	for i := range p.patched.all {
-		if b = appendNumber(b, p.version(i)); p.slots[i].height == 0 {
-			b = appendField(b, p.value(i))
+	all := patched.with(s.inner.with(s.leaves))
+	b = all.appendTo(b)
+	for i := range all.all {
+		var l pathEnd
+		if patched.has(i) {
+			if l.version = d.number(); leaves.has(i) {
+				l.value = d.field()
+			}
+		}
+		if s.leaves.has(i) {
+			l = s.ends[i]
+		} else if s.inner.has(i) {
+			l.version = s.junctions[i].version()
+		}
+		if b = appendNumber(b, l.version); leaves.has(i) {
+			b = appendField(b, l.value)
 		}
 	}
 	return b
 }
 
-// applyPatch is for a base that has just been decoded. It gives that a copy of its values.
-func (p *page) applyPatch(patch []byte, room []revision) (groupHashes []byte, _ error) {
+// readPatch gives a base that has just been decoded its revisions, which point into room and the patch.
+func (p *page) readPatch(patch []byte, room []revision) (groupHashes []byte, _ error) {
 	d := decoder{rest: patch}
 	groupHashes = d.field()
-	for w := range p.patched {
-		if word := d.take(8); word != nil {
-			p.patched[w] = binary.LittleEndian.Uint64(word)
-		}
-	}
-	p.revisions = revisions{revised: p.patched, list: room[:0], data: patch}
-	for i := range p.patched.all {
+	p.revisions = revisions{revised: d.slots(), list: room[:0], data: patch}
+	for i := range p.revised.all {
 		if d.require(int(i) < len(p.slots)); d.failed {
 			break
 		}
@@ -70,65 +81,66 @@ func (p *page) applyPatch(patch []byte, room []revision) (groupHashes []byte, _ 
 		}
 		p.list = append(p.list, r)
 	}
-	if err := d.end(); err != nil {
-		return nil, err
-	}
-	p.mergeInto(p.body)
-	p.revisions = revisions{}
-	return groupHashes, nil
+	return groupHashes, d.end()
 }
 
-// patches gathers those of one index chunk's children, to write them side by side.
+// patches saves the amendments among one index chunk's children, and writes their patches side by side.
 type patches struct {
-	chunks *chunks
-	// previous is the tree in the latest checkpoint, and nearest the page of its index that was last looked at.
-	previous chunkRoot
-	nearest  *page
-
+	saver
 	encoded column
-	roots   []*chunkRoot
+	waiting []savedAmendment
+	room    []byte
 }
 
-// add reports whether t will be saved as a patch. If so, root is complete after write.
-func (ps *patches) add(t subtree, root *chunkRoot) (bool, error) {
-	at, _ := t.place()
-	p := at.unsaved
-	if p == nil || at.slot != 0 {
-		return false, nil
-	}
-	base := p.origin.whole()
-	if alive, err := ps.holds(base, p.keys.at(0)); !alive {
-		return false, err
-	}
-	data := p.appendPatch(ps.encoded.data)
-	if 2*(len(data)-len(ps.encoded.data)) > int(base.length) {
-		return false, nil
-	}
-	*root = chunkRoot{address{location{base: base}, p.hash(0)}, t.size(), t.height()}
-	ps.encoded, ps.roots = column{data, append(ps.encoded.ends, uint32(len(data)))}, append(ps.roots, root)
-	return true, nil
+type savedAmendment struct {
+	of      *loan
+	root    *chunkRoot
+	excerpt excerpt
 }
 
-// holds reports whether the latest checkpoint has a base where the key belongs. Only then is it sure not to have been freed:
-// a page that is written to in every block can descend from one of many checkpoints ago.
-func (ps *patches) holds(base extent, key []byte) (_ bool, err error) {
-	below := func() *chunkRoot { return &ps.nearest.below[ps.nearest.search(0, key)] }
-	if ps.nearest != nil && below().whole() == base {
-		return true, nil
+// add saves an amendment. Its root is complete after write.
+func (ps *patches) add(a *amendment, root *chunkRoot) error {
+	s, base := a.paths.unpack(), a.of.whole()
+	defer s.release()
+	next := s.appendOutline(ps.room[:0], a.of.outline)
+	ps.room = next
+	leaves, groups, patch := next.parts()
+	s.forget(ps.stale)
+	if 2*len(patch) <= int(base.length) {
+		*root = chunkRoot{address{location{base: base}, a.stub.hash}, a.stub.size, a.stub.height}
+		ps.encoded.add(patch)
+		ps.waiting = append(ps.waiting, savedAmendment{a.of, root, newExcerpt(s.pack(), next)})
+		return nil
 	}
-	chunk := &ps.previous
-	for ; chunk.height > span; chunk = below() {
-		if ps.nearest, err = ps.chunks.load(chunk.address); err != nil {
-			return false, err
-		}
+
+	p, err := a.page(ps.chunks.decode)
+	if err != nil {
+		return err
 	}
-	return chunk.whole() == base, nil
+	if *root, err = ps.save(subtree{page: p}); err != nil {
+		return err
+	}
+	groupHashes := p.appendGroupHashes(nil)
+	next = new(slotSet).appendTo(appendField(groups.appendTo(leaves.appendTo(next[:0])), groupHashes))
+	ps.chunks.cache.remove(a.of.as(asBase))
+	ps.chunks.cache.add(entry{label: root.as(asBase), bytes: p.asBase()})
+	ps.announce(savedAmendment{a.of, root, newExcerpt(s.pack(), next)})
+	return nil
+}
+
+// announce lets the next write go on from what has been saved.
+func (ps *patches) announce(saved savedAmendment) {
+	ps.chunks.cache.remove(saved.of.as(asExcerpt))
+	ps.chunks.cache.add(entry{label: saved.root.as(asExcerpt), bytes: saved.excerpt})
+	_, outline := saved.excerpt.parts()
+	saved.of.successor.Store(&successor{saved.root.address, outline, ps.stale})
 }
 
 func (ps *patches) write() error {
 	extents, err := ps.chunks.writeAll(ps.encoded)
 	for i, e := range extents {
-		ps.roots[i].extent = e
+		ps.waiting[i].root.extent = e
+		ps.announce(ps.waiting[i])
 	}
 	return err
 }

@@ -164,8 +164,8 @@ func TestWrongBytesThatPassTheChecksumGiveNoWrongHash(t *testing.T) {
 	} {
 		for key := int64(maxTips); key < 2*maxTips; key += 3 {
 			db := noisyStore(t, newMemoryFolder(), 4*maxTips, Options{})
-			index := must(db.chunks.load(db.lastSaved("a").address))
-			p := must(db.chunks.load(index.below[spoilt/maxTips].address))
+			at := &must(db.chunks.load(db.checkpoints[0].trees[0].root.address)).below[spoilt/maxTips].address
+			p := &must(db.chunks.look(at, nil)).page // which points into the cache
 			from, to := spoil(p)
 			_, proofErr := db.latest().Tree("a").Prove(numberedKey(key))
 			if err := db.Tree("a").Set(numberedKey(key), []byte("new")); from <= key && key < to {
@@ -176,7 +176,7 @@ func TestWrongBytesThatPassTheChecksumGiveNoWrongHash(t *testing.T) {
 				require.Equal(t, want.Working(), db.Working())
 				want.Discard()
 			}
-			require.ErrorIs(t, p.verifyAll(), ErrDamaged)
+			require.ErrorIs(t, must(db.chunks.load(*at)).verifyAll(), ErrDamaged)
 		}
 	}
 }

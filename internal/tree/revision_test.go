@@ -76,7 +76,7 @@ func TestOldVersionsAreChargedWhatACheckpointFrees(t *testing.T) {
 
 func TestTheCacheGivesWayToUnsavedChanges(t *testing.T) {
 	t.Parallel()
-	const keys = 1024 * maxTips
+	const keys = 2048 * maxTips
 	options := Options{MemoryBytes: 8 << 20, CheckpointInterval: 1000}
 	db := openInMemory(t, newMemoryFolder(), options)
 	require.NoError(t, db.AddTree("a").Build(keys, numberedLeaves))

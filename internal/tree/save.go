@@ -18,13 +18,13 @@ type saver struct {
 	begin func()
 	// rest, if set, is called after each few milliseconds of work, with when they began.
 	rest func(began time.Time)
-	// release, if set, is given each unsaved page that is let go, and its new place. The new index is then put in the
+	// release, if set, is given each amendment that is let go. The new index is then put in the
 	// cache at once, with its hashes, so that the next block finds it ready.
-	release func(*page, place)
+	release func(*amendment)
 	// stop, when closed, makes the saver give up.
 	stop <-chan struct{}
-	// previous, if set, is the tree in the latest checkpoint, whose chunks may be patched.
-	previous chunkRoot
+	// stale is the version of the checkpoint before. The cache is given the paths that have been written since.
+	stale int64
 }
 
 var dataEncoders = sync.Pool{New: func() any { return new(dataEncoder) }}
@@ -73,7 +73,7 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 	}
 	p.address = new(root.address)
 	p.top.Do(func() { p.hashes = hashes })
-	s.chunks.cache.add(p)
+	s.chunks.cache.add(entry{label: root.as(asPage), page: p})
 	return root, nil
 }
 
@@ -85,7 +85,7 @@ func (s saver) encodeData(root subtree) ([]byte, error) {
 	}
 	// Left in the cache beside their successors, these would double the busy part of the state, and push it out.
 	for _, old := range sources {
-		s.chunks.cache.remove(*old.address)
+		s.chunks.cache.remove(old.address.as(asPage))
 	}
 	defer dataEncoders.Put(e)
 	return e.finish(root.height(), root.size()), nil
@@ -177,7 +177,7 @@ func (s saver) saveAll(subtrees []subtree) ([]chunkRoot, error) {
 	roots := make([]chunkRoot, len(subtrees))
 	var group errgroup.Group
 	var err error
-	small := patches{chunks: s.chunks, previous: s.previous}
+	small := patches{saver: s}
 	running, finished := 0, make(chan struct{}, len(subtrees))
 	for i, t := range subtrees {
 		if _, ok := stored(t); !ok && s.workers != nil && level(t.height()) == 1 {
@@ -206,11 +206,11 @@ func (s saver) saveAll(subtrees []subtree) ([]chunkRoot, error) {
 	return roots, small.write()
 }
 
-func (s saver) patchOrSave(small *patches, t subtree, root *chunkRoot) error {
-	patched, err := small.add(t, root)
-	if !patched && err == nil {
-		*root, err = s.save(t)
+func (s saver) patchOrSave(small *patches, t subtree, root *chunkRoot) (err error) {
+	if at, _ := t.place(); at.amendment != nil {
+		return small.add(at.amendment, root)
 	}
+	*root, err = s.save(t)
 	return err
 }
 
@@ -252,8 +252,8 @@ func (s saver) forwardData(n *node, at place) {
 }
 
 func (s saver) unlink(n *node, at place) (left, right *node) {
-	if old := n.place.Load(); s.release != nil && old != nil && old.unsaved != nil && old.slot == 0 {
-		s.release(old.unsaved, at)
+	if old := n.place.Load(); s.release != nil && old != nil && old.amendment != nil {
+		s.release(old.amendment)
 	}
 	s.chunks.relinking.Lock()
 	defer s.chunks.relinking.Unlock()

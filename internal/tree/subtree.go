@@ -88,7 +88,7 @@ func (c *chunks) get(n *node, key []byte) ([]byte, error) {
 		return nil, nil
 	}
 	if n = n.toward(key); n.height > 0 {
-		return c.getStored(*n.place.Load(), key)
+		return c.getStored(*n.place.Load(), n.height, key)
 	}
 	if !bytes.Equal(key, n.key()) {
 		return nil, nil
@@ -96,14 +96,24 @@ func (c *chunks) get(n *node, key []byte) ([]byte, error) {
 	return n.value(), nil
 }
 
-func (c *chunks) getStored(at place, key []byte) ([]byte, error) {
+func (c *chunks) getStored(at place, height int8, key []byte) ([]byte, error) {
+	if a := at.amendment; a != nil {
+		if value := a.paths.get(key); value != nil {
+			return value, nil
+		}
+		return c.lookUp(&a.of.address, a.of.outline, key)
+	}
 	for {
+		if height <= span && at.slot == 0 {
+			return c.getSaved(at.chunk, key)
+		}
 		p, err := c.page(at)
 		if err != nil {
 			return nil, err
 		}
 		if p.isIndex() {
-			at = place{chunk: &p.below[p.search(at.slot, key)].address}
+			child := &p.below[p.search(at.slot, key)]
+			at, height = place{chunk: &child.address}, child.height
 		} else if leaf, found := p.find(key); found && p.has(at.slot, leaf) {
 			return p.value(leaf), nil
 		} else {

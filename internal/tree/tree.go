@@ -79,16 +79,26 @@ func (t *Tree) Write(edits []Edit) error {
 	if t.broken != nil {
 		return t.broken
 	}
-	root, err := t.editor.write(t.root, edits, func(edit Edit, changed bool) error {
-		if changed && t.logged {
-			t.edits = appendEdit(t.edits, edit.Key, edit.Value)
-		}
-		return nil
-	})
+	root, logged, err := t.editor.writeAndLog(t.root, edits, t.edits, t.logged)
 	if err != nil {
 		t.broken = t.db.report(fmt.Errorf("writing to tree %s: %w", t.name, err))
 		return t.broken
 	}
-	t.root = root
+	t.root, t.edits = root, logged
 	return nil
+}
+
+// writeAndLog is write for the working version. If it logs, it appends the edits that changed anything.
+func (e *editor) writeAndLog(root *node, edits []Edit, log []byte, logs bool) (_ *node, _ []byte, err error) {
+	e.chunks.loans.take(func() (taken []*loan) {
+		root, err = e.write(root, edits, func(edit Edit, changed bool) error {
+			if changed && logs {
+				log = appendEdit(log, edit.Key, edit.Value)
+			}
+			return nil
+		})
+		taken, e.cost.loans = e.cost.loans, nil
+		return taken
+	})
+	return root, log, err
 }

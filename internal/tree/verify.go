@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -155,12 +154,4 @@ func (p *page) verifyAll() error {
 		}
 	}
 	return nil
-}
-
-// copyFrom takes what is known of a body whose root has been verified.
-func (h *hashing) copyFrom(other *hashing) {
-	other.checking.Lock()
-	defer other.checking.Unlock()
-	h.top.Do(func() { h.hashes = slices.Clone(other.hashes) })
-	h.unchecked.Store(other.unchecked.Load())
 }

@@ -1,0 +1,142 @@
+package tree
+
+import "bytes"
+
+// Most writes give a new value to a key that exists, which leaves the tree's shape alone. Such a write makes no nodes within a data chunk.
+// It makes an amendment: a stub for the whole chunk, with the paths that have been written. All else is as in a chunk on the disk.
+type amendment struct {
+	stub  *node
+	place place
+	paths paths
+	of    *loan
+}
+
+const (
+	// Each write copies the paths. Beyond so many bytes of keys and values, nodes are cheaper.
+	largestRevisedBytes = 128 << 10
+	amendmentBytes      = 80 + nodeBytes
+)
+
+func (a *amendment) ownBytes() int64 { return amendmentBytes + int64(cap(a.paths)) }
+
+// amendable returns the place of the data chunk, if any, for all of which n is a stub.
+func amendable(n *node) *place {
+	if n.height > span || n.left.Load() != nil {
+		return nil
+	}
+	if at := n.place.Load(); at.slot == 0 {
+		return at
+	}
+	return nil
+}
+
+// amend makes and marks the edits that give a new value to a key of such a chunk.
+// If a checkpoint has moved the stub meanwhile, a failure means nothing, and it leaves them all to be made with nodes.
+func (e *editor) amend(n *node, at *place, edits []Edit, updated []bool) (*node, error) {
+	next, err := e.amendAt(n, at, edits, updated)
+	if err != nil && n.place.Load() != at {
+		clear(updated)
+		return n, nil
+	}
+	return next, err
+}
+
+func (e *editor) amendAt(n *node, at *place, edits []Edit, updated []bool) (*node, error) {
+	s, of, isNew := e.resume(at)
+	defer s.release()
+	var chunk *reading
+	defer func() { chunk.release() }()
+	size := s.dataBytes()
+	for i, edit := range edits {
+		if size += len(edit.Key) + len(edit.Value); edit.Value == nil || size > largestRevisedBytes {
+			continue
+		}
+		leaf, found := s.find(edit.Key)
+		if !found && chunk == nil {
+			var err error
+			if chunk, err = e.chunks.look(&of.address, of.outline); err != nil {
+				return nil, err
+			}
+			if err := chunk.prepare(); err != nil {
+				return nil, err
+			}
+			if isNew {
+				of.outline = chunk.outline
+			}
+		}
+		if !found {
+			if leaf, found = chunk.find(edit.Key); !found {
+				continue
+			}
+			if err := s.extend(chunk, leaf, n.hash); err != nil {
+				return nil, err
+			}
+		}
+		s.set(leaf, edit.Value, e.version)
+		updated[i] = true
+	}
+	if !s.changed.has(0) {
+		return n, nil
+	}
+
+	a := &amendment{stub: &node{hash: s.seal(0), hashed: true, height: n.height, size: n.size}, of: of}
+	a.paths, a.place.amendment = bytes.Clone(s.pack()), a
+	a.stub.place.Store(&a.place)
+	if e.cost.grown += a.ownBytes(); at.amendment != nil {
+		e.cost.grown -= at.amendment.ownBytes()
+		if at.amendment.of.until.Load() != e.version { // or else no version has it
+			e.cost.replaced += at.amendment.ownBytes()
+		}
+	}
+	if of.until.Store(e.version); isNew {
+		e.cost.grown, e.cost.loans = e.cost.grown+of.memoryBytes(), append(e.cost.loans, of)
+	}
+	return a.stub, nil
+}
+
+// resume returns what is known of a chunk without reading it, and the loan on which its next amendment is to rest.
+func (e *editor) resume(at *place) (_ *sketch, _ *loan, isNew bool) {
+	a := at.amendment
+	if a == nil {
+		lately, outline := e.chunks.excerpt(at.chunk)
+		return lately.unpack(), &loan{address: *at.chunk, outline: bytes.Clone(outline)}, true
+	}
+	s := a.paths.unpack()
+	if next := a.of.successor.Load(); next != nil {
+		s.forget(next.stale)
+		return s, &loan{address: next.address, outline: next.outline}, true
+	}
+	return s, a.of, false
+}
+
+// page is for all that needs more than a key's value: a proof, an iterator, or a change of shape.
+func (a *amendment) page(load func(address) (*page, error)) (*page, error) {
+	saved, err := load(a.of.address)
+	if err != nil {
+		return nil, err
+	}
+	s := a.paths.unpack()
+	defer s.release()
+	p := &page{body: saved.body}
+	p.revised = s.inner.with(s.leaves)
+	p.list, p.data = make([]revision, 0, p.revised.before(2*maxTips-1)), make([]byte, 0, s.dataBytes())
+	for i := range p.revised.all {
+		r := revision{version: s.junctions[i].version()}
+		if s.leaves.has(i) {
+			if err := saved.verify(i); err != nil { // which fills in the hashes beside the path
+				return nil, err
+			}
+			r.version, r.start = s.ends[i].version, uint32(len(p.data))
+			p.data = append(p.data, s.ends[i].value...)
+			r.end = uint32(len(p.data))
+		}
+		p.list = append(p.list, r)
+	}
+	p.list[0].hash = a.stub.hash
+	for i, hash := range s.hashes {
+		if r := p.revision(i); r != nil {
+			r.hash = *hash
+		}
+	}
+	return p, nil
+}
