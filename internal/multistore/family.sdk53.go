@@ -83,6 +83,10 @@ func (k *kvStore) CacheWrapWithTrace(to io.Writer, context types.TraceContext) t
 	return cachekv.NewStore(tracekv.NewStore(k, to, context))
 }
 
+func (c *blockCache) CacheWrapWithTrace(to io.Writer, context types.TraceContext) types.CacheWrap {
+	return cachekv.NewStore(tracekv.NewStore(c, to, context))
+}
+
 func (o *overlay) CacheWrapWithTrace(to io.Writer, context types.TraceContext) types.CacheWrap {
 	return cachekv.NewStore(tracekv.NewStore(o, to, context))
 }

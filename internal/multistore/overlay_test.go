@@ -9,17 +9,9 @@ import (
 
 	"cosmossdk.io/store/cachekv"
 	"cosmossdk.io/store/dbadapter"
-	"cosmossdk.io/store/types"
 )
 
 func TestAnOverlayBehavesAsTheSDKsCache(t *testing.T) {
-	listed := func(entries types.Iterator) (all [][]byte) {
-		defer entries.Close()
-		for ; entries.Valid(); entries.Next() {
-			all = append(all, entries.Key(), entries.Value())
-		}
-		return all
-	}
 	draws := rand.New(rand.NewPCG(1, 2))
 	stockParent, ourParent := dbadapter.Store{DB: dbm.NewMemDB()}, dbadapter.Store{DB: dbm.NewMemDB()}
 	for range 300 {

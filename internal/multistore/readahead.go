@@ -6,7 +6,7 @@ import (
 )
 
 // readAhead keeps what other cores have read of a tree, so that the one that executes a block need not descend it again.
-// They cannot use the SDK's cache for that, which holds its one lock while it reads.
+// They cannot use the block's cache for that, which holds its one lock while it reads.
 type readAhead [8]struct {
 	sync.Mutex
 	values map[string][]byte
@@ -34,29 +34,21 @@ func (r *readAhead) put(key, value []byte) {
 
 // ReadAhead returns a key's value in the tree, whatever has been written to the cache. Any number of goroutines may call it at once.
 // If it fails it panics, but does not stop the node: the block will meet the same.
-func (c *batchingCache) ReadAhead(key []byte) []byte {
-	b := c.gathered
-	value, known := b.readEarlier(key)
-	if known || b.reader == nil {
+func (c *blockCache) ReadAhead(key []byte) []byte {
+	value, known := c.readEarlier(key)
+	if known || c.parent.reader == nil {
 		return value
 	}
-	value, err := b.reader.Get(key)
+	value, err := c.parent.reader.Get(key)
 	if err != nil {
 		panic(err)
 	}
-	b.ahead.put(key, value)
+	c.ahead.put(key, value)
 	return value
 }
 
-func (b *batch) Get(key []byte) []byte {
-	if value, known := b.readEarlier(key); known {
-		return value
-	}
-	return b.kvStore.Get(key)
-}
-
 // readEarlier knows nothing once anyone has begun to write to the tree.
-func (b *batch) readEarlier(key []byte) (value []byte, known bool) {
-	value, known = b.ahead.get(key)
-	return value, known && b.writes.Load() == b.writesAtFirst
+func (c *blockCache) readEarlier(key []byte) (value []byte, known bool) {
+	value, known = c.ahead.get(key)
+	return value, known && c.parent.writes.Load() == c.writesAtFirst
 }
