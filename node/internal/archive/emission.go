@@ -15,22 +15,19 @@ import (
 // emissionsOf collects the packet events of an executed block.
 func emissionsOf(block *abci.RequestFinalizeBlock, results *abci.ResponseFinalizeBlock) ([]Emission, error) {
 	var emissions []Emission
-	var txProofs, resultProofs []*merkle.Proof
+	var txTree, resultTree merkleTree
 	for i, result := range results.TxResults {
 		packets := packetsIn(result.Events)
 		awaits := awaitsReply(block.Txs[i], result, packets)
 		if !result.IsOK() || len(packets) == 0 && !awaits {
 			continue
 		}
-		if txProofs == nil {
-			var err error
-			if txProofs, resultProofs, err = proveAll(block.Txs, results.TxResults); err != nil {
-				return nil, err
-			}
+		if txTree == nil {
+			txTree, resultTree = treesOf(block.Txs, results.TxResults)
 		}
 		emissions = append(emissions, Emission{Height: block.Height, Packets: packets, AwaitsReply: awaits, Tx: &ProvenTx{
-			Bytes: block.Txs[i], Proof: *txProofs[i].ToProto(), Landmarks: landmarksOf(i, block.Txs, txProofs),
-			Data: result.Data, GasWanted: result.GasWanted, GasUsed: result.GasUsed, ResultProof: *resultProofs[i].ToProto(),
+			Bytes: block.Txs[i], Proof: txTree.prove(i), Landmarks: landmarksOf(i, block.Txs, txTree),
+			Data: result.Data, GasWanted: result.GasWanted, GasUsed: result.GasUsed, ResultProof: resultTree.prove(i),
 		}})
 	}
 	if packets := packetsIn(results.Events); len(packets) > 0 {
@@ -39,17 +36,16 @@ func emissionsOf(block *abci.RequestFinalizeBlock, results *abci.ResponseFinaliz
 	return emissions, nil
 }
 
-func proveAll(txs [][]byte, results []*abci.ExecTxResult) (txProofs, resultProofs []*merkle.Proof, err error) {
-	txLeaves, resultLeaves := make([][]byte, len(txs)), make([][]byte, len(results))
-	for i, result := range cmt.NewResults(results) {
-		txLeaves[i] = cmt.Tx(txs[i]).Hash()
-		if resultLeaves[i], err = result.Marshal(); err != nil {
-			return nil, nil, err
-		}
-	}
-	_, txProofs = merkle.ProofsFromByteSlices(txLeaves)
-	_, resultProofs = merkle.ProofsFromByteSlices(resultLeaves)
-	return txProofs, resultProofs, nil
+func treesOf(txs [][]byte, results []*abci.ExecTxResult) (txTree, resultTree merkleTree) {
+	txTree = merkleTreeOf(len(txs), func(b []byte, i int) []byte {
+		key := cmt.Tx(txs[i]).Key()
+		return append(b, key[:]...)
+	})
+	return txTree, merkleTreeOf(len(results), func(b []byte, i int) []byte {
+		r := results[i]
+		hashed, _ := (&abci.ExecTxResult{Code: r.Code, Data: r.Data, GasWanted: r.GasWanted, GasUsed: r.GasUsed}).Marshal() // it cannot fail
+		return append(b, hashed...)
+	})
 }
 
 // result returns the part of the transaction's result that the next header commits to.

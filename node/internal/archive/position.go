@@ -25,9 +25,9 @@ func landmarkIndexes(index, total int64) (indexes []int64) {
 	return indexes
 }
 
-func landmarksOf(index int, txs [][]byte, proofs []*merkle.Proof) (landmarks []Landmark) {
+func landmarksOf(index int, txs [][]byte, tree merkleTree) (landmarks []Landmark) {
 	for _, at := range landmarkIndexes(int64(index), int64(len(txs))) {
-		landmarks = append(landmarks, Landmark{TxHash: cmt.Tx(txs[at]).Hash(), Aunts: proofs[at].Aunts})
+		landmarks = append(landmarks, Landmark{TxHash: cmt.Tx(txs[at]).Hash(), Aunts: tree.prove(int(at)).Aunts})
 	}
 	return landmarks
 }
