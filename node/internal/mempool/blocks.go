@@ -7,6 +7,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/recent"
 	"example.org/changeover/node/internal/txindex"
 )
 
@@ -17,9 +18,9 @@ const runsKept = 150_000
 type Blocks struct {
 	abci.Application
 
-	mu           sync.Mutex
-	newer, older map[cmttypes.TxKey]int64
-	watches      map[cmttypes.TxKey]*watch
+	mu      sync.Mutex
+	heights *recent.Map[cmttypes.TxKey, int64]
+	watches map[cmttypes.TxKey]*watch
 }
 
 // A watch is shared by all who wait for one transaction.
@@ -30,7 +31,7 @@ type watch struct {
 
 // WatchBlocks wraps an application.
 func WatchBlocks(app abci.Application) *Blocks {
-	return &Blocks{Application: app, newer: map[cmttypes.TxKey]int64{}, watches: map[cmttypes.TxKey]*watch{}}
+	return &Blocks{Application: app, heights: recent.NewMap[cmttypes.TxKey, int64](runsKept), watches: map[cmttypes.TxKey]*watch{}}
 }
 
 // FinalizeBlock implements abci.Application.
@@ -45,14 +46,11 @@ func (b *Blocks) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlo
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.newer) >= runsKept {
-		b.older, b.newer = b.newer, make(map[cmttypes.TxKey]int64, len(b.newer))
-	}
 	for i, result := range res.TxResults {
 		if !ran(result) {
 			continue
 		}
-		b.newer[keys[i]] = req.Height
+		b.heights.Put(keys[i], req.Height)
 		if w := b.watches[keys[i]]; w != nil && w.run == nil {
 			w.run = &abci.TxResult{Height: req.Height, Result: *result}
 		}
@@ -69,7 +67,8 @@ func ran(result *abci.ExecTxResult) bool {
 func (b *Blocks) ranAt(key cmttypes.TxKey) int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return max(b.older[key], b.newer[key])
+	height, _ := b.heights.Get(key)
+	return height
 }
 
 // watch has a transaction's result kept, if a block runs it before unwatch is called.
