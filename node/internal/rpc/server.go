@@ -59,6 +59,7 @@ type Server struct {
 	log    cmtlog.Logger
 
 	handler   atomic.Pointer[http.Handler]
+	direct    atomic.Pointer[directRoutes]
 	lookups   atomic.Pointer[Lookups]
 	shares    *shares
 	speller   speller
@@ -87,7 +88,8 @@ func (s *Server) Listen() error {
 		ReadTimeout:    rpcserver.DefaultConfig().ReadTimeout,
 		WriteTimeout:   max(minReplyTime, s.config.TimeoutBroadcastTxCommit+time.Second),
 		MaxHeaderBytes: s.config.MaxHeaderBytes,
-		ConnContext:    fair.WithConn,
+		ConnContext:    withConn,
+		ConnState:      noteState,
 	}
 	s.listeners = []net.Listener{s.inProcess}
 	go func() { _ = (&http.Server{Handler: serving.HTTP(s), BaseContext: markInProcess}).Serve(s.inProcess) }() // it ends with the listener
@@ -104,7 +106,7 @@ func (s *Server) Listen() error {
 			if s.config.IsTLSEnabled() {
 				err = server.ServeTLS(listener, s.config.CertFile(), s.config.KeyFile())
 			} else {
-				err = server.Serve(listener)
+				err = server.Serve(&directListener{listener, s, server})
 			}
 			if s.open.Err() == nil {
 				s.log.Error("The RPC server has stopped", "address", address, "err", err)
@@ -127,7 +129,7 @@ func (s *Server) Serve(routes Routes) {
 	unlimited := *limits
 	unlimited.MaxBodyBytes = math.MaxInt32
 	compressor := newCompressor()
-	within := func(limits *rpcserver.Config) http.Handler {
+	within := func(limits *rpcserver.Config) dispatcher {
 		return dispatcher{routes.Shortcuts, limits, rpcserver.PreChecksHandler(mux, limits), compressor, s.shares}
 	}
 	forClients, forServices := within(limits), within(&unlimited)
@@ -150,6 +152,7 @@ func (s *Server) Serve(routes Routes) {
 	}
 	handler = rpcserver.RecoverAndLogHandler(handler, s.log)
 	s.handler.Store(&handler)
+	s.direct.Store(&directRoutes{forClients, routes.Time})
 	s.lookups.Store(routes.Lookups)
 }
 
