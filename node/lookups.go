@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"example.org/changeover/internal/results"
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/outcome"
@@ -32,6 +33,7 @@ func (f *follower) plugInLookups(a *api.API) {
 			if f.archive != nil {
 				routes.Lookups.TxSearch = f.archive.Serve(routes.Stock, env)
 			}
+			routes.Lookups.TxSearch = results.PageOnly(routes.Lookups.TxSearch)
 		},
 	})
 	api.Intercept(a, api.GetTx, func(ctx context.Context, request *txtypes.GetTxRequest, next func(context.Context) (*txtypes.GetTxResponse, error)) (*txtypes.GetTxResponse, error) {

@@ -19,6 +19,7 @@ import (
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/results"
 	"example.org/changeover/node/internal/txindex"
 )
 
@@ -220,6 +221,7 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 	case disabled:
 		behind = x.archive.admit(ctx, q, cmt.TxHeightKey)
 	}
+	ctx = results.AllDecoded(ctx)
 	search, err := x.archive.begin(ctx, q, like, cmt.TxHeightKey)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,8 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/results"
 )
 
 // Tx implements [Index]. It waits for nothing, since it may be called under the application's lock.
@@ -37,7 +39,7 @@ func (x *Log) byHash(key cmttypes.TxKey) (best *abci.TxResult, failure error) {
 		consider(nil, x.visit(context.Background(), places, func(at place, p page) error {
 			for r := range p.records() {
 				if at.page > 0 && cmttypes.Tx(r.tx).Key() == key {
-					consider(r.decode(at.height))
+					consider(r.decode(context.Background(), at.height))
 				}
 			}
 			return nil
@@ -53,14 +55,15 @@ func (x *Log) byHash(key cmttypes.TxKey) (best *abci.TxResult, failure error) {
 	return best, nil
 }
 
-func (r record) decode(height int64) (*abci.TxResult, error) {
+func (r record) decode(ctx context.Context, height int64) (*abci.TxResult, error) {
 	found := &abci.TxResult{Height: height, Index: r.index, Tx: bytes.Clone(r.tx)}
-	return found, found.Result.Unmarshal(r.result)
+	return found, results.Decode(ctx, found, r.result)
 }
 
 // Txs implements [Index].
 func (x *Log) Txs(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
-	return search(ctx, x, planOf(q, cmttypes.TxHeightKey), record.decode, func(below int64) ([]*abci.TxResult, error) {
+	decode := func(r record, height int64) (*abci.TxResult, error) { return r.decode(ctx, height) }
+	return search(ctx, x, planOf(q, cmttypes.TxHeightKey), decode, func(below int64) ([]*abci.TxResult, error) {
 		found, err := x.kv.txs.Search(ctx, q)
 		return slices.DeleteFunc(found, func(tx *abci.TxResult) bool { return tx.Height >= below }), err
 	})
