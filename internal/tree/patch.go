@@ -87,7 +87,7 @@ func (p *page) readPatch(patch []byte, room []revision) (groupHashes []byte, _ e
 // patches saves the amendments among one index chunk's children, and writes their patches side by side.
 type patches struct {
 	saver
-	encoded column
+	bytes   int
 	waiting []savedAmendment
 	room    []byte
 }
@@ -96,6 +96,7 @@ type savedAmendment struct {
 	of      *loan
 	root    *chunkRoot
 	excerpt excerpt
+	stale   int64
 }
 
 // add saves an amendment. Its root is complete after write.
@@ -105,11 +106,11 @@ func (ps *patches) add(a *amendment, root *chunkRoot) error {
 	next := s.appendOutline(ps.room[:0], a.of.outline)
 	ps.room = next
 	leaves, groups, patch := next.parts()
-	s.forget(ps.stale)
 	if 2*len(patch) <= int(base.length) {
+		s.forget(ps.stale)
 		*root = chunkRoot{address{location{base: base}, a.stub.hash}, a.stub.size, a.stub.height}
-		ps.encoded.add(patch)
-		ps.waiting = append(ps.waiting, savedAmendment{a.of, root, newExcerpt(s.pack(), next)})
+		ps.bytes += len(patch)
+		ps.waiting = append(ps.waiting, savedAmendment{a.of, root, newExcerpt(s.pack(), next), ps.stale})
 		return nil
 	}
 
@@ -124,7 +125,7 @@ func (ps *patches) add(a *amendment, root *chunkRoot) error {
 	next = new(slotSet).appendTo(appendField(groups.appendTo(leaves.appendTo(next[:0])), groupHashes))
 	ps.chunks.cache.remove(a.of.as(asBase))
 	ps.chunks.cache.add(entry{label: root.as(asBase), bytes: p.asBase()})
-	ps.announce(savedAmendment{a.of, root, newExcerpt(s.pack(), next)})
+	ps.announce(savedAmendment{a.of, root, newExcerpt(nil, next), p.version(0)}) // paths that were kept would be in every later patch
 	return nil
 }
 
@@ -133,11 +134,17 @@ func (ps *patches) announce(saved savedAmendment) {
 	ps.chunks.cache.remove(saved.of.as(asExcerpt))
 	ps.chunks.cache.add(entry{label: saved.root.as(asExcerpt), bytes: saved.excerpt})
 	_, outline := saved.excerpt.parts()
-	saved.of.successor.Store(&successor{saved.root.address, outline, ps.stale})
+	saved.of.successor.Store(&successor{saved.root.address, outline, saved.stale})
 }
 
 func (ps *patches) write() error {
-	extents, err := ps.chunks.writeAll(ps.encoded)
+	encoded := column{data: make([]byte, 0, ps.bytes)}
+	for _, saved := range ps.waiting {
+		_, outline := saved.excerpt.parts()
+		_, _, patch := outline.parts()
+		encoded.add(patch)
+	}
+	extents, err := ps.chunks.writeAll(encoded)
 	for i, e := range extents {
 		ps.waiting[i].root.extent = e
 		ps.announce(ps.waiting[i])
