@@ -5,6 +5,9 @@ import "runtime/metrics"
 // LiveHeap is what the last collection found in use.
 func LiveHeap() int64 { return read("/gc/heap/live:bytes") }
 
+// Allocated is all that the process has taken from the heap since it started.
+func Allocated() int64 { return read("/gc/heap/allocs:bytes") }
+
 func read(metric string) int64 {
 	samples := []metrics.Sample{{Name: metric}}
 	metrics.Read(samples)

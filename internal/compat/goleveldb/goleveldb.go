@@ -13,8 +13,10 @@ import (
 )
 
 // Open returns a database that closes the storage when it is closed itself, or fails to open.
+// Its write buffers reach the size in the options only under load.
 func Open[GoLevelDB any](on storage.Storage, options *opt.Options) (*GoLevelDB, error) {
-	db, err := leveldb.Open(on, options)
+	sizing, options := sizeBuffers(on, options)
+	db, err := leveldb.Open(sizing, options)
 	if err != nil {
 		_ = on.Close()
 		return nil, err // as it is, since goleveldb tells damage by the outermost type
@@ -22,7 +24,7 @@ func Open[GoLevelDB any](on storage.Storage, options *opt.Options) (*GoLevelDB, 
 	wrapped := new(GoLevelDB)
 	closer, noCloser := private.Field[io.Closer](db, "closer")
 	inner, noInner := private.Field[*leveldb.DB](wrapped, "db")
-	if err := errors.Join(noCloser, noInner); err != nil {
+	if err := errors.Join(noCloser, noInner, sizing.attach(db)); err != nil {
 		return nil, errors.Join(err, db.Close(), on.Close())
 	}
 	*closer, *inner = on, db

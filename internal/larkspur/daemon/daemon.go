@@ -93,6 +93,9 @@ func CommandOf(chain *larkspur.Variant, options node.Options) *cobra.Command {
 		options.Replace = fast.Parts
 	}
 	node.AddCommands(root, home, Creator(chain), cosmos.Exporter(exporter(chain)), options)
+	if isNode := len(os.Args) > 1 && (os.Args[1] == "start" || os.Args[1] == "join"); isNode {
+		return root // the modules' commands would take half of its start, and a sixth of its heap
+	}
 	if err := chain.AutoCLI(clientCtx).EnhanceRootCommand(root); err != nil {
 		panic(err) // a mistake in the wiring, whatever the input
 	}

@@ -127,7 +127,7 @@ func chainNodeNeed(s scenario.Scenario, node *Process) Need {
 	}
 	return Need{
 		Cores:       min(maxNodeCores, 0.5+coresPerVoter*float64(max(s.Chain.Validators, s.Hub.Validators))+coresPerTx*s.Load.Rate),
-		MemoryBytes: 270*mb + StateHeap(s, node),
+		MemoryBytes: 160*mb + StateHeap(s, node),
 		DiskBytes:   disk*float64(s.Chain.StateBytes) + transactions(s)*diskPerTx + min(transactions(s)*churnPerTx, maxChurn),
 	}
 }

@@ -3,9 +3,10 @@ package heap
 
 import (
 	"context"
-	"os"
 	"runtime/debug"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/changeover/internal/memory"
@@ -17,14 +18,13 @@ import (
 // largeHeap is of live objects. In a smaller heap, huge pages would mostly waste memory.
 const largeHeap = 400 << 20
 
-// Tune lasts until it has nothing more to set, or ctx ends.
+// Tune lasts until ctx ends.
 func Tune(ctx context.Context, h *home.Home, status func() nodestatus.Status) {
 	if h.Settings.Store == home.ChunkedStore {
 		const forTheRest = 1400 << 20
 		asked := debug.SetMemoryLimit(-1) // GOMEMLIMIT is a ceiling, and no reason to use more
 		limit := min(asked, forTheRest+5*h.Settings.StoreOptions().MemoryBytes/2)
 		debug.SetMemoryLimit(limit)
-		collectLessOften()
 		grow(ctx, limit, h.Settings.StoreOptions().MemoryBytes, status)
 		return
 	}
@@ -32,7 +32,7 @@ func Tune(ctx context.Context, h *home.Home, status func() nodestatus.Status) {
 	for wait.Sleep(ctx, time.Second) {
 		if status().Height >= h.Genesis.InitialHeight {
 			debug.FreeOSMemory()
-			collectLessOften()
+			followLoad(ctx, new(atomic.Bool))
 			return
 		}
 	}
@@ -43,6 +43,10 @@ func Tune(ctx context.Context, h *home.Home, status func() nodestatus.Status) {
 // The first touch of a gigabyte can cost a virtual machine seconds. A node that fetches a large state had better pay that
 // while it waits for the network than while it chases the tip. So until then it lets its garbage fill all that it may use.
 func grow(ctx context.Context, limit, storeBytes int64, status func() nodestatus.Status) {
+	var filling atomic.Bool
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() { followLoad(ctx, &filling) })
 	spare := memory.Total() / 2
 	now := nodestatus.Status{Stage: nodestatus.Joining}
 	growsEarly := func() bool {
@@ -52,25 +56,17 @@ func grow(ctx context.Context, limit, storeBytes int64, status func() nodestatus
 		return now.Stage == nodestatus.Joining && now.StateBytesTotal > storeBytes && limit <= spare
 	}
 	for memory.LiveHeap() < largeHeap && !growsEarly() {
-		if !wait.Sleep(ctx, 100*time.Millisecond) {
+		if !wait.Sleep(ctx, sampleEvery) {
 			return
 		}
 	}
 	memory.AskForHugePages(min(limit, spare))
-	if !growsEarly() || os.Getenv("GOGC") != "" {
+	if !growsEarly() {
 		return
 	}
-	debug.SetGCPercent(-1)
-	defer collectLessOften()
+	filling.Store(true)
+	defer filling.Store(false)
 	for wait.Sleep(ctx, time.Second) && !slices.Contains([]nodestatus.Stage{nodestatus.Uncounted, nodestatus.Ready}, status().Stage) {
 		continue
-	}
-}
-
-// collectLessOften spends memory on time, unless the operator has chosen: at Go's
-// default, a third of a node's CPU goes on marking the store's cache.
-func collectLessOften() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(200)
 	}
 }

@@ -22,3 +22,11 @@ func TestTheOperatorsGOGCLeavesTheMemoryLimitInForce(t *testing.T) {
 	require.Less(t, debug.SetMemoryLimit(-1), int64(5.6e9))
 	require.Equal(t, 50, debug.SetGCPercent(50))
 }
+
+func TestRoomForGarbageFollowsTheRateOfAllocationWithinBounds(t *testing.T) {
+	const small, large = 64 << 20, 2560 << 20
+	require.Equal(t, idlePercent, percent(1e6, small))
+	require.Equal(t, 150, percent(12e6, small))
+	require.Equal(t, 600, percent(500e6, small))
+	require.Equal(t, 210, percent(500e6, large))
+}
