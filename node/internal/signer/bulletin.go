@@ -23,6 +23,9 @@ type bulletin struct {
 	// Answers is the key that the reader asked about. What the sender knows of it is among the sightings.
 	Answers key `json:"answers,omitempty"`
 
+	// Gathers says that the sender loses no routine call by reading only the latest bulletin, and so needs each only once.
+	Gathers bool `json:"gathers,omitempty"`
+
 	// The rest is heeded only from a neighbour, which is a peer that the operator has listed.
 
 	// Following is false until the sender runs consensus, and so has replayed the votes in its log.

@@ -50,6 +50,9 @@ type call struct {
 
 func (c call) lostStateAt(height int64) bool { return c.Says&lostState != 0 && c.Height == height }
 
+// isRoutine is true of what every validator says, each second, while any one of them asks, or a block is late.
+func (c call) isRoutine() bool { return c.Says&^(present|leased) == 0 && c.Noted == "" }
+
 // withholds is true of a call by a process in doubt.
 func (c call) withholds() bool { return c.Says&(asking|answered) == asking }
 

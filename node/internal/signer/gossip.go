@@ -3,6 +3,7 @@ package signer
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -14,12 +15,15 @@ const roomForAnAnswer = 1
 // listen takes in what the peers' bulletins hold that is signed and new. It returns the peers who sent a forgery.
 func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 	liars := map[string]error{}
-	seated := map[address]bool{}
-	for _, validator := range slices.Concat(v.Validators, v.Next) {
-		seated[address(validator.Address)] = true
-	}
+	seated := sync.OnceValue(func() map[address]bool {
+		seats := make(map[address]bool, len(v.Validators))
+		for _, validator := range slices.Concat(v.Validators, v.Next) {
+			seats[address(validator.Address)] = true
+		}
+		return seats
+	})
 	// The seenSignatures also has those that have left the set, and may not know it.
-	known := func(a address) bool { return a != j.address && (seated[a] || j.witness.seenSignatures.has(a)) }
+	known := func(a address) bool { return a != j.address && (j.witness.seenSignatures.has(a) || seated()[a]) }
 	j.probeTable.hear(j.voice.chainID, heard, known, v.Now, j.age, liars)
 	j.noteLossReports(v, heard, liars)
 	j.hearOfLaterWarrant(heard, liars)
@@ -38,7 +42,8 @@ func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 // tell completes a bulletin for each peer. A peer that has just spoken for the first time gets
 // the whole roll, the others what is new in it, and one that has yet to speak nothing of it.
 func (j *policy) tell(own bulletin, heard map[string]bulletin) map[string]bulletin {
-	news, whole := j.withLossReports(j.digest(own, newsTicks)), j.withLossReports(j.digest(own, callTicks))
+	news := j.withLossReports(j.digest(own, newsTicks))
+	whole := sync.OnceValue(func() bulletin { return j.withLossReports(j.digest(own, callTicks)) })
 	maps.DeleteFunc(j.met, func(peer string, _ int) bool { _, connected := heard[peer]; return !connected })
 	told := make(map[string]bulletin, len(heard))
 	for peer, theirs := range heard {
@@ -49,7 +54,7 @@ func (j *policy) tell(own bulletin, heard map[string]bulletin) map[string]bullet
 		case !theirs.spoken():
 			told[peer] = j.answer(own, "")
 		case j.age < j.met[peer]+newsTicks:
-			told[peer] = j.answer(whole, theirs.Asks)
+			told[peer] = j.answer(whole(), theirs.Asks)
 		default:
 			told[peer] = j.answer(news, theirs.Asks)
 		}
@@ -61,14 +66,21 @@ func (b bulletin) spoken() bool { return b.Following || b.Asks != "" }
 
 // digest adds the calls of the last so many ticks, and for those that ask, the answers.
 func (j *policy) digest(b bulletin, ticks int) bulletin {
-	for _, from := range slices.Sorted(maps.Keys(j.probeTable)) {
+	var callers []address
+	for from, e := range j.probeTable {
+		if !e.lapsed(j.age) {
+			callers = append(callers, from)
+		}
+	}
+	slices.Sort(callers)
+	for _, from := range callers {
 		e := j.probeTable[from]
 		recent := j.age < e.heardAt+ticks
 		if recent && len(b.Calls) < maxListed {
 			b.Calls = append(b.Calls, e.call)
 		}
 		last, seen := j.witness.proven[from]
-		if seen && e.Says&asking != 0 && !e.lapsed(j.age) && (recent || j.age < last.since+ticks) && len(b.Sightings) < maxListed-roomForAnAnswer {
+		if seen && e.Says&asking != 0 && (recent || j.age < last.since+ticks) && len(b.Sightings) < maxListed-roomForAnAnswer {
 			b.Sightings = append(b.Sightings, sighting{e.Key, last.proof})
 		}
 	}

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,7 @@ type peerState struct {
 	bytes   *rate.Limiter // of bulletins to decode
 	lookups *rate.Limiter // of an old commit, at a height that the peer names
 	sent    []byte
+	told    map[address][]byte // the signature of each validator's call that last passed, either way
 
 	// What is left to send of a [release].
 	releasedDuring Position
@@ -36,7 +38,7 @@ type peerState struct {
 func newPeerState(peer p2p.Peer) *peerState {
 	info, _ := peer.NodeInfo().(p2p.DefaultNodeInfo)
 	return &peerState{
-		peer: peer, guarded: info.HasChannel(Channel),
+		peer: peer, guarded: info.HasChannel(Channel), told: map[address][]byte{},
 		bytes: rate.NewLimiter(linkBytes, 2*linkBytes), lookups: rate.NewLimiter(rate.Every(time.Second/2), 1),
 	}
 }
@@ -51,6 +53,11 @@ func (l *peerState) receive(encoded []byte) error {
 	b, err := decodeBulletin(encoded)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	for _, unread := range l.latest.Calls {
+		if unread.isRoutine() && len(b.Calls) < 2*maxListed {
+			b.Calls = append(b.Calls, unread)
+		}
+	}
 	l.latest = b
 	return err
 }
@@ -60,13 +67,28 @@ func (l *peerState) read() bulletin {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	b := l.latest
+	for _, c := range b.Calls {
+		if l.told[c.from] != nil { // or it may be no validator's
+			l.told[c.from] = c.Signature
+		}
+	}
 	l.latest.Calls, l.latest.Sightings = nil, nil
 	return b
 }
 
+// send repeats no routine call to a peer that gathers them, unless that one is asking. A call that matters is renewed anyway.
 func (l *peerState) send(b bulletin) {
+	l.mu.Lock()
+	gathers := l.latest.Gathers && l.latest.Asks == ""
+	l.mu.Unlock()
+	if b.Gathers = true; gathers {
+		b.Calls = slices.DeleteFunc(slices.Clone(b.Calls), func(c call) bool { return c.isRoutine() && bytes.Equal(l.told[c.from], c.Signature) })
+	}
 	encoded := b.encode()
 	if !bytes.Equal(l.sent, encoded) && l.peer.TrySend(p2p.Envelope{ChannelID: Channel, Message: &gogotypes.BytesValue{Value: encoded}}) {
 		l.sent = encoded
+		for _, c := range b.Calls {
+			l.told[c.from] = c.Signature
+		}
 	}
 }
