@@ -182,6 +182,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Never wait for the dead](never-wait-for-the-dead.md)
 - [Taking the waste out of a block](no-pause-under-load.md)
 - [Answering while blocks are slow](late-blocks.md)
+- [A crowd of validators](a-crowd-of-validators.md)
 - [Three ways in which a stock node loses a good transaction](node-mempool.md)
 - [Keeping a busy account's payments in order](busy-accounts.md)
 - [Overload](overload.md)

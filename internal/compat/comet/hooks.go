@@ -30,3 +30,12 @@ func Overhear(state *Consensus, name string, step func(*RoundState), vote func(*
 
 // WALOf returns where consensus keeps its log. It has opened that by the time that it starts its ticker, and does not use it before.
 func WALOf(state *Consensus) (*WAL, error) { return private.Field[WAL](state, "wal") }
+
+// KeepVotesQuiet stops a reactor that has started from telling every peer of each vote that consensus counts.
+func KeepVotesQuiet(state *Consensus) error {
+	bus, err := private.Field[events.EventSwitch](state, "evsw")
+	if err == nil {
+		(*bus).RemoveListenerForEvent(types.EventVote, "consensus-reactor")
+	}
+	return err
+}

@@ -33,7 +33,7 @@ func (a *Archive) Databases(open cmtcfg.DBProvider) cmtcfg.DBProvider {
 			a.comet.blockDB, a.comet.blocks = db, comet.NewBlockStore(db)
 			return backedDB{db, a}, nil
 		case "state":
-			a.comet.states = comet.NewStateStore(db, comet.StateStoreOptions{})
+			a.comet.states = comet.DecodeOnce(comet.NewStateStore(db, comet.StateStoreOptions{}), db)
 			return backedDB{db, a}, a.dropUnvouched()
 		case "evidence":
 			return evidenceDB{db, a}, nil

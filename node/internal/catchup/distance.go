@@ -51,8 +51,6 @@ type distances struct {
 	nought map[landmark]time.Time
 }
 
-func (d *distances) to(l landmark, now time.Time) time.Duration { return now.Sub(d.nought[l]) / fading }
-
 func (d *distances) near(l landmark, now time.Time) bool { return isNear(d.nought[l], now) }
 
 func isNear(nought, now time.Time) bool {
@@ -80,19 +78,33 @@ func (d *distances) seat(set *cmttypes.ValidatorSet) {
 	maps.DeleteFunc(d.nought, func(l landmark, _ time.Time) bool { return d.power[l] == 0 && l.isValidator() })
 }
 
-// nearest lists the landmarks that are near, nearest first.
-func (d *distances) nearest(now time.Time) []landmark {
-	near := slices.DeleteFunc(slices.Collect(maps.Keys(d.nought)), func(l landmark) bool { return !d.near(l, now) })
-	slices.SortFunc(near, func(a, b landmark) int { return cmp.Or(d.nought[b].Compare(d.nought[a]), slices.Compare(a[:], b[:])) })
+type sight struct {
+	landmark landmark
+	age      time.Duration // of its nought
+}
+
+// inSight lists the landmarks that are near, in no order.
+func (d *distances) inSight(now time.Time) []sight {
+	near := make([]sight, 0, len(d.nought))
+	for l, nought := range d.nought {
+		if isNear(nought, now) {
+			near = append(near, sight{l, now.Sub(nought)})
+		}
+	}
+	return near
+}
+
+func nearestFirst(near []sight) []sight {
+	slices.SortFunc(near, func(a, b sight) int { return cmp.Compare(a.age, b.age) })
 	return near
 }
 
 // weigh finds how far away the nearest third is.
 func (d *distances) weigh(now time.Time) {
 	var power int64
-	for _, l := range d.nearest(now) {
-		if power += d.power[l]; power > 0 && 3*power >= d.total {
-			d.learn(aThird, d.to(l, now), now)
+	for _, s := range nearestFirst(d.inSight(now)) {
+		if power += d.power[s.landmark]; power > 0 && 3*power >= d.total {
+			d.learn(aThird, s.age/fading, now)
 			return
 		}
 	}
@@ -100,9 +112,13 @@ func (d *distances) weigh(now time.Time) {
 
 // encode gives each distance in milliseconds, rounded up.
 func (d *distances) encode(now time.Time) (encoded []byte) {
-	near := d.nearest(now)
-	for _, l := range near[:min(len(near), maxEntries)] {
-		encoded = binary.BigEndian.AppendUint16(append(encoded, l[:]...), uint16(d.to(l, now).Milliseconds()+1)) //nolint:gosec // it is near
+	near := d.inSight(now)
+	if len(near) > maxEntries {
+		near = nearestFirst(near)[:maxEntries]
+	}
+	encoded = slices.Grow(encoded, len(near)*entryBytes)
+	for _, s := range near {
+		encoded = binary.BigEndian.AppendUint16(append(encoded, s.landmark[:]...), uint16((s.age/fading).Milliseconds()+1)) //nolint:gosec // it is near
 	}
 	return encoded
 }

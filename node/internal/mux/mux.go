@@ -6,6 +6,7 @@ package mux
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cosmos/gogoproto/proto"
@@ -44,6 +45,9 @@ const (
 	CustodyReceipts   ID = 6
 	Ages              ID = 7
 	Pulses            ID = 12
+	greetings         ID = 13
+	bundles           ID = 14
+	Votes             ID = 15
 )
 
 // A Protocol is one kind of message, of type M.
@@ -82,12 +86,19 @@ type Handler struct {
 	lane     Lane
 	maxBytes int
 	receive  func(from p2p.Peer, encoded []byte) error
+	then     func()
+}
+
+// Then has a function called after whatever a peer sends in the handler's lane, and so after all of a bundle.
+func (h Handler) Then(then func()) Handler {
+	h.then = then
+	return h
 }
 
 // Handler has receive called with each message. That must not wait, since the peer's votes come on the same goroutine.
 // If it returns an error, the peer is dropped.
 func (p Protocol[M]) Handler(receive func(from p2p.Peer, message M) error) Handler {
-	return Handler{p.ID, p.Lane, p.MaxBytes, func(from p2p.Peer, encoded []byte) error {
+	return Handler{id: p.ID, lane: p.Lane, maxBytes: p.MaxBytes, receive: func(from p2p.Peer, encoded []byte) error {
 		message := p.New()
 		if err := proto.Unmarshal(encoded, message); err != nil {
 			return err
@@ -100,6 +111,7 @@ func (p Protocol[M]) Handler(receive func(from p2p.Peer, message M) error) Handl
 type Mux struct {
 	p2p.BaseReactor
 	handlers map[ID]Handler
+	closing  []Handler // those with a then
 }
 
 // New takes every handler, before the reactor is added to a switch.
@@ -109,7 +121,9 @@ func New(handlers ...Handler) *Mux {
 		if _, taken := m.handlers[h.id]; taken || h.maxBytes > h.lane.maxBytes() {
 			panic(fmt.Sprintf("protocol %d is handled twice, or its messages are too large for its lane", h.id))
 		}
-		m.handlers[h.id] = h
+		if m.handlers[h.id] = h; h.then != nil {
+			m.closing = append(m.closing, h)
+		}
 	}
 	m.BaseReactor = *p2p.NewBaseReactor("Mux", m)
 	return m
@@ -132,9 +146,10 @@ func (*Mux) GetChannels() []*p2p.ChannelDescriptor {
 	}
 }
 
-// InitPeer makes the whole connection cheaper. It is here because every node has this reactor.
+// InitPeer also makes the whole connection cheaper. It is here because every node has this reactor.
 func (*Mux) InitPeer(peer p2p.Peer) p2p.Peer {
 	comet.BatchFrames(peer)
+	peer.Set(outboxKey, &outbox{peer: peer, timer: time.NewTimer(0)})
 	return peer
 }
 
@@ -143,6 +158,11 @@ func (m *Mux) Receive(e p2p.Envelope) {
 	if err := m.dispatch(e); err != nil {
 		m.Switch.StopPeerForError(e.Src, err)
 	}
+	for _, h := range m.closing {
+		if h.lane == Lane(e.ChannelID) {
+			h.then()
+		}
+	}
 }
 
 func (m *Mux) dispatch(e p2p.Envelope) error {
@@ -150,13 +170,23 @@ func (m *Mux) dispatch(e p2p.Envelope) error {
 	if len(framed.GetValue()) == 0 {
 		return errors.New("a message names no protocol")
 	}
-	id, encoded := ID(framed.Value[0]), framed.Value[1:]
+	if ID(framed.Value[0]) == bundles && Lane(e.ChannelID) == Urgent {
+		return m.unbundle(e.Src, framed.Value[1:])
+	}
+	return m.handle(e.Src, Lane(e.ChannelID), framed.Value)
+}
+
+func (m *Mux) handle(from p2p.Peer, lane Lane, message []byte) error {
+	id, encoded := ID(message[0]), message[1:]
 	h, handled := m.handlers[id]
 	switch {
+	case id == greetings:
+		greeted(from, encoded)
+		return nil
 	case !handled:
 		return nil
-	case Lane(e.ChannelID) != h.lane || len(encoded) > h.maxBytes:
+	case lane != h.lane || len(encoded) > h.maxBytes:
 		return fmt.Errorf("a message of protocol %d is in the wrong lane, or too large", id)
 	}
-	return h.receive(e.Src, encoded)
+	return h.receive(from, encoded)
 }

@@ -32,7 +32,7 @@ func (p *Pulses) spread(m *Pulse, from p2p.Peer) error {
 		switch {
 		case peer == from || !mux.Speaks(peer):
 		case p.listed(peer.ID()):
-			peer.TrySend(envelope)
+			mux.Post(peer, envelope, time.Duration(p.patience.Load()))
 		case news.Undecided:
 			strangers = append(strangers, peer)
 		}

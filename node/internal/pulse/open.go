@@ -15,11 +15,15 @@ type height struct {
 type claim struct {
 	signed int64     // by the validator's clock
 	heard  time.Time // by our steady one
+	power  int64
 }
 
-func (h *height) note(m *Pulse, now time.Time) {
-	if h != nil && m.Undecided {
-		h.undecided[string(m.Validator)] = claim{m.Time, now}
+func (h *height) note(m *Pulse, by cmttypes.Address, now time.Time) {
+	if h == nil || !m.Undecided {
+		return
+	}
+	if _, member := h.set.GetByAddress(by); member != nil {
+		h.undecided[string(m.Validator)] = claim{m.Time, now, member.VotingPower}
 	}
 }
 
@@ -35,10 +39,10 @@ func (p *Pulses) Open(at int64, within, lead time.Duration) bool {
 			return false
 		}
 		var power int64
-		for _, validator := range of.set.Validators {
+		for _, c := range of.undecided {
 			// Its own time shows a pulse that lay in a socket or was replayed, and ours bounds one from a clock that is ahead.
-			if c := of.undecided[nameOf(validator.Address)]; c.signed > earliest && now.Sub(c.heard) < within {
-				power += validator.VotingPower
+			if c.signed > earliest && now.Sub(c.heard) < within {
+				power += c.power
 			}
 		}
 		return 3*power >= of.set.TotalVotingPower()

@@ -17,8 +17,13 @@ import (
 	changeover "example.org/changeover/x/changeover/types"
 )
 
-// turnsAhead is how many turns before its own a validator begins to pulse.
-const turnsAhead = 12
+const (
+	// turnsAhead is how many turns before its own a validator begins to pulse.
+	turnsAhead = 12
+	// A late block needs the word of only a third of the power. It is given by the largest validators that have half, and by leastSpeakers
+	// at least. The others join in if they have not heard a third within reserveAfter, though the block has been late for two beats.
+	leastSpeakers, reserveAfter = 16, 1500 * time.Millisecond
+)
 
 // Node is what the node knows of itself and its chain.
 type Node struct {
@@ -44,6 +49,7 @@ type Guard interface {
 type role struct {
 	next           int64 // the first block that it has not committed
 	votes, soonDue bool
+	inReserve      bool
 }
 
 // Run follows the validator sets, and makes the node's own pulses, until ctx ends.
@@ -64,7 +70,7 @@ func (p *Pulses) Run(ctx context.Context, n Node) {
 		if armed := n.Armed(); armed != nil {
 			sets = append(sets, armed)
 		}
-		now := &role{max(state.LastBlockHeight+1, state.InitialHeight), state.Validators.HasAddress(n.Self), slices.ContainsFunc(sets, n.proposesSoon)}
+		now := &role{max(state.LastBlockHeight+1, state.InitialHeight), state.Validators.HasAddress(n.Self), slices.ContainsFunc(sets, n.proposesSoon), n.isInReserve(state.Validators)}
 		p.seat(now.next, sets...)
 		own.Store(now)
 		wait.Ring(seated)
@@ -89,10 +95,20 @@ func (n Node) proposesSoon(set *cmttypes.ValidatorSet) bool {
 	return false
 }
 
+// isInReserve relies on a set's order, which is by power.
+func (n Node) isInReserve(set *cmttypes.ValidatorSet) bool {
+	rank, _ := set.GetByAddress(n.Self)
+	var above int64
+	for _, larger := range set.Validators[:max(0, rank)] {
+		above += larger.VotingPower
+	}
+	return rank >= leastSpeakers && 2*above >= set.TotalVotingPower()
+}
+
 // beat sleeps for as long as the node is in no set.
 func (p *Pulses) beat(ctx context.Context, n Node, own *atomic.Pointer[role], seated <-chan struct{}) {
 	var promised bool
-	var sent time.Time
+	sent, timely := time.Time{}, time.Now()
 	var blocks progress
 	for {
 		select {
@@ -102,7 +118,13 @@ func (p *Pulses) beat(ctx context.Context, n Node, own *atomic.Pointer[role], se
 		}
 		for now := own.Load(); now.votes || now.soonDue || promised; now = own.Load() {
 			at := n.Tip.Now()
-			if late := blocks.isLate(n.Executed(), at); now.soonDue || promised || late && time.Since(sent) >= lateBeat {
+			late := blocks.isLate(n.Executed(), at)
+			if !late {
+				timely = time.Now()
+			}
+			speaks := late && time.Since(sent) >= lateBeat &&
+				(!now.inReserve || time.Since(timely) > 2*beat && !p.Open(now.next, reserveAfter, at.View.Lead))
+			if now.soonDue || promised || speaks {
 				if m := n.pulse(p.chainID, *now, at, late); m != nil {
 					_ = p.spread(m, nil) // a pulse that does not verify goes nowhere
 				}

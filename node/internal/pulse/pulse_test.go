@@ -70,6 +70,7 @@ type link struct {
 	back *link
 }
 
+func (*link) Get(string) any         { return nil }
 func (l *link) ID() p2p.ID           { return l.kind }
 func (*link) NodeInfo() p2p.NodeInfo { return p2p.DefaultNodeInfo{Channels: mux.Channels} }
 

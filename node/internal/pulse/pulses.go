@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -18,6 +19,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/time/rate"
 
+	"example.org/changeover/node/internal/mux"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -39,19 +41,24 @@ type Pulses struct {
 	chainID string
 	peers   func() []p2p.Peer
 	listed  func(p2p.ID) bool
+	// patience is how long a pulse may wait for others to travel with.
+	patience atomic.Int64
 
 	mu         sync.Mutex
 	height     int64 // of the node's next block
 	heights    map[int64]*height
 	validators map[string]*validator // by name
+	addressed  map[string]*validator // the same, by address
 }
 
 type validator struct {
-	key   crypto.PubKey
-	last  Pulse
-	heard time.Time
-	gap   time.Duration
-	limit *rate.Limiter
+	name    string
+	address cmttypes.Address
+	key     crypto.PubKey
+	last    Pulse
+	heard   time.Time
+	gap     time.Duration
+	limit   *rate.Limiter
 }
 
 // nameOf keeps addresses off the wire. It is no secret from whoever knows the set.
@@ -74,7 +81,7 @@ type Life struct {
 func (p *Pulses) Life(address cmttypes.Address) Life {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch v := p.validators[nameOf(address)]; {
+	switch v := p.addressed[string(address)]; {
 	case v == nil || v.heard.IsZero():
 		return Life{}
 	case v.last.Steady:
@@ -95,16 +102,18 @@ func (p *Pulses) seat(next int64, sets ...*cmttypes.ValidatorSet) {
 			p.heights[at] = &height{set, map[string]claim{}}
 		}
 	}
-	seated := make(map[string]*validator, len(p.validators))
+	named, addressed := make(map[string]*validator, len(p.validators)), make(map[string]*validator, len(p.validators))
 	for _, set := range sets {
 		for _, member := range set.Validators {
-			name := nameOf(member.Address)
-			if seated[name] = p.validators[name]; seated[name] == nil {
-				seated[name] = &validator{key: member.PubKey, limit: rate.NewLimiter(rate.Every(beat/2), int(mostSilence/beat))}
+			v := p.addressed[string(member.Address)]
+			if v == nil {
+				v = &validator{name: nameOf(member.Address), address: member.Address, key: member.PubKey, limit: rate.NewLimiter(rate.Every(beat/2), int(mostSilence/beat))}
 			}
+			named[v.name], addressed[string(member.Address)] = v, v
 		}
 	}
-	p.validators = seated
+	p.validators, p.addressed = named, addressed
+	p.patience.Store(int64(2 * mux.Gathering(len(named))))
 }
 
 // text can't be taken for a vote's or a proposal's, which begin with their length and then a field's tag.
@@ -131,7 +140,7 @@ func (p *Pulses) take(m *Pulse) (news *Pulse, err error) {
 			v.gap = min(max(now.Sub(v.heard), v.gap-v.gap/forgiveness), mostSilence/2)
 		}
 		v.last, v.heard, news = *m, now, m
-		p.heights[m.Height].note(m, now)
+		p.heights[m.Height].note(m, v.address, now)
 	}
 	return news, nil
 }

@@ -16,6 +16,7 @@ import (
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/lastblock"
 	"example.org/changeover/node/internal/mempool/backends"
+	"example.org/changeover/node/internal/mux"
 	"example.org/changeover/node/internal/rounds"
 	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/node/internal/txindex"
@@ -54,6 +55,8 @@ type Parts struct {
 // Consensus is what carries blocks and votes between nodes.
 type Consensus interface {
 	Reactor() p2p.Reactor
+	// Handlers take its own protocols.
+	Handlers() []mux.Handler
 	BlockSync() *comet.BlockSyncReactor
 	// Run lasts from CometBFT's start until ctx ends.
 	Run(ctx context.Context)

@@ -65,11 +65,11 @@ func (k *Keeper) watchForMismatch(ctx context.Context) {
 // mismatchInConsensus counts prevotes too, since CometBFT stops at those, and takes no precommit afterwards.
 func (k *Keeper) mismatchInConsensus(state comet.State) *cmttypes.Header {
 	now := k.Env.ConsensusState.(*comet.Consensus).GetRoundState()
-	if now.Height != state.LastBlockHeight+1 || now.ProposalBlock == nil || catchup.Refutes(&now.ProposalBlock.Header, state) == nil {
+	if now.Height != state.LastBlockHeight+1 || now.ProposalBlock == nil {
 		return nil
 	}
 	for _, votes := range []*cmttypes.VoteSet{now.Votes.Prevotes(now.Round), now.Votes.Precommits(now.Round), now.Votes.Precommits(now.CommitRound)} {
-		if block, agreed := votes.TwoThirdsMajority(); agreed && now.ProposalBlock.HashesTo(block.Hash) {
+		if block, agreed := votes.TwoThirdsMajority(); agreed && now.ProposalBlock.HashesTo(block.Hash) && catchup.Refutes(&now.ProposalBlock.Header, state) != nil {
 			return &now.ProposalBlock.Header
 		}
 	}

@@ -20,6 +20,7 @@ import (
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/mux"
 	"example.org/changeover/node/internal/tip"
 	changeover "example.org/changeover/x/changeover/types"
 )
@@ -29,7 +30,7 @@ const (
 	// It is not synced: without it, peers send the signatures again.
 	File = "vouched"
 
-	// pause gathers signatures, so that a peer is sent a few messages for each block, and not one for each validator.
+	// pause gathers signatures, so that a peer is sent a few messages for each block, and not one for each validator. A large set pauses longer.
 	pause = 10 * time.Millisecond
 	// retry is how soon a remote signer's grant is tried again. With a quorum, only a peer that is new, or had no room, is left to tell.
 	retry, idle = 100 * time.Millisecond, time.Second
@@ -128,7 +129,7 @@ func (w *Witness) Run(ctx context.Context) {
 	note, _ := os.OpenFile(w.file, os.O_WRONLY|os.O_CREATE, 0o600) // a nil file only fails each write
 	defer note.Close()
 	var count *tally
-	var told time.Time
+	var tellAt time.Time
 	for {
 		if last := w.executed.Load(); last != nil && (count == nil || count.height != last.height) {
 			count = w.open(last)
@@ -140,13 +141,13 @@ func (w *Witness) Run(ctx context.Context) {
 		again := retry
 		switch {
 		case count == nil:
-		case time.Since(told) < pause:
-			again = pause - time.Since(told)
+		case time.Now().Before(tellAt):
+			again = time.Until(tellAt)
 		default:
 			if w.tell(count); count.done() {
 				again = idle
 			}
-			told = time.Now()
+			tellAt = time.Now().Add(max(pause, 2*mux.Gathering(count.validators.Size())))
 		}
 		select {
 		case <-w.news:

@@ -24,7 +24,7 @@ const (
 	maxInsisted = 2 * int64(cmttypes.MaxBlockPartsCount)
 )
 
-// peer is a connection that offers block parts where it is told to send them.
+// peer is a connection that offers block parts where it is told to send them, and bundles votes.
 type peer struct {
 	p2p.Peer
 	listed   bool // by the operator, so no stranger
@@ -34,6 +34,7 @@ type peer struct {
 	room     *semaphore.Weighted // in the queue, in bytes
 	helping  atomic.Bool         // a commit is being sent to it
 	insisted atomic.Int64        // messages that wait for room
+	activity activity
 
 	mu      sync.Mutex
 	offered []*consensusproto.BlockPart // and not asked for yet
@@ -52,6 +53,12 @@ func (p *peer) relays() bool {
 
 // Send still pushes the parts of a block that this node proposes, since no peer can have them.
 func (p *peer) Send(e p2p.Envelope) bool {
+	p.activity.stir() // there may be more
+	if vote, ok := e.Message.(*consensusproto.Vote); ok && p.takesBundles() {
+		if encoded, err := vote.Vote.Marshal(); err == nil && p.post(bundledVote(encoded)) {
+			return true
+		}
+	}
 	push := p.sending(p, e.Message)
 	part, ok := e.Message.(*consensusproto.BlockPart)
 	if !ok || push || len(part.Part.Bytes) < smallPart {

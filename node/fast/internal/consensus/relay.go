@@ -2,8 +2,10 @@ package consensus
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -30,20 +32,27 @@ type relay struct {
 	saw func(*cmttypes.Vote)
 	// due holds a token if there may be something to hand to consensus.
 	due chan struct{}
+	// unchecked holds one if votes have been gathered.
+	unchecked  chan struct{}
+	signatures comet.Signatures
 
 	mu      sync.Mutex
 	height  int64 // of consensus
 	heights map[int64]*heard
 	askers  *lru.Cache[string, *[]p2p.ID] // for each proposer, the peers that asked for its last block
+	copies  map[string]*vote              // by their encoding
+	// Votes from bundles wait to be verified, to be handed over, and perhaps to be handed over again.
+	gathered, checked, retries []*vote
 }
 
 // heard is what has come of one height.
 type heard struct {
 	validators *cmttypes.ValidatorSet // with the priorities of the first round
+	certain    atomic.Bool            // they are no guess
 	params     cmttypes.ConsensusParams
 	// round is the last that consensus began. Nothing is kept of those after the next, since a validator can sign for any.
 	round  int32
-	votes  map[voteID]bool
+	votes  map[voteID]*vote
 	blocks map[int32]*block
 	// early are the votes that came before consensus was at this height. It drops those, and would get them again a round trip later.
 	early []p2p.Envelope
@@ -51,7 +60,10 @@ type heard struct {
 
 func newRelay(chainID string, peers func() []*peer, saw func(*cmttypes.Vote)) *relay {
 	askers, _ := lru.New[string, *[]p2p.ID](cmttypes.MaxVotesCount) // fails only for a size of 0
-	return &relay{askers: askers, chainID: chainID, peers: peers, saw: saw, due: make(chan struct{}, 1), heights: map[int64]*heard{}}
+	return &relay{
+		askers: askers, chainID: chainID, peers: peers, saw: saw, due: make(chan struct{}, 1), unchecked: make(chan struct{}, 1),
+		signatures: comet.NewSignatures(), heights: map[int64]*heard{}, copies: map[string]*vote{},
+	}
 }
 
 // enter is told of each round that consensus begins. The height before is kept for its late precommits.
@@ -78,6 +90,7 @@ func (r *relay) enter(height int64, round int32) {
 // learn is told of the state after each block, which names the validators of the next two. It guesses that they stay, and starts afresh where they do not.
 func (r *relay) learn(chain comet.State) {
 	sets := []*cmttypes.ValidatorSet{chain.Validators, chain.NextValidators}
+	named := len(sets)
 	for len(sets) <= ahead {
 		sets = append(sets, sets[len(sets)-1].CopyIncrementProposerPriority(1))
 	}
@@ -90,10 +103,14 @@ func (r *relay) learn(chain comet.State) {
 	for i, validators := range sets {
 		height := next + int64(i)
 		if h := r.heights[height]; h == nil || !slices.EqualFunc(h.validators.Validators, validators.Validators, sameSeat) {
-			r.heights[height] = &heard{validators: validators, votes: map[voteID]bool{}, blocks: map[int32]*block{}}
+			r.heights[height] = &heard{validators: validators, votes: map[voteID]*vote{}, blocks: map[int32]*block{}}
 		}
 		r.heights[height].params = chain.ConsensusParams
+		if i < named {
+			r.heights[height].certain.Store(true)
+		}
 	}
+	maps.DeleteFunc(r.copies, func(_ string, v *vote) bool { return r.heights[v.Height] != v.at })
 }
 
 func sameSeat(a, b *cmttypes.Validator) bool {
@@ -109,29 +126,34 @@ func (r *relay) at(height int64, round int32) *heard {
 }
 
 // near returns the peers, other than one, that may have a use for something of a height.
-// What is known of a peer's height is old by one while either node executes a block.
 func (r *relay) near(height int64, except *peer) (near []*peer) {
 	for _, p := range r.peers() {
-		if at := p.state().GetHeight(); p != except && height-ahead-1 <= at && at <= height+1 {
+		if p != except && p.isNear(height) {
 			near = append(near, p)
 		}
 	}
 	return near
 }
 
-// handOver returns, in order, what consensus can now use of a block and has not been given.
+// isNear allows that what is known of a peer's height is old by one while either node executes a block.
+func (p *peer) isNear(height int64) bool {
+	at := p.state().GetHeight()
+	return height-ahead-1 <= at && at <= height+1
+}
+
+// handOver returns, in order, what consensus can now use and has not been given.
 func (r *relay) handOver() (messages []p2p.Envelope) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	h := r.heights[r.height]
 	if h == nil {
-		return nil
+		return r.uncounted()
 	}
 	if b := h.blocks[h.round]; b != nil {
 		messages, b.kept = b.kept, nil
 	}
 	messages, h.early = append(messages, h.early...), nil
-	return messages
+	return append(messages, r.uncounted()...)
 }
 
 func (r *relay) isAt(height int64, round int32) bool {

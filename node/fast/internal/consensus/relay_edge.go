@@ -8,6 +8,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/mux"
 )
 
 // partPoll is how often the relay looks for the parts that consensus gets by itself. CometBFT has no event for one.
@@ -29,14 +30,26 @@ func (r *Reactor) relayed(e p2p.Envelope, from *peer) bool {
 // stepped is called by consensus, with its lock held.
 func (r *Reactor) stepped(state *comet.RoundState) {
 	r.relay.enter(state.Height, state.Round)
+	r.stirGossip()
 	if state.Step == comet.RoundStepNewHeight {
 		go func() { r.relay.learn(r.state.GetState()) }()
 	}
 }
 
-// counted passes on a vote that came by another way than the relay.
+// counted passes on a vote that came by another way than the relay. It tells peers that the node has it, in CometBFT's place,
+// but for those that get the vote itself in a bundle. One that has no room for the news may send a needless copy.
 func (r *Reactor) counted(vote *cmttypes.Vote) {
-	r.relay.pass(&consensusproto.Vote{Vote: vote.ToProto()}, nil, true)
+	passed := r.relay.counted(vote)
+	if !passed {
+		r.stirGossip()
+	}
+	for _, connection := range comet.Peers(r.Switch) {
+		if !passed || !connection.Get(peerKey).(*peer).takesBundles() {
+			connection.TrySend(p2p.Envelope{ChannelID: comet.StateChannel, Message: &consensusproto.HasVote{
+				Height: vote.Height, Round: vote.Round, Type: vote.Type, Index: vote.ValidatorIndex,
+			}})
+		}
+	}
 }
 
 // sendOwn puts what the node has signed on the wire at once. Its peers thus get its block while it is still checking that itself.
@@ -62,6 +75,7 @@ func (r *Reactor) sendOwn(message *consensusproto.Message) {
 
 func (r *Reactor) flush() {
 	for _, p := range r.relaying() {
+		mux.Dispatch(p.Peer)
 		go comet.Flush(p.Peer, answerTime)
 	}
 }
@@ -102,7 +116,9 @@ func (r *Reactor) feed() {
 		case <-r.relay.due:
 		}
 		for _, e := range r.relay.handOver() {
-			r.Reactor.Receive(e)
+			if r.Reactor.Receive(e); e.ChannelID == comet.DataChannel {
+				r.stirGossip()
+			}
 		}
 	}
 }
