@@ -70,7 +70,7 @@ func TestAFollowedChainsValidatorsOptInByTheirCommandsWithNoCourier(t *testing.T
 		// The key is that of the node which the rehearsal will start.
 		require.NoError(t, home.Node{Process: n.Layout.Seat(validator), Pace: home.PaceFor(time.Second)}.Write(filepath.Join(team.dir, validator.Name)))
 		daemon(0, i, "keys", "import-hex", "payer", hex.EncodeToString(payer.Key), "--keyring-backend", "test")
-		steps := list(i, validator.Name+".json", "--provider-chain-id", hub.ID, "--operator", hub.OperatorAddress(validator))
+		steps := list(i, validator.Name+".json", "--provider-chain-id", hub.ID, "--operator", hub.OperatorAddress(validator), "--peer", n.Layout.Seat(validator).P2P)
 		tags = append(tags, regexp.MustCompile(`co1:[\w-]+`).FindString(steps))
 	}
 	require.Contains(t, optIn(1, 0, "hub0.json"), "has no plan to follow meridian-1")
@@ -94,6 +94,7 @@ func TestAFollowedChainsValidatorsOptInByTheirCommandsWithNoCourier(t *testing.T
 		}
 		require.Contains(t, optIn(0, i, file), "The chain has this opt-in already")
 	}
+	require.Contains(t, team.run(0, "peers", "--opted-in", "--node", n.Layout.Chain.Gateway.RPC), "@"+n.Layout.Process("new1").P2P)
 	status, err := n.Chains.Await(ctx, func(s *types.QueryStatusResponse) bool { return s.Changeover.Phase == types.PhaseSwitched })
 	require.NoError(t, err)
 	require.Len(t, status.Active, 2)

@@ -2,16 +2,20 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/listing"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/roster"
+	followtypes "example.org/changeover/x/changeover/follow/types"
 )
 
 func trustCommand() *cobra.Command {
@@ -49,18 +53,29 @@ every one of them has it.`,
 
 func peersCommand() *cobra.Command {
 	var where networkFlags
+	var optedIn bool
 	cmd := &cobra.Command{
-		Use:     "peers ROSTER",
-		Short:   "Print the peer addresses that a list's validators have published",
+		Use:     "peers (ROSTER | --opted-in)",
+		Short:   "Print the peer addresses that validators have given in their listings",
 		Long:    "Print the peer addresses in a roster's listings, as join's --peers and persistent_peers take them.\n\n" + rosterHelp,
 		Example: `  changeover peers https://larkspur.example/roster.txt --node https://rpc.larkspur.example`,
-		Args:    cmdline.Exactly("the ROSTER"),
+		Args: func(cmd *cobra.Command, args []string) error {
+			if optedIn {
+				return cobra.NoArgs(cmd, args)
+			}
+			return cmdline.Exactly("the ROSTER")(cmd, args)
+		},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			network, err := where.dial(cmd.Context())
 			if err != nil {
 				return err
 			}
-			published, err := readRoster(cmd.Context(), network, args[0])
+			var published roster.Roster
+			if optedIn {
+				published, err = readOptIns(cmd.Context(), network)
+			} else {
+				published, err = readRoster(cmd.Context(), network, args[0])
+			}
 			if err != nil {
 				return err
 			}
@@ -69,7 +84,26 @@ func peersCommand() *cobra.Command {
 		},
 	}
 	where.addTo(cmd)
+	cmd.Flags().BoolVar(&optedIn, "opted-in", false, "take the listings with which a followed chain's validators have opted in")
 	return cmd
+}
+
+// readOptIns takes only listings that their keys have signed, since a peer's address goes onto a command line.
+func readOptIns(ctx context.Context, network gather.Network) (published roster.Roster, _ error) {
+	answer, err := followtypes.NewQueryClient(network.Chain).Following(ctx, &followtypes.QueryFollowingRequest{})
+	if err != nil && !errors.Is(err, sdkerrors.ErrUnknownRequest) {
+		return nil, err
+	}
+	plans := answer.GetFollowing()
+	if len(plans) == 0 {
+		return nil, fmt.Errorf("%s has no plan to follow another chain: wait for one, or name a ROSTER", network.Chain.ID())
+	}
+	for _, optIn := range plans[len(plans)-1].OptIns {
+		if optIn.Listing.Validate() == nil && optIn.Listing.Verify() == nil {
+			published = append(published, roster.Member{Listing: &listing.Listing{Peer: optIn.Listing.Peer}})
+		}
+	}
+	return published, nil
 }
 
 const rosterHelp = `Each validator publishes a listing, which the chain's daemon prints with its listing command. A roster is a
