@@ -28,6 +28,7 @@ func TestThePromisesHoldWhateverAFollowedChainDoes(t *testing.T) {
 		"follow-halt":          {"that chain has halted", "the alarm has ended"},
 		"follow-fork":          {"the chain has taken a forged set", "reported a fork", "is not active but Frozen"},
 		"follow-changes-hands": {"the alarm is raised: fewer than 4", "the alarm has ended"},
+		"follow-and-leave":     {"fault begins: leave"},
 		"follow-no-show":       {"4 of the hub's validators are opted in and seated"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -89,12 +89,16 @@ func (s *seats) offered() verify.Shares {
 	return shares
 }
 
-// remember returns the set with those who are withheld from it. Whether they may be is for 5.2 to say.
+// remember returns the set with those who are withheld from it, who share what it lacks of the whole. Whether they may be is for 5.2 to say.
 func (s *seats) remember(block *Block) []record.Validator {
-	seated, withheld := s.seated(block), map[verify.Address]*Block{}
+	seated, was, withheld := s.seated(block), s.offered(), map[verify.Address]*Block{}
+	maps.DeleteFunc(was, func(a verify.Address, _ float64) bool {
+		return seated[a] > 0 || isWhole(seated) || slices.Contains(s.unseated, a)
+	})
 	members := slices.DeleteFunc(slices.Clone(block.NextSet.Members), func(m record.Validator) bool { return seated[verify.AddressOf(m.PubKey)] == 0 })
 	for _, member := range s.members {
-		if address := verify.AddressOf(member.PubKey); seated[address] == 0 && !isWhole(seated) && !slices.Contains(s.unseated, address) {
+		if address := verify.AddressOf(member.PubKey); was[address] > 0 {
+			member.Power = max(1, int64(float64(member.Power)*(1-seated.Sum())/was.Sum()))
 			members, withheld[address] = append(members, member), cmp.Or(s.withheld[address], s.last)
 		}
 	}
@@ -102,7 +106,7 @@ func (s *seats) remember(block *Block) []record.Validator {
 	return members
 }
 
-func isWhole(shares verify.Shares) bool { return verify.Shares{}.Gain(shares) > 1-Rounding }
+func isWhole(shares verify.Shares) bool { return shares.Sum() > 1-Rounding }
 
 // begin holds the set at L to be exactly what some of a mandate's members are due. It returns the hub's header that names their powers.
 func (s *seats) begin(block *Block) (*Block, error) {
@@ -159,34 +163,55 @@ func (s *seats) wasHeard(address verify.Address, by *Block) (heard bool) {
 // change accounts for a later set: as the last without some who were absent or signed twice, or as one step from it towards what is due.
 func (s *seats) change(block *Block) error {
 	seated, offered := s.seated(block), s.offered()
-	missing := slices.DeleteFunc(slices.Collect(maps.Keys(offered)), func(a verify.Address) bool { return seated[a] > 0 })
-	unseen, drift := slices.Collect(maps.Keys(s.withheld)), 0.0
-	for _, since := range s.withheld {
-		drift = max(drift, s.DailyTurnover/stepsInDay*math.Ceil(float64(block.Time.Sub(since.Time))/float64(s.Step)))
+	if seated.Sum() > 1+Rounding {
+		return errors.New("it has more power in all than the first")
 	}
+	missing := slices.DeleteFunc(slices.Collect(maps.Keys(offered)), func(a verify.Address) bool { return seated[a] > 0 })
+	unseen := slices.Collect(maps.Keys(s.withheld))
 	if !isWhole(seated) {
 		unseen = append(unseen, missing...)
 	}
-	if (verify.Shares{}).Gain(seated) > 1+Rounding {
-		return errors.New("it has more power in all than the first")
+	forfeited := slices.DeleteFunc(missing, func(a verify.Address) bool { return !s.forfeited(a, block) })
+	if s.findUnseated(seated, forfeited, unseen, 0) {
+		return nil
 	}
-	for s.unseated = range subsets(slices.DeleteFunc(missing, func(a verify.Address) bool { return !s.forfeited(a, block) })) {
-		rest, slack := maps.Clone(offered), 0.0
-		if maps.DeleteFunc(rest, func(a verify.Address, _ float64) bool { return slices.Contains(s.unseated, a) }); len(s.unseated) > 0 {
-			rest, slack = verify.Capped(rest, s.PowerCap), 2*drift
+	err := s.step(block, offered, seated, unseen)
+	if err != nil && len(s.withheld) > 1 && s.findUnseated(seated, forfeited, unseen, s.drift(block)) {
+		return nil
+	}
+	s.stepped = block
+	return err
+}
+
+// findUnseated reports whether the seats are the last ones without some of those who have forfeited theirs.
+func (s *seats) findUnseated(seated verify.Shares, forfeited, unseen []verify.Address, slack float64) bool {
+	for unseated := range subsets(forfeited) {
+		rest := s.offered()
+		maps.DeleteFunc(rest, func(a verify.Address, _ float64) bool { return slices.Contains(unseated, a) })
+		allowed := 0.0
+		if len(unseated) > 0 {
+			rest, allowed = verify.Capped(rest, s.PowerCap), slack
 		}
-		if s.differences(seated, rest, unseen, slack) == nil {
-			return nil
+		if s.differences(seated, rest, unseen, allowed) == nil {
+			s.unseated = unseated
+			return true
 		}
 	}
-	s.unseated = nil
-	return s.step(block, offered, seated, unseen)
+	return false
+}
+
+// drift is how wrong a guess may be of how several who are withheld share their power.
+func (s *seats) drift(now *Block) (most float64) {
+	for _, since := range s.withheld {
+		most = max(most, s.DailyTurnover/stepsInDay*math.Ceil(float64(now.Time.Sub(since.Time))/float64(s.Step)))
+	}
+	return most
 }
 
 func (s *seats) step(block *Block, from, to verify.Shares, unseen []verify.Address) error {
 	// A set is decided in the block before the one that names it.
 	since := s.Main.Block(block.Height - 1).Time.Sub(s.Main.Block(s.stepped.Height - 1).Time)
-	s.stepped, from = block, maps.Clone(from)
+	from = maps.Clone(from)
 	for _, address := range unseen {
 		from[address] = to[address]
 	}

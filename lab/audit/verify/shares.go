@@ -42,3 +42,6 @@ func (s Shares) Gain(other Shares) (gain float64) {
 	}
 	return gain
 }
+
+// Sum is how much of the whole they are.
+func (s Shares) Sum() float64 { return Shares{}.Gain(s) }
