@@ -16,4 +16,5 @@
 // settled by waiting.
 //
 // Read gate.go first, and then phase.go. docs/how-it-works.md tells the whole story.
+// following.go stands apart: it moves the seats of a chain that follows another.
 package handoff

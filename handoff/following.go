@@ -66,9 +66,14 @@ func (s Seats) Next(f Following, roll Roll) Seats {
 	for address := range s.Suspended {
 		out[address] = true
 	}
-	// Removals do not wait for a step. The cap takes nothing from those who stay, so it moves no more power than they do.
+	// Removals do not wait for a step. They take nothing from those who stay, even from a seat that
+	// is above the cap since there were too few, so they move no more power than is removed.
 	if rest := s.Set.Without(out); len(rest) < len(s.Set) {
-		if rest = rest.Capped(f.Cap); safe(rest) {
+		most := f.Cap.Of(WholePower)
+		for _, m := range rest {
+			most = max(most, m.Power)
+		}
+		if rest = rest.Capped(Fraction{most, WholePower}); safe(rest) {
 			s.Set = rest
 		}
 		return s

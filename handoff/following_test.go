@@ -125,6 +125,14 @@ func TestWhoeverMissesHalfOfAStepIsOutForTheNext(t *testing.T) {
 	require.True(t, f.Set.Has(address(1)))
 }
 
+func TestASmallRemovalMovesLittleWhileSeatsAreAboveTheCap(t *testing.T) {
+	f := newFollower(set(1, 1, 1, 1, 1))
+	before := set(33*percent, 33*percent, 32*percent, percent, percent)
+	f.Set, f.Barred = before, addresses(4)
+	f.blocks(1)
+	require.EqualValues(t, percent, moved(before, f.Set))
+}
+
 func TestTheSlowDoNotWearTheSetAway(t *testing.T) {
 	f := newFollower(set(1, 1, 1, 1, 1, 1, 1, 1, 1, 1))
 	f.blocks(step/2, 0, 1, 2)
