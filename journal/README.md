@@ -215,6 +215,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Rotating a listed key, and amending a list](rotating-a-listed-key.md)
 - [Paying a long list in turn](paying-in-turn.md)
 - [Telling explorers who signs](who-signs.md)
+- [Following another chain's validators](following.md)
 
 ### Rehearsals
 

@@ -4,7 +4,7 @@
 set -euo pipefail
 
 usage() {
-	echo "usage: $0 up DIR provider|linked|alone|consumer|democracy|authority | down DIR [MACHINE...]" >&2
+	echo "usage: $0 up DIR provider|follow|linked|alone|consumer|democracy|authority | down DIR [MACHINE...]" >&2
 	exit 2
 }
 fail() {
@@ -29,6 +29,8 @@ address() {
 }
 # A new validator's node of the provider has an address of its own.
 provider_address() { echo "$net.10${1#new}"; }
+
+has_provider() { [[ $kind == provider || $kind == follow ]]; }
 
 # on MACHINE COMMAND...
 on() (
@@ -75,7 +77,7 @@ make_machine() {
 		# Quick blocks make for quick handshakes.
 		echo "export LARKSPURD_CONSENSUS_TIMEOUT_COMMIT=400ms" >>"$dir/$name/env"
 	fi
-	if [[ $kind == provider && ($name == new[123] || $name == team) ]]; then
+	if has_provider && [[ $name == new[123] || $name == team ]]; then
 		on "$name" providerd config set client chain-id meridian-1
 		on "$name" providerd config set client keyring-backend test
 		on "$name" providerd config set client node "tcp://$(provider_address $provider):26657"
@@ -109,7 +111,7 @@ found() {
 
 start_chain() {
 	local name peers=() nodes=("${olds[@]}" rpc rpc2) edit
-	local -A vote=([provider]=20s [linked]=15s [alone]=20s)
+	local -A vote=([provider]=20s [follow]=15s [linked]=15s [alone]=20s)
 	edit=".app_state.gov.params += {voting_period: \"${vote[$kind]}\", expedited_voting_period: \"10s\"}"
 	[ "$kind" != alone ] || edit+=' | .consensus.params.abci.vote_extensions_enable_height = "1"'
 	found larkspurd .larkspur larkspur-1 ulark "$edit" "$1" "${olds[@]}"
@@ -231,12 +233,16 @@ start_chains() {
 	if [ "$kind" != provider ]; then
 		for name in new{1..5}; do incoming+=" $(new_key "$name" larkspurd operator)"; done
 	fi
+	if [ "$kind" = follow ]; then
+		for name in "${news[@]}"; do echo "export PAYEE=$(jq -r .address "$dir/$name/operator.json")" >>"$dir/$name/env"; done
+		echo 'export TERMS="--power-cap 1/2 --delay 5s --step 1s --daily-turnover 1/3"' >>"$dir/team/env"
+	fi
 	chains=("start_chain '$holders $incoming $(new_key team larkspurd proposer)'")
 	if [ "$kind" != alone ]; then
 		chains+=("start_link '$holders'")
 		relayers+=("start_relayer relayer2 sorrel-1 $(address link) usor")
 	fi
-	if [ "$kind" = provider ]; then
+	if has_provider; then
 		chains+=("start_provider '$holders $(new_key team providerd owner)'")
 		relayers+=("start_relayer relayer1 meridian-1 $(provider_address new1) umer")
 	fi
@@ -246,7 +252,7 @@ start_chains() {
 
 up() {
 	local name
-	[[ $kind =~ ^(provider|linked|alone|consumer|democracy|authority)$ ]] || usage
+	[[ $kind =~ ^(provider|follow|linked|alone|consumer|democracy|authority)$ ]] || usage
 	[ ! -e "$dir" ] || fail "$dir exists: run $0 down $dir, and remove it"
 	! curl -s "http://$(address rpc):26657" >/dev/null || fail "a network is up at $net.x: take it down, or set PRACTICE_NET=127.0.78"
 	# shellcheck source=incumbents.sh

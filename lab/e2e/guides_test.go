@@ -38,7 +38,7 @@ const (
 func TestTheGuidesLeadThroughAChangeover(t *testing.T) {
 	t.Parallel()
 	all := readGuides(t)
-	stories := map[string]func(*testing.T, guides, *practice){"provider": toAProvider, "linked": toAListWithLinks, "alone": toAListAlone}
+	stories := map[string]func(*testing.T, guides, *practice){"provider": toAProvider, "follow": toFollowAChain, "linked": toAListWithLinks, "alone": toAListAlone}
 	var told atomic.Int32
 	t.Cleanup(func() {
 		if int(told.Load()) == len(stories) {
@@ -213,7 +213,7 @@ func startPractice(t *testing.T, network string) *practice {
 	t.Cleanup(lease.Release)
 
 	p := &practice{t: t, dir: filepath.Join(outDir(t), "practice"), chains: "--node $CHAIN_RPC $LINKS", running: map[string]int{}}
-	if network == "provider" {
+	if network == "provider" || network == "follow" {
 		p.chains += " --provider $PROVIDER_RPC"
 	}
 	p.env = append(os.Environ(), fmt.Sprint("PRACTICE_NET=127.77.", lease.First/256))

@@ -11,10 +11,12 @@ import (
 	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/internal/followed"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
 	followtypes "example.org/changeover/x/changeover/follow/types"
+	"example.org/changeover/x/changeover/types"
 )
 
 var followRules = []rule{
@@ -77,7 +79,7 @@ func (k followKind) collect(ctx context.Context, f *Facts, network gather.Networ
 
 func (f *Follow) read(ctx context.Context, network gather.Network, terms *followtypes.Terms) error {
 	staking, stakingErr := gather.Staking(ctx, network.Provider)
-	bonded, bondedErr := gather.Stakers(ctx, network.Provider)
+	bonded, bondedErr := followed.Bonded(ctx, network.Provider)
 	tip, err := network.Provider.Tip(ctx)
 	if err = errors.Join(err, stakingErr, bondedErr); err != nil {
 		return err
@@ -89,7 +91,7 @@ func (f *Follow) read(ctx context.Context, network gather.Network, terms *follow
 	set, admits := followtypes.ProvenSet{Members: members}, terms.Admission()
 	f.Unbonding, f.Share.Denominator = staking.UnbondingTime, set.Total()
 	for _, record := range bonded {
-		if power := set.PowerOf(followtypes.KeyHash(slices.Concat(record.Key.Ed25519, record.Key.Secp256K1))); power > 0 && admits(record.Operator) {
+		if power := set.PowerOf(record.KeyHash()); power > 0 && admits(record.OperatorAddress) {
 			f.Eligible, f.Share.Numerator = f.Eligible+1, f.Share.Numerator+power
 		}
 	}
@@ -173,7 +175,10 @@ func followPay(f *Facts, found *findings) {
 	if f.Subject.Follow.Pay.Numerator == 0 {
 		found.add(Warning, "The plan pays them nothing, and pay is all that they can lose.").
 			mend("Draft it with --pay, their share of the fees and inflation, unless they are paid off the chain.")
+		return
 	}
+	// Nobody knows yet who will opt in, but with more than the fewest, each earns less.
+	outEarned(f, found, f.Subject.Follow.Pay, make([]types.ListedValidator, min(max(f.Subject.Follow.MinValidators, 0), followtypes.MaxMembers)))
 }
 
 func followSeats(f *Facts, found *findings) {

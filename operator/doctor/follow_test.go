@@ -59,6 +59,9 @@ var followCases = []ruleCase{
 	{"follow-risk", Sound, "", toFollow(func(_ *Facts, t *followtypes.Terms) { t.MinOptedIn.Denominator, t.Allow = 5, []string{"alder"} })},
 	{"follow-risk", Warning, "stall", toFollow(func(_ *Facts, t *followtypes.Terms) { t.PowerCap.Denominator = 3 })},
 	{"follow-pay", Warning, "nothing", toFollow(func(_ *Facts, t *followtypes.Terms) { t.Pay = types.Fraction{} })},
+	{"follow-pay", Warning, "would earn more", toFollow(func(f *Facts, t *followtypes.Terms) {
+		f.Own.Commissions, t.Pay.Denominator = map[string]float64{"old1-key": 0.2}, 100
+	})},
 	{"follow-seats", Warning, "alder (10%)", optedIn(overview.Candidate)},
 	{"key", Sound, "", optedIn(overview.Delayed)},
 	{"key", Problem, "is barred", optedIn(overview.Barred)},

@@ -48,6 +48,7 @@ type Choices struct {
 	Terms   types.Terms
 	Foreign json.RawMessage // in place of Terms, as checked by ForeignTerms
 	To      string          // who gets the chain, for the voters to read
+	When    string          // what the swap waits for, if that is more than the gate
 	Caveat  string          // ends the summary, even one that the team has written
 	Rules   types.Rules
 	Bonus   sdk.Coins
@@ -79,7 +80,7 @@ func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	summary := summarise(network.Chain.ID(), c.To, plan)
+	summary := summarise(network.Chain.ID(), c, plan)
 	if len(msgs) > 0 {
 		summary += " The evidence window is raised to the unbonding period, so that the old stake answers for its keys until it unbonds."
 	}
@@ -101,11 +102,12 @@ func validate(msg *types.MsgPlan) error {
 	return nil
 }
 
-func summarise(chain, to string, plan types.Plan) string {
+func summarise(chain string, c Choices, plan types.Plan) string {
 	rules := plan.Rules.Handoff()
-	text := fmt.Sprintf("This hands %s over, with no halt, to %s. The swap happens once %s of the new power is ready, or once more than two-thirds is and no more has come for %s. "+
+	gate := fmt.Sprintf("%s of the new power is ready, or once more than two-thirds is and no more has come for %s", rules.Margin, overview.Span(rules.Patience))
+	text := fmt.Sprintf("This hands %s over, with no halt, to %s. The swap happens once %s. "+
 		"Until then the present validators carry on, governance can cancel, and validators with up to %s of the power may be left out if they stop, or are silent for %s.",
-		chain, to, rules.Margin, overview.Span(rules.Patience), rules.ShedCap, overview.Span(rules.ShedAfter))
+		chain, c.To, cmp.Or(c.When, gate), rules.ShedCap, overview.Span(rules.ShedAfter))
 	if !plan.HandoffBonus.IsZero() {
 		text += fmt.Sprintf(" Those who sign the handoff share %s from the community pool.", plan.HandoffBonus)
 	}

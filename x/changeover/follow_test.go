@@ -14,6 +14,7 @@ import (
 	dbm "github.com/cosmos/cosmos-db"
 	cryptocodec "github.com/cosmos/cosmos-sdk/crypto/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/module"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
@@ -398,4 +399,33 @@ func TestAnExportKeepsSeatsWaitingProofsAndBars(t *testing.T) {
 	require.Equal(t, before, f.standings())
 	f.steps(35)
 	f.requireSeats(powers{"a": 25, "b": 18, "c": 18, "e": 18, "f": 18})
+}
+
+func TestAGenesisOnWhichFollowingCouldFailABlockIsRefused(t *testing.T) {
+	f := followingFounders(t)
+	exported := must(f.app.Modules.ExportGenesisForModules(f.state(), f.app.Codec, []string{followtypes.ModuleName}))[followtypes.ModuleName]
+	for says, spoil := range map[string]func(*followtypes.GenesisState){
+		"no proofs of":     func(g *followtypes.GenesisState) { g.Proofs = nil },
+		"no pace":          func(g *followtypes.GenesisState) { g.Pace = nil },
+		"no listing has":   func(g *followtypes.GenesisState) { g.Listings = nil },
+		"add up to":        func(g *followtypes.GenesisState) { g.Seatings[0].Seats[0].Power++ },
+		"not positive":     func(g *followtypes.GenesisState) { g.Proofs[0].Provider.Set.Members[0].Power = -1 },
+		"only one seating": func(g *followtypes.GenesisState) { g.Seatings = append(g.Seatings, g.Seatings...) },
+	} {
+		var genesis followtypes.GenesisState
+		f.app.Codec.MustUnmarshalJSON(exported, &genesis)
+		spoil(&genesis)
+		require.ErrorContains(t, genesis.Validate(), says)
+	}
+}
+
+// Such a chain's x/upgrade has never heard of the module, so its next upgrade begins it anew.
+func TestAChainThatGainedTheSourceBySwappingBinariesSurvivesItsNextUpgrade(t *testing.T) {
+	f := followingFounders(t)
+	before, versions := f.followed(), f.app.Modules.GetVersionMap()
+	delete(versions, followtypes.ModuleName)
+	must(f.app.Modules.RunMigrations(f.state(), module.NewConfigurator(f.app.Codec, nil, nil), versions))
+	f.steps(2)
+	require.Equal(t, before, f.followed())
+	f.requireSeats(founded)
 }

@@ -138,9 +138,5 @@ func (s *toFollow) check(f *planFlags) error {
 }
 
 func (s *toFollow) draft(ctx context.Context, network gather.Network, f *planFlags) error {
-	terms, to, err := propose.FollowTerms(ctx, network, s.terms)
-	if err == nil {
-		f.Terms, f.To, f.Caveat = terms, to, propose.FollowCaveat(terms)
-	}
-	return err
+	return f.ToFollow(ctx, network, s.terms)
 }

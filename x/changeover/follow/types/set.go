@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cometbft/cometbft/crypto/merkle"
 	"github.com/cometbft/cometbft/crypto/tmhash"
@@ -24,6 +25,9 @@ const MaxListingBytes = 2048
 // KeyHash identifies a consensus key on the provider, given its bare bytes.
 func KeyHash(key []byte) []byte { return tmhash.SumTruncated(key) }
 
+// BareKey is a key of this chain without its type.
+func BareKey(key changeover.PublicKey) []byte { return slices.Concat(key.Ed25519, key.Secp256K1) }
+
 // ProviderValidators writes a set for [MsgProveSet].
 func ProviderValidators(set *cmttypes.ValidatorSet) []ProviderValidator {
 	validators := make([]ProviderValidator, len(set.Validators))
@@ -40,7 +44,7 @@ func (m *MsgProveSet) Members() (_ []ProvenMember, hash []byte, _ error) {
 	}
 	members, leaves := make([]ProvenMember, len(m.Validators)), make([][]byte, len(m.Validators))
 	for i, validator := range m.Validators {
-		key, err := bareKey(validator.PubKey)
+		key, err := soleField(validator.PubKey)
 		if err != nil {
 			return nil, nil, fmt.Errorf("validator %d: %w", i+1, err)
 		}
@@ -60,8 +64,8 @@ func checkMembers(members []ProvenMember) error {
 	return handoff.NewSet(set...).Validate()
 }
 
-// bareKey takes the one field of a tendermint.crypto.PublicKey, whichever that is.
-func bareKey(encoded []byte) ([]byte, error) {
+// soleField takes the one field of a tendermint.crypto.PublicKey, whichever that is.
+func soleField(encoded []byte) ([]byte, error) {
 	if _, kind, tag := protowire.ConsumeTag(encoded); tag > 0 && kind == protowire.BytesType {
 		if key, rest := protowire.ConsumeBytes(encoded[tag:]); tag+rest == len(encoded) {
 			return key, nil

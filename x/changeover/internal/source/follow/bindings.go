@@ -2,7 +2,6 @@ package follow
 
 import (
 	"errors"
-	"slices"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
@@ -36,7 +35,7 @@ func (k *Keeper) bind(ctx sdk.Context, provider types.Provider, listing changeov
 	case bound != nil && accountOf(bound.Operator) != accountOf(listing.Operator):
 		return types.ErrInvalidListing.Wrapf("its key is bound to %s: make a new one", bound.Operator)
 	// Staking takes any public key for a new validator, so one that is bound already must not be spoilt by that.
-	case bound == nil && provider.Has(types.KeyHash(slices.Concat(listing.PubKey.Ed25519, listing.PubKey.Secp256K1))):
+	case bound == nil && provider.Has(types.KeyHash(types.BareKey(listing.PubKey))):
 		return types.ErrInvalidListing.Wrapf("its key signs for %s: make a new one", provider.ChainId)
 	case bound == nil:
 		if err := k.bindings.Set(ctx, address[:], types.Binding{Address: address[:], Operator: listing.Operator}); err != nil {

@@ -31,21 +31,17 @@ func (s source) seating(ctx sdk.Context) (types.Seating, error) {
 	return *seating, err
 }
 
+// Offer has no set while anything stands in the way of a swap. Once in power, the last good set stays.
 func (s source) Offer(ctx sdk.Context) (handoff.Set, error) {
 	seating, err := s.seating(ctx)
-	if err == nil && len(seating.Seats) == 0 {
-		err = changeover.ErrNoSetYet.Wrap(seating.Trouble)
+	if err == nil && !seating.InPower && seating.Trouble != "" {
+		return nil, changeover.ErrNoSetYet.Wrap(seating.Trouble)
 	}
 	return changeover.SetOf(seating.Seats), err
 }
 
-func (s source) CheckNewest(ctx sdk.Context) error {
-	seating, err := s.seating(ctx)
-	if err == nil && !seating.InPower && seating.Trouble != "" {
-		return changeover.ErrNoSetYet.Wrap(seating.Trouble)
-	}
-	return err
-}
+// CheckNewest has nothing to add: a set from before the plan's approval is such trouble.
+func (source) CheckNewest(sdk.Context) error { return nil }
 
 func (s source) Alarm(ctx sdk.Context) (string, error) {
 	seating, err := s.seating(ctx)
@@ -58,7 +54,15 @@ func (s source) Candidates(ctx sdk.Context) (handoff.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	candidates := changeover.SetOf(slices.Concat(seating.Candidates, seating.Expected))
+	wanted := slices.Concat(seating.Candidates, seating.Expected)
+	if seating.InPower { // as a rule all are seated, and every block and query is spared the rest
+		seated := make(map[string]bool, len(seating.Seats))
+		for _, seat := range seating.Seats {
+			seated[string(types.BareKey(seat.PubKey))] = true
+		}
+		wanted = slices.DeleteFunc(wanted, func(v changeover.Validator) bool { return seated[string(types.BareKey(v.PubKey))] })
+	}
+	candidates := changeover.SetOf(wanted)
 	barred, err := s.barredAmong(ctx, candidates.Addresses())
 	return candidates.Without(barred), err
 }
