@@ -106,6 +106,7 @@ launch_consumer() {
 		unbonding_period: 1728e12, ccv_timeout_period: 2419e12, transfer_timeout_period: 36e11, consumer_redistribution_fraction: "0.75",
 		blocks_per_distribution_transmission: 10, historical_entries: 10000}}' >"$dir/old1/launch.json"
 	send old1 providerd provider update-consumer launch.json --from operator
+	patiently on old1 providerd query provider consumer-genesis 0
 	on old1 providerd query provider consumer-genesis 0 --output json >"$dir/old1/ccv.json"
 	edit "$1" --slurpfile ccv "$dir/old1/ccv.json" '.app_state.ccvconsumer = $ccv[0] | .app_state.ccvconsumer.params.reward_denoms = ["ulark"]
 		| if .app_state.gov then .app_state.gov.params += {voting_period: "20s", expedited_voting_period: "10s"} else . end'

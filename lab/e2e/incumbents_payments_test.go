@@ -111,7 +111,7 @@ func (u *payers) keepPaying(w *payer) {
 }
 
 // pay sends the same bytes until a block has them, since the upgrade halts the chain, and a stock node then forgets its mempool.
-// Once the chain has the library, it sends them once, and takes no refusal.
+// Once the chain has the library, it sends them again only to a node that says that it is behind.
 func (u *payers) pay(w *payer) error {
 	amount := inLarks(w.made + 1)
 	var msg sdk.Msg = &banktypes.MsgSend{FromAddress: w.address, ToAddress: w.payee, Amount: amount}
@@ -125,19 +125,19 @@ func (u *payers) pay(w *payer) error {
 	if err != nil {
 		return err
 	}
-	once, sent := u.adopted.Load(), time.Now()
-	if err := u.chain.Broadcast(u.ctx, tx); err != nil && once {
-		return err
-	}
-	for wait.Sleep(u.ctx, 300*time.Millisecond) {
+	adopted, sent := u.adopted.Load(), time.Now()
+	for answer := u.chain.Broadcast(u.ctx, tx); wait.Sleep(u.ctx, 300*time.Millisecond); {
 		if account, err := u.accountOf(w); err == nil && account.Sequence > uint64(w.made) {
-			if once {
+			if adopted {
 				w.longest = max(w.longest, time.Since(sent))
 			}
 			return nil
 		}
-		if !once {
-			_ = u.chain.Broadcast(u.ctx, tx)
+		if adopted && answer != nil && !strings.Contains(answer.Error(), "catching up") {
+			return answer
+		}
+		if !adopted || answer != nil {
+			answer = u.chain.Broadcast(u.ctx, tx)
 		}
 	}
 	return u.ctx.Err()

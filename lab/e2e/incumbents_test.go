@@ -35,7 +35,7 @@ func TestIncumbentDemocracyConsumerReturnsToStaking(t *testing.T) {
 	representatives := []string{"new1", "new2", "new3"}
 	users := p.startPaying("consumer", "channel-1")
 
-	p.chooseHeight(35)
+	p.chooseHeight(45)
 	p.do(g.step(adoptByAVote)+`until larkspurd query gov proposal 1 &> /dev/null; do sleep 0.3; done`, "team")
 	p.do(`larkspurd tx gov vote 1 yes --from operator --yes --output json | jq -e '.code == 0'`, representatives...)
 	p.changeBinaries(`UPGRADE .*changeover.* NEEDED`)

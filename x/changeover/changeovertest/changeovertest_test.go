@@ -50,6 +50,10 @@ type edit = func(*larkspur.App)
 
 // edited is an ordinary Larkspur, changed before it is loaded and after.
 func edited(t *testing.T, before, after edit, muted ...string) servertypes.AppCreator {
+	return editedWith(t, nil, before, after, muted...)
+}
+
+func editedWith(t *testing.T, sources func(*larkspur.App) []wiring.Extension, before, after edit, muted ...string) servertypes.AppCreator {
 	return cosmos.Creator(func(logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
 		app, configurator, err := larkspur.Ordinary(logger, db, t.TempDir(), server.DefaultBaseappOptions(options)...)
 		require.NoError(t, err)
@@ -57,10 +61,14 @@ func edited(t *testing.T, before, after edit, muted ...string) servertypes.AppCr
 		for name, key := range app.CommitMultiStore().(*rootmulti.Store).StoreKeysByName() {
 			keys[name] = key.(*storetypes.KVStoreKey)
 		}
+		var own []wiring.Extension
+		if sources != nil {
+			own = sources(app)
+		}
 		changeover, err := wiring.Install(wiring.Config{
 			App: app.BaseApp, Codec: app.Codec, Amino: app.Amino, Keys: keys, Modules: app.Modules, Basics: app.Basics, Configurator: configurator,
 			Staking: app.StakingKeeper, Distribution: &app.DistrKeeper, Slashing: &app.SlashingKeeper,
-			Evidence: app.EvidenceKeeper, Consensus: &app.ConsensusKeeper, Accounts: &app.AccountKeeper, Bank: app.BankKeeper, Muted: muted,
+			Evidence: app.EvidenceKeeper, Consensus: &app.ConsensusKeeper, Accounts: &app.AccountKeeper, Bank: app.BankKeeper, Muted: muted, Sources: own,
 		})
 		require.NoError(t, err)
 		before(app)

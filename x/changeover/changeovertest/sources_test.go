@@ -4,16 +4,21 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"cosmossdk.io/core/appmodule"
 	"cosmossdk.io/x/evidence"
+	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/module"
 	"github.com/cosmos/cosmos-sdk/x/distribution"
 	"github.com/cosmos/cosmos-sdk/x/slashing"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/x/changeover/changeovertest"
+	"example.org/changeover/x/changeover/types"
+	"example.org/changeover/x/changeover/wiring"
 )
 
 // turns has how many votes a module saw in each of its turns.
@@ -59,4 +64,32 @@ func TestWrappedModulesKeepTheirTurnsAndSeeNoStranger(t *testing.T) {
 	}
 	require.NotContains(t, paying[1:], 0, "stakers are paid whoever signs")
 	require.Equal(t, turns{0, 4, 0, 4}, slices.Compact(counting), "no commit, staking's, the list's, and staking's again")
+}
+
+// council returns its whole set in every block.
+type council struct {
+	module.AppModule
+	members []abci.ValidatorUpdate
+}
+
+func (c *council) EndBlock(context.Context) ([]abci.ValidatorUpdate, error) { return c.members, nil }
+
+func TestAStakedChainGoesToAModuleAndBack(t *testing.T) {
+	var paying turns
+	own := &council{}
+	add := func(app *larkspur.App) []wiring.Extension {
+		modules := app.Modules.Modules
+		modules["distribution"] = ownDistribution{modules["distribution"].(distribution.AppModule), &paying}
+		modules["council"], app.Modules.OrderEndBlockers = own, append(app.Modules.OrderEndBlockers, "council")
+		return []wiring.Extension{&wiring.ModuleSource{
+			Name: "council", LeavesFees: true,
+			Current:   func(sdk.Context) ([]abci.ValidatorUpdate, error) { return own.members, nil },
+			Liability: func(sdk.Context) (time.Duration, error) { return time.Hour, nil },
+		}}
+	}
+	changeovertest.Run(t, editedWith(t, add, nothing, nothing), changeovertest.Source(func(_ sdk.Context, validators []abci.ValidatorUpdate) (types.Terms, error) {
+		own.members = validators
+		return &types.ModuleTerms{Module: "council"}, nil
+	}))
+	require.NotContains(t, paying[1:], 0, "stakers are paid whoever signs")
 }
