@@ -46,8 +46,18 @@ type Offer struct {
 	// Rest are those after it in its request. FullBatch is set if that has as many as the RPC allows.
 	Rest      cmttypes.Txs
 	FullBatch bool
+	// Place is shared by all of a request. It may be nil if that has no other transaction.
+	Place *Place
 	// Owed is set if some node has given code 0 for it. It then comes before any new transaction, for a turn and for room.
 	Owed bool
+}
+
+// A Place is a request's, in a backend's lines.
+type Place struct {
+	// Rank is the time by which it takes its turns. The backend sets that at the first transaction, which may have been sent before.
+	Rank time.Time
+	// Lost is set once one of its transactions has been turned away, for want of room or of its predecessor.
+	Lost bool
 }
 
 // Hash is that of the transaction.

@@ -41,6 +41,7 @@ type Request struct {
 	// So are these.
 	Rest      cmttypes.Txs
 	FullBatch bool
+	Place     *Place
 }
 
 // An Answer has a code.
@@ -94,7 +95,7 @@ func (b *broadcast) answer(ctx context.Context) (*Answer, error) {
 
 // isPlainlyTurnedAway spares an overloaded node a [Front.verdict], which would decode all that it has no room for.
 func (b *broadcast) isPlainlyTurnedAway() bool {
-	return (errors.Is(b.refusal, ErrFull) || errors.Is(b.refusal, ErrAhead)) && !b.custody.has(b.key) && b.Ledger.mayPlainlyRun(b.Tx, b.Tip.Last().Height)
+	return isTurnedAway(b.refusal) && !b.custody.has(b.key) && b.Ledger.mayPlainlyRun(b.Tx, b.Tip.Last().Height)
 }
 
 // open lets a node that has once caught up take transactions while it lags, if a peer's receipt will do.
@@ -148,7 +149,7 @@ func (b *broadcast) admit(ctx context.Context) error {
 		return nil
 	}
 	if !b.Backend.Holds(b.key) {
-		err := b.Backend.Admit(ctx, Offer{Tx: b.Tx, Key: b.key, From: b.From, Since: cmp.Or(b.Demoted, b.Since), Patient: b.Patient, Rest: b.Rest, FullBatch: b.FullBatch})
+		err := b.Backend.Admit(ctx, Offer{Tx: b.Tx, Key: b.key, From: b.From, Since: cmp.Or(b.Demoted, b.Since), Patient: b.Patient, Rest: b.Rest, FullBatch: b.FullBatch, Place: b.Place})
 		if err != nil && (errors.As(err, new(Refusal)) || !b.custody.owes(b.key)) {
 			return err
 		}

@@ -32,12 +32,15 @@ var (
 // codeWords are those of which the SDK's clients make a code, wherever they stand in an error.
 var codeWords = regexp.MustCompile(`(?i)(mempool is|tx too|tx already exists in) (full|large|cache)`)
 
+// isTurnedAway is true of the refusals that overload brings.
+func isTurnedAway(err error) bool { return errors.Is(err, ErrFull) || errors.Is(err, ErrAhead) }
+
 // explained is an error that quotes a refusal.
 type explained struct{ verdict, cause error }
 
 func (e explained) Error() string {
 	cause := e.cause.Error()
-	if !errors.Is(e.cause, ErrFull) && !errors.Is(e.cause, ErrAhead) { // which are in our own words, and come by the thousand
+	if !isTurnedAway(e.cause) { // which are in our own words, and come by the thousand
 		cause = codeWords.ReplaceAllString(cause, "$1 '$2'")
 	}
 	return e.verdict.Error() + ": " + cause

@@ -102,6 +102,7 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 	}
 	var demoted time.Time
 	var closed error
+	var place Place
 	foreseer, _ := f.Backend.(Foreseer)
 	for i, r := range requests {
 		if full {
@@ -110,7 +111,7 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 			closed = f.open(r.Mode)
 		}
 		r.From, r.Since, r.Demoted, r.Patient = rpc.ClientOf(ctx), since, demoted, patient && r.Mode != Async
-		r.Rest, r.FullBatch = txs[i+1:], len(requests) >= max(2, f.FullBatch)
+		r.Rest, r.FullBatch, r.Place = txs[i+1:], len(requests) >= max(2, f.FullBatch), &place
 		b := &broadcasts[i]
 		b.Front, b.Request = f, r
 		if b.begin(ctx, closed); b.refusal == nil {
@@ -122,8 +123,11 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 		}
 		patient = false // one that was turned away may be the predecessor of a later one
 
-		if errors.As(b.refusal, new(Refusal)) { // junk costs its sender nothing, so it keeps no place in line
+		if isTurnedAway(b.refusal) {
+			place.Lost = true
+		} else if errors.As(b.refusal, new(Refusal)) { // junk costs its sender nothing, so it keeps no place in line
 			demoted = time.Now()
+			place.Rank = demoted
 		}
 	}
 	return broadcasts

@@ -24,8 +24,6 @@ const (
 	// A client's transaction may be ahead of those before it, which are still on their way from other
 	// nodes. It is told what sequence is expected only if they are missing from a block that comes gapWait later.
 	gapWait = 2 * time.Second
-	// longestGapWait is less than the 10 s that Hermes gives a node to answer.
-	longestGapWait = 8 * time.Second
 	// overtaken is as long as a gap lasts that comes only of a client's requests passing each other.
 	overtaken = 50 * time.Millisecond
 )
@@ -68,7 +66,21 @@ func (p *Pool) submit(ctx context.Context, offer mempool.Offer) error {
 	if p.Knows(ID(offer.Hash())) {
 		return mempool.ErrSeen
 	}
-	offer.Since = cmp.Or(offer.Since, time.Now())
+	if offer.Since = cmp.Or(offer.Since, time.Now()); offer.Place == nil {
+		offer.Place = new(mempool.Place)
+	}
+	if p.sheds(&offer) {
+		return errOverloaded
+	}
+	err := p.admitInOrder(ctx, offer)
+	if p.door.Checked(&offer, err); err == nil {
+		p.lag.note(time.Since(offer.Since), time.Since(cmp.Or(offer.Place.Rank, offer.Since)))
+	}
+	return err
+}
+
+// admitInOrder waits for a transaction's predecessors, if they are missing.
+func (p *Pool) admitInOrder(ctx context.Context, offer mempool.Offer) error {
 	asked, from := offer.Since, fromClient
 	if offer.Owed {
 		from = asOwed
@@ -77,7 +89,6 @@ func (p *Pool) submit(ctx context.Context, offer mempool.Offer) error {
 		v := p.view.Load()
 		waited, err := p.admitInTurn(ctx, offer, from)
 		if err == nil {
-			p.lag.note(time.Since(offer.Since))
 			return nil
 		} else if waited { // and its predecessor may be in line still, here or elsewhere, so the blocks so far say nothing of its sequence
 			asked = time.Now()
@@ -114,23 +125,23 @@ func (p *Pool) mayBeHeldUp(g gap) bool {
 
 // admitInTurn also reports whether the transaction has been in line for room.
 func (p *Pool) admitInTurn(ctx context.Context, offer mempool.Offer, from origin) (waited bool, err error) {
-	line, pass := p.relayers, turns.PassFor(offer)
-	if !goesAhead(offer.Tx) {
-		line = p.wallets
-		if pass, err = p.awaitRoom(ctx, offer, from); err != nil {
-			return true, err
-		}
+	line, pass := p.wallets, turns.Pass{}
+	if goesAhead(offer.Tx) {
+		line, pass = p.relayers, p.door.PassFor(&offer)
+	} else if pass, err = p.awaitRoom(ctx, offer, from); err != nil {
+		return true, err
 	}
 	defer pass.Leave()
-	if pass.Waited {
-		defer func() { p.door.Checked(offer.Tx, err) }()
-	}
 	if err := p.refuseUnread(offer.Tx, from); err != nil {
 		return pass.Waited, err
 	}
-	leave, err := line.Enter(ctx, pass.Rank)
-	if err != nil {
-		return pass.Waited, err
+	var deadline time.Time
+	if line == p.wallets && !offer.Owed && p.lag.isWorkingOff() { // otherwise a long wait is for a slow block, and no reason to refuse
+		deadline = offer.Since.Add(turns.LongestWait)
+	}
+	leave, placed := line.EnterBy(ctx, pass.Rank, deadline)
+	if !placed {
+		return pass.Waited, cmp.Or(ctx.Err(), errOverloaded)
 	}
 	defer leave()
 	return pass.Waited, p.readAndAdmit(incoming{id: ID(offer.Key), tx: offer.Tx}, from)
@@ -161,7 +172,7 @@ func (p *Pool) awaitTurn(ctx context.Context, g gap, came, asked time.Time) bool
 	timer := time.NewTimer(overtaken)
 	defer timer.Stop()
 	for lasting := false; ; {
-		if waited := time.Since(came); waited >= turns.LongestQueueWait || waited >= longestGapWait && (g.class != payments || !p.lag.isWorkingOff()) {
+		if time.Since(came) >= turns.LongestWait {
 			return false
 		}
 		if v := p.view.Load(); p.hasReached(c) || v.sequence(c.account) >= c.sequence || p.isNever(g, v, asked) {
@@ -174,7 +185,7 @@ func (p *Pool) awaitTurn(ctx context.Context, g gap, came, asked time.Time) bool
 		case <-bell:
 		case <-timer.C:
 			lasting = true
-			timer.Reset(longestGapWait/2 - time.Since(came)%(longestGapWait/2))
+			timer.Reset(turns.LongestWait/2 - time.Since(came)%(turns.LongestWait/2))
 		case <-ctx.Done():
 			return false
 		}

@@ -17,15 +17,17 @@ type lag struct {
 	second   int64
 }
 
-// note is told of each that gets in.
-func (l *lag) note(waited time.Duration) {
-	if waited < gapWait/2 {
+// note is told of each that gets in: how long its request has waited, and how long ago it was first sent.
+// Age alone shows no overload. Clients that are slow to come back would otherwise keep one going for ever.
+func (l *lag) note(waited, age time.Duration) {
+	const late = gapWait / 2
+	if age < late {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.lastLate = time.Now()
-	if l.turn(); waited > longestQueue/2 {
+	if l.turn(); waited >= late && age > longestQueue/2 {
 		l.veryLate[0]++
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/turns"
 )
 
 func TestOnlyBusyBlocksBoundTheQueue(t *testing.T) {
@@ -76,7 +77,7 @@ func TestOnlyALastingQueueOfManyIsAnOverload(t *testing.T) {
 		seconds := func(count, each int, waited time.Duration) bool {
 			for range count {
 				for range each {
-					l.note(waited)
+					l.note(waited, waited)
 				}
 				time.Sleep(time.Second)
 			}
@@ -89,14 +90,52 @@ func TestOnlyALastingQueueOfManyIsAnOverload(t *testing.T) {
 		require.True(t, l.isWorkingOff())
 		require.False(t, seconds(5, 1000, 0))
 		require.False(t, l.isWorkingOff())
+		for range 5000 {
+			l.note(0, time.Minute)
+			time.Sleep(time.Millisecond)
+		}
+		require.False(t, l.isOverloaded(), "clients that were slow to come back")
 	})
 }
 
-func TestAPaymentGoesOnWaitingForItsPredecessorWhileAQueueMoves(t *testing.T) {
-	c, txs := newChain(t, testLimits), stream(t, 2)
+func TestAPaymentThatHasWaitedOutItsPredecessorInAQueueKeepsItsAge(t *testing.T) {
+	c, txs, came := newChain(t, testLimits), stream(t, 2), time.Now().Add(-turns.LongestWait)
+	rank := func() time.Time { return c.door.PassFor(&mempool.Offer{Tx: txs[1]}).Rank }
 	c.lag.lastLate = time.Now().Add(patience)
-	second := c.submitting(txs[1], time.Now().Add(-longestGapWait))
 	c.commit()
-	c.commit(txs[0])
-	require.NoError(t, <-second)
+	require.Equal(t, mempool.ErrAhead, <-c.submitting(txs[1], came), "its sequence is not called wrong")
+	require.WithinDuration(t, came, rank(), 0)
+
+	hurried := time.Now()
+	require.ErrorIs(t, c.Pool.submit(t.Context(), mempool.Offer{Tx: txs[1]}), mempool.ErrAhead)
+	require.False(t, rank().Before(hurried), "or it could be checked ahead of all others, as often as it was sent")
+}
+
+func TestBehindAQueueTheRestOfARequestThatWasTurnedAwayIsNotRead(t *testing.T) {
+	c := newChain(t, testLimits)
+	submit := func(tx []byte) error {
+		return c.Pool.submit(t.Context(), mempool.Offer{Tx: tx, Place: &mempool.Place{Lost: true}})
+	}
+	require.NoError(t, submit(pay(t, 1, 0)))
+	c.lag.lastLate = time.Now().Add(patience)
+	require.Equal(t, errOverloaded, submit([]byte("nonsense")))
+	require.ErrorIs(t, submit(c.Txs()[0]), mempool.ErrSeen)
+	require.NoError(t, submit(vote(t, 2, 0)))
+}
+
+func TestOnlyAPaymentInAQueueIsRefusedForHavingWaitedForItsCheck(t *testing.T) {
+	c, came := newChain(t, testLimits), time.Now().Add(-turns.LongestWait)
+	c.wallets, c.relayers = turns.NewLine(1), turns.NewLine(1)
+	leaveWallets, _ := c.wallets.Enter(t.Context(), came)
+	leaveRelayers, _ := c.relayers.Enter(t.Context(), came)
+	behindABlock := c.sending(t.Context(), pay(t, 1, 0), came, func() bool { return c.wallets.Len() > 1 })
+	c.lag.mu.Lock()
+	c.lag.lastLate = time.Now().Add(patience)
+	c.lag.mu.Unlock()
+	relay := c.sending(t.Context(), vote(t, 2, 0), came, func() bool { return c.relayers.Len() > 1 })
+	require.Equal(t, errOverloaded, c.submitSince(t.Context(), pay(t, 3, 0), came))
+	leaveWallets()
+	leaveRelayers()
+	require.NoError(t, <-behindABlock)
+	require.NoError(t, <-relay)
 }

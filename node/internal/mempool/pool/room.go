@@ -26,19 +26,25 @@ const (
 	sideBytes = 16 << 20
 )
 
+// sheds reports whether to turn a payment away at once, and unread: it is new to an overloaded node, or the request that it came in has
+// lost its place in a queue. Most of that would only be found to lack its predecessors.
+func (p *Pool) sheds(offer *mempool.Offer) bool {
+	if offer.Place.Lost {
+		return p.lag.isWorkingOff() && !goesAhead(offer.Tx)
+	}
+	return !offer.Owed && offer.Place.Rank.IsZero() && p.lag.isOverloaded() && !goesAhead(offer.Tx) && p.door.TurnsAway(offer)
+}
+
 // awaitRoom keeps a client's payment in line while the pool is too full for it.
 func (p *Pool) awaitRoom(ctx context.Context, offer mempool.Offer, from origin) (turns.Pass, error) {
-	if from == fromClient && p.lag.isOverloaded() && p.door.TurnsAway(&offer) {
-		return turns.Pass{}, errOverloaded
-	}
 	if from == afterGap && p.checkPaymentsRoom(offer.Tx, from) == nil { // or a busy account would have to win room twice
-		return turns.PassFor(offer), nil
+		return p.door.PassFor(&offer), nil
 	}
 	if isBulky(offer.Tx) { // a bulky one has less room, so it would hold up those that fit
-		return turns.PassFor(offer), nil
+		return p.door.PassFor(&offer), nil
 	}
 	pass, reached := p.door.Await(ctx, offer, func() turns.Room { return p.roomFor(offer.Tx) }, func(tx cmttypes.Tx) (mempool.Claim, bool) {
-		leave, _ := p.wallets.Enter(ctx, turns.PassFor(offer).Rank)
+		leave, _ := p.wallets.Enter(ctx, p.door.PassFor(&offer).Rank)
 		defer leave()
 		return p.signerOf(tx)
 	})

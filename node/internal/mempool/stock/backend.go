@@ -108,17 +108,17 @@ func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) (err error) {
 	case !offer.Owed && copies.IsPadded(offer.Tx): // which fast nodes would never propose
 		return copies.ErrPadded
 	}
-	pass, reached := turns.PassFor(offer), true
-	if len(offer.Tx) <= b.limits.MaxTxBytes {
+	pass, reached := turns.Pass{}, true
+	if len(offer.Tx) > b.limits.MaxTxBytes {
+		pass = b.door.PassFor(&offer)
+	} else {
 		pass, reached = b.door.Await(ctx, offer, func() turns.Room { return b.roomFor(offer.Tx) }, nil)
 	}
 	if !reached {
 		return b.errFull()
 	}
 	defer pass.Leave()
-	if pass.Waited {
-		defer func() { b.door.Checked(offer.Tx, err) }()
-	}
+	defer func() { b.door.Checked(&offer, err) }()
 	leave, err := b.clients.Enter(ctx, pass.Rank)
 	if err != nil {
 		return err

@@ -2,12 +2,12 @@ package turns
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
 	"maps"
 	"os"
-	"slices"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -56,6 +56,9 @@ func (d *Door) rank(offer mempool.Offer, since time.Time, signer func(cmttypes.T
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	rank := now
+	if offer.Place != nil {
+		rank = offer.Place.Rank.UnixNano()
+	}
 	if earlier, met := d.known.Txs[key]; met {
 		rank = min(rank, earlier.Since)
 	}
@@ -68,35 +71,37 @@ func (d *Door) rank(offer mempool.Offer, since time.Time, signer func(cmttypes.T
 	return since.Add(time.Duration(rank - now))
 }
 
-// TurnsAway is for a node whose queue is as long as it may be. It is true of a newcomer, which has its age from now on.
-// One that comes back may wait in line, or else to refuse it again and again would take all of the node's time.
-//
-// The rest of a batch that has been waiting is no newcomer. It is the front of the queue, and all behind it would wait for its return.
+// placeOf gives a request the age of its first transaction. So only one of a batch need be remembered.
+func (d *Door) placeOf(offer *mempool.Offer) *mempool.Place {
+	if offer.Place == nil {
+		offer.Place = new(mempool.Place)
+	}
+	if place := offer.Place; place.Rank.IsZero() {
+		key, came := offer.Hash(), cmp.Or(offer.Since, time.Now())
+		d.mu.Lock()
+		earlier, met := d.known.Txs[key]
+		d.mu.Unlock()
+		if place.Rank = came; met {
+			place.Rank = came.Add(time.Duration(min(0, earlier.Since-came.UnixNano())))
+		}
+	}
+	return offer.Place
+}
+
+// TurnsAway is for a node whose queue is as long as it may be. It is true of the first of a new request, which has its age from now on.
+// One that comes back may wait in line, or else to refuse it as fast as it can ask would take all of the node's time.
 func (d *Door) TurnsAway(offer *mempool.Offer) bool {
-	const justCame = time.Second
-	if !offer.Since.IsZero() && time.Since(offer.Since) > justCame {
+	if offer.Place != nil && !offer.Place.Rank.IsZero() {
 		return false
 	}
 	key, now := offer.Hash(), time.Now().UnixNano()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	_, met := d.known.Txs[key]
-	d.note(key, now, now)
-	return d.refused.AddNew([8]byte(key[:])) && !met
-}
-
-// noteRest gives the rest of a batch its age at once, in case the node stops while the first is in line.
-func (d *Door) noteRest(rest cmttypes.Txs, since time.Time) {
-	for _, tx := range slices.Backward(rest) {
-		key := tx.Key()
-		d.mu.Lock()
-		_, met := d.known.Txs[key]
-		d.note(key, since.UnixNano(), since.UnixNano())
-		full := len(d.known.Txs) >= mostAges
-		if d.mu.Unlock(); met || full { // if it was met, so were those before it
-			return
-		}
+	if _, met := d.known.Txs[key]; met || len(d.known.Txs) >= mostAges { // it would be new each time
+		return false
 	}
+	d.note(key, now, now)
+	return true
 }
 
 // note is called under the lock. Peers are told only what is new, so news comes to an end.
@@ -137,15 +142,23 @@ func (d *Door) inBacklog(claim mempool.Claim, rank, now int64) int64 {
 
 func keyOf(claim mempool.Claim) cmttypes.TxKey { return cmttypes.Tx(claim.Account).Key() }
 
-// Checked is told what came of a transaction that has been in line. One that is refused starts afresh, so junk never grows old.
-func (d *Door) Checked(tx cmttypes.Tx, err error) {
-	if errors.Is(err, mempool.ErrFull) || errors.Is(err, mempool.ErrAhead) || errors.Is(err, context.Canceled) {
-		return
+// Checked is told what came of a transaction. The first of a request that finds no room keeps the request's age, and so does one that has
+// waited for its predecessor to the end. Any other starts afresh, so junk never grows old, nor is checked again and again ahead of others.
+func (d *Door) Checked(offer *mempool.Offer, err error) {
+	key := offer.Hash()
+	switch {
+	case errors.Is(err, context.Canceled):
+	case errors.Is(err, mempool.ErrFull), errors.Is(err, mempool.ErrAhead) && time.Since(offer.Since) >= LongestWait:
+		if place := d.placeOf(offer); !place.Lost {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.note(key, place.Rank.UnixNano(), time.Now().UnixNano())
+		}
+	default:
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.known.Txs, key)
 	}
-	key := tx.Key()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	delete(d.known.Txs, key)
 }
 
 // Keep forgets old ages, and keeps the rest in a file, until ctx ends. When every node restarts at once, all who were waiting come

@@ -4,26 +4,21 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/internal/recent"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/mempool"
 )
 
 const (
-	// LongestRoomWait is about two full blocks, and less than the 10 s that Hermes gives a node to answer.
-	LongestRoomWait = 5 * time.Second
-	// LongestQueueWait is for a payment in a queue that is moving. To refuse it would only have it come straight back, with all that follow it.
-	LongestQueueWait = 45 * time.Second
-	// refusalsKept is half a minute of a great overload.
-	refusalsKept = 500_000
-	roomPoll     = 10 * time.Millisecond
+	// LongestWait bounds a request's wait to get in, whether for room, for a predecessor or for a check. It is less than the 10 s
+	// that Hermes gives a node to answer. It is also how often a client that sends again at once is refused, so it should be no shorter.
+	LongestWait = 8 * time.Second
+	roomPoll    = 10 * time.Millisecond
 	// slowLine is a wait in the middle of the line, at which one who joined its end could expect to run out of time.
-	slowLine = LongestRoomWait / 2
+	slowLine = LongestWait / 2
 	// linger is how long a batch has to bring its next transaction, before the next in line goes on.
 	linger = 3 * time.Millisecond
 )
@@ -35,9 +30,6 @@ const (
 // for any, so one that turns out to be forged has cost the others only its check. See journal/bug-V13-full-mempools.md.
 type Door struct {
 	line *Line
-	// refused has the first bytes of their hashes, and moved is when a transaction last found room, in Unix nanoseconds.
-	refused *recent.Set[[8]byte]
-	moved   atomic.Int64
 
 	mu             sync.Mutex
 	known          known
@@ -50,7 +42,7 @@ type Door struct {
 
 // NewDoor returns one at which nobody waits.
 func NewDoor() *Door {
-	return &Door{line: NewLine(1), refused: recent.New[[8]byte](refusalsKept), known: known{map[cmttypes.TxKey]age{}, map[cmttypes.TxKey]age{}}}
+	return &Door{line: NewLine(1), known: known{map[cmttypes.TxKey]age{}, map[cmttypes.TxKey]age{}}}
 }
 
 // Len is how many are in line.
@@ -66,12 +58,13 @@ type Pass struct {
 	Leave func()
 }
 
-// PassFor is for an offer that needs no place in line.
-func PassFor(offer mempool.Offer) Pass {
-	if offer.Owed {
-		return Pass{Leave: func() {}}
+// PassFor is for an offer that needs no room.
+func (d *Door) PassFor(offer *mempool.Offer) Pass {
+	pass := Pass{Leave: func() {}}
+	if !offer.Owed {
+		pass.Rank = d.placeOf(offer).Rank
 	}
-	return Pass{Rank: cmp.Or(offer.Since, time.Now()), Leave: func() {}}
+	return pass
 }
 
 // Room is how much a mempool has for a transaction.
@@ -92,24 +85,30 @@ const (
 // whether or not room was found. signer returns its claim if it is certainly signed, and may be nil.
 // What is owed has room of its own, and needs no place in line.
 func (d *Door) Await(ctx context.Context, offer mempool.Offer, room func() Room, signer func(cmttypes.Tx) (mempool.Claim, bool)) (Pass, bool) {
-	pass := PassFor(offer)
-	since := pass.Rank
+	offer.Since = cmp.Or(offer.Since, time.Now())
+	lost := offer.Place != nil && offer.Place.Lost
+	if !lost && !offer.Owed && d.line.IsSlowerThan(slowLine) && room() < MuchRoom && d.TurnsAway(&offer) {
+		return Pass{}, false
+	}
+	pass := d.PassFor(&offer)
 	mayGo := func() bool {
 		left := room()
 		return left >= MuchRoom || left == SomeRoom && !d.olderElsewhere(pass.Rank)
 	}
 	if offer.Owed || d.line.Len() == 0 && mayGo() {
 		return pass, true
-	}
-	if d.line.IsSlowerThan(slowLine) && room() < MuchRoom && d.TurnsAway(&offer) {
+	} else if lost {
 		return pass, false
 	}
-	ctx, cancel := d.patience(ctx, &offer, since)
+	var deadline time.Time
+	if offer.Patient {
+		deadline = offer.Since.Add(LongestWait)
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	pass.Rank = d.rank(offer, since, signer)
-	d.noteRest(offer.Rest, since)
-	place, err := d.line.enter(ctx, pass.Rank)
-	if err != nil {
+	pass.Rank = d.rank(offer, offer.Since, signer)
+	place := d.line.enter(ctx, pass.Rank, time.Time{})
+	if place == nil {
 		return pass, false
 	}
 	for !mayGo() && wait.Sleep(ctx, roomPoll) {
@@ -125,33 +124,5 @@ func (d *Door) Await(ctx context.Context, offer mempool.Offer, room func() Room,
 	case len(offer.Rest) > 0 && ctx.Err() == nil:
 		pass.Leave = func() { place.leaveIn(linger) }
 	}
-	if ctx.Err() == nil {
-		d.moved.Store(time.Now().UnixNano())
-	}
 	return pass, true
-}
-
-// patience ends when an offer may wait in line no longer. One that was turned away before may stay for as long as the line moves.
-func (d *Door) patience(ctx context.Context, offer *mempool.Offer, since time.Time) (context.Context, context.CancelFunc) {
-	key := offer.Hash()
-	switch {
-	case !offer.Patient:
-		return context.WithDeadline(ctx, time.Time{})
-	case !d.refused.Has([8]byte(key[:])):
-		return context.WithDeadline(ctx, since.Add(LongestRoomWait))
-	}
-	ctx, cancel := context.WithDeadline(ctx, since.Add(LongestQueueWait))
-	var watch func()
-	watch = func() {
-		if still := time.Since(time.Unix(0, d.moved.Load())); still >= LongestRoomWait {
-			cancel()
-		} else if ctx.Err() == nil {
-			time.AfterFunc(LongestRoomWait-still, watch)
-		}
-	}
-	first := time.AfterFunc(LongestRoomWait, watch)
-	return ctx, func() {
-		first.Stop()
-		cancel()
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -67,13 +68,14 @@ func (c *crowded) check(tx string) error {
 // send is one request, as the front end offers it. It returns a moment later.
 func (c *crowded) send(txs ...string) {
 	c.clients.Go(func() {
-		since, patient := time.Now(), true
+		since, patient, place := time.Now(), true, new(mempool.Place)
 		for i, tx := range txs {
-			offer := mempool.Offer{Tx: cmttypes.Tx(tx), Since: since, Patient: patient, Rest: asTxs(txs[i+1:]), FullBatch: len(txs) == fullBatch}
+			offer := mempool.Offer{Tx: cmttypes.Tx(tx), Since: since, Patient: patient, Rest: asTxs(txs[i+1:]), FullBatch: len(txs) == fullBatch, Place: place}
+			place.Lost = !patient
 			pass, reached := c.Await(c.t.Context(), offer, c.hasRoom, signerOf)
 			if patient = patient && reached; reached {
 				err := c.check(tx)
-				c.Checked(offer.Tx, err)
+				c.Checked(&offer, err)
 				pass.Leave()
 				patient = patient && !errors.Is(err, mempool.ErrFull)
 			}
@@ -138,11 +140,14 @@ func TestABatchIsNotSplitByThoseBehindIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCrowded(t)
 		c.send(batch("busy", "")...)
-		c.Door.mu.Lock()
-		require.Len(t, c.known.Txs, fullBatch, "all have their age while the first is in line")
-		c.Door.mu.Unlock()
+		peer := newCrowded(t)
+		c.tell(peer)
 		c.newcomers()
 		require.Equal(t, batch("busy", ""), c.block(fullBatch))
+
+		peer.newcomers()
+		peer.send(batch("busy", "")...)
+		require.Equal(t, batch("busy", ""), peer.block(1 + fullBatch)[1:], "all had their age while the first was in line")
 	})
 }
 
@@ -203,7 +208,7 @@ func TestABacklogKeepsItsAgeAtAPeerThatWasSentNoneOfIt(t *testing.T) {
 		first.tell(peer)
 		now := time.Now()
 		rank := peer.rank(mempool.Offer{Tx: cmttypes.Tx("busy 20"), Patient: true, FullBatch: true}, now, signerOf)
-		require.InDelta(t, LongestRoomWait-20*backlogPace, now.Sub(rank), float64(time.Millisecond))
+		require.InDelta(t, LongestWait-20*backlogPace, now.Sub(rank), float64(time.Millisecond))
 	})
 }
 
@@ -261,31 +266,36 @@ func TestANewcomerIsRefusedAtOnceBehindASlowLineAndKeepsItsAge(t *testing.T) {
 	})
 }
 
-func TestWhatComesBackWaitsOnlyWhileTheLineMoves(t *testing.T) {
+func TestWhatComesBackWaitsNoLongerThanAnyOtherAndKeepsItsPlace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCrowded(t)
-		for _, tx := range batch("back", "") {
+		c, txs, began := newCrowded(t), batch("back", ""), time.Now()
+		for _, tx := range txs {
 			require.True(t, c.TurnsAway(&mempool.Offer{Tx: cmttypes.Tx(tx)}))
 			c.send(tx)
 		}
-		for range 5 {
-			time.Sleep(LongestRoomWait - time.Second)
-			c.mu.Lock()
-			c.room++
-			c.mu.Unlock()
+		time.Sleep(LongestWait - time.Second)
+		require.Equal(t, txs[:5], c.block(5))
+		require.InDelta(t, LongestWait, time.Since(began), float64(2*roomPoll), "though the line has moved")
+
+		c.newcomers()
+		for _, tx := range slices.Backward(txs[5:]) {
+			c.send(tx)
 		}
-		stalled := time.Now()
-		c.clients.Wait()
-		require.Equal(t, batch("back", "")[:5], c.admitted)
-		require.InDelta(t, LongestRoomWait, time.Since(stalled), float64(2*roomPoll))
+		require.Equal(t, txs[5:], c.block(6)[1:])
 	})
 }
 
-func TestTheRestOfABatchThatHasWaitedIsNoNewcomer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		door, came := NewDoor(), time.Now()
-		time.Sleep(slowLine)
-		require.False(t, door.TurnsAway(&mempool.Offer{Tx: cmttypes.Tx("front"), Since: came}))
-		require.True(t, door.TurnsAway(&mempool.Offer{Tx: cmttypes.Tx("back"), Since: time.Now()}))
-	})
+func TestOnlyTheFirstOfARequestIsANewcomer(t *testing.T) {
+	door, place := NewDoor(), new(mempool.Place)
+	door.PassFor(&mempool.Offer{Tx: cmttypes.Tx("first"), Place: place})
+	require.False(t, door.TurnsAway(&mempool.Offer{Tx: cmttypes.Tx("second"), Place: place}))
+	require.True(t, door.TurnsAway(&mempool.Offer{Tx: cmttypes.Tx("another's")}))
+}
+
+func TestNobodyIsTurnedAwayWhoCouldNotBeKnownAgain(t *testing.T) {
+	door := NewDoor()
+	for i := range mostAges {
+		door.TurnsAway(&mempool.Offer{Tx: fmt.Append(nil, i)})
+	}
+	require.False(t, door.TurnsAway(&mempool.Offer{Tx: cmttypes.Tx("one more")}))
 }

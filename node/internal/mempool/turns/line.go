@@ -25,33 +25,51 @@ type waiter struct {
 	placed chan struct{}
 }
 
+func (w *waiter) await(ctx context.Context, deadline time.Time) (placed bool) {
+	var late <-chan time.Time
+	if !deadline.IsZero() {
+		late = time.After(time.Until(deadline))
+	}
+	select {
+	case <-w.placed:
+		return true
+	case <-ctx.Done():
+	case <-late:
+	}
+	return false
+}
+
 // NewLine returns one with so many places.
 func NewLine(places int) *Line { return &Line{places: places, free: places} }
 
 // Enter waits for a place, for a request that arrived at some time. It returns ctx's error if that ends first.
 // leave may be called more than once.
 func (l *Line) Enter(ctx context.Context, since time.Time) (leave func(), err error) {
-	p, err := l.enter(ctx, since)
-	if err != nil {
-		return func() {}, err
+	leave, placed := l.EnterBy(ctx, since, time.Time{})
+	if !placed {
+		return leave, ctx.Err()
 	}
-	return func() { p.leaveIn(0) }, nil
+	return leave, nil
 }
 
-func (l *Line) enter(ctx context.Context, since time.Time) (*place, error) {
-	if w := l.join(since); w != nil {
-		select {
-		case <-w.placed:
-		case <-ctx.Done():
-			if l.giveUp(w) {
-				return nil, ctx.Err()
-			}
-		}
+// EnterBy also gives up at a deadline, unless that is zero. Unlike a context's, that costs nothing if there is a place.
+func (l *Line) EnterBy(ctx context.Context, since, deadline time.Time) (leave func(), placed bool) {
+	p := l.enter(ctx, since, deadline)
+	if p == nil {
+		return func() {}, false
+	}
+	return func() { p.leaveIn(0) }, true
+}
+
+// enter returns nil if it gives up.
+func (l *Line) enter(ctx context.Context, since, deadline time.Time) *place {
+	if w := l.join(since); w != nil && !w.await(ctx, deadline) && l.giveUp(w) {
+		return nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.latest = since
-	return &place{line: l}, nil
+	return &place{line: l}
 }
 
 type place struct {
