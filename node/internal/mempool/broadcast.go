@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -82,7 +83,7 @@ func (b *broadcast) answer(ctx context.Context) (*Answer, error) {
 	case height > 0 && height <= b.Tip.Vouched(): // as for most of a batch, and for what is sent again
 		return &Answer{}, nil
 	case height == 0 && b.isPlainlyTurnedAway():
-		return nil, b.notKept(b.refusal)
+		return nil, b.turnedAway()
 	}
 	ctx, cancel := context.WithDeadline(ctx, b.Since.Add(patience))
 	defer cancel()
@@ -96,6 +97,16 @@ func (b *broadcast) answer(ctx context.Context) (*Answer, error) {
 // isPlainlyTurnedAway spares an overloaded node a [Front.verdict], which would decode all that it has no room for.
 func (b *broadcast) isPlainlyTurnedAway() bool {
 	return isTurnedAway(b.refusal) && !b.custody.has(b.key) && b.Ledger.mayPlainlyRun(b.Tx, b.Tip.Last().Height)
+}
+
+// turnedAway is the very error of the call before, if that was for the same cause, so that a batch's is worded once.
+func (b *broadcast) turnedAway() error {
+	if b.before != nil && b.before.told != nil && errors.Is(b.refusal, b.before.refusal) {
+		b.told = b.before.told
+	} else {
+		b.told = fmt.Errorf("%w", b.notKept(b.refusal))
+	}
+	return b.told
 }
 
 // open lets a node that has once caught up take transactions while it lags, if a peer's receipt will do.
@@ -142,6 +153,9 @@ type broadcast struct {
 	unread  bool
 	// kept is nil unless a receipt is being sought, for this and for all that must run before it.
 	kept *entry
+	// before is the request's last call, or nil. told is nil unless this one has been turned away.
+	before *broadcast
+	told   error
 }
 
 func (b *broadcast) admit(ctx context.Context) error {

@@ -113,7 +113,9 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 		r.From, r.Since, r.Demoted, r.Patient = rpc.ClientOf(ctx), since, demoted, patient && r.Mode != Async
 		r.Rest, r.FullBatch, r.Place = txs[i+1:], len(requests) >= max(2, f.FullBatch), &place
 		b := &broadcasts[i]
-		b.Front, b.Request = f, r
+		if b.Front, b.Request = f, r; i > 0 {
+			b.before = &broadcasts[i-1]
+		}
 		if b.begin(ctx, closed); b.refusal == nil {
 			if foreseer != nil && len(r.Rest) > 1 { // only now, so that a batch that is turned away costs nothing
 				foreseer.Foresee(r.Rest[1:])

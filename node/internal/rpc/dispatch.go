@@ -181,14 +181,36 @@ func (d dispatcher) write(w http.ResponseWriter, r *http.Request, answers []rpct
 		_, _ = pieces.WriteTo(w) // a client that has gone is nobody's loss
 		return
 	}
-	text := append(make([]byte, 0, len(answers)*(64+len(answers[0].Result))), '[')
-	for _, answer := range answers {
-		text = append(appendAnswer(text, answer), ',')
+	_, _ = w.Write(encodeAnswers(answers))
+}
+
+// encodeAnswers spells an error once for a run of calls that share it, as those of a batch do when a node is overloaded.
+func encodeAnswers(answers []rpctypes.RPCResponse) []byte {
+	const frameBytes = 48
+	values, size := make([][]byte, len(answers)), 0
+	for i, answer := range answers {
+		switch {
+		case answer.Error == nil:
+			values[i] = answer.Result
+		case i > 0 && answers[i-1].Error != nil && *answer.Error == *answers[i-1].Error:
+			values[i] = values[i-1]
+		default:
+			values[i], _ = json.Marshal(answer.Error) // it has only strings and numbers
+		}
+		size += frameBytes + len(values[i])
+	}
+	text := append(make([]byte, 0, size), '[')
+	for i, answer := range answers {
+		if answer.Error != nil && answer.ID != nil {
+			text = append(append(append(appendID(text, answer.ID), `,"error":`...), values[i]...), "},"...)
+		} else {
+			text = append(appendAnswer(text, answer), ',')
+		}
 	}
 	if text[len(text)-1] = ']'; len(answers) == 1 { // a batch of one is answered as a single call
-		text = text[1 : len(text)-1]
+		return text[1 : len(text)-1]
 	}
-	_, _ = w.Write(text)
+	return text
 }
 
 func appendAnswer(text []byte, answer rpctypes.RPCResponse) []byte {
@@ -200,7 +222,9 @@ func appendAnswer(text []byte, answer rpctypes.RPCResponse) []byte {
 }
 
 // appendHead spells what comes before a result.
-func appendHead(text []byte, id any) []byte {
+func appendHead(text []byte, id any) []byte { return append(appendID(text, id), `,"result":`...) }
+
+func appendID(text []byte, id any) []byte {
 	text = append(text, `{"jsonrpc":"2.0","id":`...)
 	if number, ok := id.(rpctypes.JSONRPCIntID); ok {
 		text = strconv.AppendInt(text, int64(number), 10)
@@ -208,5 +232,5 @@ func appendHead(text []byte, id any) []byte {
 		name, _ := json.Marshal(id) // it is a string
 		text = append(text, name...)
 	}
-	return append(text, `,"result":`...)
+	return text
 }
