@@ -27,8 +27,8 @@ type options struct {
 	gigabytes      float64
 	mix            mix
 
-	payments, rate, batch int
-	timeline, queries     bool
+	payments, rate, peak, batch int
+	timeline, queries           bool
 }
 
 func main() {
@@ -53,6 +53,7 @@ func main() {
 	flags.Float64Var(&o.mix.others, "others", 0, "the share of IBC transfers, amendments, failures and transactions of two messages")
 	flags.IntVar(&o.payments, "payments", 0, "how many to send; by default about half a minute's")
 	flags.IntVar(&o.rate, "rate", 0, "payments offered in a second; by default as many as the network takes")
+	flags.IntVar(&o.peak, "peak", 0, "payments offered in a second for one minute, after ten seconds of --rate")
 	flags.IntVar(&o.batch, "batch", 100, "the most calls in one request")
 	flags.BoolVar(&o.queries, "queries", false, "afterwards, time queries of each kind by RPC, gRPC and REST")
 	flags.BoolVar(&o.timeline, "timeline", false, "print the rate and the waits of each five seconds")
@@ -70,8 +71,10 @@ func (o options) run(ctx context.Context) error {
 	switch {
 	case !known:
 		return fmt.Errorf("--node is fast, standard or stock, and not %q", o.kind)
-	case o.validators < 1 || o.cores < 1 || o.batch < 1 || o.accounts < 2 || o.payments < 0 || o.rate < 0:
+	case o.validators < 1 || o.cores < 1 || o.batch < 1 || o.accounts < 2 || o.payments < 0 || o.rate < 0 || o.peak < 0:
 		return errors.New("--validators, --cores and --batch are at least 1, --accounts at least 2, and no count is negative")
+	case o.peak > 0 && (o.rate == 0 || o.payments == 0):
+		return errors.New("--peak needs --rate and --payments")
 	}
 	people := population.New(o.seed, o.accounts, uint64(o.gigabytes*1e9))
 	load := drawTraffic(people, o.mix, cmp.Or(o.payments, 30*o.rate, kind.payments))
@@ -98,7 +101,7 @@ func (o options) run(ctx context.Context) error {
 		return err
 	}
 	sender := newSender(ledger, nodes.rpcs, o.batch, kind.inOrder)
-	go sender.offer(ctx, load, o.rate)
+	go sender.offer(ctx, load, schedule{o.rate, o.peak})
 
 	if o.profiles != "" {
 		if err := cmp.Or(ledger.await(ctx, warmUp), nodes.profile(ctx, o.profiles, ledger.timeUntil(coolDown))); err != nil {

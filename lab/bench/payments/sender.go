@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -36,7 +37,7 @@ func newSender(ledger *ledger, nodes []rpc, batch int, inOrder bool) *sender {
 }
 
 // offer keeps to the rate whatever the nodes answer. A rate of 0 is as fast as they commit.
-func (s *sender) offer(ctx context.Context, load *traffic, rate int) {
+func (s *sender) offer(ctx context.Context, load *traffic, plan schedule) {
 	lanes := make([]chan [][]byte, lanesPerNode*len(s.nodes))
 	for i := range lanes {
 		lanes[i] = make(chan [][]byte, len(load.orders))
@@ -44,15 +45,17 @@ func (s *sender) offer(ctx context.Context, load *traffic, rate int) {
 	}
 	began := time.Now()
 	for next := 0; next < len(load.orders) && wait.Sleep(ctx, offerEvery); {
-		until := int(time.Since(began).Seconds() * float64(rate))
-		if rate == 0 { // a block's worth is not sent all at once
+		var until int
+		if plan.rate == 0 { // a block's worth is not sent all at once
 			backlog := max(leastBacklog, int(backlogSeconds*s.ledger.rate()))
 			until = min(s.ledger.last().total+backlog, next+backlog/100)
+		} else {
+			until = sort.Search(len(load.orders), func(i int) bool { return plan.due(i) > time.Since(began) })
 		}
 		shares := make([][][]byte, len(lanes))
 		for due := time.Now(); next < min(until, len(load.orders)); next++ {
-			if rate > 0 {
-				due = began.Add(time.Duration(next) * time.Second / time.Duration(rate))
+			if plan.rate > 0 {
+				due = began.Add(plan.due(next))
 			}
 			s.ledger.offered(due)
 			lane := load.orders[next].sender % uint64(len(lanes))
