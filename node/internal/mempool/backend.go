@@ -13,6 +13,10 @@ import (
 	"example.org/changeover/node/internal/fair"
 )
 
+// LongestWait bounds an offer's wait to get in, whether for room, for a predecessor or behind a queue of checks.
+// It is less than the 10 s that Hermes gives a node to answer.
+const LongestWait = 8 * time.Second
+
 // A Backend holds transactions in memory, passes them to peers, and offers them to blocks. It promises clients nothing,
 // and may drop any: the front end offers again what it has answered for. It is safe for concurrent use.
 type Backend interface {
@@ -40,7 +44,7 @@ type Offer struct {
 	From fair.Client
 	// Since is when the request arrived, and so the same for all of a batch. The oldest is served first.
 	Since time.Time
-	// Patient lets the backend wait for room, or for the signer's earlier transactions, until the context ends.
+	// Patient lets the backend wait for room, or for the signer's earlier transactions, for [LongestWait].
 	// Otherwise it waits only for its turn.
 	Patient bool
 	// Rest are those after it in its request. FullBatch is set if that has as many as the RPC allows.
@@ -66,6 +70,11 @@ func (o *Offer) Hash() cmttypes.TxKey {
 		o.Key = o.Tx.Key()
 	}
 	return o.Key
+}
+
+// KeepsItsPlace reports whether an offer was turned away only for want of room, or after it had waited for its predecessor to the end.
+func (o *Offer) KeepsItsPlace(refusal error) bool {
+	return errors.Is(refusal, ErrFull) || errors.Is(refusal, ErrAhead) && time.Since(o.Since) >= LongestWait
 }
 
 // A Claim is a signer's sequence.

@@ -75,23 +75,29 @@ func (b *broadcast) answer(ctx context.Context) (*Answer, error) {
 	if b.unread {
 		return nil, b.refusal
 	}
-	patience := b.Wait
 	switch height := b.Blocks.ranAt(b.key); {
 	case b.Mode == Commit:
 		defer b.Blocks.unwatch(b.key)
-		patience = b.CommitWait
 	case height > 0 && height <= b.Tip.Vouched(): // as for most of a batch, and for what is sent again
 		return &Answer{}, nil
 	case height == 0 && b.isPlainlyTurnedAway():
 		return nil, b.turnedAway()
 	}
-	ctx, cancel := context.WithDeadline(ctx, b.Since.Add(patience))
+	ctx, cancel := context.WithDeadline(ctx, b.Since.Add(b.patience()))
 	defer cancel()
 	answer, err := b.await(ctx, b.refusal)
 	if b.Mode == Commit && errors.Is(err, errNoBlock) {
 		err = errNoCommit
 	}
 	return answer, err
+}
+
+// patience is how long after its coming a request must be answered.
+func (b *broadcast) patience() time.Duration {
+	if b.Mode == Commit {
+		return b.CommitWait
+	}
+	return b.Wait
 }
 
 // isPlainlyTurnedAway spares an overloaded node a [Front.verdict], which would decode all that it has no room for.
@@ -163,7 +169,7 @@ func (b *broadcast) admit(ctx context.Context) error {
 		return nil
 	}
 	if !b.Backend.Holds(b.key) {
-		err := b.Backend.Admit(ctx, Offer{Tx: b.Tx, Key: b.key, From: b.From, Since: cmp.Or(b.Demoted, b.Since), Patient: b.Patient, Rest: b.Rest, FullBatch: b.FullBatch, Place: b.Place})
+		err := b.offer(ctx, Offer{Tx: b.Tx, Key: b.key, From: b.From, Since: cmp.Or(b.Demoted, b.Since), Patient: b.Patient, Rest: b.Rest, FullBatch: b.FullBatch, Place: b.Place})
 		if err != nil && (errors.As(err, new(Refusal)) || !b.custody.owes(b.key)) {
 			return err
 		}

@@ -90,6 +90,7 @@ type Front struct {
 	// calls is room for those who wait by gRPC and REST.
 	calls                         *fair.Pool
 	fromConfigured, fromStrangers inbox
+	refusals                      ration
 
 	// preferred is the peer that is first asked for a receipt.
 	preferred atomic.Pointer[keeper]

@@ -137,7 +137,7 @@ func (p *Pool) admitInTurn(ctx context.Context, offer mempool.Offer, from origin
 	}
 	var deadline time.Time
 	if line == p.wallets && !offer.Owed && p.lag.isWorkingOff() { // otherwise a long wait is for a slow block, and no reason to refuse
-		deadline = offer.Since.Add(turns.LongestWait)
+		deadline = offer.Since.Add(mempool.LongestWait)
 	}
 	leave, placed := line.EnterBy(ctx, pass.Rank, deadline)
 	if !placed {
@@ -172,7 +172,7 @@ func (p *Pool) awaitTurn(ctx context.Context, g gap, came, asked time.Time) bool
 	timer := time.NewTimer(overtaken)
 	defer timer.Stop()
 	for lasting := false; ; {
-		if time.Since(came) >= turns.LongestWait {
+		if time.Since(came) >= mempool.LongestWait {
 			return false
 		}
 		if v := p.view.Load(); p.hasReached(c) || v.sequence(c.account) >= c.sequence || p.isNever(g, v, asked) {
@@ -185,7 +185,7 @@ func (p *Pool) awaitTurn(ctx context.Context, g gap, came, asked time.Time) bool
 		case <-bell:
 		case <-timer.C:
 			lasting = true
-			timer.Reset(turns.LongestWait/2 - time.Since(came)%(turns.LongestWait/2))
+			timer.Reset(mempool.LongestWait/2 - time.Since(came)%(mempool.LongestWait/2))
 		case <-ctx.Done():
 			return false
 		}

@@ -99,7 +99,7 @@ func TestOnlyALastingQueueOfManyIsAnOverload(t *testing.T) {
 }
 
 func TestAPaymentThatHasWaitedOutItsPredecessorInAQueueKeepsItsAge(t *testing.T) {
-	c, txs, came := newChain(t, testLimits), stream(t, 2), time.Now().Add(-turns.LongestWait)
+	c, txs, came := newChain(t, testLimits), stream(t, 2), time.Now().Add(-mempool.LongestWait)
 	rank := func() time.Time { return c.door.PassFor(&mempool.Offer{Tx: txs[1]}).Rank }
 	c.lag.lastLate = time.Now().Add(patience)
 	c.commit()
@@ -124,7 +124,7 @@ func TestBehindAQueueTheRestOfARequestThatWasTurnedAwayIsNotRead(t *testing.T) {
 }
 
 func TestOnlyAPaymentInAQueueIsRefusedForHavingWaitedForItsCheck(t *testing.T) {
-	c, came := newChain(t, testLimits), time.Now().Add(-turns.LongestWait)
+	c, came := newChain(t, testLimits), time.Now().Add(-mempool.LongestWait)
 	c.wallets, c.relayers = turns.NewLine(1), turns.NewLine(1)
 	leaveWallets, _ := c.wallets.Enter(t.Context(), came)
 	leaveRelayers, _ := c.relayers.Enter(t.Context(), came)

@@ -14,7 +14,6 @@ import (
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/node/internal/mempool"
-	"example.org/changeover/node/internal/mempool/turns"
 )
 
 func TestABusyAccountGoesOnAcrossBlocksThatTakeOnlySomeOfIt(t *testing.T) {
@@ -63,7 +62,7 @@ func TestAClientThatIsAheadOfItsTurnWaitsForItsPredecessor(t *testing.T) {
 func TestTheExpectedSequenceIsNamedOnlyByANodeThatGetsBlocks(t *testing.T) {
 	c, tx := newChain(t, testLimits), pay(t, 1, 2)
 	c.view.Load().since = time.Now().Add(-time.Hour)
-	require.Equal(t, mempool.ErrAhead, <-c.submitting(tx, time.Now().Add(-turns.LongestWait)))
+	require.Equal(t, mempool.ErrAhead, <-c.submitting(tx, time.Now().Add(-mempool.LongestWait)))
 
 	answer := c.submitting(tx, time.Now().Add(-gapWait))
 	c.commit()

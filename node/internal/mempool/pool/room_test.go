@@ -69,8 +69,8 @@ func TestAClientThatFindsNoRoomInTimeIsRefusedUnread(t *testing.T) {
 	c, _ := fullChain(t)
 	ctx, hangUp := context.WithCancel(t.Context())
 	first := c.queueing(ctx, pay(t, 2, 0), time.Now().Add(patience))
-	require.ErrorIs(t, <-c.queueing(t.Context(), []byte("nonsense"), time.Now().Add(-turns.LongestWait)), mempool.ErrFull)
-	_, err := c.awaitRoom(t.Context(), mempool.Offer{Tx: pay(t, 3, 0), Since: time.Now().Add(-turns.LongestWait), Patient: true}, fromClient)
+	require.ErrorIs(t, <-c.queueing(t.Context(), []byte("nonsense"), time.Now().Add(-mempool.LongestWait)), mempool.ErrFull)
+	_, err := c.awaitRoom(t.Context(), mempool.Offer{Tx: pay(t, 3, 0), Since: time.Now().Add(-mempool.LongestWait), Patient: true}, fromClient)
 	require.ErrorIs(t, err, mempool.ErrFull, "by its own deadline, and not the whole call's")
 	hangUp()
 	require.ErrorIs(t, <-first, mempool.ErrFull)
@@ -106,7 +106,7 @@ func TestASequenceIsNotCalledWrongWhileItsPredecessorMayBeWaitingForRoom(t *test
 	limits := testLimits
 	limits.Txs = 10
 	c, txs, ahead := newChain(t, limits), stream(t, 5), pay(t, 2, 1)
-	longAgo := time.Now().Add(-turns.LongestWait)
+	longAgo := time.Now().Add(-mempool.LongestWait)
 	c.submit(txs[:4]...)
 	require.ErrorContains(t, c.submitSince(t.Context(), ahead, longAgo), "account sequence mismatch")
 	c.submit(txs[4])

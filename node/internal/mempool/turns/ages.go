@@ -142,13 +142,13 @@ func (d *Door) inBacklog(claim mempool.Claim, rank, now int64) int64 {
 
 func keyOf(claim mempool.Claim) cmttypes.TxKey { return cmttypes.Tx(claim.Account).Key() }
 
-// Checked is told what came of a transaction. The first of a request that finds no room keeps the request's age, and so does one that has
-// waited for its predecessor to the end. Any other starts afresh, so junk never grows old, nor is checked again and again ahead of others.
+// Checked is told what came of a transaction. The one at which a request is turned away may keep the request's age.
+// Any other starts afresh, so junk never grows old, nor is checked again and again ahead of others.
 func (d *Door) Checked(offer *mempool.Offer, err error) {
 	key := offer.Hash()
 	switch {
 	case errors.Is(err, context.Canceled):
-	case errors.Is(err, mempool.ErrFull), errors.Is(err, mempool.ErrAhead) && time.Since(offer.Since) >= LongestWait:
+	case offer.KeepsItsPlace(err):
 		if place := d.placeOf(offer); !place.Lost {
 			d.mu.Lock()
 			defer d.mu.Unlock()

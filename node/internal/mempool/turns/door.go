@@ -13,12 +13,9 @@ import (
 )
 
 const (
-	// LongestWait bounds a request's wait to get in, whether for room, for a predecessor or for a check. It is less than the 10 s
-	// that Hermes gives a node to answer. It is also how often a client that sends again at once is refused, so it should be no shorter.
-	LongestWait = 8 * time.Second
-	roomPoll    = 10 * time.Millisecond
+	roomPoll = 10 * time.Millisecond
 	// slowLine is a wait in the middle of the line, at which one who joined its end could expect to run out of time.
-	slowLine = LongestWait / 2
+	slowLine = mempool.LongestWait / 2
 	// linger is how long a batch has to bring its next transaction, before the next in line goes on.
 	linger = 3 * time.Millisecond
 )
@@ -102,7 +99,7 @@ func (d *Door) Await(ctx context.Context, offer mempool.Offer, room func() Room,
 	}
 	var deadline time.Time
 	if offer.Patient {
-		deadline = offer.Since.Add(LongestWait)
+		deadline = offer.Since.Add(mempool.LongestWait)
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()

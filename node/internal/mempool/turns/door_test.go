@@ -208,7 +208,7 @@ func TestABacklogKeepsItsAgeAtAPeerThatWasSentNoneOfIt(t *testing.T) {
 		first.tell(peer)
 		now := time.Now()
 		rank := peer.rank(mempool.Offer{Tx: cmttypes.Tx("busy 20"), Patient: true, FullBatch: true}, now, signerOf)
-		require.InDelta(t, LongestWait-20*backlogPace, now.Sub(rank), float64(time.Millisecond))
+		require.InDelta(t, mempool.LongestWait-20*backlogPace, now.Sub(rank), float64(time.Millisecond))
 	})
 }
 
@@ -273,9 +273,9 @@ func TestWhatComesBackWaitsNoLongerThanAnyOtherAndKeepsItsPlace(t *testing.T) {
 			require.True(t, c.TurnsAway(&mempool.Offer{Tx: cmttypes.Tx(tx)}))
 			c.send(tx)
 		}
-		time.Sleep(LongestWait - time.Second)
+		time.Sleep(mempool.LongestWait - time.Second)
 		require.Equal(t, txs[:5], c.block(5))
-		require.InDelta(t, LongestWait, time.Since(began), float64(2*roomPoll), "though the line has moved")
+		require.InDelta(t, mempool.LongestWait, time.Since(began), float64(2*roomPoll), "though the line has moved")
 
 		c.newcomers()
 		for _, tx := range slices.Backward(txs[5:]) {
