@@ -27,8 +27,12 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		client := ClientAt(socket.RemoteAddr().String())
+		if client.Public() {
+			socket = giveWay(socket)
+		}
 		hangUp := func() { _ = socket.Close() }
-		if lease := l.pool.Take(ClientAt(socket.RemoteAddr().String()), 1, hangUp); lease != nil {
+		if lease := l.pool.Take(client, 1, hangUp); lease != nil {
 			lease.AwaitClient()
 			return &Conn{socket, lease}, nil
 		}
