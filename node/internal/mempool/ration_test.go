@@ -1,0 +1,59 @@
+package mempool
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/fair"
+)
+
+// fullUntil turns everything away at once, until some time.
+type fullUntil struct {
+	Backend
+	until  time.Time
+	offers int
+}
+
+func (f *fullUntil) Admit(ctx context.Context, offer Offer) error {
+	if f.offers++; time.Now().Before(f.until) {
+		return ErrFull
+	}
+	return f.Backend.Admit(ctx, offer)
+}
+
+func TestOnlyAnAddressThatHasHadItsRationOfRefusalsIsKeptWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, flood, other := afterBlock(t, nil), fair.ClientAt("192.0.2.1:1"), fair.ClientAt("192.0.2.2:1")
+		backend := &fullUntil{Backend: f.Backend, until: time.Now().Add(time.Hour)}
+		f.Backend, f.Proof, f.Wait = backend, ByReceipt, time.Minute
+		send := func(from fair.Client, batch int, patient bool, want error) time.Duration {
+			r := Request{Tx: cmttypes.Tx("a"), From: from, Since: time.Now(), Patient: patient, Rest: slices.Repeat(cmttypes.Txs{nil}, batch-1)}
+			_, refusal := f.begin(t.Context(), r)
+			require.Equal(t, want, refusal)
+			return time.Since(r.Since)
+		}
+		for range 50 {
+			require.Zero(t, send(flood, 100, true, ErrFull))
+		}
+		var took time.Duration
+		for range 100 {
+			took += send(flood, 100, true, ErrFull)
+		}
+		require.InDelta(t, 10*time.Second, took, float64(reofferEvery))
+
+		send(flood, 100_000, true, ErrFull)
+		require.Zero(t, send(other, 100, true, ErrFull))
+		require.Zero(t, send(flood, 100, false, ErrFull), "what may not wait")
+		backend.offers = 0
+		require.InDelta(t, f.Wait-LongestWait, send(flood, 100, true, ErrFull), float64(reofferEvery))
+		require.Less(t, backend.offers, int(f.Wait/reofferEvery))
+		backend.until = time.Now().Add(time.Second)
+		require.Equal(t, time.Second, send(flood, 100, true, nil), "it is still in line")
+	})
+}
