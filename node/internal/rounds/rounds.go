@@ -20,11 +20,14 @@ import (
 type Rounds struct {
 	// Demand, if set, is how much waits for a block: from 0 for nothing, to 1 for enough to outweigh what any block costs.
 	Demand func() float64
+	// Waiting, if set, counts the transactions in the mempool. It is used only without Demand.
+	Waiting func() int
 	// Own is shown each of the node's own messages, before consensus takes it in.
 	Own func(*consensusproto.Message)
 
 	self      cmttypes.Address
 	timers    *cmtconfig.ConsensusConfig
+	blocks    wholeBlocks
 	pulses    func(cmttypes.Address) pulse.Life
 	offenders offenders
 	// news holds a token once a wait should be looked at again.
@@ -42,7 +45,7 @@ type Rounds struct {
 func newRounds(self cmttypes.Address, timers *cmtconfig.ConsensusConfig, blocks wholeBlocks, pulses func(cmttypes.Address) pulse.Life) *Rounds {
 	return &Rounds{
 		Own:  func(*consensusproto.Message) {},
-		self: self, timers: timers, pulses: pulses, offenders: newOffenders(blocks), news: make(chan struct{}, 1),
+		self: self, timers: timers, blocks: blocks, pulses: pulses, offenders: newOffenders(blocks), news: make(chan struct{}, 1),
 		votes: map[string]lastVote{}, pace: pace{usual: timers.TimeoutCommit, reserve: fullReserve},
 	}
 }

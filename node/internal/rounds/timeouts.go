@@ -23,18 +23,20 @@ func (r *Rounds) end(w waiting, state *comet.RoundState) ending {
 		return ending{}
 	}
 	var demand float64
+	proposer, usual := state.Validators.GetProposer().Address, state.StartTime
 	if r.Demand != nil {
 		demand = r.Demand()
+	} else if r.Waiting != nil && state.Step == comet.RoundStepNewHeight && bytes.Equal(proposer, r.self) {
+		usual = r.makingUp(state)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	proposer := state.Validators.GetProposer().Address
 	is, until := r.presence(proposer, state)
 	if state.Proposal != nil && !r.offenders.has(proposer) {
 		is = present
 	}
 	lost := (w.Round < firstRounds || is != present) && r.isLost(state)
-	due, at := r.pace.due(state.CommitTime, state.StartTime, demand), w.began.Add(w.Duration)
+	due, at := r.pace.due(state.CommitTime, usual, demand), w.began.Add(w.Duration)
 	if r.Demand != nil { // which may grow meanwhile
 		due = earlier(due, time.Now().Add(r.pace.least()/4))
 	}
