@@ -109,6 +109,7 @@ func (o options) run(ctx context.Context) error {
 		}
 	}
 	if err := ledger.await(ctx, 1); err != nil {
+		printTimeline(ledger.history())
 		return fmt.Errorf("%w; %s", err, sender)
 	}
 	for _, node := range nodes.rpcs {
@@ -122,5 +123,8 @@ func (o options) run(ctx context.Context) error {
 		}
 	}
 	fmt.Printf("%s; the most memory was %d MB\n", sender, nodes.peakMemory()>>20)
-	return report(ledger.history(), o.timeline)
+	if o.timeline {
+		printTimeline(ledger.history())
+	}
+	return report(ledger.history())
 }

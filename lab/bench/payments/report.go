@@ -30,13 +30,16 @@ func (s span) waits() string {
 	return fmt.Sprintf("waits of %.2f s at the median and %.2f s at most", waits[len(waits)/2].Seconds(), waits[len(waits)-1].Seconds())
 }
 
-func report(run span, timeline bool) error {
-	for from, to := 0, 1; timeline && to < len(run); to++ {
+func printTimeline(run span) {
+	for from, to := 0, 1; to < len(run); to++ {
 		if part := run[from : to+1]; part.seconds() >= 5 || to == len(run)-1 {
 			fmt.Printf("to %3.0f s: %5.0f a second, %s\n", run[:to+1].seconds(), part.rate(), part.waits())
 			from = to
 		}
 	}
+}
+
+func report(run span) error {
 	reaching := func(share float64) int {
 		return slices.IndexFunc(run, func(b block) bool { return float64(b.total) >= share*run.payments() })
 	}

@@ -16,6 +16,8 @@ const (
 	lanesPerNode = 2
 	offerEvery   = 10 * time.Millisecond
 	retryAfter   = 250 * time.Millisecond
+	// requestsPerLane keeps the load within its limit on open files. What falls due meanwhile goes in longer batches.
+	requestsPerLane = 4000
 	// With no rate given, the load keeps this many seconds' payments waiting, and at least so many.
 	backlogSeconds, leastBacklog = 3, 3000
 )
@@ -71,6 +73,7 @@ func (s *sender) offer(ctx context.Context, load *traffic, plan schedule) {
 
 // drive waits for each answer only if the node needs that to keep an account's payments in order.
 func (s *sender) drive(ctx context.Context, lane <-chan [][]byte, node rpc) {
+	underWay := make(chan struct{}, requestsPerLane)
 	for {
 		select {
 		case <-ctx.Done():
@@ -83,7 +86,11 @@ func (s *sender) drive(ctx context.Context, lane <-chan [][]byte, node rpc) {
 				if s.inOrder {
 					s.deliver(ctx, node, request)
 				} else {
-					go s.deliver(ctx, node, request)
+					underWay <- struct{}{}
+					go func() {
+						s.deliver(ctx, node, request)
+						<-underWay
+					}()
 				}
 			}
 		}
