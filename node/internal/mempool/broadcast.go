@@ -35,8 +35,8 @@ type Request struct {
 	Tx   cmttypes.Tx
 	From fair.Client
 	Mode Mode
-	// Since is when it came. It takes its turns by that, or by Demoted if that is set.
-	Since, Demoted time.Time
+	// Since is when it came. Its wait to get in runs from then, or from Renewed if that is set.
+	Since, Renewed time.Time
 	// Patient is [Offer.Patient].
 	Patient bool
 	// So are these.
@@ -169,7 +169,7 @@ func (b *broadcast) admit(ctx context.Context) error {
 		return nil
 	}
 	if !b.Backend.Holds(b.key) {
-		err := b.offer(ctx, Offer{Tx: b.Tx, Key: b.key, From: b.From, Since: cmp.Or(b.Demoted, b.Since), Patient: b.Patient, Rest: b.Rest, FullBatch: b.FullBatch, Place: b.Place})
+		err := b.offer(ctx, Offer{Tx: b.Tx, Key: b.key, From: b.From, Since: cmp.Or(b.Renewed, b.Since), Patient: b.Patient, Rest: b.Rest, FullBatch: b.FullBatch, Place: b.Place})
 		if err != nil && (errors.As(err, new(Refusal)) || !b.custody.owes(b.key)) {
 			return err
 		}

@@ -56,6 +56,7 @@ func (b *broadcast) offer(ctx context.Context, offer Offer) error {
 		if !first && !wait.Sleep(ctx, reofferEvery-time.Since(offer.Since)) || ctx.Err() != nil || b.stopping.Load() {
 			return err
 		}
-		offer.Since = time.Now()
+		b.Renewed = time.Now()
+		offer.Since = b.Renewed
 	}
 }

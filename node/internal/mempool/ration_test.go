@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/rpc"
 )
 
 // fullUntil turns everything away at once, until some time.
@@ -55,5 +56,17 @@ func TestOnlyAnAddressThatHasHadItsRationOfRefusalsIsKeptWaiting(t *testing.T) {
 		require.Less(t, backend.offers, int(f.Wait/reofferEvery))
 		backend.until = time.Now().Add(time.Second)
 		require.Equal(t, time.Second, send(flood, 100, true, nil), "it is still in line")
+	})
+}
+
+// Or else the front of the queue would be refused as soon as it had to wait, and all behind it would wait for its return.
+func TestTheRestOfABatchThatWasKeptWaitingMayWaitToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, opens := afterBlock(t, nil), time.Now().Add(2*LongestWait)
+		admitted := &ranking{Backend: f.Backend}
+		f.Backend, f.Proof, f.Wait, f.Waiters = &fullUntil{Backend: admitted, until: opens}, ByReceipt, time.Minute, rpc.NewWaiters(100)
+		f.refusals.take(fair.Client{}, 100_000)
+		f.beginCalls(t.Context(), []Request{{Tx: cmttypes.Tx("a")}, {Tx: cmttypes.Tx("b")}})
+		require.Equal(t, []time.Time{opens, opens}, admitted.ranks)
 	})
 }

@@ -100,7 +100,7 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 	for i, r := range requests {
 		txs[i] = r.Tx
 	}
-	var demoted time.Time
+	var renewed time.Time
 	var closed error
 	var place Place
 	foreseer, _ := f.Backend.(Foreseer)
@@ -110,13 +110,14 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 		} else if i == 0 || r.Mode != requests[i-1].Mode || f.stopping.Load() {
 			closed = f.open(r.Mode)
 		}
-		r.From, r.Since, r.Demoted, r.Patient = rpc.ClientOf(ctx), since, demoted, patient && r.Mode != Async
+		r.From, r.Since, r.Renewed, r.Patient = rpc.ClientOf(ctx), since, renewed, patient && r.Mode != Async
 		r.Rest, r.FullBatch, r.Place = txs[i+1:], len(requests) >= max(2, f.FullBatch), &place
 		b := &broadcasts[i]
 		if b.Front, b.Request = f, r; i > 0 {
 			b.before = &broadcasts[i-1]
 		}
-		if b.begin(ctx, closed); b.refusal == nil {
+		b.begin(ctx, closed)
+		if renewed = b.Renewed; b.refusal == nil {
 			if foreseer != nil && len(r.Rest) > 1 { // only now, so that a batch that is turned away costs nothing
 				foreseer.Foresee(r.Rest[1:])
 				foreseer = nil
@@ -128,8 +129,8 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 		if isTurnedAway(b.refusal) {
 			place.Lost = true
 		} else if errors.As(b.refusal, new(Refusal)) { // junk costs its sender nothing, so it keeps no place in line
-			demoted = time.Now()
-			place.Rank = demoted
+			renewed = time.Now()
+			place.Rank = renewed
 		}
 	}
 	return broadcasts
