@@ -169,7 +169,7 @@ func (b *broadcast) admit(ctx context.Context) error {
 		return nil
 	}
 	if !b.Backend.Holds(b.key) {
-		err := b.offer(ctx, Offer{Tx: b.Tx, Key: b.key, From: b.From, Since: cmp.Or(b.Renewed, b.Since), Patient: b.Patient, Rest: b.Rest, FullBatch: b.FullBatch, Place: b.Place})
+		err := b.offer(ctx)
 		if err != nil && (errors.As(err, new(Refusal)) || !b.custody.owes(b.key)) {
 			return err
 		}

@@ -91,6 +91,7 @@ type Front struct {
 	calls                         *fair.Pool
 	fromConfigured, fromStrangers inbox
 	refusals                      ration
+	headway                       headway
 
 	// preferred is the peer that is first asked for a receipt.
 	preferred atomic.Pointer[keeper]

@@ -1,8 +1,11 @@
 package mempool
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,5 +71,49 @@ func TestTheRestOfABatchThatWasKeptWaitingMayWaitToo(t *testing.T) {
 		f.refusals.take(fair.Client{}, 100_000)
 		f.beginCalls(t.Context(), []Request{{Tx: cmttypes.Tx("a")}, {Tx: cmttypes.Tx("b")}})
 		require.Equal(t, []time.Time{opens, opens}, admitted.ranks)
+	})
+}
+
+// oneAccount takes transactions in the order of their only byte.
+type oneAccount struct {
+	Backend
+	next atomic.Int64
+}
+
+func (a *oneAccount) Admit(_ context.Context, offer Offer) error {
+	for offer.Place.Rank = cmp.Or(offer.Place.Rank, a.firstSent(offer.Tx)); !a.next.CompareAndSwap(int64(offer.Tx[0]), int64(offer.Tx[0])+1); {
+		if time.Sleep(time.Millisecond); time.Since(offer.Since) >= LongestWait {
+			return ErrAhead
+		}
+	}
+	return nil
+}
+
+// firstSent is ten a second, on synctest's clock.
+func (*oneAccount) firstSent(tx cmttypes.Tx) time.Time {
+	return time.Date(2000, 1, 1, 0, 1, 0, int(tx[0])*1e8, time.UTC)
+}
+
+func TestABusyAccountThatHasFallenBehindCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := afterBlock(t, nil)
+		account := &oneAccount{Backend: f.Backend}
+		f.Backend, f.Proof, f.Wait = account, ByReceipt, time.Minute
+		var wallet sync.WaitGroup
+		for i := range byte(200) {
+			wallet.Go(func() {
+				tx := cmttypes.Tx{i}
+				if time.Sleep(time.Until(account.firstSent(tx))); i == 0 {
+					time.Sleep(LongestWait + time.Second)
+				}
+				for ; ; time.Sleep(time.Second / 2) {
+					if _, refusal := f.begin(t.Context(), Request{Tx: tx, Since: time.Now(), Patient: true}); refusal == nil {
+						return
+					}
+				}
+			})
+		}
+		wallet.Wait()
+		require.Zero(t, time.Since(account.firstSent(cmttypes.Tx{199})), "the wait of the last")
 	})
 }
