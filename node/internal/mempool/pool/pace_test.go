@@ -104,7 +104,7 @@ func TestAPaymentThatHasWaitedOutItsPredecessorInAQueueKeepsItsAge(t *testing.T)
 	c.lag.lastLate = time.Now().Add(patience)
 	c.commit()
 	require.Equal(t, mempool.ErrAhead, <-c.submitting(txs[1], came), "its sequence is not called wrong")
-	require.WithinDuration(t, came, rank(), 0)
+	require.Equal(t, came.UnixNano(), rank().UnixNano())
 
 	hurried := time.Now()
 	require.ErrorIs(t, c.Pool.submit(t.Context(), mempool.Offer{Tx: txs[1]}), mempool.ErrAhead)
