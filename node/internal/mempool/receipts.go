@@ -261,7 +261,11 @@ func (f *Front) take(ctx context.Context, r request) (taken []*entry) {
 	configured, kind := f.Configured(r.from.ID()), r.text[0]&^ifStaying
 	urgent := configured && kind != fresh
 	why := grounds{twin: r.from, stranger: !configured, parting: configured && kind == parting}
-	for _, tx := range readRecords(r.text[1:], requestTxs) {
+	txs := readRecords(r.text[1:], requestTxs)
+	if foreseer, can := f.Backend.(Foreseer); can && configured && !urgent && len(txs) > 1 && !f.isLeaving() {
+		foreseer.Foresee(txs[1:])
+	}
+	for _, tx := range txs {
 		if f.Peers == nil || f.isLeaving() || !f.restored.Load() && !urgent {
 			break
 		}

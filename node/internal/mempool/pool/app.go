@@ -68,6 +68,7 @@ func (a *App) ProcessProposal(ctx context.Context, req *abci.RequestProcessPropo
 func (a *App) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (_ *abci.ResponseFinalizeBlock, err error) {
 	defer a.pool.ledger.iavl.write()()
 	defer a.pool.blockDecoder.begin(req.Txs)()
+	a.pool.foreseeBlock(req.Txs)
 	began := time.Now()
 	a.block = req
 	a.results, err = a.Application.FinalizeBlock(ctx, req)

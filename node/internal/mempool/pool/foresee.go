@@ -40,6 +40,44 @@ func (p *Pool) readAhead(ctx context.Context) {
 	}
 }
 
+// verifyBlocks has the signatures of a block's transactions that were never here remembered, beside its execution.
+// That is all of them on a node that is catching up, and many on one that is overloaded. It takes one core at most.
+func (p *Pool) verifyBlocks(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case b := <-p.executing:
+			for i := 1; i < len(b.txs) && ctx.Err() == nil && p.view.Load() == b.view; i++ {
+				if tx := b.txs[i]; !p.Knows(IDOf(tx)) {
+					b.view.verify(skimAny(tx))
+				}
+			}
+		}
+	}
+}
+
+// foreseeBlock does nothing on stock IAVL, which cannot be read while a block is executed.
+func (p *Pool) foreseeBlock(txs [][]byte) {
+	if v := p.view.Load(); v != nil && p.app != nil && v.iavl == nil {
+		select {
+		case p.executing <- block{view: v, txs: txs}:
+		default:
+		}
+	}
+}
+
+// verify has a good signature remembered, and then reads ahead for its payment. s may be nil.
+func (v *view) verify(s *skimmed) (good bool) {
+	if s == nil {
+		return false
+	}
+	if _, good = s.signerIn(v); good {
+		v.warm(s)
+	}
+	return good
+}
+
 // prepare reports false for a transaction that seems bad, whose batch gets no more of this.
 func (p *Pool) prepare(encoded []byte) (ok bool) {
 	defer func() { _ = recover() }()
@@ -51,10 +89,10 @@ func (p *Pool) prepare(encoded []byte) (ok bool) {
 	if s == nil {
 		return true
 	}
-	if _, signed := s.signerIn(v); !signed {
+	if !v.verify(s) {
 		return false
 	}
-	if v.warm(s); p.blockDecoder == nil || isBulky(encoded) { // only the SDK's own decoder is known to read no state
+	if p.blockDecoder == nil || isBulky(encoded) { // only the SDK's own decoder is known to read no state
 		return true
 	}
 	tx := p.blockDecoder.whole(encoded)

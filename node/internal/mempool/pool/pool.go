@@ -54,6 +54,7 @@ type Pool struct {
 	available         chan struct{} // holds a token if consensus has yet to hear that something waits
 	prepared          prepared
 	foreseen          chan cmttypes.Txs
+	executing         chan block
 	seed              maphash.Seed
 	committed         chan struct{}            // holds a token if a block was committed since it was last read
 	included          *recent.Set[ID]          // by recent blocks, which ran them
@@ -116,6 +117,7 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) *Pool {
 		wallets:    turns.NewLine(max(2, runtime.GOMAXPROCS(0)/2)), relayers: turns.NewLine(2), door: turns.NewDoor(),
 		available: make(chan struct{}, 1),
 		foreseen:  make(chan cmttypes.Txs, foreseenBatches),
+		executing: make(chan block, 1),
 		seed:      maphash.MakeSeed(),
 		committed: make(chan struct{}, 1),
 		included:  recent.New[ID](includedKept),

@@ -79,10 +79,7 @@ func (p *Pool) verify(e *entry) {
 		return
 	}
 	if s := skimAny(e.tx); s != nil && slices.Equal(s.claims, e.claims) {
-		v := p.view.Load()
-		if _, good := s.signerIn(v); good {
-			v.warm(s)
-		}
+		p.view.Load().verify(s)
 	}
 }
 

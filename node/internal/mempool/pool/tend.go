@@ -25,6 +25,7 @@ func (p *Pool) Tend(ctx context.Context) {
 	defer ahead.Wait()
 	ahead.Go(func() { p.readAhead(ctx) })
 	if p.app != nil {
+		ahead.Go(func() { p.verifyBlocks(ctx) })
 		defer p.slotOf(payments, "").keepWarm()()
 	}
 	for {
