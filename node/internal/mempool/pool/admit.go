@@ -40,6 +40,8 @@ type gap struct {
 	// claimed is the transaction's own claim that is ahead of its turn.
 	claimed claim
 	class   class
+	// follower is nil unless the transaction can be checked with its predecessor.
+	follower *follower
 }
 
 func (g gap) Error() string {
@@ -97,7 +99,13 @@ func (p *Pool) admitInOrder(ctx context.Context, offer mempool.Offer) error {
 		if !early || p.isNever(g, v, asked) {
 			return err
 		}
-		if !offer.Patient || !p.awaitTurn(ctx, g, offer.Since, asked) {
+		if !offer.Patient {
+			return mempool.ErrAhead
+		}
+		withdraw := p.follow(g)
+		if came := p.awaitTurn(ctx, g, offer.Since, asked); withdraw() {
+			return nil
+		} else if !came {
 			return mempool.ErrAhead
 		}
 		if from == fromClient {
@@ -314,24 +322,31 @@ func (p *Pool) read(in incoming, from origin) (*entry, sdk.Tx, error) {
 
 func (p *Pool) admit(e *entry, tx sdk.Tx, from origin) error {
 	p.verify(e)
-	if err := p.refuseEarly(e, tx); err != nil {
-		return err
+	if err := p.refuseEarly(e); err != nil {
+		return p.withFollower(err, e, tx, from)
 	}
-	if err := p.check(e, tx, from); err != nil || from == asQuestion {
-		return err
+	var after followers
+	defer after.release(p)
+	if err := p.check(e, tx, from, &after); err != nil || from == asQuestion {
+		return p.withFollower(err, e, tx, from)
 	}
 	p.peers.spread(e)
 	return nil
 }
 
 // check files an entry if the application accepts it.
-func (p *Pool) check(e *entry, tx sdk.Tx, from origin) (err error) {
+func (p *Pool) check(e *entry, tx sdk.Tx, from origin, after *followers) (err error) {
 	d := p.checkSlotOf(e)
 	defer p.lock(d)()
 	if from == fromPeer || from == asOwed {
 		return p.checkIn(d, e, tx, from)
 	}
-	d.stack.run(func() { serving.As(serving.Request, func() { err = p.checkIn(d, e, tx, from) }) })
+	checks := func() {
+		if err = p.checkIn(d, e, tx, from); err == nil && from != asQuestion {
+			after.check(p, d, e)
+		}
+	}
+	d.stack.run(func() { serving.As(serving.Request, checks) })
 	return err
 }
 
@@ -401,7 +416,7 @@ func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) 
 	for i, c := range e.claims {
 		switch next := p.queue.lane(c.account, bases[i]).next(); {
 		case c.sequence > next:
-			return gap{next, c, e.class}
+			return gap{expected: next, claimed: c, class: e.class}
 		case c.sequence < next && from != fromPeer && p.isCopied(e, c):
 			return copies.ErrCopied
 		case c.sequence < next:

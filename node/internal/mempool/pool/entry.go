@@ -54,8 +54,8 @@ type entry struct {
 	delivers bool
 	// heavy may have to wait long for a block; see [blockLimits.isHeavy].
 	heavy bool
-	// foreseen is set if its signature was verified ahead.
-	foreseen bool
+	// verified is set if its signature was found good before its check.
+	verified bool
 	// unvalidated is set if its messages' own checks were left for the same turn as the ante handler's.
 	unvalidated bool
 	// local is set if a client of this node sent it.
@@ -109,7 +109,7 @@ type incoming struct {
 func incomingOf(tx []byte) incoming { return incoming{id: IDOf(tx), tx: tx} }
 
 func (in incoming) entry(c class) *entry {
-	return &entry{id: in.id, tx: in.tx, told: in.told, class: c, foreseen: in.decoded != nil}
+	return &entry{id: in.id, tx: in.tx, told: in.told, class: c, verified: in.decoded != nil}
 }
 
 func describe(in incoming, tx sdk.Tx) (*entry, error) {

@@ -70,7 +70,8 @@ type Pool struct {
 	refused map[ID]bool // of the listed peers' transactions, since the last block
 	unmet   [][]byte    // were in blocks, but never here; see catchUp
 	// early has a bell for each client whose transaction is ahead of its turn.
-	early map[claim][]chan struct{}
+	early     map[claim][]chan struct{}
+	followers map[claim]*follower
 	// notified is set once consensus has been told, since the last block, that something waits.
 	notified bool
 
@@ -124,6 +125,7 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) *Pool {
 		seals:     recent.New[copies.Seal](includedKept),
 		unordered: copies.NewAdmitted(includedKept),
 		peers:     noNetwork{},
+		followers: map[claim]*follower{},
 		refused:   map[ID]bool{},
 		early:     map[claim][]chan struct{}{},
 	}

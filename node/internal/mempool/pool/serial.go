@@ -75,30 +75,27 @@ func (p *Pool) decode(in incoming) (*entry, sdk.Tx, error) {
 
 // verify checks an ordinary signature before the application's lock is taken, so that the ante handler finds it remembered. It decides nothing.
 func (p *Pool) verify(e *entry) {
-	if p.app == nil || e.foreseen || len(e.claims) != 1 {
+	if p.app == nil || e.verified || len(e.claims) != 1 {
 		return
 	}
 	if s := skimAny(e.tx); s != nil && slices.Equal(s.claims, e.claims) {
-		p.view.Load().verify(s)
+		e.verified = p.view.Load().verify(s)
 	}
 }
 
 // refuseEarly spares the application's lock a transaction that is a little way beyond others of its signer's.
-// What has been read of it is kept for its turn.
-func (p *Pool) refuseEarly(e *entry, tx sdk.Tx) error {
+func (p *Pool) refuseEarly(e *entry) error {
 	if p.app == nil || len(e.claims) != 1 {
 		return nil
 	}
+	c := e.claims[0]
+	base := p.view.Load().sequence(c.account)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	l := p.queue.lanes[e.claims[0].account]
-	if l == nil || !p.isOnlyEarly(l, e.claims[0]) || p.view.Load().sequence(e.claims[0].account) > l.next() {
-		return nil
+	if l := p.queue.lanes[c.account]; l != nil && p.isOnlyEarly(l, c) && base <= l.next() {
+		return gap{expected: l.next(), claimed: c, class: e.class}
 	}
-	if e.unvalidated && !isBulky(e.tx) {
-		p.prepared.put(e.id, tx)
-	}
-	return gap{l.next(), e.claims[0], e.class}
+	return nil
 }
 
 // isOnlyEarly reports whether a claim is a little way beyond others that count up.
