@@ -17,7 +17,6 @@ import (
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/turns"
-	"example.org/changeover/node/internal/serving"
 )
 
 const (
@@ -41,7 +40,7 @@ type gap struct {
 	claimed claim
 	class   class
 	// follower is nil unless the transaction can be checked with its predecessor.
-	follower *follower
+	follower *ready
 }
 
 func (g gap) Error() string {
@@ -152,7 +151,11 @@ func (p *Pool) admitInTurn(ctx context.Context, offer mempool.Offer, from origin
 		return pass.Waited, cmp.Or(ctx.Err(), errOverloaded)
 	}
 	defer leave()
-	return pass.Waited, p.readAndAdmit(incoming{id: ID(offer.Key), tx: offer.Tx}, from)
+	in := incoming{id: ID(offer.Key), tx: offer.Tx}
+	if p.app != nil && line == p.wallets {
+		in.ticket = &ticket{ctx, pass.Rank, deadline, leave, len(offer.Rest) > 0}
+	}
+	return pass.Waited, p.readAndAdmit(in, from)
 }
 
 // readAndAdmit is for a transaction that is not a peer's.
@@ -167,7 +170,7 @@ func (p *Pool) readAndAdmit(in incoming, from origin) error {
 	if err != nil {
 		return err
 	}
-	return p.admit(e, decoded, from)
+	return p.admit(e, decoded, from, in.ticket)
 }
 
 // awaitTurn reports whether, in time, a transaction's turn came, or a block that shows that it never will.
@@ -256,7 +259,7 @@ func (p *Pool) hear(in incoming, how depth) error {
 	if err != nil {
 		return err
 	}
-	if err = p.admit(e, decoded, fromPeer); err != nil && !isFault(err) && p.skimsAsAnother(e) {
+	if err = p.admit(e, decoded, fromPeer, nil); err != nil && !isFault(err) && p.skimsAsAnother(e) {
 		return Invalid{sdkerrors.ErrInvalidPubKey.Wrap("it is signed by an account that its messages do not name")}
 	}
 	return err
@@ -320,34 +323,25 @@ func (p *Pool) read(in incoming, from origin) (*entry, sdk.Tx, error) {
 	return e, decoded, nil
 }
 
-func (p *Pool) admit(e *entry, tx sdk.Tx, from origin) error {
+// admit has a ticket only for a wallet's transaction.
+func (p *Pool) admit(e *entry, tx sdk.Tx, from origin, t *ticket) error {
 	p.verify(e)
-	if err := p.refuseEarly(e); err != nil {
-		return p.withFollower(err, e, tx, from)
+	err := p.refuseEarly(e)
+	if r := p.readyOf(e, tx, from); err == nil && r != nil && t != nil {
+		err = p.awaitVerdict(r, t)
+	} else if err == nil {
+		if err = p.check(e, tx, from); err == nil && from != asQuestion {
+			p.peers.spread(e)
+		}
 	}
-	var after followers
-	defer after.release(p)
-	if err := p.check(e, tx, from, &after); err != nil || from == asQuestion {
-		return p.withFollower(err, e, tx, from)
-	}
-	p.peers.spread(e)
-	return nil
+	return p.withFollower(err, e, tx, from)
 }
 
 // check files an entry if the application accepts it.
-func (p *Pool) check(e *entry, tx sdk.Tx, from origin, after *followers) (err error) {
+func (p *Pool) check(e *entry, tx sdk.Tx, from origin) error {
 	d := p.checkSlotOf(e)
 	defer p.lock(d)()
-	if from == fromPeer || from == asOwed {
-		return p.checkIn(d, e, tx, from)
-	}
-	checks := func() {
-		if err = p.checkIn(d, e, tx, from); err == nil && from != asQuestion {
-			after.check(p, d, e)
-		}
-	}
-	d.stack.run(func() { serving.As(serving.Request, checks) })
-	return err
+	return p.checkIn(d, e, tx, from)
 }
 
 // checkIn is called with the slot locked.

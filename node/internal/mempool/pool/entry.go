@@ -104,6 +104,7 @@ type incoming struct {
 	told audience
 	// decoded is nil unless it was read ahead.
 	decoded sdk.Tx
+	ticket  *ticket // may be nil
 }
 
 func incomingOf(tx []byte) incoming { return incoming{id: IDOf(tx), tx: tx} }

@@ -40,13 +40,45 @@ func TestAClientThatGivesUpIsToldWhetherItsTransactionWasKept(t *testing.T) {
 		answer := make(chan error)
 		go func() { answer <- c.submitSince(ctx, second, time.Now()) }()
 		require.Eventually(t, func() bool {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			return len(c.followers) == 1
+			_, follows := c.followers.Load(c.ledger.claimsIn(second)[0])
+			return follows
 		}, time.Minute, time.Millisecond)
 		time.AfterFunc(time.Duration(account)*50*time.Microsecond, giveUp)
 		c.submit(first)
 		err := <-answer
 		require.Equal(t, err == nil, c.holds(IDOf(second)), err)
 	}
+}
+
+func TestWhatComesDuringABlockIsReadMeanwhileAndCheckedOldestFirst(t *testing.T) {
+	const count = 40
+	c, began := newSerialChain(t, true, unchanged), time.Now()
+	endBlock := c.Pool.app.Check()
+	txs, answers := make([][]byte, count), make(chan error, count)
+	waiting := func(count int) {
+		require.Eventually(t, func() bool {
+			c.ready.mu.Lock()
+			defer c.ready.mu.Unlock()
+			return len(c.ready.waiting) == count
+		}, time.Minute, time.Millisecond)
+	}
+	for i := range count {
+		tx := pay(t, uint64(1+i), 0)
+		txs[count-1-i] = tx
+		go func() { answers <- c.submitSince(t.Context(), tx, began.Add(-time.Duration(i))) }()
+	}
+	waiting(count)
+	ctx, giveUp := context.WithCancel(t.Context())
+	go func() { answers <- c.submitSince(ctx, pay(t, 1+count, 0), began) }()
+	waiting(count + 1)
+	giveUp()
+	require.ErrorIs(t, <-answers, context.Canceled)
+	late := incomingOf(pay(t, 1+count, 0))
+	late.ticket = &ticket{ctx: t.Context(), deadline: began, leave: func() {}}
+	require.ErrorIs(t, c.Pool.readAndAdmit(late, fromClient), errOverloaded)
+	endBlock()
+	for range count {
+		require.NoError(t, <-answers)
+	}
+	require.Equal(t, txs, c.Txs())
 }

@@ -52,6 +52,8 @@ type Pool struct {
 	wallets, relayers *turns.Line
 	door              *turns.Door
 	available         chan struct{} // holds a token if consensus has yet to hear that something waits
+	ready             readyLine
+	followers         sync.Map // of *ready, by claim
 	prepared          prepared
 	foreseen          chan cmttypes.Txs
 	executing         chan block
@@ -70,8 +72,7 @@ type Pool struct {
 	refused map[ID]bool // of the listed peers' transactions, since the last block
 	unmet   [][]byte    // were in blocks, but never here; see catchUp
 	// early has a bell for each client whose transaction is ahead of its turn.
-	early     map[claim][]chan struct{}
-	followers map[claim]*follower
+	early map[claim][]chan struct{}
 	// notified is set once consensus has been told, since the last block, that something waits.
 	notified bool
 
@@ -125,7 +126,6 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) *Pool {
 		seals:     recent.New[copies.Seal](includedKept),
 		unordered: copies.NewAdmitted(includedKept),
 		peers:     noNetwork{},
-		followers: map[claim]*follower{},
 		refused:   map[ID]bool{},
 		early:     map[claim][]chan struct{}{},
 	}
