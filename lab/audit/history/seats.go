@@ -189,8 +189,8 @@ func (s *seats) findUnseated(seated verify.Shares, forfeited, unseen []verify.Ad
 		rest := s.offered()
 		maps.DeleteFunc(rest, func(a verify.Address, _ float64) bool { return slices.Contains(unseated, a) })
 		allowed := 0.0
-		if len(unseated) > 0 {
-			rest, allowed = verify.Capped(rest, s.PowerCap), slack
+		if len(unseated) > 0 { // a seat that is above the cap, since there were once too few, loses nothing by it
+			rest, allowed = verify.Capped(rest, slices.Max(slices.AppendSeq([]float64{s.PowerCap}, maps.Values(rest)))), slack
 		}
 		if s.differences(seated, rest, unseen, allowed) == nil {
 			s.unseated = unseated
