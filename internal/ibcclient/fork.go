@@ -16,12 +16,10 @@ var ErrTooEarly = errors.New("the chain has not come as far as the client")
 // Refute compares the header that To's client holds at a height with From's. If they differ, it returns updates with From's own headers,
 // one of which freezes the client. Each must have a transaction to itself, since a frozen client refuses the rest.
 // No endpoint can make these up: they are signed by validators whom the client trusts.
-func (d Direction) Refute(ctx context.Context, height int64) ([]sdk.Msg, error) {
-	held, err := d.To.Chain.Client(ctx, d.To.ClientID)
-	if err == nil && held.Height() != height {
-		held.State.LatestHeight.RevisionHeight = uint64(height)
-		held, err = d.To.Chain.withConsensus(ctx, held)
-	}
+//
+// They start from a header that the two have in common. If sound is the height of one, that spares a search which a forger can make long.
+func (d Direction) Refute(ctx context.Context, height, sound int64) ([]sdk.Msg, error) {
+	held, err := d.clientAt(ctx, height)
 	if err != nil {
 		return nil, err
 	}
@@ -35,11 +33,34 @@ func (d Direction) Refute(ctx context.Context, height int64) ([]sdk.Msg, error) 
 	case witness.Height < height && witness.Time.Before(held.Consensus.Timestamp): // a lower header that is no earlier conflicts too
 		return nil, ErrTooEarly
 	}
-	agreed, err := d.agreedBelow(ctx, witness.Height)
-	if err != nil {
-		return nil, err
+	agreed := d.agreedAt(ctx, sound)
+	if agreed == nil || sound >= witness.Height {
+		if agreed, err = d.agreedBelow(ctx, witness.Height); err != nil {
+			return nil, err
+		}
 	}
 	return agreed.Updates(ctx, d.From.Chain, witness, Bisect, d.To.Sender.Address())
+}
+
+func (d Direction) clientAt(ctx context.Context, height int64) (*Client, error) {
+	client, err := d.To.Chain.Client(ctx, d.To.ClientID)
+	if err != nil || client.Height() == height {
+		return client, err
+	}
+	client.State.LatestHeight.RevisionHeight = uint64(height)
+	return d.To.Chain.withConsensus(ctx, client)
+}
+
+// agreedAt is nil unless the client can be shown to hold From's header at a height.
+func (d Direction) agreedAt(ctx context.Context, height int64) *Client {
+	client, err := d.clientAt(ctx, height)
+	if err != nil {
+		return nil
+	}
+	if block, err := d.From.Chain.LightBlock(ctx, height); err != nil || !client.holds(block) {
+		return nil
+	}
+	return client
 }
 
 // agreedBelow finds the client as of a header that is From's too. Its strides double, since a forger may have given it any number.

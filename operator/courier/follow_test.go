@@ -15,6 +15,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/cosmos/gogoproto/proto"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/followed"
@@ -29,6 +30,7 @@ import (
 const (
 	followingPath = "/changeover.follow.v1.Query/Following"
 	listingPath   = "/changeover.follow.v1.Query/Listing"
+	heightsPath   = "/ibc.core.client.v1.Query/ConsensusStateHeights"
 	bondedPath    = "/cosmos.staking.v1beta1.Query/Validators"
 )
 
@@ -77,11 +79,20 @@ func TestAForkIsReportedThoughAnEndpointHidesThePlan(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
-			refutation, err := p.Link.ToA().Refute(t.Context(), clientHeight(t, p.A, firstClient))
+			sound := clientHeight(t, p.A, firstClient)
+			refutation, err := p.Link.ToA().Refute(t.Context(), sound, 0)
 			require.NoError(t, err)
 			require.Empty(t, refutation, "a true header")
 
-			plan := planOf(p, followtypes.Provider{}, followtypes.OptIn{Waiting: &followtypes.Entry{Height: uint64(forge(p))}})
+			// The headers of a busy client are too many to list.
+			forged, unlisted := forge(p), p.Link.ToA()
+			unlisted.To.Chain, err = ibcclient.Dial(p.A.ID(), answering(t, p.A.RPC, map[string]proto.Message{heightsPath: &clienttypes.QueryConsensusStateHeightsResponse{}}))
+			require.NoError(t, err)
+			refutation, err = unlisted.Refute(t.Context(), forged, sound)
+			require.NoError(t, err)
+			require.NotEmpty(t, refutation)
+
+			plan := planOf(p, followtypes.Provider{}, followtypes.OptIn{Waiting: &followtypes.Entry{Height: uint64(forged)}})
 			c, _ := start(t, Config{
 				Chain:    endpoints(t, p.A.ID(), fundedKey, p.A.RPC, answering(t, p.A.RPC, map[string]proto.Message{followingPath: plan})),
 				Provider: endpoints(t, p.B.ID(), fundedKey, p.B.RPC),

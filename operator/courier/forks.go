@@ -76,7 +76,7 @@ var errNotFrozen = errors.New("the client has taken a conflicting header, and is
 
 // compare returns neither true nor an error if the header is the provider's.
 func (w *forkWatcher) compare(ctx context.Context, plan followtypes.Following, height int64) (frozen bool, _ error) {
-	updates, err := w.toChain(plan).Refute(ctx, height)
+	updates, err := w.toChain(plan).Refute(ctx, height, int64(plan.Provider.Set.GetHeight()))
 	if len(updates) == 0 {
 		return false, err
 	}
