@@ -13,8 +13,8 @@ import (
 
 const (
 	// A collection costs in proportion to what is live, and so does the room that a percentage leaves. So if the percentage
-	// follows the rate of allocation, collecting takes a steady share of a core. It is about a hundredth at this many bytes a second for each percent.
-	ratePerPercent = 80e3
+	// follows the rate of allocation, collecting takes a steady share of a core. It is about a seventieth at this many bytes a second for each percent.
+	ratePerPercent = 120e3
 	// At Go's default of 100, a third of a busy node's CPU goes on marking the store's cache.
 	idlePercent, busyPercent = 80, 200
 	// busyRoom is what a busy node has besides, which counts while its heap is small.

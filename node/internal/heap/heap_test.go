@@ -26,7 +26,7 @@ func TestTheOperatorsGOGCLeavesTheMemoryLimitInForce(t *testing.T) {
 func TestRoomForGarbageFollowsTheRateOfAllocationWithinBounds(t *testing.T) {
 	const small, large = 64 << 20, 2560 << 20
 	require.Equal(t, idlePercent, percent(1e6, small))
-	require.Equal(t, 150, percent(12e6, small))
+	require.Equal(t, 150, percent(18e6, small))
 	require.Equal(t, 600, percent(500e6, small))
 	require.Equal(t, 210, percent(500e6, large))
 }

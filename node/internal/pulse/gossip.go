@@ -26,13 +26,14 @@ func (p *Pulses) spread(m *Pulse, from p2p.Peer) error {
 	if news == nil {
 		return err
 	}
-	envelope := protocol.Envelope(news)
+	envelope, validators := protocol.Envelope(news), int(p.seated.Load())
+	patience := 2*mux.Gathering(validators) + mux.Slack(validators)/3
 	var strangers []p2p.Peer
 	for _, peer := range p.peers() {
 		switch {
 		case peer == from || !mux.Speaks(peer):
 		case p.listed(peer.ID()):
-			mux.Post(peer, envelope, time.Duration(p.patience.Load()))
+			mux.Post(peer, envelope, patience)
 		case news.Undecided:
 			strangers = append(strangers, peer)
 		}

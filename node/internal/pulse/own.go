@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// turnsAhead is how many turns before its own a validator begins to pulse.
-	turnsAhead = 12
+	// turnsAhead is how many turns before its own a validator begins to pulse. A large set's turns are slower, and most go to another validator.
+	turnsAhead, turnsAheadIfLarge, largeSet = 12, 6, 32
 	// A late block needs the word of only a third of the power. It is given by the largest validators that have half, and by leastSpeakers
 	// at least. The others join in if they have not heard a third within reserveAfter, though the block has been late for two beats.
 	leastSpeakers, reserveAfter = 16, 1500 * time.Millisecond
@@ -86,7 +86,11 @@ func (n Node) proposesSoon(set *cmttypes.ValidatorSet) bool {
 		return false
 	}
 	set = set.Copy()
-	for range turnsAhead {
+	turns := turnsAhead
+	if set.Size() > largeSet {
+		turns = turnsAheadIfLarge
+	}
+	for range turns {
 		if bytes.Equal(set.GetProposer().Address, n.Self) {
 			return true
 		}
@@ -125,12 +129,12 @@ func (p *Pulses) beat(ctx context.Context, n Node, own *atomic.Pointer[role], se
 			speaks := late && time.Since(sent) >= lateBeat &&
 				(!now.inReserve || time.Since(timely) > 2*beat && !p.Open(now.next, reserveAfter, at.View.Lead))
 			if now.soonDue || promised || speaks {
-				if m := n.pulse(p.chainID, *now, at, late); m != nil {
+				if m := n.pulse(p.chainID, *now, at, late); m != nil && (m.Undecided || m.Steady || promised || !now.inReserve) {
 					_ = p.spread(m, nil) // a pulse that does not verify goes nowhere
 				}
 				promised, sent = now.soonDue, time.Now()
 			}
-			if !wait.Sleep(ctx, beat) {
+			if !wait.Sleep(ctx, beat-time.Duration(time.Now().UnixNano())%beat) { // all beat together, so that their pulses share messages
 				return
 			}
 		}

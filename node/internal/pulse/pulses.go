@@ -19,7 +19,6 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/time/rate"
 
-	"example.org/changeover/node/internal/mux"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -41,8 +40,7 @@ type Pulses struct {
 	chainID string
 	peers   func() []p2p.Peer
 	listed  func(p2p.ID) bool
-	// patience is how long a pulse may wait for others to travel with.
-	patience atomic.Int64
+	seated  atomic.Int64 // how many validators it knows
 
 	mu         sync.Mutex
 	height     int64 // of the node's next block
@@ -113,7 +111,7 @@ func (p *Pulses) seat(next int64, sets ...*cmttypes.ValidatorSet) {
 		}
 	}
 	p.validators, p.addressed = named, addressed
-	p.patience.Store(int64(2 * mux.Gathering(len(named))))
+	p.seated.Store(int64(len(named)))
 }
 
 // text can't be taken for a vote's or a proposal's, which begin with their length and then a field's tag.

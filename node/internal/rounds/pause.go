@@ -5,6 +5,8 @@ import "time"
 const (
 	// quickest keeps a chain under five blocks a second, which is all that Hermes can follow.
 	quickest = 210 * time.Millisecond
+	// A block costs every node a millisecond for each validator. So each beyond smallSet keeps blocks further apart, up to half of the usual time.
+	smallSet, perValidator = 16, 15 * time.Millisecond
 	// busy is the demand at which no pause is left. It is some 30 payments.
 	busy = 0.1
 	// fullReserve is how far a busy chain may get ahead of one that makes blocks twice as often as its operators chose.
@@ -16,9 +18,10 @@ const (
 // Rewards are minted by the block, and downtime, pruning and many expiries are counted in blocks. So in the long run they come at most twice as
 // often as timeout_commit would give. What a chain leaves unused of that is kept for its peaks, in which they come up to five times as often.
 type pace struct {
-	usual    time.Duration // timeout_commit
-	proposed time.Time     // the last block
-	reserve  time.Duration
+	usual      time.Duration // timeout_commit
+	proposed   time.Time     // the last block
+	reserve    time.Duration
+	validators int
 }
 
 // noteProposal believes the proposer's clock only as far as the way here can explain.
@@ -32,7 +35,7 @@ func (p *pace) noteProposal(dated time.Time) {
 
 // least is the time from one proposal to the next.
 func (p *pace) least() time.Duration {
-	return max(p.usual/2-p.reserve, min(p.usual/2, quickest), p.usual/5)
+	return max(p.usual/2-p.reserve, min(p.usual/2, max(quickest, time.Duration(p.validators-smallSet)*perValidator)), p.usual/5)
 }
 
 // due shortens the pause after a commit in proportion to demand.

@@ -75,6 +75,7 @@ func (r *Rounds) stepped(state *comet.RoundState) {
 	defer r.mu.Unlock()
 	switch {
 	case state.Step == comet.RoundStepPrevote && state.Proposal != nil:
+		r.pace.validators = state.Validators.Size()
 		r.pace.noteProposal(state.Proposal.Timestamp)
 	case r.first != 0 && state.Height > r.height:
 		r.height, r.commits[state.Height%int64(len(r.commits))] = state.Height, time.Since(state.CommitTime)

@@ -234,6 +234,12 @@ func TestThePauseShrinksWithDemand(t *testing.T) {
 	}
 }
 
+func TestALargeSetsBlocksStayFurtherApartUpToHalfOfTheUsualTime(t *testing.T) {
+	for validators, want := range map[int]time.Duration{24: quickest, 36: 300 * time.Millisecond, 180: 500 * time.Millisecond} {
+		require.Equal(t, want, (&pace{usual: time.Second, reserve: fullReserve, validators: validators}).least())
+	}
+}
+
 func TestADeadProposerDoesNotHurryAnIdleChain(t *testing.T) {
 	sit(t, 4, func(s *sitting) {
 		s.nextRound()
