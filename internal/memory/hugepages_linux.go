@@ -2,9 +2,12 @@ package memory
 
 import (
 	"bytes"
+	"fmt"
 	"os"
+	"reflect"
 	"runtime"
 	"runtime/debug"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,12 +15,35 @@ import (
 // step is small, because Go clears the whole of an allocation if any of it was in use before.
 const step = 32 << 20
 
-// AskForHugePages has the heap grow in them, up to limit bytes. It does nothing unless the
+// AskForHugePages moves the heap into them, and has it grow in them, up to limit bytes. It does nothing unless the
 // system gives them on request: otherwise it gives them unasked, or not at all.
 func AskForHugePages(limit int64) {
 	if policy, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); bytes.Contains(policy, []byte("[madvise]")) {
+		start, end := heapSoFar()
 		advise(limit - read("/memory/classes/total:bytes") + read("/memory/classes/heap/released:bytes"))
 		debug.FreeOSMemory()
+		collapse(start, end)
+	}
+}
+
+// heapSoFar returns the mapping that new objects come from. Go uses its lowest addresses first, so it would stay the busiest part.
+func heapSoFar() (start, end uintptr) {
+	sample := reflect.ValueOf(make([]byte, 1<<17)).Pointer() // too large for a stack
+	mappings, _ := os.ReadFile("/proc/self/maps")
+	for line := range strings.Lines(string(mappings)) {
+		if _, err := fmt.Sscanf(line, "%x-%x", &start, &end); err == nil && start <= sample && sample < end {
+			return start, end
+		}
+	}
+	return 0, 0
+}
+
+// collapse has Linux 6.1 copy small pages into huge ones now. An earlier one does it in time.
+func collapse(start, end uintptr) {
+	for ; start < end; start += step {
+		for _, advice := range []uintptr{unix.MADV_HUGEPAGE, unix.MADV_COLLAPSE} {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, min(step, end-start), advice) // it is only advice
+		}
 	}
 }
 
