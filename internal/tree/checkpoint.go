@@ -17,8 +17,8 @@ type checkpoint struct {
 	// lastDependent is the version being made when nodes had all been pointed at this checkpoint. Versions up to that one may
 	// hold nodes that their predecessors have let go of, which a checkpoint of a predecessor will therefore not point elsewhere.
 	lastDependent int64
-	// loans are those that later versions had taken by then. Only the checkpointer uses them.
-	loans []weak.Pointer[loan]
+	// lent are the chunks on which later versions rested by then: see [loan]. Only the checkpointer uses it.
+	lent weak.Pointer[[]stretch]
 }
 
 type savedTree struct {

@@ -238,15 +238,11 @@ func (db *DB) saveCheckpoint(view *View, s saver) error {
 		return err
 	}
 	db.mu.Lock()
-	earlier := slices.Clone(db.checkpoints)
 	db.checkpoints = append(db.checkpoints, c)
 	db.mu.Unlock()
-	for _, c := range earlier {
-		c.forgetLoans()
-	}
 
 	defer func() {
-		c.loans = db.chunks.loans.outlasting(c.version)
+		c.lent = db.chunks.loans.outlasting(c.version)
 		c.lastDependent = db.latest().version + 1
 		db.forwardings.Add(1)
 	}()
@@ -303,7 +299,9 @@ func (db *DB) sweep() error {
 	alive := make([]stretch, 0, db.checkpointer.listed*5/4)
 	indexesSeen := map[int64]bool{}
 	for _, c := range kept {
-		alive = c.appendLoans(alive)
+		if lent := c.lent.Value(); lent != nil {
+			alive = append(alive, *lent...)
+		}
 		err := c.walk(db.chunks, func(chunk chunkRoot) bool {
 			if chunk.height > span {
 				if indexesSeen[chunk.offset] {

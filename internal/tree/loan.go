@@ -17,6 +17,7 @@ type loan struct {
 	successor atomic.Pointer[successor]
 	outline   outline
 	address
+	lists []*[]stretch // that name it, and must last as long; only the checkpointer uses this
 }
 
 type successor struct {
@@ -25,7 +26,7 @@ type successor struct {
 	stale   int64 // paths that are no newer are not worth keeping
 }
 
-func (l *loan) memoryBytes() int64 { return 144 + int64(cap(l.outline)) }
+func (l *loan) memoryBytes() int64 { return 176 + int64(cap(l.outline)) }
 
 // loans are those that the store's own versions have taken, and that no checkpoint has ended yet. A version that is
 // replayed for a query needs none listed: it rests on one checkpoint, and ends with that.
@@ -45,36 +46,20 @@ func (l *loans) take(edit func() []*loan) {
 	l.open = append(l.open, taken...)
 }
 
-// outlasting ends those that only amendments up to a version have, once its checkpoint has replaced these. It returns the others,
-// weakly: a checkpoint may be kept for ever, and a loan matters only while some version in memory has it.
-func (l *loans) outlasting(version int64) (left []weak.Pointer[loan]) {
+// outlasting ends those that only amendments up to a version have, once its checkpoint has replaced these. It lists the chunks of the
+// others, weakly: a checkpoint may be kept for ever, and a loan matters only while some version in memory has it.
+func (l *loans) outlasting(version int64) weak.Pointer[[]stretch] {
 	l.taking.Lock()
 	all := l.open
 	l.open = nil
 	l.taking.Unlock()
-	all = slices.DeleteFunc(all, func(one *loan) bool { return one.until.Load() <= version })
+	all, lent := slices.DeleteFunc(all, func(one *loan) bool { return one.until.Load() <= version }), new([]stretch)
 	for _, one := range all {
-		left = append(left, weak.Make(one))
-	}
-	l.take(func() []*loan { return all })
-	return left
-}
-
-// forgetLoans drops those that no version has any more. Only the checkpointer calls it, and the next.
-func (c *checkpoint) forgetLoans() {
-	if c.loans = slices.DeleteFunc(c.loans, func(l weak.Pointer[loan]) bool { return l.Value() == nil }); len(c.loans) == 0 {
-		c.loans = nil
-	}
-}
-
-func (c *checkpoint) appendLoans(alive []stretch) []stretch {
-	for _, held := range c.loans {
-		if l := held.Value(); l != nil {
-			alive = l.appendTo(alive)
-			if next := l.successor.Load(); next != nil {
-				alive = next.appendTo(alive)
-			}
+		*lent, one.lists = one.appendTo(*lent), append(one.lists, lent)
+		if next := one.successor.Load(); next != nil {
+			*lent = next.appendTo(*lent)
 		}
 	}
-	return alive
+	l.take(func() []*loan { return all })
+	return weak.Make(lent)
 }

@@ -226,6 +226,9 @@ func (s saver) forward(n *node, saved subtree) error {
 		s.forwardData(n, at)
 		return nil
 	}
+	if old := n.place.Load(); old != nil && old.chunk != nil && old.chunk.extent != at.chunk.extent {
+		s.chunks.cache.remove(old.chunk.as(asPage)) // or a large state's index would be there twice
+	}
 	left, right := s.unlink(n, at)
 	if left == nil {
 		return nil
