@@ -1,6 +1,7 @@
 package multistore
 
 import (
+	"slices"
 	"strings"
 
 	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
@@ -57,9 +58,26 @@ func (s *Store) query(request *types.RequestQuery) (response *types.ResponseQuer
 	}
 	response.ProofOps = &cmtcrypto.ProofOps{Ops: []cmtcrypto.ProofOp{
 		types.NewIavlCommitmentOp(request.Data, proof).ProofOp(),
-		commitInfo(view.Manifest()).ProofOp(name),
+		s.proveStore(view.Manifest(), name),
 	}}
 	return response, nil
+}
+
+// A storeProof leads from one tree's root to the app hash.
+type storeProof struct {
+	roots []tree.Root
+	name  string
+	op    cmtcrypto.ProofOp
+}
+
+// proveStore remembers its last answer, which must not be changed. A relayer asks for many proofs from one store at one height.
+func (s *Store) proveStore(manifest tree.Manifest, name string) cmtcrypto.ProofOp {
+	last := s.lastProven.Load()
+	if last == nil || last.name != name || !slices.Equal(last.roots, manifest.Roots) {
+		last = &storeProof{manifest.Roots, name, commitInfo(manifest).ProofOp(name)}
+		s.lastProven.Store(last)
+	}
+	return last.op
 }
 
 // prove gives for an empty tree what the SDK's store does: an absence with no neighbours.

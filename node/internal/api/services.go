@@ -104,6 +104,9 @@ func (a *API) overGRPC(ctx context.Context, method string, decode func(any) erro
 	if method == ABCIQuery { // which names its height within
 		return a.interceptGRPC(ctx, method, decode, sdk)
 	}
+	if method == Simulate {
+		growStack(0)
+	}
 	named := heightNamed(ctx)
 	err = a.gate(ctx, method, named, func(height int64) (err error) {
 		if height != named {
@@ -119,6 +122,14 @@ func (a *API) overGRPC(ctx context.Context, method string, decode func(any) erro
 		return nil, err
 	}
 	return reply, nil
+}
+
+// growStack does in one step what the ante handler would have Go do in several, each of which copies every frame. A call by gRPC has a new goroutine.
+//
+//go:noinline
+func growStack(at int) byte {
+	var room [40 << 10]byte
+	return room[at]
 }
 
 func (a *API) interceptGRPC(ctx context.Context, method string, decode func(any) error, sdk grpcHandler) (any, error) {

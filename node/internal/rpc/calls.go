@@ -53,9 +53,9 @@ func anyCalls(body []byte, most int) (calls []rpctypes.RPCRequest) {
 // Params decodes a call's parameters as CometBFT would, whether they were given by name or by position.
 // The names are listed with commas, and each has a pointer to a zero value, which is left so if it was not given.
 func Params(call rpctypes.RPCRequest, names string, values ...any) (ok bool) {
-	var byName map[string]json.RawMessage
+	byName := plainMembers(plain(call.Params))
 	var given []json.RawMessage
-	if json.Unmarshal(call.Params, &byName) == nil {
+	if byName != nil || json.Unmarshal(call.Params, &byName) == nil {
 		for name := range strings.SplitSeq(names, ",") {
 			given = append(given, byName[name])
 		}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"encoding/json"
 	"strconv"
 
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
@@ -128,6 +129,19 @@ func plainCalls(body plain) (calls []rpctypes.RPCRequest) {
 	}
 	if batch := !body.ended() && body[0] == '['; (batch && body.list('[', ']', one) || !batch && one()) && body.ended() {
 		return calls
+	}
+	return nil
+}
+
+// plainMembers returns nil unless a text is one plain object.
+func plainMembers(text plain) map[string]json.RawMessage {
+	members := map[string]json.RawMessage{}
+	if text.object(func(name []byte) bool {
+		value := text.scalar()
+		members[string(name)] = value
+		return value != nil
+	}) && text.ended() {
+		return members
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 
@@ -25,6 +26,11 @@ func FuzzAPlainRequestIsReadAsAnyOtherIs(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body string) {
 		if calls := plainCalls(plain(body)); calls != nil {
 			require.Equal(t, anyCalls([]byte(body), 0), calls)
+		}
+		if members := plainMembers(plain(body)); members != nil {
+			var want map[string]json.RawMessage
+			require.NoError(t, json.Unmarshal([]byte(body), &want))
+			require.Equal(t, want, members)
 		}
 	})
 }
