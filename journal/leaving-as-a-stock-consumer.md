@@ -32,11 +32,13 @@ The example copies them at build time, with two edits, and the binaries from bef
 
 ## Runs
 
-`make incumbents-test`. Each network shared two cores with another, on a crowded machine, with blocks of about 1.3 s. 32 wallets each paid again as soon as their last payment was in a block, so this shows correctness and not speed.
+`make incumbents-test`. One or two networks ran on two cores of a crowded machine, with blocks of about 1.3 s. 32 wallets each paid again as soon as their last payment was in a block, so this shows correctness and not speed.
 The upgrade halts the chain, as any does. The waits are from then on, through the handoff.
 
-| Chain | To | Payments, each made once | Over IBC, by Hermes alone | Longest wait |
-|---|---|---|---|---|
-| Democracy consumer | Staking | 2,392 | 300 | 3.2 s |
-| Plain consumer, its provider gone | A list | 1,519 | 192 | 2.8 s |
-| Proof of authority | Its own source, and back | 2,292 | | 3.2 s |
+| Chain | To | Payments in each run, all made once | Over IBC, by Hermes alone | Longest wait, s | CPU, s |
+|---|---|---|---|---|---|
+| Democracy consumer | Staking | 2,392, 2,579, 2,758 | 300, 322, 344 | 3.2, 3.3, 2.6 | 227 |
+| Plain consumer, its provider gone | A list | 1,519, 1,620 | 192, 202 | 2.8, 2.9 | 178 |
+| Proof of authority | Its own source, and back | 2,292, 2,373 | | 3.2, 2.9 | 99 |
+
+CI runs the first. Hermes fell up to a minute behind. It also takes our node's refusal of a redundant relay for an error of the connection, and tries again.
