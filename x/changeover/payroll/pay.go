@@ -83,9 +83,7 @@ func (p *Payroll) share(ctx sdk.Context, amount sdk.Coins, roll types.Roll, abse
 			continue
 		}
 		err := p.update(ctx, earner, func(earnings *types.Earnings) {
-			if p.pay(ctx, earner.Payee, due, earnings, send) {
-				total = total.Add(due...)
-			}
+			total = total.Add(p.pay(ctx, earner.Payee, due, earnings, send)...)
 		})
 		if err != nil {
 			return nil, err
@@ -103,17 +101,28 @@ func (p *Payroll) from(account sdk.AccAddress) sender {
 }
 
 // pay lets one who cannot be paid go without, so that it holds up neither the others nor the block.
-func (p *Payroll) pay(ctx sdk.Context, payee string, due sdk.Coins, earnings *types.Earnings, send sender) (paid bool) {
+func (p *Payroll) pay(ctx sdk.Context, payee string, due sdk.Coins, earnings *types.Earnings, send sender) (paid sdk.Coins) {
 	err := p.CheckPayee(payee)
 	if err == nil {
-		err = try(ctx, send, due, sdk.MustAccAddressFromBech32(payee))
+		paid, err = tryEach(ctx, send, due, sdk.MustAccAddressFromBech32(payee))
 	}
 	if err != nil {
 		ctx.Logger().Error("a validator could not be paid", "module", "x/"+types.ModuleName, "payee", payee, "err", err)
-		return false
 	}
-	earnings.Paid = earnings.Paid.Add(slices.DeleteFunc(slices.Clone(due), vast)...)
-	return true
+	record := earnings.Paid.Add(slices.DeleteFunc(slices.Clone(paid), vast)...)
+	if len(record) > maxDenoms {
+		record = slices.DeleteFunc(record, func(coin sdk.Coin) bool { return earnings.Paid.AmountOf(coin.Denom).IsZero() })
+	}
+	earnings.Paid = record
+	return paid
+}
+
+// tryEach sends what it can. Anyone can pay a fee in a token whose issuer restricts it, and that must not hold the others up.
+func tryEach(ctx sdk.Context, send sender, amount sdk.Coins, to sdk.AccAddress) (sent sdk.Coins, err error) {
+	if err = try(ctx, send, amount, to); err == nil {
+		return amount, nil
+	}
+	return slices.DeleteFunc(slices.Clone(amount), func(coin sdk.Coin) bool { return len(amount) == 1 || try(ctx, send, sdk.Coins{coin}, to) != nil }), err
 }
 
 // try leaves no trace of a transfer that fails.

@@ -15,7 +15,7 @@ import (
 // PaidPerBlock bounds the transfers of a block in which the set stays the same.
 const PaidPerBlock = 8
 
-// maxDenoms bounds the pot, which is written in every block. Fees can be in any token.
+// maxDenoms bounds the pot and each record of what was paid, which are written in every block. Fees can be in any token.
 const maxDenoms = 32
 
 // Account holds pay until its payee's turn. Nobody has its key.
@@ -72,9 +72,8 @@ func (p *Payroll) payTurn(ctx sdk.Context, earner types.Earner, roll types.Roll,
 	if err != nil || due.IsZero() {
 		return err
 	}
-	if p.pay(ctx, earner.Payee, due, &earnings, p.from(Account)) {
-		accrual.Held = accrual.Held.Sub(due.Min(accrual.Held)...)
-	}
+	paid := p.pay(ctx, earner.Payee, due, &earnings, p.from(Account))
+	accrual.Held = accrual.Held.Sub(paid.Min(accrual.Held)...)
 	earnings.Address, earnings.Settled = earner.Address, accrual.Pot
 	return p.earnings.Set(ctx, earner.Address, earnings)
 }
@@ -89,8 +88,8 @@ func (p *Payroll) Settle(ctx sdk.Context) error {
 		err = errors.Join(err, p.payTurn(ctx, earner, roll, &accrual), p.update(ctx, earner, func(e *types.Earnings) { e.Settled = nil }))
 	}
 	if !accrual.Held.IsZero() {
-		if err := try(ctx, p.from(Account), accrual.Held, feeCollector); err != nil {
-			ctx.Logger().Error("what was left of the pay could not be returned", "module", "x/"+types.ModuleName, "amount", accrual.Held, "err", err)
+		if returned, err := tryEach(ctx, p.from(Account), accrual.Held, feeCollector); err != nil {
+			ctx.Logger().Error("what was left of the pay could not be returned", "module", "x/"+types.ModuleName, "amount", accrual.Held.Sub(returned...), "err", err)
 		}
 	}
 	return errors.Join(err, p.roll.Remove(ctx), p.accrual.Remove(ctx))

@@ -40,7 +40,12 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 
 	latest := history.Latest()
 	if latest.Phase == types.PhaseCommitted && ctx.BlockHeight() == latest.HandoffHeight+1 {
-		if err := errors.Join(k.payBonus(ctx, history), k.payroll.Settle(ctx)); err != nil {
+		if err := k.payBonus(ctx, history); err != nil {
+			return err
+		}
+	}
+	if latest.Phase == types.PhaseCommitted && ctx.BlockHeight() > latest.HandoffHeight { // a restart from an export can skip L+1
+		if err := k.payroll.Settle(ctx); err != nil {
 			return err
 		}
 	}
