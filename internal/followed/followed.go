@@ -28,13 +28,19 @@ type Prover struct {
 	Signer   string // an account of the follower
 }
 
-// Set proves the validators that the header names as the next.
+// Set proves the validators that the header names as the next, and the power of those that staking has bonded.
 func (p Prover) Set(ctx context.Context) (*followtypes.MsgProveSet, error) {
 	next, err := p.Provider.Validators(ctx, p.At.Height+1, p.At.NextValidatorsHash)
 	if err != nil {
 		return nil, err
 	}
-	return &followtypes.MsgProveSet{Signer: p.Signer, ClientId: p.ClientID, Height: uint64(p.At.Height), Validators: followtypes.ProviderValidators(next)}, nil
+	staked, err := p.Provider.Prove(ctx, p.At, followtypes.ProviderStore, []byte(followtypes.StakedPowerKey))
+	if err != nil {
+		return nil, err
+	}
+	return &followtypes.MsgProveSet{
+		Signer: p.Signer, ClientId: p.ClientID, Height: uint64(p.At.Height), Validators: followtypes.ProviderValidators(next), StakedPower: staked.Value, Proof: staked.Proof,
+	}, nil
 }
 
 // Record proves an operator's validator. As it is, the message opts out. Given a listing that the record [Names], it opts in.
@@ -70,6 +76,7 @@ func Bonded(ctx context.Context, provider *ibcclient.Chain) ([]followtypes.Staki
 	for i := range records {
 		validator := answer.Validators[i]
 		records[i].OperatorAddress, records[i].Description.Details = validator.OperatorAddress, validator.Description.Details
+		records[i].Status, records[i].ConsensusPubkey.TypeUrl = int32(validator.Status), validator.ConsensusPubkey.GetTypeUrl()
 		if err := records[i].ConsensusPubkey.Value.Unmarshal(validator.ConsensusPubkey.GetValue()); err != nil {
 			return nil, fmt.Errorf("%s: the key of validator %d: %w", provider.ID(), i+1, err)
 		}

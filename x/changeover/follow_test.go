@@ -1,12 +1,14 @@
 package changeover_test
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"cosmossdk.io/log"
+	"cosmossdk.io/math"
 	"cosmossdk.io/store/rootmulti"
 	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -37,6 +39,7 @@ type followedChain struct {
 	id, clientID string
 	store        *rootmulti.Store
 	bonded       powers // by the names of their keys there
+	staked       int64  // if set, the power of its staking's validators, who are then not those that sign
 }
 
 var (
@@ -72,10 +75,23 @@ func hubOperator(name string) string {
 }
 
 // edit stores a validator as the SDK's staking does.
-func (f *followedChain) edit(name, key, details string) {
+func (f *followedChain) edit(name, key, details string, changes ...func(*stakingtypes.Validator)) {
 	validator := must(stakingtypes.NewValidator(hubOperator(name), must(cryptocodec.FromCmtPubKeyInterface(consensusKey(key).PubKey())),
 		stakingtypes.Description{Moniker: name, Details: details}))
-	f.store.GetStoreByName(stakingtypes.StoreKey).(storetypes.KVStore).Set(stakingtypes.GetValidatorKey(operator(name)), f.app.Codec.MustMarshal(&validator))
+	validator.Status = stakingtypes.Bonded
+	for _, change := range changes {
+		change(&validator)
+	}
+	f.put(stakingtypes.GetValidatorKey(operator(name)), f.app.Codec.MustMarshal(&validator))
+}
+
+func (f *followedChain) put(key, value []byte) {
+	f.store.GetStoreByName(stakingtypes.StoreKey).(storetypes.KVStore).Set(key, value)
+}
+
+func (f *followedChain) proven(key []byte, height uint64) (value, proof []byte) {
+	answer := must(f.store.Query(&storetypes.RequestQuery{Path: "/staking/key", Data: key, Height: int64(height), Prove: true}))
+	return answer.Value, f.app.Codec.MustMarshal(new(must(commitmenttypes.ConvertProofs(answer.ProofOps))))
 }
 
 func (f *followedChain) changeClient(change func(*ibctm.ClientState)) {
@@ -88,6 +104,7 @@ func (f *followedChain) header() uint64 { return f.headerAt(f.now) }
 
 // headerAt commits the store, and gives the chain's client a header of it.
 func (f *followedChain) headerAt(at time.Time) uint64 {
+	f.put(stakingtypes.LastTotalPowerKey, f.app.Codec.MustMarshal(&sdk.IntProto{Int: math.NewInt(cmp.Or(f.staked, f.bonded.set().TotalVotingPower()))}))
 	commit, clients := f.store.Commit(), f.app.IBCKeeper.ClientKeeper
 	height := clienttypes.NewHeight(clienttypes.ParseChainID(f.id), uint64(commit.Version))
 	clients.SetClientConsensusState(f.state(), f.clientID, height, ibctm.NewConsensusState(at, commitmenttypes.NewMerkleRoot(commit.Hash), f.bonded.set().Hash()))
@@ -98,7 +115,9 @@ func (f *followedChain) headerAt(at time.Time) uint64 {
 func (f *followedChain) setProof() *followtypes.MsgProveSet { return f.setProofOf(f.header()) }
 
 func (f *followedChain) setProofOf(height uint64) *followtypes.MsgProveSet {
-	return &followtypes.MsgProveSet{Signer: account("user").String(), ClientId: f.clientID, Height: height, Validators: followtypes.ProviderValidators(f.bonded.set())}
+	msg := &followtypes.MsgProveSet{Signer: account("user").String(), ClientId: f.clientID, Height: height, Validators: followtypes.ProviderValidators(f.bonded.set())}
+	msg.StakedPower, msg.Proof = f.proven(stakingtypes.LastTotalPowerKey, height)
+	return msg
 }
 
 // listing is signed by the listed key, after any changes.
@@ -115,12 +134,9 @@ func (f *followedChain) listing(name, key string, changes ...func(*types.Listing
 }
 
 func (f *followedChain) recordProof(name string, listing *types.Listing) *followtypes.MsgProveOptIn {
-	height := f.header()
-	answer := must(f.store.Query(&storetypes.RequestQuery{Path: "/staking/key", Data: stakingtypes.GetValidatorKey(operator(name)), Height: int64(height), Prove: true}))
-	proof := must(commitmenttypes.ConvertProofs(answer.ProofOps))
-	return &followtypes.MsgProveOptIn{
-		Signer: account("user").String(), ClientId: f.clientID, Height: height, Listing: listing, Record: answer.Value, Proof: f.app.Codec.MustMarshal(&proof),
-	}
+	msg := &followtypes.MsgProveOptIn{Signer: account("user").String(), ClientId: f.clientID, Height: f.header(), Listing: listing}
+	msg.Record, msg.Proof = f.proven(stakingtypes.GetValidatorKey(operator(name)), msg.Height)
+	return msg
 }
 
 // tagged has a validator put a listing's tag in its details, beside one for another chain.

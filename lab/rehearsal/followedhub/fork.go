@@ -9,6 +9,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"example.org/changeover/internal/followed"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/lab/rehearsal/internal/waiting"
 	"example.org/changeover/lab/rehearsal/layout"
@@ -44,14 +45,17 @@ func (h Hub) fork(ctx context.Context, signers []*layout.Process) error {
 var errTooFewForgers = errors.New("a fork takes over two-thirds of the hub's power")
 
 func (h Hub) forgery(ctx context.Context, client *ibcclient.Client, signers []*layout.Process) ([]sdk.Msg, error) {
-	plan, followed, unasked := h.following(ctx)
+	plan, follows, unasked := h.following(ctx)
 	trust, untrusted := client.Trust(ctx, h.Chains.Hub)
 	tip, err := h.Chains.Hub.Tip(ctx)
 	if err := errors.Join(err, unasked, untrusted); err != nil {
 		return nil, err
 	}
 	members := tip.ValidatorSet.Copy().Validators
-	members[len(members)-1].VotingPower = tip.ValidatorSet.TotalVotingPower()
+	for _, member := range members {
+		member.VotingPower = 1
+	}
+	members[len(members)-1].VotingPower += tip.ValidatorSet.TotalVotingPower() - int64(len(members)) // the total must stay that of its staking
 	next, header := cmttypes.NewValidatorSet(members), *tip.Header
 	header.NextValidatorsHash = next.Hash()
 	forged, err := signedBy(signers, &header, tip)
@@ -60,10 +64,15 @@ func (h Hub) forgery(ctx context.Context, client *ibcclient.Client, signers []*l
 	}
 	payer := h.Chains.HubLink.A.Sender.Address()
 	update, err := ibcclient.Hop{From: trust, To: forged}.Update(client.ID, payer)
-	if !followed || plan.Provider.Waiting != nil {
+	if err != nil || !follows || plan.Provider.Waiting != nil {
 		return []sdk.Msg{update}, err
 	}
-	return []sdk.Msg{update, &followtypes.MsgProveSet{Signer: payer, ClientId: client.ID, Height: uint64(header.Height), Validators: followtypes.ProviderValidators(next)}}, err
+	proof, err := followed.Prover{Provider: h.Chains.Hub, At: tip, ClientID: client.ID, Signer: payer}.Set(ctx)
+	if err != nil {
+		return nil, err
+	}
+	proof.Validators = followtypes.ProviderValidators(next)
+	return []sdk.Msg{update, proof}, nil
 }
 
 // signedBy commits a header in place of a true block, in the same round.

@@ -16,6 +16,8 @@ const (
 	// ProviderStore names the store, on the provider, that holds each [RecordKey].
 	ProviderStore = "staking"
 	recordPrefix  = 0x21
+	// StakedPowerKey is where that store has the total power of the bonded validators.
+	StakedPowerKey = "\x12"
 )
 
 // OperatorBytes reads an operator's address, whatever the provider's prefix.

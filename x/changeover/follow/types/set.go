@@ -22,7 +22,7 @@ const MaxMembers = 1000
 // MaxListingBytes bounds a listing that the chain keeps.
 const MaxListingBytes = 2048
 
-// KeyHash identifies a consensus key on the provider, given its bare bytes.
+// KeyHash identifies an Ed25519 or secp256k1 consensus key on the provider, given its bare bytes.
 func KeyHash(key []byte) []byte { return tmhash.SumTruncated(key) }
 
 // BareKey is a key of this chain without its type.
@@ -51,7 +51,8 @@ func (m *MsgProveSet) Members() (_ []ProvenMember, hash []byte, _ error) {
 		if leaves[i], err = validator.Marshal(); err != nil {
 			return nil, nil, err
 		}
-		members[i] = ProvenMember{KeyHash: KeyHash(key), Power: validator.Power}
+		field, _, _ := protowire.ConsumeTag(validator.PubKey)
+		members[i] = ProvenMember{KeyHash: typedKeyHash(key, field == 1 || field == 2), Power: validator.Power}
 	}
 	return members, merkle.HashFromByteSlices(leaves), checkMembers(members)
 }
@@ -104,13 +105,25 @@ func (s *ProvenSet) Total() (total int64) {
 // Newest is the set that was last proven, whether it counts or not. It is nil if there is none.
 func (p Provider) Newest() *ProvenSet { return cmp.Or(p.Waiting, p.Refused, p.Set) }
 
-// Has reports whether a key is in any of the sets, so that its operator may opt in.
+// Has reports whether a key is in any set that counts or yet may, so that its operator may opt in.
 func (p Provider) Has(keyHash []byte) bool {
-	return p.Set.PowerOf(keyHash) > 0 || p.Waiting.PowerOf(keyHash) > 0 || p.Refused.PowerOf(keyHash) > 0
+	in := func(s *ProvenSet) bool { return !s.GetUnstaked() && s.PowerOf(keyHash) > 0 }
+	return in(p.Set) || in(p.Waiting) || in(p.Refused)
 }
 
 // KeyHash identifies the validator's consensus key.
-func (r StakingRecord) KeyHash() []byte { return KeyHash(r.ConsensusPubkey.Value.Key) }
+func (r StakingRecord) KeyHash() []byte {
+	key := r.ConsensusPubkey
+	return typedKeyHash(key.Value.Key, key.TypeUrl == "/cosmos.crypto.ed25519.PubKey" || key.TypeUrl == "/cosmos.crypto.secp256k1.PubKey")
+}
+
+// typedKeyHash sets the other types apart. Staking would let a stranger register a secp256k1 key's bytes as a secp256k1eth key.
+func typedKeyHash(key []byte, usualType bool) []byte {
+	if usualType {
+		return KeyHash(key)
+	}
+	return KeyHash(append([]byte{0}, key...))
+}
 
 // Newest is the entry that a proof must differ from.
 func (o OptIn) Newest() *Entry { return cmp.Or(o.Waiting, o.Entry) }

@@ -15,7 +15,8 @@ func TestASetMayHaveKeysOfATypeThatThisChainDoesNotKnow(t *testing.T) {
 	encoded := append([]byte{9<<3 | 2, 48}, key...)
 	members, hash, err := (&types.MsgProveSet{Validators: []types.ProviderValidator{{PubKey: encoded, Power: 5}}}).Members()
 	require.NoError(t, err)
-	require.Equal(t, []types.ProvenMember{{KeyHash: types.KeyHash(key), Power: 5}}, members)
+	record := types.StakingRecord{ConsensusPubkey: types.StakingRecord_AnyKey{TypeUrl: "/new.PubKey", Value: types.StakingRecord_Key{Key: key}}}
+	require.Equal(t, []types.ProvenMember{{KeyHash: record.KeyHash(), Power: 5}}, members)
 	require.Equal(t, merkle.HashFromByteSlices([][]byte{append(append([]byte{1<<3 | 2, 50}, encoded...), 2<<3, 5)}), hash)
 
 	for cut := range encoded {

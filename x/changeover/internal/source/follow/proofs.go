@@ -10,8 +10,10 @@ import (
 	"strings"
 
 	"cosmossdk.io/collections"
+	"cosmossdk.io/math"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
 
 	"example.org/changeover/handoff"
@@ -41,8 +43,30 @@ func (k *Keeper) ProveSet(goCtx context.Context, msg *types.MsgProveSet) (*types
 		return nil, types.ErrFalseProof.Wrapf("these are not the validators that header %d names as the next", msg.Height)
 	}
 	h.provider.Waiting = &types.ProvenSet{Height: msg.Height, Time: h.Timestamp, Hash: hash, Members: members, Proven: h.proven}
+	staked, err := k.verifyStakedPower(ctx, h, msg)
+	if err != nil {
+		return nil, types.ErrFalseProof.Wrapf("the power of its staking: %s", err)
+	}
+	// Staking gives a key to whoever names it first, with no proof. That is its holder only while staking chooses who signs.
+	// Some chains bond a few more than sign.
+	signing := math.NewInt(h.provider.Waiting.Total())
+	h.provider.Waiting.Unstaked = signing.GT(staked) || signing.LT(staked.Sub(staked.QuoRaw(10)))
 	return &types.MsgProveSetResponse{}, errors.Join(k.providers.Set(ctx, h.id, h.provider),
 		ctx.EventManager().EmitTypedEvent(&types.EventSetProven{ChainId: h.provider.ChainId, Height: msg.Height}))
+}
+
+func (k *Keeper) verifyStakedPower(ctx sdk.Context, h header, msg *types.MsgProveSet) (math.Int, error) {
+	if err := k.verifyStored(ctx, h, []byte(types.StakedPowerKey), msg.StakedPower, msg.Proof); err != nil {
+		return math.Int{}, err
+	}
+	staked := sdk.IntProto{Int: math.ZeroInt()}
+	err := staked.Unmarshal(msg.StakedPower)
+	return staked.Int, err
+}
+
+func (k *Keeper) verifyStored(ctx sdk.Context, h header, key, value, proof []byte) error {
+	path := commitmenttypes.NewMerklePath([]byte(types.ProviderStore), key)
+	return k.clients.VerifyMembership(ctx, h.provider.ClientId, h.height, 0, 0, proof, path, value)
 }
 
 // ProveOptIn has an entry begin its wait, in place of any of that operator's that waits. It must differ
@@ -71,6 +95,9 @@ func (k *Keeper) ProveOptIn(goCtx context.Context, msg *types.MsgProveOptIn) (*t
 		return nil, err
 	}
 	if msg.Listing != nil {
+		if stakingtypes.BondStatus(record.Status) != stakingtypes.Bonded {
+			return nil, types.ErrNotMember.Wrapf("%s is not bonded", entry.Operator)
+		}
 		if err := k.checkListing(ctx, h.provider, entry.Operator, msg.Listing); err != nil {
 			return nil, types.ErrInvalidListing.Wrap(err.Error())
 		}
@@ -92,8 +119,7 @@ func (k *Keeper) verifyRecord(ctx sdk.Context, h header, msg *types.MsgProveOptI
 	}
 	// An address may be written in capitals, and is then stored so.
 	record.OperatorAddress = strings.ToLower(record.OperatorAddress)
-	path := commitmenttypes.NewMerklePath([]byte(types.ProviderStore), key)
-	return record, k.clients.VerifyMembership(ctx, msg.ClientId, h.height, 0, 0, msg.Proof, path, msg.Record)
+	return record, k.verifyStored(ctx, h, key, msg.Record, msg.Proof)
 }
 
 // checkEntry holds an entry against the operator's last, which is zero if there is none, and against the tags of its record.

@@ -25,6 +25,8 @@ func (s standing) trouble() string {
 	switch {
 	case s.proofs.cutOff != "":
 		return s.proofs.cutOff
+	case s.proofs.Newest().GetUnstaked():
+		return fmt.Sprintf("fewer than %d of the present validators of %s can opt in, since they are not those of its staking", terms.MinValidators, terms.ChainId)
 	case set == nil || !s.InPower && !set.Time.After(s.Approved):
 		if s.proofs.Waiting != nil {
 			return fmt.Sprintf("the set of %s is proven, and waits until %s", terms.ChainId, s.proofs.Waiting.Proven.Time.Add(s.proofs.delay).Format(time.RFC3339))

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"maps"
@@ -75,7 +76,7 @@ func (k *Keeper) endWaits(ctx sdk.Context, p *proofs, seatings []types.Seating) 
 		return err
 	}
 	before, set := maps.Clone(p.entries), p.Set
-	refused := p.apply(ripe, floorOf(seatings, bars))
+	refused := p.apply(ripe, floorOf(seatings, bars), k.client(ctx, p.ClientId).TrustingPeriod)
 	if p.Set != set {
 		err = ctx.EventManager().EmitTypedEvent(&types.EventSetApplied{ChainId: p.ChainId, Height: p.Set.Height})
 	}
@@ -92,12 +93,16 @@ func (k *Keeper) discard(ctx sdk.Context, p *proofs) (err error) {
 }
 
 // apply makes the refused set and the ripe entries count, as far as the floor allows. It gives the operators whose entries do not.
-func (p *proofs) apply(ripe []types.Entry, floor floor) (refused map[string]bool) {
+func (p *proofs) apply(ripe []types.Entry, floor floor, trusted time.Duration) (refused map[string]bool) {
+	// A set can be kept until its validators have unbonded. Anyone can then register their keys, so a new claim to one waits for a newer set.
+	tooLate := func(entry types.Entry, set *types.ProvenSet) bool {
+		return set != nil && entry.Tag != "" && entry.Proven.Time.Sub(set.Time) > trusted && !bytes.Equal(entry.KeyHash, p.entries[entry.Operator].KeyHash)
+	}
 	// The set is tried together with the opt-ins, since after a validator has changed its key on the provider, neither will do alone.
-	if p.Refused != nil {
+	if p.Refused != nil && !p.Refused.Unstaked {
 		entries := maps.Clone(p.entries)
 		for _, entry := range ripe {
-			if entry.Tag != "" {
+			if entry.Tag != "" && !tooLate(entry, p.Refused) {
 				entries[entry.Operator] = entry
 			}
 		}
@@ -111,7 +116,7 @@ func (p *proofs) apply(ripe []types.Entry, floor floor) (refused map[string]bool
 	for _, entry := range slices.SortedStableFunc(slices.Values(ripe), func(a, b types.Entry) int { return cmp.Compare(len(b.Tag), len(a.Tag)) }) {
 		next := floor.add(floor.add(counts, p.entries[entry.Operator], powers, -1), entry, powers, 1)
 		switch {
-		case !floor.allows(counts, next):
+		case !floor.allows(counts, next) || tooLate(entry, p.Set):
 			refused[entry.Operator] = true
 			continue
 		case entry.Tag == "":

@@ -1,0 +1,139 @@
+package changeover_test
+
+import (
+	"testing"
+
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/handoff"
+	followtypes "example.org/changeover/x/changeover/follow/types"
+)
+
+// claim is a stranger's opt-in under a key on the provider that it does not hold. Staking asks for no proof of that.
+func (f *followedChain) claim(stranger, key string) *followtypes.MsgProveOptIn {
+	listing := f.listing(stranger, stranger)
+	f.edit(stranger, key, listing.Tag())
+	f.run(stranger)
+	return f.recordProof(stranger, listing)
+}
+
+// outlastUnbonding keeps the client alive meanwhile.
+func (f *followedChain) outlastUnbonding() {
+	for range 3 {
+		f.now = f.now.Add(unbonding / 3)
+		f.header()
+		f.blocks(10)
+	}
+}
+
+func TestStrangersCannotClaimTheKeysOfAProviderThatHasLeftItsStaking(t *testing.T) {
+	for name, deserved := range map[string]int64{"afterwards": 0, "with a coin each, beforehand": handoff.WholePower * 3 / 4 / 304} {
+		t.Run(name, func(t *testing.T) {
+			f := followingFounders(t)
+			heirs := powers{"w": 1, "x": 1, "y": 1, "z": 1}
+			if deserved > 0 {
+				for key := range heirs {
+					f.bonded[key] = 1
+				}
+				f.do(f.setProof())
+				for key := range heirs {
+					f.do(f.claim("thief/"+key, key))
+					f.stop("thief/" + key)
+				}
+				f.blocks(followDelay)
+			}
+			f.staked, f.bonded = f.bonded.set().TotalVotingPower(), heirs
+			f.do(f.setProof())
+			for key := range heirs {
+				_ = f.try(f.claim("thief/"+key, key))
+			}
+			f.steps(30)
+			for key := range heirs {
+				require.InDelta(t, deserved, f.seat("thief/"+key), 1)
+			}
+			require.Contains(t, f.status().Alarm, "are not those of its staking")
+
+			f.staked, f.bonded = 0, powers{"hub/a": 1, "hub/b": 1, "hub/c": 1, "hub/d": 1}
+			f.do(f.setProof())
+			f.steps(25)
+			f.requireSeats(powers{"a": 25, "b": 25, "c": 25, "d": 25})
+			require.Empty(t, f.status().Alarm)
+		})
+	}
+}
+
+func TestAStrangerCannotClaimAKeyThatWasFreedSinceTheLastGoodSet(t *testing.T) {
+	f := followingFounders(t)
+	f.bonded = powers{"hub/b": 100, "hub/c": 100, "hub/f": 100, "hub/g": 100}
+	f.do(f.setProof()) // which has too few who have opted in
+	f.outlastUnbonding()
+	_ = f.try(f.claim("thief", "hub/a"))
+	f.steps(40)
+	f.requireSeats(founded)
+
+	f.do(f.setProof())
+	f.optIn("f", "g")
+	f.run("f", "g")
+	f.steps(65)
+	f.requireSeats(powers{"b": 25, "c": 25, "f": 25, "g": 25})
+	require.NotContains(t, f.standings(), "thief")
+}
+
+func TestStrangersCannotReviveARefusedSetWhoseKeysHaveBeenFreed(t *testing.T) {
+	f := followingFounders(t)
+	f.bonded = powers{"w": 1, "x": 1, "y": 1, "z": 1}
+	f.do(f.setProof())
+	f.outlastUnbonding()
+	for key := range f.bonded {
+		_ = f.try(f.claim("thief/"+key, key))
+	}
+	f.steps(15)
+	f.requireSeats(founded)
+}
+
+func TestAClaimNeedsABondedValidatorWithTheSameTypeOfKey(t *testing.T) {
+	f := planToFollow(t)
+	listing := f.listing("thief", "thief")
+	for name, change := range map[string]func(*stakingtypes.Validator){
+		"no stake":     func(v *stakingtypes.Validator) { v.Status = stakingtypes.Unbonded },
+		"another type": func(v *stakingtypes.Validator) { v.ConsensusPubkey.TypeUrl = "/cosmos.crypto.secp256k1eth.PubKey" },
+	} {
+		f.edit("thief", "hub/a", listing.Tag(), change)
+		require.ErrorIs(t, f.try(f.recordProof("thief", listing)), followtypes.ErrNotMember, name)
+	}
+}
+
+func TestASetComesWithTheStakedPowerOfItsOwnHeader(t *testing.T) {
+	f := followingFounders(t)
+	earlier := f.setProof()
+	f.staked = 1111 // a few more are bonded than sign
+	for name, spoil := range map[string]func(*followtypes.MsgProveSet){
+		"no proof":       func(m *followtypes.MsgProveSet) { m.StakedPower, m.Proof = nil, nil },
+		"another power":  func(m *followtypes.MsgProveSet) { m.StakedPower = earlier.StakedPower },
+		"an earlier one": func(m *followtypes.MsgProveSet) { m.StakedPower, m.Proof = earlier.StakedPower, earlier.Proof },
+	} {
+		msg := f.setProof()
+		spoil(msg)
+		require.ErrorIs(t, f.try(msg), followtypes.ErrFalseProof, name)
+	}
+	for staked, counts := range map[int64]bool{999: false, 1000: true, 1111: true, 1112: false} {
+		f.staked = staked
+		msg := f.setProof()
+		f.do(msg)
+		f.blocks(followDelay)
+		require.Equal(t, counts, f.followed()[0].Provider.Set.Height == msg.Height, staked)
+	}
+}
+
+func TestAStrangersClientOfTheSameNameProvesNothing(t *testing.T) {
+	f := followingFounders(t)
+	twin := f.connectFollowed(f.id, powers{"a": 1, "b": 1, "c": 1, "d": 1})
+	listing := twin.listing("a", "thief")
+	set, optIn := twin.setProof(), twin.tagged("a", listing)
+	require.ErrorIs(t, f.try(set), followtypes.ErrNotFollowed)
+	require.ErrorIs(t, f.try(optIn), followtypes.ErrNotFollowed)
+	set.ClientId, set.Height, optIn.ClientId, optIn.Height = f.clientID, f.header(), f.clientID, f.header()
+	require.ErrorIs(t, f.try(set), followtypes.ErrFalseProof)
+	require.ErrorIs(t, f.try(optIn), followtypes.ErrFalseProof)
+}
