@@ -225,6 +225,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Crashing a node in its commit](crashing-in-a-commit.md)
 - [Wallets that never resend, and reports that do not flatter](wallets-that-never-resend.md)
 - [One rehearsal on many machines](many-machines.md)
+- [Following on a real network: couriers, opting in, and the audit](rehearsing-a-follower.md)
 - [Carrying out faults](fault-engine.md)
 - [Faults on the wire](wire-faults.md)
 - [The gateway stays with one node](stable-endpoint.md)
