@@ -146,6 +146,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Writing without nodes](store-revisions.md)
 - [Reclaiming disk without a second copy](store-space.md)
 - [Patches, groups and batches](store-patches.md)
+- [Amendments: paths in place of pages](store-amendments.md)
 - [What can be done under stock IAVL](store-stock-iavl.md)
 - [The SDK's side of the store](multistore.md)
 - [The swarm](swarm.md)
@@ -207,6 +208,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Admission, gossip and settling, for less](cheap-admission.md)
 - [The default node: what can leave the application's lock](under-the-lock.md)
 - [What a payment costs, and its floor](cost-of-a-payment.md)
+- [A payment in a call of its own](a-call-of-its-own.md)
 - [Twice the load](twice-the-load.md)
 - [Where a surge waits](where-a-surge-waits.md)
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
