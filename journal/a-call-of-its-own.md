@@ -21,7 +21,7 @@ These are the second pair's profiles. The floors are estimates, for data that is
 | Writing and hashing trees | 67 | 58 | 12 | Six keys, each under 22 nodes. Small blocks share few of them, and each is a wait for memory. |
 | Reading trees | 30 | 27 | 3 | The same descent, at admission and again in the block |
 | Checkpoints | 21 | 20 | 3 | One comes every 100 blocks, however few payments those have |
-| Executing | 43 | 39 | 10 | Nearly half is the 3% that are no payments, and each block's own work |
+| Executing | 43 | 39 | 10 | About a third is the 3% that are no payments, and each block's own work |
 | Admission and the pool | 36 | 24 | 5 | Maps and locks, and the ante handler for that 3% |
 | HTTP and the wait for an answer | 44 | 30 | 8 | A third of the payments are this node's own clients'. Each has its system calls, and a goroutine that sleeps twice. |
 | Gossip, consensus, scheduler | 55 | 59 | 15 | Five blocks a second, each with its votes and syncs |
@@ -52,7 +52,7 @@ The connection takes only a request that is whole in one read, and asks nothing 
 
 ## Wrong guesses, and what was not built
 
-- **Hashing a transaction three times** is under 1 µs. All SHA-256, the trees' included, is 3% of the CPU. What costs is waiting for memory.
+- **Hashing a transaction three times** is under 1 µs, by arithmetic. All SHA-256, the trees' included, is 4% of the CPU. What costs is waiting for memory.
 - **Sharing admission's reads with the block** would save about 1%, by the profile, and a mistake in it would fork the chain.
 - **Answering `/block` from memory** would save about 1%.
 

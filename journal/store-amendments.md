@@ -29,7 +29,7 @@ The cache now keeps a chunk's base as flat bytes, which stay good when it is pat
 | 20 million | Pages | 248 | 116 | 4,582 | 67 | 1,712 |
 | | Amendments | **146** | 50 | 1,326 | 32 | 1,782 |
 
-**So the store by itself is still 2.7 times dearer.** And a real node with 2 million accounts gained less than this: 118 µs to 105, in a short run with blocks of 500. Most of its writes there are a key's first.
+**So the store by itself is still 2.7 times dearer.** And a real node with 2 million accounts gained less than this: 118 µs to 105, in a short run with blocks of 500. The likely cause is that many writes there are a key's first.
 
 One real validator at 5,000 a second, in batches, with a checkpoint every 22 s, at 14cac7ec, once each:
 

@@ -79,10 +79,14 @@ func TestAPlainBroadcastGetsWhatNetHTTPWouldGiveWithoutIt(t *testing.T) {
 			direct <- cameDirectly(ctx)
 		}
 	})
-	for range 2 {
-		c.send(posted("broadcast_tx_sync", "a", "connection: Keep-Alive\r\n"))
-		require.True(t, <-direct)
-		got := fmt.Sprint(c.receive())
+	for round := range 2 {
+		var got string
+		for taken, tries := false, 0; !taken; tries++ { // just after its own reply, net/http may still be reading
+			require.LessOrEqual(t, tries, round*1000)
+			time.Sleep(time.Duration(min(tries, 10)) * time.Millisecond)
+			c.send(posted("broadcast_tx_sync", "a", "connection: Keep-Alive\r\n"))
+			taken, got = <-direct, fmt.Sprint(c.receive())
+		}
 		for _, other := range []string{posted("broadcast_tx_sync", "a", "Origin: page\r\n"), posted("status", "a", "")} {
 			c.send(other)
 			require.False(t, <-direct)
@@ -107,14 +111,14 @@ func TestALongBroadcastLosesNoLaterRequestAndEndsWithItsClient(t *testing.T) {
 	t.Parallel()
 	begun, release := make(chan context.Context), make(chan struct{})
 	defer close(release)
-	c := newCaller(t, func(ctx context.Context, params string) {
+	hold := func(ctx context.Context, params string) {
 		if strings.Contains(params, "long") {
 			begun <- ctx
 			<-release
 		}
-	})
+	}
 	for _, meanwhile := range []int{0, 1} {
-		next := posted("broadcast_tx_sync", "next", "")
+		c, next := newCaller(t, hold), posted("broadcast_tx_sync", "next", "")
 		c.send(posted("broadcast_tx_sync", "long", ""))
 		ctx := <-begun
 		c.send(next[:meanwhile*len(next)])
@@ -124,6 +128,7 @@ func TestALongBroadcastLosesNoLaterRequestAndEndsWithItsClient(t *testing.T) {
 		c.send(next[meanwhile*len(next):])
 		require.Contains(t, fmt.Sprint(c.receive()), "next")
 	}
+	c := newCaller(t, hold)
 	c.send(posted("broadcast_tx_sync", "long", ""))
 	ctx := <-begun
 	require.True(t, cameDirectly(ctx))
