@@ -26,6 +26,13 @@ func TestAReleasedNetworkUpgradesWithAPlanPendingAndChangesHands(t *testing.T) {
 	}
 }
 
+func voteQuickly(t *testing.T, nodes []*process) {
+	gov := govv1.DefaultGenesisState()
+	gov.Params.MinDeposit, gov.Params.ExpeditedMinDeposit = ulark(1), ulark(2)
+	gov.Params.VotingPeriod, gov.Params.ExpeditedVotingPeriod = new(8*time.Second), new(time.Second)
+	setGenesisSection(t, nodes, govtypes.ModuleName, gov)
+}
+
 // An upgradePath leads from one program to another. The empty one is this tree's.
 type upgradePath struct {
 	name, from, to string
@@ -37,10 +44,7 @@ func (u upgradePath) takeWithAPlanPending(t *testing.T) {
 	nodes := newNetwork(t, 2, 3)
 	old, heirs, running, latecomer := nodes[:2], nodes[2:], nodes[:4], nodes[4]
 	witness, governance := old[0], authtypes.NewModuleAddress(govtypes.ModuleName).String()
-	gov := govv1.DefaultGenesisState()
-	gov.Params.MinDeposit, gov.Params.ExpeditedMinDeposit = ulark(1), ulark(2)
-	gov.Params.VotingPeriod, gov.Params.ExpeditedVotingPeriod = new(8*time.Second), new(time.Second)
-	setGenesisSection(t, nodes, govtypes.ModuleName, gov)
+	voteQuickly(t, nodes)
 	standard(old[1], heirs[1])
 	var next types.ListTerms
 	for _, p := range heirs {
