@@ -55,6 +55,8 @@ type Roll struct {
 	Barred, Shed AddressSet
 	// Held says that the seats are not, or could not yet be, changed as offered.
 	Held bool
+	// OperatorOf says whose a seat is. If it is nil, none has two.
+	OperatorOf func(Address) string
 }
 
 // Next gives the seats after a block. It makes no change that lacks a live quorum, so none waits in a hold, which could run out.
@@ -66,14 +68,9 @@ func (s Seats) Next(f Following, roll Roll) Seats {
 	for address := range s.Suspended {
 		out[address] = true
 	}
-	// Removals do not wait for a step. They take nothing from those who stay, even from a seat that
-	// is above the cap since there were too few, so they move no more power than is removed.
+	// Removals do not wait for a step.
 	if rest := s.Set.Without(out); len(rest) < len(s.Set) {
-		most := f.Cap.Of(WholePower)
-		for _, m := range rest {
-			most = max(most, m.Power)
-		}
-		if rest = rest.Capped(Fraction{most, WholePower}); safe(rest) {
+		if rest = rest.refilled(f.Cap, roll.OperatorOf); safe(rest) {
 			s.Set = rest
 		}
 		return s

@@ -28,6 +28,28 @@ func (s Set) Capped(limit Fraction) Set {
 	return Set(nil).Apply(append(seats, apportion(left, rest)...))
 }
 
+// refilled brings what is left of a capped set back to [WholePower]. It takes nothing from any seat, even one that is above
+// the limit since there were too few, so no more power moves than was removed. One that is changing keys has one limit for all its seats.
+func (s Set) refilled(limit Fraction, operatorOf func(Address) string) Set {
+	seatsOf := map[string]Set{}
+	for _, m := range s {
+		operator := string(m.Address[:])
+		if operatorOf != nil {
+			operator = operatorOf(m.Address)
+		}
+		seatsOf[operator] = append(seatsOf[operator], m)
+	}
+	var operators, seats []Member
+	most := limit.Of(WholePower)
+	for operator, own := range seatsOf {
+		operators, most = append(operators, Member{Address: own[0].Address, Key: operator, Power: own.Total()}), max(most, own.Total())
+	}
+	for _, operator := range NewSet(operators...).Capped(Fraction{most, WholePower}) {
+		seats = append(seats, apportion(operator.Power, seatsOf[operator.Key])...)
+	}
+	return NewSet(seats...)
+}
+
 // Toward moves at most that much power on the straight way to a target with the same total.
 func (s Set) Toward(target Set, most int64) Set {
 	var gains, losses Set

@@ -58,7 +58,6 @@ The new model first seemed to pass: every rule's removal failed, in 146 states e
 
 ## What is left
 
-- An operator that is changing keys has two seats, and the cap is on seats. Steps keep their sum under it, but a removal meanwhile can lift that sum above it for some steps.
 - The old set's proposers choose which heartbeats are in blocks, and so can choose among the opt-ins at the swap, down to `min_opted_in`. Those left out come in by steps.
 - A pending plan on the same client shares the proofs, and so the delay, of the plan in power.
 - Removals are outside the daily turnover. With the default, a client a day behind is sure to skip only if they took at most a twelfth.

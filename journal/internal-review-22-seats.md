@@ -11,6 +11,7 @@ Each was seen to fail, and is mended.
 | The provider hands over to a list. Four strangers register its public keys in its x/staking, which asks for no proof of possession, and opt in. | **They took every seat,** with no forged header and next to no stake | `MsgProveSet` also proves staking's total power. A set that has less than 9/10 of that, or more than all, never counts, and raises the alarm. |
 | The last good set is kept past the provider's unbonding period. A stranger registers a key that has been freed. | It put the largest validator out | A new claim to a key counts only against a set that is younger than the client's trusting period. It waits for one. |
 | The same, with the keys of a set that had been refused | The strangers were seated | The same |
+| One of five equal operators, under a cap of 1/5, keeps two seats by changing keys. Another is unseated. | **It had 40%,** enough to stall the chain alone | A removal caps operators, and not seats. It has 25%. |
 | A fee in a token that payees may not receive | All other pay in that transfer was forfeited | A transfer that fails is tried token by token. So is the return of what is left over, which would have stayed in an account with no key. |
 | Fees in ever more tokens | Each payee's record grew without bound, and blocks read and write it | It has at most 32. The others are paid, and not recorded. |
 | An export at L, on the way from a long list to staking, and a restart at a much later height | The pay that waited was never paid | It is paid in any block between L and the switch. |
@@ -45,5 +46,9 @@ The total is evidence and not proof: a list can match it by chance. [The guide](
 
 ## Tests
 
-The authors replaced or deleted none in these packages. This review changed two. The test of an unknown type of key compares the set's hash of it with the record's, and not with that of its bare bytes.
+The refusal of a wrapped slashing module became a test that such modules see no stranger, which is as strict about the promise. The soak test's first rule, that no seat is ever above the cap,
+contradicted the turnover. Its present ones, that none rises above it and that only a removal moves more than a step, are right.
+
+This review changed three. The soak test now counts the cap by operator. By seat it failed after the mend, on two seeds: with three operators in four seats it demanded a quarter for each seat, and so half for one operator.
+Its seeds and events are the same. The test of an unknown type of key compares the set's hash of it with the record's, and not with that of its bare bytes.
 The laboratory's forged set keeps the true total, or it would be harmless unreported.

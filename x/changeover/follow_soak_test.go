@@ -9,6 +9,7 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 	"github.com/stretchr/testify/require"
@@ -32,7 +33,19 @@ func (f *followedChain) canSpare(key string) bool {
 	return true
 }
 
-// requireLawfulChange checks the last block's. With too few seats for the cap, each has an equal share. Only steps
+func byOperator(set *cmttypes.ValidatorSet) powers {
+	sums := powers{}
+	for name := range hubSet {
+		for _, key := range []string{name, name + "2"} {
+			if _, seat := set.GetByAddress(consAddress(key)); seat != nil {
+				sums[name] += seat.VotingPower
+			}
+		}
+	}
+	return sums
+}
+
+// requireLawfulChange checks the last block's. With too few operators for the cap, each has an equal share. Only steps
 // bring those down again, since to do it at once would move more than a linked chain's client can follow.
 func (f *followedChain) requireLawfulChange() {
 	before, after := f.sets[f.height+1], f.sets[f.height+2]
@@ -45,7 +58,10 @@ func (f *followedChain) requireLawfulChange() {
 		}
 	}
 	require.EqualValues(f, handoff.WholePower, after.TotalVotingPower())
-	require.LessOrEqual(f, after.Validators[0].VotingPower, max(before.Validators[0].VotingPower, handoff.WholePower/int64(min(4, after.Size()))))
+	had, has := byOperator(before), byOperator(after)
+	most := max(slices.Max(slices.Collect(maps.Values(had))), handoff.WholePower/int64(min(4, len(has))))
+	require.LessOrEqual(f, after.Validators[0].VotingPower, most)
+	require.LessOrEqual(f, slices.Max(slices.Collect(maps.Values(has))), most+1, "two seats are rounded apart")
 	if lost+removed > handoff.WholePower/100 {
 		require.Zero(f, lost, "only a removal moves more than a step, and it takes nothing from those who stay")
 	}

@@ -8,6 +8,7 @@ import (
 
 	"example.org/changeover/handoff"
 	followtypes "example.org/changeover/x/changeover/follow/types"
+	"example.org/changeover/x/changeover/types"
 )
 
 // claim is a stranger's opt-in under a key on the provider that it does not hold. Staking asks for no proof of that.
@@ -136,4 +137,23 @@ func TestAStrangersClientOfTheSameNameProvesNothing(t *testing.T) {
 	set.ClientId, set.Height, optIn.ClientId, optIn.Height = f.clientID, f.header(), f.clientID, f.header()
 	require.ErrorIs(t, f.try(set), followtypes.ErrFalseProof)
 	require.ErrorIs(t, f.try(optIn), followtypes.ErrFalseProof)
+}
+
+func TestAnOperatorWithTwoKeysGainsNoMoreByARemovalThanWithOne(t *testing.T) {
+	five := powers{"a": 1, "b": 1, "c": 1, "d": 1, "e": 1}
+	f := newChain(t, oldSet).connectFollowed("meridian-1", five)
+	terms := f.terms()
+	terms.PowerCap.Denominator = 5
+	f.plan(terms)
+	f.optIn(founders...)
+	f.run(founders...)
+	f.until(types.PhaseSwitched)
+	f.do(f.tagged("a", f.listing("a", "a2")))
+	f.run("a2")
+	f.steps(15)
+	require.Positive(t, f.seat("a")*f.seat("a2"))
+	for f.stop("e"); f.seat("e") > 0; {
+		f.block()
+	}
+	require.EqualValues(t, handoff.WholePower/4, f.seat("a")+f.seat("a2"))
 }

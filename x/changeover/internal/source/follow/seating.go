@@ -115,6 +115,11 @@ func (k *Keeper) move(ctx sdk.Context, rules handoff.Following, seats handoff.Se
 	if err != nil {
 		return nil, err
 	}
+	roll.OperatorOf = func(seat handoff.Address) string {
+		binding, unread := find(ctx, k.bindings, seat[:])
+		err = errors.Join(err, unread)
+		return string(accountOf(binding.GetOperator()))
+	}
 	next := was.Seats(seats).Next(rules, roll)
 	for _, m := range seats {
 		if _, absent := next.Suspended[m.Address]; absent && !next.Set.Has(m.Address) {
