@@ -8,7 +8,6 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/cores"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/heap"
@@ -54,7 +53,6 @@ func (n *node) run(ctx context.Context) error {
 	}
 	defer stopMetrics()
 
-	go cores.Watch(ctx)
 	go heap.Tune(ctx, n.Home, n.status)
 	return n.sync.Run(ctx, func(app servertypes.Application) error { return n.follow(ctx, app) })
 }

@@ -25,6 +25,11 @@ const (
 
 var errBadBundle = errors.New("a bundle is cut short, too long, or has another within it")
 
+// Gathering is how long a node gathers what each of so many validators sends, before it passes that on. It is next to nothing in a small set.
+func Gathering(validators int) time.Duration {
+	return min(time.Duration(validators)*100*time.Microsecond, 20*time.Millisecond)
+}
+
 // outbox has the bundle that a peer will be sent next.
 type outbox struct {
 	peer    p2p.Peer

@@ -26,8 +26,7 @@ func (p *Pulses) spread(m *Pulse, from p2p.Peer) error {
 	if news == nil {
 		return err
 	}
-	envelope, validators := protocol.Envelope(news), int(p.seated.Load())
-	patience := 2*mux.Gathering(validators) + mux.Slack(validators)/3
+	envelope, patience := protocol.Envelope(news), 2*mux.Gathering(int(p.seated.Load()))
 	var strangers []p2p.Peer
 	for _, peer := range p.peers() {
 		switch {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/mux"
 )
 
 const (
@@ -28,9 +27,6 @@ func (r *Reactor) StandBy(awaited bool) {
 	}
 }
 
-// slack is added to the interval.
-func (r *Reactor) slack() time.Duration { return mux.Slack(int(r.pool.validators.Load())) }
-
 func (r *Reactor) isBystander() bool {
 	return r.awaited && time.Since(r.lastClient) > clientsLinger
 }
@@ -40,7 +36,7 @@ func (r *Reactor) isLeisurely(p *peer) bool { return p.bystander || r.isBystande
 
 // takeTurnForNews reports whether a peer is to be told its news, now that an interval has passed. If not, it asks for another.
 func (r *Reactor) takeTurnForNews(p *peer) bool {
-	if r.isLeisurely(p) && time.Since(p.briefed) < leisure*(r.gossip.Interval+r.slack()/2) {
+	if r.isLeisurely(p) && time.Since(p.briefed) < leisure*r.gossip.Interval {
 		wait.Ring(p.soon)
 		return false
 	}

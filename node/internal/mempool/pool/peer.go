@@ -150,7 +150,7 @@ func (r *Reactor) talk(p *peer) {
 		case <-p.left:
 			return
 		case <-soon:
-			due = time.After(r.gossip.Interval + r.slack())
+			due = time.After(r.gossip.Interval)
 			continue
 		case <-p.now:
 		case <-due:
@@ -158,7 +158,7 @@ func (r *Reactor) talk(p *peer) {
 		}
 		if message, more := r.compose(p, withNews); message != nil {
 			if r.send(p, message); !more { // a message costs both ends as much as ten payments in it
-				time.Sleep(r.gossip.Interval/4 + r.slack()/8)
+				time.Sleep(r.gossip.Interval / 4)
 			}
 		}
 	}
