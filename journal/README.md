@@ -46,7 +46,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 
 - **[At one site, 4,000 transactions a second is missed](across-continents.md#the-last-runs):** the chain commits 3,665. In `peak.toml` the slowest waits 6.6 to 7.1 s, which meets the limit of 8 but not the aim of 5.
   The code from before that work was compared, run for run, only in `peak.toml` and `state-race.toml`, and its runs were stopped early.
-- Clients now [wait in line](waiting-in-line.md) at a full mempool, but at twice its load a chain commits [only 75 to 89% of its best](twice-the-load.md). Standard nodes wait out the whole turn of a proposer that equivocates.
+- Clients now [wait in line](waiting-in-line.md) at a full mempool, but at twice its load a chain commits [85 to 95% of its best](a-bounded-queue.md). Standard nodes wait out the whole turn of a proposer that equivocates.
 - A node that keeps history, as it does unless `min-retain-blocks` is set, [must execute every block that it missed](joining-far-apart.md#a-restart), and gains little on a chain at its limit.
 - `rough.toml` fails on one 8-core machine, which it saturates. It [passes on 32 cores](both-kinds-checked.md) with either kind of node. One random seed in 151 failed likewise on 4 cores, and seeds with strangers need 8.
 - [Seed 320 with standard nodes](failed-rehearsals.md#seed-320-on-four-cores) failed on 4 cores, which were too few to clear the backlog of a 20 s outage: a payment waited 65 s. On 32 it waits 33 s. It has not been run on 4 since.
@@ -210,6 +210,8 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [What a payment costs, and its floor](cost-of-a-payment.md)
 - [A payment in a call of its own](a-call-of-its-own.md)
 - [Twice the load](twice-the-load.md)
+- [A bounded queue](a-bounded-queue.md)
+- [The fault tests on four cores](faults-on-four-cores.md)
 - [Where a surge waits](where-a-surge-waits.md)
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
 - [A changeover by hand](by-hand.md)

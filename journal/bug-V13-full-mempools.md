@@ -140,6 +140,20 @@ An account's backlog takes a good signature. No room is kept for anyone, and the
 After [that work](twice-the-load.md), the marked test's own scenario, at 100 payments a second, was run once on 4 cores at a1017826. **It failed 4.1:** five payments of 26,288 waited over 60 s, and the slowest 73 s.
 The 99th percentile was 45 s across the switch and 48 s after it, none was lost, and every other check passed. Why those five fell behind the rest was not traced.
 
+## The fix: make up the lost blocks
+
+At 1f619321 the slowest waited 89 s, and **a perfect order would have given 60.2.** The load is 177 a second, and a block takes 205, less the relays' sixth. So whatever a stall leaves is never worked off, and five attempts had been at the wrong thing.
+
+A standard proposer now halves its pause while a whole block waits already, until the chain has made up what its stalls cost. It reads those from the times of the last 100 blocks, so a restart forgets nothing, and validators agree.
+The fast node's rule was not used, since that can double what a chain mints, for good. This one makes no more blocks than a chain without the stall would have.
+
+| On 4 cores | Slowest, in seconds | In perfect order | Payments | Calls |
+|---|---|---|---|---|
+| 1f619321 | 89 | 60 | 27,605 | 160,000 |
+| With this, and [the bounded queue](a-bounded-queue.md) (127651e8) | **40, and passed** | 33 | 23,712 | 83,000 |
+
+In the second the handoff came sooner, so its load was a seventh less. Unit tests shared the cores for part of each. The two changes were not run apart, but the order's share fell from 29 s to 7.
+
 ## Tests
 
 `door_test.go`, in `node/internal/mempool/turns`, has a test for each step of the fourth attempt. The tests of the second, named below, went with the code that they tested.
