@@ -28,7 +28,7 @@ One more run of a fast node, at 2829360f, failed for the benchmark's own limit o
 
 1. **One limit of 8 s,** for room, predecessors and checks. A request has the age of its first transaction, so one hash is remembered for a batch, and a table of half a million is gone.
    Once a batch is turned away behind a queue, its rest is not checked, and its error is worded once. We expected a refusal to cost 10 µs. But refusals took over a third of each node's time, and the load took a whole core.
-2. **A ration.** An address gets 1,000 refusals a second. Beyond that the front end offers the transaction again itself, as the client would, but without the bytes. Refusals fell to a few percent of a node, and the load to a third of a core.
+2. **A ration.** An address gets 1,000 refusals a second. Beyond that the front end offers the transaction again itself, as the client would, but without the bytes. In a profile of a fast node, answering fell from over a quarter of its time to 2%, and the load to a third of a core.
    So a long hold remains, but only for an address that floods. A proxy counts as one address.
 3. **A bug in that.** The rest of a held batch had no time left, so the front of the queue was refused at its first wait.
 4. **A convoy, which any fixed limit makes.** Requests run out of time in the order in which they came, and each is then away for 250 ms. That gap moves along an account's sequence at the pace at which it was sent, and the front cannot overtake it.
