@@ -9,7 +9,7 @@ bench-payments --validators 3 --batch 1 --others 0.03 --rate 2500 --payments 250
 ```
 
 Run alternately, it gave **476 and 440 µs before, and 383 and 380 after.** The slowest payment waited 6.95 and 1.94 s before, and 0.65 and 0.54 after. The most memory was 5.2 and 4.8 GB, and then 4.2 and 3.9.
-The last run of ours also has other changes, to the pool and the collector's pace. One saturated validator with batches, on four cores, went from 255 µs and 13,091 a second to **195 and 17,207.**
+The last run of ours also has other changes, to the pool and the collector's pace. One saturated validator with batches, on four cores, went from 255 and 268 µs to **195 and 212,** and from 13,091 and 12,715 a second to **17,207 and 15,915.** `surge.toml` itself was not profiled.
 
 ## Stage by stage
 
@@ -59,3 +59,13 @@ The connection takes only a request that is whole in one read, and asks nothing 
 ## Queries
 
 A search now decodes only the page that was asked for. The store remembers its app hash and its last proof of a store's root, and parameters are parsed once.
+
+These are median times as a share of f060093's, in three runs of the two side by side, with 200 to 2,000 calls of each kind. The machine was crowded, and the runs differ by more than the versions do.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Simulation by RPC | 0.46 | 0.89 | 0.90 |
+| Simulation by gRPC | 1.43 | 1.01 | 1.00 |
+| A busy sender's search | 1.13 | 0.97 | 0.67 |
+| A proof | 0.67 | 0.86 | 0.76 |
+| A transaction by hash | 0.96 | 0.90 | 1.32 |

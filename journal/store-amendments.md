@@ -54,3 +54,4 @@ So each line of amendments takes a *loan*, and a checkpoint keeps alive the chun
 - **Keeping the paths of a chunk that was saved whole.** They went into every later patch. `TestPatchesKeepTheDiskBounded` failed once in 30 runs. Without them it passed 60, and the file reached 2.12 to 2.19 times its first size in 20 more.
 
 **What it costs.** A key's first write derives its group's hashes again, where a cached page had them. A proof or an iterator decodes a page of its own. An importer hands on bases, but no longer their hashes.
+Even so, a joiner's replay took 55 µs of CPU a payment, against 74. On the clock it took 35, against 33, with the two side by side on five busy cores.
