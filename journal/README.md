@@ -207,6 +207,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [One pool for every node, and a thin layer over CometBFT's mempool](one-pool.md)
 - [Admission, gossip and settling, for less](cheap-admission.md)
 - [The default node: what can leave the application's lock](under-the-lock.md)
+- [The default node at 1,500 a second: where a block's time went](the-default-rate.md)
 - [What a payment costs, and its floor](cost-of-a-payment.md)
 - [A payment in a call of its own](a-call-of-its-own.md)
 - [Twice the load](twice-the-load.md)

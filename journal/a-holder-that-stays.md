@@ -20,3 +20,6 @@ During a plan, a stalled chain gives errors that say "kept" where it gave code 0
 **What is still not covered.** What two old nodes accepted before the gate was armed, if it still waits when they die, no new validator lists either, and every new node loses its memory. The gate does not open into a backlog, and stays armed for 3 s at least.
 
 `TestAroundAHandoffNoYesRestsOnOldNodesAlone` and `TestAStrangerCannotTellANewValidatorByItsReceipts` both fail with the rule taken out.
+
+`orphans` then lost none of 2,249 yeses on standard nodes, and none of 1,624 on fast ones, in one run each. **The checker failed the fast run on another count:** one packet "was refunded before its deadline".
+That rule needs the checker itself to have seen the far chain's block within 2 s, and it ran up to 1.4 s late on a crowded machine. The rehearsal's audit passed. The record had been deleted, so the cause is not shown.

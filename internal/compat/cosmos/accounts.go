@@ -24,7 +24,7 @@ var cachedValue, _ = reflect.TypeFor[codectypes.Any]().FieldByName("cachedValue"
 
 // UnpackAccountsDirectly spares a codec that is not yet in use the reflection with which the SDK's registry unpacks an ordinary account,
 // as a payment has it do some ten times. Each caller still gets a new account, equal to the registry's in every field.
-// It is false, having done nothing, unless the codec and its registry are the SDK's own. See journal/under-the-lock.md.
+// It is false, having done nothing, unless the codec and its registry are the SDK's own. See journal/the-default-rate.md.
 func UnpackAccountsDirectly(cdc codec.Codec) bool {
 	stock, _ := cdc.(*codec.ProtoCodec)
 	if stock == nil || sdkIsForked() || cachedValue.Type != reflect.TypeFor[any]() {
