@@ -39,22 +39,22 @@ It was wrong once. For a shed validator, whose power moves unseen, it allowed a 
 
 ## Runs
 
-All were on three cores of a busy machine, often two at once, so the waits say little.
+All were on three cores of a busy machine, often two at once, so the waits say little. A second figure is of a later run, at 8e0d3f1a, after a set came to need a proof of the staked power. The demo and the seeds ran before that.
 
 | Run | What happened | Slowest payment | Audit |
 |---|---|---|---|
 | The demo, to `follow` and back to `staking` | L came 17 s after the approval | 2.39 s | Passed |
-| `follow-churn` | 17 sets proven; an opt-out, an opt-in and a lapsed entry | 2.35 s | Passed all but the replay, which was of another build |
-| `follow-halt` | The alarm came 29 s into a halt, with `max_silence` at 30 s, and ended 11 s after it | 1.18 s | Passed |
-| `follow-fork` | The one courier left had frozen the client within 2 s. The forged set never counted. | 2.91 s | Passed |
-| `follow-changes-hands` | The client crossed both of the hub's handoffs. The last good set stayed between them, with the alarm. | 1.74 s | Passed |
-| `follow-no-show` | The one that never started had no seat. One that died lost its own in 8 s, and had one again 19 s after its restart. | 1.95 s | Passed |
-| `follow-and-leave` | Steps went on while a validator was shed | 2.86 s | Passed |
+| `follow-churn` | 17 sets proven; an opt-out, an opt-in and a lapsed entry | 2.35, 11.43 s | Passed. The first run failed only the replay, which was by another build. |
+| `follow-halt` | The alarm came 29 s into a halt, with `max_silence` at 30 s, and ended 11 s after it | 1.18, 3.79 s | Passed |
+| `follow-fork` | The one courier left had frozen the client within 2 s. The forged set never counted. | 2.91, 4.13 s | Passed |
+| `follow-changes-hands` | The client crossed both of the hub's handoffs. The last good set stayed between them, with the alarm. | 1.74, 9.88 s | Passed |
+| `follow-no-show` | The one that never started had no seat. One that died lost its own in 8 s, and had one again 19 s after its restart. | 1.95, 7.56 s | Passed |
+| `follow-and-leave` | Steps went on while a validator was shed | 2.86, 3.98 s | Passed |
 | Seeds 10000002, 10000008, 10000012, 10000015, 10000025 | | 4.5 to 19.1 s | Passed |
 | Seed 10000003 | 31 processes with strangers, while 260 other validators shared the machine | 70.5 s | **Failed** 3.8 and 6.7 |
 | Seed 10000023 | 44 processes under attack throughout. A validator got 0.055 cores. | 60.4 s | **Failed** 3.8, 6.1 and 6.7 |
 
-Those two are seeds that want eight cores, and no check of the seats failed in them. That they only starved is an inference.
+Those two are seeds that want eight cores, and no check of the seats failed in them. Neither was traced or run again: that they only starved is an inference.
 
 With steps of 5 s, absence is judged over about ten blocks. In three of the seeds, validators that were merely short of CPU lost their seats, and had to climb back. A real plan judges over an hour.
 
