@@ -67,9 +67,10 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 	return fair.WithConn(ctx, conn)
 }
 
-// noteState is for [http.Server.ConnState].
+// noteState is for [http.Server.ConnState]. A connection's first request is left to net/http, which times that from the
+// connection's start: after ten seconds of plain broadcasts, it would refuse the first request that it got.
 func noteState(conn net.Conn, state http.ConnState) {
-	if direct, ok := conn.(*directConn); ok && (state == http.StateNew || state == http.StateIdle) {
+	if direct, ok := conn.(*directConn); ok && state == http.StateIdle {
 		direct.between = true
 	}
 }

@@ -11,7 +11,9 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -38,8 +40,13 @@ type caller struct {
 func newCaller(t testing.TB, meet func(ctx context.Context, params string)) caller {
 	config, address := cmtconfig.DefaultRPCConfig(), testport.Reserve(t)
 	config.ListenAddress = "tcp://" + address
+	var direct atomic.Bool // since a call has come that way
 	server := NewServer(config, Routes{Time: time.Now, Shortcuts: []Shortcut{func(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
-		meet(ctx, string(calls[0].Params))
+		if direct.Load() {
+			meet(ctx, string(calls[0].Params))
+		} else {
+			direct.Store(cameDirectly(ctx))
+		}
 		if bytes.Contains(calls[0].Params, []byte("declined")) {
 			return nil
 		}
@@ -50,7 +57,14 @@ func newCaller(t testing.TB, meet func(ctx context.Context, params string)) call
 	conn, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	return caller{t, conn, bufio.NewReader(conn)}
+	c := caller{t, conn, bufio.NewReader(conn)}
+	for tries := 0; !direct.Load(); tries++ { // the first is net/http's, which may then still be reading
+		require.Less(t, tries, 1000)
+		time.Sleep(time.Duration(min(tries, 10)) * time.Millisecond)
+		c.send(posted("broadcast_tx_sync", "opening", ""))
+		c.receive()
+	}
+	return c
 }
 
 func (c caller) send(text string) {
@@ -134,6 +148,29 @@ func TestALongBroadcastLosesNoLaterRequestAndEndsWithItsClient(t *testing.T) {
 	require.True(t, cameDirectly(ctx))
 	require.NoError(t, c.Close())
 	<-ctx.Done()
+}
+
+func TestARequestAfterPlainBroadcastsHasItsWholeTimeToComeIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := NewServer(cmtconfig.DefaultRPCConfig(), Routes{Shortcuts: []Shortcut{func(_ context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
+			return []rpctypes.RPCResponse{{ID: calls[0].ID, Result: calls[0].Params}}
+		}}}, cmtlog.NewNopLogger())
+		web, accepted := &http.Server{Handler: server, ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, ConnState: noteState}, newPipes()
+		go func() { _ = web.Serve(&directListener{accepted, server, web}) }()
+		defer web.Close()
+		conn, err := accepted.dial(t.Context(), "", "")
+		require.NoError(t, err)
+		c, slow := caller{t, conn, bufio.NewReader(conn)}, posted("broadcast_tx_sync", "slow", "")
+		for range 2 {
+			c.send(posted("broadcast_tx_sync", "plain", ""))
+			require.Contains(t, fmt.Sprint(c.receive()), "plain")
+		}
+		for _, part := range []string{slow[:len(slow)-1], slow[len(slow)-1:]} {
+			time.Sleep(web.ReadTimeout - time.Second)
+			c.send(part)
+		}
+		require.Contains(t, fmt.Sprint(c.receive()), "slow")
+	})
 }
 
 func FuzzAPlainPostIsReadAsNetHTTPReadsIt(f *testing.F) {
