@@ -124,6 +124,9 @@ func (f *Front) ask(entries []*entry) {
 	lasting := f.seeksLasting()
 	f.custody.mu.Lock()
 	for _, e := range entries {
+		if len(e.tx) > largestKept { // the peer would hang up
+			continue
+		}
 		if e.sought != e.seeks(lasting) {
 			e.asks, e.sought = 0, !e.sought
 		}
