@@ -40,7 +40,7 @@ type Seats struct {
 	Judged  BlockInfo
 	// Missed counts the commits that each has missed since.
 	Missed map[Address]int64
-	// Suspended have been judged absent, at these times, and may have no seat for a step.
+	// Suspended have been judged absent, at these times, and may have no seat for a step, or on an earlier heartbeat.
 	Suspended Absentees
 }
 
@@ -51,6 +51,8 @@ type Roll struct {
 	Candidates Set
 	// Absent missed the last commit, Ready have a heartbeat, and Live can be counted on to sign.
 	Absent, Ready, Live AddressSet
+	// Heartbeats say when each of the ready was heard.
+	Heartbeats Heartbeats
 	// Barred may never sign again. Shed are left out of whatever is offered.
 	Barred, Shed AddressSet
 	// Held says that the seats are not, or could not yet be, changed as offered.
@@ -101,7 +103,9 @@ func (s Seats) judge(f Following, roll Roll) Seats {
 		missed[m.Address]++
 	}
 	for address, since := range s.Suspended {
-		if roll.Now.Time.Sub(since) < f.Step {
+		// A heartbeat can outlive a short step, and one from before an absence must not win the seat back.
+		heard, ready := roll.Heartbeats[address]
+		if roll.Now.Time.Sub(since) < f.Step || ready && heard.Time.Before(since) && !s.Set.Has(address) {
 			suspended[address] = since
 		}
 	}

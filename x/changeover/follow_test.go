@@ -323,6 +323,26 @@ func TestAnAbsentFollowerLosesItsSeatAndRegainsItByAHeartbeat(t *testing.T) {
 	require.Empty(t, f.status().Alarm)
 }
 
+func TestAHeartbeatFromBeforeAnAbsenceWinsNoSeatBack(t *testing.T) {
+	f := newChain(t, oldSet).connectFollowed("meridian-1", hubSet)
+	f.do(plan(f, f.terms(), types.Rules{HeartbeatLife: 10 * followStep * time.Second}))
+	f.block()
+	f.do(f.setProof())
+	f.optIn(founders...)
+	f.run(founders...)
+	f.until(types.PhaseSwitched)
+	f.stop("a")
+	f.blocks(2 * followStep)
+	for range 3 * followStep {
+		require.Zero(t, f.seat("a"))
+		f.block()
+	}
+
+	f.run("a")
+	f.blocks(2 * followStep)
+	require.Positive(t, f.seat("a"))
+}
+
 func TestSigningTwiceBarsTheOperatorWithAllItsKeys(t *testing.T) {
 	f := followingFounders(t)
 	offence := f.height

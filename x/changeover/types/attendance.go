@@ -28,6 +28,8 @@ type Attendance struct {
 	Rules handoff.Rules
 	// Ready have a heartbeat. Live are in the last commit, or have a heartbeat and have not fallen silent since.
 	Ready, Live handoff.AddressSet
+	// Heartbeats say when each of the ready was heard.
+	Heartbeats handoff.Heartbeats
 	// Shed are left out of whatever the incumbent offers, until they send a heartbeat.
 	Shed handoff.AddressSet
 	// Held says that the incumbent's last offer has not been applied, or that a new one would not be yet.

@@ -52,7 +52,7 @@ func (k *Keeper) attendance(ctx sdk.Context, kind types.SourceKind) (a types.Att
 	if view.Silences, err = readBlockInfos(ctx, k.silences); err != nil {
 		return a, err
 	}
-	a.Ready, a.Live = view.Heartbeats.Ready(), view.Live(votersWhere(ctx, present).Addresses())
+	a.Heartbeats, a.Ready, a.Live = view.Heartbeats, view.Heartbeats.Ready(), view.Live(votersWhere(ctx, present).Addresses())
 	activeSet, err := k.activeSet.Get(ctx)
 	a.Shed = types.AddressSetOf(activeSet.Shed)
 	a.Held = activeSet.HeldSince != nil || newSetUnseen(history, ctx.BlockHeight())

@@ -105,7 +105,7 @@ func rollOf(ctx sdk.Context, attendance changeover.Attendance, candidates handof
 	}
 	return handoff.Roll{
 		Now: now(ctx), Candidates: candidates, Absent: absent, Barred: barred,
-		Ready: attendance.Ready, Live: attendance.Live, Shed: attendance.Shed, Held: attendance.Held,
+		Ready: attendance.Ready, Heartbeats: attendance.Heartbeats, Live: attendance.Live, Shed: attendance.Shed, Held: attendance.Held,
 	}
 }
 
