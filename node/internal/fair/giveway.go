@@ -1,17 +1,17 @@
 package fair
 
 import (
+	"context"
 	"net"
 	"runtime"
-	"sync"
 	"time"
 )
 
 // A wait for a core that is over strained shows that the process has more to do than it can. A very long one shows only that it was paused.
 const strained, longestStrain = time.Millisecond, 100 * time.Millisecond
 
-// turnstile is one for the process, as Go's queue for cores is.
-var turnstile = make(chan struct{}, 1)
+// turnstile is one for the process, as Go's queue for cores is. It goes by address, so that many connections buy no more turns than one.
+var turnstile = NewTurns(1, time.Minute)
 
 // givingWay is a public client's connection. What is read from it is worked on only after all else that is ready to run.
 //
@@ -19,23 +19,26 @@ var turnstile = make(chan struct{}, 1)
 // connection that has something to say. With cores to spare this costs a microsecond. See journal/faults-on-four-cores.md.
 type givingWay struct {
 	net.Conn
-	closed chan struct{}
-	once   sync.Once
+	client Client
+	open   context.Context
+	hangUp func()
 }
 
-func giveWay(socket net.Conn) net.Conn { return &givingWay{Conn: socket, closed: make(chan struct{})} }
+func giveWay(socket net.Conn, client Client) net.Conn {
+	open, hangUp := context.WithCancel(context.Background())
+	return &givingWay{socket, client, open, hangUp}
+}
 
 func (c *givingWay) Read(into []byte) (int, error) {
 	n, err := c.Conn.Read(into)
 	if n == 0 {
 		return n, err
 	}
-	select {
-	case turnstile <- struct{}{}:
-		defer func() { <-turnstile }()
-	case <-c.closed:
+	end, closed := turnstile.Await(c.open, c.client)
+	if closed != nil {
 		return 0, net.ErrClosed
 	}
+	defer end()
 	began := time.Now()
 	runtime.Gosched()
 	if waited := time.Since(began); waited > strained {
@@ -45,6 +48,6 @@ func (c *givingWay) Read(into []byte) (int, error) {
 }
 
 func (c *givingWay) Close() error {
-	c.once.Do(func() { close(c.closed) })
+	c.hangUp()
 	return c.Conn.Close()
 }

@@ -2,7 +2,9 @@ package fair
 
 import (
 	"net"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -37,7 +39,8 @@ func TestOnlyPublicConnectionsWaitAtTheTurnstileAndNoneOutlivesItsClosing(t *tes
 		}()
 		return conn, read
 	}
-	turnstile <- struct{}{} // as one does that is waiting for a core
+	leave, err := turnstile.Await(t.Context(), Client{}) // as one does that is waiting for a core
+	require.NoError(t, err)
 	_, public := reading("192.0.2.1")
 	evicted, closed := reading("192.0.2.2")
 	_, private := reading("10.0.0.1")
@@ -45,6 +48,29 @@ func TestOnlyPublicConnectionsWaitAtTheTurnstileAndNoneOutlivesItsClosing(t *tes
 	require.NoError(t, evicted.Close())
 	require.Error(t, <-closed)
 	require.Never(t, func() bool { return len(public) > 0 }, 20*strained, strained)
-	<-turnstile
+	leave()
 	require.NoError(t, <-public)
+}
+
+// [Turns] serves the least served address first, so each connection must wait there under its own.
+func TestConnectionsWaitAtTheTurnstileByAddress(t *testing.T) {
+	leave, err := turnstile.Await(t.Context(), Client{})
+	require.NoError(t, err)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer leave()
+	for _, ip := range []string{"192.0.2.1", "192.0.2.1", "192.0.2.1", "192.0.2.2"} {
+		conn, err := Listen(from{ip: ip}, 0).Accept()
+		require.NoError(t, err)
+		readers.Go(func() { _, _ = conn.Read(make([]byte, 1)) })
+	}
+	require.Eventually(t, func() bool {
+		waiting := map[Client]int{}
+		turnstile.change(func() {
+			for _, w := range turnstile.waiting {
+				waiting[w.client]++
+			}
+		})
+		return waiting[ClientAt("192.0.2.1:1")] == 3 && waiting[ClientAt("192.0.2.2:1")] == 1
+	}, 30*time.Second, time.Millisecond)
 }
