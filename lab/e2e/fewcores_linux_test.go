@@ -31,6 +31,14 @@ func TestALateRelayerOnFewCoresSettlesAGreatBacklog(t *testing.T) {
 	require.Zero(t, rehearseOn(t, 5, "../scenarios/backlog.toml"))
 }
 
+func TestSentriesOnFewCoresPassOnVotesAndPaymentsAmongStrangers(t *testing.T) {
+	if knownbug.OpenFor(t, "K16", 15*time.Minute) {
+		return
+	}
+	require.Zero(t, rehearseOn(t, 4, "../scenarios/strangers.toml"))
+	require.Zero(t, rehearseOn(t, 4, "../scenarios/strangers-full-volume.toml"))
+}
+
 func TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools(t *testing.T) {
 	t.Setenv("LARKSPURD_MEMPOOL_SIZE", "600")
 	require.Zero(t, rehearseOn(t, 5, "testdata/full-mempools.toml", "--set", "chain.node=standard", "--set", "load.rate=100"))

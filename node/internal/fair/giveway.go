@@ -16,7 +16,7 @@ var turnstile = NewTurns(1, time.Minute)
 // givingWay is a public client's connection. What is read from it is worked on only after all else that is ready to run.
 //
 // Go has no priorities. On a node that is short of cores, each step of each vote would otherwise wait behind every
-// connection that has something to say. With cores to spare this costs a microsecond. See journal/faults-on-four-cores.md.
+// connection that has something to say. See journal/faults-on-four-cores.md.
 type givingWay struct {
 	net.Conn
 	client Client
