@@ -52,7 +52,7 @@ No line of the profile is large now. Of 141 ms a second among 180, reading and w
 CometBFT spells out its tally for a debug line at every vote, which is 3.6.
 
 - From the plan to the switch all 244 running nodes have 0.12 cores each, and blocks take 2 to 4 s. A payment usually waits for two or three.
-- One in six waited for four to six, up to height 81, and the slowest for five. Why was not found. A node that is behind checks and passes on no transaction, which would fit.
+- One in six waited for four to six, up to height 81, and the slowest for five. In smaller runs, [such payments were in their first or second block, and were read late](the-slowest-payments.md).
 - The calls for leases are still quadratic while a block is late. They keep a standby from signing, so they were left as they are.
 - A node among 180 still wakes over 1,000 times a second. The loops of the guard and of catching up still run ten times a second.
 - Standard nodes get no bundles of votes. Nothing here was run with delay between the nodes.
