@@ -1,6 +1,6 @@
 # K16. Strangers overwhelm sentries that are short of cores (open)
 
-**Symptom.** Each scenario with strangers collapses when its 56 processes share four cores. Each run was stopped once that was plain, so none was audited.
+**Symptom.** Each scenario with strangers collapses when its 56 processes share four cores. Each run was stopped once that was plain, so none was audited. On eight cores the default volume passes, and the slowest payment waits 19 s.
 
 | Volume | Turnstile | Blocks under attack | Payments |
 |---|---|---|---|
