@@ -32,3 +32,22 @@ These were measured on a crowded machine, each by its own benchmark, so they do 
   With the SDK's own settings for those, one run on a busy machine did not finish in 330 s. So there is no fair figure for it.
 
 On a busy machine, once each, f060093's standard node then committed 913 a second at 2,225 µs. At a7a03f58 the standard node committed 1,817 at 1,119 µs, and the fast one 12,066 at 301. Whether the machine or the later code made those dearer than the table's was not separated.
+
+## Against the newest SDK, and at 30 GB
+
+These are of 56412970, three times in turn with the others, on a quiet machine that ran three networks at once. Each validator had four cores. In the first round the host starved f060093 and the stock node of CPU.
+
+| Node | Payments a second | µs | Most memory, GB |
+|---|---|---|---|
+| Stock SDK 0.55, with BlockSTM, on IAVL | 536 / 536 / 588 | 5,392 / 5,373 / 4,942 | 20.8 |
+| f060093, standard | 494 / 999 / 1,072 | 3,200 / 1,831 / 1,733 | 2.3 |
+| f060093, fast | 4,125 / 6,608 / 6,269 | 780 / 537 / 539 | |
+| Standard, on IAVL | 892 / 940 / 946 | 1,869 / 1,829 / 1,804 | 13.6 |
+| Standard, on the chunked store | 2,013 / 2,353 / 2,317 | 963 / 839 / 851 | 3.4 |
+| Fast | 15,787 / 17,772 / 17,316 | 236 / 212 / 218 | 5.3 |
+| Fast, one validator | 15,307 / 17,991 / 16,397 | 224 / 188 / 208 | 5.2 |
+| The same, with 30 GB and 20 million accounts | 9,072 / 9,950 / 10,021 | 408 / 373 / 370 | 5.3 |
+| That, at f060093 | unfinished / 2,879 / 3,403 | unfinished / 1,109 / 948 | |
+
+The fast node is 29 times the stock one or more, and the standard node about four times. **On IAVL it is only 1.6 to 1.8 times, where we wanted two.** The stock node was sent 30,000 payments just after it had built its state, and was not
+tried without BlockSTM at this size. On a small state it had carried 1,074 a second, so its figure here may flatter us. At 30 GB a payment cost 1.8 to 2.0 times as much as at 1 GB, where we wanted 1.5.
