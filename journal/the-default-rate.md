@@ -80,3 +80,8 @@ For the first 20 s or so after a start, the chunked store's scrub takes a third 
 - **Typed admission for a handler that is found to be all the SDK's.** Few real chains have one, so it would mostly speed up our own.
 - **A second instance of the application, for checks.** Applications keep state in the process, and lock files.
 - **Executing while the votes travel.** That is the SDK's optimistic execution, for which only an application's authors can vouch. Checks already use that time.
+
+## The whole scenario
+
+At e23b7cda, on 16 cores of a quiet machine, in turn with f060093, `default-rate.toml` passed three times without the audit's replay. The slowest payment waited 1.61, 1.60 and 1.60 s, nothing was refused, and a payment cost a validator 833, 862 and 843 µs.
+At d704c010 the slowest had waited 60.3, 18.2 and 6.7 s.

@@ -56,3 +56,15 @@ The slowest 1% waited at most 1.2 s, and L to L+1 took 0.73 to 0.78 s. A payment
 
 `default-rate.toml` ran beside `peak-small.toml`, and its standard nodes fell behind from the start. Its three results are in the order of how long the virtual machine waited for its host's cores.
 A tenth too little speed made a wait of a minute, so the standard node needs headroom more than it needs quicker rounds.
+
+## At 8612fbce
+
+Three runs, in turn with f060093, without the audit's replay. A million payments each, and none refused, lost or refunded.
+
+| Seconds that the machine's CPUs waited for the host's | Slowest: before the plan, syncing, across the switch, after | p99 across the switch | µs for a validator, and the lab |
+|---|---|---|---|
+| 3 | 1.89, 1.70, 2.13, 2.48 | 0.98 | 371, 389 |
+| 799 | 4.59, 4.03, 4.69, 1.66 | 3.29 | 442, 479 |
+| 3 | 2.00, 1.62, 2.13, 2.53 | 0.96 | 358, 369 |
+
+The second failed, since its wallets were up to 0.49 s late. It shows how little slack there is. In the third, a wallet that never resends waited 50.8 s, which is the length of the validator's pause.
