@@ -45,8 +45,9 @@ The rest came later, each the only rehearsal on its cores, though builds and a f
 | `seeds` | Passed | 8.7 | 2 of 115 |
 | `seeds-cut-off` | Passed | 12.5 | 5 of 111 |
 | `strangers`, **on eight cores** † | Passed. Under attack blocks were 4.1 times as far apart, where the aim is 1.5 | 19.2 | 2 of 181 |
+| `crashes` † | Passed. An earlier start was stopped after 4 s, as its cores were still in use | 15.1 | 3 of 146 |
 
-`TestAFaultThatNeverComesDueFailsTheRun` passed too. `make faults` has not been run as a whole, nor `strangers-full-volume` on the sixteen cores that it asks for.
+`TestAFaultThatNeverComesDueFailsTheRun` and the signer's slow test passed too. `make faults` has not been run as a whole, nor `strangers-full-volume` on the sixteen cores that it asks for.
 
 ## Strangers at full volume
 
