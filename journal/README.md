@@ -291,6 +291,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [The twenty-first internal review: the instrument](internal-review-21-instrument.md)
 - [The twenty-first internal review: signing, pulses and rounds](internal-review-21-consensus.md)
 - [The twenty-first internal review: the store, results and the index](internal-review-21-data.md)
+- [The twenty-second internal review: the promises, from outside](internal-review-22.md)
 - [The twenty-second internal review: seating a key that should not be](internal-review-22-seats.md)
 - [The twenty-second internal review: votes, the store and admission](internal-review-22-votes.md)
 - [The old set's last block must outlive it](the-last-block.md)
