@@ -294,6 +294,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [The twenty-second internal review: the promises, from outside](internal-review-22.md)
 - [The twenty-second internal review: seating a key that should not be](internal-review-22-seats.md)
 - [The twenty-second internal review: votes, the store and admission](internal-review-22-votes.md)
+- [The twenty-second internal review: late changes, and the model of following](internal-review-22-model.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ### Milestones

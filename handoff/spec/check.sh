@@ -26,12 +26,16 @@ properties=(
   "follow only_the_live_sit ONLY_READY LIVE_QUORUM"
   "follow a_day_behind_skips SMALL_STEPS"
   "follow enough_stay_seated FLOOR"
+  "follow no_borrowed_power STAKINGS_OWN ONLY_BONDED YOUNG_SET UNUSED_KEY"
+  "follow out_until_heard HEARD_SINCE NOT_HELD_BACK"
+  "follow the_cap_is_kept CAPPED BY_OPERATOR"
+  "follow only_removed_moves TAKE_NOTHING"
 )
 
 # Prints "holds" only if the search was whole, and "fails" only if it was the property that did.
 search() {
   rm -f pan pan.c # or a model that does not compile would get the last one's verdict
-  "$spin" "$@" -a "$model.pml" >report && "${CC:-cc}" -w -O1 -DSAFETY -DNOREDUCE -o pan pan.c || return 0
+  "$spin" "$@" -a "$model.pml" >report && "${CC:-cc}" -w "$optimise" -DSAFETY -DNOREDUCE -o pan pan.c || return 0
   ./pan -m1000000 -w22 >report
   if grep -q 'assertion violated' report && ! grep -q 'invalid array index' report; then
     echo fails
@@ -41,8 +45,9 @@ search() {
 }
 
 expect() {
-  local subject=$1 verdict=$2 condition=$3
+  local subject=$1 verdict=$2 condition=$3 optimise=-O1
   shift 3
+  [ "$verdict" = holds ] || optimise=-O0 # a failure takes longer to compile than to find
   if [ "$(search "$@")" != "$verdict" ]; then
     cat report
     echo "Expected that $subject $verdict $condition." >&2

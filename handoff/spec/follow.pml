@@ -1,5 +1,5 @@
 /*
- * Following another chain: whether one operator's opt-in counts, and how seats move. The two share no state, so each run
+ * Following another chain, in five parts: proofs, keys, steps, absences and the cap. They share no state, so each run
  * is of one of them. Rules are removed as in changeover.pml, with -DWITHOUT=NAME.
  */
 
@@ -11,6 +11,17 @@
 #define LIVE_QUORUM    6 /* no change is made that lacks one */
 #define SMALL_STEPS    7 /* a day's steps move no more than the turnover */
 #define FLOOR          8 /* no step is taken towards too few */
+#define STAKINGS_OWN   9 /* a set counts only if the provider's staking chose it */
+#define ONLY_BONDED   10 /* only a bonded validator opts in */
+#define YOUNG_SET     11 /* a new claim to a key counts only against a set that was within the trusting period */
+#define HEARD_SINCE   12 /* the absent stay suspended while their heartbeat is from before */
+#define CAPPED        13 /* what is above the cap goes to the others */
+#define BY_OPERATOR   14 /* a removal caps an operator's seats together */
+#define TAKE_NOTHING  15 /* a removal's limit is no lower than what the largest has */
+
+/* No code enforces these two. They are assumed, and are removed in the same way. */
+#define UNUSED_KEY    16 /* a key's holder does not register it once a stranger has had it bonded */
+#define NOT_HELD_BACK 17 /* a heartbeat that has not landed when its sender is judged absent never does */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -50,6 +61,76 @@ inline proofs() {
 	:: atomic { waiting && !frozen && !(RULE(WAIT_DELAY) && unreported) -> undone = waiting < counts; counts = waiting; waiting = 0 }
 	:: atomic { unreported -> unreported = false; frozen = true; waiting = (RULE(DISCARD) -> 0 : waiting) }
 	:: atomic { frozen -> frozen = false; beforeRecovery = headers }
+	:: break
+	od
+}
+
+/* ---- Keys. A stranger registers another's key with the provider's staking, and opts in. Every header is true. ---- */
+
+byte made, aged;                /* headers up to aged are older than the trusting period */
+byte strangers, bonded, listed; /* by header: the key's record is the stranger's, is bonded, and a list has the key sign */
+byte setWaits, setRefused, setCounts;
+bool claimWaits, claimCounts;
+byte agedAtClaim, waitedAtClaim;
+
+#define Signs(n)    In(bonded | listed, n)
+#define Unstaked(n) (RULE(STAKINGS_OWN) && In(listed, n)) /* a list's total is not staking's: that is assumed */
+#define Holds(n)    (Signs(n) && !Unstaked(n))
+#define HasKey      (Holds(setCounts) || Holds(setWaits) || Holds(setRefused))
+#define Newest      (setWaits -> setWaits : (setRefused -> setRefused : setCounts))
+#define Young(n)    (aged < n && n <= made)
+#define TooLate(n)  (RULE(YOUNG_SET) && n && n <= agedAtClaim)
+
+/* A key is free once its validator has unbonded, which takes longer than the trusting period. */
+#define MayOwn(stranger) (In(strangers, made) == stranger || bonded >> aged + 1 == 0)
+
+/* follow.Keeper.ProveSet and ProveOptIn */
+#define Claim(n) \
+	:: d_step { Young(n) && !setWaits && n > Newest -> setWaits = n } \
+	:: d_step { Young(n) && !claimWaits && !claimCounts && n >= setCounts && In(strangers, n) && HasKey && \
+		(In(bonded, n) || !RULE(ONLY_BONDED)) -> claimWaits = true; agedAtClaim = aged; waitedAtClaim = setWaits }
+
+/* proofs.apply. The floor may refuse any set but the first. */
+inline apply(ripe) {
+	if
+	:: setRefused && !Unstaked(setRefused) -> setCounts = setRefused; setRefused = 0
+	:: setCounts
+	:: else
+	fi;
+	if
+	:: ripe && !TooLate(setCounts) -> claimCounts = true; claimWaits = false; agedAtClaim = 0; waitedAtClaim = 0
+	:: else
+	fi;
+	claimCounts = claimCounts && HasKey
+}
+
+inline keys() {
+	do
+	:: atomic { made < HEADERS ->
+		if
+		:: MayOwn(true) -> strangers = strangers | 2 << made
+		:: MayOwn(false) && !(RULE(UNUSED_KEY) && strangers & bonded)
+		fi;
+		made++;
+		if
+		:: bonded = bonded | 1 << made
+		:: skip
+		fi;
+		if
+		:: listed = listed | 1 << made
+		:: skip
+		fi }
+	:: d_step { aged < made -> aged++ }
+	Claim(1) Claim(2) Claim(3) Claim(4)
+	:: atomic { setWaits || claimWaits -> /* waits end in the order in which they began */
+		if
+		:: setWaits -> setRefused = setWaits; setWaits = 0
+		:: skip
+		fi;
+		if
+		:: claimWaits && !(setWaits && setWaits == waitedAtClaim) -> apply(true)
+		:: true -> apply(false)
+		fi }
 	:: break
 	od
 }
@@ -100,11 +181,105 @@ inline seats() {
 	od
 }
 
+/* ---- Absences, of one candidate. A tick is a step, and a heartbeat may live for any number of them. ---- */
+
+#define TICKS 5
+
+byte tick = 1, expired;         /* heartbeats that name a time up to expired no longer count */
+byte sent, heard, suspended, lastAbsent; /* times, or 0 */
+bool hasSeat, seatedUnheard;
+
+inline absences() {
+	do
+	:: d_step { tick < TICKS -> tick++ }
+	:: d_step { expired + 1 < tick -> expired++; heard = (heard > expired -> heard : 0) }
+	:: d_step { !hasSeat -> sent = tick }
+	:: d_step { !hasSeat && sent > expired && sent > heard -> heard = sent } /* Keeper.Heartbeat */
+	:: atomic { true -> /* a block: Seats.judge, and then Seats.Next, which may lack a live quorum for either change */
+		if
+		:: suspended == tick || RULE(HEARD_SINCE) && heard && heard < suspended && !hasSeat
+		:: else -> suspended = 0
+		fi;
+		if
+		:: hasSeat && sent < tick -> suspended = tick; lastAbsent = tick; sent = (RULE(NOT_HELD_BACK) -> 0 : sent)
+		:: skip
+		fi;
+		if
+		:: hasSeat && suspended -> hasSeat = false
+		:: !hasSeat && !suspended && heard -> hasSeat = true; seatedUnheard = heard < lastAbsent
+		:: skip
+		fi }
+	od
+}
+
+/* ---- The cap, with the code's own arithmetic. Four operators have five seats: the first is changing keys, and has seats 0 and 1. ---- */
+
+#define SEATS 5
+#define UNITS 12
+#define CAP   4
+#define Max(a, b)  ((a) > (b) -> (a) : (b))
+#define Sum(of)    (of[0] + of[1] + of[2] + of[3] + of[4])
+#define Count(of)  ((of[0] > 0) + (of[1] > 0) + (of[2] > 0) + (of[3] > 0) + (of[4] > 0))
+#define Equal(n)   ((UNITS - 1) / (n) + 1)
+#define Own(of, n) (n == 0 -> of[0] + of[1] : (n == 1 -> 0 : of[n]))
+
+byte had[SEATS];
+bool aboveCap, takenFrom;
+hidden byte weight[SEATS], has[SEATS], i, most, largest, spare, sum, given;
+
+/* Set.Capped, from weight to has */
+inline capped(limit) {
+	most = Max(limit, Equal(Count(weight)));
+	for (i : 0 .. SEATS - 1) { has[i] = 0 }
+	i = 0; spare = UNITS;
+	do
+	:: i == SEATS -> break
+	:: i < SEATS && RULE(CAPPED) && weight[i] * spare > most * Sum(weight) -> has[i] = most; spare = spare - most; weight[i] = 0; i = 0
+	:: else -> i++
+	od;
+	sum = 0; given = 0;
+	for (i : 0 .. SEATS - 1) {
+		sum = sum + weight[i];
+		has[i] = has[i] + sum * spare / Sum(weight) - given;
+		given = sum * spare / Sum(weight)
+	}
+}
+
+/* Nobody has more than the limit, or an equal share if they are too few for that. */
+inline noneAbove(limit) {
+	for (i : 0 .. SEATS - 1) { aboveCap = aboveCap || Own(has, i) > Max(limit, Equal(Count(has) - (has[0] && has[1]))) }
+}
+
+/* Any powers at all stand for the candidates' stakes, or for the seats that a removal has left. */
+inline shares() {
+	do
+	:: d_step { Sum(had) < UNITS -> had[from]++ }
+	:: d_step { from < SEATS - 1 -> from++ }
+	:: from == SEATS - 1 && Sum(had) > 0 -> break
+	od;
+	if
+	:: d_step { !had[1] -> /* a step's target, in which an operator has one key */
+		for (i : 0 .. SEATS - 1) { weight[i] = had[i] }
+		capped(CAP); noneAbove(CAP); skip }
+	:: d_step { /* Set.refilled, for the absent and the barred alike */
+		largest = CAP;
+		for (i : 0 .. SEATS - 1) { weight[i] = (RULE(BY_OPERATOR) -> Own(had, i) : had[i]); largest = Max(largest, weight[i]) }
+		largest = (RULE(TAKE_NOTHING) -> largest : CAP);
+		capped(largest);
+		largest = CAP;
+		for (i : 0 .. SEATS - 1) { largest = Max(largest, Own(had, i)); takenFrom = takenFrom || Own(has, i) < Own(had, i) }
+		noneAbove(largest); skip }
+	fi
+}
+
 active proctype world() {
 	byte from, to, amount;
-	if
+	if /* the smallest first, so that a search for a failure is short */
+	:: true -> absences()
+	:: true -> shares()
 	:: true -> proofs()
 	:: true -> seats()
+	:: true -> keys()
 	fi
 }
 
@@ -118,9 +293,14 @@ active proctype world() {
 #define only_the_live_sit    (!seatedDead && Quorum(running))
 #define a_day_behind_skips   (Skips4(0) && Skips4(4) && Skips4(8) && Skips4(12))
 #define enough_stay_seated   (Size(Seated) >= FEWEST)
+#define no_borrowed_power    (!(claimCounts && In(listed | bonded & ~strangers, setCounts)))
+#define out_until_heard      (!seatedUnheard)
+#define the_cap_is_kept      (!aboveCap)
+#define only_removed_moves   (!takenFrom)
 
 #ifndef PROPERTY
-#define PROPERTY (no_forgery_counts && no_proof_is_undone && only_the_live_sit && a_day_behind_skips && enough_stay_seated)
+#define PROPERTY (no_forgery_counts && no_proof_is_undone && only_the_live_sit && a_day_behind_skips && enough_stay_seated && \
+	no_borrowed_power && out_until_heard && the_cap_is_kept && only_removed_moves)
 #endif
 
 never { do :: assert(PROPERTY) od }
