@@ -63,3 +63,5 @@ With steps of 5 s, absence is judged over about ten blocks. In three of the seed
 - A courier needs named clients on both chains, so the provider must be linked in the usual way, though following needs only one of them.
 - The lab's fork is a header signed with the hub's keys. No two halves of a hub have run apart.
 - No hub of over seven validators has been followed on processes.
+
+Seeds 10000003 and 10000023 each passed once on eight cores, at be74b3fe, with no change made for them. Why they failed on three was not traced. At 5efe3edc, `make follow` passed, and so did the demo with the route `["follow", "staking"]`.
