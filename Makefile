@@ -38,7 +38,7 @@ bench: build
 	go build -C lab -tags icsconsumer -o ../bin/bench-baseline ./bench/baseline
 	go build -C lab -tags icsconsumer -o ../bin/ ./bench/baseline/sovereignd ./bench/baseline/consumerd
 
-# The table in docs/research/figures.md: this version, the first working one and stock ICS, three times each.
+# The table in docs/figures.md: this version, the first working one and stock ICS, three times each.
 baseline: bench
 	lab/bench/baseline/compare.sh out/baseline
 

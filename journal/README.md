@@ -42,7 +42,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - An extension's files are synced only if `extension-folders` names their folder.
 - wasmvm runs what it has compiled [without checking it for damage](a-cosmwasm-chain.md#what-we-had-not-expected). The node looks for that as it runs, but a query can meet it first. The example's fee market is our own: Skip's was not tested.
 
-**Speed and links.** [The figures](../docs/research/figures.md) has the runs.
+**Speed and links.** [The figures](../docs/figures.md) has the runs.
 
 - **[At one site, 4,000 transactions a second is missed](across-continents.md#the-last-runs):** the chain commits 3,665. In `peak.toml` the slowest waits 6.6 to 7.1 s, which meets the limit of 8 but not the aim of 5.
   The code from before that work was compared, run for run, only in `peak.toml` and `state-race.toml`, and its runs were stopped early.
@@ -299,6 +299,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 
 ### Milestones
 
+- What was measured of upstream software before the design: [consensus](research-consensus.md), [the protocol](research-protocol.md), [state](research-state.md) and [the ICS changeover](research-stock.md)
 - [The first working version](first-working-version.md)
 - [What stood between `rough.toml` and a pass](rough-rehearsal.md)
 - [The baseline: how much better than stock?](baseline.md)

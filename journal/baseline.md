@@ -1,6 +1,6 @@
 # The baseline: how much better than stock?
 
-**Problem.** [The research](../docs/research/stock.md) timed the stock ICS changeover with another client, another relayer and an empty
+**Problem.** [The research](research-stock.md) timed the stock ICS changeover with another client, another relayer and an empty
 state. Its 31 s could not be set beside any figure of ours.
 
 ## How to put stock through the same rehearsal
@@ -30,7 +30,7 @@ a second way, the stock application answers that query from `x/upgrade`'s state.
 
 - **Done perfectly, at this size, stock is good.** A restart costs its users 2 to 4 s. Most of the rest is the filter, which a team can delete.
 - **What a team cannot delete is the fixed height.** Late, the old set hands over with none of the new set ready (4.5), and the chain stops
-  until it is. That is seconds for 100 MB. For 30 GB it is [however much of a sync](../docs/research/state.md) is left.
+  until it is. That is seconds for 100 MB. For 30 GB it is [however much of a sync](research-state.md) is left.
 - **The broken link** (2.1, 2.8, 2.9, 3.2, 3.8) is the one whose relayer only skips, and slept through the switch. Its client stayed below L, with 152
   to 261 packets pending. It is stuck and not damaged: the expert's one update frees it.
 - **1.7** is a promise that stock never made. A node that joined by state sync says "not found" of a payment saved before it joined.

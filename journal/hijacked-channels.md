@@ -2,7 +2,7 @@
 
 ## The problem
 
-The provider handshake names no consumer. `docs/research/protocol.md` reproduces two ways of putting a stranger's
+The provider handshake names no consumer. [The research on the protocol](research-protocol.md) reproduces two ways of putting a stranger's
 validator into the swapped set: launch a second consumer on the same connection before the handshake ends, or open a
 second channel and deliver first.
 

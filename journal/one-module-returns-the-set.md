@@ -4,7 +4,7 @@
 
 CometBFT halts every node, after the block is decided, if an update names a key twice, removes one that it lacks, or
 leaves the set empty or too heavy. The stock consumer works its removals out from staking's last powers, and
-`docs/research/protocol.md` reproduces a halt from that: a validator that bonds in block H. It also lists other ways
+[The research on the protocol](research-protocol.md) reproduces a halt from that: a validator that bonds in block H. It also lists other ways
 in which the stock modules go wrong once the signers are no longer staking's.
 
 ## Options

@@ -51,7 +51,7 @@ Write the trees while the votes are under way. Keep a relay's gas estimate from 
 
 ## On a quiet machine
 
-With those changes, and the relayers', [three runs of d704c010](../docs/research/figures.md#a-failure-at-peak-traffic) had no wait of 3 s. One run of a7a03f58, on another machine, had 2.76 s.
+With those changes, and the relayers', [three runs of d704c010](../docs/figures.md#a-failure-at-peak-traffic) had no wait of 3 s. One run of a7a03f58, on another machine, had 2.76 s.
 The slowest 1% waited at most 1.2 s, and L to L+1 took 0.73 to 0.78 s. A payment cost a validator 446 to 485 µs, and the lab 408 to 442. In each run the slowest of all came after the switch, and was not traced.
 
 `default-rate.toml` ran beside `peak-small.toml`, and its standard nodes fell behind from the start. Its three results are in the order of how long the virtual machine waited for its host's cores.
