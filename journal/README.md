@@ -306,6 +306,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [1,500 payments a second, from 7 validators to 180](scale.md)
 - [Before the full size: what could be tried on one machine](before-full-size.md)
 - [Larkspur at full size](full-size.md)
+- [The harder target, on many machines](the-harder-target.md)
 - [Both kinds of node, checked after the fixes](both-kinds-checked.md)
 - [A hundred handoffs](a-hundred-handoffs.md)
 - [Ten times the state, the rate and the links, on paper](ten-times.md)
