@@ -82,7 +82,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - `strangers.toml`, in which anonymous peers attack every public node, passes on 32 cores with each kind of node. On one 8-core machine it passed with standard nodes and with fast ones, but saturated it with a mix. The attackers' volume was cut after its first failures (0008d6e). At [the earlier volume](../lab/scenarios/strangers-full-volume.toml) it has passed on 32 cores, and [collapses on 8](attacking-our-own-nodes.md#where-it-stands).
 - Strangers can still delay a joiner to which no listed peer offers a snapshot, by [a turn for each of their connections](closing-the-sixth-review.md#an-endless-snapshot-among-strangers).
 - Guarded nodes that only unlisted stock nodes join [may need an operator](closing-the-sixth-review.md#a-dialled-stranger-without-a-guard) to resume after a stall.
-- Anonymous peers can still slow a node that lists no peers, in [the swarm](swarm-among-strangers.md#limits) and in [the mempool](mempool-among-strangers.md#what-is-left). Floods by volume, gRPC and REST [are not tested](../docs/reference/attacks.md#what-this-does-not-show).
+- Anonymous peers can still slow a node that lists no peers, in [the swarm](swarm-among-strangers.md#limits) and in [the mempool](mempool-among-strangers.md#what-is-left). Floods by volume, gRPC and REST [are not tested](../lab/rehearsal/stranger/README.md#what-this-does-not-show).
 
 **Tests and names.**
 

@@ -23,7 +23,7 @@ Numbers are those of [the promises](../docs/reference/promises.md). The recorder
 | Light clients follow, and the new set is the source's | 2, 5.2 to 5.4, 6.2, 6.3 | The audit alone | Kept |
 | A packet settles once, and in time | 3 | `packet-once`, `packet-in-time`; the audit | Kept |
 | Nobody waits over 60 s, and a whole set that crashed resumes by itself | 4, the guard | `waits`; the audit | Kept, but for findings 1 and 2 |
-| Strangers cost time only | 6.7, [the attacks](../docs/reference/attacks.md) | All of the above, under all 39 attacks | Kept |
+| Strangers cost time only | 6.7, [the attacks](../lab/rehearsal/stranger/README.md) | All of the above, under all 39 attacks | Kept |
 | A courier counts as a relayer | 6.9 | Not run here | |
 
 ## Method

@@ -5,7 +5,7 @@ to turn any of it off. Yet `docs/adopting.md` called the throughput work optiona
 give up its own mempool, in order to change hands.
 
 **What we did.** Package `node` now runs CometBFT's own parts, and `node/fast` replaces them through one file, `node/parts.go` (a35aff8).
-[One page](../docs/reference/cometbft.md) lists what is left, and a test keeps it complete.
+[One page](../internal/compat/README.md) lists what is left, and a test keeps it complete.
 
 ## The seam
 

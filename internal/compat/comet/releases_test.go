@@ -13,7 +13,7 @@ import (
 func TestTheHooksHaveBeenReadAgainstThisRelease(t *testing.T) {
 	release, err := exec.CommandContext(t.Context(), "go", "list", "-m", "-f", "{{.Version}}", "github.com/cometbft/cometbft").Output()
 	require.NoError(t, err)
-	page, err := os.ReadFile("../../../docs/reference/cometbft.md")
+	page, err := os.ReadFile("../README.md")
 	require.NoError(t, err)
 	_, read, _ := strings.Cut(string(page), "Each hook has been read against")
 	read, _, _ = strings.Cut(read, "\n")

@@ -3,7 +3,7 @@
 set -euo pipefail
 
 if [ $# -ne 2 ]; then
-  echo "usage: $0 DIR NAME    # DIR is the --out of the rehearsal that docs/reference/audit.md names" >&2
+  echo "usage: $0 DIR NAME    # DIR is the --out of the rehearsal that lab/audit/README.md names" >&2
   exit 2
 fi
 specimen="$(cd "$(dirname "$0")" && pwd)/$2.zip"

@@ -53,7 +53,7 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 				}
 			default:
 				if s, err = scenario.Read(args[0], settings...); err != nil {
-					err = fmt.Errorf("%w\nlab/scenarios/demo.toml is an example, and docs/reference/scenarios.md lists every key", err)
+					err = fmt.Errorf("%w\nlab/scenarios/demo.toml is an example, and lab/scenarios/README.md lists every key", err)
 				}
 			}
 			if err == nil {

@@ -1,4 +1,4 @@
-// Package report turns a rehearsal's record into a verdict: report.json as docs/reference/scenarios.md
+// Package report turns a rehearsal's record into a verdict: report.json as lab/scenarios/README.md
 // specifies it, report.html, and plain text. Every figure is computed from the record.
 package report
 
