@@ -91,3 +91,5 @@ These are estimates, with no room for a mistake. They take the 2.5 s for each ma
 
 At a smaller scale, [30 validators handed over to 70](../lab/bench/scale/many-voters.toml) on one machine at 93ef9cc, with Larkspur's kills and departures, 2 s blocks and 20 payments a second. It passed, and the slowest payment waited 3.2 s.
 That is the most validators that the present consensus relay and signed roll call have had.
+
+![The report of the run at a75ed47, in which 80 validators hand over to 180](full-size.png)
