@@ -16,10 +16,10 @@ import (
 // mostChannels is CometBFT's limit. A node with more fails every handshake.
 const mostChannels = 16
 
-// peerMessages returns the cells of each row of the table in docs/reference/peer-messages.md.
+// peerMessages returns the cells of each row of the table in node/messages.md.
 func peerMessages(t *testing.T) (rows [][]string) {
 	t.Helper()
-	page, err := os.ReadFile("../docs/reference/peer-messages.md")
+	page, err := os.ReadFile("messages.md")
 	require.NoError(t, err)
 	for _, row := range regexp.MustCompile(`(?m)^\| (.*) \|$`).FindAllStringSubmatch(string(page), -1) {
 		cells := strings.Split(row[1], "|")
@@ -46,7 +46,7 @@ func TestEveryChannelThatANodeOpensIsDocumented(t *testing.T) {
 			require.True(t, slices.ContainsFunc(rows, func(row []string) bool {
 				has := strings.ToLower(row[len(row)-1])
 				return strings.Contains(row[0], fmt.Sprintf("`0x%02x`", channel)) && (has == "both" || has == kind)
-			}), "docs/reference/peer-messages.md has no row for channel %#02x of a %s node", channel, kind)
+			}), "node/messages.md has no row for channel %#02x of a %s node", channel, kind)
 		}
 	})
 }
