@@ -45,7 +45,7 @@ Its 56 processes [only just fit on 8 cores](attacking-our-own-nodes.md#where-it-
 
 ## Wallets
 
-Stock CosmJS against single nodes, in `rough.toml`. [Interop](../docs/reference/interop.md#wallets-that-use-one-node) says what "stock" is.
+Stock CosmJS against single nodes, in `rough.toml`. [Interop](../lab/interop/README.md#wallets-that-use-one-node) says what "stock" is.
 
 | Nodes | Saved | Threw, and was saved | Threw in all |
 |---|---|---|---|

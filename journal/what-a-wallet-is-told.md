@@ -56,7 +56,7 @@ of its own, to tell a stall from a partition. But there is a third answer, which
 
 ## What CosmJS saw
 
-`compare-wallets.sh` on `rough.toml`, with four wallets on each node and on the gateway. [Interop](../docs/reference/interop.md#wallets-that-use-one-node) says what "stock" is. One run each, on the same busy machine.
+`compare-wallets.sh` on `rough.toml`, with four wallets on each node and on the gateway. [Interop](../lab/interop/README.md#wallets-that-use-one-node) says what "stock" is. One run each, on the same busy machine.
 
 | Nodes | Saved | Threw, and was saved | Threw, and was not | The audit |
 |---|---|---|---|---|
