@@ -53,6 +53,8 @@ type Roll struct {
 	Absent, Ready, Live AddressSet
 	// Heartbeats say when each of the ready was heard.
 	Heartbeats Heartbeats
+	// Earliest is the earliest time that a heartbeat which lands from now on can name.
+	Earliest time.Time
 	// Barred may never sign again. Shed are left out of whatever is offered.
 	Barred, Shed AddressSet
 	// Held says that the seats are not, or could not yet be, changed as offered.
@@ -103,9 +105,9 @@ func (s Seats) judge(f Following, roll Roll) Seats {
 		missed[m.Address]++
 	}
 	for address, since := range s.Suspended {
-		// A heartbeat can outlive a short step, and one from before an absence must not win the seat back.
-		heard, ready := roll.Heartbeats[address]
-		if roll.Now.Time.Sub(since) < f.Step || ready && heard.Time.Before(since) && !s.Set.Has(address) {
+		// A heartbeat can outlive a short step. One from before an absence must not win the seat back, whether it has landed or yet may.
+		earliest := cmp.Or(roll.Heartbeats[address].Time, roll.Earliest)
+		if roll.Now.Time.Sub(since) < f.Step || earliest.Before(since) && !s.Set.Has(address) {
 			suspended[address] = since
 		}
 	}

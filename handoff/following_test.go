@@ -35,7 +35,7 @@ func (f *follower) blocks(count int, absent ...int) {
 	for range count {
 		f.Now, f.Absent = at(f.Now.Height+1), addresses(absent...)
 		f.Live = addresses(slices.DeleteFunc(span(0, 12), func(n int) bool { return slices.Contains(absent, n) })...)
-		f.Ready = f.Live
+		f.Ready, f.Earliest = f.Live, f.Now.Time
 		f.Seats = f.Next(following, f.Roll)
 	}
 }

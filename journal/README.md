@@ -689,3 +689,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K14. Tests had been made milder (open)](bug-K14-milder-tests.md)
 - [K15. A great backlog can outlast the drain (open)](bug-K15-backlog.md)
 - [K16. Strangers overwhelm sentries that are short of cores (open)](bug-K16-strangers-on-few-cores.md)
+- [Two flaws of following that the model showed](bug-follow-what-time-outdates.md)

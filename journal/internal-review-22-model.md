@@ -25,7 +25,7 @@ No mistake was found in the product changes of those commits, but for the second
 Each failing run was read, to see that it fails for the reason meant. The whole search grew from 223,343 states to 1,540,297.
 `make spec` took 90 s before and 86 s after, one run each on a shared machine: searches that are meant to fail are now compiled without optimisation.
 
-**Two properties hold only by an assumption that no code enforces.** Each is removed like a rule, so `check.sh` prints its run. Both were found by reading and shown in the model. Neither was tried on the Go code, or mended.
+**Two properties hold only by an assumption that no code enforces.** Each is removed like a rule, so `check.sh` prints its run. Both were found by reading and shown in the model. Neither was tried on the Go code then. [Both have been mended since](bug-follow-what-time-outdates.md).
 
 - `UNUSED_KEY`. A stranger bonds another's public key and opts in. It unbonds, and the holder then registers that same key. If no set without the key has counted in that whole
   unbonding period, the entry has not lapsed, and the stranger has the holder's power until the holder opts in. The guide now warns of it.

@@ -26,8 +26,8 @@ properties=(
   "follow only_the_live_sit ONLY_READY LIVE_QUORUM"
   "follow a_day_behind_skips SMALL_STEPS"
   "follow enough_stay_seated FLOOR"
-  "follow no_borrowed_power STAKINGS_OWN ONLY_BONDED YOUNG_SET UNUSED_KEY"
-  "follow out_until_heard HEARD_SINCE NOT_HELD_BACK"
+  "follow no_borrowed_power STAKINGS_OWN ONLY_BONDED YOUNG_SET PROVE_AGAIN"
+  "follow out_until_heard HEARD_SINCE MAY_YET_LAND"
   "follow the_cap_is_kept CAPPED BY_OPERATOR"
   "follow only_removed_moves TAKE_NOTHING"
 )

@@ -18,10 +18,8 @@
 #define CAPPED        13 /* what is above the cap goes to the others */
 #define BY_OPERATOR   14 /* a removal caps an operator's seats together */
 #define TAKE_NOTHING  15 /* a removal's limit is no lower than what the largest has */
-
-/* No code enforces these two. They are assumed, and are removed in the same way. */
-#define UNUSED_KEY    16 /* a key's holder does not register it once a stranger has had it bonded */
-#define NOT_HELD_BACK 17 /* a heartbeat that has not landed when its sender is judged absent never does */
+#define PROVE_AGAIN   16 /* a claim lapses before a set that is a trusting period later than its key was last seen bonded */
+#define MAY_YET_LAND  17 /* the absent stay suspended while a heartbeat from before could still land */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -71,7 +69,8 @@ byte made, aged;                /* headers up to aged are older than the trustin
 byte strangers, bonded, listed; /* by header: the key's record is the stranger's, is bonded, and a list has the key sign */
 byte setWaits, setRefused, setCounts;
 bool claimWaits, claimCounts;
-byte agedAtClaim, waitedAtClaim;
+byte claimed, waitedAtClaim;
+byte agedAt[HEADERS + 1];       /* what aged was when each header was made */
 
 #define Signs(n)    In(bonded | listed, n)
 #define Unstaked(n) (RULE(STAKINGS_OWN) && In(listed, n)) /* a list's total is not staking's: that is assumed */
@@ -79,7 +78,10 @@ byte agedAtClaim, waitedAtClaim;
 #define HasKey      (Holds(setCounts) || Holds(setWaits) || Holds(setRefused))
 #define Newest      (setWaits -> setWaits : (setRefused -> setRefused : setCounts))
 #define Young(n)    (aged < n && n <= made)
-#define TooLate(n)  (RULE(YOUNG_SET) && n && n <= agedAtClaim)
+#define TooLate(n)  (RULE(YOUNG_SET) && n && n <= agedAt[claimed])
+#define Seen(n)     (claimed > agedAt[n] || claimCounts && Holds(setCounts) && setCounts > agedAt[n])
+#define Outdated(n) (RULE(PROVE_AGAIN) && !Seen(n))
+#define Forget(n)   agedAt[n] = (n > aged || n == setWaits || n == setRefused || n == setCounts || n == claimed -> agedAt[n] : 0) /* for fewer states */
 
 /* A key is free once its validator has unbonded, which takes longer than the trusting period. */
 #define MayOwn(stranger) (In(strangers, made) == stranger || bonded >> aged + 1 == 0)
@@ -88,20 +90,22 @@ byte agedAtClaim, waitedAtClaim;
 #define Claim(n) \
 	:: d_step { Young(n) && !setWaits && n > Newest -> setWaits = n } \
 	:: d_step { Young(n) && !claimWaits && !claimCounts && n >= setCounts && In(strangers, n) && HasKey && \
-		(In(bonded, n) || !RULE(ONLY_BONDED)) -> claimWaits = true; agedAtClaim = aged; waitedAtClaim = setWaits }
+		(In(bonded, n) || !RULE(ONLY_BONDED)) -> claimWaits = true; claimed = n; waitedAtClaim = setWaits }
 
 /* proofs.apply. The floor may refuse any set but the first. */
 inline apply(ripe) {
 	if
-	:: setRefused && !Unstaked(setRefused) -> setCounts = setRefused; setRefused = 0
+	:: setRefused && !Unstaked(setRefused) -> claimCounts = claimCounts && !Outdated(setRefused); setCounts = setRefused; setRefused = 0
 	:: setCounts
 	:: else
 	fi;
 	if
-	:: ripe && !TooLate(setCounts) -> claimCounts = true; claimWaits = false; agedAtClaim = 0; waitedAtClaim = 0
+	:: ripe && !TooLate(setCounts) -> claimCounts = !Outdated(setCounts); claimWaits = false; waitedAtClaim = 0
 	:: else
 	fi;
-	claimCounts = claimCounts && HasKey
+	claimCounts = claimCounts && HasKey;
+	claimed = (claimWaits || claimCounts -> claimed : 0);
+	Forget(1); Forget(2); Forget(3); Forget(4)
 }
 
 inline keys() {
@@ -109,9 +113,9 @@ inline keys() {
 	:: atomic { made < HEADERS ->
 		if
 		:: MayOwn(true) -> strangers = strangers | 2 << made
-		:: MayOwn(false) && !(RULE(UNUSED_KEY) && strangers & bonded)
+		:: MayOwn(false)
 		fi;
-		made++;
+		made++; agedAt[made] = aged;
 		if
 		:: bonded = bonded | 1 << made
 		:: skip
@@ -120,7 +124,7 @@ inline keys() {
 		:: listed = listed | 1 << made
 		:: skip
 		fi }
-	:: d_step { aged < made -> aged++ }
+	:: d_step { aged < made -> aged++; Forget(aged) }
 	Claim(1) Claim(2) Claim(3) Claim(4)
 	:: atomic { setWaits || claimWaits -> /* waits end in the order in which they began */
 		if
@@ -197,11 +201,11 @@ inline absences() {
 	:: d_step { !hasSeat && sent > expired && sent > heard -> heard = sent } /* Keeper.Heartbeat */
 	:: atomic { true -> /* a block: Seats.judge, and then Seats.Next, which may lack a live quorum for either change */
 		if
-		:: suspended == tick || RULE(HEARD_SINCE) && heard && heard < suspended && !hasSeat
+		:: suspended == tick || !hasSeat && (heard -> RULE(HEARD_SINCE) && heard < suspended : RULE(MAY_YET_LAND) && expired + 1 < suspended)
 		:: else -> suspended = 0
 		fi;
 		if
-		:: hasSeat && sent < tick -> suspended = tick; lastAbsent = tick; sent = (RULE(NOT_HELD_BACK) -> 0 : sent)
+		:: hasSeat && sent < tick -> suspended = tick; lastAbsent = tick
 		:: skip
 		fi;
 		if

@@ -157,6 +157,7 @@ func TestOnlyWhatARecordProvesAndTheChainLacksIsPaidFor(t *testing.T) {
 		"one that is known":           {details: tag("Alder"), known: followtypes.OptIn{Entry: alder}},
 		"one that the terms deny":     {details: tag("Alder"), denied: true},
 		"one that has lapsed":         {details: tag("Lapsed"), want: []string{"Lapsed"}},
+		"one that is outdated":        {details: tag("Alder"), known: followtypes.OptIn{Entry: alder, Outdated: true}, want: []string{"Alder"}},
 		"another operator's tag":      {details: tag("Copied")},
 		"a new key on the provider":   {details: tag("Alder"), known: followtypes.OptIn{Entry: &followtypes.Entry{Tag: alder.Tag}}, want: []string{"Alder"}},
 		"a new listing":               {details: tag("Birch"), known: followtypes.OptIn{Entry: alder}, want: []string{"Birch"}},

@@ -23,7 +23,7 @@ const (
 )
 
 // optInProver shows the chain who has opted in or out. It goes by the difference between the provider's records
-// and the chain's entries, so it also proves a tag again after its entry has lapsed, or its validator has a new key.
+// and the chain's entries, so it also proves a tag again after its entry has lapsed or is outdated, or its validator has a new key.
 type optInProver struct {
 	follower
 	line  *line
@@ -35,6 +35,7 @@ type choice struct {
 	operator string
 	listing  *types.Listing     // nil for an opt-out
 	known    *followtypes.Entry // may be nil
+	outdated bool
 }
 
 // isNews reports whether a record is one that would change the operator's entry to the choice.
@@ -44,7 +45,7 @@ func (c choice) isNews(record followtypes.StakingRecord) bool {
 	case c.listing == nil:
 		return c.known.GetTag() != "" && !stillNamed
 	case stillNamed: // of two tags the first stands, or couriers would prove them by turns
-		return c.listing.Tag() == c.known.Tag && !bytes.Equal(c.known.KeyHash, record.KeyHash())
+		return c.listing.Tag() == c.known.Tag && (c.outdated || !bytes.Equal(c.known.KeyHash, record.KeyHash()))
 	}
 	return followed.Names(record, c.listing.Tag())
 }
@@ -81,8 +82,8 @@ func (p *optInProver) survey(ctx context.Context, plan followtypes.Following) (c
 		if optIn.Waiting != nil && !optIn.Waiting.Refused {
 			continue
 		}
-		c := choice{operator: record.OperatorAddress, known: optIn.Newest()}
-		settled := followed.Names(record, c.known.GetTag()) && bytes.Equal(c.known.KeyHash, record.KeyHash())
+		c := choice{operator: record.OperatorAddress, known: optIn.Newest(), outdated: optIn.Outdated}
+		settled := !c.outdated && followed.Names(record, c.known.GetTag()) && bytes.Equal(c.known.KeyHash, record.KeyHash())
 		if !settled && admitted(c.operator) && plan.Provider.Has(record.KeyHash()) {
 			if c.listing, err = p.listingFor(ctx, c, record); err != nil {
 				return nil, err

@@ -74,11 +74,71 @@ func TestAStrangerCannotClaimAKeyThatWasFreedSinceTheLastGoodSet(t *testing.T) {
 	f.requireSeats(founded)
 
 	f.do(f.setProof())
-	f.optIn("f", "g")
+	f.optIn("b", "c", "f", "g") // the keys of the first two could have changed hands as well
 	f.run("f", "g")
 	f.steps(65)
 	f.requireSeats(powers{"b": 25, "c": 25, "f": 25, "g": 25})
 	require.NotContains(t, f.standings(), "thief")
+}
+
+func TestAStrangerKeepsNoClaimToAKeyThatChangedHandsWhileNoSetCounted(t *testing.T) {
+	for name, wait := range map[string]func(*followedChain){
+		"while none is proven": func(f *followedChain) { f.outlastUnbonding() },
+		"while sets are refused": func(f *followedChain) {
+			f.blocks(followDelay)
+			bonded := f.bonded
+			f.bonded = powers{"hub/f": 1, "hub/g": 1}
+			for range 4 {
+				f.now = f.now.Add(unbonding / 3)
+				f.do(f.setProof())
+				f.blocks(followDelay)
+			}
+			f.bonded = bonded
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := followingFounders(t)
+			f.bonded["hub/h"] = 1
+			f.do(f.setProof())
+			f.do(f.claim("thief", "hub/h"))
+			f.stop("thief")
+			wait(f)
+
+			f.bonded["hub/h"] = 200
+			f.edit("h", "hub/h", "")
+			f.do(f.setProof())
+			f.run("thief")
+			f.steps(40)
+			require.InDelta(t, handoff.WholePower*3/4/301, f.seat("thief"), 1, "what its coin had in the last good set")
+
+			for _, optIn := range f.followed()[0].OptIns {
+				require.True(t, optIn.Outdated)
+			}
+			for _, optIn := range f.followed()[0].OptIns {
+				if name := optIn.Listing.Name; name != "thief" { // which has no record left to prove
+					f.do(f.recordProof(name, &optIn.Listing))
+					require.ErrorIs(t, f.try(f.recordProof(name, &optIn.Listing)), followtypes.ErrNothingNew)
+				}
+			}
+			f.steps(40)
+			f.requireSeats(founded)
+			require.Len(t, f.standings(), len(founders))
+			require.Empty(t, f.status().Alarm)
+		})
+	}
+}
+
+func TestOptInsNeedNoNewProofWhileSetsKeepCounting(t *testing.T) {
+	f := followingFounders(t)
+	for range 6 {
+		f.now = f.now.Add(unbonding / 3)
+		f.do(f.setProof())
+		first := f.followed()[0].OptIns[0]
+		require.ErrorIs(t, f.try(f.recordProof(first.Listing.Name, &first.Listing)), followtypes.ErrNothingNew)
+		f.blocks(followDelay)
+		require.Empty(t, f.status().Alarm)
+	}
+	f.requireSeats(founded)
 }
 
 func TestStrangersCannotReviveARefusedSetWhoseKeysHaveBeenFreed(t *testing.T) {

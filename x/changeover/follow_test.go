@@ -343,6 +343,32 @@ func TestAHeartbeatFromBeforeAnAbsenceWinsNoSeatBack(t *testing.T) {
 	require.Positive(t, f.seat("a"))
 }
 
+func TestAHeartbeatThatLandsAfterItsSendersAbsenceWinsNoSeatBack(t *testing.T) {
+	f := newChain(t, oldSet).connectFollowed("meridian-1", hubSet)
+	f.do(plan(f, f.terms(), types.Rules{HeartbeatLife: 10 * followStep * time.Second}))
+	f.block()
+	f.do(f.setProof())
+	f.optIn(founders...)
+	f.run(founders...)
+	f.until(types.PhaseSwitched)
+	f.steps(11) // so the chain has no heartbeat of it left
+	late := f.heartbeat("a", f.height-1)
+	f.stop("a")
+	f.blocks(4 * followStep)
+	f.do(late)
+	for range 8 * followStep {
+		require.Zero(t, f.seat("a"))
+		f.block()
+	}
+	var genesis followtypes.GenesisState
+	f.app.Codec.MustUnmarshalJSON(must(f.app.Modules.ExportGenesisForModules(f.state(), f.app.Codec, []string{followtypes.ModuleName}))[followtypes.ModuleName], &genesis)
+	require.Empty(t, genesis.Pace.Suspended, "nothing is kept once such heartbeats have expired")
+
+	f.run("a")
+	f.blocks(2 * followStep)
+	require.Positive(t, f.seat("a"))
+}
+
 func TestSigningTwiceBarsTheOperatorWithAllItsKeys(t *testing.T) {
 	f := followingFounders(t)
 	offence := f.height

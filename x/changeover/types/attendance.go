@@ -1,6 +1,8 @@
 package types
 
 import (
+	"time"
+
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
@@ -30,6 +32,8 @@ type Attendance struct {
 	Ready, Live handoff.AddressSet
 	// Heartbeats say when each of the ready was heard.
 	Heartbeats handoff.Heartbeats
+	// Earliest is the earliest time that a heartbeat which lands from now on can name.
+	Earliest time.Time
 	// Shed are left out of whatever the incumbent offers, until they send a heartbeat.
 	Shed handoff.AddressSet
 	// Held says that the incumbent's last offer has not been applied, or that a new one would not be yet.

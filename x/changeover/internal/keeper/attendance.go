@@ -52,6 +52,13 @@ func (k *Keeper) attendance(ctx sdk.Context, kind types.SourceKind) (a types.Att
 	if view.Silences, err = readBlockInfos(ctx, k.silences); err != nil {
 		return a, err
 	}
+	err = k.appHashes.Walk(ctx, nil, func(_ int64, oldest types.RecentAppHash) (stop bool, _ error) {
+		a.Earliest = oldest.Block.Time
+		return true, nil
+	})
+	if err != nil {
+		return a, err
+	}
 	a.Heartbeats, a.Ready, a.Live = view.Heartbeats, view.Heartbeats.Ready(), view.Live(votersWhere(ctx, present).Addresses())
 	activeSet, err := k.activeSet.Get(ctx)
 	a.Shed = types.AddressSetOf(activeSet.Shed)

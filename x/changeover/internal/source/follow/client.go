@@ -20,6 +20,13 @@ func (k *Keeper) client(ctx sdk.Context, clientID string) *ibctm.ClientState {
 	return client
 }
 
+func (k *Keeper) trustingPeriod(ctx sdk.Context, clientID string) time.Duration {
+	if client := k.client(ctx, clientID); client != nil {
+		return client.TrustingPeriod
+	}
+	return 0
+}
+
 // cutOff says why a client can prove nothing about a chain, or is empty. Governance
 // can recover a client with one of any other chain, so the chain id is checked each time.
 func (k *Keeper) cutOff(ctx sdk.Context, clientID, chainID string) string {

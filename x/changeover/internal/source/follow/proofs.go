@@ -87,11 +87,12 @@ func (k *Keeper) ProveOptIn(goCtx context.Context, msg *types.MsgProveOptIn) (*t
 	if err = errors.Join(err, waitingErr); err != nil {
 		return nil, err
 	}
-	entry := types.Entry{Operator: record.OperatorAddress, KeyHash: record.KeyHash(), Height: msg.Height, Proven: h.proven}
+	entry := types.Entry{Operator: record.OperatorAddress, KeyHash: record.KeyHash(), Height: msg.Height, Time: h.Timestamp, Proven: h.proven}
 	if msg.Listing != nil {
 		entry.Tag, entry.PubKey = msg.Listing.Tag(), msg.Listing.PubKey
 	}
-	if err := checkEntry(h.provider, *cmp.Or(waiting, current, &types.Entry{}), entry, changeover.TagsIn(record.Description.Details)); err != nil {
+	owned := ownership{k.trustingPeriod(ctx, msg.ClientId), h.provider.Set, *cmp.Or(current, &types.Entry{})}
+	if err := checkEntry(h.provider, owned, *cmp.Or(waiting, &owned.current), entry, changeover.TagsIn(record.Description.Details)); err != nil {
 		return nil, err
 	}
 	if msg.Listing != nil {
@@ -123,10 +124,10 @@ func (k *Keeper) verifyRecord(ctx sdk.Context, h header, msg *types.MsgProveOptI
 }
 
 // checkEntry holds an entry against the operator's last, which is zero if there is none, and against the tags of its record.
-func checkEntry(provider types.Provider, last, entry types.Entry, tags []string) error {
+func checkEntry(provider types.Provider, owned ownership, last, entry types.Entry, tags []string) error {
 	optsOut := entry.Tag == ""
 	switch least := max(provider.MinHeight, last.Height+1); {
-	case entry.Tag == last.Tag && (optsOut || bytes.Equal(entry.KeyHash, last.KeyHash)):
+	case entry.Tag == last.Tag && (optsOut || bytes.Equal(entry.KeyHash, last.KeyHash)) && !owned.outdated(last, provider.Newest()):
 		return types.ErrNothingNew.Wrapf("the entry of %s would stay as it is", entry.Operator)
 	case entry.Height < least:
 		return types.ErrStaleProof.Wrapf("it must be of height %d or above", least)

@@ -104,8 +104,8 @@ func rollOf(ctx sdk.Context, attendance changeover.Attendance, candidates handof
 		maps.Copy(absent, attendance.Shed)
 	}
 	return handoff.Roll{
-		Now: now(ctx), Candidates: candidates, Absent: absent, Barred: barred,
-		Ready: attendance.Ready, Heartbeats: attendance.Heartbeats, Live: attendance.Live, Shed: attendance.Shed, Held: attendance.Held,
+		Now: now(ctx), Candidates: candidates, Absent: absent, Barred: barred, Shed: attendance.Shed, Held: attendance.Held,
+		Ready: attendance.Ready, Heartbeats: attendance.Heartbeats, Earliest: attendance.Earliest, Live: attendance.Live,
 	}
 }
 

@@ -1,7 +1,6 @@
 package follow
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"maps"
@@ -25,6 +24,7 @@ type proofs struct {
 	waiting []types.Entry
 	// entries, by operator, are nil until they are read. An ordinary block does without.
 	entries map[string]types.Entry
+	trusted time.Duration // the client's trusting period, which is read with them
 }
 
 func (k *Keeper) proofsOf(ctx sdk.Context, terms types.Terms) (p *proofs, err error) {
@@ -37,6 +37,7 @@ func (k *Keeper) proofsOf(ctx sdk.Context, terms types.Terms) (p *proofs, err er
 }
 
 func (k *Keeper) readEntries(ctx sdk.Context, p *proofs) error {
+	p.trusted = k.trustingPeriod(ctx, p.ClientId)
 	entries, err := entriesOf(ctx, k.entries, p.id)
 	p.entries = make(map[string]types.Entry, len(entries))
 	for _, entry := range entries {
@@ -76,7 +77,7 @@ func (k *Keeper) endWaits(ctx sdk.Context, p *proofs, seatings []types.Seating) 
 		return err
 	}
 	before, set := maps.Clone(p.entries), p.Set
-	refused := p.apply(ripe, floorOf(seatings, bars), k.client(ctx, p.ClientId).TrustingPeriod)
+	refused := p.apply(ripe, floorOf(seatings, bars))
 	if p.Set != set {
 		err = ctx.EventManager().EmitTypedEvent(&types.EventSetApplied{ChainId: p.ChainId, Height: p.Set.Height})
 	}
@@ -92,17 +93,13 @@ func (k *Keeper) discard(ctx sdk.Context, p *proofs) (err error) {
 	return errors.Join(err, k.waiting.Clear(ctx, collections.NewPrefixedPairRange[string, string](p.id)), k.providers.Set(ctx, p.id, p.Provider))
 }
 
-// apply makes the refused set and the ripe entries count, as far as the floor allows. It gives the operators whose entries do not.
-func (p *proofs) apply(ripe []types.Entry, floor floor, trusted time.Duration) (refused map[string]bool) {
-	// A set can be kept until its validators have unbonded. Anyone can then register their keys, so a new claim to one waits for a newer set.
-	tooLate := func(entry types.Entry, set *types.ProvenSet) bool {
-		return set != nil && entry.Tag != "" && entry.Proven.Time.Sub(set.Time) > trusted && !bytes.Equal(entry.KeyHash, p.entries[entry.Operator].KeyHash)
-	}
+// apply makes the refused set and the ripe entries count, as far as the floor allows. It gives the operators whose entries must wait on.
+func (p *proofs) apply(ripe []types.Entry, floor floor) (refused map[string]bool) {
 	// The set is tried together with the opt-ins, since after a validator has changed its key on the provider, neither will do alone.
 	if p.Refused != nil && !p.Refused.Unstaked {
-		entries := maps.Clone(p.entries)
-		for _, entry := range ripe {
-			if entry.Tag != "" && !tooLate(entry, p.Refused) {
+		entries := map[string]types.Entry{}
+		for _, entry := range append(slices.Collect(maps.Values(p.entries)), ripe...) {
+			if entry.Tag != "" && p.ownership(entry.Operator).holds(entry, p.Refused) {
 				entries[entry.Operator] = entry
 			}
 		}
@@ -115,8 +112,10 @@ func (p *proofs) apply(ripe []types.Entry, floor floor, trusted time.Duration) (
 	// Opt-outs, which have no tag, come last.
 	for _, entry := range slices.SortedStableFunc(slices.Values(ripe), func(a, b types.Entry) int { return cmp.Compare(len(b.Tag), len(a.Tag)) }) {
 		next := floor.add(floor.add(counts, p.entries[entry.Operator], powers, -1), entry, powers, 1)
-		switch {
-		case !floor.allows(counts, next) || tooLate(entry, p.Set):
+		switch owned := p.ownership(entry.Operator); {
+		case owned.outdated(entry, p.Set):
+			continue
+		case !floor.allows(counts, next) || !owned.holds(entry, p.Set): // it needs a newer set
 			refused[entry.Operator] = true
 			continue
 		case entry.Tag == "":
@@ -155,7 +154,7 @@ func (k *Keeper) saveApplied(ctx sdk.Context, p *proofs, before map[string]types
 			continue
 		}
 		err = errors.Join(err, k.waiting.Remove(ctx, key))
-		if _, counts := p.entries[entry.Operator]; counts {
+		if p.entries[entry.Operator].Height == entry.Height {
 			err = errors.Join(err, k.entries.Set(ctx, key, entry), k.count(ctx, entry))
 		}
 	}
