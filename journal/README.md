@@ -198,6 +198,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 ### Using it
 
 - [The ecosystem's names, with a table of the old ones](names.md)
+- [A shorter reference, and one page of settings](a-shorter-reference.md)
 - [One seam, and a root that only wires](one-seam.md)
 - [One source for three SDKs](families.md)
 - [Adoption by another chain](adoption.md)
