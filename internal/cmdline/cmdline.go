@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"example.org/changeover/internal/version"
 )
 
 // Exit codes, besides 0.
@@ -47,6 +49,7 @@ func Main(root *cobra.Command) {
 // Run runs one command line, and returns the exit code.
 func Run(ctx context.Context, root *cobra.Command, args []string, stdout, stderr io.Writer) int {
 	root.SilenceUsage, root.SilenceErrors = true, true
+	root.Version = version.Number
 	root.SetArgs(args)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

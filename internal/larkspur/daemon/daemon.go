@@ -30,6 +30,7 @@ import (
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/version"
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast"
 )
@@ -73,6 +74,7 @@ func CommandOf(chain *larkspur.Variant, options node.Options) *cobra.Command {
 	root := &cobra.Command{
 		Use:               "larkspurd",
 		Short:             "Larkspur, a payments chain that can change hands",
+		Version:           version.Number,
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return loadConfig(cmd, clientCtx) },
