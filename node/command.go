@@ -25,6 +25,7 @@ import (
 )
 
 // stopTimeout bounds a clean stop, but begins anew with each block that the mempool stays for. Giving up on one is no worse than a crash.
+// With the notice and the mempool's parting, it sets the time that deploy/ tells supervisors to allow.
 const stopTimeout = 10 * time.Second
 
 // AddCommands adds the SDK's server commands to root, with a start that runs our node.

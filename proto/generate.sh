@@ -10,6 +10,8 @@ need() { [ -x "$GOBIN/$1" ] || go install "$2"; }
 need buf github.com/bufbuild/buf/cmd/buf@v1.57.0
 need protoc-gen-gocosmos github.com/cosmos/gogoproto/protoc-gen-gocosmos@v1.7.2
 need protoc-gen-grpc-gateway github.com/grpc-ecosystem/grpc-gateway/protoc-gen-grpc-gateway@v1.16.0
+need protoc-gen-swagger github.com/grpc-ecosystem/grpc-gateway/protoc-gen-swagger@v1.16.0
+.ci/need.sh jq jq
 
 work=$(mktemp -d)
 trap 'chmod -R u+w "$work"; rm -rf "$work"' EXIT
@@ -33,5 +35,7 @@ echo '{"version": "v2", "modules": [{"path": "proto"}, {"path": "imports"}]}' >b
 buf generate proto --template '{"version": "v2", "plugins": [
   {"local": "protoc-gen-gocosmos", "out": "go",
    "opt": "plugins=grpc,Mgoogle/protobuf/any.proto=github.com/cosmos/gogoproto/types/any"},
-  {"local": "protoc-gen-grpc-gateway", "out": "go", "opt": "allow_colon_final_segments=true"}]}'
+  {"local": "protoc-gen-grpc-gateway", "out": "go", "opt": "allow_colon_final_segments=true"},
+  {"local": "protoc-gen-swagger", "out": "swagger", "opt": "fqn_for_swagger_name=true,simple_operation_ids=true"}]}'
 cp -R go/example.org/changeover/. "$root"
+find swagger/{changeover,interchain_security} -name '*.json' | LC_ALL=C sort | xargs jq -sf proto/openapi.jq >"$root/deploy/openapi.json"
