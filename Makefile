@@ -155,10 +155,12 @@ chromium:
 curl jq:
 	.ci/need.sh $@ $@
 
-# Shows that each alert rule fires when it should, and not otherwise.
-alerts:
+# Shows that each alert rule fires when it should, and not otherwise, and that the dashboard's queries are sound.
+alerts: jq
 	.ci/need.sh prometheus promtool
 	promtool test rules operator/monitoring/alerts_test.yml
+	jq '{groups: [{name: "dashboard", rules: [.panels[] | {record: "panel\(.id)", expr: (.targets[]?.expr | sub("[$$]__rate_interval"; "1m"))}]}]}' \
+		operator/monitoring/dashboard.json | promtool check rules --lint=none /dev/stdin | grep 'SUCCESS: [1-9]'
 
 %/node_modules: %/package-lock.json
 	.ci/need.sh nodejs node
@@ -214,11 +216,24 @@ tidy: examples/incumbents/ics
 proto:
 	proto/generate.sh
 
-# The operator's tool, with its checksums. A chain builds its own daemon.
+.PHONY: install uninstall library release-test
+PREFIX ?= $(HOME)/.local
+install uninstall:
+	release/$@ "$(DESTDIR)$(patsubst ~/%,$(HOME)/%,$(PREFIX))"
+
+# The library for each SDK, as a folder that "go get" can take it from.
+library:
+	release/library dist/goproxy
+
+# That, an archive for this kind of machine that rehearses by itself, and the tool alone for each of PLATFORMS.
 PLATFORMS ?= linux/amd64 linux/arm64
 release:
 	rm -rf dist
-	.ci/release.sh dist $(PLATFORMS)
+	release/build dist $(PLATFORMS)
+
+# Runs the demo from the archive and from an install of HEAD, and builds a chain against each library. PARTS names fewer.
+release-test: release
+	release/test dist $(PARTS)
 
 clean:
 	rm -rf bin dist out
