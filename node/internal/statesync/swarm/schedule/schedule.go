@@ -144,7 +144,8 @@ func (s *Schedule) Next(now time.Time) (Request, bool) {
 			relays++
 		}
 	}
-	if toValidators >= max(1, window-perPeer*relays) {
+	// A few validators' uploads bound the whole swarm. With one request from each joiner, they would be idle half the time.
+	if toValidators >= max(perPeer, window-perPeer*relays) {
 		return Request{}, false
 	}
 	return s.ask(true, patience, now)

@@ -204,6 +204,23 @@ func TestASparseSwarmFarApartKeepsEnoughRequestsOpen(t *testing.T) {
 	require.Less(t, share, 0.1)
 }
 
+func TestAFewValidatorsFarAwayAreKeptBusy(t *testing.T) {
+	const validators, upload = 6, 20e6
+	w := newWorld(validators, 8, 1)
+	w.resize(2000, 1e6)
+	w.roundTrip = 110 * time.Millisecond
+	for _, m := range w.old {
+		m.up = upload
+	}
+	for _, m := range w.joiners {
+		m.up, m.down = 300e6, 300e6
+	}
+	slowdown, share := w.run(t)
+	const oneCopy = 50e6 / (validators * upload)
+	require.Less(t, slowdown, 1.5*oneCopy)
+	require.Less(t, share, 0.16)
+}
+
 func (w *world) resize(pieces int, bytes float64) {
 	w.pieces, w.pieceBytes = pieces, bytes
 	for _, m := range w.old {
