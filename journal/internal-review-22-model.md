@@ -16,7 +16,7 @@ By one who wrote none of these changes. No Go code was changed.
 No mistake was found in the product changes of those commits, but for the second gap below. Three things are worth knowing:
 
 - While one seat is above the cap, a removal can lift others above it too, as far as that one. The guide now says so.
-- The audit caps a removal by key, and the chain by operator (7f97e2a3). A rehearsal with a removal during a change of keys could fail 5.6 wrongly.
+- The audit caps a removal by key, and the chain by operator (7f97e2a3). A rehearsal with a removal during a change of keys could fail 5.6 wrongly. That has been mended since.
 - The turnstile now looks at every waiting connection for each turn, under one lock. What that costs with over a thousand waiting was not measured here.
 
 ## The model

@@ -185,12 +185,16 @@ func (s *seats) change(block *Block) error {
 
 // findUnseated reports whether the seats are the last ones without some of those who have forfeited theirs.
 func (s *seats) findUnseated(seated verify.Shares, forfeited, unseen []verify.Address, slack float64) bool {
+	operators := map[verify.Address]string{}
+	for _, listing := range s.Listings {
+		operators[verify.AddressOf(listing.PubKey)] = listing.Operator
+	}
 	for unseated := range subsets(forfeited) {
 		rest := s.offered()
 		maps.DeleteFunc(rest, func(a verify.Address, _ float64) bool { return slices.Contains(unseated, a) })
 		allowed := 0.0
-		if len(unseated) > 0 { // a seat that is above the cap, since there were once too few, loses nothing by it
-			rest, allowed = verify.Capped(rest, slices.Max(slices.AppendSeq([]float64{s.PowerCap}, maps.Values(rest)))), slack
+		if len(unseated) > 0 {
+			rest, allowed = rest.Refilled(s.PowerCap, operators), slack
 		}
 		if s.differences(seated, rest, unseen, allowed) == nil {
 			s.unseated = unseated

@@ -26,6 +26,25 @@ func Capped[W int64 | float64](weights map[Address]W, limit float64) Shares {
 	return shares
 }
 
+// Refilled gives what some shares lack of the whole to their operators, each of whose keys gain alike.
+// An operator that is above the limit, since there were once too few, loses nothing by it.
+func (s Shares) Refilled(limit float64, operators map[Address]string) Shares {
+	first, had := map[string]Address{}, Shares{} // an operator goes by one of its keys
+	for address, share := range s {
+		if _, seen := first[operators[address]]; !seen {
+			first[operators[address]] = address
+		}
+		had[first[operators[address]]] += share
+		limit = max(limit, had[first[operators[address]]])
+	}
+	due, shares := Capped(had, limit), Shares{}
+	for address, share := range s {
+		operator := first[operators[address]]
+		shares[address] = share * due[operator] / had[operator]
+	}
+	return shares
+}
+
 // SharesOf divides the members' powers by a total.
 func (s *Set) SharesOf(total int64) Shares {
 	shares := Shares{}
