@@ -42,3 +42,11 @@ The upgrade halts the chain, as any does. The waits are from then on, through th
 | Proof of authority | Its own source, and back | 2,292, 2,373 | | 3.2, 2.9 | 99 |
 
 CI runs the first. Hermes fell up to a minute behind. It also takes our node's refusal of a redundant relay for an error of the connection, and tries again.
+
+## Late evidence, mended afterwards
+
+The consumer and democracy staking share slashing's store. Evidence from the provider's time could arrive once staking had seated the same key. The consumer's x/evidence then tombstoned it and jailed nobody,
+so the validator kept its seat, and the tombstone shielded its stake from any later offence. It could bring such evidence against itself.
+
+Such a key's validator is now jailed for good in that block, and the tombstone is lifted, so a tombstone on a staker means only that staking has slashed it. A test on ICS's own application failed before, and shows both.
+To look only at the next change of set, as before, could not tell whose a tombstone was if the validator was in jail already. So this happens in the evidence module's own turn.

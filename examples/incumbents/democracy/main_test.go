@@ -1,14 +1,20 @@
 package main
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 
 	"cosmossdk.io/log"
+	evidencetypes "cosmossdk.io/x/evidence/types"
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	consumertypes "github.com/cosmos/interchain-security/v7/x/ccv/consumer/types"
 	"github.com/stretchr/testify/require"
 
@@ -68,6 +74,55 @@ func TestAKeyThatWasTombstonedUnderTheProviderIsJailedOnceSeated(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.True(t, jailed)
+}
+
+// accusing is an application whose blocks have more evidence in them.
+type accusing struct {
+	*ics.App
+	accuse func(*abci.RequestFinalizeBlock)
+}
+
+func (a accusing) FinalizeBlock(block *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	a.accuse(block)
+	return a.App.FinalizeBlock(block)
+}
+
+func TestLateEvidenceFromTheProvidersTimeUnseatsAStakerAndDoesNotShieldItsStake(t *testing.T) {
+	var accused abci.Validator
+	var seen []stakingtypes.Validator // before each accusation
+	edited := daemon.Open(func(logger log.Logger, db dbm.DB, settings servertypes.AppOptions, options ...func(*baseapp.BaseApp)) (daemon.Chain, error) {
+		chain, err := open(logger, db, settings, options...)
+		app := chain.App.(*ics.App)
+		var signed int64
+		chain.App = accusing{app, func(block *abci.RequestFinalizeBlock) {
+			if votes := block.DecidedLastCommit.Votes; len(seen) == 0 && len(votes) > 0 {
+				accused, signed = votes[len(votes)-1].Validator, block.Height-1
+			}
+			ctx := app.NewUncachedContext(false, cmtproto.Header{Time: block.Time})
+			stakers, _ := app.StakingKeeper.GetAllValidators(ctx) // the check would object to a lookup of a listed key
+			i := slices.IndexFunc(stakers, func(v stakingtypes.Validator) bool {
+				address, _ := v.GetConsAddr()
+				return bytes.Equal(address, accused.Address)
+			})
+			if i < 0 {
+				return
+			}
+			if offences := []int64{1, signed, 1, signed}; len(seen) < len(offences) {
+				block.Misbehavior = append(block.Misbehavior, abci.Misbehavior{Type: abci.MisbehaviorType_DUPLICATE_VOTE, Validator: accused, Height: offences[len(seen)], Time: block.Time})
+			}
+			if seen = append(seen, stakers[i]); stakers[i].Jailed {
+				info, _ := app.SlashingKeeper.GetValidatorSigningInfo(ctx, accused.Address)
+				require.True(t, info.JailedUntil.Equal(evidencetypes.DoubleSignJailEndTime))
+			}
+		}}
+		return chain, err
+	})
+	require.NoError(t, changeovertest.Check(t.TempDir(), edited.NewApp, changeovertest.Incumbent(consumertest.Seat)))
+	require.Greater(t, len(seen), 4)
+	require.True(t, seen[1].Jailed)
+	require.Equal(t, seen[0].Tokens, seen[1].Tokens, "its stake here does not answer for the provider's time")
+	require.True(t, seen[2].Tokens.LT(seen[1].Tokens), "but it does for its own")
+	require.Equal(t, seen[2].Tokens, seen[4].Tokens, "once")
 }
 
 func TestTheConsumersAnteHandlerDoesNotConform(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 
 	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/x/changeover/internal/source/staking"
 	"example.org/changeover/x/changeover/internal/voters"
 	"example.org/changeover/x/changeover/types"
 )
@@ -36,6 +37,9 @@ func (c *Changeover) findVoters() error {
 			begins, ok := modules[name].(appmodule.HasBeginBlocker)
 			if !ok || !slices.Contains(c.cfg.Modules.OrderBeginBlockers, name) {
 				return fmt.Errorf("the module %s begins no block: keep it in SetOrderBeginBlockers, or take it out of the Voters of %q", name, m.Name)
+			}
+			if name == evidencetypes.ModuleName && c.ownStaking != nil && slices.Contains(m.Voters, slashingtypes.ModuleName) {
+				begins = staking.SharedEvidence{HasBeginBlocker: begins, Source: c.ownStaking, Late: m.source.OutOfPower}
 			}
 			c.voters[name] = voters.Voter{HasBeginBlocker: begins, Name: name}
 			m.source.Voters = append(m.source.Voters, c.voters[name])

@@ -38,6 +38,11 @@ func (s *Source) Retired(ctx sdk.Context) (bool, error) {
 	if s.Retire == nil {
 		return false, nil
 	}
+	return s.OutOfPower(ctx)
+}
+
+// OutOfPower reports whether another source's set signs the context's block.
+func (s *Source) OutOfPower(ctx sdk.Context) (bool, error) {
 	inPower, err := s.InPower(ctx)
 	return err == nil && !types.SameKind(inPower, s.Terms()), err
 }

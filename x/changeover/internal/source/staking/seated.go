@@ -19,8 +19,8 @@ func (s *Source) Activated(ctx sdk.Context, set handoff.Set) error {
 	return nil
 }
 
-// makePunishable does what slashing's hooks would, since a consumer's democracy staking has none. It also jails
-// a validator whose key was tombstoned under the other source, since x/evidence would never slash its stake.
+// makePunishable does what slashing's hooks would, since a consumer's democracy staking has none.
+// It also bans a validator whose key was tombstoned under the other source.
 func (s *Source) makePunishable(ctx sdk.Context, address sdk.ConsAddress) error {
 	if !s.SharesSlashing {
 		return nil
@@ -44,8 +44,8 @@ func (s *Source) makePunishable(ctx sdk.Context, address sdk.ConsAddress) error 
 	switch {
 	case !s.Slashing.HasValidatorSigningInfo(ctx, address): // x/slashing would fail the block on its vote
 		return s.Slashing.Hooks().AfterValidatorBonded(ctx, address, operator)
-	case !validator.Jailed && s.Slashing.IsTombstoned(ctx, address):
-		return s.Slashing.Jail(ctx, address)
+	case !validator.Jailed: // as it would be, had staking convicted it
+		return s.banIfConvicted(ctx, address)
 	}
 	return nil
 }
