@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// glanceLimit is how long the record goes unread while transfers are seen to be under way. Some may never clear.
+	// glanceLimit is the longest that the record goes unread while transfers are seen to be under way. Some may never clear.
 	glanceLimit = 30 * time.Second
+	// While they are, a reading is followed by a rest this many times as long, since it takes cores from those who clear them.
+	restsPerReading = 10
 	// stallLimit is longer than any pause that the promises allow a chain with a quorum.
 	stallLimit = 65 * time.Second
 )
@@ -37,6 +39,10 @@ func (c *conductor) drain(ctx context.Context) (*history.Run, error) {
 	drainLimit := history.Drain(c.HubEpoch())
 	c.Narrator.Say("draining, for at most %s", drainLimit)
 	began := time.Now()
+	restUntil := began
+	if len(c.Hosts) > 1 {
+		restUntil = began.Add(glanceLimit)
+	}
 	var settled *history.Run
 	err := waiting.Poll(ctx, time.Second, func() (bool, error) {
 		if time.Since(began) > drainLimit {
@@ -46,13 +52,15 @@ func (c *conductor) drain(ctx context.Context) (*history.Run, error) {
 		if !c.stalled() && (!lastPacketsSent.Load() || !c.cluster.LoadSaved()) {
 			return false, nil
 		}
-		if len(c.Hosts) > 1 && time.Since(began) < glanceLimit && !c.monitor.TransfersCleared(ctx) {
+		if time.Now().Before(restUntil) && !c.monitor.TransfersCleared(ctx) {
 			return false, nil
 		}
+		reading := time.Now()
 		run, err := c.readRecord(ctx)
 		if err != nil {
 			return false, err
 		}
+		restUntil = time.Now().Add(min(restsPerReading*time.Since(reading), glanceLimit))
 		if outstanding := audit.Outstanding(run); len(outstanding) == 0 {
 			settled = run
 		} else if len(c.Hosts) > 1 {

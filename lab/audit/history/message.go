@@ -86,12 +86,17 @@ func readMessages(tx []byte, result *abci.ExecTxResult) []Message {
 	var data sdk.TxMsgData
 	_ = data.Unmarshal(result.Data) // a failed transaction has no responses
 	var messages []Message
+	events := eventsByMessage(result)
 	for i, packed := range packedMessages(tx) {
-		message := Message{Body: decodeMessage(packed), Events: eventsOf(result, i)}
+		message := Message{Body: decodeMessage(packed), Events: events[strconv.Itoa(i)]}
 		if message.Body == nil && !slices.ContainsFunc(message.Events, concernsIBC) {
 			continue
 		}
-		message.Tx = record.HashOf(tx)
+		if len(messages) == 0 {
+			message.Tx = record.HashOf(tx)
+		} else {
+			message.Tx = messages[0].Tx
+		}
 		if i < len(data.MsgResponses) {
 			message.Response = data.MsgResponses[i].GetValue()
 		}
@@ -115,13 +120,13 @@ func decodeMessage(packed *codectypes.Any) any {
 	return nil
 }
 
-// eventsOf keeps those of a message's events that tell of IBC, or of coins arriving.
-func eventsOf(result *abci.ExecTxResult, index int) []abci.Event {
-	var events []abci.Event
+// eventsByMessage keeps the events that tell of IBC, or of coins arriving, under their messages' indexes.
+func eventsByMessage(result *abci.ExecTxResult) map[string][]abci.Event {
+	events := map[string][]abci.Event{}
 	for _, event := range result.Events {
-		wanted := concernsIBC(event) || event.Type == "coin_received" || event.Type == "write_acknowledgement"
-		if wanted && Attribute(event, "msg_index") == strconv.Itoa(index) {
-			events = append(events, event)
+		if concernsIBC(event) || event.Type == "coin_received" || event.Type == "write_acknowledgement" {
+			index := Attribute(event, "msg_index")
+			events[index] = append(events[index], event)
 		}
 	}
 	return events

@@ -25,7 +25,7 @@ import (
 func (m *Monitor) TransfersCleared(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
-	links := m.askLinks(ctx, make([]int64, len(m.chains.AllLinks())))
+	links := m.askLinks(ctx, make([]int64, len(m.chains.AllLinks())), false)
 	return !slices.ContainsFunc(links, func(link linkHealth) bool { return link.uncleared > 0 })
 }
 
@@ -44,7 +44,7 @@ func (m *Monitor) FollowHealth(ctx context.Context) error {
 		var nodes []nodeHealth
 		var asking sync.WaitGroup
 		asking.Go(func() { nodes = m.askNodes(brief) })
-		links := m.askLinks(brief, heights)
+		links := m.askLinks(brief, heights, true)
 		asking.Wait()
 		if cancel(); ctx.Err() == nil {
 			m.Narrator.Say("  nodes: %s", describeNodes(nodes, tip))
@@ -112,7 +112,7 @@ type linkHealth struct {
 }
 
 // askLinks keeps each counterparty's height for the next time.
-func (m *Monitor) askLinks(ctx context.Context, heights []int64) []linkHealth {
+func (m *Monitor) askLinks(ctx context.Context, heights []int64, countAll bool) []linkHealth {
 	links := make([]linkHealth, len(heights))
 	var asking sync.WaitGroup
 	for i, link := range m.chains.AllLinks() {
@@ -123,7 +123,7 @@ func (m *Monitor) askLinks(ctx context.Context, heights []int64) []linkHealth {
 			height, _ := link.B.Chain.Height(ctx)
 			var uncleared int64
 			for _, channel := range link.Transfers() {
-				uncleared += countUncleared(ctx, link.A.Chain, channel.A) + countUncleared(ctx, link.B.Chain, channel.B)
+				uncleared += countUncleared(ctx, link.A.Chain, channel.A, countAll) + countUncleared(ctx, link.B.Chain, channel.B, countAll)
 			}
 			links[i], heights[i] = linkHealth{link.Counterparty.ID, height <= heights[i], late, uncleared}, height
 		})
@@ -132,15 +132,15 @@ func (m *Monitor) askLinks(ctx context.Context, heights []int64) []linkHealth {
 	return links
 }
 
-// countUncleared counts none on a chain that does not answer.
-func countUncleared(ctx context.Context, chain *ibcclient.Chain, end ibcclient.ChannelEnd) int64 {
-	count := &query.PageRequest{Limit: 1, CountTotal: true}
+// countUncleared counts none on a chain that does not answer. Unless it must count all, it stops at one.
+func countUncleared(ctx context.Context, chain *ibcclient.Chain, end ibcclient.ChannelEnd, all bool) int64 {
+	count := &query.PageRequest{Limit: 1, CountTotal: all}
 	if end.IsV2() {
 		answer, _ := channelv2.NewQueryClient(chain).PacketCommitments(ctx, &channelv2.QueryPacketCommitmentsRequest{ClientId: end.ID, Pagination: count})
-		return int64(answer.GetPagination().GetTotal())
+		return max(int64(answer.GetPagination().GetTotal()), int64(len(answer.GetCommitments())))
 	}
 	answer, _ := channeltypes.NewQueryClient(chain).PacketCommitments(ctx, &channeltypes.QueryPacketCommitmentsRequest{PortId: end.Port, ChannelId: end.ID, Pagination: count})
-	return int64(answer.GetPagination().GetTotal())
+	return max(int64(answer.GetPagination().GetTotal()), int64(len(answer.GetCommitments())))
 }
 
 func describeLinks(links []linkHealth) string {
