@@ -47,7 +47,7 @@ each() {
 
 # Machines are numbered. The first, 1, is where this script runs, and is never struck. Strangers' have public
 # addresses, since a node takes a private one for its operator's own.
-address() { if [ "$1" -le $((1 + nodes)) ]; then echo "10.77.0.$1"; else echo "198.51.100.$1"; fi; }
+address() { if [ "$1" -le $((1 + nodes)) ]; then echo "10.12.0.$1"; else echo "198.51.100.$1"; fi; }
 mac() { printf '02:00:00:00:00:%02x' "$1"; }
 format() { rm -f "m$1.img" && truncate -s 3G "m$1.img" && mkfs.ext4 -q -E lazy_journal_init=1 "m$1.img"; }
 attach() { mkdir -p "m$1" && mount -o loop,noinit_itable "m$1.img" "m$1"; }
@@ -63,7 +63,7 @@ boot() {
 			link set lo up
 			link set eth0 up
 			address add $(address "$1")/32 dev eth0
-			route add 10.77.0.0/24 dev eth0
+			route add 10.12.0.0/24 dev eth0
 			route add 198.51.100.0/24 dev eth0
 		END
 	sleep 1 # as on any machine, connections are refused before the programs start
