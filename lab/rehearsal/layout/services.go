@@ -22,7 +22,10 @@ const (
 // MostPresigned is how many payments a load client may sign before the load begins. Each takes half a kilobyte.
 const MostPresigned = 2_000_000
 
-func loadClients(s scenario.Scenario) int { return 1 + int(s.Load.Rate/ratePerLoadClient) }
+// loadClients goes by the peak. A payment holds a connection until its block, and one process can have only so many.
+func loadClients(s scenario.Scenario) int {
+	return 1 + int(s.Load.Rate*max(1, s.Load.Burst.Times)/ratePerLoadClient)
+}
 
 // addGateway gives a chain one more. The first is its public one, and knows every node.
 func (l *Layout) addGateway(chain *Chain) *Process {

@@ -21,6 +21,8 @@ const (
 	recordDelay      = 20 * time.Millisecond
 	// leastSleep lets a few payments share the cost of waking the client. It counts in their waits.
 	leastSleep = 2 * time.Millisecond
+	// lotsAhead lasts through a peak, for a load that outlasts what was signed before it.
+	lotsAhead = 30
 )
 
 // Run offers the load until the stop file appears, and returns when all of it is saved.
@@ -58,7 +60,7 @@ func (c *client) run(ctx context.Context) {
 		background.Go(func() { c.contracts.keepListing(sending, c.home, c.cfg.Uploader) })
 	}
 
-	lots := make(chan lot, 2)
+	lots := make(chan lot, lotsAhead)
 	if c.cfg.Rate > 0 {
 		signed := newPresigner(ctx, c)
 		background.Go(func() { signed.supply(sending, lots) })

@@ -89,8 +89,8 @@ func (pr *Programs) watcherConfig(p *layout.Process) watcher.Config {
 	}
 }
 
-// usualHandoff is about how long it takes from proposing a plan to the switch.
-const usualHandoff = 90 * time.Second
+// It takes about usualHandoff from proposing a plan to the switch, and a second more for each usualSyncRate bytes of state.
+const usualHandoff, usualSyncRate = 90 * time.Second, 200_000_000
 
 func (pr *Programs) loadConfig(p *layout.Process) load.Config {
 	s, people := pr.Scenario, genesis.Population(pr.Scenario)
@@ -105,7 +105,7 @@ func (pr *Programs) loadConfig(p *layout.Process) load.Config {
 		Name:             p.Name,
 		RecordDir:        pr.RecordDir(),
 		StartFile:        pr.LoadStartFile(),
-		Expected:         s.Load.Before + usualHandoff + s.Load.After,
+		Expected:         s.Load.Before + usualHandoff + time.Duration(s.Chain.StateBytes/usualSyncRate)*time.Second + s.Load.After,
 		StopFile:         pr.LoadStopFile(),
 		ProgressFile:     pr.LoadProgressFile(p),
 		Seed:             people.Seed,
