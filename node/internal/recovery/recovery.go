@@ -8,6 +8,7 @@ package recovery
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"syscall"
 
 	"cosmossdk.io/log"
@@ -60,6 +61,7 @@ func (r *Recovery) Quits() <-chan error { return r.quits }
 func ReplaceProcess() error {
 	program, err := subprocess.Program()
 	if err == nil {
+		runtime.SetCPUProfileRate(0) // a profile's timer would outlast this program, and its signal kill the next
 		err = syscall.Exec(program, os.Args, os.Environ())
 	}
 	return fmt.Errorf("the node must be restarted, and could not do that itself: %w", err)
