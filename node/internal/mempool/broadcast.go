@@ -62,6 +62,7 @@ func (f *Front) begin(ctx context.Context, r Request) (answer func() (*Answer, e
 
 // begin is told why the node is not open, if it is not.
 func (b *broadcast) begin(ctx context.Context, closed error) {
+	b.unanswered.Add(1)
 	if b.refusal, b.unread = closed, closed != nil; b.unread {
 		return
 	}
@@ -72,6 +73,7 @@ func (b *broadcast) begin(ctx context.Context, closed error) {
 }
 
 func (b *broadcast) answer(ctx context.Context) (*Answer, error) {
+	defer b.unanswered.Add(-1)
 	if b.unread {
 		return nil, b.refusal
 	}
@@ -220,6 +222,9 @@ func (b *broadcast) await(ctx context.Context, refusal error) (*Answer, error) {
 			if safe = b.custody.unsafeAmong(b.kept, b.mayGoWithPeers()); safe == nil {
 				return &Answer{}, nil
 			}
+		}
+		if b.parted.Load() {
+			return nil, errNoBlock
 		}
 		select {
 		case <-safe:

@@ -26,6 +26,9 @@ const restoreWait = 2 * time.Second
 // restPerTx is the least time between two of those for each transaction in custody, which keeps them to a hundredth of a core.
 const restPerTx = 50 * time.Microsecond
 
+// restPerWaiter is the same for each client that waits, while no block comes. They are all woken at once, and votes would queue behind them.
+const restPerWaiter = 5 * time.Millisecond
+
 // Proof is what a node must have before it gives code 0.
 type Proof string
 
@@ -99,6 +102,9 @@ type Front struct {
 	// restored is set once the node has caught up, and has offered its backend what earlier processes left.
 	restored atomic.Bool
 	stopping atomic.Bool
+	// unanswered counts the broadcasts that have begun. Once parted is set, none waits for its block or receipt.
+	unanswered atomic.Int64
+	parted     atomic.Bool
 	// retired is when the chain released this validator, or nil.
 	retired atomic.Pointer[time.Time]
 	owing   []*entry // what was owed at that moment; only Drained uses it
@@ -128,19 +134,28 @@ func (f *Front) Run(ctx context.Context) {
 	tasks.Go(func() { f.serveRequests(ctx, &f.fromConfigured) })
 	tasks.Go(func() { f.serveRequests(ctx, &f.fromStrangers) })
 	tasks.Go(func() {
-		eachRound(ctx, f.Tip.Next, func() { wait.Sleep(ctx, min(time.Duration(f.tend(ctx))*restPerTx, time.Second)) })
+		eachRound(ctx, f.Tip.Next, func() time.Duration {
+			wait.Sleep(ctx, min(time.Duration(f.tend(ctx))*restPerTx, time.Second))
+			return idleRound
+		})
 	})
 	// A block answers nobody until it is vouched for. To wake thousands at its commit would only hold up the next proposal.
-	eachRound(ctx, f.Tip.NextVouched, func() { close(*f.round.Swap(new(make(chan struct{})))) })
+	eachRound(ctx, f.Tip.NextVouched, func() time.Duration {
+		f.endRound()
+		return min(max(idleRound, time.Duration(f.unanswered.Load())*restPerWaiter), 2*time.Second)
+	})
 }
 
-func eachRound(ctx context.Context, next func() <-chan struct{}, work func()) {
+// endRound wakes every broadcast that is waiting.
+func (f *Front) endRound() { close(*f.round.Swap(new(make(chan struct{})))) }
+
+func eachRound(ctx context.Context, next func() <-chan struct{}, work func() (rest time.Duration)) {
 	for ctx.Err() == nil {
 		moved := next()
-		work()
+		rest := work()
 		select {
 		case <-moved:
-		case <-time.After(idleRound):
+		case <-time.After(rest):
 		case <-ctx.Done():
 		}
 	}
