@@ -42,11 +42,12 @@ type network struct {
 	profiler, grpc, rest string // the first validator's
 	ports                *machine.Lease
 	processes            *process.Supervisor
+	fail                 func(error)
 }
 
 // startNetwork returns once every validator serves its third block. It calls fail if one exits.
 func startNetwork(ctx context.Context, o options, people population.Population, fail func(error)) (_ *network, err error) {
-	n := &network{}
+	n := &network{fail: fail}
 	if n.ports, err = machine.LeasePorts(host, o.validators*homes.PortsPerNode+2); err != nil {
 		return nil, err
 	}
@@ -124,7 +125,10 @@ func (n *network) close() {
 // cpu is what a validator has used so far, on average.
 func (n *network) cpu() (total time.Duration) {
 	for _, name := range n.names {
-		usage, _ := n.processes.Usage(name) // one that has exited fails the run
+		usage, known := n.processes.Usage(name)
+		if !known {
+			n.fail(fmt.Errorf("cannot read the CPU time of %s: it has exited, or the load has run out of open files", name))
+		}
 		total += usage.CPU
 	}
 	return total / time.Duration(len(n.names))

@@ -20,7 +20,8 @@ const pollEvery = 25 * time.Millisecond
 type rpc struct{ jsonrpc.Client }
 
 func dial(address string) rpc {
-	transport := &http.Transport{MaxIdleConnsPerHost: 50_000, DisableCompression: true}
+	const connections = lanesPerNode*requestsPerLane + 100 // unbounded, the transport opens many more than there are requests
+	transport := &http.Transport{MaxConnsPerHost: connections, MaxIdleConnsPerHost: connections, DisableCompression: true}
 	return rpc{jsonrpc.Client{HTTP: &http.Client{Transport: transport}, Address: address}}
 }
 
