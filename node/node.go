@@ -31,6 +31,7 @@ func newNode(h *home.Home, newApp servertypes.AppCreator, options Options) *node
 	n.rpc = rpc.NewServer(n.Comet.RPC, api.JoiningRoutes(h, n.status), n.CometLog)
 	if n.Settings.RPCPublicShare > 0 {
 		n.rpc.LimitPublic(n.Settings.RPCPublicShare)
+		n.rpc.LendSpareCores()
 	}
 	return n
 }

@@ -29,6 +29,7 @@ func (f from) Accept() (net.Conn, error) {
 }
 
 func TestOnlyPublicConnectionsWaitAtTheTurnstileAndNoneOutlivesItsClosing(t *testing.T) {
+	strain(t)
 	reading := func(ip string) (net.Conn, chan error) {
 		conn, err := Listen(from{ip: ip}, 0).Accept()
 		require.NoError(t, err)
@@ -54,6 +55,7 @@ func TestOnlyPublicConnectionsWaitAtTheTurnstileAndNoneOutlivesItsClosing(t *tes
 
 // [Turns] serves the least served address first, so each connection must wait there under its own.
 func TestConnectionsWaitAtTheTurnstileByAddress(t *testing.T) {
+	strain(t)
 	leave, err := turnstile.Await(t.Context(), Client{})
 	require.NoError(t, err)
 	var readers sync.WaitGroup
@@ -67,8 +69,8 @@ func TestConnectionsWaitAtTheTurnstileByAddress(t *testing.T) {
 	require.Eventually(t, func() bool {
 		waiting := map[Client]int{}
 		turnstile.change(func() {
-			for _, w := range turnstile.waiting {
-				waiting[w.client]++
+			for client, line := range turnstile.waiting {
+				waiting[client] = len(line)
 			}
 		})
 		return waiting[ClientAt("192.0.2.1:1")] == 3 && waiting[ClientAt("192.0.2.2:1")] == 1

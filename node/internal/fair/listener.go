@@ -29,7 +29,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		}
 		client := ClientAt(socket.RemoteAddr().String())
 		if client.Public() {
-			socket = giveWay(socket, client)
+			socket = newGivingWay(socket, client)
 		}
 		hangUp := func() { _ = socket.Close() }
 		if lease := l.pool.Take(client, 1, hangUp); lease != nil {

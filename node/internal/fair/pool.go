@@ -1,6 +1,7 @@
 package fair
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,15 +18,23 @@ type stall struct {
 // one that is far away has a slow request. Neither has several that are stuck in the middle.
 var stalls = []stall{{lasting: 100 * time.Millisecond, leases: 3}, {lasting: time.Second, leases: 1, idleToo: true}}
 
+// enough is how many leases a public client can win from others while the process is [Strained]. A crowd would otherwise keep it busy with displacing each other.
+const enough = 8
+
 // A Pool has a fixed amount of something, such as connections or bytes. When it is full, a newcomer displaces the client
 // that is keeping the most waiting, or else the one that has the most, if that is more than the newcomer would have.
+// The public's stalls count first, and while the process is [Strained] the public displaces only the public.
 type Pool struct {
 	capacity int64
 
-	mu     sync.Mutex
-	used   int64
-	held   map[Client]int64
-	leases map[*Lease]bool
+	mu      sync.Mutex
+	used    int64
+	holders map[Client]holder
+}
+
+type holder struct {
+	size   int64
+	leases []*Lease // in no order
 }
 
 // A Lease is one client's hold on part of a pool.
@@ -33,6 +42,7 @@ type Lease struct {
 	pool    *Pool
 	client  Client
 	size    int64
+	index   int // among its holder's
 	taken   time.Time
 	evict   func()
 	waiting atomic.Pointer[wait] // nil while the server is at work on it
@@ -45,7 +55,7 @@ type wait struct {
 
 // NewPool returns an empty pool.
 func NewPool(capacity int64) *Pool {
-	return &Pool{capacity: capacity, held: map[Client]int64{}, leases: map[*Lease]bool{}}
+	return &Pool{capacity: capacity, holders: map[Client]holder{}}
 }
 
 // Take returns nil if there is no room that the client has a claim to. If the lease is later
@@ -73,64 +83,85 @@ func (r *Pool) lease(newcomer *Lease) (evicted []*Lease, leased bool) {
 		r.remove(loser)
 		evicted = append(evicted, loser)
 	}
-	r.leases[newcomer] = true
-	r.used, r.held[newcomer.client] = r.used+newcomer.size, r.held[newcomer.client]+newcomer.size
+	h := r.holders[newcomer.client]
+	newcomer.index = len(h.leases)
+	r.used, r.holders[newcomer.client] = r.used+newcomer.size, holder{h.size + newcomer.size, append(h.leases, newcomer)}
 	return evicted, true
 }
 
 func (r *Pool) leastEntitled(newcomer *Lease) *Lease {
-	for _, kind := range stalls {
-		if loser := r.mostStalled(kind, newcomer.taken); loser != nil {
-			return loser
+	own, givesWay := r.holders[newcomer.client], newcomer.client.Public() && Strained()
+	if givesWay && len(own.leases) >= enough {
+		return nil
+	}
+	var rivals, public []holder
+	for client, h := range r.holders {
+		if rivals = append(rivals, h); client.Public() {
+			public = append(public, h)
 		}
 	}
-	return r.greediest(r.held[newcomer.client] + newcomer.size)
+	if givesWay {
+		rivals = public
+	}
+	for _, among := range [][]holder{public, rivals} { // on a slow node any busy client seems to stall
+		for _, kind := range stalls {
+			if loser := mostStalled(among, kind, newcomer.taken); loser != nil {
+				return loser
+			}
+		}
+	}
+	return greediest(rivals, own.size+newcomer.size)
 }
 
 // mostStalled is the lease that has waited longest, of the client that has the most in stalled leases.
-func (r *Pool) mostStalled(kind stall, now time.Time) (loser *Lease) {
-	type tally struct {
-		leases int
-		size   int64
-		oldest *Lease
-		since  time.Time
-	}
-	tallies, most := map[Client]tally{}, int64(0)
-	for lease := range r.leases {
-		w := lease.waiting.Load()
-		if w == nil || w.idle && !kind.idleToo || now.Sub(w.since) < kind.lasting {
+func mostStalled(rivals []holder, kind stall, now time.Time) (loser *Lease) {
+	most, before := int64(0), now.Add(-kind.lasting)
+	for _, h := range rivals {
+		if h.size <= most || len(h.leases) < kind.leases {
 			continue
 		}
-		t := tallies[lease.client]
-		if t.leases, t.size = t.leases+1, t.size+lease.size; t.oldest == nil || w.since.Before(t.since) {
-			t.oldest, t.since = lease, w.since
+		var oldest *Lease
+		leases, size, since := 0, int64(0), now
+		for _, lease := range h.leases {
+			w := lease.waiting.Load()
+			if w == nil || w.idle && !kind.idleToo || w.since.After(before) {
+				continue
+			}
+			if leases, size = leases+1, size+lease.size; w.since.Before(since) {
+				oldest, since = lease, w.since
+			}
 		}
-		if tallies[lease.client] = t; t.size > most && t.leases >= kind.leases {
-			loser, most = t.oldest, t.size
+		if size > most && leases >= kind.leases {
+			loser, most = oldest, size
 		}
 	}
 	return loser
 }
 
 // greediest is the newest lease of the client that holds the most, if that is more than above.
-func (r *Pool) greediest(above int64) (loser *Lease) {
-	for lease := range r.leases {
-		held := r.held[lease.client]
-		if held > above || loser != nil && lease.client == loser.client && lease.taken.After(loser.taken) {
-			loser, above = lease, held
+func greediest(rivals []holder, above int64) *Lease {
+	var leases []*Lease
+	for _, h := range rivals {
+		if h.size > above {
+			leases, above = h.leases, h.size
 		}
 	}
-	return loser
+	if leases == nil {
+		return nil
+	}
+	return slices.MaxFunc(leases, func(a, b *Lease) int { return a.taken.Compare(b.taken) })
 }
 
 func (r *Pool) remove(lease *Lease) {
-	if !r.leases[lease] {
+	h := r.holders[lease.client]
+	last := len(h.leases) - 1
+	if lease.index > last || h.leases[lease.index] != lease {
 		return
 	}
-	delete(r.leases, lease)
+	h.leases[lease.index], h.leases[last].index = h.leases[last], lease.index
 	r.used -= lease.size
-	if r.held[lease.client] -= lease.size; r.held[lease.client] == 0 {
-		delete(r.held, lease.client)
+	if r.holders[lease.client] = (holder{h.size - lease.size, slices.Delete(h.leases, last, last+1)}); last == 0 {
+		delete(r.holders, lease.client)
 	}
 }
 

@@ -15,7 +15,8 @@ type Turns struct {
 
 	mu      sync.Mutex
 	free    int
-	waiting []*waiter                // in order of arrival
+	waiting map[Client][]*waiter // each in order of arrival
+	arrived int
 	level   time.Duration            // what the last one served had had
 	had     map[Client]time.Duration // of those who are above the level
 }
@@ -23,17 +24,21 @@ type Turns struct {
 type waiter struct {
 	client Client
 	called chan struct{}
+	number int // in order of arrival
 }
 
 // NewTurns lets so many run at once. One that outlasts the longest turn runs on without holding up the others.
 func NewTurns(atOnce int, longest time.Duration) *Turns {
-	return &Turns{longest: longest, free: atOnce, had: map[Client]time.Duration{}}
+	return &Turns{longest: longest, free: atOnce, waiting: map[Client][]*waiter{}, had: map[Client]time.Duration{}}
 }
 
 // Await returns when it is the client's turn, or ctx has ended. The work must call end when it is done, and may again.
 func (t *Turns) Await(ctx context.Context, client Client) (end func(), err error) {
-	w := &waiter{client, make(chan struct{})}
-	t.change(func() { t.waiting = append(t.waiting, w) })
+	w := &waiter{client: client, called: make(chan struct{})}
+	t.change(func() {
+		t.arrived++
+		w.number, t.waiting[client] = t.arrived, append(t.waiting[client], w)
+	})
 	select {
 	case <-w.called:
 	case <-ctx.Done():
@@ -59,10 +64,16 @@ func (t *Turns) Await(ctx context.Context, client Client) (end func(), err error
 
 // withdraw passes the turn on, if it came just as the waiter gave up.
 func (t *Turns) withdraw(w *waiter) {
-	if i := slices.Index(t.waiting, w); i >= 0 {
-		t.waiting = slices.Delete(t.waiting, i, i+1)
+	if i := slices.Index(t.waiting[w.client], w); i >= 0 {
+		t.setLine(w.client, slices.Delete(t.waiting[w.client], i, i+1))
 	} else {
 		t.free++
+	}
+}
+
+func (t *Turns) setLine(client Client, line []*waiter) {
+	if t.waiting[client] = line; len(line) == 0 {
+		delete(t.waiting, client)
 	}
 }
 
@@ -71,15 +82,15 @@ func (t *Turns) change(edit func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for edit(); t.free > 0 && len(t.waiting) > 0; t.free-- {
-		next := 0
-		for i, w := range t.waiting {
-			if t.had[w.client] < t.had[t.waiting[next].client] {
-				next = i
+		var w *waiter
+		var least time.Duration
+		for client, line := range t.waiting {
+			if had := t.had[client]; w == nil || had < least || had == least && line[0].number < w.number {
+				w, least = line[0], had
 			}
 		}
-		w := t.waiting[next]
-		t.waiting = slices.Delete(t.waiting, next, next+1)
-		t.level = max(t.level, t.had[w.client])
+		t.setLine(w.client, t.waiting[w.client][1:])
+		t.level = max(t.level, least)
 		maps.DeleteFunc(t.had, func(_ Client, had time.Duration) bool { return had <= t.level })
 		close(w.called)
 	}

@@ -56,9 +56,9 @@ swarm-peers = []
 # The most that a node uploads while it is a validator, in MB a second.
 swarm-validator-mb = 20
 
-# The part of one core that the RPC spends on the queries of all public addresses together: those that are neither
-# this machine's nor in a private network. Broadcasts are not counted. On a node that is there to serve the public,
-# set 0, which leaves only the limit that all clients have: half of the cores.
+# The part of one core that the RPC spends on the queries of all public addresses together while the node is short of
+# CPU. Otherwise they get half of the cores, as they always do with 0. An address is public unless it is this machine's
+# or in a private network. Broadcasts are not counted.
 rpc-public-share = 0.1
 
 # The node reads all its data to look for damage: when it starts, and then this often.

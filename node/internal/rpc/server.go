@@ -81,6 +81,9 @@ func NewServer(config *cmtconfig.RPCConfig, routes Routes, logger cmtlog.Logger)
 // LimitPublic gives the costly calls of all public addresses together so much of one core, their events included. Call it before Listen.
 func (s *Server) LimitPublic(part float64) { s.shares.public = fair.NewBudget(part) }
 
+// LendSpareCores has that limit hold only while the node is short of CPU. Call it after LimitPublic.
+func (s *Server) LendSpareCores() { s.shares.public.Borrow() }
+
 // Listen takes the addresses that config.toml names.
 func (s *Server) Listen() error {
 	server := &http.Server{

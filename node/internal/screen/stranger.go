@@ -9,6 +9,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/fair"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 type stranger struct {
 	// gossip is CometBFT's record of what the peer has. A copy that is discarded is noted there, or it would be sent back.
 	gossip *comet.PeerState
+	meter  *fair.Meter
 
 	votes      map[string]bool // by signature
 	forged     bool            // it has sent a false one
@@ -34,7 +36,7 @@ type stranger struct {
 func strangerOf(peer p2p.Peer) *stranger {
 	s, known := peer.Get(strangerKey).(*stranger)
 	if !known {
-		s = &stranger{gossip: peer.Get(cmttypes.PeerStateKey).(*comet.PeerState)}
+		s = &stranger{gossip: peer.Get(cmttypes.PeerStateKey).(*comet.PeerState), meter: fair.MeterOf(peer)}
 		peer.Set(strangerKey, s)
 	}
 	return s
@@ -56,8 +58,10 @@ func (s *stranger) admitsVote(vote *cmttypes.Vote, round *comet.RoundState, sets
 	}
 	_, validator := set.GetByIndex(vote.ValidatorIndex)
 	if s.forged = validator == nil || vote.Verify(sets.chainID, validator.PubKey) != nil; s.forged {
+		s.meter.Forged()
 		return false
 	}
+	s.meter.Needed()
 	s.votes[string(vote.Signature)] = true
 	return true
 }

@@ -8,6 +8,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/mempool"
 )
 
@@ -98,6 +99,10 @@ func (r *Reactor) checkNext(p *peer) bool {
 	r.mu.Unlock()
 	for began := time.Now(); ok; {
 		took, err := r.hear(p, l)
+		if meter := fair.MeterOf(p); meter != nil && err != nil { // the rest pay fees
+			p.turns.yield(r.strangers)
+			meter.Charge(took)
+		}
 		r.mu.Lock()
 		if r.file(p, &p.inbox, l, err); err != nil && isFault(err) {
 			r.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/fair"
 )
 
 // heartbeatInboxBytes has room for a heartbeat from each of several hundred validators.
@@ -43,6 +44,7 @@ func (r *Reactor) checkNextHeartbeat(p *peer) bool {
 	r.mu.Unlock()
 	if isFault(err) {
 		time.Sleep(min(strangersPenalty*took, longestPenalty))
+		fair.MeterOf(p).Charge(took)
 	}
 	return true
 }

@@ -1,0 +1,60 @@
+package comet
+
+import (
+	"bufio"
+	"errors"
+	"net"
+
+	"github.com/cometbft/cometbft/p2p"
+
+	"example.org/changeover/internal/compat/internal/private"
+)
+
+// Meter has a peer's connection call read after each frame that it decrypts, and wrote after each write. Either may wait, and so holds up that direction.
+// The peer must not have started, and [BatchFrames] must come first. It reports false, and changes nothing, if the peer is not one of CometBFT's own.
+func Meter(peer p2p.Peer, read, wrote func()) bool {
+	in, err := private.Field[*bufio.Reader](peer, "mconn", "bufConnReader")
+	out, otherErr := private.Field[*bufio.Writer](peer, "mconn", "bufConnWriter")
+	if errors.Join(err, otherErr) != nil {
+		return false
+	}
+	m := metered{*in, *out, read, wrote}
+	*in, *out = bufio.NewReaderSize(m, m.in.Size()), bufio.NewWriterSize(m, m.out.Size())
+	return true
+}
+
+type metered struct {
+	in          *bufio.Reader
+	out         *bufio.Writer
+	read, wrote func()
+}
+
+func (m metered) Read(frame []byte) (int, error) {
+	n, err := m.in.Read(frame)
+	if err == nil {
+		m.read()
+	}
+	return n, err
+}
+
+func (m metered) Write(packets []byte) (int, error) {
+	n, _ := m.out.Write(packets) // Flush has its error too
+	err := m.out.Flush()
+	if err == nil {
+		m.wrote()
+	}
+	return n, err
+}
+
+// FilterConnections has a switch that is not running yet ask about each connection, also one that it has dialled, before it shakes hands.
+func FilterConnections(sw *p2p.Switch, admit func(net.Conn) error) error {
+	transport, err := private.Field[p2p.Transport](sw, "transport")
+	if err != nil {
+		return err
+	}
+	filters, err := private.Field[[]p2p.ConnFilterFunc](*transport, "connFilters")
+	if err == nil {
+		*filters = append(*filters, func(_ p2p.ConnSet, conn net.Conn, _ []net.IP) error { return admit(conn) })
+	}
+	return err
+}

@@ -1,0 +1,67 @@
+package comet
+
+import (
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/p2p"
+	gogotypes "github.com/cosmos/gogoproto/types"
+	"github.com/stretchr/testify/require"
+)
+
+type meterer struct {
+	batcher
+	frames, writes *atomic.Int64
+}
+
+func (m *meterer) InitPeer(peer p2p.Peer) p2p.Peer {
+	m.batched <- BatchFrames(peer) && Meter(peer, func() { m.frames.Add(1) }, func() { m.writes.Add(1) })
+	return peer
+}
+
+func TestAMeterSeesEachFrameAndKeepsNoneBack(t *testing.T) {
+	settings, metered, messages := config.DefaultP2PConfig(), make(chan bool, 2), make(chan []byte, 1)
+	settings.AllowDuplicateIP = true
+	var frames, writes atomic.Int64
+	switches := p2p.MakeConnectedSwitches(settings, 2, func(_ int, sw *p2p.Switch) *p2p.Switch {
+		m := &meterer{batcher{batched: metered, messages: messages}, &frames, &writes}
+		m.BaseReactor = *p2p.NewBaseReactor("meterer", m)
+		sw.AddReactor("meterer", m)
+		return sw
+	}, p2p.Connect2Switches)
+	for _, sw := range switches {
+		t.Cleanup(func() { _ = sw.Stop() })
+		require.True(t, <-metered)
+	}
+	for _, size := range []int{1, 300 << 10, 1} {
+		require.True(t, Peers(switches[0])[0].Send(p2p.Envelope{ChannelID: 1, Message: &gogotypes.BytesValue{Value: make([]byte, size)}}))
+		select {
+		case heard := <-messages:
+			require.Len(t, heard, size)
+		case <-time.After(30 * time.Second): // and so before any ping
+			t.Fatal("the message is still in a buffer")
+		}
+	}
+	require.InDelta(t, 450, frames.Load(), 160, "one or two for each kilobyte")
+	require.Positive(t, writes.Load())
+}
+
+func TestAFilterIsAskedBeforeAnyHandshake(t *testing.T) {
+	sw, asked := p2p.MakeSwitch(config.DefaultP2PConfig(), 0, func(_ int, sw *p2p.Switch) *p2p.Switch { return sw }), make(chan string, 1)
+	require.NoError(t, FilterConnections(sw, func(conn net.Conn) error {
+		asked <- conn.LocalAddr().String()
+		return errors.New("busy")
+	}))
+	require.NoError(t, sw.Start())
+	t.Cleanup(func() { _ = sw.Stop() })
+	conn, err := net.Dial("tcp", sw.NetAddress().DialString())
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = conn.Read(make([]byte, 1))
+	require.Error(t, err)
+	require.Equal(t, sw.NetAddress().DialString(), <-asked)
+}

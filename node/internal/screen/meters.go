@@ -1,0 +1,66 @@
+package screen
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+
+	"github.com/cometbft/cometbft/p2p"
+
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/fair"
+)
+
+var errBusy = errors.New("the node is short of CPU, and this address has had its share")
+
+// Meters bounds all the work that is done for strangers: unlisted peers that have dialled in from public addresses.
+// It returns the reactor to add to the switch in place of the mux, which readies each connection first.
+func Meters(sw *p2p.Switch, mux p2p.Reactor, listed func(p2p.ID) bool) (p2p.Reactor, error) {
+	m := &meters{Reactor: mux, listed: listed, allowances: fair.NewAllowances()}
+	return m, comet.FilterConnections(sw, func(conn net.Conn) error {
+		own, _ := netip.ParseAddrPort(conn.LocalAddr().String())
+		from := fair.ClientAt(conn.RemoteAddr().String())
+		if _, friend := m.friends.Load(from); !friend && from.Public() && own.Port() == sw.NetAddress().Port && !m.allowances.MayDial(from) {
+			return errBusy
+		}
+		return nil
+	})
+}
+
+type meters struct {
+	p2p.Reactor
+	listed     func(p2p.ID) bool
+	allowances *fair.Allowances
+	friends    sync.Map // the addresses that listed peers have had, since a handshake comes before any id
+}
+
+func (m *meters) InitPeer(peer p2p.Peer) p2p.Peer {
+	peer = m.Reactor.InitPeer(peer)
+	if from := fair.ClientAt(peer.RemoteAddr().String()); m.listed(peer.ID()) {
+		m.friends.Store(from, true)
+	} else if from.Public() && !peer.IsOutbound() {
+		meter := m.allowances.Meter(untilQuit{context.Background(), peer.Quit()}, from)
+		peer.Set(fair.MeterKey, meter)
+		comet.Meter(peer, meter.Read, meter.Wrote)
+	}
+	return peer
+}
+
+// untilQuit is a context that ends with a peer.
+type untilQuit struct {
+	context.Context
+	quit <-chan struct{}
+}
+
+func (c untilQuit) Done() <-chan struct{} { return c.quit }
+
+func (c untilQuit) Err() error {
+	select {
+	case <-c.quit:
+		return context.Canceled
+	default:
+		return nil
+	}
+}
