@@ -320,7 +320,7 @@ func (c chainTeam) turnMetricsOn(node *layout.Process) string {
 	return address
 }
 
-// requireMetrics sees that a node, a courier and the live page between them have all that the alert rules use.
+// requireMetrics sees that a node, a courier and the live page between them have all that the alert rules and the dashboard use.
 func (c chainTeam) requireMetrics(node string) {
 	ctx, stop := context.WithCancel(c.ctx)
 	defer stop()
@@ -334,14 +334,20 @@ func (c chainTeam) requireMetrics(node string) {
 	all := c.awaitText(node+"/metrics", `changeover_present_power{chain_id="larkspur-1",set="waiting"} 0`) +
 		c.awaitText(node+"/metrics", `changeover_node_validator{chain_id="larkspur-1",set="old",state="signing"} 1`) +
 		c.awaitText(page+"/metrics", `link="link0-1",state="following"} 1`) +
-		c.awaitText(c.courierAddress+"/metrics", `risk="no_funds"`)
+		c.awaitText(c.courierAddress+"/metrics", `risk="no_funds"`) +
+		c.awaitText(c.courierAddress+"/metrics", "changeover_courier_client_height") +
+		c.awaitText(c.courierAddress+"/metrics", "changeover_courier_gas_limit")
 	c.awaitText(page+"/view.json", "The gate needs more than two-thirds")
 	require.Contains(c.t, all, "cometbft_consensus_height")
 
-	rules, err := os.ReadFile("../../operator/monitoring/alerts.yml")
-	require.NoError(c.t, err)
-	for _, metric := range regexp.MustCompile(`changeover_\w+`).FindAllString(string(rules), -1) {
-		require.Contains(c.t, all, "\n"+metric+"{")
+	for _, file := range []string{"alerts.yml", "dashboard.json"} {
+		text, err := os.ReadFile("../../operator/monitoring/" + file)
+		require.NoError(c.t, err)
+		metrics := regexp.MustCompile(`(changeover|cometbft)_\w+`).FindAllString(string(text), -1)
+		require.NotEmpty(c.t, metrics, file)
+		for _, metric := range metrics {
+			require.Contains(c.t, all, "\n"+metric+"{", file)
+		}
 	}
 }
 
