@@ -260,6 +260,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [CI from one pool of cores](ci.md)
 - [A last read, as a newcomer](last-read.md)
 - [Three modules, and what a chain may import](three-modules.md)
+- [Installing and releasing](installing-and-releasing.md)
 - [A review of the code that holds money](code-review.md)
 - [The first internal review](internal-review-1.md)
 - [The second internal review](internal-review-2.md)
