@@ -10,18 +10,21 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/internal/larkspur/population"
 )
 
 type options struct {
-	kind, program, dir, profiles string
-	validators, cores            int
-	app, comet                   map[string]string
+	kind, dir, profiles string
+	program, against    string
+	validators, cores   int
+	app, comet          map[string]string
 
 	seed, accounts uint64
 	gigabytes      float64
@@ -29,6 +32,7 @@ type options struct {
 
 	payments, rate, peak, batch int
 	timeline, queries           bool
+	join                        float64
 }
 
 func main() {
@@ -55,7 +59,9 @@ func main() {
 	flags.IntVar(&o.rate, "rate", 0, "payments offered in a second; by default as many as the network takes")
 	flags.IntVar(&o.peak, "peak", 0, "payments offered in a second for one minute, after ten seconds of --rate")
 	flags.IntVar(&o.batch, "batch", 100, "the most calls in one request")
+	flags.Float64Var(&o.join, "join", 0, "once this share of the payments is committed, time a node that joins on cores of its own")
 	flags.BoolVar(&o.queries, "queries", false, "afterwards, time queries of each kind by RPC, gRPC and REST")
+	flags.StringVar(&o.against, "against", "", "with --queries, first give this program the same payments, and then ask the two in turn")
 	flags.BoolVar(&o.timeline, "timeline", false, "print the rate and the waits of each five seconds")
 
 	ctx, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -73,6 +79,10 @@ func (o options) run(ctx context.Context) error {
 		return fmt.Errorf("--node is fast, standard or stock, and not %q", o.kind)
 	case o.validators < 1 || o.cores < 1 || o.batch < 1 || o.accounts < 2 || o.payments < 0 || o.rate < 0 || o.peak < 0:
 		return errors.New("--validators, --cores and --batch are at least 1, --accounts at least 2, and no count is negative")
+	case o.join < 0 || o.join > 1:
+		return errors.New("--join is a share, from 0 to 1")
+	case o.against != "" && !o.queries:
+		return errors.New("--against needs --queries")
 	case o.peak > 0 && (o.rate == 0 || o.payments == 0):
 		return errors.New("--peak needs --rate and --payments")
 	}
@@ -84,13 +94,37 @@ func (o options) run(ctx context.Context) error {
 		return err
 	}
 
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	nodes, err := startNetwork(ctx, o, people, fail)
+	count := o.validators
+	if o.join > 0 {
+		count++
+	}
+	cores, err := shareCores(count, o.cores)
 	if err != nil {
 		return err
 	}
-	defer nodes.close()
+
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var networks []*network
+	for _, o.program = range slices.DeleteFunc([]string{o.against, o.program}, func(path string) bool { return path == "" }) {
+		nodes, err := startNetwork(ctx, o, people, cores, fail)
+		if err != nil {
+			return err
+		}
+		defer nodes.close()
+		if err := o.carry(ctx, nodes, load, txs, fail); err != nil {
+			return err
+		}
+		networks = append(networks, nodes)
+	}
+	if !o.queries {
+		return nil
+	}
+	return timeQueries(ctx, networks, load, txs)
+}
+
+// carry has a network commit the payments, checks its state, and prints the figures.
+func (o options) carry(ctx context.Context, nodes *network, load *traffic, txs [][]byte, fail func(error)) error {
 	if o.mix.others > 0 {
 		if err := openChannel(ctx, load, nodes.rpcs[0]); err != nil {
 			return err
@@ -100,8 +134,17 @@ func (o options) run(ctx context.Context) error {
 	if err := ledger.follow(ctx, nodes.rpcs, fail); err != nil {
 		return err
 	}
-	sender := newSender(ledger, nodes.rpcs, o.batch, kind.inOrder)
+	sender := newSender(ledger, nodes.rpcs, o.batch, kinds[o.kind].inOrder)
 	go sender.offer(ctx, load, schedule{o.rate, o.peak})
+	var joiner errgroup.Group
+	if o.join > 0 {
+		joiner.Go(func() error {
+			if err := ledger.await(ctx, o.join); err != nil {
+				return err
+			}
+			return nodes.timeJoiner(ctx, o)
+		})
+	}
 
 	if o.profiles != "" {
 		if err := cmp.Or(ledger.await(ctx, warmUp), nodes.profile(ctx, o.profiles, ledger.timeUntil(coolDown))); err != nil {
@@ -112,13 +155,11 @@ func (o options) run(ctx context.Context) error {
 		printTimeline(ledger.history())
 		return fmt.Errorf("%w; %s", err, sender)
 	}
+	if err := joiner.Wait(); err != nil {
+		return err
+	}
 	for _, node := range nodes.rpcs {
 		if err := load.check(ctx, node, ledger.height()); err != nil {
-			return err
-		}
-	}
-	if o.queries {
-		if err := nodes.timeQueries(ctx, load, txs); err != nil {
 			return err
 		}
 	}

@@ -22,6 +22,13 @@ import (
 
 const host = "127.0.0.1"
 
+// These ports come before the nodes' own.
+const (
+	profilerPort = iota
+	restPort
+	otherPorts
+)
+
 // A kind is a kind of node. All have the same timers and limits, which are those of larkspurd's init.
 type kind struct {
 	payments int  // about half a minute's, on four cores
@@ -37,6 +44,8 @@ var kinds = map[string]kind{
 // network is the running validators.
 type network struct {
 	dir                  string
+	chain                homes.Network
+	cores                []string // each node's
 	names                []string
 	rpcs                 []rpc
 	profiler, grpc, rest string // the first validator's
@@ -46,9 +55,9 @@ type network struct {
 }
 
 // startNetwork returns once every validator serves its third block. It calls fail if one exits.
-func startNetwork(ctx context.Context, o options, people population.Population, fail func(error)) (_ *network, err error) {
-	n := &network{fail: fail}
-	if n.ports, err = machine.LeasePorts(host, o.validators*homes.PortsPerNode+2); err != nil {
+func startNetwork(ctx context.Context, o options, people population.Population, cores []string, fail func(error)) (_ *network, err error) {
+	n, nodes := &network{cores: cores, fail: fail}, len(cores)
+	if n.ports, err = machine.LeasePorts(host, nodes*homes.PortsPerNode+otherPorts); err != nil {
 		return nil, err
 	}
 	if n.dir, err = os.MkdirTemp(o.dir, "bench-payments"); err != nil {
@@ -63,30 +72,22 @@ func startNetwork(ctx context.Context, o options, people population.Population, 
 			n.close()
 		}
 	}()
-	cores, err := shareCores(o.validators, o.cores)
-	if err != nil {
-		return nil, err
-	}
-	n.profiler = fmt.Sprint(host, ":", n.ports.First)
-	chain := homes.Network{People: people, Hosts: slices.Repeat([]string{host}, o.validators), Validators: o.validators, FirstPort: n.ports.First + 2}
-	n.grpc, n.rest = chain.Address(0, homes.GRPC), fmt.Sprint(host, ":", n.ports.First+1)
+	n.profiler = fmt.Sprint(host, ":", n.ports.First+profilerPort)
+	n.chain = homes.Network{People: people, Hosts: slices.Repeat([]string{host}, nodes), Validators: o.validators, FirstPort: n.ports.First + otherPorts}
+	n.grpc, n.rest = n.chain.Address(0, homes.GRPC), fmt.Sprint(host, ":", n.ports.First+restPort)
 	for i := range o.validators {
 		name := fmt.Sprint("validator", i)
-		home, comet, app := filepath.Join(n.dir, name), o.cometSettings(), o.appSettings()
+		comet, app := o.cometSettings(), o.appSettings()
 		if i == 0 {
 			comet["rpc.pprof_laddr"] = n.profiler
 		}
 		if i == 0 && o.queries {
 			app["grpc.enable"], app["api.enable"], app["api.address"], app["min-retain-blocks"] = true, true, "tcp://"+n.rest, 0
 		}
-		if err := chain.Write(ctx, i, o.program, home, comet, app); err != nil {
+		if err := n.start(ctx, o.program, name, i, comet, app); err != nil {
 			return nil, err
 		}
-		args := []string{"--cpu-list", cores[i], o.program, "start", "--home", home, "--log_no_color"}
-		if err := n.processes.Start(process.Command{Name: name, Path: "taskset", Args: args}); err != nil {
-			return nil, err
-		}
-		n.names, n.rpcs = append(n.names, name), append(n.rpcs, dial(chain.Address(i, homes.RPC)))
+		n.names, n.rpcs = append(n.names, name), append(n.rpcs, dial(n.chain.Address(i, homes.RPC)))
 	}
 	for _, node := range n.rpcs {
 		if err := node.await(ctx, 3); err != nil {
@@ -94,6 +95,15 @@ func startNetwork(ctx context.Context, o options, people population.Population, 
 		}
 	}
 	return n, nil
+}
+
+func (n *network) start(ctx context.Context, program, name string, node int, comet, app homes.Settings) error {
+	home := filepath.Join(n.dir, name)
+	if err := n.chain.Write(ctx, node, program, home, comet, app); err != nil {
+		return err
+	}
+	args := []string{"--cpu-list", n.cores[node], program, "start", "--home", home, "--log_no_color"}
+	return n.processes.Start(process.Command{Name: name, Path: "taskset", Args: args})
 }
 
 func (o options) cometSettings() homes.Settings {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/url"
 	"slices"
 	"time"
@@ -21,8 +22,11 @@ import (
 	"example.org/changeover/lab/internal/jsonrpc"
 )
 
-// asks is how often each query is timed, each time about another payment.
-const asks = 41
+// Each kind of query is asked about one payment after another, for askFor, within these bounds.
+const (
+	fewestAsks, mostAsks = 41, 1001
+	askFor               = time.Second
+)
 
 // A subject is a payment that has been committed.
 type subject struct {
@@ -33,41 +37,64 @@ type subject struct {
 	next    []byte // a payment that its sender could make now
 }
 
-// timeQueries asks the first validator, one call at a time, about payments from all through the run, and prints the median of each kind.
-func (n *network) timeQueries(ctx context.Context, load *traffic, txs [][]byte) error {
-	subjects := make([]subject, asks)
-	for i := range subjects {
-		at, s := i*len(txs)/asks, &subjects[i]
+// timeQueries asks each network's first validator, one call at a time, and prints the median of each kind. The
+// networks take turns call by call, so that whatever else the machine does weighs on them alike.
+func timeQueries(ctx context.Context, networks []*network, load *traffic, txs [][]byte) error {
+	asks := make([][][]query, len(networks))
+	for i, n := range networks {
+		conn, err := grpc.NewClient(n.grpc, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.ForceCodec(unread{}), grpc.MaxCallRecvMsgSize(1<<30)))
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		if asks[i], err = n.drawQueries(ctx, conn, load, txs); err != nil {
+			return err
+		}
+	}
+	for kind, q := range asks[0][0] {
+		times := make([][]time.Duration, len(networks))
+		for asked, first := 0, time.Now(); asked < fewestAsks || asked < mostAsks && time.Since(first) < askFor; asked++ {
+			for turn := range networks {
+				i, began := (asked+turn)%len(networks), time.Now()
+				if err := asks[i][asked][kind].ask(); err != nil {
+					return fmt.Errorf("%s: %w", q.name, err)
+				}
+				times[i] = append(times[i], time.Since(began))
+			}
+		}
+		last := median(times[len(times)-1])
+		if fmt.Printf("%-26s %8d µs", q.name, last.Microseconds()); len(times) > 1 {
+			fmt.Printf(", %.2f of %d", float64(last)/float64(median(times[0])), median(times[0]).Microseconds())
+		}
+		fmt.Println()
+	}
+	return nil
+}
+
+func median(times []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(times))[len(times)/2]
+}
+
+// drawQueries returns a query of each kind for each of many payments, from all through the run.
+func (n *network) drawQueries(ctx context.Context, conn *grpc.ClientConn, load *traffic, txs [][]byte) (all [][]query, _ error) {
+	random := rand.New(rand.NewPCG(load.people.Seed, 1))
+	for range mostAsks {
+		at := random.IntN(len(txs))
 		hash, sender := sha256.Sum256(txs[at]), load.orders[at].sender
 		var found struct {
 			Height int64 `json:",string"`
 		}
 		_, err := n.rpcs[0].Call(ctx, "tx", jsonrpc.Params{"hash": hash[:]}, &found)
-		if *s = (subject{order: load.orders[at], address: load.addresses[sender], hash: hash[:], height: found.Height}); err == nil {
+		s := subject{order: load.orders[at], address: load.addresses[sender], hash: hash[:], height: found.Height}
+		if err == nil {
 			s.next, err = unsigned(sender, load.sequences[sender], gasLimit, load.messages(order{sender: sender, amount: 1})).Sign(load.people.Key(sender))
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
+		all = append(all, n.queries(ctx, conn, load, s))
 	}
-	conn, err := grpc.NewClient(n.grpc, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.ForceCodec(unread{}), grpc.MaxCallRecvMsgSize(1<<30)))
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	for i, q := range n.queries(ctx, conn, load, subjects[0]) {
-		var times []time.Duration
-		for _, s := range subjects {
-			ask, began := n.queries(ctx, conn, load, s)[i].ask, time.Now()
-			if err := ask(); err != nil {
-				return fmt.Errorf("%s: %w", q.name, err)
-			}
-			times = append(times, time.Since(began))
-		}
-		slices.Sort(times)
-		fmt.Printf("%-26s %8d µs\n", q.name, times[asks/2].Microseconds())
-	}
-	return nil
+	return all, nil
 }
 
 type query struct {
