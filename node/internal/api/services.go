@@ -104,9 +104,7 @@ func (a *API) overGRPC(ctx context.Context, method string, decode func(any) erro
 	if method == ABCIQuery { // which names its height within
 		return a.interceptGRPC(ctx, method, decode, sdk)
 	}
-	if method == Simulate {
-		growStack(0)
-	}
+	growStack(0)
 	named := heightNamed(ctx)
 	err = a.gate(ctx, method, named, func(height int64) (err error) {
 		if height != named {
@@ -124,7 +122,7 @@ func (a *API) overGRPC(ctx context.Context, method string, decode func(any) erro
 	return reply, nil
 }
 
-// growStack does in one step what the ante handler would have Go do in several, each of which copies every frame. A call by gRPC has a new goroutine.
+// growStack does in one step what the SDK would have Go do in several, each of which copies every frame. A call by gRPC has a new goroutine.
 //
 //go:noinline
 func growStack(at int) byte {
