@@ -153,7 +153,7 @@ func copyTo(b *testing.B, importer *tree.Importer, pin *tree.Pin) (names []tree.
 		}
 		for _, name := range missing {
 			began := time.Now()
-			chunk, err := pin.Chunk(name)
+			chunk, err := pin.AppendChunk(nil, name)
 			bytes, serving = bytes+len(chunk), serving+time.Since(began)
 			require.NoError(b, errors.Join(err, importer.Add(name, chunk)))
 		}
@@ -178,7 +178,7 @@ func (l *ledger) serve(b *testing.B) (stop func()) {
 	server.Go(func() error {
 		limiter := rate.NewLimiter(rate.Limit(*serveMB<<20), 1<<20)
 		for i := 0; ; i++ {
-			if chunk, err := pin.Chunk(names[i%len(names)]); err != nil || limiter.WaitN(ctx, len(chunk)) != nil {
+			if chunk, err := pin.AppendChunk(nil, names[i%len(names)]); err != nil || limiter.WaitN(ctx, len(chunk)) != nil {
 				return err
 			}
 		}

@@ -85,19 +85,16 @@ func (e *dataEncoder) reset() {
 }
 
 // decodeWire reads a chunk as peers send it.
-func decodeWire(chunk []byte) (*page, error) { return decodeWireInto(nil, chunk) }
-
-// decodeWireInto returns a page that may point into room.
-func decodeWireInto(room, chunk []byte) (*page, error) {
+func decodeWire(chunk []byte) (*page, error) {
 	if !isIndexChunk(chunk) {
-		return decodeData(room, chunk)
+		return decodeData(nil, chunk)
 	}
 	d := decoder{rest: chunk}
 	return decodeIndex(&d), d.end()
 }
 
-// uncompressed is a data page as it can be sent. Whoever gets it compresses it, and spares a validator that work.
-func (p *page) uncompressed() []byte {
+// appendUncompressed adds a data page as it can be sent. Whoever gets it compresses it, and spares a validator that work.
+func (p *page) appendUncompressed(b []byte) []byte {
 	e := dataEncoders.Get().(*dataEncoder)
 	defer dataEncoders.Put(e)
 	defer e.reset()
@@ -108,7 +105,7 @@ func (p *page) uncompressed() []byte {
 			e.inner(p.version(uint16(i)))
 		}
 	}
-	return slices.Concat([]byte{byte(p.slots[0].height), byte(p.slots[0].tips), 0}, e.shape, e.keys, e.values)
+	return appendAll(b, []byte{byte(p.slots[0].height), byte(p.slots[0].tips), 0}, e.shape, e.keys, e.values)
 }
 
 // decodeStoredData takes a nil patch for none.
@@ -153,15 +150,15 @@ func wireForm(stored []byte) []byte {
 	return stored[:len(stored)-len(d.rest)]
 }
 
-// storedForm is what an importer keeps of a verified chunk.
-func storedForm(wire []byte, p *page) []byte {
+// storedForm is what an importer keeps of a verified chunk. It uses room if that fits.
+func storedForm(room, wire []byte, p *page) []byte {
 	if isIndexChunk(wire) {
 		return wire
 	}
 	d := decoder{rest: wire}
 	_, _ = d.height(), d.number()
 	header := hashesHeader(p.appendGroupHashes(make([]byte, 0, groupHashesBytes)))
-	return slices.Concat(header, wire[:len(wire)-len(d.rest)], tighten(d.rest))
+	return appendAll(room[:0], header, wire[:len(wire)-len(d.rest)], tighten(d.rest))
 }
 
 // appendChild adds what only the disk holds of an index chunk's next child.

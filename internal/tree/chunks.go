@@ -67,12 +67,22 @@ func (c *chunks) readInto(room []byte, e extent) ([]byte, error) {
 
 // A workspace spares the reading of a chunk from making garbage. Most chunks fit one.
 type workspace struct {
+	body         body // first, so that the garbage collector looks no further
 	whole, patch [64 << 10]byte
 	unpacked     [128 << 10]byte
 	revisions    [2 * maxTips]revision
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+// decodeWire returns a page that, unless it is of the index, lasts only until the workspace is used again.
+func (w *workspace) decodeWire(chunk []byte) (*page, error) {
+	if isIndexChunk(chunk) {
+		return decodeWire(chunk)
+	}
+	w.body.hashing = hashing{hashes: w.body.hashes[:0]}
+	return &page{body: &w.body}, w.body.decode(w.unpacked[:], chunk)
+}
 
 // decode reads a page past the cache.
 func (c *chunks) decode(at address) (*page, error) {
@@ -118,19 +128,22 @@ func (c *chunks) decodeOver(w *workspace, at location, whole []byte) (p *page, e
 	return p, nil
 }
 
-// wire reads a chunk as peers send it.
-func (c *chunks) wire(at location) ([]byte, error) {
-	if !at.isPatch() {
-		stored, err := c.read(at.extent)
-		return wireForm(stored), err
-	}
+// appendWire reads a chunk as peers send it.
+func (c *chunks) appendWire(b []byte, at location) ([]byte, error) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	p, err := c.decodeIn(w, at)
+	if at.isPatch() {
+		p, err := c.decodeIn(w, at)
+		if err != nil {
+			return nil, err
+		}
+		return p.appendUncompressed(b), nil
+	}
+	stored, err := c.readInto(w.whole[:], at.extent)
 	if err != nil {
 		return nil, err
 	}
-	return p.uncompressed(), nil
+	return append(b, wireForm(stored)...), nil
 }
 
 func (c *chunks) load(at address) (*page, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"math"
+	"slices"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -74,4 +75,17 @@ func (d *decoder) end() error {
 		return errMalformed
 	}
 	return nil
+}
+
+// appendAll grows b only once.
+func appendAll(b []byte, parts ...[]byte) []byte {
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	b = slices.Grow(b, length)
+	for _, part := range parts {
+		b = append(b, part...)
+	}
+	return b
 }

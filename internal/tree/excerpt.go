@@ -66,7 +66,7 @@ func unpackBase(room, stored []byte) ([]byte, error) {
 
 // asBase is for a page whose root has been verified.
 func (p *page) asBase() []byte {
-	return slices.Concat(hashesHeader(p.appendGroupHashes(make([]byte, 0, groupHashesBytes))), p.uncompressed())
+	return p.appendUncompressed(hashesHeader(p.appendGroupHashes(make([]byte, 0, groupHashesBytes))))
 }
 
 // A reading is a data chunk that is being looked at. Its keys and values point into the base and the patch, and so outlive it.

@@ -347,8 +347,8 @@ func (im *Importer) Progress() Progress {
 	return Progress{Chunks: total - wanted, TotalChunks: total, Bytes: im.heldBytes, Done: im.laidOut && wanted == 0}
 }
 
-func verifyChunk(room []byte, id Hash, chunk []byte) (*page, error) {
-	p, err := decodeWireInto(room, chunk)
+func verifyChunk(w *workspace, id Hash, chunk []byte) (*page, error) {
+	p, err := w.decodeWire(chunk)
 	if err != nil {
 		return nil, forged("chunk %X: %w", id, err)
 	}
@@ -366,18 +366,18 @@ func verifyChunk(room []byte, id Hash, chunk []byte) (*page, error) {
 func (im *Importer) Add(id Hash, chunk []byte) error {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	p, err := verifyChunk(w.unpacked[:], id, chunk)
+	p, err := verifyChunk(w, id, chunk)
 	if err != nil {
 		return err
 	}
-	indexComplete, err := im.store(id, chunk, p, im.keeps(chunk))
+	indexComplete, err := im.store(w, id, chunk, p, im.keeps(chunk))
 	if err != nil || !indexComplete {
 		return err
 	}
 	return im.exclusively(im.layOut)
 }
 
-func (im *Importer) store(id Hash, chunk []byte, p *page, keep bool) (indexComplete bool, err error) {
+func (im *Importer) store(w *workspace, id Hash, chunk []byte, p *page, keep bool) (indexComplete bool, err error) {
 	im.storing.RLock()
 	defer im.storing.RUnlock()
 	if im.closed {
@@ -389,7 +389,7 @@ func (im *Importer) store(id Hash, chunk []byte, p *page, keep bool) (indexCompl
 	if !wanted {
 		return false, nil
 	}
-	at, err := im.chunks.write(storedForm(chunk, p))
+	at, err := im.chunks.write(storedForm(w.whole[:], chunk, p))
 	if err != nil {
 		return false, err
 	}
@@ -422,15 +422,15 @@ func (im *Importer) store(id Hash, chunk []byte, p *page, keep bool) (indexCompl
 // bookEvery is about how much fetching a crash can waste.
 const bookEvery = time.Second
 
-// Chunk returns a chunk that has been added, to serve it onward.
-func (im *Importer) Chunk(id Hash) ([]byte, error) {
+// AppendChunk adds to b a chunk that the importer holds, to serve it onward.
+func (im *Importer) AppendChunk(b []byte, id Hash) ([]byte, error) {
 	im.mu.Lock()
 	r, ok := im.held[id]
 	im.mu.Unlock()
 	if !ok {
 		return nil, ErrNoChunk
 	}
-	chunk, err := im.chunks.wire(r.location)
+	chunk, err := im.chunks.appendWire(b, r.location)
 	if err == nil {
 		return chunk, nil
 	}

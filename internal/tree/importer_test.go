@@ -12,7 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-type server interface{ Chunk(Hash) ([]byte, error) }
+type server interface {
+	AppendChunk([]byte, Hash) ([]byte, error)
+}
 
 // servedState has an empty tree, one of a single leaf, two that are the same, and two levels of index if keys is large.
 func servedState(t *testing.T, dir *memoryFolder, keys int) (*DB, *Pin) {
@@ -48,7 +50,7 @@ func fetch(t *testing.T, im *Importer, from server, limit int) (fetched int) {
 		for _, id := range ids[:min(len(ids), limit-fetched)] {
 			fetched++
 			group.Go(func() error {
-				chunk, err := from.Chunk(id)
+				chunk, err := from.AppendChunk(nil, id)
 				return errors.Join(err, im.Add(id, chunk))
 			})
 		}
@@ -91,7 +93,7 @@ func TestImportServesOnwardResumesAndCatchesUp(t *testing.T) {
 	im = must(openImporter(dir))
 	require.Equal(t, before, im.Progress())
 	for _, id := range im.Missing(2) {
-		require.NoError(t, im.Add(id, must(pin.Chunk(id))))
+		require.NoError(t, im.Add(id, must(pin.AppendChunk(nil, id))))
 	}
 	require.Equal(t, []byte{0b101}, im.Have())
 	fetch(t, im, pin, all)
@@ -202,7 +204,7 @@ func TestForgedChunksAreRefusedWithNothingKept(t *testing.T) {
 	}
 
 	root := pin.Tree("a").Hash()
-	index := must(pin.Chunk(root))
+	index := must(pin.AppendChunk(nil, root))
 	for i := range index {
 		flipped := bytes.Clone(index)
 		flipped[i] ^= 1
@@ -215,12 +217,12 @@ func TestForgedChunksAreRefusedWithNothingKept(t *testing.T) {
 
 	fetch(t, im, pin, len(im.Missing(0)))
 	id := im.Missing(1)[0]
-	honest := must(pin.Chunk(id))
+	honest := must(pin.AppendChunk(nil, id))
 	p := must(decodeWire(honest))
 	require.Equal(t, honest, reencode(p, func(uint16, *ExportNode) {}))
 	refuse("a value", id, reencode(p, func(_ uint16, n *ExportNode) { n.Value = []byte("forged") }))
 	refuse("a version", id, reencode(p, func(_ uint16, n *ExportNode) { n.Version++ }))
-	refuse("another chunk", id, must(pin.Chunk(im.Missing(1)[1])))
+	refuse("another chunk", id, must(pin.AppendChunk(nil, im.Missing(1)[1])))
 	for i := range honest {
 		refuse("a truncation", id, honest[:i])
 	}
@@ -255,9 +257,9 @@ func TestAPeerCannotFillTheDiskWithUncompressedChunks(t *testing.T) {
 	im := importerFor(t, newMemoryFolder(), pin.Manifest())
 	fetch(t, im, pin, len(im.Missing(0)))
 	id := im.Missing(1)[0]
-	honest := must(pin.Chunk(id))
+	honest := must(pin.AppendChunk(nil, id))
 	require.NoError(t, im.Add(id, slices.Concat(honest[:2], []byte{0}, must(decompress(honest[2:])))))
-	require.Equal(t, honest, must(im.Chunk(id)))
+	require.Equal(t, honest, must(im.AppendChunk(nil, id)))
 }
 
 func TestAManifestMayNotRepeatAName(t *testing.T) {
@@ -275,8 +277,8 @@ func FuzzChunks(f *testing.F) {
 	pin := must(db.Pin(commitBlock(f, db, 1, 200, 100).Version))
 	honest := map[Hash]*page{}
 	require.NoError(f, pin.base.walk(db.chunks, func(c chunkRoot) bool {
-		honest[c.hash] = must(decodeWire(must(pin.Chunk(c.hash))))
-		f.Add(must(pin.Chunk(c.hash)))
+		honest[c.hash] = must(decodeWire(must(pin.AppendChunk(nil, c.hash))))
+		f.Add(must(pin.AppendChunk(nil, c.hash)))
 		return true
 	}))
 	f.Add([]byte{1, 2, 0, 3, 2, 1, 1, 2, 1, 1, 'a', 'b', 'x', 'y'})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -83,8 +84,8 @@ func (p *Pin) explain(err error) error {
 	return p.db.report(err)
 }
 
-// Chunk returns a chunk of a pinned checkpoint, as Importer.Add takes it.
-func (p *Pin) Chunk(id Hash) ([]byte, error) {
+// AppendChunk adds to b a chunk of a pinned checkpoint, as Importer.Add takes it.
+func (p *Pin) AppendChunk(b []byte, id Hash) ([]byte, error) {
 	c, err := p.openCatalog()
 	if err != nil {
 		return nil, err
@@ -93,7 +94,7 @@ func (p *Pin) Chunk(id Hash) ([]byte, error) {
 	if err != nil {
 		return nil, p.explain(err)
 	}
-	chunk, err := p.db.chunks.wire(at.location)
+	chunk, err := p.db.chunks.appendWire(b, at.location)
 	return chunk, p.explain(err)
 }
 
@@ -106,7 +107,8 @@ func (p *Pin) Bytes() (int64, error) {
 	return c.bytes, nil
 }
 
-// Scrub reads and hashes all that a restart would need: the last checkpoint and the log after it. It uses a third of a core.
+// Scrub reads and hashes all that a restart would need: the last checkpoint and the log after it. It uses a twelfth
+// of the cores, and at most a third of one.
 func (db *DB) Scrub(ctx context.Context) error {
 	db.mu.Lock()
 	if len(db.checkpoints) == 0 {
@@ -127,11 +129,12 @@ func (db *DB) Scrub(ctx context.Context) error {
 			return err
 		}
 	}
-	const stepBytes = 4 << 20
+	const stepBytes = 512 << 10 // a few milliseconds, for which a block may have to wait
+	rest := max(2, 12/runtime.GOMAXPROCS(0)-1)
 	w, read, began := new(workspace), int64(0), time.Now()
 	return db.report(p.base.eachChunk(db.chunks, 1, func(chunk chunkRoot) error {
 		if read += chunk.bytes(); read > stepBytes {
-			restAfter(began)
+			restAfter(began, rest)
 			read, began = 0, time.Now()
 		}
 		page, err := db.chunks.decodeIn(w, chunk.location)

@@ -96,7 +96,7 @@ func (p *page) deriveHashes(from, to uint16, above int8) {
 
 func (p *page) rootHash() Hash {
 	p.top.Do(func() {
-		p.hashes = make([]Hash, len(p.slots)/2)
+		p.hashes = append(p.hashes, make([]Hash, len(p.slots)/2)...)
 		above := int8(-1)
 		if stored := p.groupHashes; len(stored) > 0 {
 			var unchecked uint64

@@ -152,7 +152,7 @@ func TestManyWhoAskShareOneInventory(t *testing.T) {
 	for answered := 0; answered < 20; {
 		answer := httptest.NewRecorder()
 		source.Handler().ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodPost, fmt.Sprint(PathInventory, answered), nil))
-		if frame, _ := readFrame(answer.Body, maxSmallBytes); len(frame) > 0 {
+		if frame, _ := readFrame(nil, answer.Body, maxSmallBytes); len(frame) > 0 {
 			answered++
 		}
 	}

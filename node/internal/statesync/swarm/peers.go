@@ -240,7 +240,7 @@ func (p *peers) shun(address string, lie error) {
 	}
 }
 
-// ask hands each frame of a peer's answer to take. A peer that take finds to lie is shunned.
+// ask hands each frame of a peer's answer to take, which may keep any but a chunk. A peer that take finds to lie is shunned.
 func (p *peers) ask(ctx context.Context, address, path string, height int64, body []byte, take func([]byte) error) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestLimit)
 	defer cancel()
@@ -264,9 +264,12 @@ func (p *peers) ask(ctx context.Context, address, path string, height int64, bod
 		most, buffer = maxLargeBytes, 64<<10
 	}
 	frames := bufio.NewReaderSize(watchedReader{response.Body, silence}, buffer)
+	var frame []byte
 	for credited := path == PathStatus; err == nil; {
-		var frame []byte
-		if frame, err = p.nextFrame(ctx, address, path, frames, most); errors.Is(err, io.EOF) {
+		if path != PathChunks || cap(frame) > maxSmallBytes {
+			frame = nil
+		}
+		if frame, err = p.nextFrame(ctx, address, path, frame, frames, most); errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
 			silence.Stop() // the time that take needs is not the peer's
@@ -288,7 +291,7 @@ func (p *peers) ask(ctx context.Context, address, path string, height int64, bod
 }
 
 // nextFrame reads only one large frame at a time from strangers, who could otherwise fill the memory with what will not verify.
-func (p *peers) nextFrame(ctx context.Context, address, path string, frames *bufio.Reader, most int) ([]byte, error) {
+func (p *peers) nextFrame(ctx context.Context, address, path string, room []byte, frames *bufio.Reader, most int) ([]byte, error) {
 	if prefix, err := frames.Peek(4); err == nil && binary.BigEndian.Uint32(prefix) > maxCommonBytes && !p.isListed(address) {
 		if path == PathChangesets && binary.BigEndian.Uint32(prefix) > maxStrangersChangesetBytes {
 			return nil, errTooLarge
@@ -300,7 +303,7 @@ func (p *peers) nextFrame(ctx context.Context, address, path string, frames *buf
 			return nil, ctx.Err()
 		}
 	}
-	return readFrame(frames, most)
+	return readFrame(room, frames, most)
 }
 
 func (p *peers) isListed(address string) bool {

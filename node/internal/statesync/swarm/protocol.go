@@ -147,7 +147,8 @@ func writeFrame(w io.Writer, content []byte) error {
 }
 
 // readFrame returns io.EOF after the last frame. It takes memory as bytes come, and not as they are promised.
-func readFrame(r io.Reader, most int) ([]byte, error) {
+// It uses room if the frame fits.
+func readFrame(room []byte, r io.Reader, most int) ([]byte, error) {
 	var prefix [4]byte
 	if _, err := io.ReadFull(r, prefix[:]); err != nil {
 		return nil, err
@@ -156,7 +157,7 @@ func readFrame(r io.Reader, most int) ([]byte, error) {
 	if size > int64(most) {
 		return nil, fmt.Errorf("%w: a frame of %d bytes", errLie, size)
 	}
-	content := bytes.NewBuffer(make([]byte, 0, min(size, maxSmallBytes)+bytes.MinRead))
+	content := bytes.NewBuffer(slices.Grow(room[:0], int(min(size, maxSmallBytes))+bytes.MinRead))
 	if _, err := io.CopyN(content, r, size); errors.Is(err, io.EOF) {
 		return nil, io.ErrUnexpectedEOF
 	} else if err != nil {

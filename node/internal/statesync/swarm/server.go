@@ -175,9 +175,9 @@ func (s *Server) manifest(_ *caller, checkpoint int64, _ []byte, send func([]byt
 
 func (s *Server) chunks(_ *caller, checkpoint int64, request []byte, send func([]byte) error) error {
 	ids, err := splitHashes(request)
+	var chunk []byte
 	for i := 0; i < len(ids) && err == nil; i++ {
-		var chunk []byte
-		if chunk, err = s.shelf.chunk(checkpoint, ids[i], time.Now()); err == nil {
+		if chunk, err = s.shelf.appendChunk(chunk[:0], checkpoint, ids[i], time.Now()); err == nil {
 			err = send(chunk)
 		}
 	}

@@ -162,14 +162,14 @@ func (s *shelf) manifest(checkpoint int64, now time.Time) ([]byte, error) {
 	return nil, errNotHeld
 }
 
-func (s *shelf) chunk(checkpoint int64, id tree.Hash, now time.Time) ([]byte, error) {
+func (s *shelf) appendChunk(b []byte, checkpoint int64, id tree.Hash, now time.Time) ([]byte, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.importer != nil {
-		return s.importer.Chunk(id)
+		return s.importer.AppendChunk(b, id)
 	}
 	if pin := s.renew(checkpoint, now, false); pin != nil {
-		return pin.Chunk(id)
+		return pin.AppendChunk(b, id)
 	}
 	return nil, errNotHeld
 }

@@ -83,7 +83,7 @@ func TestALiarIsFoundOutAndCostsNoRightAnswer(t *testing.T) {
 			liar := c.validator(on(path, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
 				truth := httptest.NewRecorder()
 				honest.ServeHTTP(truth, r)
-				if first, err := readFrame(truth.Body, maxLargeBytes); err == nil {
+				if first, err := readFrame(nil, truth.Body, maxLargeBytes); err == nil {
 					first[len(first)-1] ^= 1
 					_ = writeFrame(w, first)
 				}
@@ -305,7 +305,7 @@ func FuzzAnswers(f *testing.F) {
 		f.Add(framed.Bytes())
 	}
 	f.Fuzz(func(t *testing.T, answer []byte) {
-		frame, err := readFrame(bytes.NewReader(answer), maxSmallBytes)
+		frame, err := readFrame(nil, bytes.NewReader(answer), maxSmallBytes)
 		if err != nil {
 			return
 		}
