@@ -14,6 +14,8 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/textfile/textfiletest"
 )
 
 const (
@@ -113,4 +115,51 @@ func TestASignerCanCorrectItsListingAndThenVote(t *testing.T) {
 	require.ErrorContains(t, l.Sign(signer, 1, now.Add(2*time.Second)), "height regression")
 	require.NoError(t, l.Sign(signer, 2, now.Add(2*time.Second)))
 	require.NoError(t, signer.SignVote(chain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 3}))
+}
+
+func TestAListingIsTheSameHoweverItWasSaved(t *testing.T) {
+	signed := alder()
+	signed.Name = "Érable 🌳"
+	require.NoError(t, signed.Sign(LocalKey{ed25519.GenPrivKey()}, 1, time.Now()))
+	text, err := json.MarshalIndent(signed, "", "  ")
+	require.NoError(t, err)
+	for way, saved := range textfiletest.Ways(string(text)) {
+		read, err := Read(strings.NewReader(saved), chain)
+		require.NoError(t, err, way)
+		require.Equal(t, signed, *read, way)
+	}
+}
+
+// A block's result depends on this, so it must not depend on the version of Unicode that Go has.
+func TestANameMayBeInAnyScriptOfAnyAge(t *testing.T) {
+	for kind, name := range map[string]string{
+		"joined emoji":      "\U0001F468\u200d\U0001F4BB",
+		"Scotland's flag":   "\U0001F3F4\U000E0067\U000E0062\U000E0073\U000E0063\U000E0074\U000E007F",
+		"right to left":     "\u05d0\u05dc\u05d5\u05df!\u200f",
+		"a maker's own":     "\uf8ff",
+		"new in Unicode 16": "\U0001FABE",
+		"not yet assigned":  "\U0001FAFF",
+	} {
+		l := alder()
+		l.Name = name
+		require.NoError(t, l.Validate(), kind)
+	}
+}
+
+func TestARefusalGivesTheRuleThatWasBroken(t *testing.T) {
+	for said, edit := range map[string]func(*Listing){
+		"has 72 bytes":      func(l *Listing) { l.Name = strings.Repeat("🌳", 18) },
+		"U+202E":            func(l *Listing) { l.Name = "\u202eredlA" },
+		"U+2028":            func(l *Listing) { l.Name = "Al\u2028der" },
+		"U+009B":            func(l *Listing) { l.Name = "\u009b2J" },
+		"U+FFFD":            func(l *Listing) { l.Name = "\xc9rable" },
+		"ends with a space": func(l *Listing) { l.Name = "Alder\u00a0" },
+		"in lower case":     func(l *Listing) { l.Peer = strings.ToUpper(l.Peer) },
+		"above 65535":       func(l *Listing) { l.Peer += "0" },
+		"id@host:port":      func(l *Listing) { l.Peer = id + "@https://alder.example:443" },
+	} {
+		l := alder()
+		edit(&l)
+		require.ErrorContains(t, l.Validate(), said)
+	}
 }

@@ -3,7 +3,10 @@ package textfile
 
 import (
 	"io"
+	"iter"
 	"os"
+	"regexp"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -22,4 +25,17 @@ func Read(path string) ([]byte, error) {
 	}
 	defer file.Close()
 	return io.ReadAll(Decode(file))
+}
+
+var lineEnd, comment = regexp.MustCompile(`\r\n|\r|\n`), regexp.MustCompile(`(^|[\s\p{Zs}])#.*`)
+
+// Lines yields those that say something, by number, with no space around them. A comment begins at a # that begins a word.
+func Lines(text string) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		for i, line := range lineEnd.Split(text, -1) {
+			if line = strings.TrimSpace(comment.ReplaceAllString(line, "")); line != "" && !yield(i+1, line) {
+				return
+			}
+		}
+	}
 }

@@ -1,8 +1,10 @@
 package textfile_test
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,5 +19,12 @@ func TestAFileIsTheSameHoweverItWasSaved(t *testing.T) {
 		text, err := textfile.Read(path)
 		require.NoError(t, err)
 		require.Equal(t, "1 é\n", string(text))
+	}
+}
+
+func TestACommentEndsWithItsLineHoweverThatEnds(t *testing.T) {
+	for _, end := range []string{"\n", "\r\n", "\r"} {
+		text := strings.Join([]string{"# a", " b c # d", "", "e#f\u00a0#g"}, end)
+		require.Equal(t, map[int]string{2: "b c", 4: "e#f"}, maps.Collect(textfile.Lines(text)))
 	}
 }

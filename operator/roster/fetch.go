@@ -67,10 +67,12 @@ func resolve(roster, name string) (string, error) {
 	}
 }
 
+func isJSON(name string) bool { return strings.EqualFold(filepath.Ext(name), ".json") }
+
 func listingsIn(folder string) (files []string, isFolder bool) {
 	entries, err := os.ReadDir(folder)
 	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) == ".json" {
+		if isJSON(entry.Name()) && !strings.HasPrefix(entry.Name(), "._") { // macOS leaves such a file beside each that it copies
 			files = append(files, filepath.Join(folder, entry.Name()))
 		}
 	}

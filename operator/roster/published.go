@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/internal/listing"
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/internal/textfile"
 )
 
 // mostPublished bounds what one index can have us fetch.
@@ -49,24 +49,21 @@ func locationsAt(ctx context.Context, place string) (locations []string, amiss e
 	if files, isFolder := listingsIn(place); isFolder {
 		return files, nil
 	}
-	if path.Ext(shown(place)) == ".json" {
+	if isJSON(shown(place)) {
 		return []string{place}, nil
 	}
 	text, err := readAll(ctx, place)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", nameOf(place), err)
 	}
-	for i, line := range strings.Split(string(text), "\n") {
-		if line = strings.TrimSpace(comment.ReplaceAllString(line, "")); line == "" {
-			continue
-		}
+	for at, line := range textfile.Lines(string(text)) {
 		if len(locations) == mostPublished {
 			return locations, fmt.Errorf("%s names more than %d listings", nameOf(place), mostPublished)
 		}
 		if location, err := resolve(place, line); err == nil {
 			locations = append(locations, location)
 		} else if amiss == nil {
-			amiss = fmt.Errorf("%s, line %d: %w", nameOf(place), i+1, err)
+			amiss = fmt.Errorf("%s, line %d: %w", nameOf(place), at, err)
 		}
 	}
 	return locations, amiss

@@ -11,12 +11,14 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"unicode"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/listing"
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/internal/textfile"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -71,7 +73,7 @@ func nameOf(location string) string {
 	return location
 }
 
-var comment, anyURL = regexp.MustCompile(`(^|\s)#.*`), regexp.MustCompile(`\w+://\S+`)
+var anyURL = regexp.MustCompile(`\w+://\S+`)
 
 func readLines(ctx context.Context, location string) (r Roster, _ error) {
 	if files, isFolder := listingsIn(location); isFolder {
@@ -86,20 +88,18 @@ func readLines(ctx context.Context, location string) (r Roster, _ error) {
 	} else if err != nil {
 		return nil, err
 	}
-	for i, line := range strings.Split(string(text), "\n") {
-		line = strings.TrimSpace(comment.ReplaceAllString(line, ""))
-		if line == "" {
-			continue
-		}
+	for at, line := range textfile.Lines(string(text)) {
 		number := strings.Fields(line)[0]
 		name := strings.TrimSpace(line[len(number):])
 		power, err := strconv.ParseInt(number, 10, 64)
-		if name == "" || err != nil || power <= 0 {
-			return nil, fmt.Errorf("%s, line %d: %q is not a positive power followed by a file or URL", nameOf(location), i+1, anyURL.ReplaceAllStringFunc(line, shown))
+		if errors.Is(err, strconv.ErrRange) && power > 0 {
+			return nil, fmt.Errorf("%s, line %d: the power %s is too great: only the ratios matter, so divide them all", nameOf(location), at, number)
+		} else if name == "" || err != nil || power <= 0 {
+			return nil, fmt.Errorf("%s, line %d: %q is not a positive power followed by a file or URL: write a whole number, a space, and the listing, as in `10 alder.json`", nameOf(location), at, anyURL.ReplaceAllStringFunc(line, shown))
 		}
 		from, err := resolve(location, name)
 		if err != nil {
-			return nil, fmt.Errorf("%s, line %d: %w", nameOf(location), i+1, err)
+			return nil, fmt.Errorf("%s, line %d: %w", nameOf(location), at, err)
 		}
 		member := Member{Power: power, From: shown(from), location: from}
 		if isURL(location) && !isURL(name) { // it inherits the roster's path
@@ -121,14 +121,21 @@ func (m *Member) fetch(ctx context.Context, chain string) error {
 	return err
 }
 
-// joiners are invisible between most letters.
-var joiners = strings.NewReplacer("\u200c", "", "\u200d", "")
+// seen is what a reader notices of a name: neither case, nor the width of a space, nor characters that have no shape of their own.
+func seen(name string) string {
+	return overview.Plain(strings.Map(func(r rune) rune {
+		if unicode.In(r, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point) {
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, name))
+}
 
 // checkDistinct refuses a key that is there twice, which would halt CometBFT, and a name, which would mislead voters.
 func (r Roster) checkDistinct() (twice error) {
 	first := map[string]string{}
 	for _, m := range r {
-		for _, own := range [][2]string{{"key", m.Key.String()}, {"name", strings.ToLower(overview.Plain(joiners.Replace(m.Name)))}} {
+		for _, own := range [][2]string{{"key", m.Key.String()}, {"name", seen(m.Name)}} {
 			what, value := own[0], own[0]+own[1]
 			if other, taken := first[value]; taken {
 				twice = errors.Join(twice, fmt.Errorf("%s: it has the same %s as %s", overview.Plain(m.From), what, overview.Plain(other)))

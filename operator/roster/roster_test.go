@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/listing"
+	"example.org/changeover/internal/textfile/textfiletest"
 )
 
 const chain = "larkspur-1"
@@ -31,7 +32,7 @@ func site(t *testing.T) (dir, url string) {
 		"good/alder.json": {"a", listing.Listing{Chain: chain, Name: "Alder", Peer: peer}},
 		"good/birch.json": {"b", listing.Listing{Chain: chain, Name: "Birch"}},
 		"same-key.json":   {"a", listing.Listing{Chain: chain, Name: "Cedar"}},
-		"same-name.json":  {"c", listing.Listing{Chain: chain, Name: "AL\u200dDER"}},
+		"same-name.json":  {"c", listing.Listing{Chain: chain, Name: "A\u200bL\u200dD\ufe0fE\u00adR\U000E0067"}},
 		"foreign.json":    {"d", listing.Listing{Chain: "sorrel-1", Name: "Damson"}},
 	} {
 		require.NoError(t, c.Sign(listing.LocalKey{PrivKey: ed25519.GenPrivKeyFromSecret([]byte(c.key))}, 1, time.Now()))
@@ -80,6 +81,7 @@ func TestARosterWithABadListingIsRefused(t *testing.T) {
 		"1 " + dir + "/good/birch.json":   "status 404", // and not this machine's file
 		"1 file:" + dir + "/foreign.json": "is not a URL",
 		"0 good/birch.json":               `line 2: "0 good/birch.json" is not a positive power`,
+		"99999999999999999999 b.json":     "is too great",
 		"good/birch.json":                 `line 2: "good/birch.json" is not a positive power`,
 	} {
 		write(t, dir, "1 good/alder.json\n"+line)
@@ -88,4 +90,19 @@ func TestARosterWithABadListingIsRefused(t *testing.T) {
 	}
 	_, err := Read(t.Context(), t.TempDir(), chain)
 	require.ErrorContains(t, err, "names no listing")
+}
+
+func TestARosterIsTheSameHoweverItWasSaved(t *testing.T) {
+	dir, _ := site(t)
+	good := filepath.Join(dir, "good")
+	require.NoError(t, os.Rename(filepath.Join(good, "birch.json"), filepath.Join(good, "birch (1).JSON")))
+	require.NoError(t, os.WriteFile(filepath.Join(good, "._alder.json"), []byte("\x00\x05\x16\x07"), 0o600))
+	folder, err := Read(t.Context(), good, chain)
+	require.NoError(t, err)
+	require.Len(t, folder, 2)
+	for way, saved := range textfiletest.Ways("1 good/alder.json # é\n1 good/birch (1).JSON\n") {
+		r, err := Read(t.Context(), write(t, dir, saved), chain)
+		require.NoError(t, err, way)
+		require.Equal(t, folder, r, way)
+	}
 }

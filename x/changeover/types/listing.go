@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -66,7 +65,7 @@ func (l *Listing) Verify() error {
 }
 
 // A peer goes onto command lines and into config.toml. It is not looked up: a listing stays true while its host is down.
-var peerForm = regexp.MustCompile(`^[0-9a-f]{40}@([\w.-]+|\[[0-9a-fA-F:.]+\]):\d+$`)
+var peerID, peerAddress = regexp.MustCompile(`^[0-9a-f]{40}$`), regexp.MustCompile(`^([\w.-]+|\[[0-9a-fA-F:.]+\]):(\d+)$`)
 
 // Validate checks what the validator wrote.
 func (l *Listing) Validate() error {
@@ -79,8 +78,8 @@ func (l *Listing) Validate() error {
 	if _, _, err := bech32.DecodeAndConvert(l.Payee); err != nil && l.Payee != "" {
 		return fmt.Errorf("the payee %q is not an address", l.Payee)
 	}
-	if l.Peer != "" && !isPeer(l.Peer) {
-		return fmt.Errorf("the peer %q must be written id@host:port", l.Peer)
+	if err := checkPeer(l.Peer); err != nil && l.Peer != "" {
+		return err
 	}
 	if (l.ProviderChainId == "") != (l.Operator == "") {
 		return errors.New("it must name both a provider's chain id and an operator there, or neither")
@@ -91,20 +90,31 @@ func (l *Listing) Validate() error {
 	return nil
 }
 
-func isPeer(peer string) bool {
-	_, err := strconv.ParseUint(peer[strings.LastIndex(peer, ":")+1:], 10, 16)
-	return err == nil && peerForm.MatchString(peer)
+func checkPeer(peer string) error {
+	id, address, _ := strings.Cut(peer, "@")
+	switch parts := peerAddress.FindStringSubmatch(address); {
+	case parts == nil:
+		return fmt.Errorf("the peer %q must be written id@host:port", peer)
+	case !peerID.MatchString(id):
+		return fmt.Errorf("the id of the peer %q must be 40 hexadecimal digits, in lower case", peer)
+	default:
+		if _, err := strconv.ParseUint(parts[2], 10, 16); err != nil {
+			return fmt.Errorf("the port of the peer %q is above 65535", peer)
+		}
+		return nil
+	}
 }
 
-// checkLine refuses what would show as other than it is. The joiners, with which emoji and some scripts are spelt, do not.
+// unruly characters act on the text around them: controls, the ends of lines, and overrides of direction. The last stands for bytes that are not UTF-8.
+// They are spelt out because blocks depend on the answer, and the tables of package unicode change with the version of Go.
+var unruly = regexp.MustCompile(`[\x00-\x1F\x7F-\x9F\x{2028}-\x{202E}\x{2066}-\x{206F}\x{FFF9}-\x{FFFB}\x{FFFD}]`)
+
 func checkLine(field, text string) error {
+	if found := unruly.FindString(text); found != "" {
+		return fmt.Errorf("the %s %q must be one line of visible text, and has the character %U", field, text, []rune(found)[0])
+	}
 	if text != strings.TrimSpace(text) {
 		return fmt.Errorf("the %s %q begins or ends with a space", field, text)
-	}
-	for _, r := range text {
-		if !unicode.IsGraphic(r) && !unicode.Is(unicode.Join_Control, r) || r == unicode.ReplacementChar {
-			return fmt.Errorf("the %s %q must be one line of visible text, and has the character %U", field, text, r)
-		}
 	}
 	return nil
 }
