@@ -57,8 +57,11 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 		},
 	})
 	for _, command := range root.Commands() {
-		if command.Name() == "rollback" {
+		switch command.Name() {
+		case "rollback":
 			cli.GuardRollback(command, newAppOffline)
+		case "start", "join", "listing", "opt-in", "rotation", "convert-store":
+			takeSettingsHoweverSaved(command, defaultHome)
 		}
 	}
 	offline.Guard(root, options.ChunkedStore)

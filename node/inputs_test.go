@@ -12,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/listing"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/internal/textfile/textfiletest"
 	"example.org/changeover/node/internal/configfile"
 )
 
@@ -76,12 +78,14 @@ func TestJoinTakesLooseListsAndKeepsTheOperatorsFile(t *testing.T) {
 	other := fmt.Sprintf("%s@%s", absent.id, absent.config.P2P.ListenAddress)
 	joiner.launch(exec.Command(os.Args[0], "join", "--home", joiner.config.RootDir, "--log_no_color", "--grpc.address", joiner.grpc, "--minimum-gas-prices=0ulark",
 		"--moniker", moniker, "--chain-rpc", validator.rpc+", ", "--peers", peer+", "+other+",",
+		"--chain-rpc", "\nhttp://me:pass,word@"+strings.TrimPrefix(validator.rpc, "tcp://"),
 		fmt.Sprint("--trust-height=", block.Header.Height), "--trust-hash", block.Header.Hash().String()))
 	joiner.await("be ready", func() bool { return joiner.status().Stage == nodestatus.Ready })
 
 	saved, err := configfile.Read(path)
 	require.NoError(t, err)
 	require.Equal(t, []any{moniker, peer + "," + other, true}, []any{saved["moniker"], saved["p2p.persistent_peers"], saved["statesync.enable"]})
+	require.Contains(t, saved["statesync.rpc_servers"], ",http://me:pass%2Cword@")
 	text, err = os.ReadFile(path)
 	require.NoError(t, err)
 	require.True(t, strings.HasPrefix(string(text), comment))
@@ -94,9 +98,8 @@ func TestABadKeyFileGetsOneErrorAndNoListing(t *testing.T) {
 	require.NoError(t, err)
 	seed := base64.StdEncoding.EncodeToString(bytes.Repeat([]byte{7}, 32))
 	for content, cause := range map[string]string{
-		"":                      "it is empty",
-		"\ufeff" + string(good): "byte-order mark",
-		string(good[:40]):       "priv_validator_key.json: ",
+		"":                "it is empty",
+		string(good[:40]): "priv_validator_key.json: ",
 		strings.Replace(string(good), `"priv_key"`, `"other"`, 1):                      "it has no priv_key",
 		`{"priv_key": {"type": "tendermint/PrivKeyEd25519", "value": "` + seed + `"}}`: "has 32 bytes",
 	} {
@@ -108,4 +111,42 @@ func TestABadKeyFileGetsOneErrorAndNoListing(t *testing.T) {
 			require.NotContains(t, said, seed)
 		}
 	}
+}
+
+func TestAValidatorSignsHoweverItsFilesWereSaved(t *testing.T) {
+	p := newNetwork(t, 1, 0)[0]
+	p.writeConfig()
+	list := func() *listing.Listing {
+		cmd := exec.CommandContext(t.Context(), os.Args[0], "listing", "--home", p.config.RootDir, "--chain-id", "larkspur-1", "--name", "Oak 🌳 ", "--peer", "tcp://oak.example:26656")
+		var complaints bytes.Buffer
+		cmd.Env, cmd.Stderr = append(os.Environ(), daemonVariable+"="+p.kind), &complaints
+		text, err := cmd.Output()
+		require.NoError(t, err, "%s", &complaints)
+		entry, err := listing.Read(bytes.NewReader(text), "larkspur-1")
+		require.NoError(t, err)
+		entry.Proof = listing.Proof{}
+		return entry
+	}
+	clean := list()
+	require.Equal(t, []string{"Oak 🌳", fmt.Sprint(p.id, "@oak.example:26656")}, []string{clean.Name, clean.Peer})
+
+	ways := map[string]map[string]string{}
+	for _, name := range []string{"config.toml", "app.toml", "client.toml", "node_key.json", "priv_validator_key.json"} {
+		text, err := os.ReadFile(p.path("config", name))
+		require.NoError(t, err)
+		ways[name] = textfiletest.Ways(string(text))
+	}
+	save := func(way string) {
+		for name, saved := range ways {
+			require.NoError(t, os.WriteFile(p.path("config", name), []byte(saved[way]), 0o600))
+		}
+	}
+	save("marked")
+	require.Equal(t, clean, list())
+	save("UTF-16LE")
+	p.launch(exec.Command(os.Args[0], "start", "--home", p.config.RootDir, "--log_no_color", "--grpc.address", p.grpc, "--minimum-gas-prices=0ulark"))
+	p.awaitReady(3)
+	key, err := os.ReadFile(p.config.PrivValidatorKeyFile())
+	require.NoError(t, err)
+	require.Equal(t, ways["priv_validator_key.json"]["UTF-16LE"], string(key))
 }

@@ -11,10 +11,16 @@ const unixScheme = "unix"
 // errAddress does not quote the address, which may hold a credential.
 var errAddress = errors.New("the address is neither a host:port, nor a URL that begins with http://, https://, tcp:// or unix://")
 
+// errFragment is for the one part of a URL that no server is sent.
+var errFragment = errors.New("the address has a #, which would end it: if that is part of a key or password, write it as %23")
+
 // parse reads a server's address. The scheme tcp is CometBFT's word for http.
 func parse(address string) (*url.URL, error) {
 	if address = strings.TrimSpace(address); !strings.Contains(address, "://") {
 		address = "http://" + address
+	}
+	if _, lost, _ := strings.Cut(address, "#"); lost != "" {
+		return nil, errFragment
 	}
 	server, err := url.Parse(address)
 	if err != nil {

@@ -47,3 +47,21 @@ func TestAServerGetsTheWholeAddressAndNoErrorShowsIt(t *testing.T) {
 		require.NotContains(t, err.Error(), "secret")
 	}
 }
+
+func TestNoPartOfAListOfAddressesIsLost(t *testing.T) {
+	for text, want := range map[string]admit.Addresses{
+		"a:1,b:2,":                   {"a:1", "b:2"},
+		"https://a/rpc\nhttps://b\n": {"https://a/rpc", "https://b"},
+		"https://a/rpc,b.example:2":  {"https://a/rpc", "b.example:2"},
+		"https://a/rpc, b.example":   {"https://a/rpc", "b.example"},
+		"https://a?k=x,y,https://b":  {"https://a?k=x,y", "https://b"},
+		"https://me:x,y:1@a":         {"https://me:x,y:1@a"},
+	} {
+		var got admit.Addresses
+		require.NoError(t, got.Set(text))
+		require.Equal(t, want, got)
+	}
+	_, err := admit.Dial("https://a/key#secret")
+	require.ErrorContains(t, err, "%23")
+	require.NotContains(t, err.Error(), "secret")
+}

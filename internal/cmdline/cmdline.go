@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"regexp"
 	"strings"
 	"syscall"
 
@@ -46,6 +47,9 @@ func Main(root *cobra.Command) {
 	os.Exit(code)
 }
 
+// sourceLine is what each of the SDK's errors adds to its text when another wraps it, here or in a chain's answer.
+var sourceLine = regexp.MustCompile(` \[[^\[\]]+\.go:\d+\]`)
+
 // Run runs one command line, and returns the exit code.
 func Run(ctx context.Context, root *cobra.Command, args []string, stdout, stderr io.Writer) int {
 	root.SilenceUsage, root.SilenceErrors = true, true
@@ -69,7 +73,7 @@ func Run(ctx context.Context, root *cobra.Command, args []string, stdout, stderr
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(stderr, root.Name()+":", strings.TrimSpace(err.Error()))
+	fmt.Fprintln(stderr, root.Name()+":", strings.TrimSpace(sourceLine.ReplaceAllString(err.Error(), "")))
 	if _, bad := errors.AsType[badInput](err); bad || !understood {
 		fmt.Fprintf(stderr, "See `%s --help`.\n", cmd.CommandPath())
 		return ExitBadInput

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cometbft/cometbft/libs/tempfile"
 )
@@ -26,6 +27,25 @@ func WriteFile(path string, content []byte) error {
 		return err
 	}
 	return Sync(filepath.Dir(path))
+}
+
+// Replace is [WriteFile] for a user's file. It keeps a link to the file, its mode and, if it may, its owner.
+func Replace(path string, content []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	old, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if err := WriteFile(path, content); err != nil {
+		return err
+	}
+	if owner, known := old.Sys().(*syscall.Stat_t); known {
+		_ = os.Chown(path, int(owner.Uid), int(owner.Gid)) // only root may give a file away
+	}
+	return os.Chmod(path, old.Mode().Perm())
 }
 
 // WriteNew is [WriteFile] for content that tells of its own file. That is made first, under the name of a draft.

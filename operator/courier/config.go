@@ -17,6 +17,7 @@ import (
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	"github.com/pelletier/go-toml/v2"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/textfile"
 )
@@ -205,7 +206,9 @@ func (c *ChainConfig) validate() error {
 		return fmt.Errorf("daily_gas must be %d or more; to carry no packets, set rescue = false", leastDailyGas)
 	}
 	for i, address := range c.RPC {
-		if u, err := url.Parse(address); err != nil || u.Host == "" {
+		if _, err := admit.Dial(address); err != nil {
+			return fmt.Errorf("rpc: address %d: %w", i+1, err)
+		} else if u, err := url.Parse(strings.TrimSpace(address)); err != nil || u.Host == "" {
 			return fmt.Errorf("rpc: address %d is not a URL such as http://host:26657", i+1)
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/textfile/textfiletest"
 )
 
 const minimal = `key_file = "key"
@@ -82,5 +84,17 @@ func TestAKeyInPlaceOfItsFileIsNotQuoted(t *testing.T) {
 		}
 		require.ErrorContains(t, err, "key_file")
 		require.NotContains(t, err.Error(), secret)
+	}
+}
+
+func TestItsFilesAreTheSameHoweverTheyWereSaved(t *testing.T) {
+	key, chain, link := textfiletest.Ways(strings.Repeat("abandon ", 11)+"about\n"), textfiletest.Ways(registryFiles[1]), textfiletest.Ways(registryFiles[3])
+	for way, saved := range textfiletest.Ways(minimal + "registry = 'chain.json'\nregistry_ibc = 'ours.json'\n") {
+		cfg, err := load(t, saved, "key", key[way], "chain.json", chain[way], "ours.json", link[way])
+		require.NoError(t, err, way)
+		require.Equal(t, []any{"0.0000025utan", []string{"07-tendermint-9"}}, []any{cfg.Links[0].GasPrice, cfg.Links[0].Clients}, way)
+		addresses, err := cfg.Addresses()
+		require.NoError(t, err, way)
+		require.Equal(t, "cosmos19rl4cm2hmr8afy4kldpxz3fka4jguq0auqdal4", addresses["larkspur-1"], way)
 	}
 }

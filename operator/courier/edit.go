@@ -5,12 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -63,7 +60,7 @@ func editFile(path string, text []byte, edits []tableEdit) error {
 	if now, err := textfile.Read(path); err != nil || !bytes.Equal(now, text) {
 		return errors.Join(fmt.Errorf("%s was changed meanwhile, so nothing was written: run this again", path), err)
 	}
-	return replaceFile(path, edited)
+	return durable.Replace(path, edited)
 }
 
 type splice struct {
@@ -135,23 +132,4 @@ func (t *table) splices(text []byte, edit tableEdit) (splices []splice) {
 		insert(t.lineEnd, newline+"trust = "+value)
 	}
 	return splices
-}
-
-// replaceFile leaves the old text or the new. It keeps a link to the file, its mode and, if it may, its owner.
-func replaceFile(path string, text []byte) error {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
-	}
-	old, err := os.Stat(path)
-	if err != nil {
-		return err
-	}
-	if err := durable.WriteFile(path, text); err != nil {
-		return err
-	}
-	if owner, known := old.Sys().(*syscall.Stat_t); known {
-		_ = os.Chown(path, int(owner.Uid), int(owner.Gid)) // only root may give a file away
-	}
-	return os.Chmod(path, old.Mode().Perm())
 }

@@ -50,7 +50,7 @@ func blocks(f *Facts, found *findings) {
 func margin(f *Facts, found *findings) {
 	if set := f.Signing(); set.Thin() {
 		var paid string
-		if f.Phase.Pending() {
+		if f.Phase.Pending() && f.InPower == overview.Staking {
 			paid = " Old validators are paid until the new set has made a block."
 		}
 		found.add(Warning, "Only %s more of the power can go before the chain stalls. Silent: %s.", overview.Percent(set.Share(max(0, set.Spare()))), named(set, set.Those(overview.Silent))).

@@ -17,6 +17,7 @@ import (
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
+	"example.org/changeover/x/changeover/types"
 )
 
 const day = 24 * time.Hour
@@ -88,6 +89,29 @@ func TestAnEmptyStakingIsNotMendedByACourier(t *testing.T) {
 	source(&Facts{Picture: &overview.Picture{Alarm: "the set is empty", InPower: overview.Staking}}, &found)
 	require.Contains(t, fmt.Sprint(found), "bond stake")
 	require.NotRegexp(t, "courier|--to staking", fmt.Sprint(found))
+}
+
+func TestOnlyStakersWhoAreLeavingAreToldOfTheirPay(t *testing.T) {
+	remedy := func(phase handoff.Phase, inPower string) string {
+		thin, found := set("v", signing, signing, signing, silent), findings{}
+		margin(&Facts{Picture: &overview.Picture{Phase: phase, InPower: inPower, Old: thin, New: thin}}, &found)
+		return found[0].Mend
+	}
+	require.Contains(t, remedy(handoff.Armed, overview.Staking), "Old validators are paid")
+	require.Equal(t, "Ask them to come back.", remedy(handoff.Switched, overview.List))
+	require.Equal(t, "Ask them to come back.", remedy(handoff.Armed, overview.List))
+}
+
+func TestOnlyAProposalIsNotToBeVotedFor(t *testing.T) {
+	remedy := func(plan *overview.Plan, draft *Draft) string {
+		var found findings
+		published(&Facts{Subject: plan, Draft: draft, Own: &Own{}, Published: []types.ListedValidator{listedValidator("a")}}, &found)
+		return found[0].Mend
+	}
+	plan := &overview.Plan{Source: overview.List, List: &types.ListTerms{}}
+	require.Contains(t, remedy(plan, &Draft{}), "Do not vote")
+	require.Contains(t, remedy(plan, nil), "Ask the team")
+	require.Contains(t, remedy(&overview.Plan{}, nil), "propose check ID")
 }
 
 // limited is a draft for so many validators, on a chain with a limit on its blocks.

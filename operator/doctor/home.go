@@ -1,7 +1,9 @@
 package doctor
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -10,8 +12,9 @@ import (
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
-	"github.com/pelletier/go-toml/v2"
+	"github.com/spf13/viper"
 
+	"example.org/changeover/internal/commas"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/textfile"
@@ -26,36 +29,38 @@ type Home struct {
 	archive      bool
 }
 
-// ReadHome reads a node's settings.
+// ReadHome reads a node's settings, with the library that the node reads them with.
 func ReadHome(dir string) (*Home, error) {
-	var comet struct {
-		DBDir     string `toml:"db_dir"`
-		RPC       struct{ Laddr string }
-		StateSync struct {
-			Servers string `toml:"rpc_servers"`
-		}
-	}
-	var app struct{ Changeover struct{ Archive bool } }
-	comet.DBDir, comet.RPC.Laddr, app.Changeover.Archive = "data", "tcp://127.0.0.1:26657", true
-	for _, file := range []struct {
-		name string
-		into any
-	}{{"config.toml", &comet}, {"app.toml", &app}} {
-		path := filepath.Join(dir, "config", file.name)
+	settings := viper.New()
+	settings.SetConfigType("toml")
+	for _, name := range []string{"config.toml", "app.toml"} {
+		path := filepath.Join(dir, "config", name)
 		text, err := textfile.Read(path)
 		if err != nil {
 			return nil, fmt.Errorf("%w: name the folder that the node is given as its --home", err)
 		}
-		if err := toml.Unmarshal(text, file.into); err != nil {
+		if err := settings.MergeConfig(bytes.NewReader(text)); err != nil {
 			return nil, fmt.Errorf("%s: %w: mend the file, since the node cannot read it either", path, err)
 		}
 	}
-	home := &Home{
-		rpc:          strings.NewReplacer("tcp://", "http://", "0.0.0.0", "127.0.0.1").Replace(comet.RPC.Laddr),
-		data:         comet.DBDir,
-		trustServers: strings.FieldsFunc(comet.StateSync.Servers, func(r rune) bool { return r == ',' || r == ' ' }),
-		archive:      app.Changeover.Archive,
+	var read struct {
+		DBDir     string `mapstructure:"db_dir"`
+		RPC       struct{ Laddr string }
+		StateSync struct {
+			Servers []string `mapstructure:"rpc_servers"`
+		}
+		Changeover struct{ Archive bool }
 	}
+	read.DBDir, read.RPC.Laddr, read.Changeover.Archive = "data", "tcp://127.0.0.1:26657", true
+	if err := settings.Unmarshal(&read); err != nil {
+		return nil, fmt.Errorf("%w: mend the setting, since the node cannot read it either", err)
+	}
+	home := &Home{data: read.DBDir, trustServers: commas.Split(strings.Join(read.StateSync.Servers, ",")), archive: read.Changeover.Archive}
+	listening := commas.Split(read.RPC.Laddr)
+	if len(listening) == 0 {
+		return nil, errors.New("the node serves no RPC, so it cannot be asked: set laddr under [rpc] in its config.toml")
+	}
+	home.rpc = strings.NewReplacer("tcp://0.0.0.0:", "http://127.0.0.1:", "tcp://", "http://").Replace(listening[0])
 	if !filepath.IsAbs(home.data) {
 		home.data = filepath.Join(dir, home.data)
 	}

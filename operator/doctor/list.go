@@ -51,6 +51,9 @@ func published(f *Facts, found *findings) {
 	case f.Published == nil:
 		found.add(Skipped, "No roster was given, so nothing shows that these keys are their validators'.").mend("Add --list, with the roster that the team has published.")
 		return
+	case !f.toList() && f.Draft == nil:
+		found.add(Problem, "A roster was given, but the chain's latest plan, if it has one, names no list.").mend("To check a proposal against it, run `changeover propose check ID --list ROSTER`.")
+		return
 	case !f.toList():
 		found.add(Problem, "A roster was given, but there is no plan that names a list.").mend("See that this is the proposal that you meant.")
 		return
@@ -92,7 +95,7 @@ func listedKeys(f *Facts, found *findings) {
 		case f.Own.DoubleSigners[address]:
 			found.add(problemIf(f.Draft != nil), "The key of %s has signed twice, and is struck off every list for good.", f.nameOf(v)).
 				mend("Draft a list without it, or with a new key in its place.")
-		case signs && f.Draft != nil && (f.InPower != overview.List || signer.Name != f.nameOf(v)):
+		case signs && f.Draft != nil && (f.InPower != overview.List || signer.Name != overview.Plain(f.nameOf(v))):
 			inUse = append(inUse, fmt.Sprintf("%s (now %s)", f.nameOf(v), signer.Name))
 		}
 	}

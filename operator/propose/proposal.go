@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -96,10 +95,7 @@ func validate(msg *types.MsgPlan) error {
 	if prefix, _, err := bech32.DecodeAndConvert(msg.Authority); err == nil {
 		sdk.GetConfig().SetBech32PrefixForAccount(prefix, prefix+sdk.PrefixPublic)
 	}
-	if err := msg.ValidateBasic(); err != nil {
-		return errors.New(err.Error()) // or the SDK would print the path of its own source
-	}
-	return nil
+	return msg.ValidateBasic()
 }
 
 func summarise(chain string, c Choices, plan types.Plan) string {

@@ -1,6 +1,7 @@
 package propose
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -23,6 +24,9 @@ const draftAnother = "draft one with `changeover propose plan`"
 func Read(text []byte) (*doctor.Draft, error) {
 	var file proposal
 	if err := json.Unmarshal(text, &file); err != nil {
+		if syntax, malformed := errors.AsType[*json.SyntaxError](err); malformed {
+			err = fmt.Errorf("line %d: %w", 1+bytes.Count(text[:syntax.Offset], []byte("\n")), err)
+		}
 		return nil, fmt.Errorf("it is not a proposal in JSON (%w): %s", err, draftAnother)
 	}
 	var msgs []*codectypes.Any

@@ -26,3 +26,10 @@ func TestNoMessageOfAProposalIsOverlooked(t *testing.T) {
 	require.Equal(t, []string{"/cosmos.authz.v1beta1.MsgExec", "/cosmos.consensus.v1.MsgUpdateParams"}, draft.Others)
 	require.Zero(t, draft.EvidenceWindow)
 }
+
+func TestAMistakeInJSONIsGivenItsLine(t *testing.T) {
+	for text, line := range map[string]string{"{\n\"title\": \"a\",\n}": "line 3", "{\n// why\n}": "line 2", "{": "line 1", "": "line 1"} {
+		_, err := Read([]byte(text))
+		require.ErrorContains(t, err, line)
+	}
+}

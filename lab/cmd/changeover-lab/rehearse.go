@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/commas"
 	"example.org/changeover/internal/textfile"
 	"example.org/changeover/lab/rehearsal"
 	"example.org/changeover/lab/rehearsal/layout"
@@ -72,7 +73,7 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 	cmd.Flags().StringVar(&options.State, "state", "", "with --daemon, start from a copy of the data in a stopped node's `HOME`")
 	cmd.Flags().StringVar(&hostsFile, "hosts", "", "a `FILE` that lists the machines")
 	cmd.Flags().StringVar(&options.Host, "host", "", "the `NAME` of this machine in that list")
-	cmd.Flags().StringSliceVar(&options.Profile, "profile", nil, "keep CPU profiles of these `PROCESSES`, such as old3,new7,load0")
+	cmd.Flags().Var((*commas.List)(&options.Profile), "profile", "keep CPU profiles of these `PROCESSES`, such as old3,new7,load0")
 	cmd.Flags().Int64Var(&seed, "random", 0, "draw a scenario from this `SEED`, with faults that the promises cover, and print it")
 	when.addTo(cmd)
 	cmdline.Must(cmd.MarkFlagRequired("out"))

@@ -19,6 +19,7 @@ import (
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 	"github.com/pelletier/go-toml/v2"
 
+	"example.org/changeover/internal/textfile"
 	"example.org/changeover/lab/rehearsal/machine"
 )
 
@@ -74,7 +75,7 @@ func ReadHome(dir string) (*Home, error) {
 			Extensions []string `toml:"extension-folders"`
 		}
 	}
-	if text, err := os.ReadFile(filepath.Join(dir, "config", "app.toml")); err == nil {
+	if text, err := textfile.Read(filepath.Join(dir, "config", "app.toml")); err == nil {
 		_ = toml.Unmarshal(text, &config) // they are only hints
 	}
 	store, unused := stockFolder, chunkedFolder

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+
+	"example.org/changeover/internal/textfile"
 )
 
 const (
@@ -30,7 +32,7 @@ type Host struct {
 func ParseHosts(text string) ([]Host, error) {
 	var hosts []Host
 	taken := map[string]bool{}
-	for i, line := range strings.Split(text, "\n") {
+	for at, line := range textfile.Lines(text) {
 		line, _, _ = strings.Cut(line, "#")
 		fields := strings.Fields(strings.ReplaceAll(line, ",", " "))
 		if len(fields) == 0 {
@@ -41,7 +43,7 @@ func ParseHosts(text string) ([]Host, error) {
 			err = errors.New("an earlier line has that name or address")
 		}
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", i+1, err)
+			return nil, fmt.Errorf("line %d: %w", at, err)
 		}
 		taken[host.Name], taken[host.port(0)] = true, true
 		hosts = append(hosts, host)

@@ -10,6 +10,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/pelletier/go-toml/v2"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/larkspur/population"
 )
 
@@ -89,9 +90,18 @@ func readChain(t *table) Chain {
 		Snapshots:     get(t, "snapshots", false, asBool),
 		Archive:       get(t, "archive", true, asBool),
 
-		GasPrice:       get(t, "gas_price", sdk.DecCoin{}, text(sdk.ParseDecCoin)),
+		GasPrice:       get(t, "gas_price", sdk.DecCoin{}, text(parseGasPrice)),
 		VoteExtensions: get(t, "vote_extensions", false, asBool),
 	}
+}
+
+// parseGasPrice refuses an exponent, which the SDK would take for part of the denomination.
+func parseGasPrice(text string) (sdk.DecCoin, error) {
+	price, err := ibcclient.ParseGasPrice(text)
+	if err != nil {
+		return price, err
+	}
+	return price, price.Validate()
 }
 
 func readHub(t *table) Hub {

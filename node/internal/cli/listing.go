@@ -11,6 +11,7 @@ import (
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
@@ -21,7 +22,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/listing"
-	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/keyfile"
 )
 
 const listingHelp = `Prints this validator's listing: its consensus key, name, payee and peer address, signed by that key for
@@ -84,25 +85,33 @@ func complete(entry *listing.Listing, config *cmtconfig.Config) error {
 	if _, err := sdk.AccAddressFromBech32(entry.Payee); err != nil && entry.Payee != "" {
 		return fmt.Errorf("--payee: %w: give the address of an account on this chain", err)
 	}
-	entry.Name = cmp.Or(entry.Name, config.Moniker)
+	// Many a name in staking ends with a space, which nobody can see.
+	entry.Name, entry.Contact = strings.TrimSpace(cmp.Or(entry.Name, config.Moniker)), strings.TrimSpace(entry.Contact)
+	entry.Peer = strings.TrimPrefix(strings.TrimSpace(entry.Peer), "tcp://")
 	if entry.Peer != "" && !strings.Contains(entry.Peer, "@") {
-		key, err := p2p.LoadNodeKey(config.NodeKeyFile())
+		key, err := readKey(config.NodeKeyFile())
 		if err != nil {
-			return fmt.Errorf("%w: run init first, or name the node's --home", err)
+			return err
 		}
-		entry.Peer = p2p.IDAddressString(key.ID(), entry.Peer)
+		entry.Peer = string(p2p.PubKeyToID(key.PubKey())) + "@" + entry.Peer
 	}
 	return entry.Validate()
+}
+
+func readKey(path string) (crypto.PrivKey, error) {
+	key, err := keyfile.Read(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: run init first, or name the node's --home", err)
+	}
+	return key, err
 }
 
 func sign(ctx context.Context, entry *listing.Listing, config *cmtconfig.Config, trustedRPC string) error {
 	if config.PrivValidatorListenAddr != "" {
 		return signRemotely(ctx, entry, config.PrivValidatorListenAddr, trustedRPC)
 	}
-	key, err := home.ReadConsensusKey(config.PrivValidatorKeyFile())
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: run init first, or name the node's --home", err)
-	} else if err != nil {
+	key, err := readKey(config.PrivValidatorKeyFile())
+	if err != nil {
 		return err
 	}
 	return entry.Sign(listing.LocalKey{PrivKey: key}, 1, time.Now())

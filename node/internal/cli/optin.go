@@ -18,6 +18,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/followed"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/listing"
@@ -42,7 +43,7 @@ To opt out, take the tag out of the details, and couriers will prove that.`
 
 // OptIn returns the command by which a validator brings its own opt-in to the chain.
 func OptIn() *cobra.Command {
-	var providerRPC []string
+	var providerRPC admit.Addresses
 	cmd := &cobra.Command{
 		Use: "opt-in LISTING", Short: "Prove that a validator of the followed chain has opted in", Long: optInHelp, Args: cobra.ExactArgs(1),
 		Example: "opt-in alder.json --provider-rpc https://rpc.meridian.example --node https://rpc.larkspur.example --chain-id larkspur-1 --from alder --gas-prices 0.01ulark",
@@ -70,11 +71,15 @@ func OptIn() *cobra.Command {
 				_, err := fmt.Fprintln(cmd.ErrOrStderr(), "The chain has this opt-in already.")
 				return err
 			}
-			return tx.GenerateOrBroadcastTxCLI(clientCtx, cmd.Flags(), msgs...)
+			node, err := admit.Dial(clientCtx.NodeURI) // the SDK's client drops a key in the query, and prints one in the path
+			if err != nil {
+				return err
+			}
+			return tx.GenerateOrBroadcastTxCLI(clientCtx.WithClient(node), cmd.Flags(), msgs...)
 		},
 	}
 	flags.AddTxFlagsToCmd(cmd)
-	cmd.Flags().StringSliceVar(&providerRPC, "provider-rpc", nil, "RPC addresses of the chain that is followed; none is trusted")
+	cmd.Flags().Var(&providerRPC, "provider-rpc", "RPC addresses of the chain that is followed; none is trusted")
 	_, _ = cmd.MarkFlagRequired("provider-rpc"), cmd.MarkFlagRequired(flags.FlagFrom) // both flags exist
 	return cmd
 }

@@ -14,7 +14,7 @@ import (
 
 	"example.org/changeover/internal/listing"
 	"example.org/changeover/internal/textfile"
-	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/keyfile"
 	"example.org/changeover/node/internal/signer"
 	"example.org/changeover/x/changeover/types"
 )
@@ -70,7 +70,7 @@ func attest(config *cmtconfig.Config, text []byte) (a types.Attestation, _ error
 	if config.PrivValidatorListenAddr != "" {
 		return signer.AttestByWarrant(config, text)
 	}
-	key, err := home.ReadConsensusKey(config.PrivValidatorKeyFile())
+	key, err := keyfile.Read(config.PrivValidatorKeyFile())
 	if err == nil {
 		a.Signature, err = key.Sign(text)
 	}

@@ -2,12 +2,13 @@
 package configfile
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
-	"path/filepath"
 	"reflect"
 	"regexp"
 	"slices"
@@ -16,11 +17,12 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/internal/textfile"
 )
 
 // Read returns a file's settings under names such as moniker and p2p.seeds.
 func Read(path string) (map[string]any, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -31,15 +33,10 @@ func Read(path string) (map[string]any, error) {
 	return settings, nil
 }
 
-// Set replaces the file only by one that has been parsed, and found to differ in just these settings. It follows a link, and keeps the file's mode.
+// Set replaces the file only by one that has been parsed, and found to differ in just these settings.
 func Set(path string, changes map[string]any) error {
-	path, err := filepath.EvalSymlinks(path)
+	before, err := textfile.Read(path)
 	if err != nil {
-		return err
-	}
-	info, statErr := os.Stat(path)
-	before, err := os.ReadFile(path)
-	if err := errors.Join(err, statErr); err != nil {
 		return err
 	}
 	text := string(before)
@@ -51,10 +48,26 @@ func Set(path string, changes map[string]any) error {
 	if text == string(before) {
 		return nil
 	}
-	if err := durable.WriteFile(path, []byte(text)); err != nil {
+	return durable.Replace(path, []byte(text))
+}
+
+// SaveAsUTF8 saves a file again in the only form that the SDK reads. It does not touch one that has that form, or that does not parse.
+func SaveAsUTF8(path string) error {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // a pipe can be read only once
+		return nil //nolint:nilerr // the SDK makes the file, or says what is wrong
+	}
+	saved, _ := os.ReadFile(path) // likewise
+	text, err := io.ReadAll(textfile.Decode(bytes.NewReader(saved)))
+	if err != nil || bytes.Equal(text, saved) {
 		return err
 	}
-	return os.Chmod(path, info.Mode().Perm())
+	if _, err = parse(string(text)); err == nil {
+		err = durable.Replace(path, text)
+	}
+	if err != nil {
+		return fmt.Errorf("%s must be saved as UTF-8 with no byte-order mark, and was left as it is: %w", path, err)
+	}
+	return nil
 }
 
 // set tries each place that the setting could have, and lets the parser judge: what looks like a key or a table may lie within a string.

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/textfile/textfiletest"
 )
 
 func TestOneSettingChangesHoweverTheFileIsWritten(t *testing.T) {
@@ -50,5 +52,40 @@ func TestAFileThatCannotBeEditedIsLeftAsItIs(t *testing.T) {
 		left, err := os.ReadFile(file)
 		require.NoError(t, err)
 		require.Equal(t, text, string(left))
+	}
+}
+
+func TestSettingsAreTheSameHoweverTheyWereSaved(t *testing.T) {
+	for way, saved := range textfiletest.Ways("# Érable\nmoniker = 'a'\n") {
+		file := filepath.Join(t.TempDir(), "config.toml")
+		for _, save := range []func(string) error{SaveAsUTF8, func(path string) error { return Set(path, map[string]any{"p2p.pex": true}) }} {
+			require.NoError(t, os.WriteFile(file, []byte(saved), 0o600))
+			read, err := Read(file)
+			require.NoError(t, err, way)
+			require.Equal(t, map[string]any{"moniker": "a"}, read, way)
+
+			require.NoError(t, save(file), way)
+			text, err := os.ReadFile(file)
+			require.NoError(t, err)
+			read, err = parse(string(text))
+			require.NoError(t, err, way)
+			require.Equal(t, "a", read["moniker"], way)
+			require.Contains(t, string(text), "# Érable", way)
+		}
+	}
+}
+
+func TestOnlyAFileThatNeedsItAndParsesIsSavedAgain(t *testing.T) {
+	for text, fails := range map[string]bool{"a = 1\r\n": false, "\ufeff[broken": true} {
+		file := filepath.Join(t.TempDir(), "app.toml")
+		require.NoError(t, SaveAsUTF8(file))
+		require.NoFileExists(t, file)
+		require.NoError(t, os.WriteFile(file, []byte(text), 0o600))
+		before, err := os.Stat(file)
+		require.NoError(t, err)
+		require.Equal(t, fails, SaveAsUTF8(file) != nil)
+		after, err := os.Stat(file)
+		require.NoError(t, err)
+		require.True(t, os.SameFile(before, after))
 	}
 }

@@ -1,7 +1,6 @@
 package home
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,15 +12,13 @@ import (
 
 	cometdb "github.com/cometbft/cometbft-db"
 	cmtconfig "github.com/cometbft/cometbft/config"
-	"github.com/cometbft/cometbft/crypto"
-	"github.com/cometbft/cometbft/crypto/ed25519"
-	cmtjson "github.com/cometbft/cometbft/libs/json"
 	cmtnet "github.com/cometbft/cometbft/libs/net"
 	cmtstrings "github.com/cometbft/cometbft/libs/strings"
 	"github.com/cometbft/cometbft/p2p"
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/datadir"
+	"example.org/changeover/node/internal/keyfile"
 )
 
 // CheckBeforeJoining is [Home.CheckSettings] for a node that has no state. It might otherwise wait for ever for
@@ -55,15 +52,21 @@ func (h *Home) CheckSettings() (err error) {
 		_, why := p2p.NewNetAddressString(p2p.IDAddressString(p2p.ID(strings.Repeat("00", p2p.IDByteLength)), external))
 		refuse("config.toml, [p2p]: external_address", why)
 	}
-	if !cmtstrings.IsASCIIText(h.Comet.Moniker) || cmtstrings.ASCIITrim(h.Comet.Moniker) == "" {
-		refuse("config.toml: moniker", errors.New("it must be ASCII text, and not empty"))
+	if strings.TrimSpace(h.Comet.Moniker) == "" {
+		refuse("config.toml: moniker", errors.New("it is empty"))
+	} else if !cmtstrings.IsASCIIText(h.Comet.Moniker) {
+		refuse("config.toml: moniker", errors.New("it must be ASCII text, or peers refuse the node. It need not be the validator's name"))
+	}
+	for _, peer := range h.Settings.SwarmPeers {
+		_, _, why := net.SplitHostPort(peer)
+		refuse("app.toml, [changeover]: swarm-peers", why)
 	}
 	refuse("config.toml, [blocksync]: version", h.Comet.BlockSync.ValidateBasic())
 	if index := h.Comet.TxIndex; index.Indexer == "psql" && index.PsqlConn == "" {
 		refuse("config.toml, [tx_index]: psql-conn", errors.New("it is empty"))
 	}
 	refuse("config.toml: db_backend", tryBackend(cometdb.BackendType(h.Comet.DBBackend)))
-	if _, why := ReadConsensusKey(h.Comet.PrivValidatorKeyFile()); h.Comet.PrivValidatorListenAddr == "" && !errors.Is(why, fs.ErrNotExist) {
+	if _, why := keyfile.Read(h.Comet.PrivValidatorKeyFile()); h.Comet.PrivValidatorListenAddr == "" && !errors.Is(why, fs.ErrNotExist) {
 		refuse("the consensus key", why)
 	}
 	return errors.Join(err, CheckServed(h.Comet), checkListeners(h))
@@ -174,30 +177,4 @@ func plainHost(host string) string {
 		return ""
 	}
 	return host
-}
-
-// ReadConsensusKey reads priv_validator_key.json. CometBFT's own loader exits or panics at a bad one.
-func ReadConsensusKey(path string) (crypto.PrivKey, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	var file struct {
-		Key crypto.PrivKey `json:"priv_key"`
-	}
-	switch err = cmtjson.Unmarshal(text, &file); {
-	case len(bytes.TrimSpace(text)) == 0:
-		err = errors.New("it is empty")
-	case bytes.HasPrefix(text, []byte("\ufeff")):
-		err = errors.New("it begins with a byte-order mark, which CometBFT does not read")
-	case err != nil:
-	case file.Key == nil:
-		err = errors.New("it has no priv_key")
-	case file.Key.Type() == ed25519.KeyType && len(file.Key.Bytes()) != ed25519.PrivateKeySize:
-		err = fmt.Errorf("its priv_key has %d bytes, and must have 64: the seed, and then the public key", len(file.Key.Bytes()))
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return file.Key, nil
 }

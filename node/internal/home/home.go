@@ -20,6 +20,7 @@ import (
 	"example.org/changeover/node/internal/anchor"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/node/internal/keyfile"
 	"example.org/changeover/node/internal/recovery"
 	"example.org/changeover/node/internal/remote"
 	"example.org/changeover/node/internal/unverified"
@@ -96,7 +97,7 @@ func Read(serverCtx *server.Context, clientCtx client.Context, built Built) (*Ho
 	if err != nil {
 		return nil, err
 	}
-	if h.Key, err = p2p.LoadOrGenNodeKey(h.Comet.NodeKeyFile()); err != nil {
+	if h.Key, err = keyfile.NodeKey(h.Comet.NodeKeyFile()); err != nil {
 		return nil, err
 	}
 	if h.Genesis, err = readGenesis(h.Comet.GenesisFile()); err != nil {

@@ -3,10 +3,12 @@ package home
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/viper"
 
+	"example.org/changeover/internal/commas"
 	"example.org/changeover/internal/tree"
 )
 
@@ -153,6 +155,7 @@ func ReadSettings(settings *viper.Viper) (Settings, error) {
 	if err := settings.UnmarshalKey("changeover", &config); err != nil {
 		return config, fmt.Errorf("app.toml, [changeover]: %w", err)
 	}
+	config.SwarmPeers = commas.Split(strings.Join(config.SwarmPeers, ","))
 	// A list is decoded over its default, and not in place of it. The template of version 0.1.0 wrote out the first two.
 	folders := []string{"*wasm*", "data/*wasm*", "*/state/wasm", "data/*/state/wasm"} // the last two are wasmvm's, under any name
 	if config.ExtensionFolders == nil || slices.Equal(config.ExtensionFolders, folders[:2]) {

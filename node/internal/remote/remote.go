@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,7 +39,8 @@ type Servers []*Server
 // Dial takes each address once, however often it is given. It does no I/O.
 func Dial(addresses []string) (servers Servers, _ error) {
 	for i, address := range addresses {
-		if address == "" || slices.Contains(addresses[:i], address) {
+		address = strings.TrimSpace(address)
+		if address == "" || slices.ContainsFunc(servers, func(s *Server) bool { return s.address == address }) {
 			continue
 		}
 		client, err := admit.Dial(address)

@@ -12,7 +12,7 @@ import (
 )
 
 func TestEveryServerIsAskedOnceAndNoneHoldsUpTheRest(t *testing.T) {
-	servers, err := remote.Dial([]string{"127.0.0.1:1", "https://user:secret@127.0.0.1:2/secret", "127.0.0.1:1", "127.0.0.1:3", "127.0.0.1:4"})
+	servers, err := remote.Dial([]string{"127.0.0.1:1", "https://user:secret@127.0.0.1:2/secret", "127.0.0.1:1", " 127.0.0.1:1", " ", "127.0.0.1:3", "127.0.0.1:4"})
 	require.NoError(t, err)
 	require.Len(t, servers, 4)
 	synctest.Test(t, func(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 
 	cmtcfg "github.com/cometbft/cometbft/config"
-	"github.com/cometbft/cometbft/p2p"
 
+	"example.org/changeover/node/internal/keyfile"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -18,7 +18,7 @@ func warrantFileOf(cfg *cmtcfg.Config) string {
 
 // AttestByWarrant is [Guard.Attest] for a command, in the home of a node that has a remote signer. It only reads, so the node can go on signing.
 func AttestByWarrant(cfg *cmtcfg.Config, text []byte) (a changeover.Attestation, _ error) {
-	key, err := p2p.LoadNodeKey(cfg.NodeKeyFile())
+	key, err := keyfile.Read(cfg.NodeKeyFile())
 	if err != nil {
 		return a, err
 	}
@@ -28,6 +28,6 @@ func AttestByWarrant(cfg *cmtcfg.Config, text []byte) (a changeover.Attestation,
 		return a, errNoWarrant
 	}
 	a.Grant = w.grant()
-	a.Signature, err = key.PrivKey.Sign(text)
+	a.Signature, err = key.Sign(text)
 	return a, err
 }

@@ -11,11 +11,11 @@ import (
 
 	cmtcfg "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/libs/log"
-	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/node/internal/keyfile"
 )
 
 // Open opens the signer that a node's configuration names, local or remote,
@@ -33,7 +33,7 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 	if err != nil {
 		return Config{}, fmt.Errorf("open the signer and %s: %w", statePath, err)
 	}
-	nodeKey, err := p2p.LoadOrGenNodeKey(cfg.NodeKeyFile())
+	nodeKey, err := keyfile.NodeKey(cfg.NodeKeyFile())
 	if err != nil {
 		return Config{}, err
 	}
@@ -71,9 +71,12 @@ func openLocal(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.Pri
 	if _, err := os.Stat(keyFile); errors.Is(err, fs.ErrNotExist) {
 		privval.GenFilePV(keyFile, stateFile).Key.Save() // as CometBFT does
 	}
-	key := privval.LoadFilePVEmptyState(keyFile, stateFile)
-	last, err := recoverSignState(stateFile, chainID, key, logger)
-	return &local{key.Key.PrivKey, last}, last, err
+	key, err := keyfile.Read(keyFile)
+	if err != nil {
+		return nil, proof{}, err
+	}
+	last, err := recoverSignState(stateFile, chainID, privval.NewFilePV(key, keyFile, stateFile), logger)
+	return &local{key, last}, last, err
 }
 
 func openRemote(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, proof, error) {

@@ -1,13 +1,10 @@
 package transition
 
 import (
-	"os"
-
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/crypto"
-	cmtjson "github.com/cometbft/cometbft/libs/json"
-	"github.com/cometbft/cometbft/privval"
 
+	"example.org/changeover/node/internal/keyfile"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -16,12 +13,11 @@ func LocalKey(config *cmtconfig.Config, public crypto.PubKey) crypto.PrivKey {
 	if config.PrivValidatorListenAddr != "" {
 		return nil // even if a copy lies here: a heartbeat should show that the signer works
 	}
-	var file privval.FilePVKey
-	text, err := os.ReadFile(config.PrivValidatorKeyFile())
-	if err != nil || cmtjson.Unmarshal(text, &file) != nil || file.PrivKey == nil || !file.PrivKey.PubKey().Equals(public) {
+	key, err := keyfile.Read(config.PrivValidatorKeyFile())
+	if err != nil || !key.PubKey().Equals(public) {
 		return nil
 	}
-	return file.PrivKey
+	return key
 }
 
 func (r *Readiness) renewGrant(to crypto.PubKey) (*types.HeartbeatKeyGrant, error) {

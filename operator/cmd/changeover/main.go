@@ -3,12 +3,15 @@
 package main
 
 import (
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/ibcclient"
 )
 
 func main() {
+	sdk.SetCoinDenomRegex(func() string { return ibcclient.AnyDenom }) // or the SDK would panic at a chain's own coin
 	cmdline.Main(rootCommand())
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,33 +19,11 @@ import (
 
 // networkFlags say where the chains are, in the same way for every command that reads them.
 type networkFlags struct {
-	chain, provider, links addressList
+	chain, provider, links admit.Addresses
 	config, rehearsal      string
 
 	courier *courier.Config // once read
 }
-
-// addressList is a flag that may be repeated, or list several with commas. It takes any text, since Cobra would quote what it refused.
-type addressList []string
-
-func (l *addressList) Set(text string) error {
-	last := ""
-	for item := range strings.SplitSeq(text, ",") {
-		_, rest, _ := strings.Cut(last, "://")
-		switch item = strings.TrimSpace(item); {
-		case item == "":
-		case rest != "" && !strings.Contains(item, "://") && (strings.ContainsAny(strings.TrimSuffix(rest, "/"), "/?") || strings.Contains(item, "@")):
-			last += "," + item // the comma is part of a key or a password
-			(*l)[len(*l)-1] = last
-		default:
-			last, *l = item, append(*l, item)
-		}
-	}
-	return nil
-}
-
-func (l *addressList) String() string { return strings.Join(admit.Names(*l), ",") }
-func (*addressList) Type() string     { return "strings" }
 
 const networkHelp = `Say where the chains are in one of three ways: with --node, --provider and --link; with a
 courier's --config; or with the folder of a running --rehearsal. The default is a node on this machine.`
@@ -153,7 +130,7 @@ func dialAll(configs []courier.ChainConfig) (_ gather.Network, err error) {
 
 // addFollowFlag adds the flag that names nodes to follow one by one, and returns what reads it.
 func addFollowFlag(cmd *cobra.Command) func() ([]gather.Node, error) {
-	addresses := new(addressList)
+	addresses := new(admit.Addresses)
 	cmd.Flags().Var(addresses, "follow", "the `RPC` address of a node whose progress in fetching state is to be shown; repeat it for each")
 	return func() (nodes []gather.Node, _ error) {
 		for i, name := range admit.Names(*addresses) {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/doctor"
@@ -57,6 +58,9 @@ func (f *planFlags) check(cmd *cobra.Command) error {
 	}
 	if err := f.sources[cmp.Or(f.source, overview.Provider)].check(f); err != nil {
 		return err
+	}
+	if allow := cmd.Flag("allow"); allow.Changed && allow.Value.String() == "" {
+		return errors.New("--allow names nobody, and in a plan that stands for anybody: name operators, or leave it out")
 	}
 	if f.Rules.ShedAfter == 0 {
 		return errors.New("--shed-after: in a plan, zero stands for the default: give at least 1s")
@@ -154,11 +158,22 @@ type coins sdk.Coins
 func (*coins) Type() string     { return "COINS" }
 func (c *coins) String() string { return sdk.Coins(*c).String() }
 
+// Set does not use the SDK's parser, which drops a fraction, and takes an exponent for part of the denomination.
 func (c *coins) Set(text string) error {
-	parsed, err := sdk.ParseCoinsNormalized(text)
-	if err != nil {
-		return errors.New("write an amount and a denomination, such as 1000ulark")
+	var parsed sdk.Coins
+	for item := range strings.SplitSeq(text, ",") {
+		switch coin, err := ibcclient.ParseGasPrice(item); {
+		case strings.TrimSpace(item) == "":
+		case errors.Is(err, ibcclient.ErrExponent):
+			return err
+		case err != nil:
+			return errors.New("write an amount and a denomination, such as 1000ulark")
+		case !coin.Amount.IsInteger():
+			return errors.New("write a whole number of the smallest unit, such as 1000ulark")
+		case !coin.Amount.IsZero():
+			parsed = append(parsed, sdk.Coin{Denom: coin.Denom, Amount: coin.Amount.TruncateInt()})
+		}
 	}
-	*c = coins(parsed)
-	return nil
+	*c = coins(parsed.Sort())
+	return parsed.Validate()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/commas"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/propose"
@@ -47,7 +48,7 @@ type unpaid struct{}
 
 func (unpaid) check(f *planFlags) error {
 	if f.pay.Denominator != 0 {
-		return errMixedSources
+		return errors.New("--pay is for a list, or to follow: leave it out, or give --list ROSTER or --to follow")
 	}
 	return nil
 }
@@ -69,7 +70,7 @@ func (l *toList) addFlags(cmd *cobra.Command) {
 
 func (l *toList) check(*planFlags) error {
 	if l.roster == "" {
-		return errMixedSources
+		return errors.New("no roster is named: give --list ROSTER")
 	}
 	return nil
 }
@@ -113,8 +114,8 @@ func (s *toFollow) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&t.ClientId, "client", "", "to follow: the `ID` of the chain's client of the provider (default: that of its only connection)")
 	flags.Int64Var(&t.MinValidators, "min-validators", 0, "to follow: the fewest validators (default: as few as --power-cap allows)")
 	flags.Var((*fraction)(&t.PowerCap), "power-cap", "to follow: the largest share of one seat")
-	flags.StringSliceVar(&t.Allow, "allow", nil, "to follow: an `OPERATOR` that may be seated (default: any)")
-	flags.StringSliceVar(&t.Deny, "deny", nil, "to follow: an `OPERATOR` that may not")
+	flags.Var((*commas.List)(&t.Allow), "allow", "to follow: an `OPERATOR` that may be seated (default: any)")
+	flags.Var((*commas.List)(&t.Deny), "deny", "to follow: an `OPERATOR` that may not")
 	flags.DurationVar(&t.Delay, "delay", t.Delay, "to follow: how long a proof waits, so that a forged header can be reported")
 	flags.DurationVar(&t.Step, "step", t.Step, "to follow: how often seats move, and absences are judged")
 	flags.Var((*fraction)(&t.DailyTurnover), "daily-turnover", "to follow: the most power that moves in 24 steps")
@@ -132,7 +133,7 @@ func (s *toFollow) check(f *planFlags) error {
 	}
 	t.ChainId, t.ClientId = "unknown", cmp.Or(t.ClientId, "07-tendermint-0") // the chains will say
 	if err := t.Validate(); err != nil {
-		return fmt.Errorf("%s: change that flag", err.Error()) // or the SDK would print the path of its own source
+		return fmt.Errorf("%w: change that flag", err)
 	}
 	return nil
 }

@@ -1,16 +1,21 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/commas"
 	"example.org/changeover/internal/textfile"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/doctor"
@@ -66,7 +71,7 @@ func drafting(where *networkFlags, next string, draft func(context.Context, gath
 func addProviderFlags(cmd *cobra.Command, choices *propose.ProviderChoices) {
 	cmd.Flags().StringVar(&choices.Connection, "connection", "", "the `ID` of the chain's end of its connection to the provider (default: the only one)")
 	cmd.Flags().StringVar(&choices.Channel, "channel", "", "the `ID` of the chain's end of the transfer channel for rewards (default: the oldest)")
-	cmd.Flags().StringSliceVar(&choices.RewardDenoms, "reward-denom", nil, "a `DENOM` of which the provider gets a share (default: the staking coin)")
+	cmd.Flags().Var((*commas.List)(&choices.RewardDenoms), "reward-denom", "a `DENOM` of which the provider gets a share (default: the staking coin)")
 }
 
 func consumerCommand(where *networkFlags) *cobra.Command {
@@ -141,7 +146,7 @@ With --list, the plan must have exactly the roster's validators, as each has pub
   changeover propose check 12 --list https://larkspur.example/roster.txt`,
 		Args: cmdline.Exactly("the proposal's FILE or ID"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			target, err := findDraft(cmd.Context(), where, args[0])
+			target, err := findDraft(cmd.Context(), where, args[0], cmd.ErrOrStderr())
 			if err != nil {
 				return cmdline.BadInput(err)
 			}
@@ -160,15 +165,11 @@ With --list, the plan must have exactly the roster's validators, as each has pub
 }
 
 // findDraft reads a file before it dials, so that a mistake in it is found with no chain at hand.
-func findDraft(ctx context.Context, where *networkFlags, fileOrID string) (target doctor.Target, err error) {
+func findDraft(ctx context.Context, where *networkFlags, fileOrID string, warnings io.Writer) (target doctor.Target, err error) {
 	id, notID := strconv.ParseUint(fileOrID, 10, 64)
 	if notID != nil {
-		text, err := textfile.Read(fileOrID)
-		if err != nil {
-			return target, fmt.Errorf("%w: name a file that `changeover propose plan` wrote", err)
-		}
-		if target.Draft, err = propose.Read(text); err != nil {
-			return target, fmt.Errorf("%s: %w", fileOrID, err)
+		if target.Draft, err = readDraft(fileOrID, warnings); err != nil {
+			return target, err
 		}
 	}
 	if target.Network, err = where.dial(ctx); err != nil {
@@ -180,4 +181,23 @@ func findDraft(ctx context.Context, where *networkFlags, fileOrID string) (targe
 		}
 	}
 	return target, nil
+}
+
+func readDraft(path string, warnings io.Writer) (*doctor.Draft, error) {
+	saved, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: name a file that `changeover propose plan` wrote", err)
+	}
+	var draft *doctor.Draft
+	text, err := io.ReadAll(textfile.Decode(bytes.NewReader(saved)))
+	if err == nil {
+		draft, err = propose.Read(text)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if !json.Valid(saved) { // which is how the SDK will read it
+		fmt.Fprintln(warnings, "Warning: `tx gov submit-proposal` cannot read the file as it is saved. Save it as UTF-8 with no byte-order mark.")
+	}
+	return draft, nil
 }

@@ -1,0 +1,26 @@
+package doctor
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/textfile/textfiletest"
+)
+
+func TestAHomeIsReadAsItsNodeReadsIt(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "config"), 0o700))
+	app := textfiletest.Ways("[changeover]\narchive = 'false'\n")
+	for _, servers := range []string{`"a:1, b:2,"`, `["a:1", "b:2"]`} {
+		for way, config := range textfiletest.Ways("[rpc]\nladdr = 'tcp://0.0.0.0:7, unix://rpc'\n[statesync]\nrpc_servers = " + servers + "\n") {
+			require.NoError(t, os.WriteFile(filepath.Join(dir, "config", "config.toml"), []byte(config), 0o600))
+			require.NoError(t, os.WriteFile(filepath.Join(dir, "config", "app.toml"), []byte(app[way]), 0o600))
+			home, err := ReadHome(dir)
+			require.NoError(t, err, way)
+			require.Equal(t, &Home{rpc: "http://127.0.0.1:7", data: filepath.Join(dir, "data"), trustServers: []string{"a:1", "b:2"}}, home, way)
+		}
+	}
+}
