@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -42,6 +43,11 @@ type shares struct {
 	reads, queries *fair.Turns
 	// public is for the calls of all public addresses together, in place of turns. It may be nil.
 	public *fair.Budget
+	lifted atomic.Bool
+}
+
+func (s *shares) limits(client fair.Client) bool {
+	return s.public != nil && !s.lifted.Load() && client.Public()
 }
 
 func newShares(config *cmtconfig.RPCConfig) *shares {
@@ -129,7 +135,7 @@ func (v *visit) work(ctx context.Context, on cost) bool {
 	}
 	await := v.shares.reads.Await
 	switch {
-	case v.shares.public != nil && v.conn.Client().Public():
+	case v.shares.limits(v.conn.Client()):
 		await = v.shares.public.Await
 	case on == query:
 		await = v.shares.queries.Await
