@@ -214,7 +214,7 @@ func (n Node) appConfig() table {
 	}
 	switches := nodetest.FastSwitches(n.Fast)
 	switches["mempool"] = n.Fast && !n.StockMempool && n.Daemon.AllowsFastMempool()
-	own := table{"store": "chunked", "archive": !n.NoArchive, "rpc-public-share": 0.1, "fast": switches}
+	own := table{"store": "chunked", "archive": !n.NoArchive, "fast": switches}
 	if n.Public == (Public{}) {
 		own["rpc-public-share"] = 0 // every client is the rehearsal's own, whatever its machine's address
 	}

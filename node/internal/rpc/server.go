@@ -84,9 +84,6 @@ func (s *Server) LimitPublic(part float64) { s.shares.public = fair.NewBudget(pa
 // LendSpareCores has that limit hold only while the node is short of CPU. Call it after LimitPublic.
 func (s *Server) LendSpareCores() { s.shares.public.Borrow() }
 
-// LiftPublicLimit suspends that limit, or brings it back. A websocket keeps what held when it was opened.
-func (s *Server) LiftPublicLimit(lifted bool) { s.shares.lifted.Store(lifted) }
-
 // Listen takes the addresses that config.toml names.
 func (s *Server) Listen() error {
 	server := &http.Server{

@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -43,11 +42,6 @@ type shares struct {
 	reads, queries *fair.Turns
 	// public is for the calls of all public addresses together, in place of turns. It may be nil.
 	public *fair.Budget
-	lifted atomic.Bool
-}
-
-func (s *shares) limits(client fair.Client) bool {
-	return s.public != nil && !s.lifted.Load() && client.Public()
 }
 
 func newShares(config *cmtconfig.RPCConfig) *shares {
@@ -135,7 +129,7 @@ func (v *visit) work(ctx context.Context, on cost) bool {
 	}
 	await := v.shares.reads.Await
 	switch {
-	case v.shares.limits(v.conn.Client()):
+	case v.shares.public != nil && v.conn.Client().Public():
 		await = v.shares.public.Await
 	case on == query:
 		await = v.shares.queries.Await

@@ -211,18 +211,3 @@ func TestAPublicSubscriberGetsItsEventsOnlyAsTheBudgetAllows(t *testing.T) {
 	require.Equal(t, rpctypes.JSONRPCIntID(7), event.ID)
 	require.Contains(t, string(event.Result), `"height":"42"`)
 }
-
-func TestThePublicWaitsForItsBudgetUnlessTheLimitIsLifted(t *testing.T) {
-	s := newSite(t, func() string { return "a block" }, func(server *Server) { server.LimitPublic(1) })
-	end, err := s.server.shares.public.Await(t.Context(), fair.Client{})
-	require.NoError(t, err)
-	s.server.LiftPublicLimit(true)
-	require.Contains(t, s.call(stranger, "block"), "a block")
-
-	s.server.LiftPublicLimit(false)
-	answer := make(chan string, 1)
-	go func() { answer <- s.call(stranger, "block") }()
-	require.Never(t, func() bool { return len(answer) > 0 }, 100*time.Millisecond, 10*time.Millisecond)
-	end()
-	require.Contains(t, <-answer, "a block")
-}

@@ -46,7 +46,7 @@ func (s *Server) websockets(routes Routes) http.HandlerFunc {
 		if conn := fair.ConnOf(r.Context()); conn != nil {
 			// Or else it could still bring transactions that a stopping node would not hand on.
 			defer context.AfterFunc(s.open, func() { _ = conn.Close() })()
-			if s.shares.limits(conn.Client()) {
+			if conn.Client().Public() {
 				p.subscriptions.budget = s.shares.public
 			}
 		}
