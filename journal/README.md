@@ -218,6 +218,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Where a surge waits](where-a-surge-waits.md)
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
 - [A changeover by hand](by-hand.md)
+- [Taking what people really type](real-input.md)
 - [A list from keys that their holders publish](published-keys.md)
 - [Rotating a listed key, and amending a list](rotating-a-listed-key.md)
 - [Paying a long list in turn](paying-in-turn.md)
