@@ -58,3 +58,19 @@ func FilterConnections(sw *p2p.Switch, admit func(net.Conn) error) error {
 	}
 	return err
 }
+
+// ListenerOf returns the socket on which a switch is listening, or nil.
+func ListenerOf(sw *p2p.Switch) net.Listener {
+	transport, err := private.Field[p2p.Transport](sw, "transport")
+	if err != nil {
+		return nil
+	}
+	listener, err := private.Field[net.Listener](*transport, "listener")
+	if err != nil {
+		return nil
+	}
+	if unlimited, err := private.Field[net.Listener](*listener, "Listener"); err == nil {
+		return *unlimited
+	}
+	return *listener
+}

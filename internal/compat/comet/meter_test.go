@@ -65,3 +65,13 @@ func TestAFilterIsAskedBeforeAnyHandshake(t *testing.T) {
 	require.Error(t, err)
 	require.Equal(t, sw.NetAddress().DialString(), <-asked)
 }
+
+func TestASwitchsOwnSocketIsFoundBehindItsLimitOnConnections(t *testing.T) {
+	for _, limit := range []int{0, 40} {
+		transport := p2p.NewMultiplexTransport(p2p.DefaultNodeInfo{}, p2p.NodeKey{}, p2p.MConnConfig(config.DefaultP2PConfig()))
+		p2p.MultiplexTransportMaxIncomingConnections(limit)(transport)
+		require.NoError(t, transport.Listen(p2p.NetAddress{IP: net.IPv4(127, 0, 0, 1)}))
+		require.IsType(t, &net.TCPListener{}, ListenerOf(p2p.NewSwitch(config.DefaultP2PConfig(), transport)))
+		require.NoError(t, transport.Close())
+	}
+}

@@ -13,12 +13,13 @@ func Listen(inner net.Listener, connections int) net.Listener {
 	if connections <= 0 {
 		connections = math.MaxInt32
 	}
-	return &listener{inner, NewPool(int64(connections))}
+	return &listener{Listener: inner, pool: NewPool(int64(connections))}
 }
 
 type listener struct {
 	net.Listener
-	pool *Pool
+	pool    *Pool
+	shunner Shunner
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -36,7 +37,9 @@ func (l *listener) Accept() (net.Conn, error) {
 			lease.AwaitClient()
 			return &Conn{socket, lease}, nil
 		}
-		hangUp()
+		if hangUp(); client.Public() && Strained() {
+			l.shunner.Shun(l.Listener, client)
+		}
 	}
 }
 

@@ -23,6 +23,7 @@ func Meters(sw *p2p.Switch, mux p2p.Reactor, listed func(p2p.ID) bool) (p2p.Reac
 		own, _ := netip.ParseAddrPort(conn.LocalAddr().String())
 		from := fair.ClientAt(conn.RemoteAddr().String())
 		if _, friend := m.friends.Load(from); !friend && from.Public() && own.Port() == sw.NetAddress().Port && !m.allowances.MayDial(from) {
+			m.shunner.Shun(comet.ListenerOf(sw), from)
 			return errBusy
 		}
 		return nil
@@ -33,6 +34,7 @@ type meters struct {
 	p2p.Reactor
 	listed     func(p2p.ID) bool
 	allowances *fair.Allowances
+	shunner    fair.Shunner
 	friends    sync.Map // the addresses that listed peers have had, since a handshake comes before any id
 }
 

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package fair
+
+import "syscall"
+
+func ignoreCalls(syscall.Conn, []Client) {}
