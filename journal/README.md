@@ -215,6 +215,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Twice the load](twice-the-load.md)
 - [A bounded queue](a-bounded-queue.md)
 - [The fault tests on four cores](faults-on-four-cores.md)
+- [The public's share of an idle node](the-public-share.md)
 - [Where a surge waits](where-a-surge-waits.md)
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
 - [A changeover by hand](by-hand.md)
@@ -691,5 +692,5 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K13. Hermes alone left acknowledgements undelivered (open)](bug-K13-hermes-alone.md)
 - [K14. Tests had been made milder (open)](bug-K14-milder-tests.md)
 - [K15. A great backlog can outlast the drain (open)](bug-K15-backlog.md)
-- [K16. Strangers overwhelm sentries that are short of cores (open)](bug-K16-strangers-on-few-cores.md)
+- [K16. Strangers overwhelm sentries that are short of cores](bug-K16-strangers-on-few-cores.md)
 - [Two flaws of following that the model showed](bug-follow-what-time-outdates.md)

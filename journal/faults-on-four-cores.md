@@ -1,6 +1,6 @@
 # The fault tests on four cores
 
-**The aim.** Each scenario of `make faults` passes on four cores, or fails by prompt refusals alone. **That is missed:** both scenarios with strangers collapse ([K16](bug-K16-strangers-on-few-cores.md)). The other 22 have passed.
+**The aim.** Each scenario of `make faults` passes on four cores, or fails by prompt refusals alone. In these runs 22 passed, and both scenarios with strangers collapsed. Those two [were mended later](bug-K16-strangers-on-few-cores.md).
 
 ## Every run
 

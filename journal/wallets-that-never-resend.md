@@ -36,3 +36,20 @@ take the state's part from one function, and that run is refused. It is still an
 One report gave 38.7 s as the slowest payment across the switch, when the backlog that the switch began reached 143 s after the window had closed. It also said that all links
 carried packets within 4.4 s, when one whose relayer slept took 480 s. Each figure was the contract's, and each was labelled as more than it was. The page now leads with the
 slowest wait from the switch on and with the slowest of all links, and gives the narrower figures beside them, by their names.
+
+## Their errors in `surge.toml`
+
+In the full runs, about a tenth of these wallets' payments got errors. This is from the record of an earlier run of the same scenario, with 5,308 errors in 52,441 payments.
+
+| Their node | Errors | Could it have done better? |
+|---|---|---|
+| Was hung, for 50 s, or was then catching up, for 23 s | 5,122 | Not while it was hung. By time, about a third came afterwards, and only a faster return would lessen those: a node catches up before it answers. |
+| Had closed its port to leave | 103 | No |
+| Left while they waited for their block | 83 | **Yes.** All 83 were committed, and their wallets saw only a closed connection. |
+
+A node that is stopped now follows the chain for up to 3 s, while any broadcast waits. Whoever is left is told that the payment may still take effect. That was tested on two processes, and `surge.toml` was not run again.
+
+Two ways to serve wallets while catching up were rejected. To hold their calls would keep every client that has a second node from going there.
+To pass their payments on unchecked would commit them after an error, and a simple wallet would pay again.
+
+Of the 23 s, the node followed by consensus for 6, restarted and applied changesets for 10.5, and ran blocks for 6.5.

@@ -32,9 +32,6 @@ func TestALateRelayerOnFewCoresSettlesAGreatBacklog(t *testing.T) {
 }
 
 func TestSentriesOnFewCoresPassOnVotesAndPaymentsAmongStrangers(t *testing.T) {
-	if knownbug.OpenFor(t, "K16", 15*time.Minute) {
-		return
-	}
 	require.Zero(t, rehearseOn(t, 4, "../scenarios/strangers.toml"))
 	require.Zero(t, rehearseOn(t, 4, "../scenarios/strangers-full-volume.toml"))
 }
