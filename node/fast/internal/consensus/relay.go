@@ -12,6 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/verified"
 	"example.org/changeover/internal/wait"
 )
 
@@ -34,7 +35,7 @@ type relay struct {
 	due chan struct{}
 	// unchecked holds one if votes have been gathered.
 	unchecked  chan struct{}
-	signatures comet.Signatures
+	signatures verified.Signatures
 
 	mu      sync.Mutex
 	height  int64 // of consensus
@@ -62,7 +63,7 @@ func newRelay(chainID string, peers func() []*peer, saw func(*cmttypes.Vote)) *r
 	askers, _ := lru.New[string, *[]p2p.ID](cmttypes.MaxVotesCount) // fails only for a size of 0
 	return &relay{
 		askers: askers, chainID: chainID, peers: peers, saw: saw, due: make(chan struct{}, 1), unchecked: make(chan struct{}, 1),
-		signatures: comet.NewSignatures(), heights: map[int64]*heard{}, copies: map[string]*vote{},
+		signatures: verified.NewSignatures(), heights: map[int64]*heard{}, copies: map[string]*vote{},
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	gogotypes "github.com/cosmos/gogoproto/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/verified"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/mux"
 )
@@ -140,9 +141,9 @@ func (r *relay) check() (validators int) {
 	votes := r.gathered
 	r.gathered = nil
 	r.mu.Unlock()
-	claims := make([]comet.Signed, len(votes))
+	claims := make([]verified.Signed, len(votes))
 	for i, v := range votes {
-		claims[i] = comet.Signed{Key: v.validator().PubKey, Text: cmttypes.VoteSignBytes(r.chainID, v.message.Vote), Signature: v.Signature}
+		claims[i] = verified.Signed{Key: v.validator().PubKey, Text: cmttypes.VoteSignBytes(r.chainID, v.message.Vote), Signature: v.Signature}
 		validators = v.at.validators.Size()
 	}
 	r.signatures.Learn(claims)

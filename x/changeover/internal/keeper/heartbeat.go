@@ -34,10 +34,10 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 	if err != nil {
 		return nil, types.ErrHeartbeatSignature.Wrap(consAddress(address))
 	}
-	if err := heartbeat.Verify(key, ctx.ChainID(), ctx.BlockHeight()); err != nil {
+	if err := heartbeat.Verify(k.signatures.Key(key), ctx.ChainID(), ctx.BlockHeight()); err != nil {
 		return nil, err
 	}
-	latest, err := k.latest(ctx) // only now, since a plan is as long as its list
+	latest, err := k.latestOutline(ctx, heartbeat.PlanId)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/internal/verified"
 	"example.org/changeover/x/changeover/internal/community"
 	"example.org/changeover/x/changeover/internal/source/list"
 	"example.org/changeover/x/changeover/internal/uptime"
@@ -73,8 +74,11 @@ type Keeper struct {
 	uptime          uptime.Records
 	sourceKinds     []types.SourceKind
 	nextUpgrade     func(sdk.Context) (int64, error)
+	// signatures spares a heartbeat's a check after each block that it waits for, and another in its own. It changes no outcome.
+	signatures verified.Signatures
 
 	changeovers collections.Map[uint64, types.Changeover]
+	outlines    collections.Map[uint64, types.Changeover] // the same, read only in part
 	activeSet   collections.Item[types.ActiveSet]
 	appHashes   collections.Map[int64, types.RecentAppHash]
 	heartbeats  collections.Map[[]byte, types.BlockInfo]
@@ -108,9 +112,12 @@ func New(cfg Config) *Keeper {
 		lists:           cfg.Lists,
 		uptime:          uptime.New(cfg.Codec, cfg.Store),
 		nextUpgrade:     cfg.NextUpgrade,
+		signatures:      verified.NewSignatures(),
 
 		changeovers: collections.NewMap(schema, collections.NewPrefix(types.ChangeoversPrefix), "changeovers",
 			collections.Uint64Key, codec.CollValue[types.Changeover](cfg.Codec)),
+		outlines: collections.NewMap(collections.NewSchemaBuilder(cfg.Store), collections.NewPrefix(types.ChangeoversPrefix), "changeovers",
+			collections.Uint64Key, outlineCodec{codec.CollValue[types.Changeover](cfg.Codec)}),
 		activeSet: collections.NewItem(schema, collections.NewPrefix(2), "active_set",
 			codec.CollValue[types.ActiveSet](cfg.Codec)),
 		appHashes: collections.NewMap(schema, collections.NewPrefix(3), "recent_app_hashes",

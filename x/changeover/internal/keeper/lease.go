@@ -40,7 +40,7 @@ func (k *Keeper) Lease(goCtx context.Context, claim *types.MsgLease) (*types.Msg
 	if err != nil {
 		return nil, types.ErrLease.Wrap(err.Error())
 	}
-	if err := claim.Verify(key, ctx.ChainID()); err != nil {
+	if err := claim.Verify(k.signatures.Key(key), ctx.ChainID()); err != nil {
 		return nil, err
 	}
 	return &types.MsgLeaseResponse{}, k.leases.Set(ctx, address[:], types.Lease{Holder: claim.Holder, Since: ctx.BlockHeight()})
