@@ -63,7 +63,7 @@ func (a *activity) await(quit <-chan struct{}) {
 	select {
 	case <-next:
 	case <-quit:
-	case <-time.After(napTime):
+	case <-time.After(napTime - time.Duration(time.Now().UnixNano())%napTime): // all wake together
 	}
 }
 

@@ -113,6 +113,7 @@ func TestGossipSleepsUntilSomethingHappensOrItsNapIsOver(t *testing.T) {
 		time.Sleep(a.lasts / 2)
 		require.Zero(t, slept(), "it was in its own sleep at the stir")
 		time.Sleep(a.lasts)
+		require.Equal(t, napTime-time.Millisecond-a.lasts/2-a.lasts, slept(), "all naps end together")
 		require.Equal(t, napTime, slept())
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -153,13 +154,28 @@ func connectPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, p *pool
 		if err != nil {
 			return nil, err
 		}
+		isFollowing := lately(func() bool { return chain.Now().Standing >= tip.Following })
 		return pool.Connect(p, state, env.PubKey.Address(), pool.Gossip{
 			Interval: min(max(config.Consensus.TimeoutCommit/12, 2*time.Millisecond), 40*time.Millisecond),
 			Silent:   !config.Mempool.Broadcast,
 			Uniform:  uniform,
-			Ready:    func() bool { return p.Open() && chain.Now().Standing >= tip.Following },
+			Ready:    func() bool { return p.Open() && isFollowing() },
 			Listed:   h.Listed,
 		})
+	}
+}
+
+// lately takes a yes to last for a moment. Gossip asks for each message and each transaction, and promises nobody anything.
+func lately(is func() bool) func() bool {
+	const moment = 100 * time.Millisecond
+	var until atomic.Int64
+	began := time.Now()
+	return func() bool {
+		now := time.Since(began)
+		if now >= time.Duration(until.Load()) && is() {
+			until.Store(int64(now + moment))
+		}
+		return now < time.Duration(until.Load())
 	}
 }
 
