@@ -26,7 +26,11 @@ const (
 var errBadBundle = errors.New("a bundle is cut short, too long, or has another within it")
 
 // Gathering is how long a node gathers what each of so many validators sends, before it passes that on. It is next to nothing in a small set.
-func Gathering(validators int) time.Duration {
+// Nobody waits for a bystander, so that takes longer.
+func Gathering(validators int, bystander bool) time.Duration {
+	if bystander {
+		return min(time.Duration(validators)*time.Millisecond, 60*time.Millisecond)
+	}
 	return min(time.Duration(validators)*100*time.Microsecond, 20*time.Millisecond)
 }
 

@@ -26,7 +26,7 @@ func (p *Pulses) spread(m *Pulse, from p2p.Peer) error {
 	if news == nil {
 		return err
 	}
-	envelope, patience := protocol.Envelope(news), 2*mux.Gathering(int(p.seated.Load()))
+	envelope, patience := protocol.Envelope(news), time.Duration(p.patience.Load())
 	var strangers []p2p.Peer
 	for _, peer := range p.peers() {
 		switch {

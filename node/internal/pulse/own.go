@@ -13,6 +13,7 @@ import (
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/mux"
 	"example.org/changeover/node/internal/tip"
 	changeover "example.org/changeover/x/changeover/types"
 )
@@ -67,11 +68,19 @@ func (p *Pulses) Run(ctx context.Context, n Node) {
 			continue
 		}
 		sets := []*cmttypes.ValidatorSet{state.Validators, state.NextValidators}
-		if armed := n.Armed(); armed != nil {
-			sets = append(sets, armed)
+		standsBy, armed := n.Tip.StandsBy(), n.Armed()
+		gathering := mux.Gathering(state.Validators.Size(), standsBy)
+		if armed != nil { // whose pulses go by way of bystanders, and would be missed later if they came unevenly
+			sets, gathering = append(sets, armed), mux.Gathering(max(armed.Size(), state.Validators.Size()), false)
 		}
+		p.patience.Store(int64(2 * gathering))
 		now := &role{max(state.LastBlockHeight+1, state.InitialHeight), state.Validators.HasAddress(n.Self), slices.ContainsFunc(sets, n.proposesSoon), n.isInReserve(state.Validators)}
 		p.seat(now.next, sets...)
+		// A bystander waits for no proposer, and a large set has ways enough of its own.
+		heedsAll := !standsBy || state.Validators.Size() <= largeSet || now.votes || state.NextValidators.HasAddress(n.Self)
+		p.heed(func(a cmttypes.Address) bool {
+			return heedsAll || !state.Validators.HasAddress(a) || armed != nil && armed.HasAddress(a)
+		})
 		own.Store(now)
 		wait.Ring(seated)
 		select {

@@ -130,6 +130,35 @@ func TestANewValidatorIsHeardBeforeItsSetTakesOverAndMissedOnceItStops(t *testin
 	})
 }
 
+func TestABystanderOfALargeSetHearsOnlyOfLateBlocksAndOfItsOwnSet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, next, chain := newNetwork(t, largeSet+1), newNetwork(t, 2), tip.New(9)
+		at := old.node()
+		chain.StandBy(true)
+		go at.Run(t.Context(), Node{
+			Self: next.keys[0].PubKey().Address(), Tip: chain, Guard: guard{key: next.keys[0]}, Executed: func() int64 { return 9 },
+			State: func() comet.State {
+				return comet.State{LastBlockHeight: 9, Validators: old.set, NextValidators: old.set}
+			},
+			Armed: func() *cmttypes.ValidatorSet { return next.set },
+		})
+		hears := func(of *network, late bool) bool {
+			time.Sleep(time.Second)
+			return of.takes(at, of.signed(1, Pulse{Height: 10, Steady: true, Undecided: late}))
+		}
+		require.True(t, hears(old, true))
+		require.False(t, hears(old, false))
+		require.True(t, hears(next, false))
+
+		chain.StandBy(false)
+		chain.Commit(tip.Block{Height: 9})
+		synctest.Wait()
+		require.Zero(t, at.Life(old.set.Validators[1].Address), "it has broken no promise")
+		require.True(t, hears(old, false))
+		require.Equal(t, leastSilence, time.Until(at.Life(old.set.Validators[1].Address).Until))
+	})
+}
+
 func TestOnlyAPulseThatNoStrangerCarriedPromisesAnother(t *testing.T) {
 	n := newNetwork(t, 4)
 	source, between, judge := n.node(), n.node(), n.node()

@@ -40,7 +40,8 @@ type Pulses struct {
 	chainID string
 	peers   func() []p2p.Peer
 	listed  func(p2p.ID) bool
-	seated  atomic.Int64 // how many validators it knows
+	// patience is the duration for which a pulse waits for others to travel with.
+	patience atomic.Int64
 
 	mu         sync.Mutex
 	height     int64 // of the node's next block
@@ -57,6 +58,8 @@ type validator struct {
 	heard   time.Time
 	gap     time.Duration
 	limit   *rate.Limiter
+	// unheeded is set while only its word of a late block is wanted.
+	unheeded bool
 }
 
 // nameOf keeps addresses off the wire. It is no secret from whoever knows the set.
@@ -111,7 +114,18 @@ func (p *Pulses) seat(next int64, sets ...*cmttypes.ValidatorSet) {
 		}
 	}
 	p.validators, p.addressed = named, addressed
-	p.seated.Store(int64(len(named)))
+}
+
+// heed says whose signs of life are wanted. What was known of one that has not been heeded says nothing of its gaps, and is forgotten.
+func (p *Pulses) heed(wanted func(cmttypes.Address) bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, v := range p.validators {
+		was := v.unheeded
+		if v.unheeded = !wanted(v.address); was && !v.unheeded {
+			v.last, v.heard, v.gap = Pulse{}, time.Time{}, 0
+		}
+	}
 }
 
 // text can't be taken for a vote's or a proposal's, which begin with their length and then a field's tag.
@@ -127,6 +141,7 @@ func (p *Pulses) take(m *Pulse) (news *Pulse, err error) {
 	v, now := p.validators[string(m.Validator)], time.Now()
 	switch {
 	case v == nil || m.Height < p.height-maxLag || now.Sub(time.Unix(0, m.Time)).Abs() > maxSkew:
+	case v.unheeded && !m.Undecided:
 	case v.last.ByStranger && !m.ByStranger && bytes.Equal(m.Signature, v.last.Signature):
 		v.last.ByStranger = false
 		news = new(v.last)

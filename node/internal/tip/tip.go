@@ -25,6 +25,8 @@ type Tip struct {
 	last   atomic.Pointer[position]
 	judge  atomic.Pointer[judge] // nil until CometBFT is built
 	clock  catchup.Clock
+
+	bystander atomic.Bool
 }
 
 // A position is how far the node itself has come. It is replaced, and never changed.

@@ -35,7 +35,9 @@ type node struct {
 	hung      chan struct{} // if set, the application answers nothing until it is closed
 }
 
-func (n *node) Now() tip.Snapshot     { n.mu.Lock(); defer n.mu.Unlock(); return n.now }
+func (n *node) Now() tip.Snapshot { n.mu.Lock(); defer n.mu.Unlock(); return n.now }
+func (*node) StandBy(bool)        {}
+
 func (n *node) Next() <-chan struct{} { n.mu.Lock(); defer n.mu.Unlock(); return n.next }
 func (n *node) Doubt() error          { return n.doubt }
 func (*node) AppHash(int64) []byte    { return make([]byte, 32) }

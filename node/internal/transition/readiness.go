@@ -26,6 +26,7 @@ import (
 type Tip interface {
 	Now() tip.Snapshot
 	Next() <-chan struct{}
+	StandBy(bool)
 }
 
 // App is the node's own application.
@@ -161,6 +162,7 @@ func (r *Readiness) act(ctx context.Context, now tip.Snapshot) error {
 	}
 	r.armed.Store(status.Armed)
 	r.noteOutlook(status)
+	r.cfg.Tip.StandBy(tip.IsBystander(status, types.AddressOf(r.cfg.Address)))
 	r.cfg.Mempool.Follow(status) // even on a node that is behind: it may find itself at the tip with no further block, in a stall
 	claims := r.cfg.ClaimReady != nil && r.cfg.ClaimReady()
 	if now.Standing >= tip.Following || claims {

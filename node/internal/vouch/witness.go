@@ -147,7 +147,7 @@ func (w *Witness) Run(ctx context.Context) {
 			if w.tell(count); count.done() {
 				again = idle
 			}
-			tellAt = time.Now().Add(max(pause, 2*mux.Gathering(count.validators.Size())))
+			tellAt = time.Now().Add(max(pause, 2*mux.Gathering(count.validators.Size(), w.tip.StandsBy())))
 		}
 		select {
 		case <-w.news:

@@ -122,14 +122,14 @@ func (r *relay) hurry() {
 }
 
 // keepChecking takes the first votes at once, and then lets more gather.
-func (r *relay) keepChecking(quit <-chan struct{}) {
+func (r *relay) keepChecking(quit <-chan struct{}, standsBy func() bool) {
 	for {
 		select {
 		case <-quit:
 			return
 		case <-r.unchecked:
 			began := time.Now()
-			time.Sleep(time.Until(began.Add(mux.Gathering(r.check()))))
+			time.Sleep(time.Until(began.Add(mux.Gathering(r.check(), standsBy()))))
 		}
 	}
 }

@@ -3,7 +3,6 @@ package pool
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	errorsmod "cosmossdk.io/errors"
@@ -17,6 +16,7 @@ import (
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/turns"
+	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -107,9 +107,7 @@ func (b *Backend) SubmitHeartbeat(tx []byte) error {
 
 // Follow is told after each block what the chain says of this validator and its set.
 func (b *Backend) Follow(status types.QueryValidatorStatusResponse) {
-	isSelf := func(member handoff.Member) bool { return member.Address == b.self }
-	proposesSoon := slices.ContainsFunc(types.SetOf(status.Active), isSelf) || slices.ContainsFunc(types.SetOf(status.Armed), isSelf)
-	b.gossip.StandBy(status.Awaited && !proposesSoon)
+	b.gossip.StandBy(tip.IsBystander(status, b.self))
 }
 
 // HandOn gives peers what this node's clients have left with it, before a clean stop.

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"time"
 
 	"example.org/changeover/internal/wait"
@@ -13,7 +14,7 @@ const (
 	clientsLinger = 10 * time.Second
 )
 
-// StandBy says whether the node is waiting to become a validator, of a set that is not armed yet. Unless it has clients, it is
+// StandBy says whether the node is waiting to become a validator, and is not needed yet. Unless it has clients, it is
 // then a bystander: it needs every transaction, but none at once.
 // There may be twice as many of those as of validators, and each message costs far more than what is in it.
 func (r *Reactor) StandBy(awaited bool) {
@@ -34,6 +35,16 @@ func (r *Reactor) isBystander() bool {
 // isLeisurely reports whether either end of a link is a bystander.
 func (r *Reactor) isLeisurely(p *peer) bool { return p.bystander || r.isBystander() }
 
+// untilNews is how long news for a peer is gathered from now.
+func (r *Reactor) untilNews(p *peer) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.isLeisurely(p) {
+		return r.gossip.Interval
+	}
+	return max(r.gossip.Interval, leisure*r.gossip.Interval-max(0, time.Since(p.briefed)))
+}
+
 // takeTurnForNews reports whether a peer is to be told its news, now that an interval has passed. If not, it asks for another.
 func (r *Reactor) takeTurnForNews(p *peer) bool {
 	if r.isLeisurely(p) && time.Since(p.briefed) < leisure*r.gossip.Interval {
@@ -48,8 +59,12 @@ func (r *Reactor) takeTurnForNews(p *peer) bool {
 func (r *Reactor) noteNew(e *entry) {
 	switch {
 	case e.class == heartbeats && r.isBystander():
+		hasWay := slices.ContainsFunc(r.peers, func(p *peer) bool { return p.listed && !p.bystander })
 		for _, p := range r.peers {
-			p.briefed = time.Time{}
+			if !p.bystander || !hasWay || e.local { // to hurry all among themselves would leave a large set no leisure
+				p.briefed = time.Time{}
+				p.hurry()
+			}
 		}
 	case e.class != heartbeats && e.local:
 		r.lastClient = time.Now()

@@ -54,6 +54,23 @@ func TestABystanderHoldsUpNoClient(t *testing.T) {
 	require.Eventually(t, func() bool { return validator.holds(IDOf(tx)) }, patience, time.Millisecond)
 }
 
+func TestBystandersHurryAHeartbeatAmongThemselvesOnlyIfTheyMust(t *testing.T) {
+	for name, c := range map[string]struct {
+		other        peer
+		own, hurried bool
+	}{
+		"it has a validator":           {other: peer{listed: true}},
+		"it is its own":                {other: peer{listed: true}, own: true, hurried: true},
+		"it has only bystanders":       {other: peer{listed: true, bystander: true}, hurried: true},
+		"its only other is a stranger": {hurried: true},
+	} {
+		fellow := &peer{listed: true, bystander: true, briefed: time.Now()}
+		r := &Reactor{awaited: true, gossip: Gossip{Interval: time.Hour}, peers: []*peer{fellow, &c.other}}
+		r.noteNew(&entry{class: heartbeats, local: c.own})
+		require.Equal(t, c.hurried, r.untilNews(fellow) == r.gossip.Interval, name)
+	}
+}
+
 func TestABystanderTellsOfAHeartbeatAtOnce(t *testing.T) {
 	validator, bystander, _ := besideABystander(t)
 	relayed := pay(t, 2, 0)

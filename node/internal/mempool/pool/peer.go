@@ -139,6 +139,12 @@ func (r *Reactor) allow(p *peer, e *entry) {
 // talk sends the peer what is due, until it leaves. News waits for the interval, and all else goes at once unless a message has just gone.
 func (r *Reactor) talk(p *peer) {
 	var due <-chan time.Time
+	var dueAt time.Time
+	tellSoon := func() {
+		if at := time.Now().Add(r.untilNews(p)); due == nil || dueAt.Sub(at) > r.gossip.Interval/2 {
+			due, dueAt = time.After(time.Until(at)), at
+		}
+	}
 	for {
 		withNews, soon := false, p.soon
 		if due != nil {
@@ -150,9 +156,12 @@ func (r *Reactor) talk(p *peer) {
 		case <-p.left:
 			return
 		case <-soon:
-			due = time.After(r.gossip.Interval)
+			tellSoon()
 			continue
 		case <-p.now:
+			if time.Until(dueAt) > r.gossip.Interval { // its leisure may have ended
+				tellSoon()
+			}
 		case <-due:
 			due, withNews = nil, true
 		}

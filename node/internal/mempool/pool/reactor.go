@@ -189,6 +189,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	}
 	if p.bystander != message.Bystander {
 		p.bystander = message.Bystander
+		p.hurry()
 		r.countAudience()
 	}
 	p.lacking = p.lacking || message.Lacking
