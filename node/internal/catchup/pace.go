@@ -26,6 +26,7 @@ const (
 	// abandonedAfter takes its place if only strangers say that the next block is pruned.
 	abandonedAfter = time.Minute
 	// A gap of more than wideGap blocks should shrink by a third in each gapPeriod.
+	// A twelfth will do if the node was executing for a third of that time: block sync would win back less than the restart costs.
 	wideGap   = 50
 	gapPeriod = 5 * time.Second
 	// VastGap is the same for a node in block sync, in each vastPeriod.
@@ -39,6 +40,7 @@ type Pace struct {
 	strandedSince time.Time
 	gap           int64
 	gapSince      time.Time
+	views, busy   int // since then
 	blockSyncing  bool
 	chase         chase
 }
@@ -68,12 +70,17 @@ func (p *Pace) Advise(v View, firstHeight int64) Advice {
 	if v.BlockSyncing {
 		tolerated, period, advice = VastGap, vastPeriod, Replay
 	}
+	if p.views++; v.Executing {
+		p.busy++
+	}
+	due := v.Now.Sub(p.gapSince) >= period
+	working := due && !v.BlockSyncing && 3*p.busy >= p.views && gap <= p.gap-p.gap/12
 	switch {
 	case gap <= tolerated:
 		p.gapSince = time.Time{}
-	case p.gapSince.IsZero() || p.blockSyncing != v.BlockSyncing || gap <= p.gap-p.gap/3:
-		p.gap, p.gapSince, p.blockSyncing = gap, v.Now, v.BlockSyncing
-	case v.Now.Sub(p.gapSince) >= period:
+	case p.gapSince.IsZero() || p.blockSyncing != v.BlockSyncing || gap <= p.gap-p.gap/3 || working:
+		p.gap, p.gapSince, p.blockSyncing, p.views, p.busy = gap, v.Now, v.BlockSyncing, 0, 0
+	case due:
 		p.gapSince = time.Time{}
 		return advice
 	}

@@ -62,3 +62,21 @@ func TestAdvice(t *testing.T) {
 	require.Equal(t, BlockSync, advice(false, func(second int64) (int64, []Report) { return 100 + second, []Report{whole} }))
 	require.Equal(t, CarryOn, advice(false, func(second int64) (int64, []Report) { return min(100+20*second, 300), []Report{whole} }))
 }
+
+func TestANodeThatIsBusyCatchingUpIsNotRestarted(t *testing.T) {
+	restartsAt := func(gainPerSecond, busyUntil int64) int64 {
+		var pace Pace
+		for second := range int64(60) {
+			v := View{Now: now.Add(time.Duration(second) * time.Second), Proven: 340 + 4*second, Executing: second < busyUntil}
+			if v.Height = min(v.Proven, 100+(4+gainPerSecond)*second); pace.Advise(v, 1) != CarryOn {
+				return second
+			}
+		}
+		return -1
+	}
+	require.EqualValues(t, -1, restartsAt(5, 60))
+	require.EqualValues(t, 5, restartsAt(5, 0), "it is waiting for its blocks")
+	require.EqualValues(t, 10, restartsAt(5, 6), "it has begun to wait for them")
+	require.EqualValues(t, 5, restartsAt(2, 60), "it would take minutes")
+	require.EqualValues(t, 5, restartsAt(-4, 60), "it is stuck in one block")
+}
