@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"sync/atomic"
-	"time"
 )
 
 // Pin is a version that is not pruned until Release, nor is the log from it to the latest. It does not outlive the process.
@@ -107,8 +105,7 @@ func (p *Pin) Bytes() (int64, error) {
 	return c.bytes, nil
 }
 
-// Scrub reads and hashes all that a restart would need: the last checkpoint and the log after it. It uses a twelfth
-// of the cores, and at most a third of one.
+// Scrub reads and hashes all that a restart would need: the last checkpoint and the log after it. A [pacer] slows it.
 func (db *DB) Scrub(ctx context.Context) error {
 	db.mu.Lock()
 	if len(db.checkpoints) == 0 {
@@ -130,12 +127,11 @@ func (db *DB) Scrub(ctx context.Context) error {
 		}
 	}
 	const stepBytes = 512 << 10 // a few milliseconds, for which a block may have to wait
-	rest := max(2, 12/runtime.GOMAXPROCS(0)-1)
-	w, read, began := new(workspace), int64(0), time.Now()
+	w, read, pace := new(workspace), int64(0), newPacer()
 	return db.report(p.base.eachChunk(db.chunks, 1, func(chunk chunkRoot) error {
 		if read += chunk.bytes(); read > stepBytes {
-			restAfter(began, rest)
-			read, began = 0, time.Now()
+			pace.rest(ctx.Done())
+			read = 0
 		}
 		page, err := db.chunks.decodeIn(w, chunk.location)
 		if err != nil {
