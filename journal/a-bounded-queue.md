@@ -40,3 +40,29 @@ One more run of a fast node, at 2829360f, failed for the benchmark's own limit o
 - A refusal still reads the account, in case the bytes ran long ago ([V48](bug-V48-saved-and-told-full.md)), and decodes them if that account has never signed. That was 18% of a node in the first row. The ration bounds it.
 - The pool's own bound is never under 5,000, which on a chain of very small blocks is over half a minute of work.
 - Ages now count in the line for checks too. So that junk cannot use one again and again, a transaction that is ahead of its turn keeps its age only by waiting to the end.
+
+## Measured again
+
+Standard nodes, by the same method, at about 2e14ea0a. Nothing was changed for this. **Nine tenths is not shown:** it was met in one run of three.
+
+| The cores | Best | Offered | Committed in that minute |
+|---|---|---|---|
+| Builds took up to half | About 2,900 | 5,800 | About 1,700, or 59% |
+| Undisturbed | 3,382 | 6,764 | 3,070, or 91% |
+| Builds and the host took 7% | 2,862 | 5,724 | 1,970, or 69% |
+
+The last two were stopped soon after the peak. In both, the rate was lowest from 12 to 25 s into it, which was not traced. In the first, serving requests grew from 6% of a node's CPU to 13%, and no other share grew much.
+
+**A request for each payment** seemed to cost a fast node 512 and 472 µs in two runs with about 1,000 refusals, against 232 in one with none. Those two figures cannot be right: at their rates they come to 7.0 and 6.8 cores, and a node had four.
+
+| Smaller states, shared cores | Refusals | µs |
+|---|---|---|
+| As fast as it takes them, on eight cores: 14,959 a second | None | 201 |
+| The same on four: 6,220 | 5 | 257 |
+| Offered 15,000 on those four: 5,650 | 6,146 | 290 |
+| The load is limited to 12,000 open files: 2,697 | 310,295 | 436 |
+
+The benchmark took a CPU time that it could not read for zero, and so would count a node's whole start. It cannot read one when it is out of files, which would explain the refusals too.
+It now bounds its connections, and fails if it cannot read. **That cause is inferred, and was not reproduced:** these runs opened at most 16,552 of 20,000 files.
+
+The last row seems to show a flaw that remains. A client that keeps failing to send leaves gaps, and the wait behind those counts as overload. So the node refused newcomers while it had idle cores.

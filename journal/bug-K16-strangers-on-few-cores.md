@@ -50,7 +50,8 @@ One run each, on four cores of a busy machine whose builds also ran there. The s
 | Gauge and meters, with a handshake each 4 s | Default | Passed | 7.5, 15.1, 28.4 s | 1.05 s |
 | | Full | **Fell behind,** and was stopped at the switch | 84 s | 2.6 s |
 | And the next four changes (7ce796e1) | Full | **Failed 4.3:** twice no payment was saved for 10 s | 9.8, 18.2, 51.7 s | 1.15 s |
-| And the kernel's filter | Full | Passed; 2 rounds lost in 296 heights | 7.4, 10.3, 23.8 s | 0.85 s |
+| And the kernel's filter (2e14ea0a) | Full | Passed; 2 rounds lost in 296 heights | 7.4, 10.3, 23.8 s | 0.85 s |
+| The same, on a quieter machine | Default | Passed; 1 round lost in 433 heights | 4.5, 3.3, 12.3 s | 0.38 s |
 
 These four were not measured apart:
 
@@ -67,7 +68,8 @@ These four were not measured apart:
 
 ## What is left
 
-- Blocks under attack are still three times as far apart, where the aim is 1.5. Even empty ones take 1.3 s, since every process waits for cores.
+- At full volume, blocks are still three times as far apart as before the attack, where the aim is 1.5. Even empty ones take 1.3 s, since every process waits for cores.
+- The audit needs each attack to reach a node, and strained nodes now read less of them. In the last run the rarest came 9 times.
 - Allowances add up. Forty addresses that forge no vote can take most of a core, and one that relays true votes first is bounded only by `recv_rate`, as all were before.
 - The lab's honest peers all have private addresses, so only unit tests show that an honest public one is not held back.
 - A write is charged whatever its size, so `send_rate` alone bounds the blocks that a stranger asks for.

@@ -53,3 +53,16 @@ Two ways to serve wallets while catching up were rejected. To hold their calls w
 To pass their payments on unchecked would commit them after an error, and a simple wallet would pay again.
 
 Of the 23 s, the node followed by consensus for 6, restarted and applied changesets for 10.5, and ran blocks for 6.5.
+
+## The 14 s in `faults-at-peak`
+
+[A review](internal-review-22.md) saw a payment wait 14.2 s, and kept no record. One run on eight cores, at two-thirds of its rate, gave 14.0 s. **All of it follows the crash of the whole set.** Until then no payment had waited over 1.4 s.
+
+| Seconds | Spent on |
+|---|---|
+| 3.6 | Every node was down. |
+| 1.6 | Starting |
+| 6.3 | The signing guard, which listens for 5 s if a persistent peer is missing, and then a lost round. The old set was dead, and still listed. |
+| 2.5 | The backlog of a peak |
+
+Nothing was changed. The guard's wait protects against signing twice, and is 1 s once operators have taken the departed out of `persistent_peers`. A node could leave those out by itself, if it could prove that they hold no signature of its key.
