@@ -147,6 +147,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Reclaiming disk without a second copy](store-space.md)
 - [Patches, groups and batches](store-patches.md)
 - [Amendments: paths in place of pages](store-amendments.md)
+- [Joining, serving and coming back, on two cores](joining-on-two-cores.md)
 - [What can be done under stock IAVL](store-stock-iavl.md)
 - [The SDK's side of the store](multistore.md)
 - [The swarm](swarm.md)
