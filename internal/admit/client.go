@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
@@ -133,7 +135,18 @@ func methodOf(request *http.Request) (string, error) {
 		return "", err
 	}
 	defer body.Close()
-	var call struct{ Method string }
-	err = json.NewDecoder(body).Decode(&call)
-	return call.Method, err
+	text := bufio.NewReader(body)
+	if first, _ := text.Peek(1); string(first) != "[" {
+		var call struct{ Method string }
+		err = json.NewDecoder(text).Decode(&call)
+		return call.Method, err
+	}
+	var batch []struct{ Method string }
+	if err := json.NewDecoder(text).Decode(&batch); err != nil {
+		return "", err
+	}
+	if batch = slices.Compact(batch); len(batch) != 1 || rules[batch[0].Method].check != nil {
+		return "", errors.New("a batch must be of one method, whose answers need no check but of their size")
+	}
+	return batch[0].Method, nil
 }

@@ -54,7 +54,7 @@ func (c *relayer) deliver(ctx context.Context, plannedAt int64, pendingMsgs []pe
 	var mu sync.Mutex
 	var stalled *time.Timer // from the first failure on
 	upcoming := firstTurn()
-	for batch := range c.batches(ctx, prover{c.From.Chain, at, c.To.Sender.Address()}, updates, pendingMsgs) {
+	for batch := range c.batches(ctx, prover{chain: c.From.Chain, at: at, signer: c.To.Sender.Address()}, updates, pendingMsgs) {
 		if len(updates) > 1 && !slices.ContainsFunc(batch, func(p provenMsg) bool { return p.err == nil }) {
 			// The search for a path may itself have outlasted the tip's state. Keep what it found.
 			err = ibcclient.SubmitUpdates(ctx, c.To.Sender, updates)
