@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
@@ -9,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
@@ -135,18 +133,7 @@ func methodOf(request *http.Request) (string, error) {
 		return "", err
 	}
 	defer body.Close()
-	text := bufio.NewReader(body)
-	if first, _ := text.Peek(1); string(first) != "[" {
-		var call struct{ Method string }
-		err = json.NewDecoder(text).Decode(&call)
-		return call.Method, err
-	}
-	var batch []struct{ Method string }
-	if err := json.NewDecoder(text).Decode(&batch); err != nil {
-		return "", err
-	}
-	if batch = slices.Compact(batch); len(batch) != 1 || rules[batch[0].Method].check != nil {
-		return "", errors.New("a batch must be of one method, whose answers need no check but of their size")
-	}
-	return batch[0].Method, nil
+	var call struct{ Method string }
+	err = json.NewDecoder(body).Decode(&call)
+	return call.Method, err
 }

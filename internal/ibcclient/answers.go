@@ -52,7 +52,8 @@ func (e *endpoint) ownEvents(ctx context.Context, height int64) ([]abci.Event, e
 // query asks about the state that the block at height left, or about the newest if that is zero.
 func (e *endpoint) query(ctx context.Context, path string, data []byte, height int64, prove bool) (queryAnswer, error) {
 	var answer plainJSON[struct{ Response queryAnswer }]
-	if _, err := e.plain.Call(ctx, "abci_query", queryParams(path, data, height, prove), &answer); err != nil {
+	params := map[string]any{"path": path, "data": cmtbytes.HexBytes(data), "height": height, "prove": prove}
+	if _, err := e.plain.Call(ctx, "abci_query", params, &answer); err != nil {
 		return queryAnswer{}, err
 	}
 	if r := answer.value.Response; r.Code != abci.CodeTypeOK {
@@ -61,12 +62,8 @@ func (e *endpoint) query(ctx context.Context, path string, data []byte, height i
 	return answer.value.Response, nil
 }
 
-func queryParams(path string, data []byte, height int64, prove bool) map[string]any {
-	return map[string]any{"path": path, "data": cmtbytes.HexBytes(data), "height": height, "prove": prove}
-}
-
 // readIBC reads a key of IBC's store, on the endpoint's word.
 func (e *endpoint) readIBC(ctx context.Context, key []byte, height int64) ([]byte, error) {
-	answer, err := e.query(ctx, keyPath(exported.StoreKey), key, height, false)
+	answer, err := e.query(ctx, "/store/"+exported.StoreKey+"/key", key, height, false)
 	return answer.Value, err
 }

@@ -26,8 +26,6 @@ type endpoint struct {
 	plain    *jsonrpc.Client // the same endpoint, for answers that we decode ourselves
 	index    uint32
 	timedOut atomic.Pointer[time.Time] // nil once it has answered again
-
-	batchFailed atomic.Pointer[time.Time]
 }
 
 func (e *endpoint) benched() bool {

@@ -22,30 +22,23 @@ type Proven struct {
 // that the block before it left. The proof is checked against that header.
 func (c *Chain) Prove(ctx context.Context, at *cmttypes.LightBlock, store string, key []byte) (Proven, error) {
 	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (Proven, error) {
-		response, err := e.query(ctx, keyPath(store), key, at.Height-1, true)
+		response, err := e.query(ctx, "/store/"+store+"/key", key, at.Height-1, true)
 		if err != nil {
 			return Proven{}, err
 		}
-		return c.provenBy(response, at, store, key)
+		proof, err := commitmenttypes.ConvertProofs(response.ProofOps)
+		if err == nil {
+			err = verifyProof(proof, at.AppHash, store, key, response.Value)
+		}
+		if err != nil {
+			return Proven{}, fmt.Errorf("proof of %s/%q at height %d: %w", store, key, at.Height, err)
+		}
+		if gap := proof.Proofs[0].GetNonexist(); gap != nil {
+			gap.Key = key // the one field that no hash covers, so an endpoint could pad it
+		}
+		encoded, err := proof.Marshal()
+		return Proven{Value: response.Value, Proof: encoded, Height: c.IBCHeight(at.Height)}, err
 	})
-}
-
-func keyPath(store string) string { return "/store/" + store + "/key" }
-
-// provenBy checks an answer against the header.
-func (c *Chain) provenBy(response queryAnswer, at *cmttypes.LightBlock, store string, key []byte) (Proven, error) {
-	proof, err := commitmenttypes.ConvertProofs(response.ProofOps)
-	if err == nil {
-		err = verifyProof(proof, at.AppHash, store, key, response.Value)
-	}
-	if err != nil {
-		return Proven{}, fmt.Errorf("proof of %s/%q at height %d: %w", store, key, at.Height, err)
-	}
-	if gap := proof.Proofs[0].GetNonexist(); gap != nil {
-		gap.Key = key // the one field that no hash covers, so an endpoint could pad it
-	}
-	encoded, err := proof.Marshal()
-	return Proven{Value: response.Value, Proof: encoded, Height: c.IBCHeight(at.Height)}, err
 }
 
 func verifyProof(proof commitmenttypes.MerkleProof, appHash []byte, store string, key, value []byte) error {

@@ -119,21 +119,6 @@ func (classic) storeKey(eventType string, end ibcclient.ChannelEnd, sequence uin
 	return host.PacketCommitmentKey(end.Port, end.ID, sequence)
 }
 
-func (classic) provenKey(m pendingMsg) []byte {
-	switch end, sequence := m.lane.from, m.packet.sequence; {
-	case m.kind == receive:
-		return host.PacketCommitmentKey(end.Port, end.ID, sequence)
-	case m.kind == acknowledge:
-		return host.PacketAcknowledgementKey(end.Port, end.ID, sequence)
-	case m.kind == confirmClose:
-		return host.ChannelKey(end.Port, end.ID)
-	case m.lane.ordered:
-		return host.NextSequenceRecvKey(end.Port, end.ID)
-	default:
-		return host.PacketReceiptKey(end.Port, end.ID, sequence)
-	}
-}
-
 func (c classic) message(ctx context.Context, p prover, m pendingMsg) (sdk.Msg, error) {
 	var packet channeltypes.Packet
 	if err := packet.Unmarshal(m.packet.encoded); err != nil {
@@ -147,23 +132,26 @@ func (c classic) message(ctx context.Context, p prover, m pendingMsg) (sdk.Msg, 
 	}
 	switch m.kind {
 	case receive:
-		proven, err := p.commitment(ctx, c.provenKey(m), channeltypes.CommitPacket(packet))
+		proven, err := p.commitment(ctx, host.PacketCommitmentKey(end.Port, end.ID, packet.Sequence), channeltypes.CommitPacket(packet))
 		return channeltypes.NewMsgRecvPacket(packet, proven.Proof, proven.Height, p.signer), err
 	case acknowledge:
-		proven, err := p.commitment(ctx, c.provenKey(m), channeltypes.CommitAcknowledgement(m.packet.ack))
+		proven, err := p.commitment(ctx, host.PacketAcknowledgementKey(end.Port, end.ID, packet.Sequence), channeltypes.CommitAcknowledgement(m.packet.ack))
 		return channeltypes.NewMsgAcknowledgement(packet, m.packet.ack, proven.Proof, proven.Height, p.signer), err
 	case timeOut:
-		return c.timeout(ctx, p, m, packet)
+		return c.timeout(ctx, p, m.lane, packet)
 	default:
-		closed, err := p.prove(ctx, c.provenKey(m))
+		closed, err := p.prove(ctx, host.ChannelKey(end.Port, end.ID))
 		return channeltypes.NewMsgChannelCloseConfirm(m.lane.to.Port, m.lane.to.ID, closed.Proof, closed.Height, p.signer), err
 	}
 }
 
-func (c classic) timeout(ctx context.Context, p prover, m pendingMsg, packet channeltypes.Packet) (sdk.Msg, error) {
+func (classic) timeout(ctx context.Context, p prover, l lane, packet channeltypes.Packet) (sdk.Msg, error) {
 	// A packet that was unreceived at its deadline, or at the closing, stays so at any later header.
-	l, nextReceive := m.lane, packet.Sequence
-	unreceived, err := p.prove(ctx, c.provenKey(m))
+	key, nextReceive := host.PacketReceiptKey(l.from.Port, l.from.ID, packet.Sequence), packet.Sequence
+	if l.ordered {
+		key = host.NextSequenceRecvKey(l.from.Port, l.from.ID)
+	}
+	unreceived, err := p.prove(ctx, key)
 	if err != nil {
 		return nil, err
 	}

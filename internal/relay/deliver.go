@@ -38,75 +38,49 @@ func (o outcome) and(other outcome) outcome {
 	return outcome{append(o.delivered, other.delivered...), o.lost + other.lost, errors.Join(o.err, other.err)}
 }
 
-// delivery is a pass's transactions. Each is sent in turn as soon as its proofs
-// are there, behind its own copy of the client updates, so that none waits for another's block.
-type delivery struct {
-	*relayer
-	giveUp  func()
-	turns   []turn // the last is that of the next batch
-	sending sync.WaitGroup
-
-	mu      sync.Mutex
-	stalled *time.Timer // from the first failure on
-	all     outcome
-}
-
-// deliver proves the pending messages and submits them, in as many transactions as they need. While a backlog
-// is going well it plans more before those have all gone, or To would stand idle until the next pass had its proofs.
-func (c *relayer) deliver(ctx context.Context, plannedAt int64, pendingMsgs []pendingMsg) outcome {
-	ctx, giveUp := context.WithCancel(ctx)
+// deliver proves the pending messages and submits them, in as many transactions as they need. Each is sent
+// in turn as soon as its proofs are there, behind its own copy of the client updates, so that none waits for another's block.
+func (c *relayer) deliver(ctx context.Context, plannedAt int64, pendingMsgs []pendingMsg) (all outcome) {
+	ctx, giveUp := context.WithCancel(ibcclient.WithReview(ctx, c.chargeHeaders(pendingMsgs)))
 	defer giveUp()
-	d := &delivery{relayer: c, giveUp: giveUp, turns: []turn{firstTurn()}}
-	err := d.start(ctx, plannedAt, pendingMsgs)
-	for plans, taken := 1, (msgSet{}); err == nil && plans < mostPlans && d.mayPlanAhead(pendingMsgs); plans++ {
-		taken.add(pendingMsgs)
-		if plannedAt, pendingMsgs = c.planAhead(ctx, taken); len(pendingMsgs) > 0 {
-			err = d.start(ctx, plannedAt, pendingMsgs)
-		}
-	}
-	d.sending.Wait()
-	return d.all.and(outcome{err: err})
-}
-
-// start returns once all the messages are proven, and have their turns.
-func (d *delivery) start(ctx context.Context, plannedAt int64, pendingMsgs []pendingMsg) error {
-	ctx = ibcclient.WithReview(ctx, d.chargeHeaders(pendingMsgs))
 	// Planning may have been slow, and a fast chain may have pruned the state that it read. Proofs
 	// come from a fresh tip, all at once; after that they stay good however long they wait.
-	at, updates, err := d.AnchorNow(ctx, plannedAt)
+	at, updates, err := c.AnchorNow(ctx, plannedAt)
 	if err != nil {
-		return err
+		return outcome{err: err}
 	}
-	dropSample := sync.OnceFunc(d.sample.drop) // whose headers were others
-	for batch := range d.batches(ctx, prover{chain: d.From.Chain, at: at, signer: d.To.Sender.Address()}, updates, pendingMsgs) {
+	c.sample.drop()
+	var sending sync.WaitGroup
+	var mu sync.Mutex
+	var stalled *time.Timer // from the first failure on
+	upcoming := firstTurn()
+	for batch := range c.batches(ctx, prover{c.From.Chain, at, c.To.Sender.Address()}, updates, pendingMsgs) {
 		if len(updates) > 1 && !slices.ContainsFunc(batch, func(p provenMsg) bool { return p.err == nil }) {
 			// The search for a path may itself have outlasted the tip's state. Keep what it found.
-			err = ibcclient.SubmitUpdates(ctx, d.To.Sender, updates)
-			_, unproven := d.sendable(batch)
-			return errors.Join(err, unproven)
+			err = ibcclient.SubmitUpdates(ctx, c.To.Sender, updates)
+			_, unproven := c.sendable(batch)
+			err = errors.Join(err, unproven)
+			break
 		}
-		turn := d.turns[len(d.turns)-1]
-		d.turns = append(d.turns, turn.next())
-		d.sending.Go(func() {
+		turn := upcoming
+		upcoming = turn.next()
+		sending.Go(func() {
 			defer turn.end()
 			<-turn.begun
-			dropSample()
-			d.note(d.submit(ctx, turn, updates, batch))
+			o := c.submit(ctx, turn, updates, batch)
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case len(o.delivered) == 0 && stalled == nil:
+				stalled = time.AfterFunc(afterFailure, giveUp)
+			case len(o.delivered) > 0 && stalled != nil:
+				stalled.Reset(afterFailure)
+			}
+			all = all.and(o)
 		})
 	}
-	return nil
-}
-
-func (d *delivery) note(o outcome) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	switch {
-	case len(o.delivered) == 0 && d.stalled == nil:
-		d.stalled = time.AfterFunc(afterFailure, d.giveUp)
-	case len(o.delivered) > 0 && d.stalled != nil:
-		d.stalled.Reset(afterFailure)
-	}
-	d.all = d.all.and(o)
+	sending.Wait()
+	return all.and(outcome{err: err})
 }
 
 // batches proves messages as they are wanted, and cuts them into transactions.

@@ -40,8 +40,6 @@ type protocol interface {
 	// storeKey is what the end that emitted such an event wrote to the state with it.
 	storeKey(eventType string, end ibcclient.ChannelEnd, sequence uint64) []byte
 
-	// provenKey is the key of From's state whose proof a message carries.
-	provenKey(m pendingMsg) []byte
 	// message completes a pending message with its proofs.
 	message(ctx context.Context, p prover, m pendingMsg) (sdk.Msg, error)
 }

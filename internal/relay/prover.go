@@ -22,13 +22,9 @@ type prover struct {
 	chain  *ibcclient.Chain
 	at     *cmttypes.LightBlock
 	signer string
-	ready  map[string]ibcclient.Proven // by key
 }
 
 func (p prover) prove(ctx context.Context, key []byte) (ibcclient.Proven, error) {
-	if proven, ready := p.ready[string(key)]; ready {
-		return proven, nil
-	}
 	return p.chain.Prove(ctx, p.at, exported.StoreKey, key)
 }
 
@@ -48,13 +44,6 @@ func (p prover) commitment(ctx context.Context, key, want []byte) (ibcclient.Pro
 
 // complete makes a message of each pending one. That is nil if its proof could not be had, which is no fault of its event.
 func (p prover) complete(ctx context.Context, pendingMsgs []pendingMsg) []provenMsg {
-	if len(pendingMsgs) >= largeBatch {
-		keys := make([][]byte, len(pendingMsgs))
-		for i, m := range pendingMsgs {
-			keys[i] = m.lane.protocol.provenKey(m)
-		}
-		p.ready = p.chain.ProveMany(ctx, p.at, exported.StoreKey, keys)
-	}
 	provenMsgs := make([]provenMsg, len(pendingMsgs))
 	inParallel(len(pendingMsgs), func(i int) {
 		m := pendingMsgs[i]

@@ -140,7 +140,7 @@ func (c *relayer) pass(ctx context.Context) (height int64, delivered int, err er
 	if err != nil {
 		return 0, 0, err
 	}
-	pendingMsgs, unplanned := c.pendingMsgs(ctx, header, nil)
+	pendingMsgs, unplanned := c.pendingMsgs(ctx, header)
 	if len(pendingMsgs) == 0 {
 		return header.Height, 0, errors.Join(unplanned, c.refresh(ctx, header))
 	}

@@ -24,8 +24,8 @@ type survey struct {
 	began    time.Time
 }
 
-// pendingMsgs lists what to send in this pass, besides what it has taken. Trouble with one lane is reported, and does not hold up the others.
-func (c *relayer) pendingMsgs(ctx context.Context, header *cmttypes.Header, taken msgSet) ([]pendingMsg, error) {
+// pendingMsgs lists what to send in this pass. Trouble with one lane is reported, and does not hold up the others.
+func (c *relayer) pendingMsgs(ctx context.Context, header *cmttypes.Header) ([]pendingMsg, error) {
 	provable := c.From.Chain.At(header.Height - 1)
 	lanes, err := c.lanes(ctx, provable)
 	if err != nil {
@@ -43,10 +43,7 @@ func (c *relayer) pendingMsgs(ctx context.Context, header *cmttypes.Header, take
 	lanes = c.spent.leaveOut(lanes, s.began)
 	c.keepVigils(lanes)
 	perLane, failures := make([][]pendingMsg, len(lanes)), make([]error, len(lanes))
-	inParallel(len(lanes), func(i int) {
-		perLane[i], failures[i] = c.planLane(ctx, s, lanes[i])
-		perLane[i] = slices.DeleteFunc(perLane[i], taken.has)
-	})
+	inParallel(len(lanes), func(i int) { perLane[i], failures[i] = c.planLane(ctx, s, lanes[i]) })
 	return fairBatch(perLane, c.window*c.options.MaxBatch, c.window*maxBatchBytes), errors.Join(failures...)
 }
 

@@ -140,32 +140,22 @@ func (v2) storeKey(eventType string, end ibcclient.ChannelEnd, sequence uint64) 
 	return hostv2.PacketCommitmentKey(end.ID, sequence)
 }
 
-func (v2) provenKey(m pendingMsg) []byte {
-	switch m.kind {
-	case receive:
-		return hostv2.PacketCommitmentKey(m.lane.from.ID, m.packet.sequence)
-	case acknowledge:
-		return hostv2.PacketAcknowledgementKey(m.lane.from.ID, m.packet.sequence)
-	default:
-		return hostv2.PacketReceiptKey(m.lane.from.ID, m.packet.sequence)
-	}
-}
-
-func (v v2) message(ctx context.Context, p prover, m pendingMsg) (sdk.Msg, error) {
+func (v2) message(ctx context.Context, p prover, m pendingMsg) (sdk.Msg, error) {
 	var packet channelv2.Packet
 	var ack channelv2.Acknowledgement
 	if err := errors.Join(packet.Unmarshal(m.packet.encoded), ack.Unmarshal(m.packet.ack)); err != nil {
 		return nil, err
 	}
+	client := m.lane.from.ID
 	switch m.kind {
 	case receive:
-		proven, err := p.commitment(ctx, v.provenKey(m), channelv2.CommitPacket(packet))
+		proven, err := p.commitment(ctx, hostv2.PacketCommitmentKey(client, packet.Sequence), channelv2.CommitPacket(packet))
 		return channelv2.NewMsgRecvPacket(packet, proven.Proof, proven.Height, p.signer), err
 	case acknowledge:
-		proven, err := p.commitment(ctx, v.provenKey(m), channelv2.CommitAcknowledgement(ack))
+		proven, err := p.commitment(ctx, hostv2.PacketAcknowledgementKey(client, packet.Sequence), channelv2.CommitAcknowledgement(ack))
 		return channelv2.NewMsgAcknowledgement(packet, ack, proven.Proof, proven.Height, p.signer), err
 	default: // a timeout, since its lanes never close
-		receipt, err := p.prove(ctx, v.provenKey(m))
+		receipt, err := p.prove(ctx, hostv2.PacketReceiptKey(client, packet.Sequence))
 		if err == nil && len(receipt.Value) > 0 {
 			err = errOvertaken
 		}
