@@ -28,7 +28,7 @@ execution = true
 
 # With the mempool above, a block that this node proposes is full at this size, whatever the chain would allow, so that
 # an overloaded chain goes on making blocks. It should take the slowest validators about two seconds to execute.
-block-bytes = 3000000
+block-bytes = 5000000
 
 # With the mempool above, broadcast_tx_sync says yes once a block has the transaction. If none has within this
 # time, which is at most a minute, it gives an error. With 0 it says yes at once and promises nothing, as a stock node does.
@@ -51,7 +51,7 @@ type appSettings struct {
 
 // readConfig refuses a key that it does not know, since a misspelt switch would stay on.
 func readConfig(settings servertypes.AppOptions) (appSettings, error) {
-	config := appSettings{Mempool: true, Consensus: true, TxIndex: true, RPC: true, Execution: true, BlockBytes: 3_000_000, ShareWait: rpc.LongestHold}
+	config := appSettings{Mempool: true, Consensus: true, TxIndex: true, RPC: true, Execution: true, BlockBytes: 5_000_000, ShareWait: rpc.LongestHold}
 	section := viper.New()
 	values, _ := settings.Get("changeover.fast").(map[string]any)
 	if err := errors.Join(section.MergeConfigMap(values), section.UnmarshalExact(&config)); err != nil {
