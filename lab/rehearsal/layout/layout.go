@@ -72,7 +72,7 @@ func New(s scenario.Scenario, hosts ...Host) *Layout {
 	for i := range s.Strangers.Count {
 		l.add(&Process{Name: name("stranger", i), Role: Stranger, Index: i})
 	}
-	for i := range loadClients(s) {
+	for i := range l.loadClients(s) {
 		l.add(&Process{Name: name("load", i), Role: Load, Index: i})
 	}
 	l.shareOut(l.Role(Load), 1)

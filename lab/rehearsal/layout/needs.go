@@ -35,7 +35,8 @@ const (
 	auditPerTx     = 1e3
 	coresPerVoter  = 0.004  // of a node, for each validator of its chain
 	coresPerTx     = 0.001  // of a node, for each one a second
-	labCoresPerTx  = 0.0001 // of a load client
+	labCoresPerTx  = 0.0001 // of whatever reads every block
+	loadCoresPerTx = 0.0011 // of a load client, which is late unless most of that is idle
 	presignedPerTx = 500
 	maxNodeCores   = 4
 )
@@ -62,8 +63,8 @@ func (l *Layout) needOf(s scenario.Scenario, p *Process) Need {
 		}
 		return need.plus(Need{Cores: 0.1 + coresPerVoter*float64(s.Links.Validators), MemoryBytes: 70 * mb})
 	case Load:
-		shards := float64(loadClients(s))
-		need.Cores = 0.05 + labCoresPerTx*s.Load.Rate*max(1, s.Load.Burst.Times)/shards
+		shards := float64(l.loadClients(s))
+		need.Cores = 0.05 + loadCoresPerTx*s.Load.Rate*max(1, s.Load.Burst.Times)/shards
 		need.MemoryBytes += min(transactions(s)/shards, MostPresigned) * presignedPerTx
 	case Gateway:
 		need.Cores = l.gatewayCores(s, p)

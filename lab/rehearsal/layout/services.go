@@ -22,9 +22,11 @@ const (
 // MostPresigned is how many payments a load client may sign before the load begins. Each takes half a kilobyte.
 const MostPresigned = 2_000_000
 
-// loadClients goes by the peak. A payment holds a connection until its block, and one process can have only so many.
-func loadClients(s scenario.Scenario) int {
-	return 1 + int(s.Load.Rate*max(1, s.Load.Burst.Times)/ratePerLoadClient)
+// loadClients goes by the peak, if each can have a machine. A payment holds a connection until its block,
+// and a process can have only so many, as can an address at one node.
+func (l *Layout) loadClients(s scenario.Scenario) int {
+	forThePeak := 1 + int(s.Load.Rate*s.Load.Burst.Times/ratePerLoadClient)
+	return max(1+int(s.Load.Rate/ratePerLoadClient), min(forThePeak, len(l.shares)))
 }
 
 // addGateway gives a chain one more. The first is its public one, and knows every node.

@@ -132,7 +132,7 @@ func (pr *Programs) loadConfig(p *layout.Process) load.Config {
 	if d := s.Daemon; d != nil {
 		config.Daemon = &load.Daemon{FirstUser: d.FirstUser, PaymentGas: d.PaymentGas, Messages: d.Messages}
 	}
-	config.Chain.Connections = home.PublicFor(s).MostConnections() / config.Shards
+	config.Chain.Connections = home.PublicFor(s).MostConnections() / max(len(pr.Own(pr.Layout.Role(layout.Load))), (config.Shards+1)/2) // each uses under half
 	config.Chain.RefusesInBlocks = pr.rival != nil
 	for _, node := range pr.Layout.Chain.Public() {
 		if pr.rival == nil && node.Fast && !node.StockComet && s.Daemon.AllowsFastMempool() {
