@@ -693,5 +693,6 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K13. Hermes alone left acknowledgements undelivered (open)](bug-K13-hermes-alone.md)
 - [K14. Tests had been made milder (open)](bug-K14-milder-tests.md)
 - [K15. A great backlog can outlast the drain (open)](bug-K15-backlog.md)
+- [K15 again: a backlog on four cores](a-backlog-on-four-cores.md)
 - [K16. Strangers overwhelm sentries that are short of cores](bug-K16-strangers-on-few-cores.md)
 - [Two flaws of following that the model showed](bug-follow-what-time-outdates.md)

@@ -23,5 +23,6 @@ The lock was not sampled again.
 No packet is lost: they are settled late.
 
 The relayer has since learnt to [ask less of the chain](asking-less-of-a-link.md), which was not enough.
+[The rehearsal itself then proved to take a fifth of four cores](a-backlog-on-four-cores.md). With that mended the scenario passed its one run there, with no slack.
 
 **Test.** `TestALateRelayerOnFewCoresSettlesAGreatBacklog`, in `lab/e2e` under the tag `slow`, is marked as a known bug. It now has 5 cores, on which the run failed, in place of 7.
