@@ -39,13 +39,24 @@ func Replace(path string, content []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := WriteFile(path, content); err != nil {
+	// The draft gets its owner and mode first, or a kill could leave a file that its user cannot read.
+	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".new-*")
+	if err != nil {
 		return err
 	}
 	if owner, known := old.Sys().(*syscall.Stat_t); known {
-		_ = os.Chown(path, int(owner.Uid), int(owner.Gid)) // only root may give a file away
+		_ = draft.Chown(-1, int(owner.Gid)) // any member may keep the group
+		_ = draft.Chown(int(owner.Uid), -1) // only root may give a file away
 	}
-	return os.Chmod(path, old.Mode().Perm())
+	_, err = draft.Write(content)
+	if err = errors.Join(err, draft.Chmod(old.Mode().Perm()), draft.Sync(), draft.Close()); err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(draft.Name())
+		return err
+	}
+	return Sync(filepath.Dir(path))
 }
 
 // WriteNew is [WriteFile] for content that tells of its own file. That is made first, under the name of a draft.

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -61,7 +62,9 @@ func SaveAsUTF8(path string) error {
 	if err != nil || bytes.Equal(text, saved) {
 		return err
 	}
-	if _, err = parse(string(text)); err == nil {
+	if !utf8.Valid(saved) && bytes.ContainsRune(text, utf8.RuneError) { // which stands for what could not be decoded
+		err = errors.New("it has bytes that are no text")
+	} else if _, err = parse(string(text)); err == nil {
 		err = durable.Replace(path, text)
 	}
 	if err != nil {

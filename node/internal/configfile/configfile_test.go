@@ -76,7 +76,8 @@ func TestSettingsAreTheSameHoweverTheyWereSaved(t *testing.T) {
 }
 
 func TestOnlyAFileThatNeedsItAndParsesIsSavedAgain(t *testing.T) {
-	for text, fails := range map[string]bool{"a = 1\r\n": false, "\ufeff[broken": true} {
+	const halfACharacter, cutShort = "\xff\xfea\x00=\x00'\x00\x3d\xd8'\x00", "\xff\xfe#\x00a"
+	for text, fails := range map[string]bool{"a = 1\r\n": false, "\ufeff[broken": true, halfACharacter: true, cutShort: true} {
 		file := filepath.Join(t.TempDir(), "app.toml")
 		require.NoError(t, SaveAsUTF8(file))
 		require.NoFileExists(t, file)
