@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p"
 	gogotypes "github.com/cosmos/gogoproto/types"
 	"github.com/stretchr/testify/require"
@@ -51,19 +52,21 @@ func TestAMeterSeesEachFrameAndKeepsNoneBack(t *testing.T) {
 }
 
 func TestAFilterIsAskedBeforeAnyHandshake(t *testing.T) {
-	sw, asked := p2p.MakeSwitch(config.DefaultP2PConfig(), 0, func(_ int, sw *p2p.Switch) *p2p.Switch { return sw }), make(chan string, 1)
+	transport := p2p.NewMultiplexTransport(p2p.DefaultNodeInfo{}, p2p.NodeKey{PrivKey: ed25519.GenPrivKey()}, p2p.MConnConfig(config.DefaultP2PConfig()))
+	sw, asked := p2p.NewSwitch(config.DefaultP2PConfig(), transport), make(chan string, 1)
 	require.NoError(t, FilterConnections(sw, func(conn net.Conn) error {
 		asked <- conn.LocalAddr().String()
 		return errors.New("busy")
 	}))
-	require.NoError(t, sw.Start())
-	t.Cleanup(func() { _ = sw.Stop() })
-	conn, err := net.Dial("tcp", sw.NetAddress().DialString())
+	require.NoError(t, transport.Listen(p2p.NetAddress{IP: net.IPv4(127, 0, 0, 1)})) // a node also listens only once it is wired
+	t.Cleanup(func() { _ = transport.Close() })
+	address := ListenerOf(sw).Addr().String()
+	conn, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	defer conn.Close()
 	_, err = conn.Read(make([]byte, 1))
 	require.Error(t, err)
-	require.Equal(t, sw.NetAddress().DialString(), <-asked)
+	require.Equal(t, address, <-asked)
 }
 
 func TestASwitchsOwnSocketIsFoundBehindItsLimitOnConnections(t *testing.T) {
