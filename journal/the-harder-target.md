@@ -9,6 +9,7 @@ One machine of 32 cores holds eight validators at 4,000 payments a second with 2
 3. **What do 180 validators cost when they are 100 ms apart?** On one machine `crowd.toml` is short of CPU before any delay is added. It needs about twice the cores, with the proxies.
 
 `larkspur.toml` on 1,000 machines, with validators on 2 cores, would take 1,267 cores. [Starting them](full-size.md#two-cores-are-too-few) costs about 500 core-hours, and a run of 22 minutes 465: nearly all of the 1,000 that we have for everything.
+So the fourth question gets the smallest network that answers it. **Does `larkspur.toml` hold when each of its 260 validators has a machine of 2 cores, 100 ms from the others?** With all else on 30 machines of 8 cores, that is 760 cores, and about 350 core-hours.
 
 ## The machines
 
