@@ -44,8 +44,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 
 **Speed and links.** [The figures](../docs/figures.md) has the runs.
 
-- **[At one site, 4,000 transactions a second is missed](across-continents.md#the-last-runs):** the chain commits 3,665. In `peak.toml` the slowest waits 6.6 to 7.1 s, which meets the limit of 8 but not the aim of 5.
-  The code from before that work was compared, run for run, only in `peak.toml` and `state-race.toml`, and its runs were stopped early.
+- **[The harder target is missed](the-harder-target.md):** the slowest payment waits 8.1 s on large machines, where 5 is wanted, and 19 to 29 s on small ones, where 10 is.
 - Clients now [wait in line](waiting-in-line.md) at a full mempool, but at twice its load a chain commits [85 to 95% of its best](a-bounded-queue.md). Standard nodes wait out the whole turn of a proposer that equivocates.
 - A node that keeps history, as it does unless `min-retain-blocks` is set, [must execute every block that it missed](joining-far-apart.md#a-restart), and gains little on a chain at its limit.
 - `rough.toml` fails on one 8-core machine, which it saturates. It [passes on 32 cores](both-kinds-checked.md) with either kind of node. One random seed in 151 failed likewise on 4 cores, and seeds with strangers need 8.
@@ -55,7 +54,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - Seed 308 failed once with standard nodes. [A flaw that fits it](failed-rehearsals.md#seed-308-a-relay-that-no-block-would-take) is mended, but the failure was never reproduced.
 - [Five more seeds](seeds-on-a-shared-machine.md#five-that-were-short-of-cores), four standard and one mixed, failed on a machine that was given too much to run, and nothing was changed for them. In a mixed network, a late first proposer and an equivocator together once cost 23 s at the switch. Fewer than 500 fresh seeds have been run on this code.
 - A packet in a block that a stock node never indexed is [found by the state](seeds-on-a-shared-machine.md#seed-1006107-a-block-that-was-never-indexed), and once that is pruned [by the blocks' results](bug-K2-unindexed-and-pruned.md), while any endpoint has them. It is found late if thousands of others are past finding.
-- Standard nodes carried 1,200 transactions a second across a handoff, [and not 1,600](both-kinds-checked.md#the-highest-rate-on-standard-nodes), with only two validators a side. A whole set that is down for 2 s costs a gap of about 10 s.
+- A whole set that is down for 2 s costs a gap of about 10 s.
 - A standard node once stalled for 30 s in block sync, and then caught up too slowly. [Such a stall is now cut short](bug-K10-block-sync-stands-still.md), and the slowness is unexplained. Such a node now [turns to changesets](joining-far-apart.md#a-restart), unless it keeps history.
 - [A great backlog](backlogs.md) clears at 330 to 366 packets a second from waking to the last, and at 280 with standard nodes, on a busy machine. On 8 shared cores it is 236, which passes `backlog.toml` with 4 s to spare. The aim is 400, and [the limit is the stock chain's lock](backlogs.md#the-limit-is-the-stock-chains-lock). An ordered channel's goes one transaction at a time, and its rate has not been measured.
 - A stranger with 250 accounts can use up [a courier's budget](rescue.md#not-done) for a day, [or with about 100 that send dear packets](bug-K1-many-accounts.md). Rescue has not been rehearsed with blocks slower than a second, or beside Hermes. [With 40 links](couriers-with-forty-links.md) it passed once, and no such run has been finished since the flaw that it showed was mended.
@@ -63,7 +62,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - The archive [does not answer `tx`](bug-J19-tx-by-hash.md), so a relayer that asks by hash, as the one for IBC v2's bridge to Ethereum does, finds no packet from before a node joined. No relayer of IBC v2 but our own has been run.
 - While new nodes fetch state onto the validators' own disk, the slowest 1% of transactions [wait up to 3.4 times as long if that disk slows down](sharing-a-disk.md), where the aim is 1.5. `state-race.toml` met it in two runs of three, with a pacing of the import that did harm and has been taken back.
 - Over [a hundred handoffs](a-hundred-handoffs.md#what-is-left) a node's memory rises about as it does without them, but no run has been long enough for all its caches to fill. Three queries still read every past changeover or consumer.
-- The full-size run was made once, with fast nodes, on an earlier version, and so was the table against stock. On this code, [a tenth on 2-core nodes failed](full-size.md#two-cores-are-too-few), and none has been tried on larger ones. The most validators that it has had are 30 and 70.
+- No run has had 1,000 machines, and the table against stock is of an earlier version.
 
 **Safety, at the edges.** [What you are trusting](../docs/trust.md#what-nobody-can-promise) has what no design could mend.
 
@@ -79,7 +78,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - A standard node with no configured peer of ours [answers a broadcast only with the block](what-code-0-waits-for.md), as a fast node does, and Hermes is then near its limit.
 - Wallets get [three or four times as many errors](both-kinds-checked.md#wallets) as from a stock node, on transactions that are then never committed.
 - A search for a hash that a pruning node has never seen is an error, where a stock node finds nothing.
-- `strangers.toml`, in which anonymous peers attack every public node, passes on 32 cores with each kind of node. On one 8-core machine it passed with standard nodes and with fast ones, but saturated it with a mix. The attackers' volume was cut after its first failures (0008d6e). At [the earlier volume](../lab/scenarios/strangers-full-volume.toml) it has passed on 32 cores, and [collapses on 8](attacking-our-own-nodes.md#where-it-stands).
+- `strangers.toml`, in which anonymous peers attack every public node, passes on 32 cores with each kind of node. On one 8-core machine it passed with standard nodes and with fast ones, but saturated it with a mix. The attackers' volume was cut after its first failures (0008d6e). Both volumes [now pass on 4 cores](bug-K16-strangers-on-few-cores.md).
 - Strangers can still delay a joiner to which no listed peer offers a snapshot, by [a turn for each of their connections](closing-the-sixth-review.md#an-endless-snapshot-among-strangers).
 - Guarded nodes that only unlisted stock nodes join [may need an operator](closing-the-sixth-review.md#a-dialled-stranger-without-a-guard) to resume after a stall.
 - Anonymous peers can still slow a node that lists no peers, in [the swarm](swarm-among-strangers.md#limits) and in [the mempool](mempool-among-strangers.md#what-is-left). Floods by volume, gRPC and REST [are not tested](../lab/rehearsal/stranger/README.md#what-this-does-not-show).
@@ -315,6 +314,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Before the full size: what could be tried on one machine](before-full-size.md)
 - [Larkspur at full size](full-size.md)
 - [The harder target, on many machines](the-harder-target.md)
+- [Figures of earlier versions](earlier-figures.md)
 - [Both kinds of node, checked after the fixes](both-kinds-checked.md)
 - [A hundred handoffs](a-hundred-handoffs.md)
 - [Ten times the state, the rate and the links, on paper](ten-times.md)

@@ -19,7 +19,17 @@ Each run below is named by its report in [`lab/bench/scale/reports`](../lab/benc
 
 ## A few large machines
 
-CONSORTIUM
+**The 5 s was missed, and there were not three passes running.** The nearest that any run came to 3 s was 5.4 s, across the switch. Nothing was refused, lost or refunded, of 2.5 to 3.3 million payments in each.
+
+| Report | Commit | Validators, machines | Slowest before the plan | Syncing | Across the switch | After it | Quorum ready | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| `consortium-16` | 6aee823a | 6 + 8, on 16 | 1.64 | **9.82** | 7.75 | 5.69 | 388 s | Failed: the wallets were late |
+| `consortium-1` | ba306147 | 20 + 24, on 47 | 2.79 | 4.73 | **6.99** | 6.61 | 244 s | Failed, likewise |
+| `consortium-2` | 6fd644ef | 20 + 24, on 49 | 4.30 | **8.11** | 5.42 | 4.54 | 251 s | Passed |
+
+In the last, the 8.1 s came when a peak met the joiners' catching up, and six of the old machines were losing 11 to 30% of their CPU. Transfers from a stock linked chain, whose machine was also starved, waited 8.0 s.
+The worst of `consortium-16` came at the same stage, so the joiners may be a cause too, and we could not tell the two apart. The 5.4 s was at a peak with a quarter of the power cut off.
+Wallets that keep to one node and never resend got errors for 7,062 of 139,460 payments.
 
 [`lab/bench/waits`](../lab/bench/waits/main.go) prints each payment's attempts. It showed where the first two runs' waits went:
 
@@ -37,11 +47,18 @@ The limit behind them is real, though: a fast node holds a connection for each w
 **A payment cost a validator 540 to 614 µs here, and 200 in the benchmark.** In 100 s of an old validator's profile at 6aee823a, the collector took 16%, changing the trees 10%, the store's first scrub 9%,
 reading cold chunks 9%, the RPC 8% and signatures 7.5%. Nothing else took 6%. The scrub [now stands aside](joining-on-two-cores.md).
 
-A linked chain logged up to nine recovered panics in a run. The one that we read was in a relayer's simulation: ibc-go v10 panics again, in a deferred event, after `SetAccount` has panicked. We did not find why that did.
+A linked chain logged recovered panics, up to eleven in a run. The one that we read was in a relayer's simulation: ibc-go v10 panics again, in a deferred event, after `SetAccount` has panicked. Another said that an account's number was already taken, which suggests that a stock node's simulation races with its commit.
 
 ## Small machines
 
-SMALL
+**The 10 s was missed.** Both audited runs passed, with nothing refused, lost or refunded. At 2591db3 such machines carried half of the steady rate.
+
+| Report | Commit | Slowest before the plan | Syncing | Across the switch | After it | Quorum ready (360 s wanted) |
+|---|---|---|---|---|---|---|
+| `small-machines-1`, with three nodes profiled | a5597305 | 10.09 | 14.09 | 15.47 | **18.58** | 343 s |
+| `small-machines-2` | 6fd644ef | 9.97 | **29.13** | 18.77 | 19.74 | **388 s** |
+
+In the second, the largest old validator's host withheld up to 37% of its CPU during the sync. That run also had the limit of 5 MB, which may itself be worse on two cores. We did not separate those.
 
 **The bottleneck is the largest validator's two cores.** It has a third of the power, so every block needs it, and the lab sends it all the relayers. After the switch in the first run its machine was 90 to 97% busy, and the others about 60 to 80%.
 The node gets about 1.4 of the 2 cores, since the tunnel, the proxies and the host take the rest. So the chain commits 2,100 to 2,700 a second, and a peak of 3,000 leaves a backlog.

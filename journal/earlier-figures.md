@@ -1,0 +1,71 @@
+# Figures of earlier versions
+
+These runs were made before 0.2.0, on fast nodes unless a section says otherwise. [The figures](../docs/figures.md) has the current ones.
+
+## Across continents
+
+Each validator had a 4-core machine, and round trips between them took 100 ms. [The journal](across-continents.md) has every run.
+
+| Scenario | Result | Aim |
+|---|---|---|
+| [`peak.toml`](../lab/bench/scale/peak.toml): 16 hand over to 28, at 1,500 a second with bursts of 3,000; the two largest new ones are killed at the handoff | In three runs the slowest transaction waited **6.6, 7.1 and 7.0 s**. The code from before that work ran twice in between, and was stopped when its waits reached 37 and 54 s. | 8 s |
+| The same: until two-thirds of the new power had 4 GB of state; until the killed were back | 44.5 to 47.5 s; 16 to 25 s | 60 s; 30 s |
+| 20 validators, at a steady 1,500 a second | The slowest 1% waited **1.8 s** | 2.5 s |
+| 20 validators with a quarter of the power dead, offered 2,800 a second for two minutes | They kept up, and the slowest waited 7.8 s | All of it |
+| 12 new validators fetch 30 GB, at 1,500 a second | All were ready after **307 s**, on earlier code | 7 minutes |
+| 20 validators at one site, offered 4,000 a second | They committed **3,665** a second, and waits rose to 18 s | All of it |
+
+## At full size, at one site
+
+In [this scenario](../lab/scenarios/larkspur.toml), 80 validators hand over to 180, each on a 4-core machine. There are 30 GB of state, 2 million accounts, 1,500 signed transactions a second,
+40 counterparties, 60 relayers and 1,000 light clients. A fifth of the old voting power leaves early, a tenth of the new is killed just before the handoff, and the provider's updates are shuffled.
+It ran on 664 machines, 1 to 2 ms apart, at a75ed47. [The journal](full-size.md) has the reports, the machines and every attempt.
+
+| | |
+|---|---|
+| **The slowest transaction across the handoff** | **3.0 s** |
+| The slowest before the plan, and in the whole run | 2.5 s, and 5.3 s |
+| Transactions refused or lost, of 591,510 | None |
+| From the plan until two-thirds of the new voting power was ready, and until all was | 128 s, and 227 s |
+| The old set's share of the state that was uploaded | 1.4% |
+| From the new set's first block until every counterparty with a relayer awake carried a packet | 1.5 s |
+| Packets refunded, of 35,324, and ordered channels closed | 6,045, and 8 |
+| One validator | 1.2 cores at the median; at most 5.8 GB of memory and 17.3 GB of disk |
+
+Two of those say less than they seem to.
+
+- **The 1.5 s leaves out four counterparties,** whose only relayers slept for about seven minutes, as the scenario asks. Nothing crossed to them until those woke. In that version couriers kept
+  light clients up to date, and carried no packets. They now [rescue](../docs/reference/courier.md#rescue) them, and reports give both figures.
+- **"None lost" is of wallets that send a transaction again** if it is not in the next two blocks. It does not show what a wallet that sends once would meet. Rehearsals now have such wallets too.
+
+## At a distance, and under a heavy loss
+
+These had the same validators and load, with 2 GB of state and 4 counterparties, [at eff005a](scale.md).
+
+| | Slowest 1% | Slowest before the plan | Slowest across the handoff | Cores for a validator |
+|---|---|---|---|---|
+| One site | 2.4 s | 2.7 s | **2.6 s** | 1.2 |
+| Three sites, 100 ms apart | 5.2 s | 6.3 s | **5.8 s** | 1.2 |
+| 32.9% of the new voting power dies at the handoff | 8.1 s | 3.4 s | **9.7 s** | 1.3 |
+
+## On standard nodes
+
+With two validators on each side, on one large machine, standard nodes carried 1,200 transactions a second across a handoff, and the slowest waited 1.9 s. At 1,600 they fell behind.
+Each rate was [run once](both-kinds-checked.md#the-highest-rate-on-standard-nodes).
+
+## A hundred handoffs in a row
+
+[One small network](../lab/scenarios/hundred.toml) changed hands 100 times in a quarter of an hour, through all three sources, at 20 transactions a second. It did so once on each kind of node, at efe86cc, with a clean audit.
+In the last ten handoffs, as in the first ten, the median from the plan to the handoff was under 9 s for the provider and under 4 s otherwise, and the next block came 0.25 s later.
+A node's memory rose as its caches filled, to at most 737 MB on fast nodes and 628 MB on standard ones. Under the same load with only four handoffs it rose to 728 MB and 625 MB. [The journal](a-hundred-handoffs.md) has the rest.
+
+## Where it fails
+
+These were run at 52c7aee, an early version, and each row says what has been done since. The journal lists [what still fails](README.md#known-and-still-open). A chain that is near its capacity has no room to clear the backlog that a fault leaves.
+
+| Run | What happened |
+|---|---|
+| 20 validators hand over to 45, with 30 GB. Each adds 40 to 50 ms to what it sends. The load is 1,500 a second, with bursts of twice that. A quarter of the new voting power dies for 75 s. | The gate opened into a backlog of 18 s. The chain then committed about 1,200 a second, and had not caught up five minutes later. **The slowest transaction waited 143 s,** and 1,791 were refused. That broke the promise of 60 s. The causes have [since been mended](#across-continents), but this run has not been repeated. |
+| Peak traffic, on 85 machines: 1,875 a second on average | The chain committed about 1,700 a second. The slowest transaction waited 12.7 s before the plan, 58.7 s across the handoff and **62.3 s** after it, and 1,121 were refused. This has [since been mended](#across-continents). |
+| Relayers wake to 23,600 waiting transfers, on two counterparties | They cleared about 115 a second, which is too slow for the audit's limit. This has [since been mended](backlogs.md). |
+| Relayers sleep or misbehave | Up to half of all packets were refunded, ordered channels closed, and one counterparty carried nothing for 132 s after the handoff. The promises allow that, but users would call it downtime. Couriers now [rescue such packets](rescue.md). |
