@@ -61,3 +61,5 @@ It gained more than all the product's changes did. It was not run at full size, 
 
 Of a new node's 118 ms a second before L, execution takes 19, receiving 13, sending 6, Go's scheduler and its monitor 9, and the collector 6.
 Within those and the rest, **first touches of memory take 15,** as the joiners' heaps grow. 180 validators that never had load were not measured.
+
+The lab's batch scheduling is c8eceefb, which is in the history and not in the tree.

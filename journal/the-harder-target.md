@@ -88,4 +88,4 @@ This is `crowd.toml` on 16 machines of 8 cores, with a `slow` of 50 ms on every 
 | `crowd-wide` | 6aee823a | 50 | 3.19 s | **3.57 s** | 2.07 s | 0.95 s | 0.27 cores, 753 MB |
 | `crowd-wide-400` | a5597305 | 400 | 2.86 s | **4.25 s** | 2.31 s | 1.17 s | 0.33 cores, 1.2 GB |
 
-At 400 a second, nine of the machines were over 90% busy, so that is about what fits. Since the same scenario takes [11 s on 32 cores](a-crowd-of-validators.md) with no delay, that figure is the machine's.
+At 400 a second, nine of the machines were over 90% busy, so that is about what fits. Since the same scenario takes [11 s on 32 cores](heartbeats-and-bystanders.md) with no delay, that figure is the machine's.
