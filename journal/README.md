@@ -184,6 +184,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Taking the waste out of a block](no-pause-under-load.md)
 - [Answering while blocks are slow](late-blocks.md)
 - [A crowd of validators](a-crowd-of-validators.md)
+- [Heartbeats and bystanders](heartbeats-and-bystanders.md)
 - [The slowest payments](the-slowest-payments.md)
 - [Three ways in which a stock node loses a good transaction](node-mempool.md)
 - [Keeping a busy account's payments in order](busy-accounts.md)
