@@ -25,6 +25,9 @@ type Command struct {
 	Env  []string // on top of the supervisor's own
 	// Dir, if set, shuts the process in: it works there, and has of the supervisor's environment only what [Inherited] lists.
 	Dir string
+	// Crowded is for one of many that share each core, and would spend much of their time on interrupting each other.
+	// It gets the same share. See journal/heartbeats-and-bystanders.md.
+	Crowded bool
 }
 
 // Inherited is as much of this process's environment as any program may need in order to run. A daemon takes
@@ -104,7 +107,11 @@ func (s *Supervisor) Start(c Command) error {
 	}
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: s.reaper.Process.Pid}
-	if err := cmd.Start(); err != nil {
+	start := (*exec.Cmd).Start
+	if c.Crowded {
+		start = startCrowded
+	}
+	if err := start(cmd); err != nil {
 		return fmt.Errorf("starting %s: %w", c.Name, err)
 	}
 	started := &child{program: c.Path, process: cmd.Process, started: time.Now(), ended: make(chan struct{})}

@@ -57,10 +57,17 @@ func (pr *Programs) nodeCommand(p *layout.Process, binary string) process.Comman
 		args = pr.joinArgs(p)
 	}
 	return process.Command{
-		Path: binary,
-		Args: append(args, "--home", pr.Home(p), "--log_no_color"),
-		Env:  env,
+		Path:    binary,
+		Args:    append(args, "--home", pr.Home(p), "--log_no_color"),
+		Env:     env,
+		Crowded: p.Chain == pr.Layout.Chain.ID && pr.isCrowded(),
 	}
+}
+
+// isCrowded is true of a machine that has a large network's nodes, several to each core.
+func (pr *Programs) isCrowded() bool {
+	const many, perCore = 64, 4
+	return len(pr.Own(pr.Layout.Chain.Nodes)) > max(many, perCore*int(pr.Host.Has.Cores))
 }
 
 // chainNodeThreads leaves a node room for its bursts, where the machine has it. Go shares its threads equally, so with too
