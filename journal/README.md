@@ -258,6 +258,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [Checks that can fail](checks-that-can-fail.md)
 - [Fifty random seeds](random-seeds.md)
 - [Fresh seeds on a shared machine](seeds-on-a-shared-machine.md)
+- [The long checks before release 0.2.0](release-checks.md)
 - [Five failures, and whose they were](failed-rehearsals.md)
 - [The shape of the laboratory](laboratory.md)
 - [CI from one pool of cores](ci.md)

@@ -1,0 +1,35 @@
+# The long checks before release 0.2.0
+
+CI leaves out the checks below for their length. The aim was to run each once on the final code. **There was not time for all of them.**
+Nothing was run twice, and no test was changed. They shared one machine of 32 cores, with three to five cores for most networks.
+The tests of `make faults`, `make links` and `make planted` were started one by one from a queue, on the programs of `make build`, and not through those targets.
+
+| Check | Commit | Result |
+|---|---|---|
+| `make evm-test`, on SDK 0.53 and 0.54 | 3efb17a6 | Passed |
+| `make wasmd-test`, on wasmd 0.61 | 3efb17a6 | Passed |
+| `make wasmd-test WASMD=0.70` | 3efb17a6 | Passed |
+| `make faults`: 22 scenarios and 7 other tests | 3efb17a6 | All passed. The slowest wait from the switch on was 38.2 s, in `orphans.toml`. |
+| `make links`: `no-refunds.toml`, `rival-relayers.toml`, `backlog.toml` | 3efb17a6 | Passed. They ran as the queue emptied, so with cores to spare. |
+| `make links`: the marked test of K5, on 5 cores | 3efb17a6 | **Not run** |
+| `make links`: the marked test of K15, on 5 cores | 3efb17a6 | **Not run** |
+| `make planted`: `no-guard`, `exactly-two-thirds`, `update-twice`, `refused-but-kept`, `accepted-but-dropped` | 3efb17a6 | Passed: each bug was caught, and each scenario passed without it |
+| `make planted`: `late-code` | 3efb17a6 | **Not run** |
+| `make planted`: `no-rescue` | 3efb17a6 | **Not run** |
+| `make release-test` |  | **Not run** |
+| 30 fresh seeds | 3efb17a6 | **0 were run to the end**, of which 0 passed |
+
+## Seeds
+
+We chose 10002001 to 10002030 before drawing their scenarios, with the default kind of node. Sixteen have strangers or sentries, and so need eight cores.
+The other fourteen were given the cores first, so **the seeds that ran are lighter than a fair sample.**
+
+| Result | Seeds | Their last two digits |
+|---|---|---|
+| **Not run** | 30 | 01, 02, 03, 04, 05, 06, 07, 08, 09, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30 |
+
+## Seen in runs that passed
+
+- Two reports listed panics in the logs of unmodified nodes: of two old sentries in `stock-sentries.toml`, and of a counterparty in `rival-relayers.toml`.
+  A test that passes deletes its logs, so we did not read the stacks. The second may be [one that we have met before](failed-rehearsals.md#a-panic-in-a-linked-chains-node).
+- `backlog.toml` sent 25,133 packets, and its test requires over 25,000. That is little margin.
