@@ -302,6 +302,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [The twenty-second internal review: votes, the store and admission](internal-review-22-votes.md)
 - [The twenty-second internal review: late changes, and the model of following](internal-review-22-model.md)
 - [The twenty-third internal review: the manual, as a newcomer reads it](internal-review-23-manual.md)
+- [The twenty-third internal review: the promises, from outside](internal-review-23.md)
 - [The twenty-third internal review: late changes](internal-review-23-review.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
