@@ -18,3 +18,5 @@
 **What we had wrong.** We took `state.db` for the truth. But a binary that discards results leaves the former ones there, and a fast node keeps results whatever the setting is. It then built its index again from those. A start now deletes saved results that a header contradicts.
 
 **What cannot be known.** If the whole chain replaced several blocks, and another binary has pruned them since, the home has nothing to compare the older of them with. The SDK's snapshots are not compared either: a joiner verifies what it restores.
+
+**Still open.** In one full run at e1c12fae, `TestAWrongExecutionsResultsAreNotServedAfterAStockBinarysRollback/annotator` failed: `tx` gave the true result, but a search for the made-up event counted one transaction. It had passed in the run before, with the same index. The test is unchanged, and the cause was not traced. Look first at whether a search's postings can outlive their pages.

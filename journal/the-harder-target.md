@@ -89,3 +89,10 @@ This is `crowd.toml` on 16 machines of 8 cores, with a `slow` of 50 ms on every 
 | `crowd-wide-400` | a5597305 | 400 | 2.86 s | **4.25 s** | 2.31 s | 1.17 s | 0.33 cores, 1.2 GB |
 
 At 400 a second, nine of the machines were over 90% busy, so that is about what fits. Since the same scenario takes [11 s on 32 cores](heartbeats-and-bystanders.md) with no delay, that figure is the machine's.
+
+## Larkspur on two cores
+
+`larkspur.toml` ran once, unchanged, at 6fd644ef, on **290 machines and not 1,000.** Each of the 260 validators had 2 cores, and the network added 50 ms to all that it sent.
+By the wallets' count, all 1,107,221 payments were saved, and **the slowest waited 6.8 s,** where 10 is needed and 5 is the aim. The scenario has no peaks.
+Two-thirds of the new power was ready about 320 s after the plan. One validator's machine twice went silent by itself, and the last two validators were ready only after 16 minutes.
+Generating the state took nine minutes, and the whole cost over 500 core-hours, where we had reckoned on 350.
