@@ -93,6 +93,10 @@ At 400 a second, nine of the machines were over 90% busy, so that is about what 
 ## Larkspur on two cores
 
 `larkspur.toml` ran once, unchanged, at 6fd644ef, on **290 machines and not 1,000.** Each of the 260 validators had 2 cores, and the network added 50 ms to all that it sent.
-By the wallets' count, all 1,107,221 payments were saved, and **the slowest waited 6.8 s,** where 10 is needed and 5 is the aim. The scenario has no peaks.
+All 1,107,221 payments were saved, and **the slowest waited 6.8 s,** where 10 is needed and 5 is the aim. The scenario has no peaks.
 Two-thirds of the new power was ready about 320 s after the plan. One validator's machine twice went silent by itself, and the last two validators were ready only after 16 minutes.
 Generating the state took nine minutes, and the whole cost over 500 core-hours, where we had reckoned on 350.
+
+**The run failed its audit** (`larkspur-two-cores`): the wallets themselves held up 1,049 payments by over 0.25 s, and 1,000 are allowed. No promise broke, and checks 1.9 and 6.1 were unchecked.
+The slowest waited 6.12 s before the plan, 6.54 while syncing, 6.76 across the switch and 5.32 after it. A validator took 0.97 cores, and at most 4.9 GB.
+**18,820 of 61,195 packets were refunded, and 8 ordered channels closed.** Four links' only relayers slept for about twelve minutes, as the scenario asks, and its couriers rescue nothing.
