@@ -80,6 +80,8 @@ func (f *follower) runFront(ctx context.Context) (stop func()) {
 		f.front.Run(ctx)
 	}()
 	return func() {
+		f.front.StopTaking()
+		f.front.AnswerAll()
 		f.front.HandOn(func() { wait.Ring(f.StillParting) })
 		cancel()
 		<-ended

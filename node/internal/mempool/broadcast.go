@@ -223,9 +223,6 @@ func (b *broadcast) await(ctx context.Context, refusal error) (*Answer, error) {
 				return &Answer{}, nil
 			}
 		}
-		if b.parted.Load() {
-			return nil, errNoBlock
-		}
 		select {
 		case <-safe:
 		case <-round:

@@ -102,9 +102,10 @@ type Front struct {
 	// restored is set once the node has caught up, and has offered its backend what earlier processes left.
 	restored atomic.Bool
 	stopping atomic.Bool
-	// unanswered counts the broadcasts that have begun. Once parted is set, none waits for its block or receipt.
+	// unanswered counts the broadcasts that have begun. Once parted has ended, none waits.
 	unanswered atomic.Int64
-	parted     atomic.Bool
+	parted     context.Context
+	part       context.CancelFunc
 	// retired is when the chain released this validator, or nil.
 	retired atomic.Pointer[time.Time]
 	owing   []*entry // what was owed at that moment; only Drained uses it
@@ -122,6 +123,7 @@ func New(config Config) (*Front, error) {
 		fromConfigured: newInbox(), fromStrangers: newInbox(),
 	}
 	f.round.Store(new(make(chan struct{})))
+	f.parted, f.part = context.WithCancel(context.Background())
 	return f, nil
 }
 

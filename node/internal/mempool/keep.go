@@ -10,6 +10,10 @@ import (
 //
 // It counts as owed from the start, so that a peer keeps it even if its application wants an earlier one first.
 func (f *Front) Keep(ctx context.Context, tx cmttypes.Tx) error {
+	f.unanswered.Add(1)
+	defer f.unanswered.Add(-1)
+	ctx, release := f.untilParted(ctx)
+	defer release()
 	if err := f.open(Async); err != nil {
 		return errOnlyKept
 	}

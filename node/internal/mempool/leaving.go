@@ -6,15 +6,11 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
-
-	"example.org/changeover/node/internal/tip"
 )
 
 const (
 	// partingPatience is how long a node that is stopping waits for any progress. Container runtimes allow 10 s.
 	partingPatience, longestParting = 8 * time.Second, time.Minute
-	// lastBlocks is how long it follows the chain for the sake of clients that are waiting, and lastWords how long they then have to be told.
-	lastBlocks, lastWords = 3 * time.Second, time.Second
 	// retiringFor is how long after its release a validator gives no receipt, since its whole set may go at once. Later it is a full node like any other.
 	retiringFor = 10 * time.Minute
 )
@@ -75,7 +71,6 @@ func (f *Front) Drained(member, released bool) bool {
 // It gives up if nothing comes of that, since it is all on the disk. progress is called when there is some.
 func (f *Front) HandOn(progress func()) {
 	f.stopping.Store(true)
-	defer f.answerAll(time.Now().Add(lastBlocks))
 	owing := f.custody.list(func(e *entry) bool {
 		e.twin, e.asks = nil, 0 // which may be stopping too
 		return e.owed
@@ -96,22 +91,4 @@ func (f *Front) HandOn(progress func()) {
 			progress()
 		}
 	}
-}
-
-// answerAll lets the broadcasts that are under way have their answers. A wallet whose connection just closed would take a payment for failed that is about to run.
-func (f *Front) answerAll(deadline time.Time) {
-	if f.unanswered.Load() == 0 {
-		return
-	}
-	for ; f.unanswered.Load() > 0 && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		if now := f.Tip.Now(); now.Overdue || now.Standing < tip.Following {
-			break
-		}
-	}
-	f.parted.Store(true)
-	f.endRound()
-	for began := time.Now(); f.unanswered.Load() > 0 && time.Since(began) < lastWords; {
-		time.Sleep(10 * time.Millisecond)
-	}
-	time.Sleep(lastWords / 5) // in which the servers write them
 }

@@ -33,8 +33,10 @@ func (f *Front) Serve(routes *rpc.Routes) {
 
 func route[Result any](f *Front, mode Mode) *rpcserver.RPCFunc {
 	return rpcserver.NewRPCFunc(func(call *rpctypes.Context, tx cmttypes.Tx) (result Result, _ error) {
-		b := &f.beginCalls(call.Context(), []Request{{Tx: tx, Mode: mode}})[0]
-		answer, err := b.answerCall(call.Context())
+		ctx, cancel := f.untilParted(call.Context())
+		defer cancel()
+		b := &f.beginCalls(ctx, []Request{{Tx: tx, Mode: mode}})[0]
+		answer, err := b.answerCall(ctx)
 		if err == nil {
 			result, _ = answer.result(b.Request).(Result)
 		}
@@ -54,6 +56,8 @@ func (f *Front) answerCalls(ctx context.Context, calls []rpctypes.RPCRequest) (a
 			r.Mode = Hasty
 		}
 	}
+	ctx, cancel := f.untilParted(ctx)
+	defer cancel()
 	broadcasts := f.beginCalls(ctx, requests)
 	answers = make([]rpctypes.RPCResponse, len(calls))
 	for i, call := range calls {

@@ -65,7 +65,7 @@ func (f *Front) answerService(ctx context.Context, address string, request *txty
 	} else if !known {
 		return nil, status.Errorf(codes.InvalidArgument, "unsupported return type %s; supported types: sync, async", request.Mode)
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := f.untilParted(ctx)
 	defer cancel()
 	r := Request{Tx: request.TxBytes, From: fair.ClientAt(address), Mode: mode, Since: time.Now(), Patient: mode != Async}
 	room := f.calls.Take(r.From, int64(goroutineBytes+copiesOfACall*len(r.Tx)), cancel)

@@ -1,0 +1,37 @@
+package mempool
+
+import (
+	"context"
+	"time"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/tip"
+)
+
+// lastBlocks is how long a node that is stopping follows the chain for the sake of clients that are waiting, and lastWords how long they then have to be told.
+const lastBlocks, lastWords = 3 * time.Second, time.Second
+
+// StopTaking is the first step of a stop. From now on the node refuses broadcasts, and gives peers no receipt.
+func (f *Front) StopTaking() { f.stopping.Store(true) }
+
+// AnswerAll lets the broadcasts that are under way have their answers. A wallet whose connection just closed would take a payment
+// for failed that is about to run. It comes before [Front.HandOn], so that no code 0 is given after that has begun.
+func (f *Front) AnswerAll() {
+	f.awaitAnswers(lastBlocks, func() bool {
+		now := f.Tip.Now()
+		return !now.Overdue && now.Standing >= tip.Following
+	})
+	f.part()
+	f.awaitAnswers(lastWords, func() bool { return true })
+}
+
+func (f *Front) awaitAnswers(longest time.Duration, mayCome func() bool) {
+	for began := time.Now(); f.unanswered.Load() > 0 && time.Since(began) < longest && mayCome(); {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// untilParted returns the context for a client's request. Whatever that waits for, [Front.AnswerAll] ends the wait.
+func (f *Front) untilParted(request context.Context) (context.Context, context.CancelFunc) {
+	return wait.Either(request, f.parted)
+}
