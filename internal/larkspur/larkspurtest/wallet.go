@@ -88,3 +88,25 @@ func Padded(message []byte, field protowire.Number, size int) []byte {
 	padding := protowire.AppendBytes(protowire.AppendTag(nil, field, protowire.BytesType), slices.Repeat([]byte{'x'}, size))
 	return slices.Concat(padding, message)
 }
+
+// Nested puts a core within fields of these numbers, the innermost first, so many times over.
+func Nested(core []byte, times int, fields ...protowire.Number) []byte {
+	var heads [][]byte
+	size := len(core)
+	for _, field := range slices.Repeat(fields, times) {
+		head := protowire.AppendVarint(protowire.AppendTag(nil, field, protowire.BytesType), uint64(size))
+		heads, size = append(heads, head), size+len(head)
+	}
+	slices.Reverse(heads)
+	return slices.Concat(append(heads, core)...)
+}
+
+// DeeplySigned gives a transaction a signature of some size, within so many multisigs, and takes its key and its gas away.
+func DeeplySigned(t testing.TB, tx []byte, depth, size int) []byte {
+	t.Helper()
+	const single, fee = "\x0a\x02\x08\x01", "\x12\x00"
+	return Copied(t, tx, func(raw *txtypes.TxRaw) {
+		raw.AuthInfoBytes = append(Nested(Nested([]byte(single), depth, 2, 2), 1, 2, 1), fee...)
+		raw.Signatures = [][]byte{Nested(make([]byte, size), depth, 1)}
+	})
+}

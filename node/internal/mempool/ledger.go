@@ -15,6 +15,7 @@ import (
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/node/internal/mempool/typed"
 	"example.org/changeover/node/internal/tip"
 )
@@ -87,7 +88,7 @@ func (l *Ledger) termsOf(encoded []byte) (t terms) {
 		return t
 	}
 	signers, _ := tx.GetSigners()
-	signatures, _ := tx.GetSignaturesV2()
+	signatures, _ := cosmos.SignaturesOf(tx)
 	if len(signers) == len(signatures) {
 		for i, signer := range signers {
 			t.claims = append(t.claims, Claim{string(signer), signatures[i].Sequence})

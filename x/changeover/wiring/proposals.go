@@ -8,6 +8,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/x/changeover/types"
 )
@@ -137,12 +138,20 @@ func fitting(txs [][]byte, bytes, gas int64) [][]byte {
 
 func sizeOf(txs ...[]byte) int64 { return cmttypes.ComputeProtoSizeForTxs(cmttypes.ToTxs(txs)) }
 
-// gasOf is 0 for what is no transaction of the SDK's.
+// gasOf is 0 for what is no transaction of the SDK's. It reads the fee alone: the signers' modes can be nested until they overflow the stack.
 func gasOf(tx []byte) int64 {
+	const feeField = 2
 	var raw txtypes.TxRaw
-	var auth txtypes.AuthInfo
-	if raw.Unmarshal(tx) != nil || auth.Unmarshal(raw.AuthInfoBytes) != nil {
+	var fee txtypes.Fee
+	if raw.Unmarshal(tx) != nil {
 		return 0
 	}
-	return int64(min(auth.GetFee().GetGasLimit(), math.MaxInt64))
+	for auth := raw.AuthInfoBytes; len(auth) > 0; {
+		field, _, size := protowire.ConsumeField(auth)
+		if size < 0 || field == feeField && (&txtypes.AuthInfo{Fee: &fee}).Unmarshal(auth[:size]) != nil {
+			return 0
+		}
+		auth = auth[size:]
+	}
+	return int64(min(fee.GasLimit, math.MaxInt64))
 }

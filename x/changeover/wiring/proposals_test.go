@@ -11,6 +11,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/x/changeover/types"
 )
@@ -116,4 +117,17 @@ func TestTheApplicationJudgesHeartbeatsThatAreOutOfPlaceOrTooMany(t *testing.T) 
 	one, two, first := heartbeat(t), heartbeat(t), payment(t, "first")
 	require.Equal(t, [][]byte{one, first}, beforeHeartbeats(withGas(-1), [][]byte{one, first, two}))
 	require.Equal(t, [][]byte{first, one}, beforeHeartbeats(withGas(3*types.HeartbeatGas), [][]byte{first, one, two}))
+}
+
+// Enough levels would overflow the stack, which ends the process.
+func TestOnlyTheFeeIsReadForATransactionsGas(t *testing.T) {
+	within := func(field protowire.Number, value []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(nil, field, protowire.BytesType), value)
+	}
+	var signer []byte
+	for range 2001 {
+		signer = within(2, signer)
+	}
+	tx := within(2, slices.Concat(within(1, signer), within(2, []byte("\x10\x07"))))
+	require.Less(t, testing.AllocsPerRun(1, func() { require.EqualValues(t, 7, gasOf(tx)) }), 100.0)
 }

@@ -9,6 +9,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -142,7 +143,7 @@ func claimsOf(tx sdk.Tx) ([]claim, error) {
 	if free, can := tx.(sdk.TxWithUnordered); !ok || can && free.GetUnordered() {
 		return nil, nil
 	}
-	signatures, err := signed.GetSignaturesV2()
+	signatures, err := cosmos.SignaturesOf(signed)
 	if err != nil || len(signatures) == 0 {
 		return nil, err
 	}

@@ -15,6 +15,10 @@ import (
 
 const plainKeyURL = "/cosmos.crypto.secp256k1.PubKey"
 
+// Anything longer is left to the SDK's decoder, which checks what it is about to read. The generated code that
+// skims has no limit on depth, so signers' modes within each other would overflow the stack, and end the process.
+const longestSkimmed, longestAuthInfo = 1 << 20, 4 << 10
+
 // skimmed is a payment with one plain signature, read only as far as its envelope. That takes a tenth of the time of the SDK's decoder.
 //
 // Its messages are not read, so it is taken for a payment of the account whose key signed it. If they name another signer a block
@@ -41,7 +45,10 @@ func skimAny(tx []byte) *skimmed {
 	s := &skimmed{}
 	var body txtypes.TxBody
 	var auth txtypes.AuthInfo
-	if s.raw.Unmarshal(tx) != nil || body.Unmarshal(s.raw.BodyBytes) != nil || auth.Unmarshal(s.raw.AuthInfoBytes) != nil ||
+	if len(tx) > longestSkimmed || s.raw.Unmarshal(tx) != nil || len(s.raw.AuthInfoBytes) > longestAuthInfo {
+		return nil
+	}
+	if body.Unmarshal(s.raw.BodyBytes) != nil || auth.Unmarshal(s.raw.AuthInfoBytes) != nil ||
 		len(s.raw.Signatures) != 1 || len(auth.SignerInfos) != 1 || auth.Fee == nil || body.Unordered || len(body.Messages) == 0 ||
 		len(body.ExtensionOptions)+len(body.NonCriticalExtensionOptions) > 0 {
 		return nil

@@ -46,7 +46,7 @@ func chargeAnyKey(meter storetypes.GasMeter, signature signing.SignatureV2, para
 func (s sequences) useUp(ctx sdk.Context, tx sdk.Tx, owed storetypes.Gas) (used bool) {
 	defer func() { _ = recover() }() // a transaction that the SDK cannot read, or that finds no block gas, keeps its sequence
 	branch, ok := ctx.MultiStore().(storetypes.CacheMultiStore)
-	if !ok {
+	if !ok || cosmos.CheckNesting(tx) != nil {
 		return false
 	}
 	meter := meterFor(ctx, tx)

@@ -13,6 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
+
+	"example.org/changeover/internal/compat/cosmos"
 )
 
 // textual is SIGN_MODE_TEXTUAL, whose name SDK 0.55 has dropped.
@@ -32,7 +34,7 @@ func signedContent(encoded []byte, tx sdk.Tx, registry codectypes.InterfaceRegis
 	if !ok || raw.Unmarshal(encoded) != nil {
 		return encoded
 	}
-	signatures, err := whole.GetSignaturesV2()
+	signatures, err := cosmos.SignaturesOf(whole)
 	if err != nil || len(signatures) == 0 || len(signatures) != len(raw.Signatures) {
 		return encoded
 	}
