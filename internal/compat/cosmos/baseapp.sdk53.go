@@ -24,10 +24,7 @@ func checkState(app *baseapp.BaseApp) any {
 // Authority is the address that governs, given the one that the keepers were built with.
 func Authority(_ sdk.Context, builtWith string) string { return builtWith }
 
-// RunsInOrder reports whether BaseApp executes a block's transactions one after another.
-func RunsInOrder(*baseapp.BaseApp) bool { return true }
-
-// AtTx tells a context which of the block's transactions it is for. From SDK 0.54 on, a new account's number depends on that.
+// AtTx tells a context that it is for the first message of one of the block's transactions. From SDK 0.54 on, a new account's number depends on that.
 func AtTx(ctx sdk.Context, _ int) sdk.Context { return ctx }
 
 // TxIndex is what [AtTx] or BaseApp has told a context. It is zero on SDK 0.53.

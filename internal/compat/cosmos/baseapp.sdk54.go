@@ -8,7 +8,6 @@ import (
 
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/baseapp/state"
-	"github.com/cosmos/cosmos-sdk/baseapp/txnrunner"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 )
 
@@ -41,14 +40,8 @@ func Authority(ctx sdk.Context, builtWith string) string {
 	return cmp.Or(ctx.ConsensusParams().Authority.GetAuthority(), builtWith)
 }
 
-// RunsInOrder reports whether BaseApp executes a block's transactions one after another.
-func RunsInOrder(app *baseapp.BaseApp) bool {
-	runner := reflect.ValueOf(app).Elem().FieldByName("txRunner")
-	return runner.IsValid() && (runner.IsNil() || runner.Elem().Type() == reflect.TypeFor[*txnrunner.DefaultRunner]())
-}
-
-// AtTx tells a context which of the block's transactions it is for. From SDK 0.54 on, a new account's number depends on that.
-func AtTx(ctx sdk.Context, index int) sdk.Context { return ctx.WithTxIndex(index) }
+// AtTx tells a context that it is for the first message of one of the block's transactions. From SDK 0.54 on, a new account's number depends on that.
+func AtTx(ctx sdk.Context, index int) sdk.Context { return ctx.WithTxIndex(index).WithMsgIndex(0) }
 
 // TxIndex is what [AtTx] or BaseApp has told a context. It is zero on SDK 0.53.
 func TxIndex(ctx sdk.Context) int { return ctx.TxIndex() }

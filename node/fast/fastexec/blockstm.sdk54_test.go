@@ -25,6 +25,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/baseapp/txnrunner"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/mempool"
 	"github.com/cosmos/cosmos-sdk/x/auth/ante"
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
@@ -38,13 +39,37 @@ import (
 	"example.org/changeover/x/changeover/changeovertest"
 )
 
-func useBlockSTM(app *larkspur.App, estimate bool) {
+func useBlockSTM(app *larkspur.App, estimate bool) { app.SetBlockSTMTxRunner(blockSTM(app, estimate)) }
+
+func blockSTM(app *larkspur.App, estimate bool) sdk.TxRunner {
 	keys := app.CommitMultiStore().(interface {
 		StoreKeysByName() map[string]storetypes.StoreKey
 	}).StoreKeysByName()
 	stores := slices.SortedFunc(maps.Values(keys), func(a, b storetypes.StoreKey) int { return strings.Compare(a.Name(), b.Name()) })
-	app.SetBlockSTMTxRunner(txnrunner.NewSTMRunner(app.TxConfig.TxDecoder(), stores, runtime.GOMAXPROCS(0), estimate,
-		func(storetypes.MultiStore) string { return larkspur.Denom }))
+	return txnrunner.NewSTMRunner(app.TxConfig.TxDecoder(), stores, runtime.GOMAXPROCS(0), estimate,
+		func(storetypes.MultiStore) string { return larkspur.Denom })
+}
+
+// wrappedRunner is as an EVM chain's, which amends the results.
+type wrappedRunner struct{ sdk.TxRunner }
+
+// meddlingMempool uses the context that it is given.
+type meddlingMempool struct{ mempool.NoOpMempool }
+
+func (meddlingMempool) RemoveWithReason(ctx context.Context, _ sdk.Tx, _ mempool.RemoveReason) error {
+	sdk.UnwrapSDKContext(ctx).GasMeter().ConsumeGas(1000, "a read")
+	return nil
+}
+
+func init() {
+	maps.Copy(laterSetups, map[string]setup{
+		"BlockSTM before the module": {early: func(app *larkspur.App) { useBlockSTM(app, false) }},
+		"BlockSTM with estimates":    {early: func(app *larkspur.App) { useBlockSTM(app, true) }},
+		"BlockSTM within a wrapper":  {early: func(app *larkspur.App) { app.SetBlockSTMTxRunner(wrappedRunner{blockSTM(app, false)}) }},
+		"BlockSTM on a fast node":    {fast: true, chunked: true, late: func(app *larkspur.App) { useBlockSTM(app, true) }},
+		"fast, with its own runner":  {fast: true, late: func(app *larkspur.App) { app.SetBlockSTMTxRunner(txnrunner.NewDefaultRunner(app.TxDecode)) }},
+		"a mempool that reads state": {options: with(baseapp.SetMempool(meddlingMempool{}))},
+	})
 }
 
 func larkspurOn(t testing.TB, db dbm.DB, shortcuts bool) *larkspur.App {

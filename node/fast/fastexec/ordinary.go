@@ -16,6 +16,7 @@ import (
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 	"github.com/spf13/cast"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/node/internal/mempool/typed"
 )
 
@@ -65,6 +66,7 @@ func (o *Ordinary) Install(app *baseapp.BaseApp, config client.TxConfig, account
 	for _, name := range cast.ToStringSlice(options.Get(server.FlagIndexEvents)) {
 		e.indexed[name] = true
 	}
+	e.amendsInTime = cosmos.AmendBeforeSumming(app, e.amend)
 	streaming := app.StreamingManager()
 	streaming.ABCIListeners = slices.Concat([]storetypes.ABCIListener{e}, streaming.ABCIListeners)
 	app.SetStreamingManager(streaming)

@@ -36,13 +36,13 @@ func (e *express) mayRun() bool {
 	parts, isWired := wired.Of(e.app)
 	_, noMempool := e.app.Mempool().(mempool.NoOpMempool)
 	listeners := e.app.StreamingManager().ABCIListeners
-	if isWired && parts.Post == nil && noMempool && len(listeners) > 0 && listeners[0] == e &&
+	if isWired && parts.Post == nil && noMempool && len(listeners) > 0 && listeners[0] == e && e.amendsInTime() &&
 		e.ante != nil && e.ante.hasPlainBank() && e.hooks(parts.Ante, parts.PreBlocker) == e.installed && e.rules() != nil {
 		return true
 	}
 	e.explained.Do(func() {
 		e.app.Logger().Info("Every transaction is left to BaseApp: fastexec.Ordinary must be installed last, " +
-			"on the handler of fastexec.Ante, with Bech32 addresses, and no send restriction, post handler or mempool")
+			"on the handler of fastexec.Ante, with Bech32 addresses, and no send restriction, post handler, mempool or runner")
 	})
 	return false
 }

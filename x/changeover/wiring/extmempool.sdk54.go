@@ -5,6 +5,7 @@ package wiring
 import (
 	"context"
 
+	storetypes "cosmossdk.io/store/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/mempool"
 )
@@ -13,8 +14,8 @@ import (
 var _ mempool.ExtMempool = aroundMempool{}
 
 func (m aroundMempool) RemoveWithReason(ctx context.Context, tx sdk.Tx, reason mempool.RemoveReason) error {
-	if isHeartbeat(tx) {
-		return nil
+	if block, ok := ctx.(sdk.Context); ok { // what the mempool does with it must cost the transaction nothing, and change nothing
+		ctx, _ = block.WithGasMeter(storetypes.NewInfiniteGasMeter()).CacheContext()
 	}
-	return mempool.RemoveWithReason(ctx, m.Mempool, tx, reason)
+	return remove(tx, func() error { return mempool.RemoveWithReason(ctx, m.Mempool, tx, reason) })
 }

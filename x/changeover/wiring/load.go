@@ -86,7 +86,7 @@ func (c *Changeover) wire() error {
 	}
 	c.findUpgrades()
 	c.takeTurns()
-	c.screenVotes(own)
+	c.cfg.App.SetBeginBlocker(c.showStoresToBlockSTM(c.screenVotes(own.BeginBlock)))
 	c.muteOthers(own)
 	if err := c.routeHeartbeats(own); err != nil {
 		return err

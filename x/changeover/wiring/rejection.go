@@ -13,18 +13,38 @@ type rejections struct{ height atomic.Int64 }
 
 func (r *rejections) at(height int64) bool { return height > 0 && r.height.Load() == height }
 
-// noteRejections also mends a flaw in SDK 0.53's optimistic execution, which the fast node turns on.
+// verdicts notes what the application made of proposals, and mends a flaw in the SDK's optimistic execution, which the fast node turns on.
 //
-// At each proposal BaseApp throws away what the last one wrote. If it then rejects the new one, it still keeps the last one's
-// results, and should that block be decided after all, it returns them with the hash of a state in which nothing was executed.
-// It forgets them only when it is given another block, so it is given one that it refuses for having no height.
-func noteRejections(app *baseapp.BaseApp, process sdk.ProcessProposalHandler, rejected *rejections) sdk.ProcessProposalHandler {
+// BaseApp cancels the execution of one proposal when it is shown the next and, from SDK 0.54 on, when it is asked to make one.
+// Unless it then begins another, it keeps the outcome. Should that block be decided after all, it returns
+// the error of the cancellation, or results with the hash of a state in which nothing was executed.
+type verdicts struct {
+	app      *baseapp.BaseApp
+	rejected rejections
+	accepted atomic.Int64 // the last height at which one was
+}
+
+// forget gives BaseApp a block that it refuses for having no height. Only another block makes it drop an execution.
+func (v *verdicts) forget() { _, _ = v.app.FinalizeBlock(&abci.RequestFinalizeBlock{}) }
+
+func (v *verdicts) beforePrepare(prepare sdk.PrepareProposalHandler) sdk.PrepareProposalHandler {
+	return func(ctx sdk.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+		if v.accepted.Load() == req.Height {
+			v.forget()
+		}
+		return prepare(ctx, req)
+	}
+}
+
+func (v *verdicts) afterProcess(process sdk.ProcessProposalHandler) sdk.ProcessProposalHandler {
 	return func(ctx sdk.Context, req *abci.RequestProcessProposal) (res *abci.ResponseProcessProposal, err error) {
 		defer func() { // a panic is a rejection too
-			if err != nil || res.GetStatus() != abci.ResponseProcessProposal_ACCEPT {
-				rejected.height.Store(req.Height)
-				_, _ = app.FinalizeBlock(&abci.RequestFinalizeBlock{})
+			if err == nil && res.GetStatus() == abci.ResponseProcessProposal_ACCEPT {
+				v.accepted.Store(req.Height)
+				return
 			}
+			v.rejected.height.Store(req.Height)
+			v.forget()
 		}()
 		return process(ctx, req)
 	}

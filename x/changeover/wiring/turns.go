@@ -15,7 +15,6 @@ import (
 	"github.com/cosmos/cosmos-sdk/x/slashing"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 
-	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/x/changeover/internal/source/staking"
 	"example.org/changeover/x/changeover/internal/voters"
 	"example.org/changeover/x/changeover/types"
@@ -84,12 +83,12 @@ func (c *Changeover) takeTurns() {
 }
 
 // screenVotes has each voter see only what its source shows it.
-func (c *Changeover) screenVotes(own cosmos.Handlers) {
+func (c *Changeover) screenVotes(begin sdk.BeginBlocker) sdk.BeginBlocker {
 	if len(c.voters) == 0 && len(c.modules) == 0 {
-		return
+		return begin
 	}
 	manager := c.cfg.Modules
-	c.cfg.App.SetBeginBlocker(func(ctx sdk.Context) (sdk.BeginBlock, error) {
+	return func(ctx sdk.Context) (sdk.BeginBlock, error) {
 		defer standIn(manager, func(name string, m appmodule.HasBeginBlocker) any {
 			if voter, votes := c.voters[name]; votes {
 				return voter
@@ -99,8 +98,8 @@ func (c *Changeover) screenVotes(own cosmos.Handlers) {
 		if err := c.dropRetired(ctx); err != nil {
 			return sdk.BeginBlock{}, err
 		}
-		return own.BeginBlock(voters.Begin(ctx))
-	})
+		return begin(voters.Begin(ctx))
+	}
 }
 
 // dropRetired takes modules out from among the stand-ins. The manager passes over a name that has none.
