@@ -13,7 +13,6 @@ import (
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/mempool"
@@ -68,23 +67,6 @@ func (f *follower) watchSolitude() func() bool {
 			height, sole = state.LastBlockHeight, isSole(state.Validators) && isSole(state.NextValidators)
 		}
 		return sole
-	}
-}
-
-// runFront outlasts ctx, and so a stop's handing on. The function that it returns ends it.
-func (f *follower) runFront(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		f.front.Run(ctx)
-	}()
-	return func() {
-		f.front.StopTaking()
-		f.front.AnswerAll()
-		f.front.HandOn(func() { wait.Ring(f.StillParting) })
-		cancel()
-		<-ended
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
-	"time"
 
 	"github.com/cosmos/cosmos-sdk/client"
 	"github.com/cosmos/cosmos-sdk/server"
@@ -23,10 +22,6 @@ import (
 	"example.org/changeover/node/internal/signer"
 	"example.org/changeover/node/internal/subprocess"
 )
-
-// stopTimeout bounds a clean stop, but begins anew with each block that the mempool stays for. Giving up on one is no worse than a crash.
-// With the notice and the mempool's parting, it sets the time that deploy/ tells supervisors to allow.
-const stopTimeout = 10 * time.Second
 
 // AddCommands adds the SDK's server commands to root, with a start that runs our node.
 func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.AppCreator, export servertypes.AppExporter, options Options) {
@@ -105,7 +100,7 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 	case err := <-n.Recovery.Quits():
 		return err
 	case <-signalled.Done():
-		n.awaitStop(ended)
+		return n.awaitStop(ended)
 	case reason := <-n.Recovery.Restarts():
 		n.Log.Info("Restarting", "reason", reason)
 		if signalled.Err() == nil {
@@ -113,19 +108,4 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 		}
 	}
 	return nil
-}
-
-func (n *node) awaitStop(ended <-chan error) {
-	for {
-		select {
-		case err := <-ended:
-			n.Log.Info("Stopped", "err", err)
-			return
-		case <-n.StillParting:
-			n.Log.Info("Stopping once blocks have taken what this node had accepted")
-		case <-time.After(stopTimeout):
-			n.Log.Error("Gave up waiting for a clean stop")
-			return
-		}
-	}
 }

@@ -9,7 +9,14 @@ import (
 	"time"
 
 	"github.com/cosmos/cosmos-sdk/telemetry"
+	"go.opentelemetry.io/contrib/instrumentation/google.golang.org/grpc/otelgrpc"
+	"google.golang.org/grpc"
 )
+
+// GRPCTelemetry has a server report its calls, as the SDK's own does.
+func GRPCTelemetry() []grpc.ServerOption {
+	return []grpc.ServerOption{grpc.StatsHandler(otelgrpc.NewServerHandler())}
+}
 
 // StartOpenTelemetry exports the metrics and traces that a home's config/otel.yaml asks for, as the SDK's own start does.
 func StartOpenTelemetry(home string) (stop func(), _ error) {

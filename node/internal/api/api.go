@@ -20,13 +20,14 @@ type API struct {
 	tip  *tip.Tip
 	env  *rpccore.Environment
 
+	limits       *limits
 	extensions   []Extension
 	interceptors map[string][]interceptor // by method, outermost first
 }
 
 // New is for a node that has a state. env reaches CometBFT's parts, with no gate.
 func New(h *home.Home, chain *tip.Tip, env *rpccore.Environment) *API {
-	a := &API{home: h, tip: chain, env: env, interceptors: map[string][]interceptor{}}
+	a := &API{home: h, tip: chain, env: env, limits: newLimits(), interceptors: map[string][]interceptor{}}
 	Intercept(a, ABCIQuery, a.gateABCIQuery)
 	return a
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 )
 
@@ -77,7 +78,21 @@ func (f failedQuery) GRPCStatus() *status.Status {
 	return status.New(codes.Unknown, f.Log)
 }
 
-func (a *API) overABCI(ctx context.Context, req *abci.RequestQuery, query func(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, error)) (*abci.ResponseQuery, error) {
+type abciHandler = func(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, error)
+
+func (a *API) overABCI(ctx context.Context, req *abci.RequestQuery, query abciHandler) (res *abci.ResponseQuery, err error) {
+	_, err = a.limits.within(ctx, rpc.ClientOf(ctx), req.Path, req.Data, func(ctx context.Context, data []byte) (_ []byte, err error) {
+		req.Data = data
+		res, err = a.interceptABCI(ctx, req, query)
+		return res.GetValue(), err
+	})
+	if err != nil {
+		return forABCI(err)
+	}
+	return res, nil
+}
+
+func (a *API) interceptABCI(ctx context.Context, req *abci.RequestQuery, query abciHandler) (*abci.ResponseQuery, error) {
 	chain := a.interceptors[req.Path]
 	if len(chain) == 0 || req.Path == BroadcastTx { // which BaseApp refuses
 		return query(ctx, req)
@@ -104,8 +119,12 @@ func (a *API) overABCI(ctx context.Context, req *abci.RequestQuery, query func(c
 	})
 	if err == nil {
 		res.Value, err = reply.(message).Marshal()
-		return res, err
 	}
+	return res, err
+}
+
+// forABCI makes a code of a failure that has a status.
+func forABCI(err error) (*abci.ResponseQuery, error) {
 	if failed, is := errors.AsType[failedQuery](err); is {
 		return failed.ResponseQuery, nil
 	}

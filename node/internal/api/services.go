@@ -2,22 +2,14 @@ package api
 
 import (
 	"context"
-	"net/http"
-	"slices"
 	"strconv"
 
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/client"
 	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
-	"github.com/cosmos/cosmos-sdk/server"
-	sdkapi "github.com/cosmos/cosmos-sdk/server/api"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
-	"github.com/cosmos/cosmos-sdk/telemetry"
 	grpctypes "github.com/cosmos/cosmos-sdk/types/grpc"
-	gogogrpc "github.com/cosmos/gogoproto/grpc"
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"example.org/changeover/node/internal/storequery"
@@ -34,68 +26,6 @@ func (a *API) RegisterServices(app servertypes.Application, self rpcclient.Clien
 		err = storequery.GuardServices(built.GetBaseApp())
 	}
 	return clientCtx, err
-}
-
-// PostSetup is a chain's own task, which runs beside the servers.
-type PostSetup = func(*server.Context, client.Context, context.Context, *errgroup.Group) error
-
-// ServeSDK serves gRPC and REST, as far as app.toml enables them, until ctx ends. postSetup may be nil.
-func (a *API) ServeSDK(ctx context.Context, clientCtx client.Context, app servertypes.Application, metrics *telemetry.Metrics, postSetup PostSetup) error {
-	h := a.home
-	servers, ctx := errgroup.WithContext(ctx)
-	grpcServer, clientCtx, err := server.StartGrpcServer(ctx, servers, h.SDK.GRPC, clientCtx, h.ServerCtx, gatedServices{app, a})
-	if err != nil {
-		return err
-	}
-	if h.SDK.API.Enable {
-		rest := sdkapi.New(clientCtx, h.ServerCtx.Logger.With("module", "api-server"), grpcServer)
-		for _, extension := range a.extensions {
-			if extension.REST != nil {
-				rest.Router.Use(func(next http.Handler) http.Handler { return extension.REST(rest, next) })
-			}
-		}
-		app.RegisterAPIRoutes(rest, h.SDK.API)
-		if h.SDK.Telemetry.Enabled {
-			rest.SetTelemetry(metrics)
-		}
-		servers.Go(func() error { return rest.Start(ctx, h.SDK) })
-	}
-	if postSetup != nil {
-		servers.Go(func() error { return postSetup(h.ServerCtx, clientCtx, ctx, servers) })
-	}
-	<-ctx.Done()
-	return servers.Wait()
-}
-
-// gatedServices puts the gate before each gRPC method of an application.
-type gatedServices struct {
-	servertypes.Application
-	api *API
-}
-
-func (g gatedServices) RegisterGRPCServerWithSkipCheckHeader(server gogogrpc.Server, skip bool) {
-	g.Application.RegisterGRPCServerWithSkipCheckHeader(gatedRegistrar{server, g.api}, skip)
-}
-
-type gatedRegistrar struct {
-	server gogogrpc.Server
-	api    *API
-}
-
-func (g gatedRegistrar) RegisterService(service *grpc.ServiceDesc, implementation any) {
-	gated := *service
-	gated.Methods = slices.Clone(service.Methods)
-	for i, method := range service.Methods {
-		name := "/" + service.ServiceName + "/" + method.MethodName
-		gated.Methods[i].Handler = func(srv any, ctx context.Context, decode func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
-			reply, err := g.api.overGRPC(ctx, name, decode, func(ctx context.Context, decode func(any) error) (reply any, err error) {
-				asQuery(ctx, name, func() { reply, err = method.Handler(srv, ctx, decode, next) })
-				return reply, err
-			})
-			return reply, forGRPC(err)
-		}
-	}
-	g.server.RegisterService(&gated, implementation)
 }
 
 type grpcHandler func(ctx context.Context, decode func(any) error) (any, error)

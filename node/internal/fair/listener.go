@@ -9,20 +9,28 @@ import (
 
 // Listen shares so many connections among clients, or any number for 0. Unlike a listener that stops accepting
 // when it is full, it always hears a newcomer out, and hangs up on whoever has the least claim to stay.
-func Listen(inner net.Listener, connections int) net.Listener {
+func Listen(inner net.Listener, connections int) *Listener {
 	if connections <= 0 {
 		connections = math.MaxInt32
 	}
-	return &listener{Listener: inner, pool: NewPool(int64(connections))}
+	return &Listener{Listener: inner, pool: NewPool(int64(connections))}
 }
 
-type listener struct {
+// A Listener accepts connections of the type [*Conn].
+type Listener struct {
 	net.Listener
 	pool    *Pool
 	shunner Shunner
 }
 
-func (l *listener) Accept() (net.Conn, error) {
+// HangUp closes the listener, and every connection that it has accepted.
+func (l *Listener) HangUp() {
+	_ = l.Close() // its server may have done so
+	l.pool.evictAll()
+}
+
+// Accept implements [net.Listener].
+func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		socket, err := l.Listener.Accept()
 		if err != nil {
@@ -35,7 +43,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		hangUp := func() { _ = socket.Close() }
 		if lease := l.pool.Take(client, 1, hangUp); lease != nil {
 			lease.AwaitClient()
-			return &Conn{socket, lease}, nil
+			return &Conn{Conn: socket, Lease: lease}, nil
 		}
 		if hangUp(); client.Public() && Strained() {
 			l.shunner.Shun(l.Listener, client)
@@ -47,10 +55,12 @@ func (l *listener) Accept() (net.Conn, error) {
 type Conn struct {
 	net.Conn
 	*Lease
+	intake intake
 }
 
-// Close also ends the lease.
+// Close also ends its leases.
 func (c *Conn) Close() error {
+	c.intake.close()
 	c.Leave()
 	return c.Conn.Close()
 }

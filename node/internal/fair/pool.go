@@ -152,6 +152,18 @@ func greediest(rivals []holder, above int64) *Lease {
 	return slices.MaxFunc(leases, func(a, b *Lease) int { return a.taken.Compare(b.taken) })
 }
 
+func (r *Pool) evictAll() {
+	var all []*Lease
+	r.mu.Lock()
+	for _, h := range r.holders {
+		all = append(all, h.leases...)
+	}
+	r.mu.Unlock()
+	for _, lease := range all {
+		lease.evict()
+	}
+}
+
 func (r *Pool) remove(lease *Lease) {
 	h := r.holders[lease.client]
 	last := len(h.leases) - 1

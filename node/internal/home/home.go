@@ -49,7 +49,7 @@ type Home struct {
 	CometLog cmtlog.Logger
 	Data     *datadir.Data
 	Recovery *recovery.Recovery
-	// StillParting holds a token if a stop has been given longer to hand on the mempool.
+	// StillParting holds a token if a stop has got further, and so is given longer.
 	StillParting chan struct{}
 }
 

@@ -60,11 +60,13 @@ type directConn struct {
 }
 
 // withConn is for [http.Server.ConnContext].
-func withConn(ctx context.Context, conn net.Conn) context.Context {
+func (s *shares) withConn(ctx context.Context, conn net.Conn) context.Context {
 	if direct, ok := conn.(*directConn); ok {
 		conn = direct.Conn
 	}
-	return fair.WithConn(ctx, conn)
+	ctx = fair.WithConn(ctx, conn)
+	fair.ConnOf(ctx).Meter(s.buffers, weighHead)
+	return ctx
 }
 
 // noteState is for [http.Server.ConnState]. A connection's first request is left to net/http, which times that from the
@@ -89,15 +91,29 @@ func (c *directConn) Read(into []byte) (int, error) {
 	}
 	for c.between = false; ; {
 		n, err := c.read(into)
-		if err != nil || len(into) != httpBufferBytes || !c.answer(into[:n]) {
+		if err != nil || len(into) != httpBufferBytes {
 			return n, err
 		}
-		now, timeouts := time.Now(), c.listener.timeouts
-		_, _ = c.Conn.SetWriteDeadline(now.Add(timeouts.WriteTimeout)), c.SetReadDeadline(now.Add(timeouts.ReadTimeout)) // if it is closed, the write says so
-		if _, err := c.Write(c.reply.appendTo(into[:0], now, c.listener.server.direct.Load().time)); err != nil {
+		if answered, err := c.serve(into[:n]); err != nil {
 			return 0, errors.Join(err, c.Close())
+		} else if !answered {
+			return n, nil
 		}
 	}
+}
+
+// serve writes over the text, if it answers that.
+func (c *directConn) serve(text []byte) (answered bool, _ error) {
+	s, timeouts := c.listener.server, c.listener.timeouts
+	s.underway.Enter()
+	defer s.underway.Leave()
+	if !c.answer(text) {
+		return false, nil
+	}
+	now := time.Now()
+	_, _ = c.Conn.SetWriteDeadline(now.Add(timeouts.WriteTimeout)), c.SetReadDeadline(now.Add(timeouts.ReadTimeout)) // if it is closed, the write says so
+	_, err := c.Write(c.reply.appendTo(text[:0], now, s.direct.Load().time))
+	return true, err
 }
 
 func (c *directConn) read(into []byte) (int, error) {

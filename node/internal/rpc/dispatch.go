@@ -38,6 +38,7 @@ type dispatcher struct {
 	stock      http.Handler
 	compressor compressor
 	shares     *shares
+	open       context.Context // until the stop
 }
 
 func (d dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -51,8 +52,16 @@ func (d dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if len(body) >= largeBytes && !visit.work(ctx, read) { // even to parse it
 		return
 	}
+	if err := checkShape(body, d.limits.MaxRequestBatchSize); err != nil {
+		refuseRequest(w, err)
+		return
+	}
+	if r.URL.Path == websocketPath {
+		d.stock.ServeHTTP(w, r)
+		return
+	}
 	if method := strings.TrimPrefix(r.URL.Path, "/"); method != "" {
-		d.answer(w, r, blockCallIn(r, method), costOf(method))
+		d.answer(w, r, blockCallIn(r, method), method)
 		return
 	}
 	var calls []rpctypes.RPCRequest
@@ -61,9 +70,9 @@ func (d dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	switch {
 	case len(calls) == 0:
-		d.answer(w, r, nil, read)
+		d.answer(w, r, nil, "")
 	case len(calls) == 1 || goesWhole(calls):
-		d.answer(w, r, calls, costOf(calls[0].Method))
+		d.answer(w, r, calls, calls[0].Method)
 	default:
 		d.answerOneByOne(w, r, calls)
 	}
@@ -79,9 +88,17 @@ func readBody(r *http.Request, most int64) ([]byte, error) {
 	return body, err
 }
 
-func (d dispatcher) answer(w http.ResponseWriter, r *http.Request, calls []rpctypes.RPCRequest, on cost) {
-	if ctx := r.Context(); visitOf(ctx).work(ctx, on) && !d.takeShortcut(w, r, calls) {
-		d.stock.ServeHTTP(w, r)
+// answer is for calls that are all of a kind with the method.
+func (d dispatcher) answer(w http.ResponseWriter, r *http.Request, calls []rpctypes.RPCRequest, method string) {
+	answer := func(w http.ResponseWriter, r *http.Request) {
+		if ctx := r.Context(); visitOf(ctx).work(ctx, costOf(method)) && !d.takeShortcut(w, r, calls) {
+			d.stock.ServeHTTP(w, r)
+		}
+	}
+	if isBroadcast(method) { // only the mempool knows whether it may still take effect
+		answer(w, r)
+	} else {
+		d.unlessStopped(w, r, calls, answer)
 	}
 }
 
@@ -117,8 +134,8 @@ func (d dispatcher) answerOneByOne(w http.ResponseWriter, r *http.Request, calls
 func (d dispatcher) answerAlone(ctx context.Context, w io.Writer, batch *http.Request, call rpctypes.RPCRequest) {
 	body, _ := json.Marshal(call) // it has just been parsed
 	alone := batch.WithContext(ctx)
-	alone.Body = io.NopCloser(bytes.NewReader(body))
-	d.answer(element{w, http.Header{}}, alone, []rpctypes.RPCRequest{call}, costOf(call.Method))
+	alone.Header, alone.Body = http.Header{}, io.NopCloser(bytes.NewReader(body)) // so that it is not compressed by itself
+	d.answer(element{w, http.Header{}}, alone, []rpctypes.RPCRequest{call}, call.Method)
 }
 
 // beginBroadcast returns once a broadcast has taken effect, and says whether its answer is still to come.
@@ -171,10 +188,9 @@ func (d dispatcher) takeShortcut(w http.ResponseWriter, r *http.Request, calls [
 // write gives the bytes that CometBFT would, without going over results again: they may be megabytes long.
 func (d dispatcher) write(w http.ResponseWriter, r *http.Request, answers []rpctypes.RPCResponse) {
 	w.Header().Set("Content-Type", "application/json")
-	_, inList := w.(element)
 	if result := answers[0].Result; len(answers) == 1 && len(result) > smallBytes {
 		pieces := net.Buffers{appendHead(nil, answers[0].ID), result, []byte("}")}
-		if !inList && len(result) >= worthCompressing && acceptsGzip(r) {
+		if len(result) >= worthCompressing && acceptsGzip(r) {
 			w.Header().Set("Content-Encoding", "gzip")
 			pieces = d.compressor.gzip(pieces[0], pieces[1], pieces[2])
 		}

@@ -8,9 +8,7 @@ package rpc
 import (
 	"context"
 	"math"
-	"net"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +21,7 @@ import (
 
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/commas"
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/serving"
 	"example.org/changeover/node/internal/tip"
@@ -64,10 +63,11 @@ type Server struct {
 	shares    *shares
 	speller   speller
 	inProcess *pipes
-	listeners []net.Listener
-	open      context.Context
+	web       *http.Server
+	listeners []*fair.Listener
+	open      context.Context // until the stop
 	end       context.CancelFunc
-	closing   sync.Once
+	underway  wait.Count
 }
 
 // NewServer returns a server that is not listening yet.
@@ -91,19 +91,19 @@ func (s *Server) Listen() error {
 		ReadTimeout:    rpcserver.DefaultConfig().ReadTimeout,
 		WriteTimeout:   max(minReplyTime, s.config.TimeoutBroadcastTxCommit+time.Second),
 		MaxHeaderBytes: s.config.MaxHeaderBytes,
-		ConnContext:    withConn,
+		ConnContext:    s.shares.withConn,
 		ConnState:      noteState,
 	}
-	s.listeners = []net.Listener{s.inProcess}
+	s.web = server
 	go func() { _ = (&http.Server{Handler: serving.HTTP(s), BaseContext: markInProcess}).Serve(s.inProcess) }() // it ends with the listener
 
 	for _, address := range commas.Split(s.config.ListenAddress) {
-		listener, err := rpcserver.Listen(address, 0)
+		socket, err := rpcserver.Listen(address, 0)
 		if err != nil {
 			s.Close()
 			return err
 		}
-		listener = fair.Listen(listener, s.config.MaxOpenConnections)
+		listener := fair.Listen(socket, s.config.MaxOpenConnections)
 		s.listeners = append(s.listeners, listener)
 		go func() {
 			if s.config.IsTLSEnabled() {
@@ -133,7 +133,7 @@ func (s *Server) Serve(routes Routes) {
 	unlimited.MaxBodyBytes = math.MaxInt32
 	compressor := newCompressor()
 	within := func(limits *rpcserver.Config) dispatcher {
-		return dispatcher{routes.Shortcuts, limits, rpcserver.PreChecksHandler(mux, limits), compressor, s.shares}
+		return dispatcher{routes.Shortcuts, limits, rpcserver.PreChecksHandler(mux, limits), compressor, s.shares, s.open}
 	}
 	forClients, forServices := within(limits), within(&unlimited)
 	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -160,20 +160,7 @@ func (s *Server) Serve(routes Routes) {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if s.open.Err() != nil {
-		w.Header().Set("Connection", "close")
-		http.Error(w, "the node is stopping", http.StatusServiceUnavailable)
-		return
-	}
+	s.underway.Enter()
+	defer s.underway.Leave()
 	s.shares.serve(w, r, s.config.MaxBodyBytes, *s.handler.Load())
-}
-
-// Close takes no more requests, and ends the websockets. It may be called again.
-func (s *Server) Close() {
-	s.closing.Do(func() {
-		s.end()
-		for _, listener := range s.listeners {
-			_ = listener.Close()
-		}
-	})
 }

@@ -17,9 +17,9 @@ import (
 const (
 	websocketPath = "/websocket"
 
-	// largeBytes is the size from which a request or an answer is counted against bufferedBytes.
+	// largeBytes is the size from which an answer is counted against bufferedBytes, and a request needs a turn to be parsed.
 	largeBytes = 256 << 10
-	// bufferedBytes bounds the large requests that are coming in, and the large answers that are waiting to be read.
+	// bufferedBytes bounds the heads, bodies and websocket messages that are coming in or being answered, and the large answers that are waiting to be read.
 	bufferedBytes = 256 << 20
 	// hurriedRead is how long a client has to read an answer for which there is no room.
 	hurriedRead = 5 * time.Second
@@ -61,6 +61,8 @@ func (s *shares) serve(w http.ResponseWriter, r *http.Request, maxBodyBytes int6
 		next.ServeHTTP(w, r)
 		return
 	}
+	conn.PauseMeter()
+	defer conn.Meter(s.buffers, weighHead)
 	defer conn.Idle()
 	v := &visit{ResponseWriter: w, shares: s, conn: conn, endTurn: func() {}}
 	defer v.end()
@@ -72,13 +74,21 @@ func (s *shares) serve(w http.ResponseWriter, r *http.Request, maxBodyBytes int6
 	switch {
 	case r.URL.Path == websocketPath && v.take(s.websockets, 1):
 		conn.Serve()
+		s.awaitMessage(r.Context())
 		next.ServeHTTP(w, r)
-	case r.URL.Path == websocketPath, size >= largeBytes && !v.take(s.buffers, size):
+	case r.URL.Path == websocketPath, size >= fair.UnmeteredBytes && !v.take(s.buffers, size):
 		w.Header().Set("Connection", "close")
 		http.Error(w, "the node is busy, and this address has its share of it", http.StatusTooManyRequests)
 	default:
 		v.awaitClient()
 		next.ServeHTTP(v, r.WithContext(context.WithValue(r.Context(), visitKey{}, v)))
+	}
+}
+
+// awaitMessage gives up the room of a websocket's last message, and has the next take its own as it comes.
+func (s *shares) awaitMessage(socket context.Context) {
+	if conn := fair.ConnOf(socket); conn != nil {
+		conn.Meter(s.buffers, fair.Length)
 	}
 }
 

@@ -61,7 +61,7 @@ func newSite(t *testing.T, costly func() string, prepare ...func(*Server)) site 
 	}
 	require.NoError(t, server.Listen())
 	t.Cleanup(server.Close)
-	return site{t, server, events, server.listeners[1].Addr().String()}
+	return site{t, server, events, server.listeners[0].Addr().String()}
 }
 
 func (s site) dialer(from string) func(context.Context, string, string) (net.Conn, error) {

@@ -37,18 +37,15 @@ type socket struct {
 	conn          *websocket.Conn
 	open          context.Context
 	writing       sync.Mutex
+	unanswered    wait.Count
 }
 
 func (s *Server) websockets(routes Routes) http.HandlerFunc {
 	upgrader := websocket.Upgrader{CheckOrigin: func(*http.Request) bool { return true }} // as in CometBFT
 	return func(w http.ResponseWriter, r *http.Request) {
 		p := &socket{server: s, subscriptions: subscriptions{config: s.config, bus: routes.Events, tip: routes.Tip, speller: &s.speller}, subscribing: routes.Subscribing}
-		if conn := fair.ConnOf(r.Context()); conn != nil {
-			// Or else it could still bring transactions that a stopping node would not hand on.
-			defer context.AfterFunc(s.open, func() { _ = conn.Close() })()
-			if conn.Client().Public() {
-				p.subscriptions.budget = s.shares.public
-			}
+		if ClientOf(r.Context()).Public() {
+			p.subscriptions.budget = s.shares.public
 		}
 		var err error
 		if p.conn, err = upgrader.Upgrade(w, r, nil); err == nil { // or else the client has been told why not
@@ -66,6 +63,7 @@ func (p *socket) serve(ctx context.Context) {
 		_ = conn.Close()
 		_ = p.subscriptions.bus.UnsubscribeAll(context.Background(), p.GetRemoteAddr()) // fails if it never subscribed
 	}()
+	defer context.AfterFunc(p.server.open, p.part)()
 	go func() {
 		for wait.Sleep(ctx, pingEvery) && conn.WriteControl(websocket.PingMessage, nil, time.Now().Add(eventTimeout)) == nil {
 			continue
@@ -84,7 +82,15 @@ func (p *socket) serve(ctx context.Context) {
 		}
 		p.take(message)
 		p.awaitWrites()
+		p.server.shares.awaitMessage(ctx)
 	}
+}
+
+// part closes the socket at a stop, once its calls have their answers.
+func (p *socket) part() {
+	p.unanswered.Await(p.open)
+	_ = p.conn.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(websocket.CloseGoingAway, ErrStopping.Error()), time.Now().Add(eventTimeout))
+	_ = p.conn.Close()
 }
 
 // socketKey marks the context of a call that came by a websocket.
@@ -103,8 +109,13 @@ func (p *socket) take(message []byte) {
 		return
 	}
 	var call rpctypes.RPCRequest
-	unreadable := json.Unmarshal(message, &call)
+	unreadable := checkShape(message, 0)
+	if unreadable == nil {
+		unreadable = json.Unmarshal(message, &call)
+	}
+	p.unanswered.Enter()
 	respond := func(ctx context.Context) {
+		defer p.unanswered.Leave()
 		answer := func() []byte {
 			defer end()
 			if unreadable != nil {

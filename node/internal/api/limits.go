@@ -1,0 +1,120 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	gogoproto "github.com/cosmos/gogoproto/proto"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"example.org/changeover/internal/undecoded"
+	"example.org/changeover/node/internal/fair"
+)
+
+// A request can decode to many times its size, and a short one can ask for the whole state in one page.
+const (
+	decodedPerByte = 32
+	// A query that is larger than smallRequest, or asks for more than smallPage, runs as one of largeAtOnce. One above largeRequest runs alone.
+	smallRequest, largeRequest = 16 << 10, 1 << 20
+	smallPage, largestPage     = 1000, 50_000
+	largeAtOnce                = 4
+	// longestTurn keeps a query that is stuck from holding up the others.
+	longestTurn = time.Minute
+
+	// These are fields of the SDK's PageRequest and PageResponse.
+	limitField, nextKeyField = 3, 1
+)
+
+var errPageTooLarge = status.Errorf(codes.InvalidArgument, "the answer has more than %d items: ask for it in pages, with a pagination.limit of at most that", largestPage)
+
+// limits bound a query of the SDK's, whether that comes by gRPC, by REST or as an ABCI query.
+type limits struct {
+	large, largest *fair.Turns
+	pagings        sync.Map // by method, of those that exist
+}
+
+func newLimits() *limits {
+	return &limits{large: fair.NewTurns(largeAtOnce, longestTurn), largest: fair.NewTurns(1, longestTurn)}
+}
+
+type encodedHandler func(ctx context.Context, request []byte) (reply []byte, _ error)
+
+// within takes any limit for a page, since relayers ask for everything. It fails if there is too much, and never gives a part for the whole.
+func (l *limits) within(ctx context.Context, client fair.Client, method string, request []byte, answer encodedHandler) ([]byte, error) {
+	paging := l.pagingOf(method)
+	limit, err := paging.limitIn(request)
+	if err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "the request is malformed: %v", err)
+	}
+	if limit > smallPage || len(request) > smallRequest {
+		turns := l.large
+		if len(request) > largeRequest {
+			turns = l.largest
+		}
+		end, err := turns.Await(ctx, client)
+		if err != nil {
+			return nil, err
+		}
+		defer end()
+	}
+	if limit <= largestPage {
+		return answer(ctx, request)
+	}
+	reply, err := answer(ctx, paging.withLimit(request, largestPage))
+	if err == nil && paging.goesOn(reply) {
+		return nil, errPageTooLarge
+	}
+	return reply, err
+}
+
+// paging has the fields in which a method's request and reply speak of pages. They are 0 if it has none.
+type paging struct{ request, reply protowire.Number }
+
+func (l *limits) pagingOf(method string) paging {
+	name := protoreflect.FullName(strings.ReplaceAll(strings.TrimPrefix(method, "/"), "/", "."))
+	if known, found := l.pagings.Load(name); found {
+		return known.(paging)
+	}
+	found, _ := gogoproto.HybridResolver.FindDescriptorByName(name) // a store's path is no method
+	described, exists := found.(protoreflect.MethodDescriptor)
+	if !exists {
+		return paging{}
+	}
+	p := paging{fieldOf(described.Input(), "PageRequest"), fieldOf(described.Output(), "PageResponse")}
+	l.pagings.Store(name, p)
+	return p
+}
+
+func fieldOf(message protoreflect.MessageDescriptor, kind protoreflect.FullName) protowire.Number {
+	for i := range message.Fields().Len() {
+		if field := message.Fields().Get(i); field.Message() != nil && field.Message().FullName() == "cosmos.base.query.v1beta1."+kind {
+			return field.Number()
+		}
+	}
+	return 0
+}
+
+// limitIn takes the last, as a decoder does.
+func (p paging) limitIn(request []byte) (limit uint64, err error) {
+	if p.request != 0 {
+		err = undecoded.Each(request, undecoded.Path{p.request, limitField}, protowire.VarintType, func(value []byte) { limit, _ = protowire.ConsumeVarint(value) })
+	}
+	return limit, err
+}
+
+// withLimit says it again at the end, which a decoder merges with the rest.
+func (p paging) withLimit(request []byte, limit uint64) []byte {
+	page := protowire.AppendVarint(protowire.AppendTag(nil, limitField, protowire.VarintType), limit)
+	return protowire.AppendBytes(protowire.AppendTag(slices.Clip(request), p.request, protowire.BytesType), page)
+}
+
+func (p paging) goesOn(reply []byte) (more bool) {
+	err := undecoded.Each(reply, undecoded.Path{p.reply, nextKeyField}, protowire.BytesType, func(key []byte) { more = len(key) > 0 })
+	return more || err != nil
+}

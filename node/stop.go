@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/api"
+)
+
+const (
+	// stepTimeout bounds each step of a stop, and begins anew whenever the handing on gets further. longestStop bounds them all,
+	// and sets the time that deploy/ tells supervisors to allow. Giving up is no worse than a crash.
+	stepTimeout, longestStop = 10 * time.Second, 80 * time.Second
+	// closingTime is how long clients have to read their last answers.
+	closingTime = 2 * time.Second
+)
+
+var errUncleanStop = errors.New("gave up waiting for a clean stop: start the node again, since it may not have handed on the transactions that it accepted")
+
+// stop is the whole order of a clean stop, but that its callers then close the stores. No client can hold up a step for long.
+// The node follows the chain until the tasks end, so that blocks can answer and take what it has accepted.
+func (f *follower) stop(servers *api.Servers, endTasks func()) (failure error) {
+	progress := func() { wait.Ring(f.StillParting) }
+	for _, step := range []struct {
+		name string
+		take func()
+	}{
+		{"refuse broadcasts", f.front.StopTaking},
+		{"send peers the mempool", f.mempool.HandOn},
+		{"answer waiting broadcasts", f.front.AnswerAll},
+		{"close the servers", func() { f.closeServers(servers) }},
+		{"hand on accepted transactions", func() { f.front.HandOn(progress) }},
+		{"wait for running calls", func() { f.rpc.Wait(); failure = servers.Wait() }},
+		{"end the tasks", endTasks},
+		{"stop CometBFT", func() { failure = errors.Join(failure, f.stopComet()) }},
+	} {
+		f.Log.Info("Stopping", "step", step.name)
+		progress()
+		step.take()
+	}
+	progress()
+	return failure
+}
+
+func (f *follower) closeServers(servers *api.Servers) {
+	ctx, cancel := context.WithTimeout(context.Background(), closingTime)
+	defer cancel()
+	var closing sync.WaitGroup
+	closing.Go(func() { f.rpc.Shutdown(ctx) })
+	closing.Go(func() { servers.Shutdown(ctx) })
+	closing.Wait()
+}
+
+func (f *follower) stopComet() error {
+	if f.parts.Stopped != nil {
+		defer f.parts.Stopped()
+	}
+	return f.cmt.Stop()
+}
+
+// awaitStop fails only if the stop was not clean. What is interrupted by one, such as a join, may end with any error.
+func (n *node) awaitStop(ended <-chan error) error {
+	for overdue := time.After(longestStop); ; {
+		select {
+		case err := <-ended:
+			n.Log.Info("Stopped", "err", err)
+			return nil
+		case err := <-n.Recovery.Quits():
+			return err
+		case <-n.StillParting:
+			continue
+		case <-time.After(stepTimeout):
+		case <-overdue:
+		}
+		n.Log.Error("Gave up waiting for a clean stop")
+		return errUncleanStop
+	}
+}
