@@ -46,7 +46,7 @@ func (s *Store) query(request *types.RequestQuery) (response *types.ResponseQuer
 		return nil, errorsmod.Wrapf(types.ErrUnknownRequest, "no such store: %s", name)
 	}
 	if question == "subspace" {
-		response.Value, err = subspace(committed, request.Data)
+		response.Value, err = Subspace(committed.Iterator(request.Data, types.PrefixEndBytes(request.Data), true))
 		return response, err
 	}
 	if response.Value, err = committed.Get(request.Data); err != nil || !request.Prove {
@@ -96,8 +96,11 @@ func commitInfo(manifest tree.Manifest) types.CommitInfo {
 	return info
 }
 
-// subspace returns every entry under a prefix as the message Pairs, whose type the SDK does not export.
-func subspace(committed *tree.Reader, prefix []byte) ([]byte, error) {
+// subspaceBytes bounds the memory of an answer that has no pages and no gas, and the time for which it keeps a block waiting.
+const subspaceBytes = 8 << 20
+
+// Subspace returns all of an iterator's entries as the message Pairs, whose type the SDK does not export, or fails if they are too many. It closes the iterator.
+func Subspace(entries types.Iterator) ([]byte, error) {
 	field := func(to []byte, number protowire.Number, content []byte) []byte {
 		if len(content) == 0 {
 			return to
@@ -105,10 +108,11 @@ func subspace(committed *tree.Reader, prefix []byte) ([]byte, error) {
 		return protowire.AppendBytes(protowire.AppendTag(to, number, protowire.BytesType), content)
 	}
 	pairs := []byte{}
-	entries := committed.Iterator(prefix, types.PrefixEndBytes(prefix), true)
 	defer entries.Close()
 	for ; entries.Valid(); entries.Next() {
-		pairs = field(pairs, 1, field(field(nil, 1, entries.Key()), 2, entries.Value()))
+		if pairs = field(pairs, 1, field(field(nil, 1, entries.Key()), 2, entries.Value())); len(pairs) > subspaceBytes {
+			return nil, errorsmod.Wrapf(types.ErrInvalidRequest, "there are more than %d MB under this prefix: ask for longer prefixes, or use the module's query, which has pages", subspaceBytes>>20)
+		}
 	}
 	return pairs, entries.Error()
 }

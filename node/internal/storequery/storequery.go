@@ -18,6 +18,8 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/cosmos/iavl"
+
+	"example.org/changeover/internal/multistore"
 )
 
 // ABCI returns an application as CometBFT calls it.
@@ -96,7 +98,12 @@ func read(tree *iavlstore.Store, req *storetypes.RequestQuery) (res *abci.Respon
 	if err != nil {
 		return lacking(req.Height)
 	}
-	found, err := version.Query(req)
+	found := &storetypes.ResponseQuery{Key: req.Data, Height: req.Height}
+	if req.Path == "/subspace" && len(req.Data) > 0 { // which the SDK would read whole, however large
+		found.Value, err = multistore.Subspace(storetypes.KVStorePrefixIterator(version, req.Data))
+	} else {
+		found, err = version.Query(req)
+	}
 	if err != nil {
 		return sdkerrors.QueryResult(err, false)
 	}

@@ -90,3 +90,17 @@ func TestAKeyIsNotCalledAbsentAtTheHeightOfAnImportedRoot(t *testing.T) {
 		assert.True(t, res.IsErr(), req.String())
 	}
 }
+
+func TestAPrefixWithTooMuchUnderItIsRefused(t *testing.T) {
+	app := openBank(t)
+	for i := range byte(9) {
+		app.store.GetKVStore(bank).Set([]byte{1, i}, make([]byte, 1<<20))
+	}
+	app.store.Commit()
+	for prefix, refused := range map[string]bool{"\x01": true, "\x01\x02": false} {
+		res, err := app.Query(t.Context(), &abci.RequestQuery{Path: "/store/bank/subspace", Data: []byte(prefix)})
+		require.NoError(t, err)
+		require.Equal(t, refused, res.IsErr(), res.Log)
+		require.Equal(t, refused, len(res.Value) == 0)
+	}
+}
