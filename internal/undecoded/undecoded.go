@@ -3,8 +3,11 @@ package undecoded
 
 import "google.golang.org/protobuf/encoding/protowire"
 
+// A Number is a field's.
+type Number = protowire.Number
+
 // A Path has the numbers of the fields that lead to one.
-type Path = []protowire.Number
+type Path = []Number
 
 // Each shows visit every value of one wire type at a path, without its tag or length. It fails if a message on the way is malformed.
 func Each(message []byte, path Path, wanted protowire.Type, visit func(value []byte)) error {

@@ -6,6 +6,7 @@ import (
 	"net"
 
 	"github.com/cometbft/cometbft/p2p"
+	p2pconn "github.com/cometbft/cometbft/p2p/conn"
 
 	"example.org/changeover/internal/compat/internal/private"
 )
@@ -73,4 +74,18 @@ func ListenerOf(sw *p2p.Switch) net.Listener {
 		return *unlimited
 	}
 	return *listener
+}
+
+// LimitMessages lowers the size at which one peer's connection gives up on a message of a channel, and drops the peer.
+// The peer must not have started. It reports false, and changes nothing, if the peer is not one of CometBFT's own.
+func LimitMessages(peer p2p.Peer, channel byte, bytes int) bool {
+	channels, err := private.Field[map[byte]*p2pconn.Channel](peer, "mconn", "channelsIdx")
+	if err != nil {
+		return false
+	}
+	most, err := private.Field[int]((*channels)[channel], "desc", "RecvMessageCapacity")
+	if err == nil {
+		*most = min(*most, bytes)
+	}
+	return err == nil
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"example.org/changeover/internal/undecoded"
 )
 
 const (
@@ -37,63 +39,31 @@ var listLimits = []struct {
 // of their items takes more than minItemBytes, so a message's own size bounds them.
 const minItemBytes = 32
 
-var itemLists = [][]protowire.Number{
-	{2, 3, 1},                   // Response.Sets.Validators
-	{2, 2, 2, 6},                // Response.Blocks.Commit.Signatures
-	{2, 2, 3, 1},                // Response.Blocks.Evidence
-	{2, 2, 3, 1, 2, 1, 1, 2, 4}, // the signatures of an attack's conflicting block
-	{2, 2, 3, 1, 2, 1, 2, 1},    // that block's validators
-	{2, 2, 3, 1, 2, 3},          // an attack's byzantine validators
-	{2, 4, 2, 2, 4},             // Response.Emissions.Tx.Proof.Aunts
-	{2, 4, 2, 6, 4},             // Response.Emissions.Tx.ResultProof.Aunts
-	{2, 4, 2, 7},                // Response.Emissions.Tx.Landmarks
-	{2, 4, 2, 7, 2},             // Response.Emissions.Tx.Landmarks.Aunts
-}
+var itemLists = append([]undecoded.Path{
+	{2, 3, 1},       // Response.Sets.Validators
+	{2, 2, 2, 6},    // Response.Blocks.Commit.Signatures
+	{2, 4, 2, 2, 4}, // Response.Emissions.Tx.Proof.Aunts
+	{2, 4, 2, 6, 4}, // Response.Emissions.Tx.ResultProof.Aunts
+	{2, 4, 2, 7},    // Response.Emissions.Tx.Landmarks
+	{2, 4, 2, 7, 2}, // Response.Emissions.Tx.Landmarks.Aunts
+}, undecoded.EvidenceLists(2, 2, 3)...) // Response.Blocks.Evidence
 
 func checkListLimits(message []byte) error {
 	for _, limit := range listLimits {
-		if n, err := countFields(message, limit.path); err != nil {
+		if n, err := undecoded.Count(message, limit.path); err != nil {
 			return err
 		} else if n > limit.most {
 			return fmt.Errorf("a list of %d items, where at most %d are allowed", n, limit.most)
 		}
 	}
-	items := 0
-	for _, path := range itemLists {
-		n, err := countFields(message, path)
-		if err != nil {
-			return err
-		}
-		items += n
+	items, err := undecoded.Count(message, itemLists...)
+	if err != nil {
+		return err
 	}
 	if most := len(message) / minItemBytes; items > most {
 		return fmt.Errorf("%d keys, signatures and hashes, where there is room for at most %d", items, most)
 	}
 	return nil
-}
-
-func countFields(message []byte, path []protowire.Number) (int, error) {
-	if len(path) == 0 {
-		return 1, nil
-	}
-	total := 0
-	for len(message) > 0 {
-		number, kind, length := protowire.ConsumeField(message)
-		if length < 0 {
-			return 0, protowire.ParseError(length)
-		}
-		if number == path[0] && kind == protowire.BytesType {
-			_, _, tagLength := protowire.ConsumeTag(message)
-			inner, _ := protowire.ConsumeBytes(message[tagLength:])
-			n, err := countFields(inner, path[1:])
-			if err != nil {
-				return 0, err
-			}
-			total += n
-		}
-		message = message[length:]
-	}
-	return total, nil
 }
 
 // answer builds the response to a peer's request.

@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -240,33 +239,4 @@ func (r *Reactor) judgeProbe(peer p2p.Peer, height int64, last *cmtproto.Commit)
 	} else if state != nil {
 		state.reach = nearest
 	}
-}
-
-var errTooManySignatures = errors.New("a block has more signatures than there can be validators")
-
-// FilterMsgBytes lets in the blocks that CometBFT does not know were asked for, within the bounds that it sets for its own.
-func (r *Reactor) FilterMsgBytes(channel byte, peer p2p.Peer, message []byte) error {
-	if isStockAnswer(message) {
-		return nil
-	}
-	r.mu.Lock()
-	state := r.peers[peer]
-	// Block sync asks two peers for a block, and forgets that once it has applied the first copy.
-	expected := state != nil && (state.open != 0 || state.told != Report{} || state.dismissed || state.supplies.Load())
-	r.mu.Unlock()
-	if !expected {
-		return r.BlockSyncReactor.FilterMsgBytes(channel, peer, message)
-	}
-	var counts blocksyncproto.SigCountMessage
-	if err := counts.Unmarshal(message); err != nil {
-		return err
-	}
-	if response := counts.BlockResponse; response != nil {
-		block, extended := response.Block, response.ExtCommit
-		if block != nil && block.LastCommit != nil && len(block.LastCommit.Signatures) > cmttypes.MaxVotesCount ||
-			extended != nil && len(extended.ExtendedSignatures) > cmttypes.MaxVotesCount {
-			return errTooManySignatures
-		}
-	}
-	return nil
 }

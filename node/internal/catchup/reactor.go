@@ -110,6 +110,7 @@ func (r *Reactor) Run(ctx context.Context, view func() View) {
 
 // InitPeer counts the connection as the first question, since a peer reports as soon as it is made.
 func (r *Reactor) InitPeer(peer p2p.Peer) p2p.Peer {
+	r.limitBlocks(peer)
 	if info, ok := peer.NodeInfo().(p2p.DefaultNodeInfo); ok && info.HasChannel(comet.BlockSyncChannel) {
 		r.mu.Lock()
 		r.peers[peer] = &peerState{asked: time.Now(), probe: probe{sent: time.Now(), reach: farthest}}
