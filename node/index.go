@@ -54,9 +54,6 @@ func (f *follower) openOutcomes() error {
 			return err
 		}
 	}
-	if !f.feedsSQL() {
-		f.listeners = outcome.PublishLate(executor, f.cmt.EventBus())
-	}
 	*f.finder = txindex.Finder{
 		Index: f.index, Tip: f.tip, Blocks: f.env.BlockStore, InitialHeight: f.Genesis.InitialHeight, Mempool: doubts{f}, Waiters: f.waiters,
 	}

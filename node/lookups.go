@@ -24,9 +24,7 @@ func (f *follower) plugInLookups(a *api.API) {
 		Env: f.finder.Serve,
 		Routes: func(routes *rpc.Routes, env *rpccore.Environment) {
 			routes.Shortcuts = append(routes.Shortcuts, outcome.ShareReplies(f.env.BlockStore, f.results, f.tip.Vouched))
-			if f.listeners != nil {
-				routes.Subscribing = f.listeners.Subscribing
-			}
+			routes.Subscribing, routes.AdmitSubscriber = f.events.Subscribing, f.events.AdmitSubscriber
 			f.shelf.Serve(routes.Stock, env)
 			history.ServeByHash(routes.Stock, env, f.tip, f.Genesis.InitialHeight)
 			routes.Stock["block_search"] = rpcserver.NewRPCFunc(txindex.WholePages(env, env.BlockStore), "query,page,per_page,order_by")

@@ -47,7 +47,7 @@ func (f *follower) postSetup(app servertypes.Application) api.PostSetup {
 			}
 			return nil
 		})
-		self := rpc.Subscribing{Client: ownClient{clientCtx.Client.(rpcclient.Client), f}, Bus: f.env.EventBus, Tip: f.tip, Fail: fail}
+		self := rpc.Subscribing{Client: ownClient{clientCtx.Client.(rpcclient.Client), f}, Bus: f.env.EventBus, Fail: fail}
 		offer := func(tx []byte) error { return f.mempool.Admit(ctx, mempool.Offer{Tx: tx, Since: time.Now()}) }
 		keep := func(ctx context.Context, tx []byte) error { return f.front.Keep(ctx, tx) }
 		return f.options.PostSetup(serverCtx, clientCtx.WithClient(self), context.WithValue(ctx, runningKey{}, Running{app, offer, keep}), servers)

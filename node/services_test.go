@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"testing"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/internal/testport"
 )
 
 // postREST returns a broadcast's code, or the gateway's error.
@@ -54,10 +52,7 @@ func (p *process) codeByREST(address string, tx []byte) (code uint32) {
 
 func TestAWalletGetsItsCodeByGRPCAndRESTThoughOthersFloodThem(t *testing.T) {
 	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
-		p, rest, saved := nodes[0], testport.Reserve(t), payment(t, 1)
-		settings, _ := os.ReadFile(p.path("config", "app.toml")) // a fast node has none
-		settings = fmt.Appendf(settings, "\n[api]\nenable = true\naddress = 'tcp://%s'\n", rest)
-		require.NoError(t, os.WriteFile(p.path("config", "app.toml"), settings, 0o600))
+		p, rest, saved := nodes[0], nodes[0].serveREST(), payment(t, 1)
 		start(p)
 		require.Zero(t, p.codeByREST(rest, saved))
 		p.awaitSaved(saved)

@@ -25,7 +25,7 @@ func (a *API) Routes() rpc.Routes {
 		}
 		return &coretypes.ResultABCIQuery{Response: *res}, nil
 	}
-	routes := rpc.Routes{Stock: env.GetRoutes(), Events: env.EventBus, Tip: a.tip, Time: a.tip.ValidatorsTime}
+	routes := rpc.Routes{Stock: env.GetRoutes(), Events: env.EventBus, Time: a.tip.ValidatorsTime}
 	if a.home.Comet.RPC.Unsafe {
 		env.AddUnsafeRoutes(routes.Stock)
 	}

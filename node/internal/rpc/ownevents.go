@@ -10,8 +10,6 @@ import (
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
-
-	"example.org/changeover/node/internal/tip"
 )
 
 // mostUnread is how far a subscriber within the process may fall behind.
@@ -25,7 +23,6 @@ var ErrUnread = errors.New("one of the chain's own servers is too far behind wit
 type Subscribing struct {
 	rpcclient.Client
 	Bus *cmttypes.EventBus
-	Tip *tip.Tip
 	// Fail must stop the subscriber. Such a server never subscribes again, so its clients would take a gap in its events for the truth.
 	Fail func(error)
 }
@@ -59,33 +56,24 @@ func (s Subscribing) Subscribe(ctx context.Context, subscriber, query string, _ 
 
 // relay is always ready for the bus, which would otherwise hold up blocks.
 func (s Subscribing) relay(from cmttypes.Subscription, query string, to chan<- coretypes.ResultEvent) {
-	type unread struct {
-		pubsub.Message
-		height int64
-	}
-	var queue []unread
-	gate := subscriptions{tip: s.Tip}
+	var queue []pubsub.Message
 	for {
-		var vouched <-chan struct{}
 		var reader chan<- coretypes.ResultEvent
 		var next coretypes.ResultEvent
 		if len(queue) > 0 {
-			if vouched = gate.withholds(queue[0].height); vouched == nil {
-				reader, next = to, coretypes.ResultEvent{Query: query, Data: queue[0].Data(), Events: queue[0].Events()}
-			}
+			reader, next = to, coretypes.ResultEvent{Query: query, Data: queue[0].Data(), Events: queue[0].Events()}
 		}
 		select {
 		case <-from.Canceled():
 			return
-		case <-vouched:
 		case reader <- next:
-			queue[0], queue = unread{}, queue[1:]
+			queue[0], queue = pubsub.Message{}, queue[1:]
 		case event := <-from.Out():
 			if len(queue) == mostUnread {
 				queue, to = nil, nil
 				s.Fail(ErrUnread)
 			} else if to != nil {
-				queue = append(queue, unread{event, gate.heightOf(event)})
+				queue = append(queue, event)
 			}
 		}
 	}

@@ -8,15 +8,11 @@ import (
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/node/internal/tip"
 )
 
-// ownSubscriber has been sent the events of so many transactions of block 5, which is not vouched for yet.
-func ownSubscriber(t *testing.T, txs int, fail func(error)) (Subscribing, <-chan coretypes.ResultEvent) {
-	s := Subscribing{Bus: cmttypes.NewEventBus(), Tip: tip.New(4), Fail: fail}
-	s.Tip.Executing(5)
-	s.Tip.Commit(tip.Block{Height: 5})
+// ownSubscriber has been sent the events of so many transactions of block 5.
+func ownSubscriber(t *testing.T, txs int, fail func(error)) <-chan coretypes.ResultEvent {
+	s := Subscribing{Bus: cmttypes.NewEventBus(), Fail: fail}
 	require.NoError(t, s.Bus.Start())
 	t.Cleanup(func() { require.NoError(t, s.Bus.Stop()) })
 	events, err := s.Subscribe(t.Context(), "a server", "tm.event='Tx'", 1)
@@ -25,19 +21,13 @@ func ownSubscriber(t *testing.T, txs int, fail func(error)) (Subscribing, <-chan
 		require.NoError(t, s.Bus.PublishEventTx(cmttypes.EventDataTx{TxResult: abci.TxResult{Height: 5, Index: i}}))
 	}
 	synctest.Wait()
-	return s, events
+	return events
 }
 
-func TestAChainsOwnServerHearsAllOfABlockOnceItIsVouchedFor(t *testing.T) {
+func TestAChainsOwnServerHearsAllOfABlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const txs = 2 * burstEvents
-		s, events := ownSubscriber(t, txs, func(err error) { t.Error(err) })
-		select {
-		case <-events:
-			t.Fatal("it heard of a block that nobody has vouched for")
-		default:
-		}
-		s.Tip.Vouch(5)
+		events := ownSubscriber(t, txs, func(err error) { t.Error(err) })
 		for i := range uint32(txs) {
 			require.Equal(t, i, (<-events).Data.(cmttypes.EventDataTx).Index)
 		}

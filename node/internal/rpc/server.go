@@ -24,7 +24,6 @@ import (
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/serving"
-	"example.org/changeover/node/internal/tip"
 )
 
 const (
@@ -44,8 +43,8 @@ type Routes struct {
 	Lookups *Lookups
 	// Events feeds the websocket. Without it there is none.
 	Events *cmttypes.EventBus
-	// Tip, if set, keeps back the events of a block until that is vouched for.
-	Tip *tip.Tip
+	// AdmitSubscriber, if set, may refuse a subscription.
+	AdmitSubscriber func() error
 	// Subscribing, if set, is called before a client that has no budget subscribes, and done afterwards.
 	Subscribing func(client, query string) (done func())
 	// Time, if set, is told with each answer.
@@ -68,6 +67,7 @@ type Server struct {
 	open      context.Context // until the stop
 	end       context.CancelFunc
 	underway  wait.Count
+	sockets   atomic.Uint64 // how many there have been
 }
 
 // NewServer returns a server that is not listening yet.

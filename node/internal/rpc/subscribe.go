@@ -16,7 +16,6 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/fair"
-	"example.org/changeover/node/internal/tip"
 )
 
 // These are as in CometBFT.
@@ -26,7 +25,7 @@ const (
 )
 
 // A block's events come all at once, faster than they can be encoded, and CometBFT's buffer is for 200.
-// So a client that is not public may be behind by a full block's, but not for long, since events take memory.
+// So a client may be behind by a full block's, but not for long, since events take memory.
 const (
 	burstEvents = 1 << 14
 	burstTime   = 10 * time.Second
@@ -37,15 +36,16 @@ const (
 type subscriptions struct {
 	config  *cmtconfig.RPCConfig
 	bus     *cmttypes.EventBus
-	tip     *tip.Tip
 	speller *speller
+	// subscriber names one websocket. Its address would not: all that come by a Unix socket have the same.
+	subscriber string
 	// budget is for public addresses, and nil for the operator's own. CometBFT encodes every event at once, afresh
 	// for each subscriber, and a large block takes seconds. Here each of the public's waits for its turn.
 	budget *fair.Budget
 }
 
 func (s subscriptions) subscribe(call *rpctypes.Context, text string) (*coretypes.ResultSubscribe, error) {
-	config, subscriber := s.config, call.RemoteAddr()
+	config, subscriber := s.config, s.subscriber
 	switch {
 	case config.MaxSubscriptionClients == 0 || s.bus.NumClientSubscriptions(subscriber) >= config.MaxSubscriptionsPerClient:
 		return nil, errors.New("the node takes no more subscriptions on this connection")
@@ -56,11 +56,8 @@ func (s subscriptions) subscribe(call *rpctypes.Context, text string) (*coretype
 	if err != nil {
 		return nil, fmt.Errorf("the query cannot be parsed: %w", err)
 	}
-	open, room := call.Context(), config.SubscriptionBufferSize
-	if s.budget == nil {
-		room += burstEvents
-	}
-	subscription, err := s.bus.Subscribe(open, subscriber, wanted, room)
+	open := call.Context()
+	subscription, err := s.bus.Subscribe(open, subscriber, wanted, config.SubscriptionBufferSize+burstEvents)
 	if err != nil {
 		return nil, err
 	}
@@ -77,25 +74,7 @@ func (s subscriptions) subscribe(call *rpctypes.Context, text string) (*coretype
 // forward returns nil if it was the client that ended the subscription. It never goes on past an event that it could not send.
 func (s subscriptions) forward(open context.Context, call *rpctypes.Context, text string, subscription cmttypes.Subscription) error {
 	var behindSince time.Time
-	var queue []pubsub.Message // the next to send, and any that came while a block's were kept back
-	var needed int64           // by the first of those
-	for subscription.Err() == nil {
-		coming := subscription.Out()
-		var vouched <-chan struct{}
-		if len(queue) > 0 {
-			if vouched = s.withholds(needed); vouched == nil {
-				if err := s.send(open, call, text, queue[0]); err != nil {
-					return err
-				}
-				if queue[0], queue = (pubsub.Message{}), queue[1:]; len(queue) > 0 {
-					needed = s.heightOf(queue[0])
-				}
-				continue
-			}
-			if behindSince = (time.Time{}); len(queue) >= burstEvents {
-				coming = nil
-			}
-		}
+	for coming := subscription.Out(); subscription.Err() == nil; {
 		select {
 		case <-open.Done():
 			return open.Err()
@@ -103,7 +82,6 @@ func (s subscriptions) forward(open context.Context, call *rpctypes.Context, tex
 			if subscription.Err() == nil {
 				return errors.New("the node is stopping")
 			}
-		case <-vouched:
 		case event := <-coming:
 			switch {
 			case len(coming) <= s.config.SubscriptionBufferSize:
@@ -113,8 +91,8 @@ func (s subscriptions) forward(open context.Context, call *rpctypes.Context, tex
 			case time.Since(behindSince) > burstTime:
 				return pubsub.ErrOutOfCapacity
 			}
-			if queue = append(queue, event); len(queue) == 1 {
-				needed = s.heightOf(event)
+			if err := s.send(open, call, text, event); err != nil {
+				return err
 			}
 		}
 	}
@@ -145,36 +123,4 @@ func (s subscriptions) send(open context.Context, call *rpctypes.Context, text s
 	ctx, cancel := context.WithTimeout(open, eventTimeout)
 	defer cancel()
 	return call.WSConn.WriteRPCResponse(ctx, answer)
-}
-
-// heightOf returns the block that an event tells the outcome of, or leads a client to ask about. It is 0 for those of consensus.
-func (s subscriptions) heightOf(event pubsub.Message) int64 {
-	if s.tip == nil {
-		return 0
-	}
-	switch data := event.Data().(type) {
-	case cmttypes.EventDataTx:
-		return data.Height
-	case cmttypes.EventDataNewBlockEvents:
-		return data.Height
-	case cmttypes.EventDataNewBlock:
-		return data.Block.Height
-	case cmttypes.EventDataNewBlockHeader:
-		return data.Header.Height
-	case cmttypes.EventDataValidatorSetUpdates: // which names none
-		return s.tip.Last().Height
-	default:
-		return 0
-	}
-}
-
-// withholds returns nil if a block is vouched for, and otherwise what is closed when that may have changed.
-func (s subscriptions) withholds(height int64) <-chan struct{} {
-	if height == 0 {
-		return nil
-	}
-	if next := s.tip.NextVouched(); s.tip.Vouched() < height {
-		return next
-	}
-	return nil
 }

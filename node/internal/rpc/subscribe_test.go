@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"net"
 	"runtime"
 	"strings"
 	"testing"
@@ -19,7 +20,6 @@ import (
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
-	"example.org/changeover/node/internal/tip"
 )
 
 // subscribeToTxs returns a function that requires the next message to be no error.
@@ -129,30 +129,49 @@ func TestASubscriberThatMissesEventsIsTold(t *testing.T) {
 	}
 }
 
-// A public subscriber's buffer is smaller than the block.
-func TestABlocksEventsWaitUntilItIsVouchedForAndNoneIsLost(t *testing.T) {
+// The buffer that config.toml gives is smaller than the block.
+func TestAPublicSubscriberLosesNoneOfABlocksEvents(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const txs = 1000
-		bus, chain := cmttypes.NewEventBus(), tip.New(4)
+		bus := cmttypes.NewEventBus()
 		require.NoError(t, bus.Start())
 		defer func() { require.NoError(t, bus.Stop()) }()
-		socket := &slowSocket{open: t.Context(), takes: []time.Duration{0}, sent: make(chan rpctypes.RPCResponse, txs+1)}
+		socket := &slowSocket{open: t.Context(), takes: []time.Duration{time.Second, 0}, sent: make(chan rpctypes.RPCResponse, txs)}
 		call := &rpctypes.Context{JSONReq: &rpctypes.RPCRequest{ID: rpctypes.JSONRPCIntID(7)}, WSConn: socket}
-		_, err := subscriptions{config: cmtconfig.DefaultRPCConfig(), bus: bus, speller: &speller{}, tip: chain, budget: fair.NewBudget(1)}.subscribe(call, "tm.event EXISTS")
+		_, err := subscriptions{config: cmtconfig.DefaultRPCConfig(), bus: bus, speller: &speller{}, budget: fair.NewBudget(1)}.subscribe(call, "tm.event EXISTS")
 		require.NoError(t, err)
-		chain.Executing(5)
-		chain.Commit(tip.Block{Height: 5})
-		require.NoError(t, bus.PublishEventValidatorSetUpdates(cmttypes.EventDataValidatorSetUpdates{}))
 		for range txs {
-			synctest.Wait()
 			require.NoError(t, bus.PublishEventTx(cmttypes.EventDataTx{TxResult: abci.TxResult{Height: 5}}))
 		}
-		time.Sleep(time.Hour)
-		require.Empty(t, socket.sent)
-		chain.Vouch(5)
-		time.Sleep(time.Hour)
-		for range txs + 1 {
+		for range txs {
 			require.Nil(t, (<-socket.sent).Error)
 		}
 	})
+}
+
+func TestOnAUnixSocketEachWebsocketHasItsOwnSubscriptions(t *testing.T) {
+	t.Chdir(t.TempDir()) // since a socket's path must be short
+	s := newSite(t, nil, func(server *Server) { server.config.ListenAddress = "unix://rpc" })
+	subscribe := func() *websocket.Conn {
+		dialer := websocket.Dialer{NetDial: func(string, string) (net.Conn, error) { return net.Dial("unix", s.address) }}
+		socket, response, err := dialer.Dial("ws://node"+websocketPath, nil)
+		require.NoError(t, errors.Join(err, response.Body.Close(), socket.SetReadDeadline(time.Now().Add(20*time.Second))))
+		t.Cleanup(func() { _ = socket.Close() })
+		require.NotContains(t, ask(t, socket, `{"jsonrpc":"2.0","id":7,"method":"subscribe","params":["tm.event='Tx'"]}`), "error")
+		return socket
+	}
+	staying, leaving := subscribe(), subscribe()
+	require.NoError(t, leaving.Close())
+	require.Eventually(t, func() bool { return s.events.NumClients() < 2 }, 20*time.Second, time.Millisecond)
+	require.NoError(t, s.events.PublishEventTx(cmttypes.EventDataTx{}))
+	_, event, err := staying.ReadMessage()
+	require.NoError(t, err)
+	require.Contains(t, string(event), "tendermint/event/Tx")
+}
+
+func ask(t *testing.T, socket *websocket.Conn, call string) string {
+	require.NoError(t, socket.WriteMessage(websocket.TextMessage, []byte(call)))
+	_, answer, err := socket.ReadMessage()
+	require.NoError(t, err)
+	return string(answer)
 }

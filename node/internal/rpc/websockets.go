@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -33,7 +34,7 @@ const controlRest = 100 * time.Millisecond
 type socket struct {
 	server        *Server
 	subscriptions subscriptions // with a budget, if the address is public
-	subscribing   func(client, query string) (done func())
+	routes        *Routes
 	conn          *websocket.Conn
 	open          context.Context
 	writing       sync.Mutex
@@ -43,7 +44,8 @@ type socket struct {
 func (s *Server) websockets(routes Routes) http.HandlerFunc {
 	upgrader := websocket.Upgrader{CheckOrigin: func(*http.Request) bool { return true }} // as in CometBFT
 	return func(w http.ResponseWriter, r *http.Request) {
-		p := &socket{server: s, subscriptions: subscriptions{config: s.config, bus: routes.Events, tip: routes.Tip, speller: &s.speller}, subscribing: routes.Subscribing}
+		name := fmt.Sprint("websocket ", s.sockets.Add(1))
+		p := &socket{server: s, routes: &routes, subscriptions: subscriptions{config: s.config, bus: routes.Events, speller: &s.speller, subscriber: name}}
 		if ClientOf(r.Context()).Public() {
 			p.subscriptions.budget = s.shares.public
 		}
@@ -61,7 +63,7 @@ func (p *socket) serve(ctx context.Context) {
 	defer func() {
 		cancel()
 		_ = conn.Close()
-		_ = p.subscriptions.bus.UnsubscribeAll(context.Background(), p.GetRemoteAddr()) // fails if it never subscribed
+		_ = p.subscriptions.bus.UnsubscribeAll(context.Background(), p.subscriptions.subscriber) // fails if it never subscribed
 	}()
 	defer context.AfterFunc(p.server.open, p.part)()
 	go func() {
@@ -154,15 +156,20 @@ func (p *socket) answer(ctx context.Context, call rpctypes.RPCRequest, message [
 }
 
 func (p *socket) changeSubscriptions(call rpctypes.RPCRequest) (any, error) {
-	bus, text := p.subscriptions.bus, ""
+	bus, subscriber, text := p.subscriptions.bus, p.subscriptions.subscriber, ""
 	switch {
 	case call.Method == "unsubscribe_all":
-		return &coretypes.ResultUnsubscribe{}, bus.UnsubscribeAll(p.open, p.GetRemoteAddr())
+		return &coretypes.ResultUnsubscribe{}, bus.UnsubscribeAll(p.open, subscriber)
 	case !Params(call, "query", &text):
 		return nil, errors.New("the call takes one parameter, a query")
 	case call.Method == "subscribe":
-		if p.subscribing != nil && p.subscriptions.budget == nil {
-			defer p.subscribing(p.GetRemoteAddr(), text)()
+		if admit := p.routes.AdmitSubscriber; admit != nil {
+			if err := admit(); err != nil {
+				return nil, err
+			}
+		}
+		if p.routes.Subscribing != nil && p.subscriptions.budget == nil {
+			defer p.routes.Subscribing(subscriber, text)()
 		}
 		return p.subscriptions.subscribe(&rpctypes.Context{JSONReq: &call, WSConn: p}, text)
 	}
@@ -170,7 +177,7 @@ func (p *socket) changeSubscriptions(call rpctypes.RPCRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &coretypes.ResultUnsubscribe{}, bus.Unsubscribe(p.open, p.GetRemoteAddr(), wanted)
+	return &coretypes.ResultUnsubscribe{}, bus.Unsubscribe(p.open, subscriber, wanted)
 }
 
 func encodeAnswer(answer rpctypes.RPCResponse) []byte {
