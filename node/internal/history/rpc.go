@@ -46,7 +46,7 @@ func orShelved[R any](s *Shelf, env *rpccore.Environment, height *int64,
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, f := range s.folders {
-		if f.blocks == nil {
+		if !s.has(f, *height, env.BlockStore.Height()) {
 			continue
 		}
 		former := &rpccore.Environment{BlockStore: f.blocks, StateStore: f.states, Logger: env.Logger}

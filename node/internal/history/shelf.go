@@ -20,23 +20,25 @@ import (
 // Shelf is the databases that a node had before it fetched a newer state. Each such time
 // has a folder, which is named for a height that none of its blocks is above.
 type Shelf struct {
-	header func(height int64) *cmttypes.Header
-	first  int64 // the chain's first block
-	data   *datadir.Data
-	keep   Retention
-	log    log.Logger
+	header  func(height int64) *cmttypes.Header
+	chainID string
+	first   int64 // the chain's first block
+	data    *datadir.Data
+	keep    Retention
+	log     log.Logger
 
 	mu      sync.RWMutex
 	folders []*folder
 }
 
 type folder struct {
-	name   string
-	height int64
-	empty  bool // of blocks and of states, as a node leaves it that joins for the first time
-	dbs    []dbm.DB
-	blocks *comet.BlockStore // nil if it is damaged: the files are kept all the same
-	states comet.StateStore
+	name    string
+	height  int64
+	empty   bool // of blocks and of states, as a node leaves it that joins for the first time
+	foreign bool // its blocks are a former chain's: they are neither served nor deleted
+	dbs     []dbm.DB
+	blocks  *comet.BlockStore // nil if it is damaged: the files are kept all the same
+	states  comet.StateStore
 }
 
 // Entries are those of the data directory that may hold what is to be kept.
@@ -63,14 +65,17 @@ func Open(h *home.Home, height int64, header func(height int64) *cmttypes.Header
 	if err != nil {
 		return nil, err
 	}
-	s := &Shelf{header: header, first: h.Genesis.InitialHeight, data: data, keep: keep, log: logger}
+	s := &Shelf{header: header, chainID: h.Genesis.ChainID, first: h.Genesis.InitialHeight, data: data, keep: keep, log: logger}
 	for _, name := range names {
 		f := &folder{name: name}
 		if f.height, err = strconv.ParseInt(name, 10, 64); err != nil {
 			continue // the operator's own
 		}
-		if err := f.open(data, backend); err != nil {
+		if err := f.open(data, backend, lineage{s.chainID, s.first}); err != nil {
 			logger.Error("Keeping former data that cannot all be served", "folder", data.Path(datadir.History, name), "err", err)
+		}
+		if f.foreign {
+			logger.Info("Keeping the blocks of a former chain, which are not served: move or delete them", "folder", data.Path(datadir.History, name, datadir.Blocks))
 		}
 		f.empty = f.blocks != nil && f.blocks.Height() == 0 && !data.ShelfHasState(name, appBackend)
 		s.folders = append(s.folders, f)
@@ -78,7 +83,7 @@ func Open(h *home.Home, height int64, header func(height int64) *cmttypes.Header
 	return s, nil
 }
 
-func (f *folder) open(data *datadir.Data, backend dbm.BackendType) (err error) {
+func (f *folder) open(data *datadir.Data, backend dbm.BackendType, chain lineage) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // it is how CometBFT's stores report a failed read
 			err = fmt.Errorf("%v", cause)
@@ -95,6 +100,10 @@ func (f *folder) open(data *datadir.Data, backend dbm.BackendType) (err error) {
 		stateDB = dbm.NewMemDB() // the blocks are served without their results
 	}
 	f.states = comet.NewStateStore(stateDB, comet.StateStoreOptions{})
+	if lowest := f.blocks.LoadBaseMeta(); lowest != nil {
+		own, unclaimed := chain.claim(data.Path(datadir.History, f.name, datadir.Blocks), &lowest.Header)
+		f.foreign, err = !own, errors.Join(err, unclaimed)
+	}
 	return err
 }
 
@@ -131,7 +140,7 @@ func (s *Shelf) Prune(live Span, first int64, hasState func(height int64) bool) 
 		replayed := live.Base <= first && live.Height >= f.height && live.Height > 0
 		blocksWanted := s.keep.Blocks.covers(f.height, live.Height)
 		statesWanted := s.keep.Versions.Long() && s.keep.Versions.covers(f.height, live.Height)
-		if !f.empty && (blocksWanted && !replayed || statesWanted && (!replayed || !hasState(s.keep.Versions.oldest(first, live.Height)))) {
+		if f.foreign || !f.empty && (blocksWanted && !replayed || statesWanted && (!replayed || !hasState(s.keep.Versions.oldest(first, live.Height)))) {
 			return false
 		}
 		f.close()

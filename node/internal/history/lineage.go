@@ -1,0 +1,47 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/durable"
+)
+
+// No reset removes the shelf. So after a restart from an export it has another chain's blocks, perhaps under the same id and heights.
+
+// lineageFile is in a shelved block store, and names the genesis under which the node first opened that.
+const lineageFile = "CHAIN"
+
+// A lineage tells a chain from those that it was exported from.
+type lineage struct {
+	chainID       string
+	initialHeight int64
+}
+
+// claim reports whether the blocks in a folder may be this chain's, and notes there that they are. lowest is the first one's header.
+func (l lineage) claim(dir string, lowest *cmttypes.Header) (bool, error) {
+	if lowest.ChainID != l.chainID || lowest.Height < l.initialHeight || lowest.LastBlockID.IsZero() != (lowest.Height == l.initialHeight) {
+		return false, nil
+	}
+	path, own := filepath.Join(dir, lineageFile), fmt.Appendf(nil, "%s from height %d\n", l.chainID, l.initialHeight)
+	noted, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, durable.WriteFile(path, own)
+	}
+	return bytes.Equal(noted, own), err
+}
+
+// has reports whether a folder has a block that may be served: one that the node has reached, and that no header which it knows contradicts.
+func (s *Shelf) has(f *folder, height, reached int64) bool {
+	if f.blocks == nil || f.foreign || height > reached {
+		return false
+	}
+	meta, known := f.blocks.LoadBlockMeta(height), s.header(height)
+	return meta != nil && meta.Header.ChainID == s.chainID && (known == nil || bytes.Equal(known.Hash(), meta.BlockID.Hash))
+}

@@ -1,0 +1,32 @@
+package history
+
+import (
+	"os"
+	"testing"
+
+	"github.com/cometbft/cometbft/libs/log"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/datadir"
+)
+
+func TestAFolderStaysWithTheGenesisThatFirstClaimedIt(t *testing.T) {
+	dir, lowest := t.TempDir(), &cmttypes.Header{ChainID: "a", Height: 50, LastBlockID: cmttypes.BlockID{Hash: []byte{1}}}
+	for _, step := range []struct {
+		lineage
+		own bool
+	}{{lineage{"b", 1}, false}, {lineage{"a", 51}, false}, {lineage{"a", 50}, false}, {lineage{"a", 1}, true}, {lineage{"a", 20}, false}, {lineage{"a", 1}, true}} {
+		own, err := step.claim(dir, lowest)
+		require.NoError(t, err)
+		require.Equal(t, step.own, own, step)
+	}
+}
+
+func TestAFormerChainsBlocksAreNotDeletedAsReplayed(t *testing.T) {
+	data := datadir.New(t.TempDir(), nil)
+	require.NoError(t, os.MkdirAll(data.Path(datadir.History, "50", datadir.Blocks), 0o700))
+	shelf := &Shelf{data: data, keep: Retention{Blocks: All}, log: log.NewNopLogger(), folders: []*folder{{name: "50", height: 50, foreign: true}}}
+	shelf.Prune(Span{20, 100}, 20, func(int64) bool { return true })
+	require.True(t, data.Has(datadir.History, "50", datadir.Blocks))
+}
