@@ -59,6 +59,21 @@ func TestAQueryAtAPastHeightOfTheChunkedStoreSeesThatBlocksTime(t *testing.T) {
 	})
 }
 
+func TestAQueryAtAHeightSeesThatBlocksHashes(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	nodes[1].useStore(node.StockStore)
+	start(nodes...)
+	for _, p := range nodes {
+		p.awaitReady(6)
+		block, err := p.Header(t.Context(), new(int64(3)))
+		require.NoError(t, err)
+		status, err := p.statusOverGRPC(3)
+		require.NoError(t, err)
+		assert.EqualValues(t, block.Header.AppHash, status.AppHash)
+		assert.EqualValues(t, block.Header.NextValidatorsHash, status.ValidatorHash)
+	}
+}
+
 // startPruningHeaders has a node keep every state, and returns a wait for it to prune the third block.
 func startPruningHeaders(validator *process, edit func(*genutiltypes.AppGenesis)) (wait func()) {
 	t := validator.t

@@ -2,7 +2,7 @@ package api
 
 import (
 	"cmp"
-	"time"
+	"sync/atomic"
 
 	"cosmossdk.io/core/header"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -16,7 +16,7 @@ import (
 	"example.org/changeover/node/internal/querytime"
 )
 
-// DateQueries gives every query the height and time of its block. header returns that of an old block, or nil. It comes after [API.RegisterServices].
+// DateQueries gives every query the header of its block. header returns that of an old block, or nil. It comes after [API.RegisterServices].
 func (a *API) DateQueries(app servertypes.Application, header func(height int64) *cmttypes.Header) error {
 	built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp })
 	if !ok {
@@ -46,29 +46,31 @@ func (a *API) dateCheckState(app *baseapp.BaseApp) error {
 	return nil
 }
 
-// datePastQueries does for the chunked store what BaseApp does for the SDK's. That one lacks the time of a height
-// that it was restored or rolled back to.
+// datePastQueries mends the header that BaseApp gives a query at a height, which is the newest block's with only the height changed.
 func (a *API) datePastQueries(app *baseapp.BaseApp, headerAt func(int64) *cmttypes.Header) error {
 	_, chunked := app.CommitMultiStore().(*multistore.Store)
 	router := app.GRPCQueryRouter()
 	fromState := querytime.FromState(router)
-	return querytime.Install(router, func(query sdk.Context) time.Time {
-		if !chunked && !query.BlockTime().IsZero() {
-			return query.BlockTime()
-		}
-		height, last := query.BlockHeight(), a.tip.Last()
-		if height == last.Height && !last.Time.IsZero() { // as most are, which need not read the disk
-			return last.Time
+	var recent [8]atomic.Pointer[cmttypes.Header] // so that most queries need not read the disk
+	return querytime.Install(router, func(query sdk.Context) *cmttypes.Header {
+		height := query.BlockHeight()
+		kept := &recent[uint64(height)%uint64(len(recent))]
+		if header := kept.Load(); header != nil && header.Height == height {
+			return header
 		}
 		if header := headerAt(height); header != nil {
-			return header.Time
+			kept.Store(header)
+			return header
 		}
-		if height >= last.Height { // see dateCheckState
-			if state, err := a.env.StateStore.Load(); err == nil && state.LastBlockHeight == height {
-				return state.LastBlockTime
-			}
-			return cmp.Or(query.BlockTime(), a.home.Genesis.GenesisTime)
+		switch {
+		case !chunked && !query.BlockTime().IsZero(): // the SDK's store has the time of each height but one that it was restored or rolled back to
+			return &cmttypes.Header{Time: query.BlockTime()}
+		case height < a.tip.Last().Height:
+			return &cmttypes.Header{Time: fromState(query)}
 		}
-		return fromState(query)
+		if state, err := a.env.StateStore.Load(); err == nil && state.LastBlockHeight == height { // see dateCheckState
+			return &cmttypes.Header{Time: state.LastBlockTime}
+		}
+		return &cmttypes.Header{Time: cmp.Or(query.BlockTime(), a.home.Genesis.GenesisTime)}
 	})
 }
