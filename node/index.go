@@ -75,7 +75,7 @@ func (f *follower) dropStaleResults() error {
 func (f *follower) openIndex() (_ txindex.Index, err error) {
 	config := txindex.Config{
 		Chain:    txindex.Chain{Blocks: f.env.BlockStore, States: f.env.StateStore, Executed: func() int64 { return f.tip.Last().Height }},
-		Discards: f.results == nil,
+		Discards: f.results == nil, InitialHeight: f.Genesis.InitialHeight,
 	}
 	if config.DB, err = f.database(txindex.Name); err == nil && f.Data.Has(txindex.KVName+".db") {
 		config.KV, err = f.database(txindex.KVName)

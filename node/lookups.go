@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"example.org/changeover/internal/results"
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/outcome"
@@ -27,11 +26,7 @@ func (f *follower) plugInLookups(a *api.API) {
 			routes.Subscribing, routes.AdmitSubscriber = f.events.Subscribing, f.events.AdmitSubscriber
 			f.shelf.Serve(routes.Stock, env)
 			history.ServeByHash(routes.Stock, env, f.tip, f.Genesis.InitialHeight)
-			routes.Stock["block_search"] = rpcserver.NewRPCFunc(txindex.WholePages(env, env.BlockStore), "query,page,per_page,order_by")
-			if f.archive != nil {
-				routes.Lookups.TxSearch = f.archive.Serve(routes.Stock, env)
-			}
-			routes.Lookups.TxSearch = results.PageOnly(routes.Lookups.TxSearch)
+			f.serveSearches(routes, env)
 		},
 	})
 	api.Intercept(a, api.GetTx, func(ctx context.Context, request *txtypes.GetTxRequest, next func(context.Context) (*txtypes.GetTxResponse, error)) (*txtypes.GetTxResponse, error) {
@@ -44,14 +39,21 @@ func (f *follower) plugInLookups(a *api.API) {
 		}
 		return reply, err
 	})
-	api.Intercept(a, api.GetTxsEvent, func(ctx context.Context, request *txtypes.GetTxsEventRequest, next func(context.Context) (*txtypes.GetTxsEventResponse, error)) (*txtypes.GetTxsEventResponse, error) {
+	api.Intercept(a, api.GetTxsEvent, func(ctx context.Context, request *txtypes.GetTxsEventRequest, _ func(context.Context) (*txtypes.GetTxsEventResponse, error)) (*txtypes.GetTxsEventResponse, error) {
 		if err := f.finder.AdmitSDKSearch(ctx, request); err != nil {
 			return nil, err
 		}
-		reply, err := next(ctx)
-		if status.Code(err) == codes.Internal && f.tip.Now().Overdue { // the SDK keeps only the words of the RPC's refusal
-			err = status.Error(codes.Unavailable, status.Convert(err).Message())
-		}
-		return reply, err
+		return a.SearchTxs(ctx, request)
 	})
+}
+
+func (f *follower) serveSearches(routes *rpc.Routes, env *rpccore.Environment) {
+	if f.archive != nil {
+		routes.Lookups.TxSearch = f.archive.Serve(routes.Stock, env, f.finder)
+		return
+	}
+	searches := txindex.Routes{Searcher: f.finder, Blocks: env.BlockStore}
+	routes.Stock["block_search"] = rpcserver.NewRPCFunc(searches.BlockSearch, "query,page,per_page,order_by")
+	routes.Stock["tx_search"] = rpcserver.NewRPCFunc(searches.TxSearch, "query,prove,page,per_page,order_by")
+	routes.Lookups.TxSearch = searches.TxSearch
 }

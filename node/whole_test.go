@@ -92,10 +92,12 @@ func TestAJoinersSearchEqualsAnOldNodesOrFails(t *testing.T) {
 		}
 		for query, whole := range map[string]bool{
 			payments: false,
-			fmt.Sprintf("%s AND tx.height>=1 AND tx.height<=%d", payments, later): false,
-			fmt.Sprintf("%s AND tx.height>=%d", payments, first-1):                false,
-			fmt.Sprintf("%s AND tx.height>=%d", payments, first):                  true,
-			fmt.Sprintf("%s AND tx.height=%d", payments, later):                   true,
+			fmt.Sprintf("%s AND tx.height=%d AND tx.height<=%[2]d", payments, later): false,
+			fmt.Sprintf("%s AND tx.height>=%d AND tx.height>=1", payments, later):    false,
+			fmt.Sprintf("%s AND tx.height>=1 AND tx.height<=%d", payments, later):    false,
+			fmt.Sprintf("%s AND tx.height>=%d", payments, first-1):                   false,
+			fmt.Sprintf("%s AND tx.height>=%d", payments, first):                     true,
+			fmt.Sprintf("%s AND tx.height=%d", payments, later):                      true,
 		} {
 			want, err := old.countTxs(query)
 			require.NoError(t, err)
@@ -115,12 +117,13 @@ func TestAJoinersSearchEqualsAnOldNodesOrFails(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, later-first+1, count)
 
-		// Relayers ask for all of a connection's packets, and the archive has those.
+		// The archive has every acknowledgement, but lacks the sends that have been cleared.
 		for _, count := range []func(string) (int, error){joiner.countTxs, joiner.countBlocks} {
-			_, err = count("send_packet.packet_connection='connection-0'")
+			_, err = count("write_acknowledgement.packet_connection='connection-0'")
 			require.NoError(t, err)
+			_, err = count("send_packet.packet_connection='connection-0'")
+			require.ErrorContains(t, err, fmt.Sprint("cannot search blocks below ", first))
 		}
-		// It lacks the sends that have been cleared, and no relayer states a range.
 		_, err = joiner.countTxs(fmt.Sprint("send_packet.packet_connection='connection-0' AND tx.height>=1 AND tx.height<=", later))
 		require.ErrorContains(t, err, fmt.Sprint("cannot search blocks below ", first))
 	})

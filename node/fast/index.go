@@ -7,7 +7,7 @@ import (
 	"example.org/changeover/node/internal/txindex"
 )
 
-// mostFound bounds the memory that one search can take.
+// mostFound bounds the time that one search can take.
 const mostFound = 50_000
 
 // boundIndex has the index pruned with the blocks. Their results are always stored, so that no block waits to be indexed.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	rpccore "github.com/cometbft/cometbft/rpc/core"
+	"github.com/cosmos/cosmos-sdk/client"
 	sdkapi "github.com/cosmos/cosmos-sdk/server/api"
 
 	"example.org/changeover/node/internal/home"
@@ -19,6 +20,8 @@ type API struct {
 	home *home.Home
 	tip  *tip.Tip
 	env  *rpccore.Environment
+	// services is what the SDK's services ask.
+	services client.Context
 
 	limits       *limits
 	extensions   []Extension
@@ -29,6 +32,7 @@ type API struct {
 func New(h *home.Home, chain *tip.Tip, env *rpccore.Environment) *API {
 	a := &API{home: h, tip: chain, env: env, limits: newLimits(), interceptors: map[string][]interceptor{}}
 	Intercept(a, ABCIQuery, a.gateABCIQuery)
+	a.gateBlocks()
 	return a
 }
 

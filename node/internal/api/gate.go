@@ -59,7 +59,7 @@ func (a *API) gate(ctx context.Context, method string, height int64, answer func
 			height = now.Height
 		}
 	case height > a.tip.Last().Height:
-		if err := a.tip.Now().Require(tip.Current); err != nil {
+		if err := a.tip.Now().Reaches(height); err != nil {
 			return err
 		}
 	}

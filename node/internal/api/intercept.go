@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -101,7 +102,7 @@ func (a *API) interceptABCI(ctx context.Context, req *abci.RequestQuery, query a
 	if request.Unmarshal(req.Data) != nil {
 		return query(ctx, req) // the SDK says what is wrong
 	}
-	res := &abci.ResponseQuery{Height: req.Height}
+	res := &abci.ResponseQuery{Height: cmp.Or(req.Height, a.tip.Vouched())}
 	reply, err := intercept(context.WithValue(ctx, overABCIKey{}, true), chain, request, func(ctx context.Context) (any, error) {
 		var err error
 		if req.Data, err = request.Marshal(); err != nil { // an interceptor may have changed it

@@ -33,7 +33,7 @@ func (a *API) Routes() rpc.Routes {
 	routes.Stock["abci_query"] = rpcserver.NewRPCFunc(query, "path,data,height,prove")
 	routes.Stock["consensus_params"] = rpcserver.NewRPCFunc(a.consensusParams, "height", rpcserver.Cacheable("height"))
 	// The lookups answer a lone call sooner. Any other, such as one in a batch, still goes to the same handler in the routes.
-	routes.Lookups = &rpc.Lookups{ABCIQuery: query, Tx: env.Tx, TxSearch: env.TxSearch, Block: env.Block}
+	routes.Lookups = &rpc.Lookups{ABCIQuery: query, Tx: env.Tx, Block: env.Block}
 	routes.Shortcuts = []rpc.Shortcut{routes.Lookups.Answer, a.holdBlockResults}
 	for _, extension := range a.extensions {
 		if extension.Routes != nil {

@@ -19,8 +19,9 @@ import (
 // the node's RPC through self, and so do the servers, by the context that is returned.
 func (a *API) RegisterServices(app servertypes.Application, self rpcclient.Client) (_ client.Context, err error) {
 	clientCtx := a.home.ClientCtx.WithClient(self).WithChainID(a.home.Genesis.ChainID).WithHomeDir(a.home.Comet.RootDir)
+	a.services = clientCtx
 	app.RegisterTxService(clientCtx)
-	storequery.RegisterTendermintService(app, clientCtx)
+	storequery.RegisterTendermintService(app, clientCtx.WithClient(storedBlocks{self, a.env.BlockStore}))
 	app.RegisterNodeService(clientCtx, a.home.SDK)
 	if built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp }); ok {
 		err = storequery.GuardServices(built.GetBaseApp())

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -10,7 +9,6 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/libs/log"
-	"github.com/cometbft/cometbft/libs/pubsub/query"
 	"github.com/cometbft/cometbft/p2p"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
@@ -39,8 +37,8 @@ type Config struct {
 	Servers remote.Servers
 	// Listed reports whether the operator has named a peer. Any other, unless it is persistent, is a stranger.
 	Listed func(p2p.ID) bool
-	// Admit, if set, returns an error if the node may lack the latest packets that a search asks for. It may wait for them.
-	Admit func(_ context.Context, _ *query.Query, heightKey string) error
+	// InitialHeight is above 1 if the chain began from an export, which has the state of earlier packets and none of their events.
+	InitialHeight int64
 	// Vouched, if set, returns the last block whose events may be served.
 	Vouched func() int64
 	// Restart, if set, has the node start again, and so call [Archive.MendProposers].

@@ -138,8 +138,8 @@ func TestASearchThatReachesWhatWasGivenUpFailsUntilThatIsFound(t *testing.T) {
 	require.Len(t, joiner.searchTxs(acks), 2)
 }
 
-// State commits to it for ever. A relayer that asks for all of a connection's acknowledgements must still get those that are kept.
-func TestAnExpiredAcknowledgementFailsOnlyASearchThatNamesIt(t *testing.T) {
+// State commits to it for ever.
+func TestAnExpiredAcknowledgementFailsOnlyASearchThatReachesIt(t *testing.T) {
 	old, expired := newChain(t, 500*time.Millisecond).start(), testPacket(true, 1)
 	at := old.submit(deliveryTx(expired))
 	old.submit(deliveryTx(testPacket(true, firstLate)))
@@ -147,7 +147,10 @@ func TestAnExpiredAcknowledgementFailsOnlyASearchThatNamesIt(t *testing.T) {
 	require.False(t, must(old.archive.store.db.Has(deliveredTable.key(testPacket(true, firstLate).ID.prefix()))), "a delivery goes with its header")
 	joiner := old.snapshot().impatient().start(old).complete()
 	require.ErrorContains(t, joiner.searchError(hermesQuery(expired)), errGivenUp.Error())
-	require.NoError(t, joiner.searchError("write_acknowledgement.packet_connection='connection-0'"))
+	const acks = "write_acknowledgement.packet_connection='connection-0'"
+	require.ErrorContains(t, joiner.searchError(acks), errByNameOnly.Error())
+	require.NoError(t, joiner.searchError(fmt.Sprint(acks, " AND tx.height>", joiner.indexedAfter)))
+	require.NoError(t, joiner.searchError(hermesQuery(testPacket(true, 2))))
 }
 
 // Its delivery has just left the window, as some always has on a busy chain.
@@ -164,7 +167,8 @@ func TestAGapLeavesTheWindowWhenItsAcknowledgementDoes(t *testing.T) {
 	require.NoError(t, joiner.searchError(fmt.Sprint(acks, " AND tx.height>", repliedAt)))
 
 	require.NoError(t, joiner.archive.dropHistory([]int64{repliedAt}, map[string]bool{string(joiner.lightBlock(repliedAt).ValidatorsHash): true}))
-	eventually(t, "the gap to leave the window", func() bool { return joiner.searchError(acks) == nil })
+	eventually(t, "the gap to leave the window", func() bool { return says(joiner.searchError(acks), errByNameOnly) })
+	require.NoError(t, joiner.searchError(fmt.Sprint(acks, " AND tx.height>", repliedAt)))
 	require.ErrorContains(t, joiner.searchError(hermesQuery(ack)), errGivenUp.Error())
 }
 
@@ -179,7 +183,8 @@ func TestAStandInDoesNotMakeAnOldAcknowledgementNew(t *testing.T) {
 	old.stop()
 	joiner := heir.snapshot().impatient()
 	joiner.config.Since = repliedAt + 1
-	require.NoError(t, joiner.start(heir).complete().searchError("write_acknowledgement.packet_connection='connection-0'"))
+	require.ErrorContains(t, joiner.start(heir).complete().searchError("write_acknowledgement.packet_connection='connection-0'"), errByNameOnly.Error())
+	require.Empty(t, must(joiner.archive.store.gaps(lostTable, nil)))
 }
 
 func TestDeliveriesAreFetchedLaterIfNoPeerGivesThemAtFirst(t *testing.T) {

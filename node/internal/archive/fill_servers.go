@@ -281,6 +281,13 @@ func (s *server) searchByHalves(ctx context.Context, ids []PacketID, lowest int6
 		return nil
 	case says(err, errGivenUp) && len(ids) == 1:
 		return nil
+	case says(err, errByNameOnly) && len(ids) > 1:
+		for one := range slices.Chunk(ids, 1) {
+			if err := s.searchByHalves(ctx, one, lowest, found); err != nil {
+				return err
+			}
+		}
+		return nil
 	case (says(err, errHoldsSome) || says(err, errGivenUp)) && len(ids) > 1:
 		if err := s.searchByHalves(ctx, ids[:len(ids)/2], lowest, found); err != nil {
 			return err

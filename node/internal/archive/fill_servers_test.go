@@ -174,7 +174,7 @@ func TestANodeThatIsReadyGoesOnAskingAServerThatWasDown(t *testing.T) {
 	for _, query := range []string{hermesQuery(kept), hermesQuery(lost), sends, "send_packet.packet_connection='connection-0' AND tx.height>1"} {
 		require.ErrorContains(t, search(query), "catching up", "it must not answer as if there were no such packet")
 	}
-	for _, query := range []string{hermesQuery(testPacket(false, 3)), hermesQuery(testPacket(true, 1)), fmt.Sprint(sends, " AND tx.height>", joiner.height()+2)} {
+	for _, query := range []string{hermesQuery(testPacket(false, 4)), hermesQuery(testPacket(true, 1)), fmt.Sprint(sends, " AND tx.height>", joiner.height()+2)} {
 		require.NoError(t, search(query))
 	}
 
@@ -241,4 +241,18 @@ func TestAGapLastsWhileAServersServerIsDownAndEndsInARing(t *testing.T) {
 	for _, n := range nodes {
 		require.False(t, hasGap(n))
 	}
+}
+
+func TestAnArchiveIsFilledFromTheRPCOfANodeThatHasJoined(t *testing.T) {
+	old := newChain(t, time.Hour).start()
+	wanted := map[PacketID][]byte{}
+	for sequence := range uint64(3) {
+		send := testPacket(false, sequence+1)
+		wanted[send.ID] = send.commitment()
+	}
+	old.submit([]byte("send 1"))
+	old.submit([]byte("send 3"))
+	found, err := serverAt(old.snapshot().start(old).complete().rpc.Remote()).search(t.Context(), wanted, 1)
+	require.NoError(t, err)
+	require.Len(t, found, 2)
 }

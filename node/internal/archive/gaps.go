@@ -14,8 +14,7 @@ import (
 //
 //   - gapTable, while some RPC server has yet to answer. It is asked for again, and a search that reaches it says "catching up".
 //   - lostTable, if it was emitted within the archive's window. It is asked for again, and a search that reaches it fails.
-//   - pastTable otherwise, and for acknowledgements that have left the window. Only a search that names it fails: state commits
-//     to those for ever, and a relayer that asks for all of a connection's packets could not work on any old chain.
+//   - pastTable otherwise, and for acknowledgements that have left the window. It is not asked for again, and a search that reaches it fails.
 
 // A gap spans the missing sequences of one kind of packet on one channel.
 type gap struct {
@@ -104,11 +103,7 @@ func (k *filler) noteGaps(c *change, pass *tally, unheard []string) {
 
 // gapReached returns the table of a gap in which a search could match a packet, or 0.
 func (s *store) gapReached(lowest int64, like PacketID) (table, error) {
-	tables := []table{gapTable, lostTable}
-	if like.namesOne() {
-		tables = append(tables, pastTable)
-	}
-	for _, in := range tables {
+	for _, in := range []table{gapTable, lostTable, pastTable} {
 		gaps, err := s.gaps(in, &like)
 		if err != nil {
 			return 0, err
@@ -163,19 +158,33 @@ func (k *filler) noteUnheard(servers []*server) (addresses []string) {
 	return addresses
 }
 
-// refusal is the error for a search that the archive cannot answer in full.
-func (s packetSearch) refusal(ctx context.Context) error {
-	switch {
-	case !s.complete:
+// errByNameOnly follows the index's own refusal.
+var errByNameOnly = errors.New("its archive has only the packets that can still be relayed, so name one by its channel here and its sequence")
+
+// lack returns nil if the archive has every event that the search could match. It never knows that of sends: once one is cleared, nothing
+// commits to its event. State commits to every acknowledgement, so each is held or is in a gap, unless it came with an export.
+func (s packetSearch) lack(ctx context.Context, partial error) error {
+	if !s.archive.Extent().packetsAreWhole() {
 		return errFilling
-	case s.gap != gapTable:
-		return errGivenUp
 	}
-	if err := s.archive.admit(ctx, s.query, s.heightKey); err != nil {
+	lowest := s.plan.Heights().First
+	switch gap, err := s.archive.store.gapReached(lowest, s.like); {
+	case err != nil:
 		return err
+	case gap == 0 && s.like.Acknowledged && lowest >= s.archive.config.InitialHeight:
+		return nil
+	case gap == gapTable:
+		return s.stillAsking(ctx)
+	case gap == lostTable || s.plan.NamesOne():
+		return errGivenUp
+	default:
+		return fmt.Errorf("%w; %w", partial, errByNameOnly)
 	}
+}
+
+func (s packetSearch) stillAsking(ctx context.Context) error {
 	for _, inTxs := range []bool{true, false} {
-		if held, err := s.archive.store.search(ctx, s.query, s.like, inTxs); err != nil || len(held) > 0 {
+		if held, err := s.archive.store.search(ctx, s.plan, s.like, inTxs); err != nil || len(held) > 0 {
 			return cmp.Or(err, errHoldsSome)
 		}
 	}

@@ -47,6 +47,8 @@ type testNode struct {
 	discards bool            // the results of all blocks but its last
 	tamper   func(*Response) // edits what it serves
 	dropped  droppedByBlockSync
+	// indexedAfter is the last block that its index lacks, as of its snapshot.
+	indexedAfter int64
 
 	*cmtnode.Node
 	archive *Archive
@@ -119,7 +121,7 @@ func (n *testNode) start(peers ...*testNode) *testNode {
 	n.env = must(n.ConfigureRPC())
 	routes, mux := n.env.GetRoutes(), http.NewServeMux()
 	if !n.off {
-		n.archive.Serve(routes, n.env)
+		n.archive.Serve(routes, n.env, testIndex{n.env, n.indexedAfter + 1})
 	}
 	rpcserver.RegisterRPCFuncs(mux, routes, logger)
 	server := httptest.NewServer(mux)
@@ -180,7 +182,7 @@ func (n *testNode) restoreFrom(source *testNode, height int64) {
 	state.NextValidators = must(states.LoadValidators(height + 2))
 	state.LastHeightValidatorsChanged, state.LastHeightConsensusParamsChanged = height+2, height+1
 
-	n.dbs = map[string]dbm.DB{"archive": n.db("archive")}
+	n.dbs, n.indexedAfter = map[string]dbm.DB{"archive": n.db("archive")}, height
 	n.app.committed = []chainState{source.app.stateAt(height)}
 	restored := sm.NewStore(n.db("state"), sm.StoreOptions{})
 	require.NoError(n.t, restored.Bootstrap(state))

@@ -26,14 +26,13 @@ func TestALateRelayerFindsUnclearedV2Packets(t *testing.T) {
 	for query, packet := range map[string]Packet{
 		"send_packet.packet_sequence=1 AND " + sends:            send,
 		"write_acknowledgement.packet_sequence='1' AND " + acks: ack,
-		fmt.Sprint(sends, " AND tx.height>=", sentAt):           send,
 		fmt.Sprint(acks, " AND tx.height>=", sentAt):            ack,
 	} {
 		txs := joiner.searchTxs(query)
 		require.Len(t, txs, 1, query)
 		require.Contains(t, txs[0].TxResult.Events, packet.event(), query)
 	}
-	require.Empty(t, joiner.searchTxs(fmt.Sprint(sends, " AND tx.height>", sentAt)))
+	require.ErrorContains(t, joiner.searchError(fmt.Sprint(sends, " AND tx.height>", sentAt)), errByNameOnly.Error(), "the second send has been cleared")
 	require.Empty(t, joiner.searchTxs("send_packet.packet_sequence=1 AND send_packet.packet_src_channel='07-tendermint-3'"))
 }
 

@@ -106,7 +106,7 @@ func TestALoneNodeEndsTheCheckOfAnOldArchive(t *testing.T) {
 	node.reach(node.submit(deliveryTx(lost)) + 1)
 	node.prune()
 	node.stop()
-	node.dbs["tx_index"] = dbm.NewMemDB()
+	node.dbs["tx_index"], node.indexedAfter = dbm.NewMemDB(), node.height()
 	require.NoError(t, node.archive.store.apply(func(c *change) { c.dropPackets(map[place][]PacketID{placeOf(t, node, lost): {lost.ID}}) }))
 	node.reprove(t, false)
 	require.ErrorContains(t, node.start().checked().searchError(hermesQuery(lost)), errGivenUp.Error())

@@ -11,19 +11,19 @@ import (
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/results"
+	"example.org/changeover/node/internal/txindex"
 )
 
 // Serve replaces the routes that relayers and light clients use with ones that reach into the
 // archive. The others are left alone: /status and /block still tell the truth about what is pruned.
 // It returns the handler of /tx_search.
-func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) func(*rpctypes.Context, string, bool, *int, *int, string) (*coretypes.ResultTxSearch, error) {
+func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment, index txindex.Searcher) func(*rpctypes.Context, string, bool, *int, *int, string) (*coretypes.ResultTxSearch, error) {
 	// CometBFT's own handlers do the work, on stores that go further back.
 	deep := *env
 	deep.BlockStore = deepBlocks{env.BlockStore, a}
 	deep.StateStore = deepStates{env.StateStore, env.BlockStore, a}
-	deep.TxIndexer = deepTxIndex{env.TxIndexer, a}
-	deep.BlockIndexer = deepBlockIndex{env.BlockIndexer, a}
-	h := handlers{archive: a, stock: env, deep: &deep}
+	searches := txindex.Routes{Searcher: deepSearcher{index, env.TxIndexer.Get, a}, Blocks: hollowBlocks{deep.BlockStore, a}}
+	h := handlers{archive: a, stock: env, deep: &deep, searches: searches}
 
 	routes["commit"] = rpcserver.NewRPCFunc(h.commit, "height", rpcserver.Cacheable("height"))
 	routes["header"] = rpcserver.NewRPCFunc(h.header, "height", rpcserver.Cacheable("height"))
@@ -31,13 +31,14 @@ func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) func
 	routes["blockchain"] = rpcserver.NewRPCFunc(h.blockchain, "minHeight,maxHeight", rpcserver.Cacheable())
 	routes["block_results"] = rpcserver.NewRPCFunc(h.quickBlockResults, "height", rpcserver.Cacheable("height"))
 	routes["tx_search"] = rpcserver.NewRPCFunc(h.quickTxSearch, "query,prove,page,per_page,order_by")
-	routes["block_search"] = rpcserver.NewRPCFunc(h.blockSearch, "query,page,per_page,order_by")
+	routes["block_search"] = rpcserver.NewRPCFunc(searches.BlockSearch, "query,page,per_page,order_by")
 	return h.txSearch
 }
 
 type handlers struct {
 	archive     *Archive
 	stock, deep *rpccore.Environment
+	searches    txindex.Routes
 }
 
 // pruned returns the light block at a height that CometBFT has pruned, and nil at any other.

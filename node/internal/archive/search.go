@@ -13,13 +13,9 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	"github.com/cometbft/cometbft/libs/pubsub/query/syntax"
-	coretypes "github.com/cometbft/cometbft/rpc/core/types"
-	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmt "github.com/cometbft/cometbft/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 
-	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/results"
 	"example.org/changeover/node/internal/txindex"
 )
 
@@ -30,7 +26,6 @@ const maxMatches = 50_000
 const maxScans = 2
 
 var (
-	errNoIndex  = errors.New("indexing is disabled: only packet events can be searched for")
 	errFilling  = errors.New("catching up: the archive is still being filled in, and may yet come to hold such a packet")
 	errUnplaced = errors.New("this node has such a packet, and cannot tell whether it was emitted by that height: search with no upper bound on tx.height")
 )
@@ -62,17 +57,6 @@ func packetsSought(q *query.Query) (id PacketID, ok bool) {
 	return id, ok
 }
 
-// heightSought returns the one height that a query allows, if it does.
-func heightSought(q *query.Query) (int64, bool) {
-	for _, condition := range q.Syntax() {
-		if condition.Op == syntax.TEq && (condition.Tag == cmt.TxHeightKey || condition.Tag == cmt.BlockHeightKey) {
-			height, err := strconv.ParseInt(condition.Arg.Value(), 10, 64)
-			return height, err == nil
-		}
-	}
-	return 0, false
-}
-
 // onlyPackets reports whether a query asks for nothing that the archive does not keep of a transaction.
 func onlyPackets(q *query.Query) bool {
 	return !slices.ContainsFunc(q.Syntax(), func(c syntax.Condition) bool {
@@ -81,15 +65,15 @@ func onlyPackets(q *query.Query) bool {
 	})
 }
 
-func (id PacketID) namesOne() bool { return id.Channel != "" && id.Sequence != 0 }
+func (id PacketID) isWhole() bool { return id.Channel != "" && id.Sequence != 0 }
 
 // search returns the places of the packet events that match, inside or outside transactions.
-func (s *store) search(ctx context.Context, q *query.Query, like PacketID, inTxs bool) (map[place]bool, error) {
+func (s *store) search(ctx context.Context, plan txindex.Plan, like PacketID, inTxs bool) (map[place]bool, error) {
 	// Only a search that names a channel and a sequence, or a height, goes straight to its packets. Others read many, and take turns.
 	scan := func(visit func(Packet, place) error) error { return s.scanPackets(like, visit) }
-	if height, named := heightSought(q); named && !like.namesOne() {
-		scan = func(visit func(Packet, place) error) error { return s.scanPlaces(encodeHeight(height), visit) }
-	} else if !like.namesOne() {
+	if heights := plan.Heights(); heights.First == heights.Last && !like.isWhole() {
+		scan = func(visit func(Packet, place) error) error { return s.scanPlaces(encodeHeight(heights.First), visit) }
+	} else if !like.isWhole() {
 		if err := s.scans.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
@@ -100,26 +84,15 @@ func (s *store) search(ctx context.Context, q *query.Query, like PacketID, inTxs
 		if inTxs == (at.index == outsideTxs) {
 			return ctx.Err()
 		}
-		matches, err := packet.matches(q, at.height)
-		if matches {
+		if plan.Finds(at.height, packet.event()) {
 			found[at] = true
 		}
 		if len(found) > maxMatches {
 			return fmt.Errorf("more than %d results: name a channel and a sequence", maxMatches)
 		}
-		return errors.Join(err, ctx.Err())
+		return ctx.Err()
 	})
 	return found, err
-}
-
-// matches reports whether a query would find the packet, had it been emitted at a height.
-func (p Packet) matches(q *query.Query, at int64) (bool, error) {
-	height, event := []string{strconv.FormatInt(at, 10)}, p.event()
-	values := map[string][]string{cmt.TxHeightKey: height, cmt.BlockHeightKey: height}
-	for _, attribute := range event.Attributes {
-		values[event.Type+"."+attribute.Key] = []string{attribute.Value}
-	}
-	return q.Matches(values)
 }
 
 func (s *store) eventsAt(at place) ([]abci.Event, error) {
@@ -135,239 +108,123 @@ func eventsOf(packets []Packet) []abci.Event {
 	return events
 }
 
-// admit is the gate that a node's index has, for a node that keeps none.
-func (a *Archive) admit(ctx context.Context, q *query.Query, heightKey string) error {
-	if a.config.Admit == nil {
-		return nil
-	}
-	return a.config.Admit(ctx, q, heightKey)
-}
-
-// A packetSearch is a client's, with what the archive may lack for it.
+// A packetSearch is a client's, for nothing but packet events.
 type packetSearch struct {
-	archive   *Archive
-	query     *query.Query
-	heightKey string
-	like      PacketID
-	complete  bool
-	gap       table // that it reaches, or 0
-}
-
-// begin fails a search that may reach what the archive lacks, unless it names one packet, which is a whole answer by itself.
-// A relayer would take some of the packets for all, and never look back.
-func (a *Archive) begin(ctx context.Context, q *query.Query, like PacketID, heightKey string) (s packetSearch, err error) {
-	s = packetSearch{archive: a, query: q, heightKey: heightKey, like: like, complete: a.Extent().packetsAreWhole()}
-	sought, _ := txindex.HeightsSought(q, heightKey) // a bound that cannot be read is none
-	if s.gap, err = a.store.gapReached(sought.First, like); err == nil && !s.whole() && !like.namesOne() {
-		err = s.refusal(ctx)
-	}
-	return s, err
-}
-
-func (s packetSearch) whole() bool { return s.complete && s.gap == 0 }
-
-// archived leaves out the blocks that are not vouched for. An unplaced packet is from none of them.
-func (s packetSearch) archived(ctx context.Context) (map[place]bool, error) {
-	found, err := s.archive.store.search(ctx, s.query, s.like, s.heightKey == cmt.TxHeightKey)
-	if vouched := s.archive.config.Vouched; vouched != nil {
-		last := vouched()
-		maps.DeleteFunc(found, func(at place, _ bool) bool { return at.height > last && !at.isUnplaced() })
-	}
-	return found, err
-}
-
-// completes takes the index's error. The archive makes up for the blocks that the index lacks, but for the sends that have been cleared.
-// Relayers do without those, and ask for one height or up to the latest. Whoever states a range is given all of it, or the error.
-func (s *packetSearch) completes(err error) error {
-	if !errors.As(err, new(txindex.PartialError)) || !onlyPackets(s.query) {
-		return err
-	}
-	sought, _ := txindex.HeightsSought(s.query, s.heightKey)
-	ranged := sought.First < sought.Last && sought.Last != txindex.Unbounded
-	if ranged && !s.like.namesOne() && (!s.like.Acknowledged || sought.First < s.archive.Extent().Lowest) {
-		return err
-	}
-	if s.like.namesOne() && !s.like.Acknowledged {
-		s.gap = cmp.Or(s.gap, pastTable)
-	}
-	return nil
-}
-
-// unlessDenied is for a search that has found nothing. A relayer looks outside transactions only once it has been told that the packet is in none.
-func (s packetSearch) unlessDenied(ctx context.Context) error {
-	if s.whole() {
-		return nil
-	}
-	if held, err := s.archive.store.holdsLike(s.like); held || err != nil {
-		return err
-	}
-	return s.refusal(ctx)
-}
-
-// deepTxIndex adds the archive's transactions to the node's index, if it keeps one.
-type deepTxIndex struct {
-	comet.TxIndexer
 	archive *Archive
+	plan    txindex.Plan
+	like    PacketID
+	inTxs   bool
 }
 
-func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
-	like, forPackets := packetsSought(q)
-	var behind error
-	switch _, disabled := x.TxIndexer.(*comet.NullTxIndexer); {
-	case disabled && (!forPackets || !onlyPackets(q)):
-		return nil, errNoIndex
-	case !forPackets:
-		return x.TxIndexer.Search(ctx, q)
-	case disabled:
-		behind = x.archive.admit(ctx, q, cmt.TxHeightKey)
+// deepen has the index answer, unless that lacks blocks which the search reaches. The archive then answers alone, if it has every match.
+func deepen[T any](ctx context.Context, s packetSearch, paging txindex.Paging,
+	index func(context.Context, txindex.Plan, txindex.Paging) (txindex.Found[T], error), load func(place) (T, error),
+) (found txindex.Found[T], err error) {
+	var forPackets bool
+	if s.like, forPackets = packetsSought(s.plan.Query); !forPackets || !onlyPackets(s.plan.Query) {
+		return index(ctx, s.plan, paging)
 	}
-	ctx = results.AllDecoded(ctx)
-	search, err := x.archive.begin(ctx, q, like, cmt.TxHeightKey)
-	if err != nil {
-		return nil, err
-	}
-	if err := x.archive.store.checkUnplaced(ctx, q, like); err != nil {
-		return nil, err
-	}
-	archived, err := search.archived(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var results []*abci.TxResult
-	// To find one packet the index reads every packet of its channel, so it is spared if it can be.
-	anyUnplaced := slices.ContainsFunc(slices.Collect(maps.Keys(archived)), place.isUnplaced)
-	if !like.namesOne() || len(archived) == 0 || anyUnplaced {
-		if behind != nil {
-			return nil, behind
-		}
-		results, err = x.TxIndexer.Search(ctx, q)
-		if err := search.completes(err); err != nil {
-			return nil, err
-		}
-	}
-	indexed := map[PacketID]bool{}
-	for _, result := range results {
-		delete(archived, place{result.Height, result.Index})
-		if anyUnplaced { // The index may be older than the archive, and then knows the place.
-			for _, packet := range packetsIn(result.Result.Events) {
-				indexed[packet.ID] = true
+	if s.plan.NamesOne() { // To find one packet CometBFT's index reads every packet of its channel, so it is spared if it can be.
+		places, err := s.archived(ctx)
+		if err != nil {
+			return found, err
+		} else if len(places) > 0 && !slices.ContainsFunc(places, place.isUnplaced) {
+			if found, err := txindex.PageOf(places, paging, load); !errors.Is(err, errNotHeld) { // unless it has just been cleared
+				return found, err
 			}
 		}
 	}
-	for at := range archived {
-		if result, err := x.resultAt(at, q, indexed); err == nil {
-			results = append(results, result)
-		} else if !errors.Is(err, errNotHeld) {
+	if found, err = index(ctx, s.plan, paging); !errors.As(err, new(txindex.PartialError)) && !errors.Is(err, txindex.ErrNoIndex) {
+		return found, err
+	}
+	places, err := s.whole(ctx, err)
+	if err != nil {
+		return found, err
+	}
+	return txindex.PageOf(places, paging, load)
+}
+
+// whole returns every match, or an error. A relayer would take some of the packets for all, and never look back. partial is the index's refusal.
+func (s packetSearch) whole(ctx context.Context, partial error) ([]place, error) {
+	before := s.lack(ctx, partial) // the archive is both filled in and tidied meanwhile
+	if before != nil && !s.plan.NamesOne() {
+		return nil, before
+	}
+	if s.inTxs {
+		if err := s.archive.store.checkUnplaced(ctx, s.plan, s.like); err != nil {
 			return nil, err
 		}
 	}
-	if len(results) > 0 {
-		return results, nil
-	}
-	return nil, search.unlessDenied(ctx)
-}
-
-// resultAt prefers the index's result, which has the transaction's other events too. It makes no stand-in for packets that are found already.
-func (x deepTxIndex) resultAt(at place, q *query.Query, found map[PacketID]bool) (*abci.TxResult, error) {
-	packets, err := x.archive.store.packetsAt(at)
+	// A relayer looks outside transactions only once it has been told that the packet is in none.
+	held, err := s.holdsTheOne()
 	if err != nil {
 		return nil, err
 	}
-	if at.isUnplaced() {
-		packets = slices.DeleteFunc(packets, func(p Packet) bool {
-			matches, _ := p.matches(q, at.height) // those of other channels may share its place
-			return found[p.ID] || !matches
-		})
-		if len(packets) == 0 {
-			return nil, errNotHeld
-		}
+	places, err := s.archived(ctx)
+	stillHeld, heldErr := s.holdsTheOne()
+	if err = cmp.Or(err, heldErr); err != nil || held && stillHeld || len(places) > 0 && s.plan.NamesOne() {
+		return places, err
+	}
+	return places, cmp.Or(before, s.lack(ctx, partial))
+}
+
+// holdsTheOne reports whether the search names a packet that the archive has, whether or not that meets its other conditions.
+func (s packetSearch) holdsTheOne() (bool, error) {
+	if !s.plan.NamesOne() {
+		return false, nil
+	}
+	return s.archive.store.holdsLike(s.like)
+}
+
+// archived returns the matches, oldest first. It leaves out the blocks that are not vouched for. An unplaced packet is from none of them.
+func (s packetSearch) archived(ctx context.Context) ([]place, error) {
+	last := int64(txindex.Unbounded)
+	if vouched := s.archive.config.Vouched; vouched != nil {
+		last = vouched()
+	}
+	found, err := s.archive.store.search(ctx, s.plan, s.like, s.inTxs)
+	maps.DeleteFunc(found, func(at place, _ bool) bool { return at.height > last && !at.isUnplaced() })
+	return slices.SortedFunc(maps.Keys(found), func(a, b place) int {
+		return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(a.index, b.index))
+	}), err
+}
+
+// deepSearcher is the node's, with the archive behind it.
+type deepSearcher struct {
+	index   txindex.Searcher
+	byHash  func(hash []byte) (*abci.TxResult, error)
+	archive *Archive
+}
+
+func (x deepSearcher) SearchTxs(ctx context.Context, p txindex.Plan, paging txindex.Paging) (txindex.Found[*abci.TxResult], error) {
+	return deepen(ctx, packetSearch{archive: x.archive, plan: p, inTxs: true}, paging, x.index.SearchTxs, func(at place) (*abci.TxResult, error) { return x.resultAt(at, p) })
+}
+
+// SearchBlocks finds the packets that a block sent outside its transactions.
+func (x deepSearcher) SearchBlocks(ctx context.Context, p txindex.Plan, paging txindex.Paging) (txindex.Found[int64], error) {
+	return deepen(ctx, packetSearch{archive: x.archive, plan: p}, paging, x.index.SearchBlocks, func(at place) (int64, error) { return at.height, nil })
+}
+
+// resultAt prefers the index's result, which has the transaction's other events too.
+func (x deepSearcher) resultAt(at place, plan txindex.Plan) (*abci.TxResult, error) {
+	packets, err := x.archive.store.packetsAt(at)
+	if at.isUnplaced() { // those of other channels may share its place
+		packets = slices.DeleteFunc(packets, func(p Packet) bool { return !plan.Finds(at.height, p.event()) })
+	}
+	if err != nil || len(packets) == 0 {
+		return nil, cmp.Or(err, errNotHeld)
+	} else if at.isUnplaced() {
 		return standIn(at, eventsOf(packets)), nil
 	}
 	tx, err := x.archive.store.tx(at)
 	if err != nil {
 		return nil, err
 	}
-	indexed, err := x.Get(cmt.Tx(tx.Bytes).Hash())
+	indexed, err := x.byHash(cmt.Tx(tx.Bytes).Hash())
 	if err == nil && indexed != nil && at == (place{indexed.Height, indexed.Index}) && emitted(packets, indexed.Result.Events) {
 		return indexed, nil
 	}
 	result := &abci.TxResult{Height: at.height, Index: at.index, Tx: tx.Bytes, Result: *tx.result()}
 	result.Result.Events = eventsOf(packets)
 	return result, nil
-}
-
-// deepBlockIndex does the same for packets that a block sent outside its transactions.
-type deepBlockIndex struct {
-	comet.BlockIndexer
-	archive *Archive
-}
-
-func (x deepBlockIndex) Search(ctx context.Context, q *query.Query) (heights []int64, err error) {
-	like, forPackets := packetsSought(q)
-	var indexErr error
-	switch _, disabled := x.BlockIndexer.(*comet.NullBlockIndexer); {
-	case disabled && (!forPackets || !onlyPackets(q)):
-		return nil, errNoIndex
-	case !forPackets:
-		return x.BlockIndexer.Search(ctx, q)
-	case disabled:
-		indexErr = x.archive.admit(ctx, q, cmt.BlockHeightKey)
-	default:
-		heights, indexErr = x.BlockIndexer.Search(ctx, q)
-	}
-	search, err := x.archive.begin(ctx, q, like, cmt.BlockHeightKey)
-	if err := cmp.Or(search.completes(indexErr), err); err != nil {
-		return nil, err
-	}
-	archived, err := search.archived(ctx)
-	for at := range archived {
-		heights = append(heights, at.height)
-	}
-	if len(heights) == 0 && err == nil {
-		return nil, search.unlessDenied(ctx)
-	}
-	slices.Sort(heights)
-	return slices.Compact(heights), err
-}
-
-// blockSearch shows a pruned block that sent packets as its header alone. A relayer reads only the
-// height from it, and then asks blockResults.
-func (h handlers) blockSearch(ctx *rpctypes.Context, q string, page, perPage *int, order string) (*coretypes.ResultBlockSearch, error) {
-	env := *h.deep
-	env.BlockStore = hollowBlocks{h.deep.BlockStore, h.archive}
-	return txindex.WholePages(&env, h.stock.BlockStore)(ctx, q, page, perPage, order)
-}
-
-type hollowBlocks struct {
-	comet.Blocks
-	archive *Archive
-}
-
-func (s hollowBlocks) LoadBlock(height int64) *cmt.Block {
-	if block := s.Blocks.LoadBlock(height); block != nil {
-		return block
-	}
-	packets, _ := s.archive.store.packetsAt(place{height, outsideTxs})
-	if meta := s.LoadBlockMeta(height); meta != nil && len(packets) > 0 {
-		return &cmt.Block{Header: meta.Header, Data: cmt.Data{Txs: cmt.Txs{}}, Evidence: cmt.EvidenceData{Evidence: cmt.EvidenceList{}}}
-	}
-	return nil
-}
-
-// blockResults gives the packet events of a pruned block that sent packets outside its transactions.
-// Any other pruned height stays an error, lest it be taken for a block in which nothing happened.
-func (h handlers) blockResults(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlockResults, error) {
-	results, err := h.archive.config.BlockResults(h.stock, height)
-	if err == nil || height == nil || *height >= h.archive.Extent().Executed {
-		return results, err
-	}
-	events, archiveErr := h.archive.store.eventsAt(place{*height, outsideTxs})
-	if archiveErr != nil || len(events) == 0 {
-		return nil, errors.Join(err, archiveErr)
-	}
-	child, err := h.archive.Header(*height + 1)
-	if err != nil {
-		return nil, err
-	}
-	return &coretypes.ResultBlockResults{Height: *height, FinalizeBlockEvents: events, AppHash: child.AppHash}, nil
 }

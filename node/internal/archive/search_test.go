@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -34,7 +35,7 @@ func TestALateRelayerFindsUnclearedPackets(t *testing.T) {
 	send, ack := testPacket(false, 1), testPacket(true, 1)
 	sentAt := old.submit([]byte("send 1"))
 	old.submit(deliveryTx(ack))
-	old.submit([]byte("send 2"))
+	clearedSentAt := old.submit([]byte("send 2"))
 	old.submit([]byte("clear 2"))
 	eventually(t, "a cleared send to go", func() bool { return !must(old.archive.store.holdsPacket(testPacket(false, 2).ID)) })
 	old.prune()
@@ -46,14 +47,26 @@ func TestALateRelayerFindsUnclearedPackets(t *testing.T) {
 		require.Equal(t, old.findTxs(packet), joiner.findTxs(packet))
 	}
 	require.EqualValues(t, cmt.Tx("send 1").Hash(), joiner.findTxs(send)[0].Hash)
-	require.Empty(t, joiner.findTxs(testPacket(false, 2)))
+	require.ErrorContains(t, joiner.searchError(hermesQuery(testPacket(false, 2))), errGivenUp.Error())
 
 	require.Len(t, joiner.searchTxs("write_acknowledgement.packet_sequence='1' AND write_acknowledgement.packet_dst_channel='channel-0'"), 1)
 	byConnection := "send_packet.packet_connection = 'connection-0'"
-	require.Len(t, joiner.searchTxs(byConnection), 2, "one filled in, and one both indexed and archived")
-	require.Len(t, joiner.searchTxs(fmt.Sprint(byConnection, " AND tx.height > ", sentAt)), 1)
-	require.Equal(t, joiner.findTxs(send), joiner.searchTxs(fmt.Sprint(byConnection, " AND tx.height = ", sentAt)))
-	require.Empty(t, joiner.searchTxs("send_packet.packet_connection = 'connection-1'"))
+	require.Equal(t, joiner.findTxs(testPacket(false, 4)), joiner.searchTxs(fmt.Sprint(byConnection, " AND tx.height > ", joiner.indexedAfter)))
+	for _, query := range []string{ // which each match the send that was cleared
+		byConnection, fmt.Sprint(byConnection, " AND tx.height > ", sentAt), fmt.Sprint(byConnection, " AND tx.height = ", clearedSentAt),
+		"send_packet.packet_sequence='2'", fmt.Sprintf("send_packet.packet_sequence='2' AND send_packet.packet_dst_channel='%s'", send.Route.CounterpartyChannel),
+	} {
+		require.NotEmpty(t, old.searchTxs(query), query)
+		require.ErrorContains(t, joiner.searchError(query), errByNameOnly.Error(), query)
+		_, err := joiner.rpc.BlockSearch(t.Context(), strings.ReplaceAll(query, "tx.height", "block.height"), nil, nil, "")
+		require.ErrorContains(t, err, errByNameOnly.Error(), query)
+	}
+	for _, query := range []string{
+		"write_acknowledgement.packet_connection='connection-0'", "write_acknowledgement EXISTS", "write_acknowledgement.packet_sequence=1.0",
+		"write_acknowledgement.packet_sequence=1 AND block.height>0", "write_acknowledgement.packet_sequence=1 AND tx.height=1 AND tx.height>1",
+	} {
+		require.Equal(t, old.searchTxs(query), joiner.searchTxs(query), query)
+	}
 
 	_, err := joiner.rpc.BlockResults(t.Context(), &sentAt)
 	require.ErrorContains(t, err, "not available")
@@ -68,7 +81,7 @@ func TestALateRelayerFindsWhatABlockSent(t *testing.T) {
 		height int64
 	}{
 		{hermesQuery(testPacket(false, 3)), testPacket(false, 3), old.submit([]byte("send-later 3"))},
-		{"send_packet.packet_source_client='07-tendermint-3'", testV2Packet(false, 4), old.submit([]byte("send-later 4 v2"))},
+		{"send_packet.packet_source_client='07-tendermint-3' AND send_packet.packet_sequence='4'", testV2Packet(false, 4), old.submit([]byte("send-later 4 v2"))},
 	}
 	old.prune()
 	joiner := old.snapshot().start(old).complete()
@@ -101,20 +114,21 @@ func TestASearchUpToAHeightDoesNotLeaveOutAnUnplacedSend(t *testing.T) {
 	}
 	const sends = "send_packet.packet_connection='connection-0'"
 	for bound, height := range map[string]int64{"=": sentAt, "<=": shownAt - 1, "<": shownAt} {
-		for _, query := range []string{sends, hermesQuery(testPacket(false, 1))} {
-			_, err := search(bound, height, query)
-			require.ErrorContains(t, err, errUnplaced.Error(), bound)
-		}
+		_, err := search(bound, height, hermesQuery(testPacket(false, 1)))
+		require.ErrorContains(t, err, errUnplaced.Error(), bound)
+		_, err = search(bound, height, sends)
+		require.ErrorContains(t, err, errByNameOnly.Error(), bound)
 		must(search(bound, height, hermesQuery(testPacket(false, 2))))
-		must(search(bound, height, "send_packet.packet_connection='connection-1'"))
 		must(search(bound, height, "write_acknowledgement.packet_connection='connection-0'"))
 	}
-	require.Len(t, must(search("<=", shownAt, sends)).Txs, 2)
-	require.Len(t, must(search(">=", sentAt, sends)).Txs, 2)
+	require.Len(t, must(search("<=", shownAt, hermesQuery(testPacket(false, 1)))).Txs, 1)
+	require.Len(t, must(search(">=", sentAt, hermesQuery(testPacket(false, 1)))).Txs, 1)
+	require.Empty(t, must(search(">", joiner.indexedAfter, sends)).Txs, "the index has those blocks, and the send is in none")
 
 	old.submit([]byte("clear 1"))
 	eventually(t, "a cleared send to go", func() bool { return !must(joiner.archive.store.holdsPacket(testPacket(false, 1).ID)) })
-	require.Len(t, must(search("<", shownAt, sends)).Txs, 1)
+	_, err := search("<", shownAt, hermesQuery(testPacket(false, 1)))
+	require.ErrorContains(t, err, errGivenUp.Error())
 	require.False(t, must(joiner.archive.store.db.Has(unplacedTable.key(testPacket(false, 1).ID.prefix()))))
 }
 
@@ -128,16 +142,15 @@ func TestASearchIsNotAnsweredInPartWhileTheArchiveIsFilled(t *testing.T) {
 			r.Emissions = nil
 		}
 	}
-	old.start().submit([]byte("send 1"))
+	old.start().submit(deliveryTx(testPacket(true, 1)))
 	joiner := old.snapshot().start(old)
-	joiner.reach(old.submit([]byte("send 2")) + 1)
-	const sends = "send_packet.packet_connection='connection-0'"
-	_, err := joiner.rpc.TxSearch(t.Context(), sends, false, nil, nil, "")
-	require.ErrorContains(t, err, "catching up")
-	require.Len(t, joiner.findTxs(testPacket(false, 2)), 1, "one packet is a whole answer")
+	joiner.reach(old.submit(deliveryTx(testPacket(true, 2))) + 1)
+	const acks = "write_acknowledgement.packet_connection='connection-0'"
+	require.ErrorContains(t, joiner.searchError(acks), "catching up")
+	require.Len(t, joiner.findTxs(testPacket(true, 2)), 1, "one packet is a whole answer")
 
 	withholding.Store(false)
-	require.Len(t, joiner.complete().searchTxs(sends), 2)
+	require.Len(t, joiner.complete().searchTxs(acks), 2)
 }
 
 func TestTheTransactionOfAnArchivedPacketIsFoundByItsHash(t *testing.T) {

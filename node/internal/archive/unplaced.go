@@ -6,10 +6,8 @@ import (
 	"errors"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/libs/pubsub/query"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
-	cmt "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/txindex"
 )
@@ -54,9 +52,8 @@ func (c *change) dropUnplaced(id PacketID) {
 }
 
 // checkUnplaced refuses a search that ends below the stand-in of a packet that it might otherwise match.
-func (s *store) checkUnplaced(ctx context.Context, q *query.Query, like PacketID) error {
-	sought, _ := txindex.HeightsSought(q, cmt.TxHeightKey)
-	highest := sought.Last
+func (s *store) checkUnplaced(ctx context.Context, plan txindex.Plan, like PacketID) error {
+	highest := plan.Heights().Last
 	if highest == txindex.Unbounded {
 		return nil
 	}
@@ -72,11 +69,10 @@ func (s *store) checkUnplaced(ctx context.Context, q *query.Query, like PacketID
 		if err := s.read(packetTable.key(at, key[1:]), &packet); err != nil {
 			return unlessNotHeld(err) // cleared or placed meanwhile
 		}
-		matches, err := packet.matches(q, highest)
-		if matches {
+		if plan.Finds(highest, packet.event()) {
 			return errUnplaced
 		}
-		return errors.Join(err, ctx.Err())
+		return ctx.Err()
 	})
 }
 
@@ -87,17 +83,13 @@ func standIn(at place, events []abci.Event) *abci.TxResult {
 
 // txSearch gives a stand-in a hash of zeros, which is no transaction's, and no proof.
 func (h handlers) txSearch(ctx *rpctypes.Context, query string, prove bool, page, perPage *int, orderBy string) (*coretypes.ResultTxSearch, error) {
-	found, err := h.deep.TxSearch(ctx, query, false, page, perPage, orderBy)
+	found, err := h.searches.TxSearch(ctx, query, prove, page, perPage, orderBy)
 	if err != nil {
 		return nil, err
 	}
 	for _, tx := range found.Txs {
 		if (place{tx.Height, tx.Index}).isUnplaced() {
 			tx.Hash = make([]byte, sha256.Size)
-		} else if prove {
-			if block := h.deep.BlockStore.LoadBlock(tx.Height); block != nil {
-				tx.Proof = block.Txs.Proof(int(tx.Index))
-			}
 		}
 	}
 	return found, nil

@@ -164,7 +164,7 @@ func (f *Front) findByEvent(ctx context.Context, key, value string, fits func(cm
 	if err != nil {
 		return nil, err
 	}
-	found, err := f.Index.Txs(ctx, q)
+	found, err := txindex.HeldTxs(ctx, f.Index, q)
 	for _, other := range found {
 		if fits(other.Tx) {
 			return other, nil

@@ -11,7 +11,6 @@ import (
 	"cosmossdk.io/log"
 	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/libs/pubsub/query"
 	cmttypes "github.com/cometbft/cometbft/types"
 	dbm "github.com/cosmos/cosmos-db"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -44,8 +43,10 @@ type onlyTx struct {
 
 func (onlyTx) Last() int64 { return 1 }
 
-func (x onlyTx) Txs(context.Context, *query.Query) ([]*abci.TxResult, error) {
-	return []*abci.TxResult{{Height: 1, Tx: x.tx}}, nil
+func (onlyTx) Lacks(txindex.Plan) error { return nil }
+
+func (x onlyTx) Txs(context.Context, txindex.Plan, txindex.Paging) (txindex.Found[*abci.TxResult], error) {
+	return txindex.Found[*abci.TxResult]{Page: []*abci.TxResult{{Height: 1, Tx: x.tx}}, Total: 1}, nil
 }
 
 func (x onlyTx) Tx(_ context.Context, hash []byte) (found *abci.TxResult, _ txindex.Span, _ error) {

@@ -64,6 +64,16 @@ func (s Snapshot) Latest() (int64, error) {
 	return s.Vouched, s.Require(Current)
 }
 
+// Reaches says how far the node can answer. It returns nil if an answer that covers the blocks up to a height may end at the vouched one:
+// either that is no lower, or it may be called the latest.
+func (s Snapshot) Reaches(height int64) error {
+	if height <= s.Vouched {
+		return nil
+	}
+	_, err := s.Latest()
+	return err
+}
+
 func (s Snapshot) mayHaveStalled() error {
 	return fmt.Errorf("%w: %s", ErrCatchingUp, nodestatus.MayHaveStalled(s.Vouched))
 }

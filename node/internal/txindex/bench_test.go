@@ -87,7 +87,7 @@ func BenchmarkPayments(b *testing.B) {
 			}
 			if name == Name {
 				x := h.open(b, db, 0)
-				x.runBlocks, search = runBlocks, x.Txs
+				x.runBlocks, search = runBlocks, x.allTxs
 				add = func(block Block) error { require.NoError(b, x.Add(block)); return settle(b, x) }
 				get = func(hash []byte) (*abci.TxResult, error) { found, _, err := x.Tx(b.Context(), hash); return found, err }
 			}

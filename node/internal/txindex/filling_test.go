@@ -120,10 +120,10 @@ func (c *chain) grow(t *testing.T, x *Log, to int64) {
 
 func (c *chain) requireWhole(t *testing.T, x *Log) {
 	t.Helper()
-	txs, err := x.Txs(t.Context(), fromAlice)
+	txs, err := x.allTxs(t.Context(), fromAlice)
 	require.NoError(t, err)
 	require.Len(t, txs, int(c.executed))
-	heights, err := x.Blocks(t.Context(), fromAlice)
+	heights, err := x.allBlocks(t.Context(), fromAlice)
 	require.NoError(t, err)
 	require.Len(t, heights, int(c.executed))
 	_, searched, err := x.Tx(t.Context(), []byte("none"))
@@ -135,9 +135,9 @@ func (c *chain) requireWhole(t *testing.T, x *Log) {
 func TestASearchOfAnIndexThatIsBeingRebuiltIsWholeOrSaysSo(t *testing.T) {
 	c := newChain(50)
 	x := c.open(t)
-	_, err := x.Txs(t.Context(), fromAlice)
+	_, err := x.allTxs(t.Context(), fromAlice)
 	require.ErrorIs(t, err, ErrFilling)
-	_, err = x.Blocks(t.Context(), fromAlice)
+	_, err = x.allBlocks(t.Context(), fromAlice)
 	require.ErrorIs(t, err, ErrFilling)
 	c.requireWhole(t, c.run(t, x))
 }
@@ -222,11 +222,11 @@ func TestASearchDoesNotPassOverHeldBlocksThatHaveNoResults(t *testing.T) {
 	c.discards = true
 	c.indexAsCometBFT(t, 21, 50, 0)
 	x := c.run(t, c.open(t))
-	_, err := x.Txs(t.Context(), fromAlice)
+	_, err := x.allTxs(t.Context(), fromAlice)
 	require.ErrorContains(t, err, "add tx.height>=21")
-	_, err = x.Blocks(t.Context(), fromAlice)
+	_, err = x.allBlocks(t.Context(), fromAlice)
 	require.ErrorContains(t, err, "add block.height>=21")
-	txs, err := x.Txs(t.Context(), query.MustCompile("message.sender='alice' AND tx.height>=21"))
+	txs, err := x.allTxs(t.Context(), query.MustCompile("message.sender='alice' AND tx.height>=21"))
 	require.NoError(t, err)
 	require.Len(t, txs, 30)
 }
@@ -236,6 +236,6 @@ func TestASearchThatIsCutShortFails(t *testing.T) {
 	x := c.run(t, c.open(t))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := x.Txs(ctx, fromAlice)
+	_, err := x.allTxs(ctx, fromAlice)
 	require.ErrorIs(t, err, context.Canceled)
 }

@@ -9,10 +9,7 @@ import (
 	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/libs/pubsub/query"
 	cmttypes "github.com/cometbft/cometbft/types"
-
-	"example.org/changeover/internal/results"
 )
 
 // Tx implements [Index]. It waits for nothing, since it may be called under the application's lock.
@@ -35,11 +32,11 @@ func (x *Log) byHash(key cmttypes.TxKey) (best *abci.TxResult, failure error) {
 		}
 	}
 	settled := func() bool { return failure != nil || best != nil && !ChangedNothing(best) }
-	_, err := x.places(hashTerm(key[:]), func(places []place) bool {
+	_, err := x.places(hashTerm(key[:]), Span{1, Unbounded}, func(places []place) bool {
 		consider(nil, x.visit(context.Background(), places, func(at place, p page) error {
 			for r := range p.records() {
 				if at.page > 0 && cmttypes.Tx(r.tx).Key() == key {
-					consider(r.decode(context.Background(), at.height))
+					consider(r.decode(at.height))
 				}
 			}
 			return nil
@@ -55,104 +52,131 @@ func (x *Log) byHash(key cmttypes.TxKey) (best *abci.TxResult, failure error) {
 	return best, nil
 }
 
-func (r record) decode(ctx context.Context, height int64) (*abci.TxResult, error) {
+func (r record) decode(height int64) (*abci.TxResult, error) {
 	found := &abci.TxResult{Height: height, Index: r.index, Tx: bytes.Clone(r.tx)}
-	return found, results.Decode(ctx, found, r.result)
+	return found, found.Result.Unmarshal(r.result)
 }
 
 // Txs implements [Index].
-func (x *Log) Txs(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
-	decode := func(r record, height int64) (*abci.TxResult, error) { return r.decode(ctx, height) }
-	return search(ctx, x, planOf(q, cmttypes.TxHeightKey), decode, func(below int64) ([]*abci.TxResult, error) {
-		found, err := x.kv.txs.Search(ctx, q)
-		return slices.DeleteFunc(found, func(tx *abci.TxResult) bool { return tx.Height >= below }), err
+func (x *Log) Txs(ctx context.Context, p Plan, paging Paging) (Found[*abci.TxResult], error) {
+	return search(ctx, x, p, paging, record.decode, func(found *Found[*abci.TxResult], p Plan) error {
+		places, err := x.kv.searchTxs(ctx, p)
+		if err != nil {
+			return err
+		}
+		return countAll(found, places, paging, func(at *abci.TxResult) (*abci.TxResult, error) { return x.kv.txs.Get(at.Tx) })
 	})
 }
 
 // Blocks implements [Index].
-func (x *Log) Blocks(ctx context.Context, q *query.Query) ([]int64, error) {
+func (x *Log) Blocks(ctx context.Context, p Plan, paging Paging) (Found[int64], error) {
 	heightOf := func(_ record, height int64) (int64, error) { return height, nil }
-	return search(ctx, x, planOf(q, cmttypes.BlockHeightKey), heightOf, func(below int64) ([]int64, error) {
-		found, err := x.kv.events.Search(ctx, q)
-		return slices.DeleteFunc(found, func(height int64) bool { return height >= below }), err
+	return search(ctx, x, p, paging, heightOf, func(found *Found[int64], p Plan) error {
+		heights, err := x.kv.searchBlocks(ctx, p)
+		if err != nil {
+			return err
+		}
+		return countAll(found, heights, paging, func(height int64) (int64, error) { return height, nil })
 	})
 }
 
-// search gives what CometBFT's index has below the log's first block, and then an answer for each of the log's records that matches.
-func search[T any](ctx context.Context, x *Log, p plan, answer func(record, int64) (T, error), former func(below int64) ([]T, error)) (found []T, err error) {
-	v := x.view()
-	if !v.filled && p.within.First < v.whole.First {
-		return nil, ErrFilling
-	}
-	if base := x.config.Blocks.Base(); base > 0 {
-		if err := RefuseUnindexed(p.within, Span{base, v.whole.First - 1}, p.heightKey); err != nil {
-			return nil, err
-		}
-	}
-	if p.within.First <= min(v.own.First-1, x.kv.reach()) {
-		if found, err = former(v.own.First); err != nil {
-			return nil, err
-		}
-	}
-	first := v.own.First
-	if x.config.Keep == 0 && len(p.terms) > 0 { // whose postings also lead to the blocks before any that the node skipped
-		first = min(first, x.kv.reach()+1)
-	}
-	err = x.candidates(ctx, p, Span{max(p.within.First, first), min(p.within.Last, v.own.Last)}, func(at place, pg page) error {
-		for r := range pg.records() {
-			if (at.page == 0) != p.ofBlocks() || !p.matches(at.height, r.result) {
-				continue
-			}
-			one, err := answer(r, at.height)
-			if err != nil {
-				return err
-			}
-			found = append(found, one)
-		}
-		if most := x.config.MostFound; most > 0 && len(found) > most {
-			return fmt.Errorf("more than %d results: narrow the search, by height for instance", most)
+// search counts the log's records that match, and has former count what CometBFT's index has below the log's first block.
+func search[T any](
+	ctx context.Context, x *Log, p Plan, paging Paging, load func(record, int64) (T, error), former func(*Found[T], Plan) error,
+) (found Found[T], _ error) {
+	own := x.view().own
+	searchFormer := func() error {
+		if p := p.upTo(min(own.First-1, x.kv.reach())); !p.within.isEmpty() {
+			return former(&found, p)
 		}
 		return nil
-	})
-	if err = cmp.Or(err, ctx.Err()); err != nil { // CometBFT gives what it has so far, with no error, once ctx ends
-		return nil, err
+	}
+	var matches []record
+	countPage := func(at place, pg page) error {
+		matches = matches[:0]
+		for r := range pg.records() {
+			if (at.page == 0) == p.ofBlocks() && p.matches(at.height, r.result) {
+				matches = append(matches, r)
+			}
+		}
+		if most := x.config.MostFound; most > 0 && found.Total+len(matches) > most {
+			return fmt.Errorf("more than %d results: narrow the search, by height for instance", most)
+		}
+		return countAll(&found, matches, paging, func(r record) (T, error) { return load(r, at.height) })
+	}
+	searchOwn := func() error {
+		span := own
+		if x.config.Keep == 0 && len(p.terms) > 0 { // whose postings also lead to the blocks before any that the node skipped
+			span.First = min(span.First, x.kv.reach()+1)
+		}
+		return x.candidates(ctx, p, span.within(p.within), paging.NewestFirst, countPage)
+	}
+	// CometBFT's index is slow, so it is spared if the log has the only match that there can be.
+	for _, part := range ordered([]func() error{searchFormer, searchOwn}, paging.NewestFirst || p.NamesOne()) {
+		if err := cmp.Or(part(), ctx.Err()); err != nil {
+			return Found[T]{}, err
+		} else if found.Total > 0 && p.NamesOne() {
+			break
+		}
 	}
 	return found, nil
+}
+
+// candidates visits the pages within a span that have all of a plan's terms, and perhaps others.
+func (x *Log) candidates(ctx context.Context, p Plan, within Span, newestFirst bool, visit func(place, page) error) error {
+	if len(p.terms) == 0 || within.isEmpty() {
+		return x.walk(ctx, within, p.ofBlocks(), newestFirst, visit)
+	}
+	for _, stretch := range ordered(x.stretches(within), newestFirst) {
+		places, err := x.common(p.terms, stretch)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if err := x.visit(ctx, ordered(places, newestFirst), visit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fewPages are read sooner than one more term is looked up, which may be in every page.
 const fewPages = 4
 
-// candidates visits, oldest first, the pages within a span that have all of a plan's terms, and perhaps others.
-func (x *Log) candidates(ctx context.Context, p plan, within Span, visit func(place, page) error) error {
-	if len(p.terms) == 0 || within.First > within.Last {
-		return x.walk(ctx, within, p.ofBlocks(), visit)
-	}
-	var common []place
-	for i, t := range p.terms {
-		places, err := x.places(t, func([]place) bool { return false })
+func (x *Log) common(terms []term, within Span) (common []place, _ error) {
+	for i, t := range terms {
+		places, err := x.places(t, within, func([]place) bool { return false })
 		if err != nil {
-			return err
+			return nil, err
 		}
-		places = slices.DeleteFunc(places, func(at place) bool {
+		common = slices.DeleteFunc(places, func(at place) bool {
 			_, shared := slices.BinarySearchFunc(common, at, place.compare)
-			return i > 0 && !shared || at.height < within.First || at.height > within.Last
+			return i > 0 && !shared
 		})
-		if common = places; len(common) <= fewPages {
+		if len(common) <= fewPages {
 			break
 		}
 	}
-	return x.visit(ctx, common, visit)
+	return common, nil
 }
 
-// walk visits every page within a span, or only the heads.
-func (x *Log) walk(ctx context.Context, within Span, heads bool, visit func(place, page) error) (err error) {
-	for height := within.First; height <= within.Last && err == nil; height++ {
-		if heads {
-			err = x.visit(ctx, []place{{height, 0}}, visit)
-		} else if err = cmp.Or(ctx.Err(), readBlock(x.db, height, visit)); errors.Is(err, errNoPage) && height < x.view().own.First {
-			err = nil
+// walk visits the pages of transactions within a span, or else the heads.
+func (x *Log) walk(ctx context.Context, within Span, heads, newestFirst bool, visit func(place, page) error) (err error) {
+	visitHead := visit
+	if !heads {
+		visitHead = func(at place, head page) error {
+			places := make([]place, head.number())
+			for i := range places {
+				places[i] = place{at.height, uint16(i + 1)}
+			}
+			return x.visit(ctx, ordered(places, newestFirst), visit)
 		}
+	}
+	height, step := within.First, int64(1)
+	if newestFirst {
+		height, step = within.Last, -1
+	}
+	for ; within.Has(height) && err == nil; height += step {
+		err = x.visit(ctx, []place{{height, 0}}, visitHead)
 	}
 	return err
 }

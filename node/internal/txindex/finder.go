@@ -34,11 +34,22 @@ type Finder struct {
 	Waiters       *rpc.Waiters
 }
 
-// Serve puts the finder in the place of CometBFT's indexers.
+// Serve has /tx ask the finder. Searches go by [Routes].
 func (f *Finder) Serve(env *rpccore.Environment) {
 	if f.Index != nil {
-		env.TxIndexer, env.BlockIndexer = txIndex{f: f}, blockIndex{f: f}
+		env.TxIndexer = txIndex{f: f}
 	}
+}
+
+type txIndex struct {
+	comet.TxIndexer // nil: only Get is called
+	f               *Finder
+}
+
+// Get returns a transaction that it has at any time, since a committed one is final.
+func (x txIndex) Get(hash []byte) (*abci.TxResult, error) {
+	result := x.f.LookUp(context.Background(), hash)
+	return result.Found, result.Missing
 }
 
 // indexed is the last block that is. The archive has a block's packets once that is committed.

@@ -24,13 +24,15 @@ type KV struct {
 	states comet.StateStore
 	last   int64
 
+	mostMatches int
+
 	first  atomic.Int64 // from which every block is indexed
 	filled atomic.Bool  // first is as low as it can get
 }
 
 // openFormerKV returns nil if the index has no block.
 func openFormerKV(db dbm.DB, chain Chain) (*KV, error) {
-	x := &KV{db: db, blocks: chain.Blocks, states: chain.States}
+	x := &KV{db: db, blocks: chain.Blocks, states: chain.States, mostMatches: mostKVMatches}
 	x.txs, x.events = comet.NewKVIndexers(resultsDB{db})
 	events := dbm.NewPrefixDB(db, []byte(comet.BlockEventsPrefix))
 	begun, err := events.ReverseIterator(blockKey(cmttypes.BlockHeightKey, int64(0)), blockKey(cmttypes.BlockHeightKey, chain.Executed()+1))

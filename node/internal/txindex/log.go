@@ -27,7 +27,9 @@ const queuedBytes = 64 << 20
 // Config is what an index is opened with.
 type Config struct {
 	Chain
-	DB dbm.DB
+	// InitialHeight is above 1 if the chain began from an export. The blocks before it are gone, and not empty.
+	InitialHeight int64
+	DB            dbm.DB
 	// KV is CometBFT's own index, if the home has one from before. It answers for the blocks below the log's.
 	KV dbm.DB
 	// Discards is set if the node keeps only its last block's results. Each block then waits to be indexed.

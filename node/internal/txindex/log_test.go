@@ -118,7 +118,7 @@ func (h *history) requireFrom(t *testing.T, x *Log, first int64) {
 		}
 	}
 	for _, text := range []string{"send_packet.channel='b' AND tx.height>=", "tx.hash EXISTS AND tx.height>="} {
-		found, err := x.Txs(t.Context(), query.MustCompile(fmt.Sprint(text, first)))
+		found, err := x.allTxs(t.Context(), query.MustCompile(fmt.Sprint(text, first)))
 		require.NoError(t, err)
 		require.Equal(t, count, len(found), text)
 	}
@@ -235,7 +235,7 @@ func TestASearchMissesNothingWhenItsRunsAreMergedUnderIt(t *testing.T) {
 	h, db := newHistory(0), &eagerDB{DB: dbm.NewMemDB()}
 	x := h.grow(t, h.open(t, db, 0), 7)
 	db.meanwhile = func() { h.grow(t, x, 40) }
-	found, err := x.Txs(t.Context(), query.MustCompile("send_packet.channel='a'"))
+	found, err := x.allTxs(t.Context(), query.MustCompile("send_packet.channel='a'"))
 	require.NoError(t, err)
 	require.Equal(t, 12, len(found))
 }
@@ -258,7 +258,7 @@ func TestABlockThatIsRolledBackLeavesNothingToBeFound(t *testing.T) {
 		found, _, err := x.Tx(t.Context(), txOf(1000+4*8+3, 2).Hash())
 		require.NoError(t, err)
 		require.Nil(t, found)
-		heights, err := x.Blocks(t.Context(), query.MustCompile("mint.epoch>=100"))
+		heights, err := x.allBlocks(t.Context(), query.MustCompile("mint.epoch>=100"))
 		require.NoError(t, err)
 		require.Empty(t, heights)
 	}
@@ -285,7 +285,7 @@ func TestOnlyTheBlocksThatHaveResultsCanBeSearched(t *testing.T) {
 	h.discarded = 20
 	x := h.grow(t, h.open(t, dbm.NewMemDB(), 0), 31)
 	for _, text := range []string{"tx.height=3", "transfer.sender='user2'"} {
-		_, err := x.Txs(t.Context(), query.MustCompile(text))
+		_, err := x.allTxs(t.Context(), query.MustCompile(text))
 		require.ErrorContains(t, err, "add tx.height>=21")
 	}
 	h.requireFrom(t, x, 21)
@@ -298,11 +298,11 @@ func TestAPageThatIsMissingFailsTheSearch(t *testing.T) {
 	_, _, err := x.Tx(t.Context(), txOf(3, 2).Hash())
 	require.ErrorContains(t, err, "lacks a page of block 3")
 	for _, text := range []string{"tx.height=3", "transfer.sender='user2'"} {
-		_, err = x.Txs(t.Context(), query.MustCompile(text))
+		_, err = x.allTxs(t.Context(), query.MustCompile(text))
 		require.ErrorContains(t, err, "lacks a page of block 3", text)
 	}
 	require.NoError(t, db.Delete(pageKey(place{3, 0})))
-	_, err = x.Blocks(t.Context(), query.MustCompile("block.height=3"))
+	_, err = x.allBlocks(t.Context(), query.MustCompile("block.height=3"))
 	require.ErrorContains(t, err, "lacks a page of block 3")
 }
 
@@ -310,7 +310,7 @@ func TestASearchThatFindsTooMuchFails(t *testing.T) {
 	h := newHistory(30)
 	x := h.grow(t, h.open(t, dbm.NewMemDB(), 0), 30)
 	x.config.MostFound = 10
-	_, err := x.Txs(t.Context(), query.MustCompile("transfer.sender='user0'"))
+	_, err := x.allTxs(t.Context(), query.MustCompile("transfer.sender='user0'"))
 	require.ErrorContains(t, err, "more than 10 results")
 }
 
@@ -337,7 +337,7 @@ func TestEverySearchIsWholeWhileBlocksAreAddedMergedAndPruned(t *testing.T) {
 	})
 	for indexed := int64(0); indexed < last && !t.Failed(); {
 		indexed = x.Last()
-		heights, err := x.Blocks(t.Context(), query.MustCompile("mint.epoch EXISTS"))
+		heights, err := x.allBlocks(t.Context(), query.MustCompile("mint.epoch EXISTS"))
 		require.NoError(t, err)
 		for height := x.First(); height <= indexed; height++ {
 			require.True(t, slices.Contains(heights, height), height)
@@ -359,7 +359,7 @@ func TestBlocksFromBeforeASkipAreStillSearched(t *testing.T) {
 		x := h.grow(t, h.open(t, db, 0), 60)
 		require.EqualValues(t, 50, x.First())
 		h.requireFrom(t, x, 50)
-		found, err := x.Txs(t.Context(), query.MustCompile("send_packet.channel='a' AND send_packet.sequence=11"))
+		found, err := x.allTxs(t.Context(), query.MustCompile("send_packet.channel='a' AND send_packet.sequence=11"))
 		require.NoError(t, err)
 		require.Equal(t, 3, len(found))
 	}

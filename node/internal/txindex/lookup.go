@@ -30,7 +30,7 @@ type Lookup struct {
 
 // Pending reports whether the node will know better soon.
 func (l Lookup) Pending() bool {
-	return l.Unindexed || errors.Is(l.Missing, tip.ErrCatchingUp) || errors.Is(l.Missing, ErrFilling)
+	return l.Unindexed || errors.Is(l.Missing, tip.ErrCatchingUp)
 }
 
 // Ran reports whether a block has used the transaction's sequence for it.
@@ -44,7 +44,7 @@ func (f *Finder) LookUp(ctx context.Context, hash []byte) Lookup {
 		absentUpTo = f.Mempool.ValidAt(cmttypes.TxKey(hash))
 	}
 	now := f.Tip.Now()
-	behind := now.Require(tip.Current)
+	_, behind := now.Latest()
 	if behind == nil && now.Overdue {
 		behind = fmt.Errorf("%w, or cut off, or the chain has stalled: no block has come since %d", tip.ErrCatchingUp, now.Height)
 	}

@@ -15,9 +15,10 @@ import (
 	"example.org/changeover/internal/results"
 )
 
-// A plan is a query, read as CometBFT's kv index reads it. That is not always as it is written: one event must meet all
+// A Plan is a query, read as CometBFT's kv index reads it. That is not always as it is written: one event must meet all
 // the conditions, a later bound replaces an earlier one, and a range of heights overrules a single height.
-type plan struct {
+type Plan struct {
+	Query      *query.Query
 	heightKey  string
 	within     Span
 	conditions []condition
@@ -34,10 +35,25 @@ type condition struct {
 
 var nowhere = Span{First: Unbounded}
 
-func (p *plan) ofBlocks() bool { return p.heightKey == cmttypes.BlockHeightKey }
+func (p *Plan) ofBlocks() bool { return p.heightKey == cmttypes.BlockHeightKey }
 
-func planOf(q *query.Query, heightKey string) plan {
-	p := plan{heightKey: heightKey, within: Span{1, Unbounded}}
+// Heights are those outside which nothing matches.
+func (p Plan) Heights() Span { return p.within }
+
+func (p Plan) upTo(last int64) Plan {
+	p.within.Last = min(p.within.Last, last)
+	return p
+}
+
+// Finds reports whether the search would find an event of that height.
+func (p Plan) Finds(height int64, event abci.Event) bool {
+	result, _ := (&abci.ExecTxResult{Events: []abci.Event{event}}).Marshal() // it has nothing that can fail
+	return p.within.Has(height) && p.matches(height, result)
+}
+
+// PlanOf reads a search for transactions or for blocks, as the key of its heights says.
+func PlanOf(q *query.Query, heightKey string) Plan {
+	p := Plan{Query: q, heightKey: heightKey, within: Span{1, Unbounded}}
 	conditions := slices.DeleteFunc(slices.Clone(q.Syntax()), func(c syntax.Condition) bool {
 		return c.Tag == cmttypes.TxHashKey && c.Op == syntax.TExists && !p.ofBlocks() // which CometBFT refuses
 	})
@@ -64,8 +80,7 @@ func planOf(q *query.Query, heightKey string) plan {
 	ranges, _, _ := comet.RangesOf(conditions)
 	for tag, r := range ranges {
 		if tag == heightKey {
-			heights := heightsWithin(r)
-			p.within = Span{max(p.within.First, heights.First), min(p.within.Last, heights.Last)}
+			p.within = p.within.within(heightsWithin(r))
 			continue
 		}
 		p.require(tag, func(value []byte) bool {
@@ -77,7 +92,7 @@ func planOf(q *query.Query, heightKey string) plan {
 }
 
 // pinHeight keeps the plan to the first height that is named, unless there is any other kind of condition on the height.
-func (p *plan) pinHeight(conditions []syntax.Condition) (pinned bool) {
+func (p *Plan) pinHeight(conditions []syntax.Condition) (pinned bool) {
 	if slices.ContainsFunc(conditions, func(c syntax.Condition) bool { return c.Tag == p.heightKey && c.Op != syntax.TEq }) {
 		return false
 	}
@@ -101,13 +116,13 @@ func (p *plan) pinHeight(conditions []syntax.Condition) (pinned bool) {
 	return false
 }
 
-func (p *plan) require(tag string, accepts func(value []byte) bool) {
+func (p *Plan) require(tag string, accepts func(value []byte) bool) {
 	if p.conditions = append(p.conditions, condition{tag, accepts}); tag != p.heightKey {
 		p.terms = append(p.terms, tagTerm([]byte(tag), p.ofBlocks()))
 	}
 }
 
-func (p *plan) trim(value []byte) []byte {
+func (p *Plan) trim(value []byte) []byte {
 	if p.ofBlocks() {
 		return value
 	}
@@ -150,7 +165,7 @@ func heightsWithin(r comet.Range) Span {
 	return Span{edge(r.LowerBound, 1, r.IncludeLowerBound, 1), edge(r.UpperBound, -1, r.IncludeUpperBound, Unbounded)}
 }
 
-func (p *plan) matches(height int64, result []byte) bool {
+func (p *Plan) matches(height int64, result []byte) bool {
 	if len(p.conditions) == 0 {
 		return true
 	}
@@ -170,7 +185,7 @@ func (p *plan) matches(height int64, result []byte) bool {
 	return false
 }
 
-func (p *plan) isMetBy(event results.Event) bool {
+func (p *Plan) isMetBy(event results.Event) bool {
 	return !slices.ContainsFunc(p.conditions, func(c condition) bool { return !c.isMetBy(event) })
 }
 

@@ -1,10 +1,14 @@
 package txindex
 
 import (
+	"cmp"
+	"context"
 	"errors"
-	"slices"
+	"fmt"
+	"math"
 
-	rpccore "github.com/cometbft/cometbft/rpc/core"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/libs/pubsub/query"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -12,46 +16,89 @@ import (
 	"example.org/changeover/internal/compat/comet"
 )
 
+// CometBFT's limits.
+const longestQuery, usualPage, longestPage = 512, 30, 100
+
+// A Searcher counts every match in the chain, or fails.
+type Searcher interface {
+	SearchTxs(context.Context, Plan, Paging) (Found[*abci.TxResult], error)
+	// SearchBlocks gives the heights of the blocks whose own events match.
+	SearchBlocks(context.Context, Plan, Paging) (Found[int64], error)
+}
+
+// Routes take the place of CometBFT's, which hold every match in memory before they pick a page.
+type Routes struct {
+	Searcher Searcher
+	Blocks   comet.Blocks
+}
+
+// TxSearch is /tx_search.
+func (r Routes) TxSearch(call *rpctypes.Context, text string, prove bool, page, perPage *int, order string) (*coretypes.ResultTxSearch, error) {
+	if len(text) > longestQuery {
+		return nil, errors.New("maximum query length exceeded")
+	}
+	found, err := askPage(call.Context(), r.Searcher.SearchTxs, text, cmttypes.TxHeightKey, page, perPage, cmp.Or(order, "asc"))
+	if err != nil {
+		return nil, err
+	}
+	txs := make([]*coretypes.ResultTx, len(found.Page))
+	for i, tx := range found.Page {
+		txs[i] = &coretypes.ResultTx{Hash: cmttypes.Tx(tx.Tx).Hash(), Height: tx.Height, Index: tx.Index, TxResult: tx.Result, Tx: tx.Tx}
+		if !prove {
+			continue
+		}
+		if block := r.Blocks.LoadBlock(tx.Height); block != nil && int(tx.Index) < len(block.Txs) { // the archive's stand-ins are in none
+			txs[i].Proof = block.Txs.Proof(int(tx.Index))
+		}
+	}
+	return &coretypes.ResultTxSearch{Txs: txs, TotalCount: found.Total}, nil
+}
+
+// BlockSearch is /block_search. It searches again if a block is pruned as it reads the page, where CometBFT would count it and leave it out.
+func (r Routes) BlockSearch(call *rpctypes.Context, text string, page, perPage *int, order string) (*coretypes.ResultBlockSearch, error) {
+	for range pageTries {
+		found, err := askPage(call.Context(), r.Searcher.SearchBlocks, text, cmttypes.BlockHeightKey, page, perPage, cmp.Or(order, "desc"))
+		if err != nil {
+			return nil, err
+		}
+		blocks := make([]*coretypes.ResultBlock, 0, len(found.Page))
+		for _, height := range found.Page {
+			if block, meta := r.Blocks.LoadBlock(height), r.Blocks.LoadBlockMeta(height); block != nil && meta != nil {
+				blocks = append(blocks, &coretypes.ResultBlock{BlockID: meta.BlockID, Block: block})
+			}
+		}
+		if len(blocks) == len(found.Page) {
+			return &coretypes.ResultBlockSearch{Blocks: blocks, TotalCount: found.Total}, nil
+		}
+	}
+	return nil, errOvertaken
+}
+
 // pageTries is enough unless a page takes as long to read as a block to come.
 const pageTries = 3
 
 var errOvertaken = errors.New("blocks were pruned as the page was read: ask again, for fewer or later ones")
 
-// WholePages is CometBFT's block_search, which counts a block that is pruned as it reads the page, and leaves its place empty.
-// This searches again then. pruned is the store whose base moves, which env's may look beyond.
-func WholePages(env *rpccore.Environment, pruned comet.Blocks) func(*rpctypes.Context, string, *int, *int, string) (*coretypes.ResultBlockSearch, error) {
-	return func(call *rpctypes.Context, q string, page, perPage *int, order string) (*coretypes.ResultBlockSearch, error) {
-		for range pageTries {
-			own, blocks, base := *env, &watchedBlocks{Blocks: env.BlockStore}, pruned.Base()
-			own.BlockStore = blocks
-			result, err := own.BlockSearch(call, q, page, perPage, order)
-			// The base moves before a block goes.
-			if !slices.ContainsFunc(blocks.missed, func(height int64) bool { return base <= height && height < pruned.Base() }) {
-				return result, err
-			}
-		}
-		return nil, errOvertaken
+// askPage has CometBFT's defaults and errors.
+func askPage[T any](
+	ctx context.Context, search func(context.Context, Plan, Paging) (Found[T], error), text, heightKey string, page, perPage *int, order string,
+) (found Found[T], _ error) {
+	q, err := query.New(text)
+	if err != nil {
+		return found, err
+	} else if order != "asc" && order != "desc" {
+		return found, errors.New("expected order_by to be either `asc` or `desc` or empty")
 	}
-}
-
-// watchedBlocks notes the heights at which it has found nothing.
-type watchedBlocks struct {
-	comet.Blocks
-	missed []int64
-}
-
-func (s *watchedBlocks) LoadBlock(height int64) *cmttypes.Block {
-	block := s.Blocks.LoadBlock(height)
-	if block == nil {
-		s.missed = append(s.missed, height)
+	number, size := *cmp.Or(page, new(1)), usualPage
+	if perPage != nil && *perPage > 0 {
+		size = min(*perPage, longestPage)
 	}
-	return block
-}
-
-func (s *watchedBlocks) LoadBlockMeta(height int64) *cmttypes.BlockMeta {
-	meta := s.Blocks.LoadBlockMeta(height)
-	if meta == nil {
-		s.missed = append(s.missed, height)
+	skip := (min(max(number, 1), math.MaxInt/size) - 1) * size
+	if found, err = search(ctx, PlanOf(q, heightKey), Paging{Skip: skip, Size: size, NewestFirst: order == "desc"}); err != nil {
+		return found, err
 	}
-	return meta
+	if pages := max(1, (found.Total+size-1)/size); number < 1 || number > pages {
+		return found, fmt.Errorf("page should be within [1, %d] range, given %d", pages, number)
+	}
+	return found, nil
 }

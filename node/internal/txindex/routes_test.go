@@ -4,11 +4,8 @@ import (
 	"context"
 	"testing"
 
-	"github.com/cometbft/cometbft/libs/pubsub/query"
-	rpccore "github.com/cometbft/cometbft/rpc/core"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	sm "github.com/cometbft/cometbft/state"
-	"github.com/cometbft/cometbft/state/indexer"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
@@ -16,20 +13,19 @@ import (
 // shrinking has blocks up to 10, which all match. It prunes one as each of so many searches ends.
 type shrinking struct {
 	sm.BlockStore
-	indexer.BlockIndexer
+	Searcher
 	base, prunings int64
 }
 
-func (s *shrinking) Base() int64 { return s.base }
-
-func (s *shrinking) Search(context.Context, *query.Query) (heights []int64, _ error) {
+func (s *shrinking) SearchBlocks(_ context.Context, _ Plan, paging Paging) (Found[int64], error) {
+	var heights []int64
 	for height := s.base; height <= 10; height++ {
 		heights = append(heights, height)
 	}
 	if s.prunings > 0 {
 		s.base, s.prunings = s.base+1, s.prunings-1
 	}
-	return heights, nil
+	return PageOf(heights, paging, func(height int64) (int64, error) { return height, nil })
 }
 
 func (s *shrinking) LoadBlock(height int64) *cmttypes.Block {
@@ -43,7 +39,7 @@ func (s *shrinking) LoadBlockMeta(int64) *cmttypes.BlockMeta { return &cmttypes.
 
 func TestABlockThatIsPrunedAsItsPageIsReadIsNotCounted(t *testing.T) {
 	chain := &shrinking{base: 1, prunings: 1}
-	search := WholePages(&rpccore.Environment{BlockStore: chain, BlockIndexer: chain}, chain)
+	search := Routes{chain, chain}.BlockSearch
 	found, err := search(&rpctypes.Context{}, "block.height>0", nil, new(5), "asc")
 	require.NoError(t, err)
 	require.Equal(t, 9, found.TotalCount)

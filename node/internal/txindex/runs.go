@@ -55,14 +55,30 @@ func (f *fresh) add(height int64, list postings) {
 	}
 }
 
-// places returns, in order, the pages up to the last indexed block that may have a term. If enough is true of
+// stretches cuts a span wherever a run ends. A search takes them in turn, and so holds about one run's places, however long the log is.
+func (x *Log) stretches(within Span) (stretches []Span) {
+	ends := []int64{within.Last}
+	for _, r := range x.listed().Runs {
+		ends = append(ends, r.Blocks.First-1, r.Blocks.Last)
+	}
+	slices.Sort(ends)
+	for _, end := range ends {
+		if within.Has(end) {
+			stretches, within.First = append(stretches, Span{within.First, end}), end+1
+		}
+	}
+	return stretches
+}
+
+// places returns, in order, the indexed pages within a span that may have a term. If enough is true of
 // those that the newer postings give, it reads no more.
-func (x *Log) places(sought term, enough func([]place) bool) (found []place, _ error) {
+func (x *Log) places(sought term, within Span, enough func([]place) bool) (found []place, _ error) {
 	x.mu.Lock()
 	bucket, runs, last := x.fresh.buckets[run{}.bucketOf(sought)], x.contents.Runs, x.indexed.Last
 	x.mu.Unlock()
+	runs = slices.DeleteFunc(slices.Clone(runs), func(r run) bool { return r.Blocks.within(within).isEmpty() })
 	for i := len(runs); ; i-- {
-		more := slices.DeleteFunc(bucket.find(nil, sought, last), func(at place) bool { return at.height > last })
+		more := slices.DeleteFunc(bucket.find(nil, sought, last), func(at place) bool { return at.height > last || !within.Has(at.height) })
 		if found = append(found, more...); enough(more) || i == 0 {
 			break
 		}
@@ -70,7 +86,7 @@ func (x *Log) places(sought term, enough func([]place) bool) (found []place, _ e
 		if bucket, err = x.db.Get(runs[i-1].key(runs[i-1].bucketOf(sought))); err != nil {
 			return nil, err
 		} else if bucket == nil && !slices.Contains(x.listed().Runs, runs[i-1]) { // it has been merged meanwhile
-			return x.places(sought, enough)
+			return x.places(sought, within, enough)
 		}
 	}
 	slices.SortFunc(found, place.compare)

@@ -7,7 +7,7 @@ package txindex
 import (
 	"context"
 	"encoding/hex"
-	"errors"
+	"fmt"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
@@ -15,11 +15,12 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/x/changeover/types"
 )
 
 // ErrFilling means that what was sought may be in a block that the node holds and has yet to index.
-var ErrFilling = errors.New("catching up: the index is still being filled in")
+var ErrFilling = fmt.Errorf("%w: the index is still being filled in", tip.ErrCatchingUp)
 
 // Chain is what an index is made from.
 type Chain struct {
@@ -50,10 +51,12 @@ type Index interface {
 	Last() int64
 	// Next is closed when Last may have changed. Call it before Last.
 	Next() <-chan struct{}
-	// Txs returns the transactions whose events match. Like Blocks, it covers all that the node holds up to Last, or fails.
-	Txs(context.Context, *query.Query) ([]*abci.TxResult, error)
-	// Blocks returns the heights of the blocks whose own events match.
-	Blocks(context.Context, *query.Query) ([]int64, error)
+	// Txs finds the transactions whose events match, in whatever blocks the index has. It holds only the page in memory, and ends with ctx.
+	Txs(context.Context, Plan, Paging) (Found[*abci.TxResult], error)
+	// Blocks does so for the heights of the blocks whose own events match.
+	Blocks(context.Context, Plan, Paging) (Found[int64], error)
+	// Lacks returns [ErrFilling] or a [PartialError] if a search reaches below First.
+	Lacks(Plan) error
 	// Run indexes what is missing, until ctx ends.
 	Run(ctx context.Context, report func(error))
 }

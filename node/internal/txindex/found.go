@@ -1,0 +1,48 @@
+package txindex
+
+import "slices"
+
+// Paging says which of a search's matches are wanted. The others are only counted.
+type Paging struct {
+	Skip, Size  int
+	NewestFirst bool
+}
+
+// Found is one page of matches.
+type Found[T any] struct {
+	Page  []T
+	Total int
+}
+
+// count takes matches in the order of the paging, and loads only those on the page.
+func (f *Found[T]) count(paging Paging, load func() (T, error)) error {
+	if f.Total++; f.Total <= paging.Skip || len(f.Page) == paging.Size {
+		return nil
+	}
+	match, err := load()
+	f.Page = append(f.Page, match)
+	return err
+}
+
+func countAll[K, T any](f *Found[T], oldestFirst []K, paging Paging, load func(K) (T, error)) error {
+	for _, key := range ordered(oldestFirst, paging.NewestFirst) {
+		if err := f.count(paging, func() (T, error) { return load(key) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// PageOf is for a search that has listed its matches. It may reorder that list.
+func PageOf[K, T any](oldestFirst []K, paging Paging, load func(K) (T, error)) (found Found[T], err error) {
+	err = countAll(&found, oldestFirst, paging, load)
+	return found, err
+}
+
+// ordered works in place.
+func ordered[T any](oldestFirst []T, newestFirst bool) []T {
+	if newestFirst {
+		slices.Reverse(oldestFirst)
+	}
+	return oldestFirst
+}
