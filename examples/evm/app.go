@@ -93,13 +93,14 @@ type app struct {
 	evm          *vmkeeper.Keeper
 
 	mempool *evmMempool
-	pending pendingHashes
+	pending *pendingHashes
 }
 
 // build returns an application whose state is not loaded yet.
 func build(logger log.Logger, db dbm.DB, home string, options ...func(*baseapp.BaseApp)) (*app, *wiring.Changeover, error) {
 	a := &app{Config: encoding.MakeConfig(evmChainID)}
 	a.BaseApp = baseapp.NewBaseApp("evmchain", logger, db, a.TxConfig.TxDecoder(), options...)
+	a.pending = newPendingHashes(func() int64 { return a.CommitMultiStore().LatestVersion() })
 	a.SetInterfaceRegistry(a.InterfaceRegistry)
 	a.SetTxEncoder(a.TxConfig.TxEncoder())
 	a.keys = storetypes.NewKVStoreKeys(authtypes.StoreKey, "bank", "staking", "distribution", "slashing", "evidence",

@@ -1,0 +1,16 @@
+//go:build ignore
+
+package main
+
+import (
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/server"
+	evmrpc "github.com/cosmos/evm/rpc"
+	"github.com/cosmos/evm/rpc/backend"
+	"github.com/cosmos/evm/rpc/stream"
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
+)
+
+func (n nulls) namespace(serverCtx *server.Context, clientCtx client.Context, events *stream.RPCStream, chain backend.BackendI) []ethrpc.API {
+	return n.before(evmrpc.BuildRPCs([]string{evmrpc.EthNamespace}, serverCtx, clientCtx, events, chain))
+}

@@ -1,0 +1,59 @@
+//go:build slow
+
+package main
+
+import (
+	"math/big"
+	"sync"
+	"testing"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// After a handoff every node has joined.
+func TestANodeThatHasJoinedForAHandoffServesEthersAndGivesNoFalseNull(t *testing.T) {
+	t.Parallel()
+	validator, joiner := newProcess(t, sound, "evm-1"), newProcess(t, sound, "evm-1")
+	connect(validator, joiner)
+	found([]*process{validator}, senders()...)
+	validator.start("start")
+	validator.awaitHeight(3)
+	ctx, early, late := t.Context(), signedTransfer(0, 0), signedTransfer(0, 1)
+	require.NoError(t, ethereumAt(validator).SendTransaction(ctx, early))
+	awaitTransfers(validator, 1)
+	validator.awaitHeight(validator.height() + 23) // each snapshot that it keeps is later by then
+	joiner.join(validator)
+	joiner.awaitHeight(validator.height() + 3)
+	client := ethereumAt(joiner)
+	receiptOf := func(hash common.Hash) error {
+		_, err := client.TransactionReceipt(ctx, hash)
+		return err
+	}
+	blockAt := func(number *big.Int) error {
+		_, err := client.HeaderByNumber(ctx, number)
+		return err
+	}
+	require.NoError(t, client.SendTransaction(ctx, late))
+	awaitTransfers(joiner, 2)
+	assert.NoError(t, receiptOf(late.Hash()))
+	assert.ErrorContains(t, receiptOf(early.Hash()), "cannot search blocks below")
+	assert.ErrorContains(t, blockAt(big.NewInt(2)), "not available")
+	assert.ErrorIs(t, blockAt(big.NewInt(1e6)), ethereum.NotFound)
+	_, err := ethereumAt(validator).TransactionReceipt(ctx, common.Hash{1})
+	assert.ErrorIs(t, err, ethereum.NotFound)
+
+	wallets := startEthers(joiner, validator)
+	wallets.awaitCall(validator, validator.height()+15)
+	wallets.finish()
+
+	validator.kill()
+	await(t, "the node to be unsure", func() bool { return joiner.height() == 0 })
+	assert.NoError(t, receiptOf(late.Hash()))
+	var asking sync.WaitGroup
+	asking.Go(func() { assert.ErrorContains(t, receiptOf(common.Hash{1}), "catching up") })
+	asking.Go(func() { assert.ErrorContains(t, blockAt(nil), "catching up") })
+	asking.Wait()
+}
