@@ -120,9 +120,12 @@ func versionsNamed(prefix string, names []string) (versions []int64) {
 	return versions
 }
 
-// fill takes a file that is too short, or a sector that cannot be read, for damage.
+// fill takes a file that is too short, or a sector that twice cannot be read, for damage.
 func fill(b []byte, f file, offset int64) error {
 	_, err := f.ReadAt(b, offset)
+	if errors.Is(err, syscall.EIO) {
+		_, err = f.ReadAt(b, offset)
+	}
 	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
 		err = damaged("reading %d bytes at %d: %w", len(b), offset, err)
 	}

@@ -24,11 +24,17 @@ type checked struct {
 
 func (c checked) Get(key []byte) ([]byte, error) {
 	value, err := c.inner.Get(key)
+	if len(key) == 0 { // which is the reader's own mistake
+		return value, err
+	}
 	return value, c.db.checkRead(err)
 }
 
 func (c checked) Has(key []byte) (bool, error) {
 	has, err := c.inner.Has(key)
+	if len(key) == 0 {
+		return has, err
+	}
 	return has, c.db.check(err)
 }
 
@@ -40,38 +46,17 @@ func (c checked) SetSync(key, value []byte) error {
 func (c checked) Delete(key []byte) error     { return c.db.checkWrite(c.inner.Delete(key)) }
 func (c checked) DeleteSync(key []byte) error { return c.db.checkWrite(c.inner.DeleteSync(key)) }
 
-func (c checked) iterator(inner cometdb.Iterator, err error) (cometdb.Iterator, error) {
-	if err != nil {
-		return nil, c.db.check(err)
-	}
-	return checkedIterator{inner, c.db}, nil
-}
-
-type checkedIterator struct {
-	cometdb.Iterator
-	db *database
-}
-
-// Valid is where damage would pass for the end of the range.
-func (i checkedIterator) Valid() bool {
-	if i.Iterator.Valid() {
-		return true
-	}
-	_ = i.db.check(i.Error())
-	return false
-}
-
 type cometDB struct {
 	inner cometdb.DB
 	checked
 }
 
 func (c cometDB) Iterator(start, end []byte) (cometdb.Iterator, error) {
-	return c.iterator(c.inner.Iterator(start, end))
+	return iterate(c.db.check, c.inner.Iterator, start, end)
 }
 
 func (c cometDB) ReverseIterator(start, end []byte) (cometdb.Iterator, error) {
-	return c.iterator(c.inner.ReverseIterator(start, end))
+	return aStepBehind(iterate(c.db.check, c.inner.ReverseIterator, start, end))
 }
 
 // Close leaves the database open until [Data.Close]. CometBFT closes its stores without waiting for the
@@ -97,11 +82,11 @@ type appDB struct {
 }
 
 func (a appDB) Iterator(start, end []byte) (appdb.Iterator, error) {
-	return a.iterator(a.inner.Iterator(start, end))
+	return iterate(a.db.check, a.inner.Iterator, start, end)
 }
 
 func (a appDB) ReverseIterator(start, end []byte) (appdb.Iterator, error) {
-	return a.iterator(a.inner.ReverseIterator(start, end))
+	return aStepBehind(iterate(a.db.check, a.inner.ReverseIterator, start, end))
 }
 
 func (a appDB) Close() error {

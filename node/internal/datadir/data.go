@@ -3,7 +3,7 @@
 // LevelDB checks its tables on every read, but its callers do not all notice the
 // error, and it silently skips a damaged record of its journal. So journals are
 // checked before a database is opened, every read goes through a wrapper that
-// does not return from damage, and a scrub reads what nothing else does.
+// does not return from a failure, and a scrub reads what nothing else does.
 //
 // Damaged data is set aside, and deleted only once it has been replaced, or shelved if it is history. What a
 // validator has signed is never touched: nobody else could supply it again.
@@ -58,18 +58,17 @@ var (
 
 // Data is a node's data directory.
 type Data struct {
-	dir      string
-	cometDir string
-	logFile  string // the one of the consensus log that is being written
-	onDamage func(error)
-	// onFailedWrite is nil if such an error is only returned.
-	onFailedWrite func(error)
-	met           chan Damage
-	locks         []*os.File
-	keptOpen      atomic.Bool
-	closed        atomic.Bool
-	displaced     []Finding // what has been moved to the folder of things kept
-	storeInDoubt  bool      // see doubtStore
+	dir          string
+	cometDir     string
+	logFile      string // the one of the consensus log that is being written
+	onDamage     func(error)
+	onFailure    func(error)
+	met          chan Damage
+	locks        []*os.File
+	keptOpen     atomic.Bool
+	closed       atomic.Bool
+	displaced    []Finding // what has been moved to the folder of things kept
+	storeInDoubt bool      // see doubtStore
 
 	mu   sync.Mutex
 	open map[string]*database
@@ -78,7 +77,10 @@ type Data struct {
 // New returns the data in dir. onDamage is called by any goroutine that meets
 // damage in a database, and should not return.
 func New(dir string, onDamage func(error)) *Data {
-	return &Data{dir: dir, cometDir: dir, logFile: filepath.Join(dir, consensusLog, "wal"), onDamage: onDamage, met: make(chan Damage, 1), open: map[string]*database{}}
+	return &Data{
+		dir: dir, cometDir: dir, logFile: filepath.Join(dir, consensusLog, "wal"),
+		onDamage: onDamage, onFailure: func(err error) { panic(err) }, met: make(chan Damage, 1), open: map[string]*database{},
+	}
 }
 
 // InHome is [New] for a home, whose config.toml may have CometBFT's databases and log elsewhere.

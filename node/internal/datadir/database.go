@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cometdb "github.com/cometbft/cometbft-db"
@@ -28,25 +29,11 @@ const (
 
 // database is what the wrappers of both kinds of database share.
 type database struct {
-	name  string
-	inner io.Closer
-	data  *Data
-	close func() error
-}
-
-// check passes on any error but damage, and but one that comes of [Data.Close].
-func (db *database) check(err error) error {
-	if err != nil && db.data.closed.Load() {
-		select {}
-	}
-	if isDamage(err) {
-		damage := Damage{db.name + ".db", err}
-		if damage.Entry == Application && db.data.FailsOnlyAQuery(damage) {
-			panic(damage) // since IAVL takes some errors for an absent key, or for the end of a range
-		}
-		db.data.Report(damage)
-	}
-	return err
+	name   string
+	inner  io.Closer
+	data   *Data
+	close  func() error
+	closed atomic.Bool
 }
 
 // Report has the node act on damage.
@@ -73,7 +60,7 @@ func (d *Data) opened(name string, open func() (io.Closer, error)) (*database, e
 	own := d.Has(replacing) && d.isOwn(name+".db")
 	isNewResults := name+".db" == Results && !d.holdsData(Results)
 	if db.inner, err = open(); err != nil {
-		return nil, db.check(openError(err))
+		return nil, db.reportDamage(openError(err))
 	}
 	if isNewResults {
 		if err := d.markNewResults(); err != nil {
@@ -87,6 +74,7 @@ func (d *Data) opened(name string, open func() (io.Closer, error)) (*database, e
 		d.mu.Lock()
 		delete(d.open, name)
 		d.mu.Unlock()
+		db.closed.Store(true)
 		return db.inner.Close()
 	})
 	d.mu.Lock()
@@ -135,7 +123,7 @@ func (d *Data) Scrub(ctx context.Context) {
 		for more := ok; more; {
 			began := time.Now()
 			var err error
-			if from, more, err = scrubStep(level.DB(), from); db.check(err) != nil {
+			if from, more, err = scrubStep(level.DB(), from); db.reportDamage(err) != nil {
 				break
 			}
 			if !wait.Sleep(ctx, scrubRest*time.Since(began)) {

@@ -138,21 +138,9 @@ func (s strictDB) Has(key []byte) (bool, error) {
 }
 
 func (s strictDB) Iterator(start, end []byte) (appdb.Iterator, error) {
-	entries, err := s.DB.Iterator(start, end)
-	return strictIterator{entries}, mustHaveRead(err)
+	return iterate(mustHaveRead, s.DB.Iterator, start, end)
 }
 
 func (s strictDB) ReverseIterator(start, end []byte) (appdb.Iterator, error) {
-	entries, err := s.DB.ReverseIterator(start, end)
-	return strictIterator{entries}, mustHaveRead(err)
-}
-
-type strictIterator struct{ appdb.Iterator }
-
-func (i strictIterator) Valid() bool {
-	if i.Iterator.Valid() {
-		return true
-	}
-	_ = mustHaveRead(i.Error())
-	return false
+	return aStepBehind(iterate(mustHaveRead, s.DB.ReverseIterator, start, end))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -111,9 +112,10 @@ func (d *Data) isOwn(entry string) bool {
 	return !d.holdsData(entry) || d.isLabelled(entry, label) && bytes.Equal(stamped, d.openedAt(entry))
 }
 
+// holdsData is also true of a folder that cannot be read.
 func (d *Data) holdsData(entry string) bool {
-	files, _ := os.ReadDir(d.Path(entry))
-	return slices.ContainsFunc(files, func(file os.DirEntry) bool { return !strings.HasPrefix(file.Name(), label) })
+	files, err := os.ReadDir(d.Path(entry))
+	return err != nil && !errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(files, func(file os.DirEntry) bool { return !strings.HasPrefix(file.Name(), label) })
 }
 
 // isBlank is true of a LevelDB that was opened and never written, as earlier versions left one while they waited.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -85,9 +86,9 @@ func (d *Data) HasSpare() bool { return d.Has(spare) }
 
 // RestoreSpare puts the copy in the place of the store, which must be closed. A store of which it is no copy is kept, and so is one that is in doubt.
 func (d *Data) RestoreSpare() error {
-	ofStore, _ := os.ReadFile(d.Path(Chunked, twin))
+	ofStore, unread := os.ReadFile(d.Path(Chunked, twin))
 	ofSpare, _ := os.ReadFile(d.Path(spare, twin))
-	if d.holdsData(Chunked) && (d.storeInDoubt || !bytes.Equal(ofStore, ofSpare)) {
+	if d.holdsData(Chunked) && (d.storeInDoubt || unread != nil && !errors.Is(unread, fs.ErrNotExist) || !bytes.Equal(ofStore, ofSpare)) {
 		if err := d.keep(d.freeKeptFolder(), errPartial, Chunked); err != nil {
 			return err
 		}

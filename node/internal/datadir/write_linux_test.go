@@ -36,7 +36,7 @@ func TestAWriteThatTheDiskRefusesIsNotLeftToTheWriter(t *testing.T) {
 	data := New(config.DBDir(), func(err error) { t.Error(err) })
 	defer data.Close()
 	var failure error
-	data.OnFailedWrite(func(err error) { failure = err })
+	data.OnFailure(func(err error) { failure = err })
 	db, err := data.CometDB(&cmtconfig.DBContext{ID: "tx_index", Config: config})
 	require.NoError(t, err)
 	require.Error(t, db.Set(nil, nil))

@@ -51,13 +51,13 @@ func (r *Recovery) ConsensusStopped() {
 	}
 }
 
-// onFailedWrite never returns. Only a fresh process can write to that database again.
-func (r *Recovery) onFailedWrite(err error) {
+// onFailure never returns. Only a fresh process can write to that database again, or be sure of what it has read.
+func (r *Recovery) onFailure(err error) {
 	if isFull(err) {
 		r.quit(diskFull("that database", err.Error()))
 	} else {
-		r.log.Error("A database cannot be written", "why", err)
-		r.Restart("a database cannot be written")
+		r.log.Error("A database cannot be written or read", "why", err)
+		r.Restart("a database cannot be written or read")
 	}
 	select {}
 }

@@ -31,7 +31,7 @@ type Recovery struct {
 func New(config *cmtconfig.Config, logger log.Logger) (*Recovery, *datadir.Data) {
 	r := &Recovery{config: config, log: logger, restarts: make(chan string, 1), quits: make(chan error, 1)}
 	r.data = datadir.InHome(config, r.OnDamage)
-	r.data.OnFailedWrite(r.onFailedWrite)
+	r.data.OnFailure(r.onFailure)
 	return r, r.data
 }
 
