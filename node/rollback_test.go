@@ -41,8 +41,10 @@ type annotator struct{ abci.Application }
 
 func (b annotator) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	res, err := b.Application.FinalizeBlock(ctx, req)
-	for _, result := range res.GetTxResults() {
-		result.Events = append(slices.Clip(result.Events), abci.Event{Type: "made", Attributes: []abci.EventAttribute{{Key: "up", Value: "yes", Index: true}}})
+	for i, result := range res.GetTxResults() {
+		if isPaid(req.Txs[i]) { // a lease can be in an earlier block, which is not rolled back
+			result.Events = append(slices.Clip(result.Events), abci.Event{Type: "made", Attributes: []abci.EventAttribute{{Key: "up", Value: "yes", Index: true}}})
+		}
 	}
 	return res, err
 }
@@ -91,6 +93,9 @@ func TestAWrongExecutionsResultsAreNotServedAfterAStockBinarysRollback(t *testin
 			if kind == "annotator" {
 				victim.awaitReady(truth.Height + 2)
 				require.NotEqual(t, truth.TxResult, victim.awaitResult(tx).TxResult)
+				count, err := victim.countTxs("made.up='yes'")
+				require.NoError(t, err)
+				require.Equal(t, 1, count)
 				last = victim.stopAndTellHeight()
 			} else {
 				victim.requireStopsAsWrong("run rollback")
