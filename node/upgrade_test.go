@@ -151,7 +151,7 @@ func TestANodeSaysWhereItsBinaryIsThoughItsServersHavePrunedThePlan(t *testing.T
 
 func TestANodeSaysWhereItsBinaryIsThoughNoProposalHasThePlanEither(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
-	if knownbug.Open(t, "T20") {
+	if knownbug.Open(t, "T20", `expected: "`+planInfo) {
 		return
 	}
 	joinAfterThePlanIsPruned(t, nodes, 50)
@@ -238,7 +238,7 @@ func TestANodeThatHasOnlyHaltedForAnUpgradeDoesNotReplayTheChain(t *testing.T) {
 // The node has a new disk, and so no note of the upgrade.
 func TestANodeThatNeverNotedAnUpgradeDoesNotReplayTheChain(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
-	if knownbug.Open(t, "J33") {
+	if knownbug.Open(t, "J33", "Should be empty.*Starting from genesis") {
 		return
 	}
 	validator, victim := nodes[0], nodes[1]

@@ -2,7 +2,9 @@
 package knownbug
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -23,37 +25,54 @@ const (
 	usualLimit = 3 * time.Minute
 )
 
-// Open says that the test shows a bug that docs/known-issues.md lists under this id, or a limit in docs/trust.md. It comes first in the test:
+// Open says that the test shows the bug that the README's known issues list under this id, by a failure whose output matches a
+// regular expression. It comes first in the test:
 //
-//	if knownbug.Open(t, "G7") {
+//	if knownbug.Open(t, "G7", "the payment was lost") {
 //		return
 //	}
 //
-// It runs the test in a process of its own, where it returns false, so a test may fail even by a panic or by hanging.
-// It says how that ended, and never fails: a test that shows its bug only most of the time must not make CI flaky.
-func Open(t *testing.T, id string) bool {
+// It runs the test in a process of its own, where it returns false, so that failure may be a panic. The mark holds for
+// nothing else: the test fails if it ends in any other way, and so also once the bug has gone.
+func Open(t *testing.T, id, failure string) bool {
 	t.Helper()
-	return OpenFor(t, id, usualLimit)
+	return OpenFor(t, id, failure, usualLimit)
 }
 
-// OpenFor is [Open] for a test that would need longer to pass.
-func OpenFor(t *testing.T, id string, limit time.Duration) bool {
+// OpenFor is [Open] for a test that needs longer.
+func OpenFor(t *testing.T, id, failure string, limit time.Duration) bool {
 	t.Helper()
 	if os.Getenv(inEarnest) != "" {
 		return false
 	}
-	output, outcome := runApart(t, limit)
-	line := fmt.Sprintf("known bug %s: %s %s", id, t.Name(), outcome)
-	t.Logf("%s\n%s", line, indent(output))
-	if path := os.Getenv(report); path != "" {
-		if err := appendLine(path, line); err != nil {
+	output, ended := runApart(t, limit)
+	t.Logf("known bug %s:\n%s", id, indent(output))
+	if err := judge(output, ended, regexp.MustCompile(failure)); err != nil {
+		t.Errorf("known bug %s: %v", id, err)
+	} else if path := os.Getenv(report); path != "" {
+		if err := appendLine(path, fmt.Sprintf("known bug %s: %s failed, as expected.", id, t.Name())); err != nil {
 			t.Log(err)
 		}
 	}
 	return true
 }
 
-func runApart(t *testing.T, allowed time.Duration) (output []byte, outcome string) {
+// judge returns why the mark does not hold for a run that ended so, or nil.
+func judge(output []byte, ended error, failure *regexp.Regexp) error {
+	switch {
+	case failure.MatchString(""):
+		return errors.New("the mark would hold for any failure")
+	case ended == nil:
+		return errors.New("the test passed: if the bug is fixed, remove the mark, and its line in the README")
+	case !errors.As(ended, new(*exec.ExitError)):
+		return fmt.Errorf("the test did not run to its end: %w", ended)
+	case !failure.Match(output):
+		return fmt.Errorf("the test failed, but not with %q", failure)
+	}
+	return nil
+}
+
+func runApart(t *testing.T, allowed time.Duration) (output []byte, ended error) {
 	if deadline, ok := t.Deadline(); ok {
 		allowed = min(allowed, time.Until(deadline)/2) // the package's other tests need the rest
 	}
@@ -63,7 +82,7 @@ func runApart(t *testing.T, allowed time.Duration) (output []byte, outcome strin
 	// A test that is killed cannot remove its files. This name is short, as the paths of sockets must be.
 	scratch, err := os.MkdirTemp("", "bug")
 	if err != nil {
-		return nil, "could not be run: " + err.Error()
+		return nil, err
 	}
 	defer os.RemoveAll(scratch)
 
@@ -73,18 +92,13 @@ func runApart(t *testing.T, allowed time.Duration) (output []byte, outcome strin
 	cmd.WaitDelay = time.Second
 	output, err = cmd.CombinedOutput()
 	if cmd.Process == nil {
-		return nil, "could not be run: " + err.Error()
+		return nil, err
 	}
 	_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // nor can it stop its nodes
-
-	switch {
-	case cmd.ProcessState.Success():
-		return output, "PASSED. If the bug is fixed, remove the mark, and its line in the README."
-	case ctx.Err() != nil:
-		return output, fmt.Sprintf("had not passed after %s.", allowed.Round(time.Second))
-	default:
-		return output, "failed, as expected."
+	if cmd.ProcessState.Success() {
+		return output, nil
 	}
+	return output, cmp.Or(ctx.Err(), err)
 }
 
 // pattern matches one test or subtest alone.

@@ -120,7 +120,7 @@ func TestTheOldSetIsExcusedFromItsLastBlockOnlyWhileLessThanAThirdOfTheNewIsUp(t
 
 // The promises have "an old set with a quorum keeps 4.1 from the start", and L is the old set's block.
 func TestAnOldSetWithAQuorumHasNoExcuseAtItsLastBlock(t *testing.T) {
-	if knownbug.Open(t, "K14") {
+	if knownbug.Open(t, "K14", "the payments in L waited") {
 		return
 	}
 	s := newSpecimen(t)

@@ -18,17 +18,17 @@ import (
 // These are not parallel, so that nothing else is on their cores.
 
 func TestStandardNodesOnFewCoresStarveNoSenderAndNoRelayer(t *testing.T) {
-	if knownbug.OpenFor(t, "K5", 15*time.Minute) {
+	if knownbug.OpenFor(t, "K5", "the audit failed", 15*time.Minute) {
 		return
 	}
-	require.Zero(t, rehearseOn(t, 5, "../scenarios/no-refunds.toml", "--set", "chain.node=standard"))
+	require.Zero(t, rehearseOn(t, 5, "../scenarios/no-refunds.toml", "--set", "chain.node=standard"), "the audit failed")
 }
 
 func TestALateRelayerOnFewCoresSettlesAGreatBacklog(t *testing.T) {
-	if knownbug.OpenFor(t, "K15", 15*time.Minute) {
+	if knownbug.OpenFor(t, "K15", "the audit failed", 15*time.Minute) {
 		return
 	}
-	require.Zero(t, rehearseOn(t, 5, "../scenarios/backlog.toml"))
+	require.Zero(t, rehearseOn(t, 5, "../scenarios/backlog.toml"), "the audit failed")
 }
 
 func TestSentriesOnFewCoresPassOnVotesAndPaymentsAmongStrangers(t *testing.T) {

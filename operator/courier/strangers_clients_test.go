@@ -169,14 +169,14 @@ func TestAFewSendersDearTransactionsCannotUseUpTheReserveOfABudget(t *testing.T)
 }
 
 func TestAStrangerWithManyAccountsCannotStarveOtherSenders(t *testing.T) {
-	if knownbug.Open(t, "K1") {
+	if knownbug.Open(t, "K1", "the budget is spent") {
 		return
 	}
 	p := openPurse("")
 	for account := range 300 {
 		p.buy(fmt.Sprint("stranger ", account), 1)
 	}
-	require.True(t, p.Allows("an honest user"))
+	require.True(t, p.Allows("an honest user"), "the budget is spent")
 }
 
 // Creating a client costs about as much gas as a transfer.

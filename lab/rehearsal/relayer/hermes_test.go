@@ -86,7 +86,7 @@ func hermesFor(t *testing.T, pair *ibcclienttest.Pair) *relayer {
 // These are ibc-go's own chains, with none of our node. They make over five blocks a second, and keep 100 states.
 // A packet now and then keeps the channel's worker alive, and it falls further behind with every block.
 func TestHermesKeepsUpWithAQuickChain(t *testing.T) {
-	if knownbug.Open(t, "K13") {
+	if knownbug.Open(t, "K13", "packets were never settled") {
 		return
 	}
 	pair := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})

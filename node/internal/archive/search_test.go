@@ -154,7 +154,7 @@ func TestASearchIsNotAnsweredInPartWhileTheArchiveIsFilled(t *testing.T) {
 }
 
 func TestTheTransactionOfAnArchivedPacketIsFoundByItsHash(t *testing.T) {
-	if knownbug.Open(t, "J19") {
+	if knownbug.Open(t, "J19", "tx_search has just named it") {
 		return
 	}
 	old := newChain(t, time.Hour).start()

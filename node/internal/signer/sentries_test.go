@@ -170,7 +170,7 @@ func TestAnOperatorOverridesTheGuardOfARunningNode(t *testing.T) {
 // One of four is down, and another has lost its machine.
 func TestAWipedValidatorBehindStockSentriesHelpsToEndAStall(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "K8") {
+	if knownbug.Open(t, "K8", "the stall goes on") {
 		return
 	}
 	t.Run("wiped", wipeBehindAStockSentry)
@@ -189,5 +189,5 @@ func wipeBehindAStockSentry(t *testing.T) {
 	wiped.wipe()
 	start(wiped)
 	target := witness.height() + 3
-	require.Eventually(t, func() bool { return witness.height() >= target }, stallLimit, poll, "%v", doubts{n})
+	require.Eventually(t, func() bool { return witness.height() >= target }, stallLimit, poll, "the stall goes on: %v", doubts{n})
 }

@@ -245,7 +245,7 @@ func TestANodeThatTakesOverInAStallIsHeard(t *testing.T) {
 
 // Nobody else is in doubt, the hearer heeds only the standby's calls, and the node has no word to give that it forgot.
 func TestANodeThatHasForgottenNothingIsAnsweredThoughItsWarrantIsReplaced(t *testing.T) {
-	if knownbug.Open(t, "G42") {
+	if knownbug.Open(t, "G42", "it is not answered") {
 		return
 	}
 	h, standby := failBack(t, prevote, true)
@@ -255,7 +255,7 @@ func TestANodeThatHasForgottenNothingIsAnsweredThoughItsWarrantIsReplaced(t *tes
 		h.pass(1)
 		hearer.pass(1)
 	}
-	require.NotZero(t, hearer.voice.last.Says&present)
+	require.NotZero(t, hearer.voice.last.Says&present, "it is not answered")
 }
 
 // hearerOf is the second validator. It is sure, waits for a late block, and has heard a call that has since lapsed.
@@ -286,10 +286,10 @@ func (h *hearing) heardAcross(hearer *hearing) bool {
 
 // The standby signed no vote, and called only while the node was away. The signer could give another warrant, if it were asked.
 func TestANodeIsHeardThoughNoPeerOfItsOwnKnowsOfTheStandby(t *testing.T) {
-	if knownbug.Open(t, "G42") {
+	if knownbug.Open(t, "G42", "it is not heard") {
 		return
 	}
 	h, standby := failBack(t, Position{8, 0, stepPropose}, true)
 	h.peer.Sightings = nil
-	require.True(t, h.heardAcross(hearerOf(t, standby)))
+	require.True(t, h.heardAcross(hearerOf(t, standby)), "it is not heard")
 }
