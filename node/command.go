@@ -59,6 +59,7 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 			takeSettingsHoweverSaved(command, defaultHome)
 		}
 	}
+	inventNoSettings(root, defaultHome)
 	offline.Guard(root, options.ChunkedStore)
 }
 

@@ -3,16 +3,20 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cosmos/cosmos-sdk/client/flags"
 	"github.com/spf13/cobra"
+	"github.com/spf13/viper"
 
 	"example.org/changeover/node/internal/configfile"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/subprocess"
 )
 
 // ConfigTemplate is the node's section of app.toml, to follow the SDK's template.
@@ -21,18 +25,60 @@ const ConfigTemplate = home.ConfigTemplate
 // SyncConfig makes a home's settings and keys outlive a loss of power. Call it after init.
 func SyncConfig(home string) { datadir.SyncConfig(home) }
 
-var settingsFiles = []string{"app.toml", "client.toml", cmtconfig.DefaultConfigFileName}
+const clientSettings = "client.toml"
 
-// DropEmptyConfig removes the files that a loss of power has left empty before they were synced, so that
-// they are made again. A consensus key is never made again unasked. Call it before the settings are read.
-func DropEmptyConfig(home string) {
-	for _, name := range append([]string{cmtconfig.DefaultNodeKeyName}, settingsFiles...) {
-		path := filepath.Join(home, cmtconfig.DefaultConfigDir, name)
-		if file, err := os.Lstat(path); err == nil && file.Mode().IsRegular() && file.Size() == 0 {
-			_ = os.Remove(path) // if it stays, reading it will say what is wrong
+var nodeSettings = []string{"app.toml", cmtconfig.DefaultConfigFileName}
+
+func configPath(home, name string) string {
+	return filepath.Join(home, cmtconfig.DefaultConfigDir, name)
+}
+
+// homeOf finds the home as the SDK will.
+func homeOf(cmd *cobra.Command, defaultHome string) string {
+	given := viper.NewWithOptions(viper.EnvKeyReplacer(subprocess.VariableSpelling))
+	given.SetEnvPrefix(subprocess.ProgramName())
+	given.AutomaticEnv()
+	_ = given.BindPFlags(cmd.Flags()) // it fails only for a nil flag
+	return cmp.Or(given.GetString(flags.FlagHome), defaultHome)
+}
+
+// inventNoSettings comes before the root's hook, in which every command has the SDK write defaults in the place of missing settings.
+func inventNoSettings(root *cobra.Command, defaultHome string) {
+	readSettings := root.PersistentPreRunE
+	if readSettings == nil {
+		return
+	}
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+		if err := checkSettingsFiles(homeOf(cmd, defaultHome)); err != nil && cmd.Name() != "init" { // which asks for defaults
+			cmd.SilenceUsage = true
+			return err
 		}
+		return readSettings(cmd, args)
 	}
 }
+
+// checkSettingsFiles refuses a home that has data, and has lost its settings. In one with no data, it removes the files that a loss of
+// power has left empty before they were synced, so that they are made again. A consensus key is never made again unasked.
+func checkSettingsFiles(home string) (err error) {
+	replaceable, needed := []string{clientSettings}, nodeSettings
+	if !datadir.HomeHasData(home) {
+		replaceable, needed = append([]string{clientSettings, cmtconfig.DefaultNodeKeyName}, nodeSettings...), nil
+	}
+	for _, name := range replaceable {
+		if file, err := os.Lstat(configPath(home, name)); err == nil && isEmpty(file) {
+			_ = os.Remove(configPath(home, name)) // if it stays, reading it will say what is wrong
+		}
+	}
+	for _, name := range needed {
+		if file, why := os.Stat(configPath(home, name)); errors.Is(why, fs.ErrNotExist) || why == nil && isEmpty(file) {
+			err = errors.Join(err, fmt.Errorf("%s is missing or empty, and default settings could delete this home's data: "+
+				"put the file back, or copy one from a home that init has made", configPath(home, name)))
+		}
+	}
+	return err
+}
+
+func isEmpty(file fs.FileInfo) bool { return file.Mode().IsRegular() && file.Size() == 0 }
 
 // takeSettingsHoweverSaved comes before the SDK, which reads the settings itself, and fails at a byte-order mark.
 // The SDK puts that ahead of any hook of the root's, so only the check of a command's arguments is early enough.
@@ -44,10 +90,10 @@ func takeSettingsHoweverSaved(command *cobra.Command, defaultHome string) {
 				return err
 			}
 		}
-		home, _ := cmd.Flags().GetString(flags.FlagHome)
-		for _, name := range settingsFiles {
-			err = errors.Join(err, configfile.SaveAsUTF8(filepath.Join(cmp.Or(home, defaultHome), cmtconfig.DefaultConfigDir, name)))
+		home := homeOf(cmd, defaultHome)
+		for _, name := range append([]string{clientSettings}, nodeSettings...) {
+			err = errors.Join(err, configfile.SaveAsUTF8(configPath(home, name)))
 		}
-		return err
+		return errors.Join(err, checkSettingsFiles(home)) // in case the root's hook was set after AddCommands
 	}
 }

@@ -116,7 +116,6 @@ func loadConfig(cmd *cobra.Command, clientCtx client.Context) error {
 	if err != nil {
 		return err
 	}
-	node.DropEmptyConfig(clientCtx.HomeDir)
 	if clientCtx, err = clientconfig.ReadFromClientConfig(clientCtx); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	cometdb "github.com/cometbft/cometbft-db"
 	appdb "github.com/cosmos/cosmos-db"
+	"github.com/syndtr/goleveldb/leveldb/opt"
 
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/tree"
@@ -63,8 +64,11 @@ func move(from, to string) error {
 // HasSetAside reports whether an entry has been set aside.
 func (d *Data) HasSetAside(entry string) bool { return d.Has(setAside, entry) }
 
-// DropSetAside deletes what was set aside, but for the entries named.
+// DropSetAside deletes what was set aside, but for the entries named. An index is kept.
 func (d *Data) DropSetAside(except ...string) (err error) {
+	if err := d.keepIndexes(); err != nil {
+		return err
+	}
 	for _, entry := range append([]string{consensusLog}, chainEntries...) { // version 0.1.0 set that aside too
 		if !slices.Contains(except, entry) {
 			err = errors.Join(err, os.RemoveAll(d.Path(setAside, entry)))
@@ -140,13 +144,18 @@ func (d *Data) ShelfHasState(folder string, backend appdb.BackendType) bool {
 	return committed || err != nil
 }
 
-// OpenShelved opens one of CometBFT's databases where it lies, unless it was found damaged.
+// OpenShelved opens one of CometBFT's databases where it lies. A damaged LevelDB is opened only to be read: it checks
+// each read of a table, so the rest can be served. It would skip a damaged record of a journal, which may have replaced wrong results.
 func OpenShelved(path string, backend cometdb.BackendType) (cometdb.DB, error) {
 	if _, err := os.Stat(path); err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(filepath.Join(path, condemned)); err == nil {
-		return nil, &fs.PathError{Op: "open", Path: path, Err: errDamaged}
+	dir, entry := filepath.Split(path)
+	switch name := strings.TrimSuffix(entry, ".db"); {
+	case !exists(filepath.Join(path, condemned)):
+		return cometdb.NewDB(name, backend, dir)
+	case backend == cometdb.GoLevelDBBackend && (entry == Blocks || mendJournals(path) == nil):
+		return cometdb.NewGoLevelDBWithOpts(name, dir, &opt.Options{ReadOnly: true})
 	}
-	return cometdb.NewDB(strings.TrimSuffix(filepath.Base(path), ".db"), backend, filepath.Dir(path))
+	return nil, &fs.PathError{Op: "open", Path: path, Err: errDamaged}
 }

@@ -90,6 +90,12 @@ func InHome(config *cmtconfig.Config, onDamage func(error)) *Data {
 	return d
 }
 
+// HomeHasData reports whether a node has run in a home, or been given databases. It needs no settings.
+func HomeHasData(home string) bool {
+	d := New(filepath.Join(home, cmtconfig.DefaultDataDir), nil)
+	return slices.ContainsFunc([]string{Application, Chunked, History, setAside}, d.holdsData)
+}
+
 // Path returns the path of something in the directory. An entry is on its own disk even when it is
 // set aside, shelved or copied, since a rename cannot cross disks: under db_dir, or where its link leads.
 func (d *Data) Path(elements ...string) string {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -79,14 +80,19 @@ var (
 
 // drop sets aside a damaged database that can be made again, or else empties it.
 func (d *Data) drop(entry string) error {
+	d.mark(entry)
 	if !d.isFixed(entry) {
 		return d.setAside(entry)
+	}
+	if slices.Contains(indexes, entry) {
+		if err := d.keepIndexWithin(entry); err != nil {
+			return err
+		}
 	}
 	own := levelDBFile
 	if entry == Snapshots {
 		own = snapshotFile
 	}
-	d.mark(entry)
 	return removeLast(d.Path(entry), condemned, own.MatchString)
 }
 

@@ -31,8 +31,9 @@ func TestADamagedIndexThatCannotBeSetAsideIsEmptied(t *testing.T) {
 	}
 	left, err := os.ReadDir(data.Path(index))
 	require.NoError(t, err)
-	require.Len(t, left, 1)
-	require.Equal(t, "notes.log", left[0].Name())
+	require.Len(t, left, 2)
+	require.FileExists(t, data.Path(index, left[0].Name(), "CURRENT"), "it may be the only copy")
+	require.Equal(t, "notes.log", left[1].Name())
 }
 
 // LevelDB would skip the record in silence.

@@ -72,7 +72,7 @@ func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
 			return findings, err
 		}
 	}
-	defer func() { findings, d.displaced = append(findings, d.displaced...), nil }()
+	defer func() { findings = append(findings, d.NewlyKept()...) }()
 	if err := d.heedRestore(); err != nil {
 		return findings, err
 	}

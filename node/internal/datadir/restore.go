@@ -200,6 +200,12 @@ func (d *Data) keep(folder string, why error, elements ...string) error {
 	return d.refill(elements[0])
 }
 
+// NewlyKept returns what has been kept since it was last asked.
+func (d *Data) NewlyKept() (kept []Finding) {
+	kept, d.displaced = d.displaced, nil
+	return kept
+}
+
 func (d *Data) freeKeptFolder() string {
 	for number := 1; ; number++ {
 		name := strconv.Itoa(number)

@@ -27,7 +27,7 @@ func (s *Shelf) Run(ctx context.Context, chain *tip.Tip, blocks comet.Blocks, st
 			return
 		}
 	}
-	if err := s.data.DropSetAside(); err != nil {
+	if err := s.recovery.DropSetAside(); err != nil {
 		s.log.Error("Cannot delete the data that was set aside", "err", err)
 	}
 	for ok := true; ok; ok = wait.Sleep(ctx, pruneEvery) {

@@ -13,7 +13,7 @@ import (
 // Serve has /block and /block_results look on the shelf for a height that the node's own stores lack.
 func (s *Shelf) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) {
 	routes["block"] = rpcserver.NewRPCFunc(func(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlock, error) {
-		return orShelved(s, env, height, (*rpccore.Environment).Block, func(*folder, *coretypes.ResultBlock) bool { return true })
+		return orShelved(s, env, height, (*rpccore.Environment).Block, func(_ *folder, found *coretypes.ResultBlock) bool { return found.Block != nil })
 	}, "height", rpcserver.Cacheable("height"))
 	routes["block_results"] = rpcserver.NewRPCFunc(func(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlockResults, error) {
 		return s.BlockResults(env, height)

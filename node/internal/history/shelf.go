@@ -15,6 +15,7 @@ import (
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/recovery"
 )
 
 // Shelf is the databases that a node had before it fetched a newer state. Each such time
@@ -27,6 +28,8 @@ type Shelf struct {
 	keep    Retention
 	log     log.Logger
 
+	recovery *recovery.Recovery
+
 	mu      sync.RWMutex
 	folders []*folder
 }
@@ -37,7 +40,7 @@ type folder struct {
 	empty   bool // of blocks and of states, as a node leaves it that joins for the first time
 	foreign bool // its blocks are a former chain's: they are neither served nor deleted
 	dbs     []dbm.DB
-	blocks  *comet.BlockStore // nil if it is damaged: the files are kept all the same
+	blocks  *comet.BlockStore // nil if it cannot be opened: the files are kept all the same
 	states  comet.StateStore
 }
 
@@ -65,7 +68,7 @@ func Open(h *home.Home, height int64, header func(height int64) *cmttypes.Header
 	if err != nil {
 		return nil, err
 	}
-	s := &Shelf{header: header, chainID: h.Genesis.ChainID, first: h.Genesis.InitialHeight, data: data, keep: keep, log: logger}
+	s := &Shelf{header: header, chainID: h.Genesis.ChainID, first: h.Genesis.InitialHeight, data: data, keep: keep, log: logger, recovery: h.Recovery}
 	for _, name := range names {
 		f := &folder{name: name}
 		if f.height, err = strconv.ParseInt(name, 10, 64); err != nil {

@@ -72,6 +72,20 @@ func (h *Home) CheckSettings() (err error) {
 	return errors.Join(err, CheckServed(h.Comet), checkListeners(h))
 }
 
+// checkNoKeyIsLost comes before any is made. A home that has had a consensus key has a sign state.
+func (h *Home) checkNoKeyIsLost() error {
+	hasData := datadir.HomeHasData(h.Comet.RootDir)
+	if path := h.Comet.NodeKeyFile(); keyfile.IsMissing(path) && hasData {
+		return keyfile.Lost(path)
+	}
+	if path := h.Comet.PrivValidatorKeyFile(); h.Comet.PrivValidatorListenAddr == "" && keyfile.IsMissing(path) && hasData {
+		if _, err := os.Stat(h.Comet.PrivValidatorStateFile()); !errors.Is(err, fs.ErrNotExist) {
+			return keyfile.Lost(path)
+		}
+	}
+	return nil
+}
+
 // CheckServed refuses what CometBFT offers, and this node does not.
 func CheckServed(config *cmtconfig.Config) error {
 	if config.RPC.GRPCListenAddress != "" {

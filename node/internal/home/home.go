@@ -97,6 +97,9 @@ func Read(serverCtx *server.Context, clientCtx client.Context, built Built) (*Ho
 	if err != nil {
 		return nil, err
 	}
+	if err := h.checkNoKeyIsLost(); err != nil {
+		return nil, err
+	}
 	if h.Key, err = keyfile.NodeKey(h.Comet.NodeKeyFile()); err != nil {
 		return nil, err
 	}

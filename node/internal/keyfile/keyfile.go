@@ -13,12 +13,17 @@ import (
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/p2p"
 
+	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/textfile"
+	"example.org/changeover/node/internal/subprocess"
 )
 
-// Read takes either file. It never writes.
+// Read takes either file. It never writes. A key whose file is removed while the node runs outlasts the node's own restarts.
 func Read(path string) (crypto.PrivKey, error) {
 	text, err := textfile.Read(path)
+	if held := subprocess.HandedOver(path); held != nil && errors.Is(err, fs.ErrNotExist) {
+		text, err = held, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +42,9 @@ func Read(path string) (crypto.PrivKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return file.Key, nil
+	bare, err := cmtjson.Marshal(file)
+	subprocess.HandOver(path, bare)
+	return file.Key, err
 }
 
 func checkEd25519(key []byte) error {
@@ -50,14 +57,31 @@ func checkEd25519(key []byte) error {
 	return nil
 }
 
+// IsMissing reports whether there is no such key, good or bad.
+func IsMissing(path string) bool {
+	_, err := Read(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// Lost is the error for a home that has had a key. With a new one it would be another node, and seem well.
+func Lost(path string) error {
+	return fmt.Errorf("%s is missing, though this home has been used: put it back, or for a new key, copy one from a home that init has made", path)
+}
+
 // NodeKey makes a key if there is no file, and only then.
 func NodeKey(path string) (*p2p.NodeKey, error) {
-	switch key, err := Read(path); {
-	case errors.Is(err, fs.ErrNotExist):
-		return p2p.LoadOrGenNodeKey(path)
-	case err != nil:
-		return nil, err
-	default:
-		return &p2p.NodeKey{PrivKey: key}, nil
+	if IsMissing(path) {
+		text, err := cmtjson.Marshal(p2p.NodeKey{PrivKey: ed25519.GenPrivKey()})
+		if err == nil {
+			err = durable.WriteFile(path, text)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
+	key, err := Read(path)
+	if err != nil {
+		return nil, err
+	}
+	return &p2p.NodeKey{PrivKey: key}, nil
 }

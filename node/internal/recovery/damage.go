@@ -20,6 +20,18 @@ func (r *Recovery) CheckData(appBackend string) error {
 		r.log.Error("Only goleveldb is checked for damage, and this node uses another database")
 	}
 	findings, err := r.data.Repair(levelDB)
+	r.tell(findings)
+	return err
+}
+
+// DropSetAside is [datadir.Data.DropSetAside], and says what was kept instead.
+func (r *Recovery) DropSetAside(except ...string) error {
+	err := r.data.DropSetAside(except...)
+	r.tell(r.data.NewlyKept())
+	return err
+}
+
+func (r *Recovery) tell(findings []datadir.Finding) {
 	for _, finding := range findings {
 		if finding.Remedy == datadir.RemedyKeep {
 			r.log.Error("The node keeps this until you delete it", "folder", finding.Entry, "why", finding.Err)
@@ -27,7 +39,6 @@ func (r *Recovery) CheckData(appBackend string) error {
 		}
 		r.log.Error("The node's data is damaged", "where", finding.Entry, "why", finding.Err, "remedy", finding.Remedy)
 	}
-	return err
 }
 
 // OnDamage is called by whichever goroutine met damaged data. It never returns,

@@ -7,9 +7,6 @@ package recovery
 
 import (
 	"fmt"
-	"os"
-	"runtime"
-	"syscall"
 
 	"cosmossdk.io/log"
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -59,10 +56,5 @@ func (r *Recovery) Quits() <-chan error { return r.quits }
 // ReplaceProcess runs the same command line again under the same process id,
 // so that whoever supervises the node need not know. It returns only on failure.
 func ReplaceProcess() error {
-	program, err := subprocess.Program()
-	if err == nil {
-		runtime.SetCPUProfileRate(0) // a profile's timer would outlast this program, and its signal kill the next
-		err = syscall.Exec(program, os.Args, os.Environ())
-	}
-	return fmt.Errorf("the node must be restarted, and could not do that itself: %w", err)
+	return fmt.Errorf("the node must be restarted, and could not do that itself: %w", subprocess.Replace())
 }

@@ -68,7 +68,7 @@ func exists(path string) bool {
 
 func openLocal(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, proof, error) {
 	keyFile, stateFile := cfg.PrivValidatorKeyFile(), cfg.PrivValidatorStateFile()
-	if _, err := os.Stat(keyFile); errors.Is(err, fs.ErrNotExist) {
+	if keyfile.IsMissing(keyFile) {
 		privval.GenFilePV(keyFile, stateFile).Key.Save() // as CometBFT does
 	}
 	key, err := keyfile.Read(keyFile)

@@ -160,7 +160,7 @@ func (d *driver) giveUp() error {
 	if err := derived.TruncateAbove(d.Home, d.from); err != nil {
 		return err
 	}
-	if err := d.Data.DropSetAside(append(history.RetentionOf(d.Home).Entries(), datadir.Archive)...); err != nil {
+	if err := d.Recovery.DropSetAside(append(history.RetentionOf(d.Home).Entries(), datadir.Archive)...); err != nil {
 		return err
 	}
 	return d.Data.GiveUp(d.from)
@@ -170,6 +170,11 @@ func (d *driver) giveUp() error {
 func (d *driver) install() error {
 	if err := d.Recovery.Bootstrap(d.reached.State, d.reached.Commit); err != nil {
 		return err
+	}
+	if d.hasFollowed { // or else they may be of a former chain
+		if err := d.Data.ReturnIndexes(); err != nil {
+			return err
+		}
 	}
 	if others := d.Data.OtherDatabases(); len(others) > 0 {
 		d.Log.Error("The node has fetched a state, and left these as they were. Any that follows the chain is now out of date", "databases", others)

@@ -19,8 +19,9 @@ const variable = "CHANGEOVER_SUBPROCESS"
 
 // The pipes between the two processes, as the second sees them.
 const (
-	requestFile = 3
-	replyFile   = 4
+	requestFile  = 3
+	replyFile    = 4
+	handoverFile = 5
 )
 
 // A Task takes a Request and gives a Result, both of which travel as JSON. Its value is its name.
@@ -34,23 +35,17 @@ type reply[Result any] struct {
 // Asked reports whether this process is there only to run a task.
 func Asked() bool { return os.Getenv(variable) != "" }
 
-// Program returns a path of the very program that is running. The next version may have been installed in its place, ahead of an upgrade.
-func Program() (string, error) {
-	const running = "/proc/self/exe"
-	path, err := os.Executable()
-	self, noProc := os.Stat(running)
-	if installed, _ := os.Stat(path); noProc != nil || os.SameFile(self, installed) {
-		return path, err // which keeps the name of the process
-	}
-	return running, nil
-}
-
 // Send has a new process run the task, and returns once that has ended.
 func (t Task[Request, Result]) Send(ctx context.Context, request Request) (result Result, err error) {
-	program, err := Program()
+	path, err := program()
 	if err != nil {
 		return result, err
 	}
+	handed, err := handover()
+	if err != nil {
+		return result, err
+	}
+	defer handed.Close()
 	theirRequests, requests, err := os.Pipe()
 	if err != nil {
 		return result, err
@@ -62,9 +57,9 @@ func (t Task[Request, Result]) Send(ctx context.Context, request Request) (resul
 	}
 	defer replies.Close()
 
-	cmd := exec.CommandContext(ctx, program)
-	cmd.Args, cmd.Env = os.Args, append(os.Environ(), variable+"="+string(t))
-	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirRequests, theirReplies}
+	cmd := exec.CommandContext(ctx, path)
+	cmd.Args, cmd.Env = os.Args, append(environment(handoverFile), variable+"="+string(t))
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirRequests, theirReplies, handed}
 	if err := errors.Join(cmd.Start(), theirRequests.Close(), theirReplies.Close()); err != nil {
 		return result, err
 	}
