@@ -58,7 +58,7 @@ func TestANodeThatRestartsItselfKeepsItsVariablesAndKeys(t *testing.T) {
 
 	p.stop()
 	for _, key := range keys {
-		said, err := p.command("start", "--check")
+		said, err := p.command("start", "--check", "--minimum-gas-prices=0ulark")
 		require.Error(t, err, said)
 		require.Contains(t, said, key+" is missing")
 		require.NoFileExists(t, key)

@@ -24,7 +24,7 @@ func TestADamagedIndexThatCannotBeSetAsideIsEmptied(t *testing.T) {
 	const index = "tx_index.db"
 	data := fixed(t, index)
 	data.mark(index)
-	for _, want := range []int{1, 0} {
+	for _, want := range []int{2, 0} { // the damage, and where it is kept
 		findings, err := data.Repair(true)
 		require.NoError(t, err)
 		require.Len(t, findings, want)
