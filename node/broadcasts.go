@@ -23,14 +23,15 @@ import (
 // openFront is called once the backend and the index are open.
 func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
 	introducers, events := dial.IDs(f.Introducers), f.SDK.IndexEvents
+	f.prices = f.openPrices()
 	config := mempool.Config{
 		Backend: f.mempool.Backend, Blocks: blocks, Ledger: mempool.NewLedger(f.ClientCtx.TxConfig.TxDecoder(), f.ClientCtx.Codec, f.app.Store), Tip: f.tip,
 		Index: f.index, IndexesAll: f.Genesis.InitialHeight == 1 && (len(events) == 0 || slices.Contains(events, "tx.signature")),
 		AppTurn: f.mempool.AppTurn, Waiters: f.waiters, Proof: mempool.ByReceipt, Wait: rpc.LongestHold, CommitWait: f.Comet.RPC.TimeoutBroadcastTxCommit,
-		Dir: f.Data.Path(), MaxTxs: 4*f.Comet.Mempool.Size + 1000, Log: f.Log,
+		Dir: f.Data.Path(), MaxTxs: 4*f.Comet.Mempool.Size + 1000, Prices: f.prices, Log: f.Log,
 		FullBatch:  min(cmp.Or(f.Comet.RPC.MaxRequestBatchSize, 100), 100),
-		Configured: func(id p2p.ID) bool { return f.Listed(id) || slices.Contains(introducers, string(id)) },
-		Listed:     f.Listed, Handoff: func() (near, stays bool) { return f.readiness.Handoff() },
+		Configured: configured(f.Home),
+		Listed:     f.Listed, Handoff: func(backlog bool) (near, stays bool) { return f.readiness.Handoff(backlog) },
 	}
 	config.OwnCheck = f.wired.HandlesCheckTx
 	if f.Comet.Mempool.Broadcast {

@@ -26,6 +26,7 @@ import (
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/internal/testport"
 	changeovertypes "example.org/changeover/x/changeover/types"
@@ -368,4 +369,59 @@ func TestEveryAnswerHoldsUnderKillsPausesWipesAndFullMempools(t *testing.T) {
 		require.Greater(t, len(accepted), 30)
 		t.Logf("%d had code 0, %d were refused, and %d sequences had an open answer", len(accepted), len(refused), len(signed))
 	})
+}
+
+// Both would give the other a receipt for it.
+func TestNoCodeZeroRestsOnAReceiptBelowTheValidatorsPrice(t *testing.T) {
+	behindBothMempools(t, 1, 2, func(t *testing.T, nodes []*process) {
+		validator, entry, peer := nodes[0], nodes[1], nodes[2]
+		validator.gasPrice = "0.1ulark"
+		start(nodes...)
+		entry.awaitReady(5)
+		peer.awaitReady(5)
+		paying := func(from uint64, fee int64) cmttypes.Tx {
+			send := banktypes.NewMsgSend(people.Address(from), people.Address(0), sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, 1)))
+			return larkspurtest.SignedTx(t, people.Key(from), population.AccountNumber(from), 0, sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, fee)), send)
+		}
+		brief, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := entry.BroadcastTxSync(brief, paying(1, 1))
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
+		validator.kill()
+		require.Zero(t, entry.codeFor(paying(2, people.Balance/2)), "though no block has shown a price")
+	})
+}
+
+// The peer that stays has never had them in memory. The holder is stopped before it has caught up, or before it has a state at all.
+func TestCodeZeroIsHandedOnInEveryStage(t *testing.T) {
+	for _, stateless := range []bool{false, true} {
+		t.Run(fmt.Sprint("stateless ", stateless), func(t *testing.T) {
+			nodes := newNetwork(t, 1, 3)
+			validator, entry, peer, staying := nodes[0], nodes[1], nodes[2], nodes[3]
+			start(nodes...)
+			staying.awaitReady(3)
+			staying.kill()
+			entry.awaitReady(5)
+			stall(validator, entry, nil, peer)
+			yes, err := entry.BroadcastTxAsync(t.Context(), payment(t, 1))
+			require.NoError(t, err)
+			require.Zero(t, yes.Code)
+			if entry.kill(); stateless {
+				entry.dropDatabases()
+				entry.trust(peer)
+			}
+			peer.kill()
+
+			start(staying, entry)
+			staying.await("meet the holder", func() bool {
+				info, err := staying.NetInfo(t.Context())
+				return err == nil && info.NPeers > 0
+			})
+			entry.stop()
+			staying.kill()
+			start(validator, staying)
+			validator.awaitSaved(payment(t, 1))
+		})
+	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -55,7 +56,11 @@ func (n *node) run(ctx context.Context) error {
 	defer stopMetrics()
 
 	go heap.Tune(ctx, n.Home, n.status)
-	return n.sync.Run(ctx, func(app servertypes.Application) error { return n.follow(ctx, app) })
+	err = n.sync.Run(ctx, func(app servertypes.Application) error { return n.follow(ctx, app) })
+	if ctx.Err() != nil && n.following.Load() == nil {
+		err = errors.Join(err, n.handOnWithoutState())
+	}
+	return err
 }
 
 // follow follows the chain until ctx ends.

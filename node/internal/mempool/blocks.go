@@ -14,13 +14,17 @@ import (
 // runsKept bounds each of the two generations of [Blocks]. It spares the index a search for what is sent again.
 const runsKept = 150_000
 
+// proposersKept is more blocks than come between two rounds of [Front.tend].
+const proposersKept = 100
+
 // Blocks is the application as CometBFT calls it. It notes which transactions each block has run.
 type Blocks struct {
 	abci.Application
 
-	mu      sync.Mutex
-	heights *recent.Map[cmttypes.TxKey, int64]
-	watches map[cmttypes.TxKey]*watch
+	mu        sync.Mutex
+	heights   *recent.Map[cmttypes.TxKey, int64]
+	watches   map[cmttypes.TxKey]*watch
+	proposers *recent.Map[int64, cmttypes.Address]
 }
 
 // A watch is shared by all who wait for one transaction.
@@ -31,7 +35,10 @@ type watch struct {
 
 // WatchBlocks wraps an application.
 func WatchBlocks(app abci.Application) *Blocks {
-	return &Blocks{Application: app, heights: recent.NewMap[cmttypes.TxKey, int64](runsKept), watches: map[cmttypes.TxKey]*watch{}}
+	return &Blocks{
+		Application: app, heights: recent.NewMap[cmttypes.TxKey, int64](runsKept), watches: map[cmttypes.TxKey]*watch{},
+		proposers: recent.NewMap[int64, cmttypes.Address](proposersKept),
+	}
 }
 
 // FinalizeBlock implements abci.Application.
@@ -46,6 +53,7 @@ func (b *Blocks) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlo
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.proposers.Put(req.Height, req.ProposerAddress)
 	for i, result := range res.TxResults {
 		if !ran(result) {
 			continue
@@ -69,6 +77,14 @@ func (b *Blocks) ranAt(key cmttypes.TxKey) int64 {
 	defer b.mu.Unlock()
 	height, _ := b.heights.Get(key)
 	return height
+}
+
+// proposerOf returns nil unless the block is recent.
+func (b *Blocks) proposerOf(height int64) cmttypes.Address {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	proposer, _ := b.proposers.Get(height)
+	return proposer
 }
 
 // watch has a transaction's result kept, if a block runs it before unwatch is called.

@@ -12,6 +12,7 @@ import (
 
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/mempool/custody"
 	"example.org/changeover/node/internal/tip"
 )
 
@@ -160,7 +161,7 @@ type broadcast struct {
 	refusal error
 	unread  bool
 	// kept is nil unless a receipt is being sought, for this and for all that must run before it.
-	kept *entry
+	kept *custody.Entry
 	// before is the request's last call, or nil. told is nil unless this one has been turned away.
 	before *broadcast
 	told   error
@@ -177,7 +178,7 @@ func (b *broadcast) admit(ctx context.Context) error {
 		}
 	}
 	if b.seekReceipt(); b.kept == nil {
-		b.custody.add(b.Tx, b.key, grounds{})
+		b.custody.locked(func(book *custody.Book) { book.Keep(b.Tx, b.key, b.now()) })
 	}
 	return nil
 }
@@ -219,7 +220,7 @@ func (b *broadcast) await(ctx context.Context, refusal error) (*Answer, error) {
 			}
 		}
 		if b.seekReceipt(); b.kept != nil {
-			if safe = b.custody.unsafeAmong(b.kept, b.mayGoWithPeers()); safe == nil {
+			if safe = b.custody.unsafeAmong(b.kept, b.neededReceipt()); safe == nil {
 				return &Answer{}, nil
 			}
 		}
@@ -229,7 +230,7 @@ func (b *broadcast) await(ctx context.Context, refusal error) (*Answer, error) {
 		case <-ctx.Done():
 			return nil, errNoBlock
 		}
-		if b.kept != nil && b.custody.hasDropped(b.kept) {
+		if b.kept != nil && b.custody.find(b.key, anyEntry) != b.kept {
 			b.kept = nil
 		}
 	}
@@ -262,15 +263,18 @@ func (b *broadcast) afterLeaving(ctx context.Context) (*Answer, error) {
 }
 
 // keepWithPredecessors takes a waiting transaction into custody, after all that waits before it: without those it could never run.
-// It returns nil if it cannot, and then only a block will do.
-func (f *Front) keepWithPredecessors(tx cmttypes.Tx, key cmttypes.TxKey) *entry {
-	predecessors, known := f.predecessors(tx, key)
-	if !known || len(tx) > largestKept {
+// It returns nil if it cannot, or if validators are not known to take them all, and then only a block will do.
+func (f *Front) keepWithPredecessors(tx cmttypes.Tx, key cmttypes.TxKey) *custody.Entry {
+	if len(tx) > custody.Largest || !f.Prices.Met(tx) {
 		return nil
 	}
-	var after []*entry
+	predecessors, known := f.predecessors(tx, key)
+	if !known {
+		return nil
+	}
+	var after []*custody.Entry
 	for _, earlier := range predecessors {
-		e := f.custody.chained(earlier.Hash())
+		e := f.custody.find(earlier.Hash(), (*custody.Entry).HasClient)
 		if e == nil {
 			if e = f.keepWithPredecessors(earlier.Tx, earlier.Hash()); e == nil {
 				return nil
@@ -278,7 +282,7 @@ func (f *Front) keepWithPredecessors(tx cmttypes.Tx, key cmttypes.TxKey) *entry 
 		}
 		after = append(after, e)
 	}
-	return f.custody.add(tx, key, grounds{wanted: true, after: after})
+	return f.custody.ask(tx, key, custody.Asked, after, f.now())
 }
 
 // predecessors is [Tracer.Predecessors] for any backend.

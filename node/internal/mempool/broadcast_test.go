@@ -53,7 +53,7 @@ func TestWhatABlockMakesInvalidWhileItsClientWaitsGetsNoCode(t *testing.T) {
 		answer, err := f.begin(ctx, Request{Tx: tx, Since: time.Now()})
 		require.NoError(t, err)
 		f.Backend.(*choosy).held.Delete(tx.Key())
-		f.custody.noteOffer(f.custody.chained(tx.Key()), unfunded)
+		f.noteOffer(entryOf(f, string(tx)), unfunded)
 		_, err = answer()
 		require.ErrorIs(t, err, errDropped)
 	})

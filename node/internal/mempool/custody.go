@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"sync"
@@ -9,10 +8,10 @@ import (
 	"time"
 
 	"cosmossdk.io/log"
-	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/mempool/custody"
 )
 
 const (
@@ -25,278 +24,161 @@ const (
 
 var errLetGo = errors.New("it is no longer valid")
 
-// custody is the transactions that this node answers for, oldest first, and their copy on disk.
-type custody struct {
-	file   *txFile // only write uses it
-	maxTxs int
+// holdings is a [custody.Book] with its lock, its log, and those who wait for either.
+type holdings struct {
+	file *txFile // only write uses it
 	// urgent wakes the writer, and wanting the seeker of receipts.
 	urgent, wanting chan struct{}
 	// clients is how many are waiting for a receipt.
 	clients atomic.Int64
 
-	mu        sync.Mutex
-	byKey     map[cmttypes.TxKey]*entry
-	order     list.List
-	bytes     int
-	unwritten []*entry
-	unasked   []*entry
+	mu   sync.Mutex // guards the entries too
+	book *custody.Book
+	// news is closed when its entry is saved, has a receipt, or leaves.
+	news map[*custody.Entry]chan struct{}
 }
 
-type entry struct {
-	tx  cmttypes.Tx
-	key cmttypes.TxKey
-	// synced is closed once it is on this node's disk, and safe once it has been on a peer's too. Neither is if it is dropped first.
-	synced, safe chan struct{}
-
-	// These are under custody's lock.
-	place *list.Element // nil once it is dropped
-	// wanted is set if a second node is to have it, and owed if some client may have had code 0 for it.
-	wanted, owed bool
-	// twin is the connection to that node, or nil.
-	twin p2p.Peer
-	// receipted is set once any peer has given one, and spent if it was dropped because its sequence has been used.
-	receipted, spent bool
-	// lasting is set once a peer that stays has given one, and sought if the last request was for that kind.
-	lasting, sought bool
-	// lasts is closed when lasting is set. It is nil unless a client waits for that.
-	lasts   chan struct{}
-	asks    int
-	askedAt time.Time
-	// after is what must run first, if chained, until all of that has lasting receipts. whole is set once all of it is safe.
-	after          []*entry
-	chained, whole bool
-	refusal        error // the application's, at the last offer
-
-	offers // only Front.tend uses these
-}
-
-// grounds are why a transaction is taken into custody. With none, it is only kept across a restart.
-type grounds struct {
-	// wanted is for a client's transaction that awaits a receipt.
-	wanted bool
-	after  []*entry
-	// owed is for one that the application has taken already.
-	owed bool
-	// twin is the peer that is to get this node's receipt.
-	twin p2p.Peer
-	// parting is set if that is a configured peer that is stopping.
-	stranger, parting bool
-}
-
-func openCustody(dir string, maxTxs int) (*custody, error) {
-	c := &custody{maxTxs: maxTxs, urgent: make(chan struct{}, 1), wanting: make(chan struct{}, 1), byKey: map[cmttypes.TxKey]*entry{}}
+func openHoldings(dir string, maxTxs int, now custody.Moment) (*holdings, error) {
 	file, left, err := openTxFile(dir)
-	for _, tx := range left { // with no regard to room, which may have been made less
-		if key := tx.Key(); c.byKey[key] == nil {
-			e := c.insert(tx, key)
-			e.wanted, e.owed = true, true
+	book := custody.New(custody.Size{Txs: maxTxs, Bytes: custodyBytes})
+	for _, r := range left {
+		book.Restore(r.tx, r.stage, now)
+	}
+	return &holdings{file: file, urgent: make(chan struct{}, 1), wanting: make(chan struct{}, 1), book: book, news: map[*custody.Entry]chan struct{}{}}, err
+}
+
+func (h *holdings) locked(do func(*custody.Book)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	do(h.book)
+}
+
+// change is for what may end an entry.
+func (h *holdings) change(e *custody.Entry, do func(*custody.Book)) {
+	h.locked(func(b *custody.Book) {
+		if do(b); e.Stage() >= custody.Spent {
+			h.wake(e)
 		}
-	}
-	c.file = file
-	return c, err
+	})
 }
 
-func (c *custody) insert(tx cmttypes.Tx, key cmttypes.TxKey) *entry {
-	e := &entry{tx: tx, key: key, synced: make(chan struct{}), safe: make(chan struct{})}
-	e.place, c.byKey[key], c.bytes = c.order.PushBack(e), e, c.bytes+len(tx)
-	c.unwritten = append(c.unwritten, e)
-	return e
+// wake and newsOf are called under the lock.
+func (h *holdings) wake(e *custody.Entry) {
+	if news := h.news[e]; news != nil {
+		close(news)
+		delete(h.news, e)
+	}
 }
 
-// add returns nil if there is no room. Strangers have none in the second half, and a parting peer has as much again, which no client can fill.
-func (c *custody) add(tx cmttypes.Tx, key cmttypes.TxKey, why grounds) *entry {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	e := c.byKey[key]
-	if e == nil {
-		if c.fills(4) || !why.parting && c.fills(2) || why.stranger && c.fills(1) {
-			return nil
-		}
-		e = c.insert(tx, key)
+func (h *holdings) newsOf(e *custody.Entry) <-chan struct{} {
+	news := h.news[e]
+	if news == nil {
+		news = make(chan struct{})
 	}
-	if why.wanted {
-		e.after, e.chained, e.owed = why.after, true, e.owed || why.owed
+	if e.Stage() < custody.Spent { // or else there will be none
+		h.news[e] = news
 	}
-	switch {
-	case why.twin != nil && e.wanted: // its twin stands, or is being sought
-		e.owed = true
-	case why.twin != nil:
-		e.wanted, e.owed, e.twin = true, true, why.twin
-	case why.wanted && (!e.wanted || !e.receipted && e.twin != nil): // a peer's request is no receipt
-		e.wanted, e.twin = true, nil
-		c.unasked = append(c.unasked, e)
-		wait.Ring(c.wanting)
-	}
-	if e.wanted && !isClosed(e.synced) {
-		wait.Ring(c.urgent)
+	return news
+}
+
+// ask is [custody.Book.Ask].
+func (h *holdings) ask(tx cmttypes.Tx, key cmttypes.TxKey, stage custody.Stage, after []*custody.Entry, now custody.Moment) (e *custody.Entry) {
+	if h.locked(func(b *custody.Book) { e = b.Ask(tx, key, stage, after, now) }); e != nil {
+		wait.Ring(h.wanting)
+		wait.Ring(h.urgent)
 	}
 	return e
-}
-
-// fills reports whether the entries take up so many halves of the room.
-func (c *custody) fills(halves int) bool {
-	return len(c.byKey) >= halves*c.maxTxs/2 || c.bytes >= halves*custodyBytes/2
-}
-
-func (c *custody) isCrowded() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.fills(1)
-}
-
-func (c *custody) drop(e *entry, spent bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if e.place != nil {
-		c.order.Remove(e.place)
-		delete(c.byKey, e.key)
-		e.place, e.after, e.spent, c.bytes = nil, nil, spent, c.bytes-len(e.tx)
-	}
 }
 
 // list returns the entries that fit, oldest first. fits is called under the lock.
-func (c *custody) list(fits func(*entry) bool) (entries []*entry) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for place := c.order.Front(); place != nil; place = place.Next() {
-		if e := place.Value.(*entry); fits(e) {
-			entries = append(entries, e)
-		}
-	}
+func (h *holdings) list(fits func(*custody.Entry) bool) (entries []*custody.Entry) {
+	h.locked(func(b *custody.Book) { entries = b.List(fits) })
 	return entries
 }
 
-// is applies a test under the lock. It is false if there is no such entry.
-func (c *custody) is(key cmttypes.TxKey, test func(*entry) bool) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	e := c.byKey[key]
-	return e != nil && test(e)
-}
-
-func (c *custody) has(key cmttypes.TxKey) bool { return c.is(key, func(*entry) bool { return true }) }
-
-func (c *custody) owes(key cmttypes.TxKey) bool {
-	return c.is(key, func(e *entry) bool { return e.owed && e.refusal == nil })
-}
-
-// chained returns an entry whose predecessors are in custody too, or nil.
-func (c *custody) chained(key cmttypes.TxKey) *entry {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if e := c.byKey[key]; e != nil && e.chained {
+// find returns nil unless there is such an entry, and it fits.
+func (h *holdings) find(key cmttypes.TxKey, fits func(*custody.Entry) bool) *custody.Entry {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if e := h.book.Get(key); e != nil && fits(e) {
 		return e
 	}
 	return nil
 }
 
-func (c *custody) hasDropped(e *entry) bool {
-	return !c.is(e.key, func(held *entry) bool { return held == e })
+func anyEntry(*custody.Entry) bool { return true }
+
+func isPromised(e *custody.Entry) bool { return e.Stage().Promised() }
+
+func (h *holdings) has(key cmttypes.TxKey) bool { return h.find(key, anyEntry) != nil }
+
+func (h *holdings) owes(key cmttypes.TxKey) bool {
+	return h.find(key, func(e *custody.Entry) bool { return isPromised(e) && refusalOf(e) == nil }) != nil
 }
 
 // refusalOf returns nil if a transaction will be offered to the backend again, and was not refused the last time.
-func (c *custody) refusalOf(key cmttypes.TxKey) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if e := c.byKey[key]; e != nil {
-		return e.refusal
+func (h *holdings) refusalOf(key cmttypes.TxKey) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if e := h.book.Get(key); e != nil {
+		return refusalOf(e)
 	}
 	return errLetGo
 }
 
-func (c *custody) noteOffer(e *entry, refusal error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	e.refusal = refusal
+func refusalOf(e *custody.Entry) error {
+	lasted, cause := e.Refusal()
+	if errors.Is(cause, ErrSeen) && lasted <= custody.LongestRest { // which a backend may say until it hears of the block
+		return nil
+	}
+	return cause
 }
 
-// unsafeAmong returns what to wait for next, of an entry and those before it. If that is nothing, they are all owed from now on.
-func (c *custody) unsafeAmong(last *entry, lasting bool) <-chan struct{} {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	chain, met := []*entry{last}, map[*entry]bool{last: true}
-	for i := 0; i < len(chain); i++ {
-		e := chain[i]
-		switch {
-		case e != last && e.spent:
-		case !isClosed(e.safe):
-			return e.safe
-		case lasting && !e.lasting:
-			if e.lasts == nil {
-				e.lasts = make(chan struct{})
-			}
-			return e.lasts
-		}
-		for _, earlier := range e.after {
-			if !met[earlier] && (lasting || !earlier.whole) {
-				chain, met[earlier] = append(chain, earlier), true
-			}
-		}
-	}
-	for _, e := range chain {
-		if e.owed, e.whole = true, true; lasting {
-			e.after = nil
-		}
+// unsafeAmong returns what to wait for next, of an entry and those before it, or nil if its client may have code 0.
+func (h *holdings) unsafeAmong(last *custody.Entry, need custody.Receipt) <-chan struct{} {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if awaited := last.Awaited(need); awaited != nil {
+		return h.newsOf(awaited)
 	}
 	return nil
 }
 
-// noteReceipt reports whether that is news.
-func (c *custody) noteReceipt(key cmttypes.TxKey, from p2p.Peer, lasting bool) bool {
-	return c.is(key, func(e *entry) bool {
-		if e.asks == 0 || e.sought && !lasting {
+// awaitDurable is false if an entry leaves first, or ctx ends.
+func (h *holdings) awaitDurable(ctx context.Context, e *custody.Entry) (durable bool) {
+	for {
+		var news <-chan struct{}
+		h.locked(func(*custody.Book) {
+			if durable = isPromised(e) && e.Durable(); isPromised(e) && !durable {
+				news = h.newsOf(e)
+			}
+		})
+		if news == nil {
+			return durable
+		}
+		wait.Ring(h.urgent)
+		select {
+		case <-news:
+		case <-ctx.Done():
 			return false
 		}
-		if e.lasting = lasting; lasting && e.lasts != nil {
-			close(e.lasts)
-			e.lasts = nil
-		}
-		e.twin, e.asks = from, 0
-		e.receipted = true
-		e.noteSafety()
-		return true
-	})
-}
-
-// waiveReceipts is for a node that is the whole chain. A block would be on no disk but its own either. A twin is still sought.
-func (c *custody) waiveReceipts(entries []*entry) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, e := range entries {
-		e.receipted = true
-		e.noteSafety()
-	}
-}
-
-func (e *entry) noteSafety() {
-	if e.receipted && isClosed(e.synced) && !isClosed(e.safe) {
-		close(e.safe)
-	}
-}
-
-func isClosed(signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	default:
-		return false
 	}
 }
 
 // write syncs the log until ctx ends, and once more. All that comes during one sync shares the next.
-func (c *custody) write(ctx context.Context, logger log.Logger) {
-	defer c.file.close()
+func (h *holdings) write(ctx context.Context, logger log.Logger) {
+	defer h.file.close()
 	for failing := false; ; {
 		last := ctx.Err() != nil
-		err := c.sync()
+		err := h.sync()
 		if err != nil && !failing {
 			logger.Error("Cannot write the log of accepted transactions, so broadcasts wait for their blocks", "err", err)
 		}
 		if failing = err != nil; last {
 			return
 		}
-		c.gather()
-		urgent := c.urgent
+		h.gather()
+		urgent := h.urgent
 		if failing {
 			urgent = nil
 		}
@@ -309,35 +191,33 @@ func (c *custody) write(ctx context.Context, logger log.Logger) {
 }
 
 // gather holds up no client that sends one transaction at a time to a quiet node.
-func (c *custody) gather() {
-	if c.clients.Load() >= crowd {
+func (h *holdings) gather() {
+	if h.clients.Load() >= crowd {
 		time.Sleep(gatherFor)
 	}
 }
 
-func (c *custody) sync() error {
-	c.mu.Lock()
-	fresh, whole := c.unwritten, c.file.needsRewrite(c.bytes)
-	c.unwritten = nil
-	c.mu.Unlock()
-	write := c.file.append
-	if whole {
-		fresh, write = c.list(func(*entry) bool { return true }), c.file.rewrite
+func (h *holdings) sync() error {
+	var unsaved []custody.Record
+	write := h.file.append
+	h.locked(func(b *custody.Book) {
+		whole := h.file.needsRewrite(b.Bytes())
+		if unsaved = b.Unsaved(whole); whole {
+			write = h.file.rewrite
+		}
+	})
+	records := make([]record, len(unsaved))
+	for i, r := range unsaved {
+		records[i] = record{r.Entry.Tx, r.Stage}
 	}
-	txs := make(cmttypes.Txs, len(fresh))
-	for i, e := range fresh {
-		txs[i] = e.tx
-	}
-	if err := write(txs); err != nil {
+	if err := write(records); err != nil {
 		return err // and the next is a rewrite
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, e := range fresh {
-		if !isClosed(e.synced) {
-			close(e.synced)
-			e.noteSafety()
+	h.locked(func(*custody.Book) {
+		for _, r := range unsaved {
+			r.Saved()
+			h.wake(r.Entry)
 		}
-	}
+	})
 	return nil
 }

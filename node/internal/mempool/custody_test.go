@@ -19,11 +19,13 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/client"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/gogoproto/proto"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node/internal/datadir"
+	"example.org/changeover/node/internal/mempool/custody"
 	"example.org/changeover/node/internal/mux"
 	"example.org/changeover/node/internal/tip"
 )
@@ -63,14 +65,24 @@ var (
 	unfunded             = Refusal{&abci.ResponseCheckTx{Code: 5, Log: "insufficient funds"}}
 )
 
+// anyPrice is that of validators who take all but what begins with "cheap".
+type anyPrice struct{}
+
+func (anyPrice) Met(tx cmttypes.Tx) bool                    { return !bytes.HasPrefix(tx, []byte("cheap")) }
+func (anyPrice) Taken(int64, cmttypes.Address, cmttypes.Tx) {}
+func (anyPrice) PassedOver(int64)                           {}
+func (anyPrice) Run(context.Context)                        {}
+
 func newFront(t *testing.T, maxTxs int) *Front {
 	f, err := New(Config{
 		Backend: &choosy{refusals: map[string]error{"unfunded": unfunded, "no room": ErrFull}},
-		Dir:     t.TempDir(), MaxTxs: maxTxs, Log: log.NewNopLogger(),
-		Peers: func() []p2p.Peer { return nil }, Configured: func(id p2p.ID) bool { return id == configured.id },
+		Dir:     t.TempDir(), MaxTxs: maxTxs, Log: log.NewNopLogger(), Tip: tip.New(1), Blocks: WatchBlocks(nil), Prices: anyPrice{},
+		Ledger: NewLedger(func([]byte) (sdk.Tx, error) { return nil, errors.ErrUnsupported }, nil, nil),
+		Peers:  func() []p2p.Peer { return nil }, Configured: func(id p2p.ID) bool { return id == configured.id },
 	})
 	require.NoError(t, err)
 	f.restored.Store(true)
+	f.follows = func() bool { return true }
 	t.Cleanup(f.custody.file.close)
 	return f
 }
@@ -78,17 +90,17 @@ func newFront(t *testing.T, maxTxs int) *Front {
 func taken(f *Front, from p2p.Peer, kind byte, txs ...string) (kept []string) {
 	text := []byte{kind}
 	for _, tx := range txs {
-		text = appendRecord(text, []byte(tx))
+		text = appendRecord(text, record{[]byte(tx), custody.Owed})
 	}
 	for _, e := range f.take(context.Background(), request{from, text}) {
-		kept = append(kept, string(e.tx))
+		kept = append(kept, string(e.Tx))
 	}
 	return kept
 }
 
 func TestAPeerKeepsOnlyWhatItsBackendHoldsOrAConfiguredPeerOwes(t *testing.T) {
 	f := newFront(t, 100)
-	require.Equal(t, []string{"a"}, taken(f, stranger, owed, "a", "unfunded", "b"), "a stranger's first refusal ends its request")
+	require.Equal(t, []string{"a"}, taken(f, stranger, owed, "a", "unfunded", "b"), "a stranger's first refusal ends the checks")
 	require.Empty(t, taken(f, stranger, owed, "no room"))
 	require.Equal(t, []string{"b"}, taken(f, configured, fresh, "unfunded", "no room", "b"))
 	require.Equal(t, []string{"no room"}, taken(f, configured, owed, "no room"))
@@ -103,7 +115,7 @@ func TestStrangersCanFillOnlyHalfOfTheLog(t *testing.T) {
 // Or else each small transaction in the mempool could keep 2 MB of junk in memory.
 func TestTheBackendKeepsNoMoreOfAStrangersRequestThanItsTransaction(t *testing.T) {
 	f, tx := newFront(t, 100), cmttypes.Tx("a")
-	text := append(appendRecord([]byte{fresh}, tx), make([]byte, largestKept)...)
+	text := append(appendRecord([]byte{fresh}, record{tx, custody.Owed}), make([]byte, custody.Largest)...)
 	require.Len(t, f.take(t.Context(), request{stranger, text}), 1)
 	clear(text)
 	held, _ := f.Backend.(*choosy).held.Load(tx.Key())
@@ -128,7 +140,7 @@ func (p wiredPeer) TrySend(envelope p2p.Envelope) bool {
 	framed, _ := proto.Marshal(envelope.Message)
 	kindAt := bytes.Index(framed, []byte(recordMark)) - 1
 	for _, e := range p.to.take(context.Background(), request{configured, framed[kindAt:]}) {
-		p.from.custody.noteReceipt(e.key, p, false)
+		p.from.noteReceipt(e.Key, p, false)
 	}
 	return false
 }
@@ -187,7 +199,7 @@ func TestAReleasedValidatorTakesNothingAndStaysForWhatItHasTaken(t *testing.T) {
 		require.NotEmpty(t, taken(f, configured, fresh, "a"))
 		require.False(t, f.Drained(false, true))
 		require.Empty(t, taken(f, configured, owed, "b"))
-		f.custody.drop(f.custody.byKey[cmttypes.Tx("a").Key()], true)
+		f.end(entryOf(f, "a"), true)
 		require.True(t, f.Drained(false, true))
 		time.Sleep(retiringFor)
 		require.NotEmpty(t, taken(f, configured, fresh, "b"), "it has stayed on as a full node")
@@ -200,50 +212,95 @@ func TestANodeThatWasNeverAValidatorGivesReceiptsAfterAHandoff(t *testing.T) {
 	require.NotEmpty(t, taken(f, configured, fresh, "a"))
 }
 
+func entryOf(f *Front, tx string) *custody.Entry {
+	return f.custody.find(cmttypes.Tx(tx).Key(), anyEntry)
+}
+
+// asked is a client's transaction for which a request has just been sent.
+func asked(f *Front, tx string, need custody.Receipt, after ...*custody.Entry) *custody.Entry {
+	e := f.custody.ask([]byte(tx), cmttypes.Tx(tx).Key(), custody.Asked, after, f.now())
+	e.Seek(need, time.Now())
+	return e
+}
+
 func TestATransactionIsSafeOnlyOnceItAndThoseBeforeItAreOnBothDisks(t *testing.T) {
-	c := newFront(t, 100).custody
-	add := func(tx string, after ...*entry) *entry {
-		e := c.add([]byte(tx), cmttypes.Tx(tx).Key(), grounds{wanted: true, after: after})
-		e.asks++
-		return e
-	}
-	first := add("first")
-	second := add("second", first)
-	c.noteReceipt(second.key, configured, false)
-	require.NotNil(t, c.unsafeAmong(second, false))
+	f := newFront(t, 100)
+	c, first := f.custody, asked(f, "first", custody.Plain)
+	second := asked(f, "second", custody.Plain, first)
+	f.noteReceipt(second.Key, configured, false)
+	require.NotNil(t, c.unsafeAmong(second, custody.Plain))
 
 	draft := filepath.Join(c.file.dir, datadir.AcceptedTxs+".new")
 	require.NoError(t, os.Mkdir(draft, 0o700))
 	require.Error(t, c.sync())
-	require.False(t, isClosed(second.safe), "the write has failed")
+	require.Same(t, second, second.Awaited(custody.Plain), "the write has failed")
 	require.NoError(t, os.Remove(draft))
 	require.NoError(t, c.sync())
-	require.True(t, isClosed(second.safe))
 
-	require.NotNil(t, c.unsafeAmong(second, false), "no peer has the first")
-	c.noteReceipt(first.key, configured, false)
-	require.Nil(t, c.unsafeAmong(second, false))
-	require.True(t, c.owes(first.key))
+	require.Same(t, first, second.Awaited(custody.Plain), "no peer has the first")
+	f.noteReceipt(first.Key, configured, false)
+	require.Nil(t, c.unsafeAmong(second, custody.Plain))
+	require.True(t, c.owes(first.Key))
 }
 
+// The log is full, and the state will never show this one's end, as it does not an Ethereum transaction's.
 func TestWhatIsOwedIsGivenUpOnlyAfterAnHourAndManyBlocksOfRefusals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFront(t, 100)
+		f := newFront(t, 1)
 		taken(f, configured, owed, "unfunded")
-		e := f.custody.byKey[cmttypes.Tx("unfunded").Key()]
-		e.terms = &terms{claims: []Claim{{}}}
-		refuse := func(after time.Duration, height int64, err error) (kept bool) {
-			time.Sleep(after)
-			f.noteOffer(e, err, tip.Block{Height: height})
-			return f.custody.has(e.key)
+		e := entryOf(f, "unfunded")
+		refuse := func(lasting time.Duration, height int64, err error) (kept bool) {
+			f.Tip.Commit(tip.Block{Height: height})
+			for f.noteOffer(e, err); lasting > 0; lasting -= time.Second {
+				time.Sleep(time.Second)
+				f.noteOffer(e, err)
+			}
+			return f.custody.has(e.Key)
 		}
 		require.True(t, refuse(0, 1, ErrFull))
-		require.True(t, refuse(2*lapseTime, 1000, ErrFull), "a want of room is never a reason")
+		require.True(t, refuse(2*time.Hour, 1000, ErrFull), "a want of room is never a reason")
 		require.True(t, refuse(0, 1000, unfunded))
-		require.True(t, refuse(lapseTime-time.Second, 1000+lapseBlocks/2, unfunded))
-		require.True(t, refuse(lapseTime, 1000+lapseBlocks, unfunded), "the chain has stalled")
-		require.False(t, refuse(0, 1001+lapseBlocks, unfunded))
+		require.True(t, refuse(time.Hour-time.Second, 2000, unfunded))
+		require.True(t, refuse(0, 2000, nil))
+		require.True(t, refuse(0, 2000, unfunded))
+		time.Sleep(2 * time.Hour)
+		require.True(t, refuse(0, 3000, unfunded), "the node was paused")
+		require.True(t, refuse(0, 3000, nil))
+		require.True(t, refuse(0, 3000, unfunded))
+		require.True(t, refuse(2*time.Hour, 3100, unfunded), "the chain has stalled")
+		require.False(t, refuse(0, 3101, unfunded))
 	})
+}
+
+func TestWhatTheStateCannotTraceLeavesOnceTheIndexShowsThatItRan(t *testing.T) {
+	f := afterBlock(t, cmttypes.Tx("ran"))
+	taken(f, configured, owed, "ran", "unfunded")
+	f.tend(t.Context())
+	require.Nil(t, entryOf(f, "ran"))
+	require.NotNil(t, entryOf(f, "unfunded"))
+}
+
+// Or else it would pass the clients who wait for room at the next node.
+func TestAStrangersWordGainsNothingByBeingPassedOnOrByARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, next := newFront(t, 100), newFront(t, 100)
+		next.Backend.(*choosy).refusals["a"] = ErrFull
+		require.NotEmpty(t, taken(f, stranger, owed, "a"))
+		require.NoError(t, f.custody.sync())
+		f, err := New(f.Config)
+		require.NoError(t, err)
+		f.Peers = func() []p2p.Peer { return []p2p.Peer{wiredPeer{configured, f, next}} }
+		f.ask(func(b *custody.Book) []*custody.Entry { return b.List(anyEntry) })
+		require.Equal(t, custody.Unchecked, entryOf(next, "a").Stage())
+	})
+}
+
+func TestOneRefusedTransactionKeepsNoOtherFromItsReceipt(t *testing.T) {
+	f := newFront(t, 100)
+	taken(f, stranger, parting, "unfunded", "a")
+	require.NotNil(t, entryOf(f, "a"))
+	f.tend(t.Context())
+	require.Equal(t, []string{"a"}, taken(f, stranger, parting, "unfunded", "a"))
 }
 
 func TestTheSDKsClientMakesNoCodeOfARefusal(t *testing.T) {

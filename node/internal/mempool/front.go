@@ -9,9 +9,11 @@ import (
 
 	"cosmossdk.io/log"
 	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/mempool/custody"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/node/internal/txindex"
@@ -43,11 +45,23 @@ const (
 	ByCheck Proof = "check"
 )
 
+// Prices knows what validators ask of a transaction.
+type Prices interface {
+	// Met reports whether enough of them are known to take one, so that a block will.
+	Met(tx cmttypes.Tx) bool
+	// Taken is told of one in custody that a block has run.
+	Taken(height int64, proposer cmttypes.Address, tx cmttypes.Tx)
+	// PassedOver is told that blocks have long left out one that was promised at a height.
+	PassedOver(height int64)
+	Run(context.Context)
+}
+
 // Config is all that a [Front] needs.
 type Config struct {
 	Backend Backend
 	Blocks  *Blocks
 	Ledger  *Ledger
+	Prices  Prices
 	Tip     *tip.Tip
 	// AppTurn comes before a call of the application's own code, and done after it.
 	AppTurn func() (done func())
@@ -75,10 +89,15 @@ type Config struct {
 	// Listed is narrower: such a peer may learn that this node is a validator's.
 	Listed func(p2p.ID) bool
 	// Handoff reports whether one is near or just past, and if so whether this node is in the new set. It may be nil.
-	Handoff func() (near, stays bool)
+	// It is told whether blocks are passing over what the node has promised.
+	Handoff func(backlog bool) (near, stays bool)
 	// Alone reports whether this node is the whole chain: its only validator, with no peer. It may be nil.
 	Alone func() bool
 	Log   log.Logger
+}
+
+func (c *Config) now() custody.Moment {
+	return custody.Moment{Time: time.Now(), Height: c.Tip.Last().Height}
 }
 
 // Front answers every broadcast.
@@ -87,7 +106,10 @@ type Config struct {
 // its backend until committed state shows that it can no longer run. Any other code means that no block has run it or ever will.
 type Front struct {
 	Config
-	custody *custody
+	custody *holdings
+	// follows reports whether the node is near enough the tip for its backend's refusals to mean anything.
+	follows func() bool
+	opened  time.Time
 	// searches shares the index among the addresses whose refusals are being looked into, which cost a stranger nothing.
 	searches *fair.Turns
 	// calls is room for those who wait by gRPC and REST.
@@ -101,27 +123,30 @@ type Front struct {
 	round     atomic.Pointer[chan struct{}] // closed at the end of the next
 	// restored is set once the node has caught up, and has offered its backend what earlier processes left.
 	restored atomic.Bool
-	stopping atomic.Bool
+	// backlogged is set while blocks pass over what the node has promised.
+	backlogged atomic.Bool
+	stopping   atomic.Bool
 	// unanswered counts the broadcasts that have begun. Once parted has ended, none waits.
 	unanswered atomic.Int64
 	parted     context.Context
 	part       context.CancelFunc
 	// retired is when the chain released this validator, or nil.
 	retired atomic.Pointer[time.Time]
-	owing   []*entry // what was owed at that moment; only Drained uses it
-	served  bool     // in a set, at some time; likewise
+	owing   []*custody.Entry // what was owed at that moment; only Drained uses it
+	served  bool             // in a set, at some time; likewise
 }
 
 // New reads what earlier processes left in custody.
 func New(config Config) (*Front, error) {
-	kept, err := openCustody(config.Dir, config.MaxTxs)
+	kept, err := openHoldings(config.Dir, config.MaxTxs, config.now())
 	if err != nil {
 		return nil, fmt.Errorf("read the accepted transactions: %w", err)
 	}
 	f := &Front{
-		Config: config, custody: kept, searches: fair.NewTurns(searchesAtOnce, time.Hour), calls: fair.NewPool(callsBytes),
+		Config: config, custody: kept, opened: time.Now(), searches: fair.NewTurns(searchesAtOnce, time.Hour), calls: fair.NewPool(callsBytes),
 		fromConfigured: newInbox(), fromStrangers: newInbox(),
 	}
+	f.follows = func() bool { return f.Tip.Now().Standing >= tip.Following }
 	f.round.Store(new(make(chan struct{})))
 	f.parted, f.part = context.WithCancel(context.Background())
 	return f, nil
@@ -133,6 +158,7 @@ func (f *Front) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { f.custody.write(ctx, f.Log) })
 	tasks.Go(func() { f.seekReceipts(ctx) })
+	tasks.Go(func() { f.Prices.Run(ctx) })
 	tasks.Go(func() { f.serveRequests(ctx, &f.fromConfigured) })
 	tasks.Go(func() { f.serveRequests(ctx, &f.fromStrangers) })
 	tasks.Go(func() {

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/mempool/custody"
 )
 
 // Keep takes into custody a transaction that the application has accepted by a way of its own, and waits for a receipt or a block.
@@ -18,7 +20,7 @@ func (f *Front) Keep(ctx context.Context, tx cmttypes.Tx) error {
 		return errOnlyKept
 	}
 	key := tx.Key()
-	kept := f.custody.add(tx, key, grounds{wanted: true, owed: true})
+	kept := f.custody.ask(tx, key, custody.Owed, nil, f.now())
 	ctx, cancel := context.WithTimeout(ctx, f.Wait)
 	defer cancel()
 	for {
@@ -27,8 +29,8 @@ func (f *Front) Keep(ctx context.Context, tx cmttypes.Tx) error {
 			return nil
 		}
 		var safe <-chan struct{}
-		if kept != nil {
-			if safe = f.custody.unsafeAmong(kept, f.mayGoWithPeers()); safe == nil {
+		if kept != nil && f.Prices.Met(tx) {
+			if safe = f.custody.unsafeAmong(kept, f.neededReceipt()); safe == nil {
 				return nil
 			}
 		}

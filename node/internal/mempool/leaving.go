@@ -1,11 +1,14 @@
 package mempool
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
+
+	"example.org/changeover/node/internal/mempool/custody"
 )
 
 const (
@@ -26,18 +29,14 @@ func (f *Front) handoff() (near, stays bool) {
 	if f.Handoff == nil {
 		return false, false
 	}
-	return f.Handoff()
+	return f.Handoff(f.backlogged.Load())
 }
 
-// mayGoWithPeers reports whether this node and its twin may leave together, as the old set is meant to.
-// A yes then needs a lasting receipt, which only a validator of the new set gives.
-func (f *Front) mayGoWithPeers() bool {
+// neededReceipt is a lasting one if this node and its twin may leave together, as the old set is meant to.
+func (f *Front) neededReceipt() custody.Receipt {
 	near, stays := f.handoff()
-	return near && !stays || f.isRetiring()
+	return receiptOf(near && !stays || f.isRetiring())
 }
-
-// seeksLasting is false of a node that is stopping, for which any peer that is not is better than none.
-func (f *Front) seeksLasting() bool { return f.mayGoWithPeers() && !f.stopping.Load() }
 
 // mayPromiseToStay is false for every stranger, who would otherwise learn which nodes are validators.
 func (f *Front) mayPromiseToStay(to p2p.ID) bool {
@@ -59,10 +58,12 @@ func (f *Front) Drained(member, released bool) bool {
 		if f.served {
 			f.retired.Store(new(time.Now()))
 		}
-		f.owing = append([]*entry{}, f.custody.list(func(e *entry) bool { return e.wanted })...)
+		f.owing = append([]*custody.Entry{}, f.custody.list(func(e *custody.Entry) bool { return e.Stage() >= custody.Asked })...)
 	}
-	f.owing = slices.DeleteFunc(f.owing, func(e *entry) bool {
-		return f.custody.hasDropped(e) || errors.As(f.custody.refusalOf(e.key), new(Refusal))
+	f.custody.locked(func(*custody.Book) {
+		f.owing = slices.DeleteFunc(f.owing, func(e *custody.Entry) bool {
+			return e.Stage() >= custody.Spent || errors.As(refusalOf(e), new(Refusal))
+		})
 	})
 	return len(f.owing) == 0
 }
@@ -71,24 +72,40 @@ func (f *Front) Drained(member, released bool) bool {
 // It gives up if nothing comes of that, since it is all on the disk. progress is called when there is some.
 func (f *Front) HandOn(progress func()) {
 	f.stopping.Store(true)
-	owing := f.custody.list(func(e *entry) bool {
-		e.twin, e.asks = nil, 0 // which may be stopping too
-		return e.owed
-	})
-	if len(owing) > 0 {
-		progress()
+	f.custody.locked((*custody.Book).Part)
+	owing := func() int {
+		return len(f.custody.list(func(e *custody.Entry) bool { return isPromised(e) && e.Alone() }))
 	}
-	for began, since := time.Now(), time.Now(); time.Since(since) < partingPatience && time.Since(began) < longestParting; time.Sleep(10 * time.Millisecond) {
-		before := len(owing)
-		owing = slices.DeleteFunc(owing, func(e *entry) bool {
-			return !f.custody.is(e.key, func(e *entry) bool { return e.lacksTwin(false) && !errors.As(e.refusal, new(Refusal)) })
-		})
-		if len(owing) == 0 || f.Peers == nil || len(f.Peers()) == 0 || !f.restored.Load() {
+	least := owing()
+	if least == 0 || f.Peers == nil {
+		return
+	}
+	progress()
+	for began, since := time.Now(), time.Now(); time.Since(since) < partingPatience && time.Since(began) < longestParting && f.mayHavePeers(); {
+		time.Sleep(seekEvery / 4)
+		if left := owing(); left == 0 {
+			time.Sleep(seekEvery) // for the requests to reach the other peers too, since the one that answered may be about to stop
 			return
-		}
-		if len(owing) < before && time.Since(since) > time.Second {
-			since = time.Now()
+		} else if left < least && time.Since(since) > time.Second {
+			least, since = left, time.Now()
 			progress()
 		}
 	}
+	f.Log.Error("No peer has given a receipt for some accepted transactions. Keep this home, and start it again to have them offered", "count", owing())
+}
+
+// mayHavePeers is true too of a node that has yet to dial them.
+func (f *Front) mayHavePeers() bool {
+	return len(f.Peers()) > 0 || f.Alone == nil && time.Since(f.opened) < partingPatience
+}
+
+// Owes reports whether a stop would have anything to hand on.
+func (f *Front) Owes() bool { return len(f.custody.list(isPromised)) > 0 }
+
+// HandOnUnstarted is [Front.HandOn] for a front end that has never run. It needs no backend or state, and leaves the log as it is.
+func (f *Front) HandOnUnstarted(progress func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go f.seekReceipts(ctx)
+	f.HandOn(progress)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/node/internal/mempool/custody"
 	"example.org/changeover/node/internal/mux"
 )
 
@@ -57,7 +58,7 @@ func newTwoSets(t *testing.T, listed bool) *twoSets {
 		f.Proof, f.Wait = ByReceipt, time.Minute
 		f.Peers = func() []p2p.Peer { return slices.Clone(peers[f]) }
 		f.Configured, f.Listed = func(p2p.ID) bool { return true }, func(p2p.ID) bool { return listed }
-		f.Handoff = func() (near, stays bool) { return s.near.Load(), s.near.Load() && f == s.heir }
+		f.Handoff = func(bool) (near, stays bool) { return s.near.Load(), s.near.Load() && f == s.heir }
 		go f.Run(ctx)
 	}
 	return s
@@ -107,18 +108,17 @@ func TestAStrangerCannotTellANewValidatorByItsReceipts(t *testing.T) {
 }
 
 func TestALastingReceiptIsNeededForTheAccountsEarlierTransactionsToo(t *testing.T) {
-	c := newFront(t, 100).custody
-	receipt := func(tx string, lasting bool, after ...*entry) *entry {
-		e := c.add([]byte(tx), cmttypes.Tx(tx).Key(), grounds{wanted: true, after: after})
-		e.asks++
-		c.noteReceipt(e.key, configured, lasting)
-		require.NoError(t, c.sync())
+	f := newFront(t, 100)
+	receipt := func(tx string, lasting bool, after ...*custody.Entry) *custody.Entry {
+		e := asked(f, tx, receiptOf(lasting), after...)
+		f.noteReceipt(e.Key, configured, lasting)
+		require.NoError(t, f.custody.sync())
 		return e
 	}
 	second := receipt("second", true, receipt("first", false))
-	require.Nil(t, c.unsafeAmong(second, false))
+	require.Nil(t, f.custody.unsafeAmong(second, custody.Plain))
 	third := receipt("third", true, second)
-	require.NotNil(t, c.unsafeAmong(third, true))
+	require.NotNil(t, f.custody.unsafeAmong(third, custody.Lasting))
 	receipt("first", true)
-	require.Nil(t, c.unsafeAmong(third, true))
+	require.Nil(t, f.custody.unsafeAmong(third, custody.Lasting))
 }

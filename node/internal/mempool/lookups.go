@@ -18,8 +18,7 @@ func (f *Front) ValidAt(key cmttypes.TxKey) int64 {
 	if height := f.Blocks.ranAt(key); height > 0 {
 		return height - 1
 	}
-	var tx cmttypes.Tx
-	if held || f.custody.is(key, func(e *entry) bool { tx = e.tx; return true }) && f.Ledger.fateOf(f.Ledger.termsOf(tx), last).neverRan {
+	if e := f.custody.find(key, anyEntry); held || e != nil && f.Ledger.fateOf(f.Ledger.termsOf(e.Tx), last).neverRan {
 		return last.Height
 	}
 	return 0

@@ -11,23 +11,34 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/node/internal/datadir"
+	"example.org/changeover/node/internal/mempool/custody"
 )
 
 const (
-	// recordMark begins each record, so that a reader finds the next after damage. A length, a checksum and the transaction follow.
-	recordMark = "\xffTX1"
-	headBytes  = len(recordMark) + 8
+	// recordMark begins each record, so that a reader finds the next after damage. A stage, a length, a checksum and the transaction follow.
+	recordMark = "\xffTX"
+	headBytes  = len(recordMark) + 9
+	// stageMarks stand for markedStages. Version 0.2.0 wrote only the first.
+	stageMarks = "1HKU"
 	// staleBytes is how much of what is no longer in custody is never worth a rewrite.
 	staleBytes = 1 << 20
 )
 
-// txFile is a log of transactions. It says nothing of their fate, which the state shows.
+var markedStages = []custody.Stage{custody.Owed, custody.Held, custody.Kept, custody.Unchecked}
+
+type record struct {
+	tx    cmttypes.Tx
+	stage custody.Stage
+}
+
+// txFile is a log of transactions, with a record for each stage that they reach. It says nothing of their fate, which the state shows.
 type txFile struct {
 	dir  string
 	file *os.File // nil until it is rewritten
@@ -35,12 +46,12 @@ type txFile struct {
 }
 
 // openTxFile also reads the files of version 0.1.0, which the first rewrite removes.
-func openTxFile(dir string) (_ *txFile, left cmttypes.Txs, _ error) {
+func openTxFile(dir string) (_ *txFile, left []record, _ error) {
 	for _, source := range []struct {
 		name string
-		read func([]byte) cmttypes.Txs
+		read func([]byte) []record
 	}{
-		{datadir.AcceptedTxs, func(text []byte) cmttypes.Txs { return readRecords(text, math.MaxInt) }},
+		{datadir.AcceptedTxs, func(text []byte) []record { return readRecords(text, math.MaxInt) }},
 		{datadir.CarriedTxs, readCarried}, {datadir.PendingTxs, readPending},
 	} {
 		text, err := os.ReadFile(filepath.Join(dir, source.name))
@@ -52,37 +63,57 @@ func openTxFile(dir string) (_ *txFile, left cmttypes.Txs, _ error) {
 	return &txFile{dir: dir}, left, nil
 }
 
-func appendRecord(text []byte, tx cmttypes.Tx) []byte {
-	text = binary.BigEndian.AppendUint32(append(text, recordMark...), uint32(len(tx)))
-	return append(binary.BigEndian.AppendUint32(text, crc32.ChecksumIEEE(tx)), tx...)
+// checksum covers a record's stage too, by its place in stageMarks.
+func checksum(mark int, tx []byte) uint32 { return crc32.Update(uint32(mark), crc32.IEEETable, tx) }
+
+func appendRecord(text []byte, r record) []byte {
+	mark := slices.Index(markedStages, r.stage)
+	text = binary.BigEndian.AppendUint32(append(append(text, recordMark...), stageMarks[mark]), uint32(len(r.tx)))
+	return append(binary.BigEndian.AppendUint32(text, checksum(mark, r.tx)), r.tx...)
 }
 
 // readRecords tries so many at most, and passes over those that are damaged or torn.
-func readRecords(text []byte, most int) (txs cmttypes.Txs) {
+func readRecords(text []byte, most int) (records []record) {
 	for range most {
 		at := bytes.Index(text, []byte(recordMark))
 		if at < 0 || len(text) < at+headBytes {
 			break
 		}
 		head, rest := text[at+len(recordMark):], text[at+headBytes:]
-		if size := int(binary.BigEndian.Uint32(head)); size <= len(rest) && crc32.ChecksumIEEE(rest[:size]) == binary.BigEndian.Uint32(head[4:]) {
-			txs, text = append(txs, rest[:size:size]), rest[size:]
+		mark, size := strings.IndexByte(stageMarks, head[0]), int(binary.BigEndian.Uint32(head[1:]))
+		if mark >= 0 && size <= len(rest) && checksum(mark, rest[:size]) == binary.BigEndian.Uint32(head[5:]) {
+			records, text = append(records, record{rest[:size:size], markedStages[mark]}), rest[size:]
 		} else {
 			text = head
 		}
+	}
+	return records
+}
+
+func owedRecords(txs cmttypes.Txs) (records []record) {
+	for _, tx := range txs {
+		records = append(records, record{tx, custody.Owed})
+	}
+	return records
+}
+
+func txsOf(records []record) (txs cmttypes.Txs) {
+	for _, r := range records {
+		txs = append(txs, r.tx)
 	}
 	return txs
 }
 
 // readCarried reads what a standard node of version 0.1.0 held when it ended.
-func readCarried(text []byte) cmttypes.Txs {
+func readCarried(text []byte) []record {
 	var carried struct{ Txs cmttypes.Txs }
 	_ = json.Unmarshal(text, &carried) // it was written whole, or not at all
-	return carried.Txs
+	return owedRecords(carried.Txs)
 }
 
 // readPending reads the log of a fast node of version 0.1.0. A record that begins with 0 names a transaction that was dropped, and one with 1 a height.
-func readPending(text []byte) (txs cmttypes.Txs) {
+func readPending(text []byte) []record {
+	var txs cmttypes.Txs
 	var log mempoolproto.Txs
 	_ = log.Unmarshal(text) // what came before any damage is still of use
 	dropped := map[cmttypes.TxKey]bool{}
@@ -94,20 +125,20 @@ func readPending(text []byte) (txs cmttypes.Txs) {
 		}
 	}
 	slices.Reverse(txs)
-	return txs
+	return owedRecords(txs)
 }
 
 func (f *txFile) needsRewrite(heldBytes int) bool {
 	return f.file == nil || f.size > 2*heldBytes+staleBytes
 }
 
-func (f *txFile) rewrite(txs cmttypes.Txs) (err error) {
+func (f *txFile) rewrite(records []record) (err error) {
 	f.close()
 	path := filepath.Join(f.dir, datadir.AcceptedTxs)
 	if f.file, err = os.OpenFile(path+".new", os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o600); err != nil {
 		return err
 	}
-	if err := f.append(txs); err != nil {
+	if err := f.append(records); err != nil {
 		return err
 	}
 	if err = errors.Join(os.Rename(path+".new", path), durable.Sync(f.dir)); err != nil {
@@ -118,13 +149,13 @@ func (f *txFile) rewrite(txs cmttypes.Txs) (err error) {
 	return nil
 }
 
-func (f *txFile) append(txs cmttypes.Txs) error {
-	if len(txs) == 0 {
+func (f *txFile) append(records []record) error {
+	if len(records) == 0 {
 		return nil
 	}
 	var text []byte
-	for _, tx := range txs {
-		text, f.size = appendRecord(text, tx), f.size+len(tx)
+	for _, r := range records {
+		text, f.size = appendRecord(text, r), f.size+len(r.tx)
 	}
 	_, err := f.file.Write(text)
 	if err = errors.Join(err, f.file.Sync()); err != nil {

@@ -48,6 +48,7 @@ const (
 	greetings         ID = 13
 	bundles           ID = 14
 	Votes             ID = 15
+	Prices            ID = 20
 )
 
 // A Protocol is one kind of message, of type M.

@@ -17,11 +17,12 @@ func (r *Readiness) noteOutlook(status types.QueryValidatorStatusResponse) {
 }
 
 // Handoff reports whether one is near or just past, and if so whether this node is in the new set. No other is known to stay:
-// a full node may be an old validator's sentry. During a plan, a node that may be behind cannot tell, and takes it to be near.
-func (r *Readiness) Handoff() (near, stays bool) {
+// a full node may be an old validator's sentry. During a plan it is taken to be near by a node that may be behind, and so cannot tell,
+// and by one with a backlog, which may outlast the old set. So it is by a node that has yet to hear from its application.
+func (r *Readiness) Handoff(backlog bool) (near, stays bool) {
 	o := r.outlook.Load()
 	if o == nil {
-		return false, false
+		return true, false
 	}
-	return o.changingHands || o.pending && r.cfg.Tip.Now().Standing < tip.Current, o.seated
+	return o.changingHands || o.pending && (backlog || r.cfg.Tip.Now().Standing < tip.Current), o.seated
 }

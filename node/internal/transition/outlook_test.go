@@ -30,7 +30,18 @@ func TestOnlyANewValidatorIsKnownToStay(t *testing.T) {
 	} {
 		r := New(Config{Address: key.Address(), Tip: &node{now: tip.Snapshot{Standing: c.standing}}, App: &node{}, Executed: &node{}})
 		r.noteOutlook(c.status)
-		near, stays := r.Handoff()
+		near, stays := r.Handoff(false)
 		assert.Equal(t, []bool{c.near, c.stays}, []bool{near, stays}, name)
+	}
+}
+
+func TestAHandoffIsNearInAnyDoubt(t *testing.T) {
+	r := New(Config{Address: ed25519.GenPrivKey().PubKey().Address(), Tip: &node{now: tip.Snapshot{Standing: tip.Current}}, App: &node{}, Executed: &node{}})
+	near, _ := r.Handoff(false)
+	assert.True(t, near, "the application has said nothing")
+	for _, pending := range []bool{false, true} {
+		r.noteOutlook(types.QueryValidatorStatusResponse{Pending: pending})
+		near, _ = r.Handoff(true)
+		assert.Equal(t, pending, near, "with a backlog")
 	}
 }

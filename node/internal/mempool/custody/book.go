@@ -1,0 +1,279 @@
+// Package custody is the state machine behind code 0: which transactions a node answers for, when a second node must have them,
+// and when they may go. It has no lock, clock, disk or network.
+//
+// An entry's [Stage] only rises. Once it is promised, it leaves only by [Book.End], or after an hour of refusals.
+package custody
+
+import (
+	"container/list"
+	"slices"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+// A Stage is what a node has said of a transaction.
+type Stage byte
+
+// The stages.
+const (
+	// Unchecked is owed by a stranger's word, and the backend has yet to admit it. The node has said nothing.
+	Unchecked Stage = iota + 1
+	// Kept is a client's, who waits for its block.
+	Kept
+	// Asked is a client's, who waits for a receipt.
+	Asked
+	// Held may have had a receipt, at a stranger's request.
+	Held
+	// Owed may have had code 0, here or at a configured peer.
+	Owed
+	// Spent has left, since its sequence is used. Dropped has left for any other cause.
+	Spent
+	Dropped
+)
+
+// Promised reports whether anyone may rely on this node's copy.
+func (s Stage) Promised() bool { return s == Held || s == Owed }
+
+// OnDisk is the stage in which a restart finds an entry. Code 0 follows a receipt with no second write, so [Asked] is written as [Owed].
+func (s Stage) OnDisk() Stage {
+	if s == Asked {
+		return Owed
+	}
+	return s
+}
+
+func (s Stage) with(other Stage) Stage {
+	if min(s, other) == Asked && max(s, other) == Held {
+		return Owed
+	}
+	return max(s, other)
+}
+
+// A Moment is a time by the node's steady clock, and its last block then.
+type Moment struct {
+	Time   time.Time
+	Height int64
+}
+
+// An Entry is one transaction. The book never changes its exported fields.
+type Entry struct {
+	Tx  cmttypes.Tx
+	Key cmttypes.TxKey
+	// Serial counts the entries from 1.
+	Serial uint64
+	Since  Moment
+	// Notes are for whoever offers it to the backend.
+	Notes any
+
+	stage, saved Stage
+	place        *list.Element
+	sender       any // while it is unchecked
+	twin         twin
+	client       *client // nil unless one of this node's has waited for a receipt
+	refusals     refusals
+}
+
+// Stage is the entry's now.
+func (e *Entry) Stage() Stage { return e.stage }
+
+// Durable reports whether a restart would find the entry promised.
+func (e *Entry) Durable() bool { return e.saved.Promised() }
+
+// Size is an amount of transactions.
+type Size struct{ Txs, Bytes int }
+
+func (s *Size) add(e *Entry, sign int) { s.Txs, s.Bytes = s.Txs+sign, s.Bytes+sign*len(e.Tx) }
+
+// share is the part of some room that a size takes.
+func (s Size) share(room Size) float64 {
+	return max(float64(s.Txs)/float64(room.Txs), float64(s.Bytes)/float64(room.Bytes))
+}
+
+// Strangers have no room in the second half of a book. A configured peer that is stopping has as much again, which no client can fill.
+// What is unchecked has a half of its own.
+const strangersShare, wholeShare, partingShare, uncheckedShare = 0.5, 1, 2, 0.5
+
+// A Book is one node's entries.
+type Book struct {
+	room               Size
+	checked, unchecked Size
+	senders            map[any]*sender
+	byKey              map[cmttypes.TxKey]*Entry
+	order              list.List
+	serial             uint64
+	unsaved, unasked   []*Entry
+}
+
+// A sender has unchecked entries. Some in the list may have moved on.
+type sender struct {
+	Size
+	entries []*Entry
+}
+
+// New returns an empty book.
+func New(room Size) *Book {
+	return &Book{room: room, senders: map[any]*sender{}, byKey: map[cmttypes.TxKey]*Entry{}}
+}
+
+// Get returns nil if there is no such entry.
+func (b *Book) Get(key cmttypes.TxKey) *Entry { return b.byKey[key] }
+
+// Bytes is the size of all entries.
+func (b *Book) Bytes() int { return b.checked.Bytes + b.unchecked.Bytes }
+
+// List returns the entries that fit, oldest first.
+func (b *Book) List(fits func(*Entry) bool) (entries []*Entry) {
+	for place := b.order.Front(); place != nil; place = place.Next() {
+		if e := place.Value.(*Entry); fits(e) {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// Restore takes a record of the log, with no regard to room, which may have been made less.
+func (b *Book) Restore(tx cmttypes.Tx, stage Stage, now Moment) {
+	key := tx.Key()
+	e := b.byKey[key]
+	if e == nil {
+		e = b.insert(tx, key, now)
+	}
+	b.move(e, e.stage.with(stage))
+}
+
+// Keep is for a client that waits for its block. It promises nothing, and does nothing if there is no room.
+func (b *Book) Keep(tx cmttypes.Tx, key cmttypes.TxKey, now Moment) {
+	b.raise(tx, key, Kept, wholeShare, now)
+}
+
+// Lodge keeps a transaction [Unchecked]. If there is no room, it takes that of the sender that has most, newest first.
+func (b *Book) Lodge(tx cmttypes.Tx, key cmttypes.TxKey, from any, now Moment) {
+	if b.byKey[key] != nil {
+		return
+	}
+	for b.unchecked.share(b.room) >= uncheckedShare {
+		greediest := b.senders[from]
+		for _, other := range b.senders {
+			if greediest == nil || other.share(b.room) > greediest.share(b.room) {
+				greediest = other
+			}
+		}
+		if greediest == b.senders[from] {
+			return
+		}
+		b.move(greediest.entries[len(greediest.entries)-1], Dropped)
+	}
+	e := b.insert(tx, key, now)
+	e.sender = from
+	b.move(e, Unchecked)
+}
+
+// End is for a transaction that committed state shows can no longer run.
+func (b *Book) End(e *Entry, spent bool) {
+	if spent {
+		b.move(e, Spent)
+	} else {
+		b.move(e, Dropped)
+	}
+}
+
+// raise returns nil if the transaction needs room, and the book is so full. It never makes room.
+func (b *Book) raise(tx cmttypes.Tx, key cmttypes.TxKey, to Stage, share float64, now Moment) *Entry {
+	e := b.byKey[key]
+	if (e == nil || e.stage == Unchecked) && b.checked.share(b.room) >= share {
+		return nil
+	}
+	if e == nil {
+		e = b.insert(tx, key, now)
+	}
+	b.move(e, e.stage.with(to))
+	return e
+}
+
+func (b *Book) insert(tx cmttypes.Tx, key cmttypes.TxKey, now Moment) *Entry {
+	b.serial++
+	e := &Entry{Tx: tx, Key: key, Serial: b.serial, Since: now}
+	e.place, b.byKey[key] = b.order.PushBack(e), e
+	return e
+}
+
+// move is every change of stage.
+func (b *Book) move(e *Entry, to Stage) {
+	from := e.stage
+	if to <= from || from >= Spent {
+		return
+	}
+	e.stage = to
+	b.count(e, from, -1)
+	b.count(e, to, +1)
+	if to >= Spent {
+		b.order.Remove(e.place)
+		delete(b.byKey, e.Key)
+		e.place, e.client, e.twin = nil, nil, twin{}
+		return
+	}
+	if to.Promised() && !from.Promised() { // its hour runs from the promise
+		e.refusals.lasted = 0
+	}
+	if to.OnDisk() != from.OnDisk() {
+		b.unsaved = append(b.unsaved, e)
+	}
+}
+
+func (b *Book) count(e *Entry, in Stage, sign int) {
+	if in > Unchecked && in < Spent {
+		b.checked.add(e, sign)
+	}
+	if in != Unchecked {
+		return
+	}
+	s := b.senders[e.sender]
+	if s == nil {
+		s = new(sender)
+		b.senders[e.sender] = s
+	}
+	b.unchecked.add(e, sign)
+	switch s.add(e, sign); {
+	case sign > 0:
+		s.entries = append(s.entries, e)
+	case s.Txs == 0:
+		delete(b.senders, e.sender)
+	default:
+		s.tidy()
+	}
+}
+
+// tidy leaves an unchecked entry at the end of the list.
+func (s *sender) tidy() {
+	movedOn := func(e *Entry) bool { return e.stage != Unchecked }
+	if len(s.entries) > 2*s.Txs {
+		s.entries = slices.DeleteFunc(s.entries, movedOn)
+	}
+	for last := len(s.entries) - 1; movedOn(s.entries[last]); last-- {
+		s.entries = slices.Delete(s.entries, last, last+1)
+	}
+}
+
+// A Record is an entry as it is to be written.
+type Record struct {
+	Entry *Entry
+	Stage Stage
+}
+
+// Unsaved returns what has changed since the last call, or else everything.
+func (b *Book) Unsaved(everything bool) (records []Record) {
+	entries := b.unsaved
+	if b.unsaved = nil; everything {
+		entries = b.List(func(*Entry) bool { return true })
+	}
+	for _, e := range entries {
+		if e.stage < Spent {
+			records = append(records, Record{e, e.stage.OnDisk()})
+		}
+	}
+	return records
+}
+
+// Saved is told that a record has been synced.
+func (r Record) Saved() { r.Entry.saved = r.Stage }
