@@ -64,7 +64,8 @@ func (m *evmMempool) Insert(ctx context.Context, tx sdk.Tx) error {
 	return nil
 }
 
-// keepingClient is for changeover: the JSON-RPC server takes the refusal of a nonce that is ahead for a yes, so that must outlive this node too.
+// keepingClient is for changeover: the JSON-RPC server takes two refusals for a yes, so those transactions must outlive this node too.
+// One is of a nonce that is ahead, and the other of one that replaces a waiting transaction.
 type keepingClient struct {
 	rpcclient.Client
 	running node.Running
@@ -72,7 +73,7 @@ type keepingClient struct {
 
 func (c keepingClient) BroadcastTxSync(ctx context.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
 	result, err := c.Client.BroadcastTxSync(ctx, tx)
-	if err != nil && strings.Contains(err.Error(), mempool.ErrNonceGap.Error()) { // as the server tells
+	if err != nil && (strings.Contains(err.Error(), mempool.ErrNonceGap.Error()) || strings.Contains(err.Error(), mempool.ErrNonceLow.Error())) { // as the server tells
 		err = cmp.Or(c.running.Keep(ctx, tx), err)
 	}
 	return result, err

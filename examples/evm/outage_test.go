@@ -3,8 +3,10 @@
 package main
 
 import (
+	"context"
 	"math/big"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	ethtypes "github.com/ethereum/go-ethereum/core/types"
@@ -53,6 +55,18 @@ func TestWhatANodeHasAnsweredOutlivesIt(t *testing.T) {
 	awaitTransfers(validator, count)
 }
 
+// A wallet that gets no answer signs its nonce again at a higher price.
+func TestAReplacementIsNotAcceptedOnOneNodesWord(t *testing.T) {
+	t.Parallel()
+	validator, gateway := startValidatorAndGateway(t)
+	validator.kill()
+	for _, price := range []int64{1e10, 3e10} {
+		brief, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		require.ErrorIs(t, ethereumAt(gateway).SendTransaction(brief, pricedTransfer(0, 0, price)), context.DeadlineExceeded)
+		cancel()
+	}
+}
+
 var recipient = common.Address{1}
 
 func startValidatorAndGateway(t *testing.T) (validator, gateway *process) {
@@ -73,7 +87,11 @@ func ethereumAt(p *process) *ethclient.Client {
 }
 
 func signedTransfer(sender int, nonce uint64) *ethtypes.Transaction {
-	unsigned := &ethtypes.LegacyTx{Nonce: nonce, To: &recipient, Value: big.NewInt(1), Gas: 21_000, GasPrice: big.NewInt(1e10)}
+	return pricedTransfer(sender, nonce, 1e10)
+}
+
+func pricedTransfer(sender int, nonce uint64, price int64) *ethtypes.Transaction {
+	unsigned := &ethtypes.LegacyTx{Nonce: nonce, To: &recipient, Value: big.NewInt(1), Gas: 21_000, GasPrice: big.NewInt(price)}
 	return ethtypes.MustSignNewTx(senderKey(sender), ethtypes.LatestSignerForChainID(new(big.Int).SetUint64(evmChainID)), unsigned)
 }
 
