@@ -76,7 +76,7 @@ func (b *broadcast) begin(ctx context.Context, closed error) {
 func (b *broadcast) answer(ctx context.Context) (*Answer, error) {
 	defer b.unanswered.Add(-1)
 	if b.unread {
-		return nil, b.refusal
+		return nil, b.notRead(b.Tx, b.refusal)
 	}
 	switch height := b.Blocks.ranAt(b.key); {
 	case b.Mode == Commit:
@@ -171,10 +171,16 @@ func (b *broadcast) admit(ctx context.Context) error {
 	if b.Blocks.ranAt(b.key) > 0 {
 		return nil
 	}
-	if !b.Backend.Holds(b.key) {
+	held := b.Backend.Holds(b.key)
+	if !held {
 		err := b.offer(ctx)
 		if err != nil && (errors.As(err, new(Refusal)) || !b.custody.owes(b.key)) {
 			return err
+		}
+	}
+	if last := b.Tip.Last(); held && !b.Ledger.mayPlainlyRun(b.Tx, last.Height) { // a backend may not recheck
+		if fate := b.Ledger.fateOf(b.Ledger.termsOf(b.Tx), last); fate.end != nil {
+			return fate.end
 		}
 	}
 	if b.seekReceipt(); b.kept == nil {
@@ -244,7 +250,7 @@ func (b *broadcast) refuse(ctx context.Context, cause error) (*Answer, error) {
 		return nil, cause
 	case b.Blocks.ranAt(b.key) > 0: // and its result is wanted
 		return nil, errUnsearched
-	case b.custody.has(b.key): // from an earlier call
+	case b.custody.has(b.key) || b.Backend.Holds(b.key): // from an earlier call
 		return nil, explained{errDropped, cause}
 	default:
 		return nil, b.notKept(cause)

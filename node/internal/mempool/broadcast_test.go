@@ -2,14 +2,17 @@ package mempool
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/rpc"
 )
 
@@ -57,4 +60,32 @@ func TestWhatABlockMakesInvalidWhileItsClientWaitsGetsNoCode(t *testing.T) {
 		_, err = answer()
 		require.ErrorIs(t, err, errDropped)
 	})
+}
+
+func TestWhatTheBackendHoldsGetsNoCodeZeroOnceItHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, tx := newTwoSets(t, true), expiring(t, 0)
+		require.NoError(t, s.old.Backend.Admit(t.Context(), Offer{Tx: tx}))
+		answer, _ := s.old.begin(t.Context(), Request{Tx: tx, Since: time.Now()})
+		_, err := answer()
+		require.ErrorIs(t, err, errDropped)
+	})
+}
+
+func TestANodeThatReadsNoMoreDeniesNothingThatItHasKept(t *testing.T) {
+	f := afterBlock(t, nil)
+	f.calls = fair.NewPool(0)
+	taken(f, configured, owed, "in custody")
+	require.NoError(t, f.Backend.Admit(t.Context(), Offer{Tx: []byte("held")}))
+	f.Blocks.heights.Put(cmttypes.Tx("ran").Key(), 1)
+	f.StopTaking()
+	for _, tx := range []string{"in custody", "held", "ran", "new"} {
+		answer, _ := f.begin(t.Context(), Request{Tx: []byte(tx)})
+		_, stopping := answer()
+		_, crowded := f.ServeGRPC(t.Context(), &txtypes.BroadcastTxRequest{TxBytes: []byte(tx), Mode: txtypes.BroadcastMode_BROADCAST_MODE_SYNC})
+		for _, err := range []error{stopping, crowded} {
+			require.ErrorContains(t, err, "catching up")
+			require.Equal(t, tx == "new", strings.Contains(err.Error(), "has not kept"), "%s: %v", tx, err)
+		}
+	}
 }

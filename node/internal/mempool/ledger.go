@@ -52,14 +52,19 @@ type terms struct {
 // traceable reports whether the state will show when a transaction can no longer run.
 func (t terms) traceable() bool { return len(t.claims) > 0 || t.unordered && !t.timeout.IsZero() }
 
-// flawOf returns why no block can run a transaction, whatever the state. It calls the messages' own checks, which are the application's code.
-func (l *Ledger) flawOf(encoded []byte) error {
+// FlawOf returns why no block can run a transaction, whatever the state. It calls the messages' own checks, which are the application's code.
+func FlawOf(decode sdk.TxDecoder, encoded []byte) error {
 	defer func() { _ = recover() }()
-	decoded, err := l.decode(encoded)
+	decoded, err := decode(encoded)
 	if err != nil {
 		return sdkerrors.ErrTxDecode
 	}
-	for _, msg := range decoded.GetMsgs() { // BaseApp does this itself, before any handler of the application's
+	return ValidateMessages(decoded)
+}
+
+// ValidateMessages does what BaseApp does itself, before any handler of the application's. It may panic.
+func ValidateMessages(tx sdk.Tx) error {
+	for _, msg := range tx.GetMsgs() {
 		if checked, ok := msg.(sdk.HasValidateBasic); ok {
 			if err := checked.ValidateBasic(); err != nil {
 				return err
@@ -114,6 +119,11 @@ type fate struct {
 	end error
 	// neverRan is set if no earlier block can have run it, or a copy of it, by today's rules and if the application counts sequences.
 	neverRan bool
+	// inTurn is set if it claims an account's very next sequence, which it would have used by any version's rules.
+	// One that is further on may be a nonce of the application's own.
+	inTurn bool
+	// expired is set if its deadline is its end.
+	expired bool
 }
 
 func (l *Ledger) fateOf(t terms, after tip.Block) (f fate) {
@@ -121,7 +131,7 @@ func (l *Ledger) fateOf(t terms, after tip.Block) (f fate) {
 		switch next, err := l.sequence(c.Account, after.Height); {
 		case err != nil:
 		case next <= c.Sequence:
-			f.neverRan = true
+			f.neverRan, f.inTurn = true, f.inTurn || next == c.Sequence
 		default: // in the very words that wallets and relayers read
 			f.end = errorsmod.Wrapf(sdkerrors.ErrWrongSequence, "account sequence mismatch, expected %d, got %d", next, c.Sequence)
 		}
@@ -129,9 +139,9 @@ func (l *Ledger) fateOf(t terms, after tip.Block) (f fate) {
 	switch {
 	case f.end != nil:
 	case t.timeoutHeight > 0 && uint64(after.Height) >= t.timeoutHeight:
-		f.end = sdkerrors.ErrTxTimeoutHeight.Wrapf("block height: %d, timeout height: %d", after.Height, t.timeoutHeight)
+		f.expired, f.end = true, sdkerrors.ErrTxTimeoutHeight.Wrapf("block height: %d, timeout height: %d", after.Height, t.timeoutHeight)
 	case !t.timeout.IsZero() && t.timeout.Before(after.Time):
-		f.end = sdkerrors.ErrTxTimeout.Wrapf("block time: %s, timeout timestamp: %s", after.Time, t.timeout)
+		f.expired, f.end = true, sdkerrors.ErrTxTimeout.Wrapf("block time: %s, timeout timestamp: %s", after.Time, t.timeout)
 	}
 	return f
 }

@@ -32,7 +32,7 @@ func (f *Front) Doubt(failed *abci.TxResult, firstSearched int64) error {
 	askAgain := fmt.Errorf("%w: %s, and may still take effect", tip.ErrCatchingUp, said)
 	fate := f.Ledger.fateOf(t, after)
 	switch { // it takes no turn of the application's, whose own query may be the caller
-	case !t.traceable(), fate.end != nil && fate.neverRan, f.Ledger.flawOf(tx) != nil:
+	case !t.traceable(), fate.end != nil && fate.inTurn, FlawOf(f.Ledger.decode, tx) != nil:
 		return nil
 	case fate.end == nil:
 		return askAgain
@@ -44,6 +44,8 @@ func (f *Front) Doubt(failed *abci.TxResult, firstSearched int64) error {
 		return askAgain
 	case errors.Is(err, copies.ErrCopied):
 		return fmt.Errorf("%s: %w", said, err)
+	case err != nil && firstSearched > 1 && fate.expired:
+		return fmt.Errorf("%s, and has expired; it may have been saved before %d, and those blocks are pruned", said, firstSearched)
 	case err != nil && firstSearched > 1:
 		return fmt.Errorf("%s, its sequence having been used; it may have been saved before %d, and those blocks are pruned", said, firstSearched)
 	}

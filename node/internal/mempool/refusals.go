@@ -7,6 +7,7 @@ import (
 
 	errorsmod "cosmossdk.io/errors"
 	cmtmempool "github.com/cometbft/cometbft/mempool"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/tip"
 )
@@ -64,4 +65,18 @@ func (f *Front) notKept(cause error) error {
 		return explained{fmt.Errorf("%w, which the application refuses for now (%s %d)", errNotKept, refusal.Codespace, refusal.Code), cause}
 	}
 	return explained{errNotKept, cause}
+}
+
+// notRead is the answer of a node that takes no broadcast just now. It may have had the same bytes before.
+func (f *Front) notRead(tx cmttypes.Tx, why error) error {
+	if !errors.Is(why, errStopping) && !errors.Is(why, errTooManyWaiters) { // only these say that it has not kept them
+		return why
+	}
+	switch key, last := tx.Key(), f.Tip.Last(); {
+	case f.custody.has(key) || f.Backend.Holds(key):
+		return errNoBlock
+	case f.Blocks.ranAt(key) > 0, !f.Ledger.mayPlainlyRun(tx, last.Height) && f.Ledger.fateOf(f.Ledger.termsOf(tx), last).end != nil:
+		return errNotYet
+	}
+	return why
 }

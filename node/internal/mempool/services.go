@@ -70,7 +70,7 @@ func (f *Front) answerService(ctx context.Context, address string, request *txty
 	r := Request{Tx: request.TxBytes, From: fair.ClientAt(address), Mode: mode, Since: time.Now(), Patient: mode != Async}
 	room := f.calls.Take(r.From, int64(goroutineBytes+copiesOfACall*len(r.Tx)), cancel)
 	if room == nil {
-		return nil, status.Error(codes.Unavailable, errTooManyWaiters.Error())
+		return nil, status.Error(codes.Unavailable, f.notRead(r.Tx, errTooManyWaiters).Error())
 	}
 	defer room.Leave()
 	await, _ := f.begin(ctx, r)

@@ -15,6 +15,8 @@ import (
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/copies"
@@ -60,11 +62,11 @@ func (f *Front) verdict(ctx context.Context, r Request, cause error) (*Answer, e
 			return nil, explained{err, cause}
 		}
 	}
-	if fate.end == nil {
+	if fate.end == nil || fate.expired && (!refused || !refusal.isForDeadline()) { // an application need not heed deadlines
 		return nil, nil
 	}
 	if !malformed && f.Ledger.fateOf(t, f.vouched()).end == nil && f.Tip.AwaitVouched(brief, last.Height) != nil {
-		return nil, explained{errAdrift, cause}
+		return nil, explained{errNotYet, cause}
 	}
 	if refused {
 		return &Answer{Check: *refusal.ResponseCheckTx}, nil
@@ -73,10 +75,20 @@ func (f *Front) verdict(ctx context.Context, r Request, cause error) (*Answer, e
 	return &Answer{Check: abci.ResponseCheckTx{Codespace: codespace, Code: code, Log: log}}, nil
 }
 
+func (r Refusal) isForDeadline() bool {
+	return r.Codespace == sdkerrors.RootCodespace && (r.Code == sdkerrors.ErrTxTimeoutHeight.ABCICode() || r.Code == sdkerrors.ErrTxTimeout.ABCICode())
+}
+
+// hasEnvelope is false of bytes that lack even the envelope of a transaction, which no version of an application can have run.
+func hasEnvelope(tx cmttypes.Tx) bool {
+	var raw txtypes.TxRaw
+	return raw.Unmarshal(tx) == nil && len(raw.BodyBytes) > 0 && len(raw.AuthInfoBytes) > 0
+}
+
 // isMalformed needs the application to have said so too, since its BaseApp may have a decoder that reads more.
 func (f *Front) isMalformed(tx cmttypes.Tx, refusal Refusal) bool {
 	defer f.AppTurn()()
-	codespace, code, _ := errorsmod.ABCIInfo(f.Ledger.flawOf(tx), false)
+	codespace, code, _ := errorsmod.ABCIInfo(FlawOf(f.Ledger.decode, tx), false)
 	return codespace == refusal.Codespace && code == refusal.Code
 }
 
@@ -100,7 +112,8 @@ func (f *Front) ranAnswer(ctx context.Context, mode Mode, height int64, run *abc
 // findRun returns the place where a block up to a height ran a transaction. With no error either, none ran it or a copy of it.
 // It looks for the hash even if the state says that none did: an upgrade may have changed what is well formed.
 func (f *Front) findRun(ctx context.Context, r Request, t terms, fate fate, height int64) (*abci.TxResult, error) {
-	if f.Index == nil && fate.neverRan {
+	cannotHave := fate.inTurn || fate.neverRan && !hasEnvelope(r.Tx)
+	if f.Index == nil && cannotHave {
 		return nil, nil
 	} else if f.Index == nil {
 		return nil, errUnsearched
@@ -118,7 +131,7 @@ func (f *Front) findRun(ctx context.Context, r Request, t terms, fate fate, heig
 	found, searched, failure := f.Index.Tx(ctx, r.Tx.Hash())
 	if found != nil && ran(&found.Result) {
 		return found, nil
-	} else if fate.neverRan {
+	} else if cannotHave || fate.neverRan && failure == nil && searched.First <= 1 {
 		return nil, nil
 	}
 	rival, err := f.rivalOf(ctx, r.Tx, t.claims)

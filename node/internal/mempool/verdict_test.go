@@ -3,6 +3,7 @@ package mempool
 import (
 	"bytes"
 	"context"
+	"io"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -32,6 +33,7 @@ import (
 var (
 	people      = population.New(1, 10, 0)
 	junk        = cmttypes.Tx("junk")
+	expired     = Refusal{&abci.ResponseCheckTx{Codespace: sdkerrors.RootCodespace, Code: sdkerrors.ErrTxTimeoutHeight.ABCICode()}}
 	undecodable = Refusal{&abci.ResponseCheckTx{Codespace: sdkerrors.RootCodespace, Code: sdkerrors.ErrTxDecode.ABCICode()}}
 )
 
@@ -73,11 +75,15 @@ func afterBlock(t *testing.T, ran cmttypes.Tx) *Front {
 func TestBytesThatRanGetNoCodeThoughTheStateSaysThatTheyCannotHave(t *testing.T) {
 	timeForANonce := larkspurtest.Edited(t, people, 1, larkspurtest.Payment(t, people, 1, 2, 1<<40), func(body *txtypes.TxBody, _ *txtypes.AuthInfo) { body.TimeoutHeight = 1 })
 	for name, tx := range map[string]cmttypes.Tx{"an upgrade has removed its message": junk, "it has a time for a nonce, and has expired since": timeForANonce} {
-		answer, err := afterBlock(t, tx).verdict(t.Context(), Request{Tx: tx}, undecodable)
+		refusal := expired
+		if bytes.Equal(tx, junk) {
+			refusal = undecodable
+		}
+		answer, err := afterBlock(t, tx).verdict(t.Context(), Request{Tx: tx}, refusal)
 		require.NoError(t, err, name)
 		assert.Zero(t, answer.Check.Code, name)
 
-		answer, err = afterBlock(t, nil).verdict(t.Context(), Request{Tx: tx}, undecodable)
+		answer, err = afterBlock(t, nil).verdict(t.Context(), Request{Tx: tx}, refusal)
 		require.NoError(t, err, name)
 		assert.NotZero(t, answer.Check.Code, name)
 	}
@@ -169,4 +175,43 @@ func TestOneAddressCannotKeepAnothersRefusalFromBeingLookedInto(t *testing.T) {
 		require.NoError(t, err)
 		require.NotZero(t, answer.Check.Code)
 	})
+}
+
+// partIndex finds nothing, in the blocks from some height on.
+type partIndex struct {
+	onlyTx
+	first   int64
+	failure error
+}
+
+func (x partIndex) Tx(context.Context, []byte) (*abci.TxResult, txindex.Span, error) {
+	return nil, txindex.Span{First: x.first}, x.failure
+}
+
+func expiring(t *testing.T, sequence uint64) cmttypes.Tx {
+	return larkspurtest.Edited(t, people, 1, larkspurtest.Payment(t, people, 1, 2, sequence), func(body *txtypes.TxBody, _ *txtypes.AuthInfo) { body.TimeoutHeight = 1 })
+}
+
+func TestBytesThatMayHaveRunInABlockThatWasNotSearchedGetNoCode(t *testing.T) {
+	removed := bytes.Replace(larkspurtest.Payment(t, people, 1, 2, 0), []byte("MsgPay"), []byte("MsgOld"), 1)
+	for name, index := range map[string]txindex.Index{"none": nil, "pruned": partIndex{first: 2}, "damaged": partIndex{first: 1, failure: io.ErrUnexpectedEOF}} {
+		f := afterBlock(t, nil)
+		f.Index = index
+		getsCode := func(tx cmttypes.Tx, cause error) bool {
+			answer, err := f.verdict(t.Context(), Request{Tx: tx}, cause)
+			return err == nil && answer.Check.IsErr()
+		}
+		assert.False(t, getsCode(removed, undecodable), "%s: an upgrade has removed its message", name)
+		assert.False(t, getsCode(expiring(t, 1<<40), expired), "%s: it has a time for a nonce", name)
+		assert.True(t, getsCode(junk, undecodable), "%s: no version could read it", name)
+		assert.True(t, getsCode(expiring(t, 0), expired), "%s: its sequence is still the account's next", name)
+	}
+}
+
+func TestOnlyTheApplicationCanCallBytesExpired(t *testing.T) {
+	for _, cause := range []error{nil, ErrFull, unfunded} {
+		answer, err := afterBlock(t, nil).verdict(t.Context(), Request{Tx: expiring(t, 0)}, cause)
+		require.NoError(t, err)
+		assert.Nil(t, answer, cause)
+	}
 }

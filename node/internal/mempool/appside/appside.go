@@ -51,7 +51,7 @@ func (a *App) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.Resp
 	case types.IsHeartbeatTx(req.Tx): // which package wiring takes around its handler
 		return a.Application.CheckTx(ctx, req)
 	case req.Type == abci.CheckTxType_Recheck:
-		return a.Judge(req.Tx, true), nil
+		return Judge(a.Base, req.Tx, true), nil
 	case copying != nil && slices.Equal(*copying, req.Tx):
 		return verdictOf(nil), nil
 	}
@@ -65,7 +65,7 @@ func (a *App) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.Resp
 
 // Doubt is the recheck of a transaction that blocks have passed over. The application may have dropped it for want of room, so it is offered it again.
 func (a *App) Doubt(ctx context.Context, tx []byte) *abci.ResponseCheckTx {
-	verdict := a.Judge(tx, false)
+	verdict := Judge(a.Base, tx, false)
 	if verdict.IsOK() {
 		_, _ = a.Application.CheckTx(ctx, &abci.RequestCheckTx{Tx: tx}) // which refuses one that it still has
 	}
@@ -73,21 +73,21 @@ func (a *App) Doubt(ctx context.Context, tx []byte) *abci.ResponseCheckTx {
 }
 
 // Judge runs the ante handler on the state for checks, and leaves the application's mempool alone.
-func (a *App) Judge(tx []byte, recheck bool) *abci.ResponseCheckTx {
-	return verdictOf(a.runAnte(tx, recheck))
+func Judge(base Base, tx []byte, recheck bool) *abci.ResponseCheckTx {
+	return verdictOf(runAnte(base, tx, recheck))
 }
 
 func verdictOf(err error) *abci.ResponseCheckTx {
 	return sdkerrors.ResponseCheckTxWithEvents(err, 0, 0, nil, false)
 }
 
-func (a *App) runAnte(encoded []byte, recheck bool) (err error) {
+func runAnte(base Base, encoded []byte, recheck bool) (err error) {
 	defer func() {
 		if thrown := recover(); thrown != nil {
 			err = fmt.Errorf("the ante handler panicked: %v", thrown)
 		}
 	}()
-	tx, err := a.Base.TxDecode(encoded)
+	tx, err := base.TxDecode(encoded)
 	if err != nil {
 		return err
 	}
@@ -95,8 +95,8 @@ func (a *App) runAnte(encoded []byte, recheck bool) (err error) {
 	if recheck {
 		mode = sdk.ExecModeReCheck
 	}
-	ctx, keep := a.Base.GetContextForCheckTx(encoded).WithIsReCheckTx(recheck).WithExecMode(mode).CacheContext()
-	if _, err = a.Base.AnteHandler()(ctx, tx, false); err == nil {
+	ctx, keep := base.GetContextForCheckTx(encoded).WithIsReCheckTx(recheck).WithExecMode(mode).CacheContext()
+	if _, err = base.AnteHandler()(ctx, tx, false); err == nil {
 		keep()
 	}
 	return err

@@ -42,6 +42,7 @@ func (a *App) PrepareProposal(ctx context.Context, req *abci.RequestPreparePropo
 	// While proposers are absent, blocks are few, and must be larger to keep up. Not so if it is execution that is slow.
 	waited := time.Since(a.executed)
 	offer.Txs = a.pool.Propose(req.MaxTxBytes, waited > stalledAfter && waited > 3*a.took)
+	offer.Txs = a.pool.dropExpired(offer.Txs, req.Height, req.Time)
 	switch {
 	case a.rejected == req.Height && a.rejections >= mostRejections:
 		offer.Txs = nil

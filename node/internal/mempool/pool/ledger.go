@@ -213,12 +213,7 @@ func (l *ledger) read(in incoming, turn func()) (e *entry, tx sdk.Tx, err error)
 
 func validate(tx sdk.Tx) (err error) {
 	defer recoverInto(&err)
-	for _, message := range tx.GetMsgs() {
-		if checked, ok := message.(sdk.HasValidateBasic); ok && err == nil {
-			err = checked.ValidateBasic()
-		}
-	}
-	return err
+	return mempool.ValidateMessages(tx)
 }
 
 func (l *ledger) claimsIn(bytes []byte) []claim { return claimsIn(l.decode, bytes) }

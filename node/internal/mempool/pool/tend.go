@@ -9,6 +9,8 @@ import (
 
 	storetypes "cosmossdk.io/store/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+
+	"example.org/changeover/node/internal/mempool"
 )
 
 const (
@@ -126,15 +128,13 @@ func (p *Pool) sweep(v *view) {
 			if !p.stillWaits(v, e) {
 				continue
 			}
-			if !p.fitsABlock(v, e) {
+			if !p.fitsABlock(v, e) || mempool.HasExpired(e.tx, v.height()+1, v.ctx.BlockTime()) {
 				p.evict(e)
 				continue
 			}
-			if c == payments && p.app == nil && rechecks < recheckLimit && p.isFirst(e) {
+			if !p.rechecksEach(c) && rechecks < recheckLimit && p.isFirst(e) {
 				rechecks++
-				if !v.stillAdmits(e) {
-					p.evictIf(v.recheck(v.branch(), e), e)
-				}
+				p.recheckFirst(v, e)
 			}
 			if (v.height()-e.height)%passedOver == 0 {
 				passed = append(passed, e)
@@ -142,6 +142,38 @@ func (p *Pool) sweep(v *view) {
 		}
 	}
 	p.peers.remind(passed)
+}
+
+// rechecksEach reports whether all of a class is checked again after every block.
+func (p *Pool) rechecksEach(c class) bool {
+	return p.rechecks || c == heartbeats || p.app == nil && c != payments
+}
+
+// recheckFirst is for an entry that needs no other to run before it. What the application orders in its own way may.
+func (p *Pool) recheckFirst(v *view, e *entry) {
+	if e.opaque || p.app == nil && v.stillAdmits(e) {
+		return
+	}
+	if p.app != nil {
+		defer p.lock(p.checkSlotOf(e))()
+	}
+	p.evictIf(v.recheck(v.branch(), e), e)
+}
+
+// dropExpired takes out of a proposal, and of the pool, what has expired by its block, with all that follows it. The first would keep
+// its sequence. So the others would fail out of their turn, and have a code in this block's results though a later one may run them.
+func (p *Pool) dropExpired(proposal [][]byte, height int64, blockTime time.Time) [][]byte {
+	hasExpired := func(tx []byte) bool { return mempool.HasExpired(tx, height, blockTime) }
+	if !slices.ContainsFunc(proposal, hasExpired) {
+		return proposal
+	}
+	return slices.DeleteFunc(proposal, func(tx []byte) bool {
+		id := IDOf(tx)
+		if e := p.get(id); e != nil && hasExpired(tx) {
+			p.evict(e)
+		}
+		return p.get(id) == nil
+	})
 }
 
 // fitsABlock is false once governance has lowered the chain's limits, or the set has grown, too far for an entry.

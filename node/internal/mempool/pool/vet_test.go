@@ -94,7 +94,7 @@ func TestATransactionThatIsAboutToExpireCannotKeepBlocksEmpty(t *testing.T) {
 		require.NoError(t, err)
 		verdict, err := app.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: 2, Time: now, Txs: proposal.Txs})
 		require.NoError(t, err)
-		require.Equal(t, round > 0, verdict.IsAccepted(), "in round %d", round)
+		require.True(t, verdict.IsAccepted(), "in round %d", round)
 		require.Contains(t, proposal.Txs, honest)
 	}
 }

@@ -9,8 +9,12 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 
 	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/wired"
+	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/appside"
 )
 
@@ -18,6 +22,7 @@ import (
 type checkedApp struct {
 	abci.Application
 	built   any
+	claims  func(tx []byte) []mempool.Claim
 	doubted sync.Map // of the keys whose next recheck is to be in full
 }
 
@@ -65,16 +70,13 @@ func (a *checkedApp) ask(tx []byte) (*abci.ResponseCheckTx, error) {
 	kept := state.Context()
 	state.SetContext(kept.WithMultiStore(kept.MultiStore().CacheMultiStore()))
 	defer state.SetContext(kept)
-	if copied, ok := a.Application.(*appside.App); ok { // whose own CheckTx would keep it, and have it sent to peers
-		return copied.Judge(tx, false), nil
-	}
-	own := base.Mempool()
-	waiting := own.CountTx()
-	verdict, err := a.Application.CheckTx(context.Background(), &abci.RequestCheckTx{Tx: tx})
-	if own.CountTx() > waiting { // or else the application has no mempool, or that had the transaction already
-		if decoded, err := base.TxDecode(tx); err == nil {
-			_ = own.Remove(decoded) // fails only if a block has just done so
+	_, noMempool := base.Mempool().(sdkmempool.NoOpMempool)
+	_, copied := a.Application.(*appside.App)
+	if parts, _ := wired.Of(base); !noMempool || copied || parts.HandlesCheckTx { // any of which may keep it, and have it sent to peers
+		if flaw := mempool.FlawOf(base.TxDecode, tx); flaw != nil {
+			return sdkerrors.ResponseCheckTxWithEvents(flaw, 0, 0, nil, false), nil
 		}
+		return appside.Judge(base, tx, false), nil
 	}
-	return verdict, err
+	return a.Application.CheckTx(context.Background(), &abci.RequestCheckTx{Tx: tx})
 }

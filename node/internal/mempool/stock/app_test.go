@@ -1,6 +1,7 @@
 package stock
 
 import (
+	"context"
 	"testing"
 
 	"cosmossdk.io/log"
@@ -69,4 +70,34 @@ func TestAQuestionTakesNothingThatWaitsOutOfTheApplicationsMempool(t *testing.T)
 		require.Zero(t, verdict.Code, verdict.Log)
 		require.Equal(t, 1, own.CountTx())
 	}
+}
+
+// eager sends on whatever it is given, and counts none of it, as an EVM's mempool may.
+type eager struct {
+	mempool.NoOpMempool
+	sent *int
+}
+
+func (e eager) Insert(context.Context, sdk.Tx) error {
+	*e.sent++
+	return nil
+}
+
+func TestAQuestionIsNeverShownToTheApplicationsMempool(t *testing.T) {
+	people, own := population.New(3, 2, 0), eager{sent: new(int)}
+	app, err := larkspur.New(log.NewNopLogger(), dbm.NewMemDB(), viper.New(), baseapp.SetChainID(larkspurtest.ChainID), baseapp.SetMempool(own))
+	require.NoError(t, err)
+	state, params := larkspurtest.Genesis(t, people, ed25519.GenPrivKey().PubKey()).AppState, cmttypes.DefaultConsensusParams().ToProto()
+	_, err = app.InitChain(&abci.RequestInitChain{ChainId: larkspurtest.ChainID, AppStateBytes: state, InitialHeight: 1, ConsensusParams: &params})
+	require.NoError(t, err)
+	_, err = app.FinalizeBlock(&abci.RequestFinalizeBlock{Height: 1})
+	require.NoError(t, err)
+	_, err = app.Commit()
+	require.NoError(t, err)
+	for sequence := range uint64(2) {
+		verdict, err := (&checkedApp{Application: server.NewCometABCIWrapper(app), built: app}).ask(larkspurtest.Payment(t, people, 0, 1, sequence))
+		require.NoError(t, err)
+		require.Equal(t, sequence == 0, verdict.IsOK(), verdict.Log)
+	}
+	require.Zero(t, *own.sent)
 }

@@ -81,7 +81,8 @@ func New(built any, app abci.Application, config Config) (*Backend, abci.Applica
 	}
 	config.Mempool.Size += 1 + config.Mempool.Size/reserve
 	config.Mempool.MaxTxsBytes += config.Mempool.MaxTxsBytes / reserve
-	b.app = &checkedApp{Application: app, built: built}
+	config.Mempool.KeepInvalidTxsInCache = false // what is refused now may be owed, and must be checked again
+	b.app = &checkedApp{Application: app, built: built, claims: config.Claims}
 	b.lane = heartbeat.NewLane(b.app)
 	return b, b.lane
 }

@@ -59,9 +59,12 @@ type node struct {
 	clients sync.WaitGroup
 }
 
-func newNode(t *testing.T, size int) *node {
+func newNode(t *testing.T, size int, settings ...func(*cmtconfig.MempoolConfig)) *node {
 	b, config, chain := &node{t: t}, cmtconfig.TestMempoolConfig(), tip.New(0)
 	config.Size, config.Broadcast, b.counted.busy = size, false, make(chan struct{}, 1)
+	for _, set := range settings {
+		set(config)
+	}
 	chain.Commit(tip.Block{Height: 1, Committed: time.Now()})
 	var called abci.Application
 	b.Backend, called = New(nil, &b.counted, Config{
@@ -225,4 +228,29 @@ func TestWhatNoBlockHasRoomForAnyMoreLeavesTheMempool(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARefusalIsNeverRemembered(t *testing.T) {
+	b := newNode(t, 10, func(c *cmtconfig.MempoolConfig) { c.KeepInvalidTxsInCache = true })
+	b.counted.refuses.Store(true)
+	require.Error(t, b.offer("a"))
+	b.counted.refuses.Store(false)
+	require.NoError(t, b.offer("a"))
+}
+
+func TestWhatHasExpiredIsNeitherProposedNorKeptAndNorIsWhatFollowsIt(t *testing.T) {
+	b := newNode(t, 10, func(c *cmtconfig.MempoolConfig) { c.Recheck = false })
+	body, _ := (&txtypes.TxBody{TimeoutHeight: 1}).Marshal()
+	expired, _ := (&txtypes.TxRaw{BodyBytes: body}).Marshal()
+	claims := map[string]mempool.Claim{string(expired): {Account: "a"}, "next": {Account: "a", Sequence: 1}, "other": {Account: "b"}}
+	b.app.claims = func(tx []byte) []mempool.Claim { return []mempool.Claim{claims[string(tx)]} }
+	for _, tx := range []string{string(expired), "next", "other"} {
+		require.NoError(t, b.offer(tx))
+	}
+	proposal, err := b.app.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Height: 2, Txs: b.ReapMaxTxs(-1).ToSliceOfBytes(), MaxTxBytes: 1000})
+	require.NoError(t, err)
+	require.Equal(t, [][]byte{[]byte("other")}, proposal.Txs)
+	b.evictExpired()
+	require.Equal(t, 1, b.Size())
+	require.NoError(t, b.offer("next"), "the first has been replaced")
 }
