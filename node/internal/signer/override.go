@@ -1,10 +1,12 @@
 package signer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -18,14 +20,14 @@ import (
 // orderLife is how long a running node has to take an order. One that is left behind is void.
 const orderLife = 10 * time.Second
 
-// An order is an operator's override. It goes through a file, so that only someone who could also read the key can give it.
+// An order is an operator's override. It goes through a file, so that only someone who could also change the sign state can give it.
 type order struct {
 	After   string    `json:"after"`
 	Written time.Time `json:"written"`
 }
 
 func orderFile(cfg *cmtcfg.Config) string {
-	return filepath.Join(filepath.Dir(cfg.PrivValidatorKeyFile()), "signing_override.json")
+	return filepath.Join(filepath.Dir(cfg.PrivValidatorStateFile()), "signing_override.json")
 }
 
 func replyFile(orderFile string) string { return orderFile + ".reply" }
@@ -39,7 +41,7 @@ func Override(ctx context.Context, cfg *cmtcfg.Config, after string) error {
 		return err
 	}
 	_ = os.Remove(replyFile(path))
-	if err := durable.WriteFile(path, encoded); err != nil {
+	if err := writeForAll(path, encoded); err != nil {
 		return err
 	}
 	defer durable.Remove(path) //nolint:errcheck // the node has usually taken it
@@ -59,14 +61,24 @@ func Override(ctx context.Context, cfg *cmtcfg.Config, after string) error {
 	return errors.New("no running node took the override, and it has been withdrawn")
 }
 
+// writeForAll leaves a file that any user can read, whatever the umask: the command and the node often run as different users.
+func writeForAll(path string, content []byte) error {
+	var opened error
+	err := durable.WriteNew(path, func(draft string) []byte {
+		opened = os.Chmod(draft, 0o644) //nolint:gosec // it holds no secret
+		return content
+	})
+	return cmp.Or(err, opened)
+}
+
 // takeOrder carries out an order, if there is one, and returns the position that it named.
 func (g *Guard) takeOrder(path string) (after string, err error) {
 	encoded, err := os.ReadFile(filepath.Clean(path))
-	if err != nil {
-		return "", nil //nolint:nilerr // there is none
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
 	}
 	var o order
-	if err = errors.Join(durable.Remove(path), json.Unmarshal(encoded, &o)); err == nil {
+	if err = cmp.Or(err, durable.Remove(path), json.Unmarshal(encoded, &o)); err == nil {
 		g.mu.Lock()
 		err = g.override(o)
 		g.mu.Unlock()
@@ -75,7 +87,7 @@ func (g *Guard) takeOrder(path string) (after string, err error) {
 	if err != nil {
 		refusal = []byte(err.Error())
 	}
-	_ = durable.WriteFile(replyFile(path), refusal) // the log says it too
+	_ = writeForAll(replyFile(path), refusal) // the log says it too
 	return o.After, err
 }
 
