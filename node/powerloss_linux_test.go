@@ -30,6 +30,7 @@ import (
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	records "example.org/changeover/internal/larkspur/x/records/types"
 	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testsigner"
 	"example.org/changeover/node"
 	"example.org/changeover/node/nodetest"
 	"example.org/changeover/x/changeover/types"
@@ -131,7 +132,7 @@ func (s *site) signRemotely(p *process) {
 		_ = stop()
 		dialer := privval.NewSignerDialerEndpoint(cmtlog.NewNopLogger(), privval.DialTCPFn(address, time.Minute, ed25519.GenPrivKey()),
 			privval.SignerDialerEndpointConnRetries(1200), privval.SignerDialerEndpointTimeoutReadWrite(time.Minute))
-		server := privval.NewSignerServer(dialer, genesis.ChainID, key)
+		server := testsigner.NewServer(dialer, genesis.ChainID, key)
 		require.NoError(s.t, server.Start())
 		stop = server.Stop
 	}

@@ -19,6 +19,7 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testsigner"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -79,7 +80,7 @@ func (p *process) signRemotely() (stop func()) {
 	if _, err := os.Stat(state); err != nil {
 		load = privval.LoadFilePVEmptyState
 	}
-	server := privval.NewSignerServer(dialer, larkspurtest.ChainID, load(p.config.PrivValidatorKeyFile(), state))
+	server := testsigner.NewServer(dialer, larkspurtest.ChainID, load(p.config.PrivValidatorKeyFile(), state))
 	require.NoError(p.t, server.Start())
 	return func() { _ = server.Stop() }
 }

@@ -23,6 +23,7 @@ import (
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testsigner"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -86,7 +87,7 @@ func (p *process) connectSigner() (stop func()) {
 	key := load(p.config.PrivValidatorKeyFile(), state)
 	dial := privval.DialTCPFn(p.config.PrivValidatorListenAddr, patience, key.Key.PrivKey)
 	endpoint := privval.NewSignerDialerEndpoint(log.NewNopLogger(), dial, privval.SignerDialerEndpointConnRetries(1<<30), privval.SignerDialerEndpointTimeoutReadWrite(patience))
-	server := privval.NewSignerServer(endpoint, "larkspur-1", key)
+	server := testsigner.NewServer(endpoint, "larkspur-1", key)
 	require.NoError(p.t, server.Start())
 	stop = func() { _ = server.Stop() }
 	p.t.Cleanup(stop)

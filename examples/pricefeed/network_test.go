@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testsigner"
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast"
 )
@@ -135,7 +136,7 @@ func (p *process) useRemoteSigner() {
 	require.NoError(p.t, os.Remove(p.config.PrivValidatorKeyFile()))
 	dialer := privval.NewSignerDialerEndpoint(cmtlog.NewNopLogger(), privval.DialTCPFn(address, time.Minute, ed25519.GenPrivKey()),
 		privval.SignerDialerEndpointConnRetries(10_000), privval.SignerDialerEndpointTimeoutReadWrite(time.Minute))
-	signer := privval.NewSignerServer(dialer, chainID, privval.NewFilePV(p.key.Key.PrivKey, "", filepath.Join(p.t.TempDir(), "state.json")))
+	signer := testsigner.NewServer(dialer, chainID, privval.NewFilePV(p.key.Key.PrivKey, "", filepath.Join(p.t.TempDir(), "state.json")))
 	require.NoError(p.t, signer.Start())
 	p.t.Cleanup(func() { _ = signer.Stop() })
 }

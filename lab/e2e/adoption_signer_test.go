@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testsigner"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/x/changeover/types"
 )
@@ -88,7 +89,7 @@ func (s *adoptionStory) moveKeyToRemoteSigner(t *testing.T, node *layout.Process
 	}
 	dialer := privval.NewSignerDialerEndpoint(cmtlog.NewNopLogger(), privval.DialTCPFn(address, time.Minute, ed25519.GenPrivKey()),
 		privval.SignerDialerEndpointConnRetries(10_000), privval.SignerDialerEndpointTimeoutReadWrite(time.Minute))
-	server := privval.NewSignerServer(dialer, s.Chains.Chain.ID(), privval.NewFilePV(key, "", filepath.Join(dir, "state.json")))
+	server := testsigner.NewServer(dialer, s.Chains.Chain.ID(), privval.NewFilePV(key, "", filepath.Join(dir, "state.json")))
 	require.NoError(t, server.Start())
 	s.Cleanup(func() { _ = server.Stop() })
 }

@@ -23,6 +23,7 @@ import (
 	"example.org/changeover/handoff"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testsigner"
 )
 
 var (
@@ -189,7 +190,7 @@ func (p *practice) serveKey(key *privval.FilePV, address string) {
 	}
 	dialer := privval.NewSignerDialerEndpoint(cmtlog.NewNopLogger(), dial,
 		privval.SignerDialerEndpointConnRetries(10_000), privval.SignerDialerEndpointTimeoutReadWrite(time.Minute))
-	server := privval.NewSignerServer(dialer, "larkspur-1", key)
+	server := testsigner.NewServer(dialer, "larkspur-1", key)
 	require.NoError(p.t, server.Start())
 	p.t.Cleanup(func() { _ = server.Stop() })
 }

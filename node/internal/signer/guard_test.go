@@ -16,6 +16,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/testsigner"
 	"example.org/changeover/node/internal/signer"
 )
 
@@ -47,7 +48,7 @@ func TestARemoteSignerIsGuardedToo(t *testing.T) {
 		socket := filepath.Join(t.TempDir(), "s")
 		only.remote = "unix://" + socket
 		dialer := privval.NewSignerDialerEndpoint(log.NewNopLogger(), privval.DialUnixFn(socket), privval.SignerDialerEndpointConnRetries(10_000))
-		server := privval.NewSignerServer(dialer, chainID, cmttypes.NewMockPVWithParams(only.key, false, false))
+		server := testsigner.NewServer(dialer, chainID, cmttypes.NewMockPVWithParams(only.key, false, false))
 		require.NoError(t, server.Start())
 		start(only)
 		only.advance(3)

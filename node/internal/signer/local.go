@@ -21,7 +21,7 @@ func (l *local) SignVote(chainID string, vote *cmtproto.Vote) (err error) {
 	} else {
 		err = l.sign(voteProof(chainID, vote))
 	}
-	if err == nil && vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 {
+	if err == nil && isExtended(vote) {
 		vote.ExtensionSignature, err = l.key.Sign(types.VoteExtensionSignBytes(chainID, vote))
 	}
 	if err == nil {

@@ -89,7 +89,10 @@ func openRemote(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.Pr
 	if err != nil {
 		return nil, proof{}, err
 	}
-	signer := privval.NewRetrySignerClient(client, retries, pause)
+	signer := verified{PrivValidator: privval.NewRetrySignerClient(client, retries, pause)}
+	if signer.pub, err = signer.GetPubKey(); err != nil {
+		return nil, proof{}, err
+	}
 	last, err := recoverSignState(cfg.PrivValidatorStateFile(), chainID, signer, logger)
 	return signer, last, err
 }

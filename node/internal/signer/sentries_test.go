@@ -17,6 +17,7 @@ import (
 
 	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/internal/testsigner"
 	"example.org/changeover/node/internal/signer"
 )
 
@@ -137,7 +138,7 @@ func TestRemoteSignersAdoptTheGuardAndThenAnswerRollCalls(t *testing.T) {
 			socket := filepath.Join(t.TempDir(), "s")
 			v.remote = "unix://" + socket
 			dialer := privval.NewSignerDialerEndpoint(log.NewNopLogger(), privval.DialUnixFn(socket), privval.SignerDialerEndpointConnRetries(10_000))
-			servers = append(servers, privval.NewSignerServer(dialer, chainID, signer))
+			servers = append(servers, testsigner.NewServer(dialer, chainID, signer))
 			require.NoError(t, servers[len(servers)-1].Start())
 		}
 		start(n.nodes...)
