@@ -1,18 +1,25 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/cometbft/cometbft/privval"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/node/internal/signer"
 )
 
 // carryOnInACopy leaves a stopped node's home untouched, as a snapshot of its disk would bring it back. It returns the way there.
@@ -20,10 +27,26 @@ func (p *process) carryOnInACopy() (restore func()) {
 	snapshot, copied := p.config.RootDir, p.t.TempDir()
 	require.NoError(p.t, os.CopyFS(copied, os.DirFS(snapshot)))
 	p.config.SetRoot(copied)
-	for _, file := range []string{"config/last_signatures.json", "config/signing_lock.json", "data/signing_lock.json"} {
-		require.NoError(p.t, os.RemoveAll(p.path(file))) // or this life would be taken for the restored one
-	}
+	// This life stands for the disk's own, so nothing may show that it is in a copy.
+	require.NoError(p.t, os.Remove(p.config.NodeKeyFile()))
+	require.NoError(p.t, os.Link(filepath.Join(snapshot, p.config.NodeKey), p.config.NodeKeyFile()))
+	p.rewrite("config/last_signatures.json", `(?s)\n.*`, "")
+	p.rewrite("config/signing_lock.json", `born [0-9.]+`, "")
+	p.rewrite("data/signing_lock.json", `born [0-9.]+`, "")
 	return func() { p.config.SetRoot(snapshot) }
+}
+
+// rewrite does nothing if the home has no such file.
+func (p *process) rewrite(file, pattern, with string) {
+	if content, err := os.ReadFile(p.path(file)); !errors.Is(err, fs.ErrNotExist) {
+		require.NoError(p.t, err)
+		require.NoError(p.t, os.WriteFile(p.path(file), regexp.MustCompile(pattern).ReplaceAll(content, []byte(with)), 0o600))
+	}
+}
+
+// stayAway stands in for waiting: the stopped node's disk then says that it last ran so long ago.
+func (p *process) stayAway(d time.Duration) {
+	p.rewrite("data/signing_presence.json", `"time":"[^"]*"`, fmt.Sprintf(`"time":%q`, time.Now().Add(-d).Format(time.RFC3339)))
 }
 
 func (p *process) listOnly(peers ...*process) {
@@ -139,4 +162,85 @@ func TestASetResumesThoughAServerNeverAnswersOrNoneIsListed(t *testing.T) {
 		nodes[0].kill()
 		nodes[1].kill()
 	}
+}
+
+// restoreHalf stops one of four validators, and takes snapshots of two. They go on with the fourth, which then goes down for good.
+// The two are restored, and start with the first. All three are each other's servers.
+func restoreHalf(t *testing.T, age time.Duration) {
+	t.Helper()
+	nodes := newNetwork(t, 4, 0)
+	stopped, restored, gone := nodes[0], nodes[1:3], nodes[3]
+	for _, p := range nodes {
+		p.config.StateSync.RPCServers = []string{"http://" + stopped.rpc, "http://" + restored[0].rpc, "http://" + gone.rpc}
+	}
+	start(nodes...)
+	for _, p := range nodes {
+		p.awaitReady(12)
+	}
+	// With no quorum, those that run come to rest at one height.
+	gone.kill()
+	restored[1].kill()
+	time.Sleep(time.Second)
+	stopped.kill()
+	restored[0].kill()
+	restores := []func(){restored[0].carryOnInACopy(), restored[1].carryOnInACopy()}
+	start(nodes[1:]...)
+	gone.awaitReady(1)
+	restored[0].awaitSignature(gone)
+	gone.kill()
+	var signed [][]byte
+	for i, p := range restored {
+		p.kill()
+		restores[i]()
+		p.stayAway(age)
+		signed = append(signed, p.lastSignBytes())
+	}
+
+	start(nodes[:3]...)
+	for i, p := range restored {
+		p.await("withhold or sign", func() bool {
+			return p.status().Signing.Cause == "long_absence" || string(p.lastSignBytes()) != string(signed[i])
+		})
+	}
+	time.Sleep(6 * time.Second) // longer than a quorum listens
+	for i, p := range restored {
+		require.Equal(t, signed[i], p.lastSignBytes(), "it signed at a height that the chain had passed")
+	}
+}
+
+func TestValidatorsRestoredFromSnapshotsOfTenMinutesAgoSignNothing(t *testing.T) {
+	restoreHalf(t, 10*time.Minute)
+}
+
+func TestValidatorsRestoredFromSnapshotsOfAMomentAgoSignNothing(t *testing.T) {
+	if knownbug.Open(t, "K7", "it signed at a height that the chain had passed") {
+		return
+	}
+	restoreHalf(t, 0)
+}
+
+func TestAfterALongAbsenceASetResumesIfAThirdStayedOrIsOverridden(t *testing.T) {
+	nodes := newNetwork(t, 3, 0)
+	comeBack := func(away ...*process) {
+		for _, p := range away {
+			p.kill()
+			p.stayAway(10 * time.Minute)
+		}
+		start(away...)
+	}
+	for _, p := range nodes {
+		p.config.StateSync.RPCServers = nil
+	}
+	first := nodes[0]
+	start(nodes...)
+	first.awaitReady(12)
+	comeBack(nodes[1:]...)
+	first.awaitSignature(first)
+
+	comeBack(nodes...)
+	for _, p := range nodes {
+		p.await("wait for its operator", func() bool { return p.status().Signing.Cause == "long_absence" })
+	}
+	require.NoError(t, signer.Override(t.Context(), first.config, first.status().Signing.Override))
+	first.awaitSignature(first)
 }

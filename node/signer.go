@@ -5,6 +5,7 @@ import (
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/signer"
 )
 
@@ -19,9 +20,17 @@ func (f *follower) openSigner() (*signer.Guard, error) {
 	}
 	config.Reach = func() signer.Reach {
 		now := f.tip.Now()
-		return signer.Reach{Proven: now.View.Proven, Unasked: !now.Surveyed}
+		return signer.Reach{Proven: now.View.Proven, Unasked: !now.Surveyed, Latest: now.Confirmed, Halted: now.Halted}
 	}
 	config.WatchLease = f.app.WatchLease
+	config.UpgradeHeight = appstore.HaltedForUpgrade(f.Home)
+	_, blocks, err := f.Recovery.CometStores()
+	if err != nil {
+		return nil, err
+	}
+	if blocks.Height() == f.tip.Last().Height+1 {
+		config.Unexecuted = blocks.Height()
+	}
 	return signer.New(config)
 }
 

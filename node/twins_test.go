@@ -24,6 +24,7 @@ import (
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/internal/testport"
 	"example.org/changeover/internal/testsigner"
+	"example.org/changeover/node/internal/signer"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -171,4 +172,56 @@ func takeTurns(t *testing.T, remote bool) {
 	pass(40)
 	require.Len(t, spare.votedAt(), votes, "they still take the key from each other")
 	working.awaitSignature(witness)
+}
+
+// The chain needs the key, and its holder hangs. Every vote that either home signs is compared, in whichever round.
+func TestAStandbySignsNothingInAStallUntilItIsOverridden(t *testing.T) {
+	nodes := newNetwork(t, 4, 1)
+	witness, holder, standby := nodes[0], nodes[3], nodes[4]
+	key, err := os.ReadFile(holder.config.PrivValidatorKeyFile())
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(standby.config.PrivValidatorKeyFile(), key, 0o600))
+	holder.kind, standby.kind = "tapped", "tapped"
+	start(nodes[:4]...)
+	holder.awaitLease()
+	start(standby)
+	standby.awaitReady(witness.status().Height + 3)
+
+	nodes[1].kill()
+	holder.awaitSignature(witness)
+	holder.signal(syscall.SIGSTOP)
+	time.Sleep(20 * time.Second) // longer than any guard listens
+	standby.await("refuse or vote", func() bool { return standby.status().Signing.Cause == "no_lease" || len(standby.votedAt()) > 0 })
+	holder.signal(syscall.SIGCONT)
+	holder.awaitSignature(witness)
+	require.Empty(t, standby.votedAt())
+
+	holder.kill()
+	time.Sleep(2 * time.Second) // for its last votes to arrive
+	standby.await("take the override", func() bool {
+		return signer.Override(t.Context(), standby.config, standby.status().Signing.Override) == nil
+	})
+	standby.awaitSignature(witness)
+}
+
+func (p *process) awaitLease() {
+	address := privval.LoadFilePVEmptyState(p.config.PrivValidatorKeyFile(), "").GetAddress()
+	p.await("have a lease", func() bool {
+		res, err := p.ABCIQuery(p.t.Context(), "/store/"+types.StoreKey+"/key", append([]byte{types.LeasesPrefix}, address...))
+		return err == nil && len(res.Response.Value) > 0
+	})
+}
+
+// One of four is down, so the chain waits for the one that moves.
+func TestAHomeThatMovesAfterACleanStopEndsAStall(t *testing.T) {
+	nodes := newNetwork(t, 4, 0)
+	witness, mover, disk := nodes[0], nodes[1], t.TempDir()
+	start(nodes[:3]...)
+	mover.awaitLease()
+	witness.awaitReady(witness.status().Height + 12)
+	mover.stop()
+	require.NoError(t, os.CopyFS(disk, os.DirFS(mover.config.RootDir)))
+	mover.config.SetRoot(disk)
+	start(mover)
+	mover.awaitSignature(witness)
 }

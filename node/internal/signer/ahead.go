@@ -29,10 +29,7 @@ func (g *Guard) SignAhead(prevote *cmtproto.Vote, decided *types.ExtendedCommit)
 			return nil
 		}
 	}
-	if !at.after(g.policy.remembered) {
-		return errPassed
-	}
-	if err := g.policy.permit(at); err != nil && !g.policy.listenedAhead(at) {
+	if err := g.policy.rule(forVoteAhead, at); err != nil {
 		return fmt.Errorf("%w: %w", errWithheld, err)
 	}
 	g.beforeSigning(prevote.Height)
@@ -78,7 +75,7 @@ func (j *policy) listenAhead(v view, heard map[string]bulletin) {
 	}
 	j.behindStock = j.votesNext(v) && (v.UnguardedAbove || j.anyNeighbour(heard, func(b bulletin) bool { return b.Unguarded == next.Height }))
 	level, allLevel := j.levelWithNeighbours(next)
-	listens := j.behindStock && level && !j.lostStateLately(next.Height) && v.NextProposer != j.address && j.unconfirmed(next.Height) == nil
+	listens := j.behindStock && level && !j.needsOverrideAhead(v) && v.NextProposer != j.address && j.unconfirmed(next.Height) == nil
 	j.noProbeAhead.keep(next.Height, listens, allLevel)
 }
 
@@ -88,7 +85,7 @@ func (j *policy) listenedAhead(at Position) bool {
 
 // needsOverrideAhead is true of a key that would need one at the next height, which its node may not reach until it has voted there.
 func (j *policy) needsOverrideAhead(v view) bool {
-	return j.behindStock && j.lostStateLately(v.Height+1)
+	return j.behindStock && (j.lostStateLately(v.Height+1) || j.mayBeRestored(v))
 }
 
 // votesNext is true of a validator of the next height. It must keep asking, since only one who asks is told of a neighbour's stock peers.

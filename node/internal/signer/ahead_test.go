@@ -57,7 +57,7 @@ func TestAHolderThatHasForgottenCanBeOverriddenThoughItIsNotYetInTheSet(t *testi
 	h := newHolder(t)
 	h.pass(1)
 	require.Error(t, h.override(h.view, order{"10/0/0", h.view.Now}), "it needs none")
-	h.restored = true
+	h.history = partialHistory
 	h.pass(2 * unguardedTicks)
 	require.ErrorIs(t, h.permit(prevoteAhead), errLostState)
 	require.NoError(t, h.override(h.view, order{"10/0/0", h.view.Now}))

@@ -32,7 +32,7 @@ func (g *Guard) AttestAfter(decided int64, text []byte) (changeover.Attestation,
 	case w != nil && w.Round == 0:
 		g.warrant.Store(w.grant()) // it may have come back from a peer
 	default:
-		grant, err := g.grantTo(j.voice.key.PubKey(), decided, j.afterLost)
+		grant, err := g.grantTo(j.voice.key.PubKey(), decided, forEvidence)
 		if grant == nil {
 			return changeover.Attestation{}, cmp.Or(err, errPassed)
 		}

@@ -120,19 +120,19 @@ func TestItIsTheLockFileBesideTheSignStateThatTellsWhetherThatIsACopy(t *testing
 		require.NoError(t, writeSignState(filepath.Join(data, "state.json"), h.guard.signStateBackup.last[stepPrevote-1]))
 	}
 	h.startOn(data, config, Position{})
-	h.guard.lockFiles.begin()
+	h.guard.begin()
 	template := copyOf(config)
 	sign(1)
 	first := Position{1, 0, stepPrevote}
 	h.startOn(data, template, first)
-	require.False(t, h.restored, "only its config is laid out anew")
+	require.False(t, h.history == partialHistory, "only its config is laid out anew")
 	h.startOn(copyOf(data), config, first)
-	require.False(t, h.restored, "its true backup vouches for the copy")
+	require.False(t, h.history == partialHistory, "its true backup vouches for the copy")
 
 	h.startOn(data, copyOf(config), first)
 	sign(9)
 	h.startOn(copyOf(data), config, Position{9, 0, stepPrevote})
-	require.Equal(t, TellsCopies(data), h.restored, "a backup that was left behind vouches for nothing")
+	require.Equal(t, TellsCopies(data), h.history == partialHistory, "a backup that was left behind vouches for nothing")
 }
 
 func TestAKeyThatWasRestoredOnOneChainHasForgottenNothingOnAnother(t *testing.T) {

@@ -28,6 +28,8 @@ const (
 	answered
 	// leased: the block at this height is late, and this process may sign with the key, or will.
 	leased
+	// returned: I have been away for long, and may have been restored.
+	returned
 )
 
 // A call is a validator's signed statement. It replaces any with an earlier time by the same key.

@@ -11,6 +11,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/lastblock"
 )
 
 // commitsToRecall is how far back a node reads its commits when it starts, or
@@ -43,6 +44,8 @@ func (c *chain) view() view {
 		NextProposer: address(state.NextValidators.GetProposer().Address),
 		Voted:        c.votersAt(height, round),
 		Following:    following,
+		Genesis:      state.LastBlockHeight == 0,
+		NewSet:       state.LastValidators.Size() > 0 && lastblock.IsLast(state.LastValidators, state.Validators),
 		Late:         round.Height == height && time.Since(round.StartTime) > lateAfter,
 		Idle:         round.Step == comet.RoundStepNewRound,
 		Locked:       round.LockedBlock != nil || round.Step == comet.RoundStepCommit,

@@ -22,6 +22,10 @@ func homeOf(nodeKeyFile string, nodeKey crypto.PrivKey) []byte {
 	if born == "" {
 		born = fmt.Sprint(changed(nodeKeyFile).UnixNano())
 	}
+	return homeNamed(nodeKey, born)
+}
+
+func homeNamed(nodeKey crypto.PrivKey, born string) []byte {
 	name := sha256.Sum256(fmt.Appendf(nil, "changeover home\n%X\n%s\n", nodeKey.Bytes(), born))
 	return name[:homeBytes]
 }
@@ -46,6 +50,11 @@ type claimant struct {
 	outbox     chan []byte
 	// trouble is why the signer or the mempool last refused a claim, or nil.
 	trouble atomic.Pointer[error]
+
+	// See [Guard.askSigner], which last asked from a position at a tick.
+	votedSince func(height int64, round int32) bool
+	askedFrom  Position
+	askedAt    int
 }
 
 // readLease comes before each signature, since the next tick would be too late.
@@ -64,6 +73,11 @@ func (g *Guard) claim(decided int64) {
 	}
 	if c.last == nil || !j.lease.OpenAt(c.last.Height) || decided > c.last.Height+changeover.LeaseClaimBlocks/2 {
 		if c.last, c.sentHeight = g.signClaim(decided), 0; c.last == nil {
+			return
+		}
+		if err := g.keepClaim(); err != nil {
+			c.last = nil
+			c.trouble.Store(&err)
 			return
 		}
 	}
@@ -91,12 +105,11 @@ func (g *Guard) signClaim(decided int64) *changeover.MsgLease {
 		}
 		return claim
 	}
-	g.seekWarrantIf(decided, j.afterLost)
-	at := proposalPosition(proposal)
-	if j.voice.mute() || decided < g.claimant.retryAt || !at.after(j.remembered) || j.afterLost(at) != nil {
+	g.seekWarrantFor(forEvidence, decided)
+	if j.voice.mute() || decided < g.claimant.retryAt || j.rule(forEvidence, proposalPosition(proposal)) != nil {
 		return nil
 	}
-	if err := g.signStandIn(proposal, decided+1); err != nil {
+	if err := g.signStandIn(forEvidence, proposal, decided+1); err != nil {
 		g.claimant.trouble.Store(&err)
 		g.claimant.retryAt = decided + changeover.LeaseTerm
 		return nil

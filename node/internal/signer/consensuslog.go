@@ -38,6 +38,19 @@ func records(file string) iter.Seq[*cmtconsensus.WALMessage] {
 	}
 }
 
+// hasOwnVote reports whether the end of the log has a vote that this node made with a key, and did not get from a peer.
+func hasOwnVote(logFile string, self types.Address) bool {
+	files := logFiles(logFile)
+	for _, file := range files[:min(2, len(files))] { // the newest may only just have been begun
+		for record := range records(file) {
+			if info := record.GetMsgInfo(); info != nil && info.PeerID == "" && bytes.Equal(info.Msg.GetVote().GetVote().GetValidatorAddress(), self) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // blockFromLog returns nothing unless the log has the whole block. It stops reading when it has that.
 func blockFromLog(logFile string, height int64, id types.BlockID) (*types.Block, *types.PartSet) {
 	parts := types.NewPartSetFromHeader(id.PartSetHeader)

@@ -8,9 +8,10 @@
 //   - The chain seems to be waiting for it: more than two-thirds of the power answers a quorum probe at its height (probe.go),
 //     no peer or server proves a later block (proven.go), and no node shows a signature by the key that its sign state lacks.
 //
-// A copy of the last signatures, kept beside the key, counts as one more node (backup.go).
+// The second is not open to a standby, unless it shares the holder's signer (sharedsigner.go). After a long absence it also takes a third of the
+// power that stayed (absence.go). A copy of the last signatures, kept beside the key, counts as one more node (backup.go). Every signature passes rule.go.
 //
-// A node that is shown such a signature has lost its sign state. It never signs at or below that position. It signs at the undecided
+// A node that is shown such a signature, or whose home cannot show all of the key's past (history.go), has lost its sign state. It never signs at or below that position. It signs at the undecided
 // height only if less than a third of the power has lost its own too, and over two-thirds have noted on disk who has (loststate.go).
 // The guard also keeps the key's lock, which consensus has only from its log (lock.go).
 //

@@ -30,7 +30,7 @@ func (g *Guard) grantAt(decided int64) error {
 	if g.grantee == nil || decided < 1 {
 		return nil
 	}
-	grant, err := g.grantTo(g.grantee, decided, g.policy.permitAnywhere)
+	grant, err := g.grantTo(g.grantee, decided, forHeartbeats)
 	if grant != nil || err != nil {
 		// A signer that no longer signs is not ready, whatever it signed before.
 		g.grantee, g.grant = nil, grant
@@ -39,30 +39,25 @@ func (g *Guard) grantAt(decided int64) error {
 }
 
 // grantTo returns nothing if the key has passed the height.
-func (g *Guard) grantTo(to crypto.PubKey, decided int64, permit func(Position) error) (*changeover.HeartbeatKeyGrant, error) {
+func (g *Guard) grantTo(to crypto.PubKey, decided int64, what purpose) (*changeover.HeartbeatKeyGrant, error) {
 	grant := &changeover.HeartbeatKeyGrant{Key: to.Bytes(), Height: decided, Time: time.Now().UTC()}
-	at := proposalPosition(grant.Proposal())
-	if !at.after(g.policy.remembered) {
+	proposal := grant.Proposal()
+	if !proposalPosition(proposal).after(g.policy.remembered) {
 		return nil, nil
 	}
-	if err := permit(at); err != nil {
-		return nil, fmt.Errorf("%w: %w", errWithheld, err)
-	}
-	if err := g.signGrant(grant); err != nil {
+	if err := g.signStandIn(what, proposal, decided+1); err != nil {
 		return nil, err
 	}
+	grant.Time, grant.Signature = proposal.Timestamp, proposal.Signature
 	return grant, nil
 }
 
-func (g *Guard) signGrant(grant *changeover.HeartbeatKeyGrant) error {
-	proposal := grant.Proposal()
-	err := g.signStandIn(proposal, grant.Height+1)
-	grant.Time, grant.Signature = proposal.Timestamp, proposal.Signature
-	return err
-}
-
 // signStandIn signs a proposal that stands for something else: see [changeover.HeartbeatKeyGrant.Proposal].
-func (g *Guard) signStandIn(proposal *cmtproto.Proposal, undecided int64) error {
+func (g *Guard) signStandIn(what purpose, proposal *cmtproto.Proposal, undecided int64) error {
+	if err := g.policy.rule(what, proposalPosition(proposal)); err != nil {
+		return fmt.Errorf("%w: %w", errWithheld, err)
+	}
+	g.askSigner()
 	if err := g.keepLock(undecided); err != nil { // the sign state is about to be newer than anything that peers can show
 		return err
 	}

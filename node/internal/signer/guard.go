@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -43,6 +44,17 @@ type Config struct {
 	WatchLease func(crypto.Address) func() changeover.LeaseState
 	// Home is the same at each start from one home, and differs in a copy of it.
 	Home []byte
+	// P2P names the p2p key, and so is the same in a copy too.
+	P2P []byte
+	// VotedSince, if set, reports whether a remote signer says that its last signature is a vote, in a round or after it.
+	VotedSince func(height int64, round int32) bool
+	// Unlogged, if set, reports whether the consensus log has no recent vote that this node made with the key. A sign state that no guard kept here then came from elsewhere.
+	Unlogged func() bool
+	// Launched, if set, is when the process began, and has the guard measure the node's absence.
+	Launched time.Time
+	// UpgradeHeight is that of the last upgrade for which the node halted. Unexecuted is a block that it has
+	// stored and not executed, which is all that a halt under an earlier binary may have left. Either may be zero.
+	UpgradeHeight, Unexecuted int64
 }
 
 // Guard is a signer that withholds signatures until they are safe. It signs
@@ -60,6 +72,7 @@ type Guard struct {
 	backupErr       error
 	lock            lock
 	lockFiles       lockFiles
+	presenceFile    presenceFile
 	held            heldVotes
 	claimant        claimant
 	prevoted        prevotedFolder       // only consensus writes to it, once the guard is attached
@@ -103,11 +116,13 @@ func New(cfg Config) (*Guard, error) {
 	g.prevoted, g.lockFiles = prevotedFolderBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
 	g.signStateBackup.remote = cfg.CallKey == nil || !cfg.CallKey.PubKey().Equals(pub)
 	g.recollect(cfg, pub)
+	g.recollectPresence(cfg)
+	g.claimant.votedSince = cfg.VotedSince
 	if cfg.WatchLease != nil {
 		g.claimant.state, g.claimant.outbox = cfg.WatchLease(pub.Address()), make(chan []byte, 1)
 	}
 	if g.claimant.state != nil {
-		j.lease = lease{self: holderOf(cfg.Home), remote: g.signStateBackup.remote}
+		j.lease.self, j.lease.remote = holderOf(cfg.Home), g.signStateBackup.remote
 	}
 	g.lastStatus.Store(new(g.status()))
 	return g, nil
@@ -116,7 +131,9 @@ func New(cfg Config) (*Guard, error) {
 // recollect gathers what earlier lives left on the disk.
 func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 	j, backup := g.policy, &g.signStateBackup
-	g.lock = g.lockFiles.read(cfg.ChainID, pub)
+	var tenures []tenure
+	g.lock, tenures = g.lockFiles.read(cfg.ChainID, pub)
+	j.lease.tenure.resume(cfg, tenures)
 	j.keptPrecommit = backup.last[stepPrecommit-1].At
 	for _, p := range backup.last {
 		if p.At.after(j.kept) {
@@ -128,13 +145,8 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 		j.witness.seenSignatures.note(pub.Address(), p)
 	}
 	g.last, _ = readSignState(cfg.SignStateFile, cfg.ChainID, pub)
-	j.restored = backup.copied && j.kept != Position{}
-	// A backup vouches for a copy of the sign state only if it is no older. A crash can leave it one signature behind.
-	if g.lockFiles.copied && (g.last.At.Height > j.kept.Height+1 || j.kept == Position{} && g.last.At != Position{}) {
-		j.restored = true
-		if g.last.At.after(g.lock.Lost.At) {
-			g.lock.Lost = g.last
-		}
+	if j.history = g.historyFound(cfg); j.history == partialHistory && g.last.At.after(g.lock.Lost.At) {
+		g.lock.Lost = g.last
 	}
 	j.lostBefore = slices.MaxFunc([]Position{g.lock.Lost.At, {Height: g.lock.Restored}}, Position.compare)
 	for _, c := range g.lock.LossReports {
@@ -242,11 +254,10 @@ func (g *Guard) keepLock(height int64) error {
 	return g.lockFiles.keep(g.lockToSave(), height)
 }
 
-// lockToSave has the height of a restore, since a file that is written anew is no longer a copy.
+// lockToSave says what the home lacks, since a file that is written anew is no longer a copy.
 func (g *Guard) lockToSave() lock {
-	if j := g.policy; j.restored {
-		g.lock.Restored = j.lostBefore.Height
-	}
+	j := g.policy
+	g.lock.Restored, g.lock.History, g.lock.Tenure = j.lostBefore.Height, j.historyToSave(), j.lease.tenure
 	return g.lock
 }
 
@@ -305,6 +316,12 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	o.told, o.liars = g.policy.tick(v, heard)
 	g.lock.review(v)
 	g.keepLossReports(v)
+	if g.policy.standing == sure && g.lock.History != wholeHistory {
+		_ = g.keepLock(v.Height) // or else before its first signature
+	}
+	if v.Late && g.policy.votes(v) {
+		g.askSigner()
+	}
 	g.publish()
 	o.votes = g.held.due(v)
 	if g.policy.standing != doubting {

@@ -1,5 +1,7 @@
 package signer
 
+import "math"
+
 // knowledge is what the guard can say of its key, for those who must not wait for its lock: that is held while a signature is synced.
 type knowledge struct {
 	signs bool
@@ -17,6 +19,9 @@ func (g *Guard) publish() {
 		if lost != (Position{}) {
 			k.wholeFrom = max(k.wholeFrom, lost.Height+recentHeights+1)
 		}
+	}
+	if j.lease.foreign() {
+		k.wholeFrom = math.MaxInt64
 	}
 	if g.view.Locked {
 		k.lockedAt = g.view.Height

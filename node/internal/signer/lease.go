@@ -11,10 +11,10 @@ import (
 
 // A node votes at a height only after it has executed the block before. So if the state names the one process that may sign with a key,
 // a block that names another stops the first, however long that was paused or cut off. Each process claims the lease after its start.
-// One that the chain waits for must do without, and is then as safe as the quorum probe makes it. See journal/leases.md.
+// In a stall no block can move it, so only a process of the holder's home may do without: see [policy.standsBy], and journal/leases.md.
 
 const (
-	// A node whose claim reaches no block signs without it after so many heights and so many ticks, unless the lease is another home's.
+	// A node that may sign without the lease still gives its claim so many heights and so many ticks, since its disk may be a clone.
 	claimHeights, claimTicks = 20, 100
 	// rivalTicks is how long the word of another process with this key, that it may sign, holds this one back in a stall.
 	rivalTicks = 3 * renewTicks
@@ -26,6 +26,7 @@ var (
 	errNoLease     = errors.New("waiting for a block to give this process the key's lease")
 	errLeasedAway  = fmt.Errorf("%w, which another node holds", errNoLease)
 	errRivalIsHere = fmt.Errorf("%w, and that node is running", errLeasedAway)
+	errJustSeized  = fmt.Errorf("%w: the node that had its lease until the old set's last block may have voted ahead", errLostState)
 )
 
 // A lease is a key's, as one process sees it.
@@ -34,9 +35,10 @@ type lease struct {
 	remote bool   // the key is with a remote signer
 	changeover.LeaseState
 
-	// waived says that the process may sign until the lease changes hands, though it does not hold it.
-	waived bool
-	// claimed is set once it has asked for the lease. losses counts the others that have got it since, and since it last could vote with it.
+	tenure tenure
+	// Until the lease changes hands, contested says that another node has been seen to sign under it, and shared that the holder uses this node's signer.
+	contested, shared bool
+	// claimed is set from when it asks for the lease until another gets it. losses counts those times, since it last could vote with it.
 	claimed bool
 	losses  int
 
@@ -51,15 +53,33 @@ type lease struct {
 
 func (l *lease) held() bool { return l.self != nil && bytes.Equal(l.Holder, l.self) }
 
-// covers reports whether the process may sign at the undecided height, for all that the lease says.
-func (l *lease) covers() bool { return l.self == nil || l.held() || l.waived }
+// claimedHere reports whether the home's own files show that the holder is one of its processes.
+func (l *lease) claimedHere() bool { return l.held() || l.Since != 0 && l.tenure.has(l.Holder) }
 
-// inForce leaves out the first height after the block that gave the lease. The former holder may have prevoted there already: see [Guard.SignAhead].
-func (l *lease) inForce(height int64) bool { return l.self == nil || l.held() && height > l.Since+1 }
+// namesThisHome is also true of a clone of the holder's disk, and false once the home has moved.
+func (l *lease) namesThisHome() bool { return bytes.HasPrefix(l.Holder, l.self[:homeBytes]) }
+
+// isHoldersAlone leaves out the first height after the block that gave the lease. The former holder may have prevoted there already: see [Guard.SignAhead].
+func (l *lease) isHoldersAlone(height int64) bool { return height > l.Since+1 }
+
+func (l *lease) inForce(height int64) bool {
+	return l.self == nil || l.held() && l.isHoldersAlone(height)
+}
 
 // foreign is false if nobody has the lease, or an earlier process of this home, which has ended unless the disk was cloned.
 func (l *lease) foreign() bool {
-	return l.self != nil && l.Since != 0 && !l.held() && (l.losses > 0 || !bytes.HasPrefix(l.Holder, l.self[:homeBytes]))
+	if l.self == nil || l.held() {
+		return false
+	}
+	return l.contested || l.Since != 0 && !l.claimedHere() && (l.losses > 0 || !l.namesThisHome())
+}
+
+// contestLease weighs a signature that the home lacks. It is another node's if it was made since this one started, or if this home has moved, and so left its original behind.
+func (j *policy) contestLease(v view) {
+	l, vote := &j.lease, j.shown.vote(nil)
+	if l.self != nil && j.lastLost != j.kept && (vote != nil && vote.Timestamp.After(v.Started) || l.Since != 0 && !l.namesThisHome()) {
+		l.contested = true
+	}
 }
 
 // noteLease takes the state after the node's last block.
@@ -69,7 +89,12 @@ func (j *policy) noteLease(now changeover.LeaseState) {
 	if l.LeaseState = now; !changed {
 		return
 	}
-	if l.waived = false; !l.held() && (l.claimed || j.standing != doubting) {
+	l.contested, l.shared = false, l.shared && l.claimedHere()
+	if l.held() {
+		l.tenure.Names = [][]byte{l.self} // no earlier claim is good any more
+	}
+	if !l.claimedHere() && (l.claimed || j.standing != doubting) {
+		l.claimed = false
 		l.losses++
 		j.doubt(errLeasedAway)
 	}
@@ -83,7 +108,7 @@ func (j *policy) mayClaim(v view) bool {
 // reviewLease decides whether a claim is due. movedOn says that the node would be sure of its past, were there no leases.
 func (j *policy) reviewLease(v view, movedOn bool) {
 	l := &j.lease
-	if j.standing != doubting && !l.covers() && j.mayClaim(v) {
+	if j.standing != doubting && j.standsBy() && j.mayClaim(v) {
 		j.doubt(errLeasedAway) // its key has come back to the set
 	}
 	if j.standing != doubting && l.held() {
@@ -126,16 +151,14 @@ func (j *policy) leaveDoubt(v view) bool {
 	case l.self == nil || l.held():
 		return l.inForce(v.Height)
 	case !l.foreign():
-		l.waived = !j.votes(v) || inVain // a new validator must not wait at the handoff
+		return !j.votes(v) || inVain // a new validator must not wait at the handoff
 	case !j.mayClaim(v):
 		return true
-	default:
-		l.waived = inVain && l.remote && l.losses == 0 // some signers sign no claim, and each has a memory of its own
 	}
-	return l.waived
+	return inVain && !j.standsBy()
 }
 
-// withoutLease says why a node that the quorum probe has cleared must still wait for its lease. It need not if no block can come without it.
+// withoutLease says why a node that the quorum probe has cleared must still wait for its lease. The holder's home, or a node of its signer, need not if no block can come without it.
 func (j *policy) withoutLease(v view, byProbe bool) error {
 	l := &j.lease
 	patience := 1
@@ -149,6 +172,10 @@ func (j *policy) withoutLease(v view, byProbe bool) error {
 		return nil
 	case j.rivalIsHere():
 		return errRivalIsHere
+	case j.standsBy():
+		return errLeasedAway
+	case v.NewSet && l.claimedHere() && l.tenure.Seized && !l.shared && !l.isHoldersAlone(v.Height) && j.lastLost.Height < v.Height:
+		return errJustSeized
 	case l.late.ticks < patience, 3*j.freePower(v) > 2*totalPower(v) && (v.Idle || l.late.ticks < unguardedTicks):
 		return errNoLease
 	}

@@ -17,7 +17,8 @@ var thisHome, otherHome = bytes.Repeat([]byte{1}, homeBytes), bytes.Repeat([]byt
 // A tenant is the first of six validators, at height 100 of a chain that has leases.
 type tenant struct {
 	*hearing
-	state changeover.LeaseState
+	state  changeover.LeaseState
+	config Config
 }
 
 // newTenant starts while the lease is with a process of some home, or with none.
@@ -27,16 +28,30 @@ func newTenant(t *testing.T, home []byte, callKey crypto.PrivKey) *tenant {
 	if home != nil {
 		h.state.Lease = changeover.Lease{Holder: holderOf(home), Since: 50}
 	}
-	var err error
-	h.guard, err = New(Config{
+	h.config = Config{
 		ChainID: simChain, Signer: types.NewMockPVWithParams(keyNumber(0), false, false), CallKey: callKey, Neighbours: []string{"peer"}, Home: thisHome,
 		WatchLease: func(crypto.Address) func() changeover.LeaseState {
 			return func() changeover.LeaseState { return h.state }
 		},
-	})
-	require.NoError(t, err)
-	h.policy, h.view.Height, h.height = h.guard.policy, 100, 100
+	}
+	h.view.Height, h.height = 100, 100
+	h.restart()
 	return h
+}
+
+func (h *tenant) restart() {
+	var err error
+	h.guard, err = New(h.config)
+	require.NoError(h.t, err)
+	h.guard.begin()
+	h.policy, h.view.Started, h.view.Moved = h.guard.policy, h.view.Now, false
+}
+
+// stall has the chain wait for this key, for longer than any guard listens.
+func (h *tenant) stall() {
+	h.view.Late = true
+	h.say(present, 1, 2, 3, 4)
+	h.pass(2 * longEnough)
 }
 
 // blocks come a second apart. It reports whether the node sent a claim meanwhile.
@@ -170,15 +185,15 @@ func TestAKeyThatReturnsToTheSetOnAnotherHomeClaimsFirst(t *testing.T) {
 	h.take()
 }
 
-// What is left of G49: a process signs without the lease only where no block can bring it, and the holder is not heard.
-func TestInAStallAProcessSignsWithoutTheLeaseOnlyIfItIsNeededAndTheHolderIsSilent(t *testing.T) {
+// Its disk may be a clone, so it does so only where no block can bring the lease, and no other process is heard.
+func TestInAStallTheHoldersHomeSignsWithoutTheLeaseOnlyIfItIsNeededAndAlone(t *testing.T) {
 	stalled := func(home []byte) *tenant {
 		h := newTenant(t, home, keyNumber(0))
 		h.view.Late = true
 		h.say(present, 1, 2, 3, 4)
 		return h
 	}
-	for _, home := range [][]byte{nil, thisHome, otherHome} {
+	for _, home := range [][]byte{nil, thisHome} {
 		h := stalled(home)
 		h.pass(settleTicks)
 		require.NoError(t, h.vote(), "no later than with no leases")

@@ -25,16 +25,20 @@ type lock struct {
 	// Lost is a signature that the key was shown, or had only in a copy, when it may have lost a lock.
 	// Once it has signed again its sign state is the newest, and nothing else would tell.
 	Lost proof `json:"forgot"`
-	// Restored is the height at which the key found the chain waiting, when its files were copies: see [policy.dateRestore].
+	// Restored is the height at which the key found the chain waiting, when its home lacked history: see [policy.dateLoss].
 	Restored int64 `json:"restored,omitempty"`
 	// LossReports is what this validator has told others that it has on its disk: see [lossReports].
-	LossReports []call `json:"forgetful,omitempty"`
+	LossReports []call  `json:"forgetful,omitempty"`
+	History     history `json:"history,omitempty"`
+	Tenure      tenure  `json:"tenure,omitzero"`
 }
 
 // A lockFile names its own [identity], so that a copy of it is known for one.
 type lockFile struct {
 	lock
 	Born string `json:"born,omitempty"`
+	// Of names the key and the chain. The files of 0.2.0 and before do not.
+	Of string `json:"of,omitempty"`
 }
 
 func (l *lock) block() cmtproto.BlockID { return l.Precommit.vote(nil).BlockID }
@@ -73,8 +77,10 @@ const lockFileName = "signing_lock.json"
 // Those two hold the precommit itself until the key signs again, so a height of one round costs no write.
 type lockFiles struct {
 	paths  []string
-	saved  *lock // nil until this life has written them
-	copied bool  // the sign state came with a copy of one
+	of     string // see [lockFile.Of]
+	saved  *lock  // nil until this life has written them
+	found  bool   // the key has one
+	copied bool   // the sign state came with a copy of one
 }
 
 func lockFilesBeside(files ...string) (f lockFiles) {
@@ -87,24 +93,31 @@ func lockFilesBeside(files ...string) (f lockFiles) {
 }
 
 // read takes the latest of what verifies.
-func (f *lockFiles) read(chainID string, pub crypto.PubKey) (l lock) {
+func (f *lockFiles) read(chainID string, pub crypto.PubKey) (l lock, tenures []tenure) {
+	f.of = fmt.Sprintf("%s on %s", pub.Address(), chainID)
 	for _, path := range slices.Backward(f.paths) { // the one beside the sign state has the last word on being a copy
 		var found lockFile
-		if encoded, err := os.ReadFile(filepath.Clean(path)); err != nil || json.Unmarshal(encoded, &found) != nil {
+		if encoded, err := os.ReadFile(filepath.Clean(path)); err != nil || json.Unmarshal(encoded, &found) != nil || found.Of != "" && found.Of != f.of {
 			continue
 		}
 		if found.Born != "" {
 			f.copied = found.Born != identity(path)
 		}
+		if f.found = true; !f.copied || found.History > l.History {
+			l.History = found.History
+		}
+		found.Tenure.original = found.Born != "" && !f.copied
+		tenures = append(tenures, found.Tenure)
 		if found.Precommit.verify(chainID, pub) == nil {
 			l.take(found.Precommit)
 			l.Released = l.Released || found.Released && found.Precommit.At == l.Precommit.At
 		}
-		if found.Lost.verify(chainID, pub) == nil {
-			l.Restored = max(l.Restored, found.Restored) // only that signature shows whose height it is, and of which chain
-			if found.Lost.At.after(l.Lost.At) {
-				l.Lost = found.Lost
-			}
+		lost := found.Lost.verify(chainID, pub) == nil
+		if lost || found.Of != "" { // nothing else shows whose height it is, and of which chain
+			l.Restored = max(l.Restored, found.Restored)
+		}
+		if lost && found.Lost.At.after(l.Lost.At) {
+			l.Lost = found.Lost
 		}
 		for _, c := range found.LossReports {
 			if from, err := c.Key.decode(); err == nil && c.lostStateAt(c.Height) && c.verify(chainID) == nil {
@@ -113,20 +126,12 @@ func (f *lockFiles) read(chainID string, pub crypto.PubKey) (l lock) {
 			}
 		}
 	}
-	return l
-}
-
-// begin leaves a sign that a guard was here before the consensus log. A key that has yet to sign on
-// a new machine would otherwise pass at its second start for one that is adopting the guard, and has lost nothing.
-func (f *lockFiles) begin() {
-	if !slices.ContainsFunc(f.paths, exists) {
-		_ = f.keep(lock{}, 0) // or the key will sign nothing
-	}
+	return l, tenures
 }
 
 // keep must succeed before the key signs at a height.
 func (f *lockFiles) keep(l lock, height int64) error {
-	if s := f.saved; s != nil && s.Lost.At == l.Lost.At && s.Restored == l.Restored &&
+	if s := f.saved; s != nil && s.Lost.At == l.Lost.At && s.Restored == l.Restored && s.History == l.History &&
 		(l.Precommit.At.Height != height || s.Precommit.At == l.Precommit.At && s.Released == l.Released) {
 		return nil
 	}
@@ -136,7 +141,7 @@ func (f *lockFiles) keep(l lock, height int64) error {
 // write takes one file to be enough, since the folder of the key may be read-only.
 func (f *lockFiles) write(l lock) error {
 	encode := func(draft string) []byte {
-		encoded, _ := json.Marshal(lockFile{l, identity(draft)}) // only numbers and bytes
+		encoded, _ := json.Marshal(lockFile{l, identity(draft), f.of}) // only numbers and bytes
 		return encoded
 	}
 	var failures []error

@@ -100,15 +100,17 @@ func (j *policy) notedByQuorum(v view) bool {
 	return said && digest != "" && 3*power > 2*totalPower(v)
 }
 
-// lostStatePower includes our own. It leaves out one that is back, has listened to its peers, and no longer says so: it has found its disk.
+func (j *policy) lostStatePower(v view) int64 { return powerOf(v, j.lostAt(v)) }
+
+// lostAt includes our own key. It leaves out one that is back, has listened to its peers, and no longer says so: it has found its disk.
 // A word under a warrant is never taken back, since the one that is back may be another node of that signer, and know nothing of this one's votes.
-func (j *policy) lostStatePower(v view) int64 {
+func (j *policy) lostAt(v view) func(address) bool {
 	saying, back := j.probeTable.who(lostState, v.Started, j.age), j.probeTable.who(present, v.Started, j.age)
-	return powerOf(v, func(a address) bool {
+	return func(a address) bool {
 		word, said := j.lossReports[a]
 		listened := word.Warrant == nil && back[a].Height == v.Height && back[a].Says&(asking|answered) != asking
 		return a == j.address || saying[a].Says != 0 || said && !listened
-	})
+	}
 }
 
 // withLossReports adds the word of those that no longer give it themselves, or are not heard, and the last signature of each.

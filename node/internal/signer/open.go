@@ -7,9 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	cmtcfg "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/types"
@@ -38,13 +40,20 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 		return Config{}, err
 	}
 	callKey := nodeKey.PrivKey
-	if here, ok := signer.(*local); ok {
-		callKey = here.key
+	var pub crypto.PubKey
+	var voted func(int64, int32) bool
+	switch s := signer.(type) {
+	case *local:
+		pub, callKey = s.key.PubKey(), s.key
+	case verified:
+		pub, voted = s.pub, votedSince(s.once, chainID)
 	}
+	unlogged := sync.OnceValue(func() bool { return !hasOwnVote(cfg.Consensus.WalFile(), pub.Address()) })
 	signer = &recorded{PrivValidator: signer, path: statePath}
 	return Config{
 		ChainID: chainID, Signer: &synced{PrivValidator: signer, config: cfg}, LastSigned: last.At, SignStateFile: statePath, CallKey: callKey,
-		Adopting: adopting(cfg), Home: homeOf(cfg.NodeKeyFile(), nodeKey.PrivKey),
+		Adopting: adopting(cfg) && !unlogged(), Unlogged: unlogged, VotedSince: voted, Launched: launched,
+		Home: homeOf(cfg.NodeKeyFile(), nodeKey.PrivKey), P2P: homeNamed(nodeKey.PrivKey, "anywhere"),
 		Neighbours: dial.IDs(cfg.P2P.PersistentPeers), HasSeeds: cfg.P2P.Seeds != "",
 		BackupFile: backupFileOf(cfg), WarrantFile: warrantFileOf(cfg),
 	}, nil
@@ -89,7 +98,7 @@ func openRemote(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.Pr
 	if err != nil {
 		return nil, proof{}, err
 	}
-	signer := verified{PrivValidator: privval.NewRetrySignerClient(client, retries, pause)}
+	signer := verified{PrivValidator: privval.NewRetrySignerClient(client, retries, pause), once: client}
 	if signer.pub, err = signer.GetPubKey(); err != nil {
 		return nil, proof{}, err
 	}

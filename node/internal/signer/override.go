@@ -111,7 +111,7 @@ func (j *policy) override(v view, o order) error {
 	if o.After != at.String() {
 		return fmt.Errorf("the guard is withholding signatures after %s, not after %s", at, o.After)
 	}
-	j.standing, j.clearedAt, j.overridden, j.lease.waived = cleared, v.Height, true, true
+	j.standing, j.clearedAt, j.overridden = cleared, v.Height, true
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,8 +22,7 @@ const (
 	lostStatePatience = 3
 	// A node that has no quorum probe to go by waits this long for a neighbour that is away.
 	unguardedTicks = 150
-	// A validator whose last signature is more than this many heights old had
-	// stopped signing before the undecided height came.
+	// A loss of sign state at one height counts for this many more.
 	recentHeights = 2
 )
 
@@ -35,6 +33,8 @@ type view struct {
 	Validators, Next []*types.Validator // of that height, and of the one after
 	Following        bool               // consensus is running, as opposed to state sync or block sync
 	Moved            bool               // the last block's time is later than this process's start
+	Genesis          bool               // the node has no block yet
+	NewSet           bool               // this is the first height after a handoff
 	Voted            map[address]bool   // at this height, since this process's start
 
 	// Turn is the round that consensus is in, with stepPrevote if it has asked for that round's prevote.
@@ -88,13 +88,18 @@ type policy struct {
 	lastLost   Position // the last that we have been shown and did not know of
 	shown      proof    // at lastLost
 	lostBefore Position // what an earlier life had lost when it signed: see [lock.Lost]
-	restored   bool     // the key's files are copies: see [policy.dateRestore]
+	history    history
 	// kept is what the sign state backup held at the start: the last signature, and the last precommit.
 	kept, keptPrecommit Position
 
 	reach Reach // as of the last tick
 	lease lease
 
+	presence      presence
+	absent        bool // it was away for long before this start, and has yet to learn that it signed nothing meanwhile
+	upgradeHeight int64
+
+	stopped    bool
 	standing   standing
 	clearedAt  int64
 	overridden bool  // it was the operator who cleared it
@@ -158,42 +163,6 @@ var (
 	errUnnoted    = fmt.Errorf("%w, and is waiting for more than two-thirds of the power to take note of that", errLostState)
 )
 
-// permit says why the key must not sign at a position, or nil if it may. It does not leave to the wrapped signer
-// what it remembers itself, since a remote one may have lost its state. The last vote may be asked for again: see [repeat].
-func (j *policy) permit(at Position) error {
-	err := cmp.Or(j.permitAnywhere(at), j.decided(at.Height))
-	if err == nil && !j.lease.covers() {
-		return errLeasedAway
-	}
-	return err
-}
-
-// afterLost is all that a key in doubt needs for a grant, once peers have had time to show what it has signed.
-func (j *policy) afterLost(at Position) error {
-	if !at.after(j.lastLost) {
-		return errLostState
-	}
-	return nil
-}
-
-// permitAnywhere is enough for a grant, which is no vote, and is made at a decided height.
-func (j *policy) permitAnywhere(at Position) error {
-	switch {
-	case !at.after(j.lastLost):
-		return errLostState
-	case !at.after(j.ahead):
-		return errVotedAhead
-	case j.remembered.after(at), at == j.remembered && at.Step == stepPropose:
-		return errPassed
-	case j.standing == doubting:
-		return j.why
-	case j.standing == cleared && !j.overridden && at.Step == stepPropose && j.mayHaveProposed(at.Height):
-		// After an override there may be nobody else to propose.
-		return errLostState
-	}
-	return nil
-}
-
 func (j *policy) signed(at Position) {
 	if at.after(j.remembered) {
 		j.remembered = at
@@ -210,7 +179,8 @@ func (j *policy) tick(v view, heard map[string]bulletin) (map[string]bulletin, m
 	liars := j.listen(v, heard)
 	j.recall(v)
 	j.stepAside()
-	j.dateRestore(v)
+	j.dateLoss(v)
+	j.notePresence(v)
 	j.listenAhead(v, heard)
 
 	says, own := j.statement(v, heard)
@@ -231,16 +201,9 @@ func (j *policy) recall(v view) {
 	}
 	if seen.after(j.remembered) && seen.after(j.lastLost) {
 		j.lastLost, j.shown = seen, shown
+		j.contestLease(v)
 		j.voice.suspect = j.voice.warrant != nil // whoever signed that may have a later one, of which our own peers no longer know
 		j.doubt(errLostState)
-	}
-}
-
-// dateRestore has a key whose files are copies count as having lost its sign state at whatever height it finds the chain waiting.
-// The copy's own signatures do not date the loss: the data may have been copied later, or the key may have been idle then.
-func (j *policy) dateRestore(v view) {
-	if j.restored && j.standing == doubting && !v.Moved && v.Height > j.lostBefore.Height {
-		j.lostBefore = Position{Height: v.Height}
 	}
 }
 
@@ -250,7 +213,7 @@ func (j *policy) doubt(why error) {
 	}
 	j.standing, j.why, j.overridden = doubting, why, false
 	j.probe, j.noProbe, j.noProbeAhead, j.aside = tickCount{}, tickCount{}, tickCount{}, tickCount{}
-	j.lease.waived, j.lease.due, j.lease.dueAt = false, false, 0
+	j.lease.due, j.lease.dueAt = false, 0
 }
 
 // statement is what we have to say to all validators, and the bulletin what we have to say to our peers alone.
@@ -278,6 +241,10 @@ func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b
 	say(missing, asks && j.standing == doubting && (b.Missing || j.anyNeighbour(heard, func(b bulletin) bool { return b.Missing })))
 	say(answered, asks && j.standing == cleared)
 	say(leased, j.assertsLease(v))
+	say(returned, voter && j.mayBeRestored(v))
+	if j.standing == doubting && j.lease.foreign() && j.rivalIsHere() {
+		says = 0 // peers keep one call for each key, and the holder's is the true one
+	}
 	return says, b
 }
 
@@ -306,12 +273,12 @@ func (j *policy) weigh(v view, says statement, heard map[string]bulletin) {
 			j.standing = sure
 		}
 	case j.standing == doubting && movedOn && j.leaveDoubt(v), j.standing == cleared && (movedOn || v.Height > j.clearedAt+recentHeights):
-		j.standing = sure
+		j.standing, j.history = sure, wholeHistory
 	case j.standing == cleared && !j.overridden && j.tooManyLostState(v):
 		j.doubt(errTooMany) // each may have been cleared before it heard of the other
 	case j.standing == doubting:
 		if j.why = j.waitedFor(v, says, heard); j.why == nil {
-			j.standing, j.clearedAt, j.lease.waived = cleared, v.Height, true
+			j.standing, j.clearedAt = cleared, v.Height
 		}
 	}
 }
@@ -331,6 +298,8 @@ func (j *policy) waitedFor(v view, says statement, heard map[string]bulletin) er
 	byProbe := j.probe.lasted(patience*settleTicks, patience*graceTicks)
 	listened := byProbe || j.noProbe.lasted(graceTicks, unguardedTicks)
 	switch {
+	case listened && (j.mayBeRestored(v) || j.lostStateLately(v.Height)) && !j.goneNoFurther(v):
+		return errAbsent
 	case listened && j.lostStateLately(v.Height) && !j.notedByQuorum(v):
 		return errUnnoted
 	case listened:
@@ -345,6 +314,8 @@ func (j *policy) objection(v view, says statement) error {
 	switch {
 	case j.lastLost.Height > v.Height:
 		return fmt.Errorf("%w: this key signed at %s", errCatchingUp, j.lastLost)
+	case j.lease.foreign() && j.rivalIsHere():
+		return errRivalIsHere
 	case says&present == 0 && j.needsOverrideAhead(v):
 		return fmt.Errorf("%w, and cannot tell the others that it has the old set's last block", errLostState)
 	case j.votes(v) && j.unconfirmed(v.Height) != nil:
@@ -369,10 +340,12 @@ func (j *policy) tooManyLostState(v view) bool {
 	return j.lostStateLately(v.Height) && 3*j.lostStatePower(v) >= totalPower(v)
 }
 
-// presentPower counts only what was signed after our start: a call or a vote from before it may be a recording of the past.
-func (j *policy) presentPower(v view) int64 {
+func (j *policy) presentPower(v view) int64 { return powerOf(v, j.presentAt(v)) }
+
+// presentAt counts only what was signed after our start: a call or a vote from before it may be a recording of the past.
+func (j *policy) presentAt(v view) func(address) bool {
 	callers := j.probeTable.who(present, v.Started, j.age)
-	return powerOf(v, func(a address) bool { return a == j.address || v.Voted[a] || callers[a].Height == v.Height })
+	return func(a address) bool { return a == j.address || v.Voted[a] || callers[a].Height == v.Height }
 }
 
 // beyondProbe reports whether a quorum could be waiting for us without our hearing it:
@@ -397,29 +370,6 @@ func (j *policy) levelWithNeighbours(v view) (some, all bool) {
 		}
 	}
 	return level > 0, level == len(j.neighbours)
-}
-
-// lostStateLately reports whether the key may hold a lock at the undecided height that we don't know of.
-func (j *policy) lostStateLately(height int64) bool {
-	return j.lostStateNow(height) || isRecent(j.lostBefore, height)
-}
-
-// lostStateNow goes by what this life has been shown. The key holds no such lock if the sign state backup,
-// which has outlived the sign state and which nobody can better, shows no precommit at that height.
-func (j *policy) lostStateNow(height int64) bool {
-	accountedFor := j.lastLost == j.kept && j.keptPrecommit.Height < height
-	return j.shownLately(height) && !accountedFor
-}
-
-// mayHaveProposed is true unless the sign state backup has the key's last signature. Peers drop a round's proposal when it ends, so ours could go unreported.
-func (j *policy) mayHaveProposed(height int64) bool {
-	return j.shownLately(height) && j.lastLost != j.kept || isRecent(j.lostBefore, height)
-}
-
-func (j *policy) shownLately(height int64) bool { return isRecent(j.lastLost, height) }
-
-func isRecent(signed Position, height int64) bool {
-	return signed != Position{} && signed.Height >= height-recentHeights
 }
 
 // allHere is false for a node with no configured neighbours: it can't know who may yet call.

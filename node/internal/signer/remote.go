@@ -15,6 +15,8 @@ var errFalseSignature = errors.New("the remote signer's signature is not of what
 type verified struct {
 	types.PrivValidator
 	pub crypto.PubKey
+	// once is the same signer, asked with no retries.
+	once types.PrivValidator
 }
 
 func (s verified) SignVote(chainID string, vote *cmtproto.Vote) error {

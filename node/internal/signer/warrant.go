@@ -144,7 +144,7 @@ func (j *policy) needsFreshVote(v view) bool {
 }
 
 // seekWarrant asks a remote signer for one, if there is none to rely on and the key has not passed the decided height.
-func (g *Guard) seekWarrant(decided int64) { g.seekWarrantIf(decided, g.policy.permitAnywhere) }
+func (g *Guard) seekWarrant(decided int64) { g.seekWarrantFor(forHeartbeats, decided) }
 
 // seekWarrantInDoubt is for a key that is cleared only once it has been heard: it has lost its machine, or its warrant has been replaced.
 // A warrant is no vote, and is for a height that is decided. So it may be given once peers have had time to show that the key has passed that height, and have not.
@@ -153,16 +153,19 @@ func (g *Guard) seekWarrantInDoubt(v view) {
 	if j.voice.mute() && !j.lostStateLately(v.Height) {
 		return // it needs no quorum probe: see [policy.beyondProbe]
 	}
+	if j.voice.warrant != nil && j.duplicateMayVote(v) {
+		return // the signer would then refuse whatever the other node has yet to sign at the decided height
+	}
 	if level, _ := j.levelWithNeighbours(v); !level || j.following < unguardedTicks || !j.votes(v) {
 		return
 	}
 	if j.following%unguardedTicks == 0 {
 		g.warrantDue = 0 // the signer may only have been away, and no later height will come
 	}
-	g.seekWarrantIf(v.Height-1, j.afterLost)
+	g.seekWarrantFor(forEvidence, v.Height-1)
 }
 
-func (g *Guard) seekWarrantIf(decided int64, permit func(Position) error) {
+func (g *Guard) seekWarrantFor(what purpose, decided int64) {
 	voice := &g.policy.voice
 	if !voice.needsWarrant() || decided < g.warrantDue {
 		return
@@ -170,7 +173,7 @@ func (g *Guard) seekWarrantIf(decided int64, permit func(Position) error) {
 	if voice.replaced() && !(&warrant{Height: decided}).at().after(voice.rival) {
 		return // the key has signed there, though its signer may have lost track of that
 	}
-	given, err := g.grantTo(voice.key.PubKey(), decided, permit)
+	given, err := g.grantTo(voice.key.PubKey(), decided, what)
 	if err != nil && !errors.Is(err, errWithheld) {
 		g.warrantPause = min(2*g.warrantPause+1, longestWarrantPause)
 		if voice.warrant != nil {
@@ -198,7 +201,7 @@ func (g *Guard) seekWarrantInStall(v view) {
 	}
 	g.held.unwarranted = tickCount{}
 	w := &warrant{Key: j.voice.key.PubKey().Bytes(), Height: v.Height, Round: last.Round + 1, Time: v.Now.UnixNano()}
-	if proposal := w.proposal(); w.at().after(j.voice.rival) && g.signStandIn(proposal, v.Height) == nil {
+	if proposal := w.proposal(); w.at().after(j.voice.rival) && g.signStandIn(forEvidence, proposal, v.Height) == nil {
 		w.Time, w.Signature = proposal.Timestamp.UnixNano(), proposal.Signature
 		g.saveWarrant(w)
 	}

@@ -35,6 +35,8 @@ type Snapshot struct {
 	Overdue bool
 	// Surveyed is set once each of the rpc_servers has answered, or failed to, when asked for the commit of the next block.
 	Surveyed bool
+	// Confirmed is the node's height if one of those servers, when last asked, knew from validators that the chain has no later block. Otherwise it is zero.
+	Confirmed int64
 	// Halted is set once the application has refused a block, as it does for an upgrade.
 	Halted bool
 	// View is the evidence.

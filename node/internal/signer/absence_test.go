@@ -1,0 +1,80 @@
+package signer
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// comeBack restarts a tenant after some time, in a stall.
+func (h *tenant) comeBack(after time.Duration) {
+	h.guard.keepPresence()
+	h.view.Now = h.view.Now.Add(after)
+	h.config.Launched, h.config.LastSigned = h.view.Now, h.remembered
+	h.restart()
+	h.stall()
+}
+
+func TestAfterALongAbsenceAKeySignsOnlyOnEvidenceThatTheChainHasGoneNoFurther(t *testing.T) {
+	const long = 10 * time.Minute
+	for name, c := range map[string]struct {
+		away  time.Duration
+		setUp func(*tenant)
+		signs bool
+	}{
+		"a quick restart":           {4 * time.Minute, func(*tenant) {}, true},
+		"a sixth has stayed":        {long, func(*tenant) {}, false},
+		"a third has stayed":        {long, func(h *tenant) { h.says[3] = present }, true},
+		"one of those has no disk":  {long, func(h *tenant) { h.says[3] = present | lostState }, false},
+		"a server knows":            {long, func(h *tenant) { h.view.Reach.Latest = h.height - 1 }, true},
+		"a server is behind":        {long, func(h *tenant) { h.view.Reach.Latest = h.height - 2 }, false},
+		"an upgrade":                {long, func(h *tenant) { h.config.UpgradeHeight = h.height - 1 }, true},
+		"an earlier upgrade":        {long, func(h *tenant) { h.config.UpgradeHeight = h.height - 2 }, false},
+		"a halt-height":             {long, func(h *tenant) { h.view.Reach.Halted = true; h.pass(1); h.view.Reach.Halted = false }, true},
+		"a crash within a block":    {long, func(h *tenant) { h.config.Unexecuted = h.height - 1 }, false},
+		"no record":                 {long, func(h *tenant) { h.loseRecord() }, false},
+		"an earlier binary's halt":  {long, func(h *tenant) { h.loseRecord(); h.config.Unexecuted = h.height - 1 }, true},
+		"a restart in a long stall": {time.Second, func(h *tenant) { h.view.Now = h.view.Now.Add(time.Hour); h.pass(1) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newVoter(t)
+			h.say(returned, 1, 2, 3)
+			c.setUp(h)
+			for _, away := range []time.Duration{c.away, time.Second} {
+				h.comeBack(away)
+				require.Equal(t, c.signs, h.permit(Position{h.height, 1, stepPrevote}) == nil, h.why)
+				require.Equal(t, !c.signs, h.guard.Status().Cause == "long_absence")
+				require.Equal(t, !c.signs, h.voice.last.Says&returned != 0)
+			}
+		})
+	}
+}
+
+func TestAValidatorThatWasLongAwayDoesNotGoByItsStockSentries(t *testing.T) {
+	for away, signs := range map[time.Duration]bool{time.Minute: true, 10 * time.Minute: false} {
+		h := newVoter(t)
+		h.guard.keepPresence()
+		h.view.Now = h.view.Now.Add(away)
+		h.config.Launched, h.config.LastSigned = h.view.Now, h.remembered
+		h.restart()
+		h.view.Late, h.view.Unguarded, h.view.Heights = true, true, map[string]int64{"peer": h.height}
+		h.pass(2 * unguardedTicks)
+		require.Equal(t, signs, h.guard.Doubt() == nil)
+	}
+}
+
+func newVoter(t *testing.T) *tenant {
+	h := newTenant(t, nil, keyNumber(0))
+	h.config.Launched = h.view.Now
+	h.moveTo(thisHome)
+	h.take()
+	return h
+}
+
+func (h *tenant) loseRecord() {
+	h.guard.keepPresence()
+	require.NoError(h.t, os.Remove(h.guard.presenceFile.path))
+}

@@ -1,0 +1,204 @@
+package signer
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	changeover "example.org/changeover/x/changeover/types"
+)
+
+func TestNoWaitLetsAStandbySign(t *testing.T) {
+	for _, callKey := range []int{0, 9} {
+		h := newTenant(t, otherHome, keyNumber(callKey))
+		h.view.Heights = map[string]int64{"peer": 100}
+		h.stall()
+		require.ErrorIs(t, h.vote(), errLeasedAway)
+		h.say(present, 5)
+		h.pass(2 * longEnough)
+		require.ErrorIs(t, h.vote(), errLeasedAway)
+		h.view.Late = false
+		require.True(t, h.blocks(2*claimHeights))
+		require.Error(t, h.vote(), "though its claims reach no block")
+
+		h.stall()
+		require.Equal(t, "no_lease", h.guard.Status().Cause)
+		require.NoError(t, h.guard.override(order{h.guard.Status().Override, h.view.Now}))
+		h.pass(1)
+		require.NoError(t, h.vote())
+	}
+}
+
+func TestAStandbyDoesNotVoteAhead(t *testing.T) {
+	for home, votes := range map[string]bool{string(thisHome): true, string(otherHome): false} {
+		h := newTenant(t, []byte(home), keyNumber(0))
+		h.view, h.peer = newHolder(t).view, bulletin{}
+		h.pass(2 * unguardedTicks)
+		err := h.guard.SignAhead(&cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 11}, nil)
+		require.Equal(t, votes, err == nil, err)
+	}
+}
+
+func TestAStandbyThatGetsTheLeaseInTheOldSetsLastBlockDoesNotContradictAVoteAhead(t *testing.T) {
+	for home, votes := range map[string]bool{string(thisHome): true, string(otherHome): false} {
+		h := newTenant(t, []byte(home), keyNumber(0))
+		require.True(t, h.blocks(3))
+		h.give(h.lease.self)
+		h.view.NewSet = true
+		h.stall()
+		require.Equal(t, votes, h.vote() == nil)
+	}
+}
+
+// broken refuses as a signer does whose hardware is away.
+type broken struct{ types.PrivValidator }
+
+func (broken) SignProposal(string, *cmtproto.Proposal) error {
+	return errors.New("no answer from the hardware")
+}
+
+func TestAStandbySignsInAStallOnlyIfItsSignerHasTheHoldersVotes(t *testing.T) {
+	votedAt := func(at Position) types.PrivValidator {
+		key := keyWithMemory(t)
+		require.NoError(t, key.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: at.Height, Round: at.Round}))
+		return key
+	}
+	granting := keyWithMemory(t)
+	require.NoError(t, granting.SignProposal(simChain, (&changeover.HeartbeatKeyGrant{Height: 99}).Proposal()))
+	seen := Position{99, 0, stepPrecommit}
+	for name, c := range map[string]struct {
+		signer types.PrivValidator
+		shared bool
+	}{
+		"the holder's":                  {votedAt(seen), true},
+		"the holder's, and further on":  {votedAt(Position{Height: 100, Round: 2}), true},
+		"its own":                       {keyWithMemory(t), false},
+		"its own, which once voted":     {votedAt(Position{Height: 40}), false},
+		"one that another standby uses": {granting, false},
+		"one that fails":                {broken{votedAt(seen)}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newTenant(t, otherHome, keyNumber(9))
+			h.config.VotedSince, h.view.Heights = openOn(t, c.signer).VotedSince, map[string]int64{"peer": 100}
+			h.restart()
+			h.show(seen)
+			h.stall()
+			require.Equal(t, c.shared, h.vote() == nil, h.why)
+		})
+	}
+}
+
+// moveTo starts the tenant on a disk, with a copy of whatever files it has.
+func (h *tenant) moveTo(home []byte) {
+	folder := h.t.TempDir()
+	if h.config.SignStateFile != "" {
+		require.NoError(h.t, os.CopyFS(folder, os.DirFS(filepath.Dir(h.config.SignStateFile))))
+	}
+	h.config.SignStateFile, h.config.BackupFile = filepath.Join(folder, "state.json"), filepath.Join(folder, "backup.json")
+	h.config.Home, h.config.LastSigned = home, h.remembered
+	h.restart()
+}
+
+func TestAHomeThatMovedIsTheHolderOnlyIfItCameWholeFromACleanStop(t *testing.T) {
+	for name, c := range map[string]struct {
+		before func(*tenant)
+		holds  bool
+	}{
+		"a clean stop":            {func(h *tenant) { h.guard.end() }, true},
+		"two moves and a crash":   {func(h *tenant) { h.guard.end(); h.moveTo([]byte("a third")); h.restart(); h.guard.end() }, true},
+		"a crash":                 {func(*tenant) {}, false},
+		"a copy after a restart":  {func(h *tenant) { h.guard.end(); h.restart() }, false},
+		"another p2p key":         {func(h *tenant) { h.guard.end(); h.config.P2P = []byte("another") }, false},
+		"no sign state":           {func(h *tenant) { h.guard.end(); h.remembered = Position{} }, false},
+		"the original has signed": {func(h *tenant) { h.guard.end(); h.show(Position{h.height, 0, stepPrecommit}) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newTenant(t, nil, keyNumber(0))
+			h.config.P2P = []byte("moved")
+			h.moveTo(thisHome)
+			h.take()
+			h.config.LastSigned = h.remembered
+			c.before(h)
+			h.moveTo(otherHome)
+			h.view.Height, h.height = h.height+1, h.height+1
+			h.stall()
+			require.Equal(t, c.holds, h.vote() == nil, h.why)
+		})
+	}
+}
+
+func TestAHomeWhoseP2PKeyIsLaidOutAnewIsStillTheHolder(t *testing.T) {
+	for key, holds := range map[string]bool{"the same": TellsCopies(t.TempDir()), "a clone's": false} {
+		h := newTenant(t, nil, keyNumber(0))
+		h.config.P2P = []byte("the same")
+		h.moveTo(thisHome)
+		h.take()
+		h.config.Home, h.config.P2P, h.config.LastSigned = otherHome, []byte(key), h.remembered
+		h.view.Height, h.height = h.height+1, h.height+1
+		h.restart()
+		h.stall()
+		require.Equal(t, holds, h.vote() == nil, h.why)
+	}
+}
+
+func TestAnEarlierLifesClaimDoesNotMakeAStandbyOfItsHome(t *testing.T) {
+	h := newTenant(t, nil, keyNumber(0))
+	h.moveTo(thisHome)
+	require.True(t, h.blocks(2))
+	pending := h.lease.self
+	h.restart()
+	h.stall()
+	h.give(pending)
+	require.NoError(t, h.vote())
+}
+
+func TestACloneThatHasSeenItsOriginalVoteStandsBy(t *testing.T) {
+	h := newTenant(t, thisHome, keyNumber(0))
+	vote := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 99, Timestamp: h.view.Now.Add(1), ValidatorAddress: h.voice.pub.Address()}
+	require.NoError(t, h.guard.signer.SignVote(simChain, vote))
+	h.witness.seenSignatures.noteVote(vote)
+	h.stall()
+	require.ErrorIs(t, h.vote(), errLeasedAway)
+}
+
+func TestTheHoldersRestartsDoNotLengthenAStandbysWait(t *testing.T) {
+	h := newTenant(t, nil, keyNumber(0))
+	h.take()
+	for range 5 {
+		h.give(holderOf(otherHome))
+		require.False(t, h.blocks(changeover.LeaseTerm))
+	}
+	require.True(t, h.blocks(changeover.LeaseTerm))
+}
+
+func TestAStandbyThatHearsTheHolderDoesNotSpeakForTheKey(t *testing.T) {
+	h := newTenant(t, otherHome, keyNumber(0))
+	h.say(present|leased, 0)
+	h.stall()
+	require.Zero(t, h.voice.last.Says)
+	require.Equal(t, "no_lease", h.guard.Status().Cause)
+}
+
+func TestAStandbyAsksForNoSecondWarrantWhileTheHolderVotes(t *testing.T) {
+	h := newTenant(t, otherHome, keyNumber(9))
+	for range 30 {
+		vote := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: h.view.Height, Timestamp: h.view.Now.Add(1), ValidatorAddress: h.voice.pub.Address()}
+		require.NoError(t, h.guard.signer.SignVote(simChain, vote))
+		h.witness.seenSignatures.noteVote(vote)
+		h.view.Heights = map[string]int64{"peer": h.view.Height + 1}
+		first := h.voice.warrant
+		h.blocks(1)
+		if first != nil {
+			require.Same(t, first, h.voice.warrant)
+			h.voice.rival = (&warrant{Height: first.Height + 1}).at()
+		}
+	}
+	require.True(t, h.voice.replaced())
+}
