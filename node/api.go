@@ -6,6 +6,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/proxy"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
+	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/client"
 	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
@@ -22,6 +23,7 @@ func (f *follower) openAPI(app servertypes.Application) (*api.API, client.Contex
 	f.plugInLookups(a)
 	f.plugInBroadcasts(a)
 	f.plugInLocks(a)
+	a.Extend(api.Extension{Env: api.BoundListing})
 	a.Extend(api.Extension{Routes: func(_ *rpc.Routes, env *rpccore.Environment) { f.gated = env }})
 	a.Extend(api.Extension{Routes: func(routes *rpc.Routes, _ *rpccore.Environment) {
 		if f.GenesisIsUnverified {
@@ -35,6 +37,11 @@ func (f *follower) openAPI(app servertypes.Application) (*api.API, client.Contex
 	clientCtx, err := a.RegisterServices(app, self)
 	if err != nil {
 		return nil, client.Context{}, err
+	}
+	if built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp }); ok {
+		if err := api.BoundQueries(built.GetBaseApp().GRPCQueryRouter(), f.parts.Parallel == nil); err != nil {
+			return nil, client.Context{}, err
+		}
 	}
 	return a, clientCtx, a.DateQueries(app, f.header)
 }
@@ -68,5 +75,8 @@ type queryInTurn struct {
 
 func (q queryInTurn) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
 	defer q.turn(req.Path)()
+	if err := ctx.Err(); err != nil { // the client has gone meanwhile
+		return nil, err
+	}
 	return q.AppConnQuery.Query(ctx, req)
 }

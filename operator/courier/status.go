@@ -180,7 +180,7 @@ func (b *statusBoard) handler() http.Handler {
 }
 
 func (b *statusBoard) serve(ctx context.Context, listener net.Listener) {
-	server := &http.Server{Handler: b.handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
+	server := &http.Server{Handler: b.handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, MaxHeaderBytes: 32 << 10}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		b.log.Error("no longer serving the status", "err", err)

@@ -22,7 +22,7 @@ func HookQueries(router *baseapp.GRPCQueryRouter, hook QueryHook) error {
 	routes, services, err := queryTables(router)
 	for path, handle := range routes {
 		routes[path] = func(ctx sdk.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
-			return callHooked(hook, path, ctx, func(ctx sdk.Context) (*abci.ResponseQuery, error) { return handle(ctx, req) })
+			return callHooked(hook, path, withNotedCaller(ctx, req), func(ctx sdk.Context) (*abci.ResponseQuery, error) { return handle(ctx, req) })
 		}
 	}
 	for _, service := range services {
@@ -74,7 +74,7 @@ func hookService(service grpc.ServiceDesc, hook QueryHook) *grpc.ServiceDesc {
 	for i, method := range service.Methods {
 		name := "/" + service.ServiceName + "/" + method.MethodName
 		service.Methods[i] = within(method, func(ctx context.Context, request any, handle grpc.UnaryHandler) (any, error) {
-			return callHooked(hook, name, sdk.UnwrapSDKContext(ctx), func(query sdk.Context) (any, error) {
+			return callHooked(hook, name, sdk.UnwrapSDKContext(ctx).WithValue(callerKey{}, ctx), func(query sdk.Context) (any, error) {
 				return handle(context.WithValue(ctx, sdk.SdkContextKey, query), request)
 			})
 		})

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 )
@@ -82,6 +83,8 @@ func (f failedQuery) GRPCStatus() *status.Status {
 type abciHandler = func(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, error)
 
 func (a *API) overABCI(ctx context.Context, req *abci.RequestQuery, query abciHandler) (res *abci.ResponseQuery, err error) {
+	ctx = context.WithValue(ctx, overABCIKey{}, true)
+	defer cosmos.NoteCaller(ctx, req)()
 	_, err = a.limits.within(ctx, rpc.ClientOf(ctx), req.Path, req.Data, func(ctx context.Context, data []byte) (_ []byte, err error) {
 		req.Data = data
 		res, err = a.interceptABCI(ctx, req, query)
@@ -103,7 +106,7 @@ func (a *API) interceptABCI(ctx context.Context, req *abci.RequestQuery, query a
 		return query(ctx, req) // the SDK says what is wrong
 	}
 	res := &abci.ResponseQuery{Height: cmp.Or(req.Height, a.tip.Vouched())}
-	reply, err := intercept(context.WithValue(ctx, overABCIKey{}, true), chain, request, func(ctx context.Context) (any, error) {
+	reply, err := intercept(ctx, chain, request, func(ctx context.Context) (any, error) {
 		var err error
 		if req.Data, err = request.Marshal(); err != nil { // an interceptor may have changed it
 			return nil, err

@@ -52,7 +52,7 @@ func Serve(h *home.Home, status func() nodestatus.Status, view func() *View) (st
 	own := prometheus.NewRegistry()
 	own.MustRegister(metrics{h.Genesis.ChainID, status, view})
 	handler := promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, own}, promhttp.HandlerOpts{})
-	server := &http.Server{Handler: handler, ReadTimeout: 10 * time.Second}
+	server := &http.Server{Handler: handler, ReadTimeout: 10 * time.Second, MaxHeaderBytes: 32 << 10}
 	server.SetKeepAlivesEnabled(false) // an idle scraper must not hold one of the few connections
 	go func() { _ = server.Serve(listener) }()
 	return func() { server.Close() }, nil

@@ -155,16 +155,22 @@ func (v *visit) work(ctx context.Context, on cost) bool {
 func (v *visit) Write(answer []byte) (int, error) {
 	v.endTurn()
 	v.awaitClient()
-	if len(answer) < largeBytes {
-		return v.ResponseWriter.Write(answer)
-	}
-	if lease := v.shares.buffers.Take(v.conn.Client(), int64(len(answer)), v.hangUp); lease != nil {
-		lease.AwaitClient()
-		defer lease.Leave()
-	} else {
-		defer time.AfterFunc(hurriedRead, v.hangUp).Stop()
-	}
+	defer v.shares.untilRead(v.conn, len(answer))()
 	return v.ResponseWriter.Write(answer)
+}
+
+// untilRead takes room for a large answer while it is being sent. conn is nil within the process.
+func (s *shares) untilRead(conn *fair.Conn, size int) (sent func()) {
+	if size < largeBytes || conn == nil {
+		return func() {}
+	}
+	hangUp := func() { _ = conn.Close() }
+	if lease := s.buffers.Take(conn.Client(), int64(size), hangUp); lease != nil {
+		lease.AwaitClient()
+		return lease.Leave
+	}
+	late := time.AfterFunc(hurriedRead, hangUp)
+	return func() { late.Stop() }
 }
 
 func (v *visit) hangUp() { _ = v.conn.Close() }

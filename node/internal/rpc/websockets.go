@@ -186,6 +186,7 @@ func encodeAnswer(answer rpctypes.RPCResponse) []byte {
 
 // write hangs up on a client that does not read in time.
 func (p *socket) write(message []byte) error {
+	defer p.server.shares.untilRead(fair.ConnOf(p.open), len(message))()
 	p.writing.Lock()
 	defer p.writing.Unlock()
 	err := errors.Join(p.conn.SetWriteDeadline(time.Now().Add(eventTimeout)), p.conn.WriteMessage(websocket.TextMessage, message))

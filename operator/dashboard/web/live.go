@@ -50,7 +50,7 @@ func (l *Live) Serve(ctx context.Context, listener net.Listener) error {
 	following.Go(func() { l.followChain(ctx) })
 	following.Go(func() { l.followDetail(ctx) })
 
-	server := &http.Server{Handler: l.handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second}
+	server := &http.Server{Handler: l.handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, MaxHeaderBytes: 32 << 10}
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
