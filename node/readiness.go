@@ -7,6 +7,7 @@ func (f *follower) openReadiness() *transition.Readiness {
 		ChainID: f.Genesis.ChainID, Address: f.env.PubKey.Address(), Key: transition.LocalKey(f.Comet, f.env.PubKey),
 		Tip: f.tip, Blocks: f.cmt.BlockStore(), App: f.env.ProxyAppQuery, Executed: f.app, Watch: &f.app.Heartbeats,
 		Mempool: f.mempool, Front: f.front, Guard: f.guard, ClaimReady: f.Hooks.ClaimReady, Log: f.Log,
+		BlockTimeTolerance: f.Comet.Consensus.BlockTimeTolerance,
 	}
 	if f.archive != nil {
 		config.Archive = f.archive

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"cosmossdk.io/log"
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -77,6 +78,8 @@ type Config struct {
 	Address crypto.Address
 	// Key is the consensus key, or nil if that is with a remote signer.
 	Key crypto.PrivKey
+	// BlockTimeTolerance is that of config.toml.
+	BlockTimeTolerance time.Duration
 
 	Tip      Tip
 	Blocks   comet.Blocks
@@ -192,7 +195,7 @@ func (r *Readiness) unfit(now tip.Snapshot) error {
 	if err := r.cfg.Guard.Doubt(); err != nil {
 		return fmt.Errorf("the signing guard is withholding signatures: %w", err)
 	}
-	return nil
+	return checkClock(now.View, r.cfg.BlockTimeTolerance)
 }
 
 func (r *Readiness) noteRelease(height int64, status types.QueryValidatorStatusResponse) {

@@ -1,0 +1,21 @@
+package transition
+
+import (
+	"fmt"
+	"time"
+
+	"example.org/changeover/node/internal/catchup"
+)
+
+// checkClock keeps the clocks of all ready validators within the tolerance of each other, by holding each near the chain's time. A block is dated by
+// the last one's precommits, and nobody prevotes for it while that is further ahead. Those precommits are final, so no clock that is mended later helps.
+// A fast clock gets the larger share, since a block that was slow to come, or to execute, looks the same.
+func checkClock(v catchup.View, tolerance time.Duration) error {
+	if v.BlockTime.IsZero() { // so the node has executed no block that a heartbeat could name
+		return nil
+	}
+	if ahead := v.Now.Sub(v.BlockTime) - v.Lead; ahead > tolerance/2 || -ahead > tolerance/4 {
+		return fmt.Errorf("this machine's clock is %s from the time of the last commit, so its votes might not count: check the clock", ahead.Round(time.Second))
+	}
+	return nil
+}
