@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/anchor"
 )
 
 // awaitMended waits until the node has deleted all that a repair ever does.
@@ -104,4 +107,27 @@ func TestNoCommandInventsSettingsForAHomeThatHasData(t *testing.T) {
 		}
 		require.NoError(t, os.WriteFile(path, settings, 0o600))
 	}
+}
+
+// Its anchor is far above its state, as that of a node which replays the chain is.
+func TestARestoredArchiveThatExecutesABlockWronglyKeepsItsData(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, archive := nodes[0], nodes[1]
+	require.NoError(t, os.WriteFile(archive.path("config", "app.toml"), []byte(unprunedIAVL), 0o600))
+	start(nodes...)
+	archive.awaitReady(2)
+	archive.stop()
+	require.NoError(t, os.CopyFS(archive.path("backup"), os.DirFS(archive.path("data"))))
+	validator.submit(payment(t, 1))
+	later := validator.awaitSaved(payment(t, 1)) + snapshotEvery
+	validator.awaitReady(later)
+	require.NoError(t, os.RemoveAll(archive.path("config", "trust_anchor.json")))
+	start(archive)
+	archive.await("save a later anchor", func() bool { return anchor.OfAnyChain(archive.config).Height > later-snapshotEvery })
+	archive.stop()
+
+	require.NoError(t, errors.Join(os.RemoveAll(archive.path("data")), os.Rename(archive.path("backup"), archive.path("data"))))
+	archive.kind = "bungler"
+	start(archive)
+	archive.requireStopsAsWrong("would leave a gap in the old states")
 }

@@ -15,6 +15,8 @@ import (
 	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
@@ -24,6 +26,7 @@ import (
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/node"
 	"example.org/changeover/node/internal/cli"
+	"example.org/changeover/x/changeover/types"
 )
 
 // dawdler never finishes a block that has a transaction.
@@ -50,6 +53,7 @@ func (b annotator) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeB
 }
 
 func init() {
+	daemons["abstainer"] = nodehooks.Hooks{WrapSigner: func(s cmttypes.PrivValidator) cmttypes.PrivValidator { return abstainer{s} }}
 	daemons["annotator"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return annotator{app} }}
 	daemons["dawdler"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return dawdler{app} }}
 }
@@ -277,4 +281,39 @@ func TestAHardRollbackGoesOnThoughTheLastBlocksValidatorsAreDamaged(t *testing.T
 
 	said, err := validator.command("rollback", "--hard")
 	require.NoError(t, err, said)
+}
+
+// The next set never signed that block, so it has nothing from which to make it again.
+func TestAHardRollbackOfTheOldSetsLastBlockDoesNotEndTheChain(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	old, next, peer := nodes[0], nodes[1], nodes[2]
+	beginWithAPlan(t, nodes, 1, []types.ListedValidator{next.listing(1)}, types.Rules{})
+	old.config.Consensus.TimeoutCommit, next.kind = 300*time.Millisecond, "abstainer"
+	start(old, next)
+	var last int64
+	next.await("commit the old set's last block", func() bool {
+		if last == 0 {
+			last = old.changeoverStatus().Changeover.HandoffHeight
+		}
+		return last > 0 && next.status().Height == last
+	})
+	old.kill()
+	next.stop()
+
+	next.kind = "honest"
+	said, err := next.command("rollback", "--hard")
+	require.NoError(t, err, said)
+	require.Contains(t, said, fmt.Sprintf("to height %d ", last-1))
+	start(next, peer) // block sync does not end without one
+	next.await("go on", func() bool { return next.status().Height > last+2 })
+}
+
+// abstainer signs no precommit.
+type abstainer struct{ cmttypes.PrivValidator }
+
+func (a abstainer) SignVote(chainID string, vote *cmtproto.Vote) error {
+	if vote.Type == cmtproto.PrecommitType {
+		return errors.New("it abstains")
+	}
+	return a.PrivValidator.SignVote(chainID, vote)
 }

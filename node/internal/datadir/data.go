@@ -201,7 +201,7 @@ func (d *Data) markUnusable(note []byte) error {
 func (d *Data) CheckMovable() error {
 	for _, entry := range append([]string{Chunked}, core...) {
 		if d.isFixed(entry) {
-			return fmt.Errorf("the node cannot set its data aside, since %s is a link to %s, which it cannot rename. Link to a folder within that one; "+
+			return fmt.Errorf("the node cannot set its data aside, since %s is a link to, or a mount of, %s, which it cannot rename. Link to a folder within that one; "+
 				"or, to have it fetch a state now, move its databases away, and keep the sign state and %s", entry, d.Path(entry), consensusLog)
 		}
 	}

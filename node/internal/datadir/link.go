@@ -62,14 +62,16 @@ func (d *Data) places() []string {
 // access is replaced by a test, since root may write anywhere.
 var access = unix.Access
 
-// isFixed is true of a link to a mount point, or into a folder that cannot be written: what it leads to cannot be renamed.
+// isFixed is true of a mount point, and of a link to one or into a folder that cannot be written. Those cannot be renamed.
 func (d *Data) isFixed(entry string) bool {
-	var own, above syscall.Stat_t
-	target := d.target(entry)
-	if target == "" || syscall.Stat(target, &own) != nil {
-		return false
-	}
-	return syscall.Stat(filepath.Dir(target), &above) != nil || own.Dev != above.Dev || access(filepath.Dir(target), unix.W_OK) != nil
+	path := d.Path(entry)
+	return exists(path) && (isMountPoint(path) || d.target(entry) != "" && access(filepath.Dir(path), unix.W_OK) != nil)
+}
+
+// isMountPoint also knows a bind mount, which has its parent's device. Linux refuses a rename across mounts before it looks for the file.
+func isMountPoint(dir string) bool {
+	const absent = ".no-such-file"
+	return errors.Is(syscall.Rename(filepath.Join(dir, absent), filepath.Join(filepath.Dir(dir), absent)), syscall.EXDEV)
 }
 
 // These name the files of a LevelDB, and of the SDK's store of snapshots. A mount point may have others.

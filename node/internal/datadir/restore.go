@@ -45,6 +45,9 @@ func (d *Data) beginReplacing() error {
 	return durable.WriteFile(d.Path(replacing), name)
 }
 
+// IsReplacing reports whether the node has set its data aside, and has not been ready since on what it made in its place.
+func (d *Data) IsReplacing() bool { return d.Has(replacing) }
+
 func (d *Data) endReplacing() error {
 	if !d.Has(replacing) {
 		return nil

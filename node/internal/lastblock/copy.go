@@ -15,6 +15,8 @@ import (
 	"example.org/changeover/internal/durable"
 )
 
+const copyName = "last_block.bin"
+
 // A blockCopy is a held block's quorum and parts. A next validator's word says that it has them on disk, and
 // the block store takes only what is committed. So it keeps them in a file, as the messages that would bring them.
 type blockCopy struct {
@@ -37,17 +39,25 @@ func (h *hold) copy(state *comet.RoundState) *blockCopy {
 		c.commit = &cmttypes.ExtendedCommit{Height: c.height, Round: b.round, BlockID: block}
 		for _, vote := range b.all(state) {
 			if vote.BlockID.Equals(block) {
-				c.messages = append(c.messages, (&consensusproto.Vote{Vote: vote.ToProto()}).Wrap().(*consensusproto.Message))
+				c.addVote(vote)
 				c.commit.ExtendedSignatures = append(c.commit.ExtendedSignatures, vote.ExtendedCommitSig())
 			}
 		}
 		break
 	}
 	for i := range int(h.parts.Total()) {
-		part, _ := h.parts.GetPart(i).ToProto() // which fails only for a part that is missing
-		c.messages = append(c.messages, (&consensusproto.BlockPart{Height: c.height, Part: *part}).Wrap().(*consensusproto.Message))
+		c.addPart(h.parts.GetPart(i))
 	}
 	return c
+}
+
+func (c *blockCopy) addVote(vote *cmttypes.Vote) {
+	c.messages = append(c.messages, (&consensusproto.Vote{Vote: vote.ToProto()}).Wrap().(*consensusproto.Message))
+}
+
+func (c *blockCopy) addPart(part *cmttypes.Part) {
+	sent, _ := part.ToProto() // which fails only for a part that is missing
+	c.messages = append(c.messages, (&consensusproto.BlockPart{Height: c.height, Part: *sent}).Wrap().(*consensusproto.Message))
 }
 
 func (c *blockCopy) write(path string) error {
@@ -106,7 +116,7 @@ func (r *Reactor) recall(h *hold) {
 	for _, part := range parts {
 		takePart(h.parts, part)
 	}
-	if r.hold != h { // receipts have ended it meanwhile, from a peer that may have nothing else
+	if r.hold != h { // the node does not wait, or receipts have ended that meanwhile, from a peer that may have nothing else
 		r.handOver(h, state)
 	}
 }

@@ -98,7 +98,8 @@ func (s *Syncer) checkWorthRefetching(height int64) error {
 	if file, err := os.Stat(s.Data.Path(refetchedFile)); err == nil && time.Since(file.ModTime()) < refetchInterval {
 		return fmt.Errorf("it did that at %s, to no avail; remove %s to let it try again", file.ModTime().Format(time.RFC3339), s.Data.Path(refetchedFile))
 	}
-	replaying := s.Anchor.Read().Height > height+1
+	// A restored backup is below its anchor too, but a node that replays the chain as a repair has put its history on the shelf.
+	replaying := s.Anchor.Read().Height > height+1 && s.Data.IsReplacing()
 	if keep := history.RetentionOf(s.Home); keep.Versions.Long() && !keep.ByDefault && !replaying {
 		return errors.New("that would leave a gap in the old states, which pruning in app.toml asks it to keep")
 	}

@@ -1,0 +1,43 @@
+package lastblock
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/compat/comet"
+)
+
+// BeforeRollback leaves in dir a copy of a stopped node's newest block, if that may be a set's last. The next set
+// never signed it, and so could not commit it again. A start takes the copy up, as it does that of a block that was held.
+func BeforeRollback(dir string, blocks comet.Blocks) (err error) {
+	defer func() { // CometBFT panics at damage, which may be the very reason for the rollback
+		if damage := recover(); damage != nil {
+			err = fmt.Errorf("%v", damage)
+		}
+	}()
+	height, path := blocks.Height(), filepath.Join(dir, copyName)
+	meta := blocks.LoadBlockMeta(height)
+	if meta == nil || bytes.Equal(meta.Header.ValidatorsHash, meta.Header.NextValidatorsHash) {
+		return nil
+	}
+	if held, _ := readCopy(path); len(held) > 0 && held[0].Height > height {
+		return nil
+	}
+	commit := blocks.LoadBlockExtendedCommit(height)
+	if commit == nil {
+		commit = blocks.LoadSeenCommit(height).WrappedExtendedCommit()
+	}
+	c := &blockCopy{height: height}
+	for i, signature := range commit.ExtendedSignatures {
+		if signature.BlockIDFlag == cmttypes.BlockIDFlagCommit {
+			c.addVote(commit.GetExtendedVote(int32(i)))
+		}
+	}
+	for i := range int(meta.BlockID.PartSetHeader.Total) {
+		c.addPart(blocks.LoadBlockPart(height, i))
+	}
+	return c.write(path)
+}
