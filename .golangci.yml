@@ -17,11 +17,11 @@ linters:
           files: ["${config-path}/handoff/**", "!$test"]
           list-mode: strict
           allow: [bytes$, cmp$, errors$, fmt$, maps$, math$, math/big$, slices$, strconv$, time$]
-        # Of internal/, the module uses only the checks of signatures and of a proof of absence, and shows its parts to the node.
+        # Of internal/, the module uses only the checks of signatures and of proofs, and shows its parts to the node.
         x:
           files: ["${config-path}/x/**", "!$test"]
           list-mode: lax
-          allow: [example.org/changeover/handoff, example.org/changeover/x, example.org/changeover/internal/absence, example.org/changeover/internal/verified, example.org/changeover/internal/wired, example.org/changeover/internal/textfile, example.org/changeover/internal/compat/cosmos]
+          allow: [example.org/changeover/handoff, example.org/changeover/x, example.org/changeover/internal/absence, example.org/changeover/internal/proofspecs, example.org/changeover/internal/verified, example.org/changeover/internal/wired, example.org/changeover/internal/textfile, example.org/changeover/internal/compat/cosmos]
           deny:
             - {pkg: example.org/changeover, desc: imports run one way}
         # Larkspur is the exception: a whole chain, which the tests of every part run.

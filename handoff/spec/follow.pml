@@ -20,6 +20,7 @@
 #define TAKE_NOTHING  15 /* a removal's limit is no lower than what the largest has */
 #define PROVE_AGAIN   16 /* a claim lapses before a set that is a trusting period later than its key was last seen bonded */
 #define MAY_YET_LAND  17 /* the absent stay suspended while a heartbeat from before could still land */
+#define STAKE_BACKS   18 /* a claim counts in no set that gives its key more power than its stake */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -67,20 +68,21 @@ inline proofs() {
 
 byte made, aged;                /* headers up to aged are older than the trusting period */
 byte strangers, bonded, listed; /* by header: the key's record is the stranger's, is bonded, and a list has the key sign */
+byte passing;                   /* that list's total passes for staking's, so the key's power is beyond the stranger's stake */
 byte setWaits, setRefused, setCounts;
 bool claimWaits, claimCounts;
 byte claimed, waitedAtClaim;
 byte agedAt[HEADERS + 1];       /* what aged was when each header was made */
 
 #define Signs(n)    In(bonded | listed, n)
-#define Unstaked(n) (RULE(STAKINGS_OWN) && In(listed, n)) /* a list's total is not staking's: that is assumed */
+#define Unstaked(n) (RULE(STAKINGS_OWN) && In(listed & ~passing, n))
 #define Holds(n)    (Signs(n) && !Unstaked(n))
 #define HasKey      (Holds(setCounts) || Holds(setWaits) || Holds(setRefused))
 #define Newest      (setWaits -> setWaits : (setRefused -> setRefused : setCounts))
 #define Young(n)    (aged < n && n <= made)
 #define TooLate(n)  (RULE(YOUNG_SET) && n && n <= agedAt[claimed])
 #define Seen(n)     (claimed > agedAt[n] || claimCounts && Holds(setCounts) && setCounts > agedAt[n])
-#define Outdated(n) (RULE(PROVE_AGAIN) && !Seen(n))
+#define Outdated(n) (RULE(PROVE_AGAIN) && !Seen(n) || RULE(STAKE_BACKS) && In(passing, n))
 #define Forget(n)   agedAt[n] = (n > aged || n == setWaits || n == setRefused || n == setCounts || n == claimed -> agedAt[n] : 0) /* for fewer states */
 
 /* A key is free once its validator has unbonded, which takes longer than the trusting period. */
@@ -122,6 +124,7 @@ inline keys() {
 		fi;
 		if
 		:: listed = listed | 1 << made
+		:: made == HEADERS -> listed = listed | 1 << made; passing = 1 << made /* only the last, for fewer states */
 		:: skip
 		fi }
 	:: d_step { aged < made -> aged++; Forget(aged) }

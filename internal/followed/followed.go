@@ -43,7 +43,7 @@ func (p Prover) Set(ctx context.Context) (*followtypes.MsgProveSet, error) {
 	}, nil
 }
 
-// Record proves an operator's validator. As it is, the message opts out. Given a listing that the record [Names], it opts in.
+// Record proves an operator's validator, and its stake if it is bonded. As it is, the message opts out. Given a listing that the record [Names], it opts in.
 func (p Prover) Record(ctx context.Context, operator string) (_ *followtypes.MsgProveOptIn, record followtypes.StakingRecord, _ error) {
 	key, err := followtypes.RecordKey(operator)
 	if err != nil {
@@ -56,8 +56,17 @@ func (p Prover) Record(ctx context.Context, operator string) (_ *followtypes.Msg
 	if len(proven.Value) == 0 {
 		return nil, record, fmt.Errorf("%s has %w: %s", p.Provider.ID(), ErrNoValidator, operator)
 	}
-	err = record.Unmarshal(proven.Value)
-	return &followtypes.MsgProveOptIn{Signer: p.Signer, ClientId: p.ClientID, Height: uint64(p.At.Height), Record: proven.Value, Proof: proven.Proof}, record, err
+	msg := &followtypes.MsgProveOptIn{Signer: p.Signer, ClientId: p.ClientID, Height: uint64(p.At.Height), Record: proven.Value, Proof: proven.Proof}
+	if err := record.Unmarshal(proven.Value); err != nil || stakingtypes.BondStatus(record.Status) != stakingtypes.Bonded {
+		return msg, record, err
+	}
+	key, _ = followtypes.StakeKey(operator) // which has been read above
+	stake, err := p.Provider.Prove(ctx, p.At, followtypes.ProviderStore, key)
+	if err != nil {
+		return nil, record, err
+	}
+	msg.Stake, msg.StakeProof = stake.Value, stake.Proof
+	return msg, record, nil
 }
 
 // Names reports whether a validator's details have a listing's tag.

@@ -147,6 +147,11 @@ func (p *optInProver) prove(ctx context.Context, plan followtypes.Following, cho
 		} else if err != nil {
 			return err
 		}
+		if stake, _ := proof.Staked(); c.listing != nil && !plan.Provider.Admits(record.KeyHash(), stake) {
+			if c.listing = nil; !c.isNews(record) { // it may have given up an earlier one all the same
+				continue
+			}
+		}
 		if proof.Listing, proofs = c.listing, append(proofs, proof); c.listing != nil {
 			in = append(in, c.listing.Name)
 		} else {

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
-	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/internal/followed"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/internal/proofspecs"
 	"example.org/changeover/operator/dashboard/gather"
 	followtypes "example.org/changeover/x/changeover/follow/types"
 	"example.org/changeover/x/changeover/types"
@@ -116,7 +116,7 @@ func followClient(f *Facts, found *findings) {
 		found.add(Problem, "%s is a client of %s, and the plan names %s.", client.ID, client.State.ChainId, terms.ChainId).mend(another)
 	case client.Frozen() || !client.Expiry().After(f.BlockTime):
 		found.add(Problem, "%s is frozen or has expired, so it proves nothing.", client.ID).mend("Have governance recover it, or pass a plan that names another.")
-	case fmt.Sprint(client.State.ProofSpecs) != fmt.Sprint(commitmenttypes.GetSDKSpecs()):
+	case proofspecs.Check(client.ID, client.State.ProofSpecs) != nil:
 		found.add(Problem, "%s does not check proofs as the SDK's stores need, so whoever made it may be able to prove any opt-in.", client.ID).mend(another)
 	case f.Follow.Provider != terms.ChainId:
 		found.add(Skipped, "No endpoint of %s was given, and anyone can make a client that bears its name.", terms.ChainId).mend("Add --provider RPC.")

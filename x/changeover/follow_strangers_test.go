@@ -1,9 +1,11 @@
 package changeover_test
 
 import (
+	"strconv"
 	"testing"
 
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/handoff"
@@ -216,4 +218,110 @@ func TestAnOperatorWithTwoKeysGainsNoMoreByARemovalThanWithOne(t *testing.T) {
 		f.block()
 	}
 	require.EqualValues(t, handoff.WholePower/4, f.seat("a")+f.seat("a2"))
+}
+
+// The list's powers add up to the provider's stake, as they do if they were copied from it.
+func TestStrangersCannotClaimKeysThatHaveMorePowerThanTheirStake(t *testing.T) {
+	for name, beforehand := range map[string]bool{"afterwards": false, "with a coin each, beforehand": true} {
+		t.Run(name, func(t *testing.T) {
+			f := followingFounders(t)
+			heirs := powers{"w": 250, "x": 250, "y": 250, "z": 250}
+			for key := range heirs {
+				f.bonded[key], f.stakes["thief/"+key] = 1, 1
+			}
+			if beforehand {
+				f.do(f.setProof())
+				for key := range heirs {
+					f.do(f.claim("thief/"+key, key))
+				}
+				f.blocks(followDelay)
+			}
+			f.staked, f.bonded = f.bonded.set().TotalVotingPower(), heirs
+			f.do(f.setProof())
+			for key := range heirs {
+				if err := f.try(f.claim("thief/"+key, key)); !beforehand {
+					require.ErrorContains(t, err, "has a stake of 1")
+				}
+			}
+			f.steps(40)
+			for key := range heirs {
+				require.Less(t, f.seat("thief/"+key), int64(handoff.WholePower/400), "which is more than a coin is due")
+			}
+			require.Contains(t, f.status().Alarm, "still counts")
+		})
+	}
+}
+
+func TestAnOptInComesWithItsOwnOperatorsStake(t *testing.T) {
+	f := planToFollow(t)
+	for name, spoil := range map[string]func(*followtypes.MsgProveOptIn){
+		"no proof":      func(m *followtypes.MsgProveOptIn) { m.Stake, m.StakeProof = nil, nil },
+		"another power": func(m *followtypes.MsgProveOptIn) { m.Stake = []byte{8, 127} },
+		"another's": func(m *followtypes.MsgProveOptIn) {
+			m.Stake, m.StakeProof = f.proven(stakingtypes.GetLastValidatorPowerKey(operator("a")), m.Height)
+		},
+	} {
+		msg := f.tagged("b", f.listing("b", "b"))
+		spoil(msg)
+		require.ErrorIs(t, f.try(msg), followtypes.ErrFalseProof, name)
+	}
+}
+
+// proveOutdated does as a courier would.
+func (f *followedChain) proveOutdated() (names []string) {
+	f.Helper()
+	for _, optIn := range f.followed()[0].OptIns {
+		if optIn.Outdated {
+			names = append(names, optIn.Listing.Name)
+			f.do(f.recordProof(optIn.Listing.Name, &optIn.Listing))
+		}
+	}
+	return names
+}
+
+func TestAValidatorThatOutgrowsItsProvenStakeKeepsItsPlaceWhileThatIsProvenAgain(t *testing.T) {
+	f := followingFounders(t)
+	f.bonded["hub/d"], f.bonded["hub/e"] = 100, 55
+	f.do(f.setProof())
+	f.blocks(followDelay / 2)
+	require.Equal(t, []string{"d"}, f.proveOutdated())
+	for range followDelay + 1 {
+		f.block()
+		require.Equal(t, followtypes.StandingSeated, f.standings()["d"])
+		require.Empty(t, f.status().Alarm)
+	}
+	f.steps(15)
+	f.requireSeats(powers{"a": 25, "b": 21, "c": 21, "d": 21, "e": 11})
+}
+
+func TestAnOperatorCannotKeepASetWaitingByProvingItselfOverAndOver(t *testing.T) {
+	f := followingFounders(t)
+	f.bonded["hub/d"] = 100
+	set := f.setProof()
+	f.do(set)
+	for i := range 2*followDelay + 1 {
+		f.do(f.tagged("d", f.listing("d", "d", func(l *types.Listing) { l.Name = strconv.Itoa(i) })))
+		f.block()
+	}
+	require.Equal(t, set.Height, f.followed()[0].Provider.Set.Height)
+}
+
+func TestAClientThatChecksProofsByOtherRulesProvesNothing(t *testing.T) {
+	loosen := func(client *ibctm.ClientState) { client.ProofSpecs[0].InnerSpec.MaxPrefixLength = 1 << 20 }
+	const reason = "does not check proofs as the SDK's stores need"
+
+	f := newChain(t, oldSet).connectFollowed("meridian-1", hubSet)
+	f.changeClient(loosen)
+	require.ErrorContains(t, f.try(plan(t, f.terms(), types.Rules{})), reason)
+
+	f = followingFounders(t)
+	f.changeClient(loosen)
+	require.ErrorContains(t, f.try(f.setProof()), reason)
+	f.block()
+	require.Contains(t, f.status().Alarm, reason)
+
+	h := newChain(t, oldSet).connectProvider()
+	connection, _ := h.app.IBCKeeper.ConnectionKeeper.GetConnection(h.state(), terms("0").ConnectionId)
+	(&followedChain{chain: h.chain, clientID: connection.ClientId}).changeClient(loosen)
+	require.ErrorContains(t, h.try(plan(t, terms("0"), types.Rules{})), reason)
 }

@@ -18,6 +18,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+	gogotypes "github.com/cosmos/gogoproto/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
@@ -38,8 +39,10 @@ type followedChain struct {
 	*chain
 	id, clientID string
 	store        *rootmulti.Store
-	bonded       powers // by the names of their keys there
-	staked       int64  // if set, the power of its staking's validators, who are then not those that sign
+	bonded       powers            // by the names of their keys there
+	staked       int64             // if set, the power of its staking's validators, who are then not those that sign
+	keys         map[string]string // that each operator has registered
+	stakes       powers            // of the operators whose stake is not their key's power
 }
 
 var (
@@ -50,7 +53,7 @@ var (
 )
 
 func (c *chain) connectFollowed(id string, validators powers) *followedChain {
-	f := &followedChain{chain: c, id: id, store: cosmos.NewRootStore(dbm.NewMemDB(), log.NewNopLogger()), bonded: powers{}}
+	f := &followedChain{chain: c, id: id, store: cosmos.NewRootStore(dbm.NewMemDB(), log.NewNopLogger()), bonded: powers{}, keys: map[string]string{}, stakes: powers{}}
 	f.store.MountStoreWithDB(storetypes.NewKVStoreKey(stakingtypes.StoreKey), storetypes.StoreTypeIAVL, nil)
 	require.NoError(c, f.store.LoadLatestVersion())
 	for name, power := range validators {
@@ -82,6 +85,7 @@ func (f *followedChain) edit(name, key, details string, changes ...func(*staking
 	for _, change := range changes {
 		change(&validator)
 	}
+	f.keys[name] = key
 	f.put(stakingtypes.GetValidatorKey(operator(name)), f.app.Codec.MustMarshal(&validator))
 }
 
@@ -105,6 +109,10 @@ func (f *followedChain) header() uint64 { return f.headerAt(f.now) }
 // headerAt commits the store, and gives the chain's client a header of it.
 func (f *followedChain) headerAt(at time.Time) uint64 {
 	f.put(stakingtypes.LastTotalPowerKey, f.app.Codec.MustMarshal(&sdk.IntProto{Int: math.NewInt(cmp.Or(f.staked, f.bonded.set().TotalVotingPower()))}))
+	for _, name := range slices.Sorted(maps.Keys(f.keys)) {
+		stake := &gogotypes.Int64Value{Value: cmp.Or(f.stakes[name], f.bonded[f.keys[name]], 1)}
+		f.put(stakingtypes.GetLastValidatorPowerKey(operator(name)), f.app.Codec.MustMarshal(stake))
+	}
 	commit, clients := f.store.Commit(), f.app.IBCKeeper.ClientKeeper
 	height := clienttypes.NewHeight(clienttypes.ParseChainID(f.id), uint64(commit.Version))
 	clients.SetClientConsensusState(f.state(), f.clientID, height, ibctm.NewConsensusState(at, commitmenttypes.NewMerkleRoot(commit.Hash), f.bonded.set().Hash()))
@@ -136,6 +144,7 @@ func (f *followedChain) listing(name, key string, changes ...func(*types.Listing
 func (f *followedChain) recordProof(name string, listing *types.Listing) *followtypes.MsgProveOptIn {
 	msg := &followtypes.MsgProveOptIn{Signer: account("user").String(), ClientId: f.clientID, Height: f.header(), Listing: listing}
 	msg.Record, msg.Proof = f.proven(stakingtypes.GetValidatorKey(operator(name)), msg.Height)
+	msg.Stake, msg.StakeProof = f.proven(stakingtypes.GetLastValidatorPowerKey(operator(name)), msg.Height)
 	return msg
 }
 
@@ -453,7 +462,7 @@ func TestAnExportKeepsSeatsWaitingProofsAndBars(t *testing.T) {
 	f.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "d", 1, f.height, f.now)
 	f.bonded["hub/e"] = 100
 	f.do(f.setProof())
-	f.optIn("f")
+	f.optIn("e", "f") // the first has outgrown its proven stake
 	f.run("f")
 	f.blocks(3)
 	before := f.standings()

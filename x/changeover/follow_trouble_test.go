@@ -111,3 +111,64 @@ func TestAProviderThatChangesHandsIsFollowedOnceEnoughHaveOptedIn(t *testing.T) 
 	f.steps(1)
 	f.requireSeats(powers{"a": 25, "x": 25, "y": 25, "z": 25})
 }
+
+// A forged header can prove an upgrade of the client, after which every true header in it has expired.
+func TestAForgerWhoShortensTheTrustingPeriodSeatsNobody(t *testing.T) {
+	shorten := func(client *ibctm.ClientState) { client.TrustingPeriod = time.Hour }
+	for name, first := range map[string]bool{"before its proofs": true, "after them": false} {
+		t.Run(name, func(t *testing.T) {
+			f := followingFounders(t)
+			honest := f.bonded
+			f.bonded = powers{"hub/a": 1, "hub/b": 1, "hub/c": 1, "hub/thief": 1000}
+			if first {
+				f.changeClient(shorten)
+				require.ErrorIs(t, f.try(f.setProof()), followtypes.ErrCutOff)
+			} else {
+				f.do(f.setProof())
+				f.optIn("thief")
+				f.changeClient(shorten)
+			}
+			f.run("thief")
+			f.steps(30)
+			f.requireSeats(founded)
+			require.Contains(t, f.status().Alarm, "trusting period")
+
+			f.changeClient(func(client *ibctm.ClientState) { client.FrozenHeight = ibctm.FrozenHeight })
+			f.block()
+			f.changeClient(func(client *ibctm.ClientState) { client.FrozenHeight = clienttypes.ZeroHeight() }) // as only governance can
+			f.blocks(2)
+			f.bonded = honest
+			f.do(f.setProof())
+			f.blocks(followDelay)
+			require.Empty(t, f.status().Alarm)
+		})
+	}
+}
+
+func TestAPlanIsRefusedIfItsClientForgetsHeadersWithinTheDelay(t *testing.T) {
+	f := newChain(t, oldSet).connectFollowed("meridian-1", hubSet)
+	f.changeClient(func(client *ibctm.ClientState) { client.TrustingPeriod = followDelay * time.Second })
+	require.ErrorContains(t, f.try(plan(t, f.terms(), types.Rules{})), "trusting period")
+}
+
+func TestAForkThatIsReportedLateMovesNoMoreSeats(t *testing.T) {
+	f := followingFounders(t)
+	honest := f.bonded
+	f.bonded = powers{"hub/a": 100, "hub/b": 100, "hub/c": 100, "hub/d": 50, "hub/e": 50, "hub/thief": 1000}
+	f.do(f.setProof())
+	f.optIn("thief")
+	f.run("thief")
+	f.blocks(followDelay + followStep)
+	taken := f.seat("thief")
+	require.Positive(t, taken)
+	for _, frozen := range []clienttypes.Height{ibctm.FrozenHeight, clienttypes.ZeroHeight()} {
+		f.changeClient(func(client *ibctm.ClientState) { client.FrozenHeight = frozen })
+		f.steps(10)
+		require.Equal(t, taken, f.seat("thief"))
+	}
+
+	f.bonded = honest
+	f.do(f.setProof())
+	f.steps(15)
+	f.requireSeats(founded)
+}

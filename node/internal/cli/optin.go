@@ -144,12 +144,16 @@ func (o optIn) messages(ctx context.Context) ([]sdk.Msg, error) {
 		details := strings.ReplaceAll(strings.TrimSpace(record.Description.Details+" "+tag), "'", `'\''`)
 		return nil, fmt.Errorf("the validator's details lack this listing's tag: on %s, run `tx staking edit-validator --details '%s'`", o.provider.ID(), details)
 	case slices.ContainsFunc(plan.OptIns, func(known followtypes.OptIn) bool {
-		return known.Newest().GetTag() == tag && bytes.Equal(known.Newest().KeyHash, record.KeyHash())
+		return !known.Outdated && known.Newest().GetTag() == tag && bytes.Equal(known.Newest().KeyHash, record.KeyHash())
 	}):
 		return nil, nil
 	}
+	stake, err := proof.Staked()
+	if err != nil {
+		return nil, fmt.Errorf("--provider-rpc: %w", err)
+	}
 	msgs, err := held.Updates(ctx, o.provider, tip, ibcclient.Bisect, o.payer)
-	if err == nil && !plan.Provider.Has(record.KeyHash()) {
+	if err == nil && !plan.Provider.Admits(record.KeyHash(), stake) {
 		var set sdk.Msg
 		set, err = o.setWith(ctx, prover, plan, record)
 		msgs = append(msgs, set)

@@ -16,6 +16,7 @@ const (
 	// ProviderStore names the store, on the provider, that holds each [RecordKey].
 	ProviderStore = "staking"
 	recordPrefix  = 0x21
+	stakePrefix   = 0x11
 	// StakedPowerKey is where that store has the total power of the bonded validators.
 	StakedPowerKey = "\x12"
 )
@@ -30,7 +31,12 @@ func OperatorBytes(operator string) ([]byte, error) {
 }
 
 // RecordKey is where the provider's staking module keeps an operator's validator.
-func RecordKey(operator string) ([]byte, error) {
+func RecordKey(operator string) ([]byte, error) { return operatorKey(recordPrefix, operator) }
+
+// StakeKey is where it keeps the power of an operator that is bonded.
+func StakeKey(operator string) ([]byte, error) { return operatorKey(stakePrefix, operator) }
+
+func operatorKey(prefix byte, operator string) ([]byte, error) {
 	raw, err := OperatorBytes(operator)
-	return append([]byte{recordPrefix, byte(len(raw))}, raw...), err
+	return append([]byte{prefix, byte(len(raw))}, raw...), err
 }

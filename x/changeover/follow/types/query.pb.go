@@ -273,7 +273,7 @@ type OptIn struct {
 	Standing      Standing      `protobuf:"varint,5,opt,name=standing,proto3,enum=changeover.follow.v1.Standing" json:"standing,omitempty"`
 	ProviderPower int64         `protobuf:"varint,6,opt,name=provider_power,json=providerPower,proto3" json:"provider_power,omitempty"`
 	SeatPower     int64         `protobuf:"varint,7,opt,name=seat_power,json=seatPower,proto3" json:"seat_power,omitempty"`
-	// It must be proven again, since its key on the provider could have changed hands before the newest set.
+	// It must be proven again, since its key on the provider could have changed hands before the newest set, or has outgrown its stake there.
 	Outdated bool `protobuf:"varint,8,opt,name=outdated,proto3" json:"outdated,omitempty"`
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/cometbft/cometbft/crypto/merkle"
 	"github.com/cometbft/cometbft/crypto/tmhash"
 	cmttypes "github.com/cometbft/cometbft/types"
+	gogotypes "github.com/cosmos/gogoproto/types"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/handoff"
@@ -105,10 +106,27 @@ func (s *ProvenSet) Total() (total int64) {
 // Newest is the set that was last proven, whether it counts or not. It is nil if there is none.
 func (p Provider) Newest() *ProvenSet { return cmp.Or(p.Waiting, p.Refused, p.Set) }
 
-// Has reports whether a key is in any set that counts or yet may, so that its operator may opt in.
-func (p Provider) Has(keyHash []byte) bool {
-	in := func(s *ProvenSet) bool { return !s.GetUnstaked() && s.PowerOf(keyHash) > 0 }
+// Has reports whether a key is in any set that counts or yet may.
+func (p Provider) Has(keyHash []byte) bool { return p.Admits(keyHash, handoff.MaxPower) }
+
+// Admits reports whether an operator with this stake may opt in under a key: some such set has the key, and the stake backs it there.
+func (p Provider) Admits(keyHash []byte, stake int64) bool {
+	in := func(s *ProvenSet) bool {
+		return !s.GetUnstaked() && s.PowerOf(keyHash) > 0 && s.IsBacked(keyHash, stake)
+	}
 	return in(p.Set) || in(p.Waiting) || in(p.Refused)
+}
+
+// IsBacked reports whether a stake accounts for a key's power. Staking lets anyone register any key, so the key alone
+// says nothing if the provider seats it by other means. A tenth is let pass, or each delegation would need a new proof.
+func (s *ProvenSet) IsBacked(keyHash []byte, stake int64) bool {
+	return s.PowerOf(keyHash)-stake/10 <= stake
+}
+
+// Staked reads the operator's power.
+func (m *MsgProveOptIn) Staked() (stake int64, _ error) {
+	err := gogotypes.StdInt64Unmarshal(&stake, m.Stake)
+	return stake, err
 }
 
 // KeyHash identifies the validator's consensus key.

@@ -9,6 +9,7 @@ import (
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 
+	"example.org/changeover/internal/proofspecs"
 	"example.org/changeover/x/changeover/follow/types"
 	changeover "example.org/changeover/x/changeover/types"
 )
@@ -30,16 +31,47 @@ func (k *Keeper) trustingPeriod(ctx sdk.Context, clientID string) time.Duration 
 // cutOff says why a client can prove nothing about a chain, or is empty. Governance
 // can recover a client with one of any other chain, so the chain id is checked each time.
 func (k *Keeper) cutOff(ctx sdk.Context, clientID, chainID string) string {
-	switch client := k.client(ctx, clientID); {
+	client := k.client(ctx, clientID)
+	switch {
 	case client == nil:
 		return fmt.Sprintf("this chain has no 07-tendermint client %s", clientID)
 	case client.ChainId != chainID:
 		return fmt.Sprintf("%s is a client of %s, and the plan names %s", clientID, client.ChainId, chainID)
 	}
+	if err := proofspecs.Check(clientID, client.ProofSpecs); err != nil {
+		return err.Error()
+	}
 	if status := k.clients.GetClientStatus(ctx, clientID); status != exported.Active {
 		return fmt.Sprintf("the client of %s, %s, is not active but %s", chainID, clientID, status)
 	}
 	return ""
+}
+
+// shortened says why a client that is otherwise sound proves nothing, or is empty. Any header can prove an upgrade of the client
+// that shortens its trusting period. A forger could so expire the true headers, from which its own would be refuted.
+func (k *Keeper) shortened(ctx sdk.Context, provider types.Provider) string {
+	if now := k.trustingPeriod(ctx, provider.ClientId); now < provider.TrustingPeriod {
+		return fmt.Sprintf("an upgrade has cut the trusting period of %s from %s to %s, so a forgery might go unreported: pass a plan that names another client",
+			provider.ClientId, provider.TrustingPeriod, now)
+	}
+	return ""
+}
+
+// noteTrustingPeriod forgets it while the client is frozen or expired, since only governance can revive that, and may choose another.
+func (k *Keeper) noteTrustingPeriod(ctx sdk.Context, p *proofs) error {
+	switch {
+	case p.TrustingPeriod == 0 && p.cutOff == "":
+		p.TrustingPeriod = k.trustingPeriod(ctx, p.ClientId)
+	case p.TrustingPeriod > 0 && p.cutOff != "" && isLost(k.clients.GetClientStatus(ctx, p.ClientId)):
+		p.TrustingPeriod = 0
+	default:
+		return nil
+	}
+	return k.providers.Set(ctx, p.id, p.Provider)
+}
+
+func isLost(status exported.Status) bool {
+	return status == exported.Frozen || status == exported.Expired
 }
 
 // header is one of the provider's that a proof may name.
@@ -61,6 +93,9 @@ func (k *Keeper) header(ctx sdk.Context, clientID string, height uint64) (h head
 	h.id = providerOf(terms)
 	if h.provider, err = k.providers.Get(ctx, h.id); err != nil {
 		return h, err
+	}
+	if reason := k.shortened(ctx, h.provider); reason != "" {
+		return h, types.ErrCutOff.Wrap(reason)
 	}
 	h.height = clienttypes.NewHeight(clienttypes.ParseChainID(terms.ChainId), height)
 	state, _ := k.clients.GetClientConsensusState(ctx, clientID, h.height)

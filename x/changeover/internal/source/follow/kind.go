@@ -37,9 +37,13 @@ func (k *Keeper) Prepare(ctx sdk.Context, planned changeover.Terms) error {
 	if reason := k.cutOff(ctx, terms.ClientId, terms.ChainId); reason != "" {
 		return changeover.ErrInvalidPlan.Wrap(reason)
 	}
+	trusted := k.trustingPeriod(ctx, terms.ClientId)
+	if trusted <= terms.Delay {
+		return changeover.ErrInvalidPlan.Wrapf("the trusting period of %s, %s, must be longer than the delay, or a forgery could not be reported", terms.ClientId, trusted)
+	}
 	known, err := k.providers.Has(ctx, providerOf(terms))
 	if err == nil && !known {
-		err = k.providers.Set(ctx, providerOf(terms), types.Provider{ClientId: terms.ClientId, ChainId: terms.ChainId, ProveAfter: ctx.BlockTime()})
+		err = k.providers.Set(ctx, providerOf(terms), types.Provider{ClientId: terms.ClientId, ChainId: terms.ChainId, ProveAfter: ctx.BlockTime(), TrustingPeriod: trusted})
 	}
 	if err != nil {
 		return err

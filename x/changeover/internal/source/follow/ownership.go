@@ -17,11 +17,14 @@ type ownership struct {
 	current types.Entry
 }
 
-// holds is true of any opt-out.
+// holds also asks that the entry's stake backs its key. It is true of any opt-out.
 func (o ownership) holds(entry types.Entry, set *types.ProvenSet) bool {
 	near := func(bonded time.Time) bool { return set.Time.Sub(bonded).Abs() <= o.trusted }
-	return entry.Tag == "" || set == nil || near(entry.Time) ||
-		bytes.Equal(entry.KeyHash, o.current.KeyHash) && o.set.PowerOf(entry.KeyHash) > 0 && near(o.set.Time)
+	if entry.Tag == "" || set == nil {
+		return true
+	}
+	owned := near(entry.Time) || bytes.Equal(entry.KeyHash, o.current.KeyHash) && o.set.PowerOf(entry.KeyHash) > 0 && near(o.set.Time)
+	return owned && set.IsBacked(entry.KeyHash, entry.Stake)
 }
 
 // outdated reports whether an entry is too old for a set, and so for every later one.

@@ -99,6 +99,12 @@ func (k *Keeper) ProveOptIn(goCtx context.Context, msg *types.MsgProveOptIn) (*t
 		if stakingtypes.BondStatus(record.Status) != stakingtypes.Bonded {
 			return nil, types.ErrNotMember.Wrapf("%s is not bonded", entry.Operator)
 		}
+		if entry.Stake, err = k.verifyStake(ctx, h, entry.Operator, msg); err != nil {
+			return nil, types.ErrFalseProof.Wrapf("the stake of %s: %s", entry.Operator, err)
+		}
+		if !h.provider.Admits(entry.KeyHash, entry.Stake) {
+			return nil, types.ErrNotMember.Wrapf("%s has a stake of %d, and each proven set gives its key more power than that", entry.Operator, entry.Stake)
+		}
 		if err := k.checkListing(ctx, h.provider, entry.Operator, msg.Listing); err != nil {
 			return nil, types.ErrInvalidListing.Wrap(err.Error())
 		}
@@ -121,6 +127,20 @@ func (k *Keeper) verifyRecord(ctx sdk.Context, h header, msg *types.MsgProveOptI
 	// An address may be written in capitals, and is then stored so.
 	record.OperatorAddress = strings.ToLower(record.OperatorAddress)
 	return record, k.verifyStored(ctx, h, key, msg.Record, msg.Proof)
+}
+
+func (k *Keeper) verifyStake(ctx sdk.Context, h header, operator string, msg *types.MsgProveOptIn) (int64, error) {
+	if len(msg.StakeProof) == 0 {
+		return 0, errors.New("it has no proof, as from a courier or a command of 0.2.0: use a later one")
+	}
+	key, err := types.StakeKey(operator)
+	if err != nil {
+		return 0, err
+	}
+	if err := k.verifyStored(ctx, h, key, msg.Stake, msg.StakeProof); err != nil {
+		return 0, err
+	}
+	return msg.Staked()
 }
 
 // checkEntry holds an entry against the operator's last, which is zero if there is none, and against the tags of its record.

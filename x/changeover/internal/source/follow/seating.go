@@ -31,7 +31,7 @@ func (k *Keeper) Attend(ctx sdk.Context, attendance changeover.Attendance) error
 		if err != nil {
 			return err
 		}
-		if err := k.endWaits(ctx, p, sharing); err != nil {
+		if err := errors.Join(k.noteTrustingPeriod(ctx, p), k.endWaits(ctx, p, sharing)); err != nil {
 			return err
 		}
 		for _, seating := range sharing {
@@ -54,7 +54,10 @@ func (k *Keeper) seat(ctx sdk.Context, s types.Seating, p *proofs, attendance ch
 		return err
 	}
 	if candidates = candidates.Without(barred); s.InPower {
-		if seats, err = k.move(ctx, s.Terms.Rules(), seats, rollOf(ctx, attendance, candidates, barred)); err != nil {
+		roll := rollOf(ctx, attendance, candidates, barred)
+		// A set from before the client was cut off may be the forgery that did it, so no step is taken towards one.
+		roll.Held = roll.Held || p.CutOff || p.Set != nil && !p.Set.Proven.Time.After(p.ProveAfter)
+		if seats, err = k.move(ctx, s.Terms.Rules(), seats, roll); err != nil {
 			return err
 		}
 	} else {

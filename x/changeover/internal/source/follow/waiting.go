@@ -32,6 +32,7 @@ func (k *Keeper) proofsOf(ctx sdk.Context, terms types.Terms) (p *proofs, err er
 	if p.Provider, err = k.providers.Get(ctx, p.id); err != nil {
 		return nil, err
 	}
+	p.cutOff = cmp.Or(p.cutOff, k.shortened(ctx, p.Provider))
 	p.waiting, err = entriesOf(ctx, k.waiting, p.id)
 	return p, err
 }
@@ -55,22 +56,27 @@ func (k *Keeper) endWaits(ctx sdk.Context, p *proofs, seatings []types.Seating) 
 		return nil
 	}
 	rules := seatings[0].Terms.Rules()
-	var ripe []types.Entry
+	var ripe, unripe []types.Entry
 	var due, fresh bool
 	for _, entry := range p.waiting {
 		if rules.Waited(handoff.BlockInfo(entry.Proven), now(ctx)) {
 			ripe, due = append(ripe, entry), due || !entry.Refused
+		} else {
+			unripe = append(unripe, entry)
 		}
 		fresh = fresh || entry.Proven.Height >= ctx.BlockHeight()-1 // a chain's first block takes no attendance
 	}
-	if p.Waiting != nil && rules.Waited(handoff.BlockInfo(p.Waiting.Proven), now(ctx)) {
-		p.Refused, p.Waiting, due = p.Waiting, nil, true // until it is found to leave enough
-	}
-	if !due && !fresh {
+	setIsRipe := p.Waiting != nil && rules.Waited(handoff.BlockInfo(p.Waiting.Proven), now(ctx))
+	if !due && !fresh && !setIsRipe {
 		return nil
 	}
-	if err := k.readEntries(ctx, p); err != nil || !due {
+	if err := k.readEntries(ctx, p); err != nil {
 		return err
+	}
+	if setIsRipe && !p.awaitsRenewals(unripe) {
+		p.Refused, p.Waiting = p.Waiting, nil // until it is found to leave enough
+	} else if !due {
+		return nil
 	}
 	bars, err := k.bars(ctx)
 	if err != nil {
@@ -82,6 +88,15 @@ func (k *Keeper) endWaits(ctx sdk.Context, p *proofs, seatings []types.Seating) 
 		err = ctx.EventManager().EmitTypedEvent(&types.EventSetApplied{ChainId: p.ChainId, Height: p.Set.Height})
 	}
 	return errors.Join(err, k.saveApplied(ctx, p, before, ripe, refused))
+}
+
+// awaitsRenewals reports whether the set that has waited would drop an entry which has been proven again meanwhile.
+// Only proofs from within the set's own delay are waited for, so nobody can put it off by more than another.
+func (p *proofs) awaitsRenewals(unripe []types.Entry) bool {
+	return slices.ContainsFunc(unripe, func(renewal types.Entry) bool {
+		owned := p.ownership(renewal.Operator)
+		return renewal.Proven.Time.Sub(p.Waiting.Proven.Time) <= p.delay && owned.outdated(owned.current, p.Waiting)
+	})
 }
 
 // discard notes that the client has been cut off, or recovered. A recovered client still has any forged header, so only later ones will do.

@@ -8,7 +8,9 @@ import (
 	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
+	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 
+	"example.org/changeover/internal/proofspecs"
 	"example.org/changeover/x/changeover/provider/types"
 	changeover "example.org/changeover/x/changeover/types"
 )
@@ -85,6 +87,12 @@ func (k *Keeper) checkConnection(ctx sdk.Context, terms types.Terms) (clientID s
 	}
 	if status := k.ibc.ClientKeeper.GetClientStatus(ctx, connection.ClientId); status != exported.Active {
 		return "", changeover.ErrInvalidPlan.Wrapf("the client of the provider, %s, is %s", connection.ClientId, status)
+	}
+	state, _ := k.ibc.ClientKeeper.GetClientState(ctx, connection.ClientId)
+	if client, hasSpecs := state.(*ibctm.ClientState); hasSpecs {
+		if err := proofspecs.Check(connection.ClientId, client.ProofSpecs); err != nil {
+			return "", changeover.ErrInvalidPlan.Wrap(err.Error())
+		}
 	}
 	channel, found := k.ibc.ChannelKeeper.GetChannel(ctx, transfertypes.PortID, terms.TransferChannelId)
 	if !found || channel.State != channeltypes.OPEN || !slices.Equal(channel.ConnectionHops, []string{terms.ConnectionId}) {
