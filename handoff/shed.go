@@ -17,7 +17,8 @@ type Shedding struct {
 	// Shed is who was left out until now, whether offered or not.
 	Shed AddressSet
 	// Allowance limits new shedding, which concentrates power in those who
-	// remain. The power of those already shed counts against it.
+	// remain. The power of those already shed counts against it. It shrinks with
+	// the offer, or stake that leaves would make room for more.
 	Allowance int64
 }
 
@@ -36,7 +37,31 @@ func (s Shedding) Next(rules Rules, phase Phase, view View) AddressSet {
 		return shed
 	}
 	silent := view.sheddable(rules)
-	return shedLargest(s.Offered.Only(silent).Without(shed).Without(heard), s.Allowance-s.Offered.Only(shed).Total(), shed)
+	allowance := min(s.Allowance, rules.ShedCap.Of(s.Offered.Total()))
+	return shedLargest(s.Offered.Only(silent).Without(shed).Without(heard), allowance-s.Offered.Only(shed).Total(), shed)
+}
+
+// Seats is the set that follows the one that is seated: the offer, without those who are shed from now on.
+//
+// Stake that leaves the seated makes the shed a larger part of the offer, until a few would sign for all. So the
+// seats never shrink below what the cap leaves of the offer. The shed fill what is lacking, and no more, since
+// they may be dead: their whole seats could stall the chain as soon as one coin was withdrawn.
+func (s Shedding) Seats(rules Rules, seated Set, shed AddressSet) Set {
+	seats := s.Offered.Without(shed)
+	if len(shed) == 0 {
+		return seats
+	}
+	kept := seated.Total() - seated.Only(shed).Without(s.Shed).Total()
+	least := min(kept, s.Offered.Total()-rules.ShedCap.Of(s.Offered.Total()))
+	for _, m := range largestFirst(s.Offered.Only(shed)) {
+		lacking := least - seats.Total()
+		if lacking <= 0 {
+			break
+		}
+		m.Power = min(m.Power, lacking)
+		seats = NewSet(append(seats, m)...)
+	}
+	return seats
 }
 
 // InsteadOfStalling says who is left out of an update whose hold has run out, so that it has a live quorum. They are
@@ -51,7 +76,7 @@ func (s Shedding) InsteadOfStalling(rules Rules, view View, live AddressSet) Add
 	silent := view.sheddable(rules)
 	candidates := view.Old.Only(wanted.Addresses()).Only(silent).Without(view.Heartbeats.Ready()).Without(live)
 	already := s.Offered.Only(s.Shed).Total()
-	shed := shedLargest(candidates, rules.ShedCap.Of(view.Old.Total()+already)-already, s.Shed)
+	shed := shedLargest(candidates, rules.ShedCap.Of(min(view.Old.Without(s.Shed).Total()+already, s.Offered.Total()))-already, s.Shed)
 	if !s.Offered.Without(shed).HasQuorum(live) {
 		return s.Shed
 	}
@@ -71,11 +96,15 @@ func (r Rules) shedWindow() window { return window{shedAfterBlocks, r.ShedAfter}
 func shedLargest(candidates Set, left int64, already AddressSet) AddressSet {
 	shed := AddressSet{}
 	maps.Copy(shed, already)
-	for _, m := range slices.SortedStableFunc(slices.Values(candidates), func(a, b Member) int { return cmp.Compare(b.Power, a.Power) }) {
+	for _, m := range largestFirst(candidates) {
 		if m.Power <= left {
 			shed[m.Address] = true
 			left -= m.Power
 		}
 	}
 	return shed
+}
+
+func largestFirst(set Set) []Member {
+	return slices.SortedStableFunc(slices.Values(set), func(a, b Member) int { return cmp.Compare(b.Power, a.Power) })
 }

@@ -1,6 +1,7 @@
 package handoff_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,5 +37,42 @@ func TestShedding(t *testing.T) {
 				Now: at(1000), Silences: each(at(1000-c.silentFor), c.silent...), Heartbeats: each(at(998), c.heartbeats...), Leaving: addresses(c.leaving...),
 			}))
 		})
+	}
+}
+
+// Validators give notice and return, and stake comes and goes, in any order.
+func TestSheddingKeepsWithinItsCapWhileStakeMoves(t *testing.T) {
+	for seed := range uint64(500) {
+		draws, rules := rand.New(rand.NewPCG(seed, 0)), defaults
+		rules.ShedCap = handoff.Fraction{Numerator: 1, Denominator: 2 + draws.Int64N(4)}
+		powers := make([]int64, 8)
+		for n := range powers {
+			powers[n] = 1 + draws.Int64N(1000)
+		}
+		s := handoff.Shedding{Offered: set(powers...)}
+		seats, least := s.Offered, s.Offered.Total()
+		s.Allowance = rules.ShedCap.Of(least)
+		for step := range 60 {
+			view := handoff.View{Now: at(1000), Old: seats, Leaving: addresses(draws.IntN(8), draws.IntN(8)), Heartbeats: each(at(999), draws.IntN(24))}
+			m := s.Offered[draws.IntN(len(s.Offered))]
+			if m.Power = []int64{0, 1 + m.Power/2, 1 + m.Power/10, m.Power, m.Power + 100}[draws.IntN(5)]; m.Power > 0 || len(s.Offered) > 1 {
+				s.Offered = s.Offered.Apply([]handoff.Member{m})
+			}
+			before, most := s.Shed, rules.ShedCap.Of(s.Offered.Total())
+			if s.Shed = s.Next(rules, handoff.AwaitingReadiness, view); len(s.Offered.Only(s.Shed).Without(before)) > 0 {
+				require.LessOrEqual(t, s.Offered.Only(s.Shed).Total(), min(most, s.Allowance), "seed %d, step %d", seed, step)
+			}
+			s.Shed = s.InsteadOfStalling(rules, view, s.Offered.Without(view.Leaving).Addresses())
+
+			seats, least = handoff.Shedding{Offered: s.Offered, Shed: before}.Seats(rules, seats, s.Shed), min(least, s.Offered.Total())
+			require.NoError(t, seats.Validate())
+			require.GreaterOrEqual(t, seats.Total(), least-rules.ShedCap.Of(least), "seed %d, step %d", seed, step)
+			require.Equal(t, s.Offered.Without(s.Shed), seats.Without(s.Shed))
+			for _, filled := range seats.Only(s.Shed) {
+				offered, _ := s.Offered.Find(filled.Address)
+				require.LessOrEqual(t, filled.Power, offered.Power)
+				require.LessOrEqual(t, seats.Total(), s.Offered.Total()-most, "the shed fill no more than is lacking")
+			}
+		}
 	}
 }

@@ -117,6 +117,10 @@ func TestTheHomesOfEachReleaseOpenWholeAndGoOn(t *testing.T) {
 			}
 			for _, p := range nodes {
 				mark := p.path("data", "format.json")
+				if release == releases.Third { // which has this format, and nothing to migrate
+					require.FileExists(t, mark)
+					continue
+				}
 				require.NoFileExists(t, mark)
 				start(p)
 				for deadline := time.Now().Add(patience); !exists(mark); time.Sleep(100 * time.Microsecond) {

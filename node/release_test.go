@@ -21,7 +21,11 @@ func TestAReleasedNetworkUpgradesWithAPlanPendingAndChangesHands(t *testing.T) {
 	t.Parallel()
 	for _, release := range releases.All {
 		t.Run(release.String(), func(t *testing.T) {
-			upgradePath{name: larkspur.UpgradeName, from: release.Daemon(t), shedAfter: 10 * time.Second}.takeWithAPlanPending(t)
+			shedAfter := 10 * time.Minute
+			if release == releases.First || release == releases.Second {
+				shedAfter = 10 * time.Second
+			}
+			upgradePath{name: larkspur.UpgradeName, from: release.Daemon(t), shedAfter: shedAfter}.takeWithAPlanPending(t)
 		})
 	}
 }

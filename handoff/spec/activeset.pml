@@ -13,6 +13,8 @@
 #define CAP_ONLY_NEW    7 /* the allowance limits new shedding, and brings nobody back */
 #define SHED_UNOFFERED  8 /* a validator stays shed while its source does not offer it */
 #define NOTICE_ONCE     9 /* a notice of leaving is refused once a later heartbeat has undone it */
+#define CAP_OF_PRESENT 10 /* new shedding is within the cap of the stake that is left, too */
+#define SHED_FILL      11 /* the shed fill what the seats would lack once stake has left them */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -38,32 +40,47 @@ byte  carriedDecided, carriedSent, carriedPlan;
 byte  received, version;                /* on the chain: packets, and the set that it has */
 bool  proven;
 
-/* ---- Three validators, whom the provider's sets have too. The others never miss a block, and have 4 between them. ---- */
+/* ---- Three validators, whom the provider's sets have too. The others never miss a block, and begin with 4 between them. ---- */
 
 #define ALL 7
 #define Power(set) (((set) & 1) * stake + (((set) >> 1) & 1) + (((set) >> 2) & 1))
 
 byte  stake = 1;                        /* the first one's power, which a delegation raises */
+byte  others = 4;                       /* which is withdrawn by halves, in runs with no epoch, for fewer states */
 byte  offered = ALL, activeSet = ALL, shed, allowance;
+byte  seats = 7;                        /* the power of the active set, with what the shed fill */
 bool  noticeSent, noticeUndone;         /* the second one's. Anyone may hold it back, and send it again. */
 
 /* What the properties watch. */
 byte  atApproval, atSwap;               /* the provider's set at the last approval, and the set swapped in */
 byte  unheard;                          /* shed, and with no heartbeat since */
-bool  replayed, atRest;
+byte  leastStake = 7;
+bool  replayed, atRest, overCap;
 
-/* Shedding.Next, and Keeper.activate */
+#define Stake     (others + Power(offered))
+#define Min(a, b) ((a) < (b) -> (a) : (b))
+
+/* Shedding.Next and Seats, and Keeper.activate */
 inline activate() {
 	shed = (RULE(SHED_UNOFFERED) -> shed : shed & offered);
 	shed = (RULE(CAP_ONLY_NEW) || Power(shed & offered) <= allowance -> shed : shed & (shed - 1));
-	activeSet = offered & ~shed
+	activeSet = offered & ~shed;
+	seats = Min(seats, Stake - Stake / 3);
+	seats = (RULE(SHED_FILL) && seats > others + Power(activeSet) -> seats : others + Power(activeSet));
+	leastStake = Min(leastStake, Stake)
 }
 
-#define MayShed(v) (phase == Pending && (activeSet & v) && Power((shed | v) & offered) <= allowance)
+inline shedOne(v) {
+	seats = seats - Power(v); shed = shed | v; unheard = unheard | v;
+	overCap = overCap || Power(shed & offered) > Stake / 3;
+	activate()
+}
+
+#define MayShed(v) (phase == Pending && (activeSet & v) && Power((shed | v) & offered) <= (RULE(CAP_OF_PRESENT) -> Min(allowance, Stake / 3) : allowance))
 
 #define Validator(v) \
 	:: atomic { MayShed(v) && !(silenced & v) -> \
-		silenced = silenced | v; shed = shed | v; unheard = unheard | v; activate() } \
+		silenced = silenced | v; shedOne(v) } \
 	:: atomic { (shed & offered & v) -> shed = shed & ~v; unheard = unheard & ~v; \
 		noticeUndone = noticeUndone || v == 2 && noticeSent; activate() } /* a heartbeat */
 
@@ -79,7 +96,7 @@ active proctype world() {
 	/* Keeper.Plan. Its allowance is a third, or nothing. */
 	:: atomic { plans < PLANS && (phase == Idle || phase == Cancelled) ->
 		if
-		:: allowance = (4 + Power(offered)) / 3
+		:: allowance = Stake / 3
 		:: allowance = 0
 		fi;
 		plans++; phase = Pending; atApproval = decided; proven = proven && !RULE(PROOF_PER_PLAN); activate() }
@@ -87,7 +104,7 @@ active proctype world() {
 	:: atomic { phase == Pending && !channelOpen -> channelOpen = true }
 
 	/* An epoch may change the set or not. The provider sends its queue only then, and only on an open channel. */
-	:: atomic { epochs < EPOCHS ->
+	:: atomic { epochs < EPOCHS && others == 4 ->
 		if
 		:: decided++
 		:: skip
@@ -108,15 +125,16 @@ active proctype world() {
 	:: atomic { phase == Pending && channelOpen && (proven || !RULE(PROVE_NEWEST)) ->
 		phase = Swapped; atSwap = version; shed = 0; unheard = 0; activate();
 		if /* and the next block may pass one over */
-		:: shed = 4; unheard = 4; activate()
+		:: shedOne(4)
 		:: skip
 		fi }
 
 	Validator(1) Validator(2) Validator(4)
 	:: atomic { phase == Pending && !noticeSent -> noticeSent = true }
 	:: atomic { MayShed(2) && noticeSent && (!RULE(NOTICE_ONCE) || !noticeUndone) ->
-		replayed = noticeUndone; shed = shed | 2; unheard = unheard | 2; activate() }
+		replayed = noticeUndone; shedOne(2) }
 	:: atomic { stake < 3 -> stake++; activate() }
+	:: atomic { others > 1 && epochs == 0 -> others = others / 2; activate() }
 	:: atomic { !jailed -> jailed = true; offered = ALL & ~1; activate() }
 	:: atomic { offered != ALL -> offered = ALL; activate() }
 
@@ -130,9 +148,10 @@ active proctype world() {
 #define the_swap_is_made     (!atRest || phase == Swapped)
 #define shed_until_heard     ((activeSet & unheard) == 0)
 #define a_notice_counts_once (!replayed)
+#define shed_within_the_cap  (!overCap && seats >= leastStake - leastStake / 3)
 
 #ifndef PROPERTY
-#define PROPERTY (never_a_replaced_set && the_swap_is_made && shed_until_heard && a_notice_counts_once)
+#define PROPERTY (never_a_replaced_set && the_swap_is_made && shed_until_heard && a_notice_counts_once && shed_within_the_cap)
 #endif
 
 never { do :: assert(PROPERTY) od }

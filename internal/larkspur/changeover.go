@@ -11,8 +11,8 @@ import (
 	"example.org/changeover/x/changeover/wiring/withfollow"
 )
 
-// UpgradeName is the software upgrade by which a network of version 0.1.0 comes to this one.
-const UpgradeName = "v0.2.0"
+// UpgradeName is the software upgrade by which a network of any earlier version comes to this one.
+const UpgradeName = "v0.3.0"
 
 // installChangeover is all that lets the chain change hands. Everything before it is an ordinary application.
 func (app *App) installChangeover(configurator module.Configurator) (err error) {
@@ -25,8 +25,8 @@ func (app *App) installChangeover(configurator module.Configurator) (err error) 
 
 		Provider: app.provider(), Sources: []wiring.Extension{withfollow.Source(app.IBCKeeper)},
 	})
-	// The second is for a network that comes from an earlier SDK.
-	for _, name := range []string{UpgradeName, cosmos.Family} {
+	// x/upgrade stops a program that lacks the last upgrade that was applied. The third is for a network that comes from an earlier SDK.
+	for _, name := range []string{UpgradeName, "v0.2.0", cosmos.Family} {
 		app.UpgradeKeeper.SetUpgradeHandler(name, func(ctx context.Context, _ upgradetypes.Plan, from module.VersionMap) (module.VersionMap, error) {
 			return app.Modules.RunMigrations(ctx, configurator, from)
 		})

@@ -14,17 +14,18 @@ import (
 	"testing"
 )
 
-// A Release is the commit of a released version. Both of these call themselves 0.1.0.
+// A Release is the commit of a released version. The first two call themselves 0.1.0, and the third 0.2.0.
 type Release string
 
 // The releases, oldest first.
 const (
 	First  Release = "cd809662dc88607f2d19a0bf11b24f5cd32bc06e"
 	Second Release = "f0600936dccc2cf10840f7d0109eccad08b9549b"
+	Third  Release = "d4857e1eb3675bebcf2207b36c0e400eaff47fb6"
 )
 
 // All lists the releases, oldest first.
-var All = []Release{First, Second}
+var All = []Release{First, Second, Third}
 
 // String returns the short hash, which suits a subtest's name.
 func (r Release) String() string { return string(r[:7]) }

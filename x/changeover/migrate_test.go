@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur"
+	followtypes "example.org/changeover/x/changeover/follow/types"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -35,26 +36,75 @@ func (c *chain) upgrade() {
 	c.block()
 }
 
+// asOfVersion2 leaves it as 0.2.0 would have.
+func (c *chain) asOfVersion2() {
+	c.moduleStore().Set(versionKey, sdk.Uint64ToBigEndian(2))
+	require.NoError(c, c.app.UpgradeKeeper.SetModuleVersionMap(c.state(), module.VersionMap{types.ModuleName: 2}))
+}
+
+var earlierVersions = []func(*chain){(*chain).asOfVersion1, (*chain).asOfVersion2}
+
 func TestAnUpgradeMigratesWithAPlanPending(t *testing.T) {
-	c := newChain(t, oldSet)
-	c.do(plan(t, listOf(listedSet), types.Rules{}))
-	c.block()
-	c.asOfVersion1()
-	c.upgrade()
-	versions, err := c.app.UpgradeKeeper.GetModuleVersionMap(c.state())
-	require.NoError(t, err)
-	require.EqualValues(t, 2, versions[types.ModuleName])
-	require.Equal(t, sdk.Uint64ToBigEndian(2), c.moduleStore().Get(versionKey))
-	c.complete(listedSet)
+	for _, rewind := range earlierVersions {
+		c := newChain(t, oldSet)
+		c.do(plan(t, listOf(listedSet), types.Rules{}))
+		c.block()
+		rewind(c)
+		c.upgrade()
+		versions, err := c.app.UpgradeKeeper.GetModuleVersionMap(c.state())
+		require.NoError(t, err)
+		require.EqualValues(t, 3, versions[types.ModuleName])
+		require.Equal(t, sdk.Uint64ToBigEndian(3), c.moduleStore().Get(versionKey))
+		c.complete(listedSet)
+	}
 }
 
 func TestASwapOfBinariesWithNoHandlerMigratesAndALaterHandlerChangesNothing(t *testing.T) {
+	for _, rewind := range earlierVersions {
+		c := newChain(t, oldSet)
+		rewind(c)
+		c.block()
+		require.Equal(t, sdk.Uint64ToBigEndian(3), c.moduleStore().Get(versionKey))
+		c.upgrade()
+		c.handOver(listOf(listedSet), listedSet)
+	}
+}
+
+func TestAPlanOfVersion2KeepsItsRules(t *testing.T) {
 	c := newChain(t, oldSet)
-	c.asOfVersion1()
-	c.block()
-	require.Equal(t, sdk.Uint64ToBigEndian(2), c.moduleStore().Get(versionKey))
+	c.do(plan(t, listOf(listedSet), shedSoon))
+	c.asOfVersion2()
 	c.upgrade()
-	c.handOver(listOf(listedSet), listedSet)
+	require.Equal(t, shedSoon.ShedAfter, c.status().Changeover.Plan.Rules.ShedAfter)
+}
+
+func TestAFollowerOfVersion2KeepsItsSeatsWhileItsStakesAreProven(t *testing.T) {
+	const entriesPrefix = 71
+	f := followingFounders(t)
+	entries, stored := map[string]followtypes.Entry{}, storetypes.KVStorePrefixIterator(f.moduleStore(), []byte{entriesPrefix})
+	for ; stored.Valid(); stored.Next() {
+		var entry followtypes.Entry
+		f.app.Codec.MustUnmarshal(stored.Value(), &entry)
+		entries[string(stored.Key())] = entry
+	}
+	require.NoError(t, stored.Close())
+	for key, entry := range entries {
+		entry.Stake = 0
+		f.moduleStore().Set([]byte(key), f.app.Codec.MustMarshal(&entry))
+	}
+	f.asOfVersion2()
+	f.upgrade()
+
+	set := f.setProof()
+	f.do(set)
+	f.block()
+	require.ElementsMatch(t, founders, f.proveOutdated())
+	for range followDelay + followStep {
+		f.block()
+		f.requireSeats(founded)
+		require.Empty(t, f.status().Alarm)
+	}
+	require.Equal(t, set.Height, f.followed()[0].Provider.Set.Height)
 }
 
 func TestTheStateOfALaterReleaseIsRefused(t *testing.T) {

@@ -55,8 +55,10 @@ func (AppModule) RegisterGRPCGatewayRoutes(clientCtx client.Context, mux *runtim
 func (m AppModule) RegisterServices(cfg module.Configurator) {
 	types.RegisterMsgServer(cfg.MsgServer(), m.Keeper)
 	types.RegisterQueryServer(cfg.QueryServer(), m.Keeper.Queries())
-	if err := cfg.RegisterMigration(types.ModuleName, 1, m.Keeper.Migrate); err != nil {
-		panic(err) // the module is registered twice
+	for from := uint64(1); from < types.ConsensusVersion; from++ {
+		if err := cfg.RegisterMigration(types.ModuleName, from, m.Keeper.Migrate); err != nil {
+			panic(err) // the module is registered twice
+		}
 	}
 }
 

@@ -183,3 +183,52 @@ func TestASilenceIsReportedBeforeAnyPlanAndShedsNobody(t *testing.T) {
 	c.blocks(2)
 	require.Empty(t, silent())
 }
+
+// Whoever leaves, and in whatever order, a third of the seats must be two ninths of the stake.
+func TestStakeThatLeavesMakesNoRoomUnderTheShedCap(t *testing.T) {
+	stakes := powers{"a": 320, "b": 320, "c": 110, "d": 110, "e": 100, "f": 40}
+	begin := func(t *testing.T) (*providerStore, func(string)) {
+		h := shedding(t, stakes, "a")
+		return h, func(name string) {
+			h.do(stakingtypes.NewMsgUndelegate(account(name).String(), operator(name).String(), stake(stakes[name])))
+			h.blocks(3)
+		}
+	}
+	t.Run("that of the shed", func(t *testing.T) {
+		h, withdraw := begin(t)
+		withdraw("a")
+		withdraw("b")
+		for _, name := range []string{"c", "f"} {
+			h.down[name] = true
+			h.blocks(16)
+		}
+		h.requireActive(powers{"d": 110, "e": 100, "f": 40})
+	})
+	t.Run("that of the seated", func(t *testing.T) {
+		h, withdraw := begin(t)
+		withdraw("b")
+		seats := powers{"a": 320 - 680/3, "c": 110, "d": 110, "e": 100, "f": 40}
+		h.requireActive(seats)
+
+		slashing := must(h.app.SlashingKeeper.GetParams(h.state()))
+		slashing.SignedBlocksWindow = downtimeWindow
+		require.NoError(t, h.app.SlashingKeeper.SetParams(h.state(), slashing))
+		earned := h.rewards("a")
+		h.blocks(2 * downtimeWindow)
+		require.False(t, h.validator("a").Jailed)
+		require.Equal(t, earned, h.rewards("a"))
+
+		h.replan()
+		h.block()
+		require.EqualValues(t, 680/3, h.status().Changeover.ShedAllowance)
+		h.restartFromExport()
+		h.requireSet(h.height+1, seats)
+		h.blocks(5)
+		h.requireActive(seats)
+
+		delete(h.down, "a")
+		h.beating["a"], seats["a"] = true, 320
+		h.blocks(2)
+		h.requireActive(seats)
+	})
+}

@@ -44,7 +44,7 @@ func (s situation) follow(view handoff.View, signed handoff.AddressSet) decision
 	}
 	shedding := handoff.Shedding{Offered: s.current.set, Shed: stay.shed, Allowance: s.latest.ShedAllowance}
 	shed := shedding.Next(s.latest.Rules(), handoff.Phase(s.latest.Phase), view)
-	wanted := s.current.set.Without(shed)
+	wanted := shedding.Seats(s.latest.Rules(), s.active, shed)
 	if stay.absentees, stay.held = s.reasonToHold(wanted, view, signed); stay.held != nil {
 		return stay
 	}
@@ -52,7 +52,7 @@ func (s situation) follow(view handoff.View, signed handoff.AddressSet) decision
 	if rules, holds := s.holdRules(view.Now.Height); holds && s.history.StakedAt(view.Now.Height+updateDelay, s.startedOn) && !slices.Equal(wanted, s.active) {
 		shed = handoff.Shedding{Offered: s.current.set, Shed: shed}.InsteadOfStalling(rules, view, view.Live(signed))
 	}
-	return decision{source: s.incumbent, set: s.current.set.Without(shed), shed: shed}
+	return decision{source: s.incumbent, set: shedding.Seats(s.latest.Rules(), s.active, shed), shed: shed}
 }
 
 // given is the set that CometBFT was last given.
@@ -160,7 +160,7 @@ func (s situation) activeSetAfter(given, seated handoff.Set, d decision, now han
 		Validators: types.ValidatorsOf(seated),
 		Early:      types.AddressesOf(s.earlyAfter(d, now.Height)),
 		Shed:       types.AddressesOf(d.shed),
-		ShedPower:  s.current.set.Only(d.shed).Total(),
+		ShedPower:  max(0, s.current.set.Only(d.shed).Total()-d.set.Only(d.shed).Total()),
 		Absent:     types.StoredAbsentees(d.absentees),
 	}
 	if !slices.Equal(given, seated) {

@@ -2,12 +2,11 @@ package keeper
 
 import (
 	"errors"
+	"maps"
 
-	"cosmossdk.io/core/comet"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/x/changeover/internal/voters"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -68,6 +67,12 @@ func (k *Keeper) handleLastCommit(ctx sdk.Context, history types.History) error 
 	if err != nil {
 		return err
 	}
+	activeSet, err := k.activeSet.Get(ctx)
+	if err != nil {
+		return err
+	}
+	// The shed may fill seats for which they have not asked.
+	maps.Copy(excused, votersWhere(ctx, absent).Only(types.AddressSetOf(activeSet.Shed)).Addresses())
 	staked, err := k.stakedAs(ctx, history, signed)
 	if err != nil {
 		return err
@@ -91,48 +96,6 @@ func (k *Keeper) stillInGrace(ctx sdk.Context, changeover types.Changeover) (han
 	changeover.LateValidators = types.AddressesOf(late)
 	return late, k.save(ctx, changeover.Phase, changeover)
 }
-
-// handleEvidence goes by the height of each offence and not by its key, which may be in
-// both sets. So what old keys signed is paid for by the old stake, however late it comes out.
-func (k *Keeper) handleEvidence(ctx sdk.Context) error {
-	block := ctx.CometInfo()
-	if block == nil {
-		return nil
-	}
-	for i := range block.GetEvidence().Len() {
-		offence := block.GetEvidence().Get(i)
-		history, err := k.historySince(ctx, offence.Height())
-		if err != nil {
-			return err
-		}
-		staked, err := k.stakedAs(ctx, history, offence.Height())
-		if err != nil {
-			return err
-		}
-		// The stock module fails on a validator that staking has forgotten, and whoever holds its key
-		// can cause that. And this release may lack a source that the chain has left. Neither must fail the block.
-		trial, keep := voters.WithEvidence(ctx, redated{offence, staked}).CacheContext()
-		source, err := k.sourceAt(ctx, history, offence.Height())
-		if err == nil {
-			err = source.HandleEvidence(trial)
-		}
-		if err != nil {
-			logger(ctx).Error("misbehaviour could not be punished",
-				"validator", sdk.ConsAddress(offence.Validator().Address()), "height", offence.Height(), "err", err)
-			continue
-		}
-		keep()
-	}
-	return nil
-}
-
-// redated is an offence as of the height whose stake answers for it.
-type redated struct {
-	comet.Evidence
-	height int64
-}
-
-func (r redated) Height() int64 { return r.height }
 
 // payBonus rewards those whose signatures on L are in block L+1. The handoff
 // cannot be called off by now, so a payment that fails must not fail the block.

@@ -24,9 +24,6 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	if err != nil {
 		return nil, err
 	}
-	if err := k.version.Set(ctx, types.ConsensusVersion); err != nil {
-		return nil, err
-	}
 	if err := k.importSigners(ctx, genesis); err != nil {
 		return nil, err
 	}
@@ -43,8 +40,9 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 			return nil, err
 		}
 	}
-	if genesis.Version == 0 { // an export of version 1
-		if err := k.lengthenShedAfter(ctx); err != nil {
+	for _, offence := range genesis.Unpunished {
+		offence.At.Height = min(offence.At.Height, max(ctx.BlockHeight(), 1)-1) // as each L is, if heights begin again
+		if err := k.keepOffence(ctx, offence); err != nil {
 			return nil, err
 		}
 	}
@@ -73,7 +71,8 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	} else if err := k.startPriorities(ctx, first); err != nil {
 		return nil, err
 	}
-	return types.UpdatesOf(first), errors.Join(k.activeSet.Set(ctx, activeSet), k.CheckSources(ctx))
+	version := max(genesis.Version, 1) // an export of version 1 has none
+	return types.UpdatesOf(first), errors.Join(k.activeSet.Set(ctx, activeSet), k.migrateFrom(ctx, version), k.CheckSources(ctx))
 }
 
 func (k *Keeper) offerOn(ctx sdk.Context, terms types.Terms) (handoff.Set, error) {
@@ -118,7 +117,15 @@ func (k *Keeper) ExportGenesis(ctx sdk.Context) (types.GenesisState, error) {
 	if err != nil {
 		return types.GenesisState{}, err
 	}
-	return k.exportSigners(ctx, types.GenesisState{Changeovers: history, Incumbent: startedOn, ActiveSet: activeSet, Version: types.ConsensusVersion})
+	genesis := types.GenesisState{Changeovers: history, Incumbent: startedOn, ActiveSet: activeSet, Version: types.ConsensusVersion}
+	err = k.unpunished.Walk(ctx, nil, func(_ offenceKey, offence types.Offence) (stop bool, _ error) {
+		genesis.Unpunished = append(genesis.Unpunished, offence)
+		return false, nil
+	})
+	if err != nil {
+		return types.GenesisState{}, err
+	}
+	return k.exportSigners(ctx, genesis)
 }
 
 // setToExport is the active set, unless staking or another module is in power and the export has changed its validators since the last block.
@@ -143,7 +150,9 @@ func (k *Keeper) setToExport(ctx sdk.Context) (types.ActiveSet, error) {
 	}
 	shed := types.AddressSetOf(activeSet.Shed)
 	wanted := staked.Without(shed)
-	unchanged := slices.Equal(wanted, types.SetOf(activeSet.Validators)) || activeSet.HeldSince != nil && bytes.Equal(activeSet.HeldHash, types.HashOf(staked))
+	seated := types.SetOf(activeSet.Validators)
+	unchanged := slices.Equal(handoff.Shedding{Offered: staked, Shed: shed}.Seats(history.Latest().Rules(), seated, shed), seated) ||
+		activeSet.HeldSince != nil && bytes.Equal(activeSet.HeldHash, types.HashOf(staked))
 	if usable := wanted.Validate() == nil; unchanged || !usable {
 		return activeSet, nil
 	}

@@ -31,6 +31,8 @@ import (
 type OwnStaking interface {
 	// Penalty is the share of its stake which signing twice costs.
 	Penalty(ctx context.Context) (math.LegacyDec, error)
+	// Coin is bond_denom. The bonded stake is stranded if its pool lacks that coin: a slash then has nothing to burn, and fails.
+	Coin(ctx context.Context) (denom string, stranded bool, _ error)
 }
 
 // ConsensusParams holds the chain's consensus parameters.
@@ -92,6 +94,7 @@ type Keeper struct {
 	leavers     collections.Map[[]byte, types.PublicKey] // who may give notice
 	unheard     collections.Map[[]byte, types.BlockInfo]
 	priorities  collections.Map[uint64, types.ProposerPriorities] // by height
+	unpunished  collections.Map[offenceKey, types.Offence]
 	// firstSource is the module in power before the first handoff. Nothing is stored for staking.
 	firstSource collections.Item[string]
 }
@@ -136,6 +139,8 @@ func New(cfg Config) *Keeper {
 		unheard: collections.NewMap(schema, collections.NewPrefix(31), "unheard", collections.BytesKey, blockInfo),
 		priorities: collections.NewMap(schema, collections.NewPrefix(types.PrioritiesPrefix), "proposer_priorities",
 			collections.Uint64Key, codec.CollValue[types.ProposerPriorities](cfg.Codec)),
+		unpunished: collections.NewMap(schema, collections.NewPrefix(33), "unpunished",
+			collections.TripleKeyCodec(collections.Int64Key, collections.BytesKey, collections.Int64Key), codec.CollValue[types.Offence](cfg.Codec)),
 		firstSource: collections.NewItem(schema, collections.NewPrefix(60), "first_source", collections.StringValue),
 	}
 }

@@ -18,6 +18,8 @@ type liability struct {
 	unbonding, evidenceAge time.Duration
 	evidenceRoom           int64
 	penalty                math.LegacyDec
+	denom                  string
+	stranded               bool // the bonded stake is in another coin than denom
 }
 
 func (k *Keeper) liability(ctx sdk.Context) (l liability, err error) {
@@ -27,6 +29,8 @@ func (k *Keeper) liability(ctx sdk.Context) (l liability, err error) {
 	if k.ownStaking == nil {
 		l.penalty = math.LegacyZeroDec()
 	} else if l.penalty, err = k.ownStaking.Penalty(ctx); err != nil {
+		return l, err
+	} else if l.denom, l.stranded, err = k.ownStaking.Coin(ctx); err != nil {
 		return l, err
 	}
 	params, err := k.consensusParams.Get(ctx)
@@ -43,6 +47,8 @@ func (l liability) check(validators int) error {
 	case l.evidenceRoom < needed:
 		return fmt.Errorf("a block takes %d bytes of evidence, and that of a forged header can have %d: first raise the consensus parameter evidence.max_bytes",
 			l.evidenceRoom, needed)
+	case l.stranded:
+		return fmt.Errorf("the bonded stake is not held in %s, so it could not be slashed: first set the staking parameter bond_denom back", l.denom)
 	}
 	return nil
 }
@@ -58,6 +64,8 @@ func (l liability) checkChange(was liability, owed time.Duration) error {
 		return fmt.Errorf("evidence.max_bytes must stay at %d or more", was.evidenceRoom)
 	case l.penalty.LT(was.penalty):
 		return fmt.Errorf("slash_fraction_double_sign must stay at %s or more", was.penalty)
+	case l.denom != was.denom && (l.stranded || !was.stranded):
+		return fmt.Errorf("bond_denom must stay %s", was.denom)
 	}
 	return nil
 }

@@ -18,26 +18,40 @@ import (
 func (k *Keeper) Migrate(ctx sdk.Context) error {
 	version, err := k.version.Get(ctx)
 	switch {
-	case errors.Is(err, collections.ErrNotFound): // version 1 stored none
+	case errors.Is(err, collections.ErrNotFound):
+		version = 1 // which stored none
 	case err != nil || version == types.ConsensusVersion:
 		return err
-	default:
+	case version > types.ConsensusVersion:
 		return fmt.Errorf("the state of x/%s is of version %d, and this release knows only %d: run a later one", types.ModuleName, version, types.ConsensusVersion)
 	}
-	for _, step := range k.stepsFromVersion1() {
-		if err := step(ctx); err != nil {
-			return fmt.Errorf("migrate x/%s to version %d: %w", types.ModuleName, types.ConsensusVersion, err)
-		}
+	if err := k.migrateFrom(ctx, version); err != nil {
+		return err
 	}
 	logger(ctx).Info("migrated the module's state", "version", types.ConsensusVersion)
+	return nil
+}
+
+// migrateFrom serves a state that was imported from an export too.
+func (k *Keeper) migrateFrom(ctx sdk.Context, version uint64) error {
+	for ; version < types.ConsensusVersion; version++ {
+		for _, step := range k.migrations()[version] {
+			if err := step(ctx); err != nil {
+				return fmt.Errorf("migrate x/%s to version %d: %w", types.ModuleName, version+1, err)
+			}
+		}
+	}
 	return k.version.Set(ctx, types.ConsensusVersion)
 }
 
-// stepsFromVersion1 run in order, before the rest of the block. Two builds had that version. The first
-// recorded no changeover's liability or quorum time, and no hold's first height: each step must take those at zero.
-func (k *Keeper) stepsFromVersion1() []func(sdk.Context) error {
-	return []func(sdk.Context) error{
-		k.lengthenShedAfter,
+// migrations has the steps from each version to the next. They run in order, before the rest of the block.
+func (k *Keeper) migrations() map[uint64][]func(sdk.Context) error {
+	return map[uint64][]func(sdk.Context) error{
+		// Two builds had this version. The first recorded no changeover's liability or
+		// quorum time, and no hold's first height: each step must take those at zero.
+		1: {k.lengthenShedAfter},
+		// Its state serves as it is. A followed chain's entries have no proven stake, so the next set outdates them.
+		2: nil,
 	}
 }
 

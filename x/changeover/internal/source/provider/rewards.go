@@ -8,10 +8,10 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
-	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 
+	"example.org/changeover/x/changeover/internal/community"
 	"example.org/changeover/x/changeover/provider/ccv"
 	"example.org/changeover/x/changeover/provider/types"
 )
@@ -43,19 +43,17 @@ func (k *Keeper) shareByStake(ctx sdk.Context) error {
 	rewards := sdk.NewDecCoinsFromCoins(k.bank.GetAllBalances(ctx, authtypes.NewModuleAddress(types.LocalRewardsAccount))...)
 	distribution := k.community.Distribution
 	tax, errTax := distribution.GetCommunityTax(ctx)
-	denom, errDenom := k.staking.BondDenom(ctx)
-	validators, errValidators := k.staking.GetBondedValidatorsByPower(ctx)
+	validators, bonded, errValidators := community.Stakers(ctx, k.staking)
 	pool, errPool := distribution.FeePool.Get(ctx)
-	if err := errors.Join(errTax, errDenom, errValidators, errPool); err != nil {
+	if err := errors.Join(errTax, errValidators, errPool); err != nil {
 		return err
 	}
-	bonded := k.bank.GetBalance(ctx, authtypes.NewModuleAddress(stakingtypes.BondedPoolName), denom).Amount.ToLegacyDec()
 	if bonded.IsZero() {
 		validators = nil
 	}
 	afterTax := rewards.MulDecTruncate(math.LegacyOneDec().Sub(tax))
 	for _, validator := range validators {
-		share := afterTax.MulDecTruncate(validator.Tokens.ToLegacyDec().QuoTruncate(bonded))
+		share := afterTax.MulDecTruncate(validator.GetTokens().ToLegacyDec().QuoTruncate(bonded.ToLegacyDec()))
 		if err := distribution.AllocateTokensToValidator(ctx, validator, share); err != nil {
 			return err
 		}

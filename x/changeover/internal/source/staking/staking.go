@@ -11,6 +11,7 @@ import (
 	evidencetypes "cosmossdk.io/x/evidence/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	"github.com/cosmos/cosmos-sdk/x/slashing"
@@ -130,4 +131,14 @@ func (*Source) Alarm(sdk.Context) (string, error) { return "", nil }
 // Penalty is the share of its stake that a validator loses for signing twice.
 func (s *Source) Penalty(ctx context.Context) (math.LegacyDec, error) {
 	return s.Slashing.SlashFractionDoubleSign(ctx)
+}
+
+// Coin is bond_denom, and whether the bonded pool has less of it than its validators have tokens.
+func (s *Source) Coin(ctx context.Context) (denom string, stranded bool, _ error) {
+	denom, err := s.Staking.BondDenom(ctx)
+	if err != nil {
+		return "", false, err
+	}
+	_, tokens, err := community.Stakers(ctx, s.Staking)
+	return denom, s.Treasury.Bank.GetBalance(ctx, authtypes.NewModuleAddress(stakingtypes.BondedPoolName), denom).Amount.LT(tokens), err
 }

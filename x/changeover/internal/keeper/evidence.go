@@ -1,0 +1,123 @@
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"cosmossdk.io/collections"
+	"cosmossdk.io/core/comet"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+
+	"example.org/changeover/x/changeover/internal/voters"
+	"example.org/changeover/x/changeover/types"
+)
+
+// offenceKey is the height of the last attempt to punish an offence, its offender, and its own height.
+type offenceKey = collections.Triple[int64, []byte, int64]
+
+// handleEvidence punishes the block's offences. CometBFT reports each only once, so one whose punishment fails is
+// kept and tried again. Its key is convicted meanwhile, which takes it off any list.
+func (k *Keeper) handleEvidence(ctx sdk.Context) error {
+	block := ctx.CometInfo()
+	if block == nil {
+		return nil
+	}
+	if err := k.retryPunishment(ctx); err != nil {
+		return err
+	}
+	for i := range block.GetEvidence().Len() {
+		offence := offenceOf(block.GetEvidence().Get(i))
+		failure := k.punish(ctx, offence)
+		if failure == nil {
+			continue
+		}
+		logger(ctx).Error("misbehaviour could not be punished", "validator", sdk.ConsAddress(offence.Address), "height", offence.At.Height, "err", failure)
+		if err := errors.Join(k.payroll.Convict(voters.WithEvidence(ctx, reported{offence})), k.putOff(ctx, offence, failure)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// retryPunishment takes one offence in each block, in turn, since an offender can make any number.
+func (k *Keeper) retryPunishment(ctx sdk.Context) error {
+	var key offenceKey
+	var next *types.Offence
+	err := k.unpunished.Walk(ctx, nil, func(first offenceKey, offence types.Offence) (stop bool, _ error) {
+		key, next = first, &offence
+		return true, nil
+	})
+	if err != nil || next == nil {
+		return err
+	}
+	if err := k.unpunished.Remove(ctx, key); err != nil {
+		return err
+	}
+	limits := ctx.ConsensusParams().Evidence
+	if ctx.BlockTime().Sub(next.At.Time) > limits.GetMaxAgeDuration() && ctx.BlockHeight()-next.At.Height > limits.GetMaxAgeNumBlocks() {
+		logger(ctx).Error("the evidence of misbehaviour has expired unpunished", "validator", sdk.ConsAddress(next.Address), "height", next.At.Height)
+		return nil
+	}
+	return k.putOff(ctx, *next, k.punish(ctx, *next))
+}
+
+// putOff keeps an offence after a failure, unless its stake has gone for good. Whoever registers that key next is not the offender.
+func (k *Keeper) putOff(ctx sdk.Context, offence types.Offence, failure error) error {
+	if failure == nil || errors.Is(failure, stakingtypes.ErrNoValidatorFound) {
+		return nil
+	}
+	return k.keepOffence(ctx, offence)
+}
+
+func (k *Keeper) keepOffence(ctx sdk.Context, offence types.Offence) error {
+	return k.unpunished.Set(ctx, collections.Join3(ctx.BlockHeight(), offence.Address, offence.At.Height), offence)
+}
+
+// punish goes by the height of an offence and not by its key, which may be in both sets.
+// So what old keys signed is paid for by the old stake, however late it comes out.
+//
+// A failure changes nothing, and must not fail the block. The stock module fails on a validator that staking
+// has forgotten, which whoever holds its key can cause. And this release may lack a source that the chain has left.
+func (k *Keeper) punish(ctx sdk.Context, offence types.Offence) (err error) {
+	defer func() {
+		if thrown := recover(); thrown != nil { // as x/evidence does, on a key that has no signing info
+			err = fmt.Errorf("panic: %v", thrown)
+		}
+	}()
+	history, err := k.historySince(ctx, offence.At.Height)
+	if err != nil {
+		return err
+	}
+	source, err := k.sourceAt(ctx, history, offence.At.Height)
+	if err != nil {
+		return err
+	}
+	if offence.At.Height, err = k.stakedAs(ctx, history, offence.At.Height); err != nil {
+		return err
+	}
+	trial, keep := voters.WithEvidence(ctx, reported{offence}).CacheContext()
+	if err = source.HandleEvidence(trial); err == nil {
+		keep()
+	}
+	return err
+}
+
+func offenceOf(e comet.Evidence) types.Offence {
+	return types.Offence{
+		Type: int32(e.Type()), Address: e.Validator().Address(), Power: e.Validator().Power(), TotalPower: e.TotalVotingPower(),
+		At: types.BlockInfo{Height: e.Height(), Time: e.Time()},
+	}
+}
+
+// reported is an offence as modules are shown it, and its validator too.
+type reported struct{ offence types.Offence }
+
+func (r reported) Type() comet.MisbehaviorType { return comet.MisbehaviorType(r.offence.Type) }
+func (r reported) Validator() comet.Validator  { return r }
+func (r reported) Address() []byte             { return r.offence.Address }
+func (r reported) Power() int64                { return r.offence.Power }
+func (r reported) Height() int64               { return r.offence.At.Height }
+func (r reported) Time() time.Time             { return r.offence.At.Time }
+func (r reported) TotalVotingPower() int64     { return r.offence.TotalPower }
