@@ -33,7 +33,6 @@ func TestNoCodeZeroIsLostInASeededModel(t *testing.T) {
 		name string
 		play func(*world)
 	}{{"stop", (*world).retire}, {"handoff", (*world).handOff}, {"disks", (*world).loseDisks}}
-	promises := 0
 	for seed := range uint64(36) {
 		ending := endings[seed%3]
 		t.Run(fmt.Sprint(ending.name, seed), func(t *testing.T) {
@@ -46,11 +45,10 @@ func TestNoCodeZeroIsLostInASeededModel(t *testing.T) {
 				}
 				ending.play(w)
 				require.Empty(t, w.settle(), "of %d that had code 0", len(w.promised))
-				promises += len(w.promised)
+				require.NotEmpty(t, w.promised)
 			})
 		})
 	}
-	require.Positive(t, promises)
 }
 
 // A world is three old nodes, and an heir that outlasts them.
@@ -130,7 +128,9 @@ func (w *world) pay(at *modelNode, kind string) string {
 		if a, err := answer(); err == nil && a.Check.IsOK() {
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			w.promised = append(w.promised, tx)
+			if !w.ran[tx] {
+				w.promised = append(w.promised, tx)
+			}
 		}
 	})
 	time.Sleep(5 * gatherFor)
@@ -232,6 +232,7 @@ func (w *world) settle() (lost []string) {
 	}
 	w.pass(2)
 	w.heir.crash()
+	w.heir.maxTxs = 2 // so that its log is full
 	w.heir.start()
 	w.stalled = false
 	w.pass(150)
@@ -380,3 +381,5 @@ func (n *modelNode) Holds(key cmttypes.TxKey) bool {
 }
 
 func (*modelNode) Claimant(Claim) cmttypes.Tx { return nil }
+
+func (*modelNode) Predecessors(cmttypes.TxKey) ([]Offer, bool) { return nil, true }
