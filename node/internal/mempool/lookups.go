@@ -10,6 +10,7 @@ import (
 
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/x/changeover/types"
 )
 
 // ValidAt returns a height up to which no block has run a transaction, or 0.
@@ -32,7 +33,7 @@ func (f *Front) Doubt(failed *abci.TxResult, firstSearched int64) error {
 	askAgain := fmt.Errorf("%w: %s, and may still take effect", tip.ErrCatchingUp, said)
 	fate := f.Ledger.fateOf(t, after)
 	switch { // it takes no turn of the application's, whose own query may be the caller
-	case !t.traceable(), fate.end != nil && fate.inTurn, FlawOf(f.Ledger.decode, tx) != nil:
+	case types.IsHeartbeatTx(tx), fate.end != nil && fate.inTurn, FlawOf(f.Ledger.decode, tx) != nil:
 		return nil
 	case fate.end == nil:
 		return askAgain

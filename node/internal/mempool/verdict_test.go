@@ -215,3 +215,12 @@ func TestOnlyTheApplicationCanCallBytesExpired(t *testing.T) {
 		assert.Nil(t, answer, cause)
 	}
 }
+
+// So it is with an Ethereum transaction, which custody offers again.
+func TestAFailureIsNotFinalJustBecauseTheStateCannotTraceIt(t *testing.T) {
+	f := afterBlock(t, nil)
+	failed := &abci.TxResult{Height: 1, Tx: junk, Result: abci.ExecTxResult{Code: unfunded.Code}}
+	require.NoError(t, f.Doubt(failed, 1), "it cannot be decoded")
+	f.Ledger.decode = func([]byte) (sdk.Tx, error) { return selfChecking{check: func() error { return nil }}, nil }
+	require.ErrorContains(t, f.Doubt(failed, 1), "may still take effect")
+}
