@@ -11,8 +11,10 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/nodehooks"
 	changeovertypes "example.org/changeover/x/changeover/types"
@@ -97,4 +99,28 @@ func TestAFailureIsNotReportedByANodeThatHasRestartedInAStall(t *testing.T) {
 			return strings.HasSuffix(err.Error(), "may still take effect")
 		})
 	})
+}
+
+// The next header has a hash of these codes, so no node can serve others.
+func TestBlockResultsHaveNoCodeForBytesThatRunLater(t *testing.T) {
+	if knownbug.Open(t, "V26", "for bytes that have run since") {
+		return
+	}
+	validator, second := newNetwork(t, 1, 0)[0], cmttypes.Tx(larkspurtest.Payment(t, people, 1, 7, 1))
+	validator.kind = "out of turn"
+	start(validator)
+	validator.leave(payment(t, 1))
+	validator.leave(second)
+	validator.await("run it out of turn", func() bool {
+		_, err := validator.Tx(t.Context(), second.Hash(), false)
+		return err != nil && strings.Contains(err.Error(), "may still take effect")
+	})
+	validator.leave(payment(t, 2))
+	for height := validator.awaitSaved(second); height > 0; height-- {
+		results, err := validator.BlockResults(t.Context(), &height)
+		require.NoError(t, err)
+		for _, result := range results.TxsResults {
+			require.NotEqual(t, sdkerrors.ErrWrongSequence.ABCICode(), result.Code, "block %d has a code for bytes that have run since", height)
+		}
+	}
 }

@@ -291,6 +291,7 @@ func TestAStrangersWordGainsNothingByBeingPassedOnOrByARestart(t *testing.T) {
 		require.NoError(t, err)
 		f.Peers = func() []p2p.Peer { return []p2p.Peer{wiredPeer{configured, f, next}} }
 		f.ask(func(b *custody.Book) []*custody.Entry { return b.List(anyEntry) })
+		require.NotNil(t, entryOf(next, "a"))
 		require.Equal(t, custody.Unchecked, entryOf(next, "a").Stage())
 	})
 }

@@ -12,6 +12,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/node/internal/mempool/custody"
 	"example.org/changeover/node/internal/mux"
@@ -121,4 +122,20 @@ func TestALastingReceiptIsNeededForTheAccountsEarlierTransactionsToo(t *testing.
 	require.NotNil(t, f.custody.unsafeAmong(third, custody.Lasting))
 	receipt("first", true)
 	require.Nil(t, f.custody.unsafeAmong(third, custody.Lasting))
+}
+
+// So it is behind unmodified sentries that leave with their validators.
+func TestAYesFromBeforeAHandoffOutlivesOldNodesThatHaveNoOtherPeerOfOurs(t *testing.T) {
+	if knownbug.Open(t, "V58", "only old nodes have it") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newTwoSets(t, false)
+		s.fromHeir.back.(*link).to = mux.New()
+		early, err := s.pay(s.old, 1)
+		require.NoError(t, err)
+		s.near.Store(true)
+		time.Sleep(time.Minute)
+		require.True(t, s.heir.custody.has(early), "only old nodes have it")
+	})
 }

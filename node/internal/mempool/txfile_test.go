@@ -74,6 +74,7 @@ func TestARestartFindsEachEntryInItsStage(t *testing.T) {
 	f, err := New(f.Config)
 	require.NoError(t, err)
 	for tx, stage := range map[string]custody.Stage{"kept": custody.Kept, "raised": custody.Owed, "held": custody.Held, "unfunded": custody.Unchecked} {
+		require.NotNil(t, entryOf(f, tx), tx)
 		require.Equal(t, stage, entryOf(f, tx).Stage(), tx)
 	}
 }
