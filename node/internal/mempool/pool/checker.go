@@ -37,7 +37,7 @@ func (r *Reactor) deliver(p *peer, inboxTxs []inboxTx) {
 			r.release(l.id, p)
 		case !p.post(l): // it is asked for once there is room
 			r.release(l.id, p)
-			if p.pulls {
+			if p.recall.Dropped(); p.pulls {
 				p.offered = appendUpTo(p.offered, r.pool.limits.Txs, l.id)
 			}
 		case !p.hasLeft():
@@ -119,8 +119,11 @@ func (r *Reactor) checkNext(p *peer) bool {
 }
 
 // dropStale keeps only the newest of what a peer has sent and offered, while this node is far behind.
-// Blocks will have run the rest before it is back, and what is new would wait behind that.
+// Blocks will have run the rest before it is back, and what is new would wait behind that. But only a pool offers the rest again.
 func (r *Reactor) dropStale(p *peer) {
+	if p.floods {
+		return
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p.offered = appendUpTo(p.offered, maxAsked)
@@ -191,6 +194,8 @@ func (r *Reactor) file(p *peer, in *inbox, l inboxTx, verdict error) {
 		}
 		if errors.As(verdict, &Invalid{}) {
 			in.holdForBlock(l)
+		} else if errors.Is(verdict, mempool.ErrFull) {
+			p.recall.Dropped()
 		}
 	}
 }
@@ -212,9 +217,13 @@ func (r *Reactor) wakeSuccessors(e *entry) {
 }
 
 func (r *Reactor) retry() {
+	_, halfFull := r.pool.fullness()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.peers {
+		if p.floods && p.listed && p.recall.Due() && !halfFull && p.inbox.isHalfEmpty() {
+			go r.Switch.StopPeerGracefully(p.Peer)
+		}
 		for _, c := range p.inbox.afterBlock(time.Now()) {
 			r.wake(p, c)
 		}

@@ -5,12 +5,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cometbft/cometbft/mempool"
+	cmtmempool "github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	"golang.org/x/time/rate"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/mempool"
 )
 
 const (
@@ -66,6 +67,7 @@ type peer struct {
 	idled   time.Duration // since this node fell behind
 
 	inbox, heartbeats inbox
+	recall            mempool.Recall
 
 	// Each holds a token: there is something to say now, or soon, or to check in either inbox.
 	now, soon, mail, pulse chan struct{}
@@ -76,7 +78,7 @@ type peer struct {
 func newPeer(connection p2p.Peer, listed bool, limits Limits) *peer {
 	info, _ := connection.NodeInfo().(p2p.DefaultNodeInfo)
 	p := &peer{
-		Peer: connection, pulls: info.HasChannel(Channel), floods: !info.HasChannel(Channel) && info.HasChannel(mempool.MempoolChannel),
+		Peer: connection, pulls: info.HasChannel(Channel), floods: !info.HasChannel(Channel) && info.HasChannel(cmtmempool.MempoolChannel),
 		listed: listed, tag: tagOf(connection.ID()), answers: answerTime / 4,
 		asked: map[ID]time.Time{}, inbox: newInbox(listed), heartbeats: inboxOf(heartbeatInboxBytes), pulse: make(chan struct{}, 1),
 		allowance: rate.NewLimiter(strangerRate, 3*limits.Txs+8*messageItems), // at first it announces all that it holds
@@ -178,7 +180,7 @@ func (r *Reactor) send(p *peer, message *Message) {
 	message.Txs = slices.DeleteFunc(message.Txs, func(tx []byte) bool {
 		asStock := p.floods || len(tx) > fastTxBytes
 		if asStock {
-			p.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}})
+			p.Send(p2p.Envelope{ChannelID: cmtmempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}})
 		}
 		return asStock
 	})

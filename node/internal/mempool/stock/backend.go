@@ -63,6 +63,7 @@ type Backend struct {
 	// Clients have one place in the line for that between them, so that a crowd does not hold up the peers. So have strangers.
 	clients, strangers *turns.Line
 	door               *turns.Door
+	recalls            sync.Map // of *mempool.Recall, by connection
 
 	mu        sync.Mutex
 	claimants map[mempool.Claim]claimant // some may have left

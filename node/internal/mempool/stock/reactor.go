@@ -14,6 +14,8 @@ import (
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/mempool"
+	"example.org/changeover/node/internal/mempool/turns"
+	"example.org/changeover/node/internal/mux"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -67,8 +69,28 @@ func (r reactor) Receive(e p2p.Envelope) {
 	for _, tx := range message.Txs {
 		if types.IsHeartbeatTx(tx) {
 			from.heartbeats.add(tx)
-		} else {
-			from.others.add(tx)
+		} else if !from.others.add(tx) {
+			r.noteDrop(e.Src)
+		}
+	}
+}
+
+// noteDrop is for a transaction that found no room.
+func (r reactor) noteDrop(from p2p.Peer) {
+	if b := r.backend; b.config.Listed(from.ID()) && !mux.Speaks(from) {
+		recall := new(mempool.Recall)
+		recall.Dropped()
+		b.recalls.Store(from, recall)
+	}
+}
+
+// recall comes after each block.
+func (b *Backend) recall() {
+	for key, recall := range b.recalls.Range {
+		if peer := key.(p2p.Peer); !peer.IsRunning() {
+			b.recalls.Delete(key)
+		} else if recall.(*mempool.Recall).Due() && b.roomFor(nil) == turns.MuchRoom && peer.Get(senderKey).(sender).others.isIdle() {
+			b.peers.StopPeerGracefully(peer)
 		}
 	}
 }
@@ -117,6 +139,8 @@ func (r reactor) receive(from p2p.Peer, tx cmttypes.Tx) (wasted time.Duration) {
 	})
 	if errors.Is(err, errCheckFailed) { // CometBFT counts on the connection's goroutine to recover, and drop the sender
 		b.peers.StopPeerForError(from, err)
+	} else if errors.Is(err, mempool.ErrFull) {
+		r.noteDrop(from)
 	}
 	return wasted
 }
@@ -130,16 +154,23 @@ type inbox struct {
 	waiting [][]byte // the first is being checked
 }
 
-func (in *inbox) add(tx []byte) {
+func (in *inbox) add(tx []byte) (hadRoom bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.room <= 0 {
-		return
+		return false
 	}
 	in.room -= len(tx) + itemBytes
 	if in.waiting = append(in.waiting, tx); len(in.waiting) == 1 {
 		go in.work(tx)
 	}
+	return true
+}
+
+func (in *inbox) isIdle() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return len(in.waiting) == 0
 }
 
 func (in *inbox) work(tx []byte) {
