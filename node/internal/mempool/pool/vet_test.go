@@ -92,7 +92,7 @@ func TestATransactionThatIsAboutToExpireCannotKeepBlocksEmpty(t *testing.T) {
 	for round := range 2 {
 		proposal, err := app.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Height: 2, Time: now, MaxTxBytes: 1 << 20})
 		require.NoError(t, err)
-		verdict, err := app.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: 2, Time: now, Txs: proposal.Txs})
+		verdict, err := app.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: 2, Time: now, Hash: []byte{byte(round)}, Txs: proposal.Txs})
 		require.NoError(t, err)
 		require.True(t, verdict.IsAccepted(), "in round %d", round)
 		require.Contains(t, proposal.Txs, honest)

@@ -1,7 +1,6 @@
 package stock
 
 import (
-	"context"
 	"testing"
 
 	"cosmossdk.io/log"
@@ -72,19 +71,13 @@ func TestAQuestionTakesNothingThatWaitsOutOfTheApplicationsMempool(t *testing.T)
 	}
 }
 
-// eager sends on whatever it is given, and counts none of it, as an EVM's mempool may.
-type eager struct {
-	mempool.NoOpMempool
-	sent *int
-}
+// uncounted does not count what it has queued, as an EVM's mempool may not.
+type uncounted struct{ mempool.Mempool }
 
-func (e eager) Insert(context.Context, sdk.Tx) error {
-	*e.sent++
-	return nil
-}
+func (uncounted) CountTx() int { return 0 }
 
 func TestAQuestionIsNeverShownToTheApplicationsMempool(t *testing.T) {
-	people, own := population.New(3, 2, 0), eager{sent: new(int)}
+	people, own := population.New(3, 2, 0), uncounted{mempool.NewSenderNonceMempool(mempool.SenderNonceMaxTxOpt(10))}
 	app, err := larkspur.New(log.NewNopLogger(), dbm.NewMemDB(), viper.New(), baseapp.SetChainID(larkspurtest.ChainID), baseapp.SetMempool(own))
 	require.NoError(t, err)
 	state, params := larkspurtest.Genesis(t, people, ed25519.GenPrivKey().PubKey()).AppState, cmttypes.DefaultConsensusParams().ToProto()
@@ -99,5 +92,5 @@ func TestAQuestionIsNeverShownToTheApplicationsMempool(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, sequence == 0, verdict.IsOK(), verdict.Log)
 	}
-	require.Zero(t, *own.sent)
+	require.Zero(t, own.Mempool.CountTx())
 }
