@@ -21,3 +21,17 @@ A stock proposer needs no node of ours at all. Only the chain's own rules could 
 **Test.** `TestAStockPeerCannotPassOnWhatAnotherHasRevived`, which is the first row, is expected to fail.
 
 **Fixed** by [a rule of the chain](rules-for-transactions.md): a well-signed transaction that fails in its turn uses up its sequence. The marked test asked that of a mempool, and `TestAStockProposerCannotReviveWhatABlockHasFailed` replaces it.
+
+## Honest proposers did it too
+
+Found by the internal test of transactions, January 2027 (transactions/known-V26). An account's first payment expired between two blocks. The proposer took both, the first kept its sequence, and the second failed out of turn with code 32. It ran once the first was replaced.
+
+**Cause.** Mempools recheck at the last block's time, and not at the proposal's.
+
+**Fix.** With either mempool, a proposal leaves out what has expired by its own height and time, with all that follows it. And a lookup no longer calls a failure final because the state cannot trace the transaction, as it cannot an Ethereum one.
+
+**Test.** `TestAProposalLeavesOutWhatHasExpiredAndAllThatFollowsIt`, `TestWhatHasExpiredIsNeitherProposedNorKeptAndNorIsWhatFollowsIt` and `TestAFailureIsNotFinalJustBecauseTheStateCannotTraceIt` fail without it.
+
+**Cost.** A proposer walks the fields of each transaction's body. A lookup of such an Ethereum failure gives an error for good.
+
+**Still open.** An unmodified or dishonest proposer can still run a transaction out of turn, and an Ethereum one can fail in its turn and keep its nonce. `block_results` then shows the code, since the next header has its hash. To reject such blocks would split our validators from unmodified ones, and to use up the sequence would let a proposer erase any transaction. `TestBlockResultsHaveNoCodeForBytesThatRunLater` is marked.
