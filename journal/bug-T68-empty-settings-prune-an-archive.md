@@ -11,3 +11,5 @@ Found by the internal test of the operator's tools, January 2027 (operator/4).
 **Tests.** `TestNoCommandInventsSettingsForAHomeThatHasData`.
 
 **Cost.** Whoever deleted a settings file to get a new one, or kept only `data/` in a container, must now run `init` or supply the file.
+
+The find power/4, in which a cut left an adopter's node key empty in `join`, no longer shows either. Its form with a cut just after an adopter's `init` was not run.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -254,4 +255,30 @@ func TestANodeThatNeverNotedAnUpgradeDoesNotReplayTheChain(t *testing.T) {
 	start(victim)
 	victim.await("decide", func() bool { return victim.status().Height > halted || victim.logLines("Starting from genesis") != "" })
 	require.Empty(t, victim.logLines("Starting from genesis"))
+}
+
+func TestAJoinerWithTheNewBinaryTakesNoSnapshotFromBeforeTheUpgrade(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	if knownbug.Open(t, "T77", "BINARY UPDATED BEFORE TRIGGER") {
+		return
+	}
+	validator, joiner := nodes[0], nodes[1]
+	validator.useStore(node.StockStore)
+	validator.kind = "version-1"
+	start(validator)
+	validator.awaitReady(snapshotEvery)
+	validator.submit(payment(t, 50))
+	validator.awaitLog(`UPGRADE \"v2\" NEEDED`)
+	halted := validator.status().Height
+	validator.stop()
+	require.NoError(t, os.RemoveAll(validator.path("data", "snapshots", fmt.Sprint(halted)))) // from which the new binary could go on
+	validator.kind, joiner.kind, validator.snapshotEvery = "version-2", "version-2", 100*snapshotEvery
+	start(validator)
+	validator.awaitReady(halted + 3)
+	joiner.trust(validator)
+	start(joiner)
+	joiner.await("be ready", func() bool {
+		require.Empty(t, joiner.logLines("BINARY UPDATED"))
+		return joiner.status().Height > halted
+	})
 }

@@ -3,6 +3,7 @@ package application
 
 import (
 	"context"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,6 +79,7 @@ func (a *Observed) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeB
 	res, err := a.Application.FinalizeBlock(ctx, req)
 	if err != nil {
 		a.callForUpgrade(ctx, err)
+		datadir.SyncConfig(filepath.Dir(a.data.Path())) // x/upgrade may have written its note, without which the next binary cannot start
 	} else {
 		a.Heartbeats.Executed(req.Txs, res.TxResults)
 		a.mu.Lock()

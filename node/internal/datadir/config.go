@@ -4,12 +4,13 @@ import (
 	"os"
 	"path/filepath"
 
+	upgradetypes "cosmossdk.io/x/upgrade/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
 
 	"example.org/changeover/internal/durable"
 )
 
-// SyncConfig makes a home's settings and keys outlive a loss of power. The SDK and CometBFT leave
+// SyncConfig makes a home's settings, keys and note of an upgrade outlive a loss of power. The SDK and CometBFT leave
 // that to the system, which may take half a minute. It passes over what cannot be synced, such as a read-only mount.
 func SyncConfig(home string) {
 	dir := filepath.Join(home, cmtconfig.DefaultConfigDir)
@@ -19,7 +20,8 @@ func SyncConfig(home string) {
 			_ = durable.Sync(filepath.Join(dir, entry.Name()))
 		}
 	}
-	for _, folder := range []string{dir, home, filepath.Dir(filepath.Clean(home))} {
-		_ = durable.Sync(folder)
+	data := filepath.Join(home, cmtconfig.DefaultDataDir)
+	for _, path := range []string{filepath.Join(data, upgradetypes.UpgradeInfoFilename), data, dir, home, filepath.Dir(filepath.Clean(home))} {
+		_ = durable.Sync(path)
 	}
 }

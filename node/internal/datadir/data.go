@@ -109,6 +109,8 @@ func (d *Data) Path(elements ...string) string {
 		}
 		dir, target := d.dirOf(entry), d.target(entry)
 		switch {
+		case elements[0] == History && exists(filepath.Join(d.dir, filepath.Join(elements[:i+1]...))): // as when it was moved from db_dir
+			dir = d.dir
 		case target == "":
 		case elements[0] == entry:
 			dir, elements = target, elements[1:]

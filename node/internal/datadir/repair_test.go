@@ -284,3 +284,12 @@ func TestCometBFTsDatabasesStayUnderTheirDBDir(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, shelves)
 }
+
+// CheckLayout tells the operator of a home of 0.1.0 to move it.
+func TestAShelfThatWasMovedFromDBDirIsFound(t *testing.T) {
+	config := cmtconfig.DefaultConfig().SetRoot(t.TempDir())
+	config.DBPath = t.TempDir()
+	moved := filepath.Join(config.RootDir, "data", History, "7", Blocks)
+	require.NoError(t, os.MkdirAll(moved, 0o700))
+	require.Equal(t, moved, InHome(config, nil).Path(History, "7", Blocks))
+}

@@ -3,6 +3,7 @@ package recovery
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 // The node goes by the text of CometBFT's complaint.
@@ -39,4 +42,15 @@ func TestAConsensusLogThatCannotBeWrittenCallsForARestart(t *testing.T) {
 		case <-time.After(10 * time.Millisecond):
 		}
 	}
+}
+
+// The chunked store panics at a failed write, and CometBFT reports that so.
+func TestConsensusThatAFailedWriteHasStoppedCallsForARestart(t *testing.T) {
+	if knownbug.Open(t, "T76", "the node stays up") {
+		return
+	}
+	r, _ := New(cmtconfig.DefaultConfig().SetRoot(t.TempDir()), log.NewNopLogger())
+	r.Overhear(cmtlog.NewNopLogger()).Error("CONSENSUS FAILURE!!!", "err", &os.PathError{Op: "sync", Path: "log", Err: syscall.EIO})
+	r.ConsensusStopped()
+	require.NotEmpty(t, r.Restarts(), "the node stays up")
 }

@@ -11,6 +11,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/pulse"
 )
 
@@ -300,5 +301,17 @@ func TestTheTickerEndsOnlyTheLatestWaitOnceAndHeedsNews(t *testing.T) {
 		case <-time.After(2 * time.Hour):
 		}
 		require.NoError(t, waits.Stop())
+	})
+}
+
+// CometBFT's times have no steady reading, so after the wall clock is set back they lie in the future.
+func TestSettingTheClockBackLengthensNoWait(t *testing.T) {
+	if knownbug.Open(t, "H5", "it waits out the step") {
+		return
+	}
+	sit(t, 4, func(s *sitting) {
+		const step = 5 * time.Minute
+		s.state.CommitTime, s.state.StartTime = s.state.CommitTime.Add(step), s.state.StartTime.Add(step)
+		require.LessOrEqual(s.t, s.waitsForProposer(), timeoutCommit+timeoutPropose, "it waits out the step")
 	})
 }

@@ -17,10 +17,14 @@ import (
 
 // The first release left a block's wrong execution in the index after a rollback, and nothing shows which block that was.
 
-// RebuildKV indexes anew, in a kv index that is not open, each block whose results the node still has.
+// RebuildKV indexes anew, in a kv index that is not open, each of its blocks whose results the node still has. It adds no later one, which could leave a gap.
 // What it has of other blocks cannot be had again, and stays. It reads the whole index, since no result leads to a stale key.
 func RebuildKV(ctx context.Context, db dbm.DB, chain Chain) error {
-	first, last := max(1, chain.Blocks.Base()), chain.Executed()
+	former, err := openFormerKV(db, chain)
+	if err != nil {
+		return err
+	}
+	first, last := max(1, chain.Blocks.Base()), former.reach()
 	var held []int64
 	for height := first; height <= last && ctx.Err() == nil; height++ {
 		if block, results := chain.Blocks.LoadBlock(height), chain.results(height); block != nil && results != nil && len(results.TxResults) == len(block.Txs) {

@@ -66,3 +66,24 @@ func TestARebuiltIndexHasNoWrongExecutionAndKeepsItsPrunedBlocks(t *testing.T) {
 		require.EqualValues(t, 1, failed.Result.Code)
 	}
 }
+
+// A migration is run again for a backup on a new disk, perhaps long after the blocks that followed the index's last were pruned.
+func TestARebuildLeavesNoGapInAnIndex(t *testing.T) {
+	const indexed, base, last = 2, 5, 6
+	db, states := dbm.NewMemDB(), sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{})
+	x := &KV{blocks: heldFrom{}}
+	x.txs, x.events = comet.NewKVIndexers(resultsDB{db})
+	for height := int64(1); height <= last; height++ {
+		results := &abci.ResponseFinalizeBlock{TxResults: []*abci.ExecTxResult{{}}, AppHash: []byte{1}}
+		require.NoError(t, states.SaveFinalizeBlockResponse(height, results))
+		if height <= indexed {
+			_, err := x.index(height, results)
+			require.NoError(t, err)
+		}
+	}
+	chain := Chain{Blocks: heldFrom{base: base}, States: states, Executed: func() int64 { return last }}
+	require.NoError(t, RebuildKV(t.Context(), db, chain))
+	x, err := openFormerKV(db, chain)
+	require.NoError(t, err)
+	require.EqualValues(t, indexed, x.reach())
+}

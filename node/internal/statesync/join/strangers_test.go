@@ -14,6 +14,7 @@ import (
 	syncproto "github.com/cometbft/cometbft/proto/tendermint/statesync"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/volume"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/statesync/swarm"
@@ -162,5 +163,21 @@ func TestASnapshotMayNotFillTheDisk(t *testing.T) {
 		d.held = 2 * free // as if so much had come, whatever else uses this disk meanwhile
 		require.ErrorIs(t, d.run(t.Context()), errNoRoom)
 		require.Greater(t, len(d.missing), 990)
+	})
+}
+
+// Several peers that share the joiner's link make each chunk as slow.
+func TestADownloadGoesOnWhileAChunkIsComingSlowly(t *testing.T) {
+	if knownbug.Open(t, "J46", errStuck.Error()) {
+		return
+	}
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		config, listed, _ := newJoiner(t)
+		snapshot := offerOf(t, 10, chunk)
+		listed.pause = (stuckRequests + 2) * config.Comet.StateSync.ChunkRequestTimeout
+		listed.to.offers.add(listed.ID(), snapshot, time.Now())
+		defer time.Sleep(listed.pause) // for the answer
+		require.NoError(t, newDownload(config, listed.to, snapshot, spool(dir)).run(t.Context()))
 	})
 }
