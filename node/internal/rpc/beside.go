@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -36,5 +37,10 @@ func (s *Server) Beside(handler http.Handler, maxBodyBytes int64, isJSON func(*h
 }
 
 func refuseRequest(w http.ResponseWriter, cause error) {
+	if errors.Is(cause, errBusy) {
+		w.Header().Set("Connection", "close")
+		http.Error(w, errBusy.Error(), http.StatusTooManyRequests)
+		return
+	}
 	_ = rpcserver.WriteRPCResponseHTTPError(w, http.StatusBadRequest, rpctypes.RPCInvalidRequestError(nil, cause)) // a client that has gone is nobody's loss
 }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -83,6 +84,17 @@ func TestAConnectionGivesUpTheRoomOfEachRequest(t *testing.T) {
 	answers, err := io.ReadAll(s.say(wallet, strings.Repeat(head+"\r\n", 4)+head+"Connection: close\r\n\r\n"))
 	require.NoError(t, err)
 	require.Equal(t, 5, strings.Count(string(answers), "well"))
+}
+
+func TestARequestOfUnknownLengthTakesOnlyTheRoomThatItNeeds(t *testing.T) {
+	s := newSite(t, nil, func(server *Server) { server.shares.buffers = fair.NewPool(1 << 20) })
+	s.server.shares.buffers.Take(fair.ClientAt(wallet+":1"), 1<<20, func() {})
+	for padding, want := range map[int]string{0: "well", fair.UnmeteredBytes: "the node is busy"} {
+		body := `{"jsonrpc":"2.0","id":1,"method":"health"}` + strings.Repeat(" ", padding)
+		const head = "POST / HTTP/1.1\r\nHost: node\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n"
+		answer, _ := io.ReadAll(s.say(wallet, fmt.Sprintf(head+"%x\r\n%s\r\n0\r\n\r\n", len(body), body))) // a refusal may end with a reset
+		require.Contains(t, string(answer), want)
+	}
 }
 
 func FuzzNoStringHidesOrAddsValues(f *testing.F) {

@@ -44,7 +44,7 @@ type dispatcher struct {
 func (d dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, err := readBody(r, d.limits.MaxBodyBytes+1)
 	if err != nil {
-		http.Error(w, "the request did not come whole", http.StatusBadRequest)
+		refuseRequest(w, fmt.Errorf("the request did not come whole: %w", err))
 		return
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))

@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net/http"
 	"runtime"
 	"slices"
@@ -67,22 +69,44 @@ func (s *shares) serve(w http.ResponseWriter, r *http.Request, maxBodyBytes int6
 	v := &visit{ResponseWriter: w, shares: s, conn: conn, endTurn: func() {}}
 	defer v.end()
 
-	size := r.ContentLength
-	if size < 0 || size > maxBodyBytes {
-		size = maxBodyBytes
-	}
+	size := min(r.ContentLength, maxBodyBytes)
 	switch {
 	case r.URL.Path == websocketPath && v.take(s.websockets, 1):
 		conn.Serve()
 		s.awaitMessage(r.Context())
 		next.ServeHTTP(w, r)
 	case r.URL.Path == websocketPath, size >= fair.UnmeteredBytes && !v.take(s.buffers, size):
-		w.Header().Set("Connection", "close")
-		http.Error(w, "the node is busy, and this address has its share of it", http.StatusTooManyRequests)
+		refuseRequest(w, errBusy)
 	default:
 		v.awaitClient()
-		next.ServeHTTP(v, r.WithContext(context.WithValue(r.Context(), visitKey{}, v)))
+		r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
+		if size < 0 {
+			r.Body = &unmeasured{ReadCloser: r.Body, visit: v, paid: fair.UnmeteredBytes}
+		}
+		next.ServeHTTP(v, r)
 	}
+}
+
+var errBusy = errors.New("the node is busy, and this address has its share of it")
+
+// unmeasured is a body that names no length. It takes room as it comes.
+type unmeasured struct {
+	io.ReadCloser
+	visit      *visit
+	read, paid int64
+}
+
+func (u *unmeasured) Read(into []byte) (int, error) {
+	n, err := u.ReadCloser.Read(into)
+	if u.read += int64(n); u.read > u.paid {
+		more := u.read + u.read/4 - u.paid // so that a large one takes few leases
+		if !u.visit.take(u.visit.shares.buffers, more) {
+			return 0, errBusy
+		}
+		u.paid += more
+		u.visit.awaitClient()
+	}
+	return n, err
 }
 
 // awaitMessage gives up the room of a websocket's last message, and has the next take its own as it comes.
