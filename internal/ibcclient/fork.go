@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -12,6 +13,9 @@ import (
 
 // ErrTooEarly means that a client holds a header which the chain has not reached, by height or by time. It may yet prove true.
 var ErrTooEarly = errors.New("the chain has not come as far as the client")
+
+// timeToReport is how long a header must still be trusted for a report to start from it without a search for a later one.
+const timeToReport = 5 * time.Minute
 
 // Refute compares the header that To's client holds at a height with From's. If they differ, it returns updates with From's own headers,
 // one of which freezes the client. Each must have a transaction to itself, since a frozen client refuses the rest.
@@ -33,8 +37,12 @@ func (d Direction) Refute(ctx context.Context, height, sound int64) ([]sdk.Msg, 
 	case witness.Height < height && witness.Time.Before(held.Consensus.Timestamp): // a lower header that is no earlier conflicts too
 		return nil, ErrTooEarly
 	}
+	now, err := d.To.Chain.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
 	agreed := d.agreedAt(ctx, sound)
-	if agreed == nil || sound >= witness.Height {
+	if agreed == nil || sound >= witness.Height || agreed.Expiry().Before(now.Time.Add(timeToReport)) {
 		if agreed, err = d.agreedBelow(ctx, witness.Height); err != nil {
 			return nil, err
 		}

@@ -16,6 +16,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/cosmos/gogoproto/proto"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/followed"
@@ -103,6 +104,20 @@ func TestAForkIsReportedThoughAnEndpointHidesThePlan(t *testing.T) {
 			require.True(t, client.Frozen())
 		})
 	}
+}
+
+// ibc-go prunes one expired header at each update, so a client that was recovered still has the one of the set that counts.
+func TestAForkIsNotRefutedFromAHeaderThatIsAboutToExpire(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{TrustingPeriod: 4 * time.Minute})
+	sound := clientHeight(t, p.A, firstClient)
+	later := p.B.Forge(p.Link.A, func(*cmttypes.Header) {})
+	forged := p.B.Forge(p.Link.A, func(h *cmttypes.Header) { h.AppHash = tmhash.Sum(h.AppHash) })
+	refutation, err := p.Link.ToA().Refute(t.Context(), forged, sound)
+	require.NoError(t, err)
+	var header ibctm.Header
+	require.NoError(t, header.Unmarshal(refutation[0].(*clienttypes.MsgUpdateClient).ClientMessage.Value))
+	require.EqualValues(t, later, header.TrustedHeight.RevisionHeight)
 }
 
 // clerk takes the place of the module: it keeps the proofs that it is given, and refuses one name's listing.
