@@ -1,0 +1,24 @@
+# M26. Strangers with 0.1% of a hub's stake took every seat of its follower
+
+**Found by** an internal review, as K4-11. The internal test of known bugs, January 2027, showed that it takes no luck.
+
+**How it showed.** A hub handed over to a list whose powers added up to its stake. Strangers bonded one coin each under the listed keys, opted in, and took the follower with no alarm.
+
+**Cause.** Staking lets anyone register any key. The module compared only totals, and gave a key's power to whoever had registered it.
+
+**Fix.** An opt-in proves the operator's own power in staking, and counts in no set that gives its key over a tenth more. That is checked against every later set too, since a stranger can register a key before the hub hands over.
+
+An entry that is outgrown is `outdated`, which couriers already prove again. Their proof ripens just after the set, so the set waits for renewals that came within its own delay. The entries of 0.2.0 have no stake, and are renewed in the same way: none is taken on trust.
+
+**Tests.** `TestStrangersCannotClaimKeysThatHaveMorePowerThanTheirStake`, `TestAnOptInComesWithItsOwnOperatorsStake`, `TestAValidatorThatOutgrowsItsProvenStakeKeepsItsPlaceWhileThatIsProvenAgain`, `TestAFollowerOfVersion2KeepsItsSeatsWhileItsStakesAreProven`, and `STAKE_BACKS` in the model.
+
+**Cost.** `MsgProveOptIn` has two more fields, so couriers of 0.2.0 can prove no opt-in. A set can wait for two delays. With no courier, a validator whose stake grows by a tenth must opt in again.
+
+| Also considered | Why not |
+|---|---|
+| Seat by the lesser of stake and power | Seats are shares, so strangers who are alone still get all of them. |
+| Use the record's tokens | The hub's tokens for a unit of power are not in its state. |
+| Prove every stake with each set | Some hundreds of kilobytes for each set of a large hub. |
+| Have the hub's consensus key sign the listing | Its signer would have to sign something that is no vote, under the hub's chain id. |
+
+So possession of the hub's key is still not proven. A stranger who really bonds 10/11 of a listed key's power under that key is seated, as any validator with that stake would be.
