@@ -313,3 +313,8 @@ func TestTheSDKsClientMakesNoCodeOfARefusal(t *testing.T) {
 		require.ErrorIs(t, err, cause)
 	}
 }
+
+// SDK 0.54 puts a fee granter's raw address in one. No gRPC status can carry that.
+func TestARefusalIsAlwaysText(t *testing.T) {
+	require.Equal(t, errNotKept.Error()+": granter \uFFFD", explained{errNotKept, errors.New("granter \xff")}.Error())
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 
 	errorsmod "cosmossdk.io/errors"
 	cmtmempool "github.com/cometbft/cometbft/mempool"
@@ -42,7 +43,7 @@ type explained struct{ verdict, cause error }
 func (e explained) Error() string {
 	cause := e.cause.Error()
 	if !isTurnedAway(e.cause) { // which are in our own words, and come by the thousand
-		cause = codeWords.ReplaceAllString(cause, "$1 '$2'")
+		cause = codeWords.ReplaceAllString(strings.ToValidUTF8(cause, "\uFFFD"), "$1 '$2'")
 	}
 	return e.verdict.Error() + ": " + cause
 }
