@@ -11,3 +11,5 @@ Found by the internal test of the record, 9 January 2027 (record2/1).
 **Test.** `TestANodeThatIsBehindKeepsWhatAStockPeerWillNeverSendAgain` and `TestAStockPeerIsMadeToSendAgainWhatFoundNoRoom` failed before. Since [V55](bug-V55-code-0-below-the-validators-price.md) the script gets no code 0 in its stall, so the runs are of a copy that first sends ten payments.
 
 **Cost.** After an overload, that connection is down for about a second. A node that was long behind reads up to 16 MB of stale transactions from each such peer.
+
+**Not covered.** A peer that the node does not list is not hung up on, since it may not come back. Nor is any after an operator's flush.

@@ -18,10 +18,12 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/proxy"
 	cmttypes "github.com/cometbft/cometbft/types"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/turns"
@@ -253,4 +255,15 @@ func TestWhatHasExpiredIsNeitherProposedNorKeptAndNorIsWhatFollowsIt(t *testing.
 	b.evictExpired()
 	require.Equal(t, 1, b.Size())
 	require.NoError(t, b.offer("next"), "the first has been replaced")
+}
+
+func TestAVoteGetsThroughAFullMempool(t *testing.T) {
+	if knownbug.Open(t, "V73", "the mempool has no room") {
+		return
+	}
+	b := newNode(t, 1)
+	require.NoError(t, b.offer("payment"))
+	body, _ := (&txtypes.TxBody{Messages: []*codectypes.Any{{TypeUrl: "/cosmos.gov.v1.MsgVote"}}}).Marshal()
+	vote, _ := (&txtypes.TxRaw{BodyBytes: body}).Marshal()
+	require.NoError(t, b.offer(string(vote)))
 }
