@@ -33,3 +33,20 @@ It counts an error as an honest answer. Every one of its searches by sender on a
 **A range that ends ahead of the node.** The promise check found the same kind at the other end. For 3 s after it was cut off, a node answered `tx.height>=83 AND tx.height<=86` with 144 of 224 transactions and no error,
 though other nodes had shown block 86. A search waited only for the blocks that the node had stored. It now waits for its upper bound, or fails, if that is up to 1,000 blocks ahead. Waiting for any bound was rejected:
 clients write a huge one to mean none. `TestASearchUpToABlockThatTheNodeLacksWaitsForItOrFails` failed before the change, on both kinds of node.
+
+## The exception for packets was the same bug
+
+**Found by** the internal test of answers, January 2027 (answers/known-N4), which ran it. Of three sends, two were cleared before a node joined. Searches by channel gave 1 of 3.
+Those by one height, by sequence alone, or by the other end's channel and a sequence gave 0, with no error. With no index, so did every other form.
+
+**Cause.** The index refused rightly, and the archive dropped that refusal unless the query had one of a few forms. "Names one packet" was defined in both.
+
+**Fix.** The archive no longer merges its matches with the index's. If the index is whole, that is the answer. Otherwise the archive answers alone, and only if it finds the one packet that is named or has every match.
+It can know that of acknowledgements, since state commits to each for ever, so that each is held or is in a gap. It never knows it of sends. "It cannot fail", above, was wrong: the only client that it spared cannot read ibc-go v10's packet events anyway.
+
+Hermes and the courier name one packet in each search, and get what they got before. An archive that is filled from a joiner's RPC asked for spans of sequences, and now asks for each packet when that is refused.
+
+**Tests.** `TestALateRelayerFindsUnclearedPackets`, `TestANodeWithNoIndexDeniesNoSend` and `TestAJoinersSearchEqualsAnOldNodesOrFails`; the last two were seen to fail before the fix. `TestAnArchiveIsFilledFromTheRPCOfANodeThatHasJoined` covers the filling.
+Several tests had asserted the partial answers, and now assert the refusal. The archive's tests ran on CometBFT's index, which never says what it lacks, so they had not reached the faulty code at all.
+
+**Cost.** A relayer that lists a connection's sends, as `@confio/relayer` does, must start at a joiner's first block. The courier's short cut by height fails below that block, and it falls back on single searches.
