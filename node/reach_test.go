@@ -21,16 +21,14 @@ import (
 const cometService = "/cosmos.base.tendermint.v1beta1.Service/"
 
 // askService calls a method of the SDK's as an ABCI query.
-func (p *process) askService(method string, request proto.Message) ([]byte, error) {
+func (p *process) askService(method string, request proto.Message) error {
 	data, err := proto.Marshal(request)
 	require.NoError(p.t, err)
 	res, err := p.ABCIQuery(p.t.Context(), method, data)
-	if err != nil {
-		return nil, err
-	} else if res.Response.IsErr() {
-		return nil, errors.New(res.Response.Log)
+	if err == nil && res.Response.IsErr() {
+		return errors.New(res.Response.Log)
 	}
-	return res.Response.Value, nil
+	return err
 }
 
 // An unmodified validator vouches for a block only by the next, and this one is killed before it makes that.
@@ -78,9 +76,9 @@ func TestInAStallABlockThatIsNotVouchedForIsNeitherOmittedNorDenied(t *testing.T
 		cometService + "GetValidatorSetByHeight":     func(h int64) proto.Message { return &cmtservice.GetValidatorSetByHeightRequest{Height: h} },
 		"/cosmos.tx.v1beta1.Service/GetBlockWithTxs": func(h int64) proto.Message { return &txtypes.GetBlockWithTxsRequest{Height: h} },
 	} {
-		_, err := entry.askService(method, at(last))
+		err := entry.askService(method, at(last))
 		assert.NoError(t, err, method)
-		_, err = entry.askService(method, at(last+5))
+		err = entry.askService(method, at(last+5))
 		assert.ErrorContains(t, err, "catching up", method)
 	}
 }
@@ -181,4 +179,29 @@ func TestBlocksThatAnExportDiscardedAreNotServedFromTheShelf(t *testing.T) {
 	_, err = validator.BlockResults(t.Context(), new(int64(discarded)))
 	assert.ErrorContains(t, err, "must be less than or equal to the current blockchain height")
 	assert.NotEmpty(t, validator.logLines("blocks of a former chain"))
+}
+
+// Hermes builds no header from a node that is catching up, and a client can be upgraded only during the halt.
+func TestANodeThatHasHaltedWithItsChainIsNotCatchingUpUntilItIsAlone(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, entry := nodes[0], nodes[1]
+	standard(nodes...)
+	validator.kind, entry.kind = "halting", "halting"
+	start(nodes...)
+	entry.awaitReady(3)
+	validator.submit(payment(t, 1))
+	entry.awaitLog("halt per configuration")
+	entry.await("refuse the latest state", func() bool {
+		_, err := entry.ABCIQuery(t.Context(), "/larkspur.records.v1.Query/Count", nil)
+		return err != nil
+	})
+	says := func(catchingUp bool) func() bool {
+		return func() bool {
+			status, err := entry.Status(t.Context())
+			return err == nil && status.SyncInfo.CatchingUp == catchingUp
+		}
+	}
+	require.Eventually(t, says(false), 30*time.Second, 50*time.Millisecond)
+	validator.kill()
+	entry.await("be unsure", says(true))
 }

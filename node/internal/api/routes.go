@@ -77,7 +77,7 @@ func (a *API) status(call *rpctypes.Context) (*coretypes.ResultStatus, error) {
 		return nil, err
 	}
 	sync := &status.SyncInfo
-	sync.CatchingUp = behind != nil
+	sync.CatchingUp = behind != nil && !now.HaltedWithChain() // Hermes takes the upgrade's header from no node that is catching up
 	if vouched := a.tip.Vouched(); sync.LatestBlockHeight > vouched && !now.Halted {
 		if meta := a.env.BlockStore.LoadBlockMeta(vouched); meta == nil { // the node's first block is on its way
 			sync.CatchingUp = true

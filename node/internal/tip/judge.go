@@ -70,11 +70,14 @@ func (t *Tip) Now() Snapshot {
 	verdict := catchup.Judge(now.View, *j.verdict.Load())
 	j.verdict.Store(&verdict)
 	now.Standing = verdict.Standing
-	sinceDue := time.Since(last.Committed.Add(j.Timers.TimeoutCommit))
+	sinceDue := time.Since(now.due())
 	now.Late = sinceDue >= lateAfter || now.View.Slow() || now.Standing < Current
 	now.Overdue = sinceDue > overdueAfter || now.Standing < Current
 	return now
 }
+
+// due is when the next block should come. The validators may pause for longer than the node's own setting.
+func (s Snapshot) due() time.Time { return s.Committed.Add(max(s.View.Pace, s.View.BlockInterval)) }
 
 func (j *judge) view(last Block) catchup.View {
 	view := catchup.View{

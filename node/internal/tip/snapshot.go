@@ -76,6 +76,11 @@ func (s Snapshot) Reaches(height int64) error {
 	return err
 }
 
+// HaltedWithChain reports whether the node has refused a block, hears from its peers, and has been shown no later one.
+func (s Snapshot) HaltedWithChain() bool {
+	return s.Halted && s.Standing >= Level && s.View.Proven <= s.Height+1
+}
+
 func (s Snapshot) mayHaveStalled() error {
 	return fmt.Errorf("%w: %s", ErrCatchingUp, nodestatus.MayHaveStalled(s.Vouched))
 }

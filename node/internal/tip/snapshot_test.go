@@ -2,6 +2,7 @@ package tip
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,4 +16,20 @@ func TestANodeThatIsProvenBehindSuggestsNoStall(t *testing.T) {
 	at.View.Proven = 30
 	require.ErrorIs(t, at.Require(Current), ErrCatchingUp)
 	require.NotContains(t, at.Require(Current).Error(), nodestatus.MayHaveStalled(9))
+}
+
+func TestABlockIsNotDueSoonerThanTheChainsPace(t *testing.T) {
+	at := Snapshot{Block: Block{Committed: time.Unix(100, 0)}}
+	at.View.BlockInterval = time.Second
+	require.Equal(t, time.Unix(101, 0), at.due())
+	at.View.Pace = 5 * time.Second
+	require.Equal(t, time.Unix(105, 0), at.due())
+}
+
+func TestAHaltedNodeIsNotWithAChainThatHasGoneOn(t *testing.T) {
+	at := Snapshot{Block: Block{Height: 9}, Standing: Following, Halted: true}
+	at.View.Proven = 10
+	require.True(t, at.HaltedWithChain())
+	at.View.Proven = 11
+	require.False(t, at.HaltedWithChain())
 }
