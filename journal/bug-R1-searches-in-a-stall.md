@@ -10,7 +10,7 @@ But `tx_search` and `GetTxsEvent` for the recipient succeeded, with a total of 0
 **Fix.** `Snapshot.Reaches(height)` is true of a vouched height, and otherwise as `Latest` is. Searches, queries of a later height and the SDK's blocks by height ask there, and lookups by hash and `/status` ask `Latest`.
 So a search whose range ends at a vouched height is now answered by a node that is behind, as a query at that height always was. The stall's error says to ask at that height, which for searches had not always worked.
 
-`GetTxsEvent` gave some of these refusals the status `Unknown` or `Internal`, since it judged the tip a second time to choose one. It now goes by the refusal itself, and says `Unavailable`.
+The internal test of the record (record/3) found that `GetTxsEvent` gave some of these refusals the status `Unknown` or `Internal`, since it judged the tip a second time to choose one. It now goes by the refusal itself, and says `Unavailable`.
 
 **Tests.** `TestANodeAtTheTipOfAStalledChainRefusesASearchThatWouldOmitTheLastBlock` and `TestInAStallABlockThatIsNotVouchedForIsNeitherOmittedNorDenied`. Both failed before the fix.
 The second was written first, and does not show this bug: with a sole validator there are no pulses, so the node is not `Current` and refused already.

@@ -7,7 +7,7 @@
 **Cause.** CometBFT's handlers have the index return every match, and then pick a page. We put off decoding the results, but still copied them.
 
 **Fix.** The node has its own two handlers, with CometBFT's defaults and errors. The index reads in the order asked for, counts every match, and decodes only those on the page. It takes postings one run at a time, and a run has a greatest size.
-The archive pages in the same way. The code that put off decoding is deleted.
+A page of several matches may have 32 MB. The archive pages in the same way. The code that put off decoding is deleted.
 
 An index from before adoption is searched by CometBFT's code, which cannot page. It is now given each transaction's place without its result, and is stopped once it has kept 500,000 keys.
 Splitting such a search by height was rejected: each part would scan all the keys again, and an added bound changes how CometBFT reads the query.
@@ -18,4 +18,6 @@ The SDK's `GetTxsEvent` searches with a background context, so its work outlived
 
 **Cost.** A very wide search of an index from before adoption fails, where it used to take gigabytes. A chain's own replacement for `GetTxsEvent` is no longer called. Time still grows with the matches, since `total_count` needs them all.
 
-**What is left.** With gRPC off, the SDK's REST gateway drops the caller's context before the node sees it.
+With the same 640,000 payments, that call now takes the node from 229 MB to 240 MB.
+
+**What is left.** A search by websocket runs to its end, since the socket is not read during a call: [R15](bug-R15-a-websockets-call-outlives-it.md). With gRPC off, the SDK's REST gateway drops the caller's context before the node sees it.

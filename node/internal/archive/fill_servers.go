@@ -18,6 +18,7 @@ import (
 
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/node/internal/remote"
+	"example.org/changeover/node/internal/txindex"
 )
 
 // A stock node keeps no archive, but its RPC gives all that goes into one, for as long as it has the blocks.
@@ -288,7 +289,7 @@ func (s *server) searchByHalves(ctx context.Context, ids []PacketID, lowest int6
 			}
 		}
 		return nil
-	case (says(err, errHoldsSome) || says(err, errGivenUp)) && len(ids) > 1:
+	case (says(err, errHoldsSome) || says(err, errGivenUp) || says(err, txindex.ErrPageTooLarge)) && len(ids) > 1:
 		if err := s.searchByHalves(ctx, ids[:len(ids)/2], lowest, found); err != nil {
 			return err
 		}

@@ -1,6 +1,15 @@
 package txindex
 
-import "slices"
+import (
+	"errors"
+	"slices"
+)
+
+// mostPageBytes bounds an answer that has more than one match.
+const mostPageBytes = 32 << 20
+
+// ErrPageTooLarge never refuses a page of one.
+var ErrPageTooLarge = errors.New("the page would be over 32 MB: ask for fewer results on each")
 
 // Paging says which of a search's matches are wanted. The others are only counted.
 type Paging struct {
@@ -12,6 +21,7 @@ type Paging struct {
 type Found[T any] struct {
 	Page  []T
 	Total int
+	bytes int // of the transactions on the page
 }
 
 // count takes matches in the order of the paging, and loads only those on the page.
@@ -20,8 +30,16 @@ func (f *Found[T]) count(paging Paging, load func() (T, error)) error {
 		return nil
 	}
 	match, err := load()
+	if err != nil {
+		return err
+	}
 	f.Page = append(f.Page, match)
-	return err
+	if sized, ok := any(match).(interface{ Size() int }); ok {
+		if f.bytes += sized.Size(); f.bytes > mostPageBytes && len(f.Page) > 1 {
+			return ErrPageTooLarge
+		}
+	}
+	return nil
 }
 
 func countAll[K, T any](f *Found[T], oldestFirst []K, paging Paging, load func(K) (T, error)) error {

@@ -13,6 +13,8 @@ import (
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 func (x *Log) allTxs(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
@@ -38,7 +40,8 @@ func requirePages[T any](t *testing.T, p Plan, search func(context.Context, Plan
 		for skip := 0; skip < whole.Total; skip += 7 {
 			got, err := search(t.Context(), p, Paging{skip, 7, newestFirst})
 			require.NoError(t, err)
-			require.Equal(t, Found[T]{want[skip:min(skip+7, whole.Total)], whole.Total}, got, p.Query)
+			require.Equal(t, want[skip:min(skip+7, whole.Total)], got.Page, p.Query)
+			require.Equal(t, whole.Total, got.Total)
 		}
 	}
 }
@@ -148,4 +151,15 @@ func TestOnlyAQueryThatCannotMatchTwiceNamesOne(t *testing.T) {
 	} {
 		require.Equal(t, one, ofTxs(text).NamesOne(), text)
 	}
+}
+
+// Block 20 had no transactions, and is pruned.
+func TestAnEmptyPrunedBlockHidesNoneOfCometBFTsIndex(t *testing.T) {
+	if knownbug.Open(t, "R13", "cannot search blocks below 21") {
+		return
+	}
+	c := newChain(50)
+	c.indexAsCometBFT(t, 1, 50, 20)
+	c.base = 30
+	require.NoError(t, c.run(t, c.open(t)).Lacks(ofTxs("tx.height=10")))
 }

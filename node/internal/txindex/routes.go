@@ -61,10 +61,13 @@ func (r Routes) BlockSearch(call *rpctypes.Context, text string, page, perPage *
 		if err != nil {
 			return nil, err
 		}
-		blocks := make([]*coretypes.ResultBlock, 0, len(found.Page))
+		blocks, bytes := make([]*coretypes.ResultBlock, 0, len(found.Page)), 0
 		for _, height := range found.Page {
 			if block, meta := r.Blocks.LoadBlock(height), r.Blocks.LoadBlockMeta(height); block != nil && meta != nil {
 				blocks = append(blocks, &coretypes.ResultBlock{BlockID: meta.BlockID, Block: block})
+				if bytes += meta.BlockSize; bytes > mostPageBytes && len(blocks) > 1 {
+					return nil, ErrPageTooLarge
+				}
 			}
 		}
 		if len(blocks) == len(found.Page) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -15,6 +16,7 @@ type shrinking struct {
 	sm.BlockStore
 	Searcher
 	base, prunings int64
+	blockBytes     int
 }
 
 func (s *shrinking) SearchBlocks(_ context.Context, _ Plan, paging Paging) (Found[int64], error) {
@@ -35,7 +37,9 @@ func (s *shrinking) LoadBlock(height int64) *cmttypes.Block {
 	return &cmttypes.Block{Header: cmttypes.Header{Height: height}}
 }
 
-func (s *shrinking) LoadBlockMeta(int64) *cmttypes.BlockMeta { return &cmttypes.BlockMeta{} }
+func (s *shrinking) LoadBlockMeta(int64) *cmttypes.BlockMeta {
+	return &cmttypes.BlockMeta{BlockSize: s.blockBytes}
+}
 
 func TestABlockThatIsPrunedAsItsPageIsReadIsNotCounted(t *testing.T) {
 	chain := &shrinking{base: 1, prunings: 1}
@@ -48,4 +52,14 @@ func TestABlockThatIsPrunedAsItsPageIsReadIsNotCounted(t *testing.T) {
 	chain.prunings = pageTries
 	_, err = search(&rpctypes.Context{}, "block.height>0", nil, new(5), "asc")
 	require.ErrorIs(t, err, errOvertaken)
+}
+
+func TestOnlyAPageOfOneMayBeHuge(t *testing.T) {
+	chain, tx := &shrinking{base: 1, blockBytes: mostPageBytes + 1}, &abci.TxResult{Tx: make([]byte, mostPageBytes)}
+	for size, want := range map[int]error{1: nil, 2: ErrPageTooLarge} {
+		_, err := Routes{chain, chain}.BlockSearch(&rpctypes.Context{}, "block.height>0", nil, &size, "")
+		require.ErrorIs(t, err, want)
+		_, err = PageOf([]int{1, 2}, Paging{Size: size}, func(int) (*abci.TxResult, error) { return tx, nil })
+		require.ErrorIs(t, err, want)
+	}
 }
