@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/knownbug"
 )
 
 // allFull is a chain whose every block is full, and matches every search.
@@ -34,9 +33,6 @@ func (c *allFull) LoadBlock(int64) *cmttypes.Block {
 }
 
 func TestOnePageOfASearchIsBoundedInBytes(t *testing.T) {
-	if knownbug.Open(t, "S13", "one page took over a gigabyte") {
-		return
-	}
 	chain := &allFull{tx: make([]byte, 21<<20)}
 	_, _ = Routes{Searcher: chain, Blocks: chain}.BlockSearch(&rpctypes.Context{}, "block.height>0", nil, new(100), "") // a refusal would do
 	require.Less(t, chain.loaded, 1<<30, "one page took over a gigabyte")
