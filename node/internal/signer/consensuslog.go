@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cometbft/cometbft/crypto"
 	cmtconsensus "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -38,17 +39,29 @@ func records(file string) iter.Seq[*cmtconsensus.WALMessage] {
 	}
 }
 
-// hasOwnVote reports whether the end of the log has a vote that this node made with a key, and did not get from a peer.
-func hasOwnVote(logFile string, self types.Address) bool {
+// lastLogged is the last signature at the end of the log that this node made with a key, and did not get from a peer. It is zero if there is none.
+func lastLogged(logFile, chainID string, pub crypto.PubKey) proof {
 	files := logFiles(logFile)
 	for _, file := range files[:min(2, len(files))] { // the newest may only just have been begun
+		var last proof
 		for record := range records(file) {
-			if info := record.GetMsgInfo(); info != nil && info.PeerID == "" && bytes.Equal(info.Msg.GetVote().GetVote().GetValidatorAddress(), self) {
-				return true
+			var own proof
+			switch info := record.GetMsgInfo(); {
+			case info == nil || info.PeerID != "":
+			case info.Msg.GetVote().GetVote() != nil:
+				own = voteProof(chainID, info.Msg.GetVote().Vote)
+			case info.Msg.GetProposal() != nil:
+				own = proposalProof(chainID, &info.Msg.GetProposal().Proposal)
+			}
+			if own.At.after(last.At) {
+				last = own
 			}
 		}
+		if last.verify(chainID, pub) == nil {
+			return last
+		}
 	}
-	return false
+	return proof{}
 }
 
 // blockFromLog returns nothing unless the log has the whole block. It stops reading when it has that.

@@ -48,7 +48,7 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 	case verified:
 		pub, voted = s.pub, votedSince(s.once, chainID)
 	}
-	unlogged := sync.OnceValue(func() bool { return !hasOwnVote(cfg.Consensus.WalFile(), pub.Address()) })
+	unlogged := sync.OnceValue(func() bool { return lastLogged(cfg.Consensus.WalFile(), chainID, pub).At == Position{} })
 	signer = &recorded{PrivValidator: signer, path: statePath}
 	return Config{
 		ChainID: chainID, Signer: &synced{PrivValidator: signer, config: cfg}, LastSigned: last.At, SignStateFile: statePath, CallKey: callKey,
@@ -103,6 +103,10 @@ func openRemote(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.Pr
 		return nil, proof{}, err
 	}
 	last, err := recoverSignState(cfg.PrivValidatorStateFile(), chainID, signer, logger)
+	// An unmodified node writes no sign state for a remote signer, but logs each signature before it sends that.
+	if logged := lastLogged(cfg.Consensus.WalFile(), chainID, signer.pub); err == nil && logged.At.after(last.At) {
+		last, err = logged, writeSignState(cfg.PrivValidatorStateFile(), logged)
+	}
 	return signer, last, err
 }
 
