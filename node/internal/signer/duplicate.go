@@ -123,9 +123,5 @@ func (j *policy) peersHadTime() bool { return j.age >= j.silencedAt+settleTicks 
 func (j *policy) duplicateMayVote(v view) bool { return !v.Late && j.duplicateVotedLately(v) }
 
 func (j *policy) duplicateVotedLately(v view) bool {
-	if v.Height > j.lastLost.Height+duplicateHeights {
-		return false
-	}
-	vote := j.shown.vote(nil)
-	return vote != nil && vote.Timestamp.After(v.Started)
+	return v.Height <= j.lastLost.Height+duplicateHeights && j.shown.time().After(v.Started)
 }

@@ -76,8 +76,8 @@ func (l *lease) foreign() bool {
 
 // contestLease weighs a signature that the home lacks. It is another node's if it was made since this one started, or if this home has moved, and so left its original behind.
 func (j *policy) contestLease(v view) {
-	l, vote := &j.lease, j.shown.vote(nil)
-	if l.self != nil && j.lastLost != j.kept && (vote != nil && vote.Timestamp.After(v.Started) || l.Since != 0 && !l.namesThisHome()) {
+	l := &j.lease
+	if l.self != nil && j.lastLost != j.kept && (j.shown.time().After(v.Started) || l.Since != 0 && !l.namesThisHome()) {
 		l.contested = true
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto"
 	cryptoenc "github.com/cometbft/cometbft/crypto/encoding"
@@ -116,6 +117,16 @@ func (p proof) vote(voter types.Address) *cmtproto.Vote {
 		vote.BlockID = cmtproto.BlockID{Hash: block.Hash, PartSetHeader: cmtproto.PartSetHeader(block.PartSetHeader)}
 	}
 	return vote
+}
+
+// time is that of the vote or the proposal, or zero for neither.
+func (p proof) time() time.Time {
+	if vote := p.vote(nil); vote != nil {
+		return vote.Timestamp
+	}
+	var proposal cmtproto.CanonicalProposal
+	_ = protoio.UnmarshalDelimited(p.SignBytes, &proposal)
+	return proposal.Timestamp
 }
 
 func (p proof) verify(chainID string, pub crypto.PubKey) error {

@@ -202,3 +202,13 @@ func TestAStandbyAsksForNoSecondWarrantWhileTheHolderVotes(t *testing.T) {
 	}
 	require.True(t, h.voice.replaced())
 }
+
+// A distant holder's votes may come late, or be hidden by the standby's own warrant.
+func TestAStandbyClaimsNothingJustAfterTheHolderHasProposed(t *testing.T) {
+	h := newTenant(t, otherHome, keyNumber(0))
+	proposal := &cmtproto.Proposal{Type: cmtproto.ProposalType, Height: h.view.Height, Timestamp: h.view.Now.Add(1)}
+	require.NoError(t, h.guard.signer.SignProposal(simChain, proposal))
+	h.witness.seenSignatures.note(h.voice.pub.Address(), proposalProof(simChain, proposal))
+	require.False(t, h.blocks(duplicateHeights))
+	require.True(t, h.blocks(1))
+}
