@@ -33,3 +33,34 @@ The returning node had signed where its spare had, and compared only at the next
 
 **Fixed on a moving chain by [leases](leases.md).** "No fix is possible" took the chain's rules as given. A node cannot know of a vote that has not reached it, but it does know of every block before the one that it votes on.
 That entry has the limit that is left, and its proof.
+
+## The waivers are gone
+
+The internal test of signing, January 2027, showed what [the lease](leases.md) had left on real processes, as signing/G49. A holder was cut off for 9 s while the chain needed its key. The standby signed, and the key was tombstoned. [G53](bug-G53-a-standby-with-a-shorter-timer.md) and [G54](bug-G54-a-standby-voted-ahead.md) needed no cut.
+
+**Cause.** Five places waived the lease, and four of them on a timer or a silence. The proof that a dead holder looks like a silent one was right, and the guard chose to sign.
+
+**Fix.** It now chooses to wait. Every request to the signer passes `policy.rule`, and there is no waiver to store: while the lease is another home's, no vote or proposal is signed, unless the signer is shared or the operator has overridden.
+
+| Question | Choice | What else was weighed |
+|---|---|---|
+| Is the signer shared? | It must say so. Asked for a proposal in a round in which only the holder has voted, it refuses with `step regression`. | Any remote signer: the model then signs twice. Any refusal: a failing signer refuses too, and another standby's warrant gives a `round regression`. The connection's key: signers may make a new one each time. A setting: it would be copied with the rest. |
+| Is a moved home the holder? | Yes, if it has the p2p key, and the lock file and sign state of a clean stop. The next start takes that mark back, and a signature that the home lacks voids it. | Any copy with the same p2p key: one of a running node would then sign beside it. |
+| Is a claim by an earlier process a rival's? | The lock file lists the home's own claims, and is written before one is sent. | Going by the home's half of the name: a clone has that too. Doing nothing: a node that restarted twice would stand by for itself, and the waiver used to hide that. |
+| A container lays out `node_key.json` anew | The same key, beside a lock file that is no copy, is the same home. | |
+
+A clone that sees its key vote after its own start also stands by.
+
+**Tests.** `TestAStandbySignsNothingInAStallUntilItIsOverridden` records every vote of both homes, on real processes. `TestNoWaitLetsAStandbySign`, `TestAStandbySignsInAStallOnlyIfItsSignerHasTheHoldersVotes`, `TestAHomeThatMovedIsTheHolderOnlyIfItCameWholeFromACleanStop` and [the model](signing-model.md) fail without the rule.
+`TestAHomeThatMovesAfterACleanStopEndsAStall` is of what must still work. The test that asserted the waiver now covers only the holder's own home.
+
+**Cost.** A failover on a moving chain is as quick as before. These stalls now need an operator:
+
+- The chain needs the key, its holder is gone, and the standby has a local key or its own signer. So a validator with a third of the power never fails over by itself unless it shares a signer.
+- The same for a validator that has lost its whole home, was copied after a crash, or has changed its p2p key.
+- The signer is shared, but does not refuse in CometBFT's words, or no peer has a vote by the holder. Only CometBFT's signer was tried.
+
+Each start, each claim and each clean stop writes the lock file once more.
+
+**What is left.** Two nodes still sign beside each other if the key has no lease yet, or if both pass for the holder's home and cannot hear each other in a stall. That takes the same p2p key, and a clone of the disk or a copy made at a clean stop whose original is started too.
+To the copy, that is the same as a move.

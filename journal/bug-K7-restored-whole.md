@@ -43,3 +43,46 @@ N6 is the same for one validator behind a stock sentry that is restored with it.
 The two histories above are then the same to every node. A commit that it cannot check is no different from a forgery, so heeding one would let any peer stop any set from resuming.
 Each condition is needed: the tests above have one server, `TestASetRestoredFromSnapshotsDoesNotSignTwiceIfItReachesOnePeer` one peer, `TestRestoredValidatorsWithNobodyToAskAreStoppedByTheirKeepsakes` a `config` that survived, and those at the top copies in place of snapshots.
 The attempts that were built are the stamped files, and the servers' proof.
+
+## A third was enough, and a failed server was permission
+
+The internal test of signing, January 2027, showed the wider case on real processes, as signing/K7. Validators with 40% were restored from snapshots, and met one with 30% that had merely stopped there. They committed second blocks within 13 s, and a payment was gone.
+The limit above was too wide in another way too. "Refusing after a long outage only moves t" is true, but real snapshots are minutes or days old, and real crashes are over in less.
+
+**Fix.** It is in `signer/absence.go`. A node notes every 30 s that it runs. If it starts over five minutes after that note, it says `returned` in its calls, and signs in a stall only on evidence: validators with a third of the power are at its height, and have neither returned nor lost their sign state.
+No later height can have been decided without one of them. The note keeps its old time until the node is cleared, so a second start does not pass for a quick one. A home with no note goes by its last vote.
+
+| What else might tell a restore from a crash | Verdict |
+|---|---|
+| A server that fails, or none | No evidence. |
+| A server that answers with the same height | No evidence by itself: it may have been restored too, or be the sentry of the validator that stopped. It counts only if it is one of our nodes and not `catching_up`, which in a stall rests on the pulses of a third. |
+| Sentries at the same height | No evidence, for the same reason. |
+| The age of the last block | It would hold back a quick restart in a long stall. |
+| A clean stop | Snapshots are best taken after one. |
+| A remote signer's memory | It protects by itself if it is elsewhere. The node cannot tell that it was not on the same disk. |
+| The boot's id, the mount, or a folder's time of change | A reboot changes the first two, and a rollback in place none. A new log file changes the third. Each would stop a set that had only crashed. |
+
+**Tests.** `TestValidatorsRestoredFromSnapshotsOfTenMinutesAgoSignNothing` runs real processes that are each other's servers, and sets the note's time back in place of waiting.
+`TestAfterALongAbsenceAKeySignsOnlyOnEvidenceThatTheChainHasGoneNoFurther`, `TestAValidatorThatWasLongAwayDoesNotGoByItsStockSentries` and [the model](signing-model.md) fail without the fix too. `TestAfterALongAbsenceASetResumesIfAThirdStayedOrIsOverridden` is of the ways out.
+
+**Cost.** A restart within four and a half minutes takes as long as before, and so does an upgrade, however long its halt. Operators must now step in:
+
+- if over two-thirds of a set was down for five minutes. That includes a chain's only validator, and a new set at the handoff. An override on a third of the power frees the rest.
+- if a validator behind unmodified sentries was down so long, the chain needs it, and none of its servers is one of our nodes.
+
+### What is left, and why no code can close it
+
+A snapshot still passes for a crash if it is under five minutes old, or is of an upgrade's halt, or of a chain with no block. `TestValidatorsRestoredFromSnapshotsOfAMomentAgoSignNothing` is marked, and signing/K7, whose snapshots are seconds old, still shows it.
+
+Take validators A with 40%, and C and D with 30% each. At time s, height h is undecided. Let t be a little later.
+
+1. **A crash.** At s, all lose power. C stays down. At t, A and D start.
+2. **A restore.** At s, D loses power, and A's disks are snapshotted below the file system. A and C commit h. Both go down, and so does every node that heard them. A's disks are rolled back. At t, A and D start.
+
+From t on, each running node has the same bytes in both runs, with the same times of its files. It has just booted, reads the same clock, and can reach the same nodes, of which the same is true. So by induction on the messages, it does the same in both, whatever its code. A random choice has the same odds in both.
+
+In the first run, 70% is back with sound disks, and must commit h with no operator: check 4.7 gives it 60 s, and so does the brief if h is the handoff's. So it commits h in the second run too.
+That block is not the one that A and C committed, which may hold any transaction sent after s, and of which nothing that runs has a trace. So the second run forks.
+
+The argument holds for any t - s after which a crashed set must resume by itself. So the only choice is that span. It is five minutes for a crash, which covers a reboot. It is unbounded at an upgrade's halt and at genesis, where every validator is away for as long as people take, and must need no override.
+Only state that the restore does not touch breaks the likeness: a running peer or server that saw more, a third that stayed up, a `config` on another volume, or a remote signer. Each of those is used.

@@ -55,6 +55,8 @@ The status now gives the last refusal, and the test prints that log. It has not 
 
 ## The limit that is left
 
+This was so in 0.2.0. [Another home now signs in neither of the first two cases](bug-G49-a-twin-in-step.md#the-waivers-are-gone).
+
 A process signs without the lease in three cases, and is then protected only by the roll call and the watch for votes, as before.
 
 1. **The chain cannot make a block without the key, and the holder is not heard.** Take two histories. In one the holder has died at height h. In the other it is paused there, or cut off together with a proposal.

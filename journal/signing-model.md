@@ -1,0 +1,28 @@
+# A model of the whole set, for the signing guard
+
+The guard's first simulation has one round a height, and no blocks, leases or files. It could not show a fork, a lost lock or a standby, and passed with all of those bugs.
+
+`TestNoFaultOfTheModelForksTheChainOrMakesAKeySignTwice` runs real guards, with their real files, around a sketch of Tendermint that has rounds, locks, leases and a handoff. It compares every vote that a key signs, sent or not, and every block that any node commits.
+Its 131 seeds take about 20 s on four shared cores, and `-seeds` gives more.
+
+| Kind | What happens |
+|---|---|
+| `disks` | One validator is left behind, and one goes away with what it alone knows. The rest restart, lose their data or their machines, move with a sign state, or come back from a copy or a snapshot of ten minutes ago. |
+| `standby` | A second node has a needed key, with a local key, the same signer or its own. The holder is cut off, or keeps a slower pace, or the standby holds L. |
+| `stall` | Sound validators are away for ten minutes while a third waits. The chain must go on. |
+
+Each fix was taken out of the source in turn:
+
+| Taken out | The model finds |
+|---|---|
+| G51: a lease, or an old signature, shows lost history | Forks and double-signs |
+| G52: a sign state that came alone is lost history | Forks, with no double-sign |
+| G49 and G53: a standby waits | Double-signs |
+| G49: the signer must show that it is shared | Double-signs |
+| G54: the lease binds a vote ahead | Double-signs |
+| K7: the long absence; or only its statement to others; or only its lasting through a second start | Forks and double-signs, for each |
+
+**What failed.** The first version found no fork with any fix taken out. The old validator stayed up, and gave everyone the later blocks. The validator that was to commit alone still served its block.
+And with every choice left to chance, the case of G51 came up in none of 100 seeds. Consecutive seeds now go through all combinations of the main choices.
+
+It has no faulty validator, no wrong clock, no server and no override, and its links have no delay beyond a tick.
