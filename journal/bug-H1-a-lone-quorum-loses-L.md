@@ -11,3 +11,5 @@ Found by the internal test of the known bugs, January 2027 (known/K4-2). It had 
 **Tests.** `TestAValidatorThatIsAQuorumByItselfWaitsForTheNextSetToo`.
 
 **Cost.** That validator waits at L like any other, and CometBFT logs one `failed signing vote` there. It loads CometBFT's state once for each precommit. An unmodified node still does not wait.
+
+**A second way.** The internal test of these fixes, 9 January, let the old validators keep small seats in the new set (data2/2). Nobody held L then, since the hold asked only who stays, and L was lost as before. A block is now held if a third of the power changes hands after it: each validator's smaller share, of the two sets, sums to two-thirds or less. Above that, any quorum has a third of the next set in it. `TestOldValidatorsThatKeepSmallSeatsWaitForTheNextSetToo` shows it. So a set that grows by half in one block now waits for a receipt too.

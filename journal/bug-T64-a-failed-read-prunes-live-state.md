@@ -15,3 +15,5 @@ The same mistake was in three more places. `Lenient` gave its callers an error t
 **Cost.** A passing read error, or running out of descriptors, now costs a restart. With one read in thirteen failing, the node restarted again and again until the disk was well.
 
 **On the way.** The find suggested counting every EIO as damage. That would make a lone node, or an archive, give up sound data for one hiccup. The flaw in IAVL's pruning is in stock nodes too, and has not been reported.
+
+**A hole in the fix.** The internal test of these fixes, 9 January, spoilt an inode (data2/1). That gives EUCLEAN, so the node restarted for ever, and repaired nothing. Now any failure that repeats is damage, but for a want of descriptors, memory or permission. For the last the node exits. `TestAFileThatCanNeverBeOpenedIsDamaged` shows it.

@@ -11,3 +11,7 @@ Found by the internal test of the operator's tools, January 2027 (operator/3).
 **Tests.** `TestARepairDeletesNoIndex`. `TestADamagedIndexThatCannotBeSetAsideIsEmptied` required the deletion, and now requires the copy.
 
 **Cost.** Disk: a damaged index stays until the operator deletes it, even where the node could rebuild all of it.
+
+**The fix made a wrong answer.** The internal test of these fixes, 9 January, had a node execute its last block wrongly, and then repair itself (data2/5). The index came back with that block, which no header had confirmed, and served code 0 for a payment that had failed. The index now loses that one block whenever its hashes are not to be had. `TestTheLastBlockBeforeTheNodesOwnSkipStays` required the opposite, and gave way to `TestOnlyTheUnconfirmedBlockBeforeTheNodesOwnSkipGoes`.
+
+**Still open.** Below the gap, transactions are found by their hash, but searches are refused (data2/3). The index knows only one span to be whole.

@@ -13,3 +13,5 @@ Found by the internal test of plain use, January 2027 (user/7), and that of the 
 **Cost.** To give a used home a new key, an operator must copy one from a home that `init` has made. A restart still reads the settings files again.
 
 **On the way.** The find suggested only refusing to make a key. A validator whose key is kept off the disk would then have stopped, where a stock node goes on.
+
+**A hole in the fix.** The internal test of these fixes, 9 January, put another key in the file's place, and the restart took that (data2/4). The key that is handed over now always wins, and the first test covers it.

@@ -49,7 +49,9 @@ func TestANodeThatRestartsItselfKeepsItsVariablesAndKeys(t *testing.T) {
 	for _, file := range append([]string{program}, keys...) {
 		require.NoError(t, os.Rename(file, file+".old"))
 	}
+	require.NoError(t, os.Symlink(validator.config.PrivValidatorKeyFile(), keys[1]))
 	p.restartItself(validator)
+	require.NoError(t, os.Remove(keys[1]))
 	after, err := p.Status(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, "from a variable", after.NodeInfo.Moniker)

@@ -29,7 +29,7 @@ type outlook struct {
 }
 
 func outlookOf(state comet.State) outlook {
-	return outlook{max(state.LastBlockHeight+1, state.InitialHeight), lastblock.IsLast(state.Validators, state.NextValidators)}
+	return outlook{max(state.LastBlockHeight+1, state.InitialHeight), lastblock.IsHeld(state.Validators, state.NextValidators)}
 }
 
 // ceiling is the highest block that block sync may be given.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 )
 
@@ -64,12 +65,20 @@ func (db *database) examine(err error) Damage {
 		return failure
 	}
 	failure.Err = fmt.Errorf("%w: %w", errPassing, err)
-	if file, named := errors.AsType[*fs.PathError](err); named && (file.Op == "read" || file.Op == "open" && errors.Is(err, fs.ErrNotExist)) {
-		if _, again := os.ReadFile(file.Path); errors.Is(again, syscall.EIO) || errors.Is(again, fs.ErrNotExist) && file.Op == "open" {
-			failure.Err = fmt.Errorf("%w: %w", errDamaged, err)
-		}
+	if file, named := errors.AsType[*fs.PathError](err); named && isLost(file) {
+		failure.Err = fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	return failure
+}
+
+// isLost reports whether a file fails a second time in the same way, and for no want of the process's own.
+func isLost(failed *fs.PathError) bool {
+	wants := []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EACCES, syscall.EPERM}
+	if failed.Op != "open" && failed.Op != "read" || slices.Contains(wants, failed.Err) {
+		return false
+	}
+	_, again := os.ReadFile(failed.Path)
+	return errors.Is(again, failed.Err)
 }
 
 // errPassing marks a failure that shows no damage.

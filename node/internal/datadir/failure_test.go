@@ -178,3 +178,13 @@ func TestARecordIsNotMissingBecauseOneReadFailed(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, value, got)
 }
+
+// A bad inode gives EUCLEAN. A link to itself fails as surely.
+func TestAFileThatCanNeverBeOpenedIsDamaged(t *testing.T) {
+	dir := sample(t)
+	tables, _ := filepath.Glob(filepath.Join(dir, Application, "*.ldb"))
+	require.NoError(t, os.Remove(tables[0]))
+	require.NoError(t, os.Symlink(tables[0], tables[0]))
+	_, damaged := use(t, dir)
+	require.True(t, damaged)
+}

@@ -18,10 +18,10 @@ import (
 	"example.org/changeover/node/internal/subprocess"
 )
 
-// Read takes either file. It never writes. A key whose file is removed while the node runs outlasts the node's own restarts.
+// Read takes either file. It never writes. A key whose file is removed or replaced while the node runs outlasts the node's own restarts.
 func Read(path string) (crypto.PrivKey, error) {
 	text, err := textfile.Read(path)
-	if held := subprocess.HandedOver(path); held != nil && errors.Is(err, fs.ErrNotExist) {
+	if held := subprocess.HandedOver(path); held != nil {
 		text, err = held, nil
 	}
 	if err != nil {

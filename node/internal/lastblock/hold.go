@@ -1,6 +1,8 @@
 package lastblock
 
 import (
+	"math/big"
+	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
@@ -29,6 +31,22 @@ func IsLast(set, next *cmttypes.ValidatorSet) bool {
 		}
 	}
 	return 3*staying <= 2*set.TotalVotingPower()
+}
+
+// IsHeld reports whether a third of the power changes hands after a block, whoever keeps a seat. It is true of every last block.
+// Otherwise any quorum for the block has over a third of the next set's power too, and so that set has the block already.
+func IsHeld(set, next *cmttypes.ValidatorSet) bool {
+	times := func(a, b int64) *big.Int { return new(big.Int).Mul(big.NewInt(a), big.NewInt(b)) }
+	later := map[string]int64{}
+	for _, validator := range next.Validators {
+		later[string(validator.Address)] = validator.VotingPower
+	}
+	total, nextTotal, kept := set.TotalVotingPower(), next.TotalVotingPower(), new(big.Int)
+	for _, validator := range set.Validators {
+		shares := []*big.Int{times(3*validator.VotingPower, nextTotal), times(3*later[string(validator.Address)], total)}
+		kept.Add(kept, slices.MinFunc(shares, (*big.Int).Cmp))
+	}
+	return kept.Cmp(times(2*total, nextTotal)) <= 0
 }
 
 // hold is the precommits that a node keeps from its own consensus at one last block.

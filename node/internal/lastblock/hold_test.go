@@ -223,6 +223,8 @@ func TestABlockIsLastOnlyIfThoseWhoStayCannotCommitIt(t *testing.T) {
 	set := newDeparting(t, 34, 33, 32, 1).chain.Validators
 	require.True(t, IsLast(set, cmttypes.NewValidatorSet(set.Validators[1:])))
 	require.False(t, IsLast(set, cmttypes.NewValidatorSet(set.Validators[:2])))
+	require.True(t, IsHeld(set, cmttypes.NewValidatorSet(set.Validators[1:])))
+	require.False(t, IsHeld(set, cmttypes.NewValidatorSet(set.Validators[:2])))
 }
 
 // One old validator of four signs its precommit for the last block a second time, a millisecond later. That is no evidence against it.

@@ -53,9 +53,12 @@ func (r *Recovery) ConsensusStopped() {
 
 // onFailure never returns. Only a fresh process can write to that database again, or be sure of what it has read.
 func (r *Recovery) onFailure(err error) {
-	if isFull(err) {
+	switch {
+	case isFull(err):
 		r.quit(diskFull("that database", err.Error()))
-	} else {
+	case errors.Is(err, os.ErrPermission): // which no restart mends
+		r.quit(err)
+	default:
 		r.log.Error("A database cannot be written or read", "why", err)
 		r.Restart("a database cannot be written or read")
 	}

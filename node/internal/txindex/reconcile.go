@@ -47,11 +47,9 @@ func Reconcile(db dbm.DB, chain Chain, stateDB dbm.DB) error {
 		} else if err != nil {
 			return err
 		}
-		// No header has confirmed the last block to the log. If another binary has pruned it since, it may be why that one took over.
+		// No header has confirmed the last block to the log. If it is gone, it may be why another binary took over, or why this one fetched a state.
 		if height == last && height != c.Left && len(shown.Block) == 0 && height < cmp.Or(chain.Blocks.Base(), state.LastBlockHeight) {
-			if stands, c.Left = chain.Blocks.Height() == 0, height; !stands { // with no blocks, this node has just fetched a state
-				c.Left--
-			}
+			stands, c.Left = false, height-1
 			if err := c.write(db); err != nil {
 				return err
 			}

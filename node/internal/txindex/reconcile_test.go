@@ -87,15 +87,18 @@ func TestNothingStaysThatAnotherBinaryHasExecutedOtherwise(t *testing.T) {
 	}
 }
 
-func TestTheLastBlockBeforeTheNodesOwnSkipStays(t *testing.T) {
+func TestOnlyTheUnconfirmedBlockBeforeTheNodesOwnSkipGoes(t *testing.T) {
 	h, db := newHistory(0), dbm.NewMemDB()
 	chain := h.grow(t, h.open(t, db, 0), 11).config.Chain
 	for h.base, h.executed = 50, 49; h.executed < 52; h.executed++ {
 		require.NoError(t, Reconcile(db, chain, dbm.NewMemDB()))
 	}
-	found, _, err := h.grow(t, h.open(t, db, 0), 53).Tx(t.Context(), txOf(11, 0).Hash())
-	require.NoError(t, err)
-	require.NotNil(t, found)
+	x := h.grow(t, h.open(t, db, 0), 53)
+	for height, stays := range map[int64]bool{10: true, 11: false} {
+		found, _, err := x.Tx(t.Context(), txOf(height, 0).Hash())
+		require.NoError(t, err)
+		require.Equal(t, stays, found != nil, height)
+	}
 }
 
 func TestCometBFTReadsMarkedResultsAsItsOwn(t *testing.T) {
