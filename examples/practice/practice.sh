@@ -177,6 +177,17 @@ hermes_chain() {
 	END
 }
 
+# created MACHINE PREFIX ARGUMENTS... runs `hermes create`, and prints the first id with that prefix in its result.
+created() {
+	local said
+	if said=$(on "$1" hermes create "${@:3}") && [[ ${said##*SUCCESS} =~ $2-[0-9]+ ]]; then
+		echo "${BASH_REMATCH[0]}"
+	else
+		echo "$said" >&2
+		return 1
+	fi
+}
+
 # start_relayer MACHINE ID ADDRESS DENOM opens a transfer channel from the chain to another, and relays it.
 start_relayer() {
 	mkdir "$dir/$1/.hermes"
@@ -194,7 +205,13 @@ start_relayer() {
 	} >"$dir/$1/.hermes/config.toml"
 	for chain in larkspur-1 "$2"; do on "$1" hermes keys add --chain "$chain" --key-file relayer.json; done
 	await_blocks "$3"
-	on "$1" hermes create channel --a-chain larkspur-1 --b-chain "$2" --a-port transfer --b-port transfer --new-client-connection --yes
+	# A provider punishes only those forgeries that its client would take, and Hermes's default is 2/3.
+	local ours theirs connection level=2/3
+	[ "$2" != meridian-1 ] || level=1/3
+	ours=$(created "$1" 07-tendermint client --host-chain larkspur-1 --reference-chain "$2")
+	theirs=$(created "$1" 07-tendermint client --host-chain "$2" --reference-chain larkspur-1 --trust-threshold $level)
+	connection=$(created "$1" connection connection --a-chain larkspur-1 --a-client "$ours" --b-client "$theirs")
+	on "$1" hermes create channel --a-chain larkspur-1 --a-connection "$connection" --a-port transfer --b-port transfer
 	spawn "$1" hermes start
 }
 

@@ -106,6 +106,9 @@ func (c *Chain) withConsensus(ctx context.Context, client *Client) (*Client, err
 // client expects, as when the client follows another chain of the same name.
 func (c *Client) Trust(ctx context.Context, source Source) (Trust, error) {
 	next, err := source.Validators(ctx, c.Height()+1, c.Consensus.NextValidatorsHash)
+	if err != nil && c.JustUpgraded() {
+		next, err = c.upgradeValidators(ctx, source)
+	}
 	if err != nil {
 		return Trust{}, fmt.Errorf("validators that client %s trusts: %w", c.ID, err)
 	}

@@ -21,7 +21,7 @@ const timeToReport = 5 * time.Minute
 // one of which freezes the client. Each must have a transaction to itself, since a frozen client refuses the rest.
 // No endpoint can make these up: they are signed by validators whom the client trusts.
 //
-// They start from a header that the two have in common. If sound is the height of one, that spares a search which a forger can make long.
+// They start from a header that the two have in common, and that has not expired. If sound is the height of one, that spares a search which a forger can make long.
 func (d Direction) Refute(ctx context.Context, height, sound int64) ([]sdk.Msg, error) {
 	held, err := d.clientAt(ctx, height)
 	if err != nil {
@@ -31,19 +31,27 @@ func (d Direction) Refute(ctx context.Context, height, sound int64) ([]sdk.Msg, 
 	if err == nil && witness.Height > height {
 		witness, err = d.From.Chain.LightBlock(ctx, height)
 	}
-	switch {
-	case err != nil || held.holds(witness):
-		return nil, err
-	case witness.Height < height && witness.Time.Before(held.Consensus.Timestamp): // a lower header that is no earlier conflicts too
-		return nil, ErrTooEarly
-	}
-	now, err := d.To.Chain.Latest(ctx)
 	if err != nil {
 		return nil, err
 	}
-	agreed := d.agreedAt(ctx, sound)
-	if agreed == nil || sound >= witness.Height || agreed.Expiry().Before(now.Time.Add(timeToReport)) {
-		if agreed, err = d.agreedBelow(ctx, witness.Height); err != nil {
+	if agrees, err := held.Agrees(ctx, d.From.Chain, witness); agrees || err != nil {
+		return nil, err
+	}
+	host, err := d.To.Chain.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if witness.Height < height { // a lower header that is no earlier conflicts too
+		if witness, err = held.WithinDrift(ctx, d.From.Chain, witness, host.Time); err != nil {
+			return nil, err
+		}
+		if witness.Time.Before(held.Consensus.Timestamp) {
+			return nil, ErrTooEarly
+		}
+	}
+	agreed := d.agreedAt(ctx, sound, host.Time.Add(timeToReport))
+	if agreed == nil || sound >= witness.Height {
+		if agreed, err = d.agreedBelow(ctx, witness.Height, host.Time); err != nil {
 			return nil, err
 		}
 	}
@@ -59,30 +67,32 @@ func (d Direction) clientAt(ctx context.Context, height int64) (*Client, error) 
 	return d.To.Chain.withConsensus(ctx, client)
 }
 
-// agreedAt is nil unless the client can be shown to hold From's header at a height.
-func (d Direction) agreedAt(ctx context.Context, height int64) *Client {
+// agreedAt is nil unless the client can be shown to hold From's header at a height, and still trusts it.
+func (d Direction) agreedAt(ctx context.Context, height int64, now time.Time) *Client {
 	client, err := d.clientAt(ctx, height)
-	if err != nil {
+	if err != nil || !now.Before(client.Expiry()) {
 		return nil
 	}
-	if block, err := d.From.Chain.LightBlock(ctx, height); err != nil || !client.holds(block) {
+	if agrees, _ := d.startsFrom(ctx, client); !agrees {
 		return nil
 	}
 	return client
 }
 
 // agreedBelow finds the client as of a header that is From's too. Its strides double, since a forger may have given it any number.
-func (d Direction) agreedBelow(ctx context.Context, height int64) (*Client, error) {
+func (d Direction) agreedBelow(ctx context.Context, height int64, now time.Time) (*Client, error) {
 	for tries, stride := 0, int64(1); tries < maxHops; tries++ {
 		earlier, err := d.To.Chain.ClientAsOf(ctx, d.To.ClientID, max(height-stride, 0))
-		if errors.Is(err, ErrNoPath) && stride > 1 { // that was before its oldest
+		if err == nil && !now.Before(earlier.Expiry()) { // ibc-go prunes only one at each update
+			err = fmt.Errorf("%w: what client %s holds up to height %d has expired", ErrNoPath, d.To.ClientID, earlier.Height())
+		}
+		if errors.Is(err, ErrNoPath) && stride > 1 { // that was before the oldest that it trusts
 			stride /= 2
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		block, err := d.From.Chain.LightBlock(ctx, earlier.Height())
-		if err != nil || earlier.holds(block) {
+		if agrees, err := d.startsFrom(ctx, earlier); agrees || err != nil {
 			return earlier, err
 		}
 		height, stride = earlier.Height(), min(2*stride, earlier.Height())
@@ -90,6 +100,24 @@ func (d Direction) agreedBelow(ctx context.Context, height int64) (*Client, erro
 	return nil, fmt.Errorf("%w: client %s has no header in common with %s", ErrNoPath, d.To.ClientID, d.From.Chain.ID())
 }
 
-func (c *Client) holds(block *cmttypes.LightBlock) bool {
-	return c.standsAt(block) && bytes.Equal(c.Consensus.NextValidatorsHash, block.NextValidatorsHash)
+// startsFrom reports whether From's headers can be verified from the client's consensus state.
+func (d Direction) startsFrom(ctx context.Context, client *Client) (bool, error) {
+	block, err := d.From.Chain.LightBlock(ctx, client.Height())
+	if err != nil {
+		return false, err
+	}
+	agrees, _ := client.Agrees(ctx, d.From.Chain, block) // an upgrade that cannot be judged must not end the search
+	return agrees, nil
+}
+
+// Agrees reports whether the client's consensus state is true of a chain, or fails if there is no telling.
+// The block is the chain's at the client's height, or its tip if that is lower.
+func (c *Client) Agrees(ctx context.Context, source Source, block *cmttypes.LightBlock) (bool, error) {
+	switch {
+	case c.JustUpgraded():
+		return c.upgradeIsTrue(ctx, source, block)
+	case block.Height < c.Height() && block.Time.Before(c.Consensus.Timestamp):
+		return false, ErrTooEarly
+	}
+	return c.standsAt(block) && bytes.Equal(c.Consensus.NextValidatorsHash, block.NextValidatorsHash), nil
 }

@@ -89,32 +89,60 @@ func (d Direction) Anchor(ctx context.Context, minHeight int64) (*cmttypes.Light
 	return d.AnchorNow(ctx, minHeight)
 }
 
-// AnchorNow is [Direction.Anchor] without the wait: it fails if the endpoint is below minHeight.
+// longestDriftWait is how long an anchor may be too new for To. It allows for two slow blocks.
+const longestDriftWait = 2 * time.Minute
+
+var errTooNew = errors.New("the header is further ahead of the host's last block than its client's clock drift")
+
+// AnchorNow is [Direction.Anchor] without the wait for From: it fails if the endpoint is below minHeight.
+// It still waits for To, if that would take even the header at minHeight to be from the future.
 func (d Direction) AnchorNow(ctx context.Context, minHeight int64) (*cmttypes.LightBlock, []sdk.Msg, error) {
-	for {
+	for began := time.Now(); ; {
 		// The client is read first, so that a rival's update cannot put it ahead of our tip.
 		client, err := d.To.Chain.Client(ctx, d.To.ClientID)
 		if err != nil {
 			return nil, nil, err
 		}
-		tip, err := d.From.Chain.Tip(ctx)
-		if err != nil {
+		at, err := d.newestFor(ctx, client, max(minHeight, client.Height()))
+		if errors.Is(err, errTooNew) && time.Since(began) < longestDriftWait && wait.Sleep(ctx, time.Second) {
+			continue
+		} else if err != nil {
 			return nil, nil, err
 		}
-		if need := max(minHeight, client.Height()); tip.Height < need {
-			return nil, nil, fmt.Errorf("%s: the endpoint is at height %d, behind %d", d.From.Chain.ID(), tip.Height, need)
+		if at.Height == client.Height() && !client.standsAt(at) { // no path would be sought that could show it to be forged
+			return nil, nil, fmt.Errorf("%w: client %s has another header at %d", ErrNoPath, client.ID, at.Height)
 		}
-		if tip.Height == client.Height() && !client.standsAt(tip) { // no path would be sought that could show it to be forged
-			return nil, nil, fmt.Errorf("%w: client %s has another header at %d", ErrNoPath, client.ID, tip.Height)
-		}
-		updates, err := client.Updates(ctx, d.From.Chain, tip, d.Style, d.To.Sender.Address())
+		updates, err := client.Updates(ctx, d.From.Chain, at, d.Style, d.To.Sender.Address())
 		if err != nil || len(updates) <= maxHeadersPerTx {
-			return tip, updates, err
+			return at, updates, err
 		}
 		if err := SubmitUpdates(ctx, d.To.Sender, updates[:maxHeadersPerTx]); err != nil {
 			return nil, nil, err
 		}
 	}
+}
+
+// newestFor is From's newest header that the client holds or would take now, at a height or above.
+func (d Direction) newestFor(ctx context.Context, client *Client, least int64) (*cmttypes.LightBlock, error) {
+	host, err := d.To.Chain.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	tip, err := d.From.Chain.Tip(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case tip.Height < least:
+		return nil, fmt.Errorf("%s: the endpoint is at height %d, behind %d", d.From.Chain.ID(), tip.Height, least)
+	}
+	block, err := client.WithinDrift(ctx, d.From.Chain, tip, host.Time)
+	switch {
+	case err != nil || block.Height >= least:
+		return block, err
+	case least == client.Height():
+		return d.From.Chain.LightBlock(ctx, least)
+	}
+	return nil, fmt.Errorf("%s at height %d: %w", d.From.Chain.ID(), least, errTooNew)
 }
 
 // UpdateClient brings To's client up to From's tip.
@@ -150,7 +178,10 @@ func (s step) take(ctx context.Context) error {
 			_, err = s.To.Sender.Submit(ctx, append(updates, s.msg(proven, s.To.Sender.Address()))...)
 			return err
 		}
-		height = at.Height + 1
+		if height, err = s.From.Chain.Height(ctx); err != nil { // the anchor may be well below it
+			return err
+		}
+		height = max(height, at.Height+1)
 	}
 	return fmt.Errorf("%s: %s has changed", s.From.Chain.ID(), s.key)
 }

@@ -120,6 +120,14 @@ func (c *eventCache) wants(key eventKey) bool {
 	return !entry.found && !time.Now().Before(entry.retryAt)
 }
 
+// anyFailed reports whether one of these events has been sought in vain, or has made a message that failed.
+func (c *eventCache) anyFailed(keyOf func(uint64) eventKey, sequences []uint64) bool {
+	return slices.ContainsFunc(sequences[:min(len(sequences), mostSought)], func(sequence uint64) bool {
+		entry := c.entry(keyOf(sequence))
+		return entry.pause > 0 || entry.disgrace > 0
+	})
+}
+
 // search also says how many events came with the answer.
 func (c *eventCache) search(ctx context.Context, key eventKey, end ibcclient.ChannelEnd) (int, error) {
 	ctx = c.inTurn(ctx, key)

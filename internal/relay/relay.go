@@ -29,6 +29,9 @@ const (
 	quietFailures    = 30 * time.Second // between log lines while a direction keeps failing
 )
 
+// ErrPutOff is the outcome of a pass that had no failure of its own, while a message that failed earlier is still owed.
+var ErrPutOff = errors.New("a message that has failed waits for its next try")
+
 // Options tune [Run]. Each zero value means its default.
 type Options struct {
 	// Ports limits relaying to channels with one of these ports at either end. Default: all.
@@ -52,7 +55,7 @@ type Options struct {
 	Begin func(context.Context, ibcclient.Direction) (context.Context, context.CancelFunc)
 	// Log hears of deliveries and failures. Default: silence.
 	Log *slog.Logger
-	// Report, if set, hears the outcome of every pass, from two goroutines.
+	// Report, if set, hears the outcome of every pass, from two goroutines. That may be [ErrPutOff].
 	Report func(direction ibcclient.Direction, delivered int, err error)
 }
 
@@ -75,6 +78,7 @@ type relayer struct {
 
 	refreshed time.Time    // From's block time when the client was last known to be fresh
 	transit   atomic.Int64 // how long the last transaction took to get into a block, or a later one to fail, if that was longer
+	putOff    atomic.Bool  // the last pass found a message owed that has failed before
 	window    int          // how many batches a pass may have under way
 	room      room
 	sample    sample // never taken under a budget, which is charged by what each simulation shows
@@ -105,7 +109,7 @@ func (c *relayer) run(ctx context.Context) {
 			return
 		}
 		if c.options.Report != nil {
-			c.options.Report(c.Direction, delivered, err)
+			c.options.Report(c.Direction, delivered, cmp.Or(err, c.stillOwed()))
 		}
 		if err != nil && time.Since(complained) > quietFailures {
 			c.log.Warn("cannot relay everything", "error", err)
@@ -127,6 +131,13 @@ func (c *relayer) run(ctx context.Context) {
 		}
 		_ = wait.For(ctx, max(passInterval, c.options.LookEvery)-time.Since(began))
 	}
+}
+
+func (c *relayer) stillOwed() error {
+	if c.putOff.Swap(false) {
+		return ErrPutOff
+	}
+	return nil
 }
 
 // pass delivers what From's newest header can prove, as far as the window allows. It may deliver some and fail others.

@@ -105,6 +105,9 @@ func (c *relayer) planLane(ctx context.Context, s survey, l lane) ([]pendingMsg,
 	inbound, noInbound := c.fromEvents.fetch(ctx, l.from, l.sendOnFrom, sought.inbound, ofFrom.fit, &ofFrom)
 	acks, noAck := c.fromEvents.fetch(ctx, l.from, l.ackOnFrom, sought.received, ofTo.fit, nil)
 	outbound, noOutbound := c.toEvents.fetch(ctx, l.to, l.sendOnTo, sought.unreceived, ofTo.fit, &ofTo)
+	if c.fromEvents.anyFailed(l.sendOnFrom, sought.inbound) || c.fromEvents.anyFailed(l.ackOnFrom, sought.received) || c.toEvents.anyFailed(l.sendOnTo, sought.unreceived) {
+		c.putOff.Store(true)
+	}
 
 	planned := plan(b, contents{inbound, acks, outbound}, s.from, s.to)
 	if vigil != nil {

@@ -2,8 +2,10 @@ package courier
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"example.org/changeover/internal/relay"
 	"example.org/changeover/internal/wait"
 )
 
@@ -21,6 +23,9 @@ type backoff int
 
 // note counts the outcome of an attempt, and says whether it is worth reporting.
 func (s *backoff) note(ctx context.Context, err error) bool {
+	if errors.Is(err, relay.ErrPutOff) { // no attempt was made, so the last one stands
+		return false
+	}
 	if err == nil {
 		*s = 0
 		return ctx.Err() == nil

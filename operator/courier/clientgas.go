@@ -36,19 +36,13 @@ func (k *clientUpdater) resort(ctx context.Context, refusal error) error {
 	if err != nil {
 		return err
 	}
-	header, err := k.host.chain.Latest(ctx)
-	if err != nil {
-		return err
-	}
-	k.heardClock = new(time.Until(header.Time))
-	defer func() { k.heardClock = nil }()
 	v := view{tip: tip}
 	err = k.reread(ctx, v)
 	if k.read = (time.Time{}); err != nil {
 		return err
 	}
 	need, target := k.decide(v)
-	if need == needRefresh && !expiring(k.standing.client, k.now()) {
+	if need.endsAtTip() && !expiring(k.standing.client, k.reading.now()) {
 		if need = needBridge; k.standing.canSkipTo(v.tip) {
 			return refusal
 		}

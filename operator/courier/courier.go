@@ -86,6 +86,8 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 		h.checkpoints.keepIn(c.treasury.book, h.chain.ID(), h.config.Trust)
 		line, endpoints := c.statusBoard.line(h.chain.ID(), "account"), c.statusBoard.line(h.chain.ID(), "endpoints")
 		c.tasks = append(c.tasks, func(ctx context.Context) { h.watchFunds(ctx, line) }, func(ctx context.Context) { h.watchIndexes(ctx, endpoints) }, h.renewCheckpoint)
+		blocks := c.statusBoard.line(h.chain.ID(), "blocks")
+		c.tasks = append(c.tasks, func(ctx context.Context) { newProgress(h.chain, time.Now()).watch(ctx, blocks) })
 	}
 	memories := map[string]*relay.Memory{chain.chain.ID(): relay.NewMemory()}
 	for _, other := range others {

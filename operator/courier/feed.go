@@ -3,6 +3,7 @@ package courier
 import (
 	"bytes"
 	"context"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ const (
 	// An endpoint is given up once its tip has not moved for stuckAfter, or is laggingAfter old.
 	stuckAfter   = 5 * time.Second
 	laggingAfter = time.Minute
+
+	mostMissing = 32 // handoff headers, since a history can be made up
 )
 
 // feed follows one chain on behalf of all who keep its clients, so that forty links cost the
@@ -32,6 +35,7 @@ type feed struct {
 
 	doubted        atomic.Bool
 	moved, rotated time.Time
+	missing        map[int64]time.Time // handoff heights, and when each was sought in vain
 
 	mu      sync.Mutex
 	current view
@@ -41,7 +45,7 @@ type feed struct {
 // newFeed makes its own choice among the endpoints, which no trouble with the provider can disturb.
 func newFeed(config ChainConfig, statusBoard *statusBoard) (*feed, error) {
 	chain, err := ibcclient.Dial(config.ID, config.RPC...)
-	return &feed{chain: chain, line: statusBoard.line(config.ID, "headers"), moved: time.Now(), changed: make(chan struct{})}, err
+	return &feed{chain: chain, line: statusBoard.line(config.ID, "headers"), moved: time.Now(), missing: map[int64]time.Time{}, changed: make(chan struct{})}, err
 }
 
 // latest returns the newest view, whose tip is nil at first, and a signal of the next.
@@ -104,7 +108,7 @@ func (f *feed) poll(ctx context.Context) error {
 	}
 	next := view{tip: tip, handoffs: last.handoffs, endpoint: f.chain.Preferred()}
 	// Without the history a handoff is still found, by bisection and a block later.
-	err = f.findHandoffs(ctx, &next, 0)
+	err = f.findHandoffs(ctx, &next)
 	f.moved = time.Now()
 
 	f.mu.Lock()
@@ -123,8 +127,9 @@ func (f *feed) leaveStaleEndpoint(tip *cmttypes.LightBlock) {
 	}
 }
 
-// findHandoffs adds the handoff headers that v lacks, above a height.
-func (f *feed) findHandoffs(ctx context.Context, v *view, above int64) error {
+// findHandoffs adds the handoff headers that v lacks. One that no endpoint gives is no risk: it may be pruned, or of the chain's
+// former id. A client that does need it cannot skip to the tip, and its updater says so.
+func (f *feed) findHandoffs(ctx context.Context, v *view) error {
 	if !f.changesHands {
 		return nil
 	}
@@ -132,17 +137,22 @@ func (f *feed) findHandoffs(ctx context.Context, v *view, above int64) error {
 	if err != nil {
 		return err
 	}
+	maps.DeleteFunc(f.missing, func(_ int64, sought time.Time) bool { return time.Since(sought) > surveyEvery })
 	for _, changeover := range changeovers {
 		height := changeover.HandoffHeight
 		v.imminent = height > v.tip.Height
 		known := len(v.handoffs) > 0 && height <= v.handoffs[len(v.handoffs)-1].Height
-		if height <= max(above, 0) || v.imminent || known {
+		if height <= 0 || v.imminent || known {
 			continue
 		}
 		block := v.tip
 		if height != block.Height {
+			if _, sought := f.missing[height]; sought || len(f.missing) >= mostMissing {
+				continue
+			}
 			if block, err = f.chain.LightBlock(ctx, height); err != nil {
-				return err
+				f.missing[height] = time.Now()
+				continue
 			}
 		}
 		// The header has the last word: a published height may be called off, or made up.

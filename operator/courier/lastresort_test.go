@@ -87,7 +87,7 @@ func TestALyingEndpointCannotEmptyAModestAccount(t *testing.T) {
 	require.LessOrEqual(t, gas, int64(balance-headerGas), "nothing is left for the next handoff's header")
 }
 
-// The last survey was of a liar, and the last resort's turn is of honest endpoints.
+// The last reading was of a liar, and the last resort's turn is of honest endpoints.
 func TestALastResortDoesNotTakeTheTimeFromASurvey(t *testing.T) {
 	t.Parallel()
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
@@ -104,7 +104,7 @@ func TestALastResortDoesNotTakeTheTimeFromASurvey(t *testing.T) {
 	k := updater(p.Link.B.ClientID)
 	client, err := p.B.Client(t.Context(), k.id)
 	require.NoError(t, err)
-	k.clock.Store(int64(client.State.TrustingPeriod / 10 * 9))
+	k.reading = clientReading{client, time.Now().Add(client.State.TrustingPeriod / 10 * 9), time.Now()}
 	p.A.WaitBlocks(5)
 	assert.ErrorIs(t, k.resort(t.Context(), relay.ErrOverBudget), relay.ErrOverBudget, "a new client was refreshed")
 

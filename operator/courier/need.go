@@ -20,6 +20,8 @@ const (
 	needBridge need = "churn"
 	// needRefresh: nobody has updated the client for so long that it is heading for expiry.
 	needRefresh need = "age"
+	// needUpgrade: an IBC upgrade has left the client with validators that other relayers may not find.
+	needUpgrade need = "upgrade"
 )
 
 // view is a moment of the chain that clients follow.
@@ -39,7 +41,7 @@ type standing struct {
 // contradicts reports whether the client and the tip cannot both be of one chain. Without this, a
 // forged tip could go unnoticed by staying below every client.
 func (s standing) contradicts(tip *cmttypes.LightBlock) bool {
-	return tip.Height <= s.trust.Height && tip.Time.After(s.client.Consensus.Timestamp)
+	return !s.client.JustUpgraded() && tip.Height <= s.trust.Height && tip.Time.After(s.client.Consensus.Timestamp)
 }
 
 // canSkipTo includes a client that trusts the tip's own set, which can be taught nothing, whatever its trust level.
@@ -62,6 +64,11 @@ func decide(s standing, v view, now time.Time, maxAge time.Duration) (need, *cmt
 	switch {
 	case v.tip.Height <= s.trust.Height:
 		return needNothing, nil
+	// The very next header must be of just the validators that the client trusts. A later one need not.
+	case s.client.JustUpgraded() && v.tip.Height == s.trust.Height+1 && !s.canSkipTo(v.tip):
+		return needNothing, nil
+	case s.client.JustUpgraded():
+		return needUpgrade, v.tip
 	// While the chain is stalled its tip ages too, and may no longer be worth buying.
 	case now.Sub(trusted) >= maxAge && v.tip.Time.Sub(trusted) >= maxAge/10:
 		return needRefresh, v.tip
@@ -70,6 +77,9 @@ func decide(s standing, v view, now time.Time, maxAge time.Duration) (need, *cmt
 	}
 	return needBridge, v.tip
 }
+
+// endsAtTip reports whether the need is for a recent header, rather than for particular ones.
+func (n need) endsAtTip() bool { return n == needRefresh || n == needUpgrade }
 
 // worthPaying is the part of a path that meets the need. A bridge leaves out the last hop, which
 // any relayer can now make when it has a packet to carry.

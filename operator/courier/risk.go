@@ -29,7 +29,7 @@ const (
 	NotLaunched   Cause = "unlaunched"  // the provider has not launched the plan's consumer
 	AwaitingEpoch Cause = "epoch"       // the provider has more updates queued than can be proven, and sends them at its next epoch
 	Stopped       Cause = "stopped"     // the provider has stopped a consumer that the chain relies on
-	Halted        Cause = "halted"      // a followed provider has no header that is young enough to prove anything by
+	Halted        Cause = "halted"      // no endpoint of a chain shows a recent block
 	BadListing    Cause = "bad_listing" // a published listing cannot be read, or the chain refuses it
 	Rationed      Cause = "rationed"    // half of a budget is spent, and some who have had their share of the rest are left waiting
 	Capped        Cause = "capped"      // all of a budget is spent, and something is left waiting
@@ -77,16 +77,21 @@ func clientRisk(client *ibcclient.Client, now time.Time, err error) Risk {
 	if client == nil {
 		return riskOf(err)
 	}
-	expiry := client.Expiry().UTC().Format(time.RFC3339)
 	switch {
 	case client.Frozen():
 		return Risk{Frozen, "it has been shown conflicting headers"}
 	case !now.Before(client.Expiry()):
-		return Risk{Expired, "it expired at " + expiry}
-	case expiring(client, now) && err != nil:
-		return Risk{Expiring, fmt.Sprintf("it expires at %s, and the last update failed: %v", expiry, err)}
+		return Risk{Expired, "it expired at " + client.Expiry().UTC().Format(time.RFC3339)}
 	case expiring(client, now):
-		return Risk{Expiring, "it expires at " + expiry}
+		return expiringRisk(client, err)
 	}
 	return riskOf(err)
+}
+
+func expiringRisk(client *ibcclient.Client, err error) Risk {
+	detail := "it expires at " + client.Expiry().UTC().Format(time.RFC3339)
+	if err != nil {
+		detail = fmt.Sprintf("%s, and the last update failed: %v", detail, err)
+	}
+	return Risk{Expiring, detail}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -34,9 +33,6 @@ type link struct {
 	lastResort  *lastResort
 
 	surveys uint32
-
-	// clock is the host's block time less our own: expiry goes by the host's clock alone.
-	clock atomic.Int64
 }
 
 // run surveys the host now and then, and starts an updater for each named client that it finds to follow the chain.
@@ -70,11 +66,9 @@ func (l *link) survey(ctx context.Context) ([]string, Risk) {
 		l.host.chain.Leave(l.surveys) // not Rotate: the turns of a host's other links could lead back to the same one each time
 		l.surveys++
 	}
-	header, err := l.host.chain.Latest(ctx)
-	if err != nil {
+	if _, err := l.host.chain.Latest(ctx); err != nil {
 		return nil, riskOf(err)
 	}
-	l.clock.Store(int64(time.Until(header.Time)))
 	ids, err := l.host.clientsOf(ctx, l.feed.chain.ID())
 	if err == nil && len(ids) == 0 {
 		return nil, Risk{NoClient, fmt.Sprintf("none of the named clients follows %s: run `changeover courier name-clients`", l.feed.chain.ID())}
@@ -88,27 +82,20 @@ type clientUpdater struct {
 	id   string
 	line *line
 
+	reading  clientReading // the last, by which it acts
+	shown    clientReading // the last that was not outdated, by which it reports
 	standing standing
 	read     time.Time // when standing was; zero if it must be read again
 	readSet  []byte    // the hash of the tip's validators then
 	trouble  backoff
 	paidTo   int64 // the height to which the last update took it, until it is next read
 	turns    int   // taken at the last resort
-	// heardClock stands in for the link's during such a turn. A survey may be a liar's, which could have an honest pair pay by putting the clock forward.
-	heardClock *time.Duration
-}
-
-func (k *clientUpdater) now() time.Time {
-	if k.heardClock != nil {
-		return time.Now().Add(*k.heardClock)
-	}
-	return time.Now().Add(time.Duration(k.clock.Load()))
 }
 
 func (k *clientUpdater) visit(ctx context.Context, v view) {
 	err := k.tend(ctx, v)
 	if k.trouble.note(ctx, err) {
-		k.line.reportClient(k.standing.client, clientRisk(k.standing.client, k.now(), err))
+		k.line.reportClient(k.shown.client, k.shown.risk(err))
 	}
 	// Our copy of a header may be spoiled where we do not look.
 	if k.trouble%doubtAfter == 0 && riskOf(err).Cause == Refused {
@@ -120,7 +107,7 @@ func (k *clientUpdater) visit(ctx context.Context, v view) {
 // tend costs the host nothing for most views: what was last read of the client is enough to show
 // that all is well. Money is spent only on a fresh reading.
 func (k *clientUpdater) tend(ctx context.Context, v view) error {
-	if time.Since(k.read) < rereadEvery && bytes.Equal(k.readSet, v.tip.ValidatorsHash) {
+	if k.readingHolds(v) {
 		if need, _ := k.decide(v); need == needNothing && !k.standing.contradicts(v.tip) {
 			return nil
 		}
@@ -157,20 +144,29 @@ func (k *clientUpdater) tend(ctx context.Context, v view) error {
 	return err
 }
 
+// readingHolds is false once the client should have expired, since only the host can say that it has.
+func (k *clientUpdater) readingHolds(v view) bool {
+	r := k.reading
+	return time.Since(k.read) < rereadEvery && bytes.Equal(k.readSet, v.tip.ValidatorsHash) && beyondHelp(r.client, r.now()) == beyondHelp(r.client, r.hostTime)
+}
+
 func (k *clientUpdater) decide(v view) (need, *cmttypes.LightBlock) {
 	maxAge := refreshAge(k.standing.client.State.TrustingPeriod, time.Duration(k.host.config.Refresh), k.eagerness)
-	return decide(k.standing, v, k.now(), maxAge)
+	return decide(k.standing, v, k.reading.now(), maxAge)
 }
 
 func (k *clientUpdater) reread(ctx context.Context, v view) error {
 	k.read = time.Time{}
-	client, err := k.host.chain.Client(ctx, k.id)
+	r, err := k.host.readClient(ctx, k.id)
 	if err != nil {
 		return err
 	}
-	k.standing = standing{client: client}
-	if !beyondHelp(client, k.now()) {
-		if k.standing.trust, err = client.Trust(ctx, k.feed.chain); err != nil {
+	k.reading, k.standing = r, standing{client: r.client}
+	if !r.outdatedBy(k.shown) {
+		k.shown = r
+	}
+	if !beyondHelp(r.client, r.hostTime) {
+		if k.standing.trust, err = r.client.Trust(ctx, k.feed.chain); err != nil {
 			return fmt.Errorf("%w: %w", ibcclient.ErrNoPath, err)
 		}
 	}
@@ -189,6 +185,15 @@ type path struct {
 func (k *clientUpdater) findPath(ctx context.Context, need need, target *cmttypes.LightBlock) (found path, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	if need.endsAtTip() { // any other header stays the same, so the host's clock catches up with it
+		newest, err := k.standing.client.WithinDrift(ctx, k.feed.chain, target, k.reading.hostTime)
+		if err != nil {
+			return path{}, err
+		}
+		if need, target = k.decide(view{tip: newest}); need == needNothing {
+			return path{}, nil
+		}
+	}
 	hops, unfinished := ibcclient.FindPath(ctx, k.feed.chain, k.standing.trust, target, ibcclient.Bisect)
 	if unfinished == nil {
 		hops = need.worthPaying(hops)

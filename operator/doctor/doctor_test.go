@@ -181,6 +181,7 @@ var cases = []ruleCase{
 	}},
 
 	{"provider", Skipped, "no endpoint", func(f *Facts) { f.Provider = nil }},
+	{"route", Problem, "trust level of 2/3", func(f *Facts) { f.Provider.Route.TrustLevel.Numerator, f.Provider.Route.TrustLevel.Denominator = 2, 3 }},
 	{"route", Problem, "impostor", func(f *Facts) { f.Provider.RouteErr = errors.New("an impostor") }},
 	{"route", Problem, "channel-1 is not", func(f *Facts) { f.Subject.Provider.TransferChannel = "channel-1" }},
 	{"consumer", Problem, "no consumer", func(f *Facts) { f.Provider.ConsumerErr = errors.New("no consumer") }},

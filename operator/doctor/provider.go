@@ -45,6 +45,9 @@ func route(f *Facts, found *findings) {
 		found.add(Problem, "%s is not an open transfer channel on %s.", terms.TransferChannel, terms.Connection).
 			mend("Have a relayer open one, and name it in the plan.")
 	}
+	if err := f.Provider.Route.CheckTrustLevel(); err != nil {
+		found.add(Problem, "Not every attack can be punished: %s.", err).mend("Have a relayer %s. Then register a consumer on it, and name that in a plan.", gather.PunishingRoute)
+	}
 }
 
 func consumer(f *Facts, found *findings) {

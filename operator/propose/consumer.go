@@ -38,6 +38,9 @@ func (c ProviderChoices) resolve(ctx context.Context, network gather.Network) (t
 	if t.route, err = network.RouteToProvider(ctx, c.Connection); err != nil {
 		return t, err
 	}
+	if err := t.route.CheckTrustLevel(); err != nil {
+		return t, fmt.Errorf("%w: %s, and name it with --connection", err, gather.PunishingRoute)
+	}
 	// The first is the oldest, and so the one whose vouchers the provider's users know.
 	transfers := slices.SortedFunc(slices.Values(t.route.Transfers), func(a, b ibcclient.Channel) int {
 		return ibcclient.OldestFirst(a.A.ID, b.A.ID)

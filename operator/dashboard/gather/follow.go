@@ -1,7 +1,6 @@
 package gather
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
 	followtypes "example.org/changeover/x/changeover/follow/types"
 	"example.org/changeover/x/changeover/types"
@@ -115,13 +115,15 @@ func (n Network) CompareClient(ctx context.Context, clientID string) (c Comparis
 	for _, one := range each(ctx, slices.Collect(maps.Values(held)), func(ctx context.Context, state clienttypes.ConsensusStateWithHeight) Comparison {
 		var ours ibctm.ConsensusState
 		height := int64(state.Height.RevisionHeight)
-		switch theirs, err := n.Provider.LightBlock(ctx, height); {
-		case err != nil || state.Height != n.Provider.IBCHeight(height) || ours.Unmarshal(state.ConsensusState.GetValue()) != nil:
+		theirs, err := n.Provider.LightBlock(ctx, height)
+		if err != nil || state.Height != n.Provider.IBCHeight(height) || ours.Unmarshal(state.ConsensusState.GetValue()) != nil {
 			return Comparison{Unchecked: true}
-		case !bytes.Equal(ours.NextValidatorsHash, theirs.NextValidatorsHash) || !bytes.Equal(ours.Root.Hash, theirs.AppHash):
-			return Comparison{Forged: []int64{height}}
 		}
-		return Comparison{}
+		client := ibcclient.Client{ID: clientID, State: &ibctm.ClientState{LatestHeight: state.Height}, Consensus: &ours}
+		if agrees, err := client.Agrees(ctx, n.Provider, theirs); agrees || err != nil {
+			return Comparison{Unchecked: err != nil}
+		}
+		return Comparison{Forged: []int64{height}}
 	}) {
 		c.Forged, c.Unchecked = append(c.Forged, one.Forged...), c.Unchecked || one.Unchecked
 	}

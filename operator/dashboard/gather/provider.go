@@ -1,7 +1,6 @@
 package gather
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/query"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
 	"example.org/changeover/internal/ibcclient"
@@ -23,6 +23,19 @@ var ErrNoProvider = errors.New("the provider's address is needed: give --provide
 type ProviderRoute struct {
 	Connection, ProviderConnection string
 	Transfers                      []ibcclient.Channel // its open transfer channels; A is the chain's end
+	TrustLevel                     ibctm.Fraction      // of the provider's client of the chain
+}
+
+// PunishingRoute says how to get a route that passes [ProviderRoute.CheckTrustLevel].
+const PunishingRoute = "open another connection and transfer channel, on a client that the provider has with a trust level of 1/3 (`hermes create client --trust-threshold 1/3`)"
+
+// CheckTrustLevel fails unless the provider can punish every forged header that a light client would take. It verifies such a header with its own client.
+func (r ProviderRoute) CheckTrustLevel() error {
+	if level := r.TrustLevel; level.Numerator > level.Denominator/3 {
+		return fmt.Errorf("on %s, the provider's client of this chain has a trust level of %d/%d, so validators with up to that share could forge headers unpunished",
+			r.Connection, level.Numerator, level.Denominator)
+	}
+	return nil
 }
 
 // RouteToProvider reads a connection to the provider from both ends. With none named, there must be just one.
@@ -49,8 +62,12 @@ func (n Network) RouteToProvider(ctx context.Context, connection string) (route 
 	if end.DelayPeriod > 0 {
 		return route, fmt.Errorf("%s has a delay, which would hold back every update of the set: name a connection that has none", connection)
 	}
+	theirs, err := n.Provider.Client(ctx, link.B.ClientID)
+	if err != nil {
+		return route, err
+	}
 	channels, err := n.Chain.Channels(ctx, connection)
-	route = ProviderRoute{Connection: connection, ProviderConnection: link.B.ConnectionID}
+	route = ProviderRoute{Connection: connection, ProviderConnection: link.B.ConnectionID, TrustLevel: theirs.State.TrustLevel}
 	for _, c := range channels {
 		if c.State == channeltypes.OPEN && c.PortId == transfertypes.PortID {
 			route.Transfers = append(route.Transfers, ibcclient.ChannelOf(c))
@@ -76,8 +93,10 @@ func (n Network) checkEnds(ctx context.Context, link ibcclient.Link) error {
 		return fmt.Errorf("the provider's %s has another far end", link.B.ConnectionID)
 	}
 	// A header that the provider has pruned says nothing either way.
-	if block, err := n.Provider.LightBlock(ctx, client.Height()); err == nil && !bytes.Equal(block.NextValidatorsHash, client.Consensus.NextValidatorsHash) {
-		return errors.New("its client trusts validators that are not the provider's")
+	if block, err := n.Provider.LightBlock(ctx, client.Height()); err == nil {
+		if agrees, err := client.Agrees(ctx, n.Provider, block); err == nil && !agrees {
+			return errors.New("its client holds a header that is not the provider's")
+		}
 	}
 	return nil
 }
