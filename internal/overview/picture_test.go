@@ -7,6 +7,7 @@ import (
 	"time"
 
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/handoff"
@@ -42,6 +43,23 @@ func TestAPictureSaysWhatHoldsTheGateAndWhoIsMissing(t *testing.T) {
 
 	p.Taken = now.Add(time.Minute)
 	require.Contains(t, p.Headline(), "no block for 1m.")
+}
+
+func TestTheMarginIsInWholeValidatorsAndUnknownInAStall(t *testing.T) {
+	printed := func(validators string, age time.Duration) string {
+		var status types.QueryStatusResponse
+		for _, name := range validators {
+			status.Active = append(status.Active, types.Member{Address: string(name), Power: 1e6})
+		}
+		p := Draw(&status, nil, nil)
+		p.BlockTime, p.Taken = now, now.Add(age)
+		var text strings.Builder
+		p.Print(&text, 10)
+		return text.String()
+	}
+	assert.Contains(t, printed("abc", 0), "3 of 3 signing; the chain stalls without a")
+	assert.Contains(t, printed("abcd", 0), "4 of 4 signing; the chain goes on without any 1 of them")
+	assert.NotContains(t, printed("abcd", time.Minute), "4 of 4 signing")
 }
 
 func TestAPictureSaysHowLongABacklogMayHoldTheGate(t *testing.T) {

@@ -58,6 +58,18 @@ func NewSet(validators []Validator) Set {
 // Spare is how much more power could go before the quorum does. It is negative if that has gone.
 func (s Set) Spare() int64 { return s.Present - s.Quorum }
 
+// Expendable is how many more validators could go before the quorum does, whichever they are.
+func (s Set) Expendable() (count int) {
+	spare := s.Spare()
+	for _, v := range s.Those(Signing) {
+		if spare -= v.Power; spare < 0 {
+			break
+		}
+		count++
+	}
+	return count
+}
+
 // Thin reports whether silences have left under a tenth of the power to spare, so that one more
 // may be one too many.
 func (s Set) Thin() bool { return len(s.Those(Silent)) > 0 && 10*s.Spare() < s.Total }

@@ -67,13 +67,29 @@ func (p *Picture) printSummary(w io.Writer) {
 		if p.Phase.Swapped() {
 			label = "New set"
 		}
-		line(label, "%s: %d of %d signing; %s more of its power can go before the chain stalls",
-			bar(set.Share(set.Present)), len(set.Those(Signing)), len(set.Validators), Percent(set.Share(max(0, set.Spare()))))
+		line(label, "%s", p.signingWords())
 	}
 	if held := p.Held; held != nil {
 		line("Held", "an update of which %s is ready; it is applied in %s at the latest",
 			held.Ready(), Span(max(0, held.Until.Sub(p.BlockTime))))
 	}
+}
+
+// signingWords goes by committed blocks, of which a stall has none.
+func (p *Picture) signingWords() string {
+	if p.Stalled() > 0 {
+		return "no block tells who is signing now: see a node's /consensus_state"
+	}
+	set := p.Signing()
+	signing := set.Those(Signing)
+	words := fmt.Sprintf("%s: %d of %d signing", bar(set.Share(set.Present)), len(signing), len(set.Validators))
+	switch count := set.Expendable(); {
+	case count > 0:
+		words += fmt.Sprintf("; the chain goes on without any %d of them", count)
+	case len(signing) > 0:
+		words += "; the chain stalls without " + signing[0].Name
+	}
+	return words
 }
 
 func (n Node) row() []string {

@@ -69,6 +69,7 @@ func (c *eventCache) fetch(ctx context.Context, end ibcclient.ChannelEnd, keyOf 
 		return known, nil
 	}
 
+	c.longestDueFirst(missing)
 	var group errgroup.Group
 	group.SetLimit(parallelRequests)
 	var failure error
@@ -112,6 +113,15 @@ func (c *eventCache) fetch(ctx context.Context, end ibcclient.ChannelEnd, keyOf 
 		failure = cmp.Or(failure, errFalseEvent)
 	}
 	return known, failure
+}
+
+// longestDueFirst begins with those never sought, or a few thousand that are gone would take every search.
+func (c *eventCache) longestDueFirst(keys []eventKey) {
+	due := make(map[uint64]time.Time, len(keys))
+	for _, key := range keys {
+		due[key.sequence] = c.entry(key).retryAt
+	}
+	slices.SortStableFunc(keys, func(a, b eventKey) int { return due[a.sequence].Compare(due[b.sequence]) })
 }
 
 // wants reports whether an event is worth a search now.

@@ -187,3 +187,19 @@ func TestABlockThatCouldNotBeReadOnceIsReadAgain(t *testing.T) {
 		_, _ = cache.search(t.Context(), key, l.from)
 	}
 }
+
+func TestEventsThatAreGoneDoNotTakeEverySearch(t *testing.T) {
+	t.Parallel()
+	chain, err := ibcclient.Dial("alder-1", answering(t, func(string, int64) any { return map[string]any{} }))
+	require.NoError(t, err)
+	cache, l := newEventCache(chain, Options{}), lane{protocol: classic{}, from: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-1"}}
+	const newest = searchesPerFetch + 1
+	var sequences []uint64
+	for sequence := uint64(1); sequence < newest; sequence++ {
+		sequences = append(sequences, sequence)
+		cache.update(l.ackOnFrom(sequence), func(e *cachedEvent) { e.pause, e.retryAt = lastSearchPause, time.Now() })
+	}
+	_, err = cache.fetch(t.Context(), l.from, l.ackOnFrom, append(sequences, newest), func(packet) bool { return true }, nil)
+	require.Error(t, err)
+	require.NotZero(t, cache.entry(l.ackOnFrom(newest)).retryAt, "the newest was not sought")
+}

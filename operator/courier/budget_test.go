@@ -260,3 +260,15 @@ func TestRefreshesLeaveEnoughInTheAccountForAHandoff(t *testing.T) {
 	p := &purse{budget: newTreasury("", chain.ID(), board).forRefreshes(payer, "b")}
 	require.EqualValues(t, keptGas-reserveGas, p.buy("07-tendermint-9", 1))
 }
+
+func TestWhatWasSpentUnderAFutureDateCountsForOneDay(t *testing.T) {
+	book := openPurse("").book
+	at := func(ahead time.Duration) { book.now = func() time.Time { return time.Now().Add(ahead) } }
+	at(40 * day)
+	book.enter("b", spending{Gas: 1})
+	at(0)
+	book.enter("b", spending{Gas: 2})
+	require.EqualValues(t, 3, book.spent("b"))
+	at(26 * time.Hour)
+	require.Zero(t, book.spent("b"))
+}

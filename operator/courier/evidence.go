@@ -90,14 +90,22 @@ func (w *evidenceWatcher) search(ctx context.Context, of *witness) error {
 		return err
 	}
 	changeovers, err := readHistory(ctx, w.chain.chain)
-	swapped := slices.IndexFunc(changeovers, func(c types.Changeover) bool { return c.Phase.Swapped() })
-	if err != nil || swapped < 0 {
+	if err != nil {
 		return err
+	}
+	incumbent, err := incumbentConsumer(ctx, w.chain.chain)
+	swapped := slices.IndexFunc(changeovers, func(c types.Changeover) bool { return c.Phase.Swapped() })
+	if err != nil || swapped < 0 && incumbent == "" {
+		return err
+	}
+	var ownUntil int64 // no provider's validator signed up to here
+	if incumbent == "" {
+		ownUntil = changeovers[swapped].HandoffHeight
 	}
 	// Only a search that succeeds moves the mark up, and a lower tip moves it back.
 	oldest, tip := status.SyncInfo.EarliestBlockHeight, status.SyncInfo.LatestBlockHeight
 	of.scanned = min(of.scanned, tip)
-	first := max(of.scanned, changeovers[swapped].HandoffHeight, oldest-1, tip-lookBack) + 1
+	first := max(of.scanned, ownUntil, oldest-1, tip-lookBack) + 1
 	for ; first <= tip && len(of.charges) < maxCharges && time.Since(began) < witnessTurn; first += headersAtOnce {
 		last := min(first+headersAtOnce-1, tip)
 		found, err := w.evidenceIn(ctx, first, last)
@@ -105,7 +113,7 @@ func (w *evidenceWatcher) search(ctx context.Context, of *witness) error {
 			return err
 		}
 		for _, evidence := range found {
-			if consumerID, ok := consumerAt(changeovers, evidence.Height()); ok {
+			if consumerID, ok := consumerAt(incumbent, changeovers, evidence.Height()); ok {
 				of.accuse(infraction{evidence, consumerID})
 			}
 		}

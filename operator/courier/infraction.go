@@ -10,6 +10,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
+	icsconsumer "github.com/cosmos/interchain-security/v7/x/ccv/consumer/types"
 	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
 	"example.org/changeover/internal/ibcclient"
@@ -30,9 +31,19 @@ var (
 	errOtherChain    = errors.New("the forged header is of another chain")
 )
 
+// incumbentConsumer is the id under which the chain ran Interchain Security's own consumer module, if it did.
+func incumbentConsumer(ctx context.Context, chain *ibcclient.Chain) (string, error) {
+	response, err := icsconsumer.NewQueryClient(chain).QueryParams(ctx, &icsconsumer.QueryParamsRequest{})
+	if lacksModule(err) {
+		return "", nil
+	}
+	return response.GetParams().ConsumerId, err
+}
+
 // consumerAt names the provider's consumer whose validators signed at a height, if the provider's did.
 // What was signed at other heights is for the chain's own stake to answer for.
-func consumerAt(history []types.Changeover, height int64) (id string, ok bool) {
+func consumerAt(incumbent string, history []types.Changeover, height int64) (id string, ok bool) {
+	id, ok = incumbent, incumbent != ""
 	for _, changeover := range history {
 		if !changeover.Phase.Swapped() || height <= changeover.HandoffHeight {
 			continue

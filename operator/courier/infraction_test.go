@@ -24,7 +24,7 @@ func TestOnlyTheProvidersErasAreChargedToIt(t *testing.T) {
 		{Plan: provider("3"), Phase: types.PhaseArmed, HandoffHeight: 400},
 	}
 	for height, want := range map[int64]string{1: "", 100: "", 101: "1", 200: "1", 201: "", 300: "", 301: "2", 401: "2"} {
-		id, ok := consumerAt(changeovers, height)
+		id, ok := consumerAt("", changeovers, height)
 		require.Equal(t, want, id, "height %d", height)
 		require.Equal(t, want != "", ok, "height %d", height)
 	}

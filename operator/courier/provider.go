@@ -18,6 +18,7 @@ import (
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/relay"
 	providertypes "example.org/changeover/x/changeover/provider/types"
+	"example.org/changeover/x/changeover/types"
 )
 
 // providerPace is how often each direction is read for packets, which come once in many blocks.
@@ -137,6 +138,11 @@ func worthTending(records []providertypes.ConsumerRecord) (kept []providertypes.
 }
 
 func (e *providerRelayer) tend(ctx context.Context, state providertypes.ConsumerRecord) (moved bool, err error) {
+	if state.Stage == providertypes.StageJoining {
+		if history, err := readHistory(ctx, e.chain.chain); err != nil || isAbandoned(state, history) {
+			return false, err
+		}
+	}
 	switch {
 	case state.HijackedBy != "":
 		return false, knownRisk{Hijacked, fmt.Sprintf("the provider gave %s to consumer %s, not %s: governance must plan again, with a newly launched consumer",
@@ -151,6 +157,14 @@ func (e *providerRelayer) tend(ctx context.Context, state providertypes.Consumer
 		err = e.openChannel(ctx, state)
 	}
 	return err == nil, err
+}
+
+// isAbandoned reports whether every plan that named a consumer was called off. The chain keeps its record for a later one.
+func isAbandoned(record providertypes.ConsumerRecord, history []types.Changeover) bool {
+	return !slices.ContainsFunc(history, func(c types.Changeover) bool {
+		terms, ok := providertypes.TermsOf(c.Plan)
+		return ok && terms.ConsumerId == record.Terms.ConsumerId && terms.ConnectionId == record.Terms.ConnectionId && (c.Phase.Pending() || c.Phase.Swapped())
+	})
 }
 
 // carryTransfers serves a provider that no plan has named, on the chain's first connection to it.

@@ -45,12 +45,26 @@ func openSpendingBook(path string, line *line) *spendingBook {
 	if err != nil || book.budgets == nil {
 		book.budgets = map[string][]spending{}
 	}
+	for budget := range book.budgets {
+		book.redate(budget)
+	}
 	book.save() // to learn now whether it can be
 	return book
 }
 
+// redate moves to the present what a wrong clock has put in the future, where it would count until then.
+func (b *spendingBook) redate(budget string) {
+	hour := b.now().UTC().Truncate(time.Hour)
+	for i, s := range b.budgets[budget] {
+		if s.Hour.After(hour) {
+			b.budgets[budget][i].Hour = hour
+		}
+	}
+}
+
 // lastDay includes the whole of the hour that began it.
 func (b *spendingBook) lastDay(budget string) []spending {
+	b.redate(budget)
 	from := b.now().Add(-25 * time.Hour)
 	b.budgets[budget] = slices.DeleteFunc(b.budgets[budget], func(s spending) bool { return !s.Hour.After(from) })
 	return b.budgets[budget]

@@ -17,7 +17,7 @@ import (
 var chainRules = []rule{
 	{"read", "Everything could be read", func(f *Facts) bool { return len(f.Unread) > 0 }, unread},
 	{"blocks", "The chain is making blocks", always, blocks},
-	{"margin", "The signing set has power to spare", always, margin},
+	{"margin", "The signing set has power to spare", func(f *Facts) bool { return f.Stalled() == 0 }, margin},
 	{"shed", "No more power is shed than the plan allows", func(f *Facts) bool { return f.ShedPower > 0 }, shed},
 	{"evidence", "Evidence lasts as long as the old stake answers for it", func(f *Facts) bool { return f.Phase != handoff.Settled || f.Draft != nil }, evidence},
 	{"room", "Blocks have room for the new set", (*Facts).knowsRoom, room},

@@ -138,6 +138,12 @@ func readProvider(ctx context.Context, network gather.Network, terms *overview.P
 	}
 	provider := &Provider{Unbonding: staking.UnbondingTime}
 	provider.Route, provider.RouteErr = network.RouteToProvider(ctx, terms.Connection)
+	if channel, open := provider.transferChannel(terms.TransferChannel); open {
+		for _, denom := range terms.RewardDenoms {
+			onProvider, err := network.RewardDenom(ctx, denom, channel)
+			provider.Rewards = append(provider.Rewards, Reward{denom, onProvider, err})
+		}
+	}
 
 	answer, err := providertypes.NewQueryClient(network.Chain).ConsumerRecord(ctx, &providertypes.QueryConsumerRecordRequest{})
 	if err != nil {

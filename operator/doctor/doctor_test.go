@@ -56,7 +56,8 @@ func armed() *Facts {
 		Provider: &Provider{
 			Route: gather.ProviderRoute{Connection: "connection-0", ProviderConnection: "connection-3", Transfers: []ibcclient.Channel{channel}}, Unbonding: 21 * day,
 			Consumer: Consumer{Chain: "larkspur-1", Connection: "connection-3", Phase: Launched, Unbonding: 21 * day, OptedIn: newSet,
-				RewardDenoms: []string{gather.RewardDenom("ulark", channel)}},
+				RewardDenoms: []string{"ibc/LARK"}},
+			Rewards: []Reward{{Denom: "ulark", OnProvider: "ibc/LARK"}},
 		},
 		Couriers: map[string]error{"sorrel-4": nil},
 		Node: &Node{Node: overview.Node{Stage: overview.NodeReady}, Validator: "new0-key", Peers: []string{"old0", "new1"},
@@ -204,6 +205,7 @@ var cases = []ruleCase{
 	{"opt-ins", Warning, "provider key: new2", func(f *Facts) { f.Provider.Consumer.SharedKeys = []string{"new2"} }},
 	{"provider-unbonding", Problem, "unbond in 14d", func(f *Facts) { f.Provider.Unbonding, f.Provider.Consumer.Unbonding = 14*day, 14*day }},
 	{"provider-unbonding", Warning, "claims", func(f *Facts) { f.Provider.Unbonding = 20 * day }},
+	{"rewards", Warning, "no telling", func(f *Facts) { f.Provider.Rewards[0].Err = errors.New("unknown") }},
 	{"rewards", Warning, "ulark", func(f *Facts) { f.Provider.Consumer.RewardDenoms = []string{"ulark"} }},
 
 	{"clients", Problem, "sorrel-4", func(f *Facts) { f.Links[0].State = overview.Expiring }},
@@ -267,6 +269,14 @@ var cases = []ruleCase{
 func TestNothingIsAmissWithAHealthyChangeover(t *testing.T) {
 	diagnosis := Examine(armed())
 	require.Equal(t, len(diagnosis), diagnosis.Count(Sound), "%+v", diagnosis)
+}
+
+func TestAStalledSetIsNotSaidToHavePowerToSpare(t *testing.T) {
+	facts := armed()
+	facts.Taken = now.Add(time.Minute)
+	for _, check := range Examine(facts) {
+		require.NotEqual(t, "margin", check.ID)
+	}
 }
 
 func TestEachRuleFindsItsOwnTroubleAndNoOther(t *testing.T) {

@@ -60,6 +60,7 @@ type Provider struct {
 	Route      gather.ProviderRoute
 	RouteErr   error
 	Unbonding  time.Duration
+	Rewards    []Reward // none if the plan's channel is not open
 	HijackedBy string
 	Spent      bool   // it had its one channel under an earlier plan, and the chain has given it up or left it
 	Unproven   *Queue // nil unless the chain lacks only the proof that it has the provider's newest set
@@ -67,6 +68,12 @@ type Provider struct {
 	Consumer    Consumer
 	ConsumerErr error
 	Rivals      []string // other consumers that are registered on the same connection
+}
+
+// A Reward is a coin that the plan pays in.
+type Reward struct {
+	Denom, OnProvider string
+	Err               error // why the provider's name for it is not known
 }
 
 // Queue is the updates that the provider has made for a consumer, and sends at its next epoch.

@@ -24,9 +24,9 @@ var providerRules = []rule{
 func (f *Facts) namesProvider() bool { return f.Subject != nil && f.Subject.Provider != nil }
 func (f *Facts) hasConsumer() bool   { return f.Provider != nil && f.Provider.ConsumerErr == nil }
 
-func (f *Facts) rewardChannel() (ibcclient.Channel, bool) {
-	transfers := f.Provider.Route.Transfers
-	i := slices.IndexFunc(transfers, func(c ibcclient.Channel) bool { return c.A.ID == f.Subject.Provider.TransferChannel })
+func (p *Provider) transferChannel(id string) (ibcclient.Channel, bool) {
+	transfers := p.Route.Transfers
+	i := slices.IndexFunc(transfers, func(c ibcclient.Channel) bool { return c.A.ID == id })
 	if i < 0 {
 		return ibcclient.Channel{}, false
 	}
@@ -41,7 +41,7 @@ func route(f *Facts, found *findings) {
 	terms := f.Subject.Provider
 	if f.Provider.RouteErr != nil {
 		found.add(Problem, "%s.", f.Provider.RouteErr).mend("Draft the plan again with `changeover propose plan`.")
-	} else if _, open := f.rewardChannel(); !open {
+	} else if _, open := f.Provider.transferChannel(terms.TransferChannel); !open {
 		found.add(Problem, "%s is not an open transfer channel on %s.", terms.TransferChannel, terms.Connection).
 			mend("Have a relayer open one, and name it in the plan.")
 	}
@@ -133,11 +133,12 @@ func providerUnbonding(f *Facts, found *findings) {
 }
 
 func rewards(f *Facts, found *findings) {
-	channel, open := f.rewardChannel()
-	for _, denom := range f.Subject.Provider.RewardDenoms {
-		if onProvider := gather.RewardDenom(denom, channel); open && !slices.Contains(f.Provider.Consumer.RewardDenoms, onProvider) {
-			found.add(Warning, "The provider will not pay %s out to its validators.", denom).
-				mend("Have the consumer's owner add %s to its allowlisted_reward_denoms.", onProvider)
+	for _, reward := range f.Provider.Rewards {
+		if reward.Err != nil {
+			found.add(Warning, "There is no telling: %s.", reward.Err).mend("See that the plan names a voucher that the chain has received.")
+		} else if !slices.Contains(f.Provider.Consumer.RewardDenoms, reward.OnProvider) {
+			found.add(Warning, "The provider will not pay %s out to its validators.", reward.Denom).
+				mend("Have the consumer's owner add %s to its allowlisted_reward_denoms.", reward.OnProvider)
 		}
 	}
 }

@@ -88,7 +88,11 @@ func Consumer(ctx context.Context, network gather.Network, choices ProviderChoic
 		if err := sdk.ValidateDenom(denom); err != nil {
 			return nil, fmt.Errorf("--reward-denom: %w: write it as the chain's bank does", err)
 		}
-		msg.AllowlistedRewardDenoms.Denoms = append(msg.AllowlistedRewardDenoms.Denoms, gather.RewardDenom(denom, t.channel))
+		onProvider, err := network.RewardDenom(ctx, denom, t.channel)
+		if err != nil {
+			return nil, fmt.Errorf("--reward-denom: %w: name a voucher that the chain has received", err)
+		}
+		msg.AllowlistedRewardDenoms.Denoms = append(msg.AllowlistedRewardDenoms.Denoms, onProvider)
 	}
 	if err := msg.ValidateBasic(); err != nil {
 		return nil, fmt.Errorf("the provider would refuse this: %w: change the flag that it comes from", err)

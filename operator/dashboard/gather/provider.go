@@ -1,9 +1,11 @@
 package gather
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cosmos/cosmos-sdk/types/query"
@@ -162,7 +164,20 @@ func (n Network) Consumer(ctx context.Context, id string) (*icsprovider.QueryCon
 	return consumer, err
 }
 
-// RewardDenom is the provider's name for the chain's coin, when it comes over a channel.
-func RewardDenom(denom string, over ibcclient.Channel) string {
-	return transfertypes.NewDenom(denom, transfertypes.NewHop(over.B.Port, over.B.ID)).IBCDenom()
+// RewardDenom is the provider's name for one of the chain's coins, when it comes over a channel.
+func (n Network) RewardDenom(ctx context.Context, denom string, over ibcclient.Channel) (string, error) {
+	coin := transfertypes.NewDenom(denom)
+	if hash, isVoucher := strings.CutPrefix(denom, transfertypes.DenomPrefix+"/"); isVoucher {
+		answer, err := transfertypes.NewQueryClient(n.Chain).Denom(ctx, &transfertypes.QueryDenomRequest{Hash: hash})
+		if err != nil || answer.Denom == nil {
+			return "", fmt.Errorf("%s does not say where %s came from (%s)", n.Chain.ID(), denom, Brief(cmp.Or(err, errors.New("an empty answer"))))
+		}
+		coin = *answer.Denom
+	}
+	if coin.HasPrefix(over.A.Port, over.A.ID) { // it goes back the way that it came
+		coin.Trace = coin.Trace[1:]
+	} else {
+		coin.Trace = slices.Insert(coin.Trace, 0, transfertypes.NewHop(over.B.Port, over.B.ID))
+	}
+	return coin.IBCDenom(), nil
 }

@@ -92,9 +92,16 @@ func gateTile(p *overview.Picture) Tile {
 }
 
 func marginTile(p *overview.Picture) Tile {
+	if p.Stalled() > 0 {
+		return Tile{"Power to spare", "–", "no block tells who is signing now", Bad}
+	}
 	set := p.Signing()
+	note := "can go before the chain stalls"
+	if set.Expendable() == 0 {
+		note = "which is less than the largest signer has"
+	}
 	spare := set.Share(max(0, set.Spare()))
-	return Tile{"Power to spare", overview.Percent(spare), "can go before the chain stalls", GoodIf(!set.Thin(), Bad)}
+	return Tile{"Power to spare", overview.Percent(spare), note, GoodIf(!set.Thin(), Bad)}
 }
 
 func linksTile(p *overview.Picture) Tile {

@@ -1,0 +1,109 @@
+package courier
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"strings"
+	"testing"
+
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	"github.com/cosmos/gogoproto/proto"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	icsconsumer "github.com/cosmos/interchain-security/v7/x/ccv/consumer/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/knownbug"
+	providertypes "example.org/changeover/x/changeover/provider/types"
+	"example.org/changeover/x/changeover/types"
+)
+
+func planFor(t *testing.T, terms providertypes.Terms) types.Plan {
+	source, err := codectypes.NewAnyWithValue(&terms)
+	require.NoError(t, err)
+	return types.Plan{Source: source}
+}
+
+func hostAt(t *testing.T, chain *ibcclienttest.Chain, endpoint string) *host {
+	through, err := ibcclient.Dial(chain.ID(), endpoint)
+	require.NoError(t, err)
+	return &host{chain: through}
+}
+
+func TestTheConsumerOfACancelledPlanIsNoRisk(t *testing.T) {
+	t.Parallel()
+	chain := ibcclienttest.Start(t, "alder-1")
+	record := providertypes.ConsumerRecord{Stage: providertypes.StageJoining, Terms: providertypes.Terms{ConsumerId: "0"}, HijackedBy: "1"}
+	for phase, want := range map[types.Phase]Cause{types.PhaseAwaitingReadiness: Hijacked, types.PhaseCancelled: ""} {
+		e := &providerRelayer{chain: hostAt(t, chain, endpointWith(t, chain.RPC, types.Changeover{Plan: planFor(t, record.Terms), Phase: phase}))}
+		_, err := e.tend(t.Context(), record)
+		require.Equal(t, want, riskOf(err).Cause, phase)
+	}
+}
+
+func TestEvidenceFromAStockConsumersTimeIsCharged(t *testing.T) {
+	t.Parallel()
+	chain := ibcclienttest.Start(t, "alder-1")
+	chain.DoubleVote()
+	chain.WaitBlocks(4)
+	var params icsconsumer.QueryParamsResponse
+	params.Params.ConsumerId = "7"
+	endpoint := answering(t, chain.RPC, map[string]proto.Message{"/interchain_security.ccv.consumer.v1.Query/QueryParams": &params})
+	w := newEvidenceWatcher(hostAt(t, chain, endpoint), &host{chain: chain.Chain}, &statusBoard{log: slog.New(slog.DiscardHandler)})
+	require.NoError(t, w.scan(t.Context()))
+	require.Len(t, w.witnesses[0].charges, 1)
+	require.Equal(t, "7", w.witnesses[0].charges[0].consumerID)
+}
+
+func TestEvidenceBelowAnEndpointsBlocksIsChargedOrReported(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "C64", "the evidence was passed over in silence") {
+		return
+	}
+	chain := ibcclienttest.Start(t, "alder-1")
+	chain.DoubleVote()
+	chain.WaitBlocks(5)
+	status, err := ibcclient.Call(t.Context(), chain.Chain, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultStatus, error) { return rpc.Status(ctx) })
+	require.NoError(t, err)
+	status.SyncInfo.EarliestBlockHeight = status.SyncInfo.LatestBlockHeight
+	justJoined, err := cmtjson.Marshal(status)
+	require.NoError(t, err)
+	switched := endpointWith(t, chain.RPC, types.Changeover{Plan: planFor(t, providertypes.Terms{ConsumerId: "0"}), Phase: types.PhaseSwitched, HandoffHeight: 1})
+	endpoint := inFrontOf(t, strings.TrimPrefix(switched, "http://"), func(q *question) any {
+		if q.Method == "status" {
+			return json.RawMessage(justJoined)
+		}
+		return nil
+	})
+	w := newEvidenceWatcher(hostAt(t, chain, endpoint), &host{chain: chain.Chain}, &statusBoard{log: slog.New(slog.DiscardHandler)})
+	require.True(t, w.scan(t.Context()) != nil || len(w.witnesses[0].charges) > 0, "the evidence was passed over in silence")
+}
+
+// This is the first of the provider's two objections. It also punishes only those who signed both headers.
+func TestAProviderCanVerifyTheReportOfAForgeryAboveAHandoff(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "C63", "cant trust new val set") {
+		return
+	}
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	p.A.WaitBlocks(3)
+	handoff := p.A.SwapValidators()
+	above, err := p.A.LightBlock(t.Context(), handoff+2) // of the forgery, only the height matters
+	require.NoError(t, err)
+	provider := &host{chain: p.B.Chain, sender: p.Link.B.Sender}
+	msgs, err := infraction{}.attack(t.Context(), &host{chain: p.A.Chain}, provider, firstClient, &cmttypes.LightClientAttackEvidence{ConflictingBlock: above, CommonHeight: handoff})
+	require.NoError(t, err)
+
+	report := msgs[len(msgs)-1].(*icsprovider.MsgSubmitConsumerMisbehaviour)
+	msgs[len(msgs)-1], err = clienttypes.NewMsgUpdateClient(firstClient, report.Misbehaviour.Header2, provider.sender.Address())
+	require.NoError(t, err)
+	_, err = provider.sender.Submit(t.Context(), msgs...)
+	require.NoError(t, err)
+}
