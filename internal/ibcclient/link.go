@@ -2,6 +2,7 @@ package ibcclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -134,15 +135,19 @@ func (d Direction) newestFor(ctx context.Context, client *Client, least int64) (
 		return nil, err
 	case tip.Height < least:
 		return nil, fmt.Errorf("%s: the endpoint is at height %d, behind %d", d.From.Chain.ID(), tip.Height, least)
+	case tip.Time.Before(client.horizon(host.Time)):
+		return tip, nil
 	}
-	block, err := client.WithinDrift(ctx, d.From.Chain, tip, host.Time)
-	switch {
-	case err != nil || block.Height >= least:
-		return block, err
-	case least == client.Height():
-		return d.From.Chain.LightBlock(ctx, least)
+	lowest, err := d.From.Chain.LightBlock(ctx, least)
+	if err != nil || lowest.Time.Before(client.horizon(host.Time)) { // it may be pruned, and a later one do
+		block, unfound := client.WithinDrift(ctx, d.From.Chain, tip, host.Time)
+		if unfound != nil || block.Height >= least {
+			return block, unfound
+		}
+	} else if least == client.Height() {
+		return lowest, nil
 	}
-	return nil, fmt.Errorf("%s at height %d: %w", d.From.Chain.ID(), least, errTooNew)
+	return nil, cmp.Or(err, fmt.Errorf("%s at height %d: %w", d.From.Chain.ID(), least, errTooNew))
 }
 
 // UpdateClient brings To's client up to From's tip.
