@@ -15,3 +15,5 @@ Found by the internal test of plain use, January 2027 (user/7), and that of the 
 **On the way.** The find suggested only refusing to make a key. A validator whose key is kept off the disk would then have stopped, where a stock node goes on.
 
 **A hole in the fix.** The internal test of these fixes, 9 January, put another key in the file's place, and the restart took that (data2/4). The key that is handed over now always wins, and the first test covers it.
+
+**And a regression.** A home from `init` whose consensus key was deleted could no longer join (data2/6): it had a sign state, and soon had data. A key now counts as lost only in a home that has a log of consensus. `TestAHomeFromInitJoinsWithoutItsConsensusKey` shows it.

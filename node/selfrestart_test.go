@@ -12,6 +12,8 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node"
 )
 
 // prepareToRestart gives a node that has not started a table that only its scrub reads, and that often.
@@ -91,4 +93,18 @@ func TestAJoinerThatRestartsItselfLeavesItsSettingsAlone(t *testing.T) {
 	settings, err = os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, edited, string(settings))
+}
+
+// Its key is made only once it has a state, and its subprocesses find data before that.
+func TestAHomeFromInitJoinsWithoutItsConsensusKey(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, p := nodes[0], nodes[1]
+	start(validator)
+	validator.awaitReady(2 * snapshotEvery)
+	p.useStore(node.StockStore)
+	p.trust(validator)
+	require.NoError(t, os.Remove(p.config.PrivValidatorKeyFile()))
+	require.NoError(t, os.MkdirAll(p.path("data", "set-aside", "state.db"), 0o700)) // as a join that was killed leaves it
+	start(p)
+	p.awaitReady(validator.status().Height)
 }

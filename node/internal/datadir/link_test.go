@@ -32,7 +32,10 @@ func TestADamagedIndexThatCannotBeSetAsideIsEmptied(t *testing.T) {
 	left, err := os.ReadDir(data.Path(index))
 	require.NoError(t, err)
 	require.Len(t, left, 2)
-	require.FileExists(t, data.Path(index, left[0].Name(), "CURRENT"), "it may be the only copy")
+	copied := t.TempDir()
+	require.NoError(t, os.CopyFS(filepath.Join(copied, Application), os.DirFS(data.Path(index, left[0].Name()))))
+	read, _ := use(t, copied)
+	require.Equal(t, entries, read, "it may be the only copy")
 	require.Equal(t, "notes.log", left[1].Name())
 }
 

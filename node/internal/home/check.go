@@ -72,14 +72,14 @@ func (h *Home) CheckSettings() (err error) {
 	return errors.Join(err, CheckServed(h.Comet), checkListeners(h))
 }
 
-// checkNoKeyIsLost comes before any is made. A home that has had a consensus key has a sign state.
+// checkNoKeyIsLost comes before any is made. A home that has used a consensus key has a log of consensus.
 func (h *Home) checkNoKeyIsLost() error {
 	hasData := datadir.HomeHasData(h.Comet.RootDir)
 	if path := h.Comet.NodeKeyFile(); keyfile.IsMissing(path) && hasData {
 		return keyfile.Lost(path)
 	}
 	if path := h.Comet.PrivValidatorKeyFile(); h.Comet.PrivValidatorListenAddr == "" && keyfile.IsMissing(path) && hasData {
-		if _, err := os.Stat(h.Comet.PrivValidatorStateFile()); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(h.Comet.Consensus.WalFile()); !errors.Is(err, fs.ErrNotExist) {
 			return keyfile.Lost(path)
 		}
 	}
