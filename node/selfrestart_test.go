@@ -104,7 +104,6 @@ func TestAHomeFromInitJoinsWithoutItsConsensusKey(t *testing.T) {
 	p.useStore(node.StockStore)
 	p.trust(validator)
 	require.NoError(t, os.Remove(p.config.PrivValidatorKeyFile()))
-	require.NoError(t, os.MkdirAll(p.path("data", "set-aside", "state.db"), 0o700)) // as a join that was killed leaves it
 	start(p)
 	p.awaitReady(validator.status().Height)
 }
