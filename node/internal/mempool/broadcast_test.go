@@ -52,11 +52,11 @@ func TestWhatABlockMakesInvalidWhileItsClientWaitsGetsNoCode(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer synctest.Wait()
 		defer stop()
-		go f.Run(ctx)
 		answer, err := f.begin(ctx, Request{Tx: tx, Since: time.Now()})
 		require.NoError(t, err)
 		f.Backend.(*choosy).held.Delete(tx.Key())
-		f.noteOffer(entryOf(f, string(tx)), unfunded)
+		f.Backend.(*choosy).refusals[string(tx)] = unfunded
+		go f.Run(ctx)
 		_, err = answer()
 		require.ErrorIs(t, err, errDropped)
 	})
