@@ -13,9 +13,10 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/cosmos/gogoproto/proto"
+	gogotypes "github.com/cosmos/gogoproto/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
-	icsconsumer "github.com/cosmos/interchain-security/v7/x/ccv/consumer/types"
 	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
@@ -53,13 +54,21 @@ func TestEvidenceFromAStockConsumersTimeIsCharged(t *testing.T) {
 	chain := ibcclienttest.Start(t, "alder-1")
 	chain.DoubleVote()
 	chain.WaitBlocks(4)
-	var params icsconsumer.QueryParamsResponse
-	params.Params.ConsumerId = "7"
-	endpoint := answering(t, chain.RPC, map[string]proto.Message{"/interchain_security.ccv.consumer.v1.Query/QueryParams": &params})
-	w := newEvidenceWatcher(hostAt(t, chain, endpoint), &host{chain: chain.Chain}, &statusBoard{log: slog.New(slog.DiscardHandler)})
-	require.NoError(t, w.scan(t.Context()))
-	require.Len(t, w.witnesses[0].charges, 1)
-	require.Equal(t, "7", w.witnesses[0].charges[0].consumerID)
+	params, err := (&ccv.ConsumerParams{ConsumerId: "7"}).Marshal()
+	require.NoError(t, err)
+	charges := func(history ...types.Changeover) []*charge {
+		endpoint := answering(t, chain.RPC, map[string]proto.Message{
+			consumerParamsPath: &gogotypes.BytesValue{Value: params}, "/changeover.v1.Query/History": &types.QueryHistoryResponse{Changeovers: history},
+		})
+		w := newEvidenceWatcher(hostAt(t, chain, endpoint), &host{chain: chain.Chain}, &statusBoard{log: slog.New(slog.DiscardHandler)})
+		require.NoError(t, w.scan(t.Context()))
+		return w.witnesses[0].charges
+	}
+	charged := charges()
+	require.Len(t, charged, 1)
+	require.Equal(t, "7", charged[0].consumerID)
+	joinedLater := types.Changeover{Plan: planFor(t, providertypes.Terms{ConsumerId: "7"}), Phase: types.PhaseSwitched, HandoffHeight: charged[0].evidence.Height()}
+	require.Empty(t, charges(joinedLater), "the chain's own stake answers for the time before a plan's consumer")
 }
 
 func TestEvidenceBelowAnEndpointsBlocksIsChargedOrReported(t *testing.T) {

@@ -93,7 +93,7 @@ func (w *evidenceWatcher) search(ctx context.Context, of *witness) error {
 	if err != nil {
 		return err
 	}
-	incumbent, err := incumbentConsumer(ctx, w.chain.chain)
+	incumbent, err := incumbentConsumer(ctx, w.chain.chain, changeovers)
 	swapped := slices.IndexFunc(changeovers, func(c types.Changeover) bool { return c.Phase.Swapped() })
 	if err != nil || swapped < 0 && incumbent == "" {
 		return err

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,9 +10,10 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
+	gogotypes "github.com/cosmos/gogoproto/types"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
-	icsconsumer "github.com/cosmos/interchain-security/v7/x/ccv/consumer/types"
 	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
 	"example.org/changeover/internal/ibcclient"
 	providertypes "example.org/changeover/x/changeover/provider/types"
@@ -31,13 +33,26 @@ var (
 	errOtherChain    = errors.New("the forged header is of another chain")
 )
 
-// incumbentConsumer is the id under which the chain ran Interchain Security's own consumer module, if it did.
-func incumbentConsumer(ctx context.Context, chain *ibcclient.Chain) (string, error) {
-	response, err := icsconsumer.NewQueryClient(chain).QueryParams(ctx, &icsconsumer.QueryParamsRequest{})
-	if lacksModule(err) {
+// consumerParamsPath is served by Interchain Security's module, and by ours. Its messages are spelled out here, since no program can link the types of both.
+const consumerParamsPath = "/interchain_security.ccv.consumer.v1.Query/QueryParams"
+
+// incumbentConsumer is the id under which the chain was a consumer before any plan, if it was.
+func incumbentConsumer(ctx context.Context, chain *ibcclient.Chain, history []types.Changeover) (string, error) {
+	var response gogotypes.BytesValue
+	var params ccv.ConsumerParams
+	err := chain.Invoke(ctx, consumerParamsPath, &gogotypes.Empty{}, &response)
+	if lacksModule(err) || ibcclient.IsNotFound(err) {
 		return "", nil
 	}
-	return response.GetParams().ConsumerId, err
+	if err = cmp.Or(err, params.Unmarshal(response.Value)); err != nil {
+		return "", err
+	}
+	for _, changeover := range history {
+		if terms, ok := providertypes.TermsOf(changeover.Plan); ok && terms.ConsumerId == params.ConsumerId {
+			return "", nil
+		}
+	}
+	return params.ConsumerId, nil
 }
 
 // consumerAt names the provider's consumer whose validators signed at a height, if the provider's did.

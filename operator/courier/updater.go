@@ -94,7 +94,8 @@ type clientUpdater struct {
 
 func (k *clientUpdater) visit(ctx context.Context, v view) {
 	err := k.tend(ctx, v)
-	if k.trouble.note(ctx, err) {
+	justUpdated := err == nil && k.paidTo > 0 // so the reading is of the past
+	if k.trouble.note(ctx, err) && !justUpdated {
 		k.line.reportClient(k.shown.client, k.shown.risk(err))
 	}
 	// Our copy of a header may be spoiled where we do not look.
