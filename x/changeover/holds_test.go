@@ -12,6 +12,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -164,4 +165,17 @@ func TestAHoldFromBeforeItsHeightWasRecordedBackdatesNoEarlierOffence(t *testing
 			require.EqualValues(t, 4e6, c.worthOf("user", "old2").Int64())
 		})
 	}
+}
+
+func TestAnUpdateThatWouldStallTheChainStaysHeld(t *testing.T) {
+	if knownbug.Open(t, "K4-22", "the chain stalls") {
+		return
+	}
+	c := withAPlan(t, listedSet)
+	c.down["user"] = true
+	c.do(createValidator(t, "user", 70))
+	c.blocks(3)
+	c.now = c.now.Add(2 * time.Hour)
+	c.blocks(5)
+	c.requireActive(oldSet)
 }

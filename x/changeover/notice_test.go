@@ -7,6 +7,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -129,4 +130,16 @@ func TestARestartBesideADeadValidatorDoesNotHaltTheChain(t *testing.T) {
 		c.block()
 		c.requireActive(oldSet)
 	}
+}
+
+func TestAHaltIsNoSilence(t *testing.T) {
+	if knownbug.Open(t, "N5", "it is shed for the halt") {
+		return
+	}
+	c := withAPlan(t, listedSet)
+	c.down["old1"] = true
+	c.blocks(3)
+	c.now = c.now.Add(time.Hour)
+	c.blocks(15)
+	require.True(t, c.isActive("old1"), "it is shed for the halt")
 }

@@ -14,6 +14,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
@@ -129,4 +130,34 @@ func TestAfterTheSwitchTheChainsOwnStakeStillGovernsAndEarns(t *testing.T) {
 	var answer stakingtypes.QueryParamsResponse
 	h.query("/cosmos.staking.v1beta1.Query/Params", &stakingtypes.QueryParamsRequest{}, &answer)
 	require.Equal(t, params, answer.Params)
+}
+
+func TestAProviderIsSentWhatItHasEarnedInACoinThatANewPlanDrops(t *testing.T) {
+	if knownbug.Open(t, "M36", "its pay is stranded") {
+		return
+	}
+	h, other := switched(t, newSet), terms("0")
+	other.RewardDenoms = []string{"other"}
+	msg := plan(t, other, types.Rules{})
+	msg.Plan.HandoffBonus = sdk.NewCoins(stake(1000))
+	h.do(distrtypes.NewMsgFundCommunityPool(msg.Plan.HandoffBonus, account("user").String()))
+	h.do(msg)
+	h.complete(newSet)
+	h.blocks(20)
+	require.Zero(t, h.balance(providerRewards), "its pay is stranded")
+}
+
+func TestAProviderIsNotPaidForAValidatorThatIsShed(t *testing.T) {
+	if knownbug.Open(t, "M38", "the provider is paid for it, and is not told") {
+		return
+	}
+	h := switched(t, newSet)
+	h.do(plan(t, listOf(listedSet), shedSoon))
+	clear(h.beating)
+	h.down["new4"] = true
+	h.blocks(3 * downtimeWindow)
+	require.False(t, h.isActive("new4"))
+	paid := h.paidToProvider()
+	h.collectFees(sdk.NewInt64Coin(larkspur.Denom, 4000))
+	require.True(t, h.paidToProvider() < paid+1000 || h.reportsSent() > 0, "the provider is paid for it, and is not told")
 }

@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -159,4 +161,48 @@ func TestEarlySeatsHarmNoSourceWhateverFollowsThem(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAKeyThatSignsTwiceInItsEarlySeatIsStruckOff(t *testing.T) {
+	all, present, absent := neighbours(22, 0, 5)
+	for source, c := range map[string]*chain{"staking": newChain(t, largeOldSet), "a provider": switched(t, powers{"hub1": 500, "hub2": 500}).chain} {
+		c.planWithout(listOf(all), present, absent)
+		c.until(types.PhaseSwitched)
+		last, names := c.status().Changeover.HandoffHeight, slices.Sorted(maps.Keys(present))
+		cheat := names[slices.IndexFunc(names, func(name string) bool { return c.sets[last].HasAddress(consAddress(name)) })]
+		c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, cheat, 1, last, c.now)
+		c.blocks(3)
+		require.False(t, c.isActive(cheat), "from %s", source)
+	}
+}
+
+func TestARunOfAbsentProposersIsSeenAcrossTheEndOfTheOrder(t *testing.T) {
+	if knownbug.Open(t, "M34", "five in a row are seated") {
+		return
+	}
+	all, present, absent := neighbours(16, 0, 3)
+	_, _, last := neighbours(16, 14, 2)
+	maps.Copy(absent, last)
+	maps.DeleteFunc(present, func(name string, _ int64) bool { return last[name] > 0 })
+	c := newChain(t, largeOldSet)
+	c.do(plan(t, listOf(all), types.Rules{Patience: 1, ShedAfter: shedSoon.ShedAfter}))
+	for name := range absent {
+		c.down[name] = true
+	}
+	c.startBeating(present)
+	c.until(types.PhaseSwitched)
+	c.blocks(20)
+	for _, rounds := range c.lostRounds() {
+		require.LessOrEqual(t, rounds, 4, "five in a row are seated")
+	}
+}
+
+func TestAnOldSetOfLittlePowerHandsOverThoughTheFirstProposersAreAbsent(t *testing.T) {
+	if knownbug.Open(t, "M12", "never reached PHASE_SWITCHED") {
+		return
+	}
+	all, present, absent := neighbours(16, 0, 5)
+	c := newChain(t, powers{"old1": 33, "old2": 33, "old3": 33})
+	c.planWithout(listOf(all), present, absent)
+	c.until(types.PhaseSwitched)
 }

@@ -30,7 +30,7 @@ const (
 	channelV2Service = "/ibc.core.channel.v2.Query/"
 )
 
-// errNotServed is told by its words too, since the SDK gives its code to a query that has failed as well.
+// errNotServed is told by its words too, since the SDK gives its code to a query that has failed as well. With --trace a stack comes first.
 var errNotServed = errors.New("the application has no such query")
 
 func (app QueriedState) query(ctx context.Context, path string, request proto.Marshaler, response proto.Unmarshaler) error {
@@ -50,7 +50,7 @@ func (app QueriedState) ask(ctx context.Context, path string, data []byte) ([]by
 	if err != nil {
 		return nil, err
 	}
-	if result.Codespace == sdkerrors.RootCodespace && result.Code == sdkerrors.ErrUnknownRequest.ABCICode() && strings.HasPrefix(result.Log, "unknown query path") {
+	if result.Codespace == sdkerrors.RootCodespace && result.Code == sdkerrors.ErrUnknownRequest.ABCICode() && strings.Contains(result.Log, "unknown query path") {
 		return nil, fmt.Errorf("%s: %w", path, errNotServed)
 	}
 	if !result.IsOK() {

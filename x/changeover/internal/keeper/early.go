@@ -10,9 +10,12 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
+// earlyPower is that of an early seat.
+const earlyPower = 1
+
 // earlyIn picks the early seats of a set. They are told by their power and not by their height, which a restart from an export changes.
 func earlyIn(set handoff.Set, activeSet types.ActiveSet) handoff.Set {
-	return slices.DeleteFunc(set.Only(types.AddressSetOf(activeSet.Early)), func(m handoff.Member) bool { return m.Power != 1 })
+	return slices.DeleteFunc(set.Only(types.AddressSetOf(activeSet.Early)), func(m handoff.Member) bool { return m.Power != earlyPower })
 }
 
 // withoutEarly is what the source in power gave of the active set. From the swap on, that is all of it.

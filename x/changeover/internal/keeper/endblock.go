@@ -40,8 +40,10 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 	if err := k.settle(ctx, s.latest.Id); err != nil {
 		return nil, err
 	}
-	if err := noteSilences(ctx, k.unheard, view.New.Without(view.Heartbeats.Ready()).Addresses()); err != nil {
-		return nil, err
+	if !s.undated {
+		if err := noteSilences(ctx, k.unheard, view.New.Without(view.Heartbeats.Ready()).Addresses()); err != nil {
+			return nil, err
+		}
 	}
 	progress := s.latest.Progress().Advance(s.latest.Rules(), view)
 	if err := k.advance(ctx, s.latest, progress, view); err != nil {

@@ -30,10 +30,11 @@ func (k *Keeper) handleEvidence(ctx sdk.Context) error {
 	for i := range block.GetEvidence().Len() {
 		offence := offenceOf(block.GetEvidence().Get(i))
 		failure := k.punish(ctx, offence)
-		if failure == nil {
+		if failure != nil {
+			logger(ctx).Error("misbehaviour could not be punished", "validator", sdk.ConsAddress(offence.Address), "height", offence.At.Height, "err", failure)
+		} else if offence.Power != earlyPower { // the source in power has never heard of an early seat, and ignores it
 			continue
 		}
-		logger(ctx).Error("misbehaviour could not be punished", "validator", sdk.ConsAddress(offence.Address), "height", offence.At.Height, "err", failure)
 		if err := errors.Join(k.payroll.Convict(voters.WithEvidence(ctx, reported{offence})), k.putOff(ctx, offence, failure)); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"cosmossdk.io/collections"
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -117,7 +118,11 @@ func (k *Keeper) ExportGenesis(ctx sdk.Context) (types.GenesisState, error) {
 	if err != nil {
 		return types.GenesisState{}, err
 	}
-	genesis := types.GenesisState{Changeovers: history, Incumbent: startedOn, ActiveSet: activeSet, Version: types.ConsensusVersion}
+	genesis := types.GenesisState{Changeovers: history, Incumbent: startedOn, ActiveSet: activeSet}
+	// The state's own, since an export runs no migration.
+	if genesis.Version, err = k.version.Get(ctx); err != nil && !errors.Is(err, collections.ErrNotFound) {
+		return types.GenesisState{}, err
+	}
 	err = k.unpunished.Walk(ctx, nil, func(_ offenceKey, offence types.Offence) (stop bool, _ error) {
 		genesis.Unpunished = append(genesis.Unpunished, offence)
 		return false, nil

@@ -1,0 +1,9 @@
+# M34. The gate misses a run of absent proposers that spans the end of their order
+
+**Found by** the internal test of sources, January 2027 (sources/3).
+
+**How it showed.** Five in a row were seated, and one block in each cycle took five more rounds.
+
+**Cause.** `firstTurns` gives one cycle, in which that is two short runs.
+
+**Open:** not yet tried. `TestARunOfAbsentProposersIsSeenAcrossTheEndOfTheOrder` shows it.
