@@ -13,3 +13,5 @@ An offence whose punishment fails or panics is stored, exported, and tried again
 **Tests.** `TestTheStakingCoinCannotBeChangedFromUnderTheOldStake`, `TestAnOffenceWhosePunishmentFailsIsPunishedOnceItCanBe`.
 
 **Cost.** A new prefix in the store, and `unpunished` in the genesis state. A chain cannot change its staking coin during a changeover.
+
+The first fix asked that the pool cover all the bonded tokens. The internal test of these fixes (chain2/2) delegated one unit of the other coin, after which neither coin did: the parameter could not be set back, and no plan was taken. The stake is now stranded only if the pool also has more of another coin. `TestTheStakingCoinCanBeSetBackThoughSomeOfTheOtherIsBonded`.

@@ -22,3 +22,5 @@ An entry that is outgrown is `outdated`, which couriers already prove again. The
 | Have the hub's consensus key sign the listing | Its signer would have to sign something that is no vote, under the hub's chain id. |
 
 So possession of the hub's key is still not proven. A stranger who really bonds 10/11 of a listed key's power under that key is seated, as any validator with that stake would be.
+
+At first only a later set outdated an entry of 0.2.0. The internal test of these fixes (chain2/3) found that one which waited at the upgrade was then refused, and could not be proven again until that set came, which on a quiet hub takes eight hours. Such an entry is now outdated at once. `TestOptInsThatWaitAtTheUpgradeAreProvenAgainWithNoNewSet`.

@@ -78,22 +78,38 @@ func TestAPlanOfVersion2KeepsItsRules(t *testing.T) {
 	require.Equal(t, shedSoon.ShedAfter, c.status().Changeover.Plan.Rules.ShedAfter)
 }
 
-func TestAFollowerOfVersion2KeepsItsSeatsWhileItsStakesAreProven(t *testing.T) {
-	const entriesPrefix = 71
-	f := followingFounders(t)
-	entries, stored := map[string]followtypes.Entry{}, storetypes.KVStorePrefixIterator(f.moduleStore(), []byte{entriesPrefix})
+// upgradeFromVersion2 first takes the stakes out of the entries under a prefix.
+func (f *followedChain) upgradeFromVersion2(prefix byte) {
+	entries, stored := map[string]followtypes.Entry{}, storetypes.KVStorePrefixIterator(f.moduleStore(), []byte{prefix})
 	for ; stored.Valid(); stored.Next() {
 		var entry followtypes.Entry
 		f.app.Codec.MustUnmarshal(stored.Value(), &entry)
 		entries[string(stored.Key())] = entry
 	}
-	require.NoError(t, stored.Close())
+	require.NoError(f, stored.Close())
 	for key, entry := range entries {
 		entry.Stake = 0
 		f.moduleStore().Set([]byte(key), f.app.Codec.MustMarshal(&entry))
 	}
 	f.asOfVersion2()
 	f.upgrade()
+}
+
+func TestOptInsThatWaitAtTheUpgradeAreProvenAgainWithNoNewSet(t *testing.T) {
+	const waitingPrefix = 72
+	f := planToFollow(t)
+	f.optIn(founders...)
+	f.run(founders...)
+	f.upgradeFromVersion2(waitingPrefix)
+	require.ElementsMatch(t, founders, f.proveOutdated())
+	f.until(types.PhaseSwitched)
+	f.requireSeats(founded)
+}
+
+func TestAFollowerOfVersion2KeepsItsSeatsWhileItsStakesAreProven(t *testing.T) {
+	const entriesPrefix = 71
+	f := followingFounders(t)
+	f.upgradeFromVersion2(entriesPrefix)
 
 	set := f.setProof()
 	f.do(set)

@@ -34,6 +34,14 @@ func (c *chain) impose(update *stakingtypes.MsgUpdateParams) {
 	require.NoError(c, c.app.StakingKeeper.SetParams(c.state(), update.Params))
 }
 
+func (c *chain) bondAnotherCoin() {
+	c.impose(c.bondIn("other"))
+	coin := sdk.NewInt64Coin("other", 1000)
+	c.pour("transfer", coin)
+	require.NoError(c, c.app.BankKeeper.SendCoinsFromModuleToAccount(c.state(), "transfer", account("user"), sdk.Coins{coin}))
+	c.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("old1").String(), coin))
+}
+
 func TestNoParameterFailsABlockUnderAnySource(t *testing.T) {
 	staking := func(change func(*stakingtypes.Params)) func(*chain) {
 		return func(c *chain) { c.impose(c.stakingUpdate(change)) }
@@ -51,13 +59,7 @@ func TestNoParameterFailsABlockUnderAnySource(t *testing.T) {
 		}
 	}
 	changes := map[string]func(*chain){
-		"another bond_denom": func(c *chain) {
-			c.impose(c.bondIn("other"))
-			coin := sdk.NewInt64Coin("other", 1000)
-			c.pour("transfer", coin)
-			require.NoError(c, c.app.BankKeeper.SendCoinsFromModuleToAccount(c.state(), "transfer", account("user"), sdk.Coins{coin}))
-			c.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("old1").String(), coin))
-		},
+		"another bond_denom":       (*chain).bondAnotherCoin,
 		"any number of validators": staking(func(p *stakingtypes.Params) { p.MaxValidators, p.HistoricalEntries = stdmath.MaxUint32, 0 }),
 		"one validator":            staking(func(p *stakingtypes.Params) { p.MaxValidators, p.HistoricalEntries = 1, 0 }),
 		"the shortest unbonding":   staking(func(p *stakingtypes.Params) { p.UnbondingTime = 1 }),
@@ -106,6 +108,19 @@ func TestTheStakingCoinCannotBeChangedFromUnderTheOldStake(t *testing.T) {
 	c.now = c.now.Add(unbonding)
 	c.blocks(3)
 	c.do(c.bondIn("other"))
+}
+
+// The pool then has too little of either coin for the validators' tokens.
+func TestTheStakingCoinCanBeSetBackThoughSomeOfTheOtherIsBonded(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.bondAnotherCoin()
+	c.do(c.bondIn(larkspur.Denom))
+	c.handOver(listOf(listedSet), listedSet)
+
+	c.bondAnotherCoin()
+	require.ErrorContains(t, c.try(c.bondIn("third")), "bond_denom")
+	c.do(c.bondIn(larkspur.Denom))
+	require.ErrorContains(t, c.try(c.bondIn("other")), "bond_denom must stay")
 }
 
 func TestAnOffenceWhosePunishmentFailsIsPunishedOnceItCanBe(t *testing.T) {

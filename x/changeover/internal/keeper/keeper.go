@@ -31,7 +31,7 @@ import (
 type OwnStaking interface {
 	// Penalty is the share of its stake which signing twice costs.
 	Penalty(ctx context.Context) (math.LegacyDec, error)
-	// Coin is bond_denom. The bonded stake is stranded if its pool lacks that coin: a slash then has nothing to burn, and fails.
+	// Coin is bond_denom. The bonded stake is stranded if its pool holds it in another coin: a slash then has nothing to burn, and fails.
 	Coin(ctx context.Context) (denom string, stranded bool, _ error)
 }
 

@@ -27,9 +27,9 @@ func (o ownership) holds(entry types.Entry, set *types.ProvenSet) bool {
 	return owned && set.IsBacked(entry.KeyHash, entry.Stake)
 }
 
-// outdated reports whether an entry is too old for a set, and so for every later one.
+// outdated reports whether an entry is too old for a set, and so for every later one. One of 0.2.0, which has no stake, is for any.
 func (o ownership) outdated(entry types.Entry, set *types.ProvenSet) bool {
-	return !o.holds(entry, set) && entry.Time.Before(set.Time)
+	return entry.Tag != "" && entry.Stake == 0 || !o.holds(entry, set) && entry.Time.Before(set.Time)
 }
 
 func (p *proofs) ownership(operator string) ownership {

@@ -5,6 +5,7 @@ package staking
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"cosmossdk.io/math"
 	evidencekeeper "cosmossdk.io/x/evidence/keeper"
@@ -133,12 +134,15 @@ func (s *Source) Penalty(ctx context.Context) (math.LegacyDec, error) {
 	return s.Slashing.SlashFractionDoubleSign(ctx)
 }
 
-// Coin is bond_denom, and whether the bonded pool has less of it than its validators have tokens.
+// Coin is bond_denom, and whether the bonded pool is short of that and has more of another.
+// To be short is not enough: once some of each has been bonded, it is short of both.
 func (s *Source) Coin(ctx context.Context) (denom string, stranded bool, _ error) {
 	denom, err := s.Staking.BondDenom(ctx)
 	if err != nil {
 		return "", false, err
 	}
 	_, tokens, err := community.Stakers(ctx, s.Staking)
-	return denom, s.Treasury.Bank.GetBalance(ctx, authtypes.NewModuleAddress(stakingtypes.BondedPoolName), denom).Amount.LT(tokens), err
+	pool := s.Treasury.Bank.GetAllBalances(ctx, authtypes.NewModuleAddress(stakingtypes.BondedPoolName))
+	held := pool.AmountOf(denom)
+	return denom, held.LT(tokens) && slices.ContainsFunc(pool, func(other sdk.Coin) bool { return other.Amount.GT(held) }), err
 }
