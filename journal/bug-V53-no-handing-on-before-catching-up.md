@@ -11,3 +11,5 @@ Found by the internal test of transactions, January 2027 (transactions/11).
 **Test.** `TestNoCodeZeroIsLostInASeededModel` loses payments with the condition put back. `TestCodeZeroIsHandedOnInEveryStage` runs both stages on real nodes.
 
 **Cost.** Peers are sent transactions that ran long ago, which they drop at their next round. A node that is stopped just after its start, owes something and has no peer, waits until it is 8 s old.
+
+**What failed.** The first fix waited for the start to heed the stop, which the wait for a remote signer never does. That was found by an internal test of these fixes, 9 January 2027 (custody2/6). After 2 s the node now hands on beside such a step. It still exits with 1 afterwards.

@@ -12,4 +12,6 @@ Found by the internal test of the record, 9 January 2027 (record2/1).
 
 **Cost.** After an overload, that connection is down for about a second. A node that was long behind reads up to 16 MB of stale transactions from each such peer.
 
-**Not covered.** A peer that the node does not list is not hung up on, since it may not come back. Nor is any after an operator's flush.
+**What failed.** The first fix hung up only on configured peers. Behind one that had merely dialled a validator, 20 of 120 payments still waited, in an internal test of these fixes, 9 January 2027 (custody2/5). Such a peer is now hung up on too.
+
+**Not covered.** A peer that the node has dialled and does not list is not hung up on, since nobody would redial. Nor is any after an operator's flush.

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -396,8 +397,8 @@ func TestNoCodeZeroRestsOnAReceiptBelowTheValidatorsPrice(t *testing.T) {
 
 // The peer that stays has never had them in memory. The holder is stopped before it has caught up, or before it has a state at all.
 func TestCodeZeroIsHandedOnInEveryStage(t *testing.T) {
-	for _, stateless := range []bool{false, true} {
-		t.Run(fmt.Sprint("stateless ", stateless), func(t *testing.T) {
+	for _, stage := range []string{"behind", "stateless", "waiting for its signer"} {
+		t.Run(stage, func(t *testing.T) {
 			nodes := newNetwork(t, 1, 3)
 			validator, entry, peer, staying := nodes[0], nodes[1], nodes[2], nodes[3]
 			start(nodes...)
@@ -408,18 +409,25 @@ func TestCodeZeroIsHandedOnInEveryStage(t *testing.T) {
 			yes, err := entry.BroadcastTxAsync(t.Context(), payment(t, 1))
 			require.NoError(t, err)
 			require.Zero(t, yes.Code)
-			if entry.kill(); stateless {
+			if entry.kill(); stage == "stateless" {
 				entry.dropDatabases()
 				entry.trust(peer)
 			}
 			peer.kill()
 
+			if stage == "waiting for its signer" {
+				entry.config.PrivValidatorListenAddr = "tcp://" + testport.Reserve(t)
+			}
 			start(staying, entry)
-			staying.await("meet the holder", func() bool {
+			staying.await("meet the holder, if that can dial", func() bool {
 				info, err := staying.NetInfo(t.Context())
-				return err == nil && info.NPeers > 0
+				_, silence := entry.Status(t.Context())
+				return err == nil && (info.NPeers > 0 || stage == "waiting for its signer" && !errors.Is(silence, syscall.ECONNREFUSED))
 			})
-			entry.stop()
+			entry.signal(syscall.SIGTERM)
+			if entry.cmd, err = nil, <-entry.exited; stage != "waiting for its signer" { // which it gives up on
+				require.NoError(t, err)
+			}
 			staying.kill()
 			start(validator, staying)
 			validator.awaitSaved(payment(t, 1))

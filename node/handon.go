@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 
@@ -20,6 +22,32 @@ import (
 func configured(h *home.Home) func(p2p.ID) bool {
 	introducers := dial.IDs(h.Introducers)
 	return func(id p2p.ID) bool { return h.Listed(id) || slices.Contains(introducers, string(id)) }
+}
+
+// startPatience is how long a step of the start has to heed a stop. The wait for a remote signer never does.
+const startPatience = 2 * time.Second
+
+// handingOn runs the node. If ctx ends before CometBFT runs, it hands on what is owed, whether or not run returns.
+func (n *node) handingOn(ctx context.Context, run func() error) error {
+	ended := make(chan error, 1)
+	running, returned := context.WithCancel(context.Background())
+	go func() {
+		ended <- run()
+		returned()
+	}()
+	select {
+	case <-running.Done():
+	case <-ctx.Done():
+	}
+	unstarted := func() bool { return ctx.Err() != nil && n.following.Load() == nil }
+	if wait.Sleep(running, startPatience) && unstarted() && n.handOnWithoutState() == nil { // which fails if that step has the node's port
+		return <-ended
+	}
+	err := <-ended
+	if unstarted() {
+		err = errors.Join(err, n.handOnWithoutState())
+	}
+	return err
 }
 
 // handOnWithoutState is for a node that is stopped before CometBFT runs, as while it fetches a state. An earlier process may have given code 0.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -56,11 +55,9 @@ func (n *node) run(ctx context.Context) error {
 	defer stopMetrics()
 
 	go heap.Tune(ctx, n.Home, n.status)
-	err = n.sync.Run(ctx, func(app servertypes.Application) error { return n.follow(ctx, app) })
-	if ctx.Err() != nil && n.following.Load() == nil {
-		err = errors.Join(err, n.handOnWithoutState())
-	}
-	return err
+	return n.handingOn(ctx, func() error {
+		return n.sync.Run(ctx, func(app servertypes.Application) error { return n.follow(ctx, app) })
+	})
 }
 
 // follow follows the chain until ctx ends.

@@ -318,3 +318,17 @@ func TestTheSDKsClientMakesNoCodeOfARefusal(t *testing.T) {
 func TestARefusalIsAlwaysText(t *testing.T) {
 	require.Equal(t, errNotKept.Error()+": granter \uFFFD", explained{errNotKept, errors.New("granter \xff")}.Error())
 }
+
+// Near a handoff every node has a copy of such a one.
+func TestWhatWaitsForAReplacementKeepsNoValidatorFromLeaving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFront(t, 100)
+		f.Backend.(*choosy).refusals["second"] = ErrAhead
+		taken(f, configured, owed, "second")
+		f.tend(t.Context())
+		require.False(t, f.Drained(false, true), "the first may be on its way")
+		time.Sleep(3 * time.Second)
+		f.tend(t.Context())
+		require.True(t, f.Drained(false, true))
+	})
+}

@@ -16,6 +16,8 @@ const (
 	partingPatience, longestParting = 8 * time.Second, time.Minute
 	// retiringFor is how long after its release a validator gives no receipt, since its whole set may go at once. Later it is a full node like any other.
 	retiringFor = 10 * time.Minute
+	// passingGap is as long as a transaction is refused only because its predecessor is on its way.
+	passingGap = 2 * time.Second
 )
 
 func (f *Front) isLeaving() bool { return f.stopping.Load() || f.isRetiring() }
@@ -61,11 +63,15 @@ func (f *Front) Drained(member, released bool) bool {
 		f.owing = append([]*custody.Entry{}, f.custody.list(func(e *custody.Entry) bool { return e.Stage() >= custody.Asked })...)
 	}
 	f.custody.locked(func(*custody.Book) {
-		f.owing = slices.DeleteFunc(f.owing, func(e *custody.Entry) bool {
-			return e.Stage() >= custody.Spent || errors.As(refusalOf(e), new(Refusal))
-		})
+		f.owing = slices.DeleteFunc(f.owing, needsNoBlock)
 	})
 	return len(f.owing) == 0
+}
+
+// needsNoBlock is true of what has left, and of what no block could take until its signer does something.
+func needsNoBlock(e *custody.Entry) bool {
+	lasted, cause := e.Refusal()
+	return e.Stage() >= custody.Spent || errors.As(cause, new(Refusal)) || refusalOf(e) != nil && lasted > passingGap
 }
 
 // HandOn comes before a clean stop. It returns once all that the node owes is in a block, or with a peer that is not leaving too.

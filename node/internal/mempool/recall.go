@@ -9,7 +9,7 @@ const recallAfter = 10 * time.Second
 
 // A Recall has an unmodified peer send its mempool again. Such a peer sends each transaction once on a connection, and takes
 // no notice when a holder offers it again. So what this node has dropped would wait there for good, unless this node hangs up.
-// It is for one connection, to a peer that the operator has named, since no other is sure to come back.
+// It is for one connection, to a peer that the operator has named or that dialled this node. Nobody would redial any other.
 type Recall struct{ dropped time.Time }
 
 // Dropped is told of a transaction that found no room.

@@ -221,7 +221,7 @@ func (r *Reactor) retry() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.peers {
-		if p.floods && p.listed && p.recall.Due() && !halfFull && p.inbox.isHalfEmpty() {
+		if p.floods && p.recall.Due() && (p.listed || !p.IsOutbound()) && !halfFull && p.inbox.isHalfEmpty() {
 			go r.Switch.StopPeerGracefully(p.Peer)
 		}
 		for _, c := range p.inbox.afterBlock(time.Now()) {

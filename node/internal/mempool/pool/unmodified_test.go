@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
 	"github.com/stretchr/testify/require"
 )
 
@@ -23,6 +24,7 @@ func TestAStockPeerIsMadeToSendAgainWhatFoundNoRoom(t *testing.T) {
 	limits := testLimits
 	limits.Txs = 4
 	m, txs := newMemberWith(t, limits), stream(t, 5)
+	m.gossip.Listed = func(p2p.ID) bool { return false }
 	stock := m.meetStock()
 	for _, tx := range append(txs, vote(t, 2, 0)) {
 		require.NoError(t, stock.CheckTx(tx, nil, mempool.TxInfo{}))

@@ -24,7 +24,7 @@ const (
 	lifeBlocks = 1000
 	// mostSamples is for each validator.
 	mostSamples = 64
-	// usualTxBytes is CometBFT's default max_tx_bytes.
+	// usualTxBytes is CometBFT's default max_tx_bytes. No quote counts for more, so that nodes with that pass all on.
 	usualTxBytes = 1 << 20
 	// mostFeeBits keeps arithmetic on a fee from overflowing, at which the SDK's numbers panic.
 	mostFeeBits = 160
@@ -126,6 +126,11 @@ func (t Terms) asksNoMoreThan(other Terms) bool {
 	return len(t.Prices) == 0 || len(other.Prices) > 0 && !slices.ContainsFunc(other.Prices, func(theirs sdk.DecCoin) bool {
 		return !slices.ContainsFunc(t.Prices, func(ours sdk.DecCoin) bool { return ours.Denom == theirs.Denom && ours.Amount.LTE(theirs.Amount) })
 	})
+}
+
+// carries reports whether a node with these terms passes on all that meets the other.
+func (t Terms) carries(other Terms) bool {
+	return t.TxBytes >= other.TxBytes && t.asksNoMoreThan(other)
 }
 
 // Met reports whether validators with over a third of the power are known to take a transaction. No block is made without one of those.

@@ -13,6 +13,7 @@ import (
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/mux"
 	"example.org/changeover/node/internal/tip"
 	changeover "example.org/changeover/x/changeover/types"
@@ -20,14 +21,15 @@ import (
 
 // A chain has three validators of equal power.
 type chain struct {
-	t    *testing.T
-	keys []ed25519.PrivKey
-	set  *cmttypes.ValidatorSet
-	tip  *tip.Tip
+	t       *testing.T
+	keys    []ed25519.PrivKey
+	set     *cmttypes.ValidatorSet
+	tip     *tip.Tip
+	txBytes int // of the next node to start
 }
 
 func newChain(t *testing.T) *chain {
-	c := &chain{t: t, tip: tip.New(1)}
+	c := &chain{t: t, tip: tip.New(1), txBytes: 1000}
 	var members []*cmttypes.Validator
 	for i := range 3 {
 		c.keys = append(c.keys, ed25519.GenPrivKey())
@@ -60,7 +62,7 @@ func (c *chain) start(key ed25519.PrivKey, price string, tells ...*Board) *Board
 		peers = append(peers, &link{to: mux.New(other.Handler())})
 	}
 	b := New(Config{
-		Own: Terms{asked, 1000}, Self: key.PubKey().Address(), Tip: c.tip, Peers: func() []p2p.Peer { return peers }, Relays: true,
+		Own: Terms{asked, c.txBytes}, Self: key.PubKey().Address(), Tip: c.tip, Peers: func() []p2p.Peer { return peers }, Relays: true,
 		Validators: func(int64) *cmttypes.ValidatorSet { return c.set },
 		Attest: func(text []byte) (a changeover.Attestation, err error) {
 			a.Signature, err = key.Sign(text)
@@ -148,5 +150,39 @@ func TestBlocksShowWhatUnmodifiedValidatorsTake(t *testing.T) {
 		teach()
 		c.reach(1 + lifeBlocks)
 		require.False(t, node.Met(paying(10, "send")))
+	})
+}
+
+func TestNoQuoteComesThroughANodeThatTakesOnlySmallerTransactions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(t)
+		node := c.start(ed25519.GenPrivKey(), "")
+		c.txBytes = 100
+		sentry := c.start(ed25519.GenPrivKey(), "", node)
+		c.txBytes = 1000
+		for _, key := range c.keys {
+			c.start(key, "", sentry)
+		}
+		require.False(t, node.Met(paying(10, string(make([]byte, 500)))))
+	})
+}
+
+func TestAQuoteStopsCountingOnceItsWayHasClosed(t *testing.T) {
+	if knownbug.Open(t, "V75", "no way leads to the validators") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(t)
+		node := c.start(ed25519.GenPrivKey(), "")
+		sentry := c.start(ed25519.GenPrivKey(), "0.1coin", node)
+		for _, key := range c.keys {
+			c.start(key, "0.1coin", sentry)
+		}
+		synctest.Wait()
+		sentry.talking.Lock()
+		sentry.config.Own.Prices = sdk.NewDecCoins(sdk.NewInt64DecCoin("coin", 1))
+		sentry.talking.Unlock()
+		c.reach(20)
+		require.False(t, node.Met(paying(10, "send")), "no way leads to the validators")
 	})
 }

@@ -162,7 +162,7 @@ func (b *Board) accept(v *validator, q *Quote) error {
 	if v.quote == nil || v.quote.Prices != q.Prices {
 		v.forgetSamples(q.Height)
 	}
-	v.quote = &quote{q, Terms{asked, int(q.TxBytes)}}
+	v.quote = &quote{q, Terms{asked, int(min(q.TxBytes, usualTxBytes))}}
 	b.edition++
 	return nil
 }
@@ -184,7 +184,7 @@ func (b *Board) sendTo(conn p2p.Peer, p *peer) (whole bool) {
 	sent := 0
 	for address, v := range b.validators {
 		q := v.quote
-		if q == nil || p.sent[address] == q.Quote || !b.config.Own.asksNoMoreThan(q.terms) || !b.config.Relays && !bytes.Equal(v.Address, b.config.Self) {
+		if q == nil || p.sent[address] == q.Quote || !b.config.Own.carries(q.terms) || !b.config.Relays && !bytes.Equal(v.Address, b.config.Self) {
 			continue
 		}
 		if sent++; sent > sentAtOnce || !quotes.TrySend(conn, q.Quote) {

@@ -77,7 +77,7 @@ func (r reactor) Receive(e p2p.Envelope) {
 
 // noteDrop is for a transaction that found no room.
 func (r reactor) noteDrop(from p2p.Peer) {
-	if b := r.backend; b.config.Listed(from.ID()) && !mux.Speaks(from) {
+	if b := r.backend; (b.config.Listed(from.ID()) || !from.IsOutbound()) && !mux.Speaks(from) {
 		recall := new(mempool.Recall)
 		recall.Dropped()
 		b.recalls.Store(from, recall)
