@@ -41,7 +41,7 @@ func incumbentConsumer(ctx context.Context, chain *ibcclient.Chain, history []ty
 	var response gogotypes.BytesValue
 	var params ccv.ConsumerParams
 	err := chain.Invoke(ctx, consumerParamsPath, &gogotypes.Empty{}, &response)
-	if lacksModule(err) || ibcclient.IsNotFound(err) {
+	if lacksModule(err) {
 		return "", nil
 	}
 	if err = cmp.Or(err, params.Unmarshal(response.Value)); err != nil {
