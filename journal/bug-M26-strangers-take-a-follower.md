@@ -6,17 +6,17 @@
 
 **Cause.** Staking lets anyone register any key. The module compared only totals, and gave a key's power to whoever had registered it.
 
-**Fix.** An opt-in proves the operator's own power in staking, and counts in no set that gives its key over a tenth more. That is checked against every later set too, since a stranger can register a key before the hub hands over.
+**Fix.** An opt-in proves the operator's own power in staking, and counts for at most a tenth more. If its key has more, it does not count towards `min_validators`, so a set of such keys is refused, with the alarm. That is checked against every later set too, since a stranger can register a key before the hub hands over.
 
 An entry that is outgrown is `outdated`, which couriers already prove again. Their proof ripens just after the set, so the set waits for renewals that came within its own delay. The entries of 0.2.0 have no stake, and are renewed in the same way: none is taken on trust.
 
 **Tests.** `TestStrangersCannotClaimKeysThatHaveMorePowerThanTheirStake`, `TestAnOptInComesWithItsOwnOperatorsStake`, `TestAValidatorThatOutgrowsItsProvenStakeKeepsItsPlaceWhileThatIsProvenAgain`, `TestAFollowerOfVersion2KeepsItsSeatsWhileItsStakesAreProven`, and `STAKE_BACKS` in the model.
 
-**Cost.** `MsgProveOptIn` has two more fields, so couriers of 0.2.0 can prove no opt-in. A set can wait for two delays. With no courier, a validator whose stake grows by a tenth must opt in again.
+**Cost.** `MsgProveOptIn` has two more fields, so couriers of 0.2.0 can prove no opt-in. A set can wait for two delays. With no courier, a validator whose stake grows by a tenth must opt in again to gain by it.
 
 | Also considered | Why not |
 |---|---|
-| Seat by the lesser of stake and power | Seats are shares, so strangers who are alone still get all of them. |
+| Only seat by the lesser of stake and power | Seats are shares, so strangers who are alone still get all of them. |
 | Use the record's tokens | The hub's tokens for a unit of power are not in its state. |
 | Prove every stake with each set | Some hundreds of kilobytes for each set of a large hub. |
 | Have the hub's consensus key sign the listing | Its signer would have to sign something that is no vote, under the hub's chain id. |
@@ -24,3 +24,5 @@ An entry that is outgrown is `outdated`, which couriers already prove again. The
 So possession of the hub's key is still not proven. A stranger who really bonds 10/11 of a listed key's power under that key is seated, as any validator with that stake would be.
 
 At first only a later set outdated an entry of 0.2.0. The internal test of these fixes (chain2/3) found that one which waited at the upgrade was then refused, and could not be proven again until that set came, which on a quiet hub takes eight hours. Such an entry is now outdated at once. `TestOptInsThatWaitAtTheUpgradeAreProvenAgainWithNoNewSet`.
+
+The first fix also dropped an entry that its key had outgrown. The same test (chain2/1) delegated 11% to a validator for a moment, and proved the set of that moment. No renewal could show that stake, so the validator lost its seat. The entry now stays, with the weight of its stake. `TestABriefDelegationUnseatsNobody`.

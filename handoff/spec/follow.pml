@@ -20,7 +20,7 @@
 #define TAKE_NOTHING  15 /* a removal's limit is no lower than what the largest has */
 #define PROVE_AGAIN   16 /* a claim lapses before a set that is a trusting period later than its key was last seen bonded */
 #define MAY_YET_LAND  17 /* the absent stay suspended while a heartbeat from before could still land */
-#define STAKE_BACKS   18 /* a claim counts in no set that gives its key more power than its stake */
+#define STAKE_BACKS   18 /* a claim gets none of a key's power that is beyond its stake */
 
 #ifndef WITHOUT
 #define WITHOUT 0

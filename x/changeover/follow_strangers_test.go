@@ -325,3 +325,16 @@ func TestAClientThatChecksProofsByOtherRulesProvesNothing(t *testing.T) {
 	(&followedChain{chain: h.chain, clientID: connection.ClientId}).changeClient(loosen)
 	require.ErrorContains(t, h.try(plan(t, terms("0"), types.Rules{})), reason)
 }
+
+// The delegation is gone by the time that a courier could prove it.
+func TestABriefDelegationUnseatsNobody(t *testing.T) {
+	f := followingFounders(t)
+	f.bonded["hub/d"] = 100
+	f.do(f.setProof())
+	f.bonded["hub/d"] = 50
+	f.block()
+	require.Equal(t, []string{"d"}, f.proveOutdated())
+	f.steps(30)
+	f.requireSeats(powers{"a": 25, "b": 24, "c": 24, "d": 13, "e": 12})
+	require.EqualValues(t, 805, f.followed()[0].SeatedPower)
+}

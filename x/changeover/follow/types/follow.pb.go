@@ -453,7 +453,7 @@ type Entry struct {
 	Refused bool `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
 	// The time of the header that showed it.
 	Time time.Time `protobuf:"bytes,8,opt,name=time,proto3,stdtime" json:"time"`
-	// The power that the provider's staking gave the operator there. The entry counts in no set that gives its key over a tenth more.
+	// The power that the provider's staking gave the operator there. The entry counts for at most a tenth more, whatever its key's power.
 	Stake int64 `protobuf:"varint,9,opt,name=stake,proto3" json:"stake,omitempty"`
 }
 

@@ -112,15 +112,24 @@ func (p Provider) Has(keyHash []byte) bool { return p.Admits(keyHash, handoff.Ma
 // Admits reports whether an operator with this stake may opt in under a key: some such set has the key, and the stake backs it there.
 func (p Provider) Admits(keyHash []byte, stake int64) bool {
 	in := func(s *ProvenSet) bool {
-		return !s.GetUnstaked() && s.PowerOf(keyHash) > 0 && s.IsBacked(keyHash, stake)
+		power := s.PowerOf(keyHash)
+		return !s.GetUnstaked() && power > 0 && backed(power, stake) == power
 	}
 	return in(p.Set) || in(p.Waiting) || in(p.Refused)
 }
 
-// IsBacked reports whether a stake accounts for a key's power. Staking lets anyone register any key, so the key alone
+// Weight is as much of its key's power as the entry's stake backs. Staking lets anyone register any key, so the key alone
 // says nothing if the provider seats it by other means. A tenth is let pass, or each delegation would need a new proof.
-func (s *ProvenSet) IsBacked(keyHash []byte, stake int64) bool {
-	return s.PowerOf(keyHash)-stake/10 <= stake
+func (e *Entry) Weight(power int64) int64 {
+	if e.GetStake() == 0 { // an entry of 0.2.0, which outlasts no set
+		return power
+	}
+	return backed(power, e.Stake)
+}
+
+func backed(power, stake int64) int64 {
+	stake = min(max(stake, 0), power)
+	return min(power, stake+stake/10)
 }
 
 // Staked reads the operator's power.

@@ -29,8 +29,10 @@ func (f floor) count(entries map[string]types.Entry, set *types.ProvenSet) (c co
 	return c
 }
 
+// add passes over an entry whose key has outgrown its stake, since that may be a stranger's.
 func (f floor) add(c counts, entry types.Entry, powers map[string]int64, by int64) counts {
-	if entry.Tag == "" || powers[string(entry.KeyHash)] == 0 || f.bars.operators[accountOf(entry.Operator)] {
+	power := powers[string(entry.KeyHash)]
+	if entry.Tag == "" || power == 0 || entry.Weight(power) < power || f.bars.operators[accountOf(entry.Operator)] {
 		return c
 	}
 	for i, admits := range f.admits {

@@ -147,7 +147,7 @@ func (k *Keeper) verifyStake(ctx sdk.Context, h header, operator string, msg *ty
 func checkEntry(provider types.Provider, owned ownership, last, entry types.Entry, tags []string) error {
 	optsOut := entry.Tag == ""
 	switch least := max(provider.MinHeight, last.Height+1); {
-	case entry.Tag == last.Tag && (optsOut || bytes.Equal(entry.KeyHash, last.KeyHash)) && !owned.outdated(last, provider.Newest()):
+	case entry.Tag == last.Tag && (optsOut || bytes.Equal(entry.KeyHash, last.KeyHash)) && !owned.renewable(last, provider.Newest()):
 		return types.ErrNothingNew.Wrapf("the entry of %s would stay as it is", entry.Operator)
 	case entry.Height < least:
 		return types.ErrStaleProof.Wrapf("it must be of height %d or above", least)

@@ -57,8 +57,8 @@ func (k *Keeper) describe(ctx sdk.Context, s types.Seating) (f types.Following, 
 			}
 		}
 		seat, seated := seats.Find(addressOf(o.Listing.PubKey))
-		o.Operator, o.ProviderPower, o.SeatPower = operator, powers[string(o.Entry.GetKeyHash())], seat.Power
-		o.Outdated = p.ownership(operator).outdated(*o.Newest(), p.Newest())
+		o.Operator, o.ProviderPower, o.SeatPower = operator, o.Entry.Weight(powers[string(o.Entry.GetKeyHash())]), seat.Power
+		o.Outdated = p.ownership(operator).renewable(*o.Newest(), p.Newest())
 		switch {
 		case bars.operators[accountOf(operator)]:
 			o.Standing = types.StandingBarred

@@ -86,7 +86,7 @@ func (p *proofs) nominate(s *types.Seating) {
 	for _, operator := range slices.Sorted(maps.Keys(p.entries)) {
 		if entry := p.entries[operator]; admits(operator) {
 			listed = append(listed, changeover.MemberOf(entry.PubKey, 1))
-			counting = append(counting, changeover.MemberOf(entry.PubKey, powers[string(entry.KeyHash)]))
+			counting = append(counting, changeover.MemberOf(entry.PubKey, entry.Weight(powers[string(entry.KeyHash)])))
 			delete(powers, string(entry.KeyHash)) // no power counts twice, whatever a header has claimed
 		}
 	}

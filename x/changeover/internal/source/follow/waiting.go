@@ -90,12 +90,12 @@ func (k *Keeper) endWaits(ctx sdk.Context, p *proofs, seatings []types.Seating) 
 	return errors.Join(err, k.saveApplied(ctx, p, before, ripe, refused))
 }
 
-// awaitsRenewals reports whether the set that has waited would drop an entry which has been proven again meanwhile.
+// awaitsRenewals reports whether the set that has waited would drop or outgrow an entry which has been proven again meanwhile.
 // Only proofs from within the set's own delay are waited for, so nobody can put it off by more than another.
 func (p *proofs) awaitsRenewals(unripe []types.Entry) bool {
 	return slices.ContainsFunc(unripe, func(renewal types.Entry) bool {
 		owned := p.ownership(renewal.Operator)
-		return renewal.Proven.Time.Sub(p.Waiting.Proven.Time) <= p.delay && owned.outdated(owned.current, p.Waiting)
+		return renewal.Proven.Time.Sub(p.Waiting.Proven.Time) <= p.delay && owned.renewable(owned.current, p.Waiting)
 	})
 }
 
