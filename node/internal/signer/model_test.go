@@ -209,9 +209,8 @@ func (m *model) forgetfulQuorum() (resumes bool) {
 func (m *model) standBy() (resumes bool) {
 	set := m.set()
 	holder, witness, standby := set[1], set[0], m.addNode(1)
-	if holder.hsm != nil {
-		standby.hsm = oneOf(m, holder.hsm, &local{key: keyNumber(1)})
-	}
+	first, second, signers := &local{key: keyNumber(1)}, &local{key: keyNumber(1)}, m.inTurn(3)
+	holder.hsm, standby.hsm = []*local{nil, first, first}[signers], []*local{nil, first, second}[signers]
 	each(m.nodes[:len(m.powers)], (*modelNode).start)
 	require.True(m.t, m.until(oneMinute, func() bool { return witness.last().leases[1].Since != 0 }), "no lease: %s", m)
 	standby.start()
