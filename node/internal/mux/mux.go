@@ -150,7 +150,9 @@ func (*Mux) GetChannels() []*p2p.ChannelDescriptor {
 // InitPeer also makes the whole connection cheaper. It is here because every node has this reactor.
 func (*Mux) InitPeer(peer p2p.Peer) p2p.Peer {
 	comet.BatchFrames(peer)
-	peer.Set(outboxKey, &outbox{peer: peer, timer: time.NewTimer(0)})
+	idle := time.NewTimer(time.Hour)
+	idle.Stop()
+	peer.Set(outboxKey, &outbox{peer: peer, timer: idle})
 	return peer
 }
 
