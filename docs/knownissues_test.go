@@ -12,17 +12,17 @@ import (
 )
 
 var (
-	knownIssue = regexp.MustCompile(`(?m)^\| \[?([A-Z]\d+)\b`)
+	knownIssue = regexp.MustCompile(`(?m)^\| \[([A-Z][\d-]+)\]`)
 	limit      = regexp.MustCompile(`\[([A-Z]\d+)\]\(`)
-	knownBug   = regexp.MustCompile(`knownbug\.Open\w*\(t, "(\w+)"`)
+	knownBug   = regexp.MustCompile(`knownbug\.Open\w*\(t, "([\w-]+)"`)
 )
 
 // markedLimits are the limits of the fault model that a marked test shows.
-var markedLimits = []string{"J19", "J33", "K1", "K14", "T20"}
+var markedLimits = []string{"J19", "K1", "K14"}
 
 func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
 	tree := os.DirFS("..")
-	issues := prose(t, tree, "docs/known-issues.md")
+	issues := prose(t, tree, "README.md")
 
 	var tests strings.Builder
 	require.NoError(t, fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {

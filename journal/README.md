@@ -27,7 +27,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 
 ## Known and still open
 
-The bugs that are open are under [known issues](../docs/known-issues.md), each with a test. What follows is the limits around them, and what has not been tried.
+The bugs that are open are under [known issues](../README.md#known-issues), each with a test. What follows is the limits around them, and what has not been tried.
 
 **Other people's chains.** [Adopting](../docs/adopting.md#what-is-not-supported) has the details of the first three.
 
@@ -305,6 +305,9 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 - [The twenty-third internal review: the promises, from outside](internal-review-23.md)
 - [The twenty-third internal review: late changes](internal-review-23-review.md)
 - [The old set's last block must outlive it](the-last-block.md)
+- [One state machine for custody](one-state-machine-for-custody.md)
+- [A model of the whole set, for the signing guard](signing-model.md)
+- [What a node deletes](what-a-node-deletes.md)
 
 ### Milestones
 
@@ -325,7 +328,7 @@ The bugs that are open are under [known issues](../docs/known-issues.md), each w
 
 ## Bugs
 
-Each of these tells how a bug showed, its cause, its fix, and what that cost. [The README](../docs/known-issues.md) lists those that are still open.
+Each of these tells how a bug showed, its cause, its fix, and what that cost. [The README](../README.md#known-issues) lists those that are still open.
 
 - [G1. A node that mended its data lost its lock, and the chain forked](bug-G1-lost-lock.md)
 - [G2. A validator that had lost its lock stopped being counted after a restart](bug-G2-forgetting-forgotten.md)
@@ -701,3 +704,144 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K15 again: a backlog on four cores](a-backlog-on-four-cores.md)
 - [K16. Strangers overwhelm sentries that are short of cores](bug-K16-strangers-on-few-cores.md)
 - [Two flaws of following that the model showed](bug-follow-what-time-outdates.md)
+- [C48. A courier froze the client of a hub that had upgraded honestly](bug-C48-an-upgrade-taken-for-a-fork.md)
+- [C49. A courier let a client expire when its host's blocks were slower than the clock drift](bug-C49-always-too-new.md)
+- [C50. An endpoint that answered was taken for a healthy one](bug-C50-an-endpoint-that-only-answers.md)
+- [C51. A courier could not update an upgraded client if stake had moved](bug-C51-an-upgraded-client-never-updated.md)
+- [C52. After a recovery, a courier reported a fork from an expired header](bug-C52-a-report-from-an-expired-header.md)
+- [C53. After a new chain id, a courier said `unreachable` at every block](bug-C53-a-handoff-of-a-former-id.md)
+- [C54. On a connection that Hermes had opened, forgers with under two-thirds went unpunished](bug-C54-a-client-that-cannot-punish.md)
+- [C55. A message that kept failing showed no risk](bug-C55-a-stranded-packet-shows-no-risk.md)
+- [C56. Old packets whose events were gone kept new ones from being rescued](bug-C56-old-packets-take-every-search.md)
+- [C57. One wrong date kept a courier's budget from renewing](bug-C57-a-budget-dated-ahead.md)
+- [C58. A courier dropped the evidence from a chain's time as a stock consumer](bug-C58-a-stock-consumers-evidence.md)
+- [C59. Rewards in a voucher never reached the provider's validators](bug-C59-rewards-in-a-voucher.md)
+- [C60. A cancelled plan left false risks behind](bug-C60-risks-of-a-cancelled-plan.md)
+- [C61. `status` and `doctor` overstated what a set could spare](bug-C61-power-to-spare.md)
+- [C62. Behind a rate limit, a courier never delivers L](bug-C62-servers-that-limit-their-callers.md)
+- [C63. After the chain has left, a provider's validators can forge headers above L unpunished](bug-C63-forgeries-after-leaving.md)
+- [C64. A courier silently skips evidence from before its endpoint joined](bug-C64-evidence-below-an-endpoints-blocks.md)
+- [D3. A marked test could not fail](bug-D3-a-mark-that-could-not-fail.md)
+- [G51. A validator that was wiped just after the handoff forked the chain](bug-G51-wiped-with-no-recent-vote.md)
+- [G52. A key that moved with its sign state lost its lock, and forked the chain](bug-G52-a-moved-key-lost-its-lock.md)
+- [G53. A standby with the default timers double-signed beside a healthy holder](bug-G53-a-standby-with-a-shorter-timer.md)
+- [G54. A standby voted ahead against another home's lease](bug-G54-a-standby-voted-ahead.md)
+- [G55. The override failed under sudo](bug-G55-the-override-under-sudo.md)
+- [G56. A remote signer that answered with only a time and a signature stalled the handoff for good](bug-G56-a-terse-signer.md)
+- [G57. A node kept a false warrant, and its peers dropped it as a forger](bug-G57-an-unverified-answer.md)
+- [G58. An idle standby kept a stall going](bug-G58-an-idle-standby.md)
+- [G59. Each restart of the holder doubled a standby's wait](bug-G59-a-standbys-wait-doubled.md)
+- [G60. A standby on the same signer cost the holder up to half of its votes](bug-G60-warrants-by-turns.md)
+- [G61. With a remote signer, coming back from an unmodified node counted as lost sign state](bug-G61-back-from-stock.md)
+- [G62. A stall does not end if a remote signer has votes that reached nobody](bug-G62-a-signer-that-is-ahead.md)
+- [G63. A restart stalls the chain if a needed validator is behind a distant unmodified node](bug-G63-a-distant-stock-node.md)
+- [G64. With a read-only `config`, a validator withholds every precommit, and does not say so](bug-G64-a-read-only-config.md)
+- [G65. The doctor points a healthy standby's operator to the override](bug-G65-the-doctor-on-a-standby.md)
+- [G66. A lease can move sooner than its term of eight blocks](bug-G66-a-short-lease.md)
+- [H1. Block L is committed, served and lost](bug-H1-a-lone-quorum-loses-L.md)
+- [H2. New validators with fast clocks pass the gate, and halt the chain](bug-H2-fast-clocks-pass-the-gate.md)
+- [H3. A clock that is slow for a moment ends a node's consensus](bug-H3-a-slow-clock-ends-consensus.md)
+- [H4. One rollback by the new set destroys L](bug-H4-a-rollback-destroys-L.md)
+- [H5. Setting a clock right stalls the chain](bug-H5-setting-a-clock-right.md)
+- [J46. A join by snapshot never ends on a narrow link](bug-J46-a-snapshot-on-a-narrow-link.md)
+- [K4-3. The rollback test failed now and then, by its own fault](bug-K4-3-a-flaky-rollback-test.md)
+- [K4-17. An endpoint's key is printed](bug-K4-17-keys-printed.md)
+- [K4-22. An update that lacks a live quorum is applied after `max_hold`, and stalls the chain](bug-K4-22-a-held-update-stalls.md)
+- [K4-24. One client's gaps make an idle node refuse others](bug-K4-24-gaps-count-as-overload.md)
+- [K4-26. One flipped bit in a small file stops a node](bug-K4-26-small-files-have-no-checksum.md)
+- [K4-27. `status`, `doctor` and `export` panic on garbled answers](bug-K4-27-tools-panic-on-garbled-answers.md)
+- [M12. The gate stays shut if the first proposers are absent and the old set's power is under 100](bug-M12-a-small-set-cannot-hand-over.md)
+- [M18. One proposal crashed every node of ours](bug-M18-nested-junk.md)
+- [M19. One valid payment split nodes by their `max-txs`](bug-M19-a-mempool-decides-a-result.md)
+- [M20. BlockSTM split a chain in three ways](bug-M20-blockstm.md)
+- [M21. A fast node's payments were missing from the block's gas](bug-M21-the-blocks-gas.md)
+- [M22. On SDK 0.54, a cancelled optimistic execution stopped consensus](bug-M22-a-cancelled-execution.md)
+- [M23. A staking parameter halted a consumer](bug-M23-parameters-halt-a-consumer.md)
+- [M24. One parameter freed the old stake, and the offence was dropped](bug-M24-bond-denom-frees-the-stake.md)
+- [M25. The shed cap filled up again, until 4% signed alone](bug-M25-the-shed-cap-refills.md)
+- [M26. Strangers with 0.1% of a hub's stake took every seat of its follower](bug-M26-strangers-take-a-follower.md)
+- [M27. The chain did not check a client's proof specs](bug-M27-proof-specs.md)
+- [M28. A forger disarmed the report of its own fork](bug-M28-a-forger-disarms-the-report.md)
+- [M29. Seats went on moving to a forged set after the client was frozen](bug-M29-steps-after-a-fork.md)
+- [M30. After an export, absent proposers were passed over in seconds](bug-M30-an-export-cuts-the-wait.md)
+- [M31. A key that signed twice in its early seat went unpunished](bug-M31-an-early-seat-signs-twice.md)
+- [M32. An export of an older state claimed to be migrated](bug-M32-an-export-claims-to-be-migrated.md)
+- [M33. With `--trace`, a joiner of a chain without IBC never became ready](bug-M33-trace-keeps-a-joiner-waiting.md)
+- [M34. The gate misses a run of absent proposers that spans the end of their order](bug-M34-a-run-wraps-round.md)
+- [M35. A restart from an export of the old set's last block drops the handoff bonus](bug-M35-an-export-drops-the-bonus.md)
+- [M36. A plan that drops a reward denomination keeps from the provider what it had earned](bug-M36-pay-is-stranded.md)
+- [M37. After a restart from an export with a report in flight, a provider punishes no more downtime](bug-M37-an-export-blocks-reports.md)
+- [M38. A provider's validator that is shed is still paid in full](bug-M38-the-shed-are-paid.md)
+- [M39. `query-gas-limit` also limits the node's own queries, so it may never become ready](bug-M39-query-gas-limit.md)
+- [M40. A restart from an export at height 1 loses the handoff header](bug-M40-height-one-loses-the-header.md)
+- [M41. A node that is killed in the block of an upgrade to SDK 0.54 cannot go on with the new program](bug-M41-killed-in-the-upgrade-block.md)
+- [M42. After the unbonding period is lengthened on a chain that prunes, no new validator becomes ready](bug-M42-longer-unbonding-blocks-joiners.md)
+- [N5. During a plan, a restart or a long halt costs a validator its seat, so one crash can then stall the chain](bug-N5-a-restart-costs-a-seat.md)
+- [R1. In a stall, searches omitted a committed payment](bug-R1-searches-in-a-stall.md)
+- [R2. After a restart from an export, searches said "none" of saved payments](bug-R2-searches-after-an-export.md)
+- [R3. With two conditions on the height, a joiner's search was silently partial](bug-R3-two-readings-of-a-query.md)
+- [R4. A joiner of an EVM chain gave null for every receipt](bug-R4-no-receipts-on-a-joiner.md)
+- [R5. A node that was cut off took back receipts that it had given](bug-R5-a-cut-off-node-took-receipts-back.md)
+- [R6. Discarded blocks of a former chain were served](bug-R6-blocks-of-a-former-chain.md)
+- [R7. The SDK's node status paired a height with the next block's app hash](bug-R7-a-height-with-the-next-hash.md)
+- [R8. gRPC and REST denied the block that they had just called the latest](bug-R8-the-latest-block-was-denied.md)
+- [R9. One search for one result took memory in proportion to the index](bug-R9-a-search-held-every-match.md)
+- [R10. At an upgrade's halt, Hermes could not upgrade a client](bug-R10-catching-up-at-a-halt.md)
+- [R11. A healthy node said `catching up` to two lookups in five](bug-R11-overdue-by-the-nodes-own-timer.md)
+- [R12. A node's own settings cap the pace that it measures](bug-R12-a-pace-capped-by-settings.md)
+- [R13. After adoption, a pruned node refuses searches that it used to answer](bug-R13-an-empty-pruned-block-hides-the-old-index.md)
+- [R14. On slow disks, every node of a healthy chain refuses queries at once](bug-R14-slow-commits-silence-every-node.md)
+- [R15. A call by websocket goes on after its client has gone](bug-R15-a-websockets-call-outlives-it.md)
+- [S1. One gRPC connection turned a stop into a crash, and lost a code 0](bug-S1-a-grpc-connection-defeats-a-stop.md)
+- [S2. A stop hung up on wallets whose block had come](bug-S2-a-stop-drops-committed-answers.md)
+- [S3. A stop cut off websockets and gRPC-web, and their payments then ran](bug-S3-a-stop-cuts-websockets.md)
+- [S4. A new subscription skipped the block after `/status`'s](bug-S4-a-new-subscription-skips-a-block.md)
+- [S5. On a Unix socket, one websocket's end silenced all the others](bug-S5-silent-on-a-unix-socket.md)
+- [S6. One malformed block from a stranger took 5 GB](bug-S6-one-block-takes-gigabytes.md)
+- [S7. One query read a whole store into memory](bug-S7-one-query-reads-a-whole-store.md)
+- [S8. Batches and unfinished heads got past the RPC's 256 MB](bug-S8-past-the-rpcs-memory-limit.md)
+- [S9. A panic in our part of a gRPC call would have ended the node](bug-S9-a-panic-in-a-grpc-call.md)
+- [S10. gRPC and REST bounded no total of memory, and a page could be the whole state](bug-S10-grpc-and-rest-had-no-total.md)
+- [S11. A query went through a whole store after its client had gone](bug-S11-a-query-for-nobody.md)
+- [S12. An idle node took only 32 small requests that named no length](bug-S12-small-chunked-requests.md)
+- [S13. One page of a search has no bound in bytes](bug-S13-a-page-of-full-blocks.md)
+- [S14. `genesis validate` refuses the export of a chain that holds a voucher](bug-S14-an-export-with-a-voucher.md)
+- [T64. A few failed reads make pruning delete the live state](bug-T64-a-failed-read-prunes-live-state.md)
+- [T65. A failed read gives "no balance"](bug-T65-a-failed-read-gives-no-balance.md)
+- [T66. A repair of the state deletes the only index](bug-T66-a-repair-deletes-the-index.md)
+- [T67. One bad bit, and an archive serves none of its blocks](bug-T67-one-bad-block-ends-an-archive.md)
+- [T68. An empty app.toml is replaced by defaults, which prune an archive](bug-T68-empty-settings-prune-an-archive.md)
+- [T69. A node that restarts itself loses its variables, or makes a new key](bug-T69-a-restart-loses-settings-and-keys.md)
+- [T70. A restored archive gives up its history](bug-T70-a-restored-archive-skips.md)
+- [T71. Data of which one database is a mount point is half set aside](bug-T71-a-mounted-database-is-half-set-aside.md)
+- [T72. The manual's backup lacks the blocks that a repair has shelved](bug-T72-the-backup-lacks-the-shelf.md)
+- [T73. A second migration hides the old index](bug-T73-a-second-migration-hides-the-old-index.md)
+- [T74. The upgrade's advice on db_dir hides former blocks](bug-T74-a-moved-shelf-is-not-found.md)
+- [T75. A power cut after an upgrade leaves a node that cannot start](bug-T75-a-power-cut-empties-the-upgrades-note.md)
+- [T76. One failed write leaves a validator hung](bug-T76-a-failed-write-hangs-the-node.md)
+- [T77. A join takes a snapshot from before an upgrade](bug-T77-a-snapshot-from-before-an-upgrade.md)
+- [T78. The chunked store overwrites a backup by hard links](bug-T78-a-backup-by-hard-links.md)
+- [V53. A holder that had not caught up handed nothing on](bug-V53-no-handing-on-before-catching-up.md)
+- [V54. One refused transaction kept all later ones from being handed on](bug-V54-one-refusal-ended-the-request.md)
+- [V55. Code 0 was given below the validators' price](bug-V55-code-0-below-the-validators-price.md)
+- [V56. With `keep-invalid-txs-in-cache`, a code 0 did not survive a flush](bug-V56-stuck-in-the-cache.md)
+- [V57. With `recheck = false`, an expired payment kept getting code 0](bug-V57-expired-without-rechecks.md)
+- [V58. A backlog from before the gate opened vanished with the old set](bug-V58-lost-with-the-old-set.md)
+- [V59. A stranger could have a code 0 dropped after a minute](bug-V59-dropped-after-a-minute.md)
+- [V60. An accepted Ethereum payment was dropped after 8 s of a high base fee](bug-V60-an-ethereum-payment-dropped-after-8-s.md)
+- [V61. An Ethereum transaction whose nonce was ahead left the disks after 8 s](bug-V61-a-nonce-ahead-left-the-disks.md)
+- [V62. A sped-up Ethereum payment was accepted on no disk](bug-V62-a-replacement-on-no-disk.md)
+- [V63. An entry could be dropped as it became owed, or rest on a stranger](bug-V63-two-gaps-in-custody.md)
+- [V64. A stranger's transactions became owed by being passed on](bug-V64-a-strangers-word-became-owed.md)
+- [V65. A crowded node said `has not kept` of a payment that it had kept](bug-V65-has-not-kept-of-what-was-kept.md)
+- [V66. With `--trace`, a failure in a block was taken to have changed nothing](bug-V66-trace-hid-a-used-sequence.md)
+- [V67. A node that lacked old blocks could give a code to bytes that had run](bug-V67-a-code-for-bytes-that-may-have-run.md)
+- [V68. On an EVM chain, `check_tx` sent the payment](bug-V68-check-tx-sent-a-payment.md)
+- [V69. Payments with code 0 waited for good behind an unmodified sentry](bug-V69-stuck-behind-an-unmodified-sentry.md)
+- [V70. By REST, a refusal with raw bytes came as "failed to marshal error message"](bug-V70-a-refusal-that-was-no-text.md)
+- [V71. On a websocket, a transaction that comes early blocks all behind it](bug-V71-an-early-payment-blocks-a-websocket.md)
+- [V72. A payment that comes early is refused after 3 s, not 8](bug-V72-an-early-payment-is-refused-too-soon.md)
+- [V73. With CometBFT's mempool, a vote does not get through a full one](bug-V73-a-vote-waits-in-a-full-mempool.md)
+- [V74. With narrow links, one burst of payments stalls the chain for minutes](bug-V74-a-burst-stalls-narrow-links.md)
+- [V75. A node can know the validators' price, and yet have no way to them at it](bug-V75-a-price-with-no-way.md)
+- [V76. One payment that waited for a replacement kept the whole old set from leaving](bug-V76-copies-held-the-old-set.md)
