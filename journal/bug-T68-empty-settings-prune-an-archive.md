@@ -13,3 +13,5 @@ Found by the internal test of the operator's tools, January 2027 (operator/4).
 **Cost.** Whoever deleted a settings file to get a new one, or kept only `data/` in a container, must now run `init` or supply the file.
 
 The find power/4, in which a cut left an adopter's node key empty in `join`, no longer shows either. Its form with a cut just after an adopter's `init` was not run.
+
+**On the way.** The rule first broke `rehearse --state`, whose scratch homes have a copy of the data and no settings. Those are exempt.

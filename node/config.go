@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/viper"
 
+	"example.org/changeover/internal/rehearsable"
 	"example.org/changeover/node/internal/configfile"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
@@ -57,11 +58,11 @@ func inventNoSettings(root *cobra.Command, defaultHome string) {
 	}
 }
 
-// checkSettingsFiles refuses a home that has data, and has lost its settings. In one with no data, it removes the files that a loss of
-// power has left empty before they were synced, so that they are made again. A consensus key is never made again unasked.
+// checkSettingsFiles refuses a home that has data, and has lost its settings. In one with no data, or a rehearsal's copy, it removes
+// the files that a loss of power has left empty before they were synced, so that they are made again. A consensus key is never made again unasked.
 func checkSettingsFiles(home string) (err error) {
 	replaceable, needed := []string{clientSettings}, nodeSettings
-	if !datadir.HomeHasData(home) {
+	if _, notACopy := os.Stat(filepath.Join(home, rehearsable.ScratchFile)); notACopy == nil || !datadir.HomeHasData(home) {
 		replaceable, needed = append([]string{clientSettings, cmtconfig.DefaultNodeKeyName}, nodeSettings...), nil
 	}
 	for _, name := range replaceable {
