@@ -126,6 +126,18 @@ func TestWhatTheLastReleaseLeftWaitingIsOfferedAfterAnUpgrade(t *testing.T) {
 		validator.program, entry.program = releases.Second.Daemon(t), releases.Second.Daemon(t)
 		start(nodes...)
 		stall(validator, entry, nil)
+
+		// As at an upgrade, both must change programs after the same block, and the kill may have left the entry one short.
+		pace := validator.config.Consensus.TimeoutCommit
+		validator.config.Consensus.TimeoutCommit = time.Hour
+		start(validator)
+		entry.await("have the validator's last block", func() bool {
+			info, err := validator.NetInfo(t.Context())
+			return err == nil && info.NPeers > 0 && entry.status().Height == validator.status().Height
+		})
+		validator.kill()
+		validator.config.Consensus.TimeoutCommit = pace
+
 		entry.leave(payment(t, 1))
 		entry.stop()
 		require.NoFileExists(t, entry.path("data", "accepted-txs"))
