@@ -98,18 +98,43 @@ func taken(f *Front, from p2p.Peer, kind byte, txs ...string) (kept []string) {
 	return kept
 }
 
+// stages is what a book has, whether or not it gave a receipt.
+type stages map[string]custody.Stage
+
+func stagesIn(f *Front) stages {
+	all := stages{}
+	f.custody.locked(func(b *custody.Book) {
+		for _, e := range b.List(anyEntry) {
+			all[string(e.Tx)] = e.Stage()
+		}
+	})
+	return all
+}
+
 func TestAPeerKeepsOnlyWhatItsBackendHoldsOrAConfiguredPeerOwes(t *testing.T) {
 	f := newFront(t, 100)
+	require.Empty(t, taken(f, stranger, fresh, "unfunded", "c"))
+	require.Empty(t, taken(f, configured, fresh, "unfunded", "no room"))
+	require.Empty(t, stagesIn(f), "nobody owes these")
+
 	require.Equal(t, []string{"a"}, taken(f, stranger, owed, "a", "unfunded", "b"), "a stranger's first refusal ends the checks")
 	require.Empty(t, taken(f, stranger, owed, "no room"))
+	require.Equal(t, stages{"a": custody.Held, "unfunded": custody.Unchecked, "b": custody.Unchecked, "no room": custody.Unchecked}, stagesIn(f))
+
 	require.Equal(t, []string{"b"}, taken(f, configured, fresh, "unfunded", "no room", "b"))
 	require.Equal(t, []string{"no room"}, taken(f, configured, owed, "no room"))
+	require.Equal(t, stages{"a": custody.Held, "unfunded": custody.Unchecked, "b": custody.Owed, "no room": custody.Owed}, stagesIn(f))
 }
 
 func TestStrangersCanFillOnlyHalfOfTheLog(t *testing.T) {
 	f := newFront(t, 4)
 	require.Len(t, taken(f, stranger, fresh, "a", "b", "c"), 2)
+	require.Equal(t, stages{"a": custody.Held, "b": custody.Held}, stagesIn(f))
+	require.Empty(t, taken(f, stranger, owed, "v", "w", "x", "y", "z"))
 	require.Len(t, taken(f, configured, fresh, "d", "e", "f"), 2)
+	require.Equal(t, stages{
+		"a": custody.Held, "b": custody.Held, "v": custody.Unchecked, "w": custody.Unchecked, "d": custody.Owed, "e": custody.Owed,
+	}, stagesIn(f), "what is unchecked has half as much room again")
 }
 
 // Or else each small transaction in the mempool could keep 2 MB of junk in memory.

@@ -99,6 +99,17 @@ func TestATransactionThatIsAboutToExpireCannotKeepBlocksEmpty(t *testing.T) {
 	}
 }
 
+func TestAProposalIsVettedAtItsOwnTimeAndNotTheLastBlocks(t *testing.T) {
+	c, deadline := newChain(t, testLimits), time.Now().Add(time.Minute)
+	honest := larkspurtest.Payment(t, people, 1, 0, 0)
+	brief := larkspurtest.Edited(t, people, 2, larkspurtest.Payment(t, people, 2, 0, 0), func(body *txtypes.TxBody, _ *txtypes.AuthInfo) {
+		body.TimeoutTimestamp = &deadline
+	})
+	c.submit(brief, honest)
+	require.Equal(t, [][]byte{brief, honest}, c.Vet([][]byte{brief, honest}, deadline.Add(-time.Second)))
+	require.Equal(t, [][]byte{honest}, c.Vet([][]byte{brief, honest}, deadline.Add(time.Second)))
+}
+
 // Payments are checked again only after blocks have passed them over, and here no block would ever come.
 func TestAPaymentThatWentBadCannotStallAChainThatRejectsBlocksForIt(t *testing.T) {
 	c, app := newWrapped(t, strict)
