@@ -845,3 +845,5 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V74. With narrow links, one burst of payments stalls the chain for minutes](bug-V74-a-burst-stalls-narrow-links.md)
 - [V75. A node can know the validators' price, and yet have no way to them at it](bug-V75-a-price-with-no-way.md)
 - [V76. One payment that waited for a replacement kept the whole old set from leaving](bug-V76-copies-held-the-old-set.md)
+- [K4-14. A warrant of any age rotates a listed key](bug-K4-14-an-old-warrant-rotates-a-key.md)
+- [K4-15. A revoked key still uses up sequences](bug-K4-15-a-revoked-key-uses-sequences.md)

@@ -18,3 +18,5 @@ The reserve is kept since C22 was worse: it took one liar, and an account as mod
 **Cost.** While the balance is in doubt, an account that holds less than its reserve is not divided, and liars can empty it. Nor is a withdrawal seen then. `no_funds` is raised in both cases.
 
 **Closed:** [a courier starts only with named clients](named-clients.md). Names alone did not cure it; a trusted block, which the same command writes, did. The marked test passes, also with a liar that runs a whole false chain. Without a usable `trust`, the limit above remains.
+
+**The marked test** is `TestACheckpointLapsesWithItsChainsUnbondingPeriod`. A `trust` still lasts 14 days on every chain, and nothing reports that it has lapsed.

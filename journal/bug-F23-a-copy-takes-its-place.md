@@ -20,3 +20,5 @@ A standard node remembers a signature's digest for each of the last 100,000 tran
 **Test.** `TestAProposerCannotSpendAPaymentsFeeAndSequenceOnAPaddedCopy` is expected to fail. It is F14's first test, which that fix had replaced with a weaker one.
 
 **Fixed** by [a rule of the chain](rules-for-transactions.md): a block charges no gas for bytes that nobody signed, so a copy does what the original would. It still has another hash. `TestAStrangersPaddedCopyCannotBurnAFee` replaces the marked test, which wanted the copy to be refused.
+
+**The marked test** is `TestACopyWithALongerTypeURLCostsNoMoreGas`. The type URL of an `Any` that nothing unpacks is still charged in full. The test's message is contrived, since the SDK's decoder refuses a long URL in the outermost `Any`.

@@ -42,3 +42,5 @@ So it does the same in both: it believes the lie, or it cannot join an honest ch
 - To ask peers too, or to try their orders from the first header that disagrees, adds words and no proof. It would halve the wait, but adopt an order that has stood fewer headers, and so let a stranger's cruder lie restart the node again and again.
 
 **Later.** The module now [derives them](derived-priorities.md), and a joiner reads them from proven state. That entry has the limit which is left.
+
+**The marked test** is `TestAJoinerServesNoPrioritiesThatItWasOnlyTold`. Serving them is still a bug, since the node could call them unknown.

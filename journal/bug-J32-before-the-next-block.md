@@ -26,3 +26,5 @@ No new message helps, such as validators' signatures on the outcome, since the c
 
 **Fixed** by [serving only what is vouched for](vouched-height.md). That test now passes, and so does `TestInAStallOnlyANodeThatExecutedTheLastBlockRightlyServesIt`. Both fail at f060093.
 The promise that was given up is an answer at the node's last height while no quorum has signed its outcome.
+
+**The marked test** is `TestValidatorsVouchForAllOfTheResultsThatANodeServes`. The outcome's signature still leaves out events and updates. It is the project's own, so it could cover them.

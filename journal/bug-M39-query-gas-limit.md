@@ -6,4 +6,6 @@
 
 **Cause.** The archive and the heartbeat ask through the application's `Query`, as clients do.
 
-**Open:** not yet tried. No test in the repository shows it yet.
+**Open:** not yet tried.
+
+**The marked test** is `TestTheClientsLimitOfGasDoesNotKeepAJoinerFromBeingReady`.

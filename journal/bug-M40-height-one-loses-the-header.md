@@ -6,4 +6,6 @@
 
 **Cause.** `handoffAfterRestart` overwrites L with 0, and the file is found by its height.
 
-**Open:** not yet tried. No test in the repository shows it yet.
+**Open:** not yet tried.
+
+**The marked test** is `TestTheHandoffHeaderOutlivesARestartAtHeightOne`. It asks by `header_by_hash`.

@@ -6,4 +6,6 @@
 
 **Cause.** CometBFT 0.38.27 and 0.39.4 work out a block's time differently. `ApplyDecidedBlock` mends that only if the node has the block already.
 
-**Open:** not yet tried. No test in the repository shows it yet.
+**Open:** not yet tried.
+
+**The marked test** is `TestANodeThatMissedTheBlockOfTheUpgradeToSDK54GoesOn`. It needs both programs, so only `make sdk54-test` runs it.

@@ -6,4 +6,6 @@
 
 **Cause.** The archive's window goes by today's parameters, and it asks for ever for headers that every node has dropped.
 
-**Open:** not yet tried. No test in the repository shows it yet.
+**Open:** not yet tried.
+
+**The marked test** is `TestAJoinersArchiveIsCompletedAfterTheUnbondingPeriodIsLengthened`.

@@ -33,3 +33,5 @@ Stand-ins were filed by sequence alone, and shown whole. The first test had the 
 
 **What is left.** A delivery by a contract, or from before the window, proves nothing to a joiner. A node that filled its archive from stock servers lacks the deliveries that were then unanswered, and 0.1.0 kept none;
 a later joiner then needs a server with that block. Each case is a gap. A result does not say whether a reply was written at once, so a lying peer can show a true late acknowledgement in its delivery's transaction.
+
+**The marked test** is `TestARelayersSearchForAnOldAcknowledgementDoesNotFail`. The internal test of connectors (connectors/0) has since seen Hermes stop. A fix must also change `TestAnExpiredAcknowledgementFailsOnlyASearchThatReachesIt`, which asks for the error.

@@ -50,3 +50,5 @@ Reading all modules before each call would narrow it, at 30 ms a call for 200 MB
 With no commits, as in a stall, nothing is read again. Keeping the folder in memory was weighed: 5,000 contracts would take some 10 GB.
 
 **Tests.** `TestOneConfiguredPeerCannotAlterAnExtensionThatDoesNotCheckItself`, on both stores, and `TestANodeThatRunsDiscardsCompiledCodeThatIsDamaged`. Both failed at f060093; the first was run there with two peers configured, and one of them down.
+
+**The marked test** is `TestASwarmPeerIsOneWitnessHoweverManyNamesItHas`. `swarm-peers` are still counted by address, and not by key.

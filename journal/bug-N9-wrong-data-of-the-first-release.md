@@ -32,3 +32,5 @@ It marks the height and does not yet call its packets incomplete, or every crash
 Retained history needs no such call. Its blocks are the chain's, and it serves a block's results only if the next block or header bears them out.
 
 [A review](internal-review-20-data.md) found that this lost packets in three ways, and that the migration could lose a true packet or stop a lone node. All are mended.
+
+**The marked test** is `TestNothingIsServedOfBlocksThatAnotherBinaryHasReplacedAndPruned`. It shows a case of the same kind: of several such blocks, only the last is dropped. The node could refuse to answer there.

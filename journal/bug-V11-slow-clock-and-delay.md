@@ -1,4 +1,4 @@
-# V11. A slow clock hides a steady delay (fixed but for a limit)
+# V11. A slow clock hides a steady delay (fixed in part)
 
 **How it showed.** A node whose clock is 10 s behind the validators', and whose blocks all come 10 s late, sees blocks that come on time, and served that state as the latest. `TestASteadyDelayIsSeenThroughASlowClock` showed it.
 
@@ -77,3 +77,5 @@ Strangers can behave just as stock peers do, so the same holds for a node that h
 But every node would need an account, and pay for a transaction every few seconds, or the chain would have to take free ones from anyone. And a transaction also takes *s* longer on a healthy chain with a backlog of *s*, so all such nodes would refuse just when the chain is busiest. It was not built.
 
 So an operator has two cures, and either will do: a clock that is set, or `rpc_servers` that all answer, with true clocks.
+
+**The marked test** is `TestASteadyDelayIsSeenThroughASlowClockThoughASecondServerIsDown`. That case is listed as a bug again, since the node could go by the servers that answer.

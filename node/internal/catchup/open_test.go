@@ -29,3 +29,15 @@ func TestANodeThatIsSlowToCommitTheChainsLastBlockStillAnswers(t *testing.T) {
 	f.view.Peers = []Report{{Height: f.height, Listed: true, Asked: f.view.Now.Add(5 * time.Second)}}
 	require.True(t, f.answersAfter(5*time.Second), "it refuses while it commits")
 }
+
+func TestASteadyDelayIsSeenThroughASlowClockThoughASecondServerIsDown(t *testing.T) {
+	if knownbug.Open(t, "V11", "it calls an old state the latest") {
+		return
+	}
+	f := follower{skew: 10 * time.Second}
+	f.Expect("down")
+	for range 60 {
+		f.gets(10 * time.Second)
+	}
+	require.False(t, f.gets(10*time.Second), "it calls an old state the latest")
+}

@@ -1,0 +1,55 @@
+package node_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
+)
+
+// Clients of the former chain id need it. Its height now names another block.
+func TestTheHandoffHeaderOutlivesARestartAtHeightOne(t *testing.T) {
+	if knownbug.Open(t, "M40", "the handoff header is lost") {
+		return
+	}
+	nodes := newNetwork(t, 1, 1)
+	old, successor := nodes[0], nodes[1]
+	standard(nodes...)
+	planHandoff(t, nodes, old, successor, func(*cmttypes.ConsensusParams) {})
+	start(nodes...)
+	old.await("be told that it may leave", func() bool { return old.status().MayLeave })
+	var copies []string
+	successor.await("copy the header", func() bool {
+		copies, _ = filepath.Glob(successor.path("config", "handoffs", "*.bin"))
+		return len(copies) == 1
+	})
+	var hash []byte
+	_, err := fmt.Sscanf(filepath.Base(copies[0]), "%d-%X.bin", new(int64), &hash)
+	require.NoError(t, err)
+	serves := func() bool {
+		res, err := successor.HeaderByHash(t.Context(), hash)
+		return err == nil && res.Header != nil
+	}
+	successor.await("serve the header", serves)
+	old.stop()
+	successor.stop()
+
+	said, err := successor.command("export", "--output-document", successor.path("exported.json"))
+	require.NoError(t, err, said)
+	genesis, err := genutiltypes.AppGenesisFromFile(successor.path("exported.json"))
+	require.NoError(t, err)
+	genesis.ChainID, genesis.InitialHeight = "restarted-2", 1
+	require.NoError(t, genesis.SaveAs(successor.config.GenesisFile()))
+	said, err = successor.command("comet", "unsafe-reset-all")
+	require.NoError(t, err, said)
+	successor.config.P2P.PersistentPeers, successor.config.StateSync.RPCServers = "", nil
+	start(successor)
+	successor.awaitReady(3)
+	require.Eventually(t, serves, 5*time.Second, 50*time.Millisecond, "the handoff header is lost")
+}

@@ -1,0 +1,61 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	sm "github.com/cometbft/cometbft/state"
+	cmt "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
+)
+
+func TestAJoinersArchiveIsCompletedAfterTheUnbondingPeriodIsLengthened(t *testing.T) {
+	if knownbug.Open(t, "M42", "it waits for headers that every node has dropped") {
+		return
+	}
+	old := newChain(t, 500*time.Millisecond).start()
+	eventually(t, "expiry", func() bool { return old.archive.Extent().Lowest > 10 })
+	old.prune()
+	joiner := old.snapshot().impatient()
+	joiner.app.unbonding = time.Hour
+	joiner.start(old).reach(joiner.indexedAfter + 1)
+	require.Eventually(t, joiner.archive.Complete, 10*time.Second, 5*time.Millisecond, "it waits for headers that every node has dropped")
+}
+
+// Nobody has carried the acknowledgement back. Hermes ends a round of clearing at the first search that fails.
+func TestARelayersSearchForAnOldAcknowledgementDoesNotFail(t *testing.T) {
+	if knownbug.Open(t, "N1", "this node lacks a packet event") {
+		return
+	}
+	old, uncleared := newChain(t, 500*time.Millisecond).start(), testPacket(true, 1)
+	at := old.submit(deliveryTx(uncleared))
+	eventually(t, "expiry", func() bool { return old.archive.Extent().Lowest > at+30 })
+	old.prune()
+	joiner := old.snapshot().impatient().start(old).complete()
+	require.NoError(t, joiner.searchError(hermesQuery(uncleared)))
+}
+
+// The chain's state has no priorities, as after an adoption. The joiner is left as servers that all lie would leave it.
+func TestAJoinerServesNoPrioritiesThatItWasOnlyTold(t *testing.T) {
+	if knownbug.Open(t, "J18", "it serves a false priority") {
+		return
+	}
+	old := newChain(t, time.Hour).start()
+	old.reach(3)
+	joiner := old.snapshot()
+	states := sm.NewStore(joiner.db("state"), sm.StoreOptions{})
+	state := must(states.Load())
+	for _, set := range []*cmt.ValidatorSet{state.LastValidators, state.Validators, state.NextValidators} {
+		set.Validators[0].ProposerPriority++
+		set.Validators[1].ProposerPriority--
+	}
+	require.NoError(t, states.Bootstrap(state))
+	joiner.start(old).complete()
+	priorities := func(n *testNode) [2]int64 {
+		set := must(n.rpc.Validators(t.Context(), new(state.LastBlockHeight+1), nil, nil)).Validators
+		return [2]int64{set[0].ProposerPriority, set[1].ProposerPriority}
+	}
+	require.Contains(t, [][2]int64{priorities(old), {unknownPriority, unknownPriority}}, priorities(joiner), "it serves a false priority")
+}
