@@ -15,3 +15,5 @@ Found by the internal test of transactions, January 2027 (transactions/10).
 **Not built.** Blocks alone: a quiet chain shows no price, and one that lets relays through for nothing would show 0. Peers' unsigned prices: two RPC nodes that list only each other learn nothing, and a stranger's word could cause a loss. A quick refusal below the quotes: a chain with a fee market may ignore that setting.
 
 **Still open.** Validators that raise their price after a code 0 never take that payment. A new set that asks more does the same to the old set's backlog, and `may_leave` then never comes, as an internal test of these fixes, 9 January 2027 showed (custody2/4). See also [V75](bug-V75-a-price-with-no-way.md). No holder can make them, short of a path around their own setting. `TestCodeZeroOutlivesARiseInTheValidatorsPrice` is marked.
+
+**A regression.** Quotes first went to every peer, and a validator's own came first. `TestOnlyAConfiguredPeerLearnsThatANodeIsAValidators` failed. Like pulses, they now go only to configured peers. So a node with no configured path from a third of the power learns prices only from blocks.
