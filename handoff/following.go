@@ -59,6 +59,8 @@ type Roll struct {
 	Barred, Shed AddressSet
 	// Held says that the seats are not, or could not yet be, changed as offered.
 	Held bool
+	// Superseded says that a later set has waited, and is about to replace the candidates. A step that is due waits for it.
+	Superseded bool
 	// OperatorOf says whose a seat is. If it is nil, none has two.
 	OperatorOf func(Address) string
 }
@@ -82,7 +84,7 @@ func (s Seats) Next(f Following, roll Roll) Seats {
 	if roll.Held {
 		s.Stepped = roll.Now.Time // or a step that was held would be applied together with the next
 	}
-	if roll.Now.Time.Sub(s.Stepped) < f.Step {
+	if roll.Superseded || roll.Now.Time.Sub(s.Stepped) < f.Step {
 		return s
 	}
 	wanted := slices.DeleteFunc(roll.Candidates.Without(out), func(m Member) bool { return !s.Set.Has(m.Address) && !roll.Ready[m.Address] })

@@ -26,3 +26,5 @@ So possession of the hub's key is still not proven. A stranger who really bonds 
 At first only a later set outdated an entry of 0.2.0. The internal test of these fixes (chain2/3) found that one which waited at the upgrade was then refused, and could not be proven again until that set came, which on a quiet hub takes eight hours. Such an entry is now outdated at once. `TestOptInsThatWaitAtTheUpgradeAreProvenAgainWithNoNewSet`.
 
 The first fix also dropped an entry that its key had outgrown. The same test (chain2/1) delegated 11% to a validator for a moment, and proved the set of that moment. No renewal could show that stake, so the validator lost its seat. The entry now stays, with the weight of its stake. `TestABriefDelegationUnseatsNobody`.
+
+One run of `follow-churn` then failed check 5.6, with a step that was not towards the newest set. By reading, it fell due while that set waited for a renewal, and went towards the one before. Such a step now waits too. `TestNoStepIsTakenTowardsTheLastSetWhileTheNextWaitsForARenewal`.

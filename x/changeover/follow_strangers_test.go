@@ -338,3 +338,19 @@ func TestABriefDelegationUnseatsNobody(t *testing.T) {
 	f.requireSeats(powers{"a": 25, "b": 24, "c": 24, "d": 13, "e": 12})
 	require.EqualValues(t, 805, f.followed()[0].SeatedPower)
 }
+
+func TestNoStepIsTakenTowardsTheLastSetWhileTheNextWaitsForARenewal(t *testing.T) {
+	f := followingFounders(t)
+	f.bonded["hub/b"] = 10
+	f.do(f.setProof())
+	f.blocks(followDelay)
+	f.bonded["hub/b"], f.bonded["hub/d"] = 100, 100
+	f.do(f.setProof())
+	f.blocks(followDelay - 1)
+	require.Equal(t, []string{"d"}, f.proveOutdated())
+	before := f.seat("b")
+	f.blocks(followDelay - 1)
+	require.Equal(t, before, f.seat("b"))
+	f.blocks(2)
+	require.NotEqual(t, before, f.seat("b"), "the step that was due is taken at once")
+}

@@ -57,6 +57,7 @@ func (k *Keeper) seat(ctx sdk.Context, s types.Seating, p *proofs, attendance ch
 		roll := rollOf(ctx, attendance, candidates, barred)
 		// A set from before the client was cut off may be the forgery that did it, so no step is taken towards one.
 		roll.Held = roll.Held || p.CutOff || p.Set != nil && !p.Set.Proven.Time.After(p.ProveAfter)
+		roll.Superseded = p.setIsRipe(ctx, s.Terms.Rules())
 		if seats, err = k.move(ctx, s.Terms.Rules(), seats, roll); err != nil {
 			return err
 		}

@@ -66,7 +66,7 @@ func (k *Keeper) endWaits(ctx sdk.Context, p *proofs, seatings []types.Seating) 
 		}
 		fresh = fresh || entry.Proven.Height >= ctx.BlockHeight()-1 // a chain's first block takes no attendance
 	}
-	setIsRipe := p.Waiting != nil && rules.Waited(handoff.BlockInfo(p.Waiting.Proven), now(ctx))
+	setIsRipe := p.setIsRipe(ctx, rules)
 	if !due && !fresh && !setIsRipe {
 		return nil
 	}
@@ -88,6 +88,10 @@ func (k *Keeper) endWaits(ctx sdk.Context, p *proofs, seatings []types.Seating) 
 		err = ctx.EventManager().EmitTypedEvent(&types.EventSetApplied{ChainId: p.ChainId, Height: p.Set.Height})
 	}
 	return errors.Join(err, k.saveApplied(ctx, p, before, ripe, refused))
+}
+
+func (p *proofs) setIsRipe(ctx sdk.Context, rules handoff.Following) bool {
+	return p.Waiting != nil && rules.Waited(handoff.BlockInfo(p.Waiting.Proven), now(ctx))
 }
 
 // awaitsRenewals reports whether the set that has waited would drop or outgrow an entry which has been proven again meanwhile.
