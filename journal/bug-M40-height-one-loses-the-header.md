@@ -8,4 +8,4 @@
 
 **Open:** not yet tried.
 
-**The marked test** is `TestTheHandoffHeaderOutlivesARestartAtHeightOne`. It asks by `header_by_hash`.
+**The marked test** is `TestTheHandoffHeaderOutlivesARestartAtHeightOne`. It asks by height and by hash. `header_by_hash` misses that header even after a restart whose heights go on.

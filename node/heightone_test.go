@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -29,10 +30,14 @@ func TestTheHandoffHeaderOutlivesARestartAtHeightOne(t *testing.T) {
 		copies, _ = filepath.Glob(successor.path("config", "handoffs", "*.bin"))
 		return len(copies) == 1
 	})
+	var height int64
 	var hash []byte
-	_, err := fmt.Sscanf(filepath.Base(copies[0]), "%d-%X.bin", new(int64), &hash)
+	_, err := fmt.Sscanf(filepath.Base(copies[0]), "%d-%X.bin", &height, &hash)
 	require.NoError(t, err)
 	serves := func() bool {
+		if res, err := successor.Commit(t.Context(), &height); err == nil && bytes.Equal(res.Hash(), hash) {
+			return true
+		}
 		res, err := successor.HeaderByHash(t.Context(), hash)
 		return err == nil && res.Header != nil
 	}
