@@ -28,3 +28,5 @@ At first only a later set outdated an entry of 0.2.0. The internal test of these
 The first fix also dropped an entry that its key had outgrown. The same test (chain2/1) delegated 11% to a validator for a moment, and proved the set of that moment. No renewal could show that stake, so the validator lost its seat. The entry now stays, with the weight of its stake. `TestABriefDelegationUnseatsNobody`.
 
 One run of `follow-churn` then failed check 5.6, with a step that was not towards the newest set. By reading, it fell due while that set waited for a renewal, and went towards the one before. Such a step now waits too. `TestNoStepIsTakenTowardsTheLastSetWhileTheNextWaitsForARenewal`.
+
+**Still open:** on an overloaded machine, `follow-churn` failed 5.2 and 5.6 in both runs after that. Renewals came up to nine seconds after their sets, with a delay of three. By reading, those sets counted with an outgrown entry at its old weight, where the audit asks for the header's exact powers. The largest difference was 0.8% of the power. Next to try: take no step, and make no swap, for a minute after a set's proof while an entry can be renewed for it.
