@@ -27,4 +27,4 @@
 
 **Tests.** Each fails with its part of the fix taken out: `TestAQueryForEverythingIsAnsweredWholeOrRefused`, `TestLargeRequestsAreDecodedAFewAtATime`, `TestCallsWhoseRequestsNeverComeTakeRoom` and `TestOnlyAClientThatLeavesItsAnswersUnreadLosesItsConnection`.
 
-**Cost.** A list of over 50,000 items must be read in pages. Behind the gateway all REST clients are one address, so one of them can make the others' queries wait or fail.
+**Cost.** A list of over 50,000 items must be read in pages ([S16](bug-S16-hermes-and-a-long-list.md) eased that for gRPC). Behind the gateway all REST clients are one address, so one of them can make the others' queries wait or fail.

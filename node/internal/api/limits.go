@@ -15,6 +15,7 @@ import (
 
 	"example.org/changeover/internal/undecoded"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/rpc"
 )
 
 // A request can decode to many times its size, and a short one can ask for the whole state in one page.
@@ -57,20 +58,19 @@ func (l *limits) within(ctx context.Context, client fair.Client, method string, 
 		if len(request) > largeRequest {
 			turns = l.largest
 		}
-		end, err := turns.Await(ctx, client)
+		yielding, end, err := rpc.AwaitTurn(ctx, turns, client)
 		if err != nil {
 			return nil, err
 		}
 		defer end()
+		if len(request) <= smallRequest { // only its turn bounds what a larger one has decoded to
+			ctx = yielding
+		}
 	}
 	if limit <= largestPage {
 		return answer(ctx, request)
 	}
-	reply, err := answer(ctx, paging.withLimit(request, largestPage))
-	if err == nil && paging.goesOn(reply) {
-		return nil, errPageTooLarge
-	}
-	return reply, err
+	return paging.longList(ctx, request, limit, answer)
 }
 
 // paging has the fields in which a method's request and reply speak of pages. They are 0 if it has none.

@@ -206,19 +206,6 @@ func (v *visit) end() {
 	}
 }
 
-// EndTurn lets other clients' calls run, while this one waits for something other than a core.
-func EndTurn(request context.Context) {
-	if v := visitOf(request); v != nil {
-		v.endTurn()
-	}
-}
-
-// ResumeTurn is for a call that has work left after [EndTurn]. It returns false if the client has gone.
-func ResumeTurn(request context.Context) bool {
-	v := visitOf(request)
-	return v == nil || v.work(request, v.cost)
-}
-
 // A cost says which turns a call waits for.
 type cost int
 
