@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -109,6 +110,30 @@ func TestCallsWhoseRequestsNeverComeTakeRoom(t *testing.T) {
 		_, _ = conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, GetTx) // the server may have hung up
 	}
 	require.Eventually(t, func() bool { return failures.Load() > 0 }, time.Minute, time.Millisecond)
+}
+
+func TestCallsBesideAnOpenStreamGiveBackTheirRoom(t *testing.T) {
+	var failures atomic.Int64
+	conn := serveLookups(t)(func(conn net.Conn) net.Conn { return watched{conn, &failures} })
+	_, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, GetTx)
+	require.NoError(t, err)
+	for range 2 * testRoom / streamBytes {
+		_, err := txtypes.NewServiceClient(conn).BroadcastTx(t.Context(), &txtypes.BroadcastTxRequest{TxBytes: make([]byte, streamBytes)})
+		require.Equal(t, codes.Unimplemented, status.Code(err), err)
+	}
+	require.Zero(t, failures.Load())
+}
+
+func TestAllButMessagesIsOverheadHoweverItIsRead(t *testing.T) {
+	const data, empty, ping = "\x00\x00\x05\x00\x00\x00\x00\x00\x01hello", "\x00\x00\x00\x00\x01\x00\x00\x00\x01", "\x00\x00\x08\x06\x00\x00\x00\x00\x0012345678"
+	sent := []byte(clientPreface + data + ping + data + empty + ping)
+	for size := range len(sent) {
+		f := frames{left: len(clientPreface)}
+		for read := range slices.Chunk(sent, size+1) {
+			require.Len(t, read, f.weigh(read))
+		}
+		require.EqualValues(t, len(sent)-2*len("hello"), f.overhead.Load())
+	}
 }
 
 func TestAQueryForEverythingIsAnsweredWholeOrRefused(t *testing.T) {

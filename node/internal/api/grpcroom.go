@@ -32,14 +32,16 @@ func (l meteredListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	conn := &meteredConn{Conn: accepted.(*fair.Conn), room: l.room}
-	conn.Meter(l.room, fair.Length)
+	conn.frames.left = len(clientPreface)
+	conn.Meter(l.room, conn.frames.weigh)
 	return conn, nil
 }
 
-// A meteredConn has room for all that it has read since the last moment at which no request was coming in.
+// A meteredConn has room for all that it has read since the last moment at which no request was coming in, less the requests that have come.
 type meteredConn struct {
 	*fair.Conn
-	room *fair.Pool
+	room   *fair.Pool
+	frames frames
 
 	mu             sync.Mutex
 	open, arriving int
@@ -59,6 +61,7 @@ type arrivals struct{}
 type arrival struct {
 	conn               *meteredConn
 	arriving, isStream bool
+	charged            int
 }
 
 type arrivalKey struct{}
@@ -85,14 +88,14 @@ func (arrivals) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	defer conn.mu.Unlock()
 	switch event := event.(type) {
 	case *stats.InHeader:
-		conn.Charge(weighHead(event.Header)) // which may have come as references to earlier ones
+		call.charged = streamBytes + weighHead(event.Header) // which may have come as references to earlier ones
 	case *stats.Begin:
 		call.arriving, call.isStream = true, event.IsClientStream
 		conn.open, conn.arriving = conn.open+1, conn.arriving+1
 		conn.Serve()
-		conn.Charge(streamBytes)
+		conn.Charge(call.charged)
 	case *stats.InPayload:
-		if !call.isStream {
+		if call.charged += event.WireLength; !call.isStream { // reflection keeps a request until its answer is read
 			call.arrive()
 		}
 	case *stats.End:
@@ -108,8 +111,9 @@ func (a *arrival) arrive() {
 		return
 	}
 	a.arriving = false
+	a.conn.Refund(a.charged + int(a.conn.frames.overhead.Swap(0)))
 	if a.conn.arriving--; a.conn.arriving == 0 {
-		a.conn.Meter(a.conn.room, fair.Length)
+		a.conn.Meter(a.conn.room, a.conn.frames.weigh)
 	}
 }
 

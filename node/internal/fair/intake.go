@@ -2,6 +2,7 @@ package fair
 
 import (
 	"errors"
+	"slices"
 	"sync"
 )
 
@@ -48,6 +49,21 @@ func (c *Conn) Charge(bytes int) {
 	defer c.intake.mu.Unlock()
 	if c.intake.room != nil {
 		c.pay(bytes)
+	}
+}
+
+// Refund says that the server has let go of so many of the bytes that were read or charged.
+func (c *Conn) Refund(bytes int) {
+	in := &c.intake
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.used = max(0, in.used-int64(bytes))
+	for i, lease := range slices.Backward(in.leases) {
+		if in.used > UnmeteredBytes+in.paid-lease.size {
+			return
+		}
+		lease.Leave()
+		in.paid, in.leases = in.paid-lease.size, in.leases[:i]
 	}
 }
 
