@@ -847,3 +847,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V76. One payment that waited for a replacement kept the whole old set from leaving](bug-V76-copies-held-the-old-set.md)
 - [K4-14. A warrant of any age rotates a listed key](bug-K4-14-an-old-warrant-rotates-a-key.md)
 - [K4-15. A revoked key still uses up sequences](bug-K4-15-a-revoked-key-uses-sequences.md)
+- [S15. REST hung up on callers that it used to queue](bug-S15-rest-hung-up-on-a-crowd.md)
+- [S16. Hermes could not list a channel with over 50,000 packets](bug-S16-hermes-and-a-long-list.md)
+- [S17. Four searches that waited for a block held up every relayer](bug-S17-waiting-searches-kept-their-turns.md)
+- [S18. A gRPC client with an open stream was hung up on](bug-S18-an-open-stream-kept-all-room.md)
+- [S19. A narrow search of an index from before adoption failed](bug-S19-a-narrow-search-of-an-adopted-index.md)
