@@ -12,8 +12,6 @@ Found by the internal test of transactions, January 2027 (transactions/10).
 
 **Cost.** A new message, protocol 20, once in 250 blocks for each validator. Where no quotes come, as behind unmodified or dearer sentries or among validators of 0.2.0, answers take a block until a third of the power has proposed such a transaction. That begins anew at each restart, and in a stall such a node gives no code 0. A payment that is too cheap gets its error after a minute.
 
-**What failed.** Quotes first went to every peer, which gave strangers a way to tell a validator's node. `TestOnlyAConfiguredPeerLearnsThatANodeIsAValidators` caught it. They now go only to configured peers, so a node that nobody configures learns from blocks alone.
-
 **Not built.** Blocks alone: a quiet chain shows no price, and one that lets relays through for nothing would show 0. Peers' unsigned prices: two RPC nodes that list only each other learn nothing, and a stranger's word could cause a loss. A quick refusal below the quotes: a chain with a fee market may ignore that setting.
 
 **Still open.** Validators that raise their price after a code 0 never take that payment. A new set that asks more does the same to the old set's backlog, and `may_leave` then never comes, as an internal test of these fixes, 9 January 2027 showed (custody2/4). See also [V75](bug-V75-a-price-with-no-way.md). No holder can make them, short of a path around their own setting. `TestCodeZeroOutlivesARiseInTheValidatorsPrice` is marked.

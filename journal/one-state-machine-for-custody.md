@@ -43,4 +43,4 @@ It has no sequences still, and its prices are a stand-in. Tests of their own cov
 | d4857e1e | 300; 6 ms, 10 ms | 56, 6.0 s | 12.1 s, 10.5 s |
 | aa3df935 | 300; 6 ms, 10 ms | 55, 6.0 s | 12.1 s, 10.5 s |
 
-So it costs nothing that this shows, where validators' quotes arrive. Where they do not, clients have [the pace of `"block"`](what-code-0-waits-for.md) until blocks have shown the price. That build still sent quotes to strangers too. The slower case was not measured, and nor was a fast node's peak.
+So it costs nothing that this shows, where validators' quotes arrive. Where they do not, clients have [the pace of `"block"`](what-code-0-waits-for.md) until blocks have shown the price. That was not measured, and nor was a fast node's peak.

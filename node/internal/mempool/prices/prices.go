@@ -49,8 +49,6 @@ type Config struct {
 	// Peers lists those that are connected. Relays is false if the node passes them no transactions.
 	Peers  func() []p2p.Peer
 	Relays bool
-	// Listed reports whether the operator has named a peer.
-	Listed func(p2p.ID) bool
 }
 
 // A Board is what one node knows of the validators' terms. It is safe for concurrent use.

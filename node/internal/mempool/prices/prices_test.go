@@ -44,7 +44,6 @@ type link struct {
 	to *mux.Mux
 }
 
-func (*link) ID() p2p.ID             { return "" }
 func (*link) IsRunning() bool        { return true }
 func (*link) NodeInfo() p2p.NodeInfo { return p2p.DefaultNodeInfo{Channels: mux.Channels} }
 
@@ -64,7 +63,6 @@ func (c *chain) start(key ed25519.PrivKey, price string, tells ...*Board) *Board
 	}
 	b := New(Config{
 		Own: Terms{asked, c.txBytes}, Self: key.PubKey().Address(), Tip: c.tip, Peers: func() []p2p.Peer { return peers }, Relays: true,
-		Listed:     func(p2p.ID) bool { return true },
 		Validators: func(int64) *cmttypes.ValidatorSet { return c.set },
 		Attest: func(text []byte) (a changeover.Attestation, err error) {
 			a.Signature, err = key.Sign(text)

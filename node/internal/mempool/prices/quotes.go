@@ -168,14 +168,13 @@ func (b *Board) accept(v *validator, q *Quote) error {
 }
 
 // send passes on a quote only if this node would pass back whatever meets it. So a quote that arrives has shown a way to its validator.
-// No node sends a stranger any, since which it has, and how soon, would show whether it is a validator.
 func (b *Board) send() {
 	connected := b.config.Peers()
 	b.talking.Lock()
 	defer b.talking.Unlock()
 	maps.DeleteFunc(b.peers, func(conn p2p.Peer, _ *peer) bool { return !conn.IsRunning() })
 	for _, conn := range connected {
-		if p := b.peer(conn); p.edition != b.edition && (!mux.Speaks(conn) || !b.config.Listed(conn.ID()) || b.sendTo(conn, p)) {
+		if p := b.peer(conn); p.edition != b.edition && (!mux.Speaks(conn) || b.sendTo(conn, p)) {
 			p.edition = b.edition
 		}
 	}
