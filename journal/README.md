@@ -308,6 +308,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [One state machine for custody](one-state-machine-for-custody.md)
 - [A model of the whole set, for the signing guard](signing-model.md)
 - [What a node deletes](what-a-node-deletes.md)
+- [The twenty-fourth internal review: 0.2.0, and its first fixes](internal-review-24.md)
 
 ### Milestones
 
