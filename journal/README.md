@@ -853,3 +853,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [S17. Four searches that waited for a block held up every relayer](bug-S17-waiting-searches-kept-their-turns.md)
 - [S18. A gRPC client with an open stream was hung up on](bug-S18-an-open-stream-kept-all-room.md)
 - [S19. A narrow search of an index from before adoption failed](bug-S19-a-narrow-search-of-an-adopted-index.md)
+- [S20. The bound on pages could cut a block's transactions short](bug-S20-a-blocks-transactions-cut-short.md)

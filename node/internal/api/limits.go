@@ -28,6 +28,9 @@ const (
 	// longestTurn keeps a query that is stuck from holding up the others.
 	longestTurn = time.Minute
 
+	// blockWithTxs is bounded by its block, and gives no next key that would show a page to be cut.
+	blockWithTxs = "/cosmos.tx.v1beta1.Service/GetBlockWithTxs"
+
 	// These are fields of the SDK's PageRequest and PageResponse.
 	limitField, nextKeyField = 3, 1
 )
@@ -67,7 +70,7 @@ func (l *limits) within(ctx context.Context, client fair.Client, method string, 
 			ctx = yielding
 		}
 	}
-	if limit <= largestPage {
+	if limit <= largestPage || method == blockWithTxs {
 		return answer(ctx, request)
 	}
 	return paging.longList(ctx, request, limit, answer)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cosmos/cosmos-sdk/types/query"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -49,4 +50,14 @@ func TestALongListOfSmallItemsIsGivenWholeByGRPC(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABlocksTransactionsAreNotCutShort(t *testing.T) {
+	asked, err := (&txtypes.GetBlockWithTxsRequest{Pagination: &query.PageRequest{Limit: 2 * largestPage}}).Marshal()
+	require.NoError(t, err)
+	_, err = newLimits().within(t.Context(), fair.Client{}, "/cosmos.tx.v1beta1.Service/GetBlockWithTxs", asked, func(_ context.Context, data []byte) ([]byte, error) {
+		require.Equal(t, asked, data)
+		return nil, nil
+	})
+	require.NoError(t, err)
 }
