@@ -64,3 +64,5 @@ Each start, each claim and each clean stop writes the lock file once more.
 
 **What is left.** Two nodes still sign beside each other if the key has no lease yet, or if both pass for the holder's home and cannot hear each other in a stall. That takes the same p2p key, and a clone of the disk or a copy made at a clean stop whose original is started too.
 To the copy, that is the same as a move.
+
+**A hole in that.** The internal test of these fixes, 9 January, seeded a standby's own signer with the holder's sign state (signing2/1). It passed for shared, and a later cut had the key tombstoned. The evidence now lapses once the holder has voted at a later height. `TestASignerWithACopyOfTheHoldersSignStateIsNotSharedOnceTheHolderVotesAgain` shows it. A copy that is made in the same stall still passes.

@@ -88,3 +88,9 @@ The argument holds for any t - s after which a crashed set must resume by itself
 Only state that the restore does not touch breaks the likeness: a running peer or server that saw more, a third that stayed up, a `config` on another volume, or a remote signer. Each of those is used.
 
 A snapshot that includes a machine's memory comes back with no start, and the guard does not measure that absence. The proof does not cover an old one: the clock's jump could tell. That has not been built.
+
+## The internal test of this fix, 9 January
+
+It forked the chain once more (signing2/4). A full node that had stopped at its own `halt-height` said that it was not catching up, and restored validators took that for the word of a third. A server now counts only if it also answers a query of the latest state, at that height. `TestAServerThatRefusesTheLatestStateVouchesForNoHeight` is of that rule.
+
+**It accepted the proof only for snapshots under five minutes old.** The proof does not cover old snapshots with memory, a validator's own `halt-height`, or a commit without its block. The exemptions for upgrades and genesis rest on check 4.7, and not on the brief. The stall after five minutes is a bug of its own: [G67](bug-G67-a-long-outage-needs-the-override.md).

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 // comeBack restarts a tenant after some time, in a stall.
@@ -77,4 +79,15 @@ func newVoter(t *testing.T) *tenant {
 func (h *tenant) loseRecord() {
 	h.guard.keepPresence()
 	require.NoError(h.t, os.Remove(h.guard.presenceFile.path))
+}
+
+func TestASetThatWasLongAwayResumesOnceAllOfItIsBack(t *testing.T) {
+	if knownbug.Open(t, "G67", "may have been restored") {
+		return
+	}
+	h := newVoter(t)
+	h.say(returned, 1, 2, 3)
+	h.say(present|returned, 5)
+	h.comeBack(10 * time.Minute)
+	require.NoError(t, h.permit(Position{h.height, 1, stepPrevote}))
 }

@@ -17,6 +17,9 @@ import (
 func (g *Guard) askSigner() {
 	j, c := g.policy, &g.claimant
 	from := Position{j.lastLost.Height, j.lastLost.Round, stepPropose}
+	if j.lease.foreign() && from.Height > c.askedFrom.Height { // a signer with a copy of the holder's sign state knows nothing of later votes
+		j.lease.shared = false
+	}
 	if c.votedSince == nil || !j.lease.foreign() || j.lease.shared || !j.lease.isHoldersAlone(from.Height) || j.rule(forQuestion, from) != nil {
 		return
 	}

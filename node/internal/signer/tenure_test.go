@@ -10,6 +10,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -211,4 +212,53 @@ func TestAStandbyClaimsNothingJustAfterTheHolderHasProposed(t *testing.T) {
 	h.witness.seenSignatures.note(h.voice.pub.Address(), proposalProof(simChain, proposal))
 	require.False(t, h.blocks(duplicateHeights))
 	require.True(t, h.blocks(1))
+}
+
+// sharing is a standby in a stall, whose signer has the holder's last vote.
+func sharing(t *testing.T) (*tenant, types.PrivValidator) {
+	h, key := newTenant(t, otherHome, keyNumber(9)), keyWithMemory(t)
+	require.NoError(t, key.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 99}))
+	h.config.VotedSince, h.view.Heights = openOn(t, key).VotedSince, map[string]int64{"peer": 100}
+	h.moveTo(thisHome)
+	h.show(Position{99, 0, stepPrecommit})
+	h.stall()
+	require.False(t, h.standsBy())
+	return h, key
+}
+
+func TestASignerWithACopyOfTheHoldersSignStateIsNotSharedOnceTheHolderVotesAgain(t *testing.T) {
+	h, _ := sharing(t)
+	h.view.Height, h.height, h.view.Heights["peer"] = 115, 115, 115
+	h.show(Position{114, 0, stepPrecommit})
+	h.stall()
+	require.ErrorIs(t, h.vote(), errLeasedAway)
+}
+
+func TestAStandbyStillSharesTheHoldersSignerAfterARestart(t *testing.T) {
+	if knownbug.Open(t, "G69", "it has forgotten") {
+		return
+	}
+	h, key := sharing(t)
+	require.NoError(t, key.SignProposal(simChain, (&changeover.HeartbeatKeyGrant{Height: 100}).Proposal())) // its warrant
+	h.restart()
+	h.show(Position{99, 0, stepPrecommit})
+	h.stall()
+	require.False(t, h.standsBy(), "it has forgotten")
+}
+
+func TestAHomeOfTheLastReleaseWhoseP2PKeyIsLaidOutAnewIsStillTheHolder(t *testing.T) {
+	if knownbug.Open(t, "G68", "it stands by for itself") {
+		return
+	}
+	h := newTenant(t, nil, keyNumber(0))
+	h.config.P2P = []byte("the same")
+	h.moveTo(thisHome)
+	h.take()
+	h.lease.tenure = tenure{} // 0.2.0 wrote none
+	require.NoError(t, h.guard.lockFiles.write(h.guard.lockToSave()))
+	h.config.Home, h.config.LastSigned = otherHome, h.remembered
+	h.view.Height, h.height = h.height+1, h.height+1
+	h.restart()
+	h.stall()
+	require.NoError(t, h.vote(), "it stands by for itself")
 }

@@ -1,9 +1,11 @@
 package tip
 
 import (
+	"context"
 	"slices"
 	"sync"
 
+	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 
 	"example.org/changeover/node/internal/mux"
@@ -45,6 +47,18 @@ func knownLatest(status *coretypes.ResultStatus, chainID string) int64 {
 		return 0
 	}
 	return status.SyncInfo.LatestBlockHeight
+}
+
+// ifCurrent returns that block only if the server answers from its state as the latest. One that has halted
+// also says that it is not catching up, for relayers, though no validator has told it anything.
+func ifCurrent(ctx context.Context, server rpcclient.ABCIClient, latest int64) int64 {
+	if latest == 0 {
+		return 0
+	}
+	if answer, err := server.ABCIQuery(ctx, "/changeover.v1.Query/Status", nil); err != nil || answer.Response.IsErr() || answer.Response.Height != latest {
+		return 0
+	}
+	return latest
 }
 
 func (s *survey) completeAt(height int64) bool {

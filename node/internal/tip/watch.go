@@ -85,7 +85,7 @@ func (j *judge) seekProof(ctx context.Context, server *remote.Server, view catch
 		if status.SyncInfo.LatestBlockHeight > next {
 			ask(&status.SyncInfo.LatestBlockHeight)
 		}
-		return knownLatest(status, j.Comet.GenesisDoc().ChainID)
+		return ifCurrent(asking, server, knownLatest(status, j.Comet.GenesisDoc().ChainID))
 	}
 	return 0
 }
