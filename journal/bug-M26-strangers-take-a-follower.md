@@ -29,4 +29,19 @@ The first fix also dropped an entry that its key had outgrown. The same test (ch
 
 One run of `follow-churn` then failed check 5.6, with a step that was not towards the newest set. By reading, it fell due while that set waited for a renewal, and went towards the one before. Such a step now waits too. `TestNoStepIsTakenTowardsTheLastSetWhileTheNextWaitsForARenewal`.
 
-**Still open:** on an overloaded machine, `follow-churn` failed 5.2 and 5.6 in both runs after that. Renewals came up to nine seconds after their sets, with a delay of three. By reading, those sets counted with an outgrown entry at its old weight, where the audit asks for the header's exact powers. The largest difference was 0.8% of the power. Next to try: take no step, and make no swap, for a minute after a set's proof while an entry can be renewed for it.
+On an overloaded machine, `follow-churn` failed 5.2 and 5.6 in both runs after that. Renewals came up to nine seconds after their sets, with a delay of three. By reading, those sets counted with an outgrown entry at its old weight, where the audit asks for the header's exact powers. The largest difference was 0.8% of the power.
+
+## Renewals that come after a short delay
+
+**What the record showed.** Two more overloaded runs failed in the same way, and a less loaded one passed. A proof waits for ten blocks as well as for the delay, but a set waited only for renewals from within the delay's three seconds. These came four or five blocks after their set, with two results:
+
+- A set that outgrew four entries left too few for `min_validators`, so it was refused until their renewals had waited. Steps went on towards the set before it, and one took the last of a seat whose stake had grown. Most failures were of this kind, which the reading had missed.
+- A set that outgrew one entry counted, and steps went by that entry's old stake and a tenth.
+
+**Fix.** While the set that counts, or a refused one, outgrows an entry, no step is taken and no swap is offered. That lasts until `MaxHeaderAge` after the set's proof, which is the time that a courier has. Removals do not wait. Weights and the floor are unchanged, so a stranger gains nothing when the wait ends.
+
+A bound by the set alone would let a brief delegation in each delay stop every step. So a step waits at most `MaxHeaderAge` from when it was due, and the swap as long from the end of the gate's patience.
+
+**Tests.** `TestAStepWaitsForARenewalThatComesAfterAShortDelay` and `TestASwapWaitsForARenewalThatComesAfterAShortDelay` fail without the fix. `TestSetsThatAlwaysOutgrowAStakeStopNeitherTheSwapNorTheSteps` guards the bounds. Two runs with the fix, beside the two that failed, passed 5.2 and 5.6.
+
+**Cost.** With a delay of under a minute, brief delegations can add a minute to each step. With a longer delay nothing changes, since a courier's time is over when the set has waited. An entry that no renewal backs by then still counts for its stake and a tenth, as the guide says, and check 5.6 would report that.

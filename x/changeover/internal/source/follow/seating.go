@@ -53,12 +53,16 @@ func (k *Keeper) seat(ctx sdk.Context, s types.Seating, p *proofs, attendance ch
 	if err != nil {
 		return err
 	}
+	unproven, err := k.awaitsStakes(ctx, p, s.Terms)
+	if err != nil {
+		return err
+	}
 	if candidates = candidates.Without(barred); s.InPower {
 		roll := rollOf(ctx, attendance, candidates, barred)
 		// A set from before the client was cut off may be the forgery that did it, so no step is taken towards one.
 		roll.Held = roll.Held || p.CutOff || p.Set != nil && !p.Set.Proven.Time.After(p.ProveAfter)
 		roll.Superseded = p.setIsRipe(ctx, s.Terms.Rules())
-		if seats, err = k.move(ctx, s.Terms.Rules(), seats, roll); err != nil {
+		if seats, err = k.move(ctx, s.Terms, seats, roll, unproven); err != nil {
 			return err
 		}
 	} else {
@@ -68,7 +72,7 @@ func (k *Keeper) seat(ctx sdk.Context, s types.Seating, p *proofs, attendance ch
 		}
 	}
 	s.Seats = changeover.ValidatorsOf(seats)
-	s.Trouble = standing{s, p, seats, candidates, barred, attendance.Rules, ctx.BlockTime()}.trouble()
+	s.Trouble = standing{s, p, seats, candidates, barred, attendance.Rules, ctx.BlockTime(), unproven}.trouble()
 	if bytes.Equal(was, k.codec.MustMarshal(&s)) {
 		return nil
 	}
@@ -114,7 +118,7 @@ func rollOf(ctx sdk.Context, attendance changeover.Attendance, candidates handof
 }
 
 // move gives the seats in power after this block.
-func (k *Keeper) move(ctx sdk.Context, rules handoff.Following, seats handoff.Set, roll handoff.Roll) (handoff.Set, error) {
+func (k *Keeper) move(ctx sdk.Context, terms types.Terms, seats handoff.Set, roll handoff.Roll, awaitsStakes bool) (handoff.Set, error) {
 	was, err := k.pace.Get(ctx)
 	if err != nil {
 		return nil, err
@@ -124,7 +128,9 @@ func (k *Keeper) move(ctx sdk.Context, rules handoff.Following, seats handoff.Se
 		err = errors.Join(err, unread)
 		return string(accountOf(binding.GetOperator()))
 	}
-	next := was.Seats(seats).Next(rules, roll)
+	// Each set may await stakes anew, so the step's own wait is bounded too.
+	roll.Superseded = roll.Superseded || awaitsStakes && ctx.BlockTime().Sub(was.Stepped)-terms.Step < terms.MaxHeaderAge()
+	next := was.Seats(seats).Next(terms.Rules(), roll)
 	for _, m := range seats {
 		if _, absent := next.Suspended[m.Address]; absent && !next.Set.Has(m.Address) {
 			err = errors.Join(err, ctx.EventManager().EmitTypedEvent(&types.EventUnseated{Address: sdk.ConsAddress(m.Address[:]).String()}))

@@ -16,6 +16,7 @@ type standing struct {
 	barred            handoff.AddressSet
 	rules             handoff.Rules
 	now               time.Time
+	awaitsStakes      bool
 }
 
 // trouble says why there can be no swap to the seats or, once they are in power, why the alarm is raised.
@@ -44,6 +45,8 @@ func (s standing) trouble() string {
 		return fmt.Sprintf("less than %s of the power of %s has opted in and is running", handoff.Fraction(terms.MinOptedIn), terms.ChainId)
 	case !s.InPower && s.moreMayCome():
 		return "more of those who have opted in may yet be ready"
+	case !s.InPower && s.awaitsStakes && s.now.Sub(s.PeakTime)-s.rules.Patience < terms.MaxHeaderAge():
+		return fmt.Sprintf("a validator of %s has outgrown its proven stake, which a courier may yet prove again", terms.ChainId)
 	}
 	return ""
 }

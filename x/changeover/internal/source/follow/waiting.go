@@ -103,6 +103,27 @@ func (p *proofs) awaitsRenewals(unripe []types.Entry) bool {
 	})
 }
 
+// awaitsStakes reports whether a set that has waited outgrows an entry, while couriers have not had their time to prove it again.
+// That time outlasts only a delay of under a minute. A refused set is asked too, since the renewals may be all that it lacks.
+func (k *Keeper) awaitsStakes(ctx sdk.Context, p *proofs, terms types.Terms) (bool, error) {
+	for _, set := range []*types.ProvenSet{p.Refused, p.Set} {
+		if set == nil || ctx.BlockTime().Sub(set.Proven.Time) >= terms.MaxHeaderAge() {
+			continue
+		}
+		entries, err := entriesOf(ctx, k.entries, p.id)
+		if err != nil {
+			return false, err
+		}
+		admits, powers := terms.Admission(), set.Powers()
+		for _, entry := range entries {
+			if power := powers[string(entry.KeyHash)]; entry.Weight(power) < power && admits(entry.Operator) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
+
 // discard notes that the client has been cut off, or recovered. A recovered client still has any forged header, so only later ones will do.
 func (k *Keeper) discard(ctx sdk.Context, p *proofs) (err error) {
 	if p.Waiting != nil || p.Refused != nil || len(p.waiting) > 0 {
