@@ -99,7 +99,7 @@ func key(f *Facts, found *findings) {
 			mend("If it is meant to validate, give the new set's source this node's key (`comet show-validator`): by opting in with it on a provider, publishing its listing, or creating a validator with it.")
 	case f.Node.Override != "":
 		found.add(Problem, "Its signing guard is withholding signatures: %s.", f.Node.Withholding).
-			mend("That ends by itself within seconds of a quorum's return. If not, read docs/reference/signing-guard.md. An override would name %s.", f.Node.Override)
+			mend("Unless it was long away, or is a standby, that ends within seconds of a quorum's return. If not, read docs/reference/signing-guard.md. An override would name %s.", f.Node.Override)
 	case f.Node.Uncounted != "" && (f.Node.Stage == overview.Uncounted || next.State == overview.Missing):
 		found.add(Problem, "The chain does not count it as ready: %s.", f.Node.Uncounted).
 			mend("If that lasts for more than a few blocks, see docs/guides/waiting.md.")
