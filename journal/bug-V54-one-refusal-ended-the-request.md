@@ -13,3 +13,5 @@ Found by the internal test of transactions, January 2027 (transactions/12).
 **Cost.** A stop takes its full 8 s if the only peers that stay do not list the node, and refuse something that it owes. A stranger can have junk stored, in a room of its own that is shared by address.
 
 **Not built.** To go on past a few refusals: any wallet can leave one more than that.
+
+**The script.** Once prices went only to configured peers, transactions/12 could get no code 0 in its stall, and so fails its set-up. A copy that first commits four payments, which shows the node the price, does not show the bug.

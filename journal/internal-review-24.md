@@ -25,7 +25,20 @@ The record's finds broke TX-2, JN-1, OP-7, HO-5, BR-4, and checks 4.1, 4.3, 4.7,
 So every group of fixes had a hole, and 15 of the 25 were new bugs. In two storms on the new custody, 33,857 codes 0 were checked against the blocks, and the 328 that were missing all had a deadline or a rival.
 No second tester has tried the mends of these finds.
 
-The same testers read the tests that the fixes had changed. Most were as strict, or had asserted the bug. Three of the mempool's had been weakened. So, slightly, had `TestANodeThatIsReadyGoesOnAskingAServerThatWasDown`, and no test checks that subscribers wait for a vouched block under `psql`. `follow.pml` still drops an outgrown claim, which the code now keeps.
+The same testers read the tests that the fixes had changed. Most were as strict, or had asserted the bug. Three of the mempool's had been weakened, and were made strict again. Slightly weaker still is `TestANodeThatIsReadyGoesOnAskingAServerThatWasDown`, and no test checks that subscribers wait for a vouched block under `psql`. `follow.pml` still drops an outgrown claim, which the code now keeps.
+
+## The 123 scripts
+
+One run at 997d8fbe. Every script showed its bug at d4857e1e.
+
+| Group | Scripts | Still shown |
+|---|---|---|
+| signing | 15 | 5: signing/K7, signing/9, signing/2, signing/4, user/9 |
+| chain | 28 | 14: power/1, known/2, known/N5, known/K4-22, adopters/9, connectors/1, user/3, known/M12, hubs/6, hubs/8, sources/2, sources/3, sources/5 |
+| data | 28 | 6: incidents/3, operator/2, operator/5, operator/6, known/K4-26, known/J33 |
+| answers | 22 | 3: user/6, answers/known-K4-23, incidents/2 |
+| bounds | 13 | 8: transactions/8, record/5, known/K4-24, transactions/5, transactions/4, known/K4-17, known/K4-27 |
+| links | 17 | 3: user/4, connectors/0, hubs/5 |
 
 ## Leads
 
