@@ -6,4 +6,6 @@ Found by an internal review, and run by the internal test of known bugs, January
 
 **Cause.** `Pool.submit` counts the wait for a predecessor as a wait in a queue.
 
-**Open: not yet tried.** `TestAWaitForAPredecessorIsNoSignOfOverload` is marked.
+**Fix.** That time is left out, for the rest of its batch too. Behind a real queue the predecessor itself waits for room or for its check, and still counts.
+
+**Test.** `TestAWaitForAPredecessorIsNoSignOfOverload` fails without it. As first marked, it feigned the wait by backdating the request, which no pool can tell from a queue. It now waits. In the find's script, all 6,660 payments get code 0.

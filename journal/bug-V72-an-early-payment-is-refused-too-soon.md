@@ -6,4 +6,8 @@ Found by the internal test of transactions, January 2027 (transactions/4).
 
 **Cause.** `Pool.isNever` ends the wait at the first block after 2 s.
 
-**Open: not yet tried.** It should follow [V71](bug-V71-an-early-payment-blocks-a-websocket.md), which a longer wait would make worse. `TestAnEarlyPaymentWaitsItsWholeTimeThoughBlocksCome` is marked.
+**Fix.** It waits its whole time. Blocks decide only whether the refusal names the expected sequence.
+
+**Test.** `TestAnEarlyPaymentWaitsItsWholeTimeThoughBlocksCome` failed before.
+
+**Cost.** A client whose sequence is simply too high hears so after 8 s. So [V71](bug-V71-an-early-payment-blocks-a-websocket.md) had to be fixed with it.

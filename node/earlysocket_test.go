@@ -5,17 +5,15 @@ import (
 	"strings"
 	"testing"
 
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 )
 
 func TestAnEarlyPaymentDoesNotKeepItsPredecessorOffAWebsocket(t *testing.T) {
-	if knownbug.Open(t, "V71", "lacks an earlier transaction") {
-		return
-	}
 	validator := newNetwork(t, 1, 0)[0]
 	start(validator)
 	validator.submit(payment(t, 2))
@@ -31,5 +29,25 @@ func TestAnEarlyPaymentDoesNotKeepItsPredecessorOffAWebsocket(t *testing.T) {
 		var answer struct{ Error json.RawMessage }
 		require.NoError(t, socket.ReadJSON(&answer))
 		require.Empty(t, string(answer.Error))
+	}
+}
+
+func TestABatchMayListAnAccountsPaymentsInAnyOrder(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	start(validator)
+	validator.submit(payment(t, 2))
+	batch := validator.NewBatch()
+	var txs cmttypes.Txs
+	for _, sent := range [][2]uint64{{3, 0}, {1, 2}, {3, 2}, {1, 1}, {3, 1}, {1, 0}} {
+		txs = append(txs, larkspurtest.Payment(t, people, sent[0], 0, sent[1]))
+		_, err := batch.BroadcastTxSync(t.Context(), txs[len(txs)-1])
+		require.NoError(t, err)
+	}
+	answers, err := batch.Send(t.Context())
+	require.NoError(t, err)
+	for i, tx := range txs {
+		answer := answers[i].(*coretypes.ResultBroadcastTx)
+		require.Zero(t, answer.Code)
+		require.EqualValues(t, tx.Hash(), answer.Hash)
 	}
 }

@@ -47,6 +47,9 @@ type Offer struct {
 	// Patient lets the backend wait for room, or for the signer's earlier transactions, for [LongestWait].
 	// Otherwise it waits only for its turn.
 	Patient bool
+	// StepAside is called, on the caller's goroutine, as either wait begins. The client's next transaction cannot then take its place in line.
+	// It may be nil.
+	StepAside func()
 	// Rest are those after it in its request. FullBatch is set if that has as many as the RPC allows.
 	Rest      cmttypes.Txs
 	FullBatch bool
@@ -62,6 +65,10 @@ type Place struct {
 	Rank time.Time
 	// Lost is set once one of its transactions has been turned away, for want of room or of its predecessor.
 	Lost bool
+	// Early is how long it has waited for predecessors. That is its sender's doing, and no sign of a queue.
+	Early time.Duration
+	// Sorted is set once the backend has looked whether it is [ErrShuffled].
+	Sorted bool
 }
 
 // Hash is that of the transaction.
@@ -70,6 +77,13 @@ func (o *Offer) Hash() cmttypes.TxKey {
 		o.Key = o.Tx.Key()
 	}
 	return o.Key
+}
+
+// Waits is called by a backend that is about to keep an offer waiting.
+func (o *Offer) Waits() {
+	if o.Patient && o.StepAside != nil {
+		o.StepAside()
+	}
 }
 
 // KeepsItsPlace reports whether an offer was turned away only for want of room, or after it had waited for its predecessor to the end.
@@ -95,6 +109,9 @@ var (
 	// ErrSeen says that the backend has met these bytes lately, in a block or otherwise, and neither holds them nor will check them again.
 	ErrSeen = errors.New("this node has lately seen the transaction, and does not hold it")
 )
+
+// ErrShuffled says that a predecessor may be among [Offer.Rest], where no wait would bring it. It comes at most once for a request.
+var ErrShuffled = errors.New("the request lists an account's transactions out of order")
 
 // Refusal is the application's. The front end decides whether the client gets its code.
 type Refusal struct{ *abci.ResponseCheckTx }

@@ -73,6 +73,13 @@ func (b *broadcast) begin(ctx context.Context, closed error) {
 	b.refusal = b.admit(ctx)
 }
 
+// withdraw undoes a begin that has admitted nothing.
+func (b *broadcast) withdraw() {
+	if b.unanswered.Add(-1); b.Mode == Commit {
+		b.Blocks.unwatch(b.key)
+	}
+}
+
 func (b *broadcast) answer(ctx context.Context) (*Answer, error) {
 	defer b.unanswered.Add(-1)
 	if b.unread {
@@ -165,6 +172,8 @@ type broadcast struct {
 	// before is the request's last call, or nil. told is nil unless this one has been turned away.
 	before *broadcast
 	told   error
+	// stepAside is nil unless a client's next call may be waiting for this one.
+	stepAside func()
 }
 
 func (b *broadcast) admit(ctx context.Context) error {

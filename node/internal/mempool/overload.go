@@ -64,6 +64,7 @@ func (b *broadcast) offer(ctx context.Context) error {
 		b.Place = new(Place)
 	}
 	offer := Offer{Tx: b.Tx, Key: b.key, From: b.From, Patient: b.Patient, Rest: b.Rest, FullBatch: b.FullBatch, Place: b.Place}
+	offer.StepAside = b.stepAside
 	lastOffer := b.Since.Add(b.patience() - LongestWait)
 	for first := true; ; first = false {
 		offer.Since = cmp.Or(b.Renewed, b.Since)

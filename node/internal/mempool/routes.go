@@ -2,10 +2,12 @@ package mempool
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
@@ -96,31 +98,38 @@ func encodeAccepted(key cmttypes.TxKey) []byte {
 	return append(text, tail...)
 }
 
-// beginCalls admits one request's transactions in order. Each answer must be waited for.
+// beginCalls admits one request's transactions in order, or by sequence if that would leave a gap. Each answer must be waited for.
 func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast {
 	since, full, patient := time.Now(), f.Waiters.Full(ctx), !f.Waiters.Crowded(ctx)
-	defer f.Waiters.Enter(ctx)()
-	broadcasts, txs := make([]broadcast, len(requests)), make(cmttypes.Txs, len(requests))
+	stepAside, leave := f.Waiters.EnterUntilAside(ctx)
+	defer leave()
+	broadcasts, txs, order := make([]broadcast, len(requests)), make(cmttypes.Txs, len(requests)), make([]int, len(requests))
 	for i, r := range requests {
-		txs[i] = r.Tx
+		txs[i], order[i] = r.Tx, i
 	}
 	var renewed time.Time
 	var closed error
 	var place Place
 	foreseer, _ := f.Backend.(Foreseer)
-	for i, r := range requests {
+	for i := 0; i < len(order); i++ {
+		r, b := requests[order[i]], &broadcasts[order[i]]
+		if i > 0 {
+			b.before = &broadcasts[order[i-1]]
+		}
 		if full {
 			closed = errTooManyWaiters
-		} else if i == 0 || r.Mode != requests[i-1].Mode || f.stopping.Load() {
+		} else if i == 0 || r.Mode != b.before.Mode || f.stopping.Load() {
 			closed = f.open(r.Mode)
 		}
 		r.From, r.Since, r.Renewed, r.Patient = rpc.ClientOf(ctx), since, renewed, patient && r.Mode != Async
 		r.Rest, r.FullBatch, r.Place = txs[i+1:], len(requests) >= max(2, f.FullBatch), &place
-		b := &broadcasts[i]
-		if b.Front, b.Request = f, r; i > 0 {
-			b.before = &broadcasts[i-1]
+		b.Front, b.Request, b.stepAside = f, r, stepAside
+		if b.begin(ctx, closed); errors.Is(b.refusal, ErrShuffled) {
+			b.withdraw()
+			f.sortBySequence(order[i:], txs[i:], requests)
+			i--
+			continue
 		}
-		b.begin(ctx, closed)
 		if renewed = b.Renewed; b.refusal == nil {
 			if foreseer != nil && len(r.Rest) > 1 { // only now, so that a batch that is turned away costs nothing
 				foreseer.Foresee(r.Rest[1:])
@@ -138,6 +147,20 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 		}
 	}
 	return broadcasts
+}
+
+// sortBySequence sorts some indexes of requests, and lists their transactions in txs.
+func (f *Front) sortBySequence(order []int, txs cmttypes.Txs, requests []Request) {
+	sequences := make([]uint64, len(requests))
+	for _, at := range order {
+		if claims := f.Ledger.termsOf(requests[at].Tx).claims; len(claims) > 0 {
+			sequences[at] = claims[0].Sequence
+		}
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(sequences[a], sequences[b]) })
+	for i, at := range order {
+		txs[i] = requests[at].Tx
+	}
 }
 
 func (b *broadcast) answerCall(ctx context.Context) (*Answer, error) {

@@ -8,7 +8,8 @@ import (
 )
 
 // The calls of a websocket, or of a batch, are taken one after another. If each broadcast then waited for its block, a block would
-// get only one. So one that has taken effect steps aside to wait. It has no connection of its own to count it by, and takes room instead.
+// get only one. So one steps aside to wait for that, for room, or for its predecessor, which may be the next call.
+// It has no connection of its own to count it by, and takes room instead.
 
 const (
 	// asideBytes is room for all the calls that have stepped aside: some 4,000 payments.

@@ -10,14 +10,9 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 func TestACallByWebsocketEndsWhenItsClientHasGone(t *testing.T) {
-	if knownbug.Open(t, "R15", "the call goes on") {
-		return
-	}
 	s, begun := newSite(t, nil), make(chan context.Context)
 	s.server.Serve(Routes{Events: s.events, Stock: rpccore.RoutesMap{
 		"block": rpcserver.NewRPCFunc(func(call *rpctypes.Context) (*string, error) {

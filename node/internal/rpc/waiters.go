@@ -47,6 +47,16 @@ func (w *Waiters) Enter(request context.Context) (leave func()) {
 	return func() { w.add(client, -1) }
 }
 
+// EnterUntilAside also returns [StepAside] for that request, after which it is counted only if it keeps a connection. Both are for one goroutine.
+func (w *Waiters) EnterUntilAside(request context.Context) (stepAside, leave func()) {
+	counted := w.Enter(request)
+	return func() {
+		StepAside(request)
+		counted()
+		counted = w.Enter(request)
+	}, func() { counted() }
+}
+
 func (w *Waiters) add(client fair.Client, count int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -28,6 +29,9 @@ const (
 // controlRest follows each of a client's pings and pongs. They are outside the budget, and six bytes long.
 const controlRest = 100 * time.Millisecond
 
+// longCall is how long a call runs before the socket looks whether its client is still there.
+const longCall = 250 * time.Millisecond
+
 // A socket is a client's websocket. CometBFT's reads nothing until it has answered a call, and a broadcast may wait for a block.
 // Nor does it give a sign of where a call ends, so a public address's turn would last while it left the answer unread.
 // Here each call is answered as if it had come by HTTP, and its turn has ended before anything is sent.
@@ -37,6 +41,7 @@ type socket struct {
 	routes        *Routes
 	conn          *websocket.Conn
 	open          context.Context
+	gone          context.CancelFunc
 	writing       sync.Mutex
 	unanswered    wait.Count
 }
@@ -59,7 +64,7 @@ func (s *Server) websockets(routes Routes) http.HandlerFunc {
 func (p *socket) serve(ctx context.Context) {
 	ctx, cancel := context.WithCancel(context.WithValue(ctx, socketKey{}, p))
 	conn := p.conn
-	p.open = ctx
+	p.open, p.gone = ctx, cancel
 	defer func() {
 		cancel()
 		_ = conn.Close()
@@ -77,15 +82,29 @@ func (p *socket) serve(ctx context.Context) {
 		return errors.Join(conn.WriteControl(websocket.PongMessage, []byte(ping), time.Now().Add(eventTimeout)), wait.For(ctx, controlRest))
 	})
 	conn.SetReadLimit(p.server.config.MaxBodyBytes)
-	for heard() == nil {
-		_, message, err := conn.ReadMessage()
+	for next := p.nextMessage; heard() == nil; {
+		text, err := next()
+		var message []byte
+		if err == nil {
+			message, err = io.ReadAll(text)
+		}
 		if err != nil {
 			return
 		}
-		p.take(message)
+		next = sync.OnceValues(p.nextMessage)
+		p.take(message, next)
 		p.awaitWrites()
 		p.server.shares.awaitMessage(ctx)
 	}
+}
+
+// nextMessage waits for one to begin, and reads only its head. If the client has gone instead, its calls end.
+func (p *socket) nextMessage() (io.Reader, error) {
+	_, text, err := p.conn.NextReader()
+	if err != nil {
+		p.gone()
+	}
+	return text, err
 }
 
 // part closes the socket at a stop, once its calls have their answers.
@@ -99,7 +118,8 @@ func (p *socket) part() {
 type socketKey struct{}
 
 // take returns once a call has been answered, or has stepped aside. So calls take effect in their order.
-func (p *socket) take(message []byte) {
+// During a long call it runs next, since only a read shows that a client has gone. Not so for a broadcast, whose sender need not stay.
+func (p *socket) take(message []byte, next func() (io.Reader, error)) {
 	var v *visit
 	end := func() {}
 	if p.subscriptions.budget != nil {
@@ -131,9 +151,11 @@ func (p *socket) take(message []byte) {
 	}
 	if isBroadcast(call.Method) {
 		p.server.shares.begin(ctx, len(message), respond)
-	} else {
-		respond(ctx)
+		return
 	}
+	_ = p.conn.SetReadDeadline(time.Time{})                         // a client that waits for an answer is not silent. A failure shows at the next read.
+	defer time.AfterFunc(longCall, func() { _, _ = next() }).Stop() // which gives the socket the same again
+	respond(ctx)
 }
 
 // answer returns nothing for a notification, or if the client has gone.

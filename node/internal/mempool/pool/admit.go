@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"slices"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
-	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/turns"
@@ -75,65 +73,15 @@ func (p *Pool) submit(ctx context.Context, offer mempool.Offer) error {
 	}
 	err := p.admitInOrder(ctx, offer)
 	if p.door.Checked(&offer, err); err == nil {
-		p.lag.note(time.Since(offer.Since), time.Since(cmp.Or(offer.Place.Rank, offer.Since)))
+		p.lag.note(time.Since(offer.Since)-offer.Place.Early, time.Since(cmp.Or(offer.Place.Rank, offer.Since))-offer.Place.Early)
 	}
 	return err
-}
-
-// admitInOrder waits for a transaction's predecessors, if they are missing.
-func (p *Pool) admitInOrder(ctx context.Context, offer mempool.Offer) error {
-	asked, from := offer.Since, fromClient
-	if offer.Owed {
-		from = asOwed
-	}
-	for {
-		v := p.view.Load()
-		waited, err := p.admitInTurn(ctx, offer, from)
-		if err == nil {
-			return nil
-		} else if waited { // and its predecessor may be in line still, here or elsewhere, so the blocks so far say nothing of its sequence
-			asked = time.Now()
-		}
-		g, early := errors.AsType[gap](err)
-		if !early || p.isNever(g, v, asked) {
-			return err
-		}
-		if !offer.Patient {
-			return mempool.ErrAhead
-		}
-		withdraw := p.follow(g)
-		if came := p.awaitTurn(ctx, g, offer.Since, asked); withdraw() {
-			return nil
-		} else if !came {
-			return mempool.ErrAhead
-		}
-		if from == fromClient {
-			from = afterGap
-		}
-	}
-}
-
-// isNever reports whether a view shows that a missing predecessor is not merely late.
-func (p *Pool) isNever(g gap, v *view, asked time.Time) bool {
-	return v != nil && v.wellAfter(asked) && !p.mayBeHeldUp(g)
-}
-
-// wellAfter reports whether a view's block came gapWait after a moment, and was not made before it:
-// to a node that was cut off, old blocks come late.
-func (v *view) wellAfter(asked time.Time) bool {
-	return v.since.Sub(asked) > gapWait && v.ctx.BlockTime().After(asked)
-}
-
-// mayBeHeldUp reports whether overload could explain a missing predecessor: the peers have yet to bring it, or it waits for room or for its check.
-func (p *Pool) mayBeHeldUp(g gap) bool {
-	_, halfFull := p.fullness()
-	return p.peers.backlogged() || g.class == payments && (halfFull || p.lag.isWorkingOff())
 }
 
 // admitInTurn also reports whether the transaction has been in line for room.
 func (p *Pool) admitInTurn(ctx context.Context, offer mempool.Offer, from origin) (waited bool, err error) {
 	line, pass := p.wallets, turns.Pass{}
-	if goesAhead(offer.Tx) {
+	if mempool.MayBeProtocol(offer.Tx) {
 		line, pass = p.relayers, p.door.PassFor(&offer)
 	} else if pass, err = p.awaitRoom(ctx, offer, from); err != nil {
 		return true, err
@@ -171,65 +119,6 @@ func (p *Pool) readAndAdmit(in incoming, from origin) error {
 		return err
 	}
 	return p.admit(e, decoded, from, in.ticket)
-}
-
-// awaitTurn reports whether, in time, a transaction's turn came, or a block that shows that it never will.
-func (p *Pool) awaitTurn(ctx context.Context, g gap, came, asked time.Time) bool {
-	c, bell := g.claimed, make(chan struct{}, 1)
-	p.mu.Lock()
-	p.early[c] = append(p.early[c], bell)
-	p.mu.Unlock()
-	defer p.stopWaiting(c, bell)
-	timer := time.NewTimer(overtaken)
-	defer timer.Stop()
-	for lasting := false; ; {
-		if time.Since(came) >= mempool.LongestWait {
-			return false
-		}
-		if v := p.view.Load(); p.hasReached(c) || v.sequence(c.account) >= c.sequence || p.isNever(g, v, asked) {
-			return true
-		}
-		if lasting && p.isFirstAfterGap(c) {
-			p.peers.lack()
-		}
-		select {
-		case <-bell:
-		case <-timer.C:
-			lasting = true
-			timer.Reset(mempool.LongestWait/2 - time.Since(came)%(mempool.LongestWait/2))
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
-func (p *Pool) isFirstAfterGap(c claim) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.early[claim{c.account, c.sequence - 1}] == nil
-}
-
-func (p *Pool) stopWaiting(c claim, bell chan struct{}) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.early[c] = slices.DeleteFunc(p.early[c], func(other chan struct{}) bool { return other == bell }); len(p.early[c]) == 0 {
-		delete(p.early, c)
-	}
-}
-
-// wakeClients is called under the lock, for those whose transactions make a claim.
-func (p *Pool) wakeClients(c claim) {
-	for _, bell := range p.early[c] {
-		wait.Ring(bell)
-	}
-}
-
-// hasReached reports whether a claim's predecessor waits here.
-func (p *Pool) hasReached(c claim) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	l := p.queue.lanes[c.account]
-	return l != nil && l.next() >= c.sequence
 }
 
 func (p *Pool) screenHeard(in incoming) error {

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -10,6 +9,7 @@ import (
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 
 	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -28,12 +28,6 @@ const (
 )
 
 const recvPacketURL = "MsgRecvPacket"
-
-var protocolURLs = []string{"/ibc.core.", "/cosmos.gov.", "/cosmos.evidence.", "/changeover.", "/interchain_security."}
-
-func isProtocol(messageURL string) bool {
-	return slices.ContainsFunc(protocolURLs, func(prefix string) bool { return strings.HasPrefix(messageURL, prefix) })
-}
 
 // isBulky is true of a transaction that is several times as large as a payment needs to be.
 func isBulky(tx []byte) bool { return len(tx) > 1<<10 }
@@ -126,7 +120,7 @@ func describe(in incoming, tx sdk.Tx) (*entry, error) {
 	for _, message := range tx.GetMsgs() {
 		url := sdk.MsgTypeURL(message)
 		e.delivers = e.delivers || strings.HasSuffix(url, recvPacketURL)
-		if !isProtocol(url) {
+		if !mempool.IsProtocol(url) {
 			e.class = payments
 		}
 	}

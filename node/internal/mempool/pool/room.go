@@ -1,11 +1,9 @@
 package pool
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
@@ -30,9 +28,9 @@ const (
 // lost its place in a queue. Most of that would only be found to lack its predecessors.
 func (p *Pool) sheds(offer *mempool.Offer) bool {
 	if offer.Place.Lost {
-		return p.lag.isWorkingOff() && !goesAhead(offer.Tx)
+		return p.lag.isWorkingOff() && !mempool.MayBeProtocol(offer.Tx)
 	}
-	return !offer.Owed && offer.Place.Rank.IsZero() && p.lag.isOverloaded() && !goesAhead(offer.Tx) && p.door.TurnsAway(offer)
+	return !offer.Owed && offer.Place.Rank.IsZero() && p.lag.isOverloaded() && !mempool.MayBeProtocol(offer.Tx) && p.door.TurnsAway(offer)
 }
 
 // awaitRoom keeps a client's payment in line while the pool is too full for it.
@@ -91,15 +89,10 @@ func (p *Pool) fullness() (free int, halfFull bool) {
 	return most - held.count, held.count >= most/2 || held.bytes >= p.limits.Bytes/2
 }
 
-// goesAhead is true of a transaction that may need none of the payments' room.
-func goesAhead(tx []byte) bool {
-	return slices.ContainsFunc(protocolURLs, func(url string) bool { return bytes.Contains(tx, []byte(url)) })
-}
-
 // refuseUnread turns a payment away from a full pool without decoding it.
 func (p *Pool) refuseUnread(tx []byte, from origin) error {
 	err := p.checkPaymentsRoom(tx, from)
-	if err == nil || goesAhead(tx) {
+	if err == nil || mempool.MayBeProtocol(tx) {
 		return nil
 	}
 	return err

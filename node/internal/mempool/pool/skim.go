@@ -10,6 +10,7 @@ import (
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 
+	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/signed"
 )
 
@@ -60,7 +61,7 @@ func skimAny(tx []byte) *skimmed {
 	}
 	s.entry = &entry{tx: tx, class: payments, gas: auth.Fee.GasLimit, claims: []claim{{string(s.key.Address()), signer.Sequence}}}
 	s.firstMessage, s.fee = body.Messages[0].Value, auth.Fee.Amount
-	if slices.ContainsFunc(body.Messages, func(message *codectypes.Any) bool { return isProtocol(message.TypeUrl) }) {
+	if slices.ContainsFunc(body.Messages, func(message *codectypes.Any) bool { return mempool.IsProtocol(message.TypeUrl) }) {
 		s.class = protocolTxs
 	}
 	return s

@@ -28,11 +28,6 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-const (
-	// reserve is the part by which CometBFT's mempool is larger than config.toml says. Only what is owed may use that.
-	reserve = 10
-)
-
 // Config is what the layer needs before CometBFT is built.
 type Config struct {
 	// Mempool is CometBFT's own copy of its settings, which [New] changes.
@@ -67,6 +62,9 @@ type Backend struct {
 
 	mu        sync.Mutex
 	claimants map[mempool.Claim]claimant // some may have left
+	// ahead has the sizes of those that have taken the protocol's reserve.
+	ahead      map[cmttypes.TxKey]int64
+	aheadBytes int64
 }
 
 type claimant struct {
@@ -77,11 +75,12 @@ type claimant struct {
 // New also returns the application as CometBFT is to call it. built is the same application, as the SDK has built it.
 func New(built any, app abci.Application, config Config) (*Backend, abci.Application) {
 	b := &Backend{
-		config: config, limits: *config.Mempool, claimants: map[mempool.Claim]claimant{},
+		config: config, limits: *config.Mempool, claimants: map[mempool.Claim]claimant{}, ahead: map[cmttypes.TxKey]int64{},
 		order: turns.NewLine(1), clients: turns.NewLine(1), strangers: turns.NewLine(1), door: turns.NewDoor(),
 	}
-	config.Mempool.Size += 1 + config.Mempool.Size/reserve
-	config.Mempool.MaxTxsBytes += config.Mempool.MaxTxsBytes / reserve
+	reserve := b.reserve()
+	config.Mempool.Size += 2 * reserve.count
+	config.Mempool.MaxTxsBytes += 2 * reserve.bytes
 	config.Mempool.KeepInvalidTxsInCache = false // what is refused now may be owed, and must be checked again
 	b.app = &checkedApp{Application: app, built: built, claims: config.Claims}
 	b.lane = heartbeat.NewLane(b.app)
@@ -111,7 +110,7 @@ func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) (err error) {
 		return copies.ErrPadded
 	}
 	pass, reached := turns.Pass{}, true
-	if len(offer.Tx) > b.limits.MaxTxBytes {
+	if len(offer.Tx) > b.limits.MaxTxBytes || b.goesAhead(offer.Tx) {
 		pass = b.door.PassFor(&offer)
 	} else {
 		pass, reached = b.door.Await(ctx, offer, func() turns.Room { return b.roomFor(offer.Tx) }, nil)
@@ -133,27 +132,13 @@ func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) (err error) {
 	})
 }
 
-func (b *Backend) roomFor(tx cmttypes.Tx) turns.Room {
-	switch {
-	case !b.hasRoom(tx):
-		return turns.NoRoom
-	case b.Size() >= b.limits.Size/2 || b.SizeBytes() >= b.limits.MaxTxsBytes/2:
-		return turns.SomeRoom
-	default:
-		return turns.MuchRoom
-	}
-}
-
-func (b *Backend) hasRoom(tx cmttypes.Tx) bool {
-	return b.Size() < b.limits.Size && b.SizeBytes()+int64(len(tx)) <= b.limits.MaxTxsBytes
-}
-
 // enter calls check, which gives a transaction to CometBFT, in its turn and if there is room.
 func (b *Backend) enter(tx cmttypes.Tx, owed bool, check func() error) (err error) {
 	defer b.config.Lock.Checking()()
 	leave, _ := b.order.Enter(context.Background(), time.Now()) // which cannot end
 	defer leave()
-	if !owed && !b.hasRoom(tx) && len(tx) <= b.limits.MaxTxBytes && !b.holds(tx.Key()) {
+	ahead := b.goesAhead(tx)
+	if !ahead && !b.hasRoom(tx) && (!owed || !b.hasRoomOwed(tx)) && len(tx) <= b.limits.MaxTxBytes && !b.holds(tx.Key()) {
 		return b.errFull()
 	}
 	defer func() {
@@ -162,7 +147,7 @@ func (b *Backend) enter(tx cmttypes.Tx, owed bool, check func() error) (err erro
 		}
 	}()
 	if err = check(); err == nil {
-		b.noteClaims(tx)
+		b.note(tx, ahead)
 	}
 	return err
 }
@@ -193,19 +178,29 @@ func (b *Backend) refusalOf(tx cmttypes.Tx, verdict *abci.ResponseCheckTx, err e
 	}
 }
 
-func (b *Backend) noteClaims(tx cmttypes.Tx) {
+func (b *Backend) note(tx cmttypes.Tx, ahead bool) {
 	claims, made := b.config.Claims(tx), claimant{tx.Key(), tx}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, c := range claims {
 		b.claimants[c] = made
 	}
+	if ahead && b.ahead[made.key] == 0 && b.holds(made.key) {
+		b.ahead[made.key], b.aheadBytes = int64(len(tx)), b.aheadBytes+int64(len(tx))
+	}
 }
 
-func (b *Backend) forgetClaims() {
+// forget is for what has left.
+func (b *Backend) forget() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	maps.DeleteFunc(b.claimants, func(_ mempool.Claim, made claimant) bool { return !b.holds(made.key) })
+	for key, bytes := range b.ahead {
+		if !b.holds(key) {
+			delete(b.ahead, key)
+			b.aheadBytes -= bytes
+		}
+	}
 }
 
 // Claimant is [mempool.Backend]'s.

@@ -23,7 +23,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/turns"
@@ -257,13 +256,52 @@ func TestWhatHasExpiredIsNeitherProposedNorKeptAndNorIsWhatFollowsIt(t *testing.
 	require.NoError(t, b.offer("next"), "the first has been replaced")
 }
 
-func TestAVoteGetsThroughAFullMempool(t *testing.T) {
-	if knownbug.Open(t, "V73", "the mempool has no room") {
-		return
+func ofMessages(memo string, urls ...string) string {
+	body := txtypes.TxBody{Memo: memo}
+	for _, url := range urls {
+		body.Messages = append(body.Messages, &codectypes.Any{TypeUrl: url})
 	}
+	text, _ := body.Marshal()
+	tx, _ := (&txtypes.TxRaw{BodyBytes: text}).Marshal()
+	return string(tx)
+}
+
+func TestAVoteGetsThroughAFullMempool(t *testing.T) {
+	const vote, send = "/cosmos.gov.v1.MsgVote", "/cosmos.bank.v1beta1.MsgSend"
 	b := newNode(t, 1)
+	owe := func(tx string) error { return b.Admit(t.Context(), mempool.Offer{Tx: cmttypes.Tx(tx), Owed: true}) }
 	require.NoError(t, b.offer("payment"))
-	body, _ := (&txtypes.TxBody{Messages: []*codectypes.Any{{TypeUrl: "/cosmos.gov.v1.MsgVote"}}}).Marshal()
-	vote, _ := (&txtypes.TxRaw{BodyBytes: body}).Marshal()
-	require.NoError(t, b.offer(string(vote)))
+	require.ErrorIs(t, b.offer(ofMessages(vote, send)), mempool.ErrFull, "a memo gains nothing")
+	require.ErrorIs(t, b.offer(ofMessages("", vote, send)), mempool.ErrFull)
+	require.NoError(t, owe("owed"))
+	require.ErrorIs(t, owe("more"), mempool.ErrFull)
+	require.NoError(t, b.offer(ofMessages("first", vote)))
+	require.ErrorIs(t, b.offer(ofMessages("second", vote)), mempool.ErrFull)
+
+	b.makeRoom(3)
+	b.forget()
+	require.NoError(t, b.offer("another payment"))
+	require.NoError(t, b.offer(ofMessages("second", vote)))
+	require.NoError(t, owe("more"), "neither takes the other's reserve")
+}
+
+func TestCallsThatStepAsideToWaitForRoomKeepTheirOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, began := newNode(t, 20), time.Now()
+		b.request(numbered("earlier", 20)...)
+		var sent cmttypes.Txs
+		for _, tx := range numbered("next", 10) {
+			aside, stepAside := context.WithCancel(t.Context())
+			b.clients.Go(func() {
+				defer stepAside()
+				_ = b.Admit(t.Context(), mempool.Offer{Tx: cmttypes.Tx(tx), Since: time.Now(), Patient: true, StepAside: stepAside})
+			})
+			<-aside.Done()
+			sent = append(sent, cmttypes.Tx(tx))
+		}
+		require.Zero(t, time.Since(began))
+		b.makeRoom(20)
+		b.clients.Wait()
+		require.Equal(t, sent, b.ReapMaxTxs(-1))
+	})
 }

@@ -44,7 +44,7 @@ func (b *Backend) Run(ctx context.Context) {
 		b.evictExpired()
 		b.recall()
 		front := b.ReapMaxTxs(1) // which waits for the recheck
-		b.forgetClaims()
+		b.forget()
 		switch {
 		case len(front) == 0:
 			oldest = nil
