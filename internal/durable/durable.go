@@ -3,7 +3,9 @@
 package durable
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -39,16 +41,21 @@ func Replace(path string, content []byte) error {
 	if err != nil {
 		return err
 	}
-	// The draft gets its owner and mode first, or a kill could leave a file that its user cannot read.
 	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".new-*")
 	if err != nil {
 		return err
 	}
+	return supplant(path, old, draft, bytes.NewReader(content))
+}
+
+// supplant fills a draft, and puts it in the place of a file.
+func supplant(path string, old fs.FileInfo, draft *os.File, content io.Reader) error {
+	// The draft gets its owner and mode first, or a kill could leave a file that its user cannot read.
 	if owner, known := old.Sys().(*syscall.Stat_t); known {
 		_ = draft.Chown(-1, int(owner.Gid)) // any member may keep the group
 		_ = draft.Chown(int(owner.Uid), -1) // only root may give a file away
 	}
-	_, err = draft.Write(content)
+	_, err := io.Copy(draft, content)
 	if err = errors.Join(err, draft.Chmod(old.Mode().Perm()), draft.Sync(), draft.Close()); err == nil {
 		err = os.Rename(draft.Name(), path)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"sync"
 )
@@ -37,7 +38,7 @@ type chunks struct {
 }
 
 func openChunks(dir folder, cacheBytes int64) (*chunks, error) {
-	f, err := dir.open(chunksName, true)
+	f, err := dir.open(chunksName, os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return nil, err
 	}

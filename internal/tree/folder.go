@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"example.org/changeover/internal/durable"
 )
 
 // The files of a store. A prefix is followed by a version.
@@ -25,7 +27,7 @@ const (
 
 // A folder is all that the store asks of a file system. Tests supply one that can lose power.
 type folder interface {
-	open(name string, create bool) (file, error)
+	open(name string, flags int) (file, error) // as os.OpenFile
 	list() ([]string, error)
 	rename(from, to string) error
 	remove(name string) error
@@ -69,10 +71,11 @@ func lockFolder(path string) (folder, error) {
 
 func (f diskFolder) path(name string) string { return filepath.Join(f.dir.Name(), name) }
 
-func (f diskFolder) open(name string, create bool) (file, error) {
-	flags := os.O_RDWR
-	if create {
-		flags |= os.O_CREATE
+func (f diskFolder) open(name string, flags int) (file, error) {
+	if flags != os.O_RDONLY {
+		if err := durable.Unshare(f.path(name)); err != nil {
+			return nil, err
+		}
 	}
 	opened, err := os.OpenFile(f.path(name), flags, 0o600)
 	return diskFile{opened}, err
@@ -138,7 +141,7 @@ func readAt(f file, offset, length int64) ([]byte, error) {
 }
 
 func readFile(dir folder, name string) ([]byte, error) {
-	f, err := dir.open(name, false)
+	f, err := dir.open(name, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +155,7 @@ func readFile(dir folder, name string) ([]byte, error) {
 
 // replaceFile leaves either the old content or the new, whenever the power fails.
 func replaceFile(dir folder, name string, content []byte) error {
-	f, err := dir.open(draftName, true)
+	f, err := dir.open(draftName, os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return err
 	}

@@ -95,10 +95,10 @@ func (d *memoryFolder) edit(change func(map[string]*memoryFile)) {
 	d.unsynced = append(d.unsynced, change)
 }
 
-func (d *memoryFolder) open(name string, create bool) (file, error) {
+func (d *memoryFolder) open(name string, flags int) (file, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.files[name] == nil && !create {
+	if d.files[name] == nil && flags&os.O_CREATE == 0 {
 		return nil, os.ErrNotExist
 	}
 	if d.files[name] == nil {

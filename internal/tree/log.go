@@ -39,7 +39,7 @@ func openLog(dir folder, names []string, interval int64) (*changeLog, error) {
 	l := &changeLog{dir: dir, interval: interval}
 	for _, first := range versionsNamed(logPrefix, names) {
 		s := &segment{first: first, written: time.Now()}
-		f, err := dir.open(s.name(), false)
+		f, err := dir.open(s.name(), os.O_RDONLY)
 		if err != nil {
 			return nil, err
 		}
@@ -76,7 +76,7 @@ func (l *changeLog) openTail(through int64) error {
 		}
 		s.offsets = append(s.offsets, int64(len(content)-len(rest)))
 	}
-	tail, err := l.dir.open(s.name(), false)
+	tail, err := l.dir.open(s.name(), os.O_RDWR)
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (l *changeLog) startSegment(first int64) error {
 		return err
 	}
 	s := &segment{first: first, offsets: []int64{0}}
-	tail, err := l.dir.open(s.name(), true)
+	tail, err := l.dir.open(s.name(), os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return err
 	}
@@ -162,7 +162,7 @@ func (l *changeLog) find(version int64) (f file, start, end int64, err error) {
 	if s == nil {
 		return nil, 0, 0, noVersion(version)
 	}
-	if f, err = l.dir.open(s.name(), false); errors.Is(err, os.ErrNotExist) {
+	if f, err = l.dir.open(s.name(), os.O_RDONLY); errors.Is(err, os.ErrNotExist) {
 		if now, _ := l.segmentOf(version); now != s {
 			return nil, 0, 0, noVersion(version)
 		}

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"errors"
+	"os"
 	"sync"
 )
 
@@ -81,7 +82,7 @@ func (b *receiptBook) rewrite(held map[Hash]receipt) error {
 	if err := replaceFile(b.dir, receiptsName, record); err != nil {
 		return err
 	}
-	f, err := b.dir.open(receiptsName, false)
+	f, err := b.dir.open(receiptsName, os.O_RDWR)
 	if err == nil {
 		b.file, b.records, b.size = f, 1, int64(len(record))
 	}
