@@ -68,7 +68,16 @@ func (a *Observed) lastUpgrade() upgradetypes.Plan {
 	return lastUpgrade(done)
 }
 
-// callForUpgrade is for one that could not. It writes the file if a block has failed because the binary is older than the state.
+// PlannedUpgrade returns the height of the one that is scheduled, or 0. It is not for while a block is being executed.
+func (a *Observed) PlannedUpgrade() int64 {
+	var plan upgradetypes.Plan
+	if store := a.storeNamed(upgradetypes.StoreKey); store == nil || plan.Unmarshal(store.Get(upgradetypes.PlanKey())) != nil {
+		return 0
+	}
+	return plan.Height
+}
+
+// callForUpgrade is for a node that has not executed the block of an upgrade. It writes the file if a block has failed because the binary is older than the state.
 func (a *Observed) callForUpgrade(ctx context.Context, failure error) {
 	if !strings.Contains(failure.Error(), "upgrade handler is missing") { // x/upgrade has no value for this error
 		return

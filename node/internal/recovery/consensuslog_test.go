@@ -12,8 +12,6 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 // The node goes by the text of CometBFT's complaint.
@@ -46,11 +44,8 @@ func TestAConsensusLogThatCannotBeWrittenCallsForARestart(t *testing.T) {
 
 // The chunked store panics at a failed write, and CometBFT reports that so.
 func TestConsensusThatAFailedWriteHasStoppedCallsForARestart(t *testing.T) {
-	if knownbug.Open(t, "T76", "the node stays up") {
-		return
-	}
 	r, _ := New(cmtconfig.DefaultConfig().SetRoot(t.TempDir()), log.NewNopLogger())
 	r.Overhear(cmtlog.NewNopLogger()).Error("CONSENSUS FAILURE!!!", "err", &os.PathError{Op: "sync", Path: "log", Err: syscall.EIO})
-	r.ConsensusStopped()
+	r.ConsensusStopped(1)
 	require.NotEmpty(t, r.Restarts(), "the node stays up")
 }

@@ -41,16 +41,6 @@ func (r *Recovery) WatchDiskSpace(ctx context.Context) {
 	}
 }
 
-// ConsensusStopped ends the process if the disk will not take a write: a quota may have been met, which free space
-// does not show. After other failures, such as the halt for an upgrade, the node stays up as a stock one does.
-func (r *Recovery) ConsensusStopped() {
-	for _, dir := range r.data.Written() {
-		if err := tryWriting(dir); isFull(err) {
-			r.quit(diskFull(dir, err.Error()))
-		}
-	}
-}
-
 // onFailure never returns. Only a fresh process can write to that database again, or be sure of what it has read.
 func (r *Recovery) onFailure(err error) {
 	switch {

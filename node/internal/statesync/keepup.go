@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/catchup"
 	"example.org/changeover/node/internal/history"
@@ -101,36 +100,6 @@ func (k *Keeper) skipByChangesets(ctx context.Context, view catchup.View) error 
 		return fmt.Errorf("the node is far behind, and cannot yet fetch changesets: %w", err)
 	}
 	return k.restart(byChangesets, view, "far behind, and only a node that is starting can apply changesets")
-}
-
-// reviveConsensus restarts a node whose consensus stopped at evidence of an attack on light clients, which
-// the archive could not yet vouch for. Package evidence sees to any other. It waits for the archive first, or the restart would meet the same block no wiser.
-func (k *Keeper) reviveConsensus(ctx context.Context) {
-	stopped := make(chan struct{})
-	go func() {
-		k.Env.ConsensusState.(*comet.Consensus).Wait()
-		close(stopped)
-	}()
-	select {
-	case <-ctx.Done():
-		return
-	case <-stopped:
-	}
-	k.Recovery.ConsensusStopped()
-	if k.Archive == nil || !k.Archive.LackedHistory() {
-		return
-	}
-	k.Log.Error("Consensus stopped at evidence that is older than the archive: the node will restart when that is filled in")
-	// Its queue would fill, and block the connections on which the archive's answers come.
-	if err := k.Node.ConsensusReactor().Stop(); err != nil {
-		k.Log.Error("Cannot stop the consensus reactor", "err", err)
-	}
-	for wait.Sleep(ctx, time.Second) {
-		if extent := k.Archive.Extent(); extent.BlocksComplete && extent.Executed >= k.Tip.Last().Height {
-			k.Recovery.Restart("the archive can now vouch for old evidence")
-			return
-		}
-	}
 }
 
 // blocksTheChain is CometBFT's test for a node that it will not let fetch blocks in bulk.

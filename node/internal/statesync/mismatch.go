@@ -52,14 +52,18 @@ func (k *Keeper) watchForMismatch(ctx context.Context) {
 			header, serversDue = k.mismatchFromServers(ctx, state), time.Now().Add(2*rpcTimeout)
 		}
 		if header != nil {
-			text, err := cmtjson.Marshal(header)
-			if err = errors.Join(err, durable.WriteFile(k.Data.Path(datadir.Mismatch), text)); err != nil {
-				k.Log.Error("Cannot note that the node's state is wrong", "err", err)
-			}
-			k.Recovery.Restart(catchup.Refutes(header, state).Error())
+			k.restartForMismatch(header, state)
 			return
 		}
 	}
+}
+
+func (k *Keeper) restartForMismatch(header *cmttypes.Header, state comet.State) {
+	text, err := cmtjson.Marshal(header)
+	if err = errors.Join(err, durable.WriteFile(k.Data.Path(datadir.Mismatch), text)); err != nil {
+		k.Log.Error("Cannot note that the node's state is wrong", "err", err)
+	}
+	k.Recovery.Restart(catchup.Refutes(header, state).Error())
 }
 
 // mismatchInConsensus counts prevotes too, since CometBFT stops at those, and takes no precommit afterwards.
