@@ -16,6 +16,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/releases"
 	"example.org/changeover/node"
@@ -137,9 +138,9 @@ func TestTheHomesOfEachReleaseOpenWholeAndGoOn(t *testing.T) {
 					require.JSONEq(t, before[i][question], after[question], "node %d: %s", i, question)
 				}
 				require.Empty(t, p.logLines("damaged", "state is wrong", "Looking for state"))
-				mark, err := os.ReadFile(p.path("data", "format.json"))
-				require.NoError(t, err)
-				require.JSONEq(t, `{"format": 2}`, string(mark))
+				mark := must(checkedjson.ReadFile[table](p.path("data", "format.json")))
+				delete(mark, "checksum")
+				require.Equal(t, table{"format": 2.0}, mark)
 			}
 			for i, p := range nodes {
 				tx := payment(t, payments+1+uint64(i))
@@ -177,7 +178,7 @@ func TestNoCommandTouchesAHomeOfANewerFormat(t *testing.T) {
 	for _, mark := range []string{p.path("data", "format.json"), p.path("data", "state.db", "format.json")} { // the second, as from a backup
 		present, err := os.ReadFile(mark)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(mark, []byte(`{"format": 3, "migrating_from": 2}`), 0o600))
+		require.NoError(t, checkedjson.WriteFile(mark, table{"format": 3, "migrating_from": 2}))
 		before := files()
 		for _, command := range []string{
 			"start --minimum-gas-prices=0ulark", "start --check --minimum-gas-prices=0ulark", "join --trust-height=1 --trust-hash=" + p.config.StateSync.TrustHash,

@@ -4,9 +4,9 @@
 package anchor
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -15,7 +15,7 @@ import (
 	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
 	"github.com/cometbft/cometbft/light"
 
-	"example.org/changeover/internal/durable"
+	"example.org/changeover/internal/checkedjson"
 )
 
 // Anchor is what the file holds.
@@ -50,12 +50,16 @@ func (f File) Read() Anchor {
 
 // OfAnyChain is for a home that has lost its genesis file.
 func OfAnyChain(config *cmtconfig.Config) Anchor {
-	var own Anchor
-	text, err := os.ReadFile(File{Config: config}.Path())
-	if err != nil || json.Unmarshal(text, &own) != nil {
-		return Anchor{}
-	}
+	own, _ := checkedjson.ReadFile[Anchor](File{Config: config}.Path()) // see Check
 	return own
+}
+
+// Check says why a file that is there counts as none. The next block replaces it.
+func (f File) Check() error {
+	if _, err := checkedjson.ReadFile[Anchor](f.Path()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // Save replaces the anchor.
@@ -63,11 +67,7 @@ func (f File) Save(height int64, hash []byte) error { return f.SaveUpgraded(heig
 
 // SaveUpgraded also notes an upgrade, unless a later one is known.
 func (f File) SaveUpgraded(height int64, hash []byte, upgraded int64) error {
-	text, err := json.Marshal(Anchor{ChainID: f.ChainID, Height: height, Hash: hash, Upgraded: max(upgraded, f.Read().Upgraded), Configured: f.Config.StateSync.TrustHash})
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(f.Path(), text)
+	return checkedjson.WriteFile(f.Path(), Anchor{ChainID: f.ChainID, Height: height, Hash: hash, Upgraded: max(upgraded, f.Read().Upgraded), Configured: f.Config.StateSync.TrustHash})
 }
 
 // TrustsFormerChain reports whether config.toml's trusted block is one that the node has used on a chain with another id.

@@ -7,14 +7,9 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 func TestAnAnchorWithAFlippedBitIsNotBelieved(t *testing.T) {
-	if knownbug.Open(t, "K4-26", "the false height is believed") {
-		return
-	}
 	file := File{Config: cmtconfig.DefaultConfig().SetRoot(t.TempDir()), ChainID: "chain"}
 	cmtconfig.EnsureRoot(file.Config.RootDir)
 	require.NoError(t, file.Save(123, make([]byte, 32)))

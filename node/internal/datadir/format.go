@@ -1,19 +1,19 @@
 package datadir
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
-	"example.org/changeover/internal/durable"
+	"example.org/changeover/internal/checkedjson"
 )
 
 // The formats of a home. Both releases that called themselves 0.1.0 wrote the first, and left no mark.
 const (
 	FirstFormat   = 1
 	CurrentFormat = 2
+
+	lastUncheckedFormat = 2
 )
 
 // formatFile lies in the data directory, and again in the folder of [Results], where it goes with the databases into a backup, and comes back with them.
@@ -26,20 +26,20 @@ type formatMark struct {
 	Format int `json:"format"`
 	// MigratingFrom is set until all of the home is in that format.
 	MigratingFrom int `json:"migrating_from,omitempty"`
+	// Checksum is only read. Every mark above lastUncheckedFormat has one.
+	Checksum string `json:"checksum,omitempty"`
 }
 
 // Format returns the format that all of the home has reached. It changes nothing, and fails if any part is too new.
 func (d *Data) Format() (int, error) {
 	format := CurrentFormat
 	for _, path := range d.formatFiles() {
-		mark := formatMark{Format: FirstFormat}
-		text, err := os.ReadFile(path)
-		if err == nil && (json.Unmarshal(text, &mark) != nil || mark.Format < FirstFormat) {
-			mark = formatMark{Format: FirstFormat} // a damaged mark is as none: to migrate again is safe, and writes it anew
-		}
+		mark, err := checkedjson.ReadFile[formatMark](path)
 		switch {
-		case err != nil && !errors.Is(err, fs.ErrNotExist):
-			return 0, fmt.Errorf("%s: %w", path, err)
+		case err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, checkedjson.ErrDamaged):
+			return 0, err
+		case mark.Format < FirstFormat, mark.Format > lastUncheckedFormat && mark.Checksum == "":
+			mark.Format = FirstFormat // a damaged mark is as none: to migrate again is safe, and writes it anew
 		case mark.Format > CurrentFormat:
 			return 0, fmt.Errorf("%w: %s says %d, and this binary reads up to %d. Nothing was changed: run the later version", ErrNewerFormat, path, mark.Format, CurrentFormat)
 		case mark.MigratingFrom > 0:
@@ -74,10 +74,9 @@ func (d *Data) markNewResults() error {
 	return formatMark{Format: CurrentFormat}.write(d.Path(Results, formatFile))
 }
 
-func (m formatMark) write(paths ...string) error {
-	text, err := json.Marshal(m)
+func (m formatMark) write(paths ...string) (err error) {
 	for _, path := range paths {
-		err = errors.Join(err, durable.WriteFile(path, append(text, '\n')))
+		err = errors.Join(err, checkedjson.WriteFile(path, m))
 	}
 	return err
 }

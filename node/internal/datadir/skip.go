@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 
+	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/durable"
 )
 
@@ -13,9 +14,22 @@ import (
 // It lies in the folder of [Results], so that it goes with them if an operator restores others.
 const skipping = "skipping-from"
 
+type versionNote struct {
+	Version int64 `json:"version"`
+}
+
+// notedVersion returns zero for a note that is damaged. Earlier releases wrote the bare number.
+func notedVersion(text []byte) int64 {
+	if version, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		return version
+	}
+	note, _ := checkedjson.Unmarshal[versionNote](text)
+	return note.Version
+}
+
 // BeginSkip notes the version to which the chunked store must go back, unless the skip is completed.
 func (d *Data) BeginSkip(version int64) error {
-	return durable.WriteFile(d.Path(Results, skipping), strconv.AppendInt(nil, version, 10))
+	return checkedjson.WriteFile(d.Path(Results, skipping), versionNote{version})
 }
 
 // SkippingFrom returns that version, or zero if no skip is unfinished.
@@ -26,8 +40,7 @@ func (d *Data) SkippingFrom() (int64, error) {
 	} else if err != nil {
 		return 0, err
 	}
-	version, _ := strconv.ParseInt(string(text), 10, 64) // If it is spoilt, the databases are found to be from different moments.
-	return version, nil
+	return notedVersion(text), nil // If it is spoilt, the databases are found to be from different moments.
 }
 
 // EndSkip is for when the store has gone back, or the other databases have been condemned.

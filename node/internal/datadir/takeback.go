@@ -4,7 +4,8 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"strconv"
+
+	"example.org/changeover/internal/checkedjson"
 )
 
 // A node may give up sound data for a verified state, and then fail to make that its own. The mark
@@ -24,7 +25,7 @@ func (d *Data) GiveUp(version int64) error {
 	}
 	var note []byte
 	if !slices.ContainsFunc(core, d.HasSetAside) && !d.HasSetAside(Chunked) {
-		note = strconv.AppendInt(nil, version, 10)
+		note, _ = checkedjson.Marshal(versionNote{version}) // which cannot fail for a number
 	}
 	if err := d.markUnusable(note); err != nil {
 		return err
@@ -41,8 +42,7 @@ func (d *Data) GivenUpAt() int64 {
 		return 0
 	}
 	note, _, _ := d.readMark()
-	version, _ := strconv.ParseInt(string(note), 10, 64)
-	return version
+	return notedVersion(note)
 }
 
 // TakeBack returns to such data. The chunked store must be closed. It may have moved on, and is left as by an unfinished skip.

@@ -43,7 +43,7 @@ func TestStepsRunUntilAllHaveEndedAndAgainForAnOlderBackup(t *testing.T) {
 	require.ErrorContains(t, err, "second: killed")
 	mark, err := os.ReadFile(h.Data.Path("format.json"))
 	require.NoError(t, err)
-	require.JSONEq(t, `{"format": 2, "migrating_from": 1}`, string(mark), "a binary that knows only the older format must keep out")
+	require.Regexp(t, `^{"format":2,"migrating_from":1,"checksum":"\w+"}\n$`, string(mark), "a binary that knows only the older format must keep out")
 
 	failure = nil
 	requireStart("12", "it was interrupted")

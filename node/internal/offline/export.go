@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 
 	"cosmossdk.io/store/rootmulti"
 	cmtdb "github.com/cometbft/cometbft-db"
 	cmtconfig "github.com/cometbft/cometbft/config"
-	cmtjson "github.com/cometbft/cometbft/libs/json"
-	cmttypes "github.com/cometbft/cometbft/types"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/server"
 
@@ -110,9 +107,8 @@ func (r invocation) checkNotRefuted(height int64) error {
 	if !r.data.Has(datadir.Mismatch) {
 		return nil
 	}
-	var header cmttypes.Header
-	text, err := os.ReadFile(r.data.Path(datadir.Mismatch))
-	if err := errors.Join(err, cmtjson.Unmarshal(text, &header)); err != nil {
+	header, err := r.data.NotedMismatch()
+	if err != nil {
 		return fmt.Errorf("nothing was exported, since the node has found its state wrong, and %s does not say where: %w", datadir.Mismatch, err)
 	}
 	if height != header.Height-1 {
@@ -122,7 +118,7 @@ func (r invocation) checkNotRefuted(height int64) error {
 	if err != nil {
 		return err
 	}
-	if state.LastBlockHeight == height && catchup.Refutes(&header, state) == nil { // another state was put in its place
+	if state.LastBlockHeight == height && catchup.Refutes(header, state) == nil { // another state was put in its place
 		return nil
 	}
 	return fmt.Errorf("nothing was exported, since the node's state is wrong at height %d: the validators have signed another outcome. "+

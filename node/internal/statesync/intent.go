@@ -1,9 +1,7 @@
 package statesync
 
 import (
-	"encoding/json"
-	"os"
-
+	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/node/internal/home"
 )
@@ -30,11 +28,7 @@ type intent struct {
 }
 
 func (i intent) save(h *home.Home) error {
-	text, err := json.Marshal(i)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(h.Data.Path(intentFile), text)
+	return checkedjson.WriteFile(h.Data.Path(intentFile), i)
 }
 
 // takeIntent removes it too, so that a skip which kills the node is not tried at every start.
@@ -42,7 +36,7 @@ func takeIntent(h *home.Home) (taken intent, _ error) {
 	if !h.Data.Has(intentFile) {
 		return intent{}, nil
 	}
-	if text, _ := os.ReadFile(h.Data.Path(intentFile)); json.Unmarshal(text, &taken) != nil || taken.Chain != h.Genesis.ChainID {
+	if taken, _ = checkedjson.ReadFile[intent](h.Data.Path(intentFile)); taken.Chain != h.Genesis.ChainID {
 		taken = intent{}
 	}
 	return taken, durable.Remove(h.Data.Path(intentFile))

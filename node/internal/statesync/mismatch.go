@@ -7,14 +7,12 @@ import (
 	"os"
 	"time"
 
-	cmtjson "github.com/cometbft/cometbft/libs/json"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/catchup"
-	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/history"
 )
 
@@ -59,8 +57,7 @@ func (k *Keeper) watchForMismatch(ctx context.Context) {
 }
 
 func (k *Keeper) restartForMismatch(header *cmttypes.Header, state comet.State) {
-	text, err := cmtjson.Marshal(header)
-	if err = errors.Join(err, durable.WriteFile(k.Data.Path(datadir.Mismatch), text)); err != nil {
+	if err := k.Data.NoteMismatch(header); err != nil {
 		k.Log.Error("Cannot note that the node's state is wrong", "err", err)
 	}
 	k.Recovery.Restart(catchup.Refutes(header, state).Error())
@@ -90,12 +87,13 @@ func (k *Keeper) mismatchFromServers(ctx context.Context, state comet.State) *cm
 
 // readMismatch returns how the header that was noted shows a state to be wrong. After a rollback it does not.
 func (s *Syncer) readMismatch(state comet.State) (mismatch, err error) {
-	text, err := os.ReadFile(s.Data.Path(datadir.Mismatch))
-	var header cmttypes.Header
-	if err == nil && cmtjson.Unmarshal(text, &header) == nil { // or else it will be found afresh
-		mismatch = catchup.Refutes(&header, state)
+	header, err := s.Data.NotedMismatch()
+	if errors.Is(err, checkedjson.ErrDamaged) { // it will be found afresh
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return mismatch, err
+	return catchup.Refutes(header, state), nil
 }
 
 func (s *Syncer) checkWorthRefetching(height int64) error {

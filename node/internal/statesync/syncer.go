@@ -74,6 +74,9 @@ func (s *Syncer) Run(ctx context.Context, follow func(servertypes.Application) e
 	}
 	defer s.Data.Close()
 	defer s.store.CloseChunked() //nolint:errcheck // every commit is already durable
+	if err := s.Anchor.Check(); err != nil {
+		s.Log.Error("The node goes on without its trust anchor", "why", err)
+	}
 	s.forgetFormerChain()
 	if s.intent, err = takeIntent(s.Home); err != nil {
 		return err

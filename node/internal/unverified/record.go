@@ -4,9 +4,7 @@ package unverified
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -16,9 +14,13 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 
+	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/internal/durable"
 )
+
+// anyGenesis stands for a hash that has been lost.
+const anyGenesis = "any"
 
 // Record is what the file holds.
 type Record struct {
@@ -33,18 +35,16 @@ func Path(config *cmtconfig.Config) string {
 	return filepath.Join(filepath.Dir(config.GenesisFile()), "hearsay.json")
 }
 
-// Read returns the zero record if the home has none.
-func Read(config *cmtconfig.Config) (record Record, _ error) {
-	text, err := os.ReadFile(Path(config))
-	if errors.Is(err, fs.ErrNotExist) {
-		return record, nil
-	} else if err != nil {
-		return record, err
+// Read returns the zero record if the home has none. After damage it doubts any genesis file, until the operator removes the record.
+func Read(config *cmtconfig.Config) (Record, error) {
+	record, err := checkedjson.ReadFile[Record](Path(config))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return Record{}, nil
+	case errors.Is(err, checkedjson.ErrDamaged):
+		return Record{Genesis: anyGenesis}, nil
 	}
-	if err := json.Unmarshal(text, &record); err != nil {
-		return record, fmt.Errorf("%s: %w: remove it and the genesis file, and run join", Path(config), err)
-	}
-	return record, nil
+	return record, err
 }
 
 func note(config *cmtconfig.Config, edit func(*Record)) error {
@@ -53,11 +53,7 @@ func note(config *cmtconfig.Config, edit func(*Record)) error {
 		return err
 	}
 	edit(&record)
-	text, err := json.Marshal(record)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(Path(config), text)
+	return checkedjson.WriteFile(Path(config), record)
 }
 
 // SaveGenesis writes a fetched genesis file, after the record that says where it is from.
@@ -76,8 +72,8 @@ func SavePeers(config *cmtconfig.Config, peers []string) error {
 
 // HasGenesis reports whether the home's genesis file is still the one that was fetched.
 func (r Record) HasGenesis(config *cmtconfig.Config) (bool, error) {
-	if r.Genesis == "" {
-		return false, nil
+	if r.Genesis == "" || r.Genesis == anyGenesis {
+		return r.Genesis == anyGenesis, nil
 	}
 	file, err := os.Open(config.GenesisFile())
 	if err != nil {
