@@ -65,7 +65,7 @@ type Roll struct {
 	OperatorOf func(Address) string
 }
 
-// Next gives the seats after a block. It makes no change that lacks a live quorum, so none waits in a hold, which could run out.
+// Next gives the seats after a block. It makes no change that lacks a live quorum, so none waits in a hold.
 func (s Seats) Next(f Following, roll Roll) Seats {
 	s = s.judge(f, roll)
 	safe := func(next Set) bool { return next.Without(roll.Shed).HasQuorum(roll.Live) }

@@ -17,7 +17,8 @@ type View struct {
 	// Backlogged lists those whose latest heartbeat says that more transactions are waiting than the next few blocks will take.
 	Backlogged AddressSet
 	Silences   Silences
-	// Leaving lists those who have given notice, and have sent no heartbeat since.
+	// Leaving lists those who gave notice in an earlier block, and have sent no heartbeat since. A notice in this block
+	// may have been given in a stall, and the last commit, which is from before that, does not say who is left.
 	Leaving AddressSet
 	// Unheard holds, for each member of New that has no heartbeat, the moment from which it has had none.
 	Unheard Silences
@@ -85,7 +86,7 @@ func (p Progress) dead(rules Rules, view View) AddressSet {
 	if p.Phase == Armed {
 		return nil
 	}
-	return view.sheddable(rules)
+	return view.longSilent(rules)
 }
 
 func (v View) canBeSeated(rules Rules, present, dead AddressSet) bool {

@@ -26,10 +26,13 @@ type Absentees map[Address]time.Time
 // Hold is the gate for updates. If too few members of the source's next set are
 // live, it lists those to wait for; if the set may be applied, it lists nobody.
 //
-// The wait is bounded, since the stake behind the set in power may already be
-// unbonding. Each validator has a clock of its own, so that a later update
-// neither starts the wait again nor brings in a newcomer who has had no time.
-func (r Rules) Hold(next Set, live AddressSet, before Absentees, now time.Time) Absentees {
+// No time ends the wait, since that set would stall the chain. But the stake behind the set in power may be
+// unbonding, so there is a time for the alarm. Each validator has a clock of its own, so that a later
+// update neither puts that off nor counts against a newcomer who has had no time.
+func Hold(next Set, live AddressSet, before Absentees, now time.Time) Absentees {
+	if next.HasQuorum(live) {
+		return nil
+	}
 	absentees := Absentees{}
 	for _, m := range next.Without(live) {
 		since, awaited := before[m.Address]
@@ -37,9 +40,6 @@ func (r Rules) Hold(next Set, live AddressSet, before Absentees, now time.Time) 
 			since = now
 		}
 		absentees[m.Address] = since
-	}
-	if len(absentees) == 0 || !r.HeldUntil(next, absentees).After(now) {
-		return nil
 	}
 	return absentees
 }

@@ -9,21 +9,20 @@ import (
 	"example.org/changeover/handoff"
 )
 
-func TestAnUpdateWithoutALiveQuorumIsHeldForABoundedTime(t *testing.T) {
-	require.Empty(t, defaults.Hold(set(2, 1, 1), addresses(0, 1), nil, epoch))
-	waiting := defaults.Hold(set(1, 1, 1), addresses(0, 1), nil, epoch)
+func TestAnUpdateWithoutALiveQuorumIsHeldHoweverLong(t *testing.T) {
+	require.Empty(t, handoff.Hold(set(2, 1, 1), addresses(0, 1), nil, epoch))
+	waiting := handoff.Hold(set(1, 1, 1), addresses(0, 1), nil, epoch)
 	require.Equal(t, handoff.Absentees{address(2): epoch}, waiting)
-	require.Equal(t, waiting, defaults.Hold(set(1, 1, 2), addresses(0, 1), waiting, epoch.Add(time.Hour-1)))
-	require.Empty(t, defaults.Hold(set(1, 1, 2), addresses(0, 1), waiting, epoch.Add(time.Hour)))
+	require.Equal(t, waiting, handoff.Hold(set(1, 1, 2), addresses(0, 1), waiting, epoch.Add(1000*time.Hour)))
 }
 
 func TestEachAbsenteeHasItsOwnTime(t *testing.T) {
 	later := epoch.Add(time.Hour)
-	waiting := handoff.Absentees{address(1): epoch}
-	require.Empty(t, defaults.Hold(set(4, 4, 1), addresses(0), waiting, later), "a quorum can do without the newcomer")
-
-	waiting = defaults.Hold(set(4, 4, 4), addresses(0), waiting, later)
-	require.Equal(t, later.Add(time.Hour), defaults.HeldUntil(set(4, 4, 4), waiting))
+	alarm := func(next handoff.Set) time.Time {
+		return defaults.HeldUntil(next, handoff.Hold(next, addresses(0), handoff.Absentees{address(1): epoch}, later))
+	}
+	require.Equal(t, later, alarm(set(4, 4, 1)), "a quorum can do without the newcomer")
+	require.Equal(t, later.Add(time.Hour), alarm(set(4, 4, 4)))
 }
 
 func TestSilenceOutweighsAnEarlierHeartbeat(t *testing.T) {

@@ -1,5 +1,7 @@
 package handoff
 
+import "time"
+
 // Heartbeats holds, for each validator, the moment that its latest heartbeat
 // named. Expired ones are left out.
 type Heartbeats map[Address]BlockInfo
@@ -42,6 +44,12 @@ func (r Rules) HeartbeatDue(last, next BlockInfo, armedHeight int64) bool {
 // Silences holds, for each validator missing from the last commit, the moment
 // from which it has been missing.
 type Silences map[Address]BlockInfo
+
+// A block that is this much later than usual has met a halt, and not just an absent proposer or two.
+const haltAfter = 10 * time.Second
+
+// Halted is how much of the time between two blocks is nobody's silence, since nobody could have been heard.
+func Halted(gap, usual time.Duration) time.Duration { return max(0, gap-usual-haltAfter) }
 
 // lasting lists those who have been silent for a whole window.
 func (s Silences) lasting(w window, now BlockInfo) AddressSet {

@@ -18,11 +18,11 @@ type Rules struct {
 	HeartbeatLife time.Duration
 	// MaxAbsentProposers is the longest run of absent proposers to open into.
 	MaxAbsentProposers int64
-	// ShedAfter is how long a validator that has given no notice may be silent before it is shed.
+	// ShedAfter is how long a validator may be silent before it is shed.
 	ShedAfter time.Duration
 	// ShedCap is the most that may be shed, of the power at approval.
 	ShedCap Fraction
-	// MaxHold is how long an update that lacks a live quorum waits for each absent validator.
+	// MaxHold is how long an update that lacks a live quorum waits for each absent validator before the alarm is raised.
 	MaxHold time.Duration
 	// Grace is how long after the switch a late validator is not reported as down.
 	Grace time.Duration

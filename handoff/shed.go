@@ -10,7 +10,7 @@ import (
 const shedAfterBlocks = 10
 
 // Shedding keeps old validators who leave one after another from adding up to
-// a stall, by leaving out of the set those who have given notice, and the long silent.
+// a stall, by leaving out of the set the long silent and, if it must, those who have given notice.
 type Shedding struct {
 	// Offered is the whole set, as its source offers it.
 	Offered Set
@@ -26,19 +26,55 @@ type Shedding struct {
 //
 // Only a heartbeat brings one back, since putting the dead back could stall the
 // chain: not a change of power or of plan, nor a time out of the source's set.
-func (s Shedding) Next(rules Rules, phase Phase, view View) AddressSet {
+func (s Shedding) Next(rules Rules, progress Progress, view View) AddressSet {
 	heard, shed := view.Heartbeats.Ready(), AddressSet{}
 	for address := range s.Shed {
 		if !heard[address] {
 			shed[address] = true
 		}
 	}
-	if !phase.Pending() {
+	if !progress.Phase.Pending() {
 		return shed
 	}
-	silent := view.sheddable(rules)
 	allowance := min(s.Allowance, rules.ShedCap.Of(s.Offered.Total()))
-	return shedLargest(s.Offered.Only(silent).Without(shed).Without(heard), allowance-s.Offered.Only(shed).Total(), shed)
+	with := func(more AddressSet) AddressSet {
+		return shedLargest(s.Offered.Only(more).Without(shed).Without(heard), allowance-s.Offered.Only(shed).Total(), shed)
+	}
+	shed = with(view.longSilent(rules))
+	shed = with(progress.leftInTheWay(rules, view))
+
+	// Whoever gives notice may only be restarting, and without its seat its return could end no stall. So
+	// it keeps that unless the chain would otherwise stall now, and will not if it goes.
+	staying := view.Staying(s.Offered)
+	if s.Offered.Without(shed).HasQuorum(staying) {
+		return shed
+	}
+	if more := with(view.Leaving); s.Offered.Without(more).HasQuorum(staying) {
+		return more
+	}
+	return shed
+}
+
+// Staying lists the members of a set that are neither silent nor leaving.
+func (v View) Staying(set Set) AddressSet {
+	staying := set.Without(v.Leaving).Addresses()
+	for address := range v.Silences {
+		delete(staying, address)
+	}
+	return staying
+}
+
+// leftInTheWay lists members of both sets that have given notice and gone, once a confirmation has been missed
+// and their turns to propose would make the next fail too.
+func (p Progress) leftInTheWay(rules Rules, view View) AddressSet {
+	if p.Phase != Armed || p.MissedConfirmations == 0 {
+		return nil
+	}
+	ready, gone := view.Heartbeats.Ready(), view.Old.Only(view.Leaving).Only(view.Silences.since(p.ArmedHeight)).Addresses()
+	if view.canBeSeated(rules, ready, gone) {
+		return nil
+	}
+	return view.goneAhead(ready, gone)
 }
 
 // Seats is the set that follows the one that is seated: the offer, without those who are shed from now on.
@@ -64,7 +100,7 @@ func (s Shedding) Seats(rules Rules, seated Set, shed AddressSet) Set {
 	return seats
 }
 
-// InsteadOfStalling says who is left out of an update whose hold has run out, so that it has a live quorum. They are
+// InsteadOfStalling says who is left out of an update that has been held for MaxHold, so that it has a live quorum. They are
 // those who have a seat already, and are silent in it. The cap is on those seats, and not on what has been delegated
 // to them since, or one coin would pass it. If that is not enough, nobody more is left out.
 func (s Shedding) InsteadOfStalling(rules Rules, view View, live AddressSet) AddressSet {
@@ -73,7 +109,8 @@ func (s Shedding) InsteadOfStalling(rules Rules, view View, live AddressSet) Add
 		return s.Shed
 	}
 	rules.ShedAfter = min(rules.ShedAfter, rules.MaxHold) // the hold has waited for as long as the plan allows
-	silent := view.sheddable(rules)
+	silent := view.longSilent(rules)
+	maps.Copy(silent, view.Leaving)
 	candidates := view.Old.Only(wanted.Addresses()).Only(silent).Without(view.Heartbeats.Ready()).Without(live)
 	already := s.Offered.Only(s.Shed).Total()
 	shed := shedLargest(candidates, rules.ShedCap.Of(min(view.Old.Without(s.Shed).Total()+already, s.Offered.Total()))-already, s.Shed)
@@ -83,11 +120,9 @@ func (s Shedding) InsteadOfStalling(rules Rules, view View, live AddressSet) Add
 	return shed
 }
 
-// sheddable lists those who have given notice, or have been silent for long enough to be shed.
-func (v View) sheddable(rules Rules) AddressSet {
-	sheddable := v.Silences.lasting(rules.shedWindow(), v.Now)
-	maps.Copy(sheddable, v.Leaving)
-	return sheddable
+// longSilent lists those who have been silent for long enough to be shed.
+func (v View) longSilent(rules Rules) AddressSet {
+	return v.Silences.lasting(rules.shedWindow(), v.Now)
 }
 
 func (r Rules) shedWindow() window { return window{shedAfterBlocks, r.ShedAfter} }

@@ -18,9 +18,12 @@ func TestShedding(t *testing.T) {
 	}{
 		"silent for long enough":           {phase: handoff.AwaitingReadiness, silent: []int{0}, silentFor: 600, want: []int{0}},
 		"not yet":                          {phase: handoff.AwaitingReadiness, silent: []int{0}, silentFor: 599},
-		"a notice, at once":                {phase: handoff.Planned, leaving: []int{0}, want: []int{0}},
-		"a notice beyond the cap":          {phase: handoff.Planned, shed: []int{2}, leaving: []int{1}, want: []int{2}},
-		"a notice, with no plan":           {phase: handoff.Cancelled, leaving: []int{0}},
+		"a notice that leaves a quorum":    {phase: handoff.Planned, leaving: []int{0, 2}},
+		"notices that leave none":          {phase: handoff.Planned, leaving: []int{1, 2}, want: []int{2}},
+		"a notice beside a crash":          {phase: handoff.Planned, leaving: []int{1}, silent: []int{2}, want: []int{1}},
+		"shedding would not help":          {phase: handoff.Planned, leaving: []int{0, 3}},
+		"a notice beyond the cap":          {phase: handoff.Planned, shed: []int{1}, leaving: []int{2}, silent: []int{0}, want: []int{1}},
+		"notices, with no plan":            {phase: handoff.Cancelled, leaving: []int{1, 2}},
 		"the largest that fit":             {phase: handoff.AwaitingReadiness, silent: []int{0, 1, 2, 3}, silentFor: 600, want: []int{0, 2}},
 		"the cap counts earlier ones":      {phase: handoff.Armed, shed: []int{1}, silent: []int{2}, silentFor: 600, want: []int{1}},
 		"a heartbeat reinstates":           {phase: handoff.AwaitingReadiness, shed: []int{0, 1}, heartbeats: []int{1}, want: []int{0}},
@@ -33,14 +36,14 @@ func TestShedding(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			shedding := handoff.Shedding{Offered: set(10, 15, 20, 55), Shed: addresses(c.shed...), Allowance: 33}
-			require.Equal(t, addresses(c.want...), shedding.Next(defaults, c.phase, handoff.View{
+			require.Equal(t, addresses(c.want...), shedding.Next(defaults, handoff.Progress{Phase: c.phase}, handoff.View{
 				Now: at(1000), Silences: each(at(1000-c.silentFor), c.silent...), Heartbeats: each(at(998), c.heartbeats...), Leaving: addresses(c.leaving...),
 			}))
 		})
 	}
 }
 
-// Validators give notice and return, and stake comes and goes, in any order.
+// Validators give notice, fall silent and return, and stake comes and goes, in any order.
 func TestSheddingKeepsWithinItsCapWhileStakeMoves(t *testing.T) {
 	for seed := range uint64(500) {
 		draws, rules := rand.New(rand.NewPCG(seed, 0)), defaults
@@ -54,12 +57,13 @@ func TestSheddingKeepsWithinItsCapWhileStakeMoves(t *testing.T) {
 		s.Allowance = rules.ShedCap.Of(least)
 		for step := range 60 {
 			view := handoff.View{Now: at(1000), Old: seats, Leaving: addresses(draws.IntN(8), draws.IntN(8)), Heartbeats: each(at(999), draws.IntN(24))}
+			view.Silences = each(at(0), draws.IntN(8), draws.IntN(8))
 			m := s.Offered[draws.IntN(len(s.Offered))]
 			if m.Power = []int64{0, 1 + m.Power/2, 1 + m.Power/10, m.Power, m.Power + 100}[draws.IntN(5)]; m.Power > 0 || len(s.Offered) > 1 {
 				s.Offered = s.Offered.Apply([]handoff.Member{m})
 			}
 			before, most := s.Shed, rules.ShedCap.Of(s.Offered.Total())
-			if s.Shed = s.Next(rules, handoff.AwaitingReadiness, view); len(s.Offered.Only(s.Shed).Without(before)) > 0 {
+			if s.Shed = s.Next(rules, handoff.Progress{Phase: handoff.AwaitingReadiness}, view); len(s.Offered.Only(s.Shed).Without(before)) > 0 {
 				require.LessOrEqual(t, s.Offered.Only(s.Shed).Total(), min(most, s.Allowance), "seed %d, step %d", seed, step)
 			}
 			s.Shed = s.InsteadOfStalling(rules, view, s.Offered.Without(view.Leaving).Addresses())

@@ -1,5 +1,7 @@
 # A notice of leaving
 
+A notice no longer sheds at once: [N5](bug-N5-a-restart-costs-a-seat.md) says why, and what it does now.
+
 With the default rules, an old validator was shed after ten seconds of silence, up to a third of the power. So 22.2% of the stake could fork the chain during any plan,
 if it could also cut off a third for ten seconds. The documents said so under shedding, while their table of assumptions said a third. A review of the known issues named it N5.
 
@@ -36,5 +38,5 @@ A validator that crashes counts against the quorum for ten minutes. And the gate
 for ten minutes and the confirmation that is then running, where it was seconds. Small validators that fall silent at each arming can hold it until a confirmation outlasts `shed_after`, which is 13 minutes after as many of shorter ones.
 Those figures are from the rules, and were not measured. The old set makes blocks throughout.
 
-**Tests.** `TestAStoppedValidatorIsShedAtOnceAndASilentOneIsNot` on real nodes, with a key file and with a remote signer, and those in `x/changeover/notice_test.go`.
+**Tests.** `TestNeitherARestartNorACrashCostsASeat` on real nodes, with a key file and with a remote signer, and those in `x/changeover/notice_test.go`.
 Tests of what follows a shedding now ask for `shed_after` of 10 s, as rehearsals do.

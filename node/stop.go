@@ -13,7 +13,7 @@ import (
 const (
 	// stepTimeout bounds each step of a stop, and begins anew whenever the handing on gets further. longestStop bounds them all,
 	// and sets the time that deploy/ tells supervisors to allow. Giving up is no worse than a crash.
-	stepTimeout, longestStop = 10 * time.Second, 80 * time.Second
+	stepTimeout, longestStop = 10 * time.Second, 110 * time.Second
 	// closingTime is how long clients have to read their last answers.
 	closingTime = 2 * time.Second
 )

@@ -70,6 +70,17 @@ func (p *process) seesShed(validator *process) bool {
 	return slices.Contains(p.changeoverStatus().Shed, validator.consAddress().String())
 }
 
+func (p *process) hasNoticeOf(validator *process) bool {
+	request, err := (&types.QueryValidatorStatusRequest{Address: validator.consAddress().String()}).Marshal()
+	require.NoError(p.t, err)
+	var status types.QueryValidatorStatusResponse
+	p.await("say what it has from a validator", func() bool {
+		reply, err := p.ABCIQuery(p.t.Context(), "/changeover.v1.Query/ValidatorStatus", request)
+		return err == nil && reply.Response.IsOK() && status.Unmarshal(reply.Response.Value) == nil
+	})
+	return status.GaveNotice
+}
+
 // signRemotely serves the key from the test's own process. CometBFT's signer does not dial a node that has hung up, so call it before each start.
 func (p *process) signRemotely() (stop func()) {
 	address := testport.Reserve(p.t)
@@ -86,7 +97,7 @@ func (p *process) signRemotely() (stop func()) {
 }
 
 // Every rule has its default. To the chain, a validator that is killed is the same as one that an attacker has cut off.
-func TestAStoppedValidatorIsShedAtOnceAndASilentOneIsNot(t *testing.T) {
+func TestNeitherARestartNorACrashCostsASeat(t *testing.T) {
 	t.Parallel()
 	for name, setUp := range map[string]func(*process) (undo func()){
 		"a key file":      func(*process) func() { return func() {} },
@@ -108,10 +119,13 @@ func TestAStoppedValidatorIsShedAtOnceAndASilentOneIsNot(t *testing.T) {
 
 			leaver.stop()
 			undo()
-			witness.await("shed the one that gave notice", func() bool { return witness.seesShed(leaver) })
+			witness.await("have its notice", func() bool { return witness.hasNoticeOf(leaver) })
+			taken := witness.changeoverStatus().Height
+			witness.await("go on without it", func() bool { return witness.changeoverStatus().Height > taken+2 })
+			require.False(t, witness.seesShed(leaver))
 			undo = setUp(leaver)
 			start(leaver)
-			witness.await("seat it again", func() bool { return !witness.seesShed(leaver) })
+			witness.await("have its heartbeat", func() bool { return !witness.hasNoticeOf(leaver) })
 			leaver.awaitSignature(witness)
 
 			leaver.kill()
@@ -135,6 +149,22 @@ func TestAStoppedValidatorIsShedAtOnceAndASilentOneIsNot(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAValidatorWhoseStopWouldStallTheChainSignsUntilItIsShed(t *testing.T) {
+	nodes := newNetwork(t, 3, 0)
+	witness, leaver := nodes[0], nodes[2]
+	beginWithAPlan(t, nodes, 3, []types.ListedValidator{nobody(1)}, types.Rules{})
+	start(nodes...)
+	leaver.awaitReady(5)
+	leaver.awaitSignature(witness)
+
+	leaver.stop()
+	stopped := witness.changeoverStatus().Height
+	witness.await("go on without it", func() bool { return witness.changeoverStatus().Height > stopped+3 })
+	require.True(t, witness.seesShed(leaver))
+	start(leaver)
+	witness.await("seat it again", func() bool { return !witness.seesShed(leaver) })
 }
 
 // Two of seven never come, and would have the first turns. The plan allows one absent proposer in a row, so as to need few nodes.

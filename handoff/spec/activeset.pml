@@ -131,6 +131,7 @@ active proctype world() {
 
 	Validator(1) Validator(2) Validator(4)
 	:: atomic { phase == Pending && !noticeSent -> noticeSent = true }
+	/* A notice sheds only if the chain would stall, which crashes that are not modelled can bring about at any time. */
 	:: atomic { MayShed(2) && noticeSent && (!RULE(NOTICE_ONCE) || !noticeUndone) ->
 		replayed = noticeUndone; shedOne(2) }
 	:: atomic { stake < 3 -> stake++; activate() }

@@ -107,7 +107,7 @@ inline activate(set) {
 /*
  * Progress.Advance, and situation.follow. Margin, patience, a backlog, absent proposers, expiry of heartbeats
  * and the confirmation can only keep the gate closed, so here it may be closed at any time. Likewise
- * an update may be held at any time, and applied without a live quorum once MaxHold has passed.
+ * an update may be held at any time, and for any time.
  */
 #define GateMayOpen (!RULE(GATE) || Quorum(offered, Ready))
 

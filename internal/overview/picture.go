@@ -126,7 +126,7 @@ type Gate struct {
 // Held is an update of the set that the chain holds back, since it lacks a live quorum.
 type Held struct {
 	Set   Set       `json:"set"`   // empty while a plan is pending: the chain then tells of the plan's set alone
-	Until time.Time `json:"until"` // it is then applied, even if the chain stalls
+	Until time.Time `json:"until"` // the chain then raises its alarm
 }
 
 // Ready says how much of the update's set is.

@@ -70,8 +70,7 @@ func (p *Picture) printSummary(w io.Writer) {
 		line(label, "%s", p.signingWords())
 	}
 	if held := p.Held; held != nil {
-		line("Held", "an update of which %s is ready; it is applied in %s at the latest",
-			held.Ready(), Span(max(0, held.Until.Sub(p.BlockTime))))
+		line("Held", "an update of which %s is ready; it waits until over two-thirds is", held.Ready())
 	}
 }
 

@@ -191,8 +191,7 @@ func held(f *Facts, found *findings) {
 		if missing := h.Set.Those(overview.Missing); len(missing) > 0 {
 			absent = " Not ready: " + named(h.Set, missing) + "."
 		}
-		found.add(problemIf(!f.ahead()), "An update lacks a live quorum. In %s it is applied anyway, and the chain may stall.%s",
-			overview.Span(max(0, h.Until.Sub(f.BlockTime))), absent).
-			mend("Ask the validators that it seats to start their nodes before then.")
+		found.add(problemIf(!f.ahead()), "An update lacks a live quorum, so the chain runs on an outdated set.%s", absent).
+			mend("Ask the validators that it seats to start their nodes.")
 	}
 }

@@ -175,8 +175,8 @@ var cases = []ruleCase{
 	{"source", Warning, "dropped", func(f *Facts) { drafted(f); f.Handoffs, f.Alarm = []int64{1}, "dropped" }},
 	{"source", Warning, "another set", func(f *Facts) { f.Alarm = "another set" }},
 	{"held", Sound, "", switched},
-	{"held", Warning, "may stall.", func(f *Facts) { f.Held = &overview.Held{Until: now.Add(time.Hour)} }},
-	{"held", Problem, "In 1h it is applied", func(f *Facts) {
+	{"held", Warning, "an outdated set.", func(f *Facts) { f.Held = &overview.Held{Until: now.Add(time.Hour)} }},
+	{"held", Problem, "outdated set. Not ready: later0", func(f *Facts) {
 		switched(f)
 		f.Held = &overview.Held{Set: set("later", missing), Until: now.Add(time.Hour)}
 	}},

@@ -44,7 +44,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.chain_id }} is holding back a set that lacks a live quorum"
-          description: "After max_hold it is applied anyway, and the chain may stall. `changeover status` names who is missing."
+          description: "The chain runs on an outdated set until over two-thirds of the next is online. `changeover status` names who is missing."
 
       - alert: ChangeoverSourceLost
         expr: min by (chain_id) (changeover_source_alarm unless on (chain_id, job, instance) changeover:outdated) == 1

@@ -194,6 +194,15 @@ func (c *chain) blocks(count int) {
 	}
 }
 
+// runFor lets time pass with no halt: blocks slow down, step by step, and then return to their pace.
+func (c *chain) runFor(span time.Duration) {
+	c.Helper()
+	for end, made := c.now.Add(span), 0; c.now.Before(end); made++ {
+		c.now = c.now.Add(min(time.Duration(1+made/4)*10*time.Second, end.Sub(c.now)) - time.Second)
+		c.block()
+	}
+}
+
 func blockHash(height int64) []byte {
 	hash := sha256.Sum256(fmt.Append(nil, height))
 	return hash[:]

@@ -33,7 +33,7 @@ func TestARestartFromAnExportDoesNotShortenTheWaitForAbsentProposers(t *testing.
 	next.startBeating(present)
 	next.blocks(40)
 	require.Equal(t, types.PhaseAwaitingReadiness, next.phase())
-	next.now = next.now.Add(10 * time.Minute)
+	next.runFor(10 * time.Minute)
 	next.until(types.PhaseSwitched)
 }
 

@@ -427,12 +427,13 @@ func TestAChainMovesOnToFollowAnother(t *testing.T) {
 	second := first.connectFollowed("sorrel-1", others)
 	terms := second.terms()
 	terms.Allow = []string{hubOperator("w"), hubOperator("x"), hubOperator("y"), hubOperator("z")}
-	second.plan(terms)
+	second.do(plan(t, terms, types.Rules{Patience: 30 * time.Second, ShedAfter: time.Second}))
+	second.block()
+	second.do(second.setProof())
 	second.optIn(slices.Sorted(maps.Keys(others))...)
 	first.do(first.setProof())
-	first.blocks(3)
+	first.blocks(4) // late in a step, so that it is shed before it is suspended
 	first.stop("e")
-	first.do(first.notice("e"))
 	first.blocks(3 * followStep)
 	require.Len(t, first.status().Shed, 1, "it counts against the cap on shedding for as long as the plan waits")
 

@@ -12,7 +12,6 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -137,7 +136,7 @@ func TestAHoldFromBeforeItsHeightWasRecordedBackdatesNoEarlierOffence(t *testing
 	for name, upgraded := range map[string]func(*chain){
 		"in the upgrade's block":   func(*chain) {},
 		"while it goes on":         func(c *chain) { c.blocks(3) },
-		"if it ends in that block": func(c *chain) { c.now = c.now.Add(time.Hour); c.block(); require.Nil(c, c.status().HeldSince) },
+		"if it ends in that block": func(c *chain) { c.beating["ghost"] = true; c.block(); require.Nil(c, c.status().HeldSince) },
 		"if it ends later":         func(c *chain) { c.blocks(3); c.startBeating(powers{"ghost": 1}); c.blocks(10) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -168,9 +167,6 @@ func TestAHoldFromBeforeItsHeightWasRecordedBackdatesNoEarlierOffence(t *testing
 }
 
 func TestAnUpdateThatWouldStallTheChainStaysHeld(t *testing.T) {
-	if knownbug.Open(t, "K4-22", "the chain stalls") {
-		return
-	}
 	c := withAPlan(t, listedSet)
 	c.down["user"] = true
 	c.do(createValidator(t, "user", 70))
@@ -178,4 +174,18 @@ func TestAnUpdateThatWouldStallTheChainStaysHeld(t *testing.T) {
 	c.now = c.now.Add(2 * time.Hour)
 	c.blocks(5)
 	c.requireActive(oldSet)
+	require.Contains(t, c.status().Alarm, consAddress("user").String())
+
+	c.do(&types.MsgCancel{Authority: governance})
+	c.blocks(5)
+	c.requireActive(oldSet)
+	restarted := c.reborn(c.height + 1)
+	restarted.blocks(5)
+	restarted.requireActive(oldSet)
+
+	delete(c.down, "user")
+	c.beating["user"] = true
+	c.blocks(2)
+	require.True(t, c.isActive("user"))
+	require.Empty(t, c.status().Alarm)
 }

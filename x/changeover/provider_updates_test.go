@@ -72,13 +72,16 @@ func TestAnUpdateWithoutALiveQuorumIsHeld(t *testing.T) {
 		h.block()
 		h.requireActive(powers{"new1": 40, "new2": 30, "new3": 20, "whale": 5})
 	})
-	t.Run("for a bounded time", func(t *testing.T) {
+	t.Run("with an alarm after max_hold", func(t *testing.T) {
 		h := hold(t)
+		require.Empty(t, h.status().Alarm)
 		h.now = h.now.Add(time.Hour)
+		h.hear()
 		h.block()
-		h.requireActive(grown)
+		h.requireActive(newSet)
+		require.Contains(t, h.status().Alarm, "max_hold")
 	})
-	t.Run("which churn does not lengthen", func(t *testing.T) {
+	t.Run("which churn does not put off", func(t *testing.T) {
 		h := hold(t)
 		until := *h.status().HeldUntil
 		h.now = until.Add(-time.Minute)
@@ -86,8 +89,9 @@ func TestAnUpdateWithoutALiveQuorumIsHeld(t *testing.T) {
 		h.block()
 		require.Equal(t, until, *h.status().HeldUntil)
 		h.now = until
+		h.hear()
 		h.block()
-		require.True(t, h.isActive("whale"))
+		require.Contains(t, h.status().Alarm, "max_hold")
 	})
 }
 

@@ -43,7 +43,7 @@ func (c *chain) planWithout(terms types.Terms, present, absent powers) {
 	c.startBeating(present)
 	c.blocks(12)
 	require.Equal(c, types.PhaseAwaitingReadiness, c.phase(), "ten minutes have not passed")
-	c.now = c.now.Add(10 * time.Minute)
+	c.runFor(10*time.Minute - 12*time.Second)
 }
 
 // lostRounds follows the chain's sets by CometBFT's own code, and counts the absent proposers that each height meets.
@@ -154,7 +154,7 @@ func TestEarlySeatsHarmNoSourceWhateverFollowsThem(t *testing.T) {
 				}
 				h.startBeating(present)
 				h.blocks(15)
-				h.now = h.now.Add(10 * time.Minute) // an export forgets who was heard from
+				h.runFor(10 * time.Minute) // an export forgets who was heard from
 				h.until(types.PhaseSwitched)
 				h.blocks(6)
 				h.requireActive(present)

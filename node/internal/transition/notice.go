@@ -4,44 +4,59 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
 
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/x/changeover/types"
 )
 
 const (
-	// noticeTime is the longest that a stop waits for its notice to take effect. It is half of what Docker allows.
+	// noticeTime is the longest that a stop waits for its notice to be in a block. It is half of what Docker allows.
 	noticeTime = 5 * time.Second
 	// gossipTime takes its place if the chain seems to stand still. Peers then have the notice, for whenever it moves.
 	gossipTime = time.Second
+	// stayTime takes the place of both if the chain would stall unless this validator signs until those who are leaving are shed.
+	stayTime = 40 * time.Second
 )
 
 // AfterNotice returns the context for the node to run on. Once stop has ended, that ends too: at once if there is no plan, or
-// the validator has no seat, and otherwise when its notice has taken the seat away. Until then the node goes on signing.
+// the validator has no seat, and otherwise when the chain has its notice and can do without it. Until then the node goes on signing.
 //
-// A validator that only restarts is shed too, and its first heartbeat seats it again.
-func (r *Readiness) AfterNotice(stop context.Context) (context.Context, context.CancelFunc) {
+// The validator keeps its seat unless the chain would stall for that. If it only restarts, its first heartbeat undoes the notice.
+// While the chain needs it for longer than a step of a stop may take, staying is called every second.
+func (r *Readiness) AfterNotice(stop context.Context, staying func()) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	forget := context.AfterFunc(stop, func() {
 		defer cancel()
 		r.leaving.Store(true)
-		wait := noticeTime
+		longest := noticeTime
 		if r.cfg.Tip.Now().Overdue {
-			wait = gossipTime
+			longest = gossipTime
 		}
-		defer time.AfterFunc(wait, cancel).Stop() // which holds even if the application or the signer does not answer
-		if err := r.giveNotice(ctx); err != nil {
+		began, limit := time.Now(), time.AfterFunc(longest, cancel) // which holds even if the application or the signer does not answer
+		defer limit.Stop()
+		stay := sync.OnceFunc(func() {
+			limit.Reset(stayTime - time.Since(began))
+			r.cfg.Log.Info("Signing a few more blocks before stopping, since the chain would stall without this validator", "at_most", stayTime)
+			go func() {
+				for wait.For(ctx, time.Second) == nil {
+					staying()
+				}
+			}()
+		})
+		if err := r.giveNotice(ctx, stay); err != nil {
 			r.cfg.Log.Error("Stopping with no notice in a block. Unless a peer passes it on, the chain will count on this validator until the plan's shed_after has passed", "err", err)
 		}
 	})
 	return ctx, func() { forget(); cancel() }
 }
 
-func (r *Readiness) giveNotice(ctx context.Context) error {
+func (r *Readiness) giveNotice(ctx context.Context, stay func()) error {
 	var refusal error
 	for sent, taken := false, false; ; {
 		committed, now := r.cfg.Tip.Next(), r.cfg.Tip.Now()
@@ -49,10 +64,13 @@ func (r *Readiness) giveNotice(ctx context.Context) error {
 			return nil
 		}
 		status, err := r.validator.Status(ctx)
+		if status.MustStay {
+			stay()
+		}
 		switch {
 		case err != nil:
 			return err
-		case status.GaveNotice: // the block after the one that sheds it still has its seat
+		case status.GaveNotice:
 			taken = true
 			r.cfg.Log.Info("The chain has this validator's notice of leaving", "height", now.Height)
 		case status.NoticeHeight == 0:
@@ -65,8 +83,8 @@ func (r *Readiness) giveNotice(ctx context.Context) error {
 			sent, refusal = true, r.noticeSigner(now.Height).GiveNotice(status)
 		}
 		select {
-		case <-committed:
-			if taken {
+		case <-committed: // one block more, so that nobody lacks its vote on the last that needed it
+			if taken && !status.MustStay {
 				return nil
 			}
 		case <-ctx.Done():

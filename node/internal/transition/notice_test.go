@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,6 +30,7 @@ type node struct {
 	status    types.QueryValidatorStatusResponse
 	notices   int
 	takesFrom int64
+	neededTo  int64
 	doubt     error
 	stalled   bool
 	dropping  bool          // no notice reaches a block
@@ -68,6 +70,7 @@ func (n *node) makeBlocks(ctx context.Context) {
 		if n.now.Height++; n.notices > 0 && !n.dropping {
 			n.status = types.QueryValidatorStatusResponse{GaveNotice: true}
 		}
+		n.status.MustStay = n.now.Height < n.neededTo
 		close(n.next)
 		n.next = make(chan struct{})
 		n.mu.Unlock()
@@ -80,7 +83,10 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 		sends bool
 		takes time.Duration
 	}{
-		"until its seat is gone":  {func(*node) {}, true, 2 * time.Second},
+		"the chain needs it":      {func(n *node) { n.neededTo = 25 }, true, 16 * time.Second},
+		"and is never done":       {func(n *node) { n.neededTo = 1000 }, true, stayTime},
+		"and its block is slow":   {func(n *node) { n.status.MustStay, n.now.Overdue, n.neededTo = true, true, 13 }, true, 4 * time.Second},
+		"until the chain has it":  {func(*node) {}, true, 2 * time.Second},
 		"the plan is a block old": {func(n *node) { n.takesFrom = 11 }, true, 3 * time.Second},
 		"no plan, or no seat":     {func(n *node) { n.status.NoticeHeight = 0 }, false, 0},
 		"it is behind":            {func(n *node) { n.now.Standing = tip.Level }, false, 0},
@@ -98,8 +104,9 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 				r := New(Config{
 					Address: key.PubKey().Address(), Key: key, Tip: n, App: n, Executed: n, Mempool: n, Guard: n, Watch: &heartbeat.Watch{}, Log: log.NewNopLogger(),
 				})
+				var stayed atomic.Int64
 				signalled, stop := context.WithCancel(t.Context())
-				running, cancel := r.AfterNotice(signalled)
+				running, cancel := r.AfterNotice(signalled, func() { stayed.Add(1) })
 				defer cancel()
 				go n.makeBlocks(running)
 
@@ -109,6 +116,7 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 				require.Equal(t, c.takes, time.Since(began))
 				synctest.Wait()
 				require.Equal(t, c.sends, n.notices > 0)
+				require.LessOrEqual(t, c.takes-time.Duration(stayed.Load())*time.Second, noticeTime, "the stop would be taken to hang")
 				if n.hung != nil {
 					close(n.hung)
 				}

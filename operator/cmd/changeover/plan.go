@@ -123,7 +123,7 @@ for a plan, the same proposal raises it. The checks go to standard error; with a
 	}
 	flags.Var((*fraction)(&f.Rules.Margin), "margin", "the ready share at which the gate opens without waiting")
 	flags.DurationVar(&f.Rules.Patience, "patience", f.Rules.Patience, "below the margin, how long ready power must reach no new high")
-	flags.DurationVar(&f.Rules.ShedAfter, "shed-after", f.Rules.ShedAfter, "how long a validator that gave no notice may be silent before it is shed")
+	flags.DurationVar(&f.Rules.ShedAfter, "shed-after", f.Rules.ShedAfter, "how long a validator may be silent before it is shed")
 	flags.Var((*fraction)(&f.Rules.ShedCap), "shed-cap", "the most power that may be shed; 0/1 sheds nobody")
 	flags.Var((*coins)(&f.Bonus), "bonus", "shared among those who sign the handoff, out of the community pool")
 	flags.BoolVar(&f.Replace, "replace", false, "cancel the pending plan in the same proposal")

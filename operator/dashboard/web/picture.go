@@ -36,8 +36,7 @@ func ViewOf(p *overview.Picture) View {
 		}
 	}
 	if held := p.Held; held != nil {
-		view.Notices = append(view.Notices, fmt.Sprintf("An update of the set is held, since %s of it is ready. It is applied in %s at the latest.",
-			held.Ready(), overview.Span(max(0, held.Until.Sub(p.BlockTime)))))
+		view.Notices = append(view.Notices, fmt.Sprintf("An update of the set is held, since %s of it is ready. It waits until over two-thirds is.", held.Ready()))
 	}
 	if len(p.Unread) > 0 {
 		view.Notices = append(view.Notices, "Could not be read: "+overview.Some(p.Unread, 2))

@@ -162,11 +162,11 @@ type Rules struct {
 	HeartbeatLife time.Duration `protobuf:"bytes,4,opt,name=heartbeat_life,json=heartbeatLife,proto3,stdduration" json:"heartbeat_life"`
 	// The longest run of absent proposers to open into. Default 4.
 	MaxAbsentProposers int64 `protobuf:"varint,5,opt,name=max_absent_proposers,json=maxAbsentProposers,proto3" json:"max_absent_proposers,omitempty"`
-	// How long a validator that has given no notice may be silent before it is shed. Default 10m.
+	// How long a validator may be silent before it is shed. Default 10m.
 	ShedAfter time.Duration `protobuf:"bytes,6,opt,name=shed_after,json=shedAfter,proto3,stdduration" json:"shed_after"`
 	// The most that may be shed, of the power at approval. Default 1/3; 0/1 sheds nobody.
 	ShedCap Fraction `protobuf:"bytes,7,opt,name=shed_cap,json=shedCap,proto3" json:"shed_cap"`
-	// How long an update that lacks a live quorum waits for each absent validator. Default 1h.
+	// How long an update that lacks a live quorum waits for each absent validator before the alarm is raised. Default 1h.
 	MaxHold time.Duration `protobuf:"bytes,8,opt,name=max_hold,json=maxHold,proto3,stdduration" json:"max_hold"`
 	// How long after the switch a validator that is still syncing is not
 	// reported as down. Default 1h.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -18,6 +19,7 @@ import (
 var (
 	errNewSetNotRunning = errors.New("the new set has not been seen to sign yet")
 	errNoLiveQuorum     = errors.New("no more than two-thirds of its power is known to be live")
+	errHeldTooLong      = errors.New("an update has been held for longer than max_hold, since it would stall the chain")
 	errOtherSet         = types.ErrUnusableSet.Wrap("CometBFT has another set than x/changeover gave it, so any update could halt the chain: " +
 		"the application must return staking's recorded powers, or its incumbent's Current, before it adopts the module, and only the module's updates after")
 )
@@ -43,16 +45,23 @@ func (s situation) follow(view handoff.View, signed handoff.AddressSet) decision
 		return stay
 	}
 	shedding := handoff.Shedding{Offered: s.current.set, Shed: stay.shed, Allowance: s.latest.ShedAllowance}
-	shed := shedding.Next(s.latest.Rules(), handoff.Phase(s.latest.Phase), view)
-	wanted := shedding.Seats(s.latest.Rules(), s.active, shed)
-	if stay.absentees, stay.held = s.reasonToHold(wanted, view, signed); stay.held != nil {
-		return stay
+	seat := func(shed handoff.AddressSet) decision {
+		wanted, held := shedding.Seats(s.latest.Rules(), s.active, shed), stay
+		if held.absentees, held.held = s.reasonToHold(wanted, view, signed); held.held != nil {
+			return held
+		}
+		return decision{source: s.incumbent, set: wanted, shed: shed}
 	}
+	shed := shedding.Next(s.latest.Rules(), s.latest.Progress(), view)
+	d := seat(shed)
 	// Nothing jails dead stakers while others sign, or during their grace. Another source's set must be seated as it is.
-	if rules, holds := s.holdRules(view.Now.Height); holds && s.history.StakedAt(view.Now.Height+updateDelay, s.startedOn) && !slices.Equal(wanted, s.active) {
-		shed = handoff.Shedding{Offered: s.current.set, Shed: shed}.InsteadOfStalling(rules, view, view.Live(signed))
+	if errors.Is(d.held, errHeldTooLong) && s.history.StakedAt(view.Now.Height+updateDelay, s.startedOn) {
+		rules, _ := s.holdRules(view.Now.Height)
+		if instead := seat(handoff.Shedding{Offered: s.current.set, Shed: shed}.InsteadOfStalling(rules, view, view.Live(signed))); instead.held == nil {
+			return instead
+		}
 	}
-	return decision{source: s.incumbent, set: shedding.Seats(s.latest.Rules(), s.active, shed), shed: shed}
+	return d
 }
 
 // given is the set that CometBFT was last given.
@@ -87,11 +96,15 @@ func (s situation) reasonToHold(wanted handoff.Set, view handoff.View, signed ha
 	if s.undated { // nobody has signed yet
 		return types.AbsenteesOf(s.activeSet.Absent), errNoLiveQuorum
 	}
-	absentees := rules.Hold(wanted, view.Live(signed), types.AbsenteesOf(s.activeSet.Absent), view.Now.Time)
-	if len(absentees) > 0 {
+	absentees := handoff.Hold(wanted, view.Live(signed), types.AbsenteesOf(s.activeSet.Absent), view.Now.Time)
+	switch {
+	case len(absentees) == 0:
+		return nil, nil
+	case rules.HeldUntil(wanted, absentees).After(view.Now.Time):
 		return absentees, errNoLiveQuorum
 	}
-	return nil, nil
+	largest := slices.MaxFunc(wanted.Without(view.Live(signed)), func(a, b handoff.Member) int { return cmp.Compare(a.Power, b.Power) })
+	return absentees, fmt.Errorf("%w: the largest validator that is not heard from is %s", errHeldTooLong, consAddress(largest.Address))
 }
 
 // newSetUnseen reports whether a swap's set has yet to be seen signing. The votes on L+1 reach the application in block L+2.
@@ -103,11 +116,12 @@ func newSetUnseen(history types.History, height int64) bool {
 // holdRules says by which rules updates are held, if they are. A chain that has never changed
 // hands follows its staking module as any other does, unless a plan is pending or someone
 // is shed: then validators are leaving, and a small delegation to a dead one could stall it.
+// A hold outlasts its plan, or a cancellation would stall the chain.
 func (s situation) holdRules(height int64) (_ handoff.Rules, holds bool) {
 	if inPower, changedHands := s.history.InPowerAt(height + updateDelay); changedHands {
 		return inPower.Rules(), true
 	}
-	return s.latest.Rules(), s.latest.Phase.Pending() || s.activeSet.ShedPower > 0
+	return s.latest.Rules(), s.latest.Phase.Pending() || s.activeSet.ShedPower > 0 || len(s.activeSet.Absent) > 0
 }
 
 // activate carries a decision out.

@@ -11,14 +11,14 @@ import (
 const alarmInterval = 100
 
 // soundAlarm makes it known that the source in power is lost or silent, or offers
-// no set that can be used. It changes nothing else: the last set is the only one that
+// no set that can be used, or that is running. It changes nothing else: the last set is the only one that
 // can carry the chain to the plan that replaces it.
 func soundAlarm(ctx sdk.Context, d decision, was string) (string, error) {
 	reason, err := d.source.Alarm(ctx)
 	if err != nil {
 		return "", err
 	}
-	if reason == "" && errorsmod.IsOf(d.held, types.ErrUnusableSet, types.ErrNoSetYet) {
+	if reason == "" && errorsmod.IsOf(d.held, types.ErrUnusableSet, types.ErrNoSetYet, errHeldTooLong) {
 		reason = d.held.Error()
 	}
 	if reason != "" && (reason != was || ctx.BlockHeight()%alarmInterval == 0) {

@@ -10,16 +10,17 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// awaited lists the validators from which heartbeats are wanted after a decision: the members of
-// the planned set and of a held update, those who are shed, and candidates. Nobody else may use the chain free of fees.
+// awaited lists the validators from which heartbeats are wanted after a decision: the members of the planned set
+// and of a held update, those who are shed or have given notice, and candidates. Nobody else may use the chain free of fees.
 func (s situation) awaited(d decision) handoff.Set {
+	leaving := d.set.Only(s.notices)
 	switch {
 	case d.swap:
 		return s.planned.candidates.Without(d.set.Addresses())
 	case d.held != nil:
-		return s.current.set.Apply(slices.Concat(s.current.candidates, s.planned.candidates, s.planned.set))
+		return s.current.set.Apply(slices.Concat(leaving, s.current.candidates, s.planned.candidates, s.planned.set))
 	}
-	return s.current.set.Only(d.shed).Apply(slices.Concat(s.current.candidates.Without(d.set.Addresses()), s.planned.candidates, s.planned.set))
+	return s.current.set.Only(d.shed).Apply(slices.Concat(leaving, s.current.candidates.Without(d.set.Addresses()), s.planned.candidates, s.planned.set))
 }
 
 func candidatesOf(ctx sdk.Context, source types.Source) (handoff.Set, error) {
@@ -29,12 +30,12 @@ func candidatesOf(ctx sdk.Context, source types.Source) (handoff.Set, error) {
 	return nil, nil
 }
 
-// leavers lists those whose notice is taken after a decision: the seated, while a plan is pending.
+// leavers lists those whose notice is taken after a decision: the seated that have given none, while a plan is pending.
 func (s situation) leavers(d decision) handoff.Set {
 	if d.swap || !s.latest.Phase.Pending() {
 		return nil
 	}
-	return d.set
+	return d.set.Without(s.notices)
 }
 
 // listKeys stores a set's keys by address. Anyone may send a heartbeat for

@@ -33,8 +33,11 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 		return err
 	}
 	// Even with no plan, since whoever weighs the first one asks who is signing.
-	if err := noteSilences(ctx, k.silences, votersWhere(ctx, absent).Addresses()); err != nil || len(history) == 0 {
+	if err := errors.Join(k.discountHalt(ctx), noteSilences(ctx, k.silences, votersWhere(ctx, absent).Addresses())); err != nil {
 		return err
+	}
+	if len(history) == 0 && len(votersWhere(ctx, absent)) == 0 { // nothing needs the times of blocks
+		return nil
 	}
 
 	latest := history.Latest()

@@ -14,7 +14,7 @@ import (
 func (k *Keeper) leaversKey(ctx sdk.Context, address handoff.Address) (types.PublicKey, error) {
 	key, err := k.leavers.Get(ctx, address[:])
 	if errors.Is(err, collections.ErrNotFound) {
-		err = types.ErrForeignHeartbeat.Wrapf("no notice is taken from %s: it has no seat, or no plan is pending", consAddress(address))
+		err = types.ErrForeignHeartbeat.Wrapf("no notice is taken from %s: it has no seat, has given notice already, or no plan is pending", consAddress(address))
 	}
 	return key, err
 }
@@ -45,7 +45,41 @@ func (k *Keeper) checkNoticeDue(ctx sdk.Context, latest types.Changeover, addres
 	}
 }
 
-// expireNotices keeps that of a validator which is still seated and silent, since the cap or a hold may only have put off its shedding.
+// earlierNotices leaves out those of the block that is running, whose end takes their senders off the list of who may give one.
+func (k *Keeper) earlierNotices(ctx sdk.Context, s situation) (handoff.AddressSet, error) {
+	earlier := handoff.AddressSet{}
+	for _, address := range s.notices.Sorted() {
+		switch fresh, err := k.leavers.Has(ctx, address[:]); {
+		case err != nil:
+			return nil, err
+		case !fresh:
+			earlier[address] = true
+		}
+	}
+	return earlier, nil
+}
+
+// mustStay reports whether the chain would stall if a validator stopped now, but not once its notice had taken effect.
+func (k *Keeper) mustStay(ctx sdk.Context, s situation, address handoff.Address) (bool, error) {
+	next := types.SetOf(nextSigners(s.activeSet))
+	if !s.latest.Phase.Pending() || !next.Has(address) {
+		return false, nil
+	}
+	view, err := k.view(ctx, s)
+	if err != nil {
+		return false, err
+	}
+	view.Leaving[address] = true
+	delete(view.Heartbeats, address)
+	staying := view.Staying(next.Apply(s.active))
+	if next.HasQuorum(staying) && s.active.HasQuorum(staying) {
+		return false, nil
+	}
+	s.undated = false // a query has no votes
+	return s.follow(view, staying).set.HasQuorum(staying), nil
+}
+
+// expireNotices keeps that of a validator which is still seated and silent, since the chain may yet need to shed it.
 func (k *Keeper) expireNotices(ctx sdk.Context, rules handoff.Rules) error {
 	silent := votersWhere(ctx, absent).Addresses()
 	return removeBlockInfos(ctx, k.notices, func(address handoff.Address, named handoff.BlockInfo) bool {

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -121,6 +122,32 @@ func noteSilences(ctx sdk.Context, silences blockInfos, missing handoff.AddressS
 		}
 	}
 	return nil
+}
+
+// discountHalt moves the beginning of every silence on by as long as the chain has just stood still.
+func (k *Keeper) discountHalt(ctx sdk.Context) error {
+	last, err := k.appHashes.Get(ctx, ctx.BlockHeight()-2) // the last block recorded it, with its own time
+	gap := ctx.BlockTime().Sub(last.Block.Time)
+	switch {
+	case errors.Is(err, collections.ErrNotFound):
+		return nil
+	case err != nil || handoff.Halted(gap, 0) == 0:
+		return err
+	}
+	usual, err := k.usualBlockTime(ctx)
+	halted := handoff.Halted(gap, usual)
+	if err != nil || halted == 0 {
+		return err
+	}
+	return errors.Join(postpone(ctx, k.silences, halted), postpone(ctx, k.unheard, halted))
+}
+
+func postpone(ctx sdk.Context, stored blockInfos, by time.Duration) error {
+	all, err := readBlockInfos(ctx, stored)
+	for _, address := range slices.SortedFunc(maps.Keys(all), handoff.Address.Compare) {
+		err = errors.Join(err, stored.Set(ctx, address[:], types.BlockInfo{Height: all[address].Height, Time: all[address].Time.Add(by)}))
+	}
+	return err
 }
 
 // A vote for no block shows a validator to be present, though it did not sign the block.

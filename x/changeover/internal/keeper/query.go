@@ -97,6 +97,9 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 	if s.latest.Phase.Pending() && s.active.Has(address) && !validatorStatus.GaveNotice {
 		validatorStatus.NoticeHeight = max(height, 0)
 	}
+	if validatorStatus.MustStay, err = q.mustStay(ctx, s, address); err != nil {
+		return nil, err
+	}
 	if validatorStatus.Counted, err = q.heartbeats.Has(ctx, address[:]); err != nil {
 		return nil, err
 	}

@@ -16,7 +16,8 @@ type situation struct {
 	latest    types.Changeover
 	startedOn string
 	activeSet types.ActiveSet
-	active    handoff.Set // without early seats
+	active    handoff.Set        // without early seats
+	notices   handoff.AddressSet // whose notice stands
 
 	// undated marks a chain's first block. Its time is the genesis file's, which an export leaves as it was when the
 	// chain first began. A wait that was counted from there would be over at the next block.
@@ -40,6 +41,11 @@ func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
 	if s.startedOn, err = k.startedOn(ctx); err != nil {
 		return s, err
 	}
+	notices, err := readBlockInfos(ctx, k.notices)
+	if err != nil {
+		return s, err
+	}
+	s.notices = handoff.Heartbeats(notices).Ready()
 	s.undated = len(ctx.VoteInfos()) == 0
 	s.latest, s.active = s.history.Latest(), withoutEarly(types.SetOf(s.activeSet.Validators), s.activeSet, s.history.Latest())
 
@@ -68,11 +74,9 @@ func (k *Keeper) view(ctx sdk.Context, s situation) (view handoff.View, err erro
 	if view.Silences, err = readBlockInfos(ctx, k.silences); err != nil {
 		return view, err
 	}
-	notices, err := readBlockInfos(ctx, k.notices)
-	if err != nil {
+	if view.Leaving, err = k.earlierNotices(ctx, s); err != nil {
 		return view, err
 	}
-	view.Leaving = handoff.Heartbeats(notices).Ready()
 	if s.latest.Phase.Pending() {
 		if view.Unheard, err = readBlockInfos(ctx, k.unheard); err != nil {
 			return view, err
