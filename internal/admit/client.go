@@ -12,6 +12,8 @@ import (
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	jsonrpc "github.com/cometbft/cometbft/rpc/jsonrpc/client"
+
+	"example.org/changeover/internal/pace"
 )
 
 // longestCall holds even if the caller has set no deadline.
@@ -25,6 +27,7 @@ var network = &http.Transport{
 }
 
 // Dial returns a client of the server at a URL or a host:port, whose every answer has passed [Answer]. It does no I/O.
+// Its calls are paced, if the server limits them.
 func Dial(address string) (*rpchttp.HTTP, error) {
 	address, client, err := httpClient(address)
 	if err != nil {
@@ -89,13 +92,13 @@ func httpClient(address string) (name string, _ *http.Client, err error) {
 	}
 	inner.Transport.(*http.Transport).IdleConnTimeout = network.IdleConnTimeout
 	inner.Timeout = longestCall
-	return server.String(), &http.Client{Transport: door{inner: inner}}, nil
+	return server.String(), &http.Client{Transport: door{inner, server}}, nil
 }
 
 // door lets in only well-formed answers. Redirections are followed within it, so that the last answer is held to the call's method.
 type door struct {
 	inner  *http.Client
-	server *url.URL // nil for a unix socket
+	server *url.URL
 }
 
 func (d door) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -103,13 +106,9 @@ func (d door) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.server != nil {
-		request = request.Clone(request.Context())
-		request.URL = d.server
-	}
-	response, err := d.inner.Do(request) //nolint:gosec // the operator has named the server
+	response, err := pace.Do(request.Context(), d.server.String(), func() (*http.Response, error) { return d.send(request) })
 	if err != nil {
-		return nil, errors.Unwrap(err) // a url.Error, which quotes the whole address
+		return nil, err
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(response.Body, int64(maxBytes(method))+1))
@@ -122,6 +121,19 @@ func (d door) RoundTrip(request *http.Request) (*http.Response, error) {
 	admitted := *response
 	admitted.Body = io.NopCloser(bytes.NewReader(text))
 	return &admitted, nil
+}
+
+// send leaves the request fit to be sent again.
+func (d door) send(request *http.Request) (response *http.Response, err error) {
+	request = request.Clone(request.Context())
+	if request.Body, err = request.GetBody(); err != nil {
+		return nil, err
+	}
+	if d.server.Scheme != unixScheme {
+		request.URL = d.server
+	}
+	response, err = d.inner.Do(request) //nolint:gosec // the operator has named the server
+	return response, errors.Unwrap(err) // a url.Error, which quotes the whole address
 }
 
 func methodOf(request *http.Request) (string, error) {

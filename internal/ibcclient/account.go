@@ -17,6 +17,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
+	"example.org/changeover/internal/pace"
 	"example.org/changeover/internal/wait"
 )
 
@@ -85,6 +86,7 @@ func (a *Account) SubmitWithGas(ctx context.Context, gas uint64, msgs ...sdk.Msg
 }
 
 func (a *Account) broadcast(ctx context.Context, draft Tx) (_ []byte, sequence uint64, _ error) {
+	ctx = pace.As(ctx, pace.Vital) // all the account's other work waits for it
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err := a.load(ctx); err != nil {

@@ -15,6 +15,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"example.org/changeover/internal/admit"
+	"example.org/changeover/internal/pace"
 	"example.org/changeover/internal/wait"
 )
 
@@ -121,7 +122,7 @@ func (c *Chain) polledHeight(ctx context.Context) (int64, error) {
 	c.poll.asked = time.Now()
 	c.poll.Unlock()
 
-	height, err := c.Height(ctx)
+	height, err := c.Height(pace.As(ctx, pace.Polling))
 	if err != nil {
 		return 0, err
 	}

@@ -11,6 +11,7 @@ import (
 	jsonrpc "github.com/cometbft/cometbft/rpc/jsonrpc/client"
 
 	"example.org/changeover/internal/admit"
+	"example.org/changeover/internal/pace"
 )
 
 const (
@@ -47,16 +48,21 @@ func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Co
 	if chosen {
 		endpoints = c.endpoints[only : only+1]
 	}
-	for _, e := range endpoints {
-		if e.benched() && (isRefusal(failures) || errors.Is(failures, ErrNotIndexed)) {
-			break // a second opinion is not worth the wait
+	for i, e := range endpoints {
+		secondOpinion := isRefusal(failures) || errors.Is(failures, ErrNotIndexed)
+		if secondOpinion && e.benched() {
+			break // it is not worth the wait
 		}
-		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
+		withTimeout := context.WithTimeout
+		if i == len(c.endpoints)-1 && !secondOpinion { // no other is left to ask
+			withTimeout = pace.WithTimeout
+		}
+		attempt, cancel := withTimeout(ctx, attemptTimeout)
 		answer, err := func() (_ T, err error) {
 			defer admit.Recover(&err)
 			return request(attempt, e)
 		}()
-		if attempt.Err() != nil && ctx.Err() == nil {
+		if (attempt.Err() != nil || errors.Is(err, pace.ErrLimited)) && ctx.Err() == nil {
 			e.timedOut.Store(new(time.Now()))
 		}
 		cancel()

@@ -12,14 +12,10 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/knownbug"
 )
 
 func TestWorkOfSeveralCallsGetsThroughAServerThatLimitsItsCallers(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "C62", "429 Too Many Requests") {
-		return
-	}
 	node := ibcclienttest.Start(t, "alder-1")
 	var calls atomic.Int32
 	limited := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

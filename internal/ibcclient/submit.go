@@ -18,6 +18,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
+	"example.org/changeover/internal/pace"
 	"example.org/changeover/internal/wait"
 )
 
@@ -129,7 +130,7 @@ func isLocal(refusal error) bool {
 // await waits for a broadcast transaction to be in a block. It offers the transaction again now and
 // then, which both survives the death of the node that held it and reveals that it was evicted.
 func (c *Chain) await(ctx context.Context, tx []byte, quick shortcut) (*Receipt, error) {
-	ctx, cancel := context.WithTimeout(ctx, inclusionTimeout)
+	ctx, cancel := context.WithTimeout(pace.As(ctx, pace.Polling), inclusionTimeout)
 	defer cancel()
 	hash := cmttypes.Tx(tx).Hash()
 

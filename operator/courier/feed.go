@@ -11,6 +11,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/pace"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/x/changeover/types"
 )
@@ -78,7 +79,7 @@ func (f *feed) doubt(v view) {
 
 func (f *feed) run(ctx context.Context) {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
-		if err := f.poll(ctx); ctx.Err() == nil {
+		if err := f.poll(pace.As(ctx, pace.Polling)); ctx.Err() == nil {
 			f.line.report(riskOf(err))
 		}
 		switch v, _ := f.latest(); {
@@ -150,7 +151,7 @@ func (f *feed) findHandoffs(ctx context.Context, v *view) error {
 			if _, sought := f.missing[height]; sought || len(f.missing) >= mostMissing {
 				continue
 			}
-			if block, err = f.chain.LightBlock(ctx, height); err != nil {
+			if block, err = f.chain.LightBlock(pace.As(ctx, pace.Vital), height); err != nil {
 				f.missing[height] = time.Now()
 				continue
 			}

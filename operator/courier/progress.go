@@ -10,6 +10,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/pace"
 	"example.org/changeover/internal/wait"
 )
 
@@ -50,6 +51,8 @@ func (p *progress) watch(ctx context.Context, line *line) {
 
 // probe has a nil for each endpoint that gave no header.
 func (p *progress) probe(ctx context.Context) []*cmttypes.Header {
+	ctx, cancel := context.WithTimeout(pace.As(ctx, pace.Vital), 2*probeEvery)
+	defer cancel()
 	headers := make([]*cmttypes.Header, len(p.tips))
 	var asking sync.WaitGroup
 	for i := range headers {

@@ -11,6 +11,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/pace"
 	"example.org/changeover/internal/relay"
 	"example.org/changeover/internal/wait"
 )
@@ -56,7 +57,7 @@ func (l *link) run(ctx context.Context) {
 
 func (l *link) keep(ctx context.Context, id string) {
 	k := &clientUpdater{link: l, id: id, line: l.statusBoard.line(l.host.chain.ID(), "client "+id)}
-	l.feed.each(ctx, func(v view) { k.visit(ctx, v) })
+	l.feed.each(ctx, func(v view) { k.visit(pace.As(ctx, pace.Vital), v) })
 	k.line.remove()
 }
 

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/changeover/internal/pace"
 	"example.org/changeover/internal/textfile"
 )
 
@@ -31,7 +32,7 @@ func (authenticated) RoundTrip(request *http.Request) (*http.Response, error) {
 	if host := request.URL.Hostname(); request.URL.Scheme != "https" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
 		return nil, errors.New("only https shows who published it")
 	}
-	return http.DefaultTransport.RoundTrip(request)
+	return pace.Do(request.Context(), request.URL.Host, func() (*http.Response, error) { return http.DefaultTransport.RoundTrip(request) })
 }
 
 func isURL(location string) bool { return strings.Contains(location, "://") }

@@ -10,6 +10,7 @@ import (
 
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/pace"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/remote"
 )
@@ -58,7 +59,7 @@ func (k *Keeper) nextBlock(ctx context.Context, state comet.State) (signed *cmtt
 	if time.Since(state.LastBlockTime) > k.Comet.StateSync.TrustPeriod {
 		return nil, errors.New("the node's state is older than trust_period: remove its data, and give it a new trust_hash")
 	}
-	ctx, enough := context.WithTimeout(ctx, rpcTimeout)
+	ctx, enough := context.WithTimeout(pace.As(ctx, pace.Vital), rpcTimeout)
 	defer enough()
 	height := max(state.LastBlockHeight+1, state.InitialHeight)
 	for _, answer := range remote.AskAll(ctx, k.Servers, func(ctx context.Context, server *remote.Server) (*cmttypes.LightBlock, error) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/pace"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/catchup"
 	"example.org/changeover/node/internal/dial"
@@ -36,7 +37,7 @@ func (t *Tip) Run(ctx context.Context) {
 	helpers.Go(func() { j.Peers.Feed(ctx, view, t.Next, j.Consensus) })
 	for i, server := range j.Servers {
 		dated := server.Dated(t.clock.Expect(strconv.Itoa(i))) // two may have one name
-		helpers.Go(func() { t.askServer(ctx, j, i, dated) })
+		helpers.Go(func() { t.askServer(pace.As(ctx, pace.Polling), j, i, dated) })
 	}
 	go j.dropSilentPeers(ctx)
 	// Block sync looks once a second whether it has caught up. If it always looked

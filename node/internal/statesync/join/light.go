@@ -12,6 +12,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/admit"
+	"example.org/changeover/internal/pace"
 	"example.org/changeover/node/internal/remote"
 )
 
@@ -23,11 +24,11 @@ const (
 	benchTime                = time.Minute
 )
 
-// pace says whether the slower servers are waited for. A forger is always the fastest, since it need not search for a
+// haste says whether the slower servers are waited for. A forger is always the fastest, since it need not search for a
 // handoff. So haste is only for what guides a download, and never for the answer that the node is to start from.
-type pace bool
+type haste bool
 
-const hasty, patient pace = true, false
+const hasty, patient haste = true, false
 
 // lightClient has each server prove its own answer from the trusted block, so one
 // that is down is in no other's way. Those that do prove one must agree.
@@ -69,11 +70,11 @@ type answer struct {
 }
 
 // ask returns at least one answer, in the order of the servers.
-func (l *lightClient) ask(ctx context.Context, pace pace, question func(context.Context, *server) answer) (proven []answer, failures error) {
+func (l *lightClient) ask(ctx context.Context, how haste, question func(context.Context, *server) answer) (proven []answer, failures error) {
 	if err := l.dial(); err != nil {
 		return nil, err
 	}
-	for _, a := range l.gather(ctx, pace, question) {
+	for _, a := range l.gather(ctx, how, question) {
 		if a.err == nil {
 			a.err = l.crossCheck(ctx, a)
 		}
@@ -90,9 +91,9 @@ func (l *lightClient) ask(ctx context.Context, pace pace, question func(context.
 }
 
 // gather asks all the servers at once, and returns when none is at work any more.
-func (l *lightClient) gather(ctx context.Context, pace pace, question func(context.Context, *server) answer) []answer {
+func (l *lightClient) gather(ctx context.Context, how haste, question func(context.Context, *server) answer) []answer {
 	answers, done := make([]answer, len(l.dialled)), make([]chan struct{}, len(l.dialled))
-	asking, stop := context.WithTimeout(ctx, lightTimeout)
+	asking, stop := context.WithTimeout(pace.As(ctx, pace.Vital), lightTimeout)
 	defer stop()
 	succeeded := make(chan bool, len(l.dialled))
 	for i, s := range l.dialled {
@@ -106,7 +107,7 @@ func (l *lightClient) gather(ctx context.Context, pace pace, question func(conte
 		}()
 	}
 	for range l.dialled {
-		if <-succeeded && pace == hasty {
+		if <-succeeded && how == hasty {
 			break
 		}
 	}
