@@ -34,4 +34,22 @@ Stand-ins were filed by sequence alone, and shown whole. The first test had the 
 **What is left.** A delivery by a contract, or from before the window, proves nothing to a joiner. A node that filled its archive from stock servers lacks the deliveries that were then unanswered, and 0.1.0 kept none;
 a later joiner then needs a server with that block. Each case is a gap. A result does not say whether a reply was written at once, so a lying peer can show a true late acknowledgement in its delivery's transaction.
 
-**The marked test** is `TestARelayersSearchForAnOldAcknowledgementDoesNotFail`. The internal test of connectors (connectors/0) has since seen Hermes stop. A fix must also change `TestAnExpiredAcknowledgementFailsOnlyASearchThatReachesIt`, which asks for the error.
+## The error stopped Hermes
+
+**How it showed.** The internal test of connectors, January 2027 (connectors/0), ran it. One acknowledgement had left the window uncleared. Hermes, on a joiner, then refunded no later packet of that channel.
+A packet in flight at an export did the same. Beside a pruned stock node Hermes carries on, since that answers "none", which is [false](bug-N4-partial-searches.md).
+
+**Fix.** There is a third answer. Hermes passes over a transaction that lacks the event which it asked for. So if state commits to the event, `tx_search` counts one stand-in, with no event and a log that says that the node lacks it.
+Hermes next asks `block_search`, which finds nothing, as for any packet in a stand-in. The same holds while a dead server keeps the gap open, which may be for good.
+
+| Design | Why not |
+|---|---|
+| An empty answer, or a setting for one | It is false, and a setting is no fix |
+| Keep acknowledgements until the other chain has cleared them | Nothing here shows when that is. Nor would it help after an export |
+| The stand-in for every search that names the packet | Couriers and other nodes' fillers, also those of 0.2.0, go to another endpoint because of the error |
+| Know Hermes by its `User-Agent` | A proxy may change it, and one query would have two answers |
+| **The stand-in for exactly a sequence, both ports and both channels** | Chosen. It is Hermes's query, and state proves each of its conditions |
+
+**Tests.** `TestARelayersSearchForAnOldAcknowledgementDoesNotFail` failed before. Five assertions in other tests wanted the error for Hermes's query, and now want it for the courier's.
+
+**Cost.** Two queries of state for such a search. The packet itself still needs a node that has its block. By Hermes's source, as many such packets as its `clear_limit` hide the later ones, as beside a stock node.

@@ -19,6 +19,8 @@ type AppState interface {
 	// Commitments visits the commitments to the sends or the acknowledgements of one channel, as
 	// named by like, in pages of at most [PageSize]. A page is the visitor's to change.
 	Commitments(ctx context.Context, like PacketID, visit func(page map[PacketID][]byte) error) error
+	// RouteOf fails unless state commits to the event of a classic packet.
+	RouteOf(ctx context.Context, id PacketID) (Route, error)
 	// Priorities returns the module's record of the proposer priorities at a height, or nil.
 	Priorities(ctx context.Context, height int64) (*types.ProposerPriorities, error)
 	// SentBy lists the sends that a successful transaction and the data of its result name. It may have made others.

@@ -96,12 +96,7 @@ func (app QueriedState) Channels(ctx context.Context) ([]ChannelEnd, error) {
 		var response channeltypes.QueryChannelsResponse
 		err := app.query(ctx, channelService+"Channels", &channeltypes.QueryChannelsRequest{Pagination: page}, &response)
 		for _, channel := range response.Channels {
-			ends = append(ends, ChannelEnd{Port: channel.PortId, ID: channel.ChannelId, Route: Route{
-				CounterpartyPort:    channel.Counterparty.PortId,
-				CounterpartyChannel: channel.Counterparty.ChannelId,
-				Connection:          channel.ConnectionHops[0],
-				Ordered:             channel.Ordering == channeltypes.ORDERED,
-			}})
+			ends = append(ends, ChannelEnd{Port: channel.PortId, ID: channel.ChannelId, Route: routeOf(channel.Counterparty, channel.ConnectionHops, channel.Ordering)})
 		}
 		return response.Pagination, err
 	})
@@ -112,6 +107,29 @@ func (app QueriedState) Channels(ctx context.Context) ([]ChannelEnd, error) {
 	}
 	clients, err := app.v2Clients(ctx)
 	return append(ends, clients...), err
+}
+
+func routeOf(other channeltypes.Counterparty, hops []string, order channeltypes.Order) Route {
+	return Route{CounterpartyPort: other.PortId, CounterpartyChannel: other.ChannelId, Connection: hops[0], Ordered: order == channeltypes.ORDERED}
+}
+
+// RouteOf implements [AppState].
+func (app QueriedState) RouteOf(ctx context.Context, id PacketID) (_ Route, err error) {
+	if id.Acknowledged {
+		request := channeltypes.QueryPacketAcknowledgementRequest{PortId: id.Port, ChannelId: id.Channel, Sequence: id.Sequence}
+		err = app.query(ctx, channelService+"PacketAcknowledgement", &request, &channeltypes.QueryPacketAcknowledgementResponse{})
+	} else {
+		request := channeltypes.QueryPacketCommitmentRequest{PortId: id.Port, ChannelId: id.Channel, Sequence: id.Sequence}
+		err = app.query(ctx, channelService+"PacketCommitment", &request, &channeltypes.QueryPacketCommitmentResponse{})
+	}
+	if err != nil {
+		return Route{}, err
+	}
+	var found channeltypes.QueryChannelResponse
+	if err := app.query(ctx, channelService+"Channel", &channeltypes.QueryChannelRequest{PortId: id.Port, ChannelId: id.Channel}, &found); err != nil {
+		return Route{}, err
+	}
+	return routeOf(found.Channel.Counterparty, found.Channel.ConnectionHops, found.Channel.Ordering), nil
 }
 
 func (app QueriedState) v2Clients(ctx context.Context) (ends []ChannelEnd, _ error) {

@@ -209,6 +209,13 @@ func (app *chainApp) Channels(context.Context) ([]ChannelEnd, error) {
 	return []ChannelEnd{{Port: "transfer", ID: "channel-0", Route: testRoute}, {ID: testV2Packet(false, 1).ID.Channel, Route: testV2Route}}, nil
 }
 
+func (app *chainApp) RouteOf(_ context.Context, id PacketID) (Route, error) {
+	if app.state().commitments[id] == nil {
+		return Route{}, errNotHeld
+	}
+	return testRoute, nil
+}
+
 func (app *chainApp) SentBy(tx, _ []byte) (sends []PacketID) {
 	state := chainState{commitments: map[PacketID][]byte{}}
 	for _, packet := range packetsIn(state.execute(tx, &abci.ResponseFinalizeBlock{}).Events) {

@@ -146,7 +146,7 @@ func TestAnExpiredAcknowledgementFailsOnlyASearchThatReachesIt(t *testing.T) {
 	eventually(t, "expiry", func() bool { return old.archive.Extent().Lowest > at+30 })
 	require.False(t, must(old.archive.store.db.Has(deliveredTable.key(testPacket(true, firstLate).ID.prefix()))), "a delivery goes with its header")
 	joiner := old.snapshot().impatient().start(old).complete()
-	require.ErrorContains(t, joiner.searchError(hermesQuery(expired)), errGivenUp.Error())
+	require.ErrorContains(t, joiner.searchError(namingQuery(expired)), errGivenUp.Error())
 	const acks = "write_acknowledgement.packet_connection='connection-0'"
 	require.ErrorContains(t, joiner.searchError(acks), errByNameOnly.Error())
 	require.NoError(t, joiner.searchError(fmt.Sprint(acks, " AND tx.height>", joiner.indexedAfter)))
@@ -169,7 +169,7 @@ func TestAGapLeavesTheWindowWhenItsAcknowledgementDoes(t *testing.T) {
 	require.NoError(t, joiner.archive.dropHistory([]int64{repliedAt}, map[string]bool{string(joiner.lightBlock(repliedAt).ValidatorsHash): true}))
 	eventually(t, "the gap to leave the window", func() bool { return says(joiner.searchError(acks), errByNameOnly) })
 	require.NoError(t, joiner.searchError(fmt.Sprint(acks, " AND tx.height>", repliedAt)))
-	require.ErrorContains(t, joiner.searchError(hermesQuery(ack)), errGivenUp.Error())
+	require.ErrorContains(t, joiner.searchError(namingQuery(ack)), errGivenUp.Error())
 }
 
 // The heir has it in a stand-in, at a height long after it was written.

@@ -117,7 +117,7 @@ func (s *store) gapReached(lowest int64, like PacketID) (table, error) {
 	return 0, nil
 }
 
-// errGivenUp names the setting, since Hermes clears no later packet of a channel once a search has failed.
+// errGivenUp is known to other nodes' fillers by all its words.
 var errGivenUp = errors.New("this node lacks a packet event that the search may match, from a block that it cannot search: " +
 	"ask a node that has the old blocks, search later heights, or have the relayer pass over it (Hermes: excluded_sequences)")
 

@@ -92,6 +92,12 @@ func requireToBeThoseOfIBC(t *testing.T, chain *ibctesting.TestChain, events []a
 	for _, packet := range packets {
 		require.Equal(t, commitments[packet.ID], packet.commitment())
 		require.Equal(t, []ChannelEnd{{packet.ID.Port, packet.ID.Channel, packet.Route}}, must(ledger.Channels(t.Context())))
+		if never := packet.ID; !never.isV2() {
+			require.Equal(t, packet.Route, must(ledger.RouteOf(t.Context(), packet.ID)))
+			never.Sequence += 1000
+			_, err := ledger.RouteOf(t.Context(), never)
+			require.Error(t, err)
+		}
 		rebuilt := packet.event()
 		require.True(t, slices.ContainsFunc(events, func(event abci.Event) bool {
 			attributes := slices.DeleteFunc(slices.Clone(event.Attributes), func(a abci.EventAttribute) bool { return a.Key == "msg_index" })

@@ -24,19 +24,6 @@ func TestAJoinersArchiveIsCompletedAfterTheUnbondingPeriodIsLengthened(t *testin
 	require.Eventually(t, joiner.archive.Complete, 10*time.Second, 5*time.Millisecond, "it waits for headers that every node has dropped")
 }
 
-// Nobody has carried the acknowledgement back. Hermes ends a round of clearing at the first search that fails.
-func TestARelayersSearchForAnOldAcknowledgementDoesNotFail(t *testing.T) {
-	if knownbug.Open(t, "N1", "this node lacks a packet event") {
-		return
-	}
-	old, uncleared := newChain(t, 500*time.Millisecond).start(), testPacket(true, 1)
-	at := old.submit(deliveryTx(uncleared))
-	eventually(t, "expiry", func() bool { return old.archive.Extent().Lowest > at+30 })
-	old.prune()
-	joiner := old.snapshot().impatient().start(old).complete()
-	require.NoError(t, joiner.searchError(hermesQuery(uncleared)))
-}
-
 // The chain's state has no priorities, as after an adoption. The joiner is left as servers that all lie would leave it.
 func TestAJoinerServesNoPrioritiesThatItWasOnlyTold(t *testing.T) {
 	if knownbug.Open(t, "J18", "it serves a false priority") {

@@ -178,15 +178,20 @@ func (s packetSearch) holdsTheOne() (bool, error) {
 
 // archived returns the matches, oldest first. It leaves out the blocks that are not vouched for. An unplaced packet is from none of them.
 func (s packetSearch) archived(ctx context.Context) ([]place, error) {
-	last := int64(txindex.Unbounded)
-	if vouched := s.archive.config.Vouched; vouched != nil {
-		last = vouched()
-	}
+	last := s.archive.vouched()
 	found, err := s.archive.store.search(ctx, s.plan, s.like, s.inTxs)
 	maps.DeleteFunc(found, func(at place, _ bool) bool { return at.height > last && !at.isUnplaced() })
 	return slices.SortedFunc(maps.Keys(found), func(a, b place) int {
 		return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(a.index, b.index))
 	}), err
+}
+
+// vouched is the last block whose results may be served.
+func (a *Archive) vouched() int64 {
+	if a.config.Vouched == nil {
+		return txindex.Unbounded
+	}
+	return a.config.Vouched()
 }
 
 // deepSearcher is the node's, with the archive behind it.
@@ -197,12 +202,20 @@ type deepSearcher struct {
 }
 
 func (x deepSearcher) SearchTxs(ctx context.Context, p txindex.Plan, paging txindex.Paging) (txindex.Found[*abci.TxResult], error) {
-	return deepen(ctx, packetSearch{archive: x.archive, plan: p, inTxs: true}, paging, x.index.SearchTxs, func(at place) (*abci.TxResult, error) { return x.resultAt(at, p) })
+	found, err := deepen(ctx, packetSearch{archive: x.archive, plan: p, inTxs: true}, paging, x.index.SearchTxs, func(at place) (*abci.TxResult, error) { return x.resultAt(at, p) })
+	if x.archive.isAbsent(ctx, p, err) {
+		return txindex.PageOf([]place{{min(x.archive.Extent().Executed, x.archive.vouched()), firstUnplaced}}, paging, absentAt)
+	}
+	return found, err
 }
 
 // SearchBlocks finds the packets that a block sent outside its transactions.
 func (x deepSearcher) SearchBlocks(ctx context.Context, p txindex.Plan, paging txindex.Paging) (txindex.Found[int64], error) {
-	return deepen(ctx, packetSearch{archive: x.archive, plan: p}, paging, x.index.SearchBlocks, func(at place) (int64, error) { return at.height, nil })
+	found, err := deepen(ctx, packetSearch{archive: x.archive, plan: p}, paging, x.index.SearchBlocks, func(at place) (int64, error) { return at.height, nil })
+	if x.archive.isAbsent(ctx, p, err) { // like any packet in a stand-in, it is counted among the transactions
+		return txindex.Found[int64]{}, nil
+	}
+	return found, err
 }
 
 // resultAt prefers the index's result, which has the transaction's other events too.
