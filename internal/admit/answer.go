@@ -28,6 +28,9 @@ const (
 	maxTxResults = 1 << 19
 )
 
+// EvidenceRoute is where a node of ours gives the evidence of a block that it may have pruned.
+const EvidenceRoute = "changeover_evidence"
+
 // rule is what is asked of the answers to one method.
 type rule struct {
 	maxBytes int
@@ -40,6 +43,7 @@ var rules = map[string]rule{
 	"blockchain":       {256 << 10, as(blockMetas)},
 	"validators":       {1 << 20, as(validators)},
 	"block":            {anyAnswerBytes, as(block)},
+	EvidenceRoute:      {anyAnswerBytes, as(evidence)},
 	"consensus_params": {64 << 10, as(func(r *coretypes.ResultConsensusParams) error { return r.ConsensusParams.ValidateBasic() })},
 	"status":           {64 << 10, as(anything[coretypes.ResultStatus])},
 	"net_info":         {16 << 20, as(anything[coretypes.ResultNetInfo])},
@@ -183,6 +187,17 @@ func block(r *coretypes.ResultBlock) error {
 	}
 	_, err = cmttypes.BlockFromProto(encoded)
 	return errors.Join(err, header(&r.Block.Header))
+}
+
+func evidence(r *cmttypes.EvidenceData) error {
+	encoded, err := r.ToProto()
+	if err != nil {
+		return err
+	}
+	if _, err := encoded.Marshal(); err != nil {
+		return err
+	}
+	return new(cmttypes.EvidenceData).FromProto(encoded)
 }
 
 func validators(r *coretypes.ResultValidators) error {

@@ -2,10 +2,13 @@ package ibcclient
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/admit"
 )
 
 // MetasAtOnce is the most heights that [Chain.BlockMetas] can be asked about. It is CometBFT's limit.
@@ -31,5 +34,20 @@ func (c *Chain) TxsAt(ctx context.Context, height int64) (cmttypes.Txs, error) {
 			return nil, err
 		}
 		return result.Block.Txs, nil
+	})
+}
+
+// EvidenceAt returns a block's evidence, on an endpoint's word. A node of ours has it even if it lacks the block.
+func (c *Chain) EvidenceAt(ctx context.Context, height int64) (cmttypes.EvidenceList, error) {
+	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (cmttypes.EvidenceList, error) {
+		result, noBlock := e.rpc.Block(ctx, &height)
+		if noBlock == nil {
+			return result.Block.Evidence.Evidence, nil
+		}
+		var archived cmttypes.EvidenceData
+		if _, err := e.plain.Call(ctx, admit.EvidenceRoute, map[string]any{"height": height}, &archived); err != nil {
+			return nil, errors.Join(noBlock, err)
+		}
+		return archived.Evidence, nil
 	})
 }

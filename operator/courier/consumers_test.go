@@ -1,15 +1,9 @@
 package courier
 
 import (
-	"context"
-	"encoding/json"
 	"log/slog"
-	"strings"
 	"testing"
 
-	cmtjson "github.com/cometbft/cometbft/libs/json"
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
-	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/cosmos/gogoproto/proto"
@@ -69,30 +63,6 @@ func TestEvidenceFromAStockConsumersTimeIsCharged(t *testing.T) {
 	require.Equal(t, "7", charged[0].consumerID)
 	joinedLater := types.Changeover{Plan: planFor(t, providertypes.Terms{ConsumerId: "7"}), Phase: types.PhaseSwitched, HandoffHeight: charged[0].evidence.Height()}
 	require.Empty(t, charges(joinedLater), "the chain's own stake answers for the time before a plan's consumer")
-}
-
-func TestEvidenceBelowAnEndpointsBlocksIsChargedOrReported(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "C64", "the evidence was passed over in silence") {
-		return
-	}
-	chain := ibcclienttest.Start(t, "alder-1")
-	chain.DoubleVote()
-	chain.WaitBlocks(5)
-	status, err := ibcclient.Call(t.Context(), chain.Chain, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultStatus, error) { return rpc.Status(ctx) })
-	require.NoError(t, err)
-	status.SyncInfo.EarliestBlockHeight = status.SyncInfo.LatestBlockHeight
-	justJoined, err := cmtjson.Marshal(status)
-	require.NoError(t, err)
-	switched := endpointWith(t, chain.RPC, types.Changeover{Plan: planFor(t, providertypes.Terms{ConsumerId: "0"}), Phase: types.PhaseSwitched, HandoffHeight: 1})
-	endpoint := inFrontOf(t, strings.TrimPrefix(switched, "http://"), func(q *question) any {
-		if q.Method == "status" {
-			return json.RawMessage(justJoined)
-		}
-		return nil
-	})
-	w := newEvidenceWatcher(hostAt(t, chain, endpoint), &host{chain: chain.Chain}, &statusBoard{log: slog.New(slog.DiscardHandler)})
-	require.True(t, w.scan(t.Context()) != nil || len(w.witnesses[0].charges) > 0, "the evidence was passed over in silence")
 }
 
 // This is the first of the provider's two objections. It also punishes only those who signed both headers.

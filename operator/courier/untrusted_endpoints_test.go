@@ -220,7 +220,7 @@ func TestEvidenceThatNamesAnImpossibleChainCausesNoPanic(t *testing.T) {
 	forged.ChainID = "larkspur-99999999999999999999"
 	forged.Commit.BlockID = blockID(forged.Hash())
 	evidence := cmttypes.EvidenceList{&cmttypes.LightClientAttackEvidence{ConflictingBlock: forged, CommonHeight: 5, TotalVotingPower: 2, Timestamp: timeOf(5)}}
-	if checkEvidence(blockWith(evidence...), evidence.Hash()) != nil {
+	if checkEvidence(evidence, evidence.Hash()) != nil {
 		return
 	}
 	require.NotPanics(t, func() { _, _ = ibcclient.Hop{From: set.trustedAt(4, oneThird).trust, To: forged}.Header() }) // as infraction.attack does

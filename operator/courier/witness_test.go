@@ -20,21 +20,17 @@ func sampleEvidence(t testing.TB) cmttypes.EvidenceList {
 	return cmttypes.EvidenceList{double, attack}
 }
 
-func blockWith(evidence ...cmttypes.Evidence) *cmttypes.Block {
-	return &cmttypes.Block{Evidence: cmttypes.EvidenceData{Evidence: evidence}}
-}
-
 func TestCheckEvidence(t *testing.T) {
 	evidence := sampleEvidence(t)
-	require.NoError(t, checkEvidence(blockWith(evidence...), evidence.Hash()))
+	require.NoError(t, checkEvidence(evidence, evidence.Hash()))
 
-	for name, block := range map[string]*cmttypes.Block{
-		"no block":      nil,
-		"some withheld": blockWith(evidence[0]),
-		"a null":        blockWith(nil),
-		"no header":     blockWith(&cmttypes.LightClientAttackEvidence{ConflictingBlock: &cmttypes.LightBlock{}}),
+	for name, list := range map[string]cmttypes.EvidenceList{
+		"none":          nil,
+		"some withheld": {evidence[0]},
+		"a null":        {nil},
+		"no header":     {&cmttypes.LightClientAttackEvidence{ConflictingBlock: &cmttypes.LightBlock{}}},
 	} {
-		require.Error(t, checkEvidence(block, evidence.Hash()), name)
+		require.Error(t, checkEvidence(list, evidence.Hash()), name)
 	}
 }
 
@@ -47,7 +43,7 @@ func FuzzEvidence(f *testing.F) {
 
 	f.Fuzz(func(_ *testing.T, text, hash []byte) {
 		var list cmttypes.EvidenceList
-		if cmtjson.Unmarshal(text, &list) != nil || checkEvidence(blockWith(list...), hash) != nil {
+		if cmtjson.Unmarshal(text, &list) != nil || checkEvidence(list, hash) != nil {
 			return
 		}
 		for _, evidence := range list {

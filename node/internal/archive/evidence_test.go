@@ -8,6 +8,8 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmt "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/admit"
 )
 
 func (n *testNode) precommit(height int64, hash []byte) *cmt.Vote {
@@ -70,6 +72,25 @@ func TestAJoinerJudgesEvidenceFromBeforeItJoined(t *testing.T) {
 	}
 	report(joiner, afterTheHandoff...)
 	joiner.awaitPunishments(6)
+}
+
+func TestAJoinerServesEvidenceFromBeforeItJoined(t *testing.T) {
+	old := newChain(t, time.Hour).start()
+	old.reach(12)
+	require.NoError(t, old.EvidencePool().AddEvidence(old.doubleSign(2)))
+	require.NoError(t, old.EvidencePool().AddEvidence(old.attackLightClients(3)))
+	old.awaitPunishments(2)
+	last := old.height() + 1
+	old.reach(last + 5)
+	joiner := old.snapshot().start(old).complete()
+	client, pieces := must(admit.DialPlain(joiner.rpc.Remote())), 0
+	for height := int64(1); height <= last; height++ {
+		var served cmt.EvidenceData
+		must(client.Call(t.Context(), admit.EvidenceRoute, map[string]any{"height": height}, &served))
+		require.EqualValues(t, joiner.lightBlock(height).EvidenceHash, served.Hash())
+		pieces += len(served.Evidence)
+	}
+	require.Equal(t, 2, pieces)
 }
 
 func TestAJoinerGetsPastEvidenceInItsVeryFirstBlock(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmt "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/results"
 	"example.org/changeover/node/internal/txindex"
@@ -32,6 +33,7 @@ func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment, inde
 	routes["block_results"] = rpcserver.NewRPCFunc(h.quickBlockResults, "height", rpcserver.Cacheable("height"))
 	routes["tx_search"] = rpcserver.NewRPCFunc(h.quickTxSearch, "query,prove,page,per_page,order_by")
 	routes["block_search"] = rpcserver.NewRPCFunc(searches.BlockSearch, "query,page,per_page,order_by")
+	routes[admit.EvidenceRoute] = rpcserver.NewRPCFunc(h.evidence, "height", rpcserver.Cacheable())
 	return h.txSearch
 }
 
@@ -75,6 +77,16 @@ func (h handlers) header(_ *rpctypes.Context, height *int64) (*coretypes.ResultH
 	return orPruned(h, height, h.stock.Header, func(b *lightBlock) *coretypes.ResultHeader {
 		return &coretypes.ResultHeader{Header: b.header}
 	})
+}
+
+// evidence outlasts its block, since a provider punishes only for what is brought to it.
+func (h handlers) evidence(_ *rpctypes.Context, height int64) (*cmt.EvidenceData, error) {
+	block, err := h.archive.store.lightBlock(height)
+	if err != nil {
+		return nil, fmt.Errorf("height %d is not available: %w", height, err)
+	}
+	evidence := new(cmt.EvidenceData)
+	return evidence, evidence.FromProto(&block.evidence)
 }
 
 func (h handlers) quickBlockResults(ctx *rpctypes.Context, height *int64) (*results.Block, error) {
