@@ -14,6 +14,9 @@ var errAddress = errors.New("the address is neither a host:port, nor a URL that 
 // errFragment is for the one part of a URL that no server is sent.
 var errFragment = errors.New("the address has a #, which would end it: if that is part of a key or password, write it as %23")
 
+// errAt is for a password with a slash, whose start would be taken for a port, and its user for the host.
+var errAt = errors.New("the address has an @ after a / or a ?: in a user or password write those as %2F and %3F, and elsewhere write @ as %40")
+
 // parse reads a server's address. The scheme tcp is CometBFT's word for http.
 func parse(address string) (*url.URL, error) {
 	if address = strings.TrimSpace(address); !strings.Contains(address, "://") {
@@ -21,6 +24,9 @@ func parse(address string) (*url.URL, error) {
 	}
 	if _, lost, _ := strings.Cut(address, "#"); lost != "" {
 		return nil, errFragment
+	}
+	if scheme, rest, _ := strings.Cut(address, "://"); scheme != unixScheme && strings.ContainsAny(rest[:strings.LastIndex(rest, "@")+1], "/?") {
+		return nil, errAt
 	}
 	server, err := url.Parse(address)
 	if err != nil {
@@ -40,7 +46,7 @@ func parse(address string) (*url.URL, error) {
 	return server, nil
 }
 
-// Name is all of an address that may be shown: its scheme, host and port. Hosted servers take a key in any of the rest.
+// Name is all of an address that may be shown: its scheme, port and host, without any long subdomain. Hosted servers take a key in any of the rest.
 func Name(address string) string {
 	server, err := parse(address)
 	switch {
@@ -49,8 +55,17 @@ func Name(address string) string {
 	case server.Scheme == unixScheme:
 		return server.String()
 	case !strings.Contains(address, "://"):
-		return server.Host
+		return shownHost(server.Host)
 	}
 	scheme, _, _ := strings.Cut(strings.TrimSpace(address), "://")
-	return scheme + "://" + server.Host
+	return scheme + "://" + shownHost(server.Host)
+}
+
+// Hostname is for reaching a server's machine, and not for showing. It is empty if the address has none.
+func Hostname(address string) string {
+	server, err := parse(address)
+	if err != nil {
+		return ""
+	}
+	return server.Hostname()
 }

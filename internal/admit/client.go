@@ -84,7 +84,7 @@ func httpClient(address string) (name string, _ *http.Client, err error) {
 		return "", nil, err
 	}
 	if server.Scheme != unixScheme {
-		return server.Scheme + "://" + server.Host, &http.Client{Transport: door{&http.Client{Transport: network, Timeout: longestCall}, server}}, nil
+		return server.Scheme + "://" + shownHost(server.Host), &http.Client{Transport: door{&http.Client{Transport: network, Timeout: longestCall}, server, censorOf(server)}}, nil
 	}
 	inner, err := jsonrpc.DefaultHTTPClient(server.String())
 	if err != nil {
@@ -92,16 +92,25 @@ func httpClient(address string) (name string, _ *http.Client, err error) {
 	}
 	inner.Transport.(*http.Transport).IdleConnTimeout = network.IdleConnTimeout
 	inner.Timeout = longestCall
-	return server.String(), &http.Client{Transport: door{inner, server}}, nil
+	return server.String(), &http.Client{Transport: door{inner, server, censorOf(server)}}, nil
 }
 
 // door lets in only well-formed answers. Redirections are followed within it, so that the last answer is held to the call's method.
 type door struct {
 	inner  *http.Client
 	server *url.URL
+	censor censor
 }
 
 func (d door) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := d.ask(request)
+	if err != nil {
+		return nil, censoredError{d.censor.Replace(err.Error()), err}
+	}
+	return response, nil
+}
+
+func (d door) ask(request *http.Request) (*http.Response, error) {
 	method, err := methodOf(request)
 	if err != nil {
 		return nil, err
@@ -118,7 +127,11 @@ func (d door) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the answer to %s (%s): %w", method, response.Status, err)
 	}
+	if text, err = d.censor.answer(text); err != nil {
+		return nil, err
+	}
 	admitted := *response
+	admitted.Status = d.censor.Replace(response.Status)
 	admitted.Body = io.NopCloser(bytes.NewReader(text))
 	return &admitted, nil
 }

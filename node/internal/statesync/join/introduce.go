@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -174,8 +173,8 @@ func FindPeers(ctx context.Context, servers []string) (own, peers []string, _ er
 	var asking sync.WaitGroup
 	for i := range servers {
 		asking.Go(func() {
-			failures[i] = firstToAnswer(ctx, servers[i:i+1], serverTimeout, func(ctx context.Context, rpc *rpchttp.HTTP, _ string) (err error) {
-				owns[i], theirs[i], err = peersOf(ctx, rpc)
+			failures[i] = firstToAnswer(ctx, servers[i:i+1], serverTimeout, func(ctx context.Context, rpc *rpchttp.HTTP, server string) (err error) {
+				owns[i], theirs[i], err = peersOf(ctx, rpc, admit.Hostname(server))
 				return err
 			})
 		})
@@ -188,13 +187,12 @@ func FindPeers(ctx context.Context, servers []string) (own, peers []string, _ er
 	return own, slices.DeleteFunc(distinct(slices.Concat(theirs...)), func(peer string) bool { return slices.Contains(own, peer) }), nil
 }
 
-func peersOf(ctx context.Context, rpc *rpchttp.HTTP) (own, peers []string, _ error) {
+func peersOf(ctx context.Context, rpc *rpchttp.HTTP, host string) (own, peers []string, _ error) {
 	status, err := rpc.Status(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	address, _ := url.Parse(rpc.Remote()) // it has been parsed before
-	own = appendPeer(nil, status.NodeInfo, address.Hostname())
+	own = appendPeer(nil, status.NodeInfo, host)
 	if network, err := rpc.NetInfo(ctx); err == nil {
 		for _, i := range rand.Perm(len(network.Peers))[:min(len(network.Peers), introductions)] {
 			peers = appendPeer(peers, network.Peers[i].NodeInfo, network.Peers[i].RemoteIP)
