@@ -51,7 +51,7 @@ func run(options node.Options) error {
 		Use: "evmchaind", SilenceUsage: true, SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return loadConfig(cmd, clientCtx) },
 	}
-	root.AddCommand(genutilcli.InitCmd(a.basics, defaultHome), genutilcli.Commands(a.TxConfig, a.basics, defaultHome), evmclient.KeyCommands(defaultHome, true))
+	root.AddCommand(genutilcli.InitCmd(a.basics, defaultHome), genutilcli.Commands(a.TxConfig, node.WithVouchers(a.basics), defaultHome), evmclient.KeyCommands(defaultHome, true))
 	// For changeover: these take the place of cosmos/evm's server.AddCommands.
 	node.AddCommands(root, defaultHome, newApp, nil, options)
 	if err := a.autoCLI(clientCtx).EnhanceRootCommand(root); err != nil {

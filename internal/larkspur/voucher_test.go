@@ -3,17 +3,27 @@ package larkspur_test
 import (
 	"testing"
 
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/node"
 )
 
 func TestTheExportOfAChainThatHoldsAVoucherIsValid(t *testing.T) {
-	if knownbug.Open(t, "S14", "first denomination unit") {
-		return
-	}
 	c := newChain(t)
 	c.TransferKeeper.SetDenomMetadata(c.ctx(), transfertypes.NewDenom("uatom", transfertypes.NewHop(transfertypes.PortID, "channel-0"))) // as when one arrives
-	require.NoError(t, c.BankKeeper.ExportGenesis(c.ctx()).Validate())
+	bank := c.BankKeeper.ExportGenesis(c.ctx())
+	validate := func() error {
+		encoding, genesis := larkspur.Encoding(), larkspur.DefaultGenesis()
+		genesis[banktypes.ModuleName] = encoding.Codec.MustMarshalJSON(bank)
+		return node.WithVouchers(larkspur.Plain.Basics()).ValidateGenesis(encoding.Codec, encoding.TxConfig, genesis)
+	}
+	require.NoError(t, validate())
+
+	bank.DenomMetadata = append(bank.DenomMetadata, banktypes.Metadata{
+		Name: "Other", Symbol: "OTHER", Base: "ibc/00", Display: "other", DenomUnits: []*banktypes.DenomUnit{{Denom: "other"}},
+	})
+	require.ErrorContains(t, validate(), "first denomination unit", "all else is checked as before")
 }

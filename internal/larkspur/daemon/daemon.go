@@ -83,7 +83,7 @@ func CommandOf(chain *larkspur.Variant, options node.Options) *cobra.Command {
 	initHome.PostRun = func(cmd *cobra.Command, _ []string) { node.SyncConfig(client.GetClientContextFromCmd(cmd).HomeDir) }
 	root.AddCommand(
 		initHome,
-		genutilcli.Commands(encoding.TxConfig, chain.Basics(), home),
+		genutilcli.Commands(encoding.TxConfig, node.WithVouchers(chain.Basics()), home),
 		keys.Commands(),
 		debug.Cmd(),
 		snapshot.Cmd(node.WithStore(Creator(chain))),
