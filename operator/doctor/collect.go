@@ -20,6 +20,7 @@ import (
 	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/courier"
 	"example.org/changeover/operator/dashboard/gather"
@@ -37,7 +38,8 @@ type Target struct {
 }
 
 // Collect reads the facts.
-func Collect(ctx context.Context, p Target) (*Facts, error) {
+func Collect(ctx context.Context, p Target) (_ *Facts, err error) {
+	defer admit.Recover(&err)
 	gatherer := gather.New(p.Network)
 	picture, err := gatherer.Take(ctx)
 	if err != nil {
@@ -101,6 +103,9 @@ func (f *Facts) readChain(ctx context.Context, network gather.Network) error {
 			return err
 		}
 		f.Gov = *cmp.Or(answer.GetParams(), &gov.Params{})
+		if !areCoins(f.Gov.MinDeposit) || !areCoins(f.Gov.ExpeditedMinDeposit) {
+			return gather.Garbled("the least deposit")
+		}
 	}
 	f.Governance, err = network.Governance(ctx)
 	return err
@@ -110,6 +115,9 @@ func (f *Facts) readChain(ctx context.Context, network gather.Network) error {
 func communityPool(ctx context.Context, chain grpc.ClientConn) (sdk.Coins, error) {
 	own, ownErr := distributiontypes.NewQueryClient(chain).CommunityPool(ctx, &distributiontypes.QueryCommunityPoolRequest{})
 	if ownErr == nil {
+		if slices.ContainsFunc(own.Pool, func(c sdk.DecCoin) bool { return c.Amount.IsNil() || !c.IsValid() }) {
+			return nil, gather.Garbled("the community pool")
+		}
 		whole, _ := own.Pool.TruncateDecimal()
 		return whole, nil
 	}
@@ -117,8 +125,13 @@ func communityPool(ctx context.Context, chain grpc.ClientConn) (sdk.Coins, error
 	if err != nil {
 		return nil, ownErr
 	}
+	if !areCoins(external.Pool) {
+		return nil, gather.Garbled("the community pool")
+	}
 	return external.Pool, nil
 }
+
+func areCoins(coins sdk.Coins) bool { return !coins.IsAnyNil() && coins.IsValid() }
 
 // isSpent reports whether the chain would refuse a new plan for a consumer, because that has had its one channel.
 func isSpent(known *providertypes.QueryConsumerRecordResponse, planned *overview.ProviderTerms) bool {

@@ -76,6 +76,9 @@ func (f *Facts) readStake(ctx context.Context, chain *ibcclient.Chain) error {
 	if err != nil {
 		return err
 	}
+	if !supply.Amount.IsValid() {
+		return gather.Garbled("the supply")
+	}
 	distribution, err := distributiontypes.NewQueryClient(chain).Params(ctx, &distributiontypes.QueryParamsRequest{})
 	if err != nil {
 		return err
@@ -108,6 +111,9 @@ func (o *Own) readMint(ctx context.Context, chain *ibcclient.Chain) error {
 	answer, err := minttypes.NewQueryClient(chain).AnnualProvisions(ctx, &minttypes.QueryAnnualProvisionsRequest{})
 	if errors.Is(err, sdkerrors.ErrUnknownRequest) { // the chain has no x/mint
 		return nil
+	}
+	if err == nil && answer.AnnualProvisions.IsNil() {
+		return gather.Garbled("what is minted")
 	}
 	o.Mints = err == nil && answer.AnnualProvisions.IsPositive()
 	return err

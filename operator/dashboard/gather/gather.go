@@ -11,6 +11,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/x/changeover/types"
@@ -69,7 +70,8 @@ func (g *Gatherer) Take(ctx context.Context) (*overview.Picture, error) {
 }
 
 // Glance leaves out links and nodes, and so mostly costs two questions.
-func (g *Gatherer) Glance(ctx context.Context) (*overview.Picture, error) {
+func (g *Gatherer) Glance(ctx context.Context) (_ *overview.Picture, err error) {
+	defer admit.Recover(&err)
 	status, err := types.NewQueryClient(g.Chain).Status(ctx, &types.QueryStatusRequest{})
 	if err != nil {
 		return nil, g.explain(err)

@@ -58,6 +58,9 @@ func Dial(ctx context.Context, endpoints ...string) (*ibcclient.Chain, error) {
 	return ibcclient.Dial(id, endpoints...)
 }
 
+// Garbled is for an answer in which an amount or a coin is missing or impossible. The SDK's arithmetic would panic on it.
+func Garbled(what string) error { return fmt.Errorf("the endpoint's answer garbles %s", what) }
+
 // Brief is an error's text on one short line, without the layers around a failure to connect.
 func Brief(err error) string {
 	const longest = 160

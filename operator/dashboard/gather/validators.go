@@ -90,6 +90,9 @@ func Stakers(ctx context.Context, chain *ibcclient.Chain) (stakers []Staker, _ e
 	registry := codectypes.NewInterfaceRegistry()
 	cryptocodec.RegisterInterfaces(registry)
 	for _, v := range all {
+		if v.Tokens.IsNil() || v.Tokens.IsNegative() {
+			return nil, Garbled("a validator's stake")
+		}
 		if v.UnpackInterfaces(codec.NewProtoCodec(registry)) != nil {
 			continue
 		}
