@@ -50,6 +50,6 @@ Hermes next asks `block_search`, which finds nothing, as for any packet in a sta
 | Know Hermes by its `User-Agent` | A proxy may change it, and one query would have two answers |
 | **The stand-in for exactly a sequence, both ports and both channels** | Chosen. It is Hermes's query, and state proves each of its conditions |
 
-**Tests.** `TestARelayersSearchForAnOldAcknowledgementDoesNotFail` failed before. Five assertions in other tests wanted the error for Hermes's query, and now want it for the courier's.
+**Tests.** `TestARelayersSearchForAnOldAcknowledgementDoesNotFail` failed before. Six assertions in other tests wanted the error for Hermes's query, and now want it for the courier's.
 
 **Cost.** Two queries of state for such a search. The packet itself still needs a node that has its block. By Hermes's source, as many such packets as its `clear_limit` hide the later ones, as beside a stock node.

@@ -124,7 +124,7 @@ func TestASearchThatReachesWhatWasGivenUpFailsUntilThatIsFound(t *testing.T) {
 	joiner := old.snapshot().impatient().start(old).complete()
 
 	const acks = "write_acknowledgement.packet_connection='connection-0'"
-	for _, query := range []string{hermesQuery(lost), acks} {
+	for _, query := range []string{namingQuery(lost), acks} {
 		require.ErrorContains(t, joiner.searchError(query), errGivenUp.Error(), query)
 		_, err := joiner.rpc.BlockSearch(t.Context(), query, nil, nil, "")
 		require.ErrorContains(t, err, errGivenUp.Error(), query)
