@@ -58,6 +58,7 @@ type Chain struct {
 
 	t        testing.TB
 	swapper  *swapper
+	timers *cmtcfg.ConsensusConfig
 	endBlock chan func(sdk.Context)
 	nextKey  atomic.Int32
 }
@@ -91,8 +92,9 @@ func start(t testing.TB, chainID string, by time.Duration, indexer string) *Chai
 	require.NoError(t, c.App.LoadLatestVersion())
 	c.swapper = newSwapper(server.NewCometABCIWrapper(c.App), by)
 
-	genesis := c.genesis(chainID)
-	running, err := node.NewNode(c.config(indexer), c.swapper, &p2p.NodeKey{PrivKey: ed25519.GenPrivKey()},
+	genesis, config := c.genesis(chainID), c.config(indexer)
+	c.timers = config.Consensus
+	running, err := node.NewNode(config, c.swapper, &p2p.NodeKey{PrivKey: ed25519.GenPrivKey()},
 		proxy.NewLocalClientCreator(c.swapper), func() (*cmttypes.GenesisDoc, error) { return genesis, nil },
 		cmtcfg.DefaultDBProvider, node.DefaultMetricsProvider(cmtcfg.DefaultInstrumentationConfig()), cmtlog.NewNopLogger())
 	require.NoError(t, err)
@@ -168,6 +170,11 @@ func (c *Chain) KeepAllStates() {
 	c.AtEndBlock(func(sdk.Context) {
 		c.App.CommitMultiStore().SetPruning(pruningtypes.NewPruningOptions(pruningtypes.PruningNothing))
 	})
+}
+
+// SetBlockTime changes how long the chain rests after each block.
+func (c *Chain) SetBlockTime(rest time.Duration) {
+	c.AtEndBlock(func(sdk.Context) { c.timers.TimeoutCommit = rest }) // on the goroutine that reads it
 }
 
 // AtEndBlock runs do at the end of a block, outside any transaction, as a module would.
