@@ -14,6 +14,22 @@ Found by the internal test of transactions, January 2027 (transactions/10).
 
 **Not built.** Blocks alone: a quiet chain shows no price, and one that lets relays through for nothing would show 0. Peers' unsigned prices: two RPC nodes that list only each other learn nothing, and a stranger's word could cause a loss. A quick refusal below the quotes: a chain with a fee market may ignore that setting.
 
-**Still open.** Validators that raise their price after a code 0 never take that payment. A new set that asks more does the same to the old set's backlog, and `may_leave` then never comes, as an internal test of these fixes, 9 January 2027 showed (custody2/4). See also [V75](bug-V75-a-price-with-no-way.md). No holder can make them, short of a path around their own setting. `TestCodeZeroOutlivesARiseInTheValidatorsPrice` is marked.
-
 **A regression.** Quotes first went to every peer, and a validator's own came first. `TestOnlyAConfiguredPeerLearnsThatANodeIsAValidators` failed. Like pulses, they now go only to configured peers. So a node with no configured path from a third of the power learns prices only from blocks.
+
+## A rise after the code 0
+
+Validators that then raised their price never took the payment. A dearer new set did the same to 154 of the old set's 199, and `may_leave` never came. An internal test of the first fix showed that, on 9 January 2027 (custody2/4).
+
+**Fix.** A node offers what is `Owed` to its own mempool without its `minimum-gas-prices`, in rechecks too. That stage needs a configured peer's word, and a client's entry reaches it only at a price that validators were known to take. What blocks have passed over for 15 s and five blocks is copied to every peer, and so moves from each node to those that have configured it. Quotes go only to configured peers, so this is a quote's way back. It needed no new stage or message.
+A block that takes a peer's copy, or an overdue transaction, no longer shows a price. Otherwise one waiver would earn the next.
+
+`may_leave` also waited for cheap payments that never had code 0. It now excuses what the node has not promised, and validators are not known to take, once a minute and 100 blocks have taken nothing that it waits for.
+
+**Test.** `TestCodeZeroOutlivesARiseInTheValidatorsPrice`, on all three kinds of node, and `TestWhatIsTooCheapForTheNewSetAndHadNoCodeZeroKeepsNoValidator`. The model has two more endings, and fails if a price is ever waived for what had no code 0.
+
+**Cost.** An operator's price no longer binds what its configured peers owe. A peer of 0.2.0 gives code 0 at its own price, so a cheap one should be upgraded or not configured. Such a payment takes 15 s for each dearer node on its way. Behind a backlog of over 15 s, each peer is sent up to 128 KB a second more, and stores it.
+
+**Not built.** To waive the price for strangers, or to honour the old price for a while. Either would keep a rise from stopping spam.
+
+**Still open.** A validator that is unmodified, or that no chain of configured peers joins to a holder, asks its price. The holder knew that only from blocks, unless the validator is new. To give no code 0 by blocks would leave most public nodes [too slow for Hermes](what-code-0-waits-for.md). An Ethereum transaction gets no waiver, since it is owed whatever its fee.
+`TestCodeZeroOutlivesARiseInThePriceOfANodeThatHasNotConfiguredItsHolder` is marked.

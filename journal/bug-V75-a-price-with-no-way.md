@@ -8,5 +8,8 @@ Found by an internal test of these fixes, 9 January 2027 (custody2/1 and 2). It 
 
 **What is fixed.** A sentry with a small `max_tx_bytes` passed quotes on too. `TestNoQuoteComesThroughANodeThatTakesOnlySmallerTransactions` failed before. A transaction of over 1 MB now waits for its block, unless blocks have shown that size.
 
-**Open: not yet tried.** To count a quote only while a peer that sent it is connected would not do, since two RPC nodes send it to each other. A fix that would also mend V55's rest is for what is owed, and passed over, to go from peer to configured peer without their prices. That goes around an operator's setting, and needs a waiver in both mempools' rechecks.
-`TestAQuoteStopsCountingOnceItsWayHasClosed` is marked.
+A dearer sentry of ours now takes and passes on what its configured peers owe, as [V55](bug-V55-code-0-below-the-validators-price.md#a-rise-after-the-code-0) says. Both scripts' payments are committed after 17 s. `TestCodeZeroGetsPastADearerSentry` fails without it. So for up to 1,000 blocks after a sentry raises its price, the nodes behind it still get payments through at the validators'.
+
+**Not built.** To count a quote only while a peer that sent it is connected. Two RPC nodes send it to each other, and a sentry that is down is no sign of a new price.
+
+**Still open.** The sentry may be unmodified, or have configured no holder. Its price still holds then, and the node cannot see it. `TestAQuoteStopsCountingOnceItsWayHasClosed` is marked.

@@ -16,8 +16,8 @@ A client's entry is written as owed before its receipt comes, so code 0 still ta
 
 ## The model
 
-`TestNoCodeZeroIsLostInASeededModel` runs four real front ends, with their logs and messages, on a simulated chain and clock. Each of 36 seeds makes 40 moves: payments, cheap ones, emptied accounts, strangers' requests, stalls, crashes, stops and flushes.
-It ends with a common stop, a handoff, or disks lost one by one. It takes about 3 s. The moves are seeded, but the order of goroutines is not.
+`TestNoCodeZeroIsLostInASeededModel` runs four real front ends, with their logs and messages, on a simulated chain and clock. Each of 52 seeds makes 40 moves: payments, cheap ones, emptied accounts, strangers' requests, stalls, crashes, stops and flushes.
+It ends with a common stop, a handoff, disks lost one by one, a rise in prices, or a dearer set. It takes about 3 s. The moves are seeded, but the order of goroutines is not.
 
 | Fix taken out | Seeds that lost a code 0, in one run |
 |---|---|

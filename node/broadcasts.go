@@ -46,7 +46,9 @@ func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
 		config.Proof, config.Wait = mempool.ByBlock, f.parts.ShareWait
 	}
 	config.Proof = cmp.Or(mempool.Proof(f.Settings.BroadcastWaitsFor), config.Proof)
-	f.front, err = mempool.New(config)
+	if f.front, err = mempool.New(config); err == nil {
+		f.mempool.Serve(f.front)
+	}
 	return err
 }
 

@@ -25,7 +25,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
@@ -433,22 +432,4 @@ func TestCodeZeroIsHandedOnInEveryStage(t *testing.T) {
 			validator.awaitSaved(payment(t, 1))
 		})
 	}
-}
-
-func TestCodeZeroOutlivesARiseInTheValidatorsPrice(t *testing.T) {
-	if knownbug.Open(t, "V55", "no block has taken it") {
-		return
-	}
-	nodes := newNetwork(t, 1, 2)
-	validator, entry, peer := nodes[0], nodes[1], nodes[2]
-	start(nodes...)
-	stall(validator, entry, nil, peer)
-	yes, err := entry.BroadcastTxAsync(t.Context(), payment(t, 1))
-	require.NoError(t, err)
-	require.Zero(t, yes.Code)
-	validator.gasPrice = "1ulark"
-	start(validator)
-	entry.awaitReady(entry.status().Height + 30)
-	_, err = entry.Tx(t.Context(), yes.Hash, false)
-	require.NoError(t, err, "no block has taken it")
 }

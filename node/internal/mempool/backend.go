@@ -57,6 +57,8 @@ type Offer struct {
 	Place *Place
 	// Owed is set if some node has given code 0 for it. It then comes before any new transaction, for a turn and for room.
 	Owed bool
+	// AnyPrice waives this node's minimum-gas-prices, in rechecks too. It is for a code 0 that was given at the price of its time.
+	AnyPrice bool
 }
 
 // A Place is a request's, in a backend's lines.

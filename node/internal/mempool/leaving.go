@@ -60,7 +60,7 @@ func (f *Front) Drained(member, released bool) bool {
 		if f.served {
 			f.retired.Store(new(time.Now()))
 		}
-		f.owing = append([]*custody.Entry{}, f.custody.list(func(e *custody.Entry) bool { return e.Stage() >= custody.Asked })...)
+		f.owing = append([]*custody.Entry{}, f.custody.list(isPromised)...)
 	}
 	f.custody.locked(func(*custody.Book) {
 		f.owing = slices.DeleteFunc(f.owing, needsNoBlock)

@@ -139,3 +139,16 @@ func TestAYesFromBeforeAHandoffOutlivesOldNodesThatHaveNoOtherPeerOfOurs(t *test
 		require.True(t, s.heir.custody.has(early), "only old nodes have it")
 	})
 }
+
+// The node knew the price only from blocks, since no quote comes that way.
+func TestCodeZeroOutlivesARiseInThePriceOfANodeThatHasNotConfiguredItsHolder(t *testing.T) {
+	if knownbug.Open(t, "V55", "it asks its own price") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0)
+		w.startAll()
+		w.raisePrices()
+		require.Empty(t, w.settle(), "it asks its own price")
+	})
+}

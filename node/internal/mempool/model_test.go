@@ -32,13 +32,16 @@ func TestNoCodeZeroIsLostInASeededModel(t *testing.T) {
 	endings := []struct {
 		name string
 		play func(*world)
-	}{{"stop", (*world).retire}, {"handoff", (*world).handOff}, {"disks", (*world).loseDisks}}
-	for seed := range uint64(36) {
+	}{{"stop", (*world).retire}, {"handoff", (*world).handOff}, {"disks", (*world).loseDisks}, {"rise", (*world).raisePrices}, {"dearer", (*world).handOffToADearerSet}}
+	for seed := range uint64(52) {
 		ending := endings[seed%3]
+		if seed >= 36 {
+			ending = endings[3+seed%2]
+		}
 		t.Run(fmt.Sprint(ending.name, seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t, seed)
-				w.listsAll = ending.name == "disks" || w.dice.IntN(3) == 0
+				w.listsAll = ending.name == "disks" || seed >= 36 || w.dice.IntN(3) == 0
 				w.startAll()
 				for range 40 {
 					w.step()
@@ -67,6 +70,8 @@ type world struct {
 	height        int64
 	ran, unfunded map[string]bool
 	promised      []string
+	// dear is set once the heir asks more than anyone has paid, and makes all the blocks.
+	dear bool
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -162,7 +167,7 @@ func (w *world) commit() {
 	defer w.mu.Unlock()
 	w.height++
 	for _, n := range w.nodes() {
-		if at := slices.IndexFunc(n.held, func(tx string) bool { return anyPrice{}.Met([]byte(tx)) && !w.unfunded[tx] }); at >= 0 {
+		if at := slices.IndexFunc(n.held, func(tx string) bool { return anyPrice{}.Met([]byte(tx)) && !w.unfunded[tx] }); at >= 0 && (!w.dear || n == w.heir) {
 			w.ran[n.held[at]] = true
 		}
 	}
@@ -215,6 +220,28 @@ func (w *world) handOff() {
 	w.near.Store(true)
 	w.pass(3)
 	w.pay(w.old[0], "tx")
+}
+
+func (w *world) turnDear() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.dear, w.heir.held = true, nil
+}
+
+// raisePrices stops no node, so only what is overdue can move.
+func (w *world) raisePrices() {
+	w.lastPayments()
+	w.turnDear()
+	w.mu.Lock()
+	clear(w.unfunded)
+	w.mu.Unlock()
+	w.stalled = false
+	w.pass(60)
+}
+
+func (w *world) handOffToADearerSet() {
+	w.handOff()
+	w.turnDear()
 }
 
 func (w *world) loseDisks() {
@@ -366,7 +393,9 @@ func (n *modelNode) Admit(_ context.Context, offer Offer) error {
 		return unfunded
 	case len(n.held) >= n.room && !offer.Owed:
 		return ErrFull
-	case n == n.heir && !anyPrice{}.Met(offer.Tx):
+	case offer.AnyPrice && !anyPrice{}.Met(offer.Tx):
+		n.t.Errorf("%s goes around the price of %s, and had no code 0", tx, n.id)
+	case n == n.heir && !offer.AnyPrice && (n.dear || !anyPrice{}.Met(offer.Tx)):
 		return unfunded
 	default:
 		n.held = append(n.held, tx)

@@ -113,7 +113,8 @@ func receiptOf(lasting bool) custody.Receipt {
 func (f *Front) seekReceipts(ctx context.Context) {
 	overdue := time.NewTicker(seekEvery)
 	defer overdue.Stop()
-	var copied map[p2p.Peer]cursor
+	var copied, pressed map[p2p.Peer]cursor
+	var pressedAt time.Time
 	for f.Peers != nil {
 		select {
 		case <-f.custody.wanting:
@@ -122,7 +123,9 @@ func (f *Front) seekReceipts(ctx context.Context) {
 		case <-overdue.C:
 			if f.restored.Load() || f.stopping.Load() || time.Since(f.opened) > catchUpFor {
 				f.ask(func(b *custody.Book) []*custody.Entry { return b.List(anyEntry) })
-				copied = f.spread(copied)
+				if copied = f.spread(copied); copied == nil && time.Since(pressedAt) >= pressEvery {
+					pressed, pressedAt = f.press(pressed), time.Now()
+				}
 			}
 		case <-ctx.Done():
 			return

@@ -16,10 +16,13 @@ import (
 // A peer that has had it all gets it again after spreadAgain, since it answers nothing that could be believed.
 const spreadAfter, spreadAgain = 2 * time.Second, 30 * time.Second
 
-// A cursor is how far one peer has been sent copies, and when it was last sent any.
+// pressEvery is the time between two requests to one peer, of what is overdue. The cause may be that its link is full.
+const pressEvery = time.Second
+
+// A cursor is how far one peer has been sent copies, when it was sent the first, and when the last.
 type cursor struct {
-	serial uint64
-	sent   time.Time
+	serial      uint64
+	began, sent time.Time
 }
 
 // spread sends each peer its next request of copies, while this node and all that it has configured may be about to go.
@@ -30,9 +33,22 @@ func (f *Front) spread(before map[p2p.Peer]cursor) (after map[p2p.Peer]cursor) {
 	if !near && !stopping && !f.isRetiring() {
 		return nil
 	}
+	isDue := func(e *custody.Entry) bool {
+		return isPromised(e) && (stopping || time.Since(e.Since.Time) >= spreadAfter)
+	}
+	return f.copyToPeers(before, isDue, func(at cursor, _ bool) bool { return time.Since(at.sent) > spreadAgain })
+}
+
+// press does the same at any other time, with what is overdue. A peer that has configured this node then owes it too, whatever its own
+// price, and presses it in its turn. Quotes go only to configured peers, so this follows a quote's way back to its validator.
+func (f *Front) press(before map[p2p.Peer]cursor) (after map[p2p.Peer]cursor) {
+	return f.copyToPeers(before, (*custody.Entry).Overdue, func(at cursor, hasAll bool) bool { return hasAll && time.Since(at.began) > spreadAgain })
+}
+
+func (f *Front) copyToPeers(before map[p2p.Peer]cursor, isDue func(*custody.Entry) bool, startsOver func(at cursor, hasAll bool) bool) (after map[p2p.Peer]cursor) {
 	var kinds []byte
 	due := f.custody.list(func(e *custody.Entry) bool {
-		if !isPromised(e) || len(e.Tx) > custody.Largest || !stopping && time.Since(e.Since.Time) < spreadAfter {
+		if !isDue(e) || len(e.Tx) > custody.Largest {
 			return false
 		}
 		kinds = append(kinds, kindOf(e.Stage(), false))
@@ -41,13 +57,13 @@ func (f *Front) spread(before map[p2p.Peer]cursor) (after map[p2p.Peer]cursor) {
 	after = map[p2p.Peer]cursor{}
 	for _, peer := range f.Peers() {
 		at := before[peer]
-		if time.Since(at.sent) > spreadAgain {
-			at.serial = 0
-		}
 		next, _ := slices.BinarySearchFunc(due, at.serial+1, func(e *custody.Entry, serial uint64) int { return cmp.Compare(e.Serial, serial) })
+		if at.serial == 0 || startsOver(at, next == len(due)) {
+			at, next = cursor{began: time.Now()}, 0
+		}
 		if next < len(due) && mux.Speaks(peer) {
 			if count := sendCopies(peer, due[next:], kinds[next:]); count > 0 {
-				at = cursor{due[next+count-1].Serial, time.Now()}
+				at.serial, at.sent = due[next+count-1].Serial, time.Now()
 			}
 		}
 		after[peer] = at

@@ -23,6 +23,7 @@ const (
 type notes struct {
 	terms     *terms // nil until they are needed
 	checkedAt time.Time
+	overdue   bool
 }
 
 // A pass is one round of [Front.tend].
@@ -55,7 +56,8 @@ func (p *pass) visit(ctx context.Context, e *custody.Entry) {
 	if height := p.Blocks.ranAt(e.Key); height > p.last.Height {
 		return
 	} else if height > 0 {
-		if p.lessons++; p.lessons <= lessonsPerRound {
+		if p.lessons < lessonsPerRound && p.custody.find(e.Key, showsAPrice) != nil {
+			p.lessons++
 			p.Prices.Taken(height, p.Blocks.proposerOf(height), e.Tx)
 		}
 		p.end(e, true)
@@ -66,11 +68,13 @@ func (p *pass) visit(ctx context.Context, e *custody.Entry) {
 	}
 	n, held := e.Notes.(*notes), p.Backend.Holds(e.Key)
 	if held {
-		promised := p.noteOffer(e, nil).Promised()
-		if p.backlog = p.backlog || promised && p.last.Height-e.Since.Height >= backlogBlocks; time.Since(n.checkedAt) < trustedFor {
-			return
-		} else if promised && p.backlog {
+		stage, overdue := p.noteOffer(e, nil)
+		if overdue && !n.overdue {
+			n.overdue = true
 			p.Prices.PassedOver(e.Since.Height)
+		}
+		if p.backlog = p.backlog || stage.Promised() && p.last.Height-e.Since.Height >= backlogBlocks; time.Since(n.checkedAt) < trustedFor {
+			return
 		}
 	} else if p.custody.find(e.Key, func(e *custody.Entry) bool { return e.Rests(time.Now()) }) == e {
 		p.stopAt(n.terms.claims, p.custody.refusalOf(e.Key))
@@ -85,10 +89,15 @@ func (p *pass) visit(ctx context.Context, e *custody.Entry) {
 	case !n.terms.traceable() && p.isIndexedAsRun(ctx, e):
 		p.end(e, true)
 	case !held && p.following:
-		err := p.offerAgain(ctx, e, n.terms.claims)
+		err := p.offerAgain(ctx, e, *n.terms)
 		p.closed = p.closed || errors.Is(err, ErrClosed)
 		p.noteOffer(e, err)
 	}
+}
+
+// showsAPrice is false of what its proposer may have taken at any price: a peer's copy, or what was overdue here.
+func showsAPrice(e *custody.Entry) bool {
+	return e.Stage() == custody.Kept || e.HasClient() && !e.Overdue()
 }
 
 func (f *Front) end(e *custody.Entry, spent bool) {
@@ -121,19 +130,23 @@ func (p *pass) stopAt(claims []Claim, cause error) {
 }
 
 // offerAgain spares the backend what follows a transaction that it has not taken.
-func (p *pass) offerAgain(ctx context.Context, e *custody.Entry, claims []Claim) error {
-	for _, c := range claims {
+func (p *pass) offerAgain(ctx context.Context, e *custody.Entry, t terms) error {
+	for _, c := range t.claims {
 		if earlier, stopped := p.stuck[c.Account]; stopped && earlier.sequence < c.Sequence && p.Backend.Claimant(Claim{c.Account, c.Sequence - 1}) == nil {
 			return earlier.cause
 		}
 	}
-	err := p.Backend.Admit(ctx, Offer{Tx: e.Tx, Key: e.Key, Since: time.Now(), Owed: p.custody.find(e.Key, isPromised) != nil})
-	p.stopAt(claims, err)
+	offer := Offer{Tx: e.Tx, Key: e.Key, Since: time.Now()}
+	p.custody.locked(func(*custody.Book) {
+		offer.Owed, offer.AnyPrice = isPromised(e), e.Stage() == custody.Owed && !t.foreign
+	})
+	err := p.Backend.Admit(ctx, offer)
+	p.stopAt(t.claims, err)
 	return err
 }
 
-// noteOffer returns the stage in which the backend's answer leaves an entry.
-func (f *Front) noteOffer(e *custody.Entry, err error) (stage custody.Stage) {
+// noteOffer returns how the backend's answer leaves an entry.
+func (f *Front) noteOffer(e *custody.Entry, err error) (stage custody.Stage, overdue bool) {
 	lapsed, now := false, f.now()
 	f.custody.change(e, func(b *custody.Book) {
 		switch {
@@ -144,10 +157,10 @@ func (f *Front) noteOffer(e *custody.Entry, err error) (stage custody.Stage) {
 		default:
 			lapsed = b.Refused(e, err, now)
 		}
-		stage = e.Stage()
+		stage, overdue = e.Stage(), e.Overdue()
 	})
 	if lapsed {
 		f.Log.Info("Giving up a transaction that is no longer valid", "hash", fmt.Sprintf("%X", e.Key), "err", err)
 	}
-	return stage
+	return stage, overdue
 }

@@ -92,6 +92,7 @@ type Mempool struct {
 	lock     *turns.App // nil if App is a SharedApp
 	turn     sync.Mutex // keeps all but one caller of AppTurn from waiting for that, ahead of a block
 	connect  func(*comet.Node, *rpccore.Environment) (Backend, error)
+	front    *mempool.Front
 	leaving  mempool.Drain
 	peers    comet.Switch
 	agesPath string
@@ -256,6 +257,13 @@ func (q directQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.R
 	return q.app.Query(ctx, req)
 }
 
+// Serve names the front end, before CometBFT starts.
+func (m *Mempool) Serve(front *mempool.Front) {
+	m.front, m.leaving.Met = front, front.Prices.Met
+}
+
 // Drained is told after each block whether the chain has released this validator. It returns true
 // once the transactions that it held at that moment have gone.
-func (m *Mempool) Drained(released bool) bool { return m.leaving.Update(released, m.Backend) }
+func (m *Mempool) Drained(released bool) bool {
+	return m.leaving.Update(released, m.front.Tip.Last().Height, m.Backend)
+}

@@ -72,6 +72,7 @@ type Entry struct {
 	twin         twin
 	client       *client // nil unless one of this node's has waited for a receipt
 	refusals     refusals
+	overdue      bool
 }
 
 // Stage is the entry's now.

@@ -12,6 +12,8 @@ const (
 	uncheckedRest = time.Minute
 	// keptFor is as long as a client waits for its block.
 	keptFor = time.Minute
+	// What is owed and valid is overdue after so long, and so many blocks. That is more than a full pool makes its clients wait.
+	overdueTime, overdueBlocks = 15 * time.Second, 5
 )
 
 // refusals is zero unless every offer since a height has been refused.
@@ -39,6 +41,9 @@ func (e *Entry) Rests(now time.Time) bool {
 // Deferred is told that the backend could not judge an entry, for want of room or of a state. That counts towards nothing.
 func (e *Entry) Deferred() { e.refusals = refusals{} }
 
+// Overdue reports whether blocks have long passed over an entry that is [Owed] and valid. Gossip may not be getting it to a proposer.
+func (e *Entry) Overdue() bool { return e.overdue && e.refusals.cause == nil }
+
 // Admitted is told that the backend holds an entry. One that is only [Kept], and that blocks pass over, is left to the backend.
 func (b *Book) Admitted(e *Entry, now Moment) {
 	e.refusals = refusals{}
@@ -47,6 +52,8 @@ func (b *Book) Admitted(e *Entry, now Moment) {
 		b.raise(e.Tx, e.Key, Held, strangersShare, now)
 	case e.stage == Kept && now.Time.Sub(e.Since.Time) > keptFor && now.Height-e.Since.Height > lapseBlocks:
 		b.move(e, Dropped)
+	case e.stage == Owed && now.Time.Sub(e.Since.Time) >= overdueTime && now.Height-e.Since.Height >= overdueBlocks:
+		e.overdue = true
 	}
 }
 

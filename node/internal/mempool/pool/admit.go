@@ -99,7 +99,7 @@ func (p *Pool) admitInTurn(ctx context.Context, offer mempool.Offer, from origin
 		return pass.Waited, cmp.Or(ctx.Err(), errOverloaded)
 	}
 	defer leave()
-	in := incoming{id: ID(offer.Key), tx: offer.Tx}
+	in := incoming{id: ID(offer.Key), tx: offer.Tx, anyPrice: offer.AnyPrice}
 	if p.app != nil && line == p.wallets {
 		in.ticket = &ticket{ctx, pass.Rank, deadline, leave, len(offer.Rest) > 0}
 	}

@@ -215,16 +215,16 @@ func TestAValidatorMayLeaveOnceWhatItHeldIsGone(t *testing.T) {
 	c, txs := newChain(t, testLimits), stream(t, 2)
 	var leaving mempool.Drain
 	b := &Backend{pool: c.Pool}
-	require.False(t, leaving.Update(false, b))
+	require.False(t, leaving.Update(false, c.Height(), b))
 
 	c.submit(txs[0])
-	require.False(t, leaving.Update(true, b))
+	require.False(t, leaving.Update(true, c.Height(), b))
 	c.submit(txs[1])
-	require.False(t, leaving.Update(true, b))
+	require.False(t, leaving.Update(true, c.Height(), b))
 
 	c.commit(txs[0])
-	require.True(t, leaving.Update(true, b), "a busy chain's pool is never empty")
-	require.False(t, leaving.Update(false, b), "a new plan wants it back")
+	require.True(t, leaving.Update(true, c.Height(), b), "a busy chain's pool is never empty")
+	require.False(t, leaving.Update(false, c.Height(), b), "a new plan wants it back")
 }
 
 func TestATrustedPeerCannotForgeAndIsSoonCaughtIfItsPaymentsCannotPay(t *testing.T) {

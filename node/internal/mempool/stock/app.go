@@ -21,9 +21,10 @@ import (
 // checkedApp is the application, as CometBFT's mempool calls it.
 type checkedApp struct {
 	abci.Application
-	built   any
-	claims  func(tx []byte) []mempool.Claim
-	doubted sync.Map // of the keys whose next recheck is to be in full
+	built    any
+	claims   func(tx []byte) []mempool.Claim
+	doubted  sync.Map // of the keys whose next recheck is to be in full
+	anyPrice sync.Map // of the keys that are checked without minimum-gas-prices
 }
 
 // doubt has each of the transactions checked after the next block as if it were new, which is how a peer that lacks it checks it.
@@ -38,6 +39,9 @@ func (a *checkedApp) doubt(txs cmttypes.Txs) {
 }
 
 func (a *checkedApp) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	if _, waived := a.anyPrice.Load(cmttypes.Tx(req.Tx).Key()); waived {
+		defer a.waivePrice()()
+	}
 	if req.Type != abci.CheckTxType_Recheck {
 		return a.Application.CheckTx(ctx, req)
 	}
@@ -53,6 +57,21 @@ func (a *checkedApp) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*ab
 		return &abci.ResponseCheckTx{GasWanted: res.GasWanted}, nil
 	}
 	return res, err
+}
+
+// waivePrice is called under the application's lock. One that is no BaseApp keeps its price.
+func (a *checkedApp) waivePrice() (restore func()) {
+	built, ok := a.built.(interface{ GetBaseApp() *baseapp.BaseApp })
+	if !ok {
+		return func() {}
+	}
+	state, err := cosmos.CheckState(built.GetBaseApp())
+	if err != nil {
+		return func() {}
+	}
+	asked := state.Context().MinGasPrices()
+	state.SetContext(state.Context().WithMinGasPrices(nil))
+	return func() { state.SetContext(state.Context().WithMinGasPrices(asked)) }
 }
 
 // ask checks a transaction under the application's lock, and leaves no trace. BaseApp would count its sequence as used until

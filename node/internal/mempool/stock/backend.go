@@ -126,6 +126,9 @@ func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) (err error) {
 	}
 	defer leave()
 	return b.enter(offer.Tx, offer.Owed, func() (err error) {
+		if offer.AnyPrice {
+			b.app.anyPrice.Store(offer.Hash(), nil)
+		}
 		var verdict *abci.ResponseCheckTx // an application in the same process gives it at once
 		err = b.CheckTx(offer.Tx, func(res *abci.ResponseCheckTx) { verdict = res }, cmtmempool.TxInfo{})
 		return b.refusalOf(offer.Tx, verdict, err)
@@ -195,6 +198,11 @@ func (b *Backend) forget() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	maps.DeleteFunc(b.claimants, func(_ mempool.Claim, made claimant) bool { return !b.holds(made.key) })
+	for key := range b.app.anyPrice.Range {
+		if !b.holds(key.(cmttypes.TxKey)) {
+			b.app.anyPrice.Delete(key)
+		}
+	}
 	for key, bytes := range b.ahead {
 		if !b.holds(key) {
 			delete(b.ahead, key)

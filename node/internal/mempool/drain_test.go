@@ -1,0 +1,42 @@
+package mempool
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/mempool/custody"
+)
+
+func (b *choosy) ReapMaxTxs(int) (txs cmttypes.Txs) {
+	for _, tx := range b.held.Range {
+		txs = append(txs, tx.(cmttypes.Tx))
+	}
+	return txs
+}
+
+func TestWhatIsTooCheapForTheNewSetAndHadNoCodeZeroKeepsNoValidator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, d := new(choosy), Drain{Met: anyPrice{}.Met}
+		for _, tx := range []string{"cheap", "good"} {
+			require.NoError(t, b.Admit(t.Context(), Offer{Tx: []byte(tx)}))
+		}
+		require.False(t, d.Update(true, 1, b))
+		time.Sleep(time.Hour)
+		require.False(t, d.Update(true, 1000, b), "validators take the other")
+
+		b.held.Delete(cmttypes.Tx("good").Key())
+		d.Update(false, 1000, b)
+		require.False(t, d.Update(true, 1000, b))
+		time.Sleep(time.Hour)
+		require.False(t, d.Update(true, 1001, b), "a stall shows nothing")
+		require.True(t, d.Update(true, 1000+unwantedBlocks, b))
+
+		f := newFront(t, 100)
+		asked(f, "unanswered", custody.Lasting)
+		require.True(t, f.Drained(false, true))
+	})
+}
