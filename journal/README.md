@@ -857,3 +857,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G67. A set that was away for five minutes needs the override](bug-G67-a-long-outage-needs-the-override.md)
 - [G68. An upgrade from 0.2.0 in a container can stall](bug-G68-an-upgrade-in-containers.md)
 - [G69. A standby on the holder's signer forgets that at a restart](bug-G69-a-restarted-standby.md)
+- [V77. The upgrade to SDK 0.54 voided payments that had code 0 and no public key](bug-V77-an-upgrade-voids-a-keyless-payment.md)

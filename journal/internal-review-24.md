@@ -44,7 +44,7 @@ One run at 997d8fbe. Every script showed its bug at d4857e1e.
 
 Seen:
 
-- An upgrade to SDK 0.54 lost six payments that had code 0 and left out their public key, since 0.54.3 refuses those.
+- An upgrade to SDK 0.54 lost six payments that had code 0 and left out their public key, since 0.54.3 refuses those. That became [V77](bug-V77-an-upgrade-voids-a-keyless-payment.md).
 - Memory had not levelled off after 34 minutes: 3 MB a minute on the chunked store, and 20 on IAVL.
 - A standard node that turns fast refuses searches of blocks that its index still has.
 - 0.2.0 stopped making blocks when its only staker double-signed with the bonded pool one unit short.

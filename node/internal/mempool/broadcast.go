@@ -280,7 +280,7 @@ func (b *broadcast) afterLeaving(ctx context.Context) (*Answer, error) {
 // keepWithPredecessors takes a waiting transaction into custody, after all that waits before it: without those it could never run.
 // It returns nil if it cannot, or if validators are not known to take them all, and then only a block will do.
 func (f *Front) keepWithPredecessors(tx cmttypes.Tx, key cmttypes.TxKey) *custody.Entry {
-	if len(tx) > custody.Largest || !f.Prices.Met(tx) {
+	if len(tx) > custody.Largest || !f.Prices.Met(tx) || mayNotOutliveAnUpgrade(tx) {
 		return nil
 	}
 	predecessors, known := f.predecessors(tx, key)
