@@ -14,4 +14,16 @@ Found by [an internal review](internal-review-23.md), as K4-1, and run by the in
 
 **Not built.** To call all of a plan near. The script's payments are accepted before the plan is approved, so it would not have saved them, and [Hermes would all but stop](what-code-0-waits-for.md) for days. To hold the gate for old yeses: the chain cannot see them, and a word that could hold it would let the old set keep the chain.
 
-**Still open.** Copies reach only nodes of ours, and an unchecked one goes no further. If all of those are killed with the old set before `may_leave`, the payment is lost. `TestAYesFromBeforeAHandoffOutlivesOldNodesThatHaveNoOtherPeerOfOurs` is marked.
+## Behind unmodified sentries
+
+Copies reach only nodes of ours. With the same script, and an unmodified sentry that was killed with the old validators, 113 of 199 were lost. The sentry had sent them all, and the new validators had dropped them for want of room.
+
+**Fix.** What an unmodified peer sends, and finds no room, is stored as `Unchecked` too. That holds at all times, since such a peer sends each transaction once, perhaps before there is a plan. The script then had 121 waiting, and lost none.
+
+**Test.** `TestCodeZeroOutlivesItsHoldersAndTheirUnmodifiedSentry` fails without it, with either mempool.
+
+**Cost.** A full node with unmodified peers writes their excess to its disk, up to twice its mempool's `size`, and offers it after each block.
+
+**Not built.** To hang up on such peers as the gate opens, so that they send again: that cuts a new validator's link when it is most needed. To pass on unchecked copies: a stranger's junk would then go round under honest senders' addresses, and take their room.
+
+**Still open.** A sentry with no room drops the payment if it is unmodified, and passes nothing on if it is ours and has configured no holder. If it is killed with the holders before `may_leave`, no node that is left ever had the bytes. Only a wait for every block could prevent that, since the code 0 can precede the plan. `TestAYesFromBeforeAHandoffOutlivesOldNodesThatHaveNoOtherPeerOfOurs` is marked.

@@ -7,10 +7,13 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
 	gogotypes "github.com/cosmos/gogoproto/types"
 
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/mempool/custody"
+	"example.org/changeover/node/internal/mux"
+	"example.org/changeover/x/changeover/types"
 )
 
 // inboxBytes bounds the requests that wait to be served, of configured peers and of strangers.
@@ -94,6 +97,15 @@ func (f *Front) take(ctx context.Context, r request) (taken []*custody.Entry) {
 		})
 	}
 	return taken
+}
+
+// Spill takes what an unmodified peer has sent, and the backend has no room for. Such a peer cannot say what is owed, sends nothing twice,
+// and may be the only way out for holders that are about to go. So it counts as a stranger that owes it.
+func (f *Front) Spill(tx cmttypes.Tx, from p2p.Peer) {
+	if !mux.Speaks(from) && !f.isLeaving() && !types.IsHeartbeatTx(tx) {
+		key, sender, now := tx.Key(), fair.ClientAt(from.RemoteAddr().String()), f.now()
+		f.custody.locked(func(b *custody.Book) { b.Lodge(tx, key, sender, now) })
+	}
 }
 
 func (f *Front) giveReceipt(ctx context.Context, to p2p.Peer, lasting bool, taken []*custody.Entry) {

@@ -44,6 +44,8 @@ type Backend interface {
 	Open() bool
 	Door() *turns.Door
 	Reactor() p2p.Reactor
+	// SpillTo says who is given peers' transactions that find no room. It comes before CometBFT starts.
+	SpillTo(func(cmttypes.Tx, p2p.Peer))
 	// Run lasts from CometBFT's start until ctx ends.
 	Run(ctx context.Context)
 	SubmitHeartbeat(tx []byte) error
@@ -260,6 +262,7 @@ func (q directQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.R
 // Serve names the front end, before CometBFT starts.
 func (m *Mempool) Serve(front *mempool.Front) {
 	m.front, m.leaving.Met = front, front.Prices.Met
+	m.SpillTo(front.Spill)
 }
 
 // Drained is told after each block whether the chain has released this validator. It returns true

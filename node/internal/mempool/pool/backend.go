@@ -126,6 +126,9 @@ func (b *Backend) Door() *turns.Door { return b.pool.door }
 // Reactor takes the place of CometBFT's.
 func (b *Backend) Reactor() p2p.Reactor { return b.gossip }
 
+// SpillTo says who is given peers' transactions that find no room.
+func (b *Backend) SpillTo(spill func(cmttypes.Tx, p2p.Peer)) { b.gossip.spill = spill }
+
 // Open reports whether there is a state to check against.
 func (b *Backend) Open() bool { return b.pool.Open() }
 

@@ -37,7 +37,7 @@ func (r *Reactor) deliver(p *peer, inboxTxs []inboxTx) {
 			r.release(l.id, p)
 		case !p.post(l): // it is asked for once there is room
 			r.release(l.id, p)
-			if p.recall.Dropped(); p.pulls {
+			if r.drop(p, l); p.pulls {
 				p.offered = appendUpTo(p.offered, r.pool.limits.Txs, l.id)
 			}
 		case !p.hasLeft():
@@ -195,8 +195,15 @@ func (r *Reactor) file(p *peer, in *inbox, l inboxTx, verdict error) {
 		if errors.As(verdict, &Invalid{}) {
 			in.holdForBlock(l)
 		} else if errors.Is(verdict, mempool.ErrFull) {
-			p.recall.Dropped()
+			r.drop(p, l)
 		}
+	}
+}
+
+// drop is for a transaction that has found no room.
+func (r *Reactor) drop(p *peer, l inboxTx) {
+	if p.recall.Dropped(); p.floods {
+		r.spill(l.tx, p.Peer)
 	}
 }
 

@@ -58,6 +58,7 @@ type Backend struct {
 	// Clients have one place in the line for that between them, so that a crowd does not hold up the peers. So have strangers.
 	clients, strangers *turns.Line
 	door               *turns.Door
+	spill              func(cmttypes.Tx, p2p.Peer)
 	recalls            sync.Map // of *mempool.Recall, by connection
 
 	mu        sync.Mutex
@@ -77,6 +78,7 @@ func New(built any, app abci.Application, config Config) (*Backend, abci.Applica
 	b := &Backend{
 		config: config, limits: *config.Mempool, claimants: map[mempool.Claim]claimant{}, ahead: map[cmttypes.TxKey]int64{},
 		order: turns.NewLine(1), clients: turns.NewLine(1), strangers: turns.NewLine(1), door: turns.NewDoor(),
+		spill: func(cmttypes.Tx, p2p.Peer) {},
 	}
 	reserve := b.reserve()
 	config.Mempool.Size += 2 * reserve.count
@@ -244,6 +246,9 @@ func (b *Backend) Door() *turns.Door { return b.door }
 
 // Reactor takes the place of CometBFT's.
 func (b *Backend) Reactor() p2p.Reactor { return b.reactor }
+
+// SpillTo says who is given peers' transactions that find no room.
+func (b *Backend) SpillTo(spill func(cmttypes.Tx, p2p.Peer)) { b.spill = spill }
 
 // SubmitHeartbeat waits in no line, and needs no room.
 func (b *Backend) SubmitHeartbeat(tx []byte) error { return b.reactor.Submit(tx) }

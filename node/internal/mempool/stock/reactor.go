@@ -70,13 +70,14 @@ func (r reactor) Receive(e p2p.Envelope) {
 		if types.IsHeartbeatTx(tx) {
 			from.heartbeats.add(tx)
 		} else if !from.others.add(tx) {
-			r.noteDrop(e.Src)
+			r.noteDrop(e.Src, tx)
 		}
 	}
 }
 
 // noteDrop is for a transaction that found no room.
-func (r reactor) noteDrop(from p2p.Peer) {
+func (r reactor) noteDrop(from p2p.Peer, tx cmttypes.Tx) {
+	r.backend.spill(tx, from)
 	if b := r.backend; (b.config.Listed(from.ID()) || !from.IsOutbound()) && !mux.Speaks(from) {
 		recall := new(mempool.Recall)
 		recall.Dropped()
@@ -140,7 +141,7 @@ func (r reactor) receive(from p2p.Peer, tx cmttypes.Tx) (wasted time.Duration) {
 	if errors.Is(err, errCheckFailed) { // CometBFT counts on the connection's goroutine to recover, and drop the sender
 		b.peers.StopPeerForError(from, err)
 	} else if errors.Is(err, mempool.ErrFull) {
-		r.noteDrop(from)
+		r.noteDrop(from, tx)
 	}
 	return wasted
 }
