@@ -1,17 +1,15 @@
 # J33. A node that never noted an upgrade can still try genesis (open)
 
-**How it shows.** Found by an internal review of [J28](bug-J28-genesis-after-an-upgrade.md)'s fix. A node with no state has no note of the chain's upgrade if its `trust_anchor.json` is missing, is from an earlier version, or was last written before the halt. If state sync is off, and it has no anchor or is offered no state in time, it replays the chain with a binary that cannot.
-It exits if `InitChain` fails. At a wrong hash [J27](bug-J27-a-refuted-node.md) mends it, or stops it if it cannot fetch a state.
+**How it shows.** Found by an internal review of [J28](bug-J28-genesis-after-an-upgrade.md)'s fix, and shown by the internal test of the known bugs (known/J33). A node with no state has no note of the chain's upgrade if it has lost `trust_anchor.json` too. If state sync is off, it replays the chain with a binary that cannot, and exits.
 
-**Cause.** Nothing that the node has, or can verify from genesis without executing it, tells of an upgrade.
+**Cause.** Nothing that the node has, or can verify from genesis without executing it, tells of an upgrade. It has the genesis file, its settings and its binary, exactly as a new node has that is meant to replay the chain. That the binary has a handler for an upgrade tells nothing, since a new chain's may. So it must try.
 
-**Fixed in part.** A node that has an anchor now also goes by `data/upgrade-info.json`, which every version writes as it halts, and no repair touches. So one that followed the chain through the upgrade knows of it.
-`TestANodeThatHasOnlyHaltedForAnUpgradeDoesNotReplayTheChain` failed before.
+**Fixed in part.**
 
-**What is left** is a node that has lost that file or its anchor, and has no note. With neither, it has the genesis file, its settings and its binary, exactly as a new node has that is meant to replay the chain, and no trusted block by which to fetch a state.
-That the binary has a handler for an upgrade tells nothing, since a new chain's may, and so may one that can execute the blocks on both sides. So any rule that stopped this node would stop that one. A peer's word would let a stranger stop both.
-One that still has a trusted block could ask its servers for a proof of the upgrade. That was not built: such a node looks for a state first, and fails only if none is offered in time.
+- A node that has an anchor also goes by `data/upgrade-info.json`. `TestANodeThatHasOnlyHaltedForAnUpgradeDoesNotReplayTheChain` failed before.
+- When the replay fails at a block, or at a wrong hash, a node with `rpc_servers` fetches a state by the last block that it has verified, as in [T77](bug-T77-a-snapshot-from-before-an-upgrade.md). `TestANodeThatCannotReplayAnUpgradedChainFetchesAState` failed before.
+- One with none says first that the chain may have had an upgrade, and gives the `join` command, which now works on that home. It used to advise a rollback. `TestANodeWithNoServersThatCannotReplayAnUpgradedChainSaysHowToJoin` failed before.
 
-**What to do.** Enable state sync, with a `trust_hash` and two `rpc_servers`.
+**What is left** is that such a node needs its operator. So does one whose last verified block is older than `trust_period`, and no safe fix exists for that: validators who have long unbonded can sign any state, and only a recent trusted block excludes them. A younger chain's headers could come from peers in place of servers. That was not built.
 
-**Test.** `TestANodeThatNeverNotedAnUpgradeDoesNotReplayTheChain` is expected to fail.
+**Test.** `TestANodeWithNoServersCatchesUpWithAnUpgradedChain` is expected to fail.

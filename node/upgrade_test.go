@@ -236,49 +236,109 @@ func TestANodeThatHasOnlyHaltedForAnUpgradeDoesNotReplayTheChain(t *testing.T) {
 	require.Empty(t, victim.logLines("Starting from genesis"))
 }
 
-// The node has a new disk, and so no note of the upgrade.
-func TestANodeThatNeverNotedAnUpgradeDoesNotReplayTheChain(t *testing.T) {
-	nodes := newNetwork(t, 1, 1)
-	if knownbug.Open(t, "J33", "Should be empty.*Starting from genesis") {
-		return
-	}
-	validator, victim := nodes[0], nodes[1]
-	validator.kind = "version-1"
-	start(validator)
-	validator.submit(payment(t, 50))
-	validator.awaitLog(`UPGRADE \"v2\" NEEDED`)
-	halted := validator.status().Height
-	validator.kill()
-	validator.kind, victim.kind = "version-2", "version-2"
-	start(validator)
-	validator.awaitReady(halted + 2*snapshotEvery)
-	start(victim)
-	victim.await("decide", func() bool { return victim.status().Height > halted || victim.logLines("Starting from genesis") != "" })
-	require.Empty(t, victim.logLines("Starting from genesis"))
+// upgrade takes a validator through one, and returns the last height before it.
+func (p *process) upgrade(meanwhile func(halted int64)) int64 {
+	p.submit(payment(p.t, 50))
+	p.awaitLog(`UPGRADE \"v2\" NEEDED`)
+	halted := p.status().Height
+	p.stop()
+	p.kind = "version-2"
+	meanwhile(halted)
+	start(p)
+	p.awaitReady(halted + 3)
+	return halted
 }
 
-func TestAJoinerWithTheNewBinaryTakesNoSnapshotFromBeforeTheUpgrade(t *testing.T) {
+// upgradeWithNoLaterSnapshot leaves the validator with snapshots from which only the former binary can go on. It makes more once it is restarted.
+func (p *process) upgradeWithNoLaterSnapshot() int64 {
+	p.useStore(node.StockStore)
+	p.kind = "version-1"
+	start(p)
+	p.awaitReady(snapshotEvery)
+	defer func() { p.snapshotEvery = 0 }()
+	return p.upgrade(func(halted int64) {
+		require.NoError(p.t, os.RemoveAll(p.path("data", "snapshots", fmt.Sprint(halted))))
+		p.snapshotEvery = 1000 * snapshotEvery
+	})
+}
+
+// The node has a new disk, and so no note of the upgrade and no trusted block.
+func TestANodeThatCannotReplayAnUpgradedChainFetchesAState(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
-	if knownbug.Open(t, "T77", "BINARY UPDATED BEFORE TRIGGER") {
+	validator, victim := nodes[0], nodes[1]
+	validator.kind, victim.kind = "version-1", "version-2"
+	start(validator)
+	validator.awaitReady(3)
+	halted := validator.upgrade(func(int64) {})
+	start(victim)
+	victim.awaitReady(halted + 1)
+}
+
+func TestANodeWithNoServersThatCannotReplayAnUpgradedChainSaysHowToJoin(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, victim := nodes[0], nodes[1]
+	halted := replayWithNoServers(validator, victim)
+	require.Contains(t, victim.logLines("It does not fetch another state"), "has had an upgrade since that block, this binary cannot execute it: run join")
+	victim.kill()
+	block := must(validator.Header(t.Context(), nil)).Header
+	victim.joinFlags = []string{"--chain-rpc", validator.rpc, fmt.Sprint("--trust-height=", block.Height), "--trust-hash", block.Hash().String()}
+	start(victim)
+	victim.awaitReady(halted + 1)
+}
+
+func TestANodeWithNoServersCatchesUpWithAnUpgradedChain(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	if knownbug.Open(t, "J33", "it has exited") {
 		return
 	}
+	replayWithNoServers(nodes[0], nodes[1])
+	require.Empty(t, nodes[1].exited, "it has exited")
+}
+
+func replayWithNoServers(validator, victim *process) (halted int64) {
+	validator.kind, victim.kind, victim.config.StateSync.RPCServers = "version-1", "version-2", nil
+	start(validator)
+	halted = validator.upgrade(func(int64) {})
+	start(victim)
+	require.Eventually(victim.t, func() bool { return len(victim.exited) > 0 || victim.status().Height > halted }, patience, 50*time.Millisecond)
+	return halted
+}
+
+func TestAJoinerWithTheNewBinaryGivesUpASnapshotFromBeforeTheUpgrade(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, joiner := nodes[0], nodes[1]
+	halted := validator.upgradeWithNoLaterSnapshot()
+	joiner.kind = "version-2"
+	joiner.trust(validator)
+	for range 2 {
+		start(joiner)
+		joiner.awaitLog("no peer offers another yet")
+		joiner.kill()
+		require.NoError(t, os.Remove(joiner.path("log")))
+	}
+	validator.stop()
+	start(nodes...)
+	joiner.awaitReady(halted + 1)
+}
+
+// As after a change of binaries at a halt-height, of which the state says nothing.
+func TestAJoinerWhoseBinaryGoesWrongFromASnapshotWaitsForALaterOne(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
 	validator, joiner := nodes[0], nodes[1]
 	validator.useStore(node.StockStore)
-	validator.kind = "version-1"
 	start(validator)
-	validator.awaitReady(snapshotEvery)
-	validator.submit(payment(t, 50))
-	validator.awaitLog(`UPGRADE \"v2\" NEEDED`)
-	halted := validator.status().Height
+	validator.awaitLog("completed state snapshot")
 	validator.stop()
-	require.NoError(t, os.RemoveAll(validator.path("data", "snapshots", fmt.Sprint(halted)))) // from which the new binary could go on
-	validator.kind, joiner.kind, validator.snapshotEvery = "version-2", "version-2", 100*snapshotEvery
+	validator.snapshotEvery = 1000 * snapshotEvery
 	start(validator)
-	validator.awaitReady(halted + 3)
+	validator.submit(payment(t, 1))
+	savedAt := validator.awaitSaved(payment(t, 1))
+	joiner.kind = "bungler"
 	joiner.trust(validator)
 	start(joiner)
-	joiner.await("be ready", func() bool {
-		require.Empty(t, joiner.logLines("BINARY UPDATED"))
-		return joiner.status().Height > halted
-	})
+	joiner.awaitLog("no peer offers another yet")
+	validator.stop()
+	validator.snapshotEvery = 0
+	start(validator)
+	joiner.awaitReady(savedAt + 1)
 }

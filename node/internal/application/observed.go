@@ -41,6 +41,8 @@ type Observed struct {
 	Retain func(wanted int64) int64
 
 	FetchPlan func(ctx context.Context, height int64) (upgradetypes.Plan, error)
+	// OnRefusal is told of a block that has failed, unless the state calls for a later binary. It need not return.
+	OnRefusal func(req *abci.RequestFinalizeBlock, failure error)
 
 	ExtensionFiles *extension.Files // nil if the application has no snapshot extensions
 	Code           *wasmfiles.Copier
@@ -78,8 +80,11 @@ func Observe(app servertypes.Application, called abci.Application, chain *tip.Ti
 func (a *Observed) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	res, err := a.Application.FinalizeBlock(ctx, req)
 	if err != nil {
-		a.callForUpgrade(ctx, err)
+		called := a.callForUpgrade(ctx, err)
 		datadir.SyncConfig(filepath.Dir(a.data.Path())) // x/upgrade may have written its note, without which the next binary cannot start
+		if !called && ctx.Err() == nil {
+			a.OnRefusal(req, err)
+		}
 	} else {
 		a.Heartbeats.Executed(req.Txs, res.TxResults)
 		a.mu.Lock()

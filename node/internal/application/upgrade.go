@@ -78,13 +78,13 @@ func (a *Observed) PlannedUpgrade() int64 {
 }
 
 // callForUpgrade is for a node that has not executed the block of an upgrade. It writes the file if a block has failed because the binary is older than the state.
-func (a *Observed) callForUpgrade(ctx context.Context, failure error) {
+func (a *Observed) callForUpgrade(ctx context.Context, failure error) (called bool) {
 	if !strings.Contains(failure.Error(), "upgrade handler is missing") { // x/upgrade has no value for this error
-		return
+		return false
 	}
 	plan := a.lastUpgrade()
 	if plan.Height == 0 {
-		return
+		return false
 	}
 	if whole, err := a.FetchPlan(ctx, plan.Height); err != nil {
 		if plan.Info = infoAsPassed(plan, a.passedProposals()); plan.Info == "" {
@@ -100,4 +100,5 @@ func (a *Observed) callForUpgrade(ctx context.Context, failure error) {
 	if err != nil {
 		a.log.Error("Cannot call for the upgrade that the state has had", "err", err)
 	}
+	return true
 }

@@ -73,7 +73,7 @@ func (d *driver) readFacts() error {
 		missedMany:  d.missedManyBy(time.Now()) && checkSkip(d.Home, byChangesets, held, held.Height) == nil,
 		hadMismatch: d.Data.Has(datadir.Mismatch),
 		syncIsOn:    d.Comet.StateSync.Enable, mustJoin: d.Comet.StateSync.Enable || d.genesisLacksState(),
-		noReplay: checkReplayable(d.Home),
+		noReplay: checkReplayable(d.Home), lowest: max(d.lowest, d.Anchor.Read().Upgraded-1),
 	}
 	if checkSkip(d.Home, d.intent.Means, held, d.intent.Proven) == nil {
 		d.wanted = d.intent.Means
@@ -81,10 +81,21 @@ func (d *driver) readFacts() error {
 	if d.GenesisIsUnverified {
 		d.noReplay = fmt.Errorf("the genesis file is only an RPC server's word: run join, or check the file and remove %s", unverified.Path(d.Comet))
 	}
-	_, d.noTrust = d.Anchor.RootOfTrust()
-	if d.hadMismatch && !d.quarantined {
-		d.noRefetch = errors.Join(d.noTrust, d.checkWorthRefetching(d.height), d.Data.CheckMovable())
+	trust, noTrust := d.Anchor.RootOfTrust()
+	if d.noTrust = noTrust; d.quarantined {
+		return nil
+	}
+	if d.intent.Refusal != "" {
+		d.refusal = fmt.Errorf("block %d has failed: %s", d.intent.Height+1, d.intent.Refusal)
+	}
+	if d.hadMismatch {
 		d.mismatch, err = d.readMismatch(state)
+	}
+	if d.refusal != nil || d.mismatch != nil {
+		d.noRefetch = errors.Join(d.noTrust, d.checkWorthRefetching(d.height), d.Data.CheckMovable())
+	}
+	if d.refusal != nil || d.mismatch != nil && d.isArriving(d.height) { // so the same snapshot would come to the same again
+		d.lowest = max(d.lowest, d.height+1, trust.Height, d.intent.Planned-1)
 	}
 	return err
 }
@@ -94,13 +105,17 @@ func (d *driver) perform(ctx context.Context, e effect, why error) (err error) {
 	case retractBlock:
 		return derived.TruncateAbove(d.Home, d.height-1)
 	case awaitOffer:
-		d.Log.Error("The node's state is wrong, and it will fetch another", "why", why)
+		fault := "The node's state is wrong"
+		if d.mismatch == nil {
+			fault = "This binary cannot go on from the node's state"
+		}
+		d.Log.Error(fault+", and it will fetch another", "why", why)
 		trust, err := d.Anchor.RootOfTrust()
 		if err != nil {
 			return err
 		}
 		return join.AwaitOffer(ctx, d.joinConfig(trust), func() {
-			d.Log.Error("The node's state is wrong, and no peer offers another yet. It can be stopped", "why", why, "by_hand", rollBackByHand)
+			d.Log.Error(fault+", and no peer offers another yet. It can be stopped", "why", why, "from_height", d.lowest, "by_hand", rollBackByHand)
 		})
 	case quarantine:
 		if err := d.Data.Damaged(); err != nil {
@@ -129,6 +144,7 @@ func (d *driver) perform(ctx context.Context, e effect, why error) (err error) {
 		return join.AwaitFollower(ctx, d.joinConfig(light.TrustOptions{}), d.complainOfNoFollower)
 	case startFromGenesis:
 		d.Log.Info("Starting from genesis", "no_state_because", why)
+		d.arrival.fromGenesis = true
 		if d.quarantined {
 			if err := d.setStoreAside(); err != nil {
 				return err

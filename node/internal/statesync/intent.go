@@ -25,6 +25,9 @@ type intent struct {
 	// Proven is a height that the chain has reached. A node that is slow might otherwise leave
 	// block sync before the proof has come again, and so restart over and over.
 	Proven int64 `json:"proven"`
+	// Refusal is why the binary has failed the next block, and Planned the height of any upgrade that was pending then.
+	Refusal string `json:"refusal,omitempty"`
+	Planned int64  `json:"planned,omitempty"`
 }
 
 func (i intent) save(h *home.Home) error {

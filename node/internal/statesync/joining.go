@@ -66,23 +66,24 @@ func (s *Syncer) setStoreAside() error {
 	return errors.Join(s.store.CloseChunked(), s.Data.SetStoreAside())
 }
 
-func (s *Syncer) joinConfig(trust light.TrustOptions) join.Config {
+func (d *driver) joinConfig(trust light.TrustOptions) join.Config {
 	config := join.Config{
-		Comet:   s.Comet,
-		Genesis: s.Genesis,
-		NodeKey: s.Key,
+		Comet:   d.Comet,
+		Genesis: d.Genesis,
+		NodeKey: d.Key,
 		Trust:   trust,
-		Listed:  s.Listed,
-		Dir:     s.Data.Path("incoming"),
+		Lowest:  d.lowest,
+		Listed:  d.Listed,
+		Dir:     d.Data.Path("incoming"),
 		KeepPeers: func(ctx context.Context, sw *p2p.Switch) {
-			dial.Keep(ctx, sw, s.Comet.P2P.PersistentPeers+","+s.Introducers)
+			dial.Keep(ctx, sw, d.Comet.P2P.PersistentPeers+","+d.Introducers)
 		},
-		Import:   s.importSnapshot,
-		Progress: &s.fetched,
-		Log:      s.CometLog.With("module", "join"),
+		Import:   d.importSnapshot,
+		Progress: &d.fetched,
+		Log:      d.CometLog.With("module", "join"),
 	}
-	if s.Settings.Store == home.ChunkedStore {
-		config.Swarm = &join.Swarm{Store: swarmStore{s}, Server: s.swarm, Port: s.swarmPort, Peers: s.Settings.SwarmPeers, Restore: s.store.RestoreExtensions}
+	if d.Settings.Store == home.ChunkedStore {
+		config.Swarm = &join.Swarm{Store: swarmStore{d.Syncer}, Server: d.swarm, Port: d.swarmPort, Peers: d.Settings.SwarmPeers, Restore: d.store.RestoreExtensions}
 	}
 	return config
 }

@@ -16,7 +16,7 @@ type stage int
 
 const (
 	inspecting stage = iota // it has checked its data, and done nothing else
-	repairing               // its state has an app hash mismatch, and is being given up
+	repairing               // its state has an app hash mismatch, or is too old for its binary, and is being given up
 	scouting                // it asks whether skipping is worth a try
 	skipping                // it has a state, and fetches a later one
 	joining                 // it has no state in place, and fetches one
@@ -63,7 +63,9 @@ type facts struct {
 
 	hadMismatch bool  // a signed header has shown some state to be wrong
 	mismatch    error // how it shows the one in place to be
-	noRefetch   error // why such a state is to stay
+	refusal     error // why the binary cannot go on from a state that is sound
+	noRefetch   error // why either kind of state is to stay
+	lowest      int64 // a state below this height is of no use to the binary
 
 	mustJoin bool  // the operator has turned state sync on, or the genesis file lacks the state
 	syncIsOn bool  // the first of those
@@ -117,12 +119,19 @@ func (at stage) advance(f facts, failure error) step {
 	}
 }
 
-const rollBackByHand = "Check that this is the chain's binary, and run rollback to execute that block again"
+const (
+	joinByHand     = "If the chain has had an upgrade since that block, this binary cannot execute it: run join with --chain-rpc, and the --trust-height and --trust-hash of a recent block"
+	rollBackByHand = joinByHand + ". Otherwise check that this is the chain's binary, and run rollback to execute that block again"
+)
 
 func inspect(f facts) step {
 	switch {
 	case f.quarantined:
 		return chooseSearch(f).after(undoSkip)
+	case f.mismatch == nil && f.refusal != nil && f.noRefetch != nil:
+		return to(stopped).because(fmt.Errorf("%w. %s. It does not fetch another state: %w", f.refusal, joinByHand, f.noRefetch))
+	case f.mismatch == nil && f.refusal != nil:
+		return to(repairing, awaitOffer, quarantine).because(f.refusal)
 	case f.mismatch == nil:
 		return chooseSearch(f).after(forgetMismatch, undoSkip)
 	case f.noRefetch != nil:
@@ -176,7 +185,7 @@ const (
 // patience is how long a node with no state looks for one. Zero is for ever.
 func (f facts) patience() time.Duration {
 	switch {
-	case f.noReplay != nil, f.mustJoin, f.hadMismatch: // in the last case, the same blocks would most likely come to the same again
+	case f.noReplay != nil, f.mustJoin, f.lowest > 0, f.hadMismatch: // in the last case, the same blocks would most likely come to the same again
 		return 0
 	case f.hasStore:
 		return storePatience

@@ -30,6 +30,8 @@ func TestMachine(t *testing.T) {
 		"a mismatch":                         {inspecting, facts{height: 9, mismatch: errSome}, nil, to(repairing, retractBlock, awaitOffer, quarantine)},
 		"a mismatch that no state would end": {inspecting, facts{height: 9, mismatch: errSome, noRefetch: errSome}, nil, to(stopped, retractBlock)},
 		"a mismatch is kept in quarantine":   {repairing, facts{quarantined: true, hadMismatch: true}, nil, to(joining, undoSkip, fetchState)},
+		"a state that the binary refuses":    {inspecting, facts{height: 9, refusal: errSome}, nil, to(repairing, awaitOffer, quarantine)},
+		"the same, with no other to be had":  {inspecting, facts{height: 9, refusal: errSome, noRefetch: errSome}, nil, to(stopped)},
 		"no state":                           {inspecting, facts{}, nil, tidy(to(joining, fetchState))},
 		"a new chain":                        {inspecting, facts{noTrust: errSome}, nil, tidy(to(following, startFromGenesis, forgetMismatch))},
 		"state sync with nothing to trust":   {inspecting, facts{noTrust: errSome, syncIsOn: true}, nil, tidy(to(stopped))},
@@ -60,13 +62,13 @@ func TestMachine(t *testing.T) {
 
 // everyFacts gives each combination of the facts that the machine reads, possible or not.
 func everyFacts(yield func(facts) bool) {
-	for bits := range 1 << 11 {
+	for bits := range 1 << 12 {
 		has := func(bit int) bool { return bits>>bit&1 == 1 }
 		number, reason := func(bit int) int64 { return int64(bits >> bit & 1) }, func(bit int) error { return map[bool]error{true: errSome}[has(bit)] }
 		for _, wanted := range []means{"", byBlockSync, byChangesets, byAnyMeans} {
 			if !yield(facts{
 				height: number(0), quarantined: has(1), givenUpAt: number(2), hasFollowed: has(3), chunked: has(4), missedMany: has(5), syncIsOn: has(6),
-				mismatch: reason(7), noRefetch: reason(8), noTrust: reason(9), noReplay: reason(10), wanted: wanted,
+				mismatch: reason(7), noRefetch: reason(8), noTrust: reason(9), noReplay: reason(10), refusal: reason(11), wanted: wanted,
 			}) {
 				return
 			}

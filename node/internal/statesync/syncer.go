@@ -44,6 +44,7 @@ type arrival struct {
 
 	extensionsChecked bool
 	skipFailed        bool
+	fromGenesis       bool
 }
 
 // New opens nothing.

@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	upgradetypes "cosmossdk.io/x/upgrade/types"
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/server"
 
+	"example.org/changeover/node/internal/application"
 	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/join"
@@ -26,6 +28,27 @@ func checkReplayable(h *home.Home) error {
 		return fmt.Errorf("the chain had a software upgrade at height %d, so one binary cannot replay it: to do that with each in turn, remove %s", at, h.Anchor.Path())
 	}
 	return nil
+}
+
+// isArriving reports whether a node has a state that its binary has never followed the chain from, and that may be from before an
+// upgrade: it has not been ready since it got that state, or its operator has had it join at a later block.
+func (s *Syncer) isArriving(height int64) bool {
+	return s.Data.IsReplacing() || s.Comet.StateSync.Enable && s.Comet.StateSync.TrustHeight > height+1
+}
+
+// OnRefusal has such a node, or one that is replaying the chain, restart and look for a later state. It returns for any other.
+func (s *Syncer) OnRefusal(app *application.Observed, req *abci.RequestFinalizeBlock, failure error) {
+	keeper := s.keeper.Load()
+	replaying := s.arrival.fromGenesis && keeper != nil && keeper.Node.ConsensusReactor().WaitSync()
+	if s.isPlannedHalt(app, req.Height, req.Time) || !replaying && !s.isArriving(req.Height-1) {
+		return
+	}
+	if err := (intent{Chain: s.Genesis.ChainID, Height: req.Height - 1, Refusal: failure.Error(), Planned: app.PlannedUpgrade()}).save(s.Home); err != nil {
+		s.Log.Error("Cannot note that the node needs a later state", "err", err)
+		return
+	}
+	s.Recovery.Restart("this binary cannot go on from the node's state")
+	select {} // or block sync would end the process
 }
 
 // FetchPlan is for an upgrade that is done, of which the state keeps only the name and the height. A supervisor

@@ -60,6 +60,8 @@ type Config struct {
 	Unfollowed func()
 	// ChangesetsOnly is for a node that could execute blocks instead. It keeps its store, and soon gives up.
 	ChangesetsOnly bool
+	// Lowest is the height of the earliest snapshot that will do.
+	Lowest int64
 	// Holds returns the height of a state that the node can go back to, or 0. While there is one,
 	// only a later snapshot will do, and the search soon ends if nothing comes.
 	Holds func() int64
@@ -236,7 +238,7 @@ func (j *joiner) complainOfNothing() {
 	} else if len(j.Extensions) > 0 {
 		j.Log.Error("No listed peer offers state yet", "peers", peers, "why", onlyFromListed(j.Extensions))
 	} else {
-		j.Log.Info("No peer offers state yet", "peers", peers)
+		j.Log.Info("No peer offers state yet", "peers", peers, "from_height", j.Lowest)
 	}
 }
 
