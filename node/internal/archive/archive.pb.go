@@ -578,7 +578,7 @@ type Response struct {
 	// Each set that the blocks name, once.
 	Sets      []Members  `protobuf:"bytes,3,rep,name=sets,proto3" json:"sets"`
 	Emissions []Emission `protobuf:"bytes,4,rep,name=emissions,proto3" json:"emissions"`
-	// The sender has no more of the deliveries that were asked for, and its archive is complete.
+	// The sender has no more of the deliveries that were asked for, and its archive is complete. For blocks: they have left its window.
 	NoMore bool `protobuf:"varint,5,opt,name=no_more,json=noMore,proto3" json:"no_more,omitempty"`
 }
 

@@ -69,8 +69,12 @@ func (k *filler) fillBlocks(ctx context.Context, extent Extent, state comet.Stat
 		}
 	}
 	if len(blocks) == 0 {
+		if k.isPastFetching(lowest.Height - 1) {
+			return k.finishBlocks(ctx, extent, floor)
+		}
 		return false, nil
 	}
+	k.expiredSince = time.Time{}
 	emissions, err := k.comet.emissions(lowest.Height-int64(len(blocks)), lowest.Height)
 	if err != nil {
 		return false, err
@@ -84,6 +88,24 @@ func (k *filler) fillBlocks(ctx context.Context, extent Extent, state comet.Stat
 		}
 		c.extent.Lowest -= int64(len(blocks))
 	})
+}
+
+// isPastFetching is for a block that nobody has just given. If it left the window before that was widened, no node has had to keep it.
+// Nothing proves that, so it takes a peer's word, and then time for any other peer or server to give the block: far more, after a stranger's.
+func (k *filler) isPastFetching(height int64) bool {
+	sayers := k.peers.those(func(p *peer) bool { return p.expired.Load() >= height && (p.listed || p.proven.Load()) })
+	if len(sayers) == 0 {
+		k.expiredSince = time.Time{}
+		return false
+	}
+	if k.expiredSince.IsZero() {
+		k.expiredSince = time.Now()
+	}
+	patience := k.config.Patience
+	if slices.ContainsFunc(sayers, func(p *peer) bool { return p.listed }) {
+		patience = min(patience, 3*serversAfter)
+	}
+	return time.Since(k.expiredSince) >= patience
 }
 
 // localAncestors finds blocks that this node has already: from before it jumped ahead, or from
@@ -161,6 +183,9 @@ func asOftenAsAllowed(peers []*peer) (turns []*peer) {
 func fetchStretch(ctx context.Context, peer *peer, top, count int64) stretch {
 	response, err := peer.ask(ctx, Request{Top: top, Count: count})
 	if err != nil || len(response.Blocks) == 0 {
+		if err == nil && response.NoMore && top > peer.expired.Load() {
+			peer.expired.Store(top)
+		}
 		peer.rest(restWhenLacking)
 		return stretch{}
 	}

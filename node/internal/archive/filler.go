@@ -26,6 +26,7 @@ type filler struct {
 	aloneSince   time.Time
 	tidied       time.Time
 	handoffsKept int64     // the height at which they last were, for a change of set
+	expiredSince time.Time // when a peer first said that the next block to fetch has left the window
 	lackingSince time.Time // when peers began to answer with none of the packets still missing
 
 	began, peersHelped time.Time // the latter with blocks

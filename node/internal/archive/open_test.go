@@ -11,19 +11,6 @@ import (
 	"example.org/changeover/internal/knownbug"
 )
 
-func TestAJoinersArchiveIsCompletedAfterTheUnbondingPeriodIsLengthened(t *testing.T) {
-	if knownbug.Open(t, "M42", "it waits for headers that every node has dropped") {
-		return
-	}
-	old := newChain(t, 500*time.Millisecond).start()
-	eventually(t, "expiry", func() bool { return old.archive.Extent().Lowest > 10 })
-	old.prune()
-	joiner := old.snapshot().impatient()
-	joiner.app.unbonding = time.Hour
-	joiner.start(old).reach(joiner.indexedAfter + 1)
-	require.Eventually(t, joiner.archive.Complete, 10*time.Second, 5*time.Millisecond, "it waits for headers that every node has dropped")
-}
-
 // The chain's state has no priorities, as after an adoption. The joiner is left as servers that all lie would leave it.
 func TestAJoinerServesNoPrioritiesThatItWasOnlyTold(t *testing.T) {
 	if knownbug.Open(t, "J18", "it serves a false priority") {

@@ -41,6 +41,7 @@ type peer struct {
 	awaited  sync.Map     // where to send a response, by its id
 	owed     atomic.Int64 // how many of our requests it has yet to answer
 	proven   atomic.Bool  // a stranger that has served a true block, and has not been slow since
+	expired  atomic.Int64 // the highest block that it has said to have left the window
 
 	delivering sync.Mutex
 	delivered  bool // it has given all its deliveries

@@ -40,3 +40,9 @@ func (w window) withSlack() window {
 	w.tipTime = w.tipTime.Add(-w.age / 16)
 	return w
 }
+
+// hasExpired reports whether the archive lacks a height because that has left the window. Governance may have widened it since.
+func (a *Archive) hasExpired(height int64) bool {
+	extent := a.Extent()
+	return extent.BlocksComplete && extent.Lowest > max(height, a.config.Since)
+}
