@@ -15,7 +15,6 @@ import (
 	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/releases"
 )
 
@@ -31,11 +30,12 @@ func upgradeTo(t *testing.T, family string) {
 
 // Two equal validators sign every block, and CometBFT's two rules each take another's time for it.
 func TestANodeThatMissedTheBlockOfTheUpgradeToSDK54GoesOn(t *testing.T) {
-	if knownbug.Open(t, "M41", "it refuses that block for its time") {
-		return
-	}
-	nodes := newNetwork(t, 2, 1)
-	witness, late := nodes[0], nodes[2]
+	t.Run("by block sync", func(t *testing.T) { missTheUpgradeToSDK54(t, newNetwork(t, 2, 1)) })
+	t.Run("in consensus", func(t *testing.T) { missTheUpgradeToSDK54(t, newNetwork(t, 2, 0)) })
+}
+
+func missTheUpgradeToSDK54(t *testing.T, nodes []*process) {
+	witness, late := nodes[0], nodes[len(nodes)-1]
 	voteQuickly(t, nodes)
 	for _, p := range nodes {
 		p.config.Consensus.TimeoutCommit = 500 * time.Millisecond

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cometbft/cometbft/p2p"
 	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
@@ -25,6 +26,8 @@ const round = 100 * time.Millisecond
 // tells block sync only of those who have (blocksync.go), and keeps it from getting past the hold (ceiling.go). Stock nodes answer too.
 type Reactor struct {
 	*comet.BlockSyncReactor
+	// OnBlock, if set, sees each block before block sync does.
+	OnBlock func(*cmtproto.Block)
 
 	height func() int64
 	states comet.StateStore
@@ -150,6 +153,9 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 		case r.supplies(e.Src):
 			r.feeder.take(e.Src, height, message)
 		default:
+			if r.OnBlock != nil {
+				r.OnBlock(message.Block)
+			}
 			r.takeBlock(e, height)
 		}
 		return
