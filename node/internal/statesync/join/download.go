@@ -19,9 +19,11 @@ const (
 	fullChunkBytes = 10_000_000
 	maxRequests    = 16
 	// A download is given up if no peer has had the snapshot for orphanLimit,
-	// or if no chunk has come in for stuckRequests times the timeout of one request.
+	// or if nothing of a chunk has come in for stuckRequests times the timeout of one request.
 	orphanLimit   = 2 * time.Second
 	stuckRequests = 6
+	// A chunk shows only once it is whole. Until then it counts as coming at each strideBytes from its peer, up to twice its size.
+	strideBytes = 256 << 10
 )
 
 var (
@@ -47,6 +49,8 @@ type download struct {
 type request struct {
 	index uint32
 	sent  time.Time
+	// These count all bytes from the peer: when it was asked, and at its last stride.
+	from, seen int64
 }
 
 func newDownload(config Config, peers *reactor, offer offer, spool spool) *download {
@@ -68,6 +72,9 @@ func (d *download) run(ctx context.Context) error {
 		holders := slices.DeleteFunc(d.peers.offers.holders(d.offer.id), func(peer p2p.ID) bool { return d.useless[peer] })
 		if len(holders) > 0 {
 			held = time.Now()
+		}
+		if d.chunksAreComing() {
+			advanced = time.Now()
 		}
 		switch {
 		case time.Since(held) > orphanLimit:
@@ -97,24 +104,38 @@ func (d *download) run(ctx context.Context) error {
 	return nil
 }
 
-// ask gives idle peers work. A chunk that is overdue is asked of another peer as
-// well, and the slow one gets no more until it has answered.
+func (d *download) chunksAreComing() (coming bool) {
+	for peer, request := range d.requests {
+		if now := d.peers.bytesFrom(peer); now-request.seen >= strideBytes && now-request.from <= 2*fullChunkBytes {
+			request.seen, coming = now, true
+			d.requests[peer] = request
+		}
+	}
+	return coming
+}
+
+// ask gives idle peers work. Once every chunk has been asked for, one that is overdue is asked of
+// another peer as well. The slow one gets no more until it has answered.
 func (d *download) ask(holders []p2p.ID, timeout time.Duration) {
 	maps.DeleteFunc(d.requests, func(peer p2p.ID, _ request) bool { return !slices.Contains(holders, peer) })
-	awaited := map[uint32]bool{}
+	asked, awaited := map[uint32]bool{}, map[uint32]bool{}
 	for _, request := range d.requests {
-		if time.Since(request.sent) < timeout {
+		if asked[request.index] = true; time.Since(request.sent) < timeout {
 			awaited[request.index] = true
 		}
 	}
 	for _, peer := range holders {
-		next := slices.IndexFunc(d.missing, func(index uint32) bool { return !awaited[index] })
+		next := slices.IndexFunc(d.missing, func(index uint32) bool { return !asked[index] })
+		if next < 0 {
+			next = slices.IndexFunc(d.missing, func(index uint32) bool { return !awaited[index] })
+		}
 		if next < 0 || len(awaited) >= min(int(d.config.Comet.StateSync.ChunkFetchers), maxRequests) {
 			return
 		}
-		if _, busy := d.requests[peer]; !busy && d.peers.askForChunk(peer, d.offer, d.missing[next]) {
-			d.requests[peer] = request{d.missing[next], time.Now()}
-			awaited[d.missing[next]] = true
+		index, received := d.missing[next], d.peers.bytesFrom(peer)
+		if _, busy := d.requests[peer]; !busy && d.peers.askForChunk(peer, d.offer, index) {
+			d.requests[peer] = request{index, time.Now(), received, received}
+			asked[index], awaited[index] = true, true
 		}
 	}
 }

@@ -14,7 +14,6 @@ import (
 	syncproto "github.com/cometbft/cometbft/proto/tendermint/statesync"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/volume"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/statesync/swarm"
@@ -27,6 +26,14 @@ type holder struct {
 	*mock.Peer
 	to    *reactor
 	pause time.Duration
+	// It sends so many bytes a second, from since on.
+	rate  float64
+	since time.Time
+}
+
+func (h *holder) Status() (status p2p.ConnectionStatus) {
+	status.RecvMonitor.Bytes = int64(h.rate * time.Since(h.since).Seconds())
+	return status
 }
 
 func (h *holder) TrySend(e p2p.Envelope) bool {
@@ -168,16 +175,19 @@ func TestASnapshotMayNotFillTheDisk(t *testing.T) {
 
 // Several peers that share the joiner's link make each chunk as slow.
 func TestADownloadGoesOnWhileAChunkIsComingSlowly(t *testing.T) {
-	if knownbug.Open(t, "J46", errStuck.Error()) {
-		return
+	for name, c := range map[string]struct {
+		chunksWorth float64
+		want        error
+	}{"it comes slowly": {1, nil}, "nothing comes": {0, errStuck}, "anything else comes": {100, errStuck}} {
+		dir := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			config, listed, _ := newJoiner(t)
+			snapshot := offerOf(t, 10, chunk)
+			listed.pause = (stuckRequests + 2) * config.Comet.StateSync.ChunkRequestTimeout
+			listed.since, listed.rate = time.Now(), c.chunksWorth*fullChunkBytes/listed.pause.Seconds()
+			listed.to.offers.add(listed.ID(), snapshot, time.Now())
+			defer time.Sleep(listed.pause) // for the answer
+			require.ErrorIs(t, newDownload(config, listed.to, snapshot, spool(dir)).run(t.Context()), c.want, name)
+		})
 	}
-	dir := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
-		config, listed, _ := newJoiner(t)
-		snapshot := offerOf(t, 10, chunk)
-		listed.pause = (stuckRequests + 2) * config.Comet.StateSync.ChunkRequestTimeout
-		listed.to.offers.add(listed.ID(), snapshot, time.Now())
-		defer time.Sleep(listed.pause) // for the answer
-		require.NoError(t, newDownload(config, listed.to, snapshot, spool(dir)).run(t.Context()))
-	})
 }
