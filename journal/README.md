@@ -858,3 +858,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G68. An upgrade from 0.2.0 in a container can stall](bug-G68-an-upgrade-in-containers.md)
 - [G69. A standby on the holder's signer forgets that at a restart](bug-G69-a-restarted-standby.md)
 - [V77. The upgrade to SDK 0.54 voided payments that had code 0 and no public key](bug-V77-an-upgrade-voids-a-keyless-payment.md)
+- [T79. A plain start pruned what join was told to keep](bug-T79-join-forgets-pruning.md)
+- [T80. An init that failed left default settings in a used home](bug-T80-a-failed-init-invents-settings.md)
+- [T81. `snapshots dump` gave a state that had been found wrong](bug-T81-a-wrong-snapshot-is-dumped.md)
+- [T82. Only Larkspur synced what init wrote](bug-T82-an-adopters-init-is-not-synced.md)

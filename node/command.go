@@ -53,6 +53,8 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 	})
 	for _, command := range root.Commands() {
 		switch command.Name() {
+		case "init":
+			syncAfterInit(command, defaultHome)
 		case "rollback":
 			cli.GuardRollback(command, newAppOffline)
 		case "start", "join", "listing", "opt-in", "rotation", "convert-store":

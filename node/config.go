@@ -10,6 +10,7 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cosmos/cosmos-sdk/client/flags"
+	genutilcli "github.com/cosmos/cosmos-sdk/x/genutil/client/cli"
 	"github.com/spf13/cobra"
 	"github.com/spf13/viper"
 
@@ -23,7 +24,7 @@ import (
 // ConfigTemplate is the node's section of app.toml, to follow the SDK's template.
 const ConfigTemplate = home.ConfigTemplate
 
-// SyncConfig makes a home's settings and keys outlive a loss of power. Call it after init.
+// SyncConfig makes a home's settings and keys outlive a loss of power. [AddCommands] sees to that after init.
 func SyncConfig(home string) { datadir.SyncConfig(home) }
 
 const clientSettings = "client.toml"
@@ -50,11 +51,23 @@ func inventNoSettings(root *cobra.Command, defaultHome string) {
 		return
 	}
 	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
-		if err := checkSettingsFiles(homeOf(cmd, defaultHome)); err != nil && cmd.Name() != "init" { // which asks for defaults
+		overwrites, _ := cmd.Flags().GetBool(genutilcli.FlagOverwrite)
+		if err := checkSettingsFiles(homeOf(cmd, defaultHome)); err != nil && (cmd.Name() != "init" || !overwrites) { // which asks for defaults
 			cmd.SilenceUsage = true
 			return err
 		}
+		syncAfterInit(cmd, defaultHome) // in case it was added after AddCommands
 		return readSettings(cmd, args)
+	}
+}
+
+// syncAfterInit makes the settings and keys that init writes outlive a loss of power.
+func syncAfterInit(command *cobra.Command, defaultHome string) {
+	if run := command.RunE; command.Name() == "init" && run != nil {
+		command.RunE = func(cmd *cobra.Command, args []string) error {
+			defer SyncConfig(homeOf(cmd, defaultHome))
+			return run(cmd, args)
+		}
 	}
 }
 

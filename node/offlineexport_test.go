@@ -49,6 +49,7 @@ func TestNoStateIsExportedThatIsBehindCondemnedOrRefuted(t *testing.T) {
 			require.NoError(t, os.WriteFile(p.path("data", "refuted.json"), header, 0o600))
 			refused("export", "state is wrong")
 			refused(fmt.Sprint("snapshots export --height ", state.LastBlockHeight), "state is wrong")
+			refused(fmt.Sprintf("snapshots dump %d 3", state.LastBlockHeight), "state is wrong")
 			passes(older)
 			passes("rollback")
 			passes("export") // with a block stored and not executed, as at a halt

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node/internal/anchor"
+	"example.org/changeover/node/internal/configfile"
 )
 
 // awaitMended waits until the node has deleted all that a repair ever does.
@@ -97,7 +99,7 @@ func TestNoCommandInventsSettingsForAHomeThatHasData(t *testing.T) {
 		require.NoError(t, err)
 		for _, lose := range []func(string) error{func(path string) error { return os.Truncate(path, 0) }, os.Remove} {
 			require.NoError(t, lose(path))
-			for _, command := range [][]string{{"comet", "show-node-id"}, {"start", "--check"}} {
+			for _, command := range [][]string{{"comet", "show-node-id"}, {"start", "--check"}, {"init", "again"}} {
 				said, err := p.command(command...)
 				require.Error(t, err, said)
 				require.Contains(t, said, path+" is missing or empty")
@@ -107,6 +109,21 @@ func TestNoCommandInventsSettingsForAHomeThatHasData(t *testing.T) {
 		}
 		require.NoError(t, os.WriteFile(path, settings, 0o600))
 	}
+}
+
+func TestAStartKeepsTheHistoryThatJoinWasToldToKeep(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, archive := nodes[0], nodes[1]
+	start(validator)
+	validator.awaitReady(2)
+	archive.trust(validator)
+	trusted := archive.config.StateSync
+	archive.keepBlocks, archive.joinFlags = 5000, []string{"--pruning=nothing", fmt.Sprint("--trust-height=", trusted.TrustHeight), "--trust-hash", trusted.TrustHash}
+	start(archive)
+	archive.awaitLog("Looking for state")
+	saved := must(configfile.Read(archive.path("config", "app.toml")))
+	require.Equal(t, "nothing", saved["pruning"])
+	require.EqualValues(t, 5000, saved["min-retain-blocks"])
 }
 
 // Its anchor is far above its state, as that of a node which replays the chain is.

@@ -79,10 +79,8 @@ func CommandOf(chain *larkspur.Variant, options node.Options) *cobra.Command {
 		SilenceUsage:      true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return loadConfig(cmd, clientCtx) },
 	}
-	initHome := genutilcli.InitCmd(chain.Basics(), home)
-	initHome.PostRun = func(cmd *cobra.Command, _ []string) { node.SyncConfig(client.GetClientContextFromCmd(cmd).HomeDir) }
 	root.AddCommand(
-		initHome,
+		genutilcli.InitCmd(chain.Basics(), home),
 		genutilcli.Commands(encoding.TxConfig, node.WithVouchers(chain.Basics()), home),
 		keys.Commands(),
 		debug.Cmd(),

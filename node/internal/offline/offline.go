@@ -84,6 +84,11 @@ func (r invocation) checkSnapshot() error {
 	if err := errors.Join(badHeight, badFormat); err != nil {
 		return err
 	}
+	if r.Name() == "dump" {
+		if err := r.checkNotRefuted(int64(height)); err != nil {
+			return err
+		}
+	}
 	return r.data.CheckSnapshot(r.backend, height, uint32(format))
 }
 
