@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -43,7 +44,11 @@ func (s *Syncer) OnRefusal(app *application.Observed, req *abci.RequestFinalizeB
 	if s.isPlannedHalt(app, req.Height, req.Time) || !replaying && !s.isArriving(req.Height-1) {
 		return
 	}
-	if err := (intent{Chain: s.Genesis.ChainID, Height: req.Height - 1, Refusal: failure.Error(), Planned: app.PlannedUpgrade()}).save(s.Home); err != nil {
+	err := intent{Chain: s.Genesis.ChainID, Height: req.Height - 1, Refusal: failure.Error(), Planned: app.PlannedUpgrade()}.save(s.Home)
+	if s.Anchor.Read().Height < req.Height { // It may have no other block to trust.
+		err = errors.Join(err, s.Anchor.Save(req.Height, req.Hash))
+	}
+	if err != nil {
 		s.Log.Error("Cannot note that the node needs a later state", "err", err)
 		return
 	}
