@@ -120,7 +120,7 @@ evm-test: build-operator examples/evm/client/node_modules
 # Whole sets lose power amid their writes, with fresh seeds. Each takes about two and a half minutes of a core.
 SEEDS ?= 50
 power:
-	go test -count=1 -tags slow -parallel $(NETWORKS) -timeout 3h -run FreshSeeds ./node -args -seeds $(SEEDS)
+	go test -count=1 -tags slow -parallel $(NETWORKS) -timeout 3h -run 'FreshSeeds|AStartingNode' ./node -args -seeds $(SEEDS)
 
 # Rehearsals that between them use every kind of fault.
 faults: build

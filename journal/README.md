@@ -862,3 +862,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T80. An init that failed left default settings in a used home](bug-T80-a-failed-init-invents-settings.md)
 - [T81. `snapshots dump` gave a state that had been found wrong](bug-T81-a-wrong-snapshot-is-dumped.md)
 - [T82. Only Larkspur synced what init wrote](bug-T82-an-adopters-init-is-not-synced.md)
+- [T83. One failed sync of the consensus log stalled the chain](bug-T83-a-failed-sync-costs-a-vote.md)

@@ -20,3 +20,5 @@ func TestAChainOutlivesLossesOfPowerWithFreshSeeds(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { losePowerFourTimes(t, seed) })
 	}
 }
+
+func TestOneFailedCallOnAnyFileCostsAStartingNodeOnlyTime(t *testing.T) { failEachCall(t, true) }

@@ -26,6 +26,8 @@ const (
 	diskPage = 4096
 	// watchedVariable is set once a daemon's calls are being watched, which they still are after it has replaced itself.
 	watchedVariable = "NODE_TEST_WATCHED"
+	// watchReads is a file in the home that has its reads held too.
+	watchReads = "watch-reads"
 )
 
 // A volatileDisk knows which bytes under a node's home have not been synced, and so which a loss of power may take.
@@ -41,6 +43,7 @@ type volatileDisk struct {
 	names    map[string]uint64                      // by path, the inode that each had when its folder was last synced
 	fatal    func(name string, unsynced int64) bool // says whether the node dies before this write or sync
 	dead     bool
+	fails    func(name string, call uint32) bool // says whether this call fails with EIO
 }
 
 type unsyncedFile struct {
@@ -74,6 +77,9 @@ func submitToWatch(home string) error {
 	}
 
 	calls := []uint32{unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_FTRUNCATE, unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_SYNC, unix.SYS_SYNCFS}
+	if exists(filepath.Join(home, watchReads)) {
+		calls = append(calls, unix.SYS_READ, unix.SYS_PREAD64)
+	}
 	filter := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}} // the call's number
 	for i, call := range calls {
 		filter = append(filter, unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: call, Jt: uint8(len(calls) - i)})
@@ -158,18 +164,42 @@ func (d *volatileDisk) watch(daemon *net.UnixConn) error {
 		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(watch), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&call))); errno != 0 {
 			continue // a signal interrupted the call, and it will be made again
 		}
-		goAhead, err := d.note(call)
-		if err != nil {
+		answer := struct { // the kernel's struct seccomp_notif_resp
+			id, _ uint64
+			errno int32
+			flags uint32
+		}{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+		goAhead := true
+		if d.mustFail(call) {
+			answer.errno, answer.flags = -int32(unix.EIO), 0
+		} else if goAhead, err = d.note(call); err != nil {
 			return err
 		}
-		answer := struct { // the kernel's struct seccomp_notif_resp
-			id, _    uint64
-			_, flags uint32
-		}{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 		for errno := unix.EINTR; goAhead && errno == unix.EINTR; {
 			_, _, errno = unix.Syscall(unix.SYS_IOCTL, uintptr(watch), unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&answer)))
 		}
 	}
+}
+
+// link leads to the call's file.
+func (c heldCall) link() string { return fmt.Sprintf("/proc/%d/fd/%d", c.thread, c.arguments[0]) }
+
+// failCalls has each call on a file or folder of the home fail for which fails is true.
+func (d *volatileDisk) failCalls(fails func(name string, call uint32) bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.fails = fails
+}
+
+func (d *volatileDisk) mustFail(call heldCall) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.fails == nil {
+		return false
+	}
+	path, _ := os.Readlink(call.link())
+	name, within := strings.CutPrefix(path, d.home)
+	return within && name != "log" && d.fails(name, call.number)
 }
 
 func (d *volatileDisk) note(call heldCall) (goAhead bool, err error) {
@@ -182,7 +212,10 @@ func (d *volatileDisk) note(call heldCall) (goAhead bool, err error) {
 		d.forgetAll()
 		return true, nil
 	}
-	link := fmt.Sprintf("/proc/%d/fd/%d", call.thread, call.arguments[0])
+	if call.number == unix.SYS_READ || call.number == unix.SYS_PREAD64 {
+		return true, nil
+	}
+	link := call.link()
 	path, _ := os.Readlink(link)
 	name, within := strings.CutPrefix(path, d.home)
 	if call.number == unix.SYS_FSYNC && strings.HasPrefix(path+"/", d.home) {

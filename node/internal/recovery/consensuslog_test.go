@@ -49,3 +49,16 @@ func TestConsensusThatAFailedWriteHasStoppedCallsForARestart(t *testing.T) {
 	r.ConsensusStopped(1)
 	require.NotEmpty(t, r.Restarts(), "the node stays up")
 }
+
+// CometBFT drops the vote that it was about to sign, and never comes back to it.
+func TestOneFailedSyncOfTheConsensusLogCallsForARestart(t *testing.T) {
+	config := cmtconfig.DefaultConfig().SetRoot(t.TempDir())
+	r, _ := New(config, log.NewNopLogger())
+	fail := func(path string) {
+		r.Overhear(cmtlog.NewNopLogger()).Error("failed signing vote", "err", &os.PathError{Op: "sync", Path: path, Err: syscall.EIO})
+	}
+	fail(config.PrivValidatorStateFile())
+	require.Empty(t, r.Restarts())
+	fail(config.Consensus.WalFile())
+	require.NotEmpty(t, r.Restarts())
+}
