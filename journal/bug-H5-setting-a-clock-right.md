@@ -1,9 +1,13 @@
-# H5. Setting a clock right stalls the chain
+# H5. Setting a clock right stalled the chain
 
-Found by the internal test of power and clocks, January 2027 (power/1).
+**Found by** the internal test of power and clocks, January 2027 (power/1).
 
-**How it shows.** A needed validator's clock is set back five minutes, and no block comes for as long.
+**How it showed.** A needed validator's clock was set back five minutes, and no block came for as long. Unmodified nodes went on.
 
-**Cause.** `rounds.end` takes its deadlines from CometBFT's `StartTime` and `CommitTime`, which have no steady reading.
+**Cause.** `Rounds.end` took its deadlines from CometBFT's `StartTime` and `CommitTime`, which have no steady reading. The signing guard judged by `StartTime` too whether a height was late.
 
-**Open.** No fix has been tried yet. `TestSettingTheClockBackLengthensNoWait` is marked.
+**Fix.** `Rounds.steadied` puts both on the steady clock before any use, and bounds them by the start of the wait. The guard notes each height's start once, on the steady clock.
+
+**Test.** `TestSettingTheClockBackLengthensNoWait`. The guard's change has no test of its own.
+
+**Cost.** A step back can still lengthen each wait of that one height by up to `timeout_commit`.

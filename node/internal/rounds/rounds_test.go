@@ -11,7 +11,6 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/pulse"
 )
 
@@ -306,12 +305,12 @@ func TestTheTickerEndsOnlyTheLatestWaitOnceAndHeedsNews(t *testing.T) {
 
 // CometBFT's times have no steady reading, so after the wall clock is set back they lie in the future.
 func TestSettingTheClockBackLengthensNoWait(t *testing.T) {
-	if knownbug.Open(t, "H5", "it waits out the step") {
-		return
-	}
 	sit(t, 4, func(s *sitting) {
 		const step = 5 * time.Minute
 		s.state.CommitTime, s.state.StartTime = s.state.CommitTime.Add(step), s.state.StartTime.Add(step)
 		require.LessOrEqual(s.t, s.waitsForProposer(), timeoutCommit+timeoutPropose, "it waits out the step")
+		s.nextRound()
+		s.nextRound() // and the one after is the node's own
+		require.LessOrEqual(s.t, s.waits(cstypes.RoundStepPrecommitWait, time.Second), timeoutCommit, "it waits out the step")
 	})
 }

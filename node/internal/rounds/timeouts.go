@@ -22,6 +22,7 @@ func (r *Rounds) end(w waiting, state *comet.RoundState) ending {
 	if w.Height != state.Height || w.Round != state.Round {
 		return ending{}
 	}
+	state = r.steadied(*state, w.began)
 	var demand float64
 	proposer, usual := state.Validators.GetProposer().Address, state.StartTime
 	if r.Demand != nil {
@@ -61,6 +62,15 @@ func (r *Rounds) end(w waiting, state *comet.RoundState) ending {
 		at = due // what is left of the pause
 	}
 	return ending{w.Step, at}
+}
+
+// steadied puts CometBFT's times on the steady clock. They go by the wall clock, so if that is set back they lie in
+// the future. But the commit came before the wait began, and the pause after it is no longer than timeout_commit.
+func (r *Rounds) steadied(state comet.RoundState, began time.Time) *comet.RoundState {
+	now := time.Now()
+	state.CommitTime = earlier(now.Add(state.CommitTime.Sub(now)), began)
+	state.StartTime = earlier(now.Add(state.StartTime.Sub(now)), began.Add(r.timers.TimeoutCommit))
+	return &state
 }
 
 // afterLatePrecommits leaves distant validators time to get into the last commit, since they are jailed for those that leave them out.

@@ -31,6 +31,8 @@ type chain struct {
 
 	recalled int64 // the last height whose commit went into the record of signatures
 	supplied int64 // see [chain.supply]
+
+	startTime, began time.Time // when the height's first round began, by CometBFT's wall clock and by the steady one
 }
 
 func (c *chain) view() view {
@@ -38,6 +40,9 @@ func (c *chain) view() view {
 	state := c.consensus.GetState()
 	height := max(state.LastBlockHeight+1, state.InitialHeight)
 	round := c.consensus.GetRoundState()
+	if !round.StartTime.Equal(c.startTime) {
+		c.startTime, c.began = round.StartTime, time.Now().Add(time.Until(round.StartTime))
+	}
 	v := view{
 		Now: time.Now(), Started: c.started, Height: height,
 		Validators: state.Validators.Validators, Next: state.NextValidators.Validators,
@@ -46,7 +51,7 @@ func (c *chain) view() view {
 		Following:    following,
 		Genesis:      state.LastBlockHeight == 0,
 		NewSet:       state.LastValidators.Size() > 0 && lastblock.IsLast(state.LastValidators, state.Validators),
-		Late:         round.Height == height && time.Since(round.StartTime) > lateAfter,
+		Late:         round.Height == height && time.Since(c.began) > lateAfter,
 		Idle:         round.Step == comet.RoundStepNewRound,
 		Locked:       round.LockedBlock != nil || round.Step == comet.RoundStepCommit,
 		// A block's time is that of the votes for its parent, so it can't be
