@@ -1,11 +1,14 @@
-# M39. `query-gas-limit` also limits the node's own queries, so it may never become ready
+# M39. `query-gas-limit` also limited the node's own queries, so it never became ready
 
 **Found by** the internal test of users, January 2027 (user/3).
 
-**How it showed.** With a limit of 200,000, a joiner stayed in `filling_archive`.
+**How it showed.** With a limit of 200,000, a joiner stayed in `filling_archive`, and so sent no heartbeat.
 
-**Cause.** The archive and the heartbeat ask through the application's `Query`, as clients do.
+**Cause.** The archive, the heartbeat and the metrics asked through the application's `Query`, as clients do.
 
-**Open:** not yet tried.
+**Fix.** All three ask through `api.OwnQueries`, which marks the request, and the router's hook gives a marked one an infinite meter.
+Taking any query with no known client for the node's own would have been shorter, but a path that forgot to name its client would then have no limit.
 
-**The marked test** is `TestTheClientsLimitOfGasDoesNotKeepAJoinerFromBeingReady`.
+**Test.** `TestTheClientsLimitOfGasDoesNotKeepAJoinerFromBeingReady`, which also checks that a client is still limited.
+
+**Cost.** None.

@@ -46,6 +46,10 @@ func (f *follower) openAPI(app servertypes.Application) (*api.API, client.Contex
 	return a, clientCtx, a.DateQueries(app, f.header)
 }
 
+func (f *follower) ownQueries() api.OwnQueries {
+	return api.OwnQueries{AppConnQuery: f.env.ProxyAppQuery}
+}
+
 // plugInLocks has clients' queries take the application's locks.
 func (f *follower) plugInLocks(a *api.API) {
 	a.Extend(api.Extension{Env: func(env *rpccore.Environment) {

@@ -3,12 +3,14 @@ package node_test
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
@@ -51,9 +53,6 @@ func TestAStandardNodeCommitsBlocksDuringAnABCIQuery(t *testing.T) {
 
 // The limit is as small as this chain's state. One of 200,000 does the same after a few plans of 180 validators.
 func TestTheClientsLimitOfGasDoesNotKeepAJoinerFromBeingReady(t *testing.T) {
-	if knownbug.Open(t, "M39", "its own queries run out of gas") {
-		return
-	}
 	nodes := newNetwork(t, 1, 1)
 	validator, joiner := nodes[0], nodes[1]
 	start(validator)
@@ -64,5 +63,10 @@ func TestTheClientsLimitOfGasDoesNotKeepAJoinerFromBeingReady(t *testing.T) {
 	joiner.await("be ready", func() bool {
 		require.Empty(t, joiner.logLines("{ReadFlat}", "{ReadPerByte}"), "its own queries run out of gas")
 		return joiner.status().Stage == nodestatus.Ready
+	})
+	joiner.await("still hold a client to the limit", func() bool {
+		err := joiner.askService("/cosmos.auth.v1beta1.Query/Params", &authtypes.QueryParamsRequest{})
+		require.Error(t, err)
+		return !strings.Contains(err.Error(), "catching up")
 	})
 }

@@ -33,5 +33,5 @@ func (n *node) view() *metrics.View {
 	if f == nil {
 		return nil
 	}
-	return &metrics.View{Last: f.tip.Last(), Query: f.env.ProxyAppQuery, Self: f.env.PubKey.Address().Bytes()}
+	return &metrics.View{Last: f.tip.Last(), Query: f.ownQueries(), Self: f.env.PubKey.Address().Bytes()}
 }

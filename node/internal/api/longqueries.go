@@ -37,6 +37,8 @@ func boundQuery(locked bool) cosmos.QueryHook {
 		caller := cosmos.CallerOf(query)
 		if caller == nil {
 			return answer(query)
+		} else if caller.Value(ownKey{}) != nil {
+			return answer(query.WithGasMeter(storetypes.NewInfiniteGasMeter()))
 		}
 		w := &watch{GasMeter: query.GasMeter(), caller: caller, began: time.Now(), longest: longestQuery, sliceEnds: slice, endTurn: func() {}}
 		if !OverABCI(caller) { // which has the RPC's turns
