@@ -47,19 +47,19 @@ func (a *API) gate(ctx context.Context, method string, height int64, answer func
 	case slices.Contains(timeless, method):
 		return answer(height)
 	case slices.ContainsFunc(heightless, func(service string) bool { return strings.HasPrefix(method, service) }), height < 0:
-		if err := a.tip.Now().Require(tip.Current); err != nil {
+		if err := a.settled(ctx).Require(tip.Current); err != nil {
 			return err
 		}
 		return answer(height)
 	case height == 0:
-		now := a.tip.Now()
+		now := a.settled(ctx)
 		if height, err = now.Latest(); err != nil {
 			return err
 		} else if height < a.home.Genesis.InitialHeight { // there is no state before the first block's
 			height = now.Height
 		}
 	case height > a.tip.Last().Height:
-		if err := a.tip.Now().Reaches(height); err != nil {
+		if err := a.settled(ctx).Reaches(height); err != nil {
 			return err
 		}
 	}
@@ -69,6 +69,9 @@ func (a *API) gate(ctx context.Context, method string, height int64, answer func
 	failure := answer(height) // the SDK refuses a height that is still to come, unless that has come meanwhile
 	return cmp.Or(a.holdIfBegun(ctx, height), failure)
 }
+
+// settled waits out a slow commit, while other clients' calls go on.
+func (a *API) settled(ctx context.Context) tip.Snapshot { return a.tip.Settled(ctx, rpc.Aside) }
 
 func (a *API) holdIfBegun(ctx context.Context, height int64) error {
 	if height > a.tip.Begun() {

@@ -12,6 +12,7 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 
 	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/tip"
 )
 
 // Routes are CometBFT's own behind the gate, with what the extensions add.
@@ -71,6 +72,9 @@ func (a *API) environment() *rpccore.Environment {
 // at that height. But a node that has halted names the block at which it did, which is what tools wait for before an upgrade.
 func (a *API) status(call *rpctypes.Context) (*coretypes.ResultStatus, error) {
 	now := a.tip.Now() // judged first, so that the height is no older than the judgement
+	if ctx := call.Context(); now.Standing < tip.Current && !rpc.InProcess(ctx) {
+		now = a.settled(ctx)
+	}
 	_, behind := now.Latest()
 	status, err := a.env.Status(call)
 	if err != nil {

@@ -14,8 +14,6 @@ const (
 	stepSpan  = 5 * time.Second
 	// leastTick is more than a vote's time exceeds its block's by, when the voter's clock is behind the block.
 	leastTick = 2 * time.Millisecond
-	// pacedBy is how many blocks show the chain's pace. It is more than absent proposers are likely to delay in a row.
-	pacedBy = 16
 )
 
 // Arrival is how a node came by a block.
@@ -26,6 +24,10 @@ type Arrival struct {
 	Committed time.Time
 	// Needed is set if the node's own key has a third of the power. The chain then cannot get ahead of it.
 	Needed bool
+	// Prompt is set if the block was decided in its first round, so that no absent proposer delayed it.
+	Prompt bool
+	// Idle is set if the block before left the app hash as it was. Only then may validators have waited for a transaction.
+	Idle bool
 }
 
 // timeless is true if the validators' clocks have gone back. The chain's time never does, so it then stands still, and tells nothing.
@@ -46,7 +48,7 @@ type Clock struct {
 	synced bool // the last came by block sync
 	lead   time.Duration
 	set    bool
-	gaps   []time.Duration // from each of the last blocks to the next
+	gaps   gaps
 	pace   time.Duration
 
 	servers     serverTimes
@@ -111,25 +113,14 @@ func (c *Clock) Complete(v View, arrival func() (Arrival, bool)) View {
 }
 
 // Recall takes the chain's pace from the blocks that the node already has, so that it need not see so many again after each start.
-// timeOf returns zero for one that it lacks.
-func (c *Clock) Recall(last int64, timeOf func(height int64) time.Time) {
+// held describes one, if the node has it and the next.
+func (c *Clock) Recall(last int64, held func(height int64) (Arrival, bool)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for height := last - pacedBy; height < last; height++ {
-		if block := (Arrival{Proposed: timeOf(height), Decided: timeOf(height + 1)}); !block.Proposed.IsZero() && !block.timeless() {
-			c.gaps = append(c.gaps, block.Decided.Sub(block.Proposed))
+		if block, known := held(height); known {
+			c.gaps.note(block)
 		}
-	}
-}
-
-// noteGap takes the pace from the chain, since a node's own setting need not be the validators', and a handoff may change theirs.
-func (c *Clock) noteGap(gap time.Duration, v View) {
-	if c.gaps = append(c.gaps[max(0, len(c.gaps)+1-pacedBy):], gap); len(c.gaps) < 2 {
-		return
-	}
-	c.pace = slices.Sorted(slices.Values(c.gaps))[1] // one may be short by chance, as a chain's first is
-	if len(c.gaps) < pacedBy || v.Idles {
-		c.pace = min(c.pace, v.BlockInterval)
 	}
 }
 
@@ -144,9 +135,8 @@ func (c *Clock) note(v View, block Arrival) {
 	c.set = c.set || near && followed && waited >= block.Decided.Sub(c.last.Decided)/2
 	pace := cmp.Or(c.pace, v.BlockInterval)
 	steady := followed && waited < pace+quietAfter && v.Proven <= v.Height+1 && v.levelWithPeers()
-	if !block.timeless() {
-		c.noteGap(block.Decided.Sub(block.Proposed), v)
-	}
+	c.gaps.note(block)
+	c.pace = c.gaps.pace(v.BlockInterval)
 	switch late := c.lateness(block); {
 	case late < 0, block.timeless() && near && steady && waited >= pace/2:
 		c.lead -= late

@@ -19,7 +19,8 @@ type follower struct {
 	remote        bool          // one does, but is itself far from the validators
 	distance      time.Duration // or else from the validators, or from a stock node
 	toAThird      bool          // the distance is from a third of the power, by configured peers
-	idles         bool
+	idles         bool          // the app hash never changes
+	prompt        bool          // blocks are decided in their first round
 	pause, set    time.Duration // between blocks, on the chain and by the node's setting; a second if zero
 	height        int64
 	made, decided time.Time // the last block, by the node's clock and by the validators'
@@ -31,12 +32,12 @@ func (f *follower) gets(late time.Duration) bool {
 		f.made, f.decided = now, now.Add(f.skew)
 	}
 	f.made = f.made.Add(cmp.Or(f.pause, time.Second))
-	block := Arrival{Proposed: f.decided, Decided: f.made.Add(f.skew), Committed: f.made.Add(late)}
+	block := Arrival{Proposed: f.decided, Decided: f.made.Add(f.skew), Committed: f.made.Add(late), Idle: f.idles, Prompt: f.prompt}
 	if !block.Decided.After(block.Proposed) {
 		block.Decided = block.Proposed.Add(time.Millisecond)
 	}
 	f.decided = block.Decided
-	v := View{Now: block.Committed, Height: f.height, BlockInterval: cmp.Or(f.set, time.Second), Idles: f.idles}
+	v := View{Now: block.Committed, Height: f.height, BlockInterval: cmp.Or(f.set, time.Second)}
 	v.Peers = []Report{{Height: f.height, Listed: true, Asked: v.Now}}
 	if !f.serverless {
 		f.Expect("true")(v.Now, v.Now, v.Now.Add(f.skew))
@@ -144,11 +145,9 @@ func TestAfterAStartThePaceIsThatOfTheBlocksThatTheNodeHas(t *testing.T) {
 	const pause = 6 * time.Second
 	for held, answers := range map[int64]bool{100: true, 5: false} {
 		f := follower{pause: pause}
-		f.Recall(100, func(height int64) (made time.Time) {
-			if height > 100-held {
-				made = now.Add(time.Duration(height-100) * pause)
-			}
-			return made
+		f.Recall(100, func(height int64) (Arrival, bool) {
+			made := now.Add(time.Duration(height-100) * pause)
+			return Arrival{Proposed: made, Decided: made.Add(pause)}, height > 100-held
 		})
 		require.True(t, f.follows(2))
 		require.Equal(t, answers, f.answersAfter(pause))
@@ -307,7 +306,7 @@ func TestANodeThatIsOnlyJustNearAnswersAgainOnceItsClockIsSet(t *testing.T) {
 }
 
 func TestTheIdlingOfAChainIsNotItsPace(t *testing.T) {
-	f := follower{pause: time.Minute, idles: true}
+	f := follower{pause: time.Minute, idles: true, prompt: true}
 	require.True(t, f.follows(20))
 	require.False(t, f.answersAfter(5*time.Second))
 }

@@ -54,9 +54,7 @@ type View struct {
 	Reached int64
 	// BlockInterval is the pause that validators make between blocks, if their setting is the node's.
 	BlockInterval time.Duration
-	// Idles is set if, by the same setting, they wait for transactions. A block may then come soon after any number of slow ones.
-	Idles        bool
-	BlockSyncing bool
+	BlockSyncing  bool
 	// Executing is set while the node has a block that it has not finished with.
 	Executing bool
 	// Undecided is set if validators have just said that the chain has no later block.

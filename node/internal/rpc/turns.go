@@ -48,3 +48,10 @@ func ResumeTurn(request context.Context) bool {
 	t, has := request.Value(innerTurnKey{}).(*innerTurn)
 	return !has || t.await(request) == nil
 }
+
+// Aside lets a call wait without its turn. If its client goes meanwhile, the call's context says so.
+func Aside(request context.Context, wait func()) {
+	EndTurn(request)
+	wait()
+	ResumeTurn(request)
+}

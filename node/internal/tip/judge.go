@@ -1,6 +1,7 @@
 package tip
 
 import (
+	"bytes"
 	"sync/atomic"
 	"time"
 
@@ -40,17 +41,13 @@ type judge struct {
 	clock   *catchup.Clock
 	verdict atomic.Pointer[catchup.Verdict] // the last
 	survey  *survey
+	inHand  atomic.Pointer[inHand]
 }
 
 // Attach gives the tip its sources. Until then the node is [Behind].
 func (t *Tip) Attach(sources Sources) {
 	j := &judge{Sources: sources, clock: &t.clock, survey: newSurvey(len(sources.Servers))}
-	t.clock.Recall(t.Last().Height, func(height int64) (made time.Time) {
-		if meta := sources.Comet.BlockStore().LoadBlockMeta(height); meta != nil {
-			made = meta.Header.Time
-		}
-		return made
-	})
+	t.clock.Recall(t.Last().Height, j.held)
 	j.verdict.Store(new(catchup.Verdict))
 	t.judge.Store(j)
 }
@@ -69,7 +66,7 @@ func (t *Tip) Now() Snapshot {
 	now.View = j.view(last)
 	verdict := catchup.Judge(now.View, *j.verdict.Load())
 	j.verdict.Store(&verdict)
-	now.Standing = verdict.Standing
+	now.Standing, now.inHand = verdict.Standing, j.inHandSince(last.Height, now.View.Executing)
 	sinceDue := time.Since(now.due())
 	now.Late = sinceDue >= lateAfter || now.View.Slow() || now.Standing < Current
 	now.Overdue = sinceDue > overdueAfter || now.Standing < Current
@@ -86,7 +83,6 @@ func (j *judge) view(last Block) catchup.View {
 		Height:        last.Height,
 		Reached:       j.Reached,
 		BlockInterval: j.Timers.TimeoutCommit,
-		Idles:         j.Timers.WaitForTxs(),
 		BlockSyncing:  j.Comet.ConsensusReactor().WaitSync(),
 		Executing:     j.Comet.BlockStore().Height() > last.Height,
 	}
@@ -112,5 +108,23 @@ func (j *judge) arrivalOf(block Block) (catchup.Arrival, bool) {
 	_, self := signers.GetByAddress(j.Self)
 	needed := self != nil && 3*self.VotingPower >= signers.TotalVotingPower() // the set has no quorum without this key
 	decided, err := comet.MedianTime(commit, signers)
-	return catchup.Arrival{Proposed: block.Time, Decided: decided, Committed: block.Committed, Needed: needed}, err == nil
+	return catchup.Arrival{
+		Proposed: block.Time, Decided: decided, Committed: block.Committed, Needed: needed, Prompt: commit.Round == 0, Idle: j.mayHaveIdled(block.Height),
+	}, err == nil
+}
+
+// held describes a block of an earlier process, by the next one.
+func (j *judge) held(height int64) (catchup.Arrival, bool) {
+	blocks := j.Comet.BlockStore()
+	block, next := blocks.LoadBlockMeta(height), blocks.LoadBlockMeta(height+1)
+	if block == nil || next == nil {
+		return catchup.Arrival{}, false
+	}
+	return catchup.Arrival{Proposed: block.Header.Time, Decided: next.Header.Time, Idle: j.mayHaveIdled(height)}, true
+}
+
+// mayHaveIdled follows CometBFT, which makes a block at once if that has a new app hash to show, whatever create_empty_blocks says.
+func (j *judge) mayHaveIdled(height int64) bool {
+	before, block := j.Comet.BlockStore().LoadBlockMeta(height-1), j.Comet.BlockStore().LoadBlockMeta(height)
+	return before == nil || block == nil || bytes.Equal(before.Header.AppHash, block.Header.AppHash)
 }

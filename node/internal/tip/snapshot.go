@@ -3,6 +3,7 @@ package tip
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/catchup"
@@ -41,6 +42,8 @@ type Snapshot struct {
 	Halted bool
 	// View is the evidence.
 	View catchup.View
+
+	inHand time.Time
 }
 
 // Require returns an error that begins with [ErrCatchingUp], unless the node has that standing.

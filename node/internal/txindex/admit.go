@@ -22,6 +22,9 @@ const nearBlocks = 1000
 // admit lets a search go on once the index has every block that the client can have heard of from this node.
 func (f *Finder) admit(ctx context.Context, sought Span) error {
 	now := f.Tip.Now()
+	if now.Reaches(sought.Last) != nil && !rpc.InProcess(ctx) {
+		now = f.Tip.Settled(ctx, rpc.Aside)
+	}
 	if err := now.Reaches(sought.Last); err != nil {
 		return err
 	}
@@ -53,7 +56,7 @@ func (f *Finder) AdmitSDKSearch(ctx context.Context, request *txtypes.GetTxsEven
 	}
 	p := PlanOf(q, cmttypes.TxHeightKey)
 	found, err := named(f, p, func(p Plan) (Found[*abci.TxResult], error) { return f.Index.Txs(ctx, p, Paging{}) })
-	if found.Total > 0 || err != nil || f.Tip.Now().Reaches(p.within.Last) != nil {
+	if found.Total > 0 || err != nil || p.within.Last > f.Tip.Vouched() && f.Tip.Settled(ctx, rpc.Aside).Reaches(p.within.Last) != nil {
 		return nil //nolint:nilerr // the search says what is wrong
 	}
 	return f.awaitSought(ctx, p.within, f.lastSought(p.within))

@@ -1,0 +1,65 @@
+package tip
+
+import (
+	"context"
+	"time"
+
+	"example.org/changeover/internal/wait"
+)
+
+const (
+	// longestCommit is how long a block may be in hand before callers stop waiting for it. Hermes waits 10 s.
+	longestCommit = 7 * time.Second
+	// wordAfter is how soon after a slow commit the validators have said that the next block is still to come.
+	wordAfter = 1500 * time.Millisecond
+)
+
+// settling reports whether all that keeps the node from the tip is that it is slow to commit the chain's last block.
+// The state before that block may not be called the latest, but a caller who waits will soon get the one after.
+func (s Snapshot) settling() bool {
+	switch v := s.View; {
+	case s.Standing == Current || s.Halted || v.BlockSyncing || v.ClockUnset || v.SteadilyLate > 0 || v.Proven > s.Height+1:
+		return false
+	case v.Executing:
+		return v.Now.Sub(s.inHand) < longestCommit
+	default:
+		return s.Committed.Sub(s.inHand) > lateAfter && v.Now.Sub(s.Committed) < wordAfter
+	}
+}
+
+// Settled is [Tip.Now], once that is no longer settling. It waits within aside. Its caller must hold none of the application's locks.
+func (t *Tip) Settled(ctx context.Context, aside func(ctx context.Context, wait func())) Snapshot {
+	const poll = 50 * time.Millisecond
+	if now := t.Now(); !now.settling() {
+		return now
+	}
+	aside(ctx, func() {
+		ctx, cancel := context.WithTimeout(ctx, longestCommit+wordAfter)
+		defer cancel()
+		for more := true; more; {
+			more = wait.Sleep(ctx, poll) && t.Now().settling()
+		}
+	})
+	return t.Now()
+}
+
+// inHand is when the node was first seen with a block that it had yet to commit.
+type inHand struct {
+	height int64
+	since  time.Time
+}
+
+// inHandSince is of the block that the node is executing, or else of its last. It is now if that was never seen in hand.
+func (j *judge) inHandSince(height int64, executing bool) time.Time {
+	if executing {
+		height++
+	}
+	if seen := j.inHand.Load(); seen != nil && seen.height == height {
+		return seen.since
+	}
+	now := time.Now()
+	if executing {
+		j.inHand.Store(&inHand{height, now})
+	}
+	return now
+}

@@ -1,0 +1,54 @@
+package node_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/nodehooks"
+)
+
+// laboured is a daemon that takes longer over one block than a block stays recent.
+const laboured, labouredBlock, labour = "laboured", 30, 5 * time.Second
+
+type labouredApp struct{ abci.Application }
+
+func (a labouredApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	if req.Height == labouredBlock {
+		time.Sleep(labour)
+	}
+	return a.Application.FinalizeBlock(ctx, req)
+}
+
+func init() {
+	daemons[laboured] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return labouredApp{app} }}
+}
+
+func (p *process) askSupply() error {
+	return p.askService("/cosmos.bank.v1beta1.Query/TotalSupply", &banktypes.QueryTotalSupplyRequest{})
+}
+
+func TestANodeThatIsSlowToCommitTheChainsLastBlockStillAnswers(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	validator.kind = laboured
+	start(validator)
+	validator.awaitReady(labouredBlock - 1)
+	time.Sleep(labour - time.Second)
+	require.NoError(t, validator.askSupply())
+}
+
+// The chain makes every block, whatever the node's create_empty_blocks says.
+func TestANodesOwnTimersDoNotCapTheChainsPace(t *testing.T) {
+	const pause = 5 * time.Second
+	nodes := newNetwork(t, 1, 1)
+	validator, follower := nodes[0], nodes[1]
+	validator.config.Consensus.TimeoutCommit, follower.config.Consensus.CreateEmptyBlocks = pause, false
+	start(nodes...)
+	follower.awaitReady(6)
+	time.Sleep(pause - time.Second)
+	require.NoError(t, follower.askSupply())
+}
