@@ -84,7 +84,8 @@ func (x *Log) Blocks(ctx context.Context, p Plan, paging Paging) (Found[int64], 
 func search[T any](
 	ctx context.Context, x *Log, p Plan, paging Paging, load func(record, int64) (T, error), former func(*Found[T], Plan) error,
 ) (found Found[T], _ error) {
-	own := x.view().own
+	v := x.view()
+	own := v.own
 	searchFormer := func() error {
 		if p := p.upTo(min(own.First-1, x.kv.reach())); !p.within.isEmpty() {
 			return former(&found, p)
@@ -106,6 +107,9 @@ func search[T any](
 	}
 	searchOwn := func() error {
 		span := own
+		for _, earlier := range v.earlier.without(Span{1, x.kv.reach()}) {
+			span.First = min(span.First, earlier.First)
+		}
 		if x.config.Keep == 0 && len(p.terms) > 0 { // whose postings also lead to the blocks before any that the node skipped
 			span.First = min(span.First, x.kv.reach()+1)
 		}

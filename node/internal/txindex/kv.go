@@ -1,16 +1,19 @@
 package txindex
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/wait"
 )
 
 // KV is CometBFT's kv index, as a stock node or an earlier release has left it. It may be the only copy of pruned blocks' transactions,
@@ -59,19 +62,43 @@ func (x *KV) reach() int64 {
 	return x.last
 }
 
+// span is the blocks that it is known to have all of, up to its last.
+func (x *KV) span() Span {
+	if x == nil {
+		return Span{1, 0}
+	}
+	return Span{x.first.Load(), x.last}
+}
+
 // spanKey is like none of CometBFT's keys, which are hashes or begin with an event's name.
 var spanKey = []byte("\x00indexed span")
 
 // Run fills the index in. Then it notes which blocks are indexed, so that the next start need not go
 // through them before it answers a search. The note is in the index's own database, and is lost with it.
+// It goes on from a block that may only have been empty, if the archive comes by its header.
 func (x *KV) Run(ctx context.Context, report func(error)) {
-	err := x.fill(ctx)
-	if err == nil {
-		err = x.db.Set(spanKey, noteOf(Span{x.first.Load(), x.last}))
+	for more := true; more; more = x.awaitHeader(ctx, x.first.Load()-1) {
+		err := x.fill(ctx)
+		if err == nil {
+			err = x.db.Set(spanKey, noteOf(x.span()))
+		}
+		if err != nil {
+			if ctx.Err() == nil {
+				report(err)
+			}
+			return
+		}
 	}
-	if err != nil && ctx.Err() == nil {
-		report(err)
+}
+
+// awaitHeader returns true once a header shows that nothing of a block is missing, and false if none can.
+func (x *KV) awaitHeader(ctx context.Context, height int64) bool {
+	for height > 0 && x.begun(height) && wait.Sleep(ctx, time.Second) {
+		if x.blocks.LoadBlockMeta(height) != nil {
+			return x.filed(height)
+		}
 	}
+	return false
 }
 
 // fill goes back through the blocks, as far as they are indexed or can be. It checks
@@ -120,7 +147,7 @@ func (x *KV) begun(height int64) bool {
 }
 
 // filed reports whether a block's transactions are indexed, by the key that each has under its height.
-// Where there is no such key only the block can tell that none is missing, and it may have been pruned.
+// Where there is no such key only the block's header can tell that none is missing, and that may be gone.
 func (x *KV) filed(height int64) bool {
 	keys, err := dbm.IteratePrefix(x.db, txsOf(height))
 	if err != nil {
@@ -130,8 +157,8 @@ func (x *KV) filed(height int64) bool {
 	if errors.Join(keys.Error(), keys.Close()) == nil && some {
 		return true
 	}
-	meta := x.blocks.LoadBlockMeta(height)
-	return meta != nil && meta.NumTxs == 0
+	meta := x.blocks.LoadBlockMeta(height) // which has no count if it is the archive's
+	return meta != nil && bytes.Equal(meta.Header.DataHash, cmttypes.Txs{}.Hash())
 }
 
 // txsOf is the start of the key that each of a block's transactions has under its height.

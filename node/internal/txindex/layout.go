@@ -34,6 +34,8 @@ type contents struct {
 	At int64
 	// Posted are the blocks whose postings are in the runs. Those of the pages around them are made again at a start.
 	Posted Span
+	// Earlier are more such blocks, from before a gap.
+	Earlier spans
 	// Runs are in the order of their making.
 	Runs []run
 	// Loose are runs that are half written or half deleted.
@@ -83,7 +85,7 @@ func (c *contents) unpostAbove(db dbm.DB, height int64) error {
 	if c.Posted.Last <= height {
 		return nil
 	}
-	c.Posted = Span{min(c.Posted.First, height+1), height}
+	c.Posted, c.Earlier = Span{min(c.Posted.First, height+1), height}, c.Earlier.without(Span{height + 1, Unbounded})
 	return c.write(db)
 }
 

@@ -64,6 +64,7 @@ type Log struct {
 	contents contents
 	fresh    *fresh
 	indexed  Span
+	earlier  spans
 	filled   bool          // indexed.First is as low as it can get
 	moved    chan struct{} // closed when either changes
 	executed int64
@@ -94,7 +95,7 @@ func openLog(config Config) (*Log, error) {
 		}
 		err = x.contents.write(x.db)
 	}
-	if x.indexed = x.contents.Posted; err == nil && config.KV != nil {
+	if x.indexed, x.earlier = x.contents.Posted, x.contents.Earlier; err == nil && config.KV != nil {
 		x.kv, err = openFormerKV(config.KV, config.Chain)
 	}
 	if err == nil && config.Discards {
@@ -199,7 +200,7 @@ func (x *Log) stepOn() (more bool, _ error) {
 	done, err := x.take(next, Span{x.indexed.First, next})
 	if !done && err == nil {
 		first := max(next+1, min(x.config.Blocks.Base(), x.view().executed))
-		x.move(func() { x.indexed = Span{first, first - 1} })
+		x.move(func() { x.indexed, x.earlier = Span{first, first - 1}, x.earlier.with(x.indexed) })
 	}
 	return true, err
 }
@@ -301,6 +302,7 @@ func (x *Log) move(change func()) {
 type view struct {
 	own      Span // the log's blocks
 	whole    Span // with those of CometBFT's index, if the two meet
+	earlier  spans
 	filled   bool
 	executed int64
 }
@@ -308,7 +310,7 @@ type view struct {
 func (x *Log) view() view {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	v := view{x.indexed, x.indexed, x.filled, x.executed}
+	v := view{x.indexed, x.indexed, x.earlier, x.filled, x.executed}
 	if x.kv != nil && v.own.First <= x.kv.reach()+1 {
 		v.filled = v.filled && x.kv.filled.Load() // first, since the other is final only from then
 		v.whole.First = min(v.own.First, x.kv.first.Load())

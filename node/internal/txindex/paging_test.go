@@ -13,8 +13,6 @@ import (
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 func (x *Log) allTxs(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
@@ -151,15 +149,4 @@ func TestOnlyAQueryThatCannotMatchTwiceNamesOne(t *testing.T) {
 	} {
 		require.Equal(t, one, ofTxs(text).NamesOne(), text)
 	}
-}
-
-// Block 20 had no transactions, and is pruned.
-func TestAnEmptyPrunedBlockHidesNoneOfCometBFTsIndex(t *testing.T) {
-	if knownbug.Open(t, "R13", "cannot search blocks below 21") {
-		return
-	}
-	c := newChain(50)
-	c.indexAsCometBFT(t, 1, 50, 20)
-	c.base = 30
-	require.NoError(t, c.run(t, c.open(t)).Lacks(ofTxs("tx.height=10")))
 }

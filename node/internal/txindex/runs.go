@@ -147,7 +147,7 @@ func (x *Log) seal() error {
 			}
 		}
 		return nil
-	}, func(r run, c *contents) { c.Runs, c.Posted = append(c.Runs, r), x.indexed }); err != nil {
+	}, func(r run, c *contents) { c.Runs, c.Posted, c.Earlier = append(c.Runs, r), x.indexed, x.earlier }); err != nil {
 		return err
 	}
 	x.mu.Lock()
@@ -238,8 +238,14 @@ func (x *Log) prune(ctx context.Context) error {
 	}
 	first := blocksOf(due).Last + 1
 	x.writing.Lock()
-	x.move(func() { x.indexed.First, x.filled = max(x.indexed.First, first), true })
+	left := func(earlier spans, latest Span) spans {
+		return earlier.with(latest.within(Span{1, kept})).without(Span{kept + 1, first - 1})
+	}
+	x.move(func() {
+		x.earlier, x.indexed.First, x.filled = left(x.earlier, x.indexed), max(x.indexed.First, first), true
+	})
 	err := x.amend(func(c *contents) {
+		c.Earlier = left(c.Earlier, c.Posted)
 		c.Posted = Span{max(c.Posted.First, first), max(c.Posted.Last, first-1)}
 		c.Runs, c.Loose = without(c.Runs, due...), append(c.Loose, due...)
 	})

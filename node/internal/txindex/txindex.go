@@ -55,7 +55,7 @@ type Index interface {
 	Txs(context.Context, Plan, Paging) (Found[*abci.TxResult], error)
 	// Blocks does so for the heights of the blocks whose own events match.
 	Blocks(context.Context, Plan, Paging) (Found[int64], error)
-	// Lacks returns [ErrFilling] or a [PartialError] if a search reaches below First.
+	// Lacks returns [ErrFilling] or a [PartialError] if a search reaches a block below First that the index does not have.
 	Lacks(Plan) error
 	// Run indexes what is missing, until ctx ends.
 	Run(ctx context.Context, report func(error))

@@ -36,7 +36,7 @@ func (x *Log) Lacks(p Plan) error {
 	v, base := x.view(), x.config.Blocks.Base()
 	first := max(v.whole.First, x.config.InitialHeight)
 	switch lacked := p.within.within(Span{1, first - 1}); {
-	case lacked.isEmpty():
+	case lacked.isEmpty() || x.holds(v, lacked, p):
 		return nil
 	case !v.filled:
 		return ErrFilling
