@@ -427,13 +427,14 @@ func TestAChainMovesOnToFollowAnother(t *testing.T) {
 	second := first.connectFollowed("sorrel-1", others)
 	terms := second.terms()
 	terms.Allow = []string{hubOperator("w"), hubOperator("x"), hubOperator("y"), hubOperator("z")}
-	second.do(plan(t, terms, types.Rules{Patience: 30 * time.Second, ShedAfter: time.Second}))
-	second.block()
-	second.do(second.setProof())
+	second.plan(terms)
 	second.optIn(slices.Sorted(maps.Keys(others))...)
 	first.do(first.setProof())
-	first.blocks(4) // late in a step, so that it is shed before it is suspended
-	first.stop("e")
+	first.blocks(3)
+	for _, name := range []string{"a", "e"} { // without both there would be no quorum
+		delete(first.beating, name)
+		first.do(first.notice(name))
+	}
 	first.blocks(3 * followStep)
 	require.Len(t, first.status().Shed, 1, "it counts against the cap on shedding for as long as the plan waits")
 
