@@ -6,4 +6,8 @@
 
 **Cause.** It goes to the signers in the last commit of L+1, and a chain's first block has none.
 
-**Open:** not yet tried. `TestARestartFromAnExportOfLPaysTheBonus` shows it.
+**Fix.** Block L records who signed the block before it, and a first block, which has no commit, pays those. L's own commit is never in the state, so no export could have it.
+
+**Cost.** After such a restart, a validator that signed only one of the two blocks is paid by the earlier.
+
+**Test.** `TestARestartFromAnExportOfLPaysTheBonus`.

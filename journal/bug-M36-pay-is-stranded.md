@@ -6,4 +6,9 @@
 
 **Cause.** The denominations are replaced before what is owed in the old ones has been sent.
 
-**Open:** not yet tried. `TestAProviderIsSentWhatItHasEarnedInACoinThatANewPlanDrops` shows it.
+**Fix.** A consumer's record keeps every denomination that a plan or `MsgUpdateParams` drops. What was earned in those is still sent, also if it comes back, and after leaving.
+Each coin is now sent by itself, or one that was dropped because it cannot be sent would hold up the rest.
+
+Coins that 0.2.0 has stranded cannot be told from stray payments. To send them, name their denomination again.
+
+**Tests.** `TestAProviderIsSentWhatItHasEarnedInACoinThatANewPlanDrops` and `TestAPaymentThatComesBackInACoinThatGovernanceHasDroppedIsSentAgain`.

@@ -6,4 +6,11 @@
 
 **Cause.** The provider shares them by its own set, and is never told of shedding.
 
-**Open:** not yet tried. `TestAProviderIsNotPaidForAValidatorThatIsShed` shows it.
+**Two promises conflict.** A shed validator was to be neither paid nor jailed. An unmodified provider shares a consumer's rewards by power among its own set for that consumer, and the only packet by which a consumer can change that set is a report, which jails.
+To pay less, or nothing, takes from those who sign in the same proportion, and so was not built.
+
+**Fix.** A provider's validator goes on missing blocks while it is shed, unless it has a heartbeat or its grace. It is reported in the block in which an unmodified consumer would report it, and the provider then stops paying it. Shedding gains it nothing.
+
+**Cost.** It can be jailed on the provider, as it would be with no plan. Until then it is paid, as any validator is that is down.
+
+**Test.** `TestAProvidersValidatorThatIsShedIsReportedWhenASeatedOneWouldBe`.

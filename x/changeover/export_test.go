@@ -2,14 +2,16 @@ package changeover_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/x/changeover/provider/ccv"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -38,9 +40,6 @@ func TestARestartFromAnExportDoesNotShortenTheWaitForAbsentProposers(t *testing.
 }
 
 func TestARestartFromAnExportOfLPaysTheBonus(t *testing.T) {
-	if knownbug.Open(t, "M35", "the bonus is dropped") {
-		return
-	}
 	h, msg := newChain(t, oldSet).connectProvider(), plan(t, listOf(listedSet), types.Rules{})
 	msg.Plan.HandoffBonus = sdk.NewCoins(stake(10_000))
 	h.do(distrtypes.NewMsgFundCommunityPool(msg.Plan.HandoffBonus, account("user").String()))
@@ -51,14 +50,30 @@ func TestARestartFromAnExportOfLPaysTheBonus(t *testing.T) {
 	h.restartFromExport()
 	h.blocks(3)
 	require.True(t, h.rewards("old1").TruncateInt().GTE(stake(3000).Amount), "the bonus is dropped")
+	require.Equal(t, 1, h.countEvents("changeover.v1.EventBonusPaid"))
 }
 
 func TestARestartFromAnExportRemembersTheReportThatIsTravelling(t *testing.T) {
-	if knownbug.Open(t, "M37", "the report is sent again") {
-		return
-	}
 	h := twoReported(t)
-	h.restartFromExport()
-	h.blocks(3)
-	require.EqualValues(t, 1, h.reportsSent(), "the report is sent again, behind one that nobody can rebuild")
+	h.collectFees(stake(4))
+	h.blocks(20)
+	announced := func() (packets []string) {
+		for _, event := range h.events {
+			if event.Type == channeltypes.EventTypeSendPacket {
+				packets = append(packets, event.String())
+			}
+		}
+		return packets
+	}
+	before := announced()
+	require.Contains(t, fmt.Sprint(before), `value:"transfer"`)
+	for range 2 {
+		h.restartFromExport()
+		h.blocks(3)
+		require.EqualValues(t, 1, h.reportsSent(), "the report is sent again, behind one that nobody can rebuild")
+		require.ElementsMatch(t, before, announced())
+	}
+	h.do(h.acknowledge(result(ccv.Handled)))
+	h.block()
+	require.EqualValues(t, 2, h.reportsSent())
 }

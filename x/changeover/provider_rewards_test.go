@@ -14,8 +14,8 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/x/changeover/provider/ccv/consumer"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
@@ -133,9 +133,6 @@ func TestAfterTheSwitchTheChainsOwnStakeStillGovernsAndEarns(t *testing.T) {
 }
 
 func TestAProviderIsSentWhatItHasEarnedInACoinThatANewPlanDrops(t *testing.T) {
-	if knownbug.Open(t, "M36", "its pay is stranded") {
-		return
-	}
 	h, other := switched(t, newSet), terms("0")
 	other.RewardDenoms = []string{"other"}
 	msg := plan(t, other, types.Rules{})
@@ -147,17 +144,39 @@ func TestAProviderIsSentWhatItHasEarnedInACoinThatANewPlanDrops(t *testing.T) {
 	require.Zero(t, h.balance(providerRewards), "its pay is stranded")
 }
 
-func TestAProviderIsNotPaidForAValidatorThatIsShed(t *testing.T) {
-	if knownbug.Open(t, "M38", "the provider is paid for it, and is not told") {
-		return
-	}
+func TestAPaymentThatComesBackInACoinThatGovernanceHasDroppedIsSentAgain(t *testing.T) {
 	h := switched(t, newSet)
-	h.do(plan(t, listOf(listedSet), shedSoon))
-	clear(h.beating)
-	h.down["new4"] = true
-	h.blocks(3 * downtimeWindow)
-	require.False(t, h.isActive("new4"))
-	paid := h.paidToProvider()
-	h.collectFees(sdk.NewInt64Coin(larkspur.Denom, 4000))
-	require.True(t, h.paidToProvider() < paid+1000 || h.reportsSent() > 0, "the provider is paid for it, and is not told")
+	change := &consumer.MsgUpdateParams{Authority: governance, Params: h.consumerParams()}
+	for _, denom := range []string{"other", "third"} {
+		change.Params.RewardDenoms = []string{denom}
+		h.do(change)
+	}
+	for _, then := range []func(){func() { h.block(); h.restartFromExport() }, func() { h.handOver(listOf(listedSet), listedSet) }} {
+		then()
+		paid := h.paidToProvider()
+		require.NoError(t, h.app.BankKeeper.SendCoins(h.state(), account("user"), providerRewards, sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, 77))))
+		h.blocks(20)
+		require.Equal(t, paid+77, h.paidToProvider())
+	}
+}
+
+// Only then does the provider stop paying it.
+func TestAProvidersValidatorThatIsShedIsReportedWhenASeatedOneWouldBe(t *testing.T) {
+	blocksToReport := func(rules types.Rules) (blocks int, seated bool) {
+		h := switched(t, newSet)
+		h.do(plan(t, listOf(listedSet), rules))
+		clear(h.beating)
+		h.blocks(downtimeWindow)
+		for h.down["new4"] = true; h.reportsSent() == 0; blocks++ {
+			require.Less(t, blocks, 3*downtimeWindow, "the provider is paid for it, and is not told")
+			h.block()
+		}
+		h.blocks(2 * downtimeWindow)
+		require.Len(t, h.reports().PacketDataQueue, 1)
+		return blocks, h.isActive("new4")
+	}
+	usual, _ := blocksToReport(types.Rules{})
+	blocks, seated := blocksToReport(shedSoon)
+	require.False(t, seated)
+	require.Equal(t, usual, blocks)
 }

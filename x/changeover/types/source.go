@@ -42,6 +42,8 @@ type Source interface {
 type LastCommit struct {
 	// Excused are the late validators whose absence is not yet held against them.
 	Excused handoff.AddressSet
+	// Gone are those who are shed, have sent no heartbeat, and have no grace. Most are not in the commit.
+	Gone handoff.AddressSet
 	// Held says that its powers are older than the stake, since staking's updates were being held back.
 	Held bool
 }

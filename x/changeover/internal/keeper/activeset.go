@@ -129,6 +129,7 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 	given, seated := s.given(), d.set.Apply(d.early)
 	changes := given.ChangesTo(seated)
 	activeSet := s.activeSetAfter(given, seated, d, now(ctx))
+	activeSet.LastSigners = s.lastSigners(ctx)
 	// A swap may change nothing for CometBFT, and its source must hear of it all the same. Early seats are none of its business.
 	if d.swap || !slices.Equal(withoutEarly(given, s.activeSet, s.latest), d.set) {
 		if err := d.source.Activated(ctx, d.set); err != nil {

@@ -41,12 +41,10 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 	}
 
 	latest := history.Latest()
-	if latest.Phase == types.PhaseCommitted && ctx.BlockHeight() == latest.HandoffHeight+1 {
+	if latest.Phase == types.PhaseCommitted && ctx.BlockHeight() > latest.HandoffHeight { // a restart from an export can skip L+1
 		if err := k.payBonus(ctx, history); err != nil {
 			return err
 		}
-	}
-	if latest.Phase == types.PhaseCommitted && ctx.BlockHeight() > latest.HandoffHeight { // a restart from an export can skip L+1
 		if err := k.payroll.Settle(ctx); err != nil {
 			return err
 		}
@@ -74,13 +72,23 @@ func (k *Keeper) handleLastCommit(ctx sdk.Context, history types.History) error 
 	if err != nil {
 		return err
 	}
+	gone := handoff.AddressSet{}
+	for _, shed := range activeSet.Shed {
+		heard, err := k.heartbeats.Has(ctx, shed)
+		if err != nil {
+			return err
+		}
+		if address := types.AddressOf(shed); !heard && !excused[address] {
+			gone[address] = true
+		}
+	}
 	// The shed may fill seats for which they have not asked.
 	maps.Copy(excused, votersWhere(ctx, absent).Only(types.AddressSetOf(activeSet.Shed)).Addresses())
 	staked, err := k.stakedAs(ctx, history, signed)
 	if err != nil {
 		return err
 	}
-	return source.HandleLastCommit(ctx, types.LastCommit{Excused: excused, Held: staked < signed})
+	return source.HandleLastCommit(ctx, types.LastCommit{Excused: excused, Gone: gone, Held: staked < signed})
 }
 
 // stillInGrace lists the late validators whose absence is not yet held against
@@ -98,29 +106,4 @@ func (k *Keeper) stillInGrace(ctx sdk.Context, changeover types.Changeover) (han
 	}
 	changeover.LateValidators = types.AddressesOf(late)
 	return late, k.save(ctx, changeover.Phase, changeover)
-}
-
-// payBonus rewards those whose signatures on L are in block L+1. The handoff
-// cannot be called off by now, so a payment that fails must not fail the block.
-func (k *Keeper) payBonus(ctx sdk.Context, history types.History) error {
-	changeover := history.Latest()
-	outgoing, err := k.sourceAt(ctx, history, changeover.HandoffHeight)
-	if err != nil || changeover.Plan.HandoffBonus.IsZero() || k.community == nil {
-		return err
-	}
-	trial, keep := ctx.CacheContext()
-	var paid sdk.DecCoins
-	bonus, err := k.community.Draw(trial, changeover.Plan.HandoffBonus)
-	if err == nil {
-		paid, err = outgoing.PayBonus(trial, bonus, votersWhere(ctx, signedBlock))
-	}
-	if err != nil {
-		logger(ctx).Error("the handoff bonus could not be paid", "plan", changeover.Id, "err", err)
-		return nil
-	}
-	keep()
-	if paid.IsZero() {
-		return nil
-	}
-	return ctx.EventManager().EmitTypedEvent(&types.EventBonusPaid{PlanId: changeover.Id, Amount: paid.String()})
 }

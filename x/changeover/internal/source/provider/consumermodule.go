@@ -69,7 +69,14 @@ func (m ConsumerModule) UpdateParams(ctx context.Context, msg *consumer.MsgUpdat
 	if err := msg.Params.Validate(); err != nil {
 		return nil, err
 	}
-	return &consumer.MsgUpdateParamsResponse{}, m.keeper.consumer.params.Set(ctx, msg.Params)
+	record, err := m.keeper.servingRecord(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if record.Id == 0 {
+		return &consumer.MsgUpdateParamsResponse{}, m.keeper.consumer.params.Set(ctx, msg.Params)
+	}
+	return &consumer.MsgUpdateParamsResponse{}, m.keeper.changeParams(ctx, &record, msg.Params)
 }
 
 func (m ConsumerModule) QueryParams(ctx context.Context, _ *consumer.QueryParamsRequest) (*consumer.QueryParamsResponse, error) {

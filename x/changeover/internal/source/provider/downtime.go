@@ -13,7 +13,6 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
 	"example.org/changeover/x/changeover/provider/ccv"
-	"example.org/changeover/x/changeover/provider/types"
 )
 
 // countAbsences has x/slashing count who missed the last commit.
@@ -66,7 +65,7 @@ func (downtimeReporter) ValidatorByConsAddr(context.Context, sdk.ConsAddress) (s
 func (r downtimeReporter) SlashWithInfractionReason(
 	ctx context.Context, address sdk.ConsAddress, _, power int64, _ math.LegacyDec, infraction stakingtypes.Infraction,
 ) (math.Int, error) {
-	record, err := r.provider.recordWhere(ctx, func(record types.ConsumerRecord) bool { return record.Stage == types.StageServing })
+	record, err := r.provider.servingRecord(ctx)
 	if err == nil {
 		err = r.provider.queueReport(sdk.UnwrapSDKContext(ctx),
 			ccv.Report{Validator: abci.Validator{Address: address, Power: power}, ValsetUpdateId: record.ActiveValsetUpdateId, Infraction: infraction})

@@ -70,6 +70,9 @@ type Keeper struct {
 	spent collections.Map[string, types.Terms]
 	// startHeights is when each active validator's absences began to count.
 	startHeights collections.Map[[]byte, int64]
+	sent         collections.Map[packetKey, types.SentPacket]
+	// unannounced says that those came from a genesis file, and no block has had their events since.
+	unannounced collections.Item[bool]
 }
 
 // New makes a keeper.
@@ -91,6 +94,9 @@ func New(cfg Config) *Keeper {
 			collections.StringKey, codec.CollValue[types.Hijack](cfg.Codec)),
 		startHeights: collections.NewMap(schema, collections.NewPrefix(3), "start_heights", collections.BytesKey, collections.Int64Value),
 		spent:        collections.NewMap(schema, collections.NewPrefix(4), "spent", collections.StringKey, codec.CollValue[types.Terms](cfg.Codec)),
+		sent: collections.NewMap(schema, collections.NewPrefix(5), "sent",
+			collections.TripleKeyCodec(collections.StringKey, collections.StringKey, collections.Uint64Key), codec.CollValue[types.SentPacket](cfg.Codec)),
+		unannounced: collections.NewItem(schema, collections.NewPrefix(6), "unannounced", collections.BoolValue),
 	}
 	k.downtime = slashingkeeper.NewKeeper(cfg.Codec, nil, runtime.NewKVStoreService(cfg.Keys[slashingtypes.StoreKey]),
 		downtimeReporter{cfg.Staking, k}, cfg.Authority)

@@ -107,6 +107,9 @@ func (k *Keeper) EndBlock(ctx sdk.Context, inPower changeover.Terms) error {
 	if err != nil || newest.Id == 0 {
 		return err
 	}
+	if err := k.announceImported(ctx); err != nil {
+		return err
+	}
 	previous, err := k.recordWhere(ctx, func(record types.ConsumerRecord) bool { return record.Id < newest.Id })
 	if err != nil {
 		return err

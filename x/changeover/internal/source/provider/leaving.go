@@ -33,7 +33,7 @@ func (k *Keeper) beginLeaving(ctx sdk.Context, record types.ConsumerRecord) erro
 	record.Offboarding = &types.Offboarding{
 		// An account of its own keeps a refund from going to the next provider.
 		PayoutAccount: sdk.AccAddress(address.Module(types.ModuleName, sdk.Uint64ToBigEndian(record.Id))).String(),
-		Denoms:        params.PaidDenoms(),
+		Denoms:        owedDenoms(record, params),
 	}
 	record.Offboarding.Began.Height, record.Offboarding.Began.Time = ctx.BlockHeight(), ctx.BlockTime()
 	k.claimPayoutAccount(ctx, payoutAccount(record))

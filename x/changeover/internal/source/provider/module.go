@@ -78,6 +78,7 @@ func (m AppModule) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.Ra
 	for _, terms := range genesis.Spent {
 		must(m.Keeper.spent.Set(ctx, consumerKey(terms), terms))
 	}
+	must(m.Keeper.importInFlight(ctx, genesis))
 	// Make the accounts now. A payment to either address would otherwise put an
 	// ordinary account there, and the first block after the switch would panic on it.
 	m.Keeper.claimAccount(ctx, types.LocalRewardsAccount)
@@ -100,6 +101,7 @@ func (k *Keeper) claimAccount(ctx sdk.Context, name string) {
 func (m AppModule) ExportGenesis(ctx sdk.Context, cdc codec.JSONCodec) json.RawMessage {
 	state, err := m.Keeper.export(ctx)
 	must(err)
+	must(m.Keeper.exportInFlight(ctx, &state))
 	return cdc.MustMarshalJSON(&state)
 }
 

@@ -51,6 +51,10 @@ func (k *Keeper) latestRecord(ctx context.Context) (types.ConsumerRecord, error)
 	return k.recordWhere(ctx, func(types.ConsumerRecord) bool { return true })
 }
 
+func (k *Keeper) servingRecord(ctx context.Context) (types.ConsumerRecord, error) {
+	return k.recordWhere(ctx, func(record types.ConsumerRecord) bool { return record.Stage == types.StageServing })
+}
+
 func (k *Keeper) recordFor(ctx context.Context, terms types.Terms) (types.ConsumerRecord, error) {
 	return k.recordWhere(ctx, func(record types.ConsumerRecord) bool { return record.Terms.SameConsumer(terms) })
 }

@@ -59,10 +59,11 @@ func (k *Keeper) sendReports(ctx sdk.Context, record types.ConsumerRecord, param
 	}
 	attempt(ctx, record, "report downtime", func(ctx sdk.Context) error {
 		deadline := uint64(ctx.BlockTime().Add(params.CcvTimeoutPeriod).UnixNano())
-		if _, err := k.ibc.ChannelKeeper.SendPacket(ctx, Port, record.ChannelId, clienttypes.ZeroHeight(), deadline, first.Value.Packet()); err != nil {
+		sequence, err := k.ibc.ChannelKeeper.SendPacket(ctx, Port, record.ChannelId, clienttypes.ZeroHeight(), deadline, first.Value.Packet())
+		if err != nil {
 			return err
 		}
-		return k.consumer.lastSend.Set(ctx, ccv.LastSend{WaitingOnReply: true, SendTime: ctx.BlockTime()})
+		return errors.Join(k.keepSent(ctx, Port, record.ChannelId, sequence), k.consumer.lastSend.Set(ctx, ccv.LastSend{WaitingOnReply: true, SendTime: ctx.BlockTime()}))
 	})
 	return true, nil
 }
@@ -72,7 +73,7 @@ func (k *Keeper) answered(ctx sdk.Context, packet channeltypes.Packet, ack chann
 	if !ack.Success() { // the protocol ends a channel on any error
 		return k.ibc.ChannelKeeper.ChanCloseInit(ctx, Port, packet.SourceChannel)
 	}
-	// An export forgets that a report is travelling, so it is sent and answered twice.
+	// An export by an earlier release forgets that a report is travelling, so it is sent and answered twice.
 	first, err := k.firstReport(ctx)
 	if err != nil || first == nil || !bytes.Equal(first.Value.Packet(), packet.Data) {
 		return err

@@ -85,17 +85,17 @@ func (k *Keeper) payProvider(ctx sdk.Context, record types.ConsumerRecord, param
 	if err != nil || ctx.BlockHeight()-last.Height < params.BlocksPerDistributionTransmission {
 		return err
 	}
-	attempt(ctx, record, "pay the provider", func(ctx sdk.Context) error {
-		account := authtypes.NewModuleAddress(types.ProviderRewardsAccount)
-		owed := k.balance(ctx, account, params.PaidDenoms())
-		for _, coin := range owed {
-			if _, err := k.sendRewards(ctx, params, account, coin); err != nil {
-				return err
+	account, paid := authtypes.NewModuleAddress(types.ProviderRewardsAccount), sdk.Coins{}
+	for _, coin := range k.balance(ctx, account, owedDenoms(record, params)) { // each by itself, so that one which cannot be sent holds up no other
+		attempt(ctx, record, "pay the provider", func(ctx sdk.Context) error {
+			_, err := k.sendRewards(ctx, params, account, coin)
+			if err == nil {
+				paid = paid.Add(coin)
 			}
-		}
-		ctx.EventManager().EmitEvent(sdk.NewEvent("fee_distribution", sdk.NewAttribute("provider_amount", owed.String())))
-		return nil
-	})
+			return err
+		})
+	}
+	ctx.EventManager().EmitEvent(sdk.NewEvent("fee_distribution", sdk.NewAttribute("provider_amount", paid.String())))
 	return k.consumer.lastPayment.Set(ctx, ccv.LastPayment{Height: ctx.BlockHeight()})
 }
 
@@ -114,7 +114,7 @@ func (k *Keeper) sendRewards(ctx sdk.Context, params ccv.Params, from sdk.AccAdd
 	if err != nil {
 		return 0, err
 	}
-	return sent.Sequence, nil
+	return sent.Sequence, k.keepSent(ctx, payment.SourcePort, payment.SourceChannel, sent.Sequence)
 }
 
 // moveAllBut empties one module account into another, apart from some denominations.

@@ -1,8 +1,10 @@
 package provider
 
 import (
+	"context"
 	"errors"
 	"reflect"
+	"slices"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
@@ -19,7 +21,7 @@ func (k *Keeper) serve(ctx sdk.Context, record types.ConsumerRecord, terms types
 		params, err = k.beginServing(ctx, record)
 	case !reflect.DeepEqual(record.Terms, terms):
 		record.Terms, params = terms, withRewards(params, terms)
-		err = errors.Join(k.consumer.params.Set(ctx, params), k.save(ctx, record))
+		err = k.changeParams(ctx, &record, params)
 	}
 	if err != nil {
 		return err
@@ -32,6 +34,19 @@ func (k *Keeper) serve(ctx sdk.Context, record types.ConsumerRecord, terms types
 	}
 	_, err = k.sendReports(ctx, record, params)
 	return err
+}
+
+// changeParams is for a consumer that serves, and saves its record.
+func (k *Keeper) changeParams(ctx context.Context, record *types.ConsumerRecord, params ccv.Params) error {
+	before, err := orZero(ctx, k.consumer.params)
+	paid := params.PaidDenoms()
+	record.FormerDenoms = slices.DeleteFunc(owedDenoms(*record, before), func(denom string) bool { return slices.Contains(paid, denom) })
+	return errors.Join(err, k.consumer.params.Set(ctx, params), k.save(ctx, *record))
+}
+
+// owedDenoms are all in which a consumer has earned. None is ever struck off, since a payment can come back at any time.
+func owedDenoms(record types.ConsumerRecord, params ccv.Params) []string {
+	return slices.Concat(params.PaidDenoms(), record.FormerDenoms)
 }
 
 // beginServing gives a consumer the consumer's store.

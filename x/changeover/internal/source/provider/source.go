@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
@@ -89,7 +91,31 @@ func (s source) HandleLastCommit(ctx sdk.Context, commit changeover.LastCommit) 
 	if err := s.payStakers(ctx); err != nil {
 		return err
 	}
+	ctx, err := s.withAbsences(ctx, commit.Gone)
+	if err != nil {
+		return err
+	}
 	return s.countAbsences(ctx)
+}
+
+// withAbsences has those who are gone miss the last commit, as they would if they had not been shed. The
+// provider pays its whole set, and a report of downtime is all that a consumer can tell it of a member.
+func (s source) withAbsences(ctx sdk.Context, gone handoff.AddressSet) (sdk.Context, error) {
+	votes := slices.Clone(ctx.VoteInfos())
+	if len(gone) == 0 || len(votes) == 0 {
+		return ctx, nil
+	}
+	record, err := s.recordFor(ctx, s.terms)
+	voters := handoff.AddressSet{}
+	for _, vote := range votes {
+		voters[changeover.AddressOf(vote.Validator.Address)] = true
+	}
+	for _, m := range changeover.SetOf(record.Validators).Only(gone).Without(voters) {
+		if s.downtime.HasValidatorSigningInfo(ctx, m.Address[:]) { // or another source has shed it, and this one has never seated it
+			votes = append(votes, abci.VoteInfo{Validator: abci.Validator{Address: m.Address[:], Power: m.Power}, BlockIdFlag: cmtproto.BlockIDFlagAbsent})
+		}
+	}
+	return ctx.WithVoteInfos(votes), err
 }
 
 // HandleEvidence has nothing to do. The provider punishes only on the evidence itself, which
