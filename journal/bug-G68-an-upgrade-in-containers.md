@@ -6,4 +6,9 @@ Found by the internal test of the fixes to signing, 9 January (signing2/3).
 
 **Cause.** A home is known across a new key file by its tenure, and 0.2.0 wrote none.
 
-**Open.** No fix has been tried yet. `TestAHomeOfTheLastReleaseWhoseP2PKeyIsLaidOutAnewIsStillTheHolder` is marked. One to try is to take the present holder for this home's, if its lock file is an original with no tenure, and no peer shows a signature that it lacks.
+**Fix.** A home whose lock files are originals, and have no tenure, notes the height of its last vote. The lease that was in force there is its own. A later lease is not, and a signature that the home lacks makes it a standby, as it does a home that has moved.
+The vote is taken from `last_signatures.json`, or from a sign state that the consensus log bears out.
+
+**Test.** `TestAHomeOfTheLastReleaseWhoseP2PKeyIsLaidOutAnewIsStillTheHolder` failed before. It also has a copy, and a lease that has moved.
+
+**Cost.** A standby that 0.2.0 let vote in a stall passes for the holder until the lease next moves, unless it is shown a later vote. The first block after the upgrade moves it.

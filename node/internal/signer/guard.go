@@ -48,6 +48,8 @@ type Config struct {
 	P2P []byte
 	// VotedSince, if set, reports whether a remote signer says that its last signature is a vote, in a round or after it.
 	VotedSince func(height int64, round int32) bool
+	// HasSigned, if set, reports whether a remote signer shows that it is the one that made the last signature of this node.
+	HasSigned func(last proof) bool
 	// Unlogged, if set, reports whether the consensus log has no recent vote that this node made with the key. A sign state that no guard kept here then came from elsewhere.
 	Unlogged func() bool
 	// Launched, if set, is when the process began, and has the guard measure the node's absence.
@@ -117,6 +119,7 @@ func New(cfg Config) (*Guard, error) {
 	g.signStateBackup.remote = cfg.CallKey == nil || !cfg.CallKey.PubKey().Equals(pub)
 	g.recollect(cfg, pub)
 	g.recollectPresence(cfg)
+	g.recollectSharing(cfg)
 	g.claimant.votedSince = cfg.VotedSince
 	if cfg.WatchLease != nil {
 		g.claimant.state, g.claimant.outbox = cfg.WatchLease(pub.Address()), make(chan []byte, 1)
@@ -145,6 +148,7 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 		j.witness.seenSignatures.note(pub.Address(), p)
 	}
 	g.last, _ = readSignState(cfg.SignStateFile, cfg.ChainID, pub)
+	g.inheritTenure(cfg, tenures)
 	if j.history = g.historyFound(cfg); j.history == partialHistory && g.last.At.after(g.lock.Lost.At) {
 		g.lock.Lost = g.last
 	}
@@ -316,7 +320,7 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	o.told, o.liars = g.policy.tick(v, heard)
 	g.lock.review(v)
 	g.keepLossReports(v)
-	if g.policy.standing == sure && g.lock.History != wholeHistory {
+	if g.policy.standing == sure && g.lock.History != wholeHistory || g.lock.Tenure.Shared != g.policy.lease.tenure.Shared {
 		_ = g.keepLock(v.Height) // or else before its first signature
 	}
 	if v.Late && g.policy.votes(v) {

@@ -36,8 +36,8 @@ type lease struct {
 	changeover.LeaseState
 
 	tenure tenure
-	// Until the lease changes hands, contested says that another node has been seen to sign under it, and shared that the holder uses this node's signer.
-	contested, shared bool
+	// Until the lease changes hands, contested says that another node has been seen to sign under it.
+	contested bool
 	// claimed is set from when it asks for the lease until another gets it. losses counts those times, since it last could vote with it.
 	claimed bool
 	losses  int
@@ -54,7 +54,9 @@ type lease struct {
 func (l *lease) held() bool { return l.self != nil && bytes.Equal(l.Holder, l.self) }
 
 // claimedHere reports whether the home's own files show that the holder is one of its processes.
-func (l *lease) claimedHere() bool { return l.held() || l.Since != 0 && l.tenure.has(l.Holder) }
+func (l *lease) claimedHere() bool {
+	return l.held() || l.Since != 0 && (l.tenure.has(l.Holder) || l.isHoldersAlone(l.tenure.Voted))
+}
 
 // namesThisHome is also true of a clone of the holder's disk, and false once the home has moved.
 func (l *lease) namesThisHome() bool { return bytes.HasPrefix(l.Holder, l.self[:homeBytes]) }
@@ -89,7 +91,8 @@ func (j *policy) noteLease(now changeover.LeaseState) {
 	if l.LeaseState = now; !changed {
 		return
 	}
-	l.contested, l.shared = false, l.shared && l.claimedHere()
+	l.contested = false
+	j.outdateSharing()
 	if l.held() {
 		l.tenure.Names = [][]byte{l.self} // no earlier claim is good any more
 	}
@@ -174,7 +177,7 @@ func (j *policy) withoutLease(v view, byProbe bool) error {
 		return errRivalIsHere
 	case j.standsBy():
 		return errLeasedAway
-	case v.NewSet && l.claimedHere() && l.tenure.Seized && !l.shared && !l.isHoldersAlone(v.Height) && j.lastLost.Height < v.Height:
+	case v.NewSet && l.claimedHere() && l.tenure.Seized && !j.sharesSigner() && !l.isHoldersAlone(v.Height) && j.lastLost.Height < v.Height:
 		return errJustSeized
 	case l.late.ticks < patience, 3*j.freePower(v) > 2*totalPower(v) && (v.Idle || l.late.ticks < unguardedTicks):
 		return errNoLease

@@ -131,7 +131,7 @@ func (f *lockFiles) read(chainID string, pub crypto.PubKey) (l lock, tenures []t
 
 // keep must succeed before the key signs at a height.
 func (f *lockFiles) keep(l lock, height int64) error {
-	if s := f.saved; s != nil && s.Lost.At == l.Lost.At && s.Restored == l.Restored && s.History == l.History &&
+	if s := f.saved; s != nil && s.Lost.At == l.Lost.At && s.Restored == l.Restored && s.History == l.History && s.Tenure.Shared == l.Tenure.Shared &&
 		(l.Precommit.At.Height != height || s.Precommit.At == l.Precommit.At && s.Released == l.Released) {
 		return nil
 	}

@@ -230,6 +230,13 @@ func (m *model) standBy() (resumes bool) {
 		m.until(m.random.IntN(20), func() bool { return false })
 		holder.cut = true
 	}
+	if m.inTurn(2) == 1 { // the standby is restarted, perhaps with another signer
+		m.until(longestWait, func() bool { return standby.guard.policy.remembered.Height >= witness.height()-1 })
+		if standby.stop(); standby.hsm != nil {
+			standby.hsm = oneOf(m, standby.hsm, second)
+		}
+		standby.start()
+	}
 	witness.blocks(3, 2*longestWait)
 	return standby.hsm == nil || standby.hsm != holder.hsm
 }
@@ -251,7 +258,7 @@ func TestNoFaultOfTheModelForksTheChainOrMakesAKeySignTwice(t *testing.T) {
 		seeds uint64
 	}{
 		"disks":   {(*model).forgetfulQuorum, *seeds},
-		"standby": {(*model).standBy, *seeds / 4},
+		"standby": {(*model).standBy, *seeds * 3 / 8},
 		"stall":   {(*model).longStall, *seeds / 16},
 	} {
 		for seed := range fault.seeds {

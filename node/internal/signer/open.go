@@ -42,17 +42,18 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 	callKey := nodeKey.PrivKey
 	var pub crypto.PubKey
 	var voted func(int64, int32) bool
+	var signed func(proof) bool
 	switch s := signer.(type) {
 	case *local:
 		pub, callKey = s.key.PubKey(), s.key
 	case verified:
-		pub, voted = s.pub, votedSince(s.once, chainID)
+		pub, voted, signed = s.pub, votedSince(s.once, chainID), hasSigned(s.once, chainID)
 	}
 	unlogged := sync.OnceValue(func() bool { return lastLogged(cfg.Consensus.WalFile(), chainID, pub).At == Position{} })
 	signer = &recorded{PrivValidator: signer, path: statePath}
 	return Config{
 		ChainID: chainID, Signer: &synced{PrivValidator: signer, config: cfg}, LastSigned: last.At, SignStateFile: statePath, CallKey: callKey,
-		Adopting: adopting(cfg) && !unlogged(), Unlogged: unlogged, VotedSince: voted, Launched: launched,
+		Adopting: adopting(cfg) && !unlogged(), Unlogged: unlogged, VotedSince: voted, HasSigned: signed, Launched: launched,
 		Home: homeOf(cfg.NodeKeyFile(), nodeKey.PrivKey), P2P: homeNamed(nodeKey.PrivKey, "anywhere"),
 		Neighbours: dial.IDs(cfg.P2P.PersistentPeers), HasSeeds: cfg.P2P.Seeds != "",
 		BackupFile: backupFileOf(cfg), WarrantFile: warrantFileOf(cfg),

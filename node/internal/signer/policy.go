@@ -202,6 +202,7 @@ func (j *policy) recall(v view) {
 	if seen.after(j.remembered) && seen.after(j.lastLost) {
 		j.lastLost, j.shown = seen, shown
 		j.contestLease(v)
+		j.outdateSharing()
 		j.voice.suspect = j.voice.warrant != nil // whoever signed that may have a later one, of which our own peers no longer know
 		j.doubt(errLostState)
 	}

@@ -109,14 +109,29 @@ func (p proof) vote(voter types.Address) *cmtproto.Vote {
 	if p.At.Step <= stepPropose || protoio.UnmarshalDelimited(p.SignBytes, &signed) != nil {
 		return nil
 	}
-	vote := &cmtproto.Vote{
-		Type: signed.Type, Height: p.At.Height, Round: p.At.Round, Timestamp: signed.Timestamp,
+	return &cmtproto.Vote{
+		Type: signed.Type, Height: p.At.Height, Round: p.At.Round, BlockID: blockIDOf(signed.BlockID), Timestamp: signed.Timestamp,
 		ValidatorAddress: voter, Signature: p.Signature,
 	}
-	if block := signed.BlockID; block != nil {
-		vote.BlockID = cmtproto.BlockID{Hash: block.Hash, PartSetHeader: cmtproto.PartSetHeader(block.PartSetHeader)}
+}
+
+// proposal is nil if what was signed was none.
+func (p proof) proposal() *cmtproto.Proposal {
+	var signed cmtproto.CanonicalProposal
+	if p.At.Step != stepPropose || protoio.UnmarshalDelimited(p.SignBytes, &signed) != nil {
+		return nil
 	}
-	return vote
+	return &cmtproto.Proposal{
+		Type: signed.Type, Height: p.At.Height, Round: p.At.Round, PolRound: int32(signed.POLRound), // signers write 32 bits
+		BlockID: blockIDOf(signed.BlockID), Timestamp: signed.Timestamp,
+	}
+}
+
+func blockIDOf(signed *cmtproto.CanonicalBlockID) cmtproto.BlockID {
+	if signed == nil {
+		return cmtproto.BlockID{}
+	}
+	return cmtproto.BlockID{Hash: signed.Hash, PartSetHeader: cmtproto.PartSetHeader(signed.PartSetHeader)}
 }
 
 // time is that of the vote or the proposal, or zero for neither.
@@ -124,9 +139,7 @@ func (p proof) time() time.Time {
 	if vote := p.vote(nil); vote != nil {
 		return vote.Timestamp
 	}
-	var proposal cmtproto.CanonicalProposal
-	_ = protoio.UnmarshalDelimited(p.SignBytes, &proposal)
-	return proposal.Timestamp
+	return p.proposal().GetTimestamp()
 }
 
 func (p proof) verify(chainID string, pub crypto.PubKey) error {

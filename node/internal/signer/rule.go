@@ -12,7 +12,7 @@ const (
 	forHeartbeats
 	// forEvidence is what a key in doubt needs to get out of it: a warrant, or a claim to the lease. Neither can count in consensus.
 	forEvidence
-	// forQuestion is the request of [Guard.askSigner], whose signature never leaves the node.
+	// forQuestion is a request that shows whose the signer is: see [Guard.askSigner]. Its signature never leaves the node.
 	forQuestion
 )
 
@@ -27,7 +27,7 @@ func (j *policy) rule(what purpose, at Position) error {
 		return errLostState
 	case !at.after(j.ahead):
 		return errVotedAhead
-	case j.remembered.after(at), at == j.remembered && (at.Step == stepPropose || what != forConsensus):
+	case j.remembered.after(at), at == j.remembered && what != forQuestion && (at.Step == stepPropose || what != forConsensus):
 		return errPassed
 	case what == forEvidence, what == forQuestion:
 		return nil
@@ -48,4 +48,4 @@ func (j *policy) rule(what purpose, at Position) error {
 func (j *policy) permit(at Position) error { return j.rule(forConsensus, at) }
 
 // standsBy is true while another home may be signing with the key, and nothing would stop the two from contradicting each other. No wait changes that.
-func (j *policy) standsBy() bool { return j.lease.foreign() && !j.lease.shared && !j.overridden }
+func (j *policy) standsBy() bool { return j.lease.foreign() && !j.sharesSigner() && !j.overridden }

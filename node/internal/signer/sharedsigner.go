@@ -1,8 +1,10 @@
 package signer
 
 import (
+	"bytes"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/types"
@@ -13,19 +15,56 @@ import (
 // Two nodes of one remote signer cannot contradict each other, since the signer never goes back. But a standby may as well have a signer of its own.
 // It shares the holder's if its signer says that it has voted where this node has not, and only the holder may.
 
+// A sharing is the lease under which a standby's signer had the holder's vote, and that vote's height.
+type sharing struct {
+	Since  int64 `json:"since"`
+	Height int64 `json:"height"`
+}
+
+func (j *policy) sharesSigner() bool { return j.lease.tenure.Shared != sharing{} }
+
+// outdateSharing drops the evidence once the holder has signed at a later height, of which a signer that began with a copy of its sign state
+// knows nothing. It outlasts the lease only if that has passed to this home.
+func (j *policy) outdateSharing() {
+	l := &j.lease
+	if known := l.tenure.Shared; j.lastLost.Height > known.Height || known.Since != l.Since && !l.claimedHere() {
+		l.tenure.Shared = sharing{}
+	}
+}
+
 // askSigner looks for that evidence. It comes before whatever else a standby asks of its signer, which would replace the holder's vote there.
 func (g *Guard) askSigner() {
 	j, c := g.policy, &g.claimant
 	from := Position{j.lastLost.Height, j.lastLost.Round, stepPropose}
-	if j.lease.foreign() && from.Height > c.askedFrom.Height { // a signer with a copy of the holder's sign state knows nothing of later votes
-		j.lease.shared = false
-	}
-	if c.votedSince == nil || !j.lease.foreign() || j.lease.shared || !j.lease.isHoldersAlone(from.Height) || j.rule(forQuestion, from) != nil {
+	if c.votedSince == nil || !j.lease.foreign() || j.sharesSigner() || !j.lease.isHoldersAlone(from.Height) || j.rule(forQuestion, from) != nil {
 		return
 	}
 	if from != c.askedFrom || j.age >= c.askedAt+graceTicks {
 		c.askedFrom, c.askedAt = from, j.age
-		j.lease.shared = c.votedSince(from.Height, from.Round)
+		if c.votedSince(from.Height, from.Round) {
+			j.lease.tenure.Shared = sharing{j.lease.Since, from.Height}
+		}
+	}
+}
+
+// recollectSharing drops an earlier life's evidence unless the signer has the node's own last signature. The node may have been given another since.
+func (g *Guard) recollectSharing(cfg Config) {
+	t := &g.policy.lease.tenure
+	if t.Shared != (sharing{}) && (g.last.At.Height < t.Shared.Height || cfg.HasSigned == nil || g.policy.rule(forQuestion, g.last.At) != nil || !cfg.HasSigned(g.last)) {
+		t.Shared = sharing{}
+	}
+}
+
+// hasSigned is [Config.HasSigned]. Asked for its last proposal at another time, a signer gives the first signature again. One that never made that
+// signs anew, and its signature is dropped.
+func hasSigned(signer types.PrivValidator, chainID string) func(proof) bool {
+	return func(last proof) bool {
+		question := last.proposal()
+		if question == nil {
+			return votedSince(signer, chainID)(last.At.Height, last.At.Round)
+		}
+		question.Timestamp = question.Timestamp.Add(time.Second)
+		return signer.SignProposal(chainID, question) == nil && bytes.Equal(question.Signature, last.Signature)
 	}
 }
 

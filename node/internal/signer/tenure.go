@@ -19,6 +19,10 @@ type tenure struct {
 	Names [][]byte `json:"names,omitempty"`
 	// Seized says that its last claim was to take the lease from another home.
 	Seized bool `json:"seized,omitempty"`
+	// Voted is the height of the home's last vote under version 0.2.0, which kept no names. The lease that was in force there is its own.
+	Voted int64 `json:"voted,omitempty"`
+	// Shared is set while its signer is known to be the holder's.
+	Shared sharing `json:"shared,omitzero"`
 
 	original bool // it was read from the very file that was written, though a container may have laid out the p2p key's anew
 }
@@ -29,11 +33,24 @@ func (t *tenure) resume(cfg Config, found []tenure) {
 	for _, f := range found {
 		movedWhole := f.Stopped != nil && *f.Stopped == cfg.LastSigned
 		if bytes.Equal(f.Home, cfg.Home) || bytes.Equal(f.P2P, cfg.P2P) && (f.original || movedWhole) {
-			t.Seized = f.Seized
+			t.Seized, t.Voted, t.Shared = f.Seized, f.Voted, f.Shared
 			for _, name := range f.Names {
 				t.add(name)
 			}
 		}
+	}
+}
+
+// inheritTenure is for a home whose own lock files have none.
+func (g *Guard) inheritTenure(cfg Config, found []tenure) {
+	if g.signStateBackup.copied || g.lockFiles.copied || !slices.ContainsFunc(found, func(t tenure) bool { return t.original }) ||
+		slices.ContainsFunc(found, func(t tenure) bool { return t.Home != nil }) {
+		return
+	}
+	t := &g.policy.lease.tenure
+	t.Voted = g.policy.kept.Height
+	if g.last.At.Step > stepPropose && cfg.Unlogged != nil && !cfg.Unlogged() { // a read-only folder has no backup
+		t.Voted = max(t.Voted, g.last.At.Height)
 	}
 }
 

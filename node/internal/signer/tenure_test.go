@@ -5,12 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -214,12 +214,22 @@ func TestAStandbyClaimsNothingJustAfterTheHolderHasProposed(t *testing.T) {
 	require.True(t, h.blocks(1))
 }
 
-// sharing is a standby in a stall, whose signer has the holder's last vote.
-func sharing(t *testing.T) (*tenant, types.PrivValidator) {
+// restartOn gives the tenant a remote signer.
+func (h *tenant) restartOn(key types.PrivValidator) {
+	opened := openOn(h.t, key)
+	h.config.Signer, h.config.LastSigned = &recorded{PrivValidator: key, path: h.config.SignStateFile}, h.remembered
+	h.config.VotedSince, h.config.HasSigned = opened.VotedSince, opened.HasSigned
+	h.restart()
+}
+
+// newSharer is a standby in a stall, whose signer has the holder's last vote.
+func newSharer(t *testing.T) (*tenant, types.PrivValidator) {
 	h, key := newTenant(t, otherHome, keyNumber(9)), keyWithMemory(t)
 	require.NoError(t, key.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 99}))
-	h.config.VotedSince, h.view.Heights = openOn(t, key).VotedSince, map[string]int64{"peer": 100}
+	h.view.Heights = map[string]int64{"peer": 100}
 	h.moveTo(thisHome)
+	h.config.WarrantFile = filepath.Join(t.TempDir(), "warrant.json")
+	h.restartOn(key)
 	h.show(Position{99, 0, stepPrecommit})
 	h.stall()
 	require.False(t, h.standsBy())
@@ -227,38 +237,60 @@ func sharing(t *testing.T) (*tenant, types.PrivValidator) {
 }
 
 func TestASignerWithACopyOfTheHoldersSignStateIsNotSharedOnceTheHolderVotesAgain(t *testing.T) {
-	h, _ := sharing(t)
+	h, _ := newSharer(t)
 	h.view.Height, h.height, h.view.Heights["peer"] = 115, 115, 115
 	h.show(Position{114, 0, stepPrecommit})
 	h.stall()
 	require.ErrorIs(t, h.vote(), errLeasedAway)
 }
 
-func TestAStandbyStillSharesTheHoldersSignerAfterARestart(t *testing.T) {
-	if knownbug.Open(t, "G69", "it has forgotten") {
-		return
+func TestAStandbyThatRestartsInAStallSignsOnlyIfItStillHasTheHoldersSigner(t *testing.T) {
+	for name, c := range map[string]struct{ voted, same bool }{
+		"after its warrant": {false, true}, "after its vote": {true, true}, "on another signer": {false, false}, "on another after its vote": {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, key := newSharer(t)
+			require.NotNil(t, h.voice.warrant, "which has replaced the holder's vote")
+			if c.voted {
+				require.NoError(t, h.vote())
+			}
+			if !c.same {
+				key = keyWithMemory(t)
+			}
+			for range 2 {
+				h.restartOn(key)
+				h.stall()
+				require.Equal(t, c.same, h.permit(Position{100, 1, stepPrevote}) == nil, h.why)
+			}
+		})
 	}
-	h, key := sharing(t)
-	require.NoError(t, key.SignProposal(simChain, (&changeover.HeartbeatKeyGrant{Height: 100}).Proposal())) // its warrant
-	h.restart()
-	h.show(Position{99, 0, stepPrecommit})
-	h.stall()
-	require.False(t, h.standsBy(), "it has forgotten")
 }
 
 func TestAHomeOfTheLastReleaseWhoseP2PKeyIsLaidOutAnewIsStillTheHolder(t *testing.T) {
-	if knownbug.Open(t, "G68", "it stands by for itself") {
-		return
+	for name, c := range map[string]struct {
+		before func(*tenant)
+		holds  bool
+	}{
+		"it voted under the lease": {func(*tenant) {}, TellsCopies(t.TempDir())},
+		"the lease has moved":      {func(h *tenant) { h.give(holderOf([]byte("a third"))) }, false},
+		"it is a copy":             {func(h *tenant) { time.Sleep(20 * time.Millisecond); h.moveTo(otherHome) }, false}, // a file system's clock is coarse
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newTenant(t, nil, keyNumber(0))
+			h.config.P2P = []byte("the same")
+			h.moveTo(thisHome)
+			h.take()
+			h.lease.tenure = tenure{} // 0.2.0 wrote none
+			require.NoError(t, h.guard.lockFiles.write(h.guard.lockToSave()))
+			c.before(h)
+			h.config.Home, h.config.LastSigned = otherHome, h.remembered
+			h.view.Height, h.height = h.height+1, h.height+1
+			h.restart()
+			h.restart()
+			h.stall()
+			require.Equal(t, c.holds, h.vote() == nil, h.why)
+		})
 	}
-	h := newTenant(t, nil, keyNumber(0))
-	h.config.P2P = []byte("the same")
-	h.moveTo(thisHome)
-	h.take()
-	h.lease.tenure = tenure{} // 0.2.0 wrote none
-	require.NoError(t, h.guard.lockFiles.write(h.guard.lockToSave()))
-	h.config.Home, h.config.LastSigned = otherHome, h.remembered
-	h.view.Height, h.height = h.height+1, h.height+1
-	h.restart()
-	h.stall()
-	require.NoError(t, h.vote(), "it stands by for itself")
 }
