@@ -6,4 +6,15 @@ Found by the internal test of signing, January 2027, as signing/9.
 
 **Cause.** It asks for the prevote that its signer has passed, for ever, and consensus runs no timer without it.
 
-**Open:** not yet tried. `TestANodeVotesThoughItsSignerHasPassedTheStep` is marked.
+**Fix.** When the block is late, and the signer says that it has passed the step, the guard asks for a prevote for nothing, and then for a precommit for nothing. The signer repeats either if it was its last, and the precommit is always safe.
+Every guard now counts a precommit in the place of its key's prevote. Once over two-thirds are past prevoting, it waits 1 s and precommits for nothing, as CometBFT's own timer would have.
+
+To precommit whenever a round stood still with a quorum present was weighed. That is a timer, and would end every round of a block that is slow to arrive.
+
+**Tests.** `TestANodeVotesThoughItsSignerHasPassedTheStep` was marked. The kind `votes` of [the model](signing-model.md) runs a whole set.
+
+**Cost.** One round. Only CometBFT's words for a refusal count, and an unmodified validator still waits for the prevote.
+
+**Open.** The signer's last vote may be a precommit for a block, or of a later round or height. That takes a node that heard its peers while they did not hear it, and was then lost.
+Past the round, the signer gives nothing that the others can count, so no node can help. A precommit for a block could be asked for again, but its vote extension is gone, and that was not built.
+The node says `cannot_sign`, with the signer's words, and the chain waits for another validator. `TestANodeVotesThoughItsSignerHasPassedTheHeight` is marked.

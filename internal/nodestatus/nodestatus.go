@@ -53,6 +53,8 @@ type Signing struct {
 	TotalPower   int64 `json:"total_power"`
 	// Override is the position that an operator would name to make the key sign after it. It is empty if none would be taken.
 	Override string `json:"override"`
+	// Standby is set while another node holds the key's lease, and is seen to be at work.
+	Standby bool `json:"standby,omitempty"`
 }
 
 // Fetch asks the node whose RPC is at address, a URL or host:port.

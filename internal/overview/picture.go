@@ -150,6 +150,9 @@ type Node struct {
 	Withholding string `json:"withholding,omitempty"`
 	// Override is the position at which an operator could overrule the guard, if it is a validator that the guard holds back.
 	Override string `json:"override,omitempty"`
+	// Cause is the guard's word for Withholding. Standby is set while another node signs with its key.
+	Cause   string `json:"cause,omitempty"`
+	Standby bool   `json:"standby,omitempty"`
 }
 
 // The stages that matter here.

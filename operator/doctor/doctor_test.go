@@ -260,6 +260,11 @@ var cases = []ruleCase{
 	{"key", Problem, "no live heartbeat from new0", func(f *Facts) { f.New.Validators[0].State = missing }},
 	{"key", Problem, "as ready: they fail", func(f *Facts) { f.Node.Stage, f.Node.Uncounted = overview.Uncounted, "they fail" }},
 	{"key", Problem, "signatures: no quorum", func(f *Facts) { f.Node.Withholding, f.Node.Override = "no quorum", "9/0/0" }},
+	{"key", Warning, "is a standby", func(f *Facts) { f.Node.Withholding, f.Node.Standby = "no lease", true }},
+	{"key", Problem, "no votes or heartbeats: no disk", func(f *Facts) { f.Node.Withholding, f.Node.Cause = "no disk", "cannot_sign" }},
+	{"key", Problem, "signatures: long away", func(f *Facts) {
+		f.Node.Withholding, f.Node.Cause, f.Node.Override = "long away", "long_absence", "9/0/0"
+	}},
 	{"key", Problem, "not signing", func(f *Facts) { switched(f); f.New.Validators[0].State = silent }},
 	{"key", Problem, "shed", func(f *Facts) { switched(f); f.New.Validators[0].State = overview.Shed }},
 	{"leave", Warning, "Not yet", func(f *Facts) { f.Node.Validator, f.Node.Peers = "old0-key", []string{"old1"} }},

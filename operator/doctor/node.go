@@ -97,6 +97,15 @@ func key(f *Facts, found *findings) {
 	case !isOld && !isNew && !optedIn:
 		found.add(Warning, "Its key, %s, is in neither set.", address).
 			mend("If it is meant to validate, give the new set's source this node's key (`comet show-validator`): by opting in with it on a provider, publishing its listing, or creating a validator with it.")
+	case f.Node.Standby:
+		found.add(Warning, "This node is a standby: another holds its key's lease, and is running.").
+			mend("Nothing, if you meant that. It takes over by itself if the other stops while blocks come.")
+	case f.Node.Cause == "cannot_sign":
+		found.add(Problem, "It sends no votes or heartbeats: %s.", f.Node.Withholding).
+			mend("Mend its signer or its disk. If config has become read-only for good, restart the node.")
+	case f.Node.Cause == "long_absence" && f.Node.Override != "":
+		found.add(Problem, "Its signing guard is withholding signatures: %s.", f.Node.Withholding).
+			mend("If this disk was not restored, and no node has a later block, run the chain's binary here with `unsafe-override-signing-guard %s` and this node's --home.", f.Node.Override)
 	case f.Node.Override != "":
 		found.add(Problem, "Its signing guard is withholding signatures: %s.", f.Node.Withholding).
 			mend("Unless it was long away, or is a standby, that ends within seconds of a quorum's return. If not, read docs/reference/signing-guard.md. An override would name %s.", f.Node.Override)

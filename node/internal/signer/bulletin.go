@@ -34,6 +34,8 @@ type bulletin struct {
 	Missing bool `json:"missing,omitempty"`
 	// Unguarded is the sender's undecided height, or the next, if a peer that it chose is there and runs no guard.
 	Unguarded int64 `json:"unguarded,omitempty"`
+	// Distant is the same word, passed on from neighbour to neighbour while the block is late.
+	Distant distance `json:"distant,omitzero"`
 }
 
 // A sighting is the last signature that the sender knows of by a key that is asking.

@@ -47,7 +47,8 @@ func (c *chain) view() view {
 		Now: time.Now(), Started: c.started, Height: height,
 		Validators: state.Validators.Validators, Next: state.NextValidators.Validators,
 		NextProposer: address(state.NextValidators.GetProposer().Address),
-		Voted:        c.votersAt(height, round),
+		Voted:        votersAt(height, round, c.started),
+		EverVoted:    votersAt(height, round, time.Time{}),
 		Following:    following,
 		Genesis:      state.LastBlockHeight == 0,
 		NewSet:       state.LastValidators.Size() > 0 && lastblock.IsLast(state.LastValidators, state.Validators),
@@ -59,7 +60,7 @@ func (c *chain) view() view {
 		Moved: state.LastBlockTime.After(c.started),
 
 		Turn: Position{Height: round.Height, Round: round.Round}, Prevoted: map[int32][]byte{},
-		AwaitsOwnPrevote: round.Step == comet.RoundStepPrevote && round.Votes.Prevotes(round.Round).HasTwoThirdsAny(),
+		AwaitsOwnPrevote: round.Step == comet.RoundStepPrevote && arePastPrevoting(round),
 	}
 	if round.Step >= comet.RoundStepPrevote {
 		v.Turn.Step = stepPrevote
@@ -72,11 +73,23 @@ func (c *chain) view() view {
 	return v
 }
 
-// votersAt lists those who have voted at a height since this process started.
-func (c *chain) votersAt(height int64, round *comet.RoundState) map[address]bool {
+// arePastPrevoting counts a precommit in the place of a prevote, which may have been lost with its node.
+func arePastPrevoting(state *comet.RoundState) bool {
+	prevotes, precommits := state.Votes.Prevotes(state.Round), state.Votes.Precommits(state.Round)
+	var past, total int64
+	for i, validator := range state.Validators.Validators {
+		if total += validator.VotingPower; prevotes.GetByIndex(int32(i)) != nil || precommits.GetByIndex(int32(i)) != nil {
+			past += validator.VotingPower
+		}
+	}
+	return 3*past > 2*total
+}
+
+// votersAt lists those who have voted at a height since a time.
+func votersAt(height int64, round *comet.RoundState, since time.Time) map[address]bool {
 	voters := map[address]bool{}
 	for vote := range votesOf(round) {
-		if vote.Height == height && vote.Timestamp.After(c.started) {
+		if vote.Height == height && vote.Timestamp.After(since) {
 			voters[address(vote.ValidatorAddress)] = true
 		}
 	}

@@ -38,6 +38,8 @@ type Config struct {
 	// key, it needs the signer's warrant, which is kept in WarrantFile.
 	CallKey     crypto.PrivKey
 	WarrantFile string
+	// FormerFolder, if set, is where an earlier life may have kept those two files.
+	FormerFolder string
 	// Reach, if set, is asked at every tick.
 	Reach func() Reach
 	// WatchLease, if set, returns the way to read a key's lease after the node's last block, or nil if the chain has no leases.
@@ -72,6 +74,7 @@ type Guard struct {
 	last            proof // in the sign state, unless a grant has followed it
 	signStateBackup signStateBackup
 	backupErr       error
+	failure         failure // of the last vote
 	lock            lock
 	lockFiles       lockFiles
 	presenceFile    presenceFile
@@ -112,12 +115,13 @@ func New(cfg Config) (*Guard, error) {
 	}
 	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, reach: cfg.Reach, policy: j, signStateBackup: readBackup(cfg.BackupFile, cfg.ChainID, pub)}
 	g.warrantFile, j.voice.warrant = cfg.WarrantFile, readWarrant(cfg.WarrantFile, &j.voice)
-	if w := j.voice.warrant; w != nil && w.Round == 0 {
-		g.warrant.Store(w.grant())
-	}
 	g.prevoted, g.lockFiles = prevotedFolderBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
 	g.signStateBackup.remote = cfg.CallKey == nil || !cfg.CallKey.PubKey().Equals(pub)
 	g.recollect(cfg, pub)
+	g.recollectFormer(cfg.FormerFolder)
+	if w := j.voice.warrant; w != nil && w.Round == 0 {
+		g.warrant.Store(w.grant())
+	}
 	g.recollectPresence(cfg)
 	g.recollectSharing(cfg)
 	g.claimant.votedSince = cfg.VotedSince
@@ -225,14 +229,14 @@ func (g *Guard) SignProposal(chainID string, proposal *cmtproto.Proposal) error 
 	return nil
 }
 
-// Doubt says why the guard is withholding signatures, or nil if it isn't.
+// Doubt says why the guard is withholding signatures or cannot get them, or nil if the key signs.
 func (g *Guard) Doubt() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.policy.standing == doubting {
 		return g.policy.why
 	}
-	return nil
+	return g.inability()
 }
 
 // SignedAt reports whether the key's last known signature is at a height.
@@ -272,10 +276,11 @@ func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {
 			return err
 		}
 	}
-	if err := g.prepare(vote.Height); err != nil {
-		return err
+	err := g.prepare(vote.Height)
+	if err == nil {
+		err = g.signer.SignVote(chainID, vote)
 	}
-	if err := g.signer.SignVote(chainID, vote); err != nil {
+	if g.failure = (failure{vote.Height, err}); err != nil {
 		return err
 	}
 	if vote.Type == cmtproto.PrecommitType {
@@ -316,6 +321,7 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	note(g.policy.witness.seenSignatures)
 	v.Locked = v.Locked || g.lock.holdsAt(v.Height) // consensus may have lost its own
 	g.view = v
+	g.retryBackup()
 	o := outcome{trouble: g.backupErr}
 	o.told, o.liars = g.policy.tick(v, heard)
 	g.lock.review(v)

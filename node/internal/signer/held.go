@@ -72,7 +72,11 @@ func (g *Guard) release(v view) (signed []*cmtproto.Vote) {
 			vote.BlockID = g.lock.block() // as consensus would have voted, had it kept the lock
 		}
 		asked := *vote
-		if g.signVote(g.chainID, vote) != nil {
+		err := g.signVote(g.chainID, vote)
+		if v.Late && signerHasPassed(err) {
+			vote, err = g.abstain(asked)
+		}
+		if err != nil {
 			g.retry(asked)
 			continue
 		}
@@ -81,8 +85,25 @@ func (g *Guard) release(v view) (signed []*cmtproto.Vote) {
 	return signed
 }
 
+// abstain is for a step that the signer has passed, by a vote that reached nobody. A signer repeats its last vote, which in a stall is
+// most likely for nothing. Failing that prevote, a precommit for nothing tells the others not to wait for it: see [arePastPrevoting].
+func (g *Guard) abstain(refused cmtproto.Vote) (*cmtproto.Vote, error) {
+	vote := refused
+	vote.BlockID, vote.Extension = cmtproto.BlockID{}, nil
+	if vote.Type == cmtproto.PrevoteType && len(refused.BlockID.Hash) > 0 && !g.lock.forbids(&vote) {
+		if err := g.signVote(g.chainID, &vote); !signerHasPassed(err) {
+			return &vote, err
+		}
+	}
+	vote.Type = cmtproto.PrecommitType
+	if err := g.policy.permit(votePosition(&vote)); err != nil {
+		return nil, err
+	}
+	return &vote, g.signVote(g.chainID, &vote)
+}
+
 // unstick precommits for nothing, which is always safe, where consensus would never precommit. It leaves the step of
-// prevoting only when a vote is added during it, and counts on its own. That may have come earlier, from an earlier life.
+// prevoting only when a vote is added during it, and counts on its own. That may have come earlier, from an earlier life. Another's may be lost for good.
 //
 // It does the same for a validator that cannot hear this node's calls, and would count a fresh vote. That costs the round.
 func (g *Guard) unstick(v view) {

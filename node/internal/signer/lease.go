@@ -224,11 +224,18 @@ func (j *policy) rivalIsHere() bool {
 	return j.lease.rivalAt != 0 && j.age < j.lease.rivalAt+rivalTicks
 }
 
+// holderIsAtWork is true of a standby that has nothing to do. A holder that has just voted has time to speak up once the block is late.
+func (j *policy) holderIsAtWork(v view) bool {
+	return j.lease.foreign() && (j.rivalIsHere() || j.duplicateVotedLately(v) && j.lease.late.ticks < rivalTicks)
+}
+
 // leaseReason is what to tell the operator of a validator in doubt on a chain that is moving, if the lease is what it lacks.
 func (j *policy) leaseReason(v view) error {
 	l := &j.lease
 	waits := slices.ContainsFunc([]error{errNoQuorum, errListening, errNoLease}, func(e error) bool { return errors.Is(j.why, e) })
 	switch {
+	case j.holderIsAtWork(v):
+		return errRivalIsHere
 	case l.inForce(v.Height) || !j.mayClaim(v) || !v.Moved || v.Late || j.votes(v) && !waits:
 		return j.why
 	case l.foreign():

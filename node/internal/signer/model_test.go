@@ -251,6 +251,25 @@ func (m *model) longStall() (resumes bool) {
 	return true
 }
 
+// lostVotes has a needed validator prevote while it is cut off, and then lose its data. Its remote signer remembers.
+func (m *model) lostVotes() (resumes bool) {
+	set := m.set()
+	lost := set[0]
+	lost.hsm = &local{key: keyNumber(0)}
+	each(m.nodes, (*modelNode).start)
+	lost.reach(12)
+	set[len(set)-1].crash()
+	lost.reach(14 + m.random.Int64N(4))
+	lost.cut = true
+	m.until(3*settleTicks, func() bool { return false })
+	lost.crash()
+	lost.wipeData()
+	lost.cut = false
+	lost.start()
+	require.True(m.t, set[1].blocks(2, oneMinute), "the stall goes on: %s", m)
+	return true
+}
+
 func TestNoFaultOfTheModelForksTheChainOrMakesAKeySignTwice(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]struct {
@@ -259,6 +278,7 @@ func TestNoFaultOfTheModelForksTheChainOrMakesAKeySignTwice(t *testing.T) {
 	}{
 		"disks":   {(*model).forgetfulQuorum, *seeds},
 		"standby": {(*model).standBy, *seeds * 3 / 8},
+		"votes":   {(*model).lostVotes, *seeds / 16},
 		"stall":   {(*model).longStall, *seeds / 16},
 	} {
 		for seed := range fault.seeds {

@@ -182,6 +182,11 @@ func (n *modelNode) view() view {
 			v.Voted[address(vote.ValidatorAddress)] = true
 		}
 	}
+	v.AwaitsOwnPrevote = n.turn.Step == stepPrevote && 3*powerOf(v, func(a address) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(n.home.log.votes)), func(vote *cmtproto.Vote) bool {
+			return vote.Round == n.turn.Round && address(vote.ValidatorAddress) == a
+		})
+	}) > 2*totalPower(v)
 	for round := range n.turn.Round + 1 {
 		if _, agreed := n.tally(round, stepPrevote); agreed != nil {
 			v.Prevoted[round] = agreed[0].BlockID.Hash
@@ -350,6 +355,8 @@ func (s watched) SignVote(chainID string, vote *cmtproto.Vote) error {
 	if err == nil {
 		s.node.home.logged = true
 		s.node.noteSigned(s.node.key, vote)
+	} else if hsm := s.node.hsm; hsm != nil && hsm.last.At.Height == vote.Height && hsm.last.At.Round == vote.Round {
+		return fmt.Errorf("conflicting data: %w", err)
 	}
 	return err
 }

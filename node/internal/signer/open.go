@@ -51,12 +51,13 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 	}
 	unlogged := sync.OnceValue(func() bool { return lastLogged(cfg.Consensus.WalFile(), chainID, pub).At == Position{} })
 	signer = &recorded{PrivValidator: signer, path: statePath}
+	kept, former := foldersOf(cfg)
 	return Config{
 		ChainID: chainID, Signer: &synced{PrivValidator: signer, config: cfg}, LastSigned: last.At, SignStateFile: statePath, CallKey: callKey,
 		Adopting: adopting(cfg) && !unlogged(), Unlogged: unlogged, VotedSince: voted, HasSigned: signed, Launched: launched,
 		Home: homeOf(cfg.NodeKeyFile(), nodeKey.PrivKey), P2P: homeNamed(nodeKey.PrivKey, "anywhere"),
 		Neighbours: dial.IDs(cfg.P2P.PersistentPeers), HasSeeds: cfg.P2P.Seeds != "",
-		BackupFile: backupFileOf(cfg), WarrantFile: warrantFileOf(cfg),
+		BackupFile: filepath.Join(kept, backupFileName), WarrantFile: filepath.Join(kept, warrantFileName), FormerFolder: former,
 	}, nil
 }
 
@@ -65,10 +66,6 @@ func adopting(cfg *cmtcfg.Config) bool {
 	backupFile := backupFileOf(cfg)
 	guarded := exists(backupFile) || slices.ContainsFunc(lockFilesBeside(cfg.PrivValidatorStateFile(), backupFile).paths, exists)
 	return cfg.PrivValidatorListenAddr != "" && !guarded && exists(cfg.Consensus.WalFile())
-}
-
-func backupFileOf(cfg *cmtcfg.Config) string {
-	return filepath.Join(filepath.Dir(cfg.PrivValidatorKeyFile()), "last_signatures.json")
 }
 
 func exists(path string) bool {

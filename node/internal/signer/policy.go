@@ -36,12 +36,13 @@ type view struct {
 	Genesis          bool               // the node has no block yet
 	NewSet           bool               // this is the first height after a handoff
 	Voted            map[address]bool   // at this height, since this process's start
+	EverVoted        map[address]bool   // at this height
 
 	// Turn is the round that consensus is in, with stepPrevote if it has asked for that round's prevote.
 	Turn Position
 	// Prevoted is the hash, empty for none, of the block that more than two-thirds prevoted for in each round that has one.
 	Prevoted map[int32][]byte
-	// AwaitsOwnPrevote is true if consensus has prevotes from more than two-thirds, and has not gone on.
+	// AwaitsOwnPrevote is true if more than two-thirds are past their prevotes, and consensus has not gone on.
 	AwaitsOwnPrevote bool
 	// Late is set once the height has lasted longer than it should, and Locked while consensus is locked on a block.
 	Late, Locked bool
@@ -236,6 +237,7 @@ func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b
 	} else if v.Unguarded {
 		b.Unguarded = v.Height
 	}
+	b.Distant = j.nearestUnguarded(v, heard)
 	say(asking, asks)
 	say(present, voter && j.lastLost.Height <= v.Height && j.unconfirmed(v.Height) == nil && (unsure || j.wantedAt(v.Height) || v.Late && j.lossReports.hasWordAt(v.Height)))
 	say(lostState, unsure && voter && j.lostStateLately(v.Height))
@@ -347,12 +349,6 @@ func (j *policy) presentPower(v view) int64 { return powerOf(v, j.presentAt(v)) 
 func (j *policy) presentAt(v view) func(address) bool {
 	callers := j.probeTable.who(present, v.Started, j.age)
 	return func(a address) bool { return a == j.address || v.Voted[a] || callers[a].Height == v.Height }
-}
-
-// beyondProbe reports whether a quorum could be waiting for us without our hearing it:
-// calls don't pass through nodes that run no guard, and nobody answers a node that can't make one.
-func (j *policy) beyondProbe(v view, heard map[string]bulletin) bool {
-	return v.Unguarded || j.voice.mute() || j.anyNeighbour(heard, func(b bulletin) bool { return b.Unguarded == v.Height })
 }
 
 // levelWithNeighbours reports whether a neighbour is at our height and none is above it, and whether all

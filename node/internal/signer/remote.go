@@ -2,6 +2,7 @@ package signer
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -47,6 +48,11 @@ func (s verified) SignProposal(chainID string, proposal *cmtproto.Proposal) erro
 	}
 	*proposal = signed
 	return nil
+}
+
+// signerHasPassed is true if a signer says, in CometBFT's words, that it has another vote at that step or the next.
+func signerHasPassed(refusal error) bool {
+	return refusal != nil && (strings.Contains(refusal.Error(), "step regression") || strings.Contains(refusal.Error(), "conflicting data"))
 }
 
 func isExtended(vote *cmtproto.Vote) bool {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/knownbug"
@@ -13,9 +14,6 @@ import (
 
 // Its signer precommitted in this round for a machine that is lost, and that vote reached nobody.
 func TestANodeVotesThoughItsSignerHasPassedTheStep(t *testing.T) {
-	if knownbug.Open(t, "G62", "it casts no vote") {
-		return
-	}
 	h, key := newTenant(t, thisHome, keyNumber(0)), keyWithMemory(t)
 	require.NoError(t, key.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: h.height}))
 	h.config.Signer, h.view.Turn = key, Position{h.height, 0, stepPrevote}
@@ -26,39 +24,83 @@ func TestANodeVotesThoughItsSignerHasPassedTheStep(t *testing.T) {
 	require.NotZero(t, h.remembered, "it casts no vote")
 }
 
-// The other validator voted before this one started, and its calls do not cross the stock node.
-func TestASentryTellsOfAStockNodeThatIsBeyondItsNeighbour(t *testing.T) {
-	if knownbug.Open(t, "G63", "the validator is not told") {
+// That machine had every precommit, and so went on to the next height.
+func TestANodeVotesThoughItsSignerHasPassedTheHeight(t *testing.T) {
+	if knownbug.Open(t, "G62", "it casts no vote") {
 		return
 	}
-	validator := newHearing(t, Position{})
-	sentry := newSentry(t, 7, validator.view)
-	sentry.peer.Unguarded, sentry.others = 10, map[string]bulletin{"validator": {Following: true, Asks: validator.voice.self, Height: 10}}
-	sentry.pass(settleTicks)
-	require.EqualValues(t, 10, sentry.told["validator"].Unguarded, "the validator is not told")
+	h, key := newTenant(t, thisHome, keyNumber(0)), keyWithMemory(t)
+	require.NoError(t, key.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: h.height + 1}))
+	h.config.Signer, h.view.Turn = key, Position{h.height, 0, stepPrevote}
+	h.restart()
+	h.stall()
+	require.ErrorContains(t, h.vote(), "height regression")
+	h.pass(oneMinute)
+	require.Equal(t, "cannot_sign", h.guard.Status().Cause)
+	require.NotZero(t, h.remembered, "it casts no vote")
 }
 
-func TestANodeThatCannotReplaceItsBackupPrecommitsOrSaysWhyNot(t *testing.T) {
-	if knownbug.Open(t, "G64", "it says that it withholds nothing") {
-		return
+// The other validator voted before this one started, and its calls do not cross the stock node.
+func TestAValidatorSignsIfTheRestOfItsQuorumIsBeyondADistantStockNode(t *testing.T) {
+	for name, c := range map[string]struct{ stock, voted bool }{"it is": {true, true}, "no node is stock": {false, true}, "it has not voted": {true, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			validator := newHearing(t, Position{})
+			validator.view.Late, validator.view.Heights = true, map[string]int64{"peer": 10}
+			validator.view.EverVoted = map[address]bool{addressOf(keyNumber(4).PubKey()): c.voted}
+			validator.say(present, 1, 2, 3)
+			line := []*hearing{newSentry(t, 7, validator.view), newSentry(t, 8, validator.view), newSentry(t, 9, validator.view), validator}
+			line[0].view.Unguarded = c.stock
+			for range 2 * unguardedTicks {
+				for i, sentry := range line[:3] {
+					sentry.others = map[string]bulletin{"next": line[i+1].told["peer"]}
+					sentry.pass(1)
+					line[i+1].peer = sentry.told["next"]
+				}
+				validator.pass(1)
+			}
+			require.Equal(t, c.stock && c.voted, validator.permit(prevote) == nil, validator.why)
+		})
 	}
+}
+
+func TestANodeThatCannotReplaceItsBackupSaysSoUntilItCan(t *testing.T) {
 	h := newHome(t)
 	require.NoError(t, os.MkdirAll(filepath.Join(h.config, "backup.json", "obstacle"), 0o700)) // permissions don't bind root
-	if h.vote(cmtproto.PrecommitType, 0, 1) != nil {
-		require.NotEmpty(t, h.Status().Cause, "it says that it withholds nothing")
+	require.Error(t, h.vote(cmtproto.PrecommitType, 0, 1))
+	require.Equal(t, "cannot_sign", h.Status().Cause)
+	require.ErrorIs(t, h.Doubt(), errStaleBackup, "which holds back its heartbeats")
+
+	require.NoError(t, os.RemoveAll(filepath.Join(h.config, "backup.json")))
+	for range retryTicks {
+		h.tick(view{Height: 10}, nil, func(*seenSignatures) {})
 	}
+	require.NoError(t, h.Doubt())
+}
+
+func TestANodeWhoseSignerFailsSaysSoWhileItIsAskedToVote(t *testing.T) {
+	h := newTenant(t, nil, keyNumber(0))
+	h.take()
+	h.blocks(1)
+	h.guard.signer = types.NewErroringMockPV()
+	require.Error(t, h.vote())
+	require.Equal(t, "cannot_sign", h.guard.Status().Cause)
+	require.ErrorIs(t, h.guard.Doubt(), types.ErroringMockPVErr)
+	h.blocks(recentHeights + 1)
+	require.NoError(t, h.guard.Doubt())
 }
 
 func TestAStandbyOffersNoOverrideWhileTheHolderVotes(t *testing.T) {
-	if knownbug.Open(t, "G65", "it offers one") {
-		return
-	}
 	h := newTenant(t, otherHome, keyNumber(0))
 	vote := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: h.view.Height, Timestamp: h.view.Now.Add(1), ValidatorAddress: h.voice.pub.Address()}
 	require.NoError(t, h.guard.signer.SignVote(simChain, vote))
 	h.witness.seenSignatures.noteVote(vote)
 	h.blocks(1)
 	require.Empty(t, h.guard.Status().Override, "it offers one")
+	require.True(t, h.guard.Status().Standby)
+	require.Equal(t, "no_lease", h.guard.Status().Cause)
+	h.stall()
+	require.NotEmpty(t, h.guard.Status().Override, "the holder may have died")
 }
 
 func TestARemoteSignerThatLostItsWarrantWithinARoundHelpsToEndAStall(t *testing.T) {

@@ -13,7 +13,7 @@ var causes = []struct {
 }{
 	{"catching_up", errCatchingUp}, {"no_quorum", errNoQuorum}, {"listening", errListening},
 	{"a_third_forgot", errTooMany}, {"forgot", errLostState}, {"replaced_warrant", errReplaced}, {"no_lease", errNoLease},
-	{"long_absence", errAbsent},
+	{"long_absence", errAbsent}, {"cannot_sign", errCannotSign},
 }
 
 // Causes lists the values of [nodestatus.Signing.Cause].
@@ -48,12 +48,14 @@ func (g *Guard) status() nodestatus.Signing {
 	if j.unheeded(v) {
 		why = errReplaced
 	} else if j.standing != doubting {
-		return nodestatus.Signing{}
+		if why = g.inability(); why == nil {
+			return nodestatus.Signing{}
+		}
 	}
 	if trouble := g.claimant.trouble.Load(); trouble != nil && errors.Is(why, errNoLease) {
 		why = fmt.Errorf("%w; its last claim was refused: %s", why, (*trouble).Error())
 	}
-	s := nodestatus.Signing{Reason: why.Error(), TotalPower: totalPower(v), PresentPower: j.presentPower(v)}
+	s := nodestatus.Signing{Reason: why.Error(), TotalPower: totalPower(v), PresentPower: j.presentPower(v), Standby: j.holderIsAtWork(v)}
 	for _, c := range causes {
 		if errors.Is(why, c.err) {
 			s.Cause = c.name

@@ -152,6 +152,7 @@ func AskNodes(ctx context.Context, nodes []Node) []overview.Node {
 			Name: n.Name, Stage: string(status.Stage), Height: status.Height,
 			Fetched: status.StateBytesFetched, Total: status.StateBytesTotal, MayLeave: status.MayLeave,
 			Uncounted: overview.Plain(status.Uncounted), Withholding: overview.Plain(status.Signing.Reason), Override: overview.Plain(status.Signing.Override),
+			Cause: overview.Plain(status.Signing.Cause), Standby: status.Signing.Standby,
 		}
 	})
 }
