@@ -66,3 +66,23 @@ Each start, each claim and each clean stop writes the lock file once more.
 To the copy, that is the same as a move.
 
 **A hole in that.** The internal test of these fixes, 9 January, seeded a standby's own signer with the holder's sign state (signing2/1). It passed for shared, and a later cut had the key tombstoned. The evidence now lapses once the holder has voted at a later height. `TestASignerWithACopyOfTheHoldersSignStateIsNotSharedOnceTheHolderVotesAgain` shows it. A copy that is made in the same stall still passes.
+
+## Twins with the same right
+
+What was left had stood only as a limit. Reading it again gave two cases that needed no cut at all.
+
+- **A key that gets its seat without heartbeats,** as by `create-validator`, had no lease, and each of its nodes was sure of its past. All voted at its first height. `policy.rule` now has it claim a lease first, as after a start. `TestAKeyThatIsSeatedWithNoLeaseClaimsOneFirst` failed before.
+- **Two nodes that started together in a stall,** with no lease or as clones, heard each other, but heeded only a node that was already cleared. Both were cleared in the same second. A node now knows its own calls by their times, and waits while it hears another with as good a right.
+  `TestTwinsThatHearEachOtherWaitUntilOneIsStopped` and the kind `twins` of [the model](signing-model.md) failed before.
+
+**Cost.** Such a new validator misses about three blocks, or delays one by a quorum probe if the chain needs it. Twins that the chain needs wait until one is stopped. To let one win was weighed: the loser would sign after the next cut of 3 s, and no operator would have been told.
+
+**Open,** with three marked tests in `twins_test.go`. In each, a node sees just what it sees in a run in which it must sign.
+
+| Both sign | The run that looks the same |
+|---|---|
+| Twins with no lease that cannot hear each other | A validator at a chain's first height, which no block precedes |
+| A holder and its clone, likewise | The holder restarts in a stall |
+| A standby whose own signer has a sign state that was copied in this stall | A standby that is started in the stall on the holder's signer. To ask for a vote that the holder made after the standby's start would shut that one out. |
+
+Twins with no lease also both vote at a handoff, though they could hear each other, since a new set does not wait. That takes their claims being left out of every block since their first heartbeats.

@@ -115,7 +115,8 @@ type voice struct {
 	noted   string   // see [call.Noted]
 
 	last   call
-	lastAt int // a tick
+	lastAt int     // a tick
+	times  []int64 // of its last calls, in order
 }
 
 func newestCall(a, b call) int { return cmp.Compare(b.Time, a.Time) }
@@ -123,6 +124,12 @@ func newestCall(a, b call) int { return cmp.Compare(b.Time, a.Time) }
 // latestWarrant is of any node of this signer.
 func (v *voice) latestWarrant() Position {
 	return slices.MaxFunc([]Position{v.warrant.at(), v.rival}, Position.compare)
+}
+
+// disowns is true of a call by its key that another process has made since this one began to call.
+func (v *voice) disowns(c call) bool {
+	i, own := slices.BinarySearch(v.times, c.Time)
+	return i > 0 && !own
 }
 
 // mute is true of a remote signer until it has given a warrant.
@@ -169,6 +176,7 @@ func (v *voice) say(says statement, now view, heard int64, tick int) (call, bool
 	if err != nil {
 		return call{}, false
 	}
-	v.last, v.lastAt = c, tick
+	const timesKept = 64
+	v.last, v.lastAt, v.times = c, tick, append(v.times[max(0, len(v.times)+1-timesKept):], c.Time)
 	return c, true
 }

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"errors"
 	"slices"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -61,7 +62,13 @@ func (g *Guard) release(v view) (signed []*cmtproto.Vote) {
 		held[0], held[1] = held[1], held[0]
 	}
 	for _, vote := range held {
-		if vote == nil || vote.Height < v.Height || g.policy.permit(votePosition(vote)) != nil {
+		if vote == nil || vote.Height < v.Height {
+			continue
+		}
+		if err := g.policy.permit(votePosition(vote)); err != nil {
+			if errors.Is(err, errNoLease) { // the view is older than the key's seat
+				g.held.hold(*vote)
+			}
 			continue
 		}
 		if g.lock.forbids(vote) {

@@ -26,6 +26,7 @@ var (
 	errNoLease     = errors.New("waiting for a block to give this process the key's lease")
 	errLeasedAway  = fmt.Errorf("%w, which another node holds", errNoLease)
 	errRivalIsHere = fmt.Errorf("%w, and that node is running", errLeasedAway)
+	errTwinIsHere  = fmt.Errorf("%w, and another node with this key has as good a right to it: stop one of them", errNoLease)
 	errJustSeized  = fmt.Errorf("%w: the node that had its lease until the old set's last block may have voted ahead", errLostState)
 )
 
@@ -49,6 +50,12 @@ type lease struct {
 	late      tickCount
 	rivalTime int64 // of the last call in which another process said that it may sign
 	rivalAt   int   // a tick
+	// The same, of a process that is in doubt, and has as good a right.
+	twinTime int64
+	twinAt   int
+
+	// unseated is set if the key was outside the set at the last tick, and expected once the chain has waited for its heartbeats.
+	unseated, expected bool
 }
 
 func (l *lease) held() bool { return l.self != nil && bytes.Equal(l.Holder, l.self) }
@@ -74,6 +81,11 @@ func (l *lease) foreign() bool {
 		return false
 	}
 	return l.contested || l.Since != 0 && !l.claimedHere() && (l.losses > 0 || !l.namesThisHome())
+}
+
+// mustClaimFirst is true of a key that gets a seat with no warning, and has no lease. Every node that has it would otherwise vote at once.
+func (l *lease) mustClaimFirst() bool {
+	return l.self != nil && l.Since == 0 && l.unseated && !l.expected
 }
 
 // contestLease weighs a signature that the home lacks. It is another node's if it was made since this one started, or if this home has moved, and so left its original behind.
@@ -114,6 +126,10 @@ func (j *policy) reviewLease(v view, movedOn bool) {
 	if j.standing != doubting && j.standsBy() && j.mayClaim(v) {
 		j.doubt(errLeasedAway) // its key has come back to the set
 	}
+	if j.standing != doubting && l.mustClaimFirst() && j.votes(v) && !v.NewSet {
+		j.doubt(errNoLease)
+	}
+	l.unseated, l.expected = !j.votes(v), l.expected || l.Awaited
 	if j.standing != doubting && l.held() {
 		l.losses = 0
 	}
@@ -177,6 +193,8 @@ func (j *policy) withoutLease(v view, byProbe bool) error {
 		return errRivalIsHere
 	case j.standsBy():
 		return errLeasedAway
+	case l.twinAt != 0 && j.age < l.twinAt+rivalTicks:
+		return errTwinIsHere
 	case v.NewSet && l.claimedHere() && l.tenure.Seized && !j.sharesSigner() && !l.isHoldersAlone(v.Height) && j.lastLost.Height < v.Height:
 		return errJustSeized
 	case l.late.ticks < patience, 3*j.freePower(v) > 2*totalPower(v) && (v.Idle || l.late.ticks < unguardedTicks):
@@ -200,23 +218,28 @@ func (j *policy) assertsLease(v view) bool {
 }
 
 // hearRival takes such a word. One from a process in doubt counts only against a foreign one, so it is never this process's own.
+// Two that are in doubt and have the same right are twins, as a holder and its clone are, or any two before the key's first lease.
 func (j *policy) hearRival(v view, heard map[string]bulletin, liars map[string]error) {
 	l := &j.lease
 	if l.self == nil || j.standing != doubting {
 		return
 	}
-	var offers []offer[call]
-	for peer, b := range heard {
-		for _, c := range b.Calls {
-			better := c.Says&leased != 0 && (l.foreign() || !c.withholds())
-			heeded := !j.voice.latestWarrant().after(c.authority())
-			if c.from == j.address && better && heeded && c.Height == v.Height && c.Time > l.rivalTime && c.signedAfter(v.Started) {
-				offers = append(offers, offer[call]{peer, c})
+	latest := func(since int64, counts func(call) bool) (call, bool) {
+		var offers []offer[call]
+		for peer, b := range heard {
+			for _, c := range b.Calls {
+				if c.from == j.address && c.Height == v.Height && c.Time > since && c.signedAfter(v.Started) && !j.voice.latestWarrant().after(c.authority()) && counts(c) {
+					offers = append(offers, offer[call]{peer, c})
+				}
 			}
 		}
+		return bestTrue(offers, newestCall, func(c call) error { return c.verify(j.voice.chainID) }, liars)
 	}
-	if c, found := bestTrue(offers, newestCall, func(c call) error { return c.verify(j.voice.chainID) }, liars); found {
+	if c, found := latest(l.rivalTime, func(c call) bool { return c.Says&leased != 0 && (l.foreign() || !c.withholds()) }); found {
 		l.rivalTime, l.rivalAt = c.Time, j.age
+	}
+	if c, found := latest(l.twinTime, func(c call) bool { return c.withholds() && (c.Says&leased != 0 || l.Since == 0) && j.voice.disowns(c) }); found {
+		l.twinTime, l.twinAt = c.Time, j.age
 	}
 }
 

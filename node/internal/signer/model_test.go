@@ -270,6 +270,24 @@ func (m *model) lostVotes() (resumes bool) {
 	return true
 }
 
+// twins start together with a key that the chain needs: before its first lease, or as a holder and a clone of its disk.
+func (m *model) twins() (resumes bool) {
+	set := m.set()
+	first, second := set[0], m.addNode(0)
+	if m.inTurn(2) == 1 {
+		each(m.nodes[:len(m.powers)], (*modelNode).start)
+		first.reach(12)
+		first.crash()
+		second.home.p2p = first.home.p2p
+		second.rollBackTo(first.image())
+	}
+	each(m.nodes, (*modelNode).start)
+	set[len(set)-1].crash()
+	set[1].blocks(12, longestWait)
+	m.nodes = m.nodes[:len(m.powers)]
+	return true
+}
+
 func TestNoFaultOfTheModelForksTheChainOrMakesAKeySignTwice(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]struct {
@@ -279,6 +297,7 @@ func TestNoFaultOfTheModelForksTheChainOrMakesAKeySignTwice(t *testing.T) {
 		"disks":   {(*model).forgetfulQuorum, *seeds},
 		"standby": {(*model).standBy, *seeds * 3 / 8},
 		"votes":   {(*model).lostVotes, *seeds / 16},
+		"twins":   {(*model).twins, *seeds / 12},
 		"stall":   {(*model).longStall, *seeds / 16},
 	} {
 		for seed := range fault.seeds {

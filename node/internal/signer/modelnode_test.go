@@ -172,7 +172,8 @@ func (n *modelNode) tick() {
 func (n *modelNode) view() view {
 	height := n.height()
 	v := view{
-		Now: timeAt(n.now), Started: timeAt(n.started), Height: height, Validators: n.setAt(height), Next: n.setAt(height + 1),
+		Now:     timeAt(n.now).Add(time.Duration(slices.Index(n.nodes, n))), // no two clocks agree to the nanosecond
+		Started: timeAt(n.started), Height: height, Validators: n.setAt(height), Next: n.setAt(height + 1),
 		Following: true, Moved: n.last().time.After(timeAt(n.started)), Genesis: height == 1, NewSet: height > 1 && height == n.lastOld+1,
 		Late: n.now > n.due+settleTicks, Locked: n.home.log.locked != nil, Voted: map[address]bool{}, Prevoted: map[int32][]byte{},
 		Turn: Position{height, n.turn.Round, min(n.turn.Step, stepPrevote)},

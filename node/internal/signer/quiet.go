@@ -15,7 +15,7 @@ func (c caution) Unwrap() error { return c.error }
 
 func (g *Guard) withheld(reason error) error {
 	err := fmt.Errorf("%w: %w", errWithheld, reason)
-	if g.policy.standing == doubting || g.policy.stopped {
+	if g.policy.standing == doubting || g.policy.stopped || errors.Is(reason, errNoLease) {
 		return caution{err}
 	}
 	return err

@@ -40,6 +40,8 @@ func (j *policy) rule(what purpose, at Position) error {
 		return nil
 	case j.standsBy():
 		return errLeasedAway
+	case what == forConsensus && j.lease.mustClaimFirst():
+		return errNoLease
 	}
 	return j.decided(at.Height)
 }
