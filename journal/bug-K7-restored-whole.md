@@ -94,3 +94,19 @@ A snapshot that includes a machine's memory comes back with no start, and the gu
 It forked the chain once more (signing2/4). A full node that had stopped at its own `halt-height` said that it was not catching up, and restored validators took that for the word of a third. A server now counts only if it also answers a query of the latest state, at that height. `TestAServerThatRefusesTheLatestStateVouchesForNoHeight` is of that rule.
 
 **It accepted the proof only for snapshots under five minutes old.** The proof does not cover old snapshots with memory, a validator's own `halt-height`, or a commit without its block. The exemptions for upgrades and genesis rest on check 4.7, and not on the brief. The stall after five minutes is a bug of its own: [G67](bug-G67-a-long-outage-needs-the-override.md).
+
+## Its neighbours
+
+| Case | Fix | Test |
+|---|---|---|
+| A snapshot of any age, on a machine that kept running | [The machine's memory](bug-G67-a-long-outage-needs-the-override.md) has a later signature, so the home counts as a copy does. | `TestValidatorsRestoredOnMachinesThatKeptRunningSignNothing` |
+| An old snapshot with the running process in it | The guard reads the clock before each vote and tick. A gap of five minutes for which the machine does not vouch is a start after a long absence: the process takes a new name for the lease, and counts only what was signed since. | `TestAProcessThatComesBackWithItsMemoryCountsAsLongAway` |
+| An old snapshot after a node's own `halt-height` | Calls say that the node halted there. That excuses an absence only if over two-thirds say so. A halt by `x/upgrade` is the chain's, and still needs nobody's word. | `TestAfterALongAbsenceAKeySignsOnlyOnEvidenceThatTheChainHasGoneNoFurther` |
+
+[The model](signing-model.md) forks without each. The second was tested with a clock that the test moves, and with no real virtual machine.
+signing/K7 restores with no reboot, so it no longer shows the bug. The proof above has a reboot in both runs, and stands. Its marked test now has one too.
+
+**Cost.** A clock that is set five minutes ahead, or a virtual machine that is frozen for so long, counts as a long absence. That is a few blocks on a moving chain, and the override for a sole validator.
+An upgrade by `halt-height` that takes five minutes needs the override if the machines cannot vouch, as at the upgrade from 0.2.0, and two-thirds or less are heard to have halted. Nobody is heard through an unmodified sentry.
+
+**Still open.** A process that comes back with its memory reads the old time until its clock is set, and a hypervisor may advance its uptime too. To that process nothing has happened, or only a pause.

@@ -3,13 +3,16 @@
 The guard's first simulation has one round a height, and no blocks, leases or files. It could not show a fork, a lost lock or a standby, and passed with all of those bugs.
 
 `TestNoFaultOfTheModelForksTheChainOrMakesAKeySignTwice` runs real guards, with their real files, around a sketch of Tendermint that has rounds, locks, leases and a handoff. It compares every vote that a key signs, sent or not, and every block that any node commits.
-Its 131 seeds take about 20 s on four shared cores, and `-seeds` gives more.
+`-seeds` gives more runs.
 
 | Kind | What happens |
 |---|---|
 | `disks` | One validator is left behind, and one goes away with what it alone knows. The rest restart, lose their data or their machines, move with a sign state, or come back from a copy or a snapshot of ten minutes ago. |
 | `standby` | A second node has a needed key, with a local key, the same signer or its own. The holder is cut off, or keeps a slower pace, or the standby holds L. |
-| `stall` | Sound validators are away for ten minutes while a third waits. The chain must go on. |
+| `stall` | Sound validators are away for ten minutes while a third waits, or all are while their machines keep running. The chain must go on. |
+| `snapshots` | As `disks`, but the snapshots have the running processes in them, or follow the nodes' own halts. |
+| `twins` | Two nodes start together with a needed key, before its first lease or as clones. |
+| `votes` | A needed validator's remote signer votes while the node is cut off, and the node's data is then lost. The chain must go on. |
 
 Each fix was taken out of the source in turn:
 

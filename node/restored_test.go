@@ -22,7 +22,7 @@ import (
 	"example.org/changeover/node/internal/signer"
 )
 
-// carryOnInACopy leaves a stopped node's home untouched, as a snapshot of its disk would bring it back. It returns the way there.
+// carryOnInACopy leaves a stopped node's home untouched, as a snapshot of its disk would bring it back. It returns the way there, which is by a reboot.
 func (p *process) carryOnInACopy() (restore func()) {
 	snapshot, copied := p.config.RootDir, p.t.TempDir()
 	require.NoError(p.t, os.CopyFS(copied, os.DirFS(snapshot)))
@@ -33,7 +33,10 @@ func (p *process) carryOnInACopy() (restore func()) {
 	p.rewrite("config/last_signatures.json", `(?s)\n.*`, "")
 	p.rewrite("config/signing_lock.json", `born [0-9.]+`, "")
 	p.rewrite("data/signing_lock.json", `born [0-9.]+`, "")
-	return func() { p.config.SetRoot(snapshot) }
+	return func() {
+		p.config.SetRoot(snapshot)
+		p.reboot()
+	}
 }
 
 // rewrite does nothing if the home has no such file.
@@ -47,6 +50,11 @@ func (p *process) rewrite(file, pattern, with string) {
 // stayAway stands in for waiting: the stopped node's disk then says that it last ran so long ago.
 func (p *process) stayAway(d time.Duration) {
 	p.rewrite("data/signing_presence.json", `"time":"[^"]*"`, fmt.Sprintf(`"time":%q`, time.Now().Add(-d).Format(time.RFC3339)))
+}
+
+// reboot has a stopped node find nothing of its own in the machine's memory.
+func (p *process) reboot() {
+	p.rewrite("data/signing_presence.json", `,"memo":"[^"]*"`, "")
 }
 
 func (p *process) listOnly(peers ...*process) {
@@ -166,7 +174,7 @@ func TestASetResumesThoughAServerNeverAnswersOrNoneIsListed(t *testing.T) {
 
 // restoreHalf stops one of four validators, and takes snapshots of two. They go on with the fourth, which then goes down for good.
 // The two are restored, and start with the first. All three are each other's servers.
-func restoreHalf(t *testing.T, age time.Duration) {
+func restoreHalf(t *testing.T, age time.Duration, reboot bool) {
 	t.Helper()
 	nodes := newNetwork(t, 4, 0)
 	stopped, restored, gone := nodes[0], nodes[1:3], nodes[3]
@@ -183,7 +191,9 @@ func restoreHalf(t *testing.T, age time.Duration) {
 	time.Sleep(time.Second)
 	stopped.kill()
 	restored[0].kill()
-	restores := []func(){restored[0].carryOnInACopy(), restored[1].carryOnInACopy()}
+	snapshots := []string{restored[0].config.RootDir, restored[1].config.RootDir}
+	restored[0].carryOnInACopy()
+	restored[1].carryOnInACopy()
 	start(nodes[1:]...)
 	gone.awaitReady(1)
 	restored[0].awaitSignature(gone)
@@ -191,7 +201,9 @@ func restoreHalf(t *testing.T, age time.Duration) {
 	var signed [][]byte
 	for i, p := range restored {
 		p.kill()
-		restores[i]()
+		if p.config.SetRoot(snapshots[i]); reboot {
+			p.reboot()
+		}
 		p.stayAway(age)
 		signed = append(signed, p.lastSignBytes())
 	}
@@ -199,7 +211,8 @@ func restoreHalf(t *testing.T, age time.Duration) {
 	start(nodes[:3]...)
 	for i, p := range restored {
 		p.await("withhold or sign", func() bool {
-			return p.status().Signing.Cause == "long_absence" || string(p.lastSignBytes()) != string(signed[i])
+			cause := p.status().Signing.Cause
+			return cause == "long_absence" || cause == "a_third_forgot" || string(p.lastSignBytes()) != string(signed[i])
 		})
 	}
 	time.Sleep(6 * time.Second) // longer than a quorum listens
@@ -209,14 +222,18 @@ func restoreHalf(t *testing.T, age time.Duration) {
 }
 
 func TestValidatorsRestoredFromSnapshotsOfTenMinutesAgoSignNothing(t *testing.T) {
-	restoreHalf(t, 10*time.Minute)
+	restoreHalf(t, 10*time.Minute, true)
+}
+
+func TestValidatorsRestoredOnMachinesThatKeptRunningSignNothing(t *testing.T) {
+	restoreHalf(t, 0, false)
 }
 
 func TestValidatorsRestoredFromSnapshotsOfAMomentAgoSignNothing(t *testing.T) {
 	if knownbug.Open(t, "K7", "it signed at a height that the chain had passed") {
 		return
 	}
-	restoreHalf(t, 0)
+	restoreHalf(t, 0, true)
 }
 
 func TestAfterALongAbsenceASetResumesIfAThirdStayedOrIsOverridden(t *testing.T) {
@@ -225,6 +242,7 @@ func TestAfterALongAbsenceASetResumesIfAThirdStayedOrIsOverridden(t *testing.T) 
 		for _, p := range away {
 			p.kill()
 			p.stayAway(10 * time.Minute)
+			p.reboot()
 		}
 		start(away...)
 	}
@@ -241,6 +259,22 @@ func TestAfterALongAbsenceASetResumesIfAThirdStayedOrIsOverridden(t *testing.T) 
 	for _, p := range nodes {
 		p.await("wait for its operator", func() bool { return p.status().Signing.Cause == "long_absence" })
 	}
+	first.await("log the command", func() bool {
+		return first.logLines("unsafe-override-signing-guard "+first.status().Signing.Override) != ""
+	})
 	require.NoError(t, signer.Override(t.Context(), first.config, first.status().Signing.Override))
 	first.awaitSignature(first)
+}
+
+func TestASetResumesAfterALongOutageIfItsMachinesKeptRunning(t *testing.T) {
+	nodes := newNetwork(t, 2, 0)
+	start(nodes...)
+	nodes[0].awaitReady(5)
+	for _, p := range nodes {
+		p.kill()
+		p.stayAway(12 * time.Hour)
+	}
+	start(nodes...)
+	nodes[0].awaitReady(1)
+	nodes[0].awaitSignature(nodes[0])
 }

@@ -1,17 +1,21 @@
 package signer
 
 import (
+	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"example.org/changeover/internal/durable"
 )
 
-// A snapshot of a disk comes back with every file as it was, and looks like a node that crashed when it was taken. Only its age tells. So a node
-// that has been away for long signs in a stall only on the word of a third of the power that has not: the chain cannot have gone on without them.
+// A snapshot of a disk comes back with every file as it was, and looks like a node that crashed when it was taken. Only the machine's memory tells (machine.go), or
+// else its age. So a node that has been away for long, and whose machine cannot vouch for it, signs in a stall only on the word of a third of the power that has not:
+// the chain cannot have gone on without them.
 
 const (
 	// longestAbsence covers a reboot.
@@ -32,12 +36,15 @@ type presence struct {
 	Time time.Time `json:"time"`
 	// Halt is the last block at which the node stopped for an upgrade.
 	Halt int64 `json:"halt,omitempty"`
+	// Memo names the home in its machine's memory.
+	Memo string `json:"memo,omitempty"`
 }
 
 // A presenceFile keeps a presence beside the sign state. Only the ticking goroutine uses it.
 type presenceFile struct {
-	path  string // empty for none
-	saved presence
+	path    string // empty for none
+	saved   presence
+	renewed bool // this life has written the [memo]
 }
 
 // recollectPresence goes by the key's last vote where the home has no record, or a node with no guard has run since.
@@ -60,18 +67,63 @@ func (g *Guard) recollectPresence(cfg Config) {
 			}
 		}
 	}
-	j.presence, j.upgradeHeight = last, cfg.UpgradeHeight
+	last.Memo = cmp.Or(last.Memo, rand.Text())
+	j.presence, j.upgradeHeight, g.memo = last, cfg.UpgradeHeight, cfg.Machine.memoOf(last.Memo, g.lockFiles.of)
 	// A clock that has gone back can measure nothing.
-	j.absent = !last.Time.IsZero() && (cfg.Launched.Sub(last.Time) > longestAbsence || time.Until(last.Time) > longestAbsence)
+	j.absent = !g.machineVouches() && !last.Time.IsZero() && (cfg.Launched.Sub(last.Time) > longestAbsence || time.Until(last.Time) > longestAbsence)
+}
+
+// machineVouches also has a home that the machine knows to be old count as a copy does.
+func (g *Guard) machineVouches() bool {
+	whole, restored := g.memo.judge(g.policy.lastOwn())
+	if restored {
+		g.policy.history = partialHistory
+	}
+	return whole
+}
+
+// lastOwn is the last signature that the home has.
+func (j *policy) lastOwn() Position {
+	return slices.MaxFunc([]Position{j.remembered, j.kept}, Position.compare)
+}
+
+// noticeGap takes a long gap in the process's life for a start, unless the machine vouches for it. A snapshot that includes memory comes back with no other sign.
+func (g *Guard) noticeGap() {
+	if g.memo.Clock == nil {
+		return
+	}
+	before := g.looked
+	if g.looked, _ = g.memo.Clock(); before.IsZero() || g.looked.Sub(before) <= longestAbsence || g.machineVouches() {
+		return
+	}
+	j, l := g.policy, &g.policy.lease
+	j.doubt(errListening)
+	j.absent, g.woke, g.claimant.last = true, g.looked, nil
+	if l.self != nil { // the lease that it has may be long gone, so only a new one shows that the chain has come no further
+		l.self, l.claimed = holderOf(l.self[:homeBytes]), false
+	}
+}
+
+// startedAt is when the process started, or last came back from a gap.
+func (g *Guard) startedAt(started time.Time) time.Time {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return cmp.Or(g.woke, started)
 }
 
 // keepPresence comes after each tick. A record that cannot be written makes the next start more careful, and no less.
 func (g *Guard) keepPresence() {
 	g.mu.Lock()
-	now := g.policy.presence
+	g.noticeGap() // or the memo could be renewed across one
+	j, f := g.policy, &g.presenceFile
+	now := j.presence
+	due := now.Halt != f.saved.Halt || now.Memo != f.saved.Memo || now.Time.Sub(f.saved.Time).Abs() >= presenceEvery
+	if (due || !f.renewed) && !j.absent && j.mayClaim(g.view) { // a new validator has yet to sign
+		g.memo.renew(j.lastOwn())
+		f.renewed = true
+	}
 	g.mu.Unlock()
-	f := &g.presenceFile
-	if f.path == "" || now.Halt == f.saved.Halt && now.Time.Sub(f.saved.Time).Abs() < presenceEvery {
+	if f.path == "" || !due {
 		return
 	}
 	if encoded, err := json.Marshal(now); err == nil && durable.WriteFile(f.path, encoded) == nil {
@@ -89,16 +141,21 @@ func (j *policy) notePresence(v view) {
 	}
 }
 
-// mayBeRestored leaves out the heights at which a whole set is expected to be away: a chain's first, and an upgrade's.
+// mayBeRestored leaves out the heights at which the chain itself has a whole set be away: its first, and an upgrade's.
 func (j *policy) mayBeRestored(v view) bool {
-	follows := func(halt int64) bool { return halt > 0 && (v.Height == halt || v.Height == halt+1) }
-	return j.absent && !v.Genesis && !follows(j.presence.Halt) && !follows(j.upgradeHeight)
+	return j.absent && !v.Genesis && !follows(v, j.upgradeHeight)
 }
+
+func follows(v view, halt int64) bool { return halt > 0 && (v.Height == halt || v.Height == halt+1) }
 
 // goneNoFurther reports whether a third of the power is at the undecided height, and has neither been away nor lost its sign state.
 // A server's word counts only where it rests on the same: see [Reach.Latest].
+// A halt by a node's own setting is an upgrade's only if over two-thirds halted there. Any fewer may have done so for a snapshot.
 func (j *policy) goneNoFurther(v view) bool {
-	isPresent, hasLost, back := j.presentAt(v), j.lostAt(v), j.probeTable.who(returned, v.Started, j.age)
-	stayed := powerOf(v, func(a address) bool { return isPresent(a) && !hasLost(a) && back[a].Says == 0 })
-	return 3*stayed >= totalPower(v) || v.Reach.Latest > 0 && v.Reach.Latest == v.Height-1
+	isPresent, hasLost, calls := j.presentAt(v), j.lostAt(v), j.probeTable.who(0, v.Started, j.age)
+	stayed := powerOf(v, func(a address) bool { return isPresent(a) && !hasLost(a) && calls[a].Says&returned == 0 })
+	stopped := powerOf(v, func(a address) bool {
+		return a == j.address && follows(v, j.presence.Halt) || calls[a].Height == v.Height && calls[a].Says&halted != 0
+	})
+	return 3*stayed >= totalPower(v) || 3*stopped > 2*totalPower(v) || v.Reach.Latest > 0 && v.Reach.Latest == v.Height-1
 }

@@ -34,10 +34,12 @@ func TestAfterALongAbsenceAKeySignsOnlyOnEvidenceThatTheChainHasGoneNoFurther(t 
 		"a server is behind":        {long, func(h *tenant) { h.view.Reach.Latest = h.height - 2 }, false},
 		"an upgrade":                {long, func(h *tenant) { h.config.UpgradeHeight = h.height - 1 }, true},
 		"an earlier upgrade":        {long, func(h *tenant) { h.config.UpgradeHeight = h.height - 2 }, false},
-		"a halt-height":             {long, func(h *tenant) { h.view.Reach.Halted = true; h.pass(1); h.view.Reach.Halted = false }, true},
-		"a crash within a block":    {long, func(h *tenant) { h.config.Unexecuted = h.height - 1 }, false},
+		"a quorum's halt-height":    {long, func(h *tenant) { h.halt(1, 2, 3, 4) }, true},
+		"two-thirds' halt-height":   {long, func(h *tenant) { h.halt(1, 2, 3) }, false},
+		"its own halt-height":       {long, func(h *tenant) { h.halt() }, false},
+		"a crash within a block":    {long, func(h *tenant) { h.config.Unexecuted = h.height - 1; h.say(halted, 1, 2, 3, 4) }, false},
 		"no record":                 {long, func(h *tenant) { h.loseRecord() }, false},
-		"an earlier binary's halt":  {long, func(h *tenant) { h.loseRecord(); h.config.Unexecuted = h.height - 1 }, true},
+		"an earlier binary's halt":  {long, func(h *tenant) { h.loseRecord(); h.config.Unexecuted = h.height - 1; h.say(halted, 1, 2, 3, 4) }, true},
 		"a restart in a long stall": {time.Second, func(h *tenant) { h.view.Now = h.view.Now.Add(time.Hour); h.pass(1) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -81,6 +83,68 @@ func (h *tenant) loseRecord() {
 	require.NoError(h.t, os.Remove(h.guard.presenceFile.path))
 }
 
+// halt stops the tenant by its own setting, as some others did.
+func (h *tenant) halt(others ...int) {
+	h.view.Reach.Halted = true
+	h.pass(1)
+	h.view.Reach.Halted = false
+	h.say(halted, others...)
+}
+
+// newResident is a voter on a machine that has memory, and returns when that booted. Only a sixth of the power will have stayed.
+func newResident(t *testing.T) (*tenant, *time.Time) {
+	h := newTenant(t, nil, keyNumber(0))
+	booted := new(h.view.Now)
+	h.config.Launched = h.view.Now
+	h.config.Machine = Machine{t.TempDir(), func() (time.Time, time.Duration) { return h.view.Now, h.view.Now.Sub(*booted) }}
+	h.moveTo(thisHome)
+	h.take()
+	h.say(returned, 1, 2, 3)
+	return h, booted
+}
+
+func TestAMachineThatHasKeptRunningTellsAnOutageFromARestore(t *testing.T) {
+	const night = 12 * time.Hour
+	signedMore := func(h *tenant, _ *time.Time) { h.guard.memo.write(Position{h.height + 5, 0, stepPrevote}) }
+	for name, c := range map[string]struct {
+		away   time.Duration
+		mishap func(*tenant, *time.Time)
+		signs  bool
+	}{
+		"an outage":              {night, func(*tenant, *time.Time) {}, true},
+		"a reboot":               {night, func(h *tenant, _ *time.Time) { h.config.Machine.Memory = h.t.TempDir() }, false},
+		"a snapshot":             {night, signedMore, false},
+		"a snapshot of just now": {time.Second, signedMore, false},
+		"a snapshot with memory": {night, func(_ *tenant, booted *time.Time) { *booted = booted.Add(night) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, booted := newResident(t)
+			h.guard.keepPresence()
+			c.mishap(h, booted)
+			for _, away := range []time.Duration{c.away, time.Second} {
+				h.comeBack(away)
+				require.Equal(t, c.signs, h.permit(Position{h.height, 1, stepPrevote}) == nil, h.why)
+			}
+		})
+	}
+}
+
+func TestAProcessThatComesBackWithItsMemoryCountsAsLongAway(t *testing.T) {
+	for name, unrun := range map[string]time.Duration{"paused": 0, "restored": time.Hour} {
+		h, booted := newResident(t)
+		h.blocks(1)
+		h.view.Now, *booted = h.view.Now.Add(time.Hour), booted.Add(unrun)
+		require.Equal(t, unrun == 0, h.vote() == nil, name)
+		h.stall()
+		require.Equal(t, unrun != 0, h.guard.Status().Cause == "long_absence", name)
+		h.says[3] = present
+		h.pass(graceTicks)
+		require.NoError(t, h.guard.Doubt(), "a third has stayed")
+	}
+}
+
+// Their machines have rebooted.
 func TestASetThatWasLongAwayResumesOnceAllOfItIsBack(t *testing.T) {
 	if knownbug.Open(t, "G67", "may have been restored") {
 		return

@@ -21,7 +21,7 @@ var errVotedAhead = errors.New("this key has prevoted for nothing at the new set
 func (g *Guard) SignAhead(prevote *cmtproto.Vote, decided *types.ExtendedCommit) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.readLease()
+	g.look()
 	at := votePosition(prevote)
 	for _, earlier := range g.held.earlier {
 		if votePosition(earlier) == at && bytes.Equal(earlier.ValidatorAddress, prevote.ValidatorAddress) {

@@ -23,7 +23,8 @@ const (
 	lostState
 	// missing: I am in doubt, and a neighbour who may know better is not here.
 	missing
-	_ // said that a late block was undecided, as a pulse now does
+	// halted: my node stopped at this height, as for an upgrade.
+	halted
 	// answered: I have listened for long enough to sign, though I go on asking.
 	answered
 	// leased: the block at this height is late, and this process may sign with the key, or will.
@@ -53,7 +54,7 @@ type call struct {
 func (c call) lostStateAt(height int64) bool { return c.Says&lostState != 0 && c.Height == height }
 
 // isRoutine is true of what every validator says, each second, while any one of them asks, or a block is late.
-func (c call) isRoutine() bool { return c.Says&^(present|leased) == 0 && c.Noted == "" }
+func (c call) isRoutine() bool { return c.Says&^(present|leased|halted) == 0 && c.Noted == "" }
 
 // withholds is true of a call by a process in doubt.
 func (c call) withholds() bool { return c.Says&(asking|answered) == asking }

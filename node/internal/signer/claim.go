@@ -57,7 +57,6 @@ type claimant struct {
 	askedAt    int
 }
 
-// readLease comes before each signature, since the next tick would be too late.
 func (g *Guard) readLease() {
 	if g.claimant.state != nil {
 		g.policy.noteLease(g.claimant.state())

@@ -65,6 +65,9 @@ func (g *Guard) signStandIn(what purpose, proposal *cmtproto.Proposal, undecided
 		return fmt.Errorf("the signer would not grant a heartbeat key: %w", err)
 	}
 	g.policy.signed(proposalPosition(proposal))
+	if !g.policy.absent {
+		g.memo.renew(g.policy.lastOwn())
+	}
 	return nil
 }
 

@@ -56,6 +56,7 @@ type Config struct {
 	Unlogged func() bool
 	// Launched, if set, is when the process began, and has the guard measure the node's absence.
 	Launched time.Time
+	Machine  Machine
 	// UpgradeHeight is that of the last upgrade for which the node halted. Unexecuted is a block that it has
 	// stored and not executed, which is all that a halt under an earlier binary may have left. Either may be zero.
 	UpgradeHeight, Unexecuted int64
@@ -78,6 +79,8 @@ type Guard struct {
 	lock            lock
 	lockFiles       lockFiles
 	presenceFile    presenceFile
+	memo            memoFile
+	looked, woke    time.Time // see [Guard.noticeGap]
 	held            heldVotes
 	claimant        claimant
 	prevoted        prevotedFolder       // only consensus writes to it, once the guard is attached
@@ -190,7 +193,7 @@ func (g *Guard) SignVote(chainID string, vote *cmtproto.Vote) error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.readLease()
+	g.look()
 	asked, err := *vote, g.policy.permit(votePosition(vote))
 	if err == nil && g.lock.forbids(vote) {
 		err = errLocked
@@ -210,7 +213,7 @@ func (g *Guard) SignVote(chainID string, vote *cmtproto.Vote) error {
 func (g *Guard) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.readLease()
+	g.look()
 	if err := g.policy.permit(proposalPosition(proposal)); err != nil {
 		return g.withheld(err)
 	}
@@ -244,6 +247,12 @@ func (g *Guard) SignedAt(height int64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.policy.remembered.Height == height
+}
+
+// look comes before each signature, since the next tick would be too late.
+func (g *Guard) look() {
+	g.noticeGap()
+	g.readLease()
 }
 
 // prepare saves what must not be lost once the key has signed at a height.
@@ -302,6 +311,7 @@ func (g *Guard) remember(p proof) {
 	g.policy.witness.seenSignatures.own.add(p)
 	g.lock.take(p)
 	g.backupErr = g.signStateBackup.keep(p)
+	g.memo.write(p.At)
 }
 
 // An outcome is what one tick leaves for the reactor to do.
@@ -317,7 +327,10 @@ type outcome struct {
 func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignatures)) outcome {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.readLease()
+	g.look()
+	if v.Started.Before(g.woke) {
+		v.Started, v.Moved, v.Voted = g.woke, false, nil
+	}
 	note(g.policy.witness.seenSignatures)
 	v.Locked = v.Locked || g.lock.holdsAt(v.Height) // consensus may have lost its own
 	g.view = v

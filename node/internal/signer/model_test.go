@@ -172,7 +172,7 @@ func (m *model) forgetfulQuorum() (resumes bool) {
 	m.nodes[len(set)].stop() // the old validator leaves
 	each(between, oneOf(m, (*modelNode).crash, (*modelNode).stop))
 
-	mishap := m.inTurn(8)
+	mishap := m.inTurn(9)
 	switch mishap {
 	case 0:
 		resumes = true
@@ -195,6 +195,13 @@ func (m *model) forgetfulQuorum() (resumes bool) {
 	case 7:
 		m.now += tenMinutes
 		each(between, func(n *modelNode) { n.rollBackTo(images[n]) })
+	case 8: // a snapshot of any age, on a machine that keeps running
+		m.now += oneOf(m, 0, tenMinutes)
+		each(between, func(n *modelNode) {
+			memory, booted := n.memory, n.booted
+			n.rollBackTo(images[n])
+			n.memory, n.booted = memory, booted
+		})
 	}
 	each(set[1:], (*modelNode).start)
 	last.blocks(4, m.random.IntN(2*settleTicks))
@@ -241,14 +248,52 @@ func (m *model) standBy() (resumes bool) {
 	return standby.hsm == nil || standby.hsm != holder.hsm
 }
 
-// longStall has the validators in the middle stay away, with sound disks, while the others wait for them.
+// longStall has validators stay away, with sound disks: those in the middle, whose machines reboot, or all, whose machines keep running.
 func (m *model) longStall() (resumes bool) {
 	set := m.set()
 	each(m.nodes, (*modelNode).start)
 	set[0].reach(9 + m.random.Int64N(3))
-	each(set[1:len(set)-1], (*modelNode).crash)
+	if m.inTurn(2) == 0 {
+		each(set[1:len(set)-1], func(n *modelNode) { n.crash(); n.reboot() })
+	} else {
+		each(set, (*modelNode).crash)
+	}
 	m.now += tenMinutes
 	return true
+}
+
+// oldSnapshots is as [model.forgetfulQuorum], but the snapshots have the running processes in them, or follow a halt by the nodes' own settings.
+func (m *model) oldSnapshots() (resumes bool) {
+	set := m.set()
+	first, between, last := set[0], set[1:len(set)-1], set[len(set)-1]
+	each(m.nodes, (*modelNode).start)
+	each(set, func(n *modelNode) { n.reach(14) })
+	last.crash()
+	withMemory := m.inTurn(2) == 0
+	images, processes := map[*modelNode]image{}, map[*modelNode]modelNode{}
+	taken := m.now
+	each(between, func(n *modelNode) {
+		if n.halts = !withMemory; n.halts {
+			n.tick()
+		}
+		n.halts = false
+		images[n], processes[n] = n.image(), *n
+		n.crash()
+		n.rollBackTo(images[n]) // so that the life which will be lost has a disk of its own
+		n.start()
+	})
+	first.reach(last.height() + 3)
+	each(m.nodes, (*modelNode).crash)
+	m.now += tenMinutes
+	each(between, func(n *modelNode) {
+		if n.rollBackTo(images[n]); withMemory {
+			*n = processes[n]
+			n.booted += m.now - taken
+		}
+	})
+	each(set[1:], (*modelNode).start)
+	last.blocks(4, longestWait)
+	return false
 }
 
 // lostVotes has a needed validator prevote while it is cut off, and then lose its data. Its remote signer remembers.
@@ -294,11 +339,12 @@ func TestNoFaultOfTheModelForksTheChainOrMakesAKeySignTwice(t *testing.T) {
 		run   func(*model) bool
 		seeds uint64
 	}{
-		"disks":   {(*model).forgetfulQuorum, *seeds},
-		"standby": {(*model).standBy, *seeds * 3 / 8},
-		"votes":   {(*model).lostVotes, *seeds / 16},
-		"twins":   {(*model).twins, *seeds / 12},
-		"stall":   {(*model).longStall, *seeds / 16},
+		"disks":     {(*model).forgetfulQuorum, *seeds},
+		"standby":   {(*model).standBy, *seeds * 3 / 8},
+		"votes":     {(*model).lostVotes, *seeds / 16},
+		"twins":     {(*model).twins, *seeds / 12},
+		"snapshots": {(*model).oldSnapshots, *seeds / 12},
+		"stall":     {(*model).longStall, *seeds / 16},
 	} {
 		for seed := range fault.seeds {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {

@@ -36,6 +36,7 @@ type image struct {
 // newMachine keeps only the node's keys.
 func (n *modelNode) newMachine() {
 	n.machines++
+	n.reboot()
 	n.home = modelHome{dir: n.t.TempDir(), p2p: n.home.p2p, born: fmt.Sprint(n.machines)}
 	require.NoError(n.t, os.Mkdir(filepath.Join(n.home.dir, "config"), 0o700))
 	n.wipeData()

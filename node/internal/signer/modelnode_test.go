@@ -24,12 +24,15 @@ type modelNode struct {
 	pause int    // ticks between blocks
 	hsm   *local // its remote signer, if any
 	cut   bool
+	halts bool // its application refuses the next block
 	// It gets no proposals, or its precommits and its blocks reach nobody.
 	blind, unheard bool
 	// holds is for how many more ticks it keeps the old set's last block from consensus, behind stock nodes that have it.
 	holds int
 
-	home modelHome
+	home   modelHome
+	memory string // its machine's
+	booted int    // a tick
 
 	guard   *Guard // nil while it is down
 	started int
@@ -77,6 +80,7 @@ func (n *modelNode) start() {
 		ChainID: simChain, CallKey: key, LastSigned: last.At, SignStateFile: state, Launched: timeAt(n.now),
 		BackupFile: filepath.Join(n.home.dir, modelBackup), WarrantFile: filepath.Join(n.home.dir, "config/warrant.json"),
 		Home: homeNamed(n.home.p2p, n.home.born), P2P: homeNamed(n.home.p2p, "anywhere"),
+		Machine:  Machine{n.memory, func() (time.Time, time.Duration) { return timeAt(n.now), timeAt(n.now).Sub(timeAt(n.booted)) }},
 		Unlogged: func() bool { return !n.home.logged },
 		WatchLease: func(crypto.Address) func() changeover.LeaseState {
 			return func() changeover.LeaseState {
@@ -112,6 +116,8 @@ func (n *modelNode) start() {
 }
 
 func (n *modelNode) crash() { n.guard = nil }
+
+func (n *modelNode) reboot() { n.memory, n.booted = n.t.TempDir(), n.now }
 
 func (n *modelNode) stop() {
 	if n.guard != nil {
@@ -149,7 +155,7 @@ func (n *modelNode) tick() {
 		}
 	}
 	v := n.view()
-	v.Heights, v.Asked, v.UnguardedAbove = heights, asked, holding
+	v.Heights, v.Asked, v.UnguardedAbove, v.Reach.Halted = heights, asked, holding, n.halts
 	o := n.guard.tick(v, heard, func(*seenSignatures) {})
 	n.guard.keepPresence()
 	n.said = o.told
@@ -170,11 +176,11 @@ func (n *modelNode) tick() {
 }
 
 func (n *modelNode) view() view {
-	height := n.height()
+	height, started := n.height(), n.guard.startedAt(timeAt(n.started))
 	v := view{
 		Now:     timeAt(n.now).Add(time.Duration(slices.Index(n.nodes, n))), // no two clocks agree to the nanosecond
-		Started: timeAt(n.started), Height: height, Validators: n.setAt(height), Next: n.setAt(height + 1),
-		Following: true, Moved: n.last().time.After(timeAt(n.started)), Genesis: height == 1, NewSet: height > 1 && height == n.lastOld+1,
+		Started: started, Height: height, Validators: n.setAt(height), Next: n.setAt(height + 1),
+		Following: true, Moved: n.last().time.After(started), Genesis: height == 1, NewSet: height > 1 && height == n.lastOld+1,
 		Late: n.now > n.due+settleTicks, Locked: n.home.log.locked != nil, Voted: map[address]bool{}, Prevoted: map[int32][]byte{},
 		Turn: Position{height, n.turn.Round, min(n.turn.Step, stepPrevote)},
 	}

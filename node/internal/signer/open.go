@@ -54,7 +54,7 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 	kept, former := foldersOf(cfg)
 	return Config{
 		ChainID: chainID, Signer: &synced{PrivValidator: signer, config: cfg}, LastSigned: last.At, SignStateFile: statePath, CallKey: callKey,
-		Adopting: adopting(cfg) && !unlogged(), Unlogged: unlogged, VotedSince: voted, HasSigned: signed, Launched: launched,
+		Adopting: adopting(cfg) && !unlogged(), Unlogged: unlogged, VotedSince: voted, HasSigned: signed, Launched: launched, Machine: thisMachine(),
 		Home: homeOf(cfg.NodeKeyFile(), nodeKey.PrivKey), P2P: homeNamed(nodeKey.PrivKey, "anywhere"),
 		Neighbours: dial.IDs(cfg.P2P.PersistentPeers), HasSeeds: cfg.P2P.Seeds != "",
 		BackupFile: filepath.Join(kept, backupFileName), WarrantFile: filepath.Join(kept, warrantFileName), FormerFolder: former,

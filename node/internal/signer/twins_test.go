@@ -47,7 +47,8 @@ func newTwins(t *testing.T, holder []byte) (one, other *tenant) {
 func TestTwinsThatHearEachOtherWaitUntilOneIsStopped(t *testing.T) {
 	for _, holder := range [][]byte{nil, thisHome} {
 		one, other := newTwins(t, holder)
-		for range graceTicks {
+		for tick := range graceTicks {
+			one.view.Late, other.view.Late = tick > 2*renewTicks, tick > 2*renewTicks
 			relayed := map[string]bulletin{"another": {Calls: []call{one.voice.last, other.voice.last}}}
 			one.others, other.others = relayed, relayed
 			one.pass(1)

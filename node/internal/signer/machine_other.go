@@ -1,0 +1,5 @@
+//go:build !linux
+
+package signer
+
+func thisMachine() Machine { return Machine{} }
