@@ -238,7 +238,11 @@ func (j *policy) hearRival(v view, heard map[string]bulletin, liars map[string]e
 	if c, found := latest(l.rivalTime, func(c call) bool { return c.Says&leased != 0 && (l.foreign() || !c.withholds()) }); found {
 		l.rivalTime, l.rivalAt = c.Time, j.age
 	}
-	if c, found := latest(l.twinTime, func(c call) bool { return c.withholds() && (c.Says&leased != 0 || l.Since == 0) && j.voice.disowns(c) }); found {
+	isTwins := func(c call) bool {
+		standsBy := l.Since != 0 && c.Says&(lostState|leased) == lostState
+		return c.withholds() && c.Says&present != 0 && !standsBy && j.voice.disowns(c)
+	}
+	if c, found := latest(l.twinTime, isTwins); found {
 		l.twinTime, l.twinAt = c.Time, j.age
 	}
 }
