@@ -11,6 +11,8 @@ A key that may sign and cannot, for its disk or its signer, has the cause `canno
 
 A `config` that turns read-only *while the node runs* still stops its precommits, until it is mended or the node is restarted. That is a failing disk, which may well come back writable with the data lost, and the old file would then pass for the latest.
 
+The trust anchor had the same fault: a node that could not save it could not fetch a state. It too now goes in `data`. The copies of handoff headers, which are there only to outlast `data`, are left out.
+
 **Tests.** `TestAKeySignsWithAReadOnlyConfigWhoseFilesThenVouchForNothing`, `TestANodeThatCannotReplaceItsBackupSaysSoUntilItCan` and `TestANodeWhoseSignerFailsSaysSoWhileItIsAskedToVote`.
 
 **Cost.** With a read-only `config`, a loss of `data` counts as a loss of the machine. If `config` is made writable again just as `data` is lost, it is like [a snapshot](bug-K7-restored-whole.md) of the age of its last vote.

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/cometbft/cometbft/libs/tempfile"
+	"golang.org/x/sys/unix"
 )
 
 // Sync is for a file's content, or for the names in a folder.
@@ -107,3 +108,6 @@ func Remove(path string) error {
 	}
 	return Sync(filepath.Dir(path))
 }
+
+// Writable reports whether this process may make files in a folder.
+func Writable(folder string) bool { return unix.Access(folder, unix.W_OK) == nil }

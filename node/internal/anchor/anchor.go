@@ -16,6 +16,7 @@ import (
 	"github.com/cometbft/cometbft/light"
 
 	"example.org/changeover/internal/checkedjson"
+	"example.org/changeover/internal/durable"
 )
 
 // Anchor is what the file holds.
@@ -35,9 +36,15 @@ type File struct {
 	ChainID string
 }
 
-// Path is beside the genesis file.
+const fileName = "trust_anchor.json"
+
+// Path is beside the genesis file, or with the data if that folder is read-only.
 func (f File) Path() string {
-	return filepath.Join(filepath.Dir(f.Config.GenesisFile()), "trust_anchor.json")
+	folder := filepath.Dir(f.Config.GenesisFile())
+	if _, err := os.Stat(folder); err == nil && !durable.Writable(folder) {
+		folder = f.Config.DBDir()
+	}
+	return filepath.Join(folder, fileName)
 }
 
 // Read returns the zero anchor if the home has none for this chain.
@@ -50,7 +57,10 @@ func (f File) Read() Anchor {
 
 // OfAnyChain is for a home that has lost its genesis file.
 func OfAnyChain(config *cmtconfig.Config) Anchor {
-	own, _ := checkedjson.ReadFile[Anchor](File{Config: config}.Path()) // see Check
+	own, err := checkedjson.ReadFile[Anchor](File{Config: config}.Path()) // see Check
+	if errors.Is(err, fs.ErrNotExist) {
+		own, _ = checkedjson.ReadFile[Anchor](filepath.Join(filepath.Dir(config.GenesisFile()), fileName)) // which may have been writable before
+	}
 	return own
 }
 

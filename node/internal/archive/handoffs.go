@@ -38,7 +38,7 @@ func (k *filler) keepHandoff(ctx context.Context, handoff Handoff) error {
 			return err
 		}
 	}
-	if copied != nil {
+	if copied != nil || !durable.Writable(filepath.Dir(k.config.HandoffCopies)) {
 		return nil
 	}
 	var held Response

@@ -4,7 +4,8 @@ import (
 	"path/filepath"
 
 	cmtcfg "github.com/cometbft/cometbft/config"
-	"golang.org/x/sys/unix"
+
+	"example.org/changeover/internal/durable"
 )
 
 const backupFileName, warrantFileName = "last_signatures.json", "roll_call_warrant.json"
@@ -13,7 +14,7 @@ const backupFileName, warrantFileName = "last_signatures.json", "roll_call_warra
 // key, so that they outlast the data. If that folder is read-only they go beside the sign state.
 func foldersOf(cfg *cmtcfg.Config) (kept, former string) {
 	config, data := filepath.Dir(cfg.PrivValidatorKeyFile()), filepath.Dir(cfg.PrivValidatorStateFile())
-	if unix.Access(config, unix.W_OK) != nil {
+	if !durable.Writable(config) {
 		return data, config
 	}
 	return config, data
