@@ -11,6 +11,8 @@ It does so only if those that it hears, and those whose votes it has at that hei
 
 To count old votes with no word of an unmodified node was weighed. A restored node has such votes in its own log, so it would then need nobody at all.
 
+**What failed.** The first version took the word from `unguarded`, which is sent only to a peer that asks. Its test passed, since new sentries ask for 5 s, and the script did not.
+
 **Test.** `TestAValidatorSignsIfTheRestOfItsQuorumIsBeyondADistantStockNode` runs a line of three sentries. It takes the place of the marked test, which named a field and not the outcome.
 
 **Cost.** Bulletins gain `distant`. A sentry on 0.2.0 ignores it, and so does not pass it on.

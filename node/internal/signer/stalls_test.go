@@ -51,6 +51,9 @@ func TestAValidatorSignsIfTheRestOfItsQuorumIsBeyondADistantStockNode(t *testing
 			validator.say(present, 1, 2, 3)
 			line := []*hearing{newSentry(t, 7, validator.view), newSentry(t, 8, validator.view), newSentry(t, 9, validator.view), validator}
 			line[0].view.Unguarded = c.stock
+			for _, sentry := range line[:3] {
+				sentry.pass(graceTicks) // after which it asks nothing
+			}
 			for range 2 * unguardedTicks {
 				for i, sentry := range line[:3] {
 					sentry.others = map[string]bulletin{"next": line[i+1].told["peer"]}

@@ -11,12 +11,14 @@ type distance struct {
 
 // nearestUnguarded is zero for none.
 func (j *policy) nearestUnguarded(v view, heard map[string]bulletin) (nearest distance) {
+	switch {
+	case !v.Late:
+		return distance{}
+	case v.Unguarded:
+		return distance{v.Height, 1}
+	}
 	for _, name := range j.neighbours {
-		theirs := heard[name].Distant
-		if heard[name].Unguarded == v.Height {
-			theirs = distance{v.Height, 1}
-		}
-		if v.Late && theirs.Height == v.Height && theirs.Hops < mostHops && (nearest.Hops == 0 || theirs.Hops < nearest.Hops) {
+		if theirs := heard[name].Distant; theirs.Height == v.Height && theirs.Hops < mostHops && (nearest.Hops == 0 || theirs.Hops < nearest.Hops) {
 			nearest = distance{v.Height, theirs.Hops + 1}
 		}
 	}
