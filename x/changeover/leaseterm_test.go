@@ -5,14 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 
 func TestAPostdatedClaimDoesNotShortenALeasesTerm(t *testing.T) {
-	if knownbug.Open(t, "G66", "the lease moved early") {
-		return
-	}
 	c := newChain(t, oldSet)
 	c.blocks(2)
 	require.Zero(t, c.block(c.free(c.claim("old1", 'a', c.height)))[0].Code)

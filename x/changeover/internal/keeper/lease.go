@@ -26,8 +26,12 @@ func (k *Keeper) Lease(goCtx context.Context, claim *types.MsgLease) (*types.Msg
 	if err != nil {
 		return nil, err
 	}
-	if !lease.OpenAt(claim.Height) {
-		return nil, types.ErrLease.Wrapf("it names height %d, and the last was given at %d", claim.Height, lease.Since)
+	block := ctx.BlockHeight()
+	if ctx.IsCheckTx() { // whose height is that of the last
+		block++
+	}
+	if !lease.OpenAt(min(claim.Height, block)) {
+		return nil, types.ErrLease.Wrapf("it names height %d, in block %d, and the last was given at %d", claim.Height, block, lease.Since)
 	}
 	stored, err := k.awaited.Get(ctx, address[:])
 	if errors.Is(err, collections.ErrNotFound) {
