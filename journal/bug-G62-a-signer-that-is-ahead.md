@@ -15,6 +15,6 @@ To precommit whenever a round stood still with a quorum present was weighed. Tha
 
 **Cost.** One round. Only CometBFT's words for a refusal count, and an unmodified validator still waits for the prevote.
 
-**Open.** The signer's last vote may be a precommit for a block, or of a later round or height. That takes a node that heard its peers while they did not hear it, and was then lost.
+**Open.** The signer's last vote may be a precommit for a block, or of a later round or height. That takes a node that is cut off after it has heard its peers, and before its own vote has left, and is then lost. The model met that in 1 of 6 seeds when it cut at the very tick of a commit, so it now waits until a peer has the block.
 Past the round, the signer gives nothing that the others can count, so no node can help. A precommit for a block could be asked for again, but its vote extension is gone, and that was not built.
 The node says `cannot_sign`, with the signer's words, and the chain waits for another validator. `TestANodeVotesThoughItsSignerHasPassedTheHeight` is marked.

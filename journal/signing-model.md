@@ -12,7 +12,7 @@ The guard's first simulation has one round a height, and no blocks, leases or fi
 | `stall` | Sound validators are away for ten minutes while a third waits, or all are while their machines keep running. The chain must go on. |
 | `snapshots` | As `disks`, but the snapshots have the running processes in them, or follow the nodes' own halts. |
 | `twins` | Two nodes start together with a needed key, before its first lease or as clones. |
-| `votes` | A needed validator's remote signer votes while the node is cut off, and the node's data is then lost. The chain must go on. |
+| `votes` | A needed validator's remote signer votes while the node is cut off, and the node's machine is then lost. The chain must go on. |
 
 Each fix was taken out of the source in turn:
 

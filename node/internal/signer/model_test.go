@@ -296,7 +296,7 @@ func (m *model) oldSnapshots() (resumes bool) {
 	return false
 }
 
-// lostVotes has a needed validator prevote while it is cut off, and then lose its data. Its remote signer remembers.
+// lostVotes has a needed validator prevote while it is cut off, and then lose its machine. Its remote signer remembers.
 func (m *model) lostVotes() (resumes bool) {
 	set := m.set()
 	lost := set[0]
@@ -305,10 +305,13 @@ func (m *model) lostVotes() (resumes bool) {
 	lost.reach(12)
 	set[len(set)-1].crash()
 	lost.reach(14 + m.random.Int64N(4))
+	set[1].reach(lost.height()) // or see TestANodeVotesThoughItsSignerHasPassedTheHeight
 	lost.cut = true
 	m.until(3*settleTicks, func() bool { return false })
 	lost.crash()
-	lost.wipeData()
+	warrant := lost.image().files[modelWarrant]
+	lost.newMachine()
+	lost.write(modelWarrant, warrant)
 	lost.cut = false
 	lost.start()
 	require.True(m.t, set[1].blocks(2, oneMinute), "the stall goes on: %s", m)

@@ -14,7 +14,7 @@ import (
 	changeover "example.org/changeover/x/changeover/types"
 )
 
-const modelSignState, modelBackup = "data/state.json", "config/backup.json"
+const modelSignState, modelBackup, modelWarrant = "data/state.json", "config/backup.json", "config/warrant.json"
 
 // A modelHome is a node's disk: the guard's files in a folder, and the rest in memory.
 type modelHome struct {

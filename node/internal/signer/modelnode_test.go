@@ -70,6 +70,11 @@ func (l modelLog) copy() modelLog {
 func (n *modelNode) height() int64     { return int64(len(n.home.chain)) }
 func (n *modelNode) last() *modelBlock { return n.home.chain[n.height()-1] }
 
+// clock is never the same on two nodes, so that their votes differ.
+func (n *modelNode) clock() time.Time {
+	return timeAt(n.now).Add(time.Duration(slices.Index(n.nodes, n)))
+}
+
 func (n *modelNode) start() {
 	if n.guard != nil {
 		return
@@ -78,7 +83,7 @@ func (n *modelNode) start() {
 	last, _ := readSignState(state, simChain, key.PubKey())
 	cfg := Config{
 		ChainID: simChain, CallKey: key, LastSigned: last.At, SignStateFile: state, Launched: timeAt(n.now),
-		BackupFile: filepath.Join(n.home.dir, modelBackup), WarrantFile: filepath.Join(n.home.dir, "config/warrant.json"),
+		BackupFile: filepath.Join(n.home.dir, modelBackup), WarrantFile: filepath.Join(n.home.dir, modelWarrant),
 		Home: homeNamed(n.home.p2p, n.home.born), P2P: homeNamed(n.home.p2p, "anywhere"),
 		Machine:  Machine{n.memory, func() (time.Time, time.Duration) { return timeAt(n.now), timeAt(n.now).Sub(timeAt(n.booted)) }},
 		Unlogged: func() bool { return !n.home.logged },
@@ -176,10 +181,9 @@ func (n *modelNode) tick() {
 }
 
 func (n *modelNode) view() view {
-	height, started := n.height(), n.guard.startedAt(timeAt(n.started))
+	height, started := n.height(), n.guard.startedAt(timeAt(n.started).Add(time.Microsecond))
 	v := view{
-		Now:     timeAt(n.now).Add(time.Duration(slices.Index(n.nodes, n))), // no two clocks agree to the nanosecond
-		Started: started, Height: height, Validators: n.setAt(height), Next: n.setAt(height + 1),
+		Now: n.clock(), Started: started, Height: height, Validators: n.setAt(height), Next: n.setAt(height + 1),
 		Following: true, Moved: n.last().time.After(started), Genesis: height == 1, NewSet: height > 1 && height == n.lastOld+1,
 		Late: n.now > n.due+settleTicks, Locked: n.home.log.locked != nil, Voted: map[address]bool{}, Prevoted: map[int32][]byte{},
 		Turn: Position{height, n.turn.Round, min(n.turn.Step, stepPrevote)},
@@ -337,7 +341,7 @@ func (n *modelNode) propose() {
 }
 
 func (n *modelNode) ballot(kind cmtproto.SignedMsgType, at Position, block *modelBlock) *cmtproto.Vote {
-	vote := &cmtproto.Vote{Type: kind, Height: at.Height, Round: at.Round, Timestamp: timeAt(n.now), ValidatorAddress: types.Address(n.guard.policy.address)}
+	vote := &cmtproto.Vote{Type: kind, Height: at.Height, Round: at.Round, Timestamp: n.clock(), ValidatorAddress: types.Address(n.guard.policy.address)}
 	if block != nil {
 		vote.BlockID = block.id
 	}
