@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"os"
 	"testing"
 	"time"
 
@@ -47,6 +48,7 @@ func TestANodesOwnTimersDoNotCapTheChainsPace(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
 	validator, follower := nodes[0], nodes[1]
 	validator.config.Consensus.TimeoutCommit, follower.config.Consensus.CreateEmptyBlocks = pause, false
+	require.NoError(t, os.WriteFile(follower.path("config", "app.toml"), []byte(unprunedIAVL), 0o600)) // a standard node
 	start(nodes...)
 	follower.awaitReady(6)
 	time.Sleep(pause - time.Second)

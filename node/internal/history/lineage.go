@@ -22,6 +22,10 @@ const lineageFile = "CHAIN"
 type lineage struct {
 	chainID       string
 	initialHeight int64
+	// guessed is set if the genesis file is unverified, so that the true first height may be later.
+	guessed bool
+	// reached is how far the node is known to have come on this chain.
+	reached int64
 }
 
 // claim reports whether the blocks in a folder may be this chain's, and notes there that they are. lowest is the first one's header.
@@ -29,12 +33,19 @@ func (l lineage) claim(dir string, lowest *cmttypes.Header) (bool, error) {
 	if lowest.ChainID != l.chainID || lowest.Height < l.initialHeight || lowest.LastBlockID.IsZero() != (lowest.Height == l.initialHeight) {
 		return false, nil
 	}
-	path, own := filepath.Join(dir, lineageFile), fmt.Appendf(nil, "%s from height %d\n", l.chainID, l.initialHeight)
+	own, guess := fmt.Sprintf("%s from height %d\n", l.chainID, l.initialHeight), l.chainID+" from an unknown height\n"
+	path := filepath.Join(dir, lineageFile)
 	noted, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return true, durable.WriteFile(path, own)
+	switch unclaimed := errors.Is(err, fs.ErrNotExist); {
+	case !unclaimed && string(noted) != guess:
+		return string(noted) == own, err
+	case l.guessed:
+		return true, durable.WriteFile(path, []byte(guess))
+	case unclaimed || l.reached >= lowest.Height: // the chain's own file has been put in
+		return true, durable.WriteFile(path, []byte(own))
+	default: // the node has begun again
+		return false, durable.WriteFile(path, []byte("a former "+guess))
 	}
-	return bytes.Equal(noted, own), err
 }
 
 // has reports whether a folder has a block that may be served: one that the node has reached, and that no header which it knows contradicts.

@@ -11,15 +11,31 @@ import (
 	"example.org/changeover/node/internal/datadir"
 )
 
+func from(chainID string, height int64) lineage {
+	return lineage{chainID: chainID, initialHeight: height}
+}
+
 func TestAFolderStaysWithTheGenesisThatFirstClaimedIt(t *testing.T) {
 	dir, lowest := t.TempDir(), &cmttypes.Header{ChainID: "a", Height: 50, LastBlockID: cmttypes.BlockID{Hash: []byte{1}}}
 	for _, step := range []struct {
 		lineage
 		own bool
-	}{{lineage{"b", 1}, false}, {lineage{"a", 51}, false}, {lineage{"a", 50}, false}, {lineage{"a", 1}, true}, {lineage{"a", 20}, false}, {lineage{"a", 1}, true}} {
+	}{{from("b", 1), false}, {from("a", 51), false}, {from("a", 50), false}, {from("a", 1), true}, {from("a", 20), false}, {from("a", 1), true}} {
 		own, err := step.claim(dir, lowest)
 		require.NoError(t, err)
 		require.Equal(t, step.own, own, step)
+	}
+}
+
+func TestTheTrueGenesisFileKeepsAJoinersBlocksUnlessTheNodeHasBegunAgain(t *testing.T) {
+	lowest := &cmttypes.Header{ChainID: "a", Height: 50, LastBlockID: cmttypes.BlockID{Hash: []byte{1}}}
+	for reached, kept := range map[int64]bool{90: true, 0: false} {
+		dir := t.TempDir()
+		for i, chain := range []lineage{{"a", 1, true, 80}, {"a", 1, true, 85}, {"a", 20, false, reached}, {"a", 20, false, 100}} {
+			own, err := chain.claim(dir, lowest)
+			require.NoError(t, err)
+			require.Equal(t, chain.guessed || kept, own, "start %d", i)
+		}
 	}
 }
 

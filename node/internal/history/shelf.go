@@ -57,6 +57,7 @@ func (r Retention) Entries() []string {
 func Open(h *home.Home, height int64, header func(height int64) *cmttypes.Header) (*Shelf, error) {
 	data, keep, logger := h.Data, RetentionOf(h), h.CometLog.With("module", "history")
 	backend, appBackend := dbm.BackendType(h.Comet.DBBackend), server.GetAppDBBackend(h.ServerCtx.Viper)
+	chain := lineage{h.Genesis.ChainID, h.Genesis.InitialHeight, h.GenesisIsUnverified, height}
 	err := datadir.ErrShelfTaken // as it is if the node is mended twice below one anchor
 	for ; errors.Is(err, datadir.ErrShelfTaken); height++ {
 		err = data.Shelve(strconv.FormatInt(height, 10), keep.Entries())
@@ -74,7 +75,7 @@ func Open(h *home.Home, height int64, header func(height int64) *cmttypes.Header
 		if f.height, err = strconv.ParseInt(name, 10, 64); err != nil {
 			continue // the operator's own
 		}
-		if err := f.open(data, backend, lineage{s.chainID, s.first}); err != nil {
+		if err := f.open(data, backend, chain); err != nil {
 			logger.Error("Keeping former data that cannot all be served", "folder", data.Path(datadir.History, name), "err", err)
 		}
 		if f.foreign {
