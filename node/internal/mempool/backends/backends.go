@@ -44,6 +44,8 @@ type Backend interface {
 	Open() bool
 	Door() *turns.Door
 	Reactor() p2p.Reactor
+	// Stepped is told of each step that consensus enters.
+	Stepped(*comet.RoundState)
 	// SpillTo says who is given peers' transactions that find no room. It comes before CometBFT starts.
 	SpillTo(func(cmttypes.Tx, p2p.Peer))
 	// Run lasts from CometBFT's start until ctx ends.
@@ -224,8 +226,10 @@ func (m *Mempool) Connect(cmt *comet.Node, env *rpccore.Environment, app abci.Ap
 	if m.lock == nil {
 		env.ProxyAppQuery = directQuery{env.ProxyAppQuery, app}
 	}
-	m.Backend, err = m.connect(cmt, env)
-	return err
+	if m.Backend, err = m.connect(cmt, env); err != nil {
+		return err
+	}
+	return comet.Overhear(env.ConsensusState.(*comet.Consensus), "mempool", m.Stepped, func(*cmttypes.Vote) {})
 }
 
 // Run lasts from CometBFT's start until ctx ends.

@@ -129,6 +129,9 @@ func (b *Backend) Reactor() p2p.Reactor { return b.gossip }
 // SpillTo says who is given peers' transactions that find no room.
 func (b *Backend) SpillTo(spill func(cmttypes.Tx, p2p.Peer)) { b.gossip.spill = spill }
 
+// Stepped is told of each step that consensus enters.
+func (b *Backend) Stepped(state *comet.RoundState) { b.pool.throttle.Stepped(state) }
+
 // Open reports whether there is a state to check against.
 func (b *Backend) Open() bool { return b.pool.Open() }
 

@@ -16,6 +16,7 @@ import (
 	"example.org/changeover/internal/recent"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/copies"
+	"example.org/changeover/node/internal/mempool/throttle"
 	"example.org/changeover/node/internal/mempool/turns"
 )
 
@@ -65,6 +66,7 @@ type Pool struct {
 	peers             network
 	validators        atomic.Int64 // see SetValidators
 	lag               lag
+	throttle          throttle.Throttle
 
 	mu      sync.Mutex
 	queue   *queue
@@ -159,6 +161,7 @@ func (p *Pool) Propose(maxBytes int64, double bool) [][]byte {
 	if double {
 		r.enough *= 2
 	}
+	r.enough = min(r.enough, p.throttle.Limit())
 	return p.recheckProposal(func() [][]byte {
 		p.mu.Lock()
 		defer p.mu.Unlock()

@@ -16,6 +16,7 @@ import (
 	"example.org/changeover/internal/wired"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/appside"
+	"example.org/changeover/node/internal/mempool/throttle"
 )
 
 // checkedApp is the application, as CometBFT's mempool calls it.
@@ -25,6 +26,7 @@ type checkedApp struct {
 	claims   func(tx []byte) []mempool.Claim
 	doubted  sync.Map // of the keys whose next recheck is to be in full
 	anyPrice sync.Map // of the keys that are checked without minimum-gas-prices
+	throttle throttle.Throttle
 }
 
 // doubt has each of the transactions checked after the next block as if it were new, which is how a peer that lacks it checks it.

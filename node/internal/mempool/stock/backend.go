@@ -250,6 +250,9 @@ func (b *Backend) Reactor() p2p.Reactor { return b.reactor }
 // SpillTo says who is given peers' transactions that find no room.
 func (b *Backend) SpillTo(spill func(cmttypes.Tx, p2p.Peer)) { b.spill = spill }
 
+// Stepped is told of each step that consensus enters.
+func (b *Backend) Stepped(state *comet.RoundState) { b.app.throttle.Stepped(state) }
+
 // SubmitHeartbeat waits in no line, and needs no room.
 func (b *Backend) SubmitHeartbeat(tx []byte) error { return b.reactor.Submit(tx) }
 

@@ -1,0 +1,46 @@
+package throttle
+
+import (
+	"math"
+	"testing"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/compat/comet"
+)
+
+// play goes through a height whose rounds have proposals of so many parts, or none for 0. The last is committed.
+func (t *Throttle) play(parts ...uint32) {
+	height := max(1, t.height)
+	for round, total := range parts {
+		state := &comet.RoundState{Height: height, Round: int32(round)}
+		if t.Stepped(state); total > 0 {
+			state.Proposal = &cmttypes.Proposal{BlockID: cmttypes.BlockID{PartSetHeader: cmttypes.PartSetHeader{Total: total}}}
+			t.Stepped(state)
+		}
+	}
+	t.Stepped(&comet.RoundState{Height: height + 1})
+}
+
+func TestOnlyAHeightThatKeepsLosingLargeProposalsBeginsALimit(t *testing.T) {
+	var throttle Throttle
+	for _, rounds := range [][]uint32{{0, 0, 0, 0, 64}, {1, 1, 1, 1, 1}, {64, 0, 64, 0, 64}, {64, 64}} {
+		throttle.play(rounds...)
+		require.Equal(t, math.MaxInt, throttle.Limit(), rounds)
+	}
+	throttle.play(64, 64, 64, 8, 4)
+	require.EqualValues(t, 4*partBytes, throttle.Limit())
+	throttle.play(4)
+	require.EqualValues(t, 5*partBytes, throttle.Limit())
+}
+
+func TestOneProposerCannotKeepBlocksSmall(t *testing.T) {
+	var throttle Throttle
+	throttle.play(64, 64, 64, 8)
+	for range lastsBlocks {
+		require.Less(t, throttle.Limit(), 1<<20)
+		throttle.play(2, 1)
+	}
+	require.Equal(t, math.MaxInt, throttle.Limit())
+}
