@@ -864,3 +864,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T82. Only Larkspur synced what init wrote](bug-T82-an-adopters-init-is-not-synced.md)
 - [T83. One failed sync of the consensus log stalled the chain](bug-T83-a-failed-sync-costs-a-vote.md)
 - [R16. The chain's own genesis file made a joined node disown its earlier blocks](bug-R16-a-guess-disowns-blocks.md)
+- [V78. A standby quoted its own price as its validator's](bug-V78-a-standby-quoted-its-price.md)

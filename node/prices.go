@@ -13,7 +13,7 @@ import (
 func (f *follower) openPrices() *prices.Board {
 	return prices.New(prices.Config{
 		ChainID: f.Genesis.ChainID, Own: prices.Terms{Prices: f.SDK.GetMinGasPrices(), TxBytes: f.Comet.Mempool.MaxTxBytes},
-		Self: f.env.PubKey.Address(), Attest: f.guard.Attest, Tip: f.tip,
+		Self: f.env.PubKey.Address(), Attest: f.guard.Attest, Doubt: f.guard.Doubt, Tip: f.tip,
 		Relays: f.Comet.Mempool.Broadcast,
 		Peers: func() []p2p.Peer { // the first quote that a stranger got would show whose node this is
 			return slices.DeleteFunc(slices.Clone(comet.Peers(f.cmt.Switch())), func(peer p2p.Peer) bool { return !f.Listed(peer.ID()) })

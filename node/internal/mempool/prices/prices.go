@@ -43,7 +43,9 @@ type Config struct {
 	Own     Terms
 	Self    cmttypes.Address
 	Attest  func(text []byte) (changeover.Attestation, error)
-	Tip     *tip.Tip
+	// Doubt is an error while this process would not propose for its key, as a standby would not.
+	Doubt func() error
+	Tip   *tip.Tip
 	// Validators returns those of the block after the last, or nil.
 	Validators func(last int64) *cmttypes.ValidatorSet
 	// Peers lists those that are connected. Relays is false if the node passes them no transactions.

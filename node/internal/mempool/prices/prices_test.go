@@ -1,6 +1,8 @@
 package prices
 
 import (
+	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,15 +23,17 @@ import (
 
 // A chain has three validators of equal power.
 type chain struct {
-	t       *testing.T
-	keys    []ed25519.PrivKey
-	set     *cmttypes.ValidatorSet
-	tip     *tip.Tip
-	txBytes int // of the next node to start
+	t    *testing.T
+	keys []ed25519.PrivKey
+	set  *cmttypes.ValidatorSet
+	tip  *tip.Tip
+	// These are of the next node to start.
+	txBytes  int
+	standsBy *atomic.Bool
 }
 
 func newChain(t *testing.T) *chain {
-	c := &chain{t: t, tip: tip.New(1), txBytes: 1000}
+	c := &chain{t: t, tip: tip.New(1), txBytes: 1000, standsBy: new(atomic.Bool)}
 	var members []*cmttypes.Validator
 	for i := range 3 {
 		c.keys = append(c.keys, ed25519.GenPrivKey())
@@ -61,7 +65,15 @@ func (c *chain) start(key ed25519.PrivKey, price string, tells ...*Board) *Board
 	for _, other := range tells {
 		peers = append(peers, &link{to: mux.New(other.Handler())})
 	}
+	standsBy := c.standsBy
+	c.standsBy = new(atomic.Bool)
 	b := New(Config{
+		Doubt: func() error {
+			if standsBy.Load() {
+				return errors.New("another process has the lease")
+			}
+			return nil
+		},
 		Own: Terms{asked, c.txBytes}, Self: key.PubKey().Address(), Tip: c.tip, Peers: func() []p2p.Peer { return peers }, Relays: true,
 		Validators: func(int64) *cmttypes.ValidatorSet { return c.set },
 		Attest: func(text []byte) (a changeover.Attestation, err error) {
@@ -184,5 +196,25 @@ func TestAQuoteStopsCountingOnceItsWayHasClosed(t *testing.T) {
 		sentry.talking.Unlock()
 		c.reach(20)
 		require.False(t, node.Met(paying(10, "send")), "no way leads to the validators")
+	})
+}
+
+func TestOnlyTheProcessThatSignsForAKeyQuotesItsPrice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(t)
+		node := c.start(ed25519.GenPrivKey(), "")
+		c.start(c.keys[0], "0.1coin", node)
+		dearWaits := c.standsBy
+		dear := c.start(c.keys[1], "1coin", node)
+		cheapWaits := c.standsBy
+		cheapWaits.Store(true)
+		c.start(c.keys[1], "0.1coin", node, dear)
+		require.False(t, node.Met(paying(10, "send")), "a standby proposes nothing")
+		for i, cheapSigns := range []bool{true, false} {
+			dearWaits.Store(cheapSigns)
+			cheapWaits.Store(!cheapSigns)
+			c.reach(int64(2 + i))
+			require.Equal(t, cheapSigns, node.Met(paying(10, "send")))
+		}
 	})
 }

@@ -104,7 +104,7 @@ func (b *Board) Run(ctx context.Context) {
 
 func (b *Board) sign(height int64) {
 	v := b.validators[string(b.config.Self)]
-	if v == nil || b.signed != nil && v.quote != nil && height < b.signed.Height+renewBlocks {
+	if v == nil || !b.isQuoteDue(v, height) || b.config.Doubt() != nil {
 		return
 	}
 	q := &Quote{Validator: v.Address, Height: height, Made: time.Now().UnixNano(), Prices: b.config.Own.Prices.String(), TxBytes: int64(b.config.Own.TxBytes)}
@@ -115,6 +115,11 @@ func (b *Board) sign(height int64) {
 	if q.Signature, q.Grant, b.signed = signed.Signature, signed.Grant, q; q.Size() <= quoteBytes {
 		_ = b.accept(v, q) // peers drop whoever sends a bad one
 	}
+}
+
+// isQuoteDue is true too once another process with the key has had its turn, and has quoted its own terms.
+func (b *Board) isQuoteDue(v *validator, height int64) bool {
+	return b.signed == nil || v.quote == nil || height >= b.signed.Height+renewBlocks || v.quote.Quote != b.signed && height > b.signed.Height
 }
 
 // read leaves unread what this node may yet be able to verify.
