@@ -14,4 +14,4 @@ Found by the internal test of transactions, January 2027 (transactions/12).
 
 **Not built.** To go on past a few refusals: any wallet can leave one more than that.
 
-**The script.** Once prices went only to configured peers, transactions/12 could get no code 0 in its stall, and so fails its set-up. A copy that first commits four payments, which shows the node the price, does not show the bug.
+**The script.** Once prices went only to configured peers, transactions/12 could get no code 0 in its stall, and so fails its set-up. A copy that first commits four payments, which shows the node the price, still shows the bug on the programs of d4857e1e, where its control passes. It does not show it with the fix, on the programs of a91d8a32. That was one run of each.

@@ -6,4 +6,12 @@ Found by the internal test of the record, 9 January 2027 (record2/4).
 
 **Cause.** Nothing makes a proposal smaller after lost rounds.
 
-**Open: not yet tried.** `TestProposalsShrinkAsRoundsAreLost` is marked. It shows the cause, and not the stall.
+**Fix.** Every node counts the proposals of over 64 KB that a height loses. After the third, it proposes an eighth as much, and half of that after each further loss. A height that loses none adds a quarter, and the limit ends after 30 blocks. In three runs of the script, all 600 payments were saved after 55 to 62 s. With `block-bytes = 200000` from the start, that takes 23 s.
+
+**Test.** `TestProposalsShrinkAsRoundsAreLost` fails without it. As first marked, it only asked for ten proposals at one height, and it now plays the rounds. Package `throttle` has the rule's own tests.
+
+**Cost.** After three such losses for any cause, blocks are smaller for up to 30 blocks.
+
+**Not built.** To go by a node's own lost proposals: in a large set none has a second turn. To go by the round's number: absent proposers lose rounds too, and then blocks should be larger. To cut at the first loss: one proposer could keep all blocks small. To lower `MaxTxBytes`: an application that adds vote extensions may then fail to propose at all.
+
+**Still open.** The three lost rounds still take their time, and their parts are still sent. An application that fills blocks from a mempool of its own ignores what it is offered, and so stalls as on an unmodified node, by reading. `TestProposalsFromTheApplicationsOwnMempoolShrinkToo` is marked.

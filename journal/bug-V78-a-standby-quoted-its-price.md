@@ -8,6 +8,6 @@ Found by the internal test of the record, 9 January 2027 (record3/3). The fix of
 
 **Fix.** A process quotes only while its signing guard withholds nothing. It quotes again when it takes over from another.
 
-**Test.** `TestOnlyTheProcessThatSignsForAKeyQuotesItsPrice` fails without either half.
+**Test.** `TestOnlyTheProcessThatSignsForAKeyQuotesItsPrice` fails without either half. The script's payment now gets an error.
 
 **Cost.** A restarted validator's new price is known only once it signs again.

@@ -1,0 +1,44 @@
+package stock
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/knownbug"
+)
+
+var burst = slices.Repeat([][]byte{make([]byte, cmttypes.BlockPartSizeBytes)}, 64)
+
+func proposedAfterLostRounds(t *testing.T, app abci.Application) int {
+	a := &checkedApp{Application: app}
+	lost := &cmttypes.Proposal{BlockID: cmttypes.BlockID{PartSetHeader: cmttypes.PartSetHeader{Total: uint32(len(burst))}}}
+	for round := range int32(4) {
+		a.throttle.Stepped(&comet.RoundState{Height: 1, Round: round, Proposal: lost})
+	}
+	proposal, err := a.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Txs: burst, MaxTxBytes: 20 << 20})
+	require.NoError(t, err)
+	return len(proposal.Txs)
+}
+
+func TestTheApplicationIsOfferedLessAsRoundsAreLost(t *testing.T) {
+	require.Equal(t, len(burst)/8, proposedAfterLostRounds(t, abci.BaseApplication{}))
+}
+
+type ownMempool struct{ abci.BaseApplication }
+
+func (a ownMempool) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	return a.BaseApplication.PrepareProposal(ctx, &abci.RequestPrepareProposal{Txs: burst, MaxTxBytes: req.MaxTxBytes})
+}
+
+func TestProposalsFromTheApplicationsOwnMempoolShrinkToo(t *testing.T) {
+	if knownbug.Open(t, "V74", "it offers as much again") {
+		return
+	}
+	require.Less(t, proposedAfterLostRounds(t, ownMempool{}), len(burst), "it offers as much again")
+}
