@@ -45,7 +45,7 @@ func stockMempool(nodes ...*process) {
 }
 
 // behindBothMempools runs a test with standard nodes that have the pool, and with ones that have CometBFT's mempool.
-func behindBothMempools(t *testing.T, validators, others int, test func(*testing.T, []*process)) { //nolint:unparam // as onBothKinds
+func behindBothMempools(t *testing.T, validators, others int, test func(*testing.T, []*process)) {
 	t.Parallel()
 	for name, choose := range map[string]func(...*process){"pool": standard, "cometbft": stockMempool} {
 		t.Run(name, func(t *testing.T) {

@@ -20,7 +20,7 @@ const (
 	partBytes             = int64(cmttypes.BlockPartSizeBytes)
 )
 
-// A Throttle's zero value limits nothing.
+// A Throttle limits nothing while it is zero.
 type Throttle struct {
 	limit atomic.Int64 // 0 for none
 
