@@ -1,11 +1,15 @@
 # T80. An init that failed left default settings in a used home
 
-A lead of the internal tests, January 2027.
+Found by the internal test of upgrades, January 2027 (upgrades/2).
 
-**How it showed.** A container's `init || true; start` on a home that had lost `app.toml` would run with defaults, and prune.
+**How it showed.** A container ran `init || true; start` once without its `app.toml` and consensus key. `init` failed, but had written default settings and a new key, and reset the sign state to height 0. The node ran as another validator, and pruned its history.
 
-**Cause.** `init` was exempt from the refusal to invent settings. The SDK writes them before the command finds that there is a genesis file, and fails.
+**Cause.** `init` was exempt from the refusal to invent settings. The SDK writes all of that before it finds that there is a genesis file.
 
-**Fix.** Only `init --overwrite` is exempt.
+**Fix.** `init` refuses a home that has data, before the SDK's hook, even with `--overwrite`.
 
-**Test.** `TestNoCommandInventsSettingsForAHomeThatHasData` now tries `init`, and failed before.
+**On the way.** The first fix only ended the exemption. That left the key and the sign state, if the settings were there.
+
+**Test.** `TestInitChangesNothingInAHomeThatHasData` failed before.
+
+**Cost.** To use a home for another chain, reset its data before `init --overwrite`, and not after.

@@ -54,6 +54,7 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 	for _, command := range root.Commands() {
 		switch command.Name() {
 		case "init":
+			takeSettingsHoweverSaved(command, defaultHome)
 			syncAfterInit(command, defaultHome)
 		case "rollback":
 			cli.GuardRollback(command, newAppOffline)

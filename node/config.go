@@ -10,7 +10,6 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cosmos/cosmos-sdk/client/flags"
-	genutilcli "github.com/cosmos/cosmos-sdk/x/genutil/client/cli"
 	"github.com/spf13/cobra"
 	"github.com/spf13/viper"
 
@@ -51,14 +50,21 @@ func inventNoSettings(root *cobra.Command, defaultHome string) {
 		return
 	}
 	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
-		overwrites, _ := cmd.Flags().GetBool(genutilcli.FlagOverwrite)
-		if err := checkSettingsFiles(homeOf(cmd, defaultHome)); err != nil && (cmd.Name() != "init" || !overwrites) { // which asks for defaults
+		if err := checkHome(cmd, homeOf(cmd, defaultHome)); err != nil {
 			cmd.SilenceUsage = true
 			return err
 		}
 		syncAfterInit(cmd, defaultHome) // in case it was added after AddCommands
 		return readSettings(cmd, args)
 	}
+}
+
+// checkHome also keeps init from a home that has data. It would make any missing key, and reset the sign state, even as it fails.
+func checkHome(cmd *cobra.Command, home string) error {
+	if cmd.Name() == "init" && cmd.Parent() == cmd.Root() && datadir.HomeHasData(home) {
+		return fmt.Errorf("%s has a node's data, so init has changed nothing: give it another --home, or first remove that data", home)
+	}
+	return checkSettingsFiles(home)
 }
 
 // syncAfterInit makes the settings and keys that init writes outlive a loss of power.
@@ -108,6 +114,6 @@ func takeSettingsHoweverSaved(command *cobra.Command, defaultHome string) {
 		for _, name := range append([]string{clientSettings}, nodeSettings...) {
 			err = errors.Join(err, configfile.SaveAsUTF8(configPath(home, name)))
 		}
-		return errors.Join(err, checkSettingsFiles(home)) // in case the root's hook was set after AddCommands
+		return errors.Join(err, checkHome(cmd, home)) // in case the root's hook was set after AddCommands
 	}
 }

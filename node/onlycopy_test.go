@@ -99,7 +99,7 @@ func TestNoCommandInventsSettingsForAHomeThatHasData(t *testing.T) {
 		require.NoError(t, err)
 		for _, lose := range []func(string) error{func(path string) error { return os.Truncate(path, 0) }, os.Remove} {
 			require.NoError(t, lose(path))
-			for _, command := range [][]string{{"comet", "show-node-id"}, {"start", "--check"}, {"init", "again"}} {
+			for _, command := range [][]string{{"comet", "show-node-id"}, {"start", "--check"}} {
 				said, err := p.command(command...)
 				require.Error(t, err, said)
 				require.Contains(t, said, path+" is missing or empty")
@@ -108,6 +108,23 @@ func TestNoCommandInventsSettingsForAHomeThatHasData(t *testing.T) {
 			}
 		}
 		require.NoError(t, os.WriteFile(path, settings, 0o600))
+	}
+}
+
+func TestInitChangesNothingInAHomeThatHasData(t *testing.T) {
+	p := newNetwork(t, 1, 0)[0]
+	start(p)
+	p.awaitReady(2)
+	p.stop()
+	signed := must(os.ReadFile(p.config.PrivValidatorStateFile()))
+	for _, lost := range []string{p.config.PrivValidatorKeyFile(), p.path("config", "app.toml")} {
+		require.NoError(t, os.Remove(lost))
+		for _, flag := range []string{"--overwrite=false", "--overwrite"} {
+			said, err := p.command("init", "again", flag)
+			require.Error(t, err, said)
+			require.NoFileExists(t, lost)
+			require.Equal(t, signed, must(os.ReadFile(p.config.PrivValidatorStateFile())))
+		}
 	}
 }
 
