@@ -6,7 +6,7 @@ Found by the internal test of the operator's tools, January 2027 (operator/5).
 
 **Cause.** Nodes go on offering such snapshots, and a joiner takes any that it can verify.
 
-**Fix.** A node that has not been ready since it got its state gives that up if its binary fails a block, as it did already at a wrong app hash. In both cases it now takes only a later snapshot: none below the block that went wrong, its trusted block, or the state before a pending upgrade. It sets nothing aside until such a one is offered, so a kill meanwhile loses nothing, and the former binary still runs on that home.
+**Fix.** A node that has not been ready since it got its state gives that up if its binary fails a block, as it did already at a wrong app hash. In both cases it now takes only a later snapshot: none below the block that went wrong, its trusted block, or a pending upgrade. It sets nothing aside until such a one is offered, so a kill meanwhile loses nothing, and the former binary still runs on that home.
 A node whose anchor notes an upgrade takes no earlier snapshot in the first place.
 
 **Not taken.** Peers could stop offering old snapshots. Unmodified ones would not, no state tells of a change at a `halt-height`, and a joiner that has both binaries can use those snapshots.

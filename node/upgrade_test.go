@@ -342,3 +342,43 @@ func TestAJoinerWhoseBinaryGoesWrongFromASnapshotWaitsForALaterOne(t *testing.T)
 	start(validator)
 	joiner.awaitReady(savedAt + 1)
 }
+
+// The swarm gives the state two blocks below the tip.
+func TestAJoinerWithTheNewBinaryWaitsForTheEndOfTheHalt(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, joiner := nodes[0], nodes[1]
+	validator.kind, joiner.kind = "version-1", "version-2"
+	start(validator)
+	validator.awaitReady(snapshotEvery)
+	joiner.trust(validator)
+	validator.submit(payment(t, 50))
+	validator.awaitLog(`UPGRADE \"v2\" NEEDED`)
+	halted := validator.status().Height
+	start(joiner)
+	joiner.awaitLog("no peer offers another yet")
+	validator.stop()
+	validator.kind = "version-2"
+	start(validator)
+	joiner.awaitReady(halted + 1)
+}
+
+func TestANodeThatCannotReplayKeepsItsDataThoughAPeerHasEveryBlock(t *testing.T) {
+	nodes := newNetwork(t, 2, 0)
+	witness, victim := nodes[0], nodes[1]
+	witness.kind, victim.kind, victim.config.StateSync.RPCServers = "version-1", "version-1", nil
+	start(nodes...)
+	witness.submit(payment(t, 50))
+	for _, p := range nodes {
+		p.awaitLog(`UPGRADE \"v2\" NEEDED`)
+	}
+	for _, p := range nodes {
+		p.kill()
+		p.kind = "version-2"
+	}
+	victim.prepareToRestart()
+	victim.flip("evidence.db/*.ldb")
+	start(nodes...)
+	victim.awaitReady(1)
+	victim.awaitReady(victim.status().Height + 4*snapshotEvery)
+	require.Empty(t, victim.logLines("data is damaged"), "it has looked for damage that nobody could mend")
+}

@@ -50,7 +50,8 @@ type Observed struct {
 	BytesServed atomic.Int64
 	Heartbeats  heartbeat.Watch
 
-	Upgraded    atomic.Int64 // the height of the state's last software upgrade
+	Upgraded    atomic.Int64 // the height of the last software upgrade that is known
+	openedAs []byte // the module's version
 	firstCommit sync.Once
 	lease       *leaseWatch // nil if nobody watches
 
@@ -73,6 +74,7 @@ func Observe(app servertypes.Application, called abci.Application, chain *tip.Ti
 		tip:         chain,
 	}
 	a.Upgraded.Store(a.lastUpgrade().Height)
+	a.openedAs = a.moduleVersion()
 	return a
 }
 
@@ -111,13 +113,13 @@ func (a *Observed) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.R
 		return nil, err
 	}
 	a.readLease()
-	a.firstCommit.Do(func() { a.Upgraded.Store(a.lastUpgrade().Height) }) // since an upgrade's block is its binary's first
 	if a.Retain != nil {
 		res.RetainHeight = a.Retain(res.RetainHeight)
 	}
 	a.mu.Lock()
 	block := a.executing
 	a.mu.Unlock()
+	a.firstCommit.Do(func() { a.noteUpgrade(block.Height) }) // since an upgrade's block is its binary's first
 	block.Committed = time.Now()
 	a.tip.Commit(block)
 	return res, nil

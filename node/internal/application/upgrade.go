@@ -1,6 +1,7 @@
 package application
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -12,6 +13,7 @@ import (
 
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/tree"
+	"example.org/changeover/x/changeover/types"
 )
 
 // A supervisor such as cosmovisor changes the binary when x/upgrade writes upgrade-info.json, in the block of an upgrade.
@@ -66,6 +68,24 @@ func (a *Observed) lastUpgrade() upgradetypes.Plan {
 	done := storetypes.KVStoreReversePrefixIterator(store, doneUpgrades)
 	defer done.Close()
 	return lastUpgrade(done)
+}
+
+// noteUpgrade also sees a change of binaries at a halt-height, if the block has migrated the module.
+func (a *Observed) noteUpgrade(height int64) {
+	if a.openedAs != nil && !bytes.Equal(a.openedAs, a.moduleVersion()) {
+		a.Upgraded.Store(height)
+	} else {
+		a.Upgraded.Store(a.lastUpgrade().Height)
+	}
+}
+
+// moduleVersion is nil before the chain's first block, and empty for a version that stored none.
+func (a *Observed) moduleVersion() []byte {
+	store := a.storeNamed(types.StoreKey)
+	if store == nil || a.Store.LatestVersion() == 0 {
+		return nil
+	}
+	return append([]byte{}, store.Get([]byte{types.VersionKey})...)
 }
 
 // PlannedUpgrade returns the height of the one that is scheduled, or 0. It is not for while a block is being executed.

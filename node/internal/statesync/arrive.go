@@ -15,7 +15,6 @@ import (
 	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/join"
-	"example.org/changeover/node/internal/unverified"
 )
 
 // A driver performs the effects of the machine in machine.go.
@@ -72,14 +71,11 @@ func (d *driver) readFacts() error {
 		chunked:     d.Settings.Store == home.ChunkedStore,
 		missedMany:  d.missedManyBy(time.Now()) && checkSkip(d.Home, byChangesets, held, held.Height) == nil,
 		hadMismatch: d.Data.Has(datadir.Mismatch),
-		syncIsOn:    d.Comet.StateSync.Enable, mustJoin: d.Comet.StateSync.Enable || d.genesisLacksState(),
-		noReplay: checkReplayable(d.Home), lowest: max(d.lowest, d.Anchor.Read().Upgraded-1),
+		syncIsOn:    d.Comet.StateSync.Enable, mustJoin: d.Syncer.mustJoin(),
+		noReplay: checkReplayable(d.Home), lowest: max(d.lowest, d.Anchor.Read().Upgraded),
 	}
 	if checkSkip(d.Home, d.intent.Means, held, d.intent.Proven) == nil {
 		d.wanted = d.intent.Means
-	}
-	if d.GenesisIsUnverified {
-		d.noReplay = fmt.Errorf("the genesis file is only an RPC server's word: run join, or check the file and remove %s", unverified.Path(d.Comet))
 	}
 	trust, noTrust := d.Anchor.RootOfTrust()
 	if d.noTrust = noTrust; d.quarantined {
@@ -95,7 +91,7 @@ func (d *driver) readFacts() error {
 		d.noRefetch = errors.Join(d.noTrust, d.checkWorthRefetching(d.height), d.Data.CheckMovable())
 	}
 	if d.refusal != nil || d.mismatch != nil && d.isArriving(d.height) { // so the same snapshot would come to the same again
-		d.lowest = max(d.lowest, d.height+1, trust.Height, d.intent.Planned-1)
+		d.lowest = max(d.lowest, d.height+1, trust.Height, d.intent.Planned)
 	}
 	return err
 }

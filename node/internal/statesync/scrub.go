@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/statesync"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/statesync/join"
 )
 
 // scrub looks for damage in data that nothing else reads. A node that is alone does not look: it could
@@ -41,20 +42,23 @@ func (k *Keeper) mendWhatRequestsMeet(ctx context.Context) {
 	}
 }
 
-// awaitMender waits for a peer that has come as far as the node is now, and that has a state to give or every block to replay.
+// awaitMender waits for a peer that has come as far as the node is now, and that has a state or every block, as this binary could go on from.
 func (k *Keeper) awaitMender(ctx context.Context) bool {
 	const askInterval = 5 * time.Second
 	height, asked := max(1, k.Tip.Last().Height), time.Time{}
+	noted, mayReplay := notedUpgrade(k.Home), checkReplayable(k.Home) == nil && !k.mustJoin()
 	for ok := true; ok; ok = wait.Sleep(ctx, 100*time.Millisecond) {
 		ask := time.Since(asked) > askInterval
+		upgraded := max(noted, k.App.Upgraded.Load())
 		for _, report := range k.Tip.Now().View.Peers {
 			peer := k.Node.Switch().Peers().Get(report.Peer)
 			switch {
 			case peer == nil || report.Height < height:
-			case report.Base <= k.Genesis.InitialHeight:
+			case mayReplay && max(report.Base, upgraded) <= k.Genesis.InitialHeight:
 				return true
 			case len(k.Comet.StateSync.RPCServers) == 0: // so no state could be verified
-			case peer.Get(offersSnapshots) != nil, k.sharesSwarmWith(report.Peer):
+			case report.Height < upgraded+join.ProofBlocks:
+			case latestSnapshot(peer) >= uint64(max(upgraded, 1)), k.sharesSwarmWith(report.Peer):
 				return true
 			case ask:
 				asked = time.Now()

@@ -157,6 +157,9 @@ func (s *Syncer) open(ctx context.Context, follow func(servertypes.Application) 
 	return follow(app)
 }
 
+// mustJoin reports whether a node with no state waits for one, however long.
+func (s *Syncer) mustJoin() bool { return s.Comet.StateSync.Enable || s.genesisLacksState() }
+
 // genesisLacksState reports whether the genesis file only names a finished state, by its app hash, as that of a
 // shadow fork does. A node that has lost that state cannot start from genesis.
 func (s *Syncer) genesisLacksState() bool {

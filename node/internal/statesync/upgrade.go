@@ -14,10 +14,11 @@ import (
 	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/join"
+	"example.org/changeover/node/internal/unverified"
 )
 
-// checkReplayable fails if the node has seen an upgrade in the chain's state, since its binary is then not that of the first block.
-func checkReplayable(h *home.Home) error {
+// notedUpgrade returns the height of the last that the home knows the chain to have had, or 0.
+func notedUpgrade(h *home.Home) int64 {
 	known := h.Anchor.Read()
 	at := known.Upgraded
 	// It may have halted for one on this chain, though an earlier version, or a start that met damage, noted nothing.
@@ -25,7 +26,15 @@ func checkReplayable(h *home.Home) error {
 	if halted := appstore.HaltedForUpgrade(h); known.Height > 0 && !slices.Contains(skipped, int(halted)) {
 		at = max(at, halted)
 	}
-	if at > h.Genesis.InitialHeight {
+	return at
+}
+
+// checkReplayable fails after one, since the node's binary is then not that of the first block.
+func checkReplayable(h *home.Home) error {
+	if h.GenesisIsUnverified {
+		return fmt.Errorf("the genesis file is only an RPC server's word: run join, or check the file and remove %s", unverified.Path(h.Comet))
+	}
+	if at := notedUpgrade(h); at > h.Genesis.InitialHeight {
 		return fmt.Errorf("the chain had a software upgrade at height %d, so one binary cannot replay it: to do that with each in turn, remove %s", at, h.Anchor.Path())
 	}
 	return nil

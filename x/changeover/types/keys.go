@@ -19,3 +19,6 @@ const (
 func ChangeoverKey(id uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{ChangeoversPrefix}, id)
 }
+
+// VersionKey is where the store has the [ConsensusVersion] that it has been migrated to.
+const VersionKey = 9

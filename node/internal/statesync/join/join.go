@@ -41,6 +41,9 @@ const (
 	holderAttempts = 8
 )
 
+// ProofBlocks is how many blocks a joiner needs after a state.
+const ProofBlocks = 2
+
 // ErrNothingOffered means that patience ran out.
 var ErrNothingOffered = errors.New("no peer offered a state that could be used")
 
@@ -60,7 +63,7 @@ type Config struct {
 	Unfollowed func()
 	// ChangesetsOnly is for a node that could execute blocks instead. It keeps its store, and soon gives up.
 	ChangesetsOnly bool
-	// Lowest is the height of the earliest snapshot that will do.
+	// Lowest is the height of the earliest state that will do.
 	Lowest int64
 	// Holds returns the height of a state that the node can go back to, or 0. While there is one,
 	// only a later snapshot will do, and the search soon ends if nothing comes.
@@ -144,6 +147,18 @@ func (c Config) held() int64 {
 		return 0
 	}
 	return c.Holds()
+}
+
+// checkChainIsPastLowest is for the swarm, which gives the latest state that can be proven. While the chain halts for an upgrade, that is from before it.
+func (c Config) checkChainIsPastLowest(ctx context.Context, light *lightClient) error {
+	if c.Lowest == 0 {
+		return nil
+	}
+	tip, err := light.tip(ctx)
+	if err == nil && tip.Height < c.Lowest+ProofBlocks {
+		err = fmt.Errorf("this binary needs a state of height %d or later, and the chain has no %d blocks after that yet", c.Lowest, ProofBlocks)
+	}
+	return err
 }
 
 func (c Config) lightClient() *lightClient {
@@ -245,6 +260,9 @@ func (j *joiner) complainOfNothing() {
 func (j *joiner) fromSwarm(ctx context.Context) (Result, error) {
 	if j.swarm == nil {
 		return Result{}, swarm.ErrNothingOffered
+	}
+	if err := j.checkChainIsPastLowest(ctx, j.light); err != nil {
+		return Result{}, err
 	}
 	reached, err := j.swarm.Sync(ctx)
 	// The first time, it may follow a long download, and patience is to begin only now.

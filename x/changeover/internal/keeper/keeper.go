@@ -133,7 +133,7 @@ func New(cfg Config) *Keeper {
 		pastHolds: collections.NewMap(schema, collections.NewPrefix(8), "past_holds",
 			collections.Int64Key, codec.CollValue[types.PastHold](cfg.Codec)),
 		leases:  collections.NewMap(schema, collections.NewPrefix(types.LeasesPrefix), "leases", collections.BytesKey, codec.CollValue[types.Lease](cfg.Codec)),
-		version: collections.NewItem(schema, collections.NewPrefix(9), "version", collections.Uint64Value),
+		version: collections.NewItem(schema, collections.NewPrefix(types.VersionKey), "version", collections.Uint64Value),
 		notices: collections.NewMap(schema, collections.NewPrefix(30), "notices", collections.BytesKey, blockInfo),
 		leavers: collections.NewMap(schema, collections.NewPrefix(32), "leavers", collections.BytesKey, codec.CollValue[types.PublicKey](cfg.Codec)),
 		unheard: collections.NewMap(schema, collections.NewPrefix(31), "unheard", collections.BytesKey, blockInfo),
