@@ -865,3 +865,6 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T83. One failed sync of the consensus log stalled the chain](bug-T83-a-failed-sync-costs-a-vote.md)
 - [R16. The chain's own genesis file made a joined node disown its earlier blocks](bug-R16-a-guess-disowns-blocks.md)
 - [V78. A standby quoted its own price as its validator's](bug-V78-a-standby-quoted-its-price.md)
+- [T84. On an upgraded chain, one bad bit in an old block ended a node](bug-T84-a-repair-that-cannot-replay.md)
+- [T85. A join or a repair during an upgrade's halt never ended](bug-T85-a-join-during-the-halt.md)
+- [T86. One second of failed reads made a node condemn sound data](bug-T86-an-outage-passes-for-damage.md)

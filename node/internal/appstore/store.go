@@ -132,8 +132,8 @@ func (s *Store) OpenChunked() (_ *multistore.Store, err error) {
 		}
 		options := s.Settings.StoreOptions()
 		options.OnDamage = func(err error) {
-			if !s.Data.FailsOnlyAQuery(datadir.Damage{Entry: datadir.Chunked, Err: err}) { // the store passes on every error
-				s.Recovery.OnDamage(err)
+			if damage := (datadir.Damage{Entry: datadir.Chunked, Err: err}); !s.Data.FailsOnlyAQuery(damage) { // the store passes on every error
+				s.Data.ActOn(damage)
 			}
 		}
 		if s.chunked, err = multistore.Open(s.Data.Path(datadir.Chunked), options); err != nil {

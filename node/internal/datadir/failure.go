@@ -1,12 +1,18 @@
 package datadir
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
+	"time"
+
+	"example.org/changeover/internal/wait"
 )
 
 // No error of a database returns to the node's own work. IAVL takes a failed read for an absent key or for the end of a range, and
@@ -24,12 +30,17 @@ func (db *database) check(err error) error {
 	if failure.Entry == Application && db.data.FailsOnlyAQuery(failure) {
 		panic(failure)
 	}
-	if isDamage(failure.Err) {
-		db.data.Report(failure)
-	} else {
-		db.data.onFailure(fmt.Errorf("%s: %w", failure.Entry, err))
-	}
+	db.data.ActOn(failure)
 	return err
+}
+
+// ActOn reports damage that lasts. For any other failure it calls what [Data.OnFailure] has named.
+func (d *Data) ActOn(failure Damage) {
+	if !errors.Is(failure.Err, errPassing) && Lasts(context.Background(), failure.Err) {
+		d.Report(failure)
+	} else {
+		d.onFailure(fmt.Errorf("%s: %w", failure.Entry, failure.Err))
+	}
 }
 
 // checkWrite also passes on the writer's own mistakes, such as an empty key.
@@ -43,7 +54,7 @@ func (db *database) checkWrite(err error) error {
 // reportDamage is for a caller that heeds every error.
 func (db *database) reportDamage(err error) error {
 	if db.hasFailed(err) {
-		if failure := db.examine(err); isDamage(failure.Err) {
+		if failure := db.examine(err); isDamage(failure.Err) && Lasts(context.Background(), failure.Err) {
 			db.data.Report(failure)
 		}
 	}
@@ -77,8 +88,39 @@ func isLost(failed *fs.PathError) bool {
 	if failed.Op != "open" && failed.Op != "read" || slices.Contains(wants, failed.Err) {
 		return false
 	}
-	_, again := os.ReadFile(failed.Path)
-	return errors.Is(again, failed.Err)
+	return errors.Is(readThrough(failed.Path), failed.Err)
+}
+
+func readThrough(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = io.Copy(io.Discard, file)
+	return err
+}
+
+var (
+	// outageLimit is how long a file must stay unreadable. A disk that reconnects fails every read for a while.
+	outageLimit     = 30 * time.Second
+	unreadableSince sync.Map // by path
+)
+
+// Lasts comes before data is given up for damage. If all that is wrong is that the system fails to read a file, it waits to see whether that passes.
+func Lasts(ctx context.Context, damage error) bool {
+	failed, named := errors.AsType[*fs.PathError](damage)
+	if !named || errors.Is(failed, fs.ErrNotExist) {
+		return true
+	}
+	since, _ := unreadableSince.LoadOrStore(failed.Path, time.Now())
+	for ok := true; ok && isLost(failed); ok = wait.Sleep(ctx, outageLimit/100) {
+		if time.Since(since.(time.Time)) >= outageLimit {
+			return true
+		}
+	}
+	unreadableSince.Delete(failed.Path)
+	return false
 }
 
 // errPassing marks a failure that shows no damage.

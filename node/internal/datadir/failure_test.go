@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	appdb "github.com/cosmos/cosmos-db"
@@ -181,10 +183,28 @@ func TestARecordIsNotMissingBecauseOneReadFailed(t *testing.T) {
 
 // A bad inode gives EUCLEAN. A link to itself fails as surely.
 func TestAFileThatCanNeverBeOpenedIsDamaged(t *testing.T) {
+	defer func(was time.Duration) { outageLimit = was }(outageLimit)
+	outageLimit = 100 * time.Millisecond
 	dir := sample(t)
 	tables, _ := filepath.Glob(filepath.Join(dir, Application, "*.ldb"))
 	require.NoError(t, os.Remove(tables[0]))
 	require.NoError(t, os.Symlink(tables[0], tables[0]))
 	_, damaged := use(t, dir)
 	require.True(t, damaged)
+}
+
+func TestAFileThatCannotBeReadForASecondIsNotDamaged(t *testing.T) {
+	data := New(sample(t), func(err error) { t.Errorf("sound data was given up: %v", err) })
+	defer data.Close()
+	restarted := false
+	data.OnFailure(func(error) { restarted = true })
+	db, err := data.AppDB(appdb.GoLevelDBBackend)
+	require.NoError(t, err)
+	tables, _ := filepath.Glob(data.Path(Application, "*.ldb"))
+	require.NoError(t, errors.Join(os.Rename(tables[0], data.Path("away")), os.Symlink(tables[0], tables[0])))
+	defer time.AfterFunc(time.Second, func() { _ = os.Rename(data.Path("away"), tables[0]) }).Stop()
+	key, _ := entry(0)
+	_, err = db.Get(key)
+	require.Equal(t, err != nil, restarted)
+	require.False(t, data.Has(Application, condemned))
 }

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"context"
 	"errors"
 
 	cometdb "github.com/cometbft/cometbft-db"
@@ -24,9 +25,9 @@ type Lenient struct{ cometdb.DB }
 // Get implements cometdb.DB.
 func (db Lenient) Get(key []byte) (value []byte, err error) {
 	switch serving.As(serving.Request, func() { value, err = db.DB.Get(key) }); {
-	case isDamage(err):
+	case isDamage(err) && Lasts(context.Background(), err):
 		return nil, nil
-	case errors.Is(err, errPassing): // so the record may well be there
+	case isDamage(err), errors.Is(err, errPassing): // so the record may well be there
 		return db.DB.Get(key)
 	}
 	return value, err

@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/statesync"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/statesync/join"
 )
 
@@ -32,12 +33,18 @@ func (k *Keeper) scrub(ctx context.Context) {
 
 // mendWhatRequestsMeet goes on with damage that only a client or a peer has read, for as long as nobody could mend it.
 func (k *Keeper) mendWhatRequestsMeet(ctx context.Context) {
-	select {
-	case <-ctx.Done():
-	case damage := <-k.Data.Met():
-		k.Log.Error("A request has failed on damaged data, which the node will mend once a peer can give it the chain", "why", damage)
-		if k.awaitMender(ctx) {
-			k.Data.Report(damage)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case damage := <-k.Data.Met():
+			if !datadir.Lasts(ctx, damage.Err) {
+				continue
+			}
+			k.Log.Error("A request has failed on damaged data, which the node will mend once a peer can give it the chain", "why", damage)
+			if k.awaitMender(ctx) && datadir.Lasts(ctx, damage.Err) {
+				k.Data.Report(damage)
+			}
 		}
 	}
 }
