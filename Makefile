@@ -134,7 +134,7 @@ follow: build
 # Links whose relayers sleep, fail or race: couriers rescue their packets, and a great backlog is cleared in time.
 links: build
 	$(E2E) -tags e2e,slow -run Relayer ./e2e
-	go test -C operator -count=1 -timeout 30m -tags slow -run PoorEndpoints ./courier
+	go test -C operator -count=1 -timeout 30m -parallel 8 -tags slow -run PoorEndpoints ./courier
 
 # An outside client checks the promises beside each scenario, with each kind of node. See lab/review/README.md.
 SCENARIOS ?= $(wildcard lab/review/scenarios/*.toml)

@@ -16,4 +16,4 @@ Leaving out any endpoint that is below another was rejected, since a liar could 
 
 **Tests.** `TestAStuckEndpointDoesNotHideThatAClientIsExpiring`, `TestAStuckSpareRaisesNoAlarmForALiveClient` and `TestEndpointsAreJudgedByTheirProgress`.
 
-**Cost.** A query of each endpoint every 5 s, and one more with each reading of a client. A chain whose blocks take over 45 s shows `halted` between them. The probe's headers are unsigned, so a liar can hide that risk. An endpoint that advances far behind the tip still has its whole turn.
+**Cost.** A query of each endpoint every 5 s, and one more with each reading of a client. A chain whose blocks take over 45 s shows `halted` between them. The probe's headers are unsigned, so a liar can hide that risk. An endpoint that advances far behind the tip still had its whole turn, [which could stop rescue](bug-C65-lagging-spares.md).

@@ -27,6 +27,7 @@ type endpoint struct {
 	plain    *jsonrpc.Client // the same endpoint, for answers that we decode ourselves
 	index    uint32
 	timedOut atomic.Pointer[time.Time] // nil once it has answered again
+	behind   atomic.Bool
 }
 
 func (e *endpoint) benched() bool {
@@ -81,11 +82,11 @@ func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Co
 	return none, fmt.Errorf("%s: %w", c.id, failures)
 }
 
-// inOrder lists the endpoints from first round to the one before it, with the benched ones last.
+// inOrder lists the endpoints from first round to the one before it, with those that are benched or behind last.
 func (c *Chain) inOrder(first uint32) []*endpoint {
 	var fit, benched []*endpoint
 	for i := range c.endpoints {
-		if e := c.endpoints[(int(first)+i)%len(c.endpoints)]; e.benched() {
+		if e := c.endpoints[(int(first)+i)%len(c.endpoints)]; e.benched() || e.behind.Load() {
 			benched = append(benched, e)
 		} else {
 			fit = append(fit, e)
@@ -123,6 +124,9 @@ func (c *Chain) Prompt() (endpoints []int) {
 	}
 	return endpoints
 }
+
+// SetBehind has an endpoint asked only once the others have failed, or gives it back its turns.
+func (c *Chain) SetBehind(endpoint int, behind bool) { c.endpoints[endpoint].behind.Store(behind) }
 
 // Preferred names the endpoint that is asked first, which is normally the last to have answered.
 func (c *Chain) Preferred() uint32 { return c.preferred.Load() }

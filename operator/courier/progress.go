@@ -40,11 +40,15 @@ func newProgress(chain *ibcclient.Chain, now time.Time) *progress {
 }
 
 func (p *progress) watch(ctx context.Context, line *line) {
+	behind := newLaggards(p.chain)
 	for next := time.Now(); wait.Sleep(ctx, time.Until(next)); {
 		next = time.Now().Add(probeEvery)
 		if headers := p.probe(ctx); ctx.Err() == nil {
 			p.note(headers, time.Now())
 			line.report(p.risk(time.Now()))
+			proving, cancel := context.WithTimeout(pace.As(ctx, pace.Vital), probeEvery)
+			behind.judge(proving, headers, time.Now())
+			cancel()
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
@@ -82,6 +83,27 @@ func TestAStuckSpareRaisesNoAlarmForALiveClient(t *testing.T) {
 		require.Zero(t, visit(), "turn %d", turn)
 		k.host.chain.Rotate()
 	}
+}
+
+func TestAStuckSpareDoesNotHaveAHeaderPaidForAgain(t *testing.T) {
+	t.Parallel()
+	p := &ibcclienttest.Pair{A: ibcclienttest.Start(t, "alder-1"), B: ibcclienttest.StartBehind(t, "birch-2", stillAfter)}
+	p.Link = &ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.A.NewAccount()}, B: ibcclient.End{Chain: p.B.Chain, Sender: p.B.NewAccount()}}
+	require.NoError(t, p.Link.Connect(t.Context(), ibcclient.ClientOptions{}))
+	p.B.KeepAllStates()
+	cfg := plainConfig(t, p, fundedKey)
+	cfg.Links[0].RPC = []string{p.B.RPC, stuckAt(t, p.B.RPC, p.B.WaitBlocks(2)-1)}
+	p.A.SwapValidators()
+	p.A.WaitBlocks(3)
+	k, visit := updaterOf(t, cfg)
+	for _, left := range []uint32{1, 1, 0, 1, 0} {
+		k.host.chain.Leave(left)
+		k.read = time.Time{}
+		require.Zero(t, visit())
+	}
+	account, err := authtypes.NewQueryClient(p.B).AccountInfo(t.Context(), &authtypes.QueryAccountInfoRequest{Address: addressOf(fundedKey)})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, account.Info.Sequence, "updates paid for")
 }
 
 // B's last block is always older than its client's clock drift, as it is when blocks are slower than that.

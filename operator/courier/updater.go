@@ -90,7 +90,8 @@ type clientUpdater struct {
 	readSet  []byte    // the hash of the tip's validators then
 	trouble  backoff
 	paidTo   int64 // the height to which the last update took it, until it is next read
-	turns    int   // taken at the last resort
+	paidAt   time.Time
+	turns    int // taken at the last resort
 }
 
 func (k *clientUpdater) visit(ctx context.Context, v view) {
@@ -128,6 +129,11 @@ func (k *clientUpdater) tend(ctx context.Context, v view) error {
 		return nil
 	}
 	k.read = time.Time{} // whatever comes of it, the client may have moved
+	// An endpoint that has yet to see the last update would have it paid for at each of its turns.
+	if k.reading.outdatedBy(k.shown) && k.reading.hostTime.Before(k.paidAt) {
+		k.host.chain.Rotate()
+		return nil
+	}
 	if k.standing.trust.Height < paidTo {
 		k.host.chain.Rotate() // before paying again
 		return fmt.Errorf("it was updated to height %d, yet is said to be at %d", paidTo, k.standing.trust.Height)
@@ -221,7 +227,7 @@ func (k *clientUpdater) update(ctx context.Context, need need, path path, charge
 	if err := ibcclient.SubmitUpdates(ibcclient.WithReview(ctx, review), k.host.sender, path.msgs); err != nil {
 		return err
 	}
-	k.paidTo = path.to
+	k.paidTo, k.paidAt = path.to, time.Now()
 	k.line.paid("updated the client", "need", need, "from", k.standing.trust.Height, "to", k.paidTo, "headers", len(path.msgs))
 	return nil
 }

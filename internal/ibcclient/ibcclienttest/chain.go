@@ -58,7 +58,7 @@ type Chain struct {
 
 	t        testing.TB
 	swapper  *swapper
-	timers *cmtcfg.ConsensusConfig
+	timers   *cmtcfg.ConsensusConfig
 	endBlock chan func(sdk.Context)
 	nextKey  atomic.Int32
 }

@@ -1,0 +1,47 @@
+package courier
+
+import (
+	"testing"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/ibcclient/ibcclienttest"
+)
+
+func TestOnlyAProofThatAnEndpointIsBehindTakesItsTurns(t *testing.T) {
+	t.Parallel()
+	node, forged := ibcclienttest.Start(t, "alder-1"), ibcclienttest.Start(t, "alder-1")
+	old, err := node.Latest(t.Context())
+	require.NoError(t, err)
+	old.Time = old.Time.Add(-time.Minute)
+	node.SwapValidators()
+	_, err = forged.WaitFor(t.Context(), node.WaitBlocks(3))
+	require.NoError(t, err)
+
+	beside := func(other *ibcclienttest.Chain) (hasItsTurn func(own *cmttypes.Header, after time.Duration) bool) {
+		chain, err := ibcclient.Dial(node.ID(), stuckAt(t, node.RPC, old.Height), other.RPC)
+		require.NoError(t, err)
+		newest, err := other.Latest(t.Context())
+		require.NoError(t, err)
+		behind, began := newLaggards(chain), time.Now()
+		return func(own *cmttypes.Header, after time.Duration) bool {
+			behind.judge(t.Context(), []*cmttypes.Header{own, newest}, began.Add(after))
+			chain.Leave(1)
+			height, err := chain.Height(t.Context())
+			require.NoError(t, err)
+			return height == old.Height
+		}
+	}
+	require.True(t, beside(forged)(old, 0), "a liar has shut it out")
+
+	hasItsTurn := beside(node)
+	require.False(t, hasItsTurn(old, 0))
+	require.True(t, hasItsTurn(old, pardonEvery+time.Second))
+	require.False(t, hasItsTurn(old, pardonEvery+2*time.Minute))
+	caughtUp, err := node.Latest(t.Context())
+	require.NoError(t, err)
+	require.True(t, hasItsTurn(caughtUp, pardonEvery+3*time.Minute))
+}
