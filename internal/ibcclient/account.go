@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
@@ -24,6 +25,7 @@ import (
 const (
 	sequenceAttempts = 8
 	defaultMaxGas    = 100_000_000
+	mostDoublings    = 4
 )
 
 // AccountOptions say how an account pays and is named. Each zero value means its default.
@@ -32,6 +34,9 @@ type AccountOptions struct {
 	MaxGas   uint64      // 100 million: an endpoint's estimate can cost no more than this
 	Prefix   string      // "cosmos"
 	Memo     string
+	// Lifetime is after how many blocks a transaction expires: never, by default. No mempool lets one be replaced, so
+	// one that an endpoint takes and the validators do not would hold up the account for good.
+	Lifetime uint64
 }
 
 // Account signs and submits transactions with one key. Concurrent calls share a block. It follows
@@ -48,6 +53,8 @@ type Account struct {
 	sequence uint64
 
 	poll sequencePoll
+	// missed counts the latest transactions that were seen in no block. Each doubles the lifetime, since a queue may be longer than that.
+	missed atomic.Uint32
 }
 
 // NewAccount prepares to sign for key on chain. It does no I/O.
@@ -77,6 +84,11 @@ func (a *Account) SubmitWithGas(ctx context.Context, gas uint64, msgs ...sdk.Msg
 			return nil, err
 		}
 		receipt, err := a.chain.await(ctx, tx, a.byEffect(ctx, sequence))
+		if err == nil {
+			a.missed.Store(0)
+		} else if errors.Is(err, errInNoBlock) {
+			a.missed.Add(1)
+		}
 		if !errors.Is(err, sdkerrors.ErrWrongSequence) || attempt == sequenceAttempts {
 			return receipt, err
 		}
@@ -141,6 +153,13 @@ func (a *Account) info(ctx context.Context) (*authtypes.BaseAccount, error) {
 
 func (a *Account) sign(ctx context.Context, tx Tx) ([]byte, error) {
 	tx.AccountNumber, tx.Sequence = a.number, a.sequence
+	if a.options.Lifetime > 0 {
+		height, err := a.chain.Height(ctx)
+		if err != nil {
+			return nil, err
+		}
+		tx.TimeoutHeight = uint64(height) + a.options.Lifetime<<min(a.missed.Load(), mostDoublings)
+	}
 	if tx.Gas == 0 {
 		trial, err := a.try(ctx, tx)
 		if err != nil {

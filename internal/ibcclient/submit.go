@@ -127,6 +127,8 @@ func isLocal(refusal error) bool {
 	return errors.Is(refusal, sdkerrors.ErrInsufficientFee) || errors.Is(refusal, sdkerrors.ErrMempoolIsFull)
 }
 
+var errInNoBlock = errors.New("in no block yet")
+
 // await waits for a broadcast transaction to be in a block. It offers the transaction again now and
 // then, which both survives the death of the node that held it and reveals that it was evicted.
 func (c *Chain) await(ctx context.Context, tx []byte, quick shortcut) (*Receipt, error) {
@@ -176,11 +178,13 @@ func (c *Chain) await(ctx context.Context, tx []byte, quick shortcut) (*Receipt,
 			return nil, fmt.Errorf("%s: transaction %X was not seen in a block: %s", c.id, hash, err.Error())
 		case errors.Is(err, sdkerrors.ErrWrongSequence):
 			overtaken = err
+		case errors.Is(err, sdkerrors.ErrTxTimeoutHeight): // not a Refusal either
+			return nil, fmt.Errorf("%s: transaction %X was seen %w, and has expired: the validators may want a higher gas price", c.id, hash, errInNoBlock)
 		case isRefusal(err) && !isLocal(err): // or else the node that took it may hold it still
 			return nil, err
 		}
 	}
-	return nil, fmt.Errorf("%s: transaction %X is in no block yet: %w (%v)", c.id, hash, ctx.Err(), unseen) //nolint:errorlint // that is no cause to match
+	return nil, fmt.Errorf("%s: transaction %X is %w: %w (%v)", c.id, hash, errInNoBlock, ctx.Err(), unseen) //nolint:errorlint // that is no cause to match
 }
 
 // CheckIndexes fails with [ErrNoIndex] if any endpoints say that they have none, and names them.

@@ -15,6 +15,7 @@ type Tx struct {
 	Sequence      uint64
 	Msgs          []sdk.Msg
 	Memo          string
+	TimeoutHeight uint64
 	Gas           uint64
 	Fee           sdk.Coins
 }
@@ -25,7 +26,7 @@ func (t Tx) Sign(key cryptotypes.PrivKey) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	body, err := (&txtypes.TxBody{Messages: msgs, Memo: t.Memo}).Marshal()
+	body, err := (&txtypes.TxBody{Messages: msgs, Memo: t.Memo, TimeoutHeight: t.TimeoutHeight}).Marshal()
 	if err != nil {
 		return nil, err
 	}

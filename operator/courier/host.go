@@ -15,6 +15,8 @@ import (
 // reserveGas is what an account should be able to buy: a few updates for a large set.
 const reserveGas = 5_000_000
 
+const txLifetime = 100 // blocks
+
 // host is a chain that the courier reads, and pays on.
 type host struct {
 	config ChainConfig
@@ -66,7 +68,7 @@ func dial(config ChainConfig, wrap func(*ibcclient.Account) ibcclient.Submitter)
 	if err != nil {
 		return nil, err
 	}
-	account, err := ibcclient.NewAccount(chain, key, ibcclient.AccountOptions{GasPrice: price, Prefix: config.Prefix, Memo: "changeover courier"})
+	account, err := ibcclient.NewAccount(chain, key, ibcclient.AccountOptions{GasPrice: price, Prefix: config.Prefix, Memo: "changeover courier", Lifetime: txLifetime})
 	if err != nil {
 		return nil, err
 	}
