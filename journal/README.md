@@ -725,6 +725,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C65. A lagging spare on each chain stopped rescue](bug-C65-lagging-spares.md)
 - [C66. A stuck spare had the handoff's header paid for again and again](bug-C66-a-header-paid-for-again.md)
 - [C67. A courier was stuck behind its own cheap transaction](bug-C67-stuck-behind-a-cheap-transaction.md)
+- [C68. A courier took its own refunds for a rival's work](bug-C68-refunds-taken-for-a-rival.md)
 - [D3. A marked test could not fail](bug-D3-a-mark-that-could-not-fail.md)
 - [G51. A validator that was wiped just after the handoff forked the chain](bug-G51-wiped-with-no-recent-vote.md)
 - [G52. A key that moved with its sign state lost its lock, and forked the chain](bug-G52-a-moved-key-lost-its-lock.md)

@@ -10,6 +10,6 @@ Found by the first run of the rehearsal of poor endpoints (`make links`), Januar
 If the laggard is honest the proof is true, and otherwise nothing is lost. It has its turns back as soon as it nears the proven header, unless a later one is proven.
 Cutting its turn short, as for a stuck one, was not enough: with stuck and lagging spares the same work took 6 min 18 s, since every stale reading looks like a rival at work.
 
-**Tests.** `TestALinkIsKeptThroughPoorEndpoints` failed before. `TestOnlyAProofThatAnEndpointIsBehindTakesItsTurns` is in CI.
+**Tests.** `TestALinkIsKeptThroughPoorEndpoints` failed before. The two cases now take 2 min 10 s and 2 min 31 s. `TestOnlyAProofThatAnEndpointIsBehindTakesItsTurns` is in CI.
 
 **Cost.** A few calls for each proof. If a chain's only honest endpoint lags by that much, it has one round of turns an hour, so a liar beside it can hold up a header for that long.

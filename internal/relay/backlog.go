@@ -15,6 +15,7 @@ type backlog struct {
 	received   []uint64 // sent by To and received by From, but not cleared
 	unreceived []uint64 // sent by To, and not received by From
 	unwritten  []uint64 // received by From, which closed before it acknowledged them, and so never will
+	refunded   []uint64 // were inbound at the last look, and have been cleared though To never received them
 
 	sentByFrom, sentByTo commitments
 }
@@ -49,6 +50,11 @@ func readBacklog(ctx context.Context, from, to gogogrpc.ClientConn, l lane) (bac
 		err = b.setAsideUnwritten(ctx, from)
 	}
 	return b, err
+}
+
+func (b *backlog) wasRefunded(sequence uint64) bool {
+	_, found := slices.BinarySearch(b.refunded, sequence)
+	return found
 }
 
 // setAsideUnwritten leaves in received only what can still be acknowledged.

@@ -65,6 +65,17 @@ func newVigil(least time.Duration) *vigil {
 	return &vigil{vanished: vanished, least: least, patience: least + time.Duration(rand.Float64()*patienceSpread*float64(least))}
 }
 
+// cleared lists the packets that waited to be received, and to which From no longer commits.
+func (v *vigil) cleared(b backlog) (sequences []uint64) {
+	for key := range v.waiting {
+		if _, committed := b.sentByFrom[key.sequence]; key.kind == receive && !committed {
+			sequences = append(sequences, key.sequence)
+		}
+	}
+	slices.Sort(sequences)
+	return sequences
+}
+
 // observe notes what is new in a lane's backlog, and what has gone from it.
 func (v *vigil) observe(b backlog, now clock) {
 	was := v.waiting
@@ -93,6 +104,9 @@ func (v *vigil) observe(b backlog, now clock) {
 	for key, gone := range was {
 		switch {
 		case v.waiting[key] != nil, key.kind == timeOut && !gone.planned:
+		case key.kind == receive && b.wasRefunded(key.sequence): // by work in the other direction, perhaps our own
+			gone.left = now
+			v.vanished.Add(key, gone)
 		case gone.ours:
 			v.led, v.claimed = now, clock{}
 		default:

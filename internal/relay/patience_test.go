@@ -99,6 +99,15 @@ func TestAnAbandonedLaneIsTakenOverAndGivenBack(t *testing.T) {
 	}
 }
 
+func TestRefundsOfExpiredPacketsAreNoSignOfARelayer(t *testing.T) {
+	w := newWatched(lane{})
+	w.expiry[1] = 10_000
+	requireCarried(t, w, func() {
+		w.expiry[w.height] = 1
+		w.inbound, w.refunded = []uint64{1, w.height}, []uint64{w.height - 1}
+	}, 5, "recv1")
+}
+
 func TestOnlyWhoeverCarriesTheFirstMessageSendsTheRest(t *testing.T) {
 	start := func() *watched {
 		w := newWatched(lane{})

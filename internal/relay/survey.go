@@ -95,6 +95,11 @@ func (c *relayer) planLane(ctx context.Context, s survey, l lane) ([]pendingMsg,
 	}
 	sought, vigil := b, c.vigils[l.to.ID]
 	if vigil != nil {
+		if cleared := vigil.cleared(b); len(cleared) > 0 && !l.fromClosed && !l.toClosed {
+			if b.refunded, err = l.protocol.unreceived(ctx, c.To.Chain, l.to, cleared); err != nil {
+				return nil, err
+			}
+		}
 		vigil.observe(b, s.to)
 		sought.inbound = vigil.ripe(receive, b.inbound, s.to, c.serves)
 		sought.received = vigil.ripe(acknowledge, b.received, s.to, c.serves)
