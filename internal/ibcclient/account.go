@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
@@ -25,7 +24,6 @@ import (
 const (
 	sequenceAttempts = 8
 	defaultMaxGas    = 100_000_000
-	mostDoublings    = 4
 )
 
 // AccountOptions say how an account pays and is named. Each zero value means its default.
@@ -52,9 +50,8 @@ type Account struct {
 	number   uint64
 	sequence uint64
 
-	poll sequencePoll
-	// missed counts the latest transactions that were seen in no block. Each doubles the lifetime, since a queue may be longer than that.
-	missed atomic.Uint32
+	poll      sequencePoll
+	lifetimes lifetimes
 }
 
 // NewAccount prepares to sign for key on chain. It does no I/O.
@@ -83,12 +80,9 @@ func (a *Account) SubmitWithGas(ctx context.Context, gas uint64, msgs ...sdk.Msg
 		if err != nil {
 			return nil, err
 		}
+		sentAt := a.lifetimes.signedAt.Load()
 		receipt, err := a.chain.await(ctx, tx, a.byEffect(ctx, sequence))
-		if err == nil {
-			a.missed.Store(0)
-		} else if errors.Is(err, errInNoBlock) {
-			a.missed.Add(1)
-		}
+		a.noteFate(ctx, sentAt, err)
 		if !errors.Is(err, sdkerrors.ErrWrongSequence) || attempt == sequenceAttempts {
 			return receipt, err
 		}
@@ -153,12 +147,8 @@ func (a *Account) info(ctx context.Context) (*authtypes.BaseAccount, error) {
 
 func (a *Account) sign(ctx context.Context, tx Tx) ([]byte, error) {
 	tx.AccountNumber, tx.Sequence = a.number, a.sequence
-	if a.options.Lifetime > 0 {
-		height, err := a.chain.Height(ctx)
-		if err != nil {
-			return nil, err
-		}
-		tx.TimeoutHeight = uint64(height) + a.options.Lifetime<<min(a.missed.Load(), mostDoublings)
+	if err := a.setTimeout(ctx, &tx); err != nil {
+		return nil, err
 	}
 	if tx.Gas == 0 {
 		trial, err := a.try(ctx, tx)

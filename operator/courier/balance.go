@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,7 +48,7 @@ func (h *host) watchFunds(ctx context.Context, line *line) {
 			pause = troubledPace
 		}
 		if risk := riskOf(err); err == nil || risk.Cause == NoFunds { // the links report the rest
-			line.report(risk)
+			line.report(cmp.Or(risk, h.priceRisk()))
 		}
 	}
 }

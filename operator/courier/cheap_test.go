@@ -47,8 +47,10 @@ func TestATransactionThatNoBlockTakesFreesItsSequence(t *testing.T) {
 	_, err = h.sender.Submit(t.Context(), payment)
 	require.ErrorContains(t, err, "in no block yet")
 	require.NotZero(t, body.TimeoutHeight, "it would be held for good")
+	require.Equal(t, Refused, h.priceRisk().Cause)
 	_, err = chain.WaitFor(t.Context(), int64(body.TimeoutHeight)+2)
 	require.NoError(t, err)
 	_, err = h.sender.Submit(t.Context(), payment)
 	require.NoError(t, err)
+	require.Zero(t, h.priceRisk())
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
@@ -15,13 +16,18 @@ import (
 // reserveGas is what an account should be able to buy: a few updates for a large set.
 const reserveGas = 5_000_000
 
-const txLifetime = 100 // blocks
+const (
+	txLifetime = 100 // blocks
+	// passedOverFor outlasts that on most chains, since nothing more is sent while the work waits in a mempool.
+	passedOverFor = 15 * time.Minute
+)
 
 // host is a chain that the courier reads, and pays on.
 type host struct {
-	config ChainConfig
-	chain  *ibcclient.Chain
-	sender ibcclient.Submitter
+	config  ChainConfig
+	chain   *ibcclient.Chain
+	sender  ibcclient.Submitter
+	account *ibcclient.Account // behind sender
 	// forDuties is sender within a budget, for what passes between the chain and its provider. Only those two have it.
 	forDuties *dutySender
 	price     sdk.DecCoin
@@ -72,7 +78,15 @@ func dial(config ChainConfig, wrap func(*ibcclient.Account) ibcclient.Submitter)
 	if err != nil {
 		return nil, err
 	}
-	return &host{config: config, chain: chain, sender: wrap(account), price: price}, nil
+	return &host{config: config, chain: chain, sender: wrap(account), account: account, price: price}, nil
+}
+
+// priceRisk is for an endpoint that takes less than the validators do, and so refuses nothing.
+func (h *host) priceRisk() Risk {
+	if !h.account.PassedOver(passedOverFor) {
+		return Risk{}
+	}
+	return Risk{Refused, "an endpoint took a transaction, and blocks have passed it over: the validators may want a higher gas_price"}
 }
 
 func (h *host) end() ibcclient.End { return ibcclient.End{Chain: h.chain, Sender: h.sender} }
