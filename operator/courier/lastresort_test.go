@@ -167,9 +167,10 @@ func TestAStepIsChargedToTheEndpointThatItRead(t *testing.T) {
 		}
 		for paid := 0; paid < 8; {
 			ctx, end := step(t.Context(), sender)
+			read.Store(false) // signing reads a header too
 			_, err := asked.Latest(ctx)
 			require.NoError(t, err)
-			if read.Swap(false) {
+			if read.Load() {
 				if err := payItself(ctx, sender); !errors.Is(err, relay.ErrOverBudget) {
 					require.NoError(t, err)
 					paid++
