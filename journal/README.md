@@ -861,6 +861,10 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G67. A set that was away for five minutes needs the override](bug-G67-a-long-outage-needs-the-override.md)
 - [G68. An upgrade from 0.2.0 in a container can stall](bug-G68-an-upgrade-in-containers.md)
 - [G69. A standby on the holder's signer forgets that at a restart](bug-G69-a-restarted-standby.md)
+- [G70. A new validator's standby stalled the chain at L+2](bug-G70-a-standby-at-the-handoff.md)
+- [G71. An upgrade that halted at H stalled the new set](bug-G71-an-upgrade-at-h.md)
+- [G72. A kill early in the first start made the guard forget an upgrade's halt](bug-G72-a-halt-forgotten.md)
+- [G73. An idle standby's word counted against its key](bug-G73-a-standby-said-it-forgot.md)
 - [V77. The upgrade to SDK 0.54 voided payments that had code 0 and no public key](bug-V77-an-upgrade-voids-a-keyless-payment.md)
 - [T79. A plain start pruned what join was told to keep](bug-T79-join-forgets-pruning.md)
 - [T80. An init that failed left default settings in a used home](bug-T80-a-failed-init-invents-settings.md)

@@ -32,3 +32,6 @@ The file knows only what guards on this machine signed. So the five-minute rule 
 
 From t on, each node has the same disk, empty memory, the same clock and the same peers in both runs, so it does the same in both. If it resumes in the first, it forks in the second.
 So one of this bug and K7 stays for each t, and beyond five minutes safety wins. The log, the doctor and the practice guide give the command to run. `TestASetThatWasLongAwayResumesOnceAllOfItIsBack` is marked.
+
+**With unmodified nodes.** The internal test of the record, January 2027, showed the stall with half of the power up, on unmodified nodes or behind one (record3/2). The machine's memory ends that too. After a reboot it stays: such validators sign nothing new in a stall.
+Their old votes at the undecided height are no evidence, even if cast after this node stopped, since a third also casts those on the way to a commit.

@@ -23,7 +23,7 @@ func (f *follower) openSigner() (*signer.Guard, error) {
 		return signer.Reach{Proven: now.View.Proven, Unasked: !now.Surveyed, Latest: now.Confirmed, Halted: now.Halted}
 	}
 	config.WatchLease = f.app.WatchLease
-	config.UpgradeHeight = appstore.HaltedForUpgrade(f.Home)
+	config.UpgradeHeight, config.LastBlock = appstore.HaltedForUpgrade(f.Home), f.tip.Last().Time
 	_, blocks, err := f.Recovery.CometStores()
 	if err != nil {
 		return nil, err

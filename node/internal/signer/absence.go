@@ -47,7 +47,7 @@ type presenceFile struct {
 	renewed bool // this life has written the [memo]
 }
 
-// recollectPresence goes by the key's last vote where the home has no record, or a node with no guard has run since.
+// recollectPresence goes by the key's last vote, or the node's last block, where the home has no record, or a node with no guard has run since.
 func (g *Guard) recollectPresence(cfg Config) {
 	if cfg.Launched.IsZero() {
 		return
@@ -66,11 +66,15 @@ func (g *Guard) recollectPresence(cfg Config) {
 				last.Time = vote.Timestamp
 			}
 		}
+		if !last.Time.IsZero() && cfg.LastBlock.After(last.Time) {
+			last.Time = cfg.LastBlock
+		}
 	}
 	last.Memo = cmp.Or(last.Memo, rand.Text())
 	j.presence, j.upgradeHeight, g.memo = last, cfg.UpgradeHeight, cfg.Machine.memoOf(last.Memo, g.lockFiles.of)
 	// A clock that has gone back can measure nothing.
 	j.absent = !g.machineVouches() && !last.Time.IsZero() && (cfg.Launched.Sub(last.Time) > longestAbsence || time.Until(last.Time) > longestAbsence)
+	f.save(last) // before the node executes the block that shows a halt
 }
 
 // machineVouches also has a home that the machine knows to be old count as a copy does.
@@ -123,7 +127,13 @@ func (g *Guard) keepPresence() {
 		f.renewed = true
 	}
 	g.mu.Unlock()
-	if f.path == "" || !due {
+	if due {
+		f.save(now)
+	}
+}
+
+func (f *presenceFile) save(now presence) {
+	if f.path == "" || now == f.saved {
 		return
 	}
 	if encoded, err := json.Marshal(now); err == nil && durable.WriteFile(f.path, encoded) == nil {
@@ -146,14 +156,20 @@ func (j *policy) mayBeRestored(v view) bool {
 	return j.absent && !v.Genesis && !follows(v, j.upgradeHeight)
 }
 
-func follows(v view, halt int64) bool { return halt > 0 && (v.Height == halt || v.Height == halt+1) }
+// follows counts a new set's first height too, if the halt was at the block that named the set.
+func follows(v view, halt int64) bool {
+	return halt > 0 && (v.Height == halt || v.Height == halt+1 || v.NewSet && v.Height == halt+2)
+}
 
 // goneNoFurther reports whether a third of the power is at the undecided height, and has neither been away nor lost its sign state.
 // A server's word counts only where it rests on the same: see [Reach.Latest].
 // A halt by a node's own setting is an upgrade's only if over two-thirds halted there. Any fewer may have done so for a snapshot.
 func (j *policy) goneNoFurther(v view) bool {
 	isPresent, hasLost, calls := j.presentAt(v), j.lostAt(v), j.probeTable.who(0, v.Started, j.age)
-	stayed := powerOf(v, func(a address) bool { return isPresent(a) && !hasLost(a) && calls[a].Says&returned == 0 })
+	stayed := powerOf(v, func(a address) bool {
+		holds := calls[a].Says&(leased|asking) == leased // whatever its standby has said
+		return isPresent(a) && (holds || !hasLost(a)) && calls[a].Says&returned == 0
+	})
 	stopped := powerOf(v, func(a address) bool {
 		return a == j.address && follows(v, j.presence.Halt) || calls[a].Height == v.Height && calls[a].Says&halted != 0
 	})

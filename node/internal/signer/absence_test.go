@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/knownbug"
@@ -26,10 +27,21 @@ func TestAfterALongAbsenceAKeySignsOnlyOnEvidenceThatTheChainHasGoneNoFurther(t 
 		setUp func(*tenant)
 		signs bool
 	}{
-		"a quick restart":           {4 * time.Minute, func(*tenant) {}, true},
-		"a sixth has stayed":        {long, func(*tenant) {}, false},
-		"a third has stayed":        {long, func(h *tenant) { h.says[3] = present }, true},
-		"one of those has no disk":  {long, func(h *tenant) { h.says[3] = present | lostState }, false},
+		"a quick restart":               {4 * time.Minute, func(*tenant) {}, true},
+		"a sixth has stayed":            {long, func(*tenant) {}, false},
+		"a third has stayed":            {long, func(h *tenant) { h.says[3] = present }, true},
+		"one of those has no disk":      {long, func(h *tenant) { h.says[3] = present | lostState }, false},
+		"one of those has a standby":    {long, func(h *tenant) { h.hearStandbyOf(3) }, true},
+		"a new set, after an upgrade":   {long, func(h *tenant) { h.config.UpgradeHeight, h.view.NewSet = h.height-2, true }, true},
+		"no record, and a recent block": {long, func(h *tenant) { h.loseRecord(); h.config.LastBlock = h.view.Now.Add(long) }, true},
+		"a kill just after a halt": {long, func(h *tenant) {
+			h.loseRecord()
+			h.config.Unexecuted = h.height - 1
+			_, err := New(h.config)
+			require.NoError(h.t, err)
+			h.config.Unexecuted = 0
+			h.say(halted, 1, 2, 3, 4)
+		}, true},
 		"a server knows":            {long, func(h *tenant) { h.view.Reach.Latest = h.height - 1 }, true},
 		"a server is behind":        {long, func(h *tenant) { h.view.Reach.Latest = h.height - 2 }, false},
 		"an upgrade":                {long, func(h *tenant) { h.config.UpgradeHeight = h.height - 1 }, true},
@@ -81,6 +93,16 @@ func newVoter(t *testing.T) *tenant {
 func (h *tenant) loseRecord() {
 	h.guard.keepPresence()
 	require.NoError(h.t, os.Remove(h.guard.presenceFile.path))
+}
+
+// hearStandbyOf has a validator stay, with its lease, while a standby on its remote signer has said that it lacks the sign state.
+func (h *tenant) hearStandbyOf(validator int) {
+	key, node := keyNumber(validator), keyNumber(9)
+	w := &warrant{Key: node.PubKey().Bytes(), Height: 1}
+	w.Signature, _ = key.Sign(types.ProposalSignBytes(simChain, w.proposal()))
+	self, _ := keyOf(key.PubKey())
+	word, _ := (&voice{chainID: simChain, self: self, pub: key.PubKey(), key: node, warrant: w}).say(asking|present|lostState, h.view, 0, 0)
+	h.says[validator], h.others = present|leased, map[string]bulletin{"another": {Calls: []call{word}}}
 }
 
 // halt stops the tenant by its own setting, as some others did.

@@ -69,6 +69,9 @@ func (j *policy) historyToSave() history {
 
 // lostStateLately reports whether the key may hold a lock at the undecided height that we don't know of.
 func (j *policy) lostStateLately(height int64) bool {
+	if l := &j.lease; l.held() && max(j.lastLost.Height, j.lostBefore.Height) <= l.Since {
+		return false // no other process has precommitted after that block
+	}
 	return j.lostStateNow(height) || isRecent(j.lostBefore, height) || j.lease.foreign()
 }
 

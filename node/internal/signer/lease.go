@@ -56,6 +56,7 @@ type lease struct {
 
 	// unseated is set if the key was outside the set at the last tick, and expected once the chain has waited for its heartbeats.
 	unseated, expected bool
+	unseatedAt         int64 // the last height at which it was
 }
 
 func (l *lease) held() bool { return l.self != nil && bytes.Equal(l.Holder, l.self) }
@@ -130,6 +131,9 @@ func (j *policy) reviewLease(v view, movedOn bool) {
 		j.doubt(errNoLease)
 	}
 	l.unseated, l.expected = !j.votes(v), l.expected || l.Awaited
+	if l.unseated && v.Following {
+		l.unseatedAt = v.Height
+	}
 	if j.standing != doubting && l.held() {
 		l.losses = 0
 	}
@@ -157,7 +161,9 @@ func (j *policy) claimIsDue(v view, movedOn bool) bool {
 		// A remote signer's claim becomes the key's last signature, and would hide those that peers have yet to show.
 		return movedOn || !l.remote && j.following >= settleTicks
 	case !j.votes(v):
-		return movedOn && (l.losses == 0 || !l.Counted) // it has no votes to go by, but a holder that runs sends heartbeats
+		return movedOn && !j.votesNext(v) && (l.losses == 0 || !l.Counted) // it has no votes to go by, but a holder that runs sends heartbeats
+	case l.unseatedAt != 0 && v.Height <= l.unseatedAt+duplicateHeights:
+		movedOn = false // the holder has yet to miss its votes
 	}
 	return movedOn || !l.remote && v.Idle && l.late.ticks >= rivalTicks
 }

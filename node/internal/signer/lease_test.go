@@ -182,7 +182,26 @@ func TestAKeyThatReturnsToTheSetOnAnotherHomeClaimsFirst(t *testing.T) {
 	require.NoError(t, h.guard.Doubt())
 	h.view.Validators = seated
 	require.ErrorIs(t, h.vote(), errLeasedAway)
+	require.False(t, h.blocks(duplicateHeights), "the holder has yet to miss a vote")
 	h.take()
+}
+
+func TestANewValidatorsStandbyClaimsNothingAtTheHandoff(t *testing.T) {
+	h := newTenant(t, otherHome, keyNumber(0))
+	h.view.Validators, h.view.Next = h.view.Validators[1:], h.view.Validators
+	require.False(t, h.blocks(1))
+	h.view.Validators = h.view.Next
+	require.False(t, h.blocks(duplicateHeights))
+}
+
+func TestAKeyWithAThirdSignsAfterTheBlockThatMovedItsLease(t *testing.T) {
+	h := newTenant(t, otherHome, keyNumber(0))
+	h.view.Validators[0].VotingPower = 3
+	require.True(t, h.blocks(3))
+	h.show(Position{h.height, 0, stepPrecommit})
+	h.give(h.lease.self)
+	h.stall()
+	require.NoError(t, h.vote())
 }
 
 // Its disk may be a clone, so it does so only where no block can bring the lease, and no other process is heard.

@@ -246,7 +246,7 @@ func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b
 	say(leased, j.assertsLease(v))
 	say(returned, voter && j.mayBeRestored(v))
 	say(halted, says&present != 0 && follows(v, j.presence.Halt))
-	if j.standing == doubting && j.lease.foreign() && j.rivalIsHere() {
+	if j.standing == doubting && j.holderIsAtWork(v) {
 		says = 0 // peers keep one call for each key, and the holder's is the true one
 	}
 	return says, b

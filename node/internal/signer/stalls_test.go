@@ -101,6 +101,7 @@ func TestAStandbyOffersNoOverrideWhileTheHolderVotes(t *testing.T) {
 	h.blocks(1)
 	require.Empty(t, h.guard.Status().Override, "it offers one")
 	require.True(t, h.guard.Status().Standby)
+	require.Zero(t, h.voice.last.Says, "it tells others of a loss")
 	require.Equal(t, "no_lease", h.guard.Status().Cause)
 	h.stall()
 	require.NotEmpty(t, h.guard.Status().Override, "the holder may have died")
