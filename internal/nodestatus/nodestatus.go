@@ -4,6 +4,7 @@ package nodestatus
 
 import (
 	"context"
+	"errors"
 
 	"example.org/changeover/internal/admit"
 )
@@ -56,6 +57,9 @@ type Signing struct {
 	// Standby is set while another node holds the key's lease, and is seen to be at work.
 	Standby bool `json:"standby,omitempty"`
 }
+
+// ErrCannotSign is the reason of a node that has the right to sign, and whose signer or disk fails it.
+var ErrCannotSign = errors.New("the node cannot sign")
 
 // Fetch asks the node whose RPC is at address, a URL or host:port.
 func Fetch(ctx context.Context, address string) (Status, error) {

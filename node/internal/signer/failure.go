@@ -3,10 +3,9 @@ package signer
 import (
 	"errors"
 	"fmt"
-)
 
-// ErrCannotSign is the [Guard.Doubt] of a node that has the right to sign, and whose signer or disk fails it.
-var ErrCannotSign = errors.New("the node cannot sign")
+	"example.org/changeover/internal/nodestatus"
+)
 
 // A failure is that of the signer, or of the disk, to give a vote that the policy allowed.
 type failure struct {
@@ -19,9 +18,9 @@ type failure struct {
 func (g *Guard) inability() error {
 	switch {
 	case errors.Is(g.backupErr, errStaleBackup):
-		return fmt.Errorf("%w: %w", ErrCannotSign, g.backupErr)
+		return fmt.Errorf("%w: %w", nodestatus.ErrCannotSign, g.backupErr)
 	case g.failure.err != nil && g.view.Height <= g.failure.height+recentHeights:
-		return fmt.Errorf("%w: %w", ErrCannotSign, g.failure.err)
+		return fmt.Errorf("%w: %w", nodestatus.ErrCannotSign, g.failure.err)
 	}
 	return nil
 }

@@ -13,7 +13,7 @@ var causes = []struct {
 }{
 	{"catching_up", errCatchingUp}, {"no_quorum", errNoQuorum}, {"listening", errListening},
 	{"a_third_forgot", errTooMany}, {"forgot", errLostState}, {"replaced_warrant", errReplaced}, {"no_lease", errNoLease},
-	{"long_absence", errAbsent}, {"cannot_sign", ErrCannotSign},
+	{"long_absence", errAbsent}, {"cannot_sign", nodestatus.ErrCannotSign},
 }
 
 // Causes lists the values of [nodestatus.Signing.Cause].

@@ -10,9 +10,9 @@ import (
 
 	"github.com/cometbft/cometbft/crypto"
 
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/heartbeat"
-	"example.org/changeover/node/internal/signer"
 	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/x/changeover/types"
 )
@@ -78,7 +78,7 @@ func (r *Readiness) giveNotice(ctx context.Context, stay func()) error {
 		case status.NoticeHeight == 0:
 			return nil
 		default:
-			if err := r.cfg.Guard.Doubt(); err != nil && !errors.Is(err, signer.ErrCannotSign) { // its signer may have been stopped first
+			if err := r.cfg.Guard.Doubt(); err != nil && !errors.Is(err, nodestatus.ErrCannotSign) { // its signer may have been stopped first
 				return fmt.Errorf("another node may be the one that signs with this key: %w", err)
 			}
 			// A refusal may pass: just after a plan's approval, the chain has yet to record a height that a notice can name.

@@ -14,8 +14,8 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/heartbeat"
-	"example.org/changeover/node/internal/signer"
 	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/x/changeover/types"
 )
@@ -92,7 +92,7 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 		"no plan, or no seat":     {func(n *node) { n.status.NoticeHeight = 0 }, false, 0},
 		"it is behind":            {func(n *node) { n.now.Standing = tip.Level }, false, 0},
 		"its guard withholds":     {func(n *node) { n.doubt = errors.New("a twin") }, false, 0},
-		"its signer has gone":     {func(n *node) { n.doubt = signer.ErrCannotSign }, true, 2 * time.Second},
+		"its signer has gone":     {func(n *node) { n.doubt = nodestatus.ErrCannotSign }, true, 2 * time.Second},
 		"proposers drop it":       {func(n *node) { n.dropping = true }, true, noticeTime},
 		"the chain has halted":    {func(n *node) { n.stalled, n.now.Overdue = true, true }, true, gossipTime},
 		"the application hangs":   {func(n *node) { n.hung = make(chan struct{}) }, false, noticeTime},
