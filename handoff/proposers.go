@@ -18,24 +18,10 @@ func (v View) goneAhead(present, dead AddressSet) AddressSet {
 	return gone
 }
 
-// firstTurns is enough of the turns after a swap for each member to have had one, if all have one power.
-func (s Set) firstTurns(ahead AddressSet) []Address {
-	return s.proposers(len(s)+headStart*len(s.Only(ahead)), ahead)
-}
-
-// LongestAbsence is the longest run of proposers who are not present, in the first
-// turns after a swap to this set of newcomers: as many turns as it has members.
-func (s Set) LongestAbsence(present AddressSet) int64 {
-	var run, longest int64
-	for _, proposer := range s.Proposers(len(s)) {
-		if present[proposer] {
-			run = 0
-			continue
-		}
-		run++
-		longest = max(longest, run)
-	}
-	return longest
+// firstTurns is enough of the turns after a swap for each member to have had one, if all have one
+// power, and for a run of absences that goes on into their second turns to be seen to be too long.
+func (s Set) firstTurns(rules Rules, ahead AddressSet) []Address {
+	return s.proposers(len(s)+headStart*len(s.Only(ahead))+int(min(rules.MaxAbsentProposers, int64(len(s)))), ahead)
 }
 
 // Proposers lists who has the first turns after a swap to this set. CometBFT gives

@@ -23,10 +23,3 @@ func TestProposersAreThoseThatCometBFTPicksAfterASwap(t *testing.T) {
 		}
 	})
 }
-
-func TestLongestAbsence(t *testing.T) {
-	equal := set(1, 1, 1, 1, 1, 1, 1)
-	require.EqualValues(t, 0, equal.LongestAbsence(equal.Addresses()))
-	require.EqualValues(t, 1, equal.LongestAbsence(addresses(1, 3, 5)))
-	require.EqualValues(t, 3, equal.LongestAbsence(addresses(1, 2, 6)))
-}

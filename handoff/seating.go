@@ -10,6 +10,8 @@ const (
 	earlySeats = 3
 	// Early seats have a power of 1 each, and together no more than this part of the old set's, so that they hardly move its quorum.
 	oldPowerPerEarlySeat = 100
+	// EarlyScale multiplies the powers of an old set that has too little for that, in the one block that has early seats.
+	EarlyScale = 1_000_000
 )
 
 // Seating is what a swap needs so that no more absent validators propose in a row than the rules allow. Mostly it needs nothing.
@@ -31,7 +33,7 @@ func (v View) seating(rules Rules, present, dead AddressSet) (Seating, bool) {
 	unheard := v.Unheard.lasting(rules.shedWindow(), v.Now)
 	passed := AddressSet{}
 	for {
-		absent := inLongRuns(v.New.Without(passed).firstTurns(gone), present, rules.MaxAbsentProposers)
+		absent := inLongRuns(v.New.Without(passed).firstTurns(rules, gone), present, rules.MaxAbsentProposers)
 		if len(absent) == 0 {
 			break
 		}
@@ -51,7 +53,7 @@ func (v View) seating(rules Rules, present, dead AddressSet) (Seating, bool) {
 
 // firstProposers sees to L+1, in which those who are passed over still have their turns.
 func (v View) firstProposers(rules Rules, present, gone AddressSet) (early Set, ok bool) {
-	turns := v.New.firstTurns(gone)
+	turns := v.New.firstTurns(rules, gone)
 	tooMany := func(ends func(Address) bool) bool {
 		run := slices.IndexFunc(turns, ends)
 		return run < 0 || int64(run) > rules.MaxAbsentProposers
@@ -65,11 +67,22 @@ func (v View) firstProposers(rules Rules, present, gone AddressSet) (early Set, 
 		return nil, true
 	}
 	early = v.New.Only(present)
-	early = early[:min(len(early), earlySeats, int(v.Old.Total()/oldPowerPerEarlySeat))]
+	early = early[:min(len(early), earlySeats)]
 	for i := range early {
 		early[i].Power = 1
 	}
 	return early, len(early) > 0 && v.Old.Apply(early).Validate() == nil
+}
+
+// WithEarly adds early seats to an old set, and reports whether that had to be scaled.
+func (s Set) WithEarly(early Set) (_ Set, scaled bool) {
+	if scaled = s.Total() < oldPowerPerEarlySeat*early.Total(); scaled {
+		s = slices.Clone(s)
+		for i := range s {
+			s[i].Power *= EarlyScale
+		}
+	}
+	return s.Apply(early), scaled
 }
 
 // inLongRuns lists those who are not present, and whose turns are among more than the most such in a row.

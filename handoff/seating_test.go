@@ -28,8 +28,9 @@ func TestSeating(t *testing.T) {
 		"a later run":              {absent: span(10, 19), want: handoff.Committed, passed: span(10, 19)},
 		"only long runs are shed":  {absent: append(span(10, 17), 20, 21), want: handoff.Committed, passed: span(10, 17)},
 		"the first turns":          {absent: span(0, 9), want: handoff.Armed, early: early(9, 10, 11)},
-		"a small old set":          {old: outsider(199), absent: span(0, 9), want: handoff.Armed, early: early(9)},
-		"too small an old set":     {old: outsider(99), absent: span(0, 9), want: handoff.AwaitingReadiness},
+		"a small old set":          {old: outsider(199), absent: span(0, 9), want: handoff.Armed, early: early(9, 10, 11)},
+		"the smallest old set":     {old: outsider(1), absent: span(0, 9), want: handoff.Armed, early: early(9, 10, 11)},
+		"a run round the end":      {absent: []int{0, 1, 2, 3, 29}, want: handoff.Committed, passed: []int{0, 1, 2, 3, 29}},
 		"the seats are taken":      {old: outsider(1000).Apply(early(9)), absent: span(0, 9), want: handoff.Committed, passed: span(0, 9)},
 		"one that died in a seat":  {old: outsider(1000).Apply(early(8)), absent: span(0, 9), want: handoff.Armed, early: early(9, 10, 11)},
 		"heard from too lately":    {absent: span(10, 19), unheardFor: 599, want: handoff.AwaitingReadiness},
@@ -57,5 +58,14 @@ func TestSeating(t *testing.T) {
 				require.EqualValues(t, 1002, next.Handoff)
 			}
 		})
+	}
+}
+
+func TestEarlySeatsHaveAHundredthOfTheOldPowerAtMost(t *testing.T) {
+	early := set(1, 1, 1, 1).Without(addresses(0))
+	for power := int64(1); power < 400; power++ {
+		seated, scaled := set(power).WithEarly(early)
+		require.Equal(t, power < 300, scaled)
+		require.GreaterOrEqual(t, seated[0].Power, 100*early.Total())
 	}
 }

@@ -6,4 +6,6 @@
 
 **Cause.** `firstTurns` gives one cycle, in which that is two short runs.
 
-**Open:** not yet tried. `TestARunOfAbsentProposersIsSeenAcrossTheEndOfTheOrder` shows it.
+**Fix.** The gate looks `max_absent_proposers` turns further, which is enough to see that such a run is too long.
+
+**Test.** `TestARunOfAbsentProposersIsSeenAcrossTheEndOfTheOrder`.

@@ -33,5 +33,5 @@ and only within `shed_cap`. Such a handoff therefore comes ten minutes after the
 
 ## What is left
 
-The gate stays shut if the absent have the first turns and the old set's total power is under 100, or if they are dead members of both sets and the cap does not let the old set shed them. Governance can plan again without them.
+An old set of little power [is now scaled](bug-M12-a-small-set-cannot-hand-over.md). The gate stays shut if the absent have the first turns, and are dead members of both sets and the cap does not let the old set shed them. Governance can plan again without them.
 If all the early seats die in the two blocks before L+1, that block waits out the whole run.

@@ -12,7 +12,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -122,6 +122,7 @@ func TestEarlySeatsHarmNoSourceWhateverFollowsThem(t *testing.T) {
 		"staking": func(t *testing.T) (*providerStore, powers) {
 			return newChain(t, largeOldSet).connectProvider(), largeOldSet
 		},
+		"staking of little power": func(t *testing.T) (*providerStore, powers) { return newChain(t, oldSet).connectProvider(), oldSet },
 		"list": func(t *testing.T) (*providerStore, powers) {
 			h := newChain(t, oldSet).connectProvider()
 			h.handOver(listOf(members), members)
@@ -177,9 +178,6 @@ func TestAKeyThatSignsTwiceInItsEarlySeatIsStruckOff(t *testing.T) {
 }
 
 func TestARunOfAbsentProposersIsSeenAcrossTheEndOfTheOrder(t *testing.T) {
-	if knownbug.Open(t, "M34", "five in a row are seated") {
-		return
-	}
 	all, present, absent := neighbours(16, 0, 3)
 	_, _, last := neighbours(16, 14, 2)
 	maps.Copy(absent, last)
@@ -198,11 +196,42 @@ func TestARunOfAbsentProposersIsSeenAcrossTheEndOfTheOrder(t *testing.T) {
 }
 
 func TestAnOldSetOfLittlePowerHandsOverThoughTheFirstProposersAreAbsent(t *testing.T) {
-	if knownbug.Open(t, "M12", "never reached PHASE_SWITCHED") {
-		return
-	}
 	all, present, absent := neighbours(16, 0, 5)
-	c := newChain(t, powers{"old1": 33, "old2": 33, "old3": 33})
-	c.planWithout(listOf(all), present, absent)
-	c.until(types.PhaseSwitched)
+	for _, old := range []powers{{"old1": 1}, {"old1": 33, "old2": 33, "old3": 33}} {
+		c := newChain(t, old)
+		c.planWithout(listOf(all), present, absent)
+		c.until(types.PhaseSwitched)
+		c.blocks(20)
+		require.Empty(t, c.lostRounds())
+	}
+}
+
+func TestAnOffenceBesideEarlySeatsIsPunishedByTheStakeAndNotByTheScaledPower(t *testing.T) {
+	all, present, absent := neighbours(16, 0, 5)
+	scaled := func(t *testing.T) *chain {
+		c := newChain(t, oldSet)
+		c.planWithout(listOf(all), present, absent)
+		c.untilEarlySeats()
+		c.blocks(2) // H and L
+		require.EqualValues(t, 100*handoff.EarlyScale+3, c.sets[c.height].TotalVotingPower())
+		return c
+	}
+	t.Run("signing twice", func(t *testing.T) {
+		c := scaled(t)
+		last := c.height
+		c.blocks(5)
+		c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old4", 20*handoff.EarlyScale, last, c.now)
+		c.evidence[0].TotalVotingPower = c.sets[last].TotalVotingPower()
+		c.block()
+		require.Equal(t, stake(19).Amount, c.validator("old4").Tokens)
+	})
+	t.Run("missing one block too many", func(t *testing.T) {
+		c := scaled(t)
+		info := must(c.app.SlashingKeeper.GetValidatorSigningInfo(c.state(), consAddress("old4")))
+		info.StartHeight, info.MissedBlocksCounter = -downtimeWindow, downtimeWindow/2
+		require.NoError(t, c.app.SlashingKeeper.SetValidatorSigningInfo(c.state(), consAddress("old4"), info))
+		c.down["old4"] = true
+		c.block()
+		require.EqualValues(t, 19_800_000, c.validator("old4").Tokens.Int64())
+	})
 }

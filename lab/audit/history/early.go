@@ -25,6 +25,22 @@ func (r *Run) withoutEarlySeats(block *Block, leg *Leg) *verify.Set {
 		slices.ContainsFunc(seats, func(seat record.Validator) bool { return held.NextSet.Has(verify.AddressOf(seat.PubKey)) }) {
 		return nil
 	}
+	if parent := r.Main.Block(block.Height - 1); parent == nil || parent.Offered() == nil || rest.Total/1000 < parent.Offered().Total {
+		return rest // its powers were of this order before
+	}
+	return unscaled(rest, len(seats))
+}
+
+// unscaled undoes the millionfold that the others' powers get if early seats would have more than a hundredth of them.
+func unscaled(rest *verify.Set, seats int) *verify.Set {
+	const scale = 1_000_000
+	members := slices.Clone(rest.Members)
+	for i := range members {
+		members[i].Power /= scale
+	}
+	if own, err := verify.NewSet(members); err == nil && own.Total*scale == rest.Total && own.Total < 100*int64(seats) {
+		return own
+	}
 	return rest
 }
 

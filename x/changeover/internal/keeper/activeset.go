@@ -126,10 +126,14 @@ func (s situation) holdRules(height int64) (_ handoff.Rules, holds bool) {
 
 // activate carries a decision out.
 func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.ValidatorUpdate, error) {
-	given, seated := s.given(), d.set.Apply(d.early)
+	given := s.given()
+	seated, scaled := d.set.WithEarly(d.early)
 	changes := given.ChangesTo(seated)
 	activeSet := s.activeSetAfter(given, seated, d, now(ctx))
-	activeSet.LastSigners = s.lastSigners(ctx)
+	activeSet.LastSigners, activeSet.ScaledTotals = s.lastSigners(ctx), s.activeSet.ScaledTotals
+	if scaled && !slices.Contains(activeSet.ScaledTotals, seated.Total()) {
+		activeSet.ScaledTotals = append(activeSet.ScaledTotals, seated.Total())
+	}
 	// A swap may change nothing for CometBFT, and its source must hear of it all the same. Early seats are none of its business.
 	if d.swap || !slices.Equal(withoutEarly(given, s.activeSet, s.latest), d.set) {
 		if err := d.source.Activated(ctx, d.set); err != nil {

@@ -23,7 +23,19 @@ func withoutEarly(active handoff.Set, activeSet types.ActiveSet, latest types.Ch
 	if latest.Phase.Swapped() {
 		return active
 	}
-	return active.Without(earlyIn(active, activeSet).Addresses())
+	own, total := active.Without(earlyIn(active, activeSet).Addresses()), active.Total()
+	for i, m := range own {
+		own[i].Power = unscaled(m.Power, total, activeSet)
+	}
+	return own
+}
+
+// unscaled is the power that its source gave to a member of a set with this total. Penalties are reckoned from it.
+func unscaled(power, total int64, activeSet types.ActiveSet) int64 {
+	if power%handoff.EarlyScale == 0 && slices.Contains(activeSet.ScaledTotals, total) {
+		return power / handoff.EarlyScale
+	}
+	return power
 }
 
 // earlyAfter lists the early seats whose votes have yet to reach a block, after a decision.
@@ -40,8 +52,13 @@ func (k *Keeper) withoutEarlyVotes(ctx sdk.Context) (sdk.Context, error) {
 	if err != nil || len(activeSet.Early) == 0 {
 		return ctx, err
 	}
-	early := earlyIn(votersWhere(ctx, func(abci.VoteInfo) bool { return true }), activeSet)
-	return ctx.WithVoteInfos(slices.DeleteFunc(slices.Clone(ctx.VoteInfos()), func(vote abci.VoteInfo) bool {
+	voters := votersWhere(ctx, func(abci.VoteInfo) bool { return true })
+	early, total := earlyIn(voters, activeSet), voters.Total()
+	votes := slices.DeleteFunc(slices.Clone(ctx.VoteInfos()), func(vote abci.VoteInfo) bool {
 		return early.Has(types.AddressOf(vote.Validator.Address))
-	})), nil
+	})
+	for i, vote := range votes {
+		votes[i].Validator.Power = unscaled(vote.Validator.Power, total, activeSet)
+	}
+	return ctx.WithVoteInfos(votes), nil
 }

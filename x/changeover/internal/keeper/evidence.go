@@ -28,11 +28,17 @@ func (k *Keeper) handleEvidence(ctx sdk.Context) error {
 		return err
 	}
 	for i := range block.GetEvidence().Len() {
+		activeSet, err := k.activeSet.Get(ctx)
+		if err != nil {
+			return err
+		}
 		offence := offenceOf(block.GetEvidence().Get(i))
+		early := offence.Power == earlyPower
+		offence.Power = unscaled(offence.Power, offence.TotalPower, activeSet)
 		failure := k.punish(ctx, offence)
 		if failure != nil {
 			logger(ctx).Error("misbehaviour could not be punished", "validator", sdk.ConsAddress(offence.Address), "height", offence.At.Height, "err", failure)
-		} else if offence.Power != earlyPower { // the source in power has never heard of an early seat, and ignores it
+		} else if !early { // the source in power has never heard of an early seat, and ignores it
 			continue
 		}
 		if err := errors.Join(k.payroll.Convict(voters.WithEvidence(ctx, reported{offence})), k.putOff(ctx, offence, failure)); err != nil {

@@ -161,7 +161,10 @@ func (k *Keeper) setToExport(ctx sdk.Context) (types.ActiveSet, error) {
 	if usable := wanted.Validate() == nil; unchanged || !usable {
 		return activeSet, nil
 	}
-	return types.ActiveSet{Validators: types.ValidatorsOf(wanted), Shed: activeSet.Shed, ShedPower: staked.Only(shed).Total()}, nil
+	return types.ActiveSet{
+		Validators: types.ValidatorsOf(wanted), Shed: activeSet.Shed, ShedPower: staked.Only(shed).Total(),
+		LastSigners: activeSet.LastSigners, ScaledTotals: activeSet.ScaledTotals,
+	}, nil
 }
 
 // GenesisValidators is the set that signs next, for an exported genesis file. Staking's
