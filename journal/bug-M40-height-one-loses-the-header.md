@@ -6,6 +6,9 @@
 
 **Cause.** `handoffAfterRestart` overwrites L with 0, and the file is found by its height.
 
-**Open:** not yet tried.
+**Fix.** Its height now names another block, and `header_by_hash` has no room for a commit or a set. So `changeover_handoff` serves the file by the hash, which the state has kept, and `changeover export` asks there.
+No change to consensus was needed, since the header has its own height and chain id.
 
-**The marked test** is `TestTheHandoffHeaderOutlivesARestartAtHeightOne`. It asks by height and by hash. `header_by_hash` misses that header even after a restart whose heights go on.
+Peers are asked only by height, so a node that joins after such a restart has the header only if it is given the file.
+
+**Test.** `TestTheHandoffHeaderOutlivesARestartAtHeightOne`, which now checks the commit and both sets too.

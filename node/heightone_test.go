@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"bytes"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -11,14 +10,11 @@ import (
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/ibcclient"
 )
 
 // Clients of the former chain id need it. Its height now names another block.
 func TestTheHandoffHeaderOutlivesARestartAtHeightOne(t *testing.T) {
-	if knownbug.Open(t, "M40", "the handoff header is lost") {
-		return
-	}
 	nodes := newNetwork(t, 1, 1)
 	old, successor := nodes[0], nodes[1]
 	standard(nodes...)
@@ -35,11 +31,12 @@ func TestTheHandoffHeaderOutlivesARestartAtHeightOne(t *testing.T) {
 	_, err := fmt.Sscanf(filepath.Base(copies[0]), "%d-%X.bin", &height, &hash)
 	require.NoError(t, err)
 	serves := func() bool {
-		if res, err := successor.Commit(t.Context(), &height); err == nil && bytes.Equal(res.Hash(), hash) {
-			return true
+		chain, err := ibcclient.Dial("whichever", successor.rpc)
+		if err != nil {
+			return false
 		}
-		res, err := successor.HeaderByHash(t.Context(), hash)
-		return err == nil && res.Header != nil
+		handoff, err := chain.Handoff(t.Context(), hash)
+		return err == nil && handoff.SignedHeader.Height == height
 	}
 	successor.await("serve the header", serves)
 	old.stop()

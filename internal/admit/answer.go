@@ -38,6 +38,7 @@ type rule struct {
 }
 
 var rules = map[string]rule{
+	HandoffRoute:       {12 << 20, as(handoff)},
 	"commit":           {4 << 20, as(func(r *coretypes.ResultCommit) error { return SignedHeader(&r.SignedHeader) })},
 	"header":           {64 << 10, as(func(r *coretypes.ResultHeader) error { return header(r.Header) })},
 	"blockchain":       {256 << 10, as(blockMetas)},

@@ -6,7 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
+	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	cmt "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/durable"
 )
 
@@ -50,6 +56,21 @@ func (k *filler) keepHandoff(ctx context.Context, handoff Handoff) error {
 		return err
 	}
 	return durable.WriteFile(path, content)
+}
+
+// copiedHandoff serves a copy by its hash, whatever height the state now gives it.
+func (a *Archive) copiedHandoff(_ *rpctypes.Context, hash cmtbytes.HexBytes) (*admit.Handoff, error) {
+	copies, _ := os.ReadDir(a.config.HandoffCopies) // there is no folder before the first handoff
+	for _, file := range copies {
+		if !strings.HasSuffix(file.Name(), "-"+hash.String()+".bin") {
+			continue
+		}
+		if b := readHandoff(filepath.Join(a.config.HandoffCopies, file.Name()), Handoff{Hash: hash}); b != nil {
+			signed := cmt.SignedHeader{Header: b.header, Commit: b.commit}
+			return &admit.Handoff{SignedHeader: signed, Old: b.validatorSet(), New: b.successors.validatorSet(nil, nil)}, nil
+		}
+	}
+	return nil, fmt.Errorf("this node has no sound copy of the handoff %.64s in config/handoffs", hash.String())
 }
 
 // readHandoff believes a file no more than it would a peer. It returns nil unless that is sound.

@@ -34,6 +34,7 @@ func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment, inde
 	routes["tx_search"] = rpcserver.NewRPCFunc(h.quickTxSearch, "query,prove,page,per_page,order_by")
 	routes["block_search"] = rpcserver.NewRPCFunc(searches.BlockSearch, "query,page,per_page,order_by")
 	routes[admit.EvidenceRoute] = rpcserver.NewRPCFunc(h.evidence, "height", rpcserver.Cacheable())
+	routes[admit.HandoffRoute] = rpcserver.NewRPCFunc(a.copiedHandoff, "hash", rpcserver.Cacheable())
 	return h.txSearch
 }
 

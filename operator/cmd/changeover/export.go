@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -64,11 +65,22 @@ func (f *exportFlags) fetch(ctx context.Context) (*export.Handoff, error) {
 	if err != nil {
 		return nil, err
 	}
-	heights, err := f.handoffHeights(ctx, network)
+	heights, former, err := f.handoffs(ctx, network)
 	if err != nil {
 		return nil, err
 	}
 	handoff, err := export.FetchLatest(ctx, network.Chain.WithFormerIDs(), heights)
+	for _, handoff := range slices.Backward(former) {
+		switch header := handoff.SignedHeader; {
+		case !errors.Is(err, export.ErrNoChange):
+		case bytes.Equal(header.ValidatorsHash, header.NextValidatorsHash):
+			heights = append(heights, header.Height)
+		case f.trusted != 0:
+			return nil, errors.New("--trusted-height: the chain has begun its heights again since that handoff, and has no earlier header of then: leave the flag out")
+		default:
+			return handoff, nil
+		}
+	}
 	switch {
 	case errors.Is(err, export.ErrNoChange):
 		return nil, fmt.Errorf("no key or power changed at %v, so no client needs a header from there: update it as usual", heights)
@@ -88,20 +100,30 @@ func cannotExport(err error) error {
 	return fmt.Errorf("cannot export the handoff (%s): name another node, which keeps the archive", gather.Brief(err))
 }
 
-// handoffHeights lists those that the flags leave to choose from.
-func (f *exportFlags) handoffHeights(ctx context.Context, network gather.Network) ([]int64, error) {
+// handoffs lists those that the flags leave to choose from: by their heights, or whole if the chain has since begun its heights again.
+func (f *exportFlags) handoffs(ctx context.Context, network gather.Network) ([]int64, []*export.Handoff, error) {
 	picture, err := gather.New(network).Glance(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	made := slices.DeleteFunc(picture.Handoffs, func(height int64) bool { return height > picture.Height })
+	former, listedAt, err := export.Renumbered(ctx, network.Chain)
+	if err != nil {
+		return nil, nil, cannotExport(err)
+	}
+	made := slices.DeleteFunc(picture.Handoffs, func(height int64) bool { return height > picture.Height || slices.Contains(listedAt, height) })
 	switch {
-	case len(made) == 0:
-		return nil, fmt.Errorf("%s shows no handoff header yet: wait for one with `changeover status --watch`", picture.Chain)
+	case len(made)+len(former) == 0:
+		return nil, nil, fmt.Errorf("%s shows no handoff header yet: wait for one with `changeover status --watch`", picture.Chain)
 	case f.height == 0:
-		return made, nil
-	case !slices.Contains(made, f.height):
-		return nil, fmt.Errorf("--height: there was no handoff at %d: give one of %v", f.height, made)
+		return made, former, nil
+	case slices.Contains(made, f.height):
+		return []int64{f.height}, nil, nil
 	}
-	return []int64{f.height}, nil
+	for _, handoff := range slices.Backward(former) {
+		if handoff.SignedHeader.Height == f.height {
+			return nil, []*export.Handoff{handoff}, nil
+		}
+		made = slices.Insert(made, 0, handoff.SignedHeader.Height)
+	}
+	return nil, nil, fmt.Errorf("--height: there was no handoff at %d: give one of %v", f.height, made)
 }
