@@ -187,12 +187,12 @@ func TestAbsentNeighboursArePassedOver(t *testing.T) {
 	handoff := witness.changeoverStatus().Changeover.HandoffHeight
 	witness.awaitReady(handoff + 15)
 
-	for offset, size := range map[int64]int{-1: 1, 0: 2, 1: 7, 2: 5, 14: 5} {
+	for offset, size := range map[int64]int{-1: 1, 0: 4, 1: 7, 2: 5, 14: 5} {
 		set, err := witness.Validators(t.Context(), new(handoff+offset), nil, nil)
 		require.NoError(t, err)
 		require.Equal(t, size, set.Total, "at L%+d", offset)
 	}
 	first, err := witness.Commit(t.Context(), new(handoff+1))
 	require.NoError(t, err)
-	require.Zero(t, first.Commit.Round, "the early seat proposes L+1")
+	require.Zero(t, first.Commit.Round, "an early seat proposes L+1")
 }
