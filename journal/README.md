@@ -876,3 +876,14 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T84. On an upgraded chain, one bad bit in an old block ended a node](bug-T84-a-repair-that-cannot-replay.md)
 - [T85. A join or a repair during an upgrade's halt never ended](bug-T85-a-join-during-the-halt.md)
 - [T86. One second of failed reads made a node condemn sound data](bug-T86-an-outage-passes-for-damage.md)
+- [V89. After a speed-up, the pending nonce was too high](bug-V89-a-pending-nonce-too-high.md)
+- [V90. Payments in one of ethers' batches timed out](bug-V90-a-batch-timed-out.md)
+- [V91. A node that fell behind said that a nonce was 0](bug-V91-a-nonce-of-zero.md)
+- [V92. Ethereum payments with a hash never reached a validator](bug-V92-copies-disagreed-with-the-pool.md)
+- [V93. A cancelled Ethereum payment ran, and its cancellation was lost](bug-V93-a-cancelled-payment-ran.md)
+- [V94. A nonce that is ahead, where the validators' price is unknown](bug-V94-a-nonce-ahead-and-an-unknown-price.md)
+- [V95. A restarted EVM node said that a transfer "exceeds block gas limit"](bug-V95-a-false-verdict-after-a-restart.md)
+- [V96. The node that had just accepted a payment said that there was none](bug-V96-an-accepted-payment-was-null.md)
+- [V97. On cosmos/evm v0.6, a speed-up never left its two holders](bug-V97-a-speed-up-stayed-with-its-holders.md)
+- [V98. One wallet's missing nonce kept the old set from leaving](bug-V98-a-gap-kept-the-old-set.md)
+- [V99. One account's free transactions took most of a core on every node](bug-V99-free-transactions-checked-for-ever.md)

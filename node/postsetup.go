@@ -27,6 +27,8 @@ type Running struct {
 	// Keep is for a transaction that the application's mempool has taken without a broadcast. Call it before you tell the client so.
 	// It returns nil once a block has the transaction, or this node and a peer have it on their disks. After an error it may still run.
 	Keep func(ctx context.Context, tx []byte) error
+	// Withdraw is for a transaction that the application's mempool has replaced. Peers are no longer sent it. Do not call it from CheckTx.
+	Withdraw func(tx []byte)
 }
 
 type runningKey struct{}
@@ -50,7 +52,7 @@ func (f *follower) postSetup(app servertypes.Application) api.PostSetup {
 		self := rpc.Subscribing{Client: ownClient{clientCtx.Client.(rpcclient.Client), f}, Bus: f.env.EventBus, Fail: fail}
 		offer := func(tx []byte) error { return f.mempool.Admit(ctx, mempool.Offer{Tx: tx, Since: time.Now()}) }
 		keep := func(ctx context.Context, tx []byte) error { return f.front.Keep(ctx, tx) }
-		return f.options.PostSetup(serverCtx, clientCtx.WithClient(self), context.WithValue(ctx, runningKey{}, Running{app, offer, keep}), servers)
+		return f.options.PostSetup(serverCtx, clientCtx.WithClient(self), context.WithValue(ctx, runningKey{}, Running{app, offer, keep, f.mempool.Withdraw}), servers)
 	}
 }
 

@@ -93,6 +93,7 @@ type app struct {
 	evm          *vmkeeper.Keeper
 
 	mempool *evmMempool
+	pool    *ethPool
 	pending *pendingHashes
 }
 

@@ -10,13 +10,12 @@ import (
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	"github.com/cosmos/cosmos-sdk/client"
 	"github.com/cosmos/cosmos-sdk/server"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	evmrpc "github.com/cosmos/evm/rpc"
 	evmserver "github.com/cosmos/evm/server"
 	evmconfig "github.com/cosmos/evm/server/config"
-	vmtypes "github.com/cosmos/evm/x/vm/types"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
-	ethtypes "github.com/ethereum/go-ethereum/core/types"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
@@ -41,12 +40,13 @@ func serveJSONRPC(serverCtx *server.Context, clientCtx client.Context, ctx conte
 	}
 	running := node.RunningIn(ctx)
 	a := running.App.(*app)
-	mempool, clientCtx := a.startMempool(ctx, running, clientCtx)
+	go a.pool.mirror(ctx, running)
+	mempool, clientCtx := a.forJSONRPC(running, clientCtx)
 	if !config.JSONRPC.Enable {
 		return nil
 	}
-	checked := nulls{node: clientCtx.Client.(rpcclient.Client), pendingAt: func(hash common.Hash) (int64, bool) {
-		if a.mempool.GetTxPool().Has(hash) { // one whose nonce is ahead has not passed the ante handler
+	checked := nulls{node: clientCtx.Client.(rpcclient.Client), accounts: authtypes.NewQueryClient(clientCtx), pool: a.pool, pendingAt: func(hash common.Hash) (int64, bool) {
+		if a.pool.Has(hash) { // one whose nonce is ahead has not passed the ante handler
 			a.pending.note(hash)
 		}
 		return a.pending.seenAt.Get(hash)
@@ -85,17 +85,4 @@ func (p *pendingHashes) tell(hash common.Hash) {
 	if listener := p.listener.Load(); listener != nil {
 		(*listener)(hash)
 	}
-}
-
-// wrap returns a signed Ethereum transaction as a block has it.
-func wrap(config client.TxConfig, tx *ethtypes.Transaction) ([]byte, error) {
-	var msg vmtypes.MsgEthereumTx
-	if err := msg.FromSignedEthereumTx(tx, ethtypes.LatestSigner(vmtypes.GetEthChainConfig())); err != nil {
-		return nil, err
-	}
-	wrapped, err := msg.BuildTx(config.NewTxBuilder(), denom)
-	if err != nil {
-		return nil, err
-	}
-	return config.TxEncoder()(wrapped)
 }

@@ -3,15 +3,22 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/client"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 	"github.com/cosmos/evm/mempool"
+	"github.com/cosmos/evm/mempool/txpool"
 	evmserver "github.com/cosmos/evm/server"
+	vmtypes "github.com/cosmos/evm/x/vm/types"
+	ethtypes "github.com/ethereum/go-ethereum/core/types"
 
 	"example.org/changeover/node"
 )
@@ -20,40 +27,105 @@ const mempoolType = "app" // in config.toml
 
 type evmMempool = mempool.Mempool
 
-// wireMempool has nothing for changeover. The node sees the handler of ReapTxs, and carries heartbeats beside this mempool.
+// wireMempool is as on any chain, but for CheckTx. The node sees the handler of ReapTxs, and carries heartbeats beside this mempool.
 func (a *app) wireMempool(settings servertypes.AppOptions) {
 	logger, ante := a.Logger(), a.AnteHandler()
 	rechecker := func() *mempool.TxRechecker { return mempool.NewTxRechecker(ante, mempool.NewTxEncoder(a.TxConfig)) }
-	a.mempool = mempool.NewMempool(a.CreateQueryContext, logger, a.evm, a.feeMarket, a.TxConfig,
-		rechecker(), rechecker(), evmserver.ResolveMempoolConfig(ante, settings, logger), 0)
+	config := evmserver.ResolveMempoolConfig(ante, settings, logger)
+	a.mempool = mempool.NewMempool(a.CreateQueryContext, logger, a.evm, a.feeMarket, a.TxConfig, rechecker(), rechecker(), config, 0)
+	a.pool = newEthPool(a.TxConfig, config.LegacyPoolConfig)
+	a.pool.TxPool = a.mempool.GetTxPool()
 	proposals := baseapp.NewDefaultProposalHandler(a.mempool, a)
 	proposals.SetSignerExtractionAdapter(mempool.NewEthSignerExtractionAdapter(sdkmempool.NewDefaultSignerExtractionAdapter()))
 	a.SetPrepareProposal(proposals.PrepareProposalHandler())
-	a.SetCheckTxHandler(a.mempool.NewCheckTxHandler(a.TxDecode, evmserver.GetMempoolCheckTxTimeout(settings, logger)))
+	a.SetCheckTxHandler(a.pool.checkTx(a.mempool.NewCheckTxHandler(a.TxDecode, evmserver.GetMempoolCheckTxTimeout(settings, logger))))
 	a.SetInsertTxHandler(a.mempool.NewInsertTxHandler(a.TxDecode))
 	a.SetReapTxsHandler(a.mempool.NewReapTxsHandler())
 	a.SetMempool(a.mempool)
 }
 
+// checkTx is for changeover. cosmos/evm's handler says yes before the pool has judged a transaction, and no to one that is pending already.
+func (p *ethPool) checkTx(stock sdk.CheckTxHandler) sdk.CheckTxHandler {
+	return func(run sdk.RunTx, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+		if msg := p.unwrap(req.Tx); msg != nil {
+			return verdictOf(p.admit(msg, req.Tx)), nil
+		}
+		return stock(run, req)
+	}
+}
+
+// RecheckTx is for changeover: the node asks after each block whether a transaction still waits.
+func (a *app) RecheckTx(tx []byte) *abci.ResponseCheckTx {
+	if msg := a.pool.unwrap(tx); msg != nil {
+		return verdictOf(a.pool.standing(msg.Hash()))
+	}
+	return nil
+}
+
+// admit says yes to a nonce that is ahead only as it is queued. That earns a stranger a receipt, and no more.
+func (p *ethPool) admit(msg *vmtypes.MsgEthereumTx, encoded []byte) error {
+	switch {
+	case !p.started():
+		return errPoolStarting
+	case p.hasAs(msg.Hash(), encoded):
+		return p.unlessFull(p.standing(msg.Hash()))
+	case !p.hasRoomFor(msg):
+		return p.unlessFull(mempool.ErrNonceGap)
+	}
+	defer p.watchRival(msg)()
+	err := p.Add([]*ethtypes.Transaction{msg.AsTransaction()}, true)[0]
+	if err == nil && !p.Has(msg.Hash()) || errors.Is(err, txpool.ErrUnderpriced) {
+		return p.unlessFull(cmp.Or(err, errNotInPool))
+	}
+	return err
+}
+
+// unlessFull blames the pool for a refusal, if that may have dropped a valid transaction, or one before it.
+func (p *ethPool) unlessFull(refusal error) error {
+	if refusal == nil {
+		return nil
+	}
+	if pending, _ := p.Stats(); uint64(pending) >= p.limits.GlobalSlots {
+		return sdkerrors.ErrMempoolIsFull
+	}
+	return refusal
+}
+
+// hasRoomFor is false if a nonce is ahead, and the pool would check all that the account has queued, only to drop something.
+func (p *ethPool) hasRoomFor(msg *vmtypes.MsgEthereumTx) bool {
+	gap := p.gapBefore(msg)
+	if gap == 0 || gap > p.limits.AccountQueue {
+		return gap == 0
+	}
+	_, queued := p.Stats()
+	return uint64(queued) < p.limits.GlobalQueue
+}
+
 // keepingMempool is for changeover: the JSON-RPC server makes no broadcast, and what it accepts must outlive this node.
 type keepingMempool struct {
 	*evmMempool
-	encode  sdk.TxEncoder
+	pool    *ethPool
 	running node.Running
 }
 
 func (m keepingMempool) Insert(ctx context.Context, tx sdk.Tx) error {
-	encoded, err := m.encode(tx)
+	encoded, err := m.pool.config.TxEncoder()(tx)
 	if err != nil {
 		return err
 	}
-	if err := m.evmMempool.Insert(ctx, tx); err != nil {
+	msg := tx.GetMsgs()[0].(*vmtypes.MsgEthereumTx) // the server inserts nothing else
+	if err := m.pool.awaitStart(ctx); err != nil {
 		return err
 	}
-	return m.running.Keep(ctx, encoded)
+	done := m.pool.watchRival(msg)
+	err = m.evmMempool.Insert(ctx, tx)
+	if done(); err != nil {
+		return err
+	}
+	return m.pool.keep(ctx, m.running, msg, encoded)
 }
 
-// startMempool returns the pool and the client as the JSON-RPC server is to use them.
-func (a *app) startMempool(_ context.Context, running node.Running, clientCtx client.Context) (keepingMempool, client.Context) {
-	return keepingMempool{a.mempool, a.TxConfig.TxEncoder(), running}, clientCtx
+// forJSONRPC returns the pool and the client as that server is to use them.
+func (a *app) forJSONRPC(running node.Running, clientCtx client.Context) (keepingMempool, client.Context) {
+	return keepingMempool{a.mempool, a.pool, running}, clientCtx
 }

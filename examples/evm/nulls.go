@@ -9,6 +9,7 @@ import (
 	"time"
 
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	rpctypes "github.com/cosmos/evm/rpc/types"
 	vmtypes "github.com/cosmos/evm/x/vm/types"
 	"github.com/ethereum/go-ethereum/common"
@@ -27,7 +28,9 @@ const longestDoubt = 15 * time.Second
 
 // nulls is a service of the JSON-RPC server, and so is each of its exported methods.
 type nulls struct {
-	node rpcclient.Client
+	node     rpcclient.Client
+	accounts authtypes.QueryClient
+	pool     *ethPool
 	// pendingAt returns a height below which no block has a transaction, if the node has found that valid.
 	pendingAt func(common.Hash) (int64, bool)
 	stock     *ethrpc.Client
@@ -47,8 +50,14 @@ func (n nulls) GetTransactionReceipt(ctx context.Context, hash common.Hash) (jso
 	return n.ask(ctx, n.tx(hash), "eth_getTransactionReceipt", hash)
 }
 
+// GetTransactionByHash looks in the pool too. cosmos/evm looks only at the first page of the node's mempool.
 func (n nulls) GetTransactionByHash(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
-	return n.ask(ctx, n.tx(hash), "eth_getTransactionByHash", hash)
+	waiting := n.pool.Get(hash) // first, since a block may take it during the call
+	answer, err := n.ask(ctx, n.tx(hash), "eth_getTransactionByHash", hash)
+	if waiting != nil && err == nil && string(answer) == "null" {
+		return json.Marshal(rpctypes.NewRPCPendingTransaction(waiting, nil, vmtypes.GetEthChainConfig()))
+	}
+	return answer, err
 }
 
 func (n nulls) GetTransactionLogs(ctx context.Context, hash common.Hash) (json.RawMessage, error) {

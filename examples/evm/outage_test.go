@@ -69,11 +69,11 @@ func TestAReplacementIsNotAcceptedOnOneNodesWord(t *testing.T) {
 
 var recipient = common.Address{1}
 
-func startValidatorAndGateway(t *testing.T) (validator, gateway *process) {
+func startValidatorAndGateway(t *testing.T, validatorFlags ...string) (validator, gateway *process) {
 	validator, gateway = newProcess(t, sound, "evm-1"), newProcess(t, sound, "evm-1")
 	connect(validator, gateway)
 	found([]*process{validator}, senders()...)
-	validator.start("start")
+	validator.start(append([]string{"start"}, validatorFlags...)...)
 	validator.awaitHeight(13) // there is a snapshot by then
 	gateway.join(validator)
 	gateway.awaitHeight(validator.height() + 3)

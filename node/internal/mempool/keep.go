@@ -2,10 +2,13 @@ package mempool
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/mempool/custody"
+	"example.org/changeover/node/internal/tip"
 )
 
 // Keep takes into custody a transaction that the application has accepted by a way of its own, and waits for a receipt or a block.
@@ -17,7 +20,7 @@ func (f *Front) Keep(ctx context.Context, tx cmttypes.Tx) error {
 	ctx, release := f.untilParted(ctx)
 	defer release()
 	if err := f.open(Async); err != nil {
-		return errOnlyKept
+		return errUnpromised
 	}
 	key := tx.Key()
 	kept := f.custody.ask(tx, key, custody.Owed, nil, f.now())
@@ -33,6 +36,8 @@ func (f *Front) Keep(ctx context.Context, tx cmttypes.Tx) error {
 			if safe = f.custody.unsafeAmong(kept, f.neededReceipt()); safe == nil {
 				return nil
 			}
+		} else if f.custody.find(key, isStuck) != nil {
+			return errStuck
 		}
 		select {
 		case <-safe:
@@ -41,4 +46,17 @@ func (f *Front) Keep(ctx context.Context, tx cmttypes.Tx) error {
 			return errNoBlock
 		}
 	}
+}
+
+var errUnpromised = fmt.Errorf("%w, or stopping, so this node promises nothing. "+
+	"The transaction may still take effect; send the same bytes to another node too", tip.ErrCatchingUp)
+
+// errStuck does not quote the application, whose server may take those words for a yes.
+var errStuck = errors.New("no block can take the transaction yet, as when an earlier one is missing, and validators are not known to take its price. " +
+	"It is kept here and may still take effect")
+
+// isStuck is true of what no block will take soon. Its client may be waiting for the answer before it sends what is missing.
+func isStuck(e *custody.Entry) bool {
+	lasted, cause := e.Refusal()
+	return errors.As(cause, new(Refusal)) && lasted > passingGap
 }

@@ -3,6 +3,7 @@ package mempool
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
@@ -27,4 +28,23 @@ func TestNoPeerIsAskedToKeepWhatIsTooLargeForARequest(t *testing.T) {
 		require.True(t, s.old.custody.has(tx.Key()))
 		require.Zero(t, s.fromOther.back.(*link).sent.Load())
 	})
+}
+
+// Its client may send the nonce that is missing only after the answer.
+func TestKeepDoesNotWaitForABlockThatCannotCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, tx := newTwoSets(t, true), cmttypes.Tx("cheap, and ahead")
+		s.old.Backend.(*choosy).refusals[string(tx)] = unfunded
+		began := time.Now()
+		require.ErrorContains(t, s.old.Keep(t.Context(), tx), "may still take effect")
+		require.Less(t, time.Since(began), 2*passingGap)
+		require.True(t, s.old.custody.has(tx.Key()))
+	})
+}
+
+// The SDK's client makes a code of CometBFT's words for a transaction that it has already, and wallets take that for a yes.
+func TestKeepSendsAClientOnFromANodeThatIsStopping(t *testing.T) {
+	f := newFront(t, 1)
+	f.stopping.Store(true)
+	require.Regexp(t, "^catching up.*may still take effect", f.Keep(t.Context(), cmttypes.Tx("late")).Error())
 }

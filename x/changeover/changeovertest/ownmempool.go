@@ -7,6 +7,7 @@ import (
 
 	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/compat/cosmos"
 )
@@ -29,7 +30,7 @@ func (c *chain) prepare(offer abci.RequestPrepareProposal) (*abci.ResponsePrepar
 	}
 }
 
-// check offers such a mempool a transaction again if it refuses, since it may have yet to see the last block. Its errors have no codes.
+// check offers such a mempool a transaction again if it refuses, since it may have yet to see the last block. Its errors have no code, or that of a full one.
 func (c *chain) check(tx []byte) (*abci.ResponseCheckTx, error) {
 	if c.tellMempool == nil {
 		return c.app.CheckTx(&abci.RequestCheckTx{Tx: tx})
@@ -42,8 +43,12 @@ func (c *chain) check(tx []byte) (*abci.ResponseCheckTx, error) {
 	for deadline := time.Now().Add(mempoolPatience); ; time.Sleep(50 * time.Millisecond) {
 		state.SetContext(before.WithMultiStore(before.MultiStore().CacheMultiStore())) // or the first try would use up the sequence
 		checked, err := c.app.CheckTx(&abci.RequestCheckTx{Tx: tx})
-		if err != nil || checked.Codespace != errorsmod.UndefinedCodespace || time.Now().After(deadline) {
+		if err != nil || !isMempools(checked) || time.Now().After(deadline) {
 			return checked, err
 		}
 	}
+}
+
+func isMempools(refusal *abci.ResponseCheckTx) bool {
+	return refusal.Codespace == errorsmod.UndefinedCodespace || sdkerrors.ErrMempoolIsFull.Is(errorsmod.ABCIError(refusal.Codespace, refusal.Code, ""))
 }

@@ -34,6 +34,12 @@ type Base interface {
 	GetContextForCheckTx(tx []byte) sdk.Context
 }
 
+// A Rechecker is a [Base] that knows what waits in its mempool. The ante handler does not, if that has an order of its own, or replaces transactions.
+type Rechecker interface {
+	// RecheckTx says whether a transaction waits there, ready for a block. It returns nil to leave that to the ante handler.
+	RecheckTx(tx []byte) *abci.ResponseCheckTx
+}
+
 // App is such an application, as CometBFT's ordinary mempool can call it.
 type App struct {
 	abci.Application
@@ -51,9 +57,12 @@ func (a *App) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.Resp
 	case types.IsHeartbeatTx(req.Tx): // which package wiring takes around its handler
 		return a.Application.CheckTx(ctx, req)
 	case req.Type == abci.CheckTxType_Recheck:
+		if verdict := a.ownVerdict(req.Tx); verdict != nil {
+			return verdict, nil
+		}
 		return Judge(a.Base, req.Tx, true), nil
 	case copying != nil && slices.Equal(*copying, req.Tx):
-		return verdictOf(nil), nil
+		return cmp.Or(a.ownVerdict(req.Tx), verdictOf(nil)), nil // it may have been replaced since it was reaped
 	}
 	res, err := a.Application.CheckTx(ctx, req)
 	if err != nil { // on which the ordinary mempool would panic
@@ -63,8 +72,18 @@ func (a *App) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.Resp
 	return res, nil
 }
 
+func (a *App) ownVerdict(tx []byte) *abci.ResponseCheckTx {
+	if own, can := a.Base.(Rechecker); can {
+		return own.RecheckTx(tx)
+	}
+	return nil
+}
+
 // Doubt is the recheck of a transaction that blocks have passed over. The application may have dropped it for want of room, so it is offered it again.
 func (a *App) Doubt(ctx context.Context, tx []byte) *abci.ResponseCheckTx {
+	if verdict := a.ownVerdict(tx); verdict != nil {
+		return verdict
+	}
 	verdict := Judge(a.Base, tx, false)
 	if verdict.IsOK() {
 		_, _ = a.Application.CheckTx(ctx, &abci.RequestCheckTx{Tx: tx}) // which refuses one that it still has

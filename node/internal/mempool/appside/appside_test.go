@@ -78,6 +78,31 @@ func TestOnlyWhatIsNewIsPutToTheApplication(t *testing.T) {
 	require.True(t, check(abci.CheckTxType_Recheck, 3).IsOK(), "the successor of one that was doubted must stay")
 }
 
+// knowing has every transaction but 0, which it has replaced.
+type knowing struct{ *numbered }
+
+func (knowing) RecheckTx(tx []byte) *abci.ResponseCheckTx {
+	if tx[0] == 0 {
+		return verdictOf(errors.New("replaced"))
+	}
+	return verdictOf(nil)
+}
+
+func TestAnApplicationThatKnowsItsMempoolDecidesWhichCopiesStay(t *testing.T) {
+	own := knowing{&numbered{state: testutil.DefaultContext(counterKey, storetypes.NewTransientStoreKey("transient"))}}
+	app := &App{Application: own, Base: own}
+	for _, tx := range []byte{2, 0} {
+		res, err := app.CheckTx(t.Context(), &abci.RequestCheckTx{Tx: []byte{tx}, Type: abci.CheckTxType_Recheck})
+		require.NoError(t, err)
+		require.Equal(t, tx != 0, res.IsOK())
+		require.Equal(t, tx != 0, app.Doubt(t.Context(), []byte{tx}).IsOK())
+
+		backend := &cramped{app: app, full: true}
+		app.copyOne(t.Context(), backend, []byte{tx})
+		require.Equal(t, tx != 0, len(backend.held) == 1)
+	}
+}
+
 func TestTheApplicationIsOfferedHeartbeatsAndNoCopies(t *testing.T) {
 	heartbeat, err := types.HeartbeatTx(&types.MsgHeartbeat{})
 	require.NoError(t, err)

@@ -96,6 +96,7 @@ type Mempool struct {
 	lock     *turns.App // nil if App is a SharedApp
 	turn     sync.Mutex // keeps all but one caller of AppTurn from waiting for that, ahead of a block
 	connect  func(*comet.Node, *rpccore.Environment) (Backend, error)
+	stock    *stock.Backend // nil if the backend is the pool
 	front    *mempool.Front
 	leaving  mempool.Drain
 	peers    comet.Switch
@@ -193,13 +194,20 @@ func stockMempool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built 
 	connect := func(cmt *comet.Node, env *rpccore.Environment) (Backend, error) {
 		return backend, backend.Connect(cmt, env.StateStore)
 	}
-	return &Mempool{App: app, QueryTurn: lock.Query, lock: lock, connect: connect}
+	return &Mempool{App: app, QueryTurn: lock.Query, lock: lock, connect: connect, stock: backend}
 }
 
 // TakesAnyOrder reports whether a transaction may come before its predecessor.
 func (m *Mempool) TakesAnyOrder() bool {
 	_, isPool := m.Backend.(*pool.Backend)
 	return isPool
+}
+
+// Withdraw drops what the application's own mempool has replaced. The pool serves no such application.
+func (m *Mempool) Withdraw(tx []byte) {
+	if m.stock != nil {
+		m.stock.Withdraw(tx)
+	}
 }
 
 // AppTurn comes before the front end calls the application's own code, and done after it.

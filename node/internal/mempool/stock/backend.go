@@ -18,6 +18,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/proxy"
 	cmttypes "github.com/cometbft/cometbft/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/copies"
@@ -48,6 +49,7 @@ type Backend struct {
 	app     *checkedApp
 	lane    *heartbeat.Lane
 	holds   func(cmttypes.TxKey) bool
+	seen    cmtmempool.TxCache
 	reactor reactor
 	peers   comet.Switch
 	state   func() (comet.State, error)
@@ -97,6 +99,9 @@ func (b *Backend) Connect(cmt *comet.Node, states comet.StateStore) error {
 
 func (b *Backend) connect(list *cmtmempool.CListMempool, gossip *cmtmempool.Reactor, app proxy.AppConnMempool) (err error) {
 	b.CListMempool, b.reactor = list, reactor{heartbeat.NewReactor(gossip, b.lane, app), b}
+	if b.seen, err = comet.MempoolCache(list); err != nil {
+		return err
+	}
 	b.holds, err = comet.MempoolIndex(list)
 	return err
 }
@@ -176,6 +181,8 @@ func (b *Backend) refusalOf(tx cmttypes.Tx, verdict *abci.ResponseCheckTx, err e
 		return b.errFull()
 	case err != nil:
 		return err
+	case verdict.Codespace == sdkerrors.RootCodespace && verdict.Code == sdkerrors.ErrMempoolIsFull.ABCICode():
+		return fmt.Errorf("%w: the application's own takes no more for now", mempool.ErrFull)
 	case verdict.IsErr():
 		return mempool.Refusal{ResponseCheckTx: verdict}
 	default: // it asks for more gas than a block has, or a block has taken it just now
@@ -225,6 +232,15 @@ func (b *Backend) Claimant(c mempool.Claim) cmttypes.Tx {
 
 // Holds is [mempool.Backend]'s.
 func (b *Backend) Holds(key cmttypes.TxKey) bool { return b.holds(key) }
+
+// Withdraw drops a transaction, which may be offered again.
+func (b *Backend) Withdraw(tx cmttypes.Tx) {
+	b.Lock()
+	defer b.Unlock()
+	if b.RemoveTxByKey(tx.Key()) == nil {
+		b.seen.Remove(tx)
+	}
+}
 
 // Check says what the application would of a new transaction, and keeps nothing.
 func (b *Backend) Check(tx cmttypes.Tx) error {

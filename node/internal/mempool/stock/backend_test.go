@@ -19,6 +19,7 @@ import (
 	"github.com/cometbft/cometbft/proxy"
 	cmttypes "github.com/cometbft/cometbft/types"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 
@@ -40,6 +41,9 @@ type countingApp struct {
 
 func (a *countingApp) CheckTx(_ context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
 	a.checks.Add(1)
+	if string(req.Tx) == "one too many" {
+		return sdkerrors.ResponseCheckTxWithEvents(sdkerrors.ErrMempoolIsFull, 0, 0, nil, false), nil
+	}
 	if a.occupy(a.takes); a.refuses.Load() || bytes.HasPrefix(req.Tx, []byte("forged")) {
 		return &abci.ResponseCheckTx{Code: 1}, nil
 	}
@@ -122,6 +126,19 @@ func numbered(name string, count int) (txs []string) {
 		txs = append(txs, fmt.Sprint(name, i))
 	}
 	return txs
+}
+
+// A refusal would count towards its hour, and let an old validator leave with it.
+func TestTheApplicationsWantOfRoomIsNoRefusal(t *testing.T) {
+	require.ErrorIs(t, newNode(t, 2).offer("one too many"), mempool.ErrFull)
+}
+
+func TestWhatIsWithdrawnCanBeOfferedAgain(t *testing.T) {
+	b := newNode(t, 2)
+	require.NoError(t, b.offer("replaced"))
+	b.Withdraw(cmttypes.Tx("replaced"))
+	require.Zero(t, b.Size())
+	require.NoError(t, b.offer("replaced"))
 }
 
 func TestAFullMempoolKnowsWhatItHoldsAndHasRoomForWhatIsOwed(t *testing.T) {
