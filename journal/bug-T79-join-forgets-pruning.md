@@ -10,4 +10,4 @@ A lead of the internal tests, January 2027.
 
 **Test.** `TestAStartKeepsTheHistoryThatJoinWasToldToKeep` failed before.
 
-**Cost.** `join` refuses if those flags differ from an `app.toml` that it cannot write.
+**If `app.toml` cannot be written,** as when a container has it mounted, `join` logs that the flags must be given at every start, as on a stock node. To refuse would have stopped such nodes.
