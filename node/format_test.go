@@ -151,11 +151,6 @@ func TestTheHomesOfEachReleaseOpenWholeAndGoOn(t *testing.T) {
 	}
 }
 
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
-}
-
 func TestNoCommandTouchesAHomeOfANewerFormat(t *testing.T) {
 	p := newNetwork(t, 1, 0)[0]
 	p.useStore(node.StockStore)

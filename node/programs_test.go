@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"os"
 
 	"cosmossdk.io/log"
 	dbm "github.com/cosmos/cosmos-db"
@@ -45,6 +46,11 @@ var newLarkspur = cosmos.Creator(func(logger log.Logger, db dbm.DB, options serv
 	}
 	return app
 })
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
 
 func must[T any](value T, err error) T {
 	if err != nil {
