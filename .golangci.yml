@@ -35,7 +35,7 @@ linters:
         store:
           files: ["${config-path}/store/**", "${config-path}/internal/multistore/**", "${config-path}/internal/tree/**", "!$test"]
           list-mode: lax
-          allow: [example.org/changeover/internal/multistore, example.org/changeover/internal/tree, example.org/changeover/internal/priority, example.org/changeover/internal/compat/cosmos]
+          allow: [example.org/changeover/internal/multistore, example.org/changeover/internal/tree, example.org/changeover/internal/priority, example.org/changeover/internal/durable, example.org/changeover/internal/compat/cosmos]
           deny:
             - {pkg: example.org/changeover, desc: the store knows nothing of changeovers}
         # A daemon that does not ask for the fast node must not link it.

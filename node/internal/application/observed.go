@@ -51,7 +51,7 @@ type Observed struct {
 	Heartbeats  heartbeat.Watch
 
 	Upgraded    atomic.Int64 // the height of the last software upgrade that is known
-	openedAs []byte // the module's version
+	openedAs    []byte       // the module's version
 	firstCommit sync.Once
 	lease       *leaseWatch // nil if nobody watches
 
