@@ -29,17 +29,21 @@ func init() {
 	daemons[laboured] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return labouredApp{app} }}
 }
 
-func (p *process) askSupply() error {
-	return p.askService("/cosmos.bank.v1beta1.Query/TotalSupply", &banktypes.QueryTotalSupplyRequest{})
+// answersThroughout asks for the latest state from the commit of one block to that of a later one.
+func (p *process) answersThroughout(first, last int64) {
+	p.awaitReady(first)
+	require.Less(p.t, p.status().Height, last, "the asking began too late")
+	p.await("commit the later block", func() bool {
+		require.NoError(p.t, p.askService("/cosmos.bank.v1beta1.Query/TotalSupply", &banktypes.QueryTotalSupplyRequest{}))
+		return p.status().Height >= last
+	})
 }
 
 func TestANodeThatIsSlowToCommitTheChainsLastBlockStillAnswers(t *testing.T) {
 	validator := newNetwork(t, 1, 0)[0]
 	validator.kind = laboured
 	start(validator)
-	validator.awaitReady(labouredBlock - 1)
-	time.Sleep(labour - time.Second)
-	require.NoError(t, validator.askSupply())
+	validator.answersThroughout(labouredBlock-10, labouredBlock)
 }
 
 // The chain makes every block, whatever the node's create_empty_blocks says.
@@ -50,7 +54,5 @@ func TestANodesOwnTimersDoNotCapTheChainsPace(t *testing.T) {
 	validator.config.Consensus.TimeoutCommit, follower.config.Consensus.CreateEmptyBlocks = pause, false
 	require.NoError(t, os.WriteFile(follower.path("config", "app.toml"), []byte(unprunedIAVL), 0o600)) // a standard node
 	start(nodes...)
-	follower.awaitReady(6)
-	time.Sleep(pause - time.Second)
-	require.NoError(t, follower.askSupply())
+	follower.answersThroughout(6, 7)
 }
