@@ -865,6 +865,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G71. An upgrade that halted at H stalled the new set](bug-G71-an-upgrade-at-h.md)
 - [G72. A kill early in the first start made the guard forget an upgrade's halt](bug-G72-a-halt-forgotten.md)
 - [G73. An idle standby's word counted against its key](bug-G73-a-standby-said-it-forgot.md)
+- [G74. After a failover, cut-off nodes served an old state as the latest](bug-G74-a-replaced-holders-pulses.md)
 - [V77. The upgrade to SDK 0.54 voided payments that had code 0 and no public key](bug-V77-an-upgrade-voids-a-keyless-payment.md)
 - [T79. A plain start pruned what join was told to keep](bug-T79-join-forgets-pruning.md)
 - [T80. An init that failed left default settings in a used home](bug-T80-a-failed-init-invents-settings.md)

@@ -39,11 +39,13 @@ type Node struct {
 	Guard    Guard
 }
 
-// Guard is the signing guard. None of its methods waits.
+// Guard is the signing guard. None of its methods waits for as long as a beat.
 type Guard interface {
 	Attest(text []byte) (changeover.Attestation, error)
 	// Knows says whether this process signs for the key, whether it knows all that the key has signed at a height, and whether it is locked there.
 	Knows(height int64) (signs, all, locked bool)
+	// SignsAlone says whether the key's signer has just shown that no standby has used it.
+	SignsAlone() bool
 }
 
 // A role is what the sets ask of the node.
@@ -176,7 +178,7 @@ func (n Node) pulse(chainID string, as role, at tip.Snapshot, late bool) *Pulse 
 		return nil
 	}
 	stored := at.View.Executing && at.Height+1 == m.Height
-	m.Undecided = late && knowsAll && !locked && !stored && at.View.Proven < m.Height
+	m.Undecided = late && knowsAll && !locked && !stored && at.View.Proven < m.Height && n.Guard.SignsAlone()
 	signed, err := n.Guard.Attest(m.text(chainID))
 	if err != nil {
 		return nil

@@ -23,8 +23,8 @@ import (
 const testChain = "chain"
 
 type guard struct {
-	key                  crypto.PrivKey
-	doubts, lost, locked bool
+	key                            crypto.PrivKey
+	doubts, lost, locked, replaced bool
 }
 
 func (g guard) Attest(text []byte) (a changeover.Attestation, err error) {
@@ -33,6 +33,8 @@ func (g guard) Attest(text []byte) (a changeover.Attestation, err error) {
 }
 
 func (g guard) Knows(int64) (signs, all, locked bool) { return !g.doubts, !g.lost, g.locked }
+
+func (g guard) SignsAlone() bool { return !g.replaced }
 
 // network is a set of equals at height 10. Validator i has turn i.
 type network struct {
@@ -258,6 +260,7 @@ func TestAValidatorSaysOfAHeightOnlyWhatItKnows(t *testing.T) {
 		"it waits":                    {want: says{true, true}},
 		"it is locked":                {guard: guard{locked: true}, want: says{anything: true}},
 		"it executes":                 {guard{locked: true}, tip.Snapshot{View: catchup.View{Executing: true}}, says{anything: true}},
+		"a standby has its signer":    {guard: guard{replaced: true}, want: says{anything: true}},
 		"it has halted":               {at: tip.Snapshot{Halted: true, View: catchup.View{Executing: true}}},
 		"its disk may be old":         {guard: guard{doubts: true}},
 		"it has lost its votes":       {guard: guard{lost: true}, want: says{anything: true}},

@@ -52,6 +52,8 @@ type Config struct {
 	VotedSince func(height int64, round int32) bool
 	// HasSigned, if set, reports whether a remote signer shows that it is the one that made the last signature of this node.
 	HasSigned func(last proof) bool
+	// Confirms, if set, reports whether a remote signer has just shown that its last signature is this node's.
+	Confirms func() bool
 	// Unlogged, if set, reports whether the consensus log has no recent vote that this node made with the key. A sign state that no guard kept here then came from elsewhere.
 	Unlogged func() bool
 	// Launched, if set, is when the process began, and has the guard measure the node's absence.
@@ -67,9 +69,10 @@ type Config struct {
 // Guard is a signer that withholds signatures until they are safe. It signs
 // nothing until it is attached to a running node.
 type Guard struct {
-	chainID string
-	signer  types.PrivValidator
-	reach   func() Reach
+	chainID  string
+	signer   types.PrivValidator
+	reach    func() Reach
+	confirms func() bool
 
 	mu              sync.Mutex
 	policy          *policy
@@ -118,7 +121,7 @@ func New(cfg Config) (*Guard, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the signer's key: %w", err)
 	}
-	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, reach: cfg.Reach, policy: j, signStateBackup: readBackup(cfg.BackupFile, cfg.ChainID, pub)}
+	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, reach: cfg.Reach, confirms: cfg.Confirms, policy: j, signStateBackup: readBackup(cfg.BackupFile, cfg.ChainID, pub)}
 	g.warrantFile, j.voice.warrant = cfg.WarrantFile, readWarrant(cfg.WarrantFile, &j.voice)
 	g.prevoted, g.lockFiles = prevotedFolderBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
 	g.signStateBackup.remote = cfg.CallKey == nil || !cfg.CallKey.PubKey().Equals(pub)

@@ -43,18 +43,22 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 	var pub crypto.PubKey
 	var voted func(int64, int32) bool
 	var signed func(proof) bool
+	var confirms func() bool
 	switch s := signer.(type) {
 	case *local:
 		pub, callKey = s.key.PubKey(), s.key
 	case verified:
 		pub, voted, signed = s.pub, votedSince(s.once, chainID), hasSigned(s.once, chainID)
+		c := &confirming{PrivValidator: s, once: s.once, chainID: chainID, address: pub.Address(), last: last}
+		signer, confirms = c, c.confirms
 	}
 	unlogged := sync.OnceValue(func() bool { return lastLogged(cfg.Consensus.WalFile(), chainID, pub).At == Position{} })
 	signer = &recorded{PrivValidator: signer, path: statePath}
 	kept, former := foldersOf(cfg)
 	return Config{
 		ChainID: chainID, Signer: &synced{PrivValidator: signer, config: cfg}, LastSigned: last.At, SignStateFile: statePath, CallKey: callKey,
-		Adopting: adopting(cfg) && !unlogged(), Unlogged: unlogged, VotedSince: voted, HasSigned: signed, Launched: launched, Machine: thisMachine(),
+		Adopting: adopting(cfg) && !unlogged(), Unlogged: unlogged, VotedSince: voted, HasSigned: signed, Confirms: confirms,
+		Launched: launched, Machine: thisMachine(),
 		Home: homeOf(cfg.NodeKeyFile(), nodeKey.PrivKey), P2P: homeNamed(nodeKey.PrivKey, "anywhere"),
 		Neighbours: dial.IDs(cfg.P2P.PersistentPeers), HasSeeds: cfg.P2P.Seeds != "",
 		BackupFile: filepath.Join(kept, backupFileName), WarrantFile: filepath.Join(kept, warrantFileName), FormerFolder: former,
