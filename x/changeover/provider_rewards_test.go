@@ -157,6 +157,7 @@ func TestAPaymentThatComesBackInACoinThatGovernanceHasDroppedIsSentAgain(t *test
 		require.NoError(t, h.app.BankKeeper.SendCoins(h.state(), account("user"), providerRewards, sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, 77))))
 		h.blocks(20)
 		require.Equal(t, paid+77, h.paidToProvider())
+		require.Zero(t, h.balance(providerRewards), "it is set aside, and not sent")
 	}
 }
 
