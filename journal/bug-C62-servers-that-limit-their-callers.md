@@ -20,6 +20,8 @@ Of nine turns, vital work has six, ordinary work two and polling one. In the sam
 
 A rescue asks for 32 proofs at once, which at three a second outlasts an endpoint's 10 s. So where no other endpoint is left to ask, time in the queue does not count, up to a minute.
 
+At two calls a second in bursts of two, `status` took 4 s, `doctor` 8 s and `join` 12 s.
+
 **Tests.** `TestWorkOfSeveralCallsGetsThroughAServerThatLimitsItsCallers` failed before. `internal/pace` is tested on a simulated clock, and `make links` runs a whole courier at five calls a second.
 
 **Cost.** A server whose quota is used up costs 6 s once, where it failed at once. A limited endpoint keeps its turn beside a better one, and work is slower meanwhile. A server that says 503 for its limit, as nginx does by default, still counts as failing.

@@ -177,7 +177,7 @@ func TestALinkIsKeptThroughPoorEndpoints(t *testing.T) {
 	}
 }
 
-func TestWithOnlyPoorEndpointsARiskShowsUntilTheDutyIsDone(t *testing.T) {
+func TestWithOnlyPoorEndpointsARiskShowsUntilAGoodOneReturns(t *testing.T) {
 	t.Parallel()
 	for _, side := range []string{"the chain", "the counterparty"} {
 		t.Run("of "+side, func(t *testing.T) {
