@@ -29,6 +29,10 @@ It ends with a common stop, a handoff, disks lost one by one, a rise in prices, 
 | V59 | 22 |
 | V60 | 28 |
 | V63, the second holder | 4 |
+| V55, the waived price | 16 |
+| V55, the copies of what is overdue | 7 |
+
+Only the last two were counted with the 16 seeds in which prices rise.
 
 **Its first version passed with every fix taken out.** Its transactions had no sequences, so the front end could not tell their predecessors, and every answer waited for the block. It now requires of each seed a code 0 that came before any block had the transaction.
 
@@ -36,11 +40,13 @@ It has no sequences still, and its prices are a stand-in. Tests of their own cov
 
 ## What it costs
 
-`lab/interop/pace.js`, with `--set load.cross_chain=0.03`: three standard validators, blocks of 6 s, and the two builds side by side on four cores. It is one run of each.
+`lab/interop/pace.js`, with `--set load.cross_chain=0.03`: three standard validators, blocks of 6 s, and the two builds side by side on four cores. Each pair is one run.
 
 | Build | Serial: payments; median, 90th percentile | CosmJS: payments, median | Hermes, out and in: median |
 |---|---|---|---|
 | d4857e1e | 300; 6 ms, 10 ms | 56, 6.0 s | 12.1 s, 10.5 s |
 | aa3df935 | 300; 6 ms, 10 ms | 55, 6.0 s | 12.1 s, 10.5 s |
+| d4857e1e, again | 300; 9 ms, 15 ms | 54, 6.0 s | 12.1 s, 10.6 s |
+| be67ec01, which honours a rise in prices | 300; 10 ms, 15 ms | 55, 6.0 s | 12.0 s, 11.5 s |
 
-So it costs nothing that this shows, where validators' quotes arrive. Where they do not, clients have [the pace of `"block"`](what-code-0-waits-for.md) until blocks have shown the price. That was not measured, and nor was a fast node's peak.
+The last pair had ten inward packets each, and the same 90th percentile for those, 13.4 s. So it costs nothing that this shows, where validators' quotes arrive. Where they do not, clients have [the pace of `"block"`](what-code-0-waits-for.md) until blocks have shown the price. That was not measured, and nor was a fast node's peak.
