@@ -888,3 +888,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V97. On cosmos/evm v0.6, a speed-up never left its two holders](bug-V97-a-speed-up-stayed-with-its-holders.md)
 - [V98. One wallet's missing nonce kept the old set from leaving](bug-V98-a-gap-kept-the-old-set.md)
 - [V99. One account's free transactions took most of a core on every node](bug-V99-free-transactions-checked-for-ever.md)
+- [V79. A block that had waived its price taught a false one](bug-V79-a-waiver-taught-a-false-price.md)
+- [V80. What was spilled lost its successors, and counted as a promise](bug-V80-two-gaps-in-spilling.md)
+- [V81. One websocket filled the line for room](bug-V81-a-socket-filled-the-line.md)
+- [V82. Two batches waited for each other](bug-V82-two-batches-waited-for-each-other.md)

@@ -21,7 +21,7 @@ Found by the internal test of transactions, January 2027 (transactions/10).
 Validators that then raised their price never took the payment. A dearer new set did the same to 154 of the old set's 199, and `may_leave` never came. An internal test of the first fix showed that, on 9 January 2027 (custody2/4).
 
 **Fix.** A node offers what is `Owed` to its own mempool without its `minimum-gas-prices`, in rechecks too. That stage needs a configured peer's word, and a client's entry reaches it only at a price that validators were known to take. What blocks have passed over for 15 s and five blocks is copied to every peer, and so moves from each node to those that have configured it. Quotes go only to configured peers, so this is a quote's way back. It needed no new stage or message.
-A block that takes a peer's copy, or an overdue transaction, no longer shows a price. Otherwise one waiver would earn the next.
+A block shows a price only if [a waiver is unlikely](bug-V79-a-waiver-taught-a-false-price.md). Otherwise one waiver would earn the next.
 
 `may_leave` also waited for cheap payments that never had code 0. It now excuses what the node has not promised, and validators are not known to take, once a minute and 100 blocks have taken nothing that it waits for. With payments up to the handoff, the script saw it come 60 s after the last was committed. In another run, with a longer backlog, its wait ended when only one of the two had said so.
 

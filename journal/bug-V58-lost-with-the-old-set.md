@@ -18,7 +18,7 @@ Found by [an internal review](internal-review-23.md), as K4-1, and run by the in
 
 Copies reach only nodes of ours. With the same script, and an unmodified sentry that was killed with the old validators, 113 of 199 were lost. The sentry had sent them all, and the new validators had dropped them for want of room.
 
-**Fix.** What an unmodified peer sends, and finds no room, is stored as `Unchecked` too. That holds at all times, since such a peer sends each transaction once, perhaps before there is a plan. The script then had 121 waiting, and lost none.
+**Fix.** What an unmodified peer sends, and finds no room, is stored too, as `Spilled`, with [what follows it](bug-V80-two-gaps-in-spilling.md). That holds at all times, since such a peer sends each transaction once, perhaps before there is a plan. The script then had 121 waiting, and lost none.
 
 **Test.** `TestCodeZeroOutlivesItsHoldersAndTheirUnmodifiedSentry` fails without it, with either mempool.
 

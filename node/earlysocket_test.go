@@ -9,6 +9,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
 )
@@ -50,4 +51,23 @@ func TestABatchMayListAnAccountsPaymentsInAnyOrder(t *testing.T) {
 		require.Zero(t, answer.Code)
 		require.EqualValues(t, tx.Hash(), answer.Hash)
 	}
+}
+
+func TestTwoBatchesDoNotWaitForEachOther(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	start(validator)
+	validator.submit(payment(t, 3))
+	var batches errgroup.Group
+	for _, accounts := range [][2]uint64{{1, 2}, {2, 1}} {
+		batch := validator.NewBatch()
+		for i, account := range accounts {
+			_, err := batch.BroadcastTxSync(t.Context(), larkspurtest.Payment(t, people, account, 0, uint64(1-i)))
+			require.NoError(t, err)
+		}
+		batches.Go(func() error {
+			_, err := batch.Send(t.Context())
+			return err
+		})
+	}
+	require.NoError(t, batches.Wait())
 }

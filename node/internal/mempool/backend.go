@@ -47,8 +47,8 @@ type Offer struct {
 	// Patient lets the backend wait for room, or for the signer's earlier transactions, for [LongestWait].
 	// Otherwise it waits only for its turn.
 	Patient bool
-	// StepAside is called, on the caller's goroutine, as either wait begins. The client's next transaction cannot then take its place in line.
-	// It may be nil.
+	// StepAside is called, on the caller's goroutine, as the wait for earlier transactions begins. It may be nil.
+	// Not so for room, or one connection could have thousands of places in that line.
 	StepAside func()
 	// Rest are those after it in its request. FullBatch is set if that has as many as the RPC allows.
 	Rest      cmttypes.Txs
@@ -81,13 +81,6 @@ func (o *Offer) Hash() cmttypes.TxKey {
 	return o.Key
 }
 
-// Waits is called by a backend that is about to keep an offer waiting.
-func (o *Offer) Waits() {
-	if o.Patient && o.StepAside != nil {
-		o.StepAside()
-	}
-}
-
 // KeepsItsPlace reports whether an offer was turned away only for want of room, or after it had waited for its predecessor to the end.
 func (o *Offer) KeepsItsPlace(refusal error) bool {
 	return errors.Is(refusal, ErrFull) || errors.Is(refusal, ErrAhead) && time.Since(o.Since) >= LongestWait
@@ -112,8 +105,8 @@ var (
 	ErrSeen = errors.New("this node has lately seen the transaction, and does not hold it")
 )
 
-// ErrShuffled says that a predecessor may be among [Offer.Rest], where no wait would bring it. It comes at most once for a request.
-var ErrShuffled = errors.New("the request lists an account's transactions out of order")
+// ErrShuffled says that some call's predecessor may be among [Offer.Rest], where no wait would bring it. It comes at most once for a request.
+var ErrShuffled = errors.New("the request is not in the order of its sequences")
 
 // Refusal is the application's. The front end decides whether the client gets its code.
 type Refusal struct{ *abci.ResponseCheckTx }

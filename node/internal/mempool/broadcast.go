@@ -181,6 +181,7 @@ func (b *broadcast) admit(ctx context.Context) error {
 		return nil
 	}
 	held := b.Backend.Holds(b.key)
+	isNew := !held && !b.custody.has(b.key)
 	if !held {
 		err := b.offer(ctx)
 		if err != nil && (errors.As(err, new(Refusal)) || !b.custody.owes(b.key)) {
@@ -192,9 +193,15 @@ func (b *broadcast) admit(ctx context.Context) error {
 			return fate.end
 		}
 	}
-	if b.seekReceipt(); b.kept == nil {
-		b.custody.locked(func(book *custody.Book) { book.Keep(b.Tx, b.key, b.now()) })
-	}
+	b.seekReceipt()
+	b.custody.locked(func(book *custody.Book) {
+		if b.kept == nil {
+			book.Keep(b.Tx, b.key, b.now())
+		}
+		if isNew {
+			book.Introduce(b.key)
+		}
+	})
 	return nil
 }
 

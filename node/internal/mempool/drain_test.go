@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
@@ -39,4 +40,25 @@ func TestWhatIsTooCheapForTheNewSetAndHadNoCodeZeroKeepsNoValidator(t *testing.T
 		asked(f, "unanswered", custody.Lasting)
 		require.True(t, f.Drained(false, true))
 	})
+}
+
+type unmodifiedPeer struct{ namedPeer }
+
+func (unmodifiedPeer) NodeInfo() p2p.NodeInfo { return p2p.DefaultNodeInfo{} }
+
+func TestWhatWasSpilledIsNoPromiseThatKeepsAValidator(t *testing.T) {
+	f, tx := newFront(t, 100), cmttypes.Tx("cheap")
+	f.Spill(tx, unmodifiedPeer{})
+	for range 2 { // the second time after a restart
+		f.tend(t.Context())
+		require.True(t, f.Backend.Holds(tx.Key()) && f.custody.has(tx.Key()))
+		f.Drained(true, false)
+		require.True(t, f.Drained(false, true))
+
+		require.NoError(t, f.custody.sync())
+		f.custody.file.close()
+		var err error
+		f.custody, err = openHoldings(f.Dir, f.MaxTxs, f.now())
+		require.NoError(t, err)
+	}
 }

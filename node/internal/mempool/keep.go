@@ -24,6 +24,7 @@ func (f *Front) Keep(ctx context.Context, tx cmttypes.Tx) error {
 	}
 	key := tx.Key()
 	kept := f.custody.ask(tx, key, custody.Owed, nil, f.now())
+	f.custody.locked(func(b *custody.Book) { b.Introduce(key) }) // no price is waived for such a one
 	ctx, cancel := context.WithTimeout(ctx, f.Wait)
 	defer cancel()
 	for {

@@ -19,3 +19,6 @@ func (r *Recall) Dropped() { r.dropped = time.Now() }
 func (r *Recall) Due() bool {
 	return !r.dropped.IsZero() && time.Since(r.dropped) >= recallAfter
 }
+
+// HasDropped reports whether any has found no room.
+func (r *Recall) HasDropped() bool { return !r.dropped.IsZero() }

@@ -100,11 +100,11 @@ func (f *Front) take(ctx context.Context, r request) (taken []*custody.Entry) {
 }
 
 // Spill takes what an unmodified peer has sent, and the backend has no room for. Such a peer cannot say what is owed, sends nothing twice,
-// and may be the only way out for holders that are about to go. So it counts as a stranger that owes it.
+// and may be the only way out for holders that are about to go.
 func (f *Front) Spill(tx cmttypes.Tx, from p2p.Peer) {
 	if !mux.Speaks(from) && !f.isLeaving() && !types.IsHeartbeatTx(tx) {
 		key, sender, now := tx.Key(), fair.ClientAt(from.RemoteAddr().String()), f.now()
-		f.custody.locked(func(b *custody.Book) { b.Lodge(tx, key, sender, now) })
+		f.custody.locked(func(b *custody.Book) { b.Spill(tx, key, sender, now) })
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/node/internal/mempool/typed"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 )
@@ -153,7 +154,9 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 func (f *Front) sortBySequence(order []int, txs cmttypes.Txs, requests []Request) {
 	sequences := make([]uint64, len(requests))
 	for _, at := range order {
-		if claims := f.Ledger.termsOf(requests[at].Tx).claims; len(claims) > 0 {
+		if plain, ok := typed.Parse(requests[at].Tx); ok {
+			sequences[at] = plain.Sequence
+		} else if claims := f.Ledger.termsOf(requests[at].Tx).claims; len(claims) > 0 {
 			sequences[at] = claims[0].Sequence
 		}
 	}

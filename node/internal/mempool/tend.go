@@ -31,8 +31,10 @@ type pass struct {
 	*Front
 	last      tip.Block
 	following bool
-	stuck     map[string]stop
-	lessons   int
+	// near a handoff, what is owed is copied at once.
+	near    bool
+	stuck   map[string]stop
+	lessons int
 	// closed is set if the backend could check nothing yet, and backlog if blocks are passing over what it holds.
 	closed, backlog bool
 }
@@ -40,6 +42,7 @@ type pass struct {
 // tend drops what can no longer run, and offers the backend all else that it lacks, oldest first. It returns how many it has looked at.
 func (f *Front) tend(ctx context.Context) (count int) {
 	p := pass{Front: f, last: f.Tip.Last(), following: f.follows(), stuck: map[string]stop{}}
+	p.near, _ = f.handoff()
 	for _, e := range f.custody.list(anyEntry) {
 		if count++; ctx.Err() != nil {
 			return count
@@ -56,7 +59,7 @@ func (p *pass) visit(ctx context.Context, e *custody.Entry) {
 	if height := p.Blocks.ranAt(e.Key); height > p.last.Height {
 		return
 	} else if height > 0 {
-		if p.lessons < lessonsPerRound && p.custody.find(e.Key, showsAPrice) != nil {
+		if !p.near && p.lessons < lessonsPerRound && p.custody.find(e.Key, func(e *custody.Entry) bool { return e.ShowsAPrice(height, time.Now()) }) != nil {
 			p.lessons++
 			p.Prices.Taken(height, p.Blocks.proposerOf(height), e.Tx)
 		}
@@ -93,11 +96,6 @@ func (p *pass) visit(ctx context.Context, e *custody.Entry) {
 		p.closed = p.closed || errors.Is(err, ErrClosed)
 		p.noteOffer(e, err)
 	}
-}
-
-// showsAPrice is false of what its proposer may have taken at any price: a peer's copy, or what was overdue here.
-func showsAPrice(e *custody.Entry) bool {
-	return e.Stage() == custody.Kept || e.HasClient() && !e.Overdue()
 }
 
 func (f *Front) end(e *custody.Entry, spent bool) {

@@ -26,12 +26,12 @@ const (
 	recordMark = "\xffTX"
 	headBytes  = len(recordMark) + 9
 	// stageMarks stand for markedStages. Version 0.2.0 wrote only the first.
-	stageMarks = "1HKU"
+	stageMarks = "1HKUS"
 	// staleBytes is how much of what is no longer in custody is never worth a rewrite.
 	staleBytes = 1 << 20
 )
 
-var markedStages = []custody.Stage{custody.Owed, custody.Held, custody.Kept, custody.Unchecked}
+var markedStages = []custody.Stage{custody.Owed, custody.Held, custody.Kept, custody.Unchecked, custody.Spilled}
 
 type record struct {
 	tx    cmttypes.Tx

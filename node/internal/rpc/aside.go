@@ -8,7 +8,7 @@ import (
 )
 
 // The calls of a websocket, or of a batch, are taken one after another. If each broadcast then waited for its block, a block would
-// get only one. So one steps aside to wait for that, for room, or for its predecessor, which may be the next call.
+// get only one. So one steps aside to wait for that, or for its predecessor, which may be the next call.
 // It has no connection of its own to count it by, and takes room instead.
 
 const (

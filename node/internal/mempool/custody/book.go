@@ -17,8 +17,10 @@ type Stage byte
 
 // The stages.
 const (
+	// Spilled came from an unmodified peer, and found no room. Nobody has said that it is owed, so only a request raises it.
+	Spilled Stage = iota + 1
 	// Unchecked is owed by a stranger's word, and the backend has yet to admit it. The node has said nothing.
-	Unchecked Stage = iota + 1
+	Unchecked
 	// Kept is a client's, who waits for its block.
 	Kept
 	// Asked is a client's, who waits for a receipt.
@@ -34,6 +36,9 @@ const (
 
 // Promised reports whether anyone may rely on this node's copy.
 func (s Stage) Promised() bool { return s == Held || s == Owed }
+
+// lodged stages share a room by their senders.
+func (s Stage) lodged() bool { return s == Spilled || s == Unchecked }
 
 // OnDisk is the stage in which a restart finds an entry. Code 0 follows a receipt with no second write, so [Asked] is written as [Owed].
 func (s Stage) OnDisk() Stage {
@@ -73,6 +78,7 @@ type Entry struct {
 	client       *client // nil unless one of this node's has waited for a receipt
 	refusals     refusals
 	overdue      bool
+	introduced   bool // by a client, before any peer had brought it
 }
 
 // Stage is the entry's now.
@@ -150,6 +156,15 @@ func (b *Book) Keep(tx cmttypes.Tx, key cmttypes.TxKey, now Moment) {
 
 // Lodge keeps a transaction [Unchecked]. If there is no room, it takes that of the sender that has most, newest first.
 func (b *Book) Lodge(tx cmttypes.Tx, key cmttypes.TxKey, from any, now Moment) {
+	b.lodge(tx, key, Unchecked, from, now)
+}
+
+// Spill is the same for [Spilled].
+func (b *Book) Spill(tx cmttypes.Tx, key cmttypes.TxKey, from any, now Moment) {
+	b.lodge(tx, key, Spilled, from, now)
+}
+
+func (b *Book) lodge(tx cmttypes.Tx, key cmttypes.TxKey, stage Stage, from any, now Moment) {
 	if b.byKey[key] != nil {
 		return
 	}
@@ -167,7 +182,7 @@ func (b *Book) Lodge(tx cmttypes.Tx, key cmttypes.TxKey, from any, now Moment) {
 	}
 	e := b.insert(tx, key, now)
 	e.sender = from
-	b.move(e, Unchecked)
+	b.move(e, stage)
 }
 
 // End is for a transaction that committed state shows can no longer run.
@@ -182,7 +197,7 @@ func (b *Book) End(e *Entry, spent bool) {
 // raise returns nil if the transaction needs room, and the book is so full. It never makes room.
 func (b *Book) raise(tx cmttypes.Tx, key cmttypes.TxKey, to Stage, share float64, now Moment) *Entry {
 	e := b.byKey[key]
-	if (e == nil || e.stage == Unchecked) && b.checked.share(b.room) >= share {
+	if (e == nil || e.stage.lodged()) && b.checked.share(b.room) >= share {
 		return nil
 	}
 	if e == nil {
@@ -226,7 +241,7 @@ func (b *Book) count(e *Entry, in Stage, sign int) {
 	if in > Unchecked && in < Spent {
 		b.checked.add(e, sign)
 	}
-	if in != Unchecked {
+	if !in.lodged() {
 		return
 	}
 	s := b.senders[e.sender]
@@ -247,7 +262,7 @@ func (b *Book) count(e *Entry, in Stage, sign int) {
 
 // tidy leaves an unchecked entry at the end of the list.
 func (s *sender) tidy() {
-	movedOn := func(e *Entry) bool { return e.stage != Unchecked }
+	movedOn := func(e *Entry) bool { return !e.stage.lodged() }
 	if len(s.entries) > 2*s.Txs {
 		s.entries = slices.DeleteFunc(s.entries, movedOn)
 	}

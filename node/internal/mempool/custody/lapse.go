@@ -32,7 +32,7 @@ func (e *Entry) Refusal() (lasted time.Duration, cause error) {
 // Rests reports whether it is too soon to offer an entry again.
 func (e *Entry) Rests(now time.Time) bool {
 	rest := min(e.refusals.lasted/4, LongestRest)
-	if e.stage == Unchecked {
+	if e.stage.lodged() {
 		rest = min(e.refusals.lasted, uncheckedRest)
 	}
 	return e.refusals.cause != nil && now.Sub(e.refusals.last) < rest

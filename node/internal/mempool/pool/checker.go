@@ -183,6 +183,9 @@ func (r *Reactor) file(p *peer, in *inbox, l inboxTx, verdict error) {
 	switch g, early := errors.AsType[gap](verdict); {
 	case verdict == nil || errors.Is(verdict, mempool.ErrSeen):
 	case early:
+		if p.floods && p.recall.HasDropped() { // perhaps its predecessor
+			r.spill(l.tx, p.Peer)
+		}
 		if in.holdForTurn(l, g, time.Now()); r.pool.hasReached(g.claimed) { // since the check
 			r.wake(p, g.claimed)
 		} else if _, follows := in.early[claim{g.claimed.account, g.claimed.sequence - 1}]; !follows {

@@ -37,7 +37,9 @@ func (p *Pool) admitInOrder(ctx context.Context, offer mempool.Offer) error {
 			return mempool.ErrAhead
 		}
 		withdraw, began := p.follow(g), time.Now()
-		offer.Waits()
+		if offer.StepAside != nil {
+			offer.StepAside()
+		}
 		came := p.awaitTurn(ctx, g.claimed, offer.Since)
 		if offer.Place.Early += time.Since(began); withdraw() {
 			return nil
@@ -50,19 +52,20 @@ func (p *Pool) admitInOrder(ctx context.Context, offer mempool.Offer) error {
 	}
 }
 
-// isShuffled reports, once for a request, whether what is left of it has any account's sequences out of order.
+// isShuffled reports, once for a request, whether what is left of it is out of the order of sequences, whatever their accounts.
+// Requests that go in that order cannot wait for each other.
 func (p *Pool) isShuffled(offer *mempool.Offer) bool {
 	if offer.Place.Sorted || offer.Place.Lost || len(offer.Rest) == 0 {
 		return false
 	}
 	offer.Place.Sorted = true
-	last := map[string]uint64{}
+	var last uint64
 	for _, tx := range slices.Concat(cmttypes.Txs{offer.Tx}, offer.Rest) {
 		for _, c := range p.claimsAtAGlance(tx) {
-			if c.sequence < last[c.account] {
+			if c.sequence < last {
 				return true
 			}
-			last[c.account] = c.sequence
+			last = c.sequence
 		}
 	}
 	return false

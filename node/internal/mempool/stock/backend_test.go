@@ -24,6 +24,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/turns"
@@ -302,23 +303,43 @@ func TestAVoteGetsThroughAFullMempool(t *testing.T) {
 	require.NoError(t, owe("more"), "neither takes the other's reserve")
 }
 
-func TestCallsThatStepAsideToWaitForRoomKeepTheirOrder(t *testing.T) {
+// bySocket offers each transaction once the last has had its answer, or has stepped aside.
+func (b *node) bySocket(txs []string) {
+	for _, tx := range txs {
+		aside, stepAside := context.WithCancel(b.t.Context())
+		b.clients.Go(func() {
+			defer stepAside()
+			_ = b.Admit(b.t.Context(), mempool.Offer{Tx: cmttypes.Tx(tx), Since: time.Now(), Patient: true, StepAside: stepAside})
+		})
+		<-aside.Done()
+	}
+}
+
+func TestASocketHasOnePlaceInTheLineForRoomAndKeepsItsOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, began := newNode(t, 20), time.Now()
+		b, sent := newNode(t, 20), append(numbered("next", 10), ofMessages("", "/cosmos.gov.v1.MsgVote"))
 		b.request(numbered("earlier", 20)...)
-		var sent cmttypes.Txs
-		for _, tx := range numbered("next", 10) {
-			aside, stepAside := context.WithCancel(t.Context())
-			b.clients.Go(func() {
-				defer stepAside()
-				_ = b.Admit(t.Context(), mempool.Offer{Tx: cmttypes.Tx(tx), Since: time.Now(), Patient: true, StepAside: stepAside})
-			})
-			<-aside.Done()
-			sent = append(sent, cmttypes.Tx(tx))
-		}
-		require.Zero(t, time.Since(began))
+		b.clients.Go(func() { b.bySocket(sent) })
+		time.Sleep(time.Second)
+		places := b.door.Len()
 		b.makeRoom(20)
 		b.clients.Wait()
-		require.Equal(t, sent, b.ReapMaxTxs(-1))
+		require.Equal(t, 1, places)
+		require.Equal(t, len(sent), b.Size())
+		for i, tx := range b.ReapMaxTxs(-1) {
+			require.EqualValues(t, sent[i], tx)
+		}
+	})
+}
+
+func TestASocketsCallsWaitOnlyOnceForAMempoolThatStaysFull(t *testing.T) {
+	if knownbug.Open(t, "V71", "each waits in its turn") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		b, began := newNode(t, 1), time.Now()
+		b.bySocket(numbered("payment", 10))
+		b.clients.Wait()
+		require.Less(t, time.Since(began), time.Minute, "each waits in its turn")
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cmtmempool "github.com/cometbft/cometbft/mempool"
@@ -39,6 +40,8 @@ type reactor struct {
 type sender struct {
 	heartbeats, others *inbox
 	leave              context.CancelFunc
+	// dropped is set once one has found no room.
+	dropped *atomic.Bool
 }
 
 func (r reactor) InitPeer(peer p2p.Peer) p2p.Peer {
@@ -47,7 +50,7 @@ func (r reactor) InitPeer(peer p2p.Peer) p2p.Peer {
 	if r.backend.config.Listed(peer.ID()) {
 		room = listedInboxBytes
 	}
-	peer.Set(senderKey, sender{&inbox{check: check, room: strangerInboxBytes}, &inbox{check: check, room: room}, leave})
+	peer.Set(senderKey, sender{&inbox{check: check, room: strangerInboxBytes}, &inbox{check: check, room: room}, leave, new(atomic.Bool)})
 	return r.Reactor.InitPeer(peer)
 }
 
@@ -77,6 +80,7 @@ func (r reactor) Receive(e p2p.Envelope) {
 
 // noteDrop is for a transaction that found no room.
 func (r reactor) noteDrop(from p2p.Peer, tx cmttypes.Tx) {
+	from.Get(senderKey).(sender).dropped.Store(true)
 	r.backend.spill(tx, from)
 	if b := r.backend; (b.config.Listed(from.ID()) || !from.IsOutbound()) && !mux.Speaks(from) {
 		recall := new(mempool.Recall)
@@ -142,6 +146,8 @@ func (r reactor) receive(from p2p.Peer, tx cmttypes.Tx) (wasted time.Duration) {
 		b.peers.StopPeerForError(from, err)
 	} else if errors.Is(err, mempool.ErrFull) {
 		r.noteDrop(from, tx)
+	} else if sent, ok := from.Get(senderKey).(sender); ok && sent.dropped.Load() && !b.holds(tx.Key()) { // perhaps its predecessor
+		b.spill(tx, from)
 	}
 	return wasted
 }

@@ -104,9 +104,7 @@ func (d *Door) Await(ctx context.Context, offer mempool.Offer, room func() Room,
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	pass.Rank = d.rank(offer, offer.Since, signer)
-	joined := d.line.join(pass.Rank)
-	offer.Waits()
-	place := d.line.reach(ctx, joined, pass.Rank, time.Time{})
+	place := d.line.enter(ctx, pass.Rank, time.Time{})
 	if place == nil {
 		return pass, false
 	}

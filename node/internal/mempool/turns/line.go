@@ -54,16 +54,16 @@ func (l *Line) Enter(ctx context.Context, since time.Time) (leave func(), err er
 
 // EnterBy also gives up at a deadline, unless that is zero. Unlike a context's, that costs nothing if there is a place.
 func (l *Line) EnterBy(ctx context.Context, since, deadline time.Time) (leave func(), placed bool) {
-	p := l.reach(ctx, l.join(since), since, deadline)
+	p := l.enter(ctx, since, deadline)
 	if p == nil {
 		return func() {}, false
 	}
 	return func() { p.leaveIn(0) }, true
 }
 
-// reach follows [Line.join], and returns nil if it gives up.
-func (l *Line) reach(ctx context.Context, w *waiter, since, deadline time.Time) *place {
-	if w != nil && !w.await(ctx, deadline) && l.giveUp(w) {
+// enter returns nil if it gives up.
+func (l *Line) enter(ctx context.Context, since, deadline time.Time) *place {
+	if w := l.join(since); w != nil && !w.await(ctx, deadline) && l.giveUp(w) {
 		return nil
 	}
 	l.mu.Lock()
