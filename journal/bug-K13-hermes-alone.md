@@ -18,3 +18,8 @@ One run with as many packets passed, on standard nodes with 40 transactions a se
 
 **The quicker blocks are not the cause.** The same load then ran on f060093's fast nodes, once with each block time, on four cores. Of about 1,180 packets, 702 were left pending with a `block_time` of 500 ms, and 791 with 1 s.
 Beside those, a7a03f58 with 1 s, and so blocks 0.21 s apart, left 199. All three failed. Why Hermes is slow beside a busy fast node is still open.
+
+## On a crowded machine
+
+`hermes.test.js` failed twice on 9 January 2027, both times with a load average of over 200 on 32 cores. In the second, every packet was received, and 166 of 309 were not cleared.
+Hermes's workers were by then about 100 blocks behind. Its 94 broadcasts to the chain had taken 62 s in all, which is a block each, and 2.4 s at most. So no single call had held it up. 0.2.0 was not run under such a load.
