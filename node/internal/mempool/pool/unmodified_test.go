@@ -44,9 +44,9 @@ func TestTheSuccessorsOfWhatFoundNoRoomAreSpilledToo(t *testing.T) {
 	m.spill = func(tx cmttypes.Tx, _ p2p.Peer) { spilled = append(spilled, tx) }
 	p := &peer{floods: true, inbox: newInbox(true)}
 	for i, verdict := range []error{errOthersFirst, m.chain.hear(txs[1], inFull)} {
-		m.Reactor.mu.Lock()
+		m.mu.Lock()
 		m.file(p, &p.inbox, inboxTx{id: IDOf(txs[i]), tx: txs[i]}, verdict)
-		m.Reactor.mu.Unlock()
+		m.mu.Unlock()
 	}
 	require.Equal(t, txs, spilled)
 }
