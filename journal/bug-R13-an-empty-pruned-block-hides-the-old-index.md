@@ -9,6 +9,7 @@
 **Fix.** The archive's header shows that a block was empty, and the index waits for it. The log keeps its earlier spans in `contents.Earlier`, and trims them when it is pruned or rolled back. `Log.holds` lets a search through if every block that it reaches is in one of those, or is found in CometBFT's index.
 
 **What failed.** At first the header was asked for only if the block store had no description. But the archive stands behind that store, and gives a count of -1.
+An internal review of the fix then read that a missing page of an earlier span would pass for a pruned one. That is now an error.
 
 **Tests.** `TestAnEmptyPrunedBlockHidesNoneOfCometBFTsIndex`, `TestASearchThatAvoidsAHoleInCometBFTsIndexIsAnswered`, `TestASearchThatEndsBelowASkipIsAnsweredAsBefore` and `TestAFastNodeSearchesOnlyWhatItHasNotPrunedBelowAGap`.
 

@@ -203,5 +203,6 @@ func (x *Log) visit(ctx context.Context, places []place, visit func(place, page)
 
 func (x *Log) isGone(at place) bool {
 	head, err := readPage(x.db, place{at.height, 0}, nil)
-	return err == nil && head.number() < uint32(at.page) || at.height < x.view().own.First
+	v := x.view()
+	return err == nil && head.number() < uint32(at.page) || at.height < v.own.First && v.earlier.index(at.height) < 0
 }

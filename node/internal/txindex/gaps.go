@@ -15,6 +15,11 @@ func (s spans) without(gone Span) (left spans) {
 	return left
 }
 
+// index is that of the span with a height, or -1.
+func (s spans) index(height int64) int {
+	return slices.IndexFunc(s, func(span Span) bool { return span.Has(height) })
+}
+
 // with leaves s as it is, since views share it.
 func (s spans) with(more Span) spans {
 	if more.isEmpty() {
@@ -30,7 +35,7 @@ const mostProbed = 10_000
 func (x *Log) holds(v view, blocks Span, p Plan) bool {
 	known := v.earlier.without(Span{1, x.kv.reach()}).with(x.kv.span()) // a search reads CometBFT's index as far as that goes
 	for height := blocks.Last; height >= blocks.First; height-- {
-		if i := slices.IndexFunc(known, func(s Span) bool { return s.Has(height) }); i >= 0 {
+		if i := known.index(height); i >= 0 {
 			height = known[i].First
 		} else if height > x.kv.reach() || height-blocks.First >= mostProbed || !x.kv.begun(height) || !p.ofBlocks() && !x.kv.filed(height) {
 			return false

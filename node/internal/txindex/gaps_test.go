@@ -84,6 +84,10 @@ func TestASearchThatEndsBelowASkipIsAnsweredAsBefore(t *testing.T) {
 	x = h.grow(t, h.open(t, db, 0), 60)
 	require.Equal(t, before["tx.height=3"], count(x, "tx.height=3"))
 	require.Error(t, x.Lacks(ofTxs("tx.height=6")))
+
+	require.NoError(t, db.Delete(pageKey(place{3, 1})))
+	_, err := x.Txs(t.Context(), ofTxs("tx.height=3"), Paging{})
+	require.ErrorIs(t, err, errNoPage)
 }
 
 func TestAFastNodeSearchesOnlyWhatItHasNotPrunedBelowAGap(t *testing.T) {
