@@ -73,13 +73,6 @@ func (b *broadcast) begin(ctx context.Context, closed error) {
 	b.refusal = b.admit(ctx)
 }
 
-// withdraw undoes a begin that has admitted nothing.
-func (b *broadcast) withdraw() {
-	if b.unanswered.Add(-1); b.Mode == Commit {
-		b.Blocks.unwatch(b.key)
-	}
-}
-
 func (b *broadcast) answer(ctx context.Context) (*Answer, error) {
 	defer b.unanswered.Add(-1)
 	if b.unread {
@@ -174,6 +167,13 @@ type broadcast struct {
 	told   error
 	// stepAside is nil unless a client's next call may be waiting for this one.
 	stepAside func()
+}
+
+// withdraw undoes a begin that has admitted nothing.
+func (b *broadcast) withdraw() {
+	if b.unanswered.Add(-1); b.Mode == Commit {
+		b.Blocks.unwatch(b.key)
+	}
 }
 
 func (b *broadcast) admit(ctx context.Context) error {
