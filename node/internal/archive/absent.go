@@ -5,9 +5,11 @@ import (
 	"errors"
 	"maps"
 	"strconv"
+	"strings"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/libs/pubsub/query/syntax"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 
 	"example.org/changeover/node/internal/txindex"
@@ -15,13 +17,26 @@ import (
 
 // Hermes clears no packet of a channel once the search for one has failed, and an empty answer would say that the packet
 // was never emitted. So where state proves that it was, Hermes's search counts it, in a stand-in that has no event and says why.
+// Nothing tells whether a transaction or a block emitted it, so every other caller gets the error, even for the same query.
+
+type hermesKey struct{}
+
+// noteHermes marks the context of a call that says that it is from Hermes.
+func noteHermes(call *rpctypes.Context) *rpctypes.Context {
+	if call.HTTPReq == nil || !strings.HasPrefix(call.HTTPReq.UserAgent(), "hermes/") {
+		return call
+	}
+	noted := *call
+	noted.HTTPReq = call.HTTPReq.WithContext(context.WithValue(call.Context(), hermesKey{}, true))
+	return &noted
+}
 
 const absentLog = "this is no transaction: state proves that the packet event was emitted, but this node lacks it: ask a node that has the old blocks"
 
-// isAbsent reports whether a search that was refused is in Hermes's words, and is for an event that state commits to and the archive lacks.
+// isAbsent reports whether a search that was refused is Hermes's, and is for an event that state commits to and the archive lacks.
 func (a *Archive) isAbsent(ctx context.Context, plan txindex.Plan, refusal error) bool {
 	id, _ := packetsSought(plan.Query)
-	if !errors.Is(refusal, errGivenUp) && !errors.Is(refusal, errHoldsNone) || id.isV2() {
+	if !errors.Is(refusal, errGivenUp) && !errors.Is(refusal, errHoldsNone) || id.isV2() || ctx.Value(hermesKey{}) == nil {
 		return false
 	}
 	route, err := a.ledger.RouteOf(ctx, id)

@@ -32,7 +32,7 @@ func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment, inde
 	routes["blockchain"] = rpcserver.NewRPCFunc(h.blockchain, "minHeight,maxHeight", rpcserver.Cacheable())
 	routes["block_results"] = rpcserver.NewRPCFunc(h.quickBlockResults, "height", rpcserver.Cacheable("height"))
 	routes["tx_search"] = rpcserver.NewRPCFunc(h.quickTxSearch, "query,prove,page,per_page,order_by")
-	routes["block_search"] = rpcserver.NewRPCFunc(searches.BlockSearch, "query,page,per_page,order_by")
+	routes["block_search"] = rpcserver.NewRPCFunc(h.blockSearch, "query,page,per_page,order_by")
 	routes[admit.EvidenceRoute] = rpcserver.NewRPCFunc(h.evidence, "height", rpcserver.Cacheable())
 	routes[admit.HandoffRoute] = rpcserver.NewRPCFunc(a.copiedHandoff, "hash", rpcserver.Cacheable())
 	return h.txSearch
@@ -104,6 +104,10 @@ func (h handlers) quickTxSearch(ctx *rpctypes.Context, query string, prove bool,
 		return nil, err
 	}
 	return results.OfSearch(stock), nil
+}
+
+func (h handlers) blockSearch(ctx *rpctypes.Context, query string, page, perPage *int, orderBy string) (*coretypes.ResultBlockSearch, error) {
+	return h.searches.BlockSearch(noteHermes(ctx), query, page, perPage, orderBy)
 }
 
 func (h handlers) blockchain(ctx *rpctypes.Context, lowest, highest int64) (*coretypes.ResultBlockchainInfo, error) {

@@ -83,7 +83,7 @@ func standIn(at place, events []abci.Event) *abci.TxResult {
 
 // txSearch gives a stand-in a hash of zeros, which is no transaction's, and no proof.
 func (h handlers) txSearch(ctx *rpctypes.Context, query string, prove bool, page, perPage *int, orderBy string) (*coretypes.ResultTxSearch, error) {
-	found, err := h.searches.TxSearch(ctx, query, prove, page, perPage, orderBy)
+	found, err := h.searches.TxSearch(noteHermes(ctx), query, prove, page, perPage, orderBy)
 	if err != nil {
 		return nil, err
 	}

@@ -173,8 +173,9 @@ func (d dispatcher) takeShortcut(w http.ResponseWriter, r *http.Request, calls [
 	if len(calls) == 0 {
 		return false
 	}
+	ctx := context.WithValue(r.Context(), headerKey{}, r.Header)
 	for _, shortcut := range d.shortcuts {
-		if answers := shortcut(r.Context(), calls); answers != nil {
+		if answers := shortcut(ctx, calls); answers != nil {
 			if answers[0].Error == nil && namesBlock(calls[0]) {
 				w.Header().Set("Cache-Control", "public, max-age=86400") // as CometBFT does
 			}

@@ -21,6 +21,9 @@ type Lookups struct {
 	Block func(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlock, error)
 }
 
+// headerKey holds the request's header in the context of a [Shortcut].
+type headerKey struct{}
+
 // Answer is a [Shortcut] for a lone call of one of them.
 func (l *Lookups) Answer(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
 	var (
@@ -33,6 +36,7 @@ func (l *Lookups) Answer(ctx context.Context, calls []rpctypes.RPCRequest) []rpc
 		page, perPage      *int
 		prove              bool
 	)
+	request.HTTPReq.Header, _ = ctx.Value(headerKey{}).(http.Header)
 	switch {
 	case len(calls) > 1:
 	case call.Method == "abci_query" && Params(call, "path,data,height,prove", &path, &data, &height, &prove):
