@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -13,9 +14,13 @@ import (
 
 const (
 	// shortestKey spares parts such as "rpc" and "v2", which are also words of errors that callers must recognise.
-	shortestKey = 8
-	hidden      = "*"
+	shortestKey      = 8
+	shortestPassword = 4
+	hidden           = "*"
 )
+
+// isWordOrNumber tells what may be part of an error that callers must recognise, as "sequence" and "1234" are.
+var isWordOrNumber = regexp.MustCompile(`^([a-z]{0,15}|[0-9]{0,7})$`).MatchString
 
 // shownHost keeps the last two labels, and those that are too short to be a key.
 func shownHost(host string) string {
@@ -37,8 +42,8 @@ func censorOf(server *url.URL) censor {
 	}
 	query, _ := url.QueryUnescape(server.RawQuery)
 	wholes := []string{server.Path, server.EscapedPath(), server.RawQuery, query}
+	password, _ := server.User.Password()
 	if server.User != nil {
-		password, _ := server.User.Password()
 		login := server.User.Username() + ":" + password
 		wholes = append(wholes, login, password, base64.StdEncoding.EncodeToString([]byte(login)))
 	}
@@ -46,10 +51,16 @@ func censorOf(server *url.URL) censor {
 	for _, whole := range wholes {
 		secrets = append(secrets, strings.FieldsFunc(whole, func(r rune) bool { return strings.ContainsRune("/&=:", r) })...)
 	}
+	shown := strings.Split(shownHost(server.Hostname()), ".")
+	for i, label := range strings.Split(server.Hostname(), ".") {
+		if label != shown[i] && !isWordOrNumber(label) {
+			secrets = append(secrets, label)
+		}
+	}
 	slices.SortFunc(secrets, func(a, b string) int { return len(b) - len(a) })
 	pairs := []string{server.Hostname(), shownHost(server.Hostname())}
 	for _, secret := range secrets {
-		if len(secret) >= shortestKey {
+		if len(secret) >= shortestKey || secret == password && len(secret) >= shortestPassword && !isWordOrNumber(secret) {
 			pairs = append(pairs, secret, hidden)
 		}
 	}
