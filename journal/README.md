@@ -726,6 +726,15 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C66. A stuck spare had the handoff's header paid for again and again](bug-C66-a-header-paid-for-again.md)
 - [C67. A courier was stuck behind its own cheap transaction](bug-C67-stuck-behind-a-cheap-transaction.md)
 - [C68. A courier took its own refunds for a rival's work](bug-C68-refunds-taken-for-a-rival.md)
+- [C69. A lagging endpoint got only expired transactions](bug-C69-expired-when-signed.md)
+- [C70. A limit by the minute was never paced](bug-C70-a-limit-by-the-minute.md)
+- [C71. A limited spare held up a good endpoint](bug-C71-a-limited-spare.md)
+- [C72. A mute endpoint shut out a lagging one](bug-C72-a-mute-endpoint-beside-a-lagging-one.md)
+- [C73. `block_search` denied a packet that a block had sent](bug-C73-block-search-denied-a-packet.md)
+- [C74. Fifty packets that a node lacks stop Hermes](bug-C74-fifty-packets-that-the-node-lacks.md)
+- [C75. Some keys that a server quoted were still printed](bug-C75-keys-quoted-alone.md)
+- [C76. A committed transaction was called passed over](bug-C76-committed-yet-passed-over.md)
+- [C77. The first minute's allowance is used at once](bug-C77-the-first-minutes-allowance.md)
 - [D3. A marked test could not fail](bug-D3-a-mark-that-could-not-fail.md)
 - [G51. A validator that was wiped just after the handoff forked the chain](bug-G51-wiped-with-no-recent-vote.md)
 - [G52. A key that moved with its sign state lost its lock, and forked the chain](bug-G52-a-moved-key-lost-its-lock.md)

@@ -82,7 +82,7 @@ func (a *Account) SubmitWithGas(ctx context.Context, gas uint64, msgs ...sdk.Msg
 		}
 		sentAt := a.lifetimes.signedAt.Load()
 		receipt, err := a.chain.await(ctx, tx, a.byEffect(ctx, sequence))
-		a.noteFate(ctx, sentAt, err)
+		a.noteFate(ctx, sentAt, sequence, err)
 		if !errors.Is(err, sdkerrors.ErrWrongSequence) || attempt == sequenceAttempts {
 			return receipt, err
 		}

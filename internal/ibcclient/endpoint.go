@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,30 +36,41 @@ func (e *endpoint) benched() bool {
 	return at != nil && time.Since(*at) < benchTime
 }
 
+func (e *endpoint) fit() bool { return !e.benched() && !e.behind.Load() }
+
 // Call runs request against one endpoint after another until it succeeds, and starts with that
 // endpoint next time. A request should check what it gets, so that a false answer fails over too.
 func Call[T any](ctx context.Context, c *Chain, request func(context.Context, *rpchttp.HTTP) (T, error)) (T, error) {
 	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (T, error) { return request(ctx, e.rpc) })
 }
 
+// callEndpoints waits for an endpoint that limits its callers only when no other that is fit has answered.
+// One that is passed over so stays preferred, since the others may be liars.
 func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Context, *endpoint) (T, error)) (T, error) {
 	var failures error
 	first := c.Preferred()
-	endpoints := c.inOrder(first)
+	left := c.inOrder(first)
 	only, chosen := c.Chosen(ctx)
 	if chosen {
-		endpoints = c.endpoints[only : only+1]
+		left = c.endpoints[only : only+1]
 	}
-	for i, e := range endpoints {
+	var busy []*endpoint
+	for len(left) > 0 {
+		e := left[0]
+		left = left[1:]
 		secondOpinion := isRefusal(failures) || errors.Is(failures, ErrNotIndexed)
 		if secondOpinion && e.benched() {
 			break // it is not worth the wait
 		}
-		withTimeout := context.WithTimeout
-		if i == len(c.endpoints)-1 && !secondOpinion { // no other is left to ask
+		others := countFit(left, e)
+		asking, withTimeout := ctx, context.WithTimeout
+		hurried := others > 0 && !slices.Contains(busy, e) && ctx.Value(inTurnKey{}) == nil
+		if hurried {
+			asking = pace.Hurried(ctx)
+		} else if others == 0 && !secondOpinion && (!chosen || countFit(c.endpoints, e) == 0) {
 			withTimeout = pace.WithTimeout
 		}
-		attempt, cancel := withTimeout(ctx, attemptTimeout)
+		attempt, cancel := withTimeout(asking, attemptTimeout)
 		answer, err := func() (_ T, err error) {
 			defer admit.Recover(&err)
 			return request(attempt, e)
@@ -70,10 +82,15 @@ func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Co
 		if err == nil {
 			if !chosen {
 				e.timedOut.Store(nil)
-				c.preferred.CompareAndSwap(first, e.index)
+				c.preferred.CompareAndSwap(first, append(busy, e)[0].index)
 			}
 			return answer, nil
 		}
+		if hurried && errors.Is(err, pace.ErrBusy) {
+			busy, left = append(busy, e), slices.Insert(left, others, e)
+			continue
+		}
+		busy = slices.DeleteFunc(busy, func(other *endpoint) bool { return other == e })
 		if failures = errors.Join(failures, err); ctx.Err() != nil {
 			break
 		}
@@ -82,11 +99,25 @@ func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Co
 	return none, fmt.Errorf("%s: %w", c.id, failures)
 }
 
+func countFit(endpoints []*endpoint, but *endpoint) (count int) {
+	for _, e := range endpoints {
+		if e != but && e.fit() {
+			count++
+		}
+	}
+	return count
+}
+
+type inTurnKey struct{}
+
+// InTurn has requests wait for the preferred endpoint even if that is busy, so that a liar with time to spare cannot answer them all.
+func InTurn(ctx context.Context) context.Context { return context.WithValue(ctx, inTurnKey{}, true) }
+
 // inOrder lists the endpoints from first round to the one before it, with those that are benched or behind last.
 func (c *Chain) inOrder(first uint32) []*endpoint {
 	var fit, benched []*endpoint
 	for i := range c.endpoints {
-		if e := c.endpoints[(int(first)+i)%len(c.endpoints)]; e.benched() || e.behind.Load() {
+		if e := c.endpoints[(int(first)+i)%len(c.endpoints)]; !e.fit() {
 			benched = append(benched, e)
 		} else {
 			fit = append(fit, e)

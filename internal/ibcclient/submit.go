@@ -171,8 +171,7 @@ func (c *Chain) await(ctx context.Context, tx []byte, quick shortcut) (*Receipt,
 			continue
 		}
 		offered = time.Now()
-		c.Rotate() // an endpoint may take a transaction and pass it on to nobody
-		switch err := c.Broadcast(ctx, tx); {
+		switch err := c.offerAgain(ctx, tx); {
 		case errors.Is(err, sdkerrors.ErrWrongSequence) && overtaken != nil:
 			// Not a Refusal: we cannot be sure that it had no effect.
 			return nil, fmt.Errorf("%s: transaction %X was not seen in a block: %s", c.id, hash, err.Error())
@@ -185,6 +184,19 @@ func (c *Chain) await(ctx context.Context, tx []byte, quick shortcut) (*Receipt,
 		}
 	}
 	return nil, fmt.Errorf("%s: transaction %X is %w: %w (%v)", c.id, hash, errInNoBlock, ctx.Err(), unseen) //nolint:errorlint // that is no cause to match
+}
+
+// offerAgain goes to the next endpoint, since one may take a transaction and pass it on to nobody.
+// Those that are behind have no turns, so they get it too. Their answers are about the past.
+func (c *Chain) offerAgain(ctx context.Context, tx []byte) error {
+	_, chosen := c.Chosen(ctx)
+	for i, e := range c.endpoints {
+		if !chosen && e.behind.Load() {
+			go func() { _ = c.Broadcast(c.Only(ctx, i), tx) }()
+		}
+	}
+	c.Rotate()
+	return c.Broadcast(InTurn(ctx), tx)
 }
 
 // CheckIndexes fails with [ErrNoIndex] if any endpoints say that they have none, and names them.

@@ -27,6 +27,16 @@ const (
 // ErrLimited means that a call was given up, and that the server has not acted on it.
 var ErrLimited = errors.New("the server limits its callers (429): name one that allows more")
 
+// ErrBusy means that a [Hurried] call would have had to wait. The server has not acted on it.
+var ErrBusy = errors.New("the server limits its callers (429), and has no turn free")
+
+type hurriedKey struct{}
+
+// Hurried is for a caller that has another server to go to. Its calls take a turn that is free, and wait for none.
+func Hurried(ctx context.Context) context.Context { return context.WithValue(ctx, hurriedKey{}, true) }
+
+func isHurried(ctx context.Context) bool { return ctx.Value(hurriedKey{}) != nil }
+
 // Do calls send until the server does not refuse it. Calls that name the same server share its allowance.
 func Do(ctx context.Context, server string, send func() (*http.Response, error)) (*http.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestWait)
@@ -48,6 +58,9 @@ func Do(ctx context.Context, server string, send func() (*http.Response, error))
 		_ = response.Body.Close()
 		slowed = slowed || q.slowDown(sent) // only once, since a server may refuse one kind of call for good
 		q.holdFor(retryAfter(response.Header))
+		if isHurried(ctx) {
+			return nil, ErrBusy
+		}
 		if try == retries {
 			q.shutUnlessAdmittedSince(began)
 			return nil, ErrLimited

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/pace"
 )
 
@@ -178,4 +180,43 @@ func TestTimeInTheQueueIsNotTheServers(t *testing.T) {
 		}
 		callers.Wait()
 	})
+}
+
+func TestAnAllowanceByTheMinuteIsSpreadOverIt(t *testing.T) { requireSpreadAfter(t, 3*time.Minute) }
+
+func TestTheFirstMinutesAllowanceIsSpreadOverIt(t *testing.T) {
+	if knownbug.Open(t, "C77", "the server was out of reach") {
+		return
+	}
+	requireSpreadAfter(t, 0)
+}
+
+func requireSpreadAfter(t *testing.T, learning time.Duration) {
+	for _, tells := range []bool{true, false} {
+		against(t, 0, 0, func(t *testing.T, s *server) {
+			const perMinute, minutes = 360, 30
+			began := time.Now()
+			ends, used := began.Add(time.Minute/2), 0
+			allowed := func() bool {
+				if !time.Now().Before(ends) {
+					ends, used = ends.Add(time.Minute), 0
+				}
+				if tells {
+					s.header = http.Header{"Retry-After": {strconv.Itoa(int(time.Until(ends).Seconds()) + 1)}}
+				}
+				used++
+				return used <= perMinute
+			}
+			for answered := began; time.Since(began) < minutes*time.Minute; time.Sleep(4 * roundTrip) {
+				if s.callIf(t.Context(), allowed) != nil {
+					continue
+				}
+				if time.Since(began) > learning {
+					require.Less(t, time.Since(answered), 10*time.Second, "the server was out of reach")
+				}
+				answered = time.Now()
+			}
+			require.Greater(t, s.admitted.Load(), int32(0.85*perMinute*minutes))
+		})
+	}
 }

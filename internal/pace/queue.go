@@ -25,22 +25,24 @@ func queueOf(server string) *queue {
 
 // queue gives out the turns at one server.
 type queue struct {
-	mu   sync.Mutex
-	rate float64
+	mu    sync.Mutex
+	rate  float64
+	quota quota
 	// No call is sent before the next turn, nor while the server has asked for a pause.
 	next, heldUntil time.Time
 
 	lastAdmitted, lastRefused, lastSlowed time.Time
 
 	// A server that admits nothing, as when a quota is used up, is shut. Calls then fail at once, but for a probe now and then.
-	shut bool
+	shut     bool
+	refusing bool // whether its last answer was a refusal
 
 	waiting [priorities][]chan error
 	place   int  // in the rota
 	serving bool // whether a goroutine is giving out turns
 }
 
-func (q *queue) limited() bool { return time.Since(q.lastRefused) < forgetAfter }
+func (q *queue) limited() bool { return time.Since(q.lastRefused) < forgetAfter || q.quota.holds() }
 
 // await returns when a call may be sent.
 func (q *queue) await(ctx context.Context) error {
@@ -69,6 +71,8 @@ func (q *queue) join(ctx context.Context) (chan error, error) {
 	case q.shut:
 		q.heldUntil = time.Now().Add(probeEvery)
 		return nil, nil
+	case isHurried(ctx) && (q.serving || q.untilNextTurn() > 0):
+		return nil, ErrBusy
 	}
 	turn, p := make(chan error, 1), priorityOf(ctx)
 	if q.waiting[p] = append(q.waiting[p], turn); !q.serving {
@@ -90,6 +94,10 @@ func (q *queue) serve() {
 	}
 }
 
+func (q *queue) untilNextTurn() time.Duration {
+	return max(time.Until(q.next), time.Until(q.heldUntil))
+}
+
 // giveTurn lets one call go if it is time, and says when to come again.
 func (q *queue) giveTurn() (pause time.Duration, more bool) {
 	q.mu.Lock()
@@ -100,10 +108,10 @@ func (q *queue) giveTurn() (pause time.Duration, more bool) {
 		if len(*line) == 0 {
 			continue
 		}
-		if pause = max(time.Until(q.next), time.Until(q.heldUntil)); pause <= 0 {
+		if pause = q.untilNextTurn(); pause <= 0 {
 			(*line)[0] <- nil
 			*line, q.place = (*line)[1:], place+1
-			q.next = time.Now().Add(time.Duration(float64(time.Second) / q.rate))
+			q.next = time.Now().Add(time.Duration(float64(time.Second) / min(q.rate, q.quota.ceiling())))
 		}
 		return pause, true
 	}
@@ -116,6 +124,8 @@ func (q *queue) admitted() {
 	defer q.mu.Unlock()
 	q.lastAdmitted, q.shut = time.Now(), false
 	q.rate += gainPerCall
+	q.quota.admit()
+	q.refusing = false
 }
 
 // slowDown counts calls that were in flight together as one refusal.
@@ -138,7 +148,12 @@ func (q *queue) slowDown(sent time.Time) (counted bool) {
 func (q *queue) holdFor(pause time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.lastRefused = time.Now()
+	if !q.refusing {
+		q.quota.count(pause)
+	}
+	if q.lastRefused, q.refusing = time.Now(), true; time.Since(q.quota.countedAt)+pause >= longPause {
+		q.quota.noteClosed()
+	}
 	if until := time.Now().Add(min(pause, longestWait)); until.After(q.heldUntil) {
 		q.heldUntil = until
 	}

@@ -20,6 +20,7 @@ type clientReading struct {
 var errTwoEndpoints = errors.New("one endpoint gave the client, and another the time")
 
 func (h *host) readClient(ctx context.Context, id string) (clientReading, error) {
+	ctx = ibcclient.InTurn(ctx)
 	endpoint := h.chain.Preferred()
 	client, err := h.chain.Client(ctx, id)
 	if err != nil {

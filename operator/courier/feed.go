@@ -96,7 +96,7 @@ func (f *feed) run(ctx context.Context) {
 func (f *feed) poll(ctx context.Context) error {
 	last, _ := f.latest()
 	if f.doubted.Swap(false) {
-		last = view{}
+		last, ctx = view{}, ibcclient.InTurn(ctx)
 	} else if last.tip != nil {
 		f.leaveStaleEndpoint(last.tip)
 		if height, err := f.chain.Height(ctx); err != nil || height == last.tip.Height {
