@@ -36,17 +36,15 @@ func (s Shedding) Next(rules Rules, progress Progress, view View) AddressSet {
 	if !progress.Phase.Pending() {
 		return shed
 	}
-	allowance := min(s.Allowance, rules.ShedCap.Of(s.Offered.Total()))
 	with := func(more AddressSet) AddressSet {
-		return shedLargest(s.Offered.Only(more).Without(shed).Without(heard), allowance-s.Offered.Only(shed).Total(), shed)
+		return shedLargest(s.Offered.Only(more).Without(shed).Without(heard), s.allowance(rules)-s.Offered.Only(shed).Total(), shed)
 	}
 	shed = with(view.longSilent(rules))
-	shed = with(progress.leftInTheWay(rules, view))
 
-	// Whoever gives notice may only be restarting, and without its seat its return could end no stall. So
-	// it keeps that unless the chain would otherwise stall now, and will not if it goes.
+	// Whoever gives notice may only be restarting, and without its seat its return could end no stall. So it keeps that unless the chain
+	// would otherwise stall now, or the gate is armed: nobody can be shed from L's set later. Where this will not do, see [Shedding.Update].
 	staying := view.Staying(s.Offered)
-	if s.Offered.Without(shed).HasQuorum(staying) {
+	if progress.Phase != Armed && s.Offered.Without(shed).HasQuorum(staying) {
 		return shed
 	}
 	if more := with(view.Leaving); s.Offered.Without(more).HasQuorum(staying) {
@@ -64,17 +62,8 @@ func (v View) Staying(set Set) AddressSet {
 	return staying
 }
 
-// leftInTheWay lists members of both sets that have given notice and gone, once a confirmation has been missed
-// and their turns to propose would make the next fail too.
-func (p Progress) leftInTheWay(rules Rules, view View) AddressSet {
-	if p.Phase != Armed || p.MissedConfirmations == 0 {
-		return nil
-	}
-	ready, gone := view.Heartbeats.Ready(), view.Old.Only(view.Leaving).Only(view.Silences.since(p.ArmedHeight)).Addresses()
-	if view.canBeSeated(rules, ready, gone) {
-		return nil
-	}
-	return view.goneAhead(ready, gone)
+func (s Shedding) allowance(rules Rules) int64 {
+	return min(s.Allowance, rules.ShedCap.Of(s.Offered.Total()))
 }
 
 // Seats is the set that follows the one that is seated: the offer, without those who are shed from now on.
@@ -89,6 +78,15 @@ func (s Shedding) Seats(rules Rules, seated Set, shed AddressSet) Set {
 	}
 	kept := seated.Total() - seated.Only(shed).Without(s.Shed).Total()
 	least := min(kept, s.Offered.Total()-rules.ShedCap.Of(s.Offered.Total()))
+	if s.Allowance > 0 { // what leavers hold beyond it stays seated, though the offer has grown
+		least = max(least, min(kept, s.Offered.Total()-s.Allowance, seats.Total()+seated.Only(s.Shed).Only(shed).Total()))
+	}
+	return s.filled(shed, least)
+}
+
+// filled is the offer without the shed, but for as much of their power as it lacks of a total.
+func (s Shedding) filled(shed AddressSet, least int64) Set {
+	seats := s.Offered.Without(shed)
 	for _, m := range largestFirst(s.Offered.Only(shed)) {
 		lacking := least - seats.Total()
 		if lacking <= 0 {

@@ -790,6 +790,11 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M40. A restart from an export at height 1 loses the handoff header](bug-M40-height-one-loses-the-header.md)
 - [M41. A node that is killed in the block of an upgrade to SDK 0.54 cannot go on with the new program](bug-M41-killed-in-the-upgrade-block.md)
 - [M42. After the unbonding period is lengthened on a chain that prunes, no new validator becomes ready](bug-M42-longer-unbonding-blocks-joiners.md)
+- [M55. Three clean stops stalled the chain, though shedding the first two would do](bug-M55-the-wrong-leaver-is-shed.md)
+- [M56. A clean stop between H and L stranded the chain, because an earlier leaver had its seat](bug-M56-a-stop-after-H-strands-L.md)
+- [M57. A clean stop during another's pause stalled the chain for good](bug-M57-a-stop-during-a-pause.md)
+- [M58. Two nodes that stopped within one slow block were gone before the chain could keep them](bug-M58-two-stops-in-a-slow-block.md)
+- [M59. One validator's withdrawal voided another's notice](bug-M59-a-withdrawal-voids-a-notice.md)
 - [N5. During a plan, a restart or a long halt costs a validator its seat, so one crash can then stall the chain](bug-N5-a-restart-costs-a-seat.md)
 - [R1. In a stall, searches omitted a committed payment](bug-R1-searches-in-a-stall.md)
 - [R2. After a restart from an export, searches said "none" of saved payments](bug-R2-searches-after-an-export.md)

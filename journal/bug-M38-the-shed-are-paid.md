@@ -9,8 +9,11 @@
 **Two promises conflict.** A shed validator was to be neither paid nor jailed. An unmodified provider shares a consumer's rewards by power among its own set for that consumer, and the only packet by which a consumer can change that set is a report, which jails.
 To pay less, or nothing, takes from those who sign in the same proportion, and so was not built.
 
-**Fix.** A provider's validator goes on missing blocks while it is shed, unless it has a heartbeat or its grace. It is reported in the block in which an unmodified consumer would report it, and the provider then stops paying it. Shedding gains it nothing.
+**What was done.** A provider's validator goes on missing blocks while it is shed, unless it has a heartbeat or its grace. It is reported in the block in which an unmodified consumer would report it, and the provider then stops paying it. Shedding gains it nothing.
 
 **Cost.** It can be jailed on the provider, as it would be with no plan. Until then it is paid, as any validator is that is down.
 
-**Test.** `TestAProvidersValidatorThatIsShedIsReportedWhenASeatedOneWouldBe`.
+**Still open.** The internal test of the module's fixes, 9 January, saw that the script which passed had been eased: a downtime window of 40 blocks for 100, and the fee after 60 blocks for 25.
+With the original timing the shed validator earns its whole fifth. A report at the moment of shedding would end that, but would jail a validator for a clean stop of a few seconds, and so was not built.
+
+**Tests.** `TestAProviderIsNotPaidForAValidatorThatIsShed`, which is marked, and `TestAProvidersValidatorThatIsShedIsReportedWhenASeatedOneWouldBe`.

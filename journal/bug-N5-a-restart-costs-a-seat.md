@@ -18,8 +18,10 @@ The block after a stall also went by the commit from before it, and shed a runni
 - The node signs until that has happened, if the chain says that it must (`must_stay`), for 40 s at most.
 - A notice counts from the block after its own, which has a commit from after any stall.
 - The chain asks whoever has given notice for a heartbeat, so a restarted node undoes its notice, and a rolling restart does not add up.
-- Stopped members of both sets would now hold the swap for `shed_after`. They are shed once they have made a confirmation fail.
+- Stopped members of both sets would now hold the swap for `shed_after`. Like all who have given notice, they are shed once the gate is armed.
 - A block adds to a silence, or to a newcomer's time unheard, at most 10 s more than the median of the last seven blocks took.
+
+The first form of this rule stalled chains that 0.2.0 kept going. [M55](bug-M55-the-wrong-leaver-is-shed.md) has what it lacked.
 
 **Cost.** A validator that has stopped counts against the quorum for `shed_after`, as it would on an unmodified chain, so a crash in that time can stall the chain where it did not.
 If a third is away at once, those who gave notice are shed, and their return then ends no further stall. The longest stop goes from 80 s to 110 s.

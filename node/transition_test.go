@@ -152,19 +152,32 @@ func TestNeitherARestartNorACrashCostsASeat(t *testing.T) {
 }
 
 func TestAValidatorWhoseStopWouldStallTheChainSignsUntilItIsShed(t *testing.T) {
-	nodes := newNetwork(t, 3, 0)
-	witness, leaver := nodes[0], nodes[2]
-	beginWithAPlan(t, nodes, 3, []types.ListedValidator{nobody(1)}, types.Rules{})
-	start(nodes...)
-	leaver.awaitReady(5)
-	leaver.awaitSignature(witness)
+	t.Parallel()
+	for name, setUp := range map[string]func(*process) (undo func()){
+		"a key file":      func(*process) func() { return func() {} },
+		"a remote signer": (*process).signRemotely,
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := newNetwork(t, 3, 0)
+			witness, leaver := nodes[0], nodes[2]
+			beginWithAPlan(t, nodes, 3, []types.ListedValidator{nobody(1)}, types.Rules{})
+			undo := setUp(leaver)
+			defer func() { undo() }()
+			start(nodes...)
+			leaver.awaitReady(5)
+			leaver.awaitSignature(witness)
 
-	leaver.stop()
-	stopped := witness.changeoverStatus().Height
-	witness.await("go on without it", func() bool { return witness.changeoverStatus().Height > stopped+3 })
-	require.True(t, witness.seesShed(leaver))
-	start(leaver)
-	witness.await("seat it again", func() bool { return !witness.seesShed(leaver) })
+			leaver.stop()
+			undo()
+			stopped := witness.changeoverStatus().Height
+			witness.await("go on without it", func() bool { return witness.changeoverStatus().Height > stopped+3 })
+			require.True(t, witness.seesShed(leaver))
+			undo = setUp(leaver)
+			start(leaver)
+			witness.await("seat it again", func() bool { return !witness.seesShed(leaver) })
+			leaver.awaitSignature(witness)
+		})
+	}
 }
 
 // Two of seven never come, and would have the first turns. The plan allows one absent proposer in a row, so as to need few nodes.

@@ -14,6 +14,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/x/changeover/provider/ccv/consumer"
 	providertypes "example.org/changeover/x/changeover/provider/types"
@@ -180,4 +181,21 @@ func TestAProvidersValidatorThatIsShedIsReportedWhenASeatedOneWouldBe(t *testing
 	blocks, seated := blocksToReport(shedSoon)
 	require.False(t, seated)
 	require.Equal(t, usual, blocks)
+}
+
+func TestAProviderIsNotPaidForAValidatorThatIsShed(t *testing.T) {
+	if knownbug.Open(t, "M38", "the provider is paid for it, and is not told") {
+		return
+	}
+	h := switched(t, newSet)
+	h.do(plan(t, listOf(listedSet), shedSoon))
+	clear(h.beating)
+	h.blocks(downtimeWindow)
+	h.down["new4"] = true
+	for since := h.height; h.isActive("new4"); h.block() {
+		require.Less(t, h.height, since+downtimeWindow)
+	}
+	paid := h.paidToProvider()
+	h.collectFees(sdk.NewInt64Coin(larkspur.Denom, 4000))
+	require.True(t, h.paidToProvider() < paid+1000 || h.reportsSent() > 0, "the provider is paid for it, and is not told")
 }

@@ -18,9 +18,11 @@ import (
 )
 
 const (
-	// noticeTime is the longest that a stop waits for its notice to be in a block. It is half of what Docker allows.
+	// noticeTime is the longest that a stop waits for its notice to be in a block, beyond the usual time of noticeBlocks.
 	noticeTime = 5 * time.Second
-	// gossipTime takes its place if the chain seems to stand still. Peers then have the notice, for whenever it moves.
+	// noticeBlocks are the one that is under way, the one that takes the notice, and the one in which it first counts.
+	noticeBlocks = 3
+	// gossipTime takes its place if the chain has stood still for that long. Peers then have the notice, for whenever it moves.
 	gossipTime = time.Second
 	// stayTime takes the place of both if the chain would stall unless this validator signs until those who are leaving are shed.
 	stayTime = 40 * time.Second
@@ -30,26 +32,29 @@ const (
 // the validator has no seat, and otherwise when the chain has its notice and can do without it. Until then the node goes on signing.
 //
 // The validator keeps its seat unless the chain would stall for that. If it only restarts, its first heartbeat undoes the notice.
-// While the chain needs it for longer than a step of a stop may take, staying is called every second.
+// Since this can take longer than a step of a stop may, staying is called every second.
 func (r *Readiness) AfterNotice(stop context.Context, staying func()) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	forget := context.AfterFunc(stop, func() {
 		defer cancel()
 		r.leaving.Store(true)
-		longest := noticeTime
-		if r.cfg.Tip.Now().Overdue {
+		now := r.cfg.Tip.Now()
+		longest := min(noticeTime+noticeBlocks*max(now.View.Pace, now.View.BlockInterval), stayTime)
+		if now.Halted {
 			longest = gossipTime
+		} else if now.Overdue {
+			longest = max(longest-time.Since(now.Committed), gossipTime)
 		}
 		began, limit := time.Now(), time.AfterFunc(longest, cancel) // which holds even if the application or the signer does not answer
 		defer limit.Stop()
+		go func() {
+			for wait.For(ctx, time.Second) == nil {
+				staying()
+			}
+		}()
 		stay := sync.OnceFunc(func() {
 			limit.Reset(stayTime - time.Since(began))
 			r.cfg.Log.Info("Signing a few more blocks before stopping, since the chain would stall without this validator", "at_most", stayTime)
-			go func() {
-				for wait.For(ctx, time.Second) == nil {
-					staying()
-				}
-			}()
 		})
 		if err := r.giveNotice(ctx, stay); err != nil {
 			r.cfg.Log.Error("Stopping with no notice in a block. Unless a peer passes it on, the chain will count on this validator until the plan's shed_after has passed", "err", err)
@@ -66,7 +71,7 @@ func (r *Readiness) giveNotice(ctx context.Context, stay func()) error {
 			return nil
 		}
 		status, err := r.validator.Status(ctx)
-		if status.MustStay {
+		if status.MustStay && !now.Halted {
 			stay()
 		}
 		switch {

@@ -32,6 +32,7 @@ type node struct {
 	notices   int
 	takesFrom int64
 	neededTo  int64
+	lostRound time.Duration
 	doubt     error
 	stalled   bool
 	dropping  bool          // no notice reaches a block
@@ -66,7 +67,8 @@ func (n *node) Query(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, 
 }
 
 func (n *node) makeBlocks(ctx context.Context) {
-	for time.Sleep(time.Second); ctx.Err() == nil && !n.stalled; time.Sleep(time.Second) {
+	pace := max(n.Now().View.BlockInterval, time.Second)
+	for time.Sleep(n.lostRound + pace); ctx.Err() == nil && !n.stalled; time.Sleep(pace) {
 		n.mu.Lock()
 		if n.now.Height++; n.notices > 0 && !n.dropping {
 			n.status = types.QueryValidatorStatusResponse{GaveNotice: true}
@@ -88,6 +90,9 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 		"and is never done":       {func(n *node) { n.neededTo = 1000 }, true, stayTime},
 		"and its block is slow":   {func(n *node) { n.status.MustStay, n.now.Overdue, n.neededTo = true, true, 13 }, true, 4 * time.Second},
 		"until the chain has it":  {func(*node) {}, true, 2 * time.Second},
+		"blocks take six seconds": {func(n *node) { n.now.View.BlockInterval = 6 * time.Second }, true, 12 * time.Second},
+		"a proposer is absent":    {func(n *node) { n.now.Overdue, n.now.Committed, n.lostRound = true, time.Now(), 2*time.Second }, true, 4 * time.Second},
+		"needed, but at a halt":   {func(n *node) { n.stalled, n.now.Halted, n.status.MustStay = true, true, true }, true, gossipTime},
 		"the plan is a block old": {func(n *node) { n.takesFrom = 11 }, true, 3 * time.Second},
 		"no plan, or no seat":     {func(n *node) { n.status.NoticeHeight = 0 }, false, 0},
 		"it is behind":            {func(n *node) { n.now.Standing = tip.Level }, false, 0},
@@ -122,7 +127,7 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 				if n.hung != nil {
 					close(n.hung)
 				}
-				time.Sleep(2 * time.Second) // for the blocks to end
+				time.Sleep(time.Minute) // for the blocks to end
 			})
 		})
 	}

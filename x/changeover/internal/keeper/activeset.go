@@ -45,8 +45,10 @@ func (s situation) follow(view handoff.View, signed handoff.AddressSet) decision
 		return stay
 	}
 	shedding := handoff.Shedding{Offered: s.current.set, Shed: stay.shed, Allowance: s.latest.ShedAllowance}
+	phase := handoff.Phase(s.latest.Phase)
 	seat := func(shed handoff.AddressSet) decision {
-		wanted, held := shedding.Seats(s.latest.Rules(), s.active, shed), stay
+		held := stay
+		wanted, shed := shedding.Update(s.latest.Rules(), phase, view, s.active, shed)
 		if held.absentees, held.held = s.reasonToHold(wanted, view, signed); held.held != nil {
 			return held
 		}
@@ -60,6 +62,9 @@ func (s situation) follow(view handoff.View, signed handoff.AddressSet) decision
 		if instead := seat(handoff.Shedding{Offered: s.current.set, Shed: shed}.InsteadOfStalling(rules, view, view.Live(signed))); instead.held == nil {
 			return instead
 		}
+	}
+	if len(d.absentees) > 0 {
+		d.set, d.shed = shedding.Held(s.latest.Rules(), phase, view, s.active)
 	}
 	return d
 }
@@ -134,8 +139,9 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 	if scaled && !slices.Contains(activeSet.ScaledTotals, seated.Total()) {
 		activeSet.ScaledTotals = append(activeSet.ScaledTotals, seated.Total())
 	}
-	// A swap may change nothing for CometBFT, and its source must hear of it all the same. Early seats are none of its business.
-	if d.swap || !slices.Equal(withoutEarly(given, s.activeSet, s.latest), d.set) {
+	// A swap may change nothing for CometBFT, and its source must hear of it all the same. Early seats are none of its business,
+	// and nor is shedding during a hold: it would take its update to have been applied.
+	if d.swap || d.held == nil && !slices.Equal(withoutEarly(given, s.activeSet, s.latest), d.set) {
 		if err := d.source.Activated(ctx, d.set); err != nil {
 			return nil, err
 		}

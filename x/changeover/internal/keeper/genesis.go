@@ -156,7 +156,7 @@ func (k *Keeper) setToExport(ctx sdk.Context) (types.ActiveSet, error) {
 	shed := types.AddressSetOf(activeSet.Shed)
 	wanted := staked.Without(shed)
 	seated := types.SetOf(activeSet.Validators)
-	unchanged := slices.Equal(handoff.Shedding{Offered: staked, Shed: shed}.Seats(history.Latest().Rules(), seated, shed), seated) ||
+	unchanged := slices.Equal(handoff.Shedding{Offered: staked, Shed: shed, Allowance: history.Latest().ShedAllowance}.Seats(history.Latest().Rules(), seated, shed), seated) ||
 		activeSet.HeldSince != nil && bytes.Equal(activeSet.HeldHash, types.HashOf(staked))
 	if usable := wanted.Validate() == nil; unchanged || !usable {
 		return activeSet, nil

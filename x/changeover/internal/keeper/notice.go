@@ -59,11 +59,16 @@ func (k *Keeper) earlierNotices(ctx sdk.Context, s situation) (handoff.AddressSe
 	return earlier, nil
 }
 
-// mustStay reports whether the chain would stall if a validator stopped now, but not once its notice had taken effect.
+// mustStay reports whether the chain could stall if a validator stopped now, but not once it had signed a few more blocks.
 func (k *Keeper) mustStay(ctx sdk.Context, s situation, address handoff.Address) (bool, error) {
-	next := types.SetOf(nextSigners(s.activeSet))
-	if !s.latest.Phase.Pending() || !next.Has(address) {
+	next, shed := types.SetOf(nextSigners(s.activeSet)), types.AddressSetOf(s.activeSet.Shed)
+	if !next.Has(address) {
 		return false, nil
+	}
+	// Leavers keep their seats only because the chain can shed them when the next one goes. So it must first hear of that.
+	unannounced := !s.notices[address] && len(next.Only(s.notices).Without(shed)) > 0
+	if !s.latest.Phase.Pending() {
+		return unannounced && s.latest.Phase == types.PhaseCommitted && ctx.BlockHeight() < s.latest.HandoffHeight, nil
 	}
 	view, err := k.view(ctx, s)
 	if err != nil {
@@ -71,12 +76,17 @@ func (k *Keeper) mustStay(ctx sdk.Context, s situation, address handoff.Address)
 	}
 	view.Leaving[address] = true
 	delete(view.Heartbeats, address)
-	staying := view.Staying(next.Apply(s.active))
-	if next.HasQuorum(staying) && s.active.HasQuorum(staying) {
-		return false, nil
-	}
 	s.undated = false // a query has no votes
-	return s.follow(view, staying).set.HasQuorum(staying), nil
+	for _, outlook := range view.Outlooks(shed) {
+		staying := outlook.Staying(next.Apply(s.active))
+		if next.HasQuorum(staying) && s.active.HasQuorum(staying) {
+			return unannounced, nil
+		}
+		if s.follow(outlook, staying).set.HasQuorum(staying) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // expireNotices keeps that of a validator which is still seated and silent, since the chain may yet need to shed it.
