@@ -880,6 +880,11 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G72. A kill early in the first start made the guard forget an upgrade's halt](bug-G72-a-halt-forgotten.md)
 - [G73. An idle standby's word counted against its key](bug-G73-a-standby-said-it-forgot.md)
 - [G74. After a failover, cut-off nodes served an old state as the latest](bug-G74-a-replaced-holders-pulses.md)
+- [G80. A stale file in the machine's memory vouched for an old snapshot](bug-G80-a-stale-memo.md)
+- [G81. A key signed again where the machine's memory said that it had](bug-G81-signed-again-at-the-memo.md)
+- [G82. A holder that its standby had replaced vouched for an old snapshot](bug-G82-a-replaced-holder-stayed.md)
+- [G83. A long pause needed the override if `/dev/shm` was full](bug-G83-a-pause-with-no-memo.md)
+- [G84. A holder vouches for an old height after its standby was overridden](bug-G84-an-override-beside-a-running-holder.md)
 - [V77. The upgrade to SDK 0.54 voided payments that had code 0 and no public key](bug-V77-an-upgrade-voids-a-keyless-payment.md)
 - [T79. A plain start pruned what join was told to keep](bug-T79-join-forgets-pruning.md)
 - [T80. An init that failed left default settings in a used home](bug-T80-a-failed-init-invents-settings.md)

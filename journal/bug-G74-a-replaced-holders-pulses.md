@@ -12,5 +12,5 @@ Found by the internal test of the record, January 2027, as record3/6.
 
 **Cost.** Those requests. A validator whose signer is away, or repeats nothing, no longer helps nodes to answer in a stall.
 
-An override beside a holder that still runs with a local key has the same effect, and nothing can tell that holder. The manual has the holder stopped first.
-By reading, a replaced holder still counts in the quorum probe as having stayed, which is part of [K7](bug-K7-restored-whole.md).
+An override beside a holder that still runs with a local key has the same effect, and nothing can tell that holder: [G84](bug-G84-an-override-beside-a-running-holder.md).
+A replaced holder also counted in the quorum probe as having stayed: [G82](bug-G82-a-replaced-holder-stayed.md).

@@ -99,9 +99,9 @@ It forked the chain once more (signing2/4). A full node that had stopped at its 
 
 | Case | Fix | Test |
 |---|---|---|
-| A snapshot of any age, on a machine that kept running | [The machine's memory](bug-G67-a-long-outage-needs-the-override.md) has a later signature, so the home counts as a copy does. | `TestValidatorsRestoredOnMachinesThatKeptRunningSignNothing` |
-| An old snapshot with the running process in it | The guard reads the clock before each vote and tick. A gap of five minutes for which the machine does not vouch is a start after a long absence: the process takes a new name for the lease, and counts only what was signed since. | `TestAProcessThatComesBackWithItsMemoryCountsAsLongAway` |
-| An old snapshot after a node's own `halt-height` | Calls say that the node halted there. That excuses an absence only if over two-thirds say so. A halt by `x/upgrade` is the chain's, and still needs nobody's word. | `TestAfterALongAbsenceAKeySignsOnlyOnEvidenceThatTheChainHasGoneNoFurther` |
+| A snapshot of any age, on a machine that kept running and saw that home sign since | [The machine's memory](bug-G80-a-stale-memo.md) has a later signature, so the home counts as a copy does, and [signs only above it](bug-G81-signed-again-at-the-memo.md). | `TestValidatorsRestoredOnMachinesThatKeptRunningSignNothing` |
+| An old snapshot with the running process in it | The guard reads the clock before each vote and tick. A gap of five minutes through which the machine did not run is a start after a long absence: the process takes a new name for the lease, and counts only what was signed since. | `TestAProcessThatComesBackWithItsMemoryCountsAsLongAway` |
+| An old snapshot after a node's own `halt-height` | Calls say that the node halted there. That excuses an absence only if over two-thirds say so, or the machine's memory has that halt and no later signature. A halt by `x/upgrade` is the chain's, and still needs nobody's word. | `TestAfterALongAbsenceAKeySignsOnlyOnEvidenceThatTheChainHasGoneNoFurther` |
 
 [The model](signing-model.md) forks without each. The second was tested with a clock that the test moves, and with no real virtual machine.
 signing/K7 restores with no reboot, so it no longer shows the bug. The proof above has a reboot in both runs, and stands. Its marked test now has one too.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -174,7 +175,7 @@ func TestASetResumesThoughAServerNeverAnswersOrNoneIsListed(t *testing.T) {
 
 // restoreHalf stops one of four validators, and takes snapshots of two. They go on with the fourth, which then goes down for good.
 // The two are restored, and start with the first. All three are each other's servers.
-func restoreHalf(t *testing.T, age time.Duration, reboot bool) {
+func restoreHalf(t *testing.T, age time.Duration, reboot bool, reason string) {
 	t.Helper()
 	nodes := newNetwork(t, 4, 0)
 	stopped, restored, gone := nodes[0], nodes[1:3], nodes[3]
@@ -211,8 +212,7 @@ func restoreHalf(t *testing.T, age time.Duration, reboot bool) {
 	start(nodes[:3]...)
 	for i, p := range restored {
 		p.await("withhold or sign", func() bool {
-			cause := p.status().Signing.Cause
-			return cause == "long_absence" || cause == "a_third_forgot" || string(p.lastSignBytes()) != string(signed[i])
+			return strings.Contains(p.status().Signing.Reason, reason) || string(p.lastSignBytes()) != string(signed[i])
 		})
 	}
 	time.Sleep(6 * time.Second) // longer than a quorum listens
@@ -222,18 +222,18 @@ func restoreHalf(t *testing.T, age time.Duration, reboot bool) {
 }
 
 func TestValidatorsRestoredFromSnapshotsOfTenMinutesAgoSignNothing(t *testing.T) {
-	restoreHalf(t, 10*time.Minute, true)
+	restoreHalf(t, 10*time.Minute, true, "may have been restored")
 }
 
 func TestValidatorsRestoredOnMachinesThatKeptRunningSignNothing(t *testing.T) {
-	restoreHalf(t, 0, false)
+	restoreHalf(t, 0, false, "catching up: this key signed at")
 }
 
 func TestValidatorsRestoredFromSnapshotsOfAMomentAgoSignNothing(t *testing.T) {
 	if knownbug.Open(t, "K7", "it signed at a height that the chain had passed") {
 		return
 	}
-	restoreHalf(t, 0, true)
+	restoreHalf(t, 0, true, "may have been restored")
 }
 
 func TestAfterALongAbsenceASetResumesIfAThirdStayedOrIsOverridden(t *testing.T) {
@@ -242,7 +242,6 @@ func TestAfterALongAbsenceASetResumesIfAThirdStayedOrIsOverridden(t *testing.T) 
 		for _, p := range away {
 			p.kill()
 			p.stayAway(10 * time.Minute)
-			p.reboot()
 		}
 		start(away...)
 	}
@@ -267,6 +266,9 @@ func TestAfterALongAbsenceASetResumesIfAThirdStayedOrIsOverridden(t *testing.T) 
 }
 
 func TestASetResumesAfterALongOutageIfItsMachinesKeptRunning(t *testing.T) {
+	if knownbug.Open(t, "G67", "it waits for its operator") {
+		return
+	}
 	nodes := newNetwork(t, 2, 0)
 	start(nodes...)
 	nodes[0].awaitReady(5)
@@ -275,6 +277,11 @@ func TestASetResumesAfterALongOutageIfItsMachinesKeptRunning(t *testing.T) {
 		p.stayAway(12 * time.Hour)
 	}
 	start(nodes...)
+	nodes[0].await("sign, or wait for its operator", func() bool {
+		signing := nodes[0].status().Signing
+		require.NotEqual(t, "long_absence", signing.Cause, "it waits for its operator")
+		return strings.Count(nodes[0].logLines("safe to sign"), "safe to sign") > 1
+	})
 	nodes[0].awaitReady(1)
 	nodes[0].awaitSignature(nodes[0])
 }

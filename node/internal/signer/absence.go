@@ -13,9 +13,8 @@ import (
 	"example.org/changeover/internal/durable"
 )
 
-// A snapshot of a disk comes back with every file as it was, and looks like a node that crashed when it was taken. Only the machine's memory tells (machine.go), or
-// else its age. So a node that has been away for long, and whose machine cannot vouch for it, signs in a stall only on the word of a third of the power that has not:
-// the chain cannot have gone on without them.
+// A snapshot of a disk comes back with every file as it was, and looks like a node that crashed when it was taken. Unless the machine's memory shows it up (machine.go),
+// only its age tells. So a node that has been away for long signs in a stall only on the word of a third of the power that has not: the chain cannot have gone on without them.
 
 const (
 	// longestAbsence covers a reboot.
@@ -38,13 +37,15 @@ type presence struct {
 	Halt int64 `json:"halt,omitempty"`
 	// Memo names the home in its machine's memory.
 	Memo string `json:"memo,omitempty"`
+	// Lost is a signature that the [memo] had and the home lacked, kept for after a reboot. LostOf names its key and chain.
+	Lost   Position `json:"lost,omitzero"`
+	LostOf string   `json:"lost_of,omitempty"`
 }
 
 // A presenceFile keeps a presence beside the sign state. Only the ticking goroutine uses it.
 type presenceFile struct {
-	path    string // empty for none
-	saved   presence
-	renewed bool // this life has written the [memo]
+	path  string // empty for none
+	saved presence
 }
 
 // recollectPresence goes by the key's last vote, or the node's last block, where the home has no record, or a node with no guard has run since.
@@ -72,37 +73,46 @@ func (g *Guard) recollectPresence(cfg Config) {
 	}
 	last.Memo = cmp.Or(last.Memo, rand.Text())
 	j.presence, j.upgradeHeight, g.memo = last, cfg.UpgradeHeight, cfg.Machine.memoOf(last.Memo, g.lockFiles.of)
-	// A clock that has gone back can measure nothing.
-	j.absent = !g.machineVouches() && !last.Time.IsZero() && (cfg.Launched.Sub(last.Time) > longestAbsence || time.Until(last.Time) > longestAbsence)
-	f.save(last) // before the node executes the block that shows a halt
-}
-
-// machineVouches also has a home that the machine knows to be old count as a copy does.
-func (g *Guard) machineVouches() bool {
-	whole, restored := g.memo.judge(g.policy.lastOwn())
-	if restored {
-		g.policy.history = partialHistory
+	if !g.recallMemo() && g.memo.ranSince(last.Halt) {
+		j.watchedHalt = last.Halt
 	}
-	return whole
+	// A clock that has gone back can measure nothing.
+	j.absent = !last.Time.IsZero() && (cfg.Launched.Sub(last.Time) > longestAbsence || time.Until(last.Time) > longestAbsence)
+	f.save(j.presence) // before the node executes the block that shows a halt
 }
 
-// lastOwn is the last signature that the home has.
-func (j *policy) lastOwn() Position {
-	return slices.MaxFunc([]Position{j.remembered, j.kept}, Position.compare)
+// recallMemo reports whether the machine knows of a signature that the home lacks. That counts as if a peer had shown it, and the home as a copy does.
+func (g *Guard) recallMemo() (restored bool) {
+	j, signed := g.policy, g.memo.read().Signed
+	if j.presence.LostOf == g.lockFiles.of && j.presence.Lost.after(signed) {
+		signed = j.presence.Lost
+	}
+	if !signed.after(slices.MaxFunc([]Position{j.remembered, j.kept, j.lastLost}, Position.compare)) {
+		return false
+	}
+	j.lastLost, j.history = signed, partialHistory
+	j.presence.Lost, j.presence.LostOf = signed, g.lockFiles.of
+	return true
 }
 
-// noticeGap takes a long gap in the process's life for a start, unless the machine vouches for it. A snapshot that includes memory comes back with no other sign.
+// noticeGap takes a long gap in the process's life for a start, since a snapshot that includes memory comes back with no other sign.
+// It was only a pause if the machine ran through it, and saw the key sign nothing.
 func (g *Guard) noticeGap() {
 	if g.memo.Clock == nil {
 		return
 	}
-	before := g.looked
-	if g.looked, _ = g.memo.Clock(); before.IsZero() || g.looked.Sub(before) <= longestAbsence || g.machineVouches() {
+	before, upBefore := g.looked, g.up
+	g.looked, g.up = g.memo.Clock()
+	gap := g.looked.Sub(before)
+	if before.IsZero() || gap <= longestAbsence {
+		return
+	}
+	if restored := g.recallMemo(); !restored && (gap-(g.up-upBefore)).Abs() <= longestAbsence {
 		return
 	}
 	j, l := g.policy, &g.policy.lease
 	j.doubt(errListening)
-	j.absent, g.woke, g.claimant.last = true, g.looked, nil
+	j.absent, j.watchedHalt, g.woke, g.claimant.last = true, 0, g.looked, nil
 	if l.self != nil { // the lease that it has may be long gone, so only a new one shows that the chain has come no further
 		l.self, l.claimed = holderOf(l.self[:homeBytes]), false
 	}
@@ -118,16 +128,13 @@ func (g *Guard) startedAt(started time.Time) time.Time {
 // keepPresence comes after each tick. A record that cannot be written makes the next start more careful, and no less.
 func (g *Guard) keepPresence() {
 	g.mu.Lock()
-	g.noticeGap() // or the memo could be renewed across one
-	j, f := g.policy, &g.presenceFile
-	now := j.presence
-	due := now.Halt != f.saved.Halt || now.Memo != f.saved.Memo || now.Time.Sub(f.saved.Time).Abs() >= presenceEvery
-	if (due || !f.renewed) && !j.absent && j.mayClaim(g.view) { // a new validator has yet to sign
-		g.memo.renew(j.lastOwn())
-		f.renewed = true
+	g.noticeGap() // or a halt could be noted across one
+	now, f := g.policy.presence, &g.presenceFile
+	if now.Halt != f.saved.Halt && !g.policy.absent {
+		g.memo.noteHalt(now.Halt)
 	}
 	g.mu.Unlock()
-	if due {
+	if now.Halt != f.saved.Halt || now.Memo != f.saved.Memo || now.Lost != f.saved.Lost || now.Time.Sub(f.saved.Time).Abs() >= presenceEvery {
 		f.save(now)
 	}
 }
@@ -152,8 +159,9 @@ func (j *policy) notePresence(v view) {
 }
 
 // mayBeRestored leaves out the heights at which the chain itself has a whole set be away: its first, and an upgrade's.
+// A halt by the node's own setting counts as one while its machine has run on, and seen the key sign nothing that the home lacks.
 func (j *policy) mayBeRestored(v view) bool {
-	return j.absent && !v.Genesis && !follows(v, j.upgradeHeight)
+	return j.absent && !v.Genesis && !follows(v, j.upgradeHeight) && !follows(v, j.watchedHalt)
 }
 
 // follows counts a new set's first height too, if the halt was at the block that named the set.

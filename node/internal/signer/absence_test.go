@@ -125,19 +125,24 @@ func newResident(t *testing.T) (*tenant, *time.Time) {
 	return h, booted
 }
 
-func TestAMachineThatHasKeptRunningTellsAnOutageFromARestore(t *testing.T) {
+func TestAMachinesMemoryShowsARestoreAndExcusesOnlyAHalt(t *testing.T) {
 	const night = 12 * time.Hour
-	signedMore := func(h *tenant, _ *time.Time) { h.guard.memo.write(Position{h.height + 5, 0, stepPrevote}) }
+	signedMore := func(h *tenant, _ *time.Time) { h.guard.memo.noteSigned(Position{h.height + 5, 0, stepPrevote}) }
 	for name, c := range map[string]struct {
 		away   time.Duration
 		mishap func(*tenant, *time.Time)
 		signs  bool
 	}{
-		"an outage":              {night, func(*tenant, *time.Time) {}, true},
-		"a reboot":               {night, func(h *tenant, _ *time.Time) { h.config.Machine.Memory = h.t.TempDir() }, false},
-		"a snapshot":             {night, signedMore, false},
-		"a snapshot of just now": {time.Second, signedMore, false},
-		"a snapshot with memory": {night, func(_ *tenant, booted *time.Time) { *booted = booted.Add(night) }, false},
+		"a quick restart":            {time.Second, func(*tenant, *time.Time) {}, true},
+		"a life that it did not see": {night, func(*tenant, *time.Time) {}, false},
+		"a halt":                     {night, func(h *tenant, _ *time.Time) { h.halt() }, true},
+		"a halt, and a reboot":       {night, func(h *tenant, _ *time.Time) { h.halt(); h.config.Machine.Memory = h.t.TempDir() }, false},
+		"a snapshot of a halt":       {night, func(h *tenant, _ *time.Time) { h.halt(); signedMore(h, nil) }, false},
+		"the same, with memory":      {night, func(h *tenant, booted *time.Time) { h.halt(); h.guard.keepPresence(); *booted = booted.Add(night) }, false},
+		"a reboot":                   {night, func(h *tenant, _ *time.Time) { h.config.Machine.Memory = h.t.TempDir() }, false},
+		"a snapshot":                 {night, signedMore, false},
+		"a snapshot of just now":     {time.Second, signedMore, false},
+		"a snapshot with memory":     {night, func(_ *tenant, booted *time.Time) { *booted = booted.Add(night) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -166,13 +171,48 @@ func TestAProcessThatComesBackWithItsMemoryCountsAsLongAway(t *testing.T) {
 	}
 }
 
-// Their machines have rebooted.
+func TestALongPauseIsNoAbsenceThoughTheMachineHasNoMemo(t *testing.T) {
+	h, _ := newResident(t)
+	h.blocks(1)
+	require.NoError(t, os.RemoveAll(h.config.Machine.Memory))
+	h.view.Now = h.view.Now.Add(time.Hour)
+	require.NoError(t, h.vote())
+}
+
+func TestAProcessThatComesBackToALaterMemoSignsNothing(t *testing.T) {
+	h, _ := newResident(t)
+	h.blocks(1)
+	h.guard.memo.noteSigned(Position{h.height + 5, 0, stepPrevote})
+	h.view.Now = h.view.Now.Add(time.Hour)
+	require.ErrorIs(t, h.vote(), errLostState)
+}
+
+func TestAKeySignsOnlyAboveItsMemo(t *testing.T) {
+	h, _ := newResident(t)
+	h.say(present, 1, 2, 3, 4)
+	signed := Position{h.height, 2, stepPrevote}
+	h.guard.memo.noteSigned(signed)
+	h.guard.memo.noteSigned(Position{h.height, 1, stepPrevote})
+	for _, memory := range []string{h.config.Machine.Memory, t.TempDir()} { // the second start follows a reboot
+		h.config.Machine.Memory = memory
+		h.comeBack(time.Second)
+		require.Equal(t, signed.String(), h.guard.Status().Override)
+		require.NoError(t, h.guard.override(order{signed.String(), h.view.Now}))
+		require.ErrorIs(t, h.permit(signed), errLostState)
+		require.NoError(t, h.permit(Position{h.height, 2, stepPrecommit}))
+	}
+	h.guard.memo.noteSigned(Position{h.height + 1, 0, stepPrevote})
+	h.comeBack(time.Second)
+	require.Empty(t, h.guard.Status().Override)
+	require.ErrorContains(t, h.guard.Doubt(), "this key signed at "+h.guard.memo.read().Signed.String())
+}
+
+// Their machines have kept running.
 func TestASetThatWasLongAwayResumesOnceAllOfItIsBack(t *testing.T) {
 	if knownbug.Open(t, "G67", "may have been restored") {
 		return
 	}
-	h := newVoter(t)
-	h.say(returned, 1, 2, 3)
+	h, _ := newResident(t)
 	h.say(present|returned, 5)
 	h.comeBack(10 * time.Minute)
 	require.NoError(t, h.permit(Position{h.height, 1, stepPrevote}))

@@ -29,7 +29,7 @@ const (
 	answered
 	// leased: the block at this height is late, and this process may sign with the key, or will.
 	leased
-	// returned: I have been away for long, and may have been restored.
+	// returned: my key may have gone on unknown to me, since I have been away for long, or a standby may have used my signer.
 	returned
 )
 
@@ -54,7 +54,7 @@ type call struct {
 func (c call) lostStateAt(height int64) bool { return c.Says&lostState != 0 && c.Height == height }
 
 // isRoutine is true of what every validator says, each second, while any one of them asks, or a block is late.
-func (c call) isRoutine() bool { return c.Says&^(present|leased|halted) == 0 && c.Noted == "" }
+func (c call) isRoutine() bool { return c.Says&^(present|leased|halted|returned) == 0 && c.Noted == "" }
 
 // withholds is true of a call by a process in doubt.
 func (c call) withholds() bool { return c.Says&(asking|answered) == asking }

@@ -98,3 +98,9 @@ func (c *confirming) ask() (repeated bool) {
 
 // SignsAlone reports whether the key's signer has just shown that no other node has used it since this one did. It waits only for a moment.
 func (g *Guard) SignsAlone() bool { return g.confirms == nil || g.confirms() }
+
+// signerUnsure is [view.SignerUnsure]. It asks only in a stall, and only if the node's word could count.
+func (g *Guard) signerUnsure(v view) bool {
+	asks := v.Late && g.policy.votes(v) && (g.policy.standing == sure || !g.policy.lostStateLately(v.Height))
+	return g.confirms != nil && (!asks || !g.confirms())
+}

@@ -7,6 +7,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -33,4 +34,29 @@ func TestAHolderLearnsFromItsSignerThatAStandbyHasVoted(t *testing.T) {
 			require.Eventually(t, func() bool { return !g.SignsAlone() }, time.Minute, tickInterval)
 		})
 	}
+}
+
+// Pulses go by what the guard knows, and nodes call their state the latest on those of a third of the power.
+func TestNoThirdVouchesForAHeightThatAnOverriddenStandbyHasPassed(t *testing.T) {
+	if knownbug.Open(t, "G84", "a third takes a decided height for undecided") {
+		return
+	}
+	m := newModel(t, 0)
+	holder, beside, standby := m.set()[0], m.set()[len(m.set())-1], m.addNode(0)
+	each(m.set(), (*modelNode).start)
+	holder.reach(14)
+	standby.start()
+	each(append([]*modelNode{standby}, m.set()...), func(n *modelNode) { n.reach(20) })
+	holder.cut, beside.cut = true, true
+	m.until(longestWait, func() bool { return false })
+	require.NoError(t, standby.guard.override(order{standby.guard.Status().Override, standby.clock()}))
+	standby.reach(holder.height() + 3)
+
+	var vouching int64
+	for _, n := range []*modelNode{holder, beside} {
+		if _, all, locked := n.guard.Knows(n.height()); all && !locked && n.guard.SignsAlone() {
+			vouching += m.powers[n.key]
+		}
+	}
+	require.Less(t, 3*vouching, totalPower(holder.view()), "a third takes a decided height for undecided")
 }

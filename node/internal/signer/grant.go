@@ -65,9 +65,7 @@ func (g *Guard) signStandIn(what purpose, proposal *cmtproto.Proposal, undecided
 		return fmt.Errorf("the signer would not grant a heartbeat key: %w", err)
 	}
 	g.policy.signed(proposalPosition(proposal))
-	if !g.policy.absent {
-		g.memo.renew(g.policy.lastOwn())
-	}
+	g.memo.noteSigned(proposalPosition(proposal))
 	return nil
 }
 

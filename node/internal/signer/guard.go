@@ -85,7 +85,8 @@ type Guard struct {
 	lockFiles       lockFiles
 	presenceFile    presenceFile
 	memo            memoFile
-	looked, woke    time.Time // see [Guard.noticeGap]
+	looked, woke    time.Time     // see [Guard.noticeGap]
+	up              time.Duration // the machine's, when it looked
 	held            heldVotes
 	claimant        claimant
 	prevoted        prevotedFolder       // only consensus writes to it, once the guard is attached
@@ -270,7 +271,7 @@ func (g *Guard) prepare(height int64) error {
 }
 
 func (g *Guard) keepLock(height int64) error {
-	if j := g.policy; j.lostStateNow(height) {
+	if j := g.policy; j.lostStateNow(height) && j.shown.At != (Position{}) {
 		g.lock.Lost = j.shown
 	}
 	return g.lockFiles.keep(g.lockToSave(), height)
@@ -316,7 +317,7 @@ func (g *Guard) remember(p proof) {
 	g.policy.witness.seenSignatures.own.add(p)
 	g.lock.take(p)
 	g.backupErr = g.signStateBackup.keep(p)
-	g.memo.write(p.At)
+	g.memo.noteSigned(p.At)
 }
 
 // An outcome is what one tick leaves for the reactor to do.
@@ -338,6 +339,7 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	}
 	note(g.policy.witness.seenSignatures)
 	v.Locked = v.Locked || g.lock.holdsAt(v.Height) // consensus may have lost its own
+	v.SignerUnsure = g.signerUnsure(v)
 	g.view = v
 	g.retryBackup()
 	o := outcome{trouble: g.backupErr}

@@ -68,6 +68,10 @@ func (g *Guard) release(v view) (signed []*cmtproto.Vote) {
 		if err := g.policy.permit(votePosition(vote)); err != nil {
 			if errors.Is(err, errNoLease) { // the view is older than the key's seat
 				g.held.hold(*vote)
+			} else if j := g.policy; vote.Type == cmtproto.PrevoteType && votePosition(vote) == j.lastLost && j.shown.At != j.lastLost {
+				// Only the memo knows of that prevote, so the others must not wait for it: see [Guard.abstain].
+				vote.Type, vote.BlockID = cmtproto.PrecommitType, cmtproto.BlockID{}
+				g.retry(*vote)
 			}
 			continue
 		}

@@ -92,7 +92,7 @@ func (l *lease) mustClaimFirst() bool {
 // contestLease weighs a signature that the home lacks. It is another node's if it was made since this one started, or if this home has moved, and so left its original behind.
 func (j *policy) contestLease(v view) {
 	l := &j.lease
-	if l.self != nil && j.lastLost != j.kept && (j.shown.time().After(v.Started) || l.Since != 0 && !l.namesThisHome()) {
+	if l.self != nil && j.shown.At != j.kept && (j.shown.time().After(v.Started) || l.Since != 0 && !l.namesThisHome()) {
 		l.contested = true
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -21,11 +20,13 @@ type Machine struct {
 	Clock func() (now time.Time, up time.Duration)
 }
 
-// A memo is what a machine's memory says of a home's key. While it lasts, it tells whether the disk has all that the key has signed here.
+// A memo has the last signature that a machine has seen a home make. It shows that a disk is old, and never that one is up to date:
+// the key may have gone on under an unmodified node, on another machine, or in a home that had lost the memo's name.
 type memo struct {
 	Signed Position `json:"signed"`
-	// Booted is the time less the machine's uptime. It moves if the memory too comes back from a snapshot.
-	Booted time.Time `json:"booted"`
+	// Halt is the home's last [presence.Halt]. Booted is the time less the machine's uptime, which moves if the memory too comes back from a snapshot.
+	Halt   int64     `json:"halt,omitempty"`
+	Booted time.Time `json:"booted,omitzero"`
 }
 
 type memoFile struct {
@@ -47,36 +48,40 @@ func (m Machine) booted() time.Time {
 }
 
 // read takes no other user's file, since anyone may write in that folder.
-func (f memoFile) read() (m memo, found bool) {
+func (f memoFile) read() (m memo) {
 	file, err := os.Lstat(f.path)
 	if err != nil || !file.Mode().IsRegular() || int(file.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
-		return memo{}, false
+		return memo{}
 	}
-	encoded, _ := os.ReadFile(f.path)
-	found = json.Unmarshal(encoded, &m) == nil
-	return m, found
+	if encoded, _ := os.ReadFile(f.path); json.Unmarshal(encoded, &m) != nil {
+		return memo{}
+	}
+	return m
 }
 
-// write leaves no memo rather than an old one.
-func (f memoFile) write(signed Position) {
-	if f.path == "" {
-		return
-	}
-	encoded, err := json.Marshal(memo{signed, f.booted()})
-	if err != nil || durable.WriteNew(f.path, func(string) []byte { return encoded }) != nil {
-		_ = os.Remove(f.path)
+// write may fail, and the guard then knows no less than after a reboot.
+func (f memoFile) write(m memo) {
+	if encoded, err := json.Marshal(m); err == nil {
+		_ = durable.WriteNew(f.path, func(string) []byte { return encoded })
 	}
 }
 
-// renew never takes back a signature.
-func (f memoFile) renew(signed Position) {
-	m, _ := f.read()
-	f.write(slices.MaxFunc([]Position{m.Signed, signed}, Position.compare))
+// noteSigned never takes back a signature.
+func (f memoFile) noteSigned(at Position) {
+	if m := f.read(); f.path != "" && at.after(m.Signed) {
+		m.Signed = at
+		f.write(m)
+	}
 }
 
-// judge compares the last signature that a home has. Neither result is true if the machine cannot tell, as after a reboot, or if a node with no guard has signed since.
-func (f memoFile) judge(last Position) (whole, restored bool) {
-	m, found := f.read()
-	restored = found && m.Signed.after(last)
-	return found && !restored && last.Height <= m.Signed.Height+1 && f.booted().Sub(m.Booted).Abs() <= longestAbsence, restored
+func (f memoFile) noteHalt(height int64) {
+	if f.path != "" {
+		f.write(memo{f.read().Signed, height, f.booted()})
+	}
+}
+
+// ranSince reports whether the machine saw the node halt at a height, and has kept running.
+func (f memoFile) ranSince(halt int64) bool {
+	m := f.read()
+	return halt != 0 && m.Halt == halt && f.booted().Sub(m.Booted).Abs() <= longestAbsence
 }

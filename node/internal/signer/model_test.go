@@ -197,11 +197,7 @@ func (m *model) forgetfulQuorum() (resumes bool) {
 		each(between, func(n *modelNode) { n.rollBackTo(images[n]) })
 	case 8: // a snapshot of any age, on a machine that keeps running
 		m.now += oneOf(m, 0, tenMinutes)
-		each(between, func(n *modelNode) {
-			memory, booted := n.memory, n.booted
-			n.rollBackTo(images[n])
-			n.memory, n.booted = memory, booted
-		})
+		each(between, func(n *modelNode) { n.rollBackInPlace(images[n]) })
 	}
 	each(set[1:], (*modelNode).start)
 	last.blocks(4, m.random.IntN(2*settleTicks))
@@ -248,18 +244,100 @@ func (m *model) standBy() (resumes bool) {
 	return standby.hsm == nil || standby.hsm != holder.hsm
 }
 
-// longStall has validators stay away, with sound disks: those in the middle, whose machines reboot, or all, whose machines keep running.
+// longStall has validators stay away, with sound disks: those in the middle, whose machines may reboot, or all, who are paused and have no memo.
 func (m *model) longStall() (resumes bool) {
-	set := m.set()
+	set, away := m.set(), m.inTurn(3)
+	if away == 2 {
+		each(set, func(n *modelNode) { n.memory = "" })
+	}
 	each(m.nodes, (*modelNode).start)
 	set[0].reach(9 + m.random.Int64N(3))
-	if m.inTurn(2) == 0 {
+	switch away {
+	case 0:
 		each(set[1:len(set)-1], func(n *modelNode) { n.crash(); n.reboot() })
-	} else {
-		each(set, (*modelNode).crash)
+	case 1:
+		each(set[1:len(set)-1], (*modelNode).crash)
 	}
 	m.now += tenMinutes
 	return true
+}
+
+// staleMemos is as [model.forgetfulQuorum], but the machines keep running, and their memos miss the life that is lost: it had new data, or wrote none.
+func (m *model) staleMemos() (resumes bool) {
+	set := m.set()
+	first, between, last := set[0], set[1:len(set)-1], set[len(set)-1]
+	each(m.nodes, (*modelNode).start)
+	each(set, func(n *modelNode) { n.reach(14) })
+	last.crash()
+	resynced, images := m.inTurn(2) == 0, map[*modelNode]image{}
+	each(between, func(n *modelNode) {
+		n.crash()
+		images[n] = n.image()
+		memory := n.memory
+		if resynced {
+			n.wipeData()
+			n.write(modelSignState, images[n].files[modelSignState])
+		} else {
+			n.memory = ""
+		}
+		n.start()
+		n.memory = memory
+	})
+	first.reach(last.height() + 3)
+	each(m.nodes, (*modelNode).crash)
+	m.now += tenMinutes
+	each(between, func(n *modelNode) { n.rollBackInPlace(images[n]) })
+	each(set[1:], (*modelNode).start)
+	last.blocks(4, longestWait)
+	return false
+}
+
+// unseenVote has a needed validator prevote while it is cut off, and its disk then rolled back. Only its machine remembers.
+func (m *model) unseenVote() (resumes bool) {
+	set := m.set()
+	lost := set[0]
+	each(m.nodes, (*modelNode).start)
+	lost.reach(12)
+	old := lost.image()
+	set[len(set)-1].crash()
+	lost.reach(14 + m.random.Int64N(4))
+	set[1].reach(lost.height())
+	lost.cut = true
+	m.until(3*settleTicks, func() bool { return false })
+	lost.crash()
+	lost.rollBackInPlace(old)
+	if m.inTurn(2) == 1 {
+		lost.start()
+		lost.crash()
+		lost.reboot()
+	}
+	lost.cut = false
+	lost.start()
+	require.True(m.t, set[1].blocks(2, oneMinute), "the stall goes on: %s", m)
+	return true
+}
+
+// replacedHolder cuts off the first validator and the last, who keep running. The first's standby goes on with the rest, who then boot from old snapshots.
+func (m *model) replacedHolder() (resumes bool) {
+	set := m.set()
+	holder, between, last, standby := set[0], set[1:len(set)-1], set[len(set)-1], m.addNode(0)
+	holder.hsm = &local{key: keyNumber(0)}
+	standby.hsm = holder.hsm
+	each(m.nodes[:len(m.powers)], (*modelNode).start)
+	holder.reach(14)
+	standby.start()
+	each(append([]*modelNode{standby}, set...), func(n *modelNode) { n.reach(20) })
+	holder.cut, last.cut = true, true
+	holder.due += tenMinutes // it cannot reach its signer either
+	images := map[*modelNode]image{}
+	each(between, func(n *modelNode) { images[n] = n.image() })
+	standby.reach(last.height() + 3)
+	each(slices.Concat(between, m.nodes[len(set):]), (*modelNode).crash)
+	m.now += tenMinutes
+	each(between, func(n *modelNode) { n.rollBackTo(images[n]); n.start() })
+	holder.cut, last.cut = false, false
+	last.blocks(4, longestWait)
+	return false
 }
 
 // oldSnapshots is as [model.forgetfulQuorum], but the snapshots have the running processes in them, or follow a halt by the nodes' own settings.
@@ -347,6 +425,9 @@ func TestNoFaultOfTheModelForksTheChainOrMakesAKeySignTwice(t *testing.T) {
 		"votes":     {(*model).lostVotes, *seeds / 16},
 		"twins":     {(*model).twins, *seeds / 12},
 		"snapshots": {(*model).oldSnapshots, *seeds / 12},
+		"memos":     {(*model).staleMemos, *seeds / 12},
+		"unseen":    {(*model).unseenVote, *seeds / 12},
+		"replaced":  {(*model).replacedHolder, *seeds / 16},
 		"stall":     {(*model).longStall, *seeds / 16},
 	} {
 		for seed := range fault.seeds {

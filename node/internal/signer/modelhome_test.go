@@ -88,6 +88,13 @@ func (n *modelNode) rollBackTo(old image) {
 	}
 }
 
+// rollBackInPlace needs no reboot.
+func (n *modelNode) rollBackInPlace(old image) {
+	memory, booted := n.memory, n.booted
+	n.rollBackTo(old)
+	n.memory, n.booted = memory, booted
+}
+
 // moveSignState is how a key moves between unmodified nodes.
 func (n *modelNode) moveSignState() {
 	state := n.image().files[modelSignState]

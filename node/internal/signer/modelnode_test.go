@@ -99,6 +99,7 @@ func (n *modelNode) start() {
 		cfg.VotedSince = func(height int64, round int32) bool {
 			return signer.last.At.Step > stepPropose && signer.last.At.after(Position{height, round, stepPropose})
 		}
+		cfg.Confirms = func() bool { return signer.last.At == n.guard.policy.remembered }
 		cfg.HasSigned = func(last proof) bool { return slices.Equal(signer.last.Signature, last.Signature) }
 	}
 	cfg.Signer = &recorded{PrivValidator: watched{signer, n}, path: state}

@@ -48,6 +48,8 @@ type view struct {
 	Late, Locked bool
 	// Idle is set while consensus waits for a transaction.
 	Idle bool
+	// SignerUnsure is set unless the key is local, or its signer has just shown that no standby has used it since this node did.
+	SignerUnsure bool
 
 	// Heights are those that the neighbours' consensus reports, by name.
 	Heights map[string]int64
@@ -86,8 +88,8 @@ type policy struct {
 	adopting   bool     // see Config
 	remembered Position // the last thing that we know we signed
 	ahead      Position // see [Guard.SignAhead]
-	lastLost   Position // the last that we have been shown and did not know of
-	shown      proof    // at lastLost
+	lastLost   Position // the last that we did not know of, and a peer has shown or the [memo] has
+	shown      proof    // the last of those that was shown
 	lostBefore Position // what an earlier life had lost when it signed: see [lock.Lost]
 	history    history
 	// kept is what the sign state backup held at the start: the last signature, and the last precommit.
@@ -99,6 +101,7 @@ type policy struct {
 	presence      presence
 	absent        bool // it was away for long before this start, and has yet to learn that it signed nothing meanwhile
 	upgradeHeight int64
+	watchedHalt   int64 // see [policy.mayBeRestored]
 
 	stopped    bool
 	standing   standing
@@ -200,8 +203,8 @@ func (j *policy) recall(v view) {
 	if j.adopting && j.standing == doubting && j.kept == (Position{}) && seen.Height <= v.Height {
 		j.signed(seen)
 	}
-	if seen.after(j.remembered) && seen.after(j.lastLost) {
-		j.lastLost, j.shown = seen, shown
+	if seen.after(j.remembered) && seen.after(j.shown.At) {
+		j.lastLost, j.shown = slices.MaxFunc([]Position{j.lastLost, seen}, Position.compare), shown
 		j.contestLease(v)
 		j.outdateSharing()
 		j.voice.suspect = j.voice.warrant != nil // whoever signed that may have a later one, of which our own peers no longer know
@@ -244,7 +247,7 @@ func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b
 	say(missing, asks && j.standing == doubting && (b.Missing || j.anyNeighbour(heard, func(b bulletin) bool { return b.Missing })))
 	say(answered, asks && j.standing == cleared)
 	say(leased, j.assertsLease(v))
-	say(returned, voter && j.mayBeRestored(v))
+	say(returned, voter && j.mayBeRestored(v) || says&present != 0 && v.SignerUnsure)
 	say(halted, says&present != 0 && follows(v, j.presence.Halt))
 	if j.standing == doubting && j.holderIsAtWork(v) {
 		says = 0 // peers keep one call for each key, and the holder's is the true one
