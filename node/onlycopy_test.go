@@ -117,14 +117,23 @@ func TestInitChangesNothingInAHomeThatHasData(t *testing.T) {
 	p.awaitReady(2)
 	p.stop()
 	signed := must(os.ReadFile(p.config.PrivValidatorStateFile()))
-	for _, lost := range []string{p.config.PrivValidatorKeyFile(), p.path("config", "app.toml")} {
-		require.NoError(t, os.Remove(lost))
-		for _, flag := range []string{"--overwrite=false", "--overwrite"} {
-			said, err := p.command("init", "again", flag)
-			require.Error(t, err, said)
-			require.NoFileExists(t, lost)
-			require.Equal(t, signed, must(os.ReadFile(p.config.PrivValidatorStateFile())))
+	for _, path := range []string{p.config.PrivValidatorKeyFile(), p.path("config", "app.toml"), p.path("config", "config.toml")} {
+		refuse := func() {
+			for _, flag := range []string{"--overwrite=false", "--overwrite"} {
+				said, err := p.command("init", "again", flag)
+				require.Error(t, err, said)
+				require.Contains(t, said, "has a node's data, so init has changed nothing")
+				require.Equal(t, signed, must(os.ReadFile(p.config.PrivValidatorStateFile())))
+			}
 		}
+		whole := must(os.ReadFile(path))
+		require.NoError(t, os.Truncate(path, 0))
+		refuse()
+		require.Empty(t, must(os.ReadFile(path)))
+		require.NoError(t, os.Remove(path))
+		refuse()
+		require.NoFileExists(t, path)
+		require.NoError(t, os.WriteFile(path, whole, 0o600))
 	}
 }
 
