@@ -911,3 +911,10 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V80. What was spilled lost its successors, and counted as a promise](bug-V80-two-gaps-in-spilling.md)
 - [V81. One websocket filled the line for room](bug-V81-a-socket-filled-the-line.md)
 - [V82. Two batches waited for each other](bug-V82-two-batches-waited-for-each-other.md)
+- [T87. A repair began at a snapshot that could not be proven yet, and stalled the chain](bug-T87-a-repair-at-the-first-snapshot.md)
+- [T88. A kill in the first start forgot an upgrade by `halt-height`](bug-T88-a-kill-forgets-an-upgrade.md)
+- [T89. After an upgrade, a needed validator on IAVL got no state until the next snapshot](bug-T89-no-snapshot-in-a-stall-after-an-upgrade.md)
+- [T90. One bit of `hearsay.json` made a node disown its shelved blocks](bug-T90-a-guess-disowns-the-shelf.md)
+- [T91. A joiner waited for the height of a plan that had been replaced](bug-T91-a-joiner-waits-for-a-replaced-plan.md)
+- [T92. `join --pruning nothing` never got past a snapshot from before an upgrade](bug-T92-a-joiner-that-keeps-history.md)
+- [T93. A peer on IAVL makes no snapshot in a stall after an upgrade](bug-T93-no-snapshot-from-iavl-in-a-stall.md)

@@ -39,7 +39,7 @@ import (
 const planInfo = "where the next binary is to be had"
 
 // In both versions, a transaction of account 50 stands for governance: it schedules an upgrade, which only the second has a handler for.
-// One of account 51 also leaves the proposal that x/gov would.
+// One of account 51 also leaves the proposal that x/gov would, and one of account 52 schedules it for the far future.
 func init() {
 	for _, version := range []string{"version-1", "version-2"} {
 		chain := &larkspur.Variant{Add: func(app *larkspur.App, _ servertypes.AppOptions) (larkspur.Additions, error) {
@@ -47,10 +47,13 @@ func init() {
 				paidBy := func(account uint64) bool {
 					return people.Address(account).Equals(sdk.AccAddress(tx.(sdk.FeeTx).FeePayer()))
 				}
-				if ctx.ExecMode() != sdk.ExecModeFinalize || !paidBy(50) && !paidBy(51) {
+				if ctx.ExecMode() != sdk.ExecModeFinalize || !paidBy(50) && !paidBy(51) && !paidBy(52) {
 					return ctx, nil
 				}
 				plan := upgradetypes.Plan{Name: "v2", Height: ctx.BlockHeight() + 10, Info: planInfo}
+				if paidBy(52) {
+					plan.Height += 1_000_000
+				}
 				if paidBy(51) {
 					messages, err := sdktx.SetMsgs([]sdk.Msg{&upgradetypes.MsgSoftwareUpgrade{Plan: plan}})
 					passed := govv1.Proposal{Id: 1, Messages: messages, Status: govv1.StatusPassed, VotingEndTime: new(ctx.BlockTime())}

@@ -51,7 +51,6 @@ type Observed struct {
 	Heartbeats  heartbeat.Watch
 
 	Upgraded    atomic.Int64 // the height of the last software upgrade that is known
-	openedAs    []byte       // the module's version
 	firstCommit sync.Once
 	lease       *leaseWatch // nil if nobody watches
 
@@ -73,8 +72,7 @@ func Observe(app servertypes.Application, called abci.Application, chain *tip.Ti
 		appHashes:   map[int64][]byte{},
 		tip:         chain,
 	}
-	a.Upgraded.Store(a.lastUpgrade().Height)
-	a.openedAs = a.moduleVersion()
+	a.noteUpgrade()
 	return a
 }
 
@@ -119,7 +117,7 @@ func (a *Observed) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.R
 	a.mu.Lock()
 	block := a.executing
 	a.mu.Unlock()
-	a.firstCommit.Do(func() { a.noteUpgrade(block.Height) }) // since an upgrade's block is its binary's first
+	a.firstCommit.Do(a.noteUpgrade) // since an upgrade's block is its binary's first
 	block.Committed = time.Now()
 	a.tip.Commit(block)
 	return res, nil

@@ -1,7 +1,6 @@
 package application
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -10,6 +9,7 @@ import (
 
 	storetypes "cosmossdk.io/store/types"
 	upgradetypes "cosmossdk.io/x/upgrade/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/tree"
@@ -70,22 +70,13 @@ func (a *Observed) lastUpgrade() upgradetypes.Plan {
 	return lastUpgrade(done)
 }
 
-// noteUpgrade also sees a change of binaries at a halt-height, if the block has migrated the module.
-func (a *Observed) noteUpgrade(height int64) {
-	if a.openedAs != nil && !bytes.Equal(a.openedAs, a.moduleVersion()) {
-		a.Upgraded.Store(height)
-	} else {
-		a.Upgraded.Store(a.lastUpgrade().Height)
+// noteUpgrade also sees a change of binaries at a halt-height, if that has migrated the module.
+func (a *Observed) noteUpgrade() {
+	height := a.lastUpgrade().Height
+	if store := a.storeNamed(types.StoreKey); store != nil {
+		height = max(height, int64(sdk.BigEndianToUint64(store.Get([]byte{types.MigratedAtKey}))))
 	}
-}
-
-// moduleVersion is nil before the chain's first block, and empty for a version that stored none.
-func (a *Observed) moduleVersion() []byte {
-	store := a.storeNamed(types.StoreKey)
-	if store == nil || a.Store.LatestVersion() == 0 {
-		return nil
-	}
-	return append([]byte{}, store.Get([]byte{types.VersionKey})...)
+	a.Upgraded.Store(height)
 }
 
 // PlannedUpgrade returns the height of the one that is scheduled, or 0. It is not for while a block is being executed.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
@@ -18,6 +19,9 @@ import (
 // lineageFile is in a shelved block store, and names the genesis under which the node first opened that.
 const lineageFile = "CHAIN"
 
+// foreignFile is beside it if the last true genesis file that the node had was another chain's.
+const foreignFile = "FOREIGN"
+
 // A lineage tells a chain from those that it was exported from.
 type lineage struct {
 	chainID       string
@@ -28,9 +32,28 @@ type lineage struct {
 	reached int64
 }
 
-// claim reports whether the blocks in a folder may be this chain's, and notes there that they are. lowest is the first one's header.
+// claim reports whether the blocks in a folder may be this chain's, and notes there which it is. lowest is the first one's header.
+// A guess overturns nothing that was found with a true genesis file.
 func (l lineage) claim(dir string, lowest *cmttypes.Header) (bool, error) {
-	if lowest.ChainID != l.chainID || lowest.Height < l.initialHeight || lowest.LastBlockID.IsZero() != (lowest.Height == l.initialHeight) {
+	mark := filepath.Join(dir, foreignFile)
+	_, err := os.Stat(mark)
+	marked := err == nil
+	if !marked && !errors.Is(err, fs.ErrNotExist) || marked && l.guessed {
+		return false, err
+	}
+	switch own, err := l.matchNote(dir, lowest); {
+	case err != nil, l.guessed, own != marked:
+		return own, err
+	case own:
+		return true, durable.Remove(mark)
+	default:
+		return false, durable.WriteFile(mark, nil)
+	}
+}
+
+func (l lineage) matchNote(dir string, lowest *cmttypes.Header) (bool, error) {
+	fits := lowest.Height >= l.initialHeight && lowest.LastBlockID.IsZero() == (lowest.Height == l.initialHeight)
+	if lowest.ChainID != l.chainID || !fits && !l.guessed {
 		return false, nil
 	}
 	own, guess := fmt.Sprintf("%s from height %d\n", l.chainID, l.initialHeight), l.chainID+" from an unknown height\n"
@@ -38,7 +61,7 @@ func (l lineage) claim(dir string, lowest *cmttypes.Header) (bool, error) {
 	noted, err := os.ReadFile(path)
 	switch unclaimed := errors.Is(err, fs.ErrNotExist); {
 	case !unclaimed && string(noted) != guess:
-		return string(noted) == own, err
+		return string(noted) == own || l.guessed && strings.HasPrefix(string(noted), l.chainID+" from height "), err
 	case l.guessed:
 		return true, durable.WriteFile(path, []byte(guess))
 	case unclaimed || l.reached >= lowest.Height: // the chain's own file has been put in

@@ -39,6 +39,19 @@ func TestTheTrueGenesisFileKeepsAJoinersBlocksUnlessTheNodeHasBegunAgain(t *test
 	}
 }
 
+func TestAGuessOverturnsNothingThatTheTrueGenesisFileHasShown(t *testing.T) {
+	for _, lowest := range []*cmttypes.Header{{ChainID: "a", Height: 50, LastBlockID: cmttypes.BlockID{Hash: []byte{1}}}, {ChainID: "a", Height: 20}} {
+		dir := t.TempDir()
+		for _, first := range []int64{20, 30, 20, 60} {
+			for _, chain := range []lineage{from("a", first), {"a", 1, true, 80}} {
+				own, err := chain.claim(dir, lowest)
+				require.NoError(t, err)
+				require.Equal(t, first == 20, own, "%v, after a genesis at %d", chain, first)
+			}
+		}
+	}
+}
+
 func TestAFormerChainsBlocksAreNotDeletedAsReplayed(t *testing.T) {
 	data := datadir.New(t.TempDir(), nil)
 	require.NoError(t, os.MkdirAll(data.Path(datadir.History, "50", datadir.Blocks), 0o700))

@@ -119,6 +119,9 @@ func (h *Home) doubtFetchedGenesis() error {
 	if err != nil {
 		return err
 	}
+	if record.WasDamaged() {
+		h.Log.Error("The record of what join fetched was damaged, so the genesis file counts as unverified: check that, and remove the record", "record", unverified.Path(h.Comet))
+	}
 	h.Introducers = record.PeersToKeep(h.Comet.P2P)
 	if h.GenesisIsUnverified, err = record.HasGenesis(h.Comet); h.GenesisIsUnverified {
 		h.Genesis.InitialHeight = 1

@@ -88,7 +88,7 @@ func (d *driver) readFacts() error {
 		d.mismatch, err = d.readMismatch(state)
 	}
 	if d.refusal != nil || d.mismatch != nil {
-		d.noRefetch = errors.Join(d.noTrust, d.checkWorthRefetching(d.height), d.Data.CheckMovable())
+		d.noRefetch = errors.Join(d.noTrust, d.checkWorthRefetching(d.height, held.Base, trust.Height), d.Data.CheckMovable())
 	}
 	if d.refusal != nil || d.mismatch != nil && d.isArriving(d.height) { // so the same snapshot would come to the same again
 		d.lowest = max(d.lowest, d.height+1, trust.Height, d.intent.Planned)
@@ -101,18 +101,7 @@ func (d *driver) perform(ctx context.Context, e effect, why error) (err error) {
 	case retractBlock:
 		return derived.TruncateAbove(d.Home, d.height-1)
 	case awaitOffer:
-		fault := "The node's state is wrong"
-		if d.mismatch == nil {
-			fault = "This binary cannot go on from the node's state"
-		}
-		d.Log.Error(fault+", and it will fetch another", "why", why)
-		trust, err := d.Anchor.RootOfTrust()
-		if err != nil {
-			return err
-		}
-		return join.AwaitOffer(ctx, d.joinConfig(trust), func() {
-			d.Log.Error(fault+", and no peer offers another yet. It can be stopped", "why", why, "from_height", d.lowest, "by_hand", rollBackByHand)
-		})
+		return d.awaitOffer(ctx, why)
 	case quarantine:
 		if err := d.Data.Damaged(); err != nil {
 			return err

@@ -96,13 +96,15 @@ func (s *Syncer) readMismatch(state comet.State) (mismatch, err error) {
 	return catchup.Refutes(header, state), nil
 }
 
-func (s *Syncer) checkWorthRefetching(height int64) error {
+// checkWorthRefetching takes the heights of the node's state, of its first block if it has any, and of its trusted block.
+func (s *Syncer) checkWorthRefetching(height, base, trusted int64) error {
 	if file, err := os.Stat(s.Data.Path(refetchedFile)); err == nil && time.Since(file.ModTime()) < refetchInterval {
 		return fmt.Errorf("it did that at %s, to no avail; remove %s to let it try again", file.ModTime().Format(time.RFC3339), s.Data.Path(refetchedFile))
 	}
 	// A restored backup is below its anchor too, but a node that replays the chain as a repair has put its history on the shelf.
-	replaying := s.Anchor.Read().Height > height+1 && s.Data.IsReplacing()
-	if keep := history.RetentionOf(s.Home); keep.Versions.Long() && !keep.ByDefault && !replaying {
+	// A joiner has none yet if it is below the block that it was told to join at, or has got no further than its first.
+	noHistory := s.Data.IsReplacing() && (trusted > height+1 || base == 0 || base >= height)
+	if keep := history.RetentionOf(s.Home); keep.Versions.Long() && !keep.ByDefault && !noHistory {
 		return errors.New("that would leave a gap in the old states, which pruning in app.toml asks it to keep")
 	}
 	return nil

@@ -96,17 +96,9 @@ type snapshotServer struct {
 	hold *pruningLimit
 }
 
-// offersSnapshots is set on a peer to the height of the latest that it has named.
-const offersSnapshots = "offersSnapshots"
-
-func latestSnapshot(peer p2p.Peer) uint64 {
-	height, _ := peer.Get(offersSnapshots).(uint64)
-	return height
-}
-
 func (s snapshotServer) Receive(e p2p.Envelope) {
 	if offer, offers := e.Message.(*syncproto.SnapshotsResponse); offers {
-		e.Src.Set(offersSnapshots, max(offer.Height, latestSnapshot(e.Src)))
+		noteOffer(e.Src, int64(offer.Height))
 	}
 	s.hold.hear(e.Src.ID(), e.Message, time.Now())
 	s.Reactor.Receive(e)

@@ -51,11 +51,10 @@ func (k *Keeper) mendWhatRequestsMeet(ctx context.Context) {
 
 // awaitMender waits for a peer that has come as far as the node is now, and that has a state or every block, as this binary could go on from.
 func (k *Keeper) awaitMender(ctx context.Context) bool {
-	const askInterval = 5 * time.Second
 	height, asked := max(1, k.Tip.Last().Height), time.Time{}
 	noted, mayReplay := notedUpgrade(k.Home), checkReplayable(k.Home) == nil && !k.mustJoin()
 	for ok := true; ok; ok = wait.Sleep(ctx, 100*time.Millisecond) {
-		ask := time.Since(asked) > askInterval
+		ask := time.Since(asked) > offerLife
 		upgraded := max(noted, k.App.Upgraded.Load())
 		for _, report := range k.Tip.Now().View.Peers {
 			peer := k.Node.Switch().Peers().Get(report.Peer)
@@ -64,8 +63,8 @@ func (k *Keeper) awaitMender(ctx context.Context) bool {
 			case mayReplay && max(report.Base, upgraded) <= k.Genesis.InitialHeight:
 				return true
 			case len(k.Comet.StateSync.RPCServers) == 0: // so no state could be verified
-			case report.Height < upgraded+join.ProofBlocks:
-			case latestSnapshot(peer) >= uint64(max(upgraded, 1)), k.sharesSwarmWith(report.Peer):
+			case !isUsable(report.Height-join.ProofBlocks, upgraded, report.Height):
+			case offersUsable(peer, upgraded, report.Height), k.sharesSwarmWith(report.Peer):
 				return true
 			case ask:
 				asked = time.Now()

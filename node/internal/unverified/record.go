@@ -70,10 +70,13 @@ func SavePeers(config *cmtconfig.Config, peers []string) error {
 	return note(config, func(r *Record) { r.Peers = strings.Join(peers, ",") })
 }
 
+// WasDamaged reports whether it no longer says which genesis file was fetched.
+func (r Record) WasDamaged() bool { return r.Genesis == anyGenesis }
+
 // HasGenesis reports whether the home's genesis file is still the one that was fetched.
 func (r Record) HasGenesis(config *cmtconfig.Config) (bool, error) {
-	if r.Genesis == "" || r.Genesis == anyGenesis {
-		return r.Genesis == anyGenesis, nil
+	if r.Genesis == "" || r.WasDamaged() {
+		return r.WasDamaged(), nil
 	}
 	file, err := os.Open(config.GenesisFile())
 	if err != nil {

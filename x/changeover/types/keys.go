@@ -22,3 +22,6 @@ func ChangeoverKey(id uint64) []byte {
 
 // VersionKey is where the store has the [ConsensusVersion] that it has been migrated to.
 const VersionKey = 9
+
+// MigratedAtKey is where it has the height of the block that did that, if any did.
+const MigratedAtKey = 61

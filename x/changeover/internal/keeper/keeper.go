@@ -90,6 +90,7 @@ type Keeper struct {
 	pastHolds   collections.Map[int64, types.PastHold] // by their last height
 	leases      collections.Map[[]byte, types.Lease]
 	version     collections.Item[uint64]
+	migratedAt  collections.Item[uint64]
 	notices     collections.Map[[]byte, types.BlockInfo] // nobody has both a notice and a heartbeat
 	leavers     collections.Map[[]byte, types.PublicKey] // who may give notice
 	unheard     collections.Map[[]byte, types.BlockInfo]
@@ -142,6 +143,7 @@ func New(cfg Config) *Keeper {
 		unpunished: collections.NewMap(schema, collections.NewPrefix(33), "unpunished",
 			collections.TripleKeyCodec(collections.Int64Key, collections.BytesKey, collections.Int64Key), codec.CollValue[types.Offence](cfg.Codec)),
 		firstSource: collections.NewItem(schema, collections.NewPrefix(60), "first_source", collections.StringValue),
+		migratedAt:  collections.NewItem(schema, collections.NewPrefix(types.MigratedAtKey), "migrated_at", collections.Uint64Value),
 	}
 }
 

@@ -29,7 +29,8 @@ func (k *Keeper) Migrate(ctx sdk.Context) error {
 		return err
 	}
 	logger(ctx).Info("migrated the module's state", "version", types.ConsensusVersion)
-	return nil
+	// After a swap at a halt height, nothing else tells a node that its binary cannot execute the earlier blocks.
+	return k.migratedAt.Set(ctx, uint64(ctx.BlockHeight()))
 }
 
 // migrateFrom serves a state that was imported from an export too.
