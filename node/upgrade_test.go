@@ -39,7 +39,7 @@ import (
 const planInfo = "where the next binary is to be had"
 
 // In both versions, a transaction of account 50 stands for governance: it schedules an upgrade, which only the second has a handler for.
-// One of account 51 also leaves the proposal that x/gov would, and one of account 52 schedules it for the far future.
+// One of account 51 also leaves the proposal that x/gov would, and one of account 52 schedules it for the far future. One of account 53 does that for a third version.
 func init() {
 	for _, version := range []string{"version-1", "version-2"} {
 		chain := &larkspur.Variant{Add: func(app *larkspur.App, _ servertypes.AppOptions) (larkspur.Additions, error) {
@@ -47,11 +47,14 @@ func init() {
 				paidBy := func(account uint64) bool {
 					return people.Address(account).Equals(sdk.AccAddress(tx.(sdk.FeeTx).FeePayer()))
 				}
-				if ctx.ExecMode() != sdk.ExecModeFinalize || !paidBy(50) && !paidBy(51) && !paidBy(52) {
+				if ctx.ExecMode() != sdk.ExecModeFinalize || !paidBy(50) && !paidBy(51) && !paidBy(52) && !paidBy(53) {
 					return ctx, nil
 				}
 				plan := upgradetypes.Plan{Name: "v2", Height: ctx.BlockHeight() + 10, Info: planInfo}
-				if paidBy(52) {
+				if paidBy(53) {
+					plan.Name = "v3"
+				}
+				if paidBy(52) || paidBy(53) {
 					plan.Height += 1_000_000
 				}
 				if paidBy(51) {

@@ -118,7 +118,11 @@ func loseStateAfterAnUpgrade(t *testing.T, nodes []*process, limit time.Duration
 	require.Subset(t, must(filepath.Glob(witness.path("data", "snapshots", "[0-9]*"))), earlier)
 }
 
-func TestAJoinerDoesNotWaitForAPlanThatWasReplaced(t *testing.T) {
+func TestAJoinerDoesNotWaitForAPlanThatWasReplaced(t *testing.T) { joinAfterAReplacedPlan(t, false) }
+
+func TestAJoinerDoesNotWaitForThePlanOfTheNextUpgrade(t *testing.T) { joinAfterAReplacedPlan(t, true) }
+
+func joinAfterAReplacedPlan(t *testing.T, nextIsPlanned bool) {
 	nodes := newNetwork(t, 1, 1)
 	validator, joiner := nodes[0], nodes[1]
 	validator.useStore(node.StockStore)
@@ -129,7 +133,11 @@ func TestAJoinerDoesNotWaitForAPlanThatWasReplaced(t *testing.T) {
 	validator.stop()
 	validator.snapshotEvery = 1000 * snapshotEvery
 	start(validator)
-	joiner.joinByAnEarlierSnapshot(validator, validator.upgrade(func(int64) {}))
+	halted := validator.upgrade(func(int64) {})
+	if nextIsPlanned {
+		validator.save(payment(t, 53))
+	}
+	joiner.joinByAnEarlierSnapshot(validator, halted)
 }
 
 func TestAJoinerThatIsToKeepHistoryGivesUpASnapshotFromBeforeTheUpgrade(t *testing.T) {

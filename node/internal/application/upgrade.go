@@ -88,6 +88,17 @@ func (a *Observed) PlannedUpgrade() int64 {
 	return plan.Height
 }
 
+// UpgradeCountKey is where x/upgrade keeps a number that rises with each upgrade.
+var UpgradeCountKey = []byte{upgradetypes.ProtocolVersionByte}
+
+// UpgradeCount returns that number as it is stored. It is not for while a block is being executed.
+func (a *Observed) UpgradeCount() []byte {
+	if store := a.storeNamed(upgradetypes.StoreKey); store != nil {
+		return store.Get(UpgradeCountKey)
+	}
+	return nil
+}
+
 // callForUpgrade is for a node that has not executed the block of an upgrade. It writes the file if a block has failed because the binary is older than the state.
 func (a *Observed) callForUpgrade(ctx context.Context, failure error) (called bool) {
 	if !strings.Contains(failure.Error(), "upgrade handler is missing") { // x/upgrade has no value for this error

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -8,6 +9,7 @@ import (
 	upgradetypes "cosmossdk.io/x/upgrade/types"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/application"
 	"example.org/changeover/node/internal/statesync/join"
 )
 
@@ -22,7 +24,7 @@ func (d *driver) awaitOffer(ctx context.Context, why error) error {
 	if err != nil {
 		return err
 	}
-	for plan := (pendingUpgrade{height: d.intent.Planned, asOf: d.height}); ; {
+	for plan := (pendingUpgrade{height: d.intent.Planned, asOf: d.height, count: d.intent.UpgradeCount}); ; {
 		config, replanned := d.joinConfig(trust), make(chan pendingUpgrade)
 		asPlanned, cancel := context.WithCancel(ctx)
 		go func() {
@@ -45,24 +47,42 @@ func (d *driver) awaitOffer(ctx context.Context, why error) error {
 }
 
 // A pendingUpgrade is the height of the one that the state of asOf has scheduled, or 0.
-type pendingUpgrade struct{ height, asOf int64 }
+type pendingUpgrade struct {
+	height, asOf int64
+	count        []byte // of the upgrades before it
+}
 
-// awaitChange returns once a later state is proven to say otherwise, or ctx ends. A plan that is gone was done or cancelled by that state's height.
+// awaitChange returns once a later state is proven to say otherwise, or ctx ends.
 func (p pendingUpgrade) awaitChange(ctx context.Context, config join.Config) pendingUpgrade {
 	const askInterval = 5 * time.Second
 	for wait.Sleep(ctx, askInterval) {
 		if p.height <= p.asOf {
 			continue
 		}
-		encoded, asOf, err := join.LatestValue(ctx, config, upgradetypes.StoreKey, upgradetypes.PlanKey())
-		now := upgradetypes.Plan{Height: min(p.height, asOf)}
-		if err = errors.Join(err, now.Unmarshal(encoded)); err != nil {
+		height, asOf, err := p.ask(ctx, config)
+		if err != nil {
 			config.Log.Info("Cannot tell whether the upgrade is still planned", "height", p.height, "err", err)
-		} else if asOf > p.asOf && now.Height != p.height && (now.Height < p.height || asOf < p.height) { // past its height, a plan may be the next upgrade's
-			return pendingUpgrade{now.Height, asOf}
-		} else {
-			p.asOf = max(p.asOf, asOf)
+		} else if asOf > p.asOf {
+			if p.asOf = asOf; height != p.height {
+				p.height = height
+				break
+			}
 		}
 	}
 	return p
+}
+
+// ask returns the upgrade's height by the latest state that can be proven. For one that is done or cancelled, that is no later than the state's own.
+func (p pendingUpgrade) ask(ctx context.Context, config join.Config) (height, asOf int64, _ error) {
+	encoded, asOf, err := join.LatestValue(ctx, config, upgradetypes.StoreKey, upgradetypes.PlanKey())
+	if err != nil || encoded == nil {
+		return min(p.height, asOf), asOf, err
+	}
+	count, err := join.ProvenValue(ctx, config, upgradetypes.StoreKey, application.UpgradeCountKey, asOf)
+	if err != nil || !bytes.Equal(count, p.count) { // so the plan is the next upgrade's
+		return min(p.height, asOf), asOf, err
+	}
+	var plan upgradetypes.Plan
+	err = plan.Unmarshal(encoded)
+	return plan.Height, asOf, err
 }

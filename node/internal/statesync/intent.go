@@ -28,6 +28,8 @@ type intent struct {
 	// Refusal is why the binary has failed the next block, and Planned the height of any upgrade that was pending then.
 	Refusal string `json:"refusal,omitempty"`
 	Planned int64  `json:"planned,omitempty"`
+	// UpgradeCount is the state's. A later state with another has had that upgrade.
+	UpgradeCount []byte `json:"upgrade_count,omitempty"`
 }
 
 func (i intent) save(h *home.Home) error {

@@ -53,7 +53,7 @@ func (s *Syncer) OnRefusal(app *application.Observed, req *abci.RequestFinalizeB
 	if s.isPlannedHalt(app, req.Height, req.Time) || !replaying && !s.isArriving(req.Height-1) {
 		return
 	}
-	err := intent{Chain: s.Genesis.ChainID, Height: req.Height - 1, Refusal: failure.Error(), Planned: app.PlannedUpgrade()}.save(s.Home)
+	err := intent{Chain: s.Genesis.ChainID, Height: req.Height - 1, Refusal: failure.Error(), Planned: app.PlannedUpgrade(), UpgradeCount: app.UpgradeCount()}.save(s.Home)
 	if s.Anchor.Read().Height < req.Height { // It may have no other block to trust.
 		err = errors.Join(err, s.Anchor.Save(req.Height, req.Hash))
 	}
