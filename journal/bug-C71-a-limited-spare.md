@@ -2,7 +2,7 @@
 
 Found by the internal test of the fixes of links, 9 January 2027 (links3/3).
 
-**How it showed.** Each chain had a good endpoint, and a spare that allowed one call a second. Rescues were late while a spare had its turn.
+**How it showed.** Each chain had a good endpoint, and a spare that allowed one call a second. Of 24 transfers with 30 s to live, 22 never arrived.
 
 **Cause.** Since the fix of C62 a refused call waits and is sent again. So it did not fail, and nothing led to the next endpoint.
 
@@ -12,6 +12,6 @@ For the same reason three calls still wait for it: reading a client, offering a 
 
 Time in the queue no longer counts against an endpoint whose only spares are behind or benched.
 
-**Tests.** `TestALimitedEndpointIsWaitedForOnlyIfItIsNeeded` failed before. `TestALimitedEndpointIsNotLeftForASpareThatIsBehind` is for the time in the queue.
+**Tests.** `TestALimitedEndpointIsWaitedForOnlyIfItIsNeeded` and `TestALimitedEndpointIsNotLeftForASpareThatIsBehind` failed before. In the script all 24 now arrive, in 4 to 8 s.
 
 **Cost.** In the turn of an honest endpoint that is limited, a liar beside it answers the calls for which it has no room. That can slow a rescue.

@@ -2,7 +2,7 @@
 
 Found by the internal test of the fixes of links, 9 January 2027 (links3/4).
 
-**How it showed.** One endpoint was current, and passed no transaction on. The other worked, 40 s behind. No update reached the client.
+**How it showed.** One endpoint was current, and passed no transaction on. The other worked, 40 s behind. No update reached the client, which expired.
 
 **Cause.** Since the fix of C65 an endpoint that is behind is asked only when the others fail. The mute one took every transaction.
 

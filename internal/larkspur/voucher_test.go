@@ -1,13 +1,18 @@
 package larkspur_test
 
 import (
+	"encoding/json"
+	"path/filepath"
 	"testing"
 
+	servercmd "github.com/cosmos/cosmos-sdk/server/cmd"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/node"
 )
 
@@ -18,7 +23,14 @@ func TestTheExportOfAChainThatHoldsAVoucherIsValid(t *testing.T) {
 	validate := func() error {
 		encoding, genesis := larkspur.Encoding(), larkspur.DefaultGenesis()
 		genesis[banktypes.ModuleName] = encoding.Codec.MustMarshalJSON(bank)
-		return node.WithVouchers(larkspur.Plain.Basics()).ValidateGenesis(encoding.Codec, encoding.TxConfig, genesis)
+		state, err := json.Marshal(genesis)
+		require.NoError(t, err)
+		home := t.TempDir()
+		file := filepath.Join(home, "export.json")
+		require.NoError(t, genutiltypes.NewAppGenesisWithVersion("larkspur-1", state).SaveAs(file))
+		root := daemon.Command(node.Options{})
+		root.SetArgs([]string{"genesis", "validate", file, "--home", home})
+		return servercmd.Execute(root, "LARKSPURD", home)
 	}
 	require.NoError(t, validate())
 

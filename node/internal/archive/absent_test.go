@@ -27,6 +27,24 @@ func (n *testNode) askAsHermes() {
 	n.rpc = must(rpchttp.NewWithClient(n.rpc.Remote(), "/websocket", &http.Client{Transport: hermesTransport{}}))
 }
 
+// requireLacking checks that both searches fail for a packet, however it is named, and that Hermes alone gets a stand-in.
+func (n *testNode) requireLacking(p Packet, says string) {
+	t := n.t
+	t.Helper()
+	for _, query := range []string{hermesQuery(p), namingQuery(p)} {
+		require.ErrorContains(t, n.searchError(query), says, query)
+		_, err := n.rpc.BlockSearch(t.Context(), query, nil, nil, "")
+		require.ErrorContains(t, err, says, query)
+	}
+	defer func(usual *rpchttp.HTTP) { n.rpc = usual }(n.rpc)
+	n.askAsHermes()
+	found := n.searchTxs(hermesQuery(p))
+	require.Len(t, found, 1)
+	require.Equal(t, absentLog, found[0].TxResult.Log)
+	require.Empty(t, found[0].TxResult.Events)
+	require.Empty(t, must(n.rpc.BlockSearch(t.Context(), hermesQuery(p), nil, nil, "")).Blocks)
+}
+
 // Nobody has carried the acknowledgement back. Hermes ends a round of clearing at the first search that fails.
 func TestARelayersSearchForAnOldAcknowledgementDoesNotFail(t *testing.T) {
 	old, uncleared := newChain(t, 500*time.Millisecond).start(), testPacket(true, 1)

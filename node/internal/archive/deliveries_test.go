@@ -124,7 +124,8 @@ func TestASearchThatReachesWhatWasGivenUpFailsUntilThatIsFound(t *testing.T) {
 	joiner := old.snapshot().impatient().start(old).complete()
 
 	const acks = "write_acknowledgement.packet_connection='connection-0'"
-	for _, query := range []string{namingQuery(lost), acks} {
+	joiner.requireLacking(lost, errGivenUp.Error())
+	for _, query := range []string{hermesQuery(lost), acks} {
 		require.ErrorContains(t, joiner.searchError(query), errGivenUp.Error(), query)
 		_, err := joiner.rpc.BlockSearch(t.Context(), query, nil, nil, "")
 		require.ErrorContains(t, err, errGivenUp.Error(), query)
@@ -146,7 +147,7 @@ func TestAnExpiredAcknowledgementFailsOnlyASearchThatReachesIt(t *testing.T) {
 	eventually(t, "expiry", func() bool { return old.archive.Extent().Lowest > at+30 })
 	require.False(t, must(old.archive.store.db.Has(deliveredTable.key(testPacket(true, firstLate).ID.prefix()))), "a delivery goes with its header")
 	joiner := old.snapshot().impatient().start(old).complete()
-	require.ErrorContains(t, joiner.searchError(namingQuery(expired)), errGivenUp.Error())
+	joiner.requireLacking(expired, errGivenUp.Error())
 	const acks = "write_acknowledgement.packet_connection='connection-0'"
 	require.ErrorContains(t, joiner.searchError(acks), errByNameOnly.Error())
 	require.NoError(t, joiner.searchError(fmt.Sprint(acks, " AND tx.height>", joiner.indexedAfter)))
@@ -169,7 +170,7 @@ func TestAGapLeavesTheWindowWhenItsAcknowledgementDoes(t *testing.T) {
 	require.NoError(t, joiner.archive.dropHistory([]int64{repliedAt}, map[string]bool{string(joiner.lightBlock(repliedAt).ValidatorsHash): true}))
 	eventually(t, "the gap to leave the window", func() bool { return says(joiner.searchError(acks), errByNameOnly) })
 	require.NoError(t, joiner.searchError(fmt.Sprint(acks, " AND tx.height>", repliedAt)))
-	require.ErrorContains(t, joiner.searchError(namingQuery(ack)), errGivenUp.Error())
+	joiner.requireLacking(ack, errGivenUp.Error())
 }
 
 // The heir has it in a stand-in, at a height long after it was written.

@@ -171,7 +171,9 @@ func TestANodeThatIsReadyGoesOnAskingAServerThatWasDown(t *testing.T) {
 	require.True(t, joiner.start(stock).archive.Complete())
 	joiner.reach(stock.submit([]byte("send 4")) + 1) // which would be found, and pass for all that there is
 	const sends = "send_packet.packet_src_channel='channel-0'"
-	for _, query := range []string{namingQuery(kept), namingQuery(lost), sends, "send_packet.packet_connection='connection-0' AND tx.height>1"} {
+	joiner.requireLacking(kept, "catching up")
+	joiner.requireLacking(lost, "catching up")
+	for _, query := range []string{sends, "send_packet.packet_connection='connection-0' AND tx.height>1"} {
 		require.ErrorContains(t, search(query), "catching up", "it must not answer as if there were no such packet")
 	}
 	for _, query := range []string{hermesQuery(testPacket(false, 4)), hermesQuery(testPacket(true, 1)), fmt.Sprint(sends, " AND tx.height>", joiner.height()+2)} {
@@ -179,7 +181,8 @@ func TestANodeThatIsReadyGoesOnAskingAServerThatWasDown(t *testing.T) {
 	}
 
 	down.Store(false)
-	eventually(t, "every server's answer", func() bool { return says(search(namingQuery(lost)), errGivenUp) })
+	eventually(t, "every server's answer", func() bool { return says(search(hermesQuery(lost)), errGivenUp) })
+	joiner.requireLacking(lost, errGivenUp.Error())
 	require.Equal(t, stock.findTxs(kept), joiner.findTxs(kept))
 	require.ErrorContains(t, search(sends), errGivenUp.Error())
 }

@@ -109,5 +109,5 @@ func TestALoneNodeEndsTheCheckOfAnOldArchive(t *testing.T) {
 	node.dbs["tx_index"], node.indexedAfter = dbm.NewMemDB(), node.height()
 	require.NoError(t, node.archive.store.apply(func(c *change) { c.dropPackets(map[place][]PacketID{placeOf(t, node, lost): {lost.ID}}) }))
 	node.reprove(t, false)
-	require.ErrorContains(t, node.start().checked().searchError(namingQuery(lost)), errGivenUp.Error())
+	node.start().checked().requireLacking(lost, errGivenUp.Error())
 }
