@@ -885,6 +885,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G82. A holder that its standby had replaced vouched for an old snapshot](bug-G82-a-replaced-holder-stayed.md)
 - [G83. A long pause needed the override if `/dev/shm` was full](bug-G83-a-pause-with-no-memo.md)
 - [G84. A holder vouches for an old height after its standby was overridden](bug-G84-an-override-beside-a-running-holder.md)
+- [G85. A standby with no warrant does not take over after an unheard prevote](bug-G85-a-standby-with-no-warrant.md)
+- [G86. A stall does not end if only the machine's memory knows of a needed precommit](bug-G86-a-precommit-only-the-memo-knows.md)
 - [V77. The upgrade to SDK 0.54 voided payments that had code 0 and no public key](bug-V77-an-upgrade-voids-a-keyless-payment.md)
 - [T79. A plain start pruned what join was told to keep](bug-T79-join-forgets-pruning.md)
 - [T80. An init that failed left default settings in a used home](bug-T80-a-failed-init-invents-settings.md)

@@ -14,4 +14,4 @@ If no peer has that prevote, the key precommits for nothing, so that the round c
 **What it showed.** Four tests of copied homes then failed, since the memo was stopping those homes before the files' times of birth could. The guard's networks in tests now have no memo.
 
 **Cost.** A node whose memo is at a later height says `catching_up`, and offers no override. To go back on purpose, as on a test chain, its operator deletes `signing_presence.json`.
-That is also the only way out if the chain needs a precommit of the key's that reached nobody.
+That is also the only way out if the chain needs a precommit of the key's that reached nobody: [G86](bug-G86-a-precommit-only-the-memo-knows.md).

@@ -85,7 +85,7 @@ In the first run, 70% is back with sound disks, and must commit h with no operat
 That block is not the one that A and C committed, which may hold any transaction sent after s, and of which nothing that runs has a trace. So the second run forks.
 
 The argument holds for any t - s after which a crashed set must resume by itself. So the only choice is that span. It is five minutes for a crash, which covers a reboot. It is unbounded at an upgrade's halt and at genesis, where every validator is away for as long as people take, and must need no override.
-Only state that the restore does not touch breaks the likeness: a running peer or server that saw more, a third that stayed up, a `config` on another volume, or a remote signer. Each of those is used.
+Only state that the restore does not touch breaks the likeness: a running peer or server that saw more, a third that stayed up, a `config` on another volume, or a remote signer. Each of those is used, the last [also before its node counts as having stayed](bug-G82-a-replaced-holder-stayed.md).
 
 A snapshot that includes a machine's memory comes back with no start, and the guard does not measure that absence. The proof does not cover an old one: the clock's jump could tell. That has not been built.
 

@@ -15,6 +15,7 @@ The guard's first simulation has one round a height, and no blocks, leases or fi
 | `unseen` | A needed validator prevotes while cut off, and its disk is rolled back. Its machine may reboot after one start. The chain must go on. |
 | `replaced` | A holder is cut off, its standby goes on with their signer, and the rest boot from old snapshots. |
 | `twins` | Two nodes start together with a needed key, before its first lease or as clones. |
+| `wiped` | As `votes`, but only the data is lost, and the node may be alone in having the last block. |
 | `votes` | A needed validator's remote signer votes while the node is cut off, and the node's machine is then lost. The chain must go on. |
 
 Each fix was taken out of the source in turn:

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -55,7 +57,17 @@ func (p *process) stayAway(d time.Duration) {
 
 // reboot has a stopped node find nothing of its own in the machine's memory.
 func (p *process) reboot() {
-	p.rewrite("data/signing_presence.json", `,"memo":"[^"]*"`, "")
+	var presence struct{ Memo string }
+	encoded, err := os.ReadFile(p.path("data/signing_presence.json"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return // it runs no guard
+	}
+	require.NoError(p.t, errors.Join(err, json.Unmarshal(encoded, &presence)))
+	memos, err := filepath.Glob(fmt.Sprintf("/dev/shm/changeover-signing-%.8x-*", sha256.Sum256([]byte(presence.Memo))))
+	require.NoError(p.t, err)
+	for _, memo := range memos {
+		require.NoError(p.t, os.Remove(memo))
+	}
 }
 
 func (p *process) listOnly(peers ...*process) {

@@ -217,3 +217,21 @@ func TestASetThatWasLongAwayResumesOnceAllOfItIsBack(t *testing.T) {
 	h.comeBack(10 * time.Minute)
 	require.NoError(t, h.permit(Position{h.height, 1, stepPrevote}))
 }
+
+func TestAStallEndsThoughOnlyAMemoKnowsOfANeededPrecommit(t *testing.T) {
+	if knownbug.Open(t, "G86", "the stall goes on") {
+		return
+	}
+	m := newModel(t, 0)
+	lost := m.nodes[0]
+	each(m.nodes, (*modelNode).start)
+	lost.reach(12)
+	old := lost.image()
+	m.needFirst()
+	m.nodes[1].reach(lost.height())
+	precommit := Position{lost.height(), 0, stepPrecommit}
+	require.True(t, m.until(oneMinute, func() bool { return lost.guard.policy.remembered == precommit }))
+	lost.crash()
+	lost.rollBackInPlace(old)
+	lost.endsStall()
+}

@@ -60,3 +60,21 @@ func TestNoThirdVouchesForAHeightThatAnOverriddenStandbyHasPassed(t *testing.T) 
 	}
 	require.Less(t, 3*vouching, totalPower(holder.view()), "a third takes a decided height for undecided")
 }
+
+func TestAStandbyTakesOverAfterAPrevoteOfTheHoldersThatNobodyHeard(t *testing.T) {
+	if knownbug.Open(t, "G85", "without a warrant") {
+		return
+	}
+	m := newModel(t, 0)
+	set := m.set()
+	holder, standby := set[0], m.addNode(0)
+	holder.hsm = &local{key: keyNumber(0)}
+	standby.hsm = holder.hsm
+	each(set, (*modelNode).start)
+	holder.reach(14)
+	standby.start()
+	each(append([]*modelNode{standby}, set...), func(n *modelNode) { n.reach(20) })
+	set[len(set)-1].crash()
+	holder.voteUnheard()
+	standby.endsStall()
+}

@@ -294,27 +294,20 @@ func (m *model) staleMemos() (resumes bool) {
 
 // unseenVote has a needed validator prevote while it is cut off, and its disk then rolled back. Only its machine remembers.
 func (m *model) unseenVote() (resumes bool) {
-	set := m.set()
-	lost := set[0]
+	lost := m.nodes[0]
 	each(m.nodes, (*modelNode).start)
 	lost.reach(12)
 	old := lost.image()
-	set[len(set)-1].crash()
-	lost.reach(14 + m.random.Int64N(4))
-	set[1].reach(lost.height())
-	lost.cut = true
-	m.until(3*settleTicks, func() bool { return false })
-	lost.crash()
+	m.needFirst()
+	m.nodes[1].reach(lost.height())
+	lost.voteUnheard()
 	lost.rollBackInPlace(old)
 	if m.inTurn(2) == 1 {
 		lost.start()
 		lost.crash()
 		lost.reboot()
 	}
-	lost.cut = false
-	lost.start()
-	require.True(m.t, set[1].blocks(2, oneMinute), "the stall goes on: %s", m)
-	return true
+	return lost.endsStall()
 }
 
 // replacedHolder cuts off the first validator and the last, who keep running. The first's standby goes on with the rest, who then boot from old snapshots.
@@ -376,23 +369,49 @@ func (m *model) oldSnapshots() (resumes bool) {
 
 // lostVotes has a needed validator prevote while it is cut off, and then lose its machine. Its remote signer remembers.
 func (m *model) lostVotes() (resumes bool) {
-	set := m.set()
-	lost := set[0]
-	lost.hsm = &local{key: keyNumber(0)}
-	each(m.nodes, (*modelNode).start)
-	lost.reach(12)
-	set[len(set)-1].crash()
-	lost.reach(14 + m.random.Int64N(4))
-	set[1].reach(lost.height()) // or see TestANodeVotesThoughItsSignerHasPassedTheHeight
-	lost.cut = true
-	m.until(3*settleTicks, func() bool { return false })
-	lost.crash()
+	lost := m.neededSigner()
+	m.nodes[1].reach(lost.height()) // or see TestANodeVotesThoughItsSignerHasPassedTheHeight
+	lost.voteUnheard()
 	warrant := lost.image().files[modelWarrant]
 	lost.newMachine()
 	lost.write(modelWarrant, warrant)
-	lost.cut = false
-	lost.start()
-	require.True(m.t, set[1].blocks(2, oneMinute), "the stall goes on: %s", m)
+	return lost.endsStall()
+}
+
+// wipedVotes is as [model.lostVotes], but the validator loses only its data, and may be alone in having the last block.
+func (m *model) wipedVotes() (resumes bool) {
+	lost := m.neededSigner()
+	lost.voteUnheard()
+	lost.wipeData()
+	return lost.endsStall()
+}
+
+// needFirst leaves the chain unable to do without the first validator.
+func (m *model) needFirst() {
+	set := m.set()
+	set[len(set)-1].crash()
+	set[0].reach(14 + m.random.Int64N(4))
+}
+
+func (m *model) neededSigner() *modelNode {
+	first := m.nodes[0]
+	first.hsm = &local{key: keyNumber(0)}
+	each(m.nodes, (*modelNode).start)
+	first.reach(12)
+	m.needFirst()
+	return first
+}
+
+func (n *modelNode) voteUnheard() {
+	n.cut = true
+	n.until(3*settleTicks, func() bool { return false })
+	n.crash()
+	n.cut = false
+}
+
+func (n *modelNode) endsStall() bool {
+	n.start()
+	require.True(n.t, n.nodes[1].blocks(2, oneMinute), "the stall goes on: %s", n.model)
 	return true
 }
 
@@ -420,15 +439,16 @@ func TestNoFaultOfTheModelForksTheChainOrMakesAKeySignTwice(t *testing.T) {
 		run   func(*model) bool
 		seeds uint64
 	}{
-		"disks":     {(*model).forgetfulQuorum, *seeds},
-		"standby":   {(*model).standBy, *seeds * 3 / 8},
+		"disks":     {(*model).forgetfulQuorum, *seeds * 9 / 8},
+		"standby":   {(*model).standBy, *seeds / 2},
 		"votes":     {(*model).lostVotes, *seeds / 16},
+		"wiped":     {(*model).wipedVotes, *seeds / 16},
 		"twins":     {(*model).twins, *seeds / 12},
 		"snapshots": {(*model).oldSnapshots, *seeds / 12},
 		"memos":     {(*model).staleMemos, *seeds / 12},
 		"unseen":    {(*model).unseenVote, *seeds / 12},
 		"replaced":  {(*model).replacedHolder, *seeds / 16},
-		"stall":     {(*model).longStall, *seeds / 16},
+		"stall":     {(*model).longStall, *seeds * 3 / 16},
 	} {
 		for seed := range fault.seeds {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
