@@ -309,6 +309,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [A model of the whole set, for the signing guard](signing-model.md)
 - [What a node deletes](what-a-node-deletes.md)
 - [The twenty-fourth internal review: 0.2.0, and its first fixes](internal-review-24.md)
+- [The twenty-fifth internal review: 29351465, and the fixes after it](internal-review-25.md)
 
 ### Milestones
 
