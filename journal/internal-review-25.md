@@ -36,7 +36,7 @@ These tests are still less strict than the marked ones that they replaced:
 
 ## The 123 scripts
 
-RESULTS
+In one run at b8e1425a, only known/J33 still showed its bug. transactions/12 and signing/5 failed their set-up.
 
 ## Leads
 
