@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/internal/knownbug"
 )
 
 // departures is a chain whose validators stop, pause and withdraw. If it is hasty, a notice sheds at once.
@@ -99,4 +100,58 @@ func TestWhatLeaversHoldBeyondTheAllowanceStaysSeatedThoughTheOfferHasGrown(t *t
 	seats, s.Shed = s.Update(defaults, handoff.Planned, view, s.Offered, nil)
 	require.Equal(t, s.Offered.Total()-s.Allowance, seats.Total())
 	require.Equal(t, seats, s.Seats(defaults, seats, s.Shed))
+}
+
+func seated(powers ...int64) *departures {
+	offered := set(powers...)
+	return &departures{Shedding: handoff.Shedding{Offered: offered, Allowance: defaults.ShedCap.Of(offered.Total())}, seats: offered}
+}
+
+// stop has the last of those who are gone give notice while it signs. It reports whether the chain goes on without them.
+func (d *departures) stop(gone ...int) bool {
+	leaving := addresses(gone...)
+	return d.block(handoff.AwaitingReadiness, leaving, addresses(gone[:len(gone)-1]...)) && d.block(handoff.AwaitingReadiness, leaving, leaving)
+}
+
+func TestAHeartbeatGivesASeatBackWhileAnUpdateIsHeld(t *testing.T) {
+	for name, c := range map[string]struct {
+		offered, want handoff.Set
+		heard, shed   []int
+	}{
+		"both return":             {set(200, 200, 590, 1010), set(200, 200, 590, 10), []int{0, 1}, nil},
+		"one returns":             {set(200, 200, 590, 1010), set(67, 200, 590, 10), []int{1}, []int{0}},
+		"a held gain stays held":  {set(200, 5000, 590, 9010), set(200, 200, 590, 10), []int{0, 1}, nil},
+		"nobody returns, unheard": {set(200, 200, 590, 1010), set(67, 0, 590, 10).Without(addresses(1)), nil, []int{0, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := handoff.Shedding{Offered: c.offered, Shed: addresses(0, 1), Allowance: 333}
+			seats, shed := s.Held(defaults, handoff.AwaitingReadiness, handoff.View{Heartbeats: each(at(9), c.heard...)}, set(67, 0, 590, 10).Without(addresses(1)))
+			require.Equal(t, c.want, seats)
+			require.Equal(t, addresses(c.shed...), shed)
+		})
+	}
+}
+
+func TestALeaverIsShedInPartBesideOneThatWasShedEarlier(t *testing.T) {
+	d := seated(220, 290, 490)
+	d.Shed, d.seats = addresses(0), d.seats.Without(addresses(0))
+	require.True(t, d.stop(0, 1))
+	require.EqualValues(t, 667, d.seats.Total())
+}
+
+func TestADelegationToALeaverVoidsNoNotice(t *testing.T) {
+	if knownbug.Open(t, "M63", "the chain has stalled") {
+		return
+	}
+	d := seated(300, 200, 500)
+	require.True(t, d.stop(0))
+	d.Offered = set(400, 200, 500)
+	require.True(t, d.block(handoff.AwaitingReadiness, addresses(0), addresses(0)))
+	require.True(t, d.stop(0, 1), "the chain has stalled")
+}
+
+func TestLeaversInBothSetsAreShedFirst(t *testing.T) {
+	s := seated(1, 1, 1, 1, 1, 16, 17, 62).Shedding
+	view := handoff.View{Old: s.Offered, New: set(1, 1, 1, 1, 1), Leaving: addresses(span(0, 7)...)}
+	require.Equal(t, addresses(0, 1, 2, 3, 4, 6), s.Next(defaults, handoff.Progress{Phase: handoff.AwaitingReadiness}, view))
 }

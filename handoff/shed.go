@@ -36,10 +36,10 @@ func (s Shedding) Next(rules Rules, progress Progress, view View) AddressSet {
 	if !progress.Phase.Pending() {
 		return shed
 	}
-	with := func(more AddressSet) AddressSet {
+	with := func(shed, more AddressSet) AddressSet {
 		return shedLargest(s.Offered.Only(more).Without(shed).Without(heard), s.allowance(rules)-s.Offered.Only(shed).Total(), shed)
 	}
-	shed = with(view.longSilent(rules))
+	shed = with(shed, view.longSilent(rules))
 
 	// Whoever gives notice may only be restarting, and without its seat its return could end no stall. So it keeps that unless the chain
 	// would otherwise stall now, or the gate is armed: nobody can be shed from L's set later. Where this will not do, see [Shedding.Update].
@@ -47,7 +47,8 @@ func (s Shedding) Next(rules Rules, progress Progress, view View) AddressSet {
 	if progress.Phase != Armed && s.Offered.Without(shed).HasQuorum(staying) {
 		return shed
 	}
-	if more := with(view.Leaving); s.Offered.Without(more).HasQuorum(staying) {
+	// Members of both sets go first: with any seat in the old one, they could be ahead of the new set's proposers, and block the swap.
+	if more := with(with(shed, view.New.Only(view.Leaving).Addresses()), view.Leaving); s.Offered.Without(more).HasQuorum(staying) {
 		return more
 	}
 	return shed

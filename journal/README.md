@@ -921,3 +921,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T91. A joiner waited for the height of a plan that had been replaced](bug-T91-a-joiner-waits-for-a-replaced-plan.md)
 - [T92. `join --pruning nothing` never got past a snapshot from before an upgrade](bug-T92-a-joiner-that-keeps-history.md)
 - [T93. A peer on IAVL makes no snapshot in a stall after an upgrade](bug-T93-no-snapshot-from-iavl-in-a-stall.md)
+- [M60. A node that was told to stay for L went at once](bug-M60-told-to-stay-it-went.md)
+- [M61. While an update was held, a restart cost validators their seats](bug-M61-a-restart-in-a-hold.md)
+- [M62. Two clean stops stalled the chain if the first had been shed by then](bug-M62-a-later-stop-stalled.md)
+- [M63. A delegation to a stopped validator uses up the cap](bug-M63-a-delegation-to-a-leaver.md)
+- [M64. Large leavers used up the cap, and small ones in both sets blocked the swap](bug-M64-large-leavers-used-the-cap.md)

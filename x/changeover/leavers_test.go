@@ -115,3 +115,12 @@ func TestTheShedReturnWithinTenBlocksAndMakeRoomForANoticeThatTheCapPutOff(t *te
 	c.blocks(2)
 	c.requireActive(powers{"a": 33, "c": 20, "d": 27})
 }
+
+func TestBesideALeaverWithPartOfASeatTheRestStayForL(t *testing.T) {
+	c := afterStops(t, powers{"a": 16, "b": 16, "c": 20, "d": 38, "e": 10}, "a", "b", "c")
+	c.startBeating(listedSet)
+	c.until(types.PhaseCommitted)
+	require.True(t, c.validatorStatus("e").MustStay)
+	c.block()
+	require.False(t, c.validatorStatus("e").MustStay)
+}

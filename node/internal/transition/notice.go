@@ -80,6 +80,8 @@ func (r *Readiness) giveNotice(ctx context.Context, stay func()) error {
 		case status.GaveNotice:
 			taken = true
 			r.cfg.Log.Info("The chain has this validator's notice of leaving", "height", now.Height)
+		case status.NoticeHeight == 0 && (status.MustStay || taken):
+			taken = true // after H the chain takes no notice, and may still need this vote for L
 		case status.NoticeHeight == 0:
 			return nil
 		default:

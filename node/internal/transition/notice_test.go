@@ -88,6 +88,7 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 	}{
 		"the chain needs it":      {func(n *node) { n.neededTo = 25 }, true, 16 * time.Second},
 		"and is never done":       {func(n *node) { n.neededTo = 1000 }, true, stayTime},
+		"after H, for L":          {func(n *node) { n.status.NoticeHeight, n.status.MustStay, n.neededTo = 0, true, 11 }, false, 2 * time.Second},
 		"and its block is slow":   {func(n *node) { n.status.MustStay, n.now.Overdue, n.neededTo = true, true, 13 }, true, 4 * time.Second},
 		"until the chain has it":  {func(*node) {}, true, 2 * time.Second},
 		"blocks take six seconds": {func(n *node) { n.now.View.BlockInterval = 6 * time.Second }, true, 12 * time.Second},
