@@ -926,3 +926,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M62. Two clean stops stalled the chain if the first had been shed by then](bug-M62-a-later-stop-stalled.md)
 - [M63. A delegation to a stopped validator uses up the cap](bug-M63-a-delegation-to-a-leaver.md)
 - [M64. Large leavers used up the cap, and small ones in both sets blocked the swap](bug-M64-large-leavers-used-the-cap.md)
+- [C78. Rival couriers can both pay for one message (open)](bug-C78-a-slow-leader-and-a-rival.md)

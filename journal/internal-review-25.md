@@ -48,12 +48,14 @@ Seen:
 - After an export under the same id, a node waits for a peer until `trust_anchor.json` is deleted, and its log advises a backup.
 - With a dearer new set and a steady load of cheap payments, one `may_leave` had not come when custody2/4 ended.
 - On cosmos/evm v0.7, 10 of 804 pending nonces were low, at nodes that lacked an earlier transaction.
+- After 70% had been paused for five minutes, four blocks took 52 s, though no node withheld. signing3/4 can still fail by that.
 - The doctor gives the wrong advice in a long hold, and says "power to spare" where `status` does not.
 
 Read, and not run:
 
 - A notice lapses after 20 s if its node still signs, and an export forgets notices.
 - A joiner takes a configured peer's word that older headers have expired, and never asks again ([M42](bug-M42-longer-unbonding-blocks-joiners.md)).
+- A node that repairs itself checks that an offered snapshot can be proven, but sets its data aside before it has fetched that.
 - After a failed sync, a restarted node reads the page cache, and takes that for saved.
 - Stored overflow from an unmodified peer can evict old validators' copies of code 0.
 - A batch is sorted by sequence across accounts, so a payment can come before the one that funds it.
