@@ -21,5 +21,5 @@ Beside those, a7a03f58 with 1 s, and so blocks 0.21 s apart, left 199. All three
 
 ## On a crowded machine
 
-`hermes.test.js` failed twice on 9 January 2027, both times with a load average of over 200 on 32 cores. In the second, every packet was received, and 166 of 309 were not cleared.
-Hermes's workers were by then about 100 blocks behind. Its 94 broadcasts to the chain had taken 62 s in all, which is a block each, and 2.4 s at most. So no single call had held it up. 0.2.0 was not run under such a load.
+`hermes.test.js` failed three times on 9 January 2027, each time while other networks crowded CI's 32 cores. In the second, every packet was received, and 166 of 309 were not cleared.
+Hermes's workers were by then about 100 blocks behind. Its 94 broadcasts to the chain had taken 62 s in all, which is a block each, and 2.4 s at most. So no single call had held it up. Side by side under a lighter load, 29351465 and b7fdf4d0 each passed twice, and Hermes's broadcasts took as long on both. 0.2.0 was not run so.

@@ -22,8 +22,10 @@ It did not check SIG-3, 5 and 9, CO-4 and 5, FOL-3 and 4, ICS-2, 4 and 5, or PAY
 | Data | 6 (data3) | 3 | SDK 0.54's block, narrow links, a longer window, `init` and `snapshots dump` |
 | Signing | 5 (signing3) | 2 | Handoffs, jumps of the clock, and snapshots with memory |
 | Links and tools | 8 (links3) | 5 | Evidence, vouchers, garbled amounts, refunds, and load |
+| The mends of the module's finds | 5 (notices4) | 3 | Load, pauses, exports, remote signers and slow blocks |
 
-So again every group of fixes had a hole, and 19 of the 31 were new bugs. One was a fork, and [that fix was taken out](bug-G67-a-long-outage-needs-the-override.md).
+So again every group of fixes had a hole, and 22 of the 36 were new bugs. One was a fork, and [that fix was taken out](bug-G67-a-long-outage-needs-the-override.md).
+No new tester has tried the mends of the other groups' finds, or of the last row's.
 
 The same testers read the tests that the fixes had changed, and the copies of four scripts. The copies of transactions/12, sources/1 and known/K4-2 show their bugs on 0.2.0, and no longer.
 That of hubs/8 had been eased. With its own timing it still shows [M38](bug-M38-the-shed-are-paid.md).
@@ -36,7 +38,16 @@ These tests are still less strict than the marked ones that they replaced:
 
 ## The 123 scripts
 
-In one run at b8e1425a, only known/J33 still showed its bug. transactions/12 and signing/5 failed their set-up.
+Two whole runs, at b8e1425a and b7fdf4d0. In both, only known/J33 still showed its bug. These results need care:
+
+| Script | Why |
+|---|---|
+| transactions/12 | Its set-up fails, since it gets no code 0. Its copy passes. |
+| signing/5 | Its set-up failed in the first run, on a crowded machine. |
+| signing/K7 | It restores with no reboot. With one, [K7](bug-K7-restored-whole.md) is still open. |
+| hubs/8 | It sheds by a clean stop, which no longer sheds there. Its copy shows M38. |
+| sources/1, known/K4-2 with `SHED=1` | Likewise, but their copies pass. |
+| sources/8 | Its proposal is refused. |
 
 ## Leads
 
@@ -53,6 +64,7 @@ Seen:
 
 Read, and not run:
 
+- During a long hold, a shed validator that the offer lacks no longer counts against the cap, so the outdated set may shrink by a third again and again.
 - A notice lapses after 20 s if its node still signs, and an export forgets notices.
 - A joiner takes a configured peer's word that older headers have expired, and never asks again ([M42](bug-M42-longer-unbonding-blocks-joiners.md)).
 - A node that repairs itself checks that an offered snapshot can be proven, but sets its data aside before it has fetched that.
