@@ -926,4 +926,12 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M62. Two clean stops stalled the chain if the first had been shed by then](bug-M62-a-later-stop-stalled.md)
 - [M63. A delegation to a stopped validator uses up the cap](bug-M63-a-delegation-to-a-leaver.md)
 - [M64. Large leavers used up the cap, and small ones in both sets blocked the swap](bug-M64-large-leavers-used-the-cap.md)
-- [C78. Rival couriers can both pay for one message (open)](bug-C78-a-slow-leader-and-a-rival.md)
+- [C78. Rival couriers can both pay for one message](bug-C78-a-slow-leader-and-a-rival.md)
+- [C79. In a halt, a courier signed the same work again every minute](bug-C79-paid-again-in-a-halt.md)
+- [C80. An endpoint that lagged by seconds had a header paid for again](bug-C80-a-header-paid-for-behind-a-lag.md)
+- [C81. No packet was rescued through an endpoint that trailed a busy client](bug-C81-an-endpoint-trails-a-busy-client.md)
+- [C82. Packets were stranded if every search timed out](bug-C82-searches-that-time-out.md)
+- [C83. A search for a forged event stayed for good at a block that could not be read](bug-C83-a-search-stuck-at-a-block.md)
+- [C84. Two couriers overwrote each other's spending file](bug-C84-two-couriers-and-one-file.md)
+- [C85. After a new chain id, evidence was dropped in silence](bug-C85-evidence-after-a-new-id.md)
+- [C86. The doctor saw power to spare where one more loss would stall, and blamed a long hold on the source](bug-C86-the-doctors-margin-and-a-long-hold.md)

@@ -17,3 +17,5 @@ The courier sees the same chains whichever of them is the honest one, and leaves
 **Cost.** Without named clients, each pair of endpoints may spend up to 640 million gas more a day, and as much again after a handoff. It cannot take another pair's part of [the reserve](bug-C22-a-modest-account.md). A stranger's clients make packets stop sooner in a modest account, by up to about 570 million gas.
 
 **Closed:** [a courier starts only with named clients](named-clients.md). `TestAClientBehindHundredsOfAStrangersGetsTheHandoffHeader` replaces the marked test. The shares and places above are deleted.
+
+`name-clients` chooses an outsider's pair only if that is the only one between the two chains, and verifies both ways. Nothing on either chain tells such a pair from the users' own, so [the assumptions](../docs/trust.md#assumptions) leave that to the operator.

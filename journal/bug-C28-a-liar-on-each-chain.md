@@ -19,4 +19,15 @@ The reserve is kept since C22 was worse: it took one liar, and an account as mod
 
 **Closed:** [a courier starts only with named clients](named-clients.md). Names alone did not cure it; a trusted block, which the same command writes, did. The marked test passes, also with a liar that runs a whole false chain. Without a usable `trust`, the limit above remains.
 
-**The marked test** is `TestACheckpointLapsesWithItsChainsUnbondingPeriod`. A `trust` still lasts 14 days on every chain, and nothing reports that it has lapsed.
+## A `trust` that had lapsed
+
+A `trust` lasted 14 days on every chain, so former validators could forge a balance where unbonding is shorter. Nothing reported that it had lapsed, and only `name-clients` renewed it.
+
+**Fix.** A block is trusted for the unbonding period that is proven in its own state, which is stored beside it. With no proof it lasts a day. A courier that has no usable block takes one that all its endpoints have, as `name-clients` does, and shows `no_trust` until they agree.
+Two other sources of the period fell by argument. The shortest that any endpoint names would let one liar end the trust. One that is proven at the tip could be forged together with that tip.
+
+**Tests.** `TestACheckpointLapsesWithItsChainsUnbondingPeriod` was marked, and passes. `TestALapsedCheckpointIsARiskUntilAllEndpointsAgreeOnAnother`. Reading a consumer chain's period has no test.
+
+**Cost.** One proof of each endpoint every ten minutes. A `trust` that is over a day old at its first use, and whose state is pruned, now needs all endpoints to agree.
+
+**Still open.** While no endpoint can prove the balance, the lowest word counts, by the argument above. `TestALiarCannotHideFundsThatNoEndpointProves` is marked.

@@ -19,3 +19,6 @@ A part for each *pair* of endpoints, as in [the reserve](bug-C22-a-modest-accoun
 **Cost.** Liars can still have their own parts spent early, and unless `clients` are named [one alone now can at any time](bug-C43-one-liars-new-client.md). And an endpoint of the chain that is away, or hides the handoff, now keeps its part shut if the clients do not all agree: if an endpoint of the linked chain is away or lies too, or if `clients` are not named
 and a stranger has a live one of a false chain. With two endpoints that leaves five eighths of the day's gas, where all was open before, and with three it leaves three quarters. Naming `clients` removes the last case.
 While endpoints differ, each look reads and verifies every live client, and not only the oldest. The spending file has new entries, and an old one is still read.
+
+**Still open.** A lying endpoint can also spend the common budgets, by overstating gas or inventing work. `TestOneEndpointCannotOverstateWhatAHeaderCosts` is marked. Nothing has been built for it, for this reason.
+No proof covers a simulation. With one honest endpoint of two, a courier that believes the lower estimate pays for transactions that run out of gas, and one that believes the higher overpays. A median would help only where most are honest, and would not stop invented work.

@@ -80,9 +80,9 @@ func (a *Account) SubmitWithGas(ctx context.Context, gas uint64, msgs ...sdk.Msg
 		if err != nil {
 			return nil, err
 		}
-		sentAt := a.lifetimes.signedAt.Load()
+		tip, sentAt := a.lifetimes.tip.Load(), a.lifetimes.signedAt.Load()
 		receipt, err := a.chain.await(ctx, tx, a.byEffect(ctx, sequence))
-		a.noteFate(ctx, sentAt, sequence, err)
+		a.noteFate(ctx, tip, sentAt, sequence, err)
 		if !errors.Is(err, sdkerrors.ErrWrongSequence) || attempt == sequenceAttempts {
 			return receipt, err
 		}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +30,11 @@ type lifetimes struct {
 	missed     atomic.Uint32
 	passedOver atomic.Pointer[time.Time]
 	blockTime  atomic.Int64 // as last measured
+
+	tip atomic.Int64 // the newest header's height when the latest was signed
+	// awaitedAt has those tips of the transactions that were seen in no block, until one is. Its callers try again,
+	// so in a halt each try would add a copy of the work to the mempool, and the next block would charge for them all.
+	awaitedAt sync.Map
 }
 
 func (a *Account) setTimeout(ctx context.Context, tx *Tx) error {
@@ -38,6 +45,10 @@ func (a *Account) setTimeout(ctx context.Context, tx *Tx) error {
 	if err != nil {
 		return err
 	}
+	if _, waiting := a.lifetimes.awaitedAt.Load(header.Height); waiting {
+		return fmt.Errorf("%s: an earlier transaction still waits for a block after %d", a.chain.id, header.Height)
+	}
+	a.lifetimes.tip.Store(header.Height)
 	height := header.Height + a.blocksSince(ctx, header)
 	a.lifetimes.signedAt.Store(height)
 	tx.TimeoutHeight = uint64(height) + a.options.Lifetime<<min(a.lifetimes.missed.Load(), mostDoublings)
@@ -62,14 +73,16 @@ func (a *Account) blocksSince(ctx context.Context, header *cmttypes.Header) int6
 	return int64(age / each)
 }
 
-func (a *Account) noteFate(ctx context.Context, sentAt int64, sequence uint64, fate error) {
+func (a *Account) noteFate(ctx context.Context, tip, sentAt int64, sequence uint64, fate error) {
 	if fate == nil {
 		a.lifetimes.missed.Store(0)
 		a.lifetimes.passedOver.Store(nil)
+		a.lifetimes.awaitedAt.Clear()
 	}
 	if a.options.Lifetime == 0 || !errors.Is(fate, errInNoBlock) {
 		return
 	}
+	a.lifetimes.awaitedAt.Store(tip, true)
 	// If the caller has given up, the transaction may not have had its time.
 	if a.isUnusedAt(ctx, sequence, sentAt+passedOverAfter) {
 		a.lifetimes.missed.Add(1)

@@ -70,9 +70,10 @@ func (s Set) Expendable() (count int) {
 	return count
 }
 
-// Thin reports whether silences have left under a tenth of the power to spare, so that one more
-// may be one too many.
-func (s Set) Thin() bool { return len(s.Those(Silent)) > 0 && 10*s.Spare() < s.Total }
+// Thin reports whether some are silent, and one more validator or a tenth of the power would be too many.
+func (s Set) Thin() bool {
+	return len(s.Those(Silent)) > 0 && (10*s.Spare() < s.Total || s.Expendable() == 0)
+}
 
 // Share is some power as a part of the set's.
 func (s Set) Share(power int64) float64 { return float64(power) / float64(max(1, s.Total)) }

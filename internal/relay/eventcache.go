@@ -142,7 +142,10 @@ func (c *eventCache) anyFailed(keyOf func(uint64) eventKey, sequences []uint64) 
 func (c *eventCache) search(ctx context.Context, key eventKey, end ibcclient.ChannelEnd) (int, error) {
 	ctx = c.inTurn(ctx, key)
 	found, err := searchEvent(ctx, c.chain, key)
-	if c.learn(found, key); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+	if errors.Is(err, context.DeadlineExceeded) { // it has waited for longer than an index lags
+		c.update(key, func(e *cachedEvent) { e.pause = max(e.pause, indexLag) })
+	}
+	if c.learn(found, key); err != nil {
 		c.searchState(ctx, key, end)
 	}
 	entry := c.entry(key)
@@ -151,7 +154,7 @@ func (c *eventCache) search(ctx context.Context, key eventKey, end ibcclient.Cha
 	}
 	pause := min(max(2*entry.pause, firstSearchPause), lastSearchPause)
 	c.update(key, func(e *cachedEvent) { e.pause, e.retryAt = pause, time.Now().Add(pause) })
-	if pause == firstSearchPause && !errors.Is(err, context.DeadlineExceeded) {
+	if pause == firstSearchPause {
 		return 0, nil // an index trails its chain by a moment, so one miss is no failure
 	}
 	return 0, err

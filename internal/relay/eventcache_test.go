@@ -188,6 +188,25 @@ func TestABlockThatCouldNotBeReadOnceIsReadAgain(t *testing.T) {
 	}
 }
 
+func TestASearchGetsPastABlockThatCanNeverBeRead(t *testing.T) {
+	t.Parallel()
+	honest := answering(t, func(method string, height int64) any {
+		if method == "block_results" && height == 8 {
+			return "too large"
+		}
+		return withoutIndex(10)(method, height)
+	})
+	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), honest)
+	require.NoError(t, err)
+	cache, l := newEventCache(chain, Options{}), lane{protocol: classic{}, from: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-1"}}
+	key := l.ackOnFrom(1)
+	for turns := 0; string(cache.entry(key).ack) != "true"; turns++ {
+		require.Less(t, turns, 10*chain.Endpoints())
+		cache.forget(key)
+		_, _ = cache.search(t.Context(), key, l.from)
+	}
+}
+
 func TestEventsThatAreGoneDoNotTakeEverySearch(t *testing.T) {
 	t.Parallel()
 	chain, err := ibcclient.Dial("alder-1", answering(t, func(string, int64) any { return map[string]any{} }))

@@ -41,6 +41,8 @@ type vigil struct {
 	abandoned    bool
 	led          clock // when it was last seen to settle one itself, unless it has lost one to another since
 	claimed      clock // when it began its claim, likewise
+	claiming     owed  // the message of its last claim
+	beaten       clock // when another settled that
 	heldBack     clock // since when overdue messages have been left to rivals
 	rivalsDid    int   // how many of them those have settled since
 }
@@ -99,7 +101,7 @@ func (v *vigil) observe(b backlog, now clock) {
 	if b.fromClosed && !b.toClosed {
 		note(confirmClose, nil, 0)
 	}
-	v.othersWorked = v.othersWorked.atMost(now)
+	v.othersWorked, v.beaten = v.othersWorked.atMost(now), v.beaten.atMost(now)
 	lost := false
 	for key, gone := range was {
 		switch {
@@ -112,6 +114,9 @@ func (v *vigil) observe(b backlog, now clock) {
 		default:
 			v.othersWorked, v.abandoned, gone.left = now, false, now
 			v.vanished.Add(key, gone)
+			if key == v.claiming {
+				v.beaten = now
+			}
 			if gone.sender != "" {
 				lost, v.rivalsDid = true, v.rivalsDid+1
 			}
@@ -128,7 +133,9 @@ func (v *vigil) sight(key owed, now clock) *sighting {
 	if !returned {
 		return &sighting{since: now}
 	}
-	v.vanished.Remove(key)
+	if v.vanished.Remove(key); key == v.claiming {
+		v.beaten = clock{}
+	}
 	if s.left.blocksSince(now) == 0 { // this is no older reading, so nobody had settled it after all
 		v.othersWorked = clock{}
 	}
@@ -183,9 +190,13 @@ func (v *vigil) overlooked(m pendingMsg, s *sighting, now clock) bool {
 	}
 	// It has used a third of its life if it would not outlast twice its wait so far. The more patient let it use a little more.
 	times := 2 * float64(v.least) / float64(v.patience)
-	later := clock{now.height, now.time.Add(time.Duration(times * float64(now.time.Sub(s.since.time))))}
-	later.height.RevisionHeight += uint64(times * float64(now.blocksSince(s.since)))
-	return m.kind == receive && later.expired(m.packet)
+	return m.expiresWithin(now, time.Duration(times*float64(now.time.Sub(s.since.time))), uint64(times*float64(now.blocksSince(s.since))))
+}
+
+func (e pendingMsg) expiresWithin(now clock, period time.Duration, blocks uint64) bool {
+	later := clock{now.height, now.time.Add(period)}
+	later.height.RevisionHeight += blocks
+	return e.kind == receive && later.expired(e.packet)
 }
 
 // claim has a relayer that does not lead on a lane send only the first of its messages, in a transaction of its
@@ -201,14 +212,16 @@ func (v *vigil) claim(chosen []pendingMsg, now clock) []pendingMsg {
 	} else if now.waitedSince(v.heldBack) >= 2*v.patience { // whoever wins the claims is too slow, or means to be
 		return chosen
 	}
+	first := chosen[0]
 	switch waited := now.waitedSince(v.claimed); {
+	case now.waitedSince(v.beaten) < v.patience && !first.expiresWithin(now, v.patience+expiryMargin, uint64(v.patience/time.Second)+expiryMarginBlocks):
+		return nil // the winner is sending the rest
 	case waited >= 2*v.least:
 		v.claimed = now
 	case waited >= v.least: // nobody has got it through, and it must not hold up the rest
 		return chosen
 	}
-	first := chosen[0]
-	first.alone = true
+	first.alone, v.claiming = true, owed{first.kind, first.packet.sequence}
 	return []pendingMsg{first}
 }
 

@@ -192,3 +192,16 @@ func TestOneHeaderFromTheFutureDoesNotPutOffRescue(t *testing.T) {
 	w.observe(w.backlog, w.at(1_000_000))
 	requireCarried(t, w, idle, 5, "recv1")
 }
+
+// Both have waited so long that everything is overlooked, and the winner's batch is about to follow its claim.
+func TestWhoeverLosesAClaimLeavesTheRestToTheWinnerForAPatience(t *testing.T) {
+	lose := func(life uint64) *watched {
+		w := newWatched(lane{})
+		w.inbound, w.claims = []uint64{1, 2, 3}, true
+		requireCarried(t, w, w.othersAtWork, 30, "recv1")
+		w.inbound, w.received, w.expiry[2] = []uint64{2, 3}, nil, w.height+life
+		return w
+	}
+	requireCarried(t, lose(1000), idle, 5, "recv2")
+	requireCarried(t, lose(9), idle, 0, "recv2")
+}

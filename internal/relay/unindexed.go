@@ -61,9 +61,13 @@ func (c *eventCache) followTrail(ctx context.Context, key eventKey, end ibcclien
 			return
 		}
 	}
+	failures := 0 // in a row. The index's is the one to report.
 	for began, last := time.Now(), max(next-sweepStep, 0); next > last && time.Since(began) < stateSearchPace; next-- {
 		events, err := c.chain.EventsAt(ctx, next)
-		if err != nil { // the index's failure is the one to report
+		if err == nil {
+			failures = 0
+		} else if failures++; failures == sweepFailures { // it has none older, so it begins again for those that it passed over
+			next = 0
 			break
 		}
 		if event, found := packetsIn(events)[key]; found {

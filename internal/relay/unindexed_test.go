@@ -66,3 +66,28 @@ func TestPacketsOfABlockThatWasNeverIndexedAreSettled(t *testing.T) {
 		settle(t, p, channel, true)
 	})
 }
+
+func TestAPacketIsCarriedThoughEverySearchTimesOut(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	channel, err := p.Link.OpenTransfer(t.Context())
+	require.NoError(t, err)
+	p.A.KeepAllStates()
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: p.A.RPC})
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if bytes.Contains(body, []byte(`_search"`)) {
+			<-r.Context().Done()
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		node.ServeHTTP(w, r)
+	}))
+	t.Cleanup(slow.Close)
+	alice := p.A.NewAccount()
+	send(t, alice, channel.A, alice.Address(), 3, never)
+	p.Link.A.Chain, err = ibcclient.Dial(p.A.ID(), slow.URL)
+	require.NoError(t, err)
+	p.Relay(p.Link, relay.Options{})
+	p.A.WaitCleared(channel.A)
+}

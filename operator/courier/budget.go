@@ -110,7 +110,7 @@ func (b *budget) report() {
 	case capped && !b.funds.covers(b.kept):
 		risk = Risk{NoFunds, fmt.Sprintf("something is left waiting, so that the account keeps enough for %d gas", b.funds.withheld(b.kept))}
 	case capped && t.left() < dearestTx:
-		risk = Risk{Capped, fmt.Sprintf("%d of %d gas has gone in 24 hours, so nothing more is paid for", spent, limit)}
+		risk = Risk{Capped, fmt.Sprintf("%d of %d gas has gone in 24 hours, so this budget pays for nothing more", spent, limit)}
 	case capped:
 		risk = Risk{Rationed, fmt.Sprintf("%d of %d gas has gone in 24 hours, and the rest is kept from those who have had their share", spent, limit)}
 	}

@@ -28,11 +28,12 @@ type Courier struct {
 	treasury    *treasury
 	eagerness   float64
 	tasks       []func(context.Context)
+	unlock      func()
 }
 
 // New reads the keys and opens the status port. It reaches for no chain, so that one which is
 // down cannot keep a courier from starting.
-func New(cfg Config, options Options) (*Courier, error) {
+func New(cfg Config, options Options) (_ *Courier, failure error) {
 	if err := cfg.CheckNamed(); err != nil {
 		return nil, err
 	}
@@ -48,6 +49,14 @@ func New(cfg Config, options Options) (*Courier, error) {
 	}
 
 	c := &Courier{statusBoard: &statusBoard{log: options.Log}, eagerness: rand.Float64()}
+	if c.unlock, err = lockSpendingFile(cfg.SpendingFile); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if failure != nil {
+			c.unlock()
+		}
+	}()
 	if err := c.assignTasks(cfg, hosts[0], hosts[1:]); err != nil {
 		return nil, err
 	}
@@ -63,6 +72,7 @@ func New(cfg Config, options Options) (*Courier, error) {
 
 // Run works until ctx ends. Whatever goes wrong meanwhile is reported as a [Risk], and tried again.
 func (c *Courier) Run(ctx context.Context) {
+	defer c.unlock()
 	var running sync.WaitGroup
 	for _, task := range c.tasks {
 		running.Go(func() { task(ctx) })
@@ -85,9 +95,9 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 		h.funds.keepIn(c.treasury.book, h.chain.ID()+": "+h.sender.Address())
 		h.checkpoints.keepIn(c.treasury.book, h.chain.ID(), h.config.Trust)
 		line, endpoints := c.statusBoard.line(h.chain.ID(), "account"), c.statusBoard.line(h.chain.ID(), "endpoints")
-		c.tasks = append(c.tasks, func(ctx context.Context) { h.watchFunds(ctx, line) }, func(ctx context.Context) { h.watchIndexes(ctx, endpoints) }, h.renewCheckpoint)
-		blocks := c.statusBoard.line(h.chain.ID(), "blocks")
-		c.tasks = append(c.tasks, func(ctx context.Context) { newProgress(h.chain, time.Now()).watch(ctx, blocks) })
+		c.tasks = append(c.tasks, func(ctx context.Context) { h.watchFunds(ctx, line) }, func(ctx context.Context) { h.watchIndexes(ctx, endpoints) })
+		blocks, trust := c.statusBoard.line(h.chain.ID(), "blocks"), c.statusBoard.line(h.chain.ID(), "trust")
+		c.tasks = append(c.tasks, func(ctx context.Context) { newProgress(h.chain, time.Now()).watch(ctx, blocks) }, func(ctx context.Context) { h.renewCheckpoint(ctx, trust) })
 	}
 	memories := map[string]*relay.Memory{chain.chain.ID(): relay.NewMemory()}
 	for _, other := range others {

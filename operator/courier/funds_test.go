@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"strconv"
@@ -258,8 +259,8 @@ func TestACheckpointIsRenewedSoThatItOutlastsPruningAndARestart(t *testing.T) {
 	require.Error(t, err)
 
 	h := restart(ibcclienttest.Start(t, p.B.ID()).RPC, p.B.RPC)
-	stop := inBackground(t.Context(), h.renewCheckpoint)
-	require.Eventually(t, func() bool { return h.checkpoints.get() != "" }, ibcclienttest.Patience, tick)
+	stop := inBackground(t.Context(), func(ctx context.Context) { h.renewCheckpoint(ctx, openPurse("").book.line) })
+	require.Eventually(t, func() bool { return h.checkpoints.get().Checkpoint != "" }, ibcclienttest.Patience, tick)
 	stop()
 	_, err = restart(pruned).tipAfterCheckpoint(t.Context())
 	require.NoError(t, err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -85,11 +86,14 @@ func (i infraction) submit(ctx context.Context, chain, provider *host) error {
 	if err != nil {
 		return err
 	}
-	if consumer.ChainId != chain.chain.ID() {
-		return errOtherProvider
-	}
 	if consumer.Phase == icsprovider.CONSUMER_PHASE_DELETED.String() {
 		return errDeleted
+	}
+	if consumer.ChainId != chain.chain.ID() {
+		if !slices.Contains(provider.config.Clients, consumer.ClientId) {
+			return errOtherProvider
+		}
+		return knownRisk{Refused, fmt.Sprintf("the provider knows consumer %s as %q, so it can verify no evidence of %s", i.consumerID, consumer.ChainId, chain.chain.ID())}
 	}
 	// The provider remembers no evidence. Only a tombstone keeps it from slashing once for each courier.
 	if !consumer.GetInfractionParameters().GetDoubleSign().GetTombstone() {

@@ -40,6 +40,7 @@ func TestTheHandoffHeaderIsPaidForThoughALiarHasSpentAllThatItCan(t *testing.T) 
 	cfg.Links[0].RPC = []string{liar, p.B.RPC}
 	earlier, err := New(cfg, Options{})
 	require.NoError(t, err)
+	earlier.unlock()
 	for _, whose := range []string{"", onTheWordOf(1, 1)} {
 		earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s%s", p.B.ID(), p.A.ID(), whose), spending{Gas: refreshGas})
 	}

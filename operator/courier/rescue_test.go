@@ -170,6 +170,7 @@ func TestRefreshesHaveALimit(t *testing.T) {
 	cfg.Links[0].Refresh = Duration(time.Second)
 	earlier, err := New(cfg, Options{})
 	require.NoError(t, err)
+	earlier.unlock()
 	earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s", p.B.ID(), p.A.ID()), spending{Gas: refreshGas - 400_000})
 
 	c, _ := start(t, cfg)
@@ -187,6 +188,7 @@ func TestUpdatesOfAClientThatMayNotSkipHaveALimit(t *testing.T) {
 	cfg := rescueConfig(t, p, fundedKey)
 	earlier, err := New(cfg, Options{})
 	require.NoError(t, err)
+	earlier.unlock()
 	for _, whose := range []string{"", onTheWordOf(1, 1)} {
 		earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s%s", p.B.ID(), p.A.ID(), whose), spending{Gas: refreshGas})
 	}

@@ -21,6 +21,7 @@ const (
 	NoClient      Cause = "no_client"   // a link has no named client
 	NoIndex       Cause = "no_index"    // an endpoint has no transaction index
 	NoPath        Cause = "no_path"     // the headers that a client needs, or the blocks that may hold evidence, cannot be had
+	NoTrust       Cause = "no_trust"    // the block in `trust` can no longer prove the account's balance
 	Refused       Cause = "refused"     // the chain turned a message or a query down
 	Expiring      Cause = "expiring"    // under a quarter of the trusting period is left
 	Expired       Cause = "expired"     // only the host's governance can help now

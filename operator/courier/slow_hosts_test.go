@@ -2,7 +2,6 @@ package courier
 
 import (
 	"log/slog"
-	"strconv"
 	"testing"
 	"time"
 
@@ -34,9 +33,7 @@ func updaterOf(t *testing.T, cfg Config) (_ *clientUpdater, visit func() Risk) {
 // stuckAt is an endpoint that has no block after a height, and goes on answering.
 func stuckAt(t *testing.T, node string, height int64) string {
 	return inFrontOf(t, node, func(q *question) any {
-		if newest := q.Params["height"] == nil || q.Params["height"] == "0"; newest && (q.Method == "header" || q.Method == "commit" || q.Method == "abci_query") {
-			q.Params["height"] = strconv.FormatInt(height, 10)
-		}
+		q.asOf(height)
 		return nil
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"example.org/changeover/internal/durable"
@@ -31,6 +32,20 @@ type spendingBook struct {
 
 	mu      sync.Mutex
 	budgets map[string][]spending // oldest first
+}
+
+// lockSpendingFile keeps two couriers from overwriting each other's entries. If no lock can be made at all, the book reports its own failure to write.
+func lockSpendingFile(path string) (unlock func(), _ error) {
+	if path == "" {
+		return func() {}, nil
+	}
+	lock, _ := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDONLY, 0o644) // the file itself is replaced at each entry
+	unlock = func() { _ = lock.Close() }
+	if lock != nil && errors.Is(syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		unlock()
+		return nil, fmt.Errorf("another courier is using %s: stop it, or give this one its own keys and spending_file", path)
+	}
+	return unlock, nil
 }
 
 func openSpendingBook(path string, line *line) *spendingBook {

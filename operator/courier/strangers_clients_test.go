@@ -65,6 +65,7 @@ func TestAClientBehindHundredsOfAStrangersGetsTheHandoffHeader(t *testing.T) {
 	cfg.naming(later)
 	earlier, err := New(cfg, Options{})
 	require.NoError(t, err)
+	earlier.unlock()
 	earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s", p.B.ID(), p.A.ID()), spending{Gas: refreshGas})
 
 	handoff := p.A.SwapValidators()
@@ -100,6 +101,7 @@ func TestUpdatesOfAClientWhoseTrustLevelOverflowsHaveALimit(t *testing.T) {
 			cfg := rescueConfig(t, p, fundedKey)
 			earlier, err := New(cfg, Options{})
 			require.NoError(t, err)
+			earlier.unlock()
 			earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s", p.B.ID(), p.A.ID()), spending{Gas: refreshGas})
 			_, stop := start(t, cfg)
 			for range 8 {

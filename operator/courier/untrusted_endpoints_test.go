@@ -203,6 +203,7 @@ func TestALyingEndpointOfTheChainCannotHaveEveryChangeOfPowerPaidFor(t *testing.
 	cfg.Chain.RPC = []string{liar, p.A.RPC}
 	earlier, err := New(cfg, Options{})
 	require.NoError(t, err)
+	earlier.unlock()
 	earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s", p.B.ID(), p.A.ID()), spending{Gas: refreshGas})
 	_, stop := start(t, cfg)
 	time.Sleep(12 * time.Second)

@@ -90,8 +90,21 @@ type clientUpdater struct {
 	readSet  []byte    // the hash of the tip's validators then
 	trouble  backoff
 	paidTo   int64 // the height to which the last update took it, until it is next read
-	paidAt   time.Time
+	lastPaid payment
 	turns    int // taken at the last resort
+}
+
+// payment is an update that was seen in a block.
+type payment struct {
+	to int64
+	at time.Time
+}
+
+// precedesPayment reports whether a reading is from before the last payment. An endpoint that has yet to see that would have it made again
+// at each of its turns. Our clock may be fast, so it decides alone only for a while.
+func (k *clientUpdater) precedesPayment(r clientReading) bool {
+	paid := k.lastPaid
+	return r.hostTime.Before(paid.at) && (r.outdatedBy(k.shown) || r.client.Height() < paid.to && time.Since(paid.at) < laggingAfter)
 }
 
 func (k *clientUpdater) visit(ctx context.Context, v view) {
@@ -129,8 +142,7 @@ func (k *clientUpdater) tend(ctx context.Context, v view) error {
 		return nil
 	}
 	k.read = time.Time{} // whatever comes of it, the client may have moved
-	// An endpoint that has yet to see the last update would have it paid for at each of its turns.
-	if k.reading.outdatedBy(k.shown) && k.reading.hostTime.Before(k.paidAt) {
+	if k.precedesPayment(k.reading) {
 		k.host.chain.Rotate()
 		return nil
 	}
@@ -227,7 +239,7 @@ func (k *clientUpdater) update(ctx context.Context, need need, path path, charge
 	if err := ibcclient.SubmitUpdates(ibcclient.WithReview(ctx, review), k.host.sender, path.msgs); err != nil {
 		return err
 	}
-	k.paidTo, k.paidAt = path.to, time.Now()
+	k.paidTo, k.lastPaid = path.to, payment{path.to, time.Now()}
 	k.line.paid("updated the client", "need", need, "from", k.standing.trust.Height, "to", k.paidTo, "headers", len(path.msgs))
 	return nil
 }

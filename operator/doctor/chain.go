@@ -17,7 +17,7 @@ import (
 var chainRules = []rule{
 	{"read", "Everything could be read", func(f *Facts) bool { return len(f.Unread) > 0 }, unread},
 	{"blocks", "The chain is making blocks", always, blocks},
-	{"margin", "The signing set has power to spare", func(f *Facts) bool { return f.Stalled() == 0 }, margin},
+	{"margin", "No silence has brought the set near a stall", func(f *Facts) bool { return f.Stalled() == 0 }, margin},
 	{"shed", "No more power is shed than the plan allows", func(f *Facts) bool { return f.ShedPower > 0 }, shed},
 	{"evidence", "Evidence lasts as long as the old stake answers for it", func(f *Facts) bool { return f.Phase != handoff.Settled || f.Draft != nil }, evidence},
 	{"room", "Blocks have room for the new set", (*Facts).knowsRoom, room},
@@ -49,11 +49,14 @@ func blocks(f *Facts, found *findings) {
 
 func margin(f *Facts, found *findings) {
 	if set := f.Signing(); set.Thin() {
-		var paid string
+		var paid, needed string
+		if signing := set.Those(overview.Signing); len(signing) > 0 && set.Expendable() == 0 {
+			needed = " The chain stalls without " + named(set, signing[:1]) + "."
+		}
 		if f.Phase.Pending() && f.InPower == overview.Staking {
 			paid = " Old validators are paid until the new set has made a block."
 		}
-		found.add(Warning, "Only %s more of the power can go before the chain stalls. Silent: %s.", overview.Percent(set.Share(max(0, set.Spare()))), named(set, set.Those(overview.Silent))).
+		found.add(Warning, "Only %s more of the power can go before the chain stalls. Silent: %s.%s", overview.Percent(set.Share(max(0, set.Spare()))), named(set, set.Those(overview.Silent)), needed).
 			mend("Ask them to come back.%s", paid)
 	}
 }
@@ -180,8 +183,12 @@ func gate(f *Facts, found *findings) {
 
 func source(f *Facts, found *findings) {
 	if f.Alarm != "" {
+		remedy := kindNamed(f.InPower).remedy()
+		if f.Held != nil && strings.Contains(f.Alarm, "max_hold") { // the source itself is sound
+			remedy = "Start the absent validators' nodes, move their stake, or plan a changeover to another source."
+		}
 		found.add(problemIf(!f.ahead()), "The chain runs on its last set, whose stake may be leaving: %s.", f.Alarm).
-			mend("%s", kindNamed(f.InPower).remedy())
+			mend("%s", remedy)
 	}
 }
 

@@ -136,7 +136,8 @@ var cases = []ruleCase{
 	{"blocks", Problem, "is 31s old", func(f *Facts) { f.Taken = now.Add(31 * time.Second) }},
 	{"blocks", Sound, "", func(f *Facts) { f.Taken = now.Add(30 * time.Second) }},
 	{"margin", Warning, "old3 (25%)", func(f *Facts) { f.Old = set("old", signing, signing, signing, silent) }},
-	{"margin", Sound, "", func(f *Facts) { f.Old = set("old", signing, signing, signing, signing, signing, silent) }},
+	{"margin", Warning, "The chain stalls without old0", func(f *Facts) { f.Old = set("old", signing, signing, signing, signing, signing, silent) }},
+	{"margin", Sound, "", func(f *Facts) { f.Old = set("old", signing, signing, signing, signing, signing, signing, silent) }},
 	{"evidence", Problem, "after 2d", func(f *Facts) { f.EvidenceWindow = 2 * day }},
 	{"evidence", Warning, "after 2d", func(f *Facts) { drafted(f); f.Draft, f.Subject, f.Provider, f.EvidenceWindow = nil, nil, nil, 2*day }},
 	{"evidence", Problem, "can have 2224", func(f *Facts) { drafted(f); f.Consensus.Evidence = &cmtproto.EvidenceParams{MaxBytes: 2223} }},
@@ -318,6 +319,18 @@ func TestAChainOnItsLastSetGetsNoTickForHoldingNothingBack(t *testing.T) {
 	facts.Alarm = "the set is unusable"
 	for _, check := range Examine(facts) {
 		require.NotEqual(t, "held", check.ID)
+	}
+}
+
+func TestALongHoldIsNotBlamedOnTheSource(t *testing.T) {
+	facts := armed()
+	switched(facts)
+	facts.Held = &overview.Held{Set: set("later", missing)}
+	for alarm, ofTheHold := range map[string]bool{"an update has been held for longer than max_hold": true, "the provider channel is closed": false} {
+		var found findings
+		facts.Alarm = alarm
+		source(facts, &found)
+		require.Equal(t, ofTheHold, strings.HasPrefix(found[0].Mend, "Start the absent validators' nodes"), found[0].Mend)
 	}
 }
 

@@ -78,7 +78,8 @@ func (u *Uploads) Once(ctx context.Context) error {
 		return err
 	}
 	now := stage{status.Changeover.Phase, status.Handoffs}
-	if u.pinnedIn != nil && *u.pinnedIn == now || !u.mayPropose(now.phase) {
+	// A pin reads the code, so where nothing else does, a node that lacks it would stop before the audit could ask.
+	if u.pinnedIn != nil && (*u.pinnedIn == now || u.chains.Scenario.Load.Rate == 0) || !u.mayPropose(now.phase) {
 		return nil
 	}
 	u.pinnedIn = &now

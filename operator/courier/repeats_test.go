@@ -1,0 +1,104 @@
+package courier
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/knownbug"
+)
+
+func TestWorkIsSignedOnceWhileItsChainIsHalted(t *testing.T) {
+	t.Parallel()
+	chain := ibcclienttest.Start(t, "alder-1")
+	var signed sync.Map
+	endpoint := inFrontOf(t, chain.RPC, func(q *question) any {
+		if q.Method == "broadcast_tx_sync" {
+			signed.Store(q.Params["tx"], true)
+		}
+		return nil
+	})
+	h, err := dial(endpoints(t, chain.ID(), fundedKey, endpoint), func(a *ibcclient.Account) ibcclient.Submitter { return a })
+	require.NoError(t, err)
+	chain.WaitBlocks(2)
+	chain.Halt()
+	for before, height := int64(-1), int64(0); height != before; {
+		time.Sleep(2 * time.Second)
+		before = height
+		height, err = chain.Height(t.Context())
+		require.NoError(t, err)
+	}
+	for range 3 {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		_, err = h.sender.Submit(ctx, &banktypes.MsgSend{FromAddress: h.sender.Address(), ToAddress: h.sender.Address(), Amount: sdk.NewCoins(sdk.NewInt64Coin(ibcclienttest.Denom, 1))})
+		cancel()
+		require.Error(t, err)
+	}
+	count := 0
+	for range signed.Range {
+		count++
+	}
+	require.Equal(t, 1, count, "transactions that the next block would charge for")
+}
+
+func TestASpareThatLagsALittleDoesNotHaveAHeaderPaidForAgain(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	p.B.KeepAllStates()
+	p.A.SwapValidators()
+	p.A.WaitBlocks(3)
+	cfg := plainConfig(t, p, fundedKey)
+	cfg.Links[0].RPC = []string{p.B.RPC, stuckAt(t, p.B.RPC, p.B.WaitBlocks(2)-1)}
+	k, visit := updaterOf(t, cfg)
+	for _, left := range []uint32{1, 1, 0, 1, 0} {
+		k.host.chain.Leave(left)
+		k.read = time.Time{}
+		require.Zero(t, visit())
+	}
+	account, err := authtypes.NewQueryClient(p.B).AccountInfo(t.Context(), &authtypes.QueryAccountInfoRequest{Address: addressOf(fundedKey)})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, account.Info.Sequence, "updates paid for")
+}
+
+func TestTwoCouriersCannotShareASpendingFile(t *testing.T) {
+	t.Parallel()
+	cfg := rescueConfig(t, ibcclienttest.StartPair(t, ibcclient.ClientOptions{}), fundedKey)
+	_, stop := start(t, cfg)
+	_, err := New(cfg, Options{})
+	require.ErrorContains(t, err, "another courier is using "+cfg.SpendingFile)
+	stop()
+	start(t, cfg)
+}
+
+func TestOneEndpointCannotOverstateWhatAHeaderCosts(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "C32", "it paid on one endpoint's word") {
+		return
+	}
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	dear, err := (&txtypes.SimulateResponse{GasInfo: &sdk.GasInfo{GasUsed: headerGas}, Result: &sdk.Result{}}).Marshal()
+	require.NoError(t, err)
+	cfg := plainConfig(t, p, fundedKey)
+	cfg.Links[0].RPC = []string{inFrontOf(t, p.B.RPC, func(q *question) any {
+		if q.Params["path"] == "/cosmos.tx.v1beta1.Service/Simulate" {
+			return queryResult(dear)
+		}
+		return nil
+	}), p.B.RPC, p.B.RPC}
+	p.A.SwapValidators()
+	p.A.WaitBlocks(3)
+	_, visit := updaterOf(t, cfg)
+	require.Zero(t, visit())
+	var gas int64
+	require.Eventually(t, func() bool { gas, _ = paidBy(t, p.B, fundedKey); return gas > 0 }, ibcclienttest.Patience, tick)
+	require.Less(t, gas, int64(headerGas), "it paid on one endpoint's word")
+}
