@@ -15,6 +15,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/codec"
 	"github.com/cosmos/cosmos-sdk/runtime"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 	authkeeper "github.com/cosmos/cosmos-sdk/x/auth/keeper"
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
@@ -113,6 +114,11 @@ func (c *Changeover) SetIncumbent(incumbent *ModuleSource) { c.cfg.Incumbent = i
 
 // SetSources is [Config.Sources], likewise.
 func (c *Changeover) SetSources(sources ...Extension) { c.cfg.Sources = sources }
+
+// SetKeyRevoked is [Config.KeyRevoked], likewise.
+func (c *Changeover) SetKeyRevoked(revoked func(sdk.Context, sdk.AccAddress) bool) {
+	c.cfg.KeyRevoked = revoked
+}
 
 // installInjected does what [Install] does, to an application that has been built by now.
 func (c *Changeover) installInjected() error {

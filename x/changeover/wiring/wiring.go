@@ -74,6 +74,9 @@ type Config struct {
 	// Muted names any modules besides staking whose EndBlock can return validator updates. Theirs are dropped,
 	// as staking's are, so each must return none, or only those that staking has recorded.
 	Muted []string
+	// KeyRevoked is needed only if the ante handler can refuse an account's own key, as with smart accounts. It says so from the state alone.
+	// A transaction may fail before the handler comes to its key, and must then not use up the account's sequence.
+	KeyRevoked func(sdk.Context, sdk.AccAddress) bool
 }
 
 // Upgrade is an ordinary software upgrade, whose handler and store loader Install supplies.

@@ -1,11 +1,16 @@
 package txrules
 
 import (
+	"slices"
+
+	errorsmod "cosmossdk.io/errors"
 	storetypes "cosmossdk.io/store/types"
 	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 	"github.com/cosmos/cosmos-sdk/x/auth/ante"
+	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 	authtx "github.com/cosmos/cosmos-sdk/x/auth/tx"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
@@ -18,9 +23,11 @@ type sequences struct {
 	// signed this very transaction at its next sequence. It fails too for one that is malformed or has expired: that
 	// can never run anyway, and must not take the sequence from the one that its wallet has signed in its place.
 	advance sdk.AnteHandler
+	// keyRevoked may be nil.
+	keyRevoked func(sdk.Context, sdk.AccAddress) bool
 }
 
-func newSequences(cdc codec.Codec, accounts ante.AccountKeeper) (sequences, error) {
+func newSequences(cdc codec.Codec, accounts ante.AccountKeeper, keyRevoked func(sdk.Context, sdk.AccAddress) bool) (sequences, error) {
 	modes, err := authtx.NewSigningHandlerMap(authtx.ConfigOptions{SigningContext: cdc.InterfaceRegistry().SigningContext()})
 	return sequences{sdk.ChainAnteDecorators(
 		ante.NewValidateBasicDecorator(),
@@ -30,7 +37,7 @@ func newSequences(cdc codec.Codec, accounts ante.AccountKeeper) (sequences, erro
 		ante.NewSigGasConsumeDecorator(accounts, chargeAnyKey),
 		ante.NewSigVerificationDecorator(accounts, modes),
 		ante.NewIncrementSequenceDecorator(accounts),
-	)}, err
+	), keyRevoked}, err
 }
 
 // chargeAnyKey lets through a kind of key that only the chain knows.
@@ -43,14 +50,18 @@ func chargeAnyKey(meter storetypes.GasMeter, signature signing.SignatureV2, para
 
 // useUp is given the branch that BaseApp made for the ante handler, with nothing written to it.
 // BaseApp drops that branch after a failure, so this writes it through. Owed is the gas that BaseApp will charge the block afterwards.
-func (s sequences) useUp(ctx sdk.Context, tx sdk.Tx, owed storetypes.Gas) (used bool) {
+func (s sequences) useUp(ctx sdk.Context, tx sdk.Tx, failure error, owed storetypes.Gas) (used bool) {
 	defer func() { _ = recover() }() // a transaction that the SDK cannot read, or that finds no block gas, keeps its sequence
 	branch, ok := ctx.MultiStore().(storetypes.CacheMultiStore)
-	if !ok || cosmos.CheckNesting(tx) != nil {
+	if !ok || errorsmod.IsOf(failure, sdkerrors.ErrUnauthorized, sdkerrors.ErrInvalidPubKey) { // the chain decides who may sign
 		return false
 	}
 	meter := meterFor(ctx, tx)
-	_, err := s.advance(ctx.WithGasMeter(meter).WithEventManager(sdk.NewEventManager()), tx, false)
+	metered := ctx.WithGasMeter(meter).WithEventManager(sdk.NewEventManager())
+	err := s.checkRevocations(metered, tx)
+	if err == nil {
+		_, err = s.advance(metered, tx, false)
+	}
 	// Nobody pays for this work, so the block's limit must bound it.
 	block := ctx.BlockGasMeter()
 	if block.ConsumeGas(meter.GasConsumed(), "failed transaction's sequence"); err != nil {
@@ -61,6 +72,18 @@ func (s sequences) useUp(ctx sdk.Context, tx sdk.Tx, owed storetypes.Gas) (used 
 	block.RefundGas(owed, "failed transaction")
 	branch.Write()
 	return true
+}
+
+func (s sequences) checkRevocations(ctx sdk.Context, tx sdk.Tx) error {
+	signed, ok := tx.(authsigning.SigVerifiableTx)
+	if !ok || s.keyRevoked == nil {
+		return nil
+	}
+	signers, err := signed.GetSigners()
+	if slices.ContainsFunc(signers, func(signer []byte) bool { return s.keyRevoked(ctx, signer) }) {
+		return sdkerrors.ErrUnauthorized
+	}
+	return err
 }
 
 // meterFor is a fresh one, since the transaction's own may have run out.

@@ -10,6 +10,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 	authtx "github.com/cosmos/cosmos-sdk/x/auth/tx"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
@@ -117,13 +118,13 @@ func reencodeAny(url string, value []byte, registry codectypes.InterfaceRegistry
 	if _, err := registry.Resolve(url); err != nil || depth > deepest {
 		return nil
 	}
-	found, _ := registry.FindDescriptorByName(protoreflect.FullName(url[strings.LastIndexByte(url, '/')+1:]))
+	found, _ := registry.FindDescriptorByName(protoreflect.FullName(typeNameIn(url)))
 	descriptor, ok := found.(protoreflect.MessageDescriptor)
 	if !ok {
 		return nil
 	}
 	message := dynamicpb.NewMessage(descriptor)
-	if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(value, message) != nil {
+	if !merge(value, message, protowire.DefaultRecursionLimit) {
 		return nil
 	}
 	reencodeWithin(message, registry, depth)
@@ -134,10 +135,47 @@ func reencodeAny(url string, value []byte, registry codectypes.InterfaceRegistry
 	return value
 }
 
+// merge decodes as generated code does, in which a later member of a oneof replaces an earlier one. [proto.Unmarshal] would keep both.
+func merge(encoded []byte, into protoreflect.Message, levels int) (ok bool) {
+	for len(encoded) > 0 {
+		number, kind, size := protowire.ConsumeField(encoded)
+		if size < 0 || levels == 0 {
+			return false
+		}
+		field := into.Descriptor().Fields().ByNumber(number)
+		if field == nil || field.Message() == nil || field.IsMap() || kind != protowire.BytesType {
+			ok = proto.UnmarshalOptions{Merge: true, AllowPartial: true, DiscardUnknown: true}.Unmarshal(encoded[:size], into.Interface()) == nil
+		} else {
+			_, _, tag := protowire.ConsumeTag(encoded)
+			value, _ := protowire.ConsumeBytes(encoded[tag:])
+			ok = merge(value, placeFor(field, into), levels-1)
+		}
+		if encoded = encoded[size:]; !ok {
+			return false
+		}
+	}
+	return true
+}
+
+// placeFor returns the message that takes the next occurrence of a field.
+func placeFor(field protoreflect.FieldDescriptor, in protoreflect.Message) protoreflect.Message {
+	if field.IsList() {
+		return in.Mutable(field).List().AppendMutable().Message()
+	}
+	if field.ContainingOneof() != nil {
+		in.Clear(field)
+	}
+	return in.Mutable(field).Message()
+}
+
+// typeNameIn is all of a URL that amino JSON reads.
+func typeNameIn(url string) string { return url[strings.LastIndexByte(url, '/')+1:] }
+
 func reencodeWithin(message protoreflect.Message, registry codectypes.InterfaceRegistry, depth int) {
 	fields := message.Descriptor().Fields()
 	if message.Descriptor().FullName() == "google.protobuf.Any" {
 		url, value := fields.ByName("type_url"), fields.ByName("value")
+		message.Set(url, protoreflect.ValueOfString("/"+typeNameIn(message.Get(url).String())))
 		message.Set(value, protoreflect.ValueOfBytes(reencodeAny(message.Get(url).String(), message.Get(value).Bytes(), registry, depth+1)))
 		return
 	}

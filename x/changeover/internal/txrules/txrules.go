@@ -4,26 +4,31 @@
 //   - A transaction that fails in its turn uses up its sequence, so nobody can run it later (journal/bug-V26-revived-by-a-stock-node.md).
 //   - Bytes that no signature covers cost no gas, so nobody can fail a transaction by padding it (journal/bug-F23-a-copy-takes-its-place.md).
 //
-// Neither applies in CheckTx or in a simulation.
+// Neither applies in CheckTx or in a simulation. Everywhere, a signature that is nested deeper than any key can be is refused unread.
 package txrules
 
 import (
 	"fmt"
 
+	storetypes "cosmossdk.io/store/types"
 	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/x/auth/ante"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/x/changeover/types"
 )
 
-// Around wraps a chain's own ante handler.
-func Around(own sdk.AnteHandler, cdc codec.Codec, accounts ante.AccountKeeper) (sdk.AnteHandler, error) {
-	sequences, err := newSequences(cdc, accounts)
+// Around wraps a chain's own ante handler. keyRevoked is nil if an account's key can always sign for it.
+func Around(own sdk.AnteHandler, cdc codec.Codec, accounts ante.AccountKeeper, keyRevoked func(sdk.Context, sdk.AccAddress) bool) (sdk.AnteHandler, error) {
+	sequences, err := newSequences(cdc, accounts, keyRevoked)
 	if err != nil {
 		return nil, fmt.Errorf("build the sign modes: %w", err)
 	}
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
+		if err := cosmos.CheckNesting(tx); err != nil {
+			return ctx.WithGasMeter(storetypes.NewGasMeter(0)), err
+		}
 		if simulate || ctx.ExecMode() != sdk.ExecModeFinalize {
 			return own(ctx, tx, simulate)
 		}
@@ -34,7 +39,7 @@ func Around(own sdk.AnteHandler, cdc codec.Codec, accounts ante.AccountKeeper) (
 		}
 		if err == nil {
 			trial.Write()
-		} else if sequences.useUp(ctx, tx, next.GasMeter().GasConsumedToLimit()) {
+		} else if sequences.useUp(ctx, tx, err, next.GasMeter().GasConsumedToLimit()) {
 			err = types.MarkSequenceUsed(err)
 		}
 		return next.WithMultiStore(ctx.MultiStore()).WithTxBytes(ctx.TxBytes()), err
