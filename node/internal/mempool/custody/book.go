@@ -37,7 +37,7 @@ const (
 // Promised reports whether anyone may rely on this node's copy.
 func (s Stage) Promised() bool { return s == Held || s == Owed }
 
-// lodged stages share a room by their senders.
+// lodged stages each have a [lodging].
 func (s Stage) lodged() bool { return s == Spilled || s == Unchecked }
 
 // OnDisk is the stage in which a restart finds an entry. Code 0 follows a receipt with no second write, so [Asked] is written as [Owed].
@@ -73,7 +73,7 @@ type Entry struct {
 
 	stage, saved Stage
 	place        *list.Element
-	sender       any // while it is unchecked
+	sender       any // while it is lodged
 	twin         twin
 	client       *client // nil unless one of this node's has waited for a receipt
 	refusals     refusals
@@ -98,21 +98,27 @@ func (s Size) share(room Size) float64 {
 }
 
 // Strangers have no room in the second half of a book. A configured peer that is stopping has as much again, which no client can fill.
-// What is unchecked has a half of its own.
-const strangersShare, wholeShare, partingShare, uncheckedShare = 0.5, 1, 2, 0.5
+// Each lodging has a half of its own.
+const strangersShare, wholeShare, partingShare, lodgingShare = 0.5, 1, 2, 0.5
 
 // A Book is one node's entries.
 type Book struct {
-	room               Size
-	checked, unchecked Size
-	senders            map[any]*sender
-	byKey              map[cmttypes.TxKey]*Entry
-	order              list.List
-	serial             uint64
-	unsaved, unasked   []*Entry
+	room, checked Size
+	// Anyone's load is spilled, and would crowd out the copies of code 0 if those shared its room.
+	lodgings         map[Stage]*lodging
+	byKey            map[cmttypes.TxKey]*Entry
+	order            list.List
+	serial           uint64
+	unsaved, unasked []*Entry
 }
 
-// A sender has unchecked entries. Some in the list may have moved on.
+// A lodging is room that senders share.
+type lodging struct {
+	Size
+	senders map[any]*sender
+}
+
+// A sender has entries in a lodging. Some in the list may have moved on.
 type sender struct {
 	Size
 	entries []*Entry
@@ -120,14 +126,17 @@ type sender struct {
 
 // New returns an empty book.
 func New(room Size) *Book {
-	return &Book{room: room, senders: map[any]*sender{}, byKey: map[cmttypes.TxKey]*Entry{}}
+	lodgings := map[Stage]*lodging{Spilled: {senders: map[any]*sender{}}, Unchecked: {senders: map[any]*sender{}}}
+	return &Book{room: room, lodgings: lodgings, byKey: map[cmttypes.TxKey]*Entry{}}
 }
 
 // Get returns nil if there is no such entry.
 func (b *Book) Get(key cmttypes.TxKey) *Entry { return b.byKey[key] }
 
 // Bytes is the size of all entries.
-func (b *Book) Bytes() int { return b.checked.Bytes + b.unchecked.Bytes }
+func (b *Book) Bytes() int {
+	return b.checked.Bytes + b.lodgings[Spilled].Bytes + b.lodgings[Unchecked].Bytes
+}
 
 // List returns the entries that fit, oldest first.
 func (b *Book) List(fits func(*Entry) bool) (entries []*Entry) {
@@ -165,22 +174,26 @@ func (b *Book) Spill(tx cmttypes.Tx, key cmttypes.TxKey, from any, now Moment) {
 }
 
 func (b *Book) lodge(tx cmttypes.Tx, key cmttypes.TxKey, stage Stage, from any, now Moment) {
-	if b.byKey[key] != nil {
+	e, l := b.byKey[key], b.lodgings[stage]
+	if e != nil && e.stage >= stage {
 		return
 	}
-	for b.unchecked.share(b.room) >= uncheckedShare {
-		greediest := b.senders[from]
-		for _, other := range b.senders {
+	for l.share(b.room) >= lodgingShare {
+		greediest := l.senders[from]
+		for _, other := range l.senders {
 			if greediest == nil || other.share(b.room) > greediest.share(b.room) {
 				greediest = other
 			}
 		}
-		if greediest == b.senders[from] {
+		if greediest == l.senders[from] {
 			return
 		}
 		b.move(greediest.entries[len(greediest.entries)-1], Dropped)
 	}
-	e := b.insert(tx, key, now)
+	if e != nil { // it was spilled, and now counts against another sender
+		b.move(e, Dropped)
+	}
+	e = b.insert(tx, key, now)
 	e.sender = from
 	b.move(e, stage)
 }
@@ -244,25 +257,26 @@ func (b *Book) count(e *Entry, in Stage, sign int) {
 	if !in.lodged() {
 		return
 	}
-	s := b.senders[e.sender]
+	l := b.lodgings[in]
+	s := l.senders[e.sender]
 	if s == nil {
 		s = new(sender)
-		b.senders[e.sender] = s
+		l.senders[e.sender] = s
 	}
-	b.unchecked.add(e, sign)
+	l.add(e, sign)
 	switch s.add(e, sign); {
 	case sign > 0:
 		s.entries = append(s.entries, e)
 	case s.Txs == 0:
-		delete(b.senders, e.sender)
+		delete(l.senders, e.sender)
 	default:
-		s.tidy()
+		s.tidy(in)
 	}
 }
 
-// tidy leaves an unchecked entry at the end of the list.
-func (s *sender) tidy() {
-	movedOn := func(e *Entry) bool { return !e.stage.lodged() }
+// tidy leaves an entry of its lodging at the end of the list.
+func (s *sender) tidy(lodged Stage) {
+	movedOn := func(e *Entry) bool { return e.stage != lodged }
 	if len(s.entries) > 2*s.Txs {
 		s.entries = slices.DeleteFunc(s.entries, movedOn)
 	}

@@ -80,3 +80,23 @@ func TestWhatBlocksPassOverIsLeftToTheBackendOnlyIfNobodyReliesOnIt(t *testing.T
 		require.Equal(t, stage.Promised(), b.Get(tx.Key()) != nil)
 	}
 }
+
+func TestWhatIsSpilledTakesNoRoomFromCopiesOfCodeZero(t *testing.T) {
+	for _, sentry := range []string{"old validator", "elsewhere"} { // senders go by their addresses
+		for _, spillsFirst := range []int{0, 100} {
+			b := newBook(20)
+			fill := func(keep func(cmttypes.Tx, cmttypes.TxKey, any, Moment), from, name string, count int) {
+				for i := range count {
+					tx := cmttypes.Tx(fmt.Sprint(name, i))
+					keep(tx, tx.Key(), from, at(0))
+				}
+			}
+			fill(b.Spill, sentry, "owed", min(spillsFirst, 3))
+			fill(b.Spill, sentry, "other", spillsFirst)
+			fill(b.Lodge, "old validator", "owed", 10)
+			fill(b.Spill, sentry, "other", 100)
+			require.Len(t, b.List(func(e *Entry) bool { return e.stage == Unchecked && e.sender == "old validator" }), 10)
+			require.Len(t, b.List(func(e *Entry) bool { return e.stage == Spilled }), 10)
+		}
+	}
+}
