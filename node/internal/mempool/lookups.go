@@ -33,7 +33,7 @@ func (f *Front) Doubt(failed *abci.TxResult, firstSearched int64) error {
 	askAgain := fmt.Errorf("%w: %s, and may still take effect", tip.ErrCatchingUp, said)
 	fate := f.Ledger.fateOf(t, after)
 	switch { // it takes no turn of the application's, whose own query may be the caller
-	case types.IsHeartbeatTx(tx), fate.end != nil && fate.inTurn, FlawOf(f.Ledger.decode, tx) != nil:
+	case types.IsHeartbeatTx(tx), fate.end != nil && fate.inTurn, !hasEnvelope(tx) && FlawOf(f.Ledger.decode, tx) != nil:
 		return nil
 	case fate.end == nil:
 		return askAgain

@@ -65,6 +65,9 @@ func (f *Front) verdict(ctx context.Context, r Request, cause error) (*Answer, e
 	if fate.end == nil || fate.expired && (!refused || !refusal.isForDeadline()) { // an application need not heed deadlines
 		return nil, nil
 	}
+	if malformed && hasEnvelope(r.Tx) { // the next version may take it
+		return nil, nil
+	}
 	if !malformed && f.Ledger.fateOf(t, f.vouched()).end == nil && f.Tip.AwaitVouched(brief, last.Height) != nil {
 		return nil, explained{errNotYet, cause}
 	}
@@ -79,7 +82,7 @@ func (r Refusal) isForDeadline() bool {
 	return r.Codespace == sdkerrors.RootCodespace && (r.Code == sdkerrors.ErrTxTimeoutHeight.ABCICode() || r.Code == sdkerrors.ErrTxTimeout.ABCICode())
 }
 
-// hasEnvelope is false of bytes that lack even the envelope of a transaction, which no version of an application can have run.
+// hasEnvelope is false of bytes that lack even the envelope of a transaction, which no version of an application can run.
 func hasEnvelope(tx cmttypes.Tx) bool {
 	var raw txtypes.TxRaw
 	return raw.Unmarshal(tx) == nil && len(raw.BodyBytes) > 0 && len(raw.AuthInfoBytes) > 0

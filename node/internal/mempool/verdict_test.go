@@ -224,3 +224,13 @@ func TestAFailureIsNotFinalJustBecauseTheStateCannotTraceIt(t *testing.T) {
 	f.Ledger.decode = func([]byte) (sdk.Tx, error) { return selfChecking{check: func() error { return nil }}, nil }
 	require.ErrorContains(t, f.Doubt(failed, 1), "may still take effect")
 }
+
+// The wallet may have sent it to another node too, or may send it again, once the chain has that version.
+func TestBytesThatTheNextVersionMayRunGetNoCode(t *testing.T) {
+	f, next := afterBlock(t, nil), bytes.Replace(larkspurtest.Payment(t, people, 1, 2, 0), []byte("MsgPay"), []byte("MsgNew"), 1)
+	answer, err := f.verdict(t.Context(), Request{Tx: next}, undecodable)
+	require.NoError(t, err)
+	assert.Nil(t, answer)
+	failed := &abci.TxResult{Height: 1, Tx: next, Result: abci.ExecTxResult{Code: undecodable.Code}}
+	assert.ErrorContains(t, f.Doubt(failed, 1), "may still take effect")
+}
