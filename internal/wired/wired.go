@@ -2,6 +2,8 @@
 package wired
 
 import (
+	"sync/atomic"
+
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -24,6 +26,8 @@ type Parts struct {
 	Post           sdk.PostHandler // as BaseApp runs it; nil if there is none
 	HandlesCheckTx bool            // it has a CheckTxHandler
 	Mempool        mempool.Mempool // its own, before wiring wrapped it
+	// AnteJudgesProposals is set once its ProcessProposal has been seen to run the ante handler.
+	AnteJudgesProposals bool
 
 	Dropped *Dropped
 	// Staked says that staking is a source. Currents has the set of each other module that is one, and Incumbent names any that the chain starts on.
@@ -51,10 +55,15 @@ type probe struct {
 
 // Answer returns an ante handler that also answers [Of].
 func Answer(parts Parts, next sdk.AnteHandler) sdk.AnteHandler {
+	var judges atomic.Bool
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
 		if p, probing := tx.(probe); probing {
 			*p.parts = parts
+			p.parts.AnteJudgesProposals = judges.Load()
 			return ctx, nil
+		}
+		if ctx.ExecMode() == sdk.ExecModeProcessProposal {
+			judges.Store(true)
 		}
 		return next(ctx, tx, simulate)
 	}

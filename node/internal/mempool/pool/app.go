@@ -8,6 +8,8 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+
+	"example.org/changeover/internal/wired"
 )
 
 const (
@@ -43,10 +45,10 @@ func (a *App) PrepareProposal(ctx context.Context, req *abci.RequestPreparePropo
 	waited := time.Since(a.executed)
 	offer.Txs = a.pool.Propose(req.MaxTxBytes, waited > stalledAfter && waited > 3*a.took)
 	offer.Txs = a.pool.dropExpired(offer.Txs, req.Height, req.Time)
-	switch {
+	switch parts, _ := wired.Of(a.pool.ledger.app); {
 	case a.rejected == req.Height && a.rejections >= mostRejections:
 		offer.Txs = nil
-	case a.rejected > 0 && req.Height < a.rejected+waryBlocks: // perhaps for what every pool holds, and none would look at again before the next block
+	case parts.AnteJudgesProposals, a.rejected > 0 && req.Height < a.rejected+waryBlocks: // every pool may hold something that would fail the block
 		offer.Txs = a.pool.Vet(offer.Txs, req.Time)
 	}
 	defer a.pool.lendDecoded(offer.Txs)()

@@ -133,3 +133,25 @@ func TestAPaymentThatWentBadCannotStallAChainThatRejectsBlocksForIt(t *testing.T
 	require.True(t, accepted)
 	require.Equal(t, good, txs)
 }
+
+// Each pair passes its checks apart, and cannot pay both fees.
+func TestNobodyCanSpoilARoundOfAChainWhoseProposalsMeetTheAnteHandler(t *testing.T) {
+	c, app := newWrapped(t, strict)
+	accepts := func(height int64) bool {
+		proposal, err := app.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Height: height, MaxTxBytes: 1 << 20})
+		require.NoError(t, err)
+		require.NotEmpty(t, proposal.Txs)
+		verdict, err := app.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: height, Txs: proposal.Txs})
+		require.NoError(t, err)
+		return verdict.IsAccepted()
+	}
+	c.submit(larkspurtest.Payment(t, people, 5, 0, 0))
+	require.True(t, accepts(2))
+	for from := uint64(1); from <= 3; from++ {
+		send, vote := banktypes.NewMsgSend(people.Address(from), people.Address(0), coins(1)), govtypes.NewMsgVote(people.Address(from), 1, govtypes.OptionYes, "")
+		for sequence, message := range []sdk.Msg{vote, send} {
+			c.submit(larkspurtest.SignedTx(t, people.Key(from), population.AccountNumber(from), uint64(sequence), coins(people.Balance*2/3), message))
+		}
+		require.True(t, accepts(int64(from)*2*waryBlocks))
+	}
+}
