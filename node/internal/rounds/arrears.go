@@ -22,16 +22,16 @@ func (r *Rounds) makingUp(state *comet.RoundState) time.Time {
 		return halfway
 	}
 	last := r.blocks.LoadBlockMeta(state.Height - 1)
-	if last == nil || r.Waiting() < max(smallestBacklog, last.NumTxs) || arrears(r.intervalsUpTo(state.Height-1)) < r.timers.TimeoutCommit {
+	if last == nil || r.Waiting() < max(smallestBacklog, last.NumTxs) || arrears(r.intervalsUpTo(state.Height-1, arrearsBlocks)) < r.timers.TimeoutCommit {
 		return state.StartTime
 	}
 	return halfway
 }
 
 // intervalsUpTo goes by the blocks' own times, on which all validators agree, even after a restart.
-func (r *Rounds) intervalsUpTo(height int64) (intervals []time.Duration) {
+func (r *Rounds) intervalsUpTo(height, count int64) (intervals []time.Duration) {
 	var before time.Time
-	for h := max(2, height-arrearsBlocks); h <= height; h++ { // the first block has the genesis file's time
+	for h := max(2, height-count); h <= height; h++ { // the first block has the genesis file's time
 		if meta := r.blocks.LoadBlockMeta(h); meta != nil {
 			if !before.IsZero() {
 				intervals = append(intervals, meta.Header.Time.Sub(before))

@@ -28,9 +28,26 @@ type pace struct {
 func (p *pace) noteProposal(dated time.Time) {
 	at := time.Now().Add(-min(max(0, time.Since(dated)), p.least()/4))
 	if !p.proposed.IsZero() {
-		p.reserve = min(max(0, p.reserve+at.Sub(p.proposed)-p.usual/2), fullReserve)
+		p.count(at.Sub(p.proposed))
 	}
 	p.proposed = at
+}
+
+func (p *pace) count(interval time.Duration) {
+	p.reserve = min(max(0, p.reserve+interval-p.usual/2), fullReserve)
+}
+
+// memory is how many blocks fill the reserve at the usual pace, or as many as are quick to read.
+func (p *pace) memory() int64 { return min(int64(2*fullReserve/max(1, p.usual)), 10_000) }
+
+// resume is given the last [pace.memory] intervals between blocks, before which the reserve may have been spent. A new chain or node has fewer.
+func (p *pace) resume(intervals []time.Duration) {
+	if int64(len(intervals)) == p.memory() {
+		p.reserve = 0
+	}
+	for _, interval := range intervals {
+		p.count(interval)
+	}
 }
 
 // least is the time from one proposal to the next.

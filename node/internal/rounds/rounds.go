@@ -68,6 +68,7 @@ func (r *Rounds) startAt(height int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.first, r.height = height, height
+	r.pace.resume(r.intervalsUpTo(height-1, r.pace.memory()))
 }
 
 func (r *Rounds) stepped(state *comet.RoundState) {

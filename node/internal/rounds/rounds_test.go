@@ -42,7 +42,7 @@ func sit(t *testing.T, validators int, test func(*sitting)) {
 			CommitTime: time.Now().Add(-timeoutCommit), StartTime: time.Now(),
 		}}
 		timers := &cmtconfig.ConsensusConfig{TimeoutPropose: timeoutPropose, TimeoutCommit: timeoutCommit}
-		s.Rounds = newRounds(s.address(validators-1), timers, nil, func(address cmttypes.Address) pulse.Life { return s.lives[string(address)] })
+		s.Rounds = newRounds(s.address(validators-1), timers, steady{interval: timeoutCommit}, func(address cmttypes.Address) pulse.Life { return s.lives[string(address)] })
 		s.startAt(1)
 		for i := range validators {
 			s.lastVoted(i, 9)
