@@ -27,6 +27,7 @@ type checkedApp struct {
 	doubted  sync.Map // of the keys whose next recheck is to be in full
 	anyPrice sync.Map // of the keys that are checked without minimum-gas-prices
 	throttle throttle.Throttle
+	rejected int64 // the last height at which the application rejected a proposal
 }
 
 // doubt has each of the transactions checked after the next block as if it were new, which is how a peer that lacks it checks it.

@@ -17,13 +17,7 @@ import (
 func (a *checkedApp) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	offer := *req
 	offer.Txs, _ = a.splitExpired(req.Txs, req.Height, req.Time)
-	room := a.throttle.Limit()
-	offer.Txs = slices.DeleteFunc(offer.Txs, func(tx []byte) bool {
-		full := room <= 0
-		room -= len(tx)
-		return full
-	})
-	return a.Application.PrepareProposal(ctx, &offer)
+	return a.prepareWithin(ctx, offer, a.throttle.Limit())
 }
 
 func (a *checkedApp) splitExpired(txs [][]byte, height int64, blockTime time.Time) (timely, outdated [][]byte) {

@@ -10,18 +10,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/knownbug"
 )
 
 var burst = slices.Repeat([][]byte{make([]byte, cmttypes.BlockPartSizeBytes)}, 64)
 
 func proposedAfterLostRounds(t *testing.T, app abci.Application) int {
 	a := &checkedApp{Application: app}
+	_, err := a.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: 1})
+	require.NoError(t, err)
 	lost := &cmttypes.Proposal{BlockID: cmttypes.BlockID{PartSetHeader: cmttypes.PartSetHeader{Total: uint32(len(burst))}}}
 	for round := range int32(4) {
 		a.throttle.Stepped(&comet.RoundState{Height: 1, Round: round, Proposal: lost})
 	}
-	proposal, err := a.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Txs: burst, MaxTxBytes: 20 << 20})
+	proposal, err := a.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Height: 1, Txs: burst, MaxTxBytes: 20 << 20})
 	require.NoError(t, err)
 	return len(proposal.Txs)
 }
@@ -37,8 +38,15 @@ func (a ownMempool) PrepareProposal(ctx context.Context, req *abci.RequestPrepar
 }
 
 func TestProposalsFromTheApplicationsOwnMempoolShrinkToo(t *testing.T) {
-	if knownbug.Open(t, "V74", "it offers as much again") {
-		return
-	}
 	require.Less(t, proposedAfterLostRounds(t, ownMempool{}), len(burst), "it offers as much again")
+}
+
+type insistent struct{ ownMempool }
+
+func (insistent) ProcessProposal(context.Context, *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+}
+
+func TestAnApplicationThatHasRejectedABlockHasAllOfItsRoom(t *testing.T) {
+	require.Equal(t, len(burst), proposedAfterLostRounds(t, insistent{}))
 }
