@@ -135,10 +135,10 @@ func TestWhatTheLastReleaseLeftWaitingIsOfferedAfterAnUpgrade(t *testing.T) {
 			info, err := validator.NetInfo(t.Context())
 			return err == nil && info.NPeers > 0 && entry.status().Height == validator.status().Height
 		})
+		entry.leave(payment(t, 1)) // while it has a peer: alone, that release's fast node soon refuses. A kill leaves the validator no copy.
 		validator.kill()
 		validator.config.Consensus.TimeoutCommit = pace
 
-		entry.leave(payment(t, 1))
 		entry.stop()
 		require.NoFileExists(t, entry.path("data", "accepted-txs"))
 		validator.program, entry.program = "", ""
