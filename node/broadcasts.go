@@ -5,6 +5,8 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sort"
+	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
@@ -33,7 +35,7 @@ func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
 		Configured: configured(f.Home),
 		Listed:     f.Listed, Handoff: func(backlog bool) (near, stays bool) { return f.readiness.Handoff(backlog) },
 	}
-	config.OwnCheck = f.wired.HandlesCheckTx
+	config.OwnCheck, config.ServedWithin = f.wired.HandlesCheckTx, f.servedWithin
 	if f.Comet.Mempool.Broadcast {
 		config.Peers = func() []p2p.Peer { return comet.Peers(f.cmt.Switch()) }
 	}
@@ -50,6 +52,18 @@ func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
 		f.mempool.Serve(f.front)
 	}
 	return err
+}
+
+// servedWithin goes by the set of the last block from before that time, or of the first that the node has.
+func (f *follower) servedWithin(lately time.Duration) bool {
+	blocks, since := f.env.BlockStore, f.tip.Last().Time.Add(-lately)
+	base := blocks.Base()
+	older := sort.Search(int(blocks.Height()-base), func(i int) bool {
+		meta := blocks.LoadBlockMeta(base + int64(i) + 1)
+		return meta != nil && meta.Header.Time.After(since)
+	})
+	set, err := f.env.StateStore.LoadValidators(base + int64(older))
+	return base > 0 && (err != nil || set.HasAddress(f.env.PubKey.Address()))
 }
 
 // watchSolitude returns [mempool.Config.Alone], for one goroutine.

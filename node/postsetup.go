@@ -29,6 +29,9 @@ type Running struct {
 	Keep func(ctx context.Context, tx []byte) error
 	// Withdraw is for a transaction that the application's mempool has replaced. Peers are no longer sent it. Do not call it from CheckTx.
 	Withdraw func(tx []byte)
+	// OfferedSince reports whether all that the node keeps has been offered to CheckTx since some time.
+	// After a start, the application's mempool cannot say what waits until then.
+	OfferedSince func(time.Time) bool
 }
 
 type runningKey struct{}
@@ -52,7 +55,7 @@ func (f *follower) postSetup(app servertypes.Application) api.PostSetup {
 		self := rpc.Subscribing{Client: ownClient{clientCtx.Client.(rpcclient.Client), f}, Bus: f.env.EventBus, Fail: fail}
 		offer := func(tx []byte) error { return f.mempool.Admit(ctx, mempool.Offer{Tx: tx, Since: time.Now()}) }
 		keep := func(ctx context.Context, tx []byte) error { return f.front.Keep(ctx, tx) }
-		return f.options.PostSetup(serverCtx, clientCtx.WithClient(self), context.WithValue(ctx, runningKey{}, Running{app, offer, keep, f.mempool.Withdraw}), servers)
+		return f.options.PostSetup(serverCtx, clientCtx.WithClient(self), context.WithValue(ctx, runningKey{}, Running{app, offer, keep, f.mempool.Withdraw, f.front.OfferedSince}), servers)
 	}
 }
 

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -14,10 +15,14 @@ func TestCodeZeroOutlivesARiseInTheValidatorsPrice(t *testing.T) {
 		yes, err := entry.BroadcastTxAsync(t.Context(), payment(t, 1))
 		require.NoError(t, err)
 		require.Zero(t, yes.Code)
+		overdue := time.Now().Add(17 * time.Second) // 15 s, and then a second for each of two rounds
 		entry.leave(payment(t, 2))
 		validator.gasPrice = "1ulark"
 		start(validator)
-		entry.awaitSaved(payment(t, 1))
+		validator.awaitReady(entry.status().Height + 5)
+		time.Sleep(time.Until(overdue))
+		bound := validator.status().Height + 30
+		require.LessOrEqual(t, entry.awaitSaved(payment(t, 1)), bound)
 		require.ErrorContains(t, validator.hasten(payment(t, 2)), "insufficient fee", "that one had no code 0")
 	})
 }

@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/x/changeover/types"
 )
 
 // So it is when old validators and their sentries leave at once. The stall keeps the mempool of the one that stays full.
@@ -50,4 +54,33 @@ func TestCodeZeroOutlivesItsHoldersAndTheirUnmodifiedSentry(t *testing.T) {
 		start(other)
 		staying.awaitAllSaved(accepted)
 	})
+}
+
+// What fills the sentry is too cheap for the validator, so no block makes room there.
+func TestAHeartbeatGetsPastAnUnmodifiedSentryWhoseMempoolStaysFull(t *testing.T) {
+	if knownbug.Open(t, "V106", "no heartbeat reaches a block") {
+		return
+	}
+	nodes := newNetwork(t, 1, 2)
+	old, sentry, heir := nodes[0], nodes[1], nodes[2]
+	beginWithAPlan(t, nodes, 1, []types.ListedValidator{heir.listing(1), nobody(1)}, types.Rules{})
+	standard(old, heir)
+	old.gasPrice, sentry.kind, sentry.config.Mempool.Size = "1ulark", stockDaemon, 3
+	old.listOnly(sentry)
+	heir.listOnly(sentry)
+	start(old, sentry)
+	sentry.await("fill up", func() bool {
+		for from := range uint64(3) {
+			_, _ = sentry.BroadcastTxSync(t.Context(), payment(t, 1+from))
+		}
+		waiting, err := sentry.NumUnconfirmedTxs(t.Context())
+		return err == nil && waiting.Total == 3
+	})
+	start(heir)
+	var status nodestatus.Status
+	heir.await("know what becomes of its heartbeats", func() bool {
+		status = heir.status()
+		return status.Stage == nodestatus.Ready && heir.logLines("The chain counts") != "" || strings.Contains(status.Uncounted, "none reaches a block")
+	})
+	require.Empty(t, status.Uncounted, "no heartbeat reaches a block")
 }

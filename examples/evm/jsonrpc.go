@@ -41,6 +41,7 @@ func serveJSONRPC(serverCtx *server.Context, clientCtx client.Context, ctx conte
 	running := node.RunningIn(ctx)
 	a := running.App.(*app)
 	go a.pool.mirror(ctx, running)
+	go a.pool.refill(ctx, running)
 	mempool, clientCtx := a.forJSONRPC(running, clientCtx)
 	if !config.JSONRPC.Enable {
 		return nil

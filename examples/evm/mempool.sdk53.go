@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
@@ -94,7 +93,7 @@ type keepingClient struct {
 	rpcclient.Client
 	app     *app
 	running node.Running
-	// lowest is the least that a block has lately taken. Each validator has its own evm.min-tip, which nothing else shows.
+	// lowest is the least that a block has lately taken. Each validator has its own evm.min-tip.
 	lowest atomic.Pointer[takenTip]
 }
 
@@ -117,11 +116,7 @@ func (a *app) tipOf(msg *vmtypes.MsgEthereumTx) *big.Int {
 	if err != nil || msg.AsTransaction().Nonce() < a.evm.GetNonce(state, msg.GetSender()) {
 		return nil
 	}
-	tip, err := msg.AsTransaction().EffectiveGasTip(a.evm.GetBaseFee(state))
-	if err != nil {
-		return nil
-	}
-	return tip
+	return a.tipAt(state, msg)
 }
 
 // BroadcastTxSync avoids a broadcast if it can. That waits for a block, and the server runs a batch's calls one by one.
@@ -155,10 +150,4 @@ func (a *app) forJSONRPC(running node.Running, clientCtx client.Context) (*mempo
 		_, _ = a.modules.Modules["evm"].(vm.AppModule).PreBlock(state) // which does only that, and never fails
 	}
 	return a.mempool.ExperimentalEVMMempool, clientCtx.WithClient(&keepingClient{Client: clientCtx.Client.(rpcclient.Client), app: a, running: running})
-}
-
-// latestState is not bound by query-gas-limit.
-func (a *app) latestState() (sdk.Context, error) {
-	state, err := a.CreateQueryContext(0, false)
-	return state.WithGasMeter(storetypes.NewInfiniteGasMeter()), err
 }

@@ -52,12 +52,17 @@ func (n nulls) GetTransactionReceipt(ctx context.Context, hash common.Hash) (jso
 
 // GetTransactionByHash looks in the pool too. cosmos/evm looks only at the first page of the node's mempool.
 func (n nulls) GetTransactionByHash(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
-	waiting := n.pool.Get(hash) // first, since a block may take it during the call
-	answer, err := n.ask(ctx, n.tx(hash), "eth_getTransactionByHash", hash)
-	if waiting != nil && err == nil && string(answer) == "null" {
+	refilled, waiting := n.pool.refilled.Load(), n.pool.Get(hash) // first, since a block may take it during the call
+	switch answer, err := n.ask(ctx, n.tx(hash), "eth_getTransactionByHash", hash); {
+	case err != nil || string(answer) != "null" || waiting == nil && refilled:
+		return answer, err
+	case waiting != nil:
 		return json.Marshal(rpctypes.NewRPCPendingTransaction(waiting, nil, vmtypes.GetEthChainConfig()))
 	}
-	return answer, err
+	if err := n.pool.awaitStart(ctx); err != nil {
+		return nil, err
+	}
+	return n.GetTransactionByHash(ctx, hash)
 }
 
 func (n nulls) GetTransactionLogs(ctx context.Context, hash common.Hash) (json.RawMessage, error) {

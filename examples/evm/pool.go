@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -27,6 +28,8 @@ import (
 // changesKept is more than the pool has transactions by default.
 const changesKept = 1 << 14
 
+const startPoll = time.Second / 20
+
 var (
 	errNotInPool = errors.New("the EVM's pool has replaced the transaction, or found it invalid")
 	// The node does not hold this code against a transaction.
@@ -39,7 +42,8 @@ type ethPool struct {
 	config client.TxConfig
 	limits *legacypool.Config
 	// changes have become pending, or have left.
-	changes chan []*ethtypes.Transaction
+	changes  chan []*ethtypes.Transaction
+	refilled atomic.Bool
 }
 
 func newEthPool(config client.TxConfig, limits *legacypool.Config) *ethPool {
@@ -121,10 +125,22 @@ func (p *ethPool) started() bool {
 	return !errors.Is(err, txpool.ErrGasLimit)
 }
 
+// refill returns once the pool has been given what the node had accepted before it started, or ctx ends.
+func (p *ethPool) refill(ctx context.Context, running node.Running) {
+	for ctx.Err() == nil && !p.started() {
+		time.Sleep(startPoll)
+	}
+	for started := time.Now(); ctx.Err() == nil && !running.OfferedSince(started); {
+		time.Sleep(startPoll)
+	}
+	p.refilled.Store(ctx.Err() == nil)
+}
+
+// awaitStart comes before any answer that depends on what waits.
 func (p *ethPool) awaitStart(ctx context.Context) error {
-	for deadline := time.Now().Add(longestDoubt); !p.started(); time.Sleep(time.Second / 20) {
+	for deadline := time.Now().Add(longestDoubt); !p.refilled.Load(); time.Sleep(startPoll) {
 		if ctx.Err() != nil || time.Now().After(deadline) {
-			return errors.New("catching up: this node has just started, and takes no transaction yet")
+			return errors.New("catching up: this node has just started, and does not know yet which transactions wait")
 		}
 	}
 	return nil

@@ -3,8 +3,11 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"math/big"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -169,9 +172,6 @@ func TestANodeThatRestartsInAStallGivesNoFalseVerdict(t *testing.T) {
 
 func TestNoHashIsGivenBelowTheValidatorsTip(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "V94", "a hash was given for what no validator proposes") {
-		return
-	}
 	_, gateway := startValidatorAndGateway(t, dearValidator)
 	brief, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
@@ -196,4 +196,40 @@ func TestANonceThatIsAheadGetsAHashAtAPublicNode(t *testing.T) {
 		p.awaitHeight(validator.height() + 3)
 	}
 	require.NoError(t, ethereumAt(public[0]).SendTransaction(t.Context(), signedTransfer(0, 1)))
+}
+
+func TestANonceThatIsAheadGetsAHashAtTheValidatorsTip(t *testing.T) {
+	t.Parallel()
+	_, gateway := startValidatorAndGateway(t, dearValidator)
+	require.NoError(t, ethereumAt(gateway).SendTransaction(t.Context(), pricedTransfer(0, 1, dearPrice)))
+}
+
+// A wallet that is told a lower nonce replaces its own payment.
+func TestANodeThatRestartsDoesNotDenyWhatItHasAccepted(t *testing.T) {
+	t.Parallel()
+	validator, gateway := startValidatorAndGateway(t, dearValidator)
+	payment := signedTransfer(0, 0)
+	inBackground(gateway, payment)
+	awaitListed(validator, payment)
+	await(t, "the payment to be on disk", func() bool {
+		raw, _ := payment.MarshalBinary()
+		stored, _ := os.ReadFile(filepath.Join(gateway.config.RootDir, "data", "accepted-txs"))
+		return bytes.Contains(stored, raw)
+	})
+	restart := func() {
+		gateway.kill()
+		gateway.start("start")
+		await(t, "the server to listen", func() bool {
+			return ethereumAt(gateway).Client().CallContext(t.Context(), nil, "web3_clientVersion") == nil
+		})
+	}
+	restart()
+	assert.EqualValues(t, 1, pendingNonceAt(gateway, 0))
+	restart()
+	var err error
+	await(t, "the node to answer", func() bool {
+		_, _, err = ethereumAt(gateway).TransactionByHash(t.Context(), payment.Hash())
+		return !says(err, "catching up")
+	})
+	assert.NoError(t, err)
 }

@@ -69,9 +69,21 @@ type Place struct {
 	Lost bool
 	// Early is how long it has waited for predecessors. That is its sender's doing, and no sign of a queue.
 	Early time.Duration
-	// Sorted is set once the backend has looked whether it is [ErrShuffled].
-	Sorted bool
+	// Order is the last that the backend has looked for. It says [ErrShuffled] if the request is not in it.
+	Order Order
 }
+
+// An Order is that of a request's transactions. Each is further from its sender's, who may have put a payment after the one that funds it.
+type Order int
+
+// The orders.
+const (
+	AsSent Order = iota
+	// PredecessorsFirst moves a transaction only to just before a later one of its account.
+	PredecessorsFirst
+	// BySequence takes no notice of accounts. Requests that are in this order cannot wait for each other.
+	BySequence
+)
 
 // Hash is that of the transaction.
 func (o *Offer) Hash() cmttypes.TxKey {
@@ -105,7 +117,7 @@ var (
 	ErrSeen = errors.New("this node has lately seen the transaction, and does not hold it")
 )
 
-// ErrShuffled says that some call's predecessor may be among [Offer.Rest], where no wait would bring it. It comes at most once for a request.
+// ErrShuffled says that some call's predecessor may be among [Offer.Rest], where no wait would bring it. It comes at most once for each [Order].
 var ErrShuffled = errors.New("the request is not in the order of its sequences")
 
 // Refusal is the application's. The front end decides whether the client gets its code.

@@ -57,7 +57,9 @@ type Answer struct {
 // answer must be called once, and waits for the rest.
 func (f *Front) begin(ctx context.Context, r Request) (answer func() (*Answer, error), refusal error) {
 	b := &broadcast{Front: f, Request: r}
-	b.begin(ctx, f.open(r.Mode))
+	bounded, cancel := untilTooLate(ctx, r.Since)
+	defer cancel()
+	b.begin(bounded, f.open(r.Mode))
 	return func() (*Answer, error) { return b.answer(ctx) }, b.refusal
 }
 

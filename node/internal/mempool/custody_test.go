@@ -357,3 +357,11 @@ func TestWhatWaitsForAReplacementKeepsNoValidatorFromLeaving(t *testing.T) {
 		require.True(t, f.Drained(false, true))
 	})
 }
+
+func TestAnOldValidatorThatRestartsAfterTheHandoffStillGivesNoReceipt(t *testing.T) {
+	f := newFront(t, 100)
+	f.ServedWithin = func(time.Duration) bool { return true }
+	require.True(t, f.Drained(false, true))
+	require.Empty(t, taken(f, configured, fresh, "a"))
+	require.Equal(t, custody.Lasting, f.neededReceipt())
+}

@@ -91,6 +91,8 @@ type Config struct {
 	// Handoff reports whether one is near or just past, and if so whether this node is in the new set. It may be nil.
 	// It is told whether blocks are passing over what the node has promised.
 	Handoff func(backlog bool) (near, stays bool)
+	// ServedWithin reports whether this node's key may have been in a set so lately. It may be nil.
+	ServedWithin func(time.Duration) bool
 	// Alone reports whether this node is the whole chain: its only validator, with no peer. It may be nil.
 	Alone func() bool
 	Log   log.Logger
@@ -123,6 +125,8 @@ type Front struct {
 	round     atomic.Pointer[chan struct{}] // closed at the end of the next
 	// restored is set once the node has caught up, and has offered its backend what earlier processes left.
 	restored atomic.Bool
+	// offered is when the last round began in which the backend was open, or nil.
+	offered atomic.Pointer[time.Time]
 	// backlogged is set while blocks pass over what the node has promised.
 	backlogged atomic.Bool
 	stopping   atomic.Bool
@@ -191,6 +195,12 @@ func eachRound(ctx context.Context, next func() <-chan struct{}, work func() (re
 
 // Restored reports whether the backend has been offered what earlier processes left.
 func (f *Front) Restored() bool { return f.restored.Load() }
+
+// OfferedSince reports whether the backend has been offered all that is in custody, since some time.
+func (f *Front) OfferedSince(since time.Time) bool {
+	began := f.offered.Load()
+	return began != nil && began.After(since)
+}
 
 // vouched is the last block whose state may be served. It has the time of the very last, which is no result of execution.
 func (f *Front) vouched() tip.Block {

@@ -57,7 +57,7 @@ func (f *Front) Drained(member, released bool) bool {
 		return false
 	}
 	if f.owing == nil {
-		if f.served {
+		if f.served || f.ServedWithin != nil && f.ServedWithin(retiringFor) { // it may have restarted since
 			f.retired.Store(new(time.Now()))
 		}
 		f.owing = append([]*custody.Entry{}, f.custody.list(isPromised)...)

@@ -3,6 +3,7 @@ package mempool
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -54,13 +55,14 @@ func newTwoSets(t *testing.T, listed bool) *twoSets {
 	s.fromHeir, s.fromOther = join(s.heir, s.old), join(s.other, s.old)
 	s.old.preferred.Store(&keeper{Peer: s.fromOther.back})
 	ctx, stop := context.WithCancel(t.Context())
-	t.Cleanup(func() { stop(); time.Sleep(time.Minute) })
+	var running sync.WaitGroup
+	t.Cleanup(func() { stop(); running.Wait(); time.Sleep(time.Minute) })
 	for f := range names {
 		f.Proof, f.Wait = ByReceipt, time.Minute
 		f.Peers = func() []p2p.Peer { return slices.Clone(peers[f]) }
 		f.Configured, f.Listed = func(p2p.ID) bool { return true }, func(p2p.ID) bool { return listed }
 		f.Handoff = func(bool) (near, stays bool) { return s.near.Load(), s.near.Load() && f == s.heir }
-		go f.Run(ctx)
+		running.Go(func() { f.Run(ctx) })
 	}
 	return s
 }

@@ -3,6 +3,8 @@ package mempool
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/rpc"
 )
 
 const (
@@ -58,6 +61,13 @@ func (h *headway) hasReached(rank time.Time) bool {
 	return time.Since(time.Unix(0, max(h.of(rank).Load(), h.of(rank.Add(-time.Second)).Load()))) < lately
 }
 
+// untilTooLate ends a request's wait for a backend's checks, which have no bound of their own, in time for its answer.
+func untilTooLate(ctx context.Context, since time.Time) (context.Context, context.CancelFunc) {
+	return context.WithDeadline(ctx, since.Add(rpc.LongestHold-verdictPatience))
+}
+
+var errNoTurn = fmt.Errorf("%w: too many transactions wait to be checked", ErrFull)
+
 // offer is [Backend.Admit], again and again for as long as a refusal would do harm. That costs nothing for the rest of the batch.
 func (b *broadcast) offer(ctx context.Context) error {
 	if b.Place == nil {
@@ -71,6 +81,8 @@ func (b *broadcast) offer(ctx context.Context) error {
 		err := b.Backend.Admit(ctx, offer)
 		if err == nil {
 			b.headway.of(b.Place.Rank).Store(time.Now().UnixNano())
+		} else if errors.Is(err, context.DeadlineExceeded) {
+			return errNoTurn
 		}
 		if !offer.Patient || !offer.KeepsItsPlace(err) || !b.staysInLine(offer.Since, lastOffer) {
 			return err

@@ -13,6 +13,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/rpc"
 )
@@ -115,5 +116,26 @@ func TestABusyAccountThatHasFallenBehindCatchesUp(t *testing.T) {
 		}
 		wallet.Wait()
 		require.Zero(t, time.Since(account.firstSent(cmttypes.Tx{199})), "the wait of the last")
+	})
+}
+
+// neverInTurn is a backend whose line for checks does not move.
+type neverInTurn struct{ Backend }
+
+func (neverInTurn) Admit(ctx context.Context, _ Offer) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestABroadcastThatWaitsForItsCheckIsAnsweredWithinAMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, began := afterBlock(t, nil), time.Now()
+		f.Backend, f.Proof, f.Wait = neverInTurn{f.Backend}, ByReceipt, time.Minute
+		client, hangUp := context.WithTimeout(t.Context(), time.Hour)
+		defer hangUp()
+		answer, _ := f.begin(client, Request{Tx: larkspurtest.Payment(t, people, 1, 0, 0), Since: began, Patient: true})
+		_, err := answer()
+		require.LessOrEqual(t, time.Since(began), time.Minute)
+		require.ErrorIs(t, err, ErrFull)
 	})
 }

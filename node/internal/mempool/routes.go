@@ -101,7 +101,9 @@ func encodeAccepted(key cmttypes.TxKey) []byte {
 
 // beginCalls admits one request's transactions in order, or by sequence if that would leave a gap. Each answer must be waited for.
 func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast {
-	since, full, patient := time.Now(), f.Waiters.Full(ctx), !f.Waiters.Crowded(ctx)
+	since, full, patient := time.Now(), f.Waiters.Full(ctx), !f.Waiters.Crowded(ctx) && !rpc.FollowsAVainWait(ctx)
+	ctx, cancel := untilTooLate(ctx, since)
+	defer cancel()
 	stepAside, leave := f.Waiters.EnterUntilAside(ctx)
 	defer leave()
 	broadcasts, txs, order := make([]broadcast, len(requests)), make(cmttypes.Txs, len(requests)), make([]int, len(requests))
@@ -127,7 +129,7 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 		b.Front, b.Request, b.stepAside = f, r, stepAside
 		if b.begin(ctx, closed); errors.Is(b.refusal, ErrShuffled) {
 			b.withdraw()
-			f.sortBySequence(order[i:], txs[i:], requests)
+			f.sort(place.Order, order[i:], txs[i:], requests)
 			i--
 			continue
 		}
@@ -141,7 +143,9 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 		patient = false // one that was turned away may be the predecessor of a later one
 
 		if isTurnedAway(b.refusal) {
-			place.Lost = true
+			if place.Lost = true; errors.Is(b.refusal, ErrFull) && time.Since(since) >= LongestWait {
+				rpc.NoteAVainWait(ctx)
+			}
 		} else if errors.As(b.refusal, new(Refusal)) { // junk costs its sender nothing, so it keeps no place in line
 			renewed = time.Now()
 			place.Rank = renewed
@@ -150,17 +154,28 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 	return broadcasts
 }
 
-// sortBySequence sorts some indexes of requests, and lists their transactions in txs.
-func (f *Front) sortBySequence(order []int, txs cmttypes.Txs, requests []Request) {
-	sequences := make([]uint64, len(requests))
+// sort sorts some indexes of requests, and lists their transactions in txs.
+func (f *Front) sort(by Order, order []int, txs cmttypes.Txs, requests []Request) {
+	claims := make([]Claim, len(requests))
 	for _, at := range order {
 		if plain, ok := typed.Parse(requests[at].Tx); ok {
-			sequences[at] = plain.Sequence
-		} else if claims := f.Ledger.termsOf(requests[at].Tx).claims; len(claims) > 0 {
-			sequences[at] = claims[0].Sequence
+			claims[at] = Claim{string(plain.Signer[:]), plain.Sequence}
+		} else if made := f.Ledger.termsOf(requests[at].Tx).claims; len(made) > 0 {
+			claims[at] = made[0]
 		}
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(sequences[a], sequences[b]) })
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(claims[a].Sequence, claims[b].Sequence) })
+	if by == PredecessorsFirst {
+		neededAt, earliest := make([]int, len(requests)), map[string]int{}
+		for _, at := range slices.Backward(order) {
+			account := claims[at].Account
+			if later, has := earliest[account]; !has || at < later {
+				earliest[account] = at
+			}
+			neededAt[at] = earliest[account]
+		}
+		slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(neededAt[a], neededAt[b]) })
+	}
 	for i, at := range order {
 		txs[i] = requests[at].Tx
 	}

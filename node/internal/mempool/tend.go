@@ -43,6 +43,7 @@ type pass struct {
 func (f *Front) tend(ctx context.Context) (count int) {
 	p := pass{Front: f, last: f.Tip.Last(), following: f.follows(), stuck: map[string]stop{}}
 	p.near, _ = f.handoff()
+	began := time.Now()
 	for _, e := range f.custody.list(anyEntry) {
 		if count++; ctx.Err() != nil {
 			return count
@@ -51,6 +52,7 @@ func (f *Front) tend(ctx context.Context) (count int) {
 	}
 	if f.backlogged.Store(p.backlog); p.following && p.last.Height > 0 && !p.closed {
 		f.restored.Store(true)
+		f.offered.Store(&began)
 	}
 	return count
 }

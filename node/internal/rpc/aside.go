@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"sync"
+	"time"
 
 	"example.org/changeover/node/internal/fair"
 )
@@ -65,4 +66,17 @@ func StepAside(request context.Context) {
 func keepsNoConnection(request context.Context) bool {
 	b, ok := request.Value(begunKey{}).(*begun)
 	return ok && b.isAside && request.Value(socketKey{}) != nil
+}
+
+// NoteAVainWait is for a call that has held up its websocket, if it has one, until it could wait no longer.
+func NoteAVainWait(request context.Context) {
+	if p, ok := request.Value(socketKey{}).(*socket); ok {
+		p.vainWait.Store(new(time.Now()))
+	}
+}
+
+// FollowsAVainWait is true of the socket's calls for a second after that. They have waited too, unread.
+func FollowsAVainWait(request context.Context) bool {
+	p, ok := request.Value(socketKey{}).(*socket)
+	return ok && p.vainWait.Load() != nil && time.Since(*p.vainWait.Load()) < time.Second
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pubsubquery "github.com/cometbft/cometbft/libs/pubsub/query"
@@ -44,6 +45,7 @@ type socket struct {
 	gone          context.CancelFunc
 	writing       sync.Mutex
 	unanswered    wait.Count
+	vainWait      atomic.Pointer[time.Time] // when the last ended
 }
 
 func (s *Server) websockets(routes Routes) http.HandlerFunc {

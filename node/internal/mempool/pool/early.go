@@ -13,6 +13,9 @@ import (
 	"example.org/changeover/node/internal/mempool/typed"
 )
 
+// crossedAfter is a wait for a predecessor after which that may be in another request, behind one that waits for this request.
+const crossedAfter = mempool.LongestWait / 4
+
 // admitInOrder waits for a transaction's predecessors, if they are missing.
 func (p *Pool) admitInOrder(ctx context.Context, offer mempool.Offer) error {
 	asked, from := offer.Since, fromClient
@@ -31,7 +34,7 @@ func (p *Pool) admitInOrder(ctx context.Context, offer mempool.Offer) error {
 		if !early || time.Since(offer.Since) >= mempool.LongestWait && p.isNever(g, v, asked) {
 			return err
 		}
-		if p.isShuffled(&offer) {
+		if p.isOutOf(mempool.PredecessorsFirst, &offer) {
 			return mempool.ErrShuffled
 		} else if !offer.Patient {
 			return mempool.ErrAhead
@@ -40,9 +43,11 @@ func (p *Pool) admitInOrder(ctx context.Context, offer mempool.Offer) error {
 		if offer.StepAside != nil {
 			offer.StepAside()
 		}
-		came := p.awaitTurn(ctx, g.claimed, offer.Since)
+		came, crossed := p.awaitUnlessCrossed(ctx, g.claimed, &offer)
 		if offer.Place.Early += time.Since(began); withdraw() {
 			return nil
+		} else if crossed {
+			return mempool.ErrShuffled
 		} else if !came && (ctx.Err() != nil || !p.isNever(g, p.view.Load(), asked)) {
 			return mempool.ErrAhead
 		}
@@ -52,20 +57,33 @@ func (p *Pool) admitInOrder(ctx context.Context, offer mempool.Offer) error {
 	}
 }
 
-// isShuffled reports, once for a request, whether what is left of it is out of the order of sequences, whatever their accounts.
-// Requests that go in that order cannot wait for each other.
-func (p *Pool) isShuffled(offer *mempool.Offer) bool {
-	if offer.Place.Sorted || offer.Place.Lost || len(offer.Rest) == 0 {
+func (p *Pool) awaitUnlessCrossed(ctx context.Context, c claim, offer *mempool.Offer) (came, crossed bool) {
+	if len(offer.Rest) > 0 && offer.Place.Order < mempool.BySequence {
+		brief, cancel := context.WithTimeout(ctx, crossedAfter)
+		defer cancel()
+		if came = p.awaitTurn(brief, c, offer.Since); came || p.isOutOf(mempool.BySequence, offer) {
+			return came, !came
+		}
+	}
+	return p.awaitTurn(ctx, c, offer.Since), false
+}
+
+// isOutOf reports, once for a request and an order, whether what is left of the request is out of that order.
+func (p *Pool) isOutOf(order mempool.Order, offer *mempool.Offer) bool {
+	if offer.Place.Order >= order || offer.Place.Lost || len(offer.Rest) == 0 {
 		return false
 	}
-	offer.Place.Sorted = true
-	var last uint64
+	offer.Place.Order = order
+	last := map[string]uint64{}
 	for _, tx := range slices.Concat(cmttypes.Txs{offer.Tx}, offer.Rest) {
 		for _, c := range p.claimsAtAGlance(tx) {
-			if c.sequence < last {
+			if order == mempool.BySequence {
+				c.account = ""
+			}
+			if c.sequence < last[c.account] {
 				return true
 			}
-			last = c.sequence
+			last[c.account] = c.sequence
 		}
 	}
 	return false

@@ -3,10 +3,13 @@ package pool
 import (
 	"testing"
 
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 )
 
@@ -16,6 +19,23 @@ func TestAProposerCannotLoseAPaymentByLeavingOutItsPredecessor(t *testing.T) {
 	txs[1] = unusual(t, 1, txs[1])
 	c.submit(txs...)
 	require.Equal(t, 1, c.commit(txs[1]))
+	require.Equal(t, len(txs), len(c.Txs()), "payments that are as valid as ever")
+	require.Zero(t, c.commit(c.proposal()...))
+}
+
+// The same for any SDK. From 0.54 on, a transaction must bring its key.
+func TestAProposerCannotLoseAPaymentThatFailsOutOfTurnBeforeItsSequenceIsRead(t *testing.T) {
+	txs, refuses := stream(t, 3), false
+	c := newSerialChain(t, false, func(_ *larkspur.App, ctx sdk.Context, _ sdk.Tx, next func(sdk.Context) (sdk.Context, error)) (sdk.Context, error) {
+		if refuses && ctx.ExecMode() == sdk.ExecModeFinalize {
+			return ctx, sdkerrors.ErrInvalidPubKey
+		}
+		return next(ctx)
+	})
+	c.submit(txs...)
+	refuses = true
+	require.Equal(t, 1, c.commit(txs[1]))
+	refuses = false
 	require.Equal(t, len(txs), len(c.Txs()), "payments that are as valid as ever")
 	require.Zero(t, c.commit(c.proposal()...))
 }

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// lifeBlocks is for how long a quote or a sample counts. It is in blocks, so that a stall ends neither.
+	// lifeBlocks is for how long a sample counts, and the most for a quote. It is in blocks, so that a stall ends neither.
 	lifeBlocks = 1000
 	// mostSamples is for each validator.
 	mostSamples = 64
@@ -35,6 +35,8 @@ type Terms struct {
 	// Prices is empty if no fee is asked. Otherwise any one will do.
 	Prices  sdk.DecCoins
 	TxBytes int
+	// Tip is asked only of an Ethereum transaction, for each unit of gas.
+	Tip uint64
 }
 
 // Config is all that a [Board] needs.
@@ -51,6 +53,8 @@ type Config struct {
 	// Peers lists those that are connected. Relays is false if the node passes them no transactions.
 	Peers  func() []p2p.Peer
 	Relays bool
+	// EthereumTip is what such a transaction offers over the base fee. If it is nil, none is known to offer anything.
+	EthereumTip func(tx []byte) uint64
 }
 
 // A Board is what one node knows of the validators' terms. It is safe for concurrent use.
@@ -90,10 +94,13 @@ type bid struct {
 	fee   sdk.Coins
 	gas   math.Int
 	bytes int
+	// tip counts only if it is an Ethereum transaction.
+	tip        uint64
+	isEthereum bool
 }
 
 // bidOf takes what is no transaction of the SDK's to offer nothing.
-func bidOf(tx cmttypes.Tx) bid {
+func bidOf(tx cmttypes.Tx, ethereumTip func([]byte) uint64) bid {
 	var raw txtypes.TxRaw
 	var body txtypes.TxBody
 	var auth txtypes.AuthInfo
@@ -105,6 +112,9 @@ func bidOf(tx cmttypes.Tx) bid {
 	for _, message := range body.Messages {
 		urls = append(urls, message.TypeUrl)
 	}
+	if b.isEthereum = len(urls) > 0 && strings.HasSuffix(urls[0], ".MsgEthereumTx"); b.isEthereum && ethereumTip != nil {
+		b.tip = ethereumTip(tx)
+	}
 	slices.Sort(urls)
 	b.kind.messages, b.gas = strings.Join(slices.Compact(urls), " "), math.NewIntFromUint64(max(1, auth.Fee.GetGasLimit()))
 	b.fee = slices.DeleteFunc(auth.Fee.GetAmount(), func(c sdk.Coin) bool { return c.Amount.IsNil() || !c.Amount.IsPositive() })
@@ -114,9 +124,9 @@ func bidOf(tx cmttypes.Tx) bid {
 	return b
 }
 
-// takes is the SDK's own rule.
+// takes is the SDK's own rule, and that of cosmos/evm's proposals.
 func (t Terms) takes(b bid) bool {
-	return b.bytes <= t.TxBytes && (len(t.Prices) == 0 || slices.ContainsFunc(t.Prices, func(price sdk.DecCoin) bool {
+	return b.bytes <= t.TxBytes && (!b.isEthereum || b.tip >= t.Tip) && (len(t.Prices) == 0 || slices.ContainsFunc(t.Prices, func(price sdk.DecCoin) bool {
 		return slices.ContainsFunc(b.fee, func(paid sdk.Coin) bool {
 			return paid.Denom == price.Denom && paid.Amount.GTE(price.Amount.MulInt(b.gas).Ceil().TruncateInt())
 		})
@@ -125,6 +135,9 @@ func (t Terms) takes(b bid) bool {
 
 // asksNoMoreThan reports whether every fee that meets the other terms meets these.
 func (t Terms) asksNoMoreThan(other Terms) bool {
+	if t.Tip > other.Tip {
+		return false
+	}
 	return len(t.Prices) == 0 || len(other.Prices) > 0 && !slices.ContainsFunc(other.Prices, func(theirs sdk.DecCoin) bool {
 		return !slices.ContainsFunc(t.Prices, func(ours sdk.DecCoin) bool { return ours.Denom == theirs.Denom && ours.Amount.LTE(theirs.Amount) })
 	})
@@ -137,7 +150,7 @@ func (t Terms) carries(other Terms) bool {
 
 // Met reports whether validators with over a third of the power are known to take a transaction. No block is made without one of those.
 func (b *Board) Met(tx cmttypes.Tx) bool {
-	offer := bidOf(tx)
+	offer := bidOf(tx, b.config.EthereumTip)
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	var power int64
@@ -153,8 +166,8 @@ func (b *Board) Met(tx cmttypes.Tx) bool {
 
 // Taken is told of a transaction that this node held, and that a block has run.
 func (b *Board) Taken(height int64, proposer cmttypes.Address, tx cmttypes.Tx) {
-	offer := bidOf(tx)
-	shown := sample{Terms{TxBytes: max(len(tx), usualTxBytes)}, height}
+	offer := bidOf(tx, b.config.EthereumTip)
+	shown := sample{Terms{TxBytes: max(len(tx), usualTxBytes), Tip: offer.tip}, height}
 	for _, paid := range offer.fee {
 		if len(offer.fee) > 1 || paid.Amount.BigInt().BitLen() > mostFeeBits { // either coin may have been the one that did
 			return
@@ -201,7 +214,7 @@ func (b *Board) follow(height int64) (read bool) {
 		if v == nil {
 			v = &validator{samples: map[kind]sample{}}
 		}
-		if v.forgetSamples(height - lifeBlocks); v.quote != nil && v.quote.Height <= height-lifeBlocks {
+		if v.forgetSamples(height - lifeBlocks); v.quote != nil && v.quote.hasOutlived(lapsesAfter, height) {
 			v.quote = nil
 		}
 		v.Validator, b.validators[string(member.Address)], b.power = member, v, b.power+member.VotingPower

@@ -29,6 +29,7 @@ type chain struct {
 	tip  *tip.Tip
 	// These are of the next node to start.
 	txBytes  int
+	leastTip uint64
 	standsBy *atomic.Bool
 }
 
@@ -74,7 +75,7 @@ func (c *chain) start(key ed25519.PrivKey, price string, tells ...*Board) *Board
 			}
 			return nil
 		},
-		Own: Terms{asked, c.txBytes}, Self: key.PubKey().Address(), Tip: c.tip, Peers: func() []p2p.Peer { return peers }, Relays: true,
+		Own: Terms{asked, c.txBytes, c.leastTip}, Self: key.PubKey().Address(), Tip: c.tip, Peers: func() []p2p.Peer { return peers }, Relays: true,
 		Validators: func(int64) *cmttypes.ValidatorSet { return c.set },
 		Attest: func(text []byte) (a changeover.Attestation, err error) {
 			a.Signature, err = key.Sign(text)
@@ -217,4 +218,50 @@ func TestOnlyTheProcessThatSignsForAKeyQuotesItsPrice(t *testing.T) {
 			require.Equal(t, cheapSigns, node.Met(paying(10, "send")))
 		}
 	})
+}
+
+func TestAQuoteThatIsNotRenewedLapsesWithinAMinuteButNotInAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(t)
+		node := c.start(ed25519.GenPrivKey(), "")
+		sentry := c.start(ed25519.GenPrivKey(), "0.1coin", node)
+		for _, key := range c.keys {
+			c.start(key, "0.1coin", sentry)
+		}
+		for height := int64(2); height <= 100; height++ {
+			c.reach(height)
+			require.True(t, node.Met(paying(10, "send")))
+		}
+		sentry.talking.Lock()
+		sentry.config.Relays = false
+		sentry.talking.Unlock()
+		time.Sleep(time.Hour)
+		require.True(t, node.Met(paying(10, "send")))
+		for height := int64(101); height <= 160; height++ {
+			c.reach(height)
+		}
+		require.False(t, node.Met(paying(10, "send")))
+	})
+}
+
+func TestAnEthereumTransactionMustOfferTheValidatorsTip(t *testing.T) {
+	const ethereum = "/cosmos.evm.vm.v1.MsgEthereumTx"
+	for _, quoted := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c, offered := newChain(t), uint64(5)
+			node := c.start(ed25519.GenPrivKey(), "")
+			node.config.EthereumTip, c.leastTip = func([]byte) uint64 { return offered }, 5
+			for _, key := range c.keys {
+				if quoted {
+					c.start(key, "", node)
+				} else {
+					node.Taken(1, key.PubKey().Address(), paying(10, ethereum))
+				}
+			}
+			require.True(t, node.Met(paying(10, ethereum)))
+			offered--
+			require.False(t, node.Met(paying(10, ethereum)))
+			require.Equal(t, quoted, node.Met(paying(10, "send")))
+		})
+	}
 }

@@ -22,7 +22,8 @@ import (
 
 const (
 	exchangeEvery = 50 * time.Millisecond
-	renewBlocks   = lifeBlocks / 4
+	// A quote is renewed after so many blocks, and so long. Nothing else shows that its way is still open, so it lapses after a few such terms.
+	termBlocks, termTime, lapsesAfter = 4, 10 * time.Second, 4
 	// sentAtOnce leaves room in a peer's lane for what must keep pace with votes.
 	sentAtOnce = 16
 	// mostUnread is how many of a peer's quotes may wait for this node to reach their height, or their set.
@@ -36,11 +37,17 @@ var quotes = mux.Protocol[*Quote]{ID: mux.Prices, Lane: mux.Urgent, MaxBytes: qu
 type quote struct {
 	*Quote
 	terms Terms
+	came  time.Time
+}
+
+func (q *quote) hasOutlived(terms, height int64) bool {
+	age := height - q.Height
+	return age >= terms*termBlocks && time.Since(q.came) >= time.Duration(terms)*termTime || age >= terms*lifeBlocks/lapsesAfter
 }
 
 // text is what the validator signs.
 func (q *Quote) text(chainID string) []byte {
-	return fmt.Appendf(nil, "changeover/prices/v1 %q %d %d %q %d", chainID, q.Height, q.Made, q.Prices, q.TxBytes)
+	return fmt.Appendf(nil, "changeover/prices/v1 %q %d %d %q %d %d", chainID, q.Height, q.Made, q.Prices, q.TxBytes, q.Tip)
 }
 
 func (q *Quote) replaces(old *quote) bool {
@@ -107,7 +114,7 @@ func (b *Board) sign(height int64) {
 	if v == nil || !b.isQuoteDue(v, height) || b.config.Doubt() != nil {
 		return
 	}
-	q := &Quote{Validator: v.Address, Height: height, Made: time.Now().UnixNano(), Prices: b.config.Own.Prices.String(), TxBytes: int64(b.config.Own.TxBytes)}
+	q := &Quote{Validator: v.Address, Height: height, Made: time.Now().UnixNano(), Prices: b.config.Own.Prices.String(), TxBytes: int64(b.config.Own.TxBytes), Tip: b.config.Own.Tip}
 	signed, err := b.config.Attest(q.text(b.config.ChainID))
 	if err != nil { // a remote signer has yet to allow it
 		return
@@ -119,7 +126,7 @@ func (b *Board) sign(height int64) {
 
 // isQuoteDue is true too once another process with the key has had its turn, and has quoted its own terms.
 func (b *Board) isQuoteDue(v *validator, height int64) bool {
-	return b.signed == nil || v.quote == nil || height >= b.signed.Height+renewBlocks || v.quote.Quote != b.signed && height > b.signed.Height
+	return b.signed == nil || v.quote == nil || v.quote.hasOutlived(1, height) || v.quote.Quote != b.signed && height > b.signed.Height
 }
 
 // read leaves unread what this node may yet be able to verify.
@@ -164,10 +171,10 @@ func (b *Board) accept(v *validator, q *Quote) error {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if v.quote == nil || v.quote.Prices != q.Prices {
+	if v.quote == nil || v.quote.Prices != q.Prices || v.quote.Tip != q.Tip {
 		v.forgetSamples(q.Height)
 	}
-	v.quote = &quote{q, Terms{asked, int(min(q.TxBytes, usualTxBytes))}}
+	v.quote = &quote{q, Terms{asked, int(min(q.TxBytes, usualTxBytes)), q.Tip}, time.Now()}
 	b.edition++
 	return nil
 }

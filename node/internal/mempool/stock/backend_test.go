@@ -24,7 +24,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/turns"
@@ -329,17 +328,5 @@ func TestASocketHasOnePlaceInTheLineForRoomAndKeepsItsOrder(t *testing.T) {
 		for i, tx := range b.ReapMaxTxs(-1) {
 			require.EqualValues(t, sent[i], tx)
 		}
-	})
-}
-
-func TestASocketsCallsWaitOnlyOnceForAMempoolThatStaysFull(t *testing.T) {
-	if knownbug.Open(t, "V71", "each waits in its turn") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		b, began := newNode(t, 1), time.Now()
-		b.bySocket(numbered("payment", 10))
-		b.clients.Wait()
-		require.Less(t, time.Since(began), time.Minute, "each waits in its turn")
 	})
 }

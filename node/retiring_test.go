@@ -1,0 +1,40 @@
+package node_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/x/changeover/types"
+)
+
+// Every node is wary for a minute after a handoff, and an old validator for ten.
+func TestRestartedOldValidatorsGiveNoCodeZeroByThemselves(t *testing.T) {
+	nodes := newNetwork(t, 2, 3)
+	old, other, heir, entry := nodes[0], nodes[1], nodes[2], nodes[3]
+	beginWithAPlan(t, nodes, 2, []types.ListedValidator{heir.listing(1)}, types.Rules{})
+	standard(nodes...)
+	for _, p := range nodes {
+		p.config.Consensus.TimeoutCommit = time.Second
+	}
+	old.listOnly(other, heir)
+	other.listOnly(old, heir)
+	start(nodes...)
+	old.await("be told that it may leave", func() bool { return old.status().MayLeave })
+	time.Sleep(time.Minute)
+	for _, p := range []*process{old, other} {
+		p.kill()
+		start(p)
+	}
+	for _, p := range []*process{old, other} {
+		p.awaitReady(heir.status().Height + 3)
+	}
+	stall(heir, entry, nil, old)
+	entry.submit(payment(t, 1)) // by a receipt from another that was never a validator
+	brief, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := old.BroadcastTxSync(brief, payment(t, 2))
+	require.Error(t, err)
+}
