@@ -73,7 +73,6 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 
 **Wallets and anonymous peers.**
 
-- With the fast mempool, anyone can [spoil a round](internal-review-7.md#what-is-left) of a chain whose `ProcessProposal` runs the ante handler, once in 100 blocks.
 - A node still gives up its blocks, for a later state that it has verified, if its listed peers [say that they have pruned its next one](joining-far-apart.md#nothing-is-given-up-on-a-peers-word), and none says that it has it. One that is far behind, and finds blocks but no changesets, executes the blocks however long that takes.
 - A standard node with no configured peer of ours [answers a broadcast only with the block](what-code-0-waits-for.md), as a fast node does, and Hermes is then near its limit.
 - Wallets get [three or four times as many errors](both-kinds-checked.md#wallets) as from a stock node, on transactions that are then never committed.
@@ -935,3 +934,13 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C84. Two couriers overwrote each other's spending file](bug-C84-two-couriers-and-one-file.md)
 - [C85. After a new chain id, evidence was dropped in silence](bug-C85-evidence-after-a-new-id.md)
 - [C86. The doctor saw power to spare where one more loss would stall, and blamed a long hold on the source](bug-C86-the-doctors-margin-and-a-long-hold.md)
+- [K4-4. A code was final only for one version](bug-K4-4-final-for-one-version.md)
+- [K4-16. Anyone could spoil a round in every 100 blocks](bug-K4-16-a-spoiled-round.md)
+- [V100. An unmodified peer's overflow crowded out copies of code 0](bug-V100-spills-crowded-out-copies.md)
+- [V101. A batch's payment overtook the one that funded it](bug-V101-a-batch-lost-its-order.md)
+- [V102. The SDK was left to read a deeply nested signature](bug-V102-nested-signatures-reached-the-sdk.md)
+- [V103. A broadcast could wait for its check for over a minute](bug-V103-no-bound-on-the-wait-for-a-check.md)
+- [V104. An old validator that restarted forgot that it was one](bug-V104-a-restart-forgot-the-old-seat.md)
+- [V105. A restarted EVM node denied a payment that it had accepted](bug-V105-a-restart-lowered-the-pending-nonce.md)
+- [V106. A full unmodified sentry passes no heartbeat on (open)](bug-V106-no-room-for-a-heartbeat.md)
+- [V107. Each restart refilled the reserve of quick blocks](bug-V107-a-restart-refilled-the-reserve.md)

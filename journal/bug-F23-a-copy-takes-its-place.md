@@ -21,4 +21,13 @@ A standard node remembers a signature's digest for each of the last 100,000 tran
 
 **Fixed** by [a rule of the chain](rules-for-transactions.md): a block charges no gas for bytes that nobody signed, so a copy does what the original would. It still has another hash. `TestAStrangersPaddedCopyCannotBurnAFee` replaces the marked test, which wanted the copy to be refused.
 
-**The marked test** is `TestACopyWithALongerTypeURLCostsNoMoreGas`. The type URL of an `Any` that nothing unpacks is still charged in full. The test's message is contrived, since the SDK's decoder refuses a long URL in the outermost `Any`.
+## Two more ways to pad
+
+[A review](internal-review-20-chain.md#the-limits) found both by reading, and each made a copy run out of gas in a test.
+
+**Cause.** Amino JSON reads only the end of a type URL, and only the last member of a `oneof`. We counted all of the URL of an `Any` that nothing unpacks, and our decoder merged a repeated member.
+
+**Fix.** The count takes the short form of both. **Tests.** `TestACopyWithALongerTypeURLCostsNoMoreGas` and `TestACopyThatRepeatsAMemberOfAOneofCostsNoMoreGas` fail without it. **Cost.** It changes the gas of such copies, and so belongs to consensus version 3.
+
+**Still open.** A copy can add a public key that its original left out, for which the SDK's own decorator reads the account again. It can also differ in what amino JSON rewrites, such as white space in a contract's JSON, which the contract then pays to parse, or zeros before a decimal. Only the first was run.
+No count of bytes reaches gas that the chain's own code uses. To refuse such forms would refuse honest wallets, and to leave the sequence unused after a failure for gas would let anyone run messages for nothing. `TestACopyThatAddsTheKeyCostsNoMoreGas` is marked.

@@ -14,4 +14,12 @@ A batch had the same flaw: one that listed 1 before 0 lost 1. At its first gap t
 
 **Cost.** One that still waits for its predecessor when its socket closes is not kept.
 
-**Still open.** While a mempool stays full, each of a socket's calls waits its 8 s in turn. To step aside for that too was tried, and [was worse](bug-V81-a-socket-filled-the-line.md). A fix left to try is to refuse at once what follows such a refusal, as in a batch. `TestASocketsCallsWaitOnlyOnceForAMempoolThatStaysFull` is marked.
+## While a mempool stays full
+
+Each of a socket's calls still waited its 8 s in turn, so ten took 80 s. To step aside for that too [was worse](bug-V81-a-socket-filled-the-line.md).
+
+**Fix.** For a second after a call has waited for room in vain, those behind it on its socket do not wait.
+
+**Test.** `TestASocketsCallsWaitOnlyOnceForAMempoolThatStaysFull` fails without it. It now uses a real socket, with either mempool.
+
+**Cost.** A client that sends again within that second is refused at once.

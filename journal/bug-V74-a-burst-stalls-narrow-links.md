@@ -14,4 +14,14 @@ Found by the internal test of the record, 9 January 2027 (record2/4).
 
 **Not built.** To go by a node's own lost proposals: in a large set none has a second turn. To go by the round's number: absent proposers lose rounds too, and then blocks should be larger. To cut at the first loss: one proposer could keep all blocks small. To lower `MaxTxBytes`: an application that adds vote extensions may then fail to propose at all.
 
-**Still open.** The three lost rounds still take their time, and their parts are still sent. An application that fills blocks from a mempool of its own ignores what it is offered, and so stalls as on an unmodified node, by reading. `TestProposalsFromTheApplicationsOwnMempoolShrinkToo` is marked.
+The three lost rounds still take their time.
+
+## An application's own mempool
+
+Such an application ignores what it is offered, and so proposed as much again.
+
+**Fix.** If its proposal is over the limit, it is asked again, with a `MaxTxBytes` that holds the start of that proposal and its heartbeats. What it injects comes first, and so still fits. After a rejection at that height it is not asked again, so one that insists on a whole block cannot stall for this.
+
+**Tests.** `TestProposalsFromTheApplicationsOwnMempoolShrinkToo` fails without it. `TestRoundsThatConsensusLosesMakeProposalsSmaller` covers the wiring to consensus, on real nodes of each kind.
+
+**Cost.** While the limit lasts, such an application prepares each full block twice.

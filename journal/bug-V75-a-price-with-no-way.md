@@ -8,8 +8,11 @@ Found by an internal test of these fixes, 9 January 2027 (custody2/1 and 2). It 
 
 **What is fixed.** A sentry with a small `max_tx_bytes` passed quotes on too. `TestNoQuoteComesThroughANodeThatTakesOnlySmallerTransactions` failed before. A transaction of over 1 MB now waits for its block, unless blocks have shown that size.
 
-A dearer sentry of ours now takes and passes on what its configured peers owe, as [V55](bug-V55-code-0-below-the-validators-price.md#a-rise-after-the-code-0) says. Both scripts' payments are committed after 17 s. `TestCodeZeroGetsPastADearerSentry` fails without it. So for up to 1,000 blocks after a sentry raises its price, the nodes behind it still get payments through at the validators'.
+A dearer sentry of ours now takes and passes on what its configured peers owe, as [V55](bug-V55-code-0-below-the-validators-price.md#a-rise-after-the-code-0) says. Both scripts' payments are committed after 17 s. `TestCodeZeroGetsPastADearerSentry` fails without it. So until its quotes lapse after a sentry raises its price, the nodes behind it still get payments through at the validators'.
 
 **Not built.** To count a quote only while a peer that sent it is connected. Two RPC nodes send it to each other, and a sentry that is down is no sign of a new price.
 
-**Still open.** The sentry may be unmodified, or have configured no holder. Its price still holds then, and the node cannot see it. `TestAQuoteStopsCountingOnceItsWayHasClosed` is marked.
+A quote is now renewed after four blocks and 10 s, and lapses after 16 blocks and 40 s. So a node gives code 0 for that long after a way has closed, where it did for up to 1,000 blocks. `TestAQuoteThatIsNotRenewedLapsesWithinAMinuteButNotInAStall` fails without it.
+With 180 validators that costs each node up to 18 verifications a second. A node that stays further behind than that has no quotes.
+
+**Still open.** The sentry may be unmodified, or have configured no holder. Its price still holds then, and the node cannot see it: such a sentry answers nothing, and may raise its price just after the code 0. Only a wait for every block would end that. `TestAQuoteStopsCountingOnceItsWayHasClosed` is marked.

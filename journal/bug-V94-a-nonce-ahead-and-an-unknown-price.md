@@ -13,4 +13,13 @@ Found by the internal test of other chains and their clients, 9 January 2027 (cl
 **Not built.** To let the receipt do for a nonce that is ahead. That is a hash below the validators' price again: with no quote and no Ethereum transaction in any block, a node sees the same whatever they ask. To learn from all of a block's transactions would shorten the time without a price, on a chain that is not idle.
 
 **Still open.** The client gets an error where cosmos/evm means to give a hash, until blocks have taken one of that node's payments at no higher a price. `TestANonceThatIsAheadGetsAHashAtAPublicNode` is marked.
-A node that has quotes errs the other way. They carry `minimum-gas-prices`, which cosmos/evm does not ask of an Ethereum transaction, and not `evm.min-tip`, which it does. So a hash can be given for what no validator proposes: on v0.7 for any transaction, and on v0.6 for a nonce that is ahead. A speed-up gets it through. A fix needs the tip in the quotes, and an application that reads it from a transaction; that was not tried. `TestNoHashIsGivenBelowTheValidatorsTip` is marked.
+
+## Below the validators' tip
+
+A node that had quotes erred the other way. They carried `minimum-gas-prices`, and not `evm.min-tip`. So it gave a hash for what no validator proposes: on v0.7 for any transaction, and on v0.6 for a nonce that is ahead.
+
+**Fix.** A quote also has the greater of `evm.min-tip` and `evm.mempool.price-limit`, and what blocks show includes the tip. The application reads a transaction's tip, as a `node.TipReader`. Without that method none is taken to offer any, so the answer waits for the block wherever validators quote one.
+
+**Tests.** `TestNoHashIsGivenBelowTheValidatorsTip` was marked, and passes on both versions. `TestAnEthereumTransactionMustOfferTheValidatorsTip` needs no EVM.
+
+**Cost.** Each look at such a transaction's price reads the base fee. A sentry that asks a higher tip than its validator passes no quote on.
