@@ -310,3 +310,12 @@ func TestTheIdlingOfAChainIsNotItsPace(t *testing.T) {
 	require.True(t, f.follows(20))
 	require.False(t, f.answersAfter(5*time.Second))
 }
+
+func TestASteadyDelayIsSeenThroughASlowClockThoughASecondServerIsDown(t *testing.T) {
+	f := follower{skew: 10 * time.Second}
+	f.Expect("down")
+	for range 60 {
+		f.gets(10 * time.Second)
+	}
+	require.False(t, f.gets(10*time.Second), "it calls an old state the latest")
+}

@@ -2,21 +2,21 @@ package catchup
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/knownbug"
 )
 
-func TestASteadyDelayIsSeenThroughASlowClockThoughASecondServerIsDown(t *testing.T) {
-	if knownbug.Open(t, "V11", "it calls an old state the latest") {
+// Only unmodified nodes or strangers lead to the validators.
+func TestNodesThatAreEachOthersServersAnswerAgainWithNoWayToAThird(t *testing.T) {
+	if knownbug.Open(t, "V15", "they refuse until one restarts") {
 		return
 	}
-	f := follower{skew: 10 * time.Second}
-	f.Expect("down")
-	for range 60 {
-		f.gets(10 * time.Second)
+	p := slowPair()
+	require.Equal(t, 2, p.get(5, 0))
+	for _, f := range p {
+		f.made, f.skew = f.made.Add(f.skew), 0
 	}
-	require.False(t, f.gets(10*time.Second), "it calls an old state the latest")
+	require.Equal(t, 2, p.get(120, 0), "they refuse until one restarts")
 }

@@ -25,13 +25,10 @@ func (s serverTimes) latest(since time.Time) (ahead time.Duration, told bool) {
 	return ahead, told
 }
 
-// agreed is how far ahead it is at least, by all of them. So one that tells a late time can silence no node that has another.
+// agreed is how far ahead it is at least, by all that answer. So one that tells a late time can silence no node that hears from another.
 func (s serverTimes) agreed(now time.Time) (ahead time.Duration, told bool) {
 	for _, word := range s {
-		if now.Sub(word.answered) > wordLife {
-			return 0, false
-		}
-		if !told || word.least < ahead {
+		if now.Sub(word.answered) <= wordLife && (!told || word.least < ahead) {
 			ahead, told = word.least, true
 		}
 	}
