@@ -10,6 +10,7 @@ import (
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/api"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/heap"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/metrics"
@@ -43,6 +44,9 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer stopTelemetry()
+	if err := fair.ListenByPlainTCP(); err != nil {
+		return err
+	}
 	// The RPC's address is taken first: a second node in the same home stops here.
 	if err := n.rpc.Listen(); err != nil {
 		return err

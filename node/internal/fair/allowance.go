@@ -11,6 +11,8 @@ import (
 const (
 	// An address may cost one part in allowanceIn of a core, which is a megabyte a second, and may save up so long of that.
 	allowanceIn, allowanceSaved = 50, 30 * time.Second
+	// All addresses together may cost one part in commonIn.
+	commonIn = 10
 	// longestDebt is also for how long a forgery forfeits the allowance.
 	longestDebt = time.Minute
 	// Each try to connect uses up dialSpends of it. With none left, a strained node takes one in each dialEvery.
@@ -30,6 +32,7 @@ type Allowances struct {
 
 	mu       sync.Mutex
 	accounts map[Client]*account
+	common   account
 	swept    time.Time
 }
 
@@ -114,8 +117,10 @@ func (m *Meter) Charge(cost time.Duration) {
 	owed, needed, free := time.Duration(m.owed.Swap(0)), m.neededUntil.Load(), false
 	m.all.with(m.client, func(a *account, now time.Time) {
 		if free = needed != nil && now.Before(*needed) && now.Sub(a.forged) >= longestDebt; !free && a.hasSome(now) {
-			free = true
 			a.spend(now, owed*allowanceIn)
+			if free = m.all.common.hasSome(now); free {
+				m.all.common.spend(now, owed*commonIn)
+			}
 		}
 	})
 	if !free {

@@ -107,3 +107,19 @@ func TestAnAddressThatKeepsDiallingIsTurnedAwayOnlyUnderStrainAndNeverForLong(t 
 		require.Len(t, all.accounts, 1)
 	})
 }
+
+func TestAllowancesDoNotAddUpOverManyAddresses(t *testing.T) {
+	strain(t)
+	synctest.Test(t, func(t *testing.T) {
+		all := NewAllowances()
+		var held time.Duration
+		for i := range 40 {
+			held += timeToRead(all.Meter(t.Context(), publicClient(i)), 20_000)
+		}
+		require.Greater(t, held, time.Minute)
+		voter := all.Meter(t.Context(), publicClient(50))
+		voter.Needed()
+		require.Zero(t, timeToRead(voter, 100_000))
+		time.Sleep(time.Minute)
+	})
+}

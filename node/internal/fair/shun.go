@@ -2,7 +2,9 @@ package fair
 
 import (
 	"net"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -12,6 +14,15 @@ const (
 	shunnedFor  = 5 * time.Second
 	mostShunned = 128
 )
+
+// ListenByPlainTCP comes before the process listens. Go would use Multipath TCP where the kernel has it, and such a socket
+// takes no filter. CometBFT makes its own listeners, so only the environment can tell it.
+func ListenByPlainTCP() error {
+	if !new(net.ListenConfig).MultipathTCP() {
+		return nil
+	}
+	return os.Setenv("GODEBUG", strings.TrimPrefix(os.Getenv("GODEBUG")+",multipathtcp=0", ","))
+}
 
 // A Shunner has the kernel ignore some addresses' new connections for a few seconds, as it does when a listener's backlog is full.
 // Even to accept a connection and close it costs a node more than it costs the caller. Those that are open go on.

@@ -9,6 +9,8 @@ import (
 )
 
 func TestAShunnedAddressKeepsItsConnectionsAndOpensNoMoreForAWhile(t *testing.T) {
+	t.Setenv("GODEBUG", "")
+	require.NoError(t, ListenByPlainTCP())
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -41,4 +43,11 @@ func TestAShunnedAddressKeepsItsConnectionsAndOpensNoMoreForAWhile(t *testing.T)
 
 	_, err = dial("127.1.0.1", time.Minute)
 	require.NoError(t, err, "TCP tries again by itself")
+}
+
+func TestListenersTakeAFilterWhereTheKernelHasMultipathTCP(t *testing.T) {
+	t.Setenv("GODEBUG", "http2debug=0")
+	require.True(t, new(net.ListenConfig).MultipathTCP(), "Go's default has changed")
+	require.NoError(t, ListenByPlainTCP())
+	require.False(t, new(net.ListenConfig).MultipathTCP())
 }
