@@ -54,4 +54,7 @@ func TestTheHandoffHeaderOutlivesARestartAtHeightOne(t *testing.T) {
 	start(successor)
 	successor.awaitReady(3)
 	require.Eventually(t, serves, 5*time.Second, 50*time.Millisecond, "the handoff header is lost")
+	found, err := successor.HeaderByHash(t.Context(), hash) // which an unmodified client can ask
+	require.NoError(t, err)
+	require.EqualValues(t, hash, found.Header.Hash())
 }

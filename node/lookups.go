@@ -25,7 +25,7 @@ func (f *follower) plugInLookups(a *api.API) {
 			routes.Shortcuts = append(routes.Shortcuts, outcome.ShareReplies(f.env.BlockStore, f.results, f.tip.Vouched))
 			routes.Subscribing, routes.AdmitSubscriber = f.events.Subscribing, f.events.AdmitSubscriber
 			f.shelf.Serve(routes.Stock, env)
-			history.ServeByHash(routes.Stock, env, f.tip, f.Genesis.InitialHeight)
+			history.ServeByHash(routes.Stock, env, f.tip, f.Genesis.InitialHeight, f.archive.HandoffHeader)
 			f.serveSearches(routes, env)
 		},
 	})

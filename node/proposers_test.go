@@ -51,6 +51,11 @@ func TestANodeMendsAFalseOrderOfProposers(t *testing.T) {
 	got, err := misled.Validators(t.Context(), &height, nil, nil)
 	require.NoError(t, err)
 	require.Equal(t, want, got)
+	before, err := misled.Validators(t.Context(), new(state.LastBlockHeight+3), nil, nil)
+	require.NoError(t, err)
+	for _, v := range before.Validators {
+		require.EqualValues(t, -1, v.ProposerPriority, "it serves the priorities that it has found to be false")
+	}
 	misled.awaitSignature(honest)
 	require.Empty(t, honest.logLines("order of proposers"))
 }

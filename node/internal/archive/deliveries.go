@@ -35,6 +35,40 @@ func (c *change) putDelivery(at place, tx *ProvenTx) {
 	}
 }
 
+// putGiven files another node's emission. No result says whether a delivery wrote its reply at once. So if any source
+// says that a transaction left one unwritten, the acknowledgements that are given in it are unplaced, whichever came first.
+func (c *change) putGiven(emission Emission) {
+	at := emission.place()
+	awaits, err := c.store.db.Has(deliveryTable.key(at.encode()))
+	if c.fail(err); !awaits && !emission.AwaitsReply {
+		c.putEmission(emission)
+		return
+	}
+	if !awaits {
+		held, err := c.store.packetsAt(at)
+		c.fail(err)
+		held = slices.DeleteFunc(held, func(p Packet) bool { return !p.ID.Acknowledged })
+		doubted := map[place][]PacketID{}
+		for _, ack := range held {
+			doubted[at] = append(doubted[at], ack.ID)
+		}
+		c.dropPackets(doubted)
+		for _, ack := range held {
+			c.fileUnplaced(ack)
+		}
+	}
+	var sends []Packet
+	for _, packet := range emission.Packets {
+		if packet.ID.Acknowledged {
+			c.putUnplaced(packet)
+		} else {
+			sends = append(sends, packet)
+		}
+	}
+	emission.Packets = sends
+	c.putEmission(emission)
+}
+
 // scanDeliveries visits them from a place to the end of a block.
 func (s *store) scanDeliveries(from place, last int64, visit func(place, *ProvenTx) error) error {
 	if from.height > last || from.height < 0 || last > lastHeight {

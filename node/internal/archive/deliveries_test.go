@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -201,4 +202,46 @@ func TestDeliveriesAreFetchedLaterIfNoPeerGivesThemAtFirst(t *testing.T) {
 	joiner := old.snapshot().impatient().start(old).complete()
 	withholding.Store(false)
 	eventually(t, "the delivery", func() bool { return must(joiner.archive.store.deliveredAt(ack.ID)) == deliveredAt })
+}
+
+// misplaced is a late acknowledgement as a liar gives it: in the transaction that delivered its packet.
+func misplaced(t *testing.T) (joiner *testNode, ack Packet, truth, lie Emission) {
+	old, ack := newChain(t, time.Hour).start(), testPacket(true, firstLate)
+	old.submit(deliveryTx(ack))
+	old.reach(old.submit(fmt.Append(nil, "reply ", firstLate)) + 1)
+	joiner = old.snapshot().start(old).complete()
+	require.NoError(t, joiner.archive.store.apply(func(c *change) {
+		c.dropPackets(map[place][]PacketID{placeOf(t, joiner, ack): {ack.ID}})
+		c.dropDeliveries(0, lastHeight)
+	}))
+	truth = must(old.archive.store.answer(&Request{Deliveries: &Deliveries{Height: 1, LastHeight: lastHeight}})).Emissions[0]
+	return joiner, ack, truth, Emission{Height: truth.Height, Tx: truth.Tx, Packets: []Packet{ack}}
+}
+
+func (n *testNode) take(ack Packet, given Emission) {
+	lie, err := (&filler{Archive: n.archive}).storePackets([]Emission{given}, testRoute, map[PacketID][]byte{ack.ID: ack.commitment()})
+	require.NoError(n.t, errors.Join(lie, err))
+}
+
+func TestOnePeerCannotPlaceALateAcknowledgementInItsDelivery(t *testing.T) {
+	for _, liarIsFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint(liarIsFirst), func(t *testing.T) {
+			joiner, ack, first, second := misplaced(t)
+			if liarIsFirst {
+				first, second = second, first
+			}
+			joiner.take(ack, first)
+			joiner.take(ack, second)
+			joiner.reach(joiner.archive.Extent().Executed)
+			joiner.requireUnplaced(t, hermesQuery(ack), ack)
+		})
+	}
+}
+
+func TestNobodyIsToldToPassOverASendThatIsStillToCome(t *testing.T) {
+	old := newChain(t, time.Hour).start()
+	old.reach(3)
+	joiner := old.snapshot().start(old).complete()
+	require.ErrorContains(t, joiner.searchError(hermesQuery(testPacket(false, 1))), "do not pass over this one")
+	require.Error(t, joiner.searchError("send_packet.packet_sequence=1 AND send_packet.packet_dst_channel='"+testRoute.CounterpartyChannel+"'"))
 }

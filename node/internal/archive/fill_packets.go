@@ -295,7 +295,7 @@ func (k *filler) storePackets(untrusted []Emission, route Route, wanted map[Pack
 	}
 	return lie, k.store.apply(func(c *change) {
 		for _, emission := range placed {
-			c.putEmission(emission)
+			c.putGiven(emission)
 		}
 		for _, packet := range unplaced {
 			c.putUnplaced(packet)

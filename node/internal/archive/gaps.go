@@ -175,6 +175,8 @@ func (s packetSearch) lack(ctx context.Context, partial error) error {
 		return nil
 	case gap == gapTable:
 		return s.stillAsking(ctx)
+	case gap == 0 && !s.like.Acknowledged && s.plan.NamesOne():
+		return fmt.Errorf("%w; but do not pass over this one, which is either cleared or later than this node's state", errGivenUp)
 	case gap == lostTable || s.plan.NamesOne():
 		return errGivenUp
 	default:

@@ -73,6 +73,18 @@ func (a *Archive) copiedHandoff(_ *rpctypes.Context, hash cmtbytes.HexBytes) (*a
 	return nil, fmt.Errorf("this node has no sound copy of the handoff %.64s in config/handoffs", hash.String())
 }
 
+// HandoffHeader returns nil unless the node has a copy of a handoff with that hash. The archive may be nil.
+func (a *Archive) HandoffHeader(hash []byte) *cmt.Header {
+	if a == nil {
+		return nil
+	}
+	handoff, err := a.copiedHandoff(nil, hash)
+	if err != nil {
+		return nil
+	}
+	return handoff.SignedHeader.Header
+}
+
 // readHandoff believes a file no more than it would a peer. It returns nil unless that is sound.
 func readHandoff(path string, handoff Handoff) *lightBlock {
 	var held Response

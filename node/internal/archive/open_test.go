@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,4 +33,26 @@ func TestAJoinerServesNoPrioritiesThatItWasOnlyTold(t *testing.T) {
 		return [2]int64{set[0].ProposerPriority, set[1].ProposerPriority}
 	}
 	require.Contains(t, [][2]int64{priorities(old), {unknownPriority, unknownPriority}}, priorities(joiner), "it serves a false priority")
+}
+
+func TestPeersThatAllLieCannotPlaceALateAcknowledgementInItsDelivery(t *testing.T) {
+	if knownbug.Open(t, "V120", "it is in a transaction that did not write it") {
+		return
+	}
+	joiner, ack, _, lie := misplaced(t)
+	joiner.take(ack, lie)
+	require.True(t, placeOf(t, joiner, ack).isUnplaced(), "it is in a transaction that did not write it")
+}
+
+func TestAJoinerHasAnAcknowledgementWhoseDeliveryHasLeftTheWindow(t *testing.T) {
+	if knownbug.Open(t, "N1", "lacks a packet event") {
+		return
+	}
+	old, ack := newChain(t, time.Hour).start(), testPacket(true, firstLate)
+	old.submit(deliveryTx(ack))
+	repliedAt := old.submit(fmt.Append(nil, "reply ", firstLate))
+	old.reach(repliedAt + 5)
+	joiner := old.snapshot().impatient()
+	joiner.config.Since = repliedAt
+	require.NoError(t, joiner.start(old).complete().searchError(hermesQuery(ack)))
 }

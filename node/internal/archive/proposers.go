@@ -54,6 +54,9 @@ func (k *filler) watchProposers(ctx context.Context, extent Extent, state comet.
 		if w.rivals = slices.DeleteFunc(w.rivals, (*proposers.Order).Refuted); !w.own.Refuted() {
 			continue
 		}
+		if err := k.store.apply(func(c *change) { c.set(refutedTable.key(), encodeHeight(w.height)) }); err != nil {
+			return err
+		}
 		if len(w.rivals) > 0 {
 			return k.adoptRival(block)
 		}
@@ -101,6 +104,19 @@ func (k *filler) fetchRivals(ctx context.Context, from, to int64) (rivals []*pro
 	return rivals
 }
 
+// unlessRefuted withholds a set's priorities, if headers have shown those that the node had at that height to be false.
+func (s *store) unlessRefuted(height int64, set *cmt.ValidatorSet) (*cmt.ValidatorSet, error) {
+	upTo, err := s.get(refutedTable.key())
+	if err != nil || decodeHeight(upTo) < height {
+		return set, unlessNotHeld(err)
+	}
+	set = set.Copy()
+	for _, v := range set.Validators {
+		v.ProposerPriority = unknownPriority
+	}
+	return set, nil
+}
+
 // carry takes the priorities of one height on to another.
 func (s *store) carry(set *cmt.ValidatorSet, from, to int64) (*proposers.Order, error) {
 	order, err := proposers.New(set)
@@ -141,7 +157,10 @@ func (a *Archive) MendProposers(states comet.StateStore) error {
 	} else if err := states.Bootstrap(state); err != nil {
 		return err
 	}
-	return a.store.apply(func(c *change) { c.delete(mendTable.key()) })
+	return a.store.apply(func(c *change) {
+		c.delete(mendTable.key())
+		c.set(refutedTable.key(), encodeHeight(state.LastBlockHeight-1))
+	})
 }
 
 func (s *store) mend(state *comet.State, from *Block) error {

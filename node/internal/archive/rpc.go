@@ -154,12 +154,12 @@ type deepStates struct {
 func (s deepStates) LoadValidators(height int64) (*cmt.ValidatorSet, error) {
 	if height >= s.blocks.Base() {
 		if set, err := s.StateStore.LoadValidators(height); err == nil {
-			return set, nil
+			return s.archive.store.unlessRefuted(height, set)
 		}
 	}
 	set, err := s.archive.store.validatorSet(height)
 	if err != nil {
 		return nil, fmt.Errorf("height %d is not available, lowest height is %d: %w", height, s.archive.Extent().Lowest, err)
 	}
-	return set, nil
+	return s.archive.store.unlessRefuted(height, set)
 }

@@ -22,6 +22,7 @@ const (
 	deliveredTable table = 'c' // packet id → the place of its delivery, and the packet's commitment
 	deliveryTable  table = 'd' // place → ProvenTx, for the emissions that await a reply
 	packetTable    table = 'e' // place, packet id → Packet
+	refutedTable   table = 'f' // → the height up to which the node's own priorities are known to be false
 	gapTable       table = 'g' // kind and channel → gap
 	pastTable      table = 'h' // kind and channel → gap
 	lostTable      table = 'l' // kind and channel → gap

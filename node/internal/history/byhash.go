@@ -8,12 +8,14 @@ import (
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/tip"
 )
 
 // ServeByHash lets CometBFT's null, which says that there is no such block, stand only if the node has them all.
-func ServeByHash(routes rpccore.RoutesMap, env *rpccore.Environment, chain *tip.Tip, initialHeight int64) {
+// handoff returns the header of a handoff, which is kept for good, or nil.
+func ServeByHash(routes rpccore.RoutesMap, env *rpccore.Environment, chain *tip.Tip, initialHeight int64, handoff func(hash []byte) *cmttypes.Header) {
 	unlessComplete := func(caughtUp bool, hash []byte) error {
 		if !caughtUp {
 			return fmt.Errorf("%w: this node may not have reached block %X", tip.ErrCatchingUp, hash)
@@ -26,6 +28,9 @@ func ServeByHash(routes rpccore.RoutesMap, env *rpccore.Environment, chain *tip.
 	routes["header_by_hash"] = rpcserver.NewRPCFunc(func(ctx *rpctypes.Context, hash bytes.HexBytes) (*coretypes.ResultHeader, error) {
 		caughtUp := chain.Now().Standing == tip.Current // judged first, so that the search is no older than the judgement
 		result, err := env.HeaderByHash(ctx, hash)
+		if err == nil && result.Header == nil {
+			result.Header = handoff(hash)
+		}
 		if err == nil && result.Header == nil {
 			err = unlessComplete(caughtUp, hash)
 		}
