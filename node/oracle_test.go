@@ -14,6 +14,10 @@ import (
 
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"example.org/changeover/internal/testport"
 )
@@ -21,6 +25,9 @@ import (
 // A question has one true answer, however far the chain goes on. REST passes its questions on to gRPC.
 type question struct {
 	path string
+	// request is set for a call by gRPC, and rest for one by REST.
+	request []byte
+	rest    bool
 	// lowest is the first block that it needs, and stateAt the height of the state that it names, if any.
 	lowest, stateAt int64
 	// open is set if it reaches the latest block, of which a node in a stall is unsure.
@@ -74,8 +81,11 @@ type witnessed struct {
 
 // reply has the refusal's words if refused is set.
 func (w witnessed) reply(q question) (reply string, refused bool) {
+	if q.request != nil {
+		return w.replyByGRPC(q)
+	}
 	address := w.rpc
-	if strings.HasPrefix(q.path, "/cosmos/") {
+	if q.rest || strings.HasPrefix(q.path, "/cosmos/") {
 		address = w.rest
 	}
 	request, err := http.NewRequestWithContext(w.t.Context(), http.MethodGet, "http://"+address+q.path, nil)
@@ -88,15 +98,43 @@ func (w witnessed) reply(q question) (reply string, refused bool) {
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	require.NoError(w.t, err)
-	var rpc struct{ Error json.RawMessage }
+	var rpc struct {
+		Error  json.RawMessage
+		Result struct{ Response struct{ Code uint32 } }
+	}
 	require.NoError(w.t, json.Unmarshal(body, &rpc))
-	return string(body), response.StatusCode != http.StatusOK || rpc.Error != nil
+	return ownHeight.ReplaceAllString(string(body), ""), response.StatusCode != http.StatusOK || rpc.Error != nil || rpc.Result.Response.Code != 0
 }
 
-var lacksBlocks = regexp.MustCompile("cannot search blocks below|lowest height is|are pruned|failed to load state at height")
+// ownHeight is in a list of blocks.
+var ownHeight = regexp.MustCompile(`"last_height":"\d+",`)
+
+func (w witnessed) replyByGRPC(q question) (reply string, refused bool) {
+	conn, err := grpc.NewClient(w.grpc, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(w.t, err)
+	defer conn.Close()
+	ctx := w.t.Context()
+	if q.stateAt > 0 {
+		ctx = metadata.AppendToOutgoingContext(ctx, "x-cosmos-block-height", fmt.Sprint(q.stateAt))
+	}
+	var request, answer emptypb.Empty // which keep any fields as they are
+	request.ProtoReflect().SetUnknown(q.request)
+	if err := conn.Invoke(ctx, q.path, &request, &answer); err != nil {
+		return string(must(json.Marshal(err.Error()))), true
+	}
+	return string(must(json.Marshal(fmt.Sprintf("%+q", answer.ProtoReflect().GetUnknown())))), false
+}
+
+// lacksState comes within a reply of the service ABCIQuery.
+const lacksState = "does not have the state of height"
+
+var (
+	lacksBlocks = regexp.MustCompile("cannot search blocks below|lowest height is|are pruned|failed to load state at height|height has not been pruned|" + lacksState)
+	sizes       = regexp.MustCompile(`"(block_size|num_txs)":"\d+"`)
+)
 
 // requireTruth reports whether the node has answered. It may say that it is catching up, but in the end only if it lacks a block that is needed.
-func (w witnessed) requireTruth(q question, truth string, invalid bool) bool {
+func (w witnessed) requireTruth(oracle witnessed, q question, truth string, invalid bool) bool {
 	var reply string
 	var refused, lacking bool
 	w.await("answer "+q.path, func() bool {
@@ -106,8 +144,14 @@ func (w witnessed) requireTruth(q question, truth string, invalid bool) bool {
 		lacking = q.lowest < status.SyncInfo.EarliestBlockHeight
 		return !refused || lacking || !strings.Contains(reply, "catching up")
 	})
-	if refused && lacking && (lacksBlocks.MatchString(reply) || strings.Contains(reply, "catching up")) {
+	if (refused || strings.Contains(reply, lacksState)) && lacking && (lacksBlocks.MatchString(reply) || strings.Contains(reply, "catching up")) {
 		return false
+	}
+	switch {
+	case lacking && strings.Contains(reply, `"block_size":"-1"`): // no header has them
+		truth = sizes.ReplaceAllString(truth, `"$1":"-1"`)
+	case lacking && strings.HasPrefix(q.path, "/tx") && !strings.Contains(reply, `"proof"`): // CometBFT, too, has no proof once a block is pruned
+		truth, _ = oracle.reply(question{path: strings.Replace(q.path, "prove=true", "prove=false", 1)})
 	}
 	require.JSONEq(w.t, truth, reply, "%s: %s", w.name, q.path)
 	return !invalid
@@ -160,19 +204,27 @@ func TestEveryAnswerIsAnUnmodifiedNodesOrATrueRefusal(t *testing.T) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	compare := func(stalled bool) {
 		answered := map[string]int{}
+		var questions []question
 		for range rounds {
-			q := someQuestion(random, top, payments, paidAt)
+			questions = append(questions, someQuestion(random, top, payments, paidAt))
+		}
+		for _, i := range []int{random.IntN(4), 4 + random.IntN(4)} { // from before the joiners came, and after
+			block, err := oracle.Block(t.Context(), &paidAt[i])
+			require.NoError(t, err)
+			questions = append(questions, everyRoute(t, random, subject{block.Block, payments[i], people.Address(uint64(i + 1))})...)
+		}
+		for _, q := range questions {
 			if stalled && q.open {
 				continue
 			}
 			truth, invalid := oracle.reply(q)
 			for _, w := range ours {
-				if w.requireTruth(q, truth, invalid) {
+				if w.requireTruth(oracle, q, truth, invalid) {
 					answered[w.name]++
 				}
 			}
 		}
-		t.Log(answered)
+		t.Log(len(questions), answered)
 		require.Len(t, answered, len(ours))
 		require.Greater(t, answered["standard"], rounds/2)
 	}
