@@ -22,7 +22,7 @@ func (f *follower) openAPI(app servertypes.Application) (*api.API, client.Contex
 	a := api.New(f.Home, f.tip, f.env)
 	f.plugInLookups(a)
 	f.plugInBroadcasts(a)
-	f.plugInLocks(a)
+	f.plugInLocks(a, app)
 	a.Extend(api.Extension{Env: api.BoundListing})
 	a.Extend(api.Extension{Routes: func(_ *rpc.Routes, env *rpccore.Environment) { f.gated = env }})
 	a.Extend(api.Extension{Routes: func(routes *rpc.Routes, _ *rpccore.Environment) {
@@ -51,7 +51,13 @@ func (f *follower) ownQueries() api.OwnQueries {
 }
 
 // plugInLocks has clients' queries take the application's locks.
-func (f *follower) plugInLocks(a *api.API) {
+func (f *follower) plugInLocks(a *api.API, app servertypes.Application) {
+	if built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp }); ok && f.parts.Parallel == nil {
+		a.Extend(api.Extension{Env: func(env *rpccore.Environment) {
+			env.ProxyAppQuery = besideBlocks{env.ProxyAppQuery, f.called, built.GetBaseApp().GRPCQueryRouter()}
+		}})
+		api.Intercept(a, api.Simulate, a.SimulateBetweenBlocks)
+	}
 	a.Extend(api.Extension{Env: func(env *rpccore.Environment) {
 		env.ProxyAppQuery = queryInTurn{env.ProxyAppQuery, f.mempool.QueryTurn}
 	}})
@@ -83,4 +89,18 @@ func (q queryInTurn) Query(ctx context.Context, req *abci.RequestQuery) (*abci.R
 		return nil, err
 	}
 	return q.AppConnQuery.Query(ctx, req)
+}
+
+// besideBlocks answers a service's query without the lock that blocks need, as gRPC does. It reads a committed version.
+type besideBlocks struct {
+	proxy.AppConnQuery
+	app      abci.Application
+	services *baseapp.GRPCQueryRouter
+}
+
+func (b besideBlocks) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	if b.services.Route(req.Path) == nil || req.Path == api.Simulate || req.Path == api.ABCIQuery {
+		return b.AppConnQuery.Query(ctx, req)
+	}
+	return b.app.Query(ctx, req)
 }

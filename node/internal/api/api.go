@@ -32,6 +32,7 @@ type API struct {
 func New(h *home.Home, chain *tip.Tip, env *rpccore.Environment) *API {
 	a := &API{home: h, tip: chain, env: env, limits: newLimits(), interceptors: map[string][]interceptor{}}
 	Intercept(a, ABCIQuery, a.gateABCIQuery)
+	Intercept(a, Simulate, asBytes)
 	a.gateBlocks()
 	return a
 }

@@ -36,6 +36,7 @@ func (a *API) gateBlocks() {
 	}
 	Intercept(a, cometService+"GetBlockByHeight", after[*cmtservice.GetBlockByHeightRequest, *cmtservice.GetBlockByHeightResponse](unlessStored))
 	Intercept(a, cometService+"GetValidatorSetByHeight", after[*cmtservice.GetValidatorSetByHeightRequest, *cmtservice.GetValidatorSetByHeightResponse](unlessStored))
+	a.gateBlockResults(unlessStored)
 	Intercept(a, txService+"GetBlockWithTxs", after[*txtypes.GetBlockWithTxsRequest, *txtypes.GetBlockWithTxsResponse](func(ctx context.Context, height int64) error {
 		if a.tip.Last().Height < height && height <= a.env.BlockStore.Height() { // this one goes by the application's height
 			return a.hold(ctx, height)

@@ -35,9 +35,10 @@ var (
 	timeless = []string{
 		BroadcastTx, GetTx, GetTxsEvent, txService + "GetBlockWithTxs",
 		cometService + "GetBlockByHeight", cometService + "GetValidatorSetByHeight", cometService + "GetSyncing", cometService + "GetNodeInfo",
+		cometService + "GetBlockResults", // from SDK 0.54 on
 	}
 	// heightless are the services whose other methods answer from the latest state, whatever height is named.
-	heightless = []string{txService, cometService, "/app/simulate", "app/simulate"}
+	heightless = []string{txService, cometService}
 )
 
 // gate stands before every query, by any interface. It lets in at any time one for what is final, and one of a height that is vouched for.
@@ -46,6 +47,8 @@ func (a *API) gate(ctx context.Context, method string, height int64, answer func
 	switch {
 	case slices.Contains(timeless, method):
 		return answer(height)
+	case simulates(method):
+		return a.FromNewest(ctx, func() error { return answer(height) })
 	case slices.ContainsFunc(heightless, func(service string) bool { return strings.HasPrefix(method, service) }), height < 0:
 		if err := a.settled(ctx).Require(tip.Current); err != nil {
 			return err
@@ -87,7 +90,7 @@ func (a *API) hold(ctx context.Context, height int64) error {
 	}
 	if now := a.tip.Now(); !now.Stuck() && !now.Halted {
 		rpc.EndTurn(ctx)
-		waiting, cancel := context.WithTimeout(ctx, longestHold)
+		waiting, cancel := tip.Waiting(ctx, longestHold)
 		defer cancel()
 		if _ = a.tip.AwaitVouched(waiting, height); !rpc.ResumeTurn(ctx) {
 			return context.Canceled
@@ -106,6 +109,7 @@ type gatedQuery struct {
 }
 
 func (g gatedQuery) Query(ctx context.Context, req *abci.RequestQuery) (res *abci.ResponseQuery, err error) {
+	ctx = tip.Patient(ctx)
 	err = g.api.gate(ctx, req.Path, req.Height, func(height int64) (err error) {
 		pinned := *req
 		pinned.Height = height

@@ -26,7 +26,7 @@ const (
 )
 
 // BoundQueries ends a client's query once that has gone, or has waited too long. It comes before any is served.
-// locked says whether an ABCI query holds a lock that blocks need.
+// locked says whether ABCI queries run one at a time.
 func BoundQueries(router *baseapp.GRPCQueryRouter, locked bool) error {
 	return cosmos.HookQueries(router, boundQuery(locked))
 }

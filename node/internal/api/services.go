@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"example.org/changeover/node/internal/storequery"
+	"example.org/changeover/node/internal/tip"
 )
 
 // RegisterServices adds the SDK's services for transactions, blocks and the node itself. They ask
@@ -32,7 +33,7 @@ func (a *API) RegisterServices(app servertypes.Application, self rpcclient.Clien
 type grpcHandler func(ctx context.Context, decode func(any) error) (any, error)
 
 func (a *API) overGRPC(ctx context.Context, method string, decode func(any) error, sdk grpcHandler) (reply any, err error) {
-	if method == ABCIQuery { // which names its height within
+	if ctx = tip.Patient(ctx); method == ABCIQuery { // which names its height within
 		return a.interceptGRPC(ctx, method, decode, sdk)
 	}
 	growStack(0)

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"strings"
 
 	"example.org/changeover/node/internal/serving"
 )
@@ -17,7 +16,7 @@ func asQuery(ctx context.Context, method string, call func()) {
 		method = inner
 	}
 	serving.As(serving.Request, func() {
-		if method == Simulate || method == BroadcastTx || strings.HasPrefix(strings.TrimPrefix(method, "/"), "app/simulate") {
+		if method == BroadcastTx || simulates(method) {
 			call()
 		} else {
 			serving.As(serving.Query, call)

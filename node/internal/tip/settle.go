@@ -14,11 +14,31 @@ const (
 	wordAfter = 1500 * time.Millisecond
 )
 
+type patienceKey struct{}
+
+// Patient marks a call whose waits for blocks, however many, are to last no longer together than one for a slow commit.
+func Patient(call context.Context) context.Context {
+	if call.Value(patienceKey{}) != nil {
+		return call
+	}
+	return context.WithValue(call, patienceKey{}, time.Now().Add(longestCommit+wordAfter))
+}
+
+// Waiting bounds one such wait.
+func Waiting(call context.Context, longest time.Duration) (context.Context, context.CancelFunc) {
+	if end, marked := call.Value(patienceKey{}).(time.Time); marked {
+		longest = min(longest, time.Until(end))
+	}
+	return context.WithTimeout(call, longest)
+}
+
 // settling reports whether all that keeps the node from the tip is that it is slow to commit the chain's last block.
 // The state before that block may not be called the latest, but a caller who waits will soon get the one after.
 func (s Snapshot) settling() bool {
 	switch v := s.View; {
-	case s.Standing == Current || s.Halted || v.BlockSyncing || v.ClockUnset || v.SteadilyLate > 0 || v.Proven > s.Height+1:
+	case s.Standing == Current:
+		return s.superseded() && v.Now.Sub(s.Committed) < wordAfter
+	case s.Halted || v.BlockSyncing || v.ClockUnset || v.SteadilyLate > 0 || v.Proven > s.Height+1:
 		return false
 	case v.Executing:
 		return v.Now.Sub(s.inHand) < longestCommit
@@ -34,7 +54,7 @@ func (t *Tip) Settled(ctx context.Context, aside func(ctx context.Context, wait 
 		return now
 	}
 	aside(ctx, func() {
-		ctx, cancel := context.WithTimeout(ctx, longestCommit+wordAfter)
+		ctx, cancel := Waiting(ctx, longestCommit+wordAfter)
 		defer cancel()
 		for more := true; more; {
 			more = wait.Sleep(ctx, poll) && t.Now().settling()

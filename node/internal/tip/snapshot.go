@@ -59,11 +59,14 @@ func (s Snapshot) Require(standing Standing) error {
 }
 
 // Stuck reports whether the last block is not vouched for, though the next should long have come.
-func (s Snapshot) Stuck() bool { return s.Vouched < s.Height && s.Overdue && s.View.Slow() }
+func (s Snapshot) Stuck() bool { return s.Overdue && s.superseded() }
+
+// superseded reports whether the chain left the vouched state too long ago, however lately the node has learned of that.
+func (s Snapshot) superseded() bool { return s.Vouched < s.Height && s.View.Slow() }
 
 // Latest returns the height whose state may be called the latest. Its error begins with [ErrCatchingUp].
 func (s Snapshot) Latest() (int64, error) {
-	if s.Standing == Current && s.Stuck() {
+	if s.Standing == Current && s.superseded() {
 		return 0, s.mayHaveStalled()
 	}
 	return s.Vouched, s.Require(Current)

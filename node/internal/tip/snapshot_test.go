@@ -33,3 +33,15 @@ func TestAHaltedNodeIsNotWithAChainThatHasGoneOn(t *testing.T) {
 	at.View.Proven = 11
 	require.False(t, at.HaltedWithChain())
 }
+
+// The node has just come back, and committed the block at which the chain stalled long ago.
+func TestTheStateBeforeAnOldBlockIsNotTheLatestWhileThatAwaitsItsQuorum(t *testing.T) {
+	now := time.Now()
+	s := Snapshot{Block: Block{Height: 5, Committed: now}, Vouched: 4, Standing: Current}
+	s.View.Now, s.View.BlockTime = now, now.Add(-20*time.Second)
+	_, err := s.Latest()
+	require.ErrorIs(t, err, ErrCatchingUp)
+	require.True(t, s.settling(), "the signatures are on their way")
+	s.View.Now = now.Add(wordAfter)
+	require.False(t, s.settling())
+}

@@ -34,6 +34,8 @@ type position struct {
 	Block
 	agreed int64 // no block above it is vouched for
 	begun  int64 // the last block that the application was given, unless it refused that
+	ended  int64 // the last that it has executed
+	signed int64 // the last whose outcome a quorum has signed
 	halted bool
 
 	next, nextVouched chan struct{}

@@ -38,7 +38,21 @@ func (t *Tip) Begun() int64 {
 }
 
 // Vouch says that a quorum has signed what the node made of a block. It may come before the commit.
-func (t *Tip) Vouch(height int64) { t.move(func(p *position) { p.agreed = max(p.agreed, height) }) }
+func (t *Tip) Vouch(height int64) {
+	t.move(func(p *position) { p.agreed, p.signed = max(p.agreed, height), height })
+}
+
+// Executed says that the application has a block's outcome, which it has yet to commit.
+func (t *Tip) Executed(height int64) { t.move(func(p *position) { p.ended = height }) }
+
+// Newest is the last block whose state a simulation may have read. signing is set if a quorum has
+// lately signed outcomes. Otherwise only the next block will vouch for it, and by then it is not the newest.
+func (t *Tip) Newest() (height int64, signing bool) {
+	const lately = 4
+	last := t.last.Load()
+	height = max(last.Height, last.ended)
+	return height, last.signed > 0 && height-last.signed <= lately
+}
 
 // Halt says that the application has refused a block, as it does for an upgrade.
 func (t *Tip) Halt() { t.move(func(p *position) { p.halted, p.begun = true, 0 }) }

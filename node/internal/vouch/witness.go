@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -59,17 +58,6 @@ type Witness struct {
 // Attest signs as the node's consensus key.
 type Attest = func(text []byte) (changeover.Attestation, error)
 
-type execution struct {
-	height      int64
-	appHash     []byte
-	resultsHash func() []byte
-}
-
-// text is what validators sign.
-func (e *execution) text(chainID string) []byte {
-	return fmt.Appendf(nil, "changeover outcome\nchain %s\nblock %d\napp hash %X\nresults %X\n", chainID, e.height, e.appHash, e.resultsHash())
-}
-
 // New keeps its note in file.
 func New(chainID string, chain *tip.Tip, file string, configured func(p2p.ID) bool) *Witness {
 	return &Witness{chainID: chainID, tip: chain, file: file, configured: configured, news: make(chan struct{}, 1), peers: map[p2p.Peer]*peer{}}
@@ -92,7 +80,9 @@ func (o observed) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBl
 		w.tip.Halt()
 		return res, err
 	}
-	w.executed.Store(&execution{req.Height, res.AppHash, sync.OnceValue(func() []byte { return cmttypes.NewResults(res.TxResults).Hash() })})
+	resultsHash := sync.OnceValue(func() []byte { return cmttypes.NewResults(res.TxResults).Hash() })
+	w.executed.Store(&execution{req.Height, res.AppHash, resultsHash, res.ValidatorUpdates, res.ConsensusParamUpdates})
+	w.tip.Executed(req.Height)
 	wait.Ring(w.news)
 	return res, nil
 }
@@ -112,11 +102,16 @@ func (w *Witness) Attach(node *comet.Node, states comet.StateStore, self cmttype
 	if err != nil || state.LastBlockHeight == 0 {
 		return err
 	}
-	last := &execution{state.LastBlockHeight, state.AppHash, func() []byte { return state.LastResultsHash }}
+	// Only a block that a later header has vouched for can have no results: one that was fetched, or rolled back to.
+	results, err := w.states.LoadLastFinalizeBlockResponse(state.LastBlockHeight)
+	if err != nil {
+		results, _ = w.states.LoadFinalizeBlockResponse(state.LastBlockHeight)
+	}
+	last := &execution{state.LastBlockHeight, state.AppHash, func() []byte { return state.LastResultsHash }, results.GetValidatorUpdates(), results.GetConsensusParamUpdates()}
 	w.executed.Store(last)
 	w.tip.Executing(last.height)
 	noted, _ := os.ReadFile(w.file)
-	outcome := sha256.Sum256(last.text(w.chainID))
+	outcome := sha256.Sum256(w.text(last))
 	// A state whose block the node lacks was fetched, and checked against the next header.
 	if bytes.Equal(noted, outcome[:]) || node.BlockStore().LoadBlockMeta(last.height) == nil {
 		w.tip.Vouch(last.height)
@@ -164,10 +159,15 @@ func (w *Witness) open(last *execution) *tally {
 	case err != nil || state.LastBlockHeight > last.height:
 		return nil
 	case state.LastBlockHeight == last.height:
-		return newTally(w.chainID, last.height, last.text(w.chainID), state.LastValidators)
+		return newTally(w.chainID, last.height, w.text(last), state.LastValidators)
 	default: // CometBFT saves its state after the commit
-		return newTally(w.chainID, last.height, last.text(w.chainID), state.Validators)
+		return newTally(w.chainID, last.height, w.text(last), state.Validators)
 	}
+}
+
+func (w *Witness) text(e *execution) []byte {
+	before, _ := w.states.LoadConsensusParams(e.height) // without them, any that the block gives count as a change
+	return e.text(w.chainID, before)
 }
 
 // sign does nothing if the node is no validator, or its remote signer has yet to give a grant.

@@ -1,0 +1,39 @@
+package vouch
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+// An execution is what the node made of a block.
+type execution struct {
+	height      int64
+	appHash     []byte
+	resultsHash func() []byte
+	validators  []abci.ValidatorUpdate
+	params      *cmtproto.ConsensusParams
+}
+
+// text is what validators sign. before is the block's own parameters. A block that changes neither those nor
+// the validators has no lines for them, since 0.2.0 signs none. The order of updates is no part of consensus.
+func (e *execution) text(chainID string, before cmttypes.ConsensusParams) []byte {
+	text := fmt.Appendf(nil, "changeover outcome\nchain %s\nblock %d\napp hash %X\nresults %X\n", chainID, e.height, e.appHash, e.resultsHash())
+	var updates []string
+	for _, update := range e.validators {
+		encoded, _ := update.Marshal() // it cannot fail
+		updates = append(updates, string(encoded))
+	}
+	if slices.Sort(updates); len(updates) > 0 {
+		text = fmt.Appendf(text, "validators %X\n", sha256.Sum256(fmt.Appendf(nil, "%X", updates)))
+	}
+	if after := new(before.Update(e.params)).ToProto(); !after.Equal(before.ToProto()) {
+		encoded, _ := after.Marshal()
+		text = fmt.Appendf(text, "parameters %X\n", sha256.Sum256(encoded))
+	}
+	return text
+}
