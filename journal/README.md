@@ -866,6 +866,13 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V76. One payment that waited for a replacement kept the whole old set from leaving](bug-V76-copies-held-the-old-set.md)
 - [K4-14. A warrant of any age rotates a listed key](bug-K4-14-an-old-warrant-rotates-a-key.md)
 - [K4-15. A revoked key still uses up sequences](bug-K4-15-a-revoked-key-uses-sequences.md)
+- [V120. A lying peer placed a true acknowledgement in the wrong transaction (open in part)](bug-V120-an-acknowledgement-in-the-wrong-transaction.md)
+- [V121. A returning node called the state before a stall's block the latest](bug-V121-the-state-before-a-stall.md)
+- [V122. A good payment's simulation failed](bug-V122-a-simulation-across-a-block.md)
+- [V123. `GetTx` denied a payment that the node had just called committed](bug-V123-gettx-denied-a-fresh-commit.md)
+- [V124. A query could wait for 16.5 s](bug-V124-waits-that-added-up.md)
+- [V125. A node that was behind refused old results by gRPC](bug-V125-old-results-refused-by-grpc.md)
+- [V126. A refusal advised passing over a good packet](bug-V126-advice-to-pass-over-a-good-packet.md)
 - [S15. REST hung up on callers that it used to queue](bug-S15-rest-hung-up-on-a-crowd.md)
 - [S16. Hermes could not list a channel with over 50,000 packets](bug-S16-hermes-and-a-long-list.md)
 - [S17. Four searches that waited for a block held up every relayer](bug-S17-waiting-searches-kept-their-turns.md)

@@ -43,4 +43,10 @@ So it does the same in both: it believes the lie, or it cannot join an honest ch
 
 **Later.** The module now [derives them](derived-priorities.md), and a joiner reads them from proven state. That entry has the limit which is left.
 
-**The marked test** is `TestAJoinerServesNoPrioritiesThatItWasOnlyTold`. Serving them is still a bug, since the node could call them unknown.
+**Priorities that the node knew to be false** were served for good, for every height before it mended its order. That was found by reading, January 2027.
+The archive now notes the height of each refutation, and `validators` gives -1 up to there. `TestANodeMendsAFalseOrderOfProposers` failed on that before.
+
+**Calling them unknown from the start was tried,** by a proxy that gave -1 for every priority. A joiner with only that server stayed at `joining`, with `the proposer priorities are not centred on zero`, as 0.2.0 would.
+An unmodified one would take the -1s for true. Once the old set has gone every server is a joiner, so that would harm each honest join, to guard against servers that all lie.
+
+**The marked test** is `TestAJoinerServesNoPrioritiesThatItWasOnlyTold`. Validators' attestations are left to try.

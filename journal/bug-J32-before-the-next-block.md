@@ -27,4 +27,25 @@ No new message helps, such as validators' signatures on the outcome, since the c
 **Fixed** by [serving only what is vouched for](vouched-height.md). That test now passes, and so does `TestInAStallOnlyANodeThatExecutedTheLastBlockRightlyServesIt`. Both fail at f060093.
 The promise that was given up is an answer at the node's last height while no quorum has signed its outcome.
 
-**The marked test** is `TestValidatorsVouchForAllOfTheResultsThatANodeServes`. The outcome's signature still leaves out events and updates. It is the project's own, so it could cover them.
+## Updates and simulations
+
+**Found** by listing the known bugs, January 2027. A node that returned a validator of its own, with a true state, had that block vouched for and served it. Simulations and `check_tx` answered from any wrong state.
+
+**Fix.** The signed text has a line for a block's validator updates, and one for its parameters if they change. Other blocks' text is 0.2.0's, so mixed sets go on vouching for those.
+A simulation or `check_tx` still runs on the newest state, and its answer then waits until that is vouched for.
+
+**Tests.** `TestNothingIsAnsweredFromABlockWhoseUpdatesAreWrong`, on real processes, failed in all three ways before. `TestValidatorsSignABlocksUpdatesIfItHasAny` holds the text.
+
+**Cost.** While 0.2.0 has a third of the power, a block with updates is served one block later, and in a stall not at all. A simulation just after a block waits for its quorum.
+
+## What is still open
+
+**Events and logs.** The signature was made to cover the whole of `FinalizeBlock`'s response, and run on real processes. The node with a false event found no quorum, and served that event a block later, on the next header.
+It has to: with unmodified validators, and for every block that it gets by block sync, that header is all there is. A node with a false event there receives the same bytes as one whose validators all have that event.
+
+Where a quorum of our validators signs other events, a node could stop or refuse. That was not built, since events are no part of consensus. `--trace` changes logs, and a patch release may change events.
+The first nodes to take such a release would all stop, so it could never be rolled out. The same goes for the parameters that no header covers, once the next has come.
+
+**Simulations behind unmodified nodes** do not wait, if no quorum has signed any of the last four outcomes. Each would take a whole block, and a relayer, which simulates its transactions one after another, would send one for each block.
+
+**The marked test** is `TestANodeServesNoEventThatTheValidatorsDoNotHave`. It replaces one that compared only the signed texts, which the failed attempt would have passed.

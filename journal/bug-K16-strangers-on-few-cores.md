@@ -75,3 +75,14 @@ These four were not measured apart:
 - A write is charged whatever its size, so `send_rate` alone bounds the blocks that a stranger asks for.
 
 **Test.** `TestSentriesOnFewCoresPassOnVotesAndPaymentsAmongStrangers`, in `lab/e2e` under the tag `slow`, runs both scenarios on four cores. The runs above are of its commands.
+
+## Later, January 2027
+
+**Allowances no longer add up.** All addresses draw on a common one too, of a tenth of a core. `TestAllowancesDoNotAddUpOverManyAddresses` failed before.
+The cost is that, under strain and in a flood, an honest public peer that brings no votes takes turns with the flood's addresses. The scenarios were not run again.
+
+**The filter and Multipath TCP.** Go listens by that where the kernel has it, and by reading such a socket takes no filter. The node now turns it off before it listens, through `GODEBUG`, which also reaches CometBFT's listeners.
+`TestListenersTakeAFilterWhereTheKernelHasMultipathTCP` checks Go's choice. The test machine's kernel has it off, so the failure itself was never seen.
+
+**Still open.** A stranger that is first with a true vote is not held back for a minute. Holding it back would hold back the only path to the validators that a node on peer exchange has, and `TestAPeerThatBringsVotesIsNeverHeldBackUnlessItsAddressForges` forbids that.
+The meter sees encrypted frames, so it cannot tell that peer's votes from its flood. `TestOneTrueVoteBuysAStrangerNoFlood` is marked. Metering by channel is left to try.

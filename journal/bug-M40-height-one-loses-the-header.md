@@ -12,3 +12,5 @@ No change to consensus was needed, since the header has its own height and chain
 Peers are asked only by height, so a node that joins after such a restart has the header only if it is given the file.
 
 **Test.** `TestTheHandoffHeaderOutlivesARestartAtHeightOne`, which now checks the commit and both sets too.
+
+A review called that less strict than its first form, which asked `header_by_hash`. That route did still say that there was no such header. It now finds the copy, and the test asks both.

@@ -53,3 +53,11 @@ Hermes next asks `block_search`, which finds nothing, as for any packet in a sta
 **Tests.** `TestARelayersSearchForAnOldAcknowledgementDoesNotFail` failed before. Six assertions in other tests wanted the error for Hermes's query, and now want it for the courier's.
 
 **Cost.** Two queries of state for such a search. The packet itself still needs a node that has its block. By Hermes's source, as many such packets as its `clear_limit` hide the later ones, as beside a stock node.
+
+## Still open
+
+A joiner refuses an acknowledgement whose delivery is before its window, or was a contract's. `TestAJoinerHasAnAcknowledgementWhoseDeliveryHasLeftTheWindow` is marked.
+
+State commits to the reply alone, so two chains that differ only in such a packet can have the same state, and the same window but for hashes of older blocks. Keeping the delivery longer does not help by itself:
+its header is proven only by every header after it, and nobody keeps those. A contract may have built the packet from anything, and no hash covers its event.
+What is left to try is to have the module commit to each such packet in its own state, which is a change of consensus and would not reach earlier ones. [V120](bug-V120-an-acknowledgement-in-the-wrong-transaction.md) has the lying peer.

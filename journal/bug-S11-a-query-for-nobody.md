@@ -10,6 +10,8 @@
 
 **Cost.** On a large state, a list's query needs a `pagination.limit`.
 
-**Left open,** and not yet tried: a standard node's `abci_query` still holds that lock, so each can delay a block by 5 s. A simulation and a contract's query have their own gas meters, so this does not end them. A module's query with no pages is bounded in memory only by `query-gas-limit`.
+**Later.** A standard node's `abci_query` still held that lock, so each could delay a block by 5 s. A service's query now runs beside blocks, as it does by gRPC. `TestAStandardNodeCommitsBlocksDuringAModulesQuery` failed before.
+
+**Left open.** A simulation keeps the lock, since without it one [reads parts of two states](bug-V122-a-simulation-across-a-block.md). A simulation and a contract's query have their own gas meters, so this does not end them. A module's query with no pages is bounded in memory only by `query-gas-limit`.
 
 **The marked test** is `TestAStandardNodeCommitsBlocksDuringAnABCIQuery`.

@@ -10,3 +10,5 @@ Mending the export was rejected: a restart would then change what wallets are to
 **Test.** `TestTheExportOfAChainThatHoldsAVoucherIsValid` fails without the wrapper.
 
 **Cost.** A chain's own daemon builds that command itself, so it must add the call.
+
+A review thought that the test applied the wrapper itself. It runs the daemon's own command, and failed when the call was taken out of that.

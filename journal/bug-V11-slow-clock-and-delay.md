@@ -1,4 +1,4 @@
-# V11. A slow clock hides a steady delay (fixed in part)
+# V11. A slow clock hides a steady delay (fixed but for a limit)
 
 **How it showed.** A node whose clock is 10 s behind the validators', and whose blocks all come 10 s late, sees blocks that come on time, and served that state as the latest. `TestASteadyDelayIsSeenThroughASlowClock` showed it.
 
@@ -78,4 +78,13 @@ But every node would need an account, and pay for a transaction every few second
 
 So an operator has two cures, and either will do: a clock that is set, or `rpc_servers` that all answer, with true clocks.
 
-**The marked test** is `TestASteadyDelayIsSeenThroughASlowClockThoughASecondServerIsDown`. That case is listed as a bug again, since the node could go by the servers that answer.
+## One server that is down
+
+**Found** by listing the known bugs, January 2027. The servers' time counted only if all had told it, so one that was down hid the delay that the others showed.
+
+**Fix.** The node goes by those that have answered in the last 15 s. `TestASteadyDelayIsSeenThroughASlowClockThoughASecondServerIsDown` was marked, and now passes.
+
+**Cost.** A server with a fast clock makes the node refuse while it is the only one that answers.
+
+**Tried and dropped:** keeping the last word once every server is silent. A server with a fast clock that then left for good, as old validators do, silenced the node until a restart, and `TestANodeAnswersAgainOnceItsOnlyServerStopsTellingALateTime` failed.
+With no server the proof above applies, so that case is among the assumptions.

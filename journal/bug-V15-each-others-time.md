@@ -23,3 +23,6 @@ So that was not kept either. Nor could it have helped where the validators' cloc
 **Fixed** by restoring the first fix, now that [distances come only from configured peers](bug-N3-distances.md). It is narrower than it was: the distance to a third must have been measured since the blocks became late,
 and the node tells its lead again if they get 2 s later still. `TestNodesThatAreEachOthersServersAnswerAgainOnceTheValidatorsClocksAreSet` runs real processes, and fails at f060093.
 A pair that has no configured way to a third of the power still refuses until one is restarted. It sees just what the pair behind a hidden delay does, [as V11 shows](bug-V11-slow-clock-and-delay.md#strangers-and-the-limit-that-remains), and a refusal is the lesser harm.
+
+**Still open** for that pair, and marked by `TestNodesThatAreEachOthersServersAnswerAgainWithNoWayToAThird`. Its nodes get the same inputs as those of
+`TestNodesThatAreEachOthersServersTakeNoDelayForTheirSlowClocksOnAPeersWord`, but for the size of the step: blocks that all come late from one moment on. One test wants an answer and the other forbids it, and both attempts above broke the second.
