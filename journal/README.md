@@ -932,7 +932,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M62. Two clean stops stalled the chain if the first had been shed by then](bug-M62-a-later-stop-stalled.md)
 - [M63. A delegation to a stopped validator uses up the cap](bug-M63-a-delegation-to-a-leaver.md)
 - [M64. Large leavers used up the cap, and small ones in both sets blocked the swap](bug-M64-large-leavers-used-the-cap.md)
-- [C78. Rival couriers can both pay for one message](bug-C78-a-slow-leader-and-a-rival.md)
+- [C78. Rival couriers can both pay for one message (open in part)](bug-C78-a-slow-leader-and-a-rival.md)
 - [C79. In a halt, a courier signed the same work again every minute](bug-C79-paid-again-in-a-halt.md)
 - [C80. An endpoint that lagged by seconds had a header paid for again](bug-C80-a-header-paid-for-behind-a-lag.md)
 - [C81. No packet was rescued through an endpoint that trailed a busy client](bug-C81-an-endpoint-trails-a-busy-client.md)
@@ -951,3 +951,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V105. A restarted EVM node denied a payment that it had accepted](bug-V105-a-restart-lowered-the-pending-nonce.md)
 - [V106. A full unmodified sentry passes no heartbeat on (open)](bug-V106-no-room-for-a-heartbeat.md)
 - [V107. Each restart refilled the reserve of quick blocks](bug-V107-a-restart-refilled-the-reserve.md)
+- [C87. One answer that listed a validator twice crashed a courier](bug-C87-a-validator-listed-twice.md)
+- [C88. A spare that lagged by under 30 s stopped rescue for its turn](bug-C88-a-spare-that-lags-by-seconds.md)
+- [C89. Behind a limit that says 503, a courier never delivered L](bug-C89-a-limit-that-says-503.md)
+- [C90. With a `db_dir` elsewhere, the doctor missed a full disk under the state](bug-C90-the-doctor-measured-one-disk.md)

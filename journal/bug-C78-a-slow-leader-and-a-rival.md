@@ -1,4 +1,4 @@
-# C78. Rival couriers can both pay for one message
+# C78. Rival couriers can both pay for one message (open in part)
 
 **Found by** a run of `TestWithNoRelayerCouriersSettleEverythingAndPayForItOnce` on a crowded machine, 9 January 2027.
 
@@ -15,4 +15,6 @@ The fixes of C67 and C69 add a query to each transaction, which may be why it is
 
 **Cost.** If the winner was a relayer that then stops, the rest waits 5 to 8 s longer.
 
+**Still open.** With five copies on two cores, the test failed in 2 runs of 30 before, and in 1 of 30 after, so no gain has been shown there. In that run the batch came 2.3 s after the claim, and the test sets a patience of 1 s.
 A winner that is silent for a whole patience is still taken over from, and both can then pay for one message. Couriers share nothing, so a slow one looks like a dead one, whose work must be taken over.
+No IBC transaction fails for being partly redundant. `TestAMessageThatARivalTakesFromASlowCourierIsPaidForOnce` is marked.

@@ -205,16 +205,27 @@ func validators(r *coretypes.ResultValidators) error {
 	if len(r.Validators) > perPage {
 		return errors.New("a page has too many validators")
 	}
-	for _, v := range r.Validators {
-		if err := Validator(v); err != nil {
+	return Validators(r.Validators)
+}
+
+// Validators fails if a set could not have these members. CometBFT panics when it compares a key with itself.
+func Validators(members []*cmttypes.Validator) error {
+	seen := map[string]bool{}
+	for _, v := range members {
+		if err := validator(v); err != nil {
 			return err
 		}
+		key := string(v.PubKey.Bytes())
+		if seen[key] {
+			return errors.New("a validator is listed twice")
+		}
+		seen[key] = true
 	}
 	return nil
 }
 
-// Validator fails if a set could not have this member. A key of the wrong length panics when it is asked for its address.
-func Validator(v *cmttypes.Validator) error {
+// validator fails if a set could not have this member. A key of the wrong length panics when it is asked for its address.
+func validator(v *cmttypes.Validator) error {
 	if v == nil || v.PubKey == nil {
 		return errors.New("a validator has no valid key")
 	}

@@ -100,12 +100,12 @@ func (c *Chain) validators(ctx context.Context, rpc *rpchttp.HTTP, height int64,
 // checkedSet builds a set from an untrusted list. The hash covers only keys and powers, so nothing
 // else is taken from the list.
 func checkedSet(untrusted []*cmttypes.Validator, hash []byte) (*cmttypes.ValidatorSet, error) {
+	if err := admit.Validators(untrusted); err != nil {
+		return nil, err
+	}
 	var total int64
 	members := make([]*cmttypes.Validator, len(untrusted))
 	for i, v := range untrusted {
-		if err := admit.Validator(v); err != nil {
-			return nil, err
-		}
 		if v.VotingPower > cmttypes.MaxTotalVotingPower-total {
 			return nil, errors.New("voting power out of range")
 		}

@@ -123,32 +123,13 @@ func (d Direction) AnchorNow(ctx context.Context, minHeight int64) (*cmttypes.Li
 	}
 }
 
-// longestTrail is how far behind a client an endpoint may be, and be waited for.
-const longestTrail = 10 * time.Second
-
-// tipFrom is From's tip, at a height or above. It waits for an endpoint that trails the client by a little: on a busy link
-// the client would be as far ahead again at the next try.
-func (d Direction) tipFrom(ctx context.Context, least int64, client *Client) (*cmttypes.LightBlock, error) {
-	tip, err := d.From.Chain.Tip(ctx)
-	if err != nil {
-		return nil, err
-	}
-	trail := client.Consensus.Timestamp.Sub(tip.Time)
-	for began := time.Now(); err == nil && tip.Height < least; tip, err = d.From.Chain.Tip(ctx) {
-		if trail > longestTrail || time.Since(began)/2 > trail || !wait.Sleep(ctx, max(trail/4, pollInterval)) {
-			return nil, fmt.Errorf("%s: the endpoint is at height %d, behind %d", d.From.Chain.ID(), tip.Height, least)
-		}
-	}
-	return tip, err
-}
-
 // newestFor is From's newest header that the client holds or would take now, at a height or above.
 func (d Direction) newestFor(ctx context.Context, client *Client, least int64) (*cmttypes.LightBlock, error) {
 	host, err := d.To.Chain.Latest(ctx)
 	if err != nil {
 		return nil, err
 	}
-	tip, err := d.tipFrom(ctx, least, client)
+	tip, err := client.AwaitTip(ctx, d.From.Chain, least)
 	if err != nil || tip.Time.Before(client.horizon(host.Time)) {
 		return tip, err
 	}

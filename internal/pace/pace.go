@@ -1,4 +1,4 @@
-// Package pace gets work through a server that limits its callers, which it says by HTTP status 429.
+// Package pace gets work through a server that limits its callers, which it says by HTTP status 429, or by a 503 that comes and goes.
 //
 // Until a server has said so, nothing waits. From then on the whole process's calls to it take turns, at a rate that
 // halves with each call that is refused and rises with each that is not. A refused call is sent again, so that
@@ -25,10 +25,10 @@ const (
 )
 
 // ErrLimited means that a call was given up, and that the server has not acted on it.
-var ErrLimited = errors.New("the server limits its callers (429): name one that allows more")
+var ErrLimited = errors.New("the server limits its callers (429 or 503): name one that allows more")
 
 // ErrBusy means that a [Hurried] call would have had to wait. The server has not acted on it.
-var ErrBusy = errors.New("the server limits its callers (429), and has no turn free")
+var ErrBusy = errors.New("the server limits its callers (429 or 503), and has no turn free")
 
 type hurriedKey struct{}
 
@@ -51,7 +51,14 @@ func Do(ctx context.Context, server string, send func() (*http.Response, error))
 		if err != nil {
 			return nil, err
 		}
-		if response.StatusCode != http.StatusTooManyRequests {
+		switch response.StatusCode {
+		case http.StatusTooManyRequests:
+		case http.StatusServiceUnavailable:
+			if !q.flaps.unavailable() {
+				return response, nil
+			}
+		default:
+			q.flaps.answered(sent)
 			q.admitted()
 			return response, nil
 		}

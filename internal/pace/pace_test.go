@@ -220,3 +220,37 @@ func requireSpreadAfter(t *testing.T, learning time.Duration) {
 		})
 	}
 }
+
+// nginx's limit answers so by default. So does any proxy whose node is down, which must slow nothing once that is back.
+func TestStatus503IsALimitOnlyIfItComesAndGoes(t *testing.T) {
+	admits := func(t *testing.T, s *server, allowed func() bool) bool {
+		response, err := pace.Do(t.Context(), s.name, func() (*http.Response, error) {
+			defer time.Sleep(roundTrip)
+			return &http.Response{StatusCode: map[bool]int{true: http.StatusOK, false: http.StatusServiceUnavailable}[allowed()], Body: http.NoBody}, nil
+		})
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}
+	inARow := func(t *testing.T, s *server) (calls int) {
+		for calls < 100 && admits(t, s, s.limit.Allow) {
+			calls++
+		}
+		return calls
+	}
+	against(t, 10, 20, func(t *testing.T, s *server) {
+		for tries := 0; inARow(t, s) < 100; tries++ {
+			require.Less(t, tries, 5, "work of many calls never ends")
+			time.Sleep(time.Second)
+		}
+	})
+	against(t, rate.Inf, 0, func(t *testing.T, s *server) {
+		for range 5 {
+			for range 100 {
+				require.False(t, admits(t, s, func() bool { return false }))
+			}
+			began := time.Now()
+			require.Equal(t, 100, inARow(t, s))
+			require.Equal(t, 100*roundTrip, time.Since(began))
+			time.Sleep(time.Minute)
+		}
+	})
+}

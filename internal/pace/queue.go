@@ -25,6 +25,8 @@ func queueOf(server string) *queue {
 
 // queue gives out the turns at one server.
 type queue struct {
+	flaps flaps
+
 	mu    sync.Mutex
 	rate  float64
 	quota quota

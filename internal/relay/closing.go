@@ -75,11 +75,14 @@ func withoutClosingsAfter(sent, rest []provenMsg) []provenMsg {
 func (c *relayer) checkClosing(ctx context.Context, earlier []pendingMsg, closing pendingMsg) error {
 	var sentBy int64                                            // whatever From has received was sent by this height
 	client, unread := c.From.Chain.Client(ctx, c.From.ClientID) // it may not be Tendermint's
+	catchUp := func(context.Context) {}
 	if unread == nil {
 		sentBy = client.Height()
+		catchUp = func(ctx context.Context) { _, _ = client.AwaitTip(ctx, c.To.Chain, sentBy) } // the checks fail if it has not
 	}
 	check := func(ctx context.Context) error { return c.checkCommitments(ctx, earlier, closing) }
 	if closing.lane.ordered {
+		catchUp(ctx)
 		tip, err := c.checkAtTip(ctx, earlier, closing)
 		if err != nil || unread == nil && client.Verify(ctx, c.To.Chain, tip) == nil {
 			return err
@@ -95,6 +98,7 @@ func (c *relayer) checkClosing(ctx context.Context, earlier []pendingMsg, closin
 	}
 	inParallel(len(failures), func(endpoint int) {
 		ctx := c.To.Chain.Only(ctx, endpoint)
+		catchUp(ctx)
 		if _, failures[endpoint] = c.To.Chain.LatestFrom(ctx, sentBy); failures[endpoint] == nil {
 			failures[endpoint] = check(ctx)
 		}

@@ -14,9 +14,9 @@ import (
 
 const (
 	// An endpoint is behind if the chain is ahead of it by both of these.
-	behindBy, behindByBlocks = 30 * time.Second, 2
-	// pardonEvery is how often such an endpoint has its turns all the same, since the others may all be liars.
-	pardonEvery = time.Hour
+	behindBy, behindByBlocks = 5 * time.Second, 2
+	// Such an endpoint has its turns all the same, since the others may all be liars: after so many times its lag, or this often.
+	pardonAfterLags, pardonEvery = 20, time.Hour
 )
 
 // laggards takes away the turns of endpoints that are behind, on whose word work is planned that the chains will refuse.
@@ -28,6 +28,7 @@ type laggards struct {
 
 type lag struct {
 	lacks     *cmttypes.Header // proven; nil unless the endpoint is behind
+	by        time.Duration
 	since     time.Time
 	nextProof time.Time
 }
@@ -44,17 +45,17 @@ func (l laggards) judge(ctx context.Context, headers []*cmttypes.Header, now tim
 			continue
 		}
 		judging.Go(func() {
-			l.lags[i].update(ctx, l.chain, own, headers, now)
+			l.lags[i].update(ctx, l.chain, i, own, headers, now)
 			l.chain.SetBehind(i, l.lags[i].lacks != nil)
 		})
 	}
 	judging.Wait()
 }
 
-func (l *lag) update(ctx context.Context, chain *ibcclient.Chain, own *cmttypes.Header, others []*cmttypes.Header, now time.Time) {
+func (l *lag) update(ctx context.Context, chain *ibcclient.Chain, endpoint int, own *cmttypes.Header, others []*cmttypes.Header, now time.Time) {
 	if l.lacks == nil {
 		l.since = now
-	} else if now.Sub(l.since) > pardonEvery {
+	} else if now.Sub(l.since) > min(pardonAfterLags*l.by, pardonEvery) {
 		l.lacks, l.nextProof = nil, now.Add(time.Duration(len(others))*surveyEvery)
 	}
 	if isFarAhead(l.lacks, own) || now.Before(l.nextProof) {
@@ -65,8 +66,14 @@ func (l *lag) update(ctx context.Context, chain *ibcclient.Chain, own *cmttypes.
 		if !isFarAhead(others[other], own) {
 			continue
 		}
-		if l.lacks = provenTip(ctx, chain, other, own); l.lacks == nil {
+		tip := provenTip(ctx, chain, other, own)
+		if tip == nil {
 			l.nextProof = now.Add(surveyEvery)
+			return
+		}
+		// Its header may only have aged while a slower endpoint answered.
+		if fresh, err := chain.Latest(chain.Only(ctx, endpoint)); err == nil && tip.Height-fresh.Height >= behindByBlocks {
+			l.lacks, l.by = tip, min(tip.Time.Sub(own.Time), pardonEvery)
 		}
 		return
 	}

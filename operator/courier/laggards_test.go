@@ -45,3 +45,26 @@ func TestOnlyAProofThatAnEndpointIsBehindTakesItsTurns(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, hasItsTurn(caughtUp, pardonEvery+3*time.Minute))
 }
+
+func TestALagOfSecondsCostsAnEndpointItsTurnsForMinutes(t *testing.T) {
+	t.Parallel()
+	node := ibcclienttest.Start(t, "alder-1")
+	old, err := node.Latest(t.Context())
+	require.NoError(t, err)
+	node.WaitBlocks(3)
+	newest, err := node.Latest(t.Context())
+	require.NoError(t, err)
+	old.Time = newest.Time.Add(-10 * time.Second)
+	judged := func(endpoint string, after ...time.Duration) bool {
+		chain, err := ibcclient.Dial(node.ID(), endpoint, stuckAt(t, node.RPC, newest.Height))
+		require.NoError(t, err)
+		behind, began := newLaggards(chain), time.Now()
+		for _, passed := range after {
+			behind.judge(t.Context(), []*cmttypes.Header{old, newest}, began.Add(passed))
+		}
+		return behind.lags[0].lacks != nil
+	}
+	require.True(t, judged(stuckAt(t, node.RPC, old.Height), 0))
+	require.False(t, judged(stuckAt(t, node.RPC, old.Height), 0, 5*time.Minute), "a liar that is only a little ahead has it shut out for long")
+	require.False(t, judged(node.RPC, 0), "it had only answered sooner than the other")
+}

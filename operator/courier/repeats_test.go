@@ -2,6 +2,8 @@ package courier
 
 import (
 	"context"
+	"encoding/base64"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +12,9 @@ import (
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
@@ -101,4 +106,36 @@ func TestOneEndpointCannotOverstateWhatAHeaderCosts(t *testing.T) {
 	var gas int64
 	require.Eventually(t, func() bool { gas, _ = paidBy(t, p.B, fundedKey); return gas > 0 }, ibcclienttest.Patience, tick)
 	require.Less(t, gas, int64(headerGas), "it paid on one endpoint's word")
+}
+
+// The rival's transaction comes between the simulation of the courier's batch and its broadcast.
+func TestAMessageThatARivalTakesFromASlowCourierIsPaidForOnce(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "C78", "both paid for one message") {
+		return
+	}
+	const packets = 4
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	channel, err := p.Link.OpenTransfer(t.Context())
+	require.NoError(t, err)
+	transfer(t, p.A.NewAccount(), channel.A, packets, time.Hour)
+	rival, cfg := p.B.NewAccount(), rescueConfig(t, p, fundedKey)
+	var once sync.Once
+	cfg.Links[0].RPC = []string{inFrontOf(t, p.B.RPC, func(q *question) any {
+		raw, _ := base64.StdEncoding.DecodeString(fmt.Sprint(q.Params["tx"]))
+		if tx, err := p.B.App.TxDecode(raw); err == nil && len(tx.GetMsgs()) > 2 {
+			once.Do(func() {
+				update, packet := tx.GetMsgs()[0].(*clienttypes.MsgUpdateClient), tx.GetMsgs()[1].(*channeltypes.MsgRecvPacket)
+				update.Signer, packet.Signer = rival.Address(), rival.Address()
+				_, err := rival.Submit(t.Context(), update, packet)
+				assert.NoError(t, err)
+			})
+		}
+		return nil
+	})}
+	start(t, cfg)
+	p.A.WaitCleared(channel.A)
+	p.B.WaitBlocks(5) // for the index
+	_, paid := paidBy(t, p.B, fundedKey)
+	require.Equal(t, packets-1, paid, "both paid for one message")
 }

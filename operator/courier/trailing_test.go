@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	icacontroller "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/controller/types"
+	icatypes "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
@@ -13,7 +15,7 @@ import (
 	"example.org/changeover/internal/wait"
 )
 
-// Another relayer keeps the client ahead of the courier's only endpoint, and misses the packet.
+// Another relayer keeps the client ahead of the courier's only endpoint, and misses a packet, and an ordered one that has expired.
 func TestAPacketIsRescuedThroughAnEndpointThatTrailsABusyClient(t *testing.T) {
 	t.Parallel()
 	const lag = 30 // blocks
@@ -23,6 +25,11 @@ func TestAPacketIsRescuedThroughAnEndpointThatTrailsABusyClient(t *testing.T) {
 	require.NoError(t, err)
 	alice := p.A.NewAccount()
 	transfer(t, alice, channel.A, 1, time.Hour)
+	ordered, err := p.Link.OpenInterchainAccount(t.Context(), alice)
+	require.NoError(t, err)
+	_, err = alice.Submit(t.Context(), icacontroller.NewMsgSendTx(alice.Address(), p.Link.A.ConnectionID, uint64(time.Millisecond),
+		icatypes.InterchainAccountPacketData{Type: icatypes.EXECUTE_TX, Data: []byte{1}}))
+	require.NoError(t, err)
 	defer inBackground(t.Context(), func(ctx context.Context) {
 		for wait.Sleep(ctx, tick) {
 			_ = p.Link.ToB().UpdateClient(ctx)
@@ -38,6 +45,7 @@ func TestAPacketIsRescuedThroughAnEndpointThatTrailsABusyClient(t *testing.T) {
 	})}
 	start(t, cfg)
 	require.Eventually(t, func() bool { return p.B.Balance(alice.Address(), ibcclienttest.Voucher(channel.B)) == 1 }, ibcclienttest.Patience, tick)
+	p.A.WaitCleared(ordered.A)
 }
 
 // asOf makes a question about the newest block one about another.

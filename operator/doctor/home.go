@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
@@ -24,7 +25,8 @@ import (
 
 // Home is a node's folder, and those of its settings that matter here. No key in it is read.
 type Home struct {
-	rpc, data    string
+	rpc          string
+	data         []string // the application keeps its state in data/, wherever db_dir puts the blocks
 	trustServers []string
 	archive      bool
 }
@@ -55,15 +57,16 @@ func ReadHome(dir string) (*Home, error) {
 	if err := settings.Unmarshal(&read); err != nil {
 		return nil, fmt.Errorf("%w: mend the setting, since the node cannot read it either", err)
 	}
-	home := &Home{data: read.DBDir, trustServers: commas.Split(strings.Join(read.StateSync.Servers, ",")), archive: read.Changeover.Archive}
+	home := &Home{trustServers: commas.Split(strings.Join(read.StateSync.Servers, ",")), archive: read.Changeover.Archive}
 	listening := commas.Split(read.RPC.Laddr)
 	if len(listening) == 0 {
 		return nil, errors.New("the node serves no RPC, so it cannot be asked: set laddr under [rpc] in its config.toml")
 	}
 	home.rpc = strings.NewReplacer("tcp://0.0.0.0:", "http://127.0.0.1:", "tcp://", "http://").Replace(listening[0])
-	if !filepath.IsAbs(home.data) {
-		home.data = filepath.Join(dir, home.data)
+	if !filepath.IsAbs(read.DBDir) {
+		read.DBDir = filepath.Join(dir, read.DBDir)
 	}
+	home.data = slices.Compact([]string{filepath.Join(dir, "data"), read.DBDir})
 	return home, nil
 }
 
@@ -74,7 +77,7 @@ func (h *Home) Endpoints() []string { return append(append([]string{}, h.trustSe
 func (h *Home) read(ctx context.Context, p *overview.Picture) (*Node, error) {
 	n := &Node{Node: gather.AskNodes(ctx, []gather.Node{{RPC: h.rpc}})[0], RPC: h.rpc, Archive: h.archive, TrustServers: len(h.trustServers)}
 	if err := n.measure(h.data); err != nil {
-		return nil, fmt.Errorf("measuring the disk under %s: %w", h.data, err)
+		return nil, err
 	}
 	own, err := ibcclient.Dial(p.Chain, h.rpc)
 	if err != nil {
@@ -99,7 +102,24 @@ func (h *Home) read(ctx context.Context, p *overview.Picture) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) measure(data string) error {
+// measure goes by the folder that has least room to grow.
+func (n *Node) measure(folders []string) error {
+	for i, folder := range folders {
+		var one Node
+		if err := one.measureFolder(folder); err != nil {
+			return fmt.Errorf("measuring the disk under %s: %w", folder, err)
+		}
+		if i == 0 || one.spareBytes() < n.spareBytes() {
+			n.DataBytes, n.FreeBytes = one.DataBytes, one.FreeBytes
+		}
+	}
+	return nil
+}
+
+// spareBytes is what would be free once the data had grown by a fifth.
+func (n *Node) spareBytes() int64 { return n.FreeBytes - n.DataBytes/5 }
+
+func (n *Node) measureFolder(data string) error {
 	free, err := volume.Free(data)
 	if err != nil { // it need not exist before the first start
 		if free, err = volume.Free(filepath.Dir(data)); err != nil {

@@ -20,7 +20,26 @@ func TestAHomeIsReadAsItsNodeReadsIt(t *testing.T) {
 			require.NoError(t, os.WriteFile(filepath.Join(dir, "config", "app.toml"), []byte(app[way]), 0o600))
 			home, err := ReadHome(dir)
 			require.NoError(t, err, way)
-			require.Equal(t, &Home{rpc: "http://127.0.0.1:7", data: filepath.Join(dir, "data"), trustServers: []string{"a:1", "b:2"}}, home, way)
+			require.Equal(t, &Home{rpc: "http://127.0.0.1:7", data: []string{filepath.Join(dir, "data")}, trustServers: []string{"a:1", "b:2"}}, home, way)
 		}
+	}
+}
+
+func TestTheFullerOfAHomesDataFoldersIsMeasured(t *testing.T) {
+	const size = 1 << 36 // but sparse
+	for _, large := range []string{"data", "blocks"} {
+		dir := t.TempDir()
+		for _, name := range []string{"config", "data", "blocks"} {
+			require.NoError(t, os.Mkdir(filepath.Join(dir, name), 0o700))
+		}
+		for name, text := range map[string]string{"config/config.toml": "db_dir = 'blocks'", "config/app.toml": "", large + "/file": ""} {
+			require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+		}
+		require.NoError(t, os.Truncate(filepath.Join(dir, large, "file"), size))
+		home, err := ReadHome(dir)
+		require.NoError(t, err)
+		var n Node
+		require.NoError(t, n.measure(home.data))
+		require.EqualValues(t, size, n.DataBytes, large)
 	}
 }

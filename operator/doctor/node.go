@@ -62,9 +62,9 @@ func disk(f *Facts, found *findings) {
 	case n.Stage == overview.Joining && n.FreeBytes < toFetch:
 		found.add(Problem, "It has %s of state still to fetch, and %s free.", size(toFetch), size(n.FreeBytes)).
 			mend("Free or add at least %s.", size(toFetch-n.FreeBytes))
-	case n.FreeBytes < n.DataBytes/5:
+	case n.spareBytes() < 0:
 		found.add(Warning, "Its data takes %s, and only %s is free.", size(n.DataBytes), size(n.FreeBytes)).
-			mend("Free or add at least %s, or keep fewer blocks (min-retain-blocks).", size(n.DataBytes/5-n.FreeBytes))
+			mend("Free or add at least %s, or keep fewer blocks (min-retain-blocks).", size(-n.spareBytes()))
 	}
 }
 
