@@ -75,6 +75,18 @@ func TestPatchesKeepTheDiskBounded(t *testing.T) {
 	}
 }
 
+func TestAPatchedFileLevelsOff(t *testing.T) {
+	t.Parallel()
+	db := noisyStore(t, newMemoryFolder(), 80*maxTips, Options{KeepRecent: 1})
+	oneCopy := db.Stats().FileBytes
+	for range 2000 {
+		overwriteSome(t, db, 20)
+		require.NoError(t, db.Checkpoint())
+	}
+	require.Less(t, db.Stats().FileBytes, 3*oneCopy)
+	require.Greater(t, db.Stats().WrittenBytes, 150*oneCopy)
+}
+
 // Each version here is made before the last one's checkpoint, so its page descends from the first chunk, which is long gone.
 func TestABusyPageIsNeverPatchedOverAFreedBase(t *testing.T) {
 	t.Parallel()

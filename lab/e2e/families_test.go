@@ -9,7 +9,10 @@ import (
 	"testing"
 
 	upgradetypes "cosmossdk.io/x/upgrade/types"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	distribution "github.com/cosmos/cosmos-sdk/x/distribution/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/releases"
@@ -79,5 +82,14 @@ func upgradeConsumer(t *testing.T, family string) {
 	s.await(t, "the hub has all that it was sent", func() (bool, error) {
 		answer, err := banktypes.NewQueryClient(s.Chains.Hub).SupplyOf(ctx, &banktypes.QuerySupplyOfRequest{Denom: voucher})
 		return err == nil && answer.Amount.Amount.Equal(sent), err
+	})
+	s.await(t, "its validators and their delegators have had all but the tax", func() (bool, error) {
+		waiting, err := banktypes.NewQueryClient(s.Chains.Hub).Balance(ctx,
+			&banktypes.QueryBalanceRequest{Address: authtypes.NewModuleAddress(icsprovider.ConsumerRewardsPool).String(), Denom: voucher})
+		if err != nil {
+			return false, err
+		}
+		tax, err := distribution.NewQueryClient(s.Chains.Hub).CommunityPool(ctx, &distribution.QueryCommunityPoolRequest{})
+		return err == nil && tax.Pool.AmountOf(voucher).TruncateInt().Add(waiting.Balance.Amount).LTE(sent.MulRaw(4).QuoRaw(100)), err
 	})
 }
