@@ -277,6 +277,7 @@ func (a *auditor) setsChain() {
 // authorityEndsAtL adds to what verifying the chain has shown: that each block has a quorum of the
 // set its parent named, at the powers of that height.
 func (a *auditor) authorityEndsAtL() {
+	a.earlySeatsWereHeard()
 	last := a.Main.Tip()
 	if handoffs := a.Handoffs(); len(handoffs) > 0 {
 		last = handoffs[0].Handoff.Height

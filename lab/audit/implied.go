@@ -94,6 +94,9 @@ func (a *auditor) findShed(leg *history.Leg, block *history.Block, start int) in
 	atApproval, passed := a.setAtLaterPlan(leg), a.passedOver(leg)
 	for i := start; i < len(leg.Versions) && atApproval != nil; i++ {
 		whole := leg.Versions[i]
+		if whole.Arrived <= block.Height && a.shedInPart(leg, block, whole.Set, passed) {
+			return i
+		}
 		if whole.Arrived > block.Height || !block.Offered().Within(whole.Set) {
 			continue
 		}
@@ -105,6 +108,17 @@ func (a *auditor) findShed(leg *history.Leg, block *history.Block, start int) in
 		}
 	}
 	return -1
+}
+
+// shedInPart reports whether a block's next set lacks exactly a third of a whole, all of it from validators that have given notice or were out already.
+func (a *auditor) shedInPart(leg *history.Leg, block *history.Block, whole *verify.Set, passed map[verify.Address]bool) bool {
+	seats := block.Offered()
+	return seats.Total == whole.Total-whole.Total/3 &&
+		seats.PowerOf(func(address verify.Address) bool { return seats.Power[address] <= whole.Power[address] }) == seats.Total &&
+		whole.PowerOf(func(address verify.Address) bool {
+			return seats.Power[address] == whole.Power[address] || a.noticeStands(address, block.Height) ||
+				!seats.Has(address) && (passed[address] || a.wasShedBefore(leg, block, address))
+		}) == whole.Total
 }
 
 // wasShedBefore reports whether a validator is out of a block's set, having been shed under the plan after a leg.

@@ -3,15 +3,22 @@ package audit
 import (
 	"time"
 
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmttypes "github.com/cometbft/cometbft/types"
+
 	"example.org/changeover/lab/audit/history"
+	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/audit/verify"
 )
 
-// shedAfter is the shed_after of a rehearsal's plans.
-const shedAfter = 10 * time.Second
+// These are the rules of a rehearsal's plans.
+const (
+	shedAfter          = 10 * time.Second
+	maxAbsentProposers = 4
+)
 
 // passedOver lists the members of a leg's set that had a seat in L+1 alone. It lists none unless
-// they hold a third of the power at most, and the chain had not heard from any of them for long enough since the plan's approval.
+// they hold a third of the power at most, each was in a long run, and the chain had not heard from any of them for long enough since the plan's approval.
 func (a *auditor) passedOver(leg *history.Leg) map[verify.Address]bool {
 	first := a.Main.Block(leg.Handoff.Height + 1)
 	if first == nil || first.NextSet == nil || !first.NextSet.Within(first.Set) || 3*(first.Set.Total-first.NextSet.Total) > first.Set.Total {
@@ -32,7 +39,78 @@ func (a *auditor) passedOver(leg *history.Leg) map[verify.Address]bool {
 			return nil
 		}
 	}
+	if !inLongRuns(first.Set, passed, a.confirmed(leg), leg.Handoff.Set) {
+		return nil
+	}
 	return passed
+}
+
+// confirmed lists those who answered the last arming of a leg's gate in time for H.
+func (a *auditor) confirmed(leg *history.Leg) map[verify.Address]bool {
+	armed, present := leg.Handoff.Height, map[verify.Address]bool{}
+	for _, block := range a.Main.Blocks {
+		if block.Height < leg.Handoff.Height && block.Body != nil && block.Body.Arms {
+			armed = block.Height
+		}
+	}
+	for block, message := range a.Main.Messages() {
+		if beat, ok := message.Body.(*history.Heartbeat); ok && beat.Height >= armed && block.Height < leg.Handoff.Height {
+			present[beat.Validator] = !beat.Leaving
+		}
+	}
+	return present
+}
+
+// inLongRuns reports whether each of those passed over had a turn among too many absent proposers, at once or when others had been left out.
+// An absent member of the old set may have any priority, so beside one nothing can be told.
+func inLongRuns(set *verify.Set, passed, present map[verify.Address]bool, old *verify.Set) bool {
+	if set.PowerOf(func(a verify.Address) bool { return passed[a] }) == 0 || set.PowerOf(func(a verify.Address) bool { return old.Has(a) && !present[a] }) > 0 {
+		return true
+	}
+	var validators []*cmttypes.Validator
+	for _, member := range set.Members {
+		validators = append(validators, cmttypes.NewValidator(ed25519.PubKey(member.PubKey), member.Power))
+	}
+	var out, inRun []record.Validator
+	order, run := cmttypes.NewValidatorSet(validators), 0
+	for range len(validators) + maxAbsentProposers {
+		key := order.GetProposer().PubKey.Bytes()
+		if run++; present[verify.AddressOf(key)] {
+			run, inRun = 0, nil
+		} else if passed[verify.AddressOf(key)] {
+			inRun = append(inRun, record.Validator{PubKey: key})
+		}
+		if run > maxAbsentProposers {
+			out, inRun = append(out, inRun...), nil
+		}
+		order.IncrementProposerPriority(1)
+	}
+	rest, err := set.With(out)
+	return err == nil && len(out) > 0 && inLongRuns(rest, passed, present, old)
+}
+
+// earlySeatsWereHeard requires a heartbeat from each, by the block that seated it.
+func (a *auditor) earlySeatsWereHeard() {
+	for _, leg := range a.Legs {
+		for _, block := range a.Main.Changes() {
+			if block.Offered() == block.NextSet || block.Height <= leg.ApprovedHeight {
+				continue
+			}
+			for _, address := range a.unheardAmong(block.NextSet, block.Offered(), leg.ApprovedHeight, block.Height) {
+				a.failf("%v has an early seat at height %d, and has sent no heartbeat", a.Main.NodesOf(address), block.Height+1)
+			}
+		}
+	}
+}
+
+// unheardAmong lists the seated that were not offered, and sent no heartbeat between two heights.
+func (a *auditor) unheardAmong(seated, offered *verify.Set, after, before int64) (unheard []verify.Address) {
+	for _, member := range seated.Members {
+		if address := verify.AddressOf(member.PubKey); !offered.Has(address) && !a.heard(address, after, before) {
+			unheard = append(unheard, address)
+		}
+	}
+	return unheard
 }
 
 // findPassedOver finds a version, from start on, that is a set but for validators who were passed over. 6.3 judges their return.

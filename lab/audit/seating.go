@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 
 	"example.org/changeover/lab/audit/history"
@@ -55,12 +56,6 @@ func (a *auditor) queueIsKnown(leg *history.Leg, height int64) bool {
 // shedStayOut does not take the chain's word for who was shed: it is whoever left the set during a
 // plan, unless the record shows that the source in power had dropped it.
 func (a *auditor) shedStayOut() {
-	heartbeats := map[verify.Address][]int64{}
-	for block, message := range a.Main.Messages() {
-		if beat, ok := message.Body.(*history.Heartbeat); ok && !beat.Leaving {
-			heartbeats[beat.Validator] = append(heartbeats[beat.Validator], block.Height)
-		}
-	}
 	shed := map[verify.Address]int64{} // by the block that decided it, which is the one before the change
 	for _, block := range a.Main.Blocks {
 		if slices.ContainsFunc(a.Legs, func(leg *history.Leg) bool { return leg.Handoff == block }) {
@@ -73,7 +68,11 @@ func (a *auditor) shedStayOut() {
 		for _, member := range block.NextSet.Members {
 			address := verify.AddressOf(member.PubKey)
 			since, wasShed := shed[address]
-			if wasShed && !slices.ContainsFunc(heartbeats[address], func(height int64) bool { return since < height && height < block.Height }) {
+			if (member.Power < block.Set.Power[address] || wasShed && block.Set.Has(address)) && a.keepsPartOfItsSeat(block, address) {
+				shed[address] = cmp.Or(since, block.Height-1)
+				continue
+			}
+			if wasShed && member.Power > block.Set.Power[address] && !a.heard(address, since, block.Height) {
 				a.failf("%v, shed at height %d, was seated again at height %d with no heartbeat in between", a.Main.NodesOf(address), since+2, block.Height+1)
 			}
 			delete(shed, address)
@@ -86,6 +85,35 @@ func (a *auditor) shedStayOut() {
 	}
 }
 
+// heard reports whether a block between two heights has a validator's heartbeat.
+func (a *auditor) heard(address verify.Address, after, before int64) bool {
+	for block, message := range a.Main.Messages() {
+		beat, ok := message.Body.(*history.Heartbeat)
+		if ok && beat.Validator == address && !beat.Leaving && after < block.Height && block.Height < before {
+			return true
+		}
+	}
+	return false
+}
+
+// keepsPartOfItsSeat reports whether a block's next set gives one who has given notice a power that its source has not.
+func (a *auditor) keepsPartOfItsSeat(block *history.Block, address verify.Address) bool {
+	offers := a.offersBy(block)
+	return a.mayShed(block) && len(offers) > 0 &&
+		!slices.ContainsFunc(offers, func(offer *verify.Set) bool { return offer.Power[address] == block.Offered().Power[address] }) &&
+		block.Offered().Power[address] < offers[len(offers)-1].Power[address] && a.noticeStands(address, block.Height)
+}
+
+// noticeStands reports whether a validator's last word below a height was a notice.
+func (a *auditor) noticeStands(address verify.Address, height int64) (stands bool) {
+	for block, message := range a.Main.Messages() {
+		if beat, ok := message.Body.(*history.Heartbeat); ok && beat.Validator == address && block.Height < height {
+			stands = beat.Leaving
+		}
+	}
+	return stands
+}
+
 // mayShed is true during a plan, after its cancellation, and of L+1, which names the set without those who are passed over.
 func (a *auditor) mayShed(block *history.Block) bool {
 	return slices.ContainsFunc(a.Legs, func(leg *history.Leg) bool {
@@ -93,19 +121,39 @@ func (a *auditor) mayShed(block *history.Block) bool {
 	})
 }
 
-// droppedBySource reports whether a block's next set lacks a validator because the source in power no longer offered it.
-func (a *auditor) droppedBySource(block *history.Block, address verify.Address) bool {
-	var inPower *history.Leg
+// stakingOrLeg is the leg whose source is in power at a block, or nil if that is staking.
+func (a *auditor) stakingOrLeg(block *history.Block) (inPower *history.Leg) {
 	for _, leg := range a.Handoffs() {
 		if leg.Handoff.Height < block.Height {
 			inPower = leg
 		}
 	}
-	if inPower == nil || inPower.Source == record.SourceStaking {
-		bonded := a.Bonded(block.Height - 1)
-		return bonded != nil && !bonded.Has(address)
+	if inPower != nil && inPower.Source == record.SourceStaking {
+		return nil
 	}
-	return slices.ContainsFunc(inPower.Versions, func(version history.Version) bool {
-		return version.Arrived <= block.Height && !version.Set.Has(address) && block.NextSet.Within(version.Set)
+	return inPower
+}
+
+// offersBy lists the sets of the source in power from which a block's next set may come, oldest first.
+func (a *auditor) offersBy(block *history.Block) (offers []*verify.Set) {
+	inPower := a.stakingOrLeg(block)
+	if inPower == nil {
+		if bonded := a.Bonded(block.Height - 1); bonded != nil {
+			offers = append(offers, bonded)
+		}
+		return offers
+	}
+	for _, version := range inPower.Versions {
+		if version.Arrived <= block.Height {
+			offers = append(offers, version.Set)
+		}
+	}
+	return offers
+}
+
+// droppedBySource reports whether a block's next set lacks a validator because the source in power no longer offered it.
+func (a *auditor) droppedBySource(block *history.Block, address verify.Address) bool {
+	return slices.ContainsFunc(a.offersBy(block), func(offer *verify.Set) bool {
+		return !offer.Has(address) && (a.stakingOrLeg(block) == nil || block.NextSet.Within(offer))
 	})
 }

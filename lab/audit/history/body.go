@@ -27,6 +27,7 @@ type Body struct {
 	Txs         []Tx
 	Events      []abci.Event     // the block's own, as far as they concern IBC
 	Swaps       bool             // the chain says that this block is H
+	Arms        bool             // or that it arms the gate
 	Offenders   []verify.Address // against whom it holds evidence
 	Evidence    cmttypes.EvidenceList
 	LastCommit  *Commit  // nil in the first block
@@ -108,7 +109,8 @@ func newBody(source Source, block *cmttypes.Block, results *abci.ResponseFinaliz
 	body := &Body{
 		Source:      source,
 		Events:      slices.DeleteFunc(slices.Clone(results.Events), func(e abci.Event) bool { return !concernsIBC(e) }),
-		Swaps:       slices.ContainsFunc(results.Events, announcesSwap),
+		Swaps:       slices.ContainsFunc(results.Events, announces("PHASE_COMMITTED")),
+		Arms:        slices.ContainsFunc(results.Events, announces("PHASE_ARMED")),
 		Evidence:    block.Evidence.Evidence,
 		Signers:     signersOf(block.LastCommit),
 		ResultsHash: cmttypes.NewResults(results.TxResults).Hash(),
@@ -168,8 +170,10 @@ func concernsIBC(event abci.Event) bool {
 	return event.Type == "send_packet" || strings.HasPrefix(event.Type, "channel_") || strings.HasPrefix(event.Type, "connection_open_")
 }
 
-func announcesSwap(event abci.Event) bool {
-	return event.Type == "changeover.v1.EventPhase" && Attribute(event, "phase") == `"PHASE_COMMITTED"`
+func announces(phase string) func(abci.Event) bool {
+	return func(event abci.Event) bool {
+		return event.Type == "changeover.v1.EventPhase" && Attribute(event, "phase") == `"`+phase+`"`
+	}
 }
 
 // Attribute returns the value of an event's attribute, or "".

@@ -1,0 +1,50 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/lab/audit/history"
+	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/audit/verify"
+)
+
+func TestALeaverKeepsWhatExceedsTheCapAndRegainsTheRestByAHeartbeat(t *testing.T) {
+	for name, c := range map[string]struct {
+		beyondTheCap      int64
+		notice, heartbeat bool
+		fails             string
+	}{
+		"as the rules have it":   {0, true, true, ""},
+		"with no notice":         {0, false, true, "5.2"},
+		"one unit too much":      {1, true, true, "5.2"},
+		"back with no heartbeat": {0, true, false, "6.3"},
+	} {
+		s := newSpecimen(t)
+		whole := shed(s, 0)
+		leaver := whole.Members[0]
+		leaver.Power -= whole.Total/3 + c.beyondTheCap
+		require.Positive(t, leaver.Power)
+		for _, set := range []*verify.Set{must(whole.With([]record.Validator{leaver})), whole} {
+			handTo(s, set)
+			s.truth = must(s.build())
+		}
+		send := func(height int64, leaving bool) {
+			beat := history.Message{Body: &history.Heartbeat{Validator: verify.AddressOf(leaver.PubKey), Leaving: leaving}}
+			s.main().Block(height).Body.Txs = []history.Tx{{Messages: []history.Message{beat}}}
+		}
+		if c.notice {
+			send(s.main().Tip()-2, true)
+		}
+		if c.heartbeat {
+			send(s.main().Tip()-1, false)
+		}
+		for id, check := range map[string]func(*auditor){"5.2": (*auditor).updatesKeepOrder, "6.3": (*auditor).shedStayOut} {
+			a := newAuditor(s.truth, nil)
+			a.check = &Check{}
+			check(a)
+			require.Equal(t, id == c.fails, a.check.Failures > 0, "%s: %s", name, id)
+		}
+	}
+}
