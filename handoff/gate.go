@@ -86,7 +86,7 @@ func (p Progress) dead(rules Rules, view View) AddressSet {
 	if p.Phase == Armed {
 		return nil
 	}
-	return view.longSilent(rules)
+	return view.LongSilent(rules)
 }
 
 func (v View) canBeSeated(rules Rules, present, dead AddressSet) bool {

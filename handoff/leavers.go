@@ -8,43 +8,28 @@ import (
 // Update is the set that should follow the seated one, and who is then shed: those given, and any leavers that must be.
 func (s Shedding) Update(rules Rules, phase Phase, view View, seated Set, shed AddressSet) (Set, AddressSet) {
 	seats := s.Seats(rules, seated, shed)
+	// New stake behind one who has left lies idle, as it would have if that one had been shed at once.
+	left := seats.Only(view.Leaving).Without(shed).Without(view.signing(seats))
+	idle := min(left.Total()-seated.Only(left.Addresses()).Total(), seats.Without(s.Shed).Total()-seated.Without(s.Shed).Total())
 	s.Shed = shed
-	return s.withoutLeavers(rules, phase, view, seats)
+	return s.withoutLeavers(rules, phase, view, seats, s.Offered.Total()-max(idle, 0))
 }
 
-// Held takes the place of [Shedding.Update] while that is held. The outdated set must outlast its leavers too.
+// Held takes the place of [Shedding.Update] while that is held, since the outdated set must outlast its leavers too.
+// What is offered must be that set, with the shed in it. Then the cap, and each seat that is given back, stay as the hold found them.
 func (s Shedding) Held(rules Rules, phase Phase, view View, seated Set) (Set, AddressSet) {
-	seated, s.Shed = s.reinstated(seated, view.Live(nil))
-	s.Offered = seated.Apply(s.Offered.Only(s.Shed))
-	return s.withoutLeavers(rules, phase, view, seated)
-}
-
-// reinstated seats again, in a held set, those of the shed who are back. What they are
-// offered may be part of what is held, so they regain no more than shedding can have taken.
-func (s Shedding) reinstated(seated Set, back AddressSet) (Set, AddressSet) {
-	shed, away := maps.Clone(s.Shed), s.Offered.Only(s.Shed).Without(back)
-	left := s.Allowance - max(0, away.Total()-seated.Only(away.Addresses()).Total())
-	for _, m := range slices.Backward(largestFirst(s.Offered.Only(s.Shed).Only(back))) {
-		seat, _ := seated.Find(m.Address)
-		lacking := max(0, m.Power-seat.Power)
-		if lacking > 0 && left <= 0 {
-			continue
-		}
-		m.Power = seat.Power + min(lacking, max(left, 0))
-		left -= lacking
-		seated = seated.Apply([]Member{m})
-		delete(shed, m.Address)
-	}
-	return seated, shed
+	shed, back := maps.Clone(s.Shed), view.Live(nil)
+	maps.DeleteFunc(shed, func(address Address, _ bool) bool { return back[address] })
+	return s.Update(rules, phase, view, seated, shed)
 }
 
 // withoutLeavers sheds those who have given notice, from seats that lack s.Shed already, once that cannot be put off:
 // the rest would have no quorum, now or when the silent are back.
 //
-// It uses the cap to the last coin, by leaving what exceeds it seated under the leavers' keys. So no other
+// It uses the cap's share of the whole to the last coin, by leaving what exceeds it seated under the leavers' keys. So no other
 // choice of whom to shed, and none made earlier, would have left those who stay a larger share.
-func (s Shedding) withoutLeavers(rules Rules, phase Phase, view View, seats Set) (Set, AddressSet) {
-	least := s.Offered.Total() - s.allowance(rules)
+func (s Shedding) withoutLeavers(rules Rules, phase Phase, view View, seats Set, whole int64) (Set, AddressSet) {
+	least := whole - rules.ShedCap.Of(whole)
 	leavers := seats.Only(view.Leaving).Without(s.Shed)
 	if !phase.Pending() || len(leavers) == 0 || seats.Total() <= least {
 		return seats, s.Shed
@@ -56,9 +41,9 @@ func (s Shedding) withoutLeavers(rules Rules, phase Phase, view View, seats Set)
 	for _, m := range leavers {
 		if _, silent := view.Silences[m.Address]; silent {
 			gone[m.Address] = true
-		} else if m.Power <= s.Allowance-s.Offered.Only(s.Shed).Total() {
+		} else if m.Power <= s.Offered.Without(s.Shed).Total()-least {
 			fitting[m.Address] = true
-		} else if m.Power <= s.Allowance {
+		} else if m.Power <= whole-least {
 			all[m.Address] = true
 		}
 	}
@@ -71,7 +56,7 @@ func (s Shedding) withoutLeavers(rules Rules, phase Phase, view View, seats Set)
 			break
 		}
 		for _, shed := range []AddressSet{fitting, gone, all} {
-			fewer, signing := s.filled(shed, least), view.signing(seats.Without(shed))
+			fewer, signing := s.filled(seats, shed, least), view.signing(seats.Without(shed))
 			if fewer.HasQuorum(staying) && fewer.HasQuorum(signing) && !slices.Equal(fewer, seats) {
 				return fewer, shed
 			}

@@ -9,14 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/internal/knownbug"
 )
 
 // departures is a chain whose validators stop, pause and withdraw. If it is hasty, a notice sheds at once.
 type departures struct {
 	handoff.Shedding
-	seats handoff.Set
-	hasty bool
+	seats, unseated handoff.Set
+	hasty           bool
 }
 
 // block reports false if the chain has stalled.
@@ -40,10 +39,13 @@ func (d *departures) block(phase handoff.Phase, leaving, down handoff.AddressSet
 			}
 		}
 	}
+	applied := d.Shedding
 	seats, shed := d.Update(defaults, phase, view, d.seats, shed)
 	if handoff.Hold(seats, live, nil, epoch) != nil {
-		seats, shed = d.Held(defaults, phase, view, d.seats)
+		applied.Offered = d.seats.Plus(d.unseated)
+		seats, shed = applied.Held(defaults, phase, view, d.seats)
 	}
+	d.unseated = applied.Offered.Minus(seats)
 	d.seats, d.Shed = seats, shed
 	return true
 }
@@ -85,6 +87,8 @@ func TestPuttingOffANoticeStallsNoChainThatSheddingAtOnceWouldSave(t *testing.T)
 				// It is no survival to run on withdrawn stake that ours has let go, by a hold that could end only in a stall.
 				require.Greater(t, hasty.seats.Without(gone).Total(), ours.seats.Without(gone).Total(), "seed %d, step %d", seed, step)
 				require.False(t, hasty.Seats(defaults, hasty.seats, hasty.Shed).HasQuorum(offered.Without(gone).Addresses()), "seed %d, step %d", seed, step)
+				// And no seats within the cap would have given those who stay a quorum.
+				require.LessOrEqual(t, 3*offered.Without(gone).Total(), 2*(offered.Total()-defaults.ShedCap.Of(offered.Total())), "seed %d, step %d", seed, step)
 				break
 			}
 			require.GreaterOrEqual(t, ours.seats.Total(), offered.Total()-defaults.ShedCap.Of(offered.Total()), "seed %d, step %d", seed, step)
@@ -93,12 +97,12 @@ func TestPuttingOffANoticeStallsNoChainThatSheddingAtOnceWouldSave(t *testing.T)
 	}
 }
 
-func TestWhatLeaversHoldBeyondTheAllowanceStaysSeatedThoughTheOfferHasGrown(t *testing.T) {
-	s := handoff.Shedding{Offered: set(16, 16, 68, 20, 12), Allowance: 33}
+func TestWhatLeaversHoldBeyondTheCapOfAnOfferThatHasGrownStaysSeated(t *testing.T) {
+	s := handoff.Shedding{Offered: set(16, 16, 68, 12, 20), Allowance: 33}
 	view := handoff.View{Leaving: addresses(0, 1, 4), Silences: each(at(0), 0, 1)}
 	var seats handoff.Set
 	seats, s.Shed = s.Update(defaults, handoff.Planned, view, s.Offered, nil)
-	require.Equal(t, s.Offered.Total()-s.Allowance, seats.Total())
+	require.Equal(t, s.Offered.Total()*2/3, seats.Total())
 	require.Equal(t, seats, s.Seats(defaults, seats, s.Shed))
 }
 
@@ -115,16 +119,15 @@ func (d *departures) stop(gone ...int) bool {
 
 func TestAHeartbeatGivesASeatBackWhileAnUpdateIsHeld(t *testing.T) {
 	for name, c := range map[string]struct {
-		offered, want handoff.Set
-		heard, shed   []int
+		want        handoff.Set
+		heard, shed []int
 	}{
-		"both return":             {set(200, 200, 590, 1010), set(200, 200, 590, 10), []int{0, 1}, nil},
-		"one returns":             {set(200, 200, 590, 1010), set(67, 200, 590, 10), []int{1}, []int{0}},
-		"a held gain stays held":  {set(200, 5000, 590, 9010), set(200, 200, 590, 10), []int{0, 1}, nil},
-		"nobody returns, unheard": {set(200, 200, 590, 1010), set(67, 0, 590, 10).Without(addresses(1)), nil, []int{0, 1}},
+		"both return":             {set(200, 200, 590, 10), []int{0, 1}, nil},
+		"one returns":             {set(0, 200, 590, 10).Without(addresses(0)), []int{1}, []int{0}},
+		"nobody returns, unheard": {set(67, 0, 590, 10).Without(addresses(1)), nil, []int{0, 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := handoff.Shedding{Offered: c.offered, Shed: addresses(0, 1), Allowance: 333}
+			s := handoff.Shedding{Offered: set(200, 200, 590, 10), Shed: addresses(0, 1)}
 			seats, shed := s.Held(defaults, handoff.AwaitingReadiness, handoff.View{Heartbeats: each(at(9), c.heard...)}, set(67, 0, 590, 10).Without(addresses(1)))
 			require.Equal(t, c.want, seats)
 			require.Equal(t, addresses(c.shed...), shed)
@@ -140,9 +143,6 @@ func TestALeaverIsShedInPartBesideOneThatWasShedEarlier(t *testing.T) {
 }
 
 func TestADelegationToALeaverVoidsNoNotice(t *testing.T) {
-	if knownbug.Open(t, "M63", "the chain has stalled") {
-		return
-	}
 	d := seated(300, 200, 500)
 	require.True(t, d.stop(0))
 	d.Offered = set(400, 200, 500)
@@ -154,4 +154,11 @@ func TestLeaversInBothSetsAreShedFirst(t *testing.T) {
 	s := seated(1, 1, 1, 1, 1, 16, 17, 62).Shedding
 	view := handoff.View{Old: s.Offered, New: set(1, 1, 1, 1, 1), Leaving: addresses(span(0, 7)...)}
 	require.Equal(t, addresses(0, 1, 2, 3, 4, 6), s.Next(defaults, handoff.Progress{Phase: handoff.AwaitingReadiness}, view))
+}
+
+func TestALaterLeaverBringsNoEarlierOneBack(t *testing.T) {
+	d := seated(300, 240, 460)
+	d.Shed, d.seats = addresses(0), d.seats.Without(addresses(0))
+	require.True(t, d.stop(0, 1))
+	require.Equal(t, set(300, 207, 460).Without(addresses(0)), d.seats)
 }

@@ -73,6 +73,11 @@ func (r Rules) maxDoublings() int64 {
 // New highs count for this many patiences from when a quorum is first ready. Anyone can make one with a coin.
 const patiencesOfArrivals = 9
 
+// WaitsForArrivals reports whether patience lasts, given the times of the last new high and of the first that was enough.
+func (r Rules) WaitsForArrivals(peak, enough, now time.Time) bool {
+	return now.Sub(peak) < r.Patience && now.Sub(enough)/(patiencesOfArrivals+1) < r.Patience
+}
+
 // Progress is all that a changeover remembers from block to block.
 type Progress struct {
 	Phase Phase

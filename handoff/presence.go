@@ -33,6 +33,12 @@ func (r Rules) Expired(named, now BlockInfo) bool {
 	return window{heartbeatLifeBlocks, r.HeartbeatLife}.passed(named, now)
 }
 
+// NoticeLapsed reports whether one who still signs has come back from a notice that names this moment, with no heartbeat to say so.
+// A node that is stopping may sign for 40 s more, and its silence takes a few blocks to show.
+func (r Rules) NoticeLapsed(named, now BlockInfo) bool {
+	return window{2 * heartbeatLifeBlocks, max(r.HeartbeatLife, time.Minute)}.passed(named, now)
+}
+
 // HeartbeatDue reports whether a validator whose last heartbeat named last may
 // send one that names next. Heartbeats are free, so this is what bounds them:
 // a few in each life, and one more to answer the confirmation of an arming.

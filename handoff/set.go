@@ -138,6 +138,26 @@ func (s Set) Apply(changes []Member) Set {
 	return NewSet(slices.Collect(maps.Values(members))...)
 }
 
+// Plus adds each member's power to what it has in s.
+func (s Set) Plus(more Set) Set {
+	sums := slices.Clone(more)
+	for i, m := range sums {
+		own, _ := s.Find(m.Address)
+		sums[i].Power += own.Power
+	}
+	return s.Apply(sums)
+}
+
+// Minus is the power that each member has beyond what it has in another set.
+func (s Set) Minus(less Set) Set {
+	rest := slices.Clone(s)
+	for i, m := range rest {
+		other, _ := less.Find(m.Address)
+		rest[i].Power = max(0, m.Power-other.Power)
+	}
+	return s.Apply(rest)
+}
+
 // ChangesTo lists the changes that turn s into next. It names no key twice and
 // removes none that s lacks, since CometBFT halts on either.
 func (s Set) ChangesTo(next Set) []Member {

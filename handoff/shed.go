@@ -16,7 +16,7 @@ type Shedding struct {
 	Offered Set
 	// Shed is who was left out until now, whether offered or not.
 	Shed AddressSet
-	// Allowance limits new shedding, which concentrates power in those who
+	// Allowance limits the shedding of whole seats, which concentrates power in those who
 	// remain. The power of those already shed counts against it. It shrinks with
 	// the offer, or stake that leaves would make room for more.
 	Allowance int64
@@ -39,7 +39,7 @@ func (s Shedding) Next(rules Rules, progress Progress, view View) AddressSet {
 	with := func(shed, more AddressSet) AddressSet {
 		return shedLargest(s.Offered.Only(more).Without(shed).Without(heard), s.allowance(rules)-s.Offered.Only(shed).Total(), shed)
 	}
-	shed = with(shed, view.longSilent(rules))
+	shed = with(shed, view.LongSilent(rules))
 
 	// Whoever gives notice may only be restarting, and without its seat its return could end no stall. So it keeps that unless the chain
 	// would otherwise stall now, or the gate is armed: nobody can be shed from L's set later. Where this will not do, see [Shedding.Update].
@@ -78,17 +78,13 @@ func (s Shedding) Seats(rules Rules, seated Set, shed AddressSet) Set {
 		return seats
 	}
 	kept := seated.Total() - seated.Only(shed).Without(s.Shed).Total()
-	least := min(kept, s.Offered.Total()-rules.ShedCap.Of(s.Offered.Total()))
-	if s.Allowance > 0 { // what leavers hold beyond it stays seated, though the offer has grown
-		least = max(least, min(kept, s.Offered.Total()-s.Allowance, seats.Total()+seated.Only(s.Shed).Only(shed).Total()))
-	}
-	return s.filled(shed, least)
+	return s.filled(seated, shed, min(kept, s.Offered.Total()-rules.ShedCap.Of(s.Offered.Total())))
 }
 
-// filled is the offer without the shed, but for as much of their power as it lacks of a total.
-func (s Shedding) filled(shed AddressSet, least int64) Set {
-	seats := s.Offered.Without(shed)
-	for _, m := range largestFirst(s.Offered.Only(shed)) {
+// filled is the offer without the shed, but for as much of their power as it lacks of a total. Those who still have seats give it first.
+func (s Shedding) filled(seated Set, shed AddressSet, least int64) Set {
+	seats, spare, sitting := s.Offered.Without(shed), s.Offered.Only(shed), seated.Addresses()
+	for _, m := range slices.Concat(largestFirst(spare.Only(sitting)), largestFirst(spare.Without(sitting))) {
 		lacking := least - seats.Total()
 		if lacking <= 0 {
 			break
@@ -108,7 +104,7 @@ func (s Shedding) InsteadOfStalling(rules Rules, view View, live AddressSet) Add
 		return s.Shed
 	}
 	rules.ShedAfter = min(rules.ShedAfter, rules.MaxHold) // the hold has waited for as long as the plan allows
-	silent := view.longSilent(rules)
+	silent := view.LongSilent(rules)
 	maps.Copy(silent, view.Leaving)
 	candidates := view.Old.Only(wanted.Addresses()).Only(silent).Without(view.Heartbeats.Ready()).Without(live)
 	already := s.Offered.Only(s.Shed).Total()
@@ -119,8 +115,8 @@ func (s Shedding) InsteadOfStalling(rules Rules, view View, live AddressSet) Add
 	return shed
 }
 
-// longSilent lists those who have been silent for long enough to be shed.
-func (v View) longSilent(rules Rules) AddressSet {
+// LongSilent lists those who have been silent for long enough to be shed.
+func (v View) LongSilent(rules Rules) AddressSet {
 	return v.Silences.lasting(rules.shedWindow(), v.Now)
 }
 

@@ -932,6 +932,31 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M62. Two clean stops stalled the chain if the first had been shed by then](bug-M62-a-later-stop-stalled.md)
 - [M63. A delegation to a stopped validator uses up the cap](bug-M63-a-delegation-to-a-leaver.md)
 - [M64. Large leavers used up the cap, and small ones in both sets blocked the swap](bug-M64-large-leavers-used-the-cap.md)
+- [M65. During a hold the cap filled up again, until a few signed alone](bug-M65-a-hold-refills-the-cap.md)
+- [M66. A restart during a hold still cost a seat whose stake had moved](bug-M66-a-restart-in-a-hold-again.md)
+- [M67. An update counted on the vote of a validator that had given notice](bug-M67-an-update-counts-on-a-leaver.md)
+- [M68. A validator that L needed stopped at once after H](bug-M68-a-needed-validator-goes-after-H.md)
+- [M69. A validator that stopped cleanly during a plan was jailed and slashed](bug-M69-a-clean-stop-is-jailed.md)
+- [M70. A heartbeat that was on its way undid the next stop's notice](bug-M70-a-heartbeat-undoes-the-next-stop.md)
+- [M71. An export forgot notices, and a slow stop outlasted its own](bug-M71-notices-are-forgotten.md)
+- [M72. A follower's set counted with only the first renewals](bug-M72-only-the-first-renewals.md)
+- [M73. Strangers with four coins took a follower by a list's small keys](bug-M73-small-keys-pass-the-floor.md)
+- [M74. A bonded pool that was short halted the chain](bug-M74-a-short-pool-halts.md)
+- [M75. Coins in the pool that were nobody's stake kept `bond_denom` from being set back](bug-M75-dust-strands-the-stake.md)
+- [M76. The consumer's parameters could halt it, or be dropped by an export](bug-M76-the-consumers-parameters.md)
+- [M77. A crash beside a validator that has stopped stalls the chain (open)](bug-M77-a-crash-beside-a-leaver.md)
+- [M78. Blocks missed under one source were punished by the next](bug-M78-missed-blocks-cross-a-handoff.md)
+- [M79. Candidates who arrived one by one put a follower's swap off](bug-M79-a-followers-patience.md)
+- [M80. An export could have a set that no header named](bug-M80-an-export-with-another-set.md)
+- [M81. A second offence in a block could halt a chain on a module's validators](bug-M81-a-second-offence-fails-the-block.md)
+- [M82. A shed validator whose clock was 16 s slow was not seated again](bug-M82-a-slow-clock-keeps-the-shed-out.md)
+- [M83. A former stock consumer sent no report while its payment failed](bug-M83-a-payment-holds-up-reports.md)
+- [M84. A later leaver brought an earlier one back, unheard](bug-M84-a-later-leaver-reseats-an-earlier.md)
+- [K4-18. Every key rotation was read in every block](bug-K4-18-every-rotation-is-read.md)
+- [K4-19. Old proposers can choose among a follower's candidates (open)](bug-K4-19-proposers-choose-the-candidates.md)
+- [K4-13. On SDK 0.54, a vote's time can halt the chain (open)](bug-K4-13-a-blocks-time-on-sdk-054.md)
+- [N5. Once a third is shed, 22% of the stake can fork the chain (open)](bug-N5-22-percent-can-fork.md)
+- [M12. Dead members of both sets keep the gate shut once the cap is used up (open)](bug-M12-dead-in-both-sets.md)
 - [C78. Rival couriers can both pay for one message (open in part)](bug-C78-a-slow-leader-and-a-rival.md)
 - [C79. In a halt, a courier signed the same work again every minute](bug-C79-paid-again-in-a-halt.md)
 - [C80. An endpoint that lagged by seconds had a header paid for again](bug-C80-a-header-paid-for-behind-a-lag.md)

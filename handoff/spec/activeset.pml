@@ -15,6 +15,7 @@
 #define NOTICE_ONCE     9 /* a notice of leaving is refused once a later heartbeat has undone it */
 #define CAP_OF_PRESENT 10 /* new shedding is within the cap of the stake that is left, too */
 #define SHED_FILL      11 /* the shed fill what the seats would lack once stake has left them */
+#define PART_STAYS     12 /* a leaver that does not fit the cap keeps the rest of its seat */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -134,6 +135,10 @@ active proctype world() {
 	/* A notice sheds only if the chain would stall, which crashes that are not modelled can bring about at any time. */
 	:: atomic { MayShed(2) && noticeSent && (!RULE(NOTICE_ONCE) || !noticeUndone) ->
 		replayed = noticeUndone; shedOne(2) }
+	/* Shedding.Update, for the first one's notice */
+	:: atomic { phase == Pending && (activeSet & 1) && !(silenced & 1) && !MayShed(1) && seats > Stake - Stake / 3 ->
+		silenced = silenced | 1; shed = shed | 1; unheard = unheard | 1;
+		seats = (RULE(PART_STAYS) -> seats : seats - stake); activate() }
 	:: atomic { stake < 3 -> stake++; activate() }
 	:: atomic { others > 1 && epochs == 0 -> others = others / 2; activate() }
 	:: atomic { !jailed -> jailed = true; offered = ALL & ~1; activate() }

@@ -21,7 +21,7 @@ properties=(
   "activeset the_swap_is_made PROVE_SILENCE"
   "activeset shed_until_heard CAP_ONLY_NEW SHED_UNOFFERED"
   "activeset a_notice_counts_once NOTICE_ONCE"
-  "activeset shed_within_the_cap CAP_OF_PRESENT SHED_FILL"
+  "activeset shed_within_the_cap CAP_OF_PRESENT SHED_FILL PART_STAYS"
   "follow no_forgery_counts WAIT_DELAY DISCARD AFTER_RECOVERY"
   "follow no_proof_is_undone HEIGHTS_RISE"
   "follow only_the_live_sit ONLY_READY LIVE_QUORUM"

@@ -3,6 +3,8 @@ package changeover_test
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,4 +78,30 @@ func TestARestartFromAnExportRemembersTheReportThatIsTravelling(t *testing.T) {
 	h.do(h.acknowledge(result(ccv.Handled)))
 	h.block()
 	require.EqualValues(t, 2, h.reportsSent())
+}
+
+func TestAnExportHasTheSetThatTheHeaderNamesThoughStakeMovedBesideEarlySeats(t *testing.T) {
+	all, present, absent := neighbours(16, 0, 5)
+	begin := func() *providerStore {
+		h := &providerStore{chain: newChain(t, largeOldSet)}
+		h.planWithout(listOf(all), present, absent)
+		return h
+	}
+	trial, h := begin(), begin()
+	trial.untilEarlySeats()
+	h.blocks(int(trial.height - h.height - 1))
+	h.grantee("old1", 1)
+	require.Len(t, h.sets[h.height+2].Validators, len(largeOldSet)+3)
+	h.restartFromExport()
+}
+
+func TestAnExportOfLHasThoseWhoArePassedOverThoughStakeMovedInIt(t *testing.T) {
+	all, present, absent := neighbours(16, 3, 5)
+	h := &providerStore{chain: newChain(t, all)}
+	h.handOver(listOf(listedSet), listedSet)
+	h.planWithout(&types.StakingTerms{}, present, absent)
+	h.until(types.PhaseCommitted)
+	h.grantee(slices.Sorted(maps.Keys(present))[0], 1)
+	h.requireActive(present)
+	h.restartFromExport()
 }

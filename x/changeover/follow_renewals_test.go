@@ -1,6 +1,7 @@
 package changeover_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,4 +65,35 @@ func TestSetsThatAlwaysOutgrowAStakeStopNeitherTheSwapNorTheSteps(t *testing.T) 
 	f.bonded["hub/b"] = 10
 	outgrow(6)
 	require.Less(t, f.seat("b"), before)
+}
+
+func TestASetDoesNotCountWithOnlyTheFirstRenewals(t *testing.T) {
+	f := followingFounders(t)
+	f.outlastUnbonding()
+	set := f.setProof()
+	f.do(set)
+	f.blocks(followDelay + 1)
+	for _, optIn := range f.followed()[0].OptIns {
+		f.do(f.recordProof(optIn.Listing.Name, &optIn.Listing))
+		f.blocks(3)
+	}
+	for range followDelay {
+		f.block()
+		require.EqualValues(t, 800, f.followed()[0].SeatedPower)
+		f.requireSeats(founded)
+	}
+	require.Equal(t, set.Height, f.followed()[0].Provider.Set.Height)
+}
+
+func TestAnOperatorCannotKeepASetRefusedByRenewingOverAndOver(t *testing.T) {
+	f := followingFounders(t)
+	f.outlastUnbonding()
+	set := f.setProof()
+	f.do(set)
+	f.optIn("a", "b", "c", "e")
+	for i := range 2*followDelay + 2 {
+		f.do(f.tagged("d", f.listing("d", "d", func(l *types.Listing) { l.Name = strconv.Itoa(i) })))
+		f.block()
+	}
+	require.Equal(t, set.Height, f.followed()[0].Provider.Set.Height)
 }

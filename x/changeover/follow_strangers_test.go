@@ -1,6 +1,8 @@
 package changeover_test
 
 import (
+	"maps"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/internal/knownbug"
 	followtypes "example.org/changeover/x/changeover/follow/types"
 	"example.org/changeover/x/changeover/types"
 )
@@ -353,4 +356,51 @@ func TestNoStepIsTakenTowardsTheLastSetWhileTheNextWaitsForARenewal(t *testing.T
 	require.Equal(t, before, f.seat("b"))
 	f.blocks(2)
 	require.NotEqual(t, before, f.seat("b"), "the step that was due is taken at once")
+}
+
+func TestStrangersWhoBackOnlyTheSmallKeysOfAListTakeNoSeat(t *testing.T) {
+	f := followingFounders(t)
+	small := []string{"w", "x", "y", "z"}
+	f.staked, f.bonded = 1004, powers{"large": 1000, "w": 1, "x": 1, "y": 1, "z": 1}
+	f.do(f.setProof())
+	for _, key := range small {
+		f.do(f.claim("thief/"+key, key))
+	}
+	f.steps(40)
+	f.requireSeats(founded)
+	require.Contains(t, f.status().Alarm, "still counts")
+}
+
+func TestCandidatesWhoArriveOneByOnePutTheSwapOffForTenPatiencesAtMost(t *testing.T) {
+	const patience, latecomers = 30, 15
+	hub := maps.Clone(hubSet)
+	for i := range latecomers {
+		hub[strconv.Itoa(i)] = 1
+	}
+	f := newChain(t, oldSet).connectFollowed("meridian-1", hub)
+	f.plan(f.terms())
+	f.optIn(slices.Sorted(maps.Keys(hub))...)
+	f.run(founders...)
+	f.blocks(followDelay)
+	for i := range 10*patience + 15 {
+		if i%(patience-5) == 0 {
+			f.run(strconv.Itoa(i / (patience - 5)))
+		}
+		f.block()
+	}
+	require.Equal(t, types.PhaseSwitched, f.phase())
+}
+
+// To the chain, a heartbeat that every proposer leaves out is one that was never sent.
+func TestProposersCannotChooseAmongTheCandidatesAtTheSwap(t *testing.T) {
+	if knownbug.Open(t, "K4-19", "it runs, and has no seat") {
+		return
+	}
+	f := planToFollow(t)
+	f.optIn("a", "b", "c", "d", "e", "f") // the last never starts, so the swap waits out its patience
+	f.run(founders...)
+	f.blocks(followDelay)
+	delete(f.beating, "e") // proposers leave its heartbeats out
+	f.until(types.PhaseSwitched)
+	require.Positive(t, f.seat("e"), "it runs, and has no seat")
 }

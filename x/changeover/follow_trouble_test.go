@@ -172,3 +172,19 @@ func TestAForkThatIsReportedLateMovesNoMoreSeats(t *testing.T) {
 	f.steps(15)
 	f.requireSeats(founded)
 }
+
+// ibc-go recovers a client only with one that is higher.
+func TestAfterAForgeryAtAHugeHeightAPlanNamesAnotherClient(t *testing.T) {
+	f := followingFounders(t)
+	f.changeClient(func(client *ibctm.ClientState) {
+		client.LatestHeight.RevisionHeight, client.FrozenHeight = 1<<62, ibctm.FrozenHeight
+	})
+	f.block()
+	next := f.connectFollowed(f.id, hubSet)
+	require.ErrorContains(t, f.try(clienttypes.NewMsgRecoverClient(governance, f.clientID, next.clientID)), "height")
+	next.plan(next.terms())
+	next.optIn(founders...)
+	next.until(types.PhaseSwitched)
+	next.requireSeats(founded)
+	require.Empty(t, next.status().Alarm)
+}

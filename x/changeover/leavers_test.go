@@ -2,10 +2,12 @@ package changeover_test
 
 import (
 	"testing"
+	"time"
 
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -93,7 +95,7 @@ func TestANoticeExpiresIfItsSenderSignsAgain(t *testing.T) {
 	c := afterStops(t, oldSet, "old4")
 	require.True(t, c.validatorStatus("old4").GaveNotice)
 	delete(c.down, "old4") // on a node that sends no heartbeat
-	c.blocks(40)
+	c.blocks(55)
 	require.False(t, c.validatorStatus("old4").GaveNotice)
 	c.stop("old3")
 	c.blocks(3)
@@ -123,4 +125,118 @@ func TestBesideALeaverWithPartOfASeatTheRestStayForL(t *testing.T) {
 	require.True(t, c.validatorStatus("e").MustStay)
 	c.block()
 	require.False(t, c.validatorStatus("e").MustStay)
+}
+
+func TestAHeldSetLosesNoMoreThanTheCapThoughTheShedWithdraw(t *testing.T) {
+	old := powers{"a": 320, "b": 200, "c": 150, "d": 329, "dead": 1}
+	c := afterStops(t, old)
+	c.down["dead"] = true
+	c.blocks(2)
+	c.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("dead").String(), stake(5000)))
+	c.blocks(2)
+	for _, name := range []string{"a", "b", "c"} {
+		c.block(c.encode(c.notice(name)))
+		c.blocks(2)
+		c.do(stakingtypes.NewMsgUndelegate(account(name).String(), operator(name).String(), stake(old[name])))
+		c.blocks(2)
+		require.NotNil(t, c.status().HeldSince)
+		require.GreaterOrEqual(t, c.sets[c.height+2].TotalVotingPower(), int64(667))
+	}
+	require.EqualValues(t, 333, c.status().ShedPower)
+}
+
+func TestANoticeStandsForAsLongAsItsNodeMayTakeToStop(t *testing.T) {
+	c := afterStops(t, oldSet)
+	c.block(c.encode(c.notice("old4")))
+	c.blocks(40)
+	c.down["old4"] = true
+	c.blocks(3)
+	require.True(t, c.validatorStatus("old4").GaveNotice)
+}
+
+func TestAnExportKeepsNotices(t *testing.T) {
+	h := &providerStore{chain: afterStops(t, powers{"a": 30, "b": 20, "c": 50}, "a")}
+	h.restartFromExport()
+	h.blocks(5)
+	h.stop("b")
+	h.blocks(5)
+	h.requireActive(powers{"b": 20, "c": 50})
+}
+
+func TestADelegationOfAnySizeToALeaverStallsNoLaterStop(t *testing.T) {
+	for _, amounts := range [][]int64{{100}, {200}, {40, 40, 40, 40}, {5000}} {
+		c := afterStops(t, powers{"a": 300, "b": 200, "c": 500}, "a")
+		for _, amount := range amounts {
+			c.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("a").String(), stake(amount)))
+			c.blocks(3)
+		}
+		c.stop("b")
+		c.blocks(5)
+	}
+}
+
+// No seat that old4 could be left serves both. With 3 or more the first stalls, and with 10 or less the second does.
+func TestACrashBesideALeaverStallsNoChainThatCouldHaveGoneOn(t *testing.T) {
+	t.Run("the leaver stays away", func(t *testing.T) {
+		if knownbug.Open(t, "M77", "the chain stalls at height") {
+			return
+		}
+		c := afterStops(t, oldSet, "old4")
+		c.down["old2"] = true
+		c.blocks(3)
+	})
+	t.Run("it was only restarting", func(t *testing.T) {
+		c := afterStops(t, oldSet, "old4")
+		c.down = map[string]bool{"old1": true}
+		c.blocks(3)
+	})
+}
+
+func TestARestartInAHoldGivesTheHeldSeatBackThoughItsStakeHasMoved(t *testing.T) {
+	old := powers{"a": 300, "b": 279, "c": 210, "d": 210, "dead": 1}
+	c := afterStops(t, old)
+	c.down["dead"] = true
+	c.blocks(2)
+	c.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("dead").String(), stake(600)))
+	c.do(stakingtypes.NewMsgDelegate(account("c").String(), operator("c").String(), stake(120)))
+	c.do(stakingtypes.NewMsgUndelegate(account("d").String(), operator("d").String(), stake(210)))
+	c.blocks(2)
+	c.stop("c", "d")
+	c.blocks(70)
+	require.Len(t, c.status().Shed, 2)
+	c.down, c.beating = map[string]bool{"dead": true}, map[string]bool{"c": true, "d": true}
+	c.blocks(3)
+	c.requireActive(old)
+}
+
+func TestAValidatorThatLNeedsStaysForIt(t *testing.T) {
+	c := afterStops(t, powers{"a": 28, "b": 25, "c": 24, "d": 23}, "a")
+	c.startBeating(listedSet)
+	c.until(types.PhaseCommitted)
+	require.True(t, c.validatorStatus("b").MustStay)
+	c.block()
+	require.False(t, c.validatorStatus("b").MustStay)
+}
+
+func TestALeaverIsNotJailedWhileItsSheddingIsPutOff(t *testing.T) {
+	for shedCap, jailed := range map[types.Fraction]bool{{}: false, {Denominator: 1}: true} {
+		c := newChain(t, oldSet)
+		c.do(plan(t, listOf(listedSet), types.Rules{ShedCap: shedCap, ShedAfter: 2 * downtimeWindow * time.Second}))
+		c.blocks(4)
+		c.stop("old4")
+		c.blocks(2 * downtimeWindow)
+		require.False(t, c.validator("old4").Jailed)
+		c.blocks(downtimeWindow)
+		require.Equal(t, jailed, c.validator("old4").Jailed, "only jail removes one that cannot be shed")
+	}
+}
+
+func TestNoUpdateCountsOnTheVoteOfALeaver(t *testing.T) {
+	c := afterStops(t, powers{"a": 300, "b": 240, "c": 230, "d": 230})
+	c.block(c.encode(c.notice("a")))
+	require.False(t, c.validatorStatus("a").MustStay)
+	c.grantee("a", 60)
+	c.down["a"] = true
+	c.blocks(5)
+	require.Nil(t, c.status().HeldSince)
 }

@@ -203,3 +203,40 @@ func TestAListedKeysRotationsInAGenesisFileMustNotLoop(t *testing.T) {
 	require.ErrorContains(t, validate(rotation("a", "b"), rotation("c", "a"), rotation("b", "c")), "lead back")
 	require.ErrorContains(t, validate(rotation("a", "c"), rotation("b", "c")), "is in another")
 }
+
+// oftenRotated gives the present key of listed1.
+func oftenRotated(t *testing.T, times int) (_ *chain, key string) {
+	c, key := onAList(t, listedSet), "listed1"
+	for range times {
+		c.now = c.now.Add(25 * time.Hour)
+		c.block()
+		c.rotateListed("listed1", key, key+"'")
+		key += "'"
+	}
+	return c, key
+}
+
+func TestABlockReadsNoMoreForEachRotationOfAMember(t *testing.T) {
+	gas := func(rotations int) uint64 {
+		c, _ := oftenRotated(t, rotations)
+		ctx, _ := c.state().CacheContext()
+		must(c.app.Modules.EndBlock(ctx))
+		return ctx.GasMeter().GasConsumed()
+	}
+	require.InDelta(t, gas(3), gas(15), 500)
+}
+
+func TestTheRotationsOfVersion2HoldAfterTheUpgrade(t *testing.T) {
+	const firstKeys, lastRotations = 48, 49
+	c, key := oftenRotated(t, 2)
+	for _, name := range []string{"listed1", "listed1'", key} {
+		c.moduleStore().Delete(append([]byte{firstKeys}, consAddress(name)...))
+		c.moduleStore().Delete(append([]byte{lastRotations}, consAddress(name)...))
+	}
+	c.asOfVersion2()
+	c.upgrade()
+	c.requireActive(listedSet.replacing("listed1", key))
+	c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "listed1'", 1, c.height-8, c.now)
+	c.blocks(2)
+	require.False(t, c.isActive(key))
+}

@@ -242,3 +242,12 @@ func TestNobodyIsPassedOverForAHalt(t *testing.T) {
 	c.blocks(30)
 	require.Equal(t, types.PhaseAwaitingReadiness, c.phase())
 }
+
+func TestAHeartbeatThatOpensNoGateIsToldApart(t *testing.T) {
+	c := withAPlan(t, powers{"old3": 1, "new1": 9})
+	require.False(t, c.validatorStatus("old4").Returning)
+	c.block(c.encode(c.notice("old3")), c.encode(c.notice("old4")))
+	require.True(t, c.validatorStatus("old4").Returning)
+	require.False(t, c.validatorStatus("old3").Returning)
+	require.True(t, shedding(t, oldSet, "old1").validatorStatus("old1").Returning)
+}

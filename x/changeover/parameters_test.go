@@ -163,3 +163,26 @@ func TestAnOffenceWhosePunishmentFailsIsPunishedOnceItCanBe(t *testing.T) {
 		})
 	}
 }
+
+func TestCoinsInThePoolThatAreNobodysStakeDoNotMakeItStranded(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.bondAnotherCoin()
+	c.pour(stakingtypes.BondedPoolName, sdk.NewInt64Coin("dust", 1e18))
+	c.do(c.bondIn(larkspur.Denom))
+	c.handOver(listOf(listedSet), listedSet)
+	require.ErrorContains(t, c.try(c.bondIn("dust")), "bond_denom must stay")
+}
+
+func TestABondedPoolThatIsShortHaltsNoChain(t *testing.T) {
+	c := newChain(t, powers{"old1": 100})
+	c.bondAnotherCoin()
+	c.do(c.bondIn(larkspur.Denom))
+	c.handOver(listOf(listedSet), listedSet)
+	c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old1", 100, 2, c.now)
+	c.blocks(3)
+	require.True(t, c.validator("old1").Jailed)
+
+	c.pour(stakingtypes.BondedPoolName, stake(1))
+	c.block()
+	require.True(t, c.validator("old1").IsUnbonding())
+}

@@ -1,6 +1,7 @@
 package changeover_test
 
 import (
+	"strings"
 	"testing"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -108,4 +109,49 @@ func TestAChainWhoseGenesisHadNoConsumerSectionServesAProvider(t *testing.T) {
 	h.until(types.PhaseSwitched)
 	h.blocks(2)
 	require.Equal(t, "0", h.consumerParams().ConsumerId)
+}
+
+func TestARewardCoinWhoseNameWouldFailABlockIsRefused(t *testing.T) {
+	h := switched(t, newSet)
+	change := &consumer.MsgUpdateParams{Authority: governance, Params: h.consumerParams()}
+	change.Params.DistributionTransmissionChannel, change.Params.ProviderRewardDenoms = "", []string{strings.Repeat("a", 120)}
+	refusal := h.try(change)
+	require.NotPanics(t, func() { h.block() })
+	require.ErrorContains(t, refusal, "invalid denom")
+}
+
+func TestAnExportKeepsAConsumerWhoseParametersLeftEnabledOut(t *testing.T) {
+	h := switched(t, newSet)
+	change := &consumer.MsgUpdateParams{Authority: governance, Params: h.consumerParams()}
+	change.Params.Enabled = false
+	h.do(change)
+	h.block()
+	h.restartFromExport()
+	paid := h.paidToProvider()
+	h.collectFees(stake(4))
+	h.blocks(20)
+	require.Greater(t, h.paidToProvider(), paid)
+}
+
+func TestBlocksMissedUnderAProviderDoNotCountUnderStaking(t *testing.T) {
+	h := switched(t, powers{"new1": 50, "new2": 40, "old4": 10})
+	h.blocks(downtimeWindow)
+	h.do(plan(t, &types.StakingTerms{}, types.Rules{}))
+	h.down["old4"] = true
+	h.blocks(5)
+	h.startBeating(oldSet)
+	h.until(types.PhaseSwitched)
+	h.blocks(downtimeWindow/2 - 1)
+	require.False(t, h.validator("old4").Jailed)
+	h.blocks(3)
+	require.True(t, h.validator("old4").Jailed)
+}
+
+func TestBlocksMissedUnderStakingDoNotCountUnderAProvider(t *testing.T) {
+	next := powers{"new1": 50, "new2": 40, "old4": 10}
+	h := awaitingReadiness(t, next, types.Rules{})
+	h.down["old4"] = true
+	h.startBeating(next)
+	h.until(types.PhaseSwitched)
+	require.Zero(t, must(h.app.SlashingKeeper.GetValidatorSigningInfo(h.state(), consAddress("old4"))).MissedBlocksCounter)
 }

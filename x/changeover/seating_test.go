@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -234,4 +235,23 @@ func TestAnOffenceBesideEarlySeatsIsPunishedByTheStakeAndNotByTheScaledPower(t *
 		c.block()
 		require.EqualValues(t, 19_800_000, c.validator("old4").Tokens.Int64())
 	})
+}
+
+func TestDeadMembersOfBothSetsDoNotKeepTheGateShutOnceTheCapIsUsed(t *testing.T) {
+	if knownbug.Open(t, "M12", string(handoff.AbsentProposers)) {
+		return
+	}
+	old, next := powers{"a": 31, "b": 31, "gone": 33}, maps.Clone(newSet)
+	for i := range 5 {
+		old[fmt.Sprint("small", i)], next[fmt.Sprint("small", i)] = 1, 1
+	}
+	c := onAList(t, old)
+	c.do(plan(t, listOf(next), shedSoon))
+	c.down["gone"] = true
+	c.blocks(15)
+	for i := range 5 {
+		c.down[fmt.Sprint("small", i)] = true
+	}
+	c.startBeating(newSet)
+	c.until(types.PhaseSwitched)
 }

@@ -7,6 +7,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -231,4 +232,15 @@ func TestStakeThatLeavesMakesNoRoomUnderTheShedCap(t *testing.T) {
 		h.blocks(2)
 		h.requireActive(seats)
 	})
+}
+
+// Two quorums share a third of the seats, so whoever has that many can fork the chain.
+func TestUnderAThirdOfTheStakeNeverHasAThirdOfTheSeats(t *testing.T) {
+	if knownbug.Open(t, "N5", "23% of the stake can fork the chain") {
+		return
+	}
+	c := afterStops(t, powers{"gone": 33, "dishonest": 23, "a": 22, "b": 22})
+	c.down["gone"] = true
+	c.runFor(11 * time.Minute)
+	require.Less(t, int64(3*23), c.sets[c.height+2].TotalVotingPower(), "23% of the stake can fork the chain")
 }

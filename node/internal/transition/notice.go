@@ -77,6 +77,7 @@ func (r *Readiness) giveNotice(ctx context.Context, stay func()) error {
 		switch {
 		case err != nil:
 			return err
+		case status.GaveNotice && !sent && r.undoing.Load(): // it must give another once that heartbeat has landed
 		case status.GaveNotice:
 			taken = true
 			r.cfg.Log.Info("The chain has this validator's notice of leaving", "height", now.Height)

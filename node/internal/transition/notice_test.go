@@ -133,3 +133,28 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 		})
 	}
 }
+
+func TestAStopDoesNotRelyOnANoticeThatItsHeartbeatIsAboutToUndo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &node{next: make(chan struct{}), dropping: true, status: types.QueryValidatorStatusResponse{GaveNotice: true, HeartbeatHeight: 8}}
+		n.now.Height, n.now.Standing = 10, tip.Current
+		key := ed25519.GenPrivKey()
+		r := New(Config{
+			Address: key.PubKey().Address(), Key: key, Tip: n, App: n, Executed: n, Mempool: n, Guard: n, Watch: &heartbeat.Watch{}, Log: log.NewNopLogger(),
+		})
+		r.validator.Backlog = func() bool { return false }
+		require.NoError(t, r.answer(n.status))
+		signalled, stop := context.WithCancel(t.Context())
+		running, cancel := r.AfterNotice(signalled, func() {})
+		defer cancel()
+		go n.makeBlocks(running)
+		stop()
+
+		time.Sleep(1500 * time.Millisecond)
+		n.mu.Lock() // the next block has the heartbeat
+		n.status, n.notices, n.dropping = types.QueryValidatorStatusResponse{NoticeHeight: 10}, 0, false
+		n.mu.Unlock()
+		time.Sleep(time.Minute)
+		require.True(t, n.status.GaveNotice)
+	})
+}

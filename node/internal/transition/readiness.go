@@ -104,6 +104,7 @@ type Readiness struct {
 	outlook   atomic.Pointer[outlook]
 	mayLeave  atomic.Bool
 	leaving   atomic.Bool // from then on a heartbeat would undo the notice
+	undoing   atomic.Bool // a heartbeat that will undo an earlier stop's notice is on its way
 
 	mu    sync.Mutex
 	grant *types.HeartbeatKeyGrant // the latest, if the key is with a remote signer
@@ -174,18 +175,26 @@ func (r *Readiness) act(ctx context.Context, now tip.Snapshot) error {
 	if r.leaving.Load() {
 		return nil
 	}
-	obstacle := r.unfit(now)
+	obstacle := r.unfit(now, status.Returning)
 	if obstacle == nil || claims {
 		r.keepGrantForNotice(now.Height, status)
-		err = r.validator.Answer(status)
+		err = r.answer(status)
 		obstacle = err
 	}
 	r.noteCount(now.Height, status, obstacle)
 	return err
 }
 
+func (r *Readiness) answer(status types.QueryValidatorStatusResponse) error {
+	r.undoing.Store(status.GaveNotice && status.HeartbeatHeight != 0)
+	if r.leaving.Load() { // a stop that has just begun may not have seen that
+		return nil
+	}
+	return r.validator.Answer(status)
+}
+
 // unfit says why the node cannot claim what a heartbeat does, or nil if it can.
-func (r *Readiness) unfit(now tip.Snapshot) error {
+func (r *Readiness) unfit(now tip.Snapshot, returning bool) error {
 	switch {
 	case now.Standing < tip.Following: // a heartbeat names its height, so the chain can tell an old one
 		return tip.ErrCatchingUp
@@ -195,7 +204,7 @@ func (r *Readiness) unfit(now tip.Snapshot) error {
 	if err := r.cfg.Guard.Doubt(); err != nil {
 		return fmt.Errorf("the signing guard is withholding signatures: %w", err)
 	}
-	return checkClock(now.View, r.cfg.BlockTimeTolerance)
+	return checkClock(now.View, r.cfg.BlockTimeTolerance, returning)
 }
 
 func (r *Readiness) noteRelease(height int64, status types.QueryValidatorStatusResponse) {

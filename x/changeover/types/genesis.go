@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -23,6 +24,11 @@ func (g GenesisState) Validate() error {
 	}
 	if err := SetOf(g.ActiveSet.Validators).Validate(); err != nil {
 		return ErrUnusableSet.Wrapf("active validators: %s", err)
+	}
+	if unseated := SetOf(g.ActiveSet.Unseated); len(unseated) > 0 {
+		if err := cmp.Or(unseated.Validate(), SetOf(g.ActiveSet.Validators).Plus(unseated).Validate()); err != nil {
+			return ErrUnusableSet.Wrapf("unseated validators: %s", err)
+		}
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package wiring
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,7 +11,9 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/cosmos/cosmos-sdk/types/module"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/wired"
@@ -101,8 +104,20 @@ type mutedEndBlock struct {
 
 func (m mutedEndBlock) ConsensusVersion() uint64 { return versionOf(m.HasABCIEndBlock) }
 
-func (m mutedEndBlock) EndBlock(ctx context.Context) ([]abci.ValidatorUpdate, error) {
+// EndBlock puts staking's off while a pool lacks the coins to move a validator's stake, as after a change of bond_denom.
+// That would fail the block, even where others sign, and only a chain that runs can mend it.
+func (m mutedEndBlock) EndBlock(goCtx context.Context) ([]abci.ValidatorUpdate, error) {
+	ctx, keep := sdk.UnwrapSDKContext(goCtx), func() {}
+	if m.name == stakingtypes.ModuleName {
+		ctx, keep = ctx.CacheContext()
+	}
 	updates, err := m.HasABCIEndBlock.EndBlock(ctx)
+	if m.name == stakingtypes.ModuleName && errors.Is(err, sdkerrors.ErrInsufficientFunds) {
+		ctx.Logger().Error("staking bonds and unbonds nobody while its pool is short: set bond_denom back, or fund the pool in an upgrade",
+			"module", "x/"+types.ModuleName, "err", err)
+		return nil, nil
+	}
+	keep()
 	m.dropped.Show(m.name, updates)
 	return nil, err
 }

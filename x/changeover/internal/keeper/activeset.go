@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -30,6 +31,8 @@ type decision struct {
 	set    handoff.Set
 	shed   handoff.AddressSet
 	swap   bool
+	// whole is the set as it would be if nobody were shed.
+	whole handoff.Set
 	// early have seats for one block, beside set.
 	early handoff.Set
 	// held says why the set is not the one that the source offers, and absentees for whom it waits.
@@ -40,7 +43,7 @@ type decision struct {
 // follow decides on a block without a swap: apply what the incumbent source
 // offers, less those who are shed, unless that must be held.
 func (s situation) follow(view handoff.View, signed handoff.AddressSet) decision {
-	stay := decision{source: s.incumbent, set: s.active, shed: types.AddressSetOf(s.activeSet.Shed), held: s.current.lack}
+	stay := decision{source: s.incumbent, set: s.active, whole: s.lastApplied(), shed: types.AddressSetOf(s.activeSet.Shed), held: s.current.lack}
 	if stay.held != nil {
 		return stay
 	}
@@ -52,21 +55,41 @@ func (s situation) follow(view handoff.View, signed handoff.AddressSet) decision
 		if held.absentees, held.held = s.reasonToHold(wanted, view, signed); held.held != nil {
 			return held
 		}
-		return decision{source: s.incumbent, set: wanted, shed: shed}
+		return decision{source: s.incumbent, set: wanted, whole: s.current.set, shed: shed}
 	}
 	shed := shedding.Next(s.latest.Rules(), s.latest.Progress(), view)
 	d := seat(shed)
 	// Nothing jails dead stakers while others sign, or during their grace. Another source's set must be seated as it is.
 	if errors.Is(d.held, errHeldTooLong) && s.history.StakedAt(view.Now.Height+updateDelay, s.startedOn) {
 		rules, _ := s.holdRules(view.Now.Height)
-		if instead := seat(handoff.Shedding{Offered: s.current.set, Shed: shed}.InsteadOfStalling(rules, view, view.Live(signed))); instead.held == nil {
+		if instead := seat(handoff.Shedding{Offered: s.current.set, Shed: shed}.InsteadOfStalling(rules, view, s.live(view, signed))); instead.held == nil {
 			return instead
 		}
 	}
 	if len(d.absentees) > 0 {
+		shedding.Offered = d.whole
 		d.set, d.shed = shedding.Held(s.latest.Rules(), phase, view, s.active)
 	}
 	return d
+}
+
+// lastApplied is the last offer that was not held.
+func (s situation) lastApplied() handoff.Set {
+	unseated := types.SetOf(s.activeSet.Unseated)
+	if len(unseated) == 0 && s.activeSet.ShedPower > 0 { // version 2 kept only the sum
+		unseated = s.current.set.Only(types.AddressSetOf(s.activeSet.Shed)).Minus(s.active)
+	}
+	if len(unseated) == 0 {
+		return s.active
+	}
+	return s.active.Plus(unseated)
+}
+
+// live lists those whom an update can count on. One who has given notice may still sign, but not for long.
+func (s situation) live(view handoff.View, signed handoff.AddressSet) handoff.AddressSet {
+	live := view.Live(signed)
+	maps.DeleteFunc(live, func(address handoff.Address, _ bool) bool { return s.notices[address] })
+	return live
 }
 
 // given is the set that CometBFT was last given.
@@ -101,14 +124,14 @@ func (s situation) reasonToHold(wanted handoff.Set, view handoff.View, signed ha
 	if s.undated { // nobody has signed yet
 		return types.AbsenteesOf(s.activeSet.Absent), errNoLiveQuorum
 	}
-	absentees := handoff.Hold(wanted, view.Live(signed), types.AbsenteesOf(s.activeSet.Absent), view.Now.Time)
+	absentees := handoff.Hold(wanted, s.live(view, signed), types.AbsenteesOf(s.activeSet.Absent), view.Now.Time)
 	switch {
 	case len(absentees) == 0:
 		return nil, nil
 	case rules.HeldUntil(wanted, absentees).After(view.Now.Time):
 		return absentees, errNoLiveQuorum
 	}
-	largest := slices.MaxFunc(wanted.Without(view.Live(signed)), func(a, b handoff.Member) int { return cmp.Compare(a.Power, b.Power) })
+	largest := slices.MaxFunc(wanted.Without(s.live(view, signed)), func(a, b handoff.Member) int { return cmp.Compare(a.Power, b.Power) })
 	return absentees, fmt.Errorf("%w: the largest validator that is not heard from is %s", errHeldTooLong, consAddress(largest.Address))
 }
 
@@ -181,11 +204,13 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 }
 
 func (s situation) activeSetAfter(given, seated handoff.Set, d decision, now handoff.BlockInfo) types.ActiveSet {
+	unseated := d.whole.Only(d.shed).Minus(d.set)
 	activeSet := types.ActiveSet{
 		Validators: types.ValidatorsOf(seated),
 		Early:      types.AddressesOf(s.earlyAfter(d, now.Height)),
 		Shed:       types.AddressesOf(d.shed),
-		ShedPower:  max(0, s.current.set.Only(d.shed).Total()-d.set.Only(d.shed).Total()),
+		ShedPower:  unseated.Total(),
+		Unseated:   types.ValidatorsOf(unseated),
 		Absent:     types.StoredAbsentees(d.absentees),
 	}
 	if !slices.Equal(given, seated) {
@@ -193,6 +218,8 @@ func (s situation) activeSetAfter(given, seated handoff.Set, d decision, now han
 	}
 	if d.held != nil {
 		activeSet.HeldSince, activeSet.HeldFrom = cmp.Or(s.activeSet.HeldSince, &now.Time), cmp.Or(s.activeSet.HeldFrom, now.Height)
+	}
+	if d.held != nil || len(d.shed) > 0 || len(d.early) > 0 { // an export could not tell from the seats what was offered
 		activeSet.HeldHash = types.HashOf(s.current.set)
 	}
 	for _, departure := range s.activeSet.Departing {
@@ -211,7 +238,7 @@ func (s situation) activeSetAfter(given, seated handoff.Set, d decision, now han
 func announce(ctx sdk.Context, s situation, d decision) error {
 	var events []proto.Message
 	wasShed := types.AddressSetOf(s.activeSet.Shed)
-	for _, m := range s.current.set.Only(d.shed).Without(wasShed) {
+	for _, m := range d.whole.Only(d.shed).Without(wasShed) {
 		events = append(events, &types.EventShed{Address: consAddress(m.Address)})
 	}
 	for _, m := range d.set.Only(wasShed).Without(d.shed) {

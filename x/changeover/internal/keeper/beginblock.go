@@ -72,18 +72,23 @@ func (k *Keeper) handleLastCommit(ctx sdk.Context, history types.History) error 
 	if err != nil {
 		return err
 	}
+	away, err := k.awaitingShedding(ctx, history.Latest())
+	if err != nil {
+		return err
+	}
+	maps.Copy(away, types.AddressSetOf(activeSet.Shed))
 	gone := handoff.AddressSet{}
-	for _, shed := range activeSet.Shed {
-		heard, err := k.heartbeats.Has(ctx, shed)
+	for _, address := range away.Sorted() {
+		heard, err := k.heartbeats.Has(ctx, address[:])
 		if err != nil {
 			return err
 		}
-		if address := types.AddressOf(shed); !heard && !excused[address] {
+		if !heard && !excused[address] {
 			gone[address] = true
 		}
 	}
-	// The shed may fill seats for which they have not asked.
-	maps.Copy(excused, votersWhere(ctx, absent).Only(types.AddressSetOf(activeSet.Shed)).Addresses())
+	// They have seats for which they have not asked.
+	maps.Copy(excused, votersWhere(ctx, absent).Only(away).Addresses())
 	staked, err := k.stakedAs(ctx, history, signed)
 	if err != nil {
 		return err

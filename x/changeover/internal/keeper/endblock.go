@@ -54,7 +54,7 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 		// The whole set, even a member that the last one had shed: the gate has counted that one as absent.
 		return k.activate(ctx, s, decision{source: s.sourceKind, set: view.New, swap: true})
 	case ctx.BlockHeight() == progress.Handoff && len(progress.PassedOver) > 0:
-		return k.activate(ctx, s, decision{source: s.incumbent, set: s.active.Without(progress.PassedOver), shed: progress.PassedOver})
+		return k.activate(ctx, s, decision{source: s.incumbent, set: s.active.Without(progress.PassedOver), whole: s.active, shed: progress.PassedOver})
 	}
 	d := s.follow(view, votersWhere(ctx, present).Addresses())
 	d.early = progress.Early.Without(d.set.Addresses())

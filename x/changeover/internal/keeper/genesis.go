@@ -25,7 +25,7 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	if err != nil {
 		return nil, err
 	}
-	if err := k.importSigners(ctx, genesis); err != nil {
+	if err := errors.Join(k.importSigners(ctx, genesis), k.importNotices(ctx, genesis.Leaving)); err != nil {
 		return nil, err
 	}
 	activeSet := genesis.ActiveSet
@@ -130,6 +130,11 @@ func (k *Keeper) ExportGenesis(ctx sdk.Context) (types.GenesisState, error) {
 	if err != nil {
 		return types.GenesisState{}, err
 	}
+	notices, err := readBlockInfos(ctx, k.notices)
+	if err != nil {
+		return types.GenesisState{}, err
+	}
+	genesis.Leaving = types.AddressesOf(handoff.Heartbeats(notices).Ready())
 	return k.exportSigners(ctx, genesis)
 }
 
@@ -156,13 +161,13 @@ func (k *Keeper) setToExport(ctx sdk.Context) (types.ActiveSet, error) {
 	shed := types.AddressSetOf(activeSet.Shed)
 	wanted := staked.Without(shed)
 	seated := types.SetOf(activeSet.Validators)
-	unchanged := slices.Equal(handoff.Shedding{Offered: staked, Shed: shed, Allowance: history.Latest().ShedAllowance}.Seats(history.Latest().Rules(), seated, shed), seated) ||
-		activeSet.HeldSince != nil && bytes.Equal(activeSet.HeldHash, types.HashOf(staked))
+	unchanged := slices.Equal(handoff.Shedding{Offered: staked, Shed: shed}.Seats(history.Latest().Rules(), seated, shed), seated) ||
+		bytes.Equal(activeSet.HeldHash, types.HashOf(staked))
 	if usable := wanted.Validate() == nil; unchanged || !usable {
 		return activeSet, nil
 	}
 	return types.ActiveSet{
-		Validators: types.ValidatorsOf(wanted), Shed: activeSet.Shed, ShedPower: staked.Only(shed).Total(),
+		Validators: types.ValidatorsOf(wanted), Shed: activeSet.Shed, ShedPower: staked.Only(shed).Total(), Unseated: types.ValidatorsOf(staked.Only(shed)),
 		LastSigners: activeSet.LastSigners, ScaledTotals: activeSet.ScaledTotals,
 	}, nil
 }

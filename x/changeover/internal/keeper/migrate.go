@@ -51,8 +51,8 @@ func (k *Keeper) migrations() map[uint64][]func(sdk.Context) error {
 		// Two builds had this version. The first recorded no changeover's liability or
 		// quorum time, and no hold's first height: each step must take those at zero.
 		1: {k.lengthenShedAfter},
-		// Its state serves as it is. A followed chain's entries have no proven stake, so they are outdated, and couriers prove them again.
-		2: nil,
+		// A followed chain's entries have no proven stake, so they are outdated, and couriers prove them again.
+		2: {k.lists.Index},
 	}
 }
 

@@ -67,14 +67,18 @@ func (k *Keeper) mustStay(ctx sdk.Context, s situation, address handoff.Address)
 	}
 	// Leavers keep their seats only because the chain can shed them when the next one goes. So it must first hear of that.
 	unannounced := !s.notices[address] && len(next.Only(s.notices).Without(shed)) > 0
-	if !s.latest.Phase.Pending() {
-		return unannounced && s.latest.Phase == types.PhaseCommitted && ctx.BlockHeight() < s.latest.HandoffHeight, nil
+	beforeL := s.latest.Phase == types.PhaseCommitted && ctx.BlockHeight() < s.latest.HandoffHeight
+	if !s.latest.Phase.Pending() && !beforeL {
+		return false, nil
 	}
 	view, err := k.view(ctx, s)
 	if err != nil {
 		return false, err
 	}
 	view.Leaving[address] = true
+	if beforeL {
+		return unannounced || !next.HasQuorum(view.Staying(next)), nil
+	}
 	delete(view.Heartbeats, address)
 	s.undated = false // a query has no votes
 	for _, outlook := range view.Outlooks(shed) {
@@ -93,6 +97,29 @@ func (k *Keeper) mustStay(ctx sdk.Context, s situation, address handoff.Address)
 func (k *Keeper) expireNotices(ctx sdk.Context, rules handoff.Rules) error {
 	silent := votersWhere(ctx, absent).Addresses()
 	return removeBlockInfos(ctx, k.notices, func(address handoff.Address, named handoff.BlockInfo) bool {
-		return rules.Expired(named, now(ctx)) && !silent[address]
+		return rules.NoticeLapsed(named, now(ctx)) && !silent[address]
 	})
+}
+
+// awaitingShedding lists those who are silent on their notice, and for whom the chain has only put shedding off.
+func (k *Keeper) awaitingShedding(ctx sdk.Context, latest types.Changeover) (handoff.AddressSet, error) {
+	away := handoff.AddressSet{}
+	if !latest.Phase.Pending() && latest.Phase != types.PhaseCommitted {
+		return away, nil
+	}
+	notices, err := readBlockInfos(ctx, k.notices)
+	if err != nil || len(notices) == 0 {
+		return away, err
+	}
+	silences, err := readBlockInfos(ctx, k.silences)
+	overdue := handoff.View{Now: now(ctx), Silences: silences}.LongSilent(latest.Rules())
+	return votersWhere(ctx, absent).Only(handoff.Heartbeats(notices).Ready()).Without(overdue).Addresses(), err
+}
+
+// importNotices dates them afresh, since heights may have begun again.
+func (k *Keeper) importNotices(ctx sdk.Context, leaving [][]byte) (err error) {
+	for _, address := range types.AddressSetOf(leaving).Sorted() {
+		err = errors.Join(err, k.notices.Set(ctx, address[:], types.BlockInfo(now(ctx))))
+	}
+	return err
 }

@@ -57,7 +57,7 @@ func (q queries) Status(goCtx context.Context, _ *types.QueryStatusRequest) (*ty
 		}
 	}
 	shed := types.AddressSetOf(s.activeSet.Shed)
-	for _, m := range s.current.set.Only(shed) {
+	for _, m := range s.lastApplied().Only(shed).Apply(s.current.set.Only(shed)) {
 		answer.Shed = append(answer.Shed, consAddress(m.Address))
 	}
 	if len(s.activeSet.Absent) > 0 && s.current.lack == nil {
@@ -107,6 +107,7 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 		validatorStatus.Awaited = true
 		_, err = q.checkDue(ctx, s.latest, address, height)
 	}
+	validatorStatus.Returning = (validatorStatus.GaveNotice || types.AddressSetOf(s.activeSet.Shed)[address]) && !s.planned.wants(address)
 	validatorStatus.Unplanned = !validatorStatus.Awaited && s.latest.Phase.Pending() && s.planned.lack == nil
 	switch {
 	case err == nil:

@@ -93,7 +93,7 @@ func (q queries) Signers(goCtx context.Context, _ *types.QuerySignersRequest) (*
 	}
 	who, whoErr := identitiesOf(ctx, source)
 	owed, owedErr := q.payroll.Owed(ctx)
-	keys, keysErr := q.lists.Keys(ctx)
+	keys, keysErr := q.lists.Predecessors(ctx)
 	requests, requestsErr := q.lists.Requests(ctx)
 	if err := errors.Join(whoErr, owedErr, keysErr, requestsErr); err != nil {
 		return nil, err

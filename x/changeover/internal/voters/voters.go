@@ -60,14 +60,15 @@ func (v Voter) ShowEvidence(ctx sdk.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	trial, _ := ctx.WithVoteInfos(nil).CacheContext()
+	offences, evidence := s.offences[v.Name], ctx.CometInfo().GetEvidence()
+	for i := range evidence.Len() {
+		offences = append(offences, evidence.Get(i))
+	}
+	trial, _ := WithEvidence(ctx.WithVoteInfos(nil), offences...).CacheContext() // with the block's earlier ones, which may remove this offender
 	if err := v.HasBeginBlocker.BeginBlock(trial); err != nil {
 		return err
 	}
-	evidence := ctx.CometInfo().GetEvidence()
-	for i := range evidence.Len() {
-		s.offences[v.Name] = append(s.offences[v.Name], evidence.Get(i))
-	}
+	s.offences[v.Name] = offences
 	return nil
 }
 

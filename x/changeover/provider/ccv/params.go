@@ -40,7 +40,7 @@ func (p Params) Validate() error {
 	if _, err := strconv.ParseUint(p.ConsumerId, 10, 64); err != nil {
 		return fmt.Errorf("consumer_id must be a number, and is %q", p.ConsumerId)
 	}
-	for _, denom := range slices.Concat(p.RewardDenoms, p.ProviderRewardDenoms) {
+	for _, denom := range slices.Concat(p.ProviderRewardDenoms, p.PaidDenoms()) {
 		if err := sdk.ValidateDenom(denom); err != nil {
 			return err
 		}

@@ -91,6 +91,13 @@ func (c consumer) retire(ctx sdk.Context) error {
 	if ctx.BlockHeight()%max(c.GetBlocksPerDistributionTransmission(ctx), 1) != 0 {
 		return nil
 	}
+	channel, established := c.GetProviderChannel(ctx)
+	open := established && !c.IsChannelClosed(ctx, channel)
+	if open && c.PacketSendingPermitted(ctx) {
+		if c.SendPackets(ctx); !c.PacketSendingPermitted(ctx) { // this turn is that report's, or a payment that fails would undo it
+			return nil
+		}
+	}
 	owed := func(denom string) bool {
 		return c.bank.GetBalance(ctx, authtypes.NewModuleAddress(providerAccount), denom).IsPositive()
 	}
@@ -99,11 +106,7 @@ func (c consumer) retire(ctx sdk.Context) error {
 			return err
 		}
 	}
-	channel, established := c.GetProviderChannel(ctx)
-	if !established || c.IsChannelClosed(ctx, channel) {
-		return nil
-	}
-	if c.SendPackets(ctx); !c.PacketSendingPermitted(ctx) { // a report is yet to be answered
+	if !open || !c.PacketSendingPermitted(ctx) { // a report is yet to be answered
 		return nil
 	}
 	return c.ChanCloseInit(ctx, port, channel)

@@ -18,16 +18,15 @@ import (
 type consumer struct {
 	fromconsumer.Keeper
 
-	owed, sent        int64
-	expired           error
-	reporting, closed bool
+	owed, sent                int64
+	expired                   error
+	queued, reporting, closed bool
 }
 
 func (*consumer) IsPreCCV(sdk.Context) bool                              { return true }
 func (*consumer) AllowedRewardDenoms(sdk.Context) []string               { return []string{"ulark"} }
 func (*consumer) GetBlocksPerDistributionTransmission(sdk.Context) int64 { return 10 }
 func (*consumer) GetProviderChannel(sdk.Context) (string, bool)          { return "channel-0", true }
-func (*consumer) SendPackets(sdk.Context)                                {}
 func (c *consumer) PacketSendingPermitted(sdk.Context) bool              { return !c.reporting }
 func (c *consumer) IsChannelClosed(sdk.Context, string) bool             { return c.closed }
 
@@ -36,6 +35,10 @@ func (c *consumer) SendRewardsToProvider(sdk.Context) error {
 		c.owed, c.sent = 0, c.sent+c.owed
 	}
 	return c.expired
+}
+
+func (c *consumer) SendPackets(sdk.Context) {
+	c.queued, c.reporting = false, c.reporting || c.queued
 }
 
 func (c *consumer) ChanCloseInit(sdk.Context, string, string) error {
@@ -73,4 +76,11 @@ func TestARetiredConsumerSettlesItsDebts(t *testing.T) {
 func TestAChainThatIsBecomingAConsumerHasNoSet(t *testing.T) {
 	_, err := fromconsumer.Config(wiring.Config{}, &consumer{}).Incumbent.Current(sdk.Context{})
 	require.ErrorIs(t, err, types.ErrNoSetYet)
+}
+
+func TestAPaymentThatFailsHoldsUpNoReport(t *testing.T) {
+	c := &consumer{owed: 7, expired: errors.New("transfers are off"), queued: true}
+	source := fromconsumer.Config(wiring.Config{Bank: bank{owed: &c.owed}}, c).Incumbent
+	require.NoError(t, source.Retire(sdk.Context{}.WithBlockHeight(10)), "a failure undoes the report too")
+	require.True(t, c.reporting)
 }

@@ -1,6 +1,11 @@
 package follow
 
-import "example.org/changeover/x/changeover/follow/types"
+import (
+	"slices"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/follow/types"
+)
 
 // floor keeps a proof from leaving the terms in power too few candidates. A pending plan on the same provider
 // has the same proofs, and may be the cure for just that, so it is enough that either has its min_validators.
@@ -50,4 +55,32 @@ func (f floor) allows(before, after counts) bool {
 		}
 	}
 	return !f.seatings[0].InPower || after[0] >= before[0]
+}
+
+// keepsPower is the floor in power, for a new set. Seats are shares, so a few small keys would have them all if the large ones lapsed.
+// A chain that is below min_opted_in goes on following, unless a set takes away over half of the share that is left.
+func (f floor) keepsPower(entries, next map[string]types.Entry, set, nextSet *types.ProvenSet) bool {
+	if !f.seatings[0].InPower || set == nil {
+		return true
+	}
+	half := f.share(f.seatings[0], entries, set)
+	half.Denominator *= 2
+	return f.share(f.seatings[0], next, nextSet).Compare(half) >= 0 || slices.ContainsFunc(f.seatings, func(seating types.Seating) bool {
+		return f.share(seating, next, nextSet).Compare(handoff.Fraction(seating.Terms.MinOptedIn)) >= 0
+	})
+}
+
+// share is the part of a set's power that a seating's candidates back.
+func (f floor) share(seating types.Seating, entries map[string]types.Entry, set *types.ProvenSet) handoff.Fraction {
+	admits, powers, share := seating.Terms.Admission(), set.Powers(), handoff.Fraction{Denominator: set.Total()}
+	backed := map[string]int64{} // by key, so that none counts twice
+	for _, entry := range entries {
+		if key := string(entry.KeyHash); admits(entry.Operator) && !f.bars.operators[accountOf(entry.Operator)] {
+			backed[key] = max(backed[key], entry.Weight(powers[key]))
+		}
+	}
+	for _, weight := range backed {
+		share.Numerator += weight
+	}
+	return share
 }

@@ -72,7 +72,13 @@ func (k *Keeper) seat(ctx sdk.Context, s types.Seating, p *proofs, attendance ch
 		}
 	}
 	s.Seats = changeover.ValidatorsOf(seats)
-	s.Trouble = standing{s, p, seats, candidates, barred, attendance.Rules, ctx.BlockTime(), unproven}.trouble()
+	stands := standing{&s, p, seats, candidates, barred, attendance.Rules, ctx.BlockTime(), unproven}
+	if s.InPower || stands.shortage() != "" {
+		s.EnoughSince = nil
+	} else if s.EnoughSince == nil {
+		s.EnoughSince = &stands.now
+	}
+	s.Trouble = stands.trouble()
 	if bytes.Equal(was, k.codec.MustMarshal(&s)) {
 		return nil
 	}

@@ -75,7 +75,7 @@ func (k *Keeper) endWaits(ctx sdk.Context, p *proofs, seatings []types.Seating) 
 	}
 	if setIsRipe && !p.awaitsRenewals(unripe) {
 		p.Refused, p.Waiting = p.Waiting, nil // until it is found to leave enough
-	} else if !due {
+	} else if !due && p.Refused == nil {
 		return nil
 	}
 	bars, err := k.bars(ctx)
@@ -83,7 +83,7 @@ func (k *Keeper) endWaits(ctx sdk.Context, p *proofs, seatings []types.Seating) 
 		return err
 	}
 	before, set := maps.Clone(p.entries), p.Set
-	refused := p.apply(ripe, floorOf(seatings, bars))
+	refused := p.apply(ripe, unripe, floorOf(seatings, bars))
 	if p.Set != set {
 		err = ctx.EventManager().EmitTypedEvent(&types.EventSetApplied{ChainId: p.ChainId, Height: p.Set.Height})
 	}
@@ -100,6 +100,17 @@ func (p *proofs) awaitsRenewals(unripe []types.Entry) bool {
 	return slices.ContainsFunc(unripe, func(renewal types.Entry) bool {
 		owned := p.ownership(renewal.Operator)
 		return renewal.Proven.Time.Sub(p.Waiting.Proven.Time) <= p.delay && owned.renewable(owned.current, p.Waiting)
+	})
+}
+
+// awaitsTheRest reports whether the refused set, counting with these entries, would drop one that has been proven again. The first few to renew
+// would be the only candidates. It waits for proofs from within a delay of the one that made enough, so nobody can put it off for long.
+func (p *proofs) awaitsTheRest(entries map[string]types.Entry, unripe []types.Entry, enough int64) bool {
+	first := slices.SortedFunc(maps.Values(entries), func(a, b types.Entry) int { return a.Proven.Time.Compare(b.Proven.Time) })
+	first = first[:min(int(enough), len(first))]
+	return len(first) > 0 && slices.ContainsFunc(unripe, func(renewal types.Entry) bool {
+		owned := p.ownership(renewal.Operator)
+		return renewal.Proven.Time.Sub(first[len(first)-1].Proven.Time) <= p.delay && owned.outdated(owned.current, p.Refused)
 	})
 }
 
@@ -134,7 +145,7 @@ func (k *Keeper) discard(ctx sdk.Context, p *proofs) (err error) {
 }
 
 // apply makes the refused set and the ripe entries count, as far as the floor allows. It gives the operators whose entries must wait on.
-func (p *proofs) apply(ripe []types.Entry, floor floor) (refused map[string]bool) {
+func (p *proofs) apply(ripe, unripe []types.Entry, floor floor) (refused map[string]bool) {
 	// The set is tried together with the opt-ins, since after a validator has changed its key on the provider, neither will do alone.
 	if p.Refused != nil && !p.Refused.Unstaked {
 		entries := map[string]types.Entry{}
@@ -143,7 +154,8 @@ func (p *proofs) apply(ripe []types.Entry, floor floor) (refused map[string]bool
 				entries[entry.Operator] = entry
 			}
 		}
-		if floor.allows(floor.count(p.entries, p.Set), floor.count(entries, p.Refused)) {
+		if floor.allows(floor.count(p.entries, p.Set), floor.count(entries, p.Refused)) && floor.keepsPower(p.entries, entries, p.Set, p.Refused) &&
+			!p.awaitsTheRest(entries, unripe, floor.seatings[0].Terms.MinValidators) {
 			p.entries, p.Set, p.Refused, p.MinHeight = entries, p.Refused, nil, max(p.MinHeight, p.Refused.Height)
 		}
 	}

@@ -10,42 +10,95 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// Keys is every rotation that has been made. They hold for all lists, so an amendment that was drafted earlier cannot bring a stolen key back.
-type Keys struct {
-	from, to map[handoff.Address]types.KeyRotation
-}
-
-// Rotations are those that have been made.
+// Rotations are those that have been made. They hold for all lists, so an amendment that was drafted earlier cannot bring a stolen key back.
 func (d SourceKind) Rotations(ctx sdk.Context) ([]types.KeyRotation, error) {
 	return all(ctx, d.rotated)
 }
 
-// Keys reads them.
-func (d SourceKind) Keys(ctx sdk.Context) (Keys, error) {
-	keys := Keys{map[handoff.Address]types.KeyRotation{}, map[handoff.Address]types.KeyRotation{}}
+// Predecessors has, for each key that a rotation brought in, the one that it replaced.
+type Predecessors map[handoff.Address]handoff.Address
+
+// Predecessors reads every rotation, so it is not for an ordinary block.
+func (d SourceKind) Predecessors(ctx sdk.Context) (Predecessors, error) {
+	before := Predecessors{}
 	rotations, err := d.Rotations(ctx)
 	for _, rotation := range rotations {
-		keys.from[rotation.Old()], keys.to[rotation.New()] = rotation, rotation
+		before[rotation.New()] = rotation.Old()
 	}
-	return keys, err
+	return before, err
 }
 
 // Former lists the keys that came before one, newest first.
-func (k Keys) Former(address handoff.Address) (former []handoff.Address) {
-	for rotation, found := k.to[address]; found; rotation, found = k.to[rotation.Old()] {
-		former = append(former, rotation.Old())
+func (p Predecessors) Former(address handoff.Address) (former []handoff.Address) {
+	for old, found := p[address]; found; old, found = p[old] {
+		former = append(former, old)
 	}
 	return former
 }
 
-func (k Keys) newest(m handoff.Member) handoff.Member {
-	for rotation, found := k.from[m.Address]; found; rotation, found = k.from[m.Address] {
-		m = types.MemberOf(rotation.NewKey, m.Power)
+// Index notes each member's first key and last rotation, for a state that has only the rotations.
+func (d SourceKind) Index(ctx sdk.Context) error {
+	rotations, err := d.Rotations(ctx)
+	from, later := map[handoff.Address]types.KeyRotation{}, handoff.AddressSet{}
+	for _, rotation := range rotations {
+		from[rotation.Old()], later[rotation.New()] = rotation, true
+	}
+	for _, rotation := range rotations {
+		for more := !later[rotation.Old()]; more; rotation, more = from[rotation.New()] {
+			err = errors.Join(err, d.record(ctx, rotation))
+		}
+	}
+	return err
+}
+
+// record keeps a member's newest rotation.
+func (d SourceKind) record(ctx sdk.Context, rotation types.KeyRotation) error {
+	first, err := d.firstKey(ctx, rotation.Old())
+	next := rotation.New()
+	return errors.Join(err, d.rotated.Set(ctx, rotation.OldAddress, rotation), d.firstKeys.Set(ctx, next[:], first[:]), d.lastRotations.Set(ctx, first[:], rotation))
+}
+
+func (d SourceKind) firstKey(ctx sdk.Context, address handoff.Address) (handoff.Address, error) {
+	first, err := d.firstKeys.Get(ctx, address[:])
+	if errors.Is(err, collections.ErrNotFound) {
+		return address, nil
+	}
+	return types.AddressOf(first), err
+}
+
+// keys has, for each of some keys, the last rotation of the member that has or had it.
+type keys map[handoff.Address]types.KeyRotation
+
+// keysOf reads those of a list and some more. Its work does not grow with the number of a member's rotations.
+func (d SourceKind) keysOf(ctx sdk.Context, terms *types.ListTerms, more ...handoff.Address) (keys, error) {
+	last := keys{}
+	err := d.lastRotations.Walk(ctx, nil, func(first []byte, rotation types.KeyRotation) (stop bool, _ error) {
+		last[types.AddressOf(first)], last[rotation.New()] = rotation, rotation
+		return false, nil
+	})
+	if err != nil || len(last) == 0 {
+		return nil, err
+	}
+	for _, listed := range terms.Validators {
+		more = append(more, listed.Member().Address)
+	}
+	for _, address := range more {
+		first, unread := d.firstKey(ctx, address)
+		if err = errors.Join(err, unread); first != address {
+			last[address] = last[first]
+		}
+	}
+	return last, err
+}
+
+func (k keys) newest(m handoff.Member) handoff.Member {
+	if rotation, found := k[m.Address]; found {
+		return types.MemberOf(rotation.NewKey, m.Power)
 	}
 	return m
 }
 
-func (k Keys) set(terms *types.ListTerms) handoff.Set {
+func (k keys) set(terms *types.ListTerms) handoff.Set {
 	members := make([]handoff.Member, len(terms.Validators))
 	for i, listed := range terms.Validators {
 		members[i] = k.newest(listed.Member())
@@ -54,7 +107,7 @@ func (k Keys) set(terms *types.ListTerms) handoff.Set {
 }
 
 // heirsOf gives the newest key of each. A member answers for what its former keys signed.
-func (k Keys) heirsOf(addresses handoff.AddressSet) handoff.AddressSet {
+func (k keys) heirsOf(addresses handoff.AddressSet) handoff.AddressSet {
 	heirs := handoff.AddressSet{}
 	for address := range addresses {
 		heirs[k.newest(handoff.Member{Address: address}).Address] = true
@@ -78,7 +131,7 @@ func (d SourceKind) Import(ctx sdk.Context, rotations []types.KeyRotation) (err 
 		}
 		err = errors.Join(err, into.Set(ctx, rotation.OldAddress, rotation))
 	}
-	return err
+	return errors.Join(err, d.Index(ctx))
 }
 
 func all(ctx sdk.Context, stored collections.Map[[]byte, types.KeyRotation]) ([]types.KeyRotation, error) {

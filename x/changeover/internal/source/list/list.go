@@ -4,6 +4,8 @@
 package list
 
 import (
+	"errors"
+
 	"cosmossdk.io/collections"
 	"cosmossdk.io/core/store"
 	"github.com/cosmos/cosmos-sdk/codec"
@@ -20,6 +22,9 @@ type SourceKind struct {
 
 	// Both are by the old key's address.
 	rotated, requested collections.Map[[]byte, types.KeyRotation]
+	// These index the rotated: a member's first key by each later one, and its last rotation by its first key.
+	firstKeys     collections.Map[[]byte, []byte]
+	lastRotations collections.Map[[]byte, types.KeyRotation]
 }
 
 // New keeps its state in x/changeover's store.
@@ -29,6 +34,9 @@ func New(cdc codec.BinaryCodec, store store.KVStoreService, pay *payroll.Payroll
 		Payroll:   pay,
 		rotated:   collections.NewMap(schema, collections.NewPrefix(46), "rotated_keys", collections.BytesKey, rotation),
 		requested: collections.NewMap(schema, collections.NewPrefix(47), "requested_rotations", collections.BytesKey, rotation),
+
+		firstKeys:     collections.NewMap(schema, collections.NewPrefix(48), "first_keys", collections.BytesKey, collections.BytesValue),
+		lastRotations: collections.NewMap(schema, collections.NewPrefix(49), "last_rotations", collections.BytesKey, rotation),
 	}
 }
 
@@ -46,7 +54,7 @@ func (d SourceKind) Prepare(ctx sdk.Context, planned types.Terms) error {
 			return types.ErrInvalidPlan.Wrapf("%s may not be paid", listed.Payee)
 		}
 	}
-	keys, err := d.Keys(ctx)
+	keys, err := d.keysOf(ctx, terms)
 	if err != nil {
 		return err
 	}
@@ -67,11 +75,11 @@ type source struct {
 }
 
 func (s source) Offer(ctx sdk.Context) (handoff.Set, error) {
-	keys, err := s.Keys(ctx)
+	convicted, err := s.Payroll.Convicted(ctx)
 	if err != nil {
 		return nil, err
 	}
-	convicted, err := s.Payroll.Convicted(ctx)
+	keys, err := s.keysOf(ctx, s.terms, convicted.Sorted()...)
 	return keys.set(s.terms).Without(keys.heirsOf(convicted)), err
 }
 
@@ -85,14 +93,26 @@ func (s source) Candidates(ctx sdk.Context) (handoff.Set, error) {
 	return handoff.NewSet(waiting...), err
 }
 
-// Identities has members' former keys too, whose last votes come after the rotation.
+// Identities has each member's previous key too, and any earlier one that still votes: the last votes come after the rotation.
 func (s source) Identities(ctx sdk.Context) (types.Identities, error) {
-	keys, err := s.Keys(ctx)
+	keys, err := s.keysOf(ctx, s.terms)
 	who := make(types.Identities, len(s.terms.Validators))
 	for _, listed := range s.terms.Validators {
-		address := keys.newest(listed.Member()).Address
-		for _, address := range append(keys.Former(address), address) {
-			who[address] = types.Identity{Name: listed.Name, Payee: listed.Payee}
+		address, identity := keys.newest(listed.Member()).Address, types.Identity{Name: listed.Name, Payee: listed.Payee}
+		who[address] = identity
+		if rotation, rotated := keys[address]; rotated {
+			who[rotation.Old()] = identity
+		}
+	}
+	for _, vote := range ctx.VoteInfos() {
+		voter := types.AddressOf(vote.Validator.Address)
+		if _, known := who[voter]; known {
+			continue
+		}
+		first, unread := s.firstKey(ctx, voter)
+		err = errors.Join(err, unread)
+		if identity, listed := who[keys.newest(handoff.Member{Address: first}).Address]; listed {
+			who[voter] = identity
 		}
 	}
 	return who, err

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// rotationPause is the least time between two rotations of a member. Each is kept for good, and read in every block.
+	// rotationPause is the least time between two rotations of a member. Each is kept for good.
 	rotationPause = 24 * time.Hour
 	// consentGas pays for two signatures, at x/auth's default price for the dearer kind.
 	consentGas = 2000
@@ -41,7 +41,7 @@ func (d SourceKind) Request(ctx sdk.Context, seats Seats, msg *types.MsgRotateKe
 	if err := msg.Listing.Verify(); err != nil {
 		return types.ErrRotation.Wrapf("the new key's listing: %s", err)
 	}
-	keys, err := d.Keys(ctx)
+	keys, err := d.keysOf(ctx, seats.Terms)
 	if err != nil {
 		return err
 	}
@@ -50,14 +50,14 @@ func (d SourceKind) Request(ctx sdk.Context, seats Seats, msg *types.MsgRotateKe
 		return err
 	}
 	request := types.KeyRotation{OldAddress: member.Address[:], NewKey: msg.Listing.PubKey}
-	if err := d.check(ctx, seats, keys, request); err != nil {
+	if err := d.check(ctx, seats, request); err != nil {
 		return err
 	}
 	return d.requested.Set(ctx, request.OldAddress, request)
 }
 
 // consenter finds the member that a message is from. A payee may have several.
-func consenter(ctx sdk.Context, terms *types.ListTerms, keys Keys, msg *types.MsgRotateKey) (handoff.Member, error) {
+func consenter(ctx sdk.Context, terms *types.ListTerms, keys keys, msg *types.MsgRotateKey) (handoff.Member, error) {
 	for _, listed := range terms.Validators {
 		if !strings.EqualFold(listed.Payee, msg.Payee) {
 			continue
@@ -77,15 +77,11 @@ func consenter(ctx sdk.Context, terms *types.ListTerms, keys Keys, msg *types.Ms
 
 // Rotate carries a request out, or drops it if that is no longer allowed.
 func (d SourceKind) Rotate(ctx sdk.Context, seats Seats, request types.KeyRotation) error {
-	keys, err := d.Keys(ctx)
-	if err != nil {
-		return err
-	}
-	if err := d.check(ctx, seats, keys, request); err != nil {
+	if err := d.check(ctx, seats, request); err != nil {
 		return d.Drop(ctx, request, err)
 	}
 	request.Time = new(ctx.BlockTime())
-	return errors.Join(d.rotated.Set(ctx, request.OldAddress, request), d.close(ctx, request, ""))
+	return errors.Join(d.record(ctx, request), d.close(ctx, request, ""))
 }
 
 // Drop ends a request for a reason that is a [types.ErrRotation]. It returns any other.
@@ -103,7 +99,7 @@ func (d SourceKind) close(ctx sdk.Context, request types.KeyRotation, refusal st
 	}))
 }
 
-func (d SourceKind) check(ctx sdk.Context, seats Seats, keys Keys, request types.KeyRotation) error {
+func (d SourceKind) check(ctx sdk.Context, seats Seats, request types.KeyRotation) error {
 	convicted, err := d.Payroll.Convicted(ctx)
 	if err != nil {
 		return err
@@ -112,19 +108,24 @@ func (d SourceKind) check(ctx sdk.Context, seats Seats, keys Keys, request types
 	if err != nil {
 		return err
 	}
-	old, next, listed := request.Old(), request.New(), keys.set(seats.Terms)
+	old, next := request.Old(), request.New()
+	keys, err := d.keysOf(ctx, seats.Terms, append(convicted.Sorted(), next)...)
+	if err != nil {
+		return err
+	}
+	listed := keys.set(seats.Terms)
 	rotatedWithin := func(address handoff.Address, span time.Duration) bool {
-		at := keys.to[address].Time
+		at := keys[address].Time
 		return at != nil && ctx.BlockTime().Sub(*at) < span
 	}
 	wanted := slices.ContainsFunc(others, func(other types.KeyRotation) bool { return other.New() == next && other.Old() != old })
 	switch {
 	case keys.heirsOf(convicted)[old] || !listed.Has(old):
 		return types.ErrRotation.Wrap("its validator is struck off the list")
-	case wanted || listed.Has(next) || convicted[next] || keys.from[next].Time != nil || keys.to[next].Time != nil:
+	case wanted || listed.Has(next) || convicted[next] || keys[next].Time != nil:
 		return types.ErrRotation.Wrap("the new key is in use, or has been: make another")
 	case rotatedWithin(old, rotationPause):
-		return types.ErrRotation.Wrapf("it is less than a day old: try again after %s", keys.to[old].Time.Add(rotationPause).Format(time.RFC3339))
+		return types.ErrRotation.Wrapf("it is less than a day old: try again after %s", keys[old].Time.Add(rotationPause).Format(time.RFC3339))
 	}
 	if err := types.CheckSet(ctx, handoff.Set{types.MemberOf(request.NewKey, 1)}); err != nil {
 		return types.ErrRotation.Wrap(err.Error())

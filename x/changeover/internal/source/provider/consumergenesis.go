@@ -67,9 +67,10 @@ func (m ConsumerModule) ExportGenesis(ctx sdk.Context, cdc codec.JSONCodec) json
 		PendingConsumerPackets: ccv.PendingReports{List: got(valuesOf(ctx, store.reports))},
 		Provider:               ccv.Provider{InitialValSet: got(m.keeper.listed(ctx))},
 	}
-	if !genesis.Params.Enabled || genesis.ProviderClientId == "" {
+	if genesis.ProviderClientId == "" {
 		return m.DefaultGenesis(cdc)
 	}
+	genesis.Params.Enabled = true // only an import reads it, and a proposal may have left it out
 	if genesis.ProviderChannelId != "" {
 		genesis.LastTransmissionBlockHeight = got(orZero(ctx, store.lastPayment))
 	}

@@ -3,6 +3,7 @@ package provider
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"cosmossdk.io/collections"
 	"cosmossdk.io/math"
@@ -23,6 +24,23 @@ func (k *Keeper) countAbsences(ctx sdk.Context) error {
 		}
 	}
 	return slashing.BeginBlocker(ctx, k.downtime)
+}
+
+// forgetAbsences is for when a provider comes to power or loses it. Staking counts in the same records, and neither may punish what was missed under the other.
+func (k *Keeper) forgetAbsences(ctx sdk.Context) error {
+	var absent []sdk.ConsAddress
+	err := k.downtime.IterateValidatorSigningInfos(ctx, func(address sdk.ConsAddress, info slashingtypes.ValidatorSigningInfo) (stop bool) {
+		if info.MissedBlocksCounter > 0 {
+			absent = append(absent, slices.Clone(address))
+		}
+		return false
+	})
+	for _, address := range absent {
+		info, unread := k.downtime.GetValidatorSigningInfo(ctx, address)
+		info.MissedBlocksCounter = 0
+		err = errors.Join(err, unread, k.downtime.DeleteMissedBlockBitmap(ctx, address), k.downtime.SetValidatorSigningInfo(ctx, address, info))
+	}
+	return err
 }
 
 // keepStartHeight undoes what the chain's own staking has done to a provider validator's signing info. Bonding the

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"errors"
 	"slices"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -130,7 +131,7 @@ func (k *Keeper) EndBlock(ctx sdk.Context, inPower changeover.Terms) error {
 			err = k.serve(ctx, record, *terms)
 		case record.Stage == types.StageServing:
 			if !providerInPower {
-				if err := k.listValidators(ctx, nil); err != nil {
+				if err := errors.Join(k.listValidators(ctx, nil), k.forgetAbsences(ctx)); err != nil {
 					return err
 				}
 			}

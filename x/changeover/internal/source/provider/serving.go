@@ -58,6 +58,7 @@ func (k *Keeper) beginServing(ctx sdk.Context, record types.ConsumerRecord) (par
 	params = withRewards(params, record.Terms)
 	return params, errors.Join(
 		k.forgetReports(ctx),
+		k.forgetAbsences(ctx),
 		k.consumer.params.Set(ctx, params),
 		k.consumer.port.Set(ctx, Port),
 		k.consumer.client.Set(ctx, record.ClientId),

@@ -134,8 +134,8 @@ func (s *Source) Penalty(ctx context.Context) (math.LegacyDec, error) {
 	return s.Slashing.SlashFractionDoubleSign(ctx)
 }
 
-// Coin is bond_denom, and whether the bonded pool is short of that and has more of another.
-// To be short is not enough: once some of each has been bonded, it is short of both.
+// Coin is bond_denom, and whether the bonded pool covers under half of the stake in that and has more of another.
+// To be short is not enough: once some of each has been bonded, it is short of both. Staking counts a unit of any coin as one token.
 func (s *Source) Coin(ctx context.Context) (denom string, stranded bool, _ error) {
 	denom, err := s.Staking.BondDenom(ctx)
 	if err != nil {
@@ -144,5 +144,5 @@ func (s *Source) Coin(ctx context.Context) (denom string, stranded bool, _ error
 	_, tokens, err := community.Stakers(ctx, s.Staking)
 	pool := s.Treasury.Bank.GetAllBalances(ctx, authtypes.NewModuleAddress(stakingtypes.BondedPoolName))
 	held := pool.AmountOf(denom)
-	return denom, held.LT(tokens) && slices.ContainsFunc(pool, func(other sdk.Coin) bool { return other.Amount.GT(held) }), err
+	return denom, held.MulRaw(2).LT(tokens) && slices.ContainsFunc(pool, func(other sdk.Coin) bool { return other.Amount.GT(held) }), err
 }

@@ -1,0 +1,15 @@
+# M68. A validator that L needed stopped at once after H
+
+**Found by** the internal test of holds and notices, 9 January (record5/3).
+
+**How it showed.** One of 28% was shed when the gate armed. One of 25% stopped just after H, and L never came.
+
+**Cause.** After H a node was told to stay only beside a seated leaver.
+
+**Fix.** It is also told to stay if the rest of L's set has no live quorum.
+
+**Test.** `TestAValidatorThatLNeedsStaysForIt`.
+
+**Cost.** Its stop takes until L, or 40 s.
+
+Two that stop between H and L, of which L needs only one, still both go, as on an unmodified chain. To keep every node for L would make each stop take 40 s whenever L waits for the new set, and was not built.
