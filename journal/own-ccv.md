@@ -18,7 +18,7 @@ The queries `provider-info` and `next-fee-distribution` are gone: `consumer-reco
 
 - `x/changeover/provider/ccv/ics_test.go` holds each stored and sent message to ICS's bytes and JSON, each key to ICS's, and the refusal of parameters to ICS's.
 - The module's tests of downtime, rewards, leaving, routes and genesis ran on the code before and after, with each block's app hash printed. 1,808 of 2,009 hashes were equal, which was every block of all but five tests.
-  The tests' helper makes a list of validators in a map's order, and where those five first differed changed from run to run, so that is the likely cause. They were not run again with it sorted.
+  The tests' helper makes a list of validators in a map's order, and where those five first differed changed from run to run, so that is the likely cause. On 9 January the tests of providers and routes ran again on both sides of 7b4f3fd7, with the helpers sorted and the two flags below cleared. All 4,976 hashes were equal.
 - The first two such comparisons differed nearly everywhere, and both times it was the tests: they made validators in a map's order, and the old ones' launch had two flags that ours do not read.
 - `TestAgainstTheRealHub` and `TestLeavingTheRealHub` run it against the unmodified provider.
 
