@@ -81,8 +81,11 @@ func (l *changeLog) openTail(through int64) error {
 		return err
 	}
 	l.tail = tail
-	// The sync also covers a last record that a killed process wrote but did not sync: we are about to answer from it.
-	return errors.Join(tail.Truncate(s.end()), tail.Sync())
+	// We are about to answer from the last record, which may never have been synced. If its sync failed, the
+	// system still shows it, and no later sync writes it. So it is written again.
+	last := s.offsets[max(0, len(s.offsets)-2)]
+	_, err = tail.WriteAt(content[last:s.end()], last)
+	return errors.Join(err, tail.Truncate(s.end()), tail.Sync())
 }
 
 // last returns the newest version in the log, or 0.

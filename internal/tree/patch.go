@@ -147,6 +147,9 @@ func (ps *patches) write() error {
 	extents, err := ps.chunks.writeAll(encoded)
 	for i, e := range extents {
 		ps.waiting[i].root.extent = e
+		if err := ps.readBack(ps.waiting[i].root.address); err != nil {
+			return err
+		}
 		ps.announce(ps.waiting[i])
 	}
 	return err

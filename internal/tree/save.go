@@ -2,6 +2,7 @@ package tree
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -64,7 +65,10 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 	if root.hash, err = t.hash(); err != nil {
 		return root, err
 	}
-	if root.extent, err = s.chunks.write(chunk); err != nil || s.release == nil || root.height <= span {
+	if root.extent, err = s.chunks.write(chunk); err != nil {
+		return root, err
+	}
+	if err := s.readBack(root.address); err != nil || s.release == nil || root.height <= span {
 		return root, err
 	}
 	p, err := decodeStoredIndex(chunk)
@@ -75,6 +79,21 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 	p.top.Do(func() { p.hashes = hashes })
 	s.chunks.cache.add(entry{label: root.as(asPage), page: p})
 	return root, nil
+}
+
+// readBack hashes a chunk that has just been written, while the log can still make it again. Its checksum is of whatever was in
+// memory, and plain reads check only that.
+func (s saver) readBack(at address) error {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	p, err := s.chunks.decodeIn(w, at.location)
+	if err != nil {
+		return err
+	}
+	if p.address = &at; p.verifyAll() != nil {
+		return fmt.Errorf("chunk %X %w", at.hash, errMiswritten)
+	}
+	return nil
 }
 
 func (s saver) encodeData(root subtree) ([]byte, error) {
