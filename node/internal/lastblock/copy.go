@@ -90,7 +90,10 @@ func readCopy(path string) (votes []*cmttypes.Vote, parts []*consensusproto.Bloc
 
 // recall gives a hold the copy that an earlier life left, once consensus has replayed its log.
 func (r *Reactor) recall(h *hold) {
-	votes, parts := readCopy(r.copyFile)
+	votes, parts := readCopy(rolledBackCopy(filepath.Dir(r.copyFile), h.height()))
+	if len(votes) == 0 {
+		votes, parts = readCopy(r.copyFile)
+	}
 	if len(votes) == 0 {
 		return
 	}

@@ -3,6 +3,7 @@ package lastblock
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -18,12 +19,9 @@ func BeforeRollback(dir string, blocks comet.Blocks) (err error) {
 			err = fmt.Errorf("%v", damage)
 		}
 	}()
-	height, path := blocks.Height(), filepath.Join(dir, copyName)
+	height := blocks.Height()
 	meta := blocks.LoadBlockMeta(height)
 	if meta == nil || bytes.Equal(meta.Header.ValidatorsHash, meta.Header.NextValidatorsHash) {
-		return nil
-	}
-	if held, _ := readCopy(path); len(held) > 0 && held[0].Height > height {
 		return nil
 	}
 	commit := blocks.LoadBlockExtendedCommit(height)
@@ -39,5 +37,23 @@ func BeforeRollback(dir string, blocks comet.Blocks) (err error) {
 	for i := range int(meta.BlockID.PartSetHeader.Total) {
 		c.addPart(blocks.LoadBlockPart(height, i))
 	}
-	return c.write(path)
+	return c.write(rolledBackCopy(dir, height))
+}
+
+// Each block has its own file, since the set may change at several of those that are rolled back.
+const rolledBackName = "rolled_back_%d.bin"
+
+func rolledBackCopy(dir string, height int64) string {
+	return filepath.Join(dir, fmt.Sprintf(rolledBackName, height))
+}
+
+// dropRolledBackCopies removes those up to a height, which the node has stored again.
+func dropRolledBackCopies(dir string, stored int64) {
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		var height int64
+		if _, err := fmt.Sscanf(file.Name(), rolledBackName, &height); err == nil && height <= stored {
+			_ = os.Remove(rolledBackCopy(dir, height)) // it only takes room
+		}
+	}
 }
