@@ -157,8 +157,14 @@ func TestAnExpiredAcknowledgementFailsOnlyASearchThatReachesIt(t *testing.T) {
 
 // Its delivery has just left the window, as some always has on a busy chain.
 func TestAGapLeavesTheWindowWhenItsAcknowledgementDoes(t *testing.T) {
-	old, ack := newChain(t, time.Hour).start(), testPacket(true, firstLate)
-	old.submit(deliveryTx(ack))
+	old, ack := newChain(t, time.Hour), testPacket(true, firstLate)
+	var expired atomic.Bool // for the peer too, or the header would be fetched again
+	old.tamper = func(r *Response) {
+		if expired.Load() {
+			r.Blocks = nil
+		}
+	}
+	old.start().submit(deliveryTx(ack))
 	repliedAt := old.submit(fmt.Append(nil, "reply ", firstLate))
 	old.reach(repliedAt + 5)
 	joiner := old.snapshot().impatient()
@@ -168,6 +174,7 @@ func TestAGapLeavesTheWindowWhenItsAcknowledgementDoes(t *testing.T) {
 	require.ErrorContains(t, joiner.searchError(acks), errGivenUp.Error())
 	require.NoError(t, joiner.searchError(fmt.Sprint(acks, " AND tx.height>", repliedAt)))
 
+	expired.Store(true)
 	require.NoError(t, joiner.archive.dropHistory([]int64{repliedAt}, map[string]bool{string(joiner.lightBlock(repliedAt).ValidatorsHash): true}))
 	eventually(t, "the gap to leave the window", func() bool { return says(joiner.searchError(acks), errByNameOnly) })
 	require.NoError(t, joiner.searchError(fmt.Sprint(acks, " AND tx.height>", repliedAt)))

@@ -60,6 +60,11 @@ func (k *filler) fillBlocks(ctx context.Context, extent Extent, state comet.Stat
 		return k.finishBlocks(ctx, extent, floor)
 	}
 
+	if extent.BlocksComplete {
+		if parent := k.fetchAlone(ctx, lowest.Height-1, lowest.LastBlockID.Hash); parent == nil || window.excludes(parent.header) {
+			return false, nil
+		}
+	}
 	blocks := k.localAncestors(lowest, floor, state)
 	if len(blocks) == 0 {
 		if blocks = k.fetchAncestors(ctx, lowest, floor); len(blocks) > 0 {
@@ -87,6 +92,7 @@ func (k *filler) fillBlocks(ctx context.Context, extent Extent, state comet.Stat
 			c.putEmission(emission)
 		}
 		c.extent.Lowest -= int64(len(blocks))
+		c.extent.PrioritiesDerived = false
 	})
 }
 
@@ -208,6 +214,9 @@ func fetchStretch(ctx context.Context, peer *peer, top, count int64) stretch {
 // finishBlocks fetches the handoff headers that are older than the window. No run of headers leads
 // to them, so the chain's state vouches for their hashes.
 func (k *filler) finishBlocks(ctx context.Context, extent Extent, floor int64) (finished bool, err error) {
+	if extent.BlocksComplete {
+		return false, nil
+	}
 	handoffs, err := k.ledger.Handoffs(ctx)
 	if err != nil {
 		return false, err

@@ -27,6 +27,7 @@ type filler struct {
 	tidied       time.Time
 	handoffsKept int64     // the height at which they last were, for a change of set
 	expiredSince time.Time // when a peer first said that the next block to fetch has left the window
+	askedBelow   time.Time // when a complete archive last got no older block
 	lackingSince time.Time // when peers began to answer with none of the packets still missing
 
 	began, peersHelped time.Time // the latter with blocks
@@ -88,6 +89,11 @@ func (k *filler) step(ctx context.Context) (advanced bool, err error) {
 		return true, k.keepHandoffs(ctx)
 	case !extent.BlocksComplete:
 		return k.fillBlocks(ctx, extent, state)
+	case extent.packetsAreWhole() && time.Since(k.askedBelow) >= k.config.TidyEvery: // it may have stopped short, on a peer's word
+		if advanced, err = k.fillBlocks(ctx, extent, state); !advanced || err != nil {
+			k.askedBelow = time.Now()
+		}
+		return true, err
 	case !extent.PrioritiesDerived:
 		return true, k.derivePriorities(ctx, extent)
 	case !extent.packetsAreWhole() && k.comet.blocks.LoadBlockMeta(extent.Executed) != nil:

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/p2p"
 	"github.com/stretchr/testify/require"
 )
 
@@ -27,4 +28,25 @@ func TestAJoinerWaitsForHeadersThatItsPeerWasOnlyToldToDoWithout(t *testing.T) {
 	response, err := short.archive.reactor.answer(&peer{listed: true}, &Request{Top: 4, Count: 1})
 	require.NoError(t, err)
 	require.False(t, response.NoMore)
+}
+
+func TestAJoinerThatWasToldThatHeadersHadExpiredAsksAgain(t *testing.T) {
+	old := newChain(t, time.Hour).start()
+	old.reach(10)
+	liar := old.snapshot()
+	liar.tamper = func(r *Response) {
+		if len(r.Blocks) > 0 {
+			r.Blocks = r.Blocks[:min(int64(len(r.Blocks)), max(0, r.Blocks[0].Header.Height-5))]
+			r.NoMore = len(r.Blocks) == 0
+		}
+	}
+	liar.start(old).complete()
+	joiner := old.snapshot().impatient().start(liar).complete()
+	require.EqualValues(t, 6, joiner.archive.Extent().Lowest)
+
+	require.NoError(t, joiner.Switch().DialPeersAsync([]string{p2p.IDAddressString(old.nodeKey.ID(), old.Config().P2P.ListenAddress)}))
+	eventually(t, "the older headers", func() bool {
+		extent := joiner.archive.Extent()
+		return extent.Lowest == 1 && extent.PrioritiesDerived
+	})
 }
