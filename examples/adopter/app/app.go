@@ -34,6 +34,8 @@ import (
 	consensuskeeper "github.com/cosmos/cosmos-sdk/x/consensus/keeper"
 	"github.com/cosmos/cosmos-sdk/x/distribution"
 	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
+	"github.com/cosmos/cosmos-sdk/x/genutil"
+	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 	"github.com/cosmos/cosmos-sdk/x/gov"
 	govkeeper "github.com/cosmos/cosmos-sdk/x/gov/keeper"
 	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
@@ -175,8 +177,11 @@ func (a *App) wireModules() {
 		ibc.NewAppModule(a.IBC),
 		ibctm.NewAppModule(tendermint),
 		transfer.NewAppModule(a.Transfer),
+		genutil.NewAppModule(a.Accounts, a.Staking, a, a.TxConfig),
 	)
-	a.Basics = module.NewBasicManagerFromManager(a.Modules, nil)
+	a.Basics = module.NewBasicManagerFromManager(a.Modules, map[string]module.AppModuleBasic{
+		genutiltypes.ModuleName: genutil.NewAppModuleBasic(genutiltypes.DefaultMessageValidator),
+	})
 	a.Basics.RegisterInterfaces(a.Codec.InterfaceRegistry())
 	a.Basics.RegisterLegacyAminoCodec(a.Amino)
 	a.Configurator = module.NewConfigurator(a.Codec, a.MsgServiceRouter(), a.GRPCQueryRouter())

@@ -25,6 +25,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	authtx "github.com/cosmos/cosmos-sdk/x/auth/tx"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	genutilcli "github.com/cosmos/cosmos-sdk/x/genutil/client/cli"
 	"github.com/spf13/cast"
 	"github.com/spf13/cobra"
 )
@@ -51,7 +52,7 @@ func (r Release) Main() {
 		Use: "adopterd", SilenceUsage: true, SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return loadConfig(cmd, clientCtx) },
 	}
-	root.AddCommand(keys.Commands())
+	root.AddCommand(keys.Commands(), genutilcli.InitCmd(a.Basics, defaultHome), genutilcli.Commands(a.TxConfig, a.Basics, defaultHome))
 	r.AddServerCommands(root, defaultHome, r.NewApp, noExport)
 	exitOn(a.autoCLI(clientCtx).EnhanceRootCommand(root))
 	exitOn(servercmd.Execute(root, "", defaultHome))
