@@ -2,11 +2,15 @@
 package textfile
 
 import (
+	"bytes"
+	"errors"
 	"io"
+	"io/fs"
 	"iter"
 	"os"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -17,14 +21,20 @@ func Decode(file io.Reader) io.Reader {
 	return transform.NewReader(file, unicode.BOMOverride(transform.Nop))
 }
 
-// Read is [os.ReadFile] through [Decode].
+// ErrNoText means that a file's bytes are not in the encoding that its mark names.
+var ErrNoText = errors.New("it has bytes that are no text")
+
+// Read is [os.ReadFile] through [Decode]. It refuses a file that would lose bytes if that text were written back.
 func Read(path string) ([]byte, error) {
-	file, err := os.Open(path)
+	saved, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	return io.ReadAll(Decode(file))
+	text, err := io.ReadAll(Decode(bytes.NewReader(saved)))
+	if !bytes.Equal(text, saved) && !utf8.Valid(saved) && bytes.ContainsRune(text, utf8.RuneError) { // which stands for what could not be decoded
+		return nil, &fs.PathError{Op: "read", Path: path, Err: ErrNoText}
+	}
+	return text, err
 }
 
 var lineEnd, comment = regexp.MustCompile(`\r\n|\r|\n`), regexp.MustCompile(`(^|[\s\p{Zs}])#.*`)

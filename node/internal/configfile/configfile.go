@@ -6,14 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"reflect"
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -58,14 +56,14 @@ func SaveAsUTF8(path string) error {
 		return nil //nolint:nilerr // the SDK makes the file, or says what is wrong
 	}
 	saved, _ := os.ReadFile(path) // likewise
-	text, err := io.ReadAll(textfile.Decode(bytes.NewReader(saved)))
-	if err != nil || bytes.Equal(text, saved) {
-		return err
-	}
-	if !utf8.Valid(saved) && bytes.ContainsRune(text, utf8.RuneError) { // which stands for what could not be decoded
-		err = errors.New("it has bytes that are no text")
-	} else if _, err = parse(string(text)); err == nil {
-		err = durable.Replace(path, text)
+	text, err := textfile.Read(path)
+	if !errors.Is(err, textfile.ErrNoText) {
+		if err != nil || bytes.Equal(text, saved) {
+			return nil //nolint:nilerr // likewise
+		}
+		if _, err = parse(string(text)); err == nil {
+			err = durable.Replace(path, text)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("%s must be saved as UTF-8 with no byte-order mark, and was left as it is: %w", path, err)
