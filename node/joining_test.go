@@ -375,4 +375,5 @@ func TestAGenesisFileCannotSwitchOffTheTrustedBlock(t *testing.T) {
 	start(p)
 	require.Never(t, func() bool { return len(p.logLines("Starting from genesis")) > before }, 12*time.Second, 200*time.Millisecond)
 	require.Zero(t, p.status().Height)
+	p.awaitLog("If the chain has restarted from this very file")
 }

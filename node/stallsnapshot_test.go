@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node"
+	"example.org/changeover/node/internal/datadir"
 )
 
 func TestANodeOnIAVLJoinsAStalledChainBehindASentryThatCameByTheSwarm(t *testing.T) {
@@ -68,10 +69,9 @@ func TestANodeInAStallTriesAgainToMakeItsSnapshot(t *testing.T) {
 	start(sentry)
 	sentry.await("reach the tip", func() bool { return sentry.status().Height >= validator.status().Height })
 
-	chunk := sentry.path("data", "snapshots", fmt.Sprint(validator.status().Height-2), fmt.Sprint(snapshottypes.CurrentFormat), "0")
+	chunk := sentry.path("data", datadir.ExtraSnapshot, fmt.Sprint(validator.status().Height-2), fmt.Sprint(snapshottypes.CurrentFormat), "0")
 	require.NoError(t, os.MkdirAll(chunk, 0o700))
-	sentry.awaitLog("cannot make a snapshot")
-	require.NoError(t, os.Remove(chunk))
+	sentry.awaitLog("cannot make a snapshot") // and it has removed what was there
 	sentry.await("make it", func() bool {
 		_, err := os.Stat(chunk)
 		return err == nil

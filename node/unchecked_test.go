@@ -2,13 +2,17 @@ package node_test
 
 import (
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/internal/testport"
 	"example.org/changeover/node"
 )
 
@@ -53,11 +57,59 @@ func TestOneConfiguredPeerCannotAlterAnExtensionThatDoesNotCheckItself(t *testin
 	})
 }
 
+func TestOneNodeUnderTwoNamesInSwarmPeersCannotAlterAnExtension(t *testing.T) {
+	nodes := newContractNetwork(t, 2, node.ChunkedStore)
+	validator, liar, joiner := nodes[0], nodes[1], nodes[2]
+	address := testport.Reserve(t)
+	port := netip.MustParseAddrPort(address).Port()
+	require.NoError(t, os.WriteFile(liar.path("config", "app.toml"), fmt.Appendf(nil, "[changeover]\nstore = 'chunked'\nswarm-port = %d\n", port), 0o600))
+	joiner.configureWith(table{"swarm-peers": []string{address, fmt.Sprint("localhost:", port)}}, -1)
+	joiner.requireNoContractFrom(validator, liar)
+}
+
+func TestTwoConfiguredPeersCannotAlterAnExtensionThatDoesNotCheckItself(t *testing.T) {
+	nodes := newContractNetwork(t, 3, node.ChunkedStore)
+	if knownbug.Open(t, "N8", "it has taken a false contract") {
+		return
+	}
+	nodes[3].requireNoContractFrom(nodes[0], nodes[1], nodes[2])
+}
+
+// requireNoContractFrom has the node join with no configured peers but liars.
+func (p *process) requireNoContractFrom(validator *process, liars ...*process) {
+	t := p.t
+	p.config.P2P.PersistentPeers = ""
+	for _, liar := range liars {
+		require.NoError(t, os.WriteFile(liar.path(lieFile), []byte("swap"), 0o600))
+		p.config.P2P.PersistentPeers += fmt.Sprintf("%s@%s,", liar.id, liar.config.P2P.ListenAddress)
+		start(liar)
+		liar.awaitReady(validator.status().Height + 2*snapshotEvery)
+	}
+	require.NoError(t, os.WriteFile(p.path(uncheckedFile), nil, 0o600))
+	p.trust(validator)
+	start(p)
+	p.await("refuse the liars' word", func() bool {
+		if code, err := os.ReadFile(p.contractFile(2)); err == nil && len(code) > 0 {
+			require.EqualValues(t, payment(t, 2), code, "it has taken a false contract")
+		}
+		return p.logLines("No two listed peers offer") != ""
+	})
+}
+
 // The damage changes neither the file's size nor its time.
 func TestANodeThatRunsDiscardsCompiledCodeThatIsDamaged(t *testing.T) {
-	validator := newNetwork(t, 1, 0)[0]
+	damageCompiledCode(t, newNetwork(t, 1, 0))
+}
+
+func TestANodeInAStallDiscardsCompiledCodeThatIsDamaged(t *testing.T) {
+	damageCompiledCode(t, newNetwork(t, 2, 0))
+}
+
+// damageCompiledCode does so to the first node, once it has killed any others.
+func damageCompiledCode(t *testing.T, nodes []*process) {
+	validator := nodes[0]
 	require.NoError(t, os.MkdirAll(validator.path("wasm/wasm/state/wasm"), 0o700))
-	start(validator)
+	start(nodes...)
 	validator.awaitReady(2)
 	cache := validator.path("wasm/wasm/cache/modules/v1/x86_64")
 	sound, damaged := filepath.Join(cache, "01.module"), filepath.Join(cache, "02.module")
@@ -68,6 +120,10 @@ func TestANodeThatRunsDiscardsCompiledCodeThatIsDamaged(t *testing.T) {
 	}
 	validator.awaitReady(validator.status().Height + 3)
 
+	for _, other := range nodes[1:] {
+		other.kill()
+		time.Sleep(time.Second) // for a block that has its votes
+	}
 	before, err := os.Stat(damaged)
 	require.NoError(t, err)
 	file, err := os.OpenFile(damaged, os.O_WRONLY, 0)

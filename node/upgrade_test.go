@@ -32,6 +32,7 @@ import (
 	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/daemon"
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast"
 )
@@ -277,7 +278,23 @@ func TestANodeThatCannotReplayAnUpgradedChainFetchesAState(t *testing.T) {
 	validator.awaitReady(3)
 	halted := validator.upgrade(func(int64) {})
 	start(victim)
-	victim.awaitReady(halted + 1)
+	victim.awaitAnsweringOnlyAbove(halted, victim.isReady)
+}
+
+func (p *process) isReady() bool { return p.status().Stage == nodestatus.Ready }
+
+// awaitAnsweringOnlyAbove fails if the node meanwhile exits, or is ready or calls a state the latest at that height or below.
+func (p *process) awaitAnsweringOnlyAbove(height int64, done func() bool) {
+	p.await("get past the upgrade", func() bool {
+		ended := done()
+		if status := p.status(); status.Stage == nodestatus.Ready {
+			require.Greater(p.t, status.Height, height)
+		}
+		if reply, err := p.ABCIQuery(p.t.Context(), "/changeover.v1.Query/Status", nil); err == nil && reply.Response.IsOK() {
+			require.Greater(p.t, reply.Response.Height, height)
+		}
+		return ended
+	})
 }
 
 func TestANodeWithNoServersThatCannotReplayAnUpgradedChainSaysHowToJoin(t *testing.T) {
@@ -318,13 +335,13 @@ func TestAJoinerWithTheNewBinaryGivesUpASnapshotFromBeforeTheUpgrade(t *testing.
 	joiner.trust(validator)
 	for range 2 {
 		start(joiner)
-		joiner.awaitLog("no peer offers another yet")
+		joiner.awaitAnsweringOnlyAbove(halted, func() bool { return joiner.logLines("no peer offers another yet") != "" })
 		joiner.kill()
 		require.NoError(t, os.Remove(joiner.path("log")))
 	}
 	validator.stop()
 	start(nodes...)
-	joiner.awaitReady(halted + 1)
+	joiner.awaitAnsweringOnlyAbove(halted, joiner.isReady)
 }
 
 // As after a change of binaries at a halt-height, of which the state says nothing.

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/node"
@@ -83,9 +82,6 @@ func TestANeededValidatorOnIAVLGetsAStateBeforeTheFirstSnapshotAfterAnUpgrade(t 
 
 func TestANeededValidatorGetsAStateAfterAnUpgradeFromAPeerOnIAVL(t *testing.T) {
 	nodes := newNetwork(t, 2, 0)
-	if knownbug.Open(t, "T93", "the chain stays stalled") {
-		return
-	}
 	nodes[0].useStore(node.StockStore)
 	loseStateAfterAnUpgrade(t, nodes, 30*time.Second)
 }

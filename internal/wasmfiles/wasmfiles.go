@@ -89,7 +89,7 @@ func NewCopier(home string) *Copier {
 
 // Copy copies the code that is new, and discards compiled code that has changed. It comes before each commit, which may name that code.
 func (c *Copier) Copy() error {
-	if err := c.cache.sweep(c.folders); err != nil {
+	if err := c.cache.sweep(c.folders, func(string) bool { return false }); err != nil {
 		return err
 	}
 	for _, folder := range c.folders {
@@ -104,6 +104,9 @@ func (c *Copier) Copy() error {
 	}
 	return nil
 }
+
+// Recheck discards compiled code that has changed, at any time. Queries run it in a stall too.
+func (c *Copier) Recheck() error { return c.cache.sweep(c.folders, isJustWritten) }
 
 func (c *Copier) copy(folder, name string) error {
 	to := filepath.Join(c.copies, name)

@@ -52,6 +52,7 @@ type Observed struct {
 
 	Upgraded    atomic.Int64 // the height of the last software upgrade that is known
 	firstCommit sync.Once
+	extra       atomic.Pointer[extraSnapshot]
 	lease       *leaseWatch // nil if nobody watches
 
 	mu        sync.Mutex

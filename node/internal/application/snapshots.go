@@ -20,10 +20,14 @@ func (a *Observed) ListSnapshots(ctx context.Context, req *abci.RequestListSnaps
 	if err != nil {
 		return nil, err
 	}
-	res.Snapshots = slices.DeleteFunc(res.Snapshots, func(s *abci.Snapshot) bool {
-		_, err := os.Stat(a.snapshotDir(s.Height, s.Format))
-		return err != nil
-	})
+	if extra := a.extra.Load(); extra != nil {
+		offer, err := extra.ToABCI()
+		if err != nil {
+			return nil, err
+		}
+		res.Snapshots = append(res.Snapshots, &offer)
+	}
+	res.Snapshots = slices.DeleteFunc(res.Snapshots, func(s *abci.Snapshot) bool { return a.isDropped(s.Height, s.Format) })
 	return res, nil
 }
 
@@ -57,7 +61,15 @@ func (a *Observed) Held() []*snapshottypes.Snapshot {
 	if err != nil {
 		a.log.Error("Cannot list the snapshots", "err", err)
 	}
-	return list
+	if extra := a.extra.Load(); extra != nil {
+		list = append(list, extra.Snapshot)
+	}
+	return slices.DeleteFunc(list, func(s *snapshottypes.Snapshot) bool { return a.isDropped(s.Height, s.Format) })
+}
+
+func (a *Observed) isDropped(height uint64, format uint32) bool {
+	_, err := os.Stat(a.snapshotDir(height, format))
+	return err != nil
 }
 
 // soundChunk returns a chunk, or nil. A damaged one costs the whole snapshot.
@@ -65,7 +77,8 @@ func (a *Observed) soundChunk(snapshot *snapshottypes.Snapshot, index uint32) []
 	if int(index) >= len(snapshot.Metadata.ChunkHashes) {
 		return nil
 	}
-	chunk, err := a.Snapshots.LoadChunk(snapshot.Height, snapshot.Format, index)
+	manager, _ := a.holderOf(snapshot.Height)
+	chunk, err := manager.LoadChunk(snapshot.Height, snapshot.Format, index)
 	if err != nil || chunk == nil {
 		return nil
 	}
@@ -80,5 +93,6 @@ func (a *Observed) soundChunk(snapshot *snapshottypes.Snapshot, index uint32) []
 }
 
 func (a *Observed) snapshotDir(height uint64, format uint32) string {
-	return a.data.Path(datadir.Snapshots, strconv.FormatUint(height, 10), strconv.FormatUint(uint64(format), 10))
+	_, folder := a.holderOf(height)
+	return a.data.Path(folder, strconv.FormatUint(height, 10), strconv.FormatUint(uint64(format), 10))
 }

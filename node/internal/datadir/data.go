@@ -42,6 +42,8 @@ const (
 	Building    = "building"     // a file that is there while the application is being built
 	Mismatch    = "refuted.json" // a signed header that shows the state to be wrong, so that no later process answers from it
 
+	ExtraSnapshot = "extra-snapshot" // made in a stall
+
 	consensusLog = "cs.wal"
 	setAside     = "set-aside"
 	condemned    = "condemned"
@@ -66,6 +68,7 @@ type Data struct {
 	met          chan Damage
 	locks        []*os.File
 	keptOpen     atomic.Bool
+	searching    atomic.Int32 // see Bearably
 	closed       atomic.Bool
 	displaced    []Finding // what has been moved to the folder of things kept
 	storeInDoubt bool      // see doubtStore
@@ -156,12 +159,17 @@ func (d *Data) Lock() error {
 	return nil
 }
 
-// CheckLayout refuses a home in a newer format, and a state that is under db_dir, where version 0.1.0 put it. The node would take it for lost.
+// CheckLayout refuses a home in a newer format, a db_dir that has gone, and a state that is under db_dir, where version 0.1.0 put it. The node would take those for lost.
 func (d *Data) CheckLayout() error {
 	if _, err := d.Format(); err != nil {
 		return err
 	}
+	lacksDBDir := len(d.Dirs()) > 1 && d.Has(formatFile) && !d.IsUnusable() && !d.Has(Blocks) && !d.Has(Results)
 	for _, entry := range []string{Application, Chunked} {
+		if lacksDBDir && d.holdsData(entry) {
+			return fmt.Errorf("db_dir is %s, which has none of the node's databases: mount its disk. To have the node begin again, move away %s and %s in %s",
+				d.cometDir, Application, Chunked, d.dir)
+		}
 		if _, err := os.Stat(filepath.Join(d.cometDir, entry)); err == nil && !d.Has(entry) {
 			return fmt.Errorf("%s is in %s, but db_dir is only for %s: move all else from there to %s",
 				entry, d.cometDir, strings.Join(cometEntries, ", "), d.dir)

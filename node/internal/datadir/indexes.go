@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+
+	"example.org/changeover/internal/durable"
 )
 
 // An index outlasts the blocks that it was made from, so it may be the only copy of their transactions. The node never deletes one.
@@ -46,4 +48,54 @@ func (d *Data) keepIndexWithin(entry string) error {
 		}
 	}
 	return err
+}
+
+var errUncheckedIndex = errors.New("another binary has run in this home, and left nothing to check this index by. " +
+	"If it rolled no block back, you may stop the node, and put this folder in the place of index.db")
+
+// The marks in an index's folder.
+const (
+	// onceKept shows that an index is where it is by the operator's choice.
+	onceKept = "once-kept"
+	// indexChecked is in CometBFT's index and in [Results], once a start has seen them together.
+	indexChecked = "index-checked"
+)
+
+// KeepUncheckedIndex takes the node's own index out of use, unless the operator has put it back after that.
+func (d *Data) KeepUncheckedIndex() error {
+	const name, entry = "index", "index.db"
+	if d.Has(entry, onceKept) {
+		return durable.Remove(d.Path(entry, onceKept))
+	}
+	for _, db := range d.databases() {
+		if db.name == name {
+			_ = db.close() // as in closeDatabases
+		}
+	}
+	if d.isFixed(entry) {
+		return d.drop(entry)
+	}
+	folder := d.freeKeptFolder()
+	if err := d.keep(folder, errUncheckedIndex, entry); err != nil {
+		return err
+	}
+	return durable.WriteFile(d.Path(kept, folder, entry, onceKept), nil)
+}
+
+// CheckKVIndex calls rebuild if CometBFT's index has come from elsewhere than the results beside it, as from an older backup.
+func (d *Data) CheckKVIndex(rebuild func() error) error {
+	const entry = "tx_index.db"
+	if d.holdsData(entry) && !d.Has(entry, indexChecked) && d.Has(Results, indexChecked) {
+		if err := rebuild(); err != nil {
+			return err
+		}
+	}
+	for _, marked := range []string{entry, Results} {
+		if d.holdsData(marked) && !d.Has(marked, indexChecked) {
+			if err := durable.WriteFile(d.Path(marked, indexChecked), nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -83,9 +83,9 @@ func (d *Data) isLabelled(entry, file string) bool {
 	return err == nil && bytes.Equal(labelled, name)
 }
 
-// stamp may fail, or be lost with the power: the database is then kept.
+// stamp may fail: the database is then kept.
 func (d *Data) stamp(entry string) {
-	_ = os.WriteFile(d.Path(entry, stampFile), d.openedAt(entry), 0o600)
+	_ = durable.WriteNew(d.Path(entry, stampFile), func(string) []byte { return d.openedAt(entry) })
 }
 
 func (d *Data) openedAt(entry string) []byte {

@@ -26,6 +26,9 @@ func (d *Data) Damaged() error {
 			return err
 		}
 	}
+	if d.searching.Load() > 0 {
+		return d.markReturnable([]byte(bearable))
+	}
 	return d.MarkUnusable()
 }
 

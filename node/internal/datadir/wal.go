@@ -35,13 +35,11 @@ func (d *Data) mendConsensusLog() ([]Finding, error) {
 		return nil, err
 	}
 	sound, damage := soundRecords(log)
-	switch {
-	case damage != nil:
+	if damage != nil {
 		return []Finding{{consensusLog, damage, RemedyDrop}}, durable.WriteFile(path, sound)
-	case len(sound) < len(log):
-		return nil, os.Truncate(path, int64(len(sound)))
 	}
-	return nil, nil
+	// Even a sound log is written again. If a sync has failed, the system still shows those records, and no later sync saves them.
+	return nil, durable.Replace(path, sound)
 }
 
 // soundRecords returns the records that can be read. An unfinished end is not damage.

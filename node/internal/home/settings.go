@@ -44,8 +44,8 @@ checkpoint-interval = 100
 # What each block changed is kept this long, up to 2 GB, for peers that are joining or catching up.
 keep-changesets = "30m"
 
-# A node that starts so many transactions behind the chain fetches those changes in place of the blocks, and gives up the
-# blocks that it had. It never does if min-retain-blocks or pruning asks it to keep history. 0 turns this off.
+# A node that starts so many transactions behind the chain fetches those changes in place of the blocks, and so never has
+# those blocks. It never does if min-retain-blocks or pruning asks it to keep history. 0 turns this off.
 skip-after-txs = 20000
 
 # The chunked store is served to peers on this port, at the address of p2p.laddr. Open it wherever that one is open.

@@ -31,6 +31,13 @@ func (r *Recovery) DropSetAside(except ...string) error {
 	return err
 }
 
+// KeepUncheckedIndex is [datadir.Data.KeepUncheckedIndex], and says so.
+func (r *Recovery) KeepUncheckedIndex() error {
+	err := r.data.KeepUncheckedIndex()
+	r.tell(r.data.NewlyKept())
+	return err
+}
+
 func (r *Recovery) tell(findings []datadir.Finding) {
 	for _, finding := range findings {
 		if finding.Remedy == datadir.RemedyKeep {

@@ -15,6 +15,7 @@ import (
 	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/join"
+	"example.org/changeover/node/internal/subprocess"
 )
 
 // A driver performs the effects of the machine in machine.go.
@@ -66,7 +67,7 @@ func (d *driver) readFacts() error {
 		d.intent = intent{}
 	}
 	d.facts = facts{
-		height: state.LastBlockHeight, quarantined: d.Data.IsUnusable(), givenUpAt: d.Data.GivenUpAt(),
+		height: state.LastBlockHeight, quarantined: d.Data.IsUnusable(), givenUpAt: d.Data.GivenUpAt(), bearable: d.Data.IsBearable(),
 		hasFollowed: d.Anchor.Read().Height > 0, hasStore: d.Data.Has(datadir.Chunked),
 		chunked:     d.Settings.Store == home.ChunkedStore,
 		missedMany:  d.missedManyBy(time.Now()) && checkSkip(d.Home, byChangesets, held, held.Height) == nil,
@@ -99,14 +100,14 @@ func (d *driver) readFacts() error {
 func (d *driver) perform(ctx context.Context, e effect, why error) (err error) {
 	switch e {
 	case retractBlock:
-		return derived.TruncateAbove(d.Home, d.height-1)
+		return derived.Reconcile(d.Home, d.height-1)
 	case awaitOffer:
 		return d.awaitOffer(ctx, why)
 	case quarantine:
 		if err := d.Data.Damaged(); err != nil {
 			return err
 		}
-		return errors.Join(durable.WriteFile(d.Data.Path(refetchedFile), []byte(why.Error())), d.Data.Clear())
+		return errors.Join(durable.WriteFile(d.Data.Path(refetchedFile), []byte(subprocess.ProgramHash())), d.Data.Clear())
 	case forgetMismatch:
 		return os.RemoveAll(d.Data.Path(datadir.Mismatch))
 	case undoSkip:
@@ -122,6 +123,8 @@ func (d *driver) perform(ctx context.Context, e effect, why error) (err error) {
 			return err
 		}
 		_, err = d.Data.TakeBack()
+	case bearDamage:
+		return d.bearDamage(ctx, why)
 	case noteFailedSkip:
 		d.Log.Error("Cannot skip ahead, and will execute the blocks", "height", d.from, "why", why)
 		d.arrival = arrival{skipFailed: true}
@@ -158,13 +161,28 @@ func (d *driver) giveUp() error {
 	if d.Data.IsUnusable() {
 		return nil
 	}
-	if err := derived.TruncateAbove(d.Home, d.from); err != nil {
+	if err := derived.Reconcile(d.Home, d.from); err != nil {
 		return err
 	}
 	if err := d.Recovery.DropSetAside(append(history.RetentionOf(d.Home).Entries(), datadir.Archive)...); err != nil {
 		return err
 	}
 	return d.Data.GiveUp(d.from)
+}
+
+// bearDamage restarts the node, so that what it takes back is checked as at any start.
+func (d *driver) bearDamage(ctx context.Context, why error) error {
+	d.Log.Error("No peer gave a state, so the node goes on with its damaged data, and will try again", "no_state_because", why)
+	if err := d.store.CloseChunked(); err != nil {
+		return err
+	}
+	_, err := d.Data.TakeBack()
+	if err := errors.Join(err, intent{Chain: d.Genesis.ChainID, Unmended: true}.save(d.Home)); err != nil {
+		return err
+	}
+	d.Recovery.Restart("going back to the data that was set aside")
+	<-ctx.Done()
+	return ctx.Err()
 }
 
 // install tells CometBFT where the fetched state stands in the chain. Its last write, a rename, makes that the node's data.

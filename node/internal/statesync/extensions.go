@@ -121,6 +121,18 @@ func (k *Keeper) watchExtensions(ctx context.Context) {
 	}
 }
 
+// watchCompiledCode does what each commit does, while there are none.
+func (k *Keeper) watchCompiledCode(ctx context.Context) {
+	for wait.Sleep(ctx, time.Second) {
+		if time.Since(k.Tip.Last().Committed) < time.Second {
+			continue
+		}
+		if err := k.App.Code.Recheck(); err != nil {
+			k.Log.Error("Cannot discard a compiled contract that is damaged", "err", err)
+		}
+	}
+}
+
 // supplyExtensions serves them in the swarm.
 func (k *Keeper) supplyExtensions(ctx context.Context) {
 	extensions := extension.Of(k.App.Snapshots)

@@ -30,6 +30,9 @@ type intent struct {
 	Planned int64  `json:"planned,omitempty"`
 	// UpgradeCount is the state's. A later state with another has had that upgrade.
 	UpgradeCount []byte `json:"upgrade_count,omitempty"`
+
+	// Unmended puts off the next repair, after one that got no state.
+	Unmended bool `json:"unmended,omitempty"`
 }
 
 func (i intent) save(h *home.Home) error {

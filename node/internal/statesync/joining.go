@@ -3,6 +3,7 @@ package statesync
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	snapshottypes "cosmossdk.io/store/snapshots/types"
 	"github.com/cometbft/cometbft/light"
@@ -10,6 +11,7 @@ import (
 
 	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/join"
 )
@@ -20,12 +22,22 @@ func (d *driver) join(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	keep := history.RetentionOf(d.Home)
+	rebuildsArchive := !d.quarantined && d.wanted != byAnyMeans && keep.Blocks == history.All && keep.Versions == history.All
 	// Until a state is installed, a restart finds the data quarantined and comes here again.
 	if err := errors.Join(d.Data.MarkUnusable(), d.Data.Clear()); err != nil {
 		return err
 	}
 	if err := d.readFacts(); err != nil {
 		return err
+	}
+	if trusted := config.Trust.Height; trusted < d.Genesis.InitialHeight {
+		d.Log.Error("The genesis file begins after the node's trusted block, which outweighs it. If the chain has restarted from this very file, "+
+			"stop the node, remove its trust anchor, and under [statesync] in config.toml turn enable off and clear trust_height and trust_hash",
+			"trusted_height", trusted, "initial_height", d.Genesis.InitialHeight, "anchor", d.Anchor.Path())
+	}
+	if rebuildsArchive && d.patience() > 0 {
+		return fmt.Errorf("%w, since app.toml asks the node to keep every block and state", join.ErrNothingOffered)
 	}
 	if d.hasFollowed {
 		config.Unfollowed = d.complainOfNoFollower
@@ -34,8 +46,25 @@ func (d *driver) join(ctx context.Context) error {
 		d.Log.Info("The node will wait for a state, and not start from genesis", "why", d.noReplay)
 	}
 	config.Holds, config.Patience = d.Data.GivenUpAt, d.patience()
+	if d.bearable {
+		config.Holds = d.holdsBearable
+	}
 	config.WaitsAlone = config.Patience == storePatience
-	return d.search(ctx, config)
+	if err := d.search(ctx, config); err != nil {
+		return err
+	}
+	if err := checkNoHaltBy(d.Home, d.reached.State.LastBlockHeight, d.reached.State.LastBlockTime); err != nil {
+		return fmt.Errorf("%w. Restore a backup from before that; or, to go on from the tip, remove that setting", err)
+	}
+	return nil
+}
+
+// holdsBearable gives the lowest height, since any sound state is better.
+func (d *driver) holdsBearable() int64 {
+	if d.Data.IsBearable() {
+		return 1
+	}
+	return 0
 }
 
 func (d *driver) searchConfig(ctx context.Context) (join.Config, error) {

@@ -49,7 +49,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
 		k.keepUp, k.reviveConsensus, k.renewAnchor, k.scrub, k.mendWhatRequestsMeet,
-		k.supplyExtensions, k.watchExtensions, k.watchForMismatch, k.snapshotInAStall,
+		k.supplyExtensions, k.watchExtensions, k.watchCompiledCode, k.watchForMismatch, k.snapshotInAStall,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

@@ -36,6 +36,7 @@ const (
 	giveUp                         // set sound data aside, for a state that has been verified
 	install                        // make the fetched state the node's
 	takeBack                       // return to the data that was given up
+	bearDamage                     // return to damaged data, and start again
 	noteFailedSkip                 // execute blocks for a while, before skipping again
 	awaitFollower                  // wait until a peer follows the chain
 	startFromGenesis               // begin with no state
@@ -54,6 +55,7 @@ type facts struct {
 	height      int64 // of the state that is in place, or 0
 	quarantined bool  // the data has been set aside, and not yet replaced
 	givenUpAt   int64 // the height of sound data that can be taken back, or 0
+	bearable    bool  // damaged data can be, with which the node was running
 	hasFollowed bool  // the node has been on this chain before
 	hasStore    bool  // there is a chunked store to build on
 
@@ -110,7 +112,7 @@ func (at stage) advance(f facts, failure error) step {
 
 	case failure == nil:
 		return to(following, install, forgetMismatch)
-	case f.givenUpAt == 0 && !errors.Is(failure, join.ErrNothingOffered):
+	case f.givenUpAt == 0 && !f.bearable && !errors.Is(failure, join.ErrNothingOffered):
 		return to(stopped).because(failure)
 	case f.givenUpAt == 0 && at == skipping:
 		return to(joining, fetchState)
@@ -165,6 +167,8 @@ func doWithout(f facts, why error) step {
 	switch {
 	case f.givenUpAt > 0:
 		return to(following, takeBack, undoSkip, forgetMismatch).because(why)
+	case f.bearable:
+		return to(stopped, bearDamage).because(why)
 	case f.noReplay != nil:
 		return to(stopped).because(fmt.Errorf("%w, and %w", why, f.noReplay))
 	case f.quarantined && f.hasFollowed: // Replaying is then a repair, which takes another node's blocks.
@@ -185,6 +189,8 @@ const (
 // patience is how long a node with no state looks for one. Zero is for ever.
 func (f facts) patience() time.Duration {
 	switch {
+	case f.bearable: // the search ends as that of any node that holds a state
+		return 0
 	case f.noReplay != nil, f.mustJoin, f.lowest > 0, f.hadMismatch: // in the last case, the same blocks would most likely come to the same again
 		return 0
 	case f.hasStore:

@@ -14,14 +14,15 @@ import (
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/catchup"
 	"example.org/changeover/node/internal/history"
+	"example.org/changeover/node/internal/subprocess"
 )
 
 // A node has an app hash mismatch if it has executed a block, and the next header, signed by over two-thirds of the power, shows another
 // outcome. CometBFT then stands still, and goes on answering from that block. Validators who disagree among themselves show nothing.
 
 const (
-	// refetchedFile is written when such a state is given up.
-	refetchedFile = "refetched"
+	// refetchedFile has the hash of the program that has last given up such a state. Another may be the right one.
+	refetchedFile = "refetched-by"
 	// refetchInterval keeps a wrong binary, which no state can cure, from fetching one after another.
 	refetchInterval = 24 * time.Hour
 )
@@ -57,7 +58,11 @@ func (k *Keeper) watchForMismatch(ctx context.Context) {
 }
 
 func (k *Keeper) restartForMismatch(header *cmttypes.Header, state comet.State) {
-	if err := k.Data.NoteMismatch(header); err != nil {
+	known := k.Anchor.Read()
+	if known.Height < state.LastBlockHeight {
+		known.Height, known.Hash = state.LastBlockHeight, state.LastBlockID.Hash
+	}
+	if err := errors.Join(k.Anchor.SaveUpgraded(known.Height, known.Hash, k.App.Upgraded.Load()), k.Data.NoteMismatch(header)); err != nil {
 		k.Log.Error("Cannot note that the node's state is wrong", "err", err)
 	}
 	k.Recovery.Restart(catchup.Refutes(header, state).Error())
@@ -98,13 +103,21 @@ func (s *Syncer) readMismatch(state comet.State) (mismatch, err error) {
 
 // checkWorthRefetching takes the heights of the node's state, of its first block if it has any, and of its trusted block.
 func (s *Syncer) checkWorthRefetching(height, base, trusted int64) error {
-	if file, err := os.Stat(s.Data.Path(refetchedFile)); err == nil && time.Since(file.ModTime()) < refetchInterval {
+	by, _ := os.ReadFile(s.Data.Path(refetchedFile))
+	if file, err := os.Stat(s.Data.Path(refetchedFile)); err == nil && string(by) == subprocess.ProgramHash() && time.Since(file.ModTime()) < refetchInterval {
 		return fmt.Errorf("it did that at %s, to no avail; remove %s to let it try again", file.ModTime().Format(time.RFC3339), s.Data.Path(refetchedFile))
 	}
 	// A restored backup is below its anchor too, but a node that replays the chain as a repair has put its history on the shelf.
 	// A joiner has none yet if it is below the block that it was told to join at, or has got no further than its first.
 	noHistory := s.Data.IsReplacing() && (trusted > height+1 || base == 0 || base >= height)
-	if keep := history.RetentionOf(s.Home); keep.Versions.Long() && !keep.ByDefault && !noHistory {
+	keep := history.RetentionOf(s.Home)
+	// Nothing is wrong with the data of a node whose binary has come before its height.
+	if upgraded := s.Anchor.Read().Upgraded; upgraded >= height && base > 0 && !s.isArriving(height) {
+		if err := keep.Forbids(history.Span{Base: base, Height: height}, s.Genesis.InitialHeight, upgraded); err != nil {
+			return fmt.Errorf("%w. If this binary came too soon, run rollback, and then the former binary up to the chain's upgrade", err)
+		}
+	}
+	if keep.Versions.Long() && !keep.ByDefault && !noHistory {
 		return errors.New("that would leave a gap in the old states, which pruning in app.toml asks it to keep")
 	}
 	return nil

@@ -17,14 +17,13 @@ import (
 // not replace its data, and would stop for what a stock node never notices.
 func (k *Keeper) scrub(ctx context.Context) {
 	for verified := k.arrival.verified; ; verified = false {
-		if !k.awaitMender(ctx) {
-			return
-		}
-		if k.App.Chunked != nil && !verified {
-			_ = k.App.Chunked.DB().Scrub(ctx) // it reports damage to onDamage
-		}
-		k.Data.Scrub(ctx)
-		k.App.ScrubSnapshots(ctx)
+		k.withMender(ctx, func() {
+			if k.App.Chunked != nil && !verified {
+				_ = k.App.Chunked.DB().Scrub(ctx) // it reports damage to onDamage
+			}
+			k.Data.Scrub(ctx)
+			k.App.ScrubSnapshots(ctx)
+		})
 		if !wait.Sleep(ctx, k.Settings.ScrubInterval) {
 			return
 		}
@@ -42,15 +41,20 @@ func (k *Keeper) mendWhatRequestsMeet(ctx context.Context) {
 				continue
 			}
 			k.Log.Error("A request has failed on damaged data, which the node will mend once a peer can give it the chain", "why", damage)
-			if k.awaitMender(ctx) && datadir.Lasts(ctx, damage.Err) {
-				k.Data.Report(damage)
-			}
+			k.withMender(ctx, func() {
+				if datadir.Lasts(ctx, damage.Err) {
+					k.Data.Report(damage)
+				}
+			})
 		}
 	}
 }
 
-// awaitMender waits for a peer that has come as far as the node is now, and that has a state or every block, as this binary could go on from.
-func (k *Keeper) awaitMender(ctx context.Context) bool {
+// withMender calls search once there is a peer that has come as far as the node is now, and that has a state or every block, as this binary could go on from.
+func (k *Keeper) withMender(ctx context.Context, search func()) {
+	if k.intent.Unmended && !wait.Sleep(ctx, skipRetry-time.Since(k.started)) {
+		return
+	}
 	height, asked := max(1, k.Tip.Last().Height), time.Time{}
 	noted, mayReplay := notedUpgrade(k.Home), checkReplayable(k.Home) == nil && !k.mustJoin()
 	for ok := true; ok; ok = wait.Sleep(ctx, 100*time.Millisecond) {
@@ -61,18 +65,19 @@ func (k *Keeper) awaitMender(ctx context.Context) bool {
 			switch {
 			case peer == nil || report.Height < height:
 			case mayReplay && max(report.Base, upgraded) <= k.Genesis.InitialHeight:
-				return true
+				search()
+				return
 			case len(k.Comet.StateSync.RPCServers) == 0: // so no state could be verified
 			case !isUsable(report.Height-join.ProofBlocks, upgraded, report.Height):
 			case offersUsable(peer, upgraded, report.Height), k.sharesSwarmWith(report.Peer):
-				return true
+				k.Data.Bearably(search)
+				return
 			case ask:
 				asked = time.Now()
 				peer.TrySend(p2p.Envelope{ChannelID: statesync.SnapshotChannel, Message: &syncproto.SnapshotsRequest{}})
 			}
 		}
 	}
-	return false
 }
 
 func (k *Keeper) sharesSwarmWith(id p2p.ID) bool {

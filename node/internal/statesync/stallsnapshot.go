@@ -2,7 +2,6 @@ package statesync
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -13,47 +12,39 @@ import (
 	"example.org/changeover/node/internal/statesync/join"
 )
 
-// snapshotInAStall is for a node that has no usable snapshot until the chain reaches the next interval: it came by the swarm, or the chain
-// has had an upgrade. The chain may be waiting for a validator on stock IAVL.
-//
-// A node on IAVL makes none, since the SDK stops pruning that store for good after a snapshot between two intervals.
+// snapshotInAStall is for a node that has no usable snapshot until the chain reaches the next interval: it came by the swarm, the chain
+// has had an upgrade, or its snapshots were damaged. The chain may be waiting for a validator that needs one.
 func (k *Keeper) snapshotInAStall(ctx context.Context) {
 	const stalledAfter = 5 * time.Second
-	if k.App.Chunked == nil || k.App.Snapshots == nil || k.SDK.StateSync.SnapshotInterval == 0 {
+	_ = k.App.DropExtraSnapshot() // it only takes room
+	if k.App.Snapshots == nil || k.SDK.StateSync.SnapshotInterval == 0 {
 		return
 	}
 	for height := int64(-1); wait.Sleep(ctx, stalledAfter); {
 		view := k.Tip.Now().View
 		stalled := view.Height == height && !view.BlockSyncing && !view.Executing
-		if height = view.Height; !stalled {
-			continue
-		}
-		upgraded, held := max(notedUpgrade(k.Home), k.App.Upgraded.Load()), k.App.Held()
-		holds := func(lowest, highest int64) bool {
-			return slices.ContainsFunc(held, func(s *snapshottypes.Snapshot) bool { return lowest <= int64(s.Height) && int64(s.Height) <= highest })
+		height = view.Height
+		upgraded := max(notedUpgrade(k.Home), k.App.Upgraded.Load())
+		usable := slices.DeleteFunc(k.App.Held(), func(s *snapshottypes.Snapshot) bool { return !isUsable(int64(s.Height), upgraded, height) })
+		if slices.ContainsFunc(usable, func(s *snapshottypes.Snapshot) bool { return !k.App.IsExtra(s) }) {
+			_ = k.App.DropExtraSnapshot()
 		}
 		provable := height - join.ProofBlocks
 		replayable := max(history.Held(k.Node.BlockStore()).Base, upgraded) <= k.Genesis.InitialHeight
-		if replayable || !isUsable(provable, upgraded, height) || holds(upgraded, provable) {
+		if !stalled || replayable || len(usable) > 0 || !isUsable(provable, upgraded, height) {
 			continue
 		}
-		if _, err := k.App.Chunked.DB().View(provable); err != nil {
+		if _, pruned := k.App.Store.CacheMultiStoreWithVersion(provable); pruned != nil {
 			continue
 		}
-		// The SDK makes none below another, and deletes only from the oldest on.
-		if holds(provable+1, math.MaxInt64) {
-			// One from before the upgrade, or from before a backup was restored, may be the only record of that state.
-			if holds(0, provable) || holds(height+1, math.MaxInt64) {
-				continue
-			}
-			if _, err := k.App.Snapshots.Prune(0); err != nil { // as while one is being made
-				continue
-			}
-		}
-		go func() { // as the SDK does, since it cannot be interrupted
-			if _, err := k.App.Snapshots.Create(uint64(provable)); err != nil {
+		made := make(chan error, 1)
+		go func() { made <- k.App.MakeExtraSnapshot(provable) }() // as the SDK does, since it cannot be interrupted
+		select {
+		case <-ctx.Done():
+		case err := <-made:
+			if err != nil {
 				k.Log.Error("The chain has stalled, and the node cannot make a snapshot for its peers: it will try again", "err", err)
 			}
-		}()
+		}
 	}
 }

@@ -146,6 +146,9 @@ func (s *Syncer) open(ctx context.Context, follow func(servertypes.Application) 
 	if err := derived.Reconcile(s.Home, max(state.LastBlockHeight, s.executedHeight(app))); err != nil {
 		return fmt.Errorf("take out what came of blocks that were rolled back: %w", err)
 	}
+	if err := s.Data.CheckKVIndex(func() error { return derived.RebuildIndexes(ctx, s.Home) }); err != nil {
+		return fmt.Errorf("check the index that was put in place: %w", err)
+	}
 	if blocks.Height() == 0 && state.LastBlockHeight > 0 && state.LastBlockHeight == s.executedHeight(app) {
 		if err := proposers.TakeFromState(ctx, app.Query, states, &state); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package subprocess
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,6 +33,16 @@ var (
 func ProgramName() string {
 	path, _ := os.Executable() // without which the SDK refuses to start
 	return filepath.Base(path)
+}
+
+// ProgramHash tells the running program from any other. It is empty if its file cannot be read.
+func ProgramHash() string {
+	path, _ := program()
+	code, err := os.ReadFile(path)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(code))
 }
 
 // program returns a path of the very program that is running. The next version may have been installed in its place, ahead of an upgrade.

@@ -37,21 +37,27 @@ type KV struct {
 func openFormerKV(db dbm.DB, chain Chain) (*KV, error) {
 	x := &KV{db: db, blocks: chain.Blocks, states: chain.States, mostMatches: mostKVMatches}
 	x.txs, x.events = comet.NewKVIndexers(resultsDB{db})
-	events := dbm.NewPrefixDB(db, []byte(comet.BlockEventsPrefix))
-	begun, err := events.ReverseIterator(blockKey(cmttypes.BlockHeightKey, int64(0)), blockKey(cmttypes.BlockHeightKey, chain.Executed()+1))
-	if err != nil {
-		return nil, err
-	}
-	if begun.Valid() {
-		x.last = heightIn(begun.Value())
-	}
-	if err := errors.Join(begun.Error(), begun.Close()); err != nil || x.last == 0 {
+	var err error
+	if x.last, err = lastBegun(db, chain.Executed()); err != nil || x.last == 0 {
 		return nil, err
 	}
 	if x.first.Store(x.last + 1); !x.has(x.last) { // now, while a node that discards results may still have these
 		_, err = x.index(x.last, chain.results(x.last))
 	}
 	return x, err
+}
+
+// lastBegun returns the index's last block up to a height, or 0.
+func lastBegun(db dbm.DB, upTo int64) (last int64, _ error) {
+	events := dbm.NewPrefixDB(db, []byte(comet.BlockEventsPrefix))
+	begun, err := events.ReverseIterator(blockKey(cmttypes.BlockHeightKey, int64(0)), blockKey(cmttypes.BlockHeightKey, upTo+1))
+	if err != nil {
+		return 0, err
+	}
+	if begun.Valid() {
+		last = heightIn(begun.Value())
+	}
+	return last, errors.Join(begun.Error(), begun.Close())
 }
 
 // reach is the last block that it has, or 0 if there is no such index.

@@ -3,6 +3,7 @@ package txindex
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -61,6 +62,47 @@ func Reconcile(db dbm.DB, chain Chain, stateDB dbm.DB) error {
 		}
 	}
 	return dropBlocks(db, c, odd)
+}
+
+// IsUncheckable reports whether another binary has gone on from a log's last block, and left no results to compare that with.
+// It may first have rolled back any number of the log's blocks.
+func IsUncheckable(db dbm.DB, chain Chain, stateDB dbm.DB) (bool, error) {
+	c, _, unread := readContents(db)
+	last, err := lastHead(db)
+	if err = errors.Join(unread, err); err != nil || last == 0 || last == c.Left || chain.Blocks.Height() == 0 || chain.Executed() <= last+1 {
+		return false, err
+	}
+	// After a crash, CometBFT may have saved the newest results itself.
+	for _, height := range []int64{last, chain.Executed(), chain.Executed() - 1} {
+		if saved, err := stateDB.Get(comet.ResultsKey(height)); err != nil || height == last && saved != nil || bytes.HasSuffix(saved, []byte(OwnMark)) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// leftKey is to CometBFT's index what contents.Left is to the log.
+var leftKey = []byte("\x00left")
+
+// ReconcileKV is for a node that has just fetched a state. It takes out of CometBFT's index a last block that the node never
+// went on from, and that may be why it needed another state. log is nil if there is none.
+func ReconcileKV(db, log dbm.DB, chain Chain) error {
+	last, err := lastBegun(db, chain.Executed())
+	if err != nil || last == 0 || chain.Blocks.Height() > 0 {
+		return err
+	}
+	if log != nil {
+		if logged, err := lastHead(log); err != nil || logged > last {
+			return err
+		}
+	}
+	if left, err := db.Get(leftKey); err != nil || heightIn(left) == last {
+		return err
+	}
+	if err := db.SetSync(leftKey, binary.AppendVarint(nil, last-1)); err != nil {
+		return err
+	}
+	return TruncateKVAbove(db, chain.States, last-1)
 }
 
 // agrees compares the log's block with the hashes that are known of it, and with the block and its results if those are held.

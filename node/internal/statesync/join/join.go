@@ -47,6 +47,9 @@ const ProofBlocks = 2
 // ErrNothingOffered means that patience ran out.
 var ErrNothingOffered = errors.New("no peer offered a state that could be used")
 
+// errTooNew is usual for the newest snapshot, and passes with the next blocks.
+var errTooNew = errors.New("it has yet to get the blocks that prove that height")
+
 // Config says where to find a state, and what to do with it.
 type Config struct {
 	Comet   *cmtconfig.Config
@@ -180,6 +183,8 @@ func (j *joiner) enterSwarm(announcer *swarm.Announcer) (*swarm.Client, error) {
 		listedAt = func(id p2p.ID, address string) bool {
 			return j.Listed(id) && slices.Contains(announcer.AddressesOf(func(peer p2p.ID) bool { return peer == id }), address)
 		}
+	} else if j.NeedsTwo { // One node may have two addresses, and make up a key for each.
+		listedAt = func(id p2p.ID, _ string) bool { return j.Listed(id) }
 	}
 	return swarm.NewClient(swarm.Config{
 		Chain: j.Genesis.ChainID, Self: string(j.NodeKey.ID()), Peers: peers, Listed: listed, Tip: j.light.tip, Header: j.light.header,
@@ -217,6 +222,7 @@ func (j *joiner) persist(ctx context.Context) (Result, error) {
 			return Result{}, err // Nothing is lost by stopping, and somebody is likely to be watching.
 		case j.Patience > 0 && time.Since(barrenSince) > j.Patience:
 			return Result{}, ErrNothingOffered
+		case errors.Is(err, errTooNew) && time.Since(complained) <= complainInterval:
 		case errors.Is(err, swarm.ErrNothingOffered):
 			if time.Since(complained) > complainInterval {
 				complained = time.Now()

@@ -21,12 +21,15 @@ func (s *server) vouch(ctx context.Context, height int64, genesis *cmttypes.Gene
 	s.fetch(ctx, height+1)
 	awaitParams := s.consensusParams(ctx, height+1)
 	// The others' answers are held against its tip, even if it lacks the height. A silent server is waited for only once.
-	if _, err := s.tip(ctx); errors.Is(err, context.DeadlineExceeded) {
+	tip, err := s.tip(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
 		return Result{}, nil, err
 	}
 	var blocks [3]*cmttypes.LightBlock
 	for i := len(blocks) - 1; i >= 0; i-- {
-		if blocks[i], err = s.block(ctx, height+int64(i)); err != nil {
+		if blocks[i], err = s.block(ctx, height+int64(i)); err != nil && tip != nil && tip.Height < height+ProofBlocks {
+			return Result{}, nil, fmt.Errorf("%w: %w", errTooNew, err)
+		} else if err != nil {
 			return Result{}, nil, err
 		}
 	}

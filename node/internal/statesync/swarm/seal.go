@@ -14,7 +14,7 @@ import (
 
 // An inventory is taken on a listed peer's word, and the swarm's port proves no id. So it is signed with the key that the peer is listed by.
 
-var errUnsealed = errors.New("an inventory is not signed by the listed peer at that address")
+var errUnsealed = errors.New("an inventory is not signed by the listed peer at that address: config.toml must have that peer's id")
 
 // seal lies beside the inventory's own fields.
 type seal struct {
@@ -44,16 +44,14 @@ func sealInventory(chain string, inventory extension.Inventory, key crypto.PrivK
 
 // checkSeal is given an answer's text, and the inventory that was read from it. It returns whose word that is: a peer may be known at several addresses.
 func (c *Client) checkSeal(address string, text []byte, inventory extension.Inventory) (witness string, _ error) {
-	if c.config.ListedAt == nil {
-		return address, nil
-	}
 	var s seal
 	message, err := sealedBytes(c.config.Chain, inventory)
-	if err != nil || json.Unmarshal(text, &s) != nil || len(s.NodeKey) != ed25519.PubKeySize {
-		return "", errUnsealed
+	sealed := err == nil && json.Unmarshal(text, &s) == nil && len(s.NodeKey) == ed25519.PubKeySize && ed25519.PubKey(s.NodeKey).VerifySignature(message, s.Signature)
+	switch byAddress := c.config.ListedAt == nil; {
+	case sealed && (byAddress || c.config.ListedAt(p2p.PubKeyToID(ed25519.PubKey(s.NodeKey)), address)):
+		return string(s.NodeKey), nil
+	case byAddress:
+		return address, nil
 	}
-	if key := ed25519.PubKey(s.NodeKey); !c.config.ListedAt(p2p.PubKeyToID(key), address) || !key.VerifySignature(message, s.Signature) {
-		return "", errUnsealed
-	}
-	return string(s.NodeKey), nil
+	return "", errUnsealed
 }

@@ -6,15 +6,11 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/statesync/extension"
 )
 
 // The operator has named it by addresses alone, in swarm-peers.
 func TestASwarmPeerIsOneWitnessHoweverManyNamesItHas(t *testing.T) {
-	if knownbug.Open(t, "N8", "one node counts as two") {
-		return
-	}
 	inventory := extension.Inventory{Height: 23}
 	text, err := sealInventory(testChain, inventory, ed25519.GenPrivKey())
 	require.NoError(t, err)
