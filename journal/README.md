@@ -927,6 +927,20 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T91. A joiner waited for the height of a plan that had been replaced](bug-T91-a-joiner-waits-for-a-replaced-plan.md)
 - [T92. `join --pruning nothing` never got past a snapshot from before an upgrade](bug-T92-a-joiner-that-keeps-history.md)
 - [T93. A peer on IAVL makes no snapshot in a stall after an upgrade](bug-T93-no-snapshot-from-iavl-in-a-stall.md)
+- [T94. A repair that got no state left a working node down](bug-T94-a-repair-with-no-way-back.md)
+- [T95. After a failed sync, a restart took the page cache for the disk](bug-T95-a-failed-sync-passes-for-saved.md)
+- [T96. A rollback of L+1 left no copy of L](bug-T96-a-rollback-overwrites-the-copy-of-l.md)
+- [T97. A repair returned `tx_index.db` with a block that no header had confirmed](bug-T97-an-unconfirmed-block-in-the-former-index.md)
+- [T98. One start without the disk of `db_dir` ended an archive](bug-T98-an-unmounted-db-dir.md)
+- [T99. An archive that was reset fetched a recent state](bug-T99-a-reset-archive-does-not-replay.md)
+- [T100. A node that got the next binary before its `halt-height` lost blocks, or started with neither](bug-T100-the-next-binary-too-soon.md)
+- [T101. A repair passed `halt-height`](bug-T101-a-repair-passes-the-halt-height.md)
+- [T102. `name-clients` took broken UTF-16](bug-T102-half-a-character.md)
+- [J47. A joiner that was told that headers had expired never asked again](bug-J47-expired-on-one-peers-word.md)
+- [J48. `join` wrote variables into `config.toml`](bug-J48-join-saves-a-password.md)
+- [J49. After an export under the same id, a node waited and gave the wrong advice](bug-J49-an-export-under-the-same-id.md)
+- [K4-9. A checkpoint could keep a value that had changed in memory](bug-K4-9-checkpoints-not-hashed.md)
+- [K4-28. Four small things in plain use](bug-K4-28-four-small-things.md)
 - [M60. A node that was told to stay for L went at once](bug-M60-told-to-stay-it-went.md)
 - [M61. While an update was held, a restart cost validators their seats](bug-M61-a-restart-in-a-hold.md)
 - [M62. Two clean stops stalled the chain if the first had been shed by then](bug-M62-a-later-stop-stalled.md)

@@ -13,3 +13,5 @@
 **What is left** is that such a node needs its operator. So does one whose last verified block is older than `trust_period`, and no safe fix exists for that: validators who have long unbonded can sign any state, and only a recent trusted block excludes them. A younger chain's headers could come from peers in place of servers. That was not built.
 
 **Test.** `TestANodeWithNoServersCatchesUpWithAnUpgradedChain` is expected to fail.
+
+A review called the test of the recovery less strict than the marked one that it replaced. It still lets the node try, but now also fails if the node is ever ready, or calls a state the latest, at a height from before the upgrade.

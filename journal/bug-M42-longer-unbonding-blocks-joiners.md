@@ -13,4 +13,4 @@ A joiner stops there if no other peer or server has given the block 30 s after a
 
 **Tests.** `TestAJoinersArchiveIsCompletedAfterTheUnbondingPeriodIsLengthened` failed before. See also `TestAJoinerWaitsForHeadersThatItsPeerWasOnlyToldToDoWithout`.
 
-**Cost.** A lying peer can shorten the archive of a joiner that has no honest peer or server for that long. Peers of 0.2.0 give no such word.
+**Cost.** A lying peer can shorten the archive of a joiner that has no honest peer or server for that long, [until it gets one](bug-J47-expired-on-one-peers-word.md). Peers of 0.2.0 give no such word.

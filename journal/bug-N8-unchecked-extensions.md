@@ -42,13 +42,19 @@ Later damage could be told from a checksum only if the node knew which rewrites 
 **The fix.** At each commit the node sums any new module, and reads old ones again for 1% of the time since the last commit, at most 20 ms and one module. One that differs is deleted, and the VM compiles it again.
 Reading takes 5.8 to 7.1 GB a second from the system's cache (`BenchmarkChecksum`, three runs on a busy machine). By that rate, with blocks of a second, 200 MB of modules are all read within four blocks, and 10 GB within three minutes. From the disk it is slower, and was not measured.
 
-It is done at the commit, and not in the background. As we remember wasmvm's Rust, which we did not have to read, it stores a module and then loads it, so a removal in between would fail one node's call in a block.
+A module that has just been written is judged only at a commit. As we remember wasmvm's Rust, which we did not have to read, it stores a module and then loads it, so a removal in between would fail one node's call in a block.
 A module that was summed half written only costs one more compilation. With the real VM, a changed module gave a wrong answer, and the right one again after a reading (`TestDamageToCompiledCodeIsRemovedWhileTheVMRuns`).
 
 **What is left: a call between the damage and the next reading.** The VM opens the file itself, and has no hook. Whatever the node reads first, the file may change after that, so only the VM can close the gap.
 Reading all modules before each call would narrow it, at 30 ms a call for 200 MB. In a block, a wrong result is an app hash mismatch, which is not served, and which the node repairs. A query or a simulation has no such check.
-With no commits, as in a stall, nothing is read again. Keeping the folder in memory was weighed: 5,000 contracts would take some 10 GB.
+With no commits, as in a stall, the node sweeps once a second, and passes over a module that was written in the last 5 s. `TestANodeInAStallDiscardsCompiledCodeThatIsDamaged` failed before. Keeping the folder in memory was weighed: 5,000 contracts would take some 10 GB.
 
 **Tests.** `TestOneConfiguredPeerCannotAlterAnExtensionThatDoesNotCheckItself`, on both stores, and `TestANodeThatRunsDiscardsCompiledCodeThatIsDamaged`. Both failed at f060093; the first was run there with two peers configured, and one of them down.
 
-**The marked test** is `TestASwarmPeerIsOneWitnessHoweverManyNamesItHas`. `swarm-peers` are still counted by address, and not by key.
+## One node under two names
+
+`swarm-peers` were still counted by address, and a joiner took a false contract from one node that it knew as `localhost` and as `127.0.0.1`. They are now counted by key.
+That alone would not do, since a liar can make up a key for each name. So where two are needed, only a key that `config.toml` names counts. That costs an operator who used `swarm-peers` alone those ids.
+`TestOneNodeUnderTwoNamesInSwarmPeersCannotAlterAnExtension` failed before, and `TestASwarmPeerIsOneWitnessHoweverManyNamesItHas` was marked.
+
+**Still open** are two liars, by the argument above. To ask all configured peers to agree would not help where the two are all that the node has. `TestTwoConfiguredPeersCannotAlterAnExtensionThatDoesNotCheckItself` is marked as expected to fail.

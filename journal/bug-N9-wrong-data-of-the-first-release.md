@@ -33,4 +33,15 @@ Retained history needs no such call. Its blocks are the chain's, and it serves a
 
 [A review](internal-review-20-data.md) found that this lost packets in three ways, and that the migration could lose a true packet or stop a lone node. All are mended.
 
-**The marked test** is `TestNothingIsServedOfBlocksThatAnotherBinaryHasReplacedAndPruned`. It shows a case of the same kind: of several such blocks, only the last is dropped. The node could refuse to answer there.
+## Blocks that another binary replaced and pruned (K4-10)
+
+Of several such blocks, only the last was dropped. No header covers events, so nothing can check the others.
+A node now sees that another binary has gone on from its index's last block, and left no results of that. It moves the index to `data/kept/`, and refuses searches there as for any pruned block. An operator who rolled nothing back may put it back.
+That is the cost, and it also falls on a node that discards results and had its index turned off for a while. The check also comes before a skip, and before a wrong state is given up.
+`TestNothingIsServedOfBlocksThatAnotherBinaryHasReplacedAndPruned` failed before. It runs real processes, in place of the marked unit test of that name.
+
+An old `tx_index.db` that is put beside a newer `state.db` is now noticed, by a mark in both folders, and rebuilt as in the migration. `TestAnOldIndexThatIsPutBesideNewerResultsIsChecked` failed before.
+
+**Still open.** `tx_index.db` has no sign of a rollback, as the table above shows, so the only safe rule would be to serve none of its pruned blocks. That would hide the history of every chain that adopts the module, which 0.2.0 promised to keep, and an unmodified node serves the same entries. It was not built.
+The node's own index is also believed, but for its last block, if `state.db` is lost between another binary's rollback and this node's next start, since only `state.db` shows that binary.
+`TestNothingIsServedOfAWrongExecutionInCometBFTsIndexWhoseBlockIsPruned` is marked as expected to fail.

@@ -14,3 +14,5 @@ A node whose anchor notes an upgrade takes no earlier snapshot in the first plac
 **Tests.** `TestAJoinerWithTheNewBinaryGivesUpASnapshotFromBeforeTheUpgrade` and `TestAJoinerWhoseBinaryGoesWrongFromASnapshotWaitsForALaterOne` failed before. The first replaces the marked test, which forbade even trying the old snapshot.
 
 **Cost.** One download in vain, and the wait for the next snapshot. It uses up the one refetch that a node has in a day. A joiner that is given the next binary too soon waits for the upgrade and logs why, where it used to exit.
+
+A review called the test of the recovery less strict than the marked one that it replaced. It still lets the node try, but now also fails if the node is ever ready, or calls a state the latest, at a height from before the upgrade.

@@ -1,0 +1,15 @@
+# K4-9. A checkpoint could keep a value that had changed in memory
+
+Found by the internal review of the known bugs, in [the journal](store-patches.md#what-could-go-wrong).
+
+**How it showed.** One bit of a committed value was flipped in memory. After a checkpoint and a restart, the store gave 900 coins for 100, in a whole chunk and in a patch.
+
+**Cause.** Checkpoints had stopped hashing what they write, for speed. The checksum is of whatever was in memory, and plain reads check only that.
+
+**Fix.** Each chunk and patch is read back and hashed before any checkpoint names it. A mismatch ends the store's commits, and the next start goes on from the log, with no peer.
+
+**Test.** `TestNoCheckpointKeepsAValueThatChangedInMemory` failed before.
+
+**Cost.** Every changed chunk is unpacked and hashed, in the background. An earlier form of that check took [about 15 µs a payment](store-revisions.md).
+
+Until that checkpoint the node can still serve the value from memory, as IAVL can from its cache. No hash covers the first keys in an index chunk.
