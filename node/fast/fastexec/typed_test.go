@@ -236,7 +236,7 @@ func (e *envelope) vary(draws *rand.Rand, height int64) {
 // Most of these payments are good, and among few accounts, so that each meets what others have left on the ledger or in the stores.
 // Whatever is admitted must also pass the SDK's CheckTx.
 func FuzzTypedExecution(f *testing.F) {
-	for seed := range uint64(3) {
+	for _, seed := range []uint64{0, 1, 2, 77} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -300,6 +300,11 @@ func checkAsIfNext(app *larkspur.App, encoded []byte) error {
 	ctx, _ := app.GetContextForCheckTx(encoded).CacheContext()
 	claimed, _ := typed.Parse(encoded)
 	account := app.AccountKeeper.GetAccount(ctx, claimed.Signer[:])
+	for range claimed.Sequence - account.GetSequence() { // their fees change the balances' lengths, and so the gas
+		if err := app.BankKeeper.SendCoinsFromAccountToModule(ctx, account.GetAddress(), authtypes.FeeCollectorName, tx.(sdk.FeeTx).GetFee()); err != nil {
+			return err
+		}
+	}
 	if err := account.SetSequence(claimed.Sequence); err != nil {
 		return err
 	}

@@ -80,7 +80,8 @@ func (o observed) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBl
 		w.tip.Halt()
 		return res, err
 	}
-	resultsHash := sync.OnceValue(func() []byte { return cmttypes.NewResults(res.TxResults).Hash() })
+	txResults := res.TxResults // the store clears an empty one meanwhile
+	resultsHash := sync.OnceValue(func() []byte { return cmttypes.NewResults(txResults).Hash() })
 	w.executed.Store(&execution{req.Height, res.AppHash, resultsHash, res.ValidatorUpdates, res.ConsensusParamUpdates})
 	w.tip.Executed(req.Height)
 	wait.Ring(w.news)
