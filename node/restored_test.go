@@ -46,6 +46,7 @@ func (p *process) carryOnInACopy() (restore func()) {
 func (p *process) rewrite(file, pattern, with string) {
 	if content, err := os.ReadFile(p.path(file)); !errors.Is(err, fs.ErrNotExist) {
 		require.NoError(p.t, err)
+		content = regexp.MustCompile(`,"checksum":"\w+"`).ReplaceAll(content, nil) // or the change would count as damage
 		require.NoError(p.t, os.WriteFile(p.path(file), regexp.MustCompile(pattern).ReplaceAll(content, []byte(with)), 0o600))
 	}
 }

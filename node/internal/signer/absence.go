@@ -5,11 +5,11 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/durable"
 )
 
@@ -55,11 +55,12 @@ func (g *Guard) recollectPresence(cfg Config) {
 	}
 	j, f := g.policy, &g.presenceFile
 	f.path = filepath.Join(filepath.Dir(cfg.SignStateFile), presenceFileName)
-	encoded, _ := os.ReadFile(f.path)
-	recorded := json.Unmarshal(encoded, &f.saved) == nil
-	last := f.saved
-	if !recorded {
-		last = presence{Halt: cfg.Unexecuted}
+	encoded := cfg.disk.read(f.path)
+	last, err := checkedjson.Unmarshal[presence](encoded)
+	recorded := err == nil
+	if f.saved = last; !recorded {
+		_ = json.Unmarshal(encoded, &last) // a memo is only ever a reason not to sign, so its name is worth trying
+		last = presence{Halt: cfg.Unexecuted, Memo: last.Memo}
 	}
 	if !recorded || g.last.At.Height > j.kept.Height+1 {
 		for _, p := range append([]proof{g.last}, g.signStateBackup.last[:]...) {
@@ -78,7 +79,6 @@ func (g *Guard) recollectPresence(cfg Config) {
 	}
 	// A clock that has gone back can measure nothing.
 	j.absent = !last.Time.IsZero() && (cfg.Launched.Sub(last.Time) > longestAbsence || time.Until(last.Time) > longestAbsence)
-	f.save(j.presence) // before the node executes the block that shows a halt
 }
 
 // recallMemo reports whether the machine knows of a signature that the home lacks. That counts as if a peer had shown it, and the home as a copy does.
@@ -143,7 +143,7 @@ func (f *presenceFile) save(now presence) {
 	if f.path == "" || now == f.saved {
 		return
 	}
-	if encoded, err := json.Marshal(now); err == nil && durable.WriteFile(f.path, encoded) == nil {
+	if encoded, err := checkedjson.Marshal(now); err == nil && durable.WriteFile(f.path, encoded) == nil {
 		f.saved = now
 	}
 }

@@ -2,12 +2,13 @@ package signer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"syscall"
 	"time"
 
@@ -34,6 +35,8 @@ type signStateBackup struct {
 
 	// copied says that the file is not the one that was written, as after a restore of the whole home. It may then be as old as the rest.
 	copied bool
+	// damaged says that part of the file is. The rest shows what the key has signed, and not that it has signed nothing else.
+	damaged bool
 }
 
 // Nothing rests on an extension: consensus refuses one that is damaged or old.
@@ -55,22 +58,24 @@ func (s stamp) fits(file stamp) bool {
 }
 
 // readBackup takes only what verifies.
-func readBackup(path, chainID string, pub crypto.PubKey) signStateBackup {
+func readBackup(disk *reader, path, chainID string, pub crypto.PubKey) signStateBackup {
 	k := signStateBackup{path: path}
 	var found []proof
-	encoded, _ := os.ReadFile(filepath.Clean(path))
-	values := json.NewDecoder(bytes.NewReader(encoded))
+	values := json.NewDecoder(bytes.NewReader(disk.read(path)))
 	if values.Decode(&found) != nil {
 		return k
 	}
 	var named stamp
-	if values.Decode(&named.born) == nil && values.Decode(&named.changed) == nil {
+	err := cmp.Or(values.Decode(&named.born), values.Decode(&named.changed))
+	if k.damaged = err != nil && !errors.Is(err, io.EOF); err == nil {
 		k.copied = !named.fits(stampOf(path))
 		_, _ = values.Decode(&k.commit), values.Decode(&k.extension)
 	}
 	for _, p := range found {
 		if p.verify(chainID, pub) == nil {
 			k.last[p.At.Step-1] = p
+		} else if p.SignBytes != nil || p.Signature != nil {
+			k.damaged = true
 		}
 	}
 	return k

@@ -32,7 +32,21 @@ type chain struct {
 	recalled int64 // the last height whose commit went into the record of signatures
 	supplied int64 // see [chain.supply]
 
-	startTime, began time.Time // when the height's first round began, by CometBFT's wall clock and by the steady one
+	lateness lateness
+}
+
+// A lateness times a height on the steady clock, since CometBFT notes its start only by the wall clock, which may be set.
+type lateness struct {
+	pause time.Duration // the longest between blocks
+	start time.Time
+	began time.Duration
+}
+
+func (l *lateness) isLate(start, wall time.Time, steady time.Duration) bool {
+	if !start.Equal(l.start) {
+		l.start, l.began = start, steady+min(start.Sub(wall), l.pause)
+	}
+	return steady-l.began > lateAfter
 }
 
 func (c *chain) view() view {
@@ -40,9 +54,6 @@ func (c *chain) view() view {
 	state := c.consensus.GetState()
 	height := max(state.LastBlockHeight+1, state.InitialHeight)
 	round := c.consensus.GetRoundState()
-	if !round.StartTime.Equal(c.startTime) {
-		c.startTime, c.began = round.StartTime, time.Now().Add(time.Until(round.StartTime))
-	}
 	v := view{
 		Now: time.Now(), Started: c.started, Height: height,
 		Validators: state.Validators.Validators, Next: state.NextValidators.Validators,
@@ -52,7 +63,7 @@ func (c *chain) view() view {
 		Following:    following,
 		Genesis:      state.LastBlockHeight == 0,
 		NewSet:       state.LastValidators.Size() > 0 && lastblock.IsLast(state.LastValidators, state.Validators),
-		Late:         round.Height == height && time.Since(c.began) > lateAfter,
+		Late:         c.lateness.isLate(round.StartTime, time.Now(), time.Since(launched)) && round.Height == height,
 		Idle:         round.Step == comet.RoundStepNewRound,
 		Locked:       round.LockedBlock != nil || round.Step == comet.RoundStepCommit,
 		// A block's time is that of the votes for its parent, so it can't be

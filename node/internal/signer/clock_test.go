@@ -41,3 +41,17 @@ func TestAValidatorWhoseClockWasSetBackIsHeardThoughItsPeersHaveRestarted(t *tes
 	h := newHearing(t, Position{})
 	require.True(t, h.heardAcross(hearerOf(t, callOf(keyNumber(0), present, 9, h.view.Now.Add(5*time.Minute)))), "it is not heard")
 }
+
+func TestSettingTheClockBackDoesNotKeepAHeightFromBeingLate(t *testing.T) {
+	const pause, back = 2 * time.Second, 5 * time.Minute
+	for name, setAt := range map[string]time.Duration{"while the last block ran": 0, "in the pause": time.Second} {
+		l, start := lateness{pause: pause}, timeAt(0).Add(pause)
+		for steady := time.Duration(0); steady < 2*(pause+lateAfter); steady += tickInterval {
+			wall := timeAt(0).Add(steady)
+			if steady >= setAt {
+				wall = wall.Add(-back)
+			}
+			require.Equal(t, steady > pause+lateAfter, l.isLate(start, wall, steady), "%s, after %s", name, steady)
+		}
+	}
+}

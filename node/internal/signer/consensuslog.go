@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -24,9 +23,8 @@ func logFiles(head string) []string {
 }
 
 // records yields a file's, up to any damage.
-func records(file string) iter.Seq[*cmtconsensus.WALMessage] {
+func records(content []byte) iter.Seq[*cmtconsensus.WALMessage] {
 	return func(yield func(*cmtconsensus.WALMessage) bool) {
-		content, _ := os.ReadFile(filepath.Clean(file))
 		for decoder := comet.NewWALDecoder(bytes.NewReader(content)); ; {
 			record, err := decoder.Decode()
 			if err != nil {
@@ -40,11 +38,13 @@ func records(file string) iter.Seq[*cmtconsensus.WALMessage] {
 }
 
 // lastLogged is the last signature at the end of the log that this node made with a key, and did not get from a peer. It is zero if there is none.
-func lastLogged(logFile, chainID string, pub crypto.PubKey) proof {
+// locked is the last of those that is a precommit for a block.
+func lastLogged(disk *reader, logFile, chainID string, pub crypto.PubKey) (signed, locked proof) {
 	files := logFiles(logFile)
 	for _, file := range files[:min(2, len(files))] { // the newest may only just have been begun
 		var last proof
-		for record := range records(file) {
+		var l lock
+		for record := range records(disk.read(file)) {
 			var own proof
 			switch info := record.GetMsgInfo(); {
 			case info == nil || info.PeerID != "":
@@ -56,19 +56,23 @@ func lastLogged(logFile, chainID string, pub crypto.PubKey) proof {
 			if own.At.after(last.At) {
 				last = own
 			}
+			l.take(own)
 		}
-		if last.verify(chainID, pub) == nil {
-			return last
+		if last.At.after(signed.At) && last.verify(chainID, pub) == nil {
+			signed = last
+		}
+		if l.Precommit.verify(chainID, pub) == nil {
+			return signed, l.Precommit
 		}
 	}
-	return proof{}
+	return signed, proof{}
 }
 
 // blockFromLog returns nothing unless the log has the whole block. It stops reading when it has that.
 func blockFromLog(logFile string, height int64, id types.BlockID) (*types.Block, *types.PartSet) {
 	parts := types.NewPartSetFromHeader(id.PartSetHeader)
 	for _, file := range logFiles(logFile) {
-		for record := range records(file) {
+		for record := range records(new(reader).read(file)) {
 			if info := record.GetMsgInfo(); info != nil && info.Msg.GetBlockPart().GetHeight() == height {
 				if part, err := types.PartFromProto(&info.Msg.GetBlockPart().Part); err == nil {
 					_, _ = parts.AddPart(part) // which refuses another block's
@@ -87,7 +91,7 @@ func blockFromLog(logFile string, height int64, id types.BlockID) (*types.Block,
 func removedVotes(logFile string, height int64, self types.Address) (votes []*cmtproto.Vote) {
 	var ended, began bool
 	for _, file := range logFiles(logFile) {
-		for record := range records(file) {
+		for record := range records(new(reader).read(file)) {
 			if end := record.GetEndHeight(); end != nil {
 				ended, began = ended || end.Height == height, began || end.Height < height
 			}

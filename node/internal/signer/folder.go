@@ -26,7 +26,7 @@ func backupFileOf(cfg *cmtcfg.Config) string {
 }
 
 // recollectFormer takes what is signed in a folder that is no longer kept up. Its files cannot vouch that the key has signed nothing since.
-func (g *Guard) recollectFormer(folder string) {
+func (g *Guard) recollectFormer(disk *reader, folder string) {
 	if folder == "" {
 		return
 	}
@@ -34,7 +34,7 @@ func (g *Guard) recollectFormer(folder string) {
 	if w := readWarrant(filepath.Join(folder, warrantFileName), own); w.at().after(own.warrant.at()) {
 		own.warrant = w
 	}
-	for _, p := range readBackup(filepath.Join(folder, backupFileName), g.chainID, own.pub).last {
+	for _, p := range readBackup(disk, filepath.Join(folder, backupFileName), g.chainID, own.pub).last {
 		g.policy.witness.seenSignatures.note(own.pub.Address(), p)
 		g.lock.take(p)
 	}

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,6 +65,10 @@ type Config struct {
 	// UpgradeHeight is that of the last upgrade for which the node halted. Unexecuted is a block that it has
 	// stored and not executed, which is all that a halt under an earlier binary may have left. Either may be zero.
 	UpgradeHeight, Unexecuted int64
+
+	disk *reader
+	// loggedLock, if set, returns the key's last precommit for a block in the consensus log.
+	loggedLock func() proof
 }
 
 // Guard is a signer that withholds signatures until they are safe. It signs
@@ -122,16 +127,21 @@ func New(cfg Config) (*Guard, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the signer's key: %w", err)
 	}
-	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, reach: cfg.Reach, confirms: cfg.Confirms, policy: j, signStateBackup: readBackup(cfg.BackupFile, cfg.ChainID, pub)}
+	cfg.disk = cmp.Or(cfg.disk, new(reader))
+	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, reach: cfg.Reach, confirms: cfg.Confirms, policy: j, signStateBackup: readBackup(cfg.disk, cfg.BackupFile, cfg.ChainID, pub)}
 	g.warrantFile, j.voice.warrant = cfg.WarrantFile, readWarrant(cfg.WarrantFile, &j.voice)
 	g.prevoted, g.lockFiles = prevotedFolderBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
 	g.signStateBackup.remote = cfg.CallKey == nil || !cfg.CallKey.PubKey().Equals(pub)
 	g.recollect(cfg, pub)
-	g.recollectFormer(cfg.FormerFolder)
+	g.recollectFormer(cfg.disk, cfg.FormerFolder)
 	if w := j.voice.warrant; w != nil && w.Round == 0 {
 		g.warrant.Store(w.grant())
 	}
 	g.recollectPresence(cfg)
+	if cfg.disk.err != nil {
+		return nil, fmt.Errorf("read what the key has signed: %w", cfg.disk.err)
+	}
+	g.presenceFile.save(j.presence) // before the node executes the block that shows a halt
 	g.recollectSharing(cfg)
 	g.claimant.votedSince = cfg.VotedSince
 	if cfg.WatchLease != nil {
@@ -148,11 +158,11 @@ func New(cfg Config) (*Guard, error) {
 func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 	j, backup := g.policy, &g.signStateBackup
 	var tenures []tenure
-	g.lock, tenures = g.lockFiles.read(cfg.ChainID, pub)
+	g.lock, tenures = g.lockFiles.read(cfg.disk, cfg.ChainID, pub)
 	j.lease.tenure.resume(cfg, tenures)
 	j.keptPrecommit = backup.last[stepPrecommit-1].At
 	for _, p := range backup.last {
-		if p.At.after(j.kept) {
+		if p.At.after(j.kept) && !backup.damaged {
 			j.kept = p.At
 		}
 		if backup.copied && p.At.after(g.lock.Lost.At) {
@@ -160,7 +170,12 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 		}
 		j.witness.seenSignatures.note(pub.Address(), p)
 	}
-	g.last, _ = readSignState(cfg.SignStateFile, cfg.ChainID, pub)
+	var err error
+	g.last, err = readSignState(cfg.SignStateFile, cfg.ChainID, pub)
+	cfg.disk.note(err)
+	if cfg.loggedLock != nil && g.last.At.Round > 0 && g.last.At.after(j.kept) {
+		g.lock.take(cfg.loggedLock()) // an unmodified node keeps it nowhere else, and consensus goes on if it cannot replay its log
+	}
 	g.inheritTenure(cfg, tenures)
 	if j.history = g.historyFound(cfg); j.history == partialHistory && g.last.At.after(g.lock.Lost.At) {
 		g.lock.Lost = g.last

@@ -17,6 +17,8 @@ const (
 func (g *Guard) historyFound(cfg Config) history {
 	kept, locks, signed := g.policy.kept, &g.lockFiles, cfg.LastSigned != Position{}
 	switch {
+	case locks.damaged && !locks.found:
+		return partialHistory
 	case kept != Position{}:
 		// A backup vouches for a copy of the sign state only if it is no older. A crash can leave it one signature behind.
 		if g.signStateBackup.copied || locks.copied && g.last.At.Height > kept.Height+1 {

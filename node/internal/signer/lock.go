@@ -2,16 +2,15 @@ package signer
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
+	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/durable"
 )
 
@@ -76,11 +75,12 @@ const lockFileName = "signing_lock.json"
 // lockFiles keep a lock beside the sign state and beside its backup, so that it lasts as long as either.
 // Those two hold the precommit itself until the key signs again, so a height of one round costs no write.
 type lockFiles struct {
-	paths  []string
-	of     string // see [lockFile.Of]
-	saved  *lock  // nil until this life has written them
-	found  bool   // the key has one
-	copied bool   // the sign state came with a copy of one
+	paths   []string
+	of      string // see [lockFile.Of]
+	saved   *lock  // nil until this life has written them
+	found   bool   // the key has one
+	copied  bool   // the sign state came with a copy of one
+	damaged bool   // one of them is
 }
 
 func lockFilesBeside(files ...string) (f lockFiles) {
@@ -93,11 +93,13 @@ func lockFilesBeside(files ...string) (f lockFiles) {
 }
 
 // read takes the latest of what verifies.
-func (f *lockFiles) read(chainID string, pub crypto.PubKey) (l lock, tenures []tenure) {
+func (f *lockFiles) read(disk *reader, chainID string, pub crypto.PubKey) (l lock, tenures []tenure) {
 	f.of = fmt.Sprintf("%s on %s", pub.Address(), chainID)
 	for _, path := range slices.Backward(f.paths) { // the one beside the sign state has the last word on being a copy
-		var found lockFile
-		if encoded, err := os.ReadFile(filepath.Clean(path)); err != nil || json.Unmarshal(encoded, &found) != nil || found.Of != "" && found.Of != f.of {
+		encoded := disk.read(path)
+		found, err := checkedjson.Unmarshal[lockFile](encoded)
+		f.damaged = f.damaged || encoded != nil && err != nil
+		if err != nil || found.Of != "" && found.Of != f.of {
 			continue
 		}
 		if found.Born != "" {
@@ -141,7 +143,7 @@ func (f *lockFiles) keep(l lock, height int64) error {
 // write takes one file to be enough, since the folder of the key may be read-only.
 func (f *lockFiles) write(l lock) error {
 	encode := func(draft string) []byte {
-		encoded, _ := json.Marshal(lockFile{l, identity(draft), f.of}) // only numbers and bytes
+		encoded, _ := checkedjson.Marshal(lockFile{l, identity(draft), f.of}) // only numbers and bytes
 		return encoded
 	}
 	var failures []error

@@ -65,14 +65,18 @@ func (n *modelNode) write(name string, content []byte) {
 	require.NoError(n.t, os.WriteFile(filepath.Join(n.home.dir, name), content, 0o600))
 }
 
-var birth = regexp.MustCompile(`born \d+\.\d+`)
+var birth, checksum = regexp.MustCompile(`born \d+\.\d+`), regexp.MustCompile(`,"checksum":"\w+"`)
+
+func reborn(content []byte, born string) []byte {
+	return checksum.ReplaceAll(birth.ReplaceAll(content, []byte(born)), nil)
+}
 
 // copyFrom alters the times of birth that the files name, since the real ones are too coarse to differ for certain.
 func (n *modelNode) copyFrom(old image) {
 	n.newMachine()
 	n.home.chain, n.home.log, n.home.logged = old.chain, old.log.copy(), old.logged
 	for name, content := range old.files {
-		n.write(name, birth.ReplaceAll(content, []byte("born elsewhere")))
+		n.write(name, reborn(content, "born elsewhere"))
 	}
 }
 
@@ -84,7 +88,7 @@ func (n *modelNode) rollBackTo(old image) {
 		if name == modelBackup {
 			content, _, _ = bytes.Cut(content, []byte("\n"))
 		}
-		n.write(name, birth.ReplaceAll(content, nil))
+		n.write(name, reborn(content, ""))
 	}
 }
 

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,13 +53,15 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 		c := &confirming{PrivValidator: s, once: s.once, chainID: chainID, address: pub.Address(), last: last}
 		signer, confirms = c, c.confirms
 	}
-	unlogged := sync.OnceValue(func() bool { return lastLogged(cfg.Consensus.WalFile(), chainID, pub).At == Position{} })
+	disk := new(reader)
+	logged := sync.OnceValues(func() (proof, proof) { return lastLogged(disk, cfg.Consensus.WalFile(), chainID, pub) })
+	unlogged := func() bool { signed, _ := logged(); return signed.At == Position{} }
 	signer = &recorded{PrivValidator: signer, path: statePath}
 	kept, former := foldersOf(cfg)
 	return Config{
 		ChainID: chainID, Signer: &synced{PrivValidator: signer, config: cfg}, LastSigned: last.At, SignStateFile: statePath, CallKey: callKey,
 		Adopting: adopting(cfg) && !unlogged(), Unlogged: unlogged, VotedSince: voted, HasSigned: signed, Confirms: confirms,
-		Launched: launched, Machine: thisMachine(),
+		Launched: launched, Machine: thisMachine(), disk: disk, loggedLock: func() proof { _, locked := logged(); return locked },
 		Home: homeOf(cfg.NodeKeyFile(), nodeKey.PrivKey), P2P: homeNamed(nodeKey.PrivKey, "anywhere"),
 		Neighbours: dial.IDs(cfg.P2P.PersistentPeers), HasSeeds: cfg.P2P.Seeds != "",
 		BackupFile: filepath.Join(kept, backupFileName), WarrantFile: filepath.Join(kept, warrantFileName), FormerFolder: former,
@@ -106,7 +109,9 @@ func openRemote(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.Pr
 	}
 	last, err := recoverSignState(cfg.PrivValidatorStateFile(), chainID, signer, logger)
 	// An unmodified node writes no sign state for a remote signer, but logs each signature before it sends that.
-	if logged := lastLogged(cfg.Consensus.WalFile(), chainID, signer.pub); err == nil && logged.At.after(last.At) {
+	var disk reader
+	logged, _ := lastLogged(&disk, cfg.Consensus.WalFile(), chainID, signer.pub)
+	if err = cmp.Or(err, disk.err); err == nil && logged.At.after(last.At) {
 		last, err = logged, writeSignState(cfg.PrivValidatorStateFile(), logged)
 	}
 	return signer, last, err
