@@ -12,9 +12,6 @@ import (
 )
 
 func TestAListedKeyIsNotRotatedByAWarrantOfLongAgo(t *testing.T) {
-	if knownbug.Open(t, "K4-14", "a year-old warrant still consents") {
-		return
-	}
 	c := onAList(t, listedSet)
 	msg := listRotation("listed1", "retired node", "fresh")
 	msg.Grant = &types.HeartbeatKeyGrant{Key: consensusKey("retired node").PubKey().Bytes(), Height: 1, Time: c.now}

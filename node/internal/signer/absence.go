@@ -7,6 +7,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/changeover/internal/checkedjson"
@@ -38,8 +39,11 @@ type presence struct {
 	// Memo names the home in its machine's memory.
 	Memo string `json:"memo,omitempty"`
 	// Lost is a signature that the [memo] had and the home lacked, kept for after a reboot. LostOf names its key and chain.
-	Lost   Position `json:"lost,omitzero"`
-	LostOf string   `json:"lost_of,omitempty"`
+	Lost      Position  `json:"lost,omitzero"`
+	LostOf    string    `json:"lost_of,omitempty"`
+	LostVotes memoVotes `json:"lost_votes,omitzero"`
+	// Standbys names the key's other homes that the node has heard of lately, with spaces between: see [standbys].
+	Standbys string `json:"standbys,omitempty"`
 }
 
 // A presenceFile keeps a presence beside the sign state. Only the ticking goroutine uses it.
@@ -72,6 +76,9 @@ func (g *Guard) recollectPresence(cfg Config) {
 			last.Time = cfg.LastBlock
 		}
 	}
+	for home := range strings.FieldsSeq(last.Standbys) {
+		j.standbys.own[home] = 0
+	}
 	last.Memo = cmp.Or(last.Memo, rand.Text())
 	j.presence, j.upgradeHeight, g.memo = last, cfg.UpgradeHeight, cfg.Machine.memoOf(last.Memo, g.lockFiles.of)
 	if !g.recallMemo() && g.memo.ranSince(last.Halt) {
@@ -83,15 +90,19 @@ func (g *Guard) recollectPresence(cfg Config) {
 
 // recallMemo reports whether the machine knows of a signature that the home lacks. That counts as if a peer had shown it, and the home as a copy does.
 func (g *Guard) recallMemo() (restored bool) {
-	j, signed := g.policy, g.memo.read().Signed
-	if j.presence.LostOf == g.lockFiles.of && j.presence.Lost.after(signed) {
-		signed = j.presence.Lost
+	j, m := g.policy, g.memo.read()
+	if j.presence.LostOf == g.lockFiles.of && j.presence.Lost.after(m.Signed) {
+		m.Signed, m.Votes = j.presence.Lost, j.presence.LostVotes
 	}
-	if !signed.after(slices.MaxFunc([]Position{j.remembered, j.kept, j.lastLost}, Position.compare)) {
+	if !m.Signed.after(slices.MaxFunc([]Position{j.remembered, j.kept, j.lastLost}, Position.compare)) {
 		return false
 	}
-	j.lastLost, j.history = signed, partialHistory
-	j.presence.Lost, j.presence.LostOf = signed, g.lockFiles.of
+	j.lastLost, j.history = m.Signed, partialHistory
+	j.presence.Lost, j.presence.LostOf, j.presence.LostVotes = m.Signed, g.lockFiles.of, m.Votes
+	for _, vote := range m.Votes.verified(g.chainID, j.voice.pub) {
+		g.lock.take(voteProof(g.chainID, vote))
+		g.held.earlier = append(g.held.earlier, vote)
+	}
 	return true
 }
 
@@ -134,7 +145,8 @@ func (g *Guard) keepPresence() {
 		g.memo.noteHalt(now.Halt)
 	}
 	g.mu.Unlock()
-	if now.Halt != f.saved.Halt || now.Memo != f.saved.Memo || now.Lost != f.saved.Lost || now.Time.Sub(f.saved.Time).Abs() >= presenceEvery {
+	undated := now
+	if undated.Time = f.saved.Time; undated != f.saved || now.Time.Sub(f.saved.Time).Abs() >= presenceEvery {
 		f.save(now)
 	}
 }
@@ -152,6 +164,9 @@ func (f *presenceFile) save(now presence) {
 func (j *policy) notePresence(v view) {
 	if j.absent = j.absent && j.standing == doubting && !v.Moved; !j.absent {
 		j.presence.Time = v.Now.Round(0) // by the wall clock, as the next life will read it
+	}
+	if v.Height > j.presence.Lost.Height {
+		j.presence.LostVotes = memoVotes{}
 	}
 	if v.Reach.Halted {
 		j.presence.Halt = v.Height

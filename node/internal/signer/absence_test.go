@@ -219,9 +219,6 @@ func TestASetThatWasLongAwayResumesOnceAllOfItIsBack(t *testing.T) {
 }
 
 func TestAStallEndsThoughOnlyAMemoKnowsOfANeededPrecommit(t *testing.T) {
-	if knownbug.Open(t, "G86", "the stall goes on") {
-		return
-	}
 	m := newModel(t, 0)
 	lost := m.nodes[0]
 	each(m.nodes, (*modelNode).start)
@@ -234,4 +231,41 @@ func TestAStallEndsThoughOnlyAMemoKnowsOfANeededPrecommit(t *testing.T) {
 	lost.crash()
 	lost.rollBackInPlace(old)
 	lost.endsStall()
+}
+
+// The snapshots are ten minutes old, and no running node saw more.
+func TestOldSnapshotsThatPassForAWaitingSetDoNotForkTheChain(t *testing.T) {
+	for _, kind := range []string{"genesis", "halt", "memory"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			if knownbug.Open(t, "K7", "a fork at") {
+				return
+			}
+			m := newModel(t, 0)
+			set := m.set()
+			each(set, (*modelNode).start)
+			if kind != "genesis" {
+				each(set, func(n *modelNode) { n.reach(14) })
+			}
+			images, processes, taken := map[*modelNode]image{}, map[*modelNode]modelNode{}, m.now
+			each(set, func(n *modelNode) {
+				n.halts = kind == "halt"
+				n.tick()
+				n.halts = false
+				images[n], processes[n] = n.image(), *n
+			})
+			reboot := func(n *modelNode) { n.crash(); n.rollBackTo(images[n]); n.start() }
+			each(set, reboot)
+			set[0].reach(set[0].height() + 3)
+			if kind == "memory" { // and with it the clocks
+				m.now = taken + 1
+				each(set, func(n *modelNode) { *n = processes[n] })
+			} else {
+				m.now += tenMinutes
+				each(set, reboot)
+			}
+			set[0].blocks(2, longestWait)
+			require.Empty(t, m.harm)
+		})
+	}
 }

@@ -47,6 +47,8 @@ type call struct {
 
 	Warrant   *warrant `json:"warrant,omitempty"` // names the key that signed, if that is not Key
 	Signature []byte   `json:"signature"`
+	// Lapsed is not signed. Such a call counts for nothing, and is passed on so that its validator learns why it is not heard.
+	Lapsed bool `json:"lapsed,omitempty"`
 
 	from address // Key's
 }
@@ -106,14 +108,15 @@ func (c call) verify(chainID string) error {
 
 // A voice makes one validator's calls.
 type voice struct {
-	chainID string
-	self    key
-	pub     crypto.PubKey
-	key     crypto.PrivKey // the consensus key, or one that needs a warrant
-	warrant *warrant
-	suspect bool     // the warrant may have been replaced, so it serves only until the signer gives another
-	rival   Position // of the latest warrant that it has heard of, and that was later than its own
-	noted   string   // see [call.Noted]
+	chainID  string
+	self     key
+	pub      crypto.PubKey
+	key      crypto.PrivKey // the consensus key, or one that needs a warrant
+	warrant  *warrant
+	suspect  bool     // the warrant may have been replaced, so it serves only until the signer gives another
+	rival    Position // of the latest warrant that it has heard of, and that was later than its own
+	reviewAt int      // a tick: see [policy.reviewWarrant]
+	noted    string   // see [call.Noted]
 
 	last   call
 	lastAt int     // a tick

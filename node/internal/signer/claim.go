@@ -52,9 +52,10 @@ type claimant struct {
 	trouble atomic.Pointer[error]
 
 	// See [Guard.askSigner], which last asked from a position at a tick.
-	votedSince func(height int64, round int32) bool
+	votedSince func(height int64, round int32) (bool, error)
 	askedFrom  Position
 	askedAt    int
+	unanswered error
 }
 
 func (g *Guard) readLease() {

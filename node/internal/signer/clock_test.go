@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 func TestAValidatorIsHeardOnceItsClockHasBeenSetBack(t *testing.T) {
@@ -35,9 +33,6 @@ func TestAValidatorIsHeardOnceItsClockHasBeenSetBack(t *testing.T) {
 }
 
 func TestAValidatorWhoseClockWasSetBackIsHeardThoughItsPeersHaveRestarted(t *testing.T) {
-	if knownbug.Open(t, "G42", "it is not heard") {
-		return
-	}
 	h := newHearing(t, Position{})
 	require.True(t, h.heardAcross(hearerOf(t, callOf(keyNumber(0), present, 9, h.view.Now.Add(5*time.Minute)))), "it is not heard")
 }

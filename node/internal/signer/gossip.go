@@ -26,6 +26,7 @@ func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 	known := func(a address) bool { return a != j.address && (j.witness.seenSignatures.has(a) || seated()[a]) }
 	j.probeTable.hear(j.voice.chainID, heard, known, v.Now, j.age, liars)
 	j.noteLossReports(v, heard, liars)
+	j.hearStandbys(v, heard, known, liars)
 	j.hearOfLaterWarrant(heard, liars)
 	j.hearRival(v, heard, liars)
 	j.findWarrant(v, heard, liars)
@@ -41,7 +42,7 @@ func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 
 // tell completes a bulletin for each peer. A peer that has just spoken for the first time gets
 // the whole roll, the others what is new in it, and one that has yet to speak nothing of it.
-func (j *policy) tell(own bulletin, heard map[string]bulletin) map[string]bulletin {
+func (j *policy) tell(v view, own bulletin, heard map[string]bulletin) map[string]bulletin {
 	news := j.withLossReports(j.digest(own, newsTicks))
 	whole := sync.OnceValue(func() bulletin { return j.withLossReports(j.digest(own, callTicks)) })
 	maps.DeleteFunc(j.met, func(peer string, _ int) bool { _, connected := heard[peer]; return !connected })
@@ -58,24 +59,37 @@ func (j *policy) tell(own bulletin, heard map[string]bulletin) map[string]bullet
 		default:
 			told[peer] = j.answer(news, theirs.Asks)
 		}
+		if b := told[peer]; !j.asksStrangers(v) && j.isStranger(peer) {
+			b.Asks, b.Height, b.Missing = "", 0, false
+			told[peer] = b
+		}
 	}
 	return told
 }
+
+// asksStrangers is false while the node counts on a block for its lease, which needs no witness. Its question would tell any peer whose node it is.
+func (j *policy) asksStrangers(v view) bool {
+	return j.lease.self == nil || v.Following && v.Late || j.behindStock
+}
+
+func (j *policy) isStranger(peer string) bool { return !slices.Contains(j.neighbours, peer) }
 
 func (b bulletin) spoken() bool { return b.Following || b.Asks != "" }
 
 // digest adds the calls of the last so many ticks, and for those that ask, the answers.
 func (j *policy) digest(b bulletin, ticks int) bulletin {
+	b.Reports = j.standbys.heardSince(j.age - ticks)
 	var callers []address
 	for from, e := range j.probeTable {
-		if !e.lapsed(j.age) {
+		if !e.lapsed(j.age) || j.age < e.recalledUntil {
 			callers = append(callers, from)
 		}
 	}
 	slices.Sort(callers)
 	for _, from := range callers {
 		e := j.probeTable[from]
-		recent := j.age < e.heardAt+ticks
+		e.Lapsed = e.lapsed(j.age)
+		recent := j.age < e.heardAt+ticks || e.Lapsed
 		if recent && len(b.Calls) < maxListed {
 			b.Calls = append(b.Calls, e.call)
 		}

@@ -57,7 +57,9 @@ func (g *Guard) signStandIn(what purpose, proposal *cmtproto.Proposal, undecided
 	if err := g.policy.rule(what, proposalPosition(proposal)); err != nil {
 		return fmt.Errorf("%w: %w", errWithheld, err)
 	}
-	g.askSigner()
+	if err := g.askSigner(); err != nil {
+		return fmt.Errorf("the signer has yet to say whether it is the holder's: %w", err)
+	}
 	if err := g.keepLock(undecided); err != nil { // the sign state is about to be newer than anything that peers can show
 		return err
 	}

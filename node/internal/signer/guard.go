@@ -49,8 +49,8 @@ type Config struct {
 	Home []byte
 	// P2P names the p2p key, and so is the same in a copy too.
 	P2P []byte
-	// VotedSince, if set, reports whether a remote signer says that its last signature is a vote, in a round or after it.
-	VotedSince func(height int64, round int32) bool
+	// VotedSince, if set, reports whether a remote signer says that its last signature is a vote, in a round or after it. It fails if the signer is away.
+	VotedSince func(height int64, round int32) (bool, error)
 	// HasSigned, if set, reports whether a remote signer shows that it is the one that made the last signature of this node.
 	HasSigned func(last proof) bool
 	// Confirms, if set, reports whether a remote signer has just shown that its last signature is this node's.
@@ -108,6 +108,8 @@ type Guard struct {
 	warrantFile string
 	// A signer that refuses a warrant is asked again from this height, after a pause that doubles.
 	warrantDue, warrantPause int64
+	// signerPassed is the last height at which the signer said that it had no place left for one.
+	signerPassed int64
 }
 
 var _ types.PrivValidator = (*Guard)(nil)
@@ -246,6 +248,7 @@ func (g *Guard) SignProposal(chainID string, proposal *cmtproto.Proposal) error 
 		return err
 	}
 	g.remember(proposalProof(chainID, proposal))
+	g.memo.noteSigned(proposalPosition(proposal))
 	if errors.Is(g.backupErr, errStaleBackup) { // see [policy.mayHaveProposed]
 		proposal.Signature = nil
 		return fmt.Errorf("%w: %w", errWithheld, g.backupErr)
@@ -317,6 +320,7 @@ func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {
 		g.signStateBackup.extension = extension{vote.Extension, vote.ExtensionSignature}
 	}
 	g.remember(voteProof(chainID, vote))
+	g.memo.noteVote(vote)
 	// A sign state backup without this precommit would later be taken to show that the key holds no lock.
 	if vote.Type == cmtproto.PrecommitType && errors.Is(g.backupErr, errStaleBackup) {
 		vote.Signature, vote.ExtensionSignature = nil, nil
@@ -332,7 +336,6 @@ func (g *Guard) remember(p proof) {
 	g.policy.witness.seenSignatures.own.add(p)
 	g.lock.take(p)
 	g.backupErr = g.signStateBackup.keep(p)
-	g.memo.noteSigned(p.At)
 }
 
 // An outcome is what one tick leaves for the reactor to do.
@@ -365,13 +368,14 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 		_ = g.keepLock(v.Height) // or else before its first signature
 	}
 	if v.Late && g.policy.votes(v) {
-		g.askSigner()
+		_ = g.askSigner() // it is asked again
 	}
 	g.publish()
 	o.votes = g.held.due(v)
 	if g.policy.standing != doubting {
 		// Also outside the set: at a new validator's first height it is too late, since its receipt has used the one before.
 		if v.Following {
+			g.policy.reviewWarrant(v)
 			g.seekWarrant(v.Height - 1)
 		}
 		g.unstick(v)
@@ -380,6 +384,7 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 		g.seekWarrantInDoubt(v)
 	}
 	g.seekWarrantInStall(v)
+	o.votes = append(o.votes, g.dueAbstention()...)
 	g.claim(v.Height - 1)
 	return o
 }

@@ -20,6 +20,9 @@ type heldVotes struct {
 
 	stuck, unheard tickCount // see [Guard.unstick]
 	unwarranted    tickCount // see [Guard.seekWarrantInStall]
+
+	abstention *cmtproto.Vote // see [Guard.makeRoom]
+	announced  int            // ticks for which the key has had the warrant that followed it
 }
 
 func (h *heldVotes) hold(vote cmtproto.Vote) {

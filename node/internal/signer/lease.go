@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	changeover "example.org/changeover/x/changeover/types"
@@ -191,6 +192,8 @@ func (j *policy) withoutLease(v view, byProbe bool) error {
 		patience = settleTicks // for the holder to speak up
 	} else if l.foreign() {
 		patience = graceTicks
+	} else if slices.ContainsFunc(slices.Collect(maps.Keys(j.met)), j.isStranger) {
+		patience = settleTicks // see [policy.asksStrangers]
 	}
 	switch {
 	case l.inForce(v.Height):

@@ -2,12 +2,17 @@ package signer
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/cometbft/cometbft/crypto"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/durable"
 )
@@ -23,10 +28,30 @@ type Machine struct {
 // A memo has the last signature that a machine has seen a home make. It shows that a disk is old, and never that one is up to date:
 // the key may have gone on under an unmodified node, on another machine, or in a home that had lost the memo's name.
 type memo struct {
-	Signed Position `json:"signed"`
+	Signed Position  `json:"signed"`
+	Votes  memoVotes `json:"votes,omitzero"`
 	// Halt is the home's last [presence.Halt]. Booted is the time less the machine's uptime, which moves if the memory too comes back from a snapshot.
 	Halt   int64     `json:"halt,omitempty"`
 	Booted time.Time `json:"booted,omitzero"`
+}
+
+// memoVotes are the key's last prevote and precommit, encoded. They may have reached nobody, and cannot be signed again.
+type memoVotes [2]string
+
+func (m memoVotes) verified(chainID string, pub crypto.PubKey) (votes []*cmtproto.Vote) {
+	for _, text := range m {
+		vote := new(cmtproto.Vote)
+		if encoded, err := base64.StdEncoding.DecodeString(text); err == nil && vote.Unmarshal(encoded) == nil && isWellFormed(vote) && voteProof(chainID, vote).verify(chainID, pub) == nil {
+			votes = append(votes, vote)
+		}
+	}
+	return votes
+}
+
+// isWellFormed comes before a vote is encoded for signing, which panics at a malformed block id.
+func isWellFormed(vote *cmtproto.Vote) bool {
+	_, err := types.BlockIDFromProto(&vote.BlockID)
+	return err == nil
 }
 
 type memoFile struct {
@@ -74,9 +99,18 @@ func (f memoFile) noteSigned(at Position) {
 	}
 }
 
+func (f memoFile) noteVote(vote *cmtproto.Vote) {
+	if m, at := f.read(), votePosition(vote); f.path != "" && at.after(m.Signed) {
+		encoded, _ := vote.Marshal() // it has just been signed
+		m.Signed, m.Votes[at.Step-stepPrevote] = at, base64.StdEncoding.EncodeToString(encoded)
+		f.write(m)
+	}
+}
+
 func (f memoFile) noteHalt(height int64) {
-	if f.path != "" {
-		f.write(memo{f.read().Signed, height, f.booted()})
+	if m := f.read(); f.path != "" {
+		m.Halt, m.Booted = height, f.booted()
+		f.write(m)
 	}
 }
 

@@ -311,11 +311,15 @@ func (m *model) unseenVote() (resumes bool) {
 }
 
 // replacedHolder cuts off the first validator and the last, who keep running. The first's standby goes on with the rest, who then boot from old snapshots.
-func (m *model) replacedHolder() (resumes bool) {
+func (m *model) replacedHolder() (resumes bool) { return m.replaceHolder(&local{key: keyNumber(0)}) }
+
+// overriddenStandby is the same, but the standby has its own copy of the key, and is overridden.
+func (m *model) overriddenStandby() (resumes bool) { return m.replaceHolder(nil) }
+
+func (m *model) replaceHolder(shared *local) (resumes bool) {
 	set := m.set()
 	holder, between, last, standby := set[0], set[1:len(set)-1], set[len(set)-1], m.addNode(0)
-	holder.hsm = &local{key: keyNumber(0)}
-	standby.hsm = holder.hsm
+	holder.hsm, standby.hsm = shared, shared
 	each(m.nodes[:len(m.powers)], (*modelNode).start)
 	holder.reach(14)
 	standby.start()
@@ -324,6 +328,11 @@ func (m *model) replacedHolder() (resumes bool) {
 	holder.due += tenMinutes // it cannot reach its signer either
 	images := map[*modelNode]image{}
 	each(between, func(n *modelNode) { images[n] = n.image() })
+	if shared == nil {
+		holder.due += tenMinutes // an override says that the key has signed nothing later
+		m.until(longestWait, func() bool { return false })
+		require.NoError(m.t, standby.guard.override(order{standby.guard.Status().Override, standby.clock()}))
+	}
 	standby.reach(last.height() + 3)
 	each(slices.Concat(between, m.nodes[len(set):]), (*modelNode).crash)
 	m.now += tenMinutes
@@ -375,6 +384,20 @@ func (m *model) lostVotes() (resumes bool) {
 	warrant := lost.image().files[modelWarrant]
 	lost.newMachine()
 	lost.write(modelWarrant, warrant)
+	return lost.endsStall()
+}
+
+// lostWarrant is as [model.lostVotes], but a node with another p2p key takes over. The first may come back at any time.
+func (m *model) lostWarrant() (resumes bool) {
+	lost := m.neededSigner()
+	m.nodes[1].reach(lost.height())
+	lost.voteUnheard()
+	heir := m.addNode(0)
+	if heir.hsm = lost.hsm; m.inTurn(2) == 0 {
+		return heir.endsStall()
+	}
+	heir.start()
+	m.until(unguardedTicks-graceTicks+m.random.IntN(2*graceTicks), func() bool { return false })
 	return lost.endsStall()
 }
 
@@ -439,16 +462,18 @@ func TestNoFaultOfTheModelForksTheChainOrMakesAKeySignTwice(t *testing.T) {
 		run   func(*model) bool
 		seeds uint64
 	}{
-		"disks":     {(*model).forgetfulQuorum, *seeds * 9 / 8},
-		"standby":   {(*model).standBy, *seeds / 2},
-		"votes":     {(*model).lostVotes, *seeds / 16},
-		"wiped":     {(*model).wipedVotes, *seeds / 16},
-		"twins":     {(*model).twins, *seeds / 12},
-		"snapshots": {(*model).oldSnapshots, *seeds / 12},
-		"memos":     {(*model).staleMemos, *seeds / 12},
-		"unseen":    {(*model).unseenVote, *seeds / 12},
-		"replaced":  {(*model).replacedHolder, *seeds / 16},
-		"stall":     {(*model).longStall, *seeds * 3 / 16},
+		"disks":      {(*model).forgetfulQuorum, *seeds * 9 / 8},
+		"standby":    {(*model).standBy, *seeds / 2},
+		"votes":      {(*model).lostVotes, *seeds / 16},
+		"wiped":      {(*model).wipedVotes, *seeds / 16},
+		"twins":      {(*model).twins, *seeds / 12},
+		"snapshots":  {(*model).oldSnapshots, *seeds / 12},
+		"memos":      {(*model).staleMemos, *seeds / 12},
+		"unseen":     {(*model).unseenVote, *seeds / 12},
+		"replaced":   {(*model).replacedHolder, *seeds / 16},
+		"overridden": {(*model).overriddenStandby, *seeds / 16},
+		"unheard":    {(*model).lostWarrant, *seeds / 12},
+		"stall":      {(*model).longStall, *seeds * 3 / 16},
 	} {
 		for seed := range fault.seeds {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {

@@ -96,8 +96,8 @@ func (n *modelNode) start() {
 	signer := &local{key, last}
 	if n.hsm != nil {
 		signer, cfg.CallKey = n.hsm, n.home.p2p
-		cfg.VotedSince = func(height int64, round int32) bool {
-			return signer.last.At.Step > stepPropose && signer.last.At.after(Position{height, round, stepPropose})
+		cfg.VotedSince = func(height int64, round int32) (bool, error) {
+			return signer.last.At.Step > stepPropose && signer.last.At.after(Position{height, round, stepPropose}), nil
 		}
 		cfg.Confirms = func() bool { return signer.last.At == n.guard.policy.remembered }
 		cfg.HasSigned = func(last proof) bool { return slices.Equal(signer.last.Signature, last.Signature) }
@@ -369,6 +369,14 @@ func (s watched) SignVote(chainID string, vote *cmtproto.Vote) error {
 		s.node.noteSigned(s.node.key, vote)
 	} else if hsm := s.node.hsm; hsm != nil && hsm.last.At.Height == vote.Height && hsm.last.At.Round == vote.Round {
 		return fmt.Errorf("conflicting data: %w", err)
+	}
+	return err
+}
+
+func (s watched) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+	err := s.PrivValidator.SignProposal(chainID, proposal)
+	if hsm := s.node.hsm; err != nil && hsm != nil && hsm.last.At.Height > proposal.Height {
+		return fmt.Errorf("height regression: %w", err)
 	}
 	return err
 }

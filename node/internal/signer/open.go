@@ -42,7 +42,7 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 	}
 	callKey := nodeKey.PrivKey
 	var pub crypto.PubKey
-	var voted func(int64, int32) bool
+	var voted func(int64, int32) (bool, error)
 	var signed func(proof) bool
 	var confirms func() bool
 	switch s := signer.(type) {

@@ -48,7 +48,7 @@ type view struct {
 	Late, Locked bool
 	// Idle is set while consensus waits for a transaction.
 	Idle bool
-	// SignerUnsure is set unless the key is local, or its signer has just shown that no standby has used it since this node did.
+	// SignerUnsure is set if a standby may have used the key since this node did: see [Guard.SignsAlone].
 	SignerUnsure bool
 
 	// Heights are those that the neighbours' consensus reports, by name.
@@ -83,6 +83,7 @@ type policy struct {
 	probeTable  probeTable
 	lossReports lossReports
 	witness     witness
+	standbys    standbys
 	met         map[string]int // the tick at which each peer first spoke
 
 	adopting   bool     // see Config
@@ -151,8 +152,9 @@ func newPolicy(cfg Config, pub crypto.PubKey) (*policy, error) {
 		address: addressOf(pub), neighbours: cfg.Neighbours, hasSeeds: cfg.HasSeeds, remembered: cfg.LastSigned, adopting: cfg.Adopting,
 		voice:      voice{chainID: cfg.ChainID, self: self, pub: pub, key: cfg.CallKey},
 		probeTable: probeTable{}, lossReports: lossReports{}, met: map[string]int{},
-		witness: witness{seenSignatures: newSeenSignatures(cfg.ChainID, pub), proven: map[address]testimony{}},
-		why:     errCatchingUp,
+		witness:  witness{seenSignatures: newSeenSignatures(cfg.ChainID, pub), proven: map[address]testimony{}},
+		standbys: standbys{reports: map[address][]report{}, own: map[string]int{}},
+		why:      errCatchingUp,
 	}, err
 }
 
@@ -185,6 +187,7 @@ func (j *policy) tick(v view, heard map[string]bulletin) (map[string]bulletin, m
 	j.stepAside()
 	j.dateLoss(v)
 	j.notePresence(v)
+	j.reviewStandbys(v)
 	j.listenAhead(v, heard)
 
 	says, own := j.statement(v, heard)
@@ -192,7 +195,7 @@ func (j *policy) tick(v view, heard map[string]bulletin) (map[string]bulletin, m
 		j.probeTable[j.address] = entry{call: c, heardAt: j.age}
 	}
 	j.weigh(v, says, heard)
-	return j.tell(own, heard), liars
+	return j.tell(v, own, heard), liars
 }
 
 // recall compares what the key is known to have signed with what we remember. This also

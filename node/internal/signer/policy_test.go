@@ -223,7 +223,7 @@ func TestAKeyThatCannotSayThatItForgotIsNotCleared(t *testing.T) {
 }
 
 func TestARemoteSignerThatLostItsMachineBetweenHeightsHelpsToEndAStall(t *testing.T) {
-	for shown, signs := range map[Position]bool{{9, 0, stepPrecommit}: true, prevote: false} {
+	for shown, next := range map[Position]Position{{9, 0, stepPrecommit}: precommit, prevote: {10, 1, stepPrevote}} {
 		h, state := newHearing(t, Position{}), filepath.Join(t.TempDir(), "state.json")
 		config := Config{
 			ChainID: simChain, Signer: types.NewMockPVWithParams(keyNumber(0), false, false), CallKey: keyNumber(9),
@@ -238,12 +238,12 @@ func TestARemoteSignerThatLostItsMachineBetweenHeightsHelpsToEndAStall(t *testin
 		h.pass(unguardedTicks - 1)
 		require.Nil(t, h.voice.warrant)
 		h.pass(longEnough)
-		require.Equal(t, signs, h.voice.warrant != nil)
-		require.Equal(t, signs, h.permit(precommit) == nil)
+		require.NotNil(t, h.voice.warrant)
+		require.NoError(t, h.permit(next))
 
 		restarted, err := New(config)
 		require.NoError(t, err)
-		require.Equal(t, signs, restarted.policy.lostStateLately(10), "with a warrant, no peer can show it anything newer")
+		require.True(t, restarted.policy.lostStateLately(10), "with a warrant, no peer can show it anything newer")
 	}
 }
 
@@ -321,22 +321,14 @@ func TestAKeyTakesBackFromPeersOnlyItsLatestTrueWarrant(t *testing.T) {
 }
 
 // It is a sixth of the power, and nobody else has lost anything. No peer has a warrant for its p2p key.
-// Within a round its signer has no place for one but a vote's, and that is all that is left of G18.
-func TestARemoteSignerThatLostItsWarrantTooHelpsToEndAStallUnlessItIsWithinARound(t *testing.T) {
-	for last, helps := range map[Position]bool{
-		{9, 0, stepPrecommit}: true, {10, 0, stepPrecommit}: true, {10, 3, stepPrecommit}: true, prevote: false, {10, 0, stepPropose}: false,
-	} {
+func TestARemoteSignerThatLostItsWarrantTooHelpsToEndAStall(t *testing.T) {
+	for _, last := range []Position{{9, 0, stepPrecommit}, precommit, {10, 3, stepPrecommit}, prevote, {10, 0, stepPropose}} {
 		h := newHearing(t, Position{})
 		h.loseMachine(last, new(bool))
 		h.pass(unguardedTicks - 1)
 		require.Nil(t, h.voice.warrant, "peers must have time to show what the key has signed")
 		h.pass(4 * longEnough)
-		next := Position{10, last.Round + 1, stepPrevote}
-		require.Equal(t, helps, h.permit(next) == nil, "after %s", last)
-		if !helps {
-			require.NoError(t, h.override(h.view, order{h.guard.Status().Override, h.view.Now}))
-			require.NoError(t, h.permit(next))
-		}
+		require.NoError(t, h.permit(Position{10, last.Round + 1, stepPrevote}), "after %s", last)
 	}
 }
 

@@ -23,9 +23,10 @@ type probeTable map[address]entry
 
 type entry struct {
 	call
-	heardAt   int      // a tick
-	warranted Position // of the validator's latest warrant
-	ownTime   int64    // of the latest call by its own key
+	heardAt       int      // a tick
+	recalledUntil int      // the tick until which it is passed on as [call.Lapsed]
+	warranted     Position // of the validator's latest warrant
+	ownTime       int64    // of the latest call by its own key
 	// noting is the last call that came with its [call.Noted]. Anyone can strip one of that, and be the first to pass it on.
 	noting call
 }
@@ -47,7 +48,9 @@ func (e entry) yieldsTo(c call, tick int) bool {
 }
 
 func (e entry) replacedBy(c call, tick int) entry {
-	if c.Noted != "" {
+	if c.Lapsed {
+		c.Lapsed, e.recalledUntil, tick = false, tick+newsTicks, tick-callTicks
+	} else if c.Noted != "" {
 		e.noting = c
 	}
 	if e.call, e.heardAt = c, tick; c.Warrant == nil {
@@ -60,6 +63,11 @@ func (e entry) replacedBy(c call, tick int) entry {
 
 func (e entry) lapsed(tick int) bool { return tick >= e.heardAt+callTicks }
 
+// hides reports whether a call that has lapsed keeps its validator's question from being heard: it has a later warrant, or was dated ahead.
+func (e entry) hides(c call, now time.Time, tick int) bool {
+	return c.Says&asking != 0 && !c.Lapsed && e.lapsed(tick) && (c.Warrant != nil && e.warranted.after(c.Warrant.at()) || e.Time > max(c.Time, now.UnixNano()))
+}
+
 // hear takes the calls that are new, of the validators that it may.
 func (r probeTable) hear(chainID string, heard map[string]bulletin, wanted func(address) bool, now time.Time, tick int, liars map[string]error) {
 	offers := map[address][]offer[call]{}
@@ -68,6 +76,9 @@ func (r probeTable) hear(chainID string, heard map[string]bulletin, wanted func(
 		for _, c := range b.Calls {
 			if c.Time > earliest && c.Time < latest && r[c.from].yieldsTo(c, tick) && wanted(c.from) {
 				offers[c.from] = append(offers[c.from], offer[call]{peer, c})
+			} else if e := r[c.from]; e.hides(c, now, tick) && tick >= e.recalledUntil+callTicks {
+				e.recalledUntil = tick + newsTicks
+				r[c.from] = e
 			}
 		}
 	}

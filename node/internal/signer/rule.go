@@ -12,6 +12,8 @@ const (
 	forHeartbeats
 	// forEvidence is what a key in doubt needs to get out of it: a warrant, or a claim to the lease. Neither can count in consensus.
 	forEvidence
+	// forAbstention is the precommit for nothing of [Guard.makeRoom]. It can break no lock.
+	forAbstention
 	// forQuestion is a request that shows whose the signer is: see [Guard.askSigner]. Its signature never leaves the node.
 	forQuestion
 )
@@ -31,7 +33,7 @@ func (j *policy) rule(what purpose, at Position) error {
 		return errPassed
 	case what == forEvidence, what == forQuestion:
 		return nil
-	case j.standing == doubting && (what != forVoteAhead || !j.listenedAhead(at)):
+	case j.standing == doubting && what != forAbstention && (what != forVoteAhead || !j.listenedAhead(at)):
 		return j.why
 	case j.standing == cleared && !j.overridden && at.Step == stepPropose && j.mayHaveProposed(at.Height):
 		// After an override there may be nobody else to propose.

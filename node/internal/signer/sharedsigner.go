@@ -33,18 +33,21 @@ func (j *policy) outdateSharing() {
 }
 
 // askSigner looks for that evidence. It comes before whatever else a standby asks of its signer, which would replace the holder's vote there.
-func (g *Guard) askSigner() {
+// So nothing else is asked while this fails.
+func (g *Guard) askSigner() error {
 	j, c := g.policy, &g.claimant
 	from := Position{j.lastLost.Height, j.lastLost.Round, stepPropose}
 	if c.votedSince == nil || !j.lease.foreign() || j.sharesSigner() || !j.lease.isHoldersAlone(from.Height) || j.rule(forQuestion, from) != nil {
-		return
+		return nil
 	}
 	if from != c.askedFrom || j.age >= c.askedAt+graceTicks {
 		c.askedFrom, c.askedAt = from, j.age
-		if c.votedSince(from.Height, from.Round) {
+		var voted bool
+		if voted, c.unanswered = c.votedSince(from.Height, from.Round); voted {
 			j.lease.tenure.Shared = sharing{j.lease.Since, from.Height}
 		}
 	}
+	return c.unanswered
 }
 
 // recollectSharing drops an earlier life's evidence unless the signer has the node's own last signature. The node may have been given another since.
@@ -61,7 +64,8 @@ func hasSigned(signer types.PrivValidator, chainID string) func(proof) bool {
 	return func(last proof) bool {
 		question := last.proposal()
 		if question == nil {
-			return votedSince(signer, chainID)(last.At.Height, last.At.Round)
+			voted, _ := votedSince(signer, chainID)(last.At.Height, last.At.Round) // it has only just given its key
+			return voted
 		}
 		question.Timestamp = question.Timestamp.Add(time.Second)
 		return signer.SignProposal(chainID, question) == nil && bytes.Equal(question.Signature, last.Signature)
@@ -70,24 +74,31 @@ func hasSigned(signer types.PrivValidator, chainID string) func(proof) bool {
 
 // votedSince is [Config.VotedSince]. The protocol has no such question, so it asks for the proposal of no real block in a round, and reads the refusal.
 // Only CometBFT's words count: any other failure says nothing. A signer that has not reached the round signs, and that signature is dropped.
-func votedSince(signer types.PrivValidator, chainID string) func(int64, int32) bool {
+func votedSince(signer types.PrivValidator, chainID string) func(int64, int32) (bool, error) {
 	const mostQuestions = 8
-	return func(height int64, round int32) bool {
+	return func(height int64, round int32) (bool, error) {
+		var hungUp bool
 		for range mostQuestions {
 			question := (&changeover.HeartbeatKeyGrant{Height: height}).Proposal()
 			question.Round = round
-			refusal, refused := errors.AsType[*privval.RemoteSignerError](signer.SignProposal(chainID, question))
+			err := signer.SignProposal(chainID, question)
+			refusal, refused := errors.AsType[*privval.RemoteSignerError](err)
 			switch {
-			case !refused:
-				return false
+			case err == nil:
+				return false, nil
+			case !refused: // a signer that is there, and hangs up twice, refuses in that way
+				if _, err := signer.GetPubKey(); err != nil || hungUp {
+					return false, err
+				}
+				hungUp = true
 			case strings.Contains(refusal.Description, "height regression"):
 				height, round = height+1, 0
 			case strings.Contains(refusal.Description, "round regression"):
 				round++
 			default:
-				return strings.Contains(refusal.Description, "step regression")
+				return strings.Contains(refusal.Description, "step regression"), nil
 			}
 		}
-		return false
+		return false, nil
 	}
 }

@@ -108,13 +108,35 @@ func TestAStandbyOffersNoOverrideWhileTheHolderVotes(t *testing.T) {
 }
 
 func TestARemoteSignerThatLostItsWarrantWithinARoundHelpsToEndAStall(t *testing.T) {
-	if knownbug.Open(t, "G18", "the stall goes on") {
-		return
-	}
 	h := newHearing(t, Position{})
 	h.loseMachine(prevote, new(bool))
+	h.pass(unguardedTicks + 1)
+	require.Equal(t, precommit, h.guard.last.At)
+	require.Empty(t, h.guard.last.vote(nil).BlockID.Hash)
+	require.NotZero(t, h.voice.last.Says&lostState)
+	require.NotNil(t, h.guard.held.abstention, "its word must come before its vote")
 	h.pass(oneMinute)
-	require.NoError(t, h.permit(precommit), "the stall goes on")
+	require.Nil(t, h.guard.held.abstention)
+	require.NoError(t, h.permit(Position{10, 1, stepPrevote}), "the stall goes on")
+}
+
+func TestAKeyInDoubtGivesUpNoRoundUnlessBeingHeardWouldClearIt(t *testing.T) {
+	for name, change := range map[string]func(*hearing){
+		"there is no quorum":      func(h *hearing) { delete(h.says, 4) },
+		"the quorum is elsewhere": func(h *hearing) { h.height++ },
+		"a third has forgotten":   func(h *hearing) { h.say(lostState, 1) },
+		"no third has stayed":     func(h *hearing) { h.say(returned, 1, 2, 3) },
+		"the height is decided":   func(h *hearing) { h.view.Reach.Proven = 10 },
+		"its signer is its own": func(h *hearing) {
+			h.lease.self, h.lease.Holder, h.lease.Since = holderOf(thisHome), holderOf(otherHome), 2
+		},
+	} {
+		h := newHearing(t, Position{})
+		h.loseMachine(prevote, new(bool))
+		change(h)
+		h.pass(2 * unguardedTicks)
+		require.Zero(t, h.guard.last.At, name)
+	}
 }
 
 func TestARestartedValidatorJoinsALaterRoundIfAProvenBlockNeverComes(t *testing.T) {

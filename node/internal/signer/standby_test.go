@@ -9,8 +9,6 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 // Two nodes share a remote signer. The standby has had the later warrant, a peer has heard that, and the standby has gone.
@@ -245,10 +243,8 @@ func TestANodeThatTakesOverInAStallIsHeard(t *testing.T) {
 
 // Nobody else is in doubt, the hearer heeds only the standby's calls, and the node has no word to give that it forgot.
 func TestANodeThatHasForgottenNothingIsAnsweredThoughItsWarrantIsReplaced(t *testing.T) {
-	if knownbug.Open(t, "G42", "it is not answered") {
-		return
-	}
 	h, standby := failBack(t, prevote, true)
+	h.say(leased, 1, 2, 3, 4) // as validators do unasked, while a block is late
 	hearer := hearerOf(t, standby)
 	hearer.stranger = func() bulletin { return h.told["peer"] }
 	for range 4 * unguardedTicks {
@@ -286,9 +282,6 @@ func (h *hearing) heardAcross(hearer *hearing) bool {
 
 // The standby signed no vote, and called only while the node was away. The signer could give another warrant, if it were asked.
 func TestANodeIsHeardThoughNoPeerOfItsOwnKnowsOfTheStandby(t *testing.T) {
-	if knownbug.Open(t, "G42", "it is not heard") {
-		return
-	}
 	h, standby := failBack(t, Position{8, 0, stepPropose}, true)
 	h.peer.Sightings = nil
 	require.True(t, h.heardAcross(hearerOf(t, standby)), "it is not heard")

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 // invented is a full bulletin of keys that are no validator's, all of it well signed.
@@ -126,4 +128,40 @@ func TestForgeriesCostOneVerificationForEachPeer(t *testing.T) {
 	require.Zero(t, best)
 	require.Equal(t, 25, verified)
 	require.Len(t, liars, 24)
+}
+
+func askingTenant(t *testing.T) *tenant {
+	h := newTenant(t, thisHome, keyNumber(0))
+	h.stranger = func() bulletin { return bulletin{Following: true} }
+	h.say(present, 1, 2, 3, 4)
+	return h
+}
+
+func TestANodeNamesItsKeyToNoStrangerWhileBlocksCome(t *testing.T) {
+	h := askingTenant(t)
+	for range 2 * graceTicks {
+		h.pass(1)
+		require.Equal(t, h.voice.self, h.told["peer"].Asks)
+		require.Empty(t, h.told["a stranger"].Asks)
+	}
+}
+
+func TestInAStallAStrangerHasTimeToShowWhatTheKeyHasSigned(t *testing.T) {
+	h := askingTenant(t)
+	h.pass(longEnough)
+	h.view.Late = true
+	h.pass(settleTicks - 1)
+	require.Equal(t, h.voice.self, h.told["a stranger"].Asks)
+	require.Error(t, h.guard.Doubt())
+	h.pass(1)
+	require.NoError(t, h.guard.Doubt())
+}
+
+func TestANodeThatStartsInAStallNamesItsKeyToNoStranger(t *testing.T) {
+	if knownbug.Open(t, "N3", "it names its key") {
+		return
+	}
+	h := askingTenant(t)
+	h.stall()
+	require.Empty(t, h.told["a stranger"].Asks, "it names its key")
 }

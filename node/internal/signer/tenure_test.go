@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
@@ -293,4 +295,62 @@ func TestAHomeOfTheLastReleaseWhoseP2PKeyIsLaidOutAnewIsStillTheHolder(t *testin
 			require.Equal(t, c.holds, h.vote() == nil, h.why)
 		})
 	}
+}
+
+func TestAStandbyTakesOverThoughItsSignerWasAwayWhenAskedWhoseItIs(t *testing.T) {
+	h, key := newTenant(t, otherHome, keyNumber(9)), keyWithMemory(t)
+	require.NoError(t, key.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 99}))
+	link := &restarting{PrivValidator: rpcSigner{key}, away: true}
+	h.config.Signer, h.config.VotedSince, h.view.Heights = key, votedSince(link, simChain), map[string]int64{"peer": 100} // only the question is not retried
+	h.restart()
+	h.show(Position{99, 0, stepPrecommit})
+	h.stall()
+	link.away = false
+	h.stall()
+	require.NoError(t, h.vote())
+}
+
+// An rpcSigner refuses as one does over a connection.
+type rpcSigner struct{ types.PrivValidator }
+
+func (s rpcSigner) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+	if err := s.PrivValidator.SignProposal(chainID, proposal); err != nil {
+		return &privval.RemoteSignerError{Description: err.Error()}
+	}
+	return nil
+}
+
+type restarting struct {
+	types.PrivValidator
+	away bool
+}
+
+func (s *restarting) GetPubKey() (crypto.PubKey, error) {
+	if s.away {
+		return nil, privval.ErrConnectionTimeout
+	}
+	return s.PrivValidator.GetPubKey()
+}
+
+func (s *restarting) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+	if s.away {
+		return privval.ErrConnectionTimeout
+	}
+	return s.PrivValidator.SignProposal(chainID, proposal)
+}
+
+func TestOnlyTheHolderRenewsAnOldWarrant(t *testing.T) {
+	h := newTenant(t, nil, keyNumber(9))
+	h.take()
+	renews := func() bool {
+		former := h.voice.warrant
+		h.blocks(40)
+		return h.voice.warrant != former
+	}
+	require.False(t, renews())
+	h.voice.warrant.Time -= int64(2 * time.Hour)
+	require.True(t, renews())
+	h.give(holderOf(otherHome))
+	h.voice.warrant.Time -= int64(2 * time.Hour)
+	require.False(t, renews())
 }

@@ -91,3 +91,31 @@ func TestASignerWithASignStateThatWasCopiedInTheSameStallIsNotShared(t *testing.
 	require.NoError(t, original.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 100, BlockID: blockNumber(1)}))
 	require.Error(t, standby.vote(), "both vote")
 }
+
+// The unmodified node reads no lease, and its prevote is still on its way.
+func TestAHolderAndAnUnmodifiedNodeWithItsKeyDoNotBothVote(t *testing.T) {
+	if knownbug.Open(t, "G49", "both vote") {
+		return
+	}
+	holder, stock := newVoter(t), keyWithMemory(t)
+	holder.blocks(1)
+	theirs := &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: holder.height, BlockID: blockNumber(1)}
+	require.False(t, stock.SignVote(simChain, theirs) == nil && holder.vote() == nil, "both vote")
+}
+
+func TestTwoHomesOfAKeyWithNoLeaseDoNotBothVoteAtAHandoff(t *testing.T) {
+	if knownbug.Open(t, "G49", "both vote") {
+		return
+	}
+	votes := func() bool {
+		h := newTenant(t, nil, keyNumber(0))
+		seated := h.view.Validators
+		h.view.Validators, h.state.Awaited = seated[1:], true
+		require.True(t, h.blocks(3), "it sends a claim, which no block takes")
+		h.view.Validators, h.view.NewSet = seated, true
+		h.pass(1)
+		return h.vote() == nil
+	}
+	one, other := votes(), votes()
+	require.False(t, one && other, "both vote")
+}

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -131,8 +131,7 @@ func (j *policy) unheeded(v view) bool {
 // needsFreshVote reports whether a validator is in doubt that would have its quorum if it heard us, while the key's prevote is its last
 // signature. Without that prevote, a precommit could leave the round short of them for good.
 func (j *policy) needsFreshVote(v view) bool {
-	last := slices.MaxFunc([]Position{j.remembered, j.lastLost}, Position.compare)
-	if !j.unheeded(v) || last != (Position{v.Height, v.Turn.Round, stepPrevote}) || 3*j.presentPower(v) <= 2*totalPower(v) {
+	if !j.unheeded(v) || j.lastSigned() != (Position{v.Height, v.Turn.Round, stepPrevote}) || 3*j.presentPower(v) <= 2*totalPower(v) {
 		return false
 	}
 	for from, c := range j.probeTable.who(asking|present, v.Started, j.age) {
@@ -174,6 +173,9 @@ func (g *Guard) seekWarrantFor(what purpose, decided int64) {
 		return // the key has signed there, though its signer may have lost track of that
 	}
 	given, err := g.grantTo(voice.key.PubKey(), decided, what)
+	if signerHasPassed(err) || err != nil && strings.Contains(err.Error(), "height regression") {
+		g.signerPassed = decided
+	}
 	if err != nil && !errors.Is(err, errWithheld) {
 		g.warrantPause = min(2*g.warrantPause+1, longestWarrantPause)
 		if voice.warrant != nil {
@@ -187,23 +189,12 @@ func (g *Guard) seekWarrantFor(what purpose, decided int64) {
 	}
 }
 
-// seekWarrantInStall is for a key that must be heard, and has passed the height below. Once it has precommitted, the next round's proposal is
-// free: that is never evidence, and at worst costs the round. Any earlier place is a vote's. Such a warrant serves only until the signer gives a grant.
-func (g *Guard) seekWarrantInStall(v view) {
-	j := g.policy
-	last := slices.MaxFunc([]Position{j.remembered, j.lastLost}, Position.compare)
-	level, _ := j.levelWithNeighbours(v)
-	unheard := j.unheeded(v) || j.voice.key != nil && j.voice.mute() && j.lostStateLately(v.Height) && j.votes(v)
-	free := last.Height == v.Height && last.Step == stepPrecommit && last.Round+1 < changeover.GrantRound
-	g.held.unwarranted.keep(v.Height, unheard && free && level && j.unconfirmed(v.Height) == nil && !j.rivalIsHere(), false)
-	if g.held.unwarranted.ticks < unguardedTicks {
-		return
-	}
-	g.held.unwarranted = tickCount{}
-	w := &warrant{Key: j.voice.key.PubKey().Bytes(), Height: v.Height, Round: last.Round + 1, Time: v.Now.UnixNano()}
-	if proposal := w.proposal(); w.at().after(j.voice.rival) && g.signStandIn(forEvidence, proposal, v.Height) == nil {
-		w.Time, w.Signature = proposal.Timestamp.UnixNano(), proposal.Signature
-		g.saveWarrant(w)
+// reviewWarrant has the lease's holder renew its warrant while blocks come, since only a recent one can consent to a rotation.
+func (j *policy) reviewWarrant(v view) {
+	const renewAfter, everyTicks = time.Hour, 300
+	if w := j.voice.warrant; w != nil && j.standing == sure && j.lease.held() && !v.Late && j.age >= j.voice.reviewAt {
+		j.voice.reviewAt = j.age + everyTicks // a signer may date each by a wrong clock of its own
+		j.voice.suspect = j.voice.suspect || time.Since(w.grant().Time).Abs() > renewAfter
 	}
 }
 
@@ -213,7 +204,7 @@ func (g *Guard) keepWarrant(given *changeover.HeartbeatKeyGrant) {
 }
 
 func (g *Guard) saveWarrant(w *warrant) {
-	g.policy.voice.warrant, g.policy.voice.suspect = w, false
+	g.policy.voice.warrant, g.policy.voice.suspect, g.held.unwarranted = w, false, tickCount{}
 	if encoded, err := json.Marshal(g.policy.voice.warrant); err == nil && g.warrantFile != "" {
 		_ = durable.WriteFile(g.warrantFile, encoded) // or the next start asks again
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	// rotationPause is the least time between two rotations of a member. Each is kept for good.
 	rotationPause = 24 * time.Hour
+	// warrantLife is for how long a remote signer's grantee can consent for it. A node renews its warrant every hour, and a retired one cannot.
+	warrantLife = 24 * time.Hour
 	// consentGas pays for two signatures, at x/auth's default price for the dearer kind.
 	consentGas = 2000
 )
@@ -36,6 +38,9 @@ func (d SourceKind) Requests(ctx sdk.Context) ([]types.KeyRotation, error) {
 func (d SourceKind) Request(ctx sdk.Context, seats Seats, msg *types.MsgRotateKey) error {
 	if msg.Listing.ChainId != ctx.ChainID() {
 		return types.ErrRotation.Wrapf("the new key's listing is for the chain %q", msg.Listing.ChainId)
+	}
+	if msg.Grant != nil && ctx.BlockTime().Sub(msg.Grant.Time).Abs() > warrantLife {
+		return types.ErrRotation.Wrap("its warrant is not dated within a day of now: run `rotation` again, on the node that signs")
 	}
 	ctx.GasMeter().ConsumeGas(consentGas, "listing")
 	if err := msg.Listing.Verify(); err != nil {
