@@ -372,7 +372,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G39. Once a standby had used a remote signer, the first node was not heard again](bug-G39-a-standby-took-the-warrant.md)
 - [G40. A validator whose clock was set right was not heard](bug-G40-a-clock-set-right.md)
 - [G41. A node that restarted with a replaced warrant never asked for another](bug-G41-restarted-with-a-replaced-warrant.md)
-- [G42. A node that takes over from a standby during a stall is not heard (open)](bug-G42-a-failback-in-a-stall.md)
+- [G42. A node that takes over from a standby during a stall is not heard](bug-G42-a-failback-in-a-stall.md)
 - [G43. A stranger could have a key forget the warrant that it had just given](bug-G43-a-warrant-that-was-not-remembered.md)
 - [G44. A standby could take back another node's word that it had forgotten](bug-G44-a-word-taken-back-by-another-node.md)
 - [G45. A whole set that ran `rollback --hard` over the adoption's block stalled for good](bug-G45-a-block-signed-without-a-guard.md)
@@ -894,6 +894,11 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G84. A holder vouches for an old height after its standby was overridden](bug-G84-an-override-beside-a-running-holder.md)
 - [G85. A standby with no warrant does not take over after an unheard prevote](bug-G85-a-standby-with-no-warrant.md)
 - [G86. A stall does not end if only the machine's memory knows of a needed precommit](bug-G86-a-precommit-only-the-memo-knows.md)
+- [G87. The guard believed damaged files, and took unread ones for empty](bug-G87-damaged-signing-files.md)
+- [G88. A signer that restarted at a failover left its standby with no lease](bug-G88-a-signer-that-restarts.md)
+- [G89. A standby kept its holder from showing that the chain had waited](bug-G89-a-standby-keeps-a-stall.md)
+- [G90. A dead remote signer was not reported](bug-G90-a-dead-signer-is-not-reported.md)
+- [G91. A standby cannot tell its holder's signer after a proposal or a grant (open)](bug-G91-a-holder-lost-after-a-grant.md)
 - [V77. The upgrade to SDK 0.54 voided payments that had code 0 and no public key](bug-V77-an-upgrade-voids-a-keyless-payment.md)
 - [T79. A plain start pruned what join was told to keep](bug-T79-join-forgets-pruning.md)
 - [T80. An init that failed left default settings in a used home](bug-T80-a-failed-init-invents-settings.md)

@@ -14,7 +14,7 @@ On real nodes, `TestARemoteSignerThatLostItsMachineInAStallGetsItsWarrantBack`, 
 After 15 s the signer is asked for a warrant there. Warrants are now ordered by height and round, and an ordinary one replaces this as soon as the signer can give it.
 This had been passed over since older nodes would take such a warrant for a forgery. This release upgrades every node at one height. It is tested with guards and no network.
 
-**The limit that is left.** The key's last signature is a proposal or a prevote at the height where the chain waits, and it has lost its p2p key or every peer has lost its warrant. It then needs the override.
+**The limit that was left.** The key's last signature is a proposal or a prevote at the height where the chain waits, and it has lost its p2p key or every peer has lost its warrant. It then needs the override.
 Its votes are safe only if [later keys count it](bug-G22-forgot-and-left.md), so others must have its word first.
 
 - An unsigned word will not do: any stranger could then declare an absent validator forgetful, and so stall a chain with one wiped node. To count every validator that makes no call does the same with no stranger.
@@ -24,3 +24,17 @@ Its votes are safe only if [later keys count it](bug-G22-forgot-and-left.md), so
 
 `TestARemoteSignerThatLostItsWarrantTooHelpsToEndAStallUnlessItIsWithinARound` takes the place of the marked test. It tries each step, and shows that the override ends the stall in the two that are left.
 Restoring `config/roll_call_warrant.json` with `node_key.json` avoids it.
+
+## Within a round
+
+The last point above was wrong in two ways. A precommit for nothing can break no lock, so it needs nobody's note. And since [G62](bug-G62-a-signer-that-is-ahead.md), guards count it in the place of the prevote.
+
+**Fix,** in `unheard.go`. Validators call unasked while a block is late. Once those calls have shown for 15 s that a quorum waits at this height, and that the key would be cleared if it were heard, it precommits for nothing and takes a warrant in the next round. A standby must first know that it shares the signer.
+The vote is sent a second after the key's word that it forgot. Sent first, it would pass for that of a validator that had stayed.
+
+**Tests.** `TestARemoteSignerThatLostItsWarrantWithinARoundHelpsToEndAStall` was marked. `TestAKeyInDoubtGivesUpNoRoundUnlessBeingHeardWouldClearIt` has the conditions, and the kind `unheard` of [the model](signing-model.md) brings the first node back at any moment.
+On real processes, a node with a new p2p key had two blocks made in 30 s. Before, none came in 90 s.
+
+**What failed.** The first version also gave up a round when the signer had only been away. It now takes a signature at that height, or the signer's word that it has passed the one below.
+
+**Cost.** A round. Unmodified validators make no calls, so a quorum that needs them still takes the override: [K8](bug-K8-stock-sentries.md). A node that is lost in the second between the warrant and the vote leaves G62's stall.

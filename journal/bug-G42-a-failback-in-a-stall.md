@@ -1,6 +1,6 @@
-# G42. A node that takes over from a standby during a stall is not heard (open)
+# G42. A node that takes over from a standby during a stall is not heard
 
-Found by an internal tester of [G39's fix](bug-G39-a-standby-took-the-warrant.md), whose journal had admitted it by reading. **Fixed as it was found, and open in part.**
+Found by an internal tester of [G39's fix](bug-G39-a-standby-took-the-warrant.md), whose journal had admitted it by reading.
 
 **How it showed.** One of four validators was down. Another had failed over to its standby, which prevoted while a third was being restarted. It then failed back. No block came until the standby was started again, and the first node showed no cause.
 
@@ -20,7 +20,7 @@ and nodes pass on that key's last signature with it. So it is cleared on the sam
 
 **Fixed if the key has precommitted,** by [a warrant in the place of the next round's proposal](bug-G18-no-warrant.md). `TestANodeThatTakesOverInAStallIsHeard` was marked, and passes. It is not asked for while the lease's holder is heard, or a standby would take the warrant from a node that works.
 
-**What is open.** In the middle of a round, a node is not answered that has forgotten nothing, unless another validator asks (`TestANodeThatHasForgottenNothingIsAnsweredThoughItsWarrantIsReplaced`, marked as expected to fail).
+**What stayed open.** In the middle of a round, a node is not answered that has forgotten nothing, unless another validator asks (`TestANodeThatHasForgottenNothingIsAnsweredThoughItsWarrantIsReplaced`, marked as expected to fail).
 Only a new signature tells the node from a thief of its revoked p2p key, and the signer gives none but beyond its last. These were weighed, and not built:
 
 - To heed the earlier warrant, even only once the later is silent, lets a revoked p2p key make up a quorum. That is [G16](bug-G16-replaced-warrant.md) again, and a key that is cleared by a false quorum can sign twice.
@@ -33,3 +33,12 @@ Only a new signature tells the node from a thief of its revoked p2p key, and the
 
 - A node learns nothing of a standby that signed no vote, and called only while the node was away, if all of its own peers have restarted since. Nodes further off still heed only the standby's warrant (`TestANodeIsHeardThoughNoPeerOfItsOwnKnowsOfTheStandby`).
 - A validator [whose clock is set right](bug-G40-a-clock-set-right.md) learns the time of its last call only from a direct peer. If all of those have restarted too, or run 0.1.0, nodes further off ignore it for as long as the clock was ahead, which is ten minutes at most (`TestAValidatorWhoseClockWasSetBackIsHeardThoughItsPeersHaveRestarted`).
+
+## The rest
+
+- A node that hears a quorum waiting at its height, and is not answered for 15 s, [takes a new warrant](bug-G18-no-warrant.md#within-a-round), whether or not it knows of a later one.
+- A node whose lapsed record of a validator hides that validator's question passes the record on, marked as lapsed. It counts for nothing where it arrives, and tells the validator which time or warrant to go beyond.
+
+To take an earlier call once a later one has lapsed was weighed. Any peer could then keep a stopped validator present by replaying its calls.
+
+The three marked tests pass. The first now has the other validators call unasked, as they do on a chain with leases. None runs a network.

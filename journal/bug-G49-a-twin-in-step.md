@@ -86,3 +86,7 @@ What was left had stood only as a limit. Reading it again gave two cases that ne
 | A standby whose own signer has a sign state that was copied in this stall | A standby that is started in the stall on the holder's signer. To ask for a vote that the holder made after the standby's start would shut that one out. |
 
 Twins with no lease also both vote at a handoff, though they could hear each other, since a new set does not wait. That takes their claims being left out of every block since their first heartbeats.
+`TestTwoHomesOfAKeyWithNoLeaseDoNotBothVoteAtAHandoff` is marked.
+
+**An unmodified twin,** or one of 0.1.0, reads no lease, and votes as soon as it has the proposal. Until its first vote arrives, the holder sees what it would with no twin, when it must vote. No change to this node can stop either.
+`TestAHolderAndAnUnmodifiedNodeWithItsKeyDoNotBothVote` is marked.

@@ -15,6 +15,10 @@ To precommit whenever a round stood still with a quorum present was weighed. Tha
 
 **Cost.** One round. Only CometBFT's words for a refusal count, and an unmodified validator still waits for the prevote.
 
-**Open.** The signer's last vote may be a precommit for a block, or of a later round or height. That takes a node that is cut off after it has heard its peers, and before its own vote has left, and is then lost. The model met that in 1 of 6 seeds when it cut at the very tick of a commit, so it now waits until a peer has the block.
-Past the round, the signer gives nothing that the others can count, so no node can help. A precommit for a block could be asked for again, but its vote extension is gone, and that was not built.
+**A precommit for a block.** A signer that refuses the precommit for nothing with `conflicting data` has another at that very step, and signs nothing new there. It is then asked for the round's proposed block, which it repeats, and the guard takes that lock.
+`TestANodeGetsAgainItsSignersPrecommitForABlockAndNeverANewOne` shows it. On real processes, blocks came after 32 s, where none had in 90 s.
+
+**Open.** The signer's last vote may be a precommit with an extension, or of a later round or height. That takes a node that is cut off after it has heard its peers, and before its own vote has left, and is then lost. The model met that in 1 of 6 seeds when it cut at the very tick of a commit, so it now waits until a peer has the block.
+Past the round, the signer gives nothing that the others can count, so no node can help. At a later height that is final: the key never signs below it, no node has its precommit, and the rest have no quorum.
+At a later round, all validators would have to skip a round without a quorum, which CometBFT does not do, and which was not built. A vote extension is gone with the node, and the application makes one only when consensus asks.
 The node says `cannot_sign`, with the signer's words, and the chain waits for another validator. `TestANodeVotesThoughItsSignerHasPassedTheHeight` is marked.

@@ -8,6 +8,6 @@
 
 **Fix.** `Rounds.steadied` puts both on the steady clock before any use, and bounds them by the start of the wait. The guard notes each height's start once, on the steady clock.
 
-**Test.** `TestSettingTheClockBackLengthensNoWait`. The guard's change has no test of its own.
+**Test.** `TestSettingTheClockBackLengthensNoWait`. `TestSettingTheClockBackDoesNotKeepAHeightFromBeingLate` is of the guard. Writing it showed that a step back while the last block ran still put off lateness by as much, so the guard bounds the wait by `timeout_commit` too.
 
 **Cost.** A step back can still lengthen each wait of that one height by up to `timeout_commit`.

@@ -6,6 +6,8 @@
 
 **Cause.** A warrant does not expire, since no signer can give another in a stall. A rotation's consent is checked in the same way.
 
-**Open:** not yet tried. A rotation could require a recent warrant.
+**Fix.** The module takes a rotation's warrant only if it is dated within a day of the block. The lease's holder renews its own every hour, just before a vote, and a retired node cannot.
 
-**The marked test** is `TestAListedKeyIsNotRotatedByAWarrantOfLongAgo`.
+**Cost.** One request to a remote signer an hour. A consent made with a remote signer must be sent within 23 hours. A retired p2p key can still consent for a day.
+
+**Tests.** `TestAListedKeyIsNotRotatedByAWarrantOfLongAgo` was marked. `TestOnlyTheHolderRenewsAnOldWarrant` is of the node.

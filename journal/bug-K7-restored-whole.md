@@ -110,3 +110,16 @@ signing/K7 restores with no reboot, so it no longer shows the bug. The proof abo
 An upgrade by `halt-height` that takes five minutes needs the override if the machines cannot vouch, as at the upgrade from 0.2.0, and two-thirds or less are heard to have halted. Nobody is heard through an unmodified sentry.
 
 **Still open.** A process that comes back with its memory reads the old time until its clock is set, and a hypervisor may advance its uptime too. To that process nothing has happened, or only a pause.
+
+`TestOldSnapshotsThatPassForAWaitingSetDoNotForkTheChain` is marked for that case, for a whole set's halt, and for genesis.
+
+## A commit without its block
+
+A faulty validator can complete a commit in private, show it to validators that restart, and keep the block. They then signed nothing at that height.
+
+**Fix.** After 5 s, such a node gives the commit's precommits to its own consensus, and the block from `prevoted/`. If a third of the power waits, one of them precommitted that block, so it commits and the rest fetch it. Nothing is signed.
+`TestValidatorsThatAreShownACommitAndNeverItsBlockCommitTheirOwnCopy` stalled without it.
+
+To let them join later rounds was weighed. The commit may be all that shows a restored validator that it has lost a life, in which it may have voted in those rounds.
+
+**Open** if no waiting node has the block; if precommits need extensions, which a commit lacks; and at L, where consensus must get its precommits [only through the hold](../docs/reference/node.md#at-the-handoff). `TestARestartedValidatorJoinsALaterRoundIfAProvenBlockNeverComes` stays marked.

@@ -30,3 +30,13 @@ A peer that is told no distances is told one number: 0 if the node is near, and 
 A node whose only configured way is over 4 s long refuses, though strangers may be quicker.
 
 **Tests,** on real processes. Both fail at f060093. `TestOnlyAConfiguredPeerLearnsThatANodeIsAValidators`, and `TestStrangersCannotMakeNodesThatAreFarSeemNear`.
+
+## The signing guard's question
+
+After each start, the guard asked every peer for its key's last signature, by name.
+
+**Fixed while blocks come.** The node then waits for its lease, which needs no witness, so it asks only persistent peers (`TestANodeNamesItsKeyToNoStrangerWhileBlocksCome`). Its signed calls are relayed as votes are, and give it away by their timing as those do.
+A node with other peers waits until a block has been late for a second, so that they can answer.
+
+**Open in a stall,** and whenever a block is late while the node withholds. A stranger may be the one node that saw the key's later signature, and a signed call does not ask it if the node has no warrant, or their clocks differ. Not to ask would risk a double-sign, so safety wins.
+`TestANodeThatStartsInAStallNamesItsKeyToNoStranger` is marked.

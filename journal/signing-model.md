@@ -14,6 +14,8 @@ The guard's first simulation has one round a height, and no blocks, leases or fi
 | `memos` | As `disks`, on machines that keep running, whose memos miss the life that is lost. |
 | `unseen` | A needed validator prevotes while cut off, and its disk is rolled back. Its machine may reboot after one start. The chain must go on. |
 | `replaced` | A holder is cut off, its standby goes on with their signer, and the rest boot from old snapshots. |
+| `overridden` | The same, but the standby has its own copy of the key, and is overridden. |
+| `unheard` | As `votes`, but a node with another p2p key takes over, and the first may come back at any moment. |
 | `twins` | Two nodes start together with a needed key, before its first lease or as clones. |
 | `wiped` | As `votes`, but only the data is lost, and the node may be alone in having the last block. |
 | `votes` | A needed validator's remote signer votes while the node is cut off, and the node's machine is then lost. The chain must go on. |
@@ -32,9 +34,11 @@ Each fix was taken out of the source in turn:
 | G81: the memo's position is refused; or only its lasting through a reboot | Double-signs, for each |
 | G81: a precommit for nothing follows the lost prevote | A stall |
 | G82: a holder has stayed only if its signer says so | Forks and double-signs |
+| G84: a holder must hear its standby | Forks |
+| G18: a precommit for nothing makes room for a warrant | A stall |
 | G83: a pause needs no memo | A stall |
 
 **What failed.** The first version found no fork with any fix taken out. The old validator stayed up, and gave everyone the later blocks. The validator that was to commit alone still served its block.
 And with every choice left to chance, the case of G51 came up in none of 100 seeds. Consecutive seeds now go through all combinations of the main choices.
 
-It has no faulty validator, no wrong clock, no server and no override, and its links have no delay beyond a tick.
+It has no faulty validator, no wrong clock and no server, and its links have no delay beyond a tick.

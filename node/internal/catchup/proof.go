@@ -71,6 +71,13 @@ func (r *Reactor) Consider(commit *cmttypes.Commit) bool {
 	return true
 }
 
+// Proof returns the commit that proved the most, or nil.
+func (r *Reactor) Proof() *cmttypes.Commit {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.proof
+}
+
 // reconsider forgets a proof whose signers the node has since seen leave. Validators
 // who have handed over could otherwise hold a node that was behind in block sync for good.
 func (r *Reactor) reconsider() {

@@ -190,7 +190,7 @@ func follows(v view, halt int64) bool {
 func (j *policy) goneNoFurther(v view) bool {
 	isPresent, hasLost, calls := j.presentAt(v), j.lostAt(v), j.probeTable.who(0, v.Started, j.age)
 	stayed := powerOf(v, func(a address) bool {
-		holds := calls[a].Says&(leased|asking) == leased // whatever its standby has said
+		holds := calls[a].Says&(leased|lostState) == leased && !calls[a].withholds() // whatever its standby has said
 		return isPresent(a) && (holds || !hasLost(a)) && calls[a].Says&returned == 0
 	})
 	stopped := powerOf(v, func(a address) bool {

@@ -269,3 +269,50 @@ func TestOldSnapshotsThatPassForAWaitingSetDoNotForkTheChain(t *testing.T) {
 		})
 	}
 }
+
+// The holder has 45%, and is down for a while in the stall. Its standby then says that it lacks the sign state.
+func TestAStandbyDoesNotKeepItsHolderFromShowingThatTheChainHasWaited(t *testing.T) {
+	for name, c := range map[string]struct{ shared, overridden bool }{
+		"a shared signer": {true, false}, "a shared signer, and the override": {true, true}, "a local key": {false, false}, "a local key, and the override": {false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, 0)
+			m.powers, m.validators, m.nodes = []int64{30, 45, 25, 100}, nil, nil
+			for key, power := range m.powers {
+				m.validators = append(m.validators, types.NewValidator(keyNumber(key).PubKey(), power))
+				m.addNode(key)
+			}
+			holder, others, standby := m.nodes[1], []*modelNode{m.nodes[0], m.nodes[2]}, m.addNode(1)
+			if c.shared {
+				holder.hsm = &local{key: keyNumber(1)}
+				standby.hsm = holder.hsm
+			}
+			wait := func() { m.until(longestWait, func() bool { return false }) }
+			each(m.set(), (*modelNode).start)
+			holder.reach(14)
+			standby.start()
+			standby.reach(20)
+			m.until(oneMinute, func() bool { return holder.guard.policy.remembered == Position{holder.height(), 0, stepPrecommit} })
+			others[1].crash()
+			others[0].due += 2 * tenMinutes // it only relays
+			m.until(settleTicks, func() bool { return false })
+			holder.stop()
+			wait()
+			if !c.overridden {
+				holder.start()
+				wait()
+			}
+			others[0].crash()
+			if m.now += tenMinutes; c.overridden {
+				standby.crash()
+			}
+			each(append(others, holder, standby), (*modelNode).start)
+			if c.overridden {
+				wait()
+				require.NoError(t, holder.guard.override(order{holder.guard.Status().Override, holder.clock()}))
+			}
+			require.True(t, holder.blocks(2, oneMinute), "the stall goes on: %s", m)
+		})
+	}
+}

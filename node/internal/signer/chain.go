@@ -63,6 +63,8 @@ func (c *chain) view() view {
 		Following:    following,
 		Genesis:      state.LastBlockHeight == 0,
 		NewSet:       state.LastValidators.Size() > 0 && lastblock.IsLast(state.LastValidators, state.Validators),
+		LastBlock:    lastblock.IsLast(state.Validators, state.NextValidators),
+		Extended:     state.ConsensusParams.ABCI.VoteExtensionsEnabled(height),
 		Late:         c.lateness.isLate(round.StartTime, time.Now(), time.Since(launched)) && round.Height == height,
 		Idle:         round.Step == comet.RoundStepNewRound,
 		Locked:       round.LockedBlock != nil || round.Step == comet.RoundStepCommit,
@@ -75,6 +77,9 @@ func (c *chain) view() view {
 	}
 	if round.Step >= comet.RoundStepPrevote {
 		v.Turn.Step = stepPrevote
+	}
+	if round.Proposal != nil {
+		v.Proposed = round.Proposal.BlockID.ToProto()
 	}
 	for r := range round.Round + 1 {
 		if block, agreed := round.Votes.Prevotes(r).TwoThirdsMajority(); agreed {

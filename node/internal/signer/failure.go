@@ -3,6 +3,12 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/nodestatus"
 )
@@ -30,4 +36,38 @@ func (g *Guard) retryBackup() {
 	if errors.Is(g.backupErr, errStaleBackup) && g.policy.age%retryTicks == 0 {
 		g.backupErr = g.signStateBackup.keep(g.last)
 	}
+}
+
+// silentAfter is how long a signer may take before that is reported. CometBFT's client gives up on a dead one only after minutes.
+const silentAfter = 5 * time.Second
+
+var errSilent = fmt.Errorf("%w: its signer has given no answer for over %s", nodestatus.ErrCannotSign, silentAfter)
+
+// timed notes since when a signer has owed an answer, for those who cannot wait for it.
+type timed struct {
+	types.PrivValidator
+	owedSince *atomic.Pointer[time.Time]
+}
+
+func (s timed) time(request func() error) error {
+	asked := time.Now()
+	s.owedSince.CompareAndSwap(nil, &asked)
+	err := request()
+	if err == nil || time.Since(asked) < silentAfter {
+		s.owedSince.Store(nil)
+	}
+	return err
+}
+
+func (s timed) GetPubKey() (pub crypto.PubKey, err error) {
+	err = s.time(func() error { pub, err = s.PrivValidator.GetPubKey(); return err })
+	return pub, err
+}
+
+func (s timed) SignVote(chainID string, vote *cmtproto.Vote) error {
+	return s.time(func() error { return s.PrivValidator.SignVote(chainID, vote) })
+}
+
+func (s timed) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+	return s.time(func() error { return s.PrivValidator.SignProposal(chainID, proposal) })
 }

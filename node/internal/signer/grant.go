@@ -74,6 +74,7 @@ func (g *Guard) signStandIn(what purpose, proposal *cmtproto.Proposal, undecided
 // beforeSigning is the moment between two heights. Consensus signs at one only
 // when the one before is decided, and a failure here must not cost it the vote.
 func (g *Guard) beforeSigning(height int64) {
+	g.policy.reviewWarrant(g.view) // here, so that a vote follows at once: see [Guard.askSigner]
 	g.seekWarrant(height - 1)
 	g.claim(height - 1)
 	_ = g.grantAt(height - 1)

@@ -103,6 +103,7 @@ type Guard struct {
 
 	knowledge  atomic.Pointer[knowledge]
 	warrant    atomic.Pointer[changeover.HeartbeatKeyGrant] // the last that the signer gave
+	owedSince  atomic.Pointer[time.Time]                    // see [timed]
 	lastStatus atomic.Pointer[nodestatus.Signing]
 
 	warrantFile string
@@ -130,7 +131,8 @@ func New(cfg Config) (*Guard, error) {
 		return nil, fmt.Errorf("the signer's key: %w", err)
 	}
 	cfg.disk = cmp.Or(cfg.disk, new(reader))
-	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, reach: cfg.Reach, confirms: cfg.Confirms, policy: j, signStateBackup: readBackup(cfg.disk, cfg.BackupFile, cfg.ChainID, pub)}
+	g := &Guard{chainID: cfg.ChainID, reach: cfg.Reach, confirms: cfg.Confirms, policy: j, signStateBackup: readBackup(cfg.disk, cfg.BackupFile, cfg.ChainID, pub)}
+	g.signer = timed{cfg.Signer, &g.owedSince}
 	g.warrantFile, j.voice.warrant = cfg.WarrantFile, readWarrant(cfg.WarrantFile, &j.voice)
 	g.prevoted, g.lockFiles = prevotedFolderBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
 	g.signStateBackup.remote = cfg.CallKey == nil || !cfg.CallKey.PubKey().Equals(pub)
@@ -371,11 +373,10 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 		_ = g.askSigner() // it is asked again
 	}
 	g.publish()
-	o.votes = g.held.due(v)
+	o.votes = append(g.held.due(v), g.provenPrecommits(v)...)
 	if g.policy.standing != doubting {
 		// Also outside the set: at a new validator's first height it is too late, since its receipt has used the one before.
 		if v.Following {
-			g.policy.reviewWarrant(v)
 			g.seekWarrant(v.Height - 1)
 		}
 		g.unstick(v)

@@ -19,6 +19,7 @@ type heldVotes struct {
 	earlier []*cmtproto.Vote
 
 	stuck, unheard tickCount // see [Guard.unstick]
+	proven         tickCount // see [Guard.provenPrecommits]
 	unwarranted    tickCount // see [Guard.seekWarrantInStall]
 
 	abstention *cmtproto.Vote // see [Guard.makeRoom]
@@ -113,7 +114,17 @@ func (g *Guard) abstain(refused cmtproto.Vote) (*cmtproto.Vote, error) {
 	if err := g.policy.permit(votePosition(&vote)); err != nil {
 		return nil, err
 	}
-	return &vote, g.signVote(g.chainID, &vote)
+	return &vote, g.precommitNothing(&vote)
+}
+
+// precommitNothing gets the signer's own precommit again, if it says that it has another at that very step. It then signs nothing new there.
+func (g *Guard) precommitNothing(vote *cmtproto.Vote) error {
+	v, err := g.view, g.signVote(g.chainID, vote)
+	if !signerHasAnother(err) || len(v.Proposed.Hash) == 0 || v.Extended || vote.Height != v.Turn.Height || vote.Round != v.Turn.Round {
+		return err
+	}
+	vote.BlockID = v.Proposed
+	return g.signVote(g.chainID, vote)
 }
 
 // unstick precommits for nothing, which is always safe, where consensus would never precommit. It leaves the step of

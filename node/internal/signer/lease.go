@@ -188,12 +188,10 @@ func (j *policy) leaveDoubt(v view) bool {
 func (j *policy) withoutLease(v view, byProbe bool) error {
 	l := &j.lease
 	patience := 1
-	if l.foreign() && byProbe {
-		patience = settleTicks // for the holder to speak up
-	} else if l.foreign() {
+	if l.foreign() && !byProbe {
 		patience = graceTicks
-	} else if slices.ContainsFunc(slices.Collect(maps.Keys(j.met)), j.isStranger) {
-		patience = settleTicks // see [policy.asksStrangers]
+	} else if l.foreign() || slices.ContainsFunc(slices.Collect(maps.Keys(j.met)), j.isStranger) {
+		patience = settleTicks // for the holder to speak up, or strangers to answer: see [policy.asksStrangers]
 	}
 	switch {
 	case l.inForce(v.Height):

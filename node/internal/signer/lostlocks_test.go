@@ -390,3 +390,19 @@ func TestAValidatorWipedAfterItsPrevoteEndsTheStall(t *testing.T) {
 		})
 	}
 }
+
+// The first keeps its precommit and the block to itself, and shows the commit to the others as they restart.
+func TestValidatorsThatAreShownACommitAndNeverItsBlockCommitTheirOwnCopy(t *testing.T) {
+	a, b, c, d := fourEquals(t)
+	a.startDelayed(8*time.Second, nil)
+	b.startDelayed(8*time.Second, noPrecommits)
+	c.startDelayed(8*time.Second, noPrecommits)
+	d.startDelayed(time.Second, nothingFrom(a))
+	require.Eventually(t, func() bool { return a.height() == contested }, deadline, poll)
+	commit := a.comet.BlockStore().LoadSeenCommit(contested)
+	stop(a, b, c, d)
+	b.proof, c.proof, d.proof = commit, commit, commit
+	start(b, c, d)
+	require.Eventually(t, func() bool { return d.height() > contested }, stallLimit, poll, "the stall goes on: %v", doubts{d.network})
+	requireNoRival(t, commit.BlockID, d)
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -35,6 +36,8 @@ type view struct {
 	Moved            bool               // the last block's time is later than this process's start
 	Genesis          bool               // the node has no block yet
 	NewSet           bool               // this is the first height after a handoff
+	LastBlock        bool               // it is the last before one
+	Extended         bool               // its precommits need extensions
 	Voted            map[address]bool   // at this height, since this process's start
 	EverVoted        map[address]bool   // at this height
 
@@ -42,6 +45,8 @@ type view struct {
 	Turn Position
 	// Prevoted is the hash, empty for none, of the block that more than two-thirds prevoted for in each round that has one.
 	Prevoted map[int32][]byte
+	// Proposed is the block of that round's proposal, or zero.
+	Proposed cmtproto.BlockID
 	// AwaitsOwnPrevote is true if more than two-thirds are past their prevotes, and consensus has not gone on.
 	AwaitsOwnPrevote bool
 	// Late is set once the height has lasted longer than it should, and Locked while consensus is locked on a block.

@@ -1,12 +1,19 @@
 package signer
 
-import "fmt"
+import (
+	"fmt"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
 
 // Reach is what the node has been shown of the chain beyond its own blocks. Validators that are restored together from
 // snapshots agree on the past, and nothing on their disks says so. A later commit, from any peer or server, does.
 type Reach struct {
 	// Proven is the highest block that validators' signatures show the chain to have. A mere claim must never count.
 	Proven int64
+	// Commit, if set, is the one that proved it.
+	Commit *types.Commit
 	// Unasked is set while one of the node's servers has neither answered nor failed to, when asked for the commit of the undecided height.
 	Unasked bool
 	// Latest is the node's last block, if one of its servers has the word of a third of the power that the chain has no later one. Otherwise it is zero.
@@ -37,4 +44,15 @@ func (j *policy) unconfirmed(height int64) error {
 		return errUnasked
 	}
 	return j.decided(height)
+}
+
+// provenPrecommits are those of a commit that keeps the key waiting, and whose block is late. Consensus can then
+// decide with no new signature, if this node or a peer has the block. Nothing rests on them: consensus verifies every vote.
+func (g *Guard) provenPrecommits(v view) []*cmtproto.Vote {
+	commit := v.Reach.Commit
+	g.held.proven.keep(v.Height, commit != nil && commit.Height == v.Height && v.Late && !v.Extended && !v.LastBlock && g.policy.votes(v) && g.policy.decided(v.Height) != nil, false)
+	if g.held.proven.ticks != graceTicks {
+		return nil
+	}
+	return precommitsOf(commit.WrappedExtendedCommit())
 }

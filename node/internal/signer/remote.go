@@ -52,7 +52,13 @@ func (s verified) SignProposal(chainID string, proposal *cmtproto.Proposal) erro
 
 // signerHasPassed is true if a signer says, in CometBFT's words, that it has another vote at that step or the next.
 func signerHasPassed(refusal error) bool {
-	return refusal != nil && (strings.Contains(refusal.Error(), "step regression") || strings.Contains(refusal.Error(), "conflicting data"))
+	return signerSays(refusal, "step regression") || signerHasAnother(refusal)
+}
+
+func signerHasAnother(refusal error) bool { return signerSays(refusal, "conflicting data") }
+
+func signerSays(refusal error, words string) bool {
+	return refusal != nil && strings.Contains(refusal.Error(), words)
 }
 
 func isExtended(vote *cmtproto.Vote) bool {

@@ -37,7 +37,8 @@ func (j *policy) outdateSharing() {
 func (g *Guard) askSigner() error {
 	j, c := g.policy, &g.claimant
 	from := Position{j.lastLost.Height, j.lastLost.Round, stepPropose}
-	if c.votedSince == nil || !j.lease.foreign() || j.sharesSigner() || !j.lease.isHoldersAlone(from.Height) || j.rule(forQuestion, from) != nil {
+	mayAsk := j.rule(forQuestion, from) == nil
+	if c.votedSince == nil || !j.lease.foreign() || j.sharesSigner() || !j.lease.isHoldersAlone(from.Height) || !mayAsk {
 		return nil
 	}
 	if from != c.askedFrom || j.age >= c.askedAt+graceTicks {

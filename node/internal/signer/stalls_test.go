@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -22,6 +24,21 @@ func TestANodeVotesThoughItsSignerHasPassedTheStep(t *testing.T) {
 	require.ErrorContains(t, h.vote(), "step regression")
 	h.pass(oneMinute)
 	require.NotZero(t, h.remembered, "it casts no vote")
+}
+
+func TestANodeGetsAgainItsSignersPrecommitForABlockAndNeverANewOne(t *testing.T) {
+	for kind, block := range map[cmtproto.SignedMsgType]byte{cmtproto.PrecommitType: 1, cmtproto.PrevoteType: 0} {
+		h, key := newTenant(t, thisHome, keyNumber(0)), keyWithMemory(t)
+		require.NoError(t, key.SignVote(simChain, &cmtproto.Vote{Type: kind, Height: h.height, BlockID: blockNumber(2 - block)}))
+		h.config.Signer, h.view.Turn, h.view.Proposed = key, Position{h.height, 0, stepPrevote}, blockNumber(1)
+		h.restart()
+		h.stall()
+		require.Error(t, h.vote())
+		h.pass(oneMinute)
+		require.Equal(t, Position{h.height, 0, stepPrecommit}, h.remembered, "it casts no vote")
+		require.Equal(t, blockNumber(block), h.guard.last.vote(nil).BlockID)
+		require.Equal(t, block != 0, h.guard.lock.holdsAt(h.height))
+	}
 }
 
 // That machine had every precommit, and so went on to the next height.
@@ -91,6 +108,39 @@ func TestANodeWhoseSignerFailsSaysSoWhileItIsAskedToVote(t *testing.T) {
 	require.ErrorIs(t, h.guard.Doubt(), types.ErroringMockPVErr)
 	h.blocks(recentHeights + 1)
 	require.NoError(t, h.guard.Doubt())
+}
+
+// A deadSigner is asked again and again for minutes, as by CometBFT's client.
+type deadSigner struct {
+	types.PrivValidator
+	dead bool
+}
+
+func (s *deadSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
+	if s.dead {
+		time.Sleep(150 * time.Second)
+		return os.ErrDeadlineExceeded
+	}
+	return s.PrivValidator.SignVote(chainID, vote)
+}
+
+func TestANodeWhoseSignerIsDeadSaysSoWhileItWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		key := &deadSigner{keyWithMemory(t), true}
+		g, err := New(Config{ChainID: simChain, Signer: key, CallKey: keyNumber(0)})
+		require.NoError(t, err)
+		g.policy.standing = sure
+		require.Empty(t, g.Status())
+		failed := make(chan error)
+		go func() { failed <- g.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 10}) }()
+		time.Sleep(2 * silentAfter)
+		waiting := g.StatusAtOnce()
+		require.Error(t, <-failed)
+		require.Equal(t, "cannot_sign", waiting.Cause)
+		key.dead = false
+		require.NoError(t, g.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 11}))
+		require.Empty(t, g.StatusAtOnce())
+	})
 }
 
 func TestAStandbyOffersNoOverrideWhileTheHolderVotes(t *testing.T) {

@@ -145,8 +145,11 @@ func (j *policy) reviewStandbys(v view) {
 	}
 }
 
-// aloneUntil is when the word lapses that no known standby has voted at a height. It returns false if the node knows of none.
+// aloneUntil is when the word lapses that no known standby has voted at a height. It returns false if the node knows of none, or its operator has given that word.
 func (j *policy) aloneUntil(height int64) (until time.Time, hasStandby bool) {
+	if j.overridden && j.clearedAt == height {
+		return time.Time{}, false
+	}
 	for home := range j.standbys.own {
 		r := j.standbys.latest(j.address, home)
 		if r.Signed >= height {

@@ -286,3 +286,14 @@ func TestANodeIsHeardThoughNoPeerOfItsOwnKnowsOfTheStandby(t *testing.T) {
 	h.peer.Sightings = nil
 	require.True(t, h.heardAcross(hearerOf(t, standby)), "it is not heard")
 }
+
+func TestAStandbyThatCouldNotBeClearedTakesNoWarrantFromItsHolder(t *testing.T) {
+	for others, takes := range map[statement]bool{present: true, present | returned: false} {
+		h := newTenant(t, otherHome, keyNumber(9))
+		h.view.Heights = map[string]int64{"peer": h.height}
+		h.show(Position{h.height, 0, stepPrecommit})
+		h.say(others, 1, 2, 3, 4)
+		h.stall()
+		require.Equal(t, takes, h.voice.warrant != nil)
+	}
+}

@@ -3,6 +3,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"example.org/changeover/internal/nodestatus"
 )
@@ -24,6 +25,15 @@ func Causes() (names []string) {
 	return names
 }
 
+func causeOf(why error) (name string) {
+	for _, c := range causes {
+		if errors.Is(why, c.err) {
+			name = c.name
+		}
+	}
+	return name
+}
+
 // Status is as of the last tick.
 func (g *Guard) Status() nodestatus.Signing {
 	g.mu.Lock()
@@ -35,6 +45,9 @@ func (g *Guard) Status() nodestatus.Signing {
 
 // StatusAtOnce never waits for the lock, which is held for as long as a remote signer takes to answer. It then gives the last [Guard.Status].
 func (g *Guard) StatusAtOnce() nodestatus.Signing {
+	if since := g.owedSince.Load(); since != nil && time.Since(*since) > silentAfter {
+		return nodestatus.Signing{Cause: causeOf(errSilent), Reason: errSilent.Error()}
+	}
 	if !g.mu.TryLock() {
 		return *g.lastStatus.Load()
 	}
@@ -55,12 +68,7 @@ func (g *Guard) status() nodestatus.Signing {
 	if trouble := g.claimant.trouble.Load(); trouble != nil && errors.Is(why, errNoLease) {
 		why = fmt.Errorf("%w; its last claim was refused: %s", why, (*trouble).Error())
 	}
-	s := nodestatus.Signing{Reason: why.Error(), TotalPower: totalPower(v), PresentPower: j.presentPower(v), Standby: j.holderIsAtWork(v)}
-	for _, c := range causes {
-		if errors.Is(why, c.err) {
-			s.Cause = c.name
-		}
-	}
+	s := nodestatus.Signing{Cause: causeOf(why), Reason: why.Error(), TotalPower: totalPower(v), PresentPower: j.presentPower(v), Standby: j.holderIsAtWork(v)}
 	if at, err := j.overridable(v); err == nil {
 		s.Override = at.String()
 	}

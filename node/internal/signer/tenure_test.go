@@ -13,6 +13,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -345,6 +346,7 @@ func TestOnlyTheHolderRenewsAnOldWarrant(t *testing.T) {
 	renews := func() bool {
 		former := h.voice.warrant
 		h.blocks(40)
+		_ = h.vote()
 		return h.voice.warrant != former
 	}
 	require.False(t, renews())
@@ -353,4 +355,19 @@ func TestOnlyTheHolderRenewsAnOldWarrant(t *testing.T) {
 	h.give(holderOf(otherHome))
 	h.voice.warrant.Time -= int64(2 * time.Hour)
 	require.False(t, renews())
+}
+
+func TestAStandbyTakesOverThoughTheHoldersLastSignatureWasAGrant(t *testing.T) {
+	if knownbug.Open(t, "G91", "which another node holds") {
+		return
+	}
+	h, key := newTenant(t, otherHome, keyNumber(9)), keyWithMemory(t)
+	require.NoError(t, key.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 99}))
+	require.NoError(t, key.SignProposal(simChain, (&changeover.HeartbeatKeyGrant{Height: 99}).Proposal()))
+	h.view.Heights = map[string]int64{"peer": 100}
+	h.moveTo(thisHome)
+	h.restartOn(key)
+	h.show(Position{99, 0, stepPrecommit})
+	h.stall()
+	require.NoError(t, h.vote())
 }

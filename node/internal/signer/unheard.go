@@ -13,10 +13,11 @@ import (
 func (g *Guard) seekWarrantInStall(v view) {
 	j := g.policy
 	level, _ := j.levelWithNeighbours(v)
-	needed := j.isWaitedFor(v)
+	hopeful, needed := j.prospects(v)
+	yields := j.rivalIsHere() || j.lease.foreign() && j.standing == doubting && !hopeful // its warrant would only silence the holder
 	unheard := j.unheeded(v) || j.voice.key != nil && j.voice.mute() && j.lostStateLately(v.Height) && j.votes(v) ||
 		j.voice.warrant != nil && needed && errors.Is(j.why, errNoQuorum)
-	g.held.unwarranted.keep(v.Height, unheard && (needed || j.hasRoom(v)) && level && j.unconfirmed(v.Height) == nil && !j.rivalIsHere(), false)
+	g.held.unwarranted.keep(v.Height, unheard && (needed || j.hasRoom(v)) && level && j.unconfirmed(v.Height) == nil && !yields, false)
 	if g.held.unwarranted.ticks < unguardedTicks {
 		return
 	}
@@ -51,18 +52,19 @@ func (g *Guard) takeWarrant(v view) bool {
 	return j.voice.warrant != former
 }
 
-// isWaitedFor reports whether a key in doubt would be cleared if only it were heard. Validators call unasked while a block is late.
-func (j *policy) isWaitedFor(v view) bool {
+// prospects says of a key in doubt whether nothing that it hears would keep it from being cleared, and whether a quorum waits for it too.
+// Validators call unasked while a block is late.
+func (j *policy) prospects(v view) (hopeful, needed bool) {
 	if j.standing != doubting || !j.votes(v) || j.tooManyLostState(v) || j.duplicateMayVote(v) {
-		return false
+		return false, false
 	}
 	calls := j.probeTable.who(0, v.Started, j.age)
 	isHere := func(a address) bool {
 		return a != j.address && calls[a].Height == v.Height && calls[a].Says&(present|leased) != 0
 	}
-	here := powerOf(v, func(a address) bool { return a == j.address || isHere(a) })
 	stayed := powerOf(v, func(a address) bool { return isHere(a) && calls[a].Says&(returned|lostState) == 0 })
-	return 3*here > 2*totalPower(v) && (3*stayed >= totalPower(v) || !j.mayBeRestored(v) && !j.lostStateLately(v.Height))
+	hopeful = 3*stayed >= totalPower(v) || !j.mayBeRestored(v) && !j.lostStateLately(v.Height) || j.goneNoFurther(v)
+	return hopeful, hopeful && 3*powerOf(v, func(a address) bool { return a == j.address || isHere(a) }) > 2*totalPower(v)
 }
 
 // makeRoom precommits for nothing, since a signer that is within a round has no other place for a warrant. That costs the round.
@@ -73,7 +75,7 @@ func (g *Guard) makeRoom(v view) bool {
 		return false // it may only have been away
 	}
 	vote := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: v.Height, Round: v.Turn.Round, Timestamp: v.Now.UTC(), ValidatorAddress: j.voice.pub.Address()}
-	if at := votePosition(vote); !at.after(j.lastSigned()) || j.rule(forAbstention, at) != nil || g.signVote(g.chainID, vote) != nil {
+	if at := votePosition(vote); !at.after(j.lastSigned()) || j.rule(forAbstention, at) != nil || g.precommitNothing(vote) != nil {
 		return false
 	}
 	g.held.abstention, g.held.announced = vote, 0

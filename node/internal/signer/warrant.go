@@ -7,7 +7,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -173,7 +172,7 @@ func (g *Guard) seekWarrantFor(what purpose, decided int64) {
 		return // the key has signed there, though its signer may have lost track of that
 	}
 	given, err := g.grantTo(voice.key.PubKey(), decided, what)
-	if signerHasPassed(err) || err != nil && strings.Contains(err.Error(), "height regression") {
+	if signerHasPassed(err) || signerSays(err, "height regression") {
 		g.signerPassed = decided
 	}
 	if err != nil && !errors.Is(err, errWithheld) {
