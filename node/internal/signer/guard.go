@@ -49,7 +49,7 @@ type Config struct {
 	Home []byte
 	// P2P names the p2p key, and so is the same in a copy too.
 	P2P []byte
-	// VotedSince, if set, reports whether a remote signer says that its last signature is a vote, in a round or after it. It fails if the signer is away.
+	// VotedSince, if set, reports whether a remote signer says that its last signature is a vote or a block's proposal, in a round or after it. It fails if the signer is away.
 	VotedSince func(height int64, round int32) (bool, error)
 	// HasSigned, if set, reports whether a remote signer shows that it is the one that made the last signature of this node.
 	HasSigned func(last proof) bool

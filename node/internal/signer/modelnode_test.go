@@ -97,7 +97,8 @@ func (n *modelNode) start() {
 	if n.hsm != nil {
 		signer, cfg.CallKey = n.hsm, n.home.p2p
 		cfg.VotedSince = func(height int64, round int32) (bool, error) {
-			return signer.last.At.Step > stepPropose && signer.last.At.after(Position{height, round, stepPropose}), nil
+			last := signer.last.At
+			return (last.Step > stepPropose || last.Round == 0) && !(Position{height, round, stepPropose}).after(last), nil
 		}
 		cfg.Confirms = func() bool { return signer.last.At == n.guard.policy.remembered }
 		cfg.HasSigned = func(last proof) bool { return slices.Equal(signer.last.Signature, last.Signature) }

@@ -37,7 +37,7 @@ func (j *policy) outdateSharing() {
 func (g *Guard) askSigner() error {
 	j, c := g.policy, &g.claimant
 	from := Position{j.lastLost.Height, j.lastLost.Round, stepPropose}
-	mayAsk := j.rule(forQuestion, from) == nil
+	mayAsk := j.rule(forQuestion, from) == nil && (from != j.remembered || from.Round > 0) // its own proposal shows nothing
 	if c.votedSince == nil || !j.lease.foreign() || j.sharesSigner() || !j.lease.isHoldersAlone(from.Height) || !mayAsk {
 		return nil
 	}
@@ -96,6 +96,8 @@ func votedSince(signer types.PrivValidator, chainID string) func(int64, int32) (
 				height, round = height+1, 0
 			case strings.Contains(refusal.Description, "round regression"):
 				round++
+			case strings.Contains(refusal.Description, "conflicting data"):
+				return round == 0, nil // where no warrant or claim stands in for a proposal, and an earlier question would be repeated
 			default:
 				return strings.Contains(refusal.Description, "step regression"), nil
 			}

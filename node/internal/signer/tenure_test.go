@@ -74,17 +74,24 @@ func TestAStandbySignsInAStallOnlyIfItsSignerHasTheHoldersVotes(t *testing.T) {
 	}
 	granting := keyWithMemory(t)
 	require.NoError(t, granting.SignProposal(simChain, (&changeover.HeartbeatKeyGrant{Height: 99}).Proposal()))
+	proposedIn := func(round int32) types.PrivValidator {
+		key := keyWithMemory(t)
+		require.NoError(t, key.SignProposal(simChain, &cmtproto.Proposal{Type: cmtproto.ProposalType, Height: 100, Round: round, BlockID: blockNumber(1)}))
+		return key
+	}
 	seen := Position{99, 0, stepPrecommit}
 	for name, c := range map[string]struct {
 		signer types.PrivValidator
 		shared bool
 	}{
-		"the holder's":                  {votedAt(seen), true},
-		"the holder's, and further on":  {votedAt(Position{Height: 100, Round: 2}), true},
-		"its own":                       {keyWithMemory(t), false},
-		"its own, which once voted":     {votedAt(Position{Height: 40}), false},
-		"one that another standby uses": {granting, false},
-		"one that fails":                {broken{votedAt(seen)}, false},
+		"the holder's":                   {votedAt(seen), true},
+		"the holder's, and further on":   {votedAt(Position{Height: 100, Round: 2}), true},
+		"the holder's, after a proposal": {proposedIn(0), true},
+		"one with a stall's warrant":     {proposedIn(1), false},
+		"its own":                        {keyWithMemory(t), false},
+		"its own, which once voted":      {votedAt(Position{Height: 40}), false},
+		"one that another standby uses":  {granting, false},
+		"one that fails":                 {broken{votedAt(seen)}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -358,7 +365,7 @@ func TestOnlyTheHolderRenewsAnOldWarrant(t *testing.T) {
 }
 
 func TestAStandbyTakesOverThoughTheHoldersLastSignatureWasAGrant(t *testing.T) {
-	if knownbug.Open(t, "G91", "which another node holds") {
+	if knownbug.Open(t, "G91", "it does not take over") {
 		return
 	}
 	h, key := newTenant(t, otherHome, keyNumber(9)), keyWithMemory(t)
@@ -369,5 +376,5 @@ func TestAStandbyTakesOverThoughTheHoldersLastSignatureWasAGrant(t *testing.T) {
 	h.restartOn(key)
 	h.show(Position{99, 0, stepPrecommit})
 	h.stall()
-	require.NoError(t, h.vote())
+	require.NoError(t, h.vote(), "it does not take over")
 }
