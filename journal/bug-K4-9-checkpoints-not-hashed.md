@@ -10,6 +10,6 @@ Found by the internal review of the known bugs, in [the journal](store-patches.m
 
 **Test.** `TestNoCheckpointKeepsAValueThatChangedInMemory` failed before.
 
-**Cost.** Every changed chunk is unpacked and hashed, in the background. An earlier form of that check took [about 15 µs a payment](store-revisions.md).
+**Cost.** Every changed chunk is unpacked and hashed, in the background. In `BenchmarkSteadyState/skewed`, with 500,000 accounts, checkpoints rose from 7 to 19 µs of CPU a payment, and the whole store from 46 to 58. That is one run of each, side by side, on four crowded cores. A restore or conversion hashes its chunks again too, which was not timed.
 
 Until that checkpoint the node can still serve the value from memory, as IAVL can from its cache. No hash covers the first keys in an index chunk.
