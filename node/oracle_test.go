@@ -163,7 +163,7 @@ func TestEveryAnswerIsAnUnmodifiedNodesOrATrueRefusal(t *testing.T) {
 	var all []witnessed
 	for i, name := range []string{"unmodified", "fast", "standard", "standard, pruned", "fast, joined", "standard, joined"} {
 		w := witnessed{nodes[i+1], name, testport.Reserve(t)}
-		if strings.HasPrefix(name, "standard") {
+		if !strings.HasPrefix(name, "fast") {
 			standard(w.process)
 		}
 		settings, _ := os.ReadFile(w.path("config", "app.toml"))

@@ -24,7 +24,7 @@ type kingmaker struct{ abci.Application }
 func (k kingmaker) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	res, err := k.Application.FinalizeBlock(ctx, req)
 	if err == nil && slices.ContainsFunc(req.Txs, isPaid) {
-		res.ValidatorUpdates = []abci.ValidatorUpdate{cmttypes.TM2PB.NewValidatorUpdate(ed25519.GenPrivKey().PubKey(), 1)}
+		res.ValidatorUpdates = []abci.ValidatorUpdate{cmttypes.TM2PB.NewValidatorUpdate(ed25519.GenPrivKeyFromSecret(nil).PubKey(), 1)}
 	}
 	return res, err
 }
@@ -78,4 +78,21 @@ func TestANodeServesNoEventThatTheValidatorsDoNotHave(t *testing.T) {
 	if told, err := wrong.BlockResults(t.Context(), &truth.Height); err == nil {
 		require.Len(t, told.TxsResults[truth.Index].Events, len(truth.TxResult.Events), "it serves its own events")
 	}
+}
+
+// The node must sign the same text from its disk as it did from the application.
+func TestABlockWithUpdatesIsStillServedAfterARestartInAStall(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, entry := nodes[0], nodes[1]
+	for _, p := range nodes {
+		p.kind, p.config.Consensus.TimeoutCommit, p.config.Storage.DiscardABCIResponses = "kingmaker", 4*time.Second, true
+	}
+	start(nodes...)
+	entry.awaitReady(2)
+	validator.leave(payment(t, 1))
+	height := entry.awaitSaved(payment(t, 1))
+	validator.kill()
+	entry.kill()
+	start(entry)
+	entry.await("serve that block", func() bool { return entry.status().Vouched >= height })
 }
