@@ -5,6 +5,8 @@
 **Cause.** Validators' pulses put it at the tip as soon as it had committed that block, and until the outcome's signatures came it answered at the block before.
 That was refused only once the next block was overdue, counted from the node's own commit.
 
-**Fix.** It goes by the block's own age. A query waits up to 1.5 s for the signatures, and is otherwise refused.
+**Fix.** It goes by the block's own age. A query waits for the signatures until 7 s after the commit, and is otherwise refused. Lookups by hash and searches ask the same function.
 
 **Test.** `TestTheStateBeforeAnOldBlockIsNotTheLatestWhileThatAwaitsItsQuorum` failed before.
+
+**What failed on the way.** The wait was 1.5 s at first. With syncs of 2 s (answers/known-K4-23), three healthy nodes then refused together in 44 of 142 rounds.

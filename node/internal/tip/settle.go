@@ -36,8 +36,8 @@ func Waiting(call context.Context, longest time.Duration) (context.Context, cont
 // The state before that block may not be called the latest, but a caller who waits will soon get the one after.
 func (s Snapshot) settling() bool {
 	switch v := s.View; {
-	case s.Standing == Current:
-		return s.superseded() && v.Now.Sub(s.Committed) < wordAfter
+	case s.Standing == Current: // the quorum's signatures may wait until CometBFT has saved its own state too
+		return s.superseded() && v.Now.Sub(s.Committed) < longestCommit
 	case s.Halted || v.BlockSyncing || v.ClockUnset || v.SteadilyLate > 0 || v.Proven > s.Height+1:
 		return false
 	case v.Executing:

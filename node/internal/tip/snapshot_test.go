@@ -42,6 +42,8 @@ func TestTheStateBeforeAnOldBlockIsNotTheLatestWhileThatAwaitsItsQuorum(t *testi
 	_, err := s.Latest()
 	require.ErrorIs(t, err, ErrCatchingUp)
 	require.True(t, s.settling(), "the signatures are on their way")
-	s.View.Now = now.Add(wordAfter)
+	s.View.Now = now.Add(2 * time.Second)
+	require.True(t, s.settling(), "a slow disk holds them up")
+	s.View.Now = now.Add(longestCommit)
 	require.False(t, s.settling())
 }
