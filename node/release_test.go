@@ -130,14 +130,15 @@ func TestWhatTheLastReleaseLeftWaitingIsOfferedAfterAnUpgrade(t *testing.T) {
 		// As at an upgrade, both must change programs after the same block, and the kill may have left the entry one short.
 		pace := validator.config.Consensus.TimeoutCommit
 		validator.config.Consensus.TimeoutCommit = time.Hour
+		validator.gasPrice = "1ulark" // so that it keeps no copy of the payment
 		start(validator)
 		entry.await("have the validator's last block", func() bool {
 			info, err := validator.NetInfo(t.Context())
 			return err == nil && info.NPeers > 0 && entry.status().Height == validator.status().Height
 		})
-		entry.leave(payment(t, 1)) // while it has a peer: alone, that release's fast node soon refuses. A kill leaves the validator no copy.
+		entry.leave(payment(t, 1)) // while it has a peer: alone, that release's fast node soon refuses.
 		validator.kill()
-		validator.config.Consensus.TimeoutCommit = pace
+		validator.config.Consensus.TimeoutCommit, validator.gasPrice = pace, entry.gasPrice
 
 		entry.stop()
 		require.NoFileExists(t, entry.path("data", "accepted-txs"))
