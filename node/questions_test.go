@@ -31,6 +31,7 @@ func TestCheckTxLeavesNoTrace(t *testing.T) {
 					verdict, err := p.CheckTx(t.Context(), larkspurtest.Tx(t, people, account, sequence, send))
 					if err == nil {
 						code = verdict.Code
+						require.Positive(t, verdict.GasWanted)
 					}
 					return err == nil
 				})

@@ -104,6 +104,16 @@ func (l *Ledger) termsOf(encoded []byte) (t terms) {
 	return t
 }
 
+// gasWantedBy is 0 for what cannot be read.
+func (l *Ledger) gasWantedBy(encoded []byte) int64 {
+	defer func() { _ = recover() }()
+	decoded, _ := l.decode(encoded)
+	if tx, ok := decoded.(sdk.FeeTx); ok {
+		return int64(tx.GetGas())
+	}
+	return 0
+}
+
 // mayPlainlyRun is true if a transaction's envelope shows that it has no deadline, and that its key's account has yet to use its sequence.
 // False is no verdict.
 func (l *Ledger) mayPlainlyRun(encoded []byte, after int64) bool {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
@@ -210,13 +211,14 @@ func (f *Front) ServeChecks(routes *rpc.Routes, check func(cmttypes.Tx) error) {
 		if err := f.Tip.Now().Require(tip.Current); err != nil {
 			return nil, err
 		}
-		err := check(tx)
+		gas, err := f.Ledger.gasWantedBy(tx), check(tx)
 		switch refusal, refused := errors.AsType[Refusal](err); {
 		case err == nil:
-			return &coretypes.ResultCheckTx{}, nil
+			return &coretypes.ResultCheckTx{ResponseCheckTx: abci.ResponseCheckTx{GasWanted: gas}}, nil
 		case f.Tip.Now().Overdue || errors.Is(err, ErrClosed):
 			return nil, fmt.Errorf("%w, or cut off: on this node's state, which may be old, %w", tip.ErrCatchingUp, err)
 		case refused:
+			refusal.GasWanted = gas
 			return &coretypes.ResultCheckTx{ResponseCheckTx: *refusal.ResponseCheckTx}, nil
 		default:
 			return nil, err
