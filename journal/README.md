@@ -1001,3 +1001,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C90. With a `db_dir` elsewhere, the doctor missed a full disk under the state](bug-C90-the-doctor-measured-one-disk.md)
 - [H6. The vouching of a block raced with the saving of its results](bug-H6-what-the-race-detector-found.md)
 - [V108. `check_tx` said that a transaction wants no gas](bug-V108-check-tx-wanted-no-gas.md)
+- [D2. `make planted` failed on `late-code`](bug-D2-a-pin-raced-the-joiners.md)

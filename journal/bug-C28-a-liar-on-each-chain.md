@@ -31,3 +31,5 @@ Two other sources of the period fell by argument. The shortest that any endpoint
 **Cost.** One proof of each endpoint every ten minutes. A `trust` that is over a day old at its first use, and whose state is pruned, now needs all endpoints to agree.
 
 **Still open.** While no endpoint can prove the balance, the lowest word counts, by the argument above. `TestALiarCannotHideFundsThatNoEndpointProves` is marked.
+
+At first an outage of all endpoints also showed `no_trust` (links5/4). It now leaves that risk as it was.

@@ -9,3 +9,5 @@ Found by the internal test of clients, 9 January 2027 (clients5/2). With spares 
 **Test.** `TestALagOfSecondsCostsAnEndpointItsTurnsForMinutes` failed before.
 
 **Cost.** A lagging spare is pardoned more often, and rescue is slow in that turn.
+
+**What failed on the way.** At first a failure of that second reading acquitted the endpoint. The internal test of the fixes of links showed that a spare which was both behind and slow then kept its turns (links5/2). Only an answer acquits it now.

@@ -4,6 +4,6 @@ Found by the internal test of the operator's tools, 9 January 2027 (operator5/4)
 
 **Cause.** It measured only `db_dir`. The application keeps its state in `data/` regardless.
 
-**Fix.** It measures both, and reports the one with less room to grow.
+**Fix.** It measures both, adds up what is on one disk, and reports the disk with less room to grow. The first mend held each folder by itself against all the free room (links5/5).
 
-**Test.** `TestTheFullerOfAHomesDataFoldersIsMeasured` failed before.
+**Test.** `TestEachOfAHomesDataFoldersIsCountedOnce`.

@@ -1,4 +1,4 @@
-// Package pace gets work through a server that limits its callers, which it says by HTTP status 429, or by a 503 that comes and goes.
+// Package pace gets work through a server that limits its callers, which it says by HTTP status 429.
 //
 // Until a server has said so, nothing waits. From then on the whole process's calls to it take turns, at a rate that
 // halves with each call that is refused and rises with each that is not. A refused call is sent again, so that
@@ -22,13 +22,15 @@ const (
 	retries    = 6
 	// longestWait holds even if the caller has set no deadline, and whatever the server asks for.
 	longestWait = time.Minute
+	// A server that has said nothing but 503 for longer than answersLately is down.
+	answersLately = 2 * time.Second
 )
 
 // ErrLimited means that a call was given up, and that the server has not acted on it.
-var ErrLimited = errors.New("the server limits its callers (429 or 503): name one that allows more")
+var ErrLimited = errors.New("the server limits its callers (429): name one that allows more")
 
 // ErrBusy means that a [Hurried] call would have had to wait. The server has not acted on it.
-var ErrBusy = errors.New("the server limits its callers (429 or 503), and has no turn free")
+var ErrBusy = errors.New("the server limits its callers (429), and has no turn free")
 
 type hurriedKey struct{}
 
@@ -51,14 +53,15 @@ func Do(ctx context.Context, server string, send func() (*http.Response, error))
 		if err != nil {
 			return nil, err
 		}
-		switch response.StatusCode {
-		case http.StatusTooManyRequests:
-		case http.StatusServiceUnavailable:
-			if !q.flaps.unavailable() {
+		// Between answers, a 503 may be a limit's, as nginx's is. But it may be a stray fault, so it slows only the call that met it.
+		if response.StatusCode == http.StatusServiceUnavailable {
+			if isHurried(ctx) || try == retries || !q.admittedWithin(answersLately) {
 				return response, nil
 			}
-		default:
-			q.flaps.answered(sent)
+			_ = response.Body.Close()
+			continue
+		}
+		if response.StatusCode != http.StatusTooManyRequests {
 			q.admitted()
 			return response, nil
 		}

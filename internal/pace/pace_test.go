@@ -222,7 +222,7 @@ func requireSpreadAfter(t *testing.T, learning time.Duration) {
 }
 
 // nginx's limit answers so by default. So does any proxy whose node is down, which must slow nothing once that is back.
-func TestStatus503IsALimitOnlyIfItComesAndGoes(t *testing.T) {
+func TestStatus503SlowsOnlyTheCallThatMetIt(t *testing.T) {
 	admits := func(t *testing.T, s *server, allowed func() bool) bool {
 		response, err := pace.Do(t.Context(), s.name, func() (*http.Response, error) {
 			defer time.Sleep(roundTrip)
@@ -237,10 +237,14 @@ func TestStatus503IsALimitOnlyIfItComesAndGoes(t *testing.T) {
 		return calls
 	}
 	against(t, 10, 20, func(t *testing.T, s *server) {
-		for tries := 0; inARow(t, s) < 100; tries++ {
-			require.Less(t, tries, 5, "work of many calls never ends")
-			time.Sleep(time.Second)
+		require.Equal(t, 100, inARow(t, s), "work of many calls never ends")
+	})
+	against(t, rate.Inf, 0, func(t *testing.T, s *server) {
+		began, calls := time.Now(), 0
+		for range 1000 {
+			require.True(t, admits(t, s, func() bool { calls++; return calls%20 > 0 }))
 		}
+		require.Less(t, time.Since(began), 2000*roundTrip, "stray faults")
 	})
 	against(t, rate.Inf, 0, func(t *testing.T, s *server) {
 		for range 5 {

@@ -25,8 +25,6 @@ func queueOf(server string) *queue {
 
 // queue gives out the turns at one server.
 type queue struct {
-	flaps flaps
-
 	mu    sync.Mutex
 	rate  float64
 	quota quota
@@ -128,6 +126,12 @@ func (q *queue) admitted() {
 	q.rate += gainPerCall
 	q.quota.admit()
 	q.refusing = false
+}
+
+func (q *queue) admittedWithin(period time.Duration) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return time.Since(q.lastAdmitted) < period
 }
 
 // slowDown counts calls that were in flight together as one refusal.

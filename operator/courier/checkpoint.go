@@ -121,8 +121,8 @@ func (h *host) renewCheckpoint(ctx context.Context, line *line) {
 		if pause = renewEvery; err != nil {
 			pause = surveyEvery
 		}
-		if trouble.note(ctx, err) && h.config.Trust != "" {
-			line.report(riskOf(err))
+		if risk := riskOf(err); (err == nil || risk.Cause == NoTrust) && trouble.note(ctx, err) && h.config.Trust != "" { // the links report the rest
+			line.report(risk)
 		}
 	}
 }
@@ -131,6 +131,9 @@ func (h *host) renewCheckpoint(ctx context.Context, line *line) {
 func (h *host) moveCheckpoint(ctx context.Context) error {
 	blocks := fromEachEndpoint(ctx, h.chain, h.tipAfterCheckpoint)
 	if len(blocks) == 0 {
+		if _, err := h.chain.Tip(ctx); err != nil {
+			return err
+		}
 		agreed, err := agreedBlock(ctx, h.chain)
 		if err != nil {
 			return knownRisk{NoTrust, fmt.Sprintf("no endpoint leads on from the trusted block, which may have lapsed or been pruned, and no other is trusted while %v", err)}

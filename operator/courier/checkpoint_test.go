@@ -64,6 +64,8 @@ func TestALapsedCheckpointIsARiskUntilAllEndpointsAgreeOnAnother(t *testing.T) {
 		_, err := h.tipAfterCheckpoint(t.Context())
 		require.Equal(t, want == "", err == nil, "%v", err)
 	}
+	down := inFrontOf(t, p.B.RPC, func(*question) any { return "down" })
+	require.Equal(t, Unreachable, riskOf(payerOnB(t, p, []string{p.A.RPC}, []string{down, down}).moveCheckpoint(t.Context())).Cause)
 }
 
 func TestALiarCannotHideFundsThatNoEndpointProves(t *testing.T) {

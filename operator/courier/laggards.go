@@ -72,7 +72,7 @@ func (l *lag) update(ctx context.Context, chain *ibcclient.Chain, endpoint int, 
 			return
 		}
 		// Its header may only have aged while a slower endpoint answered.
-		if fresh, err := chain.Latest(chain.Only(ctx, endpoint)); err == nil && tip.Height-fresh.Height >= behindByBlocks {
+		if fresh, err := chain.Latest(chain.Only(ctx, endpoint)); err != nil || tip.Height-fresh.Height >= behindByBlocks {
 			l.lacks, l.by = tip, min(tip.Time.Sub(own.Time), pardonEvery)
 		}
 		return

@@ -66,5 +66,6 @@ func TestALagOfSecondsCostsAnEndpointItsTurnsForMinutes(t *testing.T) {
 	}
 	require.True(t, judged(stuckAt(t, node.RPC, old.Height), 0))
 	require.False(t, judged(stuckAt(t, node.RPC, old.Height), 0, 5*time.Minute), "a liar that is only a little ahead has it shut out for long")
+	require.True(t, judged(inFrontOf(t, node.RPC, func(q *question) any { return map[string]any{"header": "overloaded"}[q.Method] }), 0), "a failure acquits it")
 	require.False(t, judged(node.RPC, 0), "it had only answered sooner than the other")
 }

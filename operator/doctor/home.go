@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,7 +17,6 @@ import (
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/textfile"
-	"example.org/changeover/internal/volume"
 	"example.org/changeover/operator/dashboard/gather"
 )
 
@@ -100,40 +97,4 @@ func (h *Home) read(ctx context.Context, p *overview.Picture) (*Node, error) {
 		}
 	}
 	return n, nil
-}
-
-// measure goes by the folder that has least room to grow.
-func (n *Node) measure(folders []string) error {
-	for i, folder := range folders {
-		var one Node
-		if err := one.measureFolder(folder); err != nil {
-			return fmt.Errorf("measuring the disk under %s: %w", folder, err)
-		}
-		if i == 0 || one.spareBytes() < n.spareBytes() {
-			n.DataBytes, n.FreeBytes = one.DataBytes, one.FreeBytes
-		}
-	}
-	return nil
-}
-
-// spareBytes is what would be free once the data had grown by a fifth.
-func (n *Node) spareBytes() int64 { return n.FreeBytes - n.DataBytes/5 }
-
-func (n *Node) measureFolder(data string) error {
-	free, err := volume.Free(data)
-	if err != nil { // it need not exist before the first start
-		if free, err = volume.Free(filepath.Dir(data)); err != nil {
-			return err
-		}
-	}
-	n.FreeBytes = free
-	// A running node deletes files as they are counted, so errors mean nothing. The dot follows a link.
-	return fs.WalkDir(os.DirFS(data), ".", func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil {
-			if info, err := entry.Info(); err == nil && !entry.IsDir() {
-				n.DataBytes += info.Size()
-			}
-		}
-		return nil
-	})
 }

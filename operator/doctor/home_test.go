@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,21 +26,17 @@ func TestAHomeIsReadAsItsNodeReadsIt(t *testing.T) {
 	}
 }
 
-func TestTheFullerOfAHomesDataFoldersIsMeasured(t *testing.T) {
-	const size = 1 << 36 // but sparse
-	for _, large := range []string{"data", "blocks"} {
+func TestEachOfAHomesDataFoldersIsCountedOnce(t *testing.T) {
+	for _, blocks := range []string{"blocks", "data/blocks", "data"} {
 		dir := t.TempDir()
-		for _, name := range []string{"config", "data", "blocks"} {
-			require.NoError(t, os.Mkdir(filepath.Join(dir, name), 0o700))
-		}
-		for name, text := range map[string]string{"config/config.toml": "db_dir = 'blocks'", "config/app.toml": "", large + "/file": ""} {
-			require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
-		}
-		require.NoError(t, os.Truncate(filepath.Join(dir, large, "file"), size))
+		require.NoError(t, os.CopyFS(dir, fstest.MapFS{
+			"config/config.toml": {Data: []byte("db_dir = '" + blocks + "'")}, "config/app.toml": {},
+			"data/state": {Data: make([]byte, 100)}, blocks + "/block": {Data: make([]byte, 10)},
+		}))
 		home, err := ReadHome(dir)
 		require.NoError(t, err)
 		var n Node
 		require.NoError(t, n.measure(home.data))
-		require.EqualValues(t, size, n.DataBytes, large)
+		require.EqualValues(t, 110, n.DataBytes, blocks)
 	}
 }
