@@ -51,13 +51,14 @@ func UnbondingTime(s scenario.Scenario) time.Duration {
 	return max(21*24*time.Hour, s.Links.TrustingPeriod/2*3)
 }
 
-// ChainDefaults is the default app_state of the chain that changes hands. A stand-in for larkspurd that has no init gets Larkspur's.
+// ChainDefaults is the default app_state of the chain that changes hands. A stand-in for larkspurd that has no init, or no place for the population, gets Larkspur's.
 func ChainDefaults(ctx context.Context, s scenario.Scenario, binary string) ([]byte, error) {
 	if s.Daemon != nil {
 		return s.Daemon.AppState, nil
 	}
 	defaults, err := Defaults(ctx, binary)
-	if err != nil && s.Chain.App == scenario.Larkspur && strings.Contains(err.Error(), `unknown command "init"`) {
+	_, unpopulated := edit(defaults, settings{population.GenesisKey: Population(s)})
+	if s.Chain.App == scenario.Larkspur && unpopulated != nil && (err == nil || strings.Contains(err.Error(), `unknown command "init"`)) {
 		return json.Marshal(larkspur.DefaultGenesis())
 	}
 	return defaults, err
