@@ -61,6 +61,7 @@ server(1317; "A node's REST server") as $rest
         reason: field("string"; "The cause, in words."),
         present_power: int64("The power that has shown that it is at this node's height."),
         total_power: int64("The power of the whole set."),
+        standby: field("boolean"; "Set while another node holds the key's lease, and is seen to be at work."),
         override: field("string"; "The position that an operator would name to make the key sign after it, if one would be taken.")
       }}
     }},

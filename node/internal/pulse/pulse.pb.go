@@ -4,15 +4,13 @@
 package pulse
 
 import (
+	types "example.org/changeover/x/changeover/types"
 	fmt "fmt"
+	_ "github.com/cosmos/gogoproto/gogoproto"
+	proto "github.com/cosmos/gogoproto/proto"
 	io "io"
 	math "math"
 	math_bits "math/bits"
-
-	_ "github.com/cosmos/gogoproto/gogoproto"
-	proto "github.com/cosmos/gogoproto/proto"
-
-	types "example.org/changeover/x/changeover/types"
 )
 
 // Reference imports to suppress errors if they are not otherwise used.
