@@ -1002,3 +1002,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [H6. The vouching of a block raced with the saving of its results](bug-H6-what-the-race-detector-found.md)
 - [V108. `check_tx` said that a transaction wants no gas](bug-V108-check-tx-wanted-no-gas.md)
 - [D2. `make planted` failed on `late-code`](bug-D2-a-pin-raced-the-joiners.md)
+- [V140. The latest block's receipts had the next block's logs](bug-V140-the-next-blocks-logs.md)
+- [V141. An Ethereum payment that failed was null for good](bug-V141-a-failed-payment-was-null.md)
+- [V142. On the EVM example, `ecrecover` panicked](bug-V142-ecrecover-panicked.md)
+- [V143. "earliest" gave the latest state, and no tag gave a proof](bug-V143-earliest-was-the-latest.md)

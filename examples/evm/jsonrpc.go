@@ -58,7 +58,7 @@ func serveJSONRPC(serverCtx *server.Context, clientCtx client.Context, ctx conte
 	if i := slices.Index(config.JSONRPC.API, evmrpc.EthNamespace); i >= 0 {
 		config.JSONRPC.API = slices.Replace(slices.Clone(config.JSONRPC.API), i, i+1, checkedNamespace)
 	}
-	_, err = evmserver.StartJSONRPC(ctx, serverCtx, clientCtx, servers, &config, nil, a.pending, mempool)
+	_, err = evmserver.StartJSONRPC(ctx, serverCtx, clientCtx.WithClient(showFailures(checked.node)), servers, &config, nil, a.pending, mempool)
 	return err
 }
 

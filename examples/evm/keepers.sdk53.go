@@ -18,6 +18,7 @@ import (
 	vmtypes "github.com/cosmos/evm/x/vm/types"
 	transferkeeper "github.com/cosmos/ibc-go/v10/modules/apps/transfer/keeper"
 	ibckeeper "github.com/cosmos/ibc-go/v10/modules/core/keeper"
+	ethvm "github.com/ethereum/go-ethereum/core/vm"
 
 	"example.org/changeover/x/changeover/wiring"
 )
@@ -43,7 +44,7 @@ func (a *app) wireEVM(staking vmtypes.StakingKeeper) {
 	a.MountTransientStores(scratch)
 	a.feeMarket = feemarketkeeper.NewKeeper(a.Codec, governance, a.keys["feemarket"], scratch[feemarkettypes.TransientKey])
 	a.evm = vmkeeper.NewKeeper(a.Codec, a.keys["evm"], scratch[vmtypes.TransientKey], a.keys, governance,
-		a.accounts, a.bank, staking, a.feeMarket, &a.consensus, nil, evmChainID, "")
+		a.accounts, a.bank, staking, a.feeMarket, &a.consensus, nil, evmChainID, "").WithStaticPrecompiles(ethvm.PrecompiledContractsPrague)
 }
 
 func (*app) afterLoad() {}

@@ -21,6 +21,7 @@ import (
 	vmtypes "github.com/cosmos/evm/x/vm/types"
 	transferkeeper "github.com/cosmos/ibc-go/v10/modules/apps/transfer/keeper"
 	ibckeeper "github.com/cosmos/ibc-go/v10/modules/core/keeper"
+	ethvm "github.com/ethereum/go-ethereum/core/vm"
 
 	"example.org/changeover/x/changeover/wiring"
 )
@@ -49,7 +50,7 @@ func (a *app) wireEVM(staking vmtypes.StakingKeeper) {
 	}
 	a.feeMarket = feemarketkeeper.NewKeeper(a.Codec, governance, a.keys["feemarket"])
 	a.evm = vmkeeper.NewKeeper(a.Codec, a.keys["evm"], scratch[vmtypes.ObjectKey], stores, governance,
-		a.accounts, a.bank, staking, a.feeMarket, &a.consensus, nil, evmChainID, "")
+		a.accounts, a.bank, staking, a.feeMarket, &a.consensus, nil, evmChainID, "").WithStaticPrecompiles(ethvm.PrecompiledContractsPrague)
 	authante.FeeRecipientModule = authtypes.FeeCollectorName // which is otherwise unset until the first Cosmos transaction
 	runner.SetRunner(a.BaseApp, txnrunner.NewDefaultRunner(a.TxDecode))
 }

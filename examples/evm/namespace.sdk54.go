@@ -8,8 +8,12 @@ import (
 	evmrpc "github.com/cosmos/evm/rpc"
 	"github.com/cosmos/evm/rpc/backend"
 	"github.com/cosmos/evm/rpc/stream"
+	vmtypes "github.com/cosmos/evm/x/vm/types"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 )
+
+// expectedFailure is the log of a failed transaction that cosmos/evm does not pass over.
+const expectedFailure = vmtypes.ExceedBlockGasLimitError
 
 func (n nulls) namespace(serverCtx *server.Context, clientCtx client.Context, events *stream.RPCStream, chain backend.BackendI) []ethrpc.API {
 	return n.before(evmrpc.BuildRPCs([]string{evmrpc.EthNamespace}, serverCtx, clientCtx, events, chain))

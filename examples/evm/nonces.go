@@ -19,6 +19,9 @@ import (
 // GetTransactionCount is for changeover. cosmos/evm answers 0 whenever the node refuses it.
 // For "pending" it counts the first page of the node's mempool, whatever the nonces there.
 func (n nulls) GetTransactionCount(ctx context.Context, account common.Address, named json.RawMessage) (hexutil.Uint64, error) {
+	if err := n.numberEarliest(ctx, &named); err != nil {
+		return 0, err
+	}
 	var block rpctypes.BlockNumberOrHash
 	if err := json.Unmarshal(named, &block); err != nil {
 		return 0, err

@@ -135,7 +135,11 @@ func (n nulls) tx(hash common.Hash) probe {
 		if since, seen := n.pendingAt(hash); seen && says(err, "blocks below") {
 			found, err = n.node.TxSearch(ctx, fmt.Sprintf("%s AND tx.height>=%d", query, since), false, nil, nil, "")
 		}
-		return err == nil && found.TotalCount > 0, err
+		if err != nil || len(found.Txs) == 0 {
+			return false, err
+		}
+		_, err = n.node.BlockResults(ctx, &found.Txs[0].Height)
+		return true, err
 	}
 }
 
