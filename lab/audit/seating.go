@@ -97,8 +97,13 @@ func (a *auditor) heard(address verify.Address, after, before int64) bool {
 }
 
 // keepsPartOfItsSeat reports whether a block's next set gives one who has given notice a power that its source has not.
+// That part may grow only to keep the seats at what the cap leaves.
 func (a *auditor) keepsPartOfItsSeat(block *history.Block, address verify.Address) bool {
 	offers := a.offersBy(block)
+	atTheCap := func(offer *verify.Set) bool { return block.Offered().Total <= offer.Total-offer.Total/3 }
+	if block.Offered().Power[address] > block.Set.Power[address] && !slices.ContainsFunc(offers, atTheCap) {
+		return false
+	}
 	return a.mayShed(block) && len(offers) > 0 &&
 		!slices.ContainsFunc(offers, func(offer *verify.Set) bool { return offer.Power[address] == block.Offered().Power[address] }) &&
 		block.Offered().Power[address] < offers[len(offers)-1].Power[address] && a.noticeStands(address, block.Height)

@@ -48,3 +48,21 @@ func TestALeaverKeepsWhatExceedsTheCapAndRegainsTheRestByAHeartbeat(t *testing.T
 		}
 	}
 }
+
+func TestALeaversPartDoesNotGrowWithoutAHeartbeat(t *testing.T) {
+	s := newSpecimen(t)
+	whole := shed(s, 0)
+	leaver := whole.Members[0]
+	leaver.Power -= whole.Total / 3
+	for range 2 {
+		handTo(s, must(whole.With([]record.Validator{leaver})))
+		s.truth = must(s.build())
+		leaver.Power++
+	}
+	notice := history.Message{Body: &history.Heartbeat{Validator: verify.AddressOf(leaver.PubKey), Leaving: true}}
+	s.main().Block(s.main().Tip() - 2).Body.Txs = []history.Tx{{Messages: []history.Message{notice}}}
+	a := newAuditor(s.truth, nil)
+	a.check = &Check{}
+	a.shedStayOut()
+	require.EqualValues(t, 1, a.check.Failures)
+}
