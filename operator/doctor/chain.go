@@ -63,7 +63,7 @@ func margin(f *Facts, found *findings) {
 
 func shed(f *Facts, found *findings) {
 	if set := f.Signing(); f.ShedPower > f.ShedAllowance {
-		found.add(Warning, "Shed validators hold %s of power, which is more than the plan's %s and secures nothing. No more can be shed. Shed: %s.",
+		found.add(Warning, "Shed validators hold %s of power, which is more than the plan's %s and secures nothing. No more are shed for silence alone, unless an update is held for them. Shed: %s.",
 			overview.Count(f.ShedPower), overview.Count(f.ShedAllowance), named(set, set.Those(overview.Shed))).
 			mend("Ask them to start their nodes, or their delegators to move to validators who sign.")
 	}
@@ -186,6 +186,8 @@ func source(f *Facts, found *findings) {
 		remedy := kindNamed(f.InPower).remedy()
 		if f.Held != nil && strings.Contains(f.Alarm, "max_hold") { // the source itself is sound
 			remedy = "Start the absent validators' nodes, move their stake, or plan a changeover to another source."
+		} else if strings.Contains(f.Alarm, "bond_denom") {
+			remedy = ownKind{}.remedy()
 		}
 		found.add(problemIf(!f.ahead()), "The chain runs on its last set, whose stake may be leaving: %s.", f.Alarm).
 			mend("%s", remedy)
