@@ -20,6 +20,14 @@ func (s Shedding) Update(rules Rules, phase Phase, view View, seated Set, shed A
 func (s Shedding) Held(rules Rules, phase Phase, view View, seated Set) (Set, AddressSet) {
 	shed, back := maps.Clone(s.Shed), view.Live(nil)
 	maps.DeleteFunc(shed, func(address Address, _ bool) bool { return back[address] })
+	due := view
+	if phase != Armed {
+		due.Leaving = nil // until then they keep their seats for as long as Update lets them
+	}
+	// Nothing holds this set in its turn, so it seats nobody who has fallen silent since its heartbeat.
+	if next := s.Next(rules, Progress{Phase: phase}, due); len(s.Offered.Only(shed).Without(next)) == 0 {
+		shed = next
+	}
 	return s.Update(rules, phase, view, seated, shed)
 }
 

@@ -971,6 +971,17 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M82. A shed validator whose clock was 16 s slow was not seated again](bug-M82-a-slow-clock-keeps-the-shed-out.md)
 - [M83. A former stock consumer sent no report while its payment failed](bug-M83-a-payment-holds-up-reports.md)
 - [M84. A later leaver brought an earlier one back, unheard](bug-M84-a-later-leaver-reseats-an-earlier.md)
+- [M85. A hold gave a tombstoned key its seat back](bug-M85-a-hold-reseats-a-convicted-key.md)
+- [M86. A held set shed nobody for silence, nor when the gate armed](bug-M86-a-hold-sheds-nobody-for-silence.md)
+- [M87. After the upgrade, queries of 0.2.0's heights forgot key rotations](bug-M87-past-queries-forget-rotations.md)
+- [M88. An upgrade from 0.2.0 during a hold can refill the cap once (open)](bug-M88-an-upgrade-in-a-hold.md)
+- [M89. A shed validator that stopped with its heartbeat on its way was seated dead](bug-M89-seated-after-its-stop.md)
+- [M90. A node with no seat cannot take its heartbeat back (open)](bug-M90-a-newcomer-gives-no-notice.md)
+- [M91. Two clean stops just after H kept L from being made](bug-M91-two-stops-after-H.md)
+- [M92. After a change of `bond_denom`, downtime halted the chain](bug-M92-downtime-on-a-short-pool.md)
+- [M93. While the bonded pool is short, staking changes no seat (open)](bug-M93-a-short-pool-freezes-staking.md)
+- [M94. A withdrawal gives a shed validator part of a seat, unheard (open)](bug-M94-a-withdrawal-seats-the-shed.md)
+- [M95. A source did not hear of a seat that a hold gave back](bug-M95-a-hold-ends-unannounced.md)
 - [K4-18. Every key rotation was read in every block](bug-K4-18-every-rotation-is-read.md)
 - [K4-19. Old proposers can choose among a follower's candidates (open)](bug-K4-19-proposers-choose-the-candidates.md)
 - [K4-13. On SDK 0.54, a vote's time can halt the chain (open)](bug-K4-13-a-blocks-time-on-sdk-054.md)

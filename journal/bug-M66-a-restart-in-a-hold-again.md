@@ -10,4 +10,4 @@
 
 **Test.** `TestARestartInAHoldGivesTheHeldSeatBackThoughItsStakeHasMoved`.
 
-**Cost.** None. M61's cost, a held delegation that was seated early, is gone too.
+**Cost.** It reseated convicted keys too, so [M85](bug-M85-a-hold-reseats-a-convicted-key.md) undid it for those that the offer lacks. M61's cost, a held delegation that was seated early, is gone too.

@@ -12,4 +12,4 @@
 
 **Cost.** Its stop takes until L, or 40 s.
 
-Two that stop between H and L, of which L needs only one, still both go, as on an unmodified chain. To keep every node for L would make each stop take 40 s whenever L waits for the new set, and was not built.
+Two that stopped together still both went, until [M91](bug-M91-two-stops-after-H.md).

@@ -11,3 +11,5 @@
 **Test.** `TestABondedPoolThatIsShortHaltsNoChain`.
 
 **Cost.** Until the pool is mended, nobody is bonded or unbonded, and no unbonding completes. If staking is in power, a jailed validator keeps its seat for that long. An unmodified chain halts.
+
+That cost is the open bug [M93](bug-M93-a-short-pool-freezes-staking.md).

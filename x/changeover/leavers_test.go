@@ -35,7 +35,7 @@ func TestAnEarlyLeaverHasNoSeatAtL(t *testing.T) {
 	c := afterStops(t, powers{"a": 20, "b": 20, "c": 30, "d": 30}, "a")
 	c.startBeating(listedSet)
 	c.until(types.PhaseCommitted)
-	require.False(t, c.validatorStatus("b").MustStay)
+	require.False(t, c.sets[c.status().Changeover.HandoffHeight].HasAddress(consAddress("a")))
 	c.down["b"] = true
 	c.until(types.PhaseSwitched)
 }
@@ -46,7 +46,8 @@ func TestBesideALeaverThatWasTooLateToBeShedTheRestStayForL(t *testing.T) {
 	for c.until(types.PhaseArmed); c.height < c.status().Changeover.HandoffHeight-2; {
 		c.block()
 	}
-	c.stop("a")
+	require.Zero(t, c.block(c.encode(c.notice("a")))[0].Code)
+	c.down["a"] = true
 	require.Equal(t, types.PhaseCommitted, c.phase())
 	require.True(t, c.validatorStatus("b").MustStay)
 	c.block()
@@ -199,7 +200,7 @@ func TestARestartInAHoldGivesTheHeldSeatBackThoughItsStakeHasMoved(t *testing.T)
 	c.blocks(2)
 	c.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("dead").String(), stake(600)))
 	c.do(stakingtypes.NewMsgDelegate(account("c").String(), operator("c").String(), stake(120)))
-	c.do(stakingtypes.NewMsgUndelegate(account("d").String(), operator("d").String(), stake(210)))
+	c.do(stakingtypes.NewMsgUndelegate(account("d").String(), operator("d").String(), stake(209)))
 	c.blocks(2)
 	c.stop("c", "d")
 	c.blocks(70)
@@ -239,4 +240,18 @@ func TestNoUpdateCountsOnTheVoteOfALeaver(t *testing.T) {
 	c.down["a"] = true
 	c.blocks(5)
 	require.Nil(t, c.status().HeldSince)
+}
+
+func TestTwoThatStopTogetherAfterHBothStayForL(t *testing.T) {
+	c := afterStops(t, powers{"a": 50, "b": 25, "c": 25})
+	c.startBeating(listedSet)
+	c.until(types.PhaseCommitted)
+	for _, name := range []string{"b", "c"} {
+		if !c.validatorStatus(name).MustStay {
+			c.down[name] = true
+		}
+	}
+	c.block()
+	require.False(t, c.validatorStatus("b").MustStay)
+	c.until(types.PhaseSwitched)
 }

@@ -226,13 +226,28 @@ func TestABlockReadsNoMoreForEachRotationOfAMember(t *testing.T) {
 	require.InDelta(t, gas(3), gas(15), 500)
 }
 
-func TestTheRotationsOfVersion2HoldAfterTheUpgrade(t *testing.T) {
+// unindex leaves the rotations of some keys as version 2 stored them.
+func (c *chain) unindex(names ...string) {
 	const firstKeys, lastRotations = 48, 49
-	c, key := oftenRotated(t, 2)
-	for _, name := range []string{"listed1", "listed1'", key} {
+	for _, name := range names {
 		c.moduleStore().Delete(append([]byte{firstKeys}, consAddress(name)...))
 		c.moduleStore().Delete(append([]byte{lastRotations}, consAddress(name)...))
 	}
+}
+
+func TestAQueryOfAHeightOfVersion2KnowsItsRotations(t *testing.T) {
+	c, key := oftenRotated(t, 2)
+	signers := func() []byte {
+		return must(c.app.GRPCQueryRouter().Route("/changeover.v1.Query/Signers")(c.state(), &abci.RequestQuery{})).Value
+	}
+	before := signers()
+	c.unindex("listed1", "listed1'", key)
+	require.Equal(t, before, signers())
+}
+
+func TestTheRotationsOfVersion2HoldAfterTheUpgrade(t *testing.T) {
+	c, key := oftenRotated(t, 2)
+	c.unindex("listed1", "listed1'", key)
 	c.asOfVersion2()
 	c.upgrade()
 	c.requireActive(listedSet.replacing("listed1", key))

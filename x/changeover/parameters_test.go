@@ -15,6 +15,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/x/changeover/types"
 )
@@ -185,4 +186,28 @@ func TestABondedPoolThatIsShortHaltsNoChain(t *testing.T) {
 	c.pour(stakingtypes.BondedPoolName, stake(1))
 	c.block()
 	require.True(t, c.validator("old1").IsUnbonding())
+}
+
+func TestDowntimeThatCannotBeSlashedHaltsNoChain(t *testing.T) {
+	c := newChain(t, powers{"old1": 90, "old2": 10})
+	c.impose(c.bondIn("other"))
+	c.down["old2"] = true
+	c.blocks(2 * downtimeWindow)
+	require.Contains(t, c.status().Alarm, "set bond_denom back")
+
+	c.impose(c.bondIn(larkspur.Denom))
+	c.blocks(3)
+	require.Empty(t, c.status().Alarm)
+	require.True(t, c.validator("old2").Jailed)
+}
+
+func TestAJailedValidatorLosesItsSeatThoughThePoolIsShort(t *testing.T) {
+	if knownbug.Open(t, "M93", "it keeps its seat") {
+		return
+	}
+	c := newChain(t, powers{"old1": 70, "old2": 30})
+	c.impose(c.bondIn("other"))
+	require.NoError(t, c.app.SlashingKeeper.Jail(c.state(), consAddress("old2")))
+	c.blocks(5)
+	require.False(t, c.isActive("old2"), "it keeps its seat")
 }

@@ -29,7 +29,7 @@ const (
 )
 
 // AfterNotice returns the context for the node to run on. Once stop has ended, that ends too: at once if there is no plan, or
-// the validator has no seat, and otherwise when the chain has its notice and can do without it. Until then the node goes on signing.
+// the validator has no seat nor one on its way, and otherwise when the chain has its notice and can do without it. Until then the node goes on signing.
 //
 // The validator keeps its seat unless the chain would stall for that. If it only restarts, its first heartbeat undoes the notice.
 // Since this can take longer than a step of a stop may, staying is called every second.
@@ -77,7 +77,7 @@ func (r *Readiness) giveNotice(ctx context.Context, stay func()) error {
 		switch {
 		case err != nil:
 			return err
-		case status.GaveNotice && !sent && r.undoing.Load(): // it must give another once that heartbeat has landed
+		case !sent && r.arriving.Load() && (status.GaveNotice || mayGainSeat(status)): // it must give notice once that heartbeat has landed
 		case status.GaveNotice:
 			taken = true
 			r.cfg.Log.Info("The chain has this validator's notice of leaving", "height", now.Height)
@@ -104,6 +104,10 @@ func (r *Readiness) giveNotice(ctx context.Context, stay func()) error {
 			return cmp.Or(refusal, ctx.Err())
 		}
 	}
+}
+
+func mayGainSeat(status types.QueryValidatorStatusResponse) bool {
+	return status.Pending && status.NoticeHeight == 0 && status.HeartbeatHeight != 0 && !status.Counted
 }
 
 // noticeSigner makes do with an earlier grant, since a notice need not show that a remote signer works.

@@ -135,8 +135,17 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 }
 
 func TestAStopDoesNotRelyOnANoticeThatItsHeartbeatIsAboutToUndo(t *testing.T) {
+	requireNoticeAfterHeartbeat(t, types.QueryValidatorStatusResponse{GaveNotice: true, HeartbeatHeight: 8})
+}
+
+func TestAStopGivesNoticeForTheSeatThatItsHeartbeatIsAboutToGain(t *testing.T) {
+	requireNoticeAfterHeartbeat(t, types.QueryValidatorStatusResponse{Pending: true, HeartbeatHeight: 8})
+}
+
+// requireNoticeAfterHeartbeat stops a node whose answer to a status has yet to reach a block.
+func requireNoticeAfterHeartbeat(t *testing.T, status types.QueryValidatorStatusResponse) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &node{next: make(chan struct{}), dropping: true, status: types.QueryValidatorStatusResponse{GaveNotice: true, HeartbeatHeight: 8}}
+		n := &node{next: make(chan struct{}), dropping: true, status: status}
 		n.now.Height, n.now.Standing = 10, tip.Current
 		key := ed25519.GenPrivKey()
 		r := New(Config{

@@ -104,7 +104,7 @@ type Readiness struct {
 	outlook   atomic.Pointer[outlook]
 	mayLeave  atomic.Bool
 	leaving   atomic.Bool // from then on a heartbeat would undo the notice
-	undoing   atomic.Bool // a heartbeat that will undo an earlier stop's notice is on its way
+	arriving  atomic.Bool // a heartbeat is on its way that will undo an earlier stop's notice, or may gain a seat
 
 	mu    sync.Mutex
 	grant *types.HeartbeatKeyGrant // the latest, if the key is with a remote signer
@@ -186,7 +186,7 @@ func (r *Readiness) act(ctx context.Context, now tip.Snapshot) error {
 }
 
 func (r *Readiness) answer(status types.QueryValidatorStatusResponse) error {
-	r.undoing.Store(status.GaveNotice && status.HeartbeatHeight != 0)
+	r.arriving.Store(!status.Counted && status.HeartbeatHeight != 0)
 	if r.leaving.Load() { // a stop that has just begun may not have seen that
 		return nil
 	}

@@ -67,6 +67,11 @@ func (s situation) follow(view handoff.View, signed handoff.AddressSet) decision
 		}
 	}
 	if len(d.absentees) > 0 {
+		// A key that the source no longer offers may have been convicted, so no heartbeat gives it a seat back.
+		view.Heartbeats = maps.Clone(view.Heartbeats)
+		for _, m := range d.whole.Only(d.shed).Without(s.current.set.Addresses()) {
+			delete(view.Heartbeats, m.Address)
+		}
 		shedding.Offered = d.whole
 		d.set, d.shed = shedding.Held(s.latest.Rules(), phase, view, s.active)
 	}
@@ -163,8 +168,8 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 		activeSet.ScaledTotals = append(activeSet.ScaledTotals, seated.Total())
 	}
 	// A swap may change nothing for CometBFT, and its source must hear of it all the same. Early seats are none of its business,
-	// and nor is shedding during a hold: it would take its update to have been applied.
-	if d.swap || d.held == nil && !slices.Equal(withoutEarly(given, s.activeSet, s.latest), d.set) {
+	// and nor is shedding during a hold: it would take its update to have been applied. It hears of that when the hold ends.
+	if d.swap || d.held == nil && (s.activeSet.HeldSince != nil || !slices.Equal(withoutEarly(given, s.activeSet, s.latest), d.set)) {
 		if err := d.source.Activated(ctx, d.set); err != nil {
 			return nil, err
 		}

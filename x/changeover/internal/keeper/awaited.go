@@ -18,7 +18,7 @@ func (s situation) awaited(d decision) handoff.Set {
 	case d.swap:
 		return s.planned.candidates.Without(d.set.Addresses())
 	case d.held != nil:
-		return s.current.set.Apply(slices.Concat(leaving, d.whole.Only(d.shed), s.current.candidates, s.planned.candidates, s.planned.set))
+		return s.current.set.Apply(slices.Concat(leaving, s.current.candidates, s.planned.candidates, s.planned.set))
 	}
 	return s.current.set.Only(d.shed).Apply(slices.Concat(leaving, s.current.candidates.Without(d.set.Addresses()), s.planned.candidates, s.planned.set))
 }

@@ -67,18 +67,14 @@ func (k *Keeper) mustStay(ctx sdk.Context, s situation, address handoff.Address)
 	}
 	// Leavers keep their seats only because the chain can shed them when the next one goes. So it must first hear of that.
 	unannounced := !s.notices[address] && len(next.Only(s.notices).Without(shed)) > 0
-	beforeL := s.latest.Phase == types.PhaseCommitted && ctx.BlockHeight() < s.latest.HandoffHeight
-	if !s.latest.Phase.Pending() && !beforeL {
-		return false, nil
+	if !s.latest.Phase.Pending() { // after H no notice is taken, so nothing shows who else is stopping before L
+		return s.latest.Phase == types.PhaseCommitted && ctx.BlockHeight() < s.latest.HandoffHeight, nil
 	}
 	view, err := k.view(ctx, s)
 	if err != nil {
 		return false, err
 	}
 	view.Leaving[address] = true
-	if beforeL {
-		return unannounced || !next.HasQuorum(view.Staying(next)), nil
-	}
 	delete(view.Heartbeats, address)
 	s.undated = false // a query has no votes
 	for _, outlook := range view.Outlooks(shed) {

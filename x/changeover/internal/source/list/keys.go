@@ -51,6 +51,20 @@ func (d SourceKind) Index(ctx sdk.Context) error {
 	return err
 }
 
+// indexed adds the index, in memory, to a state that lacks it: a query may be of a height before version 3.
+func (d SourceKind) indexed(ctx sdk.Context) (sdk.Context, error) {
+	var found bool
+	err := d.firstKeys.Walk(ctx, nil, func(_, _ []byte) (stop bool, _ error) {
+		found = true
+		return true, nil
+	})
+	if err != nil || found {
+		return ctx, err
+	}
+	ctx, _ = ctx.CacheContext()
+	return ctx, d.Index(ctx)
+}
+
 // record keeps a member's newest rotation.
 func (d SourceKind) record(ctx sdk.Context, rotation types.KeyRotation) error {
 	first, err := d.firstKey(ctx, rotation.Old())
@@ -71,8 +85,12 @@ type keys map[handoff.Address]types.KeyRotation
 
 // keysOf reads those of a list and some more. Its work does not grow with the number of a member's rotations.
 func (d SourceKind) keysOf(ctx sdk.Context, terms *types.ListTerms, more ...handoff.Address) (keys, error) {
+	ctx, err := d.indexed(ctx)
+	if err != nil {
+		return nil, err
+	}
 	last := keys{}
-	err := d.lastRotations.Walk(ctx, nil, func(first []byte, rotation types.KeyRotation) (stop bool, _ error) {
+	err = d.lastRotations.Walk(ctx, nil, func(first []byte, rotation types.KeyRotation) (stop bool, _ error) {
 		last[types.AddressOf(first)], last[rotation.New()] = rotation, rotation
 		return false, nil
 	})

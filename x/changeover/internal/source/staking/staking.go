@@ -12,6 +12,7 @@ import (
 	evidencetypes "cosmossdk.io/x/evidence/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
@@ -80,10 +81,22 @@ func (s *Source) HandleLastCommit(ctx sdk.Context, commit types.LastCommit) erro
 	if err := s.distribute(ctx.WithVoteInfos(paid)); err != nil {
 		return err
 	}
-	if own, wrapped := s.Wrapped[slashingtypes.ModuleName]; wrapped {
-		return own.ShowVotes(ctx.WithVoteInfos(counted))
+	trial, keep := ctx.WithVoteInfos(counted).CacheContext()
+	err := s.punishDowntime(trial)
+	if errors.Is(err, sdkerrors.ErrInsufficientFunds) { // that would fail the block, and only a chain that runs can mend it
+		ctx.Logger().Error("downtime is not punished while staking's pool is short: set bond_denom back, or fund the pool in an upgrade",
+			"module", "x/"+types.ModuleName, "err", err)
+		return nil
 	}
-	return slashing.BeginBlocker(ctx.WithVoteInfos(counted), s.Slashing)
+	keep()
+	return err
+}
+
+func (s *Source) punishDowntime(ctx sdk.Context) error {
+	if own, wrapped := s.Wrapped[slashingtypes.ModuleName]; wrapped {
+		return own.ShowVotes(ctx)
+	}
+	return slashing.BeginBlocker(ctx, s.Slashing)
 }
 
 // PayStakers shares the fees by stake, for a block that others signed.
@@ -126,8 +139,30 @@ func (s *Source) HandleEvidence(ctx sdk.Context) error {
 // EndBlock has nothing to do: staking ends every block, whoever signs it.
 func (*Source) EndBlock(sdk.Context, types.Terms) error { return nil }
 
-// Alarm is never raised: a chain cannot lose touch with itself.
-func (*Source) Alarm(sdk.Context) (string, error) { return "", nil }
+// Alarm is raised while a change of bond_denom has left the bonded pool short, since staking may then be unable to change its set.
+func (s *Source) Alarm(ctx sdk.Context) (_ string, failure error) {
+	denom, err := s.Staking.BondDenom(ctx)
+	pool := s.bondedPool(ctx)
+	if err != nil || !slices.ContainsFunc(pool, func(coin sdk.Coin) bool { return coin.Denom != denom }) {
+		return "", err
+	}
+	left := pool.AmountOf(denom)
+	err = s.Staking.IterateLastValidatorPowers(ctx, func(operator sdk.ValAddress, _ int64) (stop bool) {
+		var validator stakingtypes.Validator
+		if validator, failure = s.Staking.GetValidator(ctx, operator); failure == nil {
+			left = left.Sub(validator.Tokens)
+		}
+		return failure != nil
+	})
+	if err = errors.Join(err, failure); err != nil || !left.IsNegative() {
+		return "", err
+	}
+	return "the bonded pool is short of " + denom + ", so staking may be unable to punish or unbond anyone: set bond_denom back, or fund the pool in an upgrade", nil
+}
+
+func (s *Source) bondedPool(ctx context.Context) sdk.Coins {
+	return s.Treasury.Bank.GetAllBalances(ctx, authtypes.NewModuleAddress(stakingtypes.BondedPoolName))
+}
 
 // Penalty is the share of its stake that a validator loses for signing twice.
 func (s *Source) Penalty(ctx context.Context) (math.LegacyDec, error) {
@@ -142,7 +177,7 @@ func (s *Source) Coin(ctx context.Context) (denom string, stranded bool, _ error
 		return "", false, err
 	}
 	_, tokens, err := community.Stakers(ctx, s.Staking)
-	pool := s.Treasury.Bank.GetAllBalances(ctx, authtypes.NewModuleAddress(stakingtypes.BondedPoolName))
+	pool := s.bondedPool(ctx)
 	held := pool.AmountOf(denom)
 	return denom, held.MulRaw(2).LT(tokens) && slices.ContainsFunc(pool, func(other sdk.Coin) bool { return other.Amount.GT(held) }), err
 }
