@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/cosmos/cosmos-sdk/client"
@@ -54,12 +55,14 @@ func (a *API) startGRPC(group *errgroup.Group, clientCtx client.Context, app ser
 		}
 	}
 
-	server := grpc.NewServer(append(cosmos.GRPCTelemetry(),
+	calls := fair.NewPool(callsBytes)
+	answers := unread{small: fair.NewPool(smallAnswersBytes), large: calls}
+	server := grpc.NewServer(append(slices.Concat(cosmos.GRPCTelemetry(), answers.interceptors(messages)),
 		grpc.ForceServerCodecV2(encodedCodec{messages}), grpc.MaxSendMsgSize(sent), grpc.MaxRecvMsgSize(received),
 		grpc.MaxHeaderListSize(headBytes), grpc.ConnectionTimeout(handshakeTime), grpc.StatsHandler(arrivals{}))...)
 	open, refuse := context.WithCancel(context.Background())
 	s := &grpcServer{Server: server, refuse: refuse}
-	app.RegisterGRPCServerWithSkipCheckHeader(gatedRegistrar{server, a, messages, open, fair.NewPool(callsBytes)}, config.SkipCheckHeader)
+	app.RegisterGRPCServerWithSkipCheckHeader(gatedRegistrar{server, a, messages, open, calls, answers}, config.SkipCheckHeader)
 	if err := describe(server, clientCtx); err != nil {
 		return nil, clientCtx, err
 	}

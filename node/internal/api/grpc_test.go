@@ -5,6 +5,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/codec"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	"github.com/cosmos/cosmos-sdk/server/grpc/gogoreflection"
 	"github.com/cosmos/cosmos-sdk/types/query"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
@@ -37,14 +39,22 @@ func (lookups) GetTx(_ context.Context, request *txtypes.GetTxRequest) (*txtypes
 	if request.Hash == "panic" {
 		panic("planted")
 	}
+	if request.Hash == "empty" {
+		return &txtypes.GetTxResponse{}, nil
+	}
+	if size, err := strconv.Atoi(request.Hash); err == nil {
+		return &txtypes.GetTxResponse{Tx: &txtypes.Tx{Signatures: [][]byte{make([]byte, size)}}}, nil
+	}
 	return &txtypes.GetTxResponse{Tx: &txtypes.Tx{Signatures: [][]byte{make([]byte, testRoom/4)}}}, nil
 }
 
 // serveLookups returns a way to connect. wrap may stand between a client and its socket.
 func serveLookups(t *testing.T) func(wrap func(net.Conn) net.Conn) *grpc.ClientConn {
 	messages := codec.NewProtoCodec(codectypes.NewInterfaceRegistry()).GRPCCodec()
-	server := grpc.NewServer(grpc.ForceServerCodecV2(encodedCodec{messages}), grpc.StatsHandler(arrivals{}))
-	txtypes.RegisterServiceServer(gatedRegistrar{server, New(&home.Home{Log: log.NewNopLogger()}, nil, nil), messages, t.Context(), fair.NewPool(testRoom)}, lookups{})
+	answers := unread{fair.NewPool(testRoom), fair.NewPool(testRoom)}
+	server := grpc.NewServer(append(answers.interceptors(messages), grpc.ForceServerCodecV2(encodedCodec{messages}), grpc.StatsHandler(arrivals{}))...)
+	gogoreflection.Register(server)
+	txtypes.RegisterServiceServer(gatedRegistrar{server, New(&home.Home{Log: log.NewNopLogger()}, nil, nil), messages, t.Context(), answers.large, answers}, lookups{})
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() { _ = server.Serve(meteredListener{fair.Listen(socket, 0), fair.NewPool(testRoom)}) }()

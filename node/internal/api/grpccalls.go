@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"runtime"
 	"runtime/debug"
 	"slices"
 
@@ -27,6 +26,7 @@ type gatedRegistrar struct {
 	messages encoding.Codec
 	open     context.Context // until the stop
 	room     *fair.Pool
+	unread   unread
 }
 
 func (g gatedRegistrar) RegisterService(service *grpc.ServiceDesc, implementation any) {
@@ -78,14 +78,22 @@ func (g gatedRegistrar) decoder(request []byte) func(any) error {
 func (g gatedRegistrar) inRoom(call context.Context, method string, request []byte, answer encodedHandler) (*encoded, error) {
 	if method == BroadcastTx {
 		reply, err := answer(call, request)
-		return &encoded{bytes: reply}, err
+		if err != nil {
+			return nil, err
+		}
+		queued, err := g.unread.queue(call, reply)
+		if err != nil { // a refusal would be untrue
+			_, hangUp := callerOf(call)
+			hangUp()
+		}
+		return queued, err
 	}
 	if g.open.Err() != nil {
 		return nil, rpc.ErrStopping
 	}
 	ctx, cancel := wait.Either(call, g.open)
 	defer cancel()
-	client, hangUp := callerOf(call)
+	client, _ := callerOf(call)
 	room := g.room.Take(client, int64(callBytes+len(request)+decodedPerByte*min(len(request), smallRequest)), cancel)
 	if room == nil {
 		return nil, errBusy
@@ -102,15 +110,7 @@ func (g gatedRegistrar) inRoom(call context.Context, method string, request []by
 	case err != nil:
 		return nil, err
 	}
-	reply := &encoded{bytes: bytes}
-	if hangUp != nil && len(bytes) >= fair.UnmeteredBytes {
-		if reply.room = g.room.Take(client, int64(len(bytes)), hangUp); reply.room == nil {
-			return nil, errBusy
-		}
-		reply.room.AwaitClient()
-		runtime.AddCleanup(reply, (*fair.Lease).Leave, reply.room) // gRPC may drop what a closed connection had queued without a word
-	}
-	return reply, nil
+	return g.unread.queue(call, bytes)
 }
 
 // callerOf gives no way to hang up on gRPC-web, whose answers take room as REST's do.

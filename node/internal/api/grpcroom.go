@@ -15,8 +15,8 @@ import (
 
 // gRPC bounds one message, but not how many are coming in, being answered, or waiting to be read.
 const (
-	// arrivingBytes is room for the first, and callsBytes for the other two.
-	arrivingBytes, callsBytes = 128 << 20, 256 << 20
+	// arrivingBytes is room for the first, and callsBytes for the other two, except that small answers have smallAnswersBytes.
+	arrivingBytes, callsBytes, smallAnswersBytes = 128 << 20, 256 << 20, 128 << 20
 	// streamBytes is what a call takes until its request has come, and callBytes afterwards. Each line of its head takes headerBytes.
 	streamBytes, callBytes, headerBytes = 8 << 10, 64 << 10, 128
 )
@@ -61,7 +61,7 @@ type arrivals struct{}
 type arrival struct {
 	conn               *meteredConn
 	arriving, isStream bool
-	charged            int
+	head, charged      int
 }
 
 type arrivalKey struct{}
@@ -88,7 +88,8 @@ func (arrivals) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	defer conn.mu.Unlock()
 	switch event := event.(type) {
 	case *stats.InHeader:
-		call.charged = streamBytes + weighHead(event.Header) // which may have come as references to earlier ones
+		call.head = streamBytes + weighHead(event.Header) // which may have come as references to earlier ones
+		call.charged = call.head
 	case *stats.Begin:
 		call.arriving, call.isStream = true, event.IsClientStream
 		conn.open, conn.arriving = conn.open+1, conn.arriving+1

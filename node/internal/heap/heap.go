@@ -21,9 +21,8 @@ const largeHeap = 400 << 20
 // Tune lasts until ctx ends.
 func Tune(ctx context.Context, h *home.Home, status func() nodestatus.Status) {
 	if h.Settings.Store == home.ChunkedStore {
-		const forTheRest = 1400 << 20
 		asked := debug.SetMemoryLimit(-1) // GOMEMLIMIT is a ceiling, and no reason to use more
-		limit := min(asked, forTheRest+5*h.Settings.StoreOptions().MemoryBytes/2)
+		limit := min(asked, softLimit(h.Settings.StoreOptions().MemoryBytes))
 		debug.SetMemoryLimit(limit)
 		grow(ctx, limit, h.Settings.StoreOptions().MemoryBytes, status)
 		return
@@ -36,6 +35,13 @@ func Tune(ctx context.Context, h *home.Home, status func() nodestatus.Status) {
 			return
 		}
 	}
+}
+
+// softLimit is below what the manual gives the process. Go counts none of the program's own pages, and passes its limit while it collects.
+func softLimit(storeBytes int64) int64 {
+	const forTheRest, program = 1400 << 20, 128 << 20
+	process := forTheRest + 5*storeBytes/2
+	return process - program - process/20
 }
 
 // grow asks for huge pages once the heap is large, or is about to be.

@@ -30,3 +30,13 @@ func TestRoomForGarbageFollowsTheRateOfAllocationWithinBounds(t *testing.T) {
 	require.Equal(t, 600, percent(500e6, small))
 	require.Equal(t, 210, percent(500e6, large))
 }
+
+func TestGosLimitLeavesSlackBelowTheManualsFigure(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
+	ended, end := context.WithCancel(t.Context())
+	end()
+	Tune(ended, &home.Home{Settings: home.Settings{Store: home.ChunkedStore, StoreMemoryMB: 1536}}, func() nodestatus.Status { return nodestatus.Status{} })
+	const manual, beyondTheLimit = 5240 << 20, 150 << 20 // as measured of a process
+	require.Less(t, debug.SetMemoryLimit(-1), int64(manual-2*beyondTheLimit))
+}

@@ -116,6 +116,13 @@ func (s *shares) awaitMessage(socket context.Context) {
 	}
 }
 
+// serveMessage is for one that has all come in. If it lost its room as one that stalls, its call would still keep it in memory.
+func (*shares) serveMessage(socket context.Context) {
+	if conn := fair.ConnOf(socket); conn != nil {
+		conn.PauseMeter()
+	}
+}
+
 // A visit is one request from the network, and what it holds.
 type visit struct {
 	http.ResponseWriter
@@ -128,7 +135,7 @@ type visit struct {
 
 type visitKey struct{}
 
-// visitOf returns nil for a call from within the process, or over a websocket that is not public.
+// visitOf returns nil for a call from within the process, or a small one over a websocket that is not public.
 func visitOf(request context.Context) *visit {
 	v, _ := request.Value(visitKey{}).(*visit)
 	return v

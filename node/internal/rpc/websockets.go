@@ -93,6 +93,7 @@ func (p *socket) serve(ctx context.Context) {
 		if err != nil {
 			return
 		}
+		p.server.shares.serveMessage(ctx)
 		next = sync.OnceValues(p.nextMessage)
 		p.take(message, next)
 		p.awaitWrites()
@@ -124,8 +125,8 @@ type socketKey struct{}
 func (p *socket) take(message []byte, next func() (io.Reader, error)) {
 	var v *visit
 	end := func() {}
-	if p.subscriptions.budget != nil {
-		v = &visit{shares: p.server.shares, conn: fair.ConnOf(p.open), endTurn: func() {}}
+	if conn := fair.ConnOf(p.open); p.subscriptions.budget != nil || conn != nil && len(message) >= largeBytes {
+		v = &visit{shares: p.server.shares, conn: conn, endTurn: func() {}}
 		end = v.end
 	}
 	ctx := context.WithValue(p.open, visitKey{}, v)
@@ -196,6 +197,8 @@ func (p *socket) changeSubscriptions(call rpctypes.RPCRequest) (any, error) {
 			defer p.routes.Subscribing(subscriber, text)()
 		}
 		return p.subscriptions.subscribe(&rpctypes.Context{JSONReq: &call, WSConn: p}, text)
+	case len(text) > 4*maxQueryBytes: // it may be spaced otherwise than its subscription's
+		return nil, errors.New("the query is longer than any subscription's")
 	}
 	wanted, err := pubsubquery.New(text)
 	if err != nil {

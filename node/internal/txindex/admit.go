@@ -47,6 +47,9 @@ func (f *Finder) lastSought(sought Span) int64 {
 // AdmitSDKSearch is for a call of the SDK's GetTxsEvent, before it takes any lock. No later block can change what a search by hash
 // finds of a transaction that has run, and a node that has halted for an upgrade never executes its last.
 func (f *Finder) AdmitSDKSearch(ctx context.Context, request *txtypes.GetTxsEventRequest) error {
+	if len(request.Query) > longestQuery {
+		return nil // the search says so
+	}
 	q, err := query.New(request.Query)
 	if err != nil {
 		return nil //nolint:nilerr // the SDK says what is wrong

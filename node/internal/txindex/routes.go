@@ -19,6 +19,11 @@ import (
 // CometBFT's limits.
 const longestQuery, usualPage, longestPage = 512, 30, 100
 
+// longestBlockQuery bounds what parsing one takes. CometBFT has no limit there, so it is generous.
+const longestBlockQuery = 16 << 10
+
+var errLongQuery = errors.New("maximum query length exceeded")
+
 // A Searcher counts every match in the chain, or fails.
 type Searcher interface {
 	SearchTxs(context.Context, Plan, Paging) (Found[*abci.TxResult], error)
@@ -35,7 +40,7 @@ type Routes struct {
 // TxSearch is /tx_search.
 func (r Routes) TxSearch(call *rpctypes.Context, text string, prove bool, page, perPage *int, order string) (*coretypes.ResultTxSearch, error) {
 	if len(text) > longestQuery {
-		return nil, errors.New("maximum query length exceeded")
+		return nil, errLongQuery
 	}
 	found, err := askPage(call.Context(), r.Searcher.SearchTxs, text, cmttypes.TxHeightKey, page, perPage, cmp.Or(order, "asc"))
 	if err != nil {
@@ -56,6 +61,9 @@ func (r Routes) TxSearch(call *rpctypes.Context, text string, prove bool, page, 
 
 // BlockSearch is /block_search. It searches again if a block is pruned as it reads the page, where CometBFT would count it and leave it out.
 func (r Routes) BlockSearch(call *rpctypes.Context, text string, page, perPage *int, order string) (*coretypes.ResultBlockSearch, error) {
+	if len(text) > longestBlockQuery {
+		return nil, errLongQuery
+	}
 	for range pageTries {
 		found, err := askPage(call.Context(), r.Searcher.SearchBlocks, text, cmttypes.BlockHeightKey, page, perPage, cmp.Or(order, "desc"))
 		if err != nil {

@@ -2,6 +2,7 @@ package txindex
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -61,5 +62,13 @@ func TestOnlyAPageOfOneMayBeHuge(t *testing.T) {
 		require.ErrorIs(t, err, want)
 		_, err = PageOf([]int{1, 2}, Paging{Size: size}, func(int) (*abci.TxResult, error) { return tx, nil })
 		require.ErrorIs(t, err, want)
+	}
+}
+
+func TestOnlyAHugeSearchOfBlocksIsRefusedForItsLength(t *testing.T) {
+	for conditions, want := range map[int]error{100: nil, 100_000: errLongQuery} {
+		chain := &shrinking{base: 1}
+		_, err := Routes{chain, chain}.BlockSearch(&rpctypes.Context{}, "block.height>0"+strings.Repeat(" AND a=1", conditions), nil, nil, "")
+		require.Equal(t, want, err)
 	}
 }
