@@ -77,6 +77,11 @@ func (g gatedRegistrar) decoder(request []byte) func(any) error {
 // The mempool has room of its own for a broadcast, and answers it at a stop.
 func (g gatedRegistrar) inRoom(call context.Context, method string, request []byte, answer encodedHandler) (*encoded, error) {
 	if method == BroadcastTx {
+		end, err := g.api.limits.awaitBroadcast(call, g.open, len(request))
+		if err != nil {
+			return nil, err
+		}
+		defer end()
 		reply, err := answer(call, request)
 		if err != nil {
 			return nil, err

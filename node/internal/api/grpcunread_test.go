@@ -2,17 +2,22 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"net"
 	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
+
+	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/node/internal/fair"
 )
 
 //nolint:staticcheck // the SDK serves only this version
@@ -78,4 +83,41 @@ func TestSmallUnreadAnswersTakeRoom(t *testing.T) {
 		}
 	}
 	require.True(t, refused || failures.Load() > 0, "five times the room was kept")
+}
+
+// atOnce is how many of 40 calls begin before any has ended. All must be answered. It needs a bubble.
+func atOnce(t *testing.T, method string, request []byte) int {
+	g, done := gatedRegistrar{api: New(nil, nil, nil), open: t.Context(), room: fair.NewPool(callsBytes)}, make(chan struct{})
+	var running atomic.Int64
+	for range 40 {
+		go func() {
+			_, _ = g.inRoom(t.Context(), method, request, func(context.Context, []byte) ([]byte, error) {
+				running.Add(1)
+				<-done
+				return nil, nil
+			})
+		}()
+	}
+	synctest.Wait()
+	began := running.Load()
+	close(done)
+	synctest.Wait()
+	require.EqualValues(t, 40, running.Load())
+	return int(began)
+}
+
+func TestOnlyLargeBroadcastsTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Equal(t, 40, atOnce(t, BroadcastTx, make([]byte, largeRequest)))
+		require.Equal(t, largeAtOnce, atOnce(t, BroadcastTx, make([]byte, largeRequest+1)))
+	})
+}
+
+func TestTheSDKsSearchesBuildTheirPagesAFewAtATime(t *testing.T) {
+	if knownbug.Open(t, "S33", "all are built at once") {
+		return
+	}
+	request, err := (&txtypes.GetTxsEventRequest{Query: "message.module='bank'", Limit: 100}).Marshal()
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) { require.Less(t, atOnce(t, GetTxsEvent, request), 40, "all are built at once") })
 }

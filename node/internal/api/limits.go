@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"example.org/changeover/internal/undecoded"
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/rpc"
 )
@@ -27,6 +28,8 @@ const (
 	largeAtOnce                = 4
 	// longestTurn keeps a query that is stuck from holding up the others.
 	longestTurn = time.Minute
+	// broadcastTurn is shorter, since a broadcast may wait for one that is behind it.
+	broadcastTurn = 10 * time.Second
 
 	// blockWithTxs is bounded by its block, and gives no next key that would show a page to be cut.
 	blockWithTxs = "/cosmos.tx.v1beta1.Service/GetBlockWithTxs"
@@ -40,11 +43,26 @@ var errPageTooLarge = status.Errorf(codes.InvalidArgument, "the answer has more 
 // limits bound a query of the SDK's, whether that comes by gRPC, by REST or as an ABCI query.
 type limits struct {
 	large, largest *fair.Turns
+	broadcasts     *fair.Turns
 	pagings        sync.Map // by method, of those that exist
 }
 
 func newLimits() *limits {
-	return &limits{large: fair.NewTurns(largeAtOnce, longestTurn), largest: fair.NewTurns(1, longestTurn)}
+	return &limits{large: fair.NewTurns(largeAtOnce, longestTurn), largest: fair.NewTurns(1, longestTurn), broadcasts: fair.NewTurns(largeAtOnce, broadcastTurn)}
+}
+
+// awaitBroadcast gives a turn to one of over largeRequest by gRPC, whose work goes on when its connection has lost its room. open lasts until the stop.
+func (l *limits) awaitBroadcast(call, open context.Context, size int) (end func(), err error) {
+	if size <= largeRequest {
+		return func() {}, nil
+	}
+	ctx, cancel := wait.Either(call, open)
+	defer cancel()
+	client, _ := callerOf(call)
+	if end, err = l.broadcasts.Await(ctx, client); err != nil && open.Err() != nil {
+		err = rpc.ErrStopping
+	}
+	return end, err
 }
 
 type encodedHandler func(ctx context.Context, request []byte) (reply []byte, _ error)

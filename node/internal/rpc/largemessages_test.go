@@ -8,7 +8,6 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/fair"
 )
 
@@ -51,10 +50,7 @@ func TestAPrivateWebsocketsLargeMessageWaitsForATurn(t *testing.T) {
 }
 
 func TestLargeAnswersAreBuiltAFewAtATime(t *testing.T) {
-	if knownbug.Open(t, "S33", "any number are built at once") {
-		return
-	}
-	require.False(t, runsWithoutATurn(t, callForABlock, 20*time.Second), "any number are built at once")
+	require.False(t, runsWithoutATurn(t, callForABlock, time.Second), "any number are built at once")
 }
 
 func TestALongQueryIsNotParsedToUnsubscribe(t *testing.T) {

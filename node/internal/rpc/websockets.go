@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -124,19 +125,23 @@ type socketKey struct{}
 // During a long call it runs next, since only a read shows that a client has gone. Not so for a broadcast, whose sender need not stay.
 func (p *socket) take(message []byte, next func() (io.Reader, error)) {
 	var v *visit
-	end := func() {}
-	if conn := fair.ConnOf(p.open); p.subscriptions.budget != nil || conn != nil && len(message) >= largeBytes {
-		v = &visit{shares: p.server.shares, conn: conn, endTurn: func() {}}
-		end = v.end
+	if p.subscriptions.budget != nil || len(message) >= largeBytes {
+		v = p.newVisit()
 	}
-	ctx := context.WithValue(p.open, visitKey{}, v)
-	if !v.work(ctx, read) {
+	if !v.work(p.open, read) {
 		return
 	}
 	var call rpctypes.RPCRequest
 	unreadable := checkShape(message, 0)
 	if unreadable == nil {
 		unreadable = json.Unmarshal(message, &call)
+	}
+	if v == nil && slices.Contains(bulkyMethods, call.Method) {
+		v = p.newVisit()
+	}
+	ctx, end := context.WithValue(p.open, visitKey{}, v), func() {}
+	if v != nil {
+		end = v.end
 	}
 	p.unanswered.Enter()
 	respond := func(ctx context.Context) {
@@ -159,6 +164,18 @@ func (p *socket) take(message []byte, next func() (io.Reader, error)) {
 	_ = p.conn.SetReadDeadline(time.Time{})                         // a client that waits for an answer is not silent. A failure shows at the next read.
 	defer time.AfterFunc(longCall, func() { _, _ = next() }).Stop() // which gives the socket the same again
 	respond(ctx)
+}
+
+// bulkyMethods can have answers of many megabytes, so even a private websocket's take turns.
+var bulkyMethods = []string{"block", "block_by_hash", "block_results", "block_search", "tx_search", "unconfirmed_txs"}
+
+// newVisit returns nil within the process.
+func (p *socket) newVisit() *visit {
+	conn := fair.ConnOf(p.open)
+	if conn == nil {
+		return nil
+	}
+	return &visit{shares: p.server.shares, conn: conn, endTurn: func() {}}
 }
 
 // answer returns nothing for a notification, or if the client has gone.
