@@ -879,6 +879,10 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [S18. A gRPC client with an open stream was hung up on](bug-S18-an-open-stream-kept-all-room.md)
 - [S19. A narrow search of an index from before adoption failed](bug-S19-a-narrow-search-of-an-adopted-index.md)
 - [S20. The bound on pages could cut a block's transactions short](bug-S20-a-blocks-transactions-cut-short.md)
+- [S30. Unread answers of gRPC reflection, and small ones, had no bound](bug-S30-unread-grpc-answers.md)
+- [S31. Large calls by websocket, and large broadcasts by gRPC, ran all at once](bug-S31-large-websocket-messages.md)
+- [S32. Go's memory limit left no slack below the manual's figure](bug-S32-no-slack-below-the-manuals-memory.md)
+- [S33. Three kinds of work have no total of memory (open)](bug-S33-work-with-no-total.md)
 - [G67. A set that was away for five minutes needs the override](bug-G67-a-long-outage-needs-the-override.md)
 - [G68. An upgrade from 0.2.0 in a container can stall](bug-G68-an-upgrade-in-containers.md)
 - [G69. A standby on the holder's signer forgets that at a restart](bug-G69-a-restarted-standby.md)
