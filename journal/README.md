@@ -945,9 +945,17 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T100. A node that got the next binary before its `halt-height` lost blocks, or started with neither](bug-T100-the-next-binary-too-soon.md)
 - [T101. A repair passed `halt-height`](bug-T101-a-repair-passes-the-halt-height.md)
 - [T102. `name-clients` took broken UTF-16](bug-T102-half-a-character.md)
+- [T103. A node did not start again if its data was behind a link into another mount namespace](bug-T103-a-link-that-only-the-kernel-follows.md)
+- [T104. A repair deleted a long confirmed block from `tx_index.db`](bug-T104-a-repair-deletes-a-confirmed-block.md)
+- [T105. An index that was turned off and on was put away](bug-T105-an-index-turned-off-and-on.md)
+- [T106. With `db_dir`, a node did not start after a reset](bug-T106-a-reset-with-db-dir.md)
+- [T107. At adoption, one start without the disk of `db_dir` ended an archive](bug-T107-an-unmounted-db-dir-at-adoption.md)
+- [T108. One restart made a reset archive fetch a recent state](bug-T108-a-restart-ends-a-reset-archive.md)
+- [T109. A reset archive gives up its history if its full peer is late (open)](bug-T109-a-late-peer-ends-a-reset-archive.md)
 - [J47. A joiner that was told that headers had expired never asked again](bug-J47-expired-on-one-peers-word.md)
 - [J48. `join` wrote variables into `config.toml`](bug-J48-join-saves-a-password.md)
 - [J49. After an export under the same id, a node waited and gave the wrong advice](bug-J49-an-export-under-the-same-id.md)
+- [J50. `join` still saved variables](bug-J50-join-still-saves-variables.md)
 - [K4-9. A checkpoint could keep a value that had changed in memory](bug-K4-9-checkpoints-not-hashed.md)
 - [K4-28. Four small things in plain use](bug-K4-28-four-small-things.md)
 - [M60. A node that was told to stay for L went at once](bug-M60-told-to-stay-it-went.md)

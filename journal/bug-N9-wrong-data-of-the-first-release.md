@@ -37,7 +37,7 @@ Retained history needs no such call. Its blocks are the chain's, and it serves a
 
 Of several such blocks, only the last was dropped. No header covers events, so nothing can check the others.
 A node now sees that another binary has gone on from its index's last block, and left no results of that. It moves the index to `data/kept/`, and refuses searches there as for any pruned block. An operator who rolled nothing back may put it back.
-That is the cost, and it also falls on a node that discards results and had its index turned off for a while. The check also comes before a skip, and before a wrong state is given up.
+That is the cost, and until [T105](bug-T105-an-index-turned-off-and-on.md) it also fell on a node that discards results and had its index turned off for a while. The check also comes before a skip, and before a wrong state is given up.
 `TestNothingIsServedOfBlocksThatAnotherBinaryHasReplacedAndPruned` failed before. It runs real processes, in place of the marked unit test of that name.
 
 An old `tx_index.db` that is put beside a newer `state.db` is now noticed, by a mark in both folders, and rebuilt as in the migration. `TestAnOldIndexThatIsPutBesideNewerResultsIsChecked` failed before.

@@ -10,4 +10,4 @@ Found by the internal test of the operator's tools, 9 January (operator5/2).
 
 **Test.** `TestANodeKeepsItsStateWhileTheDiskOfItsDBDirIsNotMounted`. Before, that node started from genesis.
 
-**Cost.** If that disk is truly lost, or reset, the operator must move the state away too, as on an unmodified node.
+**Cost.** If that disk is truly lost (or, until [T106](bug-T106-a-reset-with-db-dir.md), reset), the operator must move the state away too, as on an unmodified node.

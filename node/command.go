@@ -56,6 +56,8 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 		case "init":
 			takeSettingsHoweverSaved(command, defaultHome)
 			syncAfterInit(command, defaultHome)
+		case "comet":
+			cli.NoteResets(command)
 		case "rollback":
 			cli.GuardRollback(command, newAppOffline)
 		case "start", "join", "listing", "opt-in", "rotation", "convert-store":

@@ -121,3 +121,33 @@ func TestNothingIsServedOfAWrongExecutionInCometBFTsIndexWhoseBlockIsPruned(t *t
 	victim.awaitReady(1)
 	victim.requireNoAnnotation(tx)
 }
+
+func TestARepairKeepsTheLastBlockOfCometBFTsIndexIfTheNodeWentOn(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	p, tx := withAWrongFormerIndex(t, nodes) // which the next start mends
+	start(p)
+	p.awaitReady(nodes[0].status().Height)
+	p.stop()
+	require.NoError(t, errors.Join(os.RemoveAll(p.path("data", datadir.Results)), os.RemoveAll(p.path("data/index.db"))))
+	nodes[0].awaitReady(nodes[0].status().Height + snapshotEvery)
+	start(p)
+	p.awaitReady(1)
+	_, err := p.Tx(t.Context(), tx.Hash(), false)
+	require.NoError(t, err)
+}
+
+func TestAnIndexThatIsTurnedOffAndOnStaysThoughResultsAreDiscarded(t *testing.T) {
+	p, tx := newNetwork(t, 1, 0)[0], payment(t, 1)
+	standard(p)
+	p.config.Storage.DiscardABCIResponses = true
+	start(p)
+	p.save(tx)
+	for _, indexer := range []string{"null", "kv"} {
+		height := p.stopAndTellHeight()
+		p.config.TxIndex.Indexer = indexer
+		start(p)
+		p.awaitReady(height + 5)
+	}
+	_, err := p.Tx(t.Context(), tx.Hash(), false)
+	require.NoError(t, err)
+}

@@ -57,7 +57,11 @@ func (f *follower) openOutcomes() error {
 	*f.finder = txindex.Finder{
 		Index: f.index, Tip: f.tip, Blocks: f.env.BlockStore, InitialHeight: f.Genesis.InitialHeight, Mempool: doubts{f}, Waiters: f.waiters,
 	}
-	return f.outcomes.Attach(executor, f.results, f.index)
+	stateDB, err := f.database("state")
+	if err != nil {
+		return err
+	}
+	return f.outcomes.Attach(executor, stateDB, f.results == nil, f.index)
 }
 
 func (f *follower) dropStaleResults() error {

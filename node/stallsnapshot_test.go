@@ -73,8 +73,8 @@ func TestANodeInAStallTriesAgainToMakeItsSnapshot(t *testing.T) {
 	require.NoError(t, os.MkdirAll(chunk, 0o700))
 	sentry.awaitLog("cannot make a snapshot") // and it has removed what was there
 	sentry.await("make it", func() bool {
-		_, err := os.Stat(chunk)
-		return err == nil
+		info, err := os.Stat(chunk)
+		return err == nil && info.Mode().IsRegular()
 	})
 }
 

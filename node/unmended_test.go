@@ -152,11 +152,15 @@ func TestJoinSavesNoVariable(t *testing.T) {
 	validator.awaitReady(3)
 	block := must(validator.Header(t.Context(), nil)).Header
 	joiner.writeConfig()
-	secret := subprocess.VariableSpelling.Replace(strings.ToUpper(filepath.Base(os.Args[0]))) + "_TX_INDEX_PSQL_CONN=postgresql://me:hunter2@db"
-	joiner.launch(exec.Command("env", secret, os.Args[0], "join", "--home", joiner.config.RootDir, "--grpc.address", joiner.grpc, "--minimum-gas-prices=0ulark",
+	prefix := subprocess.VariableSpelling.Replace(strings.ToUpper(filepath.Base(os.Args[0])))
+	server := "http://me:hunter2@" + strings.TrimPrefix(validator.config.RPC.ListenAddress, "tcp://")
+	joiner.launch(exec.Command("env", prefix+"_TX_INDEX_PSQL_CONN=postgresql://me:hunter2@db", prefix+"_MONIKER=hunter2", prefix+"_STATESYNC_RPC_SERVERS="+server,
+		os.Args[0], "join", "--home", joiner.config.RootDir, "--grpc.address", joiner.grpc, "--minimum-gas-prices=0ulark",
 		fmt.Sprint("--trust-height=", block.Height), "--trust-hash", block.Hash().String()))
 	joiner.awaitReady(1)
-	require.Empty(t, must(configfile.Read(joiner.path("config", "config.toml")))["tx_index.psql-conn"])
+	for name, value := range must(configfile.Read(joiner.path("config", "config.toml"))) {
+		require.NotContains(t, fmt.Sprint(value), "hunter2", name)
+	}
 }
 
 func TestARepairInstallsNoStateFromBeyondTheHaltHeight(t *testing.T) {

@@ -34,9 +34,10 @@ func WriteFile(path string, content []byte) error {
 
 // Replace is [WriteFile] for a user's file. It keeps a link to the file, its mode and, if it may, its owner.
 func Replace(path string, content []byte) error {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
+	if _, err := os.Readlink(path); err == nil { // Links among its folders are left to the kernel, which alone can follow some.
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return err
+		}
 	}
 	old, err := os.Stat(path)
 	if err != nil {

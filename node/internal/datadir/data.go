@@ -48,6 +48,7 @@ const (
 	setAside     = "set-aside"
 	condemned    = "condemned"
 	replaced     = "replaced"
+	wasReset     = "was-reset" // in db_dir
 )
 
 var (
@@ -164,7 +165,8 @@ func (d *Data) CheckLayout() error {
 	if _, err := d.Format(); err != nil {
 		return err
 	}
-	lacksDBDir := len(d.Dirs()) > 1 && d.Has(formatFile) && !d.IsUnusable() && !d.Has(Blocks) && !d.Has(Results)
+	hasRun := d.Has(formatFile) || exists(d.logFile) // an unmodified node leaves only the second
+	lacksDBDir := len(d.Dirs()) > 1 && hasRun && !d.IsUnusable() && !d.Has(Blocks) && !d.Has(Results) && !exists(filepath.Join(d.cometDir, wasReset))
 	for _, entry := range []string{Application, Chunked} {
 		if lacksDBDir && d.holdsData(entry) {
 			return fmt.Errorf("db_dir is %s, which has none of the node's databases: mount its disk. To have the node begin again, move away %s and %s in %s",
@@ -176,6 +178,14 @@ func (d *Data) CheckLayout() error {
 		}
 	}
 	return nil
+}
+
+// NoteReset shows that db_dir was emptied on purpose. A mount point without its disk lacks the note.
+func (d *Data) NoteReset() error {
+	if len(d.Dirs()) == 1 {
+		return nil
+	}
+	return durable.WriteFile(filepath.Join(d.cometDir, wasReset), nil)
 }
 
 // KeepOpen leaves the application's database open until [Data.Close]. An application closes it without

@@ -293,3 +293,15 @@ func TestAShelfThatWasMovedFromDBDirIsFound(t *testing.T) {
 	require.NoError(t, os.MkdirAll(moved, 0o700))
 	require.Equal(t, moved, InHome(config, nil).Path(History, "7", Blocks))
 }
+
+func TestAnUnmodifiedNodesHomeIsRefusedWithoutItsDBDir(t *testing.T) {
+	config := cmtconfig.DefaultConfig().SetRoot(t.TempDir())
+	config.DBPath = t.TempDir()
+	data := InHome(config, nil)
+	for _, file := range []string{data.Path(Application, "CURRENT"), config.Consensus.WalFile()} {
+		require.NoError(t, data.CheckLayout())
+		require.NoError(t, os.MkdirAll(filepath.Dir(file), 0o700))
+		require.NoError(t, os.WriteFile(file, []byte("some"), 0o600))
+	}
+	require.ErrorContains(t, data.CheckLayout(), "mount its disk")
+}

@@ -4,6 +4,7 @@ package outcome
 
 import (
 	"context"
+	"slices"
 
 	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -23,10 +24,10 @@ type Keeper struct {
 // Keep wraps an application.
 func Keep(app abci.Application) *Keeper { return &Keeper{Application: app} }
 
-// Attach is called once CometBFT is built, and before it starts. db is the state's, or nil if results are discarded.
-func (k *Keeper) Attach(executor *comet.BlockExecutor, db dbm.DB, index txindex.Index) error {
+// Attach is called once CometBFT is built, and before it starts. db is the state's, and discards is whether that keeps only the last results.
+func (k *Keeper) Attach(executor *comet.BlockExecutor, db dbm.DB, discards bool, index txindex.Index) error {
 	k.index = index
-	return comet.ReplaceStore(executor, &saver{StateStore: executor.Store(), db: db, block: &k.block})
+	return comet.ReplaceStore(executor, &saver{StateStore: executor.Store(), db: db, discards: discards, indexed: index != nil, block: &k.block})
 }
 
 // FinalizeBlock implements abci.Application.
@@ -52,14 +53,16 @@ type saver struct {
 	db      dbm.DB
 	block   *txindex.Block
 	hasNone bool // no second copy
+
+	discards, indexed bool
 }
 
 func (s *saver) SaveFinalizeBlockResponse(height int64, results *abci.ResponseFinalizeBlock) (err error) {
 	if s.block.Results, err = marshal(results); err != nil {
 		return err
 	}
-	if s.db == nil {
-		return s.StateStore.SaveFinalizeBlockResponse(height, results)
+	if s.discards {
+		return s.saveAsLast(height, results)
 	}
 	if len(results.TxResults) == 0 {
 		results.TxResults = nil // as CometBFT leaves it, which shows in the JSON of an event
@@ -71,4 +74,16 @@ func (s *saver) SaveFinalizeBlockResponse(height int64, results *abci.ResponseFi
 		s.hasNone = true
 	}
 	return s.db.SetSync(comet.ResultsKey(height), append(s.block.Results, txindex.OwnMark...))
+}
+
+// saveAsLast marks the results if no index shows that this binary has executed the block.
+func (s *saver) saveAsLast(height int64, results *abci.ResponseFinalizeBlock) error {
+	if err := s.StateStore.SaveFinalizeBlockResponse(height, results); err != nil || s.indexed {
+		return err
+	}
+	saved, err := s.db.Get([]byte(comet.LastResultsKey))
+	if err != nil {
+		return err
+	}
+	return s.db.Set([]byte(comet.LastResultsKey), slices.Concat(saved, []byte(txindex.OwnMark))) // synced with the state
 }

@@ -47,7 +47,7 @@ func (s *Syncer) arrive(ctx context.Context) error {
 			return step.why
 		}
 	}
-	return nil
+	return os.RemoveAll(s.Data.Path(rebuildingFile))
 }
 
 func (d *driver) readFacts() error {

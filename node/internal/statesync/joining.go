@@ -9,12 +9,16 @@ import (
 	"github.com/cometbft/cometbft/light"
 	"github.com/cometbft/cometbft/p2p"
 
+	"example.org/changeover/internal/durable"
 	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/join"
 )
+
+// rebuildingFile is there until an archive that began with no state follows the chain, so that a restart does not take that for a repair.
+const rebuildingFile = "rebuilding"
 
 // join is the search of a node that has no state in place.
 func (d *driver) join(ctx context.Context) error {
@@ -23,7 +27,12 @@ func (d *driver) join(ctx context.Context) error {
 		return err
 	}
 	keep := history.RetentionOf(d.Home)
-	rebuildsArchive := !d.quarantined && d.wanted != byAnyMeans && keep.Blocks == history.All && keep.Versions == history.All
+	rebuildsArchive := (!d.quarantined || d.Data.Has(rebuildingFile)) && d.wanted != byAnyMeans && keep.Blocks == history.All && keep.Versions == history.All
+	if rebuildsArchive {
+		if err := durable.WriteFile(d.Data.Path(rebuildingFile), nil); err != nil {
+			return err
+		}
+	}
 	// Until a state is installed, a restart finds the data quarantined and comes here again.
 	if err := errors.Join(d.Data.MarkUnusable(), d.Data.Clear()); err != nil {
 		return err

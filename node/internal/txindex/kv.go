@@ -31,6 +31,7 @@ type KV struct {
 
 	first  atomic.Int64 // from which every block is indexed
 	filled atomic.Bool  // first is as low as it can get
+	left   atomic.Bool  // leftKey is written
 }
 
 // openFormerKV returns nil if the index has no block.
@@ -66,6 +67,14 @@ func (x *KV) reach() int64 {
 		return 0
 	}
 	return x.last
+}
+
+// leave notes, once, that the node has committed a block after the index's last. A repair then keeps that one.
+func (x *KV) leave(committed int64) error {
+	if x == nil || committed <= x.last || x.left.Swap(true) {
+		return nil
+	}
+	return noteLeft(x.db, x.last)
 }
 
 // span is the blocks that it is known to have all of, up to its last.

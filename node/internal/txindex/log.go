@@ -109,6 +109,9 @@ func openLog(config Config) (*Log, error) {
 
 // Add implements [Index].
 func (x *Log) Add(b Block) error {
+	if err := x.kv.leave(b.Height); err != nil {
+		return err
+	}
 	x.mu.Lock()
 	if x.executed = b.Height; x.queued < queuedBytes {
 		x.queue, x.queued = append(x.queue, b), x.queued+len(b.Results)

@@ -78,18 +78,29 @@ func IsUncheckable(db dbm.DB, chain Chain, stateDB dbm.DB) (bool, error) {
 			return false, err
 		}
 	}
-	return true, nil
+	saved, err := stateDB.Get([]byte(comet.LastResultsKey)) // all that a node has that discards results
+	return err == nil && !bytes.HasSuffix(saved, []byte(OwnMark)), err
 }
 
 // leftKey is to CometBFT's index what contents.Left is to the log.
 var leftKey = []byte("\x00left")
 
+func noteLeft(db dbm.DB, height int64) error {
+	return db.SetSync(leftKey, binary.AppendVarint(nil, height))
+}
+
 // ReconcileKV is for a node that has just fetched a state. It takes out of CometBFT's index a last block that the node never
 // went on from, and that may be why it needed another state. log is nil if there is none.
 func ReconcileKV(db, log dbm.DB, chain Chain) error {
 	last, err := lastBegun(db, chain.Executed())
-	if err != nil || last == 0 || chain.Blocks.Height() > 0 {
+	if err != nil || last == 0 {
 		return err
+	}
+	if chain.Blocks.Height() > 0 {
+		if chain.Executed() > last {
+			return noteLeft(db, last)
+		}
+		return nil
 	}
 	if log != nil {
 		if logged, err := lastHead(log); err != nil || logged > last {
@@ -99,7 +110,7 @@ func ReconcileKV(db, log dbm.DB, chain Chain) error {
 	if left, err := db.Get(leftKey); err != nil || heightIn(left) == last {
 		return err
 	}
-	if err := db.SetSync(leftKey, binary.AppendVarint(nil, last-1)); err != nil {
+	if err := noteLeft(db, last-1); err != nil {
 		return err
 	}
 	return TruncateKVAbove(db, chain.States, last-1)

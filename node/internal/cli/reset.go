@@ -1,0 +1,19 @@
+package cli
+
+import (
+	"github.com/cosmos/cosmos-sdk/server"
+	"github.com/spf13/cobra"
+
+	"example.org/changeover/node/internal/datadir"
+)
+
+// NoteResets has those of CometBFT's commands that empty db_dir say so there, or the node would take its disk for missing.
+func NoteResets(comet *cobra.Command) {
+	for _, command := range comet.Commands() {
+		if name := command.Name(); name == "reset-state" || name == "unsafe-reset-all" {
+			command.PostRunE = func(cmd *cobra.Command, _ []string) error {
+				return datadir.InHome(server.GetServerContextFromCmd(cmd).Config, nil).NoteReset()
+			}
+		}
+	}
+}
