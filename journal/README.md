@@ -873,6 +873,10 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V124. A query could wait for 16.5 s](bug-V124-waits-that-added-up.md)
 - [V125. A node that was behind refused old results by gRPC](bug-V125-old-results-refused-by-grpc.md)
 - [V126. A refusal advised passing over a good packet](bug-V126-advice-to-pass-over-a-good-packet.md)
+- [V127. On slow disks every node of a healthy chain said that it was catching up](bug-V127-status-at-a-slow-commit.md)
+- [V128. Simulations waited four blocks for a quorum that had gone](bug-V128-a-quorum-that-had-gone.md)
+- [V129. A `check_tx` that waited for a quorum held up queries](bug-V129-a-check-that-kept-its-turn.md)
+- [V130. A slow clock hides a steady delay that something could show (open)](bug-V130-a-delay-that-could-be-seen.md)
 - [S15. REST hung up on callers that it used to queue](bug-S15-rest-hung-up-on-a-crowd.md)
 - [S16. Hermes could not list a channel with over 50,000 packets](bug-S16-hermes-and-a-long-list.md)
 - [S17. Four searches that waited for a block held up every relayer](bug-S17-waiting-searches-kept-their-turns.md)

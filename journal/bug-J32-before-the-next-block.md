@@ -46,6 +46,7 @@ It has to: with unmodified validators, and for every block that it gets by block
 Where a quorum of our validators signs other events, a node could stop or refuse. That was not built, since events are no part of consensus. `--trace` changes logs, and a patch release may change events.
 The first nodes to take such a release would all stop, so it could never be rolled out. The same goes for the parameters that no header covers, once the next has come.
 
-**Simulations behind unmodified nodes** do not wait, if no quorum has signed any of the last four outcomes. Each would take a whole block, and a relayer, which simulates its transactions one after another, would send one for each block.
+**Simulations behind unmodified nodes** do not wait, if no quorum has signed any of the last four outcomes, or [one has since gone unsigned for a second](bug-V128-a-quorum-that-had-gone.md). Each would take a whole block, and a relayer, which simulates its transactions one after another, would send one for each block.
 
-**The marked test** is `TestANodeServesNoEventThatTheValidatorsDoNotHave`. It replaces one that compared only the signed texts, which the failed attempt would have passed.
+**The marked tests** are `TestBehindAStockValidatorNoSimulationUsesAWrongState` and `TestANodeServesNoResultThatTheValidatorsDoNotHave`.
+The second compares whole answers, after a false event of a block, one of a transaction, a false log and a false parameter. It replaces one that compared only the signed texts, which the failed attempt would have passed.

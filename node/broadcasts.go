@@ -93,8 +93,8 @@ func (f *follower) plugInBroadcasts(a *api.API) {
 		Env: func(env *rpccore.Environment) { env.Mempool = f.mempool },
 		Routes: func(routes *rpc.Routes, _ *rpccore.Environment) {
 			f.front.Serve(routes)
-			f.front.ServeChecks(routes, func(tx cmttypes.Tx) error {
-				return a.FromNewest(tip.Patient(context.Background()), func() error { return f.mempool.Check(tx) })
+			f.front.ServeChecks(routes, func(ctx context.Context, tx cmttypes.Tx) error {
+				return a.FromNewest(tip.Patient(ctx), func() error { return f.mempool.Check(tx) })
 			})
 		},
 		REST: func(rest *sdkapi.Server, next http.Handler) http.Handler {

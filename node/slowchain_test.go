@@ -16,17 +16,21 @@ import (
 // laboured is a daemon that takes longer over one block than a block stays recent.
 const laboured, labouredBlock, labour = "laboured", 30, 5 * time.Second
 
-type labouredApp struct{ abci.Application }
+type labouredApp struct {
+	abci.Application
+	takes time.Duration
+}
 
 func (a labouredApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	if req.Height == labouredBlock {
-		time.Sleep(labour)
+		time.Sleep(a.takes)
 	}
 	return a.Application.FinalizeBlock(ctx, req)
 }
 
 func init() {
-	daemons[laboured] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return labouredApp{app} }}
+	daemons[laboured] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return labouredApp{app, labour} }}
+	daemons["more laboured"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return labouredApp{app, labour + 4*time.Second} }}
 }
 
 // answersThroughout asks for the latest state from the commit of one block to that of a later one.
@@ -44,6 +48,19 @@ func TestANodeThatIsSlowToCommitTheChainsLastBlockStillAnswers(t *testing.T) {
 	validator.kind = laboured
 	start(validator)
 	validator.answersThroughout(labouredBlock-10, labouredBlock)
+}
+
+func TestStatusWaitsForTheQuorumOnABlockThatWasSlowToCommit(t *testing.T) {
+	nodes := newNetwork(t, 2, 0)
+	first := nodes[0]
+	first.kind, nodes[1].kind = laboured, "more laboured"
+	start(nodes...)
+	first.await("commit the slow block", func() bool { return first.status().Height >= labouredBlock })
+	time.Sleep(2 * time.Second) // it then knows that no later block exists, and lacks only the other's signature
+	status, err := first.Status(t.Context())
+	require.NoError(t, err)
+	require.False(t, status.SyncInfo.CatchingUp)
+	require.GreaterOrEqual(t, status.SyncInfo.LatestBlockHeight, int64(labouredBlock))
 }
 
 // The chain makes every block, whatever the node's create_empty_blocks says.

@@ -71,8 +71,10 @@ func (a *API) environment() *rpccore.Environment {
 // status has a catching_up that can be believed. Its latest block is the one that is vouched for, since clients go on to ask
 // at that height. But a node that has halted names the block at which it did, which is what tools wait for before an upgrade.
 func (a *API) status(call *rpctypes.Context) (*coretypes.ResultStatus, error) {
-	now := a.tip.Now() // judged first, so that the height is no older than the judgement
-	if ctx := call.Context(); now.Standing < tip.Current && !rpc.InProcess(ctx) {
+	var now tip.Snapshot // judged first, so that the height is no older than the judgement
+	if ctx := call.Context(); rpc.InProcess(ctx) {
+		now = a.tip.Now()
+	} else {
 		now = a.settled(ctx)
 	}
 	_, behind := now.Latest()

@@ -22,6 +22,7 @@ type follower struct {
 	idles         bool          // the app hash never changes
 	prompt        bool          // blocks are decided in their first round
 	pause, set    time.Duration // between blocks, on the chain and by the node's setting; a second if zero
+	self          []byte        // its address, if it is a validator with under a third of the power
 	height        int64
 	made, decided time.Time // the last block, by the node's clock and by the validators'
 }
@@ -37,7 +38,7 @@ func (f *follower) gets(late time.Duration) bool {
 		block.Decided = block.Proposed.Add(time.Millisecond)
 	}
 	f.decided = block.Decided
-	v := View{Now: block.Committed, Height: f.height, BlockInterval: cmp.Or(f.set, time.Second)}
+	v := View{Now: block.Committed, Self: f.self, Height: f.height, BlockInterval: cmp.Or(f.set, time.Second)}
 	v.Peers = []Report{{Height: f.height, Listed: true, Asked: v.Now}}
 	if !f.serverless {
 		f.Expect("true")(v.Now, v.Now, v.Now.Add(f.skew))

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,4 +20,23 @@ func TestNodesThatAreEachOthersServersAnswerAgainWithNoWayToAThird(t *testing.T)
 		f.made, f.skew = f.made.Add(f.skew), 0
 	}
 	require.Equal(t, 2, p.get(120, 0), "they refuse until one restarts")
+}
+
+// The slow link lies beyond an unmodified peer.
+func TestASteadyDelayIsSeenThroughASlowClockWhereverSomethingCouldShowIt(t *testing.T) {
+	const skew = 10 * time.Second
+	for name, f := range map[string]*follower{
+		"one of two servers is as slow": {skew: skew, lie: -skew},
+		"a validator with no server":    {skew: skew, serverless: true, self: []byte("a validator")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Open(t, "V130", "it calls an old state the latest") {
+				return
+			}
+			for range 60 {
+				f.gets(skew)
+			}
+			require.False(t, f.gets(skew), "it calls an old state the latest")
+		})
+	}
 }

@@ -206,12 +206,12 @@ func (a *Answer) brief(tx cmttypes.Tx) *coretypes.ResultBroadcastTx {
 }
 
 // ServeChecks takes over check_tx, which is a question and keeps nothing. So its code says only what the latest state makes of a transaction.
-func (f *Front) ServeChecks(routes *rpc.Routes, check func(cmttypes.Tx) error) {
-	routes.Stock["check_tx"] = rpcserver.NewRPCFunc(func(_ *rpctypes.Context, tx cmttypes.Tx) (*coretypes.ResultCheckTx, error) {
+func (f *Front) ServeChecks(routes *rpc.Routes, check func(context.Context, cmttypes.Tx) error) {
+	routes.Stock["check_tx"] = rpcserver.NewRPCFunc(func(call *rpctypes.Context, tx cmttypes.Tx) (*coretypes.ResultCheckTx, error) {
 		if err := f.Tip.Now().Require(tip.Current); err != nil {
 			return nil, err
 		}
-		gas, err := f.Ledger.gasWantedBy(tx), check(tx)
+		gas, err := f.Ledger.gasWantedBy(tx), check(call.Context(), tx)
 		switch refusal, refused := errors.AsType[Refusal](err); {
 		case err == nil:
 			return &coretypes.ResultCheckTx{ResponseCheckTx: abci.ResponseCheckTx{GasWanted: gas}}, nil

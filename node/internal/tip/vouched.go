@@ -1,6 +1,12 @@
 package tip
 
-import "context"
+import (
+	"context"
+	"time"
+)
+
+// quorumTime is ample for signatures on an outcome to arrive. A block that comes sooner may have overtaken them.
+const quorumTime = time.Second
 
 // Vouched is [Snapshot.Vouched], and costs less. It is the last commit's height, or the one before.
 func (t *Tip) Vouched() int64 { return t.last.Load().vouched() }
@@ -28,7 +34,12 @@ func (t *Tip) AwaitVouched(ctx context.Context, height int64) error {
 // Executing withholds a block until [Tip.Vouch]. CometBFT executes one only if a quorum has
 // signed its header, and that agrees with the node on the block before, which is thereby vouched for.
 func (t *Tip) Executing(height int64) {
-	t.move(func(p *position) { p.agreed, p.begun = height-1, height })
+	t.move(func(p *position) {
+		p.agreed, p.begun = height-1, height
+		if p.signed < p.agreed && time.Since(p.Committed) > quorumTime {
+			p.signed = 0
+		}
+	})
 }
 
 // Begun is the highest block whose outcome the application may have. It has that a moment before [Tip.Commit].
@@ -46,7 +57,8 @@ func (t *Tip) Vouch(height int64) {
 func (t *Tip) Executed(height int64) { t.move(func(p *position) { p.ended = height }) }
 
 // Newest is the last block whose state a simulation may have read. signing is set if a quorum has
-// lately signed outcomes. Otherwise only the next block will vouch for it, and by then it is not the newest.
+// lately signed outcomes, and has not since let one go unsigned that it had time for.
+// Otherwise only the next block will vouch for it, and by then it is not the newest.
 func (t *Tip) Newest() (height int64, signing bool) {
 	const lately = 4
 	last := t.last.Load()
