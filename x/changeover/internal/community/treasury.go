@@ -12,14 +12,12 @@ type Treasury struct {
 	Bank    bankkeeper.Keeper
 }
 
-// Collect empties the fee collector into it.
+// Collect empties the fee collector into it, as far as the bank allows.
 func (t Treasury) Collect(ctx sdk.Context) error {
 	if t.Account == "" {
 		return nil
 	}
 	fees := t.Bank.GetAllBalances(ctx, authtypes.NewModuleAddress(authtypes.FeeCollectorName))
-	if fees.IsZero() {
-		return nil
-	}
-	return t.Bank.SendCoinsFromModuleToModule(ctx, authtypes.FeeCollectorName, t.Account, fees)
+	Move(ctx, t.Bank, authtypes.FeeCollectorName, t.Account, fees)
+	return nil
 }

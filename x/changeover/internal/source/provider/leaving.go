@@ -38,9 +38,7 @@ func (k *Keeper) beginLeaving(ctx sdk.Context, record types.ConsumerRecord) erro
 	record.Offboarding.Began.Height, record.Offboarding.Began.Time = ctx.BlockHeight(), ctx.BlockTime()
 	k.claimPayoutAccount(ctx, payoutAccount(record))
 	k.payOwed(ctx, record, params)
-	attempt(ctx, record, "return to the stakers what the provider cannot be sent", func(ctx sdk.Context) error {
-		return k.moveAllBut(ctx, record.Offboarding.Denoms, types.ProviderRewardsAccount, authtypes.FeeCollectorName)
-	})
+	k.moveAllBut(ctx, record.Offboarding.Denoms, types.ProviderRewardsAccount, authtypes.FeeCollectorName) // what the provider cannot be sent
 	return k.enter(ctx, record, types.StageLeaving)
 }
 

@@ -29,9 +29,7 @@ func withRewards(params ccv.Params, terms types.Terms) ccv.Params {
 // payStakers begins a block. The last one's fees have been split by now, so all that the fee
 // collector holds has just been minted, and that is for the chain's own stakers alone.
 func (k *Keeper) payStakers(ctx sdk.Context) error {
-	if err := k.moveAllBut(ctx, nil, authtypes.FeeCollectorName, types.LocalRewardsAccount); err != nil {
-		return err
-	}
+	k.moveAllBut(ctx, nil, authtypes.FeeCollectorName, types.LocalRewardsAccount)
 	if err := k.shareByStake(ctx); err != nil {
 		return err
 	}
@@ -40,7 +38,7 @@ func (k *Keeper) payStakers(ctx sdk.Context) error {
 
 // shareByStake gives the chain's own rewards to its bonded validators, less the community's tax. They sign nothing, so x/distribution would pay them nothing.
 func (k *Keeper) shareByStake(ctx sdk.Context) error {
-	rewards := sdk.NewDecCoinsFromCoins(k.bank.GetAllBalances(ctx, authtypes.NewModuleAddress(types.LocalRewardsAccount))...)
+	rewards := sdk.NewDecCoinsFromCoins(k.moveAllBut(ctx, nil, types.LocalRewardsAccount, distrtypes.ModuleName)...)
 	distribution := k.community.Distribution
 	tax, errTax := distribution.GetCommunityTax(ctx)
 	validators, bonded, errValidators := community.Stakers(ctx, k.staking)
@@ -60,7 +58,7 @@ func (k *Keeper) shareByStake(ctx sdk.Context) error {
 		rewards = rewards.Sub(share)
 	}
 	pool.CommunityPool = pool.CommunityPool.Add(rewards...)
-	return errors.Join(distribution.FeePool.Set(ctx, pool), k.moveAllBut(ctx, nil, types.LocalRewardsAccount, distrtypes.ModuleName))
+	return distribution.FeePool.Set(ctx, pool)
 }
 
 // splitFees ends a block. It sets aside the provider's share, rounded up, of the denominations in which that is paid.
@@ -71,12 +69,9 @@ func (k *Keeper) splitFees(ctx sdk.Context, params ccv.Params) error {
 	}
 	fees := k.balance(ctx, authtypes.NewModuleAddress(authtypes.FeeCollectorName), params.PaidDenoms())
 	kept, _ := sdk.NewDecCoinsFromCoins(fees...).MulDec(keptShare).TruncateDecimal()
-	if owed := fees.Sub(kept...); !owed.IsZero() {
-		if err := k.bank.SendCoinsFromModuleToModule(ctx, authtypes.FeeCollectorName, types.ProviderRewardsAccount, owed); err != nil {
-			return err
-		}
-	}
-	return k.moveAllBut(ctx, nil, authtypes.FeeCollectorName, types.LocalRewardsAccount)
+	community.Move(ctx, k.bank, authtypes.FeeCollectorName, types.ProviderRewardsAccount, fees.Sub(kept...))
+	k.moveAllBut(ctx, nil, authtypes.FeeCollectorName, types.LocalRewardsAccount)
+	return nil
 }
 
 // payProvider sends what has been set aside, when that is due. What cannot be sent waits for the next time.
@@ -117,12 +112,9 @@ func (k *Keeper) sendRewards(ctx sdk.Context, params ccv.Params, from sdk.AccAdd
 	return sent.Sequence, k.keepSent(ctx, payment.SourcePort, payment.SourceChannel, sent.Sequence)
 }
 
-// moveAllBut empties one module account into another, apart from some denominations.
-func (k *Keeper) moveAllBut(ctx sdk.Context, denoms []string, from, to string) error {
+// moveAllBut empties one module account into another, apart from some denominations and any that the bank refuses. It returns what went.
+func (k *Keeper) moveAllBut(ctx sdk.Context, denoms []string, from, to string) sdk.Coins {
 	coins := slices.DeleteFunc(k.bank.GetAllBalances(ctx, authtypes.NewModuleAddress(from)),
 		func(coin sdk.Coin) bool { return slices.Contains(denoms, coin.Denom) })
-	if len(coins) == 0 {
-		return nil
-	}
-	return k.bank.SendCoinsFromModuleToModule(ctx, from, to, coins)
+	return community.Move(ctx, k.bank, from, to, coins)
 }
