@@ -238,14 +238,21 @@ func (c *relayer) sendable(batch []provenMsg) (kept []provenMsg, failure error) 
 
 // distrustEvent has the event behind a failed message fetched again, in case an endpoint made it up.
 func (c *relayer) distrustEvent(m pendingMsg) {
+	if m.kind != confirmClose {
+		events, key := c.eventOf(m)
+		events.forget(key)
+	}
+}
+
+// eventOf says where the event behind a packet's message is kept.
+func (c *relayer) eventOf(m pendingMsg) (*eventCache, eventKey) {
 	switch sequence := m.packet.sequence; m.kind {
 	case receive:
-		c.fromEvents.forget(m.lane.sendOnFrom(sequence))
+		return c.fromEvents, m.lane.sendOnFrom(sequence)
 	case acknowledge:
-		c.fromEvents.forget(m.lane.ackOnFrom(sequence))
-	case timeOut:
-		c.toEvents.forget(m.lane.sendOnTo(sequence))
-	case confirmClose:
+		return c.fromEvents, m.lane.ackOnFrom(sequence)
+	default:
+		return c.toEvents, m.lane.sendOnTo(sequence)
 	}
 }
 

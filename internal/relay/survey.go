@@ -116,7 +116,7 @@ func (c *relayer) planLane(ctx context.Context, s survey, l lane) ([]pendingMsg,
 
 	planned := plan(b, contents{inbound, acks, outbound}, s.from, s.to)
 	if vigil != nil {
-		planned = vigil.claim(c.served(vigil.choose(planned, s.to)), s.to)
+		planned = vigil.claim(c.failedLast(c.served(vigil.choose(planned, s.to))), s.to)
 	} else {
 		planned = c.served(planned)
 	}
@@ -125,6 +125,21 @@ func (c *relayer) planLane(ctx context.Context, s survey, l lane) ([]pendingMsg,
 	} else if len(planned) > c.options.MaxBatch {
 		urgentFirst(planned, c.soonAfter(int64(s.to.height.RevisionHeight), s.to.time.Add(time.Since(s.began))))
 	}
-	planned, unsure := c.guardClosing(ctx, planned, listedBy)
+	planned, unsure := c.guardClosing(ctx, c.failedLast(planned), listedBy)
 	return planned, errors.Join(noInbound, noAck, noOutbound, unsure)
+}
+
+// failedLast puts the messages of an unordered lane that have failed behind the others, longest due first.
+// A batch gets past only so many refusals, so otherwise those that always fail could take every turn.
+func (c *relayer) failedLast(planned []pendingMsg) []pendingMsg {
+	free := planned
+	if bound := slices.IndexFunc(planned, pendingMsg.followsOthers); bound >= 0 {
+		free = planned[:bound]
+	}
+	due := func(m pendingMsg) time.Time {
+		events, key := c.eventOf(m)
+		return events.entry(key).usableAt
+	}
+	slices.SortStableFunc(free, func(a, b pendingMsg) int { return due(a).Compare(due(b)) })
+	return planned
 }
