@@ -222,3 +222,15 @@ func TestAnUpgradeIsNotCalledForBeforeItsBlockIsDecided(t *testing.T) {
 	require.ErrorContains(t, err, "NEEDED")
 	require.FileExists(t, called)
 }
+
+// x/upgrade looks for a downgrade only in the first block that a process executes.
+func TestAnExecutionThatIsThrownAwayDoesNotUseUpTheCheckForADowngrade(t *testing.T) {
+	w := newTwins(t)
+	done := append(append([]byte{upgradetypes.DoneByte}, sdk.Uint64ToBigEndian(1)...), "unknown"...)
+	require.NoError(t, w.quick.Store(upgradetypes.StoreKey).OpenKVStore(w.quick.NewUncachedContext(false, cmtproto.Header{})).Set(done, []byte{1}))
+	w.quick.UpgradeKeeper.SetDowngradeVerified(false) // as at a start
+	w.propose(payments(t, 0))
+	w.propose(nonsense)
+	_, err := w.quick.FinalizeBlock(w.block(payments(t, 0)))
+	require.ErrorContains(t, err, "upgrade handler is missing")
+}

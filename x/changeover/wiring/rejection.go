@@ -1,6 +1,7 @@
 package wiring
 
 import (
+	"strings"
 	"sync/atomic"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -47,5 +48,21 @@ func (v *verdicts) afterProcess(process sdk.ProcessProposalHandler) sdk.ProcessP
 			v.forget()
 		}()
 		return process(ctx, req)
+	}
+}
+
+// rememberDowngrade goes on refusing blocks once x/upgrade has found the binary to be older than the state.
+// That looks only once in a process, and may have done so in an optimistic execution that was thrown away.
+func rememberDowngrade(own sdk.PreBlocker) sdk.PreBlocker {
+	var refusal atomic.Pointer[error]
+	return func(ctx sdk.Context, req *abci.RequestFinalizeBlock) (*sdk.ResponsePreBlock, error) {
+		if err := refusal.Load(); err != nil {
+			return nil, *err
+		}
+		res, err := own(ctx, req)
+		if err != nil && strings.Contains(err.Error(), "upgrade handler is missing") { // x/upgrade has no value for this error
+			refusal.Store(&err)
+		}
+		return res, err
 	}
 }
