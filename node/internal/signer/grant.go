@@ -60,7 +60,7 @@ func (g *Guard) signStandIn(what purpose, proposal *cmtproto.Proposal, undecided
 	if err := g.askSigner(); err != nil {
 		return fmt.Errorf("the signer has yet to say whether it is the holder's: %w", err)
 	}
-	if err := g.keepLock(undecided); err != nil { // the sign state is about to be newer than anything that peers can show
+	if err := g.prepare(undecided); err != nil { // the sign state is about to be newer than anything that peers can show
 		return err
 	}
 	if err := g.signer.SignProposal(g.chainID, proposal); err != nil {

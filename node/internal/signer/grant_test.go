@@ -7,6 +7,7 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -49,4 +50,22 @@ func TestAGrantCostsNoVote(t *testing.T) {
 	grant, err := g.Grant(grantee, 9)
 	require.ErrorContains(t, err, "height regression")
 	require.Nil(t, grant)
+}
+
+// A signer that has given a grant signs nothing more at its height, so only the commit could decide that again.
+func TestTheCommitIsKeptWithAGrant(t *testing.T) {
+	signer := privval.NewFilePV(ed25519.GenPrivKey(), "", filepath.Join(t.TempDir(), "state.json"))
+	g, err := New(Config{ChainID: simChain, Signer: signer})
+	require.NoError(t, err)
+	g.policy.standing = sure
+	commit := &types.ExtendedCommit{Height: 7}
+	g.signStateBackup.path, g.signStateBackup.remote = filepath.Join(t.TempDir(), "backup.json"), true
+	g.signStateBackup.loadCommit = func(height int64) *types.ExtendedCommit {
+		require.Equal(t, commit.Height, height)
+		return commit
+	}
+	_, err = g.Grant(ed25519.GenPrivKey().PubKey(), commit.Height)
+	require.NoError(t, err)
+	require.Equal(t, commit.Height, g.signStateBackup.commitHeight)
+	require.FileExists(t, g.signStateBackup.path)
 }
