@@ -30,12 +30,15 @@ func (s *extensionSpotter) ReadMsg(message proto.Message) error {
 	return err
 }
 
-// require reads the rest of the snapshot, and fails if it lacks any of the extensions.
+// require reads the rest of the snapshot, and fails if it lacks any of the extensions, or has another.
 func (s *extensionSpotter) require(extensions []string) (err error) {
-	if len(extensions) == 0 {
+	if len(extensions) == 0 && len(s.seen) == 0 {
 		return nil
 	}
 	for err == nil {
+		if last := len(s.seen) - 1; last >= 0 && !slices.Contains(extensions, s.seen[last]) {
+			return fmt.Errorf("%w: it has the extension %.64q, which this node's application lacks", errFalse, s.seen[last])
+		}
 		err = s.ReadMsg(&snapshottypes.SnapshotItem{})
 	}
 	if !errors.Is(err, io.EOF) {
