@@ -1033,3 +1033,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V141. An Ethereum payment that failed was null for good](bug-V141-a-failed-payment-was-null.md)
 - [V142. On the EVM example, `ecrecover` panicked](bug-V142-ecrecover-panicked.md)
 - [V143. "earliest" gave the latest state, and no tag gave a proof](bug-V143-earliest-was-the-latest.md)
+- [V150. A fee in a restricted token halted a consumer](bug-V150-a-restricted-fee-halts.md)
+- [V151. Many refused packets starved later ones](bug-V151-refused-packets-starve-others.md)
+- [V152. A lost round let an old binary run on an upgraded state](bug-V152-a-downgrade-went-unseen.md)
+- [V153. A grant was signed without the last commit being kept](bug-V153-a-grant-kept-no-commit.md)
+- [V154. A snapshot with an unknown extension passed its check](bug-V154-an-unknown-extension-passed.md)
+- [V155. Pruning does not wait for a peer that is cut off (open)](bug-V155-pruned-during-a-short-cut.md)

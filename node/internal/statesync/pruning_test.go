@@ -8,6 +8,7 @@ import (
 	syncproto "github.com/cometbft/cometbft/proto/tendermint/statesync"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/catchup"
 )
 
@@ -42,4 +43,14 @@ func TestBlocksAreHeldForPeersButNotForEver(t *testing.T) {
 
 	now = now.Add(hold.limit)
 	require.EqualValues(t, wanted, retain(40))
+}
+
+func TestBlocksAreHeldForAPeerThatIsCutOffForHalfAMinute(t *testing.T) {
+	if knownbug.Open(t, "V155", "its next block was pruned") {
+		return
+	}
+	hold := &pruningLimit{listed: func(p2p.ID) bool { return true }, limit: time.Hour, needs: map[p2p.ID]need{}}
+	now := time.Unix(1_000_000, 0)
+	hold.retain(150, 150, []catchup.Report{{Peer: "sentry", Height: 169, Asked: now}}, now)
+	require.EqualValues(t, 170, hold.retain(200, 150, nil, now.Add(30*time.Second)), "its next block was pruned")
 }
