@@ -1039,3 +1039,11 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V153. A grant was signed without the last commit being kept](bug-V153-a-grant-kept-no-commit.md)
 - [V154. A snapshot with an unknown extension passed its check](bug-V154-an-unknown-extension-passed.md)
 - [V155. Pruning does not wait for a peer that is cut off (open)](bug-V155-pruned-during-a-short-cut.md)
+- [V144. On the EVM example, named tracers panicked](bug-V144-named-tracers-panicked.md)
+- [V145. `eth_getProof` at block 0 gave the latest state](bug-V145-a-proof-at-block-0.md)
+- [V146. A receipt's cumulative gas was only its own](bug-V146-a-receipts-cumulative-gas.md)
+- [V147. A replaced Ethereum payment runs (open)](bug-V147-a-replaced-payment-runs.md)
+- [V148. `newHeads` announces hashes that no block has (open)](bug-V148-false-hashes-of-new-heads.md)
+- [V149. A block whose state is pruned names no miner (open)](bug-V149-a-pruned-blocks-miner.md)
+- [V160. A node that discards results numbers logs differently (open)](bug-V160-logs-numbered-without-results.md)
+- [V161. A restarted node's `txpool` is empty (open)](bug-V161-an-empty-txpool-after-a-restart.md)

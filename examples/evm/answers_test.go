@@ -21,6 +21,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+const loggingContract = "664360006000a10060005260076019f3"
+
 // loggingChain has a contract that logs its block's number.
 type loggingChain struct {
 	*ethclient.Client
@@ -30,18 +32,25 @@ type loggingChain struct {
 
 func TestEthereumClientsGetRightAnswersBeforeAnyHandoff(t *testing.T) {
 	t.Parallel()
-	validator := newProcess(t, sound, "evm-1")
-	found([]*process{validator}, senders()...)
-	validator.start("start")
-	validator.awaitHeight(3)
+	validator := startAlone(newProcess(t, sound, "evm-1"), "--json-rpc.api=eth,debug")
 	c := loggingChain{ethereumAt(validator), validator, crypto.CreateAddress(senderAddress(0), 0)}
-	c.commit(t, c.sign(t, 0, nil, 1e10, common.FromHex("664360006000a10060005260076019f3")))
+	c.commit(t, c.sign(t, 0, nil, 1e10, common.FromHex(loggingContract)))
 
 	t.Run("latest receipts", c.latestReceiptsHaveTheirOwnLogs)
 	t.Run("failed payment", c.aFailedPaymentHasItsPlace)
 	t.Run("ecrecover", c.ecrecoverFindsTheSigner)
 	t.Run("tags", c.tagsNameTheirBlocks)
 	t.Run("revert", c.aRevertKeepsItsData)
+	t.Run("tracers", c.tracersAnswerOrRefuse)
+	t.Run("first proof", c.block0IsNotProvedByTheLatest)
+	t.Run("cumulative gas", c.aReceiptCountsTheGasBeforeIt)
+}
+
+func startAlone(validator *process, flags ...string) *process {
+	found([]*process{validator}, senders()...)
+	validator.start(append([]string{"start"}, flags...)...)
+	validator.awaitHeight(3)
+	return validator
 }
 
 func senderAddress(i int) common.Address { return crypto.PubkeyToAddress(senderKey(i).PublicKey) }
@@ -178,4 +187,39 @@ func (c loggingChain) aRevertKeepsItsData(t *testing.T) {
 		data, _ := ethclient.RevertErrorData(err)
 		assert.Equal(t, common.LeftPadBytes([]byte{42}, 32), data, err)
 	}
+}
+
+func (c loggingChain) tracersAnswerOrRefuse(t *testing.T) {
+	hash := c.commit(t, c.sign(t, 5, &c.contract, 1e10, nil))[0].TxHash
+	trace := func(tracer string, into any) error {
+		return c.Client.Client().Call(into, "debug_traceTransaction", hash, map[string]any{"tracer": tracer})
+	}
+	var call struct{ To common.Address }
+	require.NoError(t, trace("callTracer", &call))
+	assert.Equal(t, c.contract, call.To)
+	var accounts map[common.Address]any
+	require.NoError(t, trace("prestateTracer", &accounts))
+	assert.Contains(t, accounts, senderAddress(5))
+	for _, tracer := range []string{"unknownTracer", "keccak256PreimageTracer"} {
+		assert.ErrorContains(t, trace(tracer, nil), "no such tracer")
+	}
+}
+
+func (c loggingChain) block0IsNotProvedByTheLatest(t *testing.T) {
+	at := func(block string) []any {
+		var proof struct{ Nonce string }
+		err := c.Client.Client().Call(&proof, "eth_getProof", senderAddress(0), []string{}, block)
+		return []any{proof, err}
+	}
+	assert.Equal(t, at("0x1"), at("0x0"))
+}
+
+func (c loggingChain) aReceiptCountsTheGasBeforeIt(t *testing.T) {
+	var sent []*ethtypes.Receipt
+	await(t, "a block with both", func() bool {
+		sent = c.commit(t, c.sign(t, 6, &recipient, 2e10, nil), c.sign(t, 7, &c.contract, 1e10, nil))
+		return sent[1].TransactionIndex == 1
+	})
+	assert.Equal(t, sent[0].GasUsed, sent[0].CumulativeGasUsed)
+	assert.Equal(t, sent[0].GasUsed+sent[1].GasUsed, sent[1].CumulativeGasUsed)
 }

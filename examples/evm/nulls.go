@@ -34,6 +34,7 @@ type nulls struct {
 	// pendingAt returns a height below which no block has a transaction, if the node has found that valid.
 	pendingAt func(common.Hash) (int64, bool)
 	stock     *ethrpc.Client
+	gas       *cumulativeGas
 }
 
 // before adds the service to cosmos/evm's. Of two methods with one name, the server keeps the later.
@@ -42,12 +43,8 @@ func (n nulls) before(apis []ethrpc.API) []ethrpc.API {
 	for _, api := range apis {
 		_ = stock.RegisterName(api.Namespace, api.Service) // the server itself fails to start then
 	}
-	n.stock = ethrpc.DialInProc(stock)
+	n.stock, n.gas = ethrpc.DialInProc(stock), newCumulativeGas()
 	return append(apis, ethrpc.API{Namespace: "eth", Service: n})
-}
-
-func (n nulls) GetTransactionReceipt(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
-	return n.ask(ctx, n.tx(hash), "eth_getTransactionReceipt", hash)
 }
 
 // GetTransactionByHash looks in the pool too. cosmos/evm looks only at the first page of the node's mempool.

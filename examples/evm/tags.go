@@ -16,6 +16,9 @@ func (n nulls) GetBlockReceipts(ctx context.Context, block json.RawMessage) (jso
 }
 
 func (n nulls) GetProof(ctx context.Context, account, keys, block json.RawMessage) (json.RawMessage, error) {
+	if names(&block, 0) { // which is the latest to this method, and block 1 to the others
+		block = json.RawMessage(`"0x1"`)
+	}
 	return n.askAt(ctx, n.numberAny, &block, "eth_getProof", &account, &keys, &block)
 }
 
