@@ -8,4 +8,4 @@ Found by the internal test of the EVM example, 9 January 2027 (evm5/1).
 
 **Open.** No fix was tried, for lack of time. The second holder could offer a transaction to its application before it gives the receipt.
 
-**Test.** `TestAReplacedPaymentDoesNotRun`, marked as expected to fail. `make evm-test` runs it.
+**Test.** `TestAReplacedPaymentDoesNotRun`, marked as expected to fail. `make evm-test` runs it, on v0.7 only. On v0.6 it showed the bug in a run with blocks of 300 ms, but not in two minutes with blocks of 2 s.

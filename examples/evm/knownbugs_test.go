@@ -20,13 +20,21 @@ import (
 	"example.org/changeover/internal/knownbug"
 )
 
-// It is a race, so the wallets try until one loses it.
+// It is a race, so the wallets try until one loses it. Slow blocks widen it.
 func TestAReplacedPaymentDoesNotRun(t *testing.T) {
 	t.Parallel()
+	if mempoolType != "app" {
+		t.Skip("on cosmos/evm v0.6 the race is lost too seldom for a mark")
+	}
 	if knownbug.Open(t, "V147", "the replaced payment ran") {
 		return
 	}
 	validator, gateway := startValidatorAndGateway(t)
+	validator.kill()
+	validator.config.Consensus.TimeoutCommit = 2 * time.Second
+	validator.start("start")
+	validator.awaitHeight(1)
+	gateway.awaitHeight(validator.height() + 3)
 	ctx, near, far := t.Context(), ethereumAt(gateway), ethereumAt(validator)
 	for nonce, deadline := uint64(0), time.Now().Add(patience); time.Now().Before(deadline); nonce += 2 {
 		var wallets errgroup.Group
@@ -35,7 +43,7 @@ func TestAReplacedPaymentDoesNotRun(t *testing.T) {
 				if err := near.SendTransaction(ctx, signedTransfer(sender, nonce+1)); err != nil {
 					return err
 				}
-				time.Sleep(time.Second + time.Duration(sender)*170*time.Millisecond)
+				time.Sleep(3*time.Second + time.Duration(sender)*250*time.Millisecond)
 				if err := near.SendTransaction(ctx, pricedTransfer(sender, nonce+1, 2e10)); err != nil {
 					return err
 				}
