@@ -55,9 +55,15 @@ func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
 }
 
 // servedWithin goes by the set of the last block from before that time, or of the first that the node has.
+// If blocks of that time are missing, a key that has ever signed may have served in them.
 func (f *follower) servedWithin(lately time.Duration) bool {
 	blocks, since := f.env.BlockStore, f.tip.Last().Time.Add(-lately)
 	base := blocks.Base()
+	if base > f.Genesis.InitialHeight && f.guard.HasSigned() {
+		if first := blocks.LoadBlockMeta(base); first == nil || first.Header.Time.After(since) {
+			return true
+		}
+	}
 	older := sort.Search(int(blocks.Height()-base), func(i int) bool {
 		meta := blocks.LoadBlockMeta(base + int64(i) + 1)
 		return meta != nil && meta.Header.Time.After(since)

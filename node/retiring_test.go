@@ -12,6 +12,13 @@ import (
 
 // Every node is wary for a minute after a handoff, and an old validator for ten.
 func TestRestartedOldValidatorsGiveNoCodeZeroByThemselves(t *testing.T) {
+	t.Parallel()
+	for name, keepBlocks := range map[string]int{"with every block": 0, "with the handoff pruned": 1} {
+		t.Run(name, func(t *testing.T) { restartOldValidators(t, keepBlocks) })
+	}
+}
+
+func restartOldValidators(t *testing.T, keepBlocks int) {
 	nodes := newNetwork(t, 2, 3)
 	old, other, heir, entry := nodes[0], nodes[1], nodes[2], nodes[3]
 	beginWithAPlan(t, nodes, 2, []types.ListedValidator{heir.listing(1)}, types.Rules{})
@@ -19,6 +26,7 @@ func TestRestartedOldValidatorsGiveNoCodeZeroByThemselves(t *testing.T) {
 	for _, p := range nodes {
 		p.config.Consensus.TimeoutCommit = time.Second
 	}
+	old.keepBlocks, other.keepBlocks = keepBlocks, keepBlocks
 	old.listOnly(other, heir)
 	other.listOnly(old, heir)
 	start(nodes...)

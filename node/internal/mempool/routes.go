@@ -157,29 +157,59 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 
 // sort sorts some indexes of requests, and lists their transactions in txs.
 func (f *Front) sort(by Order, order []int, txs cmttypes.Txs, requests []Request) {
-	claims := make([]Claim, len(requests))
+	claims, first := make([][]Claim, len(requests)), make([]uint64, len(requests))
 	for _, at := range order {
 		if plain, ok := typed.Parse(requests[at].Tx); ok {
-			claims[at] = Claim{string(plain.Signer[:]), plain.Sequence}
-		} else if made := f.Ledger.termsOf(requests[at].Tx).claims; len(made) > 0 {
-			claims[at] = made[0]
+			claims[at] = []Claim{{string(plain.Signer[:]), plain.Sequence}}
+		} else {
+			claims[at] = f.Ledger.termsOf(requests[at].Tx).claims
+		}
+		if len(claims[at]) > 0 {
+			first[at] = claims[at][0].Sequence
 		}
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(claims[a].Sequence, claims[b].Sequence) })
-	if by == PredecessorsFirst {
-		neededAt, earliest := make([]int, len(requests)), map[string]int{}
-		for _, at := range slices.Backward(order) {
-			account := claims[at].Account
-			if later, has := earliest[account]; !has || at < later {
-				earliest[account] = at
+	if by == BySequence {
+		slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(first[a], first[b]) })
+	}
+	for i, at := range afterPredecessors(order, claims) {
+		order[i], txs[i] = at, requests[at].Tx
+	}
+}
+
+// afterPredecessors keeps the order of some indexes of claims, but brings before each the earlier transactions of all its signers.
+func afterPredecessors(order []int, claims [][]Claim) []int {
+	type turn struct {
+		sequence uint64
+		at       int
+	}
+	turns := map[string][]turn{}
+	for _, at := range order {
+		for _, c := range claims[at] {
+			turns[c.Account] = append(turns[c.Account], turn{c.Sequence, at})
+		}
+	}
+	for _, line := range turns {
+		slices.SortStableFunc(line, func(a, b turn) int { return cmp.Compare(a.sequence, b.sequence) })
+	}
+	sorted, met := make([]int, 0, len(order)), make([]bool, len(claims))
+	var list func(at int)
+	list = func(at int) {
+		if met[at] {
+			return
+		}
+		met[at] = true
+		for _, c := range claims[at] {
+			for line := turns[c.Account]; len(line) > 0 && line[0].sequence < c.Sequence; line = turns[c.Account] {
+				turns[c.Account] = line[1:]
+				list(line[0].at)
 			}
-			neededAt[at] = earliest[account]
 		}
-		slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(neededAt[a], neededAt[b]) })
+		sorted = append(sorted, at)
 	}
-	for i, at := range order {
-		txs[i] = requests[at].Tx
+	for _, at := range order {
+		list(at)
 	}
+	return sorted
 }
 
 func (b *broadcast) answerCall(ctx context.Context) (*Answer, error) {

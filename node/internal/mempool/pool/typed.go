@@ -27,6 +27,9 @@ func (p *Pool) admitTyped(in incoming, from origin) (judged bool, _ error) {
 	if err := p.refuseUnverified(e, v, from); err != nil {
 		return true, err
 	}
+	if p.mayFollowDearer(e.claims[0], &tx.Fee) {
+		return false, nil
+	}
 	base, ok := v.admits(&tx)
 	if !ok {
 		return false, nil
@@ -36,6 +39,22 @@ func (p *Pool) admitTyped(in incoming, from origin) (judged bool, _ error) {
 		p.peers.spread(e)
 	}
 	return true, err
+}
+
+// mayFollowDearer reports whether an earlier transaction of the account may pay more than this fee, which a [typed.Checker] takes
+// each of them to pay. One that is typed has passed this test, and so speaks for those before it.
+func (p *Pool) mayFollowDearer(c claim, fee *typed.Coin) bool {
+	var before *entry
+	p.mu.Lock()
+	if l := p.queue.lanes[c.account]; l != nil {
+		before = l.at(c.sequence - 1)
+	}
+	p.mu.Unlock()
+	if before == nil {
+		return false
+	}
+	earlier, ok := typed.Parse(before.tx)
+	return !ok || !before.typed || !bytes.Equal(earlier.Fee.Denom, fee.Denom) || earlier.Fee.Amount.Gt(&fee.Amount)
 }
 
 // refuseUnverified spares the signature's check if a payment is ahead of its account's others here, or those have all the room that they may.

@@ -1,0 +1,133 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/larkspur/population"
+)
+
+func coins(amount int64) sdk.Coins { return sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, amount)) }
+
+func sendForFee(t *testing.T, from, to, sequence uint64, amount, fee int64) cmttypes.Tx {
+	return larkspurtest.SignedTx(t, people.Key(from), population.AccountNumber(from), sequence, coins(fee),
+		banktypes.NewMsgSend(people.Address(from), people.Address(to), coins(amount)))
+}
+
+func (p *process) submitBatch(txs cmttypes.Txs) {
+	batch := p.NewBatch()
+	for _, tx := range txs {
+		_, err := batch.BroadcastTxSync(p.t.Context(), tx)
+		require.NoError(p.t, err)
+	}
+	_, err := batch.Send(p.t.Context())
+	require.NoError(p.t, err)
+}
+
+func TestABatchMayListASecondSignersPredecessorLast(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	start(validator)
+	validator.submit(payment(t, 3))
+	var joint, second txtypes.Tx
+	require.NoError(t, joint.Unmarshal(sendForFee(t, 1, 0, 0, 1, 10)))
+	require.NoError(t, second.Unmarshal(sendForFee(t, 2, 0, 1, 1, 10)))
+	joint.AuthInfo.Fee.Payer = people.Address(2).String()
+	joint.AuthInfo.SignerInfos = append(joint.AuthInfo.SignerInfos, second.AuthInfo.SignerInfos...)
+	cdc := larkspur.Encoding().Codec
+	raw := txtypes.TxRaw{BodyBytes: cdc.MustMarshal(joint.Body), AuthInfoBytes: cdc.MustMarshal(joint.AuthInfo)}
+	for _, signer := range []uint64{1, 2} {
+		signature, err := people.Key(signer).Sign(cdc.MustMarshal(&txtypes.SignDoc{
+			BodyBytes: raw.BodyBytes, AuthInfoBytes: raw.AuthInfoBytes, ChainId: larkspurtest.ChainID, AccountNumber: population.AccountNumber(signer),
+		}))
+		require.NoError(t, err)
+		raw.Signatures = append(raw.Signatures, signature)
+	}
+	txs := cmttypes.Txs{cdc.MustMarshal(&raw), payment(t, 2)}
+	validator.submitBatch(txs)
+	validator.awaitAllSaved(txs)
+}
+
+func TestAPredecessorThatIsBroughtForwardStaysAfterItsFunding(t *testing.T) {
+	if knownbug.Open(t, "V112", "it overtook its funding") {
+		return
+	}
+	validator := newNetwork(t, 1, 0)[0]
+	start(validator)
+	validator.submit(payment(t, 3))
+	spending := sendForFee(t, 1, 0, 0, people.Balance*5/4, 10)
+	validator.submitBatch(cmttypes.Txs{sendForFee(t, 1, 0, 1, 1, 10), sendForFee(t, 2, 1, 0, people.Balance/2, 10), spending})
+	validator.await("run the payment", func() bool {
+		found, err := validator.Tx(t.Context(), spending.Hash(), false)
+		if err == nil {
+			require.Zero(t, found.TxResult.Code, "it overtook its funding")
+		}
+		return err == nil
+	})
+}
+
+func TestAFastNodeCountsWhatAnEarlierPaymentsFeeTakes(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, entry := nodes[0], nodes[1]
+	start(nodes...)
+	stall(validator, entry, nil)
+	time.Sleep(time.Second) // for a last block
+	entry.leave(sendForFee(t, 1, 0, 0, 1, people.Balance-1000))
+	require.ErrorContains(t, entry.hasten(sendForFee(t, 1, 0, 1, 1, 2000)), "insufficient funds")
+	entry.leave(sendForFee(t, 1, 0, 1, 1, 500))
+}
+
+func TestAFastNodesAsyncCodeZeroOutlivesItsTwoHolders(t *testing.T) {
+	if knownbug.Open(t, "V114", "it was lost with its holders") {
+		return
+	}
+	nodes := newNetwork(t, 1, 2)
+	validator, entry, peer := nodes[0], nodes[1], nodes[2]
+	start(nodes...)
+	stall(validator, entry, nil, peer)
+	tx := payment(t, 1)
+	answer, err := entry.BroadcastTxAsync(t.Context(), tx)
+	if err != nil {
+		return // which promises nothing
+	}
+	require.Zero(t, answer.Code)
+	entry.kill()
+	peer.kill()
+	validator.listOnly()
+	start(validator)
+	validator.submit(payment(t, 2))
+	validator.awaitReady(validator.status().Height + 10)
+	_, err = validator.Tx(t.Context(), tx.Hash(), false)
+	require.NoError(t, err, "it was lost with its holders")
+}
+
+func TestASocketsCallsAreAnsweredWithinAMinuteWhileAMempoolDrainsSlowly(t *testing.T) {
+	t.Parallel()
+	t.Run("cometbft", func(t *testing.T) {
+		if knownbug.Open(t, "V113", "each waits in its turn") {
+			return
+		}
+		nodes := newNetwork(t, 1, 1)
+		stockMempool(nodes...)
+		for _, p := range nodes {
+			p.config.Mempool.Size, p.config.Consensus.TimeoutCommit = 2, 2*time.Second
+		}
+		start(nodes...)
+		nodes[1].submit(payment(t, 90))
+		var txs [][]byte
+		for from := range uint64(72) {
+			txs = append(txs, payment(t, 1+from))
+		}
+		began := time.Now()
+		nodes[0].errorsBySocket(txs...)
+		require.Less(t, time.Since(began), time.Minute, "each waits in its turn")
+	})
+}
