@@ -41,4 +41,4 @@ Only a new signature tells the node from a thief of its revoked p2p key, and the
 
 To take an earlier call once a later one has lapsed was weighed. Any peer could then keep a stopped validator present by replaying its calls.
 
-The three marked tests pass. The first now has the other validators call unasked, as they do on a chain with leases. None runs a network.
+The three marked tests pass. The first now has the other validators call unasked, as they do on a chain with leases. Without those calls it is open, as [G95](bug-G95-unheard-where-nobody-calls.md). None runs a network.

@@ -8,4 +8,6 @@ Seen once in [an internal review](internal-review-25.md).
 
 **Fix.** After a broken connection the signer is asked for its key, and then the question again. While it does not answer, nothing else is asked of it. One that answers and hangs up twice counts as separate, as before.
 
+**What failed.** That stopped every failover with tmkms. The key is now asked for first: see [G92](bug-G92-a-signer-that-hangs-up.md).
+
 **Test.** `TestAStandbyTakesOverThoughItsSignerWasAwayWhenAskedWhoseItIs`.

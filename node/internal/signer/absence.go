@@ -166,7 +166,7 @@ func (j *policy) notePresence(v view) {
 		j.presence.Time = v.Now.Round(0) // by the wall clock, as the next life will read it
 	}
 	if v.Height > j.presence.Lost.Height {
-		j.presence.LostVotes = memoVotes{}
+		j.presence.LostVotes = ""
 	}
 	if v.Reach.Halted {
 		j.presence.Halt = v.Height

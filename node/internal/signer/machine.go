@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -35,13 +36,35 @@ type memo struct {
 	Booted time.Time `json:"booted,omitzero"`
 }
 
-// memoVotes are the key's last prevote and precommit, encoded. They may have reached nobody, and cannot be signed again.
-type memoVotes [2]string
+// memoVotes are the key's votes at its last height, and the one before those, encoded, with spaces between.
+// They may have reached nobody, and cannot be signed again.
+type memoVotes string
+
+// mostMemoVotes bounds the memo in a height of many rounds. A node whose votes a quorum lacks gets only a round ahead of it.
+const mostMemoVotes = 16
+
+func (m memoVotes) with(vote *cmtproto.Vote) memoVotes {
+	texts := strings.Fields(string(m))
+	if last := len(texts) - 1; last > 0 && decodeMemoVote(texts[last]).GetHeight() != vote.Height {
+		texts = texts[last:]
+	}
+	encoded, _ := vote.Marshal() // it has just been signed
+	texts = append(texts, base64.StdEncoding.EncodeToString(encoded))
+	return memoVotes(strings.Join(texts[max(0, len(texts)-mostMemoVotes):], " "))
+}
+
+// decodeMemoVote returns nil for what is no vote.
+func decodeMemoVote(text string) *cmtproto.Vote {
+	vote := new(cmtproto.Vote)
+	if encoded, err := base64.StdEncoding.DecodeString(text); err != nil || vote.Unmarshal(encoded) != nil || !isWellFormed(vote) {
+		return nil
+	}
+	return vote
+}
 
 func (m memoVotes) verified(chainID string, pub crypto.PubKey) (votes []*cmtproto.Vote) {
-	for _, text := range m {
-		vote := new(cmtproto.Vote)
-		if encoded, err := base64.StdEncoding.DecodeString(text); err == nil && vote.Unmarshal(encoded) == nil && isWellFormed(vote) && voteProof(chainID, vote).verify(chainID, pub) == nil {
+	for text := range strings.FieldsSeq(string(m)) {
+		if vote := decodeMemoVote(text); vote != nil && voteProof(chainID, vote).verify(chainID, pub) == nil {
 			votes = append(votes, vote)
 		}
 	}
@@ -101,8 +124,7 @@ func (f memoFile) noteSigned(at Position) {
 
 func (f memoFile) noteVote(vote *cmtproto.Vote) {
 	if m, at := f.read(), votePosition(vote); f.path != "" && at.after(m.Signed) {
-		encoded, _ := vote.Marshal() // it has just been signed
-		m.Signed, m.Votes[at.Step-stepPrevote] = at, base64.StdEncoding.EncodeToString(encoded)
+		m.Signed, m.Votes = at, m.Votes.with(vote)
 		f.write(m)
 	}
 }

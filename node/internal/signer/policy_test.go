@@ -452,3 +452,18 @@ func TestAnAnswerToOurCallIsFreshWhateverTheClocksSay(t *testing.T) {
 	}
 	require.NoError(t, h.permit(prevote))
 }
+
+func TestTheOverrideFreesARemoteSignerThatLostItsWarrantWithinARound(t *testing.T) {
+	for _, last := range []Position{prevote, {10, 0, stepPropose}} {
+		h := newHearing(t, Position{})
+		h.loseMachine(last, new(bool))
+		clear(h.says) // with a quorum's answers it would need no override
+		h.pass(unguardedTicks + 4*longEnough)
+		next := Position{10, last.Round + 1, stepPrevote}
+		require.Nil(t, h.voice.warrant)
+		require.Error(t, h.permit(next), "after %s", last)
+		require.NoError(t, h.override(h.view, order{h.guard.Status().Override, h.view.Now}))
+		require.NoError(t, h.permit(next))
+		require.Error(t, h.permit(last))
+	}
+}

@@ -33,7 +33,7 @@ func (j *policy) outdateSharing() {
 }
 
 // askSigner looks for that evidence. It comes before whatever else a standby asks of its signer, which would replace the holder's vote there.
-// So nothing else is asked while this fails.
+// So nothing else is asked until the question has reached the signer.
 func (g *Guard) askSigner() error {
 	j, c := g.policy, &g.claimant
 	from := Position{j.lastLost.Height, j.lastLost.Round, stepPropose}
@@ -42,9 +42,13 @@ func (g *Guard) askSigner() error {
 		return nil
 	}
 	if from != c.askedFrom || j.age >= c.askedAt+graceTicks {
+		answeredBefore := from == c.askedFrom && c.unanswered == nil // perhaps by hanging up, so that it is away for that very reason
+		voted, err := c.votedSince(from.Height, from.Round)
 		c.askedFrom, c.askedAt = from, j.age
-		var voted bool
-		if voted, c.unanswered = c.votedSince(from.Height, from.Round); voted {
+		if !answeredBefore {
+			c.unanswered = err
+		}
+		if voted {
 			j.lease.tenure.Shared = sharing{j.lease.Since, from.Height}
 		}
 	}
@@ -78,20 +82,17 @@ func hasSigned(signer types.PrivValidator, chainID string) func(proof) bool {
 func votedSince(signer types.PrivValidator, chainID string) func(int64, int32) (bool, error) {
 	const mostQuestions = 8
 	return func(height int64, round int32) (bool, error) {
-		var hungUp bool
+		if _, err := signer.GetPubKey(); err != nil { // afterwards, a signer that is away would look like one that has hung up
+			return false, err
+		}
 		for range mostQuestions {
 			question := (&changeover.HeartbeatKeyGrant{Height: height}).Proposal()
 			question.Round = round
 			err := signer.SignProposal(chainID, question)
 			refusal, refused := errors.AsType[*privval.RemoteSignerError](err)
 			switch {
-			case err == nil:
+			case !refused: // it has signed, or refuses by hanging up
 				return false, nil
-			case !refused: // a signer that is there, and hangs up twice, refuses in that way
-				if _, err := signer.GetPubKey(); err != nil || hungUp {
-					return false, err
-				}
-				hungUp = true
 			case strings.Contains(refusal.Description, "height regression"):
 				height, round = height+1, 0
 			case strings.Contains(refusal.Description, "round regression"):

@@ -9,6 +9,8 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 // Two nodes share a remote signer. The standby has had the later warrant, a peer has heard that, and the standby has gone.
@@ -296,4 +298,18 @@ func TestAStandbyThatCouldNotBeClearedTakesNoWarrantFromItsHolder(t *testing.T) 
 		h.stall()
 		require.Equal(t, takes, h.voice.warrant != nil)
 	}
+}
+
+func TestANodeThatHasForgottenNothingIsAnsweredThoughNobodyCallsUnasked(t *testing.T) {
+	if knownbug.Open(t, "G95", "it is not answered") {
+		return
+	}
+	h, standby := failBack(t, prevote, true)
+	hearer := hearerOf(t, standby)
+	hearer.stranger = func() bulletin { return h.told["peer"] }
+	for range 4 * unguardedTicks {
+		h.pass(1)
+		hearer.pass(1)
+	}
+	require.NotZero(t, hearer.voice.last.Says&present, "it is not answered")
 }
