@@ -79,6 +79,11 @@ These are the known bugs that had no script, the limits of docs/trust.md that we
 | Leads: `adopting` takes any log; a copy from before the first signature; `SignAhead` skips the lease; a terse signer | not a bug any more, by reading | `lastLogged` takes only the node's own votes; `copiedHome`; `rule` ends in `standsBy`; `verified` |
 | Leads: `signStandIn` saves no commit; a remote holder with a local standby; tmkms hangs up; a key in a named pipe; two chains in one folder; a fast clock and `Pulses.Open` | not tried | |
 | trust.md "Signing"; contradictions 9 and 11 | done | Only part E's line on pulses is left. waiting.md and checklists.md are mended; CHANGELOG's line is below. |
+| signing5/2 (G92) | fixed | `TestASignerThatRefusesByHangingUpIsStillAskedForAWarrant`. Not shown with tmkms (standby, moved), the hanging-up signer (0.8 s, 5 s) or the control. Five failovers in a stall resumed. |
+| signing5/1 (G93) | open, no cure built | Each cure weighed risks a fork. `TestAHolderHasStayedThoughItsStandbyWasLongAway` is marked. The override ends it, on the model. |
+| signing5/3 (G94) | fixed | `TestAStallEndsThoughOnlyAMemoSawTheVotesOfTwoRounds`. Its script, control and check-memo resumed. |
+| G42's first test (G95) | open, no cure built | Restored as `TestANodeThatHasForgottenNothingIsAnsweredThoughNobodyCallsUnasked`; it fails, and is marked. |
+| The override's check | restored | `TestTheOverrideFreesARemoteSignerThatLostItsWarrantWithinARound`; no quorum answers, or no override would be needed. |
 
 ### The module
 
