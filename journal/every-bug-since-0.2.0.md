@@ -94,6 +94,10 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [G89. A standby kept its holder from showing that the chain had waited](bug-G89-a-standby-keeps-a-stall.md) | operator5/3 | fixed | `TestAStandbyDoesNotKeepItsHolderFromShowingThatTheChainHasWaited` and 1 more |
 | [G90. A dead remote signer was not reported](bug-G90-a-dead-signer-is-not-reported.md) | operator5/5 | fixed | `TestANodeWhoseSignerIsDeadSaysSoWhileItWaits` |
 | [G91. A standby cannot tell its holder's signer after a proposal or a grant](bug-G91-a-holder-lost-after-a-grant.md) |  | **open** | `TestAStandbySignsInAStallOnlyIfItsSignerHasTheHoldersVotes` and 1 more |
+| [G92. With a signer that refuses by hanging up, no standby took over](bug-G92-a-signer-that-hangs-up.md) | signing5/2 | fixed | `TestASignerThatRefusesByHangingUpIsStillAskedForAWarrant` |
+| [G93. A standby that shared a long outage keeps its holder from ending the stall](bug-G93-a-returned-standby-keeps-a-stall.md) | signing5/1 | **open** | `TestOverridingTheReturnedValidatorsEndsAStallThatAStandbyKeeps` and 1 more |
+| [G94. The machine's memory forgot the votes of the round before](bug-G94-the-memo-forgets-a-round.md) | signing5/3 | fixed | `TestAStallEndsThoughOnlyAMemoSawTheVotesOfTwoRounds` |
+| [G95. A node with a replaced warrant is not answered where nobody calls unasked](bug-G95-unheard-where-nobody-calls.md) |  | **open** | `TestANodeThatHasForgottenNothingIsAnsweredThoughNobodyCallsUnasked` |
 | [H1. Block L is committed, served and lost](bug-H1-a-lone-quorum-loses-L.md) | known/K4-2, data2/2 | fixed | `TestAValidatorThatIsAQuorumByItselfWaitsForTheNextSetToo` and 1 more |
 | [H2. New validators with fast clocks pass the gate, and halt the chain](bug-H2-fast-clocks-pass-the-gate.md) | power/3 | fixed | `TestANewValidatorWhoseClockIsFarFromTheChainsIsNotCounted` |
 | [H3. A clock that is slow for a moment ends a node's consensus](bug-H3-a-slow-clock-ends-consensus.md) | power/2 | fixed | `TestANodeWithASlowClockFollowsAQuorumButPrevotesForNoBlockFromItsFuture` |
