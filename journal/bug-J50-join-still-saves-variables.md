@@ -11,3 +11,5 @@ Found by the internal test of the fixes of data, 9 January (data5/4).
 **Test.** `TestJoinSavesNoVariable` now has two more variables, and failed before.
 
 **Cost.** A later `start` needs the same variables.
+
+**What failed on the way.** At first it left out `rpc.laddr` too, so `doctor --home` no longer found a node whose address a variable gave. `TestTheGuidesLeadThroughAChangeover` failed by that. It is saved again.

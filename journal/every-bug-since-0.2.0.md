@@ -111,7 +111,7 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [J47. A joiner that was told that headers had expired never asked again](bug-J47-expired-on-one-peers-word.md) |  | fixed | `TestAJoinerThatWasToldThatHeadersHadExpiredAsksAgain` |
 | [J48. `join` wrote variables into `config.toml`](bug-J48-join-saves-a-password.md) |  | fixed | `TestJoinSavesNoVariable` |
 | [J49. After an export under the same id, a node waited and gave the wrong advice](bug-J49-an-export-under-the-same-id.md) |  | fixed | `TestAGenesisFileCannotSwitchOffTheTrustedBlock` |
-| [J50. `join` still saved variables](bug-J50-join-still-saves-variables.md) | data5/4 | fixed | `TestJoinSavesNoVariable` |
+| [J50. `join` still saved variables](bug-J50-join-still-saves-variables.md) | data5/4 | fixed | `TestJoinSavesNoVariable` and 1 more |
 | [K4-3. The rollback test failed now and then, by its own fault](bug-K4-3-a-flaky-rollback-test.md) |  | fixed | `TestAWrongExecutionsResultsAreNotServedAfterAStockBinarysRollback` |
 | [K4-4. A code was final only for one version](bug-K4-4-final-for-one-version.md) |  | fixed | `TestBytesThatTheNextVersionMayRunGetNoCode` |
 | [K4-9. A checkpoint could keep a value that had changed in memory](bug-K4-9-checkpoints-not-hashed.md) |  | fixed | `TestNoCheckpointKeepsAValueThatChangedInMemory` |
