@@ -6,7 +6,6 @@ import (
 	"math/big"
 	"os"
 	"testing"
-	"time"
 
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	"github.com/ethereum/go-ethereum/common"
@@ -15,49 +14,9 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/internal/knownbug"
 )
-
-// It is a race, so the wallets try until one loses it. Slow blocks widen it.
-func TestAReplacedPaymentDoesNotRun(t *testing.T) {
-	t.Parallel()
-	if mempoolType != "app" {
-		t.Skip("on cosmos/evm v0.6 the race is lost too seldom for a mark")
-	}
-	if knownbug.Open(t, "V147", "the replaced payment ran") {
-		return
-	}
-	validator, gateway := startValidatorAndGateway(t)
-	validator.kill()
-	validator.config.Consensus.TimeoutCommit = 2 * time.Second
-	validator.start("start")
-	validator.awaitHeight(1)
-	gateway.awaitHeight(validator.height() + 3)
-	ctx, near, far := t.Context(), ethereumAt(gateway), ethereumAt(validator)
-	for nonce, deadline := uint64(0), time.Now().Add(patience); time.Now().Before(deadline); nonce += 2 {
-		var wallets errgroup.Group
-		for sender := range senderCount {
-			wallets.Go(func() error {
-				if err := near.SendTransaction(ctx, signedTransfer(sender, nonce+1)); err != nil {
-					return err
-				}
-				time.Sleep(3*time.Second + time.Duration(sender)*250*time.Millisecond)
-				if err := near.SendTransaction(ctx, pricedTransfer(sender, nonce+1, 2e10)); err != nil {
-					return err
-				}
-				return far.SendTransaction(ctx, signedTransfer(sender, nonce))
-			})
-		}
-		require.NoError(t, wallets.Wait())
-		awaitTransfers(gateway, int64(nonce+2)*senderCount)
-		for sender := range senderCount {
-			_, err := far.TransactionReceipt(ctx, signedTransfer(sender, nonce+1).Hash())
-			require.Error(t, err, "the replaced payment ran")
-		}
-	}
-}
 
 func TestANewHeadHasItsBlocksHash(t *testing.T) {
 	t.Parallel()

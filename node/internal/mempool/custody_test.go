@@ -126,6 +126,13 @@ func TestAPeerKeepsOnlyWhatItsBackendHoldsOrAConfiguredPeerOwes(t *testing.T) {
 	require.Equal(t, stages{"a": custody.Held, "unfunded": custody.Unchecked, "b": custody.Owed, "no room": custody.Owed}, stagesIn(f))
 }
 
+func TestWhatMayReplaceAnotherIsOfferedBeforeItsReceipt(t *testing.T) {
+	f := newFront(t, 100)
+	f.Ledger = NewLedger(func([]byte) (sdk.Tx, error) { return struct{ sdk.Tx }{}, nil }, nil, nil) // with no signature of the SDK's
+	require.Equal(t, []string{"unfunded", "no room", "a"}, taken(f, configured, owed, "unfunded", "no room", "a"), "a refusal costs no receipt")
+	require.True(t, f.Backend.Holds(cmttypes.Tx("a").Key()))
+}
+
 func TestStrangersCanFillOnlyHalfOfTheLog(t *testing.T) {
 	f := newFront(t, 4)
 	require.Len(t, taken(f, stranger, fresh, "a", "b", "c"), 2)

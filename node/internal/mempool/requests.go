@@ -80,8 +80,8 @@ func (f *Front) take(ctx context.Context, r request) (taken []*custody.Entry) {
 		tx = bytes.Clone(tx) // or whoever keeps it would keep all of the request
 		key := tx.Key()
 		good := believed && kind != fresh || f.Backend.Holds(key) || kind != fresh && f.custody.find(key, isPromised) != nil
-		if !good && checks && f.Blocks.ranAt(key) == 0 && (believed || !f.custody.has(key)) {
-			good = f.Backend.Admit(ctx, Offer{Tx: tx, Key: key, From: sender, Since: time.Now(), Owed: believed}) == nil
+		if checks && (!good || believed && f.mayReplace(tx, key)) && f.Blocks.ranAt(key) == 0 && (believed || !f.custody.has(key)) {
+			good = f.Backend.Admit(ctx, Offer{Tx: tx, Key: key, From: sender, Since: time.Now(), Owed: believed}) == nil || good
 			checks = good || believed // a stranger's junk costs one check a request
 		}
 		f.custody.locked(func(b *custody.Book) {
@@ -97,6 +97,12 @@ func (f *Front) take(ctx context.Context, r request) (taken []*custody.Entry) {
 		})
 	}
 	return taken
+}
+
+// mayReplace is true of a transaction that is new here, and of a kind that can take another's place in the application's own pool, as
+// Ethereum's can. The application must see it before the receipt goes, even to refuse it for now, or a block could still take the other.
+func (f *Front) mayReplace(tx cmttypes.Tx, key cmttypes.TxKey) bool {
+	return !f.Backend.Holds(key) && f.custody.find(key, isPromised) == nil && f.Ledger.termsOf(tx).foreign
 }
 
 // Spill takes what an unmodified peer has sent, and the backend has no room for. Such a peer cannot say what is owed, sends nothing twice,
