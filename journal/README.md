@@ -1037,9 +1037,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V109. An old validator that had pruned the handoff forgot that it was one](bug-V109-a-pruned-old-validator.md)
 - [V110. A batch was sorted by first signers only](bug-V110-a-batch-sorted-by-first-signers.md)
 - [V111. A fast node gave code 0 to a payment whose fee could not be paid](bug-V111-a-fee-that-cannot-be-paid.md)
-- [V112. A batch's predecessor overtakes its own funding (open)](bug-V112-a-predecessor-overtakes-its-funding.md)
+- [V112. A batch's predecessor overtakes its own funding](bug-V112-a-predecessor-overtakes-its-funding.md)
 - [V113. A websocket's broadcasts wait for minutes in a slow queue (open)](bug-V113-a-socket-in-a-slow-queue.md)
-- [V114. A fast node's async code 0 is lost with its two holders (open)](bug-V114-a-fast-nodes-async-code-0.md)
+- [V114. A fast node's async code 0 is lost with its two holders](bug-V114-a-fast-nodes-async-code-0.md)
 - [D2. `make planted` failed on `late-code`](bug-D2-a-pin-raced-the-joiners.md)
 - [V140. The latest block's receipts had the next block's logs](bug-V140-the-next-blocks-logs.md)
 - [V141. An Ethereum payment that failed was null for good](bug-V141-a-failed-payment-was-null.md)

@@ -6,7 +6,7 @@
 
 **Cause.** At its first gap, a batch was sorted by sequence, whatever the account.
 
-**Fix.** A transaction now moves only to just before a later one of its own account. The whole sort is left for a predecessor that has not come in 2 s, since two batches may be waiting for each other.
+**Fix.** A transaction now moves only to just before a later one of its own account. The whole sort is left for a predecessor that has not come in 2 s, since two batches may be waiting for each other. [V112](bug-V112-a-predecessor-overtakes-its-funding.md) narrowed both.
 
 **Test.** `TestABatchKeepsAPaymentAfterTheOneThatFundsIt` fails without it.
 

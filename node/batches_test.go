@@ -8,6 +8,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/knownbug"
@@ -57,9 +58,6 @@ func TestABatchMayListASecondSignersPredecessorLast(t *testing.T) {
 }
 
 func TestAPredecessorThatIsBroughtForwardStaysAfterItsFunding(t *testing.T) {
-	if knownbug.Open(t, "V112", "it overtook its funding") {
-		return
-	}
 	validator := newNetwork(t, 1, 0)[0]
 	start(validator)
 	validator.submit(payment(t, 3))
@@ -71,6 +69,33 @@ func TestAPredecessorThatIsBroughtForwardStaysAfterItsFunding(t *testing.T) {
 			require.Zero(t, found.TxResult.Code, "it overtook its funding")
 		}
 		return err == nil
+	})
+}
+
+// CometBFT's mempool refuses the first of each batch, and runs the rest as they were sent.
+func TestWhatIsInTurnKeepsItsOrderInABatchThatHasAGap(t *testing.T) {
+	behindBothMempools(t, 1, 0, func(t *testing.T, nodes []*process) {
+		validator, half := nodes[0], coins(people.Balance/2)
+		start(validator)
+		validator.submit(payment(t, 90))
+		spend := func(from uint64) cmttypes.Tx { return sendForFee(t, from, 0, 0, people.Balance*5/4, 10) }
+		multiSend := banktypes.NewMsgMultiSend(banktypes.NewInput(people.Address(2), half), []banktypes.Output{banktypes.NewOutput(people.Address(1), half)})
+		for name, txs := range map[string]cmttypes.Txs{
+			"funded by another message": {sendForFee(t, 1, 0, 1, 1, 10), larkspurtest.Tx(t, people, 2, 0, multiSend), spend(1)},
+			"funded through a third": {
+				sendForFee(t, 3, 4, 1, 1, 10), sendForFee(t, 5, 4, 0, people.Balance/2, 10), sendForFee(t, 4, 3, 0, people.Balance*5/4, 10), spend(3),
+			},
+			"a gap that is never filled": {sendForFee(t, 6, 0, 5, 1, 10), payment(t, 7), sendForFee(t, 7, 8, 1, people.Balance/2, 10), spend(8)},
+		} {
+			validator.broadcastBatch(txs...)
+			validator.await("run the payment", func() bool {
+				found, err := validator.Tx(t.Context(), txs[len(txs)-1].Hash(), false)
+				if err == nil {
+					assert.Zero(t, found.TxResult.Code, name)
+				}
+				return err == nil
+			})
+		}
 	})
 }
 
@@ -86,12 +111,10 @@ func TestAFastNodeCountsWhatAnEarlierPaymentsFeeTakes(t *testing.T) {
 }
 
 func TestAFastNodesAsyncCodeZeroOutlivesItsTwoHolders(t *testing.T) {
-	if knownbug.Open(t, "V114", "it was lost with its holders") {
-		return
-	}
 	nodes := newNetwork(t, 1, 2)
 	validator, entry, peer := nodes[0], nodes[1], nodes[2]
 	start(nodes...)
+	require.Zero(t, entry.codeByGRPC(payment(t, 3), txtypes.BroadcastMode_BROADCAST_MODE_ASYNC))
 	stall(validator, entry, nil, peer)
 	tx := payment(t, 1)
 	answer, err := entry.BroadcastTxAsync(t.Context(), tx)

@@ -400,6 +400,7 @@ func TestCodeZeroIsHandedOnInEveryStage(t *testing.T) {
 		t.Run(stage, func(t *testing.T) {
 			nodes := newNetwork(t, 1, 3)
 			validator, entry, peer, staying := nodes[0], nodes[1], nodes[2], nodes[3]
+			entry.answerOnReceipts()
 			start(nodes...)
 			staying.awaitReady(3)
 			staying.kill()

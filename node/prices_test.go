@@ -10,6 +10,7 @@ import (
 func TestCodeZeroOutlivesARiseInTheValidatorsPrice(t *testing.T) {
 	onEveryKind(t, 1, 2, func(t *testing.T, nodes []*process) {
 		validator, entry, peer := nodes[0], nodes[1], nodes[2]
+		entry.answerOnReceipts()
 		start(nodes...)
 		stall(validator, entry, nil, peer)
 		yes, err := entry.BroadcastTxAsync(t.Context(), payment(t, 1))

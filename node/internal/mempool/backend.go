@@ -79,9 +79,9 @@ type Order int
 // The orders.
 const (
 	AsSent Order = iota
-	// PredecessorsFirst moves a transaction only to just before a later one of its account.
+	// PredecessorsFirst moves a transaction only to beside another of its account.
 	PredecessorsFirst
-	// BySequence takes no notice of accounts. Requests that are in this order cannot wait for each other.
+	// BySequence puts what is early last, with no notice of accounts. Requests that are in this order cannot wait for each other.
 	BySequence
 )
 

@@ -23,7 +23,7 @@ type Mode int
 const (
 	// Sync waits for the node's [Proof].
 	Sync Mode = iota
-	// Async is content with a receipt on any node.
+	// Async waits for that too, but not for room, or for the signer's earlier transactions.
 	Async
 	// Commit waits for the transaction's result.
 	Commit
@@ -59,7 +59,7 @@ func (f *Front) begin(ctx context.Context, r Request) (answer func() (*Answer, e
 	b := &broadcast{Front: f, Request: r}
 	bounded, cancel := untilTooLate(ctx, r.Since)
 	defer cancel()
-	b.begin(bounded, f.open(r.Mode))
+	b.begin(bounded, f.open(f.proofFor(r.Mode)))
 	return func() (*Answer, error) { return b.answer(ctx) }, b.refusal
 }
 
@@ -121,13 +121,13 @@ func (b *broadcast) turnedAway() error {
 }
 
 // open lets a node that has once caught up take transactions while it lags, if a peer's receipt will do.
-func (f *Front) open(mode Mode) error {
+func (f *Front) open(proof Proof) error {
 	switch {
 	case f.stopping.Load():
 		return errStopping
 	case !f.awaitRestored(): // the client's transaction may follow one of those
 		return cmp.Or(f.Tip.Now().Require(tip.Following), errStarting)
-	case f.proofFor(mode) != ByReceipt:
+	case proof != ByReceipt:
 		return f.Tip.Now().Require(tip.Following)
 	}
 	return nil
@@ -145,11 +145,8 @@ func (f *Front) awaitRestored() bool {
 }
 
 func (f *Front) proofFor(mode Mode) Proof {
-	switch {
-	case mode == Commit, mode == Hasty && f.Proof != ByCheck:
+	if mode == Commit || mode == Hasty && f.Proof != ByCheck {
 		return ByBlock
-	case mode == Async && f.Proof == ByBlock:
-		return ByReceipt
 	}
 	return f.Proof
 }

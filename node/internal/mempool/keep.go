@@ -19,7 +19,11 @@ func (f *Front) Keep(ctx context.Context, tx cmttypes.Tx) error {
 	defer f.unanswered.Add(-1)
 	ctx, release := f.untilParted(ctx)
 	defer release()
-	if err := f.open(Async); err != nil {
+	proof := f.Proof
+	if proof == ByBlock { // no block can take a nonce that is ahead
+		proof = ByReceipt
+	}
+	if err := f.open(proof); err != nil {
 		return errUnpromised
 	}
 	key := tx.Key()

@@ -2,12 +2,10 @@ package mempool
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -16,7 +14,6 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/node/internal/mempool/typed"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 )
@@ -123,7 +120,7 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 		if full {
 			closed = errTooManyWaiters
 		} else if i == 0 || r.Mode != b.before.Mode || f.stopping.Load() {
-			closed = f.open(r.Mode)
+			closed = f.open(f.proofFor(r.Mode))
 		}
 		r.From, r.Since, r.Renewed, r.Patient = rpc.ClientOf(ctx), since, renewed, patient && r.Mode != Async
 		r.Rest, r.FullBatch, r.Place = txs[i+1:], len(requests) >= max(2, f.FullBatch), &place
@@ -153,63 +150,6 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 		}
 	}
 	return broadcasts
-}
-
-// sort sorts some indexes of requests, and lists their transactions in txs.
-func (f *Front) sort(by Order, order []int, txs cmttypes.Txs, requests []Request) {
-	claims, first := make([][]Claim, len(requests)), make([]uint64, len(requests))
-	for _, at := range order {
-		if plain, ok := typed.Parse(requests[at].Tx); ok {
-			claims[at] = []Claim{{string(plain.Signer[:]), plain.Sequence}}
-		} else {
-			claims[at] = f.Ledger.termsOf(requests[at].Tx).claims
-		}
-		if len(claims[at]) > 0 {
-			first[at] = claims[at][0].Sequence
-		}
-	}
-	if by == BySequence {
-		slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(first[a], first[b]) })
-	}
-	for i, at := range afterPredecessors(order, claims) {
-		order[i], txs[i] = at, requests[at].Tx
-	}
-}
-
-// afterPredecessors keeps the order of some indexes of claims, but brings before each the earlier transactions of all its signers.
-func afterPredecessors(order []int, claims [][]Claim) []int {
-	type turn struct {
-		sequence uint64
-		at       int
-	}
-	turns := map[string][]turn{}
-	for _, at := range order {
-		for _, c := range claims[at] {
-			turns[c.Account] = append(turns[c.Account], turn{c.Sequence, at})
-		}
-	}
-	for _, line := range turns {
-		slices.SortStableFunc(line, func(a, b turn) int { return cmp.Compare(a.sequence, b.sequence) })
-	}
-	sorted, met := make([]int, 0, len(order)), make([]bool, len(claims))
-	var list func(at int)
-	list = func(at int) {
-		if met[at] {
-			return
-		}
-		met[at] = true
-		for _, c := range claims[at] {
-			for line := turns[c.Account]; len(line) > 0 && line[0].sequence < c.Sequence; line = turns[c.Account] {
-				turns[c.Account] = line[1:]
-				list(line[0].at)
-			}
-		}
-		sorted = append(sorted, at)
-	}
-	for _, at := range order {
-		list(at)
-	}
-	return sorted
 }
 
 func (b *broadcast) answerCall(ctx context.Context) (*Answer, error) {
