@@ -33,3 +33,13 @@ A block shows a price only if [a waiver is unlikely](bug-V79-a-waiver-taught-a-f
 
 **Still open.** A validator that is unmodified, or that no chain of configured peers joins to a holder, asks its price. The holder knew that only from blocks, unless the validator is new. To give no code 0 by blocks would leave most public nodes [too slow for Hermes](what-code-0-waits-for.md). An Ethereum transaction gets no waiver, since it is owed whatever its fee.
 `TestCodeZeroOutlivesARiseInThePriceOfANodeThatHasNotConfiguredItsHolder` is marked.
+
+## Why the rest stays open
+
+**The holder cannot tell.** Take two runs that are the same until the receipt has come. In the second, the validators then restart with a higher price. The node has seen the same in both, so it gives code 0 before the block in both or in neither. Neither is `broadcast-waits-for = "block"`. After the code 0, nothing that it sends moves an unmodified validator, or an EVM's base fee.
+
+**Nor can a validator of ours.** In one run a stranger gave code 0 before the rise, and brings the payment after it. In another the stranger signs the same bytes after the rise, and says that it owes them. Nothing in them shows when they were signed. So the validator takes both, and has no price, or neither.
+
+**Built, and dropped.** The waiver was extended to what strangers say that they owe. The marked test then passed. But in the model a stranger's cheap payment, which had no code 0, went around the validator's price.
+
+**Not covered.** Neither argument rules out waiving a configured validator's own `minimum-gas-prices` or `evm.min-tip` for an Ethereum transaction. That would need a new stage, and a way into cosmos/evm's pool. It was not tried.

@@ -16,3 +16,7 @@ A quote is now renewed after four blocks and 10 s, and lapses after 16 blocks an
 With 180 validators that costs each node up to 18 verifications a second. A node that stays further behind than that has no quotes.
 
 **Still open.** The sentry may be unmodified, or have configured no holder. Its price still holds then, and the node cannot see it: such a sentry answers nothing, and may raise its price just after the code 0. Only a wait for every block would end that. `TestAQuoteStopsCountingOnceItsWayHasClosed` is marked.
+
+**Why no fix is possible with receipts.** Take two runs that are the same until the receipt has come, with the payment still on its way to the sentry. In the second, the sentry then restarts with a higher price. The node has seen the same in both, however fresh its quotes, so it gives code 0 before the block in both or in neither. Neither is `broadcast-waits-for = "block"`.
+Afterwards an unmodified sentry refuses whatever it is sent. One of ours that has not configured the holder [cannot tell it from a spammer](bug-V55-code-0-below-the-validators-price.md#why-the-rest-stays-open), as the attempt there showed.
+A waived price is the same: a block that took a payment at the validator's price, and one that took it by a waiver, can be the same bytes, and a node with no quotes sees nothing else.
