@@ -10,6 +10,6 @@
 
 **Test.** `TestAHeldSetLosesNoMoreThanTheCapThoughTheShedWithdraw`.
 
-**Cost.** One more field. A hold that began under 0.2.0 takes the powers of the shed from the offer at the upgrade.
+**Cost.** One more field. A hold that began under 0.2.0 has no such record: see [M88](bug-M88-an-upgrade-in-a-hold.md).
 
 A first fix kept only the sum. It passed this test, and left [M66](bug-M66-a-restart-in-a-hold-again.md).

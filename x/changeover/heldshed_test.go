@@ -89,27 +89,78 @@ func TestAProviderHearsOfASeatThatAHoldGaveBack(t *testing.T) {
 	require.Equal(t, record.ValsetUpdateId, record.ActiveValsetUpdateId)
 }
 
+// shedAsOfVersion2 leaves the only record that version had of the shed: what the present offer gives them.
+func (c *chain) shedAsOfVersion2(shedPower int64) {
+	var activeSet types.ActiveSet
+	key := []byte{2}
+	c.app.Codec.MustUnmarshal(c.moduleStore().Get(key), &activeSet)
+	activeSet.Unseated, activeSet.ShedPower = nil, shedPower
+	c.moduleStore().Set(key, c.app.Codec.MustMarshal(&activeSet))
+	c.asOfVersion2()
+}
+
 func TestAHoldThatBeganUnderVersion2KeepsItsCap(t *testing.T) {
-	if knownbug.Open(t, "M88", "more than a third is shed") {
-		return
-	}
 	c := afterStops(t, powers{"a": 460, "b": 230, "c": 310})
 	c.shedForSilence("c")
 	c.holdForANewcomer(t, 600)
 	c.do(stakingtypes.NewMsgUndelegate(account("c").String(), operator("c").String(), stake(310)))
 	c.blocks(2)
-
-	var activeSet types.ActiveSet
-	key := []byte{2}
-	c.app.Codec.MustUnmarshal(c.moduleStore().Get(key), &activeSet)
-	activeSet.Unseated, activeSet.ShedPower = nil, 0 // version 2 counted what the present offer gives the shed
-	c.moduleStore().Set(key, c.app.Codec.MustMarshal(&activeSet))
-	c.asOfVersion2()
+	c.shedAsOfVersion2(0)
 	c.upgrade()
 
 	c.block(c.encode(c.notice("b")))
 	c.blocks(3)
 	require.GreaterOrEqual(t, c.sets[c.height+2].TotalVotingPower(), int64(667), "more than a third is shed")
+}
+
+func TestAHoldThatBeginsInTheUpgradesBlockKeepsItsCap(t *testing.T) {
+	c := afterStops(t, powers{"a": 460, "b": 230, "c": 310})
+	c.shedForSilence("c")
+	c.shedAsOfVersion2(310)
+	c.down["user"] = true
+	c.do(createValidator(t, "user", 600))
+	c.do(stakingtypes.NewMsgUndelegate(account("c").String(), operator("c").String(), stake(310)))
+	c.blocks(2)
+	require.NotNil(t, c.status().HeldSince)
+
+	c.block(c.encode(c.notice("b")))
+	c.blocks(3)
+	c.requireActive(powers{"a": 460, "b": 230})
+}
+
+func TestAHoldThatBeganUnderVersion2SeatsNoneOfTheHeldStake(t *testing.T) {
+	c := afterStops(t, powers{"a": 700, "b": 200, "c": 100})
+	c.shedForSilence("c")
+	c.holdForANewcomer(t, 900)
+	c.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("c").String(), stake(400)))
+	c.blocks(2)
+	c.shedAsOfVersion2(500)
+	c.upgrade()
+
+	delete(c.down, "c")
+	c.beating["c"] = true
+	c.blocks(10)
+	c.requireActive(powers{"a": 700, "b": 200})
+}
+
+func TestAHoldGivesSeatsBackOnceThatOfVersion2HasEnded(t *testing.T) {
+	c := afterStops(t, powers{"a": 700, "b": 200, "c": 100})
+	c.shedForSilence("c")
+	c.holdForANewcomer(t, 600)
+	c.shedAsOfVersion2(100)
+	c.upgrade()
+	c.do(stakingtypes.NewMsgUndelegate(account("user").String(), operator("user").String(), stake(599)))
+	c.blocks(3)
+	require.Nil(t, c.status().HeldSince)
+
+	c.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("user").String(), stake(600)))
+	c.blocks(2)
+	require.NotNil(t, c.status().HeldSince)
+	delete(c.down, "c")
+	c.beating["c"] = true
+	c.blocks(10)
+	require.NotNil(t, c.status().HeldSince)
+	require.True(t, c.isActive("c"))
 }
 
 func TestNoUpdateCountsOnANewcomerThatHasStopped(t *testing.T) {

@@ -66,7 +66,8 @@ func (s situation) follow(view handoff.View, signed handoff.AddressSet) decision
 			return instead
 		}
 	}
-	if len(d.absentees) > 0 {
+	// Without a record of what the held set has lost, the cap may be used up, and no seat can be given back as it was.
+	if len(d.absentees) > 0 && !s.activeSet.UnseatedUnknown {
 		// A key that the source no longer offers may have been convicted, so no heartbeat gives it a seat back.
 		view.Heartbeats = maps.Clone(view.Heartbeats)
 		for _, m := range d.whole.Only(d.shed).Without(s.current.set.Addresses()) {
@@ -223,6 +224,7 @@ func (s situation) activeSetAfter(given, seated handoff.Set, d decision, now han
 	}
 	if d.held != nil {
 		activeSet.HeldSince, activeSet.HeldFrom = cmp.Or(s.activeSet.HeldSince, &now.Time), cmp.Or(s.activeSet.HeldFrom, now.Height)
+		activeSet.UnseatedUnknown = s.activeSet.UnseatedUnknown
 	}
 	if d.held != nil || len(d.shed) > 0 || len(d.early) > 0 { // an export could not tell from the seats what was offered
 		activeSet.HeldHash = types.HashOf(s.current.set)

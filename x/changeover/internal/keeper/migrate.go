@@ -52,8 +52,19 @@ func (k *Keeper) migrations() map[uint64][]func(sdk.Context) error {
 		// quorum time, and no hold's first height: each step must take those at zero.
 		1: {k.lengthenShedAfter},
 		// A followed chain's entries have no proven stake, so they are outdated, and couriers prove them again.
-		2: {k.lists.Index},
+		2: {k.lists.Index, k.doubtUnseated},
 	}
+}
+
+// doubtUnseated marks a set from which version 2 has shed, until the next block that holds no update. That version counted
+// what the present offer gave the shed, which is not what they lost if their stake has moved in a hold, or moves in this block.
+func (k *Keeper) doubtUnseated(ctx sdk.Context) error {
+	activeSet, err := k.activeSet.Get(ctx)
+	if err != nil || len(activeSet.Shed) == 0 {
+		return err
+	}
+	activeSet.UnseatedUnknown = true
+	return k.activeSet.Set(ctx, activeSet)
 }
 
 // lengthenShedAfter gives the new default to the plans whose rules can still shed anyone: the one in power, and any since.
