@@ -22,6 +22,10 @@ properties=(
   "activeset shed_until_heard CAP_ONLY_NEW SHED_UNOFFERED"
   "activeset a_notice_counts_once NOTICE_ONCE"
   "activeset shed_within_the_cap CAP_OF_PRESENT SHED_FILL PART_STAYS"
+  "hold a_hold_keeps_its_cap CAP_OF_HELD UNKNOWN_STAYS"
+  "hold no_held_stake_sits CAP_OF_HELD UNKNOWN_STAYS"
+  "hold the_dropped_stay_out STILL_OFFERED"
+  "hold the_source_is_told QUIET_IN_HOLD TELL_AT_END"
   "follow no_forgery_counts WAIT_DELAY DISCARD AFTER_RECOVERY"
   "follow no_proof_is_undone HEIGHTS_RISE"
   "follow only_the_live_sit ONLY_READY LIVE_QUORUM"
@@ -65,7 +69,7 @@ if [ $# -eq 3 ]; then
   exit
 fi
 
-for model in changeover route activeset follow; do
+for model in changeover route activeset hold follow; do
   expect "all of $model.pml" holds "in every run"
 done
 for line in "${properties[@]}"; do
