@@ -26,7 +26,7 @@ A `trust` lasted 14 days on every chain, so former validators could forge a bala
 **Fix.** A block is trusted for the unbonding period that is proven in its own state, which is stored beside it. With no proof it lasts a day. A courier that has no usable block takes one that all its endpoints have, as `name-clients` does, and shows `no_trust` until they agree.
 Two other sources of the period fell by argument. The shortest that any endpoint names would let one liar end the trust. One that is proven at the tip could be forged together with that tip.
 
-**Tests.** `TestACheckpointLapsesWithItsChainsUnbondingPeriod` was marked, and passes. `TestALapsedCheckpointIsARiskUntilAllEndpointsAgreeOnAnother`. Reading a consumer chain's period has no test.
+**Tests.** `TestACheckpointLapsesWithItsChainsUnbondingPeriod` was marked, and passes. `TestALapsedCheckpointIsARiskUntilAllEndpointsAgreeOnAnother`. `TestAConsumersUnbondingPeriodCountsOnlyIfItIsProven` reads the period from a store that is laid out as a consumer's.
 
 **Cost.** One proof of each endpoint every ten minutes. A `trust` that is over a day old at its first use, and whose state is pruned, now needs all endpoints to agree.
 

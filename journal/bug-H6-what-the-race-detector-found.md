@@ -6,6 +6,6 @@ Found by the race detector's first run on `node`, 9 January 2027 (D12).
 
 **Fix.** The list is read before the block's execution returns.
 
-**Test.** `go test -race ./node` reported it over 6,000 times. CI does not run that.
+**Test.** `go test -race ./node` reported it over 6,000 times. CI does not run that, but `TestTheListOfResultsIsReadBeforeTheBlockReturns` needs no detector.
 
 The same run showed queries reading the SDK's `lastCommitInfo` while a commit replaces it. The SDK's own gRPC queries read it with no lock too, so that was left.
