@@ -961,7 +961,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T106. With `db_dir`, a node did not start after a reset](bug-T106-a-reset-with-db-dir.md)
 - [T107. At adoption, one start without the disk of `db_dir` ended an archive](bug-T107-an-unmounted-db-dir-at-adoption.md)
 - [T108. One restart made a reset archive fetch a recent state](bug-T108-a-restart-ends-a-reset-archive.md)
-- [T109. A reset archive gives up its history if its full peer is late (open)](bug-T109-a-late-peer-ends-a-reset-archive.md)
+- [T109. A reset archive gives up its history if its full peer is late](bug-T109-a-late-peer-ends-a-reset-archive.md)
 - [J47. A joiner that was told that headers had expired never asked again](bug-J47-expired-on-one-peers-word.md)
 - [J48. `join` wrote variables into `config.toml`](bug-J48-join-saves-a-password.md)
 - [J49. After an export under the same id, a node waited and gave the wrong advice](bug-J49-an-export-under-the-same-id.md)
@@ -996,7 +996,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M85. A hold gave a tombstoned key its seat back](bug-M85-a-hold-reseats-a-convicted-key.md)
 - [M86. A held set shed nobody for silence, nor when the gate armed](bug-M86-a-hold-sheds-nobody-for-silence.md)
 - [M87. After the upgrade, queries of 0.2.0's heights forgot key rotations](bug-M87-past-queries-forget-rotations.md)
-- [M88. An upgrade from 0.2.0 during a hold can refill the cap once (open)](bug-M88-an-upgrade-in-a-hold.md)
+- [M88. An upgrade from 0.2.0 during a hold can refill the cap once](bug-M88-an-upgrade-in-a-hold.md)
 - [M89. A shed validator that stopped with its heartbeat on its way was seated dead](bug-M89-seated-after-its-stop.md)
 - [M90. A node with no seat cannot take its heartbeat back (open)](bug-M90-a-newcomer-gives-no-notice.md)
 - [M91. Two clean stops just after H kept L from being made](bug-M91-two-stops-after-H.md)

@@ -1,4 +1,4 @@
-# T109. A reset archive gives up its history if its full peer is late (open)
+# T109. A reset archive gives up its history if its full peer is late
 
 Found by the internal test of the fixes of data, 9 January (data5/6).
 
@@ -6,6 +6,9 @@ Found by the internal test of the fixes of data, 9 January (data5/6).
 
 **Cause.** `Retention.Forbids` allows any skip by a node that holds no block.
 
-**What is left to try.** Such a node should log `Cannot catch up` and wait, as it does once it has a block. That was not built. A node that has just fetched a state holds no block either, and must stay free to fetch another, so the rule needs the state's height too.
+**Fix.** A node that starts from genesis in order to have every block and state notes that, and then logs `Cannot catch up` and waits, as it does once it has a block. Each start with no state decides it anew, so nothing more is stored.
+The rule is not in `Forbids`, since two others hold no block and must stay free to fetch a state: a node that has just fetched one, and one that replays as a repair, with its history on the shelf.
 
-**Test.** `TestAResetArchiveWaitsForThePeerThatHasEveryBlock` is marked as expected to fail.
+**Test.** `TestAResetArchiveWaitsForThePeerThatHasEveryBlock`, which also kills the waiting archive, and then starts the late peer.
+
+**Cost.** A new node with `pruning = "nothing"`, `min-retain-blocks = 0` and state sync off waits too, if all its peers have pruned. Its log says what to do.

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 func (p *process) stopAndReset(how string) {
@@ -53,21 +51,29 @@ func TestAResetArchiveReplaysTheChainAfterARestart(t *testing.T) {
 
 func TestAResetArchiveWaitsForThePeerThatHasEveryBlock(t *testing.T) {
 	nodes := newNetwork(t, 1, 2)
-	if knownbug.Open(t, "T109", "gave up its history") {
-		return
-	}
 	validator, archive, late := nodes[0], nodes[1], nodes[2]
 	require.NoError(t, os.WriteFile(archive.path("config", "app.toml"), []byte(unprunedIAVL), 0o600))
 	start(nodes...)
 	archive.awaitReady(2 * snapshotEvery)
 	archive.stopAndReset("unsafe-reset-all")
+	late.awaitReady(2 * snapshotEvery)
 	late.stop()
 	validator.stop()
 	validator.keepBlocks = 2 * snapshotEvery
 	start(validator)
 	validator.awaitPruned(2)
-	start(archive)
 	const skips = "The peers have pruned the next block"
-	archive.await("decide", func() bool { return archive.logLines(skips, "Cannot catch up") != "" })
-	require.Empty(t, archive.logLines(skips), "the archive gave up its history")
+	requireWaits := func() {
+		start(archive)
+		archive.await("decide", func() bool { return archive.logLines(skips, "will wait for one that does") != "" })
+		require.Empty(t, archive.logLines(skips), "the archive gave up its history")
+	}
+	requireWaits()
+	archive.kill()
+	require.NoError(t, os.Remove(archive.path("log")))
+	requireWaits()
+
+	start(late)
+	archive.await("replay", func() bool { return archive.status().Height >= snapshotEvery })
+	require.EqualValues(t, 1, must(archive.Status(t.Context())).SyncInfo.EarliestBlockHeight)
 }

@@ -132,7 +132,7 @@ func (d *driver) perform(ctx context.Context, e effect, why error) (err error) {
 		return join.AwaitFollower(ctx, d.joinConfig(light.TrustOptions{}), d.complainOfNoFollower)
 	case startFromGenesis:
 		d.Log.Info("Starting from genesis", "no_state_because", why)
-		d.arrival.fromGenesis = true
+		d.arrival.fromGenesis, d.arrival.asArchive = true, d.rebuildsArchive()
 		if d.quarantined {
 			if err := d.setStoreAside(); err != nil {
 				return err

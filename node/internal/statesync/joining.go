@@ -20,14 +20,19 @@ import (
 // rebuildingFile is there until an archive that began with no state follows the chain, so that a restart does not take that for a repair.
 const rebuildingFile = "rebuilding"
 
+// rebuildsArchive reports whether a node with no state is to keep everything, and has no former history on the shelf.
+func (d *driver) rebuildsArchive() bool {
+	keep := history.RetentionOf(d.Home)
+	return (!d.quarantined || d.Data.Has(rebuildingFile)) && d.wanted != byAnyMeans && keep.Blocks == history.All && keep.Versions == history.All
+}
+
 // join is the search of a node that has no state in place.
 func (d *driver) join(ctx context.Context) error {
 	config, err := d.searchConfig(ctx)
 	if err != nil {
 		return err
 	}
-	keep := history.RetentionOf(d.Home)
-	rebuildsArchive := (!d.quarantined || d.Data.Has(rebuildingFile)) && d.wanted != byAnyMeans && keep.Blocks == history.All && keep.Versions == history.All
+	rebuildsArchive := d.rebuildsArchive()
 	if rebuildsArchive {
 		if err := durable.WriteFile(d.Data.Path(rebuildingFile), nil); err != nil {
 			return err

@@ -72,6 +72,9 @@ func (k *Keeper) rejoin(ctx context.Context, view catchup.View) error {
 	if err := cmp.Or(checkSkip(k.Home, byAnyMeans, history.Held(k.Node.BlockStore()), view.Proven), k.Data.CheckMovable()); err != nil {
 		return err
 	}
+	if k.arrival.asArchive { // though it has no block yet
+		return waitForBlocks(errors.New(`pruning = "nothing" in app.toml asks it to keep every state`))
+	}
 	if k.arrival.skipFailed && time.Since(k.started) < rejoinRetry {
 		return errors.New("none gave a newer state: the node will look again")
 	}

@@ -141,7 +141,7 @@ func (s *Syncer) takeStoreBack(version int64) error {
 func checkSkip(h *home.Home, by means, held history.Span, tip int64) error {
 	keep := history.RetentionOf(h)
 	if err := keep.Forbids(held, h.Genesis.InitialHeight, tip); err != nil {
-		return fmt.Errorf("the node will wait for one that does: %w. Add an archive node to persistent_peers; or, to skip to the tip, lower that setting and restart", err)
+		return waitForBlocks(err)
 	}
 	if by == byChangesets && keep.Blocks == history.All { // since those are only faster
 		return errors.New("the node keeps every block")
@@ -150,6 +150,10 @@ func checkSkip(h *home.Home, by means, held history.Span, tip int64) error {
 		return fmt.Errorf("%w. Add an archive node to persistent_peers; or, to skip to the tip, remove that setting and restart", err)
 	}
 	return nil
+}
+
+func waitForBlocks(why error) error {
+	return fmt.Errorf("the node will wait for one that does: %w. Add an archive node to persistent_peers; or, to skip to the tip, lower that setting and restart", why)
 }
 
 // checkNoHaltBy fails if the operator has asked for the state from before a block. BaseApp looks at these settings only as it executes one.

@@ -45,6 +45,7 @@ type arrival struct {
 	extensionsChecked bool
 	skipFailed        bool
 	fromGenesis       bool
+	asArchive         bool // it starts from genesis in order to have every block
 }
 
 // New opens nothing.
