@@ -93,3 +93,28 @@ func TestOnlyAValidatorsOwnFreshClaimGivesALease(t *testing.T) {
 	h.block(h.encode(h.heartbeat("new1", h.height-1)))
 	require.True(t, h.leaseState("new1").Counted)
 }
+
+func TestAClaimThatWasMadeAtAnUpgradesHaltTakesNoLease(t *testing.T) {
+	for name, resume := range map[string]func(*chain){"by a handler": (*chain).upgrade, "by a swap of binaries": func(c *chain) { c.block() }} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain(t, oldSet)
+			c.blocks(2)
+			require.Zero(t, c.block(c.free(c.claim("old1", 'a', c.height)))[0].Code)
+			c.blocks(types.LeaseTerm)
+			standbys := c.free(c.claim("old1", 's', c.height))
+			c.asOfVersion2()
+			resume(c)
+			require.Equal(t, types.ErrLease.ABCICode(), c.offer(standbys).Code)
+			results := c.block(standbys, c.free(c.claim("old1", 'b', c.height)))
+			require.Equal(t, types.ErrLease.ABCICode(), results[0].Code)
+			require.Equal(t, holder('b'), c.leaseState("old1").Holder)
+		})
+	}
+}
+
+func TestAClaimInAnUpgradesOwnBlockCounts(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.blocks(2)
+	c.asOfVersion2()
+	require.Zero(t, c.block(c.free(c.claim("old1", 's', c.height)))[0].Code)
+}

@@ -30,6 +30,9 @@ func (k *Keeper) Lease(goCtx context.Context, claim *types.MsgLease) (*types.Msg
 	if ctx.IsCheckTx() { // whose height is that of the last
 		block++
 	}
+	if err := k.checkClaimOutlivesNoUpgrade(ctx, claim, block); err != nil {
+		return nil, err
+	}
 	if !lease.OpenAt(min(claim.Height, block)) {
 		return nil, types.ErrLease.Wrapf("it names height %d, in block %d, and the last was given at %d", claim.Height, block, lease.Since)
 	}
@@ -48,6 +51,20 @@ func (k *Keeper) Lease(goCtx context.Context, claim *types.MsgLease) (*types.Msg
 		return nil, err
 	}
 	return &types.MsgLeaseResponse{}, k.leases.Set(ctx, address[:], types.Lease{Holder: claim.Holder, Since: ctx.BlockHeight()})
+}
+
+// checkClaimOutlivesNoUpgrade refuses what a process of the earlier release has left in mempools. That process has
+// halted and cannot vote, and a standby takes the halt for its holder's failure. The upgrade's own block was made before the halt.
+func (k *Keeper) checkClaimOutlivesNoUpgrade(ctx sdk.Context, claim *types.MsgLease, block int64) error {
+	migratedAt, err := k.migratedAt.Get(ctx)
+	switch upgrade := int64(migratedAt); {
+	case errors.Is(err, collections.ErrNotFound):
+		return nil
+	case err == nil && claim.Height < upgrade && upgrade < block:
+		return types.ErrLease.Wrapf("it names height %d, and the chain was upgraded at %d", claim.Height, upgrade)
+	default:
+		return err
+	}
 }
 
 // leaseOf returns the zero lease if the key has none.
