@@ -1005,6 +1005,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M93. While the bonded pool is short, staking changes no seat (open)](bug-M93-a-short-pool-freezes-staking.md)
 - [M94. A withdrawal gives a shed validator part of a seat, unheard (open)](bug-M94-a-withdrawal-seats-the-shed.md)
 - [M95. A source did not hear of a seat that a hold gave back](bug-M95-a-hold-ends-unannounced.md)
+- [M97. A clean stop at an armed gate ended at H, and L never came](bug-M97-a-stop-ends-between-H-and-L.md)
 - [K4-18. Every key rotation was read in every block](bug-K4-18-every-rotation-is-read.md)
 - [K4-19. Old proposers can choose among a follower's candidates (open)](bug-K4-19-proposers-choose-the-candidates.md)
 - [K4-13. On SDK 0.54, a vote's time can halt the chain (open)](bug-K4-13-a-blocks-time-on-sdk-054.md)

@@ -255,3 +255,41 @@ func TestTwoThatStopTogetherAfterHBothStayForL(t *testing.T) {
 	require.False(t, c.validatorStatus("b").MustStay)
 	c.until(types.PhaseSwitched)
 }
+
+func TestWhileTheGateIsArmedThoseWhomLNeedsStayForIt(t *testing.T) {
+	for name, test := range map[string]struct{ crashed, leavers []string }{
+		"beside a crash": {[]string{"d"}, []string{"c"}},
+		"three together": {nil, []string{"b", "c", "d"}},
+		"all together":   {nil, []string{"a", "b", "c", "d"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := afterStops(t, powers{"a": 25, "b": 25, "c": 25, "d": 25})
+			for _, name := range test.crashed {
+				c.down[name] = true
+			}
+			c.blocks(2)
+			c.startBeating(listedSet)
+			c.until(types.PhaseArmed)
+			var notices [][]byte
+			for _, name := range test.leavers {
+				notices = append(notices, c.encode(c.notice(name)))
+			}
+			for c.block(notices...); c.phase() != types.PhaseSwitched; c.block() {
+				require.Contains(t, []types.Phase{types.PhaseArmed, types.PhaseCommitted}, c.phase())
+				for _, name := range test.leavers {
+					if !c.validatorStatus(name).MustStay {
+						c.down[name] = true
+					}
+				}
+			}
+			require.Len(t, c.down, len(test.crashed)+len(test.leavers), "nobody stays beyond L")
+		})
+	}
+}
+
+func TestWhileTheGateIsArmedALeaverWhomLDoesNotNeedGoes(t *testing.T) {
+	c := afterStops(t, powers{"a": 25, "b": 25, "c": 25, "d": 25})
+	c.startBeating(listedSet)
+	c.until(types.PhaseArmed)
+	require.False(t, c.validatorStatus("d").MustStay)
+}

@@ -65,7 +65,7 @@ func (r *Readiness) AfterNotice(stop context.Context, staying func()) (context.C
 
 func (r *Readiness) giveNotice(ctx context.Context, stay func()) error {
 	var refusal error
-	for sent, taken := false, false; ; {
+	for sent, taken, released := false, false, false; ; {
 		committed, now := r.cfg.Tip.Next(), r.cfg.Tip.Now()
 		if !sent && (now.Height == 0 || now.Standing < tip.Following) {
 			return nil
@@ -75,6 +75,8 @@ func (r *Readiness) giveNotice(ctx context.Context, stay func()) error {
 			stay()
 		}
 		switch {
+		case released && !status.MustStay: // it asks again, since the block that it stayed for may have been H
+			return nil
 		case err != nil:
 			return err
 		case !sent && r.arriving.Load() && (status.GaveNotice || mayGainSeat(status)): // it must give notice once that heartbeat has landed
@@ -94,9 +96,7 @@ func (r *Readiness) giveNotice(ctx context.Context, stay func()) error {
 		}
 		select {
 		case <-committed: // one block more, so that nobody lacks its vote on the last that needed it
-			if taken && !status.MustStay {
-				return nil
-			}
+			released = taken && !status.MustStay
 		case <-ctx.Done():
 			if taken {
 				return nil

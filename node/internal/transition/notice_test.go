@@ -25,18 +25,19 @@ type node struct {
 	Mempool
 	Guard
 
-	mu        sync.Mutex
-	now       tip.Snapshot
-	next      chan struct{}
-	status    types.QueryValidatorStatusResponse
-	notices   int
-	takesFrom int64
-	neededTo  int64
-	lostRound time.Duration
-	doubt     error
-	stalled   bool
-	dropping  bool          // no notice reaches a block
-	hung      chan struct{} // if set, the application answers nothing until it is closed
+	mu         sync.Mutex
+	now        tip.Snapshot
+	next       chan struct{}
+	status     types.QueryValidatorStatusResponse
+	notices    int
+	takesFrom  int64
+	neededFrom int64
+	neededTo   int64
+	lostRound  time.Duration
+	doubt      error
+	stalled    bool
+	dropping   bool          // no notice reaches a block
+	hung       chan struct{} // if set, the application answers nothing until it is closed
 }
 
 func (n *node) Now() tip.Snapshot { n.mu.Lock(); defer n.mu.Unlock(); return n.now }
@@ -73,7 +74,7 @@ func (n *node) makeBlocks(ctx context.Context) {
 		if n.now.Height++; n.notices > 0 && !n.dropping {
 			n.status = types.QueryValidatorStatusResponse{GaveNotice: true}
 		}
-		n.status.MustStay = n.now.Height < n.neededTo
+		n.status.MustStay = n.neededFrom <= n.now.Height && n.now.Height < n.neededTo
 		close(n.next)
 		n.next = make(chan struct{})
 		n.mu.Unlock()
@@ -89,6 +90,7 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 		"the chain needs it":      {func(n *node) { n.neededTo = 25 }, true, 16 * time.Second},
 		"and is never done":       {func(n *node) { n.neededTo = 1000 }, true, stayTime},
 		"after H, for L":          {func(n *node) { n.status.NoticeHeight, n.status.MustStay, n.neededTo = 0, true, 11 }, false, 2 * time.Second},
+		"its last block is H":     {func(n *node) { n.neededFrom, n.neededTo = 12, 13 }, true, 4 * time.Second},
 		"and its block is slow":   {func(n *node) { n.status.MustStay, n.now.Overdue, n.neededTo = true, true, 13 }, true, 4 * time.Second},
 		"until the chain has it":  {func(*node) {}, true, 2 * time.Second},
 		"blocks take six seconds": {func(n *node) { n.now.View.BlockInterval = 6 * time.Second }, true, 12 * time.Second},

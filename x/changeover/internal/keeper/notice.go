@@ -82,7 +82,8 @@ func (k *Keeper) mustStay(ctx sdk.Context, s situation, address handoff.Address)
 		if next.HasQuorum(staying) && s.active.HasQuorum(staying) {
 			return unannounced, nil
 		}
-		if s.follow(outlook, staying).set.HasQuorum(staying) {
+		// An armed gate is about to free it by the swap, even if no shedding could.
+		if s.latest.Phase == types.PhaseArmed || s.follow(outlook, staying).set.HasQuorum(staying) {
 			return true, nil
 		}
 	}
