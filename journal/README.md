@@ -1057,7 +1057,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V145. `eth_getProof` at block 0 gave the latest state](bug-V145-a-proof-at-block-0.md)
 - [V146. A receipt's cumulative gas was only its own](bug-V146-a-receipts-cumulative-gas.md)
 - [V147. A replaced Ethereum payment runs (open)](bug-V147-a-replaced-payment-runs.md)
-- [V148. `newHeads` announces hashes that no block has (open)](bug-V148-false-hashes-of-new-heads.md)
-- [V149. A block whose state is pruned names no miner (open)](bug-V149-a-pruned-blocks-miner.md)
-- [V160. A node that discards results numbers logs differently (open)](bug-V160-logs-numbered-without-results.md)
-- [V161. A restarted node's `txpool` is empty (open)](bug-V161-an-empty-txpool-after-a-restart.md)
+- [V148. `newHeads` announces hashes that no block has](bug-V148-false-hashes-of-new-heads.md)
+- [V149. A block whose state is pruned names no miner](bug-V149-a-pruned-blocks-miner.md)
+- [V160. A node that discards results numbers logs differently](bug-V160-logs-numbered-without-results.md)
+- [V161. A restarted node's `txpool` is empty](bug-V161-an-empty-txpool-after-a-restart.md)

@@ -1,4 +1,4 @@
-# V160. A node that discards results numbers logs differently (open)
+# V160. A node that discards results numbers logs differently
 
 Found by the internal test of the EVM example, 9 January 2027 (evm5/5).
 
@@ -6,6 +6,8 @@ Found by the internal test of the EVM example, 9 January 2027 (evm5/5).
 
 **Cause.** V141's fix numbers a log again from its block's results. Without those, `failuresShown.Subscribe` passes the stored number on. Before that fix, all nodes said 0.
 
-**Open.** No fix was tried, for lack of time. The subscription could count a block's transactions as their events pass.
+**Fix.** The subscription listens to every transaction, counts the Ethereum ones of each block, and applies the server's query itself. It no longer reads results, on any node. If it begins amid a block's events it leaves the rest of them out, since that block was committed earlier.
 
-**Test.** `TestANodeThatDiscardsResultsNumbersLogsAsOthersDo`, marked as expected to fail. `make evm-test` runs it.
+**Test.** `TestANodeThatDiscardsResultsNumbersLogsAsOthersDo`.
+
+**Cost.** The events of Cosmos transactions pass through the subscription's queue too.

@@ -1,4 +1,4 @@
-# V161. A restarted node's `txpool` is empty (open)
+# V161. A restarted node's `txpool` is empty
 
 Found by the internal test of transactions, 9 January 2027 (txs5/4).
 
@@ -6,6 +6,8 @@ Found by the internal test of transactions, 9 January 2027 (txs5/4).
 
 **Cause.** V105's `awaitStart` guards only the `eth` namespace.
 
-**Open.** No fix was tried, for lack of time. `txpool` could be wrapped as `eth` is.
+**Fix.** `examples/evm/txpool.go` stands before the namespace's four methods, and calls `awaitStart`.
 
-**Test.** `TestARestartedNodeDoesNotSayThatItsPoolIsEmpty`, marked as expected to fail. `make evm-test` runs it.
+**Test.** `TestARestartedNodeDoesNotSayThatItsPoolIsEmpty`.
+
+**Cost.** After a start they wait up to 15 s, and then say `catching up`.

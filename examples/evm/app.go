@@ -200,7 +200,7 @@ func (a *app) wireHandlers() {
 	a.SetPreBlocker(func(ctx sdk.Context, _ *abci.RequestFinalizeBlock) (*sdk.ResponsePreBlock, error) {
 		return a.modules.PreBlock(ctx)
 	})
-	a.SetBeginBlocker(a.modules.BeginBlock)
+	a.SetBeginBlocker(a.beginBlock) // for changeover: see miners.go
 	a.SetEndBlocker(a.modules.EndBlock)
 }
 

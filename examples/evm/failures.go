@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtquery "github.com/cometbft/cometbft/libs/pubsub/query"
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -66,23 +67,38 @@ func (f failuresShown) TxSearch(ctx context.Context, query string, prove bool, p
 	return shown, nil
 }
 
+// Subscribe counts a block's transactions as they pass, since the node may discard its results.
+// So it listens to all of them, where the server's query leaves failures out.
 func (f failuresShown) Subscribe(ctx context.Context, subscriber, query string, capacity ...int) (<-chan coretypes.ResultEvent, error) {
-	events, err := f.Client.Subscribe(ctx, subscriber, query, capacity...)
+	everyTx := cmttypes.EventQueryTx.String()
+	wanted, err := cmtquery.New(query)
+	if err != nil || !strings.Contains(wanted.String(), everyTx) {
+		return f.Client.Subscribe(ctx, subscriber, query, capacity...)
+	}
+	events, err := f.Client.Subscribe(ctx, subscriber, everyTx, capacity...)
 	if err != nil {
 		return nil, err
 	}
 	shown := make(chan coretypes.ResultEvent)
 	go func() {
 		defer close(shown)
+		next, counting := uint64(0), false
 		for event := range events {
-			if tx, ok := event.Data.(cmttypes.EventDataTx); ok {
-				// A node that discards results serves no receipt for these logs to disagree with.
-				if result, err := f.result(context.WithoutCancel(ctx), tx.Height, tx.Index); err == nil {
-					tx.Result = result
-					event.Data = tx
-				}
+			tx := event.Data.(cmttypes.EventDataTx)
+			if tx.Index == 0 {
+				next, counting = 0, true
+			} else if !counting {
+				continue // its block was committed before the subscription began
 			}
-			shown <- event
+			first := next
+			next += ethereumTxsIn(&tx.Result)
+			if matches, _ := wanted.Matches(event.Events); !matches {
+				continue
+			}
+			if result, err := shownAt(first, tx.Result); err == nil { // or else the server cannot read its logs either
+				tx.Result = *result
+			}
+			shown <- coretypes.ResultEvent{Query: query, Data: tx, Events: event.Events}
 		}
 	}()
 	return shown, nil

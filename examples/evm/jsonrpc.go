@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,10 +13,12 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	evmrpc "github.com/cosmos/evm/rpc"
+	"github.com/cosmos/evm/rpc/stream"
 	evmserver "github.com/cosmos/evm/server"
 	evmconfig "github.com/cosmos/evm/server/config"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
@@ -46,20 +49,61 @@ func serveJSONRPC(serverCtx *server.Context, clientCtx client.Context, ctx conte
 	if !config.JSONRPC.Enable {
 		return nil
 	}
-	checked := nulls{node: clientCtx.Client.(rpcclient.Client), accounts: authtypes.NewQueryClient(clientCtx), pool: a.pool, pendingAt: func(hash common.Hash) (int64, bool) {
+	eth := nulls{node: clientCtx.Client.(rpcclient.Client), accounts: authtypes.NewQueryClient(clientCtx), pool: a.pool, pendingAt: func(hash common.Hash) (int64, bool) {
 		if a.pool.Has(hash) { // one whose nonce is ahead has not passed the ante handler
 			a.pending.note(hash)
 		}
 		return a.pending.seenAt.Get(hash)
 	}}
+	keepsResults := !serverCtx.Config.Storage.DiscardABCIResponses && serverCtx.Config.TxIndex.Indexer == "kv"
+	checked := &checkedAPIs{namespaces: config.JSONRPC.API, eth: eth, keepsResults: keepsResults}
 	if err := evmrpc.RegisterAPINamespace(checkedNamespace, checked.namespace); err != nil {
 		return err
 	}
-	if i := slices.Index(config.JSONRPC.API, evmrpc.EthNamespace); i >= 0 {
-		config.JSONRPC.API = slices.Replace(slices.Clone(config.JSONRPC.API), i, i+1, checkedNamespace)
+	if clientCtx, err = withRecordedMiners(clientCtx); err != nil {
+		return err
 	}
-	_, err = evmserver.StartJSONRPC(ctx, serverCtx, clientCtx.WithClient(showFailures(checked.node)), servers, &config, nil, a.pending, mempool)
-	return err
+	// cosmos/evm always starts a websocket server of its own. With no origins, that refuses everyone.
+	plain := config
+	plain.JSONRPC.API, plain.JSONRPC.WsAddress, plain.JSONRPC.WSOrigins = []string{checkedNamespace}, "127.0.0.1:0", nil
+	if _, err := evmserver.StartJSONRPC(ctx, serverCtx, clientCtx.WithClient(showFailures(eth.node)), servers, &plain, nil, a.pending, mempool); err != nil {
+		return err
+	}
+	sockets := evmrpc.NewWebsocketsServer(clientCtx, serverCtx.Logger, checked.heads.events, &config).(http.Handler)
+	go func() {
+		if err := serveWebSocket(ctx, &config, sockets, checked.heads.mend); err != nil {
+			serverCtx.Logger.Error("cannot serve json-rpc.ws-address", "err", err)
+		}
+	}()
+	return nil
+}
+
+// checkedNamespace stands for all those in json-rpc.api.
+const checkedNamespace = "checked"
+
+// checkedAPIs makes cosmos/evm's services, with ours before them.
+type checkedAPIs struct {
+	namespaces   []string
+	eth          nulls
+	keepsResults bool
+	heads        *heads // once the server has started
+}
+
+// before adds our services to cosmos/evm's. Of two methods with one name, the server keeps the later.
+func (c *checkedAPIs) before(events *stream.RPCStream, apis []ethrpc.API) []ethrpc.API {
+	services := ethrpc.NewServer()
+	for _, api := range apis {
+		_ = services.RegisterName(api.Namespace, api.Service) // the server itself fails to start then
+	}
+	stock, hasEth := ethrpc.DialInProc(services), slices.Contains(c.namespaces, evmrpc.EthNamespace)
+	c.eth.stock, c.eth.gas, c.heads = stock, newCumulativeGas(), newHeads(stock, events, hasEth && c.keepsResults)
+	if hasEth {
+		apis = append(apis, ethrpc.API{Namespace: evmrpc.EthNamespace, Service: c.eth})
+	}
+	if slices.Contains(c.namespaces, evmrpc.TxPoolNamespace) {
+		apis = append(apis, ethrpc.API{Namespace: evmrpc.TxPoolNamespace, Service: refilledPool{c.eth.pool, stock}})
+	}
+	return apis
 }
 
 // pendingHashes passes the hashes of new transactions from the ante handler to the JSON-RPC server, once there is one.

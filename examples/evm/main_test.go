@@ -33,6 +33,8 @@ const (
 	stockStaking, hiddenStaking = "stock-staking", "hidden-staking"
 	// deaf gives the JSON-RPC server a client that cannot subscribe.
 	deaf = "deaf"
+	// minersUnrecorded makes blocks as version 0.2.0 did.
+	minersUnrecorded = "miners-unrecorded"
 )
 
 func TestMain(m *testing.M) {
@@ -49,6 +51,8 @@ func TestMain(m *testing.M) {
 		stakingForEVM = func(p *wiring.Proposers) vmtypes.StakingKeeper {
 			return &stakedOnly{StakingKeeper: right(p), staking: p.Keeper}
 		}
+	case minersUnrecorded:
+		minerEvent = "unread"
 	case deaf:
 		options.PostSetup = func(serverCtx *server.Context, clientCtx client.Context, ctx context.Context, servers *errgroup.Group) error {
 			return serveJSONRPC(serverCtx, clientCtx.WithClient(unstarted{clientCtx.Client.(rpcclient.Client)}), ctx, servers)

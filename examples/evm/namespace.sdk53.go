@@ -14,8 +14,8 @@ import (
 // expectedFailure is the log of a failed transaction that cosmos/evm does not pass over.
 const expectedFailure = rpctypes.ExceedBlockGasLimitError
 
-func (n nulls) namespace(
+func (c *checkedAPIs) namespace(
 	serverCtx *server.Context, clientCtx client.Context, events *stream.RPCStream, unprotected bool, indexer evmtypes.EVMTxIndexer, pool *mempool.ExperimentalEVMMempool,
 ) []ethrpc.API {
-	return n.before(evmrpc.GetRPCAPIs(serverCtx, clientCtx, events, unprotected, indexer, []string{evmrpc.EthNamespace}, pool))
+	return c.before(events, evmrpc.GetRPCAPIs(serverCtx, clientCtx, events, unprotected, indexer, c.namespaces, pool))
 }

@@ -15,6 +15,6 @@ import (
 // expectedFailure is the log of a failed transaction that cosmos/evm does not pass over.
 const expectedFailure = vmtypes.ExceedBlockGasLimitError
 
-func (n nulls) namespace(serverCtx *server.Context, clientCtx client.Context, events *stream.RPCStream, chain backend.BackendI) []ethrpc.API {
-	return n.before(evmrpc.BuildRPCs([]string{evmrpc.EthNamespace}, serverCtx, clientCtx, events, chain))
+func (c *checkedAPIs) namespace(serverCtx *server.Context, clientCtx client.Context, events *stream.RPCStream, chain backend.BackendI) []ethrpc.API {
+	return c.before(events, evmrpc.BuildRPCs(c.namespaces, serverCtx, clientCtx, events, chain))
 }

@@ -35,7 +35,8 @@ func TestANonceIsZeroOnlyIfTheNodeSaysSo(t *testing.T) {
 	ask := func(failure error) error {
 		server := ethrpc.NewServer()
 		defer server.Stop()
-		for _, api := range (nulls{accounts: failingAccounts{failure: failure}}).before([]ethrpc.API{{Namespace: "eth", Service: saysZero{}}}) {
+		checked := checkedAPIs{namespaces: []string{"eth"}, eth: nulls{accounts: failingAccounts{failure: failure}}}
+		for _, api := range checked.before(nil, []ethrpc.API{{Namespace: "eth", Service: saysZero{}}}) {
 			require.NoError(t, server.RegisterName(api.Namespace, api.Service))
 		}
 		_, err := ethclient.NewClient(ethrpc.DialInProc(server)).NonceAt(t.Context(), common.Address{1}, nil)

@@ -20,9 +20,6 @@ import (
 // This file is for changeover. cosmos/evm answers null whenever the node refuses it, and to a wallet that says that
 // there is no such transaction or block. These methods stand before its own, and let a null pass only if it is true.
 
-// checkedNamespace is "eth" with these methods in it.
-const checkedNamespace = "eth-checked"
-
 // longestDoubt is how long a call waits for a node that is catching up, since ethers gives up at an error. It is within the server's usual timeout.
 const longestDoubt = 15 * time.Second
 
@@ -35,16 +32,6 @@ type nulls struct {
 	pendingAt func(common.Hash) (int64, bool)
 	stock     *ethrpc.Client
 	gas       *cumulativeGas
-}
-
-// before adds the service to cosmos/evm's. Of two methods with one name, the server keeps the later.
-func (n nulls) before(apis []ethrpc.API) []ethrpc.API {
-	stock := ethrpc.NewServer()
-	for _, api := range apis {
-		_ = stock.RegisterName(api.Namespace, api.Service) // the server itself fails to start then
-	}
-	n.stock, n.gas = ethrpc.DialInProc(stock), newCumulativeGas()
-	return append(apis, ethrpc.API{Namespace: "eth", Service: n})
 }
 
 // GetTransactionByHash looks in the pool too. cosmos/evm looks only at the first page of the node's mempool.
