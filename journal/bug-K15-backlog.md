@@ -26,3 +26,5 @@ The relayer has since learnt to [ask less of the chain](asking-less-of-a-link.md
 [The rehearsal itself then proved to take a fifth of four cores](a-backlog-on-four-cores.md). With that mended the scenario passed its one run there, with no slack.
 
 **Test.** `TestALateRelayerOnFewCoresSettlesAGreatBacklog`, in `lab/e2e` under the tag `slow`, is marked as a known bug. It now has 5 cores, on which the run failed, in place of 7.
+
+At 832b862c the scenario passed its one run on 5 cores, so the mark failed `make links`. On 2 cores that other work shared it failed, but so did its own wallets. One pass does not show a fix, so the row and the test stay.

@@ -6,6 +6,8 @@
 
 **Cause.** A peer's need lapses 15 s after it was last heard, whatever `hold-blocks` is.
 
-**Not tried.** A longer life for a need. All peers share one allowance of `hold-blocks`, so one that has gone for good would use up a joiner's time. Each peer needs an allowance of its own first.
+**Built, and left out of 0.3.0.** Silence ended no need, and each block was kept for at most `hold-blocks` past its time. An allowance for each peer would not do, since two that took turns could stop pruning for ever.
+It passed the marked test and one on real nodes. But whenever a configured peer left for good, as at every handoff, a node kept an hour's blocks and then pruned them in one commit, whose pause was not measured.
+Rehearsals and four tests also needed a new setting to keep their 15 s, so none would have run the default.
 
 **Test.** `TestBlocksAreHeldForAPeerThatIsCutOffForHalfAMinute` is expected to fail.
