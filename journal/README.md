@@ -310,6 +310,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [The twenty-fourth internal review: 0.2.0, and its first fixes](internal-review-24.md)
 - [The twenty-fifth internal review: 29351465, and the fixes after it](internal-review-25.md)
 - [The twenty-sixth internal review: 04d90845, the limits and the leads](internal-review-26.md)
+- [The twenty-seventh internal review: 832b862c, and the checks of 0.3.0](internal-review-27.md)
 - [Every bug since 0.2.0](every-bug-since-0.2.0.md)
 
 ### Milestones

@@ -1,6 +1,6 @@
 # Figures of earlier versions
 
-These runs were made before 0.2.0, on fast nodes unless a section says otherwise. [The figures](../docs/figures.md) has the current ones.
+These runs were made before 0.3.0, on fast nodes unless a section says otherwise. [The figures](../docs/figures.md) has the current ones.
 
 ## Across continents
 
@@ -69,3 +69,12 @@ These were run at 52c7aee, an early version, and each row says what has been don
 | Peak traffic, on 85 machines: 1,875 a second on average | The chain committed about 1,700 a second. The slowest transaction waited 12.7 s before the plan, 58.7 s across the handoff and **62.3 s** after it, and 1,121 were refused. This has [since been mended](#across-continents). |
 | Relayers wake to 23,600 waiting transfers, on two counterparties | They cleared about 115 a second, which is too slow for the audit's limit. This has [since been mended](backlogs.md). |
 | Relayers sleep or misbehave | Up to half of all packets were refunded, ordered channels closed, and one counterparty carried nothing for 132 s after the handoff. The promises allow that, but users would call it downtime. Couriers now [rescue such packets](rescue.md). |
+
+## At peak traffic, on 0.2.0
+
+One 32-core machine, three times in turn with f060093 under the same wallets.
+
+| Scenario | The slowest payment, s | Aim | Also |
+|---|---|---|---|
+| [`surge.toml`](../lab/scenarios/surge.toml): 4 hand over to 4, at 4,000 a second with peaks of 8,000, 100 ms or more apart. One new validator hangs for 50 s from the handoff. At 8612fbce. | **2.48 / 4.69 / 2.53** | 3 | In the second run the host withheld CPU, and the run failed because its own wallets were late. In the others the median was 0.5 to 0.6 s, and a payment cost a validator 371 and 358 µs. Wallets that keep to one node and never resend got errors for 5,100 of 53,000 payments, and most of those were never committed. |
+| The same, on f060093's nodes | 27 / 86 / 41 | | Each run was stopped after 200 s, still behind. |
