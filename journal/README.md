@@ -976,7 +976,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M63. A delegation to a stopped validator uses up the cap](bug-M63-a-delegation-to-a-leaver.md)
 - [M64. Large leavers used up the cap, and small ones in both sets blocked the swap](bug-M64-large-leavers-used-the-cap.md)
 - [M65. During a hold the cap filled up again, until a few signed alone](bug-M65-a-hold-refills-the-cap.md)
-- [M66. A restart during a hold still cost a seat whose stake had moved](bug-M66-a-restart-in-a-hold-again.md)
+- [M66. A restart during a hold still cost a seat whose stake had moved (open)](bug-M66-a-restart-in-a-hold-again.md)
 - [M67. An update counted on the vote of a validator that had given notice](bug-M67-an-update-counts-on-a-leaver.md)
 - [M68. A validator that L needed stopped at once after H](bug-M68-a-needed-validator-goes-after-H.md)
 - [M69. A validator that stopped cleanly during a plan was jailed and slashed](bug-M69-a-clean-stop-is-jailed.md)
@@ -1007,6 +1007,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M94. A withdrawal gives a shed validator part of a seat, unheard (open)](bug-M94-a-withdrawal-seats-the-shed.md)
 - [M95. A source did not hear of a seat that a hold gave back](bug-M95-a-hold-ends-unannounced.md)
 - [M97. A clean stop at an armed gate ended at H, and L never came](bug-M97-a-stop-ends-between-H-and-L.md)
+- [M98. Two clean stops of four stall a list of tiny powers (open)](bug-M98-powers-too-small-to-shed.md)
 - [K4-18. Every key rotation was read in every block](bug-K4-18-every-rotation-is-read.md)
 - [K4-19. Old proposers can choose among a follower's candidates (open)](bug-K4-19-proposers-choose-the-candidates.md)
 - [K4-13. On SDK 0.54, a vote's time can halt the chain (open)](bug-K4-13-a-blocks-time-on-sdk-054.md)
@@ -1062,3 +1063,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V149. A block whose state is pruned names no miner](bug-V149-a-pruned-blocks-miner.md)
 - [V160. A node that discards results numbers logs differently](bug-V160-logs-numbered-without-results.md)
 - [V161. A restarted node's `txpool` is empty](bug-V161-an-empty-txpool-after-a-restart.md)
+- [V163. A fast node judged a payment behind cheaper ones by the wrong balance](bug-V163-behind-a-cheaper-payment.md)

@@ -10,4 +10,9 @@
 
 **Test.** `TestARestartInAHoldGivesTheHeldSeatBackThoughItsStakeHasMoved`.
 
-**Cost.** It reseated convicted keys too, so [M85](bug-M85-a-hold-reseats-a-convicted-key.md) undid it for those that the offer lacks. M61's cost, a held delegation that was seated early, is gone too.
+**Cost.** None is left. M61's, a held delegation that was seated early, is gone too.
+
+**Still open** for a key that the offer lacks. The fix reseated convicted keys too, so [M85](bug-M85-a-hold-reseats-a-convicted-key.md) undid that part, and eased the test from a withdrawal of 210 to 209.
+An internal review of the changed tests found that on 9 January. The case of 210 is now the marked `TestARestartInAHoldGivesTheHeldSeatBackThoughAllItsStakeHasLeft`.
+
+**Not tried.** Under staking, to withhold the seat only from jailed or tombstoned keys.

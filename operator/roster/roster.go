@@ -22,6 +22,9 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
+// folderPower is that of each listing in a folder. Power is shed in whole units, so a seat needs many to give up a part.
+const folderPower = 1000
+
 // A Roster is validators whose listings are true, for one chain, and distinct.
 type Roster []Member
 
@@ -78,7 +81,7 @@ var anyURL = regexp.MustCompile(`\w+://\S+`)
 func readLines(ctx context.Context, location string) (r Roster, _ error) {
 	if files, isFolder := listingsIn(location); isFolder {
 		for _, file := range files {
-			r = append(r, Member{Power: 1, From: file, location: file})
+			r = append(r, Member{Power: folderPower, From: file, location: file})
 		}
 		return r, nil
 	}

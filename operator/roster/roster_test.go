@@ -57,7 +57,7 @@ func write(t *testing.T, dir, lines string) string {
 func TestARosterIsAFileAURLOrAFolder(t *testing.T) {
 	dir, url := site(t)
 	file := write(t, dir, "\ufeff# power  listing\n\n3 good/alder.json # the oldest\r\n  5\t"+url+"/good/birch.json\n")
-	for location, powers := range map[string][]int64{file: {3, 5}, url + "/roster.txt": {3, 5}, filepath.Join(dir, "good"): {1, 1}} {
+	for location, powers := range map[string][]int64{file: {3, 5}, url + "/roster.txt": {3, 5}, filepath.Join(dir, "good"): {1000, 1000}} {
 		r, err := Read(t.Context(), location, chain)
 		require.NoError(t, err)
 		listed := r.Validators()
@@ -100,7 +100,7 @@ func TestARosterIsTheSameHoweverItWasSaved(t *testing.T) {
 	folder, err := Read(t.Context(), good, chain)
 	require.NoError(t, err)
 	require.Len(t, folder, 2)
-	for way, saved := range textfiletest.Ways("1 good/alder.json # é\n1 good/birch (1).JSON\n") {
+	for way, saved := range textfiletest.Ways("1000 good/alder.json # é\n1000 good/birch (1).JSON\n") {
 		r, err := Read(t.Context(), write(t, dir, saved), chain)
 		require.NoError(t, err, way)
 		require.Equal(t, folder, r, way)

@@ -31,6 +31,19 @@ func TestLeaversAreShedUpToTheCapWhateverTheirSizes(t *testing.T) {
 	c.requireActive(powers{"a": 16, "b": 16, "c": 20, "d": 48})
 }
 
+func TestTwoOfFourEqualSeatsCanLeave(t *testing.T) {
+	c := afterStops(t, powers{"a": 1000, "b": 1000, "c": 1000, "d": 1000}, "a", "b")
+	require.NotEmpty(t, c.status().Shed)
+}
+
+func TestTwoOfFourSeatsWithAPowerOfOneCanLeave(t *testing.T) {
+	if knownbug.Open(t, "M98", "the chain stalls") {
+		return
+	}
+	c := afterStops(t, powers{"a": 1, "b": 1, "c": 1, "d": 1}, "a", "b")
+	require.NotEmpty(t, c.status().Shed)
+}
+
 func TestAnEarlyLeaverHasNoSeatAtL(t *testing.T) {
 	c := afterStops(t, powers{"a": 20, "b": 20, "c": 30, "d": 30}, "a")
 	c.startBeating(listedSet)
@@ -194,13 +207,24 @@ func TestACrashBesideALeaverStallsNoChainThatCouldHaveGoneOn(t *testing.T) {
 }
 
 func TestARestartInAHoldGivesTheHeldSeatBackThoughItsStakeHasMoved(t *testing.T) {
+	restartInAHoldAfterWithdrawing(t, 209)
+}
+
+func TestARestartInAHoldGivesTheHeldSeatBackThoughAllItsStakeHasLeft(t *testing.T) {
+	if knownbug.Open(t, "M66", `"d": *(\(int64\) )?210`) {
+		return
+	}
+	restartInAHoldAfterWithdrawing(t, 210)
+}
+
+func restartInAHoldAfterWithdrawing(t *testing.T, withdrawn int64) {
 	old := powers{"a": 300, "b": 279, "c": 210, "d": 210, "dead": 1}
 	c := afterStops(t, old)
 	c.down["dead"] = true
 	c.blocks(2)
 	c.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("dead").String(), stake(600)))
 	c.do(stakingtypes.NewMsgDelegate(account("c").String(), operator("c").String(), stake(120)))
-	c.do(stakingtypes.NewMsgUndelegate(account("d").String(), operator("d").String(), stake(209)))
+	c.do(stakingtypes.NewMsgUndelegate(account("d").String(), operator("d").String(), stake(withdrawn)))
 	c.blocks(2)
 	c.stop("c", "d")
 	c.blocks(70)

@@ -27,7 +27,7 @@ func (p *Pool) admitTyped(in incoming, from origin) (judged bool, _ error) {
 	if err := p.refuseUnverified(e, v, from); err != nil {
 		return true, err
 	}
-	if p.mayFollowDearer(e.claims[0], &tx.Fee) {
+	if p.mayFollowOtherFee(e.claims[0], &tx.Fee) {
 		return false, nil
 	}
 	base, ok := v.admits(&tx)
@@ -41,9 +41,10 @@ func (p *Pool) admitTyped(in incoming, from origin) (judged bool, _ error) {
 	return true, err
 }
 
-// mayFollowDearer reports whether an earlier transaction of the account may pay more than this fee, which a [typed.Checker] takes
-// each of them to pay. One that is typed has passed this test, and so speaks for those before it.
-func (p *Pool) mayFollowDearer(c claim, fee *typed.Coin) bool {
+// mayFollowOtherFee reports whether an earlier transaction of the account may pay another fee than this, which a [typed.Checker] takes
+// each of them to pay. A lower one matters too, since a larger balance can cost more gas.
+// One that is typed has passed this test, and so speaks for those before it.
+func (p *Pool) mayFollowOtherFee(c claim, fee *typed.Coin) bool {
 	var before *entry
 	p.mu.Lock()
 	if l := p.queue.lanes[c.account]; l != nil {
@@ -54,7 +55,7 @@ func (p *Pool) mayFollowDearer(c claim, fee *typed.Coin) bool {
 		return false
 	}
 	earlier, ok := typed.Parse(before.tx)
-	return !ok || !before.typed || !bytes.Equal(earlier.Fee.Denom, fee.Denom) || earlier.Fee.Amount.Gt(&fee.Amount)
+	return !ok || !before.typed || !bytes.Equal(earlier.Fee.Denom, fee.Denom) || !earlier.Fee.Amount.Eq(&fee.Amount)
 }
 
 // refuseUnverified spares the signature's check if a payment is ahead of its account's others here, or those have all the room that they may.
