@@ -78,3 +78,21 @@ One 32-core machine, three times in turn with f060093 under the same wallets.
 |---|---|---|---|
 | [`surge.toml`](../lab/scenarios/surge.toml): 4 hand over to 4, at 4,000 a second with peaks of 8,000, 100 ms or more apart. One new validator hangs for 50 s from the handoff. At 8612fbce. | **2.48 / 4.69 / 2.53** | 3 | In the second run the host withheld CPU, and the run failed because its own wallets were late. In the others the median was 0.5 to 0.6 s, and a payment cost a validator 371 and 358 µs. Wallets that keep to one node and never resend got errors for 5,100 of 53,000 payments, and most of those were never committed. |
 | The same, on f060093's nodes | 27 / 86 / 41 | | Each run was stopped after 200 s, still behind. |
+| [`default-rate.toml`](../lab/scenarios/default-rate.toml): standard nodes on the chunked store at 1,500 a second, on the other 16, at e23b7cda | **1.61 / 1.60 / 1.60** | 3 | The median was 0.96 s. f060093 was at 146 / 147 / 150 when stopped after 200 s. |
+
+## The cost of a payment, on 0.2.0
+
+These are by [`make bench-payments`'s method](../lab/bench/payments/README.md): two validators, 2 million accounts, uneven traffic in batches. They are of b09710fa, in turn with f060093, on a 32-core AMD EPYC machine that ran up to three such networks at once.
+
+| Node | Cores | Payments a second | µs of CPU for each |
+|---|---|---|---|
+| **Fast** | 4 | **17,598 / 19,426 / 18,355** | **208 / 194 / 204** |
+| | 2 | 9,293 / 10,492 / 10,057 | 201 / 181 / 187 |
+| | 8 | 31,925 / 29,134 / 29,553 | 193 / 211 / 209 |
+| Fast, a fifth of other transactions | 4 | 11,783 / 12,897 / 12,802 | 280 / 264 / 273 |
+| Fast, a request for each payment. The first and last runs had about 1,000 refusals. | 4 | 13,655 / 15,452 / 14,479 | 232, in the second; the other readings were faulty |
+| Fast, one validator | 4 | 17,928 / 18,060 / 16,371 | 194 / 186 / 204 |
+| The same, with 30 GB and 20 million accounts | 4 | 16,526 / 15,451 / 15,599 | 215 / 231 / 228 |
+| **Standard,** on the chunked store | 4 | **2,519 / 2,676 / 2,518** | **841 / 823 / 869** |
+| Fast, at f060093 | 4 | 5,275 / 5,711 / 5,670 | 598 / 585 / 592 |
+| Standard, at f060093 | 4 | 978 / 971 / 944 | 2,032 / 1,897 / 1,902 |

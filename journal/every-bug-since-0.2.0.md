@@ -7,7 +7,7 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | Bug | Scripts | State | Tests |
 |---|---|---|---|
 | [C23. A stranger's older clients could keep an unnamed one from the handoff header](bug-C23-clients-behind-a-strangers.md) |  | fixed | `TestAClientBehindHundredsOfAStrangersGetsTheHandoffHeader` |
-| [C28. A liar on each chain can hide a courier's funds](bug-C28-a-liar-on-each-chain.md) | links5/4 | **open** | `TestALowBalanceThatCannotBeDisprovenTakesNothingThatWasSure` and 4 more |
+| [C28. A liar on each chain can hide a courier's funds](bug-C28-a-liar-on-each-chain.md) | links5/4 | **open** | `TestALowBalanceThatCannotBeDisprovenTakesNothingThatWasSure` and 5 more |
 | [C32. A false chain's handoff could use up a courier's gas for the real one](bug-C32-a-false-chains-handoff.md) |  | **open** | `TestAFalseChainsHandoffCannotUseUpTheGasForTheRealOne` and 3 more |
 | [C48. A courier froze the client of a hub that had upgraded honestly](bug-C48-an-upgrade-taken-for-a-fork.md) | hubs/1 | fixed | `TestOnlyAFalseUpgradeIsReportedAsAFork` and 1 more |
 | [C49. A courier let a client expire when its host's blocks were slower than the clock drift](bug-C49-always-too-new.md) | connectors/6 | fixed | `TestAHostWhoseLastBlockIsOlderThanTheDriftIsServed` |
@@ -98,12 +98,13 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [G93. A standby that shared a long outage keeps its holder from ending the stall](bug-G93-a-returned-standby-keeps-a-stall.md) | signing5/1 | **open** | `TestOverridingTheReturnedValidatorsEndsAStallThatAStandbyKeeps` and 1 more |
 | [G94. The machine's memory forgot the votes of the round before](bug-G94-the-memo-forgets-a-round.md) | signing5/3 | fixed | `TestAStallEndsThoughOnlyAMemoSawTheVotesOfTwoRounds` |
 | [G95. A node with a replaced warrant is not answered where nobody calls unasked](bug-G95-unheard-where-nobody-calls.md) |  | **open** | `TestANodeThatHasForgottenNothingIsAnsweredThoughNobodyCallsUnasked` |
+| [G96. A halted standby of 0.2.0 took the lease from its upgraded holder](bug-G96-a-halted-standby-takes-the-lease.md) | core6/1 | fixed | `TestAClaimThatWasMadeAtAnUpgradesHaltTakesNoLease` |
 | [H1. Block L is committed, served and lost](bug-H1-a-lone-quorum-loses-L.md) | known/K4-2, data2/2 | fixed | `TestAValidatorThatIsAQuorumByItselfWaitsForTheNextSetToo` and 1 more |
 | [H2. New validators with fast clocks pass the gate, and halt the chain](bug-H2-fast-clocks-pass-the-gate.md) | power/3 | fixed | `TestANewValidatorWhoseClockIsFarFromTheChainsIsNotCounted` |
 | [H3. A clock that is slow for a moment ends a node's consensus](bug-H3-a-slow-clock-ends-consensus.md) | power/2 | fixed | `TestANodeWithASlowClockFollowsAQuorumButPrevotesForNoBlockFromItsFuture` |
 | [H4. One rollback by the new set destroys L](bug-H4-a-rollback-destroys-L.md) | restores/6 | fixed | `TestAHardRollbackOfTheOldSetsLastBlockDoesNotEndTheChain` |
 | [H5. Setting a clock right stalled the chain](bug-H5-setting-a-clock-right.md) | power/1 | fixed | `TestSettingTheClockBackLengthensNoWait` and 1 more |
-| [H6. The vouching of a block raced with the saving of its results](bug-H6-what-the-race-detector-found.md) |  | fixed | See the entry |
+| [H6. The vouching of a block raced with the saving of its results](bug-H6-what-the-race-detector-found.md) |  | fixed | `TestTheListOfResultsIsReadBeforeTheBlockReturns` |
 | [J18. An RPC server could give false proposer priorities](bug-J18-false-proposer-priorities.md) |  | **open** | `TestOneHonestServerShowsUpALieAboutAnyPriority` and 8 more |
 | [J32. A node answers from a wrong execution until the next block is voted on](bug-J32-before-the-next-block.md) |  | **open** | `TestAQueryAtAGivenHeightIsAnsweredOverGRPCWhileTheNodeIsCatchingUp` and 6 more |
 | [J33. A node that never noted an upgrade can still try genesis](bug-J33-an-upgrade-never-noted.md) | known/J33 | **open** | `TestANodeThatHasOnlyHaltedForAnUpgradeDoesNotReplayTheChain` and 3 more |
@@ -112,6 +113,8 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [J48. `join` wrote variables into `config.toml`](bug-J48-join-saves-a-password.md) |  | fixed | `TestJoinSavesNoVariable` |
 | [J49. After an export under the same id, a node waited and gave the wrong advice](bug-J49-an-export-under-the-same-id.md) |  | fixed | `TestAGenesisFileCannotSwitchOffTheTrustedBlock` |
 | [J50. `join` still saved variables](bug-J50-join-still-saves-variables.md) | data5/4 | fixed | `TestJoinSavesNoVariable` and 1 more |
+| [J51. `join` saved the variables of its own flags](bug-J51-join-saves-its-own-flags-variables.md) | tools6/1 | fixed | `TestJoinSavesItsOwnFlagsOnlyFromTheCommandLine` |
+| [J52. `join` leaves a `config.toml` that needs its variables](bug-J52-join-leaves-an-invalid-config.md) | tools6/2 | **open** | `TestJoinLeavesAConfigThatIsValidWithoutItsVariables` |
 | [K4-3. The rollback test failed now and then, by its own fault](bug-K4-3-a-flaky-rollback-test.md) |  | fixed | `TestAWrongExecutionsResultsAreNotServedAfterAStockBinarysRollback` |
 | [K4-4. A code was final only for one version](bug-K4-4-final-for-one-version.md) |  | fixed | `TestBytesThatTheNextVersionMayRunGetNoCode` |
 | [K4-9. A checkpoint could keep a value that had changed in memory](bug-K4-9-checkpoints-not-hashed.md) |  | fixed | `TestNoCheckpointKeepsAValueThatChangedInMemory` |
@@ -171,7 +174,7 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [M63. A delegation to a stopped validator uses up the cap](bug-M63-a-delegation-to-a-leaver.md) | notices4/4 | fixed | `TestSheddingKeepsWithinItsCapWhileStakeMoves` and 2 more |
 | [M64. Large leavers used up the cap, and small ones in both sets blocked the swap](bug-M64-large-leavers-used-the-cap.md) | notices4/5 | fixed | `TestLeaversInBothSetsAreShedFirst` |
 | [M65. During a hold the cap filled up again, until a few signed alone](bug-M65-a-hold-refills-the-cap.md) | record5/1 | fixed | `TestAHeldSetLosesNoMoreThanTheCapThoughTheShedWithdraw` |
-| [M66. A restart during a hold still cost a seat whose stake had moved](bug-M66-a-restart-in-a-hold-again.md) | record5/2 | fixed | `TestARestartInAHoldGivesTheHeldSeatBackThoughItsStakeHasMoved` |
+| [M66. A restart during a hold still cost a seat whose stake had moved](bug-M66-a-restart-in-a-hold-again.md) | record5/2 | **open** | `TestARestartInAHoldGivesTheHeldSeatBackThoughItsStakeHasMoved` and 1 more |
 | [M67. An update counted on the vote of a validator that had given notice](bug-M67-an-update-counts-on-a-leaver.md) | record5/5 | fixed | `TestNoUpdateCountsOnTheVoteOfALeaver` |
 | [M68. A validator that L needed stopped at once after H](bug-M68-a-needed-validator-goes-after-H.md) | record5/3 | fixed | `TestAValidatorThatLNeedsStaysForIt` |
 | [M69. A validator that stopped cleanly during a plan was jailed and slashed](bug-M69-a-clean-stop-is-jailed.md) | record5/4 | fixed | `TestALeaverIsNotJailedWhileItsSheddingIsPutOff` |
@@ -193,7 +196,7 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [M85. A hold gave a tombstoned key its seat back](bug-M85-a-hold-reseats-a-convicted-key.md) | chain5/1 | fixed | `TestAHoldGivesNoSeatBackToAConvictedKey` |
 | [M86. A held set shed nobody for silence, nor when the gate armed](bug-M86-a-hold-sheds-nobody-for-silence.md) | chain5/2, chain5/6 | fixed | `TestAHeldSetShedsTheLongSilentWithinItsCap` and 1 more |
 | [M87. After the upgrade, queries of 0.2.0's heights forgot key rotations](bug-M87-past-queries-forget-rotations.md) | chain5/3 | fixed | `TestAQueryOfAHeightOfVersion2KnowsItsRotations` |
-| [M88. An upgrade from 0.2.0 during a hold can refill the cap once](bug-M88-an-upgrade-in-a-hold.md) | chain5/4 | **open** | `TestAHoldThatBeganUnderVersion2KeepsItsCap` |
+| [M88. An upgrade from 0.2.0 during a hold can refill the cap once](bug-M88-an-upgrade-in-a-hold.md) | chain5/4 | fixed | `TestAHoldThatBeganUnderVersion2KeepsItsCap` and 3 more |
 | [M89. A shed validator that stopped with its heartbeat on its way was seated dead](bug-M89-seated-after-its-stop.md) | chain5/5 | fixed | `TestAStopGivesNoticeForTheSeatThatItsHeartbeatIsAboutToGain` |
 | [M90. A node with no seat cannot take its heartbeat back](bug-M90-a-newcomer-gives-no-notice.md) |  | **open** | `TestNoUpdateCountsOnANewcomerThatHasStopped` |
 | [M91. Two clean stops just after H kept L from being made](bug-M91-two-stops-after-H.md) | chain5/7 | fixed | `TestTwoThatStopTogetherAfterHBothStayForL` and 1 more |
@@ -201,6 +204,8 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [M93. While the bonded pool is short, staking changes no seat](bug-M93-a-short-pool-freezes-staking.md) | chain5/8 | **open** | `TestAJailedValidatorLosesItsSeatThoughThePoolIsShort` and 1 more |
 | [M94. A withdrawal gives a shed validator part of a seat, unheard](bug-M94-a-withdrawal-seats-the-shed.md) |  | **open** | `TestAWithdrawalSeatsNoShedValidatorUnheard` |
 | [M95. A source did not hear of a seat that a hold gave back](bug-M95-a-hold-ends-unannounced.md) |  | fixed | `TestAProviderHearsOfASeatThatAHoldGaveBack` |
+| [M97. A clean stop at an armed gate ended at H, and L never came](bug-M97-a-stop-ends-between-H-and-L.md) | record6/1 | fixed | `TestWhileTheGateIsArmedThoseWhomLNeedsStayForIt` and 1 more |
+| [M98. Two clean stops of four stall a list of tiny powers](bug-M98-powers-too-small-to-shed.md) | record6/3 | **open** | `TestARosterIsAFileAURLOrAFolder` and 2 more |
 | [N1. Joiners dropped acknowledgements that were written after their deliveries](bug-N1-late-acknowledgements.md) | connectors/0 | **open** | `TestAJoinerHasAcknowledgementsThatWereWrittenAfterTheirDeliveries` and 7 more |
 | [N3. Any peer could tell which node is a validator's](bug-N3-distances.md) |  | **open** | `TestNoWayOfListingPeersLeavesAHealthyNodeFar` and 4 more |
 | [N4. A joiner's search was partial, and gave no error](bug-N4-partial-searches.md) | answers/known-N4 | fixed | `TestAJoinersSearchEqualsAnOldNodesOrFails` and 5 more |
@@ -294,7 +299,7 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [T106. With `db_dir`, a node did not start after a reset](bug-T106-a-reset-with-db-dir.md) | data5/3 | fixed | `TestANodeWithADBDirStartsAfterAReset` |
 | [T107. At adoption, one start without the disk of `db_dir` ended an archive](bug-T107-an-unmounted-db-dir-at-adoption.md) | data5/5 | fixed | `TestAnUnmodifiedNodesHomeIsRefusedWithoutItsDBDir` |
 | [T108. One restart made a reset archive fetch a recent state](bug-T108-a-restart-ends-a-reset-archive.md) | data5/2 | fixed | `TestAResetArchiveReplaysTheChainAfterARestart` |
-| [T109. A reset archive gives up its history if its full peer is late](bug-T109-a-late-peer-ends-a-reset-archive.md) | data5/6 | **open** | `TestAResetArchiveWaitsForThePeerThatHasEveryBlock` |
+| [T109. A reset archive gives up its history if its full peer is late](bug-T109-a-late-peer-ends-a-reset-archive.md) | data5/6 | fixed | `TestAResetArchiveWaitsForThePeerThatHasEveryBlock` |
 | [V11. A slow clock hides a steady delay (fixed but for a limit)](bug-V11-slow-clock-and-delay.md) |  | fixed | `TestASteadyDelayIsSeenThroughASlowClock` and 14 more |
 | [V15. Nodes that were each other's servers kept a lead that was gone](bug-V15-each-others-time.md) |  | **open** | `TestNodesThatAreEachOthersServersTakeNoDelayForTheirSlowClocksOnAPeersWord` and 3 more |
 | [V26. A stock node could revive a payment that a block had failed](bug-V26-revived-by-a-stock-node.md) | transactions/known-V26 | **open** | `TestAPeerCannotReviveWhatFailedBeforeANodeStarted` and 5 more |
@@ -351,9 +356,9 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [V109. An old validator that had pruned the handoff forgot that it was one](bug-V109-a-pruned-old-validator.md) |  | fixed | `TestRestartedOldValidatorsGiveNoCodeZeroByThemselves` |
 | [V110. A batch was sorted by first signers only](bug-V110-a-batch-sorted-by-first-signers.md) |  | fixed | `TestABatchMayListASecondSignersPredecessorLast` |
 | [V111. A fast node gave code 0 to a payment whose fee could not be paid](bug-V111-a-fee-that-cannot-be-paid.md) |  | fixed | `TestAFastNodeCountsWhatAnEarlierPaymentsFeeTakes` and 1 more |
-| [V112. A batch's predecessor overtakes its own funding](bug-V112-a-predecessor-overtakes-its-funding.md) |  | **open** | `TestAPredecessorThatIsBroughtForwardStaysAfterItsFunding` |
+| [V112. A batch's predecessor overtakes its own funding](bug-V112-a-predecessor-overtakes-its-funding.md) |  | fixed | `TestAPredecessorThatIsBroughtForwardStaysAfterItsFunding` and 1 more |
 | [V113. A websocket's broadcasts wait for minutes in a slow queue](bug-V113-a-socket-in-a-slow-queue.md) |  | **open** | `TestASocketsCallsAreAnsweredWithinAMinuteWhileAMempoolDrainsSlowly` |
-| [V114. A fast node's async code 0 is lost with its two holders](bug-V114-a-fast-nodes-async-code-0.md) |  | **open** | `TestAFastNodesAsyncCodeZeroOutlivesItsTwoHolders` |
+| [V114. A fast node's async code 0 is lost with its two holders](bug-V114-a-fast-nodes-async-code-0.md) |  | fixed | `TestAFastNodesAsyncCodeZeroOutlivesItsTwoHolders` and 2 more |
 | [V120. A lying peer placed a true acknowledgement in the wrong transaction](bug-V120-an-acknowledgement-in-the-wrong-transaction.md) |  | **open** | `TestOnePeerCannotPlaceALateAcknowledgementInItsDelivery` and 1 more |
 | [V121. A returning node called the state before a stall's block the latest](bug-V121-the-state-before-a-stall.md) | record5/7, answers/known-K4-23 | fixed | `TestTheStateBeforeAnOldBlockIsNotTheLatestWhileThatAwaitsItsQuorum` |
 | [V122. A good payment's simulation failed](bug-V122-a-simulation-across-a-block.md) |  | fixed | `TestASimulationDoesNotFailForABlockThatWasWrittenUnderIt` and 1 more |
@@ -372,14 +377,16 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [V144. On the EVM example, named tracers panicked](bug-V144-named-tracers-panicked.md) | evm5/4 | fixed | `TestEthereumClientsGetRightAnswersBeforeAnyHandoff` |
 | [V145. `eth_getProof` at block 0 gave the latest state](bug-V145-a-proof-at-block-0.md) | evm5/6 | fixed | `TestEthereumClientsGetRightAnswersBeforeAnyHandoff` |
 | [V146. A receipt's cumulative gas was only its own](bug-V146-a-receipts-cumulative-gas.md) | txs5/6 | fixed | `TestEthereumClientsGetRightAnswersBeforeAnyHandoff` |
-| [V147. A replaced Ethereum payment runs](bug-V147-a-replaced-payment-runs.md) | evm5/1 | **open** | `TestAReplacedPaymentDoesNotRun` |
-| [V148. `newHeads` announces hashes that no block has](bug-V148-false-hashes-of-new-heads.md) | evm5/2 | **open** | `TestANewHeadHasItsBlocksHash` |
-| [V149. A block whose state is pruned names no miner](bug-V149-a-pruned-blocks-miner.md) | evm5/3 | **open** | `TestPruningDoesNotChangeABlocksMiner` |
+| [V147. A replaced Ethereum payment runs](bug-V147-a-replaced-payment-runs.md) | evm5/1 | **open** | `TestAReplacementIsInTheSecondHoldersPoolBeforeItHasItsHash` and 3 more |
+| [V148. `newHeads` announces hashes that no block has](bug-V148-false-hashes-of-new-heads.md) | evm5/2 | fixed | `TestANewHeadHasItsBlocksHash` and 1 more |
+| [V149. A block whose state is pruned names no miner](bug-V149-a-pruned-blocks-miner.md) | evm5/3 | fixed | `TestPruningDoesNotChangeABlocksMiner` |
 | [V150. A fee in a restricted token halted a consumer](bug-V150-a-restricted-fee-halts.md) |  | fixed | `TestAFeeInARestrictedTokenDoesNotHaltAConsumer` and 1 more |
 | [V151. Many refused packets starved later ones](bug-V151-refused-packets-starve-others.md) |  | fixed | `TestManyRefusedPacketsDoNotStarveALaterOne` |
 | [V152. A lost round let an old binary run on an upgraded state](bug-V152-a-downgrade-went-unseen.md) |  | fixed | `TestAnExecutionThatIsThrownAwayDoesNotUseUpTheCheckForADowngrade` |
 | [V153. A grant was signed without the last commit being kept](bug-V153-a-grant-kept-no-commit.md) |  | fixed | `TestTheCommitIsKeptWithAGrant` |
 | [V154. A snapshot with an unknown extension passed its check](bug-V154-an-unknown-extension-passed.md) |  | fixed | `TestASnapshotMustHaveJustTheApplicationsExtensions` |
 | [V155. Pruning does not wait for a peer that is cut off](bug-V155-pruned-during-a-short-cut.md) |  | **open** | `TestBlocksAreHeldForAPeerThatIsCutOffForHalfAMinute` |
-| [V160. A node that discards results numbers logs differently](bug-V160-logs-numbered-without-results.md) | evm5/5 | **open** | `TestANodeThatDiscardsResultsNumbersLogsAsOthersDo` |
-| [V161. A restarted node's `txpool` is empty](bug-V161-an-empty-txpool-after-a-restart.md) | txs5/4 | **open** | `TestARestartedNodeDoesNotSayThatItsPoolIsEmpty` |
+| [V160. A node that discards results numbers logs differently](bug-V160-logs-numbered-without-results.md) | evm5/5 | fixed | `TestANodeThatDiscardsResultsNumbersLogsAsOthersDo` |
+| [V161. A restarted node's `txpool` is empty](bug-V161-an-empty-txpool-after-a-restart.md) | txs5/4 | fixed | `TestARestartedNodeDoesNotSayThatItsPoolIsEmpty` |
+| [V162. A joiner with no block answers with null](bug-V162-a-joiner-answers-with-null.md) | record6/2 | **open** | `TestANodeWithNoBlockRefusesToNameTheLatest` |
+| [V163. A fast node judged a payment behind cheaper ones by the wrong balance](bug-V163-behind-a-cheaper-payment.md) |  | fixed | `FuzzTypedExecution` and 1 more |

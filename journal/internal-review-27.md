@@ -72,7 +72,10 @@ The reader also holds that the limit on wasmvm's compiled modules, in docs/trust
 
 | Check | At | Result |
 |---|---|---|
-| `make faults`, `make wasmd-test`, `make incumbents-test` | 832b862c | Passed |
+| `make faults`, `make power`, `make wasmd-test`, `make incumbents-test` | 832b862c | Passed |
+| `make evm-test` | c62cd1b5, with 6f29f4d1's change | Passed |
+| `make sdk54-test`, `make sdk55-test` | 65cc7fb5 | **Failed** 4 of 2,245 tests, and 5 of 2,147 |
+| The 123 scripts | 6f29f4d1 | known/J33 shows its bug. transactions/12 fails its set-up, as before. Since V114's fix so do record/1, transactions/1 and transactions/6, which need an async code 0 from a fast node in a stall. |
 | `make links` | 832b862c | **Failed,** because the marked tests of K5 and K15 passed. All its other tests passed. |
 | `make planted`, `make follow` | 0b5d1ef5 | Passed, and were not run on later code |
 | The race detector on `node` | | Run once, for [the last review](internal-review-26.md), and not again |
