@@ -41,6 +41,11 @@ They had no power cuts, wrong clocks, bad disks, liars, sentries, standbys, remo
 | 1.5, 1.6, 2.2, 2.5, 2.6, 3.5, 3.6, 4.5, 4.6, 5.2, 5.3, 5.5, 6.2, 6.3, 6.9, LAB-1 | held, by the product's own audit only | Two rehearsals to a provider and back |
 | BR-7; 2.8; 5.6, 5.7; 6.4, 6.7, 6.8; OWN-4, 5; SIG-3 to 7, 9; TX-11, 13; JN-2 to 11; HO-1, 3, 5, 7 to 11, 13; STK-2; LST-1 to 3; FOL-1 to 4; ICS-1 to 5; MOD-1; PAY-1 to 4; CO-2, 4 to 7; IBC-4, 5; VM-1 to 4; OP-3 to 16; SEC-1 to 5; LAB-2 to 5 | unchecked | |
 
+The check was repeated on 5cc19627, after the last fix, on a crowded machine. M97 and M98 did not show, and V162 did. Otherwise four of its five runs held.
+**The fifth broke Q-7 once:** a search by gRPC of heights 134 to 140, at a node that had shown 137, gave a total of 247 where the recorder counted 267. That was not traced.
+
+**No internal test has finished trying the fixes since 832b862c.**
+
 ## The proofs
 
 The reader accepted only a part of each argument that a bug cannot be fixed. **None of the fixes in the last column has been built.**
@@ -75,7 +80,18 @@ The reader also holds that the limit on wasmvm's compiled modules, in docs/trust
 | `make faults`, `make power`, `make wasmd-test`, `make incumbents-test` | 832b862c | Passed |
 | `make evm-test` | c62cd1b5, with 6f29f4d1's change | Passed |
 | `make sdk54-test`, `make sdk55-test` | 65cc7fb5 | **Failed** 4 of 2,245 tests, and 5 of 2,147 |
-| The 123 scripts | 6f29f4d1 | known/J33 shows its bug. transactions/12 fails its set-up, as before. Since V114's fix so do record/1, transactions/1 and transactions/6, which need an async code 0 from a fast node in a stall. |
+| The 123 scripts | 6f29f4d1 | known/J33 shows its bug. transactions/12 fails its set-up, as before. Since V114's fix so do record/1, transactions/1 and transactions/6, which need an async code 0 from a fast node in a stall. With `broadcast-waits-for = "receipt"` by its variable, the last two show nothing, and record/1 still fails. At 5cc19627 the other 119 controls passed. |
 | `make links` | 832b862c | **Failed,** because the marked tests of K5 and K15 passed. All its other tests passed. |
 | `make planted`, `make follow` | 0b5d1ef5 | Passed, and were not run on later code |
 | The race detector on `node` | | Run once, for [the last review](internal-review-26.md), and not again |
+| 30 fresh seeds, `make review`, and CI three times running | | Not done |
+| `make install`, `make demo` | 5cc19627 | Passed in a fresh clone |
+
+These failures on the later SDKs are not fixed:
+
+| Test | SDK | Why |
+|---|---|---|
+| `TestTheStakingCoinCannotBeChangedFromUnderTheOldStake`, `TestTheStakingCoinCanBeSetBackThoughSomeOfTheOtherIsBonded`, and on 0.55 `TestCoinsInThePoolThatAreNobodysStakeDoNotMakeItStranded` | Both | The SDK itself refuses the tests' change of `bond_denom`, so they do not reach our guard. |
+| `TestEveryAnswerIsAnUnmodifiedNodesOrATrueRefusal` | Both | A fast node's `ModuleAccounts` differs, on 0.55 first in the number of `interchainaccounts`. Probably that query makes a missing account, whose number these SDKs draw from the header. That was not confirmed. |
+| `TestAHeartbeatGetsPastAnUnmodifiedSentryWhoseMempoolStaysFull` | 0.54 | V106's marked test passed. |
+| `TestOnlyAConfiguredPeerMaySendMoreThanTheChainsBlocksHold` | 0.55 | A stranger's block of 32 MB was received whole, so that bound may not hold there. It was not traced. |

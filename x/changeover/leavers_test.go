@@ -211,7 +211,7 @@ func TestARestartInAHoldGivesTheHeldSeatBackThoughItsStakeHasMoved(t *testing.T)
 }
 
 func TestARestartInAHoldGivesTheHeldSeatBackThoughAllItsStakeHasLeft(t *testing.T) {
-	if knownbug.Open(t, "M66", `"d": *(\(int64\) )?210`) {
+	if knownbug.Open(t, "M66", `height \d+ has ValidatorSet`) {
 		return
 	}
 	restartInAHoldAfterWithdrawing(t, 210)
