@@ -1039,6 +1039,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C89. Behind a limit that says 503, a courier never delivered L](bug-C89-a-limit-that-says-503.md)
 - [C90. With a `db_dir` elsewhere, the doctor missed a full disk under the state](bug-C90-the-doctor-measured-one-disk.md)
 - [H6. The vouching of a block raced with the saving of its results](bug-H6-what-the-race-detector-found.md)
+- [H7. A test of searches failed when a lease's claim shared its payment's block](bug-H7-a-claim-in-the-payments-block.md)
 - [V108. `check_tx` said that a transaction wants no gas](bug-V108-check-tx-wanted-no-gas.md)
 - [V109. An old validator that had pruned the handoff forgot that it was one](bug-V109-a-pruned-old-validator.md)
 - [V110. A batch was sorted by first signers only](bug-V110-a-batch-sorted-by-first-signers.md)
@@ -1067,3 +1068,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V161. A restarted node's `txpool` is empty](bug-V161-an-empty-txpool-after-a-restart.md)
 - [V162. A joiner with no block answers with null (open)](bug-V162-a-joiner-answers-with-null.md)
 - [V163. A fast node judged a payment behind cheaper ones by the wrong balance](bug-V163-behind-a-cheaper-payment.md)
+- [V164. A search by the SDK lacked its last blocks, if the node reached the tip meanwhile](bug-V164-a-search-that-nothing-waited-for.md)

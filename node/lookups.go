@@ -40,10 +40,10 @@ func (f *follower) plugInLookups(a *api.API) {
 		return reply, err
 	})
 	api.Intercept(a, api.GetTxsEvent, func(ctx context.Context, request *txtypes.GetTxsEventRequest, _ func(context.Context) (*txtypes.GetTxsEventResponse, error)) (*txtypes.GetTxsEventResponse, error) {
-		if err := f.finder.AdmitSDKSearch(ctx, request); err != nil {
-			return nil, err
-		}
-		return a.SearchTxs(ctx, request)
+		return txindex.SearchInProcess(ctx, f.finder, request.Query, func() (*txtypes.GetTxsEventResponse, bool, error) {
+			reply, err := a.SearchTxs(ctx, request)
+			return reply, reply.GetTotal() > 0, err
+		})
 	})
 }
 

@@ -10,12 +10,12 @@ import (
 	"github.com/cosmos/cosmos-sdk/client"
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
-	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/txindex"
 )
 
 // Running is what [Options.PostSetup] may need, and the SDK's arguments for it lack.
@@ -72,10 +72,10 @@ func (c ownClient) BlockResults(_ context.Context, height *int64) (*coretypes.Re
 
 // TxSearch waits for the index to have the last block, since an EVM's server looks up each transaction of a block that it has just been shown.
 func (c ownClient) TxSearch(ctx context.Context, query string, prove bool, page, perPage *int, order string) (*coretypes.ResultTxSearch, error) {
-	if err := c.node.finder.AdmitSDKSearch(ctx, &txtypes.GetTxsEventRequest{Query: query}); err != nil {
-		return nil, err
-	}
-	return c.Client.TxSearch(ctx, query, prove, page, perPage, order)
+	return txindex.SearchInProcess(ctx, c.node.finder, query, func() (*coretypes.ResultTxSearch, bool, error) {
+		reply, err := c.Client.TxSearch(ctx, query, prove, page, perPage, order)
+		return reply, err == nil && reply.TotalCount > 0, err
+	})
 }
 
 // checkOwnServers refuses to run without the one that an EVM chain's own start command would have started.

@@ -80,16 +80,21 @@ func TestASearchCoversTheLastBlockThatTheNodeHasShown(t *testing.T) {
 		}{{byRPC, false}, {bySDK, false}, {byRPC, true}, {bySDK, true}} {
 			tx, height := payment(t, uint64(account+1)), validator.status().Height
 			validator.leave(tx)
+			var shown cmttypes.Txs // the validator's claim to its lease may be among them
 			validator.await("show the block", func() bool {
 				for ; ; height++ {
-					if res, err := validator.Block(t.Context(), &height); err != nil || res.Block.Txs.Index(tx) >= 0 {
-						return err == nil
+					res, err := validator.Block(t.Context(), &height)
+					if err != nil {
+						return false
+					} else if shown = res.Block.Txs; shown.Index(tx) >= 0 {
+						return true
 					}
 				}
 			})
-			query := fmt.Sprint("tx.height=", height)
+			require.Equal(t, cmttypes.Txs{tx}, slices.DeleteFunc(slices.Clone(shown), func(tx cmttypes.Tx) bool { return !isPaid(tx) }))
+			query, matches := fmt.Sprint("tx.height=", height), len(shown)
 			if way.byHash {
-				query = fmt.Sprintf("tx.hash='%X'", tx.Hash())
+				query, matches = fmt.Sprintf("tx.hash='%X'", tx.Hash()), 1
 			}
 			validator.await("answer", func() bool {
 				found, err := way.search(query)
@@ -97,7 +102,7 @@ func TestASearchCoversTheLastBlockThatTheNodeHasShown(t *testing.T) {
 					require.ErrorContains(t, err, "catching up") // on a busy machine
 					return false
 				}
-				require.Equal(t, 1, found, query)
+				require.Equal(t, matches, found, query)
 				return true
 			})
 		}

@@ -8,7 +8,6 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	cmttypes "github.com/cometbft/cometbft/types"
-	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	"example.org/changeover/node/internal/rpc"
 )
@@ -29,7 +28,7 @@ func (f *Finder) admit(ctx context.Context, sought Span) error {
 		return err
 	}
 	if rpc.InProcess(ctx) {
-		// The caller may hold the application's lock, without which the last block gets no further. It has waited in AdmitSDKSearch.
+		// The caller may hold the application's lock, without which the last block gets no further. It has waited in SearchInProcess.
 		return f.awaitSought(ctx, sought, now.Height-1)
 	}
 	return f.awaitSought(ctx, sought, f.lastSought(sought))
@@ -44,25 +43,50 @@ func (f *Finder) lastSought(sought Span) int64 {
 	return stored
 }
 
-// AdmitSDKSearch is for a call of the SDK's GetTxsEvent, before it takes any lock. No later block can change what a search by hash
-// finds of a transaction that has run, and a node that has halted for an upgrade never executes its last.
-func (f *Finder) AdmitSDKSearch(ctx context.Context, request *txtypes.GetTxsEventRequest) error {
-	if len(request.Query) > longestQuery {
-		return nil // the search says so
-	}
-	q, err := query.New(request.Query)
+// SearchInProcess is for a search that comes back to the finder from within the process, where it cannot wait for a block.
+// It waits first, so its caller must hold none of the application's locks.
+func SearchInProcess[R any](ctx context.Context, f *Finder, text string, search func() (_ *R, found bool, _ error)) (*R, error) {
+	behind, err := f.admitInProcess(ctx, text)
 	if err != nil {
-		return nil //nolint:nilerr // the SDK says what is wrong
+		return nil, err
 	}
-	if hash, byHash, err := HashSought(q); err == nil && byHash && f.Index != nil && f.LookUp(ctx, hash).Ran() {
-		return nil
+	reply, found, err := search()
+	if err == nil && behind.err != nil && (!found || !behind.namesOne) {
+		return nil, behind.err // the node has reached the tip since, but nothing has waited for its last blocks
+	}
+	return reply, err
+}
+
+// refusal is why a search was not waited for. It does not hold against the one occurrence that a query names.
+type refusal struct {
+	err      error
+	namesOne bool
+}
+
+// admitInProcess does not wait if no later block can change what is found, since a node that has halted for an upgrade never executes its last.
+func (f *Finder) admitInProcess(ctx context.Context, text string) (behind refusal, _ error) {
+	if len(text) > longestQuery {
+		return behind, nil // the search says so
+	}
+	q, err := query.New(text)
+	if err != nil {
+		return behind, nil //nolint:nilerr // the search says what is wrong
+	}
+	hash, byHash, err := HashSought(q)
+	if err == nil && byHash && f.Index != nil && f.LookUp(ctx, hash).Ran() {
+		return behind, nil
 	}
 	p := PlanOf(q, cmttypes.TxHeightKey)
 	found, err := named(f, p, func(p Plan) (Found[*abci.TxResult], error) { return f.Index.Txs(ctx, p, Paging{}) })
-	if found.Total > 0 || err != nil || p.within.Last > f.Tip.Vouched() && f.Tip.Settled(ctx, rpc.Aside).Reaches(p.within.Last) != nil {
-		return nil //nolint:nilerr // the search says what is wrong
+	if found.Total > 0 || err != nil {
+		return refusal{err, true}, nil // the archive may have it
 	}
-	return f.awaitSought(ctx, p.within, f.lastSought(p.within))
+	if p.within.Last > f.Tip.Vouched() {
+		if err := f.Tip.Settled(ctx, rpc.Aside).Reaches(p.within.Last); err != nil {
+			return refusal{err, byHash || p.NamesOne()}, nil
+		}
+	}
+	return behind, f.awaitSought(ctx, p.within, f.lastSought(p.within))
 }
 
 // awaitSought waits for the blocks up to last. A block is stored before it is executed, and indexed and vouched for after that.

@@ -81,7 +81,7 @@ func (f *Finder) LookUp(ctx context.Context, hash []byte) Lookup {
 // lookUpSurely is for wallets, which take an error for the payment's failure, and an empty search for its not being
 // committed yet. A node that is behind, or whose next block is late, can give neither answer. So it waits until it can.
 func (f *Finder) lookUpSurely(ctx context.Context, hash []byte) Lookup {
-	if rpc.InProcess(ctx) { // it has waited in AdmitSDKSearch
+	if rpc.InProcess(ctx) { // it has waited in SearchInProcess
 		return f.LookUp(ctx, hash)
 	} else if f.Waiters.Crowded(ctx) {
 		return f.lookUpSoon(ctx, hash)
