@@ -46,7 +46,7 @@ A module that has just been written is judged only at a commit. As we remember w
 A module that was summed half written only costs one more compilation. With the real VM, a changed module gave a wrong answer, and the right one again after a reading (`TestDamageToCompiledCodeIsRemovedWhileTheVMRuns`).
 
 **What is left: a call between the damage and the next reading.** The VM opens the file itself, and has no hook. Whatever the node reads first, the file may change after that, so only the VM can close the gap.
-Reading all modules before each call would narrow it, at 30 ms a call for 200 MB. In a block, a wrong result is an app hash mismatch, which is not served, and which the node repairs. A query or a simulation has no such check.
+Reading all modules before each call would narrow it, at 30 ms a call for 200 MB. In a block, a wrong result is an app hash mismatch, which is not served, and which the node repairs. A query or a simulation has no such check. `TestNoCallRunsCompiledCodeThatHasJustBeenDamaged` is marked.
 With no commits, as in a stall, the node sweeps once a second, and passes over a module that was written in the last 5 s. `TestANodeInAStallDiscardsCompiledCodeThatIsDamaged` failed before. Keeping the folder in memory was weighed: 5,000 contracts would take some 10 GB.
 
 **Tests.** `TestOneConfiguredPeerCannotAlterAnExtensionThatDoesNotCheckItself`, on both stores, and `TestANodeThatRunsDiscardsCompiledCodeThatIsDamaged`. Both failed at f060093; the first was run there with two peers configured, and one of them down.

@@ -24,6 +24,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/internal/larkspur/larkspurtest"
@@ -208,18 +209,32 @@ func TestDamageToCompiledCodeDoesNotOutliveARestart(t *testing.T) {
 	require.Contains(t, string(response.MsgResponses[0].Value), `"0000000001"`)
 }
 
-// The VM keeps no module in memory here, so each call loads the file.
 func TestDamageToCompiledCodeIsRemovedWhileTheVMRuns(t *testing.T) {
+	copier, isRight := damageWhileTheVMRuns(t)
+	require.False(t, isRight(), "the VM runs it unchecked")
+	require.Eventually(t, func() bool { return copier.Copy() == nil && isRight() }, time.Minute, 50*time.Millisecond)
+}
+
+func TestNoCallRunsCompiledCodeThatHasJustBeenDamaged(t *testing.T) {
+	if knownbug.Open(t, "N8", "the simulation ran the damaged module") {
+		return
+	}
+	_, isRight := damageWhileTheVMRuns(t)
+	require.True(t, isRight(), "the simulation ran the damaged module")
+}
+
+// damageWhileTheVMRuns has the VM keep no module in memory, so that each call loads the file. isRight simulates one.
+func damageWhileTheVMRuns(t *testing.T) (copier *wasmfiles.Copier, isRight func() bool) {
 	c := newChain(t, false)
 	c.commit(signed(t, 0, ampleFee, counter.Upload(user, "first")))
 	c = c.restart(compiledFile, bytes.Clone)
 	c.commit(signed(t, 1, ampleFee, counter.Call(user, contract(1))))
 	call := signed(t, 2, ampleFee, counter.Call(user, contract(1)))
-	isRight := func() bool {
+	isRight = func() bool {
 		_, result, err := c.Simulate(call)
 		return err == nil && bytes.Contains(result.Data, []byte(`"0000000002"`))
 	}
-	copier := wasmfiles.NewCopier(c.home)
+	copier = wasmfiles.NewCopier(c.home)
 	require.NoError(t, copier.Copy())
 	require.True(t, isRight())
 
@@ -228,8 +243,7 @@ func TestDamageToCompiledCodeIsRemovedWhileTheVMRuns(t *testing.T) {
 	compiled, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(paths[0], bytes.ReplaceAll(compiled, []byte("ABCD"), []byte("BBCD")), 0o600))
-	require.False(t, isRight(), "the VM runs it unchecked")
-	require.Eventually(t, func() bool { return copier.Copy() == nil && isRight() }, time.Minute, 50*time.Millisecond)
+	return copier, isRight
 }
 
 // The VM keeps files and caches that no branch of the state takes back.
