@@ -18,3 +18,6 @@ Broadcasts are now answered before the handing on, since one that got code 0 dur
 
 **Cost.** An idle connection adds 2 s to a stop. The node builds the gRPC and REST servers itself, so a new SDK's must be compared with `api/grpc.go` and `api/rest.go`.
 A stop whose handing on finds no peer logs an error, and still exits with 0: all is on its disk, and that is how a whole network stops. A restart that the node itself decides on is still as abrupt as a crash.
+
+**The script.** Since V114's fix a fast node gives no async code 0 in a stall, so record/1 fails its set-up. In a copy, `r0` has `broadcast-waits-for = "receipt"`, and only `r1` has a waiting wallet.
+At d4857e1e that copy shows the cut call and the stop of 10 s, though not the lost payment. At 50e372cb it shows nothing. Its control passes on both. Each was run once.
