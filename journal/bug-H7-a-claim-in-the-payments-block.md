@@ -9,3 +9,5 @@
 **Fix.** A search by height must find as many as the block that the node has shown. The test also requires the payment to be that block's only transaction of a client's, so it is as strict.
 
 **Cost.** None.
+
+An internal reader broke the wait for the last block in four ways. The new test failed each time.

@@ -13,5 +13,6 @@ A node that reached the tip in between then answered from the blocks that it had
 
 **What failed on the way.** The gap is some microseconds on an idle machine, and 32 clients never hit it while a follower lost and regained the tip in a stall.
 With a pause of 20 ms patched into it, all 32 got an answer for blocks that did not exist, in four runs of four. With the fix and that pause, none did. So the recorded case fits this cause, but was not seen again on the unchanged programs.
+The first fix let the search's own errors through, and an internal reader showed that "page should be within" then told of a false end. `TestASearchThatWasNotWaitedForDoesNotSayWhereItsPagesEnd` covers that.
 
 **Cost.** A search in that gap must be sent again.

@@ -43,3 +43,6 @@ A block shows a price only if [a waiver is unlikely](bug-V79-a-waiver-taught-a-f
 **Built, and dropped.** The waiver was extended to what strangers say that they owe. The marked test then passed. But in the model a stranger's cheap payment, which had no code 0, went around the validator's price.
 
 **Not covered.** Neither argument rules out waiving a configured validator's own `minimum-gas-prices` or `evm.min-tip` for an Ethereum transaction. That would need a new stage, and a way into cosmos/evm's pool. It was not tried.
+
+**An internal reader accepted this only in part,** on 9 January: for unmodified validators and the base fee. It holds only while code 0 comes before the block, so it is a trade against relayers' speed.
+Not built: waiving the price for Ethereum transactions in `offerAgain`, and a receipt signed by a validator as proof of age.

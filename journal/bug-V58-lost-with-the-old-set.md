@@ -31,3 +31,5 @@ Copies reach only nodes of ours. With the same script, and an unmodified sentry 
 **Why no fix is possible behind an unmodified sentry.** Take two runs that are the same until the receipt has come, before any plan. The node gives code 0 before the block in both or in neither, and neither is `broadcast-waits-for = "block"`. In the second a plan follows, and the sentry stays full until it is killed with the holders. The nodes that are left have then seen just what they would have if nobody had paid. They cannot make up the signature, and a gate that waited for the holders' word would wait for ever on an old set that has gone.
 
 **Built, and dropped, for a sentry of ours.** Near a handoff it passed on its `Unchecked` copies, as secondhand. With three real front ends on modelled links, the new validator then got the payment. But a stranger's junk filled the new validator's room under an honest node's address, and a code 0 that this node gave 5 s later found none. Without the change that copy arrived. So it traded this loss for one that any stranger can cause. Room of their own for such copies was not built: a stranger could fill that too, so it would only narrow the loss.
+
+**An internal reader accepted this only in part,** on 9 January: behind unmodified sentries, and while code 0 comes before the block. Not built: separate room for relayed copies at our own sentries.

@@ -20,3 +20,6 @@ With 180 validators that costs each node up to 18 verifications a second. A node
 **Why no fix is possible with receipts.** Take two runs that are the same until the receipt has come, with the payment still on its way to the sentry. In the second, the sentry then restarts with a higher price. The node has seen the same in both, however fresh its quotes, so it gives code 0 before the block in both or in neither. Neither is `broadcast-waits-for = "block"`.
 Afterwards an unmodified sentry refuses whatever it is sent. One of ours that has not configured the holder [cannot tell it from a spammer](bug-V55-code-0-below-the-validators-price.md#why-the-rest-stays-open), as the attempt there showed.
 A waived price is the same: a block that took a payment at the validator's price, and one that took it by a waiver, can be the same bytes, and a node with no quotes sees nothing else.
+
+**An internal reader accepted this only in part,** on 9 January: for a rise after code 0. Counting only quotes in `Met` would close the cases of a sentry that was always dearer and of a waived price, but a node with no quotes would then wait for blocks. That was not built.
+The marked test shows only the time until a quote lapses, and not those two cases.

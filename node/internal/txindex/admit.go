@@ -51,8 +51,8 @@ func SearchInProcess[R any](ctx context.Context, f *Finder, text string, search 
 		return nil, err
 	}
 	reply, found, err := search()
-	if err == nil && behind.err != nil && (!found || !behind.namesOne) {
-		return nil, behind.err // the node has reached the tip since, but nothing has waited for its last blocks
+	if behind.err != nil && (!behind.namesOne || err == nil && !found) {
+		return nil, behind.err // the node may have reached the tip since, but nothing has waited for its last blocks
 	}
 	return reply, err
 }

@@ -1,6 +1,7 @@
 package txindex
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,6 +38,13 @@ func TestASearchThatWasNotWaitedForGivesOnlyWhatNoLaterBlockCanChange(t *testing
 			require.Nil(t, got)
 		}
 	}
+}
+
+func TestASearchThatWasNotWaitedForDoesNotSayWhereItsPagesEnd(t *testing.T) {
+	_, err := SearchInProcess(t.Context(), &Finder{Tip: tip.New(5)}, "tx.height>1", func() (*int, bool, error) {
+		return nil, false, errors.New("page should be within [1, 25] range, given 26")
+	})
+	require.ErrorIs(t, err, tip.ErrCatchingUp)
 }
 
 type storedUpTo struct {
