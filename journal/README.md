@@ -1066,6 +1066,6 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V149. A block whose state is pruned names no miner](bug-V149-a-pruned-blocks-miner.md)
 - [V160. A node that discards results numbers logs differently](bug-V160-logs-numbered-without-results.md)
 - [V161. A restarted node's `txpool` is empty](bug-V161-an-empty-txpool-after-a-restart.md)
-- [V162. A joiner with no block answers with null (open)](bug-V162-a-joiner-answers-with-null.md)
+- [V162. A joiner with no block answered with null](bug-V162-a-joiner-answers-with-null.md)
 - [V163. A fast node judged a payment behind cheaper ones by the wrong balance](bug-V163-behind-a-cheaper-payment.md)
 - [V164. A search by the SDK lacked its last blocks, if the node reached the tip meanwhile](bug-V164-a-search-that-nothing-waited-for.md)

@@ -32,9 +32,12 @@ func (a *API) Routes() rpc.Routes {
 	}
 	routes.Stock["status"] = rpcserver.NewRPCFunc(a.status, "")
 	routes.Stock["abci_query"] = rpcserver.NewRPCFunc(query, "path,data,height,prove")
+	routes.Stock["header"], routes.Stock["commit"] = rpc.BlockRoute(env, env.Header), rpc.BlockRoute(env, env.Commit)
+	routes.Stock["block"], routes.Stock["block_results"] = rpc.BlockRoute(env, env.Block), rpc.BlockRoute(env, env.BlockResults)
+	routes.Stock["blockchain"], routes.Stock["validators"] = rpc.BlockchainRoute(env, env.BlockchainInfo), rpc.ValidatorsRoute(env)
 	routes.Stock["consensus_params"] = rpcserver.NewRPCFunc(a.consensusParams, "height", rpcserver.Cacheable("height"))
 	// The lookups answer a lone call sooner. Any other, such as one in a batch, still goes to the same handler in the routes.
-	routes.Lookups = &rpc.Lookups{ABCIQuery: query, Tx: env.Tx, Block: env.Block}
+	routes.Lookups = &rpc.Lookups{ABCIQuery: query, Tx: env.Tx, Block: rpc.OnceStored(env, env.Block)}
 	routes.Shortcuts = []rpc.Shortcut{routes.Lookups.Answer, a.holdBlockResults}
 	for _, extension := range a.extensions {
 		if extension.Routes != nil {
@@ -100,6 +103,9 @@ func (a *API) status(call *rpctypes.Context) (*coretypes.ResultStatus, error) {
 
 // consensusParams has a gate, since those of a block come of the one before.
 func (a *API) consensusParams(call *rpctypes.Context, height *int64) (*coretypes.ResultConsensusParams, error) {
+	if err := rpc.KnowsNext(a.env, height); err != nil {
+		return nil, err
+	}
 	if vouched := a.tip.Vouched(); height == nil && a.env.BlockStore.Height() > vouched {
 		height = new(max(vouched+1, a.home.Genesis.InitialHeight))
 	}

@@ -9,14 +9,10 @@ import (
 	"github.com/cometbft/cometbft/store"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/home"
 )
 
 func TestANodeWithNoBlockRefusesToNameTheLatest(t *testing.T) {
-	if knownbug.Open(t, "V162", "it answers with null") {
-		return
-	}
 	config := cmtconfig.TestConfig()
 	blocks, err := cmtconfig.DefaultDBProvider(&cmtconfig.DBContext{ID: "blockstore", Config: config})
 	require.NoError(t, err)

@@ -12,6 +12,7 @@ import (
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/results"
+	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/txindex"
 )
 
@@ -26,11 +27,11 @@ func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment, inde
 	searches := txindex.Routes{Searcher: deepSearcher{index, env.TxIndexer.Get, a}, Blocks: hollowBlocks{deep.BlockStore, a}}
 	h := handlers{archive: a, stock: env, deep: &deep, searches: searches}
 
-	routes["commit"] = rpcserver.NewRPCFunc(h.commit, "height", rpcserver.Cacheable("height"))
-	routes["header"] = rpcserver.NewRPCFunc(h.header, "height", rpcserver.Cacheable("height"))
-	routes["validators"] = rpcserver.NewRPCFunc(deep.Validators, "height,page,per_page", rpcserver.Cacheable("height"))
-	routes["blockchain"] = rpcserver.NewRPCFunc(h.blockchain, "minHeight,maxHeight", rpcserver.Cacheable())
-	routes["block_results"] = rpcserver.NewRPCFunc(h.quickBlockResults, "height", rpcserver.Cacheable("height"))
+	routes["commit"] = rpc.BlockRoute(env, h.commit)
+	routes["header"] = rpc.BlockRoute(env, h.header)
+	routes["validators"] = rpc.ValidatorsRoute(&deep)
+	routes["blockchain"] = rpc.BlockchainRoute(env, h.blockchain)
+	routes["block_results"] = rpc.BlockRoute(env, h.quickBlockResults)
 	routes["tx_search"] = rpcserver.NewRPCFunc(h.quickTxSearch, "query,prove,page,per_page,order_by")
 	routes["block_search"] = rpcserver.NewRPCFunc(h.blockSearch, "query,page,per_page,order_by")
 	routes[admit.EvidenceRoute] = rpcserver.NewRPCFunc(h.evidence, "height", rpcserver.Cacheable())

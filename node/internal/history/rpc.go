@@ -5,19 +5,20 @@ import (
 
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
-	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/rpc"
 )
 
 // Serve has /block and /block_results look on the shelf for a height that the node's own stores lack.
 func (s *Shelf) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) {
-	routes["block"] = rpcserver.NewRPCFunc(func(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlock, error) {
+	routes["block"] = rpc.BlockRoute(env, func(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlock, error) {
 		return orShelved(s, env, height, (*rpccore.Environment).Block, func(_ *folder, found *coretypes.ResultBlock) bool { return found.Block != nil })
-	}, "height", rpcserver.Cacheable("height"))
-	routes["block_results"] = rpcserver.NewRPCFunc(func(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlockResults, error) {
+	})
+	routes["block_results"] = rpc.BlockRoute(env, func(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlockResults, error) {
 		return s.BlockResults(env, height)
-	}, "height", rpcserver.Cacheable("height"))
+	})
 }
 
 // BlockResults is that route, for whoever replaces it in turn.
