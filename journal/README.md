@@ -969,7 +969,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J49. After an export under the same id, a node waited and gave the wrong advice](bug-J49-an-export-under-the-same-id.md)
 - [J50. `join` still saved variables](bug-J50-join-still-saves-variables.md)
 - [J51. `join` saved the variables of its own flags](bug-J51-join-saves-its-own-flags-variables.md)
-- [J52. `join` leaves a `config.toml` that needs its variables](bug-J52-join-leaves-an-invalid-config.md)
+- [J52. `join` left a `config.toml` that needed its variables](bug-J52-join-leaves-an-invalid-config.md)
+- [J53. `start` lost the servers and peers that `join` had from its flags' variables](bug-J53-start-ignores-joins-variables.md)
 - [K4-9. A checkpoint could keep a value that had changed in memory](bug-K4-9-checkpoints-not-hashed.md)
 - [K4-28. Four small things in plain use](bug-K4-28-four-small-things.md)
 - [M60. A node that was told to stay for L went at once](bug-M60-told-to-stay-it-went.md)

@@ -10,4 +10,4 @@ Found by the internal test of the operator's tools, 9 January (tools6/1).
 
 **Test.** `TestJoinSavesItsOwnFlagsOnlyFromTheCommandLine`, which failed before.
 
-**Cost.** `start` has neither flag, so it needs the servers and peers in `config.toml`, or in the variables of those settings. [J52](bug-J52-join-leaves-an-invalid-config.md) now follows from `LARKSPURD_CHAIN_RPC` too.
+**Cost.** A later `start` needs the same variables. It did not read them, which was [J53](bug-J53-start-ignores-joins-variables.md), and [J52](bug-J52-join-leaves-an-invalid-config.md) followed from `LARKSPURD_CHAIN_RPC` too.

@@ -48,6 +48,9 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 			if !withComet || serverCtx.Viper.GetBool("grpc-only") {
 				return errors.New("this node always runs CometBFT: --with-comet=false and --grpc-only are not supported")
 			}
+			if err := cli.TakeJoinsVariables(serverCtx.Config); err != nil {
+				return err
+			}
 			return startNode(serverCtx, clientCtx)
 		},
 	})

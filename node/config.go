@@ -11,7 +11,6 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cosmos/cosmos-sdk/client/flags"
 	"github.com/spf13/cobra"
-	"github.com/spf13/viper"
 
 	"example.org/changeover/internal/rehearsable"
 	"example.org/changeover/node/internal/configfile"
@@ -36,9 +35,7 @@ func configPath(home, name string) string {
 
 // homeOf finds the home as the SDK will.
 func homeOf(cmd *cobra.Command, defaultHome string) string {
-	given := viper.NewWithOptions(viper.EnvKeyReplacer(subprocess.VariableSpelling))
-	given.SetEnvPrefix(subprocess.ProgramName())
-	given.AutomaticEnv()
+	given := subprocess.Variables()
 	_ = given.BindPFlags(cmd.Flags()) // it fails only for a nil flag
 	return cmp.Or(given.GetString(flags.FlagHome), defaultHome)
 }

@@ -251,6 +251,7 @@ var cases = []ruleCase{
 	{"node", Warning, "catching_up", func(f *Facts) { f.Node.Stage = "catching_up" }},
 	{"settings", Problem, "archive", func(f *Facts) { f.Node.Archive = false }},
 	{"settings", Warning, "needs two", func(f *Facts) { f.Node.TrustServers = 1 }},
+	{"settings", Skipped, "A variable gave", func(f *Facts) { f.Node.TrustServers, f.Node.ServersByVariable = 0, true }},
 	{"disk", Warning, "19 B is free", func(f *Facts) { f.Node.FreeBytes = 19 }},
 	{"evm", Problem, "looks the proposer up", func(f *Facts) { f.EVMNeedsStake = true }},
 	{"peers", Problem, "no peers", func(f *Facts) { f.Node.Peers = []string{} }},

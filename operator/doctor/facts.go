@@ -113,5 +113,6 @@ type Node struct {
 	Archive   bool
 	// TrustServers counts the RPC servers through which it can find signed headers.
 	TrustServers         int
+	ServersByVariable    bool // config.toml says that a variable gives them
 	DataBytes, FreeBytes int64
 }

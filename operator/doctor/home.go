@@ -13,6 +13,7 @@ import (
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	"github.com/spf13/viper"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
@@ -25,6 +26,7 @@ type Home struct {
 	rpc          string
 	data         []string // the application keeps its state in data/, wherever db_dir puts the blocks
 	trustServers []string
+	byVariable   bool // a variable gives it servers
 	archive      bool
 }
 
@@ -54,7 +56,8 @@ func ReadHome(dir string) (*Home, error) {
 	if err := settings.Unmarshal(&read); err != nil {
 		return nil, fmt.Errorf("%w: mend the setting, since the node cannot read it either", err)
 	}
-	home := &Home{trustServers: commas.Split(strings.Join(read.StateSync.Servers, ",")), archive: read.Changeover.Archive}
+	servers := commas.Split(strings.Join(read.StateSync.Servers, ","))
+	home := &Home{trustServers: admit.NamedServers(servers), byVariable: slices.Contains(servers, admit.ServerOfAVariable), archive: read.Changeover.Archive}
 	listening := commas.Split(read.RPC.Laddr)
 	if len(listening) == 0 {
 		return nil, errors.New("the node serves no RPC, so it cannot be asked: set laddr under [rpc] in its config.toml")
@@ -72,7 +75,7 @@ func ReadHome(dir string) (*Home, error) {
 func (h *Home) Endpoints() []string { return append(append([]string{}, h.trustServers...), h.rpc) }
 
 func (h *Home) read(ctx context.Context, p *overview.Picture) (*Node, error) {
-	n := &Node{Node: gather.AskNodes(ctx, []gather.Node{{RPC: h.rpc}})[0], RPC: h.rpc, Archive: h.archive, TrustServers: len(h.trustServers)}
+	n := &Node{Node: gather.AskNodes(ctx, []gather.Node{{RPC: h.rpc}})[0], RPC: h.rpc, Archive: h.archive, TrustServers: len(h.trustServers), ServersByVariable: h.byVariable}
 	if err := n.measure(h.data); err != nil {
 		return nil, err
 	}

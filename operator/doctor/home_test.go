@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/textfile/textfiletest"
 )
 
@@ -24,6 +25,17 @@ func TestAHomeIsReadAsItsNodeReadsIt(t *testing.T) {
 			require.Equal(t, &Home{rpc: "http://127.0.0.1:7", data: []string{filepath.Join(dir, "data")}, trustServers: []string{"a:1", "b:2"}}, home, way)
 		}
 	}
+}
+
+func TestAServerThatAVariableGivesIsNotAsked(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.CopyFS(dir, fstest.MapFS{
+		"config/config.toml": {Data: []byte("[statesync]\nrpc_servers = 'a:1," + admit.ServerOfAVariable + "'")}, "config/app.toml": {},
+	}))
+	home, err := ReadHome(dir)
+	require.NoError(t, err)
+	require.Equal(t, []string{"a:1", "http://127.0.0.1:26657"}, home.Endpoints())
+	require.True(t, home.byVariable)
 }
 
 func TestEachOfAHomesDataFoldersIsCountedOnce(t *testing.T) {

@@ -49,7 +49,10 @@ func settings(f *Facts, found *findings) {
 		found.add(Problem, "Its archive is off. It cannot serve late relayers, and may halt on evidence from before it joined.").
 			mend("Set archive = true under [changeover] in app.toml.")
 	}
-	if f.Node.TrustServers < 2 {
+	if f.Node.TrustServers < 2 && f.Node.ServersByVariable {
+		found.add(Skipped, "A variable gave join its RPC servers, so they were not counted. It needs two to fetch the state again after damage.").
+			mend("Give that variable at every start, or set rpc_servers under [statesync] in config.toml.")
+	} else if f.Node.TrustServers < 2 {
 		found.add(Warning, "It knows %d RPC servers, and needs two to fetch the state again after damage.", f.Node.TrustServers).
 			mend("Set rpc_servers under [statesync] in config.toml, to servers that will outlast the old set.")
 	}

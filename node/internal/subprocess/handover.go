@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"github.com/spf13/viper"
 )
 
 // A process that the node starts, beside itself or in its place, is the same node: it has the same program, variables and
@@ -33,6 +35,14 @@ var (
 func ProgramName() string {
 	path, _ := os.Executable() // without which the SDK refuses to start
 	return filepath.Base(path)
+}
+
+// Variables reads the program's variables as the SDK does, each by the name of its setting or flag.
+func Variables() *viper.Viper {
+	variables := viper.NewWithOptions(viper.EnvKeyReplacer(VariableSpelling))
+	variables.SetEnvPrefix(ProgramName())
+	variables.AutomaticEnv()
+	return variables
 }
 
 // ProgramHash tells the running program from any other. It is empty if its file cannot be read.
