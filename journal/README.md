@@ -971,6 +971,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J51. `join` saved the variables of its own flags](bug-J51-join-saves-its-own-flags-variables.md)
 - [J52. `join` left a `config.toml` that needed its variables](bug-J52-join-leaves-an-invalid-config.md)
 - [J53. `start` lost the servers and peers that `join` had from its flags' variables](bug-J53-start-ignores-joins-variables.md)
+- [J54. A folder of listings no longer matched the plan that was made from it](bug-J54-a-folder-disowns-its-plan.md)
 - [K4-9. A checkpoint could keep a value that had changed in memory](bug-K4-9-checkpoints-not-hashed.md)
 - [K4-28. Four small things in plain use](bug-K4-28-four-small-things.md)
 - [M60. A node that was told to stay for L went at once](bug-M60-told-to-stay-it-went.md)

@@ -10,7 +10,7 @@
 
 **Test.** `TestARosterIsAFileAURLOrAFolder`, and in the module `TestTwoOfFourEqualSeatsCanLeave`.
 
-**Cost.** `doctor` and `propose check` compare powers exactly, so a plan that 0.2.0 drafted from a folder no longer matches that folder. It needs a roster with powers of 1.
+**Cost.** It caused [J54](bug-J54-a-folder-disowns-its-plan.md), which is fixed.
 
 **Still open** for tiny powers that are written by hand, or already on a chain. The marked test is `TestTwoOfFourSeatsWithAPowerOfOneCanLeave`.
 

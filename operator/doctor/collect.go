@@ -45,7 +45,7 @@ func Collect(ctx context.Context, p Target) (_ *Facts, err error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Facts{Picture: picture, Draft: p.Draft, Published: p.Roster.Validators()}
+	f := &Facts{Picture: picture, Draft: p.Draft, Published: p.Roster.Validators(), PublishedAsEqual: p.Roster.IsFolder()}
 	if err := f.readChain(ctx, p.Network); err != nil {
 		return nil, fmt.Errorf("cannot read the parameters of %s (%s): try again, or name another node", f.Chain, gather.Brief(err))
 	}

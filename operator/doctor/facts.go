@@ -38,9 +38,11 @@ type Facts struct {
 	Signers   map[string]string       // that courier's address, by chain
 	Holders   []Holder                // the chain's endpoints that have said which blocks they have
 	Named     map[string][]string     // the clients that it keeps, on each chain that it serves
-	Unindexed map[string]error        // its endpoints that have no transaction index, by chain
-	Unnamed   error                   // why it would not start
-	Node      *Node                   // nil with no node's home
+
+	PublishedAsEqual bool             // the roster is a folder, which names no powers
+	Unindexed        map[string]error // its endpoints that have no transaction index, by chain
+	Unnamed          error            // why it would not start
+	Node             *Node            // nil with no node's home
 }
 
 // A Draft is a proposal that has not been put to the vote.

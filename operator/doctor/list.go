@@ -63,7 +63,11 @@ func published(f *Facts, found *findings) {
 			mend("Ask them to publish their new keys' listings in place of the old.")
 	}
 	unplanned := map[handoff.Address]types.ListedValidator{}
+	power, equal := commonPower(f.Subject.List.Validators)
 	for _, v := range f.Published {
+		if f.PublishedAsEqual && equal { // releases differ in what they give a folder's listings
+			v.Power = power
+		}
 		unplanned[v.Member().Address] = v
 	}
 	for _, planned := range f.Subject.List.Validators {
@@ -77,6 +81,15 @@ func published(f *Facts, found *findings) {
 	for _, address := range slices.SortedFunc(maps.Keys(unplanned), handoff.Address.Compare) {
 		found.add(Problem, "The plan leaves out the key that %q has published.", unplanned[address].Name).mend("%s", remedy)
 	}
+}
+
+// commonPower is the power that each of them has, if that is the same.
+func commonPower(validators []types.ListedValidator) (power int64, equal bool) {
+	if len(validators) == 0 {
+		return 0, false
+	}
+	power = validators[0].Power
+	return power, !slices.ContainsFunc(validators, func(v types.ListedValidator) bool { return v.Power != power })
 }
 
 func particulars(v types.ListedValidator) string {

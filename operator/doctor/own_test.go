@@ -53,6 +53,16 @@ func asPublished(change func([]types.ListedValidator)) func(*Facts) {
 	return toList(func(f *Facts, list []types.ListedValidator) { change(list); f.Published = list })
 }
 
+// fromAFolder gives the plan these powers, and the roster a folder's.
+func fromAFolder(powers ...int64) func(*Facts) {
+	return toList(func(f *Facts, list []types.ListedValidator) {
+		f.PublishedAsEqual = true
+		for i, power := range powers {
+			list[i].Power, f.Published[i].Power = power, 1000
+		}
+	})
+}
+
 func fromListBondedBy(operator string) func(*Facts) {
 	return toStaking(func(f *Facts) {
 		signer := listedValidator("new0")
@@ -84,6 +94,12 @@ var ownCases = []ruleCase{
 	{"published", Problem, `gives "new1" a key`, toList(func(_ *Facts, l list) { l[1].PubKey = listedValidator("thief").PubKey })},
 	{"published", Problem, `payee "thief", where`, toList(func(_ *Facts, l list) { l[1].Payee = "thief" })},
 	{"published", Problem, "power 11", toList(func(_ *Facts, l list) { l[1].Power = 11 })},
+	{"published", Sound, "", fromAFolder(1, 1, 1, 1, 1)},
+	{"published", Sound, "", fromAFolder(1000, 1000, 1000, 1000, 1000)},
+	{"published", Problem, "power 11 and", fromAFolder(11, 10, 10, 10, 10)},
+	{"published", Problem, "power 1 and", fromAFolder(1000, 1000, 1000, 1000, 1)},
+	{"published", Problem, `payee "thief", where`, func(f *Facts) { fromAFolder(1, 1, 1, 1, 1)(f); f.Subject.List.Validators[1].Payee = "thief" }},
+	{"published", Problem, "power 1 and", func(f *Facts) { fromAFolder(1, 1, 1, 1, 1)(f); f.PublishedAsEqual = false }},
 	{"published", Problem, `has "other"`, toList(func(_ *Facts, l list) { l[1].Name = "other" })},
 	{"published", Problem, `leaves out the key that "new4"`, toList(func(f *Facts, l list) { f.Subject.List.Validators = l[:4] })},
 	{"published", Problem, "no plan that names a list", toStaking(func(f *Facts) { f.Published = list{listedValidator("new0")} })},

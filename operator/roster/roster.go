@@ -35,6 +35,7 @@ type Member struct {
 	*listing.Listing
 
 	location string
+	inFolder bool
 }
 
 // Read takes a folder of listings, which get equal power, or a file or URL with a line for each
@@ -81,7 +82,7 @@ var anyURL = regexp.MustCompile(`\w+://\S+`)
 func readLines(ctx context.Context, location string) (r Roster, _ error) {
 	if files, isFolder := listingsIn(location); isFolder {
 		for _, file := range files {
-			r = append(r, Member{Power: folderPower, From: file, location: file})
+			r = append(r, Member{Power: folderPower, From: file, location: file, inFolder: true})
 		}
 		return r, nil
 	}
@@ -158,6 +159,9 @@ func (r Roster) Validators() (validators []types.ListedValidator) {
 	return validators
 }
 
+// IsFolder is true of a roster that says of its powers only that they are equal.
+func (r Roster) IsFolder() bool { return len(r) > 0 && r[0].inFolder }
+
 // Peers are the addresses that the validators have given.
 func (r Roster) Peers() (peers []string) {
 	for _, m := range r {
@@ -176,7 +180,11 @@ func (r Roster) Print(out io.Writer) {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "Name\tPower\tPayee\tContact\tPublished at")
 	for _, m := range r {
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n", m.Name, m.Power, m.Payee, m.Contact, overview.Plain(m.From))
+		power := strconv.FormatInt(m.Power, 10)
+		if m.inFolder {
+			power = "equal"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", m.Name, power, m.Payee, m.Contact, overview.Plain(m.From))
 	}
 	fmt.Fprintln(w)
 	_ = w.Flush() // as for any other line on a terminal

@@ -100,6 +100,8 @@ func TestARosterIsTheSameHoweverItWasSaved(t *testing.T) {
 	folder, err := Read(t.Context(), good, chain)
 	require.NoError(t, err)
 	require.Len(t, folder, 2)
+	require.True(t, folder.IsFolder())
+	folder[0].inFolder, folder[1].inFolder = false, false
 	for way, saved := range textfiletest.Ways("1000 good/alder.json # é\n1000 good/birch (1).JSON\n") {
 		r, err := Read(t.Context(), write(t, dir, saved), chain)
 		require.NoError(t, err, way)
