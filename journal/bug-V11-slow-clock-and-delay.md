@@ -88,4 +88,4 @@ So an operator has two cures, and either will do: a clock that is set, or `rpc_s
 
 **Tried and dropped:** keeping the last word once every server is silent. A server with a fast clock that then left for good, as old validators do, silenced the node until a restart, and `TestANodeAnswersAgainOnceItsOnlyServerStopsTellingALateTime` failed.
 With no server the proof above applies, so that case is among the assumptions.
-The proof covers neither a validator nor a node with one slow server and one true one. Those are [V130](bug-V130-a-delay-that-could-be-seen.md).
+The proof covers neither a validator, nor a node with one slow server and one true one, nor one whose servers are all down. Those are [V130](bug-V130-a-delay-that-could-be-seen.md).

@@ -39,7 +39,7 @@ func (a Arrival) timeless() bool { return a.Decided.Sub(a.Proposed) < leastTick 
 // the validators' clocks say. No block comes before it is decided, so the one that came soonest shows how far those are ahead.
 // No block shows that they are behind, since a delay that never varies looks the same. That takes a server's word on the time.
 // Nor does a block show the whole lead if it came by a slow link, or from a peer that is itself behind. So the clock is gone by only
-// while the node is near the validators (distance.go), and gives way to servers that all tell a later time.
+// while the node is near the validators (distance.go), and gives way to servers that agree on a later time.
 // The zero value is ready, and safe for concurrent use.
 type Clock struct {
 	mu     sync.Mutex

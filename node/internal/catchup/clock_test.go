@@ -240,6 +240,32 @@ func TestOneServersTimeNeitherExcusesADelayNorSilencesANodeBesideAnHonestOne(t *
 	}
 }
 
+// third has one more server tell a time that is wrong by so much.
+func (f *follower) third(lie time.Duration) {
+	f.Expect("third")(f.view.Now, f.view.Now, f.view.Now.Add(f.skew+lie))
+}
+
+func TestTwoTrueServersShowASteadyDelayThoughAThirdIsAsSlowAsTheNode(t *testing.T) {
+	const skew = 10 * time.Second
+	f := follower{skew: skew, lie: -skew}
+	f.gets(skew)
+	for range 60 {
+		f.third(0)
+		require.False(t, f.gets(skew), "it calls an old state the latest")
+	}
+}
+
+func TestOneOfThreeServersSilencesNoNode(t *testing.T) {
+	for _, lie := range []time.Duration{-time.Hour, time.Hour} {
+		f := follower{lie: lie}
+		f.follows(20)
+		for range 60 {
+			f.third(0)
+			require.True(t, f.gets(0), lie)
+		}
+	}
+}
+
 func TestANodeAnswersAgainOnceItsOnlyServerStopsTellingALateTime(t *testing.T) {
 	f := follower{serverless: true, lie: time.Hour}
 	require.False(t, f.follows(20))

@@ -40,3 +40,24 @@ func TestASteadyDelayIsSeenThroughASlowClockWhereverSomethingCouldShowIt(t *test
 		})
 	}
 }
+
+func TestASteadyDelayIsSeenThroughASlowClockThoughAllServersAreDown(t *testing.T) {
+	const skew = 10 * time.Second
+	for name, blocksWithAServer := range map[string]int{"from the start": 0, "after one has shown the delay": 20} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Open(t, "V130", "it calls an old state the latest") {
+				return
+			}
+			f := follower{skew: skew}
+			f.Expect("down")
+			for range blocksWithAServer {
+				require.False(t, f.gets(skew), "the server shows it")
+			}
+			f.serverless = true
+			for range 60 {
+				f.gets(skew)
+			}
+			require.False(t, f.gets(skew), "it calls an old state the latest")
+		})
+	}
+}

@@ -1,6 +1,9 @@
 package catchup
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // wordLife is how long a server's word on the time counts, if it gives no other.
 const wordLife = 15 * time.Second
@@ -25,12 +28,18 @@ func (s serverTimes) latest(since time.Time) (ahead time.Duration, told bool) {
 	return ahead, told
 }
 
-// agreed is how far ahead it is at least, by all that answer. So one that tells a late time can silence no node that hears from another.
+// agreed is how far ahead it is at least, by two of those that answer, or by the only one.
+// So one that tells a late time can silence no node that hears from another, and none that is slow can outweigh two that are true.
 func (s serverTimes) agreed(now time.Time) (ahead time.Duration, told bool) {
+	var words []time.Duration
 	for _, word := range s {
-		if now.Sub(word.answered) <= wordLife && (!told || word.least < ahead) {
-			ahead, told = word.least, true
+		if now.Sub(word.answered) <= wordLife {
+			words = append(words, word.least)
 		}
 	}
-	return ahead, told
+	if len(words) == 0 {
+		return 0, false
+	}
+	slices.Sort(words)
+	return words[max(0, len(words)-2)], true
 }
