@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	govv1 "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -34,27 +36,96 @@ func (p *process) submitBatch(txs cmttypes.Txs) {
 	require.NoError(p.t, err)
 }
 
-func TestABatchMayListASecondSignersPredecessorLast(t *testing.T) {
-	validator := newNetwork(t, 1, 0)[0]
-	start(validator)
-	validator.submit(payment(t, 3))
+// jointPayment is an account's first, whose fee another pays.
+func jointPayment(t *testing.T, from, payer, payersSequence uint64) cmttypes.Tx {
 	var joint, second txtypes.Tx
-	require.NoError(t, joint.Unmarshal(sendForFee(t, 1, 0, 0, 1, 10)))
-	require.NoError(t, second.Unmarshal(sendForFee(t, 2, 0, 1, 1, 10)))
-	joint.AuthInfo.Fee.Payer = people.Address(2).String()
+	require.NoError(t, joint.Unmarshal(sendForFee(t, from, 0, 0, 1, 10)))
+	require.NoError(t, second.Unmarshal(sendForFee(t, payer, 0, payersSequence, 1, 10)))
+	joint.AuthInfo.Fee.Payer = people.Address(payer).String()
 	joint.AuthInfo.SignerInfos = append(joint.AuthInfo.SignerInfos, second.AuthInfo.SignerInfos...)
 	cdc := larkspur.Encoding().Codec
 	raw := txtypes.TxRaw{BodyBytes: cdc.MustMarshal(joint.Body), AuthInfoBytes: cdc.MustMarshal(joint.AuthInfo)}
-	for _, signer := range []uint64{1, 2} {
+	for _, signer := range []uint64{from, payer} {
 		signature, err := people.Key(signer).Sign(cdc.MustMarshal(&txtypes.SignDoc{
 			BodyBytes: raw.BodyBytes, AuthInfoBytes: raw.AuthInfoBytes, ChainId: larkspurtest.ChainID, AccountNumber: population.AccountNumber(signer),
 		}))
 		require.NoError(t, err)
 		raw.Signatures = append(raw.Signatures, signature)
 	}
-	txs := cmttypes.Txs{cdc.MustMarshal(&raw), payment(t, 2)}
+	return cdc.MustMarshal(&raw)
+}
+
+func TestABatchMayListASecondSignersPredecessorLast(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	start(validator)
+	validator.submit(payment(t, 3))
+	txs := cmttypes.Txs{jointPayment(t, 1, 2, 1), payment(t, 2)}
 	validator.submitBatch(txs)
 	validator.awaitAllSaved(txs)
+}
+
+// Together the batches have every sequence.
+func TestTwoBatchesWithJointSignersDoNotWaitForEachOther(t *testing.T) {
+	if knownbug.Open(t, "V173", "lacks an earlier transaction") {
+		return
+	}
+	validator := newNetwork(t, 1, 0)[0]
+	start(validator)
+	validator.submit(payment(t, 90))
+	pay := func(from, sequence uint64) cmttypes.Tx { return sendForFee(t, from, 0, sequence, 1, 10) }
+	var clients sync.WaitGroup
+	for _, txs := range []cmttypes.Txs{
+		{pay(2, 1), jointPayment(t, 1, 2, 3), pay(3, 0), pay(3, 2)},
+		{pay(3, 1), jointPayment(t, 4, 3, 3), pay(2, 0), pay(2, 2)},
+	} {
+		clients.Go(func() {
+			for _, answer := range validator.broadcastBatch(txs...) {
+				assert.NotContains(t, string(answer), `"error"`)
+			}
+		})
+	}
+	clients.Wait()
+}
+
+// The second half would lose its funding if predecessors were brought forward. It shares no account with the first.
+func TestOtherAccountsInABatchDoNotPutAPaymentBeforeItsFunding(t *testing.T) {
+	if knownbug.Open(t, "V172", "it overtook its funding: .*insufficient funds") {
+		return
+	}
+	validator, half := newNetwork(t, 1, 0)[0], people.Balance/2
+	start(validator)
+	validator.submit(payment(t, 90))
+	spending := sendForFee(t, 2, 0, 0, people.Balance*5/4, 10)
+	validator.broadcastBatch(
+		sendForFee(t, 1, 2, 1, half, 10), spending, sendForFee(t, 1, 0, 0, 1, 10),
+		sendForFee(t, 4, 0, 1, 1, 10), sendForFee(t, 3, 4, 0, half, 10), sendForFee(t, 4, 0, 0, 1, 10),
+	)
+	validator.requireFunded(spending)
+}
+
+func TestAProposalInABatchRunsAfterThePaymentThatFundsItsDeposit(t *testing.T) {
+	if knownbug.Open(t, "V172", "it overtook its funding: .*insufficient funds") {
+		return
+	}
+	validator := newNetwork(t, 1, 0)[0]
+	validator.config.Consensus.TimeoutCommit = 3 * time.Second // so that no block comes between the two
+	start(validator)
+	validator.submit(payment(t, 90))
+	validator.awaitSaved(payment(t, 90))
+	proposal := larkspurtest.Tx(t, people, 2, 0, must(govv1.NewMsgSubmitProposal(
+		nil, coins(people.Balance*5/4), people.Address(2).String(), "A text", "A proposal", "A proposal", false)))
+	validator.broadcastBatch(sendForFee(t, 1, 2, 0, people.Balance/2, 10), proposal)
+	validator.requireFunded(proposal)
+}
+
+func (p *process) requireFunded(spending cmttypes.Tx) {
+	p.await("run the payment", func() bool {
+		found, err := p.Tx(p.t.Context(), spending.Hash(), false)
+		if err == nil {
+			require.Zero(p.t, found.TxResult.Code, "it overtook its funding: %s", found.TxResult.Log)
+		}
+		return err == nil
+	})
 }
 
 func TestAPredecessorThatIsBroughtForwardStaysAfterItsFunding(t *testing.T) {
@@ -63,13 +134,7 @@ func TestAPredecessorThatIsBroughtForwardStaysAfterItsFunding(t *testing.T) {
 	validator.submit(payment(t, 3))
 	spending := sendForFee(t, 1, 0, 0, people.Balance*5/4, 10)
 	validator.submitBatch(cmttypes.Txs{sendForFee(t, 1, 0, 1, 1, 10), sendForFee(t, 2, 1, 0, people.Balance/2, 10), spending})
-	validator.await("run the payment", func() bool {
-		found, err := validator.Tx(t.Context(), spending.Hash(), false)
-		if err == nil {
-			require.Zero(t, found.TxResult.Code, "it overtook its funding")
-		}
-		return err == nil
-	})
+	validator.requireFunded(spending)
 }
 
 // CometBFT's mempool refuses the first of each batch, and runs the rest as they were sent.

@@ -81,7 +81,7 @@ const (
 	AsSent Order = iota
 	// PredecessorsFirst moves a transaction only to beside another of its account.
 	PredecessorsFirst
-	// BySequence puts what is early last, with no notice of accounts. Requests that are in this order cannot wait for each other.
+	// BySequence puts what is early last, with no notice of accounts. Requests that are in this order cannot wait for each other, unless a transaction has several signers.
 	BySequence
 )
 
