@@ -111,7 +111,21 @@ An upgrade by `halt-height` that takes five minutes needs the override if the ma
 
 **Still open.** A process that comes back with its memory reads the old time until its clock is set, and a hypervisor may advance its uptime too. To that process nothing has happened, or only a pause.
 
-`TestOldSnapshotsThatPassForAWaitingSetDoNotForkTheChain` is marked for that case, for a whole set's halt, and for genesis.
+`TestOldSnapshotsThatPassForAWaitingSetDoNotForkTheChain` is marked for that case, for a whole set's halt, and for homes that had never started.
+
+## A snapshot of genesis
+
+[A review](internal-review-27.md) pointed out that the first height excused every absence, though only a first start needs that.
+
+**Fix.** The note names the first height while the node waits for that block. A home that comes back to that height with such a note, over five minutes old, is as long away as at any other.
+The note's age alone would not do: a home that starts from an export has old votes, and may have an old note, of the chain before.
+
+**Tests.** `TestOnlyAHomeThatHasWaitedForTheFirstBlockBeforeCanHaveBeenLongAwayFromIt` failed before, and the kind `genesis` of the test above forked. Both run real guards with their files, and no processes.
+
+**Cost.** If over two-thirds of the power starts a chain, stops before its first block, and comes back over five minutes later with the same `data`, it needs the override.
+
+**Open,** as the kind `unstarted`: a snapshot from before the home's first start, or from its wait for `genesis_time`, in which the guard does not run. It has the very bytes of a home that starts for the first time, which must sign.
+The review's other two ideas, two-thirds' word for a halt and joining later rounds, have not been built.
 
 ## A commit without its block
 

@@ -34,6 +34,8 @@ var launched = time.Now()
 // A presence is when a node last ran, and had no cause to think that it had been restored.
 type presence struct {
 	Time time.Time `json:"time"`
+	// Genesis is the chain's first height, if the node was waiting for that block then.
+	Genesis int64 `json:"genesis,omitempty"`
 	// Halt is the last block at which the node stopped for an upgrade.
 	Halt int64 `json:"halt,omitempty"`
 	// Memo names the home in its machine's memory.
@@ -164,6 +166,9 @@ func (f *presenceFile) save(now presence) {
 func (j *policy) notePresence(v view) {
 	if j.absent = j.absent && j.standing == doubting && !v.Moved; !j.absent {
 		j.presence.Time = v.Now.Round(0) // by the wall clock, as the next life will read it
+		if j.presence.Genesis = 0; v.Genesis {
+			j.presence.Genesis = v.Height
+		}
 	}
 	if v.Height > j.presence.Lost.Height {
 		j.presence.LostVotes = ""
@@ -173,10 +178,11 @@ func (j *policy) notePresence(v view) {
 	}
 }
 
-// mayBeRestored leaves out the heights at which the chain itself has a whole set be away: its first, and an upgrade's.
+// mayBeRestored leaves out the heights at which the chain itself has a whole set be away: an upgrade's, and its first, unless this home has waited there before.
 // A halt by the node's own setting counts as one while its machine has run on, and seen the key sign nothing that the home lacks.
 func (j *policy) mayBeRestored(v view) bool {
-	return j.absent && !v.Genesis && !follows(v, j.upgradeHeight) && !follows(v, j.watchedHalt)
+	firstStart := v.Genesis && j.presence.Genesis != v.Height
+	return j.absent && !firstStart && !follows(v, j.upgradeHeight) && !follows(v, j.watchedHalt)
 }
 
 // follows counts a new set's first height too, if the halt was at the block that named the set.

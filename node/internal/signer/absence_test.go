@@ -233,24 +233,55 @@ func TestAStallEndsThoughOnlyAMemoKnowsOfANeededPrecommit(t *testing.T) {
 	lost.endsStall()
 }
 
+func TestOnlyAHomeThatHasWaitedForTheFirstBlockBeforeCanHaveBeenLongAwayFromIt(t *testing.T) {
+	waits := func(h *tenant) { h.view.Genesis = true; h.pass(1) }
+	for name, c := range map[string]struct {
+		away   time.Duration
+		before func(*tenant)
+		signs  bool
+	}{
+		"it waited there":           {time.Hour, waits, false},
+		"a quick restart":           {4 * time.Minute, waits, true},
+		"a third has stayed":        {time.Hour, func(h *tenant) { waits(h); h.says[3] = present }, true},
+		"an export":                 {time.Hour, func(*tenant) {}, true},
+		"an export, and a reset":    {time.Hour, (*tenant).loseRecord, true},
+		"an earlier chain's height": {time.Hour, func(h *tenant) { waits(h); h.view.Height++; h.height++ }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newVoter(t)
+			h.say(returned, 1, 2, 3)
+			c.before(h)
+			h.view.Genesis = true
+			for _, away := range []time.Duration{c.away, time.Second} {
+				h.comeBack(away)
+				require.Equal(t, c.signs, h.permit(Position{h.height, 1, stepPrevote}) == nil, h.why)
+			}
+		})
+	}
+}
+
 // The snapshots are ten minutes old, and no running node saw more.
 func TestOldSnapshotsThatPassForAWaitingSetDoNotForkTheChain(t *testing.T) {
-	for _, kind := range []string{"genesis", "halt", "memory"} {
+	for _, kind := range []string{"unstarted", "genesis", "halt", "memory"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			if knownbug.Open(t, "K7", "a fork at") {
+			if kind != "genesis" && knownbug.Open(t, "K7", "a fork at") {
 				return
 			}
 			m := newModel(t, 0)
 			set := m.set()
-			each(set, (*modelNode).start)
-			if kind != "genesis" {
+			if kind != "unstarted" {
+				each(set, (*modelNode).start)
+			}
+			if kind == "halt" || kind == "memory" {
 				each(set, func(n *modelNode) { n.reach(14) })
 			}
 			images, processes, taken := map[*modelNode]image{}, map[*modelNode]modelNode{}, m.now
 			each(set, func(n *modelNode) {
-				n.halts = kind == "halt"
-				n.tick()
+				if n.halts = kind == "halt"; n.guard != nil {
+					n.tick()
+				}
 				n.halts = false
 				images[n], processes[n] = n.image(), *n
 			})
