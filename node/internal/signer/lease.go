@@ -55,9 +55,9 @@ type lease struct {
 	twinTime int64
 	twinAt   int
 
-	// unseated is set if the key was outside the set at the last tick, and expected once the chain has waited for its heartbeats.
-	unseated, expected bool
-	unseatedAt         int64 // the last height at which it was
+	// unseated is set if the key was outside the set at the last tick.
+	unseated   bool
+	unseatedAt int64 // the last height at which it was
 }
 
 func (l *lease) held() bool { return l.self != nil && bytes.Equal(l.Holder, l.self) }
@@ -85,9 +85,9 @@ func (l *lease) foreign() bool {
 	return l.contested || l.Since != 0 && !l.claimedHere() && (l.losses > 0 || !l.namesThisHome())
 }
 
-// mustClaimFirst is true of a key that gets a seat with no warning, and has no lease. Every node that has it would otherwise vote at once.
+// mustClaimFirst is true of a key that gets a seat before its first lease. Every node that has it would otherwise vote at once.
 func (l *lease) mustClaimFirst() bool {
-	return l.self != nil && l.Since == 0 && l.unseated && !l.expected
+	return l.self != nil && l.Since == 0 && l.unseated
 }
 
 // contestLease weighs a signature that the home lacks. It is another node's if it was made since this one started, or if this home has moved, and so left its original behind.
@@ -128,10 +128,10 @@ func (j *policy) reviewLease(v view, movedOn bool) {
 	if j.standing != doubting && j.standsBy() && j.mayClaim(v) {
 		j.doubt(errLeasedAway) // its key has come back to the set
 	}
-	if j.standing != doubting && l.mustClaimFirst() && j.votes(v) && !v.NewSet {
+	if j.standing != doubting && l.mustClaimFirst() && j.votes(v) {
 		j.doubt(errNoLease)
 	}
-	l.unseated, l.expected = !j.votes(v), l.expected || l.Awaited
+	l.unseated = !j.votes(v)
 	if l.unseated && v.Following {
 		l.unseatedAt = v.Height
 	}
@@ -177,7 +177,7 @@ func (j *policy) leaveDoubt(v view) bool {
 	case l.self == nil || l.held():
 		return l.inForce(v.Height)
 	case !l.foreign():
-		return !j.votes(v) || inVain // a new validator must not wait at the handoff
+		return !j.votes(v) || inVain // or a new validator would send no heartbeats
 	case !j.mayClaim(v):
 		return true
 	}

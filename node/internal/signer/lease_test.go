@@ -149,7 +149,7 @@ func TestEachLostClaimDoublesTheWaitForTheNext(t *testing.T) {
 	}
 }
 
-func TestANewValidatorWaitsForNoLease(t *testing.T) {
+func TestANewValidatorClaimsWithItsHeartbeatsAndVotesAtItsFirstHeight(t *testing.T) {
 	h := newTenant(t, nil, keyNumber(0))
 	seated := h.view.Validators
 	h.view.Validators = seated[1:]
@@ -157,8 +157,9 @@ func TestANewValidatorWaitsForNoLease(t *testing.T) {
 	h.state.Awaited = true
 	require.True(t, h.blocks(1))
 	require.NoError(t, h.guard.Doubt(), "which would hold back its heartbeats")
+	h.give(h.lease.self)
 	h.view.Validators = seated
-	h.blocks(1)
+	h.view.Height++
 	require.NoError(t, h.vote())
 }
 

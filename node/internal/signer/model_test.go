@@ -24,6 +24,7 @@ type model struct {
 	validators []*types.Validator // likewise
 	lastOld    int64              // the old set's last block, or zero
 	nodes      []*modelNode       // by key, and then any standby
+	claimless  bool               // no block takes a claim to a lease
 
 	votes   map[ballot]string
 	decided map[int64]string

@@ -331,7 +331,7 @@ func (n *modelNode) propose() {
 			block.time = slices.MinFunc(commit, func(a, b *cmtproto.Vote) int { return a.Timestamp.Compare(b.Timestamp) }).Timestamp
 		}
 		for key, claim := range n.claims {
-			if block.leases[key].OpenAt(claim.Height) && claim.CheckAge(height) == nil {
+			if !n.claimless && block.leases[key].OpenAt(claim.Height) && claim.CheckAge(height) == nil {
 				block.leases[key] = changeover.Lease{Holder: claim.Holder, Since: height}
 			}
 		}

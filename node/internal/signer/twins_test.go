@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"fmt"
 	"testing"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -30,7 +31,9 @@ func TestAKeyThatIsSeatedWithNoLeaseClaimsOneFirst(t *testing.T) {
 	first := seat()
 	first.view.NewSet = true
 	first.pass(1)
-	require.Equal(t, first.height, first.remembered.Height, "a new set does not wait")
+	require.Error(t, first.vote())
+	first.stall()
+	require.Equal(t, first.height, first.remembered.Height, "a new set that needs it goes on")
 }
 
 // newTwins are two homes of a key with no lease, or else the holder's and its clone, in a stall.
@@ -104,9 +107,6 @@ func TestAHolderAndAnUnmodifiedNodeWithItsKeyDoNotBothVote(t *testing.T) {
 }
 
 func TestTwoHomesOfAKeyWithNoLeaseDoNotBothVoteAtAHandoff(t *testing.T) {
-	if knownbug.Open(t, "G49", "both vote") {
-		return
-	}
 	votes := func() bool {
 		h := newTenant(t, nil, keyNumber(0))
 		seated := h.view.Validators
@@ -118,4 +118,44 @@ func TestTwoHomesOfAKeyWithNoLeaseDoNotBothVoteAtAHandoff(t *testing.T) {
 	}
 	one, other := votes(), votes()
 	require.False(t, one && other, "both vote")
+}
+
+// No key has a lease. Two homes of a needed one hear each other, and one that has not signed is then stopped.
+func TestAHandoffWhoseClaimsReachNoBlockGoesOnAndNoKeySignsTwice(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, seed)
+			m.lastOld, m.claimless = 8, true
+			set, twin := m.set(), m.addNode(0)
+			each(m.nodes, (*modelNode).start)
+			set[1].reach(m.lastOld)
+			set[len(set)-1].crash()
+			set[1].blocks(3, longestWait)
+			require.Empty(t, m.harm)
+			if twin.guard.HasSigned() {
+				twin = set[0]
+			}
+			twin.stop()
+			require.True(t, set[1].blocks(2, oneMinute), "the stall goes on: %s", m)
+			require.Empty(t, m.harm)
+		})
+	}
+}
+
+func TestAKeyWhoseFirstLeaseComesInTheOldSetsLastBlockDoesNotContradictAVoteAhead(t *testing.T) {
+	if knownbug.Open(t, "G49", "both vote") {
+		return
+	}
+	one, other := newTenant(t, nil, keyNumber(0)), newTenant(t, nil, keyNumber(0))
+	seated := one.view.Validators
+	for _, h := range []*tenant{one, other} {
+		h.view.Validators, h.view.Next, h.state.Awaited = seated[1:], seated, true
+		h.blocks(3)
+	}
+	ahead := other.guard.SignAhead(&cmtproto.Vote{Type: cmtproto.PrevoteType, Height: other.height + 1}, nil)
+	one.give(one.lease.self)
+	one.view.Validators, one.view.NewSet = seated, true
+	one.pass(1)
+	require.False(t, ahead == nil && one.vote() == nil, "both vote")
 }
