@@ -11,4 +11,4 @@ The vote is taken from `last_signatures.json`, or from a sign state that the con
 
 **Test.** `TestAHomeOfTheLastReleaseWhoseP2PKeyIsLaidOutAnewIsStillTheHolder` failed before. It also has a copy, and a lease that has moved.
 
-**Cost.** A standby that 0.2.0 let vote in a stall passes for the holder until the lease next moves, unless it is shown a later vote. The first block after the upgrade moves it.
+**Cost.** A standby that 0.2.0 let vote in a stall passes for the holder until the lease next moves, unless it is shown a later vote. The first block after the upgrade moves it. [G97](bug-G97-a-standby-inherits-the-lease.md) has narrowed that.

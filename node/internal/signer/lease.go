@@ -64,7 +64,7 @@ func (l *lease) held() bool { return l.self != nil && bytes.Equal(l.Holder, l.se
 
 // claimedHere reports whether the home's own files show that the holder is one of its processes.
 func (l *lease) claimedHere() bool {
-	return l.held() || l.Since != 0 && (l.tenure.has(l.Holder) || l.isHoldersAlone(l.tenure.Voted))
+	return l.held() || l.Since != 0 && (l.tenure.has(l.Holder) || l.isHoldersAlone(l.tenure.Voted) && !l.isHoldersAlone(l.tenure.Lacked))
 }
 
 // namesThisHome is also true of a clone of the holder's disk, and false once the home has moved.

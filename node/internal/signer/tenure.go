@@ -19,8 +19,10 @@ type tenure struct {
 	Names [][]byte `json:"names,omitempty"`
 	// Seized says that its last claim was to take the lease from another home.
 	Seized bool `json:"seized,omitempty"`
-	// Voted is the height of the home's last vote under version 0.2.0, which kept no names. The lease that was in force there is its own.
-	Voted int64 `json:"voted,omitempty"`
+	// Voted is the height of the home's last vote under version 0.2.0, which kept no names. The lease that was in force there is its own,
+	// unless it was already at Lacked, the height of a signature that the home did not make: that version let a standby vote in a stall.
+	Voted  int64 `json:"voted,omitempty"`
+	Lacked int64 `json:"lacked,omitempty"`
 	// Shared is set while its signer is known to be the holder's.
 	Shared sharing `json:"shared,omitzero"`
 
@@ -33,7 +35,7 @@ func (t *tenure) resume(cfg Config, found []tenure) {
 	for _, f := range found {
 		movedWhole := f.Stopped != nil && *f.Stopped == cfg.LastSigned
 		if bytes.Equal(f.Home, cfg.Home) || bytes.Equal(f.P2P, cfg.P2P) && (f.original || movedWhole) {
-			t.Seized, t.Voted, t.Shared = f.Seized, f.Voted, f.Shared
+			t.Seized, t.Voted, t.Lacked, t.Shared = f.Seized, f.Voted, f.Lacked, f.Shared
 			for _, name := range f.Names {
 				t.add(name)
 			}
@@ -48,7 +50,7 @@ func (g *Guard) inheritTenure(cfg Config, found []tenure) {
 		return
 	}
 	t := &g.policy.lease.tenure
-	t.Voted = g.policy.kept.Height
+	t.Voted, t.Lacked = g.policy.kept.Height, g.lock.Lost.At.Height
 	if g.last.At.Step > stepPropose && cfg.Unlogged != nil && !cfg.Unlogged() { // a read-only folder has no backup
 		t.Voted = max(t.Voted, g.last.At.Height)
 	}

@@ -305,6 +305,39 @@ func TestAHomeOfTheLastReleaseWhoseP2PKeyIsLaidOutAnewIsStillTheHolder(t *testin
 	}
 }
 
+// votedUnderTheLastRelease is a home that last lacked a signature at one height, voted at 100 under the lease of 50, and is upgraded at 101.
+func votedUnderTheLastRelease(t *testing.T, lacked int64) *tenant {
+	h := newTenant(t, otherHome, keyNumber(0))
+	h.config.P2P = []byte("its own")
+	h.moveTo(thisHome)
+	h.pass(1)
+	h.overridden, h.standing = true, cleared // 0.2.0 needed no override
+	require.NoError(t, h.vote())
+	var l lock
+	if lacked != 0 {
+		l.Lost = signedProof(t, keyNumber(0), simChain, Position{lacked, 0, stepPrecommit})
+	}
+	require.NoError(t, h.guard.lockFiles.write(l))
+	h.config.LastSigned = h.remembered
+	h.view.Height, h.height = h.height+1, h.height+1
+	h.restart()
+	h.restart()
+	h.stall()
+	return h
+}
+
+func TestAStandbyOfTheLastReleaseThatVotedInAStallIsNotTheHolder(t *testing.T) {
+	require.ErrorIs(t, votedUnderTheLastRelease(t, 99).vote(), errLeasedAway)
+	require.Equal(t, TellsCopies(t.TempDir()), votedUnderTheLastRelease(t, 51).vote() == nil, "a former holder's vote does not make it a standby")
+}
+
+func TestAStandbyOfTheLastReleaseThatNotedNoVoteOfTheHoldersIsNotTheHolder(t *testing.T) {
+	if TellsCopies(t.TempDir()) && knownbug.Open(t, "G49", "both vote") {
+		return
+	}
+	require.Error(t, votedUnderTheLastRelease(t, 0).vote(), "both vote")
+}
+
 func TestAStandbyTakesOverThoughItsSignerWasAwayWhenAskedWhoseItIs(t *testing.T) {
 	h, key := newTenant(t, otherHome, keyNumber(9)), keyWithMemory(t)
 	require.NoError(t, key.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 99}))
