@@ -83,10 +83,32 @@ What was left had stood only as a limit. Reading it again gave two cases that ne
 |---|---|
 | Twins with no lease that cannot hear each other | A validator at a chain's first height, which no block precedes |
 | A holder and its clone, likewise | The holder restarts in a stall |
-| A standby whose own signer has a sign state that was copied in this stall | A standby that is started in the stall on the holder's signer. To ask for a vote that the holder made after the standby's start would shut that one out. |
-
-Twins with no lease also both vote at a handoff, though they could hear each other, since a new set does not wait. That takes their claims being left out of every block since their first heartbeats.
-`TestTwoHomesOfAKeyWithNoLeaseDoNotBothVoteAtAHandoff` is marked.
+| A standby whose own signer has a sign state that was copied in this stall | A standby that is started in the stall on the holder's signer. To ask for a vote that the holder made after the standby's start [shuts that one out](#a-vote-from-after-the-standbys-start). |
 
 **An unmodified twin,** or one of 0.1.0, reads no lease, and votes as soon as it has the proposal. Until its first vote arrives, the holder sees what it would with no twin, when it must vote. No change to this node can stop either.
 `TestAHolderAndAnUnmodifiedNodeWithItsKeyDoNotBothVote` is marked.
+
+What is left of [G97](bug-G97-a-standby-inherits-the-lease.md) is such a pair too.
+
+## A handoff with no lease
+
+Twins whose claims had been left out of every block both voted at a handoff, though they could hear each other. A key whose heartbeats were awaited, and any key of a new set, was exempt from claiming first.
+
+**Fix.** Both exemptions are gone. Any key that gets a seat before its first lease waits for one, or for the quorum probe if the chain needs it.
+[A review](internal-review-27.md) had proposed to count a key as ready only once it has a lease. That was not built: a key that is not ready gets its seat too, so its twins would still vote, and every plan's first heartbeats would come later.
+
+**Tests.** `TestTwoHomesOfAKeyWithNoLeaseDoNotBothVoteAtAHandoff` is no longer marked. `TestAHandoffWhoseClaimsReachNoBlockGoesOnAndNoKeySignsTwice` runs [the model](signing-model.md) with no lease for any key. Of 150 seeds, a key signed twice in 44 before, and now in none, and the chain went on in all.
+Two tests had asserted the exemptions. One now has the lease arrive before the seat, and the other requires that a new set which needs the key goes on.
+
+**What failed on the way.** That test first stopped a fixed one of the twins, and stalled. Twins that hear each other do not always both wait: peers keep one call for each key, so one twin's may hide all of the other's. The first is then cleared, and the second, which hears it, stands by.
+
+**Cost.** None for a key that has its lease by L. Any other misses about three blocks, or 20 if no block takes its claim. If the chain needs it, L+1 is late by a quorum probe: about 1 to 5 s, or up to 15 s behind unmodified nodes.
+
+**Open.** Behind unmodified nodes, one twin may prevote ahead while it holds L, and L give the key's first lease to the other. To refuse that prevote would leave a set with no leases no way to end the hold.
+`TestAKeyWhoseFirstLeaseComesInTheOldSetsLastBlockDoesNotContradictAVoteAhead` is marked.
+
+## A vote from after the standby's start
+
+**Built, and taken out.** The same review proposed this against a copied sign state. The standby asked its signer only about a vote that was dated after its own start.
+The chain then stalled in 10 of the model's 14 runs of the kinds `votes` and `unheard`. In those a needed validator loses its machine in a stall, and a new one on the same signer must take over with no operator. Its holder never votes again.
+Nor would it close the case: a signer can be given a copy while its standby runs.

@@ -65,6 +65,6 @@ A process signs without the lease in three cases, and is then protected only by 
 2. **No claim reaches a block** for 20 blocks and 10 s, and the lease is nobody's or its own home's, or its signer is remote. Otherwise whoever can drop a validator's transactions could have it jailed.
 3. **The key enters the set with no lease,** until the first claim is in a block.
 
-`TestInAStallAProcessSignsWithoutTheLeaseOnlyIfItIsNeededAndTheHolderIsSilent`, `TestAClaimThatReachesNoBlockHoldsBackOnlyAnotherHome` and `TestANewValidatorWaitsForNoLease` show each edge.
+`TestInAStallAProcessSignsWithoutTheLeaseOnlyIfItIsNeededAndTheHolderIsSilent`, `TestAClaimThatReachesNoBlockHoldsBackOnlyAnotherHome` and a test of new validators, [since replaced](bug-G49-a-twin-in-step.md#a-handoff-with-no-lease), show each edge.
 
 [A review](internal-review-20-safety.md) found that a standby's own calls could hide the holder's, which is fixed, and that the first case is wider than its proof.
