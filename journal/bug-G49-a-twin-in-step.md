@@ -103,6 +103,7 @@ Two tests had asserted the exemptions. One now has the lease arrive before the s
 **What failed on the way.** That test first stopped a fixed one of the twins, and stalled. Twins that hear each other do not always both wait: peers keep one call for each key, so one twin's may hide all of the other's. The first is then cleared, and the second, which hears it, stands by.
 
 **Cost.** None for a key that has its lease by L. Any other misses about three blocks, or 20 if no block takes its claim. If the chain needs it, L+1 is late by a quorum probe: about 1 to 5 s, or up to 15 s behind unmodified nodes.
+In one rehearsal of four validators, with a build that sent no claims, the audit passed, and L+1 took 2.1 s in place of 0.5 s.
 
 **Open.** Behind unmodified nodes, one twin may prevote ahead while it holds L, and L give the key's first lease to the other. To refuse that prevote would leave a set with no leases no way to end the hold.
 `TestAKeyWhoseFirstLeaseComesInTheOldSetsLastBlockDoesNotContradictAVoteAhead` is marked.
