@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// leastBlockBytes is allowed whatever the chain's limit. It is not CometBFT's default, which grew to 53 MB in 0.40.
+	leastBlockBytes = 21 << 20
 	// extensionsBytes is room for the votes and their extensions, which come with a block.
 	extensionsBytes = 8 << 20
 
@@ -31,12 +33,12 @@ func (r *Reactor) limitBlocks(peer p2p.Peer) {
 	if r.listed(peer.ID()) {
 		return
 	}
-	state, _ := r.states.Load() // without it, the default holds
+	state, _ := r.states.Load() // without it, the least holds
 	most := state.ConsensusParams.Block.MaxBytes
 	if most < 0 {
 		most = cmttypes.MaxBlockSizeBytes
 	}
-	most = max(most, cmttypes.DefaultBlockParams().MaxBytes) // since the chain may have raised its limit by now
+	most = max(most, leastBlockBytes) // since the chain may have raised its limit by now
 	if !comet.LimitMessages(peer, comet.BlockSyncChannel, int(most)+extensionsBytes) {
 		r.Logger.Error("Cannot limit the size of a peer's blocks", "peer", peer.ID())
 	}
