@@ -26,8 +26,12 @@ func (c *chain) stakingUpdate(change func(*stakingtypes.Params)) *stakingtypes.M
 	return &stakingtypes.MsgUpdateParams{Authority: governance, Params: params}
 }
 
+// bondIn is a change that x/staking itself would take. From SDK 0.54 on, the coin must exist.
 func (c *chain) bondIn(denom string) *stakingtypes.MsgUpdateParams {
-	return c.stakingUpdate(func(p *stakingtypes.Params) { p.BondDenom = denom })
+	if !c.app.BankKeeper.HasSupply(c.state(), denom) {
+		c.pour("transfer", sdk.NewInt64Coin(denom, 1))
+	}
+	return c.stakingUpdate(func(p *stakingtypes.Params) { setBondDenom(p, denom) })
 }
 
 // impose goes past the module's guards, as a software upgrade can.
@@ -119,7 +123,7 @@ func TestTheStakingCoinCanBeSetBackThoughSomeOfTheOtherIsBonded(t *testing.T) {
 	c.handOver(listOf(listedSet), listedSet)
 
 	c.bondAnotherCoin()
-	require.ErrorContains(t, c.try(c.bondIn("third")), "bond_denom")
+	require.ErrorContains(t, c.try(c.bondIn("third")), "bond_denom must stay")
 	c.do(c.bondIn(larkspur.Denom))
 	require.ErrorContains(t, c.try(c.bondIn("other")), "bond_denom must stay")
 }
