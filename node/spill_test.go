@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
@@ -66,15 +67,18 @@ func TestAHeartbeatGetsPastAnUnmodifiedSentryWhoseMempoolStaysFull(t *testing.T)
 	beginWithAPlan(t, nodes, 1, []types.ListedValidator{heir.listing(1), nobody(1)}, types.Rules{})
 	standard(old, heir)
 	old.gasPrice, sentry.kind, sentry.config.Mempool.Size = "1ulark", stockDaemon, 3
+	old.config.Consensus.TimeoutCommit = 500 * time.Millisecond // a sentry that is short of CPU must keep up, or the heir sends nothing
 	old.listOnly(sentry)
 	heir.listOnly(sentry)
 	start(old, sentry)
+	cheap := cmttypes.Txs{payment(t, 1), payment(t, 2), payment(t, 3)}
 	sentry.await("fill up", func() bool {
-		for from := range uint64(3) {
-			_, _ = sentry.BroadcastTxSync(t.Context(), payment(t, 1+from))
+		for _, tx := range cheap {
+			_, _ = sentry.BroadcastTxSync(t.Context(), tx)
 		}
-		waiting, err := sentry.NumUnconfirmedTxs(t.Context())
-		return err == nil && waiting.Total == 3
+		// A count would not do: the validator's claim to its lease waits there too, and then leaves its place free.
+		waiting, err := sentry.UnconfirmedTxs(t.Context(), nil)
+		return err == nil && !slices.ContainsFunc(cheap, func(tx cmttypes.Tx) bool { return cmttypes.Txs(waiting.Txs).Index(tx) < 0 })
 	})
 	start(heir)
 	var status nodestatus.Status
