@@ -47,6 +47,14 @@ One validator that rotated to ML-DSA made the set unusable, so every update was 
 
 The price is that a chain with the module cannot have post-quantum consensus keys, even if it has no links.
 
+## Tests that were wrong on the later SDKs
+
+**`bond_denom`.** x/staking refuses a coin with no supply from 0.54 on, and on 0.55 one that is not the coin of `key_rotation_fee`. So three tests did not reach our guard. Their change now meets both rules.
+
+**`ModuleAccounts`** makes up each account that does not exist yet, such as `interchainaccounts`. From 0.54 on, its number is a hash of the header's height and app hash, among other things.
+An unmodified node gives a query at a past height its newest app hash, so its own answer for that height changes with every block. Ours gives the query that height's header.
+`TestEveryAnswerIsAnUnmodifiedNodesOrATrueRefusal` now records what the unmodified node says while a height is its last, by all three routes, and later requires exactly that of ours.
+
 ## What it costs
 
 CI's short form took 1,580 of a run's 17,200 s of CPU, with dependencies already compiled. Two rehearsals are 616 s of that, and they stay: a later hook compiled on both trees, and failed every node at its first round, since CometBFT 0.39 passes a value where 0.38 passed a pointer.

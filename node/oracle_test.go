@@ -184,7 +184,16 @@ func TestEveryAnswerIsAnUnmodifiedNodesOrATrueRefusal(t *testing.T) {
 	}
 	start(nodes[:5]...)
 	validator.awaitReady(2)
-	validator.awaitReady(pay() + 4*snapshotEvery)
+	fleeting := func(from int64) []pastTruth {
+		oracle.await("have that block", func() bool {
+			status, err := oracle.Status(t.Context())
+			return err == nil && status.SyncInfo.LatestBlockHeight > from
+		})
+		return oracle.fleetingTruths()
+	}
+	paid := pay()
+	past := fleeting(paid)
+	validator.awaitReady(paid + 4*snapshotEvery)
 	for _, p := range joiners {
 		p.trust(validator)
 	}
@@ -193,12 +202,9 @@ func TestEveryAnswerIsAnUnmodifiedNodesOrATrueRefusal(t *testing.T) {
 		p.awaitReady(validator.status().Height)
 	}
 	top := pay() + 2
-	oracle.await("have those blocks", func() bool {
-		status, err := oracle.Status(t.Context())
-		return err == nil && status.SyncInfo.LatestBlockHeight > top+2
-	})
+	past = append(past, fleeting(top+2)...)
 	for _, w := range ours {
-		w.awaitReady(top + 2)
+		w.awaitReady(past[len(past)-1].stateAt + 2)
 	}
 
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -222,6 +228,11 @@ func TestEveryAnswerIsAnUnmodifiedNodesOrATrueRefusal(t *testing.T) {
 				if w.requireTruth(oracle, q, truth, invalid) {
 					answered[w.name]++
 				}
+			}
+		}
+		for _, then := range past {
+			for _, w := range ours {
+				w.requireTruth(oracle, then.question, then.truth, false)
 			}
 		}
 		t.Log(len(questions), answered)

@@ -29,6 +29,39 @@ import (
 var notCompared = regexp.MustCompile(`^(broadcast_.*|(un)?subscribe(_all)?|health|status|net_info|abci_info|(dump_)?consensus_state|(num_)?unconfirmed_txs?|check_tx)$` +
 	`|/(BroadcastTx|Simulate|GetNodeInfo|GetSyncing|GetLatest.*)$|^/cosmos.base.node`)
 
+// moduleAccounts makes up each account that does not exist yet. From SDK 0.54 on its number is drawn from the header, and an
+// unmodified node gives every query its newest. So that node's answer for a height is true only while it has no later block.
+const moduleAccounts = "/cosmos.auth.v1beta1.Query/ModuleAccounts"
+
+// fleetingTruths has an unmodified node's answers to moduleAccounts, by each route, for the block that it has last.
+func (w witnessed) fleetingTruths() (all []pastTruth) {
+	last := func() int64 {
+		info, err := w.ABCIInfo(w.t.Context()) // which waits for a commit that has begun
+		require.NoError(w.t, err)
+		return info.Response.LastBlockHeight
+	}
+	for _, route := range []question{{path: moduleAccounts, request: []byte{}}, {path: "/cosmos/auth/v1beta1/module_accounts"}, {path: "/abci_query"}} {
+		w.await("answer between two blocks", func() bool {
+			q, height := route, last()
+			if q.lowest, q.stateAt = height, height; q.path == "/abci_query" {
+				q.path += fmt.Sprintf("?path=%%22%s%%22&height=%d", moduleAccounts, height)
+			}
+			truth, refused := w.reply(q)
+			if refused || last() != height {
+				return false
+			}
+			all = append(all, pastTruth{q, truth})
+			return true
+		})
+	}
+	return all
+}
+
+type pastTruth struct {
+	question
+	truth string
+}
+
 // A subject is the payment that one round of questions is about.
 type subject struct {
 	block *cmttypes.Block
@@ -51,6 +84,7 @@ func everyRoute(t *testing.T, random *rand.Rand, s subject) []question {
 			}
 		}
 	}
+	delete(methods, moduleAccounts) // see fleetingTruths
 	for _, name := range slices.Sorted(maps.Keys(methods)) {
 		all = append(all, serviceQuestions(random, s, name, methods[name])...)
 	}
