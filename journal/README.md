@@ -1014,6 +1014,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M95. A source did not hear of a seat that a hold gave back](bug-M95-a-hold-ends-unannounced.md)
 - [M97. A clean stop at an armed gate ended at H, and L never came](bug-M97-a-stop-ends-between-H-and-L.md)
 - [M98. Two clean stops of four stall a list of tiny powers (open)](bug-M98-powers-too-small-to-shed.md)
+- [M101. A hold sheds nobody after the upgrade, though `status` shows no shed validator (open)](bug-M101-a-hidden-leaver-freezes-a-hold.md)
 - [K4-18. Every key rotation was read in every block](bug-K4-18-every-rotation-is-read.md)
 - [K4-19. Old proposers can choose among a follower's candidates (open)](bug-K4-19-proposers-choose-the-candidates.md)
 - [K4-13. On SDK 0.54, a vote's time can halt the chain (open)](bug-K4-13-a-blocks-time-on-sdk-054.md)
@@ -1075,3 +1076,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V164. A search by the SDK lacked its last blocks, if the node reached the tip meanwhile](bug-V164-a-search-that-nothing-waited-for.md)
 - [V172. A batch's transaction runs before the one that funds it (open)](bug-V172-a-batch-spends-before-its-funding.md)
 - [V173. Two batches with joint signers wait for each other (open)](bug-V173-joint-signers-in-two-batches.md)
+- [V174. The receipt of an Ethereum payment that waits timed out](bug-V174-a-waiting-payments-receipt.md)

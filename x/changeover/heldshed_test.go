@@ -163,6 +163,24 @@ func TestAHoldGivesSeatsBackOnceThatOfVersion2HasEnded(t *testing.T) {
 	require.True(t, c.isActive("c"))
 }
 
+func TestAHoldFromVersion2ShedsThoughALeaverWithdrewBeforeIt(t *testing.T) {
+	if knownbug.Open(t, "M101", "the hold sheds nobody") {
+		return
+	}
+	c := afterStops(t, powers{"a": 600, "b": 200, "c": 100})
+	c.shedForSilence("c")
+	c.do(stakingtypes.NewMsgUndelegate(account("c").String(), operator("c").String(), stake(100)))
+	c.blocks(2)
+	c.holdForANewcomer(t, 600)
+	c.shedAsOfVersion2(0)
+	c.upgrade()
+
+	c.down["b"] = true
+	c.blocks(20)
+	c.runFor(11 * time.Minute)
+	require.False(t, c.isActive("b"), "the hold sheds nobody")
+}
+
 func TestNoUpdateCountsOnANewcomerThatHasStopped(t *testing.T) {
 	if knownbug.Open(t, "M90", "the chain stalls at height") {
 		return

@@ -1,0 +1,27 @@
+//go:build slow
+
+package main
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheReceiptOfAPaymentThatWaitsIsNull(t *testing.T) {
+	t.Parallel()
+	_, gateway := startValidatorAndGateway(t)
+	ctx, client, queued := t.Context(), ethereumAt(gateway), signedTransfer(0, 2)
+	require.NoError(t, client.SendTransaction(ctx, signedTransfer(0, 0)))
+	awaitTransfers(gateway, 1)
+	require.NoError(t, client.SendTransaction(ctx, queued))
+	_, err := client.TransactionReceipt(ctx, queued.Hash())
+	require.ErrorIs(t, err, ethereum.NotFound)
+
+	require.NoError(t, client.SendTransaction(ctx, signedTransfer(0, 1)))
+	awaitTransfers(gateway, 3)
+	receipt, err := client.TransactionReceipt(ctx, queued.Hash())
+	require.NoError(t, err)
+	require.Equal(t, queued.Hash(), receipt.TxHash)
+}

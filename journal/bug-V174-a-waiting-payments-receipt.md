@@ -1,0 +1,13 @@
+# V174. The receipt of an Ethereum payment that waits timed out
+
+**Found by** the internal test of the operator's tools, 9 January (tools8/5).
+
+**How it showed.** `eth_getTransactionReceipt` for a payment whose nonce is ahead hung for 30 s, and then gave `request timed out` in place of null.
+
+**Cause.** cosmos/evm tries again for 51 s while its pool has the hash, and the example asked it first.
+
+**Fix.** For a hash that the pool has, the example searches first, and answers null if it is sure that no block has it.
+
+**Test.** `TestTheReceiptOfAPaymentThatWaitsIsNull`.
+
+**Cost.** A client that asks just after sending now gets null, as on Ethereum, where the call used to wait for the block. A node that is catching up can still time out.
