@@ -79,7 +79,7 @@ func (f *Finder) admitInProcess(ctx context.Context, text string) (behind refusa
 	p := PlanOf(q, cmttypes.TxHeightKey)
 	found, err := named(f, p, func(p Plan) (Found[*abci.TxResult], error) { return f.Index.Txs(ctx, p, Paging{}) })
 	if found.Total > 0 || err != nil {
-		return refusal{err, true}, nil // the archive may have it
+		return refusal{err, true}, nil //nolint:nilerr // the archive may have it
 	}
 	if p.within.Last > f.Tip.Vouched() {
 		if err := f.Tip.Settled(ctx, rpc.Aside).Reaches(p.within.Last); err != nil {
