@@ -43,18 +43,22 @@ func serveJSONRPC(serverCtx *server.Context, clientCtx client.Context, ctx conte
 	}
 	running := node.RunningIn(ctx)
 	a := running.App.(*app)
+	a.pool.replace.Store(&running.Replace)
 	go a.pool.mirror(ctx, running)
 	go a.pool.refill(ctx, running)
+	keep := running.Keep
+	running.Keep = func(ctx context.Context, tx []byte) error {
+		a.pendingAt(a.pool.unwrap(tx).Hash()) // which notes it
+		return keep(ctx, tx)
+	}
 	mempool, clientCtx := a.forJSONRPC(running, clientCtx)
 	if !config.JSONRPC.Enable {
 		return nil
 	}
-	eth := nulls{node: clientCtx.Client.(rpcclient.Client), accounts: authtypes.NewQueryClient(clientCtx), pool: a.pool, pendingAt: func(hash common.Hash) (int64, bool) {
-		if a.pool.Has(hash) { // one whose nonce is ahead has not passed the ante handler
-			a.pending.note(hash)
-		}
-		return a.pending.seenAt.Get(hash)
-	}}
+	eth := nulls{
+		node: clientCtx.Client.(rpcclient.Client), accounts: authtypes.NewQueryClient(clientCtx), pool: a.pool,
+		pendingAt: a.pendingAt, awaitBlocks: running.AwaitBlocks,
+	}
 	keepsResults := !serverCtx.Config.Storage.DiscardABCIResponses && serverCtx.Config.TxIndex.Indexer == "kv"
 	checked := &checkedAPIs{namespaces: config.JSONRPC.API, eth: eth, keepsResults: keepsResults}
 	if err := evmrpc.RegisterAPINamespace(checkedNamespace, checked.namespace); err != nil {
@@ -120,6 +124,14 @@ func newPendingHashes(height func() int64) *pendingHashes {
 }
 
 func (p *pendingHashes) note(hash common.Hash) { p.seenAt.Add(hash, p.height()) }
+
+// pendingAt notes what the pool has, too: one whose nonce is ahead has not passed the ante handler.
+func (a *app) pendingAt(hash common.Hash) (int64, bool) {
+	if a.pool.Has(hash) {
+		a.pending.note(hash)
+	}
+	return a.pending.seenAt.Get(hash)
+}
 
 func (p *pendingHashes) RegisterPendingTxListener(listener func(common.Hash)) {
 	p.listener.Store(&listener)

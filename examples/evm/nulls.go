@@ -30,23 +30,40 @@ type nulls struct {
 	pool     *ethPool
 	// pendingAt returns a height below which no block has a transaction, if the node has found that valid.
 	pendingAt func(common.Hash) (int64, bool)
-	stock     *ethrpc.Client
-	gas       *cumulativeGas
+	// awaitBlocks is [node.Running.AwaitBlocks].
+	awaitBlocks func(context.Context) error
+	stock       *ethrpc.Client
+	gas         *cumulativeGas
 }
 
 // GetTransactionByHash looks in the pool too. cosmos/evm looks only at the first page of the node's mempool.
 func (n nulls) GetTransactionByHash(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
 	refilled, waiting := n.pool.refilled.Load(), n.pool.Get(hash) // first, since a block may take it during the call
 	switch answer, err := n.ask(ctx, n.tx(hash), "eth_getTransactionByHash", hash); {
-	case err != nil || string(answer) != "null" || waiting == nil && refilled:
+	case err != nil || string(answer) != "null":
 		return answer, err
 	case waiting != nil:
 		return json.Marshal(rpctypes.NewRPCPendingTransaction(waiting, nil, vmtypes.GetEthChainConfig()))
+	case refilled:
+		return n.afterThePool(ctx, hash)
 	}
 	if err := n.pool.awaitStart(ctx); err != nil {
 		return nil, err
 	}
 	return n.GetTransactionByHash(ctx, hash)
+}
+
+// afterThePool is for what neither the pool nor a search has. If the pool had it, it may be in a block that is yet to be vouched for.
+func (n nulls) afterThePool(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
+	if _, seen := n.pendingAt(hash); !seen {
+		return json.RawMessage("null"), nil
+	}
+	brief, cancel := context.WithTimeout(ctx, longestDoubt)
+	defer cancel()
+	if n.awaitBlocks(brief) != nil {
+		return nil, errors.New("catching up: the transaction may be in a block that this node does not serve yet")
+	}
+	return n.ask(ctx, n.tx(hash), "eth_getTransactionByHash", hash)
 }
 
 func (n nulls) GetTransactionLogs(ctx context.Context, hash common.Hash) (json.RawMessage, error) {

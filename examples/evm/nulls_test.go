@@ -3,14 +3,17 @@
 package main
 
 import (
+	"errors"
 	"math/big"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 // After a handoff every node has joined.
@@ -56,4 +59,39 @@ func TestANodeThatHasJoinedForAHandoffServesEthersAndGivesNoFalseNull(t *testing
 	asking.Go(func() { assert.ErrorContains(t, receiptOf(common.Hash{1}), "catching up") })
 	asking.Go(func() { assert.ErrorContains(t, blockAt(nil), "catching up") })
 	asking.Wait()
+}
+
+// The pool lets go of a payment when its block is executed, and searches have it once that is vouched for.
+func TestAPaymentIsNeverNullBetweenItsPoolAndItsBlock(t *testing.T) {
+	t.Parallel()
+	validators := []*process{newProcess(t, sound, "evm-1"), newProcess(t, sound, "evm-1")}
+	connect(validators...)
+	found(validators, senders()...)
+	for _, p := range validators {
+		p.config.P2P.FlushThrottleTimeout = 100 * time.Millisecond // CometBFT's default, which widens the gap
+		p.start("start")
+	}
+	for _, p := range validators {
+		p.awaitHeight(4)
+	}
+	var wallets errgroup.Group
+	for sender, p := range validators {
+		client := ethereumAt(p)
+		wallets.Go(func() error {
+			for nonce := range uint64(20) {
+				tx := signedTransfer(sender, nonce)
+				err := client.SendTransaction(t.Context(), tx)
+				for pending, deadline := true, time.Now().Add(patience); err == nil && pending; time.Sleep(time.Millisecond) {
+					if _, pending, err = client.TransactionByHash(t.Context(), tx.Hash()); time.Now().After(deadline) {
+						err = errors.New("no block has taken a payment")
+					}
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, wallets.Wait())
 }

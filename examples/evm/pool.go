@@ -44,6 +44,8 @@ type ethPool struct {
 	// changes have become pending, or have left.
 	changes  chan []*ethtypes.Transaction
 	refilled atomic.Bool
+	// replace is [node.Running.Replace], once the node runs.
+	replace atomic.Pointer[func(old, replacement []byte)]
 }
 
 func newEthPool(config client.TxConfig, limits *legacypool.Config) *ethPool {
@@ -85,15 +87,26 @@ func (p *ethPool) mirror(ctx context.Context, running node.Running) {
 func (p *ethPool) watchRival(msg *vmtypes.MsgEthereumTx) (done func()) {
 	var waiting []*ethtypes.Transaction
 	tx := msg.AsTransaction()
-	if !p.Has(tx.Hash()) && tx.Nonce() != p.PoolNonce(msg.GetSender()) {
+	if !p.Has(tx.Hash()) {
 		waiting = slices.Concat(p.ContentFrom(msg.GetSender()))
 	}
 	return func() {
 		for _, rival := range waiting {
 			if rival.Nonce() == tx.Nonce() && !p.Has(rival.Hash()) {
+				p.passCustody(msg.GetSender(), rival, tx)
 				_ = p.announce([]*ethtypes.Transaction{rival, tx})
 			}
 		}
+	}
+}
+
+// passCustody does nothing unless the second now waits, and is truly that account's. The first may have left for another cause.
+func (p *ethPool) passCustody(account common.Address, from, to *ethtypes.Transaction) {
+	waits := slices.ContainsFunc(slices.Concat(p.ContentFrom(account)), func(tx *ethtypes.Transaction) bool { return tx.Hash() == to.Hash() })
+	old, oldErr := wrap(p.config, from)
+	replacement, err := wrap(p.config, to)
+	if replace := p.replace.Load(); replace != nil && waits && oldErr == nil && err == nil {
+		(*replace)(old, replacement)
 	}
 }
 

@@ -4,10 +4,13 @@ package main
 
 import (
 	"fmt"
+	"math/big"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	ethtypes "github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -99,4 +102,53 @@ func TestAReplacedPaymentDoesNotRunAtAHolderThatMissedItsReplacement(t *testing.
 	validator.awaitHeight(validator.height() + 2)
 	_, err := ethereumAt(validator).TransactionReceipt(t.Context(), signedTransfer(0, 1).Hash())
 	require.Error(t, err, "the replaced payment ran")
+}
+
+func transferOf(coins int64, sender int, nonce uint64, price int64) *ethtypes.Transaction {
+	value, stranger := new(big.Int).Mul(big.NewInt(coins), big.NewInt(1e18)), common.Address{2}
+	unsigned := &ethtypes.LegacyTx{Nonce: nonce, To: &stranger, Value: value, Gas: 21_000, GasPrice: big.NewInt(price)}
+	return ethtypes.MustSignNewTx(senderKey(sender), ethtypes.LatestSignerForChainID(new(big.Int).SetUint64(evmChainID)), unsigned)
+}
+
+// Each account has 1,000 coins, so a pool drops the replacement once nonce 0 has run.
+func TestAReplacedPaymentIsNotRevivedWhenItsReplacementIsDropped(t *testing.T) {
+	t.Parallel()
+	validator, gateway := startValidatorAndGateway(t)
+	ctx, client := t.Context(), ethereumAt(gateway)
+	const before, after, unreplaced = 0, 1, 2 // a restart
+	for _, sender := range []int{before, after} {
+		require.NoError(t, client.SendTransaction(ctx, signedTransfer(sender, 1)))
+		require.NoError(t, client.SendTransaction(ctx, transferOf(600, sender, 1, 2e10)))
+	}
+	require.NoError(t, client.SendTransaction(ctx, signedTransfer(unreplaced, 1)))
+	_ = client.SendTransaction(ctx, transferOf(2000, unreplaced, 1, 2e10)) // which no pool takes
+	spend := func(sender int) {
+		require.NoError(t, client.SendTransaction(ctx, transferOf(500, sender, 0, 1e10)))
+		await(t, "nonce 0 to run", func() bool {
+			nonce, err := client.NonceAt(ctx, senderAddress(sender), nil)
+			return err == nil && nonce > 0
+		})
+	}
+	requireNoRevival := func(senders ...int) {
+		time.Sleep(10 * time.Second) // custody offers what is refused every 8 s
+		gateway.awaitHeight(gateway.height() + 5)
+		for _, sender := range senders {
+			_, err := ethereumAt(validator).TransactionReceipt(ctx, signedTransfer(sender, 1).Hash())
+			require.ErrorIs(t, err, ethereum.NotFound, "the replaced payment ran")
+		}
+	}
+	spend(before)
+	requireNoRevival(before)
+
+	for _, p := range []*process{gateway, validator} {
+		height := p.height()
+		p.kill()
+		p.start("start")
+		p.awaitHeight(height + 3)
+	}
+	gateway.awaitHeight(validator.height() + 3)
+	spend(after)
+	spend(unreplaced)
+	requireNoRevival(before, after)
+	awaitTransfers(gateway, 1)
 }

@@ -116,6 +116,12 @@ func (h *holdings) owes(key cmttypes.TxKey) bool {
 	return h.find(key, func(e *custody.Entry) bool { return isPromised(e) && refusalOf(e) == nil }) != nil
 }
 
+// isDropped is false of nil.
+func (h *holdings) isDropped(e *custody.Entry) (dropped bool) {
+	h.locked(func(*custody.Book) { dropped = e != nil && e.Stage() == custody.Dropped })
+	return dropped
+}
+
 // refusalOf returns nil if a transaction will be offered to the backend again, and was not refused the last time.
 func (h *holdings) refusalOf(key cmttypes.TxKey) error {
 	h.mu.Lock()
@@ -199,11 +205,12 @@ func (h *holdings) gather() {
 
 func (h *holdings) sync() error {
 	var unsaved []custody.Record
+	var replaced cmttypes.Txs
 	write := h.file.append
 	h.locked(func(b *custody.Book) {
 		whole := h.file.needsRewrite(b.Bytes())
-		if unsaved = b.Unsaved(whole); whole {
-			write = h.file.rewrite
+		if unsaved, replaced = b.Unsaved(whole), b.Replaced(); whole {
+			write, replaced = h.file.rewrite, nil
 		}
 	})
 	records := make([]record, len(unsaved))
@@ -212,6 +219,9 @@ func (h *holdings) sync() error {
 	}
 	if err := write(records); err != nil {
 		return err // and the next is a rewrite
+	}
+	if err := h.file.append(recordsOf(replaced, custody.Dropped)); err != nil { // by itself, or a torn write could keep neither of the two
+		return err
 	}
 	h.locked(func(*custody.Book) {
 		for _, r := range unsaved {

@@ -1,12 +1,14 @@
 package mempool
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/mempool/custody"
 	"example.org/changeover/node/internal/tip"
 )
@@ -36,6 +38,9 @@ func (f *Front) Keep(ctx context.Context, tx cmttypes.Tx) error {
 		if f.Proof == ByCheck || f.Blocks.ranAt(key) > 0 {
 			return nil
 		}
+		if f.custody.isDropped(kept) {
+			return errReplaced
+		}
 		var safe <-chan struct{}
 		if kept != nil && f.Prices.Met(tx) {
 			if safe = f.custody.unsafeAmong(kept, f.neededReceipt()); safe == nil {
@@ -52,6 +57,20 @@ func (f *Front) Keep(ctx context.Context, tx cmttypes.Tx) error {
 		}
 	}
 }
+
+// Replace is told that the application's mempool has put one transaction in another's place. If the first is in custody, the second
+// takes its place there too. Otherwise the first would come back whenever that mempool dropped the second. It does not wait.
+func (f *Front) Replace(old, replacement cmttypes.Tx) {
+	e := f.custody.find(old.Key(), anyEntry)
+	if e == nil || bytes.Equal(old, replacement) || !f.Prices.Met(replacement) && f.Prices.Met(old) { // as when it is too large for validators
+		return
+	}
+	key, now := replacement.Key(), f.now()
+	f.custody.change(e, func(b *custody.Book) { b.Replace(e, replacement, key, now) })
+	wait.Ring(f.custody.urgent)
+}
+
+var errReplaced = errors.New("another transaction has taken its place at this node. It may still take effect, if that one does not")
 
 var errUnpromised = fmt.Errorf("%w, or stopping, so this node promises nothing. "+
 	"The transaction may still take effect; send the same bytes to another node too", tip.ErrCatchingUp)

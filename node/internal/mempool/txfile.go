@@ -26,19 +26,19 @@ const (
 	recordMark = "\xffTX"
 	headBytes  = len(recordMark) + 9
 	// stageMarks stand for markedStages. Version 0.2.0 wrote only the first.
-	stageMarks = "1HKUS"
+	stageMarks = "1HKUSD"
 	// staleBytes is how much of what is no longer in custody is never worth a rewrite.
 	staleBytes = 1 << 20
 )
 
-var markedStages = []custody.Stage{custody.Owed, custody.Held, custody.Kept, custody.Unchecked, custody.Spilled}
+var markedStages = []custody.Stage{custody.Owed, custody.Held, custody.Kept, custody.Unchecked, custody.Spilled, custody.Dropped}
 
 type record struct {
 	tx    cmttypes.Tx
 	stage custody.Stage
 }
 
-// txFile is a log of transactions, with a record for each stage that they reach. It says nothing of their fate, which the state shows.
+// txFile is a log of transactions, with a record for each stage that they reach. The state shows their fate, unless they are replaced.
 type txFile struct {
 	dir  string
 	file *os.File // nil until it is rewritten
@@ -90,9 +90,11 @@ func readRecords(text []byte, most int) (records []record) {
 	return records
 }
 
-func owedRecords(txs cmttypes.Txs) (records []record) {
+func owedRecords(txs cmttypes.Txs) []record { return recordsOf(txs, custody.Owed) }
+
+func recordsOf(txs cmttypes.Txs, stage custody.Stage) (records []record) {
 	for _, tx := range txs {
-		records = append(records, record{tx, custody.Owed})
+		records = append(records, record{tx, stage})
 	}
 	return records
 }

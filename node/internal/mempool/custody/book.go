@@ -1,7 +1,7 @@
 // Package custody is the state machine behind code 0: which transactions a node answers for, when a second node must have them,
 // and when they may go. It has no lock, clock, disk or network.
 //
-// An entry's [Stage] only rises. Once it is promised, it leaves only by [Book.End], or after an hour of refusals.
+// An entry's [Stage] only rises. Once it is promised, it leaves only by [Book.End] or [Book.Replace], or after an hour of refusals.
 package custody
 
 import (
@@ -110,6 +110,7 @@ type Book struct {
 	order            list.List
 	serial           uint64
 	unsaved, unasked []*Entry
+	replaced         []*Entry // since the last write
 }
 
 // A lodging is room that senders share.
@@ -148,7 +149,7 @@ func (b *Book) List(fits func(*Entry) bool) (entries []*Entry) {
 	return entries
 }
 
-// Restore takes a record of the log, with no regard to room, which may have been made less.
+// Restore takes a record of the log, with no regard to room, which may have been made less. One of [Dropped] undoes those before it.
 func (b *Book) Restore(tx cmttypes.Tx, stage Stage, now Moment) {
 	key := tx.Key()
 	e := b.byKey[key]
@@ -205,6 +206,15 @@ func (b *Book) End(e *Entry, spent bool) {
 	} else {
 		b.move(e, Dropped)
 	}
+}
+
+// Replace ends an entry whose place another transaction has taken. That takes over its promise, or if there is no room nothing changes.
+func (b *Book) Replace(e *Entry, tx cmttypes.Tx, key cmttypes.TxKey, now Moment) {
+	if e.stage.Promised() && b.raise(tx, key, e.stage, partingShare, now) == nil {
+		return
+	}
+	b.move(e, Dropped)
+	b.replaced = append(b.replaced, e)
 }
 
 // raise returns nil if the transaction needs room, and the book is so full. It never makes room.
@@ -303,6 +313,18 @@ func (b *Book) Unsaved(everything bool) (records []Record) {
 		}
 	}
 	return records
+}
+
+// Replaced returns what has left by [Book.Replace] since the last call, and has not come back. The state does not show such an end,
+// so the log must, but only once it has what [Book.Unsaved] returned with this.
+func (b *Book) Replaced() (txs cmttypes.Txs) {
+	for _, e := range b.replaced {
+		if b.byKey[e.Key] == nil {
+			txs = append(txs, e.Tx)
+		}
+	}
+	b.replaced = nil
+	return txs
 }
 
 // Saved is told that a record has been synced.
