@@ -4,10 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
-	evmrpc "github.com/cosmos/evm/rpc"
 	"github.com/cosmos/evm/rpc/stream"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -19,35 +17,27 @@ import (
 // This puts the answer to eth_getHeaderByNumber in its place, which it reads once for all subscribers.
 type heads struct {
 	stock   *ethrpc.Client
-	events  *stream.RPCStream
 	recent  *lru.Cache[hexutil.Uint64, json.RawMessage]
 	reading singleflight.Group
 	// served is whether this node answers for blocks at all.
 	served bool
 }
 
-func newHeads(stock *ethrpc.Client, events *stream.RPCStream, served bool) *heads {
+func newHeads(stock *ethrpc.Client, served bool) *heads {
 	const recentBlocks = 64
-	return &heads{stock: stock, events: events, served: served, recent: lru.NewCache[hexutil.Uint64, json.RawMessage](recentBlocks)}
+	return &heads{stock: stock, served: served, recent: lru.NewCache[hexutil.Uint64, json.RawMessage](recentBlocks)}
 }
 
-// mend leaves all other messages as they are.
-func (h *heads) mend(ctx context.Context, message []byte) ([]byte, error) {
-	var head struct{ Number *hexutil.Uint64 }
-	notice := evmrpc.SubscriptionNotification{Params: &evmrpc.SubscriptionResult{Result: &head}}
-	if isHead := json.Unmarshal(message, &notice) == nil && head.Number != nil; !isHead {
-		return message, nil
-	}
-	var err error
+// announce has only what is known without a block's results, on a node that does not serve those.
+func (h *heads) announce(ctx context.Context, head stream.RPCHeader) (any, error) {
+	header := head.EthHeader
+	number := hexutil.Uint64(header.Number.Uint64())
 	if h.served {
-		notice.Params.Result, err = h.whole(context.WithoutCancel(ctx), *head.Number)
-	} else {
-		notice.Params.Result, err = h.bare(*head.Number)
+		return h.whole(context.WithoutCancel(ctx), number)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(notice)
+	return map[string]any{
+		"number": number, "hash": head.Hash, "parentHash": header.ParentHash, "stateRoot": header.Root, "timestamp": hexutil.Uint64(header.Time),
+	}, nil
 }
 
 // whole waits, since a node may announce a block just before it serves it.
@@ -66,17 +56,4 @@ func (h *heads) whole(ctx context.Context, number hexutil.Uint64) (any, error) {
 		return nil, fmt.Errorf("the node does not serve block %d", number)
 	})
 	return header, err
-}
-
-// bare has only what is known without a block's results.
-func (h *heads) bare(number hexutil.Uint64) (any, error) {
-	announced, _ := h.events.HeaderStream().ReadAllNonBlocking(0)
-	for _, head := range slices.Backward(announced) {
-		if header := head.EthHeader; header.Number.Uint64() == uint64(number) {
-			return map[string]any{
-				"number": number, "hash": head.Hash, "parentHash": header.ParentHash, "stateRoot": header.Root, "timestamp": hexutil.Uint64(header.Time),
-			}, nil
-		}
-	}
-	return nil, fmt.Errorf("block %d was announced too long ago", number)
 }

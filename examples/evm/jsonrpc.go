@@ -73,9 +73,9 @@ func serveJSONRPC(serverCtx *server.Context, clientCtx client.Context, ctx conte
 	if _, err := evmserver.StartJSONRPC(ctx, serverCtx, clientCtx.WithClient(showFailures(eth.node)), servers, &plain, nil, a.pending, mempool); err != nil {
 		return err
 	}
-	sockets := evmrpc.NewWebsocketsServer(clientCtx, serverCtx.Logger, checked.heads.events, &config).(http.Handler)
+	sockets := evmrpc.NewWebsocketsServer(clientCtx, serverCtx.Logger, checked.rings.events, &config).(http.Handler)
 	go func() {
-		if err := serveWebSocket(ctx, &config, sockets, checked.heads.mend); err != nil {
+		if err := serveWebSocket(ctx, &config, sockets, checked.rings, checked.heads); err != nil {
 			serverCtx.Logger.Error("cannot serve json-rpc.ws-address", "err", err)
 		}
 	}()
@@ -90,7 +90,9 @@ type checkedAPIs struct {
 	namespaces   []string
 	eth          nulls
 	keepsResults bool
-	heads        *heads // once the server has started
+	// These are set once the server has started.
+	rings *rings
+	heads *heads
 }
 
 // before adds our services to cosmos/evm's. Of two methods with one name, the server keeps the later.
@@ -100,9 +102,10 @@ func (c *checkedAPIs) before(events *stream.RPCStream, apis []ethrpc.API) []ethr
 		_ = services.RegisterName(api.Namespace, api.Service) // the server itself fails to start then
 	}
 	stock, hasEth := ethrpc.DialInProc(services), slices.Contains(c.namespaces, evmrpc.EthNamespace)
-	c.eth.stock, c.eth.gas, c.heads = stock, newCumulativeGas(), newHeads(stock, events, hasEth && c.keepsResults)
+	c.eth.stock, c.eth.gas, c.heads = stock, newCumulativeGas(), newHeads(stock, hasEth && c.keepsResults)
+	c.rings = &rings{events: events}
 	if hasEth {
-		apis = append(apis, ethrpc.API{Namespace: evmrpc.EthNamespace, Service: c.eth})
+		apis = append(apis, ethrpc.API{Namespace: evmrpc.EthNamespace, Service: c.eth}, ethrpc.API{Namespace: evmrpc.EthNamespace, Service: newFilters(stock, c.rings)})
 	}
 	if slices.Contains(c.namespaces, evmrpc.TxPoolNamespace) {
 		apis = append(apis, ethrpc.API{Namespace: evmrpc.TxPoolNamespace, Service: refilledPool{c.eth.pool, stock}})

@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
 	"net/http"
 
 	evmconfig "github.com/cosmos/evm/server/config"
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/gorilla/websocket"
 	"google.golang.org/grpc/test/bufconn"
 )
@@ -16,18 +18,16 @@ const (
 	relayBuffer    = 1 << 14
 )
 
-// A mender returns what is to be sent in a message's place.
-type mender func(context.Context, []byte) ([]byte, error)
-
-// socketRelay is for changeover. It stands before cosmos/evm's websocket server, which has no other way to change what it sends.
+// socketRelay is for changeover. It stands before cosmos/evm's websocket server, and leaves it all but subscriptions.
 type socketRelay struct {
 	stock *bufconn.Listener
-	mend  mender
+	rings *rings
+	heads *heads
 }
 
 // serveWebSocket runs until ctx ends.
-func serveWebSocket(ctx context.Context, config *evmconfig.Config, stock http.Handler, mend mender) (err error) {
-	relay := socketRelay{bufconn.Listen(relayBuffer), mend}
+func serveWebSocket(ctx context.Context, config *evmconfig.Config, stock http.Handler, rings *rings, heads *heads) (err error) {
+	relay := socketRelay{bufconn.Listen(relayBuffer), rings, heads}
 	inner := &http.Server{Handler: stock, ReadHeaderTimeout: config.JSONRPC.HTTPTimeout}
 	go func() { _ = inner.Serve(relay.stock) }()
 	defer inner.Close()
@@ -63,20 +63,25 @@ func (s socketRelay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
+	defer client.Close()
 	client.SetReadLimit(largestRequest)
-	go passOn(ctx, client, stock, nil)
-	passOn(ctx, stock, client, s.mend)
+	subscriber := &subscriber{rings: s.rings, heads: s.heads, client: client, ends: map[ethrpc.ID]context.CancelFunc{}}
+	go passAnswers(stock, subscriber)
+	for {
+		kind, message, err := client.ReadMessage()
+		if err != nil || !subscriber.serve(ctx, message) && stock.WriteMessage(kind, message) != nil {
+			return
+		}
+	}
 }
 
-// passOn hangs up at the first failure, so that no message is silently left out.
-func passOn(ctx context.Context, from, to *websocket.Conn, mend mender) {
-	defer to.Close()
+// passAnswers hangs up at the first failure, so that no answer is silently left out.
+func passAnswers(stock *websocket.Conn, to *subscriber) {
+	defer stock.Close()
+	defer to.client.Close()
 	for {
-		kind, message, err := from.ReadMessage()
-		if err == nil && mend != nil {
-			message, err = mend(ctx, message)
-		}
-		if err != nil || to.WriteMessage(kind, message) != nil {
+		_, answer, err := stock.ReadMessage()
+		if err != nil || to.send(json.RawMessage(answer)) != nil {
 			return
 		}
 	}
