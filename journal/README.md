@@ -1075,6 +1075,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V162. A joiner with no block answered with null](bug-V162-a-joiner-answers-with-null.md)
 - [V163. A fast node judged a payment behind cheaper ones by the wrong balance](bug-V163-behind-a-cheaper-payment.md)
 - [V164. A search by the SDK lacked its last blocks, if the node reached the tip meanwhile](bug-V164-a-search-that-nothing-waited-for.md)
+- [V168. A replaced Ethereum payment came back when its replacement was dropped](bug-V168-a-replaced-payment-came-back.md)
+- [V169. An Ethereum payment was null between its pool and its block](bug-V169-null-between-pool-and-block.md)
+- [V170. Ethereum filters and subscriptions skipped logs](bug-V170-skipped-logs.md)
 - [V172. A batch's transaction runs before the one that funds it (open)](bug-V172-a-batch-spends-before-its-funding.md)
 - [V173. Two batches with joint signers wait for each other (open)](bug-V173-joint-signers-in-two-batches.md)
 - [V174. The receipt of an Ethereum payment that waits timed out](bug-V174-a-waiting-payments-receipt.md)

@@ -13,6 +13,7 @@ Found by the internal test of the EVM example, 9 January 2027 (evm5/1).
 **Cost.** An Ethereum hash waits for the peer's `CheckTx` too, as any other code 0 does. That was not measured.
 
 **Still open.** A proposer may have the old payment, and not its replacement. It was down or cut off, and another peer gave the receipt, or it gave that itself while it was starting or had no room.
-That proposer cannot do better. In one run the wallet's node vanishes after the first hash, and the payment must run. In another it vanishes after the second, of which the proposer has heard nothing. The two look the same to it.
+Or, by reading, the old payment was out of its pool when the replacement came, and [custody still has both](bug-V168-a-replaced-payment-came-back.md).
+A proposer that missed the replacement cannot do better. In one run the wallet's node vanishes after the first hash, and the payment must run. In another it vanishes after the second, of which the proposer has heard nothing. The two look the same to it.
 The wallet's node could only withhold a replacement's hash until its block, since it cannot know whom the first holder has told. For a nonce that is ahead no block comes, so the wallets above would get no hash at all. That was not built.
 `TestAReplacedPaymentDoesNotRunAtAHolderThatMissedItsReplacement` is marked, on both versions.

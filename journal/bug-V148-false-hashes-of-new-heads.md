@@ -15,3 +15,5 @@ The same header has the proposer's consensus address for its `miner`, no gas and
 **Cost.** While anyone subscribes, each block is read once, and a connection's later messages wait for that. go-ethereum's `Header` needs more than those five fields. cosmos/evm still opens a websocket port of its own, on the loopback, which refuses everyone.
 
 **Not built.** go-ethereum's websocket server in its place, which would change the order of calls and the rules for origins and filters.
+
+Since [V170](bug-V170-skipped-logs.md) the example serves subscriptions itself, and relays only other calls.
