@@ -11,9 +11,18 @@ import (
 func NoteResets(comet *cobra.Command) {
 	for _, command := range comet.Commands() {
 		if name := command.Name(); name == "reset-state" || name == "unsafe-reset-all" {
+			var hadDBDir bool
+			command.PreRun = func(cmd *cobra.Command, _ []string) { hadDBDir = dataOf(cmd).HasDBDir() }
 			command.PostRunE = func(cmd *cobra.Command, _ []string) error {
-				return datadir.InHome(server.GetServerContextFromCmd(cmd).Config, nil).NoteReset()
+				if !hadDBDir {
+					return nil
+				}
+				return dataOf(cmd).NoteReset()
 			}
 		}
 	}
+}
+
+func dataOf(cmd *cobra.Command) *datadir.Data {
+	return datadir.InHome(server.GetServerContextFromCmd(cmd).Config, nil)
 }

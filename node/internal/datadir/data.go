@@ -10,6 +10,7 @@
 package datadir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -48,7 +49,6 @@ const (
 	setAside     = "set-aside"
 	condemned    = "condemned"
 	replaced     = "replaced"
-	wasReset     = "was-reset" // in db_dir
 )
 
 var (
@@ -160,32 +160,21 @@ func (d *Data) Lock() error {
 	return nil
 }
 
-// CheckLayout refuses a home in a newer format, a db_dir that has gone, and a state that is under db_dir, where version 0.1.0 put it. The node would take those for lost.
+// CheckLayout refuses a home in a newer format, a disk that is not mounted, and a state that is under db_dir, where version 0.1.0 put it. The node would take those for lost.
 func (d *Data) CheckLayout() error {
 	if _, err := d.Format(); err != nil {
 		return err
 	}
-	hasRun := d.Has(formatFile) || exists(d.logFile) // an unmodified node leaves only the second
-	lacksDBDir := len(d.Dirs()) > 1 && hasRun && !d.IsUnusable() && !d.Has(Blocks) && !d.Has(Results) && !exists(filepath.Join(d.cometDir, wasReset))
+	if err := cmp.Or(d.CheckDBDir(), d.CheckMounts()); err != nil {
+		return err
+	}
 	for _, entry := range []string{Application, Chunked} {
-		if lacksDBDir && d.holdsData(entry) {
-			return fmt.Errorf("db_dir is %s, which has none of the node's databases: mount its disk. To have the node begin again, move away %s and %s in %s",
-				d.cometDir, Application, Chunked, d.dir)
-		}
 		if _, err := os.Stat(filepath.Join(d.cometDir, entry)); err == nil && !d.Has(entry) {
 			return fmt.Errorf("%s is in %s, but db_dir is only for %s: move all else from there to %s",
 				entry, d.cometDir, strings.Join(cometEntries, ", "), d.dir)
 		}
 	}
 	return nil
-}
-
-// NoteReset shows that db_dir was emptied on purpose. A mount point without its disk lacks the note.
-func (d *Data) NoteReset() error {
-	if len(d.Dirs()) == 1 {
-		return nil
-	}
-	return durable.WriteFile(filepath.Join(d.cometDir, wasReset), nil)
 }
 
 // KeepOpen leaves the application's database open until [Data.Close]. An application closes it without
@@ -214,12 +203,12 @@ func (d *Data) markUnusable(note []byte) error {
 	if err := d.makeWay(); err != nil {
 		return err
 	}
-	return d.writeMark(note, d.landmarks(append([]string{Chunked}, core...)...))
+	return d.writeMark(note, d.landmarks(essential...))
 }
 
 // CheckMovable refuses data of which only a part could be set aside. It comes before any is condemned that may have something in it.
 func (d *Data) CheckMovable() error {
-	for _, entry := range append([]string{Chunked}, core...) {
+	for _, entry := range essential {
 		if d.isFixed(entry) {
 			return fmt.Errorf("the node cannot set its data aside, since %s is a link to, or a mount of, %s, which it cannot rename. Link to a folder within that one; "+
 				"or, to have it fetch a state now, move its databases away, and keep the sign state and %s", entry, d.Path(entry), consensusLog)

@@ -2,6 +2,7 @@
 package offline
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -117,13 +118,22 @@ func Guard(root *cobra.Command, chunked bool) {
 	}
 }
 
+// checkLayout keeps a command from making a database on a mount point, where the next start would take it for the node's.
+func (u dataUse) checkLayout(data *datadir.Data) error {
+	_, err := data.Format()
+	if slices.Contains(u.opens, datadir.Blocks) {
+		err = cmp.Or(err, data.CheckDBDir())
+	}
+	return cmp.Or(err, data.CheckMounts())
+}
+
 func (u dataUse) guard(command *cobra.Command, chunked bool) {
 	runE, run := command.RunE, command.Run
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := server.GetServerContextFromCmd(cmd)
 		data := datadir.InHome(ctx.Config, nil) // it opens no database through the node's wrapper
 		defer data.Close()
-		if _, err := data.Format(); err != nil {
+		if err := u.checkLayout(data); err != nil {
 			cmd.SilenceUsage = true
 			return err
 		}

@@ -15,6 +15,9 @@ func (r *Recovery) CheckData(appBackend string) error {
 	if err := r.data.Lock(); err != nil {
 		return err
 	}
+	if err := r.data.NoteDisks(); err != nil {
+		return err
+	}
 	levelDB := r.config.DBBackend == string(dbm.GoLevelDBBackend) && appBackend == string(dbm.GoLevelDBBackend)
 	if !levelDB {
 		r.log.Error("Only goleveldb is checked for damage, and this node uses another database")
