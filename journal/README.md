@@ -967,6 +967,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T107. At adoption, one start without the disk of `db_dir` ended an archive](bug-T107-an-unmounted-db-dir-at-adoption.md)
 - [T108. One restart made a reset archive fetch a recent state](bug-T108-a-restart-ends-a-reset-archive.md)
 - [T109. A reset archive gives up its history if its full peer is late](bug-T109-a-late-peer-ends-a-reset-archive.md)
+- [T110. One start without the block store's disk ended an archive](bug-T110-an-unmounted-block-store.md)
+- [T111. A failed command ended the check for a missing `db_dir`](bug-T111-a-command-on-a-mount-point.md)
 - [J47. A joiner that was told that headers had expired never asked again](bug-J47-expired-on-one-peers-word.md)
 - [J48. `join` wrote variables into `config.toml`](bug-J48-join-saves-a-password.md)
 - [J49. After an export under the same id, a node waited and gave the wrong advice](bug-J49-an-export-under-the-same-id.md)
@@ -1078,6 +1080,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V168. A replaced Ethereum payment came back when its replacement was dropped](bug-V168-a-replaced-payment-came-back.md)
 - [V169. An Ethereum payment was null between its pool and its block](bug-V169-null-between-pool-and-block.md)
 - [V170. Ethereum filters and subscriptions skipped logs](bug-V170-skipped-logs.md)
+- [V171. A repaired node gave a false gas limit for its former blocks](bug-V171-a-former-blocks-gas-limit.md)
 - [V172. A batch's transaction runs before the one that funds it (open)](bug-V172-a-batch-spends-before-its-funding.md)
 - [V173. Two batches with joint signers wait for each other (open)](bug-V173-joint-signers-in-two-batches.md)
 - [V174. The receipt of an Ethereum payment that waits timed out](bug-V174-a-waiting-payments-receipt.md)

@@ -20,7 +20,8 @@ import (
 // plugInLookups gives the API the index, the archive and the retained history.
 func (f *follower) plugInLookups(a *api.API) {
 	a.Extend(api.Extension{
-		Env: f.finder.Serve,
+		Env:    f.finder.Serve,
+		Params: f.shelf.ConsensusParams,
 		Routes: func(routes *rpc.Routes, env *rpccore.Environment) {
 			routes.Shortcuts = append(routes.Shortcuts, outcome.ShareReplies(f.env.BlockStore, f.results, f.tip.Vouched))
 			routes.Subscribing, routes.AdmitSubscriber = f.events.Subscribing, f.events.AdmitSubscriber

@@ -76,7 +76,13 @@ type ownClient struct {
 }
 
 // BlockResults does without JSON, which would spoil an event that has raw bytes. That is how an EVM records a block's Bloom filter.
+// It gives none of a shelved block whose parameters are lost, for which that server would make up a gas limit.
 func (c ownClient) BlockResults(_ context.Context, height *int64) (*coretypes.ResultBlockResults, error) {
+	if height != nil && *height < c.node.gated.BlockStore.Base() {
+		if _, err := c.node.shelf.ConsensusParams(c.node.gated, height); err != nil {
+			return nil, err
+		}
+	}
 	return c.node.shelf.BlockResults(c.node.gated, height)
 }
 

@@ -89,6 +89,9 @@ func TestDamageCostsNoBlocks(t *testing.T) {
 	})
 	archive.requireServes(2)
 	archive.requireServes(savedAt)
+	params, err := archive.ConsensusParams(t.Context(), &savedAt)
+	require.NoError(t, err)
+	require.Equal(t, must(validator.ConsensusParams(t.Context(), &savedAt)), params)
 }
 
 // The state's old versions are history of their own, whatever has become of the blocks.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	rpccore "github.com/cometbft/cometbft/rpc/core"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	"github.com/cosmos/cosmos-sdk/client"
 	sdkapi "github.com/cosmos/cosmos-sdk/server/api"
 
@@ -43,6 +44,8 @@ type Extension struct {
 	Env func(*rpccore.Environment)
 	// Routes adds to the RPC, or replaces a route. env is the gated one.
 	Routes func(routes *rpc.Routes, env *rpccore.Environment)
+	// Params takes the place of CometBFT's handler of consensus_params, behind that route's own gate.
+	Params func(env *rpccore.Environment, height *int64) (*coretypes.ResultConsensusParams, error)
 	// REST comes before the gateway, which gives a broadcast to no interceptor.
 	REST func(server *sdkapi.Server, next http.Handler) http.Handler
 }

@@ -109,11 +109,20 @@ func (a *API) consensusParams(call *rpctypes.Context, height *int64) (*coretypes
 	if vouched := a.tip.Vouched(); height == nil && a.env.BlockStore.Height() > vouched {
 		height = new(max(vouched+1, a.home.Genesis.InitialHeight))
 	}
-	params, err := a.env.ConsensusParams(call, height)
+	params, err := a.loadParams(call, height)
 	if err == nil && params.BlockHeight > a.home.Genesis.InitialHeight {
 		err = a.hold(call.Context(), params.BlockHeight-1)
 	}
 	return params, err
+}
+
+func (a *API) loadParams(call *rpctypes.Context, height *int64) (*coretypes.ResultConsensusParams, error) {
+	for _, extension := range a.extensions {
+		if extension.Params != nil {
+			return extension.Params(a.env, height)
+		}
+	}
+	return a.env.ConsensusParams(call, height)
 }
 
 // holdBlockResults answers nothing that is vouched for. It only lets the call wait without its turn, which CometBFT's handler cannot.

@@ -26,6 +26,20 @@ func (s *Shelf) BlockResults(env *rpccore.Environment, height *int64) (*coretype
 	return orShelved(s, env, height, (*rpccore.Environment).BlockResults, s.vouchedFor)
 }
 
+// ConsensusParams also looks on the shelf. An EVM's server takes a block's gas limit from them, and hides a failure.
+func (s *Shelf) ConsensusParams(env *rpccore.Environment, height *int64) (*coretypes.ResultConsensusParams, error) {
+	load := func(stores *rpccore.Environment, call *rpctypes.Context, height *int64) (*coretypes.ResultConsensusParams, error) {
+		if stores == env {
+			return env.ConsensusParams(call, height)
+		}
+		params, err := stores.StateStore.LoadConsensusParams(*height) // CometBFT's handler needs a reactor
+		return &coretypes.ResultConsensusParams{BlockHeight: *height, ConsensusParams: params}, err
+	}
+	return orShelved(s, env, height, load, func(f *folder, found *coretypes.ResultConsensusParams) bool {
+		return bytes.Equal(found.ConsensusParams.Hash(), f.blocks.LoadBlockMeta(found.BlockHeight).Header.ConsensusHash)
+	})
+}
+
 // vouchedFor goes by the next block, which a node stores only if it agrees with its own results.
 // A folder's last results have none there, and may be the very mistake at which the node stopped.
 func (s *Shelf) vouchedFor(f *folder, results *coretypes.ResultBlockResults) bool {
