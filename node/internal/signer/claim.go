@@ -68,7 +68,7 @@ func (g *Guard) readLease() {
 // claim sends a claim, if one is due, and goes on sending it until it is in a block.
 func (g *Guard) claim(decided int64) {
 	j, c := g.policy, &g.claimant
-	if !j.lease.due || j.lease.held() || !j.lease.OpenAt(decided) {
+	if !j.lease.due || j.lease.held() || !j.lease.OpenAt(decided) || j.claimWouldLinger(g.view) {
 		return
 	}
 	if c.last == nil || !j.lease.OpenAt(c.last.Height) || decided > c.last.Height+changeover.LeaseClaimBlocks/2 {

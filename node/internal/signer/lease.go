@@ -169,6 +169,12 @@ func (j *policy) claimIsDue(v view, movedOn bool) bool {
 	return movedOn || !l.remote && v.Idle && l.late.ticks >= rivalTicks
 }
 
+// claimWouldLinger is true while no block is in sight. A claim ages only by blocks, so it could outlive this process, and take the lease from the node that replaces it.
+// The claim stays due, so a lease that goes elsewhere still counts as lost. And it is sent once the node begins to listen, which is before the key signs.
+func (j *policy) claimWouldLinger(v view) bool {
+	return j.standing == doubting && errors.Is(j.why, errNoQuorum) && v.Height == j.lease.dueHeight && !v.Moved && !v.Idle
+}
+
 // leaveDoubt reports whether a node may, now that the chain has moved on without it.
 func (j *policy) leaveDoubt(v view) bool {
 	l := &j.lease

@@ -60,11 +60,7 @@ func (h *tenant) blocks(count int) (claimed bool) {
 		h.view.Height++
 		h.height, h.view.Moved = h.view.Height, true
 		h.pass(settleTicks)
-		select {
-		case <-h.guard.claimant.outbox:
-			claimed = true
-		default:
-		}
+		claimed = h.sentClaim() || claimed
 	}
 	return claimed
 }

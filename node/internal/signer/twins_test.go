@@ -47,16 +47,20 @@ func newTwins(t *testing.T, holder []byte) (one, other *tenant) {
 	return one, other
 }
 
+func letTwinsHearEachOther(one, other *tenant) {
+	for tick := range graceTicks {
+		one.view.Late, other.view.Late = tick > 2*renewTicks, tick > 2*renewTicks
+		relayed := map[string]bulletin{"another": {Calls: []call{one.voice.last, other.voice.last}}}
+		one.others, other.others = relayed, relayed
+		one.pass(1)
+		other.pass(1)
+	}
+}
+
 func TestTwinsThatHearEachOtherWaitUntilOneIsStopped(t *testing.T) {
 	for _, holder := range [][]byte{nil, thisHome} {
 		one, other := newTwins(t, holder)
-		for tick := range graceTicks {
-			one.view.Late, other.view.Late = tick > 2*renewTicks, tick > 2*renewTicks
-			relayed := map[string]bulletin{"another": {Calls: []call{one.voice.last, other.voice.last}}}
-			one.others, other.others = relayed, relayed
-			one.pass(1)
-			other.pass(1)
-		}
+		letTwinsHearEachOther(one, other)
 		require.ErrorIs(t, one.vote(), errTwinIsHere)
 		require.ErrorIs(t, other.vote(), errTwinIsHere)
 		one.pass(rivalTicks)
