@@ -918,6 +918,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G95. A node with a replaced warrant is not answered where nobody calls unasked (open)](bug-G95-unheard-where-nobody-calls.md)
 - [G96. A halted standby of 0.2.0 took the lease from its upgraded holder](bug-G96-a-halted-standby-takes-the-lease.md)
 - [G97. A standby of 0.2.0 passed for the holder after the upgrade](bug-G97-a-standby-inherits-the-lease.md)
+- [G99. The claim of a node that was stopped for good takes the lease (open in part)](bug-G99-a-stopped-nodes-claim.md)
 - [V77. The upgrade to SDK 0.54 voided payments that had code 0 and no public key](bug-V77-an-upgrade-voids-a-keyless-payment.md)
 - [T79. A plain start pruned what join was told to keep](bug-T79-join-forgets-pruning.md)
 - [T80. An init that failed left default settings in a used home](bug-T80-a-failed-init-invents-settings.md)
