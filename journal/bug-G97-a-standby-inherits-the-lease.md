@@ -1,6 +1,6 @@
 # G97. A standby of 0.2.0 passed for the holder after the upgrade
 
-**Found by** reading, as a lead of [an internal review](internal-review-27.md). It was shown with a real guard and its files, and not on processes.
+**Found by** reading, as a lead of [an internal review](internal-review-27.md). The internal test of the core, 9 January (core8/1), showed it on processes, as a stall.
 
 **How it showed.** 0.2.0 lets a standby vote in a stall. If the upgrade came before a block had given it the lease, it then had the same right as its holder. Cut apart in the stall of the upgrade, both would sign.
 
@@ -14,3 +14,4 @@
 
 **Left,** under [G49](bug-G49-a-twin-in-step.md): a standby whose holder had been silent for three blocks when the stall began, or had yet to vote alone under its lease. Its files are those of the holder in G68, which must sign.
 `TestAStandbyOfTheLastReleaseThatNotedNoVoteOfTheHoldersIsNotTheHolder` is marked.
+That test still shows it if the holder is stopped three blocks before the upgrade's: both nodes say `no_lease`, and the chain stalls until one is stopped. [G99](bug-G99-a-stopped-nodes-claim.md) can follow.
