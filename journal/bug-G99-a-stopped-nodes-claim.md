@@ -11,6 +11,7 @@
 The claim is due as before, and no rule of who may sign has changed.
 
 **Tests.** `TestOneOverrideIsEnoughThoughTheHolderWasRestartedWithNoQuorum` and `TestAClaimThatWaitedForAQuorumIsSentBeforeTheKeySigns` failed before.
+`TestASetThatRestartsTwiceInOneStallResumesAndEachKeySignsAgain` relied on such claims for its set-up. Its short lives now have an unmodified neighbour, behind which a quorum might wait, and so leave the same four claims.
 
 **Cost.** A node that hears no quorum probe while blocks come may claim one block later.
 

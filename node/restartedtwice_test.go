@@ -1,15 +1,19 @@
 package node_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"example.org/changeover/x/changeover/types"
 )
 
-// The last node outlives them all, with the claims of lives that have ended. A block can then give a lease to a dead process.
+// The witness outlives them all, with the claims of lives that have ended. A block can then give a lease to a dead process.
+// Those lives hear no quorum, and claim only because one might be waiting behind the unmodified node.
 func TestASetThatRestartsTwiceInOneStallResumesAndEachKeySignsAgain(t *testing.T) {
-	nodes := newNetwork(t, 4, 1)
-	validators, witness := nodes[:4], nodes[4]
+	nodes := newNetwork(t, 4, 2)
+	validators, witness, unmodified := nodes[:4], nodes[4], nodes[5]
+	unmodified.kind = stockDaemon
 	start(nodes...)
 	for _, p := range validators {
 		p.awaitSignature(witness)
@@ -25,6 +29,10 @@ func TestASetThatRestartsTwiceInOneStallResumesAndEachKeySignsAgain(t *testing.T
 		for _, p := range pair {
 			p.kill()
 		}
+	}
+	unmodified.kill()
+	for _, p := range validators { // or they would wait for it
+		p.config.P2P.PersistentPeers = strings.TrimSuffix(p.config.P2P.PersistentPeers, fmt.Sprintf("%s@%s,", unmodified.id, unmodified.config.P2P.ListenAddress))
 	}
 	stalled := witness.status().Height
 	start(validators...)
