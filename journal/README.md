@@ -968,7 +968,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T107. At adoption, one start without the disk of `db_dir` ended an archive](bug-T107-an-unmounted-db-dir-at-adoption.md)
 - [T108. One restart made a reset archive fetch a recent state](bug-T108-a-restart-ends-a-reset-archive.md)
 - [T109. A reset archive gives up its history if its full peer is late](bug-T109-a-late-peer-ends-a-reset-archive.md)
-- [T110. One start without the block store's disk ended an archive](bug-T110-an-unmounted-block-store.md)
+- [T110. One start without the block store's disk ended an archive (open in part)](bug-T110-an-unmounted-block-store.md)
 - [T111. A failed command ended the check for a missing `db_dir`](bug-T111-a-command-on-a-mount-point.md)
 - [J47. A joiner that was told that headers had expired never asked again](bug-J47-expired-on-one-peers-word.md)
 - [J48. `join` wrote variables into `config.toml`](bug-J48-join-saves-a-password.md)

@@ -15,3 +15,5 @@
 **Left,** under [G49](bug-G49-a-twin-in-step.md): a standby whose holder had been silent for three blocks when the stall began, or had yet to vote alone under its lease. Its files are those of the holder in G68, which must sign.
 `TestAStandbyOfTheLastReleaseThatNotedNoVoteOfTheHoldersIsNotTheHolder` is marked.
 That test still shows it if the holder is stopped three blocks before the upgrade's: both nodes say `no_lease`, and the chain stalls until one is stopped. [G99](bug-G99-a-stopped-nodes-claim.md) can follow.
+
+The internal test of the core found the same on processes (core8/1). That of these fixes showed the first cost there: the standby on the holder's signer said `no_lease` for 70 s, until the override (fixes8/1). The changelog now says to stop standbys before the halt.

@@ -1,4 +1,4 @@
-# T110. One start without the block store's disk ended an archive
+# T110. One start without the block store's disk ended an archive (open in part)
 
 Found by the internal test of the operator's tools, 9 January (tools8/3).
 
@@ -14,4 +14,4 @@ Found by the internal test of the operator's tools, 9 January (tools8/3).
 
 **Not built.** Refusing every empty folder. A start that is killed while it makes a database leaves one, and must not need an operator.
 
-**Not covered.** A disk that is first mounted directly over a database after the last start, and is missing at the very next. The indexes, the archive and snapshots are not checked, since the node gives up nothing else for them.
+**Still open.** A disk that is first mounted directly over a database after the last start, and is missing at the very next. `TestADiskThatNoStartHasSeenMountedIsMissed` is marked. The indexes, the archive and snapshots are not checked, since the node gives up nothing else for them.

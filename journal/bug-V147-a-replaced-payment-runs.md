@@ -17,3 +17,6 @@ Or, by reading, the old payment was out of its pool when the replacement came, a
 A proposer that missed the replacement cannot do better. In one run the wallet's node vanishes after the first hash, and the payment must run. In another it vanishes after the second, of which the proposer has heard nothing. The two look the same to it.
 The wallet's node could only withhold a replacement's hash until its block, since it cannot know whom the first holder has told. For a nonce that is ahead no block comes, so the wallets above would get no hash at all. That was not built.
 `TestAReplacedPaymentDoesNotRunAtAHolderThatMissedItsReplacement` is marked, on both versions.
+
+**An internal reader accepted the argument only in part,** on 9 January: where every holder of the replacement vanishes. With the holders up and the validator restarted, the replaced payment ran in none of 13 runs.
+It does not cover a proposer that gives the receipt while it is starting or full. Not built: storing the replacement, but withholding the receipt until the application has seen it.

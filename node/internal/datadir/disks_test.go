@@ -8,6 +8,8 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 // written gives each entry a database that has been written to.
@@ -48,6 +50,17 @@ func TestAnEmptyFolderThatNoStartHasSeenIsTakenForAMountPoint(t *testing.T) {
 		require.NoError(t, errors.Join(os.Remove(data.Path(entry)), os.Symlink(t.TempDir(), data.Path(entry))))
 		require.ErrorContains(t, data.CheckLayout(), "mount its disk", entry)
 	}
+}
+
+// The blocks are moved to a disk that is mounted in their place, and that is missing at the next start.
+func TestADiskThatNoStartHasSeenMountedIsMissed(t *testing.T) {
+	if knownbug.Open(t, "T110", "the node would give up its state") {
+		return
+	}
+	data := ranOn(t, Application)
+	require.NoError(t, data.NoteDisks())
+	vacate(t, data.Path(Blocks))
+	require.ErrorContains(t, data.CheckLayout(), "mount its disk", "the node would give up its state")
 }
 
 func TestLinksToEmptyFoldersPassAtAFirstStartAndInARepair(t *testing.T) {
