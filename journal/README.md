@@ -970,6 +970,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T109. A reset archive gives up its history if its full peer is late](bug-T109-a-late-peer-ends-a-reset-archive.md)
 - [T110. One start without the block store's disk ended an archive (open in part)](bug-T110-an-unmounted-block-store.md)
 - [T111. A failed command ended the check for a missing `db_dir`](bug-T111-a-command-on-a-mount-point.md)
+- [T112. A failed `export` made a store on the mount point, and the next start ended an archive](bug-T112-export-makes-a-store-on-a-mount-point.md)
+- [T113. A first start passed if the state and the block store were both on a missing disk](bug-T113-two-databases-on-a-missing-disk.md)
 - [J47. A joiner that was told that headers had expired never asked again](bug-J47-expired-on-one-peers-word.md)
 - [J48. `join` wrote variables into `config.toml`](bug-J48-join-saves-a-password.md)
 - [J49. After an export under the same id, a node waited and gave the wrong advice](bug-J49-an-export-under-the-same-id.md)

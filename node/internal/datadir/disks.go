@@ -67,10 +67,13 @@ func (d *Data) NoteDisks() error {
 	return checkedjson.WriteFile(d.Path(mountsFile), mountsNote{mounts})
 }
 
-// CheckMounts refuses a database that is an empty folder for want of its disk.
+// CheckMounts refuses a database that is an empty folder, or a link that leads nowhere, for want of its disk.
 func (d *Data) CheckMounts() error {
 	mounts := d.notedMounts()
 	for _, entry := range essential {
+		if err := d.checkLink(entry); err != nil {
+			return err
+		}
 		if !d.isVacant(entry) || isMountPoint(d.Path(entry)) {
 			continue
 		}
@@ -89,7 +92,7 @@ func (d *Data) isMissed(entry string) bool {
 	}
 	hasState := d.isFilled(Application) || d.isFilled(Chunked)
 	if entry == Blocks || entry == Results {
-		return hasState
+		return hasState || d.isFilled(Blocks) || d.isFilled(Results)
 	}
 	return !hasState && d.isFilled(Blocks)
 }

@@ -52,6 +52,24 @@ func TestAnEmptyFolderThatNoStartHasSeenIsTakenForAMountPoint(t *testing.T) {
 	}
 }
 
+func TestTwoEmptyFoldersDoNotExcuseEachOther(t *testing.T) {
+	for _, state := range []string{Application, Chunked} {
+		data := ranOn(t, state)
+		vacate(t, data.Path(state))
+		vacate(t, data.Path(Blocks))
+		require.ErrorContains(t, data.CheckMounts(), "mount its disk", state)
+	}
+}
+
+// Opening the chunked store would make the link's folder on the mount point.
+func TestALinkThatLeadsNowhereIsRefusedBeforeAnyDatabaseIsOpened(t *testing.T) {
+	data, target := ranOn(t, Chunked), filepath.Join(t.TempDir(), "state")
+	require.NoError(t, errors.Join(os.RemoveAll(data.Path(Chunked)), os.Symlink(target, data.Path(Chunked))))
+	require.ErrorContains(t, data.CheckMounts(), "mount its disk")
+	require.NoError(t, os.Mkdir(target+besideSuffix, 0o700)) // as a repair leaves it that is killed after its rename
+	require.NoError(t, data.CheckMounts())
+}
+
 // The blocks are moved to a disk that is mounted in their place, and that is missing at the next start.
 func TestADiskThatNoStartHasSeenMountedIsMissed(t *testing.T) {
 	if knownbug.Open(t, "T110", "the node would give up its state") {

@@ -98,8 +98,8 @@ func (d *Data) drop(entry string) error {
 	return removeLast(d.Path(entry), condemned, own.MatchString)
 }
 
-// refill gives a link an empty folder to lead to, if the node has taken away what was there. If it has not, a disk is not mounted.
-func (d *Data) refill(entry string) error {
+// checkLink refuses a link that leads nowhere, unless the node has taken away what was there. Otherwise a disk is not mounted.
+func (d *Data) checkLink(entry string) error {
 	target := d.target(entry)
 	if target == "" || d.Has(entry) {
 		return nil
@@ -107,5 +107,13 @@ func (d *Data) refill(entry string) error {
 	if _, err := os.Stat(target + besideSuffix); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s is a link to %s, which does not exist: mount its disk, make that folder, or remove the link", entry, target)
 	}
-	return durable.MkdirAll(target)
+	return nil
+}
+
+// refill gives a link an empty folder to lead to, if the node has taken away what was there.
+func (d *Data) refill(entry string) error {
+	if err := d.checkLink(entry); err != nil || d.target(entry) == "" || d.Has(entry) {
+		return err
+	}
+	return durable.MkdirAll(d.target(entry))
 }
