@@ -6,8 +6,9 @@
 
 **Cause.** cosmos/evm tries again for 51 s while its pool has the hash, and the example asked it first.
 
-**Fix.** For a hash that the pool has, the example searches first, and answers null if it is sure that no block has it.
+**Fix.** The example searches first, and answers null if it is sure that no block has the hash.
+The first fix did so only for a hash in the pool. cosmos/evm sleeps for 1.55 s over any other, so a wallet that waited for a replaced payment held up its websocket's other calls (fixes9/5).
 
-**Test.** `TestTheReceiptOfAPaymentThatWaitsIsNull`.
+**Test.** `TestTheReceiptOfAPaymentThatWaitsIsNull` and `TestTheReceiptOfAnUnknownPaymentIsNullAtOnce` failed before.
 
-**Cost.** A client that asks just after sending now gets null, as on Ethereum, where the call used to wait for the block. A node that is catching up can still time out.
+**Cost.** A client that asks just after sending now gets null, as on Ethereum, where the call used to wait for the block. Each receipt costs one more search, which was not measured. A node that is catching up can still time out.

@@ -102,6 +102,14 @@ func (n nulls) GetTransactionByBlockHashAndIndex(ctx context.Context, hash commo
 	return n.ask(ctx, n.block(hash), "eth_getTransactionByBlockHashAndIndex", hash, index)
 }
 
+// FeeHistory has no true null.
+func (n nulls) FeeHistory(ctx context.Context, count, last json.RawMessage, percentiles []float64) (answer json.RawMessage, err error) {
+	if err = n.stock.CallContext(ctx, &answer, "eth_feeHistory", count, last, percentiles); err == nil && string(answer) == "null" {
+		return nil, errors.New("this node cannot serve one of those blocks, or its results")
+	}
+	return answer, err
+}
+
 // A probe reports whether the chain has something. It fails if the node cannot tell, or cannot serve it.
 type probe func(context.Context) (exists bool, _ error)
 

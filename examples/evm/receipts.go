@@ -16,10 +16,8 @@ import (
 // GetTransactionReceipt is for changeover. cosmos/evm gives the transaction's own gas as cumulativeGasUsed, but not among a block's receipts.
 func (n nulls) GetTransactionReceipt(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
 	probe := n.tx(hash)
-	if n.pool.Get(hash) != nil { // cosmos/evm would wait for its block for longer than a call may last
-		if exists, err := probe(ctx); err == nil && !exists {
-			return json.RawMessage("null"), nil
-		}
+	if exists, err := probe(ctx); err == nil && !exists { // cosmos/evm would sleep first, and for longer than a call may last if its pool has the hash
+		return json.RawMessage("null"), nil
 	}
 	answer, err := n.ask(ctx, probe, "eth_getTransactionReceipt", hash)
 	if err != nil {

@@ -4,8 +4,10 @@ package main
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 )
 
@@ -24,4 +26,18 @@ func TestTheReceiptOfAPaymentThatWaitsIsNull(t *testing.T) {
 	receipt, err := client.TransactionReceipt(ctx, queued.Hash())
 	require.NoError(t, err)
 	require.Equal(t, queued.Hash(), receipt.TxHash)
+}
+
+// A wallet asks for a replaced payment's receipt at each block, and a websocket's other calls wait meanwhile.
+func TestTheReceiptOfAnUnknownPaymentIsNullAtOnce(t *testing.T) {
+	t.Parallel()
+	validator, _ := startValidatorAndGateway(t)
+	quickest := time.Hour
+	for range 10 {
+		began := time.Now()
+		_, err := ethereumAt(validator).TransactionReceipt(t.Context(), common.Hash{1})
+		require.ErrorIs(t, err, ethereum.NotFound)
+		quickest = min(quickest, time.Since(began))
+	}
+	require.Less(t, quickest, time.Second)
 }

@@ -37,7 +37,11 @@ func TestARepairedNodeGivesAFormerBlocksOwnGasLimitOrAnError(t *testing.T) {
 
 	number := hexutil.EncodeUint64(whole)
 	require.Equal(t, answerOf(validator, "eth_getBlockByNumber", number, false), answerOf(gateway, "eth_getBlockByNumber", number, false))
-	for method, args := range map[string][]any{"eth_getBlockByNumber": {hexutil.EncodeUint64(spoilt), false}, "eth_getHeaderByNumber": {hexutil.EncodeUint64(spoilt)}} {
+	recent := hexutil.EncodeUint64(uint64(last + 26))
+	gateway.awaitHeight(last + 28)
+	require.Contains(t, fmt.Sprint(answerOf(gateway, "eth_feeHistory", 1, recent, []int{50})), recent)
+	number = hexutil.EncodeUint64(spoilt)
+	for method, args := range map[string][]any{"eth_getBlockByNumber": {number, false}, "eth_getHeaderByNumber": {number}, "eth_feeHistory": {1, number, nil}} {
 		var answer map[string]any
 		require.Error(t, ethereumAt(gateway).Client().Call(&answer, method, args...), "%s gave %v", method, answer)
 	}
