@@ -113,3 +113,7 @@ In one rehearsal of four validators, with a build that sent no claims, the audit
 **Built, and taken out.** The same review proposed this against a copied sign state. The standby asked its signer only about a vote that was dated after its own start.
 The chain then stalled in 10 of the model's 14 runs of the kinds `votes` and `unheard`. In those a needed validator loses its machine in a stall, and a new one on the same signer must take over with no operator. Its holder never votes again.
 Nor would it close the case: a signer can be given a copy while its standby runs.
+
+**Twins that hear each other on a moving chain.** The internal test of these fixes, 9 January, put two homes of a key with no lease behind a sentry that passes on no transactions (fixes8/2; its control was not run).
+Both began to vote about 24 blocks after L in six runs, and in two they precommitted differently. `leaveDoubt` lets such a key go after 20 blocks, and only the way out of a stall heeds a twin.
+Not built: refusing that while a twin is heard. A twin's call counts only at the hearer's own height, so on a moving chain that would not be sure. `TestTwinsThatHearEachOtherDoNotBothVoteThoughNoBlockTakesTheirClaims` is marked.

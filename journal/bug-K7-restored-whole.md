@@ -122,7 +122,7 @@ The note's age alone would not do: a home that starts from an export has old vot
 
 **Tests.** `TestOnlyAHomeThatHasWaitedForTheFirstBlockBeforeCanHaveBeenLongAwayFromIt` failed before, and the kind `genesis` of the test above forked. Both run real guards with their files, and no processes.
 
-**Cost.** If over two-thirds of the power starts a chain, stops before its first block, and comes back over five minutes later with the same `data`, it needs the override.
+**Cost.** If over two-thirds of the power starts a chain, stops before its first block, and comes back over five minutes later with the same `data`, it needs the override. A trial start by two of four also stalled a later launch by three.
 
 **Open,** as the kind `unstarted`: a snapshot from before the home's first start, or from its wait for `genesis_time`, in which the guard does not run. It has the very bytes of a home that starts for the first time, which must sign.
 The review's other two ideas, two-thirds' word for a halt and joining later rounds, have not been built.

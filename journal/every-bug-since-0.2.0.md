@@ -57,7 +57,7 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [F23. A copy could burn a payment's fee](bug-F23-a-copy-takes-its-place.md) |  | **open** | `TestAPaymentGetsNoCodeBecauseOfItsCopy` and 5 more |
 | [G18. A remote signer that lost its whole machine cannot always help to end a stall](bug-G18-no-warrant.md) |  | fixed | `TestARemoteSignerThatLostItsMachineBetweenHeightsHelpsToEndAStall` and 5 more |
 | [G42. A node that takes over from a standby during a stall is not heard](bug-G42-a-failback-in-a-stall.md) |  | fixed | `TestANodeThatIsNotHeardInAStallSaysWhy` and 8 more |
-| [G49. A validator that comes back beside its spare does not always fall silent in time](bug-G49-a-twin-in-step.md) | signing/G49, signing2/1 | **open** | `TestAValidatorThatHungFallsSilentBesideTheSpareThatHasItsKey` and 13 more |
+| [G49. A validator that comes back beside its spare does not always fall silent in time](bug-G49-a-twin-in-step.md) | signing/G49, signing2/1, fixes8/2 | **open** | `TestAValidatorThatHungFallsSilentBesideTheSpareThatHasItsKey` and 16 more |
 | [G51. A validator that was wiped just after the handoff forked the chain](bug-G51-wiped-with-no-recent-vote.md) | signing/8 | fixed | `TestAKeyCountsAsLostUnlessItsHomeHasAllOfItsHistory` and 1 more |
 | [G52. A key that moved with its sign state lost its lock, and forked the chain](bug-G52-a-moved-key-lost-its-lock.md) | signing/5 | fixed | `TestAKeyCountsAsLostUnlessItsHomeHasAllOfItsHistory` |
 | [G53. A standby with the default timers double-signed beside a healthy holder](bug-G53-a-standby-with-a-shorter-timer.md) | signing/10 | fixed | `TestNoWaitLetsAStandbySign` |
@@ -99,12 +99,15 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [G94. The machine's memory forgot the votes of the round before](bug-G94-the-memo-forgets-a-round.md) | signing5/3 | fixed | `TestAStallEndsThoughOnlyAMemoSawTheVotesOfTwoRounds` |
 | [G95. A node with a replaced warrant is not answered where nobody calls unasked](bug-G95-unheard-where-nobody-calls.md) |  | **open** | `TestANodeThatHasForgottenNothingIsAnsweredThoughNobodyCallsUnasked` |
 | [G96. A halted standby of 0.2.0 took the lease from its upgraded holder](bug-G96-a-halted-standby-takes-the-lease.md) | core6/1 | fixed | `TestAClaimThatWasMadeAtAnUpgradesHaltTakesNoLease` |
+| [G97. A standby of 0.2.0 passed for the holder after the upgrade](bug-G97-a-standby-inherits-the-lease.md) | core8/1, fixes8/1 | fixed | `TestAStandbyOfTheLastReleaseThatVotedInAStallIsNotTheHolder` and 1 more |
+| [G99. The claim of a node that was stopped for good takes the lease](bug-G99-a-stopped-nodes-claim.md) | core8/2 | **open** | `TestOneOverrideIsEnoughThoughTheHolderWasRestartedWithNoQuorum` and 4 more |
 | [H1. Block L is committed, served and lost](bug-H1-a-lone-quorum-loses-L.md) | known/K4-2, data2/2 | fixed | `TestAValidatorThatIsAQuorumByItselfWaitsForTheNextSetToo` and 1 more |
 | [H2. New validators with fast clocks pass the gate, and halt the chain](bug-H2-fast-clocks-pass-the-gate.md) | power/3 | fixed | `TestANewValidatorWhoseClockIsFarFromTheChainsIsNotCounted` |
 | [H3. A clock that is slow for a moment ends a node's consensus](bug-H3-a-slow-clock-ends-consensus.md) | power/2 | fixed | `TestANodeWithASlowClockFollowsAQuorumButPrevotesForNoBlockFromItsFuture` |
 | [H4. One rollback by the new set destroys L](bug-H4-a-rollback-destroys-L.md) | restores/6 | fixed | `TestAHardRollbackOfTheOldSetsLastBlockDoesNotEndTheChain` |
 | [H5. Setting a clock right stalled the chain](bug-H5-setting-a-clock-right.md) | power/1 | fixed | `TestSettingTheClockBackLengthensNoWait` and 1 more |
 | [H6. The vouching of a block raced with the saving of its results](bug-H6-what-the-race-detector-found.md) |  | fixed | `TestTheListOfResultsIsReadBeforeTheBlockReturns` |
+| [H7. A test of searches failed when a lease's claim shared its payment's block](bug-H7-a-claim-in-the-payments-block.md) |  | fixed | `TestASearchCoversTheLastBlockThatTheNodeHasShown` |
 | [J18. An RPC server could give false proposer priorities](bug-J18-false-proposer-priorities.md) |  | **open** | `TestOneHonestServerShowsUpALieAboutAnyPriority` and 8 more |
 | [J32. A node answers from a wrong execution until the next block is voted on](bug-J32-before-the-next-block.md) |  | **open** | `TestAQueryAtAGivenHeightIsAnsweredOverGRPCWhileTheNodeIsCatchingUp` and 6 more |
 | [J33. A node that never noted an upgrade can still try genesis](bug-J33-an-upgrade-never-noted.md) | known/J33 | **open** | `TestANodeThatHasOnlyHaltedForAnUpgradeDoesNotReplayTheChain` and 3 more |
@@ -114,7 +117,9 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [J49. After an export under the same id, a node waited and gave the wrong advice](bug-J49-an-export-under-the-same-id.md) |  | fixed | `TestAGenesisFileCannotSwitchOffTheTrustedBlock` |
 | [J50. `join` still saved variables](bug-J50-join-still-saves-variables.md) | data5/4 | fixed | `TestJoinSavesNoVariable` and 1 more |
 | [J51. `join` saved the variables of its own flags](bug-J51-join-saves-its-own-flags-variables.md) | tools6/1 | fixed | `TestJoinSavesItsOwnFlagsOnlyFromTheCommandLine` |
-| [J52. `join` leaves a `config.toml` that needs its variables](bug-J52-join-leaves-an-invalid-config.md) | tools6/2 | **open** | `TestJoinLeavesAConfigThatIsValidWithoutItsVariables` |
+| [J52. `join` left a `config.toml` that needed its variables](bug-J52-join-leaves-an-invalid-config.md) | tools6/2 | fixed | `TestJoinLeavesAConfigThatIsValidWithoutItsVariables` and 1 more |
+| [J53. `start` lost the servers and peers that `join` had from its flags' variables](bug-J53-start-ignores-joins-variables.md) |  | fixed | `TestAHomeThatJoinedByVariablesIsResetWithoutThemAndStartedWithThem` and 1 more |
+| [J54. A folder of listings no longer matched the plan that was made from it](bug-J54-a-folder-disowns-its-plan.md) |  | fixed |  |
 | [K4-3. The rollback test failed now and then, by its own fault](bug-K4-3-a-flaky-rollback-test.md) |  | fixed | `TestAWrongExecutionsResultsAreNotServedAfterAStockBinarysRollback` |
 | [K4-4. A code was final only for one version](bug-K4-4-final-for-one-version.md) |  | fixed | `TestBytesThatTheNextVersionMayRunGetNoCode` |
 | [K4-9. A checkpoint could keep a value that had changed in memory](bug-K4-9-checkpoints-not-hashed.md) |  | fixed | `TestNoCheckpointKeepsAValueThatChangedInMemory` |
@@ -131,7 +136,7 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [K4-27. `status`, `doctor` and `export` panic on garbled answers](bug-K4-27-tools-panic-on-garbled-answers.md) | known/K4-27 | fixed | `TestAnAnswerThatLacksAnAmountCausesNoPanic` and 1 more |
 | [K4-28. Four small things in plain use](bug-K4-28-four-small-things.md) |  | fixed | `TestAJoinerLogsNoErrorForASnapshotThatIsTooNew` and 1 more |
 | [K5. Standard nodes that are short of cores starve senders and relayers](bug-K5-few-cores.md) |  | **open** | `TestStandardNodesOnFewCoresStarveNoSenderAndNoRelayer` |
-| [K7. A set that was restored whole, and cut off, forked](bug-K7-restored-whole.md) | signing/K7, signing2/4 | **open** | `TestASetRestoredFromCopiesOfItsHomesDoesNotSignTwice` and 17 more |
+| [K7. A set that was restored whole, and cut off, forked](bug-K7-restored-whole.md) | signing/K7, signing2/4 | **open** | `TestASetRestoredFromCopiesOfItsHomesDoesNotSignTwice` and 18 more |
 | [K8. Behind stock nodes, a stall can need an operator](bug-K8-stock-sentries.md) |  | **open** | `TestAWipedValidatorBehindStockSentriesHelpsToEndAStall` |
 | [K13. Hermes alone left acknowledgements undelivered](bug-K13-hermes-alone.md) |  | **open** | `TestHermesKeepsUpWithAQuickChain` and 1 more |
 | [K15. A great backlog can outlast the drain](bug-K15-backlog.md) |  | **open** | `TestALateRelayerOnFewCoresSettlesAGreatBacklog` |
@@ -206,12 +211,13 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [M95. A source did not hear of a seat that a hold gave back](bug-M95-a-hold-ends-unannounced.md) |  | fixed | `TestAProviderHearsOfASeatThatAHoldGaveBack` |
 | [M97. A clean stop at an armed gate ended at H, and L never came](bug-M97-a-stop-ends-between-H-and-L.md) | record6/1 | fixed | `TestWhileTheGateIsArmedThoseWhomLNeedsStayForIt` and 1 more |
 | [M98. Two clean stops of four stall a list of tiny powers](bug-M98-powers-too-small-to-shed.md) | record6/3 | **open** | `TestARosterIsAFileAURLOrAFolder` and 2 more |
+| [M101. A hold sheds nobody after the upgrade, though `status` shows no shed validator](bug-M101-a-hidden-leaver-freezes-a-hold.md) | core8/3 | **open** | `TestAHoldFromVersion2ShedsThoughALeaverWithdrewBeforeIt` |
 | [N1. Joiners dropped acknowledgements that were written after their deliveries](bug-N1-late-acknowledgements.md) | connectors/0 | **open** | `TestAJoinerHasAcknowledgementsThatWereWrittenAfterTheirDeliveries` and 7 more |
 | [N3. Any peer could tell which node is a validator's](bug-N3-distances.md) |  | **open** | `TestNoWayOfListingPeersLeavesAHealthyNodeFar` and 4 more |
 | [N4. A joiner's search was partial, and gave no error](bug-N4-partial-searches.md) | answers/known-N4 | fixed | `TestAJoinersSearchEqualsAnOldNodesOrFails` and 5 more |
 | [N5. Once a third is shed, 22% of the stake can fork the chain](bug-N5-22-percent-can-fork.md) |  | **open** | `TestUnderAThirdOfTheStakeNeverHasAThirdOfTheSeats` and 1 more |
 | [N5. During a plan, a restart or a long halt costs a validator its seat, so one crash can then stall the chain](bug-N5-a-restart-costs-a-seat.md) | known/N5, known/2 | fixed | `TestNeitherARestartNorACrashCostsASeat` and 7 more |
-| [N8. One peer could alter a snapshot extension, and damaged compiled code stayed until a start](bug-N8-unchecked-extensions.md) |  | **open** | `TestDamageToCompiledCodeIsRemovedWhileTheVMRuns` and 6 more |
+| [N8. One peer could alter a snapshot extension, and damaged compiled code stayed until a start](bug-N8-unchecked-extensions.md) |  | **open** | `TestDamageToCompiledCodeIsRemovedWhileTheVMRuns` and 7 more |
 | [N9. Wrong data from 0.1.0 survived the upgrade](bug-N9-wrong-data-of-the-first-release.md) |  | **open** | `TestAWrongExecutionThatTheFirstReleaseIndexedDoesNotSurviveTheUpgrade` and 5 more |
 | [R1. In a stall, searches omitted a committed payment](bug-R1-searches-in-a-stall.md) | answers/4, record/3 | fixed | `TestANodeAtTheTipOfAStalledChainRefusesASearchThatWouldOmitTheLastBlock` and 1 more |
 | [R2. After a restart from an export, searches said "none" of saved payments](bug-R2-searches-after-an-export.md) | operator/7 | fixed | `TestAChainThatBeganFromAnExportFailsASearchOfTheBlocksBefore` |
@@ -253,6 +259,7 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [S31. Large calls by websocket, and large broadcasts by gRPC, ran all at once](bug-S31-large-websocket-messages.md) | bounds5/2, bounds5/6 | fixed | `TestAWebsocketsMessageKeepsItsRoomWhileItIsAnswered` and 5 more |
 | [S32. Go's memory limit left no slack below the manual's figure](bug-S32-no-slack-below-the-manuals-memory.md) | bounds5/2 | fixed | `TestGosLimitLeavesSlackBelowTheManualsFigure` |
 | [S33. Three kinds of work have no total of memory](bug-S33-work-with-no-total.md) | bounds5/3, bounds5/4, bounds5/5 | **open** | `TestTheSDKsSearchesBuildTheirPagesAFewAtATime` |
+| [S34. On SDK 0.55, a stranger's block could have 61 MB whatever the chain's limit](bug-S34-a-larger-floor-on-sdk-55.md) |  | fixed | `TestOnlyAConfiguredPeerMaySendMoreThanTheChainsBlocksHold` |
 | [T20. After a fetch across an upgrade, the supervisor was told too little](bug-T20-no-word-of-the-binary.md) |  | **open** | `TestANodeThatFetchesAStateFromAfterAnUpgradeSaysWhereItsBinaryIs` and 4 more |
 | [T64. A few failed reads make pruning delete the live state](bug-T64-a-failed-read-prunes-live-state.md) | operator/8, data2/1 | fixed | `TestPruningDeletesNoLiveStateWhicheverReadFails` and 2 more |
 | [T65. A failed read gives "no balance"](bug-T65-a-failed-read-gives-no-balance.md) | operator/1 | fixed | `TestNoRangeIsCutShortOrStaleWhicheverReadFails` and 1 more |
@@ -300,6 +307,10 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [T107. At adoption, one start without the disk of `db_dir` ended an archive](bug-T107-an-unmounted-db-dir-at-adoption.md) | data5/5 | fixed | `TestAnUnmodifiedNodesHomeIsRefusedWithoutItsDBDir` |
 | [T108. One restart made a reset archive fetch a recent state](bug-T108-a-restart-ends-a-reset-archive.md) | data5/2 | fixed | `TestAResetArchiveReplaysTheChainAfterARestart` |
 | [T109. A reset archive gives up its history if its full peer is late](bug-T109-a-late-peer-ends-a-reset-archive.md) | data5/6 | fixed | `TestAResetArchiveWaitsForThePeerThatHasEveryBlock` |
+| [T110. One start without the block store's disk ended an archive](bug-T110-an-unmounted-block-store.md) | tools8/3 | **open** | `TestANodeKeepsItsStateWhileTheDiskOfItsBlocksIsNotMounted` and 2 more |
+| [T111. A failed command ended the check for a missing `db_dir`](bug-T111-a-command-on-a-mount-point.md) | tools8/2 | fixed | `TestNoCommandMakesAnUnmountedDBDirPassForTheNodes` and 1 more |
+| [T112. A failed `export` made a store on the mount point, and the next start ended an archive](bug-T112-export-makes-a-store-on-a-mount-point.md) | fixes9/2 | fixed | `TestALinkThatLeadsNowhereIsRefusedBeforeAnyDatabaseIsOpened` |
+| [T113. A first start passed if the state and the block store were both on a missing disk](bug-T113-two-databases-on-a-missing-disk.md) | fixes9/3 | fixed | `TestTwoEmptyFoldersDoNotExcuseEachOther` |
 | [V11. A slow clock hides a steady delay (fixed but for a limit)](bug-V11-slow-clock-and-delay.md) |  | fixed | `TestASteadyDelayIsSeenThroughASlowClock` and 14 more |
 | [V15. Nodes that were each other's servers kept a lead that was gone](bug-V15-each-others-time.md) |  | **open** | `TestNodesThatAreEachOthersServersTakeNoDelayForTheirSlowClocksOnAPeersWord` and 3 more |
 | [V26. A stock node could revive a payment that a block had failed](bug-V26-revived-by-a-stock-node.md) | transactions/known-V26 | **open** | `TestAPeerCannotReviveWhatFailedBeforeANodeStarted` and 5 more |
@@ -369,7 +380,7 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [V127. On slow disks every node of a healthy chain said that it was catching up](bug-V127-status-at-a-slow-commit.md) | answers5/1 | fixed | `TestStatusWaitsForTheQuorumOnABlockThatWasSlowToCommit` |
 | [V128. Simulations waited four blocks for a quorum that had gone](bug-V128-a-quorum-that-had-gone.md) | answers5/2 | fixed | `TestAQuorumThatHadTimeAndDidNotComeIsNotWaitedForAgain` |
 | [V129. A `check_tx` that waited for a quorum held up queries](bug-V129-a-check-that-kept-its-turn.md) | answers5/3 | fixed | `TestChecksThatWaitForAQuorumHoldUpNoQuery` |
-| [V130. A slow clock hides a steady delay that something could show](bug-V130-a-delay-that-could-be-seen.md) |  | **open** | `TestOneServersTimeNeitherExcusesADelayNorSilencesANodeBesideAnHonestOne` and 1 more |
+| [V130. A slow clock hides a steady delay that something could show](bug-V130-a-delay-that-could-be-seen.md) |  | **open** | `TestOneServersTimeNeitherExcusesADelayNorSilencesANodeBesideAnHonestOne` and 3 more |
 | [V140. The latest block's receipts had the next block's logs](bug-V140-the-next-blocks-logs.md) | clients5/5 | fixed | `TestEthereumClientsGetRightAnswersBeforeAnyHandoff` |
 | [V141. An Ethereum payment that failed was null for good](bug-V141-a-failed-payment-was-null.md) | clients5/6 | fixed | `TestEthereumClientsGetRightAnswersBeforeAnyHandoff` |
 | [V142. On the EVM example, `ecrecover` panicked](bug-V142-ecrecover-panicked.md) | clients5/7 | fixed | `TestEthereumClientsGetRightAnswersBeforeAnyHandoff` |
@@ -388,5 +399,14 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [V155. Pruning does not wait for a peer that is cut off](bug-V155-pruned-during-a-short-cut.md) |  | **open** | `TestBlocksAreHeldForAPeerThatIsCutOffForHalfAMinute` |
 | [V160. A node that discards results numbers logs differently](bug-V160-logs-numbered-without-results.md) | evm5/5 | fixed | `TestANodeThatDiscardsResultsNumbersLogsAsOthersDo` |
 | [V161. A restarted node's `txpool` is empty](bug-V161-an-empty-txpool-after-a-restart.md) | txs5/4 | fixed | `TestARestartedNodeDoesNotSayThatItsPoolIsEmpty` |
-| [V162. A joiner with no block answers with null](bug-V162-a-joiner-answers-with-null.md) | record6/2 | **open** | `TestANodeWithNoBlockRefusesToNameTheLatest` |
+| [V162. A joiner with no block answered with null](bug-V162-a-joiner-answers-with-null.md) | record6/2 | fixed | `TestANodeWithNoBlockRefusesToNameTheLatest` and 1 more |
 | [V163. A fast node judged a payment behind cheaper ones by the wrong balance](bug-V163-behind-a-cheaper-payment.md) |  | fixed | `FuzzTypedExecution` and 1 more |
+| [V164. A search by the SDK lacked its last blocks, if the node reached the tip meanwhile](bug-V164-a-search-that-nothing-waited-for.md) |  | fixed | `TestASearchThatWasNotWaitedForGivesOnlyWhatNoLaterBlockCanChange` and 1 more |
+| [V168. A replaced Ethereum payment came back when its replacement was dropped](bug-V168-a-replaced-payment-came-back.md) | record8/1 | fixed | `TestAReplacedPaymentIsNotRevivedWhenItsReplacementIsDropped` and 1 more |
+| [V169. An Ethereum payment was null between its pool and its block](bug-V169-null-between-pool-and-block.md) | record8/3 | fixed | `TestAPaymentIsNeverNullBetweenItsPoolAndItsBlock` |
+| [V170. Ethereum filters and subscriptions skipped logs](bug-V170-skipped-logs.md) | record8/5, tools8/1 | fixed | `TestAFilterOrSubscriptionThatFallsBehindEndsAndSkipsNothing` and 1 more |
+| [V171. A repaired node gave a false gas limit for its former blocks](bug-V171-a-former-blocks-gas-limit.md) | tools8/4 | fixed | `TestDamageCostsNoBlocks` and 1 more |
+| [V172. A batch's transaction runs before the one that funds it](bug-V172-a-batch-spends-before-its-funding.md) | record8/4 | **open** | `TestAProposalInABatchRunsAfterThePaymentThatFundsItsDeposit` and 1 more |
+| [V173. Two batches with joint signers wait for each other](bug-V173-joint-signers-in-two-batches.md) | record8/2 | **open** | `TestTwoBatchesWithJointSignersDoNotWaitForEachOther` |
+| [V174. The receipt of an Ethereum payment that waits timed out](bug-V174-a-waiting-payments-receipt.md) | tools8/5, fixes9/5 | fixed | `TestTheReceiptOfAPaymentThatWaitsIsNull` and 1 more |
+| [V176. `eth_feeHistory` was null for a block whose results the node lacks](bug-V176-fee-history-is-null.md) | fixes9/4 | fixed | `TestARepairedNodeGivesAFormerBlocksOwnGasLimitOrAnError` |

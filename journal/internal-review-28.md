@@ -8,6 +8,13 @@
 | Clients' records | V168, V169, V170, V172, V173 | See [the promises](#the-promises). |
 | The core and the upgrade from 0.2.0 | G97, G99, M101 | Slow chains' stops, an export with M88's mark, upgrades with a provider or unmodified sentries |
 | The operator's tools and connectors | T110, T111, V170, V171, V174 | `prune`, CosmWasm's backups, providers, lying endpoints |
+| The first fixes: signing, joining and searches | G97's cost on processes, and one more case of G49 | V164's race, slow clocks, faults under load |
+| The fixes for Ethereum and disks | V175, V176, T112, T113, and the rest of V174 | A home of 0.2.0, backups, a torn log, filters that fall behind |
+
+**No internal test has tried the fixes of G99, V175, V176, T112 and T113, or the second one of V174.**
+
+Of the changed tests, two of G49's were eased on purpose, since they asserted the exemption that its fix removed. `ModuleAccounts` left the general comparison with an unmodified node, and is compared exactly at two heights.
+The new set-up of `TestASetThatRestartsTwiceInOneStallResumesAndEachKeySignsAgain` has had no second reader. The rest were as strict.
 
 The fixes of V114, M97, M98, T109, V148, V149, V160 and V161 held. Those of V112, V147, G96 and M88 each left a neighbouring bug, or made one.
 

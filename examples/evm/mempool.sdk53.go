@@ -67,7 +67,7 @@ func (p *ethPool) checkTx(stock sdk.CheckTxHandler) sdk.CheckTxHandler {
 			return stock(run, req)
 		case !p.started():
 			return verdictOf(errPoolStarting), nil
-		case req.Type == abci.CheckTxType_Recheck && !p.Has(msg.Hash()):
+		case (req.Type == abci.CheckTxType_Recheck || p.replaced.Contains(msg.Hash())) && !p.Has(msg.Hash()):
 			return verdictOf(errNotInPool), nil
 		}
 		defer p.watchRival(msg)()

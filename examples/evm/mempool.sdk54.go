@@ -69,6 +69,8 @@ func (p *ethPool) admit(msg *vmtypes.MsgEthereumTx, encoded []byte) error {
 		return errPoolStarting
 	case p.hasAs(msg.Hash(), encoded):
 		return p.unlessFull(p.standing(msg.Hash()))
+	case p.replaced.Contains(msg.Hash()):
+		return errNotInPool
 	case !p.hasRoomFor(msg):
 		return p.unlessFull(mempool.ErrNonceGap)
 	}

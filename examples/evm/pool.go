@@ -17,6 +17,7 @@ import (
 	"github.com/cosmos/evm/mempool/txpool/legacypool"
 	vmtypes "github.com/cosmos/evm/x/vm/types"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 	ethtypes "github.com/ethereum/go-ethereum/core/types"
 
 	"example.org/changeover/node"
@@ -27,6 +28,9 @@ import (
 
 // changesKept is more than the pool has transactions by default.
 const changesKept = 1 << 14
+
+// replacedKept takes about 8 MB.
+const replacedKept = 1 << 16
 
 const startPoll = time.Second / 20
 
@@ -44,12 +48,16 @@ type ethPool struct {
 	// changes have become pending, or have left.
 	changes  chan []*ethtypes.Transaction
 	refilled atomic.Bool
+	// replaced are never taken again. A peer that has not heard of the replacement may send one once that has been dropped.
+	replaced *lru.Cache[common.Hash, struct{}]
 	// replace is [node.Running.Replace], once the node runs.
 	replace atomic.Pointer[func(old, replacement []byte)]
 }
 
 func newEthPool(config client.TxConfig, limits *legacypool.Config) *ethPool {
-	return &ethPool{config: config, limits: limits, changes: make(chan []*ethtypes.Transaction, changesKept)}
+	return &ethPool{
+		config: config, limits: limits, changes: make(chan []*ethtypes.Transaction, changesKept), replaced: lru.NewCache[common.Hash, struct{}](replacedKept),
+	}
 }
 
 // announce never waits, since CheckTx may be its caller. What it drops is made good after the next block.
@@ -103,9 +111,13 @@ func (p *ethPool) watchRival(msg *vmtypes.MsgEthereumTx) (done func()) {
 // passCustody does nothing unless the second now waits, and is truly that account's. The first may have left for another cause.
 func (p *ethPool) passCustody(account common.Address, from, to *ethtypes.Transaction) {
 	waits := slices.ContainsFunc(slices.Concat(p.ContentFrom(account)), func(tx *ethtypes.Transaction) bool { return tx.Hash() == to.Hash() })
+	if !waits {
+		return
+	}
+	p.replaced.Add(from.Hash(), struct{}{})
 	old, oldErr := wrap(p.config, from)
 	replacement, err := wrap(p.config, to)
-	if replace := p.replace.Load(); replace != nil && waits && oldErr == nil && err == nil {
+	if replace := p.replace.Load(); replace != nil && oldErr == nil && err == nil {
 		(*replace)(old, replacement)
 	}
 }

@@ -152,3 +152,42 @@ func TestAReplacedPaymentIsNotRevivedWhenItsReplacementIsDropped(t *testing.T) {
 	requireNoRevival(before, after)
 	awaitTransfers(gateway, 1)
 }
+
+// On cosmos/evm v0.6 the first gateway never hears of the replacement, and passes on the payment once its nonce is next.
+func TestAReplacedPaymentDoesNotComeBackFromTheGatewayThatFirstTookIt(t *testing.T) {
+	t.Parallel()
+	validator := newProcess(t, sound, "evm-1")
+	gateways := []*process{newProcess(t, sound, "evm-1"), newProcess(t, sound, "evm-1"), newProcess(t, sound, "evm-1")}
+	for _, gateway := range gateways {
+		connect(validator, gateway)
+	}
+	found([]*process{validator}, senders()...)
+	validator.start("start", "--json-rpc.api=eth,web3,txpool")
+	validator.awaitHeight(13) // there is a snapshot by then
+	for _, gateway := range gateways {
+		gateway.join(validator)
+	}
+	for _, gateway := range gateways {
+		gateway.awaitHeight(validator.height() + 3)
+	}
+	ctx, proposer := t.Context(), ethereumAt(validator)
+	next := func(sender int) *ethclient.Client { return ethereumAt(gateways[(sender+1)%len(gateways)]) }
+	for sender, gateway := range gateways {
+		payment, replacement := signedTransfer(sender, 1), transferOf(600, sender, 1, 2e10)
+		require.NoError(t, ethereumAt(gateway).SendTransaction(ctx, payment))
+		await(t, "the validator to have the payment", func() bool { return queuedAt(t, proposer, sender, 1) == payment.Hash() })
+		require.NoError(t, next(sender).SendTransaction(ctx, replacement))
+		await(t, "the validator to have the replacement", func() bool { return queuedAt(t, proposer, sender, 1) == replacement.Hash() })
+	}
+	for sender := range gateways {
+		require.NoError(t, next(sender).SendTransaction(ctx, transferOf(500, sender, 0, 1e10))) // which leaves too little for the replacement
+	}
+	time.Sleep(20 * time.Second) // custody offers what is refused every 8 s
+	for sender := range gateways {
+		nonce, err := proposer.NonceAt(ctx, senderAddress(sender), nil)
+		require.NoError(t, err)
+		require.NotZero(t, nonce)
+		_, err = proposer.TransactionReceipt(ctx, signedTransfer(sender, 1).Hash())
+		require.ErrorIs(t, err, ethereum.NotFound, "the replaced payment ran")
+	}
+}

@@ -88,6 +88,22 @@ func TestTwoHomesOfAKeyWithNoLeaseThatAreCutApartDoNotBothVote(t *testing.T) {
 	requireOneVoteOf(newTwins(t, nil))
 }
 
+// The chain goes on without their key.
+func TestTwinsThatHearEachOtherDoNotBothVoteThoughNoBlockTakesTheirClaims(t *testing.T) {
+	if knownbug.Open(t, "G49", "both vote") {
+		return
+	}
+	one, other := newTenant(t, nil, keyNumber(0)), newTenant(t, nil, keyNumber(0))
+	other.view.Now = other.view.Now.Add(1)
+	for range claimHeights + claimTicks {
+		relayed := map[string]bulletin{"another": {Calls: []call{one.voice.last, other.voice.last}}}
+		one.others, other.others = relayed, relayed
+		one.blocks(1)
+		other.blocks(1)
+	}
+	require.False(t, one.vote() == nil && other.vote() == nil, "both vote")
+}
+
 func TestASignerWithASignStateThatWasCopiedInTheSameStallIsNotShared(t *testing.T) {
 	if knownbug.Open(t, "G49", "both vote") {
 		return
