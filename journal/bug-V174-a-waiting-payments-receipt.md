@@ -11,4 +11,4 @@ The first fix did so only for a hash in the pool. cosmos/evm sleeps for 1.55 s o
 
 **Test.** `TestTheReceiptOfAPaymentThatWaitsIsNull` and `TestTheReceiptOfAnUnknownPaymentIsNullAtOnce` failed before.
 
-**Cost.** A client that asks just after sending now gets null, as on Ethereum, where the call used to wait for the block. Each receipt costs one more search, which was not measured. A node that is catching up can still time out.
+**Cost.** A client that asks just after sending now gets null, as on Ethereum, where the call used to wait for the block. Each receipt costs one more search, which was not measured. The sleep also hid that one node can be a block behind another, so adopters/3 can now fail its set-up, by asking a second node too soon. A node that is catching up can still time out.

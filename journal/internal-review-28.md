@@ -47,6 +47,9 @@ There were no wrong clocks, slow links or disks, liars, standbys, remote signers
 | 1.5, 1.6, 2.2, 2.5, 2.6, 3.5, 3.6, 4.5, 4.6, 5.2, 5.3, 5.5, 6.2, 6.3, 6.9; LAB-1 | held, by the product's own audit only | One rehearsal |
 | All others | unchecked | |
 
+The check was repeated at 51dbca9f, before V175's fix. Only V172 and V173 broke a promise, but for this: once, a node that was joining refused `block_results` with `could not find results`, and not `catching up`.
+Its run on cosmos/evm v0.7 failed its set-up, since the harness had killed the node to which it sent the plan. It held when it was run again with that seed.
+
 ## Leads that nobody followed
 
 - On cosmos/evm v0.6, a queued payment and its replacement may go to different gateways, or reach peers 2 s apart near a handoff. That would be V147 with no fault.
@@ -58,3 +61,5 @@ There were no wrong clocks, slow links or disks, liars, standbys, remote signers
 - After its only endpoint was restored from a backup, a courier took up to 65 s to settle.
 - `prove=true` gives no proof for a pruned block, and no error.
 - After `reset-state` and an export under a new id, a node serves the former chain's headers below `initial_height`.
+- `LARKSPURD_PEERS` beats `start --p2p.persistent_peers` in silence, and a bad value of it is blamed on `config.toml`.
+- A sound home is told to `mount its disk` if it has linked databases and no `mounts.json`, and is emptied for `snapshots restore`.

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"fmt"
 	"math/big"
 	"testing"
 	"time"
@@ -51,12 +50,13 @@ func TestAReplacedPaymentDoesNotRun(t *testing.T) {
 	}
 }
 
-func queuedAt(t *testing.T, client *ethclient.Client, sender int, nonce uint64) common.Hash {
+// queuedAt returns what a sender has queued with nonce 1.
+func queuedAt(t *testing.T, client *ethclient.Client, sender int) common.Hash {
 	var content struct {
 		Queued map[string]struct{ Hash common.Hash }
 	}
 	require.NoError(t, client.Client().Call(&content, "txpool_contentFrom", senderAddress(sender)))
-	return content.Queued[fmt.Sprint(nonce)].Hash
+	return content.Queued["1"].Hash
 }
 
 func TestAReplacementIsInTheSecondHoldersPoolBeforeItHasItsHash(t *testing.T) {
@@ -66,9 +66,9 @@ func TestAReplacementIsInTheSecondHoldersPoolBeforeItHasItsHash(t *testing.T) {
 	for sender := range senderCount {
 		payment, replacement := signedTransfer(sender, 1), pricedTransfer(sender, 1, 2e10)
 		require.NoError(t, near.SendTransaction(t.Context(), payment))
-		await(t, "the validator to queue the payment", func() bool { return queuedAt(t, far, sender, 1) == payment.Hash() })
+		await(t, "the validator to queue the payment", func() bool { return queuedAt(t, far, sender) == payment.Hash() })
 		require.NoError(t, near.SendTransaction(t.Context(), replacement))
-		require.Equal(t, replacement.Hash(), queuedAt(t, far, sender, 1), "the payment is %s", payment.Hash())
+		require.Equal(t, replacement.Hash(), queuedAt(t, far, sender), "the payment is %s", payment.Hash())
 	}
 }
 
@@ -175,9 +175,9 @@ func TestAReplacedPaymentDoesNotComeBackFromTheGatewayThatFirstTookIt(t *testing
 	for sender, gateway := range gateways {
 		payment, replacement := signedTransfer(sender, 1), transferOf(600, sender, 1, 2e10)
 		require.NoError(t, ethereumAt(gateway).SendTransaction(ctx, payment))
-		await(t, "the validator to have the payment", func() bool { return queuedAt(t, proposer, sender, 1) == payment.Hash() })
+		await(t, "the validator to have the payment", func() bool { return queuedAt(t, proposer, sender) == payment.Hash() })
 		require.NoError(t, next(sender).SendTransaction(ctx, replacement))
-		await(t, "the validator to have the replacement", func() bool { return queuedAt(t, proposer, sender, 1) == replacement.Hash() })
+		await(t, "the validator to have the replacement", func() bool { return queuedAt(t, proposer, sender) == replacement.Hash() })
 	}
 	for sender := range gateways {
 		require.NoError(t, next(sender).SendTransaction(ctx, transferOf(500, sender, 0, 1e10))) // which leaves too little for the replacement
