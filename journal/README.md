@@ -1086,6 +1086,6 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V171. A repaired node gave a false gas limit for its former blocks](bug-V171-a-former-blocks-gas-limit.md)
 - [V172. A batch's transaction runs before the one that funds it (open)](bug-V172-a-batch-spends-before-its-funding.md)
 - [V173. Two batches with joint signers wait for each other (open)](bug-V173-joint-signers-in-two-batches.md)
-- [V174. The receipt of an Ethereum payment that waits timed out](bug-V174-a-waiting-payments-receipt.md)
+- [V174. The receipt of an Ethereum payment that waits timed out (open in part)](bug-V174-a-waiting-payments-receipt.md)
 - [V175. A replaced Ethereum payment came back from the gateway that first took it](bug-V175-a-replaced-payment-from-another-gateway.md)
 - [V176. `eth_feeHistory` was null for a block whose results the node lacks](bug-V176-fee-history-is-null.md)

@@ -408,6 +408,6 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [V171. A repaired node gave a false gas limit for its former blocks](bug-V171-a-former-blocks-gas-limit.md) | tools8/4 | fixed | `TestDamageCostsNoBlocks` and 1 more |
 | [V172. A batch's transaction runs before the one that funds it](bug-V172-a-batch-spends-before-its-funding.md) | record8/4 | **open** | `TestAProposalInABatchRunsAfterThePaymentThatFundsItsDeposit` and 1 more |
 | [V173. Two batches with joint signers wait for each other](bug-V173-joint-signers-in-two-batches.md) | record8/2 | **open** | `TestTwoBatchesWithJointSignersDoNotWaitForEachOther` |
-| [V174. The receipt of an Ethereum payment that waits timed out](bug-V174-a-waiting-payments-receipt.md) | tools8/5, fixes9/5 | fixed | `TestTheReceiptOfAPaymentThatWaitsIsNull` and 1 more |
+| [V174. The receipt of an Ethereum payment that waits timed out](bug-V174-a-waiting-payments-receipt.md) | tools8/5, fixes9/5 | **open** | `TestTheReceiptOfAPaymentThatWaitsIsNull` and 1 more |
 | [V175. A replaced Ethereum payment came back from the gateway that first took it](bug-V175-a-replaced-payment-from-another-gateway.md) | fixes9/1 | fixed | `TestAReplacedPaymentDoesNotComeBackFromTheGatewayThatFirstTookIt` |
 | [V176. `eth_feeHistory` was null for a block whose results the node lacks](bug-V176-fee-history-is-null.md) | fixes9/4 | fixed | `TestARepairedNodeGivesAFormerBlocksOwnGasLimitOrAnError` |

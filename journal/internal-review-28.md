@@ -11,7 +11,7 @@
 | The first fixes: signing, joining and searches | G97's cost on processes, and one more case of G49 | V164's race, slow clocks, faults under load |
 | The fixes for Ethereum and disks | V175, V176, T112, T113, and the rest of V174 | A home of 0.2.0, backups, a torn log, filters that fall behind |
 
-**No internal test has tried the fixes of G99, V175, V176, T112 and T113, or the second one of V174.**
+**No internal test has tried the fixes of G99, V175, V176, T112 and T113, or the last form of V174's.**
 
 Of the changed tests, two of G49's were eased on purpose, since they asserted the exemption that its fix removed. `ModuleAccounts` left the general comparison with an unmodified node, and is compared exactly at two heights.
 The new set-up of `TestASetThatRestartsTwiceInOneStallResumesAndEachKeySignsAgain` has had no second reader. The rest were as strict.

@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/cosmos/evm/mempool/txpool"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -16,7 +18,7 @@ import (
 // GetTransactionReceipt is for changeover. cosmos/evm gives the transaction's own gas as cumulativeGasUsed, but not among a block's receipts.
 func (n nulls) GetTransactionReceipt(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
 	probe := n.tx(hash)
-	if exists, err := probe(ctx); err == nil && !exists { // cosmos/evm would sleep first, and for longer than a call may last if its pool has the hash
+	if n.pool.Get(hash) != nil && n.stillWaits(ctx, hash, probe) { // cosmos/evm would wait for its block for longer than a call may last
 		return json.RawMessage("null"), nil
 	}
 	answer, err := n.ask(ctx, probe, "eth_getTransactionReceipt", hash)
@@ -36,6 +38,18 @@ func (n nulls) GetTransactionReceipt(ctx context.Context, hash common.Hash) (jso
 	}
 	receipt["cumulativeGasUsed"] = totals[hash]
 	return json.Marshal(receipt)
+}
+
+// stillWaits is true only if no block has the transaction. It gives a pending one a moment, since another node may have shown its block.
+func (n nulls) stillWaits(ctx context.Context, hash common.Hash, probe probe) bool {
+	const moment, poll = 1500 * time.Millisecond, 100 * time.Millisecond
+	for deadline := time.Now().Add(moment); ; time.Sleep(poll) {
+		if exists, err := probe(ctx); err != nil || exists {
+			return false
+		} else if n.pool.Status(hash) == txpool.TxStatusQueued || time.Now().After(deadline) {
+			return true
+		}
+	}
 }
 
 // gasTotals has the cumulativeGasUsed of each of a block's transactions.
