@@ -63,3 +63,21 @@ Its run on cosmos/evm v0.7 failed its set-up, since the harness had killed the n
 - After `reset-state` and an export under a new id, a node serves the former chain's headers below `initial_height`.
 - `LARKSPURD_PEERS` beats `start --p2p.persistent_peers` in silence, and a bad value of it is blamed on `config.toml`.
 - A sound home is told to `mount its disk` if it has linked databases and no `mounts.json`, and is emptied for `snapshots restore`.
+
+## The long checks
+
+| Check | At | Result |
+|---|---|---|
+| `.ci/run`, in a fresh clone | d7ab2981, d569f092 | Passed |
+| The 123 scripts | 51dbca9f | known/J33 shows its bug. record/1, transactions/1, 6 and 12 fail their set-up, [as before](internal-review-27.md#the-long-checks). So did adopters/3, by V174's first fix. It passed three times with the last, and so did its control once. The other controls were not run again. |
+| `make faults` | 51dbca9f | **Failed** `stock-sentries` and `queue-at-the-gate`, where payments waited up to 116 s and 79 s. None was lost. Its last test was not reached. |
+| Those two scenarios | d569f092 | Passed, with waits of up to 12 s across the switch |
+| `make power SEEDS=12` | 51dbca9f | Passed |
+| `make evm-test` | d569f092 | Passed on cosmos/evm v0.6. On v0.7 it was stopped for lack of time. |
+| `make planted`, `make follow` | 2c5e803e | Passed |
+| Fresh seeds | 5cc19627 | Eight passed. The other 22 were not run. |
+| `make sdk54-test`, `make sdk55-test` | | Not run whole again. The tests that had failed were mended, and passed on both. One had shown S34. |
+| `make links`, `make wasmd-test`, `make incumbents-test`, `make review`, the race detector on `node` | | Not run again |
+
+The run of `make faults` had four networks on 8 cores of a machine that other checks crowded, and the second run had two on 16 of a quieter one. In the first, `stock-sentries` went 40 s without a block while every old validator's guard let it sign.
+So want of CPU is the likely cause, as in K5, but that was not proven.
