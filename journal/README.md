@@ -331,6 +331,8 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [Fitting on one machine](fitting-on-one-machine.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 
+### Since 0.3.0
+
 ## Bugs
 
 Each of these tells how a bug showed, its cause, its fix, and what that cost. [The README](../README.md#known-issues) lists those that are still open.

@@ -14,7 +14,7 @@ import (
 	"testing"
 )
 
-// A Release is the commit of a released version. The first two call themselves 0.1.0, and the third 0.2.0.
+// A Release is the commit of a released version. The first two call themselves 0.1.0, the third 0.2.0, and the fourth 0.3.0.
 type Release string
 
 // The releases, oldest first.
@@ -22,10 +22,11 @@ const (
 	First  Release = "cd809662dc88607f2d19a0bf11b24f5cd32bc06e"
 	Second Release = "f0600936dccc2cf10840f7d0109eccad08b9549b"
 	Third  Release = "d4857e1eb3675bebcf2207b36c0e400eaff47fb6"
+	Fourth Release = "7b375c02bd027f4ea577fe5ffbbb3f1ff8647a5d"
 )
 
 // All lists the releases, oldest first.
-var All = []Release{First, Second, Third}
+var All = []Release{First, Second, Third, Fourth}
 
 // String returns the short hash, which suits a subtest's name.
 func (r Release) String() string { return string(r[:7]) }
