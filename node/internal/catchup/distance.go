@@ -8,6 +8,8 @@ import (
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/threshold"
 )
 
 // A peer that answers promptly may itself be behind a slow link. So each node of ours also tells its configured peers how far it is from each validator:
@@ -103,7 +105,7 @@ func nearestFirst(near []sight) []sight {
 func (d *distances) weigh(now time.Time) {
 	var power int64
 	for _, s := range nearestFirst(d.inSight(now)) {
-		if power += d.power[s.landmark]; power > 0 && 3*power >= d.total {
+		if power += d.power[s.landmark]; power > 0 && threshold.Veto(power, d.total) { // bears no liar: distances are unsigned
 			d.learn(aThird, s.age/fading, now)
 			return
 		}

@@ -9,6 +9,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/threshold"
 )
 
 // ownVoteTime is how long after its step the node's own precommit may take to be counted: it is first written to disk.
@@ -84,7 +85,7 @@ func (b *ballot) pass(index int32, state *comet.RoundState, now time.Time) bool 
 			power += validator.VotingPower
 		}
 	}
-	if 3*power > 2*b.validators.TotalVotingPower() {
+	if threshold.Quorum(power, b.validators.TotalVotingPower()) { // as consensus counts, whoever lies
 		return false
 	}
 	b.passed[index] = true
@@ -146,7 +147,8 @@ func (b *ballot) decided(state *comet.RoundState) (cmttypes.BlockID, bool) {
 	power := map[string]int64{}
 	for _, vote := range b.all(state) {
 		block := vote.BlockID.Key()
-		if power[block] += b.validators.Validators[vote.ValidatorIndex].VotingPower; 3*power[block] > 2*b.validators.TotalVotingPower() {
+		power[block] += b.validators.Validators[vote.ValidatorIndex].VotingPower
+		if threshold.Quorum(power[block], b.validators.TotalVotingPower()) { // bears liars with under a third, as a commit does
 			return vote.BlockID, true
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/threshold"
 )
 
 const (
@@ -30,7 +31,7 @@ func IsLast(set, next *cmttypes.ValidatorSet) bool {
 			staying += validator.VotingPower
 		}
 	}
-	return 3*staying <= 2*set.TotalVotingPower()
+	return !threshold.Quorum(staying, set.TotalVotingPower()) // no liar matters: both sets are committed
 }
 
 // IsHeld reports whether a third of the power changes hands after a block, whoever keeps a seat. It is true of every last block.

@@ -7,6 +7,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/threshold"
 )
 
 var errOwnVoteHeld = errors.New("this precommit alone would commit the set's last block, so it goes to peers first")
@@ -29,7 +30,7 @@ func (k heldKey) SignVote(chainID string, signed *cmtproto.Vote) error {
 		return err
 	}
 	r, set := k.reactor, k.reactor.consensus.Validators
-	if _, self := set.GetByIndex(signed.ValidatorIndex); 3*self.VotingPower <= 2*set.TotalVotingPower() {
+	if _, self := set.GetByIndex(signed.ValidatorIndex); !threshold.Quorum(self.VotingPower, set.TotalVotingPower()) { // no liar matters: the key is our own
 		return nil
 	}
 	chain, err := k.states.Load()

@@ -6,6 +6,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/threshold"
 )
 
 // witnesses are the next validators that are known to have one last block. Every node gathers and passes on their
@@ -38,7 +40,7 @@ func newWitnesses(chainID string, height int64, next *cmttypes.ValidatorSet) *wi
 }
 
 // suffice reports whether a third of the next set has the block. Every quorum of that set then has one of them in it,
-// so the block lasts as long as the chain can.
+// so the block lasts as long as the chain can. Beside liars with under a third, one honest validator still has the block.
 func (w *witnesses) suffice() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -52,7 +54,7 @@ func areAThird(set *cmttypes.ValidatorSet, validators map[string]bool) bool {
 			power += validator.VotingPower
 		}
 	}
-	return 3*power >= set.TotalVotingPower()
+	return threshold.OneHonest(power, set.TotalVotingPower())
 }
 
 // takeReceipt returns an error for a forgery, which no honest node passes on.

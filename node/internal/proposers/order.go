@@ -13,6 +13,8 @@ import (
 	"slices"
 
 	cmt "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/threshold"
 )
 
 // An Order is one claim about the priorities, carried from height to height.
@@ -83,8 +85,8 @@ func (o *Order) Blame() (power int64) {
 	return power
 }
 
-// Refuted reports whether the headers have shown the order to be false.
-func (o *Order) Refuted() bool { return 3*o.Blame() >= o.set.TotalVotingPower() }
+// Refuted reports whether the headers have shown the order to be false. It bears liars with under a third.
+func (o *Order) Refuted() bool { return threshold.OneHonest(o.Blame(), o.set.TotalVotingPower()) }
 
 // Forgive begins the count of blame anew.
 func (o *Order) Forgive() { clear(o.blamed) }

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/threshold"
 )
 
 // height has what its validators last said of it. A claim stays true of the moment at which it was signed, so a later pulse does not remove it.
@@ -45,7 +47,7 @@ func (p *Pulses) Open(at int64, within, lead time.Duration) bool {
 				power += c.power
 			}
 		}
-		return 3*power >= of.set.TotalVotingPower()
+		return threshold.Veto(power, of.set.TotalVotingPower()) // bears no liar, which is G84
 	}
 	return aThird(p.heights[at-1]) || aThird(p.heights[at])
 }

@@ -9,6 +9,7 @@ import (
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/threshold"
 )
 
 // presence is what a validator's own signatures say of its chances as a proposer. Nobody else has a say.
@@ -85,7 +86,7 @@ func (r *Rounds) isLost(state *comet.RoundState) bool {
 				power += validator.VotingPower
 			}
 		}
-		if 3*power >= state.Validators.TotalVotingPower() {
+		if threshold.Veto(power, state.Validators.TotalVotingPower()) { // bears no liar, who can only cost the round
 			return true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/threshold"
 )
 
 const (
@@ -104,7 +105,8 @@ func (r *Rounds) isNeeded(proposer *cmttypes.Validator, state *comet.RoundState)
 			power += validator.VotingPower
 		}
 	}
-	return 3*(power+proposer.VotingPower) >= state.Validators.TotalVotingPower() && state.Votes.Prevotes(state.Round).GetByAddress(proposer.Address) == nil
+	needed := threshold.Veto(power+proposer.VotingPower, state.Validators.TotalVotingPower()) // bears no liar, who can only lengthen one wait
+	return needed && state.Votes.Prevotes(state.Round).GetByAddress(proposer.Address) == nil
 }
 
 func (r *Rounds) prevotedNil(state *comet.RoundState) bool {

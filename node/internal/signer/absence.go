@@ -12,6 +12,7 @@ import (
 
 	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/node/internal/threshold"
 )
 
 // A snapshot of a disk comes back with every file as it was, and looks like a node that crashed when it was taken. Unless the machine's memory shows it up (machine.go),
@@ -202,5 +203,8 @@ func (j *policy) goneNoFurther(v view) bool {
 	stopped := powerOf(v, func(a address) bool {
 		return a == j.address && follows(v, j.presence.Halt) || calls[a].Height == v.Height && calls[a].Says&halted != 0
 	})
-	return 3*stayed >= totalPower(v) || 3*stopped > 2*totalPower(v) || v.Reach.Latest > 0 && v.Reach.Latest == v.Height-1
+	// The third that stayed bears no liar, and no larger share would serve: a quorum that had stayed would not be stalled.
+	// A liar can thus free restored keys, but forks the chain only if they and it have a third of the power, which is K7.
+	// The quorum that stopped bears liars with under a third.
+	return threshold.Veto(stayed, totalPower(v)) || threshold.Quorum(stopped, totalPower(v)) || v.Reach.Latest > 0 && v.Reach.Latest == v.Height-1
 }

@@ -12,6 +12,7 @@ import (
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/lastblock"
+	"example.org/changeover/node/internal/threshold"
 )
 
 // commitsToRecall is how far back a node reads its commits when it starts, or
@@ -98,7 +99,7 @@ func arePastPrevoting(state *comet.RoundState) bool {
 			past += validator.VotingPower
 		}
 	}
-	return 3*past > 2*total
+	return threshold.Quorum(past, total) // as consensus counts, whoever lies
 }
 
 // votersAt lists those who have voted at a height since a time.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.org/changeover/node/internal/threshold"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -210,7 +211,7 @@ func (j *policy) withoutLease(v view, byProbe bool) error {
 		return errTwinIsHere
 	case v.NewSet && l.claimedHere() && l.tenure.Seized && !j.sharesSigner() && !l.isHoldersAlone(v.Height) && j.lastLost.Height < v.Height:
 		return errJustSeized
-	case l.late.ticks < patience, 3*j.freePower(v) > 2*totalPower(v) && (v.Idle || l.late.ticks < unguardedTicks):
+	case l.late.ticks < patience, threshold.Quorum(j.freePower(v), totalPower(v)) && (v.Idle || l.late.ticks < unguardedTicks): // a liar in that quorum only prolongs the wait
 		return errNoLease
 	}
 	return nil

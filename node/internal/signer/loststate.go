@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"example.org/changeover/node/internal/threshold"
 )
 
 // lossReports holds each validator's word that it had lost its sign state at the undecided height. It may have voted since, and its
@@ -97,7 +99,7 @@ func (j *policy) notedByQuorum(v view) bool {
 		noting := j.probeTable[a].noting
 		return a == j.address || callers[a].Says != 0 && noting.Noted == digest && noting.signedAfter(v.Started)
 	})
-	return said && digest != "" && 3*power > 2*totalPower(v)
+	return said && digest != "" && threshold.Quorum(power, totalPower(v)) // bears liars with under a third: two quorums share an honest member
 }
 
 func (j *policy) lostStatePower(v view) int64 { return powerOf(v, j.lostAt(v)) }

@@ -9,6 +9,8 @@ import (
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/threshold"
 )
 
 // Patience is counted in ticks, not read from a clock, so that a process that
@@ -337,7 +339,7 @@ func (j *policy) objection(v view, says statement) error {
 		return j.unconfirmed(v.Height)
 	case says&present == 0:
 		return errCatchingUp
-	case 3*j.presentPower(v) <= 2*totalPower(v):
+	case !threshold.Quorum(j.presentPower(v), totalPower(v)): // bears liars with under a third
 		// A vote could decide nothing, so withholding it is free.
 		return errNoQuorum
 	case j.tooManyLostState(v):
@@ -352,7 +354,7 @@ func (j *policy) objection(v view, says statement) error {
 
 // tooManyLostState reports whether we are among a third who may have lost their locks, and so could fork the chain.
 func (j *policy) tooManyLostState(v view) bool {
-	return j.lostStateLately(v.Height) && 3*j.lostStatePower(v) >= totalPower(v)
+	return j.lostStateLately(v.Height) && threshold.Veto(j.lostStatePower(v), totalPower(v)) // bears no liar: lost locks use up consensus's allowance for faults
 }
 
 func (j *policy) presentPower(v view) int64 { return powerOf(v, j.presentAt(v)) }

@@ -1,5 +1,7 @@
 package signer
 
+import "example.org/changeover/node/internal/threshold"
+
 // mostHops ends the word of a node that has gone, which neighbours would otherwise pass back and forth.
 const mostHops = 16
 
@@ -32,5 +34,6 @@ func (j *policy) beyondProbe(v view, heard map[string]bulletin) bool {
 		return true
 	}
 	isPresent := j.presentAt(v)
-	return j.nearestUnguarded(v, heard) != distance{} && 3*powerOf(v, func(a address) bool { return isPresent(a) || v.EverVoted[a] }) > 2*totalPower(v)
+	voters := powerOf(v, func(a address) bool { return isPresent(a) || v.EverVoted[a] })
+	return j.nearestUnguarded(v, heard) != distance{} && threshold.Quorum(voters, totalPower(v)) // bears liars with under a third
 }

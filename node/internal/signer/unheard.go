@@ -6,6 +6,7 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
+	"example.org/changeover/node/internal/threshold"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -63,8 +64,9 @@ func (j *policy) prospects(v view) (hopeful, needed bool) {
 		return a != j.address && calls[a].Height == v.Height && calls[a].Says&(present|leased) != 0
 	}
 	stayed := powerOf(v, func(a address) bool { return isHere(a) && calls[a].Says&(returned|lostState) == 0 })
-	hopeful = 3*stayed >= totalPower(v) || !j.mayBeRestored(v) && !j.lostStateLately(v.Height) || j.goneNoFurther(v)
-	return hopeful, hopeful && 3*powerOf(v, func(a address) bool { return a == j.address || isHere(a) }) > 2*totalPower(v)
+	// Neither share bears a liar. Both only forecast what [policy.objection] and [policy.goneNoFurther] will decide.
+	hopeful = threshold.Veto(stayed, totalPower(v)) || !j.mayBeRestored(v) && !j.lostStateLately(v.Height) || j.goneNoFurther(v)
+	return hopeful, hopeful && threshold.Quorum(powerOf(v, func(a address) bool { return a == j.address || isHere(a) }), totalPower(v))
 }
 
 // makeRoom precommits for nothing, since a signer that is within a round has no other place for a warrant. That costs the round.

@@ -17,6 +17,7 @@ import (
 	changeover "example.org/changeover/x/changeover/types"
 
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/node/internal/threshold"
 )
 
 // A warrant lets a node's p2p key answer quorum probes for a remote signer, which signs only votes and
@@ -130,7 +131,8 @@ func (j *policy) unheeded(v view) bool {
 // needsFreshVote reports whether a validator is in doubt that would have its quorum if it heard us, while the key's prevote is its last
 // signature. Without that prevote, a precommit could leave the round short of them for good.
 func (j *policy) needsFreshVote(v view) bool {
-	if !j.unheeded(v) || j.lastSigned() != (Position{v.Height, v.Turn.Round, stepPrevote}) || 3*j.presentPower(v) <= 2*totalPower(v) {
+	hasQuorum := threshold.Quorum(j.presentPower(v), totalPower(v)) // a liar in it can only cost the round
+	if !j.unheeded(v) || j.lastSigned() != (Position{v.Height, v.Turn.Round, stepPrevote}) || !hasQuorum {
 		return false
 	}
 	for from, c := range j.probeTable.who(asking|present, v.Started, j.age) {

@@ -105,7 +105,7 @@ func (k *Keeper) skipByChangesets(ctx context.Context, view catchup.View) error 
 	return k.restart(byChangesets, view, "far behind, and only a node that is starting can apply changesets")
 }
 
-// blocksTheChain is CometBFT's test for a node that it will not let fetch blocks in bulk.
+// blocksTheChain is CometBFT's test for a node that it will not let fetch blocks in bulk. It rounds as CometBFT does, unlike threshold.Veto.
 func (k *Keeper) blocksTheChain() bool {
 	state, err := k.Env.StateStore.Load()
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/catchup"
 	"example.org/changeover/node/internal/remote"
+	"example.org/changeover/node/internal/threshold"
 )
 
 // A block is late, and then overdue, this long after the pause that validators make between blocks.
@@ -106,7 +107,7 @@ func (j *judge) arrivalOf(block Block) (catchup.Arrival, bool) {
 		signers = state.Validators
 	}
 	_, self := signers.GetByAddress(j.Self)
-	needed := self != nil && 3*self.VotingPower >= signers.TotalVotingPower() // the set has no quorum without this key
+	needed := self != nil && threshold.Veto(self.VotingPower, signers.TotalVotingPower()) // no liar matters: the key is our own
 	decided, err := comet.MedianTime(commit, signers)
 	return catchup.Arrival{
 		Proposed: block.Time, Decided: decided, Committed: block.Committed, Needed: needed, Prompt: commit.Round == 0, Idle: j.mayHaveIdled(block.Height),

@@ -7,6 +7,7 @@ import (
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/node/internal/threshold"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -33,9 +34,9 @@ func newTally(chainID string, height int64, text []byte, validators *cmttypes.Va
 	}
 }
 
-// done is true with over two-thirds of the power, as a header needs. With less, validators whose binaries
-// differ could each have their own outcome served, though the chain will keep only one.
-func (t *tally) done() bool { return 3*t.power > 2*t.validators.TotalVotingPower() }
+// done is true with over two-thirds of the power, as a header needs, and so bears liars with under a third.
+// With less, validators whose binaries differ could each have their own outcome served, though the chain will keep only one.
+func (t *tally) done() bool { return threshold.Quorum(t.power, t.validators.TotalVotingPower()) }
 
 // add verifies only what it still needs.
 func (t *tally) add(s Signature) error {
