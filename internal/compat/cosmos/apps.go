@@ -4,6 +4,8 @@ import (
 	"cosmossdk.io/log"
 	dbm "github.com/cosmos/cosmos-db"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+
+	"example.org/changeover/internal/family"
 )
 
 // NewApp is the SDK's AppCreator, without the writer for traces that 0.53 passes.
@@ -15,3 +17,6 @@ type ExportApp = func(logger log.Logger, db dbm.DB, height int64, forZeroHeight 
 
 // An Export exports a database.
 type Export = func(dbm.DB) (servertypes.ExportedApp, error)
+
+// Create builds an application.
+var Create = family.Create

@@ -24,11 +24,6 @@ func Exporter(export ExportApp) servertypes.AppExporter {
 	}
 }
 
-// Create builds an application.
-func Create(newApp servertypes.AppCreator, logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
-	return newApp(logger, db, nil, options)
-}
-
 // CreateOn has an application built on another database than it is given.
 func CreateOn(newApp servertypes.AppCreator, swap func(dbm.DB, servertypes.AppOptions) dbm.DB) servertypes.AppCreator {
 	return func(logger log.Logger, db dbm.DB, trace io.Writer, options servertypes.AppOptions) servertypes.Application {

@@ -14,11 +14,6 @@ func Creator(newApp NewApp) servertypes.AppCreator { return newApp }
 // Exporter gives a function the form that the SDK's commands take.
 func Exporter(export ExportApp) servertypes.AppExporter { return export }
 
-// Create builds an application.
-func Create(newApp servertypes.AppCreator, logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
-	return newApp(logger, db, options)
-}
-
 // CreateOn has an application built on another database than it is given.
 func CreateOn(newApp servertypes.AppCreator, swap func(dbm.DB, servertypes.AppOptions) dbm.DB) servertypes.AppCreator {
 	return func(logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {

@@ -21,14 +21,8 @@ func checkState(app *baseapp.BaseApp) any {
 	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface()
 }
 
-// Authority is the address that governs, given the one that the keepers were built with.
-func Authority(_ sdk.Context, builtWith string) string { return builtWith }
-
 // AtTx tells a context that it is for the first message of one of the block's transactions. From SDK 0.54 on, a new account's number depends on that.
 func AtTx(ctx sdk.Context, _ int) sdk.Context { return ctx }
-
-// TxIndex is what [AtTx] or BaseApp has told a context. It is zero on SDK 0.53.
-func TxIndex(sdk.Context) int { return 0 }
 
 // MeterBlocks turns on the meter of a block's gas, which is off by default from SDK 0.54 on.
 func MeterBlocks(*baseapp.BaseApp) {}

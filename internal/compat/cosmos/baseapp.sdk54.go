@@ -3,7 +3,6 @@
 package cosmos
 
 import (
-	"cmp"
 	"reflect"
 
 	"github.com/cosmos/cosmos-sdk/baseapp"
@@ -35,16 +34,8 @@ func checkState(app *baseapp.BaseApp) any {
 	return (*state.Manager)(field.UnsafePointer()).GetState(sdk.ExecModeCheck)
 }
 
-// Authority is the address that governs, given the one that the keepers were built with.
-func Authority(ctx sdk.Context, builtWith string) string {
-	return cmp.Or(ctx.ConsensusParams().Authority.GetAuthority(), builtWith)
-}
-
 // AtTx tells a context that it is for the first message of one of the block's transactions. From SDK 0.54 on, a new account's number depends on that.
 func AtTx(ctx sdk.Context, index int) sdk.Context { return ctx.WithTxIndex(index).WithMsgIndex(0) }
-
-// TxIndex is what [AtTx] or BaseApp has told a context. It is zero on SDK 0.53.
-func TxIndex(ctx sdk.Context) int { return ctx.TxIndex() }
 
 // MeterBlocks turns on the meter of a block's gas, which is off by default from SDK 0.54 on.
 func MeterBlocks(app *baseapp.BaseApp) { app.SetDisableBlockGasMeter(false) }

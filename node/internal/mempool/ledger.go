@@ -15,7 +15,7 @@ import (
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/family"
 	"example.org/changeover/node/internal/mempool/typed"
 	"example.org/changeover/node/internal/tip"
 )
@@ -95,7 +95,7 @@ func (l *Ledger) termsOf(encoded []byte) (t terms) {
 		return t
 	}
 	signers, _ := tx.GetSigners()
-	signatures, _ := cosmos.SignaturesOf(tx)
+	signatures, _ := family.SignaturesOf(tx)
 	if t.foreign = len(signatures) == 0; len(signers) == len(signatures) {
 		for i, signer := range signers {
 			t.claims = append(t.claims, Claim{string(signer), signatures[i].Sequence})

@@ -11,6 +11,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
 	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/family"
 )
 
 // guardParameters keeps the old stake liable, and keeps out keys that cannot be seated.
@@ -32,7 +33,7 @@ func (c *Changeover) guardParameters() error {
 	}
 	guard(c.keeper.KeepLiable, &stakingtypes.MsgUpdateParams{}, &slashingtypes.MsgUpdateParams{}, &consensustypes.MsgUpdateParams{})
 	guard(c.keeper.RefuseOtherKeys, &consensustypes.MsgUpdateParams{})
-	guard(c.keeper.RefuseOtherKeys, cosmos.KeyMessages...)
+	guard(c.keeper.RefuseOtherKeys, family.KeyMessages...)
 	return nil
 }
 

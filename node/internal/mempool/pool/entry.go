@@ -8,7 +8,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/family"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/x/changeover/types"
 )
@@ -140,7 +140,7 @@ func claimsOf(tx sdk.Tx) ([]claim, error) {
 	if free, can := tx.(sdk.TxWithUnordered); !ok || can && free.GetUnordered() {
 		return nil, nil
 	}
-	signatures, err := cosmos.SignaturesOf(signed)
+	signatures, err := family.SignaturesOf(signed)
 	if err != nil || len(signatures) == 0 {
 		return nil, err
 	}

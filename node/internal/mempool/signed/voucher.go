@@ -16,7 +16,7 @@ import (
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 	"google.golang.org/protobuf/types/known/anypb"
 
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/family"
 	"example.org/changeover/internal/recent"
 )
 
@@ -125,7 +125,7 @@ func (s *Voucher) signers(ctx sdk.Context, tx authsigning.Tx) (signers []signer)
 // verify does both things that the SDK leaves out when told that signatures are good: it matches
 // each offered key to its address, and checks each signature.
 func (s *Voucher) verify(ctx sdk.Context, tx authsigning.Tx, signers []signer) bool {
-	all, err := cosmos.SignaturesOf(tx)
+	all, err := family.SignaturesOf(tx)
 	adaptable, ok := tx.(authsigning.V2AdaptableTx)
 	if err != nil || !ok || len(all) != len(signers) {
 		return false

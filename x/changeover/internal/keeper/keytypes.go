@@ -9,7 +9,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
 
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/family"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -32,7 +32,7 @@ func (k *Keeper) keyTypesBroughtBy(ctx sdk.Context, msg sdk.Msg) ([]string, erro
 		allowed, err := k.allowedKeyTypes(ctx)
 		return slices.DeleteFunc(slices.Clone(update.Validator.GetPubKeyTypes()), func(name string) bool { return slices.Contains(allowed, name) }), err
 	}
-	if packed := cosmos.KeyIn(msg); packed != nil {
+	if packed := family.KeyIn(msg); packed != nil {
 		if key, isKey := packed.GetCachedValue().(cryptotypes.PubKey); isKey {
 			return []string{key.Type()}, nil
 		}

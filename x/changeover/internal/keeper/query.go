@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/family"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -43,7 +43,7 @@ func (q queries) Status(goCtx context.Context, _ *types.QueryStatusRequest) (*ty
 		Alarm:      s.activeSet.Alarm,
 		ShedPower:  s.activeSet.ShedPower,
 	}
-	answer.Incumbent, answer.Authority = s.startedOn, cosmos.Authority(ctx, q.authority)
+	answer.Incumbent, answer.Authority = s.startedOn, family.Authority(ctx, q.authority)
 	if answer.UnbondingTime, err = q.unbondingTime(ctx); err != nil {
 		return nil, err
 	}

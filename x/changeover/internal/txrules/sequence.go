@@ -14,7 +14,7 @@ import (
 	authtx "github.com/cosmos/cosmos-sdk/x/auth/tx"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/family"
 )
 
 // sequences uses up those of a transaction that the chain's ante handler has failed.
@@ -96,5 +96,5 @@ func meterFor(ctx sdk.Context, tx sdk.Tx) storetypes.GasMeter {
 	if ctx.BlockGasMeter().Limit() != 0 || limit <= 0 || !hasGas {
 		return storetypes.NewInfiniteGasMeter()
 	}
-	return storetypes.NewGasMeter(max(declared.GetGas(), uint64(limit)/uint64(max(1, cosmos.TxIndex(ctx)+1))))
+	return storetypes.NewGasMeter(max(declared.GetGas(), uint64(limit)/uint64(max(1, family.TxIndex(ctx)+1))))
 }

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
 
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/family"
 )
 
 // textual is SIGN_MODE_TEXTUAL, whose name SDK 0.55 has dropped.
@@ -35,7 +35,7 @@ func signedContent(encoded []byte, tx sdk.Tx, registry codectypes.InterfaceRegis
 	if !ok || raw.Unmarshal(encoded) != nil {
 		return encoded
 	}
-	signatures, err := cosmos.SignaturesOf(whole)
+	signatures, err := family.SignaturesOf(whole)
 	if err != nil || len(signatures) == 0 || len(signatures) != len(raw.Signatures) {
 		return encoded
 	}

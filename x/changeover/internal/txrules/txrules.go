@@ -15,7 +15,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/x/auth/ante"
 
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/family"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -26,7 +26,7 @@ func Around(own sdk.AnteHandler, cdc codec.Codec, accounts ante.AccountKeeper, k
 		return nil, fmt.Errorf("build the sign modes: %w", err)
 	}
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
-		if err := cosmos.CheckNesting(tx); err != nil {
+		if err := family.CheckNesting(tx); err != nil {
 			return ctx.WithGasMeter(storetypes.NewGasMeter(0)), err
 		}
 		if simulate || ctx.ExecMode() != sdk.ExecModeFinalize {

@@ -13,7 +13,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/msgservice"
 	"github.com/grpc-ecosystem/grpc-gateway/runtime"
 
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/family"
 	"example.org/changeover/x/changeover/provider/ccv"
 	"example.org/changeover/x/changeover/provider/ccv/consumer"
 )
@@ -63,7 +63,7 @@ func (ConsumerModule) AutoCLIOptions() *autocliv1.ModuleOptions {
 }
 
 func (m ConsumerModule) UpdateParams(ctx context.Context, msg *consumer.MsgUpdateParams) (*consumer.MsgUpdateParamsResponse, error) {
-	if authority := cosmos.Authority(sdk.UnwrapSDKContext(ctx), m.keeper.authority); msg.Authority != authority {
+	if authority := family.Authority(sdk.UnwrapSDKContext(ctx), m.keeper.authority); msg.Authority != authority {
 		return nil, sdkerrors.ErrUnauthorized.Wrapf("only %s may change the parameters", authority)
 	}
 	if err := msg.Params.Validate(); err != nil {

@@ -8,7 +8,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/family"
 )
 
 // PayBonus shares an amount from the community pool among signers by power, as
@@ -25,7 +25,7 @@ func (s *Source) PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set
 
 	var paid sdk.DecCoins
 	for _, signer := range signers {
-		validator, err := cosmos.ValidatorThatSigned(ctx, s.Staking, signer.Address[:])
+		validator, err := family.ValidatorThatSigned(ctx, s.Staking, signer.Address[:])
 		if errors.Is(err, stakingtypes.ErrNoValidatorFound) {
 			continue
 		}

@@ -8,7 +8,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/family"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -22,7 +22,7 @@ func (s *Source) Offer(ctx sdk.Context) (handoff.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	rotations, err := cosmos.Rotations(ctx, s.Staking)
+	rotations, err := family.Rotations(ctx, s.Staking)
 	if err != nil {
 		return nil, err
 	}

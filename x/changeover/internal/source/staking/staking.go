@@ -22,7 +22,7 @@ import (
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/family"
 	"example.org/changeover/x/changeover/internal/community"
 	"example.org/changeover/x/changeover/internal/voters"
 	"example.org/changeover/x/changeover/types"
@@ -61,7 +61,7 @@ func (s *Source) HandleLastCommit(ctx sdk.Context, commit types.LastCommit) erro
 	var paid, counted []abci.VoteInfo
 	for _, vote := range commit.Unexcused(ctx).VoteInfos() {
 		// The stock modules fail the block on a signer whose stake has gone. A held update can keep one active for that long.
-		validator, err := cosmos.ValidatorThatSigned(ctx, s.Staking, vote.Validator.Address)
+		validator, err := family.ValidatorThatSigned(ctx, s.Staking, vote.Validator.Address)
 		if errors.Is(err, stakingtypes.ErrNoValidatorFound) || err == nil && validator.IsUnbonded() {
 			continue
 		}

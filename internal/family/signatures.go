@@ -1,4 +1,4 @@
-package cosmos
+package family
 
 import (
 	"slices"

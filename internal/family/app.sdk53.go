@@ -1,0 +1,19 @@
+package family
+
+import (
+	"cosmossdk.io/log"
+	dbm "github.com/cosmos/cosmos-db"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+)
+
+// Create builds an application.
+func Create(newApp servertypes.AppCreator, logger log.Logger, db dbm.DB, options servertypes.AppOptions) servertypes.Application {
+	return newApp(logger, db, nil, options)
+}
+
+// Authority is the address that governs, given the one that the keepers were built with.
+func Authority(_ sdk.Context, builtWith string) string { return builtWith }
+
+// TxIndex is the place of a context's transaction in its block. It is zero on SDK 0.53.
+func TxIndex(sdk.Context) int { return 0 }
