@@ -9,6 +9,7 @@ import (
 
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/internal/trace"
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/heap"
@@ -44,6 +45,11 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer stopTelemetry()
+	stopTrace, err := trace.Start()
+	if err != nil {
+		return err
+	}
+	defer stopTrace()
 	if err := fair.ListenByPlainTCP(); err != nil {
 		return err
 	}
