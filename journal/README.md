@@ -333,6 +333,8 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 
 ### Since 0.3.0
 
+- [Where the time goes, and the tracer that says so](where-the-time-goes.md)
+- [What wallets really send](what-wallets-send.md)
 ## Bugs
 
 Each of these tells how a bug showed, its cause, its fix, and what that cost. [The README](../README.md#known-issues) lists those that are still open.

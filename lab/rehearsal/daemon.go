@@ -21,6 +21,8 @@ func fitToDaemon(ctx context.Context, s scenario.Scenario, options Options, narr
 	switch {
 	case options.Daemon == "" && options.State != "":
 		return s, errors.New("--state needs --daemon: the binary that runs on that data")
+	case options.Daemon != "" && s.Load.Varied:
+		return s, errors.New("load.varied is for the example chains: with --daemon, give your users' messages in load.messages")
 	case options.Daemon == "" && (len(s.Load.Messages) > 0 || s.Chain.GasPrice.Denom != "" || s.Chain.VoteExtensions):
 		return s, errors.New("load.messages, chain.gas_price and chain.vote_extensions are for your own chain: give its binary as --daemon")
 	case options.Daemon == "":

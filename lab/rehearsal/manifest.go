@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/internal/varied"
 	"example.org/changeover/lab/rehearsal/genesis"
 	"example.org/changeover/lab/rehearsal/home"
 	"example.org/changeover/lab/rehearsal/internal/site"
@@ -58,6 +59,9 @@ func (w *manifest) write() error {
 		Machines:       len(w.Hosts),
 		FirstMachine:   w.Hosts[0].Name,
 		Processes:      len(l.Processes),
+	}
+	if s.Load.Varied {
+		m.Chain.SecondDenom = varied.Denom
 	}
 	describeDaemon(m, s)
 	for _, link := range l.Links {

@@ -95,6 +95,7 @@ func (sh *share) takePart() {
 	loadSigned.on(sh, sh.prepareLoad)
 	loadBegun.on(sh, func(ctx context.Context, height int64) error {
 		sh.life.Go(ctx, sh.fleet.SampleUsage)
+		sh.life.Go(ctx, sh.fleet.SampleActivity)
 		sh.life.Go(ctx, collectSeldom)
 		sh.life.Go(ctx, func(ctx context.Context) error { return sh.fleet.TakeProfiles(ctx, sh.profiled) })
 		sh.life.Go(ctx, func(ctx context.Context) error { sh.faults.Run(ctx, height); return nil })

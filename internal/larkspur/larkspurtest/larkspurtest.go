@@ -39,17 +39,18 @@ const ChainID = "larkspur-1"
 // Genesis returns a chain with these users, and validators of equal power that are never jailed for absence.
 func Genesis(t testing.TB, people population.Population, validators ...crypto.PubKey) *genutiltypes.AppGenesis {
 	t.Helper()
-	genesis, err := NewGenesis(people, validators...)
+	genesis, err := NewGenesis(people, nil, validators...)
 	require.NoError(t, err)
 	return genesis
 }
 
-// NewGenesis is Genesis for a benchmark. Only its time differs from one call to the next.
-func NewGenesis(people population.Population, validators ...crypto.PubKey) (*genutiltypes.AppGenesis, error) {
+// NewGenesis is Genesis for a benchmark, which may add balances. Only its time differs from one call to the next.
+func NewGenesis(people population.Population, balances []banktypes.Balance, validators ...crypto.PubKey) (*genutiltypes.AppGenesis, error) {
 	cdc, stake := larkspur.Encoding().Codec, sdk.NewInt64Coin(larkspur.Denom, 100_000_000)
 	var accounts authtypes.GenesisAccounts
 	var gentxs genutiltypes.GenesisState
 	bank := banktypes.DefaultGenesisState()
+	bank.Balances = append(bank.Balances, balances...)
 	for i, validator := range validators {
 		key := secp256k1.GenPrivKeyFromSecret(fmt.Appendf(nil, "operator %d", i))
 		address := sdk.AccAddress(key.PubKey().Address())

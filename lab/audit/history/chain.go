@@ -16,7 +16,8 @@ import (
 // A Chain is one chain's verified blocks, and everything else that was said of it.
 type Chain struct {
 	ID, Denom, FeeDenom string
-	First               int64 // its first height: 1, unless it is a fork
+	SecondDenom         string // empty unless the load is varied
+	First               int64  // its first height: 1, unless it is a fork
 	Genesis             *verify.Set
 	Blocks              []*Block // from the first, as far as quorums of the right sets can be followed
 
@@ -76,7 +77,7 @@ func newChain(run *Run, spec record.Chain, genesis *verify.Set) *Chain {
 		}
 	}
 	return &Chain{
-		ID: spec.ID, Denom: spec.Denom, FeeDenom: cmp.Or(spec.FeeDenom, spec.Denom), First: max(1, spec.FirstHeight),
+		ID: spec.ID, Denom: spec.Denom, FeeDenom: cmp.Or(spec.FeeDenom, spec.Denom), SecondDenom: spec.SecondDenom, First: max(1, spec.FirstHeight),
 		Genesis: genesis, run: run, holders: holders,
 		Heights:     map[int64]*Height{},
 		Connections: map[string]*Connection{},
@@ -166,8 +167,10 @@ func (c *Chain) bodyOf(block *Block) *Body {
 	return picked
 }
 
-// Denoms are those of the chain's stake and of its fees.
-func (c *Chain) Denoms() []string { return slices.Compact([]string{c.Denom, c.FeeDenom}) }
+// Denoms are those of the chain's stake, its fees and its payments.
+func (c *Chain) Denoms() []string {
+	return slices.Compact([]string{c.Denom, c.FeeDenom, cmp.Or(c.SecondDenom, c.FeeDenom)})
+}
 
 // Tip is the last verified height, or the one before the first.
 func (c *Chain) Tip() int64 { return c.First - 1 + int64(len(c.Blocks)) }

@@ -32,8 +32,9 @@ type Run struct {
 	Attacks   map[string]int // how often strangers delivered each that they tried, by name
 
 	// Entries that are kept as they are, each in order of time.
-	Marks, Saved, Lookups, Unserved, Followed, Usage, Strain, Panics []record.Entry
-	Statuses                                                         map[string][]record.Entry // by node
+	Marks, Saved, Lookups, Unserved, Followed, Usage, Strain, Activity, Panics []record.Entry
+	Statuses                                                                   map[string][]record.Entry // by node
+	Traces                                                                     map[string][][]byte       // by node: the pieces of its marks, in order
 
 	Replayable bool      // the chain's blocks have been kept whole
 	Last       time.Time // when the last entry was written
@@ -98,6 +99,7 @@ func newRun(manifest *record.Manifest) (*Run, error) {
 		Setbacks: map[string]*Setback{},
 		Attacks:  map[string]int{},
 		Statuses: map[string][]record.Entry{},
+		Traces:   map[string][][]byte{},
 		keys:     verify.Keyring{},
 		sets:     map[string]*verify.Set{},
 		sent:     map[record.Hash]*sentTx{},
@@ -168,6 +170,10 @@ func (r *Run) add(e record.Entry) {
 		r.addLoss(e)
 	case e.Strain != nil:
 		r.Strain = append(r.Strain, e)
+	case e.Activity != nil:
+		r.Activity = append(r.Activity, e)
+	case e.Trace != nil:
+		r.Traces[e.Node] = append(r.Traces[e.Node], e.Trace.Marks)
 	case e.Attack != nil:
 		r.Attacks[e.Attack.Name] += e.Attack.Delivered
 	case e.Panics != nil:
@@ -176,7 +182,7 @@ func (r *Run) add(e record.Entry) {
 }
 
 func (r *Run) sortByTime() {
-	for _, entries := range []*[]record.Entry{&r.Marks, &r.Saved, &r.Lookups, &r.Unserved, &r.Followed, &r.Usage, &r.Strain, &r.Panics} {
+	for _, entries := range []*[]record.Entry{&r.Marks, &r.Saved, &r.Lookups, &r.Unserved, &r.Followed, &r.Usage, &r.Strain, &r.Activity, &r.Panics} {
 		*entries = inOrderOfTime(*entries)
 	}
 	for node, entries := range r.Statuses {

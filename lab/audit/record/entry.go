@@ -38,6 +38,10 @@ type Entry struct {
 	Loss   *Loss
 	Panics *Panics
 	Attack *Attack
+
+	// Where the time went. No check rests on these.
+	Trace    *Trace
+	Activity *Activity
 }
 
 // A Hash identifies a transaction, as CometBFT does.
@@ -83,8 +87,11 @@ type Vote struct {
 	Vote []byte // tendermint.types.Vote
 }
 
-// StageReady is the stage in which a node claims to hold verified state at the tip.
-const StageReady = "ready"
+// The first and the last of a node's stages.
+const (
+	StageJoining = "joining" // it is fetching the state
+	StageReady   = "ready"   // it claims to hold verified state at the tip
+)
 
 // Status is what a node says of itself. A node that does not answer leaves no entry.
 type Status struct {
@@ -236,6 +243,27 @@ func Conductor(host string) string { return "run-" + host }
 type Strain struct {
 	Busy      float64 // the share of its cores
 	FreeBytes int64   // of memory
+	Time      *CoreTime
+}
+
+// CoreTime is how the cores that the run may use have spent their seconds, since the machine started.
+type CoreTime struct {
+	Cores                   int
+	Busy, Idle, Disk, Steal float64
+}
+
+// A Trace is the next piece of the file in which the entry's Node marked its transactions and blocks.
+type Trace struct {
+	Marks []byte
+}
+
+// Activity is what the threads of the entry's Node did in a stretch that has just ended.
+type Activity struct {
+	Over                time.Duration
+	CPU, Kernel, Queued time.Duration // on a core; of that, in the kernel; and waiting for a core
+	// Of so many looks at it, some found a thread that could run, and some only threads that waited for the disk.
+	Looks, Runnable, OnlyOnDisk int
+	ThreadsOnDisk               int // summed over the looks
 }
 
 // Panics is what the log of the entry's Node tells of panics, recovered or not, over all its starts.

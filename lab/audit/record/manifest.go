@@ -112,6 +112,7 @@ type Chain struct {
 	ID          string      `json:"id"`
 	Denom       string      `json:"denom"`
 	FeeDenom    string      `json:"fee_denom,omitempty"`    // if it is another
+	SecondDenom string      `json:"second_denom,omitempty"` // one more that a varied load pays in
 	FirstHeight int64       `json:"first_height,omitempty"` // zero means 1
 	Validators  []Validator `json:"validators"`             // the set of its first block
 }

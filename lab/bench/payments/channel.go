@@ -22,7 +22,7 @@ func openChannel(ctx context.Context, t *traffic, node rpc) error {
 	opener := t.people.Accounts - 1
 	signer, hops := t.addresses[opener], []string{exported.LocalhostConnectionID}
 	proof, height := localhost.SentinelProof, clienttypes.NewHeight(clienttypes.ParseChainID(larkspurtest.ChainID), 1)
-	tx, err := unsigned(opener, 0, 5*gasLimit, []sdk.Msg{
+	tx, err := unsigned(opener, 0, 5*gasLimit, fee, []sdk.Msg{
 		channels.NewMsgChannelOpenInit(port, version, channels.UNORDERED, hops, port, signer),
 		channels.NewMsgChannelOpenTry(port, version, channels.UNORDERED, hops, port, firstChannel, version, proof, height, signer),
 		channels.NewMsgChannelOpenAck(port, firstChannel, secondChannel, version, proof, height, signer),

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/lab/rehearsal/machine"
 )
 
 // patience is how long a run may go with no payment committed.
@@ -18,9 +19,10 @@ const patience = 2 * time.Minute
 type block struct {
 	height int64
 	seen   time.Time
-	total  int             // payments committed so far
-	cpu    time.Duration   // that a validator has used so far
-	waits  []time.Duration // of its own payments
+	total  int              // payments committed so far
+	cpu    time.Duration    // that a validator has used so far
+	cores  machine.CoreTime // of the validators and the load
+	waits  []time.Duration  // of its own payments
 }
 
 // ledger follows the chain, and knows which payments are committed.
@@ -45,7 +47,7 @@ func newLedger(txs [][]byte, cpu func() time.Duration) *ledger {
 // follow has one reader fetch every block and its results from each node, as an indexer would.
 func (l *ledger) follow(ctx context.Context, nodes []rpc, fail func(error)) error {
 	tip, err := nodes[0].tip(ctx)
-	l.blocks = []block{{height: tip, seen: time.Now(), cpu: l.cpu()}}
+	l.blocks = []block{{height: tip, seen: time.Now(), cpu: l.cpu(), cores: machine.ReadCoreTime()}}
 	for _, node := range nodes {
 		go func() {
 			for height := tip + 1; node.await(ctx, height) == nil; height++ {
@@ -68,7 +70,7 @@ func (l *ledger) read(ctx context.Context, node rpc, height int64) error {
 }
 
 func (l *ledger) note(height int64, txs [][]byte) {
-	b := block{height: height, seen: time.Now(), cpu: l.cpu()}
+	b := block{height: height, seen: time.Now(), cpu: l.cpu(), cores: machine.ReadCoreTime()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, tx := range txs {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/lab/rehearsal/machine"
 )
 
 type options struct {
@@ -39,7 +40,12 @@ func main() {
 	var o options
 	cmd := &cobra.Command{
 		Use: "bench-payments", Short: "Measure the cost of a payment on real nodes", Args: cobra.NoArgs, SilenceUsage: true,
-		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context()) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if o.mix.varied && !cmd.Flags().Changed("batch") {
+				o.batch = 1
+			}
+			return o.run(cmd.Context())
+		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.kind, "node", "fast", "fast, standard or stock")
@@ -55,10 +61,11 @@ func main() {
 	flags.Float64Var(&o.gigabytes, "gb", 1, "of keys and values in the state")
 	flags.BoolVar(&o.mix.bank, "bank", false, "pay by the bank's MsgSend, which unlike Larkspur's MsgPay stores no record")
 	flags.Float64Var(&o.mix.others, "others", 0, "the share of IBC transfers, amendments, failures and transactions of two messages")
+	flags.BoolVar(&o.mix.varied, "varied", false, "send what real wallets do, as a scenario's load.varied does, each in its own request")
 	flags.IntVar(&o.payments, "payments", 0, "how many to send; by default about half a minute's")
 	flags.IntVar(&o.rate, "rate", 0, "payments offered in a second; by default as many as the network takes")
 	flags.IntVar(&o.peak, "peak", 0, "payments offered in a second for one minute, after ten seconds of --rate")
-	flags.IntVar(&o.batch, "batch", 100, "the most calls in one request")
+	flags.IntVar(&o.batch, "batch", 100, "the most calls in one request; with --varied, 1")
 	flags.Float64Var(&o.join, "join", 0, "once this share of the payments is committed, time a node that joins on cores of its own")
 	flags.BoolVar(&o.queries, "queries", false, "afterwards, time queries of each kind by RPC, gRPC and REST")
 	flags.StringVar(&o.against, "against", "", "with --queries, first give this program the same payments, and then ask the two in turn")
@@ -98,6 +105,7 @@ func (o options) run(ctx context.Context) error {
 	if o.join > 0 {
 		count++
 	}
+	machine.ReadCoreTime() // so that it covers the validators' cores too
 	cores, err := shareCores(count, o.cores)
 	if err != nil {
 		return err
@@ -125,7 +133,7 @@ func (o options) run(ctx context.Context) error {
 
 // carry has a network commit the payments, checks its state, and prints the figures.
 func (o options) carry(ctx context.Context, nodes *network, load *traffic, txs [][]byte, fail func(error)) error {
-	if o.mix.others > 0 {
+	if o.mix.others > 0 || o.mix.varied {
 		if err := openChannel(ctx, load, nodes.rpcs[0]); err != nil {
 			return err
 		}

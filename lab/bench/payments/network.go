@@ -15,6 +15,7 @@ import (
 
 	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/lab/bench/internal/homes"
+	"example.org/changeover/lab/internal/varied"
 	"example.org/changeover/lab/rehearsal/machine"
 	"example.org/changeover/lab/rehearsal/process"
 	"example.org/changeover/node/nodetest"
@@ -74,6 +75,9 @@ func startNetwork(ctx context.Context, o options, people population.Population, 
 	}()
 	n.profiler = fmt.Sprint(host, ":", n.ports.First+profilerPort)
 	n.chain = homes.Network{People: people, Hosts: slices.Repeat([]string{host}, nodes), Validators: o.validators, FirstPort: n.ports.First + otherPorts}
+	if o.mix.varied {
+		n.chain.Balances = varied.Balances(people)
+	}
 	n.grpc, n.rest = n.chain.Address(0, homes.GRPC), fmt.Sprint(host, ":", n.ports.First+restPort)
 	for i := range o.validators {
 		name := fmt.Sprint("validator", i)

@@ -87,7 +87,7 @@ func (n *network) drawQueries(ctx context.Context, conn *grpc.ClientConn, load *
 		_, err := n.rpcs[0].Call(ctx, "tx", jsonrpc.Params{"hash": hash[:]}, &found)
 		s := subject{order: load.orders[at], address: load.addresses[sender], hash: hash[:], height: found.Height}
 		if err == nil {
-			s.next, err = unsigned(sender, load.sequences[sender], gasLimit, load.messages(order{sender: sender, amount: 1})).Sign(load.people.Key(sender))
+			s.next, err = unsigned(sender, load.sequences[sender], gasLimit, fee, load.messages(order{sender: sender, amount: 1})).Sign(load.people.Key(sender))
 		}
 		if err != nil {
 			return nil, err

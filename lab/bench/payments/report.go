@@ -21,6 +21,9 @@ func (s span) seconds() float64  { return s.last().seen.Sub(s.first().seen).Seco
 func (s span) rate() float64     { return s.payments() / s.seconds() }
 func (s span) cpu() float64      { return (s.last().cpu - s.first().cpu).Seconds() }
 
+// steal is the share of the cores' time that the machine's host withheld.
+func (s span) steal() float64 { return s.last().cores.SharesSince(s.first().cores).Steal }
+
 func (s span) waits() string {
 	var waits []time.Duration
 	for _, b := range s[1:] {
@@ -49,6 +52,6 @@ func report(run span) error {
 	}
 	fmt.Printf("blocks %d to %d in %.1f s, %s; a validator kept %.2f cores busy\n",
 		steady.first().height+1, steady.last().height, steady.seconds(), steady.waits(), steady.cpu()/steady.seconds())
-	fmt.Printf("%.0f payments a second, %.0f µs for a payment\n", steady.rate(), 1e6*steady.cpu()/steady.payments())
+	fmt.Printf("%.0f payments a second, %.0f µs for a payment, at %.0f%% steal\n", steady.rate(), 1e6*steady.cpu()/steady.payments(), 100*steady.steal())
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -25,18 +26,21 @@ import (
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
 	records "example.org/changeover/internal/larkspur/x/records/types"
+	"example.org/changeover/lab/internal/varied"
 )
 
 const (
 	fee      = 100
 	gasLimit = 400_000
 	skew     = 1.1
+	// variedTransfers is the share of a varied load that leaves by IBC, as in surge.toml.
+	variedTransfers = 0.01
 )
 
 // mix says what is sent.
 type mix struct {
-	bank   bool
-	others float64
+	bank, varied bool
+	others       float64
 }
 
 // A form is a kind of transaction.
@@ -56,7 +60,14 @@ type order struct {
 	form                                form
 	sender, sequence, recipient, record uint64
 	amount                              int64
+	style                               varied.Style
 }
+
+func (o order) gas() uint64 { return o.style.Gas(gasLimit) }
+func (o order) fee() int64  { return int64(math.Ceil(o.style.Price(fee) * float64(o.gas()) / gasLimit)) }
+
+// A holding is an address's coins of one denomination.
+type holding struct{ address, denom string }
 
 // traffic is the transactions of a run, and what the state must be once all have run.
 type traffic struct {
@@ -66,37 +77,66 @@ type traffic struct {
 	orders    []order
 
 	sequences map[uint64]uint64
-	gains     map[uint64]int64
+	denoms    []string
+	gains     map[holding]int64
 }
 
 // drawTraffic takes senders and recipients by Zipf's law from all accounts but the last, which opens the channel.
 func drawTraffic(people population.Population, m mix, count int) *traffic {
-	t := &traffic{people: people, bank: m.bank, sequences: map[uint64]uint64{}, gains: map[uint64]int64{}}
+	t := &traffic{people: people, bank: m.bank, sequences: map[uint64]uint64{}, denoms: []string{larkspur.Denom}, gains: map[holding]int64{}}
 	_, t.addresses = people.Addresses()
 	random := rand.New(rand.NewPCG(people.Seed, 0))
-	user := rand.NewZipf(random, skew, 1, people.Accounts-2).Uint64
+	users := func(draws *rand.Rand) func() uint64 { return rand.NewZipf(draws, skew, 1, people.Accounts-2).Uint64 }
+	user := users(random)
+	var styles *varied.Mix
+	if m.varied {
+		styles, t.denoms = varied.NewMix(people.Seed, users), append(t.denoms, varied.Denom)
+	}
 	for range count {
 		o := order{sender: user(), recipient: user(), amount: 1 + random.Int64N(1000), record: random.Uint64N(max(1, people.Records))}
-		if random.Float64() < m.others {
-			o.form = transfer + form(random.IntN(int(forms-transfer)))
+		switch share := random.Float64(); {
+		case share < m.others:
+			o.form, o.style = transfer+form(random.IntN(int(forms-transfer))), styles.Any()
+		case m.varied && share >= 1-variedTransfers:
+			o.form, o.style = transfer, styles.Transfer(o.sender)
+		default:
+			o.style = styles.Payment(o.sender)
 		}
 		o.sequence = t.sequences[o.sender]
 		t.sequences[o.sender]++
-		t.gains[o.sender] -= fee + o.amount*[forms]int64{plain: 1, transfer: 1, twoMessages: 2}[o.form]
-		t.gains[o.recipient] += o.amount * [forms]int64{plain: 1, twoMessages: 2}[o.form]
+		t.book(o)
 		t.orders = append(t.orders, o)
 	}
 	return t
 }
 
+func (t *traffic) payees(o order) []string {
+	return o.style.Payees(o.recipient, func(user uint64) string { return t.addresses[user] })
+}
+
+// book notes what an order must do to the balances.
+func (t *traffic) book(o order) {
+	sender, denom := t.addresses[o.sender], o.style.Denom(larkspur.Denom)
+	t.gains[holding{sender, larkspur.Denom}] -= o.fee()
+	if o.style.Form == varied.WithdrawAddress {
+		return
+	}
+	for _, payee := range t.payees(o) {
+		t.gains[holding{sender, denom}] -= o.amount * [forms]int64{plain: 1, transfer: 1, twoMessages: 2}[o.form]
+		t.gains[holding{payee, denom}] += o.amount * [forms]int64{plain: 1, twoMessages: 2}[o.form]
+	}
+}
+
 func (t *traffic) messages(o order) []sdk.Msg {
-	from, to, coin := t.addresses[o.sender], t.addresses[o.recipient], sdk.NewInt64Coin(larkspur.Denom, o.amount)
+	from, to, coin := t.addresses[o.sender], t.addresses[o.recipient], sdk.NewInt64Coin(o.style.Denom(larkspur.Denom), o.amount)
 	if o.form == overdraft {
 		coin = sdk.NewInt64Coin(larkspur.Denom, 1000*t.people.Balance)
 	}
-	var payment sdk.Msg = &records.MsgPay{Sender: from, Recipient: to, Amount: coin}
-	if t.bank {
-		payment = &banktypes.MsgSend{FromAddress: from, ToAddress: to, Amount: sdk.Coins{coin}}
+	pay := func(payee string) sdk.Msg {
+		if t.bank {
+			return &banktypes.MsgSend{FromAddress: from, ToAddress: payee, Amount: sdk.Coins{coin}}
+		}
+		return &records.MsgPay{Sender: from, Recipient: payee, Amount: coin}
 	}
 	switch o.form {
 	case transfer:
@@ -107,9 +147,9 @@ func (t *traffic) messages(o order) []sdk.Msg {
 	case amendment:
 		return []sdk.Msg{&records.MsgAmend{Sender: from, Id: o.record, Note: fmt.Sprint("note ", o.sequence)}}
 	case twoMessages:
-		return []sdk.Msg{payment, payment}
+		return []sdk.Msg{pay(to), pay(to)}
 	default:
-		return []sdk.Msg{payment}
+		return o.style.Messages(from, t.payees(o), coin, pay)
 	}
 }
 
@@ -127,7 +167,9 @@ func (t *traffic) sign() ([][]byte, error) {
 					secret := t.people.Key(o.sender)
 					key, _ = keys.LoadOrStore(o.sender, quickKey{secret, secret.PubKey()})
 				}
-				txs[i], err = unsigned(o.sender, o.sequence, gasLimit, t.messages(o)).Sign(key.(quickKey))
+				tx := unsigned(o.sender, o.sequence, o.gas(), o.fee(), t.messages(o))
+				tx.Memo = o.style.Memo
+				txs[i], err = tx.Sign(key.(quickKey))
 			}
 			return err
 		})
@@ -135,7 +177,7 @@ func (t *traffic) sign() ([][]byte, error) {
 	return txs, signers.Wait()
 }
 
-func unsigned(sender, sequence, gas uint64, messages []sdk.Msg) ibcclient.Tx {
+func unsigned(sender, sequence, gas uint64, fee int64, messages []sdk.Msg) ibcclient.Tx {
 	return ibcclient.Tx{
 		ChainID: larkspurtest.ChainID, AccountNumber: population.AccountNumber(sender), Sequence: sequence,
 		Msgs: messages, Gas: gas, Fee: sdk.Coins{sdk.NewInt64Coin(larkspur.Denom, fee)},
@@ -160,7 +202,7 @@ func (k quickKey) Sign(message []byte) ([]byte, error) {
 }
 
 // check holds a node to the balances and sequences of the 50 busiest accounts, which are party to two thirds of the payments,
-// and of the senders of 200 payments from all through the run.
+// and of the senders of 200 payments from all through the run. Under a varied load it checks both denominations, and 200 first-time recipients.
 func (t *traffic) check(ctx context.Context, node rpc, height int64) error {
 	if err := node.await(ctx, height+1); err != nil {
 		return err
@@ -173,18 +215,37 @@ func (t *traffic) check(ctx context.Context, node rpc, height int64) error {
 		users = append(users, run[0].sender)
 	}
 	for _, user := range users {
+		start := map[string]int64{larkspur.Denom: t.people.Balance}
+		if user < varied.Holders {
+			start[varied.Denom] = varied.Holding
+		}
+		if err := t.checkAccount(ctx, node, t.addresses[user], t.sequences[user], start); err != nil {
+			return err
+		}
+	}
+	toNewcomers := slices.DeleteFunc(slices.Clone(t.orders), func(o order) bool { return o.style.Newcomer == "" })
+	for run := range slices.Chunk(toNewcomers, len(toNewcomers)/200+1) {
+		if err := t.checkAccount(ctx, node, run[0].style.Newcomer, 0, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkAccount is given what the account started with.
+func (t *traffic) checkAccount(ctx context.Context, node rpc, address string, sequence uint64, start map[string]int64) error {
+	for _, denom := range t.denoms {
 		var held banktypes.QueryBalanceResponse
 		var account authtypes.QueryAccountInfoResponse
-		address := t.addresses[user]
 		if err := persist(ctx, func() error {
 			return errors.Join(
-				node.query(ctx, "/cosmos.bank.v1beta1.Query/Balance", &banktypes.QueryBalanceRequest{Address: address, Denom: larkspur.Denom}, &held),
+				node.query(ctx, "/cosmos.bank.v1beta1.Query/Balance", &banktypes.QueryBalanceRequest{Address: address, Denom: denom}, &held),
 				node.query(ctx, "/cosmos.auth.v1beta1.Query/AccountInfo", &authtypes.QueryAccountInfoRequest{Address: address}, &account))
 		}); err != nil {
 			return err
 		}
-		if balance := t.people.Balance + t.gains[user]; held.Balance.Amount.Int64() != balance || account.Info.Sequence != t.sequences[user] {
-			return fmt.Errorf("%s has %s at sequence %d, and should have %d at %d", address, held.Balance, account.Info.Sequence, balance, t.sequences[user])
+		if balance := start[denom] + t.gains[holding{address, denom}]; held.Balance.Amount.Int64() != balance || account.Info.Sequence != sequence {
+			return fmt.Errorf("%s has %s at sequence %d, and should have %d at %d", address, held.Balance, account.Info.Sequence, balance, sequence)
 		}
 	}
 	return nil

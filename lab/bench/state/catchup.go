@@ -135,7 +135,7 @@ func (b catchUp) execute(ctx context.Context, dir string, payments *traffic) (bl
 }
 
 func (b catchUp) startChain(state *multistore.Store) (*larkspur.App, error) {
-	genesis, err := larkspurtest.NewGenesis(b.people(), homes.ValidatorKey(b.seed, 0).PubKey())
+	genesis, err := larkspurtest.NewGenesis(b.people(), nil, homes.ValidatorKey(b.seed, 0).PubKey())
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.org/changeover/internal/trace"
 	"example.org/changeover/lab/rehearsal/crash"
 	"example.org/changeover/lab/rehearsal/internal/site"
 	"example.org/changeover/lab/rehearsal/layout"
@@ -61,7 +62,7 @@ func (f *Fleet) Start(p *layout.Process) error {
 	}
 	command.Name = p.Name
 	// Some programs leave files in the user's folders, whatever home they are given.
-	command.Env = append(command.Env, "HOME="+f.Home(p), "TMPDIR="+f.Home(p))
+	command.Env = append(command.Env, "HOME="+f.Home(p), "TMPDIR="+f.Home(p), trace.Variable+"="+f.traceFile(p))
 	return f.supervisor.Start(command)
 }
 

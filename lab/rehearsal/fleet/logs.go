@@ -19,6 +19,7 @@ func (f *Fleet) RecordEnd() error {
 		f.recordUsage(p)
 		f.recordLastSigned(p)
 		f.recordPanics(p)
+		f.recordTrace(p)
 	}
 	return f.writeTails()
 }

@@ -11,6 +11,7 @@ import (
 	"example.org/changeover/lab/rehearsal/internal/waiting"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/load"
+	"example.org/changeover/lab/rehearsal/machine"
 	"example.org/changeover/lab/rehearsal/process"
 )
 
@@ -40,8 +41,8 @@ func (f *Fleet) SampleUsage(ctx context.Context) error {
 		if usage, ok := process.OwnUsage(); ok {
 			f.Record.Write(record.Entry{Node: record.Conductor(f.Host.Name), Usage: kept(usage, 0)})
 		}
-		strain := f.gauge.Read()
-		f.Record.Write(record.Entry{Node: f.Host.Name, Strain: &record.Strain{Busy: strain.Busy, FreeBytes: int64(strain.FreeMemory)}})
+		strain, cores := f.gauge.Read(), record.CoreTime(machine.ReadCoreTime())
+		f.Record.Write(record.Entry{Node: f.Host.Name, Strain: &record.Strain{Busy: strain.Busy, FreeBytes: int64(strain.FreeMemory), Time: &cores}})
 		return false, nil
 	})
 }

@@ -28,6 +28,9 @@ func (f Founding) accountsAndStake(firstNumber uint64) (settings, error) {
 		accounts = append(accounts, &authtypes.BaseAccount{Address: account.Address, AccountNumber: firstNumber + uint64(i)})
 		balances = append(balances, &banktypes.Balance{Address: account.Address, Coins: account.Coins})
 	}
+	for _, balance := range f.Balances {
+		balances = append(balances, &balance)
+	}
 	registry := codectypes.NewInterfaceRegistry()
 	std.RegisterInterfaces(registry)
 	authtypes.RegisterInterfaces(registry)

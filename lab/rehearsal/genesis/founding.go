@@ -7,9 +7,11 @@ import (
 	"cosmossdk.io/math"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 
 	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/lab/internal/varied"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/load"
 	"example.org/changeover/lab/rehearsal/scenario"
@@ -19,7 +21,9 @@ import (
 type Founding struct {
 	layout.Conventions
 	// Accounts take consecutive numbers. On a team's own chain, the load's users come first.
-	Accounts   []Account
+	Accounts []Account
+	// Balances are for addresses whose accounts the chain makes itself.
+	Balances   []banktypes.Balance
 	Holder     string // has delegated all that the validators have not staked themselves
 	Validators []Validator
 	Rules      Rules
@@ -84,6 +88,9 @@ func (b Builder) Founding(chain layout.Chain) (Founding, error) {
 		for _, user := range users {
 			f.Accounts = append(f.Accounts, Account{chain.Spell(user), each})
 		}
+	}
+	if chain.ID == b.Layout.Chain.ID && b.Scenario.Load.Varied {
+		f.Balances = varied.Balances(Population(b.Scenario))
 	}
 	// The holder's spare funds are what churn delegates, while what it undelegates stays locked.
 	spare := sdk.NewCoin(chain.Denom, f.Staked().MulRaw(10_000))

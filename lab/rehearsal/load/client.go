@@ -85,15 +85,21 @@ func (c *client) localIntent(o order) intent {
 	}
 	if o.kind == record.Call {
 		if contract, found := c.contracts.pick(o.contract); found {
-			return intent{kind: o.kind, message: func(sender string) (sdk.Msg, error) { return counter.Call(sender, contract), nil }}
+			return intent{kind: o.kind, style: o.style, messages: func(sender string) ([]sdk.Msg, error) {
+				return []sdk.Msg{counter.Call(sender, contract)}, nil
+			}}
 		}
 		o.kind = record.Payment // the rate is kept up all the same
 	}
-	return intent{kind: o.kind, message: func(sender string) (sdk.Msg, error) {
+	return intent{kind: o.kind, style: o.style, messages: func(sender string) ([]sdk.Msg, error) {
 		if o.kind == record.Cold {
-			return &recordstypes.MsgAmend{Sender: sender, Id: o.record, Note: fmt.Sprintf("see invoice %d", o.amount)}, nil
+			return []sdk.Msg{&recordstypes.MsgAmend{Sender: sender, Id: o.record, Note: fmt.Sprintf("see invoice %d", o.amount)}}, nil
 		}
-		return &recordstypes.MsgPay{Sender: sender, Recipient: c.address(c.home.Chain, o.recipient), Amount: sdk.NewInt64Coin(c.home.Denom, o.amount)}, nil
+		payees := o.style.Payees(o.recipient, func(user uint64) string { return c.account(user).address })
+		coin := sdk.NewInt64Coin(o.style.Denom(c.home.Denom), o.amount)
+		return o.style.Messages(sender, payees, coin, func(payee string) sdk.Msg {
+			return &recordstypes.MsgPay{Sender: sender, Recipient: payee, Amount: coin}
+		}), nil
 	}}
 }
 
@@ -102,8 +108,8 @@ func (c *client) packetIntent(o order, due time.Time) (*wallet, intent) {
 	if o.inbound {
 		way, destination = c.inbound[o.link], c.home.Chain
 	}
-	transfer := intent{kind: record.Transfer, message: func(sender string) (sdk.Msg, error) {
-		return way.transfer(o, sender, c.address(destination, o.recipient), due), nil
+	transfer := intent{kind: record.Transfer, style: o.style, messages: func(sender string) ([]sdk.Msg, error) {
+		return []sdk.Msg{way.transfer(o, sender, c.address(destination, o.recipient), due)}, nil
 	}}
 	switch channel := way.ordered; {
 	case o.kind == record.Probe:
@@ -114,8 +120,9 @@ func (c *client) packetIntent(o order, due time.Time) (*wallet, intent) {
 	case o.kind == record.Ordered:
 		return channel.owner, intent{
 			kind: record.Ordered,
-			message: func(owner string) (sdk.Msg, error) {
-				return channel.command(owner, c.address(destination, o.recipient), o.timeout)
+			messages: func(owner string) ([]sdk.Msg, error) {
+				command, err := channel.command(owner, c.address(destination, o.recipient), o.timeout)
+				return []sdk.Msg{command}, err
 			},
 			failed: func() { channel.closed.Store(true) },
 		}

@@ -42,6 +42,7 @@ type Config struct {
 	Skew       float64 `json:"skew"`
 	CrossChain float64 `json:"cross_chain"`
 	Cold       float64 `json:"cold"`
+	Varied     bool    `json:"varied"` // the population sends what package varied draws
 	Burst      Burst   `json:"burst"`
 	Fixed      Fixed   `json:"fixed"`
 	// Each packet's timeout is drawn uniformly between these two.

@@ -39,13 +39,13 @@ func (d *Daemon) pick(draw float64) int {
 
 func (d *Daemon) intent(o order, recipient string, on Chain) intent {
 	if o.template == 0 {
-		return intent{kind: o.kind, gas: d.PaymentGas, message: func(sender string) (sdk.Msg, error) {
-			return &banktypes.MsgSend{FromAddress: sender, ToAddress: recipient, Amount: sdk.NewCoins(sdk.NewInt64Coin(on.Denom, o.amount))}, nil
+		return intent{kind: o.kind, gas: d.PaymentGas, messages: func(sender string) ([]sdk.Msg, error) {
+			return []sdk.Msg{&banktypes.MsgSend{FromAddress: sender, ToAddress: recipient, Amount: sdk.NewCoins(sdk.NewInt64Coin(on.Denom, o.amount))}}, nil
 		}}
 	}
 	template := d.Messages[o.template-1]
-	return intent{kind: o.kind, gas: template.Gas, message: func(sender string) (sdk.Msg, error) {
-		return Blanks{Sender: sender, Recipient: recipient, Number: o.number}.Fill(template.Message, on.Prefix), nil
+	return intent{kind: o.kind, gas: template.Gas, messages: func(sender string) ([]sdk.Msg, error) {
+		return []sdk.Msg{Blanks{Sender: sender, Recipient: recipient, Number: o.number}.Fill(template.Message, on.Prefix)}, nil
 	}}
 }
 

@@ -95,7 +95,7 @@ func (f *fixedWallets) take(p *payment) (*fixedWallet, *Node) {
 	w.node = f.nodes.choose(w.node)
 	f.payments++
 	// Without the memo, two payments could be the same bytes.
-	p.sequence, p.memo = w.sequence, fmt.Sprint("payment ", f.payments)
+	p.sequence, p.style.Memo = w.sequence, fmt.Sprint(p.style.Memo, "payment ", f.payments)
 	return w, w.node
 }
 

@@ -61,7 +61,7 @@ func (d *direction) transfer(o order, sender, recipient string, due time.Time) s
 	if o.v2 {
 		from = ibcclient.ChannelEnd{ID: d.client}
 	}
-	return Transfer(from, sdk.NewInt64Coin(d.source.Denom, o.amount), sender, recipient, due, o.timeout)
+	return Transfer(from, sdk.NewInt64Coin(o.style.Denom(d.source.Denom), o.amount), sender, recipient, due, o.timeout)
 }
 
 // longestV2Timeout is under the day that IBC v2 allows, since a chain counts from its block's time, which trails ours.

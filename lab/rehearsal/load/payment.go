@@ -40,7 +40,7 @@ func (p *payment) sign() (*signing, error) {
 		p.signings = []*signing{{payment: p, bytes: ready.bytes, hash: ready.hash}}
 		return p.signings[0], nil
 	}
-	memo := p.memo
+	memo := p.style.Memo
 	if len(p.signings) > 0 {
 		memo = fmt.Sprint("attempt ", len(p.signings)+1)
 	}

@@ -102,7 +102,7 @@ func (p *presigner) sign(o *prepared) {
 		return
 	}
 	// If it fails, so will the wallet, which says why.
-	if tx, err := p.client.userSigner(o.sender).sign(p.client.localIntent(o.order), o.sequence, ""); err == nil {
+	if tx, err := p.client.userSigner(o.sender).sign(p.client.localIntent(o.order), o.sequence, o.style.Memo); err == nil {
 		o.bytes, o.hash = tx, record.HashOf(tx)
 	}
 }

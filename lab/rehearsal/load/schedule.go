@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/internal/varied"
 )
 
 const (
@@ -31,6 +32,7 @@ type order struct {
 	number    uint64 // for a template: no two orders have the same
 	template  int    // from 1, among the Daemon's messages; 0 for none
 	fixed     bool   // a fixed wallet sends it, and sender only counts such orders
+	style     varied.Style
 
 	link    int
 	inbound bool
@@ -61,13 +63,14 @@ type schedule struct {
 	draws                        *rand.Rand
 	accounts, links, linkSenders zipf
 	contracts                    zipf
-	fixedOwed                    float64 // orders by which the fixed wallets are short of their share
+	mix                          *varied.Mix // nil unless the load is varied
+	fixedOwed                    float64     // orders by which the fixed wallets are short of their share
 	fixedOrders, numbered        uint64
 	seconds                      float64 // when the next order is due
 }
 
 func newSchedule(cfg Config) *schedule {
-	return &schedule{
+	s := &schedule{
 		cfg:         cfg,
 		draws:       rand.New(rand.NewPCG(cfg.Seed, scheduleStream)),
 		accounts:    newZipf(cfg.Accounts, cfg.Skew),
@@ -75,6 +78,12 @@ func newSchedule(cfg Config) *schedule {
 		linkSenders: newZipf(sendersPerLink, cfg.Skew),
 		contracts:   newZipf(contractsInUse, 1),
 	}
+	if cfg.Varied {
+		s.mix = varied.NewMix(cfg.Seed, func(draws *rand.Rand) func() uint64 {
+			return func() uint64 { return s.accounts.draw(draws) }
+		})
+	}
+	return s
 }
 
 func (s *schedule) next() order {
@@ -103,7 +112,24 @@ func (s *schedule) next() order {
 		o.fixed, o.sender = true, s.fixedOrders
 		s.fixedOwed, s.fixedOrders = s.fixedOwed-1, s.fixedOrders+1
 	}
+	o.style = s.styleOf(o)
 	return o
+}
+
+// styleOf varies only what the population sends, so that the linked chains' own load stays the same.
+func (s *schedule) styleOf(o order) varied.Style {
+	switch {
+	case o.fixed && o.kind == record.Payment:
+		return s.mix.Payment(math.MaxUint64) // any of them may send it, and none is busy
+	case o.kind == record.Payment:
+		return s.mix.Payment(o.sender)
+	case o.isLocal():
+		return s.mix.Any()
+	case o.isUsers():
+		return s.mix.Transfer(o.sender)
+	default:
+		return varied.Style{}
+	}
 }
 
 func (s *schedule) makePacket(o *order) {

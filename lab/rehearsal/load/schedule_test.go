@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/internal/varied"
 )
 
 func example() Config {
@@ -60,4 +61,21 @@ func TestABurstMultipliesTheRateForAWhile(t *testing.T) {
 	cfg.Burst = Burst{Times: 3, For: time.Second, Every: 5 * time.Second}
 	require.InDelta(t, 4000, len(ordersWithin(cfg, 4*time.Second)), 2)
 	require.InDelta(t, 14_000, len(ordersWithin(cfg, 10*time.Second)), 5)
+}
+
+func TestAVariedLoadHasThePlainOnesOrdersAndLeavesTheLinkedChainsAlone(t *testing.T) {
+	cfg := example()
+	cfg.Fixed.Share = 0.05
+	plain := ordersWithin(cfg, 20*time.Second)
+	cfg.Varied = true
+	orders := ordersWithin(cfg, 20*time.Second)
+	require.Zero(t, share(plain, func(o order) bool { return o.style != varied.Style{} }))
+	require.Zero(t, share(orders, func(o order) bool { return (o.style == varied.Style{}) != o.inbound }))
+	require.Zero(t, share(orders, func(o order) bool { return o.fixed && o.style.Denom("") != "" }), "fixed wallets hold no second denomination")
+	require.Positive(t, share(orders, func(o order) bool { return o.sender == 0 && o.kind == record.Transfer && o.style.Denom("") != "" }))
+	require.Positive(t, share(orders, func(o order) bool { return o.sender == 0 && o.style.Form == varied.MultiSend }))
+	for i := range orders {
+		orders[i].style = varied.Style{}
+	}
+	require.Equal(t, plain, orders)
 }

@@ -15,6 +15,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/internal/varied"
 	"example.org/changeover/lab/rehearsal/layout"
 )
 
@@ -27,9 +28,9 @@ type intent struct {
 	due       time.Time
 	offered   time.Time // when the client came to it
 	presigned presigned
-	message   func(sender string) (sdk.Msg, error)
+	messages  func(sender string) ([]sdk.Msg, error)
 	gas       uint64 // zero means GasLimit
-	memo      string
+	style     varied.Style
 	failed    func() // if set, is called when the payment is saved but did not succeed
 
 	fixed bool   // a fixed wallet sends it
@@ -92,13 +93,13 @@ func (s *signer) next(i intent) (*signing, error) {
 }
 
 func (s *signer) sign(i intent, sequence uint64, memo string) ([]byte, error) {
-	message, err := i.message(s.account().address)
+	messages, err := i.messages(s.account().address)
 	if err != nil {
 		return nil, err
 	}
-	gas := cmp.Or(i.gas, GasLimit)
+	gas := i.style.Gas(cmp.Or(i.gas, GasLimit))
 	return ibcclient.Tx{
 		ChainID: s.chain.ID, AccountNumber: s.number, Sequence: sequence,
-		Msgs: []sdk.Msg{message}, Memo: memo, Gas: gas, Fee: sdk.NewCoins(layout.Fee(gas, s.chain.GasPrice, s.chain.FeeDenom)),
+		Msgs: messages, Memo: memo, Gas: gas, Fee: sdk.NewCoins(layout.Fee(gas, i.style.Price(s.chain.GasPrice), s.chain.FeeDenom)),
 	}.Sign(s.account().key)
 }

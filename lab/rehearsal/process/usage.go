@@ -10,6 +10,7 @@ import (
 // Usage is what a process has cost since it last started.
 type Usage struct {
 	CPU          time.Duration
+	Kernel       time.Duration // its part of that
 	Uptime       time.Duration
 	PeakRSSBytes int64
 	RSSBytes     int64
@@ -38,6 +39,7 @@ func usageOf(pid int, started time.Time) (Usage, bool) {
 	status, statusErr := proc.NewStatus()
 	return Usage{
 		CPU:          time.Duration(stat.CPUTime() * float64(time.Second)),
+		Kernel:       time.Duration(procfs.ProcStat{STime: stat.STime}.CPUTime() * float64(time.Second)),
 		Uptime:       time.Since(started),
 		PeakRSSBytes: int64(status.VmHWM),
 		RSSBytes:     int64(status.VmRSS),

@@ -118,6 +118,7 @@ func (pr *Programs) loadConfig(p *layout.Process) load.Config {
 		Skew:             s.Load.Skew,
 		CrossChain:       s.Load.CrossChain,
 		Cold:             s.Load.Cold,
+		Varied:           s.Load.Varied,
 		Burst:            load.Burst(s.Load.Burst),
 		Fixed:            fixedWallets(s, pr.Layout.Chain, pr.GoneDir()),
 		MinPacketTimeout: s.Links.PacketTimeout.Min,

@@ -14,6 +14,7 @@ type Leg struct {
 	Took           *float64 `json:"plan_to_handoff_s"`
 	Gap            *float64 `json:"block_gap_s"` // from L to L+1
 	Wait           *Wait    `json:"wait_s"`      // in its switch window, as is the rate
+	OwnWait        *Wait    `json:"own_wait_s"`
 	Rate           *float64 `json:"rate"`
 	LastRecovered  *float64 `json:"last_recovered_s"`
 	AllRecovered   *float64 `json:"all_recovered_s"`
@@ -25,6 +26,7 @@ type Leg struct {
 	Slowest *float64 `json:"slowest_s"`
 	// Resident is the memory of each courier and each node of the chain, when it was last measured before L.
 	Resident map[string]int64 `json:"resident_bytes"`
+	Phases   []Phase          `json:"phases"`
 
 	linkLost bool
 }
@@ -32,13 +34,14 @@ type Leg struct {
 func legs(run *history.Run) []Leg {
 	all := []Leg{}
 	timed, load := timedPayments(run)
-	usage := usageOfProduct(run)
+	own, usage := ownPayments(run, timed), usageOfProduct(run)
 	for _, leg := range run.Legs {
 		l := Leg{
 			Source:         leg.Source,
 			QuorumReady:    between(leg.Approved, run.ClaimedReadyAt(leg, history.Quorum)),
 			AllReady:       between(leg.Approved, run.ClaimedReadyAt(leg, history.All)),
 			OldUploadShare: oldUploadShare(run, leg),
+			Phases:         phases(run, leg),
 		}
 		if wait := waitIn(untilNextPlan(run, leg), timed, run.Last); wait != nil {
 			l.Slowest = &wait.Max
@@ -48,7 +51,7 @@ func legs(run *history.Run) []Leg {
 			switching := window{}.with(handoff.Seen.Add(-beforeL), handoff.Seen.Add(afterL))
 			recovered, allDid := lastRecovered(run, leg)
 			l.HandoffHeight, l.Gap = &handoff.Height, between(handoff.Seen, run.Main.SeenAt(handoff.Height+1))
-			l.Wait, l.Rate = waitIn(switching, timed, run.Last), rateIn(switching, load, timed)
+			l.Wait, l.OwnWait, l.Rate = waitIn(switching, timed, run.Last), waitIn(switching, own, run.Last), rateIn(switching, load, timed)
 			l.LastRecovered, l.AllRecovered, l.linkLost = recovered, allRecovered(run, leg), !allDid
 		}
 		all = append(all, l)
@@ -65,7 +68,7 @@ func untilNextPlan(run *history.Run, leg *history.Leg) window {
 
 // takeTheWorst picks each figure apart, so that two good handoffs cannot hide a bad one. What never came is worst of all.
 func (r *Report) takeTheWorst() {
-	r.Payments.Wait.Switch, r.Payments.Rate.Switch = nil, nil
+	r.Payments.Wait.Switch, r.Payments.OwnWait.Switch, r.Payments.Rate.Switch = nil, nil, nil
 	for _, l := range r.Legs {
 		r.BlockGap.Handoff = most(r.BlockGap.Handoff, l.Gap)
 		r.Links.LastRecovered = most(r.Links.LastRecovered, l.LastRecovered)
@@ -76,10 +79,8 @@ func (r *Report) takeTheWorst() {
 		if rate := r.Payments.Rate.Switch; rate == nil || l.Rate != nil && *l.Rate < *rate {
 			r.Payments.Rate.Switch = l.Rate
 		}
-		if l.Wait != nil {
-			w := cmp.Or(r.Payments.Wait.Switch, l.Wait)
-			r.Payments.Wait.Switch = &Wait{max(w.P50, l.Wait.P50), max(w.P99, l.Wait.P99), max(w.Max, l.Wait.Max)}
-		}
+		r.Payments.Wait.Switch = worseWait(r.Payments.Wait.Switch, l.Wait)
+		r.Payments.OwnWait.Switch = worseWait(r.Payments.OwnWait.Switch, l.OwnWait)
 	}
 	for figure, missed := range map[**float64]func(Leg) bool{
 		&r.BlockGap.Handoff:    func(l Leg) bool { return l.HandoffHeight != nil && l.Gap == nil },
@@ -92,6 +93,13 @@ func (r *Report) takeTheWorst() {
 			*figure = nil
 		}
 	}
+}
+
+func worseWait(a, b *Wait) *Wait {
+	if a == nil || b == nil {
+		return cmp.Or(a, b)
+	}
+	return &Wait{max(a.P50, b.P50), max(a.P99, b.P99), max(a.Max, b.Max)}
 }
 
 func most(a, b *float64) *float64 {

@@ -2,6 +2,7 @@ package report
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.org/changeover/lab/audit/history"
@@ -22,6 +23,7 @@ type Payments struct {
 	Fixed      Fixed            `json:"fixed"`            // which the other figures leave out
 	Rate       Windows[float64] `json:"rate"`             // saved a second
 	Wait       Windows[Wait]    `json:"wait_s"`           // of those that fell due in the window
+	OwnWait    Windows[Wait]    `json:"own_wait_s"`       // of those among them that were sent on the chain that changes hands
 	// SlowestFromSwitch is the longest wait from when the first switch window opens to the end of the load.
 	SlowestFromSwitch *float64 `json:"slowest_from_switch_s"`
 	// SlowestFixed is the longest wait of a fixed wallet's payment that was saved.
@@ -92,6 +94,8 @@ func payments(run *history.Run) Payments {
 	}
 	timed, load := timedPayments(run)
 	p.Wait = byWindow(run, func(w window) *Wait { return waitIn(w, timed, run.Last) })
+	own := ownPayments(run, timed)
+	p.OwnWait = byWindow(run, func(w window) *Wait { return waitIn(w, own, run.Last) })
 	if handoffs := run.Handoffs(); len(handoffs) > 0 {
 		if w := waitIn(window{{From: handoffs[0].Handoff.Seen.Add(-beforeL), To: history.Never}}, timed, run.Last); w != nil {
 			p.SlowestFromSwitch = &w.Max
@@ -113,6 +117,10 @@ func timedPayments(run *history.Run) (timed []*history.Payment, load history.Spa
 		}
 	}
 	return timed, load
+}
+
+func ownPayments(run *history.Run, payments []*history.Payment) []*history.Payment {
+	return slices.DeleteFunc(slices.Clone(payments), func(p *history.Payment) bool { return p.Chain != run.Main })
 }
 
 // A linked chain that a fault has stopped for good says nothing of how long the switch made anyone wait.

@@ -30,18 +30,21 @@ type Report struct {
 	// Daemon is there if the chain was a team's own.
 	Daemon *Daemon `json:"daemon,omitempty"`
 
-	Audit    Audit     `json:"audit"`
-	CutShort *CutShort `json:"cut_short"`
-	Payments Payments  `json:"payments"`
-	Wallets  Wallets   `json:"wallets"`
-	BlockGap BlockGap  `json:"block_gap_s"`
-	Links    Links     `json:"links"`
-	Packets  Packets   `json:"packets"`
-	Sync     Sync      `json:"sync"`
-	Cost     Cost      `json:"cost"`
-	Size     Size      `json:"size"`
-	Faults   []Fault   `json:"faults"`
-	Outages  []Outage  `json:"outages"`
+	Audit    Audit      `json:"audit"`
+	CutShort *CutShort  `json:"cut_short"`
+	Payments Payments   `json:"payments"`
+	Wallets  Wallets    `json:"wallets"`
+	BlockGap BlockGap   `json:"block_gap_s"`
+	Links    Links      `json:"links"`
+	Packets  Packets    `json:"packets"`
+	Sync     Sync       `json:"sync"`
+	Cost     Cost       `json:"cost"`
+	Size     Size       `json:"size"`
+	Machines []Machine  `json:"machines"`
+	Stages   *Stages    `json:"stages_s"`
+	Activity Activities `json:"activity"`
+	Faults   []Fault    `json:"faults"`
+	Outages  []Outage   `json:"outages"`
 
 	Contracts *Contracts `json:"contracts,omitempty"` // only of the CosmWasm chain
 
@@ -125,6 +128,9 @@ func New(run *history.Run, verdict *audit.Verdict) *Report {
 		Sync:     sync(run),
 		Cost:     cost(run),
 		Size:     Size{m.Machines, m.Processes},
+		Machines: machines(run),
+		Stages:   stages(run),
+		Activity: activities(run),
 		Faults:   faults(run),
 		Outages:  outages(run),
 		Verdict:  verdict,

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"io"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -14,9 +15,8 @@ const evidenceShown = 3
 
 // Print writes the verdict for a person to read. It ends on the line that matters most.
 func (r *Report) Print(w io.Writer) {
-	fmt.Fprintln(w)
-	for _, row := range r.WaitTable() {
-		fmt.Fprintf(w, "  %-18s %9s %9s %9s %9s\n", row[0], row[1], row[2], row[3], row[4])
+	for _, table := range []Table{r.WaitTable(), r.Stages.table(), r.phaseTable(), r.Activity.table()} {
+		printTable(w, table)
 	}
 	printFacts(w, r.Facts(), 9)
 	printFacts(w, r.Timeline(), 13)
@@ -33,6 +33,27 @@ func (r *Report) Print(w io.Writer) {
 		word = "PASSED"
 	}
 	fmt.Fprintf(w, "\n%s %s: %s\n", word, r.Name, r.Headline())
+}
+
+// printTable aligns the first column to the left, and the figures to the right.
+func printTable(w io.Writer, table Table) {
+	if len(table) < 2 {
+		return
+	}
+	widths := make([]int, len(table[0]))
+	for _, row := range table {
+		for i, cell := range row {
+			widths[i] = max(widths[i], utf8.RuneCountInString(cell))
+		}
+	}
+	fmt.Fprintln(w)
+	for _, row := range table {
+		fmt.Fprintf(w, "  %-*s", widths[0], row[0])
+		for i, cell := range row[1:] {
+			fmt.Fprintf(w, "   %*s", widths[1+i], cell)
+		}
+		fmt.Fprintln(w)
+	}
 }
 
 // printPanics warns, and fails nothing: a fault that corrupts a stock node's disk is bound to cause one.

@@ -16,6 +16,9 @@ import (
 // A Fact is a line of the summary.
 type Fact struct{ Label, Text string }
 
+// A Table is a heading, and then rows.
+type Table [][]string
+
 // Headline says in one sentence how the run ended.
 func (r *Report) Headline() string {
 	if r.CutShort != nil {
@@ -67,7 +70,7 @@ func (r *Report) Facts() []Fact {
 		{"Cost", fmt.Sprintf("%s cores and at most %s of memory a validator; %d processes", figure("%.2f", r.Cost.CoresMedian), size(r.Cost.RSSBytesMax), r.Size.Processes)},
 		{"Audited", fmt.Sprintf("%s blocks (%s replayed), %s transactions, %s packets, %d clients",
 			count(checked.Blocks), count(checked.Replayed), count(checked.Payments), count(checked.Packets), checked.Clients)},
-	}, r.perPaymentInWords(), r.Contracts.inWords(), r.daemonInWords(), r.attacksInWords())
+	}, r.perPaymentInWords(), r.stealInWords(), r.Contracts.inWords(), r.daemonInWords(), r.attacksInWords())
 }
 
 func (f Fixed) inWords() string {
@@ -143,17 +146,28 @@ func (r *Report) linksInWords() string {
 }
 
 // WaitTable has a heading, and a row for each window that had payments.
-func (r *Report) WaitTable() [][]string {
-	rate, wait := r.Payments.Rate, r.Payments.Wait
+func (r *Report) WaitTable() Table {
+	rate, wait, own := r.Payments.Rate, r.Payments.Wait, r.Payments.OwnWait
 	rates := []*float64{rate.Before, rate.Sync, rate.Switch, rate.After}
 	names := []string{"before the plan", "while syncing", "across the switch", "after it"}
-	table := [][]string{{"A payment's wait", "median", "p99", "slowest", "saved/s"}}
+	table := Table{{"A payment's wait", "median", "p99", "slowest", "on this chain", "saved/s"}}
+	owns := []*Wait{own.Before, own.Sync, own.Switch, own.After}
 	for i, w := range []*Wait{wait.Before, wait.Sync, wait.Switch, wait.After} {
-		if w != nil {
-			table = append(table, []string{names[i], span(&w.P50), span(&w.P99), span(&w.Max), figure("%.0f", rates[i])})
+		if w == nil {
+			continue
 		}
+		var ownSlowest *float64
+		if owns[i] != nil {
+			ownSlowest = &owns[i].Max
+		}
+		table = append(table, []string{names[i], span(&w.P50), span(&w.P99), span(&w.Max), span(ownSlowest), figure("%.0f", rates[i])})
 	}
 	return table
+}
+
+// TimeTables say where the time went. Each has a row.
+func (r *Report) TimeTables() []Table {
+	return slices.DeleteFunc([]Table{r.Stages.table(), r.phaseTable(), r.Activity.table(), r.machineTable()}, func(t Table) bool { return len(t) < 2 })
 }
 
 // Timeline tells of each fault and outage, timed from the start of the load.
@@ -199,6 +213,7 @@ func ifAny(n int, what string) string {
 func count[N int | int64](n N) string { return overview.Count(n) }
 func some(names []string) string      { return overview.Some(names, 6) }
 func size(bytes int64) string         { return humanize.Bytes(uint64(bytes)) }
+func percent(share float64) string    { return fmt.Sprintf("%.0f%%", 100*share) }
 func span(seconds *float64) string    { return figure("%.2f s", seconds) }
 
 func figure(format string, value *float64) string {

@@ -32,6 +32,7 @@ func Parse(text string, settings ...string) (Scenario, error) {
 		Name:      get(file, "name", "demo", asString),
 		Seed:      get(file, "seed", 1, asInt64),
 		Limit:     get(file, "limit", 0, positiveDuration),
+		Trace:     get(file, "trace", true, asBool),
 		Chain:     readChain(file.table("chain")),
 		Hub:       readHub(file.table("hub")),
 		Plan:      readPlan(file.table("plan")),
@@ -178,6 +179,7 @@ func readLoad(t *table) Load {
 		CrossChain: get(t, "cross_chain", 0.1, numberUpTo(1)),
 		Cold:       get(t, "cold", 0.02, numberUpTo(1)),
 		Fixed:      get(t, "fixed", 0, numberUpTo(1)),
+		Varied:     get(t, "varied", false, asBool),
 		Before:     get(t, "before", 15*time.Second, asDuration),
 		After:      get(t, "after", 30*time.Second, asDuration),
 	}

@@ -20,6 +20,7 @@ type Scenario struct {
 	Name      string
 	Seed      int64
 	Limit     time.Duration // the run fails if it isn't over by then
+	Trace     bool          // the report says where payments waited, and what the nodes were doing
 	Chain     Chain
 	Hub       Hub
 	Plan      Plan
@@ -191,6 +192,7 @@ type Load struct {
 	CrossChain float64
 	Cold       float64
 	Fixed      float64 // the share sent by wallets that use one node, and never resend
+	Varied     bool    // fees, memos, recipients, denominations and messages differ as real wallets' do
 	Messages   []Message
 	Burst      Burst
 	Before     time.Duration

@@ -9,6 +9,7 @@ import (
 	"example.org/changeover/lab/audit"
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/internal/varied"
 )
 
 // How many of each kind to ask about, where there are too many to ask about all.
@@ -78,14 +79,22 @@ func linkKeys(chain *history.Chain) []history.Key {
 }
 
 // balanceKeys picks accounts from all over the population, and more of those that the load favours.
+// Under a varied load it asks about both denominations, and about as many of the first-time recipients.
 func balanceKeys(dir string, manifest *record.Manifest) (keys []history.Key, err error) {
 	people, err := populationOf(dir, manifest)
 	if err != nil {
 		return nil, err
 	}
 	for i := range min(sampleAccounts/2, people.Accounts) {
-		for _, account := range []uint64{i, (i + 1) * (people.Accounts - 1) / (sampleAccounts / 2)} {
-			keys = append(keys, history.BalanceKey(people.Address(account), manifest.Chain.Denom))
+		accounts := [][]byte{people.Address(i), people.Address((i + 1) * (people.Accounts - 1) / (sampleAccounts / 2))}
+		denoms := []string{manifest.Chain.Denom}
+		if second := manifest.Chain.SecondDenom; second != "" {
+			accounts, denoms = append(accounts, varied.Newcomer(people.Seed, i), varied.Newcomer(people.Seed, sampleAccounts*(i+1))), append(denoms, second)
+		}
+		for _, account := range accounts {
+			for _, denom := range denoms {
+				keys = append(keys, history.BalanceKey(account, denom))
+			}
 		}
 	}
 	return keys, nil

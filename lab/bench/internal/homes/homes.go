@@ -17,6 +17,7 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/spf13/viper"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
@@ -42,6 +43,7 @@ type Network struct {
 	People     population.Population
 	Hosts      []string // the validators', and then those of nodes that join
 	Validators int
+	Balances   []banktypes.Balance // beside the population's own
 	FirstPort  int
 }
 
@@ -89,7 +91,7 @@ func (n Network) writeGenesis(path string) error {
 	for i := range n.Validators {
 		validators = append(validators, ValidatorKey(n.People.Seed, i).PubKey())
 	}
-	genesis, err := larkspurtest.NewGenesis(n.People, validators...)
+	genesis, err := larkspurtest.NewGenesis(n.People, n.Balances, validators...)
 	if err != nil {
 		return err
 	}
