@@ -12,7 +12,7 @@ import (
 )
 
 // UpgradeName is the software upgrade by which a network of any earlier version comes to this one.
-const UpgradeName = "v0.3.0"
+const UpgradeName = "v0.4.0"
 
 // installChangeover is all that lets the chain change hands. Everything before it is an ordinary application.
 func (app *App) installChangeover(configurator module.Configurator) (err error) {
