@@ -1,4 +1,6 @@
-# V147. A replaced Ethereum payment runs (open)
+# V147. A replaced Ethereum payment runs
+
+**Closed after 0.3.0:** [a hash now waits for its block](an-ethereum-hash-waits-for-its-block.md). The rest tells how it stood before.
 
 Found by the internal test of the EVM example, 9 January 2027 (evm5/1).
 

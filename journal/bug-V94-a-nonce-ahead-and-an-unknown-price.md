@@ -1,5 +1,7 @@
 # V94. A nonce that is ahead, where the validators' price is unknown
 
+**Gone after 0.3.0,** with the quotes of prices: [every hash waits for its block](an-ethereum-hash-waits-for-its-block.md).
+
 Found by the internal test of other chains and their clients, 9 January 2027 (clients/6).
 
 **How it showed.** Two RPC nodes configured a validator that did not configure them. Nonce 1, sent before 0, got `request timed out` after 30 s, and was committed later.

@@ -4,7 +4,6 @@ package main
 
 import (
 	"os"
-	"sync"
 	"testing"
 
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
@@ -109,30 +108,6 @@ func TestANodeThatDiscardsResultsNumbersLogsAsOthersDo(t *testing.T) {
 	head := receive(t, subscribe[map[string]any](discarder, "newHeads"))
 	require.Contains(t, head, "hash")
 	require.Subset(t, answerOf(validator, "eth_getBlockByNumber", head["number"], false), head)
-}
-
-func TestARestartedNodeDoesNotSayThatItsPoolIsEmpty(t *testing.T) {
-	t.Parallel()
-	validator, gateway := startValidatorAndGateway(t)
-	client := ethereumAt(gateway)
-	require.NoError(t, client.SendTransaction(t.Context(), signedTransfer(0, 1)))
-	validator.kill()
-	gateway.kill()
-	gateway.start("start", "--json-rpc.api=eth,web3,txpool")
-	await(t, "the server", func() bool { return client.Client().Call(nil, "web3_clientVersion") == nil })
-	calls := map[string][]any{"txpool_status": nil, "txpool_inspect": nil, "txpool_content": nil, "txpool_contentFrom": {senderAddress(0)}}
-	var asking sync.WaitGroup
-	for method, args := range calls {
-		asking.Go(func() { assert.ErrorContains(t, client.Client().Call(nil, method, args...), "catching up", method) })
-	}
-	asking.Wait()
-
-	validator.start("start")
-	await(t, "the pool", func() bool { return client.Client().Call(nil, "txpool_status") == nil })
-	assert.Equal(t, map[string]any{"pending": "0x0", "queued": "0x1"}, answerOf(gateway, "txpool_status"))
-	for method, args := range calls {
-		assert.NotEmpty(t, answerOf(gateway, method, args...)["queued"], method)
-	}
 }
 
 func answerOf(p *process, method string, args ...any) (answer map[string]any) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -43,21 +44,14 @@ func serveJSONRPC(serverCtx *server.Context, clientCtx client.Context, ctx conte
 	}
 	running := node.RunningIn(ctx)
 	a := running.App.(*app)
-	a.pool.replace.Store(&running.Replace)
-	go a.pool.mirror(ctx, running)
-	go a.pool.refill(ctx, running)
-	keep := running.Keep
-	running.Keep = func(ctx context.Context, tx []byte) error {
-		a.pendingAt(a.pool.unwrap(tx).Hash()) // which notes it
-		return keep(ctx, tx)
-	}
-	mempool, clientCtx := a.forJSONRPC(running, clientCtx)
-	if !config.JSONRPC.Enable {
-		return nil
-	}
 	eth := nulls{
 		node: clientCtx.Client.(rpcclient.Client), accounts: authtypes.NewQueryClient(clientCtx), pool: a.pool,
 		pendingAt: a.pendingAt, awaitBlocks: running.AwaitBlocks,
+	}
+	patience := cmp.Or(config.JSONRPC.HTTPTimeout, evmconfig.DefaultHTTPTimeout) * 9 / 10
+	mempool, clientCtx := a.forJSONRPC(ctx, sender{app: a, find: eth.tx, awaitBlocks: running.AwaitBlocks, patience: patience}, clientCtx)
+	if !config.JSONRPC.Enable {
+		return nil
 	}
 	keepsResults := !serverCtx.Config.Storage.DiscardABCIResponses && serverCtx.Config.TxIndex.Indexer == "kv"
 	checked := &checkedAPIs{namespaces: config.JSONRPC.API, eth: eth, keepsResults: keepsResults}
@@ -67,15 +61,20 @@ func serveJSONRPC(serverCtx *server.Context, clientCtx client.Context, ctx conte
 	if clientCtx, err = withRecordedMiners(clientCtx); err != nil {
 		return err
 	}
-	// cosmos/evm always starts a websocket server of its own. With no origins, that refuses everyone.
+	// cosmos/evm always starts two servers of its own. We keep the first one's handler. With no origins, the second refuses everyone.
 	plain := config
-	plain.JSONRPC.API, plain.JSONRPC.WsAddress, plain.JSONRPC.WSOrigins = []string{checkedNamespace}, "127.0.0.1:0", nil
-	if _, err := evmserver.StartJSONRPC(ctx, serverCtx, clientCtx.WithClient(showFailures(eth.node)), servers, &plain, nil, a.pending, mempool); err != nil {
+	plain.JSONRPC.API, plain.JSONRPC.Address, plain.JSONRPC.WsAddress, plain.JSONRPC.WSOrigins = []string{checkedNamespace}, "127.0.0.1:0", "127.0.0.1:0", nil
+	stock, err := evmserver.StartJSONRPC(ctx, serverCtx, clientCtx.WithClient(showFailures(clientCtx.Client.(rpcclient.Client))), servers, &plain, nil, a.pending, mempool)
+	if err != nil {
+		return err
+	} else if err := stock.Close(); err != nil {
 		return err
 	}
+	calls := batches{stock.Handler, config.JSONRPC.BatchRequestLimit}
+	servers.Go(func() error { return serveHTTP(ctx, &config, stock, calls) })
 	sockets := evmrpc.NewWebsocketsServer(clientCtx, serverCtx.Logger, checked.rings.events, &config).(http.Handler)
 	go func() {
-		if err := serveWebSocket(ctx, &config, sockets, checked.rings, checked.heads); err != nil {
+		if err := serveWebSocket(ctx, &config, sockets, calls, checked.rings, checked.heads); err != nil {
 			serverCtx.Logger.Error("cannot serve json-rpc.ws-address", "err", err)
 		}
 	}()
@@ -106,9 +105,6 @@ func (c *checkedAPIs) before(events *stream.RPCStream, apis []ethrpc.API) []ethr
 	c.rings = &rings{events: events}
 	if hasEth {
 		apis = append(apis, ethrpc.API{Namespace: evmrpc.EthNamespace, Service: c.eth}, ethrpc.API{Namespace: evmrpc.EthNamespace, Service: newFilters(stock, c.rings)})
-	}
-	if slices.Contains(c.namespaces, evmrpc.TxPoolNamespace) {
-		apis = append(apis, ethrpc.API{Namespace: evmrpc.TxPoolNamespace, Service: refilledPool{c.eth.pool, stock}})
 	}
 	return apis
 }

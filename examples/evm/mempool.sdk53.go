@@ -1,12 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math/big"
-	"sync/atomic"
-	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
@@ -21,7 +17,7 @@ import (
 	"github.com/cosmos/evm/mempool"
 	"github.com/cosmos/evm/mempool/txpool"
 	"github.com/cosmos/evm/x/vm"
-	vmtypes "github.com/cosmos/evm/x/vm/types"
+	ethtypes "github.com/ethereum/go-ethereum/core/types"
 
 	"example.org/changeover/node"
 )
@@ -31,18 +27,49 @@ const mempoolType = "flood" // in config.toml
 // evmMempool refuses a transaction that comes ahead of its nonce, and keeps it. Once the gap is filled it promotes it, and only then can peers be sent it.
 type evmMempool struct {
 	*mempool.ExperimentalEVMMempool
+	promoted chan []*ethtypes.Transaction
+}
+
+// promotionsKept is more than the pool has transactions by default.
+const promotionsKept = 1 << 14
+
+// announce never waits, since CheckTx may be its caller.
+func (m *evmMempool) announce(txs []*ethtypes.Transaction) error {
+	select {
+	case m.promoted <- txs:
+		return nil
+	default:
+		return errors.New("too many transactions wait to be sent")
+	}
+}
+
+// offerPromoted is for changeover. It gives the node's mempool what has become pending, until ctx ends.
+func (a *app) offerPromoted(ctx context.Context, running node.Running) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case txs := <-a.mempool.promoted:
+			for _, tx := range txs {
+				if wrapped, err := wrap(a.TxConfig, tx); err == nil && a.pool.Has(tx.Hash()) {
+					_ = running.Offer(wrapped) // a block may have taken it since
+				}
+			}
+		}
+	}
 }
 
 func (a *app) wireMempool(settings servertypes.AppOptions) {
 	logger := a.Logger()
-	a.pool = newEthPool(a.TxConfig, evmconfig.GetLegacyPoolConfig(settings, logger))
+	a.pool = &ethPool{config: a.TxConfig, limits: evmconfig.GetLegacyPoolConfig(settings, logger)}
+	a.mempool = &evmMempool{promoted: make(chan []*ethtypes.Transaction, promotionsKept)}
 	pool := mempool.NewExperimentalEVMMempool(a.CreateQueryContext, logger, a.evm, a.feeMarket, a.TxConfig, client.Context{}, &mempool.EVMMempoolConfig{
 		AnteHandler: a.AnteHandler(), LegacyPoolConfig: a.pool.limits,
 		BlockGasLimit: evmconfig.GetBlockGasLimit(settings, logger), MinTip: evmconfig.GetMinTip(settings, logger),
 		// For changeover: the default is a broadcast, which would wait for a block while CheckTx waits for it.
-		BroadCastTxFn: a.pool.announce,
+		BroadCastTxFn: a.mempool.announce,
 	}, 0)
-	a.mempool, a.pool.TxPool = &evmMempool{pool}, pool.GetTxPool()
+	a.mempool.ExperimentalEVMMempool, a.pool.TxPool = pool, pool.GetTxPool()
 	proposals := baseapp.NewDefaultProposalHandler(pool, a)
 	proposals.SetSignerExtractionAdapter(mempool.NewEthSignerExtractionAdapter(sdkmempool.NewDefaultSignerExtractionAdapter()))
 	a.SetPrepareProposal(proposals.PrepareProposalHandler())
@@ -67,10 +94,9 @@ func (p *ethPool) checkTx(stock sdk.CheckTxHandler) sdk.CheckTxHandler {
 			return stock(run, req)
 		case !p.started():
 			return verdictOf(errPoolStarting), nil
-		case (req.Type == abci.CheckTxType_Recheck || p.replaced.Contains(msg.Hash())) && !p.Has(msg.Hash()):
+		case req.Type == abci.CheckTxType_Recheck && !p.Has(msg.Hash()):
 			return verdictOf(errNotInPool), nil
 		}
-		defer p.watchRival(msg)()
 		res, err := stock(run, req)
 		if err != nil || res.IsOK() {
 			return res, err
@@ -88,66 +114,32 @@ func isOutOfTurn(err error) bool {
 	return says(err, mempool.ErrNonceGap.Error()) || says(err, mempool.ErrNonceLow.Error())
 }
 
-// keepingClient is for changeover: the JSON-RPC server takes a nonce that is out of turn for a yes, so that transaction must outlive this node too.
-type keepingClient struct {
+// committingClient is for changeover: the JSON-RPC server gives a hash as soon as its broadcast returns, even if the nonce is out of turn.
+type committingClient struct {
 	rpcclient.Client
-	app     *app
-	running node.Running
-	// lowest is the least that a block has lately taken. Each validator has its own evm.min-tip.
-	lowest atomic.Pointer[takenTip]
+	sender sender
+	offer  func(tx []byte) error
 }
 
-type takenTip struct {
-	tip *big.Int
-	at  time.Time
-}
-
-// tipTrustedFor is how long a block's taking a tip shows that others will.
-const tipTrustedFor = 10 * time.Minute
-
-func (c *keepingClient) blocksTake(tip *big.Int) bool {
-	lowest := c.lowest.Load()
-	return tip != nil && lowest != nil && time.Since(lowest.at) < tipTrustedFor && tip.Cmp(lowest.tip) >= 0
-}
-
-// tipOf is what a transaction offers over the base fee. It is nil if that is unknown, or no later block can run it.
-func (a *app) tipOf(msg *vmtypes.MsgEthereumTx) *big.Int {
-	state, err := a.latestState()
-	if err != nil || msg.AsTransaction().Nonce() < a.evm.GetNonce(state, msg.GetSender()) {
-		return nil
-	}
-	return a.tipAt(state, msg)
-}
-
-// BroadcastTxSync avoids a broadcast if it can. That waits for a block, and the server runs a batch's calls one by one.
-func (c *keepingClient) BroadcastTxSync(ctx context.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
-	pool := c.app.pool
-	msg := pool.unwrap(tx)
+func (c committingClient) BroadcastTxSync(ctx context.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
+	msg := c.sender.app.pool.unwrap(tx)
 	if msg == nil {
 		return c.Client.BroadcastTxSync(ctx, tx)
 	}
-	if err := pool.awaitStart(ctx); err != nil {
-		return nil, err
-	}
-	tip := c.app.tipOf(msg)
-	if c.blocksTake(tip) {
-		if err := c.running.Offer(tx); err == nil || isOutOfTurn(err) {
-			return &coretypes.ResultBroadcastTx{Hash: tx.Hash()}, pool.keep(ctx, c.running, msg, tx)
+	return &coretypes.ResultBroadcastTx{Hash: tx.Hash()}, c.sender.send(ctx, msg, func() error {
+		if err := c.offer(tx); !isOutOfTurn(err) { // which the server would take for a yes
+			return err
 		}
-	}
-	result, err := c.Client.BroadcastTxSync(ctx, tx)
-	if isOutOfTurn(err) {
-		err = cmp.Or(pool.keep(ctx, c.running, msg, tx), err)
-	} else if err == nil && result.Code == 0 && tip != nil && !c.blocksTake(tip) {
-		c.lowest.Store(&takenTip{tip, time.Now()})
-	}
-	return result, err
+		return nil
+	})
 }
 
 // forJSONRPC returns the pool and the client as that server is to use them.
-func (a *app) forJSONRPC(running node.Running, clientCtx client.Context) (*mempool.ExperimentalEVMMempool, client.Context) {
+func (a *app) forJSONRPC(ctx context.Context, sender sender, clientCtx client.Context) (*mempool.ExperimentalEVMMempool, client.Context) {
 	if state, err := a.latestState(); err == nil { // or else genesis sets the EVM's globals, which the server needs before any block
 		_, _ = a.modules.Modules["evm"].(vm.AppModule).PreBlock(state) // which does only that, and never fails
 	}
-	return a.mempool.ExperimentalEVMMempool, clientCtx.WithClient(&keepingClient{Client: clientCtx.Client.(rpcclient.Client), app: a, running: running})
+	running := node.RunningIn(ctx)
+	go a.offerPromoted(ctx, running)
+	return a.mempool.ExperimentalEVMMempool, clientCtx.WithClient(committingClient{clientCtx.Client.(rpcclient.Client), sender, running.Offer})
 }

@@ -19,8 +19,6 @@ import (
 	evmserver "github.com/cosmos/evm/server"
 	vmtypes "github.com/cosmos/evm/x/vm/types"
 	ethtypes "github.com/ethereum/go-ethereum/core/types"
-
-	"example.org/changeover/node"
 )
 
 const mempoolType = "app" // in config.toml
@@ -33,8 +31,7 @@ func (a *app) wireMempool(settings servertypes.AppOptions) {
 	rechecker := func() *mempool.TxRechecker { return mempool.NewTxRechecker(ante, mempool.NewTxEncoder(a.TxConfig)) }
 	config := evmserver.ResolveMempoolConfig(ante, settings, logger)
 	a.mempool = mempool.NewMempool(a.CreateQueryContext, logger, a.evm, a.feeMarket, a.TxConfig, rechecker(), rechecker(), config, 0)
-	a.pool = newEthPool(a.TxConfig, config.LegacyPoolConfig)
-	a.pool.TxPool = a.mempool.GetTxPool()
+	a.pool = &ethPool{TxPool: a.mempool.GetTxPool(), config: a.TxConfig, limits: config.LegacyPoolConfig}
 	proposals := baseapp.NewDefaultProposalHandler(a.mempool, a)
 	proposals.SetSignerExtractionAdapter(mempool.NewEthSignerExtractionAdapter(sdkmempool.NewDefaultSignerExtractionAdapter()))
 	a.SetPrepareProposal(proposals.PrepareProposalHandler())
@@ -62,19 +59,16 @@ func (a *app) RecheckTx(tx []byte) *abci.ResponseCheckTx {
 	return nil
 }
 
-// admit says yes to a nonce that is ahead only as it is queued. That earns a stranger a receipt, and no more.
+// admit says yes to a nonce that is ahead only as it is queued.
 func (p *ethPool) admit(msg *vmtypes.MsgEthereumTx, encoded []byte) error {
 	switch {
 	case !p.started():
 		return errPoolStarting
 	case p.hasAs(msg.Hash(), encoded):
 		return p.unlessFull(p.standing(msg.Hash()))
-	case p.replaced.Contains(msg.Hash()):
-		return errNotInPool
 	case !p.hasRoomFor(msg):
 		return p.unlessFull(mempool.ErrNonceGap)
 	}
-	defer p.watchRival(msg)()
 	err := p.Add([]*ethtypes.Transaction{msg.AsTransaction()}, true)[0]
 	if err == nil && !p.Has(msg.Hash()) || errors.Is(err, txpool.ErrUnderpriced) {
 		return p.unlessFull(cmp.Or(err, errNotInPool))
@@ -103,31 +97,18 @@ func (p *ethPool) hasRoomFor(msg *vmtypes.MsgEthereumTx) bool {
 	return uint64(queued) < p.limits.GlobalQueue
 }
 
-// keepingMempool is for changeover: the JSON-RPC server makes no broadcast, and what it accepts must outlive this node.
-type keepingMempool struct {
+// committingMempool is for changeover: the JSON-RPC server makes no broadcast, and gives a hash as soon as Insert returns.
+type committingMempool struct {
 	*evmMempool
-	pool    *ethPool
-	running node.Running
+	sender sender
 }
 
-func (m keepingMempool) Insert(ctx context.Context, tx sdk.Tx) error {
-	encoded, err := m.pool.config.TxEncoder()(tx)
-	if err != nil {
-		return err
-	}
+func (m committingMempool) Insert(ctx context.Context, tx sdk.Tx) error {
 	msg := tx.GetMsgs()[0].(*vmtypes.MsgEthereumTx) // the server inserts nothing else
-	if err := m.pool.awaitStart(ctx); err != nil {
-		return err
-	}
-	done := m.pool.watchRival(msg)
-	err = m.evmMempool.Insert(ctx, tx)
-	if done(); err != nil {
-		return err
-	}
-	return m.pool.keep(ctx, m.running, msg, encoded)
+	return m.sender.send(ctx, msg, func() error { return m.evmMempool.Insert(ctx, tx) })
 }
 
 // forJSONRPC returns the pool and the client as that server is to use them.
-func (a *app) forJSONRPC(running node.Running, clientCtx client.Context) (keepingMempool, client.Context) {
-	return keepingMempool{a.mempool, a.pool, running}, clientCtx
+func (a *app) forJSONRPC(_ context.Context, sender sender, clientCtx client.Context) (committingMempool, client.Context) {
+	return committingMempool{a.mempool, sender}, clientCtx
 }

@@ -27,9 +27,6 @@ func (n nulls) GetTransactionCount(ctx context.Context, account common.Address, 
 		return 0, err
 	}
 	if block.BlockNumber != nil && *block.BlockNumber == rpctypes.EthPendingBlockNumber {
-		if err := n.pool.awaitStart(ctx); err != nil {
-			return 0, err
-		}
 		committed, err := n.nonceAt(ctx, account, 0)
 		return hexutil.Uint64(n.pool.nextNonce(account, uint64(committed))), err
 	}

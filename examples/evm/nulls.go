@@ -38,19 +38,14 @@ type nulls struct {
 
 // GetTransactionByHash looks in the pool too. cosmos/evm looks only at the first page of the node's mempool.
 func (n nulls) GetTransactionByHash(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
-	refilled, waiting := n.pool.refilled.Load(), n.pool.Get(hash) // first, since a block may take it during the call
+	waiting := n.pool.Get(hash) // first, since a block may take it during the call
 	switch answer, err := n.ask(ctx, n.tx(hash), "eth_getTransactionByHash", hash); {
 	case err != nil || string(answer) != "null":
 		return answer, err
 	case waiting != nil:
 		return json.Marshal(rpctypes.NewRPCPendingTransaction(waiting, nil, vmtypes.GetEthChainConfig()))
-	case refilled:
-		return n.afterThePool(ctx, hash)
 	}
-	if err := n.pool.awaitStart(ctx); err != nil {
-		return nil, err
-	}
-	return n.GetTransactionByHash(ctx, hash)
+	return n.afterThePool(ctx, hash)
 }
 
 // afterThePool is for what neither the pool nor a search has. If the pool had it, it may be in a block that is yet to be vouched for.

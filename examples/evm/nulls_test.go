@@ -80,7 +80,11 @@ func TestAPaymentIsNeverNullBetweenItsPoolAndItsBlock(t *testing.T) {
 		wallets.Go(func() error {
 			for nonce := range uint64(20) {
 				tx := signedTransfer(sender, nonce)
-				err := client.SendTransaction(t.Context(), tx)
+				inBackground(p, tx)
+				err := ethereum.NotFound
+				for deadline := time.Now().Add(patience); errors.Is(err, ethereum.NotFound) && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+					_, _, err = client.TransactionByHash(t.Context(), tx.Hash())
+				}
 				for pending, deadline := true, time.Now().Add(patience); err == nil && pending; time.Sleep(time.Millisecond) {
 					if _, pending, err = client.TransactionByHash(t.Context(), tx.Hash()); time.Now().After(deadline) {
 						err = errors.New("no block has taken a payment")

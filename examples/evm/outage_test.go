@@ -42,17 +42,14 @@ func TestWhatANodeTakesWhileTheValidatorIsDownIsSavedOnceItIsBack(t *testing.T) 
 	awaitWaiting("the node to let go of them", 0)
 }
 
-// A nonce that is ahead is sent to no peer, so only this node's memory had these.
 func TestWhatANodeHasAnsweredOutlivesIt(t *testing.T) {
 	t.Parallel()
 	validator, gateway := startValidatorAndGateway(t)
-	const count = 5
-	for nonce := range uint64(count - 1) {
-		require.NoError(t, ethereumAt(gateway).SendTransaction(t.Context(), signedTransfer(0, nonce+1)))
-	}
+	require.NoError(t, ethereumAt(gateway).SendTransaction(t.Context(), signedTransfer(0, 0)))
 	gateway.kill()
-	require.NoError(t, ethereumAt(validator).SendTransaction(t.Context(), signedTransfer(0, 0)))
-	awaitTransfers(validator, count)
+	validator.kill()
+	validator.start("start")
+	awaitTransfers(validator, 1)
 }
 
 // A wallet that gets no answer signs its nonce again at a higher price.

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -17,20 +15,11 @@ import (
 	"github.com/cosmos/evm/mempool/txpool/legacypool"
 	vmtypes "github.com/cosmos/evm/x/vm/types"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 	ethtypes "github.com/ethereum/go-ethereum/core/types"
-
-	"example.org/changeover/node"
 )
 
 // This file is for changeover. Blocks are made from the EVM's pool, but peers are sent what the node's mempool has.
 // So the pool alone decides which Ethereum transactions that keeps: those that are pending.
-
-// changesKept is more than the pool has transactions by default.
-const changesKept = 1 << 14
-
-// replacedKept takes about 8 MB.
-const replacedKept = 1 << 16
 
 const startPoll = time.Second / 20
 
@@ -45,81 +34,6 @@ type ethPool struct {
 	*txpool.TxPool
 	config client.TxConfig
 	limits *legacypool.Config
-	// changes have become pending, or have left.
-	changes  chan []*ethtypes.Transaction
-	refilled atomic.Bool
-	// replaced are never taken again. A peer that has not heard of the replacement may send one once that has been dropped.
-	replaced *lru.Cache[common.Hash, struct{}]
-	// replace is [node.Running.Replace], once the node runs.
-	replace atomic.Pointer[func(old, replacement []byte)]
-}
-
-func newEthPool(config client.TxConfig, limits *legacypool.Config) *ethPool {
-	return &ethPool{
-		config: config, limits: limits, changes: make(chan []*ethtypes.Transaction, changesKept), replaced: lru.NewCache[common.Hash, struct{}](replacedKept),
-	}
-}
-
-// announce never waits, since CheckTx may be its caller. What it drops is made good after the next block.
-func (p *ethPool) announce(txs []*ethtypes.Transaction) error {
-	select {
-	case p.changes <- txs:
-		return nil
-	default:
-		return errors.New("too many transactions wait to be sent")
-	}
-}
-
-// mirror passes changes to the node's mempool, until ctx ends.
-func (p *ethPool) mirror(ctx context.Context, running node.Running) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case txs := <-p.changes:
-			for _, tx := range txs {
-				switch wrapped, err := wrap(p.config, tx); {
-				case err != nil:
-				case p.Has(tx.Hash()):
-					_ = running.Offer(wrapped) // a block may have taken it since
-				default:
-					running.Withdraw(wrapped)
-				}
-			}
-		}
-	}
-}
-
-// watchRival comes before a transaction is added, and done after. A node that is cut off has no rechecks,
-// so it would send the one that was replaced to the first peer that came back.
-func (p *ethPool) watchRival(msg *vmtypes.MsgEthereumTx) (done func()) {
-	var waiting []*ethtypes.Transaction
-	tx := msg.AsTransaction()
-	if !p.Has(tx.Hash()) {
-		waiting = slices.Concat(p.ContentFrom(msg.GetSender()))
-	}
-	return func() {
-		for _, rival := range waiting {
-			if rival.Nonce() == tx.Nonce() && !p.Has(rival.Hash()) {
-				p.passCustody(msg.GetSender(), rival, tx)
-				_ = p.announce([]*ethtypes.Transaction{rival, tx})
-			}
-		}
-	}
-}
-
-// passCustody does nothing unless the second now waits, and is truly that account's. The first may have left for another cause.
-func (p *ethPool) passCustody(account common.Address, from, to *ethtypes.Transaction) {
-	waits := slices.ContainsFunc(slices.Concat(p.ContentFrom(account)), func(tx *ethtypes.Transaction) bool { return tx.Hash() == to.Hash() })
-	if !waits {
-		return
-	}
-	p.replaced.Add(from.Hash(), struct{}{})
-	old, oldErr := wrap(p.config, from)
-	replacement, err := wrap(p.config, to)
-	if replace := p.replace.Load(); replace != nil && oldErr == nil && err == nil {
-		(*replace)(old, replacement)
-	}
 }
 
 // standing returns nil if a transaction is pending.
@@ -150,22 +64,11 @@ func (p *ethPool) started() bool {
 	return !errors.Is(err, txpool.ErrGasLimit)
 }
 
-// refill returns once the pool has been given what the node had accepted before it started, or ctx ends.
-func (p *ethPool) refill(ctx context.Context, running node.Running) {
-	for ctx.Err() == nil && !p.started() {
-		time.Sleep(startPoll)
-	}
-	for started := time.Now(); ctx.Err() == nil && !running.OfferedSince(started); {
-		time.Sleep(startPoll)
-	}
-	p.refilled.Store(ctx.Err() == nil)
-}
-
-// awaitStart comes before any answer that depends on what waits.
+// awaitStart comes before the pool is given a client's transaction.
 func (p *ethPool) awaitStart(ctx context.Context) error {
-	for deadline := time.Now().Add(longestDoubt); !p.refilled.Load(); time.Sleep(startPoll) {
+	for deadline := time.Now().Add(longestDoubt); !p.started(); time.Sleep(startPoll) {
 		if ctx.Err() != nil || time.Now().After(deadline) {
-			return errors.New("catching up: this node has just started, and does not know yet which transactions wait")
+			return errors.New("catching up: this node has just started, and its pool has yet to hear of two blocks")
 		}
 	}
 	return nil
@@ -175,14 +78,6 @@ func (p *ethPool) awaitStart(ctx context.Context) error {
 func (p *ethPool) gapBefore(msg *vmtypes.MsgEthereumTx) uint64 {
 	nonce := msg.AsTransaction().Nonce()
 	return nonce - min(nonce, p.PoolNonce(msg.GetSender()))
-}
-
-// keep is [node.Running.Keep], within a bound. A nonce that is ahead pays no fee, so one account could fill the node's log.
-func (p *ethPool) keep(ctx context.Context, running node.Running, msg *vmtypes.MsgEthereumTx, encoded []byte) error {
-	if gap := p.gapBefore(msg); gap > p.limits.GlobalQueue {
-		return fmt.Errorf("the nonce is %d ahead, which is more than evm.mempool.global-queue; the transaction may still take effect, but send it again after the earlier ones", gap)
-	}
-	return running.Keep(ctx, encoded)
 }
 
 // nextNonce is the first, from a committed nonce on, that none of an account's waiting transactions has.

@@ -3,11 +3,8 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"math/big"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -19,8 +16,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 // A validator with this flag passes over a [signedTransfer], and takes one at this price.
@@ -82,7 +77,7 @@ func TestPaymentsThatComeByTwoNodesAllStayInTheMempool(t *testing.T) {
 	}
 }
 
-func TestAReplacementTakesThePlaceOfAPaymentEvenAtANodeThatIsCutOff(t *testing.T) {
+func TestAReplacementTakesThePlaceOfAPayment(t *testing.T) {
 	t.Parallel()
 	validator, gateway := startValidatorAndGateway(t, dearValidator)
 	payment, speedUp, cancellation := signedTransfer(0, 0), pricedTransfer(0, 0, 2e10), pricedTransfer(0, 0, dearPrice)
@@ -92,11 +87,10 @@ func TestAReplacementTakesThePlaceOfAPaymentEvenAtANodeThatIsCutOff(t *testing.T
 		assert.EqualValues(t, 1, pendingNonceAt(gateway, 0))
 	}
 
-	validator.kill()
-	inBackground(gateway, cancellation)
-	await(t, "the cancellation to be alone in the mempool", func() bool { return slices.Equal(listedAt(gateway), []common.Hash{cancellation.Hash()}) })
-	validator.start("start", dearValidator)
-	awaitTransfers(gateway, 1)
+	await(t, "the replacement to be alone in the mempool", func() bool { return slices.Equal(listedAt(gateway), []common.Hash{speedUp.Hash()}) })
+	require.NoError(t, ethereumAt(gateway).SendTransaction(t.Context(), cancellation))
+	_, err := ethereumAt(validator).TransactionReceipt(t.Context(), cancellation.Hash())
+	require.NoError(t, err)
 }
 
 // What is in the mempool keeps an old validator from leaving, and is sent to peers and checked again and again.
@@ -106,9 +100,8 @@ func TestWhatWaitsForAMissingNonceLeavesTheMempoolAndRunsLater(t *testing.T) {
 	const count = 80 // the pool queues 64
 	ctx, client := t.Context(), ethereumAt(gateway)
 	for nonce := range uint64(count - 1) {
-		require.NoError(t, client.SendTransaction(ctx, signedTransfer(0, nonce+1)))
+		inBackground(gateway, signedTransfer(0, nonce+1))
 	}
-	assert.ErrorContains(t, client.SendTransaction(ctx, signedTransfer(0, 5000)), "the nonce is 5000 ahead")
 	emptySince := gateway.height()
 	await(t, "the mempools to stay empty", func() bool {
 		if len(listedAt(gateway))+len(listedAt(validator)) > 0 {
@@ -121,36 +114,20 @@ func TestWhatWaitsForAMissingNonceLeavesTheMempoolAndRunsLater(t *testing.T) {
 	awaitTransfers(gateway, count)
 }
 
-func TestANodeKnowsWhatItHasJustAccepted(t *testing.T) {
+func TestANodeKnowsWhatWaitsInItsPool(t *testing.T) {
 	t.Parallel()
-	_, gateway := startValidatorAndGateway(t)
+	_, gateway := startValidatorAndGateway(t, dearValidator)
 	ctx, client := t.Context(), ethereumAt(gateway)
 	for i, nonce := range []uint64{0, 2, 1} {
 		tx := signedTransfer(0, nonce)
-		require.NoError(t, client.SendTransaction(ctx, tx))
-		_, _, err := client.TransactionByHash(ctx, tx.Hash())
-		assert.NoError(t, err)
+		inBackground(gateway, tx)
+		await(t, "the node to know the transaction", func() bool {
+			_, pending, err := client.TransactionByHash(ctx, tx.Hash())
+			return err == nil && pending
+		})
 		assert.Equal(t, []uint64{1, 1, 3}[i], pendingNonceAt(gateway, 0))
 	}
 	assert.Zero(t, pendingNonceAt(gateway, senderCount), "there is no such account")
-}
-
-// The server runs a batch's calls one by one, within one timeout.
-func TestPaymentsInARowDoNotEachWaitForABlock(t *testing.T) {
-	t.Parallel()
-	_, gateway := startValidatorAndGateway(t)
-	const count = 40
-	ctx, client, blocks := t.Context(), ethereumAt(gateway), map[common.Hash]bool{}
-	for nonce := range uint64(count) {
-		require.NoError(t, client.SendTransaction(ctx, signedTransfer(0, nonce)))
-	}
-	awaitTransfers(gateway, count)
-	for nonce := range uint64(count) {
-		receipt, err := client.TransactionReceipt(ctx, signedTransfer(0, nonce).Hash())
-		require.NoError(t, err)
-		blocks[receipt.BlockHash] = true
-	}
-	require.Less(t, len(blocks), count)
 }
 
 func TestANodeThatRestartsInAStallGivesNoFalseVerdict(t *testing.T) {
@@ -176,60 +153,4 @@ func TestNoHashIsGivenBelowTheValidatorsTip(t *testing.T) {
 	brief, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	require.Error(t, ethereumAt(gateway).SendTransaction(brief, signedTransfer(0, 1)), "a hash was given for what no validator proposes")
-}
-
-func TestANonceThatIsAheadGetsAHashAtAPublicNode(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "V94", "validators are not known to take its price") {
-		return
-	}
-	validator, public := newProcess(t, sound, "evm-1"), []*process{newProcess(t, sound, "evm-1"), newProcess(t, sound, "evm-1")}
-	connect(append(public, validator)...)
-	validator.config.P2P.PersistentPeers = ""
-	found([]*process{validator}, senders()[0])
-	validator.start("start")
-	validator.awaitHeight(13) // there is a snapshot by then
-	for _, p := range public {
-		p.join(validator)
-	}
-	for _, p := range public {
-		p.awaitHeight(validator.height() + 3)
-	}
-	require.NoError(t, ethereumAt(public[0]).SendTransaction(t.Context(), signedTransfer(0, 1)))
-}
-
-func TestANonceThatIsAheadGetsAHashAtTheValidatorsTip(t *testing.T) {
-	t.Parallel()
-	_, gateway := startValidatorAndGateway(t, dearValidator)
-	require.NoError(t, ethereumAt(gateway).SendTransaction(t.Context(), pricedTransfer(0, 1, dearPrice)))
-}
-
-// A wallet that is told a lower nonce replaces its own payment.
-func TestANodeThatRestartsDoesNotDenyWhatItHasAccepted(t *testing.T) {
-	t.Parallel()
-	validator, gateway := startValidatorAndGateway(t, dearValidator)
-	payment := signedTransfer(0, 0)
-	inBackground(gateway, payment)
-	awaitListed(validator, payment)
-	await(t, "the payment to be on disk", func() bool {
-		raw, _ := payment.MarshalBinary()
-		stored, _ := os.ReadFile(filepath.Join(gateway.config.RootDir, "data", "accepted-txs"))
-		return bytes.Contains(stored, raw)
-	})
-	restart := func() {
-		gateway.kill()
-		gateway.start("start")
-		await(t, "the server to listen", func() bool {
-			return ethereumAt(gateway).Client().CallContext(t.Context(), nil, "web3_clientVersion") == nil
-		})
-	}
-	restart()
-	assert.EqualValues(t, 1, pendingNonceAt(gateway, 0))
-	restart()
-	var err error
-	await(t, "the node to answer", func() bool {
-		_, _, err = ethereumAt(gateway).TransactionByHash(t.Context(), payment.Hash())
-		return !says(err, "catching up")
-	})
-	assert.NoError(t, err)
 }

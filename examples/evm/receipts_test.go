@@ -19,7 +19,11 @@ func TestTheReceiptOfAPaymentThatWaitsIsNull(t *testing.T) {
 	ctx, client, queued := t.Context(), ethereumAt(gateway), signedTransfer(0, 2)
 	require.NoError(t, client.SendTransaction(ctx, signedTransfer(0, 0)))
 	awaitTransfers(gateway, 1)
-	require.NoError(t, client.SendTransaction(ctx, queued))
+	inBackground(gateway, queued)
+	await(t, "the pool to have the transaction", func() bool {
+		_, pending, err := client.TransactionByHash(ctx, queued.Hash())
+		return err == nil && pending
+	})
 	_, err := client.TransactionReceipt(ctx, queued.Hash())
 	require.ErrorIs(t, err, ethereum.NotFound)
 

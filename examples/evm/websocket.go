@@ -6,28 +6,33 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 
 	evmconfig "github.com/cosmos/evm/server/config"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/gorilla/websocket"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/test/bufconn"
 )
 
 const (
 	largestRequest = 1 << 20 // as in cosmos/evm
 	relayBuffer    = 1 << 14
+	// mostSends may wait for their blocks on one socket. No more is read from it until one has its answer.
+	mostSends = 1000
 )
 
-// socketRelay is for changeover. It stands before cosmos/evm's websocket server, and leaves it all but subscriptions.
+// socketRelay is for changeover. It stands before cosmos/evm's websocket server, and leaves it all but subscriptions and transactions.
 type socketRelay struct {
 	stock *bufconn.Listener
+	calls batches
 	rings *rings
 	heads *heads
 }
 
 // serveWebSocket runs until ctx ends.
-func serveWebSocket(ctx context.Context, config *evmconfig.Config, stock http.Handler, rings *rings, heads *heads) (err error) {
-	relay := socketRelay{bufconn.Listen(relayBuffer), rings, heads}
+func serveWebSocket(ctx context.Context, config *evmconfig.Config, stock http.Handler, calls batches, rings *rings, heads *heads) (err error) {
+	relay := socketRelay{bufconn.Listen(relayBuffer), calls, rings, heads}
 	inner := &http.Server{Handler: stock, ReadHeaderTimeout: config.JSONRPC.HTTPTimeout}
 	go func() { _ = inner.Serve(relay.stock) }()
 	defer inner.Close()
@@ -67,9 +72,16 @@ func (s socketRelay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	client.SetReadLimit(largestRequest)
 	subscriber := &subscriber{rings: s.rings, heads: s.heads, client: client, ends: map[ethrpc.ID]context.CancelFunc{}}
 	go passAnswers(stock, subscriber)
+	var sends errgroup.Group
+	sends.SetLimit(mostSends)
 	for {
 		kind, message, err := client.ReadMessage()
-		if err != nil || !subscriber.serve(ctx, message) && stock.WriteMessage(kind, message) != nil {
+		switch {
+		case err != nil:
+			return
+		case isSend(message) || slices.ContainsFunc(callsOf(message), isSend): // which would hold up the socket's other calls
+			sends.Go(func() error { return subscriber.send(s.calls.answer(ctx, message)) })
+		case !subscriber.serve(ctx, message) && stock.WriteMessage(kind, message) != nil:
 			return
 		}
 	}
