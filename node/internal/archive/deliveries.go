@@ -28,35 +28,17 @@ func awaitsReply(tx []byte, result *abci.ExecTxResult, written []Packet) bool {
 	})
 }
 
-func (c *change) putDelivery(at place, tx *ProvenTx) {
-	c.write(deliveryTable.key(at.encode()), tx)
+// putDelivery takes [deliveryTable] or [promptTable].
+func (c *change) putDelivery(in table, at place, tx *ProvenTx) {
+	c.write(in.key(at.encode()), tx)
 	for _, d := range deliveredBy(tx.Bytes, tx.Data) {
 		c.set(deliveredTable.key(d.id.prefix()), slices.Concat(at.encode(), d.sendCommitment))
 	}
 }
 
-// putGiven files another node's emission. No result says whether a delivery wrote its reply at once. So if any source
-// says that a transaction left one unwritten, the acknowledgements that are given in it are unplaced, whichever came first.
+// putGiven files another node's emission. No result says whether a delivery wrote its reply at once, so its acknowledgements
+// are unplaced. The delivery is kept, to prove them to the next node that joins.
 func (c *change) putGiven(emission Emission) {
-	at := emission.place()
-	awaits, err := c.store.db.Has(deliveryTable.key(at.encode()))
-	if c.fail(err); !awaits && !emission.AwaitsReply {
-		c.putEmission(emission)
-		return
-	}
-	if !awaits {
-		held, err := c.store.packetsAt(at)
-		c.fail(err)
-		held = slices.DeleteFunc(held, func(p Packet) bool { return !p.ID.Acknowledged })
-		doubted := map[place][]PacketID{}
-		for _, ack := range held {
-			doubted[at] = append(doubted[at], ack.ID)
-		}
-		c.dropPackets(doubted)
-		for _, ack := range held {
-			c.fileUnplaced(ack)
-		}
-	}
 	var sends []Packet
 	for _, packet := range emission.Packets {
 		if packet.ID.Acknowledged {
@@ -65,16 +47,51 @@ func (c *change) putGiven(emission Emission) {
 			sends = append(sends, packet)
 		}
 	}
+	if len(sends) < len(emission.Packets) {
+		c.putDelivery(promptTable, emission.place(), emission.Tx)
+	}
 	emission.Packets = sends
 	c.putEmission(emission)
 }
 
+// unplaceFetched mends, once, an archive of 0.3.0 or earlier. That took another node's word for the place of an acknowledgement,
+// and did not note which it had fetched. The node has executed every block from base on, and its index still places any others of its own.
+func (s *store) unplaceFetched(base int64) error {
+	if done, err := s.db.Has(fetchedTable.key()); done || err != nil {
+		return err
+	}
+	var last place
+	err := s.scanHeights(0, base-1, func(packet Packet, at place) error {
+		if at == last || !packet.ID.Acknowledged || at.index >= firstUnplaced { // only the node itself places one outside transactions
+			return nil
+		}
+		last = at
+		packets, packetsErr := s.packetsAt(at)
+		tx, err := s.tx(at)
+		if err := errors.Join(packetsErr, err); err != nil {
+			return err
+		}
+		acks := slices.DeleteFunc(packets, func(p Packet) bool { return !p.ID.Acknowledged })
+		return s.apply(func(c *change) {
+			c.dropPackets(map[place][]PacketID{at: idsOf(acks)})
+			c.putDelivery(promptTable, at, tx)
+			for _, ack := range acks {
+				c.fileUnplaced(ack)
+			}
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return s.apply(func(c *change) { c.set(fetchedTable.key(), []byte{1}) })
+}
+
 // scanDeliveries visits them from a place to the end of a block.
-func (s *store) scanDeliveries(from place, last int64, visit func(place, *ProvenTx) error) error {
+func (s *store) scanDeliveries(in table, from place, last int64, visit func(place, *ProvenTx) error) error {
 	if from.height > last || from.height < 0 || last > lastHeight {
 		return nil
 	}
-	return s.scanRange(deliveryTable.key(from.encode()), deliveryTable.key(encodeHeight(last+1)), func(key, value []byte) error {
+	return s.scanRange(in.key(from.encode()), in.key(encodeHeight(last+1)), func(key, value []byte) error {
 		var tx ProvenTx
 		if err := tx.Unmarshal(value); err != nil {
 			return err
@@ -85,14 +102,16 @@ func (s *store) scanDeliveries(from place, last int64, visit func(place, *Proven
 
 // dropDeliveries removes those of some blocks, and reports whether there were any.
 func (c *change) dropDeliveries(first, last int64) (some bool) {
-	c.fail(c.store.scanDeliveries(place{height: first}, last, func(at place, tx *ProvenTx) error {
-		some = true
-		c.delete(deliveryTable.key(at.encode()))
-		for _, d := range deliveredBy(tx.Bytes, tx.Data) {
-			c.delete(deliveredTable.key(d.id.prefix()))
-		}
-		return nil
-	}))
+	for _, in := range []table{deliveryTable, promptTable} {
+		c.fail(c.store.scanDeliveries(in, place{height: first}, last, func(at place, tx *ProvenTx) error {
+			some = true
+			c.delete(in.key(at.encode()))
+			for _, d := range deliveredBy(tx.Bytes, tx.Data) {
+				c.delete(deliveredTable.key(d.id.prefix()))
+			}
+			return nil
+		}))
+	}
 	return some
 }
 
@@ -108,13 +127,41 @@ func (s *store) wasDelivered(ack Packet) (proven bool, lie, err error) {
 	return true, nil, nil
 }
 
-// deliveredAt returns the height of an acknowledgement's delivery, or 0.
-func (s *store) deliveredAt(id PacketID) (int64, error) {
+// deliveredAt returns the place of an acknowledgement's delivery, or the zero place.
+func (s *store) deliveredAt(id PacketID) (place, error) {
 	row, err := s.get(deliveredTable.key(id.prefix()))
 	if err != nil {
-		return 0, unlessNotHeld(err)
+		return place{}, unlessNotHeld(err)
 	}
-	return decodePlace(row).height, nil
+	return decodePlace(row), nil
+}
+
+// promptDelivery returns nil unless another node has given an acknowledgement in the transaction at a place.
+func (s *store) promptDelivery(at place) (*ProvenTx, error) {
+	var tx ProvenTx
+	if err := s.read(promptTable.key(at.encode()), &tx); err != nil {
+		return nil, unlessNotHeld(err)
+	}
+	return &tx, nil
+}
+
+// scanPrompt visits the acknowledgements that have only a delivery up to some height to prove them, and were not written later by any source's word.
+func (s *store) scanPrompt(last int64, visit func(Packet, place) error) error {
+	return s.scanDeliveries(promptTable, place{}, last, func(at place, tx *ProvenTx) error {
+		if awaited, err := s.db.Has(deliveryTable.key(at.encode())); awaited || err != nil {
+			return err
+		}
+		for _, d := range deliveredBy(tx.Bytes, tx.Data) {
+			ack, filed, err := s.packet(d.id)
+			if err == nil && filed.isUnplaced() {
+				err = visit(ack, filed)
+			}
+			if unlessNotHeld(err) != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func (s *store) addDeliveries(response *Response, sought *Deliveries) error {
@@ -123,7 +170,7 @@ func (s *store) addDeliveries(response *Response, sought *Deliveries) error {
 	if !response.NoMore { // it would be asked for them all again
 		return nil
 	}
-	return s.scanDeliveries(place{sought.Height, sought.Index}, sought.LastHeight, func(at place, tx *ProvenTx) error {
+	return s.scanDeliveries(deliveryTable, place{sought.Height, sought.Index}, sought.LastHeight, func(at place, tx *ProvenTx) error {
 		if size >= responseBytes || len(response.Emissions) == maxPackets {
 			response.NoMore = false
 			return errStop

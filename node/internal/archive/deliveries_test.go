@@ -208,7 +208,7 @@ func TestDeliveriesAreFetchedLaterIfNoPeerGivesThemAtFirst(t *testing.T) {
 	deliveredAt := old.start().submit(deliveryTx(ack))
 	joiner := old.snapshot().impatient().start(old).complete()
 	withholding.Store(false)
-	eventually(t, "the delivery", func() bool { return must(joiner.archive.store.deliveredAt(ack.ID)) == deliveredAt })
+	eventually(t, "the delivery", func() bool { return must(joiner.archive.store.deliveredAt(ack.ID)).height == deliveredAt })
 }
 
 // misplaced is a late acknowledgement as a liar gives it: in the transaction that delivered its packet.
@@ -243,6 +243,34 @@ func TestOnePeerCannotPlaceALateAcknowledgementInItsDelivery(t *testing.T) {
 			joiner.requireUnplaced(t, hermesQuery(ack), ack)
 		})
 	}
+}
+
+func TestPeersThatAllLieCannotPlaceALateAcknowledgementInItsDelivery(t *testing.T) {
+	joiner, ack, _, lie := misplaced(t)
+	joiner.take(ack, lie)
+	require.True(t, placeOf(t, joiner, ack).isUnplaced(), "it is in a transaction that did not write it")
+}
+
+func TestAnAcknowledgementThatAnEarlierReleaseFetchedLosesItsPlace(t *testing.T) {
+	old, ack, own := newChain(t, time.Hour).start(), testPacket(true, 1), testPacket(true, 2)
+	old.submit(deliveryTx(ack))
+	joiner := old.snapshot().start(old).complete()
+	joiner.reach(old.submit(deliveryTx(own)) + 1)
+	given := must(old.archive.store.answer(&Request{Packets: []PacketID{ack.ID}})).Emissions[0]
+	require.NoError(t, joiner.archive.store.apply(func(c *change) {
+		c.dropDeliveries(0, lastHeight)
+		c.putEmission(given)
+		c.delete(fetchedTable.key())
+	}))
+	require.False(t, placeOf(t, joiner, ack).isUnplaced())
+	joiner.stop()
+	joiner.start(old)
+	joiner.requireUnplaced(t, hermesQuery(ack), ack)
+	require.False(t, placeOf(t, joiner, own).isUnplaced())
+
+	old.handOver(joiner)
+	old.stop()
+	joiner.snapshot().impatient().start(joiner).complete().requireUnplaced(t, hermesQuery(ack), ack)
 }
 
 func TestNobodyIsToldToPassOverASendThatIsStillToCome(t *testing.T) {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -31,7 +32,7 @@ func (a *Archive) Databases(open cmtcfg.DBProvider) cmtcfg.DBProvider {
 		switch context.ID {
 		case "blockstore":
 			a.comet.blockDB, a.comet.blocks = db, comet.NewBlockStore(db)
-			return backedDB{db, a}, nil
+			return backedDB{db, a}, a.store.unplaceFetched(cmp.Or(a.comet.blocks.Base(), lastHeight))
 		case "state":
 			a.comet.states = comet.DecodeOnce(comet.NewStateStore(db, comet.StateStoreOptions{}), db)
 			return backedDB{db, a}, a.dropUnvouched()

@@ -112,13 +112,14 @@ func (s *store) addPackets(response *Response, ids []PacketID) error {
 			break
 		}
 		packet, at, err := s.packet(id)
+		txAt := s.tx
+		if err == nil && at.isUnplaced() && id.Acknowledged { // whose age would otherwise begin anew with each node that passes it on
+			txAt = s.promptDelivery
+			at, err = s.deliveredAt(id)
+		}
 		if _, begun := emissions[at]; err == nil && !begun {
 			emission := Emission{Height: at.height}
-			if at.isUnplaced() && id.Acknowledged { // whose age would otherwise begin anew with each node that passes it on
-				emission.Height, err = s.deliveredAt(id)
-			} else {
-				emission.Tx, err = s.tx(at)
-			}
+			emission.Tx, err = txAt(at)
 			if err == nil {
 				emissions[at] = len(response.Emissions)
 				response.Emissions = append(response.Emissions, emission)

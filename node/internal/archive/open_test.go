@@ -35,15 +35,6 @@ func TestAJoinerServesNoPrioritiesThatItWasOnlyTold(t *testing.T) {
 	require.Contains(t, [][2]int64{priorities(old), {unknownPriority, unknownPriority}}, priorities(joiner), "it serves a false priority")
 }
 
-func TestPeersThatAllLieCannotPlaceALateAcknowledgementInItsDelivery(t *testing.T) {
-	if knownbug.Open(t, "V120", "it is in a transaction that did not write it") {
-		return
-	}
-	joiner, ack, _, lie := misplaced(t)
-	joiner.take(ack, lie)
-	require.True(t, placeOf(t, joiner, ack).isUnplaced(), "it is in a transaction that did not write it")
-}
-
 func TestAJoinerHasAnAcknowledgementWhoseDeliveryHasLeftTheWindow(t *testing.T) {
 	if knownbug.Open(t, "N1", "lacks a packet event") {
 		return

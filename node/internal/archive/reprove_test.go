@@ -55,7 +55,8 @@ func TestAnOldArchiveServesNoPlaceThatItWasOnlyTold(t *testing.T) {
 	require.True(t, joiner.start(old).archive.Complete(), "the node stays ready")
 	joiner.checked().requireUnplaced(t, hermesQuery(moved), moved)
 	joiner.requireUnplaced(t, hermesQuery(dropped), dropped)
-	for _, packet := range []Packet{altered, ack, own} {
+	joiner.requireUnplaced(t, hermesQuery(ack), ack)
+	for _, packet := range []Packet{altered, own} {
 		require.Equal(t, old.findTxs(packet), joiner.findTxs(packet))
 	}
 	var aside Emission

@@ -42,10 +42,11 @@ func TestALateRelayerFindsUnclearedPackets(t *testing.T) {
 	joiner := old.snapshot().start(old).complete()
 	joiner.reach(old.submit([]byte("send 4")) + 1)
 
-	for _, packet := range []Packet{send, ack, testPacket(false, 4)} {
+	for _, packet := range []Packet{send, testPacket(false, 4)} {
 		require.Len(t, joiner.findTxs(packet), 1)
 		require.Equal(t, old.findTxs(packet), joiner.findTxs(packet))
 	}
+	joiner.requireUnplaced(t, hermesQuery(ack), ack)
 	require.EqualValues(t, cmt.Tx("send 1").Hash(), joiner.findTxs(send)[0].Hash)
 	require.ErrorContains(t, joiner.searchError(hermesQuery(testPacket(false, 2))), errGivenUp.Error())
 
@@ -65,7 +66,8 @@ func TestALateRelayerFindsUnclearedPackets(t *testing.T) {
 		"write_acknowledgement.packet_connection='connection-0'", "write_acknowledgement EXISTS", "write_acknowledgement.packet_sequence=1.0",
 		"write_acknowledgement.packet_sequence=1 AND block.height>0", "write_acknowledgement.packet_sequence=1 AND tx.height=1 AND tx.height>1",
 	} {
-		require.Equal(t, old.searchTxs(query), joiner.searchTxs(query), query)
+		require.Len(t, old.searchTxs(query), 1, query)
+		joiner.requireUnplaced(t, query, ack)
 	}
 
 	_, err := joiner.rpc.BlockResults(t.Context(), &sentAt)
@@ -112,15 +114,17 @@ func TestASearchUpToAHeightDoesNotLeaveOutAnUnplacedSend(t *testing.T) {
 	search := func(bound string, height int64, query string) (*coretypes.ResultTxSearch, error) {
 		return joiner.rpc.TxSearch(t.Context(), fmt.Sprint(query, " AND tx.height", bound, height), false, nil, nil, "")
 	}
-	const sends = "send_packet.packet_connection='connection-0'"
+	const sends, acks = "send_packet.packet_connection='connection-0'", "write_acknowledgement.packet_connection='connection-0'"
 	for bound, height := range map[string]int64{"=": sentAt, "<=": shownAt - 1, "<": shownAt} {
 		_, err := search(bound, height, hermesQuery(testPacket(false, 1)))
 		require.ErrorContains(t, err, errUnplaced.Error(), bound)
 		_, err = search(bound, height, sends)
 		require.ErrorContains(t, err, errByNameOnly.Error(), bound)
 		must(search(bound, height, hermesQuery(testPacket(false, 2))))
-		must(search(bound, height, "write_acknowledgement.packet_connection='connection-0'"))
+		_, err = search(bound, height, acks)
+		require.ErrorContains(t, err, errUnplaced.Error(), bound)
 	}
+	require.Len(t, must(search("<=", joiner.archive.Extent().Executed, acks)).Txs, 1)
 	require.Len(t, must(search("<=", shownAt, hermesQuery(testPacket(false, 1)))).Txs, 1)
 	require.Len(t, must(search(">=", sentAt, hermesQuery(testPacket(false, 1)))).Txs, 1)
 	require.Empty(t, must(search(">", joiner.indexedAfter, sends)).Txs, "the index has those blocks, and the send is in none")

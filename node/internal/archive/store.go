@@ -29,6 +29,7 @@ const (
 	mendTable      table = 'm' // → Block, with the priorities that the node is to restart with
 	unplacedTable  table = 'n' // packet id → place, again, for the packets that are unplaced
 	priorityTable  table = 'o' // height → Block, with only its priorities
+	promptTable    table = 'k' // place → ProvenTx, for the deliveries in which another node has given an acknowledgement
 	placeTable     table = 'p' // packet id → place
 	asideTable     table = 'q' // place → Emission that 0.1.0 held and nothing proves; it is never served
 	undoneTable    table = 'r' // → the height that the node was rolled back to, until it executes a block
@@ -36,6 +37,7 @@ const (
 	txTable        table = 't' // place → ProvenTx
 	lastUseTable   table = 'u' // hash → the highest height whose header names that set
 	evidenceTable  table = 'v' // height of the offence, hash → the height that committed it
+	fetchedTable   table = 'w' // → a mark that no fetched acknowledgement has a place, as those of 0.3.0 had
 	executedTable  table = 'x' // → Header, with only what it is to say of the last block that was executed
 )
 

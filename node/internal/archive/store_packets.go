@@ -121,7 +121,7 @@ func (s *store) tx(at place) (*ProvenTx, error) {
 func (c *change) putEmission(emission Emission) {
 	at := emission.place()
 	if emission.AwaitsReply {
-		c.putDelivery(at, emission.Tx)
+		c.putDelivery(deliveryTable, at, emission.Tx)
 	}
 	if emission.Tx != nil && len(emission.Packets) > 0 {
 		c.write(txTable.key(at.encode()), emission.Tx)

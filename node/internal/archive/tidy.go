@@ -85,16 +85,14 @@ func (s *store) showsSend(height int64) (bool, error) {
 func (a *Archive) dropHistory(heights []int64, keepSets map[string]bool) error {
 	last := heights[len(heights)-1]
 	acks, expired := map[place][]PacketID{}, gaps{}
-	err := a.store.scanPlaces(nil, func(packet Packet, at place) error {
-		if at.height > last {
-			return errStop
-		}
-		if packet.ID.Acknowledged {
+	expire := func(packet Packet, at place) error {
+		if packet.ID.Acknowledged && !slices.Contains(acks[at], packet.ID) {
 			acks[at] = append(acks[at], packet.ID)
-			expired.add(packet.ID, last)
+			expired.add(packet.ID, max(last, at.height))
 		}
 		return nil
-	})
+	}
+	err := errors.Join(a.store.scanHeights(0, last, expire), a.store.scanPrompt(last, expire))
 	return errors.Join(err, a.store.apply(func(c *change) {
 		for _, height := range heights {
 			c.dropBlock(height)

@@ -15,12 +15,12 @@ import (
 // State proves a send's packet, and no hash covers its event. So where it was emitted is known only if a transaction
 // that headers prove says so in its result. Any other send from a peer is unplaced: nothing is kept of what the
 // peer said around it. Relayers still need it, and ask tx_search first, so there it is shown in a stand-in.
-// So is an acknowledgement that was written after its delivery.
+// So is every acknowledgement from a peer, since one may be written after its delivery.
 
 const (
 	// firstUnplaced is above the index of any transaction.
 	firstUnplaced = 1 << 31
-	standInLog    = "this is no transaction: the packet is proven, and was sent at or before this height, but this node cannot prove where"
+	standInLog    = "this is no transaction: the packet is proven, and was emitted at or before this height, but this node cannot prove where"
 )
 
 func (p place) isUnplaced() bool { return p.index >= firstUnplaced && p.index != outsideTxs }
