@@ -335,6 +335,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 
 - [Where the time goes, and the tracer that says so](where-the-time-goes.md)
 - [What wallets really send](what-wallets-send.md)
+- [An Ethereum hash waits for its block](an-ethereum-hash-waits-for-its-block.md)
 ## Bugs
 
 Each of these tells how a bug showed, its cause, its fix, and what that cost. [The README](../README.md#known-issues) lists those that are still open.
@@ -874,7 +875,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V76. One payment that waited for a replacement kept the whole old set from leaving](bug-V76-copies-held-the-old-set.md)
 - [K4-14. A warrant of any age rotates a listed key](bug-K4-14-an-old-warrant-rotates-a-key.md)
 - [K4-15. A revoked key still uses up sequences](bug-K4-15-a-revoked-key-uses-sequences.md)
-- [V120. A lying peer placed a true acknowledgement in the wrong transaction (open in part)](bug-V120-an-acknowledgement-in-the-wrong-transaction.md)
+- [V120. A lying peer placed a true acknowledgement in the wrong transaction](bug-V120-an-acknowledgement-in-the-wrong-transaction.md)
 - [V121. A returning node called the state before a stall's block the latest](bug-V121-the-state-before-a-stall.md)
 - [V122. A good payment's simulation failed](bug-V122-a-simulation-across-a-block.md)
 - [V123. `GetTx` denied a payment that the node had just called committed](bug-V123-gettx-denied-a-fresh-commit.md)
@@ -1076,7 +1077,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V144. On the EVM example, named tracers panicked](bug-V144-named-tracers-panicked.md)
 - [V145. `eth_getProof` at block 0 gave the latest state](bug-V145-a-proof-at-block-0.md)
 - [V146. A receipt's cumulative gas was only its own](bug-V146-a-receipts-cumulative-gas.md)
-- [V147. A replaced Ethereum payment runs (open)](bug-V147-a-replaced-payment-runs.md)
+- [V147. A replaced Ethereum payment runs](bug-V147-a-replaced-payment-runs.md)
 - [V148. `newHeads` announces hashes that no block has](bug-V148-false-hashes-of-new-heads.md)
 - [V149. A block whose state is pruned names no miner](bug-V149-a-pruned-blocks-miner.md)
 - [V160. A node that discards results numbers logs differently](bug-V160-logs-numbered-without-results.md)

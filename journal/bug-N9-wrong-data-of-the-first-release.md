@@ -45,3 +45,12 @@ An old `tx_index.db` that is put beside a newer `state.db` is now noticed, by a 
 **Still open.** `tx_index.db` has no sign of a rollback, as the table above shows, so the only safe rule would be to serve none of its pruned blocks. That would hide the history of every chain that adopts the module, which 0.2.0 promised to keep, and an unmodified node serves the same entries. It was not built.
 The node's own index is also believed, but for its last block, if `state.db` is lost between another binary's rollback and this node's next start, since only `state.db` shows that binary.
 `TestNothingIsServedOfAWrongExecutionInCometBFTsIndexWhoseBlockIsPruned` is marked as expected to fail.
+
+## After 0.3.0: no worse than an unmodified node
+
+A review proposed to leave `tx_index.db` unread, and to set `index.db` aside whenever `state.db` is lost. Either hides the only copy of pruned transactions, on every adopting chain and after every repair, to guard against a wrong execution that few nodes have had. So neither was built.
+
+What was worse than an unmodified node is mended. There, a binary that executes a block again writes over the wrong result. Here it wrote the right one to `tx_index.db`, and once `state.db` was lost the node preferred the wrong one in `index.db`. The node never adds to `tx_index.db` a block that `index.db` has. So a block in both was indexed later by another binary, and if its results are gone, `index.db` now gives it up. Nothing becomes unsearchable.
+`TestBlocksThatAnotherBinaryHasReplacedAreServedFromItsIndexOnceTheResultsAreLost` runs that on processes.
+
+What is left is an entry of a wrong execution that no binary has indexed again, and whose block and results are gone. Nothing in the home tells it from a true one, and an unmodified node serves it too. It is not narrowed further.

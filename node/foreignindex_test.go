@@ -30,17 +30,16 @@ func (p *process) requireNoAnnotation(tx cmttypes.Tx) {
 	}
 }
 
-func TestNothingIsServedOfBlocksThatAnotherBinaryHasReplacedAndPruned(t *testing.T) {
-	nodes := newNetwork(t, 1, 1)
-	validator, victim, earlier, tx := nodes[0], nodes[1], payment(t, 1), payment(t, 2)
+// replaceAndPrune has a node execute tx wrongly. An unmodified binary then rolls that back, executes it again, prunes its block and stops.
+func replaceAndPrune(t *testing.T, validator, victim *process, earlier, tx cmttypes.Tx) (last int64) {
 	require.NoError(t, os.WriteFile(victim.path("config", "app.toml"), []byte(unprunedIAVL), 0o600))
 	victim.kind, victim.config.StateSync.RPCServers = "annotator", nil
-	start(nodes...)
+	start(validator, victim)
 	validator.save(earlier)
 	validator.submit(tx)
 	wrong := victim.awaitSaved(tx)
 	victim.awaitReady(wrong + 2)
-	last := victim.stopAndTellHeight()
+	last = victim.stopAndTellHeight()
 
 	victim.kind, victim.keepBlocks = stockDaemon, 1
 	for said := ""; !strings.Contains(said, fmt.Sprintf("to height %d ", wrong-1)); {
@@ -53,6 +52,13 @@ func TestNothingIsServedOfBlocksThatAnotherBinaryHasReplacedAndPruned(t *testing
 	victim.stop()
 
 	victim.kind, victim.keepBlocks = "honest", 0
+	return last
+}
+
+func TestNothingIsServedOfBlocksThatAnotherBinaryHasReplacedAndPruned(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	victim, earlier, tx := nodes[1], payment(t, 1), payment(t, 2)
+	last := replaceAndPrune(t, nodes[0], victim, earlier, tx)
 	start(victim)
 	victim.awaitReady(last)
 	victim.requireNoAnnotation(tx)
@@ -66,6 +72,23 @@ func TestNothingIsServedOfBlocksThatAnotherBinaryHasReplacedAndPruned(t *testing
 		victim.awaitSaved(earlier)
 		victim.stop()
 	}
+}
+
+// Only state.db shows that another binary has run, but that one's index shows which blocks it has executed again.
+func TestBlocksThatAnotherBinaryHasReplacedAreServedFromItsIndexOnceTheResultsAreLost(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, victim, earlier, tx := nodes[0], nodes[1], payment(t, 1), payment(t, 2)
+	servers := victim.config.StateSync.RPCServers
+	last := replaceAndPrune(t, validator, victim, earlier, tx)
+	victim.config.StateSync.RPCServers = servers
+	require.NoError(t, os.RemoveAll(victim.path("data", datadir.Results)))
+	validator.awaitReady(validator.status().Height + snapshotEvery)
+
+	start(victim)
+	victim.awaitReady(last)
+	victim.awaitSaved(earlier)
+	victim.awaitSaved(tx)
+	victim.requireNoAnnotation(tx)
 }
 
 // fileWrongly puts a wrong execution of a block's one transaction in CometBFT's index, as 0.1.0 or an unmodified node may have.

@@ -49,7 +49,7 @@ func Reconcile(h *home.Home, height int64) error {
 	}
 	chain := txindex.Chain{Blocks: blocks, States: states, Executed: func() int64 { return height }}
 	shown := func(at int64) comet.Execution { return comet.ExecutionAt(at, blocks, state) }
-	var log dbm.DB
+	var log, kv dbm.DB
 	return each(h, []step{
 		{txindex.Name, func(db dbm.DB) error {
 			if uncheckable, err := txindex.IsUncheckable(db, chain, datadir.Lenient{DB: stateDB}); err != nil || !uncheckable {
@@ -58,8 +58,11 @@ func Reconcile(h *home.Home, height int64) error {
 			}
 			return h.Recovery.KeepUncheckedIndex()
 		}},
-		{txindex.KVName, func(db dbm.DB) error { return txindex.ReconcileKV(db, log, chain) }},
-		{txindex.Name, func(db dbm.DB) error { return txindex.Reconcile(db, chain, datadir.Lenient{DB: stateDB}) }},
+		{txindex.KVName, func(db dbm.DB) error {
+			kv = db
+			return txindex.ReconcileKV(kv, log, chain)
+		}},
+		{txindex.Name, func(db dbm.DB) error { return txindex.Reconcile(db, kv, chain, datadir.Lenient{DB: stateDB}) }},
 		{archive.Name, func(db dbm.DB) error { return archive.Reconcile(db, height, shown) }},
 	})
 }

@@ -19,8 +19,9 @@ import (
 const OwnMark = "\xfa\x7f\x00"
 
 // Reconcile deletes from a log that is not open the blocks that are at odds with CometBFT's stores, since another binary has rolled
-// them back and executed those heights again. stateDB is that of the chain's States. If it is interrupted, it can be run again.
-func Reconcile(db dbm.DB, chain Chain, stateDB dbm.DB) error {
+// them back and executed those heights again. kv is CometBFT's index, or nil, and stateDB is that of the chain's States.
+// If it is interrupted, it can be run again.
+func Reconcile(db, kv dbm.DB, chain Chain, stateDB dbm.DB) error {
 	c, found, err := readContents(db)
 	if err != nil || !found {
 		return err
@@ -54,6 +55,14 @@ func Reconcile(db dbm.DB, chain Chain, stateDB dbm.DB) error {
 			if err := c.write(db); err != nil {
 				return err
 			}
+		}
+		// This node adds no block of the log's to CometBFT's index. So a block that is in both was indexed there later.
+		if stands && held.Results == nil && kv != nil {
+			reindexed, err := lastBegun(kv, height)
+			if err != nil {
+				return err
+			}
+			stands = reindexed != height
 		}
 		if !stands {
 			odd = append(odd, height)

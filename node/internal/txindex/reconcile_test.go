@@ -70,11 +70,11 @@ func TestNothingStaysThatAnotherBinaryHasExecutedOtherwise(t *testing.T) {
 			mistaken, h.base, h.executed, h.discarded = false, c.base, c.executed, c.discarded
 			require.NoError(t, TruncateAbove(db, h.executed))
 			for writes, err := 0, errKilled; err != nil; writes++ {
-				if err = Reconcile(&mortalDB{db, writes}, chain, stateDB); err != nil {
+				if err = Reconcile(&mortalDB{db, writes}, nil, chain, stateDB); err != nil {
 					require.ErrorIs(t, err, errKilled)
 				}
 			}
-			require.NoError(t, Reconcile(db, chain, stateDB))
+			require.NoError(t, Reconcile(db, nil, chain, stateDB))
 			x := h.grow(t, h.open(t, db, 0), 23)
 			h.requireFrom(t, x, c.from)
 			found, _, err := x.Tx(t.Context(), txOf(c.wrong, 0).Hash())
@@ -91,7 +91,7 @@ func TestOnlyTheUnconfirmedBlockBeforeTheNodesOwnSkipGoes(t *testing.T) {
 	h, db := newHistory(0), dbm.NewMemDB()
 	chain := h.grow(t, h.open(t, db, 0), 11).config.Chain
 	for h.base, h.executed = 50, 49; h.executed < 52; h.executed++ {
-		require.NoError(t, Reconcile(db, chain, dbm.NewMemDB()))
+		require.NoError(t, Reconcile(db, nil, chain, dbm.NewMemDB()))
 	}
 	x := h.grow(t, h.open(t, db, 0), 53)
 	for height, stays := range map[int64]bool{10: true, 11: false} {
