@@ -336,6 +336,8 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [Where the time goes, and the tracer that says so](where-the-time-goes.md)
 - [What wallets really send](what-wallets-send.md)
 - [An Ethereum hash waits for its block](an-ethereum-hash-waits-for-its-block.md)
+- [No standby with a local key](no-standby-with-a-local-key.md)
+
 ## Bugs
 
 Each of these tells how a bug showed, its cause, its fix, and what that cost. [The README](../README.md#known-issues) lists those that are still open.
@@ -918,12 +920,14 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G90. A dead remote signer was not reported](bug-G90-a-dead-signer-is-not-reported.md)
 - [G91. A standby cannot tell its holder's signer after a proposal or a grant (open)](bug-G91-a-holder-lost-after-a-grant.md)
 - [G92. With a signer that refuses by hanging up, no standby took over](bug-G92-a-signer-that-hangs-up.md)
-- [G93. A standby that shared a long outage keeps its holder from ending the stall (open)](bug-G93-a-returned-standby-keeps-a-stall.md)
+- [G93. A standby that shared a long outage keeps its holder from ending the stall](bug-G93-a-returned-standby-keeps-a-stall.md)
 - [G94. The machine's memory forgot the votes of the round before](bug-G94-the-memo-forgets-a-round.md)
 - [G95. A node with a replaced warrant is not answered where nobody calls unasked (open)](bug-G95-unheard-where-nobody-calls.md)
 - [G96. A halted standby of 0.2.0 took the lease from its upgraded holder](bug-G96-a-halted-standby-takes-the-lease.md)
 - [G97. A standby of 0.2.0 passed for the holder after the upgrade](bug-G97-a-standby-inherits-the-lease.md)
 - [G99. The claim of a node that was stopped for good takes the lease (open in part)](bug-G99-a-stopped-nodes-claim.md)
+- [G100. Restarted validators wait for a proven block that never comes (open)](bug-G100-a-commit-without-its-block.md)
+- [G101. A validator on a new disk needs its operator (open)](bug-G101-a-new-disk-needs-its-operator.md)
 - [V77. The upgrade to SDK 0.54 voided payments that had code 0 and no public key](bug-V77-an-upgrade-voids-a-keyless-payment.md)
 - [T79. A plain start pruned what join was told to keep](bug-T79-join-forgets-pruning.md)
 - [T80. An init that failed left default settings in a used home](bug-T80-a-failed-init-invents-settings.md)

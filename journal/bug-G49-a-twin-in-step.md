@@ -1,5 +1,7 @@
 # G49. A validator that comes back beside its spare does not always fall silent in time
 
+**Open only where [no node can do better](no-standby-with-a-local-key.md#what-is-left-of-g49),** and not to be narrowed further. That entry closed the cases that needed no stall, and those of 0.2.0's standbys. What follows is the history up to 0.3.0.
+
 Found by an internal tester.
 
 **How it showed.** One of four validators was paused, or cut off, and a spare was given its key. When the first came back it signed at every height that it had missed, and then in step with the spare. The key was tombstoned within nine blocks.

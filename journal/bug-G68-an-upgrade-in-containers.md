@@ -1,5 +1,7 @@
 # G68. An upgrade from 0.2.0 in a container can stall
 
+**This fix has been [deleted](no-standby-with-a-local-key.md#what-is-left-of-g49).** A home of 0.2.0 inherits no lease, and needs `take-key` if its `node_key.json` is laid out anew.
+
 Found by the internal test of the fixes to signing, 9 January (signing2/3).
 
 **How it shows.** A needed validator's `node_key.json` was written anew at the upgrade. It took itself for a standby, and needed the override. The fix of G49 made this.

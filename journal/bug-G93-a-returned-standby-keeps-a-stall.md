@@ -1,4 +1,6 @@
-# G93. A standby that shared a long outage keeps its holder from ending the stall (open)
+# G93. A standby that shared a long outage keeps its holder from ending the stall
+
+**Closed** by [deleting the standby with a local key](no-standby-with-a-local-key.md), and its reports. `TestAHolderHasStayedThoughItsStandbyWasLongAway` passes. What follows is of 0.3.0.
 
 Found by the internal test of the fixes to signing, 9 January (signing5/1). [G84's fix](bug-G84-an-override-beside-a-running-holder.md) made it.
 

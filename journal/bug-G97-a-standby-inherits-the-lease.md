@@ -1,5 +1,7 @@
 # G97. A standby of 0.2.0 passed for the holder after the upgrade
 
+**This fix has been [deleted](no-standby-with-a-local-key.md#what-is-left-of-g49).** A home of 0.2.0 inherits no lease, and needs `take-key` if its `node_key.json` is laid out anew.
+
 **Found by** reading, as a lead of [an internal review](internal-review-27.md). The internal test of the core, 9 January (core8/1), showed it on processes, as a stall.
 
 **How it showed.** 0.2.0 lets a standby vote in a stall. If the upgrade came before a block had given it the lease, it then had the same right as its holder. Cut apart in the stall of the upgrade, both would sign.

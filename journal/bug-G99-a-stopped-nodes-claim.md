@@ -1,5 +1,7 @@
 # G99. The claim of a node that was stopped for good takes the lease
 
+**Still open, and rarer,** since [no standby runs with a local key](no-standby-with-a-local-key.md). It takes twins, a standby on a remote signer, or a key that is taken in a stall from a holder that had just restarted. A node with a local key that loses the lease to another home's claim exits, and needs `take-key`. One that is taking the key, or loses it to its own home's name, claims again after four blocks, and needs the override only if the chain waits for it.
+
 **Found by** the internal test of the core, 9 January (core8/2). It is fixed as it was found, and open in part.
 
 **How it showed.** In a stall with half of the power down, a holder was restarted, and later stopped for good. Another validator returned, and the standby was overridden. One or two blocks came, and then none until a second override. Nothing was signed twice.

@@ -1,5 +1,7 @@
 # K7. A set that was restored whole, and cut off, forked
 
+**Open, since [no code can close it](#what-is-left-and-why-no-code-can-close-it),** and not to be narrowed further. The stall at the end of this entry is now [G100](bug-G100-a-commit-without-its-block.md).
+
 **Copies are noticed, as new files or over the old ones.** `last_signatures.json` holds its own time of birth, which no copy keeps. It is made anew at each write,
 so older content that is written over it names another time too. Such a node counts as having forgotten, so a third of the power stalls and does not sign.
 `TestASetRestoredFromCopiesOfItsHomesDoesNotSignTwice` shows the first, and `TestASetWhoseFilesAreOverwrittenInPlaceDoesNotSignTwice` the second, which signed twice before.

@@ -26,9 +26,9 @@ import (
 // AddCommands adds the SDK's server commands to root, with a start that runs our node.
 func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.AppCreator, export servertypes.AppExporter, options Options) {
 	startNode := func(serverCtx *server.Context, clientCtx client.Context) error {
-		return start(serverCtx, clientCtx, newApp, options)
+		return exitIfKeyIsInUse(start(serverCtx, clientCtx, newApp, options))
 	}
-	root.AddCommand(cli.Join(defaultHome, options.built(), newApp, options.AddFlags, startNode), cli.Listing(), cli.OptIn(), cli.Rotation(), signer.OverrideCommand())
+	root.AddCommand(cli.Join(defaultHome, options.built(), newApp, options.AddFlags, startNode), cli.Listing(), cli.OptIn(), cli.Rotation(), signer.OverrideCommand(), signer.TakeKeyCommand())
 	newAppOffline := newApp // the node opens its own store, to hear of damage
 	if options.ChunkedStore {
 		root.AddCommand(cli.ConvertStore(appstore.ReadOptions))
@@ -63,7 +63,7 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 			cli.NoteResets(command)
 		case "rollback":
 			cli.GuardRollback(command, newAppOffline)
-		case "start", "join", "listing", "opt-in", "rotation", "convert-store":
+		case "start", "join", "listing", "opt-in", "rotation", "take-key", "convert-store":
 			takeSettingsHoweverSaved(command, defaultHome)
 		}
 	}
@@ -84,6 +84,9 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 
 	h, err := home.Read(serverCtx, clientCtx, options.built())
 	if err != nil {
+		return err
+	}
+	if err := signer.CheckKeyIsFree(h.Comet); err != nil {
 		return err
 	}
 	if serverCtx.Viper.GetBool(checkFlag) {

@@ -2,12 +2,27 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/signer"
 )
+
+// exitKeyInUse is sysexits' EX_CONFIG. The unit in deploy/ does not restart a node that exits with it.
+const exitKeyInUse = 78
+
+// exitIfKeyIsInUse ends the process of a node that has stopped, since a daemon's main gives every error one status.
+func exitIfKeyIsInUse(err error) error {
+	if errors.Is(err, signer.ErrKeyInUse) {
+		fmt.Fprintln(os.Stderr, "Error:", err)
+		os.Exit(exitKeyInUse)
+	}
+	return err
+}
 
 func (f *follower) openSigner() (*signer.Guard, error) {
 	config, err := signer.Open(f.Comet, f.Genesis.ChainID, f.CometLog)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -24,7 +25,6 @@ import (
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/internal/testport"
 	"example.org/changeover/internal/testsigner"
-	"example.org/changeover/node/internal/signer"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -96,19 +96,11 @@ func (p *process) connectSigner() (stop func()) {
 }
 
 // The chain has three other validators, and so keeps moving. Two votes at one height are not always evidence, but none may be signed.
+// Each node has a remote signer of its own, so only the lease keeps them apart.
 func TestTwoNodesWithOneKeyNeverVoteAtOneHeightOfAMovingChain(t *testing.T) {
-	t.Parallel()
-	t.Run("keys on the nodes", func(t *testing.T) { takeTurns(t, false) })
-	t.Run("a remote signer each", func(t *testing.T) { takeTurns(t, true) })
-}
-
-func takeTurns(t *testing.T, remote bool) {
-	t.Helper()
 	nodes := newNetwork(t, 4, 1)
 	witness, working, spare := nodes[0], nodes[3], nodes[4]
-	key, err := os.ReadFile(working.config.PrivValidatorKeyFile())
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(spare.config.PrivValidatorKeyFile(), key, 0o600))
+	spare.copyKeyOf(working)
 	t.Cleanup(func() {
 		for _, p := range nodes[3:] {
 			if t.Failed() {
@@ -121,9 +113,7 @@ func takeTurns(t *testing.T, remote bool) {
 		for _, p := range twins {
 			p.kill()
 			stopSigner[p]()
-			if p.kind = "tapped"; remote {
-				stopSigner[p] = p.connectSigner()
-			}
+			stopSigner[p] = p.connectSigner()
 		}
 		start(twins...)
 	}
@@ -163,9 +153,7 @@ func takeTurns(t *testing.T, remote bool) {
 			restart(working, spare)
 		}
 		working, spare = awaitVoter(working, spare)
-		others := spare.votedAt()
-		shared := slices.DeleteFunc(working.votedAt(), func(height string) bool { return !slices.Contains(others, height) })
-		require.Empty(t, shared, "both voted at these heights, in run %d", run)
+		require.Empty(t, heightsOfBoth(working, spare), "both voted at these heights, in run %d", run)
 	}
 
 	votes := len(spare.votedAt())
@@ -174,34 +162,104 @@ func takeTurns(t *testing.T, remote bool) {
 	working.awaitSignature(witness)
 }
 
-// The chain needs the key, and its holder hangs. Every vote that either home signs is compared, in whichever round.
-func TestAStandbySignsNothingInAStallUntilItIsOverridden(t *testing.T) {
-	nodes := newNetwork(t, 4, 1)
-	witness, holder, standby := nodes[0], nodes[3], nodes[4]
+// copyKeyOf has both nodes note their votes.
+func (p *process) copyKeyOf(holder *process) {
 	key, err := os.ReadFile(holder.config.PrivValidatorKeyFile())
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(standby.config.PrivValidatorKeyFile(), key, 0o600))
-	holder.kind, standby.kind = "tapped", "tapped"
+	require.NoError(p.t, err)
+	require.NoError(p.t, os.WriteFile(p.config.PrivValidatorKeyFile(), key, 0o600))
+	p.kind, holder.kind = "tapped", "tapped"
+}
+
+func heightsOfBoth(one, other *process) []string {
+	others := other.votedAt()
+	return slices.DeleteFunc(one.votedAt(), func(height string) bool { return !slices.Contains(others, height) })
+}
+
+// awaitKeyInUse waits for the node to exit with the status that deploy/node.service does not restart, and to name the way out.
+func (p *process) awaitKeyInUse() {
+	p.t.Helper()
+	select {
+	case <-p.exited:
+	case <-time.After(patience):
+		p.t.Fatalf("%s runs on beside the node that has its key: %+v", p.rpc, p.status())
+	}
+	unit, err := os.ReadFile("../deploy/node.service")
+	require.NoError(p.t, err)
+	status := p.cmd.ProcessState.ExitCode()
+	p.cmd = nil
+	require.Contains(p.t, string(unit), fmt.Sprintf("\nRestartPreventExitStatus=%d\n", status))
+	require.NotEmpty(p.t, p.logLines(fmt.Sprintf("take-key --home '%s'", p.config.RootDir)))
+	require.NoError(p.t, os.Remove(p.path("log")))
+}
+
+func (p *process) takeKey() (said string, _ error) {
+	cmd := exec.Command(os.Args[0], "take-key", "--home", p.config.RootDir)
+	cmd.Env = append(os.Environ(), daemonVariable+"="+p.kind)
+	out, err := cmd.CombinedOutput()
+	return string(out), err
+}
+
+func (p *process) startTakingKey() {
+	said, err := p.takeKey()
+	require.NoError(p.t, err, said)
+	start(p)
+}
+
+// The chain has three other validators, and so keeps moving.
+func TestALocalKeyMovesOnlyByCommandAndNeverVotesTwiceAtOneHeight(t *testing.T) {
+	nodes := newNetwork(t, 4, 1)
+	witness, holder, spare := nodes[0], nodes[3], nodes[4]
+	spare.copyKeyOf(holder)
 	start(nodes[:4]...)
 	holder.awaitLease()
-	start(standby)
-	standby.awaitReady(witness.status().Height + 3)
+	start(spare)
+	spare.awaitKeyInUse()
+	said, err := holder.takeKey()
+	require.Error(t, err)
+	require.Contains(t, said, "stop it first")
+
+	holder.signal(syscall.SIGSTOP)
+	start(spare) // as a supervisor would
+	spare.awaitKeyInUse()
+	require.Empty(t, spare.votedAt())
+
+	for range 2 { // there and back, though the holder only hangs
+		holder.signal(syscall.SIGSTOP)
+		witness.awaitReady(witness.status().Height + 2)
+		spare.startTakingKey()
+		spare.awaitSignature(witness)
+		holder.signal(syscall.SIGCONT)
+		holder.awaitKeyInUse()
+		require.Empty(t, heightsOfBoth(holder, spare))
+		holder, spare = spare, holder
+	}
+
+	holder.kill() // its data is lost, and the blocks that it replays have the other's lease
+	require.NoError(t, os.RemoveAll(holder.path("data")))
+	start(holder)
+	holder.awaitSignature(witness)
+}
+
+// The chain needs the key, and its holder hangs. Every vote that either home signs is compared, in whichever round.
+func TestASecondHomeSignsNothingInAStallUntilItTakesTheKey(t *testing.T) {
+	nodes := newNetwork(t, 4, 1)
+	witness, holder, spare := nodes[0], nodes[3], nodes[4]
+	spare.copyKeyOf(holder)
+	start(nodes[:4]...)
+	holder.awaitLease()
 
 	nodes[1].kill()
 	holder.awaitSignature(witness)
 	holder.signal(syscall.SIGSTOP)
-	time.Sleep(20 * time.Second) // longer than any guard listens
-	standby.await("refuse or vote", func() bool { return standby.status().Signing.Cause == "no_lease" || len(standby.votedAt()) > 0 })
+	start(spare)
+	spare.awaitKeyInUse()
 	holder.signal(syscall.SIGCONT)
 	holder.awaitSignature(witness)
-	require.Empty(t, standby.votedAt())
+	require.Empty(t, spare.votedAt())
 
 	holder.kill()
-	time.Sleep(2 * time.Second) // for its last votes to arrive
-	standby.await("take the override", func() bool {
-		return signer.Override(t.Context(), standby.config, standby.status().Signing.Override) == nil
-	})
-	standby.awaitSignature(witness)
+	spare.startTakingKey()
+	spare.awaitSignature(witness)
 }
 
 func (p *process) awaitLease() {

@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/libs/protoio"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
@@ -23,6 +24,19 @@ type blockCopy struct {
 	height   int64
 	messages []*consensusproto.Message
 	commit   *cmttypes.ExtendedCommit // for the signing guard, which outlives the file. It has only those who voted for the block.
+}
+
+// transactions are the block's.
+func (c *blockCopy) transactions() ([][]byte, error) {
+	var encoded []byte
+	for _, message := range c.messages {
+		if part := message.GetBlockPart(); part != nil {
+			encoded = append(encoded, part.Part.Bytes...)
+		}
+	}
+	var block cmtproto.Block
+	err := block.Unmarshal(encoded)
+	return block.Data.Txs, err
 }
 
 // copy returns nil until the hold has the whole block. It has one round's votes: a later life has room for only a few far rounds.

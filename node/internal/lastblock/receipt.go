@@ -20,7 +20,7 @@ type Signer struct {
 // Guard is what the hold needs of package signer's.
 type Guard interface {
 	AttestAfter(decided int64, text []byte) (types.Attestation, error)
-	SignAhead(prevote *cmtproto.Vote, decided *cmttypes.ExtendedCommit) error
+	SignAhead(prevote *cmtproto.Vote, decided *cmttypes.ExtendedCommit, txs [][]byte) error
 	Show(vote *cmtproto.Vote)
 	SignedAt(height int64) bool
 	WentOnAt(height int64) bool

@@ -95,11 +95,12 @@ func (r *Reactor) voteAhead(w *witnesses) (done bool) {
 	signed := &cmtproto.Vote{
 		Type: cmtproto.PrevoteType, Height: w.height + 1, Timestamp: time.Now().UTC(), ValidatorAddress: r.signer.Address, ValidatorIndex: index,
 	}
-	var decided *cmttypes.ExtendedCommit
-	if c := r.whole.Load(); c != nil && c.height == w.height {
-		decided = c.commit
+	block := r.whole.Load()
+	if block == nil || block.height != w.height { // the hold has just ended
+		return false
 	}
-	if r.signer.Guard.SignAhead(signed, decided) != nil {
+	txs, err := block.transactions()
+	if err != nil || r.signer.Guard.SignAhead(signed, block.commit, txs) != nil {
 		return false
 	}
 	if vote, err := cmttypes.VoteFromProto(signed); err == nil {

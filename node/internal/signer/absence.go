@@ -7,7 +7,6 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"example.org/changeover/internal/checkedjson"
@@ -45,8 +44,6 @@ type presence struct {
 	Lost      Position  `json:"lost,omitzero"`
 	LostOf    string    `json:"lost_of,omitempty"`
 	LostVotes memoVotes `json:"lost_votes,omitzero"`
-	// Standbys names the key's other homes that the node has heard of lately, with spaces between: see [standbys].
-	Standbys string `json:"standbys,omitempty"`
 }
 
 // A presenceFile keeps a presence beside the sign state. Only the ticking goroutine uses it.
@@ -78,9 +75,6 @@ func (g *Guard) recollectPresence(cfg Config) {
 		if !last.Time.IsZero() && cfg.LastBlock.After(last.Time) {
 			last.Time = cfg.LastBlock
 		}
-	}
-	for home := range strings.FieldsSeq(last.Standbys) {
-		j.standbys.own[home] = 0
 	}
 	last.Memo = cmp.Or(last.Memo, rand.Text())
 	j.presence, j.upgradeHeight, g.memo = last, cfg.UpgradeHeight, cfg.Machine.memoOf(last.Memo, g.lockFiles.of)

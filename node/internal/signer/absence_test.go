@@ -303,8 +303,8 @@ func TestOldSnapshotsThatPassForAWaitingSetDoNotForkTheChain(t *testing.T) {
 
 // The holder has 45%, and is down for a while in the stall. Its standby then says that it lacks the sign state.
 func TestAStandbyDoesNotKeepItsHolderFromShowingThatTheChainHasWaited(t *testing.T) {
-	for name, c := range map[string]struct{ shared, overridden bool }{
-		"a shared signer": {true, false}, "a shared signer, and the override": {true, true}, "a local key": {false, false}, "a local key, and the override": {false, true},
+	for name, c := range map[string]struct{ overridden bool }{
+		"a shared signer": {false}, "a shared signer, and the override": {true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -315,10 +315,8 @@ func TestAStandbyDoesNotKeepItsHolderFromShowingThatTheChainHasWaited(t *testing
 				m.addNode(key)
 			}
 			holder, others, standby := m.nodes[1], []*modelNode{m.nodes[0], m.nodes[2]}, m.addNode(1)
-			if c.shared {
-				holder.hsm = &local{key: keyNumber(1)}
-				standby.hsm = holder.hsm
-			}
+			holder.hsm = &local{key: keyNumber(1)}
+			standby.hsm = holder.hsm
 			wait := func() { m.until(longestWait, func() bool { return false }) }
 			each(m.set(), (*modelNode).start)
 			holder.reach(14)

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	changeover "example.org/changeover/x/changeover/types"
 )
 
 // A next validator holds the old set's last block back from its own consensus until others have it too. So it must
@@ -17,8 +20,8 @@ var errVotedAhead = errors.New("this key has prevoted for nothing at the new set
 
 // SignAhead signs a prevote for nothing at the height after one that is decided. Consensus's own requests up to that vote are
 // then refused here, since a remote signer would take them for an attack. It is given the commit, which the block store does not yet have.
-// If an earlier life signed there, the prevote becomes that one.
-func (g *Guard) SignAhead(prevote *cmtproto.Vote, decided *types.ExtendedCommit) error {
+// If an earlier life signed there, the prevote becomes that one. The block has not been executed, so its transactions are searched for a claim to the lease.
+func (g *Guard) SignAhead(prevote *cmtproto.Vote, decided *types.ExtendedCommit, txs [][]byte) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.look()
@@ -32,6 +35,9 @@ func (g *Guard) SignAhead(prevote *cmtproto.Vote, decided *types.ExtendedCommit)
 	if err := g.policy.rule(forVoteAhead, at); err != nil {
 		return fmt.Errorf("%w: %w", errWithheld, err)
 	}
+	if slices.ContainsFunc(txs, func(tx []byte) bool { return g.policy.isRivalsClaim(tx, prevote.Height-1) }) {
+		return fmt.Errorf("%w: %w", errWithheld, errLeasedAway)
+	}
 	g.beforeSigning(prevote.Height)
 	if err := g.prepare(prevote.Height); err != nil {
 		return err
@@ -42,6 +48,15 @@ func (g *Guard) SignAhead(prevote *cmtproto.Vote, decided *types.ExtendedCommit)
 	}
 	g.policy.ahead = at
 	return nil
+}
+
+// isRivalsClaim reports whether a transaction in the block of a height may give the key's lease to another node.
+func (j *policy) isRivalsClaim(tx []byte, height int64) bool {
+	claim := changeover.LeaseClaimIn(tx)
+	if claim == nil || j.lease.tenure.has(claim.Holder) {
+		return false
+	}
+	return j.lease.OpenAt(claim.Height) && claim.CheckAge(height) == nil && claim.Verify(j.voice.pub, j.voice.chainID) == nil
 }
 
 // WentOnAt reports whether the key is known to have signed later than a height's first prevote. Its node had then committed the block before.

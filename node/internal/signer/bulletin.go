@@ -13,10 +13,9 @@ import (
 // A bulletin is what a node tells one peer. Each replaces the last, so nothing
 // queues, and while blocks come and nobody is in doubt nothing is sent.
 type bulletin struct {
-	// Calls, Sightings and Reports are signed by validators. They are all that is ever passed on.
+	// Calls and Sightings are signed by validators. They are all that is ever passed on.
 	Calls     []call     `json:"calls,omitempty"`
 	Sightings []sighting `json:"sightings,omitempty"`
-	Reports   []report   `json:"reports,omitempty"`
 
 	// Asks is the sender's key, while it wants to see that key's last signature, and Height is then its undecided height.
 	Asks   key   `json:"asks,omitempty"`
@@ -70,8 +69,7 @@ func decodeBulletin(encoded []byte) (bulletin, error) {
 		return bulletin{}, fmt.Errorf("malformed bulletin: %w", err)
 	}
 	if len(b.Calls) > maxListed || len(b.Sightings) > maxListed || max(len(b.Asks), len(b.Answers)) > maxKeyBytes ||
-		slices.ContainsFunc(b.Calls, call.oversized) || slices.ContainsFunc(b.Sightings, sighting.oversized) ||
-		len(b.Reports) > maxListed || slices.ContainsFunc(b.Reports, report.oversized) {
+		slices.ContainsFunc(b.Calls, call.oversized) || slices.ContainsFunc(b.Sightings, sighting.oversized) {
 		return bulletin{}, errors.New("bulletin lists too much")
 	}
 	for i, c := range b.Calls {
@@ -80,13 +78,6 @@ func decodeBulletin(encoded []byte) (bulletin, error) {
 			return bulletin{}, fmt.Errorf("malformed call: %w", err)
 		}
 		b.Calls[i].from = addressOf(pub)
-	}
-	for i, r := range b.Reports {
-		pub, err := r.Key.decode()
-		if err != nil {
-			return bulletin{}, fmt.Errorf("malformed report: %w", err)
-		}
-		b.Reports[i].from = addressOf(pub)
 	}
 	return b, nil
 }

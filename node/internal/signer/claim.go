@@ -87,7 +87,7 @@ func (g *Guard) claim(decided int64) {
 	if tx, err := changeover.FreeTx(c.last); err == nil {
 		select {
 		case c.outbox <- tx:
-			c.sentHeight, c.sentAt = decided, j.age
+			c.sentHeight, c.sentAt, j.lease.claimHeight = decided, j.age, c.last.Height
 		default:
 		}
 	}

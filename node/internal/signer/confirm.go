@@ -96,23 +96,11 @@ func (c *confirming) ask() (repeated bool) {
 	return repeated
 }
 
-// SignsAlone reports whether the key's signer, and each standby that has its own copy, have just shown that no other node has used it since this one did.
-// It waits only for a moment.
-func (g *Guard) SignsAlone() bool {
-	now := time.Now()
-	if g.memo.Clock != nil {
-		now, _ = g.memo.Clock()
-	}
-	return !g.missesStandby(now) && (g.confirms == nil || g.confirms())
-}
-
-func (g *Guard) missesStandby(now time.Time) bool {
-	k := g.knowledge.Load()
-	return k != nil && k.hasStandby && !now.Before(k.aloneUntil)
-}
+// SignsAlone reports whether a remote signer has just shown that no other node has used it since this one did. It waits only for a moment.
+func (g *Guard) SignsAlone() bool { return g.confirms == nil || g.confirms() }
 
 // signerUnsure is [view.SignerUnsure]. It asks only in a stall, and only if the node's word could count.
 func (g *Guard) signerUnsure(v view) bool {
 	asks := v.Late && g.policy.votes(v) && (g.policy.standing == sure || !g.policy.lostStateLately(v.Height))
-	return g.missesStandby(v.Now) || g.confirms != nil && (!asks || !g.confirms())
+	return g.confirms != nil && (!asks || !g.confirms())
 }

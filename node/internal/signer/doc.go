@@ -8,7 +8,7 @@
 //   - The chain seems to be waiting for it: more than two-thirds of the power answers a quorum probe at its height (probe.go),
 //     no peer or server proves a later block (proven.go), and no node shows a signature by the key that its sign state lacks.
 //
-// The second is not open to a standby, unless it shares the holder's signer (sharedsigner.go). After a long absence it also takes a third of the
+// The second is open to another home only if it shares the holder's signer (sharedsigner.go). One with a local key stops (takekey.go). After a long absence it also takes a third of the
 // power that stayed (absence.go). A copy of the last signatures, kept beside the key, counts as one more node (backup.go), and so does the machine's memory (machine.go). Every signature passes rule.go.
 //
 // A node that is shown such a signature, or whose home cannot show all of the key's past (history.go), has lost its sign state. It never signs at or below that position. It signs at the undecided

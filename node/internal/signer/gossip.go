@@ -26,7 +26,6 @@ func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 	known := func(a address) bool { return a != j.address && (j.witness.seenSignatures.has(a) || seated()[a]) }
 	j.probeTable.hear(j.voice.chainID, heard, known, v.Now, j.age, liars)
 	j.noteLossReports(v, heard, liars)
-	j.hearStandbys(v, heard, known, liars)
 	j.hearOfLaterWarrant(heard, liars)
 	j.hearRival(v, heard, liars)
 	j.findWarrant(v, heard, liars)
@@ -78,7 +77,6 @@ func (b bulletin) spoken() bool { return b.Following || b.Asks != "" }
 
 // digest adds the calls of the last so many ticks, and for those that ask, the answers.
 func (j *policy) digest(b bulletin, ticks int) bulletin {
-	b.Reports = j.standbys.heardSince(j.age - ticks)
 	var callers []address
 	for from, e := range j.probeTable {
 		if !e.lapsed(j.age) || j.age < e.recalledUntil {

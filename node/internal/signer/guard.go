@@ -92,6 +92,8 @@ type Guard struct {
 	memo            memoFile
 	looked, woke    time.Time     // see [Guard.noticeGap]
 	up              time.Duration // the machine's, when it looked
+	keyUse          keyUseFile
+	keyIsInUse      chan struct{}
 	held            heldVotes
 	claimant        claimant
 	prevoted        prevotedFolder       // only consensus writes to it, once the guard is attached
@@ -131,7 +133,7 @@ func New(cfg Config) (*Guard, error) {
 		return nil, fmt.Errorf("the signer's key: %w", err)
 	}
 	cfg.disk = cmp.Or(cfg.disk, new(reader))
-	g := &Guard{chainID: cfg.ChainID, reach: cfg.Reach, confirms: cfg.Confirms, policy: j, signStateBackup: readBackup(cfg.disk, cfg.BackupFile, cfg.ChainID, pub)}
+	g := &Guard{chainID: cfg.ChainID, reach: cfg.Reach, confirms: cfg.Confirms, policy: j, keyIsInUse: make(chan struct{}), signStateBackup: readBackup(cfg.disk, cfg.BackupFile, cfg.ChainID, pub)}
 	g.signer = timed{cfg.Signer, &g.owedSince}
 	g.warrantFile, j.voice.warrant = cfg.WarrantFile, readWarrant(cfg.WarrantFile, &j.voice)
 	g.prevoted, g.lockFiles = prevotedFolderBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
@@ -154,6 +156,7 @@ func New(cfg Config) (*Guard, error) {
 	if g.claimant.state != nil {
 		j.lease.self, j.lease.remote = holderOf(cfg.Home), g.signStateBackup.remote
 	}
+	g.recollectKeyUse(cfg)
 	g.lastStatus.Store(new(g.status()))
 	return g, nil
 }
@@ -180,7 +183,6 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 	if cfg.loggedLock != nil && g.last.At.Round > 0 && g.last.At.after(j.kept) {
 		g.lock.take(cfg.loggedLock()) // an unmodified node keeps it nowhere else, and consensus goes on if it cannot replay its log
 	}
-	g.inheritTenure(cfg, tenures)
 	if j.history = g.historyFound(cfg); j.history == partialHistory && g.last.At.after(g.lock.Lost.At) {
 		g.lock.Lost = g.last
 	}
@@ -390,5 +392,6 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	g.seekWarrantInStall(v)
 	o.votes = append(o.votes, g.dueAbstention()...)
 	g.claim(v.Height - 1)
+	g.reviewKeyUse(v)
 	return o
 }

@@ -33,7 +33,7 @@ func TestAKeyCountsAsLostUnlessItsHomeHasAllOfItsHistory(t *testing.T) {
 		"it adopts the guard":              {nil, bringSignState(true), false},
 		"its sign state came alone":        {nil, bringSignState(false), true},
 		"it signed long ago":               {nil, func(h *tenant) { h.show(Position{3, 0, stepPrecommit}) }, true},
-		"another home has the lease":       {otherHome, func(*tenant) {}, true},
+		"another home has the lease":       {otherHome, func(h *tenant) { h.takeKey() }, true},
 		"a life that left no files had it": {thisHome, func(*tenant) {}, true},
 	} {
 		t.Run(name, func(t *testing.T) {

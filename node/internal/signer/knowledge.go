@@ -1,9 +1,6 @@
 package signer
 
-import (
-	"math"
-	"time"
-)
+import "math"
 
 // knowledge is what the guard can say of its key, for those who must not wait for its lock: that is held while a signature is synced.
 type knowledge struct {
@@ -12,9 +9,6 @@ type knowledge struct {
 	wholeFrom int64
 	// lockedAt is the height at which it may have helped to decide a block. Whoever has is locked on that block for good, unless it has lost its data.
 	lockedAt int64
-	// See [policy.aloneUntil].
-	aloneUntil time.Time
-	hasStandby bool
 }
 
 // publish comes after each tick and each change of the lease, and before a vote leaves the guard.
@@ -35,7 +29,6 @@ func (g *Guard) publish() {
 	if at := g.lock.Precommit.At.Height; g.lock.holdsAt(at) {
 		k.lockedAt = max(k.lockedAt, at)
 	}
-	k.aloneUntil, k.hasStandby = j.aloneUntil(g.view.Height)
 	g.knowledge.Store(&k)
 }
 

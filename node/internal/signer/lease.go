@@ -14,10 +14,9 @@ import (
 // A node votes at a height only after it has executed the block before. So if the state names the one process that may sign with a key,
 // a block that names another stops the first, however long that was paused or cut off. Each process claims the lease after its start.
 // In a stall no block can move it, so only a process of the holder's home may do without: see [policy.standsBy], and journal/leases.md.
+// Only nodes of remote signers take it from each other by themselves: see takekey.go.
 
 const (
-	// A node that may sign without the lease still gives its claim so many heights and so many ticks, since its disk may be a clone.
-	claimHeights, claimTicks = 20, 100
 	// rivalTicks is how long the word of another process with this key, that it may sign, holds this one back in a stall.
 	rivalTicks = 3 * renewTicks
 	// homeBytes of a holder's name are the same for each process of one home. The rest are random.
@@ -39,15 +38,17 @@ type lease struct {
 	changeover.LeaseState
 
 	tenure tenure
+	// taking is set from the operator's [TakeKey] until this process has the lease.
+	taking bool
 	// Until the lease changes hands, contested says that another node has been seen to sign under it.
 	contested bool
 	// claimed is set from when it asks for the lease until another gets it. losses counts those times, since it last could vote with it.
 	claimed bool
 	losses  int
 
-	due       bool // a claim is
-	dueHeight int64
-	dueAt     int // a tick, or zero if no claim has been due in the present doubt
+	due         bool  // a claim is
+	dueHeight   int64 // the first at which one was, in the present doubt
+	claimHeight int64 // of the last that was sent
 
 	late      tickCount
 	rivalTime int64 // of the last call in which another process said that it may sign
@@ -65,11 +66,13 @@ func (l *lease) held() bool { return l.self != nil && bytes.Equal(l.Holder, l.se
 
 // claimedHere reports whether the home's own files show that the holder is one of its processes.
 func (l *lease) claimedHere() bool {
-	return l.held() || l.Since != 0 && (l.tenure.has(l.Holder) || l.isHoldersAlone(l.tenure.Voted) && !l.isHoldersAlone(l.tenure.Lacked))
+	return l.held() || l.Since != 0 && l.tenure.has(l.Holder)
 }
 
-// namesThisHome is also true of a clone of the holder's disk, and false once the home has moved.
-func (l *lease) namesThisHome() bool { return bytes.HasPrefix(l.Holder, l.self[:homeBytes]) }
+// namesAnotherHome is false in a clone of the holder's disk, and true once the home has moved. A home that is taking the key stands in the holder's place.
+func (l *lease) namesAnotherHome() bool {
+	return l.Since != 0 && !l.taking && !bytes.HasPrefix(l.Holder, l.self[:homeBytes])
+}
 
 // isHoldersAlone leaves out the first height after the block that gave the lease. The former holder may have prevoted there already: see [Guard.SignAhead].
 func (l *lease) isHoldersAlone(height int64) bool { return height > l.Since+1 }
@@ -78,23 +81,24 @@ func (l *lease) inForce(height int64) bool {
 	return l.self == nil || l.held() && l.isHoldersAlone(height)
 }
 
-// foreign is false if nobody has the lease, or an earlier process of this home, which has ended unless the disk was cloned.
-func (l *lease) foreign() bool {
-	if l.self == nil || l.held() {
-		return false
-	}
-	return l.contested || l.Since != 0 && !l.claimedHere() && (l.losses > 0 || !l.namesThisHome())
+// isElsewhere reports whether another home has the lease, or another node has been seen to sign under it.
+func (l *lease) isElsewhere() bool {
+	return l.self != nil && !l.held() && (l.contested || l.namesAnotherHome() && !l.claimedHere())
 }
 
-// mustClaimFirst is true of a key that gets a seat before its first lease. Every node that has it would otherwise vote at once.
-func (l *lease) mustClaimFirst() bool {
-	return l.self != nil && l.Since == 0 && l.unseated
+// foreign is also true if this process has lost the lease to one that may be its clone, or a claim that a stopped node has left behind.
+// It is false if nobody has the lease, or an earlier process of this home, which has ended unless the disk was cloned.
+func (l *lease) foreign() bool {
+	return l.isElsewhere() || l.losses > 0 && l.Since != 0 && !l.claimedHere()
 }
+
+// mustClaimFirst is true of a process whose key joins the active set before it has the lease. Every node with that key would otherwise vote at once.
+func (l *lease) mustClaimFirst() bool { return l.self != nil && !l.held() && l.unseated }
 
 // contestLease weighs a signature that the home lacks. It is another node's if it was made since this one started, or if this home has moved, and so left its original behind.
 func (j *policy) contestLease(v view) {
 	l := &j.lease
-	if l.self != nil && j.shown.At != j.kept && (j.shown.time().After(v.Started) || l.Since != 0 && !l.namesThisHome()) {
+	if l.self != nil && j.shown.At != j.kept && (j.shown.time().After(v.Started) || l.namesAnotherHome()) {
 		l.contested = true
 	}
 }
@@ -142,8 +146,8 @@ func (j *policy) reviewLease(v view, movedOn bool) {
 	l.late.keep(v.Height, v.Late, false)
 	l.due = j.claimIsDue(v, movedOn)
 	l.claimed = l.claimed || l.due
-	if l.due && l.dueAt == 0 {
-		l.dueHeight, l.dueAt = v.Height, j.age
+	if l.due && l.dueHeight == 0 {
+		l.dueHeight = v.Height
 	}
 }
 
@@ -155,6 +159,8 @@ func (j *policy) claimIsDue(v view, movedOn bool) bool {
 	switch {
 	case l.self == nil || l.held() || !j.mayClaim(v) || v.Height <= 1 || j.reach.Proven > v.Height || l.Since != 0 && v.Height <= turn:
 		return false
+	case !l.remote && l.isElsewhere():
+		return false
 	case j.standing != doubting:
 		return true
 	case j.duplicateVotedLately(v) || j.rivalIsHere():
@@ -165,9 +171,9 @@ func (j *policy) claimIsDue(v view, movedOn bool) bool {
 	case !j.votes(v):
 		return movedOn && !j.votesNext(v) && (l.losses == 0 || !l.Counted) // it has no votes to go by, but a holder that runs sends heartbeats
 	case l.unseatedAt != 0 && v.Height <= l.unseatedAt+duplicateHeights:
-		movedOn = false // the holder has yet to miss its votes
+		return false // the holder has yet to miss its votes
 	}
-	return movedOn || !l.remote && v.Idle && l.late.ticks >= rivalTicks
+	return movedOn
 }
 
 // claimWouldLinger is true while no block is in sight. A claim ages only by blocks, so it could outlive this process, and take the lease from the node that replaces it.
@@ -176,19 +182,16 @@ func (j *policy) claimWouldLinger(v view) bool {
 	return j.standing == doubting && errors.Is(j.why, errNoQuorum) && v.Height == j.lease.dueHeight && !v.Moved && !v.Idle
 }
 
-// leaveDoubt reports whether a node may, now that the chain has moved on without it.
+// leaveDoubt reports whether a node may, now that the chain has moved on without it. However long its claim takes, it votes only with the lease.
 func (j *policy) leaveDoubt(v view) bool {
 	l := &j.lease
-	inVain := l.dueAt != 0 && v.Height >= l.dueHeight+claimHeights && j.age >= l.dueAt+claimTicks
 	switch {
 	case l.self == nil || l.held():
 		return l.inForce(v.Height)
 	case !l.foreign():
-		return !j.votes(v) || inVain // or a new validator would send no heartbeats
-	case !j.mayClaim(v):
-		return true
+		return !j.votes(v) // or a new validator would send no heartbeats
 	}
-	return inVain && !j.standsBy()
+	return !j.mayClaim(v)
 }
 
 // withoutLease says why a node that the quorum probe has cleared must still wait for its lease. The holder's home, or a node of its signer, need not if no block can come without it.

@@ -14,6 +14,9 @@ import (
 
 var thisHome, otherHome = bytes.Repeat([]byte{1}, homeBytes), bytes.Repeat([]byte{2}, homeBytes)
 
+// longWithoutALease is a number of blocks in which several claims expire.
+const longWithoutALease = 4 * changeover.LeaseClaimBlocks
+
 // A tenant is the first of six validators, at height 100 of a chain that has leases.
 type tenant struct {
 	*hearing
@@ -94,6 +97,9 @@ func TestOnAMovingChainAProcessVotesOnlyWithTheLease(t *testing.T) {
 	for _, callKey := range []crypto.PrivKey{keyNumber(0), keyNumber(9)} {
 		for _, home := range [][]byte{nil, thisHome, otherHome} {
 			h := newTenant(t, home, callKey)
+			if bytes.Equal(home, otherHome) {
+				h.takeKey()
+			}
 			h.take()
 			h.give(holderOf(thisHome)) // even a clone's
 			require.ErrorIs(t, h.vote(), errLeasedAway)
@@ -113,18 +119,18 @@ func TestANodeDoesNotContradictATwinWhoseVoteHasYetToReachIt(t *testing.T) {
 	require.Error(t, h.guard.SignProposal(simChain, &cmtproto.Proposal{Type: cmtproto.ProposalType, Height: h.view.Height, Round: 1}))
 }
 
-func TestAClaimThatReachesNoBlockHoldsBackOnlyAnotherHome(t *testing.T) {
+func TestOnAMovingChainNoWaitLetsAProcessVoteWithoutTheLease(t *testing.T) {
 	for _, home := range [][]byte{nil, thisHome, otherHome} {
-		h := newTenant(t, home, keyNumber(0))
-		h.blocks(claimHeights)
-		require.Error(t, h.vote())
+		h := newTenant(t, home, keyNumber(9))
+		h.blocks(longWithoutALease)
 		require.True(t, h.blocks(2))
-		require.Equal(t, bytes.Equal(home, otherHome), h.vote() != nil)
+		require.Error(t, h.vote())
+		require.Equal(t, "no_lease", h.guard.Status().Cause)
 	}
 }
 
 func TestAStandbyClaimsNothingWhileTheHolderVotes(t *testing.T) {
-	h := newTenant(t, otherHome, keyNumber(0))
+	h := newTenant(t, otherHome, keyNumber(9))
 	for range 50 {
 		vote := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: h.view.Height, Timestamp: h.view.Now.Add(1), ValidatorAddress: h.voice.pub.Address()}
 		require.NoError(t, h.guard.signer.SignVote(simChain, vote))
@@ -139,7 +145,7 @@ func TestEachLostClaimDoublesTheWaitForTheNext(t *testing.T) {
 	h := newTenant(t, nil, keyNumber(0))
 	require.True(t, h.blocks(1))
 	for wait := 2 * changeover.LeaseTerm; wait <= 8*changeover.LeaseTerm; wait *= 2 {
-		h.give(holderOf(otherHome))
+		h.give(holderOf(thisHome)) // a clone's
 		require.False(t, h.blocks(wait-1))
 		require.True(t, h.blocks(1))
 	}
@@ -160,7 +166,7 @@ func TestANewValidatorClaimsWithItsHeartbeatsAndVotesAtItsFirstHeight(t *testing
 }
 
 func TestOfTwoNewValidatorsWithOneKeyTheLoserWaitsWhileTheOtherSendsHeartbeats(t *testing.T) {
-	h := newTenant(t, nil, keyNumber(0))
+	h := newTenant(t, nil, keyNumber(9))
 	seated := h.view.Validators
 	h.view.Validators, h.state.Awaited, h.state.Counted = seated[1:], true, true
 	require.True(t, h.blocks(2))
@@ -172,7 +178,7 @@ func TestOfTwoNewValidatorsWithOneKeyTheLoserWaitsWhileTheOtherSendsHeartbeats(t
 }
 
 func TestAKeyThatReturnsToTheSetOnAnotherHomeClaimsFirst(t *testing.T) {
-	h := newTenant(t, otherHome, keyNumber(0))
+	h := newTenant(t, otherHome, keyNumber(9))
 	seated := h.view.Validators
 	h.view.Validators = seated[1:]
 	h.blocks(3)
@@ -184,7 +190,7 @@ func TestAKeyThatReturnsToTheSetOnAnotherHomeClaimsFirst(t *testing.T) {
 }
 
 func TestANewValidatorsStandbyClaimsNothingAtTheHandoff(t *testing.T) {
-	h := newTenant(t, otherHome, keyNumber(0))
+	h := newTenant(t, otherHome, keyNumber(9))
 	h.view.Validators, h.view.Next = h.view.Validators[1:], h.view.Validators
 	require.False(t, h.blocks(1))
 	h.view.Validators = h.view.Next
@@ -192,7 +198,7 @@ func TestANewValidatorsStandbyClaimsNothingAtTheHandoff(t *testing.T) {
 }
 
 func TestAKeyWithAThirdSignsAfterTheBlockThatMovedItsLease(t *testing.T) {
-	h := newTenant(t, otherHome, keyNumber(0))
+	h := newTenant(t, otherHome, keyNumber(9))
 	h.view.Validators[0].VotingPower = 3
 	require.True(t, h.blocks(3))
 	h.show(Position{h.height, 0, stepPrecommit})

@@ -42,7 +42,7 @@ func requireVotesOn(survivor, stopped *tenant) {
 }
 
 func overriddenStandby(t *testing.T) *tenant {
-	h := newTenant(t, otherHome, keyNumber(0))
+	h := newTenant(t, otherHome, keyNumber(9))
 	h.stall()
 	require.NoError(t, h.guard.override(order{h.guard.Status().Override, h.view.Now}))
 	h.pass(1)

@@ -25,6 +25,7 @@ type model struct {
 	lastOld    int64              // the old set's last block, or zero
 	nodes      []*modelNode       // by key, and then any standby
 	claimless  bool               // no block takes a claim to a lease
+	takesKeys  bool               // see [model.takenKeys]
 
 	votes   map[ballot]string
 	decided map[int64]string
@@ -200,6 +201,9 @@ func (m *model) forgetfulQuorum() (resumes bool) {
 		m.now += oneOf(m, 0, tenMinutes)
 		each(between, func(n *modelNode) { n.rollBackInPlace(images[n]) })
 	}
+	if m.takesKeys {
+		each(between, (*modelNode).takeKey)
+	}
 	each(set[1:], (*modelNode).start)
 	last.blocks(4, m.random.IntN(2*settleTicks))
 	each(between, (*modelNode).stop) // a second start must not pass for a clean one
@@ -207,6 +211,13 @@ func (m *model) forgetfulQuorum() (resumes bool) {
 	last.blocks(4, longestWait)
 	m.t.Logf("after mishap %d, with the first at %d: %s", mishap, first.height(), m)
 	return resumes
+}
+
+// takenKeys is the same, but the operators of those disks take their keys, whether or not they need to.
+func (m *model) takenKeys() (resumes bool) {
+	m.takesKeys = true
+	m.forgetfulQuorum()
+	return false
 }
 
 // standBy has a second node run with a key that the chain needs. It has its own pace, and the holder may be cut off.
@@ -226,7 +237,12 @@ func (m *model) standBy() (resumes bool) {
 		m.until(longestWait, func() bool { return false })
 		return true
 	}
-	standby.reach(12)
+	if standby.hsm == nil {
+		require.True(m.t, m.until(oneMinute, func() bool { return standby.guard == nil }), "it runs on with a local key")
+		witness.reach(12)
+	} else {
+		standby.reach(12)
+	}
 	set[len(set)-1].stop()
 	if trouble == 1 {
 		each(set, func(n *modelNode) { n.pause = 2 * unguardedTicks })
@@ -235,7 +251,9 @@ func (m *model) standBy() (resumes bool) {
 		holder.cut = true
 	}
 	if m.inTurn(2) == 1 { // the standby is restarted, perhaps with another signer
-		m.until(longestWait, func() bool { return standby.guard.policy.remembered.Height >= witness.height()-1 })
+		m.until(longestWait, func() bool {
+			return standby.guard != nil && standby.guard.policy.remembered.Height >= witness.height()-1
+		})
 		if standby.stop(); standby.hsm != nil {
 			standby.hsm = oneOf(m, standby.hsm, second)
 		}
@@ -312,12 +330,8 @@ func (m *model) unseenVote() (resumes bool) {
 }
 
 // replacedHolder cuts off the first validator and the last, who keep running. The first's standby goes on with the rest, who then boot from old snapshots.
-func (m *model) replacedHolder() (resumes bool) { return m.replaceHolder(&local{key: keyNumber(0)}) }
-
-// overriddenStandby is the same, but the standby has its own copy of the key, and is overridden.
-func (m *model) overriddenStandby() (resumes bool) { return m.replaceHolder(nil) }
-
-func (m *model) replaceHolder(shared *local) (resumes bool) {
+func (m *model) replacedHolder() (resumes bool) {
+	shared := &local{key: keyNumber(0)}
 	set := m.set()
 	holder, between, last, standby := set[0], set[1:len(set)-1], set[len(set)-1], m.addNode(0)
 	holder.hsm, standby.hsm = shared, shared
@@ -329,11 +343,6 @@ func (m *model) replaceHolder(shared *local) (resumes bool) {
 	holder.due += tenMinutes // it cannot reach its signer either
 	images := map[*modelNode]image{}
 	each(between, func(n *modelNode) { images[n] = n.image() })
-	if shared == nil {
-		holder.due += tenMinutes // an override says that the key has signed nothing later
-		m.until(longestWait, func() bool { return false })
-		require.NoError(m.t, standby.guard.override(order{standby.guard.Status().Override, standby.clock()}))
-	}
 	standby.reach(last.height() + 3)
 	each(slices.Concat(between, m.nodes[len(set):]), (*modelNode).crash)
 	m.now += tenMinutes
@@ -463,18 +472,18 @@ func TestNoFaultOfTheModelForksTheChainOrMakesAKeySignTwice(t *testing.T) {
 		run   func(*model) bool
 		seeds uint64
 	}{
-		"disks":      {(*model).forgetfulQuorum, *seeds * 9 / 8},
-		"standby":    {(*model).standBy, *seeds / 2},
-		"votes":      {(*model).lostVotes, *seeds / 16},
-		"wiped":      {(*model).wipedVotes, *seeds / 16},
-		"twins":      {(*model).twins, *seeds / 12},
-		"snapshots":  {(*model).oldSnapshots, *seeds / 12},
-		"memos":      {(*model).staleMemos, *seeds / 12},
-		"unseen":     {(*model).unseenVote, *seeds / 12},
-		"replaced":   {(*model).replacedHolder, *seeds / 16},
-		"overridden": {(*model).overriddenStandby, *seeds / 16},
-		"unheard":    {(*model).lostWarrant, *seeds / 12},
-		"stall":      {(*model).longStall, *seeds * 3 / 16},
+		"disks":     {(*model).forgetfulQuorum, *seeds * 9 / 8},
+		"standby":   {(*model).standBy, *seeds / 2},
+		"votes":     {(*model).lostVotes, *seeds / 16},
+		"wiped":     {(*model).wipedVotes, *seeds / 16},
+		"twins":     {(*model).twins, *seeds / 12},
+		"snapshots": {(*model).oldSnapshots, *seeds / 12},
+		"memos":     {(*model).staleMemos, *seeds / 12},
+		"unseen":    {(*model).unseenVote, *seeds / 12},
+		"replaced":  {(*model).replacedHolder, *seeds / 16},
+		"taken":     {(*model).takenKeys, *seeds * 9 / 16},
+		"unheard":   {(*model).lostWarrant, *seeds / 12},
+		"stall":     {(*model).longStall, *seeds * 3 / 16},
 	} {
 		for seed := range fault.seeds {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {

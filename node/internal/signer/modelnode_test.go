@@ -76,7 +76,7 @@ func (n *modelNode) clock() time.Time {
 }
 
 func (n *modelNode) start() {
-	if n.guard != nil {
+	if inUse, _ := n.keyUse().read(); n.guard != nil || inUse && n.hsm == nil {
 		return
 	}
 	key, state := keyNumber(n.key), filepath.Join(n.home.dir, modelSignState)
@@ -122,6 +122,12 @@ func (n *modelNode) start() {
 	n.see(slices.Collect(maps.Values(n.home.log.votes))...)
 }
 
+func (n *modelNode) keyUse() keyUseFile {
+	return keyUseFileBeside(filepath.Join(n.home.dir, modelSignState), keyNumber(n.key).PubKey().Address())
+}
+
+func (n *modelNode) takeKey() { require.NoError(n.t, n.keyUse().write(true)) }
+
 func (n *modelNode) crash() { n.guard = nil }
 
 func (n *modelNode) reboot() { n.memory, n.booted = n.t.TempDir(), n.now }
@@ -164,7 +170,10 @@ func (n *modelNode) tick() {
 	v := n.view()
 	v.Heights, v.Asked, v.UnguardedAbove, v.Reach.Halted = heights, asked, holding, n.halts
 	o := n.guard.tick(v, heard, func(*seenSignatures) {})
-	n.guard.keepPresence()
+	if n.guard.keepPresence(); hasFoundItsKeyInUse(n.guard) {
+		n.stop()
+		return
+	}
 	n.said = o.told
 	for _, vote := range o.votes {
 		n.receive(n.key, vote)
@@ -176,7 +185,7 @@ func (n *modelNode) tick() {
 	}
 	if holding {
 		n.holds--
-		_ = n.guard.SignAhead(n.ballot(cmtproto.PrevoteType, Position{Height: n.lastOld + 1}, nil), nil)
+		_ = n.guard.SignAhead(n.ballot(cmtproto.PrevoteType, Position{Height: n.lastOld + 1}, nil), nil, nil)
 	} else if n.holds == 0 || n.height() != n.lastOld {
 		n.decide()
 	}

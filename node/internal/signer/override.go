@@ -125,6 +125,8 @@ func (j *policy) overridable(v view) (Position, error) {
 		return Position{}, fmt.Errorf("this key signed at %s, and the node is only at height %d", j.lastLost, v.Height)
 	case j.reach.Proven > v.Height:
 		return Position{}, fmt.Errorf("the chain is proven to have block %d, and the node is only at height %d", j.reach.Proven, v.Height)
+	case j.isDisplaced(v):
+		return Position{}, ErrKeyInUse
 	case j.holderIsAtWork(v):
 		return Position{}, errRivalIsHere
 	case !j.votes(v) && !j.needsOverrideAhead(v):

@@ -72,7 +72,7 @@ func (l *peerState) read() bulletin {
 			l.told[c.from] = c.Signature
 		}
 	}
-	l.latest.Calls, l.latest.Sightings, l.latest.Reports = nil, nil, nil
+	l.latest.Calls, l.latest.Sightings = nil, nil
 	return b
 }
 

@@ -90,7 +90,6 @@ type policy struct {
 	probeTable  probeTable
 	lossReports lossReports
 	witness     witness
-	standbys    standbys
 	met         map[string]int // the tick at which each peer first spoke
 
 	adopting   bool     // see Config
@@ -159,9 +158,8 @@ func newPolicy(cfg Config, pub crypto.PubKey) (*policy, error) {
 		address: addressOf(pub), neighbours: cfg.Neighbours, hasSeeds: cfg.HasSeeds, remembered: cfg.LastSigned, adopting: cfg.Adopting,
 		voice:      voice{chainID: cfg.ChainID, self: self, pub: pub, key: cfg.CallKey},
 		probeTable: probeTable{}, lossReports: lossReports{}, met: map[string]int{},
-		witness:  witness{seenSignatures: newSeenSignatures(cfg.ChainID, pub), proven: map[address]testimony{}},
-		standbys: standbys{reports: map[address][]report{}, own: map[string]int{}},
-		why:      errCatchingUp,
+		witness: witness{seenSignatures: newSeenSignatures(cfg.ChainID, pub), proven: map[address]testimony{}},
+		why:     errCatchingUp,
 	}, err
 }
 
@@ -194,7 +192,6 @@ func (j *policy) tick(v view, heard map[string]bulletin) (map[string]bulletin, m
 	j.stepAside()
 	j.dateLoss(v)
 	j.notePresence(v)
-	j.reviewStandbys(v)
 	j.listenAhead(v, heard)
 
 	says, own := j.statement(v, heard)
@@ -228,7 +225,7 @@ func (j *policy) doubt(why error) {
 	}
 	j.standing, j.why, j.overridden = doubting, why, false
 	j.probe, j.noProbe, j.noProbeAhead, j.aside = tickCount{}, tickCount{}, tickCount{}, tickCount{}
-	j.lease.due, j.lease.dueAt = false, 0
+	j.lease.due, j.lease.dueHeight = false, 0
 }
 
 // statement is what we have to say to all validators, and the bulletin what we have to say to our peers alone.
@@ -259,7 +256,7 @@ func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b
 	say(leased, j.assertsLease(v))
 	say(returned, voter && j.mayBeRestored(v) || says&present != 0 && v.SignerUnsure)
 	say(halted, says&present != 0 && follows(v, j.presence.Halt))
-	if j.standing == doubting && j.holderIsAtWork(v) {
+	if j.standing == doubting && j.holderIsAtWork(v) || j.isDisplaced(v) {
 		says = 0 // peers keep one call for each key, and the holder's is the true one
 	}
 	return says, b

@@ -12,7 +12,7 @@ import (
 // A node passes on only the latest call of each key, and the standby calls as often as the holder does.
 // They are two sentries apart, and the chain needs the key. Each phase of their calls is tried, with true clocks and with the standby's ahead.
 func TestAStandbysOwnCallsDoNotHideTheHolders(t *testing.T) {
-	for name, home := range map[string][]byte{"a clone": thisHome, "another home": otherHome} {
+	for name, home := range map[string][]byte{"a clone": thisHome, "another home that takes the key": otherHome} {
 		for _, ahead := range []time.Duration{0, 2 * time.Second} {
 			for phase := range renewTicks {
 				t.Run(fmt.Sprint(name, ", ", ahead, " ahead, in phase ", phase), func(t *testing.T) { standBy(t, home, ahead, phase) })
@@ -26,6 +26,9 @@ func standBy(t *testing.T, home []byte, ahead time.Duration, phase int) {
 	t.Helper()
 	holder, standby := newTenant(t, nil, keyNumber(0)), newTenant(t, home, keyNumber(0))
 	holder.take()
+	if slices.Equal(home, otherHome) {
+		standby.takeKey()
+	}
 	standby.view.Height, standby.height, standby.view.Now = holder.view.Height, holder.height, holder.view.Now.Add(ahead+time.Millisecond)
 	standby.say(present, 1, 2, 3, 4)
 	standby.show(Position{standby.height - 1, 0, stepPrecommit})

@@ -144,7 +144,7 @@ func TestANodeWhoseSignerIsDeadSaysSoWhileItWaits(t *testing.T) {
 }
 
 func TestAStandbyOffersNoOverrideWhileTheHolderVotes(t *testing.T) {
-	h := newTenant(t, otherHome, keyNumber(0))
+	h := newTenant(t, otherHome, keyNumber(9))
 	vote := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: h.view.Height, Timestamp: h.view.Now.Add(1), ValidatorAddress: h.voice.pub.Address()}
 	require.NoError(t, h.guard.signer.SignVote(simChain, vote))
 	h.witness.seenSignatures.noteVote(vote)
@@ -190,7 +190,7 @@ func TestAKeyInDoubtGivesUpNoRoundUnlessBeingHeardWouldClearIt(t *testing.T) {
 }
 
 func TestARestartedValidatorJoinsALaterRoundIfAProvenBlockNeverComes(t *testing.T) {
-	if knownbug.Open(t, "K7", "the stall goes on") {
+	if knownbug.Open(t, "G100", "the stall goes on") {
 		return
 	}
 	h := newHearing(t, Position{})

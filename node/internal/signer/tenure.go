@@ -19,10 +19,6 @@ type tenure struct {
 	Names [][]byte `json:"names,omitempty"`
 	// Seized says that its last claim was to take the lease from another home.
 	Seized bool `json:"seized,omitempty"`
-	// Voted is the height of the home's last vote under version 0.2.0, which kept no names. The lease that was in force there is its own,
-	// unless it was already at Lacked, the height of a signature that the home did not make: that version let a standby vote in a stall.
-	Voted  int64 `json:"voted,omitempty"`
-	Lacked int64 `json:"lacked,omitempty"`
 	// Shared is set while its signer is known to be the holder's.
 	Shared sharing `json:"shared,omitzero"`
 
@@ -35,24 +31,11 @@ func (t *tenure) resume(cfg Config, found []tenure) {
 	for _, f := range found {
 		movedWhole := f.Stopped != nil && *f.Stopped == cfg.LastSigned
 		if bytes.Equal(f.Home, cfg.Home) || bytes.Equal(f.P2P, cfg.P2P) && (f.original || movedWhole) {
-			t.Seized, t.Voted, t.Lacked, t.Shared = f.Seized, f.Voted, f.Lacked, f.Shared
+			t.Seized, t.Shared = f.Seized, f.Shared
 			for _, name := range f.Names {
 				t.add(name)
 			}
 		}
-	}
-}
-
-// inheritTenure is for a home whose own lock files have none.
-func (g *Guard) inheritTenure(cfg Config, found []tenure) {
-	if g.signStateBackup.copied || g.lockFiles.copied || !slices.ContainsFunc(found, func(t tenure) bool { return t.original }) ||
-		slices.ContainsFunc(found, func(t tenure) bool { return t.Home != nil }) {
-		return
-	}
-	t := &g.policy.lease.tenure
-	t.Voted, t.Lacked = g.policy.kept.Height, g.lock.Lost.At.Height
-	if g.last.At.Step > stepPropose && cfg.Unlogged != nil && !cfg.Unlogged() { // a read-only folder has no backup
-		t.Voted = max(t.Voted, g.last.At.Height)
 	}
 }
 
@@ -70,7 +53,7 @@ func (t *tenure) add(name []byte) {
 func (g *Guard) keepClaim() error {
 	l := &g.policy.lease
 	l.tenure.add(l.self)
-	l.tenure.Seized = l.foreign()
+	l.tenure.Seized = l.foreign() || l.taking
 	return g.lockFiles.write(g.lockToSave())
 }
 
@@ -88,7 +71,7 @@ func (g *Guard) end() {
 	defer g.mu.Unlock()
 	g.readLease()
 	j, l := g.policy, &g.policy.lease
-	if j.stopped = true; l.Since != 0 && !l.foreign() {
+	if j.stopped = true; l.Since != 0 && !l.foreign() && !l.taking {
 		j.history = j.historyToSave() // first, since it goes by the names
 		l.tenure.add(l.Holder)
 		l.tenure.Stopped = new(j.remembered)

@@ -18,24 +18,22 @@ import (
 )
 
 func TestNoWaitLetsAStandbySign(t *testing.T) {
-	for _, callKey := range []int{0, 9} {
-		h := newTenant(t, otherHome, keyNumber(callKey))
-		h.view.Heights = map[string]int64{"peer": 100}
-		h.stall()
-		require.ErrorIs(t, h.vote(), errLeasedAway)
-		h.say(present, 5)
-		h.pass(2 * longEnough)
-		require.ErrorIs(t, h.vote(), errLeasedAway)
-		h.view.Late = false
-		require.True(t, h.blocks(2*claimHeights))
-		require.Error(t, h.vote(), "though its claims reach no block")
+	h := newTenant(t, otherHome, keyNumber(9))
+	h.view.Heights = map[string]int64{"peer": 100}
+	h.stall()
+	require.ErrorIs(t, h.vote(), errLeasedAway)
+	h.say(present, 5)
+	h.pass(2 * longEnough)
+	require.ErrorIs(t, h.vote(), errLeasedAway)
+	h.view.Late = false
+	require.True(t, h.blocks(longWithoutALease))
+	require.Error(t, h.vote(), "though its claims reach no block")
 
-		h.stall()
-		require.Equal(t, "no_lease", h.guard.Status().Cause)
-		require.NoError(t, h.guard.override(order{h.guard.Status().Override, h.view.Now}))
-		h.pass(1)
-		require.NoError(t, h.vote())
-	}
+	h.stall()
+	require.Equal(t, "no_lease", h.guard.Status().Cause)
+	require.NoError(t, h.guard.override(order{h.guard.Status().Override, h.view.Now}))
+	h.pass(1)
+	require.NoError(t, h.vote())
 }
 
 func TestAStandbyDoesNotVoteAhead(t *testing.T) {
@@ -43,14 +41,14 @@ func TestAStandbyDoesNotVoteAhead(t *testing.T) {
 		h := newTenant(t, []byte(home), keyNumber(0))
 		h.view, h.peer = newHolder(t).view, bulletin{}
 		h.pass(2 * unguardedTicks)
-		err := h.guard.SignAhead(&cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 11}, nil)
+		err := h.guard.SignAhead(&cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 11}, nil, nil)
 		require.Equal(t, votes, err == nil, err)
 	}
 }
 
 func TestAStandbyThatGetsTheLeaseInTheOldSetsLastBlockDoesNotContradictAVoteAhead(t *testing.T) {
 	for home, votes := range map[string]bool{string(thisHome): true, string(otherHome): false} {
-		h := newTenant(t, []byte(home), keyNumber(0))
+		h := newTenant(t, []byte(home), keyNumber(9))
 		require.True(t, h.blocks(3))
 		h.give(h.lease.self)
 		h.view.NewSet = true
@@ -170,17 +168,18 @@ func TestAnEarlierLifesClaimDoesNotMakeAStandbyOfItsHome(t *testing.T) {
 	require.NoError(t, h.vote())
 }
 
-func TestACloneThatHasSeenItsOriginalVoteStandsBy(t *testing.T) {
+func TestACloneThatHasSeenItsOriginalVoteStops(t *testing.T) {
 	h := newTenant(t, thisHome, keyNumber(0))
 	vote := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 99, Timestamp: h.view.Now.Add(1), ValidatorAddress: h.voice.pub.Address()}
 	require.NoError(t, h.guard.signer.SignVote(simChain, vote))
 	h.witness.seenSignatures.noteVote(vote)
 	h.stall()
-	require.ErrorIs(t, h.vote(), errLeasedAway)
+	require.True(t, hasFoundItsKeyInUse(h.guard))
+	require.Error(t, h.vote())
 }
 
 func TestTheHoldersRestartsDoNotLengthenAStandbysWait(t *testing.T) {
-	h := newTenant(t, nil, keyNumber(0))
+	h := newTenant(t, nil, keyNumber(9))
 	h.take()
 	for range 5 {
 		h.give(holderOf(otherHome))
@@ -190,7 +189,7 @@ func TestTheHoldersRestartsDoNotLengthenAStandbysWait(t *testing.T) {
 }
 
 func TestAStandbyThatHearsTheHolderDoesNotSpeakForTheKey(t *testing.T) {
-	h := newTenant(t, otherHome, keyNumber(0))
+	h := newTenant(t, otherHome, keyNumber(9))
 	h.say(present|leased, 0)
 	h.stall()
 	require.Zero(t, h.voice.last.Says)
@@ -216,12 +215,14 @@ func TestAStandbyAsksForNoSecondWarrantWhileTheHolderVotes(t *testing.T) {
 
 // A distant holder's votes may come late, or be hidden by the standby's own warrant.
 func TestAStandbyClaimsNothingJustAfterTheHolderHasProposed(t *testing.T) {
-	h := newTenant(t, otherHome, keyNumber(0))
+	h := newTenant(t, otherHome, keyNumber(9))
 	proposal := &cmtproto.Proposal{Type: cmtproto.ProposalType, Height: h.view.Height, Timestamp: h.view.Now.Add(1)}
 	require.NoError(t, h.guard.signer.SignProposal(simChain, proposal))
 	h.witness.seenSignatures.note(h.voice.pub.Address(), proposalProof(simChain, proposal))
-	require.False(t, h.blocks(duplicateHeights))
-	require.True(t, h.blocks(1))
+	require.False(t, h.blocks(duplicateHeights) || h.lease.claimed)
+	h.blocks(1)
+	require.True(t, h.lease.due)
+	require.True(t, h.blocks(1), "its warrant took the signer's room before the last block")
 }
 
 // restartOn gives the tenant a remote signer.
@@ -277,34 +278,6 @@ func TestAStandbyThatRestartsInAStallSignsOnlyIfItStillHasTheHoldersSigner(t *te
 	}
 }
 
-func TestAHomeOfTheLastReleaseWhoseP2PKeyIsLaidOutAnewIsStillTheHolder(t *testing.T) {
-	for name, c := range map[string]struct {
-		before func(*tenant)
-		holds  bool
-	}{
-		"it voted under the lease": {func(*tenant) {}, TellsCopies(t.TempDir())},
-		"the lease has moved":      {func(h *tenant) { h.give(holderOf([]byte("a third"))) }, false},
-		"it is a copy":             {func(h *tenant) { time.Sleep(20 * time.Millisecond); h.moveTo(otherHome) }, false}, // a file system's clock is coarse
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			h := newTenant(t, nil, keyNumber(0))
-			h.config.P2P = []byte("the same")
-			h.moveTo(thisHome)
-			h.take()
-			h.lease.tenure = tenure{} // 0.2.0 wrote none
-			require.NoError(t, h.guard.lockFiles.write(h.guard.lockToSave()))
-			c.before(h)
-			h.config.Home, h.config.LastSigned = otherHome, h.remembered
-			h.view.Height, h.height = h.height+1, h.height+1
-			h.restart()
-			h.restart()
-			h.stall()
-			require.Equal(t, c.holds, h.vote() == nil, h.why)
-		})
-	}
-}
-
 // votedUnderTheLastRelease is a home that last lacked a signature at one height, voted at 100 under the lease of 50, and is upgraded at 101.
 func votedUnderTheLastRelease(t *testing.T, lacked int64) *tenant {
 	h := newTenant(t, otherHome, keyNumber(0))
@@ -326,16 +299,9 @@ func votedUnderTheLastRelease(t *testing.T, lacked int64) *tenant {
 	return h
 }
 
-func TestAStandbyOfTheLastReleaseThatVotedInAStallIsNotTheHolder(t *testing.T) {
-	require.ErrorIs(t, votedUnderTheLastRelease(t, 99).vote(), errLeasedAway)
-	require.Equal(t, TellsCopies(t.TempDir()), votedUnderTheLastRelease(t, 51).vote() == nil, "a former holder's vote does not make it a standby")
-}
-
 func TestAStandbyOfTheLastReleaseThatNotedNoVoteOfTheHoldersIsNotTheHolder(t *testing.T) {
-	if TellsCopies(t.TempDir()) && knownbug.Open(t, "G49", "both vote") {
-		return
-	}
 	require.Error(t, votedUnderTheLastRelease(t, 0).vote(), "both vote")
+	require.Error(t, votedUnderTheLastRelease(t, 99).vote(), "both vote")
 }
 
 func TestAStandbyTakesOverThoughItsSignerWasAwayWhenAskedWhoseItIs(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/knownbug"
+	changeover "example.org/changeover/x/changeover/types"
 )
 
 func TestAKeyThatIsSeatedWithNoLeaseClaimsOneFirst(t *testing.T) {
@@ -90,12 +91,9 @@ func TestTwoHomesOfAKeyWithNoLeaseThatAreCutApartDoNotBothVote(t *testing.T) {
 
 // The chain goes on without their key.
 func TestTwinsThatHearEachOtherDoNotBothVoteThoughNoBlockTakesTheirClaims(t *testing.T) {
-	if knownbug.Open(t, "G49", "both vote") {
-		return
-	}
 	one, other := newTenant(t, nil, keyNumber(0)), newTenant(t, nil, keyNumber(0))
 	other.view.Now = other.view.Now.Add(1)
-	for range claimHeights + claimTicks {
+	for range longWithoutALease {
 		relayed := map[string]bulletin{"another": {Calls: []call{one.voice.last, other.voice.last}}}
 		one.others, other.others = relayed, relayed
 		one.blocks(1)
@@ -163,17 +161,49 @@ func TestAHandoffWhoseClaimsReachNoBlockGoesOnAndNoKeySignsTwice(t *testing.T) {
 	}
 }
 
-func TestAKeyWhoseFirstLeaseComesInTheOldSetsLastBlockDoesNotContradictAVoteAhead(t *testing.T) {
-	if knownbug.Open(t, "G49", "both vote") {
-		return
+// voteAheadOf has the node hold a last block that has a claim in it.
+func (h *tenant) voteAheadOf(claim *changeover.MsgLease) error {
+	tx, err := changeover.FreeTx(claim)
+	require.NoError(h.t, err)
+	return h.guard.SignAhead(&cmtproto.Vote{Type: cmtproto.PrevoteType, Height: h.height + 1}, nil, [][]byte{[]byte("a payment"), tx})
+}
+
+func TestOnlyAnotherNodesLiveClaimKeepsAKeyFromVotingAhead(t *testing.T) {
+	awaited := func() *tenant {
+		h := newTenant(t, nil, keyNumber(0))
+		h.view.Validators, h.view.Next, h.state.Awaited = h.view.Validators[1:], h.view.Validators, true
+		require.True(t, h.blocks(3))
+		return h
 	}
+	own, forged, expired, rivals := awaited(), awaited(), awaited(), awaited().guard.claimant.last
+	require.NoError(t, own.voteAheadOf(own.guard.claimant.last))
+	forgery := *rivals
+	forgery.Holder = holderOf(otherHome)
+	require.NoError(t, forged.voteAheadOf(&forgery))
+	expired.blocks(changeover.LeaseClaimBlocks)
+	require.NoError(t, expired.voteAheadOf(rivals))
+	require.ErrorIs(t, awaited().voteAheadOf(rivals), errLeasedAway)
+}
+
+// Both were started while the key was out of the active set, so neither could claim its lease.
+func TestAHolderAndItsCloneDoNotBothVoteWhenTheirKeyReturnsToTheSet(t *testing.T) {
+	h := newTenant(t, thisHome, keyNumber(0))
+	seated := h.view.Validators
+	h.view.Validators = seated[1:]
+	require.False(t, h.blocks(3))
+	h.view.Validators = seated
+	require.Error(t, h.vote(), "both vote")
+	h.take()
+}
+
+func TestAKeyWhoseFirstLeaseComesInTheOldSetsLastBlockDoesNotContradictAVoteAhead(t *testing.T) {
 	one, other := newTenant(t, nil, keyNumber(0)), newTenant(t, nil, keyNumber(0))
 	seated := one.view.Validators
 	for _, h := range []*tenant{one, other} {
 		h.view.Validators, h.view.Next, h.state.Awaited = seated[1:], seated, true
 		h.blocks(3)
 	}
-	ahead := other.guard.SignAhead(&cmtproto.Vote{Type: cmtproto.PrevoteType, Height: other.height + 1}, nil)
+	ahead := other.voteAheadOf(one.guard.claimant.last)
 	one.give(one.lease.self)
 	one.view.Validators, one.view.NewSet = seated, true
 	one.pass(1)

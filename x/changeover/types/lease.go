@@ -7,6 +7,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 )
 
 // Each of these prefixes, in the module's store, is followed by a consensus address.
@@ -49,6 +50,18 @@ func (l Lease) OpenAt(height int64) bool { return l.Since == 0 || height >= l.Si
 // No grantee may sign in its place, or the thief of a node's key could silence the validator.
 func (m *MsgLease) Proposal() *cmtproto.Proposal {
 	return harmlessProposal(fmt.Appendf(nil, "changeover lease\nholder %X\n", m.Holder), m.Height, m.Time)
+}
+
+// LeaseClaimIn returns a transaction's claim to a lease, valid or not, or nil if it is no such transaction.
+func LeaseClaimIn(tx []byte) *MsgLease {
+	var raw txtypes.TxRaw
+	var body txtypes.TxBody
+	claim := new(MsgLease)
+	if !IsHeartbeatTx(tx) || raw.Unmarshal(tx) != nil || body.Unmarshal(raw.BodyBytes) != nil ||
+		body.Messages[0].TypeUrl != sdk.MsgTypeURL(claim) || claim.Unmarshal(body.Messages[0].Value) != nil {
+		return nil
+	}
+	return claim
 }
 
 // CheckAge says why a claim is of no use in a block of the given height.
