@@ -34,7 +34,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - No public chain's own application has been run, nor any fork of the SDK, nor Skip's fee market, oracle or lanes.
 - Of EVMs only cosmos/evm has been run. A wrapped distribution, slashing or evidence module is refused.
 - Consensus keys must be ed25519 or secp256k1, [even on SDK 0.55](families.md#new-types-of-key).
-- [Snapshot extensions](snapshot-extensions.md#what-is-left) come only from listed peers, and [from two that agree](bug-N8-unchecked-extensions.md) unless their own code checks them. Every start reads them all, and every catch-up by changesets restores them all.
+- [Snapshot extensions](snapshot-extensions.md#what-is-left) come only from listed peers, and [only if their own code checks them](bug-N8-unchecked-extensions.md). Every start reads them all, and every catch-up by changesets restores them all.
 - No wasm or proof-based client has been run, only [the crates inside them](clients-beyond-couriers.md#what-is-left). The doctor cannot see when such a client expires, nor how far a proof-based one has come.
 - The conformance test calls no snapshot extension. [The eighth review](internal-review-8.md#what-is-left) has the rest.
 - Horcrux and hardware signers are untested, and so are [versions of Hermes after 1.11](installing-hermes.md), and a passage between two different providers.
@@ -977,7 +977,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T107. At adoption, one start without the disk of `db_dir` ended an archive](bug-T107-an-unmounted-db-dir-at-adoption.md)
 - [T108. One restart made a reset archive fetch a recent state](bug-T108-a-restart-ends-a-reset-archive.md)
 - [T109. A reset archive gives up its history if its full peer is late](bug-T109-a-late-peer-ends-a-reset-archive.md)
-- [T110. One start without the block store's disk ended an archive (open in part)](bug-T110-an-unmounted-block-store.md)
+- [T110. One start without the block store's disk ended an archive](bug-T110-an-unmounted-block-store.md)
 - [T111. A failed command ended the check for a missing `db_dir`](bug-T111-a-command-on-a-mount-point.md)
 - [T112. A failed `export` made a store on the mount point, and the next start ended an archive](bug-T112-export-makes-a-store-on-a-mount-point.md)
 - [T113. A first start passed if the state and the block store were both on a missing disk](bug-T113-two-databases-on-a-missing-disk.md)

@@ -1,5 +1,13 @@
 # N8. One peer could alter a snapshot extension, and damaged compiled code stayed until a start
 
+**The extensions' half is closed.** A node takes no state from a peer if an extension does not check itself, or `check-extensions` is off. The proof below was right, and the way round it is not to join. The vote of two peers, and the outvoting of a third, are deleted; 7b375c02 has them.
+Such a node behaves as one with no `rpc_servers` does, so it gives up no data that it could not fetch again: it replays from genesis where it can, and otherwise exits and says what to add or copy. To refuse only as the search begins was weighed, and comes too late, since a repair has set its data aside by then.
+With an extension that checks itself, the first configured peer's inventory is tried. A liar answers first, so a peer with a strike is asked only after those with fewer.
+
+**Cost.** Such chains add the check, or their operators copy files and repair by hand. A listed liar among three now costs a joiner one attempt, where it was outvoted.
+
+**Still open** is [wasmvm's cache](#wasmvms-compiled-modules), which is the dependency's own behaviour, and is not to be narrowed further. What follows is of 0.3.0.
+
 Found by reading the documents, which admitted both.
 
 ## An extension that does not check itself

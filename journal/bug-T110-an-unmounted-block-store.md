@@ -1,4 +1,11 @@
-# T110. One start without the block store's disk ended an archive (open in part)
+# T110. One start without the block store's disk ended an archive
+
+**Closed.** An empty folder is now refused whenever the other databases need it. The one excuse is that the node was making that very database: a start lists those in `mounts.json`, as a repair does a link that it refills, and a finished start clears the list.
+One flag for "a start is under way" was weighed. A node whose start has just failed for a full disk is the likeliest to have its blocks moved, and the flag would excuse that.
+The excuse for a link that has a `.former` folder is gone too, since that folder stays for as long as it has history.
+
+**Cost.** A database that was emptied on purpose, or whose disk was replaced, needs its operator: a file `was-reset` in the folder, which the error names. The former advice, to remove the link, would have put the new database on the wrong disk.
+`TestADiskThatNoStartHasSeenMountedIsMissed` is unmarked, and `TestANodeKeepsItsStateThoughNoStartHasSeenTheDiskOfItsBlocks` shows it on processes. What follows is of 0.3.0.
 
 Found by the internal test of the operator's tools, 9 January (tools8/3).
 

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"fmt"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,90 +9,71 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/internal/testport"
 	"example.org/changeover/node"
 )
 
-// The liar is at first the joiner's only configured peer, then one of two, and then one of three.
-func TestOneConfiguredPeerCannotAlterAnExtensionThatDoesNotCheckItself(t *testing.T) {
+// The joiner's only configured peers are two that lie together.
+func TestTwoConfiguredPeersCannotAlterAnExtensionThatDoesNotCheckItself(t *testing.T) {
 	onBothStores(t, func(t *testing.T, store node.StoreKind) {
 		nodes := newContractNetwork(t, 3, store)
-		validator, liar, honest, joiner := nodes[0], nodes[1], nodes[2], nodes[3]
-		require.NoError(t, os.WriteFile(liar.path(lieFile), []byte("swap"), 0o600))
-		require.NoError(t, os.WriteFile(joiner.path(uncheckedFile), nil, 0o600))
-		start(liar)
-		liar.awaitReady(validator.status().Height + 2*snapshotEvery)
-
-		allThree := joiner.config.P2P.PersistentPeers
-		joiner.config.P2P.PersistentPeers = fmt.Sprintf("%s@%s", liar.id, liar.config.P2P.ListenAddress)
-		joiner.trust(validator)
-		requireRefusal := func(words ...string) {
-			require.NoError(t, os.RemoveAll(joiner.path("log")))
-			start(joiner)
-			joiner.await("refuse the liar's word", func() bool {
-				if code, err := os.ReadFile(joiner.contractFile(2)); err == nil && len(code) > 0 {
-					require.EqualValues(t, payment(t, 2), code, "it has taken a false contract")
-				}
-				return joiner.logLines(words...) != ""
-			})
-			require.Equal(t, nodestatus.Joining, joiner.status().Stage)
-			joiner.kill()
+		validator, joiner := nodes[0], nodes[3]
+		joiner.config.P2P.PersistentPeers = ""
+		for _, liar := range nodes[1:3] {
+			require.NoError(t, os.WriteFile(liar.path(lieFile), []byte("swap"), 0o600))
+			joiner.config.P2P.PersistentPeers += fmt.Sprintf("%s@%s,", liar.id, liar.config.P2P.ListenAddress)
+			start(liar)
+			liar.awaitReady(validator.status().Height + 2*snapshotEvery)
 		}
-		requireRefusal("No two listed peers offer")
+		require.NoError(t, os.WriteFile(joiner.path(uncheckedFile), nil, 0o600))
+		joiner.trust(validator)
+		joiner.requireRefusesToStart(withContracts, "ChecksPayloads", "copy the databases")
+		require.NoFileExists(t, joiner.contractFile(2), "it has taken a false contract")
 
-		joiner.config.P2P.PersistentPeers += fmt.Sprintf(",%s@%s", honest.id, honest.config.P2P.ListenAddress)
-		start(honest)
-		honest.awaitReady(validator.status().Height + 2*snapshotEvery)
-		requireRefusal("No two listed peers offer", "no two listed peers agree")
-
-		joiner.config.P2P.PersistentPeers = allThree
+		joiner.config.StateSync.Enable = false // so it may replay the chain, as the error advises
 		start(joiner)
-		joiner.requireContractsWork(validator, 3)
+		joiner.awaitReady(validator.status().Height)
 		code, err := os.ReadFile(joiner.contractFile(2))
 		require.NoError(t, err)
 		require.EqualValues(t, payment(t, 2), code)
 	})
 }
 
-func TestOneNodeUnderTwoNamesInSwarmPeersCannotAlterAnExtension(t *testing.T) {
-	nodes := newContractNetwork(t, 2, node.ChunkedStore)
-	validator, liar, joiner := nodes[0], nodes[1], nodes[2]
-	address := testport.Reserve(t)
-	port := netip.MustParseAddrPort(address).Port()
-	require.NoError(t, os.WriteFile(liar.path("config", "app.toml"), fmt.Appendf(nil, "[changeover]\nstore = 'chunked'\nswarm-port = %d\n", port), 0o600))
-	joiner.configureWith(table{"swarm-peers": []string{address, fmt.Sprint("localhost:", port)}}, -1)
-	joiner.requireNoContractFrom(validator, liar)
+func TestANodeThatChecksNoExtensionFetchesNoState(t *testing.T) {
+	nodes := newContractNetwork(t, 1, node.StockStore)
+	validator, joiner := nodes[0], nodes[1]
+	require.NoError(t, os.WriteFile(joiner.path("config", "app.toml"), []byte("[changeover]\ncheck-extensions = false\n"), 0o600))
+	joiner.trust(validator)
+	joiner.requireRefusesToStart("check-extensions is off")
 }
 
-func TestTwoConfiguredPeersCannotAlterAnExtensionThatDoesNotCheckItself(t *testing.T) {
-	nodes := newContractNetwork(t, 3, node.ChunkedStore)
-	if knownbug.Open(t, "N8", "it has taken a false contract") {
-		return
-	}
-	nodes[3].requireNoContractFrom(nodes[0], nodes[1], nodes[2])
-}
-
-// requireNoContractFrom has the node join with no configured peers but liars.
-func (p *process) requireNoContractFrom(validator *process, liars ...*process) {
-	t := p.t
-	p.config.P2P.PersistentPeers = ""
-	for _, liar := range liars {
-		require.NoError(t, os.WriteFile(liar.path(lieFile), []byte("swap"), 0o600))
-		p.config.P2P.PersistentPeers += fmt.Sprintf("%s@%s,", liar.id, liar.config.P2P.ListenAddress)
-		start(liar)
-		liar.awaitReady(validator.status().Height + 2*snapshotEvery)
-	}
+func TestANodeKeepsItsDataIfAnExtensionThatItCannotFetchLacksAFile(t *testing.T) {
+	nodes := newContractNetwork(t, 1, node.StockStore)
+	validator, p := nodes[0], nodes[1]
 	require.NoError(t, os.WriteFile(p.path(uncheckedFile), nil, 0o600))
-	p.trust(validator)
 	start(p)
-	p.await("refuse the liars' word", func() bool {
-		if code, err := os.ReadFile(p.contractFile(2)); err == nil && len(code) > 0 {
-			require.EqualValues(t, payment(t, 2), code, "it has taken a false contract")
-		}
-		return p.logLines("No two listed peers offer") != ""
-	})
+	p.awaitReady(validator.status().Height)
+	p.stop()
+	require.NoError(t, os.Remove(p.path("log")))
+	require.NoError(t, os.Rename(p.contractFile(2), p.path("lost")))
+	p.requireRefusesToStart("copy its files from another node")
+
+	require.NoError(t, os.Rename(p.path("lost"), p.contractFile(2)))
+	require.NoDirExists(t, p.path("data", "set-aside"))
+	start(p)
+	p.requireContractsWork(validator, 3)
+	require.Empty(t, p.logLines("Looking for state"))
+}
+
+func (p *process) requireRefusesToStart(words ...string) {
+	p.t.Helper()
+	start(p)
+	require.Eventually(p.t, func() bool { return len(p.exited) > 0 || p.status().Stage == nodestatus.Ready }, patience, patience/1000)
+	require.NotEmpty(p.t, p.exited, "it has started")
+	p.kill()
+	for _, word := range words {
+		require.NotEmpty(p.t, p.logLines(word), word)
+	}
 }
 
 // The damage changes neither the file's size nor its time.

@@ -3,6 +3,7 @@ package node_test
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,4 +45,20 @@ func TestANodeKeepsItsStateWhileTheDiskOfItsBlocksIsNotMounted(t *testing.T) {
 	blocks := p.path("data", "blockstore.db")
 	require.NoError(t, errors.Join(os.Rename(blocks, p.path("disk")), os.Symlink(p.path("disk"), blocks)))
 	p.withoutDisk(p.path("disk"), []string{"rollback", "--hard"}, []string{"export"})
+}
+
+// The blocks are moved to a disk that is mounted in their place, and that is missing at the very next start.
+func TestANodeKeepsItsStateThoughNoStartHasSeenTheDiskOfItsBlocks(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, p := nodes[0], nodes[1]
+	start(nodes...)
+	p.awaitReady(3)
+	p.stop()
+	blocks := p.path("data", "blockstore.db")
+	p.withoutDisk(blocks)
+
+	p.stop() // and now it is lost for good
+	require.NoError(t, errors.Join(os.RemoveAll(blocks), os.Mkdir(blocks, 0o700), os.WriteFile(filepath.Join(blocks, "was-reset"), nil, 0o600)))
+	start(p)
+	p.awaitReady(validator.status().Height)
 }

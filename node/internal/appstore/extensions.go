@@ -1,6 +1,8 @@
 package appstore
 
 import (
+	"fmt"
+
 	"encoding/json"
 	"os"
 
@@ -10,6 +12,28 @@ import (
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/extension"
 )
+
+// Extensions are the names of an application's snapshot extensions, and of those that cannot tell a false payload.
+type Extensions struct{ All, Unchecked []string }
+
+// ExtensionsOf names those that an application has registered.
+func ExtensionsOf(app servertypes.Application) Extensions {
+	extensions := extension.Of(app.SnapshotManager())
+	return Extensions{extensions.Names(), extensions.Unchecked()}
+}
+
+// CheckFetchable fails if a peer could alter one of them unnoticed. No signed hash covers an extension, so the node then fetches no state.
+func (e Extensions) CheckFetchable(h *home.Home) error {
+	const byHand = "copy the databases and the extension's files from a stopped node that you trust, or replay the chain from genesis"
+	switch {
+	case len(e.Unchecked) > 0:
+		return fmt.Errorf("the snapshot extensions %q do not check their payloads against the state, so the node takes no state from a peer. "+
+			"The chain must add that check, and a method ChecksPayloads() that returns true; see docs/reference/joining.md. Until then, %s", e.Unchecked, byHand)
+	case len(e.All) > 0 && !h.Settings.CheckExtensions:
+		return fmt.Errorf("check-extensions is off in app.toml, so the node takes no state from a peer, which could alter the snapshot extensions %q. Turn it on, or %s", e.All, byHand)
+	}
+	return nil
+}
 
 // CheckExtensions fails if an extension cannot find what the application's latest state names.
 func CheckExtensions(h *home.Home, app servertypes.Application) error {

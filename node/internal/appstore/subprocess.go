@@ -40,9 +40,6 @@ type payloadFiles struct {
 	Folder    extension.Folder
 }
 
-// Extensions are the names of an application's snapshot extensions, and of those that cannot tell a false payload.
-type Extensions struct{ All, Unchecked []string }
-
 // NameExtensions builds the application to find out.
 func NameExtensions(ctx context.Context) (Extensions, error) {
 	return nameExtensions.Send(ctx, nothing{})
@@ -83,11 +80,7 @@ func (s *Store) serve() error {
 
 func (s *Store) serveNames(nothing) (Extensions, error) {
 	app := cosmos.Create(s.newApp, s.ServerCtx.Logger, dbm.NewMemDB(), s.ServerCtx.Viper)
-	extensions := extension.Of(app.SnapshotManager())
-	if !s.Settings.CheckExtensions { // so an omission would pass
-		return Extensions{extensions.Names(), extensions.Names()}, app.Close()
-	}
-	return Extensions{extensions.Names(), extensions.Unchecked()}, app.Close()
+	return ExtensionsOf(app), app.Close()
 }
 
 // serveSnapshot loads a snapshot into the application, which also keeps it to serve to others.

@@ -15,7 +15,7 @@ import (
 // databases from different moments once the disk is back. So nothing opens a database, which would make it, until these checks pass.
 const (
 	mountsFile = "mounts.json" // where the databases were at the last start
-	wasReset   = "was-reset"   // in db_dir
+	wasReset   = "was-reset"   // in db_dir, or in a database's folder
 )
 
 // essential are the databases that a node cannot go on without.
@@ -42,12 +42,21 @@ func (d *Data) mountOf(entry string) string {
 
 type mountsNote struct {
 	Mounts map[string]string `json:"mounts"`
+	// Unmade are the places where the node is making a database, and a kill may leave an empty folder. There are none once a start has finished.
+	Unmade []string `json:"unmade,omitempty"`
 }
 
-// notedMounts is empty if the file cannot be read.
-func (d *Data) notedMounts() map[string]string {
+// readMounts is empty if the file cannot be read.
+func (d *Data) readMounts() mountsNote {
 	note, _ := checkedjson.ReadFile[mountsNote](d.Path(mountsFile))
-	return note.Mounts
+	return note
+}
+
+func (d *Data) writeMounts(note mountsNote) error {
+	if old := d.readMounts(); maps.Equal(note.Mounts, old.Mounts) && slices.Equal(note.Unmade, old.Unmade) {
+		return nil
+	}
+	return checkedjson.WriteFile(d.Path(mountsFile), note)
 }
 
 // NoteDisks comes after [Data.CheckLayout], and before a start opens any database.
@@ -57,37 +66,60 @@ func (d *Data) NoteDisks() error {
 			return err
 		}
 	}
-	mounts := map[string]string{}
+	note := mountsNote{Mounts: map[string]string{}}
 	for _, entry := range essential {
-		mounts[d.place(entry)] = d.mountOf(entry)
+		note.Mounts[d.place(entry)] = d.mountOf(entry)
+		if !d.isFilled(entry) {
+			note.Unmade = append(note.Unmade, d.place(entry))
+		}
 	}
-	if maps.Equal(mounts, d.notedMounts()) {
-		return nil
+	if err := d.writeMounts(note); err != nil {
+		return err
 	}
-	return checkedjson.WriteFile(d.Path(mountsFile), mountsNote{mounts})
-}
-
-// CheckMounts refuses a database that is an empty folder, or a link that leads nowhere, for want of its disk.
-func (d *Data) CheckMounts() error {
-	mounts := d.notedMounts()
 	for _, entry := range essential {
-		if err := d.checkLink(entry); err != nil {
-			return err
-		}
-		if !d.isVacant(entry) || isMountPoint(d.Path(entry)) {
-			continue
-		}
-		if was, noted := mounts[d.place(entry)]; len(d.mountOf(entry)) < len(was) || !noted && d.isMissed(entry) {
-			return fmt.Errorf("%s has no database in it: mount its disk. If that is lost for good, remove %s",
-				d.Path(entry), filepath.Join(d.dirOf(entry), entry))
+		if d.Has(entry, wasReset) {
+			if err := durable.Remove(d.Path(entry, wasReset)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// isMissed is for a vacant folder that no start has seen. It is true if the other databases need this one, and no repair has emptied it.
+// noteUnmade comes before the node gives a link an empty folder.
+func (d *Data) noteUnmade(entry string) error {
+	note := d.readMounts()
+	if slices.Contains(essential, entry) && !slices.Contains(note.Unmade, d.place(entry)) {
+		note.Unmade = append(note.Unmade, d.place(entry))
+	}
+	return d.writeMounts(note)
+}
+
+// NoteStarted comes once a start has made every database. An empty folder in the place of one is not the node's own doing from then on.
+func (d *Data) NoteStarted() error { return d.writeMounts(mountsNote{Mounts: d.readMounts().Mounts}) }
+
+// CheckMounts refuses a database that is an empty folder, or a link that leads nowhere, for want of its disk.
+func (d *Data) CheckMounts() error {
+	note := d.readMounts()
+	for _, entry := range essential {
+		if err := d.checkLink(entry); err != nil {
+			return err
+		}
+		if !d.isVacant(entry) || isMountPoint(d.Path(entry)) || d.Has(entry, wasReset) {
+			continue
+		}
+		mountHasGone := len(d.mountOf(entry)) < len(note.Mounts[d.place(entry)])
+		if mountHasGone || d.isMissed(entry) && !slices.Contains(note.Unmade, d.place(entry)) {
+			return fmt.Errorf("%s has no database in it: mount its disk. If the database is lost for good, or you have emptied it on purpose, make a file named %s in that folder",
+				d.Path(entry), wasReset)
+		}
+	}
+	return nil
+}
+
+// isMissed is true of a vacant folder if the other databases need this one, and no repair is under way.
 func (d *Data) isMissed(entry string) bool {
-	if !d.hasRun() || d.IsUnusable() || d.HasSpare() || exists(d.Path(entry)+besideSuffix) {
+	if !d.hasRun() || d.IsUnusable() || d.HasSpare() {
 		return false
 	}
 	hasState := d.isFilled(Application) || d.isFilled(Chunked)

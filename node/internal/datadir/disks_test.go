@@ -8,8 +8,6 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 // written gives each entry a database that has been written to.
@@ -42,7 +40,7 @@ func TestAnEmptyFolderThatNoStartHasSeenIsTakenForAMountPoint(t *testing.T) {
 		vacate(t, data.Path(entry))
 		require.ErrorContains(t, data.CheckLayout(), "mount its disk", entry)
 
-		require.NoError(t, os.Remove(data.Path(entry))) // as the message advises
+		require.NoError(t, os.Remove(data.Path(entry)))
 		require.NoError(t, errors.Join(data.CheckLayout(), data.NoteDisks()))
 		vacate(t, data.Path(entry)) // as a start leaves it that is killed while it makes the database
 		require.NoError(t, data.CheckLayout(), entry)
@@ -72,13 +70,29 @@ func TestALinkThatLeadsNowhereIsRefusedBeforeAnyDatabaseIsOpened(t *testing.T) {
 
 // The blocks are moved to a disk that is mounted in their place, and that is missing at the next start.
 func TestADiskThatNoStartHasSeenMountedIsMissed(t *testing.T) {
-	if knownbug.Open(t, "T110", "the node would give up its state") {
-		return
-	}
 	data := ranOn(t, Application)
 	require.NoError(t, data.NoteDisks())
 	vacate(t, data.Path(Blocks))
 	require.ErrorContains(t, data.CheckLayout(), "mount its disk", "the node would give up its state")
+}
+
+func TestAnEmptyFolderIsTheNodesOwnOnlyUntilAStartHasFinished(t *testing.T) {
+	data := New(t.TempDir(), nil)
+	require.NoError(t, errors.Join(data.NoteDisks(), data.MarkFormat(CurrentFormat)))
+	written(t, data, Application, Results)
+	vacate(t, data.Path(Blocks))
+	require.NoError(t, errors.Join(data.CheckLayout(), data.NoteDisks(), data.CheckLayout()), "two starts were killed")
+
+	written(t, data, Blocks)
+	require.NoError(t, data.NoteStarted())
+	vacate(t, data.Path(Blocks))
+	require.ErrorContains(t, data.CheckLayout(), "make a file named "+wasReset)
+
+	require.NoError(t, os.WriteFile(data.Path(Blocks, wasReset), nil, 0o600))
+	require.NoError(t, errors.Join(data.CheckLayout(), data.NoteDisks(), data.CheckLayout()))
+	written(t, data, Blocks)
+	require.NoError(t, data.NoteStarted())
+	require.NoFileExists(t, data.Path(Blocks, wasReset), "it would excuse the next missing disk")
 }
 
 func TestLinksToEmptyFoldersPassAtAFirstStartAndInARepair(t *testing.T) {
@@ -91,7 +105,7 @@ func TestLinksToEmptyFoldersPassAtAFirstStartAndInARepair(t *testing.T) {
 		written(t, data, entry)
 		require.NoError(t, data.CheckLayout())
 	}
-	require.NoError(t, errors.Join(data.GiveUp(7), os.Remove(data.Path(mountsFile))))
+	require.NoError(t, errors.Join(data.NoteStarted(), data.GiveUp(7)))
 	written(t, data, Application)
 	require.NoError(t, errors.Join(data.CheckLayout(), data.MarkUsable(), data.CheckLayout()))
 }

@@ -115,5 +115,8 @@ func (d *Data) refill(entry string) error {
 	if err := d.checkLink(entry); err != nil || d.target(entry) == "" || d.Has(entry) {
 		return err
 	}
+	if err := d.noteUnmade(entry); err != nil {
+		return err
+	}
 	return durable.MkdirAll(d.target(entry))
 }

@@ -79,7 +79,8 @@ func TestALinkIntoADiskThatIsNotMountedIsRefusedThoughItsFolderExists(t *testing
 	written(t, data, Blocks)
 	require.NoError(t, data.NoteDisks())
 	vacate(t, folder)
-	require.NoError(t, data.CheckLayout(), "with its disk there, that is for a repair")
+	require.ErrorContains(t, data.CheckLayout(), "mount its disk", "another may have been mounted on that folder")
+	require.NoError(t, errors.Join(data.NoteDisks(), data.CheckLayout()), "a start is making it anew")
 	require.NoError(t, syscall.Unmount(point, 0))
 	require.ErrorContains(t, data.CheckLayout(), "mount its disk")
 }

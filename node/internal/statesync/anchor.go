@@ -38,7 +38,7 @@ func (k *Keeper) renewAnchor(ctx context.Context) {
 // anchorAhead makes the node's next block its anchor, unless it has a later one, so that it can fetch a state beyond.
 func (k *Keeper) anchorAhead(ctx context.Context) error {
 	state, err := k.Env.StateStore.Load()
-	if err != nil {
+	if err = cmp.Or(err, k.extensions.CheckFetchable(k.Home)); err != nil {
 		return err
 	}
 	if trust, _ := k.Anchor.RootOfTrust(); trust.Height > state.LastBlockHeight {

@@ -32,7 +32,7 @@ func (s *Syncer) arrive(ctx context.Context) error {
 	d := &driver{Syncer: s}
 	var failure error
 	for at := inspecting; at != following; {
-		if err := d.readFacts(); err != nil {
+		if err := d.readFacts(ctx); err != nil {
 			return err
 		}
 		step := at.advance(d.facts, failure)
@@ -50,7 +50,7 @@ func (s *Syncer) arrive(ctx context.Context) error {
 	return os.RemoveAll(s.Data.Path(rebuildingFile))
 }
 
-func (d *driver) readFacts() error {
+func (d *driver) readFacts(ctx context.Context) error {
 	states, blocks, err := d.Recovery.CometStores()
 	if err != nil {
 		return err
@@ -79,6 +79,13 @@ func (d *driver) readFacts() error {
 		d.wanted = d.intent.Means
 	}
 	trust, noTrust := d.Anchor.RootOfTrust()
+	if mayFetch := d.height == 0 || d.hadMismatch || d.intent.Refusal != ""; mayFetch && noTrust == nil { // others need not wait for a subprocess
+		extensions, err := d.nameExtensions(ctx)
+		if err != nil {
+			return err
+		}
+		noTrust = extensions.CheckFetchable(d.Home)
+	}
 	if d.noTrust = noTrust; d.quarantined {
 		return nil
 	}

@@ -40,7 +40,7 @@ func (d *driver) awaitOffer(ctx context.Context, why error) error {
 			return err
 		}
 		d.intent.Planned, d.lowest = plan.height, 0
-		if err := d.readFacts(); err != nil {
+		if err := d.readFacts(ctx); err != nil {
 			return err
 		}
 	}

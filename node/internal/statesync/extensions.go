@@ -1,12 +1,14 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"time"
 
+	"github.com/cometbft/cometbft/light"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/internal/durable"
@@ -19,6 +21,28 @@ import (
 	"example.org/changeover/node/internal/statesync/join"
 	"example.org/changeover/node/internal/statesync/swarm"
 )
+
+// nameExtensions builds the application in a subprocess, unless that is known already.
+func (s *Syncer) nameExtensions(ctx context.Context) (appstore.Extensions, error) {
+	if s.extensions == nil {
+		named, err := appstore.NameExtensions(ctx)
+		if err != nil {
+			return named, err
+		}
+		s.extensions = &named
+	}
+	return *s.extensions, nil
+}
+
+// trustForState returns the root of trust, or why no state from a peer could be verified.
+func (s *Syncer) trustForState(ctx context.Context) (light.TrustOptions, error) {
+	trust, err := s.Anchor.RootOfTrust()
+	if err != nil {
+		return trust, err
+	}
+	extensions, err := s.nameExtensions(ctx)
+	return trust, cmp.Or(err, extensions.CheckFetchable(s.Home))
+}
 
 // openWholeApp returns the application only if it has all that its state names. A node that lacks any of it fetches the state again.
 func (s *Syncer) openWholeApp(ctx context.Context) (servertypes.Application, error) {
@@ -33,8 +57,11 @@ func (s *Syncer) openWholeApp(ctx context.Context) (servertypes.Application, err
 		}
 	}
 	app, err := s.openAppOrRestart()
-	if err != nil || s.arrival.extensionsChecked {
+	if err != nil {
 		return app, err
+	}
+	if s.extensions = new(appstore.ExtensionsOf(app)); s.arrival.extensionsChecked {
+		return app, nil
 	}
 	if lack := appstore.CheckExtensions(s.Home, app); lack != nil {
 		return nil, errors.Join(s.healExtensions(ctx, lack), s.store.CloseChunked(), app.Close())
@@ -62,11 +89,11 @@ func (s *Syncer) openAppOrRestart() (servertypes.Application, error) {
 // healExtensions gives up the node's data only once an RPC server answers, and so has passed the same
 // check. Otherwise a fault in an extension's own code would have every node of a chain give up its data at once.
 func (s *Syncer) healExtensions(ctx context.Context, lack error) error {
-	s.Log.Error("The node's data is damaged", "where", "outside the multistore", "why", lack, "remedy", datadir.RemedyRefetch)
-	trust, err := s.Anchor.RootOfTrust()
+	trust, err := s.trustForState(ctx)
 	if err != nil {
 		return fmt.Errorf("%w: copy its files from another node, since this one cannot fetch them: %w", lack, err)
 	}
+	s.Log.Error("The node's data is damaged", "where", "outside the multistore", "why", lack, "remedy", datadir.RemedyRefetch)
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = rpcTimeout {
 		err := join.CheckServers(ctx, s.Genesis.ChainID, trust.Height, s.Comet.StateSync.RPCServers)
 		if err == nil {

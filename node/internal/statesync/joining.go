@@ -42,7 +42,7 @@ func (d *driver) join(ctx context.Context) error {
 	if err := errors.Join(d.Data.MarkUnusable(), d.Data.Clear()); err != nil {
 		return err
 	}
-	if err := d.readFacts(); err != nil {
+	if err := d.readFacts(ctx); err != nil {
 		return err
 	}
 	if trusted := config.Trust.Height; trusted < d.Genesis.InitialHeight {
@@ -82,14 +82,13 @@ func (d *driver) holdsBearable() int64 {
 }
 
 func (d *driver) searchConfig(ctx context.Context) (join.Config, error) {
-	trust, err := d.Anchor.RootOfTrust()
+	trust, err := d.trustForState(ctx)
 	if err != nil {
 		return join.Config{}, err
 	}
 	config := d.joinConfig(trust)
-	extensions, err := appstore.NameExtensions(ctx)
-	config.Extensions, config.NeedsTwo = extensions.All, len(extensions.Unchecked) > 0
-	return config, err
+	config.Extensions = d.extensions.All
+	return config, nil
 }
 
 func (d *driver) search(ctx context.Context, config join.Config) (err error) {

@@ -67,7 +67,7 @@ func (k *Keeper) withMender(ctx context.Context, search func()) {
 			case mayReplay && max(report.Base, upgraded) <= k.Genesis.InitialHeight:
 				search()
 				return
-			case len(k.Comet.StateSync.RPCServers) == 0: // so no state could be verified
+			case len(k.Comet.StateSync.RPCServers) == 0 || k.extensions.CheckFetchable(k.Home) != nil: // so no state could be verified
 			case !isUsable(report.Height-join.ProofBlocks, upgraded, report.Height):
 			case offersUsable(peer, upgraded, report.Height), k.sharesSwarmWith(report.Peer):
 				k.Data.Bearably(search)

@@ -34,7 +34,9 @@ type Syncer struct {
 	fetched   swarm.Progress
 	intent    intent
 	arrival   arrival
-	keeper    atomic.Pointer[Keeper] // nil until CometBFT runs
+	// extensions is nil until the application has been built, here or in a subprocess.
+	extensions *appstore.Extensions
+	keeper     atomic.Pointer[Keeper] // nil until CometBFT runs
 }
 
 // arrival is how this process came by its state. It is zero if it simply opened what was on the disk.

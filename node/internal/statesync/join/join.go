@@ -76,8 +76,6 @@ type Config struct {
 	Swarm     *Swarm // nil for a node on stock IAVL
 	// Extensions are the application's snapshot extensions. With any, only a listed peer's snapshot will do.
 	Extensions []string
-	// NeedsTwo takes them only if two listed peers give the same.
-	NeedsTwo bool
 	// Dir is for a snapshot's chunks and extensions' payloads on their way in. It is deleted afterwards.
 	Dir string
 	// Import loads a verified snapshot into the application, from a file for each chunk. If it fails, another is tried.
@@ -183,14 +181,12 @@ func (j *joiner) enterSwarm(announcer *swarm.Announcer) (*swarm.Client, error) {
 		listedAt = func(id p2p.ID, address string) bool {
 			return j.Listed(id) && slices.Contains(announcer.AddressesOf(func(peer p2p.ID) bool { return peer == id }), address)
 		}
-	} else if j.NeedsTwo { // One node may have two addresses, and make up a key for each.
-		listedAt = func(id p2p.ID, _ string) bool { return j.Listed(id) }
 	}
 	return swarm.NewClient(swarm.Config{
 		Chain: j.Genesis.ChainID, Self: string(j.NodeKey.ID()), Peers: peers, Listed: listed, Tip: j.light.tip, Header: j.light.header,
 		UnverifiedHeaders: j.light.unverifiedHeaders, Store: j.Swarm.Store, Server: j.Swarm.Server, Progress: j.Progress, Log: j.Log,
 		ChangesetsOnly: j.ChangesetsOnly, ListedAt: listedAt,
-		Extensions: swarm.Extensions{Names: j.Extensions, NeedsTwo: j.NeedsTwo, Folder: extension.Folder(filepath.Join(j.Dir, "extensions")), Restore: j.Swarm.Restore},
+		Extensions: swarm.Extensions{Names: j.Extensions, Folder: extension.Folder(filepath.Join(j.Dir, "extensions")), Restore: j.Swarm.Restore},
 	})
 }
 
@@ -254,9 +250,7 @@ func (j *joiner) unfollowed() bool { return j.Unfollowed != nil && !j.snapshots.
 func (j *joiner) complainOfNothing() {
 	if j.unfollowed() {
 		j.Unfollowed()
-	} else if peers := j.snapshots.Switch.Peers().Size(); j.NeedsTwo {
-		j.Log.Error("No two listed peers offer the same state yet", "peers", peers, "why", onlyFromListed(j.Extensions)+". Some do not check themselves, so two such nodes must give the same")
-	} else if len(j.Extensions) > 0 {
+	} else if peers := j.snapshots.Switch.Peers().Size(); len(j.Extensions) > 0 {
 		j.Log.Error("No listed peer offers state yet", "peers", peers, "why", onlyFromListed(j.Extensions))
 	} else {
 		j.Log.Info("No peer offers state yet", "peers", peers, "from_height", j.Lowest)

@@ -62,8 +62,6 @@ type offers struct {
 	listed func(p2p.ID) bool
 	// listedOnly ignores what anyone else offers. They may still send the chunks, whose hashes are in the offer.
 	listedOnly bool
-	// needsTwo ignores a snapshot until two listed peers have described it alike.
-	needsTwo bool
 	// inSwarm, if set, reports whether a state is on offer that way.
 	inSwarm func() bool
 
@@ -123,21 +121,12 @@ func (o *offers) bestOf(counts func(p2p.ID) bool, now time.Time) (best listing, 
 		}
 		for _, l := range listings {
 			doubt := o.strikes[peer] + o.failures[l.id]
-			if now.Sub(l.seen) <= offerLife && (doubt < fewest || doubt == fewest && l.Height > best.Height) && (!o.needsTwo || o.isSeconded(l)) {
+			if now.Sub(l.seen) <= offerLife && (doubt < fewest || doubt == fewest && l.Height > best.Height) {
 				best, fewest, found = l, doubt, true
 			}
 		}
 	}
 	return best, found
-}
-
-func (o *offers) isSeconded(first listing) bool {
-	for peer, listings := range o.byPeer {
-		if peer != first.peer && o.listed(peer) && slices.ContainsFunc(listings, func(l listing) bool { return l.id == first.id }) {
-			return true
-		}
-	}
-	return false
 }
 
 // holders returns the peers that have offered a snapshot, the listed ones first.

@@ -17,10 +17,8 @@ func InventoryHeight(latest int64) int64 { return latest - headersAhead }
 
 // Extensions are what a client needs in order to fetch the application's snapshot extensions.
 type Extensions struct {
-	Names []string
-	// NeedsTwo takes an inventory only if two listed peers give it.
-	NeedsTwo bool
-	Folder   extension.Folder
+	Names  []string
+	Folder extension.Folder
 	// Restore closes the store, gives the application the payloads in the folder, and has it check them against the state.
 	Restore func(context.Context, extension.Inventory, extension.Folder) error
 }
@@ -72,21 +70,19 @@ func (s *Server) payloads(_ *caller, _ int64, request []byte, send func([]byte) 
 
 // fetchExtensions completes a state that is near the tip. It comes last, so that it misses nothing that was added during the download.
 func (c *Client) fetchExtensions(ctx context.Context) error {
-	chosen, err := c.chooseInventory(ctx)
+	chosen, err := c.fetchInventory(ctx)
 	if err != nil {
 		return err
 	}
 	if err := c.bringIn(ctx, chosen.Inventory, chosen.from); err != nil {
-		for _, p := range chosen.from {
-			c.peers.strike(p.address)
-		}
+		c.peers.strike(chosen.from)
 		return fmt.Errorf("the snapshot extensions at height %d: %w", chosen.Height, err)
 	}
 	c.config.Log.Info("Fetched the snapshot extensions", "names", c.config.Extensions.Names, "height", chosen.Height, "payloads", len(chosen.Payloads()))
 	return nil
 }
 
-func (c *Client) bringIn(ctx context.Context, inventory extension.Inventory, from []peer) error {
+func (c *Client) bringIn(ctx context.Context, inventory extension.Inventory, from string) error {
 	if err := c.advanceTo(ctx, inventory.Height); err != nil {
 		return err
 	}
@@ -96,9 +92,7 @@ func (c *Client) bringIn(ctx context.Context, inventory extension.Inventory, fro
 	c.db = nil
 	refusal := c.config.Extensions.Restore(ctx, inventory, c.config.Extensions.Folder)
 	if refusal != nil && ctx.Err() == nil {
-		for _, p := range from {
-			c.peers.shun(p.address, refusal)
-		}
+		c.peers.shun(from, refusal)
 	}
 	db, err := c.config.Store.Open()
 	if err == nil {
@@ -133,21 +127,17 @@ func (c *Client) advanceTo(ctx context.Context, height int64) error {
 	return c.applyUpTo(ctx, height, hashes)
 }
 
-// fetchPayloads asks those who gave the inventory, each for as long as it brings anything.
-func (c *Client) fetchPayloads(ctx context.Context, inventory extension.Inventory, from []peer) error {
+// fetchPayloads asks the peer that gave the inventory, for as long as it brings anything.
+func (c *Client) fetchPayloads(ctx context.Context, inventory extension.Inventory, from string) error {
 	lacking, err := c.config.Extensions.Folder.Prepare(inventory)
 	if err != nil {
 		return err
 	}
-	for len(lacking) > 0 && len(from) > 0 {
-		var got int
-		got, err = c.askForPayloads(ctx, from[0].address, lacking[:min(len(lacking), maxChunksAsked)])
+	for len(lacking) > 0 {
+		got, err := c.askForPayloads(ctx, from, lacking[:min(len(lacking), maxChunksAsked)])
 		if lacking = lacking[got:]; got == 0 || errors.Is(err, errLie) {
-			from = from[1:]
+			return errors.Join(fmt.Errorf("%d payloads did not come", len(lacking)), err)
 		}
-	}
-	if len(lacking) > 0 {
-		return errors.Join(fmt.Errorf("%d payloads did not come", len(lacking)), err)
 	}
 	return nil
 }

@@ -18,11 +18,10 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/statesync/extension"
 )
 
-// notes is an extension that needs one payload and takes any, so nothing but its peers' honesty keeps it true.
+// notes is an extension that needs one payload, and whose check knows the note "false" for what it is.
 type notes struct {
 	at       func(height uint64) string
 	restored *string
@@ -43,6 +42,9 @@ func (n notes) RestoreExtension(_ uint64, _ uint32, read snapshottypes.Extension
 	note, err := read()
 	if _, end := read(); err == nil && !errors.Is(end, io.EOF) {
 		return errors.New("more than one payload")
+	}
+	if string(note) == "false" {
+		return errors.New("the state names another note")
 	}
 	*n.restored = string(note)
 	return err
@@ -92,7 +94,7 @@ func TestTheStateIsBroughtToTheHeightOfItsExtensions(t *testing.T) {
 	require.Equal(t, "as of 26", c.joinWithNotes(source))
 }
 
-func TestTwoListedPeersOutvoteAThirdAndAnyNumberOfStrangers(t *testing.T) {
+func TestNeitherAListedLiarNorAnyNumberOfStrangersAltersAnExtension(t *testing.T) {
 	t.Parallel()
 	c := newChain(t, 25)
 	peers := []*member{c.member(false).supply(always("false"))} // which is no validator, and so is asked first
@@ -104,16 +106,6 @@ func TestTwoListedPeersOutvoteAThirdAndAnyNumberOfStrangers(t *testing.T) {
 	}
 	peers = append(peers, c.validator(nil).supply(always("true")), c.validator(nil).supply(always("true")))
 	require.Equal(t, "true", c.joinWithNotes(peers...))
-}
-
-// Whoever backs an inventory is shunned if the application refuses it, as it may at a height where it was not yet true.
-func TestAPeerThatCopiesAnInventoryToAnotherHeightIsAloneToBlame(t *testing.T) {
-	given := func(address string, height int64) backedInventory {
-		return backedInventory{Inventory: extension.Inventory{Height: height}, from: []peer{{address: address}}}
-	}
-	other := given("other", 22)
-	other.Extensions = []extension.Listing{{Name: "notes"}}
-	require.Equal(t, given("liar", 23), mostBacked([]backedInventory{given("honest", 26), other, given("liar", 23)}))
 }
 
 // The honest peer holds back until the other has told its lie.
@@ -160,7 +152,7 @@ func TestManyWhoAskShareOneInventory(t *testing.T) {
 }
 
 // An honest peer has to read every contract in order to make an inventory. A liar has nothing to read.
-func TestTwoListedPeersOutvoteAThirdThatAnswersSooner(t *testing.T) {
+func TestALiarThatAnswersSoonerCostsOnlyTime(t *testing.T) {
 	for _, takes := range []time.Duration{time.Second, turnLimit + 2*time.Second} {
 		t.Run(fmt.Sprint("theirs take ", takes), func(t *testing.T) {
 			t.Parallel()
@@ -169,37 +161,6 @@ func TestTwoListedPeersOutvoteAThirdThatAnswersSooner(t *testing.T) {
 			require.Equal(t, "true", c.joinWithNotes(c.validator(nil).supply(always("false")), c.validator(nil).supply(slowly), c.validator(nil).supply(slowly)))
 		})
 	}
-}
-
-func TestALiarDoesNotWinBecauseHonestPeersDifferByAnUpload(t *testing.T) {
-	t.Parallel()
-	c := newChain(t, 25)
-	uploads := func(height uint64) string { return fmt.Sprint("uploaded: ", height > 23) }
-	liar, early := c.validator(nil).supply(always("false")), c.validator(nil).supply(uploads)
-	made := func(m *member) bool {
-		_, err := m.extensions.Load().Inventory(0)
-		return err == nil
-	}
-	late := c.validator(on(PathInventory, after(0, func() {
-		for (!made(liar) || !made(early)) && wait.Sleep(t.Context(), 10*time.Millisecond) {
-			continue
-		}
-		c.advance(3)
-	}))).supply(uploads)
-	require.Equal(t, "uploaded: true", c.joinWithNotes(liar, early, late))
-}
-
-// A peer announces a port on each connection, so it can be known at several.
-func TestAListedPeerHasOneVoteHoweverManyAddressesItHas(t *testing.T) {
-	t.Parallel()
-	c := newChain(t, 25)
-	liar, joiner := c.validator(nil).supply(always("false")), c.member(false)
-	peers := []*member{liar}
-	for range 5 {
-		peers = append(peers, c.validator(func(w http.ResponseWriter, r *http.Request, _ http.Handler) { liar.Handler().ServeHTTP(w, r) }))
-	}
-	joiner.listedAt = func(p2p.ID, string) bool { return true }
-	require.Equal(t, "true", joiner.joinWithNotes(append(peers, c.validator(nil).supply(always("true")), c.validator(nil).supply(always("true")))...))
 }
 
 // Whoever is on the path answers in the listed peer's place, with a key of its own, until it has been refused once.
@@ -225,9 +186,9 @@ func TestAnInventoryCountsOnlyIfTheListedPeerHasSignedIt(t *testing.T) {
 	text, err := sealInventory(testChain, inventory, listed.nodeKey())
 	require.NoError(t, err)
 	client := &Client{config: Config{Chain: testChain, ListedAt: joiner.listedAt}}
-	_, err = client.checkSeal(listed.address, text, inventory)
+	err = client.checkSeal(listed.address, text, inventory)
 	require.NoError(t, err)
 	inventory.Height++
-	_, err = client.checkSeal(listed.address, text, inventory)
+	err = client.checkSeal(listed.address, text, inventory)
 	require.ErrorIs(t, err, errUnsealed, "it was altered")
 }

@@ -42,16 +42,18 @@ func sealInventory(chain string, inventory extension.Inventory, key crypto.PrivK
 	}{inventory, seal{key.PubKey().Bytes(), signature}})
 }
 
-// checkSeal is given an answer's text, and the inventory that was read from it. It returns whose word that is: a peer may be known at several addresses.
-func (c *Client) checkSeal(address string, text []byte, inventory extension.Inventory) (witness string, _ error) {
+// checkSeal is given an answer's text, and the inventory that was read from it. A peer that is listed by its address alone needs none.
+func (c *Client) checkSeal(address string, text []byte, inventory extension.Inventory) error {
+	if c.config.ListedAt == nil {
+		return nil
+	}
 	var s seal
 	message, err := sealedBytes(c.config.Chain, inventory)
-	sealed := err == nil && json.Unmarshal(text, &s) == nil && len(s.NodeKey) == ed25519.PubKeySize && ed25519.PubKey(s.NodeKey).VerifySignature(message, s.Signature)
-	switch byAddress := c.config.ListedAt == nil; {
-	case sealed && (byAddress || c.config.ListedAt(p2p.PubKeyToID(ed25519.PubKey(s.NodeKey)), address)):
-		return string(s.NodeKey), nil
-	case byAddress:
-		return address, nil
+	if err != nil || json.Unmarshal(text, &s) != nil || len(s.NodeKey) != ed25519.PubKeySize {
+		return errUnsealed
 	}
-	return "", errUnsealed
+	if key := ed25519.PubKey(s.NodeKey); !key.VerifySignature(message, s.Signature) || !c.config.ListedAt(p2p.PubKeyToID(key), address) {
+		return errUnsealed
+	}
+	return nil
 }
