@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -179,7 +178,8 @@ func heightsOfBoth(one, other *process) []string {
 func (p *process) awaitKeyInUse() {
 	p.t.Helper()
 	select {
-	case <-p.exited:
+	case err := <-p.exited:
+		require.Error(p.t, err)
 	case <-time.After(patience):
 		p.t.Fatalf("%s runs on beside the node that has its key: %+v", p.rpc, p.status())
 	}
@@ -192,15 +192,8 @@ func (p *process) awaitKeyInUse() {
 	require.NoError(p.t, os.Remove(p.path("log")))
 }
 
-func (p *process) takeKey() (said string, _ error) {
-	cmd := exec.Command(os.Args[0], "take-key", "--home", p.config.RootDir)
-	cmd.Env = append(os.Environ(), daemonVariable+"="+p.kind)
-	out, err := cmd.CombinedOutput()
-	return string(out), err
-}
-
 func (p *process) startTakingKey() {
-	said, err := p.takeKey()
+	said, err := p.command("take-key")
 	require.NoError(p.t, err, said)
 	start(p)
 }
@@ -214,7 +207,7 @@ func TestALocalKeyMovesOnlyByCommandAndNeverVotesTwiceAtOneHeight(t *testing.T) 
 	holder.awaitLease()
 	start(spare)
 	spare.awaitKeyInUse()
-	said, err := holder.takeKey()
+	said, err := holder.command("take-key")
 	require.Error(t, err)
 	require.Contains(t, said, "stop it first")
 

@@ -127,6 +127,7 @@ unplug() {
 power_off() { say "power off: $*"; each freeze "$@"; each unplug "$@" || give_up "could not cut $*"; }
 replug() { boot "$(machine "$1")"; }
 power_on() { say "power on: $*"; each replug "$@" || give_up "could not start $*"; }
+take_key() { touch "$(home "$1").take-key"; } # its operator runs that command before the next start
 power_cycle() { power_off "$@"; sleep 2; power_on "$@"; }
 retire() { say "gone for good: $*"; mkdir -p m1/homes/gone; for node; do touch "m1/homes/gone/$node"; done; }
 
@@ -182,6 +183,7 @@ power() {
 	power_off new3
 	say "new3 is restored from a backup"
 	rm -r "$(home new3)" && mv backup "$(home new3)" && sync -f "$(home new3)"
+	take_key new3
 	power_on new3
 	resumed "${new[@]}"
 
@@ -201,6 +203,7 @@ power() {
 	power_off "$wiped"
 	umount "m$m" && format "$m" && attach "$m" && mkdir "m$m/homes" && touch "$mark" || give_up "could not replace the disk"
 	say "$wiped has a new disk"
+	take_key "$wiped"
 	power_on "$wiped"
 	resumed "${new[@]}"
 
@@ -246,6 +249,7 @@ cat >bin/larkspurd <<EOF && chmod +x bin/larkspurd
 #!/bin/sh
 settings=\$HOME/config/app.toml
 [ ! -f "\$settings" ] || grep -q checkpoint-interval "\$settings" || sed -i '/^\[changeover\]/a checkpoint-interval = 10' "\$settings"
+case \$1 in start | join) ! rm "\$HOME.take-key" 2>/dev/null || "$bin/larkspurd" take-key --home "\$HOME" ;; esac
 exec "$bin/larkspurd" "\$@"
 EOF
 
