@@ -16,8 +16,10 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// Lists is what a chain knows of its listed validators.
+// Lists is what a chain knows of its plans and its listed validators.
 type Lists struct {
+	History types.History
+	Basis   *types.Basis // nil on 0.3.0
 	// InPower has each member's newest key. It is nil if another source is in power.
 	InPower   *types.ListTerms
 	Rotations []types.KeyRotation
@@ -30,9 +32,9 @@ func ReadLists(ctx context.Context, chain *ibcclient.Chain) (Lists, error) {
 	if err != nil && !errors.Is(err, sdkerrors.ErrUnknownRequest) { // an earlier release has none
 		return Lists{}, err
 	}
-	lists := Lists{Rotations: rotated.GetRotations()}
 	history, err := client.History(ctx, &types.QueryHistoryRequest{})
-	for _, changeover := range history.GetChangeovers() {
+	lists := Lists{History: history.GetChangeovers(), Basis: history.GetBasis(), Rotations: rotated.GetRotations()}
+	for _, changeover := range lists.History {
 		if changeover.Phase.Swapped() {
 			lists.InPower, _ = types.ListOf(changeover.Plan)
 		}
@@ -41,22 +43,29 @@ func ReadLists(ctx context.Context, chain *ibcclient.Chain) (Lists, error) {
 	return lists, err
 }
 
-// newest follows a key's rotations, as the chain does. A server's loop ends with their number.
-func (l Lists) newest(address handoff.Address) (key types.PublicKey, rotated bool) {
-	for range l.Rotations {
-		i := slices.IndexFunc(l.Rotations, func(r types.KeyRotation) bool { return r.Old() == address })
-		if i < 0 {
-			break
-		}
-		key, address, rotated = l.Rotations[i].NewKey, l.Rotations[i].New(), true
+// newestKeys gives, for each key that has been rotated, the one that the chain would seat. A server's loop ends with the number of rotations.
+func (l Lists) newestKeys() map[handoff.Address]types.PublicKey {
+	next := make(map[handoff.Address]types.PublicKey, len(l.Rotations))
+	for _, rotation := range l.Rotations {
+		next[rotation.Old()] = rotation.NewKey
 	}
-	return key, rotated
+	for old := range next {
+		for range l.Rotations {
+			later, rotated := next[types.MemberOf(next[old], 0).Address]
+			if !rotated {
+				break
+			}
+			next[old] = later
+		}
+	}
+	return next
 }
 
 // renew gives validators the keys that the chain would seat, and names those that it has changed.
 func (l Lists) renew(validators []types.ListedValidator) (renewed []string) {
+	newest := l.newestKeys()
 	for i, v := range validators {
-		if key, rotated := l.newest(v.Member().Address); rotated {
+		if key, rotated := newest[v.Member().Address]; rotated {
 			validators[i].PubKey, renewed = key, append(renewed, v.Name)
 		}
 	}
@@ -76,18 +85,11 @@ func (l Lists) Changes(next *types.ListTerms) (changes []string) {
 	}
 	present, incoming := slices.Clone(l.InPower.Validators), slices.Clone(next.Validators)
 	l.renew(incoming)
-	for _, same := range []func(a, b types.ListedValidator) bool{
-		func(a, b types.ListedValidator) bool { return a.Member().Address == b.Member().Address },
-		func(a, b types.ListedValidator) bool { return a.Name != "" && a.Name == b.Name },
+	for _, identify := range []func(types.ListedValidator) string{
+		func(v types.ListedValidator) string { return fmt.Sprint(v.Member().Address) },
+		func(v types.ListedValidator) string { return v.Name },
 	} {
-		incoming = slices.DeleteFunc(incoming, func(now types.ListedValidator) bool {
-			i := slices.IndexFunc(present, func(was types.ListedValidator) bool { return same(was, now) })
-			if i >= 0 {
-				compare(present[i], now, say)
-				present = slices.Delete(present, i, i+1)
-			}
-			return i >= 0
-		})
+		present, incoming = matchBy(identify, present, incoming, func(was, now types.ListedValidator) { compare(was, now, say) })
 	}
 	for _, v := range incoming {
 		say("%s joins, with power %d, the key %X and the payee %s", label(v), v.Power, v.Member().Address, cmp.Or(v.Payee, "none"))
@@ -99,6 +101,32 @@ func (l Lists) Changes(next *types.ListTerms) (changes []string) {
 		say("nothing in the list or its pay")
 	}
 	return changes
+}
+
+// matchBy visits the pairs that have the same identity, unless that is empty, and returns the rest of both lists.
+func matchBy(
+	identify func(types.ListedValidator) string, present, incoming []types.ListedValidator, visit func(was, now types.ListedValidator),
+) (unmatchedPresent, unmatchedIncoming []types.ListedValidator) {
+	waiting, matched := map[string][]int{}, make([]bool, len(present))
+	for i, was := range present {
+		identity := identify(was)
+		waiting[identity] = append(waiting[identity], i)
+	}
+	for _, now := range incoming {
+		identity := identify(now)
+		if same := waiting[identity]; identity != "" && len(same) > 0 {
+			visit(present[same[0]], now)
+			matched[same[0]], waiting[identity] = true, same[1:]
+		} else {
+			unmatchedIncoming = append(unmatchedIncoming, now)
+		}
+	}
+	for i, was := range present {
+		if !matched[i] {
+			unmatchedPresent = append(unmatchedPresent, was)
+		}
+	}
+	return unmatchedPresent, unmatchedIncoming
 }
 
 func compare(was, now types.ListedValidator, say func(string, ...any)) {
@@ -142,8 +170,8 @@ func (f *Facts) applyLists(lists Lists) {
 	if lists.renew(f.Subject.List.GetValidators()); f.Plan != nil {
 		lists.renew(f.Plan.List.GetValidators())
 	}
-	for _, rotation := range lists.Rotations {
-		if heir, _ := lists.newest(rotation.Old()); f.Own.DoubleSigners[f.addressed(rotation.Old())] {
+	for old, heir := range lists.newestKeys() {
+		if f.Own.DoubleSigners[f.addressed(old)] {
 			f.Own.DoubleSigners[f.addressOf(heir)] = true
 		}
 	}

@@ -24,6 +24,7 @@ var chainRules = []rule{
 	{"history", "The old blocks outlast the old set", (*Facts).knowsHolders, history},
 	{"submission", "Governance will take the file", func(f *Facts) bool { return f.submitting() && !f.NoGov }, submission},
 	{"proposal", "Governance can carry the proposal out", func(f *Facts) bool { return f.Draft != nil }, proposal},
+	{"stale", "The proposal undoes no other vote", func(f *Facts) bool { return f.Draft != nil && f.Draft.Msg != nil }, stale},
 	{"bonus", "The community pool can pay the handoff bonus", func(f *Facts) bool { return f.ahead() && f.Subject.Bonus != "" }, bonus},
 	{"gate", "The new set is ready", func(f *Facts) bool { return f.Gate != nil && f.Draft == nil }, gate},
 	{"source", "The source in power keeps the set current", func(f *Facts) bool { return len(f.Handoffs) > 0 || f.Alarm != "" }, source},
@@ -94,7 +95,7 @@ func evidenceWindow(f *Facts, found *findings) {
 	// With no plan in view nothing is wrong yet, since the proposal can raise it.
 	found.add(problemIf(f.Draft != nil || f.Subject != nil && f.Phase != handoff.Cancelled), "Evidence expires after %s, but unbonding takes %s, so old keys could forge headers unpunished. No plan is accepted like that.",
 		overview.Span(f.EvidenceWindow), overview.Span(f.Unbonding)).
-		mend("Raise the consensus parameter evidence.max_age_duration to %s. `changeover propose plan` does so in the same proposal.", f.Unbonding)
+		mend("Raise the consensus parameter evidence.max_age_duration to %s. `changeover propose plan` has the plan do so.", f.Unbonding)
 }
 
 func proposal(f *Facts, found *findings) {
@@ -126,7 +127,10 @@ func proposal(f *Facts, found *findings) {
 			mend("Cancel it in the same proposal, with `changeover propose plan --replace`.")
 	case !f.Phase.Pending() && f.Draft.Cancels:
 		found.add(Problem, "It cancels a plan, but none is pending.").
-			mend("Leave the cancellation out.")
+			mend("Draft it again, without --replace.")
+	case f.Phase.Pending() && f.Draft.CancelsID != 0 && f.Draft.CancelsID != f.Plan.ID:
+		found.add(Problem, "It cancels plan %d, but plan %d is pending.", f.Draft.CancelsID, f.Plan.ID).
+			mend("Draft it again.")
 	case f.Phase == handoff.Committed:
 		found.add(Problem, "A swap is under way.").
 			mend("Wait until the new set has made a block.")

@@ -54,6 +54,10 @@ func Collect(ctx context.Context, p Target) (_ *Facts, err error) {
 	}
 	if p.Draft != nil {
 		f.Subject, f.EvidenceWindow = p.Draft.Plan, cmp.Or(p.Draft.EvidenceWindow, f.EvidenceWindow)
+		f.EvidenceWindow, _ = p.Draft.Msg.EvidenceAgeAfter(f.EvidenceWindow, f.Unbonding) // a rule reports why it would not be raised
+		if err := f.readOtherVotes(ctx, p.Chain); err != nil {
+			return nil, fmt.Errorf("cannot read the plans and proposals of %s (%s): try again, or name another node", f.Chain, gather.Brief(err))
+		}
 	}
 	if f.Subject != nil {
 		if err := kindNamed(f.Subject.Source).collect(ctx, f, p.Network); err != nil {

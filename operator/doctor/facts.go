@@ -20,7 +20,9 @@ type Facts struct {
 	// Subject is the plan in question: a draft, or else the latest that was not cancelled. It may be nil.
 	Subject *overview.Plan
 	Draft   *Draft
-	Gov     gov.Params // if the draft is still to be submitted
+	Gov     gov.Params   // if the draft is still to be submitted
+	Basis   *types.Basis // the plan in power, if there is a draft; nil on 0.3.0
+	Rivals  []uint64     // other undecided proposals that plan or cancel, if there is a draft
 
 	Unbonding      time.Duration
 	EvidenceWindow time.Duration            // as it will be, if the draft changes it
@@ -54,6 +56,9 @@ type Draft struct {
 	Cancels        bool                              // it first cancels the plan that is pending
 	EvidenceWindow time.Duration                     // that it sets before the plan; zero if none
 	Params         []*consensustypes.MsgUpdateParams // that come before the plan
+	CancelsID      uint64                            // the id of that plan, or zero for any
+	Msg            *types.MsgPlan                    // with a stand-in for foreign terms
+	Encoded        []byte                            // that message, by which the draft is told from other proposals
 	Others         []string                          // the types of its messages that are no part of a changeover
 }
 

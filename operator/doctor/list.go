@@ -27,20 +27,18 @@ func (f *Facts) nameOf(v types.ListedValidator) string { return cmp.Or(v.Name, f
 // payeeOf is written as the chain writes addresses. Bech32 allows capitals too, for the same account.
 func payeeOf(v types.ListedValidator) string { return strings.ToLower(v.Payee) }
 
-// listedWhere is those of the list who would be offered, and meet a condition.
-func (f *Facts) listedWhere(meets func(types.ListedValidator) bool) overview.Set {
+// offered leaves out those who are struck off.
+func (f *Facts) offered(listed []types.ListedValidator) overview.Set {
 	var validators []overview.Validator
-	for _, v := range f.Subject.List.Validators {
-		if !f.Own.DoubleSigners[f.addressOf(v.PubKey)] && meets(v) {
+	for _, v := range listed {
+		if !f.Own.DoubleSigners[f.addressOf(v.PubKey)] {
 			validators = append(validators, overview.Validator{Name: f.nameOf(v), Power: v.Power})
 		}
 	}
 	return overview.NewSet(validators)
 }
 
-func (f *Facts) listed() overview.Set {
-	return f.listedWhere(func(types.ListedValidator) bool { return true })
-}
+func (f *Facts) listed() overview.Set { return f.offered(f.Subject.List.Validators) }
 
 func published(f *Facts, found *findings) {
 	remedy := "Ask the team why. A listing may have changed since the plan was drafted."
@@ -98,9 +96,13 @@ func particulars(v types.ListedValidator) string {
 
 func listedKeys(f *Facts, found *findings) {
 	var inUse []string
+	signers := map[string]overview.Validator{}
+	for _, signer := range f.Signing().Validators {
+		signers[signer.Address] = signer
+	}
 	for _, v := range f.Subject.List.Validators {
 		address := f.addressOf(v.PubKey)
-		signer, signs := f.Signing().Find(address)
+		signer, signs := signers[address]
 		switch key, err := v.PubKey.Parse(); {
 		case err != nil || !slices.Contains(f.Own.KeyTypes, key.Type()):
 			found.add(Problem, "The key of %s is not of a type that this chain allows, which are %v. The plan would fail after its vote.", f.nameOf(v), f.Own.KeyTypes).
@@ -122,13 +124,13 @@ func listSpread(f *Facts, found *findings) {
 	const remedy = "List at least four validators that different people run, and give each under a third of the power."
 	set := f.listed()
 	spread(set, remedy, found)
-	seen := map[string]bool{"": true}
+	byPayee := map[string][]types.ListedValidator{}
 	for _, v := range f.Subject.List.Validators {
-		if seen[payeeOf(v)] {
-			continue
-		}
-		seen[payeeOf(v)] = true
-		together := f.listedWhere(func(other types.ListedValidator) bool { return payeeOf(other) == payeeOf(v) })
+		byPayee[payeeOf(v)] = append(byPayee[payeeOf(v)], v)
+	}
+	delete(byPayee, "")
+	for _, payee := range slices.Sorted(maps.Keys(byPayee)) {
+		together := f.offered(byPayee[payee])
 		if len(together.Validators) > 1 && set.Total-together.Total < set.Quorum {
 			found.add(Warning, "These have one payee, and so perhaps one operator, who could stall the chain: %s.", named(set, together.Validators)).mend("%s", remedy)
 		}
@@ -143,7 +145,8 @@ func listPay(f *Facts, found *findings) {
 		}
 	}
 	pay := f.Subject.List.Pay
-	switch unpaid := f.listedWhere(func(v types.ListedValidator) bool { return v.Payee == "" }); {
+	unpaid := f.offered(slices.DeleteFunc(slices.Clone(f.Subject.List.Validators), func(v types.ListedValidator) bool { return v.Payee != "" }))
+	switch {
 	case !f.listIsPaid():
 		found.add(Warning, "The plan pays them nothing. Lost pay is all that downtime costs on a list, so it would cost them nothing either.").
 			mend("Draft it with --pay, their share of the fees and inflation, unless they are paid off the chain.")

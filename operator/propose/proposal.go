@@ -7,9 +7,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cosmos/cosmos-sdk/codec"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
@@ -54,15 +57,18 @@ type Choices struct {
 	Replace bool // cancel the plan that is pending
 	// Title and Summary replace those that would be written.
 	Title, Summary string
+
+	standing doctor.Lists
+	changes  []string // to the terms in power
 }
 
-// Plan drafts the proposal for a changeover. It spells every rule out, so that voters see what
-// they approve, and first raises the evidence window if the plan would be refused without.
+// Plan drafts the proposal for a changeover, after [Choices.Read]. It spells every rule out, so that voters see what they approve.
+// The proposal has one message, since gov/v1beta1 can list no other kind, and that message fails if another vote overtakes it.
 func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error) {
 	if c.Foreign != nil {
 		c.Terms = standIn
 	}
-	plan, err := types.NewPlan(c.Terms, c.Rules.WithDefaults())
+	plan, err := types.NewPlan(c.Terms, c.withLastingRules().WithDefaults())
 	if err != nil {
 		return nil, err
 	}
@@ -71,23 +77,34 @@ func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	msg := &types.MsgPlan{Authority: authority, Plan: plan}
+	msg := &types.MsgPlan{Authority: authority, Plan: plan, Basis: c.standing.Basis}
 	if err := validate(msg); err != nil {
 		return nil, fmt.Errorf("%w: change the flag or the file that it comes from", err)
 	}
-	msgs, err := raiseEvidenceWindow(ctx, network, authority)
-	if err != nil {
+	if msg.RaiseEvidenceAgeFrom, err = shortEvidenceAge(ctx, network); err != nil {
 		return nil, err
 	}
-	summary := summarise(network.Chain.ID(), c, plan)
-	if len(msgs) > 0 {
-		summary += " The evidence window is raised to the unbonding period, so that the old stake answers for its keys until it unbonds."
-	}
-	if c.Replace {
-		msgs, summary = append(msgs, &types.MsgCancel{Authority: authority}), summary+" The plan that is pending is cancelled."
+	if latest := c.standing.History.Latest(); c.Replace {
+		if !latest.Phase.Pending() {
+			return nil, errors.New("no plan is pending: leave --replace out")
+		}
+		msg.Replaces = latest.Id
 	}
 	title := cmp.Or(c.Title, fmt.Sprintf("Hand %s over to a new validator set", network.Chain.ID()))
-	return write(ctx, network, title, strings.TrimSpace(cmp.Or(c.Summary, summary)+" "+c.Caveat), append(msgs, msg), c.Foreign)
+	summary := append([]string{cmp.Or(c.Summary, summarise(network.Chain.ID(), c, plan))}, c.effects(msg)...)
+	return write(ctx, network, title, strings.Join(summary, " "), msg, c.Foreign)
+}
+
+// effects end the summary, even one that the team has written.
+func (c *Choices) effects(msg *types.MsgPlan) (sentences []string) {
+	if msg.RaiseEvidenceAgeFrom != nil {
+		sentences = append(sentences, "The evidence window is raised to the unbonding period, so that the old stake answers for its keys until it unbonds.")
+	}
+	if msg.Replaces != 0 {
+		sentences = append(sentences, fmt.Sprintf("Plan %d, which is pending, is cancelled.", msg.Replaces))
+	}
+	sentences = append(sentences, "This proposal fails if another plan takes effect first.", c.yieldChange(), c.Caveat, whatChanges(c.changes))
+	return slices.DeleteFunc(sentences, func(sentence string) bool { return sentence == "" })
 }
 
 // validate checks a plan as its chain would. The SDK reads addresses by a prefix that is global to the process.
@@ -110,18 +127,18 @@ func summarise(chain string, c Choices, plan types.Plan) string {
 	return text
 }
 
-func raiseEvidenceWindow(ctx context.Context, network gather.Network, authority string) ([]sdk.Msg, error) {
+// shortEvidenceAge is evidence.max_age_duration, if the chain would refuse a plan for it.
+func shortEvidenceAge(ctx context.Context, network gather.Network) (*time.Duration, error) {
 	unbonding, err := network.Unbonding(ctx)
 	if err != nil {
 		return nil, err
 	}
 	response, err := consensustypes.NewQueryClient(network.Chain).Params(ctx, &consensustypes.QueryParamsRequest{})
-	now := response.GetParams()
-	if err != nil || now.GetEvidence() == nil || now.Evidence.MaxAgeDuration >= unbonding {
+	evidence := response.GetParams().GetEvidence()
+	if err != nil || evidence == nil || evidence.MaxAgeDuration >= unbonding {
 		return nil, err
 	}
-	now.Evidence.MaxAgeDuration = unbonding
-	return []sdk.Msg{&consensustypes.MsgUpdateParams{Authority: authority, Block: now.Block, Evidence: now.Evidence, Validator: now.Validator, Abci: now.Abci}}, nil
+	return &evidence.MaxAgeDuration, nil
 }
 
 // Cancel drafts the proposal that withdraws the pending plan.
@@ -133,29 +150,30 @@ func Cancel(ctx context.Context, network gather.Network) ([]byte, error) {
 	if !p.Phase.Pending() {
 		return nil, fmt.Errorf("%s is %s, so there is nothing to cancel: see `changeover status`", p.Chain, p.Phase)
 	}
+	if _, err := readStanding(ctx, network); err != nil {
+		return nil, err
+	}
 	authority, err := network.Governance(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return write(ctx, network, "Cancel the changeover", fmt.Sprintf("This withdraws plan %d, unless the swap comes first. The present validators carry on.", p.Plan.ID),
-		[]sdk.Msg{&types.MsgCancel{Authority: authority}}, nil)
+		&types.MsgCancel{Authority: authority, PlanId: p.Plan.ID}, nil)
 }
 
-func write(ctx context.Context, network gather.Network, title, summary string, msgs []sdk.Msg, foreign json.RawMessage) ([]byte, error) {
+func write(ctx context.Context, network gather.Network, title, summary string, msg sdk.Msg, foreign json.RawMessage) ([]byte, error) {
 	params, err := gov.NewQueryClient(network.Chain).Params(ctx, &gov.QueryParamsRequest{})
 	if err != nil && !gather.NotServed(err) {
 		return nil, err
 	}
 	file := proposal{Submission: doctor.Submission{Title: title, Summary: summary, Deposit: sdk.Coins(params.GetParams().GetMinDeposit()).String()}}
-	for _, msg := range msgs {
-		text, err := messageCodec().MarshalInterfaceJSON(msg)
-		if _, plans := msg.(*types.MsgPlan); plans && foreign != nil && err == nil {
-			text, err = withTerms(text, foreign)
-		}
-		if err != nil {
-			return nil, err
-		}
-		file.Messages = append(file.Messages, text)
+	text, err := messageCodec().MarshalInterfaceJSON(msg)
+	if foreign != nil && err == nil {
+		text, err = withTerms(text, foreign)
 	}
+	if err != nil {
+		return nil, err
+	}
+	file.Messages = []json.RawMessage{text}
 	return json.MarshalIndent(file, "", "  ")
 }

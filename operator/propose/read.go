@@ -96,7 +96,7 @@ func note(draft *doctor.Draft, packed *codectypes.Any) error {
 	}
 	params, setsParams := msg.(*consensustypes.MsgUpdateParams)
 	plan, plans := msg.(*types.MsgPlan)
-	_, cancels := msg.(*types.MsgCancel)
+	cancel, cancels := msg.(*types.MsgCancel)
 	switch planned := draft.Plan != nil; {
 	case planned && (plans || cancels):
 		return errors.New("it cancels or replaces the plan that comes before it")
@@ -104,9 +104,16 @@ func note(draft *doctor.Draft, packed *codectypes.Any) error {
 		named := plan.Plan
 		named.Source = cmp.Or(foreign, named.Source)
 		draft.Plan, draft.Authority, draft.Foreign = gather.PlanOf(named), plan.Authority, foreign.GetTypeUrl()
+		draft.Msg, draft.Encoded = plan, packed.Value
+		if plan.Replaces != 0 {
+			if draft.Cancels {
+				return errors.New("it replaces a plan that an earlier message has cancelled")
+			}
+			draft.Cancels, draft.CancelsID = true, plan.Replaces
+		}
 		return validate(plan)
 	case cancels:
-		draft.Cancels = true
+		draft.Cancels, draft.CancelsID = true, cancel.PlanId
 	case setsParams && !planned:
 		draft.EvidenceWindow = params.Evidence.GetMaxAgeDuration()
 		draft.Params = append(draft.Params, params)

@@ -28,6 +28,7 @@ func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
 		RpcCommandOptions: []*autocliv1.RpcCommandOptions{
 			{RpcMethod: "Status", Short: "Show the latest changeover, its gate and both sets"},
 			{RpcMethod: "Signers", Short: "List who signs the blocks, with each one's power, payee, missed blocks and earnings"},
+			{RpcMethod: "StakersShare", Short: "Show the share of the inflation that the signers' pay leaves to the stakers"},
 			{RpcMethod: "KeyRotations", Short: "List the listed keys that have been replaced"},
 			{RpcMethod: "History", Short: "List every changeover"},
 			{
@@ -147,10 +148,40 @@ func propose(cmd *cobra.Command, clientCtx client.Context, msg sdk.Msg) error {
 	case proposal.Title == "" || proposal.Summary == "":
 		return errors.New("a proposal needs --title and --summary")
 	}
+	if err := tie(cmd.Context(), clientCtx, msg); err != nil {
+		if !clientCtx.GenerateOnly && !clientCtx.Offline {
+			return err
+		}
+		cmd.PrintErrf("Warning: the chain was not read (%s), so this proposal would override any plan that passes before it.\n", err)
+	}
 	if err := proposal.SetMsgs([]sdk.Msg{msg}); err != nil {
 		return err
 	}
 	return send(cmd, clientCtx, proposal)
+}
+
+// tie makes a plan or a cancellation fail if another vote overtakes it.
+func tie(ctx context.Context, clientCtx client.Context, msg sdk.Msg) error {
+	if clientCtx.Offline {
+		return errors.New("the command is offline")
+	}
+	answer, err := types.NewQueryClient(clientCtx).History(ctx, &types.QueryHistoryRequest{})
+	if err != nil {
+		return err
+	}
+	if answer.Basis == nil {
+		return errors.New("the node runs an earlier release of x/changeover: use the binary that the chain runs")
+	}
+	switch msg := msg.(type) {
+	case *types.MsgPlan:
+		msg.Basis = answer.Basis
+	case *types.MsgCancel:
+		latest := types.History(answer.Changeovers).Latest()
+		if msg.PlanId = latest.Id; !latest.Phase.Pending() { // the plan's own proposal is still in the vote
+			msg.PlanId++
+		}
+	}
+	return nil
 }
 
 func send(cmd *cobra.Command, clientCtx client.Context, msgs ...sdk.Msg) error {

@@ -137,10 +137,14 @@ func TestAListedKeyThatWasRotatedStillAnswersForWhatItSigned(t *testing.T) {
 	require.ErrorContains(t, c.try(listRotation("fresh", "fresh", "third")), "struck off")
 }
 
-func TestAListedKeysRequestEndsWithItsConvictionOrAPlan(t *testing.T) {
+func TestAListedKeysRequestEndsWithItsConvictionOrItsList(t *testing.T) {
 	for name, intervene := range map[string]func(*chain){
 		"conviction": func(c *chain) { c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "listed1", 1, c.height, c.now) },
-		"plan":       func(c *chain) { c.do(plan(c, &types.StakingTerms{}, types.Rules{})) },
+		"staking":    func(c *chain) { c.handOver(&types.StakingTerms{}, oldSet) },
+		"dropped": func(c *chain) {
+			without := listedSet.replacing("listed1", "listed5")
+			c.handOver(paidList(without), without)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := onAList(t, listedSet)
@@ -155,6 +159,21 @@ func TestAListedKeysRequestEndsWithItsConvictionOrAPlan(t *testing.T) {
 			require.ErrorIs(t, c.try(listRotation("listed1", "listed1", "fresh")), types.ErrRotation)
 		})
 	}
+}
+
+func TestAListedKeysRequestWaitsWhileAPlanIsPending(t *testing.T) {
+	c := onAList(t, listedSet)
+	c.do(listRotation("listed1", "listed1", "fresh"))
+	c.do(plan(t, paidList(newSet), types.Rules{}))
+	c.beating["fresh"] = true
+	c.blocks(8)
+	c.requireActive(listedSet)
+	require.False(t, c.validatorStatus("fresh").MayLeave)
+	require.ErrorContains(t, c.try(listRotation("listed2", "listed2", "other")), "plan 2 is under way")
+
+	c.do(&types.MsgCancel{Authority: governance})
+	c.blocks(6)
+	c.requireActive(listedSet.replacing("listed1", "fresh"))
 }
 
 func TestAListedKeyIsRotatedOnlyWhileAClientCouldSkip(t *testing.T) {

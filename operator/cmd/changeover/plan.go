@@ -28,6 +28,7 @@ type planFlags struct {
 	owners  map[string]string // the source whose flag each is
 	source  string
 	pay     types.Fraction
+	given   func(flag string) bool
 
 	roster roster.Roster // once read
 }
@@ -45,6 +46,7 @@ func (f *planFlags) sourceOn(network gather.Network) (string, error) {
 }
 
 func (f *planFlags) check(cmd *cobra.Command) error {
+	f.given = cmd.Flags().Changed
 	if f.source != "" && f.sources[f.source] == nil {
 		return fmt.Errorf("--to: %q is no source of validators: give one of %s", f.source, strings.Join(f.sources.names(), ", "))
 	}
@@ -60,7 +62,7 @@ func (f *planFlags) check(cmd *cobra.Command) error {
 		return err
 	}
 	if allow := cmd.Flag("allow"); allow.Changed && allow.Value.String() == "" {
-		return errors.New("--allow names nobody, and in a plan that stands for anybody: name operators, or leave it out")
+		return errors.New("--allow names nobody, and in a plan that stands for anybody: name operators, or give --allow any")
 	}
 	if f.Rules.ShedAfter == 0 {
 		return errors.New("--shed-after: in a plan, zero stands for the default: give at least 1s")
@@ -77,7 +79,8 @@ func planCommand(where *networkFlags) *cobra.Command {
 		Use:   "plan",
 		Short: "Draft the governance proposal, and check it",
 		Long: `Draft the governance proposal, and check it as "changeover doctor" would. If the evidence window is too short
-for a plan, the same proposal raises it. The checks go to standard error; with a problem, the exit code is 1.
+for a plan, the plan raises it. A plan for the source in power keeps each term that no flag sets. The proposal fails
+if another plan takes effect before it. The checks go to standard error; with a problem, the exit code is 1.
 
 ` + rosterHelp,
 		Example: `  changeover propose plan --list roster.txt --pay 1/5 > plan.json
@@ -94,6 +97,9 @@ for a plan, the same proposal raises it. The checks go to standard error; with a
 	}
 	cmd.RunE = drafting(where, "on the chain, `tx gov submit-proposal FILE`.", func(ctx context.Context, network gather.Network) ([]byte, error) {
 		source, err := f.sourceOn(network)
+		if err == nil {
+			err = f.Read(ctx, network)
+		}
 		if err == nil {
 			err = f.sources[source].draft(ctx, network, &f)
 		}
@@ -114,7 +120,7 @@ for a plan, the same proposal raises it. The checks go to standard error; with a
 	f.Rules = f.Rules.WithDefaults()
 	flags := cmd.Flags()
 	flags.StringVar(&f.source, "to", "", "the `SOURCE` of the new set, if no other flag implies it: "+strings.Join(f.sources.names(), ", "))
-	flags.Var((*fraction)(&f.pay), "pay", "the signers' share of the fees and inflation, on a list or to follow (default: none, but an amended list keeps its own)")
+	flags.Var((*fraction)(&f.pay), "pay", "the signers' share of the fees and inflation, on a list or to follow (default: none, but an amendment keeps the pay in power)")
 	for name, source := range f.sources {
 		own := &cobra.Command{}
 		source.addFlags(own)

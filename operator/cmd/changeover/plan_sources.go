@@ -79,7 +79,8 @@ func (l *toList) draft(ctx context.Context, network gather.Network, f *planFlags
 	if f.roster, err = readRoster(ctx, network, l.roster); err != nil {
 		return err
 	}
-	return f.ToList(ctx, network, f.roster, f.pay)
+	f.ToList(network.Chain.ID(), f.roster, f.pay)
+	return nil
 }
 
 type toProvider struct {
@@ -97,12 +98,33 @@ func (p *toProvider) addFlags(cmd *cobra.Command) {
 }
 
 func (p *toProvider) draft(ctx context.Context, network gather.Network, f *planFlags) error {
-	terms, owner, err := propose.ProviderTerms(ctx, network, p.consumer, p.choices)
-	if err == nil {
-		f.Terms, terms.FeeShare = terms, p.feeShare
-		f.To = fmt.Sprintf("the validators of %s, for %s of the fees, as its consumer %s, which %s owns", network.Provider.ID(), terms.Share(), p.consumer, owner)
+	was := &providertypes.Terms{}
+	amends := f.TermsInPower(was) && was.ConsumerId == p.consumer
+	if amends {
+		was.FeeShare = types.Fraction(was.Share())
+		keep(f, "connection", &p.choices.Connection, was.ConnectionId)
+		keep(f, "channel", &p.choices.Channel, was.TransferChannelId)
+		keep(f, "reward-denom", &p.choices.RewardDenoms, was.RewardDenoms)
+		keep(f, "fee-share", &p.feeShare, was.FeeShare)
 	}
-	return err
+	terms, owner, err := propose.ProviderTerms(ctx, network, p.consumer, p.choices)
+	if err != nil {
+		return err
+	}
+	f.Terms, terms.FeeShare = terms, p.feeShare
+	f.To = fmt.Sprintf("the validators of %s, for %s of the fees, as its consumer %s, which %s owns", network.Provider.ID(), terms.Share(), p.consumer, owner)
+	if !amends {
+		return nil
+	}
+	terms.MaxSilence = was.MaxSilence
+	return f.Amends(was)
+}
+
+// keep gives a term the value that it has in the plan in power, unless its flag was given. The flag's default would undo the vote that chose it.
+func keep[T any](f *planFlags, flag string, term *T, inPower T) {
+	if !f.given(flag) {
+		*term = inPower
+	}
 }
 
 type toFollow struct{ terms followtypes.Terms }
@@ -114,8 +136,8 @@ func (s *toFollow) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&t.ClientId, "client", "", "to follow: the `ID` of the chain's client of the provider (default: that of its only connection)")
 	flags.Int64Var(&t.MinValidators, "min-validators", 0, "to follow: the fewest validators (default: as few as --power-cap allows)")
 	flags.Var((*fraction)(&t.PowerCap), "power-cap", "to follow: the largest share of one seat")
-	flags.Var((*commas.List)(&t.Allow), "allow", "to follow: an `OPERATOR` that may be seated (default: any)")
-	flags.Var((*commas.List)(&t.Deny), "deny", "to follow: an `OPERATOR` that may not")
+	flags.Var((*commas.List)(&t.Allow), "allow", "to follow: an `OPERATOR` that may be seated, or \"any\" (default: any)")
+	flags.Var((*commas.List)(&t.Deny), "deny", "to follow: an `OPERATOR` that may not; \"\" for none")
 	flags.DurationVar(&t.Delay, "delay", t.Delay, "to follow: how long a proof waits, so that a forged header can be reported")
 	flags.DurationVar(&t.Step, "step", t.Step, "to follow: how often seats move, and absences are judged")
 	flags.Var((*fraction)(&t.DailyTurnover), "daily-turnover", "to follow: the most power that moves in 24 steps")
@@ -123,7 +145,9 @@ func (s *toFollow) addFlags(cmd *cobra.Command) {
 }
 
 func (s *toFollow) check(f *planFlags) error {
-	s.terms.Pay = f.pay
+	if s.terms.Pay = f.pay; slices.Equal(s.terms.Allow, []string{"any"}) {
+		s.terms.Allow = nil
+	}
 	t := s.terms
 	switch {
 	case t.MinOptedIn.Denominator == 0:
@@ -139,5 +163,23 @@ func (s *toFollow) check(f *planFlags) error {
 }
 
 func (s *toFollow) draft(ctx context.Context, network gather.Network, f *planFlags) error {
-	return f.ToFollow(ctx, network, s.terms)
+	was, t := &followtypes.Terms{}, &s.terms
+	if amends := f.TermsInPower(was) && network.Provider != nil && was.ChainId == network.Provider.ID(); !amends {
+		return f.ToFollow(ctx, network, *t)
+	}
+	*was = was.WithDefaults()
+	keep(f, "client", &t.ClientId, was.ClientId)
+	keep(f, "min-validators", &t.MinValidators, was.MinValidators)
+	keep(f, "power-cap", &t.PowerCap, was.PowerCap)
+	keep(f, "allow", &t.Allow, was.Allow)
+	keep(f, "deny", &t.Deny, was.Deny)
+	keep(f, "delay", &t.Delay, was.Delay)
+	keep(f, "step", &t.Step, was.Step)
+	keep(f, "daily-turnover", &t.DailyTurnover, was.DailyTurnover)
+	keep(f, "max-silence", &t.MaxSilence, was.MaxSilence)
+	keep(f, "pay", &t.Pay, was.Pay)
+	if err := f.ToFollow(ctx, network, *t); err != nil {
+		return err
+	}
+	return f.Amends(was)
 }

@@ -17,6 +17,14 @@ type Terms interface {
 	Validate() error
 }
 
+// PayOf is the signers' share of the fees and inflation, by terms that have a field `pay`. Other terms take none of the inflation.
+func PayOf(terms Terms) Fraction {
+	if paid, pays := terms.(interface{ GetPay() Fraction }); pays {
+		return paid.GetPay()
+	}
+	return Fraction{}
+}
+
 // Source supplies validator sets on one plan's terms, and answers for the validators in them.
 type Source interface {
 	// Offer is the set that the source wants active now, or [ErrNoSetYet].

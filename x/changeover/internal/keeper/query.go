@@ -125,7 +125,7 @@ func changingHands(c types.Changeover, now time.Time) bool {
 
 func (q queries) History(ctx context.Context, _ *types.QueryHistoryRequest) (*types.QueryHistoryResponse, error) {
 	history, err := q.Keeper.History(ctx)
-	return &types.QueryHistoryResponse{Changeovers: history}, err
+	return &types.QueryHistoryResponse{Changeovers: history, Basis: new(history.Basis())}, err
 }
 
 // read sees the state as the end of the queried block saw it.

@@ -36,6 +36,10 @@ func (k *Keeper) rotateKeys(ctx sdk.Context) error {
 	if err != nil || len(requests) == 0 {
 		return err
 	}
+	// A request that was taken before a plan waits for its outcome. The list that is in power then decides.
+	if latest, err := k.latest(ctx); err != nil || underWay(latest) {
+		return err
+	}
 	seats, refusal := k.listInPower(ctx)
 	for _, request := range requests {
 		if refusal != nil {
@@ -70,7 +74,7 @@ func (k *Keeper) listInPower(ctx sdk.Context) (list.Seats, error) {
 	if !isList {
 		return list.Seats{}, types.ErrRotation.Wrap("no list is in power")
 	}
-	if latest := history.Latest(); latest.Phase.Pending() || latest.Phase == types.PhaseCommitted {
+	if latest := history.Latest(); underWay(latest) {
 		return list.Seats{}, types.ErrRotation.Wrapf("plan %d is under way: ask again when it has switched, or is cancelled", latest.Id)
 	}
 	liability, err := k.liability(ctx)
