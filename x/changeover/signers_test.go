@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"cosmossdk.io/math"
-	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/query"
@@ -95,7 +94,7 @@ func TestSignersUnderAProvider(t *testing.T) {
 	require.EqualValues(t, 3, h.signer("new4").MissedBlocks)
 	require.EqualValues(t, 3, h.askSigningInfo("new4").MissedBlocksCounter)
 	addresses, _ := h.askSigningInfos(nil)
-	require.ElementsMatch(t, newSet.consAddresses(), addresses)
+	require.ElementsMatch(t, append(oldSet.consAddresses(), newSet.consAddresses()...), addresses)
 }
 
 func TestSignersUnderAChainThatIsFollowed(t *testing.T) {
@@ -136,7 +135,7 @@ func TestSignersMissesAreCountedInAllAndWithinTheWindow(t *testing.T) {
 	require.Equal(t, c.balance(account("listed2")), earned(steady))
 }
 
-func TestSigningInfosAreTheSignersAndStakingsCountIsLeftAlone(t *testing.T) {
+func TestSigningInfosAreOfAllWhoHaveSignedAndStakingsCountIsLeftAlone(t *testing.T) {
 	list := powers{"listed1": 1, "listed2": 1, "listed3": 1, "old4": 1}
 	c := onAList(t, list)
 	c.miss("old4", 5)
@@ -144,12 +143,13 @@ func TestSigningInfosAreTheSignersAndStakingsCountIsLeftAlone(t *testing.T) {
 	require.Equal(t, consAddress("old1").String(), c.askSigningInfo("old1").Address, "one that was asked for by address")
 
 	all, page := c.askSigningInfos(nil)
-	require.ElementsMatch(t, list.consAddresses(), all)
-	require.Equal(t, &query.PageResponse{Total: 4}, page)
+	everyone := oldSet.and("listed1").and("listed2").and("listed3").consAddresses()
+	require.ElementsMatch(t, everyone, all)
+	require.Equal(t, &query.PageResponse{Total: 7}, page)
 	for _, reverse := range []bool{false, true} {
-		first, page := c.askSigningInfos(&query.PageRequest{Limit: 3, Reverse: reverse})
-		byOffset, _ := c.askSigningInfos(&query.PageRequest{Limit: 3, Reverse: reverse, Offset: 3})
-		byKey, page := c.askSigningInfos(&query.PageRequest{Limit: 3, Reverse: reverse, Key: page.NextKey})
+		first, page := c.askSigningInfos(&query.PageRequest{Limit: 4, Reverse: reverse})
+		byOffset, _ := c.askSigningInfos(&query.PageRequest{Limit: 4, Reverse: reverse, Offset: 4})
+		byKey, page := c.askSigningInfos(&query.PageRequest{Limit: 4, Reverse: reverse, Key: page.NextKey})
 		require.Equal(t, all, append(first, byKey...))
 		require.Equal(t, byKey, byOffset)
 		require.Empty(t, page.NextKey)
@@ -163,7 +163,7 @@ func TestSigningInfosAreTheSignersAndStakingsCountIsLeftAlone(t *testing.T) {
 	c.handOver(&types.StakingTerms{}, oldSet)
 	require.Zero(t, c.askSigningInfo("old4").MissedBlocksCounter)
 	all, _ = c.askSigningInfos(nil)
-	require.ElementsMatch(t, oldSet.consAddresses(), all)
+	require.ElementsMatch(t, everyone, all)
 }
 
 func TestSignersThatHaveYetToSignAreNotReady(t *testing.T) {
@@ -252,13 +252,27 @@ func TestSignersRecordsOutlastAnExport(t *testing.T) {
 	c.miss("listed1", 3)
 	c.block()
 	c.miss("listed1", 2)
-	for height, inWindow := range map[int64]int64{c.height + 1: 5, 1: 0} {
+	for _, height := range []int64{c.height + 1, 1} {
 		next := c.reborn(height)
 		require.Equal(t, c.signer("listed1").Paid, next.signer("listed1").Paid)
 		next.miss("listed1", 1)
 		next.block()
 		require.EqualValues(t, 6, next.signer("listed1").MissedBlocks)
-		require.Equal(t, inWindow+1, next.askSigningInfo("listed1").MissedBlocksCounter)
+		info := next.askSigningInfo("listed1")
+		require.EqualValues(t, 6, info.MissedBlocksCounter)
+		require.Less(t, info.StartHeight, next.height)
+	}
+}
+
+func (c *chain) dropPrefixes(first, last byte) {
+	var keys [][]byte
+	all := c.moduleStore().Iterator([]byte{first}, []byte{last + 1})
+	for ; all.Valid(); all.Next() {
+		keys = append(keys, all.Key())
+	}
+	require.NoError(c, all.Close())
+	for _, key := range keys {
+		c.moduleStore().Delete(key)
 	}
 }
 
@@ -269,17 +283,7 @@ func TestSignersOfAListThatAnEarlierReleaseSeated(t *testing.T) {
 	c.blocks(4)
 	c.miss("listed1", 3)
 	c.asOfVersion1()
-	for prefix := byte(40); prefix < 50; prefix++ {
-		var keys [][]byte
-		all := storetypes.KVStorePrefixIterator(c.moduleStore(), []byte{prefix})
-		for ; all.Valid(); all.Next() {
-			keys = append(keys, all.Key())
-		}
-		require.NoError(t, all.Close())
-		for _, key := range keys {
-			c.moduleStore().Delete(key)
-		}
-	}
+	c.dropPrefixes(40, 52)
 	before := c.balance(account("listed1"))
 	c.upgrade()
 	c.requireActive(listedSet) // x/evidence remembers

@@ -1,10 +1,14 @@
 package payroll
 
 import (
+	"strconv"
+
+	"cosmossdk.io/core/comet"
 	"cosmossdk.io/x/evidence/exported"
 	evidencetypes "cosmossdk.io/x/evidence/types"
 	"github.com/cosmos/cosmos-sdk/codec/address"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/types"
@@ -26,6 +30,7 @@ func (p *Payroll) Convict(ctx sdk.Context) error {
 		if err := p.convicted.Set(ctx, offender); err != nil {
 			return err
 		}
+		announce(ctx, offences.Get(i).Validator())
 		if p.cfg.Evidence == nil {
 			continue
 		}
@@ -35,6 +40,19 @@ func (p *Payroll) Convict(ctx sdk.Context) error {
 		}
 	}
 	return nil
+}
+
+// announce emits the two events by which indexers learn that x/slashing has punished a double sign.
+func announce(ctx sdk.Context, offender comet.Validator) {
+	address := sdk.ConsAddress(offender.Address()).String()
+	ctx.EventManager().EmitEvents(sdk.Events{
+		sdk.NewEvent(slashingtypes.EventTypeSlash,
+			sdk.NewAttribute(slashingtypes.AttributeKeyAddress, address),
+			sdk.NewAttribute(slashingtypes.AttributeKeyPower, strconv.FormatInt(offender.Power(), 10)),
+			sdk.NewAttribute(slashingtypes.AttributeKeyReason, slashingtypes.AttributeValueDoubleSign),
+			sdk.NewAttribute(slashingtypes.AttributeKeyBurnedCoins, "0")),
+		sdk.NewEvent(slashingtypes.EventTypeSlash, sdk.NewAttribute(slashingtypes.AttributeKeyJailed, address)),
+	})
 }
 
 // Convicted lists the keys that have signed twice on this chain, under any source.

@@ -16,7 +16,7 @@ func (g GenesisState) Validate() error {
 	if err := History(g.Changeovers).Validate(); err != nil {
 		return err
 	}
-	if err := errors.Join(g.Payroll.Validate(), validateRecords(g.Signers, g.MissedPages), validateRotations(g.Rotations)); err != nil {
+	if err := errors.Join(g.Payroll.Validate(), validateRecords(g.Signers, g.MissedPages), g.SigningInfos.validate(), validateRotations(g.Rotations)); err != nil {
 		return fmt.Errorf("the signers' records: %w", err)
 	}
 	if len(g.Changeovers) == 0 && len(g.ActiveSet.Validators) == 0 {

@@ -449,7 +449,7 @@ type SignerRecord struct {
 	SeatedSince int64 `protobuf:"varint,2,opt,name=seated_since,json=seatedSince,proto3" json:"seated_since,omitempty"`
 	// Without a silence that still lasts.
 	Missed int64 `protobuf:"varint,3,opt,name=missed,proto3" json:"missed,omitempty"`
-	// The page of its latest miss.
+	// The page of its latest miss, by height. Only version 3 and earlier have it.
 	Latest MissedPage `protobuf:"bytes,4,opt,name=latest,proto3" json:"latest"`
 }
 
@@ -514,10 +514,231 @@ func (m *SignerRecord) GetLatest() MissedPage {
 	return MissedPage{}
 }
 
-// MissedPage has a bit for each of 1,024 heights.
+// SigningInfo is what x/slashing would store of a validator whose votes it does not count.
+type SigningInfo struct {
+	// The address of the validator's first key. A rotation changes only the address below.
+	Validator           []byte    `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
+	Address             []byte    `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	StartHeight         int64     `protobuf:"varint,3,opt,name=start_height,json=startHeight,proto3" json:"start_height,omitempty"`
+	IndexOffset         int64     `protobuf:"varint,4,opt,name=index_offset,json=indexOffset,proto3" json:"index_offset,omitempty"`
+	MissedBlocksCounter int64     `protobuf:"varint,5,opt,name=missed_blocks_counter,json=missedBlocksCounter,proto3" json:"missed_blocks_counter,omitempty"`
+	JailedUntil         time.Time `protobuf:"bytes,6,opt,name=jailed_until,json=jailedUntil,proto3,stdtime" json:"jailed_until"`
+	Tombstoned          bool      `protobuf:"varint,7,opt,name=tombstoned,proto3" json:"tombstoned,omitempty"`
+	// The address under which the last commit has the validator. Empty if its votes are not being counted.
+	Voter []byte `protobuf:"bytes,8,opt,name=voter,proto3" json:"voter,omitempty"`
+	// The height of the last commit that the counters include. Later ones are added when something changes, or for a query.
+	CountedThrough int64 `protobuf:"varint,9,opt,name=counted_through,json=countedThrough,proto3" json:"counted_through,omitempty"`
+}
+
+func (m *SigningInfo) Reset()         { *m = SigningInfo{} }
+func (m *SigningInfo) String() string { return proto.CompactTextString(m) }
+func (*SigningInfo) ProtoMessage()    {}
+func (*SigningInfo) Descriptor() ([]byte, []int) {
+	return fileDescriptor_0afac4193e7aeb4f, []int{8}
+}
+func (m *SigningInfo) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *SigningInfo) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_SigningInfo.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *SigningInfo) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_SigningInfo.Merge(m, src)
+}
+func (m *SigningInfo) XXX_Size() int {
+	return m.Size()
+}
+func (m *SigningInfo) XXX_DiscardUnknown() {
+	xxx_messageInfo_SigningInfo.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_SigningInfo proto.InternalMessageInfo
+
+func (m *SigningInfo) GetValidator() []byte {
+	if m != nil {
+		return m.Validator
+	}
+	return nil
+}
+
+func (m *SigningInfo) GetAddress() []byte {
+	if m != nil {
+		return m.Address
+	}
+	return nil
+}
+
+func (m *SigningInfo) GetStartHeight() int64 {
+	if m != nil {
+		return m.StartHeight
+	}
+	return 0
+}
+
+func (m *SigningInfo) GetIndexOffset() int64 {
+	if m != nil {
+		return m.IndexOffset
+	}
+	return 0
+}
+
+func (m *SigningInfo) GetMissedBlocksCounter() int64 {
+	if m != nil {
+		return m.MissedBlocksCounter
+	}
+	return 0
+}
+
+func (m *SigningInfo) GetJailedUntil() time.Time {
+	if m != nil {
+		return m.JailedUntil
+	}
+	return time.Time{}
+}
+
+func (m *SigningInfo) GetTombstoned() bool {
+	if m != nil {
+		return m.Tombstoned
+	}
+	return false
+}
+
+func (m *SigningInfo) GetVoter() []byte {
+	if m != nil {
+		return m.Voter
+	}
+	return nil
+}
+
+func (m *SigningInfo) GetCountedThrough() int64 {
+	if m != nil {
+		return m.CountedThrough
+	}
+	return 0
+}
+
+// CountedCommit is the last commit whose votes went into signing infos.
+type CountedCommit struct {
+	// x/slashing's signed_blocks_window at the time.
+	Window int64 `protobuf:"varint,1,opt,name=window,proto3" json:"window,omitempty"`
+	// Its validators' addresses, in order.
+	Voters [][]byte `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
+}
+
+func (m *CountedCommit) Reset()         { *m = CountedCommit{} }
+func (m *CountedCommit) String() string { return proto.CompactTextString(m) }
+func (*CountedCommit) ProtoMessage()    {}
+func (*CountedCommit) Descriptor() ([]byte, []int) {
+	return fileDescriptor_0afac4193e7aeb4f, []int{9}
+}
+func (m *CountedCommit) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *CountedCommit) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_CountedCommit.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *CountedCommit) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_CountedCommit.Merge(m, src)
+}
+func (m *CountedCommit) XXX_Size() int {
+	return m.Size()
+}
+func (m *CountedCommit) XXX_DiscardUnknown() {
+	xxx_messageInfo_CountedCommit.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_CountedCommit proto.InternalMessageInfo
+
+func (m *CountedCommit) GetWindow() int64 {
+	if m != nil {
+		return m.Window
+	}
+	return 0
+}
+
+func (m *CountedCommit) GetVoters() [][]byte {
+	if m != nil {
+		return m.Voters
+	}
+	return nil
+}
+
+// SigningInfos are all of those, for a genesis file.
+type SigningInfos struct {
+	Infos []SigningInfo `protobuf:"bytes,1,rep,name=infos,proto3" json:"infos"`
+	// By each validator's first key.
+	Bitmaps []MissedPage `protobuf:"bytes,2,rep,name=bitmaps,proto3" json:"bitmaps"`
+}
+
+func (m *SigningInfos) Reset()         { *m = SigningInfos{} }
+func (m *SigningInfos) String() string { return proto.CompactTextString(m) }
+func (*SigningInfos) ProtoMessage()    {}
+func (*SigningInfos) Descriptor() ([]byte, []int) {
+	return fileDescriptor_0afac4193e7aeb4f, []int{10}
+}
+func (m *SigningInfos) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *SigningInfos) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_SigningInfos.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *SigningInfos) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_SigningInfos.Merge(m, src)
+}
+func (m *SigningInfos) XXX_Size() int {
+	return m.Size()
+}
+func (m *SigningInfos) XXX_DiscardUnknown() {
+	xxx_messageInfo_SigningInfos.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_SigningInfos proto.InternalMessageInfo
+
+func (m *SigningInfos) GetInfos() []SigningInfo {
+	if m != nil {
+		return m.Infos
+	}
+	return nil
+}
+
+func (m *SigningInfos) GetBitmaps() []MissedPage {
+	if m != nil {
+		return m.Bitmaps
+	}
+	return nil
+}
+
+// MissedPage has a bit for each of 1,024 places in the window of a signing info. Up to version 3 the bits stood for heights.
 type MissedPage struct {
 	Address []byte `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	// Its first height, divided by 1,024.
+	// Its first place, divided by 1,024.
 	Number int64  `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Bits   []byte `protobuf:"bytes,3,opt,name=bits,proto3" json:"bits,omitempty"`
 }
@@ -526,7 +747,7 @@ func (m *MissedPage) Reset()         { *m = MissedPage{} }
 func (m *MissedPage) String() string { return proto.CompactTextString(m) }
 func (*MissedPage) ProtoMessage()    {}
 func (*MissedPage) Descriptor() ([]byte, []int) {
-	return fileDescriptor_0afac4193e7aeb4f, []int{8}
+	return fileDescriptor_0afac4193e7aeb4f, []int{11}
 }
 func (m *MissedPage) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -588,7 +809,7 @@ func (m *KeyRotation) Reset()         { *m = KeyRotation{} }
 func (m *KeyRotation) String() string { return proto.CompactTextString(m) }
 func (*KeyRotation) ProtoMessage()    {}
 func (*KeyRotation) Descriptor() ([]byte, []int) {
-	return fileDescriptor_0afac4193e7aeb4f, []int{9}
+	return fileDescriptor_0afac4193e7aeb4f, []int{12}
 }
 func (m *KeyRotation) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -650,7 +871,7 @@ func (m *EventKeyRotation) Reset()         { *m = EventKeyRotation{} }
 func (m *EventKeyRotation) String() string { return proto.CompactTextString(m) }
 func (*EventKeyRotation) ProtoMessage()    {}
 func (*EventKeyRotation) Descriptor() ([]byte, []int) {
-	return fileDescriptor_0afac4193e7aeb4f, []int{10}
+	return fileDescriptor_0afac4193e7aeb4f, []int{13}
 }
 func (m *EventKeyRotation) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -709,6 +930,9 @@ func init() {
 	proto.RegisterType((*QueryKeyRotationsResponse)(nil), "changeover.v1.QueryKeyRotationsResponse")
 	proto.RegisterType((*Signer)(nil), "changeover.v1.Signer")
 	proto.RegisterType((*SignerRecord)(nil), "changeover.v1.SignerRecord")
+	proto.RegisterType((*SigningInfo)(nil), "changeover.v1.SigningInfo")
+	proto.RegisterType((*CountedCommit)(nil), "changeover.v1.CountedCommit")
+	proto.RegisterType((*SigningInfos)(nil), "changeover.v1.SigningInfos")
 	proto.RegisterType((*MissedPage)(nil), "changeover.v1.MissedPage")
 	proto.RegisterType((*KeyRotation)(nil), "changeover.v1.KeyRotation")
 	proto.RegisterType((*EventKeyRotation)(nil), "changeover.v1.EventKeyRotation")
@@ -717,59 +941,73 @@ func init() {
 func init() { proto.RegisterFile("changeover/v1/signers.proto", fileDescriptor_0afac4193e7aeb4f) }
 
 var fileDescriptor_0afac4193e7aeb4f = []byte{
-	// 823 bytes of a gzipped FileDescriptorProto
-	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0xb4, 0x55, 0xcd, 0x6e, 0x23, 0x45,
-	0x10, 0xce, 0xc4, 0x8e, 0xbd, 0x2e, 0x3b, 0x62, 0x19, 0xb2, 0x51, 0xaf, 0x91, 0x6c, 0xe3, 0x93,
-	0x77, 0x25, 0x66, 0xf0, 0x02, 0xda, 0x1b, 0xd2, 0x7a, 0xc5, 0x29, 0x42, 0x5a, 0x26, 0x9c, 0xe0,
-	0x60, 0xf5, 0x78, 0x2a, 0xe3, 0x51, 0x66, 0xba, 0x87, 0xee, 0x1e, 0x3b, 0x3e, 0xf0, 0x0e, 0xfb,
-	0x00, 0x70, 0x47, 0x9c, 0xb8, 0xf2, 0x06, 0x7b, 0xdc, 0x23, 0x27, 0x82, 0x92, 0x03, 0xaf, 0x81,
-	0xfa, 0x67, 0x62, 0x3b, 0x20, 0xe0, 0xc2, 0xc5, 0xee, 0xfa, 0xaa, 0xba, 0xfa, 0xab, 0xea, 0xaf,
-	0x7a, 0xe0, 0xfd, 0xc5, 0x92, 0xb2, 0x14, 0xf9, 0x0a, 0x45, 0xb8, 0x9a, 0x86, 0x32, 0x4b, 0x19,
-	0x0a, 0x19, 0x94, 0x82, 0x2b, 0xee, 0x1f, 0x6f, 0x9d, 0xc1, 0x6a, 0xda, 0x7f, 0x97, 0x16, 0x19,
-	0xe3, 0xa1, 0xf9, 0xb5, 0x11, 0xfd, 0xc1, 0xfe, 0xf6, 0x9d, 0xf8, 0xda, 0xcf, 0x65, 0xc1, 0x65,
-	0x18, 0x53, 0x89, 0xe1, 0x6a, 0x1a, 0xa3, 0xa2, 0xd3, 0x70, 0xc1, 0x33, 0xe6, 0xfc, 0x27, 0x29,
-	0x4f, 0xb9, 0x59, 0x86, 0x7a, 0xe5, 0xd0, 0x61, 0xca, 0x79, 0x9a, 0x63, 0x68, 0xac, 0xb8, 0xba,
-	0x08, 0x55, 0x56, 0xa0, 0x54, 0xb4, 0x28, 0x6d, 0xc0, 0xf8, 0x11, 0xbc, 0xf7, 0x65, 0x85, 0x62,
-	0x73, 0x6e, 0xe9, 0x46, 0xf8, 0x6d, 0x85, 0x52, 0x8d, 0xbf, 0x83, 0x93, 0x7d, 0x58, 0x96, 0x9c,
-	0x49, 0xf4, 0x4f, 0xa1, 0xb5, 0xc4, 0x2c, 0x5d, 0x2a, 0xe2, 0x8d, 0xbc, 0x49, 0x23, 0x72, 0x96,
-	0xc6, 0x25, 0xaf, 0xc4, 0x02, 0xc9, 0xe1, 0xc8, 0x9b, 0x74, 0x22, 0x67, 0xf9, 0x9f, 0x42, 0xdb,
-	0x35, 0x82, 0x34, 0x46, 0x8d, 0x49, 0xf7, 0xd9, 0xa3, 0x60, 0xaf, 0x13, 0x81, 0x3d, 0x60, 0xd6,
-	0x7c, 0xf3, 0xdb, 0xf0, 0x20, 0xaa, 0x63, 0xc7, 0x7d, 0x20, 0xf6, 0x78, 0x45, 0x2f, 0x51, 0xc8,
-	0xf3, 0x25, 0x15, 0x58, 0x53, 0x9b, 0xc2, 0xe3, 0xbf, 0xf1, 0x39, 0x7e, 0x27, 0x70, 0x24, 0x35,
-	0x60, 0xe8, 0x75, 0x22, 0x6b, 0xdc, 0xa5, 0x3b, 0xc3, 0x4d, 0xc4, 0x15, 0x55, 0x19, 0x67, 0x77,
-	0x95, 0x7e, 0xe3, 0xd2, 0xed, 0xfb, 0x5c, 0xba, 0xcf, 0xa0, 0x23, 0x6a, 0x90, 0x78, 0xa6, 0x80,
-	0xfe, 0xbd, 0x02, 0x76, 0xf6, 0xb9, 0x2a, 0xb6, 0x5b, 0xc6, 0xbf, 0x34, 0xa1, 0x65, 0x2b, 0xf4,
-	0x7d, 0x68, 0x32, 0x5a, 0xd4, 0xc4, 0xcc, 0xda, 0x27, 0xd0, 0xa6, 0x49, 0x22, 0x50, 0x4a, 0xd7,
-	0xb6, 0xda, 0xf4, 0x9f, 0x43, 0xbb, 0xac, 0xe2, 0xf9, 0x25, 0x6e, 0x48, 0x63, 0xe4, 0x4d, 0xba,
-	0xcf, 0xc8, 0xbd, 0x63, 0x5f, 0x55, 0x71, 0x9e, 0x2d, 0xce, 0x70, 0xe3, 0x0e, 0x6d, 0x95, 0x55,
-	0x7c, 0x86, 0x1b, 0xdd, 0x80, 0x92, 0xaf, 0x51, 0x90, 0xa6, 0xb9, 0x1f, 0x6b, 0x18, 0x94, 0x6e,
-	0x10, 0xc9, 0x91, 0x6d, 0x8b, 0x31, 0xfc, 0x3e, 0x3c, 0xe0, 0x25, 0x0a, 0xaa, 0xb8, 0x20, 0x2d,
-	0xe3, 0xb8, 0xb3, 0xfd, 0x0f, 0xa0, 0x27, 0x91, 0x2a, 0x4c, 0xe6, 0x32, 0x63, 0x0b, 0x24, 0x6d,
-	0x93, 0xae, 0x6b, 0xb1, 0x73, 0x0d, 0xf9, 0x4f, 0xe1, 0xb8, 0xc8, 0xa4, 0xc4, 0x64, 0x1e, 0xe7,
-	0x7c, 0x71, 0x29, 0xc9, 0x03, 0x1d, 0x33, 0x3b, 0xfa, 0xf1, 0x8f, 0x9f, 0x9f, 0x7a, 0x51, 0xcf,
-	0xfa, 0x66, 0xc6, 0x65, 0xd2, 0x65, 0x39, 0x32, 0xe5, 0xd2, 0x75, 0x5c, 0x3a, 0x83, 0xd9, 0x74,
-	0x73, 0x68, 0x96, 0x34, 0x4b, 0x08, 0x98, 0x36, 0x3f, 0x0e, 0xac, 0xde, 0x03, 0xad, 0xf7, 0xc0,
-	0xe9, 0x3d, 0x78, 0xc9, 0x33, 0x36, 0xfb, 0x48, 0x17, 0xfc, 0xd3, 0xf5, 0x70, 0x92, 0x66, 0x6a,
-	0x59, 0xc5, 0xc1, 0x82, 0x17, 0xa1, 0x1b, 0x0e, 0xfb, 0xf7, 0xa1, 0x4c, 0x2e, 0x43, 0xb5, 0x29,
-	0x51, 0x9a, 0x0d, 0x32, 0x32, 0x89, 0xf5, 0x01, 0x7c, 0x8d, 0x09, 0xe9, 0xfe, 0x0f, 0x07, 0xe8,
-	0xc4, 0xfe, 0x13, 0x78, 0x78, 0xc1, 0x45, 0x81, 0x62, 0xee, 0xae, 0x11, 0x25, 0xe9, 0x8d, 0x1a,
-	0x93, 0x4e, 0xf4, 0x8e, 0xc5, 0x5f, 0xd4, 0xb0, 0xee, 0x07, 0xc3, 0x2b, 0x55, 0x07, 0x92, 0x63,
-	0xd3, 0xfe, 0xae, 0xc6, 0x5c, 0xd0, 0xf8, 0x7b, 0x0f, 0x7a, 0x56, 0x3b, 0x11, 0x2e, 0xb8, 0x48,
-	0x76, 0xd5, 0xa2, 0x45, 0xd4, 0xdb, 0xaa, 0xe5, 0xfe, 0x65, 0x1d, 0xfe, 0xf5, 0xb2, 0x4e, 0xa1,
-	0x65, 0x2f, 0xc4, 0xe8, 0xa9, 0x11, 0x39, 0xcb, 0x7f, 0x0e, 0xad, 0x9c, 0x2a, 0x94, 0xca, 0x08,
-	0xc6, 0xb4, 0x65, 0x4f, 0x67, 0x5f, 0x98, 0xb0, 0x57, 0x34, 0xc5, 0x5a, 0x68, 0x36, 0x7c, 0x1c,
-	0x01, 0x6c, 0x7d, 0xff, 0xc0, 0xed, 0x14, 0x5a, 0xac, 0x2a, 0x62, 0x14, 0x8e, 0x95, 0xb3, 0xf4,
-	0x3c, 0xc4, 0x99, 0x92, 0x86, 0x4e, 0x2f, 0x32, 0xeb, 0xf1, 0x0f, 0x1e, 0x74, 0x77, 0xe6, 0xc9,
-	0x1f, 0x42, 0x97, 0xe7, 0xc9, 0x7c, 0x3f, 0x33, 0xf0, 0x3c, 0x79, 0xb1, 0x1d, 0x13, 0x86, 0x6b,
-	0x33, 0x26, 0x87, 0xff, 0x6d, 0x4c, 0x18, 0xae, 0xf5, 0x98, 0x7c, 0x02, 0x4d, 0xfd, 0x12, 0xba,
-	0xe1, 0xea, 0x07, 0xf6, 0x99, 0x0c, 0xea, 0x67, 0x32, 0xf8, 0xaa, 0x7e, 0x26, 0x67, 0xcd, 0xd7,
-	0xd7, 0x43, 0x2f, 0x32, 0xd1, 0x63, 0x06, 0x0f, 0x3f, 0x5f, 0x21, 0x53, 0xff, 0xc2, 0xb1, 0xb3,
-	0xc7, 0x71, 0x08, 0x5d, 0xcd, 0x71, 0x7f, 0xd0, 0x81, 0xe1, 0xba, 0x0e, 0x20, 0xd0, 0x16, 0x78,
-	0x51, 0x49, 0x9a, 0x1b, 0x3a, 0x9d, 0xa8, 0x36, 0x67, 0x2f, 0xdf, 0xdc, 0x0c, 0xbc, 0xb7, 0x37,
-	0x03, 0xef, 0xf7, 0x9b, 0x81, 0xf7, 0xfa, 0x76, 0x70, 0xf0, 0xf6, 0x76, 0x70, 0xf0, 0xeb, 0xed,
-	0xe0, 0xe0, 0xeb, 0x27, 0x78, 0x45, 0x8b, 0x32, 0xc7, 0x80, 0x8b, 0x74, 0xe7, 0x5b, 0x11, 0x5e,
-	0xed, 0x1a, 0x46, 0xa1, 0x71, 0xcb, 0x14, 0xf5, 0xf1, 0x9f, 0x01, 0x00, 0x00, 0xff, 0xff, 0xac,
-	0x27, 0x87, 0xd2, 0xa0, 0x06, 0x00, 0x00,
+	// 1053 bytes of a gzipped FileDescriptorProto
+	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0xb4, 0x56, 0xcf, 0x72, 0x1b, 0xc5,
+	0x13, 0xf6, 0x5a, 0xb2, 0x64, 0xb5, 0xe4, 0x5f, 0xf2, 0xdb, 0xc4, 0xae, 0x8d, 0xa1, 0x24, 0x47,
+	0x17, 0x94, 0x54, 0xb1, 0x8b, 0xcd, 0x9f, 0x14, 0x17, 0xa8, 0xc8, 0x45, 0x01, 0xe5, 0xa2, 0x08,
+	0xeb, 0x70, 0x81, 0x83, 0x6a, 0x56, 0xdb, 0x5a, 0x0d, 0xde, 0x9d, 0x59, 0x76, 0x66, 0x25, 0xeb,
+	0xc0, 0x81, 0x37, 0xc8, 0x03, 0xc0, 0x9d, 0xe2, 0xc4, 0x95, 0x37, 0xc8, 0x31, 0x47, 0x4e, 0x84,
+	0xb2, 0x0f, 0x79, 0x0d, 0x6a, 0xfe, 0xac, 0x25, 0x19, 0x08, 0xb9, 0x70, 0xb1, 0xa7, 0xbf, 0xee,
+	0xe9, 0xe9, 0xee, 0xf9, 0xe6, 0x5b, 0xc1, 0x6b, 0xe3, 0x29, 0x61, 0x09, 0xf2, 0x19, 0x16, 0xc1,
+	0xec, 0x30, 0x10, 0x34, 0x61, 0x58, 0x08, 0x3f, 0x2f, 0xb8, 0xe4, 0xee, 0xce, 0xd2, 0xe9, 0xcf,
+	0x0e, 0xf7, 0xff, 0x4f, 0x32, 0xca, 0x78, 0xa0, 0xff, 0x9a, 0x88, 0xfd, 0xee, 0xfa, 0xf6, 0x95,
+	0xf8, 0xca, 0xcf, 0x45, 0xc6, 0x45, 0x10, 0x11, 0x81, 0xc1, 0xec, 0x30, 0x42, 0x49, 0x0e, 0x83,
+	0x31, 0xa7, 0xcc, 0xfa, 0x6f, 0x27, 0x3c, 0xe1, 0x7a, 0x19, 0xa8, 0x95, 0x45, 0x7b, 0x09, 0xe7,
+	0x49, 0x8a, 0x81, 0xb6, 0xa2, 0x72, 0x12, 0x48, 0x9a, 0xa1, 0x90, 0x24, 0xcb, 0x4d, 0x40, 0x7f,
+	0x17, 0x6e, 0x7d, 0x51, 0x62, 0xb1, 0x38, 0x35, 0xe5, 0x86, 0xf8, 0x6d, 0x89, 0x42, 0xf6, 0xbf,
+	0x83, 0xdb, 0xeb, 0xb0, 0xc8, 0x39, 0x13, 0xe8, 0xee, 0x41, 0x63, 0x8a, 0x34, 0x99, 0x4a, 0xcf,
+	0x39, 0x70, 0x06, 0xb5, 0xd0, 0x5a, 0x0a, 0x17, 0xbc, 0x2c, 0xc6, 0xe8, 0x6d, 0x1e, 0x38, 0x83,
+	0x56, 0x68, 0x2d, 0xf7, 0x5d, 0x68, 0xda, 0x41, 0x78, 0xb5, 0x83, 0xda, 0xa0, 0x7d, 0xb4, 0xeb,
+	0xaf, 0x4d, 0xc2, 0x37, 0x07, 0x0c, 0xeb, 0x4f, 0x7f, 0xef, 0x6d, 0x84, 0x55, 0x6c, 0x7f, 0x1f,
+	0x3c, 0x73, 0xbc, 0x24, 0x67, 0x58, 0x88, 0xd3, 0x29, 0x29, 0xb0, 0x2a, 0xed, 0x10, 0xee, 0xfc,
+	0x8d, 0xcf, 0xd6, 0x77, 0x1b, 0xb6, 0x84, 0x02, 0x74, 0x79, 0xad, 0xd0, 0x18, 0x57, 0xe9, 0x4e,
+	0x70, 0x11, 0x72, 0x49, 0x24, 0xe5, 0xec, 0xaa, 0xd3, 0xaf, 0x6d, 0xba, 0x75, 0x9f, 0x4d, 0xf7,
+	0x01, 0xb4, 0x8a, 0x0a, 0xf4, 0x1c, 0xdd, 0xc0, 0xfe, 0xb5, 0x06, 0x56, 0xf6, 0xd9, 0x2e, 0x96,
+	0x5b, 0xfa, 0xbf, 0xd6, 0xa1, 0x61, 0x3a, 0x74, 0x5d, 0xa8, 0x33, 0x92, 0x55, 0x85, 0xe9, 0xb5,
+	0xeb, 0x41, 0x93, 0xc4, 0x71, 0x81, 0x42, 0xd8, 0xb1, 0x55, 0xa6, 0xfb, 0x00, 0x9a, 0x79, 0x19,
+	0x8d, 0xce, 0x70, 0xe1, 0xd5, 0x0e, 0x9c, 0x41, 0xfb, 0xc8, 0xbb, 0x76, 0xec, 0xa3, 0x32, 0x4a,
+	0xe9, 0xf8, 0x04, 0x17, 0xf6, 0xd0, 0x46, 0x5e, 0x46, 0x27, 0xb8, 0x50, 0x03, 0xc8, 0xf9, 0x1c,
+	0x0b, 0xaf, 0xae, 0xef, 0xc7, 0x18, 0x1a, 0x25, 0x0b, 0x44, 0x6f, 0xcb, 0x8c, 0x45, 0x1b, 0xee,
+	0x3e, 0x6c, 0xf3, 0x1c, 0x0b, 0x22, 0x79, 0xe1, 0x35, 0xb4, 0xe3, 0xca, 0x76, 0xef, 0x42, 0x47,
+	0x20, 0x91, 0x18, 0x8f, 0x04, 0x65, 0x63, 0xf4, 0x9a, 0x3a, 0x5d, 0xdb, 0x60, 0xa7, 0x0a, 0x72,
+	0xef, 0xc3, 0x4e, 0x46, 0x85, 0xc0, 0x78, 0x14, 0xa5, 0x7c, 0x7c, 0x26, 0xbc, 0x6d, 0x15, 0x33,
+	0xdc, 0xfa, 0xe9, 0xc5, 0x2f, 0xf7, 0x9d, 0xb0, 0x63, 0x7c, 0x43, 0xed, 0xd2, 0xe9, 0x68, 0x8a,
+	0x4c, 0xda, 0x74, 0x2d, 0x9b, 0x4e, 0x63, 0x26, 0xdd, 0x08, 0xea, 0x39, 0xa1, 0xb1, 0x07, 0x7a,
+	0xcc, 0x77, 0x7c, 0xc3, 0x77, 0x5f, 0xf1, 0xdd, 0xb7, 0x7c, 0xf7, 0x8f, 0x39, 0x65, 0xc3, 0xb7,
+	0x54, 0xc3, 0x3f, 0x3f, 0xef, 0x0d, 0x12, 0x2a, 0xa7, 0x65, 0xe4, 0x8f, 0x79, 0x16, 0xd8, 0xc7,
+	0x61, 0xfe, 0xbd, 0x29, 0xe2, 0xb3, 0x40, 0x2e, 0x72, 0x14, 0x7a, 0x83, 0x08, 0x75, 0x62, 0x75,
+	0x00, 0x9f, 0x63, 0xec, 0xb5, 0xff, 0x83, 0x03, 0x54, 0x62, 0xf7, 0x1e, 0xdc, 0x9c, 0xf0, 0x22,
+	0xc3, 0x62, 0x64, 0xaf, 0x11, 0x85, 0xd7, 0x39, 0xa8, 0x0d, 0x5a, 0xe1, 0x0d, 0x83, 0x3f, 0xac,
+	0x60, 0x35, 0x0f, 0x86, 0xe7, 0xb2, 0x0a, 0xf4, 0x76, 0xf4, 0xf8, 0xdb, 0x0a, 0xb3, 0x41, 0xfd,
+	0x1f, 0x1c, 0xe8, 0x18, 0xee, 0x84, 0x38, 0xe6, 0x45, 0xbc, 0xca, 0x16, 0x45, 0xa2, 0xce, 0x92,
+	0x2d, 0xd7, 0x2f, 0x6b, 0xf3, 0xaf, 0x97, 0xb5, 0x07, 0x0d, 0x73, 0x21, 0x9a, 0x4f, 0xb5, 0xd0,
+	0x5a, 0xee, 0x03, 0x68, 0xa4, 0x44, 0xa2, 0x90, 0x9a, 0x30, 0x7a, 0x2c, 0x6b, 0x3c, 0xfb, 0x4c,
+	0x87, 0x3d, 0x22, 0x09, 0x56, 0x44, 0x33, 0xe1, 0xfd, 0x17, 0x9b, 0xd0, 0x56, 0xe5, 0x51, 0x96,
+	0x7c, 0xca, 0x26, 0xdc, 0x7d, 0x1d, 0x5a, 0x33, 0x92, 0xd2, 0x58, 0xb3, 0xc9, 0xd4, 0xb7, 0x04,
+	0xae, 0x33, 0xfd, 0x5a, 0xed, 0x92, 0x14, 0x72, 0x64, 0x75, 0xa5, 0x66, 0x6b, 0x57, 0xd8, 0x27,
+	0x46, 0x5c, 0xee, 0x42, 0x87, 0xb2, 0x18, 0xcf, 0x47, 0x7c, 0x32, 0x11, 0x28, 0x2d, 0xb5, 0xdb,
+	0x1a, 0xfb, 0x5c, 0x43, 0xee, 0x11, 0xec, 0xae, 0x71, 0x71, 0x34, 0xe6, 0x25, 0x93, 0x58, 0x68,
+	0xc2, 0xd7, 0xc2, 0x5b, 0xab, 0x64, 0x3c, 0x36, 0x2e, 0xf7, 0x63, 0xe8, 0x7c, 0x43, 0x68, 0x8a,
+	0xf1, 0xa8, 0x64, 0x92, 0xa6, 0xfa, 0x09, 0xa8, 0xf7, 0x6d, 0x24, 0xd3, 0xaf, 0x24, 0xd3, 0x7f,
+	0x5c, 0x49, 0xe6, 0x70, 0x5b, 0x4d, 0xe0, 0xc9, 0xf3, 0x9e, 0x13, 0xb6, 0xcd, 0xce, 0x2f, 0xd5,
+	0x46, 0xb7, 0x0b, 0x20, 0x79, 0x16, 0x09, 0xc9, 0x19, 0xc6, 0xfa, 0xa5, 0x6c, 0x87, 0x2b, 0x88,
+	0x7a, 0x7d, 0x33, 0xae, 0x8a, 0xd9, 0xd6, 0xad, 0x1b, 0xc3, 0x7d, 0x03, 0x6e, 0x98, 0x22, 0xe3,
+	0x91, 0x9c, 0x16, 0xbc, 0x4c, 0xa6, 0xf6, 0x55, 0xfc, 0xcf, 0xc2, 0x8f, 0x0d, 0xda, 0xff, 0x10,
+	0x76, 0x4c, 0xc9, 0xf1, 0x31, 0xcf, 0x32, 0xaa, 0xc5, 0x76, 0x4e, 0x59, 0xcc, 0xe7, 0x95, 0x08,
+	0x1b, 0x4b, 0xe1, 0x3a, 0xb5, 0x9a, 0x71, 0x6d, 0xd0, 0x09, 0xad, 0xd5, 0xff, 0xde, 0x32, 0xc9,
+	0x5e, 0x95, 0x70, 0xdf, 0x83, 0x2d, 0xaa, 0x16, 0xff, 0x20, 0x69, 0x2b, 0xb1, 0xf6, 0xd2, 0x4d,
+	0xb8, 0xfb, 0x3e, 0x34, 0x23, 0x2a, 0x33, 0x92, 0x9b, 0x13, 0x5e, 0x81, 0x2d, 0x55, 0x7c, 0x3f,
+	0x04, 0x58, 0x3a, 0x5f, 0x42, 0xe5, 0x3d, 0x68, 0xb0, 0x32, 0x8b, 0xb0, 0xb0, 0x24, 0xb6, 0x96,
+	0x92, 0xcf, 0x88, 0x4a, 0xa1, 0xe9, 0xd1, 0x09, 0xf5, 0xba, 0xff, 0xa3, 0x03, 0xed, 0x15, 0xf9,
+	0x75, 0x7b, 0xd0, 0xe6, 0x69, 0x3c, 0x5a, 0xcf, 0x0c, 0x3c, 0x8d, 0x1f, 0x2e, 0x55, 0x95, 0xe1,
+	0x5c, 0xab, 0xea, 0xe6, 0xab, 0xa9, 0x2a, 0xc3, 0xb9, 0x52, 0xd5, 0x77, 0xa0, 0xae, 0x3e, 0x9c,
+	0x56, 0x8b, 0x5f, 0x46, 0x91, 0xba, 0xa6, 0x87, 0x8e, 0xee, 0x33, 0xb8, 0xf9, 0xd1, 0x0c, 0x99,
+	0xfc, 0x97, 0x1a, 0x5b, 0x6b, 0x35, 0xf6, 0xa0, 0xad, 0x6a, 0x5c, 0xff, 0x2e, 0x00, 0xc3, 0x79,
+	0x15, 0xe0, 0x41, 0xb3, 0xc0, 0x49, 0x29, 0x48, 0xaa, 0xcb, 0x69, 0x85, 0x95, 0x39, 0x3c, 0x7e,
+	0x7a, 0xd1, 0x75, 0x9e, 0x5d, 0x74, 0x9d, 0x3f, 0x2e, 0xba, 0xce, 0x93, 0xcb, 0xee, 0xc6, 0xb3,
+	0xcb, 0xee, 0xc6, 0x6f, 0x97, 0xdd, 0x8d, 0xaf, 0xee, 0xe1, 0x39, 0xc9, 0xf2, 0x14, 0x7d, 0x5e,
+	0x24, 0x2b, 0x3f, 0x2d, 0x82, 0xf3, 0x55, 0x43, 0x0b, 0x5a, 0xd4, 0xd0, 0x4d, 0xbd, 0xfd, 0x67,
+	0x00, 0x00, 0x00, 0xff, 0xff, 0x1e, 0xb6, 0xf3, 0x53, 0xcf, 0x08, 0x00, 0x00,
 }
 
 func (m *QuerySignersRequest) Marshal() (dAtA []byte, err error) {
@@ -1132,6 +1370,176 @@ func (m *SignerRecord) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *SigningInfo) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SigningInfo) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *SigningInfo) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.CountedThrough != 0 {
+		i = encodeVarintSigners(dAtA, i, uint64(m.CountedThrough))
+		i--
+		dAtA[i] = 0x48
+	}
+	if len(m.Voter) > 0 {
+		i -= len(m.Voter)
+		copy(dAtA[i:], m.Voter)
+		i = encodeVarintSigners(dAtA, i, uint64(len(m.Voter)))
+		i--
+		dAtA[i] = 0x42
+	}
+	if m.Tombstoned {
+		i--
+		if m.Tombstoned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	n3, err3 := github_com_cosmos_gogoproto_types.StdTimeMarshalTo(m.JailedUntil, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdTime(m.JailedUntil):])
+	if err3 != nil {
+		return 0, err3
+	}
+	i -= n3
+	i = encodeVarintSigners(dAtA, i, uint64(n3))
+	i--
+	dAtA[i] = 0x32
+	if m.MissedBlocksCounter != 0 {
+		i = encodeVarintSigners(dAtA, i, uint64(m.MissedBlocksCounter))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.IndexOffset != 0 {
+		i = encodeVarintSigners(dAtA, i, uint64(m.IndexOffset))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.StartHeight != 0 {
+		i = encodeVarintSigners(dAtA, i, uint64(m.StartHeight))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Address) > 0 {
+		i -= len(m.Address)
+		copy(dAtA[i:], m.Address)
+		i = encodeVarintSigners(dAtA, i, uint64(len(m.Address)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Validator) > 0 {
+		i -= len(m.Validator)
+		copy(dAtA[i:], m.Validator)
+		i = encodeVarintSigners(dAtA, i, uint64(len(m.Validator)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *CountedCommit) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CountedCommit) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *CountedCommit) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.Voters) > 0 {
+		for iNdEx := len(m.Voters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Voters[iNdEx])
+			copy(dAtA[i:], m.Voters[iNdEx])
+			i = encodeVarintSigners(dAtA, i, uint64(len(m.Voters[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if m.Window != 0 {
+		i = encodeVarintSigners(dAtA, i, uint64(m.Window))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SigningInfos) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SigningInfos) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *SigningInfos) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.Bitmaps) > 0 {
+		for iNdEx := len(m.Bitmaps) - 1; iNdEx >= 0; iNdEx-- {
+			{
+				size, err := m.Bitmaps[iNdEx].MarshalToSizedBuffer(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = encodeVarintSigners(dAtA, i, uint64(size))
+			}
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if len(m.Infos) > 0 {
+		for iNdEx := len(m.Infos) - 1; iNdEx >= 0; iNdEx-- {
+			{
+				size, err := m.Infos[iNdEx].MarshalToSizedBuffer(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = encodeVarintSigners(dAtA, i, uint64(size))
+			}
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *MissedPage) Marshal() (dAtA []byte, err error) {
 	size := m.Size()
 	dAtA = make([]byte, size)
@@ -1195,12 +1603,12 @@ func (m *KeyRotation) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	var l int
 	_ = l
 	if m.Time != nil {
-		n3, err3 := github_com_cosmos_gogoproto_types.StdTimeMarshalTo(*m.Time, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdTime(*m.Time):])
-		if err3 != nil {
-			return 0, err3
+		n4, err4 := github_com_cosmos_gogoproto_types.StdTimeMarshalTo(*m.Time, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdTime(*m.Time):])
+		if err4 != nil {
+			return 0, err4
 		}
-		i -= n3
-		i = encodeVarintSigners(dAtA, i, uint64(n3))
+		i -= n4
+		i = encodeVarintSigners(dAtA, i, uint64(n4))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -1435,6 +1843,83 @@ func (m *SignerRecord) Size() (n int) {
 	}
 	l = m.Latest.Size()
 	n += 1 + l + sovSigners(uint64(l))
+	return n
+}
+
+func (m *SigningInfo) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Validator)
+	if l > 0 {
+		n += 1 + l + sovSigners(uint64(l))
+	}
+	l = len(m.Address)
+	if l > 0 {
+		n += 1 + l + sovSigners(uint64(l))
+	}
+	if m.StartHeight != 0 {
+		n += 1 + sovSigners(uint64(m.StartHeight))
+	}
+	if m.IndexOffset != 0 {
+		n += 1 + sovSigners(uint64(m.IndexOffset))
+	}
+	if m.MissedBlocksCounter != 0 {
+		n += 1 + sovSigners(uint64(m.MissedBlocksCounter))
+	}
+	l = github_com_cosmos_gogoproto_types.SizeOfStdTime(m.JailedUntil)
+	n += 1 + l + sovSigners(uint64(l))
+	if m.Tombstoned {
+		n += 2
+	}
+	l = len(m.Voter)
+	if l > 0 {
+		n += 1 + l + sovSigners(uint64(l))
+	}
+	if m.CountedThrough != 0 {
+		n += 1 + sovSigners(uint64(m.CountedThrough))
+	}
+	return n
+}
+
+func (m *CountedCommit) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Window != 0 {
+		n += 1 + sovSigners(uint64(m.Window))
+	}
+	if len(m.Voters) > 0 {
+		for _, b := range m.Voters {
+			l = len(b)
+			n += 1 + l + sovSigners(uint64(l))
+		}
+	}
+	return n
+}
+
+func (m *SigningInfos) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Infos) > 0 {
+		for _, e := range m.Infos {
+			l = e.Size()
+			n += 1 + l + sovSigners(uint64(l))
+		}
+	}
+	if len(m.Bitmaps) > 0 {
+		for _, e := range m.Bitmaps {
+			l = e.Size()
+			n += 1 + l + sovSigners(uint64(l))
+		}
+	}
 	return n
 }
 
@@ -2505,6 +2990,506 @@ func (m *SignerRecord) Unmarshal(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if err := m.Latest.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipSigners(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthSigners
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SigningInfo) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowSigners
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SigningInfo: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SigningInfo: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Validator", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSigners
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthSigners
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthSigners
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Validator = append(m.Validator[:0], dAtA[iNdEx:postIndex]...)
+			if m.Validator == nil {
+				m.Validator = []byte{}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSigners
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthSigners
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthSigners
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Address = append(m.Address[:0], dAtA[iNdEx:postIndex]...)
+			if m.Address == nil {
+				m.Address = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartHeight", wireType)
+			}
+			m.StartHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSigners
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartHeight |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexOffset", wireType)
+			}
+			m.IndexOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSigners
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexOffset |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedBlocksCounter", wireType)
+			}
+			m.MissedBlocksCounter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSigners
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedBlocksCounter |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JailedUntil", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSigners
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthSigners
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthSigners
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if err := github_com_cosmos_gogoproto_types.StdTimeUnmarshal(&m.JailedUntil, dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tombstoned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSigners
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Tombstoned = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voter", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSigners
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthSigners
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthSigners
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Voter = append(m.Voter[:0], dAtA[iNdEx:postIndex]...)
+			if m.Voter == nil {
+				m.Voter = []byte{}
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedThrough", wireType)
+			}
+			m.CountedThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSigners
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedThrough |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := skipSigners(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthSigners
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CountedCommit) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowSigners
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CountedCommit: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CountedCommit: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Window", wireType)
+			}
+			m.Window = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSigners
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Window |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voters", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSigners
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthSigners
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthSigners
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Voters = append(m.Voters, make([]byte, postIndex-iNdEx))
+			copy(m.Voters[len(m.Voters)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipSigners(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthSigners
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SigningInfos) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowSigners
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SigningInfos: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SigningInfos: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Infos", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSigners
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthSigners
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthSigners
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Infos = append(m.Infos, SigningInfo{})
+			if err := m.Infos[len(m.Infos)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bitmaps", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSigners
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthSigners
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthSigners
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Bitmaps = append(m.Bitmaps, MissedPage{})
+			if err := m.Bitmaps[len(m.Bitmaps)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -46,6 +46,12 @@ type Source interface {
 	Alarm(ctx sdk.Context) (string, error)
 }
 
+// CountedBySlashing is a [Source] that may have x/slashing count its validators' votes. If it does, x/slashing's queries
+// are left to x/slashing. For any other source, the module keeps signing infos of its own.
+type CountedBySlashing interface {
+	CountedBySlashing() bool
+}
+
 // LastCommit is what the module knows of the last commit, besides the votes in a block's context.
 type LastCommit struct {
 	// Excused are the late validators whose absence is not yet held against them.

@@ -134,6 +134,7 @@ func newChangeover(cfg Config, key *storetypes.KVStoreKey) *Changeover {
 		ConsensusParams: cfg.Consensus.ParamsStore,
 		UnbondingTime:   c.unbondingTime,
 		NextUpgrade:     c.nextUpgrade,
+		Slashing:        cfg.Slashing,
 	}
 	if cfg.Staking != nil {
 		own := &staking.Source{

@@ -182,7 +182,7 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 	if err := k.followPriorities(ctx, given, seated, changes); err != nil {
 		return nil, err
 	}
-	if err := k.noteSeats(ctx, given, changes, d); err != nil {
+	if err := errors.Join(k.noteSeats(ctx, given, changes, d), k.seatInfos(ctx, s, d)); err != nil {
 		return nil, err
 	}
 	if err := announce(ctx, s, d); err != nil {

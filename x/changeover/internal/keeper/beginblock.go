@@ -29,11 +29,14 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 	if err := k.handleEvidence(ctx); err != nil {
 		return err
 	}
-	if err := k.countMisses(ctx); err != nil {
+	if err := errors.Join(k.countMisses(ctx), k.countVotes(ctx, history)); err != nil {
 		return err
 	}
 	// Even with no plan, since whoever weighs the first one asks who is signing.
 	if err := errors.Join(k.discountHalt(ctx), noteSilences(ctx, k.silences, votersWhere(ctx, absent).Addresses())); err != nil {
+		return err
+	}
+	if err := k.tombstoneOffenders(ctx); err != nil {
 		return err
 	}
 	if len(history) == 0 && len(votersWhere(ctx, absent)) == 0 { // nothing needs the times of blocks

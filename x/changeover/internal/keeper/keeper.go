@@ -17,6 +17,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/internal/verified"
@@ -52,6 +53,8 @@ type Config struct {
 	// OwnStaking and Community are nil on a chain without staking.
 	OwnStaking OwnStaking
 	Community  *community.Pool
+	// Slashing is nil on a chain without x/slashing.
+	Slashing *slashingkeeper.Keeper
 	// UnbondingTime is how long validators answer for what they signed.
 	UnbondingTime func(sdk.Context) (time.Duration, error)
 	// Lists is among the SourceKinds too.
@@ -74,6 +77,7 @@ type Keeper struct {
 	payroll         *payroll.Payroll
 	lists           list.SourceKind
 	uptime          uptime.Records
+	infos           *uptime.Infos // nil without x/slashing
 	sourceKinds     []types.SourceKind
 	nextUpgrade     func(sdk.Context) (int64, error)
 	// signatures spares a heartbeat's a check after each block that it waits for, and another in its own. It changes no outcome.
@@ -104,6 +108,10 @@ type Keeper struct {
 func New(cfg Config) *Keeper {
 	schema := collections.NewSchemaBuilder(cfg.Store)
 	blockInfo := codec.CollValue[types.BlockInfo](cfg.Codec)
+	var infos *uptime.Infos
+	if cfg.Slashing != nil {
+		infos = uptime.NewInfos(cfg.Codec, cfg.Store, *cfg.Slashing, cfg.Lists.FirstKey)
+	}
 	return &Keeper{
 		codec:           cfg.Codec,
 		authority:       cfg.Authority,
@@ -115,6 +123,7 @@ func New(cfg Config) *Keeper {
 		payroll:         cfg.Payroll,
 		lists:           cfg.Lists,
 		uptime:          uptime.New(cfg.Codec, cfg.Store),
+		infos:           infos,
 		nextUpgrade:     cfg.NextUpgrade,
 		signatures:      verified.NewSignatures(),
 

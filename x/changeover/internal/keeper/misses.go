@@ -45,11 +45,28 @@ func (k *Keeper) exportSigners(ctx sdk.Context, genesis types.GenesisState) (_ t
 	if genesis.Rotations, err = k.lists.Export(ctx); err != nil {
 		return genesis, err
 	}
+	if ctx, err = k.withInfos(ctx); err != nil {
+		return genesis, err
+	}
+	if k.infos != nil {
+		silences, err := readBlockInfos(ctx, k.silences)
+		if err != nil {
+			return genesis, err
+		}
+		if genesis.SigningInfos, err = k.infos.Export(ctx, silences); err != nil {
+			return genesis, err
+		}
+	}
 	ended, _ := ctx.CacheContext() // an export has no silences
 	err = errors.Join(k.recordSilences(ended, nil, ctx.BlockHeight()-1), k.uptime.Export(ended, &genesis))
 	return genesis, err
 }
 
 func (k *Keeper) importSigners(ctx sdk.Context, genesis types.GenesisState) error {
-	return errors.Join(k.payroll.Import(ctx, genesis.Payroll), k.lists.Import(ctx, genesis.Rotations), k.uptime.Import(ctx, genesis, ctx.BlockHeight() <= 1))
+	fromOne := ctx.BlockHeight() <= 1
+	err := errors.Join(k.payroll.Import(ctx, genesis.Payroll), k.lists.Import(ctx, genesis.Rotations), k.uptime.Import(ctx, genesis, fromOne))
+	if err != nil || k.infos == nil {
+		return err
+	}
+	return k.infos.Import(ctx, genesis.SigningInfos, fromOne)
 }

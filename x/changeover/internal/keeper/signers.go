@@ -18,7 +18,6 @@ type Seat struct {
 	handoff.Member
 	// Since is its first height, and SilentSince is as in [types.Member].
 	Since, SilentSince int64
-	record             types.SignerRecord
 }
 
 // Seats lists the set that CometBFT was last given, and the terms of its source.
@@ -45,7 +44,7 @@ func (k *Keeper) Seats(ctx sdk.Context) ([]Seat, types.Terms, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		seats = append(seats, Seat{m, max(first, record.SeatedSince), silences[m.Address].Height, record})
+		seats = append(seats, Seat{m, max(first, record.SeatedSince), silences[m.Address].Height})
 	}
 	terms, err := k.termsAt(ctx, history, ctx.BlockHeight()+updateDelay)
 	return seats, terms, err
@@ -57,12 +56,6 @@ func (s Seat) silentFor(height int64) int64 {
 		return 0
 	}
 	return height - s.SilentSince + 1
-}
-
-// MissedOfLast says how many of so many commits have lacked a seat's vote.
-func (k *Keeper) MissedOfLast(ctx sdk.Context, seat Seat, commits int64) (int64, error) {
-	ended, err := k.uptime.Count(ctx, seat.record, ctx.BlockHeight()-commits, ctx.BlockHeight()-1)
-	return ended + min(commits, seat.silentFor(ctx.BlockHeight())), err
 }
 
 // Identities says who the validators of a source are, as far as it knows.

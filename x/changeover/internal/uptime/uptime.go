@@ -1,6 +1,6 @@
-// Package uptime records which commits each key has missed.
+// Package uptime counts the commits that validators miss: in all for each key, and as x/slashing would for those whose votes it does not see.
 //
-// It is told of a run of misses when that has ended. So a validator that signs costs no write, and nor does one that stays away.
+// Both learn of a run of misses when that has ended. So a validator that signs costs no write, and nor does one that stays away.
 package uptime
 
 import (
@@ -15,17 +15,10 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-const (
-	// A key's pages form a ring, so nothing needs pruning.
-	ringPages = 512
-	// Kept is how many heights back misses are known one by one.
-	Kept = ringPages * types.PageHeights
-)
-
-// Records are in x/changeover's store.
+// Records have each key's totals, in x/changeover's store.
 type Records struct {
 	records collections.Map[[]byte, types.SignerRecord]
-	pages   collections.Map[collections.Pair[[]byte, int64], types.MissedPage]
+	pages   collections.Map[collections.Pair[[]byte, int64], types.MissedPage] // empty from version 4 on
 }
 
 // New reads nothing.
@@ -64,59 +57,15 @@ func (r Records) Miss(ctx context.Context, address handoff.Address, first, last 
 		return err
 	}
 	record.Missed += last - first + 1
-	for height := max(first, last-Kept+1, 0); height <= last; height++ {
-		if number := height / types.PageHeights; number != record.Latest.Number || len(record.Latest.Bits) == 0 {
-			if err := r.file(ctx, record.Latest); err != nil {
-				return err
-			}
-			record.Latest = types.MissedPage{Address: address[:], Number: number, Bits: make([]byte, types.PageHeights/8)}
-		}
-		record.Latest.Bits[height%types.PageHeights/8] |= 1 << (height % 8)
-	}
 	return r.records.Set(ctx, address[:], record)
-}
-
-func (r Records) file(ctx context.Context, page types.MissedPage) error {
-	if len(page.Bits) == 0 {
-		return nil
-	}
-	return r.pages.Set(ctx, collections.Join(page.Address, page.Number%ringPages), page)
-}
-
-// Count says how many of a run of heights are on record as missed.
-func (r Records) Count(ctx context.Context, record types.SignerRecord, first, last int64) (missed int64, err error) {
-	if len(record.Latest.Bits) == 0 {
-		return 0, nil
-	}
-	first = max(first, last-Kept+1, 0)
-	for number := first / types.PageHeights; number <= record.Latest.Number; number++ {
-		page := record.Latest
-		if number != page.Number {
-			if page, err = r.pages.Get(ctx, collections.Join(record.Address, number%ringPages)); err != nil && !errors.Is(err, collections.ErrNotFound) {
-				return 0, err
-			}
-		}
-		if page.Number != number || len(page.Bits) == 0 {
-			continue
-		}
-		for height := max(first, number*types.PageHeights); height <= last && height/types.PageHeights == number; height++ {
-			missed += int64(page.Bits[height%types.PageHeights/8] >> (height % 8) & 1)
-		}
-	}
-	return missed, nil
 }
 
 // Export adds the records to a genesis state.
 func (r Records) Export(ctx context.Context, genesis *types.GenesisState) error {
-	return errors.Join(
-		r.records.Walk(ctx, nil, func(_ []byte, record types.SignerRecord) (stop bool, _ error) {
-			genesis.Signers = append(genesis.Signers, record)
-			return false, nil
-		}),
-		r.pages.Walk(ctx, nil, func(_ collections.Pair[[]byte, int64], page types.MissedPage) (stop bool, _ error) {
-			genesis.MissedPages = append(genesis.MissedPages, page)
-			return false, nil
-		}))
+	return r.records.Walk(ctx, nil, func(_ []byte, record types.SignerRecord) (stop bool, _ error) {
+		genesis.Signers = append(genesis.Signers, record)
+		return false, nil
+	})
 }
 
 // Import is the inverse of [Records.Export]. A chain that counts its heights from one again keeps only the totals.
@@ -131,7 +80,7 @@ func (r Records) Import(ctx context.Context, genesis types.GenesisState, fromOne
 		return err
 	}
 	for _, page := range genesis.MissedPages {
-		err = errors.Join(err, r.file(ctx, page))
+		err = errors.Join(err, r.pages.Set(ctx, collections.Join(page.Address, page.Number%ringPages), page))
 	}
 	return err
 }

@@ -67,12 +67,23 @@ func (d SourceKind) indexed(ctx sdk.Context) (sdk.Context, error) {
 
 // record keeps a member's newest rotation.
 func (d SourceKind) record(ctx sdk.Context, rotation types.KeyRotation) error {
-	first, err := d.firstKey(ctx, rotation.Old())
+	first, err := d.FirstKey(ctx, rotation.Old())
 	next := rotation.New()
 	return errors.Join(err, d.rotated.Set(ctx, rotation.OldAddress, rotation), d.firstKeys.Set(ctx, next[:], first[:]), d.lastRotations.Set(ctx, first[:], rotation))
 }
 
-func (d SourceKind) firstKey(ctx sdk.Context, address handoff.Address) (handoff.Address, error) {
+// StruckOff lists the newest key of each validator that has signed twice.
+func (d SourceKind) StruckOff(ctx sdk.Context) (handoff.AddressSet, error) {
+	convicted, err := d.Payroll.Convicted(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := d.keysOf(ctx, &types.ListTerms{}, convicted.Sorted()...)
+	return keys.heirsOf(convicted), err
+}
+
+// FirstKey is the key that a validator had before any rotation.
+func (d SourceKind) FirstKey(ctx sdk.Context, address handoff.Address) (handoff.Address, error) {
 	first, err := d.firstKeys.Get(ctx, address[:])
 	if errors.Is(err, collections.ErrNotFound) {
 		return address, nil
@@ -101,7 +112,7 @@ func (d SourceKind) keysOf(ctx sdk.Context, terms *types.ListTerms, more ...hand
 		more = append(more, listed.Member().Address)
 	}
 	for _, address := range more {
-		first, unread := d.firstKey(ctx, address)
+		first, unread := d.FirstKey(ctx, address)
 		if err = errors.Join(err, unread); first != address {
 			last[address] = last[first]
 		}

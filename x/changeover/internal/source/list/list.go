@@ -109,7 +109,7 @@ func (s source) Identities(ctx sdk.Context) (types.Identities, error) {
 		if _, known := who[voter]; known {
 			continue
 		}
-		first, unread := s.firstKey(ctx, voter)
+		first, unread := s.FirstKey(ctx, voter)
 		err = errors.Join(err, unread)
 		if identity, listed := who[keys.newest(handoff.Member{Address: first}).Address]; listed {
 			who[voter] = identity

@@ -9,6 +9,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/internal/voters"
@@ -100,6 +101,11 @@ func (s *Source) HandleEvidence(ctx sdk.Context) (err error) {
 		err = errors.Join(err, voter.ShowEvidence(ctx))
 	}
 	return err
+}
+
+// CountedBySlashing reports whether x/slashing is among the module's voters.
+func (s *Source) CountedBySlashing() bool {
+	return slices.ContainsFunc(s.Voters, func(voter voters.Voter) bool { return voter.Name == slashingtypes.ModuleName })
 }
 
 // CheckNewest has nothing to check: the set is read where it is made.

@@ -16,6 +16,9 @@ import (
 	"example.org/changeover/x/changeover/provider/ccv"
 )
 
+// CountedBySlashing is so, as on any consumer: that count decides who is reported to the provider.
+func (source) CountedBySlashing() bool { return true }
+
 // countAbsences has x/slashing count who missed the last commit.
 func (k *Keeper) countAbsences(ctx sdk.Context) error {
 	for _, vote := range ctx.VoteInfos() {

@@ -56,6 +56,9 @@ func (s *Source) Source(types.Terms) types.Source { return s }
 // CheckNewest has nothing to check: the set is read where it is made.
 func (*Source) CheckNewest(sdk.Context) error { return nil }
 
+// CountedBySlashing is always so.
+func (*Source) CountedBySlashing() bool { return true }
+
 // HandleLastCommit pays the last commit's signers and counts who missed it.
 func (s *Source) HandleLastCommit(ctx sdk.Context, commit types.LastCommit) error {
 	var paid, counted []abci.VoteInfo
