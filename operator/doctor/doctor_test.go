@@ -160,6 +160,13 @@ var cases = []ruleCase{
 	{"submission", Problem, "not an amount", inAFile(func(s *Submission) { s.Deposit = "a lot" })},
 	{"proposal", Sound, "", drafted},
 	{"proposal", Problem, "authority", func(f *Facts) { drafted(f); f.Draft.Authority = "me" }},
+	{"proposal", Problem, "cancels plan 7, but", func(f *Facts) { f.Draft = &Draft{Plan: f.Subject, Authority: "gov", Cancels: true, CancelsID: 7} }},
+	{"stale", Problem, "plan 2 has taken effect", func(f *Facts) {
+		drafted(f)
+		f.Draft.Msg, f.Basis = &types.MsgPlan{Basis: &types.Basis{PlanId: 1}}, &types.Basis{PlanId: 2}
+	}},
+	{"stale", Warning, "names no basis", func(f *Facts) { drafted(f); f.Draft.Msg, f.Basis = &types.MsgPlan{}, &types.Basis{} }},
+	{"stale", Warning, "open on proposal 4", func(f *Facts) { drafted(f); f.Draft.Msg, f.Rivals = &types.MsgPlan{}, []uint64{4} }},
 	{"proposal", Problem, "none is pending", func(f *Facts) { drafted(f); f.Draft.Cancels = true }},
 	{"proposal", Problem, "still pending", func(f *Facts) { f.Draft = &Draft{Authority: "gov"} }},
 	{"proposal", Sound, "", func(f *Facts) { f.Draft = &Draft{Authority: "gov", Cancels: true} }},

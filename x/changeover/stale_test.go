@@ -87,6 +87,7 @@ func TestAPlanIsStaleOnceAnEditedExportHasChangedTheList(t *testing.T) {
 func TestACancellationOrAReplacementTouchesOnlyThePlanThatItNames(t *testing.T) {
 	c := newChain(t, oldSet)
 	c.do(c.draft(paidList(newSet)))
+	c.block()
 	replacing := func(id uint64, terms types.Terms) *types.MsgPlan {
 		msg := c.draft(terms)
 		msg.Replaces = id
@@ -95,13 +96,12 @@ func TestACancellationOrAReplacementTouchesOnlyThePlanThatItNames(t *testing.T) 
 	cancel, rival := &types.MsgCancel{Authority: governance, PlanId: 1}, replacing(1, &types.StakingTerms{})
 
 	unusable := paidList(listedSet)
-	unusable.Validators[0].Payee = governance
 	unusable.Validators[1].PubKey = types.PublicKey{Secp256K1: accountKey("x").PubKey().Bytes()}
 	require.Error(t, c.try(replacing(1, unusable)))
 	require.True(t, c.phase().Pending(), "a replacement that fails cancels nothing")
 
 	c.enact(replacing(1, paidList(listedSet)))
-	require.Equal(t, 1, len(c.eventsWith("PHASE_CANCELLED")))
+	require.Len(t, c.eventsWith("PHASE_CANCELLED"), 1)
 	require.ErrorIs(t, c.try(cancel), types.ErrStale)
 	require.ErrorIs(t, c.try(rival), types.ErrStale)
 
