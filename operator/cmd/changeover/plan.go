@@ -62,7 +62,7 @@ func (f *planFlags) check(cmd *cobra.Command) error {
 		return err
 	}
 	if allow := cmd.Flag("allow"); allow.Changed && allow.Value.String() == "" {
-		return errors.New("--allow names nobody, and in a plan that stands for anybody: name operators, or give --allow any")
+		return errors.New("--allow names nobody, and in a plan that stands for anybody: name operators, give --allow any, or leave it out")
 	}
 	if f.Rules.ShedAfter == 0 {
 		return errors.New("--shed-after: in a plan, zero stands for the default: give at least 1s")
