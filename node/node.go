@@ -8,6 +8,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/listening"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/trace"
 	"example.org/changeover/node/internal/api"
@@ -58,6 +59,11 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer n.rpc.Close()
+	if withdraw, err := listening.Announce(n.Comet.RootDir, n.Comet.RPC); err != nil {
+		n.CometLog.Info("The RPC's address could not be noted in the home, so `changeover doctor --home` will go by config.toml", "err", err)
+	} else {
+		defer withdraw()
+	}
 	stopMetrics, err := metrics.Serve(n.Home, n.status, n.view)
 	if err != nil {
 		return err

@@ -83,16 +83,19 @@ func httpClient(address string) (name string, _ *http.Client, err error) {
 	if err != nil {
 		return "", nil, err
 	}
-	if server.Scheme != unixScheme {
-		return server.Scheme + "://" + shownHost(server.Host), &http.Client{Transport: door{&http.Client{Transport: network, Timeout: longestCall}, server, censorOf(server)}}, nil
+	name, inner := server.Scheme+"://"+shownHost(server.Host), &http.Client{Transport: network}
+	if server.Scheme == unixScheme {
+		name = server.String()
+		if inner, err = jsonrpc.DefaultHTTPClient(name); err != nil {
+			return "", nil, err
+		}
+		inner.Transport.(*http.Transport).IdleConnTimeout = network.IdleConnTimeout
 	}
-	inner, err := jsonrpc.DefaultHTTPClient(server.String())
-	if err != nil {
-		return "", nil, err
+	if transport, isLocal := local.Load(server.String()); isLocal {
+		inner.Transport = transport.(*http.Transport)
 	}
-	inner.Transport.(*http.Transport).IdleConnTimeout = network.IdleConnTimeout
 	inner.Timeout = longestCall
-	return server.String(), &http.Client{Transport: door{inner, server, censorOf(server)}}, nil
+	return name, &http.Client{Transport: door{inner, server, censorOf(server)}}, nil
 }
 
 // door lets in only well-formed answers. Redirections are followed within it, so that the last answer is held to the call's method.

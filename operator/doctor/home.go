@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	cmtconfig "github.com/cometbft/cometbft/config"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	"github.com/spf13/viper"
@@ -16,6 +17,7 @@ import (
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/listening"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/textfile"
 	"example.org/changeover/operator/dashboard/gather"
@@ -46,28 +48,42 @@ func ReadHome(dir string) (*Home, error) {
 	}
 	var read struct {
 		DBDir     string `mapstructure:"db_dir"`
-		RPC       struct{ Laddr string }
+		RPC       *cmtconfig.RPCConfig
 		StateSync struct {
 			Servers []string `mapstructure:"rpc_servers"`
 		}
 		Changeover struct{ Archive bool }
 	}
-	read.DBDir, read.RPC.Laddr, read.Changeover.Archive = "data", "tcp://127.0.0.1:26657", true
+	read.DBDir, read.RPC, read.Changeover.Archive = "data", cmtconfig.DefaultRPCConfig(), true
 	if err := settings.Unmarshal(&read); err != nil {
 		return nil, fmt.Errorf("%w: mend the setting, since the node cannot read it either", err)
 	}
 	servers := commas.Split(strings.Join(read.StateSync.Servers, ","))
 	home := &Home{trustServers: admit.NamedServers(servers), byVariable: slices.Contains(servers, admit.ServerOfAVariable), archive: read.Changeover.Archive}
-	listening := commas.Split(read.RPC.Laddr)
-	if len(listening) == 0 {
-		return nil, errors.New("the node serves no RPC, so it cannot be asked: set laddr under [rpc] in its config.toml")
+	read.RPC.RootDir = dir
+	var err error
+	if home.rpc, err = findRPC(dir, read.RPC); err != nil {
+		return nil, err
 	}
-	home.rpc = strings.NewReplacer("tcp://0.0.0.0:", "http://127.0.0.1:", "tcp://", "http://").Replace(listening[0])
 	if !filepath.IsAbs(read.DBDir) {
 		read.DBDir = filepath.Join(dir, read.DBDir)
 	}
 	home.data = slices.Compact([]string{filepath.Join(dir, "data"), read.DBDir})
 	return home, nil
+}
+
+// findRPC goes by the settings only if no running node has said where it listens.
+func findRPC(dir string, settings *cmtconfig.RPCConfig) (address string, err error) {
+	rpc, running := listening.Announced(dir)
+	if !running {
+		if rpc, err = listening.Of(settings); err != nil {
+			return "", fmt.Errorf("%w: mend that setting in its config.toml, or run this as the node's own user", err)
+		}
+	}
+	if rpc.Address == "" {
+		return "", errors.New("the node serves no RPC, so it cannot be asked: set laddr under [rpc] in its config.toml")
+	}
+	return rpc.Address, admit.Local(rpc.Address, rpc.Certificate)
 }
 
 // Endpoints are where to ask about the chain: the servers that the node knows, since it may itself

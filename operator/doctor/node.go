@@ -97,6 +97,9 @@ func key(f *Facts, found *findings) {
 	case !isOld && !isNew && (optIn.State == overview.Denied || optIn.State == overview.Barred):
 		found.add(Problem, "It has opted in, but its operator is %s, and gets no seat.", optIn.State).
 			mend("Only another plan can change whom the terms allow. One who has signed twice is barred for good.")
+	case !isOld && !isNew && f.Own != nil && f.Own.DoubleSigners[address]:
+		found.add(Problem, "Its key, %s, has signed twice, or has replaced one that did. It is struck off for good.", address).
+			mend("Find out which second node had the key. Then make a new key, and ask to be seated with that.")
 	case !isOld && !isNew && !optedIn:
 		found.add(Warning, "Its key, %s, is in neither set.", address).
 			mend("If it is meant to validate, give the new set's source this node's key (`comet show-validator`): by opting in with it on a provider, publishing its listing, or creating a validator with it.")

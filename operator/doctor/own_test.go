@@ -149,6 +149,9 @@ var ownCases = []ruleCase{
 	{"anchor", Problem, "false chain", toStaking(func(f *Facts) { f.Own.AnchorErr = gather.ErrDisagree })},
 	{"anchor", Warning, "unbonds in 3d", toStaking(func(f *Facts) { f.Unbonding, f.Links = 3*day, nil })},
 	{"funds", Warning, "No courier is known", toStaking(func(f *Facts) { f.Couriers = nil })},
+	{"key", Problem, "struck off", func(f *Facts) {
+		f.Node.Validator, f.Own = "cheat", &Own{Unstaked: true, DoubleSigners: map[string]bool{"cheat": true}}
+	}},
 	{"proposal", Warning, "MsgExec", func(f *Facts) { drafted(f); f.Draft.Others = []string{"MsgExec"} }},
 	{"proposal", Problem, "MsgExec", toList(func(f *Facts, _ list) { f.Draft.Others = []string{"MsgExec"} })},
 }
