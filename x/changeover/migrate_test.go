@@ -53,8 +53,8 @@ func TestAnUpgradeMigratesWithAPlanPending(t *testing.T) {
 		c.upgrade()
 		versions, err := c.app.UpgradeKeeper.GetModuleVersionMap(c.state())
 		require.NoError(t, err)
-		require.EqualValues(t, 3, versions[types.ModuleName])
-		require.Equal(t, sdk.Uint64ToBigEndian(3), c.moduleStore().Get(versionKey))
+		require.EqualValues(t, types.ConsensusVersion, versions[types.ModuleName])
+		require.Equal(t, sdk.Uint64ToBigEndian(types.ConsensusVersion), c.moduleStore().Get(versionKey))
 		c.complete(listedSet)
 	}
 }
@@ -64,7 +64,7 @@ func TestASwapOfBinariesWithNoHandlerMigratesAndALaterHandlerChangesNothing(t *t
 		c := newChain(t, oldSet)
 		rewind(c)
 		c.block()
-		require.Equal(t, sdk.Uint64ToBigEndian(3), c.moduleStore().Get(versionKey))
+		require.Equal(t, sdk.Uint64ToBigEndian(types.ConsensusVersion), c.moduleStore().Get(versionKey))
 		c.upgrade()
 		c.handOver(listOf(listedSet), listedSet)
 	}
