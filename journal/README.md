@@ -333,6 +333,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 
 ### Since 0.3.0
 
+- [A proposal undoes no other vote](stale-proposals.md)
 - [Where the time goes, and the tracer that says so](where-the-time-goes.md)
 - [What wallets really send](what-wallets-send.md)
 - [An Ethereum hash waits for its block](an-ethereum-hash-waits-for-its-block.md)
