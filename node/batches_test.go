@@ -1,7 +1,7 @@
 package node_test
 
 import (
-	"sync"
+	"bytes"
 	"testing"
 	"time"
 
@@ -26,16 +26,6 @@ func sendForFee(t *testing.T, from, to, sequence uint64, amount, fee int64) cmtt
 		banktypes.NewMsgSend(people.Address(from), people.Address(to), coins(amount)))
 }
 
-func (p *process) submitBatch(txs cmttypes.Txs) {
-	batch := p.NewBatch()
-	for _, tx := range txs {
-		_, err := batch.BroadcastTxSync(p.t.Context(), tx)
-		require.NoError(p.t, err)
-	}
-	_, err := batch.Send(p.t.Context())
-	require.NoError(p.t, err)
-}
-
 // jointPayment is an account's first, whose fee another pays.
 func jointPayment(t *testing.T, from, payer, payersSequence uint64) cmttypes.Tx {
 	var joint, second txtypes.Tx
@@ -55,58 +45,43 @@ func jointPayment(t *testing.T, from, payer, payersSequence uint64) cmttypes.Tx 
 	return cdc.MustMarshal(&raw)
 }
 
-func TestABatchMayListASecondSignersPredecessorLast(t *testing.T) {
+// refusedIn sends a batch, and returns the places of the calls that got an error.
+func (p *process) refusedIn(txs ...cmttypes.Tx) (places []int) {
+	for i, answer := range p.broadcastBatch(txs...) {
+		if bytes.Contains(answer, []byte(`"error"`)) {
+			require.Contains(p.t, string(answer), "has not kept the transaction")
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
+func TestABatchThatListsASecondSignersPredecessorLastIsTakenWhenSentAgain(t *testing.T) {
 	validator := newNetwork(t, 1, 0)[0]
 	start(validator)
 	validator.submit(payment(t, 3))
 	txs := cmttypes.Txs{jointPayment(t, 1, 2, 1), payment(t, 2)}
-	validator.submitBatch(txs)
+	require.Equal(t, []int{0}, validator.refusedIn(txs...))
+	require.Empty(t, validator.refusedIn(txs...))
 	validator.awaitAllSaved(txs)
 }
 
-// Together the batches have every sequence.
-func TestTwoBatchesWithJointSignersDoNotWaitForEachOther(t *testing.T) {
-	if knownbug.Open(t, "V173", "lacks an earlier transaction") {
-		return
-	}
-	validator := newNetwork(t, 1, 0)[0]
-	start(validator)
-	validator.submit(payment(t, 90))
-	pay := func(from, sequence uint64) cmttypes.Tx { return sendForFee(t, from, 0, sequence, 1, 10) }
-	var clients sync.WaitGroup
-	for _, txs := range []cmttypes.Txs{
-		{pay(2, 1), jointPayment(t, 1, 2, 3), pay(3, 0), pay(3, 2)},
-		{pay(3, 1), jointPayment(t, 4, 3, 3), pay(2, 0), pay(2, 2)},
-	} {
-		clients.Go(func() {
-			for _, answer := range validator.broadcastBatch(txs...) {
-				assert.NotContains(t, string(answer), `"error"`)
-			}
-		})
-	}
-	clients.Wait()
-}
-
-// The second half would lose its funding if predecessors were brought forward. It shares no account with the first.
-func TestOtherAccountsInABatchDoNotPutAPaymentBeforeItsFunding(t *testing.T) {
-	if knownbug.Open(t, "V172", "it overtook its funding: .*insufficient funds") {
-		return
-	}
-	validator, half := newNetwork(t, 1, 0)[0], people.Balance/2
-	start(validator)
-	validator.submit(payment(t, 90))
-	spending := sendForFee(t, 2, 0, 0, people.Balance*5/4, 10)
-	validator.broadcastBatch(
-		sendForFee(t, 1, 2, 1, half, 10), spending, sendForFee(t, 1, 0, 0, 1, 10),
-		sendForFee(t, 4, 0, 1, 1, 10), sendForFee(t, 3, 4, 0, half, 10), sendForFee(t, 4, 0, 0, 1, 10),
-	)
-	validator.requireFunded(spending)
+// A node that sorted the batch would have to guess which payment funds which.
+func TestABatchOutOfOrderIsRefusedInPartAsByCometBFTsMempool(t *testing.T) {
+	onEveryKind(t, 1, 0, func(t *testing.T, nodes []*process) {
+		validator, half := nodes[0], people.Balance/2
+		start(validator)
+		validator.submit(payment(t, 90))
+		spending := sendForFee(t, 4, 0, 0, people.Balance*5/4, 10)
+		require.Equal(t, []int{0, 3}, validator.refusedIn(
+			sendForFee(t, 1, 2, 1, half, 10), sendForFee(t, 2, 0, 0, 1, 10), sendForFee(t, 1, 0, 0, 1, 10),
+			sendForFee(t, 4, 0, 1, 1, 10), sendForFee(t, 3, 4, 0, half, 10), spending,
+		))
+		validator.requireFunded(spending)
+	})
 }
 
 func TestAProposalInABatchRunsAfterThePaymentThatFundsItsDeposit(t *testing.T) {
-	if knownbug.Open(t, "V172", "it overtook its funding: .*insufficient funds") {
-		return
-	}
 	validator := newNetwork(t, 1, 0)[0]
 	validator.config.Consensus.TimeoutCommit = 3 * time.Second // so that no block comes between the two
 	start(validator)
@@ -128,12 +103,12 @@ func (p *process) requireFunded(spending cmttypes.Tx) {
 	})
 }
 
-func TestAPredecessorThatIsBroughtForwardStaysAfterItsFunding(t *testing.T) {
+func TestAPredecessorThatIsListedLastStaysAfterItsFunding(t *testing.T) {
 	validator := newNetwork(t, 1, 0)[0]
 	start(validator)
 	validator.submit(payment(t, 3))
 	spending := sendForFee(t, 1, 0, 0, people.Balance*5/4, 10)
-	validator.submitBatch(cmttypes.Txs{sendForFee(t, 1, 0, 1, 1, 10), sendForFee(t, 2, 1, 0, people.Balance/2, 10), spending})
+	validator.broadcastBatch(sendForFee(t, 1, 0, 1, 1, 10), sendForFee(t, 2, 1, 0, people.Balance/2, 10), spending)
 	validator.requireFunded(spending)
 }
 
@@ -168,33 +143,11 @@ func TestAFastNodeCountsWhatAnEarlierPaymentsFeeTakes(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
 	validator, entry := nodes[0], nodes[1]
 	start(nodes...)
-	stall(validator, entry, nil)
+	stall(validator, entry)
 	time.Sleep(time.Second) // for a last block
 	entry.leave(sendForFee(t, 1, 0, 0, 1, people.Balance-1000))
 	require.ErrorContains(t, entry.hasten(sendForFee(t, 1, 0, 1, 1, 2000)), "insufficient funds")
 	entry.leave(sendForFee(t, 1, 0, 1, 1, 500))
-}
-
-func TestAFastNodesAsyncCodeZeroOutlivesItsTwoHolders(t *testing.T) {
-	nodes := newNetwork(t, 1, 2)
-	validator, entry, peer := nodes[0], nodes[1], nodes[2]
-	start(nodes...)
-	require.Zero(t, entry.codeByGRPC(payment(t, 3), txtypes.BroadcastMode_BROADCAST_MODE_ASYNC))
-	stall(validator, entry, nil, peer)
-	tx := payment(t, 1)
-	answer, err := entry.BroadcastTxAsync(t.Context(), tx)
-	if err != nil {
-		return // which promises nothing
-	}
-	require.Zero(t, answer.Code)
-	entry.kill()
-	peer.kill()
-	validator.listOnly()
-	start(validator)
-	validator.submit(payment(t, 2))
-	validator.awaitReady(validator.status().Height + 10)
-	_, err = validator.Tx(t.Context(), tx.Hash(), false)
-	require.NoError(t, err, "it was lost with its holders")
 }
 
 func TestASocketsCallsAreAnsweredWithinAMinuteWhileAMempoolDrainsSlowly(t *testing.T) {

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -16,6 +15,7 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/client"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -27,7 +27,6 @@ import (
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/internal/testport"
 	changeovertypes "example.org/changeover/x/changeover/types"
@@ -86,22 +85,14 @@ func (p *process) errorBy(send way, tx cmttypes.Tx, words string) {
 	})
 }
 
-// stall stops the only validator, once the others take transactions. It returns what they were given code 0 for meanwhile, by every way.
-func stall(validator, entry *process, ways []way, others ...*process) (accepted cmttypes.Txs) {
-	for i, p := range append(others, entry) {
+// stall stops the only validator, once the others take transactions.
+func stall(validator *process, others ...*process) {
+	for i, p := range others {
 		tx := payment(p.t, uint64(90+i))
 		p.submit(tx)
-		entry.awaitSaved(tx)
+		others[0].awaitSaved(tx)
 	}
 	validator.kill()
-	for i, send := range ways {
-		for sequence := range uint64(3) {
-			tx := larkspurtest.Payment(entry.t, people, uint64(1+i), 0, sequence)
-			require.Zero(entry.t, entry.codeBy(send, tx))
-			accepted = append(accepted, tx)
-		}
-	}
-	return accepted
 }
 
 func (p *process) awaitAllSaved(txs cmttypes.Txs) {
@@ -119,102 +110,68 @@ func (p *process) dropDatabases() {
 	}
 }
 
-// Both are killed before any block, and only one comes back.
-func TestCodeZeroOutlivesTheNodeThatGaveIt(t *testing.T) {
-	behindBothMempools(t, 1, 2, func(t *testing.T, nodes []*process) {
+// In a stall two nodes that name each other hold the transactions, which is no reason for code 0. After it, the loss of both takes nothing back.
+func TestCodeZeroComesOnlyWithTheBlockByEveryWay(t *testing.T) {
+	onEveryKind(t, 1, 2, func(t *testing.T, nodes []*process) {
 		validator, entry, peer := nodes[0], nodes[1], nodes[2]
-		ways := entry.ways()
-		peer.config.P2P.PersistentPeers = fmt.Sprintf("%s@%s", validator.id, validator.config.P2P.ListenAddress) // to it the entry is a stranger
+		ways, service := entry.ways(), txService(t, entry)
+		ways = append(ways,
+			func(ctx context.Context, tx cmttypes.Tx) (uint32, error) {
+				res, err := entry.BroadcastTxAsync(ctx, tx)
+				if err != nil {
+					return 0, err
+				}
+				return res.Code, nil
+			},
+			func(ctx context.Context, tx cmttypes.Tx) (uint32, error) {
+				res, err := service.BroadcastTx(ctx, &txtypes.BroadcastTxRequest{TxBytes: tx, Mode: txtypes.BroadcastMode_BROADCAST_MODE_ASYNC})
+				if err != nil {
+					return 0, err
+				}
+				return res.TxResponse.Code, nil
+			})
 		start(nodes...)
-		accepted := stall(validator, entry, ways, peer)
-		async, err := entry.BroadcastTxAsync(t.Context(), payment(t, 9))
-		require.NoError(t, err)
-		require.Zero(t, async.Code)
-		entry.kill()
-		peer.kill()
-		start(validator, peer)
-		validator.awaitAllSaved(append(accepted, payment(t, 9)))
-	})
-}
-
-// It cannot see what became of them in the blocks that it skips, and nobody can tell it: the validator keeps no index.
-func TestCodeZeroOutlivesThePeerAndASkipOverBlocks(t *testing.T) {
-	behindBothMempools(t, 1, 2, func(t *testing.T, nodes []*process) {
-		validator, entry, peer := nodes[0], nodes[1], nodes[2]
-		ways := entry.ways()
-		validator.config.TxIndex.Indexer = "null"
-		start(nodes...)
-		accepted := stall(validator, entry, ways, peer)
-		peer.kill()
-		entry.stop()
-		entry.dropDatabases()
-		start(validator)
-		validator.submit(payment(t, 10))
-		validator.awaitReady(validator.status().Height + 4*snapshotEvery)
-		entry.trust(validator)
-		start(entry)
-		entry.awaitAllSaved(accepted)
-		require.Positive(t, entry.status().StateBytesFetched)
-	})
-}
-
-// The first came from a stock node, and is nobody's promise. But the second cannot run without it.
-func TestCodeZeroCoversTheAccountsEarlierTransactions(t *testing.T) {
-	behindBothMempools(t, 1, 2, func(t *testing.T, nodes []*process) {
-		validator, entry, peer := nodes[0], nodes[1], nodes[2]
-		start(nodes...)
-		stall(validator, entry, nil, peer)
-		first, second := larkspurtest.Payment(t, people, 1, 0, 0), larkspurtest.Payment(t, people, 1, 0, 1)
-		entry.sendAsStranger(first)
-		entry.submit(second)
-		entry.kill()
-		peer.kill()
-		start(validator, peer)
-		validator.awaitSaved(second)
-	})
-}
-
-// So the old set leaves: both that have the transactions at once, in a stall, and the node that stays has no room.
-func TestCodeZeroOutlivesBothItsNodesIfTheyAreStopped(t *testing.T) {
-	behindBothMempools(t, 1, 3, func(t *testing.T, nodes []*process) {
-		validator, entry, peer, full := nodes[0], nodes[1], nodes[2], nodes[3]
-		ways := entry.ways()
-		full.config.Mempool.Size = 2
-		start(nodes...)
-		accepted := stall(validator, entry, ways, peer, full)
-		peer.signal(syscall.SIGTERM)
-		entry.stop()
-		require.NoError(t, <-peer.exited)
-		peer.cmd = nil
-		start(validator)
-		validator.awaitAllSaved(accepted)
-	})
-}
-
-func TestNoCodeZeroRestsOnOneNodeOrOnAStrangersWord(t *testing.T) {
-	behindBothMempools(t, 1, 3, func(t *testing.T, nodes []*process) {
-		validator, entry, stranger, stock := nodes[0], nodes[1], nodes[2], nodes[3]
-		ways := entry.ways()
-		stock.kind = stockDaemon
-		entry.config.P2P.PersistentPeers = fmt.Sprintf("%s@%s,%s@%s", validator.id, validator.config.P2P.ListenAddress, stock.id, stock.config.P2P.ListenAddress)
-		start(nodes...)
-		stall(validator, entry, nil, stranger, stock)
+		stall(validator, entry, peer)
+		var txs cmttypes.Txs
 		var answers []func() uint32
 		var asked []func() bool
 		for i, send := range ways {
 			tx := payment(t, uint64(1+i))
 			answered, answer := asking(t, func() (uint32, error) { return send(t.Context(), tx) })
-			asked, answers = append(asked, answered), append(answers, answer)
+			txs, asked, answers = append(txs, tx), append(asked, answered), append(answers, answer)
 		}
-		stranger.await("hold them", func() bool {
-			held, err := stranger.NumUnconfirmedTxs(t.Context())
-			return err == nil && held.Total >= len(ways)
-		})
-		require.Never(t, func() bool { return asked[0]() || asked[1]() || asked[2]() }, 2*time.Second, 50*time.Millisecond)
+		peer.awaitHolding(txs...)
+		require.Never(t, func() bool { return slices.ContainsFunc(asked, func(answered func() bool) bool { return answered() }) }, 2*time.Second, 50*time.Millisecond)
 		start(validator)
 		for _, answer := range answers {
 			require.Zero(t, answer())
 		}
+		entry.kill()
+		peer.kill()
+		validator.awaitAllSaved(txs)
+	})
+}
+
+func (p *process) awaitHolding(txs ...cmttypes.Tx) {
+	p.t.Helper()
+	p.await("hold the transactions", func() bool {
+		held, err := p.UnconfirmedTxs(p.t.Context(), nil)
+		return err == nil && !slices.ContainsFunc(txs, func(tx cmttypes.Tx) bool { return cmttypes.Txs(held.Txs).Index(tx) < 0 })
+	})
+}
+
+func TestANodeThatIsStoppedPassesOnItsMempool(t *testing.T) {
+	onEveryKind(t, 1, 2, func(t *testing.T, nodes []*process) {
+		validator, entry, peer := nodes[0], nodes[1], nodes[2]
+		start(nodes...)
+		stall(validator, entry, peer)
+		txs := cmttypes.Txs{larkspurtest.Payment(t, people, 1, 0, 0), larkspurtest.Payment(t, people, 1, 0, 1), payment(t, 2)}
+		for _, tx := range txs {
+			entry.leave(tx)
+		}
+		entry.stop()
+		start(validator)
+		validator.awaitAllSaved(txs)
 	})
 }
 
@@ -248,23 +205,28 @@ func init() {
 }
 
 // The first empties the account, so every mempool drops the second.
-func TestCodeZeroIsKeptAfterATopUpAndNoCodeIsGivenMeanwhile(t *testing.T) {
+func TestWhatABlockLeavesUnfundedGetsNoCodeAndRunsIfSentAgainAfterATopUp(t *testing.T) {
 	behindBothMempools(t, 1, 2, func(t *testing.T, nodes []*process) {
 		validator, entry, peer := nodes[0], nodes[1], nodes[2]
 		ways := peer.ways()
 		validator.kind, validator.config.Consensus.TimeoutCommit = "one at a time", 500*time.Millisecond
 		start(nodes...)
-		stall(validator, entry, nil, peer)
+		stall(validator, entry, peer)
 		emptying, unfunded := transfer(t, 1, 2, people.Balance), larkspurtest.Payment(t, people, 1, 0, 1)
-		entry.submit(emptying)
-		entry.submit(unfunded)
-		entry.kill()
+		entry.leave(emptying)
+		_, answer := asking(t, func() (string, error) {
+			_, err := entry.BroadcastTxSync(t.Context(), unfunded)
+			return fmt.Sprint(err), nil
+		})
+		peer.awaitHolding(unfunded)
 		start(validator)
 		peer.awaitSaved(emptying)
+		require.Regexp(t, "may still take effect.*insufficient funds", answer())
 		for _, send := range ways {
 			peer.errorBy(send, larkspurtest.Payment(t, people, 1, 7, 1), "insufficient funds")
 		}
 		peer.submit(transfer(t, 2, 1, 1000))
+		peer.submit(unfunded)
 		peer.awaitSaved(unfunded)
 	})
 }
@@ -335,7 +297,6 @@ func TestEveryAnswerHoldsUnderKillsPausesWipesAndFullMempools(t *testing.T) {
 		wipe := func(p *process) {
 			p.kill()
 			p.dropDatabases()
-			require.NoError(t, os.RemoveAll(p.path("data", "accepted-txs")))
 			require.NoError(t, os.RemoveAll(p.path("data", "cs.wal")))
 			start(p)
 		}
@@ -360,9 +321,7 @@ func TestEveryAnswerHoldsUnderKillsPausesWipesAndFullMempools(t *testing.T) {
 			return err == nil && res.TxResult.Code == 0
 		}
 		for claim, tx := range accepted {
-			validator.await(fmt.Sprint("run what had code 0, or its signer's rival, at ", claim), func() bool {
-				return ran(tx) || slices.ContainsFunc(signed[claim], ran)
-			})
+			validator.await(fmt.Sprint("have run what had code 0, at ", claim), func() bool { return ran(tx) })
 		}
 		for _, tx := range refused {
 			assert.False(t, ran(tx), "it was refused")
@@ -372,65 +331,37 @@ func TestEveryAnswerHoldsUnderKillsPausesWipesAndFullMempools(t *testing.T) {
 	})
 }
 
-// Both would give the other a receipt for it.
-func TestNoCodeZeroRestsOnAReceiptBelowTheValidatorsPrice(t *testing.T) {
-	behindBothMempools(t, 1, 2, func(t *testing.T, nodes []*process) {
+// The nodes that hold it ask less, as they do when the validators' price rises.
+func TestNoCodeZeroIsGivenBelowTheValidatorsPrice(t *testing.T) {
+	onEveryKind(t, 1, 2, func(t *testing.T, nodes []*process) {
 		validator, entry, peer := nodes[0], nodes[1], nodes[2]
-		validator.gasPrice = "0.1ulark"
 		start(nodes...)
-		entry.awaitReady(5)
-		peer.awaitReady(5)
-		paying := func(from uint64, fee int64) cmttypes.Tx {
-			send := banktypes.NewMsgSend(people.Address(from), people.Address(0), sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, 1)))
-			return larkspurtest.SignedTx(t, people.Key(from), population.AccountNumber(from), 0, sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, fee)), send)
-		}
-		brief, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-		defer cancel()
-		_, err := entry.BroadcastTxSync(brief, paying(1, 1))
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-
-		validator.kill()
-		require.Zero(t, entry.codeFor(paying(2, people.Balance/2)), "though no block has shown a price")
+		stall(validator, entry, peer)
+		answered, _ := asking(t, func() (*coretypes.ResultBroadcastTx, error) { return entry.BroadcastTxSync(t.Context(), payment(t, 1)) })
+		peer.awaitHolding(payment(t, 1))
+		validator.gasPrice = "0.1ulark"
+		start(validator)
+		entry.submit(sendForFee(t, 2, 0, 0, 1, people.Balance/2))
+		entry.awaitReady(validator.status().Height + 5)
+		require.False(t, answered())
 	})
 }
 
-// The peer that stays has never had them in memory. The holder is stopped before it has caught up, or before it has a state at all.
-func TestCodeZeroIsHandedOnInEveryStage(t *testing.T) {
-	for _, stage := range []string{"behind", "stateless", "waiting for its signer"} {
-		t.Run(stage, func(t *testing.T) {
-			nodes := newNetwork(t, 1, 3)
-			validator, entry, peer, staying := nodes[0], nodes[1], nodes[2], nodes[3]
-			entry.answerOnReceipts()
-			start(nodes...)
-			staying.awaitReady(3)
-			staying.kill()
-			entry.awaitReady(5)
-			stall(validator, entry, nil, peer)
-			yes, err := entry.BroadcastTxAsync(t.Context(), payment(t, 1))
-			require.NoError(t, err)
-			require.Zero(t, yes.Code)
-			if entry.kill(); stage == "stateless" {
-				entry.dropDatabases()
-				entry.trust(peer)
-			}
-			peer.kill()
-
-			if stage == "waiting for its signer" {
-				entry.config.PrivValidatorListenAddr = "tcp://" + testport.Reserve(t)
-			}
-			start(staying, entry)
-			staying.await("meet the holder, if that can dial", func() bool {
-				info, err := staying.NetInfo(t.Context())
-				_, silence := entry.Status(t.Context())
-				return err == nil && (info.NPeers > 0 || stage == "waiting for its signer" && !errors.Is(silence, syscall.ECONNREFUSED))
-			})
-			entry.signal(syscall.SIGTERM)
-			if entry.cmd, err = nil, <-entry.exited; stage != "waiting for its signer" { // which it gives up on
-				require.NoError(t, err)
-			}
-			staying.kill()
-			start(validator, staying)
-			validator.awaitSaved(payment(t, 1))
-		})
-	}
+func TestNoCodeZeroIsGivenBehindADearerSentry(t *testing.T) {
+	nodes := newNetwork(t, 1, 3)
+	validator, sentry, entry, peer := nodes[0], nodes[1], nodes[2], nodes[3]
+	validator.listOnly(sentry)
+	entry.listOnly(sentry, peer)
+	peer.listOnly(sentry, entry)
+	standard(nodes...)
+	start(nodes...)
+	stall(sentry, entry, peer)
+	sentry.gasPrice = "0.1ulark"
+	start(sentry)
+	entry.awaitReady(validator.status().Height + 5)
+	answered, _ := asking(t, func() (*coretypes.ResultBroadcastTx, error) { return entry.BroadcastTxSync(t.Context(), payment(t, 1)) })
+	peer.awaitHolding(payment(t, 1))
+	entry.submit(sendForFee(t, 2, 0, 0, 1, people.Balance/2))
+	entry.awaitReady(validator.status().Height + 5)
+	require.False(t, answered())
 }

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -204,7 +203,7 @@ func TestWhatANodeAcceptedOutlivesIt(t *testing.T) {
 }
 
 // Half of the power holds the payment, which is no reason for a yes.
-func TestWhatANodeKeptInAStallOutlivesItAndItsPeerTogether(t *testing.T) {
+func TestABroadcastThatAStallOutlastsMayStillTakeEffect(t *testing.T) {
 	nodes := newNetwork(t, 2, 1)
 	validator, peer, entry := nodes[0], nodes[1], nodes[2]
 	entry.giveUpSoon()
@@ -217,13 +216,7 @@ func TestWhatANodeKeptInAStallOutlivesItAndItsPeerTogether(t *testing.T) {
 	entry.leave(tx)
 	_, err := entry.BroadcastTxSync(t.Context(), tx)
 	require.ErrorContains(t, err, "may still take effect")
-	entry.await("write its log", func() bool {
-		log, _ := os.ReadFile(entry.path("data", "accepted-txs"))
-		return bytes.Contains(log, tx)
-	})
-	entry.kill()
-	peer.kill()
-	start(nodes...)
+	start(validator)
 	validator.awaitSaved(tx)
 }
 

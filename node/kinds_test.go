@@ -31,18 +31,6 @@ func (p *process) configureWith(own table, appMempool int) {
 	require.NoError(p.t, os.WriteFile(p.path("config", "app.toml"), text, 0o600))
 }
 
-// answerOnReceipts has a node of any kind give code 0 while no block comes.
-func (p *process) answerOnReceipts() {
-	settings := map[string]any{"changeover": map[string]any{}}
-	if text, err := os.ReadFile(p.path("config", "app.toml")); err == nil {
-		require.NoError(p.t, toml.Unmarshal(text, &settings))
-	}
-	settings["changeover"].(map[string]any)["broadcast-waits-for"] = "receipt"
-	text, err := toml.Marshal(settings)
-	require.NoError(p.t, err)
-	require.NoError(p.t, os.WriteFile(p.path("config", "app.toml"), text, 0o600))
-}
-
 func standard(nodes ...*process) {
 	for _, p := range nodes {
 		p.configure(nodetest.FastSwitches(false), -1)

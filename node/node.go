@@ -71,9 +71,7 @@ func (n *node) run(ctx context.Context) error {
 	defer stopMetrics()
 
 	go heap.Tune(ctx, n.Home, n.status)
-	return n.handingOn(ctx, func() error {
-		return n.sync.Run(ctx, func(app servertypes.Application) error { return n.follow(ctx, app) })
-	})
+	return n.sync.Run(ctx, func(app servertypes.Application) error { return n.follow(ctx, app) })
 }
 
 // follow follows the chain until ctx ends.

@@ -1,8 +1,6 @@
 package node_test
 
 import (
-	"bytes"
-	"os"
 	"regexp"
 	"testing"
 
@@ -32,36 +30,6 @@ func (p *process) awaitLoneVote() {
 	})
 }
 
-// The log that is put back is what a kill would have left, between the block and the next sync.
-func TestALogThatMissedABlockRevivesNothingThatFailedThere(t *testing.T) {
-	nodes := newNetwork(t, 2, 0)
-	validator, absent := nodes[0], nodes[1]
-	start(nodes...)
-	validator.awaitReady(3)
-	absent.kill()
-
-	unfunded := larkspurtest.Payment(t, people, 1, 0, 1)
-	validator.leave(transfer(t, 1, 2, people.Balance))
-	validator.leave(unfunded)
-	var log []byte
-	validator.await("write its log", func() bool {
-		log, _ = os.ReadFile(validator.path("data", "accepted-txs"))
-		return bytes.Contains(log, unfunded)
-	})
-	start(absent)
-	require.NotZero(t, validator.awaitResult(unfunded).TxResult.Code)
-	validator.submit(transfer(t, 2, 1, 1000))
-	validator.awaitSaved(transfer(t, 2, 1, 1000))
-
-	validator.stop()
-	require.NoError(t, os.WriteFile(validator.path("data", "accepted-txs"), log, 0o600))
-	start(validator)
-	validator.submit(payment(t, 3))
-	validator.awaitReady(validator.awaitSaved(payment(t, 3)) + 10) // time enough to propose what the log had
-	require.NotZero(t, validator.awaitResult(unfunded).TxResult.Code, "its wallet was told that it had failed")
-	require.Empty(t, validator.logLines("left to BaseApp"), "the daemon has lost the shortcut of fastexec.Ordinary")
-}
-
 func TestAPeerCannotReviveWhatFailedBeforeANodeStarted(t *testing.T) {
 	onEveryKind(t, 2, 0, func(t *testing.T, nodes []*process) {
 		validator, absent, unfunded := nodes[0], nodes[1], larkspurtest.Payment(t, people, 1, 0, 1)
@@ -87,28 +55,6 @@ func TestAPeerCannotReviveWhatFailedBeforeANodeStarted(t *testing.T) {
 		validator.sendAsStranger(payment(t, 3))
 		validator.awaitReady(validator.awaitSaved(payment(t, 3)) + 5)
 		require.NotZero(t, validator.awaitResult(unfunded).TxResult.Code, "its wallet was told that it had failed")
+		require.Empty(t, validator.logLines("left to BaseApp"), "the daemon has lost the shortcut of fastexec.Ordinary")
 	})
-}
-
-func TestAFastNodeThatSkipsBlocksOffersWhatStillWaits(t *testing.T) {
-	nodes := newNetwork(t, 1, 1)
-	validator, skipper, kept := nodes[0], nodes[1], payment(t, 1)
-	skipper.config.Mempool.Broadcast, validator.config.TxIndex.Indexer = false, "null" // so no server can say what became of it
-	start(nodes...)
-	skipper.awaitReady(2)
-	skipper.leave(kept)
-	skipper.await("write its log", func() bool {
-		log, _ := os.ReadFile(skipper.path("data", "accepted-txs"))
-		return bytes.Contains(log, kept)
-	})
-	skipper.stop()
-	skipper.dropDatabases() // so it must fetch a state
-	validator.awaitReady(2)
-	validator.awaitReady(validator.status().Height + 4*snapshotEvery)
-
-	skipper.config.Mempool.Broadcast = true
-	skipper.trust(validator)
-	start(skipper)
-	skipper.awaitSaved(kept)
-	require.Positive(t, skipper.status().StateBytesFetched)
 }

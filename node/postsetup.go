@@ -24,17 +24,6 @@ type Running struct {
 	App servertypes.Application
 	// Offer gives the node's mempool a transaction, and so its peers. Unlike a broadcast it promises nothing, and waits only for CheckTx.
 	Offer func(tx []byte) error
-	// Keep is for a transaction that the application's mempool has taken without a broadcast. Call it before you tell the client so.
-	// It returns nil once a block has the transaction, or this node and a peer have it on their disks. After an error it may still run.
-	Keep func(ctx context.Context, tx []byte) error
-	// Withdraw is for a transaction that the application's mempool has replaced. Peers are no longer sent it. Do not call it from CheckTx.
-	Withdraw func(tx []byte)
-	// Replace is for that moment too. If the node keeps the old transaction, it keeps the replacement instead, and never offers the old again.
-	// It does not wait. Call it from CheckTx, before the replacement's client has an answer.
-	Replace func(old, replacement []byte)
-	// OfferedSince reports whether all that the node keeps has been offered to CheckTx since some time.
-	// After a start, the application's mempool cannot say what waits until then.
-	OfferedSince func(time.Time) bool
 	// AwaitBlocks returns once the node serves every block that it has now. The application's mempool lets go of a block's transactions before that.
 	AwaitBlocks func(context.Context) error
 }
@@ -59,10 +48,8 @@ func (f *follower) postSetup(app servertypes.Application) api.PostSetup {
 		})
 		self := rpc.Subscribing{Client: ownClient{clientCtx.Client.(rpcclient.Client), f}, Bus: f.env.EventBus, Fail: fail}
 		offer := func(tx []byte) error { return f.mempool.Admit(ctx, mempool.Offer{Tx: tx, Since: time.Now()}) }
-		keep := func(ctx context.Context, tx []byte) error { return f.front.Keep(ctx, tx) }
 		running := Running{
-			App: app, Offer: offer, Keep: keep, Withdraw: f.mempool.Withdraw, OfferedSince: f.front.OfferedSince,
-			Replace:     func(old, replacement []byte) { f.front.Replace(old, replacement) },
+			App: app, Offer: offer,
 			AwaitBlocks: func(ctx context.Context) error { return f.tip.AwaitVouched(ctx, f.env.BlockStore.Height()) },
 		}
 		return f.options.PostSetup(serverCtx, clientCtx.WithClient(self), context.WithValue(ctx, runningKey{}, running), servers)

@@ -2,18 +2,22 @@ package node_test
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	upgradetypes "cosmossdk.io/x/upgrade/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
 	govv1 "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/releases"
+	"example.org/changeover/node/nodetest"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -120,12 +124,12 @@ func (u upgradePath) takeWithAPlanPending(t *testing.T) {
 	}
 }
 
-func TestWhatTheLastReleaseLeftWaitingIsOfferedAfterAnUpgrade(t *testing.T) {
+func TestWhatTheSecondReleaseLeftWaitingIsOfferedAfterAnUpgrade(t *testing.T) {
 	onBothKinds(t, 1, 1, func(t *testing.T, nodes []*process) {
 		validator, entry := nodes[0], nodes[1]
 		validator.program, entry.program = releases.Second.Daemon(t), releases.Second.Daemon(t)
 		start(nodes...)
-		stall(validator, entry, nil)
+		stall(validator, entry)
 
 		// As at an upgrade, both must change programs after the same block, and the kill may have left the entry one short.
 		pace := validator.config.Consensus.TimeoutCommit
@@ -146,4 +150,54 @@ func TestWhatTheLastReleaseLeftWaitingIsOfferedAfterAnUpgrade(t *testing.T) {
 		start(nodes...)
 		validator.awaitSaved(payment(t, 1))
 	})
+}
+
+// Version 0.3.0 gave code 0 once two nodes had a transaction on their disks. Both are killed before any block, and only the peer or the entry comes back.
+func TestWhatHadCodeZeroFromTheFourthReleaseIsCommittedAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		survivor int
+		settings table
+	}{
+		"the entry, with the pool":        {1, table{"fast": nodetest.FastSwitches(false)}},
+		"the peer, with CometBFT's":       {2, table{"fast": nodetest.FastSwitches(false), "mempool": "cometbft"}},
+		"the entry, which is a fast node": {1, table{"fast": nodetest.FastSwitches(true)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := newNetwork(t, 1, 2)
+			validator, entry, peer, survivor := nodes[0], nodes[1], nodes[2], nodes[c.survivor]
+			c.settings["broadcast-waits-for"] = "receipt"
+			for _, p := range nodes {
+				p.program = releases.Fourth.Daemon(t)
+				p.configureWith(c.settings, -1)
+			}
+			start(nodes...)
+			stall(validator, entry, peer)
+
+			// As at an upgrade, all must change programs after the same block, and the kill may have left the others one short.
+			pace := validator.config.Consensus.TimeoutCommit
+			validator.config.Consensus.TimeoutCommit = time.Hour
+			start(validator)
+			survivor.await("have the validator's last block", func() bool {
+				info, err := validator.NetInfo(t.Context())
+				return err == nil && info.NPeers > 1 && survivor.status().Height == validator.status().Height
+			})
+			validator.kill()
+			validator.config.Consensus.TimeoutCommit = pace
+
+			accepted := cmttypes.Txs{larkspurtest.Payment(t, people, 1, 0, 0), larkspurtest.Payment(t, people, 1, 0, 1), payment(t, 2)}
+			for _, tx := range accepted {
+				entry.submit(tx)
+			}
+			entry.kill()
+			peer.kill()
+			validator.program, survivor.program = "", ""
+			start(validator, survivor)
+			validator.awaitAllSaved(accepted)
+			survivor.await("remove the file", func() bool {
+				_, err := os.Stat(survivor.path("data", "accepted-txs"))
+				return os.IsNotExist(err)
+			})
+		})
+	}
 }

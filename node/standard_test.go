@@ -159,7 +159,6 @@ func TestAStandardNodeListsAnAccountsPaymentsInOrder(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, txs.Hash(), cmttypes.Txs(listed.Txs[:payments]).Hash())
 			entry.stop()
-			require.NoError(t, os.Remove(entry.path("data", "accepted-txs"))) // after a flush it would offer them again
 			start(entry)
 			entry.awaitReady(3)
 		}
@@ -217,7 +216,7 @@ func TestAStandardNodeSendsAgainWhatAFullPeerDropped(t *testing.T) {
 		entry.awaitReady(2)
 		txs := cmttypes.Txs{payment(t, 1), payment(t, 2), payment(t, 3), payment(t, 4)}
 		for _, tx := range txs {
-			entry.submit(tx)
+			entry.leave(tx)
 		}
 		for _, tx := range txs {
 			validator.awaitSaved(tx)

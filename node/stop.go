@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	// stepTimeout bounds each step of a stop, and begins anew whenever the handing on gets further. longestStop bounds them all,
+	// stepTimeout bounds each step of a stop, and begins anew whenever the stop gets further. longestStop bounds them all,
 	// and sets the time that deploy/ tells supervisors to allow. Giving up is no worse than a crash.
 	stepTimeout, longestStop = 10 * time.Second, 110 * time.Second
 	// closingTime is how long clients have to read their last answers.
 	closingTime = 2 * time.Second
 )
 
-var errUncleanStop = errors.New("gave up waiting for a clean stop: start the node again, since it may not have handed on the transactions that it accepted")
+var errUncleanStop = errors.New("gave up waiting for a clean stop")
 
 // stop is the whole order of a clean stop, but that its callers then close the stores. No client can hold up a step for long.
 // The node follows the chain until the tasks end, so that blocks can answer and take what it has accepted.
@@ -32,7 +32,6 @@ func (f *follower) stop(servers *api.Servers, endTasks func()) (failure error) {
 		{"send peers the mempool", f.mempool.HandOn},
 		{"answer waiting broadcasts", f.front.AnswerAll},
 		{"close the servers", func() { f.closeServers(servers) }},
-		{"hand on accepted transactions", func() { f.front.HandOn(progress) }},
 		{"wait for running calls", func() { f.rpc.Wait(); failure = servers.Wait() }},
 		{"end the tasks", endTasks},
 		{"stop CometBFT", func() { failure = errors.Join(failure, f.stopComet()) }},

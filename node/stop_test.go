@@ -28,7 +28,6 @@ import (
 
 	"example.org/changeover/internal/testport"
 	"example.org/changeover/node"
-	"example.org/changeover/node/nodetest"
 )
 
 const hasAStuckServer = "has a server that never ends"
@@ -174,7 +173,7 @@ func TestAStopAnswersWalletsWhoseBlockIsYetToBeVouchedFor(t *testing.T) {
 	validator, leaver := nodes[0], nodes[1]
 	validator.kind = stockDaemon
 	validator.config.Consensus.TimeoutCommit, leaver.config.Consensus.TimeoutCommit = 5*time.Second, 5*time.Second
-	leaver.configureWith(table{"broadcast-waits-for": "block", "fast": nodetest.FastSwitches(false)}, -1)
+	standard(leaver)
 	start(nodes...)
 	leaver.awaitReady(2)
 	tx, told := payment(t, 1), make(chan error, 1)
@@ -195,6 +194,6 @@ func TestANodeThatGivesUpOnACleanStopHasHandedOnAndSaysSoByItsExit(t *testing.T)
 	p.signal(syscall.SIGTERM)
 	p.cmd = nil
 	require.Error(t, <-p.exited)
-	require.NotEmpty(t, p.logLines("hand on accepted transactions"))
+	require.NotEmpty(t, p.logLines("send peers the mempool"))
 	require.NotEmpty(t, p.logLines("gave up waiting for a clean stop"))
 }

@@ -44,15 +44,6 @@ func MempoolIndex(list *mempool.CListMempool) (holds func(cmttypes.TxKey) bool, 
 	}, nil
 }
 
-// MempoolCache returns what CometBFT's mempool has seen, and will not check again.
-func MempoolCache(list *mempool.CListMempool) (mempool.TxCache, error) {
-	cache, err := private.Field[mempool.TxCache](list, "cache")
-	if err != nil {
-		return nil, err
-	}
-	return *cache, nil
-}
-
 // MetricsNoting is CometBFT's usual provider. It also shows its mempool's metrics to noted, for one that takes that mempool's place.
 func MetricsNoting(settings *config.InstrumentationConfig, noted func(*mempool.Metrics)) node.MetricsProvider {
 	return func(chainID string) (*consensus.Metrics, *p2p.Metrics, *mempool.Metrics, *state.Metrics, *proxy.Metrics, *blocksync.Metrics, *statesync.Metrics) {

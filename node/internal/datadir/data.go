@@ -35,7 +35,7 @@ const (
 	Archive     = "archive.db"
 	Chunked     = "chunked.db" // the state, unless it is in stock IAVL
 	Snapshots   = "snapshots"
-	AcceptedTxs = "accepted-txs"
+	AcceptedTxs = "accepted-txs"  // which versions 0.2.0 and 0.3.0 left
 	Ages        = "waiting-since" // of the transactions that wait for room in the mempool
 	PendingTxs  = "pending-txs"   // version 0.1.0 left these two in its place
 	CarriedTxs  = "carried-txs"

@@ -30,10 +30,9 @@ store = "chunked"
 # application has a mempool or a CheckTx of its own. Both obey [mempool] in config.toml.
 mempool = "pool"
 
-# What a broadcast waits for before it gets code 0. With "receipt", the transaction is on this node's disk and on that of
-# a peer that config.toml names, or else in a block. With "block", only a block will do, so a client that waits for each
-# answer gets one transaction a block. With "check", code 0 comes at once and promises nothing, as on a stock node.
-# If this is empty it is "receipt", or "block" with the fast node's mempool.
+# What a broadcast waits for before it gets code 0. With "block", the transaction is committed, so a client that waits for
+# each answer gets one transaction a block. IBC relaying never waits. With "check", code 0 comes at once and promises nothing,
+# as on a stock node. If this is empty it is "block".
 broadcast-waits-for = ""
 
 # What the chunked store may use for its caches and recent heights, and the blocks between its checkpoints.
@@ -167,9 +166,9 @@ func ReadSettings(settings *viper.Viper) (Settings, error) {
 	if config.Mempool != PoolMempool && config.Mempool != StockMempool {
 		return config, fmt.Errorf("app.toml, [changeover]: mempool is %q, and must be %q or %q", config.Mempool, PoolMempool, StockMempool)
 	}
-	config.BroadcastWaitsFor = settings.GetString("changeover.broadcast-waits-for") // the environment may set it too, as for a test net
-	if !slices.Contains([]string{"", "receipt", "block", "check"}, config.BroadcastWaitsFor) {
-		return config, fmt.Errorf(`app.toml, [changeover]: broadcast-waits-for is %q, and must be "receipt", "block", "check" or empty`, config.BroadcastWaitsFor)
+	config.BroadcastWaitsFor = settings.GetString("changeover.broadcast-waits-for")            // the environment may set it too, as for a test net
+	if !slices.Contains([]string{"", "block", "check", "receipt"}, config.BroadcastWaitsFor) { // the last is version 0.3.0's, and now means "block"
+		return config, fmt.Errorf(`app.toml, [changeover]: broadcast-waits-for is %q, and must be "block", "check" or empty`, config.BroadcastWaitsFor)
 	}
 	if config.SwarmValidatorMB <= 0 {
 		return config, fmt.Errorf("app.toml, [changeover]: swarm-validator-mb is %d, and must be positive", config.SwarmValidatorMB)

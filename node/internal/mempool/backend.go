@@ -18,21 +18,13 @@ import (
 const LongestWait = 8 * time.Second
 
 // A Backend holds transactions in memory, passes them to peers, and offers them to blocks. It promises clients nothing,
-// and may drop any: the front end offers again what it has answered for. It is safe for concurrent use.
+// and may drop any: the front end offers it again while its client waits. It is safe for concurrent use.
 type Backend interface {
 	// Admit returns nil if the transaction now waits here, whether or not it did before. After an error it has been neither
 	// kept nor shown to a peer. Any number may call at once, so this is where they take turns.
 	Admit(ctx context.Context, offer Offer) error
 	// Holds reports whether a transaction waits here. It must be cheap.
 	Holds(key cmttypes.TxKey) bool
-	// Claimant returns the waiting transaction that claims a signer's sequence, or nil.
-	Claimant(claim Claim) cmttypes.Tx
-}
-
-// A Tracer is a [Backend] that has filed what it holds by sequence, and so spares the front end decoding it again.
-type Tracer interface {
-	// Predecessors returns what must run just before a waiting transaction, and has not. It returns false if it cannot tell.
-	Predecessors(key cmttypes.TxKey) ([]Offer, bool)
 }
 
 // An Offer is a transaction for a [Backend].
@@ -55,10 +47,8 @@ type Offer struct {
 	FullBatch bool
 	// Place is shared by all of a request. It may be nil if that has no other transaction.
 	Place *Place
-	// Owed is set if some node has given code 0 for it. It then comes before any new transaction, for a turn and for room.
-	Owed bool
-	// AnyPrice waives this node's minimum-gas-prices, in rechecks too. It is for a code 0 that was given at the price of its time.
-	AnyPrice bool
+	// Leftover is set if an earlier version accepted it. Its encoding may then be padded.
+	Leftover bool
 }
 
 // A Place is a request's, in a backend's lines.
@@ -69,21 +59,7 @@ type Place struct {
 	Lost bool
 	// Early is how long it has waited for predecessors. That is its sender's doing, and no sign of a queue.
 	Early time.Duration
-	// Order is the last that the backend has looked for. It says [ErrShuffled] if the request is not in it.
-	Order Order
 }
-
-// An Order is that of a request's transactions. Each is further from its sender's, who may have put a payment after the one that funds it.
-type Order int
-
-// The orders.
-const (
-	AsSent Order = iota
-	// PredecessorsFirst moves a transaction only to beside another of its account.
-	PredecessorsFirst
-	// BySequence puts what is early last, with no notice of accounts. Requests that are in this order cannot wait for each other, unless a transaction has several signers.
-	BySequence
-)
 
 // Hash is that of the transaction.
 func (o *Offer) Hash() cmttypes.TxKey {
@@ -116,9 +92,6 @@ var (
 	// ErrSeen says that the backend has met these bytes lately, in a block or otherwise, and neither holds them nor will check them again.
 	ErrSeen = errors.New("this node has lately seen the transaction, and does not hold it")
 )
-
-// ErrShuffled says that some call's predecessor may be among [Offer.Rest], where no wait would bring it. It comes at most once for each [Order].
-var ErrShuffled = errors.New("the request is not in the order of its sequences")
 
 // Refusal is the application's. The front end decides whether the client gets its code.
 type Refusal struct{ *abci.ResponseCheckTx }

@@ -14,17 +14,13 @@ import (
 // runsKept bounds each of the two generations of [Blocks]. It spares the index a search for what is sent again.
 const runsKept = 150_000
 
-// proposersKept is more blocks than come between two rounds of [Front.tend].
-const proposersKept = 100
-
 // Blocks is the application as CometBFT calls it. It notes which transactions each block has run.
 type Blocks struct {
 	abci.Application
 
-	mu        sync.Mutex
-	heights   *recent.Map[cmttypes.TxKey, int64]
-	watches   map[cmttypes.TxKey]*watch
-	proposers *recent.Map[int64, cmttypes.Address]
+	mu      sync.Mutex
+	heights *recent.Map[cmttypes.TxKey, int64]
+	watches map[cmttypes.TxKey]*watch
 }
 
 // A watch is shared by all who wait for one transaction.
@@ -37,7 +33,6 @@ type watch struct {
 func WatchBlocks(app abci.Application) *Blocks {
 	return &Blocks{
 		Application: app, heights: recent.NewMap[cmttypes.TxKey, int64](runsKept), watches: map[cmttypes.TxKey]*watch{},
-		proposers: recent.NewMap[int64, cmttypes.Address](proposersKept),
 	}
 }
 
@@ -53,7 +48,6 @@ func (b *Blocks) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlo
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.proposers.Put(req.Height, req.ProposerAddress)
 	for i, result := range res.TxResults {
 		if !ran(result) {
 			continue
@@ -77,14 +71,6 @@ func (b *Blocks) ranAt(key cmttypes.TxKey) int64 {
 	defer b.mu.Unlock()
 	height, _ := b.heights.Get(key)
 	return height
-}
-
-// proposerOf returns nil unless the block is recent.
-func (b *Blocks) proposerOf(height int64) cmttypes.Address {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	proposer, _ := b.proposers.Get(height)
-	return proposer
 }
 
 // watch has a transaction's result kept, if a block runs it before unwatch is called.

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/fair"
-	"example.org/changeover/node/internal/mempool/custody"
 	"example.org/changeover/node/internal/tip"
 )
 
@@ -21,7 +19,7 @@ type Mode int
 
 // The modes.
 const (
-	// Sync waits for the node's [Proof].
+	// Sync waits for the block.
 	Sync Mode = iota
 	// Async waits for that too, but not for room, or for the signer's earlier transactions.
 	Async
@@ -59,7 +57,7 @@ func (f *Front) begin(ctx context.Context, r Request) (answer func() (*Answer, e
 	b := &broadcast{Front: f, Request: r}
 	bounded, cancel := untilTooLate(ctx, r.Since)
 	defer cancel()
-	b.begin(bounded, f.open(f.proofFor(r.Mode)))
+	b.begin(bounded, f.open())
 	return func() (*Answer, error) { return b.answer(ctx) }, b.refusal
 }
 
@@ -90,7 +88,7 @@ func (b *broadcast) answer(ctx context.Context) (*Answer, error) {
 	}
 	ctx, cancel := context.WithDeadline(ctx, b.Since.Add(b.patience()))
 	defer cancel()
-	answer, err := b.await(ctx, b.refusal)
+	answer, err := b.await(ctx)
 	if b.Mode == Commit && errors.Is(err, errNoBlock) {
 		err = errNoCommit
 	}
@@ -107,7 +105,7 @@ func (b *broadcast) patience() time.Duration {
 
 // isPlainlyTurnedAway spares an overloaded node a [Front.verdict], which would decode all that it has no room for.
 func (b *broadcast) isPlainlyTurnedAway() bool {
-	return isTurnedAway(b.refusal) && !b.custody.has(b.key) && b.Ledger.mayPlainlyRun(b.Tx, b.Tip.Last().Height)
+	return isTurnedAway(b.refusal) && b.Ledger.mayPlainlyRun(b.Tx, b.Tip.Last().Height)
 }
 
 // turnedAway is the very error of the call before, if that was for the same cause, so that a batch's is worded once.
@@ -120,35 +118,12 @@ func (b *broadcast) turnedAway() error {
 	return b.told
 }
 
-// open lets a node that has once caught up take transactions while it lags, if a peer's receipt will do.
-func (f *Front) open(proof Proof) error {
-	switch {
-	case f.stopping.Load():
+// open says why the node takes no broadcast just now, or returns nil.
+func (f *Front) open() error {
+	if f.stopping.Load() {
 		return errStopping
-	case !f.awaitRestored(): // the client's transaction may follow one of those
-		return cmp.Or(f.Tip.Now().Require(tip.Following), errStarting)
-	case proof != ByReceipt:
-		return f.Tip.Now().Require(tip.Following)
 	}
-	return nil
-}
-
-// awaitRestored waits only once the node has caught up. It then says that it is ready, and [Front.tend] may be a round behind.
-func (f *Front) awaitRestored() bool {
-	if f.restored.Load() {
-		return true
-	}
-	for began := time.Now(); !f.restored.Load() && time.Since(began) < restoreWait && f.Tip.Now().Standing >= tip.Following; {
-		time.Sleep(idleRound / 10)
-	}
-	return f.restored.Load() && !f.stopping.Load()
-}
-
-func (f *Front) proofFor(mode Mode) Proof {
-	if mode == Commit || mode == Hasty && f.Proof != ByCheck {
-		return ByBlock
-	}
-	return f.Proof
+	return f.Tip.Now().Require(tip.Following)
 }
 
 // A broadcast is a request that is under way.
@@ -159,8 +134,6 @@ type broadcast struct {
 	// refusal is the backend's or, if the transaction is unread, the front end's own.
 	refusal error
 	unread  bool
-	// kept is nil unless a receipt is being sought, for this and for all that must run before it.
-	kept *custody.Entry
 	// before is the request's last call, or nil. told is nil unless this one has been turned away.
 	before *broadcast
 	told   error
@@ -168,93 +141,56 @@ type broadcast struct {
 	stepAside func()
 }
 
-// withdraw undoes a begin that has admitted nothing.
-func (b *broadcast) withdraw() {
-	if b.unanswered.Add(-1); b.Mode == Commit {
-		b.Blocks.unwatch(b.key)
-	}
-}
-
 func (b *broadcast) admit(ctx context.Context) error {
 	if b.Blocks.ranAt(b.key) > 0 {
 		return nil
 	}
-	held := b.Backend.Holds(b.key)
-	isNew := !held && !b.custody.has(b.key)
-	if !held {
-		err := b.offer(ctx)
-		if err != nil && (errors.As(err, new(Refusal)) || !b.custody.owes(b.key)) {
-			return err
-		}
+	if !b.Backend.Holds(b.key) {
+		return b.offer(ctx)
 	}
-	if last := b.Tip.Last(); held && !b.Ledger.mayPlainlyRun(b.Tx, last.Height) { // a backend may not recheck
-		if fate := b.Ledger.fateOf(b.Ledger.termsOf(b.Tx), last); fate.end != nil {
-			return fate.end
-		}
+	if last := b.Tip.Last(); !b.Ledger.mayPlainlyRun(b.Tx, last.Height) { // a backend may not recheck
+		return b.Ledger.fateOf(b.Ledger.termsOf(b.Tx), last).end
 	}
-	b.seekReceipt()
-	b.custody.locked(func(book *custody.Book) {
-		if b.kept == nil {
-			book.Keep(b.Tx, b.key, b.now())
-		}
-		if isNew {
-			book.Introduce(b.key)
-		}
-	})
 	return nil
 }
 
-func (b *broadcast) seekReceipt() {
-	if b.kept == nil && b.proofFor(b.Mode) == ByReceipt && b.Peers != nil {
-		b.kept = b.keepWithPredecessors(b.Tx, b.key)
-	}
-}
-
-func (b *broadcast) await(ctx context.Context, refusal error) (*Answer, error) {
-	if refusal != nil && b.Blocks.ranAt(b.key) == 0 {
-		return b.refuse(ctx, refusal)
-	}
-	if b.kept != nil {
-		b.custody.clients.Add(1)
-		defer b.custody.clients.Add(-1)
+// await returns once a block has run the transaction, or none will by way of this node.
+func (b *broadcast) await(ctx context.Context) (*Answer, error) {
+	if b.refusal != nil && b.Blocks.ranAt(b.key) == 0 {
+		return b.refuse(ctx, b.refusal)
 	}
 	for first := true; ; first = false {
 		round := *b.round.Load()
-		held := b.Blocks.ranAt(b.key) == 0 && b.Backend.Holds(b.key) // before the look at blocks, which take it from the backend after they have run it
-		if height := b.Blocks.ranAt(b.key); height > 0 && (b.Mode != Commit || b.Blocks.runOf(b.key) != nil) {
-			return b.ranAnswer(ctx, b.Mode, height, b.Blocks.runOf(b.key))
-		} else if height > 0 { // before this call, so only the index has its result
-			if b.Tip.Await(ctx, height) != nil {
-				return nil, errNoBlock
-			}
-			return b.refuse(ctx, ErrSeen)
-		}
-		var safe <-chan struct{}
-		switch {
-		case b.proofFor(b.Mode) == ByCheck:
-			return &Answer{}, nil
-		case b.Mode == Hasty:
+		held := b.Backend.Holds(b.key) // before the look at blocks, which take it from the backend after they have run it
+		switch height := b.Blocks.ranAt(b.key); {
+		case height > 0:
+			return b.afterBlock(ctx, height)
+		case first && b.Mode == Hasty && !b.AnswersAtCheck:
 			return nil, errOnlyKept
-		case !held && !first:
+		case first && b.Mode != Commit && (b.AnswersAtCheck || isRelay(b.Tx)):
+			return &Answer{}, nil
+		case !first && !held:
 			if answer, err := b.afterLeaving(ctx); answer != nil || err != nil {
 				return answer, err
 			}
 		}
-		if b.seekReceipt(); b.kept != nil {
-			if safe = b.custody.unsafeAmong(b.kept, b.neededReceipt()); safe == nil {
-				return &Answer{}, nil
-			}
-		}
 		select {
-		case <-safe:
 		case <-round:
 		case <-ctx.Done():
 			return nil, errNoBlock
 		}
-		if b.kept != nil && b.custody.find(b.key, anyEntry) != b.kept {
-			b.kept = nil
-		}
 	}
+}
+
+// afterBlock is for a transaction that the block at a height has run.
+func (b *broadcast) afterBlock(ctx context.Context, height int64) (*Answer, error) {
+	if run := b.Blocks.runOf(b.key); run != nil || b.Mode != Commit {
+		return b.ranAnswer(ctx, b.Mode, height, run)
+	}
+	if b.Tip.Await(ctx, height) != nil {
+		return nil, errNoBlock
+	}
+	return b.refuse(ctx, ErrSeen) // it ran before this call, so only the index has its result
 }
 
 func (b *broadcast) refuse(ctx context.Context, cause error) (*Answer, error) {
@@ -265,7 +201,7 @@ func (b *broadcast) refuse(ctx context.Context, cause error) (*Answer, error) {
 		return nil, cause
 	case b.Blocks.ranAt(b.key) > 0: // and its result is wanted
 		return nil, errUnsearched
-	case b.custody.has(b.key) || b.Backend.Holds(b.key): // from an earlier call
+	case b.Backend.Holds(b.key): // from an earlier call
 		return nil, explained{errDropped, cause}
 	default:
 		return nil, b.notKept(cause)
@@ -277,52 +213,10 @@ func (b *broadcast) afterLeaving(ctx context.Context) (*Answer, error) {
 	if answer, err := b.verdict(ctx, b.Request, nil); answer != nil || err != nil {
 		return answer, err
 	}
-	if cause := b.custody.refusalOf(b.key); cause != nil {
+	switch cause := b.Backend.Admit(ctx, Offer{Tx: b.Tx, Key: b.key, From: b.From, Since: b.Since}); {
+	case cause == nil, errors.Is(cause, ErrFull), ctx.Err() != nil, b.Blocks.ranAt(b.key) > 0:
+		return nil, nil
+	default:
 		return nil, explained{errDropped, cause}
 	}
-	return nil, nil
-}
-
-// keepWithPredecessors takes a waiting transaction into custody, after all that waits before it: without those it could never run.
-// It returns nil if it cannot, or if validators are not known to take them all, and then only a block will do.
-func (f *Front) keepWithPredecessors(tx cmttypes.Tx, key cmttypes.TxKey) *custody.Entry {
-	if len(tx) > custody.Largest || !f.Prices.Met(tx) || mayNotOutliveAnUpgrade(tx) {
-		return nil
-	}
-	predecessors, known := f.predecessors(tx, key)
-	if !known {
-		return nil
-	}
-	var after []*custody.Entry
-	for _, earlier := range predecessors {
-		e := f.custody.find(earlier.Hash(), (*custody.Entry).HasClient)
-		if e == nil {
-			if e = f.keepWithPredecessors(earlier.Tx, earlier.Hash()); e == nil {
-				return nil
-			}
-		}
-		after = append(after, e)
-	}
-	return f.custody.ask(tx, key, custody.Asked, after, f.now())
-}
-
-// predecessors is [Tracer.Predecessors] for any backend.
-func (f *Front) predecessors(tx cmttypes.Tx, key cmttypes.TxKey) (waiting []Offer, known bool) {
-	if tracer, can := f.Backend.(Tracer); can {
-		if waiting, known = tracer.Predecessors(key); known {
-			return waiting, true
-		}
-	}
-	t := f.Ledger.termsOf(tx)
-	for _, c := range t.claims {
-		if c.Sequence == 0 {
-			continue
-		}
-		if earlier := f.Backend.Claimant(Claim{c.Account, c.Sequence - 1}); earlier != nil {
-			waiting = append(waiting, Offer{Tx: earlier})
-		} else if next, err := f.Ledger.sequence(c.Account, f.Tip.Last().Height); err != nil || next != c.Sequence {
-			return nil, false
-		}
-	}
-	return waiting, t.traceable()
 }

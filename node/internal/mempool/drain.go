@@ -5,8 +5,6 @@ import (
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
-
-	"example.org/changeover/node/internal/mempool/custody"
 )
 
 // A Listing shows what waits for a block.
@@ -19,17 +17,24 @@ type Listing interface {
 // Blocks have shown that they want none of what is left, once they have taken none for so long, and for so many.
 const unwantedAfter, unwantedBlocks = time.Minute, 100
 
-// Drain holds an old validator back until the transactions that it had when the chain released it have left its mempool,
-// committed or found invalid. Nothing would end the wait for those that are too cheap for the new set, so it excuses them.
-// [Front.Drained] still waits for any that has had code 0.
-type Drain struct {
-	// Met is that of [Prices].
-	Met func(cmttypes.Tx) bool
+// A moment is a time by the node's steady clock, and its last block then.
+type moment struct {
+	time   time.Time
+	height int64
+}
 
+// isOlderThan needs both, since a stall shows nothing, and nor does a burst of quick blocks.
+func (m moment) isOlderThan(age time.Duration, blocks, height int64) bool {
+	return time.Since(m.time) >= age && height-m.height >= blocks
+}
+
+// Drain holds an old validator back until the transactions that it had when the chain released it have left its mempool,
+// committed or found invalid. Nothing would end the wait for those that the new set will not take, so it excuses them.
+type Drain struct {
 	released bool
-	left     []Offer
+	left     []cmttypes.TxKey
 	// moved is when the last left.
-	moved custody.Moment
+	moved moment
 }
 
 // Update is to be called after each block, with whether the chain has released the validator.
@@ -40,15 +45,15 @@ func (d *Drain) Update(released bool, height int64, waiting Listing) (mayLeave b
 		d.left = nil
 	case !d.released:
 		for _, tx := range waiting.ReapMaxTxs(-1) {
-			d.left = append(d.left, Offer{Tx: tx, Key: tx.Key()})
+			d.left = append(d.left, tx.Key())
 		}
 	default:
-		d.left = slices.DeleteFunc(d.left, func(o Offer) bool { return !waiting.Holds(o.Key) })
+		d.left = slices.DeleteFunc(d.left, func(key cmttypes.TxKey) bool { return !waiting.Holds(key) })
 	}
 	if len(d.left) != before {
-		d.moved = custody.Moment{Time: time.Now(), Height: height}
-	} else if time.Since(d.moved.Time) >= unwantedAfter && height-d.moved.Height >= unwantedBlocks {
-		d.left = slices.DeleteFunc(d.left, func(o Offer) bool { return !d.Met(o.Tx) })
+		d.moved = moment{time.Now(), height}
+	} else if d.moved.isOlderThan(unwantedAfter, unwantedBlocks, height) {
+		d.left = nil
 	}
 	d.released = released
 	return released && len(d.left) == 0

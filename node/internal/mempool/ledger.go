@@ -47,8 +47,6 @@ type terms struct {
 	unordered     bool
 	timeoutHeight uint64
 	timeout       time.Time
-	// foreign is set if it has no signature of the SDK's. [Front.Keep] owes such a one whatever its fee.
-	foreign bool
 }
 
 // traceable reports whether the state will show when a transaction can no longer run.
@@ -91,12 +89,12 @@ func (l *Ledger) termsOf(encoded []byte) (t terms) {
 		}
 	}
 	tx, ok := decoded.(authsigning.SigVerifiableTx)
-	if t.foreign = !ok; !ok || t.unordered {
+	if !ok || t.unordered {
 		return t
 	}
 	signers, _ := tx.GetSigners()
 	signatures, _ := family.SignaturesOf(tx)
-	if t.foreign = len(signatures) == 0; len(signers) == len(signatures) {
+	if len(signers) == len(signatures) {
 		for i, signer := range signers {
 			t.claims = append(t.claims, Claim{string(signer), signatures[i].Sequence})
 		}

@@ -19,7 +19,7 @@ func (f *Front) ValidAt(key cmttypes.TxKey) int64 {
 	if height := f.Blocks.ranAt(key); height > 0 {
 		return height - 1
 	}
-	if e := f.custody.find(key, anyEntry); held || e != nil && f.Ledger.fateOf(f.Ledger.termsOf(e.Tx), last).neverRan {
+	if held {
 		return last.Height
 	}
 	return 0

@@ -36,7 +36,7 @@ func TestOnlyAnAddressThatHasHadItsRationOfRefusalsIsKeptWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, flood, other := afterBlock(t, nil), fair.ClientAt("192.0.2.1:1"), fair.ClientAt("192.0.2.2:1")
 		backend := &fullUntil{Backend: f.Backend, until: time.Now().Add(time.Hour)}
-		f.Backend, f.Proof, f.Wait = backend, ByReceipt, time.Minute
+		f.Backend = backend
 		send := func(from fair.Client, batch int, patient bool, want error) time.Duration {
 			r := Request{Tx: cmttypes.Tx("a"), From: from, Since: time.Now(), Patient: patient, Rest: slices.Repeat(cmttypes.Txs{nil}, batch-1)}
 			_, refusal := f.begin(t.Context(), r)
@@ -68,7 +68,7 @@ func TestTheRestOfABatchThatWasKeptWaitingMayWaitToo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, opens := afterBlock(t, nil), time.Now().Add(2*LongestWait)
 		admitted := &ranking{Backend: f.Backend}
-		f.Backend, f.Proof, f.Wait, f.Waiters = &fullUntil{Backend: admitted, until: opens}, ByReceipt, time.Minute, rpc.NewWaiters(100)
+		f.Backend, f.Waiters = &fullUntil{Backend: admitted, until: opens}, rpc.NewWaiters(100)
 		f.refusals.take(fair.Client{}, 100_000)
 		f.beginCalls(t.Context(), []Request{{Tx: cmttypes.Tx("a")}, {Tx: cmttypes.Tx("b")}})
 		require.Equal(t, []time.Time{opens, opens}, admitted.ranks)
@@ -99,7 +99,7 @@ func TestABusyAccountThatHasFallenBehindCatchesUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := afterBlock(t, nil)
 		account := &oneAccount{Backend: f.Backend}
-		f.Backend, f.Proof, f.Wait = account, ByReceipt, time.Minute
+		f.Backend = account
 		var wallet sync.WaitGroup
 		for i := range byte(200) {
 			wallet.Go(func() {
@@ -130,7 +130,7 @@ func (neverInTurn) Admit(ctx context.Context, _ Offer) error {
 func TestABroadcastThatWaitsForItsCheckIsAnsweredWithinAMinute(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, began := afterBlock(t, nil), time.Now()
-		f.Backend, f.Proof, f.Wait = neverInTurn{f.Backend}, ByReceipt, time.Minute
+		f.Backend = neverInTurn{f.Backend}
 		client, hangUp := context.WithTimeout(t.Context(), time.Hour)
 		defer hangUp()
 		answer, _ := f.begin(client, Request{Tx: larkspurtest.Payment(t, people, 1, 0, 0), Since: began, Patient: true})

@@ -8,7 +8,7 @@ import (
 const recallAfter = 10 * time.Second
 
 // A Recall has an unmodified peer send its mempool again. Such a peer sends each transaction once on a connection, and takes
-// no notice when a holder offers it again. So what this node has dropped would wait there for good, unless this node hangs up.
+// no notice when its own peers offer it again. So what this node has dropped would wait there for good, unless this node hangs up.
 // It is for one connection, to a peer that the operator has named or that dialled this node. Nobody would redial any other.
 type Recall struct{ dropped time.Time }
 
@@ -19,6 +19,3 @@ func (r *Recall) Dropped() { r.dropped = time.Now() }
 func (r *Recall) Due() bool {
 	return !r.dropped.IsZero() && time.Since(r.dropped) >= recallAfter
 }
-
-// HasDropped reports whether any has found no room.
-func (r *Recall) HasDropped() bool { return !r.dropped.IsZero() }

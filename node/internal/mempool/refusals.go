@@ -26,7 +26,6 @@ var (
 	errNotYet     = fmt.Errorf("%w: it is not yet known here whether a block has run this very transaction, which may have been saved", tip.ErrCatchingUp)
 	errUnsearched = errors.New("this very transaction may have been saved, or a copy of it, in a block that this node cannot search; ask one that has older blocks")
 
-	errStarting       = fmt.Errorf("%w: this node has just started, and takes no transaction yet", tip.ErrCatchingUp)
 	errStopping       = fmt.Errorf("%w: this node is stopping, and has not kept the transaction", tip.ErrCatchingUp)
 	errTooManyWaiters = fmt.Errorf("%w, or cut off: too many clients are waiting for an answer, so this node has not kept the transaction", tip.ErrCatchingUp)
 )
@@ -74,7 +73,7 @@ func (f *Front) notRead(tx cmttypes.Tx, why error) error {
 		return why
 	}
 	switch key, last := tx.Key(), f.Tip.Last(); {
-	case f.custody.has(key) || f.Backend.Holds(key):
+	case f.Backend.Holds(key):
 		return errNoBlock
 	case f.Blocks.ranAt(key) > 0, !f.Ledger.mayPlainlyRun(tx, last.Height) && f.Ledger.fateOf(f.Ledger.termsOf(tx), last).end != nil:
 		return errNotYet

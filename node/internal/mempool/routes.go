@@ -45,7 +45,7 @@ func route[Result any](f *Front, mode Mode) *rpcserver.RPCFunc {
 	}, "tx")
 }
 
-// answerCalls is an [rpc.Shortcut] for a request that has only well-formed broadcasts. They all wait for the same sync, or block.
+// answerCalls is an [rpc.Shortcut] for a request that has only well-formed broadcasts. They all wait for the same block.
 func (f *Front) answerCalls(ctx context.Context, calls []rpctypes.RPCRequest) (answers []rpctypes.RPCResponse) {
 	requests := make([]Request, len(calls))
 	for i, call := range calls {
@@ -97,40 +97,35 @@ func encodeAccepted(key cmttypes.TxKey) []byte {
 	return append(text, tail...)
 }
 
-// beginCalls admits one request's transactions in order, or by sequence if that would leave a gap. Each answer must be waited for.
+// beginCalls admits one request's transactions in the order that they were sent. Each answer must be waited for.
 func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast {
 	since, full, patient := time.Now(), f.Waiters.Full(ctx), !f.Waiters.Crowded(ctx) && !rpc.FollowsAVainWait(ctx)
 	ctx, cancel := untilTooLate(ctx, since)
 	defer cancel()
 	stepAside, leave := f.Waiters.EnterUntilAside(ctx)
 	defer leave()
-	broadcasts, txs, order := make([]broadcast, len(requests)), make(cmttypes.Txs, len(requests)), make([]int, len(requests))
+	broadcasts, txs := make([]broadcast, len(requests)), make(cmttypes.Txs, len(requests))
 	for i, r := range requests {
-		txs[i], order[i] = r.Tx, i
+		txs[i] = r.Tx
 	}
 	var renewed time.Time
 	var closed error
 	var place Place
 	foreseer, _ := f.Backend.(Foreseer)
-	for i := 0; i < len(order); i++ {
-		r, b := requests[order[i]], &broadcasts[order[i]]
+	for i, r := range requests {
+		b := &broadcasts[i]
 		if i > 0 {
-			b.before = &broadcasts[order[i-1]]
+			b.before = &broadcasts[i-1]
 		}
 		if full {
 			closed = errTooManyWaiters
-		} else if i == 0 || r.Mode != b.before.Mode || f.stopping.Load() {
-			closed = f.open(f.proofFor(r.Mode))
+		} else if i == 0 || f.stopping.Load() {
+			closed = f.open()
 		}
 		r.From, r.Since, r.Renewed, r.Patient = rpc.ClientOf(ctx), since, renewed, patient && r.Mode != Async
 		r.Rest, r.FullBatch, r.Place = txs[i+1:], len(requests) >= max(2, f.FullBatch), &place
 		b.Front, b.Request, b.stepAside = f, r, stepAside
-		if b.begin(ctx, closed); errors.Is(b.refusal, ErrShuffled) {
-			b.withdraw()
-			f.sort(place.Order, order[i:], txs[i:], requests)
-			i--
-			continue
-		}
+		b.begin(ctx, closed)
 		if renewed = b.Renewed; b.refusal == nil {
 			if foreseer != nil && len(r.Rest) > 1 { // only now, so that a batch that is turned away costs nothing
 				foreseer.Foresee(r.Rest[1:])

@@ -11,11 +11,11 @@ import (
 // lastBlocks is how long a node that is stopping follows the chain for the sake of clients that are waiting, and lastWords how long they then have to be told.
 const lastBlocks, lastWords = 3 * time.Second, time.Second
 
-// StopTaking is the first step of a stop. From now on the node refuses broadcasts, and gives peers no receipt.
+// StopTaking is the first step of a stop. From now on the node refuses broadcasts.
 func (f *Front) StopTaking() { f.stopping.Store(true) }
 
 // AnswerAll lets the broadcasts that are under way have their answers. A wallet whose connection just closed would take a payment
-// for failed that is about to run. It comes before [Front.HandOn], so that no code 0 is given after that has begun.
+// for failed that is about to run.
 func (f *Front) AnswerAll() {
 	f.awaitAnswers(lastBlocks, func() bool {
 		now := f.Tip.Now()

@@ -65,7 +65,7 @@ func afterBlock(t *testing.T, ran cmttypes.Tx) *Front {
 	state.SetIAVLSyncPruning(true)
 	state.MountStoreWithDB(storetypes.NewKVStoreKey(authtypes.StoreKey), storetypes.StoreTypeIAVL, nil)
 	require.NoError(t, state.LoadLatestVersion())
-	f := newFront(t, 100)
+	f := newFront(t, t.TempDir())
 	f.Tip, f.Blocks, f.Index = tip.New(state.Commit().Version), WatchBlocks(nil), onlyTx{tx: ran}
 	f.Ledger = NewLedger(larkspur.Encoding().TxConfig.TxDecoder(), larkspur.Encoding().Codec, state)
 	f.AppTurn = func() func() { return func() {} }
@@ -120,7 +120,6 @@ func TestAMessagesOwnCheckIsCalledInTheApplicationsTurn(t *testing.T) {
 			return sdkerrors.ErrInvalidCoins
 		}}, nil
 	}
-	f.keepWithPredecessors(junk, junk.Key())
 	refusal := Refusal{&abci.ResponseCheckTx{Codespace: sdkerrors.RootCodespace, Code: sdkerrors.ErrInvalidCoins.ABCICode()}}
 	answer, err := f.verdict(t.Context(), Request{Tx: junk}, refusal)
 	require.NoError(t, err)
@@ -216,7 +215,7 @@ func TestOnlyTheApplicationCanCallBytesExpired(t *testing.T) {
 	}
 }
 
-// So it is with an Ethereum transaction, which custody offers again.
+// So it is with an Ethereum transaction.
 func TestAFailureIsNotFinalJustBecauseTheStateCannotTraceIt(t *testing.T) {
 	f := afterBlock(t, nil)
 	failed := &abci.TxResult{Height: 1, Tx: junk, Result: abci.ExecTxResult{Code: unfunded.Code}}

@@ -51,13 +51,6 @@ type Mempool interface {
 	Drained(released bool) bool
 }
 
-// Front owes a block to the transactions that the node has acknowledged.
-type Front interface {
-	// Restored reports whether it has given the mempool what it owed at the start.
-	Restored() bool
-	Drained(member, released bool) bool
-}
-
 // Guard stands before the consensus key.
 type Guard interface {
 	// Doubt says why it is withholding signatures, if it is.
@@ -86,7 +79,6 @@ type Config struct {
 	App      App
 	Executed Executed
 	Mempool  Mempool
-	Front    Front
 	Guard    Guard
 	Archive  Archive // nil if it is turned off
 	// Watch is shown each block by the application.
@@ -101,7 +93,6 @@ type Readiness struct {
 	cfg       Config
 	validator heartbeat.Validator
 	armed     atomic.Value // of []types.Validator
-	outlook   atomic.Pointer[outlook]
 	mayLeave  atomic.Bool
 	leaving   atomic.Bool // from then on a heartbeat would undo the notice
 	arriving  atomic.Bool // a heartbeat is on its way that will undo an earlier stop's notice, or may gain a seat
@@ -165,7 +156,6 @@ func (r *Readiness) act(ctx context.Context, now tip.Snapshot) error {
 		return err
 	}
 	r.armed.Store(status.Armed)
-	r.noteOutlook(status)
 	r.cfg.Tip.StandBy(tip.IsBystander(status, types.AddressOf(r.cfg.Address)))
 	r.cfg.Mempool.Follow(status) // even on a node that is behind: it may find itself at the tip with no further block, in a stall
 	claims := r.cfg.ClaimReady != nil && r.cfg.ClaimReady()
@@ -208,8 +198,7 @@ func (r *Readiness) unfit(now tip.Snapshot, returning bool) error {
 }
 
 func (r *Readiness) noteRelease(height int64, status types.QueryValidatorStatusResponse) {
-	paid := r.cfg.Front.Drained(types.SetOf(status.Active).Has(types.AddressOf(r.cfg.Address)), status.MayLeave)
-	mayLeave := r.cfg.Mempool.Drained(status.MayLeave && r.cfg.Front.Restored()) && paid
+	mayLeave := r.cfg.Mempool.Drained(status.MayLeave)
 	if was := r.mayLeave.Swap(mayLeave); mayLeave && !was {
 		r.cfg.Log.Info("This validator may leave: the new set has committed a block, and what this node had accepted by then is saved", "height", height)
 	}

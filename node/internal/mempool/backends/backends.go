@@ -46,8 +46,6 @@ type Backend interface {
 	Reactor() p2p.Reactor
 	// Stepped is told of each step that consensus enters.
 	Stepped(*comet.RoundState)
-	// SpillTo says who is given peers' transactions that find no room. It comes before CometBFT starts.
-	SpillTo(func(cmttypes.Tx, p2p.Peer))
 	// Run lasts from CometBFT's start until ctx ends.
 	Run(ctx context.Context)
 	SubmitHeartbeat(tx []byte) error
@@ -96,7 +94,6 @@ type Mempool struct {
 	lock     *turns.App // nil if App is a SharedApp
 	turn     sync.Mutex // keeps all but one caller of AppTurn from waiting for that, ahead of a block
 	connect  func(*comet.Node, *rpccore.Environment) (Backend, error)
-	stock    *stock.Backend // nil if the backend is the pool
 	front    *mempool.Front
 	leaving  mempool.Drain
 	peers    comet.Switch
@@ -194,20 +191,13 @@ func stockMempool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built 
 	connect := func(cmt *comet.Node, env *rpccore.Environment) (Backend, error) {
 		return backend, backend.Connect(cmt, env.StateStore)
 	}
-	return &Mempool{App: app, QueryTurn: lock.Query, lock: lock, connect: connect, stock: backend}
+	return &Mempool{App: app, QueryTurn: lock.Query, lock: lock, connect: connect}
 }
 
 // TakesAnyOrder reports whether a transaction may come before its predecessor.
 func (m *Mempool) TakesAnyOrder() bool {
 	_, isPool := m.Backend.(*pool.Backend)
 	return isPool
-}
-
-// Withdraw drops what the application's own mempool has replaced. The pool serves no such application.
-func (m *Mempool) Withdraw(tx []byte) {
-	if m.stock != nil {
-		m.stock.Withdraw(tx)
-	}
 }
 
 // AppTurn comes before the front end calls the application's own code, and done after it.
@@ -272,13 +262,10 @@ func (q directQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.R
 }
 
 // Serve names the front end, before CometBFT starts.
-func (m *Mempool) Serve(front *mempool.Front) {
-	m.front, m.leaving.Met = front, front.Prices.Met
-	m.SpillTo(front.Spill)
-}
+func (m *Mempool) Serve(front *mempool.Front) { m.front = front }
 
 // Drained is told after each block whether the chain has released this validator. It returns true
-// once the transactions that it held at that moment have gone.
+// once the transactions that it held at that moment have gone, and those that an earlier version left.
 func (m *Mempool) Drained(released bool) bool {
-	return m.leaving.Update(released, m.front.Tip.Last().Height, m.Backend)
+	return m.leaving.Update(released && m.front.Settled(), m.front.Tip.Last().Height, m.Backend)
 }

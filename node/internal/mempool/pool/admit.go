@@ -53,8 +53,8 @@ const (
 	fromClient origin = iota
 	// afterGap is from a client that was given room, and then had to wait for its predecessor.
 	afterGap
-	// asOwed is from a client that has had code 0 for it.
-	asOwed
+	// fromNode is this node's heartbeat, or what an earlier version accepted.
+	fromNode
 	fromPeer
 	// asQuestion is from a client that only wants to know what the answer would be.
 	asQuestion
@@ -91,7 +91,7 @@ func (p *Pool) admitInTurn(ctx context.Context, offer mempool.Offer, from origin
 		return pass.Waited, err
 	}
 	var deadline time.Time
-	if line == p.wallets && !offer.Owed && p.lag.isWorkingOff() { // otherwise a long wait is for a slow block, and no reason to refuse
+	if line == p.wallets && p.lag.isWorkingOff() { // otherwise a long wait is for a slow block, and no reason to refuse
 		deadline = offer.Since.Add(mempool.LongestWait)
 	}
 	leave, placed := line.EnterBy(ctx, pass.Rank, deadline)
@@ -99,7 +99,7 @@ func (p *Pool) admitInTurn(ctx context.Context, offer mempool.Offer, from origin
 		return pass.Waited, cmp.Or(ctx.Err(), errOverloaded)
 	}
 	defer leave()
-	in := incoming{id: ID(offer.Key), tx: offer.Tx, anyPrice: offer.AnyPrice}
+	in := incoming{id: ID(offer.Key), tx: offer.Tx}
 	if p.app != nil && line == p.wallets {
 		in.ticket = &ticket{ctx, pass.Rank, deadline, leave, len(offer.Rest) > 0}
 	}

@@ -71,35 +71,9 @@ func refusalOf(err error) error {
 // Holds is [mempool.Backend]'s.
 func (b *Backend) Holds(key cmttypes.TxKey) bool { return b.pool.get(ID(key)) != nil }
 
-// Claimant is [mempool.Backend]'s.
-func (b *Backend) Claimant(c mempool.Claim) cmttypes.Tx {
-	b.pool.mu.Lock()
-	defer b.pool.mu.Unlock()
-	if e := b.pool.queue.lane(c.Account, 0).at(c.Sequence); e != nil {
-		return e.tx
-	}
-	return nil
-}
-
-// Predecessors is [mempool.Tracer]'s.
-func (b *Backend) Predecessors(key cmttypes.TxKey) (waiting []mempool.Offer, known bool) {
-	b.pool.mu.Lock()
-	defer b.pool.mu.Unlock()
-	e := b.pool.queue.byID[ID(key)]
-	if e == nil || len(e.claims) == 0 {
-		return nil, false
-	}
-	for _, c := range e.claims { // a lane has no gap, and begins at a sequence that blocks have reached
-		if earlier := b.pool.queue.lanes[c.account].at(c.sequence - 1); earlier != nil {
-			waiting = append(waiting, mempool.Offer{Tx: earlier.tx, Key: cmttypes.TxKey(earlier.id)})
-		}
-	}
-	return waiting, true
-}
-
 // SubmitHeartbeat waits in no line.
 func (b *Backend) SubmitHeartbeat(tx []byte) error {
-	if err := b.pool.readAndAdmit(incomingOf(tx), asOwed); !errors.Is(err, mempool.ErrSeen) {
+	if err := b.pool.readAndAdmit(incomingOf(tx), fromNode); !errors.Is(err, mempool.ErrSeen) {
 		return err
 	}
 	return nil
@@ -125,9 +99,6 @@ func (b *Backend) Door() *turns.Door { return b.pool.door }
 
 // Reactor takes the place of CometBFT's.
 func (b *Backend) Reactor() p2p.Reactor { return b.gossip }
-
-// SpillTo says who is given peers' transactions that find no room.
-func (b *Backend) SpillTo(spill func(cmttypes.Tx, p2p.Peer)) { b.gossip.spill = spill }
 
 // Stepped is told of each step that consensus enters.
 func (b *Backend) Stepped(state *comet.RoundState) { b.pool.throttle.Stepped(state) }

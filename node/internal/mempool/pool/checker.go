@@ -37,7 +37,7 @@ func (r *Reactor) deliver(p *peer, inboxTxs []inboxTx) {
 			r.release(l.id, p)
 		case !p.post(l): // it is asked for once there is room
 			r.release(l.id, p)
-			if r.drop(p, l); p.pulls {
+			if p.recall.Dropped(); p.pulls {
 				p.offered = appendUpTo(p.offered, r.pool.limits.Txs, l.id)
 			}
 		case !p.hasLeft():
@@ -183,9 +183,6 @@ func (r *Reactor) file(p *peer, in *inbox, l inboxTx, verdict error) {
 	switch g, early := errors.AsType[gap](verdict); {
 	case verdict == nil || errors.Is(verdict, mempool.ErrSeen):
 	case early:
-		if p.floods && p.recall.HasDropped() { // perhaps its predecessor
-			r.spill(l.tx, p.Peer)
-		}
 		if in.holdForTurn(l, g, time.Now()); r.pool.hasReached(g.claimed) { // since the check
 			r.wake(p, g.claimed)
 		} else if _, follows := in.early[claim{g.claimed.account, g.claimed.sequence - 1}]; !follows {
@@ -198,15 +195,8 @@ func (r *Reactor) file(p *peer, in *inbox, l inboxTx, verdict error) {
 		if errors.As(verdict, &Invalid{}) {
 			in.holdForBlock(l)
 		} else if errors.Is(verdict, mempool.ErrFull) {
-			r.drop(p, l)
+			p.recall.Dropped()
 		}
-	}
-}
-
-// drop is for a transaction that has found no room.
-func (r *Reactor) drop(p *peer, l inboxTx) {
-	if p.recall.Dropped(); p.floods {
-		r.spill(l.tx, p.Peer)
 	}
 }
 

@@ -13,14 +13,11 @@ import (
 	"example.org/changeover/node/internal/mempool/typed"
 )
 
-// crossedAfter is a wait for a predecessor after which that may be in another request, behind one that waits for this request.
-const crossedAfter = mempool.LongestWait / 4
-
 // admitInOrder waits for a transaction's predecessors, if they are missing.
 func (p *Pool) admitInOrder(ctx context.Context, offer mempool.Offer) error {
 	asked, from := offer.Since, fromClient
-	if offer.Owed {
-		from = asOwed
+	if offer.Leftover {
+		from = fromNode
 	}
 	for {
 		v := p.view.Load()
@@ -34,20 +31,16 @@ func (p *Pool) admitInOrder(ctx context.Context, offer mempool.Offer) error {
 		if !early || time.Since(offer.Since) >= mempool.LongestWait && p.isNever(g, v, asked) {
 			return err
 		}
-		if p.isOutOf(mempool.PredecessorsFirst, &offer) {
-			return mempool.ErrShuffled
-		} else if !offer.Patient {
+		if !offer.Patient || p.hasPredecessor(offer.Rest, g.claimed) {
 			return mempool.ErrAhead
 		}
 		withdraw, began := p.follow(g), time.Now()
 		if offer.StepAside != nil {
 			offer.StepAside()
 		}
-		came, crossed := p.awaitUnlessCrossed(ctx, g.claimed, &offer)
+		came := p.awaitTurn(ctx, g.claimed, offer.Since)
 		if offer.Place.Early += time.Since(began); withdraw() {
 			return nil
-		} else if crossed {
-			return mempool.ErrShuffled
 		} else if !came && (ctx.Err() != nil || !p.isNever(g, p.view.Load(), asked)) {
 			return mempool.ErrAhead
 		}
@@ -57,36 +50,10 @@ func (p *Pool) admitInOrder(ctx context.Context, offer mempool.Offer) error {
 	}
 }
 
-func (p *Pool) awaitUnlessCrossed(ctx context.Context, c claim, offer *mempool.Offer) (came, crossed bool) {
-	if len(offer.Rest) > 0 && offer.Place.Order < mempool.BySequence {
-		brief, cancel := context.WithTimeout(ctx, crossedAfter)
-		defer cancel()
-		if came = p.awaitTurn(brief, c, offer.Since); came || p.isOutOf(mempool.BySequence, offer) {
-			return came, !came
-		}
-	}
-	return p.awaitTurn(ctx, c, offer.Since), false
-}
-
-// isOutOf reports, once for a request and an order, whether what is left of the request is out of that order.
-func (p *Pool) isOutOf(order mempool.Order, offer *mempool.Offer) bool {
-	if offer.Place.Order >= order || offer.Place.Lost || len(offer.Rest) == 0 {
-		return false
-	}
-	offer.Place.Order = order
-	last := map[string]uint64{}
-	for _, tx := range slices.Concat(cmttypes.Txs{offer.Tx}, offer.Rest) {
-		for _, c := range p.claimsAtAGlance(tx) {
-			if order == mempool.BySequence {
-				c.account = ""
-			}
-			if c.sequence < last[c.account] {
-				return true
-			}
-			last[c.account] = c.sequence
-		}
-	}
-	return false
+// hasPredecessor reports whether the rest of a batch has a transaction that must come before a claim. No wait would bring that one.
+func (p *Pool) hasPredecessor(rest cmttypes.Txs, of claim) bool {
+	precedes := func(c claim) bool { return c.account == of.account && c.sequence < of.sequence }
+	return slices.ContainsFunc(rest, func(tx cmttypes.Tx) bool { return slices.ContainsFunc(p.claimsAtAGlance(tx), precedes) })
 }
 
 func (p *Pool) claimsAtAGlance(tx []byte) []claim {

@@ -53,8 +53,6 @@ type entry struct {
 	verified bool
 	// unvalidated is set if its messages' own checks were left for the same turn as the ante handler's.
 	unvalidated bool
-	// anyPrice is [mempool.Offer.AnyPrice].
-	anyPrice bool
 	// local is set if a client of this node sent it.
 	local bool
 	// typed is set if it was admitted without the ante handler, and so has left its fee in no check slot.
@@ -100,15 +98,14 @@ type incoming struct {
 	tx   []byte
 	told audience
 	// decoded is nil unless it was read ahead.
-	decoded  sdk.Tx
-	ticket   *ticket // may be nil
-	anyPrice bool
+	decoded sdk.Tx
+	ticket  *ticket // may be nil
 }
 
 func incomingOf(tx []byte) incoming { return incoming{id: IDOf(tx), tx: tx} }
 
 func (in incoming) entry(c class) *entry {
-	return &entry{id: in.id, tx: in.tx, told: in.told, class: c, verified: in.decoded != nil, anyPrice: in.anyPrice}
+	return &entry{id: in.id, tx: in.tx, told: in.told, class: c, verified: in.decoded != nil}
 }
 
 func describe(in incoming, tx sdk.Tx) (*entry, error) {

@@ -255,9 +255,6 @@ func (v *view) check(branch storetypes.MultiStore, e *entry, tx sdk.Tx, d depth)
 	v.pretend(branch, e.claims...)
 	ctx := v.ctx.WithMultiStore(branch).WithTxBytes(e.tx).WithEventManager(sdk.NewEventManager()).
 		WithGasMeter(storetypes.NewInfiniteGasMeter()).WithBlockGasMeter(storetypes.NewInfiniteGasMeter())
-	if e.anyPrice {
-		ctx = ctx.WithMinGasPrices(nil)
-	}
 	if d == again && !e.delivers {
 		ctx = ctx.WithIsReCheckTx(true)
 	}

@@ -50,7 +50,7 @@ func TestBeyondItsSecondsOfWorkThePoolTakesOnlyWhatOthersHaveTaken(t *testing.T)
 	c.submit(pay(t, 1, 0))
 	require.ErrorIs(t, c.Pool.submit(t.Context(), mempool.Offer{Tx: forgeries(t, 1)[0]}), mempool.ErrFull, "before its signature is looked at")
 	require.NoError(t, c.hear(pay(t, 2, 0), inFull))
-	require.NoError(t, c.Pool.submit(t.Context(), mempool.Offer{Tx: pay(t, 3, 0), Owed: true}))
+	require.NoError(t, c.Pool.submit(t.Context(), mempool.Offer{Tx: pay(t, 3, 0), Leftover: true}))
 }
 
 func TestAPaymentThatOvertookItsPredecessorNeedNotWinRoomTwice(t *testing.T) {

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"math/bits"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -38,7 +39,7 @@ type proposal struct {
 	// size counts each transaction by its weight, and perGas is the weight of a unit of gas.
 	size   int
 	perGas float64
-	txs    [][]byte
+	chosen []*entry
 }
 
 // takes says what a turn may add while it is short of its limit.
@@ -60,8 +61,8 @@ type turn struct {
 	misfits int
 }
 
-// propose fills a block, with each account's transactions in order. Classes take turns, each until the
-// block is so full. Anyone can send a protocol transaction, so they cannot have it all while payments wait.
+// propose chooses a block's transactions. Classes take turns, each until the block is so full.
+// Anyone can send a protocol transaction, so they cannot have it all while payments wait.
 func (q *queue) propose(r blockLimits) [][]byte {
 	q.proposals++
 	r.enough = int(min(int64(r.enough), r.bytes))
@@ -76,7 +77,20 @@ func (q *queue) propose(r blockLimits) [][]byte {
 	p.sharePayments(max(r.enough-p.size, r.enough/4))
 	p.oldestFirst(protocolTxs, r.enough, anything)
 	p.oldestFirst(unordered, r.enough, anything)
-	return p.txs
+	return p.inOrder()
+}
+
+// inOrder lists what was chosen: heartbeats, and then the rest as they arrived, since one may spend what an earlier one pays.
+func (p *proposal) inOrder() (txs [][]byte) {
+	slices.SortFunc(p.chosen, byArrival)
+	for _, isHeartbeat := range []bool{true, false} {
+		for _, e := range p.chosen {
+			if (e.class == heartbeats) == isHeartbeat {
+				txs = append(txs, e.tx)
+			}
+		}
+	}
+	return txs
 }
 
 // heavyFirst now and then begins a block with the heavy transaction that has waited longest, of each class in turn. It may fit
@@ -217,7 +231,7 @@ func (t *turn) add(e *entry) bool {
 		l.taken, l.takenBy = c.sequence+1-l.base, this
 	}
 	e.takenBy = this
-	t.txs, t.size = append(t.txs, e.tx), t.size+t.weight(e)
+	t.chosen, t.size = append(t.chosen, e), t.size+t.weight(e)
 	return true
 }
 

@@ -188,22 +188,21 @@ func (q *queue) oldest(c class, limit int) (entries []*entry) {
 	return entries
 }
 
-// after returns the entries that came after one of the queue's arrivals.
+func byArrival(a, b *entry) int { return cmp.Compare(a.arrival, b.arrival) }
+
+// after returns the entries that came after one of the queue's arrivals, in their order.
 func (q *queue) after(arrival uint64) (entries []*entry) {
 	for _, class := range q.arrived {
 		first, _ := slices.BinarySearchFunc(class, arrival+1, func(e *entry, sought uint64) int { return cmp.Compare(e.arrival, sought) })
 		entries = append(entries, class[first:]...)
 	}
-	return slices.DeleteFunc(entries, (*entry).isGone)
-}
-
-// all returns every entry, class by class.
-func (q *queue) all() (entries []*entry) {
-	for c := range classes {
-		entries = append(entries, q.oldest(c, -1)...)
-	}
+	entries = slices.DeleteFunc(entries, (*entry).isGone)
+	slices.SortFunc(entries, byArrival)
 	return entries
 }
+
+// all returns every entry, in order of arrival.
+func (q *queue) all() []*entry { return q.after(0) }
 
 // tidy forgets entries that are gone, and lanes that are empty.
 func (q *queue) tidy() {

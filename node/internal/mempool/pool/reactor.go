@@ -11,7 +11,6 @@ import (
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
-	cmttypes "github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/internal/wait"
@@ -47,7 +46,6 @@ type Reactor struct {
 	p2p.BaseReactor
 	pool    *Pool
 	gossip  Gossip
-	spill   func(cmttypes.Tx, p2p.Peer)
 	running sync.WaitGroup
 	// strangers holds a token for each stranger whose turn it is to have its transactions checked.
 	strangers chan struct{}
@@ -70,7 +68,7 @@ type Reactor struct {
 func NewReactor(pool *Pool, gossip Gossip) *Reactor {
 	r := &Reactor{
 		pool: pool, gossip: gossip, strangers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), penance: make(chan struct{}, 1),
-		fetching: map[ID]*peer{}, spill: func(cmttypes.Tx, p2p.Peer) {},
+		fetching: map[ID]*peer{},
 	}
 	r.BaseReactor = *p2p.NewBaseReactor("Pool", r)
 	pool.peers = r

@@ -30,7 +30,7 @@ func (p *Pool) sheds(offer *mempool.Offer) bool {
 	if offer.Place.Lost {
 		return p.lag.isWorkingOff() && !mempool.MayBeProtocol(offer.Tx)
 	}
-	return !offer.Owed && offer.Place.Rank.IsZero() && p.lag.isOverloaded() && !mempool.MayBeProtocol(offer.Tx) && p.door.TurnsAway(offer)
+	return offer.Place.Rank.IsZero() && p.lag.isOverloaded() && !mempool.MayBeProtocol(offer.Tx) && p.door.TurnsAway(offer)
 }
 
 // awaitRoom keeps a client's payment in line while the pool is too full for it.
@@ -105,12 +105,12 @@ func (p *Pool) checkPaymentsRoom(tx []byte, from origin) error {
 	return p.checkCapacity(&entry{class: payments, tx: tx}, from)
 }
 
-// checkCapacity turns clients away a little early, so that what they were promised finds room on other nodes, and here again.
+// checkCapacity turns clients away a little early, so that what they send finds room on other nodes.
 // Nothing is dropped to make room, so a flood is stopped while there still is some: bulky payments
 // at half, as are those that only a heavy one's turn would move, and an account once it holds more than is left for all the others.
 func (p *Pool) checkCapacity(e *entry, from origin) error {
 	held, most := p.queue.held[e.class], amount{p.limits.Txs, p.limits.Bytes}
-	if e.class == payments && from != fromPeer && from != asOwed {
+	if e.class == payments && from != fromPeer && from != fromNode {
 		most.count = p.pace.bound(most.count)
 	}
 	if e.class != payments {
@@ -126,7 +126,7 @@ func (p *Pool) checkCapacity(e *entry, from origin) error {
 		most = amount{most.count - most.count/sideShare, most.bytes - most.bytes/sideShare}
 	case afterGap:
 		most = amount{most.count - most.count/sideShare/2, most.bytes - most.bytes/sideShare/2}
-	case asOwed:
+	case fromNode:
 		most = amount{most.count + most.count/sideShare, most.bytes + most.bytes/sideShare}
 	case fromPeer:
 	}

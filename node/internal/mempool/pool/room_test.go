@@ -40,7 +40,7 @@ func TestAClientWaitsForTheRoomThatABlockMakes(t *testing.T) {
 	require.Zero(t, c.door.Len(), "the line is free again")
 }
 
-func TestRoomGoesToWhatIsOwedAndThenToTheOldestRequest(t *testing.T) {
+func TestRoomGoesToTheOldestRequest(t *testing.T) {
 	c, txs := fullChain(t)
 	patient := time.Now().Add(patience)
 	ctx, hangUp := context.WithCancel(t.Context())
@@ -52,7 +52,6 @@ func TestRoomGoesToWhatIsOwedAndThenToTheOldestRequest(t *testing.T) {
 	require.NoError(t, <-older)
 	require.Empty(t, newer)
 	require.NoError(t, c.hear(pay(t, 5, 0), inFull))
-	require.NoError(t, c.Pool.submit(t.Context(), mempool.Offer{Tx: pay(t, 6, 0), Owed: true}), "though clients and peers have filled the pool")
 }
 
 func TestASequenceIsNotCalledWrongWhileItsPredecessorIsInLine(t *testing.T) {

@@ -109,7 +109,7 @@ func (p *Pool) ignoresSequences(d *checkSlot, e *entry, tx sdk.Tx, bases []uint6
 	if p.app == nil {
 		return false
 	}
-	asIfNext := &entry{tx: e.tx, anyPrice: e.anyPrice}
+	asIfNext := &entry{tx: e.tx}
 	onlyEarly := false
 	p.mu.Lock()
 	for i, c := range e.claims {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
-	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -36,17 +35,4 @@ func TestAStockPeerIsMadeToSendAgainWhatFoundNoRoom(t *testing.T) {
 		m.commit()
 		return m.Switch.Peers().Size() == 0
 	}, patience, 200*time.Millisecond)
-}
-
-func TestTheSuccessorsOfWhatFoundNoRoomAreSpilledToo(t *testing.T) {
-	m, txs := newMembers(t, 1)[0], stream(t, 2)
-	var spilled [][]byte
-	m.spill = func(tx cmttypes.Tx, _ p2p.Peer) { spilled = append(spilled, tx) }
-	p := &peer{floods: true, inbox: newInbox(true)}
-	for i, verdict := range []error{errOthersFirst, m.chain.hear(txs[1], inFull)} {
-		m.mu.Lock()
-		m.file(p, &p.inbox, inboxTx{id: IDOf(txs[i]), tx: txs[i]}, verdict)
-		m.mu.Unlock()
-	}
-	require.Equal(t, txs, spilled)
 }

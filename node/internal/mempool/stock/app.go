@@ -25,7 +25,6 @@ type checkedApp struct {
 	built    any
 	claims   func(tx []byte) []mempool.Claim
 	doubted  sync.Map // of the keys whose next recheck is to be in full
-	anyPrice sync.Map // of the keys that are checked without minimum-gas-prices
 	throttle throttle.Throttle
 	rejected int64 // the last height at which the application rejected a proposal
 }
@@ -42,9 +41,6 @@ func (a *checkedApp) doubt(txs cmttypes.Txs) {
 }
 
 func (a *checkedApp) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	if _, waived := a.anyPrice.Load(cmttypes.Tx(req.Tx).Key()); waived {
-		defer a.waivePrice()()
-	}
 	if req.Type != abci.CheckTxType_Recheck {
 		return a.Application.CheckTx(ctx, req)
 	}
@@ -60,21 +56,6 @@ func (a *checkedApp) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*ab
 		return &abci.ResponseCheckTx{GasWanted: res.GasWanted}, nil
 	}
 	return res, err
-}
-
-// waivePrice is called under the application's lock. One that is no BaseApp keeps its price.
-func (a *checkedApp) waivePrice() (restore func()) {
-	built, ok := a.built.(interface{ GetBaseApp() *baseapp.BaseApp })
-	if !ok {
-		return func() {}
-	}
-	state, err := cosmos.CheckState(built.GetBaseApp())
-	if err != nil {
-		return func() {}
-	}
-	asked := state.Context().MinGasPrices()
-	state.SetContext(state.Context().WithMinGasPrices(nil))
-	return func() { state.SetContext(state.Context().WithMinGasPrices(asked)) }
 }
 
 // ask checks a transaction under the application's lock, and leaves no trace. BaseApp would count its sequence as used until

@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"sync"
 	"time"
 
@@ -49,7 +48,6 @@ type Backend struct {
 	app     *checkedApp
 	lane    *heartbeat.Lane
 	holds   func(cmttypes.TxKey) bool
-	seen    cmtmempool.TxCache
 	reactor reactor
 	peers   comet.Switch
 	state   func() (comet.State, error)
@@ -60,32 +58,24 @@ type Backend struct {
 	// Clients have one place in the line for that between them, so that a crowd does not hold up the peers. So have strangers.
 	clients, strangers *turns.Line
 	door               *turns.Door
-	spill              func(cmttypes.Tx, p2p.Peer)
 	recalls            sync.Map // of *mempool.Recall, by connection
 
-	mu        sync.Mutex
-	claimants map[mempool.Claim]claimant // some may have left
+	mu sync.Mutex
 	// ahead has the sizes of those that have taken the protocol's reserve.
 	ahead      map[cmttypes.TxKey]int64
 	aheadBytes int64
 }
 
-type claimant struct {
-	key cmttypes.TxKey
-	tx  cmttypes.Tx
-}
-
 // New also returns the application as CometBFT is to call it. built is the same application, as the SDK has built it.
 func New(built any, app abci.Application, config Config) (*Backend, abci.Application) {
 	b := &Backend{
-		config: config, limits: *config.Mempool, claimants: map[mempool.Claim]claimant{}, ahead: map[cmttypes.TxKey]int64{},
+		config: config, limits: *config.Mempool, ahead: map[cmttypes.TxKey]int64{},
 		order: turns.NewLine(1), clients: turns.NewLine(1), strangers: turns.NewLine(1), door: turns.NewDoor(),
-		spill: func(cmttypes.Tx, p2p.Peer) {},
 	}
 	reserve := b.reserve()
-	config.Mempool.Size += 2 * reserve.count
-	config.Mempool.MaxTxsBytes += 2 * reserve.bytes
-	config.Mempool.KeepInvalidTxsInCache = false // what is refused now may be owed, and must be checked again
+	config.Mempool.Size += reserve.count
+	config.Mempool.MaxTxsBytes += reserve.bytes
+	config.Mempool.KeepInvalidTxsInCache = false // what is refused now may be sent again, and must then be checked again
 	b.app = &checkedApp{Application: app, built: built, claims: config.Claims}
 	b.lane = heartbeat.NewLane(b.app)
 	return b, b.lane
@@ -99,9 +89,6 @@ func (b *Backend) Connect(cmt *comet.Node, states comet.StateStore) error {
 
 func (b *Backend) connect(list *cmtmempool.CListMempool, gossip *cmtmempool.Reactor, app proxy.AppConnMempool) (err error) {
 	b.CListMempool, b.reactor = list, reactor{heartbeat.NewReactor(gossip, b.lane, app), b}
-	if b.seen, err = comet.MempoolCache(list); err != nil {
-		return err
-	}
 	b.holds, err = comet.MempoolIndex(list)
 	return err
 }
@@ -113,7 +100,7 @@ func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) (err error) {
 		return mempool.ErrClosed
 	case b.holds(offer.Tx.Key()):
 		return nil
-	case !offer.Owed && copies.IsPadded(offer.Tx): // which fast nodes would never propose
+	case !offer.Leftover && copies.IsPadded(offer.Tx): // which fast nodes would never propose
 		return copies.ErrPadded
 	}
 	pass, reached := turns.Pass{}, true
@@ -132,10 +119,7 @@ func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) (err error) {
 		return err
 	}
 	defer leave()
-	return b.enter(offer.Tx, offer.Owed, func() (err error) {
-		if offer.AnyPrice {
-			b.app.anyPrice.Store(offer.Hash(), nil)
-		}
+	return b.enter(offer.Tx, func() (err error) {
 		var verdict *abci.ResponseCheckTx // an application in the same process gives it at once
 		err = b.CheckTx(offer.Tx, func(res *abci.ResponseCheckTx) { verdict = res }, cmtmempool.TxInfo{})
 		return b.refusalOf(offer.Tx, verdict, err)
@@ -143,12 +127,13 @@ func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) (err error) {
 }
 
 // enter calls check, which gives a transaction to CometBFT, in its turn and if there is room.
-func (b *Backend) enter(tx cmttypes.Tx, owed bool, check func() error) (err error) {
+func (b *Backend) enter(tx cmttypes.Tx, check func() error) (err error) {
 	defer b.config.Lock.Checking()()
 	leave, _ := b.order.Enter(context.Background(), time.Now()) // which cannot end
 	defer leave()
 	ahead := b.goesAhead(tx)
-	if !ahead && !b.hasRoom(tx) && (!owed || !b.hasRoomOwed(tx)) && len(tx) <= b.limits.MaxTxBytes && !b.holds(tx.Key()) {
+	needsRoom := !ahead && !types.IsHeartbeatTx(tx) && len(tx) <= b.limits.MaxTxBytes
+	if needsRoom && !b.hasRoom(tx) && !b.holds(tx.Key()) {
 		return b.errFull()
 	}
 	defer func() {
@@ -156,8 +141,8 @@ func (b *Backend) enter(tx cmttypes.Tx, owed bool, check func() error) (err erro
 			err = fmt.Errorf("%w: %v", errCheckFailed, failure)
 		}
 	}()
-	if err = check(); err == nil {
-		b.note(tx, ahead)
+	if err = check(); err == nil && ahead {
+		b.noteAhead(tx)
 	}
 	return err
 }
@@ -190,15 +175,12 @@ func (b *Backend) refusalOf(tx cmttypes.Tx, verdict *abci.ResponseCheckTx, err e
 	}
 }
 
-func (b *Backend) note(tx cmttypes.Tx, ahead bool) {
-	claims, made := b.config.Claims(tx), claimant{tx.Key(), tx}
+func (b *Backend) noteAhead(tx cmttypes.Tx) {
+	key := tx.Key()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, c := range claims {
-		b.claimants[c] = made
-	}
-	if ahead && b.ahead[made.key] == 0 && b.holds(made.key) {
-		b.ahead[made.key], b.aheadBytes = int64(len(tx)), b.aheadBytes+int64(len(tx))
+	if b.ahead[key] == 0 && b.holds(key) {
+		b.ahead[key], b.aheadBytes = int64(len(tx)), b.aheadBytes+int64(len(tx))
 	}
 }
 
@@ -206,12 +188,6 @@ func (b *Backend) note(tx cmttypes.Tx, ahead bool) {
 func (b *Backend) forget() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	maps.DeleteFunc(b.claimants, func(_ mempool.Claim, made claimant) bool { return !b.holds(made.key) })
-	for key := range b.app.anyPrice.Range {
-		if !b.holds(key.(cmttypes.TxKey)) {
-			b.app.anyPrice.Delete(key)
-		}
-	}
 	for key, bytes := range b.ahead {
 		if !b.holds(key) {
 			delete(b.ahead, key)
@@ -220,27 +196,8 @@ func (b *Backend) forget() {
 	}
 }
 
-// Claimant is [mempool.Backend]'s.
-func (b *Backend) Claimant(c mempool.Claim) cmttypes.Tx {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if made, ok := b.claimants[c]; ok && b.holds(made.key) {
-		return made.tx
-	}
-	return nil
-}
-
 // Holds is [mempool.Backend]'s.
 func (b *Backend) Holds(key cmttypes.TxKey) bool { return b.holds(key) }
-
-// Withdraw drops a transaction, which may be offered again.
-func (b *Backend) Withdraw(tx cmttypes.Tx) {
-	b.Lock()
-	defer b.Unlock()
-	if b.RemoveTxByKey(tx.Key()) == nil {
-		b.seen.Remove(tx)
-	}
-}
 
 // Check says what the application would of a new transaction, and keeps nothing.
 func (b *Backend) Check(tx cmttypes.Tx) error {
@@ -262,9 +219,6 @@ func (b *Backend) Door() *turns.Door { return b.door }
 
 // Reactor takes the place of CometBFT's.
 func (b *Backend) Reactor() p2p.Reactor { return b.reactor }
-
-// SpillTo says who is given peers' transactions that find no room.
-func (b *Backend) SpillTo(spill func(cmttypes.Tx, p2p.Peer)) { b.spill = spill }
 
 // Stepped is told of each step that consensus enters.
 func (b *Backend) Stepped(state *comet.RoundState) { b.app.throttle.Stepped(state) }

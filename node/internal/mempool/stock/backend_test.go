@@ -128,28 +128,17 @@ func numbered(name string, count int) (txs []string) {
 	return txs
 }
 
-// A refusal would count towards its hour, and let an old validator leave with it.
+// A refusal would count towards a leftover's hour.
 func TestTheApplicationsWantOfRoomIsNoRefusal(t *testing.T) {
 	require.ErrorIs(t, newNode(t, 2).offer("one too many"), mempool.ErrFull)
 }
 
-func TestWhatIsWithdrawnCanBeOfferedAgain(t *testing.T) {
-	b := newNode(t, 2)
-	require.NoError(t, b.offer("replaced"))
-	b.Withdraw(cmttypes.Tx("replaced"))
-	require.Zero(t, b.Size())
-	require.NoError(t, b.offer("replaced"))
-}
-
-func TestAFullMempoolKnowsWhatItHoldsAndHasRoomForWhatIsOwed(t *testing.T) {
+func TestAFullMempoolKnowsWhatItHolds(t *testing.T) {
 	b := newNode(t, 2)
 	b.request("first", "second")
 	require.NoError(t, b.offer("second"))
 	require.ErrorIs(t, b.offer("third"), mempool.ErrFull)
-	require.NoError(t, b.Admit(t.Context(), mempool.Offer{Tx: cmttypes.Tx("owed"), Owed: true}))
-	require.EqualValues(t, "owed", b.Claimant(mempool.Claim{Account: "owed"}))
-	b.makeRoom(3)
-	require.Nil(t, b.Claimant(mempool.Claim{Account: "owed"}))
+	b.makeRoom(2)
 	require.ErrorIs(t, b.offer("second"), mempool.ErrSeen)
 }
 
@@ -286,20 +275,16 @@ func ofMessages(memo string, urls ...string) string {
 func TestAVoteGetsThroughAFullMempool(t *testing.T) {
 	const vote, send = "/cosmos.gov.v1.MsgVote", "/cosmos.bank.v1beta1.MsgSend"
 	b := newNode(t, 1)
-	owe := func(tx string) error { return b.Admit(t.Context(), mempool.Offer{Tx: cmttypes.Tx(tx), Owed: true}) }
 	require.NoError(t, b.offer("payment"))
 	require.ErrorIs(t, b.offer(ofMessages(vote, send)), mempool.ErrFull, "a memo gains nothing")
 	require.ErrorIs(t, b.offer(ofMessages("", vote, send)), mempool.ErrFull)
-	require.NoError(t, owe("owed"))
-	require.ErrorIs(t, owe("more"), mempool.ErrFull)
 	require.NoError(t, b.offer(ofMessages("first", vote)))
 	require.ErrorIs(t, b.offer(ofMessages("second", vote)), mempool.ErrFull)
 
-	b.makeRoom(3)
+	b.makeRoom(2)
 	b.forget()
 	require.NoError(t, b.offer("another payment"))
 	require.NoError(t, b.offer(ofMessages("second", vote)))
-	require.NoError(t, owe("more"), "neither takes the other's reserve")
 }
 
 // bySocket offers each transaction once the last has had its answer, or has stepped aside.

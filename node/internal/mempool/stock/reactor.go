@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	cmtmempool "github.com/cometbft/cometbft/mempool"
@@ -40,8 +39,6 @@ type reactor struct {
 type sender struct {
 	heartbeats, others *inbox
 	leave              context.CancelFunc
-	// dropped is set once one has found no room.
-	dropped *atomic.Bool
 }
 
 func (r reactor) InitPeer(peer p2p.Peer) p2p.Peer {
@@ -50,7 +47,7 @@ func (r reactor) InitPeer(peer p2p.Peer) p2p.Peer {
 	if r.backend.config.Listed(peer.ID()) {
 		room = listedInboxBytes
 	}
-	peer.Set(senderKey, sender{&inbox{check: check, room: strangerInboxBytes}, &inbox{check: check, room: room}, leave, new(atomic.Bool)})
+	peer.Set(senderKey, sender{&inbox{check: check, room: strangerInboxBytes}, &inbox{check: check, room: room}, leave})
 	return r.Reactor.InitPeer(peer)
 }
 
@@ -73,15 +70,13 @@ func (r reactor) Receive(e p2p.Envelope) {
 		if types.IsHeartbeatTx(tx) {
 			from.heartbeats.add(tx)
 		} else if !from.others.add(tx) {
-			r.noteDrop(e.Src, tx)
+			r.noteDrop(e.Src)
 		}
 	}
 }
 
 // noteDrop is for a transaction that found no room.
-func (r reactor) noteDrop(from p2p.Peer, tx cmttypes.Tx) {
-	from.Get(senderKey).(sender).dropped.Store(true)
-	r.backend.spill(tx, from)
+func (r reactor) noteDrop(from p2p.Peer) {
 	if b := r.backend; (b.config.Listed(from.ID()) || !from.IsOutbound()) && !mux.Speaks(from) {
 		recall := new(mempool.Recall)
 		recall.Dropped()
@@ -126,7 +121,7 @@ func (r reactor) receive(from p2p.Peer, tx cmttypes.Tx) (wasted time.Duration) {
 		return 0
 	}
 	b, isHeartbeat := r.backend, types.IsHeartbeatTx(tx)
-	err := b.enter(tx, isHeartbeat, func() error {
+	err := b.enter(tx, func() error {
 		began, key := time.Now(), tx.Key()
 		if isHeartbeat && r.Submit(tx) == nil {
 			return nil
@@ -145,9 +140,7 @@ func (r reactor) receive(from p2p.Peer, tx cmttypes.Tx) (wasted time.Duration) {
 	if errors.Is(err, errCheckFailed) { // CometBFT counts on the connection's goroutine to recover, and drop the sender
 		b.peers.StopPeerForError(from, err)
 	} else if errors.Is(err, mempool.ErrFull) {
-		r.noteDrop(from, tx)
-	} else if sent, ok := from.Get(senderKey).(sender); ok && sent.dropped.Load() && !b.holds(tx.Key()) { // perhaps its predecessor
-		b.spill(tx, from)
+		r.noteDrop(from)
 	}
 	return wasted
 }

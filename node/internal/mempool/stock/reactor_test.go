@@ -12,7 +12,6 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/mock"
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
-	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/x/changeover/types"
@@ -151,20 +150,4 @@ func TestACrowdOfStrangersIsNotSentTheMempoolAgain(t *testing.T) {
 	chosen := worthResending(peers, func(id p2p.ID) bool { return id == listed.ID() })
 	require.Subset(t, chosen, peers[:2])
 	require.Len(t, chosen, 2+resentStrangers)
-}
-
-func TestWhatIsRefusedAfterAnotherFoundNoRoomIsSpilledToo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newNode(t, 1)
-		var spilled []string
-		b.SpillTo(func(tx cmttypes.Tx, _ p2p.Peer) { spilled = append(spilled, string(tx)) })
-		sentry := b.meet()
-		for _, tx := range []string{"forged", "first", "second"} {
-			b.hear(sentry, []byte(tx))
-		}
-		b.makeRoom(1)
-		b.counted.refuses.Store(true) // for its sequence
-		b.hear(sentry, []byte("third"))
-		require.Equal(t, []string{"second", "third"}, spilled)
-	})
 }

@@ -5,7 +5,6 @@ import (
 
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/turns"
-	"example.org/changeover/x/changeover/types"
 )
 
 const reserveShare = 10
@@ -15,7 +14,7 @@ type amount struct {
 	bytes int64
 }
 
-// reserve is added twice to the size that config.toml gives CometBFT's mempool: for what is owed, and for relaying, governance and evidence.
+// reserve is added to the size that config.toml gives CometBFT's mempool, for relaying, governance and evidence.
 func (b *Backend) reserve() amount {
 	return amount{1 + b.limits.Size/reserveShare, max(b.limits.MaxTxsBytes/reserveShare, int64(b.limits.MaxTxBytes))}
 }
@@ -33,14 +32,6 @@ func (b *Backend) roomFor(tx cmttypes.Tx) turns.Room {
 
 func (b *Backend) hasRoom(tx cmttypes.Tx) bool {
 	return b.Size() < b.limits.Size && b.SizeBytes()+int64(len(tx)) <= b.limits.MaxTxsBytes
-}
-
-// hasRoomOwed leaves what is free of the protocol's reserve.
-func (b *Backend) hasRoomOwed(tx cmttypes.Tx) bool {
-	count, bytes, reserve := b.Size(), b.SizeBytes()+int64(len(tx)), b.reserve()
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return types.IsHeartbeatTx(tx) || count-len(b.ahead) < b.limits.Size+reserve.count && bytes-b.aheadBytes <= b.limits.MaxTxsBytes+reserve.bytes
 }
 
 // goesAhead reports whether a transaction may use the protocol's reserve. Once that is full, it waits with the payments.

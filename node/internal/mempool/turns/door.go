@@ -57,11 +57,7 @@ type Pass struct {
 
 // PassFor is for an offer that needs no room.
 func (d *Door) PassFor(offer *mempool.Offer) Pass {
-	pass := Pass{Leave: func() {}}
-	if !offer.Owed {
-		pass.Rank = d.placeOf(offer).Rank
-	}
-	return pass
+	return Pass{Rank: d.placeOf(offer).Rank, Leave: func() {}}
 }
 
 // Room is how much a mempool has for a transaction.
@@ -80,11 +76,10 @@ const (
 
 // Await returns false if others are still ahead when the offer can wait no longer. Otherwise the transaction is to be checked,
 // whether or not room was found. signer returns its claim if it is certainly signed, and may be nil.
-// What is owed has room of its own, and needs no place in line.
 func (d *Door) Await(ctx context.Context, offer mempool.Offer, room func() Room, signer func(cmttypes.Tx) (mempool.Claim, bool)) (Pass, bool) {
 	offer.Since = cmp.Or(offer.Since, time.Now())
 	lost := offer.Place != nil && offer.Place.Lost
-	if !lost && !offer.Owed && d.line.IsSlowerThan(slowLine) && room() < MuchRoom && d.TurnsAway(&offer) {
+	if !lost && d.line.IsSlowerThan(slowLine) && room() < MuchRoom && d.TurnsAway(&offer) {
 		return Pass{}, false
 	}
 	pass := d.PassFor(&offer)
@@ -92,7 +87,7 @@ func (d *Door) Await(ctx context.Context, offer mempool.Offer, room func() Room,
 		left := room()
 		return left >= MuchRoom || left == SomeRoom && !d.olderElsewhere(pass.Rank)
 	}
-	if offer.Owed || d.line.Len() == 0 && mayGo() {
+	if d.line.Len() == 0 && mayGo() {
 		return pass, true
 	} else if lost {
 		return pass, false

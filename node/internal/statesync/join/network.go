@@ -20,7 +20,7 @@ import (
 
 // connect joins the chain's network under the node's own name and address, as a
 // peer that speaks of nothing but state.
-func connect(ctx context.Context, config Config, snapshots *reactor, announcer *swarm.Announcer, handlers ...mux.Handler) (disconnect func(), err error) {
+func connect(ctx context.Context, config Config, snapshots *reactor, announcer *swarm.Announcer) (disconnect func(), err error) {
 	settings := config.Comet.P2P
 	address, err := p2p.NewNetAddressString(p2p.IDAddressString(config.NodeKey.ID(), settings.ListenAddress))
 	if err != nil {
@@ -35,7 +35,7 @@ func connect(ctx context.Context, config Config, snapshots *reactor, announcer *
 	sw.SetNodeKey(config.NodeKey)
 	sw.AddReactor("STATESYNC", snapshots)
 	sw.AddReactor(swarm.ReactorName, announcer)
-	sw.AddReactor(mux.ReactorName, mux.New(append(handlers, swarm.Announcements())...))
+	sw.AddReactor(mux.ReactorName, mux.New(swarm.Announcements()))
 	sw.AddReactor(dial.StraysName, dial.Strays())
 	if settings.PexReactor {
 		book := pex.NewAddrBook(settings.AddrBookFile(), settings.AddrBookStrict)
@@ -61,11 +61,6 @@ func connect(ctx context.Context, config Config, snapshots *reactor, announcer *
 		_ = sw.Stop()
 		_ = transport.Close()
 	}, nil
-}
-
-// Visit is for a node that has something to tell its peers before it has a state. Config.KeepPeers is given the switch.
-func Visit(config Config, handlers ...mux.Handler) (disconnect func(), err error) {
-	return connect(context.Background(), config, newReactor(config), swarm.NewAnnouncer(0), handlers...)
 }
 
 // whileRunning has a switch hang up on a handshake that ends after it has stopped. It would leave that connection
