@@ -74,7 +74,6 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 **Wallets and anonymous peers.**
 
 - A node still gives up its blocks, for a later state that it has verified, if its listed peers [say that they have pruned its next one](joining-far-apart.md#nothing-is-given-up-on-a-peers-word), and none says that it has it. One that is far behind, and finds blocks but no changesets, executes the blocks however long that takes.
-- A standard node with no configured peer of ours [answers a broadcast only with the block](what-code-0-waits-for.md), as a fast node does, and Hermes is then near its limit.
 - Wallets get [three or four times as many errors](both-kinds-checked.md#wallets) as from a stock node, on transactions that are then never committed.
 - A search for a hash that a pruning node has never seen is an error, where a stock node finds nothing.
 - `strangers.toml`, in which anonymous peers attack every public node, passes on 32 cores with each kind of node. On one 8-core machine it passed with standard nodes and with fast ones, but saturated it with a mix. The attackers' volume was cut after its first failures (0008d6e). Both volumes [now pass on 4 cores](bug-K16-strangers-on-few-cores.md).
@@ -338,6 +337,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [What wallets really send](what-wallets-send.md)
 - [An Ethereum hash waits for its block](an-ethereum-hash-waits-for-its-block.md)
 - [No standby with a local key](no-standby-with-a-local-key.md)
+- [Code 0 means committed](code-0-means-committed.md) (V55, V58, V75, V172, V173)
 
 ## Bugs
 
@@ -854,10 +854,10 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T78. The chunked store overwrites a backup by hard links](bug-T78-a-backup-by-hard-links.md)
 - [V53. A holder that had not caught up handed nothing on](bug-V53-no-handing-on-before-catching-up.md)
 - [V54. One refused transaction kept all later ones from being handed on](bug-V54-one-refusal-ended-the-request.md)
-- [V55. Code 0 was given below the validators' price](bug-V55-code-0-below-the-validators-price.md)
+- [V55. Code 0 was given below the validators' price (closed after 0.3.0)](bug-V55-code-0-below-the-validators-price.md)
 - [V56. With `keep-invalid-txs-in-cache`, a code 0 did not survive a flush](bug-V56-stuck-in-the-cache.md)
 - [V57. With `recheck = false`, an expired payment kept getting code 0](bug-V57-expired-without-rechecks.md)
-- [V58. A backlog from before the gate opened vanished with the old set](bug-V58-lost-with-the-old-set.md)
+- [V58. A backlog from before the gate opened vanished with the old set (closed after 0.3.0)](bug-V58-lost-with-the-old-set.md)
 - [V59. A stranger could have a code 0 dropped after a minute](bug-V59-dropped-after-a-minute.md)
 - [V60. An accepted Ethereum payment was dropped after 8 s of a high base fee](bug-V60-an-ethereum-payment-dropped-after-8-s.md)
 - [V61. An Ethereum transaction whose nonce was ahead left the disks after 8 s](bug-V61-a-nonce-ahead-left-the-disks.md)
@@ -874,7 +874,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V72. A payment that comes early is refused after 3 s, not 8](bug-V72-an-early-payment-is-refused-too-soon.md)
 - [V73. With CometBFT's mempool, a vote does not get through a full one](bug-V73-a-vote-waits-in-a-full-mempool.md)
 - [V74. With narrow links, one burst of payments stalls the chain for minutes](bug-V74-a-burst-stalls-narrow-links.md)
-- [V75. A node can know the validators' price, and yet have no way to them at it](bug-V75-a-price-with-no-way.md)
+- [V75. A node can know the validators' price, and yet have no way to them at it (closed after 0.3.0)](bug-V75-a-price-with-no-way.md)
 - [V76. One payment that waited for a replacement kept the whole old set from leaving](bug-V76-copies-held-the-old-set.md)
 - [K4-14. A warrant of any age rotates a listed key](bug-K4-14-an-old-warrant-rotates-a-key.md)
 - [K4-15. A revoked key still uses up sequences](bug-K4-15-a-revoked-key-uses-sequences.md)
@@ -1094,8 +1094,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V169. An Ethereum payment was null between its pool and its block](bug-V169-null-between-pool-and-block.md)
 - [V170. Ethereum filters and subscriptions skipped logs](bug-V170-skipped-logs.md)
 - [V171. A repaired node gave a false gas limit for its former blocks](bug-V171-a-former-blocks-gas-limit.md)
-- [V172. A batch's transaction runs before the one that funds it (open)](bug-V172-a-batch-spends-before-its-funding.md)
-- [V173. Two batches with joint signers wait for each other (open)](bug-V173-joint-signers-in-two-batches.md)
+- [V172. A batch's transaction runs before the one that funds it (closed after 0.3.0)](bug-V172-a-batch-spends-before-its-funding.md)
+- [V173. Two batches with joint signers wait for each other (closed after 0.3.0)](bug-V173-joint-signers-in-two-batches.md)
 - [V174. The receipt of an Ethereum payment that waits timed out (open in part)](bug-V174-a-waiting-payments-receipt.md)
 - [V175. A replaced Ethereum payment came back from the gateway that first took it](bug-V175-a-replaced-payment-from-another-gateway.md)
 - [V176. `eth_feeHistory` was null for a block whose results the node lacks](bug-V176-fee-history-is-null.md)

@@ -1,4 +1,6 @@
-# V172. A batch's transaction runs before the one that funds it (open)
+# V172. A batch's transaction runs before the one that funds it
+
+**Closed after 0.3.0,** by [deleting the mechanism](code-0-means-committed.md). A block lists what it has chosen in order of arrival, and no batch is sorted. `TestAProposalInABatchRunsAfterThePaymentThatFundsItsDeposit` passes unmarked. The second kind of batch is refused in part, as on an unmodified node (`TestABatchOutOfOrderIsRefusedInPartAsByCometBFTsMempool`). What follows describes 0.3.0.
 
 **Found by** the internal test of clients' records, 9 January (record8/4).
 

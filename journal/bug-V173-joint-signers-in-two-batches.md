@@ -1,4 +1,6 @@
-# V173. Two batches with joint signers wait for each other (open)
+# V173. Two batches with joint signers wait for each other
+
+**Closed after 0.3.0,** by [deleting the mechanism](code-0-means-committed.md). No batch is sorted, or promised to be: a transaction whose predecessor comes later in its batch is refused at once, as on an unmodified node. What follows describes 0.3.0.
 
 **Found by** the internal test of clients' records, 9 January (record8/2).
 

@@ -1,5 +1,7 @@
 # V55. Code 0 was given below the validators' price
 
+**Closed after 0.3.0,** by [deleting the mechanism](code-0-means-committed.md). Code 0 now comes only with the block, so no price can undo it. `TestNoCodeZeroIsGivenBelowTheValidatorsPrice` shows that. What follows describes 0.3.0.
+
 Found by the internal test of transactions, January 2027 (transactions/10).
 
 **How it showed.** Two RPC nodes asked a tenth of what validators did. Each gave the other receipts, so a cheap payment got code 0. It was never committed, and blocked its account at both.

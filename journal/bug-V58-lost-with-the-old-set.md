@@ -1,5 +1,7 @@
 # V58. A backlog from before the gate opened vanished with the old set
 
+**Closed after 0.3.0,** by [deleting the mechanism](code-0-means-committed.md). Code 0 now comes only with the block, so no set can take one away. `TestCodeZeroComesOnlyWithTheBlockByEveryWay` shows that. What follows describes 0.3.0.
+
 Found by [an internal review](internal-review-23.md), as K4-1, and run by the internal test of transactions, January 2027 (transactions/known-K4-1).
 
 **How it showed.** Two old validators gave code 0 to 199 payments, of which a block held three. The new ones had small mempools, and did not list the old. Once those were killed, 90 to 99 were lost.

@@ -1,5 +1,7 @@
 # V75. A node can know the validators' price, and yet have no way to them at it
 
+**Closed after 0.3.0,** by [deleting the mechanism](code-0-means-committed.md). Code 0 now comes only with the block. `TestNoCodeZeroIsGivenBehindADearerSentry` shows that. What follows describes 0.3.0.
+
 Found by an internal test of these fixes, 9 January 2027 (custody2/1 and 2). It is what the fix of [V55](bug-V55-code-0-below-the-validators-price.md) left.
 
 **How it shows.** Behind a sentry that asks more than the validators, a payment gets code 0 and no block. Either the sentry raised its price after it had passed a quote on, or a block had shown the price of a payment that was also sent by another way.

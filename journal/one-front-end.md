@@ -1,5 +1,7 @@
 # One front end, and custody at two nodes
 
+**Custody and receipts were [deleted after 0.3.0](code-0-means-committed.md).** 7b375c02 has them.
+
 **The problem.** A standard node gave code 0 for what it held in memory, and a code for whatever its application refused. Neither is true for long.
 With its peers down it lost three of three accepted payments to a kill, and two to a clean stop (N2). A payment that got code 5 from one node ran later from another (V34).
 Each case had been patched with a mechanism of its own: a carry file, a log, a record of failures, a poll of RPC servers, a wait at a stop. The two kinds of node had separate paths,

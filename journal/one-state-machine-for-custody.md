@@ -1,5 +1,7 @@
 # One state machine for custody
 
+**Custody and receipts were [deleted after 0.3.0](code-0-means-committed.md).** 7b375c02 has them.
+
 **The problem.** Internal tests in January 2027 lost transactions that had code 0, in several ways. An entry of custody had eight flags in memory, and its log had none. Three paths could give up a transaction that might still run.
 
 **The design.** Package `custody` has no lock, clock, disk or network. An entry has one stage, which only rises, and the log has it. [The mempool's page](../node/internal/mempool/README.md#custody) lists the stages. There are three rules.

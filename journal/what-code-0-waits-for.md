@@ -1,5 +1,7 @@
 # What code 0 waits for: a receipt, or the block
 
+**Custody and receipts were [deleted after 0.3.0](code-0-means-committed.md).** 7b375c02 has them.
+
 **The problem.** Code 0 must survive the loss of the node that gave it. There are two ways to have that, and both are built, as values of `broadcast-waits-for`.
 
 - **A, `"block"`:** answer only once a block has run the transaction, as fast nodes did already. It needs no peer's word, no disk and no protocol.

@@ -309,7 +309,7 @@ func TestWhatExcusesAYesThatVanished(t *testing.T) {
 		excused bool
 	}{
 		"its standard node is killed for good":   {"kill", []string{"new0"}, false},
-		"that and another are":                   {"kill", []string{"new0", "old0"}, true},
+		"that and another are":                   {"kill", []string{"new0", "old0"}, false},
 		"two others are":                         {"kill", []string{"old0", "old1"}, false},
 		"it and another are stopped, and go too": {"leave", []string{"new0", "old0"}, false},
 	} {

@@ -45,8 +45,6 @@ func (a *auditor) yesIsKept() {
 		case a.HeldByStall(a.Main, yes.At) && a.excusedByHalt():
 		case a.disksWereLost(yes.At):
 			a.caveatf("A third of a set's power lost its disks, and accepted payments with them.")
-		case a.bothHoldersMayBeLost(yes.Node, yes.At):
-			a.caveatf("A standard node was lost together with another, and accepted payments with them.")
 		default:
 			a.failf("%s was accepted by %s at height %d, and never saved", payment, nodeName(yes.Node), a.Main.TipAt(yes.At))
 		}
@@ -60,22 +58,6 @@ func (a *auditor) mayBeStock(giver string) bool {
 	})
 }
 
-// bothHoldersMayBeLost reports whether a standard node that gave a yes, and any other of the chain's, lost their disks or were ended
-// for good before the payment should have been saved. A clean stop is no excuse. The gateway's yes may be any node's.
-func (a *auditor) bothHoldersMayBeLost(giver string, yes time.Time) bool {
-	lost, gave := 0, false
-	for _, node := range a.Manifest.Nodes {
-		if node.Chain == a.Main.ID && slices.ContainsFunc(a.Faults, func(fault *history.Fault) bool {
-			held := fault.Span()
-			forGood := held.To.Equal(history.Never) && slices.Contains([]string{"kill", "crash", "pause", "partition"}, fault.Do)
-			return (fault.LosesDisks() || forGood) && slices.Contains(fault.Nodes, node.Name) &&
-				held.From.After(yes.Add(-time.Second)) && a.Counted(history.Span{From: yes, To: held.From}) <= history.Bound
-		}) {
-			lost, gave = lost+1, gave || !node.Fast && (node.Name == giver || giver == "")
-		}
-	}
-	return gave && lost >= 2
-}
 
 // disksWereLost reports whether a third of some set's power lost its disks between a yes and when it should have been saved.
 func (a *auditor) disksWereLost(yes time.Time) bool {

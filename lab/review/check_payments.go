@@ -90,7 +90,7 @@ func (t *trial) checkBroadcasts() {
 	for _, way := range ways {
 		answers[way] = new([unknown + 1]int)
 	}
-	var yeses, ran, failed, voided, late, revived, orphaned int
+	var yeses, ran, failed, late int
 	var unsettled time.Duration
 	for _, p := range t.payments {
 		shown := false
@@ -108,25 +108,18 @@ func (t *trial) checkBroadcasts() {
 		}
 		switch yeses++; {
 		case p.ran != nil:
-			if down, ok := t.lastDown(exchange{Node: p.Node, Answered: p.ran.seen}); ok && down.Asked.After(p.Answered) {
-				orphaned++
-			}
 			if ran++; p.saved == nil {
 				failed++
-			} else if up := t.topUp(p); up != nil && p.Answered.Before(up.attempts[0].Asked) && p.sequence > 0 {
-				revived++
 			}
-		case t.isVoid(p):
-			voided++
-		case t.outdatedFor(t.last-lostAfterBlocks-1, t.dueFrom(p, p.Answered)) > 0:
+		case t.outdatedFor(t.last-lostAfterBlocks-1, p.Answered) > 0:
 			late++
-			unsettled = max(unsettled, t.blocks[t.last].seen.Sub(t.dueFrom(p, p.Answered)))
+			unsettled = max(unsettled, t.blocks[t.last].seen.Sub(p.Answered))
 		default:
 			t.breach(yesIsSaved, "%s got a yes, and no block ran it", p)
 		}
 	}
-	t.note("payments: %d got a yes. Blocks ran %d (%d failed, %d waited for a top-up, %d outlived their node), signers voided %d, %d came due in the last %s, and %d were lost",
-		yeses, ran, failed, revived, orphaned, voided, late, short(unsettled), yeses-ran-voided-late)
+	t.note("payments: %d got a yes. Blocks ran %d (%d failed), %d came in the last %s, and %d were lost",
+		yeses, ran, failed, late, short(unsettled), yeses-ran-late)
 	for _, way := range ways {
 		n := answers[way]
 		t.note("  %s: %d yeses, %d codes, %d not kept, %d left open", way, n[yes], n[refused], n[turnedAway], n[unknown])
@@ -150,12 +143,6 @@ func (t *trial) checkVerdict(x exchange, p *payment) {
 	}
 }
 
-// isVoid reports whether a payment's signer let it expire, or used its sequence for another, having meant to.
-func (t *trial) isVoid(p *payment) bool {
-	return p.timeout > 0 && p.timeout <= t.last || p.Role == rival && slices.ContainsFunc(t.payments, func(other *payment) bool {
-		return other.from == p.from && other.sequence == p.sequence && other.ran != nil
-	})
-}
 
 // topUp returns the payment that refilled a spender's account, if one was saved.
 func (t *trial) topUp(p *payment) *payment {

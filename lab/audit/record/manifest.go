@@ -131,7 +131,7 @@ type Node struct {
 	Chain    string `json:"chain"`
 	Old      bool   `json:"old,omitempty"`       // it is in the first set only, or joins and leaves with those that are
 	PubKey   []byte `json:"pub_key,omitempty"`   // its consensus key
-	Fast     bool   `json:"fast,omitempty"`      // it gives code 0 only with the block
+	Fast     bool   `json:"fast,omitempty"`      // it has the fast mempool
 	Stock    bool   `json:"stock,omitempty"`     // it is CometBFT's own, whose code 0 promises nothing
 	SentryOf string `json:"sentry_of,omitempty"` // the validator's node that it stands in front of
 }

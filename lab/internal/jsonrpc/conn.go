@@ -35,9 +35,9 @@ func Dial(ctx context.Context, address string) (*Conn, error) {
 }
 
 // Broadcast calls broadcast_tx_sync, in a batch if there are several transactions. The answer is for
-// [ParseReplies], and is good until the next call.
-func (c *Conn) Broadcast(deadline time.Time, txs ...[]byte) ([]byte, error) {
-	c.body = spellBroadcasts(c.body[:0], txs)
+// [ParseReplies], and is good until the next call. If it is hasty, no node waits for the block.
+func (c *Conn) Broadcast(deadline time.Time, hasty bool, txs ...[]byte) ([]byte, error) {
+	c.body = spellBroadcasts(c.body[:0], hasty, txs)
 	c.request = append(append(c.request[:0], "POST / HTTP/1.1\r\nHost: "...), c.address...)
 	c.request = append(c.request, "\r\nUser-Agent: changeover-lab\r\nAccept-Encoding: identity\r\nContent-Type: application/json\r\nContent-Length: "...)
 	c.request = append(append(strconv.AppendInt(c.request, int64(len(c.body)), 10), "\r\n\r\n"...), c.body...)
@@ -67,11 +67,15 @@ func (c *Conn) Close() {
 	_ = c.socket.Close()
 }
 
-func spellBroadcasts(text []byte, txs [][]byte) []byte {
+func spellBroadcasts(text []byte, hasty bool, txs [][]byte) []byte {
+	end := `"}}`
+	if hasty {
+		end = `","hasty":true}}`
+	}
 	spell := func(id int) {
 		text = strconv.AppendInt(append(text, `{"jsonrpc":"2.0","id":`...), int64(id), 10)
 		text = append(text, `,"method":"broadcast_tx_sync","params":{"tx":"`...)
-		text = append(base64.StdEncoding.AppendEncode(text, txs[id]), `"}}`...)
+		text = append(base64.StdEncoding.AppendEncode(text, txs[id]), end...)
 	}
 	if len(txs) == 1 {
 		spell(0)

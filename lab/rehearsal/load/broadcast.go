@@ -34,7 +34,7 @@ func isClosed(c <-chan struct{}) bool {
 }
 
 // broadcast starts a request, and records what comes of each payment. If one does not get through, it rings failed, which may be nil.
-func (c *chain) broadcast(node string, batch []*payment, failed chan<- struct{}) *flight {
+func (c *chain) broadcast(node string, batch []*payment, hasty bool, failed chan<- struct{}) *flight {
 	f, via, started := &flight{node: node, batch: batch, landed: make(chan struct{})}, c.roads.to(node), time.Now()
 	c.flying.Add(1)
 	fly := func(over *connection, waited bool) {
@@ -52,7 +52,7 @@ func (c *chain) broadcast(node string, batch []*payment, failed chan<- struct{})
 		}
 		replies, err := []rpctypes.RPCResponse(nil), errOutOfService
 		if via != nil {
-			replies, err = via.broadcast(over, sent.Add(callTimeout), signings)
+			replies, err = via.broadcast(over, sent.Add(callTimeout), hasty, signings)
 		}
 		f.replies = c.hear(node, sent, signings, replies, err)
 		if close(f.landed); slices.ContainsFunc(f.replies, func(r record.Reply) bool { return !gotThrough(r) }) {
@@ -67,7 +67,7 @@ func (c *chain) broadcast(node string, batch []*payment, failed chan<- struct{})
 	return f
 }
 
-func (r *road) broadcast(over *connection, deadline time.Time, signings []*signing) ([]rpctypes.RPCResponse, error) {
+func (r *road) broadcast(over *connection, deadline time.Time, hasty bool, signings []*signing) ([]rpctypes.RPCResponse, error) {
 	txs := make([][]byte, len(signings))
 	for i, s := range signings {
 		txs[i] = s.bytes
@@ -75,7 +75,7 @@ func (r *road) broadcast(over *connection, deadline time.Time, signings []*signi
 	if err := r.there(); err != nil {
 		return nil, err
 	}
-	answer, err := over.broadcast(deadline, txs)
+	answer, err := over.broadcast(deadline, hasty, txs)
 	if err := cmp.Or(r.back(), err); err != nil {
 		return nil, err
 	}

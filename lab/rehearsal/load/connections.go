@@ -128,13 +128,13 @@ func (c *connection) serve(first request) {
 }
 
 // broadcast is [jsonrpc.Conn.Broadcast], and dials if it must.
-func (c *connection) broadcast(deadline time.Time, txs [][]byte) (answer []byte, err error) {
+func (c *connection) broadcast(deadline time.Time, hasty bool, txs [][]byte) (answer []byte, err error) {
 	if c.conn == nil {
 		if c.conn, err = jsonrpc.Dial(c.of.ctx, c.of.address); err != nil {
 			return nil, err
 		}
 	}
-	if answer, err = c.conn.Broadcast(deadline, txs...); c.conn.Spent() {
+	if answer, err = c.conn.Broadcast(deadline, hasty, txs...); c.conn.Spent() {
 		c.conn.Close()
 		c.conn = nil
 	}

@@ -143,7 +143,7 @@ func sendOnce(ctx context.Context, address string, tx []byte) (reply rpctypes.RP
 		return reply, err
 	}
 	defer conn.Close()
-	answer, err := conn.Broadcast(deadline, tx)
+	answer, err := conn.Broadcast(deadline, false, tx)
 	if err != nil {
 		return reply, err
 	}

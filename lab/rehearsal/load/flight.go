@@ -16,10 +16,11 @@ const (
 )
 
 // sendInOrder has one request under way at a time, with all that fell due during the last. Nothing else
-// keeps a payment from overtaking the one before. It reports false if the wallet must start again.
+// keeps a payment from overtaking the one before. So the request is hasty, or an account could send only once a block.
+// It reports false if the wallet must start again.
 func (s *stream) sendInOrder() bool {
 	for s.held < len(s.pending) {
-		if s.send(min(maxBatch, len(s.pending)-s.held)); !s.land(0) {
+		if s.send(min(maxBatch, len(s.pending)-s.held), true); !s.land(0) {
 			return false
 		}
 	}
@@ -34,7 +35,7 @@ func (s *stream) sendAtOnce() bool {
 			return false
 		}
 		p := s.pending[s.held]
-		f := s.send(1)
+		f := s.send(1, false)
 		if s.contacted = time.Now(); p.delivery.at.IsZero() {
 			s.confirm(p)
 			continue
@@ -52,7 +53,7 @@ func (s *stream) sendAtOnce() bool {
 }
 
 // send offers the node so many of the payments that it lacks.
-func (s *stream) send(count int) *flight {
+func (s *stream) send(count int, hasty bool) *flight {
 	batch, now := s.pending[s.held:s.held+count], time.Now()
 	for _, p := range batch {
 		if !p.delivery.begun {
@@ -60,7 +61,7 @@ func (s *stream) send(count int) *flight {
 			p.late.Add(int64(min(now.Sub(p.offered), now.Sub(s.hindered))))
 		}
 	}
-	f := s.chain.broadcast(s.node, batch, s.wake)
+	f := s.chain.broadcast(s.node, batch, hasty, s.wake)
 	s.flights, s.held = append(s.flights, f), s.held+count
 	return f
 }

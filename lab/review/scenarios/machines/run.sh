@@ -108,7 +108,6 @@ freeze_in_commit() {
 }
 freeze_in_checkpoint() { within 20 has_block $(($1 - 1)) "$2"; freeze_at_sync "$2" chunked.db/chunks; }
 next_checkpoint() { echo $((($(height "$1") + 11) / 10 * 10)); }
-freeze_at_mempool_log() { freeze_at_sync "$1" accepted-txs; }
 freeze_on_log() { within 60 logged "$1" "$2"; freeze "$2"; say "  $2 is frozen after: $(grep -E 'module=join|Handshake' "m$(machine "$2")/logs/$2.log" | tail -1 | cut -c1-80)"; }
 freeze_in_fetch() { case $1 in new0 | new1) freeze_on_log "Fetched the checkpoint's index" "$1" ;; *) freeze_on_log 'Completed ABCI Handshake' "$1" ;; esac; }
 
@@ -157,7 +156,7 @@ cut_all_at_l() {
 }
 
 # Only a fast node has a log of its mempool.
-freeze_as_suits_kind() { if [ "$kind" = fast ]; then each freeze_at_mempool_log "$@"; else each "freeze_in_checkpoint $(next_checkpoint "$1")" "$@"; fi; }
+freeze_in_next_checkpoint() { each "freeze_in_checkpoint $(next_checkpoint "$1")" "$@"; }
 
 power() {
 	sleep 20
@@ -188,7 +187,7 @@ power() {
 	resumed "${new[@]}"
 
 	narrated 'fault begins: wipe' || {
-		freeze_as_suits_kind "${new[@]}"
+		freeze_in_next_checkpoint "${new[@]}"
 		power_cycle "${new[@]}"
 	}
 	narrated 'fault begins: wipe' && give_up "the wipe came due before the other cuts were over"
@@ -221,7 +220,7 @@ besieged() {
 	local old_sentries=("${old[@]/%/-sentry0}") new_sentries=("${new[@]/%/-sentry0}")
 	await 'fault begins: attack'
 	sleep 10
-	freeze_as_suits_kind "${old[@]}"
+	freeze_in_next_checkpoint "${old[@]}"
 	power_cycle "${old[@]}"
 	resumed "${old[@]}"
 
