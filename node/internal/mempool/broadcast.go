@@ -11,7 +11,6 @@ import (
 
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/fair"
-	"example.org/changeover/node/internal/tip"
 )
 
 // Mode is how long a client would wait.
@@ -123,7 +122,7 @@ func (f *Front) open() error {
 	if f.stopping.Load() {
 		return errStopping
 	}
-	return f.Tip.Now().Require(tip.Following)
+	return f.behind()
 }
 
 // A broadcast is a request that is under way.

@@ -58,8 +58,8 @@ type Config struct {
 type Front struct {
 	Config
 	leftovers leftovers
-	// follows reports whether the node is near enough the tip for its backend's refusals to mean anything.
-	follows func() bool
+	// behind returns nil if the node is near enough the tip for its backend's refusals to mean anything.
+	behind func() error
 	// searches shares the index among the addresses whose refusals are being looked into, which cost a stranger nothing.
 	searches *fair.Turns
 	// calls is room for those who wait by gRPC and REST.
@@ -81,7 +81,7 @@ func New(config Config) (*Front, error) {
 	if err := f.leftovers.open(config.Dir, config.Ledger); err != nil {
 		return nil, fmt.Errorf("read the transactions that an earlier version accepted: %w", err)
 	}
-	f.follows = func() bool { return f.Tip.Now().Standing >= tip.Following }
+	f.behind = func() error { return f.Tip.Now().Require(tip.Following) }
 	f.round.Store(new(make(chan struct{})))
 	f.parted, f.part = context.WithCancel(context.Background())
 	return f, nil

@@ -46,7 +46,7 @@ func newFront(t *testing.T, dir string) *Front {
 		Ledger: NewLedger(func([]byte) (sdk.Tx, error) { return nil, errors.ErrUnsupported }, nil, nil),
 	})
 	require.NoError(t, err)
-	f.follows = func() bool { return true }
+	f.behind = func() error { return nil }
 	return f
 }
 

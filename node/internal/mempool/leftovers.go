@@ -61,7 +61,7 @@ func (f *Front) Settled() bool { return !f.leftovers.unsettled.Load() }
 func (f *Front) drainLeftovers(ctx context.Context) {
 	for len(f.leftovers.waiting) > 0 {
 		began := time.Now()
-		if f.follows() { // or else the backend's refusals would mean nothing
+		if f.behind() == nil {
 			f.offerLeftovers(ctx)
 		}
 		if !wait.Sleep(ctx, min(max(restFactor*time.Since(began), shortestRest), longestRest)) {

@@ -178,7 +178,7 @@ func TestOverloadIsRefusedAndStarvesNoProtocolTx(t *testing.T) {
 
 	c.submit(vote(t, 2, 0))
 	block := c.proposal()
-	require.Equal(t, slices.Concat([][]byte{vote(t, 2, 0)}, flood[:20]), block)
+	require.Equal(t, slices.Concat(flood[:20], [][]byte{vote(t, 2, 0)}), block)
 	require.Len(t, c.Propose(20<<20, true), 41)
 	require.Len(t, c.Propose(int64(3*size), false), 3, "the chain's own limit is never passed")
 
@@ -190,10 +190,20 @@ func TestOverloadIsRefusedAndStarvesNoProtocolTx(t *testing.T) {
 	require.LessOrEqual(t, len(slices.Concat(block...)), 21*size)
 }
 
-func TestAProtocolTxBringsItsAccountsPaymentsForward(t *testing.T) {
-	c := newChain(t, testLimits)
-	c.submit(pay(t, 1, 0), pay(t, 2, 0), vote(t, 2, 1))
-	require.Equal(t, [][]byte{pay(t, 2, 0), vote(t, 2, 1), pay(t, 1, 0)}, c.proposal())
+func TestAProtocolTxBringsItsAccountsPaymentsIntoAFullBlock(t *testing.T) {
+	flood, own := stream(t, 40), [][]byte{pay(t, 2, 0), vote(t, 2, 1)}
+	c := newChain(t, Limits{Txs: 100, Bytes: 1 << 20, TxBytes: 10_000, BlockBytes: 10 * len(flood[0])})
+	c.submit(slices.Concat(flood, own)...)
+	block := c.proposal()
+	require.Less(t, len(block), len(flood))
+	require.Equal(t, own, block[len(block)-2:])
+}
+
+func TestEveryClassKeepsItsPlaceInTheOrderOfArrival(t *testing.T) {
+	c, txs := newChain(t, testLimits), [][]byte{pay(t, 1, 0), vote(t, 3, 0), pay(t, 2, 0), vote(t, 2, 1), pay(t, 4, 0)}
+	c.submit(txs...)
+	require.Equal(t, txs, c.proposal())
+	require.Equal(t, txs, c.Txs(), "in which they are offered to a new peer")
 }
 
 func TestASimulationFollowsWhatWaits(t *testing.T) {

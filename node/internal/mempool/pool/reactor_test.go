@@ -135,7 +135,7 @@ func TestAPeersTransactionGetsAnotherTryAfterTheNextBlock(t *testing.T) {
 	m.meet()(&Message{Txs: [][]byte{early, unfunded, marker}})
 	m.await([][]byte{marker})
 	require.Zero(t, m.commit(send(1, 0, 1, 1000), marker))
-	m.await([][]byte{early, unfunded})
+	m.await([][]byte{unfunded, early})
 }
 
 func TestANewPeerFetchesEachTransactionOnceAndNotFromOneThatWithholds(t *testing.T) {

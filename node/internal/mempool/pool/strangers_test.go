@@ -99,7 +99,7 @@ func TestAStrangerCannotHaveATransactionRefusedBySendingItEarly(t *testing.T) {
 	victim.await([][]byte{marker})
 	holder.submit(txs...)
 	connect(holder.Switch, victim.Switch)
-	victim.await(append(txs, marker))
+	victim.await(append([][]byte{marker}, txs...))
 }
 
 func TestWhatLiesBeyondAGapIsNeitherHeldNorPassedOn(t *testing.T) {
