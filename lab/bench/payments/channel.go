@@ -35,7 +35,7 @@ func openChannel(ctx context.Context, t *traffic, node rpc) error {
 		var answer channels.QueryChannelResponse
 		err := node.query(ctx, "/ibc.core.channel.v1.Query/Channel", &channels.QueryChannelRequest{PortId: port, ChannelId: firstChannel}, &answer)
 		if err != nil {
-			_, refusal := node.broadcast(ctx, [][]byte{tx})
+			_, refusal := node.broadcast(ctx, [][]byte{tx}, false)
 			err = errors.Join(err, refusal)
 		}
 		return err

@@ -77,11 +77,13 @@ func (r rpc) fetch(ctx context.Context, url string) error {
 	return err
 }
 
-// broadcast returns those that the node has not taken, and why it did not take the last of them.
-func (r rpc) broadcast(ctx context.Context, txs [][]byte) (refused [][]byte, why error) {
+// broadcast returns those that the node has not taken, and why it did not take the last of them. If it is hasty, it waits for no block.
+func (r rpc) broadcast(ctx context.Context, txs [][]byte, hasty bool) (refused [][]byte, why error) {
 	calls := make([]jsonrpc.Params, len(txs))
 	for i, tx := range txs {
-		calls[i] = jsonrpc.Params{"tx": tx}
+		if calls[i] = (jsonrpc.Params{"tx": tx}); hasty {
+			calls[i]["hasty"] = true
+		}
 	}
 	replies, err := r.Batch(ctx, "broadcast_tx_sync", calls...)
 	if err != nil {

@@ -99,7 +99,7 @@ func (s *sender) drive(ctx context.Context, lane <-chan [][]byte, node rpc) {
 
 func (s *sender) deliver(ctx context.Context, node rpc, txs [][]byte) {
 	for len(txs) > 0 {
-		refused, why := node.broadcast(ctx, txs)
+		refused, why := node.broadcast(ctx, txs, s.inOrder)
 		if len(refused) == 0 || !wait.Sleep(ctx, retryAfter) {
 			return
 		}
