@@ -21,4 +21,6 @@ The exception goes by a list of eight messages, and decodes the transaction as t
 - **Spilling to disk.** What an unmodified peer sends to a full node is dropped, and the node has that peer send it again by hanging up, as before.
 - **Waivers of prices.** What a home of 0.3.0 holds is offered at this node's own price. To keep the waiver would have helped only on a validator, since peers no longer take anything on this node's word.
 
+A first version refused broadcasts on any node that was behind, as fast nodes do. Two tests of partitions failed: a standard node had let a wallet outlast a brief one, and that needs no receipt. So each kind keeps its way.
+
 A reader of about 250 lines drains the files of earlier versions. It never writes them, so a kill loses nothing.

@@ -14,6 +14,29 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
+// The sentry sends each transaction once, and in the stall the validators have room for few of them.
+func TestWhatFullValidatorsDroppedComesAgainFromTheirUnmodifiedSentry(t *testing.T) {
+	behindBothMempools(t, 2, 2, func(t *testing.T, nodes []*process) {
+		staying, other, sentry, entry := nodes[0], nodes[1], nodes[2], nodes[3]
+		sentry.kind = stockDaemon
+		for _, p := range []*process{staying, other} {
+			p.config.Mempool.Size = 10
+			p.listOnly(staying, other, sentry)
+		}
+		entry.listOnly(sentry)
+		start(nodes...)
+		stall(other, entry)
+		var txs cmttypes.Txs
+		for account := range uint64(30) {
+			txs = append(txs, payment(t, 1+account))
+			entry.leave(txs[account])
+		}
+		sentry.awaitHolding(txs...)
+		start(other)
+		staying.awaitAllSaved(txs)
+	})
+}
+
 // What fills the sentry is too cheap for the validator, so no block makes room there.
 func TestAHeartbeatGetsPastAnUnmodifiedSentryWhoseMempoolStaysFull(t *testing.T) {
 	if knownbug.Open(t, "V106", "no heartbeat reaches a block") {

@@ -56,7 +56,7 @@ func (f *Front) begin(ctx context.Context, r Request) (answer func() (*Answer, e
 	b := &broadcast{Front: f, Request: r}
 	bounded, cancel := untilTooLate(ctx, r.Since)
 	defer cancel()
-	b.begin(bounded, f.open())
+	b.begin(bounded, f.open(r.Mode))
 	return func() (*Answer, error) { return b.answer(ctx) }, b.refusal
 }
 
@@ -117,10 +117,14 @@ func (b *broadcast) turnedAway() error {
 	return b.told
 }
 
-// open says why the node takes no broadcast just now, or returns nil.
-func (f *Front) open() error {
-	if f.stopping.Load() {
+// open says why the node takes no broadcast of a mode just now, or returns nil.
+func (f *Front) open(mode Mode) error {
+	waitsLong := (mode == Sync || mode == Async) && !f.AnswersAtCheck
+	switch {
+	case f.stopping.Load():
 		return errStopping
+	case waitsLong && f.OutwaitsLag && f.caughtUp.Load():
+		return nil
 	}
 	return f.behind()
 }
@@ -212,10 +216,9 @@ func (b *broadcast) afterLeaving(ctx context.Context) (*Answer, error) {
 	if answer, err := b.verdict(ctx, b.Request, nil); answer != nil || err != nil {
 		return answer, err
 	}
-	switch cause := b.Backend.Admit(ctx, Offer{Tx: b.Tx, Key: b.key, From: b.From, Since: b.Since}); {
-	case cause == nil, errors.Is(cause, ErrFull), ctx.Err() != nil, b.Blocks.ranAt(b.key) > 0:
-		return nil, nil
-	default:
+	cause := b.Backend.Admit(ctx, Offer{Tx: b.Tx, Key: b.key, From: b.From, Since: b.Since})
+	if refused := cause != nil && !errors.Is(cause, ErrFull) && ctx.Err() == nil; refused && b.Blocks.ranAt(b.key) == 0 {
 		return nil, explained{errDropped, cause}
 	}
+	return nil, nil
 }

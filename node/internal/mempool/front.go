@@ -41,6 +41,9 @@ type Config struct {
 	// It is off because that code 0 promises nothing. Turn it on only for clients that look up each transaction, and send
 	// again what is lost. See journal/code-0-means-committed.md.
 	AnswersAtCheck bool
+	// OutwaitsLag has a node that falls behind go on taking broadcasts, so that a wallet with no other node outlasts a brief partition.
+	// Otherwise it sends them elsewhere at once, as suits a node that lags from load.
+	OutwaitsLag bool
 	// Wait and CommitWait bound broadcast_tx_sync and broadcast_tx_commit.
 	Wait, CommitWait time.Duration
 
@@ -68,6 +71,7 @@ type Front struct {
 	headway  headway
 
 	round    atomic.Pointer[chan struct{}] // closed at the end of the next
+	caughtUp atomic.Bool                   // at any time since the start
 	stopping atomic.Bool
 	// unanswered counts the broadcasts that have begun. Once parted has ended, none waits.
 	unanswered atomic.Int64
@@ -95,7 +99,9 @@ func (f *Front) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		// A block answers nobody until it is vouched for. To wake thousands at its commit would only hold up the next proposal.
 		vouched := f.Tip.NextVouched()
-		f.endRound()
+		if f.endRound(); !f.caughtUp.Load() {
+			f.caughtUp.Store(f.behind() == nil)
+		}
 		select {
 		case <-vouched:
 		case <-time.After(min(max(idleRound, time.Duration(f.unanswered.Load())*restPerWaiter), 2*time.Second)):

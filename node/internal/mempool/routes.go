@@ -119,8 +119,8 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 		}
 		if full {
 			closed = errTooManyWaiters
-		} else if i == 0 || f.stopping.Load() {
-			closed = f.open()
+		} else if i == 0 || r.Mode != b.before.Mode || f.stopping.Load() {
+			closed = f.open(r.Mode)
 		}
 		r.From, r.Since, r.Renewed, r.Patient = rpc.ClientOf(ctx), since, renewed, patient && r.Mode != Async
 		r.Rest, r.FullBatch, r.Place = txs[i+1:], len(requests) >= max(2, f.FullBatch), &place
