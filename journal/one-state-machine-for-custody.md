@@ -4,7 +4,7 @@
 
 **The problem.** Internal tests in January 2027 lost transactions that had code 0, in several ways. An entry of custody had eight flags in memory, and its log had none. Three paths could give up a transaction that might still run.
 
-**The design.** Package `custody` has no lock, clock, disk or network. An entry has one stage, which only rises, and the log has it. [The mempool's page](../node/internal/mempool/README.md#custody) lists the stages. There are three rules.
+**The design.** Package `custody` has no lock, clock, disk or network. An entry has one stage, which only rises, and the log has it. The mempool's page of 0.3.0 lists the stages. There are three rules.
 
 | Rule | Bugs |
 |---|---|
