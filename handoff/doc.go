@@ -5,7 +5,7 @@
 // Governance approves a plan, which names the source of the new set. Each new
 // validator sends heartbeats once it has caught up, and is ready while one counts.
 // The gate opens when enough of the new voting power is ready. Meanwhile old
-// validators who fall silent are shed: left out of the set, so that it keeps a quorum.
+// validators who give notice can be shed: left out of the set, so that it keeps a quorum.
 //
 // Three heights matter. At H the application returns the swap, which is the validator
 // updates that replace the old set, and there is no way back. L = H+1 is the handoff

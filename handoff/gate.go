@@ -54,7 +54,7 @@ const (
 func (v Verdict) Open() bool { return v == AtMargin || v == PatienceOver || v == OldSetAtRisk }
 
 // Gate decides whether the swap may go ahead. The conditions of safety come
-// first; time and the old set's plight only ever cut short the wait for a margin, or for a backlog to clear.
+// first; time and the old set's plight only ever cut short the wait for a margin, for absent proposers, or for a backlog to clear.
 func (p Progress) Gate(rules Rules, view View) Verdict {
 	ready := view.Heartbeats.Ready()
 	atMargin := view.reaches(rules.Margin, ready)
@@ -63,13 +63,13 @@ func (p Progress) Gate(rules Rules, view View) Verdict {
 		return NoSet
 	case !view.New.HasQuorum(ready):
 		return NoQuorum
-	case !view.canBeSeated(rules, ready, p.dead(rules, view)):
+	case !p.canBeSeated(rules, view, ready):
 		return AbsentProposers
 	case view.Upgrade != 0 && view.Upgrade <= p.expectedHandoff(rules, view)+2: // whoever is ready now may not come back from it
 		return UpgradeDue
 	case atMargin && (p.Phase == Armed || !view.backlogged()):
 		return AtMargin
-	case view.Now.Time.Sub(p.PeakTime) >= rules.Patience:
+	case p.patienceOver(rules, view):
 		return PatienceOver
 	case view.oldSetAtRisk():
 		return OldSetAtRisk
@@ -80,17 +80,21 @@ func (p Progress) Gate(rules Rules, view View) Verdict {
 	}
 }
 
-// dead lists those who could be shed. If a shorter silence counted, a few small validators could keep the gate
+func (p Progress) patienceOver(rules Rules, view View) bool {
+	return view.Now.Time.Sub(p.PeakTime) >= rules.Patience
+}
+
+// dead lists those who have been silent for ten blocks and any ShedAfter. If a shorter silence counted, a few small validators could keep the gate
 // shut by signing now and then. An armed gate leaves them to the confirmation, which gives more time after each miss.
 func (p Progress) dead(rules Rules, view View) AddressSet {
 	if p.Phase == Armed {
 		return nil
 	}
-	return view.LongSilent(rules)
+	return view.Silences.lasting(rules.shedWindow(), view.Now)
 }
 
-func (v View) canBeSeated(rules Rules, present, dead AddressSet) bool {
-	_, ok := v.seating(rules, present, dead)
+func (p Progress) canBeSeated(rules Rules, view View, present AddressSet) bool {
+	_, ok := p.seating(rules, view, present, p.dead(rules, view))
 	return ok
 }
 
@@ -103,9 +107,15 @@ func (v View) backlogged() bool { return v.New.Share(v.Backlogged).Compare(Fract
 
 // oldSetAtRisk reports whether a quarter of the old power has gone quiet. At a
 // third the chain stalls, and can then no longer hand over.
+//
+// Shedding provides for validators that leave on notice, so those hurry the gate only into a set with a larger share present.
 func (v View) oldSetAtRisk() bool {
-	quiet := v.Silences.lasting(window{3, 3 * time.Second}, v.Now)
-	return v.Old.Share(quiet).Compare(Fraction{1, 4}) >= 0
+	quiet, quarter := v.Old.Only(v.Silences.lasting(window{3, 3 * time.Second}, v.Now)), Fraction{1, 4}
+	if v.Old.Share(quiet.Without(v.Leaving).Addresses()).Compare(quarter) >= 0 {
+		return true
+	}
+	oldAbsent, newAbsent := v.Old.Share(quiet.Addresses()), v.New.Share(v.New.Without(v.Heartbeats.Ready()).Addresses())
+	return oldAbsent.Compare(quarter) >= 0 && newAbsent.Compare(oldAbsent) < 0
 }
 
 // confirm reports whether, and how, the new set could run on those alone who
@@ -117,7 +127,7 @@ func (p Progress) confirm(rules Rules, view View) (Seating, bool) {
 	if !view.New.HasQuorum(answered) {
 		return Seating{}, false
 	}
-	return view.seating(rules, answered, view.Silences.since(p.ArmedHeight))
+	return p.seating(rules, view, answered, view.Silences.since(p.ArmedHeight))
 }
 
 // haltedSince reports whether a heartbeat's whole life has passed since a block, beyond twice what the blocks after it should have taken.

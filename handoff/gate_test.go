@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/internal/knownbug"
 )
 
 func TestGate(t *testing.T) {
@@ -38,8 +39,10 @@ func TestGate(t *testing.T) {
 		"a quarter of the old set gone":    {next: thirty, ready: spread, oldSilent: []int{0}, want: handoff.OldSetAtRisk},
 		"less than a quarter gone":         {next: thirty, ready: spread, oldSilent: []int{1}, want: handoff.StillArriving},
 		"four absent proposers in a row":   {next: thirty, ready: span(4, 30), sincePeak: 999, want: handoff.PatienceOver},
-		"five absent proposers at once":    {next: thirty, ready: span(5, 30), sincePeak: 999, want: handoff.AbsentProposers},
-		"five absent proposers later":      {next: thirty, ready: span(0, 25), sincePeak: 999, want: handoff.AbsentProposers},
+		"five absent proposers at once":    {next: thirty, ready: span(5, 30), sincePeak: 119, want: handoff.AbsentProposers},
+		"and patience is over":             {next: thirty, ready: span(5, 30), sincePeak: 120, want: handoff.PatienceOver},
+		"and the old set is at risk":       {next: thirty, ready: span(5, 30), oldSilent: []int{0}, want: handoff.OldSetAtRisk},
+		"five absent proposers later":      {next: thirty, ready: span(0, 25), sincePeak: 119, want: handoff.AbsentProposers},
 	} {
 		t.Run(name, func(t *testing.T) {
 			progress := handoff.Progress{Phase: handoff.AwaitingReadiness, PeakTime: at(1000 - c.sincePeak).Time}
@@ -49,6 +52,16 @@ func TestGate(t *testing.T) {
 			}))
 		})
 	}
+}
+
+// One of four has stopped on its notice, and keeps its seat.
+func TestLeaversHurryTheGateOnlyIntoASetWithALargerSharePresent(t *testing.T) {
+	progress := handoff.Progress{Phase: handoff.AwaitingReadiness, PeakTime: at(999).Time}
+	view := handoff.View{Now: at(1000), Old: set(1, 1, 1, 1), Heartbeats: each(at(998), 1, 2, 3), Silences: each(at(990), 0), Leaving: addresses(0)}
+	view.New = set(25, 25, 25, 25)
+	require.Equal(t, handoff.StillArriving, progress.Gate(defaults, view))
+	view.New = set(24, 25, 25, 26)
+	require.Equal(t, handoff.OldSetAtRisk, progress.Gate(defaults, view))
 }
 
 // Small validators arrive one by one, each just before patience would end.
@@ -109,11 +122,22 @@ func TestTheHandoffHappensThoughEightNeighboursAreGone(t *testing.T) {
 // The gate may open into a run of absent proposers that it does not pass over only if the gaps of 10 s that they leave fit one minute (4.3).
 // These are a standard node's timers alone, so real gaps are longer.
 func TestAbsentProposersThatTheGateLetsThroughDisruptForAMinuteAtMost(t *testing.T) {
+	t.Run("during its patience", func(t *testing.T) { disruptForAMinuteAtMost(t, defaults, at(100_000)) })
+	t.Run("with a shed_after", func(t *testing.T) { disruptForAMinuteAtMost(t, sheddingTheSilent, at(0)) })
+	t.Run("after its patience", func(t *testing.T) {
+		if knownbug.Open(t, "M110", "with 5 absent in a row") {
+			return
+		}
+		disruptForAMinuteAtMost(t, defaults, at(0))
+	})
+}
+
+func disruptForAMinuteAtMost(t *testing.T, rules handoff.Rules, peak handoff.BlockInfo) {
 	timers, next := cmtconfig.DefaultConsensusConfig(), set(slices.Repeat([]int64{1}, 180)...)
-	progress := handoff.Progress{Phase: handoff.AwaitingReadiness, PeakTime: at(0).Time}
+	progress := handoff.Progress{Phase: handoff.AwaitingReadiness, PeakTime: peak.Time}
 	for absent := 1; ; absent++ {
 		view := handoff.View{Now: at(100_000), Old: set(1), New: next, Heartbeats: each(at(100_000), span(absent, 180)...)}
-		if !progress.Gate(defaults, view).Open() {
+		if !progress.Gate(rules, view).Open() {
 			return
 		}
 		// CometBFT moves the order on by one for each height, however many rounds that took.

@@ -8,7 +8,9 @@ import (
 
 var (
 	defaults = handoff.Rules{}.WithDefaults()
-	epoch    = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	// sheddingTheSilent were the defaults of 0.3.0.
+	sheddingTheSilent = handoff.Rules{ShedAfter: 10 * time.Minute}.WithDefaults()
+	epoch             = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 )
 
 func address(n int) handoff.Address { return handoff.Address{byte(n >> 8), byte(n)} }

@@ -12,7 +12,14 @@ func (s Shedding) Update(rules Rules, phase Phase, view View, seated Set, shed A
 	left := seats.Only(view.Leaving).Without(shed).Without(view.signing(seats))
 	idle := min(left.Total()-seated.Only(left.Addresses()).Total(), seats.Without(s.Shed).Total()-seated.Without(s.Shed).Total())
 	s.Shed = shed
-	return s.withoutLeavers(rules, phase, view, seats, s.Offered.Total()-max(idle, 0))
+	whole := s.Offered.Total() - max(idle, 0)
+	if fewer, more := s.withoutLeavers(phase, view, seats, whole, whole-rules.ShedCap.Of(whole)); !slices.Equal(fewer, seats) {
+		return fewer, more
+	}
+	// In a set of tiny powers, rounding the cap down can take most of it. Rounding it up makes no fork cheaper than the exact cap would:
+	// powers are whole, so more than a third of what is left is still more than a third of what the exact cap leaves.
+	kept := Fraction{rules.ShedCap.Denominator - rules.ShedCap.Numerator, rules.ShedCap.Denominator}
+	return s.withoutLeavers(phase, view, seats, whole, kept.Of(whole))
 }
 
 // Held takes the place of [Shedding.Update] while that is held, since the outdated set must outlast its leavers too.
@@ -22,7 +29,8 @@ func (s Shedding) Held(rules Rules, phase Phase, view View, seated Set) (Set, Ad
 	maps.DeleteFunc(shed, func(address Address, _ bool) bool { return back[address] })
 	due := view
 	if phase != Armed {
-		due.Leaving = nil // until then they keep their seats for as long as Update lets them
+		// Until then those who may be restarting keep their seats for as long as Update lets them.
+		due.Leaving = seated.Only(view.Leaving).Only(view.Departed(rules)).Addresses()
 	}
 	// Nothing holds this set in its turn, so it seats nobody who has fallen silent since its heartbeat.
 	if next := s.Next(rules, Progress{Phase: phase}, due); len(s.Offered.Only(shed).Without(next)) == 0 {
@@ -34,10 +42,9 @@ func (s Shedding) Held(rules Rules, phase Phase, view View, seated Set) (Set, Ad
 // withoutLeavers sheds those who have given notice, from seats that lack s.Shed already, once that cannot be put off:
 // the rest would have no quorum, now or when the silent are back.
 //
-// It uses the cap's share of the whole to the last coin, by leaving what exceeds it seated under the leavers' keys. So no other
+// It takes the seats down to the least that the cap leaves of the whole, by leaving what exceeds the cap seated under the leavers' keys. So no other
 // choice of whom to shed, and none made earlier, would have left those who stay a larger share.
-func (s Shedding) withoutLeavers(rules Rules, phase Phase, view View, seats Set, whole int64) (Set, AddressSet) {
-	least := whole - rules.ShedCap.Of(whole)
+func (s Shedding) withoutLeavers(phase Phase, view View, seats Set, whole, least int64) (Set, AddressSet) {
 	leavers := seats.Only(view.Leaving).Without(s.Shed)
 	if !phase.Pending() || len(leavers) == 0 || seats.Total() <= least {
 		return seats, s.Shed

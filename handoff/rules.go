@@ -10,15 +10,19 @@ import (
 type Rules struct {
 	// Margin is the ready share at which the gate opens without waiting.
 	Margin Fraction
-	// Patience is how long, below the margin, ready power must reach no new high. It also bounds the wait for a backlog to clear.
+	// Patience is how long, below the margin, ready power must reach no new high. It also bounds the wait for a backlog to clear, and for absent proposers.
 	Patience time.Duration
 	// ArmingBlocks is the fewest blocks for which the gate must stay open.
 	ArmingBlocks int64
 	// HeartbeatLife is how long a heartbeat counts.
 	HeartbeatLife time.Duration
-	// MaxAbsentProposers is the longest run of absent proposers to open into.
+	// MaxAbsentProposers is the longest run of absent proposers that the gate opens into without waiting.
 	MaxAbsentProposers int64
-	// ShedAfter is how long a validator may be silent before it is shed.
+	// ShedAfter, unless it is zero, is how long a validator may be silent before it is shed or passed over without its notice.
+	//
+	// It lets a chain outlive crashes that add up to a third before it has jailed them, and spares unmodified nodes a long run of absent proposers.
+	// It is off since whoever can silence validators for this long then needs only 22.2% of the stake to fork the chain. Turn it on
+	// if the chain jails too slowly for validators that are expected to vanish. See journal/shedding-on-notice.md.
 	ShedAfter time.Duration
 	// ShedCap is the most that may be shed, of the power at approval.
 	ShedCap Fraction
@@ -37,7 +41,7 @@ const (
 	maxHeartbeatLife = 10 * time.Minute
 )
 
-// WithDefaults fills in every rule that was left at zero.
+// WithDefaults fills in every rule that was left at zero, but for ShedAfter, whose default that is.
 func (r Rules) WithDefaults() Rules {
 	return Rules{
 		Margin:        cmp.Or(r.Margin, Fraction{95, 100}),
@@ -47,11 +51,10 @@ func (r Rules) WithDefaults() Rules {
 		// Round r of an absent proposer costs 4+r seconds at CometBFT's default timeouts, and each height
 		// passes only one of them. Four in a row make slow blocks for 54 s, within the promised 60.
 		MaxAbsentProposers: cmp.Or(r.MaxAbsentProposers, 4),
-		// An attacker who can silence validators for this long needs less than a third of the stake to fork the chain.
-		ShedAfter: cmp.Or(r.ShedAfter, 10*time.Minute),
-		ShedCap:   cmp.Or(r.ShedCap, Fraction{1, 3}),
-		MaxHold:   cmp.Or(r.MaxHold, time.Hour),
-		Grace:     cmp.Or(r.Grace, time.Hour),
+		ShedAfter:          r.ShedAfter,
+		ShedCap:            cmp.Or(r.ShedCap, Fraction{1, 3}),
+		MaxHold:            cmp.Or(r.MaxHold, time.Hour),
+		Grace:              cmp.Or(r.Grace, time.Hour),
 	}
 }
 

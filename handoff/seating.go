@@ -14,7 +14,7 @@ const (
 	EarlyScale = 1_000_000
 )
 
-// Seating is what a swap needs so that no more absent validators propose in a row than the rules allow. Mostly it needs nothing.
+// Seating is what a swap needs so that no more absent validators propose in a row than the rules allow. It is empty unless the plan sets [Rules.ShedAfter].
 //
 // CometBFT gives all newcomers one priority, so those of one power propose in the order of their addresses, and absent neighbours cost a round
 // each. The first block of the new set must have the source's exact set. So the order is changed on either side of that block.
@@ -25,12 +25,33 @@ type Seating struct {
 	PassedOver AddressSet
 }
 
-// seating reports false if the swap must wait.
+// seating reports false if the swap must wait for absent proposers.
+//
+// No such wait lasts for good, or a few absentees could deny a ready quorum its chain. When it is over
+// the swap seats them as the source says, and their turns cost what they would on any chain with that set.
+func (p Progress) seating(rules Rules, v View, present, dead AddressSet) (Seating, bool) {
+	gone := v.goneAhead(present, dead)
+	absent := inLongRuns(v.New.firstTurns(rules, gone), present, rules.MaxAbsentProposers)
+	if len(absent) == 0 {
+		return Seating{}, true
+	}
+	waitedEnough := p.patienceOver(rules, v) || v.oldSetAtRisk()
+	if !rules.shedsTheSilent() {
+		return Seating{}, waitedEnough
+	}
+	unheard := v.Unheard.lasting(rules.shedWindow(), v.Now)
+	if seating, ok := v.passOver(rules, present, gone, unheard); ok {
+		return seating, true
+	}
+	mayYetBePassedOver := len(v.New.Only(absent).Without(unheard)) > 0
+	mayYetBeShed := len(v.New.Only(absent).Only(gone).Without(v.Departed(rules))) > 0
+	return Seating{}, waitedEnough && !mayYetBePassedOver && !mayYetBeShed
+}
+
+// passOver reports false if it cannot break up every long run of absent proposers.
 //
 // To pass over is to shed, with the same cost in safety, and so it has the same wait and the same cap.
-func (v View) seating(rules Rules, present, dead AddressSet) (Seating, bool) {
-	gone := v.goneAhead(present, dead)
-	unheard := v.Unheard.lasting(rules.shedWindow(), v.Now)
+func (v View) passOver(rules Rules, present, gone, unheard AddressSet) (Seating, bool) {
 	passed := AddressSet{}
 	for {
 		absent := inLongRuns(v.New.Without(passed).firstTurns(rules, gone), present, rules.MaxAbsentProposers)
@@ -43,9 +64,6 @@ func (v View) seating(rules Rules, present, dead AddressSet) (Seating, bool) {
 		if len(passed) == before || v.New.Only(passed).Total() > rules.ShedCap.Of(v.New.Total()) {
 			return Seating{}, false
 		}
-	}
-	if len(passed) == 0 {
-		return Seating{}, true
 	}
 	early, ok := v.firstProposers(rules, present, gone)
 	return Seating{early, passed}, ok

@@ -4,13 +4,19 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 )
 
-// However slow blocks are, nobody is shed for missing fewer than this many.
-const shedAfterBlocks = 10
+const (
+	// However slow blocks are, nobody is shed for missing fewer than this many.
+	shedAfterBlocks = 10
+	// restartTime is how long a validator that has stopped on its notice is taken to be restarting.
+	restartTime = 10 * time.Minute
+)
 
 // Shedding keeps old validators who leave one after another from adding up to
-// a stall, by leaving out of the set the long silent and, if it must, those who have given notice.
+// a stall, by leaving out of the set those who have given notice. The chain cannot tell a crash from an
+// attack, so silence alone sheds only if the plan sets [Rules.ShedAfter]. Otherwise it is for the source to jail.
 type Shedding struct {
 	// Offered is the whole set, as its source offers it.
 	Offered Set
@@ -39,7 +45,7 @@ func (s Shedding) Next(rules Rules, progress Progress, view View) AddressSet {
 	with := func(shed, more AddressSet) AddressSet {
 		return shedLargest(s.Offered.Only(more).Without(shed).Without(heard), s.allowance(rules)-s.Offered.Only(shed).Total(), shed)
 	}
-	shed = with(shed, view.LongSilent(rules))
+	shed = with(shed, view.Departed(rules))
 
 	// Whoever gives notice may only be restarting, and without its seat its return could end no stall. So it keeps that unless the chain
 	// would otherwise stall now, or the gate is armed: nobody can be shed from L's set later. Where this will not do, see [Shedding.Update].
@@ -96,7 +102,7 @@ func (s Shedding) filled(seated Set, shed AddressSet, least int64) Set {
 }
 
 // InsteadOfStalling says who is left out of an update that has been held for MaxHold, so that it has a live quorum. They are
-// those who have a seat already, and are silent in it. The cap is on those seats, and not on what has been delegated
+// those who have a seat already, and have departed or given notice. The cap is on those seats, and not on what has been delegated
 // to them since, or one coin would pass it. If that is not enough, nobody more is left out.
 func (s Shedding) InsteadOfStalling(rules Rules, view View, live AddressSet) AddressSet {
 	wanted := s.Offered.Without(s.Shed)
@@ -104,7 +110,7 @@ func (s Shedding) InsteadOfStalling(rules Rules, view View, live AddressSet) Add
 		return s.Shed
 	}
 	rules.ShedAfter = min(rules.ShedAfter, rules.MaxHold) // the hold has waited for as long as the plan allows
-	silent := view.LongSilent(rules)
+	silent := view.Departed(rules)
 	maps.Copy(silent, view.Leaving)
 	candidates := view.Old.Only(wanted.Addresses()).Only(silent).Without(view.Heartbeats.Ready()).Without(live)
 	already := s.Offered.Only(s.Shed).Total()
@@ -115,10 +121,17 @@ func (s Shedding) InsteadOfStalling(rules Rules, view View, live AddressSet) Add
 	return shed
 }
 
-// LongSilent lists those who have been silent for long enough to be shed.
-func (v View) LongSilent(rules Rules) AddressSet {
-	return v.Silences.lasting(rules.shedWindow(), v.Now)
+// Departed lists those who have been away for long enough to be shed, whether or not the quorum needs that yet.
+func (v View) Departed(rules Rules) AddressSet {
+	if rules.shedsTheSilent() {
+		return v.Silences.lasting(rules.shedWindow(), v.Now)
+	}
+	departed := v.Silences.lasting(window{shedAfterBlocks, restartTime}, v.Now)
+	maps.DeleteFunc(departed, func(address Address, _ bool) bool { return !v.Leaving[address] })
+	return departed
 }
+
+func (r Rules) shedsTheSilent() bool { return r.ShedAfter > 0 }
 
 func (r Rules) shedWindow() window { return window{shedAfterBlocks, r.ShedAfter} }
 

@@ -36,17 +36,36 @@ func TestShedding(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			shedding := handoff.Shedding{Offered: set(10, 15, 20, 55), Shed: addresses(c.shed...), Allowance: 33}
-			require.Equal(t, addresses(c.want...), shedding.Next(defaults, handoff.Progress{Phase: c.phase}, handoff.View{
+			require.Equal(t, addresses(c.want...), shedding.Next(sheddingTheSilent, handoff.Progress{Phase: c.phase}, handoff.View{
 				Now: at(1000), Silences: each(at(1000-c.silentFor), c.silent...), Heartbeats: each(at(998), c.heartbeats...), Leaving: addresses(c.leaving...),
 			}))
 		})
 	}
 }
 
+func TestByDefaultOnlyANoticeSheds(t *testing.T) {
+	s := handoff.Shedding{Offered: set(10, 15, 20, 55), Allowance: 33}
+	for silentFor, want := range map[int64][]int{599: nil, 600: {0}, 1_000_000: {0}} {
+		view := handoff.View{Now: at(1_000_000), Old: s.Offered, Silences: each(at(1_000_000-silentFor), 0, 1), Leaving: addresses(0)}
+		require.Equal(t, addresses(want...), s.Next(defaults, handoff.Progress{Phase: handoff.AwaitingReadiness}, view))
+		seats, _ := s.Held(defaults, handoff.AwaitingReadiness, view, s.Offered)
+		require.Equal(t, s.Offered.Without(addresses(want...)), seats, "during a hold")
+	}
+}
+
+func TestByDefaultAHoldThatRunsOutShedsOnlyOnNotice(t *testing.T) {
+	s, live := handoff.Shedding{Offered: set(40, 30, 30)}, addresses(1, 2)
+	view := handoff.View{Now: at(1_000_000), Old: set(20, 30, 30), Silences: each(at(0), 0)}
+	require.Empty(t, s.InsteadOfStalling(defaults, view, live))
+	require.Equal(t, addresses(0), s.InsteadOfStalling(sheddingTheSilent, view, live))
+	view.Leaving = addresses(0)
+	require.Equal(t, addresses(0), s.InsteadOfStalling(defaults, view, live))
+}
+
 // Validators give notice, fall silent and return, and stake comes and goes, in any order.
 func TestSheddingKeepsWithinItsCapWhileStakeMoves(t *testing.T) {
 	for seed := range uint64(500) {
-		draws, rules := rand.New(rand.NewPCG(seed, 0)), defaults
+		draws, rules := rand.New(rand.NewPCG(seed, 0)), sheddingTheSilent
 		rules.ShedCap = handoff.Fraction{Numerator: 1, Denominator: 2 + draws.Int64N(4)}
 		powers := make([]int64, 8)
 		for n := range powers {

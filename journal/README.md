@@ -333,6 +333,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 ### Since 0.3.0
 
 - [A proposal undoes no other vote](stale-proposals.md)
+- [Shedding only on notice](shedding-on-notice.md)
 - [Where the time goes, and the tracer that says so](where-the-time-goes.md)
 - [What wallets really send](what-wallets-send.md)
 - [An Ethereum hash waits for its block](an-ethereum-hash-waits-for-its-block.md)
@@ -1022,20 +1023,21 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M87. After the upgrade, queries of 0.2.0's heights forgot key rotations](bug-M87-past-queries-forget-rotations.md)
 - [M88. An upgrade from 0.2.0 during a hold can refill the cap once](bug-M88-an-upgrade-in-a-hold.md)
 - [M89. A shed validator that stopped with its heartbeat on its way was seated dead](bug-M89-seated-after-its-stop.md)
-- [M90. A node with no seat cannot take its heartbeat back (open)](bug-M90-a-newcomer-gives-no-notice.md)
+- [M90. A node with no seat could not take its heartbeat back](bug-M90-a-newcomer-gives-no-notice.md)
 - [M91. Two clean stops just after H kept L from being made](bug-M91-two-stops-after-H.md)
 - [M92. After a change of `bond_denom`, downtime halted the chain](bug-M92-downtime-on-a-short-pool.md)
 - [M93. While the bonded pool is short, staking changes no seat (open)](bug-M93-a-short-pool-freezes-staking.md)
 - [M94. A withdrawal gives a shed validator part of a seat, unheard (open)](bug-M94-a-withdrawal-seats-the-shed.md)
 - [M95. A source did not hear of a seat that a hold gave back](bug-M95-a-hold-ends-unannounced.md)
 - [M97. A clean stop at an armed gate ended at H, and L never came](bug-M97-a-stop-ends-between-H-and-L.md)
-- [M98. Two clean stops of four stall a list of tiny powers (open)](bug-M98-powers-too-small-to-shed.md)
+- [M98. Two clean stops of four stalled a list of tiny powers](bug-M98-powers-too-small-to-shed.md)
 - [M101. A hold sheds nobody after the upgrade, though `status` shows no shed validator (open)](bug-M101-a-hidden-leaver-freezes-a-hold.md)
 - [K4-18. Every key rotation was read in every block](bug-K4-18-every-rotation-is-read.md)
 - [K4-19. Old proposers can choose among a follower's candidates (open)](bug-K4-19-proposers-choose-the-candidates.md)
 - [K4-13. On SDK 0.54, a vote's time can halt the chain (open)](bug-K4-13-a-blocks-time-on-sdk-054.md)
-- [N5. Once a third is shed, 22% of the stake can fork the chain (open)](bug-N5-22-percent-can-fork.md)
-- [M12. Dead members of both sets keep the gate shut once the cap is used up (open)](bug-M12-dead-in-both-sets.md)
+- [N5. Once a third has left on its notices, 22% of the stake can fork the chain (open)](bug-N5-22-percent-can-fork.md)
+- [M12. Dead members of both sets kept the gate shut once the cap was used up](bug-M12-dead-in-both-sets.md)
+- [M110. A long run of absent proposers makes slow blocks after the handoff (open)](bug-M110-a-run-of-absent-proposers.md)
 - [C78. Rival couriers can both pay for one message (open in part)](bug-C78-a-slow-leader-and-a-rival.md)
 - [C79. In a halt, a courier signed the same work again every minute](bug-C79-paid-again-in-a-halt.md)
 - [C80. An endpoint that lagged by seconds had a header paid for again](bug-C80-a-header-paid-for-behind-a-lag.md)

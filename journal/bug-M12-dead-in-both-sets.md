@@ -1,4 +1,6 @@
-# M12. Dead members of both sets keep the gate shut once the cap is used up (open)
+# M12. Dead members of both sets kept the gate shut once the cap was used up
+
+**Fixed.** [The wait for absent proposers now ends](shedding-on-notice.md), and the test is unmarked. The price is the first way out below, which is listed as [M110](bug-M110-a-run-of-absent-proposers.md).
 
 **Found by** the review of [passing over](passing-over.md). It had been listed as a limit.
 

@@ -1,4 +1,8 @@
-# M90. A node with no seat cannot take its heartbeat back (open)
+# M90. A node with no seat could not take its heartbeat back
+
+**Fixed.** The chain takes a notice from any awaited validator whose heartbeat counts, with or without a plan. The notice withdraws that heartbeat, from the gate's count too.
+Free transactions at most double, since each such notice needs a heartbeat before it. A ready newcomer's clean stop now waits for its notice's block, as a seated validator's does.
+A validator that is seated already, with no plan pending, still gives none, as on any chain. The test is unmarked, and `TestANewcomerWithdrawsItsHeartbeatOnceWithNoPlanPending` is new.
 
 **Found by** reading, in the internal test of holds and notices, 9 January. It was then shown in the module's tests, and not on real nodes.
 

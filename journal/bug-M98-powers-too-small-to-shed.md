@@ -1,4 +1,7 @@
-# M98. Two clean stops of four stall a list of tiny powers (open)
+# M98. Two clean stops of four stalled a list of tiny powers
+
+**Fixed,** with no scaling. If the cap rounded down leaves no quorum, it is rounded up, so two of four with 1 each are shed. That makes no fork cheaper than the cap says. Of a total *T*, the seats are then ⌊2*T*/3⌋.
+A fork takes more than a third of them, and powers are whole, so it takes at least ⌊2*T*/9⌋ + 1, which is still over 2*T*/9. Scaling would have needed the records of early seats for every such block. The test is unmarked.
 
 **Found by** the internal test of clients' records, 9 January (record6/3).
 

@@ -1,4 +1,7 @@
-# N5. Once a third is shed, 22% of the stake can fork the chain (open)
+# N5. Once a third has left on its notices, 22% of the stake can fork the chain (open)
+
+**Fixed for silence, and open for signed departures.** By default [only a notice sheds](shedding-on-notice.md), and nobody is passed over. The bound below still holds for validators that sign their own leaving, and for a plan that sets `shed_after`.
+An unmodified chain is no better: an operator that withdraws its own stake is jailed at once, with all its delegators' power, and no cap applies. The marked case is "a third has left on its notice". The rest of this entry is as of 0.3.0.
 
 **Found by** a review of the known issues. It had been listed as an assumption, though the promises say a third.
 

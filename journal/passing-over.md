@@ -1,5 +1,7 @@
 # Passing over absent proposers
 
+Since 0.3.0 only a plan that sets `shed_after` does this: see [shedding only on notice](shedding-on-notice.md).
+
 [M12](bug-M12-neighbours.md) was thought to have no cure. CometBFT has newcomers of one power propose in the order of their addresses, so absent neighbours cost a round each, and the gate stayed shut for more than six.
 Its proof took the set at L+1 as the only lever. There are two more: who has a seat just before, and who has one just after.
 

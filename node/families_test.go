@@ -24,7 +24,7 @@ func TestANetworkUpgradesToSDK55WithAPlanPendingAndChangesHands(t *testing.T) { 
 // upgradeTo needs "make sdk54" or "make sdk55".
 func upgradeTo(t *testing.T, family string) {
 	program := must(filepath.Abs(filepath.Join("..", "bin", family, "larkspurd")))
-	t.Run("from this version", upgradePath{name: family, to: program, shedAfter: 10 * time.Minute}.takeWithAPlanPending)
+	t.Run("from this version", upgradePath{name: family, to: program}.takeWithAPlanPending)
 	t.Run("from the last release", upgradePath{name: family, from: releases.Second.Daemon(t), to: program, shedAfter: 10 * time.Second}.takeWithAPlanPending)
 }
 

@@ -44,7 +44,7 @@ func voteQuickly(t *testing.T, nodes []*process) {
 // An upgradePath leads from one program to another. The empty one is this tree's.
 type upgradePath struct {
 	name, from, to string
-	shedAfter      time.Duration // the first program's default
+	shedAfter      time.Duration // the first program's default: zero for this tree's
 }
 
 // Both sets run the first program, with both kinds of node. A third of the new power comes only afterwards, so the plan is pending at the upgrade.
@@ -89,7 +89,11 @@ func (u upgradePath) takeWithAPlanPending(t *testing.T) {
 	witness.awaitReady(halt + 2)
 	status := witness.changeoverStatus()
 	require.Equal(t, types.PhaseAwaitingReadiness, status.Changeover.Phase)
-	require.Equal(t, 10*time.Minute, status.Changeover.Plan.Rules.ShedAfter)
+	if u.shedAfter == 0 {
+		require.Zero(t, status.Changeover.Plan.Rules.ShedAfter)
+	} else {
+		require.Equal(t, 10*time.Minute, status.Changeover.Plan.Rules.ShedAfter)
+	}
 	cdc := larkspur.Encoding().Codec
 	var versions upgradetypes.QueryModuleVersionsResponse
 	cdc.MustUnmarshal(must(witness.ABCIQuery(t.Context(), "/cosmos.upgrade.v1beta1.Query/ModuleVersions",

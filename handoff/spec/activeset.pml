@@ -16,6 +16,8 @@
 #define CAP_OF_PRESENT 10 /* new shedding is within the cap of the stake that is left, too */
 #define SHED_FILL      11 /* the shed fill what the seats would lack once stake has left them */
 #define PART_STAYS     12 /* a leaver that does not fit the cap keeps the rest of its seat */
+#define NEEDS_NOTICE   13 /* silence alone sheds only under a plan that sets shed_after */
+#define NONE_PASSED    14 /* and only such a plan passes anyone over */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -50,13 +52,14 @@ byte  stake = 1;                        /* the first one's power, which a delega
 byte  others = 4;                       /* which is withdrawn by halves, in runs with no epoch, for fewer states */
 byte  offered = ALL, activeSet = ALL, shed, allowance;
 byte  seats = 7;                        /* the power of the active set, with what the shed fill */
+bool  shedAfter;                        /* the latest plan sets it */
 bool  noticeSent, noticeUndone;         /* the second one's. Anyone may hold it back, and send it again. */
 
 /* What the properties watch. */
 byte  atApproval, atSwap;               /* the provider's set at the last approval, and the set swapped in */
 byte  unheard;                          /* shed, and with no heartbeat since */
 byte  leastStake = 7;
-bool  replayed, atRest, overCap;
+bool  replayed, atRest, overCap, unasked;
 
 #define Stake     (others + Power(offered))
 #define Min(a, b) ((a) < (b) -> (a) : (b))
@@ -80,8 +83,8 @@ inline shedOne(v) {
 #define MayShed(v) (phase == Pending && (activeSet & v) && Power((shed | v) & offered) <= (RULE(CAP_OF_PRESENT) -> Min(allowance, Stake / 3) : allowance))
 
 #define Validator(v) \
-	:: atomic { MayShed(v) && !(silenced & v) -> \
-		silenced = silenced | v; shedOne(v) } \
+	:: atomic { MayShed(v) && !(silenced & v) && (shedAfter || !RULE(NEEDS_NOTICE)) -> \
+		silenced = silenced | v; unasked = unasked || !shedAfter; shedOne(v) } \
 	:: atomic { (shed & offered & v) -> shed = shed & ~v; unheard = unheard & ~v; \
 		noticeUndone = noticeUndone || v == 2 && noticeSent; activate() } /* a heartbeat */
 
@@ -94,11 +97,12 @@ active proctype world() {
 	byte silenced;                      /* each falls silent once, and the first is jailed once, so that runs end */
 	bool jailed;
 	do
-	/* Keeper.Plan. Its allowance is a third, or nothing. */
+	/* Keeper.Plan. Its allowance is a third, or nothing, and it may set shed_after. */
 	:: atomic { plans < PLANS && (phase == Idle || phase == Cancelled) ->
 		if
-		:: allowance = Stake / 3
-		:: allowance = 0
+		:: allowance = Stake / 3; shedAfter = true
+		:: allowance = Stake / 3; shedAfter = false
+		:: allowance = 0; shedAfter = true
 		fi;
 		plans++; phase = Pending; atApproval = decided; proven = proven && !RULE(PROOF_PER_PLAN); activate() }
 	:: atomic { phase == Pending && plans < PLANS -> phase = Cancelled }
@@ -126,13 +130,13 @@ active proctype world() {
 	:: atomic { phase == Pending && channelOpen && (proven || !RULE(PROVE_NEWEST)) ->
 		phase = Swapped; atSwap = version; shed = 0; unheard = 0; activate();
 		if /* and the next block may pass one over */
-		:: shedOne(4)
+		:: shedAfter || !RULE(NONE_PASSED) -> unasked = unasked || !shedAfter; shedOne(4)
 		:: skip
 		fi }
 
 	Validator(1) Validator(2) Validator(4)
 	:: atomic { phase == Pending && !noticeSent -> noticeSent = true }
-	/* A notice sheds only if the chain would stall, which crashes that are not modelled can bring about at any time. */
+	/* A notice sheds after ten minutes, or if the chain would stall, which crashes that are not modelled can bring about at any time. */
 	:: atomic { MayShed(2) && noticeSent && (!RULE(NOTICE_ONCE) || !noticeUndone) ->
 		replayed = noticeUndone; shedOne(2) }
 	/* Shedding.Update, for the first one's notice */
@@ -154,10 +158,11 @@ active proctype world() {
 #define the_swap_is_made     (!atRest || phase == Swapped)
 #define shed_until_heard     ((activeSet & unheard) == 0)
 #define a_notice_counts_once (!replayed)
+#define only_a_notice_sheds  (!unasked)
 #define shed_within_the_cap  (!overCap && seats >= leastStake - leastStake / 3)
 
 #ifndef PROPERTY
-#define PROPERTY (never_a_replaced_set && the_swap_is_made && shed_until_heard && a_notice_counts_once && shed_within_the_cap)
+#define PROPERTY (never_a_replaced_set && the_swap_is_made && shed_until_heard && a_notice_counts_once && only_a_notice_sheds && shed_within_the_cap)
 #endif
 
 never { do :: assert(PROPERTY) od }

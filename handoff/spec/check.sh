@@ -21,6 +21,7 @@ properties=(
   "activeset the_swap_is_made PROVE_SILENCE"
   "activeset shed_until_heard CAP_ONLY_NEW SHED_UNOFFERED"
   "activeset a_notice_counts_once NOTICE_ONCE"
+  "activeset only_a_notice_sheds NEEDS_NOTICE NONE_PASSED"
   "activeset shed_within_the_cap CAP_OF_PRESENT SHED_FILL PART_STAYS"
   "hold a_hold_keeps_its_cap CAP_OF_HELD UNKNOWN_STAYS"
   "hold no_held_stake_sits CAP_OF_HELD UNKNOWN_STAYS"

@@ -110,15 +110,27 @@ func (a *auditor) findShed(leg *history.Leg, block *history.Block, start int) in
 	return -1
 }
 
-// shedInPart reports whether a block's next set lacks exactly a third of a whole, all of it from validators that have given notice or were out already.
+// shedInPart reports whether a block's next set lacks a third of a whole, all of it from validators that have given notice or were out already.
+// That third may be rounded up only if those who stay would otherwise have no quorum.
 func (a *auditor) shedInPart(leg *history.Leg, block *history.Block, whole *verify.Set, passed map[verify.Address]bool) bool {
 	seats := block.Offered()
-	return seats.Total == whole.Total-whole.Total/3 &&
+	least := whole.Total - whole.Total/3
+	roundedUp := seats.Total == 2*whole.Total/3 && 3*a.stayingPower(block, seats) <= 2*least
+	return (seats.Total == least || roundedUp) &&
 		seats.PowerOf(func(address verify.Address) bool { return seats.Power[address] <= whole.Power[address] }) == seats.Total &&
 		whole.PowerOf(func(address verify.Address) bool {
 			return seats.Power[address] == whole.Power[address] || a.noticeStands(address, block.Height) ||
 				!seats.Has(address) && (passed[address] || a.wasShedBefore(leg, block, address))
 		}) == whole.Total
+}
+
+// stayingPower is that of the seats which had given no notice, and had not missed the last commit, when a block's next set was decided.
+func (a *auditor) stayingPower(block *history.Block, seats *verify.Set) int64 {
+	decided := a.Main.Block(block.Height - 1)
+	return seats.PowerOf(func(address verify.Address) bool {
+		silent := decided != nil && decided.Body != nil && !slices.ContainsFunc(decided.Body.Signers, func(s history.Signer) bool { return s.Address == address })
+		return !silent && !a.noticeStands(address, block.Height)
+	})
 }
 
 // wasShedBefore reports whether a validator is out of a block's set, having been shed under the plan after a leg.

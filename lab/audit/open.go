@@ -10,7 +10,7 @@ func openNetworks() Group {
 	return Group{"It holds for real wallets and operators, and among strangers", []Check{
 		{ID: "6.1", Title: "Every block is valid, and no node is left behind", run: func(a *auditor) { a.blocksAreValid(); a.nobodyIsLeftBehind() }},
 		{ID: "6.2", Title: "The set at L is no older than the plan's approval", run: (*auditor).handoffIsFresh},
-		{ID: "6.3", Title: "A shed validator is seated again only after a heartbeat", run: (*auditor).shedStayOut},
+		{ID: "6.3", Title: "A validator is shed only as the plan allows, and seated again only after a heartbeat", run: func(a *auditor) { a.onlyNoticesShed(); a.shedStayOut() }},
 		{ID: "6.4", Title: "Every node can run every contract, and gets the chain's results", run: (*auditor).contractsRunEverywhere},
 		{ID: "6.5", Title: "A transaction refused with a code never takes effect", run: (*auditor).codeIsFinal},
 		{ID: "6.6", Title: "An accepted transaction is saved", run: (*auditor).yesIsKept},

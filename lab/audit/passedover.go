@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -11,20 +12,29 @@ import (
 	"example.org/changeover/lab/audit/verify"
 )
 
-// These are the rules of a rehearsal's plans.
 const (
-	shedAfter          = 10 * time.Second
+	// maxAbsentProposers is that of every rehearsal's plans.
 	maxAbsentProposers = 4
+	// shedAfter is that of the plans in a record whose manifest names none.
+	shedAfter = 10 * time.Second
 )
 
-// passedOver lists the members of a leg's set that had a seat in L+1 alone. It lists none unless
+// shedsAfter is how long a silence the run's plans shed for, or zero if they shed only on notice.
+func (a *auditor) shedsAfter() time.Duration {
+	if a.Manifest.OnlyNotices {
+		return 0
+	}
+	return cmp.Or(a.Manifest.ShedAfter, shedAfter)
+}
+
+// passedOver lists the members of a leg's set that had a seat in L+1 alone. It lists none unless the plan allows that,
 // they hold a third of the power at most, each was in a long run, and the chain had not heard from any of them for long enough since the plan's approval.
 func (a *auditor) passedOver(leg *history.Leg) map[verify.Address]bool {
-	first := a.Main.Block(leg.Handoff.Height + 1)
-	if first == nil || first.NextSet == nil || !first.NextSet.Within(first.Set) || 3*(first.Set.Total-first.NextSet.Total) > first.Set.Total {
+	first, wait := a.Main.Block(leg.Handoff.Height+1), a.shedsAfter()
+	if wait == 0 || first == nil || first.NextSet == nil || !first.NextSet.Within(first.Set) || 3*(first.Set.Total-first.NextSet.Total) > first.Set.Total {
 		return nil
 	}
-	if approval := a.Main.Block(max(leg.ApprovedHeight, a.Main.First)); approval == nil || leg.Handoff.Time.Sub(approval.Time) < shedAfter {
+	if approval := a.Main.Block(max(leg.ApprovedHeight, a.Main.First)); approval == nil || leg.Handoff.Time.Sub(approval.Time) < wait {
 		return nil
 	}
 	passed := map[verify.Address]bool{}
@@ -35,7 +45,7 @@ func (a *auditor) passedOver(leg *history.Leg) map[verify.Address]bool {
 	}
 	for block, message := range a.Main.Messages() {
 		beat, ok := message.Body.(*history.Heartbeat)
-		if ok && !beat.Leaving && passed[beat.Validator] && block.Height < leg.Handoff.Height && leg.Handoff.Time.Sub(block.Time) < shedAfter {
+		if ok && !beat.Leaving && passed[beat.Validator] && block.Height < leg.Handoff.Height && leg.Handoff.Time.Sub(block.Time) < wait {
 			return nil
 		}
 	}

@@ -42,11 +42,13 @@ func TestOnlyTheLongUnheardMayBePassedOverAndOnlyAThird(t *testing.T) {
 			{Header: &cmttypes.Header{Height: 2, Time: time.Time{}.Add(c.heard)}, Set: &verify.Set{}, NextSet: whole},
 			{Header: &cmttypes.Header{Height: 3}, Set: whole, NextSet: c.second},
 		}
-		a := &auditor{Run: &history.Run{Main: &history.Chain{First: 1, Blocks: blocks}}}
+		a := &auditor{Run: &history.Run{Manifest: &record.Manifest{}, Main: &history.Chain{First: 1, Blocks: blocks}}}
 		leg := &history.Leg{ApprovedHeight: 1, Handoff: blocks[1], Versions: []history.Version{{Set: whole}}}
 		require.Equal(t, c.allowed, a.findPassedOver(leg, c.judged, 0, 9) >= 0, name)
 		blocks[0].Body = &history.Body{}
 		require.Equal(t, c.allowed, a.findPassedOver(leg, c.judged, 0, 9) >= 0, "%s: silence counts from the plan's approval", name)
+		a.Manifest.OnlyNotices = true
+		require.Negative(t, a.findPassedOver(leg, c.judged, 0, 9), "%s: the default passes nobody over", name)
 	}
 }
 
@@ -78,7 +80,7 @@ func TestOnlyThoseInALongRunMayBePassedOver(t *testing.T) {
 			{Header: &cmttypes.Header{Height: 2, Time: time.Time{}.Add(shedAfter)}, Set: &verify.Set{}, NextSet: whole},
 			{Header: &cmttypes.Header{Height: 3}, Set: whole, NextSet: must(verify.NewSet(present))},
 		}
-		a := &auditor{Run: &history.Run{Main: &history.Chain{First: 1, Blocks: blocks}}}
+		a := &auditor{Run: &history.Run{Manifest: &record.Manifest{}, Main: &history.Chain{First: 1, Blocks: blocks}}}
 		require.Equal(t, c.allowed, a.passedOver(&history.Leg{ApprovedHeight: 1, Handoff: blocks[1]}) != nil, name)
 	}
 }

@@ -85,6 +85,26 @@ func (a *auditor) shedStayOut() {
 	}
 }
 
+// onlyNoticesShed holds a plan with no shed_after to that: whoever leaves the set has given notice, or its source has dropped it.
+func (a *auditor) onlyNoticesShed() {
+	if a.shedsAfter() > 0 {
+		return
+	}
+	for _, block := range a.Main.Changes() {
+		if !a.mayShed(block) || slices.ContainsFunc(a.Legs, func(leg *history.Leg) bool { return leg.Handoff == block }) {
+			continue
+		}
+		offers := a.offersBy(block)
+		for _, member := range block.Set.Members {
+			address := verify.AddressOf(member.PubKey)
+			stillOffered := len(offers) > 0 && !slices.ContainsFunc(offers, func(offer *verify.Set) bool { return !offer.Has(address) })
+			if !block.NextSet.Has(address) && stillOffered && !a.noticeStands(address, block.Height) {
+				a.failf("%v was shed at height %d with no notice, under a plan with no shed_after", a.Main.NodesOf(address), block.Height+1)
+			}
+		}
+	}
+}
+
 // heard reports whether a block between two heights has a validator's heartbeat.
 func (a *auditor) heard(address verify.Address, after, before int64) bool {
 	for block, message := range a.Main.Messages() {

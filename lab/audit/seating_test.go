@@ -49,6 +49,24 @@ func TestALeaverKeepsWhatExceedsTheCapAndRegainsTheRestByAHeartbeat(t *testing.T
 	}
 }
 
+func TestWithNoShedAfterOnlyANoticeSheds(t *testing.T) {
+	s := newSpecimen(t)
+	whole := shed(s, 1)
+	failures := func(onlyNotices bool) int {
+		a := newAuditor(s.truth, nil)
+		a.check, a.Manifest.OnlyNotices = &Check{}, onlyNotices
+		a.onlyNoticesShed()
+		return a.check.Failures
+	}
+	require.Zero(t, failures(false))
+	require.Equal(t, 1, failures(true))
+
+	leaver := verify.AddressOf(whole.Members[len(whole.Members)-1].PubKey)
+	notice := history.Message{Body: &history.Heartbeat{Validator: leaver, Leaving: true}}
+	s.main().Block(s.main().Tip() - 1).Body.Txs = []history.Tx{{Messages: []history.Message{notice}}}
+	require.Zero(t, failures(true))
+}
+
 func TestALeaversPartDoesNotGrowWithoutAHeartbeat(t *testing.T) {
 	s := newSpecimen(t)
 	whole := shed(s, 0)

@@ -31,6 +31,8 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 		"delegating-to-the-dead": {"fault ends: delegate old:rank:8..10 at planned+55s [old0 old1 old2]"},
 		"queue-at-the-gate":      {"100% ready: transactions are queueing"},
 		"neighbours":             nil, // or else the gate stays shut
+		"passed-over":            nil,
+		"jailed":                 nil, // or else the old set stalls
 		"stale-set":              nil,
 		"orphans":                nil,
 		"strangers":              {"Stopping peer for error"},

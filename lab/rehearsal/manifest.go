@@ -51,6 +51,8 @@ func (w *manifest) write() error {
 		NoLoad:         s.Load.Rate == 0,
 		WatcherTrust:   s.Links.TrustingPeriod,
 		Patience:       s.Plan.Patience,
+		ShedAfter:      s.Plan.ShedAfter,
+		OnlyNotices:    s.Plan.ShedAfter == 0,
 		KeepBlocks:     s.Chain.KeepBlocks,
 		SnapshotBlocks: retention.SnapshotInterval * retention.Snapshots,
 		HeldBlocks:     int64(heldFor / s.Chain.BlockTime),

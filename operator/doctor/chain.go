@@ -64,7 +64,7 @@ func margin(f *Facts, found *findings) {
 
 func shed(f *Facts, found *findings) {
 	if set := f.Signing(); f.ShedPower > f.ShedAllowance {
-		found.add(Warning, "Shed validators hold %s of power, which is more than the plan's %s and secures nothing. No more are shed for silence alone, unless an update is held for them. Shed: %s.",
+		found.add(Warning, "Shed validators hold %s of power, which is more than the plan's %s and secures nothing. No more are shed unless the chain would otherwise stall. Shed: %s.",
 			overview.Count(f.ShedPower), overview.Count(f.ShedAllowance), named(set, set.Those(overview.Shed))).
 			mend("Ask them to start their nodes, or their delegators to move to validators who sign.")
 	}

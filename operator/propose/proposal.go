@@ -119,8 +119,14 @@ func summarise(chain string, c Choices, plan types.Plan) string {
 	rules := plan.Rules.Handoff()
 	gate := fmt.Sprintf("%s of the new power is ready, or once more than two-thirds is and no more has come for %s", rules.Margin, overview.Span(rules.Patience))
 	text := fmt.Sprintf("This hands %s over, with no halt, to %s. The swap happens once %s. "+
-		"Until then the present validators carry on, governance can cancel, and validators with up to %s of the power may be left out if they stop, or are silent for %s.",
-		chain, c.To, cmp.Or(c.When, gate), rules.ShedCap, overview.Span(rules.ShedAfter))
+		"Until then the present validators carry on, governance can cancel, and validators with up to %s of the power may be left out if they sign a notice that they are stopping.",
+		chain, c.To, cmp.Or(c.When, gate), rules.ShedCap)
+	if rules.ShedAfter > 0 && rules.ShedCap.Numerator > 0 {
+		// A third of the voting power that the cap leaves can fork the chain.
+		forking := (1 - float64(rules.ShedCap.Numerator)/float64(rules.ShedCap.Denominator)) / 3
+		text += fmt.Sprintf(" So may present or new validators that are only silent for %s (shed_after). Whoever can silence that many for so long "+
+			"then needs %.1f%% of the power to fork the chain, and not a third.", overview.Span(rules.ShedAfter), 100*forking)
+	}
 	if !plan.HandoffBonus.IsZero() {
 		text += fmt.Sprintf(" Those who sign the handoff share %s from the community pool.", plan.HandoffBonus)
 	}

@@ -32,7 +32,7 @@ func TestAHoldGivesNoSeatBackToAConvictedKey(t *testing.T) {
 	for name, next := range map[string]powers{"of the old set": listedSet, "of both sets": {"listed1": 100, "c": 1}} {
 		t.Run(name, func(t *testing.T) {
 			c := neverJailing(t, powers{"a": 400, "b": 350, "c": 250})
-			c.do(plan(t, listOf(next), types.Rules{}))
+			c.do(plan(t, listOf(next), shedTheSilent))
 			c.blocks(4)
 			signed := c.height
 			c.shedForSilence("c")
@@ -50,7 +50,7 @@ func TestAHoldGivesNoSeatBackToAConvictedKey(t *testing.T) {
 }
 
 func TestAHeldSetShedsTheLongSilentWithinItsCap(t *testing.T) {
-	c := afterStops(t, powers{"a": 600, "b": 200, "c": 200})
+	c := withRules(t, powers{"a": 600, "b": 200, "c": 200}, shedTheSilent)
 	c.holdForANewcomer(t, 600)
 	c.shedForSilence("c")
 	c.down["b"] = true
@@ -100,7 +100,7 @@ func (c *chain) shedAsOfVersion2(shedPower int64) {
 }
 
 func TestAHoldThatBeganUnderVersion2KeepsItsCap(t *testing.T) {
-	c := afterStops(t, powers{"a": 460, "b": 230, "c": 310})
+	c := withRules(t, powers{"a": 460, "b": 230, "c": 310}, shedTheSilent)
 	c.shedForSilence("c")
 	c.holdForANewcomer(t, 600)
 	c.do(stakingtypes.NewMsgUndelegate(account("c").String(), operator("c").String(), stake(310)))
@@ -114,7 +114,7 @@ func TestAHoldThatBeganUnderVersion2KeepsItsCap(t *testing.T) {
 }
 
 func TestAHoldThatBeginsInTheUpgradesBlockKeepsItsCap(t *testing.T) {
-	c := afterStops(t, powers{"a": 460, "b": 230, "c": 310})
+	c := withRules(t, powers{"a": 460, "b": 230, "c": 310}, shedTheSilent)
 	c.shedForSilence("c")
 	c.shedAsOfVersion2(310)
 	c.down["user"] = true
@@ -129,7 +129,7 @@ func TestAHoldThatBeginsInTheUpgradesBlockKeepsItsCap(t *testing.T) {
 }
 
 func TestAHoldThatBeganUnderVersion2SeatsNoneOfTheHeldStake(t *testing.T) {
-	c := afterStops(t, powers{"a": 700, "b": 200, "c": 100})
+	c := withRules(t, powers{"a": 700, "b": 200, "c": 100}, shedTheSilent)
 	c.shedForSilence("c")
 	c.holdForANewcomer(t, 900)
 	c.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("c").String(), stake(400)))
@@ -144,7 +144,7 @@ func TestAHoldThatBeganUnderVersion2SeatsNoneOfTheHeldStake(t *testing.T) {
 }
 
 func TestAHoldGivesSeatsBackOnceThatOfVersion2HasEnded(t *testing.T) {
-	c := afterStops(t, powers{"a": 700, "b": 200, "c": 100})
+	c := withRules(t, powers{"a": 700, "b": 200, "c": 100}, shedTheSilent)
 	c.shedForSilence("c")
 	c.holdForANewcomer(t, 600)
 	c.shedAsOfVersion2(100)
@@ -167,7 +167,7 @@ func TestAHoldFromVersion2ShedsThoughALeaverWithdrewBeforeIt(t *testing.T) {
 	if knownbug.Open(t, "M101", "the hold sheds nobody") {
 		return
 	}
-	c := afterStops(t, powers{"a": 600, "b": 200, "c": 100})
+	c := withRules(t, powers{"a": 600, "b": 200, "c": 100}, shedTheSilent)
 	c.shedForSilence("c")
 	c.do(stakingtypes.NewMsgUndelegate(account("c").String(), operator("c").String(), stake(100)))
 	c.blocks(2)
@@ -182,9 +182,6 @@ func TestAHoldFromVersion2ShedsThoughALeaverWithdrewBeforeIt(t *testing.T) {
 }
 
 func TestNoUpdateCountsOnANewcomerThatHasStopped(t *testing.T) {
-	if knownbug.Open(t, "M90", "the chain stalls at height") {
-		return
-	}
 	c := afterStops(t, powers{"a": 80, "b": 20})
 	c.down["b"] = true
 	c.blocks(2)
@@ -196,11 +193,39 @@ func TestNoUpdateCountsOnANewcomerThatHasStopped(t *testing.T) {
 	c.blocks(5)
 }
 
+func TestANewcomerWithdrawsItsHeartbeatOnceWithNoPlanPending(t *testing.T) {
+	c := afterStops(t, powers{"a": 80, "b": 20})
+	c.down["b"] = true
+	c.blocks(2)
+	c.grantee("b", 100)
+	c.holdForANewcomer(t, 60)
+	c.do(&types.MsgCancel{Authority: governance})
+	c.block()
+	require.Zero(t, c.validatorStatus("user").NoticeHeight)
+	require.ErrorIs(t, c.try(c.notice("user")), types.ErrForeignHeartbeat, "it has no heartbeat to withdraw")
+
+	heartbeat := c.heartbeat("user", c.height-2)
+	c.block(c.encode(heartbeat))
+	require.Equal(t, c.height-2, c.validatorStatus("user").NoticeHeight)
+	require.Zero(t, c.block(c.encode(c.notice("user")))[0].Code)
+	require.False(t, c.validatorStatus("user").Counted)
+	require.ErrorIs(t, c.try(c.notice("user")), types.ErrForeignHeartbeat)
+	require.ErrorIs(t, c.try(heartbeat), types.ErrEarlyHeartbeat)
+	c.do(stakingtypes.NewMsgUndelegate(account("user").String(), operator("b").String(), stake(100)))
+	c.blocks(5)
+	require.False(t, c.isActive("user"))
+
+	delete(c.down, "user")
+	c.beating["user"] = true
+	c.blocks(5)
+	require.True(t, c.isActive("user"))
+}
+
 func TestAWithdrawalSeatsNoShedValidatorUnheard(t *testing.T) {
 	if knownbug.Open(t, "M94", "seated with no heartbeat") {
 		return
 	}
-	c := afterStops(t, powers{"a": 30, "b": 20, "c": 50})
+	c := afterStops(t, powers{"a": 30, "b": 20, "c": 50}, "a")
 	c.shedForSilence("a")
 	c.do(stakingtypes.NewMsgUndelegate(account("b").String(), operator("b").String(), stake(20)))
 	c.blocks(4)

@@ -11,11 +11,16 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
+func withRules(t *testing.T, old powers, rules types.Rules) *chain {
+	c := neverJailing(t, old)
+	c.do(plan(t, listOf(listedSet), rules))
+	c.blocks(4)
+	return c
+}
+
 // afterStops has a plan, during which some have stopped cleanly, one after another.
 func afterStops(t *testing.T, old powers, names ...string) *chain {
-	c := neverJailing(t, old)
-	c.do(plan(t, listOf(listedSet), types.Rules{}))
-	c.blocks(4)
+	c := withRules(t, old, types.Rules{})
 	for _, name := range names {
 		c.stop(name)
 		c.blocks(5)
@@ -37,9 +42,6 @@ func TestTwoOfFourEqualSeatsCanLeave(t *testing.T) {
 }
 
 func TestTwoOfFourSeatsWithAPowerOfOneCanLeave(t *testing.T) {
-	if knownbug.Open(t, "M98", "the chain stalls") {
-		return
-	}
 	c := afterStops(t, powers{"a": 1, "b": 1, "c": 1, "d": 1}, "a", "b")
 	require.NotEmpty(t, c.status().Shed)
 }

@@ -78,6 +78,24 @@ func TestAPlanOfVersion2KeepsItsRules(t *testing.T) {
 	require.Equal(t, shedSoon.ShedAfter, c.status().Changeover.Plan.Rules.ShedAfter)
 }
 
+// That version stored its default, ten minutes, in each plan.
+func TestAPlanOfVersion3StillShedsTheSilentAndPassesOverTheAbsent(t *testing.T) {
+	all, present, _ := neighbours(16, 3, 5)
+	c := neverJailing(t, oldSet)
+	c.do(plan(t, listOf(all), shedTheSilent))
+	c.down["old4"] = true
+	c.startBeating(present)
+	c.runFor(5 * time.Minute)
+	c.moduleStore().Set(versionKey, sdk.Uint64ToBigEndian(3))
+	require.NoError(c, c.app.UpgradeKeeper.SetModuleVersionMap(c.state(), module.VersionMap{types.ModuleName: 3}))
+	c.upgrade()
+	c.runFor(5*time.Minute - 10*time.Second)
+	require.Equal(t, types.PhaseAwaitingReadiness, c.phase())
+	c.until(types.PhaseSwitched)
+	require.False(t, c.sets[c.status().Changeover.HandoffHeight].HasAddress(consAddress("old4")))
+	c.requireActive(present)
+}
+
 // upgradeFromVersion2 first takes the stakes out of the entries under a prefix.
 func (f *followedChain) upgradeFromVersion2(prefix byte) {
 	entries, stored := map[string]followtypes.Entry{}, storetypes.KVStorePrefixIterator(f.moduleStore(), []byte{prefix})

@@ -34,8 +34,19 @@ func withAPlan(t *testing.T, next powers) *chain {
 	return c
 }
 
-func TestSilenceAloneShedsOnlyAfterTenMinutes(t *testing.T) {
+func TestANoticeOutlastsThePlanAndShedsAfterTenMinutes(t *testing.T) {
 	c := withAPlan(t, listedSet)
+	c.stop("old4")
+	c.do(&types.MsgCancel{Authority: governance})
+	c.do(plan(t, listOf(listedSet), types.Rules{}))
+	c.runFor(9 * time.Minute)
+	c.requireActive(oldSet)
+	c.runFor(70 * time.Second)
+	require.False(t, c.isActive("old4"))
+}
+
+func TestSilenceAloneShedsOnlyAfterTenMinutes(t *testing.T) {
+	c := withRules(t, oldSet, shedTheSilent)
 	c.down["old1"] = true
 	c.blocks(20)
 	c.runFor(10*time.Minute - 25*time.Second)
@@ -216,13 +227,13 @@ func TestAHaltIsNoSilence(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := neverJailing(t, oldSet)
 			if planned {
-				c.do(plan(t, listOf(listedSet), types.Rules{}))
+				c.do(plan(t, listOf(listedSet), shedTheSilent))
 			}
 			c.down["old1"] = true
 			c.blocks(3)
 			c.now = c.now.Add(time.Hour)
 			if c.block(); !planned {
-				c.do(plan(t, listOf(listedSet), types.Rules{}))
+				c.do(plan(t, listOf(listedSet), shedTheSilent))
 			}
 			c.runFor(9 * time.Minute)
 			require.True(t, c.isActive("old1"), "it is shed for the halt")
@@ -235,7 +246,7 @@ func TestAHaltIsNoSilence(t *testing.T) {
 func TestNobodyIsPassedOverForAHalt(t *testing.T) {
 	all, present, _ := neighbours(16, 0, 5)
 	c := newChain(t, largeOldSet)
-	c.do(plan(t, listOf(all), types.Rules{Patience: 1}))
+	c.do(plan(t, listOf(all), types.Rules{Patience: 1, ShedAfter: shedTheSilent.ShedAfter}))
 	c.startBeating(present)
 	c.blocks(5)
 	c.now = c.now.Add(time.Hour)

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -33,9 +32,9 @@ func neighbours(size, from, count int) (all, present, absent powers) {
 	return all, present, absent
 }
 
-// planWithout has the chain wait out the default shed_after for those who are absent.
+// planWithout has the chain wait out a shed_after of ten minutes for those who are absent.
 func (c *chain) planWithout(terms types.Terms, present, absent powers) {
-	c.do(plan(c, terms, types.Rules{Patience: 1}))
+	c.do(plan(c, terms, types.Rules{Patience: 1, ShedAfter: shedTheSilent.ShedAfter}))
 	for name := range absent {
 		c.down[name] = true
 	}
@@ -104,6 +103,22 @@ func TestFiftyNineDeadNeighboursOf180CostNoRound(t *testing.T) {
 			c.requireActive(all)
 		})
 	}
+}
+
+func TestByDefaultAReadyQuorumTakesOverAndNobodyIsPassedOver(t *testing.T) {
+	all, present, absent := neighbours(25, 0, 8)
+	c := newChain(t, largeOldSet)
+	c.do(plan(t, listOf(all), types.Rules{}))
+	for name := range absent {
+		c.down[name] = true
+	}
+	c.startBeating(present)
+	c.runFor(110 * time.Second)
+	require.EqualValues(t, handoff.AbsentProposers, c.status().Gate.Reason, "they may only be late")
+	c.until(types.PhaseSwitched)
+	c.requireSet(c.status().Changeover.HandoffHeight, largeOldSet)
+	c.runFor(11 * time.Minute)
+	c.requireActive(all)
 }
 
 // untilEarlySeats stops at the block that returns them.
@@ -238,9 +253,6 @@ func TestAnOffenceBesideEarlySeatsIsPunishedByTheStakeAndNotByTheScaledPower(t *
 }
 
 func TestDeadMembersOfBothSetsDoNotKeepTheGateShutOnceTheCapIsUsed(t *testing.T) {
-	if knownbug.Open(t, "M12", string(handoff.AbsentProposers)) {
-		return
-	}
 	old, next := powers{"a": 31, "b": 31, "gone": 33}, maps.Clone(newSet)
 	for i := range 5 {
 		old[fmt.Sprint("small", i)], next[fmt.Sprint("small", i)] = 1, 1

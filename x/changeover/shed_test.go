@@ -14,6 +14,9 @@ import (
 // shedSoon is for tests of what follows a shedding.
 var shedSoon = types.Rules{ShedAfter: 10 * time.Second}
 
+// shedTheSilent are the default rules of 0.3.0.
+var shedTheSilent = types.Rules{ShedAfter: 10 * time.Minute}
+
 // shedding is a chain with a pending plan that has shed one validator.
 func shedding(t *testing.T, old powers, dead string) *providerStore {
 	h := newChain(t, old).connectProvider()
@@ -236,11 +239,40 @@ func TestStakeThatLeavesMakesNoRoomUnderTheShedCap(t *testing.T) {
 
 // Two quorums share a third of the seats, so whoever has that many can fork the chain.
 func TestUnderAThirdOfTheStakeNeverHasAThirdOfTheSeats(t *testing.T) {
-	if knownbug.Open(t, "N5", "23% of the stake can fork the chain") {
-		return
+	stakes := powers{"gone": 33, "dishonest": 23, "a": 22, "b": 22}
+	requireNoFork := func(c *chain) {
+		c.runFor(11 * time.Minute)
+		require.Less(c, int64(3*23), c.sets[c.height+2].TotalVotingPower(), "23% of the stake can fork the chain")
 	}
-	c := afterStops(t, powers{"gone": 33, "dishonest": 23, "a": 22, "b": 22})
-	c.down["gone"] = true
-	c.runFor(11 * time.Minute)
-	require.Less(t, int64(3*23), c.sets[c.height+2].TotalVotingPower(), "23% of the stake can fork the chain")
+	t.Run("a third is silent", func(t *testing.T) {
+		c := afterStops(t, stakes)
+		c.down["gone"] = true
+		requireNoFork(c)
+	})
+	t.Run("a third has left on its notice", func(t *testing.T) {
+		if knownbug.Open(t, "N5", "23% of the stake can fork the chain") {
+			return
+		}
+		requireNoFork(afterStops(t, stakes, "gone"))
+	})
+}
+
+// Six of ten crash, which is more than any shed_cap allows for.
+func TestByDefaultTheChainsOwnJailingRemovesThoseWhoCrash(t *testing.T) {
+	old := powers{}
+	for _, name := range "abcdefghij" {
+		old[string(name)] = 10
+	}
+	c := newChain(t, old)
+	c.do(plan(t, listOf(listedSet), types.Rules{}))
+	for _, crashed := range []string{"abc", "de", "f"} {
+		for _, name := range crashed {
+			c.down[string(name)] = true
+			delete(old, string(name))
+		}
+		c.blocks(downtimeWindow + 5)
+		c.requireActive(old)
+	}
+	require.Zero(t, c.countEvents("changeover.v1.EventShed"))
+	c.complete(listedSet)
 }

@@ -59,6 +59,8 @@ type Manifest struct {
 	Contracts      bool          `json:"contracts,omitempty"`     // the chain is the CosmWasm one, and the run uploads and calls contracts
 	WatcherTrust   time.Duration `json:"watcher_trust,omitempty"` // the watchers' trusting period
 	Patience       time.Duration `json:"patience"`
+	ShedAfter      time.Duration `json:"shed_after,omitempty"`   // up to version 0.3.0 it was 10 s, and not recorded
+	OnlyNotices    bool          `json:"only_notices,omitempty"` // the plans have no shed_after
 	StateBytes     int64         `json:"state_bytes"`
 	StateLeaves    int64         `json:"state_leaves"`
 	Machines       int           `json:"machines"`

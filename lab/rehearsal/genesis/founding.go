@@ -123,13 +123,13 @@ func purse(chain layout.Chain, amount uint64) sdk.Coins {
 }
 
 func (b Builder) rules(chain layout.Chain) Rules {
-	asked := scenario.Chain{BlockTime: StockBlockTime}
+	asked := scenario.Chain{BlockTime: StockBlockTime, Downtime: scenario.UsualDowntime}
 	if chain.ID == b.Layout.Chain.ID {
 		asked = b.Scenario.Chain
 	}
 	return Rules{
 		UnbondingTime: UnbondingTime(b.Scenario), MaxValidators: uint32(max(100, 2*len(chain.Nodes))),
-		SignedBlocksWindow: int64(downtime/asked.BlockTime)*10/9 + 1, MinSignedPerWindow: math.LegacyNewDecWithPrec(1, 1),
+		SignedBlocksWindow: int64(asked.Downtime/asked.BlockTime)*10/9 + 1, MinSignedPerWindow: math.LegacyNewDecWithPrec(1, 1),
 		VotingPeriod: asked.BlockTime / 4, Deposit: sdk.NewCoin(chain.Denom, gov.DefaultMinDepositTokens),
 		EvidenceBlocks: asked.KeepBlocks, BlockBytes: asked.BlockBytes,
 	}

@@ -25,9 +25,7 @@ import (
 const (
 	// StockBlockTime is the pace of the hub and the linked chains.
 	StockBlockTime = time.Second
-	// downtime is how long a validator may be silent before it is punished.
-	downtime = 10 * time.Minute
-	year     = 365 * 24 * time.Hour
+	year           = 365 * 24 * time.Hour
 )
 
 // Builder makes the genesis files of one rehearsal.

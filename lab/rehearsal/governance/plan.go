@@ -63,7 +63,7 @@ func (g *Governance) proposal(ctx context.Context, status *types.QueryStatusResp
 	}
 	plan, err := types.NewPlan(g.planTerms(leg, consumer), types.Rules{
 		Patience:  max(g.Scenario.Plan.Patience, time.Nanosecond), // zero would mean the default
-		ShedAfter: 10 * time.Second,                               // as a rehearsal shortens other timers
+		ShedAfter: g.Scenario.Plan.ShedAfter,
 	})
 	if err != nil {
 		return nil, err

@@ -79,6 +79,7 @@ func readChain(t *table) Chain {
 		StateBytes:    get(t, "state", 20_000_000, asBytes),
 		BlockTime:     get(t, "block_time", time.Second, positiveDuration),
 		BlockBytes:    get(t, "block_bytes", 0, asBytes),
+		Downtime:      get(t, "downtime", UsualDowntime, positiveDuration),
 		KeepBlocks:    int64(get(t, "keep_blocks", 100, intBetween(0, 1<<31-1))),
 		Inflation:     get(t, "inflation", 0, asShare),
 		Node:          get(t, "node", Fast, oneOf(Standard, Fast, Mixed)),
@@ -119,9 +120,10 @@ func readHub(t *table) Hub {
 func readPlan(t *table) Plan {
 	lap := get(t, "route", []Source{FromHub}, listOf(oneOf(FromHub, FromStaking, FromList, FromFollow)))
 	return Plan{
-		Route:    slices.Repeat(lap, get(t, "laps", 1, intBetween(1, maxCount))),
-		Lists:    get(t, "lists", 0, asCount),
-		Patience: get(t, "patience", 2*time.Minute, asDuration),
+		Route:     slices.Repeat(lap, get(t, "laps", 1, intBetween(1, maxCount))),
+		Lists:     get(t, "lists", 0, asCount),
+		Patience:  get(t, "patience", 2*time.Minute, asDuration),
+		ShedAfter: get(t, "shed_after", 0, asDuration),
 	}
 }
 

@@ -47,9 +47,10 @@ type Chain struct {
 	Accounts   int
 	StateBytes int64
 	BlockTime  time.Duration
-	BlockBytes int64   // the chain's limit, so that a small load can outrun it; 0 leaves it as it is
-	KeepBlocks int64   // 0 keeps all
-	Inflation  float64 // percent a year
+	BlockBytes int64         // the chain's limit, so that a small load can outrun it; 0 leaves it as it is
+	Downtime   time.Duration // how long a validator may be silent before the chain jails it
+	KeepBlocks int64         // 0 keeps all
+	Inflation  float64       // percent a year
 	Node       NodeKind
 	Mempool    MempoolKind
 	App        App
@@ -116,10 +117,14 @@ const defaultEpoch = 5
 
 // Plan is what governance approves.
 type Plan struct {
-	Route    []Source // with every lap written out
-	Lists    int      // how many crews take turns at being the list; 0 gives each list a fresh one
-	Patience time.Duration
+	Route     []Source // with every lap written out
+	Lists     int      // how many crews take turns at being the list; 0 gives each list a fresh one
+	Patience  time.Duration
+	ShedAfter time.Duration // as in the plan's rules: with zero, only a notice sheds
 }
+
+// UsualDowntime is that of the hub and the linked chains, and by default of the chain too.
+const UsualDowntime = 10 * time.Minute
 
 // Source is where a handoff's new set comes from.
 type Source string
@@ -281,7 +286,7 @@ func (s Scenario) defaultLimit() time.Duration {
 
 	limit := setUpAndDrain + s.Load.After + blocks(s.Behind())
 	fetching := time.Duration(s.Chain.StateBytes/bytesPerSecond) * time.Second
-	limit += time.Duration(len(s.Plan.Route)) * (s.Load.Before + fetching + s.Plan.Patience + blocks(100))
+	limit += time.Duration(len(s.Plan.Route)) * (s.Load.Before + fetching + s.Plan.Patience + s.Plan.ShedAfter + blocks(100))
 	limit += time.Duration(s.Links.Chains) * 2 * time.Second
 	// Each handoff may wait an epoch for the hub's set, and the drain waits one more. The hub's blocks may take twice their second.
 	limit += time.Duration(len(s.Plan.Route)+1) * time.Duration(max(0, s.Hub.Epoch-defaultEpoch)) * 2 * time.Second

@@ -64,9 +64,6 @@ func (f *planFlags) check(cmd *cobra.Command) error {
 	if allow := cmd.Flag("allow"); allow.Changed && allow.Value.String() == "" {
 		return errors.New("--allow names nobody, and in a plan that stands for anybody: name operators, give --allow any, or leave it out")
 	}
-	if f.Rules.ShedAfter == 0 {
-		return errors.New("--shed-after: in a plan, zero stands for the default: give at least 1s")
-	}
 	if f.Rules.Patience == 0 {
 		return errors.New("--patience: in a plan, zero stands for the default: give at least 1s")
 	}
@@ -129,7 +126,7 @@ if another plan takes effect before it. The checks go to standard error; with a 
 	}
 	flags.Var((*fraction)(&f.Rules.Margin), "margin", "the ready share at which the gate opens without waiting")
 	flags.DurationVar(&f.Rules.Patience, "patience", f.Rules.Patience, "below the margin, how long ready power must reach no new high")
-	flags.DurationVar(&f.Rules.ShedAfter, "shed-after", f.Rules.ShedAfter, "how long a validator may be silent before it is shed")
+	flags.DurationVar(&f.Rules.ShedAfter, "shed-after", f.Rules.ShedAfter, "also shed validators that are silent for this long, which makes a fork cheaper (default: only a notice sheds)")
 	flags.Var((*fraction)(&f.Rules.ShedCap), "shed-cap", "the most power that may be shed; 0/1 sheds nobody")
 	flags.Var((*coins)(&f.Bonus), "bonus", "shared among those who sign the handoff, out of the community pool")
 	flags.BoolVar(&f.Replace, "replace", false, "cancel the pending plan in the same proposal")

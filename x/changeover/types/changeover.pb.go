@@ -209,15 +209,16 @@ type Rules struct {
 	// The ready share at which the gate opens without waiting. Default 95/100.
 	Margin Fraction `protobuf:"bytes,1,opt,name=margin,proto3" json:"margin"`
 	// Below the margin, how long ready power must reach no new high. At the
-	// margin, the longest wait for a backlog to clear. Default 2m.
+	// margin, the longest wait for a backlog to clear, or for absent proposers. Default 2m.
 	Patience time.Duration `protobuf:"bytes,2,opt,name=patience,proto3,stdduration" json:"patience"`
 	// The fewest blocks for which the gate must stay open. Default 6.
 	ArmingBlocks int64 `protobuf:"varint,3,opt,name=arming_blocks,json=armingBlocks,proto3" json:"arming_blocks,omitempty"`
 	// How long a heartbeat counts. Default 20s.
 	HeartbeatLife time.Duration `protobuf:"bytes,4,opt,name=heartbeat_life,json=heartbeatLife,proto3,stdduration" json:"heartbeat_life"`
-	// The longest run of absent proposers to open into. Default 4.
+	// The longest run of absent proposers to open into without waiting. Default 4.
 	MaxAbsentProposers int64 `protobuf:"varint,5,opt,name=max_absent_proposers,json=maxAbsentProposers,proto3" json:"max_absent_proposers,omitempty"`
-	// How long a validator may be silent before it is shed. Default 10m.
+	// How long a validator may be silent before it is shed or passed over without
+	// its notice, which makes a fork cheaper. By default only a notice sheds.
 	ShedAfter time.Duration `protobuf:"bytes,6,opt,name=shed_after,json=shedAfter,proto3,stdduration" json:"shed_after"`
 	// The most that may be shed, of the power at approval. Default 1/3; 0/1 sheds nobody.
 	ShedCap Fraction `protobuf:"bytes,7,opt,name=shed_cap,json=shedCap,proto3" json:"shed_cap"`

@@ -264,8 +264,8 @@ type MsgHeartbeat struct {
 	Grant *HeartbeatKeyGrant `protobuf:"bytes,6,opt,name=grant,proto3" json:"grant,omitempty"`
 	// Set if more transactions wait in the node's mempool than the next few blocks will take.
 	Backlog bool `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	// Makes this the opposite of a heartbeat: the notice of a validator in the
-	// active set that it is stopping. During a plan it is then shed at once.
+	// Makes this the opposite of a heartbeat: a validator's notice that it is
+	// stopping. That withdraws its heartbeat, and during a plan lets it be shed.
 	Leaving bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
 }
 

@@ -68,10 +68,11 @@ func (k *Keeper) doubtUnseated(ctx sdk.Context) error {
 	return k.activeSet.Set(ctx, activeSet)
 }
 
-// lengthenShedAfter gives the new default to the plans whose rules can still shed anyone: the one in power, and any since.
+// lengthenShedAfter gives the default of versions 2 and 3 to the plans whose rules can still shed anyone: the one in power, and any since.
 // A stored plan has its defaults spelt out, so one that asked for ten seconds cannot be told from one that asked for nothing.
+// For the same reason those of versions 2 and 3 keep their shed_after with no step of their own.
 func (k *Keeper) lengthenShedAfter(ctx sdk.Context) error {
-	const oldDefault = 10 * time.Second
+	const oldDefault, newDefault = 10 * time.Second, 10 * time.Minute
 	history, err := k.historySince(ctx, ctx.BlockHeight())
 	if err != nil {
 		return err
@@ -80,7 +81,7 @@ func (k *Keeper) lengthenShedAfter(ctx sdk.Context) error {
 		if changeover.Plan.Rules.ShedAfter != oldDefault {
 			continue
 		}
-		changeover.Plan.Rules.ShedAfter = types.Rules{}.Handoff().ShedAfter
+		changeover.Plan.Rules.ShedAfter = newDefault
 		if err := k.changeovers.Set(ctx, changeover.Id, changeover); err != nil {
 			return err
 		}

@@ -10,21 +10,25 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// leaversKey is the consensus key of a validator that may give notice.
+// leaversKey is the consensus key of a validator that may give notice: one that is seated during a plan, or whose heartbeat
+// the chain would go on counting. The second gives one notice for each heartbeat at most, which bounds its free transactions.
 func (k *Keeper) leaversKey(ctx sdk.Context, address handoff.Address) (types.PublicKey, error) {
-	key, err := k.leavers.Get(ctx, address[:])
-	if errors.Is(err, collections.ErrNotFound) {
-		err = types.ErrForeignHeartbeat.Wrapf("no notice is taken from %s: it has no seat, has given notice already, or no plan is pending", consAddress(address))
+	if key, err := k.leavers.Get(ctx, address[:]); !errors.Is(err, collections.ErrNotFound) {
+		return key, err
 	}
-	return key, err
+	switch counted, err := k.heartbeats.Has(ctx, address[:]); {
+	case err != nil:
+		return types.PublicKey{}, err
+	case counted:
+		return k.awaitedKey(ctx, address)
+	}
+	return types.PublicKey{}, types.ErrForeignHeartbeat.Wrapf(
+		"no notice is taken from %s: it has given one already, or has neither a heartbeat that counts nor a seat during a plan", consAddress(address))
 }
 
 // checkNoticeDue says why a validator may not give a notice that names a height. No notice counts twice: it is refused
 // while it stands, after a heartbeat has undone it, and once its height is too old for either to be remembered.
 func (k *Keeper) checkNoticeDue(ctx sdk.Context, latest types.Changeover, address handoff.Address, height int64) (types.RecentAppHash, error) {
-	if !latest.Phase.Pending() {
-		return types.RecentAppHash{}, types.ErrForeignHeartbeat.Wrap("a notice is taken only while a plan is pending")
-	}
 	recent, err := k.recentAppHash(ctx, height)
 	if err != nil {
 		return recent, err
@@ -36,8 +40,10 @@ func (k *Keeper) checkNoticeDue(ctx sdk.Context, latest types.Changeover, addres
 		return recent, types.ErrEarlyHeartbeat.Wrap("it has given notice already")
 	}
 	switch last, err := k.heartbeats.Get(ctx, address[:]); {
-	case errors.Is(err, collections.ErrNotFound):
+	case errors.Is(err, collections.ErrNotFound) && latest.Phase.Pending():
 		return recent, nil
+	case errors.Is(err, collections.ErrNotFound):
+		return recent, types.ErrForeignHeartbeat.Wrap("with no plan pending, a notice is taken only to withdraw a heartbeat")
 	case err == nil && height < last.Height:
 		return recent, types.ErrStaleHeartbeat.Wrapf("the notice names %d, and a heartbeat has named %d", height, last.Height)
 	default:
@@ -109,8 +115,9 @@ func (k *Keeper) awaitingShedding(ctx sdk.Context, latest types.Changeover) (han
 		return away, err
 	}
 	silences, err := readBlockInfos(ctx, k.silences)
-	overdue := handoff.View{Now: now(ctx), Silences: silences}.LongSilent(latest.Rules())
-	return votersWhere(ctx, absent).Only(handoff.Heartbeats(notices).Ready()).Without(overdue).Addresses(), err
+	leaving := handoff.Heartbeats(notices).Ready()
+	overdue := handoff.View{Now: now(ctx), Silences: silences, Leaving: leaving}.Departed(latest.Rules())
+	return votersWhere(ctx, absent).Only(leaving).Without(overdue).Addresses(), err
 }
 
 // importNotices dates them afresh, since heights may have begun again.

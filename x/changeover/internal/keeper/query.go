@@ -94,9 +94,6 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 	if validatorStatus.GaveNotice, err = q.notices.Has(ctx, address[:]); err != nil {
 		return nil, err
 	}
-	if s.latest.Phase.Pending() && s.active.Has(address) && !validatorStatus.GaveNotice {
-		validatorStatus.NoticeHeight = max(height, 0)
-	}
 	if validatorStatus.MustStay, err = q.mustStay(ctx, s, address); err != nil {
 		return nil, err
 	}
@@ -106,6 +103,10 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 	if _, err = q.awaitedKey(ctx, address); err == nil {
 		validatorStatus.Awaited = true
 		_, err = q.checkDue(ctx, s.latest, address, height)
+	}
+	seatedInAPlan, countedOn := s.latest.Phase.Pending() && s.active.Has(address), validatorStatus.Awaited && validatorStatus.Counted
+	if (seatedInAPlan || countedOn) && !validatorStatus.GaveNotice {
+		validatorStatus.NoticeHeight = max(height, 0)
 	}
 	validatorStatus.Returning = (validatorStatus.GaveNotice || types.AddressSetOf(s.activeSet.Shed)[address]) && !s.planned.wants(address)
 	validatorStatus.Unplanned = !validatorStatus.Awaited && s.latest.Phase.Pending() && s.planned.lack == nil
