@@ -12,7 +12,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/rehearsable"
+	"example.org/changeover/internal/commands"
 	"example.org/changeover/internal/version"
 	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/cli"
@@ -28,14 +28,14 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 	startNode := func(serverCtx *server.Context, clientCtx client.Context) error {
 		return exitIfKeyIsInUse(start(serverCtx, clientCtx, newApp, options))
 	}
-	root.AddCommand(cli.Join(defaultHome, options.built(), newApp, options.AddFlags, startNode), cli.Listing(), cli.OptIn(), cli.Rotation(), signer.OverrideCommand(), signer.TakeKeyCommand())
+	root.AddCommand(cli.Join(defaultHome, options.built(), newApp, options.AddFlags, startNode), commands.Listing(), commands.Leave(), cli.OptIn(), commands.Rotation(signer.AttestByWarrant), signer.OverrideCommand(), signer.TakeKeyCommand())
 	newAppOffline := newApp // the node opens its own store, to hear of damage
 	if options.ChunkedStore {
 		root.AddCommand(cli.ConvertStore(appstore.ReadOptions))
 		newAppOffline, export = WithStore(newApp), appstore.ExportWithStore(export)
 	}
 	newAppOffline, export = offline.App(newAppOffline), offline.Export(export)
-	root.AddCommand(cli.Rehearsal(newAppOffline, options.AddFlags, rehearsable.Description{ChunkedStore: options.ChunkedStore, Fast: options.Replace != nil}))
+	root.AddCommand(commands.Rehearsal(newAppOffline, options.AddFlags, cli.Rehearsed{ChunkedStore: options.ChunkedStore, Fast: options.Replace != nil}))
 	server.AddCommandsWithStartCmdOptions(root, defaultHome, newAppOffline, export, server.StartCmdOptions{
 		AddFlags: func(start *cobra.Command) {
 			start.SilenceUsage = true // it would bury the reason why a node has stopped
@@ -63,7 +63,7 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 			cli.NoteResets(command)
 		case "rollback":
 			cli.GuardRollback(command, newAppOffline)
-		case "start", "join", "listing", "opt-in", "rotation", "take-key", "convert-store":
+		case "start", "join", "listing", "opt-in", "rotation", "leave", "take-key", "convert-store":
 			takeSettingsHoweverSaved(command, defaultHome)
 		}
 	}

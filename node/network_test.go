@@ -38,7 +38,8 @@ import (
 const (
 	// daemonVariable makes the test binary a larkspurd, of the kind that its value names.
 	daemonVariable = "NODE_TEST_DAEMON"
-	stockDaemon    = "stock" // the SDK's own start
+	stockDaemon    = "stock"   // the SDK's own start
+	sendingDaemon  = "sending" // that, with package daemon
 	patience       = 2 * time.Minute
 	snapshotEvery  = 10
 )
@@ -58,7 +59,7 @@ func TestMain(m *testing.M) {
 		}(os.Getppid())
 		if program := programs[kind]; program != nil {
 			runProgram(program)
-		} else if kind == stockDaemon {
+		} else if kind == sendingDaemon {
 			stock.Main(larkspur.Plain)
 		} else {
 			daemon.Main(options[kind], daemons[kind])

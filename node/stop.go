@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// stepTimeout bounds each step of a stop, and begins anew whenever the stop gets further. longestStop bounds them all,
-	// and sets the time that deploy/ tells supervisors to allow. Giving up is no worse than a crash.
-	stepTimeout, longestStop = 10 * time.Second, 110 * time.Second
+	// stepTimeout bounds each step of a stop, and begins anew whenever one gets further, or the chain still needs this validator.
+	// Giving up is no worse than a crash.
+	stepTimeout = 10 * time.Second
 	// closingTime is how long clients have to read their last answers.
 	closingTime = 2 * time.Second
 )
@@ -62,7 +62,7 @@ func (f *follower) stopComet() error {
 
 // awaitStop fails only if the stop was not clean. What is interrupted by one, such as a join, may end with any error.
 func (n *node) awaitStop(ended <-chan error) error {
-	for overdue := time.After(longestStop); ; {
+	for {
 		select {
 		case err := <-ended:
 			n.Log.Info("Stopped", "err", err)
@@ -72,7 +72,6 @@ func (n *node) awaitStop(ended <-chan error) error {
 		case <-n.StillParting:
 			continue
 		case <-time.After(stepTimeout):
-		case <-overdue:
 		}
 		n.Log.Error("Gave up waiting for a clean stop")
 		return errUncleanStop

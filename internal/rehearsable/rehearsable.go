@@ -1,6 +1,6 @@
 // Package rehearsable is what a daemon and the laboratory agree on, so that any team's binary can be rehearsed.
 //
-// The daemon's side is one hidden command, which package node adds. It only tells of the application, and runs it
+// The daemon's side is one hidden command, which packages node and daemon add. It only tells of the application, and runs it
 // in a scratch folder. Whatever forges a genesis or rewrites a state is in the laboratory, and in no daemon.
 package rehearsable
 
@@ -45,6 +45,7 @@ type Description struct {
 
 	Extensions []string `json:"extensions"` // of its snapshots: what it keeps outside the multistore
 
+	StockStart   bool `json:"stock_start"` // it has no node of ours, and so none of what follows
 	ChunkedStore bool `json:"chunked_store"`
 	Fast         bool `json:"fast"`
 	OwnMempool   bool `json:"own_mempool"` // or a CheckTx handler: either rules out the fast node's

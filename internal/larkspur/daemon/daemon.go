@@ -60,6 +60,22 @@ func Command(options node.Options) *cobra.Command { return CommandOf(larkspur.Pl
 
 // CommandOf is Command for a variant of Larkspur.
 func CommandOf(chain *larkspur.Variant, options node.Options) *cobra.Command {
+	if options.ChunkedStore = true; options.Replace == nil {
+		options.Replace = fast.Parts
+	}
+	return CommandWith(chain, func(root *cobra.Command, home string) {
+		root.AddCommand(snapshot.Cmd(node.WithStore(Creator(chain))))
+		node.AddCommands(root, home, Creator(chain), Exporter(chain), options)
+	})
+}
+
+// Exporter is what the export command runs.
+func Exporter(chain *larkspur.Variant) servertypes.AppExporter {
+	return cosmos.Exporter(exporter(chain))
+}
+
+// CommandWith leaves start, and the other commands of a server, to a function.
+func CommandWith(chain *larkspur.Variant, addServer func(root *cobra.Command, home string)) *cobra.Command {
 	encoding, home := chain.Encoding(), defaultHome()
 	clientCtx := client.Context{}.
 		WithCodec(encoding.Codec).
@@ -84,15 +100,11 @@ func CommandOf(chain *larkspur.Variant, options node.Options) *cobra.Command {
 		genutilcli.Commands(encoding.TxConfig, node.WithVouchers(chain.Basics()), home),
 		keys.Commands(),
 		debug.Cmd(),
-		snapshot.Cmd(node.WithStore(Creator(chain))),
 		server.StatusCommand(),
 		queryCommand(),
 		txCommand(),
 	)
-	if options.ChunkedStore = true; options.Replace == nil {
-		options.Replace = fast.Parts
-	}
-	node.AddCommands(root, home, Creator(chain), cosmos.Exporter(exporter(chain)), options)
+	addServer(root, home)
 	if isNode := len(os.Args) > 1 && (os.Args[1] == "start" || os.Args[1] == "join"); isNode {
 		return root // the modules' commands would take half of its start, and a sixth of its heap
 	}

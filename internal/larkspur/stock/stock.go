@@ -3,24 +3,18 @@
 package stock
 
 import (
-	"fmt"
-	"os"
-
 	"github.com/cosmos/cosmos-sdk/server"
-	servercmd "github.com/cosmos/cosmos-sdk/server/cmd"
+	"github.com/spf13/cobra"
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/daemon"
-	"example.org/changeover/node"
+	"example.org/changeover/internal/nodehooks"
+	adopted "example.org/changeover/x/changeover/daemon"
 )
 
 // Main runs the command line, and exits with 1 if it fails.
 func Main(chain *larkspur.Variant) {
-	root := daemon.CommandOf(chain, node.Options{})
-	root.RemoveCommand(root.Commands()...)
-	root.AddCommand(server.StartCmd(daemon.Creator(chain), ""))
-	if err := servercmd.Execute(root, "LARKSPURD", ""); err != nil {
-		fmt.Fprintln(os.Stderr, "larkspurd-stock:", err)
-		os.Exit(1)
-	}
+	daemon.Run(daemon.CommandWith(chain, func(root *cobra.Command, home string) {
+		adopted.AddCommands(root, home, daemon.Creator(chain), daemon.Exporter(chain), server.StartCmdOptions{})
+	}), nodehooks.Hooks{})
 }

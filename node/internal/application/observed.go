@@ -18,9 +18,9 @@ import (
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/wasmfiles"
 	"example.org/changeover/node/internal/datadir"
-	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/statesync/extension"
 	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/x/changeover/ready"
 )
 
 // rememberedHashes is more than the age, in blocks, of any height that a heartbeat is asked to name.
@@ -48,7 +48,7 @@ type Observed struct {
 	Code           *wasmfiles.Copier
 
 	BytesServed atomic.Int64
-	Heartbeats  heartbeat.Watch
+	Heartbeats  ready.Watch
 
 	Upgraded    atomic.Int64 // the height of the last software upgrade that is known
 	firstCommit sync.Once

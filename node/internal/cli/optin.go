@@ -26,15 +26,6 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// optInSteps takes the provider, the tag and this program's name.
-const optInSteps = `To opt in:
-  1. On %s, add this listing's tag to your validator's details. The flag replaces them, so keep what they say now:
-       tx staking edit-validator --details "WHAT THEY SAY NOW %s" --from OPERATOR
-  2. Publish the listing where the chain's couriers read them, or prove it yourself:
-       %[3]s opt-in LISTING --provider-rpc URL --node URL --from KEY
-  3. Start this node, with %[3]s join. It gets a seat only while it runs.
-`
-
 const optInHelp = `Proves to this chain that a validator of the chain that it follows has opted in, with a listing that the listing command
 printed. The listing's tag must be in the validator's details there. Any account may pay for this.
 

@@ -1,3 +1,4 @@
+// Package heartbeat gossips the heartbeats of a lane, beside the transactions of CometBFT's mempool.
 package heartbeat
 
 import (
@@ -10,6 +11,7 @@ import (
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	"github.com/cometbft/cometbft/proxy"
 
+	"example.org/changeover/x/changeover/ready"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -23,18 +25,18 @@ type MempoolReactor interface {
 // ordinary transactions, so stock nodes pass them on. They are sent even if broadcast is turned off.
 type Reactor struct {
 	MempoolReactor
-	lane *Lane
+	lane *ready.Lane
 	app  proxy.AppConnMempool
 }
 
 // NewReactor is given CometBFT's connection to the application that the lane wraps.
-func NewReactor(stock MempoolReactor, lane *Lane, app proxy.AppConnMempool) *Reactor {
+func NewReactor(stock MempoolReactor, lane *ready.Lane, app proxy.AppConnMempool) *Reactor {
 	return &Reactor{stock, lane, app}
 }
 
 // Submit puts a heartbeat in the lane, or returns the application's reason not to.
 func (r *Reactor) Submit(tx []byte) error {
-	if r.lane.holds(tx) {
+	if r.lane.Holds(tx) {
 		return nil
 	}
 	res, err := r.app.CheckTx(context.Background(), &abci.RequestCheckTx{Tx: tx})
@@ -62,11 +64,11 @@ func (r *Reactor) AddPeer(peer p2p.Peer) {
 func (r *Reactor) gossip(peer p2p.Peer) {
 	var sent uint64
 	for {
-		entries, news := r.lane.since(sent)
+		entries, news := r.lane.Since(sent)
 		for _, e := range entries {
 			// If this fails, it is sent again after the next block.
-			peer.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{e.tx}}})
-			sent = e.serial
+			peer.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{e.Tx}}})
+			sent = e.Serial
 		}
 		select {
 		case <-news:

@@ -1,9 +1,7 @@
-// Package keyfile reads priv_validator_key.json and node_key.json. CometBFT's own loaders exit or panic at a bad one.
+// Package keyfile is a running node's use of priv_validator_key.json and node_key.json.
 package keyfile
 
 import (
-	"bytes"
-	stded25519 "crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +12,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/internal/keyfile"
 	"example.org/changeover/internal/textfile"
 	"example.org/changeover/node/internal/subprocess"
 )
@@ -27,34 +26,13 @@ func Read(path string) (crypto.PrivKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	var file struct {
-		Key crypto.PrivKey `json:"priv_key"`
-	}
-	switch err = cmtjson.Unmarshal(text, &file); {
-	case len(bytes.TrimSpace(text)) == 0:
-		err = errors.New("it is empty")
-	case err != nil:
-	case file.Key == nil:
-		err = errors.New("it has no priv_key")
-	case file.Key.Type() == ed25519.KeyType:
-		err = checkEd25519(file.Key.Bytes())
-	}
+	key, err := keyfile.Parse(path, text)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, err
 	}
-	bare, err := cmtjson.Marshal(file)
+	bare, err := cmtjson.Marshal(keyfile.File{Key: key})
 	subprocess.HandOver(path, bare)
-	return file.Key, err
-}
-
-func checkEd25519(key []byte) error {
-	if len(key) != stded25519.PrivateKeySize {
-		return fmt.Errorf("its priv_key has %d bytes, and must have 64: the seed, and then the public key", len(key))
-	}
-	if !bytes.Equal(key, stded25519.NewKeyFromSeed(key[:stded25519.SeedSize])) {
-		return errors.New("its priv_key is damaged: the second half is not the public key of the first")
-	}
-	return nil
+	return key, err
 }
 
 // IsMissing reports whether there is no such key, good or bad.

@@ -34,6 +34,8 @@ func rootCommand() *cobra.Command {
 		peersCommand(),
 		serveCommand(),
 		courierCommand(),
+		heartbeatsCommand(),
+		leaveCommand(),
 		exportCommand(),
 		versionCommand(),
 		labCommand("rehearse", "Run a changeover on real processes, under load and faults, and audit it"),

@@ -25,6 +25,7 @@ import (
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/turns"
 	"example.org/changeover/node/internal/tip"
+	"example.org/changeover/x/changeover/ready"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -46,7 +47,7 @@ type Backend struct {
 	config  Config
 	limits  cmtconfig.MempoolConfig // as the operator has set them
 	app     *checkedApp
-	lane    *heartbeat.Lane
+	lane    *ready.Lane
 	holds   func(cmttypes.TxKey) bool
 	reactor reactor
 	peers   comet.Switch
@@ -77,7 +78,7 @@ func New(built any, app abci.Application, config Config) (*Backend, abci.Applica
 	config.Mempool.MaxTxsBytes += reserve.bytes
 	config.Mempool.KeepInvalidTxsInCache = false // what is refused now may be sent again, and must then be checked again
 	b.app = &checkedApp{Application: app, built: built, claims: config.Claims}
-	b.lane = heartbeat.NewLane(b.app)
+	b.lane = ready.NewLane(b.app)
 	return b, b.lane
 }
 

@@ -1,4 +1,4 @@
-package transition
+package ready
 
 import (
 	"context"
@@ -14,19 +14,13 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/node/internal/heartbeat"
-	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/x/changeover/types"
 )
 
 // node is all the parts that a stop meets. Its chain makes a block a second, if it makes any.
 type node struct {
-	Mempool
-	Guard
-
 	mu         sync.Mutex
-	now        tip.Snapshot
+	now        Tip
 	next       chan struct{}
 	status     types.QueryValidatorStatusResponse
 	notices    int
@@ -40,14 +34,15 @@ type node struct {
 	hung       chan struct{} // if set, the application answers nothing until it is closed
 }
 
-func (n *node) Now() tip.Snapshot { n.mu.Lock(); defer n.mu.Unlock(); return n.now }
-func (*node) StandBy(bool)        {}
+func (n *node) Tip() Tip         { n.mu.Lock(); defer n.mu.Unlock(); return n.now }
+func (*node) Unfit(Status) error { return nil }
+func (*node) Backlog() bool      { return false }
 
 func (n *node) Next() <-chan struct{} { n.mu.Lock(); defer n.mu.Unlock(); return n.next }
-func (n *node) Doubt() error          { return n.doubt }
+func (n *node) Rival() error          { return n.doubt }
 func (*node) AppHash(int64) []byte    { return make([]byte, 32) }
 
-func (n *node) SubmitHeartbeat([]byte) error {
+func (n *node) Submit([]byte) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.now.Height < n.takesFrom {
@@ -68,7 +63,7 @@ func (n *node) Query(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, 
 }
 
 func (n *node) makeBlocks(ctx context.Context) {
-	pace := max(n.Now().View.BlockInterval, time.Second)
+	pace := max(n.Tip().Pace, time.Second)
 	for time.Sleep(n.lostRound + pace); ctx.Err() == nil && !n.stalled; time.Sleep(pace) {
 		n.mu.Lock()
 		if n.now.Height++; n.notices > 0 && !n.dropping {
@@ -81,6 +76,11 @@ func (n *node) makeBlocks(ctx context.Context) {
 	}
 }
 
+func senderOf(n Node) *Sender {
+	key := ed25519.GenPrivKey()
+	return New(Config{ChainID: "larkspur-1", Address: key.PubKey().Address(), Prefix: "cosmos", Key: key, Node: n, Watch: &Watch{}, Log: log.NewNopLogger()})
+}
+
 func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 	for name, c := range map[string]struct {
 		setUp func(*node)
@@ -88,19 +88,21 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 		takes time.Duration
 	}{
 		"the chain needs it":      {func(n *node) { n.neededTo = 25 }, true, 16 * time.Second},
-		"and is never done":       {func(n *node) { n.neededTo = 1000 }, true, stayTime},
+		"for a long time":         {func(n *node) { n.neededTo = 1000 }, true, 991 * time.Second},
+		"in blocks of 15 s":       {func(n *node) { n.now.Pace, n.status.MustStay, n.neededTo = 15*time.Second, true, 13 }, true, time.Minute},
+		"in blocks of a minute":   {func(n *node) { n.now.Pace, n.status.MustStay, n.neededTo = time.Minute, true, 13 }, true, 4 * time.Minute},
+		"needed, but in a stall":  {func(n *node) { n.stalled, n.status.MustStay = true, true }, true, stallTime},
 		"after H, for L":          {func(n *node) { n.status.NoticeHeight, n.status.MustStay, n.neededTo = 0, true, 11 }, false, 2 * time.Second},
 		"its last block is H":     {func(n *node) { n.neededFrom, n.neededTo = 12, 13 }, true, 4 * time.Second},
 		"and its block is slow":   {func(n *node) { n.status.MustStay, n.now.Overdue, n.neededTo = true, true, 13 }, true, 4 * time.Second},
 		"until the chain has it":  {func(*node) {}, true, 2 * time.Second},
-		"blocks take six seconds": {func(n *node) { n.now.View.BlockInterval = 6 * time.Second }, true, 12 * time.Second},
+		"blocks take six seconds": {func(n *node) { n.now.Pace = 6 * time.Second }, true, 12 * time.Second},
 		"a proposer is absent":    {func(n *node) { n.now.Overdue, n.now.Committed, n.lostRound = true, time.Now(), 2*time.Second }, true, 4 * time.Second},
 		"needed, but at a halt":   {func(n *node) { n.stalled, n.now.Halted, n.status.MustStay = true, true, true }, true, gossipTime},
 		"the plan is a block old": {func(n *node) { n.takesFrom = 11 }, true, 3 * time.Second},
 		"no plan, or no seat":     {func(n *node) { n.status.NoticeHeight = 0 }, false, 0},
-		"it is behind":            {func(n *node) { n.now.Standing = tip.Level }, false, 0},
+		"it is behind":            {func(n *node) { n.now.Following = false }, false, 0},
 		"its guard withholds":     {func(n *node) { n.doubt = errors.New("a twin") }, false, 0},
-		"its signer has gone":     {func(n *node) { n.doubt = nodestatus.ErrCannotSign }, true, 2 * time.Second},
 		"proposers drop it":       {func(n *node) { n.dropping = true }, true, noticeTime},
 		"the chain has halted":    {func(n *node) { n.stalled, n.now.Overdue = true, true }, true, gossipTime},
 		"the application hangs":   {func(n *node) { n.hung = make(chan struct{}) }, false, noticeTime},
@@ -108,12 +110,9 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				n := &node{next: make(chan struct{}), status: types.QueryValidatorStatusResponse{NoticeHeight: 8}}
-				n.now.Height, n.now.Standing = 10, tip.Current
+				n.now.Height, n.now.Following = 10, true
 				c.setUp(n)
-				key := ed25519.GenPrivKey()
-				r := New(Config{
-					Address: key.PubKey().Address(), Key: key, Tip: n, App: n, Executed: n, Mempool: n, Guard: n, Watch: &heartbeat.Watch{}, Log: log.NewNopLogger(),
-				})
+				r := senderOf(n)
 				var stayed atomic.Int64
 				signalled, stop := context.WithCancel(t.Context())
 				running, cancel := r.AfterNotice(signalled, func() { stayed.Add(1) })
@@ -130,7 +129,7 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 				if n.hung != nil {
 					close(n.hung)
 				}
-				time.Sleep(time.Minute) // for the blocks to end
+				time.Sleep(2 * time.Minute) // for the blocks to end
 			})
 		})
 	}
@@ -144,16 +143,35 @@ func TestAStopGivesNoticeForTheSeatThatItsHeartbeatIsAboutToGain(t *testing.T) {
 	requireNoticeAfterHeartbeat(t, types.QueryValidatorStatusResponse{Pending: true, HeartbeatHeight: 8})
 }
 
+func TestANodeThatCarriesTheLastBlockStaysUntilTheNewSetHasCommittedOne(t *testing.T) {
+	for carries, stays := range map[bool]bool{true: true, false: false} {
+		synctest.Test(t, func(t *testing.T) {
+			n := &node{next: make(chan struct{}), status: Status{ChangingHands: true}, now: Tip{Height: 10, Following: true}}
+			r := senderOf(n)
+			r.cfg.CarriesLastBlock = carries
+			signalled, stop := context.WithCancel(t.Context())
+			running, cancel := r.AfterNotice(signalled, func() {})
+			defer cancel()
+			stop()
+			time.Sleep(time.Hour) // the new set is away
+			require.Equal(t, stays, running.Err() == nil)
+
+			n.mu.Lock()
+			n.status.MayLeave = true
+			n.mu.Unlock()
+			go n.makeBlocks(running)
+			time.Sleep(3 * time.Second)
+			require.Error(t, running.Err())
+		})
+	}
+}
+
 // requireNoticeAfterHeartbeat stops a node whose answer to a status has yet to reach a block.
 func requireNoticeAfterHeartbeat(t *testing.T, status types.QueryValidatorStatusResponse) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &node{next: make(chan struct{}), dropping: true, status: status}
-		n.now.Height, n.now.Standing = 10, tip.Current
-		key := ed25519.GenPrivKey()
-		r := New(Config{
-			Address: key.PubKey().Address(), Key: key, Tip: n, App: n, Executed: n, Mempool: n, Guard: n, Watch: &heartbeat.Watch{}, Log: log.NewNopLogger(),
-		})
-		r.validator.Backlog = func() bool { return false }
+		n.now.Height, n.now.Following = 10, true
+		r := senderOf(n)
 		require.NoError(t, r.answer(n.status))
 		signalled, stop := context.WithCancel(t.Context())
 		running, cancel := r.AfterNotice(signalled, func() {})

@@ -1,4 +1,4 @@
-package heartbeat
+package ready
 
 import (
 	"bytes"
@@ -19,19 +19,22 @@ import (
 // validator that the chain is waiting to hear from, so the lane needs no bound of its own.
 type Lane struct {
 	abci.Application
+	// Shared is set if the mempool holds the heartbeats too. Its own recheck then brings them back after a commit, and a second would refuse them.
+	Shared bool
 
 	// Whether the last block had heartbeats, and whether this node's last proposal left them out. Only consensus touches these.
 	inLastBlock, satOut bool
 
 	mu      sync.Mutex
-	waiting []entry // in the order of their serials
+	waiting []Entry // in the order of their serials
 	serial  uint64
 	news    chan struct{} // closed when the serial rises
 }
 
-type entry struct {
-	tx     cmttypes.Tx
-	serial uint64
+// An Entry is a heartbeat, and its place among all that have entered a [Lane].
+type Entry struct {
+	Tx     cmttypes.Tx
+	Serial uint64
 }
 
 // NewLane wraps an application that takes one call at a time, as under CometBFT's lock.
@@ -57,8 +60,11 @@ func (l *Lane) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.Respo
 	waited := l.waiting
 	l.waiting = nil
 	l.mu.Unlock()
+	if l.Shared {
+		return res, nil
+	}
 	for _, e := range waited {
-		if _, err := l.CheckTx(ctx, &abci.RequestCheckTx{Tx: e.tx, Type: abci.CheckTxType_Recheck}); err != nil {
+		if _, err := l.CheckTx(ctx, &abci.RequestCheckTx{Tx: e.Tx, Type: abci.CheckTxType_Recheck}); err != nil {
 			return nil, err
 		}
 	}
@@ -69,20 +75,21 @@ func (l *Lane) add(tx cmttypes.Tx) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.serial++
-	l.waiting = append(l.waiting, entry{tx, l.serial})
+	l.waiting = append(l.waiting, Entry{tx, l.serial})
 	close(l.news)
 	l.news = make(chan struct{})
 }
 
-func (l *Lane) holds(tx cmttypes.Tx) bool {
+// Holds reports whether a heartbeat is waiting.
+func (l *Lane) Holds(tx cmttypes.Tx) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.ContainsFunc(l.waiting, func(e entry) bool { return bytes.Equal(e.tx, tx) })
+	return slices.ContainsFunc(l.waiting, func(e Entry) bool { return bytes.Equal(e.Tx, tx) })
 }
 
-// since returns what was added after a serial, and a channel that is closed when there is more.
-func (l *Lane) since(serial uint64) ([]entry, <-chan struct{}) {
+// Since returns what was added after a serial, and a channel that is closed when there is more.
+func (l *Lane) Since(serial uint64) ([]Entry, <-chan struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(l.waiting), func(e entry) bool { return e.serial <= serial }), l.news
+	return slices.DeleteFunc(slices.Clone(l.waiting), func(e Entry) bool { return e.Serial <= serial }), l.news
 }

@@ -1,4 +1,4 @@
-package heartbeat
+package ready
 
 import (
 	"bytes"

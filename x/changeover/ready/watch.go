@@ -1,4 +1,4 @@
-package heartbeat
+package ready
 
 import (
 	"fmt"
@@ -6,8 +6,6 @@ import (
 	"sync"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-
-	"example.org/changeover/x/changeover/types"
 )
 
 // overdueBlocks is how long a heartbeat may take to reach a block before that is a reason for concern.
@@ -63,7 +61,7 @@ func (w *Watch) Executed(txs [][]byte, results []*abci.ExecTxResult) {
 }
 
 // Note takes what the chain says after a block, and whatever kept the node from answering it.
-func (w *Watch) Note(height int64, status types.QueryValidatorStatusResponse, obstacle error) Verdict {
+func (w *Watch) Note(height int64, status Status, obstacle error) Verdict {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	missing := status.Awaited && !status.Counted

@@ -1,4 +1,4 @@
-package heartbeat
+package ready
 
 import (
 	"context"
@@ -19,9 +19,9 @@ func (l *Lane) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProp
 	maySitOut := l.inLastBlock && !l.satOut
 	l.satOut = false
 	var heartbeats [][]byte
-	waiting, _ := l.since(0)
+	waiting, _ := l.Since(0)
 	for _, e := range waiting {
-		heartbeats = append(heartbeats, e.tx)
+		heartbeats = append(heartbeats, e.Tx)
 	}
 	if len(heartbeats) == 0 {
 		return l.Application.PrepareProposal(ctx, req)

@@ -1,28 +1,21 @@
-package cli
+package commands
 
 import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"strings"
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
-	"github.com/cometbft/cometbft/crypto"
-	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
-	"github.com/cosmos/cosmos-sdk/client"
 	"github.com/cosmos/cosmos-sdk/server"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/listing"
-	"example.org/changeover/node/internal/keyfile"
 )
 
 const listingHelp = `Prints this validator's listing: its consensus key, name, payee and peer address, signed by that key for
@@ -35,8 +28,14 @@ new key: your consensus key on that chain signs nothing. It then says what to do
 With a key file it needs no network, and the node may be running. With a remote signer (priv_validator_laddr)
 the node must be stopped, since the signer connects to this command in its place.`
 
-// signerPatience is how long a remote signer is given to connect.
-const signerPatience = 30 * time.Second
+// optInSteps takes the provider, the tag and this program's name.
+const optInSteps = `To opt in:
+  1. On %s, add this listing's tag to your validator's details. The flag replaces them, so keep what they say now:
+       tx staking edit-validator --details "WHAT THEY SAY NOW %s" --from OPERATOR
+  2. Publish the listing where the chain's couriers read them, or prove it yourself, if the daemon has this command:
+       %[3]s opt-in LISTING --provider-rpc URL --node URL --from KEY
+  3. Start this node, with %[3]s join if it has that command. It gets a seat only while it runs.
+`
 
 // Listing returns the command by which a validator offers its key for a list.
 func Listing() *cobra.Command {
@@ -48,7 +47,10 @@ func Listing() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cmd.SilenceUsage = true
 			config := server.GetServerContextFromCmd(cmd).Config
-			entry.Chain = cmp.Or(entry.Chain, client.GetClientContextFromCmd(cmd).ChainID)
+			var err error
+			if entry.Chain, err = chainOf(cmd, entry.Chain); err != nil {
+				return err
+			}
 			if err := complete(&entry, config); err != nil {
 				return err
 			}
@@ -65,7 +67,7 @@ func Listing() *cobra.Command {
 		},
 	}
 	set := cmd.Flags()
-	set.StringVar(&entry.Chain, "chain-id", "", "the chain whose list it is for; by default, that in client.toml")
+	set.StringVar(&entry.Chain, "chain-id", "", "the chain whose list it is for; "+chainIDDefault)
 	set.StringVar(&entry.Name, "name", "", "the validator's name; by default, the moniker")
 	set.StringVar(&entry.Payee, "payee", "", "the account that is paid for its work; with none, it goes unpaid")
 	set.StringVar(&entry.Peer, "peer", "", "host:port of this node, or id@host:port of a sentry, for the other validators to dial")
@@ -73,15 +75,12 @@ func Listing() *cobra.Command {
 	set.StringVar(&entry.Provider, "provider-chain-id", "", "the chain that you validate, if this one follows it")
 	set.StringVar(&entry.Operator, "operator", "", "your validator's operator address on that chain, such as cosmosvaloper1...")
 	cmd.MarkFlagsRequiredTogether("provider-chain-id", "operator")
-	set.StringVar(&trustedRPC, "trusted-rpc", "", "a node of the chain that you trust; needed only by a remote signer that has voted on the chain")
+	set.StringVar(&trustedRPC, "trusted-rpc", "", trustedRPCUsage)
 	return cmd
 }
 
 // complete fills in from the home what the flags left out.
 func complete(entry *listing.Listing, config *cmtconfig.Config) error {
-	if entry.Chain == "" {
-		return errors.New("name the chain with --chain-id")
-	}
 	if _, err := sdk.AccAddressFromBech32(entry.Payee); err != nil && entry.Payee != "" {
 		return fmt.Errorf("--payee: %w: give the address of an account on this chain", err)
 	}
@@ -98,64 +97,15 @@ func complete(entry *listing.Listing, config *cmtconfig.Config) error {
 	return entry.Validate()
 }
 
-func readKey(path string) (crypto.PrivKey, error) {
-	key, err := keyfile.Read(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w: run init first, or name the node's --home", err)
-	}
-	return key, err
-}
-
 func sign(ctx context.Context, entry *listing.Listing, config *cmtconfig.Config, trustedRPC string) error {
 	if config.PrivValidatorListenAddr != "" {
-		return signRemotely(ctx, entry, config.PrivValidatorListenAddr, trustedRPC)
+		return withRemoteSigner(ctx, entry.Chain, config.PrivValidatorListenAddr, trustedRPC, func(signer *privval.SignerClient, decided int64) error {
+			return entry.Sign(signer, decided, time.Now())
+		})
 	}
 	key, err := readKey(config.PrivValidatorKeyFile())
 	if err != nil {
 		return err
 	}
 	return entry.Sign(listing.LocalKey{PrivKey: key}, 1, time.Now())
-}
-
-// signRemotely asks at height 1 unless it is told of a node to trust: a signer never goes back, so a
-// height that the chain has not reached would silence it until then.
-func signRemotely(ctx context.Context, entry *listing.Listing, address, trustedRPC string) error {
-	endpoint, err := privval.NewSignerListener(address, log.NewNopLogger())
-	if err != nil {
-		return fmt.Errorf("listening for the remote signer: %w: stop the node first", err)
-	}
-	signer, err := privval.NewSignerClient(endpoint, entry.Chain)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = endpoint.Stop() }()
-	if err := signer.WaitForConnection(signerPatience); err != nil {
-		return fmt.Errorf("no remote signer connected to %s in %s: start it, with %s among its chains", address, signerPatience, entry.Chain)
-	}
-	decided, remedy := int64(1), "if it has voted on that chain, give --trusted-rpc"
-	if trustedRPC != "" {
-		remedy = "read its log, and see that no node is using it"
-		if decided, err = nextDecided(ctx, entry.Chain, trustedRPC); err != nil {
-			return fmt.Errorf("--trusted-rpc: %w: name a node of the chain, which must go on without this validator for two blocks", err)
-		}
-	}
-	if err := entry.Sign(signer, decided, time.Now()); err != nil {
-		return fmt.Errorf("the remote signer would not sign for %s at height %d: %w: %s", entry.Chain, decided, err, remedy)
-	}
-	return nil
-}
-
-// nextDecided waits for a block later than any that a signer can have voted on by now.
-func nextDecided(ctx context.Context, chainID, server string) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	chain, err := ibcclient.Dial(chainID, server)
-	if err != nil {
-		return 0, err
-	}
-	height, err := chain.Height(ctx)
-	if err != nil {
-		return 0, err
-	}
-	return chain.WaitFor(ctx, height+2)
 }

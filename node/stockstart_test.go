@@ -1,0 +1,223 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/privval"
+	cmttypes "github.com/cometbft/cometbft/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	records "example.org/changeover/internal/larkspur/x/records/types"
+	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testsigner"
+	"example.org/changeover/x/changeover/types"
+)
+
+// These nodes run the SDK's own start, with package daemon.
+
+func stockStart(nodes ...*process) {
+	for _, p := range nodes {
+		p.kind = sendingDaemon
+	}
+}
+
+func (p *process) height() int64 {
+	ctx, cancel := context.WithTimeout(p.t.Context(), 10*time.Second)
+	defer cancel()
+	info, err := p.ABCIInfo(ctx)
+	if err != nil {
+		return 0
+	}
+	return info.Response.LastBlockHeight
+}
+
+func (p *process) awaitHeight(height int64) {
+	p.t.Helper()
+	p.await(fmt.Sprint("reach height ", height), func() bool { return p.height() >= height })
+}
+
+func (p *process) awaitSwitch() (handoff int64) {
+	p.t.Helper()
+	p.await("see the new set commit a block", func() bool { return p.changeoverStatus().Changeover.Phase == types.PhaseSwitched })
+	return p.changeoverStatus().Changeover.HandoffHeight
+}
+
+// signStrictly serves the key from a signer with tmkms's rules.
+func (p *process) signStrictly() (_ *testsigner.Strict, stop func()) {
+	address := testport.Reserve(p.t)
+	p.config.PrivValidatorListenAddr = "tcp://" + address
+	signer := &testsigner.Strict{ChainID: larkspurtest.ChainID, Key: privval.LoadFilePVEmptyState(p.config.PrivValidatorKeyFile(), "").Key.PrivKey}
+	return signer, signer.Dial(p.t, address)
+}
+
+// Every member of each set is needed. Of the two remote signers, one has never signed, and the other is voting all the while.
+func TestAChainChangesHandsOnTheSDKsOwnStart(t *testing.T) {
+	nodes := newNetwork(t, 2, 2)
+	old, shared, local, remote := nodes[0], nodes[1], nodes[2], nodes[3]
+	beginWithAPlan(t, nodes, 2, []types.ListedValidator{shared.listing(10), local.listing(10), remote.listing(10)}, types.Rules{})
+	stockStart(nodes...)
+	voting, _ := shared.signStrictly()
+	fresh, _ := remote.signStrictly()
+	start(nodes...)
+
+	old.awaitLog("This validator may leave")
+	said, err := old.command("leave")
+	require.NoError(t, err, said)
+	require.Contains(t, said, "The new set has committed a block")
+	old.stop()
+	local.awaitHeight(local.awaitSwitch() + 10)
+	local.save(payment(t, 1))
+	require.Empty(t, voting.Refusals())
+	require.Empty(t, fresh.Refusals())
+}
+
+func TestAStockNodeThatWouldNotSignSendsNoHeartbeat(t *testing.T) {
+	nodes := newNetwork(t, 1, 3)
+	old, fit, ahead, signerless := nodes[0], nodes[1], nodes[2], nodes[3]
+	beginWithAPlan(t, nodes, 1, []types.ListedValidator{fit.listing(1), ahead.listing(1), signerless.listing(1), nobody(10)}, types.Rules{HeartbeatLife: 5 * time.Second})
+	stockStart(nodes...)
+	require.NoError(t, os.WriteFile(ahead.config.PrivValidatorStateFile(), []byte(`{"height": "5000000", "round": 0, "step": 0}`), 0o600))
+	_, stopSigner := signerless.signStrictly()
+	start(nodes...)
+	awaitReady := func(power int64) {
+		old.await(fmt.Sprint("count a power of ", power), func() bool { return old.changeoverStatus().Gate.ReadyPower == power })
+	}
+	awaitReady(2)
+	stopSigner()
+	signerless.awaitLog("no remote signer is connected")
+	ahead.awaitLog("so the key would not sign")
+	awaitReady(1)
+	for _, member := range old.changeoverStatus().Next {
+		require.Equal(t, member.Address == fit.consAddress().String(), member.Ready)
+	}
+}
+
+func TestAStockValidatorThatIsNeededSignsUntilItIsShed(t *testing.T) {
+	t.Parallel()
+	leave := func(p *process) {
+		said, err := p.command("leave")
+		require.NoError(p.t, err, said)
+		require.Contains(p.t, said, "The chain has its notice")
+		p.kill()
+	}
+	for name, c := range map[string]struct {
+		setUp func(*process)
+		stop  func(*process)
+	}{
+		"SIGTERM":                       {func(p *process) { stockStart(p) }, (*process).stop},
+		"SIGTERM, with a remote signer": {func(p *process) { stockStart(p); p.signStrictly() }, (*process).stop},
+		"leave":                         {func(p *process) { stockStart(p) }, leave},
+		"leave, on our own node":        {func(*process) {}, leave},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := newNetwork(t, 3, 0)
+			witness, leaver := nodes[0], nodes[2]
+			beginWithAPlan(t, nodes, 3, []types.ListedValidator{nobody(1)}, types.Rules{})
+			stockStart(nodes[:2]...)
+			c.setUp(leaver)
+			start(nodes...)
+			witness.awaitHeight(15)
+
+			c.stop(leaver)
+			witness.awaitHeight(witness.height() + 4)
+			require.True(t, witness.seesShed(leaver))
+			start(leaver)
+			witness.await("seat it again", func() bool { return !witness.seesShed(leaver) })
+			witness.awaitHeight(witness.height() + 4) // which needs all three
+		})
+	}
+}
+
+// The heir is frozen before the swap, while the chain still counts its heartbeat. So L is on the old validator's disk alone.
+func TestAnOutgoingStockValidatorStaysUntilTheNewSetHasItsLastBlock(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	old, heir := nodes[0], nodes[1]
+	beginWithAPlan(t, nodes, 1, []types.ListedValidator{heir.listing(10)}, types.Rules{})
+	stockStart(nodes...)
+	old.config.Consensus.TimeoutCommit = time.Second
+	start(nodes...)
+	old.await("swap the sets", func() bool { return old.changeoverStatus().Changeover.Phase.Swapped() })
+	heir.signal(syscall.SIGSTOP)
+	handoff := old.changeoverStatus().Changeover.HandoffHeight
+	old.awaitHeight(handoff)
+	old.signal(syscall.SIGTERM)
+	old.awaitLog("Staying until the new set has committed a block")
+	require.Equal(t, handoff, old.height())
+
+	heir.signal(syscall.SIGCONT)
+	heir.awaitHeight(handoff + 3)
+	old.cmd = nil
+	require.NoError(t, <-old.exited)
+}
+
+// A block takes two payments, so the backlog is many times a heartbeat's life, and clients fill each place as it comes free.
+func TestHeartbeatsGetThroughStockMempoolsThatAreFull(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	old, sentry, heir := nodes[0], nodes[1], nodes[2]
+	beginWithAPlan(t, nodes, 1, []types.ListedValidator{heir.listing(10)}, types.Rules{HeartbeatLife: 3 * time.Second})
+	limitBlocksTo(t, nodes, 2)
+	stockStart(nodes...)
+	for _, p := range nodes {
+		p.config.Mempool.Size, p.config.Consensus.TimeoutCommit = 80, 300*time.Millisecond
+	}
+	old.config.P2P.PersistentPeers = ""
+	heir.config.P2P.PersistentPeers = fmt.Sprintf("%s@%s", sentry.id, sentry.config.P2P.ListenAddress)
+	start(old, sentry)
+	sentry.awaitHeight(2)
+
+	flooding, stop := context.WithCancel(t.Context())
+	full := make(chan struct{})
+	var flood sync.WaitGroup
+	defer flood.Wait()
+	defer stop()
+	flood.Go(func() {
+		isFull := sync.OnceFunc(func() { close(full) })
+		for n := uint64(0); flooding.Err() == nil; {
+			switch res, err := sentry.BroadcastTxSync(flooding, nthPayment(t, n)); {
+			case err == nil && res.Code == 0:
+				n++
+			case err == nil && strings.Contains(res.Log, "mempool is full"), err != nil && strings.Contains(err.Error(), "mempool is full"):
+				isFull()
+				time.Sleep(2 * time.Millisecond)
+			}
+		}
+	})
+	<-full
+	start(heir)
+	handoff := old.awaitSwitch()
+	for height := handoff - 5; height <= handoff; height++ {
+		block, err := old.Block(t.Context(), &height)
+		require.NoError(t, err)
+		require.NotEmpty(t, block.Block.Txs, "the flood had ended")
+	}
+}
+
+// nthPayment goes round the accounts.
+func nthPayment(t *testing.T, n uint64) cmttypes.Tx {
+	const accounts = 90
+	from := 1 + n%accounts
+	return larkspurtest.Tx(t, people, from, n/accounts, &records.MsgPay{
+		Sender: people.Address(from).String(), Recipient: people.Address(0).String(), Amount: ulark(1)[0],
+	})
+}
+
+func limitBlocksTo(t *testing.T, nodes []*process, payments int64) {
+	var tx txtypes.Tx
+	require.NoError(t, tx.Unmarshal(nthPayment(t, 0)))
+	genesis, err := genutiltypes.AppGenesisFromFile(nodes[0].config.GenesisFile())
+	require.NoError(t, err)
+	genesis.Consensus.Params.Block.MaxGas = payments * int64(tx.AuthInfo.Fee.GasLimit)
+	for _, p := range nodes {
+		require.NoError(t, genesis.SaveAs(p.config.GenesisFile()))
+	}
+}

@@ -1,0 +1,117 @@
+package daemon
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"github.com/cometbft/cometbft/rpc/client/local"
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/server"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/changeover/x/changeover/ready"
+)
+
+// heartbeatsFlag is on by default, or the chain would never count the validator as ready.
+const heartbeatsFlag = "heartbeats"
+
+// StartCommand is [server.StartCmdWithOptions], with the sender of heartbeats, and room for them in the mempool and in proposals.
+func StartCommand(newApp servertypes.AppCreator, defaultHome string, options server.StartCmdOptions) *cobra.Command {
+	s := &start{}
+	own := options.PostSetup
+	options.PostSetup = func(serverCtx *server.Context, clientCtx client.Context, ctx context.Context, tasks *errgroup.Group) error {
+		if s.sends {
+			tasks.Go(func() error { s.send(ctx, clientCtx); return nil }) // the SDK stops CometBFT only after its tasks
+		}
+		if own == nil {
+			return nil
+		}
+		return own(serverCtx, clientCtx, ctx, tasks)
+	}
+	cmd := server.StartCmdWithOptions(around(newApp, s.wrap), defaultHome, options)
+	cmd.Flags().Bool(heartbeatsFlag, true, "send heartbeats and the notice of leaving; turn it off if `changeover heartbeats` does")
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		s.Context = server.GetServerContextFromCmd(cmd)
+		s.sends, _ = cmd.Flags().GetBool(heartbeatsFlag)
+		withComet, _ := cmd.Flags().GetBool("with-comet")
+		s.sends = s.sends && withComet && !s.Viper.GetBool("grpc-only")
+		stopRelay, err := s.startRelay()
+		if err != nil {
+			return err
+		}
+		defer stopRelay()
+		return run(cmd, args)
+	}
+	return cmd
+}
+
+// start is one run of that command.
+type start struct {
+	*server.Context
+	sends bool
+	relay *ready.Relay
+	watch ready.Watch
+}
+
+func (s *start) log() ready.Logger { return s.Logger.With("module", "changeover") }
+
+func (s *start) wrap(app servertypes.Application) servertypes.Application {
+	return newApplication(app, s.Config.Mempool, &s.watch)
+}
+
+// around works for every release of the SDK, whose creators differ in their arguments.
+func around(newApp servertypes.AppCreator, wrap func(servertypes.Application) servertypes.Application) servertypes.AppCreator {
+	create := reflect.ValueOf(newApp)
+	return reflect.MakeFunc(create.Type(), func(args []reflect.Value) []reflect.Value {
+		return []reflect.Value{reflect.ValueOf(wrap(create.Call(args)[0].Interface().(servertypes.Application)))}
+	}).Interface().(servertypes.AppCreator)
+}
+
+// startRelay takes over priv_validator_laddr, and has CometBFT listen on a socket that only this user can reach.
+func (s *start) startRelay() (stop func(), err error) {
+	public := s.Config.PrivValidatorListenAddr
+	if !s.sends || public == "" {
+		return func() {}, nil
+	}
+	if !ready.CanRelay(public) {
+		s.sends = false
+		s.log().Error("This validator can send no heartbeats or notice, since its priv_validator_laddr begins with neither tcp:// nor unix://")
+		return func() {}, nil
+	}
+	dir, err := os.MkdirTemp("", "changeover") // a socket's path must be short, and the home's may not be
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	stop = func() { cancel(); _ = os.RemoveAll(dir) }
+	s.Config.PrivValidatorListenAddr = "unix://" + filepath.Join(dir, "signer")
+	if s.relay, err = ready.NewRelay(public, s.Config.PrivValidatorListenAddr, s.log()); err != nil {
+		stop()
+		return nil, err
+	}
+	go s.relay.Run(ctx)
+	return stop, nil
+}
+
+// send never stops the node: a validator that cannot send heartbeats can still sign.
+func (s *start) send(stop context.Context, clientCtx client.Context) {
+	node := ready.Stock{Config: s.Config, Tolerance: s.Viper.GetDuration(ready.ToleranceKey), Relay: s.relay, Watch: &s.watch, Log: s.log()}
+	var err error
+	// The SDK gives its own node only if gRPC or REST is on. Otherwise this is the node in client.toml, which may be anyone's.
+	if own, isOwn := clientCtx.Client.(*local.Local); isOwn {
+		node.Client = own
+	} else {
+		node.Client, err = ready.Dial(s.Config)
+	}
+	if err == nil {
+		err = node.Run(stop)
+	}
+	if err != nil {
+		s.log().Error("This validator can send no heartbeats or notice", "err", err)
+	}
+}
