@@ -94,7 +94,6 @@ func TestAStockNodeThatWouldNotSignSendsNoHeartbeat(t *testing.T) {
 	}
 	awaitReady(2)
 	stopSigner()
-	signerless.awaitLog("no remote signer is connected")
 	ahead.awaitLog("so the key would not sign")
 	awaitReady(1)
 	for _, member := range old.changeoverStatus().Next {

@@ -99,7 +99,9 @@ func (a *auditor) makeChecks(last bool) int64 {
 						own.failf("the check could not make sense of the record: %v", cause)
 					}
 				}()
-				if own.check.run(&own); len(a.links) == 0 && own.isAboutLinks() {
+				if why := own.notPromised(); why != "" {
+					own.skip(why)
+				} else if own.check.run(&own); len(a.links) == 0 && own.isAboutLinks() {
 					own.skip("The chain has no links.")
 				}
 				replayed.Add(own.replayed)

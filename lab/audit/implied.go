@@ -199,7 +199,8 @@ func (a *auditor) newSetStandsAlone() {
 	}
 	seated := a.Main.SetAt(a.Main.Tip())
 	if !slices.ContainsFunc(a.Manifest.Nodes, func(node record.Node) bool {
-		return node.Chain == a.Main.ID && seated.Has(verify.AddressOf(node.PubKey)) && a.AtTip(node.Name, a.End()) && a.servesTheCrossing(node)
+		stays := seated.Has(verify.AddressOf(node.PubKey)) || node.KeepsAll && a.allAreStock()
+		return node.Chain == a.Main.ID && stays && a.AtTip(node.Name, a.End()) && a.servesTheCrossing(node)
 	}) {
 		a.failf("no node of the new set was at the tip after the drain and served the way across each L")
 	}

@@ -20,7 +20,7 @@ func (a *auditor) codeIsFinal() {
 			case len(heights) == 0:
 			case payment.Fixed && sent.Count == 0 && !a.aMachineWasLost():
 				a.missingf("the reply to %s", payment)
-			case sent.Count == 1 && sent.Code != 0 && !a.mayHaveLied(sent.Node):
+			case sent.Count == 1 && sent.Code != 0 && !a.mayHaveLied(sent.Node) && !a.mayBeStock(sent.Node):
 				a.failf("%s was sent once and refused with code %d, yet took effect at height %d", payment, sent.Code, heights[0])
 			}
 		}

@@ -147,6 +147,7 @@ func manifestChain(chain layout.Chain) record.Chain {
 
 func manifestNode(p *layout.Process) record.Node {
 	node := record.Node{Name: p.Name, Chain: p.Chain, Old: p.Principal().Role == layout.OldNode, PubKey: p.ConsensusKey().PubKey().Bytes()}
+	node.KeepsAll = p.Role == layout.FullNode
 	if p.Shields != nil {
 		node.SentryOf = p.Shields.Name
 	}

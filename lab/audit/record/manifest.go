@@ -135,6 +135,7 @@ type Node struct {
 	PubKey   []byte `json:"pub_key,omitempty"`   // its consensus key
 	Fast     bool   `json:"fast,omitempty"`      // it has the fast mempool
 	Stock    bool   `json:"stock,omitempty"`     // it is CometBFT's own, whose code 0 promises nothing
+	KeepsAll bool   `json:"keeps_all,omitempty"` // it is in no set, and prunes nothing
 	SentryOf string `json:"sentry_of,omitempty"` // the validator's node that it stands in front of
 }
 

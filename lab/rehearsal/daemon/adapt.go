@@ -87,7 +87,14 @@ func (a *adaptation) state() {
 
 func (a *adaptation) nodes() {
 	chain := &a.Chain
-	if !a.able.Fast && chain.Node != scenario.Standard {
+	switch {
+	case a.able.StockStart && chain.Node != scenario.Stock:
+		a.note("chain.node is %q and not %q, since the daemon runs the SDK's own start command.", scenario.Stock, chain.Node)
+		chain.Node = scenario.Stock
+	case a.able.StockStart:
+	case chain.Node.HasStock() || chain.FullNode:
+		a.refuse("chain.node, chain.full_node: stock nodes need a daemon that runs the SDK's own start command, and this one runs ours")
+	case !a.able.Fast && chain.Node != scenario.Standard:
 		a.note("chain.node is %q and not %q, since the daemon was built without the fast node.", scenario.Standard, chain.Node)
 		chain.Node = scenario.Standard
 	}
@@ -106,7 +113,7 @@ func (a *adaptation) nodes() {
 	if chain.App != a.defaults.Chain.App {
 		a.refuse("chain.app: %q is an example chain, and --daemon takes its place: leave one of them out", chain.App)
 	}
-	if chain.StockSentries {
+	if chain.StockSentries && !a.able.StockStart {
 		a.refuse("chain.stock_sentries: those need a second build of the chain, on the SDK's own start command")
 	}
 }

@@ -29,7 +29,7 @@ type target struct {
 func newTarget(p *layout.Process, fleet Fleet) *target {
 	return &target{
 		Process: p, fleet: fleet,
-		disk:    disk{home: fleet.Home(p), stock: p.Role == layout.HubNode || p.Role == layout.LinkNode},
+		disk:    disk{home: fleet.Home(p), stock: p.StockComet || p.Role == layout.HubNode || p.Role == layout.LinkNode},
 		holds:   map[int]scenario.Fault{},
 		flipped: map[int][]string{},
 		actual:  condition{down: true},

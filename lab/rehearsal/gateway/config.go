@@ -36,4 +36,6 @@ type Node struct {
 	Name string `json:"name"`
 	RPC  string `json:"rpc"`  // host:port
 	GRPC string `json:"grpc"` // host:port
+	// Partial is set for one that may lack history and cannot say so, if another has it all. A stock node's search just finds nothing.
+	Partial bool `json:"partial"`
 }

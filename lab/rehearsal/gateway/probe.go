@@ -38,6 +38,7 @@ func (g *gateway) probe(ctx context.Context, from, to int) {
 		var h health
 		if reply, err := g.post(ctx, node, probeRequest, timeout); err == nil {
 			h = parseHealth(reply, g.chainID, asked)
+			h.partial = h.partial || g.pool.nodes[node].Partial
 		}
 		if g.pool.report(node, h); to-from > 1 && g.pool.dismiss(node) {
 			node = from + (node+1-from)%(to-from)

@@ -43,6 +43,9 @@ type Node struct {
 type StateSync struct {
 	RPC         string // host:port of the chain's public endpoint
 	TrustPeriod string
+	// These are for a stock node that joins. Ours are given theirs by flags.
+	TrustHeight int64
+	TrustHash   []byte
 }
 
 type table = map[string]any
@@ -188,10 +191,14 @@ func (s StateSync) config() table {
 	if s.RPC == "" {
 		return table{}
 	}
-	return table{
+	config := table{
 		"rpc_servers":  fmt.Sprintf("http://%[1]s,http://%[1]s", s.RPC), // the light client wants a witness
 		"trust_period": s.TrustPeriod,
 	}
+	if s.TrustHeight > 0 {
+		maps.Copy(config, table{"enable": true, "trust_height": s.TrustHeight, "trust_hash": fmt.Sprintf("%X", s.TrustHash), "discovery_time": "5s"})
+	}
+	return config
 }
 
 func (n Node) appConfig() table {

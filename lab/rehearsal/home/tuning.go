@@ -51,7 +51,7 @@ func RetentionFor(chain scenario.Chain) Retention {
 	if chain.KeepBlocks > 0 {
 		r.States = max(min(chain.KeepBlocks, int64(mostStateAge/chain.BlockTime)), int64(leastStateAge/chain.BlockTime), 2)
 	}
-	if chain.StockNodes > 0 || chain.StockSentries || chain.Snapshots {
+	if chain.StockNodes > 0 || chain.StockSentries || chain.Node.HasStock() || chain.Snapshots {
 		r.SnapshotInterval, r.Snapshots = max(2, int64(betweenSnapshots(chain.StateBytes)/chain.BlockTime)), 2
 	}
 	return r

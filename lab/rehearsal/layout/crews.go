@@ -48,10 +48,25 @@ func (l *Layout) addChain(s scenario.Scenario) {
 	}
 	l.addSentries(s.Chain)
 	drawKinds(l.Chain.Nodes, s)
+	if s.Chain.FullNode {
+		l.addFullNode()
+	}
 	if l.addSeeds(s.Chain.Seeds); s.Chain.Seeds == 0 || s.HasExtensions() {
 		l.connectCrews(reigns)
 	}
 	l.addGateway(&l.Chain)
+}
+
+// addFullNode gives it peers in every set.
+func (l *Layout) addFullNode() {
+	const peersPerSet = 3
+	full := &Process{Name: "full", Role: FullNode, StockComet: true, StockStore: true}
+	for _, cohort := range l.Chain.Cohorts() {
+		for _, peer := range cohort[:min(len(cohort), peersPerSet)] {
+			connect(full, peer)
+		}
+	}
+	l.addNode(&l.Chain, full)
 }
 
 // connectCrews gives a crew peers in every other, and not only in the next. An operator who keeps a
@@ -71,12 +86,20 @@ func (l *Layout) connectCrews(reigns []int) {
 	}
 }
 
-// drawKinds settles which nodes are fast. A mixed chain has some of each kind, however few its nodes.
+// drawKinds settles what each node runs. A mixed chain has some of each kind, however few its nodes. With all three, so has each set.
 func drawKinds(nodes []*Process, s scenario.Scenario) {
 	places := rand.New(rand.NewPCG(uint64(s.Seed), uint64(len(nodes)))).Perm(len(nodes))
 	for i, node := range nodes {
-		node.Fast = s.Chain.Node == scenario.Fast || s.Chain.Node == scenario.Mixed && places[i]%2 == 0
-		node.StockStore = node.StockStore || s.Daemon != nil && !s.Daemon.ChunkedStore
+		kind := s.Chain.Node
+		switch kind {
+		case scenario.Mixed:
+			kind = []scenario.NodeKind{scenario.Fast, scenario.Standard}[places[i]%2]
+		case scenario.AllKinds:
+			kind = []scenario.NodeKind{scenario.Fast, scenario.Standard, scenario.Stock}[(places[0]+i)%3]
+		}
+		node.Fast = kind == scenario.Fast
+		node.StockComet = node.StockComet || kind == scenario.Stock
+		node.StockStore = node.StockStore || node.StockComet || s.Daemon != nil && !s.Daemon.ChunkedStore
 	}
 }
 

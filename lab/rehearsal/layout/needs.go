@@ -53,7 +53,7 @@ func conductorNeed(s scenario.Scenario, l *Layout) Need {
 func (l *Layout) needOf(s scenario.Scenario, p *Process) Need {
 	need := Need{MemoryBytes: 30 * mb, DiskBytes: 5 * mb}
 	switch p.Role {
-	case OldNode, NewNode, Sentry:
+	case OldNode, NewNode, Sentry, FullNode:
 		return need.plus(chainNodeNeed(s, p))
 	case HubNode:
 		return need.plus(Need{Cores: 0.05 + coresPerVoter*float64(s.Hub.Validators), MemoryBytes: 70 * mb})

@@ -21,6 +21,7 @@ const (
 	Courier  = Role(scenario.CourierProcesses)
 	Stranger = Role(scenario.Strangers)
 
+	FullNode Role = "full" // of the chain: it keeps everything, and no fault picks it
 	Gateway  Role = "gateway"
 	Load     Role = "load"
 	Observer Role = "observer"
@@ -76,7 +77,7 @@ type Process struct {
 
 // IsNode reports whether the process is a node of some chain.
 func (p *Process) IsNode() bool {
-	return p.Role == OldNode || p.Role == NewNode || p.Role == Sentry || p.Role == HubNode || p.Role == LinkNode
+	return p.Role == OldNode || p.Role == NewNode || p.Role == Sentry || p.Role == FullNode || p.Role == HubNode || p.Role == LinkNode
 }
 
 // IsService reports whether the process is part of the rehearsal's own means, without which it cannot go on.

@@ -42,7 +42,7 @@ func (l *Layout) assignAddresses(s scenario.Scenario) {
 
 // HasRogueBuild reports whether a node can misbehave from inside. Any other needs an accomplice.
 func HasRogueBuild(s scenario.Scenario, node *Process) bool {
-	return s.Daemon == nil && node.Role != HubNode && node.Role != LinkNode
+	return s.Daemon == nil && !node.StockComet && node.Role != HubNode && node.Role != LinkNode
 }
 
 // listen takes a host's next port.
@@ -74,7 +74,7 @@ func (l *Layout) layRoutes() {
 			l.route(p, node, node.GRPC)
 		}
 		switch p.Role { // faults do not come between the others and their endpoints
-		case OldNode, NewNode, Sentry:
+		case OldNode, NewNode, Sentry, FullNode:
 			l.route(p, l.Chain.Gateway, l.Chain.Gateway.RPC) // for the light client that checks the state that it fetches
 		case Load:
 			for _, chain := range append([]Chain{l.Chain}, l.Links...) {

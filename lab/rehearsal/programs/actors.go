@@ -57,7 +57,7 @@ func (pr *Programs) gatewayConfig(p *layout.Process) gateway.Config {
 		config.Lanes = stockLanes
 	}
 	for _, node := range p.Backends {
-		config.Nodes = append(config.Nodes, gateway.Node{Name: node.Name, RPC: p.Via(node.RPC), GRPC: p.Via(node.GRPC)})
+		config.Nodes = append(config.Nodes, gateway.Node{Name: node.Name, RPC: p.Via(node.RPC), GRPC: p.Via(node.GRPC), Partial: pr.Scenario.Chain.FullNode && node.StockComet && node.Role != layout.FullNode})
 	}
 	return config
 }

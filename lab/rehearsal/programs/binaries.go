@@ -57,7 +57,7 @@ func FindBinaries(s scenario.Scenario, own, nodes string) (_ Binaries, err error
 	if s.Uses(rogueVerbs...) {
 		found.rogue = findNode("larkspurd-rogue")
 	}
-	if s.Chain.StockSentries {
+	if s.Chain.StockSentries || s.Chain.Node.HasStock() || s.Chain.FullNode {
 		found.stock = findNode("larkspurd-stock")
 	}
 	if slices.ContainsFunc(s.Relayers, func(g scenario.RelayerGroup) bool { return g.Style == scenario.Hermes }) {

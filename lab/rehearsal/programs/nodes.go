@@ -16,8 +16,8 @@ import (
 // chainNodeCommand runs the product's own binary wherever the scenario allows.
 func (pr *Programs) chainNodeCommand(p *layout.Process) process.Command {
 	if p.StockComet {
-		command := pr.nodeCommand(p, pr.binaries.stock)
-		command.Env = append(command.Env, behaviour.StockVariable+"=1")
+		command := pr.stockNodeCommand(p, pr.binaries.stock)
+		command.Env, command.Dir = append(command.Env, behaviour.StockVariable+"=1"), pr.Home(p)
 		return command
 	}
 	if pr.Scenario.Daemon != nil {
@@ -53,7 +53,7 @@ func (pr *Programs) nodeCommand(p *layout.Process, binary string) process.Comman
 		env = []string{fmt.Sprint("GOMAXPROCS=", pr.chainNodeThreads()), fmt.Sprint("GOMEMLIMIT=", pr.memoryShare(p))}
 	}
 	args := []string{"start"}
-	if p.Joins() {
+	if p.Joins() && !p.StockComet { // that goes by [statesync] in config.toml
 		args = pr.joinArgs(p)
 	}
 	return process.Command{
@@ -112,6 +112,13 @@ func (pr *Programs) HomeOf(chain layout.Chain, node *layout.Process) home.Node {
 		settings.StateSync = home.StateSync{
 			RPC:         node.Via(chain.Gateway.RPC),
 			TrustPeriod: (genesis.UnbondingTime(pr.Scenario) / 3 * 2).String(),
+		}
+		if node.StockComet && node.Joins() {
+			trusted := pr.trusted.Load()
+			settings.StateSync.TrustHeight, settings.StateSync.TrustHash = trusted.Height, trusted.Hash
+		}
+		if node.Role == layout.FullNode {
+			settings.Retention.Blocks, settings.Retention.States = 0, 0
 		}
 	}
 	return settings

@@ -51,7 +51,7 @@ func (pr *Programs) Trust(root TrustRoot) { pr.trusted.Store(&root) }
 // Command writes the configuration of a process, and says how to run it now.
 func (pr *Programs) Command(p *layout.Process) (process.Command, error) {
 	switch p.Role {
-	case layout.OldNode, layout.NewNode, layout.Sentry:
+	case layout.OldNode, layout.NewNode, layout.Sentry, layout.FullNode:
 		if pr.rival != nil {
 			return pr.rivalCommand(p)
 		}

@@ -56,6 +56,9 @@ type Chain struct {
 	App        App
 	StockNodes int
 	Sentries   int // full nodes in front of each validator
+	// FullNode adds a stock node that is in no set, prunes nothing, and is there from genesis to the end. It gains no speed: late
+	// relayers need it once stock nodes have pruned. It is off since our nodes keep an archive. See journal/stock-start.md.
+	FullNode bool
 	// StockSentries has the old set's run stock CometBFT. It gains a test of a handoff through nodes that pass on none of our
 	// messages, which has no figure. It is off because a chain's nodes normally all take the release. Turn it on if some
 	// operators will not upgrade their sentries. See journal/signed-roll-call.md and bug-K8-stock-sentries.md.
@@ -83,7 +86,12 @@ const (
 	Standard NodeKind = "standard" // no replacement of package fast
 	Fast     NodeKind = "fast"     // every replacement of package fast
 	Mixed    NodeKind = "mixed"    // each node draws one of those two
+	Stock    NodeKind = "stock"    // the SDK's own start command, with package daemon
+	AllKinds NodeKind = "all"      // each node draws one of the three
 )
+
+// HasStock reports whether some of the nodes run the SDK's own start command.
+func (k NodeKind) HasStock() bool { return k == Stock || k == AllKinds }
 
 // MempoolKind is what holds the transactions on the chain's nodes, as in app.toml.
 type MempoolKind string

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -18,6 +19,9 @@ import (
 
 // heartbeatsFlag is on by default, or the chain would never count the validator as ready.
 const heartbeatsFlag = "heartbeats"
+
+// longestSocketDir leaves room for a short name within the kernel's limit.
+const longestSocketDir = 100
 
 // StartCommand is [server.StartCmdWithOptions], with the sender of heartbeats, and room for them in the mempool and in proposals.
 func StartCommand(newApp servertypes.AppCreator, defaultHome string, options server.StartCmdOptions) *cobra.Command {
@@ -83,14 +87,19 @@ func (s *start) startRelay() (stop func(), err error) {
 		s.log().Error("This validator can send no heartbeats or notice, since its priv_validator_laddr begins with neither tcp:// nor unix://")
 		return func() {}, nil
 	}
-	dir, err := os.MkdirTemp("", "changeover") // a socket's path must be short, and the home's may not be
+	dir, err := os.MkdirTemp("", "relay") // a socket's path must be short, and the home's may not be
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	stop = func() { cancel(); _ = os.RemoveAll(dir) }
 	s.Config.PrivValidatorListenAddr = "unix://" + filepath.Join(dir, "signer")
-	if s.relay, err = ready.NewRelay(public, s.Config.PrivValidatorListenAddr, s.log()); err != nil {
+	if len(dir) > longestSocketDir {
+		err = fmt.Errorf("%s is too long a path for the remote signer's socket: set TMPDIR to a shorter one", dir)
+	} else {
+		s.relay, err = ready.NewRelay(public, s.Config.PrivValidatorListenAddr, s.log())
+	}
+	if err != nil {
 		stop()
 		return nil, err
 	}

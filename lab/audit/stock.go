@@ -1,0 +1,28 @@
+package audit
+
+import (
+	"slices"
+
+	"example.org/changeover/lab/audit/record"
+)
+
+// onlyOurNodes lists the checks of promises that the SDK's own start command does not make.
+// They do not apply if that is all that the chain runs. In a mixed set they apply to our nodes' answers.
+var onlyOurNodes = map[string]string{
+	"6.5": "It does not apply to stock nodes, whose codes speak only for one mempool at one moment.",
+	"6.6": "It does not apply to stock nodes, whose code 0 says only that one mempool has the transaction.",
+	"6.8": "It does not apply to stock nodes, which prune as the SDK does, and do not say when they have caught up.",
+}
+
+// notPromised says why the check does not apply, if it does not.
+func (a *auditor) notPromised() string {
+	if !a.allAreStock() {
+		return ""
+	}
+	return onlyOurNodes[a.check.ID]
+}
+
+func (a *auditor) allAreStock() bool {
+	own := slices.DeleteFunc(slices.Clone(a.Manifest.Nodes), func(node record.Node) bool { return node.Chain != a.Main.ID })
+	return len(own) > 0 && !slices.ContainsFunc(own, func(node record.Node) bool { return !node.Stock })
+}
