@@ -339,6 +339,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [An Ethereum hash waits for its block](an-ethereum-hash-waits-for-its-block.md)
 - [No standby with a local key](no-standby-with-a-local-key.md)
 - [Code 0 means committed](code-0-means-committed.md) (V55, V58, V75, V172, V173)
+- [Changing hands on the SDK's own start command](stock-start.md)
 
 ## Bugs
 

@@ -25,7 +25,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/module"
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/internal/family"
 	"example.org/changeover/internal/rehearsable"
 	"example.org/changeover/internal/wired"
 )
@@ -88,7 +88,7 @@ type wiredApp interface {
 }
 
 func (s scratch) emptyApp() (wiredApp, *wired.Parts, error) {
-	if app, ok := cosmos.Create(s.newApp, s.Logger, dbm.NewMemDB(), s.Viper).(wiredApp); ok {
+	if app, ok := family.Create(s.newApp, s.Logger, dbm.NewMemDB(), s.Viper).(wiredApp); ok {
 		if parts, found := wired.Of(app); found {
 			return app, &parts, nil
 		}
@@ -174,7 +174,7 @@ func (s scratch) serve() error {
 	if err != nil {
 		return err
 	}
-	app := cosmos.Create(s.newApp, s.Logger, db, s.Viper)
+	app := family.Create(s.newApp, s.Logger, db, s.Viper)
 	defer app.Close()
 	if height := app.CommitMultiStore().LastCommitID().Version; height > 0 && s.own != nil {
 		if err := s.own.CheckFiles(app, height); err != nil {

@@ -145,6 +145,8 @@ type Node struct {
 	Fetched  int64  `json:"state_bytes_fetched"`
 	Total    int64  `json:"state_bytes_total"`
 	MayLeave bool   `json:"may_leave"`
+	// Stock is set for one on the SDK's own start command, which says nothing of what follows.
+	Stock bool `json:"stock,omitempty"`
 	// Uncounted says why the chain does not count its key as ready, and Withholding why its signing guard holds back.
 	Uncounted   string `json:"uncounted,omitempty"`
 	Withholding string `json:"withholding,omitempty"`

@@ -170,6 +170,14 @@ var cases = []ruleCase{
 	{"proposal", Problem, "none is pending", func(f *Facts) { drafted(f); f.Draft.Cancels = true }},
 	{"proposal", Problem, "still pending", func(f *Facts) { f.Draft = &Draft{Authority: "gov"} }},
 	{"proposal", Sound, "", func(f *Facts) { f.Draft = &Draft{Authority: "gov", Cancels: true} }},
+	{"stock", Sound, "", func(f *Facts) { f.Node.Stock, f.Node.Archive, f.Node.TrustServers = true, false, 0 }},
+	{"stock", Problem, "connects by noise", func(f *Facts) { f.Node.Stock, f.Node.Settings.SignerAddress = true, "noise://id@host:1" }},
+	{"stock", Warning, "does not recheck", func(f *Facts) { f.Node.Stock, f.Node.Settings.NoRecheck = true, true }},
+	{"stock", Warning, "keeps blocks for about 2d", func(f *Facts) {
+		f.Node.Stock, f.Node.Settings.MinRetainBlocks, f.Node.BlockInterval = true, 48, time.Hour
+	}},
+	{"stock", Sound, "", func(f *Facts) { f.Node.Stock, f.Node.Settings.MinRetainBlocks, f.Node.BlockInterval = true, 14, day }},
+	{"key", Problem, "run `changeover heartbeats`", func(f *Facts) { f.Node.Stock, f.New = true, set("new", missing, ready, ready, ready) }},
 	{"bonus", Warning, "101ulark", func(f *Facts) { f.Subject.Bonus = "101ulark" }},
 	{"gate", Warning, "new2 (25%), new3 (25%)", func(f *Facts) {
 		f.Phase, f.Gate.Open, f.New = handoff.AwaitingReadiness, false, set("new", ready, ready, missing, missing)

@@ -122,4 +122,6 @@ type Node struct {
 	TrustServers         int
 	ServersByVariable    bool // config.toml says that a variable gives them
 	DataBytes, FreeBytes int64
+	Settings             StockSettings
+	BlockInterval        time.Duration // the mean, over the blocks that a stock node has
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
@@ -30,6 +31,7 @@ type Home struct {
 	trustServers []string
 	byVariable   bool // a variable gives it servers
 	archive      bool
+	stock        StockSettings
 }
 
 // ReadHome reads a node's settings, with the library that the node reads them with.
@@ -53,13 +55,18 @@ func ReadHome(dir string) (*Home, error) {
 			Servers []string `mapstructure:"rpc_servers"`
 		}
 		Changeover struct{ Archive bool }
+		Mempool    struct{ Recheck bool }
+		Signer     string `mapstructure:"priv_validator_laddr"`
+		Retain     int64  `mapstructure:"min-retain-blocks"`
 	}
 	read.DBDir, read.RPC, read.Changeover.Archive = "data", cmtconfig.DefaultRPCConfig(), true
+	read.Mempool.Recheck = true
 	if err := settings.Unmarshal(&read); err != nil {
 		return nil, fmt.Errorf("%w: mend the setting, since the node cannot read it either", err)
 	}
 	servers := commas.Split(strings.Join(read.StateSync.Servers, ","))
 	home := &Home{trustServers: admit.NamedServers(servers), byVariable: slices.Contains(servers, admit.ServerOfAVariable), archive: read.Changeover.Archive}
+	home.stock = StockSettings{SignerAddress: read.Signer, NoRecheck: !read.Mempool.Recheck, MinRetainBlocks: read.Retain}
 	read.RPC.RootDir = dir
 	var err error
 	if home.rpc, err = findRPC(dir, read.RPC); err != nil {
@@ -91,7 +98,7 @@ func findRPC(dir string, settings *cmtconfig.RPCConfig) (address string, err err
 func (h *Home) Endpoints() []string { return append(append([]string{}, h.trustServers...), h.rpc) }
 
 func (h *Home) read(ctx context.Context, p *overview.Picture) (*Node, error) {
-	n := &Node{Node: gather.AskNodes(ctx, []gather.Node{{RPC: h.rpc}})[0], RPC: h.rpc, Archive: h.archive, TrustServers: len(h.trustServers), ServersByVariable: h.byVariable}
+	n := &Node{Node: gather.AskNodes(ctx, []gather.Node{{RPC: h.rpc}})[0], RPC: h.rpc, Archive: h.archive, TrustServers: len(h.trustServers), ServersByVariable: h.byVariable, Settings: h.stock}
 	if err := n.measure(h.data); err != nil {
 		return nil, err
 	}
@@ -102,6 +109,10 @@ func (h *Home) read(ctx context.Context, p *overview.Picture) (*Node, error) {
 	status, err := ibcclient.Call(ctx, own, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultStatus, error) { return rpc.Status(ctx) })
 	if err == nil && status.NodeInfo.Network != p.Chain {
 		return nil, fmt.Errorf("the node at %s is on %s, and not on %s: name the home of a node of that chain", h.rpc, status.NodeInfo.Network, p.Chain)
+	}
+	if err == nil && n.Stock && status.SyncInfo.LatestBlockHeight > status.SyncInfo.EarliestBlockHeight {
+		has := status.SyncInfo
+		n.BlockInterval = has.LatestBlockTime.Sub(has.EarliestBlockTime) / time.Duration(has.LatestBlockHeight-has.EarliestBlockHeight)
 	}
 	// A node that has no state yet answers neither question in full.
 	if signing := p.Signing().Validators; err == nil && len(status.ValidatorInfo.Address) > 0 && len(signing) > 0 {

@@ -10,7 +10,8 @@ import (
 
 var nodeRules = []rule{
 	{"node", "The node is running, and has caught up", (*Facts).hasNode, running},
-	{"settings", "The node keeps an archive, and can mend itself", (*Facts).hasNode, settings},
+	{"settings", "The node keeps an archive, and can mend itself", (*Facts).hasOurNode, settings},
+	{"stock", "The stock node's settings suit a handoff", (*Facts).hasStockNode, stockSettings},
 	{"disk", "The node's disk has room", (*Facts).hasNode, disk},
 	{"peers", "The node has peers that will outlast the old set", func(f *Facts) bool { return f.hasNode() && f.Node.Peers != nil }, peers},
 	{"key", "The chain hears from this validator", func(f *Facts) bool { return f.hasNode() && f.Node.Validator != "" }, key},
@@ -33,10 +34,14 @@ func running(f *Facts, found *findings) {
 	switch n := f.Node; n.Stage {
 	case overview.NodeReady, overview.Uncounted: // the rule about its key says the rest
 	case overview.Unanswered:
-		found.add(Problem, "Nothing that runs the changeover's node answers at %s.", n.RPC).
+		found.add(Problem, "No node answers at %s.", n.RPC).
 			mend("Start it. If it is running, check rpc.laddr in its config.toml.")
 	case overview.Joining:
-		found.add(Warning, "It has %s of the state.", overview.Percent(n.Synced())).
+		has := overview.Percent(n.Synced()) + " of the state"
+		if n.Stock {
+			has = "no state yet"
+		}
+		found.add(Warning, "It has %s.", has).
 			mend("Wait. If that does not rise, check its peers and its log.")
 	default:
 		found.add(Warning, "It is %s, at height %s of %s.", n.Stage, overview.Count(n.Height), overview.Count(f.Height)).
@@ -118,6 +123,9 @@ func key(f *Facts, found *findings) {
 	case f.Node.Uncounted != "" && (f.Node.Stage == overview.Uncounted || next.State == overview.Missing):
 		found.add(Problem, "The chain does not count it as ready: %s.", f.Node.Uncounted).
 			mend("If that lasts for more than a few blocks, see docs/guides/waiting.md.")
+	case next.State == overview.Missing && f.Node.Stage == overview.NodeReady && f.Node.Stock:
+		found.add(Problem, "The node has caught up, but the chain has no live heartbeat from %s.", next.Name).
+			mend("Look in its log for the word heartbeat. If that is not there, the daemon has no sender: run `changeover heartbeats` beside it.")
 	case next.State == overview.Missing && f.Node.Stage == overview.NodeReady:
 		found.add(Problem, "The node says that it is ready, but the chain has no live heartbeat from %s.", next.Name).
 			mend("If that lasts for more than a few blocks, look in its log for the word heartbeat, and check its signer.")
@@ -131,7 +139,10 @@ func key(f *Facts, found *findings) {
 }
 
 func leave(f *Facts, found *findings) {
-	if !f.Node.MayLeave {
+	if !f.Node.MayLeave && f.Node.Stock {
+		found.add(Warning, "Not yet: until the new set has made a block, the old set's last one may be on its disks alone.").
+			mend("Keep it running, or run `changeover leave` before you stop it. Then guard or destroy its key: the stake answers for it for %s more.", overview.Span(f.Unbonding))
+	} else if !f.Node.MayLeave {
 		found.add(Warning, "Not yet: the chain needs it until the new set has made a block and its mempool has drained.").
 			mend("Keep it running until its log says that it may leave. Then guard or destroy its key: the stake answers for it for %s more.", overview.Span(f.Unbonding))
 	}

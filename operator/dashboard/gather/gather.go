@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -145,7 +146,9 @@ func AskNodes(ctx context.Context, nodes []Node) []overview.Node {
 		ctx, cancel := context.WithTimeout(ctx, nodePatience)
 		defer cancel()
 		status, err := nodestatus.Fetch(ctx, n.RPC)
-		if err != nil {
+		if err != nil && strings.Contains(err.Error(), "Method not found") {
+			return askStock(ctx, n)
+		} else if err != nil {
 			return overview.Node{Name: n.Name, Stage: overview.Unanswered}
 		}
 		return overview.Node{

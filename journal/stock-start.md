@@ -1,0 +1,50 @@
+# Changing hands on the SDK's own start command
+
+Until 0.3.0 (7b375c02) a chain had to replace its node with 77,000 lines of ours, which read CometBFT's private fields. Of 15 large
+chains, 11 fork the SDK and 5 fork CometBFT, so most could not. In an internal review, a 132-line side program took a real chain through
+a handoff on its own `start`. That showed that the only thing a handoff needs of a node is heartbeats and notices.
+
+So that logic is now package `x/changeover/ready`, behind an interface of eight methods. Our nodes implement it from their parts, and
+a stock node from CometBFT's RPC. The nodes' own copy is gone.
+
+## Remote signers
+
+`start` hides its connection to the signer, and a heartbeat needs [a grant](remote-signers.md) from it.
+
+| Option | Why not, or why |
+|---|---|
+| An operator registers a heartbeat key on the chain | It changes consensus, and shows nothing of the signer. |
+| A second listener, which the signer dials too (the prototype) | It is outside the path of votes, which is its one merit. But it proves a connection that no vote will take. It cannot see the signer's last height, so it races each vote, and tmkms hangs up and logs a regression when it loses. CometBFT's own signer dials only one address. |
+| A relay built from CometBFT's two endpoints | It decodes each message, so a fork's extra fields would be lost in the side program. A lost signer would reach the node as a signer's error, which is not retried. |
+| **A relay of bytes** | It needs no change to the signer in the daemon. It sees each height that the node signs at, so it never asks below one, or twice at one. A grant proves the very path of the votes. |
+
+The relay listens for the signer only while the node is connected to it, and hangs up on one side when the other does. So each side
+sees what it would see with nothing between them. The cost is that the side program, with a remote signer, is in the path of votes.
+
+A wrong guess: we expected a stock node whose signer has gone to go on following, and the sender to have to notice. It does not.
+CometBFT asks for the public key after each block, with 50 retries, and stands still meanwhile.
+
+## Full mempools
+
+CometBFT refuses a transaction before the application sees it once its mempool is full, and proposes in order of arrival. A new
+validator proposes nothing, so its heartbeat must cross full mempools to reach one who does.
+
+| Option | Why not, or why |
+|---|---|
+| Hand heartbeats to the node's own proposer | It helps only those who propose already. |
+| Send them to proposers through an ABCI query | Validators serve no RPC. |
+| A reactor of our own, as our nodes have | `start` takes none. |
+| **Keep the mempool from filling** | The application refuses other transactions 500 places early. Heartbeats then travel as any transaction does, and each proposer puts them first. |
+
+The application learns the mempool's size by counting what it accepts, from one commit to the next, since CometBFT rechecks all of it after each block.
+Tracking each transaction would be exact with recheck off too, but one that CometBFT dropped unseen would take a place for good. The count can only err low.
+
+## Leaving
+
+A stop used to stay 40 s at most, which blocks of 15 s outlasted: two clean stops of four then stalled the chain. It now stays
+for as long as the chain says `must_stay` and blocks come, and logs an error if it gives up in a stall. The stop's total limit of 110 s went with that.
+
+A stock set can commit L before the new set has it. So an outgoing stock node stays from the swap until `may_leave`, with no limit: a stall is just when it is needed.
+
+`leave` cannot sign a notice itself: the running sender's next heartbeat would undo it, and a remote signer answers only the node. It writes a
+file that the sender reads after each block. A file that was there at the sender's start does not count, so a restart takes the notice back.
