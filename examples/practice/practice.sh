@@ -4,7 +4,7 @@
 set -euo pipefail
 
 usage() {
-	echo "usage: $0 up DIR provider|follow|linked|alone|consumer|democracy|authority | down DIR [MACHINE...]" >&2
+	echo "usage: $0 up DIR provider|follow|linked|alone|stock|consumer|democracy|authority | down DIR [MACHINE...]" >&2
 	exit 2
 }
 fail() {
@@ -30,6 +30,7 @@ address() {
 # A new validator's node of the provider has an address of its own.
 provider_address() { echo "$net.10${1#new}"; }
 
+has_link() { [[ $kind != alone && $kind != stock ]]; }
 has_provider() { [[ $kind == provider || $kind == follow ]]; }
 
 # on MACHINE COMMAND...
@@ -73,6 +74,9 @@ make_machine() {
 		ln -s .larkspur "$dir/$name/.pricefeed"
 		mkdir "$dir/$name/.larkspur"
 		echo "export LINKS= LARKSPURD_STATE_SYNC_SNAPSHOT_INTERVAL=3 LARKSPURD_CONSENSUS_TIMEOUT_COMMIT=4s" >>"$dir/$name/env"
+	elif [ "$kind" = stock ]; then
+		echo "export LINKS= GENESIS=\"$dir/rpc/.larkspur/config/genesis.json\" LARKSPURD_STATE_SYNC_SNAPSHOT_INTERVAL=20" \
+			"LARKSPURD_CONSENSUS_TIMEOUT_COMMIT=1s LARKSPURD_STATESYNC_DISCOVERY_TIME=5s LARKSPURD_RPC_PPROF_LADDR=$ip:6060" >>"$dir/$name/env"
 	else
 		# Quick blocks make for quick handshakes.
 		echo "export LARKSPURD_CONSENSUS_TIMEOUT_COMMIT=400ms" >>"$dir/$name/env"
@@ -111,7 +115,7 @@ found() {
 
 start_chain() {
 	local name peers=() nodes=("${olds[@]}" rpc rpc2) edit
-	local -A vote=([provider]=20s [follow]=15s [linked]=15s [alone]=20s)
+	local -A vote=([provider]=20s [follow]=15s [linked]=15s [alone]=20s [stock]=15s)
 	edit=".app_state.gov.params += {voting_period: \"${vote[$kind]}\", expedited_voting_period: \"10s\"}"
 	[ "$kind" != alone ] || edit+=' | .consensus.params.abci.vote_extensions_enable_height = "1"'
 	found larkspurd .larkspur larkspur-1 ulark "$edit" "$1" "${olds[@]}"
@@ -230,12 +234,15 @@ together() {
 install_tools() {
 	local tool tools=(bin/{changeover,larkspurd,linkd,interchain-security-pd} .tools/hermes) targets="build hermes"
 	[ "$kind" != alone ] || tools=(bin/{changeover,pricefeed}) targets="build pricefeed"
+	[ "$kind" != stock ] || tools=(bin/{changeover,larkspurd-stock}) targets=build
 	for tool in jq curl; do command -v $tool >/dev/null || fail "$tool is missing: install it"; done
 	for tool in "${tools[@]}"; do [ -x "$root/$tool" ] || fail "$tool is missing: run make $targets"; done
 	mkdir -p "$dir/bin"
 	ln -s "$root/bin/changeover" "$dir/bin/"
 	if [ "$kind" = alone ]; then
 		cp "$root/bin/pricefeed" "$dir/bin/larkspurd" # the SDK names its variables after the file, and would follow a link
+	elif [ "$kind" = stock ]; then
+		cp "$root/bin/larkspurd-stock" "$dir/bin/larkspurd"
 	else
 		ln -s "$root"/bin/{larkspurd,linkd} "$root/.tools/hermes" "$dir/bin/"
 		ln -s "$root/bin/interchain-security-pd" "$dir/bin/providerd"
@@ -255,7 +262,7 @@ start_chains() {
 		echo 'export TERMS="--power-cap 1/2 --delay 5s --step 1s --daily-turnover 1/3"' >>"$dir/team/env"
 	fi
 	chains=("start_chain '$holders $incoming $(new_key team larkspurd proposer)'")
-	if [ "$kind" != alone ]; then
+	if has_link; then
 		chains+=("start_link '$holders'")
 		relayers+=("start_relayer relayer2 sorrel-1 $(address link) usor")
 	fi
@@ -269,7 +276,7 @@ start_chains() {
 
 up() {
 	local name
-	[[ $kind =~ ^(provider|follow|linked|alone|consumer|democracy|authority)$ ]] || usage
+	[[ $kind =~ ^(provider|follow|linked|alone|stock|consumer|democracy|authority)$ ]] || usage
 	[ ! -e "$dir" ] || fail "$dir exists: run $0 down $dir, and remove it"
 	! curl -s "http://$(address rpc):26657" >/dev/null || fail "a network is up at $net.x: take it down, or set PRACTICE_NET=127.0.78"
 	# shellcheck source=incumbents.sh

@@ -38,7 +38,7 @@ const (
 func TestTheGuidesLeadThroughAChangeover(t *testing.T) {
 	t.Parallel()
 	all := readGuides(t)
-	stories := map[string]func(*testing.T, guides, *practice){"provider": toAProvider, "follow": toFollowAChain, "linked": toAListWithLinks, "alone": toAListAlone}
+	stories := map[string]func(*testing.T, guides, *practice){"provider": toAProvider, "follow": toFollowAChain, "linked": toAListWithLinks, "alone": toAListAlone, "stock": toAListOnStockNodes}
 	var told atomic.Int32
 	t.Cleanup(func() {
 		if int(told.Load()) == len(stories) {

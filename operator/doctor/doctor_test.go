@@ -177,7 +177,7 @@ var cases = []ruleCase{
 		f.Node.Stock, f.Node.Settings.MinRetainBlocks, f.Node.BlockInterval = true, 48, time.Hour
 	}},
 	{"stock", Sound, "", func(f *Facts) { f.Node.Stock, f.Node.Settings.MinRetainBlocks, f.Node.BlockInterval = true, 14, day }},
-	{"key", Problem, "run `changeover heartbeats`", func(f *Facts) { f.Node.Stock, f.New = true, set("new", missing, ready, ready, ready) }},
+	{"key", Problem, "has caught up, but the chain has no live heartbeat", func(f *Facts) { f.Node.Stock, f.New = true, set("new", missing, ready, ready, ready) }},
 	{"bonus", Warning, "101ulark", func(f *Facts) { f.Subject.Bonus = "101ulark" }},
 	{"gate", Warning, "new2 (25%), new3 (25%)", func(f *Facts) {
 		f.Phase, f.Gate.Open, f.New = handoff.AwaitingReadiness, false, set("new", ready, ready, missing, missing)

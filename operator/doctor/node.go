@@ -34,7 +34,7 @@ func running(f *Facts, found *findings) {
 	switch n := f.Node; n.Stage {
 	case overview.NodeReady, overview.Uncounted: // the rule about its key says the rest
 	case overview.Unanswered:
-		found.add(Problem, "No node answers at %s.", n.RPC).
+		found.add(Problem, "Nothing answers as a node at %s.", n.RPC).
 			mend("Start it. If it is running, check rpc.laddr in its config.toml.")
 	case overview.Joining:
 		has := overview.Percent(n.Synced()) + " of the state"

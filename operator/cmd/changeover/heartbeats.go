@@ -68,7 +68,7 @@ It goes on signing until you do. To take the notice back, interrupt this command
 
 Exit 0: the validator may leave.
 Exit 1: it may not, or the node could not be asked.`,
-		Example: "  changeover leave --home ~/.larkspur && sudo systemctl stop larkspurd",
+		Example: "  changeover leave --home ~/.larkspur    # and then stop the node",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			node, err := where.open(cmd)
