@@ -340,6 +340,8 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [No standby with a local key](no-standby-with-a-local-key.md)
 - [Code 0 means committed](code-0-means-committed.md) (V55, V58, V75, V172, V173)
 - [Changing hands on the SDK's own start command](stock-start.md)
+- [Only a quorum's word makes a state the latest](a-quorum-for-the-latest.md)
+- [A node that cannot check its clock goes by the latest that it has heard](the-latest-clock.md)
 
 ## Bugs
 
@@ -890,7 +892,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V127. On slow disks every node of a healthy chain said that it was catching up](bug-V127-status-at-a-slow-commit.md)
 - [V128. Simulations waited four blocks for a quorum that had gone](bug-V128-a-quorum-that-had-gone.md)
 - [V129. A `check_tx` that waited for a quorum held up queries](bug-V129-a-check-that-kept-its-turn.md)
-- [V130. A slow clock hides a steady delay that something could show (open)](bug-V130-a-delay-that-could-be-seen.md)
+- [V130. A slow clock hides a steady delay that something could show](bug-V130-a-delay-that-could-be-seen.md)
 - [S15. REST hung up on callers that it used to queue](bug-S15-rest-hung-up-on-a-crowd.md)
 - [S16. Hermes could not list a channel with over 50,000 packets](bug-S16-hermes-and-a-long-list.md)
 - [S17. Four searches that waited for a block held up every relayer](bug-S17-waiting-searches-kept-their-turns.md)

@@ -1,5 +1,7 @@
 # G84. A holder vouches for an old height after its standby was overridden
 
+**Fixed** since 0.3.0. It needed no standby: one lying validator was enough. A state is now the latest in a stall [only on a quorum's word](a-quorum-for-the-latest.md). Its fork is [K7](bug-K7-restored-whole.md)'s, with one more faulty key. The rest of this entry is of 0.3.0.
+
 Found by the internal test of the record, January 2027 (record3/6, with `override`). It is fixed as it was found, and open in part.
 
 **How it shows.** A site with half of the power was cut off. A standby elsewhere had a copy of one of its keys, and was overridden, though the manual has the holder stopped first. The chain went on, and the site's nodes gave an old balance as the latest.

@@ -1,5 +1,10 @@
 # J32. A node answers from a wrong execution until the next block is voted on
 
+**Simulations are fixed** since 0.3.0: each, and each `check_tx`, waits until its state is vouched for. The guess at whether a quorum still signs is deleted, and with it [V128](bug-V128-a-quorum-that-had-gone.md)'s fix. Events stay open, by the proof [below](#what-is-still-open).
+
+That costs a block behind unmodified nodes. With a pause of 2 s between blocks, the median of 15 simulations in a row rose from 5 ms to 1.8 s beside an unmodified validator. Beside one of ours it was 9 ms and 11 ms. That is one run, on a host with much steal.
+So a relayer that simulates sends one transaction a block there. Where blocks take over 8 s, a simulation that comes early in one is refused.
+
 **How it shows.** Found by an internal review of [J27](bug-J27-a-refuted-node.md)'s fix. A node that has executed a block wrongly gives wrong results and balances for that height until the next block is voted on, and for a few seconds more in block sync. If the chain stalls there, so long does it last.
 
 **Cause.** A block's app hash and results are in the next header. Until then nothing that is signed says what they are.

@@ -1,5 +1,7 @@
 # V15. Nodes that were each other's servers kept a lead that was gone
 
+**Fixed** since 0.3.0: [no server's time binds a node whose clock is synchronised](the-latest-clock.md), so the pair answers again. A node whose clock is stepped by hand, and which has no round trip to the validators, refuses by design until it restarts. The rest of this entry is of 0.3.0.
+
 **How it showed.** Found by an internal review of [V10](bug-V10-steady-delay.md)'s fix, and shown in a test. Two nodes whose clocks were 25 s slow named only each other as `rpc_servers`. Once the clocks were set, both refused until one was restarted.
 It is the same if the validators' clocks were fast, and are set during a stall or a cut. A stall or a cut alone does not do it.
 

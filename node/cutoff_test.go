@@ -123,8 +123,8 @@ func (p *process) answersAsLatest() bool {
 	return err == nil && reply.Response.IsOK()
 }
 
-// One of three is enough to say that there is no quorum. When none is left to say so, tools ask at the last height.
-func TestANodeAnswersInAStallWhileAThirdOfThePowerSaysThatItIsOne(t *testing.T) {
+// One of three may say that there is no quorum, but might be lying. Tools ask at the last height, and do so too when none is left to say anything.
+func TestInAStallANodeNamesTheHeightToAskAtAndToolsAskThere(t *testing.T) {
 	onBothKinds(t, 3, 1, answersInAStall)
 }
 
@@ -141,17 +141,26 @@ func answersInAStall(t *testing.T, nodes []*process) {
 	nodes[0].kill()
 	nodes[1].kill()
 	time.Sleep(8 * time.Second) // until the last block is too old to go by
-	entry.await("answer", entry.answersAsLatest)
+	chain, err := ibcclient.Dial(entry.chainID(), entry.rpc)
+	require.NoError(t, err)
+	refusesAllButTools := func() {
+		entry.await("answer a tool", func() bool {
+			status, err := types.NewQueryClient(chain).Status(t.Context(), &types.QueryStatusRequest{})
+			return err == nil && status.Height >= height
+		})
+		_, err := entry.ABCIQuery(t.Context(), "/larkspur.records.v1.Query/Count", nil)
+		require.ErrorContains(t, err, nodestatus.MayHaveStalled(height))
+	}
+	entry.await("hear of the stall", func() bool { return entry.status().Stalled })
+	refusesAllButTools()
+	entry.stop()
+	start(entry)
+	entry.leave(payment(t, 1)) // though it has not been at the tip since its start
 
 	last.kill()
 	start(last) // it is a peer that has no later block, and cannot speak for its key
-	entry.await("refuse", func() bool { return !entry.answersAsLatest() })
-	chain, err := ibcclient.Dial(entry.chainID(), entry.rpc)
-	require.NoError(t, err)
-	entry.await("answer a tool", func() bool {
-		status, err := types.NewQueryClient(chain).Status(t.Context(), &types.QueryStatusRequest{})
-		return err == nil && status.Height >= height
-	})
+	entry.await("hear no more of it", func() bool { return !entry.status().Stalled })
+	refusesAllButTools()
 	for _, path := range []string{"/app/simulate", "//app/simulate", "/cosmos.tx.v1beta1.Service/Simulate"} {
 		reply, err := entry.ABCIQueryWithOptions(t.Context(), path, []byte(payment(t, 1)), rpcclient.ABCIQueryOptions{Height: height})
 		if err == nil {
@@ -160,4 +169,26 @@ func answersInAStall(t *testing.T, nodes []*process) {
 			require.ErrorContains(t, err, "catching up", "%s runs on the latest state, whatever height it names", path)
 		}
 	}
+}
+
+// No call of the guards passes its sentry, so only its server can tell it that a third of the power has stayed.
+func TestAValidatorBehindAStockSentryResumesOnItsServersWordOfAStall(t *testing.T) {
+	nodes := newNetwork(t, 2, 1)
+	stayed, away, sentry := nodes[0], nodes[1], nodes[2]
+	sentry.kind = stockDaemon
+	for _, p := range nodes {
+		p.config.Consensus.TimeoutCommit = 3 * time.Second // so that one stops between blocks, when the other is locked on none
+	}
+	stayed.config.P2P.PersistentPeers = fmt.Sprintf("%s@%s", sentry.id, sentry.config.P2P.ListenAddress)
+	away.config.P2P.PersistentPeers = stayed.config.P2P.PersistentPeers
+	start(nodes...)
+	away.awaitReady(3)
+	height := away.status().Height + 1
+	for _, p := range nodes[:2] {
+		p.await("commit a block", func() bool { return p.status().Height >= height })
+	}
+	away.kill()
+	away.stayAway(10 * time.Minute)
+	start(away)
+	away.awaitSignature(stayed)
 }

@@ -92,5 +92,5 @@ func TestARemoteSignersPulsesAreHeeded(t *testing.T) {
 	other.kill()
 	entry.stop()
 	start(entry) // so it has no recent block to go by
-	entry.await("answer", entry.answersAsLatest)
+	entry.await("hear of the stall", func() bool { return entry.status().Stalled })
 }

@@ -11,7 +11,8 @@ func (n *node) status() nodestatus.Status {
 	status := nodestatus.Status{Stage: nodestatus.Joining, StateBytesFetched: fetched.Held, StateBytesTotal: fetched.Total, StateBytesServed: n.sync.Served()}
 	if f := n.following.Load(); f != nil {
 		status.Stage = f.stage()
-		status.Vouched, status.Height = f.tip.Vouched(), f.tip.Last().Height
+		now := f.tip.Now()
+		status.Vouched, status.Height, status.Stalled = now.Vouched, now.Height, now.Stalled()
 		status.StateBytesServed += f.app.BytesServed.Load()
 		status.AnyOrder = f.mempool.TakesAnyOrder()
 		status.MayLeave = f.readiness.MayLeave()

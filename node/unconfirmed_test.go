@@ -65,10 +65,10 @@ func init() {
 	daemons["kingmaker"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return kingmaker{app} }}
 }
 
-// stallAfterAPayment returns a node that has just executed the first account's payment, in a block that no other will follow.
-func stallAfterAPayment(t *testing.T, validatorKind, kind string) (*process, int64) {
+// stallAfterAPayment returns a node that has just executed the first account's payment, and the validator, which it has paused.
+func stallAfterAPayment(t *testing.T, validatorKind, kind string) (validator, wrong *process, height int64) {
 	nodes := newNetwork(t, 1, 1)
-	validator, wrong := nodes[0], nodes[1]
+	validator, wrong = nodes[0], nodes[1]
 	validator.kind, wrong.kind = validatorKind, kind
 	for _, p := range nodes {
 		p.config.Consensus.TimeoutCommit = 4 * time.Second
@@ -76,15 +76,15 @@ func stallAfterAPayment(t *testing.T, validatorKind, kind string) (*process, int
 	start(nodes...)
 	wrong.awaitReady(3)
 	validator.leave(payment(t, 1))
-	height := validator.awaitSaved(payment(t, 1))
+	height = validator.awaitSaved(payment(t, 1))
 	wrong.await("execute the block", func() bool { return wrong.status().Height >= height })
 	time.Sleep(500 * time.Millisecond) // for the validator's signature
 	validator.signal(syscall.SIGSTOP)
-	return wrong, height
+	return validator, wrong, height
 }
 
 func TestNothingIsAnsweredFromABlockWhoseUpdatesAreWrong(t *testing.T) {
-	wrong, height := stallAfterAPayment(t, "honest", "kingmaker")
+	_, wrong, height := stallAfterAPayment(t, "honest", "kingmaker")
 	next, refusals := payment(t, 2), make(chan error, 2)
 	go func() {
 		refusals <- wrong.askService("/cosmos.tx.v1beta1.Service/Simulate", &txtypes.SimulateRequest{TxBytes: next})
@@ -101,7 +101,7 @@ func TestNothingIsAnsweredFromABlockWhoseUpdatesAreWrong(t *testing.T) {
 }
 
 func TestChecksThatWaitForAQuorumHoldUpNoQuery(t *testing.T) {
-	wrong, height := stallAfterAPayment(t, "honest", "kingmaker")
+	_, wrong, height := stallAfterAPayment(t, "honest", "kingmaker")
 	next, refusals := payment(t, 2), make(chan error, 16)
 	for range cap(refusals) {
 		go func() {
@@ -147,11 +147,11 @@ func TestANodeServesNoResultThatTheValidatorsDoNotHave(t *testing.T) {
 	}
 }
 
-// The payee spends all that it has, which is more than a node that lost the payment thinks.
+// The payee spends all that it has, which is more than a node that lost the payment thinks. Only the next block shows which node is right.
 func TestBehindAStockValidatorNoSimulationUsesAWrongState(t *testing.T) {
 	t.Parallel()
-	spendAll := func(t *testing.T, kind string) error {
-		entry, height := stallAfterAPayment(t, stockDaemon, kind)
+	spendAll := func(t *testing.T, kind string, goesOn bool) error {
+		validator, entry, height := stallAfterAPayment(t, stockDaemon, kind)
 		question, err := banktypes.NewQueryBalanceRequest(people.Address(0), larkspur.Denom).Marshal()
 		require.NoError(t, err)
 		reply, err := entry.ABCIQueryWithOptions(t.Context(), "/cosmos.bank.v1beta1.Query/Balance", question, rpcclient.ABCIQueryOptions{Height: height - 1})
@@ -160,15 +160,13 @@ func TestBehindAStockValidatorNoSimulationUsesAWrongState(t *testing.T) {
 		require.NoError(t, before.Unmarshal(reply.Response.Value))
 		all := sdk.NewCoins(before.Balance.Add(sdk.NewInt64Coin(larkspur.Denom, 1)))
 		tx := larkspurtest.Tx(t, people, 0, 0, banktypes.NewMsgSend(people.Address(0), people.Address(2), all))
+		if goesOn {
+			validator.signal(syscall.SIGCONT)
+		}
 		return entry.askService("/cosmos.tx.v1beta1.Service/Simulate", &txtypes.SimulateRequest{TxBytes: tx})
 	}
-	t.Run("right", func(t *testing.T) { require.NoError(t, spendAll(t, "honest")) })
-	t.Run("wrong", func(t *testing.T) {
-		if knownbug.Open(t, "J32", "insufficient funds") {
-			return
-		}
-		require.ErrorContains(t, spendAll(t, "bungler"), "catching up")
-	})
+	t.Run("right", func(t *testing.T) { require.NoError(t, spendAll(t, "honest", true)) })
+	t.Run("wrong", func(t *testing.T) { require.ErrorContains(t, spendAll(t, "bungler", false), "catching up") })
 }
 
 // The node must sign the same text from its disk as it did from the application.

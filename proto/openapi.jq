@@ -50,6 +50,7 @@ server(1317; "A node's REST server") as $rest
       stage: field("string"; "In order: joining, catching_up, filling_archive, uncounted or ready."),
       height: int64("The last block that the node has executed."),
       vouched: int64("The last block whose state and results it serves."),
+      stalled: field("boolean"; "Set while a third of the power says that no later block is decided, though one is late."),
       state_bytes_fetched: int64("The state that this process has fetched."),
       state_bytes_total: int64("The state that it has to fetch in all."),
       state_bytes_served: int64("The state that it has served to others."),

@@ -33,6 +33,8 @@ type Hooks struct {
 	// ClaimReady, while it returns true, stands in for the node's own judgement
 	// that it is fit to send heartbeats.
 	ClaimReady func() bool
+	// Synchronised stands in for the kernel's word on its clock.
+	Synchronised func() bool
 }
 
 // A Shortcut answers the calls of one request ahead of the routes, or returns nil to leave them to those.

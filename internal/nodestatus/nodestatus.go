@@ -30,6 +30,9 @@ type Status struct {
 	Height int64 `json:"height"`
 	// Vouched is the last block whose state and results the node serves: that one, or the one before.
 	Vouched int64 `json:"vouched"`
+	// Stalled is set while validators with a third of the power say that they have helped to decide no block after Height, though one is late.
+	// One liar among them could make that false, so the node does not call its state the latest on their word.
+	Stalled bool `json:"stalled"`
 	// The bytes of state that this process has fetched, has to fetch in all, and has served.
 	StateBytesFetched int64 `json:"state_bytes_fetched"`
 	StateBytesTotal   int64 `json:"state_bytes_total"`

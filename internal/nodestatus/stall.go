@@ -10,9 +10,9 @@ const stallWords = "cannot tell whether the chain has stalled at height "
 
 var stallPattern = regexp.MustCompile(stallWords + `(\d+)`)
 
-// MayHaveStalled words the refusal of a node that knows of no later block, and has no fresh word from the validators that there is none.
+// MayHaveStalled words the refusal of a node that knows of no later block, and has no fresh word from a quorum that there is none.
 func MayHaveStalled(height int64) string {
-	return fmt.Sprintf("this node %s%d, or has gone on without it; ask at that height, or ask another node", stallWords, height)
+	return fmt.Sprintf("this node %s%d, or has gone on without it; ask at that height (--height, or the header x-cosmos-block-height), or ask another node", stallWords, height)
 }
 
 // StalledAt returns the greatest height that such refusals name in an error, or 0 if it has none.

@@ -264,6 +264,7 @@ var cases = []ruleCase{
 	{"node", Problem, "Nothing", func(f *Facts) { f.Node.Stage = overview.Unanswered }},
 	{"node", Warning, "50% of the state", func(f *Facts) { f.Node.Node = overview.Node{Stage: overview.Joining, Fetched: 20, Total: 40} }},
 	{"node", Warning, "catching_up", func(f *Facts) { f.Node.Stage = "catching_up" }},
+	{"blocks", Problem, "is 1m old", func(f *Facts) { f.Node.Stage, f.Node.Height, f.Taken = "catching_up", f.Height, now.Add(time.Minute) }},
 	{"settings", Problem, "archive", func(f *Facts) { f.Node.Archive = false }},
 	{"settings", Warning, "needs two", func(f *Facts) { f.Node.TrustServers = 1 }},
 	{"settings", Skipped, "A variable gave", func(f *Facts) { f.Node.TrustServers, f.Node.ServersByVariable = 0, true }},

@@ -22,16 +22,13 @@ func simulates(method string) bool {
 }
 
 // FromNewest is the gate for what must run on the newest state, or it would tell a wallet an old sequence.
-// While validators sign outcomes, the answer waits until they have signed that one.
+// The answer waits until that state is vouched for, which behind unmodified nodes takes the next block.
 func (a *API) FromNewest(ctx context.Context, answer func() error) error {
 	if _, err := a.settled(ctx).Latest(); err != nil {
 		return err
 	}
 	failure := answer()
-	if height, signing := a.tip.Newest(); signing {
-		return cmp.Or(a.hold(ctx, height), failure)
-	}
-	return failure
+	return cmp.Or(a.hold(ctx, a.tip.Newest()), failure)
 }
 
 // asBytes puts a request of the SDK's old form into the new, which is the one that the mempool reads.

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,8 @@ type Arrival struct {
 	Committed time.Time
 	// Needed is set if the node's own key has a third of the power. The chain then cannot get ahead of it.
 	Needed bool
+	// Unheard is set if that key has less, and the block lacks its precommit for the one before. One that has it closes a round trip.
+	Unheard bool
 	// Prompt is set if the block was decided in its first round, so that no absent proposer delayed it.
 	Prompt bool
 	// Idle is set if the block before left the app hash as it was. Only then may validators have waited for a transaction.
@@ -37,9 +40,10 @@ func (a Arrival) timeless() bool { return a.Decided.Sub(a.Proposed) < leastTick 
 //
 // A block that has only just come may be old, as when a cut heals. Its time does not show that unless the node knows what
 // the validators' clocks say. No block comes before it is decided, so the one that came soonest shows how far those are ahead.
-// No block shows that they are behind, since a delay that never varies looks the same. That takes a server's word on the time.
-// Nor does a block show the whole lead if it came by a slow link, or from a peer that is itself behind. So the clock is gone by only
-// while the node is near the validators (distance.go), and gives way to servers that agree on a later time.
+// But no block shows the whole lead if all come by a slow link, and none shows that the node's clock is fast: a steady delay looks the same.
+//
+// Only the kernel, or a round trip to the validators, tells those apart. A node that has neither goes by the latest time that its clock,
+// any block or any server has shown, and takes none of it back. So one true clock among them is enough, and a wrong one can only make it refuse.
 // The zero value is ready, and safe for concurrent use.
 type Clock struct {
 	mu     sync.Mutex
@@ -48,41 +52,49 @@ type Clock struct {
 	synced bool // the last came by block sync
 	lead   time.Duration
 	set    bool
-	gaps   gaps
-	pace   time.Duration
+	// unheard is set if the last block would have set the clock, had the node's own vote come back in it.
+	unheard bool
+	gaps    gaps
+	pace    time.Duration
 
-	servers     serverTimes
+	servers     map[string]reading // the last of each that has ever answered
 	unexplained time.Duration
-	disowned    bool // blocks come so late though a third of the power is near, so the lead is gone
 
 	spanBegan             time.Time
 	soonest, soonestPrior time.Duration // the least that a block was late by, in this span and the one before; 0 if none
 }
 
+// A reading is the time that a server told, at some moment between the question and the answer.
+type reading struct{ asked, answered, told time.Time }
+
 // Expect names one of the operator's servers, and returns what is to hear the time that it tells in each answer.
 func (c *Clock) Expect(server string) (hear func(asked, answered, told time.Time)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.servers == nil {
-		c.servers = serverTimes{}
-	}
-	c.servers[server] = serverTime{}
 	return func(asked, answered, told time.Time) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.servers[server] = serverTime{answered, told.Sub(answered), told.Sub(asked)}
+		if c.servers == nil {
+			c.servers = map[string]reading{}
+		}
+		c.servers[server] = reading{asked, answered, told}
 	}
 }
 
 // Now is the time by the validators' clocks, as far as the node knows.
-// It tells of no lead that is gone, or nodes that are each other's servers would hold each other to that for good.
 func (c *Clock) Now() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.disowned {
-		return time.Now().Add(min(c.lead, 0))
-	}
 	return time.Now().Add(c.lead)
+}
+
+// hiddenDelay is how much later than the node's reckoning it is by the latest server. A reading runs on by the steady clock, so it outlasts its server.
+func (c *Clock) hiddenDelay(v View) (hidden time.Duration) {
+	for _, r := range c.servers {
+		hidden = max(hidden, r.told.Add(v.Now.Sub(r.answered)).Sub(v.Now.Round(0))-c.lead)
+	}
+	if hidden < oddlyLate || v.needsNoWitness() {
+		return 0
+	}
+	return hidden
 }
 
 // Complete adds to a view, which has its peers' reports, what the clock knows. It is to be called several times a second.
@@ -95,13 +107,9 @@ func (c *Clock) Complete(v View, arrival func() (Arrival, bool)) View {
 			c.note(v, block)
 		}
 	}
-	v.Lead, v.ClockUnset, v.SteadilyLate, v.Pace = c.lead, !c.set || v.Far, c.unexplained, c.pace
-	// The servers' word is not kept, nor told to others, so it lasts only as long as they repeat it.
-	var hidden time.Duration
-	if ahead, told := c.servers.agreed(v.Now); told && ahead >= c.lead+oddlyLate {
-		hidden = ahead - c.lead
-		v.Lead, v.SteadilyLate = ahead, v.SteadilyLate+hidden
-	}
+	hidden := c.hiddenDelay(v) // no part of the lead, so that it is not told to others
+	v.Lead, v.SteadilyLate, v.Pace = c.lead+hidden, c.unexplained+hidden, c.pace
+	v.ClockUnset, v.Unheard = !c.set || v.Far, !c.set && c.unheard
 	doubtful := !c.set || c.last.timeless() || c.lateness(c.last) >= oddlyLate
 	v.WantsEcho = v.Echoed.IsZero() || doubtful && !v.BlockSyncing && v.Echoed.Before(c.last.Committed)
 	if c.height > 0 {
@@ -132,53 +140,71 @@ func (c *Clock) note(v View, block Arrival) {
 	waited, followed := block.Committed.Sub(c.last.Committed), c.height > 0 && !c.synced && !v.BlockSyncing
 	near := block.Needed || !v.Far && v.Echoed.After(c.last.Committed.Add(-BlockSlack))
 	// Old blocks come in a rush, and new ones no faster than they are made.
-	c.set = c.set || near && followed && waited >= block.Decided.Sub(c.last.Decided)/2
+	timely := near && followed && waited >= block.Decided.Sub(c.last.Decided)/2
+	c.unheard = timely && block.Unheard && !v.needsNoWitness() && len(c.servers) == 0
+	c.set = c.set || timely && !c.unheard
 	pace := cmp.Or(c.pace, v.BlockInterval)
 	steady := followed && waited < pace+quietAfter && v.Proven <= v.Height+1 && v.levelWithPeers()
 	c.gaps.note(block)
 	c.pace = c.gaps.pace(v.BlockInterval)
 	switch late := c.lateness(block); {
-	case late < 0, block.timeless() && near && steady && waited >= pace/2:
+	case block.timeless() && near && steady && waited >= pace/2:
+		// The validators have set their clocks back, so a server that has since fallen silent told a time that is gone.
+		maps.DeleteFunc(c.servers, func(_ string, r reading) bool { return v.Now.Sub(r.answered) > stepSpan })
+		fallthrough
+	case late < 0:
 		c.lead -= late
 		c.spanBegan = time.Time{}
 	case late < oddlyLate || !steady:
 		c.spanBegan = time.Time{}
 	default:
-		c.noteLate(block.Committed, late, near, block.Needed || v.Measured.After(c.spanBegan), v.ThirdMeasured.After(c.spanBegan))
+		c.noteLate(v, block.Committed, late, block.Needed || near && v.ThirdMeasured.After(c.spanBegan))
 	}
-	if late := c.lateness(block); late < oddlyLate {
-		c.unexplained, c.disowned = 0, false
-	} else if late > c.unexplained+oddlyLate { // a delay may have come on top
-		c.disowned = false
+	if c.lateness(block) < oddlyLate {
+		c.unexplained = 0
 	}
 	c.height, c.last, c.synced = v.Height, block, v.BlockSyncing
 }
 
-// excuse puts lateness down to the clocks, and returns the rest. It never takes the validators' time to be
-// earlier than any server has told in this span or, if none has, than the node's own.
-func (c *Clock) excuse(late time.Duration) time.Duration {
-	least, _ := c.servers.latest(c.spanBegan)
-	excused := max(0, min(late, c.lead-least))
-	c.lead -= excused
-	return late - excused
+// excuse puts unexplained lateness down to the clocks, as far as leaves the node so much lead.
+func (c *Clock) excuse(least time.Duration) {
+	excused := max(0, min(c.unexplained, c.lead-least))
+	c.lead, c.unexplained = c.lead-excused, c.unexplained-excused
 }
 
-// noteLate blames no clock while each block is later than the last, as it is for a node that gets them too slowly, nor while every link is slow.
-// A distance outlives its link, so the span goes on until the node has measured one since it began, or is far.
-func (c *Clock) noteLate(now time.Time, late time.Duration, near, measured, toAThird bool) {
+// leastLead is below zero only as far as every server that has answered in this span shows the node's clock to be fast.
+// A round trip is not enough for that, since one configured peer could forge it.
+func (c *Clock) leastLead() time.Duration {
+	var leads []time.Duration
+	for _, r := range c.servers {
+		if r.answered.After(c.spanBegan) {
+			leads = append(leads, r.told.Sub(r.asked))
+		}
+	}
+	if len(leads) == 0 {
+		return 0
+	}
+	return min(0, slices.Max(leads))
+}
+
+// noteLate blames no clock while each block is later than the last, as it is for a node that gets them too slowly.
+// timed is set if the node has timed a round trip to the validators since the span began.
+func (c *Clock) noteLate(v View, now time.Time, late time.Duration, timed bool) {
 	switch {
 	case c.spanBegan.IsZero():
 		c.spanBegan, c.soonest, c.soonestPrior = now, late, 0
 	case now.Sub(c.spanBegan) < stepSpan:
 		c.soonest = min(c.soonest, late)
 	case (c.soonest - c.soonestPrior).Abs() < inStep:
-		if c.unexplained = min(c.soonest, late); near && measured {
-			c.unexplained = c.excuse(c.unexplained)
+		switch c.unexplained = min(c.soonest, late); {
+		case v.Synchronised:
+			c.excuse(0)
+		case timed:
+			c.excuse(c.leastLead())
+		case isNear(v.ThirdMeasured, v.Now):
+			return // a distance outlives its link, so the span goes on until there is a new one, or none
 		}
-		c.disowned = c.unexplained > 0 && near && toAThird
-		if !near || measured {
-			c.spanBegan = time.Time{}
-		}
+		c.spanBegan = time.Time{}
 	default:
 		c.spanBegan, c.soonest, c.soonestPrior = now, late, c.soonest
 	}

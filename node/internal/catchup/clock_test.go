@@ -22,7 +22,8 @@ type follower struct {
 	idles         bool          // the app hash never changes
 	prompt        bool          // blocks are decided in their first round
 	pause, set    time.Duration // between blocks, on the chain and by the node's setting; a second if zero
-	self          []byte        // its address, if it is a validator with under a third of the power
+	synchronised  bool          // by its kernel's word
+	seated        bool          // it is a validator with under a third of the power, whose vote is in the next block if it comes within the pause
 	height        int64
 	made, decided time.Time // the last block, by the node's clock and by the validators'
 }
@@ -34,11 +35,12 @@ func (f *follower) gets(late time.Duration) bool {
 	}
 	f.made = f.made.Add(cmp.Or(f.pause, time.Second))
 	block := Arrival{Proposed: f.decided, Decided: f.made.Add(f.skew), Committed: f.made.Add(late), Idle: f.idles, Prompt: f.prompt}
+	block.Unheard = f.seated && late > cmp.Or(f.pause, time.Second)
 	if !block.Decided.After(block.Proposed) {
 		block.Decided = block.Proposed.Add(time.Millisecond)
 	}
 	f.decided = block.Decided
-	v := View{Now: block.Committed, Self: f.self, Height: f.height, BlockInterval: cmp.Or(f.set, time.Second)}
+	v := View{Now: block.Committed, Synchronised: f.synchronised, Height: f.height, BlockInterval: cmp.Or(f.set, time.Second)}
 	v.Peers = []Report{{Height: f.height, Listed: true, Asked: v.Now}}
 	if !f.serverless {
 		f.Expect("true")(v.Now, v.Now, v.Now.Add(f.skew))
@@ -75,7 +77,7 @@ func (f *follower) follows(blocks int) (answers bool) {
 
 func TestOldBlocksThatComeAsACutHealsAreNotRecentWhateverTheClock(t *testing.T) {
 	for _, skew := range []time.Duration{-time.Hour, 0, 25 * time.Second, time.Hour} {
-		f := follower{skew: skew}
+		f := follower{skew: skew, toAThird: skew < 0}
 		require.True(t, f.follows(15), "with a skew of %s", skew)
 		for late := 20; late > 4; late-- {
 			require.False(t, f.gets(time.Duration(late)*time.Second), "%d s late, with a skew of %s", late, skew)
@@ -113,7 +115,7 @@ func TestANodeGoesOnAnsweringWhenTheValidatorsClocksAreSetBack(t *testing.T) {
 
 // Its one neighbour is behind the same slow link, and so is level with it.
 func TestASteadyDelayIsNotTakenForAWrongClock(t *testing.T) {
-	for _, f := range []*follower{{serverless: true}, {}, {skew: -time.Hour}, {skew: time.Hour}} {
+	for _, f := range []*follower{{serverless: true}, {}, {synchronised: true}, {toAThird: true}, {skew: -time.Hour, toAThird: true}, {skew: time.Hour}} {
 		require.True(t, f.follows(15))
 		for range 60 {
 			require.False(t, f.gets(10*time.Second), "with a skew of %s", f.skew)
@@ -221,6 +223,7 @@ func TestBehindAStockPeerADelayIsHiddenOnlyAsFarAsTheClockIsSlow(t *testing.T) {
 	const skew = 10 * time.Second
 	for late := time.Duration(0); late < time.Minute; late += time.Second {
 		f := follower{skew: skew, serverless: true}
+		f.Expect("one that has never answered")
 		var answers bool
 		for range 60 {
 			answers = f.gets(late)
@@ -231,11 +234,10 @@ func TestBehindAStockPeerADelayIsHiddenOnlyAsFarAsTheClockIsSlow(t *testing.T) {
 }
 
 func TestOneServersTimeNeitherExcusesADelayNorSilencesANodeBesideAnHonestOne(t *testing.T) {
-	for _, lie := range []time.Duration{-time.Hour, time.Hour} {
-		f := follower{lie: lie}
-		require.True(t, f.follows(20), lie)
+	for _, f := range []*follower{{lie: -time.Hour}, {lie: -time.Hour, toAThird: true}, {lie: time.Hour, toAThird: true}, {lie: time.Hour, synchronised: true}} {
+		require.True(t, f.follows(20), f.lie)
 		for range 60 {
-			require.False(t, f.gets(10*time.Second), lie)
+			require.False(t, f.gets(10*time.Second), f.lie)
 		}
 	}
 }
@@ -255,23 +257,50 @@ func TestTwoTrueServersShowASteadyDelayThoughAThirdIsAsSlowAsTheNode(t *testing.
 	}
 }
 
-func TestOneOfThreeServersSilencesNoNode(t *testing.T) {
-	for _, lie := range []time.Duration{-time.Hour, time.Hour} {
-		f := follower{lie: lie}
+func TestOneOfThreeServersSilencesOnlyANodeThatCannotCheckItsOwnClock(t *testing.T) {
+	for f, answers := range map[*follower]bool{
+		{lie: -time.Hour}: true, {lie: time.Hour, synchronised: true}: true, {lie: time.Hour, toAThird: true}: true, {lie: time.Hour}: false,
+	} {
 		f.follows(20)
 		for range 60 {
 			f.third(0)
-			require.True(t, f.gets(0), lie)
+			require.Equal(t, answers, f.gets(0), f.lie)
+		}
+		require.True(t, new(Tracker).Following(f.view))
+	}
+}
+
+// Its clock is true, and the server's is as slow as the blocks are late.
+func TestNoServerAloneMakesANodeBlameItsClock(t *testing.T) {
+	for _, f := range []*follower{{}, {synchronised: true, toAThird: true}} {
+		f.serverless, f.lie = true, -10*time.Second
+		for range 60 {
+			require.False(t, f.gets(10*time.Second))
 		}
 	}
 }
 
-func TestANodeAnswersAgainOnceItsOnlyServerStopsTellingALateTime(t *testing.T) {
-	f := follower{serverless: true, lie: time.Hour}
-	require.False(t, f.follows(20))
-	require.True(t, new(Tracker).Following(f.view))
-	f.lie = 0
-	require.True(t, f.follows(20))
+func TestAServerThatLeftWithFastValidatorsSilencesNoNode(t *testing.T) {
+	f := follower{skew: 30 * time.Second}
+	require.True(t, f.follows(5))
+	f.serverless, f.skew = true, 0
+	require.True(t, f.follows(10))
+	require.True(t, f.follows(60))
+}
+
+// A server that has left may have been right, so its silence is not enough.
+func TestANodeAnswersAgainOnceAFastServerIsSetOrItsOwnClockIsSynchronised(t *testing.T) {
+	for name, mend := range map[string]func(*follower){
+		"the server is set":                       func(f *follower) { f.lie = time.Millisecond },
+		"it leaves, and the node is synchronised": func(f *follower) { f.lie, f.synchronised = 0, true },
+		"it leaves, and the validators are near":  func(f *follower) { f.lie, f.toAThird = 0, true },
+	} {
+		f := follower{serverless: true, lie: time.Hour}
+		require.False(t, f.follows(20), name)
+		require.True(t, new(Tracker).Following(f.view), name)
+		mend(&f)
+		require.True(t, f.follows(20), name)
+	}
 }
 
 // pair is two nodes that are each other's only servers.
@@ -317,7 +346,7 @@ func TestNodesThatAreEachOthersServersAnswerAgainOnceTheClocksAgree(t *testing.T
 }
 
 func TestADistanceFromBeforeADelayDoesNotExcuseIt(t *testing.T) {
-	f := follower{skew: 25 * time.Second, serverless: true}
+	f := follower{skew: 25 * time.Second, serverless: true, toAThird: true}
 	require.True(t, f.follows(5))
 	for range 60 {
 		f.distance += time.Second / fading
@@ -326,7 +355,7 @@ func TestADistanceFromBeforeADelayDoesNotExcuseIt(t *testing.T) {
 }
 
 func TestANodeThatIsOnlyJustNearAnswersAgainOnceItsClockIsSet(t *testing.T) {
-	f := follower{skew: 25 * time.Second, serverless: true, distance: farthestTrip}
+	f := follower{skew: 25 * time.Second, serverless: true, distance: farthestTrip, toAThird: true}
 	require.True(t, f.follows(5))
 	f.made, f.skew = f.made.Add(f.skew), 0
 	require.True(t, f.follows(30))
@@ -345,4 +374,47 @@ func TestASteadyDelayIsSeenThroughASlowClockThoughASecondServerIsDown(t *testing
 		f.gets(10 * time.Second)
 	}
 	require.False(t, f.gets(10*time.Second), "it calls an old state the latest")
+}
+
+// Only unmodified nodes or strangers lead to the validators.
+func TestNodesThatAreEachOthersServersAnswerAgainWithNoWayToAThird(t *testing.T) {
+	p := slowPair()
+	require.Equal(t, 2, p.get(5, 0))
+	for _, f := range p {
+		f.made, f.skew, f.synchronised = f.made.Add(f.skew), 0, true
+	}
+	require.Equal(t, 2, p.get(120, 0), "they refuse until one restarts")
+}
+
+// The slow link lies beyond an unmodified peer.
+func TestASteadyDelayIsSeenThroughASlowClockWhereverSomethingCouldShowIt(t *testing.T) {
+	const skew = 10 * time.Second
+	for name, f := range map[string]*follower{
+		"one of two servers is as slow": {skew: skew, lie: -skew},
+		"a validator with no server":    {skew: skew, serverless: true, seated: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for range 60 {
+				require.False(t, f.gets(skew), "it calls an old state the latest")
+			}
+			require.True(t, new(Tracker).Following(f.view))
+			require.True(t, f.follows(2), "the link is quick")
+			for range 60 {
+				require.False(t, f.gets(skew), "the delay is back")
+			}
+		})
+	}
+}
+
+func TestASteadyDelayIsSeenThroughASlowClockThoughAllServersAreDown(t *testing.T) {
+	const skew = 10 * time.Second
+	f := follower{skew: skew}
+	for range 20 {
+		require.False(t, f.gets(skew), "the server shows it")
+	}
+	f.serverless = true
+	for range 60 {
+		require.False(t, f.gets(skew), "it calls an old state the latest")
+	}
+	require.True(t, f.follows(2), "the link is quick")
 }

@@ -9,7 +9,7 @@
 // behind, stay in block sync, restart or fetch another state.
 //
 // Nor does the lack of such proof show that it is at the tip. That takes fresh signatures too:
-// the commit of a recent block, or validators' pulses that say that the next is still to come.
+// the commit of a recent block, or a quorum's pulses that say that the next is still to come.
 package catchup
 
 import (
@@ -57,8 +57,12 @@ type View struct {
 	BlockSyncing  bool
 	// Executing is set while the node has a block that it has not finished with.
 	Executing bool
-	// Undecided is set if validators have just said that the chain has no later block.
+	// Undecided is set if a quorum has just said that the chain has no later block.
 	Undecided bool
+	// Stalled is set if a third of the power has. One liar could make that false, so it never makes the node [Current].
+	Stalled bool
+	// Synchronised is set if the kernel says that its clock is.
+	Synchronised bool
 
 	// These are what [Clock.Complete] adds.
 
@@ -72,6 +76,8 @@ type View struct {
 	ClockUnset bool
 	// SteadilyLate is set if the blocks all come so late, by a delay or by a wrong clock, and the node cannot tell which.
 	SteadilyLate time.Duration
+	// Unheard is set while the clock is unset only since the node's own votes reach no block.
+	Unheard bool
 	// WantsEcho is set while the clock needs to know that the node's links are not all slow.
 	WantsEcho bool
 
@@ -95,6 +101,9 @@ type View struct {
 
 // behind allows for the one block that is always on its way to some node.
 func (v View) behind() bool { return v.Proven > v.Height+1 }
+
+// needsNoWitness reports whether the node can tell a delay from a slow clock by itself: by the kernel's word, or by a round trip to the validators.
+func (v View) needsNoWitness() bool { return v.Synchronised || isNear(v.ThirdMeasured, v.Now) }
 
 // outdated needs no clock but the node's steady one.
 func (v View) outdated() bool {
@@ -153,7 +162,7 @@ const (
 // A Verdict is a standing, and all that the next judgement needs to know of the past. The zero value is that of a node which has just started.
 type Verdict struct {
 	Standing Standing
-	arrived  bool // it has been current
+	arrived  bool // it has been current, or seen the chain stall at its height
 	trailing bool // it follows only by [View.trails]
 }
 
@@ -161,21 +170,31 @@ type Verdict struct {
 // A stall and a cut look the same from inside, so once the next block is overdue only the validators can say which it is.
 func Judge(v View, before Verdict) Verdict {
 	recent := !v.Slow() && !v.ClockUnset && !v.outdated()
-	stalled := v.Undecided && !v.Far && (v.Proven <= v.Height || v.Executing && !v.behind())
 	isLevel := level(v, before.Standing >= Level && !before.trailing)
 	switch {
 	case !isLevel && before.Standing >= Following && v.trails():
 		return Verdict{Standing: Following, arrived: before.arrived, trailing: true}
 	case !isLevel:
 		return Verdict{Standing: Behind, arrived: before.arrived}
-	case recent || stalled:
+	case recent || v.Undecided && v.mayBeLast():
 		return Verdict{Standing: Current, arrived: true}
-	case before.arrived || v.SteadilyLate > 0:
-		return Verdict{Standing: Following, arrived: before.arrived}
+	case before.arrived || v.SeemsStalled():
+		return Verdict{Standing: Following, arrived: true}
+	case v.SteadilyLate > 0 || v.Unheard:
+		return Verdict{Standing: Following}
 	default:
 		return Verdict{Standing: Level}
 	}
 }
+
+// mayBeLast reports whether nothing speaks against validators who say that the node's block is the chain's last.
+func (v View) mayBeLast() bool {
+	executingIt := v.Executing && !v.behind()
+	return !v.Far && (v.Proven <= v.Height || executingIt)
+}
+
+// SeemsStalled reports whether the chain waits at the node's height, if no validator lies.
+func (v View) SeemsStalled() bool { return v.Stalled && v.mayBeLast() }
 
 // trails reports whether the node is in touch, and only seconds behind. If it then refused transactions, its clients would slow the next node too.
 func (v View) trails() bool { return !v.BlockSyncing && !v.Quiet() && len(v.fresh()) > 0 }
@@ -195,7 +214,7 @@ func level(v View, was bool) bool {
 	switch {
 	case height < v.Proven:
 		return false
-	case v.Undecided:
+	case v.Stalled:
 		return true
 	case !recent && len(peers) == 0:
 		return false

@@ -24,9 +24,9 @@ func later(v View, proven int64) View {
 	return v
 }
 
-// vouched is a view in which validators have just said that the next block is undecided.
+// vouched is a view in which a quorum has just said that the next block is undecided.
 func vouched(v View) View {
-	v.Undecided = true
+	v.Undecided, v.Stalled = true, true
 	return v
 }
 
@@ -85,6 +85,13 @@ func TestANodeFollowsThroughAStallOnlyIfItWasAtTheTipBefore(t *testing.T) {
 	require.True(t, tracker.Following(at(time.Second, 100)))
 	require.True(t, tracker.Following(stalled))
 	require.False(t, tracker.Following(later(stalled, 102)))
+}
+
+func TestAThirdsWordOfAStallLetsANodeFollowButNotCallItsStateTheLatest(t *testing.T) {
+	restarted := at(time.Minute, 100)
+	restarted.BlockTime, restarted.Stalled = time.Time{}, true
+	require.Equal(t, Following, Judge(restarted, Verdict{}).Standing)
+	require.Equal(t, Following, Judge(restarted, Verdict{Standing: Current, arrived: true}).Standing)
 }
 
 func TestQuiet(t *testing.T) {

@@ -29,14 +29,23 @@ func (h *height) note(m *Pulse, by cmttypes.Address, now time.Time) {
 	}
 }
 
-// Open reports whether the chain had no block at a height at most so long ago. That is so if validators with a third of the power, without whom
-// there is no quorum, have since said that they have helped to decide none. lead is how far their clocks are ahead of this node's.
+// Open reports whether the chain had no block at a height at most so long ago. That is so if over two-thirds of the power have since said that they
+// have helped to decide none. It bears liars with under a third. lead is how far the validators' clocks are ahead of this node's.
 func (p *Pulses) Open(at int64, within, lead time.Duration) bool {
+	return p.claimedBy(threshold.Quorum, at, within, lead)
+}
+
+// Stalled is [Pulses.Open] for a third of the power, which is all that is left to speak in many a stall. It bears no liar, so no answer may rest on it.
+func (p *Pulses) Stalled(at int64, within, lead time.Duration) bool {
+	return p.claimedBy(threshold.Veto, at, within, lead)
+}
+
+func (p *Pulses) claimedBy(enough func(power, total int64) bool, at int64, within, lead time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
 	earliest := now.Add(lead - within).UnixNano()
-	aThird := func(of *height) bool {
+	undecided := func(of *height) bool {
 		if of == nil || len(of.undecided) == 0 {
 			return false
 		}
@@ -47,7 +56,7 @@ func (p *Pulses) Open(at int64, within, lead time.Duration) bool {
 				power += c.power
 			}
 		}
-		return threshold.Veto(power, of.set.TotalVotingPower()) // bears no liar, which is G84
+		return enough(power, of.set.TotalVotingPower())
 	}
-	return aThird(p.heights[at-1]) || aThird(p.heights[at])
+	return undecided(p.heights[at-1]) || undecided(p.heights[at])
 }

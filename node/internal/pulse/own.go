@@ -21,8 +21,8 @@ import (
 const (
 	// turnsAhead is how many turns before its own a validator begins to pulse. A large set's turns are slower, and most go to another validator.
 	turnsAhead, turnsAheadIfLarge, largeSet = 12, 6, 32
-	// A late block needs the word of only a third of the power. It is given by the largest validators that have half, and by leastSpeakers
-	// at least. The others join in if they have not heard a third within reserveAfter, though the block has been late for two beats.
+	// A late block needs the word of a quorum. It is given by the largest validators that have three-quarters of the power, and by leastSpeakers
+	// at least. The others join in if they have not heard a quorum within reserveAfter, though the block has been late for two beats.
 	leastSpeakers, reserveAfter = 16, 1500 * time.Millisecond
 )
 
@@ -117,7 +117,7 @@ func (n Node) isInReserve(set *cmttypes.ValidatorSet) bool {
 	for _, larger := range set.Validators[:max(0, rank)] {
 		above += larger.VotingPower
 	}
-	return rank >= leastSpeakers && 2*above >= set.TotalVotingPower()
+	return rank >= leastSpeakers && 4*above >= 3*set.TotalVotingPower() // a share of the work, on which no conclusion rests
 }
 
 // beat sleeps for as long as the node is in no set.

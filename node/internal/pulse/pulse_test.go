@@ -276,7 +276,7 @@ func TestAValidatorSaysOfAHeightOnlyWhatItKnows(t *testing.T) {
 	}
 }
 
-func TestAHeightIsOpenWhileAThirdOfThePowerHasJustSaidSo(t *testing.T) {
+func TestAHeightIsOpenWhileAQuorumHasJustSaidSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const within = time.Minute
 		n := newNetwork(t, 6)
@@ -288,14 +288,16 @@ func TestAHeightIsOpenWhileAThirdOfThePowerHasJustSaidSo(t *testing.T) {
 			return at
 		}
 		undecided := Pulse{Height: 10, Undecided: true}
-		require.True(t, hear(undecided, 1, 2).Open(10, within, 0))
-		require.False(t, hear(undecided, 1).Open(10, within, 0), "the rest are a quorum")
-		require.False(t, hear(Pulse{Height: 10}, 1, 2).Open(10, within, 0), "they are locked")
-		require.False(t, hear(Pulse{Height: 11, Undecided: true}, 1, 2).Open(10, within, 0), "they have gone on")
-		require.False(t, hear(undecided, 1, 2).Open(9, within, 0), "the node has yet to commit the block before")
-		require.False(t, hear(undecided, 1, 2).Open(10, within, 2*within), "by their clocks, the pulses were signed long ago")
+		require.True(t, hear(undecided, 1, 2, 3, 4, 5).Open(10, within, 0))
+		require.False(t, hear(undecided, 1, 2, 3, 4).Open(10, within, 0), "two-thirds are no quorum")
+		require.True(t, hear(undecided, 1, 2).Stalled(10, within, 0))
+		require.False(t, hear(undecided, 1).Stalled(10, within, 0), "the rest are a quorum")
+		require.False(t, hear(Pulse{Height: 10}, 1, 2, 3, 4, 5).Open(10, within, 0), "they are locked")
+		require.False(t, hear(Pulse{Height: 11, Undecided: true}, 1, 2, 3, 4, 5).Open(10, within, 0), "they have gone on")
+		require.False(t, hear(undecided, 1, 2, 3, 4, 5).Open(9, within, 0), "the node has yet to commit the block before")
+		require.False(t, hear(undecided, 1, 2, 3, 4, 5).Open(10, within, 2*within), "by their clocks, the pulses were signed long ago")
 
-		old := hear(undecided, 1, 2)
+		old := hear(undecided, 1, 2, 3, 4, 5)
 		time.Sleep(2 * within)
 		require.False(t, old.Open(10, within, -time.Hour), "whatever their clocks, the pulses came long ago")
 	})
@@ -310,7 +312,7 @@ func TestADecidedHeightIsNotOpenWhileItsValidatorsExecuteIt(t *testing.T) {
 		validator := Node{Self: key.PubKey().Address(), Guard: guard{key: key}, Executed: func() int64 { return 9 }}
 		require.True(t, n.takes(at, validator.pulse(testChain, role{next: 10}, executing, true)))
 	}
-	require.False(t, at.Open(10, time.Minute, 0))
+	require.False(t, at.Stalled(10, time.Minute, 0))
 }
 
 // BenchmarkAPulse is all that one costs a node whose every peer brings it, but for the connections themselves.

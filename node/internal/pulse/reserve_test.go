@@ -11,7 +11,7 @@ import (
 	"example.org/changeover/node/internal/catchup"
 )
 
-func TestALargeSetsSmallerHalfTellsOfALateBlockOnlyIfTheOtherCannot(t *testing.T) {
+func TestALargeSetsSmallestQuarterTellsOfALateBlockOnlyIfTheOthersCannot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size = 2 * leastSpeakers
 		n := newNetwork(t, size)
@@ -22,19 +22,23 @@ func TestALargeSetsSmallerHalfTellsOfALateBlockOnlyIfTheOtherCannot(t *testing.T
 			n.run(ctx, hub, i, n.set, nil)
 		}
 		time.Sleep(2 * time.Second)
-		staysOpen := func() {
+		stays := func(said func(int64, time.Duration, time.Duration) bool) {
 			for range 100 {
 				time.Sleep(beat / 2)
-				require.True(t, hub.Open(10, catchup.BlockSlack-time.Second, 0))
+				require.True(t, said(10, catchup.BlockSlack-time.Second, 0))
 			}
 		}
-		staysOpen()
+		stays(hub.Open)
 		for i, validator := range n.set.Validators {
-			require.Equal(t, i < leastSpeakers, hub.Life(validator.Address) != Life{}, i)
+			require.Equal(t, i < 3*size/4, hub.Life(validator.Address) != Life{}, i)
 		}
+		for _, stop := range stops[:size/3] {
+			stop()
+		}
+		stays(hub.Open)
 		for _, stop := range stops[:2*size/3] {
 			stop()
 		}
-		staysOpen()
+		stays(hub.Stalled)
 	})
 }

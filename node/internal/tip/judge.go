@@ -2,6 +2,7 @@ package tip
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -33,8 +34,10 @@ type Sources struct {
 	// Reached is a height that the chain is known to have reached, from outside the node's data.
 	Reached       int64
 	InitialHeight int64
-	// Undecided reports whether validators have said, within some time, that a height is still open.
-	Undecided func(height int64, within, lead time.Duration) bool
+	// These report whether a quorum, or a third of the power, has said within some time that a height is still open.
+	Undecided, Stalled func(height int64, within, lead time.Duration) bool
+	// Synchronised, if set, stands in for the kernel's word on its clock.
+	Synchronised func() bool
 }
 
 type judge struct {
@@ -43,11 +46,16 @@ type judge struct {
 	verdict atomic.Pointer[catchup.Verdict] // the last
 	survey  *survey
 	inHand  atomic.Pointer[inHand]
+	// synchronised is renewed by [Tip.Run], so that no query makes a system call.
+	synchronised atomic.Bool
 }
 
 // Attach gives the tip its sources. Until then the node is [Behind].
 func (t *Tip) Attach(sources Sources) {
 	j := &judge{Sources: sources, clock: &t.clock, survey: newSurvey(len(sources.Servers))}
+	if j.Synchronised == nil {
+		j.Synchronised = kernelIsSynchronised
+	}
 	t.clock.Recall(t.Last().Height, j.held)
 	j.verdict.Store(new(catchup.Verdict))
 	t.judge.Store(j)
@@ -86,9 +94,12 @@ func (j *judge) view(last Block) catchup.View {
 		BlockInterval: j.Timers.TimeoutCommit,
 		BlockSyncing:  j.Comet.ConsensusReactor().WaitSync(),
 		Executing:     j.Comet.BlockStore().Height() > last.Height,
+		Synchronised:  j.synchronised.Load(),
 	}
 	view = j.clock.Complete(j.Peers.Complete(view), func() (catchup.Arrival, bool) { return j.arrivalOf(last) })
-	view.Undecided = j.Undecided(max(last.Height+1, j.InitialHeight), catchup.BlockSlack, view.Lead)
+	next := max(last.Height+1, j.InitialHeight)
+	view.Stalled = j.Stalled(next, catchup.BlockSlack, view.Lead)
+	view.Undecided = view.Stalled && j.Undecided(next, catchup.BlockSlack, view.Lead)
 	return view
 }
 
@@ -111,7 +122,14 @@ func (j *judge) arrivalOf(block Block) (catchup.Arrival, bool) {
 	decided, err := comet.MedianTime(commit, signers)
 	return catchup.Arrival{
 		Proposed: block.Time, Decided: decided, Committed: block.Committed, Needed: needed, Prompt: commit.Round == 0, Idle: j.mayHaveIdled(block.Height),
+		Unheard: self != nil && !needed && !j.isInCommit(block.Height-1),
 	}, err == nil
+}
+
+// isInCommit reports whether the block after a height carries this node's precommit for it.
+func (j *judge) isInCommit(height int64) bool {
+	commit := j.Comet.BlockStore().LoadBlockCommit(height)
+	return commit != nil && slices.ContainsFunc(commit.Signatures, func(s cmttypes.CommitSig) bool { return bytes.Equal(s.ValidatorAddress, j.Self) })
 }
 
 // held describes a block of an earlier process, by the next one.

@@ -35,6 +35,7 @@ func Waiting(call context.Context, longest time.Duration) (context.Context, cont
 // settling reports whether all that keeps the node from the tip is that it is slow to commit the chain's last block.
 // The state before that block may not be called the latest, but a caller who waits will soon get the one after.
 func (s Snapshot) settling() bool {
+	wasSlow := s.Committed.Sub(s.inHand) > lateAfter
 	switch v := s.View; {
 	case s.Standing == Current: // the quorum's signatures may wait until CometBFT has saved its own state too
 		return s.superseded() && v.Now.Sub(s.Committed) < longestCommit
@@ -42,8 +43,10 @@ func (s Snapshot) settling() bool {
 		return false
 	case v.Executing:
 		return v.Now.Sub(s.inHand) < longestCommit
+	case s.Stalled(): // the rest of a quorum may be slower still
+		return (wasSlow || s.superseded()) && v.Now.Sub(s.Committed) < longestCommit
 	default:
-		return s.Committed.Sub(s.inHand) > lateAfter && v.Now.Sub(s.Committed) < wordAfter
+		return wasSlow && v.Now.Sub(s.Committed) < wordAfter
 	}
 }
 

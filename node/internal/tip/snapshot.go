@@ -36,7 +36,7 @@ type Snapshot struct {
 	Overdue bool
 	// Surveyed is set once each of the rpc_servers has answered, or failed to, when asked for the commit of the next block.
 	Surveyed bool
-	// Confirmed is the node's height if one of those servers, when last asked, knew from validators that the chain has no later block. Otherwise it is zero.
+	// Confirmed is the node's height if one of those servers, when last asked, was [Snapshot.Stalled] there. Otherwise it is zero.
 	Confirmed int64
 	// Halted is set once the application has refused a block, as it does for an upgrade.
 	Halted bool
@@ -57,6 +57,9 @@ func (s Snapshot) Require(standing Standing) error {
 		return fmt.Errorf("%w: this node is at height %d, and the chain may be further on", ErrCatchingUp, s.Height)
 	}
 }
+
+// Stalled reports whether a third of the power says that the chain waits at the node's height. That bears no liar, so no answer may rest on it.
+func (s Snapshot) Stalled() bool { return s.Standing >= Following && s.View.SeemsStalled() }
 
 // Stuck reports whether the last block is not vouched for, though the next should long have come.
 func (s Snapshot) Stuck() bool { return s.Overdue && s.superseded() }

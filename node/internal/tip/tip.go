@@ -35,7 +35,6 @@ type position struct {
 	agreed int64 // no block above it is vouched for
 	begun  int64 // the last block that the application was given, unless it refused that
 	ended  int64 // the last that it has executed
-	signed int64 // the last whose outcome a quorum has signed, or 0 once that quorum has gone
 	halted bool
 
 	next, nextVouched chan struct{}

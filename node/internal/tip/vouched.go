@@ -1,12 +1,6 @@
 package tip
 
-import (
-	"context"
-	"time"
-)
-
-// quorumTime is ample for signatures on an outcome to arrive. A block that comes sooner may have overtaken them.
-const quorumTime = time.Second
+import "context"
 
 // Vouched is [Snapshot.Vouched], and costs less. It is the last commit's height, or the one before.
 func (t *Tip) Vouched() int64 { return t.last.Load().vouched() }
@@ -34,12 +28,7 @@ func (t *Tip) AwaitVouched(ctx context.Context, height int64) error {
 // Executing withholds a block until [Tip.Vouch]. CometBFT executes one only if a quorum has
 // signed its header, and that agrees with the node on the block before, which is thereby vouched for.
 func (t *Tip) Executing(height int64) {
-	t.move(func(p *position) {
-		p.agreed, p.begun = height-1, height
-		if p.signed < p.agreed && time.Since(p.Committed) > quorumTime {
-			p.signed = 0
-		}
-	})
+	t.move(func(p *position) { p.agreed, p.begun = height-1, height })
 }
 
 // Begun is the highest block whose outcome the application may have. It has that a moment before [Tip.Commit].
@@ -50,20 +39,16 @@ func (t *Tip) Begun() int64 {
 
 // Vouch says that a quorum has signed what the node made of a block. It may come before the commit.
 func (t *Tip) Vouch(height int64) {
-	t.move(func(p *position) { p.agreed, p.signed = max(p.agreed, height), height })
+	t.move(func(p *position) { p.agreed = max(p.agreed, height) })
 }
 
 // Executed says that the application has a block's outcome, which it has yet to commit.
 func (t *Tip) Executed(height int64) { t.move(func(p *position) { p.ended = height }) }
 
-// Newest is the last block whose state a simulation may have read. signing is set if a quorum has
-// lately signed outcomes, and has not since let one go unsigned that it had time for.
-// Otherwise only the next block will vouch for it, and by then it is not the newest.
-func (t *Tip) Newest() (height int64, signing bool) {
-	const lately = 4
+// Newest is the last block whose state a simulation may have read.
+func (t *Tip) Newest() int64 {
 	last := t.last.Load()
-	height = max(last.Height, last.ended)
-	return height, last.signed > 0 && height-last.signed <= lately
+	return max(last.Height, last.ended)
 }
 
 // Halt says that the application has refused a block, as it does for an upgrade.

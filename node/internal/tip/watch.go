@@ -44,12 +44,13 @@ func (t *Tip) Run(ctx context.Context) {
 	// just after the reports came in, on a fast chain it would never think so.
 	for wait.Sleep(ctx, pollInterval/2+rand.N(pollInterval)) {
 		j.Peers.Poll()
+		j.synchronised.Store(j.Synchronised())
 	}
 }
 
 // askServer is for a node whose peers are cut off or delayed with it, or have pruned every commit that it could check, as after
 // a handoff. The servers in config.toml are believed no more than peers are, but they may have an archive.
-// They also tell the time, which a node needs if its own clock makes every block seem old, or an old one recent.
+// They also tell the time, which a node needs unless its own clock is synchronised.
 func (t *Tip) askServer(ctx context.Context, j *judge, i int, server *remote.Server) {
 	var last time.Time
 	for more := true; more; more = wait.Sleep(ctx, pollInterval/10) {
@@ -62,7 +63,7 @@ func (t *Tip) askServer(ctx context.Context, j *judge, i int, server *remote.Ser
 }
 
 // seekProof begins with the commit of the node's next block, which can be checked whatever became of the validators after it.
-// A server seldom has that, so it costs little. In a stall it returns the server's [knownLatest].
+// A server seldom has that, so it costs little. It returns the block at which the server sees the chain stall, or zero.
 func (j *judge) seekProof(ctx context.Context, server *remote.Server, view catchup.View) (latest int64) {
 	ask := func(height *int64) (proved, timedOut bool) {
 		asking, cancel := context.WithTimeout(ctx, rpcTimeout)
@@ -86,7 +87,9 @@ func (j *judge) seekProof(ctx context.Context, server *remote.Server, view catch
 		if status.SyncInfo.LatestBlockHeight > next {
 			ask(&status.SyncInfo.LatestBlockHeight)
 		}
-		return ifCurrent(asking, server, knownLatest(status, j.Comet.GenesisDoc().ChainID))
+		if status.NodeInfo.Network == j.Comet.GenesisDoc().ChainID {
+			return server.StalledAt(asking)
+		}
 	}
 	return 0
 }

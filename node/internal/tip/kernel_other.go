@@ -1,0 +1,5 @@
+//go:build !linux
+
+package tip
+
+func kernelIsSynchronised() bool { return false }
