@@ -33,7 +33,7 @@ One run each, with four validators on four shared cores, of a host that lost abo
 | Queries of the latest state that were answered in the stall | 50 of 50 | 0 of 50 |
 | From the quorum's return to the next answer | None was refused | 0.8 s |
 
-- In a stall every node says `catching_up`, so Hermes waits, and a health check takes every node out. Queries that name a height are answered. `TestTheToolsAndACourierWorkInAStall` runs `status`, the doctor, `export`, the live page and a courier that delivers L.
+- In a stall every node's `/status` says `catching_up`, so Hermes waits, and a health check on that takes every node out. Queries that name a height are answered. `TestTheToolsAndACourierWorkInAStall` runs `status`, the doctor, `export`, the live page and a courier that delivers L.
 - An idle chain with no empty blocks is answered for only if over two-thirds of the power runs this node, where a third was enough.
 - In a large set, validators with three-quarters of the power pulse about a late block, where half did. In a stall all do.
 - A server on 0.3.0 and a node on this release do not give each other the third's word.
@@ -41,3 +41,5 @@ One run each, with four validators on four shared cores, of a host that lost abo
 ## What failed
 
 After a slow commit, `/status` had waited for the other validators' signatures only while the node was at the tip, which its own third of the power showed. With a quorum it said `catching_up` at once, and `TestStatusWaitsForTheQuorumOnABlockThatWasSlowToCommit` failed. A third's word now keeps the caller waiting, and only a quorum's answers it.
+
+At first the stage needed the quorum too. A validator that joined a stalled chain then never showed `ready`, and three tests of that failed. The stage says whether a node is fit to validate, so it goes by the third again, with `stalled` beside it. A liar can thus make a partitioned node show both, but not answer.

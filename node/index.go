@@ -12,6 +12,7 @@ import (
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/outcome"
+	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/node/internal/txindex"
 )
 
@@ -101,7 +102,7 @@ func (f *follower) keepIndex(ctx context.Context) {
 }
 
 func (f *follower) dropFormerData(ctx context.Context) {
-	f.shelf.Run(ctx, f.tip, f.cmt.BlockStore(), f.app.Store, func() bool { return f.stage() == nodestatus.Ready })
+	f.shelf.Run(ctx, f.tip, f.cmt.BlockStore(), f.app.Store, func() bool { return f.stage() == nodestatus.Ready && f.tip.Now().Standing == tip.Current })
 }
 
 // doubts is [txindex.Mempool]. The front end is opened after the index, which it searches.

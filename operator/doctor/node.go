@@ -45,7 +45,7 @@ func running(f *Facts, found *findings) {
 			mend("Wait. If that does not rise, check its peers and its log.")
 	default:
 		if f.Stalled() > 0 && n.Height >= f.Height {
-			return // in a stall every node says that it is catching up, and the rule about blocks says what to do
+			return // it cannot tell the stall from a partition, and the rule about blocks says what to do
 		}
 		found.add(Warning, "It is %s, at height %s of %s.", n.Stage, overview.Count(n.Height), overview.Count(f.Height)).
 			mend("Wait. If that does not change, check its peers and its log.")

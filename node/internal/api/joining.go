@@ -58,9 +58,11 @@ func StatusRoute(status func() nodestatus.Status) *rpcserver.RPCFunc {
 }
 
 // Stage is how far a node with a state is, by its own account.
+// A stall waits for validators to be ready, so a third's word of one will do here. No answer about the state rests on the stage.
 func Stage(now tip.Snapshot, archiveIsComplete bool) nodestatus.Stage {
+	caughtUp := now.Standing == tip.Current || now.Stalled()
 	switch {
-	case now.Standing < tip.Current || now.Height == 0: // before the first block, no quorum has signed for any state
+	case !caughtUp || now.Height == 0: // before the first block, no quorum has signed for any state
 		return nodestatus.CatchingUp
 	case !archiveIsComplete:
 		return nodestatus.FillingArchive
