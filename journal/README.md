@@ -933,6 +933,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G99. The claim of a node that was stopped for good takes the lease (open in part)](bug-G99-a-stopped-nodes-claim.md)
 - [G100. Restarted validators wait for a proven block that never comes (open)](bug-G100-a-commit-without-its-block.md)
 - [G101. A validator on a new disk needs its operator (open)](bug-G101-a-new-disk-needs-its-operator.md)
+- [G102. Two stalls lasted with tmkms](bug-G102-two-stalls-with-tmkms.md)
 - [V77. The upgrade to SDK 0.54 voided payments that had code 0 and no public key](bug-V77-an-upgrade-voids-a-keyless-payment.md)
 - [T79. A plain start pruned what join was told to keep](bug-T79-join-forgets-pruning.md)
 - [T80. An init that failed left default settings in a used home](bug-T80-a-failed-init-invents-settings.md)

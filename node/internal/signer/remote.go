@@ -2,9 +2,12 @@ package signer
 
 import (
 	"errors"
+	"io"
 	"strings"
+	"syscall"
 
 	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
@@ -50,12 +53,19 @@ func (s verified) SignProposal(chainID string, proposal *cmtproto.Proposal) erro
 	return nil
 }
 
-// signerHasPassed is true if a signer says, in CometBFT's words, that it has another vote at that step or the next.
+// signerHasPassed is true if a signer has another vote at that step or a later one. CometBFT's says so, and tmkms hangs up.
+// A signer that has only lost its connection then costs a vote for nothing, which is always safe.
 func signerHasPassed(refusal error) bool {
-	return signerSays(refusal, "step regression") || signerHasAnother(refusal)
+	hungUp := errors.Is(refusal, io.EOF) || errors.Is(refusal, syscall.EPIPE) || errors.Is(refusal, syscall.ECONNRESET)
+	return hungUp || signerSays(refusal, "step regression") || signerHasAnother(refusal)
 }
 
-func signerHasAnother(refusal error) bool { return signerSays(refusal, "conflicting data") }
+// signerHasAnother is true if a signer has something else at that step. For tmkms, another block anywhere in the round counts, even a warrant's.
+func signerHasAnother(refusal error) bool {
+	const tmkmsDoubleSign = 2
+	remote, answered := errors.AsType[*privval.RemoteSignerError](refusal)
+	return answered && remote.Code == tmkmsDoubleSign || signerSays(refusal, "conflicting data")
+}
 
 func signerSays(refusal error, words string) bool {
 	return refusal != nil && strings.Contains(refusal.Error(), words)

@@ -1,0 +1,15 @@
+# G102. Two stalls lasted with tmkms
+
+Found by an internal review of our dependencies, with tmkms 0.15.
+
+**How they showed.** A validator that had lost its home in a stall took a warrant in the place of the next round's proposal. tmkms then refused its prevote for the real block, for ever. And [G62's fix](bug-G62-a-signer-that-is-ahead.md) did nothing with tmkms.
+
+**Cause.** The guard knew only CometBFT's words for a refusal, and so did the test signer. tmkms refuses a second block anywhere in a round, with its error code 2, and hangs up when asked to go back.
+
+**Fix.** Both count as a signer that has passed the step, so a late block gets G62's vote for nothing. To vote only for nothing in a warrant's round was proposed, and would cost CometBFT's signer a round that it does not need to lose.
+A connection that breaks by chance is taken for a refusal too. That costs a vote for nothing, which is always safe. A precommit for a block is still asked for only after a refusal in words.
+
+**Tests.** `testsigner.Tmkms` has tmkms's rules. `TestANodeVotesInTheRoundOfItsWarrantThoughTmkmsAllowsOneBlockARound` and `TestANodeVotesThoughTmkmsHasPassedTheStep` failed before.
+With the real tmkms and four CometBFT nodes, on a crowded machine, the first stall ended after 33 s and the second after 36 s. That is one run of each; in a second of each the review's set-up never reached the stall. The review had watched them last for 100 s.
+
+**Left as it was.** A hang-up does not say at which round the signer is. So a standby on tmkms cannot show that it shares the holder's signer, and needs the override in a stall.
