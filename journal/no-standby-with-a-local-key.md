@@ -37,6 +37,16 @@ The four that stay have marked tests in `signer/twins_test.go`. An unmodified pa
 
 ## What it costs
 
+Four validators on IAVL made a block a second, and one came back on a new disk with its keys and settings. These are single runs, on three cores of a machine whose host withheld a tenth to a sixth of the CPU.
+
+| From its start | 0.3.0 | Now |
+|---|---|---|
+| The chain goes on | It votes after 9.4 s. | It exits after 4.8 s, and again within 0.4 s of a restart. After `take-key` it votes in 10.5 s. |
+| The chain needs it | No block in 90 s, without the override | With `take-key` first, blocks come after 22 s. |
+
+The package did not shrink as had been hoped. The reports were 200 lines, and the command with its stop is nearly as long. Most of what looks like the standby's code serves remote signers and clones.
+The scripts signing/1, 7, 10 and G49 of the internal tests run a standby with a local key, so their set-up now fails: it exits.
+
 - No automatic failover with a local key, and [a validator on a new disk needs its operator](bug-G101-a-new-disk-needs-its-operator.md).
 - A restarted validator whose claims reach no block does not vote while the chain goes on without it. If the chain needs it, it signs after the quorum probe, as before.
 - A validator that restarts within eight blocks of its last claim, and just before its key joins the active set, misses a few blocks or delays one by a quorum probe.

@@ -63,3 +63,21 @@ func finishTheWipe(ctx context.Context, home string) (removed int) {
 	}
 	return removed
 }
+
+// One new validator is dead, so the chain stalls until the one that has a new disk votes.
+const newDiskInAStall = `
+chain = { validators = 4, power = "equal", state = "2MB" }
+hub = { validators = 4, power = "equal", churn = "0s" }
+links.chains = 1
+load = { rate = 20, fixed = 0.1, before = "5s", after = "75s" }
+faults = [
+  { at = "handoff+2blocks", do = "leave", who = "old:all" },
+  { at = "handoff+10s", do = "kill", who = "new:rank:1..1" },
+  { at = "handoff+15s", do = "wipe", whole = true, who = "new:rank:4..4", for = "3s" },
+]
+`
+
+func TestAValidatorThatTakesItsKeyOnANewDiskEndsAStall(t *testing.T) {
+	t.Parallel()
+	require.Zero(t, exitCode(t, tool(t, "rehearse", scenarioFile(t, newDiskInAStall), "--out", outDir(t))))
+}

@@ -40,6 +40,27 @@ func (d disk) wipe() error {
 	return os.WriteFile(filepath.Join(d.data(), signStateFile), []byte(`{"height":"0","round":0,"step":0}`), 0o600)
 }
 
+// hasGuard reports whether a node with our signing guard has run in the home.
+func (d disk) hasGuard() bool {
+	_, err := os.Stat(filepath.Join(d.home, "config", "signing_lock.json"))
+	return err == nil
+}
+
+// restoreConfig leaves only new copies of what an operator backs up: the keys, the genesis file and the settings.
+func (d disk) restoreConfig() error {
+	config := filepath.Join(d.home, "config")
+	entries, err := os.ReadDir(config)
+	for _, entry := range entries {
+		path := filepath.Join(config, entry.Name())
+		if filepath.Ext(path) == ".toml" || slices.Contains([]string{"genesis.json", "node_key.json", "priv_validator_key.json"}, entry.Name()) {
+			err = errors.Join(err, copyFile(path, path+".copy"), os.Rename(path+".copy", path))
+		} else {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}
+
 // discardChain is what the operator of a stock node does when it won't run on its data.
 func (d disk) discardChain() error {
 	entries, err := os.ReadDir(d.data())

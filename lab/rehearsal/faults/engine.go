@@ -23,6 +23,8 @@ type Fleet interface {
 	Stop(*layout.Process)
 	Pause(*layout.Process)
 	Resume(*layout.Process)
+	// TakeKey is the command that the operator of a stopped node runs on a new disk.
+	TakeKey(*layout.Process) error
 
 	Home(*layout.Process) string
 	BehaviourPath(*layout.Process) string

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -62,6 +63,9 @@ func (t *target) hold(index int, f scenario.Fault, random *rand.Rand) error {
 	}
 	switch f.Do { // the rest leave the disk alone
 	case scenario.Wipe:
+		if f.Whole {
+			return t.replaceDisk()
+		}
 		return t.disk.wipe()
 	case scenario.Rollback:
 		return t.disk.rollBack()
@@ -72,6 +76,15 @@ func (t *target) hold(index int, f scenario.Fault, random *rand.Rand) error {
 		return err
 	}
 	return nil
+}
+
+// replaceDisk also does what the error of a validator on a new disk tells its operator to.
+func (t *target) replaceDisk() error {
+	hadGuard := t.disk.hasGuard()
+	if err := errors.Join(t.disk.wipe(), t.disk.restoreConfig()); err != nil || !hadGuard {
+		return err
+	}
+	return t.fleet.TakeKey(t.Process)
 }
 
 func (t *target) flippedBy(index int) []string {

@@ -25,6 +25,7 @@ func (d *diary) Kill(*layout.Process)                 { d.done = append(d.done, 
 func (d *diary) Stop(*layout.Process)                 { d.done = append(d.done, "stop") }
 func (d *diary) Pause(*layout.Process)                { d.done = append(d.done, "pause") }
 func (d *diary) Resume(*layout.Process)               { d.done = append(d.done, "resume") }
+func (d *diary) TakeKey(*layout.Process) error        { d.done = append(d.done, "take-key"); return nil }
 func (d *diary) Home(*layout.Process) string          { return d.home }
 func (d *diary) BehaviourPath(*layout.Process) string { return filepath.Join(d.home, "behaviour") }
 
@@ -54,6 +55,26 @@ func (p patient) write(name, content string) {
 func (p patient) read(name string) string {
 	content, _ := os.ReadFile(filepath.Join(p.disk.data(), name))
 	return string(content)
+}
+
+func TestAWholeWipeLeavesOnlyNewCopiesOfWhatAnOperatorBacksUp(t *testing.T) {
+	p := newPatient(t, layout.OldNode)
+	for _, name := range []string{"../config/node_key.json", "../config/app.toml", "../config/signing_lock.json", "state.db/1.ldb"} {
+		p.write(name, "some")
+	}
+	key := filepath.Join(p.home, "config", "node_key.json")
+	original, err := os.Stat(key)
+	require.NoError(t, err)
+	require.NoError(t, p.launch())
+	require.NoError(t, p.hold(0, scenario.Fault{Do: scenario.Wipe, Whole: true}, nil))
+	require.NoError(t, p.release(0))
+
+	require.Equal(t, []string{"start", "kill", "take-key", "start"}, p.done)
+	require.Equal(t, "some some", p.read("../config/node_key.json")+" "+p.read("../config/app.toml"))
+	require.Empty(t, p.read("../config/signing_lock.json")+p.read("state.db/1.ldb"))
+	copied, err := os.Stat(key)
+	require.NoError(t, err)
+	require.False(t, os.SameFile(original, copied))
 }
 
 func TestUndoingOneFaultLeavesTheOthersInForce(t *testing.T) {

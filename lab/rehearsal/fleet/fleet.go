@@ -5,6 +5,8 @@ package fleet
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -64,6 +66,20 @@ func (f *Fleet) Start(p *layout.Process) error {
 	// Some programs leave files in the user's folders, whatever home they are given.
 	command.Env = append(command.Env, "HOME="+f.Home(p), "TMPDIR="+f.Home(p), trace.Variable+"="+f.traceFile(p))
 	return f.supervisor.Start(command)
+}
+
+// TakeKey runs the node's command of that name.
+func (f *Fleet) TakeKey(p *layout.Process) error {
+	node, err := f.programs.Command(p)
+	if err != nil {
+		return fmt.Errorf("configuring %s: %w", p.Name, err)
+	}
+	command := exec.Command(node.Path, "take-key", "--home", f.Home(p))
+	command.Dir, command.Env = node.Dir, slices.Concat(process.Inherited(), node.Env, []string{"HOME=" + f.Home(p)})
+	if said, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("take-key on %s: %w: %s", p.Name, err, said)
+	}
+	return nil
 }
 
 // Running reports whether a process exists, paused or not.

@@ -15,6 +15,7 @@ type Fault struct {
 	Who    Selector      // the zero value for Cancel and Replan
 	For    time.Duration // then undone; 0 means for good
 	Amount Amount
+	Whole  bool // a Wipe takes the whole home
 }
 
 // Verb is what a fault does.
@@ -94,6 +95,9 @@ func readFault(t *table) Fault {
 	f.Who = readWho(t, f.Do)
 	f.For = get(t, "for", 0, undoAfter)
 	f.Amount = readAmount(t, f.Do)
+	if f.Whole = get(t, "whole", false, asBool); f.Whole && f.Do != Wipe {
+		t.refuse("whole", fmt.Errorf("only a wipe can take a whole home, not %s", f.Do))
+	}
 	return f
 }
 

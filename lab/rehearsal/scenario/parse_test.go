@@ -56,9 +56,9 @@ func TestValuesAreTyped(t *testing.T) {
 	require.Equal(t, Burst{3, 10 * time.Second, 2 * time.Minute}, s.Load.Burst)
 	require.Equal(t, []RelayerGroup{{Count: 2, Style: Bisect, Links: 1}}, s.Relayers)
 	require.Equal(t, []Fault{
-		{0, Trigger{Event: Syncing, Percent: 50, Blocks: 3}, Throttle, Selector{Group: NewNodes, Pick: Rank, From: 2, To: 4}, 5 * time.Second, Amount{BytesPerSecond: 2_000_000}},
-		{0, Trigger{Event: Ready, Delay: time.Minute}, Skew, Selector{Group: OldNodes, Pick: Proposer}, 0, Amount{Duration: -3 * time.Second}},
-		{0, Trigger{Event: Handoff, Blocks: -3}, Churn, Selector{Group: HubNodes, Pick: All}, 0, Amount{Percent: 25}},
+		{0, Trigger{Event: Syncing, Percent: 50, Blocks: 3}, Throttle, Selector{Group: NewNodes, Pick: Rank, From: 2, To: 4}, 5 * time.Second, Amount{BytesPerSecond: 2_000_000}, false},
+		{0, Trigger{Event: Ready, Delay: time.Minute}, Skew, Selector{Group: OldNodes, Pick: Proposer}, 0, Amount{Duration: -3 * time.Second}, false},
+		{0, Trigger{Event: Handoff, Blocks: -3}, Churn, Selector{Group: HubNodes, Pick: All}, 0, Amount{Percent: 25}, false},
 	}, s.Faults)
 }
 
