@@ -9,11 +9,13 @@
 | Wait for the wrapped bytes, by the node's own broadcast | cosmos/evm v0.7 makes no broadcast, and v0.6 refuses a nonce that is ahead although it queues it. |
 | Refuse a nonce that is ahead, at once | A wallet's parallel calls arrive in any order. They wait instead, until the call's time is up. |
 | Wait, and leave the server as it is | go-ethereum runs a batch's calls in turn, and cosmos/evm does so for a whole websocket. ethers batches by default. A batch of 100 would need 100 blocks, and would never end with its nonces reversed. |
-| **Wait, and run the sends of a batch or a socket side by side** | Chosen. It takes a handler of 130 lines before the stock one. |
+| **Wait, and run the sends of a batch or a socket side by side** | Chosen. It takes a handler of 150 lines before the stock one. |
 
-The pool queues only 64 transactions of an account. So a call offers its transaction again after each block, if the pool has dropped it.
+The pool queues only 64 transactions of an account. So a call offers its transaction again after each block, unless the pool has it queued. At first it did so only if the pool had dropped it. On v0.7, on a machine with ten times more work than cores, two tests then ran out of their 27 s. They passed on two quieter cores, so the cause may have been the load alone. But by reading, the node's mempool can drop a transaction that the pool keeps, and only custody had offered that again.
+
+A call first had the server's own 30 s, less a tenth. A test that restarts the only validator then failed once more on crowded cores, and a handoff may take a minute. So sends now have 75 s, whatever `json-rpc.http-timeout` says.
 
 **A mistake on the way.** The first build gave the server the node's plain client, so hashes still came at once. The handoff's test passed all the same. Three of the new tests failed, one of them with a hash for each of two rivals.
 
-**Costs.** A client that waits for each hash gets one transaction a block. A wallet cannot offer to speed a transaction up, though a second call with that nonce still replaces it, and the loser's call says so. In a stall of over 27 s, calls fail with `may still run`.
+**Costs.** A client that waits for each hash gets one transaction a block. A wallet cannot offer to speed a transaction up, though a second call with that nonce still replaces it, and the loser's call says so. In a stall of over 75 s, calls fail with `may still run`.
 ethers waits for receipts anyway. In `TestAnEthereumClientDoesNotNoticeTheHandoff`, on four crowded cores, its slowest transaction took 3.1 s, against 4.0 s in the build above whose hashes did not wait. Those are single runs, and show only that the wait is lost in the noise.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	evmserver "github.com/cosmos/evm/server"
 	evmconfig "github.com/cosmos/evm/server/config"
@@ -50,6 +51,9 @@ func (b batches) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	calls := callsOf(body)
+	if hasSend(body) {
+		r = withTimeToSend(w, r)
+	}
 	if tooMany := b.limit > 0 && len(calls) > b.limit; tooMany || !slices.ContainsFunc(calls, isSend) {
 		b.stock.ServeHTTP(w, withBody(r, body))
 		return
@@ -66,6 +70,13 @@ func (b batches) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		answers = append(answers, callsOf(part.Bytes())...)
 	}
 	_ = json.NewEncoder(w).Encode(answers) // the client has gone
+}
+
+// withTimeToSend lifts json-rpc.http-timeout, which go-ethereum reads from the request's server.
+func withTimeToSend(w http.ResponseWriter, r *http.Request) *http.Request {
+	deadline, connection := time.Now().Add(longestSend+evmconfig.DefaultHTTPTimeout), http.NewResponseController(w)
+	_, _ = connection.SetReadDeadline(deadline), connection.SetWriteDeadline(deadline) // a websocket's call has neither
+	return r.WithContext(context.WithValue(r.Context(), http.ServerContextKey, &http.Server{WriteTimeout: time.Until(deadline), ReadHeaderTimeout: time.Until(deadline)}))
 }
 
 // runApart runs all the sends at once, and then the other calls as one batch.
@@ -106,6 +117,10 @@ func (b batches) answer(ctx context.Context, message []byte) json.RawMessage {
 func callsOf(message []byte) (calls []json.RawMessage) {
 	_ = json.Unmarshal(message, &calls) // the stock server words the error
 	return calls
+}
+
+func hasSend(message []byte) bool {
+	return isSend(message) || slices.ContainsFunc(callsOf(message), isSend)
 }
 
 func isSend(call json.RawMessage) bool {

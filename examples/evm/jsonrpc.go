@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -48,8 +47,7 @@ func serveJSONRPC(serverCtx *server.Context, clientCtx client.Context, ctx conte
 		node: clientCtx.Client.(rpcclient.Client), accounts: authtypes.NewQueryClient(clientCtx), pool: a.pool,
 		pendingAt: a.pendingAt, awaitBlocks: running.AwaitBlocks,
 	}
-	patience := cmp.Or(config.JSONRPC.HTTPTimeout, evmconfig.DefaultHTTPTimeout) * 9 / 10
-	mempool, clientCtx := a.forJSONRPC(ctx, sender{app: a, find: eth.tx, awaitBlocks: running.AwaitBlocks, patience: patience}, clientCtx)
+	mempool, clientCtx := a.forJSONRPC(ctx, sender{app: a, find: eth.tx, node: running}, clientCtx)
 	if !config.JSONRPC.Enable {
 		return nil
 	}

@@ -118,7 +118,6 @@ func isOutOfTurn(err error) bool {
 type committingClient struct {
 	rpcclient.Client
 	sender sender
-	offer  func(tx []byte) error
 }
 
 func (c committingClient) BroadcastTxSync(ctx context.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
@@ -127,7 +126,7 @@ func (c committingClient) BroadcastTxSync(ctx context.Context, tx cmttypes.Tx) (
 		return c.Client.BroadcastTxSync(ctx, tx)
 	}
 	return &coretypes.ResultBroadcastTx{Hash: tx.Hash()}, c.sender.send(ctx, msg, func() error {
-		if err := c.offer(tx); !isOutOfTurn(err) { // which the server would take for a yes
+		if err := c.sender.node.Offer(tx); !isOutOfTurn(err) { // which the server would take for a yes
 			return err
 		}
 		return nil
@@ -139,7 +138,6 @@ func (a *app) forJSONRPC(ctx context.Context, sender sender, clientCtx client.Co
 	if state, err := a.latestState(); err == nil { // or else genesis sets the EVM's globals, which the server needs before any block
 		_, _ = a.modules.Modules["evm"].(vm.AppModule).PreBlock(state) // which does only that, and never fails
 	}
-	running := node.RunningIn(ctx)
-	go a.offerPromoted(ctx, running)
-	return a.mempool.ExperimentalEVMMempool, clientCtx.WithClient(committingClient{clientCtx.Client.(rpcclient.Client), sender, running.Offer})
+	go a.offerPromoted(ctx, sender.node)
+	return a.mempool.ExperimentalEVMMempool, clientCtx.WithClient(committingClient{clientCtx.Client.(rpcclient.Client), sender})
 }

@@ -37,8 +37,9 @@ func TestARepairedNodeGivesAFormerBlocksOwnGasLimitOrAnError(t *testing.T) {
 
 	number := hexutil.EncodeUint64(whole)
 	require.Equal(t, answerOf(validator, "eth_getBlockByNumber", number, false), answerOf(gateway, "eth_getBlockByNumber", number, false))
-	recent := hexutil.EncodeUint64(uint64(last + 26))
-	gateway.awaitHeight(last + 28)
+	executed := max(last+26, gateway.height()+1) // after whichever snapshot it has fetched
+	recent := hexutil.EncodeUint64(uint64(executed))
+	gateway.awaitHeight(executed + 2)
 	require.Contains(t, fmt.Sprint(answerOf(gateway, "eth_feeHistory", 1, recent, []int{50})), recent)
 	number = hexutil.EncodeUint64(spoilt)
 	for method, args := range map[string][]any{"eth_getBlockByNumber": {number, false}, "eth_getHeaderByNumber": {number}, "eth_feeHistory": {1, number, nil}} {

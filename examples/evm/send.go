@@ -8,29 +8,33 @@ import (
 
 	storetypes "cosmossdk.io/store/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/evm/mempool/txpool"
 	vmtypes "github.com/cosmos/evm/x/vm/types"
 	"github.com/ethereum/go-ethereum/common"
+
+	"example.org/changeover/node"
 )
 
 // This file is for changeover. A wallet takes a hash to mean that its transaction will run, and a pool cannot promise that:
 // its node may leave with the old validators, and another pool may have a rival with that nonce. So a hash waits for the block.
 
-const blockPoll = 20 * time.Millisecond
+const (
+	blockPoll = 20 * time.Millisecond
+	// longestSend outlasts the minute that a handoff may take, since ethers gives up at an error.
+	longestSend = 75 * time.Second
+)
 
 // sender stands between the JSON-RPC server and the pool.
 type sender struct {
 	app *app
 	// find returns the probe that says whether a block has a transaction.
 	find func(common.Hash) probe
-	// awaitBlocks is [node.Running.AwaitBlocks].
-	awaitBlocks func(context.Context) error
-	// patience ends a call before the server does, which would give no reason.
-	patience time.Duration
+	node node.Running
 }
 
 // send returns nil only once a block has the transaction. admit gives it to the pool.
 func (s sender) send(ctx context.Context, msg *vmtypes.MsgEthereumTx, admit func() error) error {
-	ctx, cancel := context.WithTimeout(ctx, s.patience)
+	ctx, cancel := context.WithTimeout(ctx, longestSend)
 	defer cancel()
 	if err := s.app.pool.awaitStart(ctx); err != nil {
 		return err
@@ -45,11 +49,9 @@ func (s sender) send(ctx context.Context, msg *vmtypes.MsgEthereumTx, admit func
 		if height = s.nextBlock(ctx, height); ctx.Err() != nil {
 			return s.undecided(msg)
 		}
-		if !s.app.pool.Has(hash) && !s.isNonceUsed(msg) {
-			_ = admit() // the pool may have had no room. If it refuses now, a peer may still have the transaction.
-		}
+		s.offerAgain(msg)
 	}
-	if s.awaitBlocks(ctx) != nil {
+	if s.node.AwaitBlocks(ctx) != nil {
 		return s.undecided(msg)
 	}
 	switch committed, err := isCommitted(ctx); {
@@ -59,6 +61,16 @@ func (s sender) send(ctx context.Context, msg *vmtypes.MsgEthereumTx, admit func
 		return fmt.Errorf("nonce %d is used, but this node cannot tell whether by %s: %w", msg.AsTransaction().Nonce(), hash, err)
 	default:
 		return fmt.Errorf("nonce too low: another transaction has used nonce %d, so %s will never run", msg.AsTransaction().Nonce(), hash)
+	}
+}
+
+// offerAgain is for a transaction that the pool, or the node's mempool, may have dropped for want of room.
+func (s sender) offerAgain(msg *vmtypes.MsgEthereumTx) {
+	if s.app.pool.Status(msg.Hash()) == txpool.TxStatusQueued || s.isNonceUsed(msg) {
+		return
+	}
+	if wrapped, err := wrap(s.app.TxConfig, msg.AsTransaction()); err == nil {
+		_ = s.node.Offer(wrapped) // after a refusal, a peer may still have it
 	}
 }
 

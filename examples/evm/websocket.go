@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"slices"
 
 	evmconfig "github.com/cosmos/evm/server/config"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
@@ -79,7 +78,7 @@ func (s socketRelay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case err != nil:
 			return
-		case isSend(message) || slices.ContainsFunc(callsOf(message), isSend): // which would hold up the socket's other calls
+		case hasSend(message): // which would hold up the socket's other calls
 			sends.Go(func() error { return subscriber.send(s.calls.answer(ctx, message)) })
 		case !subscriber.serve(ctx, message) && stock.WriteMessage(kind, message) != nil:
 			return
