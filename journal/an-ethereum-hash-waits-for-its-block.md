@@ -15,7 +15,8 @@ The pool queues only 64 transactions of an account. So a call offers its transac
 
 A call first had the server's own 30 s, less a tenth. A test that restarts the only validator then failed once more on crowded cores, and a handoff may take a minute. So sends now have 75 s, whatever `json-rpc.http-timeout` says.
 
-**A mistake on the way.** The first build gave the server the node's plain client, so hashes still came at once. The handoff's test passed all the same. Three of the new tests failed, one of them with a hash for each of two rivals.
+**Mistakes on the way.** Each call first loaded its block's results, so 450 calls decoded one block 450 times, and a crowded node fell behind and restarted. A call now only searches the index.
+The first build gave the server the node's plain client, so hashes still came at once. The handoff's test passed all the same. Three of the new tests failed, one of them with a hash for each of two rivals.
 
 **Costs.** A client that waits for each hash gets one transaction a block. A wallet cannot offer to speed a transaction up, though a second call with that nonce still replaces it, and the loser's call says so. In a stall of over 75 s, calls fail with `may still run`.
 ethers waits for receipts anyway. In `TestAnEthereumClientDoesNotNoticeTheHandoff`, on four crowded cores, its slowest transaction took 3.1 s, against 4.0 s in the build above whose hashes did not wait. Those are single runs, and show only that the wait is lost in the noise.

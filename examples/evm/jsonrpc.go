@@ -47,7 +47,7 @@ func serveJSONRPC(serverCtx *server.Context, clientCtx client.Context, ctx conte
 		node: clientCtx.Client.(rpcclient.Client), accounts: authtypes.NewQueryClient(clientCtx), pool: a.pool,
 		pendingAt: a.pendingAt, awaitBlocks: running.AwaitBlocks,
 	}
-	mempool, clientCtx := a.forJSONRPC(ctx, sender{app: a, find: eth.tx, node: running}, clientCtx)
+	mempool, clientCtx := a.forJSONRPC(ctx, sender{app: a, heightOf: eth.heightOf, node: running}, clientCtx)
 	if !config.JSONRPC.Enable {
 		return nil
 	}

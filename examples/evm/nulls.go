@@ -130,21 +130,30 @@ func (n nulls) ask(ctx context.Context, probe probe, method string, args ...any)
 // says goes by the words that docs/reference/transactions.md lists.
 func says(err error, words string) bool { return err != nil && strings.Contains(err.Error(), words) }
 
-// tx needs no old blocks for a transaction that the node has seen pending. So a wallet can wait for its own on a node that has joined.
 func (n nulls) tx(hash common.Hash) probe {
 	n.pendingAt(hash) // now too, since it may leave the pool during the call
 	return func(ctx context.Context) (bool, error) {
-		query := fmt.Sprintf("%s.%s='%s'", vmtypes.TypeMsgEthereumTx, vmtypes.AttributeKeyEthereumTxHash, hash.Hex())
-		found, err := n.node.TxSearch(ctx, query, false, nil, nil, "")
-		if since, seen := n.pendingAt(hash); seen && says(err, "blocks below") {
-			found, err = n.node.TxSearch(ctx, fmt.Sprintf("%s AND tx.height>=%d", query, since), false, nil, nil, "")
-		}
-		if err != nil || len(found.Txs) == 0 {
+		height, err := n.heightOf(ctx, hash)
+		if err != nil || height == 0 {
 			return false, err
 		}
-		_, err = n.node.BlockResults(ctx, &found.Txs[0].Height)
+		_, err = n.node.BlockResults(ctx, &height)
 		return true, err
 	}
+}
+
+// heightOf returns 0 if no block has the transaction. It needs no old blocks for one that the node has seen pending.
+// So a wallet can wait for its own on a node that has joined.
+func (n nulls) heightOf(ctx context.Context, hash common.Hash) (int64, error) {
+	query := fmt.Sprintf("%s.%s='%s'", vmtypes.TypeMsgEthereumTx, vmtypes.AttributeKeyEthereumTxHash, hash.Hex())
+	found, err := n.node.TxSearch(ctx, query, false, nil, nil, "")
+	if since, seen := n.pendingAt(hash); seen && says(err, "blocks below") {
+		found, err = n.node.TxSearch(ctx, fmt.Sprintf("%s AND tx.height>=%d", query, since), false, nil, nil, "")
+	}
+	if err != nil || len(found.Txs) == 0 {
+		return 0, err
+	}
+	return found.Txs[0].Height, nil
 }
 
 func (n nulls) blockAt(named json.RawMessage) probe {

@@ -27,9 +27,9 @@ const (
 // sender stands between the JSON-RPC server and the pool.
 type sender struct {
 	app *app
-	// find returns the probe that says whether a block has a transaction.
-	find func(common.Hash) probe
-	node node.Running
+	// heightOf returns 0 if no block has a transaction.
+	heightOf func(context.Context, common.Hash) (int64, error)
+	node     node.Running
 }
 
 // send returns nil only once a block has the transaction. admit gives it to the pool.
@@ -41,21 +41,23 @@ func (s sender) send(ctx context.Context, msg *vmtypes.MsgEthereumTx, admit func
 	}
 	hash := msg.Hash()
 	refusal := admit()
-	if refusal != nil && !s.app.pool.Has(hash) && !s.isNonceUsed(msg) {
-		return refusal
-	}
-	isCommitted := s.find(hash)
-	for height := s.app.pending.height(); !s.isNonceUsed(msg); {
+	s.app.pendingAt(hash) // which notes it
+	waits := refusal == nil || s.app.pool.Has(hash)
+	for height, first := s.app.pending.height(), true; !s.isNonceUsed(msg); first = false {
+		if !waits {
+			return refusal
+		} else if !first {
+			s.offerAgain(msg)
+		}
 		if height = s.nextBlock(ctx, height); ctx.Err() != nil {
 			return s.undecided(msg)
 		}
-		s.offerAgain(msg)
 	}
 	if s.node.AwaitBlocks(ctx) != nil {
 		return s.undecided(msg)
 	}
-	switch committed, err := isCommitted(ctx); {
-	case committed:
+	switch height, err := s.heightOf(ctx, hash); {
+	case height > 0:
 		return nil
 	case err != nil:
 		return fmt.Errorf("nonce %d is used, but this node cannot tell whether by %s: %w", msg.AsTransaction().Nonce(), hash, err)
@@ -66,7 +68,7 @@ func (s sender) send(ctx context.Context, msg *vmtypes.MsgEthereumTx, admit func
 
 // offerAgain is for a transaction that the pool, or the node's mempool, may have dropped for want of room.
 func (s sender) offerAgain(msg *vmtypes.MsgEthereumTx) {
-	if s.app.pool.Status(msg.Hash()) == txpool.TxStatusQueued || s.isNonceUsed(msg) {
+	if s.app.pool.Status(msg.Hash()) == txpool.TxStatusQueued {
 		return
 	}
 	if wrapped, err := wrap(s.app.TxConfig, msg.AsTransaction()); err == nil {
