@@ -16,6 +16,7 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/commas"
 )
 
@@ -110,4 +111,18 @@ func Announced(home string) (rpc RPC, running bool) {
 	}
 	text, err := io.ReadAll(held)
 	return rpc, err == nil && json.Unmarshal(text, &rpc) == nil
+}
+
+// Find returns the address of a home's node, for package admit to dial. It goes by the settings only if no running node has said where it listens.
+func Find(dir string, settings *cmtconfig.RPCConfig) (address string, err error) {
+	rpc, running := Announced(dir)
+	if !running {
+		if rpc, err = Of(settings); err != nil {
+			return "", fmt.Errorf("%w: mend that setting in its config.toml, or run this as the node's own user", err)
+		}
+	}
+	if rpc.Address == "" {
+		return "", errors.New("the node serves no RPC, so it cannot be asked: set laddr under [rpc] in its config.toml")
+	}
+	return rpc.Address, admit.Local(rpc.Address, rpc.Certificate)
 }

@@ -3,7 +3,6 @@ package doctor
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -69,7 +68,7 @@ func ReadHome(dir string) (*Home, error) {
 	home.stock = StockSettings{SignerAddress: read.Signer, NoRecheck: !read.Mempool.Recheck, MinRetainBlocks: read.Retain}
 	read.RPC.RootDir = dir
 	var err error
-	if home.rpc, err = findRPC(dir, read.RPC); err != nil {
+	if home.rpc, err = listening.Find(dir, read.RPC); err != nil {
 		return nil, err
 	}
 	if !filepath.IsAbs(read.DBDir) {
@@ -77,20 +76,6 @@ func ReadHome(dir string) (*Home, error) {
 	}
 	home.data = slices.Compact([]string{filepath.Join(dir, "data"), read.DBDir})
 	return home, nil
-}
-
-// findRPC goes by the settings only if no running node has said where it listens.
-func findRPC(dir string, settings *cmtconfig.RPCConfig) (address string, err error) {
-	rpc, running := listening.Announced(dir)
-	if !running {
-		if rpc, err = listening.Of(settings); err != nil {
-			return "", fmt.Errorf("%w: mend that setting in its config.toml, or run this as the node's own user", err)
-		}
-	}
-	if rpc.Address == "" {
-		return "", errors.New("the node serves no RPC, so it cannot be asked: set laddr under [rpc] in its config.toml")
-	}
-	return rpc.Address, admit.Local(rpc.Address, rpc.Certificate)
 }
 
 // Endpoints are where to ask about the chain: the servers that the node knows, since it may itself

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/viper"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/textfile"
 	"example.org/changeover/x/changeover/ready"
@@ -107,10 +108,12 @@ func (h *stockHome) open(cmd *cobra.Command) (node ready.Stock, err error) {
 	if err := errors.Join(settings.ReadConfig(bytes.NewReader(text)), settings.Unmarshal(config)); err != nil {
 		return node, fmt.Errorf("%s: %w", path, err)
 	}
-	if config.SetRoot(h.dir); h.rpc != "" {
-		config.RPC.ListenAddress = h.rpc
-	}
+	config.SetRoot(h.dir)
 	node = ready.Stock{Config: config, Tolerance: settings.GetDuration(ready.ToleranceKey), Watch: &ready.Watch{}, Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
-	node.Client, err = ready.Dial(config)
+	if h.rpc != "" {
+		node.Client, err = admit.Dial(h.rpc)
+	} else {
+		node.Client, err = ready.Dial(config)
+	}
 	return node, err
 }

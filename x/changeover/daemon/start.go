@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/changeover/internal/listening"
 	"example.org/changeover/x/changeover/ready"
 )
 
@@ -25,9 +26,12 @@ const longestSocketDir = 100
 
 // StartCommand is [server.StartCmdWithOptions], with the sender of heartbeats, and room for them in the mempool and in proposals.
 func StartCommand(newApp servertypes.AppCreator, defaultHome string, options server.StartCmdOptions) *cobra.Command {
-	s := &start{}
+	s := &start{withdraw: func() {}}
 	own := options.PostSetup
 	options.PostSetup = func(serverCtx *server.Context, clientCtx client.Context, ctx context.Context, tasks *errgroup.Group) error {
+		if withdraw, err := listening.Announce(s.Config.RootDir, s.Config.RPC); err == nil { // otherwise tools go by config.toml
+			s.withdraw = withdraw
+		}
 		if s.sends {
 			tasks.Go(func() error { s.send(ctx, clientCtx); return nil }) // the SDK stops CometBFT only after its tasks
 		}
@@ -48,7 +52,7 @@ func StartCommand(newApp servertypes.AppCreator, defaultHome string, options ser
 		if err != nil {
 			return err
 		}
-		defer stopRelay()
+		defer func() { s.withdraw(); stopRelay() }()
 		return run(cmd, args)
 	}
 	return cmd
@@ -60,6 +64,8 @@ type start struct {
 	sends bool
 	relay *ready.Relay
 	watch ready.Watch
+	// withdraw takes back the announcement of where the RPC listens.
+	withdraw func()
 }
 
 func (s *start) log() ready.Logger { return s.Logger.With("module", "changeover") }

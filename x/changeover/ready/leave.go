@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 
@@ -69,10 +70,10 @@ func Leave(ctx context.Context, config *cmtconfig.Config, client Client, log Log
 	var said string
 	for unanswered, free := 0, 0; wait.Sleep(ctx, pollInterval); {
 		height, err := node.height(ctx)
-		if err != nil {
+		if err != nil && !strings.Contains(err.Error(), ErrBehind.Error()) {
 			return "", fmt.Errorf("the node does not answer: %w", err)
 		}
-		if height == last {
+		if err != nil || height == last {
 			continue
 		}
 		last = height

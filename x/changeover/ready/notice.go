@@ -141,5 +141,5 @@ func (s *Sender) giveNotice(ctx context.Context, isNeeded func(Tip, Status) bool
 }
 
 func mayGainSeat(status Status) bool {
-	return status.Pending && status.NoticeHeight == 0 && status.HeartbeatHeight != 0 && !status.Counted
+	return status.NoticeHeight == 0 && status.HeartbeatHeight != 0 && !status.Counted
 }

@@ -4,18 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/keyfile"
+	"example.org/changeover/internal/listening"
 	"example.org/changeover/internal/wait"
 )
 
@@ -114,11 +114,11 @@ func checkNodeKey(path string, self *coretypes.ResultStatus) error {
 	return err
 }
 
-// Dial returns a client of the first RPC address on which a node listens.
+// Dial returns a client of the node that runs in a home.
 func Dial(config *cmtconfig.Config) (Client, error) {
-	address, _, _ := strings.Cut(config.RPC.ListenAddress, ",")
-	if address = strings.TrimSpace(address); address == "" {
-		return nil, errors.New("the node serves no RPC: set laddr under [rpc] in config.toml, for example to tcp://127.0.0.1:26657")
+	address, err := listening.Find(config.RootDir, config.RPC)
+	if err != nil {
+		return nil, err
 	}
-	return rpchttp.New(address, "/websocket") // an address for every interface reaches this machine
+	return admit.Dial(address)
 }
