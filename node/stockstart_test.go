@@ -159,6 +159,29 @@ func TestAnOutgoingStockValidatorStaysUntilTheNewSetHasItsLastBlock(t *testing.T
 	require.NoError(t, <-old.exited)
 }
 
+// Our nodes gossip transactions to a peer that has no state yet, and any client can send it one.
+func TestAStockNodeThatIsSentATransactionDuringStateSyncJoins(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, joiner := nodes[0], nodes[1]
+	stockStart(nodes...)
+	validator.config.Consensus.TimeoutCommit, validator.snapshotEvery = 300*time.Millisecond, 20
+	start(validator)
+	validator.awaitHeight(23)
+	joiner.trust(validator)
+	joiner.config.StateSync.DiscoveryTime = 5 * time.Second
+	start(joiner)
+	joiner.await("refuse a payment", func() bool {
+		res, err := joiner.BroadcastTxSync(t.Context(), payment(t, 1))
+		return err == nil && res.Code != 0
+	})
+	joiner.awaitHeight(validator.height())
+	joiner.await("catch up", func() bool {
+		status, err := joiner.Status(t.Context())
+		return err == nil && !status.SyncInfo.CatchingUp
+	})
+	joiner.save(payment(t, 1))
+}
+
 // A block takes two payments, so the backlog is many times a heartbeat's life, and clients fill each place as it comes free.
 func TestHeartbeatsGetThroughStockMempoolsThatAreFull(t *testing.T) {
 	nodes := newNetwork(t, 1, 2)

@@ -344,7 +344,7 @@ func (a *auditor) mayNotKnow(e record.Entry, height int64) bool {
 	case strings.Contains(lookup.Error, "catching up"), !strings.Contains(lookup.Error, "not found"):
 		return true
 	case height < lookup.Earliest:
-		return strings.Contains(lookup.Error, "pruned")
+		return strings.Contains(lookup.Error, "pruned") || a.isStockWithoutTheBlock(e.Node)
 	default: // a block is stored, and then run, before it is indexed
 		return height >= lookup.Latest-1 && (searchedBelow(lookup.Error, height) || !a.isStale(e.Node, height-1, e.At))
 	}

@@ -26,3 +26,12 @@ func (a *auditor) allAreStock() bool {
 	own := slices.DeleteFunc(slices.Clone(a.Manifest.Nodes), func(node record.Node) bool { return node.Chain != a.Main.ID })
 	return len(own) > 0 && !slices.ContainsFunc(own, func(node record.Node) bool { return !node.Stock })
 }
+
+// isStockWithoutTheBlock excuses a "not found" for a height below the node's oldest block, and lists that. CometBFT has no other words for it.
+func (a *auditor) isStockWithoutTheBlock(node string) bool {
+	stock := node != "" && a.mayBeStock(node)
+	if stock {
+		a.caveatf(`A stock node said "not found" of a transaction from before its oldest block, where ours say "pruned".`)
+	}
+	return stock
+}

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -21,15 +22,23 @@ type application struct {
 	lane  *ready.Lane
 	room  *room
 	watch *ready.Watch
+	// syncing is set from the start of a state sync until the next commit. The SDK would check a transaction on the empty state, its
+	// inter-block cache would remember that what was read is absent, and the first block would fail. Our nodes gossip to such peers.
+	syncing *atomic.Bool
 }
 
-func newApplication(app servertypes.Application, mempool *cmtconfig.MempoolConfig, watch *ready.Watch) application {
+func newApplication(app servertypes.Application, config *cmtconfig.Config, watch *ready.Watch) application {
 	lane := ready.NewLane(server.NewCometABCIWrapper(app))
 	lane.Shared = true
-	return application{app, lane, newRoom(mempool), watch}
+	a := application{app, lane, newRoom(config.Mempool), watch, new(atomic.Bool)}
+	a.syncing.Store(config.StateSync.Enable && app.CommitMultiStore().LastCommitID().Version == 0)
+	return a
 }
 
 func (a application) CheckTx(req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	if a.syncing.Load() {
+		return sdkerrors.ResponseCheckTxWithEvents(sdkerrors.ErrInvalidHeight.Wrap("the node has no state yet"), 0, 0, nil, false), nil
+	}
 	isHeartbeat := types.IsHeartbeatTx(req.Tx)
 	if !isHeartbeat && req.Type == abci.CheckTxType_New && !a.room.admits(req.Tx) {
 		return sdkerrors.ResponseCheckTxWithEvents(sdkerrors.ErrMempoolIsFull, 0, 0, nil, false), nil // as the SDK's client words CometBFT's refusal
@@ -55,6 +64,7 @@ func (a application) FinalizeBlock(req *abci.RequestFinalizeBlock) (*abci.Respon
 
 func (a application) Commit() (*abci.ResponseCommit, error) {
 	res, err := a.lane.Commit(context.Background(), &abci.RequestCommit{})
+	a.syncing.Store(false)
 	a.room.recount(func() bool { return ready.PlanIsPending(a.lane) })
 	return res, err
 }

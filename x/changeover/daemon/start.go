@@ -71,7 +71,7 @@ type start struct {
 func (s *start) log() ready.Logger { return s.Logger.With("module", "changeover") }
 
 func (s *start) wrap(app servertypes.Application) servertypes.Application {
-	return newApplication(app, s.Config.Mempool, &s.watch)
+	return newApplication(app, s.Config, &s.watch)
 }
 
 // around works for every release of the SDK, whose creators differ in their arguments.

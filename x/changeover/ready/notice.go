@@ -35,6 +35,7 @@ var errStillNeeded = errors.New("the chain has stalled, and needs this validator
 func (s *Sender) AfterNotice(stop context.Context, staying func()) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	forget := context.AfterFunc(stop, func() {
+		defer close(s.noticeEnded)
 		defer cancel()
 		s.leaving.Store(true)
 		limit := time.AfterFunc(timeForNotice(s.cfg.Node.Tip()), cancel) // which holds even if the application or the signer does not answer

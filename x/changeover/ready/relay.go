@@ -274,7 +274,7 @@ func (c *framed) askForGrant(wanted grantRequest, decided int64) (*types.Heartbe
 	switch {
 	case err != nil:
 	case answer == nil:
-		err = privval.ErrUnexpectedResponse
+		err = errors.New("it answered with something else")
 	case answer.Error != nil:
 		err = errors.New(answer.Error.Description)
 	default:

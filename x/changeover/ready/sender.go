@@ -86,11 +86,12 @@ type Config struct {
 
 // A Sender is safe for concurrent use.
 type Sender struct {
-	cfg      Config
-	key      crypto.PrivKey // signs the heartbeats
-	request  leaveRequest
-	leaving  atomic.Bool // from then on a heartbeat would undo the notice
-	arriving atomic.Bool // a heartbeat is on its way that will undo an earlier stop's notice, or may gain a seat
+	cfg         Config
+	key         crypto.PrivKey // signs the heartbeats
+	request     leaveRequest
+	noticeEnded chan struct{} // closed once a stop makes no more calls to the node
+	leaving     atomic.Bool   // from then on a heartbeat would undo the notice
+	arriving    atomic.Bool   // a heartbeat is on its way that will undo an earlier stop's notice, or may gain a seat
 
 	mu    sync.Mutex
 	grant *types.HeartbeatKeyGrant // the latest, if the key is with a remote signer
@@ -98,7 +99,7 @@ type Sender struct {
 
 // New starts nothing.
 func New(cfg Config) *Sender {
-	s := &Sender{cfg: cfg, key: cfg.Key, request: newLeaveRequest(cfg.Home)}
+	s := &Sender{cfg: cfg, key: cfg.Key, request: newLeaveRequest(cfg.Home), noticeEnded: make(chan struct{})}
 	if s.key == nil {
 		s.key = ed25519.GenPrivKey() // it lives as long as this process, so there is no secret to keep
 	}

@@ -63,10 +63,17 @@ func (s Stock) Run(stop context.Context) error {
 	s.Log.Info("Sending heartbeats whenever the chain asks for them", "address", cfg.Address)
 	ctx, cancel := sender.AfterNotice(stop, func() {})
 	defer cancel()
-	// A call within the node's process cannot be given up, and must not hold up its stop.
-	go node.follow(ctx)
-	go sender.Run(ctx)
+	var calling sync.WaitGroup
+	calling.Go(func() { node.follow(ctx) })
+	calling.Go(func() { sender.Run(ctx) })
 	<-ctx.Done()
+	// A call within the node's process cannot be given up, and would panic if the node closed its stores under it.
+	ended := make(chan struct{})
+	go func() { calling.Wait(); <-sender.noticeEnded; close(ended) }()
+	select {
+	case <-ended:
+	case <-time.After(callTime): // the application hangs
+	}
 	return nil
 }
 
