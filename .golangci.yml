@@ -21,7 +21,7 @@ linters:
         x:
           files: ["${config-path}/x/**", "!$test"]
           list-mode: lax
-          allow: [example.org/changeover/handoff, example.org/changeover/x, example.org/changeover/internal/absence, example.org/changeover/internal/proofspecs, example.org/changeover/internal/verified, example.org/changeover/internal/wired, example.org/changeover/internal/textfile, example.org/changeover/internal/family, example.org/changeover/internal/wait, example.org/changeover/internal/keyfile, example.org/changeover/internal/admit, example.org/changeover/internal/listening, example.org/changeover/internal/commands, example.org/changeover/internal/compat/cosmos]
+          allow: [example.org/changeover/handoff, example.org/changeover/x, example.org/changeover/internal/absence, example.org/changeover/internal/proofspecs, example.org/changeover/internal/verified, example.org/changeover/internal/wired, example.org/changeover/internal/textfile, example.org/changeover/internal/family, example.org/changeover/internal/wait, example.org/changeover/internal/keyfile, example.org/changeover/internal/listening, example.org/changeover/internal/commands, example.org/changeover/internal/compat/cosmos]
           deny:
             - {pkg: example.org/changeover, desc: imports run one way}
         # Larkspur is the exception: a whole chain, which the tests of every part run.

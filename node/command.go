@@ -12,6 +12,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/commands"
 	"example.org/changeover/internal/version"
 	"example.org/changeover/node/internal/appstore"
@@ -28,7 +29,7 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 	startNode := func(serverCtx *server.Context, clientCtx client.Context) error {
 		return exitIfKeyIsInUse(start(serverCtx, clientCtx, newApp, options))
 	}
-	root.AddCommand(cli.Join(defaultHome, options.built(), newApp, options.AddFlags, startNode), commands.Listing(), commands.Leave(), cli.OptIn(), commands.Rotation(signer.AttestByWarrant), signer.OverrideCommand(), signer.TakeKeyCommand())
+	root.AddCommand(cli.Join(defaultHome, options.built(), newApp, options.AddFlags, startNode), commands.Listing(admit.Dial), commands.Leave(), cli.OptIn(), commands.Rotation(signer.AttestByWarrant), signer.OverrideCommand(), signer.TakeKeyCommand())
 	newAppOffline := newApp // the node opens its own store, to hear of damage
 	if options.ChunkedStore {
 		root.AddCommand(cli.ConvertStore(appstore.ReadOptions))

@@ -38,9 +38,9 @@ const optInSteps = `To opt in:
 `
 
 // Listing returns the command by which a validator offers its key for a list.
-func Listing() *cobra.Command {
+func Listing(dial Dialer) *cobra.Command {
 	var entry listing.Listing
-	var trustedRPC string
+	trusted := trustedNode{dial: dial}
 	cmd := &cobra.Command{
 		Use: "listing", Short: "Print this validator's signed entry for a list, or for opting in", Long: listingHelp, Args: cobra.NoArgs,
 		Example: "listing --chain-id larkspur-1 --name Alder --payee cosmos1... --peer alder.example.org:26656 > alder.json",
@@ -54,7 +54,7 @@ func Listing() *cobra.Command {
 			if err := complete(&entry, config); err != nil {
 				return err
 			}
-			if err := sign(cmd.Context(), &entry, config, trustedRPC); err != nil {
+			if err := sign(cmd.Context(), &entry, config, trusted); err != nil {
 				return err
 			}
 			encoder := json.NewEncoder(cmd.OutOrStdout())
@@ -75,7 +75,7 @@ func Listing() *cobra.Command {
 	set.StringVar(&entry.Provider, "provider-chain-id", "", "the chain that you validate, if this one follows it")
 	set.StringVar(&entry.Operator, "operator", "", "your validator's operator address on that chain, such as cosmosvaloper1...")
 	cmd.MarkFlagsRequiredTogether("provider-chain-id", "operator")
-	set.StringVar(&trustedRPC, "trusted-rpc", "", trustedRPCUsage)
+	set.StringVar(&trusted.address, "trusted-rpc", "", trustedRPCUsage)
 	return cmd
 }
 
@@ -97,9 +97,9 @@ func complete(entry *listing.Listing, config *cmtconfig.Config) error {
 	return entry.Validate()
 }
 
-func sign(ctx context.Context, entry *listing.Listing, config *cmtconfig.Config, trustedRPC string) error {
+func sign(ctx context.Context, entry *listing.Listing, config *cmtconfig.Config, trusted trustedNode) error {
 	if config.PrivValidatorListenAddr != "" {
-		return withRemoteSigner(ctx, entry.Chain, config.PrivValidatorListenAddr, trustedRPC, func(signer *privval.SignerClient, decided int64) error {
+		return withRemoteSigner(ctx, entry.Chain, config.PrivValidatorListenAddr, trusted, func(signer *privval.SignerClient, decided int64) error {
 			return entry.Sign(signer, decided, time.Now())
 		})
 	}

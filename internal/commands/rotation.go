@@ -37,7 +37,8 @@ type Attester func(config *cmtconfig.Config, text []byte) (types.Attestation, er
 
 // Rotation returns the command by which a listed key names its successor. beside is nil unless the node leaves it a way to the signer.
 func Rotation(beside Attester) *cobra.Command {
-	var chainID, trustedRPC string
+	var chainID string
+	var trusted trustedNode
 	cmd := &cobra.Command{
 		Use: "rotation LISTING", Short: "Print this listed validator's consent to a new key", Long: rotationHelp + rotationBesideNode, Args: cobra.ExactArgs(1),
 		Example: "rotation new-key.json > rotation.json",
@@ -59,7 +60,7 @@ func Rotation(beside Attester) *cobra.Command {
 				return fmt.Errorf("%s names no payee: give `listing` the --payee that is on the list. With none there, only an amendment can change the key", args[0])
 			}
 			msg := &types.MsgRotateKey{Payee: next.Payee, Listing: *next.Message()}
-			consent, err := attest(cmd.Context(), server.GetServerContextFromCmd(cmd).Config, beside, chainID, trustedRPC, msg.Consent())
+			consent, err := attest(cmd.Context(), server.GetServerContextFromCmd(cmd).Config, beside, chainID, trusted, msg.Consent())
 			if err != nil {
 				return fmt.Errorf("%w: name the --home of the node that signs now", err)
 			}
@@ -76,12 +77,12 @@ func Rotation(beside Attester) *cobra.Command {
 	cmd.Flags().StringVar(&chainID, "chain-id", "", "the chain whose list it is on; "+chainIDDefault)
 	if beside == nil {
 		cmd.Long = rotationHelp + rotationInItsPlace
-		cmd.Flags().StringVar(&trustedRPC, "trusted-rpc", "", trustedRPCUsage)
+		cmd.Flags().StringVar(&trusted.address, "trusted-rpc", "", trustedRPCUsage)
 	}
 	return cmd
 }
 
-func attest(ctx context.Context, config *cmtconfig.Config, beside Attester, chainID, trustedRPC string, text []byte) (a types.Attestation, err error) {
+func attest(ctx context.Context, config *cmtconfig.Config, beside Attester, chainID string, trusted trustedNode, text []byte) (a types.Attestation, err error) {
 	var key crypto.PrivKey
 	switch address := config.PrivValidatorListenAddr; {
 	case address == "":
@@ -90,7 +91,7 @@ func attest(ctx context.Context, config *cmtconfig.Config, beside Attester, chai
 		return beside(config, text)
 	default:
 		key = ed25519.GenPrivKey() // it signs this one text, and is then forgotten
-		err = withRemoteSigner(ctx, chainID, address, trustedRPC, func(signer *privval.SignerClient, decided int64) error {
+		err = withRemoteSigner(ctx, chainID, address, trusted, func(signer *privval.SignerClient, decided int64) error {
 			a.Grant = &types.HeartbeatKeyGrant{Key: key.PubKey().Bytes(), Height: decided, Time: time.Now().UTC()}
 			proposal := a.Grant.Proposal()
 			err := signer.SignProposal(chainID, proposal)

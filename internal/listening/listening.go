@@ -3,6 +3,9 @@
 package listening
 
 import (
+	"bytes"
+	"context"
+	"crypto/tls"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -16,7 +19,6 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 
-	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/commas"
 )
 
@@ -113,16 +115,38 @@ func Announced(home string) (rpc RPC, running bool) {
 	return rpc, err == nil && json.Unmarshal(text, &rpc) == nil
 }
 
-// Find returns the address of a home's node, for package admit to dial. It goes by the settings only if no running node has said where it listens.
-func Find(dir string, settings *cmtconfig.RPCConfig) (address string, err error) {
-	rpc, running := Announced(dir)
+// Find goes by the settings only if no running node has said where it listens.
+func Find(home string, settings *cmtconfig.RPCConfig) (rpc RPC, err error) {
+	rpc, running := Announced(home)
 	if !running {
 		if rpc, err = Of(settings); err != nil {
-			return "", fmt.Errorf("%w: mend that setting in its config.toml, or run this as the node's own user", err)
+			return rpc, fmt.Errorf("%w: mend that setting in its config.toml, or run this as the node's own user", err)
 		}
 	}
 	if rpc.Address == "" {
-		return "", errors.New("the node serves no RPC, so it cannot be asked: set laddr under [rpc] in its config.toml")
+		return rpc, errors.New("the node serves no RPC, so it cannot be asked: set laddr under [rpc] in its config.toml")
 	}
-	return rpc.Address, admit.Local(rpc.Address, rpc.Certificate)
+	return rpc, nil
+}
+
+// Dial connects to the node, whatever address it is given, as an [http.Transport] asks. With a certificate
+// it uses TLS, and accepts that one alone: it is for the node's public name, or is the node's own work.
+func (r RPC) Dial(ctx context.Context, _, _ string) (net.Conn, error) {
+	kind, socket, _ := strings.Cut(r.Address, "://")
+	if kind != "unix" {
+		kind = "tcp"
+	}
+	if r.Certificate == nil {
+		return new(net.Dialer).DialContext(ctx, kind, socket)
+	}
+	dialer := &tls.Dialer{Config: &tls.Config{
+		InsecureSkipVerify: true, //nolint:gosec // the next line is stricter
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if !bytes.Equal(state.PeerCertificates[0].Raw, r.Certificate) {
+				return errors.New("the server's certificate is not the one in the node's home")
+			}
+			return nil
+		},
+	}}
+	return dialer.DialContext(ctx, kind, socket)
 }

@@ -67,8 +67,11 @@ func ReadHome(dir string) (*Home, error) {
 	home := &Home{trustServers: admit.NamedServers(servers), byVariable: slices.Contains(servers, admit.ServerOfAVariable), archive: read.Changeover.Archive}
 	home.stock = StockSettings{SignerAddress: read.Signer, NoRecheck: !read.Mempool.Recheck, MinRetainBlocks: read.Retain}
 	read.RPC.RootDir = dir
-	var err error
-	if home.rpc, err = listening.Find(dir, read.RPC); err != nil {
+	rpc, err := listening.Find(dir, read.RPC)
+	if err == nil {
+		home.rpc, err = rpc.Address, admit.Local(rpc)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if !filepath.IsAbs(read.DBDir) {

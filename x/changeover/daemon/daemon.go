@@ -26,5 +26,5 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 // Commands are those besides start, for a daemon that has a start command of its own. Its validators run `changeover heartbeats` beside it.
 // addFlags, which may be nil, adds the flags of start that the application reads.
 func Commands(newApp servertypes.AppCreator, addFlags func(*cobra.Command)) []*cobra.Command {
-	return []*cobra.Command{commands.Listing(), commands.Rotation(nil), commands.Leave(), commands.Rehearsal(newApp, addFlags, nil)}
+	return []*cobra.Command{commands.Listing(nil), commands.Rotation(nil), commands.Leave(), commands.Rehearsal(newApp, addFlags, nil)}
 }

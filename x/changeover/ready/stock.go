@@ -5,15 +5,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
-	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/keyfile"
 	"example.org/changeover/internal/listening"
 	"example.org/changeover/internal/wait"
@@ -123,9 +124,9 @@ func checkNodeKey(path string, self *coretypes.ResultStatus) error {
 
 // Dial returns a client of the node that runs in a home.
 func Dial(config *cmtconfig.Config) (Client, error) {
-	address, err := listening.Find(config.RootDir, config.RPC)
+	rpc, err := listening.Find(config.RootDir, config.RPC)
 	if err != nil {
 		return nil, err
 	}
-	return admit.Dial(address)
+	return rpchttp.NewWithClient("http://localhost", "/websocket", &http.Client{Transport: &http.Transport{DialContext: rpc.Dial}})
 }
