@@ -1084,7 +1084,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V152. A lost round let an old binary run on an upgraded state](bug-V152-a-downgrade-went-unseen.md)
 - [V153. A grant was signed without the last commit being kept](bug-V153-a-grant-kept-no-commit.md)
 - [V154. A snapshot with an unknown extension passed its check](bug-V154-an-unknown-extension-passed.md)
-- [V155. Pruning does not wait for a peer that is cut off (open)](bug-V155-pruned-during-a-short-cut.md)
+- [V155. Pruning does not wait for a peer that is cut off](bug-V155-pruned-during-a-short-cut.md)
 - [V144. On the EVM example, named tracers panicked](bug-V144-named-tracers-panicked.md)
 - [V145. `eth_getProof` at block 0 gave the latest state](bug-V145-a-proof-at-block-0.md)
 - [V146. A receipt's cumulative gas was only its own](bug-V146-a-receipts-cumulative-gas.md)

@@ -1,4 +1,11 @@
-# V155. Pruning does not wait for a peer that is cut off (open)
+# V155. Pruning does not wait for a peer that is cut off
+
+**Fixed** since 0.3.0. The first attempt, below, could not tell a peer that is cut off from one that has left. Their connections end differently: one falls silent, and the node drops it after 8 s, while the other is closed.
+A silent peer's need now lasts for `hold-blocks`, and a closed one's for 15 s as before. So the old set's departure holds no block, and rehearsals run the default. No commit prunes more than 256 blocks.
+
+**Cost.** If a configured peer's machine vanishes, the node keeps an hour's more blocks, once. A firewall that resets connections looks like a peer that has left, and a restart of the node itself forgets the need.
+
+**Tests.** `TestAPeerThatIsCutOffForHalfAMinuteStillFindsItsNextBlock`, on processes, failed before. The rest of this entry is of 0.3.0.
 
 **Found by** the internal test of clients' records, 9 January 2027.
 

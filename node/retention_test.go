@@ -3,6 +3,7 @@ package node_test
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -56,6 +57,29 @@ func TestAnArchiveNodeWaitsForAPeerThatHasItsNextBlock(t *testing.T) {
 	require.Empty(t, archive.logLines("Restarting"))
 	archive.requireServes(2)
 	archive.requireServes(left + 1)
+}
+
+// It keeps every block, so it could not skip those that its one peer had pruned.
+func TestAPeerThatIsCutOffForHalfAMinuteStillFindsItsNextBlock(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, archive := nodes[0], nodes[1]
+	validator.keepBlocks = 1
+	validator.config.Consensus.TimeoutCommit *= 4
+	start(nodes...)
+	archive.awaitReady(5)
+	archive.signal(syscall.SIGSTOP)
+	left := validator.status().Height
+	time.Sleep(30 * time.Second)
+	validator.awaitReady(left + 6*snapshotEvery)
+	oldest := func() int64 {
+		status, err := validator.Status(t.Context())
+		require.NoError(t, err)
+		return status.SyncInfo.EarliestBlockHeight
+	}
+	require.LessOrEqual(t, oldest(), left+1, "its next block was pruned")
+	archive.signal(syscall.SIGCONT)
+	archive.awaitReady(validator.status().Height)
+	validator.await("prune again", func() bool { return oldest() > left+1 })
 }
 
 func TestDamageCostsNoBlocks(t *testing.T) {

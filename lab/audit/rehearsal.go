@@ -139,7 +139,13 @@ func PrunedBy(run *history.Run) int64 {
 	if slices.ContainsFunc(m.Nodes, func(node record.Node) bool { return mayNeedBlocks(run, node.Name) }) {
 		kept = max(kept, m.HeldBlocks)
 	}
-	return run.Main.TipAt(run.End().Add(-pruningTime)) - kept - slack
+	pruned := run.Main.TipAt(run.End().Add(-pruningTime)) - kept - slack
+	for _, node := range m.Nodes {
+		if node.Chain == run.Main.ID && run.NeverCameBackFromACut(node.Name) { // so its peers keep its next block for an hour
+			pruned = min(pruned, run.Main.TipAt(run.LastAtTip(node.Name))-m.HeldBlocks-slack)
+		}
+	}
+	return pruned
 }
 
 // mayNeedBlocks reports whether a node of the chain ended behind the tip, and was heard from so

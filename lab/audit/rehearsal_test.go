@@ -120,6 +120,15 @@ func TestBlocksMayBeHeldOnlyForANodeThatIsBehind(t *testing.T) {
 	}
 }
 
+func TestBlocksMayBeHeldForLongOnlyForANodeThatWasCutOff(t *testing.T) {
+	for fault, held := range map[string]bool{"kill": false, "pause": true} {
+		s := newSpecimen(t)
+		s.add(record.Entry{At: s.truth.Last, Node: "new0", Block: s.blockEntry(s.main(), 2).Block})
+		s.inject(fault, []string{"old0"}, s.main().SeenAt(2), 0)
+		require.Equal(t, held, !s.fails("pruning"), fault)
+	}
+}
+
 // Missing evidence is a failure. The blocks still hold the payments that the record no longer tells of.
 func TestARecordWhoseLoadStopsBeforeTheHandoffFails(t *testing.T) {
 	s := newSpecimen(t)

@@ -136,6 +136,11 @@ func (r *Run) withinReach(name string, t time.Time) bool {
 	return !r.held(name, Span{t, t.Add(1)}, silencing) && !r.cutOffBySentries(name, t)
 }
 
+// NeverCameBackFromACut reports whether a fault has made a node's connections fall silent since it was last at the tip, where it did not end.
+func (r *Run) NeverCameBackFromACut(node string) bool {
+	return !r.AtTip(node, r.End()) && r.held(node, Span{r.LastAtTip(node), r.End()}, []string{"pause", "partition"})
+}
+
 // WasSilenced reports whether faults stopped or cut off a node, or one of its sentries, during a span.
 func (r *Run) WasSilenced(node string, during Span) bool {
 	return slices.ContainsFunc(r.Faults, func(fault *Fault) bool {

@@ -43,11 +43,12 @@ func (k *Keeper) keepUp(ctx context.Context) {
 				obstacle = k.restart(byBlockSync, view, "far behind, and only a node that is starting can fetch blocks in bulk")
 			}
 		case catchup.CarryOn:
-			if view.SteadilyLate > 0 {
+			switch settled := time.Since(k.started) > complainInterval; {
+			case view.SteadilyLate > 0:
 				obstacle = fmt.Errorf("every block seems %s old when it comes: check this machine's clock, which should be synchronised, those of its rpc_servers, and the links to its peers", view.SteadilyLate.Round(time.Second))
-			} else if view.Unheard && time.Since(k.started) > complainInterval {
+			case view.Unheard && settled:
 				obstacle = errors.New("this validator's votes reach no block, so blocks may be older than they seem: synchronise this machine's clock, and check the signer and the links to its peers")
-			} else if view.Far && !view.Slow() && time.Since(k.started) > complainInterval {
+			case view.Far && !view.Slow() && settled:
 				obstacle = errors.New("a round trip to the validators takes seconds, so blocks may be older than they seem: check the links to this node's peers, and theirs")
 			}
 		}

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"errors"
 	"math"
 	"sync"
 	"time"
@@ -11,10 +12,15 @@ import (
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/catchup"
+	"example.org/changeover/node/internal/tip"
 )
 
-// needLife lets a peer be out of touch while it starts, or starts again.
-const needLife = 15 * time.Second
+const (
+	// needLife lets a peer that has closed its connection be out of touch while it starts again.
+	needLife = 15 * time.Second
+	// mostPruned bounds the pause of the commit that ends a long hold.
+	mostPruned = 256
+)
 
 // pruningLimit keeps blocks from being pruned while a peer still needs them.
 // Otherwise a node that takes longer to import a snapshot than its peers keep
@@ -28,7 +34,15 @@ type pruningLimit struct {
 
 	mu    sync.Mutex
 	needs map[p2p.ID]need
-	since time.Time
+	// cutOff has the peers whose connections fell silent. Such a peer has not chosen to leave, so its need lasts for the limit.
+	cutOff map[p2p.ID]bool
+	since  time.Time
+	// released is the height below which the last hold that ran out has let blocks go.
+	released int64
+}
+
+func newPruningLimit(listed func(p2p.ID) bool, limit time.Duration) *pruningLimit {
+	return &pruningLimit{listed: listed, limit: limit, needs: map[p2p.ID]need{}, cutOff: map[p2p.ID]bool{}}
 }
 
 // need is the first block that a peer lacks.
@@ -49,20 +63,30 @@ func (h *pruningLimit) retain(wanted, base int64, peers []catchup.Report, now ti
 	}
 	keep := wanted
 	for peer, need := range h.needs {
-		if now.Sub(need.heard) > needLife {
+		if now.Sub(need.heard) > needLife && !h.cutOff[peer] {
 			delete(h.needs, peer)
-		} else if need.height >= base {
+		} else if need.height >= max(base, h.released) {
 			keep = min(keep, need.height)
 		}
 	}
 	switch {
-	case keep == wanted, !h.since.IsZero() && now.Sub(h.since) > h.limit:
+	case keep == wanted:
 		h.since = time.Time{}
-		return wanted
 	case h.since.IsZero():
 		h.since = now
+	case now.Sub(h.since) > h.limit:
+		h.since, h.released, keep = time.Time{}, wanted, wanted
 	}
-	return keep
+	return min(keep, base+mostPruned)
+}
+
+// lose notes why a peer's connection has ended.
+func (h *pruningLimit) lose(peer p2p.ID, reason error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.listed(peer) {
+		h.cutOff[peer] = errors.Is(reason, tip.ErrSilent)
+	}
 }
 
 // hear notes a message of state sync. A peer that has asked for a chunk is taken
@@ -102,6 +126,12 @@ func (s snapshotServer) Receive(e p2p.Envelope) {
 	}
 	s.hold.hear(e.Src.ID(), e.Message, time.Now())
 	s.Reactor.Receive(e)
+}
+
+func (s snapshotServer) RemovePeer(peer p2p.Peer, reason any) {
+	failure, _ := reason.(error)
+	s.hold.lose(peer.ID(), failure)
+	s.Reactor.RemovePeer(peer, reason)
 }
 
 // limitPruning has the node keep what its peers need, and returns the reactor that learns what that is.

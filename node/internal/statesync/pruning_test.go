@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -8,13 +9,13 @@ import (
 	syncproto "github.com/cometbft/cometbft/proto/tendermint/statesync"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/catchup"
+	"example.org/changeover/node/internal/tip"
 )
 
 func TestBlocksAreHeldForPeersButNotForEver(t *testing.T) {
 	const base, wanted = 10, 100
-	hold := &pruningLimit{listed: func(peer p2p.ID) bool { return peer != "stranger" }, limit: time.Hour, needs: map[p2p.ID]need{}}
+	hold := newPruningLimit(func(peer p2p.ID) bool { return peer != "stranger" }, time.Hour)
 	now := time.Unix(1_000_000, 0)
 	retain := func(peerHeights ...int64) int64 {
 		var peers []catchup.Report
@@ -46,11 +47,27 @@ func TestBlocksAreHeldForPeersButNotForEver(t *testing.T) {
 }
 
 func TestBlocksAreHeldForAPeerThatIsCutOffForHalfAMinute(t *testing.T) {
-	if knownbug.Open(t, "V155", "its next block was pruned") {
-		return
+	for reason, kept := range map[error]int64{tip.ErrSilent: 170, io.EOF: 200} {
+		hold := newPruningLimit(func(p2p.ID) bool { return true }, time.Hour)
+		now := time.Unix(1_000_000, 0)
+		hold.retain(150, 150, []catchup.Report{{Peer: "sentry", Height: 169, Asked: now}}, now)
+		hold.lose("sentry", reason)
+		require.Equal(t, kept, hold.retain(200, 150, nil, now.Add(30*time.Second)), reason)
 	}
-	hold := &pruningLimit{listed: func(p2p.ID) bool { return true }, limit: time.Hour, needs: map[p2p.ID]need{}}
-	now := time.Unix(1_000_000, 0)
-	hold.retain(150, 150, []catchup.Report{{Peer: "sentry", Height: 169, Asked: now}}, now)
-	require.EqualValues(t, 170, hold.retain(200, 150, nil, now.Add(30*time.Second)), "its next block was pruned")
+}
+
+// A second peer's need lies within what is let go, and must not begin another hold.
+func TestBlocksThatWereHeldForAPeerThatNeverReturnedArePrunedAFewAtATime(t *testing.T) {
+	const wanted = 3600
+	hold, now, base := newPruningLimit(func(p2p.ID) bool { return true }, time.Hour), time.Unix(1_000_000, 0), int64(1)
+	hold.retain(2, base, []catchup.Report{{Peer: "first", Height: 1, Asked: now}, {Peer: "second", Height: 1000, Asked: now}}, now)
+	hold.lose("first", tip.ErrSilent)
+	hold.lose("second", tip.ErrSilent)
+	require.EqualValues(t, 2, hold.retain(10, base, nil, now))
+	require.EqualValues(t, 2, hold.retain(wanted, base, nil, now.Add(time.Hour)))
+	for base < wanted {
+		kept := hold.retain(wanted, base, nil, now.Add(time.Hour+time.Second))
+		require.Equal(t, min(wanted, base+mostPruned), kept)
+		base = kept
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/cometbft/cometbft/p2p"
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
@@ -52,7 +51,7 @@ type arrival struct {
 
 // New opens nothing.
 func New(h *home.Home, newApp servertypes.AppCreator) *Syncer {
-	s := &Syncer{Home: h, hold: &pruningLimit{listed: h.Listed, limit: h.Settings.HoldBlocks, needs: map[p2p.ID]need{}}}
+	s := &Syncer{Home: h, hold: newPruningLimit(h.Listed, h.Settings.HoldBlocks)}
 	s.swarm = swarm.NewServer(h.Genesis.ChainID, swarmHost{s}, h.Settings.HoldBlocks)
 	s.store = appstore.New(h, newApp, s.swarm.Offer)
 	return s

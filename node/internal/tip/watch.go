@@ -25,7 +25,8 @@ const (
 	silentSeconds = 8
 )
 
-var errSilent = errors.New("the peer has sent nothing for too long")
+// ErrSilent is the reason for which a peer that may be cut off is dropped.
+var ErrSilent = errors.New("the peer has sent nothing for too long")
 
 // Run keeps the peers' heights fresh and proven, and drops dead connections, until ctx ends. It comes after [Tip.Attach].
 func (t *Tip) Run(ctx context.Context) {
@@ -99,7 +100,7 @@ func (j *judge) dropSilentPeers(ctx context.Context) {
 		// Executing a block holds the lock that receiving needs. This waits for it.
 		j.Rounds.GetLastHeight()
 		for _, peer := range j.Peers.Silent(silentSeconds) {
-			j.Comet.Switch().StopPeerForError(peer, errSilent)
+			j.Comet.Switch().StopPeerForError(peer, ErrSilent)
 			go dial.Again(ctx, comet.Own(j.Comet.Switch()), peer)
 		}
 	}
