@@ -9,6 +9,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/trace"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/fair"
 )
@@ -69,7 +70,10 @@ func (b *broadcast) begin(ctx context.Context, closed error) {
 	if b.key = b.Tx.Key(); b.Mode == Commit {
 		b.Blocks.watch(b.key)
 	}
-	b.refusal = b.admit(ctx)
+	if b.refusal = b.admit(ctx); b.refusal == nil {
+		trace.Tx(trace.Came, b.key, trace.At(b.Since))
+		trace.Tx(trace.Admitted, b.key, trace.Now())
+	}
 }
 
 func (b *broadcast) answer(ctx context.Context) (*Answer, error) {

@@ -9,6 +9,7 @@ import (
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 
 	"example.org/changeover/internal/family"
+	"example.org/changeover/internal/trace"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/x/changeover/types"
 )
@@ -70,6 +71,7 @@ type entry struct {
 	// When it came: after which block, and as which of the queue's arrivals.
 	height  int64
 	arrival uint64
+	pooled  trace.Time
 	lane    *lane // its first signer's, while it waits
 
 	// The last of the queue's proposals that took it, and of their passes that tried to.

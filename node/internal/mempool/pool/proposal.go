@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"example.org/changeover/internal/trace"
 )
 
 const (
@@ -87,6 +89,7 @@ func (p *proposal) inOrder() (txs [][]byte) {
 		for _, e := range p.chosen {
 			if (e.class == heartbeats) == isHeartbeat {
 				txs = append(txs, e.tx)
+				trace.Tx(trace.Pooled, e.id, e.pooled)
 			}
 		}
 	}

@@ -3,6 +3,8 @@ package pool
 import (
 	"cmp"
 	"slices"
+
+	"example.org/changeover/internal/trace"
 )
 
 // queue is what the pool holds, by arrival and by account. It has no lock, clock or application.
@@ -84,7 +86,7 @@ func (q *queue) lane(account string, base uint64) *lane {
 // add files an entry that is the next of each of its signers.
 func (q *queue) add(e *entry) {
 	q.arrivals++
-	q.byID[e.id], e.arrival = e, q.arrivals
+	q.byID[e.id], e.arrival, e.pooled = e, q.arrivals, trace.Now()
 	q.arrived[e.class] = append(q.arrived[e.class], e)
 	q.held[e.class].count++
 	q.held[e.class].bytes += len(e.tx)
