@@ -91,8 +91,6 @@ var unseen = map[string]string{
 	"Followed.Error":  "a watcher that wakes while no node answers",
 	"Saved.Queued":    "a node that holds thousands of requests at once",
 	"Attempt.Reply=3": "a payment that is refused when it is sent again",
-
-	"Usage.ResidentBytes": "any run: the field is newer than the specimens, and only the report reads it",
 }
 
 // fieldsOf names every field of a type of the record, and of those that it holds.

@@ -58,7 +58,6 @@ func (a *auditor) mayBeStock(giver string) bool {
 	})
 }
 
-
 // disksWereLost reports whether a third of some set's power lost its disks between a yes and when it should have been saved.
 func (a *auditor) disksWereLost(yes time.Time) bool {
 	var nodes []string

@@ -41,8 +41,9 @@ var (
 	forked        = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/fork.zip") })
 	timed         = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/timed.zip") })
 	following     = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/following.zip") })
+	varied        = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/varied.zip") })
 
-	specimens = []func() (*specimen, error){original, originalRoute, troubled, broken, refusing, withV2, withContracts, rescued, forked, timed, following}
+	specimens = []func() (*specimen, error){original, originalRoute, troubled, broken, refusing, withV2, withContracts, rescued, forked, timed, following, varied}
 )
 
 func readSpecimen(path string) (*specimen, error) {

@@ -52,7 +52,8 @@ func TestAVariedLoadIsAuditedAndTraced(t *testing.T) {
 	require.Len(t, figures.Machines, 1)
 	require.Positive(t, figures.Activity.Validating.Threads.Computing)
 	require.Equal(t, 2, figures.Legs[0].Phases[0].Nodes)
-	for _, stage := range []string{"propagation", "prevote", "precommit", "execution"} {
+	for _, stage := range []string{"proposal", "propagation", "prevote", "precommit", "execution"} {
 		require.Positive(t, figures.Stages.Typical[stage], stage)
 	}
+	require.Less(t, figures.Stages.Typical["untraced"], figures.Stages.Typical["all"]/20)
 }

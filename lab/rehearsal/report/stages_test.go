@@ -141,3 +141,18 @@ func TestANodesTimeIsSharedOutByItsThreads(t *testing.T) {
 	want := &Activity{Threads: Doing{1, 0.5, 0.5, 0.3}, Time: Doing{0.4, 0.2, 0.2, 0.1}, Waiting: 0.1}
 	require.Equal(t, want, activity(stretches, func(node string, _ time.Time) bool { return node == "a" }))
 }
+
+func TestRealMarksLeaveNothingUntracedOnEitherKindOfNode(t *testing.T) {
+	r, _ := concludeOn(t, "varied")
+	for _, spent := range []Spent{r.Stages.Typical, r.Stages.Tail, r.Stages.Slowest[0].Spent} {
+		var sum float64
+		for _, stage := range stageNames {
+			sum += spent[stage.key]
+		}
+		require.InDelta(t, spent[allStages], sum, 0.006)
+		require.Zero(t, spent["untraced"])
+	}
+	require.InDelta(t, r.Payments.OwnWait.Switch.P50, r.Stages.Typical[allStages], 0.02)
+	require.Contains(t, r.Cost.PerPayment.Nodes, "fast validator")
+	require.Contains(t, r.Cost.PerPayment.Nodes, "standard validator")
+}
