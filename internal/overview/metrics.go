@@ -27,7 +27,7 @@ func (m Metrics) Collect(out chan<- prometheus.Metric) {
 		g.Set("handoff_height", "L: expected while armed, and certain from then on.", float64(p.Plan.Handoff))
 	}
 	g.power("signing", p.Signing())
-	g.Set("shed_validators", "Validators left out of the set for silence.", float64(len(p.Signing().Those(Shed))))
+	g.Set("shed_validators", "Validators left out of the set for being away.", float64(len(p.Signing().Those(Shed))))
 	if p.Gate != nil {
 		g.Flag("gate_open", "1 if the swap may go ahead.", p.Gate.Open)
 		g.power("waiting", p.New)

@@ -28,7 +28,7 @@ type Standing string
 const (
 	Signing Standing = "signing"
 	Silent  Standing = "silent"  // it has missed the last few blocks
-	Shed    Standing = "shed"    // it is left out for silence, and has no power
+	Shed    Standing = "shed"    // it is left out for being away, and has no power
 	Ready   Standing = "ready"   // it waits, and has a live heartbeat
 	Missing Standing = "missing" // it waits, and has none
 	Retired Standing = "retired" // its set has handed over
