@@ -120,7 +120,7 @@ func TestTheHandoffHappensThoughEightNeighboursAreGone(t *testing.T) {
 }
 
 // The gate may open into a run of absent proposers that it does not pass over only if the gaps of 10 s that they leave fit one minute (4.3).
-// These are a standard node's timers alone, so real gaps are longer.
+// These are an unmodified node's timers alone, so real gaps are longer.
 func TestAbsentProposersThatTheGateLetsThroughDisruptForAMinuteAtMost(t *testing.T) {
 	t.Run("during its patience", func(t *testing.T) { disruptForAMinuteAtMost(t, defaults, at(100_000)) })
 	t.Run("with a shed_after", func(t *testing.T) { disruptForAMinuteAtMost(t, sheddingTheSilent, at(0)) })

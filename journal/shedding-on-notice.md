@@ -37,4 +37,20 @@ Seating the present early cannot do it: the absent share one priority, so nobody
 ## What it costs
 
 - Crashes that add up to a third before the source has jailed them stall the chain, as on an unmodified one. A list jails nobody.
-- A long run of absent proposers is slow on default nodes ([M110](bug-M110-a-run-of-absent-proposers.md)).
+- A long run of absent proposers is slow on unmodified nodes ([M110](bug-M110-a-run-of-absent-proposers.md)). We first wrote that of our standard node too, from an old entry, and a rehearsal refuted it.
+
+Each row is one rehearsal on four cores of a crowded machine, from which the host took 8 to 27%. All passed their audits.
+
+| Scenario | L to L+1 | Longest gap | Slowest transaction near the switch |
+|---|---|---|---|
+| `neighbours.toml`: the first five of 17 proposers never come | 6.8 s | 6.8 s | 10.1 s |
+| The same, on standard nodes | 5.2 | 6.1 | 8.7 |
+| `jailed.toml`: six of ten crash, and are jailed | 0.6 | 3.9 | 2.7 |
+| `attrition.toml`: five of ten stop cleanly | 0.2 | 4.0 | 5.7 |
+| `surge.toml` at 100 a second and 100 MB, with no links | 0.9 | 4.1 | 6.5 |
+| The same, with `shed_after` of 10 s, as rehearsals had | 1.0 | 2.1 | 3.4 |
+| The default again | 0.6 | 1.9 | 3.1 |
+| With 10 s again | 1.1 | 1.6 | 3.6 |
+
+The surge's handoff is the same by design: its leaver is shed when the gate arms, and one hung proposer is no run. Until the arming the leaver now keeps a quarter of the turns, each of which costs an exchange of votes.
+The gap of 4.1 s came as the leaver exited during its own proposal, when it had a seat under either rule. The full `surge.toml` was not run.

@@ -141,6 +141,7 @@ func TestAStopDoesNotRelyOnANoticeThatItsHeartbeatIsAboutToUndo(t *testing.T) {
 
 func TestAStopGivesNoticeForTheSeatThatItsHeartbeatIsAboutToGain(t *testing.T) {
 	requireNoticeAfterHeartbeat(t, types.QueryValidatorStatusResponse{Pending: true, HeartbeatHeight: 8})
+	requireNoticeAfterHeartbeat(t, types.QueryValidatorStatusResponse{HeartbeatHeight: 8}) // for a held update
 }
 
 func TestANodeThatCarriesTheLastBlockStaysUntilTheNewSetHasCommittedOne(t *testing.T) {
