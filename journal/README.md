@@ -333,6 +333,8 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 ### Since 0.3.0
 
 - [A proposal undoes no other vote](stale-proposals.md)
+- [Signing infos by x/slashing's rules](signing-infos.md)
+- [How the doctor finds a node, and its time on a long list](the-doctor-finds-the-node.md)
 - [Shedding only on notice](shedding-on-notice.md)
 - [Where the time goes, and the tracer that says so](where-the-time-goes.md)
 - [What wallets really send](what-wallets-send.md)

@@ -60,10 +60,10 @@ func must[T any](value T, err error) T {
 }
 
 // pass has a genesis validator's operator vote for a message. It has half of the stake, which is a quorum.
-func (p *process) pass(proposal, operator uint64, message sdk.Msg) {
+func (p *process) pass(proposal, operator uint64, messages ...sdk.Msg) {
 	key := secp256k1.GenPrivKeyFromSecret(fmt.Appendf(nil, "operator %d", operator))
 	voter := sdk.AccAddress(key.PubKey().Address())
 	p.save(larkspurtest.Tx(p.t, people, 50+proposal, 0, must(govv1.NewMsgSubmitProposal(
-		[]sdk.Msg{message}, ulark(1), people.Address(50+proposal).String(), "", "A proposal", "A proposal", false))))
+		messages, ulark(1), people.Address(50+proposal).String(), "", "A proposal", "A proposal", false))))
 	p.save(larkspurtest.SignedTx(p.t, key, operator, 1, nil, govv1.NewMsgVote(voter, proposal, govv1.OptionYes, "")))
 }

@@ -7,9 +7,12 @@ import (
 
 	upgradetypes "cosmossdk.io/x/upgrade/types"
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
 	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
+	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	"github.com/cosmos/gogoproto/proto"
 	"github.com/stretchr/testify/require"
 
@@ -76,4 +79,59 @@ func TestAReleasedNetworkUpgradesWithAPaidListInPower(t *testing.T) {
 		require.Equal(t, absent, signer.MissedBlocks > 0)
 		require.Less(t, signer.SeatedSince, halt)
 	}
+}
+
+// 0.3.0 drafted a plan with no basis, after a message that set the consensus parameters. The binary is swapped with no upgrade's handler.
+func TestAProposalAndTheMissedBlocksOfTheFourthReleaseOutlastItsUpgrade(t *testing.T) {
+	nodes := newNetwork(t, 2, 0)
+	stayer, absent, governance := nodes[0], nobody(1), authtypes.NewModuleAddress(govtypes.ModuleName).String()
+	voteQuickly(t, nodes)
+	listWith := func(power int64) *types.MsgPlan {
+		list := &types.ListTerms{Validators: []types.ListedValidator{stayer.listing(power), absent}}
+		return &types.MsgPlan{Authority: governance, Plan: must(types.NewPlan(list, types.Rules{}))}
+	}
+	missesAt := func(height int64) slashingtypes.ValidatorSigningInfo {
+		address := absent.Member().Address
+		var answer slashingtypes.QuerySigningInfoResponse
+		stayer.await("give a signing info", func() bool {
+			request := must(proto.Marshal(&slashingtypes.QuerySigningInfoRequest{ConsAddress: sdk.ConsAddress(address[:]).String()}))
+			got, err := stayer.ABCIQueryWithOptions(t.Context(), "/cosmos.slashing.v1beta1.Query/SigningInfo", request, rpcclient.ABCIQueryOptions{Height: height})
+			return err == nil && got.Response.IsOK() && proto.Unmarshal(got.Response.Value, &answer) == nil
+		})
+		return answer.ValSigningInfo
+	}
+	for _, p := range nodes {
+		p.program, p.config.Consensus.TimeoutCommit = releases.Fourth.Daemon(t), 200*time.Millisecond
+	}
+	start(nodes...)
+	stayer.awaitReady(2)
+	stayer.pass(1, 0, listWith(100))
+	nodes[1].await("be told that it may leave", func() bool { return nodes[1].status().MayLeave })
+	nodes[1].kill()
+	asked := stayer.changeoverStatus().Changeover.HandoffHeight + 6
+	stayer.awaitReady(asked)
+	told := missesAt(asked)
+	require.Positive(t, told.MissedBlocksCounter)
+
+	params := must(stayer.ConsensusParams(t.Context(), &asked)).ConsensusParams.ToProto()
+	stayer.pass(2, 1, &consensustypes.MsgUpdateParams{Authority: governance, Block: params.Block, Evidence: params.Evidence, Validator: params.Validator}, listWith(110))
+	stoppedAt := stayer.stopAndTellHeight()
+	stayer.program = ""
+	start(stayer)
+	stayer.awaitReady(asked)
+	stayer.await("switch to the amended list", func() bool {
+		latest := stayer.changeoverStatus().Changeover
+		return latest.Id == 2 && latest.Phase == types.PhaseSwitched
+	})
+	require.Greater(t, stayer.changeoverStatus().Changeover.Planned.Height, stoppedAt, "the vote ended before the upgrade")
+
+	then := missesAt(asked)
+	require.Equal(t, told.MissedBlocksCounter, then.MissedBlocksCounter)
+	height := stayer.changeoverStatus().Height
+	now := missesAt(height)
+	require.Equal(t, then.StartHeight, now.StartHeight)
+	require.Equal(t, then.IndexOffset+height-asked, now.IndexOffset)
+	var window slashingtypes.QueryParamsResponse
+	require.NoError(t, window.Unmarshal(must(stayer.ABCIQuery(t.Context(), "/cosmos.slashing.v1beta1.Query/Params", nil)).Response.Value))
+	require.Equal(t, min(now.IndexOffset, window.Params.SignedBlocksWindow), now.MissedBlocksCounter, "it has missed every block")
 }
