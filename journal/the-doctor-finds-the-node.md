@@ -18,4 +18,9 @@ A node's certificate is for its public name, or is self-signed, so the usual che
 
 With 2,000 validators that each had a payee, `propose plan` took 16 to 22 s of CPU in an internal review of 0.3.0. One check derived every validator's address once for each payee. It now groups them in one pass, and takes 0.97 s, against 0.33 s for 500 and 0.12 s for 20 (one run each, on a crowded host).
 
-Three more searches were quadratic, but only for an amendment, which that review had not timed: matching the new list to the old, following rotations, and finding each key among the signers. They now use maps.
+Three more searches were quadratic, but only for an amendment, which that review had not timed: matching the new list to the old, following rotations, and finding each key among the signers. They now use maps. Drafting an amendment of a list in power, against one node and in one run each, took:
+
+| Listed validators | CPU of 7b375c02 | Now |
+|---|---|---|
+| 500 | 2.11 s | 0.58 s |
+| 2,000 | 20.2 s | 1.50 s |

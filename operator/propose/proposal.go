@@ -91,7 +91,7 @@ func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error
 		msg.Replaces = latest.Id
 	}
 	title := cmp.Or(c.Title, fmt.Sprintf("Hand %s over to a new validator set", network.Chain.ID()))
-	summary := append([]string{cmp.Or(c.Summary, summarise(network.Chain.ID(), c, plan))}, c.effects(msg)...)
+	summary := append([]string{summarise(network.Chain.ID(), c, plan)}, c.effects(msg)...)
 	return write(ctx, network, title, strings.Join(summary, " "), msg, c.Foreign)
 }
 
@@ -121,10 +121,11 @@ func summarise(chain string, c Choices, plan types.Plan) string {
 	text := fmt.Sprintf("This hands %s over, with no halt, to %s. The swap happens once %s. "+
 		"Until then the present validators carry on, governance can cancel, and validators with up to %s of the power may be left out if they sign a notice that they are stopping.",
 		chain, c.To, cmp.Or(c.When, gate), rules.ShedCap)
+	text = cmp.Or(c.Summary, text) // the team's own words do not hide what the plan costs
 	if rules.ShedAfter > 0 && rules.ShedCap.Numerator > 0 {
 		// A third of the voting power that the cap leaves can fork the chain.
 		forking := (1 - float64(rules.ShedCap.Numerator)/float64(rules.ShedCap.Denominator)) / 3
-		text += fmt.Sprintf(" So may present or new validators that are only silent for %s (shed_after). Whoever can silence that many for so long "+
+		text += fmt.Sprintf(" Present or new validators that are only silent for %s may be left out too (shed_after). Whoever can silence that many for so long "+
 			"then needs %.1f%% of the power to fork the chain, and not a third.", overview.Span(rules.ShedAfter), 100*forking)
 	}
 	if !plan.HandoffBonus.IsZero() {

@@ -39,9 +39,9 @@ func TestADraftIsOneMessageThatIsStaleOnceAnotherPlanHasTakenEffect(t *testing.T
 	chain := ibcclienttest.Start(t, "alder-1")
 	lasting := types.Rules{MaxHold: 7 * time.Hour}
 	then := withHistory(t, chain, historyOf(t, lasting, &types.StakingTerms{}))
-	_, draft, _ := runTool(t, "propose", "plan", "--to", "staking", "--summary", "Ours.", "--node", then)
+	_, draft, _ := runTool(t, "propose", "plan", "--to", "staking", "--summary", "Ours.", "--shed-after", "1h", "--bonus", "5stake", "--node", then)
 	summary, message := readProposal(t, draft)
-	require.Contains(t, summary, "Ours. The evidence window is raised")
+	require.Regexp(t, `^Ours\. .*shed_after.*5stake from the community pool.*The evidence window is raised`, summary)
 	require.Contains(t, message, `"raise_evidence_age_from": "172800s"`)
 	require.Contains(t, message, `"max_hold": "25200s"`)
 
