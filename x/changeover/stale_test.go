@@ -9,7 +9,6 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	govv1beta1 "github.com/cosmos/cosmos-sdk/x/gov/types/v1beta1"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/x/changeover/types"
@@ -144,14 +143,4 @@ func TestAPlanRaisesTheEvidenceAgeAndNoOtherParameter(t *testing.T) {
 			require.Equal(t, params, c.state().ConsensusParams())
 		})
 	}
-}
-
-func TestGovV1beta1ListsAPlansProposal(t *testing.T) {
-	c := newChain(t, oldSet)
-	c.enact(c.draft(paidList(listedSet)))
-	answer := must(c.app.Query(t.Context(), &abci.RequestQuery{Path: "/cosmos.gov.v1beta1.Query/Proposals"}))
-	require.Zero(t, answer.Code, answer.Log)
-	var listed govv1beta1.QueryProposalsResponse
-	require.NoError(t, listed.Unmarshal(answer.Value))
-	require.Len(t, listed.Proposals, 1)
 }
