@@ -87,6 +87,7 @@ func TestANodeLeftBehindByPruningRefusesAndThenRejoins(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
 	validator, sleeper := nodes[0], nodes[1]
 	validator.keepBlocks = 1
+	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte("[changeover]\nhold-blocks = '15s'\n"), 0o600)) // and not an hour
 	start(validator)
 	validator.awaitReady(snapshotEvery + 2)
 	sleeper.trust(validator)
