@@ -17,13 +17,32 @@ linters:
           files: ["${config-path}/handoff/**", "!$test"]
           list-mode: strict
           allow: [bytes$, cmp$, errors$, fmt$, maps$, math$, math/big$, slices$, strconv$, time$]
-        # Of internal/, the module uses only the checks of signatures and of proofs, and shows its parts to the node.
-        x:
-          files: ["${config-path}/x/**", "!$test"]
+        # The module and the sender of heartbeats run on any fork. They use only these of ours, which are held to the same, and so never link the node, the store or internal/compat.
+        module:
+          files:
+            - "${config-path}/x/**"
+            - "${config-path}/internal/{absence,commands,family,keyfile,listening,listing,proofspecs,recent,rehearsable,textfile,verified,wait,wired}/**"
+            - "!$test"
           list-mode: lax
-          allow: [example.org/changeover/handoff, example.org/changeover/x, example.org/changeover/internal/absence, example.org/changeover/internal/proofspecs, example.org/changeover/internal/verified, example.org/changeover/internal/wired, example.org/changeover/internal/textfile, example.org/changeover/internal/family, example.org/changeover/internal/wait, example.org/changeover/internal/keyfile, example.org/changeover/internal/listening, example.org/changeover/internal/commands, example.org/changeover/internal/compat/cosmos]
+          allow:
+            - example.org/changeover/handoff
+            - example.org/changeover/x
+            - example.org/changeover/internal/absence$
+            - example.org/changeover/internal/commands$
+            - example.org/changeover/internal/family$
+            - example.org/changeover/internal/keyfile$
+            - example.org/changeover/internal/listening$
+            - example.org/changeover/internal/listing$
+            - example.org/changeover/internal/proofspecs$
+            - example.org/changeover/internal/recent$
+            - example.org/changeover/internal/rehearsable$
+            - example.org/changeover/internal/textfile$
+            - example.org/changeover/internal/verified$
+            - example.org/changeover/internal/wait$
+            - example.org/changeover/internal/wired$
           deny:
-            - {pkg: example.org/changeover, desc: imports run one way}
+            - {pkg: example.org/changeover, desc: "the module uses only public interfaces, and nothing of the node's"}
+            - {pkg: unsafe, desc: the module uses only public interfaces}
         # Larkspur is the exception: a whole chain, which the tests of every part run.
         internal:
           files: ["${config-path}/internal/**", "!${config-path}/internal/larkspur/**", "!$test"]
@@ -118,7 +137,7 @@ linters:
     forbidigo:
       analyze-types: true
       forbid:
-        - {pattern: '^reflect\.(NewAt|Value\.FieldByName|Value\.UnsafePointer)$', msg: only internal/compat reaches private fields}
+        - {pattern: '^reflect\.(NewAt|Value\.FieldByName|Value\.FieldByNameFunc|Value\.UnsafeAddr|Value\.UnsafePointer)$', msg: only internal/compat reaches private fields}
         - {pattern: '^runtime\.(Callers|CallersFrames|FuncForPC)$', msg: a caller says what it is; nothing goes by names on the stack}
     misspell:
       ignore-rules: [cosmos]

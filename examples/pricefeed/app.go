@@ -48,6 +48,8 @@ func build(logger log.Logger, db dbm.DB, options servertypes.AppOptions) *app {
 	a.App = assemble(builder, db, baseOptions...)
 	a.ModuleManager.Modules["staking"] = stakingByEpoch{a.ModuleManager.Modules["staking"].(staking.AppModule)}
 	a.oracle = addOracle(a.App, cast.ToUint64(options.Get(priceFlag)))
+	// For changeover: in place of SetPrepareProposal and SetProcessProposal.
+	a.changeover.SetHandlers(&wiring.Handlers{PrepareProposal: a.oracle.prepare, ProcessProposal: a.oracle.process})
 	return a
 }
 

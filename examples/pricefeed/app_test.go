@@ -22,12 +22,12 @@ func TestConformance(t *testing.T) {
 
 func TestMistakesInTheWiringAreFound(t *testing.T) {
 	for advice, load := range map[string]func(*app) error{
-		"call Changeover.Load instead": func(a *app) error { return a.Load(true) },
-		`give Changeover.ValidatorStore\(\) to`: func(a *app) error {
+		"Load in place of LoadLatestVersion": func(a *app) error { return a.Load(true) },
+		`has looked no voter up in Changeover.ValidatorStore\(\)`: func(a *app) error {
 			a.oracle.voters = a.staking
 			return a.changeover.Load()
 		},
-		"handing over to a list.* use Changeover.ValidatorStore instead": func(a *app) error {
+		"starting.* in place of the staking keeper": func(a *app) error {
 			a.oracle.voters, _ = a.staking, a.changeover.ValidatorStore()
 			return a.changeover.Load()
 		},

@@ -31,8 +31,6 @@ func addOracle(app *runtime.App, price uint64) *oracle {
 		return &abci.ResponseExtendVote{VoteExtension: sdk.Uint64ToBigEndian(price)}, nil
 	})
 	app.SetVerifyVoteExtensionHandler(verifyPrice)
-	app.SetPrepareProposal(o.prepare)
-	app.SetProcessProposal(o.process)
 	app.SetPreBlocker(func(ctx sdk.Context, block *abci.RequestFinalizeBlock) (*sdk.ResponsePreBlock, error) {
 		if err := o.record(ctx, block.Txs); err != nil {
 			return nil, err

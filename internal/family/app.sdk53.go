@@ -1,10 +1,14 @@
 package family
 
 import (
+	"context"
+
 	"cosmossdk.io/log"
+	"cosmossdk.io/math"
 	dbm "github.com/cosmos/cosmos-db"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 )
 
 // Create builds an application.
@@ -17,3 +21,8 @@ func Authority(_ sdk.Context, builtWith string) string { return builtWith }
 
 // TxIndex is the place of a context's transaction in its block. It is zero on SDK 0.53.
 func TxIndex(sdk.Context) int { return 0 }
+
+// BondedTokens is all that is bonded in x/staking.
+func BondedTokens(ctx context.Context, staking *stakingkeeper.Keeper) (math.Int, error) {
+	return staking.TotalBondedTokens(ctx)
+}

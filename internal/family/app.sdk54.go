@@ -4,11 +4,14 @@ package family
 
 import (
 	"cmp"
+	"context"
 
 	"cosmossdk.io/log"
+	"cosmossdk.io/math"
 	dbm "github.com/cosmos/cosmos-db"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 )
 
 // Create builds an application.
@@ -23,3 +26,8 @@ func Authority(ctx sdk.Context, builtWith string) string {
 
 // TxIndex is the place of a context's transaction in its block. It is zero on SDK 0.53.
 func TxIndex(ctx sdk.Context) int { return ctx.TxIndex() }
+
+// BondedTokens is all that is bonded in x/staking.
+func BondedTokens(ctx context.Context, staking *stakingkeeper.Keeper) (math.Int, error) {
+	return staking.TotalValidatorPower(ctx)
+}

@@ -48,6 +48,8 @@ type App struct {
 	Basics  module.BasicManager
 
 	Changeover *wiring.Changeover
+	// Handlers follows the application's setters.
+	Handlers *wiring.Handlers
 
 	keys     map[string]*storetypes.KVStoreKey
 	ordinary *fastexec.Ordinary // nil if the application takes no shortcuts
@@ -98,7 +100,7 @@ func (v *Variant) wire(logger log.Logger, db dbm.DB, options servertypes.AppOpti
 		return nil, err
 	}
 	if takesShortcuts(options) {
-		if v == Plain {
+		if v.StockAnte {
 			app.ordinary.AddPayment(records.Payment(app.keys[recordstypes.ModuleName]))
 			app.ordinary.ExemptPayments() // the checks are of relays
 			app.ordinary.Install(app.BaseApp, app.TxConfig, app.AccountKeeper, options,
@@ -124,6 +126,7 @@ func (v *Variant) wireOrdinary(logger log.Logger, db dbm.DB, options servertypes
 		EncodingConfig: encoding,
 		keys:           storetypes.NewKVStoreKeys(v.storeNames()...),
 	}
+	app.Handlers = wiring.DefaultHandlers(app.BaseApp)
 	app.SetVersion(version.Version)
 	app.SetInterfaceRegistry(encoding.InterfaceRegistry)
 	app.SetTxEncoder(encoding.TxConfig.TxEncoder())
@@ -139,7 +142,7 @@ func (v *Variant) wireOrdinary(logger log.Logger, db dbm.DB, options servertypes
 	if app.added, err = v.Add(app, options); err != nil {
 		return nil, nil, err
 	}
-	configurator := module.NewConfigurator(app.Codec, app.MsgServiceRouter(), app.GRPCQueryRouter())
+	configurator := wiring.NewConfigurator(app.Codec, app.MsgServiceRouter(), app.GRPCQueryRouter())
 	if err := app.wireModules(ibcModules, configurator); err != nil {
 		return nil, nil, err
 	}

@@ -19,6 +19,8 @@ type Variant struct {
 	// Add is called once Larkspur's own keepers and handlers are in place, and may replace the handlers.
 	// The options name no home if the application will never have any state.
 	Add func(*App, servertypes.AppOptions) (Additions, error)
+	// StockAnte says that Add leaves the ante handler alone, so that ordinary transactions may take shortcuts.
+	StockAnte bool
 
 	drawn   sync.Once
 	drawing *App
@@ -31,7 +33,7 @@ type Additions struct {
 }
 
 // Plain is Larkspur with nothing added.
-var Plain = &Variant{Add: func(*App, servertypes.AppOptions) (Additions, error) { return Additions{}, nil }}
+var Plain = &Variant{StockAnte: true, Add: func(*App, servertypes.AppOptions) (Additions, error) { return Additions{}, nil }}
 
 // blueprint is an application with no state, for those who only need to know
 // what its modules are. With it, the modules are listed in one place alone.

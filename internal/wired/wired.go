@@ -5,17 +5,21 @@ import (
 	"sync/atomic"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/mempool"
 	"github.com/cosmos/cosmos-sdk/types/module"
+	authkeeper "github.com/cosmos/cosmos-sdk/x/auth/keeper"
 )
 
 // Parts are what the SDK's interface to an application does not show.
 type Parts struct {
-	Codec   codec.Codec
-	Modules *module.Manager
-	Basics  module.BasicManager
+	App      *baseapp.BaseApp
+	Accounts *authkeeper.AccountKeeper
+	Codec    codec.Codec
+	Modules  *module.Manager
+	Basics   module.BasicManager
 	// Authority may plan a changeover.
 	Authority string
 
@@ -29,11 +33,22 @@ type Parts struct {
 	// AnteJudgesProposals is set once its ProcessProposal has been seen to run the ante handler.
 	AnteJudgesProposals bool
 
-	Dropped *Dropped
+	// Before is a copy of BaseApp with the handlers that it had before the wiring set any. It is nil if [Insides] has checked those.
+	Before *baseapp.BaseApp
+
+	Dropped   *Dropped
+	VoterKeys *VoterKeys
 	// Staked says that staking is a source. Currents has the set of each other module that is one, and Incumbent names any that the chain starts on.
 	Staked    bool
 	Currents  map[string]func(sdk.Context) ([]abci.ValidatorUpdate, error)
 	Incumbent string
+}
+
+// VoterKeys says what the application does with the module's ValidatorStore.
+type VoterKeys struct {
+	Given    atomic.Bool // it has asked for one
+	Used     atomic.Bool // and has looked a key up in it
+	Needless atomic.Bool // it is known to extend no votes
 }
 
 // Dropped is shown the validator updates of other modules than x/changeover, if someone has set it.

@@ -97,10 +97,17 @@ func newChain(t testing.TB, validators powers) *chain {
 }
 
 func startChain(t testing.TB, appState []byte, params cmtproto.ConsensusParams, height int64, now time.Time) *chain {
-	db := dbm.NewMemDB()
-	app, err := larkspur.New(log.NewNopLogger(), db, simtestutil.EmptyAppOptions{},
-		baseapp.SetChainID(chainID), baseapp.SetMinGasPrices("1"+larkspur.Denom))
-	require.NoError(t, err)
+	return startChainWith(t, func(c *chain) (err error) {
+		c.app, err = larkspur.New(log.NewNopLogger(), c.db, simtestutil.EmptyAppOptions{},
+			baseapp.SetChainID(chainID), baseapp.SetMinGasPrices("1"+larkspur.Denom))
+		return err
+	}, appState, params, height, now)
+}
+
+func startChainWith(t testing.TB, open func(*chain) error, appState []byte, params cmtproto.ConsensusParams, height int64, now time.Time) *chain {
+	opened := &chain{TB: t, db: dbm.NewMemDB()}
+	require.NoError(t, open(opened))
+	app, db := opened.app, opened.db
 	started, err := app.InitChain(&abci.RequestInitChain{
 		ChainId: chainID, Time: now, InitialHeight: height, AppStateBytes: appState, ConsensusParams: &params,
 	})

@@ -51,6 +51,7 @@ func (c *chain) gasFor(msg sdk.Msg) uint64 {
 // ordinaryBlock runs the module's part of the next block, keeps nothing, and gives its reads and writes as gas.
 func (c *chain) ordinaryBlock() func() uint64 {
 	module := c.app.Modules.Modules[types.ModuleName].(changeover.AppModule)
+	module.Turns = nil // without the other modules
 	next := c.state().WithBlockHeight(c.height + 1).WithBlockTime(c.now.Add(time.Second)).WithVoteInfos(c.votes(c.height))
 	return func() uint64 {
 		ctx, _ := next.WithGasMeter(storetypes.NewInfiniteGasMeter()).CacheContext()

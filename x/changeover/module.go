@@ -23,7 +23,18 @@ import (
 )
 
 // AppModule presents the keeper to the SDK's module manager.
-type AppModule struct{ Keeper *keeper.Keeper }
+type AppModule struct {
+	Keeper *keeper.Keeper
+	// Turns, if set, has the module's turns, and gives them to a module that has none.
+	Turns Turns
+}
+
+// Turns is how package wiring runs the application's other modules around this one.
+type Turns interface {
+	InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.RawMessage) []abci.ValidatorUpdate
+	BeginBlock(sdk.Context) error
+	EndBlock(sdk.Context) ([]abci.ValidatorUpdate, error)
+}
 
 var (
 	_ module.HasABCIGenesis     = AppModule{}
@@ -75,6 +86,9 @@ func (AppModule) ValidateGenesis(cdc codec.JSONCodec, _ client.TxEncodingConfig,
 }
 
 func (m AppModule) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.RawMessage) []abci.ValidatorUpdate {
+	if m.Turns != nil {
+		return m.Turns.InitGenesis(ctx, cdc, raw)
+	}
 	var genesis types.GenesisState
 	cdc.MustUnmarshalJSON(raw, &genesis)
 	validators, err := m.Keeper.InitGenesis(ctx, genesis)
@@ -97,9 +111,15 @@ func (m AppModule) ExportGenesis(ctx sdk.Context, cdc codec.JSONCodec) json.RawM
 }
 
 func (m AppModule) BeginBlock(ctx context.Context) error {
+	if m.Turns != nil {
+		return m.Turns.BeginBlock(sdk.UnwrapSDKContext(ctx))
+	}
 	return m.Keeper.BeginBlock(sdk.UnwrapSDKContext(ctx))
 }
 
 func (m AppModule) EndBlock(ctx context.Context) ([]abci.ValidatorUpdate, error) {
+	if m.Turns != nil {
+		return m.Turns.EndBlock(sdk.UnwrapSDKContext(ctx))
+	}
 	return m.Keeper.EndBlock(sdk.UnwrapSDKContext(ctx))
 }

@@ -33,6 +33,7 @@ func (c *chain) gasOf(work func(sdk.Context) error) float64 {
 // dearestBlock is the module's most work in any of the next blocks, which are enough for everything to have had its turn.
 func (c *chain) dearestBlock() (gas float64) {
 	module := c.app.Modules.Modules[types.ModuleName].(changeover.AppModule)
+	module.Turns = nil // without the other modules
 	for range 100 {
 		c.block()
 		gas = max(gas, c.gasOf(func(ctx sdk.Context) error {

@@ -14,18 +14,22 @@ import (
 )
 
 // restartWithoutProvider opens the chain's data with a release that leaves Config.Provider out.
-func (c *chain) restartWithoutProvider() error {
+func (c *chain) restartWithoutProvider() error { return c.restartWith(func(*wiring.Config) {}) }
+
+func (c *chain) restartWith(edit func(*wiring.Config)) error {
 	app, configurator, err := larkspur.Ordinary(log.NewNopLogger(), c.db, "", baseapp.SetChainID(chainID))
 	require.NoError(c, err)
 	keys := map[string]*storetypes.KVStoreKey{}
 	for name, key := range app.CommitMultiStore().(storeKeys).StoreKeysByName() {
 		keys[name] = key.(*storetypes.KVStoreKey)
 	}
-	app.Changeover, err = wiring.Install(wiring.Config{
+	config := wiring.Config{
 		App: app.BaseApp, Codec: app.Codec, Amino: app.Amino, Keys: keys, Modules: app.Modules, Basics: app.Basics, Configurator: configurator,
 		Staking: app.StakingKeeper, Distribution: &app.DistrKeeper, Slashing: &app.SlashingKeeper,
 		Evidence: app.EvidenceKeeper, Consensus: &app.ConsensusKeeper, Accounts: &app.AccountKeeper, Bank: app.BankKeeper,
-	})
+	}
+	edit(&config)
+	app.Changeover, err = wiring.Install(config)
 	require.NoError(c, err)
 	c.app = app
 	return app.Changeover.Load()

@@ -27,7 +27,7 @@ func TestAKeyThatTheAnteHandlerHasRevokedUsesUpNoSequence(t *testing.T) {
 			w.Sequence++
 			own := func(ctx sdk.Context, _ sdk.Tx, _ bool) (sdk.Context, error) { return ctx, test.failure }
 			revoked := func(_ sdk.Context, account sdk.AccAddress) bool { return test.revoked && account.Equals(w.Address()) }
-			ante := must(txrules.Around(own, c.app.Codec, c.app.AccountKeeper, revoked))
+			ante := must(txrules.Around(own, func() bool { return true }, c.app.Codec, c.app.AccountKeeper, revoked))
 			tx := w.Tx(t, paymentBy(w))
 			ctx, _ := c.state().WithChainID(chainID).WithExecMode(sdk.ExecModeFinalize).WithBlockGasMeter(storetypes.NewInfiniteGasMeter()).WithTxBytes(tx).CacheContext()
 			_, err := ante(ctx, must(c.app.TxDecode(tx)), false)

@@ -6,6 +6,7 @@ import (
 
 	"cosmossdk.io/log"
 	upgradetypes "cosmossdk.io/x/upgrade/types"
+	abci "github.com/cometbft/cometbft/abci/types"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -83,7 +84,9 @@ func TestTheApplicationMayNotLoadItself(t *testing.T) {
 	a := app.New(environment(t), withprovider.Accounts(app.ModuleAccounts))
 	_, err := wiring.Install(parts(a))
 	require.NoError(t, err)
-	require.ErrorContains(t, a.LoadLatestVersion(), "call Changeover.Load instead")
+	require.NoError(t, a.LoadLatestVersion())
+	_, err = a.FinalizeBlock(&abci.RequestFinalizeBlock{Height: 1})
+	require.ErrorContains(t, err, "call Changeover.Load instead")
 }
 
 func TestLoadRefusesStateFromBeforeTheUpgrade(t *testing.T) {

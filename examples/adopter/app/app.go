@@ -44,6 +44,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/x/staking"
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+	"github.com/cosmos/gogoproto/grpc"
 	"github.com/cosmos/gogoproto/proto"
 	"github.com/cosmos/ibc-go/v10/modules/apps/transfer"
 	transferkeeper "github.com/cosmos/ibc-go/v10/modules/apps/transfer/keeper"
@@ -100,6 +101,8 @@ type Environment struct {
 	DB      dbm.DB
 	Home    string
 	Options []func(*baseapp.BaseApp)
+	// NewConfigurator, if set, takes the place of the SDK's.
+	NewConfigurator func(cdc codec.Codec, messages, queries grpc.Server) module.Configurator
 }
 
 // New wires the application. Its state is not loaded yet.
@@ -119,6 +122,10 @@ func New(env Environment, moduleAccounts map[string][]string) *App {
 		"gov", "consensus", "upgrade", "ibc", "transfer")
 	a.MountKVStores(a.Keys)
 	a.wireKeepers(env.Home, moduleAccounts)
+	if env.NewConfigurator == nil {
+		env.NewConfigurator = module.NewConfigurator
+	}
+	a.Configurator = env.NewConfigurator(a.Codec, a.MsgServiceRouter(), a.GRPCQueryRouter())
 	a.wireModules()
 
 	anteHandler, err := ante.NewAnteHandler(ante.HandlerOptions{
@@ -184,7 +191,6 @@ func (a *App) wireModules() {
 	})
 	a.Basics.RegisterInterfaces(a.Codec.InterfaceRegistry())
 	a.Basics.RegisterLegacyAminoCodec(a.Amino)
-	a.Configurator = module.NewConfigurator(a.Codec, a.MsgServiceRouter(), a.GRPCQueryRouter())
 	must(a.Modules.RegisterServices(a.Configurator))
 }
 

@@ -82,7 +82,7 @@ func loadConfig(cmd *cobra.Command, clientCtx client.Context) error {
 
 // NewApp builds the application for a node.
 func (r Release) NewApp(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
-	a, err := r.Open(Environment{logger, db, cast.ToString(options.Get(flags.FlagHome)), server.DefaultBaseappOptions(options)})
+	a, err := r.Open(Environment{Log: logger, DB: db, Home: cast.ToString(options.Get(flags.FlagHome)), Options: server.DefaultBaseappOptions(options)})
 	exitOn(err)
 	return a
 }

@@ -14,7 +14,10 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-var options = []changeovertest.Option{changeovertest.Incumbent(consumertest.Seat), changeovertest.Setting(daemon.Authority, sdk.MustBech32ifyAddressBytes("consumer", []byte("the chain's own key.")))}
+var options = []changeovertest.Option{
+	changeovertest.Incumbent(consumertest.Seat), changeovertest.UncheckedExtensions(),
+	changeovertest.Setting(daemon.Authority, sdk.MustBech32ifyAddressBytes("consumer", []byte("the chain's own key."))),
+}
 
 func TestChangeover(t *testing.T) { changeovertest.Run(t, daemon.Open(open).NewApp, options...) }
 

@@ -31,7 +31,7 @@ func check(t *testing.T, edit func(*ics.App)) error {
 		edit(app)
 		return adopt(app)
 	})
-	return changeovertest.Check(t.TempDir(), edited.NewApp, changeovertest.Incumbent(consumertest.Seat))
+	return changeovertest.Check(t.TempDir(), edited.NewApp, changeovertest.Incumbent(consumertest.Seat), changeovertest.UncheckedExtensions())
 }
 
 func TestStakersEarnInEveryBlockAndTheProviderInItsOwn(t *testing.T) {
@@ -117,7 +117,7 @@ func TestLateEvidenceFromTheProvidersTimeUnseatsAStakerAndDoesNotShieldItsStake(
 		}}
 		return chain, err
 	})
-	require.NoError(t, changeovertest.Check(t.TempDir(), edited.NewApp, changeovertest.Incumbent(consumertest.Seat)))
+	require.NoError(t, changeovertest.Check(t.TempDir(), edited.NewApp, changeovertest.Incumbent(consumertest.Seat), changeovertest.UncheckedExtensions()))
 	require.Greater(t, len(seen), 4)
 	require.True(t, seen[1].Jailed)
 	require.Equal(t, seen[0].Tokens, seen[1].Tokens, "its stake here does not answer for the provider's time")

@@ -27,7 +27,6 @@ type Handlers struct {
 	InitChain  sdk.InitChainer
 	BeginBlock sdk.BeginBlocker
 	EndBlock   sdk.EndBlocker
-	LoadStores baseapp.StoreLoader
 }
 
 // HandlersOf reads them, and writes nothing.
@@ -36,7 +35,6 @@ func HandlersOf(app *baseapp.BaseApp) (h Handlers, _ error) {
 		readHandler(app, "txDecoder", &h.Decode), readHandler(app, "postHandler", &h.Post), readHandler(app, "checkTxHandler", &h.CheckTx),
 		readHandler(app, "prepareProposal", &h.Prepare), readHandler(app, "processProposal", &h.Process), readHandler(app, "extendVote", &h.ExtendVote),
 		readHandler(app, "initChainer", &h.InitChain), readHandler(app, "beginBlocker", &h.BeginBlock), readHandler(app, "endBlocker", &h.EndBlock),
-		readHandler(app, "storeLoader", &h.LoadStores),
 	)
 	return h, err
 }

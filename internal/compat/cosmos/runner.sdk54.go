@@ -5,18 +5,16 @@ package cosmos
 import (
 	"context"
 	"errors"
-	"fmt"
 	"reflect"
-	"slices"
 
 	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/baseapp/txnrunner"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/compat/internal/private"
+	"example.org/changeover/internal/family"
 )
 
 // RunsInOrder reports whether BaseApp executes a block's transactions one after another.
@@ -46,37 +44,12 @@ func MendBlockSTM(app *baseapp.BaseApp, keys ...storetypes.StoreKey) error {
 		if err := errors.Join(noStores, noDecoder); err != nil {
 			return err
 		}
-		for _, key := range keys {
-			if !slices.Contains(*stores, key) {
-				*stores = append(slices.Clip(*stores), key)
-			}
-		}
-		*decode = estimable(app.TxDecode)
-		if _, mended := (*outermost).(decodingFirst); !mended {
-			*outermost = decodingFirst{*outermost, app.TxDecode}
+		*stores, *decode = family.WithStores(*stores, keys), family.Estimable(app.TxDecode)
+		if _, mended := (*outermost).(family.DecodingFirst); !mended {
+			*outermost = family.DecodingFirst{Parallel: *outermost, Decode: app.TxDecode}
 		}
 	}
 	return nil
-}
-
-// decodingFirst decodes a transaction just before each execution, as BaseApp's own runner does. BlockSTM would charge gas
-// for bytes that do not decode, which the next header covers, and would run a message again that a handler has changed.
-type decodingFirst struct {
-	parallel sdk.TxRunner
-	decode   sdk.TxDecoder
-}
-
-// Unwrap is how SDK 0.55 tells that a runner is parallel.
-func (d decodingFirst) Unwrap() sdk.TxRunner { return d.parallel }
-
-func (d decodingFirst) Run(ctx context.Context, stores storetypes.MultiStore, txs [][]byte, deliver sdk.DeliverTxFunc) ([]*abci.ExecTxResult, error) {
-	return d.parallel.Run(ctx, stores, txs, func(encoded []byte, _ sdk.Tx, view storetypes.MultiStore, index int, cache map[string]any) *abci.ExecTxResult {
-		tx, err := d.decode(encoded)
-		if err != nil {
-			return sdkerrors.ResponseExecTxResultWithEvents(sdkerrors.ErrTxDecode, 0, 0, nil, false)
-		}
-		return deliver(encoded, tx, view, index, cache)
-	})
 }
 
 // blockSTMsIn looks through the runners that wrap others, as an EVM chain's does.
@@ -96,23 +69,6 @@ func blockSTMsIn(runner reflect.Value, depth int) (found []reflect.Value) {
 		}
 	}
 	return found
-}
-
-// estimable is the decoder for BlockSTM's estimates, which ask for each fee's payer. That panics on a malformed one,
-// and on SDK 0.54 nothing recovers. What this refuses is left for BaseApp to decode, and to fail.
-func estimable(decode sdk.TxDecoder) sdk.TxDecoder {
-	return func(encoded []byte) (tx sdk.Tx, err error) {
-		defer func() {
-			if thrown := recover(); thrown != nil {
-				tx, err = nil, fmt.Errorf("the fee has no payer: %v", thrown)
-			}
-		}()
-		tx, err = decode(encoded)
-		if paid, hasFee := tx.(sdk.FeeTx); hasFee {
-			paid.FeePayer()
-		}
-		return tx, err
-	}
 }
 
 // AmendBeforeSumming lets amend change a block's results before BaseApp adds up their gas for the end blockers.

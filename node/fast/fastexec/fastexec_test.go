@@ -19,6 +19,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/client/flags"
 	"github.com/cosmos/cosmos-sdk/server"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/decred/dcrd/dcrec/secp256k1/v4"
@@ -65,8 +66,8 @@ func (s settings) twins(t *testing.T) *twins {
 			require.NoError(t, err)
 			db = chunked
 		}
-		app, err := larkspur.New(log.NewNopLogger(), db, options, baseapp.SetChainID(larkspurtest.ChainID), baseapp.SetIndexEvents(s.indexed),
-			baseapp.SetMinGasPrices(s.prices), rejectNonsense)
+		app, err := picky.New(log.NewNopLogger(), db, options, baseapp.SetChainID(larkspurtest.ChainID), baseapp.SetIndexEvents(s.indexed),
+			baseapp.SetMinGasPrices(s.prices))
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, app.Close()) })
 		return app
@@ -77,7 +78,12 @@ func (s settings) twins(t *testing.T) *twins {
 // nonsense is a proposal that the twins reject.
 var nonsense = [][]byte{[]byte("nonsense")}
 
-func rejectNonsense(app *baseapp.BaseApp) {
+var picky = &larkspur.Variant{StockAnte: true, Add: func(app *larkspur.App, _ servertypes.AppOptions) (larkspur.Additions, error) {
+	rejectNonsense(app)
+	return larkspur.Additions{}, nil
+}}
+
+func rejectNonsense(app *larkspur.App) {
 	app.SetProcessProposal(func(_ sdk.Context, proposal *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 		if slices.EqualFunc(proposal.Txs, nonsense, bytes.Equal) {
 			return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil

@@ -15,7 +15,7 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-const votersAdvice = "if it looks voters or the proposer up in x/staking, use Changeover.ValidatorStore instead"
+const votersAdvice = "if it looks voters or the proposer up in x/staking, use Changeover.ValidatorStore instead, or for tips, rewards and weights, a wiring.Validators"
 
 // makeBlock takes the application through one height.
 func (c *chain) makeBlock() error {
@@ -73,6 +73,9 @@ func (c *chain) propose(txs []waiting) (*abci.RequestFinalizeBlock, error) {
 	if c.complaints.mention("failed to prepare proposal", "panic recovered in PrepareProposal") {
 		return nil, errors.New("PrepareProposal failed: " + votersAdvice)
 	}
+	if err := c.checkDeclared(*offer, proposal); err != nil {
+		return nil, err
+	}
 	block := &abci.RequestFinalizeBlock{
 		Height: height, Time: offer.Time, Txs: proposal.Txs, Hash: cmttypes.Tx(fmt.Append(nil, "block ", height)).Hash(),
 		ProposerAddress: offer.ProposerAddress, NextValidatorsHash: offer.NextValidatorsHash, Misbehavior: c.evidence,
@@ -81,6 +84,19 @@ func (c *chain) propose(txs []waiting) (*abci.RequestFinalizeBlock, error) {
 		block.DecidedLastCommit.Votes = append(block.DecidedLastCommit.Votes, abci.VoteInfo{Validator: vote.Validator, BlockIdFlag: vote.BlockIdFlag})
 	}
 	return block, cmttypes.ToTxs(block.Txs).Validate(offer.MaxTxBytes)
+}
+
+// checkDeclared asks the handler that the application had before Load, which the wiring cannot see. It finds one that adds transactions of its own.
+func (c *chain) checkDeclared(offer abci.RequestPrepareProposal, proposal *abci.ResponsePrepareProposal) error {
+	if c.parts.Before == nil || c.height == 0 || slices.ContainsFunc(offer.Txs, types.IsHeartbeatTx) {
+		return nil
+	}
+	own, err := c.parts.Before.PrepareProposal(&offer)
+	if err == nil && len(own.Txs) > len(proposal.Txs) {
+		err = errors.New("the application has set a PrepareProposal handler of its own, and Load has replaced it: " +
+			"give it as Config.Handlers.PrepareProposal, and its ProcessProposal likewise")
+	}
+	return err
 }
 
 func (c *chain) process(block *abci.RequestFinalizeBlock) error {
@@ -102,7 +118,11 @@ func (c *chain) vote(block *abci.RequestFinalizeBlock) (commit abci.ExtendedComm
 			commit.Votes = append(commit.Votes, abci.ExtendedVoteInfo{Validator: cmttypes.TM2PB.Validator(member), BlockIdFlag: c.lastVote})
 			break
 		}
-		extended, err := c.app.ExtendVote(context.Background(), &abci.RequestExtendVote{
+		voter := slices.IndexFunc(c.validators, func(v validator) bool { return bytes.Equal(v.address(), member.Address) })
+		if voter < 0 {
+			return commit, fmt.Errorf("the test has no key for the validator %s: leave it out of the genesis", member.Address)
+		}
+		extension, err := c.extensionOf(c.validators[voter], &abci.RequestExtendVote{
 			Height: block.Height, Time: block.Time, Txs: block.Txs, Hash: block.Hash, Misbehavior: block.Misbehavior,
 			ProposerAddress: block.ProposerAddress, NextValidatorsHash: block.NextValidatorsHash, ProposedLastCommit: block.DecidedLastCommit,
 		})
@@ -110,16 +130,12 @@ func (c *chain) vote(block *abci.RequestFinalizeBlock) (commit abci.ExtendedComm
 			return commit, fmt.Errorf("ExtendVote failed: %w", err)
 		}
 		verdict, err := c.app.VerifyVoteExtension(&abci.RequestVerifyVoteExtension{
-			Height: block.Height, Hash: block.Hash, ValidatorAddress: member.Address, VoteExtension: extended.VoteExtension,
+			Height: block.Height, Hash: block.Hash, ValidatorAddress: member.Address, VoteExtension: extension,
 		})
 		if err != nil || !verdict.IsAccepted() {
 			return commit, errors.Join(err, errors.New("VerifyVoteExtension rejected the application's own extension, which would halt the chain: "+votersAdvice))
 		}
-		voter := slices.IndexFunc(c.validators, func(v validator) bool { return bytes.Equal(v.address(), member.Address) })
-		if voter < 0 {
-			return commit, fmt.Errorf("the test has no key for the validator %s: leave it out of the genesis", member.Address)
-		}
-		vote := &cmtproto.Vote{Height: block.Height, Extension: extended.VoteExtension}
+		vote := &cmtproto.Vote{Height: block.Height, Extension: extension}
 		signature, err := c.validators[voter].Sign(cmttypes.VoteExtensionSignBytes(c.chainID, vote))
 		if err != nil {
 			return commit, err
@@ -129,6 +145,14 @@ func (c *chain) vote(block *abci.RequestFinalizeBlock) (commit abci.ExtendedComm
 		})
 	}
 	return commit, nil
+}
+
+func (c *chain) extensionOf(voter validator, vote *abci.RequestExtendVote) ([]byte, error) {
+	if c.extend != nil {
+		return c.extend(voter.PrivKey, vote)
+	}
+	extended, err := c.app.ExtendVote(context.Background(), vote)
+	return extended.GetVoteExtension(), err
 }
 
 func (c *chain) execute(block *abci.RequestFinalizeBlock, txs []waiting) (*abci.ResponseFinalizeBlock, error) {

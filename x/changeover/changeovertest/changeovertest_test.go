@@ -66,11 +66,12 @@ func editedWith(t *testing.T, sources func(*larkspur.App) []wiring.Extension, be
 			own = sources(app)
 		}
 		changeover, err := wiring.Install(wiring.Config{
-			App: app.BaseApp, Codec: app.Codec, Amino: app.Amino, Keys: keys, Modules: app.Modules, Basics: app.Basics, Configurator: configurator,
+			App: app.BaseApp, Codec: app.Codec, Amino: app.Amino, Keys: keys, Modules: app.Modules, Basics: app.Basics, Configurator: configurator, Handlers: app.Handlers,
 			Staking: app.StakingKeeper, Distribution: &app.DistrKeeper, Slashing: &app.SlashingKeeper,
 			Evidence: app.EvidenceKeeper, Consensus: &app.ConsensusKeeper, Accounts: &app.AccountKeeper, Bank: app.BankKeeper, Muted: muted, Sources: own,
 		})
 		require.NoError(t, err)
+		app.Changeover = changeover
 		before(app)
 		if err := changeover.Load(); err != nil {
 			panic(err)
@@ -152,7 +153,7 @@ func TestLoadMendsOrdersAndHandlersThatWereSetAfterInstall(t *testing.T) {
 			changeovertest.Run(t, edited(t, undo, func(app *larkspur.App) {
 				require.NotContains(t, app.Modules.OrderBeginBlockers, "slashing")
 				for _, order := range [][]string{app.Modules.OrderEndBlockers, app.Modules.OrderInitGenesis} {
-					require.Equal(t, len(order)-1, slices.Index(order, types.ModuleName))
+					require.Equal(t, types.ModuleName, order[len(order)-1])
 				}
 			}))
 		})

@@ -8,8 +8,6 @@ import (
 	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
-
-	"example.org/changeover/internal/compat/cosmos"
 )
 
 // mempoolPatience is how long a mempool that works in the background may take to get a transaction ready for a block.
@@ -35,16 +33,15 @@ func (c *chain) check(tx []byte) (*abci.ResponseCheckTx, error) {
 	if c.tellMempool == nil {
 		return c.app.CheckTx(&abci.RequestCheckTx{Tx: tx})
 	}
-	state, err := cosmos.CheckState(c.app.GetBaseApp())
-	if err != nil {
-		return nil, err
-	}
-	before := state.Context()
+	state := c.parts.App.NewContext(true)
+	before := c.parts.Accounts.GetAllAccounts(state)
 	for deadline := time.Now().Add(mempoolPatience); ; time.Sleep(50 * time.Millisecond) {
-		state.SetContext(before.WithMultiStore(before.MultiStore().CacheMultiStore())) // or the first try would use up the sequence
 		checked, err := c.app.CheckTx(&abci.RequestCheckTx{Tx: tx})
 		if err != nil || !isMempools(checked) || time.Now().After(deadline) {
 			return checked, err
+		}
+		for _, account := range before { // or the first try would have used up the sequence
+			c.parts.Accounts.SetAccount(state, account)
 		}
 	}
 }

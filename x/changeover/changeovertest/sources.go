@@ -56,7 +56,7 @@ func (c *chain) visitSources() error {
 
 // checkOffer asks for the status, and so for the source's offer, on a state that would keep what was written.
 func (c *chain) checkOffer() error {
-	base := c.app.GetBaseApp()
+	base := c.parts.App
 	before := base.CommitMultiStore().WorkingHash()
 	if _, err := base.GRPCQueryRouter().Route(statusQuery)(c.betweenBlocks(), &abci.RequestQuery{}); err != nil {
 		return err

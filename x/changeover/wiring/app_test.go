@@ -26,6 +26,7 @@ import (
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 
 	"example.org/changeover/internal/compat/modules"
+	"example.org/changeover/x/changeover/wiring"
 )
 
 // application is the least that Install accepts.
@@ -70,7 +71,7 @@ func newAppOn(db dbm.DB) *application {
 	stock := modules.Base{Codec: a.Codec, Accounts: a.Accounts, Balances: a.Bank, Stake: a.Staking}
 	a.Modules = module.NewManager(stock.Distribution(a.Distribution), stock.Staking(), stock.Slashing(a.Slashing), evidence.NewAppModule(*a.Evidence))
 	a.Basics = module.NewBasicManagerFromManager(a.Modules, nil)
-	a.Configurator = module.NewConfigurator(a.Codec, a.MsgServiceRouter(), a.GRPCQueryRouter())
+	a.Configurator = wiring.NewConfigurator(a.Codec, a.MsgServiceRouter(), a.GRPCQueryRouter())
 	a.SetAnteHandler(sdk.ChainAnteDecorators(ante.NewValidateBasicDecorator()))
 	a.SetInitChainer(func(sdk.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
 		return nil, errors.ErrUnsupported

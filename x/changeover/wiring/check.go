@@ -12,13 +12,11 @@ import (
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
-
-	"example.org/changeover/internal/compat/cosmos"
 )
 
 // check refuses an application that is not ready for [Install].
 func (cfg Config) check() error {
-	optional := []string{"Provider", "Upgrade", "Muted", "Authority", "Incumbent", "Treasury", "Sources", "KeyRevoked"}
+	optional := []string{"Provider", "Upgrade", "Muted", "Authority", "Incumbent", "Treasury", "Sources", "KeyRevoked", "Handlers", "TxRules"}
 	if cfg.Staking == nil {
 		optional = append(optional, "Staking", "Distribution", "Slashing", "Evidence")
 	} else if err := cfg.checkModules(); err != nil { // first, since a chain that lacks a module has no keeper to set
@@ -64,19 +62,13 @@ func (cfg Config) checkModules() error {
 }
 
 // checkBlocks refuses an application that would not run the module, or that has validators from elsewhere.
-func (c *Changeover) checkBlocks(own cosmos.Handlers) error {
+func (c *Changeover) checkBlocks() error {
 	app, m := c.cfg.App, c.cfg.Modules
 	switch {
 	case app.IsSealed():
 		return errors.New("the state is loaded already: remove LoadLatestVersion, and call Load once")
-	case own.InitChain == nil || own.BeginBlock == nil || own.EndBlock == nil:
-		return errors.New("the application would run no modules: call SetInitChainer, SetBeginBlocker and SetEndBlocker before Load, " +
-			"or, if it is built with depinject, use the module's config in place of Install")
 	case app.AnteHandler() == nil:
 		return errors.New("there is no ante handler: call SetAnteHandler before Load")
-	case own.ExtendsVotes() && !c.knowsVoters:
-		return errors.New("the application extends votes, and would halt after the switch if it looked their voters up in x/staking: " +
-			"give Changeover.ValidatorStore() to baseapp.ValidateVoteExtensions, in place of the staking keeper")
 	case c.cfg.Upgrade != nil && app.PreBlocker() == nil:
 		return errors.New("the upgrade would never run: call SetPreBlocker before Load, with x/upgrade among the pre-blockers")
 	case c.cfg.Staking == nil:

@@ -23,8 +23,9 @@ import (
 	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
 	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
+	gogogrpc "github.com/cosmos/gogoproto/grpc"
+	"google.golang.org/grpc"
 
-	"example.org/changeover/x/changeover"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -87,9 +88,42 @@ func ProvideModule(in ModuleInputs) (ModuleOutputs, error) {
 		cfg.Upgrade = &Upgrade{Name: in.Config.Upgrade, Keeper: in.Upgrade}
 	}
 	c := newChangeover(cfg, in.Key)
-	c.injected = &injected{app, in.Upgrade}
-	insist := func(app *baseapp.BaseApp) { _ = c.insistOnLoad(app) } // Load reports the same error
-	return ModuleOutputs{Changeover: c, Module: changeover.AppModule{Keeper: c.keeper}, Option: insist}, nil
+	c.injected, c.hooks = &injected{app, in.Upgrade}, newHooks()
+	hook := func(*baseapp.BaseApp) { c.hooks.comeBefore(app.ModuleManager) }
+	return ModuleOutputs{Changeover: c, Module: c.module(), Option: hook}, nil
+}
+
+// comeBefore is [NewConfigurator] for an application whose builder makes its own. That applies BaseApp's options,
+// and then has the manager register its modules' services. Until then the manager has one module, which puts the real ones back.
+func (h *hooks) comeBefore(manager *module.Manager) {
+	own := manager.Modules
+	manager.Modules = map[string]any{ModuleName: registrar(func(configurator module.Configurator) {
+		manager.Modules = own
+		if err := manager.RegisterServices(hookingConfigurator{configurator, h}); err != nil {
+			panic(err) // as the builder would
+		}
+	})}
+}
+
+type registrar func(module.Configurator)
+
+func (r registrar) RegisterServices(configurator module.Configurator) { r(configurator) }
+
+type hookingConfigurator struct {
+	module.Configurator
+	hooks *hooks
+}
+
+func (c hookingConfigurator) MsgServer() gogogrpc.Server {
+	return hookingServer{c.Configurator.MsgServer(), c.hooks}
+}
+
+func (c hookingConfigurator) QueryServer() gogogrpc.Server {
+	return hookingServer{c.Configurator.QueryServer(), c.hooks}
+}
+
+func (c hookingConfigurator) RegisterService(service *grpc.ServiceDesc, server any) {
+	hookingServer{c.Configurator, c.hooks}.RegisterService(service, server)
 }
 
 // provided is nil for an optional keeper that no module has made.
@@ -108,6 +142,12 @@ type injected struct {
 
 // SetProvider is [Config.Provider] for an application that is built with depinject, which adds IBC by hand. Call it before Stores and Load.
 func (c *Changeover) SetProvider(provider Extension) { c.cfg.Provider = provider }
+
+// SetHandlers is [Config.Handlers], likewise.
+func (c *Changeover) SetHandlers(handlers *Handlers) { c.cfg.Handlers = handlers }
+
+// SetTxRules is [Config.TxRules], likewise.
+func (c *Changeover) SetTxRules(on bool) { c.cfg.TxRules = &on }
 
 // SetIncumbent is [Config.Incumbent], likewise.
 func (c *Changeover) SetIncumbent(incumbent *ModuleSource) { c.cfg.Incumbent = incumbent }

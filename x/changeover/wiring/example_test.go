@@ -12,6 +12,7 @@ func ExampleInstall() {
 	changeover, err := wiring.Install(wiring.Config{
 		App: app.BaseApp, Codec: app.Codec, Amino: app.Amino, Keys: app.Keys,
 		Modules: app.Modules, Basics: app.Basics, Configurator: app.Configurator,
+		Handlers: wiring.DefaultHandlers(app.BaseApp),
 
 		Staking: app.Staking, Distribution: &app.Distribution, Slashing: &app.Slashing,
 		Evidence: app.Evidence, Consensus: &app.Consensus, Accounts: &app.Accounts, Bank: app.Bank,

@@ -11,11 +11,10 @@ import (
 	upgradetypes "cosmossdk.io/x/upgrade/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 
-	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/x/changeover/types"
 )
 
 // Load takes heartbeats around the handlers that the application has by now, makes x/changeover the one module that returns
@@ -71,14 +70,14 @@ func (c *Changeover) wire() error {
 			return err
 		}
 	}
-	own, err := cosmos.HandlersOf(c.cfg.App)
+	if err := c.checkBlocks(); err != nil {
+		return err
+	}
+	own, err := c.ownHandlers()
 	if err != nil {
 		return err
 	}
-	if err := c.checkBlocks(own); err != nil {
-		return err
-	}
-	if err := c.guardParameters(); err != nil {
+	if err := errors.Join(c.guardParameters(), c.guard(c.refuseUnknownVoters, &types.MsgPlan{})); err != nil {
 		return err
 	}
 	if err := errors.Join(c.findVoters(), c.answerForSigners()); err != nil {
@@ -86,8 +85,6 @@ func (c *Changeover) wire() error {
 	}
 	c.findUpgrades()
 	c.takeTurns()
-	c.cfg.App.SetBeginBlocker(c.showStoresToBlockSTM(c.screenVotes(own.BeginBlock)))
-	c.muteOthers(own)
 	if err := c.routeHeartbeats(own); err != nil {
 		return err
 	}
@@ -95,21 +92,6 @@ func (c *Changeover) wire() error {
 	// so they would get the next block's values.
 	c.cfg.App.CommitMultiStore().SetIAVLDisableFastNode(true)
 	c.wired = true
-	return nil
-}
-
-// insistOnLoad has the application's own LoadLatestVersion fail, after which it would run half wired.
-func (c *Changeover) insistOnLoad(app *baseapp.BaseApp) error {
-	own, err := cosmos.HandlersOf(app)
-	if err != nil {
-		return err
-	}
-	app.SetStoreLoader(func(stores storetypes.CommitMultiStore) error {
-		if !c.wired {
-			return wrong(errors.New("the application loads its state itself: call Changeover.Load instead"))
-		}
-		return own.LoadStores(stores)
-	})
 	return nil
 }
 

@@ -16,6 +16,7 @@ func TestIAVLsIndexIsOffThoughTheApplicationNeverSaysSo(t *testing.T) {
 	changeover, err := wiring.Install(wiring.Config{
 		App: app.BaseApp, Codec: app.Codec, Amino: app.Amino, Keys: app.Keys,
 		Modules: app.Modules, Basics: app.Basics, Configurator: app.Configurator,
+		Handlers: wiring.DefaultHandlers(app.BaseApp),
 
 		Staking: app.Staking, Distribution: &app.Distribution, Slashing: &app.Slashing,
 		Evidence: app.Evidence, Consensus: &app.Consensus, Accounts: &app.Accounts, Bank: app.Bank,

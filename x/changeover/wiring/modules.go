@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -15,12 +14,13 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/module"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
-	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/wired"
+	"example.org/changeover/x/changeover"
 	"example.org/changeover/x/changeover/types"
 )
 
 // comeLastInGenesis is apart from the turns in a block, since an application exports without being loaded.
+// The module has the first turn of InitGenesis too: see [turns.InitGenesis].
 func (c *Changeover) comeLastInGenesis() {
 	m := c.cfg.Modules
 	last := append(without(c.added, []string{types.ModuleName}), types.ModuleName)
@@ -29,6 +29,9 @@ func (c *Changeover) comeLastInGenesis() {
 			*order = append(without(*order, last), last...)
 		}
 	}
+	if m.OrderInitGenesis != nil {
+		m.OrderInitGenesis = slices.Insert(m.OrderInitGenesis, 0, types.ModuleName)
+	}
 }
 
 // without copies, since a manager's orders often share one array.
@@ -36,43 +39,17 @@ func without(order, names []string) []string {
 	return slices.DeleteFunc(slices.Clone(order), func(name string) bool { return slices.Contains(names, name) })
 }
 
-// muteOthers makes x/changeover the one module that speaks to CometBFT of validators. The others bond and unbond as ever.
-func (c *Changeover) muteOthers(own cosmos.Handlers) {
-	manager := c.cfg.Modules
-	c.cfg.App.SetInitChainer(func(ctx sdk.Context, req *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
-		defer standIn(manager, func(name string, m module.HasABCIGenesis) any { return mutedGenesis{m, name, &c.dropped} })()
-		res, err := own.InitChain(ctx, req)
-		if err != nil && lacksSection(req.AppStateBytes) { // the SDK skips the module, and then blames the stake
-			err = fmt.Errorf("the genesis file has no section %q, so no module returned validators: "+
-				"copy it from the default genesis, and give init the application's own basic manager (%w)", types.ModuleName, err)
-		}
-		return res, err
-	})
-	c.cfg.App.SetEndBlocker(func(ctx sdk.Context) (sdk.EndBlock, error) {
-		defer standIn(manager, func(name string, m module.HasABCIEndBlock) any { return mutedEndBlock{m, name, &c.dropped} })()
-		if err := c.dropRetired(ctx); err != nil {
-			return sdk.EndBlock{}, err
-		}
-		return own.EndBlock(ctx)
-	})
-}
-
-func lacksSection(appState []byte) bool {
-	var sections map[string]json.RawMessage
-	return json.Unmarshal(appState, &sections) == nil && sections[types.ModuleName] == nil
-}
-
-// standIn replaces the modules of one type until restore is called. It is not for good,
+// standIns replaces the modules of one type, and gives x/changeover as its plain self. They are only for one turn,
 // because a wrapper would hide whatever else a chain's own module can do.
-func standIn[M any](manager *module.Manager, wrap func(name string, m M) any) (restore func()) {
-	modules := manager.Modules
-	manager.Modules = maps.Clone(modules)
+func standIns[M any](c *Changeover, wrap func(name string, m M) any) map[string]any {
+	modules := maps.Clone(c.cfg.Modules.Modules)
 	for name, m := range modules {
-		if m, ok := m.(M); ok && name != types.ModuleName {
-			manager.Modules[name] = wrap(name, m)
+		if m, ok := m.(M); ok {
+			modules[name] = wrap(name, m)
 		}
 	}
-	return func() { manager.Modules = modules }
+	modules[types.ModuleName] = changeover.AppModule{Keeper: c.keeper}
+	return modules
 }
 
 // versionOf lets a stand-in answer for its module. An InitChainer stores every module's version, for the next upgrade to start from.

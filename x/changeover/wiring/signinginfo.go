@@ -6,8 +6,6 @@ import (
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
-
-	"example.org/changeover/internal/compat/cosmos"
 )
 
 // answerForSigners has x/slashing's queries tell of those who sign, while they are not staking's. Its state is left
@@ -17,8 +15,7 @@ func (c *Changeover) answerForSigners() error {
 		return nil
 	}
 	const service = "/cosmos.slashing.v1beta1.Query/"
-	router := c.cfg.App.GRPCQueryRouter()
-	return errors.Join(cosmos.AnswerFirst(router, service+"SigningInfo", c.signingInfo), cosmos.AnswerFirst(router, service+"SigningInfos", c.signingInfos))
+	return errors.Join(answerFirst(c, service+"SigningInfo", c.signingInfo), answerFirst(c, service+"SigningInfos", c.signingInfos))
 }
 
 // ifBeforeModule is deferred. A query may be of a height from before the module, and SDK 0.53

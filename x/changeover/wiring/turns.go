@@ -9,7 +9,6 @@ import (
 	"cosmossdk.io/core/appmodule"
 	"cosmossdk.io/x/evidence"
 	evidencetypes "cosmossdk.io/x/evidence/types"
-	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/x/distribution"
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	"github.com/cosmos/cosmos-sdk/x/slashing"
@@ -78,40 +77,10 @@ func (c *Changeover) takeTurns() {
 	before := slices.DeleteFunc(slices.Clone(begin[:turn]), keepsTurn)
 	begin = slices.Concat(before, []string{types.ModuleName}, without(begin, before))
 	m.OrderBeginBlockers = slices.DeleteFunc(begin, func(name string) bool { return stockVoters[name] != nil && !keepsTurn(name) })
-	m.OrderEndBlockers = append(without(m.OrderEndBlockers, c.added), types.ModuleName)
+	c.enders = append(without(m.OrderEndBlockers, c.added), types.ModuleName)
+	m.OrderEndBlockers = []string{types.ModuleName}
+	if len(c.voters) > 0 || len(c.modules) > 0 {
+		c.beginners, m.OrderBeginBlockers = m.OrderBeginBlockers, []string{types.ModuleName}
+	}
 	c.comeLastInGenesis()
-}
-
-// screenVotes has each voter see only what its source shows it.
-func (c *Changeover) screenVotes(begin sdk.BeginBlocker) sdk.BeginBlocker {
-	if len(c.voters) == 0 && len(c.modules) == 0 {
-		return begin
-	}
-	manager := c.cfg.Modules
-	return func(ctx sdk.Context) (sdk.BeginBlock, error) {
-		defer standIn(manager, func(name string, m appmodule.HasBeginBlocker) any {
-			if voter, votes := c.voters[name]; votes {
-				return voter
-			}
-			return m
-		})()
-		if err := c.dropRetired(ctx); err != nil {
-			return sdk.BeginBlock{}, err
-		}
-		return begin(voters.Begin(ctx))
-	}
-}
-
-// dropRetired takes modules out from among the stand-ins. The manager passes over a name that has none.
-func (c *Changeover) dropRetired(ctx sdk.Context) error {
-	for _, m := range c.modules {
-		retired, err := m.source.Retired(ctx)
-		if err != nil {
-			return err
-		}
-		if retired {
-			delete(c.cfg.Modules.Modules, m.Name)
-		}
-	}
-	return nil
 }

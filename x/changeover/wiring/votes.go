@@ -14,15 +14,38 @@ import (
 // ValidatorStore takes the place of the staking keeper in baseapp.ValidateVoteExtensions. Staking does not
 // know the validators of a list or of a provider, so a chain that asked it would halt just after the switch.
 func (c *Changeover) ValidatorStore() baseapp.ValidatorStore {
-	c.knowsVoters = true
-	return voterKeys{c}
+	c.voterKeys.Given.Store(true)
+	return validatorStore{c}
 }
 
-type voterKeys struct{ *Changeover }
+const haltsOnVoters = "would halt after the switch if it looked their voters up in x/staking: " +
+	"give Changeover.ValidatorStore() to baseapp.ValidateVoteExtensions, in place of the staking keeper"
+
+// refuseUnknownVoters wraps the handler of a plan. BaseApp does not say whether an application extends votes, but the consensus parameters do.
+func (c *Changeover) refuseUnknownVoters(handle baseapp.MsgServiceHandler) baseapp.MsgServiceHandler {
+	return func(ctx sdk.Context, msg sdk.Msg) (*sdk.Result, error) {
+		params, err := c.cfg.Consensus.ParamsStore.Get(ctx)
+		if err != nil {
+			return nil, err
+		}
+		knowsVoters := c.voterKeys.Given.Load() || c.voterKeys.Needless.Load()
+		if params.Abci.GetVoteExtensionsEnableHeight() != 0 && !knowsVoters {
+			return nil, types.ErrInvalidPlan.Wrap("the chain has vote extensions, and " + haltsOnVoters)
+		}
+		return handle(ctx, msg)
+	}
+}
+
+type validatorStore struct{ *Changeover }
 
 // GetPubKeyByConsAddr falls back on the incumbent and on staking, which answer around the upgrade that adds the module.
 // An address is the hash of its key, so the two cannot disagree.
-func (v voterKeys) GetPubKeyByConsAddr(ctx context.Context, address sdk.ConsAddress) (cmtcrypto.PublicKey, error) {
+func (v validatorStore) GetPubKeyByConsAddr(ctx context.Context, address sdk.ConsAddress) (cmtcrypto.PublicKey, error) {
+	v.voterKeys.Used.Store(true)
+	return v.key(ctx, address)
+}
+
+func (v validatorStore) key(ctx context.Context, address sdk.ConsAddress) (cmtcrypto.PublicKey, error) {
 	key, err := v.keeper.VoterKey(ctx, address)
 	if err != nil && v.cfg.Incumbent != nil {
 		current, _ := v.cfg.Incumbent.Current(sdk.UnwrapSDKContext(ctx)) // the first error will do

@@ -8,6 +8,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 
 	storetypes "cosmossdk.io/store/types"
 	evidencekeeper "cosmossdk.io/x/evidence/keeper"
@@ -26,7 +28,6 @@ import (
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 
 	"example.org/changeover/internal/wired"
-	"example.org/changeover/x/changeover"
 	"example.org/changeover/x/changeover/internal/community"
 	"example.org/changeover/x/changeover/internal/keeper"
 	"example.org/changeover/x/changeover/internal/source/list"
@@ -42,10 +43,15 @@ type Config struct {
 	Codec codec.Codec
 	Amino *codec.LegacyAmino
 	// Keys holds the application's store keys. Install adds its own, and mounts them.
-	Keys         map[string]*storetypes.KVStoreKey
-	Modules      *module.Manager
-	Basics       module.BasicManager
+	Keys    map[string]*storetypes.KVStoreKey
+	Modules *module.Manager
+	Basics  module.BasicManager
+	// Configurator is from [NewConfigurator], and has registered the modules' services.
 	Configurator module.Configurator
+	// Handlers are read by Load, so the application may set them until then.
+	//
+	// A program that links our node may leave them out, and may have the SDK's own Configurator. The node reads them from BaseApp's private fields.
+	Handlers *Handlers
 
 	// Staking is the SDK's keeper, or the one within yours. A chain that has none leaves it out, with Distribution,
 	// and sets Incumbent and Authority. It may leave Slashing and Evidence out too.
@@ -74,7 +80,12 @@ type Config struct {
 	// Muted names any modules besides staking whose EndBlock can return validator updates. Theirs are dropped,
 	// as staking's are, so each must return none, or only those that staking has recorded.
 	Muted []string
-	// KeyRevoked is needed only if the ante handler can refuse an account's own key, as with smart accounts. It says so from the state alone.
+	// TxRules, if set, turns the two rules for transactions on or off: see the module's README. With them, a transaction that has failed
+	// in a block cannot run later, and nobody can fail one by padding it. If it is nil the chain stays as it is: a new adopter
+	// is without them, since they change every transaction's outcome, and a chain from before version 4 keeps them.
+	// Turn them on if users act on a failure, as an exchange does that pays again (journal/public-wiring.md).
+	TxRules *bool
+	// KeyRevoked is needed only with TxRules, and if the ante handler can refuse an account's own key, as with smart accounts. It says so from the state alone.
 	// A transaction may fail before the handler comes to its key, and must then not use up the account's sequence.
 	KeyRevoked func(sdk.Context, sdk.AccAddress) bool
 }
@@ -89,18 +100,23 @@ type Upgrade struct {
 
 // Changeover is what Install has added to an application.
 type Changeover struct {
-	cfg         Config
-	keeper      *keeper.Keeper
-	ownStaking  *staking.Source // may be nil
-	payRest     func(sdk.Context) error
-	modules     []installedModule
-	voters      map[string]voters.Voter // those that keep their turns
-	injected    *injected               // nil unless the application is built with depinject
-	added       []string                // modules
-	knowsVoters bool                    // the application has asked for the ValidatorStore
-	payroll     *payroll.Payroll
-	wired       bool
-	dropped     wired.Dropped
+	cfg           Config
+	keeper        *keeper.Keeper
+	ownStaking    *staking.Source // may be nil
+	payRest       func(sdk.Context) error
+	modules       []installedModule
+	voters        map[string]voters.Voter // those that keep their turns
+	injected      *injected               // nil unless the application is built with depinject
+	added         []string                // modules
+	hooks         *hooks
+	voterKeys     wired.VoterKeys
+	blockSTM      blockSTM
+	storedTxRules atomic.Bool // as the block began
+	payroll       *payroll.Payroll
+	// beginners and enders are the orders in which [turns] runs modules. The first is nil if the manager does that itself.
+	beginners, enders []string
+	wired             bool
+	dropped           wired.Dropped
 
 	currentUpgrade baseapp.GRPCQueryHandler // nil without x/upgrade
 }
@@ -116,9 +132,12 @@ func Install(cfg Config) (*Changeover, error) {
 	}
 	key := storetypes.NewKVStoreKey(types.StoreKey)
 	c := newChangeover(cfg, key)
+	c.hooks = hooksOf(cfg.Configurator)
 	c.mount(key)
-	c.register(changeover.AppModule{Keeper: c.keeper})
-	if err := errors.Join(c.extend(), c.insistOnLoad(cfg.App)); err != nil {
+	c.register(c.module())
+	// Until Load gives it its place, this turn refuses the blocks of an application that has loaded its state itself.
+	cfg.Modules.OrderBeginBlockers = slices.Concat([]string{types.ModuleName}, cfg.Modules.OrderBeginBlockers)
+	if err := c.extend(); err != nil {
 		return nil, wrong(err)
 	}
 	return c, nil

@@ -25,7 +25,7 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(k.importSigners(ctx, genesis), k.importNotices(ctx, genesis.Leaving)); err != nil {
+	if err := errors.Join(k.importSigners(ctx, genesis), k.importNotices(ctx, genesis.Leaving), k.SetTxRules(ctx, genesis.TxRules)); err != nil {
 		return nil, err
 	}
 	activeSet := genesis.ActiveSet
@@ -76,6 +76,9 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	return types.UpdatesOf(first), errors.Join(k.activeSet.Set(ctx, activeSet), k.migrateFrom(ctx, version), k.CheckSources(ctx))
 }
 
+// HasGenesis is false if the module manager has skipped [Keeper.InitGenesis], as it does for a file that lacks the module's section.
+func (k *Keeper) HasGenesis(ctx sdk.Context) (bool, error) { return k.activeSet.Has(ctx) }
+
 func (k *Keeper) offerOn(ctx sdk.Context, terms types.Terms) (handoff.Set, error) {
 	source, err := k.sourceOn(terms)
 	if err != nil {
@@ -119,6 +122,9 @@ func (k *Keeper) ExportGenesis(ctx sdk.Context) (types.GenesisState, error) {
 		return types.GenesisState{}, err
 	}
 	genesis := types.GenesisState{Changeovers: history, Incumbent: startedOn, ActiveSet: activeSet}
+	if genesis.TxRules, err = k.TxRules(ctx); err != nil {
+		return types.GenesisState{}, err
+	}
 	// The state's own, since an export runs no migration.
 	if genesis.Version, err = k.version.Get(ctx); err != nil && !errors.Is(err, collections.ErrNotFound) {
 		return types.GenesisState{}, err

@@ -102,6 +102,7 @@ type Keeper struct {
 	unpunished  collections.Map[offenceKey, types.Offence]
 	// firstSource is the module in power before the first handoff. Nothing is stored for staking.
 	firstSource collections.Item[string]
+	txRules     collections.Item[bool] // stored only while true
 }
 
 // New makes a keeper.
@@ -152,6 +153,7 @@ func New(cfg Config) *Keeper {
 		unpunished: collections.NewMap(schema, collections.NewPrefix(33), "unpunished",
 			collections.TripleKeyCodec(collections.Int64Key, collections.BytesKey, collections.Int64Key), codec.CollValue[types.Offence](cfg.Codec)),
 		firstSource: collections.NewItem(schema, collections.NewPrefix(60), "first_source", collections.StringValue),
+		txRules:     collections.NewItem(schema, collections.NewPrefix(62), "tx_rules", collections.BoolValue),
 		migratedAt:  collections.NewItem(schema, collections.NewPrefix(types.MigratedAtKey), "migrated_at", collections.Uint64Value),
 	}
 }

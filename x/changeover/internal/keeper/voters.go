@@ -8,8 +8,15 @@ import (
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/types"
 )
+
+// Signing is the set that signs the block after the last.
+func (k *Keeper) Signing(ctx sdk.Context) (handoff.Set, error) {
+	activeSet, err := k.activeSet.Get(ctx)
+	return types.SetOf(nextSigners(activeSet)), err
+}
 
 // VoterKey is the consensus key of a validator that signs this block, signed the last, or will sign the next.
 func (k *Keeper) VoterKey(ctx context.Context, address sdk.ConsAddress) (types.PublicKey, error) {

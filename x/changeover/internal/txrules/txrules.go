@@ -1,4 +1,4 @@
-// Package txrules holds the two rules that the module adds to a chain's own for transactions in blocks. Both are for
+// Package txrules holds the two rules that a chain may add to its own for transactions in blocks. Both are for
 // what no node can mend by its answers, since any proposer can do it, and the block's results then say so to everyone.
 //
 //   - A transaction that fails in its turn uses up its sequence, so nobody can run it later (journal/bug-V26-revived-by-a-stock-node.md).
@@ -19,8 +19,8 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// Around wraps a chain's own ante handler. keyRevoked is nil if an account's key can always sign for it.
-func Around(own sdk.AnteHandler, cdc codec.Codec, accounts ante.AccountKeeper, keyRevoked func(sdk.Context, sdk.AccAddress) bool) (sdk.AnteHandler, error) {
+// Around wraps a chain's own ante handler. on says whether the block has the rules. keyRevoked is nil if an account's key can always sign for it.
+func Around(own sdk.AnteHandler, on func() bool, cdc codec.Codec, accounts ante.AccountKeeper, keyRevoked func(sdk.Context, sdk.AccAddress) bool) (sdk.AnteHandler, error) {
 	sequences, err := newSequences(cdc, accounts, keyRevoked)
 	if err != nil {
 		return nil, fmt.Errorf("build the sign modes: %w", err)
@@ -29,7 +29,7 @@ func Around(own sdk.AnteHandler, cdc codec.Codec, accounts ante.AccountKeeper, k
 		if err := family.CheckNesting(tx); err != nil {
 			return ctx.WithGasMeter(storetypes.NewGasMeter(0)), err
 		}
-		if simulate || ctx.ExecMode() != sdk.ExecModeFinalize {
+		if simulate || ctx.ExecMode() != sdk.ExecModeFinalize || !on() {
 			return own(ctx, tx, simulate)
 		}
 		trial := ctx.MultiStore().CacheMultiStore()

@@ -35,7 +35,7 @@ func Begin(ctx sdk.Context) sdk.Context {
 func shownIn(ctx sdk.Context) (shown, error) {
 	s, begun := ctx.Value(shownKey{}).(shown)
 	if !begun {
-		return s, fmt.Errorf("block %d began with another context than BaseApp's: have the BeginBlocker pass its own to the module manager", ctx.BlockHeight())
+		return s, fmt.Errorf("block %d began without its voters' turns", ctx.BlockHeight())
 	}
 	return s, nil
 }

@@ -123,8 +123,8 @@ func start(t *testing.T, staker crypto.PrivKey, external externalPool) *chain {
 
 	installed, err := wiring.Install(wiring.Config{
 		App: app, Codec: cdc, Amino: encoding.Amino, Keys: keys, Modules: manager, Basics: basics,
-		Configurator: module.NewConfigurator(cdc, app.MsgServiceRouter(), app.GRPCQueryRouter()),
-		Staking:      stake, Distribution: &rewards, Slashing: &slashes, Evidence: offences, Consensus: &consensus, Accounts: &accounts, Bank: banking,
+		Configurator: wiring.NewConfigurator(cdc, app.MsgServiceRouter(), app.GRPCQueryRouter()), Handlers: wiring.DefaultHandlers(app),
+		Staking: stake, Distribution: &rewards, Slashing: &slashes, Evidence: offences, Consensus: &consensus, Accounts: &accounts, Bank: banking,
 	})
 	require.NoError(t, err)
 	require.NoError(t, installed.Load())
