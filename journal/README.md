@@ -332,6 +332,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 
 ### Since 0.3.0
 
+- [A module on public interfaces](public-wiring.md)
 - [A proposal undoes no other vote](stale-proposals.md)
 - [Signing infos by x/slashing's rules](signing-infos.md)
 - [How the doctor finds a node, and its time on a long list](the-doctor-finds-the-node.md)

@@ -1,0 +1,55 @@
+# A module on public interfaces
+
+## The problem
+
+An internal review adopted 0.3.0 (7b375c02) in real chains. Of fifteen large chains, eleven fork the SDK, and the wiring read or wrote 14 of its private fields:
+ten of BaseApp's, and the tables of both routers. It knew the default `ExtendVote` by its function's name. A fork that renamed one field could not start, and no auditor would pass the rest.
+Every adopter also got two new rules for all its transactions, with no way to decline them.
+
+## What took each field's place
+
+| It was for | Now | Cost |
+|---|---|---|
+| `initChainer`, `beginBlocker`, `endBlocker`: muting other modules' validator updates, and screening votes | The module is the manager's only end blocker, and runs the real order on a copy of the manager. In genesis it has the first turn, which mutes, and the last. | The manager's orders no longer show the real ones. A genesis that lacks the module's section is refused in block 1, and no longer by `InitChain`. |
+| `prepareProposal`, `processProposal`, `checkTxHandler`, `postHandler` | `Config.Handlers` | One line |
+| The routers' tables: guards on `MsgUpdateParams`, and slashing's queries | `wiring.NewConfigurator` wraps five services as they are registered. With depinject, a stand-in module does. | One changed line, or none |
+| `storeLoader`: refusing an application that loads itself | Deleted. The module refuses the first block. | The refusal comes later, but before anything is written. |
+| `extendVote`: refusing a chain that would look voters up in staking | A plan is refused while the consensus parameters have vote extensions on, and the application has not asked for a `ValidatorStore`. | The same |
+| `txDecoder` | It was only the node's. | |
+| BlockSTM's list of stores, from SDK 0.54 on | `Changeover.BlockSTM` makes the runner. Any other is known by its incarnation cache, and its block fails. | One changed line |
+| Conformance: `checkState`, and `cms` from 0.54 on | It puts accounts back through the keeper, and watches stores as the inter-block cache. | None: one watcher now serves every SDK. |
+
+## Options that lost
+
+- **Wrap the application at ABCI.** That can never replace a handler, which is its appeal. But BaseApp executes optimistically from the request that `ProcessProposal` was given, so a request without its heartbeats would be executed as the block. A handler could not be told that it has less gas, and the post handler is out of reach.
+- **Rebuild the message router,** with every route forwarding to a copy of the old one. It needs no line from the application, but puts our code in the path of every message, and hides the circuit breaker.
+- **Put parameters back at the end of the block,** in place of guards. That is too late for stake that began to unbond within it.
+- **Assume the SDK's handlers if none are given.** 0.3.0's wiring would then lose a chain's oracle in silence.
+
+None of these was built.
+
+## 0.3.0's wiring
+
+Every chain of 0.3.0 imports `node`, which reads private fields anyway. So `internal/compat` offers the wiring what the application has left out, through `wired.Insides`, which is nil in any other program.
+That also serves applications whose constructor we cannot edit, such as Interchain Security's. It cannot make two builds of one application disagree: where it fills something in, the other build is refused, and it refuses a handler that is set and not declared.
+
+Without the node, nothing can see that `DefaultHandlers` is a lie. Conformance asks a copy of BaseApp from before `Load` for a proposal, and so finds a handler that adds transactions. It does not find one that only filters or judges them.
+
+## A wrong guess
+
+For depinject we first gave each module a stand-in that wrapped the configurator, and then put the module back. The conformance test passed. A new test of the guards failed five times in ten.
+The runtime module, when it registers its services, calls every other module's `RegisterServices` with a dummy, to find their commands. Whichever stand-ins the map's order had not yet reached were used up by that, and their messages went unguarded on that node alone.
+Now there is one stand-in for the whole manager.
+
+## The rules for transactions
+
+They are stored in the module's state, since a choice in code alone would be lost by a chain of 0.3.0 that changed nothing. The migration to version 4 stores that they are on, and so does the import of an older export.
+`Config.TxRules` overrides and overwrites that. The flag is read once as a block begins, so a transaction pays nothing for it.
+
+Without them a chain has the SDK's own behaviour: a transaction that failed in a block may run later ([V26](bug-V26-revived-by-a-stock-node.md)), and a padded copy may fail in the original's place ([F23](bug-F23-a-copy-takes-its-place.md)).
+The node needed no change. It already had to tell a failure that used its sequence from one that did not, and goes by the result for that.
+
+## One adapter for tips and oracles
+
+`wiring.Proposers` mended a fee market, but named the zero address for a validator with no payee, and gave an oracle no weights. `wiring.Validators` takes weights from the last commit, and not from the active set.
+That runs two blocks ahead, so in the new set's first block the old set's votes would be weighed against the new set's total. A validator with no payee is paid as the module's authority, from which governance can spend.
