@@ -8,6 +8,7 @@ import (
 
 	"adopter/app"
 
+	"example.org/changeover/x/changeover/daemon"
 	"example.org/changeover/x/changeover/wiring"
 )
 
@@ -37,5 +38,5 @@ func parts(a *app.App) wiring.Config {
 }
 
 func addServerCommands(root *cobra.Command, home string, newApp servertypes.AppCreator, export servertypes.AppExporter) {
-	server.AddCommands(root, home, newApp, export, func(*cobra.Command) {})
+	daemon.AddCommands(root, home, newApp, export, server.StartCmdOptions{})
 }
