@@ -21,7 +21,7 @@ linters:
         module:
           files:
             - "${config-path}/x/**"
-            - "${config-path}/internal/{absence,commands,family,keyfile,listening,listing,proofspecs,recent,rehearsable,textfile,verified,wait,wired}/**"
+            - "${config-path}/internal/{absence,commands,commas,family,keyfile,listening,listing,proofspecs,recent,rehearsable,textfile,verified,wait,wired}/**"
             - "!$test"
           list-mode: lax
           allow:
@@ -29,6 +29,7 @@ linters:
             - example.org/changeover/x
             - example.org/changeover/internal/absence$
             - example.org/changeover/internal/commands$
+            - example.org/changeover/internal/commas$
             - example.org/changeover/internal/family$
             - example.org/changeover/internal/keyfile$
             - example.org/changeover/internal/listening$
