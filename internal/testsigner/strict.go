@@ -88,6 +88,9 @@ func (s *Strict) serve(ctx context.Context, conn net.Conn) {
 		if key.regressed {
 			return
 		}
+		if refusal := cmp.Or(reply.GetSignedVoteResponse().GetError(), reply.GetSignedProposalResponse().GetError()); refusal != nil {
+			refusal.Code = 2 // tmkms's, for a double sign
+		}
 		if _, err := protoio.NewDelimitedWriter(conn).WriteMsg(&reply); err != nil {
 			return
 		}

@@ -186,11 +186,22 @@ func (p *practice) serveKey(key *privval.FilePV, address string) {
 			return nil, err
 		}
 		conn, err := privval.DialTCPFn(address, time.Minute, ed25519.GenPrivKey())()
-		return testsigner.Redialling{Conn: conn}, err
+		return redialling{conn}, err
 	}
 	dialer := privval.NewSignerDialerEndpoint(cmtlog.NewNopLogger(), dial,
 		privval.SignerDialerEndpointConnRetries(10_000), privval.SignerDialerEndpointTimeoutReadWrite(time.Minute))
 	server := testsigner.NewServer(dialer, "larkspur-1", key)
 	require.NoError(p.t, server.Start())
 	p.t.Cleanup(func() { _ = server.Stop() })
+}
+
+// redialling makes that signer dial again after a hang-up, as tmkms does. By itself it does so only after a timeout.
+type redialling struct{ net.Conn }
+
+func (c redialling) Read(buffer []byte) (int, error) {
+	n, err := c.Conn.Read(buffer)
+	if err != nil {
+		err = os.ErrDeadlineExceeded
+	}
+	return n, err
 }

@@ -18,21 +18,20 @@ import (
 // openOn opens a new home whose remote signer serves a key.
 func openOn(t *testing.T, key types.PrivValidator) Config {
 	t.Helper()
-	return openServed(t, func(dial privval.SocketDialer) *privval.SignerServer {
-		return testsigner.NewServer(privval.NewSignerDialerEndpoint(log.NewNopLogger(), dial, privval.SignerDialerEndpointConnRetries(10_000)), simChain, key)
-	})
+	socket := filepath.Join(t.TempDir(), "s")
+	server := testsigner.NewServer(privval.NewSignerDialerEndpoint(log.NewNopLogger(), privval.DialUnixFn(socket), privval.SignerDialerEndpointConnRetries(10_000)), simChain, key)
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Stop() })
+	return openAt(t, "unix://"+socket)
 }
 
-func openServed(t *testing.T, serve func(privval.SocketDialer) *privval.SignerServer) Config {
+func openAt(t *testing.T, address string) Config {
 	t.Helper()
-	cfg, socket := cmtcfg.DefaultConfig().SetRoot(t.TempDir()), filepath.Join(t.TempDir(), "s")
+	cfg := cmtcfg.DefaultConfig().SetRoot(t.TempDir())
 	cmtcfg.EnsureRoot(cfg.RootDir)
 	_, err := p2p.LoadOrGenNodeKey(cfg.NodeKeyFile())
 	require.NoError(t, err)
-	cfg.PrivValidatorListenAddr = "unix://" + socket
-	server := serve(privval.DialUnixFn(socket))
-	require.NoError(t, server.Start())
-	t.Cleanup(func() { _ = server.Stop() })
+	cfg.PrivValidatorListenAddr = address
 	opened, err := Open(cfg, simChain, log.NewNopLogger())
 	require.NoError(t, err)
 	return opened
