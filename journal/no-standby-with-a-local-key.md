@@ -45,7 +45,7 @@ Four validators on IAVL made a block a second, and one came back on a new disk w
 | The chain needs it | No block in 90 s, without the override | With `take-key` first, blocks come after 22 s. |
 
 The package did not shrink as had been hoped. The reports were 200 lines, and the command with its stop is nearly as long. Most of what looks like the standby's code serves remote signers and clones.
-The scripts signing/1, 7, 10 and G49 of the internal tests run a standby with a local key, so their set-up now fails: it exits.
+The scripts signing/1, 7, 10 and G49 of the internal tests run a standby with a local key, so their set-up needs what was deleted. That of G49 was run, and fails there, since the spare exits. signing/6 and 8 still show nothing.
 
 - No automatic failover with a local key, and [a validator on a new disk needs its operator](bug-G101-a-new-disk-needs-its-operator.md).
 - A restarted validator whose claims reach no block does not vote while the chain goes on without it. If the chain needs it, it signs after the quorum probe, as before.
