@@ -1,5 +1,5 @@
-// Times three stock clients on one node of a rehearsal, before its handoff: one that sends each payment as soon as the last has
-// its code 0, CosmJS's sendTokens one after another, and the rehearsal's relayer, by the chains' own records.
+// Times clients on one node of a rehearsal, before its handoff: three that send as soon as their last request is answered (a payment,
+// a batch, or a hasty payment), CosmJS's sendTokens one after another, and the rehearsal's relayer, by the chains' own records.
 //
 //   node pace.js SCENARIO.toml OUT [more flags of changeover rehearse]
 import { resolve } from "node:path";
@@ -25,16 +25,28 @@ async function timed(work) {
   return performance.now() - began;
 }
 
-/** Counts its own sequence, and waits only for each answer. */
-async function serial(chain, client, address, payee, running) {
-  const { accountNumber, sequence } = await client.getSequence(address);
-  const [chainId, took] = [await client.getChainId(), []];
-  while (running() && took.length < mostPayments) {
-    const data = { accountNumber, chainId, sequence: sequence + took.length };
-    const tx = await client.sign(address, [send(address, payee, coin(1, chain.denom))], calculateFee(gas, gasPrice(chain)), "", data);
-    took.push(await timed(() => client.broadcastTxSync(TxRaw.encode(tx).finish())));
-  }
-  return took;
+/** Counts its own sequence, and waits only for the answer to each request, which has so many calls. */
+function serial(calls, hasty = false) {
+  return async (chain, client, address, payee, running) => {
+    const { accountNumber, sequence } = await client.getSequence(address);
+    const [chainId, took] = [await client.getChainId(), []];
+    while (running() && took.length * calls < mostPayments) {
+      const request = [];
+      for (let id = 0; id < calls; id++) {
+        const data = { accountNumber, chainId, sequence: sequence + took.length * calls + id };
+        const signed = await client.sign(address, [send(address, payee, coin(1, chain.denom))], calculateFee(gas, gasPrice(chain)), "", data);
+        const tx = Buffer.from(TxRaw.encode(signed).finish()).toString("base64");
+        request.push({ jsonrpc: "2.0", id, method: "broadcast_tx_sync", params: hasty ? { tx, hasty } : { tx } });
+        await sleep(0); // or the signing of a batch would hold up the other clients
+      }
+      took.push(await timed(async () => {
+        const answers = await (await fetch(chain.nodes[0].rpc, { method: "POST", body: JSON.stringify(request) })).json();
+        const refusal = [answers].flat().find((a) => a.result?.code !== 0 && !(hasty && a.error?.data.includes("already exists")));
+        if (refusal) throw new Error(JSON.stringify(refusal));
+      }));
+    }
+    return took;
+  };
 }
 
 /** Has CosmJS's own rate of polling. */
@@ -70,7 +82,8 @@ async function roundTrips(chain, sending, running) {
 const [scenario, out, ...flags] = process.argv.slice(2);
 const { chain, link, exited } = await start({ after: (stop) => process.on("exit", stop) }, resolve(scenario), resolve(out), flags);
 const funder = await guest(chain);
-const wallets = await Promise.all(Array.from({ length: 1 + people }, stranger));
+const clients = [serial(1), serial(50), serial(1, true), ...Array(people).fill(person)];
+const wallets = await Promise.all(clients.map(() => stranger()));
 const funds = coin((mostPayments + 1) * Math.ceil(gas * chain.gas_price + 1), chain.denom);
 assertIsDeliverTxSuccess(await funder.client.signAndBroadcast(funder.address, wallets.map((w) => send(funder.address, w.address, funds)), 1.6));
 await sleep(1000); // for the node to have that block too
@@ -79,10 +92,10 @@ const until = Date.now() + windowMs;
 let over = false;
 exited.then(() => (over = true));
 const relayed = Promise.all([chain, link].map((end) => roundTrips(end, () => Date.now() < until, () => !over && Date.now() < until + graceMs)));
-const [answers, ...payments] = await Promise.all(wallets.map(async ({ wallet, address }, i) => {
+const [answers, batches, hasty, ...payments] = await Promise.all(wallets.map(async ({ wallet, address }, i) => {
   const client = await SigningStargateClient.connectWithSigner(chain.nodes[0].rpc, wallet);
-  return (i === 0 ? serial : person)(chain, client, address, funder.address, () => Date.now() < until);
+  return clients[i](chain, client, address, funder.address, () => Date.now() < until);
 }));
 const [outward, inward] = await relayed;
-console.log(JSON.stringify({ serial: spread(answers), cosmjs: spread(payments.flat()), outward, inward }));
+console.log(JSON.stringify({ serial: spread(answers), batches: spread(batches), hasty: spread(hasty), cosmjs: spread(payments.flat()), outward, inward }));
 process.exit(); // which ends the rehearsal

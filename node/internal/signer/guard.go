@@ -277,9 +277,6 @@ func (g *Guard) SignedAt(height int64) bool {
 	return g.policy.remembered.Height == height
 }
 
-// HasSigned reports whether any signature of the key is known.
-func (g *Guard) HasSigned() bool { return !g.SignedAt(0) }
-
 // look comes before each signature, since the next tick would be too late.
 func (g *Guard) look() {
 	g.noticeGap()

@@ -151,7 +151,7 @@ func TestAHandoffWhoseClaimsReachNoBlockGoesOnAndNoKeySignsTwice(t *testing.T) {
 			set[len(set)-1].crash()
 			set[1].blocks(3, longestWait)
 			require.Empty(t, m.harm)
-			if twin.guard.HasSigned() {
+			if !twin.guard.SignedAt(0) {
 				twin = set[0]
 			}
 			twin.stop()
