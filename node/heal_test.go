@@ -174,8 +174,7 @@ func TestNodesCutOffTogetherDoNotSayYesButKeepWhatTheyWereSent(t *testing.T) {
 	_, err := entry.BroadcastTxSync(t.Context(), tx)
 	require.ErrorContains(t, err, "no block is known to have")
 	neighbour.kill()
-	entry.stop()
-	start(validator, entry)
+	start(validator)
 	validator.awaitSaved(tx)
 }
 

@@ -23,15 +23,14 @@ func (p *process) blocksDuring(payments uint64) int64 {
 	return height() - before
 }
 
-// Its next block would be on no other disk either.
-func TestANodeThatIsTheWholeChainSaysYesOnceItsOwnDiskHasTheTransaction(t *testing.T) {
+func TestANodeThatIsTheWholeChainGivesCodeZeroOnlyWithTheBlock(t *testing.T) {
 	const payments = 5
 	validator := newNetwork(t, 1, 0)[0]
 	standard(validator)
 	validator.config.Consensus.TimeoutCommit = 3 * time.Second
 	start(validator)
 	validator.awaitReady(1)
-	require.Less(t, validator.blocksDuring(payments), int64(payments))
+	require.GreaterOrEqual(t, validator.blocksDuring(payments), int64(payments))
 	validator.kill()
 	start(validator)
 	for i := range uint64(payments) {

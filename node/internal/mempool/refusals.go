@@ -17,7 +17,7 @@ import (
 // Those that say "may still take effect", "may have been saved" or "timed out waiting" leave the outcome open.
 var (
 	errNoBlock = fmt.Errorf("%w, or cut off, or the chain is slow: no block is known to have the transaction yet. "+
-		"It is kept here and may still take effect; send the same bytes to another node too", tip.ErrCatchingUp)
+		"It waits here and may still take effect; send the same bytes to another node too", tip.ErrCatchingUp)
 	errNoCommit = errors.New("timed out waiting for tx to be included in a block")
 	errOnlyKept = fmt.Errorf("%w: it is in no block yet, and may still take effect", cmtmempool.ErrTxInCache)
 	errDropped  = errors.New("this node has dropped the transaction, which a block made invalid while it waited. " +
