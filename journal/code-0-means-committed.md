@@ -43,11 +43,12 @@ Round 1 has no row for 0.3.0 at three packets a second. The script failed there,
 ## What went with it
 
 - **Sorting of batches** ([V172](bug-V172-a-batch-spends-before-its-funding.md), [V173](bug-V173-joint-signers-in-two-batches.md)). A sort must guess which payment funds which. A batch is now admitted as sent, and a transaction whose predecessor comes later in it is refused at once. Classes still choose a block's content, but it is listed in order of arrival, after the heartbeats. In a backlog a later transaction can still get an earlier block, since that is how a flood is kept from holding up everyone. A client that needs the order now has a simple way: wait for the first one's code 0.
-- **The log of what had no code 0 yet.** A node that restarts with no peer, even by its own decision, forgets its mempool, as an unmodified one does. Its clients had an error, and send again. To write the mempool out at a stop would have kept two older tests as they were, and kept a second way for transactions to enter.
 - **Spilling to disk.** What an unmodified peer sends to a full node is dropped, and the node has that peer send it again by hanging up, as before.
 - **Waivers of prices.** What a home of 0.3.0 holds is offered at this node's own price. To keep the waiver would have helped only on a validator, since peers no longer take anything on this node's word.
 
 A first version refused broadcasts on any node that was behind, as fast nodes do. Two tests of partitions failed: a standard node had let a wallet outlast a brief one, and that needs no receipt. So each kind keeps its way.
+
+A first version also kept nothing across a restart. Four tests failed that stop a node with no peer, or have it restart itself, and expect its waiting payment to be committed. They are older than custody, and a node that restarts by its own decision should not drop what it holds. So a clean stop writes the mempool out once, and the next start offers each transaction once. No answer rests on that file.
 
 A reader of about 220 lines drains the files of earlier versions. It never writes them, so a kill loses nothing.
 

@@ -117,6 +117,7 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 	case reason := <-n.Recovery.Restarts():
 		n.Log.Info("Restarting", "reason", reason)
 		if signalled.Err() == nil {
+			n.saveMempool()
 			return recovery.ReplaceProcess()
 		}
 	}

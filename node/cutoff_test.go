@@ -6,7 +6,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -102,7 +101,7 @@ func TestANodeCutOffWithItsSentryAsksItsRPCServersForAsLongAsItsBlockIsOld(t *te
 }
 
 // Its RPC server proves that it is far behind, so it starts again to fetch blocks in bulk.
-func TestAStandardNodeThatIsCutOffAndRestartsItselfCommitsWhatIsSentAgain(t *testing.T) {
+func TestAStandardNodeThatIsCutOffAndRestartsItselfPassesOnWhatItAccepted(t *testing.T) {
 	nodes := newNetwork(t, 1, 2)
 	validator, bridge, entry, tx := nodes[0], nodes[1], nodes[2], payment(t, 1)
 	validator.config.P2P.PersistentPeers = ""
@@ -112,15 +111,10 @@ func TestAStandardNodeThatIsCutOffAndRestartsItselfCommitsWhatIsSentAgain(t *tes
 	entry.awaitReady(3)
 	validator.signal(syscall.SIGSTOP) // so that the restart cannot come first
 	bridge.kill()
-	entry.await("hold the payment, with no code 0", func() bool {
-		err := entry.hasten(tx)
-		require.Error(t, err)
-		return strings.Contains(err.Error(), "may still take effect")
-	})
+	entry.leave(tx) // with no peer it gives no code 0
 	validator.signal(syscall.SIGCONT)
 	entry.awaitLog("Restarting")
 	start(bridge)
-	entry.submit(tx)
 	validator.awaitSaved(tx)
 }
 

@@ -174,7 +174,8 @@ func TestNodesCutOffTogetherDoNotSayYesButKeepWhatTheyWereSent(t *testing.T) {
 	_, err := entry.BroadcastTxSync(t.Context(), tx)
 	require.ErrorContains(t, err, "no block is known to have")
 	neighbour.kill()
-	start(validator)
+	entry.stop()
+	start(validator, entry)
 	validator.awaitSaved(tx)
 }
 

@@ -159,6 +159,7 @@ func TestAStandardNodeListsAnAccountsPaymentsInOrder(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, txs.Hash(), cmttypes.Txs(listed.Txs[:payments]).Hash())
 			entry.stop()
+			require.NoError(t, os.Remove(entry.path("data", "saved-mempool"))) // or it would offer them again
 			start(entry)
 			entry.awaitReady(3)
 		}

@@ -34,6 +34,7 @@ func (f *follower) stop(servers *api.Servers, endTasks func()) (failure error) {
 		{"close the servers", func() { f.closeServers(servers) }},
 		{"wait for running calls", func() { f.rpc.Wait(); failure = servers.Wait() }},
 		{"end the tasks", endTasks},
+		{"save the mempool", func() { f.front.Save(f.mempool) }},
 		{"stop CometBFT", func() { failure = errors.Join(failure, f.stopComet()) }},
 	} {
 		f.Log.Info("Stopping", "step", step.name)
@@ -58,6 +59,21 @@ func (f *follower) stopComet() error {
 		defer f.parts.Stopped()
 	}
 	return f.cmt.Stop()
+}
+
+// saveMempool comes before the node restarts itself. It does not wait long, since what has failed may hold the mempool's lock.
+func (n *node) saveMempool() {
+	f := n.following.Load()
+	if f == nil {
+		return
+	}
+	saving, saved := context.WithTimeout(context.Background(), closingTime)
+	go func() {
+		defer saved()
+		defer func() { _ = recover() }() // the pool reads the store, which may be what has failed
+		f.front.Save(f.mempool)
+	}()
+	<-saving.Done()
 }
 
 // awaitStop fails only if the stop was not clean. What is interrupted by one, such as a join, may end with any error.

@@ -37,7 +37,7 @@ var notState = []string{
 	"config", "cosmovisor", "data", "data?*", "backup*", "log*", "tmp", "lost+found", ".*", "*key*", "*secret*",
 	"data/blockstore.db", "data/state.db", "data/evidence.db", "data/tx_index.db", "data/cs.wal", "data/snapshots", "data/lost+found", "data/*key*",
 	"data/archive.db", "data/index.db", "data/history", "data/incoming", "data/outgoing", "data/empty-store", "data/pending-txs", "data/set-aside",
-	"data/accepted-txs*", "data/carried-txs", "data/chunked-*.db", "data/code-copies", "data/kept",
+	"data/accepted-txs*", "data/carried-txs", "data/saved-mempool*", "data/chunked-*.db", "data/code-copies", "data/kept",
 }
 
 // A Home is that of a real node.

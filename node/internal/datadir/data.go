@@ -28,20 +28,21 @@ import (
 
 // Entries of the data directory.
 const (
-	Application = applicationDB + ".db"
-	Blocks      = "blockstore.db"
-	Results     = "state.db" // CometBFT's state, and the results of blocks
-	History     = "history"  // former databases, which hold what the operator keeps
-	Archive     = "archive.db"
-	Chunked     = "chunked.db" // the state, unless it is in stock IAVL
-	Snapshots   = "snapshots"
-	AcceptedTxs = "accepted-txs"  // which versions 0.2.0 and 0.3.0 left
-	Ages        = "waiting-since" // of the transactions that wait for room in the mempool
-	PendingTxs  = "pending-txs"   // version 0.1.0 left these two in its place
-	CarriedTxs  = "carried-txs"
-	Outgoing    = "outgoing"     // snapshot extensions' payloads, for peers
-	Building    = "building"     // a file that is there while the application is being built
-	Mismatch    = "refuted.json" // a signed header that shows the state to be wrong, so that no later process answers from it
+	Application  = applicationDB + ".db"
+	Blocks       = "blockstore.db"
+	Results      = "state.db" // CometBFT's state, and the results of blocks
+	History      = "history"  // former databases, which hold what the operator keeps
+	Archive      = "archive.db"
+	Chunked      = "chunked.db" // the state, unless it is in stock IAVL
+	Snapshots    = "snapshots"
+	AcceptedTxs  = "accepted-txs"  // which versions 0.2.0 and 0.3.0 left
+	Ages         = "waiting-since" // of the transactions that wait for room in the mempool
+	SavedMempool = "saved-mempool" // from a clean stop until the next start has offered it
+	PendingTxs   = "pending-txs"   // version 0.1.0 left these two in its place
+	CarriedTxs   = "carried-txs"
+	Outgoing     = "outgoing"     // snapshot extensions' payloads, for peers
+	Building     = "building"     // a file that is there while the application is being built
+	Mismatch     = "refuted.json" // a signed header that shows the state to be wrong, so that no later process answers from it
 
 	ExtraSnapshot = "extra-snapshot" // made in a stall
 

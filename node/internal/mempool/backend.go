@@ -47,7 +47,7 @@ type Offer struct {
 	FullBatch bool
 	// Place is shared by all of a request. It may be nil if that has no other transaction.
 	Place *Place
-	// Leftover is set if an earlier version accepted it. Its encoding may then be padded.
+	// Leftover is set if an earlier process admitted it. Its encoding may then be padded.
 	Leftover bool
 }
 

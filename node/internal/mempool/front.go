@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cosmossdk.io/log"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/rpc"
@@ -47,7 +48,7 @@ type Config struct {
 	// Wait and CommitWait bound broadcast_tx_sync and broadcast_tx_commit.
 	Wait, CommitWait time.Duration
 
-	// Dir may have transactions that an earlier version left.
+	// Dir may have transactions that the last stop, or an earlier version, left.
 	Dir string
 	// FullBatch is how many calls a request has if its client may have had more to send.
 	FullBatch int
@@ -61,6 +62,8 @@ type Config struct {
 type Front struct {
 	Config
 	leftovers leftovers
+	// saved are those of [Front.Save] that the backend has yet to judge.
+	saved atomic.Pointer[cmttypes.Txs]
 	// behind returns nil if the node is near enough the tip for its backend's refusals to mean anything.
 	behind func() error
 	// searches shares the index among the addresses whose refusals are being looked into, which cost a stranger nothing.
@@ -79,12 +82,13 @@ type Front struct {
 	part       context.CancelFunc
 }
 
-// New reads what an earlier version left.
+// New reads what the last stop, or an earlier version, left.
 func New(config Config) (*Front, error) {
 	f := &Front{Config: config, searches: fair.NewTurns(searchesAtOnce, time.Hour), calls: fair.NewPool(callsBytes)}
 	if err := f.leftovers.open(config.Dir, config.Ledger); err != nil {
 		return nil, fmt.Errorf("read the transactions that an earlier version accepted: %w", err)
 	}
+	f.saved.Store(new(f.readSaved()))
 	f.behind = func() error { return f.Tip.Now().Require(tip.Following) }
 	f.round.Store(new(make(chan struct{})))
 	f.parted, f.part = context.WithCancel(context.Background())

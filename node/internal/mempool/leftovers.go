@@ -59,10 +59,11 @@ func (f *Front) Settled() bool { return !f.leftovers.unsettled.Load() }
 
 // drainLeftovers returns once none is left, or ctx ends.
 func (f *Front) drainLeftovers(ctx context.Context) {
-	for len(f.leftovers.waiting) > 0 {
+	for len(f.leftovers.waiting)+len(*f.saved.Load()) > 0 {
 		began := time.Now()
 		if f.behind() == nil {
 			f.offerLeftovers(ctx)
+			f.offerSaved(ctx)
 		}
 		if !wait.Sleep(ctx, min(max(restFactor*time.Since(began), shortestRest), longestRest)) {
 			return
@@ -112,7 +113,7 @@ func (f *Front) hasEnded(ctx context.Context, e *leftover, last tip.Block) bool 
 // hasLapsed is told what the backend made of an offer.
 func (f *Front) hasLapsed(e *leftover, refusal error, height int64) bool {
 	switch {
-	case refusal == nil, errors.Is(refusal, ErrFull), errors.Is(refusal, ErrClosed), errors.Is(refusal, context.Canceled):
+	case refusal == nil, isPutOff(refusal):
 		e.refusedSince = moment{}
 	case e.refusedSince.time.IsZero():
 		e.refusedSince = moment{time.Now(), height}
@@ -121,4 +122,9 @@ func (f *Front) hasLapsed(e *leftover, refusal error, height int64) bool {
 		return true
 	}
 	return false
+}
+
+// isPutOff is true of a refusal that says nothing of the transaction.
+func isPutOff(refusal error) bool {
+	return errors.Is(refusal, ErrFull) || errors.Is(refusal, ErrClosed) || errors.Is(refusal, context.Canceled)
 }

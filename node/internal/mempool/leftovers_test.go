@@ -132,3 +132,24 @@ func TestALeftoverIsGivenUpOnlyAfterAnHourAndManyBlocksOfRefusals(t *testing.T) 
 		})
 	}
 }
+
+func TestWhatAStopSavedIsOfferedOnceThereIsRoomAndThenForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, held := t.TempDir(), new(choosy)
+		for _, tx := range txsOf("good", "unfunded", "no room") {
+			require.NoError(t, held.Admit(t.Context(), Offer{Tx: tx}))
+		}
+		newFront(t, dir).Save(held)
+		newFront(t, dir).Save(new(choosy)) // which is stopped before it has caught up
+
+		f := newFront(t, dir)
+		f.offerSaved(t.Context())
+		require.True(t, f.Backend.Holds(cmttypes.Tx("good").Key()))
+		require.Equal(t, txsOf("no room"), *f.saved.Load())
+
+		clear(f.Backend.(*choosy).refusals)
+		f.drainLeftovers(t.Context())
+		require.ElementsMatch(t, txsOf("good", "no room"), f.Backend.(*choosy).ReapMaxTxs(-1))
+		require.NoFileExists(t, filepath.Join(dir, datadir.SavedMempool))
+	})
+}

@@ -53,7 +53,7 @@ const (
 	fromClient origin = iota
 	// afterGap is from a client that was given room, and then had to wait for its predecessor.
 	afterGap
-	// fromNode is this node's heartbeat, or what an earlier version accepted.
+	// fromNode is this node's heartbeat, or what an earlier process admitted.
 	fromNode
 	fromPeer
 	// asQuestion is from a client that only wants to know what the answer would be.
