@@ -180,6 +180,18 @@ func TestAValidatorWhoseStopWouldStallTheChainSignsUntilItIsShed(t *testing.T) {
 	}
 }
 
+// Its heartbeat would otherwise count for ten minutes more.
+func TestANewcomerThatStopsCleanlyWithdrawsItsHeartbeat(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	old, newcomer := nodes[0], nodes[1]
+	beginWithAPlan(t, nodes, 1, []types.ListedValidator{newcomer.listing(1), nobody(1)}, types.Rules{HeartbeatLife: 10 * time.Minute})
+	start(nodes...)
+	old.awaitReady(2)
+	old.await("count the newcomer", func() bool { return old.changeoverStatus().Gate.GetReadyPower() == 1 })
+	newcomer.stop()
+	old.await("count it no more", func() bool { return old.changeoverStatus().Gate.GetReadyPower() == 0 })
+}
+
 // Two of seven never come, and would have the first turns. The plan allows one absent proposer in a row, so as to need few nodes.
 func TestAbsentNeighboursArePassedOver(t *testing.T) {
 	nodes := newNetwork(t, 1, 5)
