@@ -18,10 +18,10 @@ func (a *auditor) historyIsKept() {
 }
 
 func (a *auditor) refusesAKeptBlock(node string) bool {
-	held := a.Held(node, a.End())
+	held, stock := a.Held(node, a.End()), a.IsStock(node)
 	for _, e := range a.Unserved {
 		height := e.Unserved.Height
-		if e.Node == node && isOfABlock(e.Unserved) && height >= a.KeptFrom(e.At) && slices.Contains(held, height) && a.isReady(node, e.At) {
+		if e.Node == node && isOfABlock(e.Unserved) && height >= a.KeptFrom(e.At) && slices.Contains(held, height) && (stock || a.isReady(node, e.At)) {
 			a.failf("%s no longer serves block %d, which it had, with keep_blocks = %d and the chain at %d: %s",
 				node, height, a.Manifest.KeepBlocks, a.Main.TipAt(e.At), e.Unserved.Error)
 			return true
@@ -39,12 +39,13 @@ func (a *auditor) isReady(node string, t time.Time) bool {
 }
 
 // showsItsOldestBlock wants the block itself from a node that is there to be asked. Of one that has gone, it takes its last word.
+// So it does of a stock node, which the surveys of 0.3.0 did not ask.
 func (a *auditor) showsItsOldestBlock(node string) {
 	end := a.End()
 	kept := a.MustKeep(node, end.Add(-quiet)) // the survey was prepared from a record that may have been a little shorter
 	switch {
 	case len(kept) == 0:
-	case !a.AtWork(node, end):
+	case !a.AtWork(node, end) || a.IsStock(node):
 		a.lastWordIsTrue(node)
 	case a.AtTip(node, end) && a.isReady(node, end) && !a.wasAskedForABlock(node, kept[0]+a.Manifest.KeepBlocks/2):
 		a.missingf("%s's answer for block %d, the oldest that it must keep", node, kept[0])
@@ -52,8 +53,9 @@ func (a *auditor) showsItsOldestBlock(node string) {
 }
 
 func (a *auditor) lastWordIsTrue(node string) {
+	serving := a.ServingStage(node)
 	for _, e := range slices.Backward(a.Statuses[node]) {
-		if e.Status.Stage != record.StageReady || e.Status.Earliest == 0 {
+		if e.Status.Stage != serving || e.Status.Earliest == 0 {
 			continue
 		}
 		held := a.Held(node, e.At)

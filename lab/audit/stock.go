@@ -11,7 +11,6 @@ import (
 var onlyOurNodes = map[string]string{
 	"6.5": "It does not apply to stock nodes, whose codes speak only for one mempool at one moment.",
 	"6.6": "It does not apply to stock nodes, whose code 0 says only that one mempool has the transaction.",
-	"6.8": "It does not apply to stock nodes, which prune as the SDK does, and do not say when they have caught up.",
 }
 
 // notPromised says why the check does not apply, if it does not.

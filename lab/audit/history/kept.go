@@ -30,13 +30,22 @@ func (r *Run) Held(node string, t time.Time) (heights []int64) {
 			since = Latest(since, span.To)
 		}
 	}
+	serving := r.ServingStage(node)
 	for _, e := range r.Statuses[node] {
-		if s := e.Status; (Span{since, t}).Holds(e.At) && s.Stage == record.StageReady && 0 < s.Earliest && s.Earliest <= s.Height {
+		if s := e.Status; (Span{since, t}).Holds(e.At) && s.Stage == serving && 0 < s.Earliest && s.Earliest <= s.Height {
 			heights = append(heights, s.Earliest, s.Height)
 		}
 	}
 	slices.Sort(heights)
 	return slices.Compact(heights)
+}
+
+// ServingStage is the stage in which a node serves every block that it has. A stock node has no stages, and always does.
+func (r *Run) ServingStage(node string) string {
+	if r.IsStock(node) {
+		return ""
+	}
+	return record.StageReady
 }
 
 // destroysBlocksOf is false of a corrupt that is known to have spared CometBFT's stores of blocks and results.
