@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
@@ -64,6 +65,37 @@ func TestABatchThatListsASecondSignersPredecessorLastIsTakenWhenSentAgain(t *tes
 	require.Equal(t, []int{0}, validator.refusedIn(txs...))
 	require.Empty(t, validator.refusedIn(txs...))
 	validator.awaitAllSaved(txs)
+}
+
+// Each would otherwise wait for the block of the one before.
+func TestTheCallsOfABatchOrASocketShareOneWait(t *testing.T) {
+	onEveryKind(t, 1, 0, func(t *testing.T, nodes []*process) {
+		const count = 10 // the default max_request_batch_size
+		validator := nodes[0]
+		validator.config.Consensus.TimeoutCommit = time.Second
+		start(validator)
+		validator.submit(payment(t, 90))
+		var batched, bySocket [][]byte
+		batch := validator.NewBatch()
+		for sequence := range uint64(count) {
+			batched, bySocket = append(batched, sendForFee(t, 1, 0, sequence, 1, 10)), append(bySocket, sendForFee(t, 2, 0, sequence, 1, 10))
+			must(batch.BroadcastTxSync(t.Context(), batched[sequence]))
+		}
+		for i, answer := range must(batch.Send(t.Context())) {
+			result, ok := answer.(*coretypes.ResultBroadcastTx)
+			require.True(t, ok, "call %d: %v", i, answer)
+			require.Zero(t, result.Code)
+			require.EqualValues(t, cmttypes.Tx(batched[i]).Hash(), result.Hash)
+		}
+		require.Equal(t, make([]string, count), validator.errorsBySocket(bySocket...))
+		for _, txs := range [][][]byte{batched, bySocket} {
+			blocks := map[int64]bool{}
+			for _, tx := range txs {
+				blocks[validator.awaitSaved(tx)] = true
+			}
+			require.Less(t, len(blocks), count/2)
+		}
+	})
 }
 
 // A node that sorted the batch would have to guess which payment funds which.

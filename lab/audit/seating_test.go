@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"bytes"
 	"testing"
 
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/lab/audit/history"
@@ -46,6 +48,37 @@ func TestALeaverKeepsWhatExceedsTheCapAndRegainsTheRestByAHeartbeat(t *testing.T
 			check(a)
 			require.Equal(t, id == c.fails, a.check.Failures > 0, "%s: %s", name, id)
 		}
+	}
+}
+
+// Each of seven has a power of one, so the cap is two and a third.
+func TestTheCapIsRoundedUpOnlyIfThoseWhoStayWouldHaveNoQuorum(t *testing.T) {
+	var members []record.Validator
+	for n := range byte(7) {
+		members = append(members, record.Validator{PubKey: bytes.Repeat([]byte{n}, 32), Power: 1})
+	}
+	whole := must(verify.NewSet(members))
+	for name, c := range map[string]struct {
+		leavers, shed int
+		allowed       bool
+	}{
+		"within the cap":                  {3, 2, true},
+		"four of five would be a quorum":  {3, 3, false},
+		"three of five would not":         {4, 3, true},
+		"no need allows a whole one more": {4, 4, false},
+	} {
+		before := &history.Body{Txs: make([]history.Tx, 1)}
+		for i, member := range whole.Members {
+			address := verify.AddressOf(member.PubKey)
+			before.Signers = append(before.Signers, history.Signer{Address: address})
+			before.Txs[0].Messages = append(before.Txs[0].Messages, history.Message{Body: &history.Heartbeat{Validator: address, Leaving: i < c.leavers}})
+		}
+		blocks := []*history.Block{
+			{Header: &cmttypes.Header{Height: 1}, Body: before},
+			{Header: &cmttypes.Header{Height: 2}, Set: whole, NextSet: must(verify.NewSet(whole.Members[c.shed:]))},
+		}
+		a := &auditor{Run: &history.Run{Main: &history.Chain{First: 1, Blocks: blocks}}}
+		require.Equal(t, c.allowed, a.shedInPart(nil, blocks[1], whole, nil), name)
 	}
 }
 

@@ -121,7 +121,7 @@ func (p *practice) askWhoSigns(g guides, down string) {
 	infos := answered(e, func() (*slashing.QuerySigningInfosResponse, error) {
 		return slashing.NewQueryClient(e.grpc).SigningInfos(then, &slashing.QuerySigningInfosRequest{})
 	})
-	require.Greater(p.t, len(infos.Info), len(firstList), "with the old validators")
+	require.Len(p.t, infos.Info, len(founders)+len(firstList))
 	require.Len(p.t, answer.Signers, len(firstList))
 	const window, funds = 100, 1_000_000_000_000
 	for _, s := range answer.Signers {

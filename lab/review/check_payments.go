@@ -143,7 +143,6 @@ func (t *trial) checkVerdict(x exchange, p *payment) {
 	}
 }
 
-
 // topUp returns the payment that refilled a spender's account, if one was saved.
 func (t *trial) topUp(p *payment) *payment {
 	if p.Role == spender {

@@ -155,7 +155,6 @@ cut_all_at_l() {
 	sleep 2
 }
 
-# Only a fast node has a log of its mempool.
 freeze_in_next_checkpoint() { each "freeze_in_checkpoint $(next_checkpoint "$1")" "$@"; }
 
 power() {

@@ -35,12 +35,16 @@ type member struct {
 	deaf   atomic.Bool // to requests
 	// What has come: transactions, offers, messages and bytes.
 	received, offered, messages, bytes atomic.Int64
-	unheard                            sync.Map // of the IDs of peers whose messages are lost
-	unlisted                           sync.Map // of the IDs of its strangers
+	unheard                            sync.Map     // of the IDs of peers whose messages are lost
+	lost                               atomic.Int64 // transactions in those
+	unlisted                           sync.Map     // of the IDs of its strangers
 }
 
 func (m *member) Receive(e p2p.Envelope) {
 	if _, lost := m.unheard.Load(e.Src.ID()); lost {
+		if message, ok := e.Message.(*Message); ok {
+			m.lost.Add(int64(len(message.Txs)))
+		}
 		return
 	}
 	if message, ok := e.Message.(*Message); ok {
@@ -283,4 +287,20 @@ func TestAStockNodeIsAPeerBothWays(t *testing.T) {
 		require.NoError(t, stock.CheckTx(tx, nil, mempool.TxInfo{}))
 	}
 	ours.await(txs)
+}
+
+// No block comes, so nothing else would have it sent twice.
+func TestANodeThatStopsSendsAgainWhatItsPeerMissed(t *testing.T) {
+	members := newMembers(t, 2)
+	leaver, peer, missed, marker := members[0], members[1], stream(t, 2), pay(t, 2, 0)
+	line(members...)
+	peer.unheard.Store(leaver.Switch.NodeInfo().ID(), true)
+	leaver.submit(missed...)
+	require.Eventually(t, func() bool { return peer.lost.Load() == int64(len(missed)) }, patience, time.Millisecond)
+	peer.unheard.Clear()
+	leaver.submit(marker)
+	peer.await([][]byte{marker})
+
+	leaver.HandOn(t.Context())
+	peer.await(append([][]byte{marker}, missed...))
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtmempool "github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/mock"
@@ -150,4 +151,29 @@ func TestACrowdOfStrangersIsNotSentTheMempoolAgain(t *testing.T) {
 	chosen := worthResending(peers, func(id p2p.ID) bool { return id == listed.ID() })
 	require.Subset(t, chosen, peers[:2])
 	require.Len(t, chosen, 2+resentStrangers)
+}
+
+// A recordingPeer notes the transactions that it is sent.
+type recordingPeer struct {
+	p2p.Peer
+	sent chan string
+}
+
+func (p recordingPeer) Send(e p2p.Envelope) bool {
+	for _, tx := range e.Message.(*mempoolproto.Txs).Txs {
+		p.sent <- string(tx)
+	}
+	return true
+}
+
+// CometBFT's own gossip does not know this peer.
+func TestANodeThatStopsSendsItsPeersAllThatWaitsInOrder(t *testing.T) {
+	b := newNode(t, 100, func(config *cmtconfig.MempoolConfig) { config.Broadcast = true })
+	peer, sw := recordingPeer{mock.NewPeer(nil), make(chan string, 100)}, p2p.NewSwitch(cmtconfig.TestP2PConfig(), nil)
+	p2p.AddPeerToSwitchPeerSet(sw, peer)
+	b.peers = sw
+	waiting := b.request("first", "second")
+	b.HandOn()
+	require.Len(t, peer.sent, 2)
+	require.Equal(t, waiting, []string{<-peer.sent, <-peer.sent})
 }
