@@ -42,7 +42,7 @@ func (s *hubStory) skipLinkNeedsACourier(t *testing.T) {
 		clienttypes.ZeroHeight(), uint64(time.Now().Add(time.Hour).UnixNano()), ""))
 	require.NoError(t, err)
 
-	// The link's own relayer has been running all along. The stock client refuses what it can offer.
+	// The link's own relayer has been running since the switch. The stock client refuses what it can offer.
 	s.waitBlocks(t, 40)
 	arrived, err := delivered()
 	require.NoError(t, err)

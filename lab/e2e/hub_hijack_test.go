@@ -111,6 +111,10 @@ func (s *hubStory) nextReceive(t *testing.T, channel string) uint64 {
 }
 
 func (s *hubStory) completeWithoutTheAttacker(t *testing.T) {
+	// The relayer refreshes its client every 30 blocks or so, and would cross with no courier if that fell on L.
+	relayer := s.Layout.Process("relayer0")
+	s.Fleet.Pause(relayer)
+	defer s.Fleet.Resume(relayer)
 	// From here on two couriers race.
 	require.NoError(t, s.Fleet.Start(s.Layout.Process("courier0")))
 	status, err := s.Chains.Await(s.ctx, func(status *types.QueryStatusResponse) bool { return status.Changeover.Phase == types.PhaseSwitched })
