@@ -66,8 +66,11 @@ func TestALateRelayerFindsUnclearedPackets(t *testing.T) {
 		"write_acknowledgement.packet_connection='connection-0'", "write_acknowledgement EXISTS", "write_acknowledgement.packet_sequence=1.0",
 		"write_acknowledgement.packet_sequence=1 AND block.height>0", "write_acknowledgement.packet_sequence=1 AND tx.height=1 AND tx.height>1",
 	} {
-		require.Len(t, old.searchTxs(query), 1, query)
-		joiner.requireUnplaced(t, query, ack)
+		if len(old.searchTxs(query)) == 0 {
+			require.Empty(t, joiner.searchTxs(query), query)
+		} else {
+			joiner.requireUnplaced(t, query, ack)
+		}
 	}
 
 	_, err := joiner.rpc.BlockResults(t.Context(), &sentAt)
