@@ -22,7 +22,7 @@ node lab/interop/pace.js lab/interop/scenarios/pace.toml OUT [--set load.cross_c
 ```
 
 Three standard validators make a block every 6 s, and clients use one of them for 84 s. *Serial* and *hasty* send each payment as soon as the last is answered, up to 300. *Batches* does so with 50 a request.
-In each round the builds ran side by side on the same five cores, which were overloaded, in round 2 by tests too. The host stole 16% and 22% of the machine's time. So compare only within a round. Times are medians.
+In each round the builds ran side by side on the same five cores, which were overloaded in round 1 by four networks, and in round 2 by tests. The host stole 16%, 22% and 9% of the machine's time. So compare only within a round. Times are medians.
 
 | Round, packets a second | Build | Serial: payments, each | A batch of 50 | Hasty | CosmJS: payments, each | Hermes, out and in | Unfinished |
 |---|---|---|---|---|---|---|---|
@@ -31,10 +31,12 @@ In each round the builds ran side by side on the same five cores, which were ove
 | 1, 3 | new | 15, 5.9 s | 3.5 s | 7 ms | 48, 6.1 s | 54 s, 49 s | 98 of 262 |
 | 2, 3 | 0.3.0 | 300, 40 ms | 0.15 s | 31 ms | 53, 6.6 s | 59 s, 58 s | 176 of 254 |
 | 2, 3 | new | 14, 5.8 s | 3.5 s | 6 ms | 53, 6.2 s | 59 s, 58 s | 197 of 256 |
+| 3, 3 | 0.3.0 | 300, 24 ms | 0.15 s | 14 ms | 56, 6.1 s | 12.1 s, 13.6 s | 0 of 265 |
+| 3, 3 | new | 15, 5.9 s | 3.7 s | 9 ms | 54, 6.0 s | 12.2 s, 14.3 s | 0 of 264 |
 
 - **A serial client gets one payment a block,** where it got 20 or more a second. A batch waits for one block, so such a client gets its batch's size in each.
-- **Hermes's medians are the same,** both when it keeps up and when it is overloaded. In the overloaded round it left more unfinished, 77% against 69%. That is one run of each.
-- **CosmJS's median is the same, and its tail is longer:** the 90th percentile was 9.9 s against 7.1 s, and 7.6 s against 7.5 s. It sleeps 3 s after the broadcast's answer before it looks, so it now learns of its block 3 s late, and not 1.5 s on average. With blocks of under 3 s, each payment takes about a block longer. That was not measured.
+- **Hermes's medians are within a second of 0.3.0's,** both when it keeps up and when it is overloaded. In round 2 it left more unfinished, 77% against 69%. In round 3 its slowest packet took one block longer, 25 s against 18 s, with the same 90th percentile to a second. That is one run of each.
+- **CosmJS's median is the same, and its tail may be longer:** the 90th percentile was 9.9 s against 7.1 s in round 1, and no different in the others. Its worst was 1.8 to 2 s longer in those. It sleeps 3 s after the broadcast's answer before it looks, so it now learns of its block 3 s late, and not 1.5 s on average. With blocks of under 3 s, each payment takes about a block longer. That was not measured.
 - Hasty calls probably only seem quicker: on 0.3.0 the script's one thread was busy signing for the serial client too.
 - Each waiting broadcast holds a connection for a block, on standard nodes too.
 
