@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -11,10 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/privval"
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/x/changeover/types"
 )
@@ -171,8 +174,11 @@ func answersInAStall(t *testing.T, nodes []*process) {
 	}
 }
 
-// No call of the guards passes its sentry, so only its server can tell it that a third of the power has stayed.
-func TestAValidatorBehindAStockSentryResumesOnItsServersWordOfAStall(t *testing.T) {
+// No call of the guards passes its sentry, and its server's word that a third of the power has stayed is unsigned.
+func TestAValidatorBehindAStockSentryResumesAfterALongAbsence(t *testing.T) {
+	if knownbug.Open(t, "G67", "it waits for its operator") {
+		return
+	}
 	nodes := newNetwork(t, 2, 1)
 	stayed, away, sentry := nodes[0], nodes[1], nodes[2]
 	sentry.kind = stockDaemon
@@ -188,7 +194,16 @@ func TestAValidatorBehindAStockSentryResumesOnItsServersWordOfAStall(t *testing.
 		p.await("commit a block", func() bool { return p.status().Height >= height })
 	}
 	away.kill()
+	stayed.await("vote at the next height", func() bool { // a vote from after the other's start would be evidence
+		return privval.LoadFilePV(stayed.config.PrivValidatorKeyFile(), stayed.config.PrivValidatorStateFile()).LastSignState.Height > height
+	})
+	time.Sleep(time.Second) // for its prevote, if that was a proposal
 	away.stayAway(10 * time.Minute)
+	signed := away.lastSignBytes()
 	start(away)
+	away.await("sign or withhold", func() bool {
+		return away.status().Signing.Cause == "long_absence" || !bytes.Equal(signed, away.lastSignBytes())
+	})
+	require.NotEqual(t, signed, away.lastSignBytes(), "it waits for its operator")
 	away.awaitSignature(stayed)
 }

@@ -187,13 +187,16 @@ func TestASetResumesThoughAServerNeverAnswersOrNoneIsListed(t *testing.T) {
 }
 
 // restoreHalf stops one of four validators, and takes snapshots of two. They go on with the fourth, which then goes down for good.
-// The two are restored, and start with the first. All three are each other's servers.
-func restoreHalf(t *testing.T, age time.Duration, reboot bool, reason string) {
+// The two are restored, and start with the first. All three are each other's servers. Each of the lies is a further server's edit of the first's answers.
+func restoreHalf(t *testing.T, age time.Duration, reboot bool, reason string, lies ...func(method string, answer []byte) []byte) {
 	t.Helper()
 	nodes := newNetwork(t, 4, 0)
 	stopped, restored, gone := nodes[0], nodes[1:3], nodes[3]
 	for _, p := range nodes {
 		p.config.StateSync.RPCServers = []string{"http://" + stopped.rpc, "http://" + restored[0].rpc, "http://" + gone.rpc}
+		for _, lie := range lies {
+			p.config.StateSync.RPCServers = append(p.config.StateSync.RPCServers, frontOf(t, func(string, int64) *process { return stopped }, lie))
+		}
 	}
 	start(nodes...)
 	for _, p := range nodes {
@@ -236,6 +239,13 @@ func restoreHalf(t *testing.T, age time.Duration, reboot bool, reason string) {
 
 func TestValidatorsRestoredFromSnapshotsOfTenMinutesAgoSignNothing(t *testing.T) {
 	restoreHalf(t, 10*time.Minute, true, "may have been restored")
+}
+
+// The server has no key, and says only that it hears a third of the power wait.
+func TestNoServersWordFreesValidatorsThatWereRestoredFromOldSnapshots(t *testing.T) {
+	restoreHalf(t, 10*time.Minute, true, "may have been restored", func(_ string, answer []byte) []byte {
+		return regexp.MustCompile(`"stalled":\s*false`).ReplaceAll(answer, []byte(`"stalled":true`))
+	})
 }
 
 func TestValidatorsRestoredOnMachinesThatKeptRunningSignNothing(t *testing.T) {

@@ -35,7 +35,7 @@ func (f *follower) openSigner() (*signer.Guard, error) {
 	}
 	config.Reach = func() signer.Reach {
 		now := f.tip.Now()
-		return signer.Reach{Proven: now.View.Proven, Commit: f.peers.Proof(), Unasked: !now.Surveyed, Latest: now.Confirmed, Halted: now.Halted}
+		return signer.Reach{Proven: now.View.Proven, Commit: f.peers.Proof(), Unasked: !now.Surveyed, Halted: now.Halted}
 	}
 	config.WatchLease = f.app.WatchLease
 	config.UpgradeHeight, config.LastBlock = appstore.HaltedForUpgrade(f.Home), f.tip.Last().Time

@@ -13,7 +13,6 @@ import (
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 
 	"example.org/changeover/internal/admit"
-	"example.org/changeover/internal/nodestatus"
 )
 
 // Timeout is how long a server gets for a small answer.
@@ -32,14 +31,6 @@ func (s *Server) String() string { return admit.Name(s.address) }
 func (s *Server) Dated(hear func(asked, answered, told time.Time)) *Server {
 	client, _ := admit.DialDated(s.address, hear) // Dial has accepted the address
 	return &Server{client, s.address}
-}
-
-// StalledAt is the block at which the server hears a third of the power say that the chain waits, or zero. An unmodified node never tells of one.
-func (s *Server) StalledAt(ctx context.Context) int64 {
-	if status, err := nodestatus.Fetch(ctx, s.address); err == nil && status.Stalled {
-		return status.Height
-	}
-	return 0
 }
 
 // Servers are in their operator's order.

@@ -186,7 +186,7 @@ func follows(v view, halt int64) bool {
 }
 
 // goneNoFurther reports whether a third of the power is at the undecided height, and has neither been away nor lost its sign state.
-// A server's word counts only where it rests on the same: see [Reach.Latest].
+// Only their own signed calls count. A server's word of them would let one liar with no power free restored keys.
 // A halt by a node's own setting is an upgrade's only if over two-thirds halted there. Any fewer may have done so for a snapshot.
 func (j *policy) goneNoFurther(v view) bool {
 	isPresent, hasLost, calls := j.presentAt(v), j.lostAt(v), j.probeTable.who(0, v.Started, j.age)
@@ -200,5 +200,5 @@ func (j *policy) goneNoFurther(v view) bool {
 	// The third that stayed bears no liar, and no larger share would serve: a quorum that had stayed would not be stalled.
 	// A liar can thus free restored keys, but forks the chain only if they and it have a third of the power, which is K7.
 	// The quorum that stopped bears liars with under a third.
-	return threshold.Veto(stayed, totalPower(v)) || threshold.Quorum(stopped, totalPower(v)) || v.Reach.Latest > 0 && v.Reach.Latest == v.Height-1
+	return threshold.Veto(stayed, totalPower(v)) || threshold.Quorum(stopped, totalPower(v))
 }

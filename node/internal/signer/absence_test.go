@@ -42,8 +42,6 @@ func TestAfterALongAbsenceAKeySignsOnlyOnEvidenceThatTheChainHasGoneNoFurther(t 
 			h.config.Unexecuted = 0
 			h.say(halted, 1, 2, 3, 4)
 		}, true},
-		"a server knows":            {long, func(h *tenant) { h.view.Reach.Latest = h.height - 1 }, true},
-		"a server is behind":        {long, func(h *tenant) { h.view.Reach.Latest = h.height - 2 }, false},
 		"an upgrade":                {long, func(h *tenant) { h.config.UpgradeHeight = h.height - 1 }, true},
 		"an earlier upgrade":        {long, func(h *tenant) { h.config.UpgradeHeight = h.height - 2 }, false},
 		"a quorum's halt-height":    {long, func(h *tenant) { h.halt(1, 2, 3, 4) }, true},

@@ -16,8 +16,6 @@ type Reach struct {
 	Commit *types.Commit
 	// Unasked is set while one of the node's servers has neither answered nor failed to, when asked for the commit of the undecided height.
 	Unasked bool
-	// Latest is the node's last block, if one of its servers has the word of a third of the power that the chain has no later one. Otherwise it is zero.
-	Latest int64
 	// Halted is set once the application has refused a block, as it does for an upgrade.
 	Halted bool
 }

@@ -71,7 +71,6 @@ func (t *Tip) Now() Snapshot {
 		return now
 	}
 	now.Surveyed = j.survey.completeAt(last.Height) // before the view, which then has whatever the answers proved
-	now.Confirmed = j.survey.confirmed(last.Height)
 	now.View = j.view(last)
 	verdict := catchup.Judge(now.View, *j.verdict.Load())
 	j.verdict.Store(&verdict)

@@ -36,8 +36,6 @@ type Snapshot struct {
 	Overdue bool
 	// Surveyed is set once each of the rpc_servers has answered, or failed to, when asked for the commit of the next block.
 	Surveyed bool
-	// Confirmed is the node's height if one of those servers, when last asked, was [Snapshot.Stalled] there. Otherwise it is zero.
-	Confirmed int64
 	// Halted is set once the application has refused a block, as it does for an upgrade.
 	Halted bool
 	// View is the evidence.

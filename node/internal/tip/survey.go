@@ -10,28 +10,17 @@ type survey struct {
 	mu sync.Mutex
 	// asked is the height of the node's last block when each server was sent a question that it has since answered, or failed to.
 	asked []int64
-	// latest is the block at which each then saw the chain stall, or zero.
-	latest []int64
 }
 
 func newSurvey(servers int) *survey {
-	return &survey{asked: slices.Repeat([]int64{-1}, servers), latest: make([]int64, servers)}
+	return &survey{asked: slices.Repeat([]int64{-1}, servers)}
 }
 
 // note must come after the answer has been considered as proof.
-func (s *survey) note(server int, height, latest int64) {
+func (s *survey) note(server int, height int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.asked[server], s.latest[server] = height, latest
-}
-
-func (s *survey) confirmed(height int64) int64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if slices.Contains(s.latest, height) {
-		return height
-	}
-	return 0
+	s.asked[server] = height
 }
 
 func (s *survey) completeAt(height int64) bool {

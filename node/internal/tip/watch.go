@@ -57,15 +57,16 @@ func (t *Tip) askServer(ctx context.Context, j *judge, i int, server *remote.Ser
 	for more := true; more; more = wait.Sleep(ctx, pollInterval/10) {
 		view, since := t.Now().View, time.Since(last)
 		if view.WantsProof() && since >= pollInterval || !view.BlockSyncing && since >= 2*pollInterval {
-			j.survey.note(i, view.Height, j.seekProof(ctx, server, view))
+			j.seekProof(ctx, server, view)
+			j.survey.note(i, view.Height)
 			last = time.Now()
 		}
 	}
 }
 
 // seekProof begins with the commit of the node's next block, which can be checked whatever became of the validators after it.
-// A server seldom has that, so it costs little. It returns the block at which the server sees the chain stall, or zero.
-func (j *judge) seekProof(ctx context.Context, server *remote.Server, view catchup.View) (latest int64) {
+// A server seldom has that, so it costs little.
+func (j *judge) seekProof(ctx context.Context, server *remote.Server, view catchup.View) {
 	ask := func(height *int64) (proved, timedOut bool) {
 		asking, cancel := context.WithTimeout(ctx, rpcTimeout)
 		defer cancel()
@@ -81,18 +82,10 @@ func (j *judge) seekProof(ctx context.Context, server *remote.Server, view catch
 	case view.WantsProof() && !timedOut: // it may have pruned that block, and in a stall it gives its latest only by height
 		asking, cancel := context.WithTimeout(ctx, rpcTimeout)
 		defer cancel()
-		status, err := server.Status(asking)
-		if err != nil {
-			return 0
-		}
-		if status.SyncInfo.LatestBlockHeight > next {
+		if status, err := server.Status(asking); err == nil && status.SyncInfo.LatestBlockHeight > next {
 			ask(&status.SyncInfo.LatestBlockHeight)
 		}
-		if status.NodeInfo.Network == j.Comet.GenesisDoc().ChainID {
-			return server.StalledAt(asking)
-		}
 	}
-	return 0
 }
 
 func (j *judge) dropSilentPeers(ctx context.Context) {
