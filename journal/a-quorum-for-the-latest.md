@@ -23,6 +23,7 @@ With the rule of 7b375c02, the partitioned node gave block 4 as the latest while
 | **A quorum for answers, and a third for the rest** | Chosen. The third's word is published as `stalled`, and a server is asked for that, where it was asked for a query of the latest state. |
 
 The signing guard's third (`goneNoFurther`) stays a third. A quorum that had stayed up would not be stalled, so a larger share would free nobody. A liar there can free restored keys, but a fork then needs them and it to have a third of the power, which is [K7](bug-K7-restored-whole.md).
+A lying server has no power at all, so [the guard has since stopped asking servers](what-no-node-can-do.md#k7).
 
 ## What it costs
 

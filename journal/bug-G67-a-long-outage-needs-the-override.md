@@ -29,3 +29,5 @@ Machines that keep running are no better off: let unmodified nodes commit h in t
 
 **With unmodified nodes.** The internal test of the record, January 2027, showed the stall with half of the power up, on unmodified nodes or behind one (record3/2). That is open too: such validators sign nothing new in a stall.
 Their old votes at the undecided height are no evidence, even if cast after this node stopped, since a third also casts those on the way to a commit.
+
+**Wider since 0.3.0.** A validator behind unmodified sentries used to resume on a server's word that a third had stayed. That word was unsigned, and [is deleted](what-no-node-can-do.md#k7). `TestAValidatorBehindAStockSentryResumesAfterALongAbsence` is marked.

@@ -1,6 +1,6 @@
 # V130. A slow clock hides a steady delay that something could show
 
-**Fixed** since 0.3.0: a node that cannot check its clock [goes by the latest that it has heard](the-latest-clock.md), and a validator waits for its own vote. Servers that have never answered show nothing, so that case is V11's proven limit. The rest of this entry is of 0.3.0.
+**Fixed** since 0.3.0: a node that cannot check its clock [goes by the latest that it has heard](the-latest-clock.md), and a validator waits for its own vote. Servers that have never answered show nothing, so that case is V11's proven limit, and [stays open](what-no-node-can-do.md#v130). The rest of this entry is of 0.3.0.
 
 **Found by** the internal test of the fixes to answers, 9 January 2027, by reading [V11](bug-V11-slow-clock-and-delay.md)'s proof. That holds for a node that is no validator and has no server, but the assumptions claimed it for all.
 

@@ -60,13 +60,13 @@ func TestANodeMendsAFalseOrderOfProposers(t *testing.T) {
 	require.Empty(t, honest.logLines("order of proposers"))
 }
 
-// lieAboutPriorities stands before a node's RPC. It moves one unit between two validators, which changes no proposer.
-func lieAboutPriorities(t *testing.T, p *process) (address string) {
+// lieAboutPriorities stands before a node's RPC. It adds one of the lies to each validator's priority.
+func lieAboutPriorities(t *testing.T, p *process, lies ...int64) (address string) {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: p.rpc})
 	priority := regexp.MustCompile(`("proposer_priority":\s*")(-?\d+)`)
 	proxy.ModifyResponse = func(answer *http.Response) error {
 		body, err := io.ReadAll(answer.Body)
-		shifts := []int64{1, 0, 0, -1}
+		shifts := lies
 		if len(priority.FindAll(body, -1)) == len(shifts) {
 			body = priority.ReplaceAllFunc(body, func(field []byte) []byte {
 				parts := priority.FindSubmatch(field)
@@ -89,7 +89,7 @@ func TestAJoinerTakesItsPrioritiesFromProvenStateThoughEveryServerLies(t *testin
 	honest, joiner := nodes[0], nodes[4]
 	start(nodes[:4]...)
 	honest.awaitReady(3 * snapshotEvery)
-	liar := lieAboutPriorities(t, honest)
+	liar := lieAboutPriorities(t, honest, 1, 0, 0, -1) // which changes no proposer
 	validators := func(server *rpchttp.HTTP, height int64) []*cmttypes.Validator {
 		answer, err := server.Validators(t.Context(), &height, nil, nil)
 		require.NoError(t, err)

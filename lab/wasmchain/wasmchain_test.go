@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,19 +101,33 @@ const (
 
 // restart builds the application again as a node does, after one file has been spoilt. The chain itself mends none of its VM's files.
 func (c chain) restart(pattern string, spoil func([]byte) []byte) chain {
-	home := c.t.TempDir() // since the first VM never lets go of its own
+	c = c.moved()
+	c.spoil(pattern, spoil)
+	require.NoError(c.t, wasmfiles.Mend(c.home))
+	return c.opened(0)
+}
+
+// moved has a copy of the home, since the first VM never lets go of its own.
+func (c chain) moved() chain {
+	home := c.t.TempDir()
 	require.NoError(c.t, os.CopyFS(home, os.DirFS(c.home)))
-	paths, err := filepath.Glob(filepath.Join(home, pattern))
+	return chain{nil, c.t, home, c.db}
+}
+
+func (c chain) spoil(pattern string, spoil func([]byte) []byte) (path string) {
+	paths, err := filepath.Glob(filepath.Join(c.home, pattern))
 	require.NoError(c.t, err)
 	require.Len(c.t, paths, 1)
 	content, err := os.ReadFile(paths[0])
 	require.NoError(c.t, err)
 	require.NoError(c.t, os.WriteFile(paths[0], spoil(content), 0o600))
+	return paths[0]
+}
 
-	require.NoError(c.t, wasmfiles.Mend(home))
-	app, err := Chain.New(log.NewNopLogger(), c.db, sims.AppOptionsMap{"home": home, "wasm.memory_cache_size": 0}, baseapp.SetChainID(larkspurtest.ChainID))
+func (c chain) opened(memoryCacheMiB int) chain {
+	app, err := Chain.New(log.NewNopLogger(), c.db, sims.AppOptionsMap{"home": c.home, "wasm.memory_cache_size": memoryCacheMiB}, baseapp.SetChainID(larkspurtest.ChainID))
 	require.NoError(c.t, err)
-	return chain{app, c.t, home, c.db}
+	return chain{app, c.t, c.home, c.db}
 }
 
 func (c chain) hasCode(edition string) bool {
@@ -223,6 +238,51 @@ func TestNoCallRunsCompiledCodeThatHasJustBeenDamaged(t *testing.T) {
 	require.True(t, isRight(), "the simulation ran the damaged module")
 }
 
+// The VM has the module only on disk, as when others have pushed it out of its memory.
+func TestDamagedCodeThatTheVMHasLoadedGoesWithItsFile(t *testing.T) {
+	if knownbug.Open(t, "N8", "the simulation ran the damaged module") {
+		return
+	}
+	c := newChain(t, false)
+	c.commit(signed(t, 0, ampleFee, counter.Upload(user, "first")))
+	c = c.moved().opened(int(wasmtypes.DefaultNodeConfig().MemoryCacheSize))
+	c.commit()
+	copier := wasmfiles.NewCopier(c.home)
+	require.NoError(t, copier.Copy())
+	path := c.spoil(compiledFile, miscount)
+	require.NotContains(t, c.simulateACall(), `"0000000001"`)
+	require.Eventually(t, func() bool {
+		_, gone := os.Stat(path)
+		return copier.Copy() == nil && gone != nil
+	}, time.Minute, 50*time.Millisecond)
+	require.Contains(t, c.simulateACall(), `"0000000001"`, "the simulation ran the damaged module")
+}
+
+// N8 on an unmodified node, which has no package wasmfiles: not even a restart helps.
+func TestWasmvmAloneRunsDamagedCodeForGood(t *testing.T) {
+	c := newChain(t, false)
+	c.commit(signed(t, 0, ampleFee, counter.Upload(user, "first")))
+	for damaged, leave := range map[bool]func([]byte) []byte{false: bytes.Clone, true: miscount} {
+		restarted := c.moved()
+		restarted.spoil(compiledFile, leave)
+		restarted = restarted.opened(int(wasmtypes.DefaultNodeConfig().MemoryCacheSize))
+		restarted.commit()
+		require.Equal(t, damaged, !strings.Contains(restarted.simulateACall(), `"0000000001"`))
+	}
+}
+
+// miscount damages the compiled counter so that it still runs.
+func miscount(compiled []byte) []byte {
+	return bytes.ReplaceAll(compiled, []byte("ABCD"), []byte("BBCD"))
+}
+
+// simulateACall is of a contract that has just been uploaded.
+func (c chain) simulateACall() (answer string) {
+	_, result, err := c.Simulate(signed(c.t, 1, ampleFee, counter.Call(user, contract(1))))
+	require.NoError(c.t, err)
+	return string(result.Data)
+}
+
 // damageWhileTheVMRuns has the VM keep no module in memory, so that each call loads the file. isRight simulates one.
 func damageWhileTheVMRuns(t *testing.T) (copier *wasmfiles.Copier, isRight func() bool) {
 	c := newChain(t, false)
@@ -238,11 +298,7 @@ func damageWhileTheVMRuns(t *testing.T) (copier *wasmfiles.Copier, isRight func(
 	require.NoError(t, copier.Copy())
 	require.True(t, isRight())
 
-	paths, err := filepath.Glob(filepath.Join(c.home, compiledFile))
-	require.NoError(t, err)
-	compiled, err := os.ReadFile(paths[0])
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(paths[0], bytes.ReplaceAll(compiled, []byte("ABCD"), []byte("BBCD")), 0o600))
+	c.spoil(compiledFile, miscount)
 	return copier, isRight
 }
 

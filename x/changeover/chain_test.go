@@ -190,7 +190,9 @@ func (c *chain) block(txs ...[]byte) []*abci.ExecTxResult {
 	c.sets[c.height+2] = c.sets[c.height+1].Copy()
 	require.NoError(c, c.sets[c.height+2].UpdateWithChangeSet(changes))
 	c.sets[c.height+2].IncrementProposerPriority(1)
-	c.requirePriorities()
+	if c.app.Changeover != nil {
+		c.requirePriorities()
+	}
 	return result.TxResults
 }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 // follower is a node's clock on a chain whose validators' clocks are ahead of it by skew.
@@ -404,6 +406,19 @@ func TestASteadyDelayIsSeenThroughASlowClockWhereverSomethingCouldShowIt(t *test
 			}
 		})
 	}
+}
+
+func TestASteadyDelayIsSeenThroughASlowClockThoughNoServerHasEverAnswered(t *testing.T) {
+	if knownbug.Open(t, "V130", "it calls an old state the latest") {
+		return
+	}
+	const skew = 10 * time.Second
+	f := follower{skew: skew, serverless: true}
+	f.Expect("down")
+	for range 60 {
+		f.gets(skew)
+	}
+	require.False(t, f.gets(skew), "it calls an old state the latest")
 }
 
 func TestASteadyDelayIsSeenThroughASlowClockThoughAllServersAreDown(t *testing.T) {

@@ -89,6 +89,18 @@ func TestTwoHomesOfAKeyWithNoLeaseThatAreCutApartDoNotBothVote(t *testing.T) {
 	requireOneVoteOf(newTwins(t, nil))
 }
 
+// The chain goes on, and the holder with it. To the clone, a sentry that is cut off looks like one in a stall.
+func TestACloneBehindAnUnmodifiedSentryThatIsCutOffDoesNotVote(t *testing.T) {
+	if knownbug.Open(t, "G49", "both vote") {
+		return
+	}
+	clone := newTenant(t, thisHome, keyNumber(0))
+	clone.peer = bulletin{}
+	clone.view.Late, clone.view.Unguarded, clone.view.Heights = true, true, map[string]int64{"peer": clone.height}
+	clone.pass(2 * longEnough)
+	require.Error(t, clone.vote(), "both vote")
+}
+
 // The chain goes on without their key.
 func TestTwinsThatHearEachOtherDoNotBothVoteThoughNoBlockTakesTheirClaims(t *testing.T) {
 	one, other := newTenant(t, nil, keyNumber(0)), newTenant(t, nil, keyNumber(0))
