@@ -48,3 +48,26 @@ A stock set can commit L before the new set has it. So an outgoing stock node st
 
 `leave` cannot sign a notice itself: the running sender's next heartbeat would undo it, and a remote signer answers only the node. It writes a
 file that the sender reads after each block. A file that was there at the sender's start does not count, so a restart takes the notice back.
+
+## What late relayers need
+
+The review found that new stock nodes lack the set that a late client trusts, and that a node refuses L once it has pruned. A client
+that cannot cross expires, and only governance can replace it. L cannot be made again, so it should not rest on one full node's disk.
+
+| Option | Why not, or why |
+|---|---|
+| Couriers store sets and L | It helps only the courier that was there, which has updated its clients already. |
+| The module stores each set whole | With 150 validators whose stake moves in every block, that is about 7 kB a block, or 2 GB in three weeks of 6 s blocks (calculated). |
+| **It stores what each change undoes,** and the whole set once in 1,024 heights | A block that changes nothing costs nothing. A query undoes at most 1,024 records. It names the set's hash, so an answer is never wrong, and the module need not know how far back it can answer. |
+| The module builds L's commit itself | ABCI shows it neither the header nor the signatures. |
+| The sender submits L, free of fees | It needs no courier. But a stranger could have 150 signatures checked for nothing, again and again, and every mempool would need a new kind of free transaction. |
+| **Anyone submits L, and pays** | The module knows L's hash and its set. A fuller commit replaces a thinner one, since a client with a trust level of 2/3 may need more than a bare quorum. |
+
+This does not remove the full node. Packets' events are in no state, and a client whose set has drifted too far before L, or after it, needs other headers too.
+
+## Two crashes that rehearsals found
+
+- The sender's goroutines outlived its stop, and one read the block store after the SDK had closed it. The stop now waits for them.
+- In a set of all three kinds, a stock node failed its first block after state sync, with `ConsensusParams not found`. Our nodes
+  gossip transactions to every peer, while CometBFT's wait until a peer has a height. The SDK checked one on the empty state, and its inter-block
+  cache kept the answer across the restore. Any client of the RPC could do the same. Package `daemon` now refuses transactions until that first commit.

@@ -10,12 +10,14 @@ import (
 	"testing"
 	"time"
 
+	cmtmath "github.com/cometbft/cometbft/libs/math"
 	"github.com/cometbft/cometbft/privval"
 	cmttypes "github.com/cometbft/cometbft/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	records "example.org/changeover/internal/larkspur/x/records/types"
 	"example.org/changeover/internal/testport"
@@ -242,4 +244,43 @@ func limitBlocksTo(t *testing.T, nodes []*process, payments int64) {
 	for _, p := range nodes {
 		require.NoError(t, genesis.SaveAs(p.config.GenesisFile()))
 	}
+}
+
+// The heir has pruned the handoff, and the old validator has gone.
+func TestALateClientCrossesAHandoffThatEveryStockNodeHasPruned(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	old, heir := nodes[0], nodes[1]
+	beginWithAPlan(t, nodes, 1, []types.ListedValidator{heir.listing(10)}, types.Rules{})
+	stockStart(nodes...)
+	heir.keepBlocks, heir.snapshotEvery = 50, 50
+	start(nodes...)
+	handoff := heir.awaitSwitch()
+	first, err := old.Header(t.Context(), new(int64(1)))
+	require.NoError(t, err)
+	last, err := old.Commit(t.Context(), &handoff)
+	require.NoError(t, err)
+	old.stop()
+	heir.save(larkspurtest.Tx(t, people, 1, 0, must(types.NewMsgKeepHandoff(people.Address(1).String(), &last.SignedHeader))))
+	heir.await("prune the handoff", func() bool {
+		_, err := heir.Validators(t.Context(), new(handoff+1), nil, nil)
+		return err != nil && strings.Contains(err.Error(), "is not available")
+	})
+
+	chain, err := ibcclient.Dial(larkspurtest.ChainID, "http://"+heir.rpc)
+	require.NoError(t, err)
+	trust := ibcclient.Trust{Height: 1, Level: cmtmath.Fraction{Numerator: 2, Denominator: 3}}
+	trust.Next, err = chain.Validators(t.Context(), 2, first.Header.NextValidatorsHash)
+	require.NoError(t, err)
+	tip, err := chain.Tip(t.Context())
+	require.NoError(t, err)
+	require.False(t, trust.Reaches(tip))
+
+	kept, err := chain.LightBlock(t.Context(), handoff)
+	require.NoError(t, err)
+	require.Equal(t, last.Hash(), kept.Hash())
+	require.True(t, trust.Reaches(kept))
+	trust.Height = handoff
+	trust.Next, err = chain.Validators(t.Context(), handoff+1, kept.NextValidatorsHash)
+	require.NoError(t, err)
+	require.True(t, trust.Reaches(tip))
 }

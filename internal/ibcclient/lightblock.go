@@ -41,11 +41,11 @@ func (c *Chain) precedes(ctx context.Context, rpc *rpchttp.HTTP, height int64) b
 
 func (c *Chain) lightBlock(ctx context.Context, height *int64, formerIDs bool) (*cmttypes.LightBlock, error) {
 	return Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (*cmttypes.LightBlock, error) {
-		result, err := rpc.Commit(ctx, height)
+		signed, err := signedHeader(ctx, rpc, height)
 		if err != nil {
 			return nil, err
 		}
-		signed, id := &result.SignedHeader, c.id
+		id := c.id
 		if formerIDs && signed.Header != nil && signed.ChainID != id && c.precedes(ctx, rpc, signed.Height) {
 			id = signed.ChainID
 		}
@@ -66,6 +66,19 @@ func (c *Chain) lightBlock(ctx context.Context, height *int64, formerIDs bool) (
 	})
 }
 
+func signedHeader(ctx context.Context, rpc *rpchttp.HTTP, height *int64) (*cmttypes.SignedHeader, error) {
+	result, err := rpc.Commit(ctx, height)
+	if err == nil {
+		return &result.SignedHeader, nil
+	}
+	if height != nil && lacksHeight(err) {
+		if kept := keptHeader(ctx, rpc, *height); kept != nil {
+			return kept, nil
+		}
+	}
+	return nil, err
+}
+
 // Validators is the set that signs at height, which must have the given hash. Sets are cached by
 // hash, so proposer priorities may be another height's. Don't modify the result.
 func (c *Chain) Validators(ctx context.Context, height int64, hash []byte) (*cmttypes.ValidatorSet, error) {
@@ -81,6 +94,12 @@ func (c *Chain) validators(ctx context.Context, rpc *rpchttp.HTTP, height int64,
 	var members []*cmttypes.Validator
 	for page, perPage := 1, 100; ; page++ {
 		result, err := rpc.Validators(ctx, &height, &page, &perPage)
+		if lacksHeight(err) {
+			if kept := keptSet(ctx, rpc, height, hash); kept != nil {
+				c.sets.Add(string(hash), kept)
+				return kept, nil
+			}
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,6 +48,14 @@ func TestTheChainChangesHandsOnStockNodes(t *testing.T) {
 				}
 			}
 			require.Equal(t, wantStock, stock)
+			if kind == "stock" {
+				couriers, err := filepath.Glob(filepath.Join(r.Dir, "logs", "courier*.log"))
+				require.NoError(t, err)
+				require.True(t, slices.ContainsFunc(couriers, func(path string) bool {
+					log, err := os.ReadFile(path)
+					return err == nil && strings.Contains(string(log), "gave the chain a handoff's header to keep")
+				}))
+			}
 		})
 	}
 }

@@ -32,6 +32,14 @@ func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
 			{RpcMethod: "KeyRotations", Short: "List the listed keys that have been replaced"},
 			{RpcMethod: "History", Short: "List every changeover"},
 			{
+				RpcMethod: "PastValidators", Use: "past-validators [height] [validators-hash]", Short: "Show the validator set of a past height",
+				PositionalArgs: []*autocliv1.PositionalArgDescriptor{{ProtoField: "height"}, {ProtoField: "validators_hash"}},
+			},
+			{
+				RpcMethod: "HandoffHeader", Use: "handoff-header [height]", Short: "Show a handoff's signed header, if the chain keeps it",
+				PositionalArgs: []*autocliv1.PositionalArgDescriptor{{ProtoField: "height"}},
+			},
+			{
 				RpcMethod:      "ValidatorStatus",
 				Use:            "validator-status [consensus-address]",
 				Short:          "Show whether a validator owes a heartbeat, and whether it may leave",

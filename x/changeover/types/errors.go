@@ -21,4 +21,7 @@ var (
 	ErrLease = errors.Register(ModuleName, 20, "the claim to a lease is refused")
 
 	ErrRotation = errors.Register(ModuleName, 40, "the key cannot be rotated")
+
+	ErrHandoffHeader = errors.Register(ModuleName, 50, "the header is refused")
+	ErrNotKept       = errors.Register(ModuleName, 51, "the chain does not keep that")
 )

@@ -179,7 +179,7 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 	if err := k.keepRoom(ctx, max(len(s.activeSet.Outgoing), len(s.activeSet.Validators), len(seated))); err != nil {
 		return nil, err
 	}
-	if err := k.followPriorities(ctx, given, seated, changes); err != nil {
+	if err := errors.Join(k.followPriorities(ctx, given, seated, changes), k.recordChange(ctx, given, seated)); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(k.noteSeats(ctx, given, changes, d), k.seatInfos(ctx, s, d)); err != nil {

@@ -100,6 +100,9 @@ type Keeper struct {
 	unheard     collections.Map[[]byte, types.BlockInfo]
 	priorities  collections.Map[uint64, types.ProposerPriorities] // by height
 	unpunished  collections.Map[offenceKey, types.Offence]
+	// These two are for light clients, and are not exported: a new genesis has other headers.
+	setChanges     collections.Map[int64, types.SetChange] // by the first height that the new set signs
+	handoffHeaders collections.Map[int64, []byte]
 	// firstSource is the module in power before the first handoff. Nothing is stored for staking.
 	firstSource collections.Item[string]
 	txRules     collections.Item[bool] // stored only while true
@@ -152,9 +155,11 @@ func New(cfg Config) *Keeper {
 			collections.Uint64Key, codec.CollValue[types.ProposerPriorities](cfg.Codec)),
 		unpunished: collections.NewMap(schema, collections.NewPrefix(33), "unpunished",
 			collections.TripleKeyCodec(collections.Int64Key, collections.BytesKey, collections.Int64Key), codec.CollValue[types.Offence](cfg.Codec)),
-		firstSource: collections.NewItem(schema, collections.NewPrefix(60), "first_source", collections.StringValue),
-		txRules:     collections.NewItem(schema, collections.NewPrefix(62), "tx_rules", collections.BoolValue),
-		migratedAt:  collections.NewItem(schema, collections.NewPrefix(types.MigratedAtKey), "migrated_at", collections.Uint64Value),
+		txRules:        collections.NewItem(schema, collections.NewPrefix(62), "tx_rules", collections.BoolValue),
+		setChanges:     collections.NewMap(schema, collections.NewPrefix(90), "set_changes", collections.Int64Key, codec.CollValue[types.SetChange](cfg.Codec)),
+		handoffHeaders: collections.NewMap(schema, collections.NewPrefix(91), "handoff_headers", collections.Int64Key, collections.BytesValue),
+		firstSource:    collections.NewItem(schema, collections.NewPrefix(60), "first_source", collections.StringValue),
+		migratedAt:     collections.NewItem(schema, collections.NewPrefix(types.MigratedAtKey), "migrated_at", collections.Uint64Value),
 	}
 }
 
