@@ -12,6 +12,7 @@ import (
 	cmtversion "github.com/cometbft/cometbft/proto/tendermint/version"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cometbft/cometbft/version"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
@@ -24,6 +25,7 @@ func (c *chain) pastSet(height int64, hash []byte) []byte {
 	require.NoError(c, err)
 	reply, err := c.app.Query(c.Context(), &abci.RequestQuery{Path: "/changeover.v1.Query/PastValidators", Data: request})
 	if require.NoError(c, err); reply.IsErr() {
+		require.Equal(c, sdkerrors.ErrKeyNotFound.ABCICode(), reply.Code, "a client would take it for a chain without the query")
 		return nil
 	}
 	var answer types.QueryPastValidatorsResponse

@@ -1,6 +1,9 @@
 package types
 
-import "cosmossdk.io/errors"
+import (
+	"cosmossdk.io/errors"
+	"google.golang.org/grpc/codes"
+)
 
 // The module's errors.
 var (
@@ -23,5 +26,5 @@ var (
 	ErrRotation = errors.Register(ModuleName, 40, "the key cannot be rotated")
 
 	ErrHandoffHeader = errors.Register(ModuleName, 50, "the header is refused")
-	ErrNotKept       = errors.Register(ModuleName, 51, "the chain does not keep that")
+	ErrNotKept       = errors.RegisterWithGRPCCode(ModuleName, 51, codes.NotFound, "the chain does not keep that")
 )
