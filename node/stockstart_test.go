@@ -99,7 +99,7 @@ func TestAStockNodeThatWouldNotSignSendsNoHeartbeat(t *testing.T) {
 	ahead.awaitLog("so the key would not sign")
 	awaitReady(1)
 	for _, member := range old.changeoverStatus().Next {
-		require.Equal(t, member.Address == fit.consAddress().String(), member.Ready)
+		require.Equal(t, member.Address == fit.consAddress().String(), member.Ready, "the chain is at %d, and the fit node at %d", old.height(), fit.height())
 	}
 }
 

@@ -96,7 +96,7 @@ func New(cfg Config) *Engine {
 func (e *Engine) Launch(p *layout.Process) error { return e.targets[p.Name].launch() }
 
 // Excuses reports whether a fault explains why a process has ended unasked, and
-// if so does what its operator would. That is so only of a stock node on damaged data.
+// if so does what its operator would. That is so only of a stock node: on damaged data, or cut off as it joins.
 func (e *Engine) Excuses(name string) bool {
 	t := e.targets[name]
 	return t != nil && t.revive()
@@ -262,7 +262,11 @@ func (e *Engine) impose(ctx context.Context, i int, names []string) (undo func()
 	case scenario.Attack:
 		_ = e.each(names, func(t *target) error { return t.enlist(names) }) // which cannot fail
 	case scenario.Partition:
-		return infallible(e.Wire.Partition(names...)), nil
+		note := func(change int) error {
+			return e.each(names, func(t *target) error { t.notePartition(change); return nil })
+		}
+		heal := e.Wire.Partition(names...)
+		return func() error { heal(); return note(-1) }, note(1)
 	case scenario.Slow:
 		return infallible(e.Wire.Delay(f.Amount.Duration, names...)), nil
 	case scenario.Throttle:

@@ -18,13 +18,15 @@ type target struct {
 	fleet Fleet
 	disk  disk
 
-	mu        sync.Mutex
-	holds     map[int]scenario.Fault
-	band      behaviour.Band // of a stranger, in the latest attack that picked it
-	launched  bool
-	actual    condition
-	corrupted bool
-	flipped   map[int][]string // by fault: the files that it damaged
+	mu          sync.Mutex
+	holds       map[int]scenario.Fault
+	band        behaviour.Band // of a stranger, in the latest attack that picked it
+	launched    bool
+	actual      condition
+	corrupted   bool
+	partitions  int              // that hold it now
+	reconnected time.Time        // when the last of those ended
+	flipped     map[int][]string // by fault: the files that it damaged
 }
 
 func newTarget(p *layout.Process, fleet Fleet) *target {
@@ -142,12 +144,26 @@ func (t *target) backUp() error {
 }
 
 // revive starts a stock node afresh if damaged data has brought it down. Our own nodes must heal by themselves.
+// One that joins also exits if its state sync can reach no RPC server, and its supervisor would start it again.
 func (t *target) revive() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	const requestTime = 15 * time.Second // for one that was under way when a partition ended
+	cutOff := t.partitions > 0 || time.Since(t.reconnected) < requestTime
+	if t.StockComet && t.Joins() && cutOff && !t.corrupted {
+		t.actual.down = true
+		return t.reconcile() == nil
+	}
 	if !t.corrupted || !t.disk.stock {
 		return false
 	}
 	t.corrupted, t.actual.down = false, true
 	return t.disk.discardChain() == nil && t.reconcile() == nil
+}
+
+// notePartition counts one that begins, or with -1 one that ends.
+func (t *target) notePartition(change int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.partitions, t.reconnected = t.partitions+change, time.Now()
 }
