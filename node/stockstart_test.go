@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -90,17 +91,25 @@ func TestAStockNodeThatWouldNotSignSendsNoHeartbeat(t *testing.T) {
 	stockStart(nodes...)
 	require.NoError(t, os.WriteFile(ahead.config.PrivValidatorStateFile(), []byte(`{"height": "5000000", "round": 0, "step": 0}`), 0o600))
 	_, stopSigner := signerless.signStrictly()
+	old.config.Consensus.TimeoutCommit = 300 * time.Millisecond // a stock node gains on a validator only by waiting less than it does
 	start(nodes...)
-	awaitReady := func(power int64) {
-		old.await(fmt.Sprint("count a power of ", power), func() bool { return old.changeoverStatus().Gate.ReadyPower == power })
+	// A node that falls behind is rightly not counted for a while, so each step waits for exactly those who should be.
+	awaitReady := func(what string, wanted ...*process) {
+		old.await(what, func() bool {
+			ready := map[string]bool{}
+			for _, member := range old.changeoverStatus().Next {
+				if member.Ready {
+					ready[member.Address] = true
+				}
+			}
+			require.NotContains(t, ready, ahead.consAddress().String())
+			return len(ready) == len(wanted) && !slices.ContainsFunc(wanted, func(p *process) bool { return !ready[p.consAddress().String()] })
+		})
 	}
-	awaitReady(2)
+	awaitReady("count the two that would sign", fit, signerless)
 	stopSigner()
 	ahead.awaitLog("so the key would not sign")
-	awaitReady(1)
-	for _, member := range old.changeoverStatus().Next {
-		require.Equal(t, member.Address == fit.consAddress().String(), member.Ready, "the chain is at %d, and the fit node at %d", old.height(), fit.height())
-	}
+	awaitReady("count only the one that still would", fit)
 }
 
 func TestAStockValidatorThatIsNeededSignsUntilItIsShed(t *testing.T) {
