@@ -167,7 +167,7 @@ func (a *auditor) blocksWerePruned() {
 	}
 	for _, block := range a.Main.Between(0, pruned) {
 		for _, body := range a.Main.Heights[block.Height].Claim(block.Hash).Bodies {
-			if body.At.After(a.End()) && a.AtTip(body.Node, a.End()) {
+			if body.At.After(a.End()) && a.AtTip(body.Node, a.End()) && !a.keepsAll(body.Node) {
 				a.failf("%s still had block %d, %d below the tip, with keep_blocks = %d", body.Node, block.Height, a.Main.TipAt(a.End())-block.Height, a.Manifest.KeepBlocks)
 			}
 		}

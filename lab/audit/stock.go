@@ -34,3 +34,8 @@ func (a *auditor) isStockWithoutTheBlock(node string) bool {
 	}
 	return stock
 }
+
+// keepsAll reports whether a node is the one that the scenario has prune nothing.
+func (a *auditor) keepsAll(name string) bool {
+	return slices.ContainsFunc(a.Manifest.Nodes, func(node record.Node) bool { return node.Name == name && node.KeepsAll })
+}
