@@ -346,6 +346,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [Changing hands on the SDK's own start command](stock-start.md)
 - [Only a quorum's word makes a state the latest](a-quorum-for-the-latest.md)
 - [A node that cannot check its clock goes by the latest that it has heard](the-latest-clock.md)
+- [The tests that went with their mechanisms](tests-that-went-with-their-mechanisms.md), an internal review
 
 ## Bugs
 
