@@ -63,12 +63,19 @@ var bugs = []bug{
 	{
 		scenario: "accepted-but-dropped",
 		file:     "node/internal/mempool/broadcast.go",
-		sound: `	b.refusal = b.admit(ctx)
+		sound: `	if b.refusal = b.admit(ctx); b.refusal == nil {
+		trace.Tx(trace.Came, b.key, trace.At(b.Since))
+		trace.Tx(trace.Admitted, b.key, trace.Now())
+	}
 }
 
 func (b *broadcast) answer(ctx context.Context) (*Answer, error) {`,
-		wrong: `	if b.unread = b.key[0] >= 240 && time.Now().Unix()%4 == 0; !b.unread {
-		b.refusal = b.admit(ctx)
+		wrong: `	if b.unread = b.key[0] >= 240 && time.Now().Unix()%4 == 0; b.unread {
+		return
+	}
+	if b.refusal = b.admit(ctx); b.refusal == nil {
+		trace.Tx(trace.Came, b.key, trace.At(b.Since))
+		trace.Tx(trace.Admitted, b.key, trace.Now())
 	}
 }
 
