@@ -71,3 +71,27 @@ This does not remove the full node. Packets' events are in no state, and a clien
 - In a set of all three kinds, a stock node failed its first block after state sync, with `ConsensusParams not found`. Our nodes
   gossip transactions to every peer, while CometBFT's wait until a peer has a height. The SDK checked one on the empty state, and its inter-block
   cache kept the answer across the restore. Any client of the RPC could do the same. Package `daemon` now refuses transactions until that first commit.
+
+## Rehearsals
+
+Each ran once with `chain.node = "stock"`, on a machine that other work shared. All passed their audits. "Light" is 1 MB of state,
+1,000 accounts and 10 payments a second, with `chain.full_node`.
+
+| Scenario | Cores, and the host's steal | Slowest payment before the plan | Across the switch | Blocks |
+|---|---|---|---|---|
+| `demo.toml`, unchanged | 10, 24% | 1.49 s | 2.43 s | 1.0 s |
+| `attrition.toml`, light | 4, 11% | 2.45 s | 4.75 s | 0.6 s |
+| `there-and-back.toml`, light | 6, 9% | 0.96 s | 3.08 s | 0.3 s |
+| `late-links.toml`, light, with relayers 1,500 blocks behind | 10, 9% | 1.08 s | 1.97 s | 0.1 s |
+
+So only the demo's slowest payment was within a block of the slowest before. The other three were not traced.
+
+What failed on the way:
+
+- On four crowded cores the demo broke promise 4 twice, with waits of 49 and 83 s, and `there-and-back.toml` at its full load was abandoned. In the
+  second demo the nodes wanted a core 79% of the time. A stock validator took 0.57 cores in the run that passed, and there are nine.
+- In `attrition.toml` the new nodes are cut off as they start, and CometBFT exits if state sync can reach no RPC server. The laboratory now restarts them, as a supervisor would.
+- The audit wanted the full node to have pruned too, and failed the last three for that alone. Their records were audited again once that was mended.
+- No courier sent L at first. The module's "not kept" reached it as the code of an unknown query, and it took the chain for an older release.
+
+The tests of remote signers also passed with tmkms 0.15.0 (softsign), which logged no refusal. **Not tried:** Horcrux, hardware keys, and the systemd unit under systemd.
