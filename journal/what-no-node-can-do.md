@@ -10,14 +10,14 @@ For each, the reviewer looked for a node that avoids it and keeps the other prom
 | [N5](#n5) | Confirmed in part: unavoidable only once five-ninths has left | Has no floor, but is slower to drop a validator that stops | Too little |
 | [V26](#v26) | Confirmed as the SDK's. `TxRules` avoids part, and is off for a new adopter. | Worse | Too little |
 | [J32](#j32) | Confirmed as CometBFT's, and unavoidable behind unmodified validators | The same | Enough |
-| [J18](#j18) | Confirmed | Worse | Too little |
+| [J18](#j18) | Confirmed, once a case outside the proof was fixed | The same | Too little |
 | [V130](#v130) | Confirmed, if a healthy node must answer | Worse | Nothing: it was an assumption |
 | [N9](#n9) | Confirmed as CometBFT's. Stale matches could be avoided. | The same | Too little |
 | [N8](#n8) | Confirmed as wasmvm's. It could be made shorter. | Worse | Too little |
 | [F23](#f23) | Confirmed as the SDK's. `TxRules` avoids part, and is off for a new adopter. | The same, or worse than with `TxRules` | Too little |
 
 "Unmodified" means the SDK's own `start` on Larkspur's application in `node/unmodified_test.go`, and the SDK's modules with none of ours in `x/changeover/unmodified_test.go`.
-Those tests assert that the fault shows, so one fails when a dependency is mended. A *probe* below was run once and not kept.
+Both files were run on SDK 0.53, 0.54 and 0.55. Their tests assert that the fault shows, so one fails when a dependency is mended. A *probe* below was run once and not kept.
 
 ## K7
 
@@ -93,10 +93,13 @@ But CometBFT lets events and logs differ between honest nodes. A node with `--tr
 
 **The attempt.** A node could serve no priorities that it was only told. An error would stop relayers, and an unmodified joiner would take -1 for the truth. Validators' attestations would need every validator to run our node.
 
-The row said that all servers must lie, but the node takes the majority of those that answer. To demand that all agree would let one liar keep it from joining.
-CometBFT does demand that, but compares only the last validator's priority, so its first server alone can mislead it. Headers may take 200,000 blocks to refute a small lie, so the row no longer offers that comfort.
+The row said that all servers must lie, but the node took the majority of those that answered. We first let that stand, since CometBFT 0.38 compares only the last validator's priority, and one liar beside an honest server misled it in a run.
+The same test failed on 0.39 and 0.40, which compare them all and stop. So our node was worse than an unmodified one, and **it now needs its servers to agree.** `TestOneHonestServerShowsUpALieAboutAnyPriority` failed before, with two liars of three. 7b375c02 has the majority.
+The cost is that one such liar among three servers holds up a join or a repair until the operator takes it out, as one of two always did.
 
-**Run:** the marked test, and `TestAnUnmodifiedJoinerServesTheFalsePrioritiesOfItsFirstServer`, whose second server is honest. **Only read:** the majority, and the lost rounds.
+Headers may take 200,000 blocks to refute a small lie, so the row no longer offers that comfort.
+
+**Run:** the marked test, and `TestAnUnmodifiedJoinerServesFalsePrioritiesIfItsServersLieAlike`. **Only read:** the lost rounds.
 
 ## V130
 

@@ -167,8 +167,8 @@ func TestAnUnmodifiedNodeServesAWrongExecutionAndKeepsItInItsIndex(t *testing.T)
 	require.Equal(t, told.TxsResults[0].Events, wrong.awaitResult(tx).TxResult.Events)
 }
 
-// J18. One liar is enough, since CometBFT compares only the last validator's priority with its other server's.
-func TestAnUnmodifiedJoinerServesTheFalsePrioritiesOfItsFirstServer(t *testing.T) {
+// J18
+func TestAnUnmodifiedJoinerServesFalsePrioritiesIfItsServersLieAlike(t *testing.T) {
 	nodes := newStockNetwork(t, 3, 1)
 	honest, joiner := nodes[0], nodes[3]
 	for _, p := range nodes {
@@ -176,7 +176,7 @@ func TestAnUnmodifiedJoinerServesTheFalsePrioritiesOfItsFirstServer(t *testing.T
 	}
 	start(nodes[:3]...)
 	honest.awaitBlock(snapshotEvery + 3)
-	joiner.config.StateSync.RPCServers = []string{lieAboutPriorities(t, honest, 1, -1, 0), "http://" + honest.rpc}
+	joiner.config.StateSync.RPCServers = []string{lieAboutPriorities(t, honest, 1, -1, 0), lieAboutPriorities(t, honest, 1, -1, 0)}
 	joiner.config.StateSync.DiscoveryTime = 5 * time.Second
 	joiner.trust(honest)
 	start(joiner)

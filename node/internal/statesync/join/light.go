@@ -190,12 +190,11 @@ func (l *lightClient) vouch(ctx context.Context, height int64) (Result, error) {
 			return Result{}, err
 		}
 	}
-	// No hash covers the order of proposers, so where the servers differ it takes a majority.
-	for _, a := range answers {
-		alike := slices.DeleteFunc(slices.Clone(answers), func(b answer) bool { return !sameProposers(a.result.State, b.result.State) })
-		if 2*len(alike) > len(answers) {
-			return a.result, nil
+	// No hash covers the order of proposers, so a majority proves nothing, and the servers must agree.
+	for _, a := range answers[1:] {
+		if !sameProposers(answers[0].result.State, a.result.State) {
+			return Result{}, fmt.Errorf("%w: take the false one of %s and %s out of rpc_servers", errProposers, answers[0].from.rpc, a.from.rpc)
 		}
 	}
-	return Result{}, fmt.Errorf("%w: name another in rpc_servers", errProposers)
+	return answers[0].result, nil
 }

@@ -352,7 +352,7 @@ func TestOneHonestServerShowsUpALieAboutAnyPriority(t *testing.T) {
 	const height = 7
 	set, keys := cmttypes.RandValidatorSet(6, 10)
 	chain := signedChain(nil).extend(t, 12, []byte("true"), set, keys, set)
-	liar := serveBlocks(t, func(height int64) (*cmttypes.LightBlock, error) {
+	lies := func(height int64) (*cmttypes.LightBlock, error) {
 		block, err := chain.at(height)
 		if err != nil {
 			return nil, err
@@ -361,7 +361,8 @@ func TestOneHonestServerShowsUpALieAboutAnyPriority(t *testing.T) {
 		set.Validators[0].ProposerPriority++
 		set.Validators[3].ProposerPriority--
 		return &cmttypes.LightBlock{SignedHeader: block.SignedHeader, ValidatorSet: set}, nil
-	})
+	}
+	liar := serveBlocks(t, lies)
 	for name, honest := range map[string]func(int64) (*cmttypes.LightBlock, error){
 		"it proves the state too":         chain.at,
 		"it has pruned the trusted block": chain.without(1, 5),
@@ -370,7 +371,10 @@ func TestOneHonestServerShowsUpALieAboutAnyPriority(t *testing.T) {
 		_, err := chain.lightClient(3, liar, serveBlocks(t, honest)).vouch(t.Context(), height)
 		assert.ErrorIs(t, err, errProposers, name)
 	}
-	result, err := chain.lightClient(3, liar, serveBlocks(t, chain.at), serveBlocks(t, chain.at)).vouch(t.Context(), height)
+	another := serveBlocks(t, lies)
+	_, err := chain.lightClient(3, liar, another, serveBlocks(t, chain.at)).vouch(t.Context(), height)
+	require.ErrorIs(t, err, errProposers, "two liars outvote it")
+	result, err := chain.lightClient(3, serveBlocks(t, chain.at), serveBlocks(t, chain.at)).vouch(t.Context(), height)
 	require.NoError(t, err)
-	require.Equal(t, chain[height+2].ProposerAddress, result.State.NextValidators.CopyIncrementProposerPriority(1).GetProposer().Address, "two outvote it")
+	require.Equal(t, chain[height+2].ProposerAddress, result.State.NextValidators.CopyIncrementProposerPriority(1).GetProposer().Address)
 }
