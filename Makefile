@@ -100,7 +100,7 @@ wasmd:
 
 # That chain adopts the module, changes hands, and is rehearsed. Then a node that is far behind catches up on contracts.
 wasmd-test: build wasmd
-	$(E2E) -tags slow ./e2e/wasmd
+	$(E2E) -tags slow -skip SDK50 ./e2e/wasmd
 	go test -count=1 -tags slow -run FarBehind ./node
 
 # The example chain on a later SDK. "changeover rehearse --daemon bin/sdk55/larkspurd" runs it.
@@ -111,6 +111,15 @@ sdk54 sdk55: sdk%:
 # All the library's tests on that SDK, an upgrade to it, and rehearsals.
 sdk54-test sdk55-test: %-test:
 	@$(CI) $*
+
+# wasmd 0.54, on SDK 0.50, adopts the module, changes hands on its own start, and upgrades to wasmd 0.60.
+.PHONY: sdk50 sdk50-test
+sdk50:
+	examples/wasmd/build.sh bin/sdk50 0.54
+	examples/wasmd/build.sh bin/sdk50/next 0.60
+
+sdk50-test: build sdk50
+	$(E2E) -tags e2e,slow -run SDK50 ./e2e ./e2e/wasmd
 
 # An unmodified Ethereum client across a handoff, on SDK 0.53 and 0.54, and how it fails without the library's shims.
 evm-test: build-operator examples/evm/client/node_modules

@@ -33,7 +33,7 @@ None of these was built.
 Every chain of 0.3.0 imports `node`, which reads private fields anyway. So `internal/compat` offers the wiring what the application has left out, through `wired.Insides`, which is nil in any other program.
 That also serves applications whose constructor we cannot edit, such as Interchain Security's. It cannot make two builds of one application disagree: where it fills something in, the other build is refused, and it refuses a handler that is set and not declared.
 
-Without the node, nothing can see that `DefaultHandlers` is a lie. Conformance asks a copy of BaseApp from before `Load` for a proposal, and so finds a handler that adds transactions. It does not find one that only filters or judges them.
+Without the node, nothing can see that `DefaultHandlers` is a lie. Conformance asks a copy of BaseApp from before `Load` for a proposal, and for its verdict on junk. It so finds a handler that adds transactions, or judges them. It does not find one that only filters them, and a chain that skips the test is not told at all.
 
 ## A wrong guess
 
@@ -53,3 +53,23 @@ The node needed no change. It already had to tell a failure that used its sequen
 
 `wiring.Proposers` mended a fee market, but named the zero address for a validator with no payee, and gave an oracle no weights. `wiring.Validators` takes weights from the last commit, and not from the active set.
 That runs two blocks ahead, so in the new set's first block the old set's votes would be weighed against the new set's total. A validator with no payee is paid as the module's authority, from which governance can spend.
+
+## The lowest versions, and SDK 0.50
+
+`go get` raised 41 of Juno's modules, the SDK and CometBFT among them, because one `go.mod` served the module and our nodes. The nodes' hooks are checked against single patch releases, so that file could not be lowered.
+The module alone is now published as further versions, `-module53` and `-module50`, each with a `go.mod` of its own. Their floors are near wasmd 0.60.0's and 0.54.0's, so that a real chain tests each. 0.54 and 0.55 have none yet.
+
+The port to 0.50 took three pairs of small files, two import paths and two calls. ibc-go v8 binds ports by capabilities, so the provider is left out.
+
+The review had seen `query changeover signers` print `{}` there. gogoproto resolves a descriptor's imports as it is registered, which is in the order of the Go files' names, and `query.pb.go` came before `signers.pb.go`.
+The response was then a placeholder with no fields. From 0.53 on, the command line merges the registry afresh, which hid that. The imported files now have earlier names, and a test holds them to it.
+
+Rehearsing it found two things in the lab. Its links open without the proofs that ibc-go wanted before 8.5, so the test's wasmd has 8.8. And the audit took a client's id from a response that is empty in v8.
+
+**Hermes has not passed on 0.50.** It ran once, in `lab/interop`'s scenario, with 19 processes on three cores and no full node. The chain changed hands and both links followed, but 48 of 462 packets were still pending after the drain, and the audit failed.
+Hermes's log said that a height was `not available`, which is what a stock chain's full node is for. Four payments were refused too, which was not looked into.
+
+## The size
+
+The goal was 14,000 handwritten lines for a list's adopter. It is about 16,000 with comments and blank lines, and 12,700 without. The wiring alone linked 12,195 at 7b375c02.
+It has lost `internal/compat` since, and gained the sender and its commands, slashing's records for every source, and the guards on stale proposals.

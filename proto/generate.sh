@@ -37,5 +37,9 @@ buf generate proto --template '{"version": "v2", "plugins": [
    "opt": "plugins=grpc,Mgoogle/protobuf/any.proto=github.com/cosmos/gogoproto/types/any"},
   {"local": "protoc-gen-grpc-gateway", "out": "go", "opt": "allow_colon_final_segments=true"},
   {"local": "protoc-gen-swagger", "out": "swagger", "opt": "fqn_for_swagger_name=true,simple_operation_ids=true"}]}'
+# Go registers a package's descriptors in the order of its files' names, and each must come after those that it imports.
+for name in payroll signers; do
+  mv go/example.org/changeover/x/changeover/types/{,changeover_}$name.pb.go
+done
 cp -R go/example.org/changeover/. "$root"
 find swagger/{changeover,interchain_security} -name '*.json' | LC_ALL=C sort | xargs jq -sf proto/openapi.jq >"$root/deploy/openapi.json"

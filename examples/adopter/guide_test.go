@@ -15,7 +15,7 @@ import (
 
 const library = "example.org/changeover"
 
-// A chain in a folder of its own, which has never heard of the library, does what the guide says.
+// A chain in a folder of its own, which has never heard of the library, does what the guide says for our nodes.
 func TestAChainOutsideTheTreeFollowsTheGuide(t *testing.T) {
 	c := newChain(t)
 	c.run(`from=$CHANGEOVER/examples/adopter
@@ -24,6 +24,28 @@ func TestAChainOutsideTheTreeFollowsTheGuide(t *testing.T) {
 		go mod tidy
 		mkdir after && cp "$from/after/main.go" after`)
 	c.adopt("53", "./after")
+}
+
+func TestAChainOnTheFirstReleaseOf053TakesTheModuleAndKeepsItsVersions(t *testing.T) {
+	c := newChain(t)
+	c.run(`from=$CHANGEOVER/examples/adopter
+		cp -R "$from/app" "$from/before" .
+		go mod init adopter
+		go mod edit -require github.com/cosmos/cosmos-sdk@v0.53.0 -require github.com/cosmos/ibc-go/v10@v10.1.1 \
+			-require cosmossdk.io/client/v2@v2.0.0-beta.9 -require cosmossdk.io/x/evidence@v0.1.1
+		go mod tidy
+		cp -R "$from/moduleonly" .`)
+	const versions = "go list -m github.com/cosmos/cosmos-sdk github.com/cometbft/cometbft github.com/cosmos/ibc-go/v10"
+	before := c.run(versions)
+	require.Contains(t, before, "cosmos-sdk v0.53.0\ngithub.com/cometbft/cometbft v0.38.17")
+	c.run(commandsOf(t, filepath.Join(c.checkout, "docs/adopting.md")))
+	require.Equal(t, before, c.run(versions))
+	require.Contains(t, c.run("go test -trimpath -vet=off -count=1 -v ./moduleonly"), "--- PASS: TestChangeover")
+}
+
+// "make sdk50-test" runs it there.
+func TestTheModuleBuildsOnSDK50(t *testing.T) {
+	newChain(t).run(`"$CHANGEOVER/families/generate" module50 tree && go build -C tree -trimpath ./...`)
 }
 
 // chain is a folder outside the tree, and a shell in it.
@@ -78,7 +100,7 @@ func (c *chain) run(script string) string {
 func (c *chain) adopt(sdk, daemon string) {
 	t := c.t
 	require.NotContains(t, c.run("cat go.mod"), library)
-	c.run(strings.ReplaceAll(commandsOf(t, filepath.Join(c.checkout, "docs/adopting.md")), "-sdk53", "-sdk"+sdk))
+	c.run(strings.ReplaceAll(commandsOf(t, filepath.Join(c.checkout, "docs/adopting.md")), "-module53", "-sdk"+sdk))
 	c.run("go build -trimpath -o appd " + daemon) // without paths, what was compiled serves the next run's folders too
 	require.Contains(t, c.run("./appd --help"), "Take a new node from an empty folder to ready")
 

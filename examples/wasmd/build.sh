@@ -1,6 +1,7 @@
 #!/bin/sh
 # Builds wasmd twice into the folder given: "before" as it was released, and "after" with its patch.
 # It then runs the conformance test on the patched application. A second argument of 0.70 chooses that release, which is on SDK 0.54.
+# With 0.54 or 0.60, which are on SDK 0.50 and 0.53.0, it takes only the module.
 set -eu
 
 here=$(cd "$(dirname "$0")" && pwd)
@@ -10,24 +11,32 @@ out=$(cd "$1" && pwd)
 source=$out/source
 WASMD=github.com/CosmWasm/wasmd@v0.61.15 patch=changeover.patch library=$here/../..
 trap 'rm -rf "$source" "$out/library"' EXIT
-if [ "${2:-}" = 0.70 ]; then
-	WASMD=github.com/CosmWasm/wasmd@v0.70.4 patch=changeover-0.70.patch library=$out/library
-	"$here/../../families/generate" 54 "$library"
+release=${2:-0.61}
+case $release in
+0.54) WASMD=github.com/CosmWasm/wasmd@v0.54.0 patch=module.patch family=module50 ;;
+0.60) WASMD=github.com/CosmWasm/wasmd@v0.60.0 patch=module.patch family=module53 ;;
+0.70) WASMD=github.com/CosmWasm/wasmd@v0.70.4 patch=changeover-0.70.patch family=54 ;;
+esac
+if [ -n "${family:-}" ]; then
+	library=$out/library
+	"$here/../../families/generate" "$family" "$library"
 fi
 rm -rf "$source"
 cp -R "$(cd / && go mod download "$WASMD" && go list -m -f '{{.Dir}}' "$WASMD")" "$source"
 chmod -R u+w "$source"
 cd "$source"
-cp x/wasm/keeper/testdata/queue.wasm x/wasm/keeper/testdata/hackatom.wasm x/wasm/keeper/testdata/burner.wasm "$out" # for the test
+[ "$patch" = module.patch ] || cp x/wasm/keeper/testdata/queue.wasm x/wasm/keeper/testdata/hackatom.wasm x/wasm/keeper/testdata/burner.wasm "$out" # for the test
 
 build() {
 	go build -mod=mod -buildvcs=false -o "$out/$1" \
 		-ldflags "-X github.com/cosmos/cosmos-sdk/version.AppName=wasmd -X github.com/cosmos/cosmos-sdk/version.Version=$1" ./cmd/wasmd
 }
 
-# The version of this JSON library that wasmd 0.61 names does not compile with Go 1.26.
-[ "${2:-}" = 0.70 ] || go mod edit -require "$(go list -C "$here" -m -f '{{.Path}}@{{.Version}}' github.com/bytedance/sonic)"
-build before
+# The version of this JSON library that earlier releases name does not compile with Go 1.26.
+[ "$release" = 0.70 ] || go mod edit -require "$(go list -C "$here" -m -f '{{.Path}}@{{.Version}}' github.com/bytedance/sonic)"
+# A rehearsal opens its links without the proofs that ibc-go wanted before 8.5. The later one would raise client/v2, with which wasmd does not compile.
+[ "$release" != 0.54 ] || go mod edit -require github.com/cosmos/ibc-go/v8@v8.8.0 -replace cosmossdk.io/client/v2=cosmossdk.io/client/v2@v2.0.0-beta.1
+[ "$release" = 0.60 ] || build before # that one is only upgraded to
 
 patch -p1 <"$here/$patch"
 go mod edit -require example.org/changeover@v0.0.0 -replace "example.org/changeover=$library"

@@ -96,7 +96,7 @@ func (v *Variant) wire(logger log.Logger, db dbm.DB, options servertypes.AppOpti
 	if err != nil {
 		return nil, err
 	}
-	if err := app.installChangeover(configurator); err != nil {
+	if err := app.installChangeover(configurator, !v.WithoutTxRules); err != nil {
 		return nil, err
 	}
 	if takesShortcuts(options) {

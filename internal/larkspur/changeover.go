@@ -16,7 +16,7 @@ import (
 const UpgradeName = "v0.4.0"
 
 // installChangeover is all that lets the chain change hands. Everything before it is an ordinary application.
-func (app *App) installChangeover(configurator module.Configurator) (err error) {
+func (app *App) installChangeover(configurator module.Configurator, txRules bool) (err error) {
 	app.Changeover, err = wiring.Install(wiring.Config{
 		App: app.BaseApp, Codec: app.Codec, Amino: app.Amino, Keys: app.keys,
 		Modules: app.Modules, Basics: app.Basics, Configurator: configurator, Handlers: app.Handlers,
@@ -24,7 +24,7 @@ func (app *App) installChangeover(configurator module.Configurator) (err error) 
 		Staking: app.StakingKeeper, Distribution: &app.DistrKeeper, Slashing: &app.SlashingKeeper,
 		Evidence: app.EvidenceKeeper, Consensus: &app.ConsensusKeeper, Accounts: &app.AccountKeeper, Bank: app.BankKeeper,
 
-		Provider: app.provider(), Sources: []wiring.Extension{withfollow.Source(app.IBCKeeper)}, TxRules: new(true),
+		Provider: app.provider(), Sources: []wiring.Extension{withfollow.Source(app.IBCKeeper)}, TxRules: &txRules,
 	})
 	if err != nil {
 		return err

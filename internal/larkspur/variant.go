@@ -21,6 +21,8 @@ type Variant struct {
 	Add func(*App, servertypes.AppOptions) (Additions, error)
 	// StockAnte says that Add leaves the ante handler alone, so that ordinary transactions may take shortcuts.
 	StockAnte bool
+	// WithoutTxRules has it as a new adopter would be.
+	WithoutTxRules bool
 
 	drawn   sync.Once
 	drawing *App

@@ -6,13 +6,15 @@ import (
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"google.golang.org/grpc"
+
+	"example.org/changeover/internal/family"
 )
 
 // Handlers are those of an application's for which BaseApp has setters and no getters.
 type Handlers struct {
 	PrepareProposal sdk.PrepareProposalHandler
 	ProcessProposal sdk.ProcessProposalHandler
-	CheckTx         sdk.CheckTxHandler
+	CheckTx         family.CheckTxHandler
 	Post            sdk.PostHandler
 }
 

@@ -147,7 +147,7 @@ func proposalCommand(read func(client.Context, []string) (sdk.Msg, error), cmd *
 }
 
 func propose(cmd *cobra.Command, clientCtx client.Context, msg sdk.Msg) error {
-	proposal, err := govcli.ReadGovPropCmdFlags(clientCtx.GetFromAddress().String(), cmd.Flags())
+	proposal, err := govcli.ReadGovPropFlags(clientCtx, cmd.Flags()) //nolint:staticcheck // SDK 0.50 has no other
 	switch {
 	case err != nil:
 		return err

@@ -8,8 +8,10 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	dbm "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/cosmos-sdk/baseapp"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/mempool"
 	"github.com/cosmos/cosmos-sdk/types/module"
 	"github.com/stretchr/testify/require"
 
@@ -73,6 +75,23 @@ func TestAHandlerOfProposalsThatIsNotDeclaredIsFound(t *testing.T) {
 	}
 	changeovertest.Run(t, withPrices(true))
 	require.ErrorContains(t, changeovertest.Check(t.TempDir(), withPrices(false)), "give it as Config.Handlers.PrepareProposal")
+}
+
+func TestAJudgeOfProposalsThatIsNotDeclaredIsFound(t *testing.T) {
+	strict := func(declared bool) servertypes.AppCreator {
+		return app.Release{Open: edited(func(a *app.App, c *wiring.Config) {
+			process := baseapp.NewDefaultProposalHandler(mempool.DefaultPriorityMempool(), a.BaseApp).ProcessProposalHandler()
+			if a.SetProcessProposal(process); declared {
+				c.Handlers.ProcessProposal = process
+			}
+		})}.NewApp
+	}
+	changeovertest.Run(t, strict(true))
+	require.ErrorContains(t, changeovertest.Check(t.TempDir(), strict(false)), "give it as Config.Handlers.ProcessProposal")
+}
+
+func TestAChainThatExecutesOptimisticallyConforms(t *testing.T) {
+	changeovertest.Run(t, app.Release{Open: edited(func(a *app.App, _ *wiring.Config) { baseapp.SetOptimisticExecution()(a.BaseApp) })}.NewApp)
 }
 
 func TestAPostHandlerThatIsNotDeclaredStays(t *testing.T) {

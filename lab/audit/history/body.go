@@ -167,7 +167,7 @@ func allEvents(results *abci.ResponseFinalizeBlock) iter.Seq[abci.Event] {
 }
 
 func concernsIBC(event abci.Event) bool {
-	return event.Type == "send_packet" || strings.HasPrefix(event.Type, "channel_") || strings.HasPrefix(event.Type, "connection_open_")
+	return event.Type == "send_packet" || event.Type == "create_client" || strings.HasPrefix(event.Type, "channel_") || strings.HasPrefix(event.Type, "connection_open_")
 }
 
 func announces(phase string) func(abci.Event) bool {

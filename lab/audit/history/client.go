@@ -146,13 +146,18 @@ func membersOf(set *cmtproto.ValidatorSet) (members []record.Validator) {
 	return members
 }
 
-func (c *Chain) createClient(block *Block, msg *clienttypes.MsgCreateClient, response []byte) {
+func (c *Chain) createClient(block *Block, msg *clienttypes.MsgCreateClient, message Message) {
 	client := &Client{Host: c, Created: block}
 	var created clienttypes.MsgCreateClientResponse
-	if created.Unmarshal(response) != nil ||
+	if created.Unmarshal(message.Response) != nil ||
 		client.State.Unmarshal(msg.ClientState.GetValue()) != nil ||
 		client.Root.Unmarshal(msg.ConsensusState.GetValue()) != nil {
 		return // not a Tendermint client
+	}
+	for _, event := range message.Events {
+		if created.ClientId == "" && event.Type == "create_client" { // ibc-go v8's response does not name it
+			created.ClientId = Attribute(event, "client_id")
+		}
 	}
 	if client.ID, client.Of = created.ClientId, c.run.Chain(client.State.ChainId); client.Of != nil {
 		c.Clients = append(c.Clients, client)

@@ -57,7 +57,7 @@ func (c *Chain) traceConnections() {
 	for block, message := range c.Messages() {
 		switch body := message.Body.(type) {
 		case *clienttypes.MsgCreateClient:
-			c.createClient(block, body, message.Response)
+			c.createClient(block, body, message)
 		case *clientUpdate:
 			c.updateClient(block, body)
 		case *clientv2.MsgRegisterCounterparty:

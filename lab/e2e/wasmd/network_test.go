@@ -17,6 +17,7 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	"github.com/cosmos/gogoproto/proto"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/nodestatus"
@@ -99,6 +100,14 @@ func (n *node) query(into any, args ...string) error {
 		return err
 	}
 	return json.Unmarshal([]byte(output), into)
+}
+
+// ask goes past the command line, which in wasmd 0.54 spells enums and messages otherwise.
+func (n *node) ask(method string, request, answer proto.Message) bool {
+	data, err := proto.Marshal(request)
+	require.NoError(n.t, err)
+	result, err := n.ABCIQuery(n.t.Context(), method, data)
+	return err == nil && result.Response.IsOK() && proto.Unmarshal(result.Response.Value, answer) == nil
 }
 
 // start takes "start" or "join", with any flags.

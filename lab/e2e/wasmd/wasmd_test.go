@@ -21,6 +21,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/types/bech32"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 	"github.com/stretchr/testify/require"
 )
 
@@ -66,8 +67,8 @@ func writeFile(t *testing.T, format string, values ...any) string {
 
 var asOperator = []string{"--keyring-backend", "test"}
 
-func (s *story) found(t *testing.T) {
-	s.old = []*node{newNode(t, "old-0", before), newNode(t, "old-1", before)}
+func (s *story) found(t *testing.T, daemon string) {
+	s.old = []*node{newNode(t, "old-0", daemon), newNode(t, "old-1", daemon)}
 	s.user, s.entry = s.old[0], s.old[0]
 	var err error
 	s.gov, err = bech32.ConvertAndEncode("wasm", authtypes.NewModuleAddress("gov"))
@@ -136,16 +137,14 @@ func (s *story) pass(t *testing.T, kind, fields string) {
 	id := s.send(t, "gov", "submit-proposal", writeFile(t,
 		`{"title": "A title", "summary": "A summary", "deposit": "10000000stake", "messages": [{"@type": %q, "authority": %q, %s}]}`, kind, s.gov, fields))["proposal_id"]
 	s.send(t, "gov", "vote", id, "yes")
-	var answer struct {
-		Proposal struct {
-			Status string
-			Failed string `json:"failed_reason"`
-		}
-	}
+	number, err := strconv.ParseUint(id, 10, 64)
+	require.NoError(t, err)
+	var answer govtypes.QueryProposalResponse
 	s.entry.await("end the vote", func() bool {
-		return s.entry.query(&answer, "gov", "proposal", id) == nil && answer.Proposal.Status != "PROPOSAL_STATUS_VOTING_PERIOD"
+		return s.entry.ask("/cosmos.gov.v1.Query/Proposal", &govtypes.QueryProposalRequest{ProposalId: number}, &answer) &&
+			answer.Proposal.Status != govtypes.StatusVotingPeriod
 	})
-	require.Equal(t, "PROPOSAL_STATUS_PASSED", answer.Proposal.Status, answer.Proposal.Failed)
+	require.Equal(t, govtypes.StatusPassed, answer.Proposal.Status, answer.Proposal.FailedReason)
 }
 
 func (s *story) instantiate(t *testing.T, code, message string) string {
@@ -158,25 +157,37 @@ func (s *story) enqueue(t *testing.T) {
 }
 
 func (s *story) pinAContract(t *testing.T) {
-	s.found(t)
+	s.found(t, before)
 	code := s.send(t, "wasm", "store", contract("queue"))["code_id"]
 	s.queue = s.instantiate(t, code, "{}")
 	s.pass(t, "/cosmwasm.wasm.v1.MsgPinCodes", fmt.Sprintf(`"code_ids": [%q]`, code))
 	s.enqueue(t)
 }
 
+func (s *story) passUpgrade(t *testing.T, name string) (height int64) {
+	height = s.entry.height() + 90 // a vote lasts for at most 50 blocks
+	s.pass(t, "/cosmos.upgrade.v1beta1.MsgSoftwareUpgrade", fmt.Sprintf(`"plan": {"name": %q, "height": "%d"}`, name, height))
+	return height
+}
+
+// swap restarts nodes on another daemon, once they have all stopped for an upgrade.
+func (s *story) swap(upgrade, daemon string, nodes ...*node) {
+	for _, n := range nodes {
+		n.await("stop for the upgrade", func() bool {
+			return n.logLines(`UPGRADE \"`+upgrade+`\" NEEDED`, `UPGRADE "`+upgrade+`" NEEDED`) != ""
+		})
+	}
+	for _, n := range nodes {
+		n.stop()
+		n.daemon = daemon
+		n.start(s.all(), "start")
+	}
+}
+
 // upgrade also puts one of the old validators on the chunked store, and so in the swarm.
 func (s *story) upgrade(t *testing.T) {
-	height := s.entry.height() + 90 // a vote lasts for at most 50 blocks
-	s.pass(t, "/cosmos.upgrade.v1beta1.MsgSoftwareUpgrade", fmt.Sprintf(`"plan": {"name": "changeover", "height": "%d"}`, height))
-	for _, n := range s.old {
-		n.await("stop for the upgrade", func() bool { return n.logLines(`UPGRADE \"changeover\" NEEDED`, `UPGRADE "changeover" NEEDED`) != "" })
-	}
-	for _, n := range s.old {
-		n.stop()
-		n.daemon = after
-		n.start(s.old, "start")
-	}
+	height := s.passUpgrade(t, "changeover")
+	s.swap("changeover", after, s.old...)
 	s.entry.awaitReady(height + 3)
 
 	source := s.old[1]
@@ -209,6 +220,13 @@ func (s *story) join(t *testing.T) {
 }
 
 func (s *story) changeHands(t *testing.T) {
+	s.planList(t)
+	for _, n := range s.old {
+		n.await("be released", func() bool { return n.stage().MayLeave })
+	}
+}
+
+func (s *story) planList(t *testing.T) {
 	var members []string
 	for _, n := range s.new {
 		var key struct{ Key string }
@@ -218,9 +236,6 @@ func (s *story) changeHands(t *testing.T) {
 	}
 	s.pass(t, "/changeover.v1.MsgPlan", fmt.Sprintf(
 		`"plan": {"source": {"@type": "/changeover.v1.ListTerms", "validators": [%s], "pay": {"numerator": "1", "denominator": "10"}}}`, strings.Join(members, ",")))
-	for _, n := range s.old {
-		n.await("be released", func() bool { return n.stage().MayLeave })
-	}
 }
 
 // contractsWork sends a call through each node, and asks each what all have come to.

@@ -86,20 +86,10 @@ func (c *chain) propose(txs []waiting) (*abci.RequestFinalizeBlock, error) {
 	return block, cmttypes.ToTxs(block.Txs).Validate(offer.MaxTxBytes)
 }
 
-// checkDeclared asks the handler that the application had before Load, which the wiring cannot see. It finds one that adds transactions of its own.
-func (c *chain) checkDeclared(offer abci.RequestPrepareProposal, proposal *abci.ResponsePrepareProposal) error {
-	if c.parts.Before == nil || c.height == 0 || slices.ContainsFunc(offer.Txs, types.IsHeartbeatTx) {
-		return nil
-	}
-	own, err := c.parts.Before.PrepareProposal(&offer)
-	if err == nil && len(own.Txs) > len(proposal.Txs) {
-		err = errors.New("the application has set a PrepareProposal handler of its own, and Load has replaced it: " +
-			"give it as Config.Handlers.PrepareProposal, and its ProcessProposal likewise")
-	}
-	return err
-}
-
 func (c *chain) process(block *abci.RequestFinalizeBlock) error {
+	if err := c.checkJudgeDeclared(block); err != nil {
+		return err
+	}
 	verdict, err := c.app.ProcessProposal(&abci.RequestProcessProposal{
 		Height: block.Height, Time: block.Time, Txs: block.Txs, Hash: block.Hash, Misbehavior: block.Misbehavior,
 		ProposerAddress: block.ProposerAddress, NextValidatorsHash: block.NextValidatorsHash, ProposedLastCommit: block.DecidedLastCommit,

@@ -41,7 +41,7 @@ func (k *Keeper) cutOff(ctx sdk.Context, clientID, chainID string) string {
 	if err := proofspecs.Check(clientID, client.ProofSpecs); err != nil {
 		return err.Error()
 	}
-	if status := k.clients.GetClientStatus(ctx, clientID); status != exported.Active {
+	if status := k.clientStatus(ctx, clientID); status != exported.Active {
 		return fmt.Sprintf("the client of %s, %s, is not active but %s", chainID, clientID, status)
 	}
 	return ""
@@ -62,7 +62,7 @@ func (k *Keeper) noteTrustingPeriod(ctx sdk.Context, p *proofs) error {
 	switch {
 	case p.TrustingPeriod == 0 && p.cutOff == "":
 		p.TrustingPeriod = k.trustingPeriod(ctx, p.ClientId)
-	case p.TrustingPeriod > 0 && p.cutOff != "" && isLost(k.clients.GetClientStatus(ctx, p.ClientId)):
+	case p.TrustingPeriod > 0 && p.cutOff != "" && isLost(k.clientStatus(ctx, p.ClientId)):
 		p.TrustingPeriod = 0
 	default:
 		return nil

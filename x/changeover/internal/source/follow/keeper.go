@@ -13,7 +13,6 @@ import (
 	"cosmossdk.io/core/store"
 	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	clientkeeper "github.com/cosmos/ibc-go/v10/modules/core/02-client/keeper"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/follow/types"
@@ -26,14 +25,14 @@ type Config struct {
 	Codec codec.BinaryCodec
 	// Store is x/changeover's, so a chain that has that module adds no store.
 	Store   store.KVStoreService
-	Clients *clientkeeper.Keeper
+	Clients Clients
 	Payroll *payroll.Payroll
 }
 
 // Keeper holds what the chain knows of those that it follows.
 type Keeper struct {
 	codec   codec.BinaryCodec
-	clients *clientkeeper.Keeper
+	clients Clients
 	payroll *payroll.Payroll
 
 	// These last while a plan that is pending or in power needs them.

@@ -14,7 +14,6 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
-	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/follow/types"
@@ -62,11 +61,6 @@ func (k *Keeper) verifyStakedPower(ctx sdk.Context, h header, msg *types.MsgProv
 	staked := sdk.IntProto{Int: math.ZeroInt()}
 	err := staked.Unmarshal(msg.StakedPower)
 	return staked.Int, err
-}
-
-func (k *Keeper) verifyStored(ctx sdk.Context, h header, key, value, proof []byte) error {
-	path := commitmenttypes.NewMerklePath([]byte(types.ProviderStore), key)
-	return k.clients.VerifyMembership(ctx, h.provider.ClientId, h.height, 0, 0, proof, path, value)
 }
 
 // ProveOptIn has an entry begin its wait, in place of any of that operator's that waits. It must differ

@@ -122,7 +122,7 @@ func (s *Source) distribute(ctx sdk.Context) error {
 	if own, wrapped := s.Wrapped[distrtypes.ModuleName]; wrapped {
 		return own.ShowVotes(ctx)
 	}
-	return s.Distribution.BeginBlocker(ctx)
+	return family.Distribute(ctx, s.Distribution)
 }
 
 // HandleEvidence slashes, jails and tombstones.
