@@ -51,9 +51,15 @@ Each run had 1.0 to 1.2 million payments. None was refused, lost or failed, and 
   A wallet stops at 4,096 unanswered requests. The busiest account sends 12% of the load, or about 900 a second at a peak, so that is about 4 s of its payments. We infer that the node takes one account's payments more slowly than they come.
 - **Before the plan the two loads look alike:** in the quiet runs the median was 0.5 s under both. A short run would have found nothing.
 
+One later run, of 9cabf143 at 0.3% steal, has every stage. It cost 682 µs against 500, passed the audit, and its slowest waited 7.2 s.
+Its slowest 1% waited 5.3 s: 2.4 in the wallet, 0.2 on the way, **0.8 in admission,** 0.2 in gossip, 0.6 for a proposal, and 1.2 from there to the answer. One run does not show that it is better than 2cc37521.
+
 ### The benchmark
 
-This is 0.3.0's program under today's benchmark. Two validators and the load shared four cores of a crowded machine, so trust only the ratio. The three loads ran in turn.
+With cores to spare, on the quiet machine, 9cabf143 cost **444 and 447 µs** under `--varied`, against 296 and 317 under `--batch 1`. That is 1.4 to 1.5 times. No wait reached 0.4 s.
+The flags were `--accounts 200000 --gb 0.1 --cores 8 --rate 4000 --payments 60000`.
+
+The rest is 0.3.0's program under today's benchmark. Two validators and the load shared four cores of a crowded machine, so trust only the ratio. The three loads ran in turn.
 
 ```
 bin/bench-payments --program OLD/bin/larkspurd --accounts 200000 --gb 0.1 --cores 2 --seed 5 --rate 1000 --payments 30000 [--batch 1 | --varied]
