@@ -31,7 +31,7 @@ The reviewer read the whole difference from 7b375c02 in tests, scenarios, `lab/a
 | `TestANodeThatIsStoppedPassesOnItsMempool` **could not fail for its reason.** With the stop's sending taken out of both mempools, it passed on all three kinds of node, since gossip had done the work. | Each mempool has a `TestANodeThatStopsSends…`, which fails with that taken out. |
 | The tests of sorting were the only ones that checked each answer of a batch for code 0 and its own hash. Outside the EVM, nothing showed that the calls share one wait, which is the manual's first advice to a busy client. | `TestTheCallsOfABatchOrASocketShareOneWait`. It ran into the default limit of ten calls, which the manual now names. |
 | Two fault tests lost the half in which a transaction outlives a clean stop with no peer, and two more failed. All four are older than custody. | Their author mended the node, which now saves its mempool at a stop. The four have their text of 0.3.0. |
-| The planted bug `accepted-but-dropped`, which shows that check 6.6 can fail, no longer matched the code once the tracer had marked it. | It is planted again, with the same fault. |
+| The planted bug `accepted-but-dropped`, which shows that check 6.6 can fail, no longer matched the code once the tracer had marked it. | It is planted again, with the same fault. Rehearsals catch it and `refused-but-kept` on the new path of a broadcast. |
 | The audit let the cap on shedding be rounded up, and had no test of when. | `TestTheCapIsRoundedUpOnlyIfThoseWhoStayWouldHaveNoQuorum` |
 | No test held the list of checks that do not apply to stock nodes, or bounded their excuses under 1.7 and 6.5. | `lab/audit/stock_test.go` |
 | The guides' test had turned an exact count of signing infos into a lower bound. | It is exact again. |
@@ -47,7 +47,7 @@ The list never had 2.1, 2.8, section 3 or 4.1 to 4.6.
 |---|---|
 | 6.5, a code is final | Confirmed. CometBFT gives the code of one `CheckTx`, and the same bytes can pass later. Check 1.11 still applies. |
 | 6.6, code 0 is kept | Confirmed. A stock node's code 0 speaks of one mempool. Checks 4.1 and 4.2 still apply. |
-| 6.8, history is kept | **Rejected.** The SDK honours `min-retain-blocks` too, and late relayers depend on the full node's doing so. The reason given was that the audit could not see it. It now holds a stock node to every block that it has had. |
+| 6.8, history is kept | **Rejected.** The SDK honours `min-retain-blocks` too, and late relayers depend on the full node's doing so. The reason given was that the audit could not see it. It now holds a stock node to the blocks that it has had within `keep_blocks`. Handoffs on stock and mixed sets, and `stock-sentries.toml`, pass with it. |
 | 1.7, narrowed | Confirmed. A stock node may say "not found" only below its oldest block. |
 | 5.4, narrowed | Confirmed. The full node counts only if every node is stock, and it is in no set. |
 
@@ -56,6 +56,8 @@ The list never had 2.1, 2.8, section 3 or 4.1 to 4.6.
 - `TestANodeLeftBehindByPruning…` sets `hold-blocks = 15s`, since its case arose only by V155. Check `pruning` excuses blocks that are held for a node that never came back from a pause or a partition. Neither touches a numbered promise.
 - `TestAgainstTheRealHub` pauses its relayer until the switch, since a refresh that fell on L spoilt the premise that the link is stuck. The relayer must still fail while it runs, and deliver afterwards.
 - `TestARepairedNodeGivesAFormerBlocksOwnGasLimit…` asks of a block after the repair, and not of a fixed height that a slow start could skip.
+- `TestAStockNodeThatWouldNotSign…` failed once because its fit node lagged, and was rightly not counted. Its validator now makes slower blocks, so that stock nodes can keep up. It waits for the exact members where it had a sum of power, and fails if the key that is ahead is ever counted.
+- Check `pruning` no longer asks the full node, which keeps everything, to prune.
 - A rehearsal restarts a stock joiner that exits during a partition, or within 15 s of one. CometBFT's state sync does exit then, and the guide asks for a supervisor. The excuse does not look at the cause, so it would also hide a crash of our sender in that time.
 - `second-thoughts.toml` now runs on the default. It must still shed before its second plan, or stall, since half of the set has left by then. The large scenarios, from which a fifth leaves, now keep those seats until the gate is armed. That is harder, and their figures no longer compare with 0.3.0's.
 
