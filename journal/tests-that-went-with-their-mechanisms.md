@@ -69,6 +69,7 @@ These are weaker promises, and not only lost tests. Each is in the manual.
 
 - **[M110](bug-M110-a-run-of-absent-proposers.md).** A test of 4.3 that passed under 0.3.0's default is now marked as failing. `neighbours.toml` runs our nodes, which do not wait for a dead proposer. By that test, on stock nodes a default plan does not keep promise 4 through five absent proposers in a row.
 - **[G67](bug-G67-a-long-outage-needs-the-override.md).** A needed validator behind stock sentries, after five minutes away, now needs the override, and its test is marked. It used to resume on one server's unsigned word, with which a liar could fork the chain. That trade is right.
+- **[J18](bug-J18-false-proposer-priorities.md).** One server of three that lies about proposer priorities now holds a join up, and a case of `TestOneHonestServerShowsUpALie…` is reversed. Two could outvote an honest one before, so safety wins. The manual still said that one liar could not, and is mended.
 - **V130.** One case of its marked test was deleted, though the bug was not mended there. [The next review](what-no-node-can-do.md) restored it.
 - **One server with a fast clock** now silences a node that cannot check its own. Two tests asserted the opposite.
 - **`take-key` beside a holder that is cut off and running** has no test in a stall. The model's kind `overridden` showed that even then no fork followed from old snapshots, by the standbys' reports. The manual now leaves that to the operator.
