@@ -48,7 +48,7 @@ type txIndex struct {
 
 // Get returns a transaction that it has at any time, since a committed one is final.
 func (x txIndex) Get(hash []byte) (*abci.TxResult, error) {
-	result := x.f.LookUp(context.Background(), hash)
+	result := x.f.lookUpVouched(context.Background(), hash)
 	return result.Found, result.Missing
 }
 

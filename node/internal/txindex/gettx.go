@@ -13,25 +13,13 @@ import (
 // The SDK's GetTx puts a bare "not found" in the place of the index's careful words. So the node looks first, and answers
 // by itself if it finds nothing. If the SDK then finds nothing, the block has just been pruned, and the node looks again.
 
-// justBehind is how many blocks an index may lack and be waited for. One that is being made anew lacks more.
-const justBehind = 16
-
 // MissingTx returns GetTx's error for a transaction that the node cannot give, and otherwise nil.
 func (f *Finder) MissingTx(ctx context.Context, request *txtypes.GetTxRequest) error {
 	hash, _ := hex.DecodeString(request.Hash)
 	if len(hash) == 0 || 2*len(hash) != len(request.Hash) || f.Index == nil {
 		return nil // the SDK says what is wrong
 	}
-	// A broadcast names its block once that is vouched for, which may be before the index has it.
-	told, indexed := f.Tip.Vouched(), f.indexed()
-	result := f.LookUp(ctx, hash)
-	if result.Missing != nil && indexed < told && told-indexed <= justBehind {
-		if err := f.awaitHeight(ctx, f.indexed, told); err != nil {
-			return status.Error(codes.Unavailable, err.Error())
-		}
-		result = f.LookUp(ctx, hash)
-	}
-	switch {
+	switch result := f.lookUpVouched(ctx, hash); {
 	case result.Missing == nil:
 		return nil
 	case errors.Is(result.Missing, errNotFound):

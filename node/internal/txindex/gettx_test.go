@@ -41,3 +41,12 @@ func TestGetTxFindsWhatTheNodeHasJustSaidIsCommitted(t *testing.T) {
 		require.NoError(t, f.MissingTx(t.Context(), &txtypes.GetTxRequest{Hash: "AB"}))
 	})
 }
+
+func TestTheRouteTxFindsWhatTheNodeHasJustSaidIsCommitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &Finder{Index: lagging{until: time.Now().Add(500 * time.Millisecond)}, Tip: tip.New(5)}
+		found, err := txIndex{f: f}.Get([]byte{0xAB})
+		require.NoError(t, err)
+		require.EqualValues(t, 5, found.Height)
+	})
+}

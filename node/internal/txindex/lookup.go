@@ -78,6 +78,22 @@ func (f *Finder) LookUp(ctx context.Context, hash []byte) Lookup {
 	return result
 }
 
+// justBehind is how many blocks an index may lack and be waited for. One that is being made anew lacks more.
+const justBehind = 16
+
+// lookUpVouched finds whatever the node has given code 0. A broadcast is answered once its block is vouched for, which may be before the index has that.
+func (f *Finder) lookUpVouched(ctx context.Context, hash []byte) Lookup {
+	told, indexed := f.Tip.Vouched(), f.indexed()
+	result := f.LookUp(ctx, hash)
+	if result.Missing == nil || indexed >= told || told-indexed > justBehind {
+		return result
+	}
+	if err := f.awaitHeight(ctx, f.indexed, told); err != nil {
+		return Lookup{Missing: fmt.Errorf("tx (%X) is unknown here: %w", hash, err), Unindexed: true}
+	}
+	return f.LookUp(ctx, hash)
+}
+
 // lookUpSurely is for wallets, which take an error for the payment's failure, and an empty search for its not being
 // committed yet. A node that is behind, or whose next block is late, can give neither answer. So it waits until it can.
 func (f *Finder) lookUpSurely(ctx context.Context, hash []byte) Lookup {
