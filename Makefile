@@ -118,8 +118,9 @@ sdk50:
 	examples/wasmd/build.sh bin/sdk50 0.54
 	examples/wasmd/build.sh bin/sdk50/next 0.60
 
-sdk50-test: build sdk50
+sdk50-test: build sdk50 lab/interop/node_modules
 	$(E2E) -tags e2e,slow -run SDK50 ./e2e ./e2e/wasmd
+	CHANGEOVER_DAEMON=$(CURDIR)/bin/sdk50/after node --test lab/interop/cosmjs.test.js
 
 # An unmodified Ethereum client across a handoff, on SDK 0.53 and 0.54, and how it fails without the library's shims.
 evm-test: build-operator examples/evm/client/node_modules

@@ -14,6 +14,9 @@ export const root = join(import.meta.dirname, "..", "..");
 // "standard", "fast" or "mixed". Without it the scenario decides.
 const kind = process.env.CHANGEOVER_NODE;
 
+// Another chain's daemon to rehearse, in place of the example's. It may run the SDK's own start, so the chain gets a full node.
+const daemon = process.env.CHANGEOVER_DAEMON;
+
 /** Starts the changeover tool, from the folder CHANGEOVER_BIN if that is set, and stops it when the test ends. Its output goes to a log. */
 export function changeover(t, log, ...args) {
   const child = spawn(join(process.env.CHANGEOVER_BIN ?? join(root, "bin"), "changeover"), args, { cwd: root });
@@ -29,7 +32,8 @@ export function changeover(t, log, ...args) {
 export async function rehearse(t, name) {
   const out = join(root, "out", "interop", name);
   await rm(out, { recursive: true, force: true });
-  return start(t, join(import.meta.dirname, "scenarios", `${name}.toml`), out, kind ? ["--set", `chain.node=${kind}`] : []);
+  const flags = [...(kind ? ["--set", `chain.node=${kind}`] : []), ...(daemon ? ["--daemon", daemon, "--set", "chain.full_node=true"] : [])];
+  return start(t, join(import.meta.dirname, "scenarios", `${name}.toml`), out, flags);
 }
 
 /** Starts any rehearsal, in a folder that no other has used. */
@@ -74,8 +78,8 @@ export async function guest(chain) {
 }
 
 /** Makes a wallet that holds nothing. */
-export async function stranger() {
-  const wallet = await DirectSecp256k1HdWallet.generate(12);
+export async function stranger(prefix = "cosmos") {
+  const wallet = await DirectSecp256k1HdWallet.generate(12, { prefix });
   const [{ address }] = await wallet.getAccounts();
   return { wallet, address };
 }
