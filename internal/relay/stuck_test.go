@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -22,6 +23,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/relay"
 )
 
@@ -52,13 +54,50 @@ func TestARelayerLeavesSuchAnEndpointThoughAMessageFailsAsWell(t *testing.T) {
 	require.Less(t, stuckPasses.Load(), int64(3))
 }
 
+func TestARelayerWithOnlySuchAnEndpointDeliversOrSaysWhyNot(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "C91", "it says nothing") {
+		return
+	}
+	p, _ := stuckAtFirstEndpoint(t)
+	chain, err := ibcclient.Dial(p.B.ID(), stuckBefore(t, p.B.RPC))
+	require.NoError(t, err)
+	p.Link.B.Chain = chain
+	p.Link.B.Sender, err = ibcclient.NewAccount(chain, ibcclienttest.Key(0), ibcclient.AccountOptions{})
+	require.NoError(t, err)
+
+	var passes, told atomic.Int64
+	p.Relay(p.Link, relay.Options{Report: func(direction ibcclient.Direction, delivered int, err error) {
+		if direction.To.Chain != chain {
+			return
+		}
+		if passes.Add(1); delivered > 0 || errors.Is(err, channeltypes.ErrRedundantTx) {
+			told.Add(1)
+		}
+	}})
+	for told.Load() == 0 && passes.Load() < 20 {
+		p.B.WaitBlocks(1)
+	}
+	require.NotZero(t, told.Load(), "it says nothing")
+}
+
 // stuckAtFirstEndpoint sends three packets to a chain that has two endpoints.
 func stuckAtFirstEndpoint(t *testing.T) (*ibcclienttest.Pair, ibcclient.Channel) {
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
 	channel := openAndSend(t, p, 3)
 	p.A.WaitBlocks(2)
 
-	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: p.B.RPC})
+	var err error
+	p.Link.B.Chain, err = ibcclient.Dial(p.B.ID(), stuckBefore(t, p.B.RPC), p.B.RPC)
+	require.NoError(t, err)
+	p.Link.B.Sender, err = ibcclient.NewAccount(p.Link.B.Chain, ibcclienttest.Key(0), ibcclient.AccountOptions{})
+	require.NoError(t, err)
+	return p, channel
+}
+
+// stuckBefore returns the address of an endpoint that finds every transaction redundant.
+func stuckBefore(t *testing.T, rpc string) string {
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: rpc})
 	stuck := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		var call rpctypes.RPCRequest
@@ -71,10 +110,5 @@ func stuckAtFirstEndpoint(t *testing.T) (*ibcclienttest.Pair, ibcclient.Channel)
 		assert.NoError(t, json.NewEncoder(w).Encode(rpctypes.NewRPCSuccessResponse(call.ID, refusal)))
 	}))
 	t.Cleanup(stuck.Close)
-	var err error
-	p.Link.B.Chain, err = ibcclient.Dial(p.B.ID(), stuck.URL, p.B.RPC)
-	require.NoError(t, err)
-	p.Link.B.Sender, err = ibcclient.NewAccount(p.Link.B.Chain, ibcclienttest.Key(0), ibcclient.AccountOptions{})
-	require.NoError(t, err)
-	return p, channel
+	return stuck.URL
 }
