@@ -311,6 +311,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [The twenty-sixth internal review: 04d90845, the limits and the leads](internal-review-26.md)
 - [The twenty-seventh internal review: 832b862c, and the checks of 0.3.0](internal-review-27.md)
 - [The twenty-eighth internal review: 50e372cb, and the last checks of 0.3.0](internal-review-28.md)
+- [The twenty-ninth internal review: the promises, after code 0 came to mean committed](internal-review-29.md)
 - [Every bug since 0.2.0](every-bug-since-0.2.0.md)
 
 ### Milestones
