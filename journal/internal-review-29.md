@@ -8,7 +8,7 @@ Eleven runs were of 4250c7f0, and five of 75055da9. **No fork, double-sign or lo
 | Find | Evidence | Cause |
 |---|---|---|
 | Just after its own code 0, a node's `tx` said `not found up to height H-1` ([V177](bug-V177-not-found-after-code-0.md)). | 91 of 6,318 lookups, on standard and fast nodes | The broadcast is answered before the index has the block. `GetTx` waited for it, and `tx` did not. |
-| **3.2, 3.8 and 6.9 on stock nodes:** no relayer's transaction entered a block again, and the courier logged nothing. | Three runs ended with 68, 48 and 14 packets unsettled, two to four minutes after the fault. None settled twice. | See below. |
+| **3.2, 3.8 and 6.9 on stock nodes:** no relayer's transaction entered a block again, and the courier logged nothing ([C91](bug-C91-one-stuck-endpoint.md)). | Three runs ended with 68, 48 and 14 packets unsettled, two to four minutes after the fault. None settled twice. | See below. |
 | The audit failed a good run with `chain.full_node`, since that node had not pruned. | Both rehearsals | The check did not exempt it. d147d2e4 does. |
 
 ### A courier waits for a rival that is stuck
@@ -44,7 +44,7 @@ The recorder imports nothing of the product. It verifies each commit and set its
 | A restarted validator resumes by itself | After kills, clean stops, a wiped `data`, and the whole set at once |
 | Light clients follow | The counterparty accepted each L, and 654 headers matched the chain. |
 | Each packet settles once | 2,204 packets, 463 of them refunded, but for the unsettled above |
-| No wait over 60 s | The slowest was 35.5 s, behind an injected stall of 32 s. Two of 54 and 57 s were the recorder's: it counted from signing, 44 s or more before it sent them. |
+| No wait over 60 s | The slowest was 38 s, in a run with an injected stall of 32 s. Two of 54 and 57 s were the recorder's: it counted from signing, 44 s or more before it sent them. |
 | Stock nodes, and all three kinds together | Three handoffs each. No transaction was lost by wallets that resend, and the slowest waited 23 s. |
 
 At H, the old set stopped cleanly while a new validator crashed, or both sets were split in half, or every validator was killed. Or the old set was killed just after L, and half of the new one paused.
@@ -57,6 +57,6 @@ The judge caught each of 12 flaws that were planted in a record, in two records.
 
 ## Limits
 
-- The runs shared three to seven cores, which were 80 to 91% busy, and the host withheld 6 to 24% of their time. The first four runs have no such figures, and shared the machine with CI. V177's rate surely depends on that. The stuck packets do not, since blocks came on time.
+- The runs shared three to seven cores, which were idle for 9 to 20% of the time, and the host withheld 6 to 24% of their time. The first four runs have no such figures, and shared the machine with CI. V177's rate surely depends on that. The stuck packets do not, since blocks came on time.
 - One run of the keys was abandoned, and counts only for its answers. Its script took a paused holder's last vote for the new home's, and woke the holder early. The holder kept the lease and the new home exited, as documented. Two other starts failed in their set-up, and are not counted.
 - **Not checked:** remote signers and standbys, clones, restored disks, sentries, liars, wrong clocks, full mempools, pruned blocks under the recorder, `shed_after`, a followed chain, upgrades, the EVM, other SDKs, more than nine nodes, and high rates.
