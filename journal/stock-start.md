@@ -83,15 +83,16 @@ Each ran once with `chain.node = "stock"`, on a machine that other work shared. 
 | `attrition.toml`, light | 4, 11% | 2.45 s | 4.75 s | 0.6 s |
 | `there-and-back.toml`, light | 6, 9% | 0.96 s | 3.08 s | 0.3 s |
 | `late-links.toml`, light, with relayers 1,500 blocks behind | 10, 9% | 1.08 s | 1.97 s | 0.1 s |
+| The same, with its own 5,000 | 10, 10% | 0.78 s | 2.45 s | 0.05 s |
 
-So only the demo's slowest payment was within a block of the slowest before. The other three were not traced.
+So only the demo's slowest payment was within a block of the slowest before. The others were not traced.
 
 What failed on the way:
 
 - On four crowded cores the demo broke promise 4 twice, with waits of 49 and 83 s, and `there-and-back.toml` at its full load was abandoned. In the
   second demo the nodes wanted a core 79% of the time. A stock validator took 0.57 cores in the run that passed, and there are nine.
 - In `attrition.toml` the new nodes are cut off as they start, and CometBFT exits if state sync can reach no RPC server. The laboratory now restarts them, as a supervisor would.
-- The audit wanted the full node to have pruned too, and failed the last three for that alone. Their records were audited again once that was mended.
+- The audit wanted the full node to have pruned too, and failed the first three light runs for that alone. Their records were audited again once that was mended.
 - No courier sent L at first. The module's "not kept" reached it as the code of an unknown query, and it took the chain for an older release.
 
 The tests of remote signers also passed with tmkms 0.15.0 (softsign), which logged no refusal. **Not tried:** Horcrux, hardware keys, and the systemd unit under systemd.
