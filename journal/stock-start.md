@@ -71,6 +71,8 @@ This does not remove the full node. Packets' events are in no state, and a clien
 - In a set of all three kinds, a stock node failed its first block after state sync, with `ConsensusParams not found`. Our nodes
   gossip transactions to every peer, while CometBFT's wait until a peer has a height. The SDK checked one on the empty state, and its inter-block
   cache kept the answer across the restore. Any client of the RPC could do the same. Package `daemon` now refuses transactions until that first commit.
+  Our nodes now wait for a peer's height too, in the pool, for heartbeats and when they resend, since an unmodified sentry has no such guard.
+  `TestAnUnmodifiedNodeJoinsByStateSyncWhileOurNodeHasTransactions` failed before, with that panic.
 
 ## Rehearsals
 

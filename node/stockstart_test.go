@@ -293,3 +293,27 @@ func TestALateClientCrossesAHandoffThatEveryStockNodeHasPruned(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, trust.Reaches(tip))
 }
+
+// The SDK checks a transaction against the empty state, and its inter-block cache keeps what it read there across the restore.
+func TestAnUnmodifiedNodeJoinsByStateSyncWhileOurNodeHasTransactions(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, joiner := nodes[0], nodes[1]
+	joiner.kind = stockDaemon
+	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte("[changeover]\nstore = 'iavl'\nswarm-port = 0\n"), 0o600))
+	validator.config.Consensus.TimeoutCommit, validator.snapshotEvery = 300*time.Millisecond, 20
+	start(validator)
+	validator.awaitReady(23)
+	joiner.trust(validator)
+	joiner.config.StateSync.DiscoveryTime = 5 * time.Second
+	start(joiner)
+	next := uint64(1)
+	joiner.await("catch up", func() bool {
+		if next < 60 {
+			validator.submit(payment(t, next))
+			next++
+		}
+		status, err := joiner.Status(t.Context())
+		return err == nil && !status.SyncInfo.CatchingUp
+	})
+	joiner.awaitHeight(validator.status().Height + 2)
+}

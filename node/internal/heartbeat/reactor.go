@@ -11,6 +11,7 @@ import (
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	"github.com/cometbft/cometbft/proxy"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/x/changeover/ready"
 	"example.org/changeover/x/changeover/types"
 )
@@ -62,6 +63,9 @@ func (r *Reactor) AddPeer(peer p2p.Peer) {
 }
 
 func (r *Reactor) gossip(peer p2p.Peer) {
+	if !comet.AwaitSynced(peer) {
+		return
+	}
 	var sent uint64
 	for {
 		entries, news := r.lane.Since(sent)

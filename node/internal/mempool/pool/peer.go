@@ -10,6 +10,7 @@ import (
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	"golang.org/x/time/rate"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/mempool"
 )
@@ -140,6 +141,9 @@ func (r *Reactor) allow(p *peer, e *entry) {
 
 // talk sends the peer what is due, until it leaves. News waits for the interval, and all else goes at once unless a message has just gone.
 func (r *Reactor) talk(p *peer) {
+	if p.floods && !comet.AwaitSynced(p.Peer) {
+		return
+	}
 	var due <-chan time.Time
 	var dueAt time.Time
 	tellSoon := func() {

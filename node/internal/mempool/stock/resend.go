@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -120,7 +121,7 @@ func (b *Backend) resend(txs cmttypes.Txs) *sync.WaitGroup {
 	if !b.limits.Broadcast {
 		return &sending
 	}
-	for _, peer := range worthResending(comet.Peers(b.peers), b.config.Listed) {
+	for _, peer := range worthResending(slices.DeleteFunc(comet.Peers(b.peers), comet.IsSyncing), b.config.Listed) {
 		sending.Go(func() {
 			for _, tx := range txs {
 				if !peer.Send(p2p.Envelope{ChannelID: cmtmempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}}) {
