@@ -1,0 +1,43 @@
+# What is left after the deletions and the stock mode
+
+This lists, as of 10 January 2027, what the work since 0.3.0 left undone or untried. Open bugs are in [the README](../README.md#known-issues), and are not repeated.
+
+## Targets that were missed
+
+| Target | Where it stands |
+|---|---|
+| `node/` 4,000 lines shorter by deleting mechanisms | It is about 3,450 shorter, and about 1,050 of those only moved to the module's layer. Deleting the local standby saved nothing, since `take-key` and its refusal cost as much. |
+| A list's adopter links 14,000 of our lines | [16,007](public-wiring.md#the-size), before the module kept past sets |
+| The four promises on stock nodes | M110 and C91 break two of them. |
+| A stock handoff costs one block at most | [Only `demo.toml`](stock-start.md#rehearsals) met that. Three other scenarios passed at a light load alone. |
+| Hermes crosses a handoff on SDK 0.50 | Its one run failed, on three cores with no full node: 48 of 462 packets stayed pending, and 4 payments were refused for an unknown cause. `make sdk50-test` is not in CI. |
+| Wallets show the true yield | They can ask for it. [An unmodified one](stale-proposals.md) still shows too much. |
+| No slower than 0.3.0 | [Not shown.](where-the-time-goes.md) The host withheld more from the new code's runs, and nothing after 9cabf143 was timed. |
+
+## Stock nodes
+
+- With only the side program, heartbeats get no room in a full mempool.
+- A stock daemon has no `opt-in`, so a courier must prove that. A `noise://` signer gets no heartbeats, and the doctor says so.
+- Only couriers send `MsgKeepHandoff`. No whole rehearsal has crossed on pruned nodes with no full node.
+- `rehearse --daemon` with a stock binary passed once by hand. `--state` with one was not run, and a team cannot yet rehearse from before it adopts.
+- A chain that links no `node`, sets its own proposal handler and still passes `DefaultHandlers` loses that handler. The conformance test misses it if the handler only filters.
+- SDK 0.54 and 0.55 have no release that asks for low versions. That needs a folder like `families/module53` for each.
+- The lab restarts a stock joiner that exits during a partition, whatever the cause, so it could hide a crash of the sender.
+- The stay with 15 s blocks has only unit tests. It has no limit now, while `NoticeLapsed` was sized for a stay of 40 s, and nobody has checked the two together.
+
+## Proposals
+
+- A change of payee or name, or a resignation, must be stored apart from the plan, as rotations are. The basis of staleness is a hash of the stored terms.
+- A plan still fails if a member that it keeps rotates to the key of one of its newcomers, which takes that newcomer's signature.
+- `propose launch` writes over all of a consumer's initial parameters, since the provider has no conditional update.
+- No test covers the terms that a provider's amendment keeps, or the fields of staleness that `tx changeover plan` and `cancel` set.
+- A node that is struck off still logs `may leave`, and there are no `liveness` events.
+
+## Nodes
+
+- [N5's remainder](what-no-node-can-do.md) is unavoidable only once five-ninths of the power has left. Shedding only what the quorum lacks would close the rest, and leave no slack for a crash.
+- In a backlog, a transaction of governance or relaying can still get an earlier block than the payment that funds it.
+- `take-key` beside a holder that runs, partitioned, in a stall can double-sign, and has no test.
+- The audit's check 6.6 does not require the block to come before code 0. [The independent check](internal-review-29.md) did.
+- That check saw a latest state 3.7 s old, where the manual allows 3 s, and a block more behind unmodified nodes. The cause was not traced.
+- The long checks were not run: `make faults`, `links`, `power`, `follow`, `wasmd-test`, `incumbents-test` and each SDK's whole suite. Nor were most of the older reviews' scripts. Parts of `make planted` and `evm-test` were.
