@@ -13,3 +13,5 @@ A connection that breaks by chance is taken for a refusal too. That costs a vote
 With the real tmkms and four CometBFT nodes, on a crowded machine, the first stall ended after 33 s and the second after 36 s. That is one run of each. Three more never left the review's set-up, which waits for one moment of a round, and a fourth was stopped early. The review had watched them last for 100 s.
 
 **Left as it was.** A hang-up does not say at which round the signer is. So a standby on tmkms cannot show that it shares the holder's signer, and needs the override in a stall.
+
+**A hang-up that looked like a timeout.** The test of a passed step failed once in CI, and in 6 of 40 runs side by side. CometBFT's client gives the last error of 50 tries. A quarter of the time that was a broken pipe, which it calls a timeout, keeping only the cause's words. So the guard asked again in vain. It now goes by those words, and `TestAHangUpIsKnownThoughCometBFTCallsItATimeout` has the case.

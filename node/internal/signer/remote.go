@@ -56,7 +56,8 @@ func (s verified) SignProposal(chainID string, proposal *cmtproto.Proposal) erro
 // signerHasPassed is true if a signer has another vote at that step or a later one. CometBFT's says so, and tmkms hangs up.
 // A signer that has only lost its connection then costs a vote for nothing, which is always safe.
 func signerHasPassed(refusal error) bool {
-	hungUp := errors.Is(refusal, io.EOF) || errors.Is(refusal, syscall.EPIPE) || errors.Is(refusal, syscall.ECONNRESET)
+	// CometBFT calls every failure of a socket a timeout, and keeps only the words of its cause.
+	hungUp := errors.Is(refusal, io.EOF) || signerSays(refusal, syscall.EPIPE.Error()) || signerSays(refusal, syscall.ECONNRESET.Error())
 	return hungUp || signerSays(refusal, "step regression") || signerHasAnother(refusal)
 }
 

@@ -1,8 +1,13 @@
 package signer
 
 import (
+	"fmt"
+	"net"
+	"os"
+	"syscall"
 	"testing"
 
+	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
@@ -19,6 +24,13 @@ func tmkmsAfter(t *testing.T, vote cmtproto.Vote) types.PrivValidator {
 	vote.Timestamp, vote.ValidatorAddress = timeAt(0), keyNumber(0).PubKey().Address()
 	require.NoError(t, signer.SignVote(simChain, &vote))
 	return signer
+}
+
+func TestAHangUpIsKnownThoughCometBFTCallsItATimeout(t *testing.T) {
+	for cause, hungUp := range map[error]bool{syscall.EPIPE: true, syscall.ECONNRESET: true, os.ErrDeadlineExceeded: false} {
+		told := fmt.Errorf("%s: %w", (&net.OpError{Op: "write", Err: cause}).Error(), privval.ErrWriteTimeout)
+		require.Equal(t, hungUp, signerHasPassed(told), cause)
+	}
 }
 
 // The validator prevoted, and lost its machine. Its warrant then took the place of the next round's proposal.
