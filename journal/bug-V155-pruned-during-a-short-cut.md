@@ -18,3 +18,5 @@ It passed the marked test and one on real nodes. But whenever a configured peer 
 Rehearsals and four tests also needed a new setting to keep their 15 s, so none would have run the default.
 
 **Test.** `TestBlocksAreHeldForAPeerThatIsCutOffForHalfAMinute` is expected to fail.
+
+**Two holes in that fix.** Its test on processes failed once in CI, and in 1 of 10 runs side by side. The peer's only report had been of height 0, so no need was noted. Such a peer now counts at the height that consensus knows. The same runs showed that CometBFT removes a dropped peer twice, once for the socket that it has just closed. Had that come second, it would have hidden the silence, so it is ignored.

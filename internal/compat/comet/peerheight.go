@@ -14,6 +14,14 @@ func IsSyncing(peer p2p.Peer) bool {
 	return known && state.GetHeight() == 0
 }
 
+// HeightOf is the height that a peer is deciding, or 0 if it has told of none.
+func HeightOf(peer p2p.Peer) int64 {
+	if state, known := peer.Get(types.PeerStateKey).(*PeerState); known {
+		return state.GetHeight()
+	}
+	return 0
+}
+
 // AwaitSynced returns false if the peer leaves first.
 func AwaitSynced(peer p2p.Peer) bool {
 	for IsSyncing(peer) {

@@ -3,6 +3,8 @@ package statesync
 import (
 	"errors"
 	"math"
+	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -84,7 +86,7 @@ func (h *pruningLimit) retain(wanted, base int64, peers []catchup.Report, now ti
 func (h *pruningLimit) lose(peer p2p.ID, reason error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.listed(peer) {
+	if closedHere := errors.Is(reason, net.ErrClosed); h.listed(peer) && !closedHere { // which only echoes the true reason, before or after it
 		h.cutOff[peer] = errors.Is(reason, tip.ErrSilent)
 	}
 }
@@ -134,10 +136,24 @@ func (s snapshotServer) RemovePeer(peer p2p.Peer, reason any) {
 	s.Reactor.RemovePeer(peer, reason)
 }
 
+// reports are the peers' last. One that had no block when it was asked may have joined consensus since.
+func (k *Keeper) reports() []catchup.Report {
+	reports := slices.Clone(k.Tip.Now().View.Peers)
+	for i, report := range reports {
+		if report.Height > 0 {
+			continue
+		}
+		if peer := k.Node.Switch().Peers().Get(report.Peer); peer != nil {
+			reports[i].Height = comet.HeightOf(peer) - 1
+		}
+	}
+	return reports
+}
+
 // limitPruning has the node keep what its peers need, and returns the reactor that learns what that is.
 func (k *Keeper) limitPruning() p2p.Reactor {
 	k.App.Retain = func(wanted int64) int64 {
-		return k.hold.retain(wanted, k.Node.BlockStore().Base(), k.Tip.Now().View.Peers, time.Now())
+		return k.hold.retain(wanted, k.Node.BlockStore().Base(), k.reports(), time.Now())
 	}
 	return snapshotServer{comet.Reactor(k.Node.Switch(), "STATESYNC").(*statesync.Reactor), k.hold}
 }

@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -52,6 +53,7 @@ func TestBlocksAreHeldForAPeerThatIsCutOffForHalfAMinute(t *testing.T) {
 		now := time.Unix(1_000_000, 0)
 		hold.retain(150, 150, []catchup.Report{{Peer: "sentry", Height: 169, Asked: now}}, now)
 		hold.lose("sentry", reason)
+		hold.lose("sentry", &net.OpError{Op: "read", Err: net.ErrClosed}) // CometBFT tells of the socket that it has closed, too
 		require.Equal(t, kept, hold.retain(200, 150, nil, now.Add(30*time.Second)), reason)
 	}
 }
