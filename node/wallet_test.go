@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -31,6 +32,7 @@ import (
 	"example.org/changeover/node/fast"
 	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/txindex"
+	"example.org/changeover/x/changeover/types"
 )
 
 // giveUpSoon has a node hold back the answer to a broadcast for only three seconds.
@@ -187,9 +189,10 @@ func TestANodeWithNoRoomForAnotherWaitingClientRefusesBeforeItKeeps(t *testing.T
 	nodes[2].awaitReady(3)
 	validator.signal(syscall.SIGSTOP)
 	kept := func() int {
-		waiting, err := entry.NumUnconfirmedTxs(t.Context())
+		waiting, err := entry.UnconfirmedTxs(t.Context(), new(2*seats))
 		require.NoError(t, err)
-		return waiting.Total
+		// The validator may have been paused with its claim to the lease still on the way to a block.
+		return len(slices.DeleteFunc(waiting.Txs, func(tx cmttypes.Tx) bool { return types.IsHeartbeatTx(tx) }))
 	}
 	var verdicts []func() *coretypes.ResultBroadcastTx
 	for account := range uint64(seats) {
