@@ -83,12 +83,16 @@ func (h *pruningLimit) retain(wanted, base int64, peers []catchup.Report, now ti
 }
 
 // lose notes why a peer's connection has ended.
-func (h *pruningLimit) lose(peer p2p.ID, reason error) {
+func (h *pruningLimit) lose(peer p2p.ID, reason error, now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if closedHere := errors.Is(reason, net.ErrClosed); h.listed(peer) && !closedHere { // which only echoes the true reason, before or after it
-		h.cutOff[peer] = errors.Is(reason, tip.ErrSilent)
+	if !h.listed(peer) || errors.Is(reason, net.ErrClosed) { // which only echoes the true reason, before or after it
+		return
 	}
+	if known, ok := h.needs[peer]; ok && h.cutOff[peer] { // it is back, and its first connection may end before it has reported
+		h.note(peer, need{known.height, now})
+	}
+	h.cutOff[peer] = errors.Is(reason, tip.ErrSilent)
 }
 
 // hear notes a message of state sync. A peer that has asked for a chunk is taken
@@ -132,7 +136,7 @@ func (s snapshotServer) Receive(e p2p.Envelope) {
 
 func (s snapshotServer) RemovePeer(peer p2p.Peer, reason any) {
 	failure, _ := reason.(error)
-	s.hold.lose(peer.ID(), failure)
+	s.hold.lose(peer.ID(), failure, time.Now())
 	s.Reactor.RemovePeer(peer, reason)
 }
 

@@ -52,10 +52,21 @@ func TestBlocksAreHeldForAPeerThatIsCutOffForHalfAMinute(t *testing.T) {
 		hold := newPruningLimit(func(p2p.ID) bool { return true }, time.Hour)
 		now := time.Unix(1_000_000, 0)
 		hold.retain(150, 150, []catchup.Report{{Peer: "sentry", Height: 169, Asked: now}}, now)
-		hold.lose("sentry", reason)
-		hold.lose("sentry", &net.OpError{Op: "read", Err: net.ErrClosed}) // CometBFT tells of the socket that it has closed, too
+		hold.lose("sentry", reason, now)
+		hold.lose("sentry", &net.OpError{Op: "read", Err: net.ErrClosed}, now) // CometBFT tells of the socket that it has closed, too
 		require.Equal(t, kept, hold.retain(200, 150, nil, now.Add(30*time.Second)), reason)
 	}
+}
+
+// Both ends dial when a partition heals, and one of the two connections is closed.
+func TestBlocksAreStillHeldIfAReturningPeersFirstConnectionEnds(t *testing.T) {
+	hold, now := newPruningLimit(func(p2p.ID) bool { return true }, time.Hour), time.Unix(1_000_000, 0)
+	hold.retain(150, 150, []catchup.Report{{Peer: "sentry", Height: 169, Asked: now}}, now)
+	hold.lose("sentry", tip.ErrSilent, now)
+	now = now.Add(30 * time.Second)
+	hold.lose("sentry", io.EOF, now)
+	require.EqualValues(t, 170, hold.retain(200, 150, nil, now.Add(time.Second)))
+	require.EqualValues(t, 200, hold.retain(200, 150, nil, now.Add(2*needLife)))
 }
 
 // A second peer's need lies within what is let go, and must not begin another hold.
@@ -63,8 +74,8 @@ func TestBlocksThatWereHeldForAPeerThatNeverReturnedArePrunedAFewAtATime(t *test
 	const wanted = 3600
 	hold, now, base := newPruningLimit(func(p2p.ID) bool { return true }, time.Hour), time.Unix(1_000_000, 0), int64(1)
 	hold.retain(2, base, []catchup.Report{{Peer: "first", Height: 1, Asked: now}, {Peer: "second", Height: 1000, Asked: now}}, now)
-	hold.lose("first", tip.ErrSilent)
-	hold.lose("second", tip.ErrSilent)
+	hold.lose("first", tip.ErrSilent, now)
+	hold.lose("second", tip.ErrSilent, now)
 	require.EqualValues(t, 2, hold.retain(10, base, nil, now))
 	require.EqualValues(t, 2, hold.retain(wanted, base, nil, now.Add(time.Hour)))
 	for base < wanted {
