@@ -21,3 +21,4 @@ Rehearsals and four tests also needed a new setting to keep their 15 s, so none 
 
 **Three holes in that fix.** Its test on processes failed once in CI, and in 1 of 10 runs side by side. The peer's only report had been of height 0, so no need was noted. Such a peer now counts at the height that consensus knows. The same runs showed that CometBFT removes a dropped peer twice, once for the socket that it has just closed. Had that come second, it would have hidden the silence, so it is ignored.
 After those two mends, 1 run of 20 still stranded the peer. When it came back both ends dialled, one connection was closed, and that ended the hold before any new report. A returning peer now has the usual 15 s from then.
+With that, 35 of 40 runs passed within 75 s, twenty at a time on eight cores. The other five were cut off there, and the three logs that were left show no pruned block.
