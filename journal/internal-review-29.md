@@ -60,3 +60,21 @@ The judge caught each of 12 flaws that were planted in a record, in two records.
 - The runs shared three to seven cores, which were idle for 9 to 20% of the time, and the host withheld 6 to 24% of their time. The first four runs have no such figures, and shared the machine with CI. V177's rate surely depends on that. The stuck packets do not, since blocks came on time.
 - One run of the keys was abandoned, and counts only for its answers. Its script took a paused holder's last vote for the new home's, and woke the holder early. The holder kept the lease and the new home exited, as documented. Two other starts failed in their set-up, and are not counted.
 - **Not checked:** remote signers and standbys, clones, restored disks, sentries, liars, wrong clocks, full mempools, pruned blocks under the recorder, `shed_after`, a followed chain, upgrades, the EVM, other SDKs, more than nine nodes, and high rates.
+
+## The repeat
+
+Another tester that had written none of the code made six of the runs again, once each, on 63aaee42 with seeds 563754 to 563759. **Three passed and three failed.** No set-up failed.
+They had 5 handoffs, 994 blocks, 34,787 broadcasts and 10,628 committed transactions. The host withheld 27% of the 16 cores' time, and 10 to 47% in a run.
+
+| Run | Result |
+|---|---|
+| Faults on our nodes, faults on all three kinds, and shedding | Passed. Each of 425 packets settled once. |
+| Stock nodes under faults, and the stuck endpoint | **Failed** on packets alone, as C91 predicts: 33 of 118 and 68 of 112 were unsettled, and in the second run the recorder also reported two missing refunds. The mempools were not inspected. |
+| A second home with a local key | **Failed:** two payments were never committed. All 26 expectations of its script held. |
+
+Those two payments fell due 0.2 s and 1.7 s before the record ended. Each was sent once, and the node answered that it had not kept it. So the recorder stopped before their wallets could resend, and the record shows neither a loss nor that they would have been committed.
+The recorder should wait for every wallet before it stops. Neither it nor the judge was changed, and the run was not made again.
+
+V177 did not show in 1,863 lookups after code 0. No run had a fork, a double-sign, a packet settled twice, or a wrong one among 12,050 answers of code 0.
+The oldest state called the latest was 3.3 s old, where the manual says 3 s and the judge allows 5 s. The slowest committed payment waited 41.5 s. The judge caught all 12 planted flaws.
+The rehearsals with a provider were not repeated, and what is listed above as not checked still is not.
