@@ -23,3 +23,5 @@ Beside those, a7a03f58 with 1 s, and so blocks 0.21 s apart, left 199. All three
 
 `hermes.test.js` failed three times on 9 January 2027, each time while other networks crowded CI's 32 cores. In the second, every packet was received, and 166 of 309 were not cleared.
 Hermes's workers were by then about 100 blocks behind. Its 94 broadcasts to the chain had taken 62 s in all, which is a block each, and 2.4 s at most. So no single call had held it up. Side by side under a lighter load, 29351465 and b7fdf4d0 each passed twice, and Hermes's broadcasts took as long on both. 0.2.0 was not run so.
+
+It failed once more on 10 January 2027, at 7e967082, while the host withheld 32% of the CPU. Four packets of an ordered channel were never received. Hermes was over 20 blocks behind before the handoff, and its websocket ended when the old validators left. That channel's workers then stopped as idle, and no later packet woke them. The test had passed in the two runs before, at ede57a72 and a8ddf1c5. 0.3.0 was not run beside it.
