@@ -124,10 +124,14 @@ func TestASearchUpToAHeightDoesNotLeaveOutAnUnplacedSend(t *testing.T) {
 		_, err = search(bound, height, sends)
 		require.ErrorContains(t, err, errByNameOnly.Error(), bound)
 		must(search(bound, height, hermesQuery(testPacket(false, 2))))
-		_, err = search(bound, height, acks)
+	}
+	ackShownAt := placeOf(t, joiner, testPacket(true, 1)).height // which may have been fetched a block before or after the send
+	joiner.reach(ackShownAt)
+	for bound, height := range map[string]int64{"=": sentAt, "<=": ackShownAt - 1, "<": ackShownAt} {
+		_, err := search(bound, height, acks)
 		require.ErrorContains(t, err, errUnplaced.Error(), bound)
 	}
-	require.Len(t, must(search("<=", joiner.archive.Extent().Executed, acks)).Txs, 1)
+	require.Len(t, must(search("<=", ackShownAt, acks)).Txs, 1)
 	require.Len(t, must(search("<=", shownAt, hermesQuery(testPacket(false, 1)))).Txs, 1)
 	require.Len(t, must(search(">=", sentAt, hermesQuery(testPacket(false, 1)))).Txs, 1)
 	require.Empty(t, must(search(">", joiner.indexedAfter, sends)).Txs, "the index has those blocks, and the send is in none")
