@@ -724,7 +724,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K10. A standard node once stood still for 30 s in block sync](bug-K10-block-sync-stands-still.md)
 - [K11. Full blocks left no room for heartbeats](bug-K11-full-blocks.md)
 - [K12. Nothing checked that `Ordinary.Install` comes last](bug-K12-ordinary-last.md)
-- [K13. Hermes alone left acknowledgements undelivered (open)](bug-K13-hermes-alone.md)
+- [K13. Hermes alone left acknowledgements undelivered](bug-K13-hermes-alone.md)
 - [K14. Tests had been made milder (open)](bug-K14-milder-tests.md)
 - [K15. A great backlog can outlast the drain (open)](bug-K15-backlog.md)
 - [K15 again: a backlog on four cores](a-backlog-on-four-cores.md)

@@ -3,7 +3,7 @@
 *Commits after 1fe8df1 that this entry names [were lost](README.md#commits-that-were-lost), and cannot be checked out.*
 
 `hermes-alone` failed check 3.2 at 3e66156, with fast nodes, on a machine of 4 cores. Packets 60 to 63 from a linked chain were received, and their
-acknowledgements never went back. A run beside it with standard nodes passed, and so had an earlier one with fast nodes. **It is not mended.**
+acknowledgements never went back. A run beside it with standard nodes passed, and so had an earlier one with fast nodes. [K13](bug-K13-hermes-alone.md) has the cure, which came later.
 
 ## The cause
 

@@ -39,7 +39,7 @@ func TestNoAddressIsGivenTwice(t *testing.T) {
 	l := lay(t, "relayers = [{ style = 'hermes' }]\nfaults = [{ do = 'slow', who = 'new:1' }, { do = 'lie', who = 'hub:1' }]", local)
 	addresses := []string{l.Exchange}
 	for _, p := range l.Processes {
-		addresses = append(addresses, p.P2P, p.Swarm, p.RPC, p.GRPC, p.Profiler, p.Front)
+		addresses = append(addresses, p.P2P, p.Swarm, p.RPC, p.GRPC, p.Profiler, p.REST, p.Front)
 	}
 	for _, route := range l.Routes {
 		addresses = append(addresses, route.Listen)

@@ -35,8 +35,10 @@ type Process struct {
 	Role  Role
 	Index int // among those of its role on its chain
 	Host  Host
-	// Profiler serves CPU profiles to its own host. Stock nodes, couriers and watchers have none.
+	// Profiler serves CPU profiles to its own host. The hub's nodes, couriers and watchers have none.
 	Profiler string
+	// REST is where a relayer's Hermes takes requests from its own host.
+	REST string
 
 	// Of nodes and gateways. Addresses are host:port.
 	Chain     string

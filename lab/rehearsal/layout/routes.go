@@ -28,11 +28,14 @@ func (l *Layout) assignAddresses(s scenario.Scenario) {
 			p.Door = l.listen(p.Host)
 		}
 		own := p.IsNode() && p.Chain == l.Chain.ID
-		if own || p.IsService() || p.Role == Relayer || p.Role == Stranger {
+		if own || p.Role == LinkNode || p.IsService() || p.Role == Relayer || p.Role == Stranger {
 			p.Profiler = l.listen(p.Host.inward())
 			if own && !p.StockStore {
 				p.Swarm = l.listen(p.Host)
 			}
+		}
+		if p.Group.Style == scenario.Hermes {
+			p.REST = l.listen(p.Host.inward())
 		}
 		if p.IsNode() && !HasRogueBuild(s, p) && l.mayStrike(p, scenario.Lie) {
 			p.Front = l.listen(p.Host)

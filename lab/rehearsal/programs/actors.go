@@ -169,6 +169,8 @@ func (pr *Programs) relayerConfig(p *layout.Process) relayer.Config {
 		RecordDir:     pr.RecordDir(),
 		Hermes:        pr.binaries.hermes,
 		Home:          pr.Home(p),
+		REST:          p.REST,
+		TrustedNode:   p.Group.TrustedNode,
 	}
 	for _, i := range p.Links {
 		config.Links = append(config.Links, relayer.Link{Chain: reach(pr.Layout.Links[i]), ConnectionID: pr.link(i).Connection, V2Client: pr.link(i).V2.A.ID})

@@ -31,6 +31,9 @@ type Config struct {
 
 	Hermes string // the binary, from FindHermes; for that style only
 	Home   string // a folder for its configuration and keys
+	REST   string // host:port on which it listens
+	// TrustedNode is its setting of that name, under which it seeks no header but the one that it needs.
+	TrustedNode bool
 }
 
 // Chain says how to reach a chain and pay on it.
@@ -39,9 +42,8 @@ type Chain struct {
 	RPC      string // host:port
 	Prefix   string // of account addresses
 	GasPrice string // such as "0.001ulark" or "0stake"
+	GRPC     string // host:port, for Hermes alone
 
-	// Only Hermes needs these.
-	GRPC      string // host:port
 	BlockTime time.Duration
 }
 

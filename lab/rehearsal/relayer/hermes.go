@@ -8,6 +8,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +21,8 @@ import (
 
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/internal/wait"
 )
 
 // ErrNoHermes says how to get Hermes.
@@ -65,6 +69,7 @@ func (r *relayer) runHermes(ctx context.Context) error {
 			clearing.Go(func() { r.clearOverlooked(running, config, link, packets) })
 		}
 	}
+	clearing.Go(func() { r.askToClear(running) })
 	err = runAsDependent(r.hermes(running, config, "start"))
 	stop()
 	clearing.Wait()
@@ -84,9 +89,23 @@ func (r *relayer) hermes(ctx context.Context, config string, arguments ...string
 	return hermes
 }
 
-// hermesClearEvery is how often Hermes looks for packets that it has missed. It drops a whole batch
-// when one packet in it expires, and only this brings the others back.
+// hermesClearEvery is how often Hermes is asked to look for packets that it has missed or dropped.
 const hermesClearEvery = 4 * time.Second
+
+// askToClear is the timer that docs/reference/interop.md has an operator run. A clearing that is asked for proves at the tip,
+// and one by clear_interval at whatever block a channel's worker has reached. See journal/bug-K13-hermes-alone.md.
+func (r *relayer) askToClear(ctx context.Context) {
+	client := http.Client{Timeout: hermesClearEvery}
+	for wait.Sleep(ctx, hermesClearEvery) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+r.REST+"/clear_packets", nil)
+		if err != nil {
+			return
+		}
+		if response, err := client.Do(request); err == nil { // it does not answer until it has started
+			_ = response.Body.Close()
+		}
+	}
+}
 
 //go:embed hermes.toml.tmpl
 var hermesTemplate string
@@ -95,8 +114,7 @@ var hermesTemplate string
 func writeHermesHome(cfg Config) (string, error) {
 	type chain struct {
 		Chain
-		Price       sdk.DecCoin
-		ClearBlocks int64
+		Price sdk.DecCoin
 	}
 	served := []Chain{cfg.Chain}
 	for _, link := range cfg.Links {
@@ -110,13 +128,17 @@ func writeHermesHome(cfg Config) (string, error) {
 		if err != nil {
 			return "", fmt.Errorf("%s: gas price: %w", c.ID, err)
 		}
-		chains = append(chains, chain{c, price, max(1, int64(hermesClearEvery/max(c.BlockTime, time.Millisecond)))})
+		chains = append(chains, chain{c, price})
 		if err := writeHermesKey(filepath.Join(keys, c.ID, "keyring-test"), c.Prefix, &secp256k1.PrivKey{Key: cfg.Key}); err != nil {
 			return "", err
 		}
 	}
+	host, port, err := net.SplitHostPort(cfg.REST)
+	if err != nil {
+		return "", err
+	}
 	var text strings.Builder
-	err := template.Must(template.New("").Parse(hermesTemplate)).Execute(&text, map[string]any{"Keys": keys, "Chains": chains})
+	err = template.Must(template.New("").Parse(hermesTemplate)).Execute(&text, map[string]any{"Keys": keys, "Chains": chains, "Host": host, "Port": port, "TrustedNode": cfg.TrustedNode})
 	if err != nil {
 		return "", err
 	}

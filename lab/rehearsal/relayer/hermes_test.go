@@ -7,6 +7,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"sync"
 	"testing"
 	"time"
@@ -17,8 +21,8 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/testport"
 	"example.org/changeover/lab/rehearsal/scenario"
 )
 
@@ -59,7 +63,7 @@ func startHermesLate(t *testing.T, firstIsReceived bool) string {
 	pair.A.WaitBlocks(2)
 	require.Equal(t, 2, pair.A.Uncleared(channel.A))
 
-	r := hermesFor(t, pair)
+	r := hermesFor(t, pair, pair.A.RPC)
 	var log bytes.Buffer
 	r.log = slog.New(slog.NewTextHandler(&log, nil))
 	cleared := func(context.Context) bool { return pair.A.Uncleared(channel.A) == 0 }
@@ -71,45 +75,62 @@ func startHermesLate(t *testing.T, firstIsReceived bool) string {
 	return log.String()
 }
 
-func hermesFor(t *testing.T, pair *ibcclienttest.Pair) *relayer {
-	reach := func(c *ibcclienttest.Chain) Chain {
-		return Chain{ID: c.ID(), RPC: c.RPC, GRPC: c.ServeGRPC(), GasPrice: "0.001" + ibcclienttest.Denom, BlockTime: ibcclienttest.BlockTime}
+func hermesFor(t *testing.T, pair *ibcclienttest.Pair, rpcOfA string) *relayer {
+	reach := func(c *ibcclienttest.Chain, rpc string) Chain {
+		return Chain{ID: c.ID(), RPC: rpc, GRPC: c.ServeGRPC(), GasPrice: "0.001" + ibcclienttest.Denom}
 	}
 	r, err := newRelayer(Config{
-		Style: scenario.Hermes, Key: ibcclienttest.Key(0).Key, Hermes: "../../../.tools/hermes", Home: t.TempDir(),
-		Chain: reach(pair.A), Links: []Link{{Chain: reach(pair.B), ConnectionID: pair.Link.A.ConnectionID}},
+		Style: scenario.Hermes, Key: ibcclienttest.Key(0).Key, Hermes: "../../../.tools/hermes", Home: t.TempDir(), REST: testport.Reserve(t),
+		Chain: reach(pair.A, rpcOfA), Links: []Link{{Chain: reach(pair.B, pair.B.RPC), ConnectionID: pair.Link.A.ConnectionID}},
 	})
 	require.NoError(t, err)
 	return r
 }
 
-// These are ibc-go's own chains, with none of our node. They make over five blocks a second, and keep 100 states.
-// A packet now and then keeps the channel's worker alive, and it falls further behind with every block.
-func TestHermesKeepsUpWithAQuickChain(t *testing.T) {
-	if knownbug.Open(t, "K13", "packets were never settled") {
-		return
-	}
-	pair := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+// startHermes returns once Hermes has settled a first packet, with a way to send another.
+func startHermes(t *testing.T, pair *ibcclienttest.Pair, rpcOfA string) (channel ibcclient.Channel, send func()) {
 	channel, err := pair.Link.OpenTransfer(t.Context())
 	require.NoError(t, err)
-	payer, r := pair.A.NewAccount(), hermesFor(t, pair)
-	ctx, stop := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer stop()
-	running.Go(func() { assert.NoError(t, runUntil(ctx, r.work, func(context.Context) bool { return false })) })
-
-	send := func() {
+	payer, r := pair.A.NewAccount(), hermesFor(t, pair, rpcOfA)
+	send = func() {
 		_, err := payer.Submit(t.Context(), ibcclienttest.Transfer(channel.A, payer.Address(), payer.Address(), time.Hour))
 		require.NoError(t, err)
 	}
-	send()
+	send() // before it starts, since it would miss one that came between its scan and its subscription
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { assert.NoError(t, runUntil(t.Context(), r.work, func(context.Context) bool { return false })) })
 	pair.A.WaitCleared(channel.A)
+	return channel, send
+}
+
+// These are ibc-go's own chains, with none of our node. They make over five blocks a second, and keep 100 states.
+// So the channel's worker falls further behind with every block.
+func TestHermesKeepsUpWithAQuickChain(t *testing.T) {
+	pair := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	channel, send := startHermes(t, pair, pair.A.RPC)
 	for range 20 {
 		send()
 		pair.A.WaitBlocks(20)
 	}
-	if !assert.Eventually(t, func() bool { return pair.A.Uncleared(channel.A) == 0 }, 30*time.Second, watchEvery) {
-		t.Logf("%d of 21 packets were never settled", pair.A.Uncleared(channel.A))
-	}
+	pair.A.WaitCleared(channel.A)
+}
+
+// A websocket ends with its node, as when the old validators leave. Hermes is never told of the packets that are sent until it has another.
+func TestHermesDeliversAPacketWhoseEventItMissed(t *testing.T) {
+	pair := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	connected, cut := context.WithCancel(t.Context())
+	defer cut()
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: pair.A.RPC})
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/websocket" {
+			r = r.WithContext(connected)
+		}
+		node.ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	channel, send := startHermes(t, pair, proxy.Listener.Addr().String())
+	cut()
+	send()
+	pair.A.WaitCleared(channel.A)
 }

@@ -170,6 +170,8 @@ func readRelayers(file *table) []RelayerGroup {
 			Style:  get(t, "style", Skip, oneOf(Bisect, Skip, Hermes)),
 			Links:  get(t, "links", 1, asCount),
 			Behind: int64(get(t, "behind", 0, intBetween(0, 1<<31-1))),
+
+			TrustedNode: get(t, "trusted_node", false, asBool),
 		})
 	}
 	return groups

@@ -186,6 +186,8 @@ type RelayerGroup struct {
 	Style  Style
 	Links  int   // chains that each serves; 0 for all
 	Behind int64 // sleeps from the plan's approval until so many blocks after the last L
+	// TrustedNode has Hermes take its nodes' word, and so offer only the newest header.
+	TrustedNode bool
 }
 
 // Style is how a relayer updates a light client.
