@@ -70,8 +70,9 @@ func (r *Run) optedIn(listing record.Listing, height int64) (in bool) {
 // A showing is a proof that the chain took. Only the header and the operator that it names are read: what was so then is for the hub's record to say.
 type showing struct {
 	header   *Block
-	operator string // empty for the set
-	counts   int64  // the chain's first block after the delay
+	operator string    // empty for the set
+	began    time.Time // its delay
+	counts   int64     // the chain's first block after the delay
 }
 
 // showings are a leg's, less those that were replaced while they waited, or discarded when the client froze.
@@ -94,7 +95,7 @@ func (r *Run) showings(leg *Leg) (shown []showing) {
 		}
 		shown = slices.DeleteFunc(shown, func(s showing) bool { return s.operator == proof.operator && s.counts >= block.Height })
 		if counts := r.AfterDelay(leg.Follow, block, header.Time); counts < frozen {
-			shown = append(shown, showing{header, proof.operator, counts})
+			shown = append(shown, showing{header, proof.operator, Latest(block.Time, header.Time), counts})
 		}
 	}
 	return shown
@@ -109,9 +110,28 @@ func (r *Run) AfterDelay(terms *record.Following, taken *Block, dated time.Time)
 	return height
 }
 
-// mandates are those that a block of the chain may go by: the newest that counts, and earlier ones only if that may leave too few validators.
+// awaitsRenewal reports whether a set that is past its delay may still wait at a height, for an opt-in that was proven again within that
+// delay. It waits only if it gives the validator over a tenth more than the stake that its earlier opt-in proved.
+func awaitsRenewal(terms *record.Following, shown []showing, set showing, height int64) bool {
+	return slices.ContainsFunc(terms.Listings, func(listing record.Listing) bool {
+		var outgrown, renewed bool
+		for _, s := range shown {
+			switch stake := powerOf(listing, s.header); {
+			case s.operator != listing.Operator:
+			case s.counts <= height:
+				outgrown = s.header.Height < set.header.Height && powerOf(listing, set.header) > stake+stake/10
+			case s.began.Sub(set.began) <= terms.Delay:
+				renewed = true
+			}
+		}
+		return outgrown && renewed
+	})
+}
+
+// mandates are those that a block of the chain may go by: the newest that counts, and earlier ones only if that may leave too few validators,
+// or awaits a renewal.
 func (r *Run) mandates(terms *record.Following, shown []showing, height int64) (found []Mandate) {
-	var sets []*Block
+	var sets []showing
 	entries := map[string]*Block{}
 	for _, s := range shown {
 		staying := slices.DeleteFunc(slices.Clone(terms.Listings), func(l record.Listing) bool { return powerOf(l, s.header) == 0 })
@@ -120,10 +140,11 @@ func (r *Run) mandates(terms *record.Following, shown []showing, height int64) (
 		case s.operator != "":
 			entries[s.operator] = s.header
 		case len(staying) >= terms.MinValidators:
-			sets = append(sets, s.header)
+			sets = append(sets, s)
 		}
 	}
-	for _, header := range slices.Backward(sets) {
+	for _, set := range slices.Backward(sets) {
+		header := set.header
 		m, leavers := Mandate{Header: header, Power: map[verify.Address]int64{}}, map[verify.Address]int64{}
 		for _, listing := range terms.Listings {
 			address, entry, power := verify.AddressOf(listing.PubKey), entries[listing.Operator], powerOf(listing, header)
@@ -131,20 +152,22 @@ func (r *Run) mandates(terms *record.Following, shown []showing, height int64) (
 			case entry == nil || power == 0:
 			case r.optedIn(listing, entry.Height-1):
 				m.Power[address] = power
-				if slices.ContainsFunc(sets, func(set *Block) bool { return set.Height > entry.Height && powerOf(listing, set) == 0 }) {
+				if slices.ContainsFunc(sets, func(s showing) bool { return s.header.Height > entry.Height && powerOf(listing, s.header) == 0 }) {
 					m.Doubtful = append(m.Doubtful, address)
 				}
 			case slices.ContainsFunc(r.edits[listing.Operator], func(e edit) bool { return e.height < entry.Height && r.optedIn(listing, e.height) }):
 				leavers[address] = power
 			}
 		}
-		if len(m.Power)-len(m.Doubtful) >= terms.MinValidators {
-			return append(found, m)
+		enough := len(m.Power)-len(m.Doubtful) >= terms.MinValidators
+		if !enough {
+			for address, power := range leavers {
+				m.Power[address], m.Doubtful = power, append(m.Doubtful, address)
+			}
 		}
-		for address, power := range leavers {
-			m.Power[address], m.Doubtful = power, append(m.Doubtful, address)
+		if found = append(found, m); enough && !awaitsRenewal(terms, shown, set, height) {
+			break
 		}
-		found = append(found, m)
 	}
 	return found
 }
