@@ -351,6 +351,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [Only a quorum's word makes a state the latest](a-quorum-for-the-latest.md)
 - [A node that cannot check its clock goes by the latest that it has heard](the-latest-clock.md)
 - [The tests that went with their mechanisms](tests-that-went-with-their-mechanisms.md), an internal review
+- [H8. Three checks that failed a correct product on a starved host](bug-H8-three-checks-on-a-starved-host.md)
 
 ## Bugs
 

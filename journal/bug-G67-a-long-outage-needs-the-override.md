@@ -16,6 +16,7 @@ The next internal test forked the chain with it: [G80](bug-G80-a-stale-memo.md).
 | The same boot's id | A volume is rolled back with no reboot. |
 | A remote signer that has the node's last signature | It may have been on the same disk. |
 | The old set, at L | It has no vote at L+1, so the chain can go on without its hearing. |
+| Precommits for L that are dated after the node's start | The old set also casts those in a later round if it missed L's first commit, which the new set may have seen and built on. So a set that is away for five minutes from H lets L commit, and then needs the override. |
 
 **Open.** Take any set, a sole validator too, with h undecided at time s, and let t be any later time.
 

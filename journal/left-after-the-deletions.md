@@ -2,13 +2,6 @@
 
 This lists, as of 10 January 2027, what the work since 0.3.0 left undone or untried. Open bugs are in [the README](../README.md#known-issues), and are not repeated.
 
-## Failures in CI that were not mended
-
-These came in one run, at 7e967082, while the host withheld 32 to 37% of the CPU. Each test had passed in the two runs before.
-
-- **`TestTheChainFollowsAStockChainAndComesBack` failed checks 1.5 and 5.6, and that may be a wrong answer.** The first set gave one validator 37.53% of the power, where the audit found 36.19% due. The followed chain's stake changes every 4 s, and another validator's stake was proven again at about the time of the arming. The module counts an outdated entry for its proven stake and a tenth, as the guide says, and the audit may not allow for that. Or the swap did not wait for the proof as it should. That is a guess from the logs. The rules of following have not changed since 0.3.0.
-- In `TestANodeJoinsAndSaysThatOlderTransactionsArePruned` the joiner fell far behind and restarted itself, and a count that must be positive was then 0.
-
 ## Targets that were missed
 
 | Target | Where it stands |

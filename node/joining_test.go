@@ -92,11 +92,14 @@ func joinsAndSaysPruned(t *testing.T, nodes []*process) {
 	validator.awaitReady(validator.awaitSaved(old) + 4*snapshotEvery)
 
 	joiner.joinFromNothing(validator)
-	joiner.awaitReady(validator.status().Height)
-	require.NotEmpty(t, joiner.logLines("Fetched a verified checkpoint"))
-	status := joiner.status()
-	require.Positive(t, status.StateBytesFetched)
+	joiner.awaitLog("Fetched a verified checkpoint")
+	var status nodestatus.Status // It counts for one process, and a joiner that falls far behind restarts itself.
+	joiner.await("count what it has fetched", func() bool {
+		status = joiner.status()
+		return status.StateBytesFetched > 0
+	})
 	require.Equal(t, status.StateBytesTotal, status.StateBytesFetched)
+	joiner.awaitReady(validator.status().Height)
 	require.GreaterOrEqual(t, validator.status().StateBytesServed, status.StateBytesFetched)
 
 	recent := payment(t, 2)

@@ -2,15 +2,18 @@ package load
 
 import (
 	"context"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/testport"
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/rehearsal/internal/testnet"
 )
@@ -44,39 +47,42 @@ func (r *running) fixedAttempts() (attempts []record.Entry, saved map[record.Has
 
 func TestAFixedWalletSendsOnceAndMovesOnlyWhenItsNodeIsGone(t *testing.T) {
 	network, gone := testnet.Start(t, testnet.Options{Nodes: 1}), t.TempDir()
-	closed := testnet.Listen(t)
-	require.NoError(t, closed.Close())
+	down := testport.Reserve(t)
 	load := startLoad(t, network, withFixed(network, gone), func(cfg *Config) {
-		cfg.Fixed.Nodes = append(cfg.Fixed.Nodes, Node{Name: "down", RPC: closed.Addr().String()})
+		cfg.Fixed.Nodes = append(cfg.Fixed.Nodes, Node{Name: "down", RPC: down})
 	})
-	count := func(node string, wasSaved bool) (n int) {
+	testnet.Await(t, "more failures than there are wallets", func() bool {
 		attempts, saved := load.fixedAttempts()
-		for _, entry := range attempts {
-			if entry.Node == node && saved[entry.Attempt.Tx] == wasSaved {
-				n++
-			}
-		}
-		return n
-	}
-	testnet.Await(t, "more failures than there are wallets", func() bool { return count("down", false) > testnet.Accounts })
+		failed := slices.DeleteFunc(attempts, func(entry record.Entry) bool { return entry.Node != "down" || saved[entry.Attempt.Tx] })
+		return len(failed) > testnet.Accounts
+	})
 
 	require.NoError(t, os.WriteFile(filepath.Join(gone, "down"), nil, 0o600))
-	before, _ := load.fixedAttempts()
-	want := count("peer0", true) + testnet.Accounts
-	testnet.Await(t, "the wallets to move", func() bool { return count("peer0", true) >= want })
+	left := time.Now()
+	dueSince := func() map[record.Hash]bool {
+		due := map[record.Hash]bool{}
+		for _, entry := range testnet.Entries(t, load.dir) {
+			if entry.Tx != nil && entry.Tx.Fixed && entry.Tx.Due.After(left) {
+				due[record.HashOf(entry.Tx.Bytes)] = true
+			}
+		}
+		return due
+	}
+	testnet.Await(t, "the wallets to move", func() bool {
+		_, saved := load.fixedAttempts()
+		due := dueSince()
+		maps.DeleteFunc(due, func(hash record.Hash, _ bool) bool { return !saved[hash] })
+		return len(due) >= testnet.Accounts
+	})
 	load.finish()
 
 	attempts, _ := load.fixedAttempts()
-	sent, left := map[record.Hash]bool{}, before[len(before)-1].At
-	var stayed int
+	sent, later := map[record.Hash]bool{}, dueSince()
 	for _, entry := range attempts {
 		require.False(t, sent[entry.Attempt.Tx], "sent twice")
 		sent[entry.Attempt.Tx] = true
-		if entry.Node == "down" && entry.Attempt.Sent.After(left) {
-			stayed++
-		}
+		require.False(t, entry.Node == "down" && later[entry.Attempt.Tx], "a payment went to a node that had left before it was due")
 	}
-	require.Less(t, stayed, testnet.Accounts/2, "only those already on their way")
 }
 
 // twoFaced refuses every fifth transaction with a code, and proposes it all the same if it is told to.
