@@ -27,10 +27,3 @@ func Ring(bell chan<- struct{}) {
 	default:
 	}
 }
-
-// Either returns a context like ctx, which also ends soon after the other has.
-func Either(ctx, other context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	forget := context.AfterFunc(other, cancel)
-	return ctx, func() { forget(); cancel() }
-}

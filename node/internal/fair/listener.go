@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"math"
 	"net"
+	"syscall"
 )
 
 // Listen shares so many connections among clients, or any number for 0. Unlike a listener that stops accepting
@@ -63,6 +64,18 @@ func (c *Conn) Close() error {
 	c.intake.close()
 	c.Leave()
 	return c.Conn.Close()
+}
+
+// Socket returns nil if the connection is not one of the system's.
+func (c *Conn) Socket() (socket syscall.RawConn) {
+	conn := c.Conn
+	if public, is := conn.(*givingWay); is {
+		conn = public.Conn
+	}
+	if own, is := conn.(syscall.Conn); is {
+		socket, _ = own.SyscallConn() // nil if it has failed
+	}
+	return socket
 }
 
 // Client is who is at the other end.

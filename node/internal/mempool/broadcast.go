@@ -10,6 +10,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/trace"
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/fair"
 )
@@ -89,7 +90,7 @@ func (b *broadcast) answer(ctx context.Context) (*Answer, error) {
 	case height == 0 && b.isPlainlyTurnedAway():
 		return nil, b.turnedAway()
 	}
-	ctx, cancel := context.WithDeadline(ctx, b.Since.Add(b.patience()))
+	ctx, cancel := wait.Until(ctx, b.Since.Add(b.patience()))
 	defer cancel()
 	answer, err := b.await(ctx)
 	if b.Mode == Commit && errors.Is(err, errNoBlock) {
@@ -141,6 +142,8 @@ type broadcast struct {
 	// refusal is the backend's or, if the transaction is unread, the front end's own.
 	refusal error
 	unread  bool
+	// hasWaited is set once it has been postponed.
+	hasWaited bool
 	// before is the request's last call, or nil. told is nil unless this one has been turned away.
 	before *broadcast
 	told   error
@@ -166,8 +169,8 @@ func (b *broadcast) await(ctx context.Context) (*Answer, error) {
 	if b.refusal != nil && b.Blocks.ranAt(b.key) == 0 {
 		return b.refuse(ctx, b.refusal)
 	}
-	for first := true; ; first = false {
-		round := *b.round.Load()
+	for first := !b.hasWaited; ; first = false {
+		round := b.waiting.current()
 		held := b.Backend.Holds(b.key) // before the look at blocks, which take it from the backend after they have run it
 		switch height := b.Blocks.ranAt(b.key); {
 		case height > 0:
@@ -181,9 +184,7 @@ func (b *broadcast) await(ctx context.Context) (*Answer, error) {
 				return answer, err
 			}
 		}
-		select {
-		case <-round:
-		case <-ctx.Done():
+		if !b.awaitNews(ctx, round) {
 			return nil, errNoBlock
 		}
 	}

@@ -16,11 +16,12 @@ import (
 	"example.org/changeover/node/internal/txindex"
 )
 
-// idleRound is the longest time between two rounds, on a chain that makes no empty blocks or has stalled.
-const idleRound = 250 * time.Millisecond
-
-// restPerWaiter is the least for each client that waits, while no block comes. They are all woken at once, and votes would queue behind them.
-const restPerWaiter = 5 * time.Millisecond
+const (
+	// While no block comes, a round takes restPerWaiter for each client that waits, within these bounds.
+	idleRound, longestRound, restPerWaiter = 250 * time.Millisecond, 2 * time.Second, 5 * time.Millisecond
+	// followingFor is how long the finding stands that the node is near the tip. To make it costs more than to read a request.
+	followingFor = 20 * time.Millisecond
+)
 
 // Config is all that a [Front] needs.
 type Config struct {
@@ -73,8 +74,8 @@ type Front struct {
 	refusals ration
 	headway  headway
 
-	round    atomic.Pointer[chan struct{}] // closed at the end of the next
-	caughtUp atomic.Bool                   // at any time since the start
+	waiting  waiting
+	caughtUp atomic.Bool // at any time since the start
 	stopping atomic.Bool
 	// unanswered counts the broadcasts that have begun. Once parted has ended, none waits.
 	unanswered atomic.Int64
@@ -89,8 +90,17 @@ func New(config Config) (*Front, error) {
 		return nil, fmt.Errorf("read the transactions that an earlier version accepted: %w", err)
 	}
 	f.saved.Store(new(f.readSaved()))
-	f.behind = func() error { return f.Tip.Now().Require(tip.Following) }
-	f.round.Store(new(make(chan struct{})))
+	var followed atomic.Pointer[time.Time]
+	f.behind = func() error {
+		if last := followed.Load(); last != nil && time.Since(*last) < followingFor {
+			return nil
+		}
+		now, err := time.Now(), f.Tip.Now().Require(tip.Following)
+		if err == nil {
+			followed.Store(&now)
+		}
+		return err
+	}
 	f.parted, f.part = context.WithCancel(context.Background())
 	return f, nil
 }
@@ -100,7 +110,9 @@ func (f *Front) Run(ctx context.Context) {
 	var draining sync.WaitGroup
 	defer draining.Wait()
 	draining.Go(func() { f.drainLeftovers(ctx) })
-	for ctx.Err() == nil {
+	defer f.endRound()
+	defer f.part()
+	for parting := f.parted.Done(); ctx.Err() == nil; {
 		// A block answers nobody until it is vouched for. To wake thousands at its commit would only hold up the next proposal.
 		vouched := f.Tip.NextVouched()
 		if f.endRound(); !f.caughtUp.Load() {
@@ -108,14 +120,13 @@ func (f *Front) Run(ctx context.Context) {
 		}
 		select {
 		case <-vouched:
-		case <-time.After(min(max(idleRound, time.Duration(f.unanswered.Load())*restPerWaiter), 2*time.Second)):
+		case <-time.After(min(max(idleRound, time.Duration(f.unanswered.Load())*restPerWaiter), longestRound)):
+		case <-parting:
+			parting = nil
 		case <-ctx.Done():
 		}
 	}
 }
-
-// endRound wakes every broadcast that is waiting.
-func (f *Front) endRound() { close(*f.round.Swap(new(make(chan struct{})))) }
 
 // vouched is the last block whose state may be served. It has the time of the very last, which is no result of execution.
 func (f *Front) vouched() tip.Block {

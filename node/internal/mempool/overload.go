@@ -63,7 +63,7 @@ func (h *headway) hasReached(rank time.Time) bool {
 
 // untilTooLate ends a request's wait for a backend's checks, which have no bound of their own, in time for its answer.
 func untilTooLate(ctx context.Context, since time.Time) (context.Context, context.CancelFunc) {
-	return context.WithDeadline(ctx, since.Add(rpc.LongestHold-verdictPatience))
+	return wait.Until(ctx, since.Add(rpc.LongestHold-verdictPatience))
 }
 
 var errNoTurn = fmt.Errorf("%w: too many transactions wait to be checked", ErrFull)

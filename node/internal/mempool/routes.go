@@ -58,21 +58,52 @@ func (f *Front) answerCalls(ctx context.Context, calls []rpctypes.RPCRequest) (a
 		}
 	}
 	ctx, cancel := f.untilParted(ctx)
-	defer cancel()
 	broadcasts := f.beginCalls(ctx, requests)
+	if broadcasts[0].answerLater(ctx, cancel, rpctypes.RPCRequest{ID: calls[0].ID}) {
+		return rpc.Later
+	}
+	defer cancel()
 	answers = make([]rpctypes.RPCResponse, len(calls))
 	for i, call := range calls {
-		b := &broadcasts[i]
-		switch answer, err := b.answerCall(ctx); {
-		case err != nil:
-			answers[i] = rpc.Answer(call, nil, err)
-		case b.Mode != Commit && answer.Check.IsOK():
-			answers[i] = rpctypes.RPCResponse{JSONRPC: "2.0", ID: call.ID, Result: encodeAccepted(b.key)}
-		default:
-			answers[i] = rpc.Answer(call, answer.result(b.Request), nil)
-		}
+		answers[i] = broadcasts[i].respond(ctx, call)
 	}
 	return answers
+}
+
+// answerLater reports whether it has taken over a call, and the cancelling of its context.
+func (b *broadcast) answerLater(ctx context.Context, cancel func(), call rpctypes.RPCRequest) (postponed bool) {
+	client, can := rpc.Postponable(ctx)
+	if !can {
+		return false
+	}
+	leave := b.Waiters.Enter(ctx)
+	postponed = b.postpone(ctx, func(ran bool) {
+		if leave(); !ran {
+			client.AnswerBy(call, func() rpctypes.RPCResponse {
+				defer cancel()
+				return b.respond(ctx, call)
+			})
+			return
+		}
+		client.Answer(b.accepted(call))
+		b.unanswered.Add(-1)
+		cancel()
+	})
+	if !postponed {
+		leave()
+	}
+	return postponed
+}
+
+func (b *broadcast) respond(ctx context.Context, call rpctypes.RPCRequest) rpctypes.RPCResponse {
+	switch answer, err := b.answerCall(ctx); {
+	case err != nil:
+		return rpc.Answer(call, nil, err)
+	case b.Mode != Commit && answer.Check.IsOK():
+		return b.accepted(call)
+	default:
+		return rpc.Answer(call, answer.result(b.Request), nil)
+	}
 }
 
 // readParams needs no JSON decoder for what nearly every client sends.
@@ -85,6 +116,10 @@ func readParams(call rpctypes.RPCRequest, tx *cmttypes.Tx, hasty *bool) bool {
 		}
 	}
 	return rpc.Params(call, "tx,hasty", tx, hasty) || rpc.Params(call, "tx", tx)
+}
+
+func (b *broadcast) accepted(call rpctypes.RPCRequest) rpctypes.RPCResponse {
+	return rpctypes.RPCResponse{JSONRPC: "2.0", ID: call.ID, Result: encodeAccepted(b.key)}
 }
 
 // encodeAccepted is CometBFT's encoding of code 0.

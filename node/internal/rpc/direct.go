@@ -6,14 +6,12 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"net/url"
 	"os"
-	"strconv"
+	"syscall"
 	"time"
 
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 
-	"example.org/changeover/internal/admit"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/serving"
 )
@@ -28,8 +26,6 @@ const (
 	// unwatched is how long a call waits before it is worth a goroutine to see whether its client has gone.
 	unwatched = time.Second
 )
-
-var rootURL = &url.URL{Path: "/"}
 
 type directListener struct {
 	net.Listener
@@ -52,11 +48,15 @@ type directConn struct {
 	between  bool   // two requests
 	early    []byte // of the next request, which came during the last
 
-	request *http.Request // stands for each broadcast
+	// These are for all of its broadcasts, and are made at the first.
+	ctx     context.Context
 	hungUp  context.CancelFunc
+	socket  syscall.RawConn // nil if it has none
 	watcher *time.Timer
 	watched chan struct{}
-	reply   reply
+	// owed holds a token from when a broadcast is taken until its answer has been written.
+	owed     chan struct{}
+	answered time.Time // the last
 }
 
 // withConn is for [http.Server.ConnContext].
@@ -89,32 +89,41 @@ func (c *directConn) Read(into []byte) (int, error) {
 	if !c.between {
 		return c.read(into)
 	}
-	for c.between = false; ; {
-		n, err := c.read(into)
-		if err != nil || len(into) != httpBufferBytes {
+	c.between = false
+	n, err := c.read(into)
+	if err != nil || len(into) != httpBufferBytes || !c.serve(into[:n]) {
+		return n, err
+	}
+	for {
+		if n, err = c.readAfterAnswer(into); err != nil || !c.serve(into[:n]) {
+			_ = c.SetReadDeadline(c.idleUntil()) // if it is closed, the next read says so
 			return n, err
-		}
-		if answered, err := c.serve(into[:n]); err != nil {
-			return 0, errors.Join(err, c.Close())
-		} else if !answered {
-			return n, nil
 		}
 	}
 }
 
-// serve writes over the text, if it answers that.
-func (c *directConn) serve(text []byte) (answered bool, _ error) {
-	s, timeouts := c.listener.server, c.listener.timeouts
-	s.underway.Enter()
-	defer s.underway.Leave()
-	if !c.answer(text) {
-		return false, nil
+// readAfterAnswer returns only once the last broadcast has its answer. Meanwhile it is what sees that the client has gone.
+func (c *directConn) readAfterAnswer(into []byte) (int, error) {
+	for {
+		n, err := c.read(into)
+		timedOut := errors.Is(err, os.ErrDeadlineExceeded)
+		if err != nil && !timedOut && len(c.owed) > 0 { // a client that has only stopped sending may still want its answer
+			time.AfterFunc(unwatched, c.hungUp)
+		}
+		until := time.Now().Add(c.listener.timeouts.ReadTimeout)
+		if !timedOut || len(c.owed) == 0 {
+			c.owed <- struct{}{}
+			<-c.owed
+			until = c.idleUntil()
+		}
+		if !timedOut || time.Until(until) <= 0 {
+			return n, err
+		}
+		_ = c.SetReadDeadline(until) // it is moved only when it has passed, which spares each request a timer
 	}
-	now := time.Now()
-	_, _ = c.Conn.SetWriteDeadline(now.Add(timeouts.WriteTimeout)), c.SetReadDeadline(now.Add(timeouts.ReadTimeout)) // if it is closed, the write says so
-	_, err := c.Write(c.reply.appendTo(text[:0], now, s.direct.Load().time))
-	return true, err
 }
+
+func (c *directConn) idleUntil() time.Time { return c.answered.Add(c.listener.timeouts.ReadTimeout) }
 
 func (c *directConn) read(into []byte) (int, error) {
 	if n := copy(into, c.early); n > 0 {
@@ -126,49 +135,77 @@ func (c *directConn) read(into []byte) (int, error) {
 
 // directRoutes are what a [directConn] needs of the routes.
 type directRoutes struct {
-	dispatcher
-	time func() time.Time // may be nil
+	shortcuts []Shortcut
+	time      func() time.Time // may be nil
 }
 
-// answer makes the reply, if the text is exactly one request, with one plain broadcast.
-func (c *directConn) answer(text []byte) (answered bool) {
+// serve reports whether it has taken the text, which it does if that is exactly one request, with one plain broadcast.
+func (c *directConn) serve(text []byte) (taken bool) {
 	s, routes, body := c.listener.server, c.listener.server.direct.Load(), plainPost(text)
-	if int64(len(body)) > routes.limits.MaxBodyBytes || !bytes.Contains(body, []byte(`"broadcast_tx_`)) || s.open.Err() != nil {
+	if int64(len(body)) > s.config.MaxBodyBytes || !bytes.Contains(body, []byte(`"broadcast_tx_`)) {
 		return false
 	}
 	calls := plainCalls(body)
 	if len(calls) != 1 || calls[0].Method != "broadcast_tx_sync" && calls[0].Method != "broadcast_tx_async" { // whose answers are short
 		return false
 	}
-	if c.request == nil {
-		ctx, cancel := context.WithCancel(fair.WithConn(context.Background(), c.Conn))
-		c.request, c.hungUp = (&http.Request{Method: http.MethodPost, URL: rootURL}).WithContext(ctx), cancel
+	if s.underway.Enter(); s.open.Err() != nil {
+		s.underway.Leave()
+		return false
 	}
-	defer c.watchLater()()
-	defer func() { _ = recover() }() // net/http's handlers will meet the same, and say so. A broadcast may be repeated.
-	c.reply = c.reply[:0]
-	serving.As(serving.Request, func() { s.shares.serve(&c.reply, c.request, routes.limits.MaxBodyBytes, routes.only(calls)) })
-	return len(c.reply) > 0
+	if c.ctx == nil {
+		c.prepare()
+	}
+	c.owed <- struct{}{}
+	conn, shared := c.Conn.(*fair.Conn)
+	if shared {
+		conn.Serve()
+		conn.Meter(s.shares.buffers, weighHead)
+	}
+	answers := c.ask(routes.shortcuts, calls)
+	if len(answers) > 0 {
+		Postponed{c}.Answer(answers[0])
+	} else if answers == nil {
+		c.settle()
+	}
+	return answers != nil
 }
 
-// only writes nothing if no shortcut takes the calls.
-func (d *directRoutes) only(calls []rpctypes.RPCRequest) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if ctx := r.Context(); visitOf(ctx).work(ctx, light) {
-			d.takeShortcut(w, r, calls)
-		}
+func (c *directConn) prepare() {
+	c.ctx, c.hungUp = context.WithCancel(context.WithValue(fair.WithConn(context.Background(), c.Conn), postponedKey{}, c))
+	c.owed = make(chan struct{}, 1)
+	if conn, shared := c.Conn.(*fair.Conn); shared {
+		c.socket = conn.Socket()
 	}
+}
+
+// settle ends a broadcast.
+func (c *directConn) settle() {
+	<-c.owed
+	c.listener.server.underway.Leave()
+}
+
+// ask returns nil if no shortcut takes the calls.
+func (c *directConn) ask(shortcuts []Shortcut, calls []rpctypes.RPCRequest) (answers []rpctypes.RPCResponse) {
+	c.watchLater()
+	defer c.stopWatching()
+	defer func() { _ = recover() }() // net/http's handlers will meet the same, and say so. A broadcast may be repeated.
+	serving.As(serving.Request, func() {
+		for i := 0; i < len(shortcuts) && answers == nil; i++ {
+			answers = shortcuts[i](c.ctx, calls)
+		}
+	})
+	return answers
 }
 
 // watchLater ends the call's context if it takes long, and its client hangs up.
-func (c *directConn) watchLater() (stop func()) {
+func (c *directConn) watchLater() {
 	if c.watcher == nil {
 		c.watched = make(chan struct{}, 1)
 		c.watcher = time.AfterFunc(unwatched, c.watch)
 	} else {
 		c.watcher.Reset(unwatched)
 	}
-	return c.stopWatching
 }
 
 func (c *directConn) watch() {
@@ -188,27 +225,4 @@ func (c *directConn) stopWatching() {
 		_ = c.SetReadDeadline(time.Unix(1, 0))
 		<-c.watched
 	}
-}
-
-// A reply is the body of one.
-type reply []byte
-
-func (*reply) Header() http.Header { return http.Header{} }
-func (*reply) WriteHeader(int)     {}
-
-func (r *reply) Write(text []byte) (int, error) {
-	*r = append(*r, text...)
-	return len(text), nil
-}
-
-// appendTo adds the headers that it would get from net/http and the handlers.
-func (r *reply) appendTo(text []byte, now time.Time, told func() time.Time) []byte {
-	text = append(text, "HTTP/1.1 200 OK\r\nContent-Type: application/json"...)
-	if told != nil {
-		text = told().UTC().AppendFormat(append(text, "\r\n"+admit.TimeHeader+": "...), time.RFC3339Nano)
-	}
-	text = strconv.AppendInt(append(text, "\r\nX-Server-Time: "...), now.Unix(), 10)
-	text = now.UTC().AppendFormat(append(text, "\r\nDate: "...), http.TimeFormat)
-	text = strconv.AppendInt(append(text, "\r\nContent-Length: "...), int64(len(*r)), 10)
-	return append(append(text, "\r\n\r\n"...), *r...)
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/testport"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/serving"
 )
 
@@ -86,7 +87,7 @@ func cameDirectly(ctx context.Context) bool { return ctx.Value(http.ServerContex
 func TestAPlainBroadcastGetsWhatNetHTTPWouldGiveWithoutIt(t *testing.T) {
 	direct := make(chan bool, 2)
 	c := newCaller(t, func(ctx context.Context, params string) {
-		if strings.Contains(params, "panics") || serving.Current() != serving.Request || visitOf(ctx) == nil {
+		if strings.Contains(params, "panics") || serving.Current() != serving.Request || fair.ConnOf(ctx) == nil {
 			panic("as asked")
 		}
 		if !strings.Contains(params, "declined") {

@@ -26,6 +26,9 @@ type headerKey struct{}
 
 // Answer is a [Shortcut] for a lone call of one of them.
 func (l *Lookups) Answer(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
+	if len(calls) > 1 || isBroadcast(calls[0].Method) {
+		return nil
+	}
 	var (
 		call               = calls[0]
 		request            = &rpctypes.Context{JSONReq: &call, HTTPReq: new(http.Request).WithContext(ctx)}
@@ -38,7 +41,6 @@ func (l *Lookups) Answer(ctx context.Context, calls []rpctypes.RPCRequest) []rpc
 	)
 	request.HTTPReq.Header, _ = ctx.Value(headerKey{}).(http.Header)
 	switch {
-	case len(calls) > 1:
 	case call.Method == "abci_query" && Params(call, "path,data,height,prove", &path, &data, &height, &prove):
 		result, err := l.ABCIQuery(request, path, data, height, prove)
 		return spelt(call, result, err, results.EncodeQuery)

@@ -155,7 +155,7 @@ func (s *Server) Serve(routes Routes) {
 	}
 	handler = rpcserver.RecoverAndLogHandler(handler, s.log)
 	s.handler.Store(&handler)
-	s.direct.Store(&directRoutes{forClients, routes.Time})
+	s.direct.Store(&directRoutes{routes.Shortcuts, routes.Time})
 	s.lookups.Store(routes.Lookups)
 }
 
