@@ -142,7 +142,7 @@ func benchmarkPayment(b *testing.B, shortcuts bool, others int) {
 		checker := typed.At(app.BaseApp, app.GetContextForCheckTx(nil))
 		for _, encoded := range block {
 			tx, _ := typed.Parse(encoded)
-			checker.Admits(&tx)
+			checker.Admits(&tx, nil)
 		}
 		watch.lap("admit")
 		failed, senders = failed+decide(block...), senders[len(block):]

@@ -30,6 +30,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/x/bank"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/spf13/viper"
+	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -77,10 +78,16 @@ func (w *twins) edit(change func(sdk.Context, *larkspur.App)) {
 	w.decide(nil)
 }
 
+// admits is true of a payment that the pool would take after so many others with the same fee.
 func (w *twins) admits(encoded []byte) bool {
 	tx, ok := typed.Parse(encoded)
-	_, admitted := typed.At(w.quick.BaseApp, w.quick.GetContextForCheckTx(nil)).Admits(&tx)
-	return ok && admitted
+	checker := typed.At(w.quick.BaseApp, w.quick.GetContextForCheckTx(nil))
+	if !ok || checker == nil {
+		return false
+	}
+	standing, admitted := checker.Admits(&tx, nil)
+	fees, overflow := new(uint256.Int).MulOverflow(&tx.Fee.Amount, uint256.NewInt(tx.Sequence-standing.Sequence+1))
+	return admitted && !overflow && !standing.Funds.Lt(fees)
 }
 
 func (e *envelope) send() sdk.Msg {

@@ -52,7 +52,7 @@ func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) error {
 
 // Check says what Admit would of a new transaction, and keeps nothing.
 func (b *Backend) Check(tx cmttypes.Tx) error {
-	return refusalOf(b.pool.readAndAdmit(incomingOf(tx), asQuestion))
+	return refusalOf(b.pool.admitAtOnce(tx, asQuestion))
 }
 
 // refusalOf puts the application's refusal where clients look for it.
@@ -73,7 +73,7 @@ func (b *Backend) Holds(key cmttypes.TxKey) bool { return b.pool.get(ID(key)) !=
 
 // SubmitHeartbeat waits in no line.
 func (b *Backend) SubmitHeartbeat(tx []byte) error {
-	if err := b.pool.readAndAdmit(incomingOf(tx), fromNode); !errors.Is(err, mempool.ErrSeen) {
+	if err := b.pool.admitAtOnce(tx, fromNode); !errors.Is(err, mempool.ErrSeen) {
 		return err
 	}
 	return nil

@@ -39,6 +39,11 @@ type chain struct {
 
 func newChain(t testing.TB, limits Limits) *chain { return newChainOf(t, limits, larkspur.Plain) }
 
+// newChainWithOwnAnte is a fast node's, in an application for which nothing can stand in.
+func newChainWithOwnAnte(t testing.TB) *chain {
+	return newChainOf(t, testLimits, &larkspur.Variant{Add: larkspur.Plain.Add})
+}
+
 func newChainOf(t testing.TB, limits Limits, variant *larkspur.Variant) *chain {
 	return newChainWith(t, limits, variant, viper.New())
 }
@@ -98,10 +103,12 @@ func (c *chain) submitSince(ctx context.Context, tx []byte, asked time.Time) err
 	return c.Pool.submit(ctx, mempool.Offer{Tx: tx, Since: asked, Patient: true})
 }
 
-func (c *chain) hear(tx []byte, how depth) error { return c.Pool.hear(incomingOf(tx), how) }
-
-func (c *chain) readAndAdmit(tx []byte, from origin) error {
-	return c.Pool.readAndAdmit(incomingOf(tx), from)
+func (c *chain) hear(tx []byte, how depth) error {
+	heard, err := c.prepare(incomingOf(tx), fromPeer, how)
+	if err != nil {
+		return err
+	}
+	return c.admit(heard)
 }
 
 func (c *chain) holds(id ID) bool { return c.get(id) != nil }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"time"
 
-	cmttypes "github.com/cometbft/cometbft/types"
-
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/mempool"
@@ -28,7 +26,6 @@ const (
 // deliver puts what a peer has sent in its inbox, whether or not it was asked for.
 func (r *Reactor) deliver(p *peer, inboxTxs []inboxTx) {
 	var askedAt time.Time
-	var posted cmttypes.Txs
 	for _, l := range inboxTxs {
 		at, asked := p.asked[l.id]
 		switch askedAt = cmp.Or(askedAt, at); {
@@ -41,13 +38,8 @@ func (r *Reactor) deliver(p *peer, inboxTxs []inboxTx) {
 				p.offered = appendUpTo(p.offered, r.pool.limits.Txs, l.id)
 			}
 		case !p.hasLeft():
-			if r.expect(l.id, p, time.Time{}); p.listed && r.pool.app != nil {
-				posted = append(posted, l.tx)
-			}
+			r.expect(l.id, p, time.Time{})
 		}
-	}
-	if len(posted) > 1 {
-		r.pool.foresee(posted[1:])
 	}
 	if !askedAt.IsZero() {
 		p.answers += (time.Since(askedAt) - p.answers) / 4
@@ -56,6 +48,7 @@ func (r *Reactor) deliver(p *peer, inboxTxs []inboxTx) {
 
 // check admits what a peer sent, in order, until a little after it leaves: its last words may be all that it held.
 func (r *Reactor) check(p *peer) {
+	defer r.pool.dismiss(&p.lobby)
 	var giveUp time.Time
 	for giveUp.IsZero() {
 		select {
@@ -91,8 +84,9 @@ func (r *Reactor) checkNext(p *peer) bool {
 		}
 		return true
 	}
-	if p.idled = 0; p.listed && r.pool.app != nil {
-		return r.checkRun(p)
+	if p.idled = 0; r.mustPause(p) {
+		time.Sleep(longestTurn)
+		return true
 	}
 	r.mu.Lock()
 	l, ok := p.inbox.next()
@@ -108,14 +102,23 @@ func (r *Reactor) checkNext(p *peer) bool {
 			r.mu.Unlock()
 			r.punish(p, took)
 			return true
-		} else if time.Since(began) > idlePoll {
+		} else if time.Since(began) > idlePoll || r.mustPause(p) {
 			r.mu.Unlock()
 			return true
 		}
 		l, ok = p.inbox.next()
 		r.mu.Unlock()
 	}
+	if p.hasLeft() && r.pool.isBusyWith(&p.lobby, 0) {
+		time.Sleep(longestTurn)
+		return true
+	}
 	return false
+}
+
+// mustPause keeps a listed peer from leaving more with the pool than the application takes.
+func (r *Reactor) mustPause(p *peer) bool {
+	return p.listed && r.pool.app != nil && r.pool.isBusyWith(&p.lobby, p.lobby.capacity/2)
 }
 
 // dropStale keeps only the newest of what a peer has sent and offered, while this node is far behind.
@@ -163,56 +166,90 @@ func (r *Reactor) punish(p *peer, took time.Duration) {
 // hear lets all strangers together have at most half of the cores, and takes nothing on trust from them.
 func (r *Reactor) hear(p *peer, l inboxTx) (took time.Duration, err error) {
 	how := inFull
-	if p.listed && r.pool.app == nil {
+	if p.listed && l.leftAt.IsZero() {
 		how = p.trust.depth()
 	} else if !p.listed {
 		p.turns.await(r.strangers)
 		defer func() { p.turns.spend(r.strangers, took) }()
 	}
 	began := time.Now()
-	err = r.pool.hear(incoming{id: l.id, tx: l.tx, told: l.told}, how)
+	err = r.admit(p, l, how)
 	p.trust.learn(how, err)
 	return time.Since(began), err
 }
 
+// errLeft says that the pool has yet to check a transaction, and will tell the verdict.
+var errLeft = errors.New("in line for its check")
+
+// admit leaves a transaction with the pool if it is early, or if that would keep a listed peer's next from being read meanwhile.
+func (r *Reactor) admit(p *peer, l inboxTx, how depth) error {
+	c, err := r.pool.prepare(incoming{id: l.id, tx: l.tx, told: l.told}, fromPeer, how)
+	if err != nil {
+		return err
+	}
+	if p.listed && l.leftAt.IsZero() && r.pool.queuesUp(c) {
+		if err = r.pool.refuseEarly(c); err == nil {
+			r.leave(p, l, c)
+			r.pool.enqueue(c)
+			return errLeft
+		}
+	} else {
+		err = r.pool.admit(c)
+	}
+	if g, early := errors.AsType[gap](err); early {
+		r.leave(p, l, c)
+		r.park(p, c, g)
+	}
+	return err
+}
+
+// leave readies a candidate for the pool's keeping. If that does not admit it, the peer's own checker has it again, and answers for its cost.
+func (r *Reactor) leave(p *peer, l inboxTx, c *candidate) {
+	l.leftAt = cmp.Or(l.leftAt, time.Now())
+	c.lobby, c.rank = &p.lobby, l.leftAt
+	c.tell = func(verdict error) {
+		g, early := errors.AsType[gap](verdict)
+		if early {
+			r.park(p, c, g)
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if early || verdict == nil || errors.Is(verdict, mempool.ErrSeen) {
+			r.file(p, &p.inbox, l, verdict)
+		} else if !p.hasLeft() {
+			p.inbox.putBack(l)
+			r.expect(l.id, p, time.Time{})
+			wait.Ring(p.mail)
+		}
+	}
+}
+
+func (r *Reactor) park(p *peer, c *candidate, g gap) {
+	if !r.pool.park(c, g.claimed) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		p.recall.Dropped()
+	}
+}
+
 // file deals with a transaction that has had its check.
 func (r *Reactor) file(p *peer, in *inbox, l inboxTx, verdict error) {
+	if errors.Is(verdict, errLeft) {
+		return
+	}
 	if r.release(l.id, p); len(p.offered) > 0 && len(p.asked) == maxAsked/2 {
 		p.hurry()
 	}
-	switch g, early := errors.AsType[gap](verdict); {
-	case verdict == nil || errors.Is(verdict, mempool.ErrSeen):
-	case early:
-		if in.holdForTurn(l, g, time.Now()); r.pool.hasReached(g.claimed) { // since the check
-			r.wake(p, g.claimed)
-		} else if _, follows := in.early[claim{g.claimed.account, g.claimed.sequence - 1}]; !follows {
-			r.noteLack()
-		}
-	default:
-		if p.listed { // a stranger could send a good transaction just before it becomes valid here
-			r.pool.noteRefusal(l.id)
-		}
-		if errors.As(verdict, &Invalid{}) {
-			in.holdForBlock(l)
-		} else if errors.Is(verdict, mempool.ErrFull) {
-			p.recall.Dropped()
-		}
+	if verdict == nil || errors.Is(verdict, mempool.ErrSeen) || errors.Is(verdict, mempool.ErrAhead) {
+		return
 	}
-}
-
-func (r *Reactor) wake(p *peer, c claim) {
-	if l, ok := p.inbox.wake(c); ok && !p.hasLeft() {
-		r.expect(l.id, p, time.Time{})
-		wait.Ring(p.mail)
+	if p.listed { // a stranger could send a good transaction just before it becomes valid here
+		r.pool.noteRefusal(l.id)
 	}
-}
-
-// wakeSuccessors has what was waiting for an entry checked.
-func (r *Reactor) wakeSuccessors(e *entry) {
-	for _, p := range r.peers {
-		for _, c := range e.claims {
-			r.wake(p, claim{c.account, c.sequence + 1})
-		}
+	if errors.As(verdict, &Invalid{}) {
+		in.holdForBlock(l)
+	} else if errors.Is(verdict, mempool.ErrFull) {
+		p.recall.Dropped()
 	}
 }
 
@@ -224,11 +261,9 @@ func (r *Reactor) retry() {
 		if p.floods && p.recall.Due() && (p.listed || !p.IsOutbound()) && !halfFull && p.inbox.isHalfEmpty() {
 			go r.Switch.StopPeerGracefully(p.Peer)
 		}
-		for _, c := range p.inbox.afterBlock(time.Now()) {
-			r.wake(p, c)
-		}
+		p.inbox.afterBlock()
 		p.news, p.pushes = r.pool.keepWaiting(p.news), r.pool.keepWaiting(p.pushes) // in case it has stopped reading
-		p.heartbeats.afterBlock(time.Now())
+		p.heartbeats.afterBlock()
 		wait.Ring(p.mail)
 		wait.Ring(p.pulse)
 	}

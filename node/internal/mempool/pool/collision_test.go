@@ -125,9 +125,10 @@ func TestAPaymentGetsNoCodeWhileItsCopyWaits(t *testing.T) {
 func TestAnUnorderedPaymentGetsNoCodeWhileItsCopyWaits(t *testing.T) {
 	c := newChain(t, testLimits)
 	payment := larkspurtest.Edited(t, people, 1, pay(t, 1, 0), func(body *txtypes.TxBody, _ *txtypes.AuthInfo) { body.Unordered = true })
-	copied, _, err := c.read(incomingOf(restuffed(t, payment, 0)), fromPeer)
+	copied, err := c.prepare(incomingOf(restuffed(t, payment, 0)), fromPeer, inFull)
 	require.NoError(t, err)
-	require.NoError(t, c.place(copied, c.view.Load(), nil, fromPeer, true))
+	copied.vouched = true
+	require.NoError(t, c.admit(copied))
 	require.ErrorIs(t, c.Submit(payment), copies.ErrCopied)
 	c.Flush()
 	require.ErrorAs(t, c.Submit(payment), &Invalid{})

@@ -8,64 +8,220 @@ import (
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/mempool"
-	"example.org/changeover/node/internal/mempool/typed"
 )
 
-// admitInOrder waits for a transaction's predecessors, if they are missing.
-func (p *Pool) admitInOrder(ctx context.Context, offer mempool.Offer) error {
-	asked, from := offer.Since, fromClient
-	if offer.Leftover {
-		from = fromNode
+const (
+	// overtaken is as long as a gap lasts that comes only of transactions passing each other, on their ways through different nodes.
+	overtaken = 200 * time.Millisecond
+	// gapLife is how long a peer's transaction waits for its predecessor, while blocks come.
+	gapLife = 10 * time.Second
+	// A candidate takes candidateBytes besides its transaction, and decodedFactor times that if it has been decoded.
+	candidateBytes, decodedFactor = 512, 10
+)
+
+// A lobby bounds what one peer has left with the pool. None of that is passed on, or takes any room but this. It is under the pool's lock.
+type lobby struct {
+	bytes, capacity int
+	closed          bool
+}
+
+// count does nothing for a client, whose requests the front end bounds.
+func (l *lobby) count(c *candidate, times int) {
+	if l == nil {
+		return
 	}
+	size := len(c.tx)
+	if c.whole != nil {
+		size *= decodedFactor
+	}
+	l.bytes += times * (size + candidateBytes)
+}
+
+// isBusyWith reports whether the application is working through a line, and a lobby holds more than so much.
+func (p *Pool) isBusyWith(l *lobby, bytes int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.served > 0 && l.bytes > bytes
+}
+
+// park leaves a candidate with the pool until the turn of one of its claims, unless its lobby has no room.
+// Whoever files the predecessor then files it too, or puts it in line for the ante handler.
+func (p *Pool) park(c *candidate, awaits claim) (parked bool) {
+	r := run{pool: p}
+	defer r.end()
+	if c.awaits = awaits; !c.isBrief() {
+		c.whole = nil // it will be read again
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l := c.lobby; l != nil {
+		if p.unpark(awaits, func(rival *candidate) bool { return rival.lobby == l }); l.closed || l.bytes > l.capacity {
+			return false
+		}
+	}
+	p.early[awaits] = append(p.early[awaits], c)
+	c.lobby.count(c, 1)
+	c.look(p.view.Load())
+	if base := c.bases[slices.Index(c.claims, awaits)]; awaits.sequence <= p.queue.next(awaits.account, base) { // since it was refused
+		r.resume(awaits)
+	} else if !p.watched {
+		p.watched = true
+		time.AfterFunc(overtaken, p.watchGaps)
+	}
+	return true
+}
+
+// unpark takes some of those that await a claim's turn, under the lock.
+func (p *Pool) unpark(awaited claim, which func(*candidate) bool) (taken []*candidate) {
+	waiting := p.early[awaited]
+	if len(waiting) == 0 {
+		return nil
+	}
+	p.early[awaited] = slices.DeleteFunc(waiting, func(c *candidate) bool {
+		if !which(c) {
+			return false
+		}
+		taken = append(taken, c)
+		c.lobby.count(c, -1)
+		return true
+	})
+	if len(taken) == len(waiting) {
+		delete(p.early, awaited)
+	}
+	return taken
+}
+
+// resume is called under the lock, when a claim's turn has come or gone.
+func (r *run) resume(awaited claim) {
+	for _, c := range r.pool.unpark(awaited, func(*candidate) bool { return true }) {
+		if !c.vouched && c.isBrief() {
+			r.pool.join(c)
+		} else {
+			r.due = append(r.due, c)
+		}
+	}
+}
+
+// resumeAfterBlock sees to those whose predecessors were in a block, and never here. It drops what peers have left for too long.
+func (p *Pool) resumeAfterBlock() {
+	v, bases := p.view.Load(), map[string]uint64{}
+	p.mu.Lock()
+	for awaited := range p.early {
+		bases[awaited.account] = 0
+	}
+	p.mu.Unlock()
+	for account := range bases {
+		bases[account] = v.sequence(account)
+	}
+	r, oldest := run{pool: p}, time.Now().Add(-gapLife)
+	defer r.end()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for awaited := range p.early {
+		if awaited.sequence <= bases[awaited.account] {
+			r.resume(awaited)
+		} else {
+			p.unpark(awaited, func(c *candidate) bool { return c.lobby != nil && c.rank.Before(oldest) })
+		}
+	}
+}
+
+// watchGaps has the peers asked for what they have left out, once for each gap that lasts.
+func (p *Pool) watchGaps() {
+	lacks, oldest := false, time.Now().Add(-overtaken)
+	p.mu.Lock()
+	for awaited, waiting := range p.early {
+		if c := waiting[0]; !c.lacked && !c.rank.After(oldest) && p.early[claim{awaited.account, awaited.sequence - 1}] == nil {
+			c.lacked, lacks = true, true
+		}
+	}
+	if p.watched = len(p.early) > 0; p.watched {
+		time.AfterFunc(overtaken, p.watchGaps)
+	}
+	if p.mu.Unlock(); lacks {
+		p.peers.lack()
+	}
+}
+
+// withdraw takes a client's candidate back. It is false once its verdict is on the way.
+func (p *Pool) withdraw(c *candidate) bool {
+	isIt := func(other *candidate) bool { return other == c }
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.unpark(c.awaits, isIt) != nil || c.slot != nil && p.dequeue(c.slot, isIt)
+}
+
+// dismiss drops all that a peer has left.
+func (p *Pool) dismiss(l *lobby) {
+	isIts := func(c *candidate) bool { return c.lobby == l }
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l.closed = true; l.bytes == 0 {
+		return
+	}
+	for awaited := range p.early {
+		p.unpark(awaited, isIts)
+	}
+	for i := range p.checkSlots {
+		p.dequeue(&p.checkSlots[i], isIts)
+	}
+}
+
+// awaitTurn has a client wait for its transaction's predecessors. refusal is a [gap], and asked is since when blocks should have had them.
+func (p *Pool) awaitTurn(ctx context.Context, c *candidate, refusal error, offer *mempool.Offer, asked time.Time) error {
+	in, deadline := incoming{id: c.id, tx: c.tx}, offer.Since.Add(mempool.LongestWait)
 	for {
-		v := p.view.Load()
-		waited, err := p.admitInTurn(ctx, offer, from)
-		if err == nil {
-			return nil
-		} else if waited { // and its predecessor may be in line still, here or elsewhere, so the blocks so far say nothing of its sequence
-			asked = time.Now()
-		}
-		g, early := errors.AsType[gap](err)
-		if !early || time.Since(offer.Since) >= mempool.LongestWait && p.isNever(g, v, asked) {
-			return err
-		}
-		if !offer.Patient || p.hasPredecessor(offer.Rest, g.claimed) {
+		g, early := errors.AsType[gap](refusal)
+		switch isOver := !time.Now().Before(deadline); {
+		case !early || isOver && p.isNever(g, c.seen, asked):
+			return refusal
+		case isOver || ctx.Err() != nil || !offer.Patient || p.hasPredecessor(offer.Rest, g.claimed):
 			return mempool.ErrAhead
+		case c.from == fromClient:
+			c.from = afterGap
 		}
-		withdraw, began := p.follow(g), time.Now()
-		if offer.StepAside != nil {
-			offer.StepAside()
-		}
-		came := p.awaitTurn(ctx, g.claimed, offer.Since)
-		if offer.Place.Early += time.Since(began); withdraw() {
-			return nil
-		} else if !came && (ctx.Err() != nil || !p.isNever(g, p.view.Load(), asked)) {
+		began := time.Now()
+		refusal = p.awaitParked(ctx, c, g, offer.StepAside, deadline)
+		if offer.Place.Early += time.Since(began); ctx.Err() != nil && errors.Is(refusal, errItsTurn) {
 			return mempool.ErrAhead
-		}
-		if from == fromClient {
-			from = afterGap
+		} else if errors.Is(refusal, errItsTurn) {
+			if c, refusal = p.prepare(in, c.from, inFull); refusal == nil {
+				c.rank, refusal = offer.Since, p.admit(c)
+			}
 		}
 	}
+}
+
+// awaitParked returns errItsTurn if the client is to offer the transaction again, which it also does when its time is up.
+func (p *Pool) awaitParked(ctx context.Context, c *candidate, g gap, stepAside func(), deadline time.Time) error {
+	verdict, timer := make(chan error, 1), time.NewTimer(time.Until(deadline))
+	defer timer.Stop()
+	c.tell = func(err error) { verdict <- err }
+	if p.park(c, g.claimed); stepAside != nil {
+		stepAside()
+	}
+	select {
+	case err := <-verdict:
+		return err
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	if p.withdraw(c) {
+		return errItsTurn
+	}
+	return <-verdict
 }
 
 // hasPredecessor reports whether the rest of a batch has a transaction that must come before a claim. No wait would bring that one.
 func (p *Pool) hasPredecessor(rest cmttypes.Txs, of claim) bool {
 	precedes := func(c claim) bool { return c.account == of.account && c.sequence < of.sequence }
-	return slices.ContainsFunc(rest, func(tx cmttypes.Tx) bool { return slices.ContainsFunc(p.claimsAtAGlance(tx), precedes) })
-}
-
-func (p *Pool) claimsAtAGlance(tx []byte) []claim {
-	if plain, ok := typed.Parse(tx); ok {
-		return []claim{{string(plain.Signer[:]), plain.Sequence}}
-	}
-	return p.ledger.claimsIn(tx)
+	return slices.ContainsFunc(rest, func(tx cmttypes.Tx) bool { return slices.ContainsFunc(p.ledger.claimsIn(tx), precedes) })
 }
 
 // isNever reports whether a view shows that a missing predecessor is not merely late, so that a refusal may name the sequence.
 func (p *Pool) isNever(g gap, v *view, asked time.Time) bool {
-	return v != nil && v.wellAfter(asked) && !p.mayBeHeldUp(g)
+	return v.wellAfter(asked) && !p.mayBeHeldUp(g)
 }
 
 // wellAfter reports whether a view's block came gapWait after a moment, and was not made before it:
@@ -78,63 +234,4 @@ func (v *view) wellAfter(asked time.Time) bool {
 func (p *Pool) mayBeHeldUp(g gap) bool {
 	_, halfFull := p.fullness()
 	return p.peers.backlogged() || g.class == payments && (halfFull || p.lag.isWorkingOff())
-}
-
-// awaitTurn reports whether a claim's turn came in time.
-func (p *Pool) awaitTurn(ctx context.Context, c claim, came time.Time) bool {
-	bell := make(chan struct{}, 1)
-	p.mu.Lock()
-	p.early[c] = append(p.early[c], bell)
-	p.mu.Unlock()
-	defer p.stopWaiting(c, bell)
-	timer := time.NewTimer(overtaken)
-	defer timer.Stop()
-	for lasting := false; ; {
-		if time.Since(came) >= mempool.LongestWait {
-			return false
-		}
-		if p.hasReached(c) || p.view.Load().sequence(c.account) >= c.sequence {
-			return true
-		}
-		if lasting && p.isFirstAfterGap(c) {
-			p.peers.lack()
-		}
-		select {
-		case <-bell:
-		case <-timer.C:
-			lasting = true
-			timer.Reset(mempool.LongestWait/2 - time.Since(came)%(mempool.LongestWait/2))
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
-func (p *Pool) isFirstAfterGap(c claim) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.early[claim{c.account, c.sequence - 1}] == nil
-}
-
-func (p *Pool) stopWaiting(c claim, bell chan struct{}) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.early[c] = slices.DeleteFunc(p.early[c], func(other chan struct{}) bool { return other == bell }); len(p.early[c]) == 0 {
-		delete(p.early, c)
-	}
-}
-
-// wakeClients is called under the lock, for those whose transactions make a claim.
-func (p *Pool) wakeClients(c claim) {
-	for _, bell := range p.early[c] {
-		wait.Ring(bell)
-	}
-}
-
-// hasReached reports whether a claim's predecessor waits here.
-func (p *Pool) hasReached(c claim) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	l := p.queue.lanes[c.account]
-	return l != nil && l.next() >= c.sequence
 }

@@ -1,11 +1,15 @@
 package pool
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/mempool"
 )
 
 func TestAnEarlyPaymentWaitsItsWholeTimeThoughBlocksCome(t *testing.T) {
@@ -28,4 +32,52 @@ func TestAWaitForAPredecessorIsNoSignOfOverload(t *testing.T) {
 		require.NoError(t, <-answer)
 		require.Zero(t, c.lag.lastLate, "an idle pool counts it as a queue")
 	})
+}
+
+func TestEarlyPaymentsAreFiledByWhoeverBringsTheirPredecessor(t *testing.T) {
+	c, txs := newChain(t, testLimits), stream(t, 50)
+	var verdicts []<-chan error
+	for _, tx := range slices.Backward(txs[1:]) {
+		verdicts = append(verdicts, c.parked(tx))
+	}
+	require.Empty(t, c.Txs())
+	c.submit(txs[0])
+	require.Equal(t, txs, c.Txs(), "with no other goroutine")
+	for _, verdict := range verdicts {
+		require.NoError(t, <-verdict)
+	}
+}
+
+func TestABlockBringsTheTurnOfWhatIsEarlyAndShowsWhatItCanPay(t *testing.T) {
+	c := newChain(t, testLimits)
+	included, next, unfunded := c.parked(pay(t, 2, 1)), c.parked(pay(t, 2, 2)), c.parked(pay(t, 1, 1))
+	require.Zero(t, c.commit(spendAll(t), pay(t, 2, 0), pay(t, 2, 1)))
+	require.ErrorIs(t, <-included, mempool.ErrSeen)
+	require.NoError(t, <-next)
+	require.ErrorIs(t, <-unfunded, sdkerrors.ErrInsufficientFunds)
+	require.Empty(t, c.early)
+}
+
+func TestWhatAPeerLeavesEarlyIsBoundedAndGoesWithTimeOrWithThePeer(t *testing.T) {
+	c, txs := newChain(t, testLimits), stream(t, 40)
+	room := &lobby{capacity: 10 * (candidateBytes + len(txs[1]))}
+	leave := func(tx []byte, at time.Time) bool {
+		early, err := c.prepare(incomingOf(tx), fromPeer, inFull)
+		require.NoError(t, err)
+		early.lobby, early.rank = room, at
+		return c.park(early, early.claims[0])
+	}
+	for range 20 {
+		require.True(t, leave(txs[1], time.Now().Add(-2*gapLife)), "each takes the place of the last")
+	}
+	for _, tx := range txs[2:] {
+		leave(tx, time.Now().Add(time.Hour))
+	}
+	require.Len(t, c.early, 11)
+	c.commit()
+	require.Len(t, c.early, 10)
+	c.dismiss(room)
+	require.False(t, leave(txs[1], time.Now()))
+	require.Empty(t, c.early)
+	require.Zero(t, room.bytes)
 }

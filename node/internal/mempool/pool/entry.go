@@ -46,18 +46,14 @@ type entry struct {
 	class  class
 	claims []claim
 	gas    uint64
+	// fees are known only if the application has a [typed.Checker], and so charges them as the SDK does.
+	fees []fee
 	// delivers packets. ibc-go looks at their deadlines only in a first check.
 	delivers bool
 	// heavy may have to wait long for a block; see [blockLimits.isHeavy].
 	heavy bool
-	// verified is set if its signature was found good before its check.
-	verified bool
-	// unvalidated is set if its messages' own checks were left for the same turn as the ante handler's.
-	unvalidated bool
 	// local is set if a client of this node sent it.
 	local bool
-	// typed is set if it was admitted without the ante handler, and so has left its fee in no check slot.
-	typed bool
 
 	// opaque is set if the application orders it by something else than sequences, such as an EVM's nonces. Such
 	// transactions keep their order of arrival: after is the last that came before it.
@@ -99,15 +95,12 @@ type incoming struct {
 	id   ID
 	tx   []byte
 	told audience
-	// decoded is nil unless it was read ahead.
-	decoded sdk.Tx
-	ticket  *ticket // may be nil
 }
 
 func incomingOf(tx []byte) incoming { return incoming{id: IDOf(tx), tx: tx} }
 
 func (in incoming) entry(c class) *entry {
-	return &entry{id: in.id, tx: in.tx, told: in.told, class: c, verified: in.decoded != nil}
+	return &entry{id: in.id, tx: in.tx, told: in.told, class: c}
 }
 
 func describe(in incoming, tx sdk.Tx) (*entry, error) {

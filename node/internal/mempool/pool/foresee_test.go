@@ -18,14 +18,12 @@ func TestWhatIsReadAheadIsStillJudgedByTheApplication(t *testing.T) {
 		return next(ctx)
 	})
 	good, unwanted, forged := pay(t, 1, 0), pay(t, 2, 0), resigned(t, pay(t, 3, 0), func(signature []byte) { signature[5]++ })
-	require.True(t, c.prepare(good))
-	require.True(t, c.prepare(unwanted))
-	require.False(t, c.prepare(forged))
-	require.Len(t, c.prepared.newer, 2)
+	require.True(t, c.verify(good))
+	require.True(t, c.verify(unwanted))
+	require.False(t, c.verify(forged))
 	require.Empty(t, c.Txs())
 
 	require.NoError(t, c.Submit(good))
 	require.ErrorIs(t, c.Submit(unwanted), sdkerrors.ErrInsufficientFee)
 	require.ErrorIs(t, c.Submit(forged), sdkerrors.ErrUnauthorized)
-	require.Empty(t, c.prepared.newer)
 }

@@ -55,7 +55,7 @@ func (r *Reactor) hearHeartbeat(p *peer, l inboxTx) (took time.Duration, err err
 		defer r.strangersHeartbeat.Unlock()
 	}
 	began := time.Now()
-	err = r.pool.hear(incoming{id: l.id, tx: l.tx, told: l.told}, inFull)
+	err = r.admit(p, l, inFull)
 	return time.Since(began), err
 }
 

@@ -3,12 +3,10 @@ package pool
 import "time"
 
 const (
-	// These bound what one peer has sent that is not yet checked. As much again may be set aside.
+	// These bound what one peer has sent that is not yet checked. As much again may have failed, and as much be left with the pool.
 	listedInboxBytes, strangerInboxBytes = 16 << 20, 2 << 20
 	// letterBytes is what an item there costs besides its own bytes.
 	letterBytes = 128
-	// gapLife is how long a peer's transaction waits for its predecessor, while blocks come.
-	gapLife = 10 * time.Second
 )
 
 // inbox is the transactions of one peer that are not in the pool. It has no lock, clock or network.
@@ -21,8 +19,7 @@ type inbox struct {
 	due, unread []inboxTx
 	bytes       int
 
-	// early are ahead of their turn, and failed have a second try after the next block, since the peer may be one ahead.
-	early      map[claim]inboxTx
+	// failed have a second try after the next block, since the peer may be one ahead.
 	failed     []inboxTx
 	asideBytes int
 }
@@ -32,7 +29,7 @@ type inboxTx struct {
 	id          ID
 	tx          []byte
 	told        audience
-	setAside    time.Time // for the first time
+	leftAt      time.Time // with the pool, for the first time; zero if it has not been
 	hasFailed   bool
 	isHeartbeat bool
 }
@@ -47,7 +44,7 @@ func newInbox(listed bool) inbox {
 }
 
 func inboxOf(capacity int) inbox {
-	return inbox{capacity: capacity, early: map[claim]inboxTx{}}
+	return inbox{capacity: capacity}
 }
 
 func (in *inbox) isHalfEmpty() bool { return in.bytes < in.capacity/2 }
@@ -72,65 +69,24 @@ func (in *inbox) next() (l inboxTx, ok bool) {
 	return l, false
 }
 
-// makeRoomAside forgets all that is set aside once that is too much. Of an honest peer it is next to nothing.
-func (in *inbox) makeRoomAside(l inboxTx) {
+// holdForBlock forgets all that have failed once that is too much. Of an honest peer it is next to nothing.
+func (in *inbox) holdForBlock(l inboxTx) {
 	if in.asideBytes > in.capacity {
-		clear(in.early)
 		in.failed, in.asideBytes = nil, 0
 	}
-	in.asideBytes += l.size()
-}
-
-// holdForTurn sets aside a transaction whose predecessor is missing. That is usually on its way from another peer.
-func (in *inbox) holdForTurn(l inboxTx, g gap, now time.Time) {
-	if l.setAside.IsZero() {
-		l.setAside = now
-	}
-	in.takeEarly(g.claimed)
-	in.makeRoomAside(l)
-	in.early[g.claimed] = l
-}
-
-func (in *inbox) holdForBlock(l inboxTx) {
 	if !l.hasFailed {
 		l.hasFailed = true
-		in.makeRoomAside(l)
-		in.failed = append(in.failed, l)
+		in.failed, in.asideBytes = append(in.failed, l), in.asideBytes+l.size()
 	}
 }
 
-func (in *inbox) takeEarly(c claim) (inboxTx, bool) {
-	l, ok := in.early[c]
-	if ok {
-		delete(in.early, c)
-		in.asideBytes -= l.size()
-	}
-	return l, ok
-}
+// putBack has a transaction checked before what is unread.
+func (in *inbox) putBack(l inboxTx) { in.due, in.bytes = append(in.due, l), in.bytes+l.size() }
 
-// wake has the transaction that makes a claim checked next, if there is one.
-func (in *inbox) wake(c claim) (woken inboxTx, ok bool) {
-	if woken, ok = in.takeEarly(c); ok {
-		in.due, in.bytes = append(in.due, woken), in.bytes+woken.size()
-	}
-	return woken, ok
-}
-
-// afterBlock gives a second try to what failed, and returns the claims whose predecessors the block may have had.
-func (in *inbox) afterBlock(now time.Time) (first []claim) {
+// afterBlock gives a second try to what failed.
+func (in *inbox) afterBlock() {
 	for _, l := range in.failed {
-		in.due, in.bytes, in.asideBytes = append(in.due, l), in.bytes+l.size(), in.asideBytes-l.size()
+		in.putBack(l)
 	}
-	in.failed = nil
-	for c, l := range in.early {
-		if now.Sub(l.setAside) > gapLife {
-			in.takeEarly(c)
-		}
-	}
-	for c := range in.early {
-		if _, follows := in.early[claim{c.account, c.sequence - 1}]; !follows {
-			first = append(first, c)
-		}
-	}
-	return first
+	in.failed, in.asideBytes = nil, 0
 }

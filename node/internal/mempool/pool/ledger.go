@@ -17,6 +17,7 @@ import (
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/holiman/uint256"
 
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/wired"
@@ -77,6 +78,7 @@ type view struct {
 	*ledger
 	ctx   sdk.Context // on a store that is never written to
 	since time.Time   // by this machine's clock
+	// typed returns nil unless the application has one.
 	typed func() typed.Checker
 }
 
@@ -149,6 +151,11 @@ func (l *ledger) signer(store storetypes.MultiStore, address string) (s signer, 
 	return signer{account.GetAccountNumber(), account.GetSequence(), s.key, account.GetPubKey() != nil}, true
 }
 
+func (l *ledger) hasKey(store storetypes.MultiStore, address string) bool {
+	account, _ := l.signer(store, address)
+	return account.hasKey
+}
+
 // sequence is 0 for an account that does not exist, or cannot be read just now.
 func (v *view) sequence(address string) uint64 {
 	defer func() { _ = recover() }()
@@ -162,6 +169,18 @@ func (v *view) sequences(claims []claim) []uint64 {
 		sequences[i] = v.sequence(c.account)
 	}
 	return sequences
+}
+
+// balance is the most that one can be if it cannot be read. The application's checks then have the say.
+func (v *view) balance(of purse) (amount uint256.Int) {
+	amount.SetAllOne()
+	defer func() { _ = recover() }()
+	key := slices.Concat(banktypes.BalancesPrefix.Bytes(), []byte{byte(len(of.account))}, []byte(of.account), []byte(of.denom))
+	encoded := v.ctx.MultiStore().GetKVStore(v.balances).Get(key)
+	if held, ok := typed.ParseAmount(encoded); ok || encoded == nil {
+		return held
+	}
+	return amount
 }
 
 // pretend makes claims the next in a branch of the state, as if their predecessors had been checked there.
@@ -184,10 +203,7 @@ func (l *ledger) pretend(branch storetypes.MultiStore, claims ...claim) {
 // or leaves those to [validate] if turn is nil.
 func (l *ledger) read(in incoming, turn func()) (e *entry, tx sdk.Tx, err error) {
 	defer recoverInto(&err)
-	if tx = in.decoded; tx == nil {
-		tx, err = l.app.TxDecode(in.tx)
-	}
-	if err != nil {
+	if tx, err = l.app.TxDecode(in.tx); err != nil {
 		return nil, nil, sdkerrors.ErrTxDecode.Wrap(err.Error())
 	}
 	if len(tx.GetMsgs()) == 0 {
@@ -221,8 +237,8 @@ func (l *ledger) claimsIn(bytes []byte) []claim { return claimsIn(l.decode, byte
 // claimsIn returns none for what cannot be read.
 func claimsIn(decode sdk.TxDecoder, bytes []byte) (claims []claim) {
 	defer func() { _ = recover() }()
-	if s := skim(bytes); s != nil {
-		return s.claims
+	if envelope, ok := typed.Read(bytes); ok && !mempool.MayBeProtocol(bytes) {
+		return []claim{claimOf(&envelope)}
 	}
 	if tx, err := decode(bytes); err == nil {
 		claims, _ = claimsOf(tx)
@@ -245,7 +261,7 @@ const (
 	inFull depth = iota
 	// again leaves out what cannot have changed.
 	again
-	// signatures is for a payment that may be skimmed.
+	// signatures is for a trusted peer's payment.
 	signatures
 )
 

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	storetypes "cosmossdk.io/store/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/codec"
@@ -53,11 +52,8 @@ type Pool struct {
 	wallets, relayers *turns.Line
 	door              *turns.Door
 	available         chan struct{} // holds a token if consensus has yet to hear that something waits
-	ready             readyLine
-	followers         sync.Map // of *ready, by claim
-	prepared          prepared
 	foreseen          chan cmttypes.Txs
-	executing         chan block
+	executing         chan cmttypes.Txs
 	seed              maphash.Seed
 	committed         chan struct{}            // holds a token if a block was committed since it was last read
 	included          *recent.Set[ID]          // by recent blocks, which ran them
@@ -73,8 +69,11 @@ type Pool struct {
 	pace    pace
 	refused map[ID]bool // of the listed peers' transactions, since the last block
 	unmet   [][]byte    // were in blocks, but never here; see catchUp
-	// early has a bell for each client whose transaction is ahead of its turn.
-	early map[claim][]chan struct{}
+	// early are ahead of their turn, by the claim that is. watched is set while a timer looks for gaps that last.
+	early   map[claim][]*candidate
+	watched bool
+	// queued is how many are in the check slots' lines, and served how many of those lines are not at rest.
+	queued, served int
 	// notified is set once consensus has been told, since the last block, that something waits.
 	notified bool
 
@@ -88,7 +87,7 @@ type network interface {
 	// spread is told of each entry that is added, and remind of those that blocks pass over.
 	spread(*entry)
 	remind([]*entry)
-	// lack is called while some transaction's predecessor is missing.
+	// lack is called when some transaction's predecessor has been missing for a while.
 	lack()
 	// retry is called after each block.
 	retry()
@@ -104,24 +103,16 @@ func (noNetwork) lack()            {}
 func (noNetwork) retry()           {}
 func (noNetwork) backlogged() bool { return false }
 
-// checkSlot checks one transaction at a time, each on the effects of those before it since the last block.
-type checkSlot struct {
-	mu     sync.Mutex
-	view   *view
-	branch storetypes.CacheMultiStore
-	stack  warmStack
-}
-
 // New returns a pool for an application that [Suits] it. It admits nothing until it is told of a committed state.
 func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) *Pool {
 	p := &Pool{
 		ledger: newLedger(app, cdc), limits: limits,
-		// One core is left for blocks.
-		checkSlots: make([]checkSlot, int(payments)+max(1, runtime.GOMAXPROCS(0)-1)),
+		// Half of the cores are left for blocks.
+		checkSlots: make([]checkSlot, int(payments)+max(1, runtime.GOMAXPROCS(0)/2)),
 		wallets:    turns.NewLine(max(2, runtime.GOMAXPROCS(0)/2)), relayers: turns.NewLine(2), door: turns.NewDoor(),
 		available: make(chan struct{}, 1),
 		foreseen:  make(chan cmttypes.Txs, foreseenBatches),
-		executing: make(chan block, 1),
+		executing: make(chan cmttypes.Txs, 1),
 		seed:      maphash.MakeSeed(),
 		committed: make(chan struct{}, 1),
 		included:  recent.New[ID](includedKept),
@@ -129,7 +120,7 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) *Pool {
 		unordered: copies.NewAdmitted(includedKept),
 		peers:     noNetwork{},
 		refused:   map[ID]bool{},
-		early:     map[claim][]chan struct{}{},
+		early:     map[claim][]*candidate{},
 	}
 	p.queue = newQueue(func(account string) uint64 { return p.view.Load().sequence(account) })
 	return p

@@ -115,7 +115,7 @@ func TestWhatTheApplicationRefusesIsNotKept(t *testing.T) {
 	require.ErrorIs(t, c.Submit(make([]byte, testLimits.TxBytes+1)), mempool.ErrTooLarge)
 	require.ErrorIs(t, c.Submit(larkspurtest.SignedTx(t, people.Key(1), 7, 0, nil, send)), sdkerrors.ErrUnauthorized)
 	require.ErrorIs(t, c.hear(larkspurtest.SignedTx(t, people.Key(2), population.AccountNumber(1), 0, nil, send), inFull), sdkerrors.ErrInvalidPubKey)
-	require.NoError(t, c.readAndAdmit(paying(0, 1), asQuestion))
+	require.NoError(t, c.admitAtOnce(paying(0, 1), asQuestion))
 	require.Empty(t, c.Txs())
 
 	c.submit(paying(0, people.Balance*2/3))
@@ -238,7 +238,7 @@ func TestAValidatorMayLeaveOnceWhatItHeldIsGone(t *testing.T) {
 }
 
 func TestATrustedPeerCannotForgeAndIsSoonCaughtIfItsPaymentsCannotPay(t *testing.T) {
-	c, peer := newChain(t, testLimits), trust(0)
+	c, peer := newChainWithOwnAnte(t), trust(0)
 	send := banktypes.NewMsgSend(people.Address(2), people.Address(1), coins(1))
 	tell := func(tx []byte) error {
 		how := peer.depth()
@@ -263,9 +263,9 @@ func TestATrustedPeerCannotForgeAndIsSoonCaughtIfItsPaymentsCannotPay(t *testing
 	require.True(t, caught)
 }
 
-// A block trusts a signature that skimming has found good, so that must never vouch for one account's key in another's name.
+// A block trusts a signature that the pool has found good, so that must never vouch for one account's key in another's name.
 func TestASkimmedPaymentInAnothersNameSpendsNothingOfTheirs(t *testing.T) {
-	c := newChain(t, testLimits)
+	c := newChainWithOwnAnte(t)
 	theft := larkspurtest.Tx(t, people, 1, 0, banktypes.NewMsgSend(people.Address(2), people.Address(1), coins(1)))
 	require.Error(t, c.hear(theft, inFull))
 	require.NoError(t, c.hear(theft, signatures))
@@ -278,7 +278,7 @@ func TestASkimmedPaymentInAnothersNameSpendsNothingOfTheirs(t *testing.T) {
 
 // A wrong sequence is no fault, since honest peers send those. So the sample must find the wrong key before it looks at the sequence.
 func TestATrustedPeerIsCaughtIfItsPaymentsAreInAnothersName(t *testing.T) {
-	c, peer := newChain(t, testLimits), trust(trustedAfter)
+	c, peer := newChainWithOwnAnte(t), trust(trustedAfter)
 	c.submit(pay(t, 2, 0))
 	junk := larkspurtest.Tx(t, people, 1, 0, banktypes.NewMsgSend(people.Address(2), people.Address(1), coins(1)))
 	peer.learn(inFull, c.hear(junk, inFull))

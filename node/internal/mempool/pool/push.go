@@ -50,10 +50,6 @@ func audienceOf(p *peer, m *Message) audience {
 func (r *Reactor) lack() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.noteLack()
-}
-
-func (r *Reactor) noteLack() {
 	for _, p := range r.peers {
 		p.toAsk = p.pulls
 		wait.Ring(p.soon)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/holiman/uint256"
+
 	"example.org/changeover/internal/trace"
 )
 
@@ -18,6 +20,7 @@ type queue struct {
 	held     [classes]amount
 	heavy    int // how many entries are
 	lanes    map[string]*lane
+	owed     debts
 	// These number them, so that what each has met can be marked, and need not be looked up.
 	proposals, passes uint64
 	lastOpaque        *entry
@@ -72,7 +75,7 @@ func (l *lane) advance(list []*entry, base uint64) []*entry {
 }
 
 func newQueue(sequence func(account string) uint64) *queue {
-	return &queue{byID: map[ID]*entry{}, lanes: map[string]*lane{}, sequence: sequence}
+	return &queue{byID: map[ID]*entry{}, lanes: map[string]*lane{}, owed: debts{}, sequence: sequence}
 }
 
 // lane returns an account's lane, or else what it would be, given the account's sequence in the state.
@@ -83,6 +86,14 @@ func (q *queue) lane(account string, base uint64) *lane {
 	return &lane{base: base}
 }
 
+// next is the sequence that an account may file, given its sequence in the state.
+func (q *queue) next(account string, base uint64) uint64 {
+	if l := q.lanes[account]; l != nil {
+		return max(base, l.next())
+	}
+	return base
+}
+
 // add files an entry that is the next of each of its signers.
 func (q *queue) add(e *entry) {
 	q.arrivals++
@@ -91,6 +102,7 @@ func (q *queue) add(e *entry) {
 	q.held[e.class].count++
 	q.held[e.class].bytes += len(e.tx)
 	q.heavy += e.heaviness()
+	q.owed.change(e.fees, (*uint256.Int).Add)
 	if e.opaque {
 		e.after, q.lastOpaque = q.lastOpaque, e
 	}
@@ -161,6 +173,7 @@ func (q *queue) remove(entries ...*entry) {
 		q.held[e.class].count--
 		q.held[e.class].bytes -= len(e.tx)
 		q.heavy -= e.heaviness()
+		q.owed.change(e.fees, (*uint256.Int).Sub)
 	}
 }
 

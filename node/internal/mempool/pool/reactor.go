@@ -148,6 +148,7 @@ func (r *Reactor) OnStop() {
 	}
 	r.mu.Unlock()
 	r.running.Wait()
+	r.pool.awaitTurnsEnd()
 }
 
 func (r *Reactor) forget(gone *peer) {
@@ -206,7 +207,6 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 func (r *Reactor) spread(e *entry) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.wakeSuccessors(e)
 	r.noteNew(e)
 	pushes := e.local && e.class != heartbeats && !r.gossip.Silent
 	if pushes {

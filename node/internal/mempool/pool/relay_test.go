@@ -54,10 +54,10 @@ func TestAWaitingDeliveryIsEvictedOnceItsPacketExpires(t *testing.T) {
 			held = append(held, len(pool.Txs()))
 		}
 		commit(deadline.Add(-2 * time.Second))
-		inTime = pool.readAndAdmit(incomingOf(tx), fromClient)
+		inTime = pool.admitAtOnce(tx, fromClient)
 		commit(deadline.Add(-time.Second))
 		commit(deadline)
-		late = pool.readAndAdmit(incomingOf(tx), fromClient)
+		late = pool.admitAtOnce(tx, fromClient)
 		stock, _ = p.B.App.CheckTx(&abci.RequestCheckTx{Tx: tx, Type: abci.CheckTxType_Recheck})
 	})
 	require.NoError(t, errors.Join(err, inTime))

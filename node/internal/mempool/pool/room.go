@@ -9,6 +9,7 @@ import (
 
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/turns"
+	"example.org/changeover/node/internal/mempool/typed"
 )
 
 const (
@@ -59,9 +60,8 @@ var (
 
 // signerOf returns the claim of a payment that has a good, ordinary signature.
 func (p *Pool) signerOf(tx []byte) (c mempool.Claim, signed bool) {
-	if s, v := skim(tx), p.view.Load(); s != nil && v != nil {
-		_, signed = s.signerIn(v)
-		c = mempool.Claim{Account: s.claims[0].account, Sequence: s.claims[0].sequence}
+	if envelope, ok := typed.Read(tx); ok && p.Open() {
+		c, signed = mempool.Claim{Account: string(envelope.Signer[:]), Sequence: envelope.Sequence}, p.view.Load().isSigned(&envelope)
 	}
 	return c, signed
 }

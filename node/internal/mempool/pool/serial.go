@@ -31,22 +31,8 @@ func (p *Pool) TakeTurns(app *turns.App, decode sdk.TxDecoder, recheck bool) {
 	}
 }
 
-// lock takes a check slot, and then the application's lock, if there is one. That alone then guards what the slot holds.
-// The slot keeps all but one of the checks from waiting for it, ahead of a block.
-func (p *Pool) lock(d *checkSlot) (unlock func()) {
-	d.mu.Lock()
-	if p.app == nil {
-		return d.mu.Unlock
-	}
-	done := p.app.Check()
-	return func() {
-		done()
-		d.mu.Unlock()
-	}
-}
-
 // decode takes the application's lock only for code that might need it: a decoder that clients do not have, or a message's own check.
-func (p *Pool) decode(in incoming) (*entry, sdk.Tx, error) {
+func (p *Pool) decode(in incoming) (e *entry, tx sdk.Tx, validated bool, err error) {
 	var unlock func()
 	turn := func() {
 		if p.app != nil && unlock == nil {
@@ -60,42 +46,15 @@ func (p *Pool) decode(in incoming) (*entry, sdk.Tx, error) {
 	if p.decodesInTurn {
 		turn()
 	} else if p.blockDecoder != nil {
-		in.decoded = p.prepared.take(in.id)
-		if e, tx, err := p.ledger.read(in, nil); err == nil {
-			e.unvalidated = true
-			return e, tx, nil
+		if e, tx, err = p.ledger.read(in, nil); err == nil {
+			return e, tx, false, nil
 		}
 	}
-	e, tx, err := p.ledger.read(in, turn)
+	e, tx, err = p.ledger.read(in, turn)
 	if unlock != nil {
 		unlock()
 	}
-	return e, tx, err
-}
-
-// verify checks an ordinary signature before the application's lock is taken, so that the ante handler finds it remembered. It decides nothing.
-func (p *Pool) verify(e *entry) {
-	if p.app == nil || e.verified || len(e.claims) != 1 {
-		return
-	}
-	if s := skimAny(e.tx); s != nil && slices.Equal(s.claims, e.claims) {
-		e.verified = p.view.Load().verify(s)
-	}
-}
-
-// refuseEarly spares the application's lock a transaction that is a little way beyond others of its signer's.
-func (p *Pool) refuseEarly(e *entry) error {
-	if p.app == nil || len(e.claims) != 1 {
-		return nil
-	}
-	c := e.claims[0]
-	base := p.view.Load().sequence(c.account)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if l := p.queue.lanes[c.account]; l != nil && p.isOnlyEarly(l, c) && base <= l.next() {
-		return gap{expected: l.next(), claimed: c, class: e.class}
-	}
-	return nil
+	return e, tx, true, err
 }
 
 // isOnlyEarly reports whether a claim is a little way beyond others that count up.

@@ -25,6 +25,7 @@ import (
 	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/turns"
+	"example.org/changeover/node/internal/mempool/typed"
 )
 
 // around stands before an application's ante handler, once the genesis file has been read.
@@ -136,7 +137,7 @@ func TestABadSignatureIsRefusedAsCheckTxWouldRefuseIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newSerialChain(t, true, unchanged)
-			require.NoError(t, c.readAndAdmit(pay(t, 1, 0), asQuestion), "so that the good signature is remembered")
+			require.NoError(t, c.admitAtOnce(pay(t, 1, 0), asQuestion), "so that the good signature is remembered")
 			var refusal mempool.Refusal
 			require.ErrorAs(t, refusalOf(c.Submit(tx)), &refusal)
 			require.Error(t, c.hear(tx, inFull))
@@ -161,9 +162,10 @@ func TestAKeyThatTheAnteHandlerHasReplacedSignsNothing(t *testing.T) {
 func TestASignatureBesideAnExtensionIsLeftToTheApplication(t *testing.T) {
 	extension, err := codectypes.NewAnyWithValue(&banktypes.MsgSend{})
 	require.NoError(t, err)
-	require.Nil(t, skimAny(larkspurtest.Edited(t, people, 1, pay(t, 1, 0), func(body *txtypes.TxBody, _ *txtypes.AuthInfo) {
+	_, ordinary := typed.Read(larkspurtest.Edited(t, people, 1, pay(t, 1, 0), func(body *txtypes.TxBody, _ *txtypes.AuthInfo) {
 		body.NonCriticalExtensionOptions = []*codectypes.Any{extension}
-	})))
+	}))
+	require.False(t, ordinary)
 }
 
 func TestAnAccountsFeesAddUpAcrossClassesAndBlocks(t *testing.T) {

@@ -71,18 +71,13 @@ func (p *Pool) settle() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, id := range ids {
-		if outcomes[i] = (outcome{b.txs[i], p.queue.byID[id], b.results[i]}); outcomes[i].entry == nil && len(p.queue.byID)+len(p.early) > 0 {
+		if outcomes[i] = (outcome{b.txs[i], p.queue.byID[id], b.results[i]}); outcomes[i].entry == nil && len(p.queue.byID) > 0 {
 			p.unmet = append(p.unmet, b.txs[i])
 		}
 	}
 	p.settleEntries(b.view, outcomes)
 	p.unsettledBytes.Store(0)
 	p.pace.note(b, p.limits.BlockBytes)
-	if !p.lag.isWorkingOff() { // or else there may be thousands, to whom a block is no news unless it has their predecessor
-		for c := range p.early {
-			p.wakeClients(c)
-		}
-	}
 	p.notified = false
 	p.notify()
 }

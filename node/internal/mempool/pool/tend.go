@@ -25,10 +25,9 @@ const (
 func (p *Pool) Tend(ctx context.Context) {
 	var ahead sync.WaitGroup
 	defer ahead.Wait()
-	ahead.Go(func() { p.readAhead(ctx) })
 	if p.app != nil {
-		ahead.Go(func() { p.verifyBlocks(ctx) })
-		defer p.slotOf(payments, "").keepWarm()()
+		ahead.Go(func() { p.verifyAhead(ctx, p.foreseen) })
+		ahead.Go(func() { p.verifyAhead(ctx, p.executing) })
 	}
 	for {
 		select {
@@ -51,22 +50,17 @@ func (p *Pool) catchUp() {
 	p.unmet = nil
 	p.mu.Unlock()
 	for _, tx := range unmet {
-		if claims := p.ledger.claimsIn(tx); p.noteUnmet(claims) {
+		if claims := p.ledger.claimsIn(tx); p.hasLane(claims) {
 			p.advance(v, claims)
 		}
 	}
 }
 
-// noteUnmet wakes the clients to whom a transaction's claims matter, and reports whether they may to some entry.
-func (p *Pool) noteUnmet(claims []claim) (hasLane bool) {
+// hasLane reports whether some entry is of the account of one of the claims.
+func (p *Pool) hasLane(claims []claim) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, c := range claims {
-		p.wakeClients(c)
-		p.wakeClients(claim{c.account, c.sequence + 1})
-		hasLane = hasLane || p.queue.lanes[c.account] != nil
-	}
-	return hasLane
+	return slices.ContainsFunc(claims, func(c claim) bool { return p.queue.lanes[c.account] != nil })
 }
 
 func (p *Pool) advance(v *view, claims []claim) {
@@ -89,6 +83,7 @@ func (p *Pool) tend() {
 	p.queue.tidy()
 	p.mu.Unlock()
 	p.peers.retry()
+	p.resumeAfterBlock()
 	p.sweep(p.view.Load())
 	p.recheckAll()
 }
@@ -151,7 +146,7 @@ func (p *Pool) rechecksEach(c class) bool {
 
 // recheckFirst is for an entry that needs no other to run before it. What the application orders in its own way may.
 func (p *Pool) recheckFirst(v *view, e *entry) {
-	if e.opaque || p.app == nil && v.stillAdmits(e) {
+	if e.opaque || p.stillAdmits(v, e) {
 		return
 	}
 	if p.app != nil {

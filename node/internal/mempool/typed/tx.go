@@ -25,8 +25,7 @@ const (
 // Address is of the length that a key's has.
 type Address = [20]byte
 
-// Tx is a transaction with one secp256k1 signature in SIGN_MODE_DIRECT, and a fee of at most one coin, which nobody grants.
-// It has no options, and no deadline but a height. It points into its encoding.
+// Tx is a transaction with a sequence, one secp256k1 signature in SIGN_MODE_DIRECT, and no options. It points into its encoding.
 type Tx struct {
 	Bytes []byte
 	// Signer is the address of Key. Only the messages say whose signature is needed.
@@ -40,11 +39,22 @@ type Tx struct {
 	Memo          []byte
 	TimeoutHeight uint64
 
+	// Plain is set if its fee is of at most one coin, which nobody grants, and it has no deadline but a height.
+	Plain bool
+
 	body, auth Fields
 }
 
-// Parse reports false for any other transaction, and for any other encoding of such a one.
-func Parse(encoded []byte) (tx Tx, ok bool) {
+// Parse takes only a plain transaction.
+func Parse(encoded []byte) (Tx, bool) {
+	if tx, ok := Read(encoded); ok && tx.Plain {
+		return tx, true
+	}
+	return Tx{}, false
+}
+
+// Read reports false for any other transaction, and for any other encoding of such a one.
+func Read(encoded []byte) (tx Tx, ok bool) {
 	raw := Fields(encoded)
 	tx.Bytes, tx.body, tx.auth, tx.Signature = encoded, raw.Bytes(1), raw.Bytes(2), raw.Bytes(3)
 	if len(raw) > 0 || len(tx.Signature) != signatureSize || !tx.parseBody(tx.body) || !tx.parseAuth(tx.auth) {
@@ -62,6 +72,7 @@ func (tx *Tx) parseBody(body Fields) bool {
 	}
 	hasMessages := len(body) < len(tx.body)
 	tx.Memo, tx.TimeoutHeight = body.Bytes(2), body.Uint(3)
+	tx.Plain = body.Bytes(5) == nil
 	return hasMessages && len(body) == 0
 }
 
@@ -70,13 +81,16 @@ func (tx *Tx) parseAuth(auth Fields) (ok bool) {
 	tx.PackedKey = signer.Bytes(1)
 	key, mode := Unpack(tx.PackedKey, KeyURL), signer.Bytes(2)
 	if coin := fee.Bytes(1); coin != nil {
-		if tx.Fee, ok = ParseCoin(coin); !ok {
-			return false
-		}
+		tx.Fee, ok = ParseCoin(coin)
+		tx.Plain = tx.Plain && ok
+	}
+	for fee.Bytes(1) != nil {
+		tx.Plain = false
 	}
 	tx.Key, tx.Sequence, tx.Gas, tx.Payer = key.Bytes(1), signer.Uint(3), fee.Uint(2), fee.Bytes(3)
-	return len(auth)+len(signer)+len(key)+len(fee) == 0 && len(tx.Key) == secp256k1.PubKeySize && string(mode) == direct &&
-		tx.Gas > 0 && tx.Gas <= math.MaxInt64
+	granter := fee.Bytes(4)
+	tx.Plain = tx.Plain && granter == nil && tx.Gas > 0 && tx.Gas <= math.MaxInt64
+	return len(auth)+len(signer)+len(key)+len(fee) == 0 && len(tx.Key) == secp256k1.PubKeySize && string(mode) == direct
 }
 
 // Messages yields the type URL and the encoding of each. Neither has been looked at.

@@ -12,10 +12,16 @@ import (
 	"example.org/changeover/internal/larkspur"
 )
 
-func (c *chain) follows(tx []byte) (withdraw func() bool) {
+// parked leaves a client's early transaction with the pool, and returns what will have its verdict.
+func (c *chain) parked(tx []byte) <-chan error {
+	early, err := c.prepare(incomingOf(tx), fromClient, inFull)
+	require.NoError(c.t, err)
 	var g gap
-	require.ErrorAs(c.t, c.readAndAdmit(tx, fromClient), &g)
-	return c.follow(g)
+	require.ErrorAs(c.t, c.admit(early), &g)
+	verdict := make(chan error, 1)
+	early.tell = func(err error) { verdict <- err }
+	require.True(c.t, c.park(early, g.claimed))
+	return verdict
 }
 
 func TestAnAccountsWaitingTransactionsShareTheirPredecessorsTurn(t *testing.T) {
@@ -25,11 +31,15 @@ func TestAnAccountsWaitingTransactionsShareTheirPredecessorsTurn(t *testing.T) {
 		}
 		return next(ctx)
 	}), stream(t, 5)
-	forged := c.follows(resigned(t, txs[1], func(signature []byte) { signature[5]++ }))
-	fifth, fourth, third, second := c.follows(txs[4]), c.follows(txs[3]), c.follows(txs[2]), c.follows(txs[1])
+	forged := c.parked(resigned(t, txs[1], func(signature []byte) { signature[5]++ }))
+	fifth, fourth, third, second := c.parked(txs[4]), c.parked(txs[3]), c.parked(txs[2]), c.parked(txs[1])
 	c.submit(txs[0])
+	require.NoError(t, <-second)
+	require.NoError(t, <-third)
+	require.ErrorIs(t, <-fourth, sdkerrors.ErrInsufficientFee)
+	require.ErrorIs(t, <-forged, errItsTurn, "its own client is to have it checked")
+	require.Empty(t, fifth)
 	require.Equal(t, txs[:3], c.Txs())
-	require.Equal(t, []bool{false, true, true, false, false}, []bool{forged(), second(), third(), fourth(), fifth()})
 }
 
 func TestAClientThatGivesUpIsToldWhetherItsTransactionWasKept(t *testing.T) {
@@ -39,10 +49,7 @@ func TestAClientThatGivesUpIsToldWhetherItsTransactionWasKept(t *testing.T) {
 		ctx, giveUp := context.WithCancel(t.Context())
 		answer := make(chan error)
 		go func() { answer <- c.submitSince(ctx, second, time.Now()) }()
-		require.Eventually(t, func() bool {
-			_, follows := c.followers.Load(c.ledger.claimsIn(second)[0])
-			return follows
-		}, time.Minute, time.Millisecond)
+		require.Eventually(t, c.isEarly, time.Minute, time.Millisecond)
 		time.AfterFunc(time.Duration(account)*50*time.Microsecond, giveUp)
 		c.submit(first)
 		err := <-answer
@@ -57,9 +64,9 @@ func TestWhatComesDuringABlockIsReadMeanwhileAndCheckedOldestFirst(t *testing.T)
 	txs, answers := make([][]byte, count), make(chan error, count)
 	waiting := func(count int) {
 		require.Eventually(t, func() bool {
-			c.ready.mu.Lock()
-			defer c.ready.mu.Unlock()
-			return len(c.ready.waiting) == count
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return c.queued == count
 		}, time.Minute, time.Millisecond)
 	}
 	for i := range count {
@@ -73,9 +80,6 @@ func TestWhatComesDuringABlockIsReadMeanwhileAndCheckedOldestFirst(t *testing.T)
 	waiting(count + 1)
 	giveUp()
 	require.ErrorIs(t, <-answers, context.Canceled)
-	late := incomingOf(pay(t, 1+count, 0))
-	late.ticket = &ticket{ctx: t.Context(), deadline: began, leave: func() {}}
-	require.ErrorIs(t, c.Pool.readAndAdmit(late, fromClient), errOverloaded)
 	endBlock()
 	for range count {
 		require.NoError(t, <-answers)

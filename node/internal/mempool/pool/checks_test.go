@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"sync"
 	"testing"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -21,15 +22,22 @@ func malformed(t testing.TB, from uint64) []byte {
 	return larkspurtest.Tx(t, people, from, 0, &transfertypes.MsgTransfer{Sender: people.Address(from).String(), Token: coins(1)[0]})
 }
 
-func TestEachOfARunHasItsOwnVerdict(t *testing.T) {
+func TestEachInALineHasItsOwnVerdict(t *testing.T) {
 	c := newSerialChain(t, true, unchanged)
 	stock, err := c.app.CheckTx(&abci.RequestCheckTx{Tx: malformed(t, 4)})
 	require.NoError(t, err)
-	var run []incoming
-	for _, tx := range [][]byte{pay(t, 1, 0), pay(t, 1, 0), pay(t, 1, 2), resigned(t, pay(t, 3, 0), func(s []byte) { s[5]++ }), pay(t, 1, 1), malformed(t, 4)} {
-		run = append(run, incomingOf(tx))
+	txs := [][]byte{pay(t, 1, 0), pay(t, 1, 0), pay(t, 1, 2), resigned(t, pay(t, 3, 0), func(s []byte) { s[5]++ }), pay(t, 1, 1), malformed(t, 4)}
+	verdicts, endBlock := make([]error, len(txs)), c.Pool.app.Check()
+	var told sync.WaitGroup
+	for i, tx := range txs {
+		heard, err := c.prepare(incomingOf(tx), fromPeer, inFull)
+		require.NoError(t, err)
+		told.Add(1)
+		heard.tell = func(err error) { verdicts[i] = err; told.Done() }
+		c.enqueue(heard)
 	}
-	verdicts := c.hearRun(run)
+	endBlock()
+	told.Wait()
 	for i, want := range []error{nil, mempool.ErrSeen, mempool.ErrAhead, sdkerrors.ErrUnauthorized, nil} {
 		require.ErrorIs(t, verdicts[i], want, i)
 	}
@@ -71,16 +79,17 @@ func TestABlockIsNeverGivenWhatACheckHasSeen(t *testing.T) {
 	}
 }
 
-func TestAClientsCheckIsStillARequestOnTheWarmStack(t *testing.T) {
+func TestACheckInALineIsARequestWhosePanicEndsOnlyIt(t *testing.T) {
 	var kinds []serving.Kind
-	c := newSerialChain(t, true, func(_ *larkspur.App, ctx sdk.Context, _ sdk.Tx, next func(sdk.Context) (sdk.Context, error)) (sdk.Context, error) {
+	c := newSerialChain(t, true, func(_ *larkspur.App, ctx sdk.Context, tx sdk.Tx, next func(sdk.Context) (sdk.Context, error)) (sdk.Context, error) {
+		if people.Address(2).Equals(sdk.AccAddress(tx.(sdk.FeeTx).FeePayer())) {
+			panic("fatal")
+		}
 		kinds = append(kinds, serving.Current())
 		return next(ctx)
 	})
-	d := c.slotOf(payments, "")
-	defer d.keepWarm()()
 	c.submit(pay(t, 1, 0))
-	require.PanicsWithValue(t, "fatal", func() { d.stack.run(func() { panic("fatal") }) })
+	require.ErrorIs(t, c.Submit(pay(t, 2, 0)), sdkerrors.ErrPanic)
 	c.submit(pay(t, 1, 1))
 	require.Equal(t, []serving.Kind{serving.Request, serving.Request}, kinds)
 }
