@@ -33,6 +33,7 @@ var (
 	accounts         = flag.Uint64("accounts", 2_000_000, "in BenchmarkSteadyState's ledger")
 	stateGB          = flag.Float64("gb", 1, "old records fill that ledger up to this size; its files take a little over half")
 	paymentsPerBlock = flag.Int("payments", 2000, "in each of its blocks")
+	newcomers        = flag.Uint64("newcomers", 0, "in a hundred of its payments are to a new account")
 	pace             = flag.Duration("pace", 0, "between its blocks; with none, they wait for each checkpoint, so that its CPU is counted apart")
 	serveMB          = flag.Int("serve", 0, "MB of chunks to read each second meanwhile, as for a joiner")
 	follow           = flag.Bool("follow", false, "then have a joiner copy a checkpoint and replay the changesets after it")
@@ -287,6 +288,11 @@ func (l *ledger) pay(sender, recipient uint64) {
 		l.accesses = append(l.accesses, access{l.bank, holderKey(party), []byte{}})
 		key := balanceKey(party)
 		l.accesses = append(l.accesses, access{l.bank, key, nil}, access{l.bank, key, base32.HexEncoding.AppendEncode(nil, noise(party+l.count, 8))[:13]})
+	}
+	if l.count%100 < *newcomers {
+		opened := append(address(l.count*7_654_321%*accounts)[:5], noise(^l.count, 16)...)
+		l.accesses = append(l.accesses, access{l.auth, opened, account(l.count, 0)}, access{l.auth, numberKey(*accounts + l.count), opened},
+			access{l.bank, slices.Concat(opened, []byte("\x14ulark")), []byte("100")}, access{l.bank, slices.Concat([]byte("\x03ulark\x00"), opened), []byte{}})
 	}
 	key, value := record(l.count, sender, recipient)
 	l.accesses = append(l.accesses, access{l.records, key, value})

@@ -42,7 +42,14 @@ func (e *editor) amend(n *node, at *place, edits []Edit, updated []bool) (*node,
 }
 
 func (e *editor) amendAt(n *node, at *place, edits []Edit, updated []bool) (*node, error) {
-	s, of, isNew := e.resume(at)
+	known, of, stale, isNew := e.resume(at)
+	s, err := known.unpack()
+	if err != nil {
+		return nil, err
+	}
+	if stale > 0 {
+		s.forget(stale)
+	}
 	defer s.release()
 	var chunk *reading
 	defer func() { chunk.release() }()
@@ -53,7 +60,6 @@ func (e *editor) amendAt(n *node, at *place, edits []Edit, updated []bool) (*nod
 		}
 		leaf, found := s.find(edit.Key)
 		if !found && chunk == nil {
-			var err error
 			if chunk, err = e.chunks.look(&of.address, of.outline); err != nil {
 				return nil, err
 			}
@@ -94,19 +100,18 @@ func (e *editor) amendAt(n *node, at *place, edits []Edit, updated []bool) (*nod
 	return a.stub, nil
 }
 
-// resume returns what is known of a chunk without reading it, and the loan on which its next amendment is to rest.
-func (e *editor) resume(at *place) (_ *sketch, _ *loan, isNew bool) {
+// resume returns what is known of a chunk without reading it, the version up to which that is not worth
+// keeping, and the loan on which the chunk's next amendment is to rest.
+func (e *editor) resume(at *place) (_ paths, _ *loan, stale int64, isNew bool) {
 	a := at.amendment
 	if a == nil {
 		lately, outline := e.chunks.excerpt(at.chunk)
-		return lately.unpack(), &loan{address: *at.chunk, outline: bytes.Clone(outline)}, true
+		return lately, &loan{address: *at.chunk, outline: bytes.Clone(outline)}, 0, true
 	}
-	s := a.paths.unpack()
 	if next := a.of.successor.Load(); next != nil {
-		s.forget(next.stale)
-		return s, &loan{address: next.address, outline: next.outline}, true
+		return a.paths, &loan{address: next.address, outline: next.outline}, next.stale, true
 	}
-	return s, a.of, false
+	return a.paths, a.of, 0, false
 }
 
 // page is for all that needs more than a key's value: a proof, an iterator, or a change of shape.
@@ -115,7 +120,10 @@ func (a *amendment) page(load func(address) (*page, error)) (*page, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := a.paths.unpack()
+	s, err := a.paths.unpack()
+	if err != nil {
+		return nil, err
+	}
 	defer s.release()
 	p := &page{body: saved.body}
 	p.revised = s.inner.with(s.leaves)

@@ -12,6 +12,19 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
+// appendChecksum ends what stays long in memory, and goes into a checkpoint without being hashed again.
+func appendChecksum(b []byte) []byte { return binary.LittleEndian.AppendUint32(b, checksum(b)) }
+
+func cutChecksum(b []byte) []byte { return b[:max(0, len(b)-crc32.Size)] }
+
+// checkIntact is for what ends in its checksum.
+func checkIntact(b []byte) error {
+	if body := cutChecksum(b); len(b) > 0 && checksum(body) != binary.LittleEndian.Uint32(b[len(body):]) {
+		return errChangedInMemory
+	}
+	return nil
+}
+
 func appendNumber[T int | int8 | int64 | uint32](b []byte, n T) []byte {
 	return binary.AppendUvarint(b, uint64(n))
 }

@@ -17,8 +17,8 @@ var (
 	// ErrImporting means that the folder holds an unfinished import.
 	ErrImporting = errors.New("the store is still being imported")
 
-	// errMiswritten is no damage: the next start goes on from the checkpoint before.
-	errMiswritten = errors.New("was written with another hash than it has in the tree: check this machine's memory")
+	// errChangedInMemory is no damage: the next start goes on from the checkpoint before.
+	errChangedInMemory = errors.New("a part of the state has changed since it was hashed: check this machine's memory")
 
 	errClosed = errors.New("the store is closed")
 	errFormat = errors.New("the store was written by a later release")

@@ -21,12 +21,12 @@ func (x excerpt) parts() (paths, outline) {
 	return p, d.rest
 }
 
-// An outline is all that the next patch needs of a data chunk: the slots of its leaves, those of its groups, and its patch.
+// An outline is all that the next patch needs of a data chunk: the slots of its leaves, those of its groups, its patch, and a checksum.
 // A chunk that is whole has a patch of no slots there.
 type outline []byte
 
 func (o outline) parts() (leaves, groups slotSet, patch []byte) {
-	d := decoder{rest: o}
+	d := decoder{rest: cutChecksum(o)}
 	leaves, groups = d.slots(), d.slots()
 	return leaves, groups, d.rest
 }
@@ -148,7 +148,7 @@ func (r *reading) prepare() error {
 	if r.patch == nil {
 		r.outline = new(slotSet).appendTo(appendField(r.outline, r.groupHashes))
 	}
-	r.outline = append(r.outline, r.patch...)
+	r.outline = appendChecksum(append(r.outline, r.patch...))
 	return nil
 }
 

@@ -1,5 +1,7 @@
 package tree
 
+import "cmp"
+
 // A data chunk in which only a few values have changed is saved as a patch, which says how it differs from its base: the
 // last form of it that was saved whole. A later patch replaces an earlier, so a chunk never takes more than two reads. It is:
 //
@@ -32,12 +34,12 @@ func (l location) appendTo(stretches []stretch) []stretch {
 	return l.extent.appendTo(stretches)
 }
 
-// appendOutline adds that of a chunk which is a former one with the sketch's changes.
-func (s *sketch) appendOutline(b []byte, former outline) outline {
+// outlineOver returns that of a chunk which is a former one with the sketch's changes. It uses room if that fits.
+func (s *sketch) outlineOver(former outline, room []byte) outline {
 	leaves, groups, patch := former.parts()
 	d := decoder{rest: patch}
 	groupHashes, patched := d.field(), d.slots()
-	b = appendField(groups.appendTo(leaves.appendTo(b)), groupHashes)
+	b := appendField(groups.appendTo(leaves.appendTo(room[:0])), groupHashes)
 	for i, hash := range s.hashes {
 		if groups.has(i) {
 			copy(b[len(b)-len(groupHashes)+groups.before(i)*len(hash):], hash[:])
@@ -61,7 +63,7 @@ func (s *sketch) appendOutline(b []byte, former outline) outline {
 			b = appendField(b, l.value)
 		}
 	}
-	return b
+	return appendChecksum(b)
 }
 
 // readPatch gives a base that has just been decoded its revisions, which point into room and the patch.
@@ -100,10 +102,16 @@ type savedAmendment struct {
 }
 
 // add saves an amendment. Its root is complete after write.
+//
+// A patch is not read back, which would take unpacking and hashing its whole chunk. It is made of
+// only the paths and the former outline, and each of those has had a checksum ever since it was hashed.
 func (ps *patches) add(a *amendment, root *chunkRoot) error {
-	s, base := a.paths.unpack(), a.of.whole()
+	s, err := a.paths.unpack()
+	if err = cmp.Or(err, checkIntact(a.of.outline)); err != nil {
+		return err
+	}
 	defer s.release()
-	next := s.appendOutline(ps.room[:0], a.of.outline)
+	next, base := s.outlineOver(a.of.outline, ps.room), a.of.whole()
 	ps.room = next
 	leaves, groups, patch := next.parts()
 	if 2*len(patch) <= int(base.length) {
@@ -122,7 +130,7 @@ func (ps *patches) add(a *amendment, root *chunkRoot) error {
 		return err
 	}
 	groupHashes := p.appendGroupHashes(nil)
-	next = new(slotSet).appendTo(appendField(groups.appendTo(leaves.appendTo(next[:0])), groupHashes))
+	next = appendChecksum(new(slotSet).appendTo(appendField(groups.appendTo(leaves.appendTo(next[:0])), groupHashes)))
 	ps.chunks.cache.remove(a.of.as(asBase))
 	ps.chunks.cache.add(entry{label: root.as(asBase), bytes: p.asBase()})
 	ps.announce(savedAmendment{a.of, root, newExcerpt(nil, next), p.version(0)}) // paths that were kept would be in every later patch
@@ -143,13 +151,13 @@ func (ps *patches) write() error {
 		_, outline := saved.excerpt.parts()
 		_, _, patch := outline.parts()
 		encoded.add(patch)
+		if err := checkIntact(outline); err != nil {
+			return err
+		}
 	}
 	extents, err := ps.chunks.writeAll(encoded)
 	for i, e := range extents {
 		ps.waiting[i].root.extent = e
-		if err := ps.readBack(ps.waiting[i].root.address); err != nil {
-			return err
-		}
 		ps.announce(ps.waiting[i])
 	}
 	return err

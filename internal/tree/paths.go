@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"sync"
 )
@@ -12,7 +13,8 @@ import (
 //
 //	the length of the next line,
 //	for each leaf: its slot, version, key and value,
-//	a bit for each slot of an inner node, and each of those as a [junction].
+//	a bit for each slot of an inner node, and each of those as a [junction],
+//	a checksum.
 type paths []byte
 
 // get returns nil if no path leads to the key.
@@ -61,7 +63,11 @@ type sketch struct {
 
 var sketches = sync.Pool{New: func() any { return new(sketch) }}
 
-func (p paths) unpack() *sketch {
+// unpack fails if the paths have changed since they were packed.
+func (p paths) unpack() (*sketch, error) {
+	if err := checkIntact(p); err != nil {
+		return nil, err
+	}
 	s, all := sketches.Get().(*sketch), decoder{rest: p}
 	for d := (decoder{rest: all.field()}); d.more(); {
 		i, l := decodePathEnd(&d)
@@ -72,7 +78,7 @@ func (p paths) unpack() *sketch {
 	for i := range s.inner.all {
 		s.junctions[i] = junction(all.take(int64(len(junction{}))))
 	}
-	return s
+	return s, nil
 }
 
 // forget drops what is no newer than a version. A node is as new as any below it, so what is left are paths still.
@@ -112,8 +118,8 @@ func (s *sketch) pack() paths {
 	for i := range s.inner.all {
 		b = append(b, s.junctions[i][:]...)
 	}
-	s.room = b
-	return b[start:]
+	s.room = slices.Grow(b, crc32.Size)
+	return appendChecksum(s.room[start:])
 }
 
 func (s *sketch) find(key []byte) (leaf uint16, found bool) {

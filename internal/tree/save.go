@@ -52,10 +52,9 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 	default:
 	}
 	var chunk []byte
-	var hashes []Hash
 	var err error
 	if root.height > span {
-		chunk, hashes, err = s.encodeIndex(t)
+		chunk, err = s.encodeIndex(t)
 	} else {
 		chunk, err = s.encodeData(t)
 	}
@@ -68,17 +67,7 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 	if root.extent, err = s.chunks.write(chunk); err != nil {
 		return root, err
 	}
-	if err := s.readBack(root.address); err != nil || s.release == nil || root.height <= span {
-		return root, err
-	}
-	p, err := decodeStoredIndex(chunk)
-	if err != nil {
-		return root, err
-	}
-	p.address = new(root.address)
-	p.top.Do(func() { p.hashes = hashes })
-	s.chunks.cache.add(entry{label: root.as(asPage), page: p})
-	return root, nil
+	return root, s.readBack(root.address)
 }
 
 // readBack hashes a chunk that has just been written, while the log can still make it again. Its checksum is of whatever was in
@@ -91,7 +80,10 @@ func (s saver) readBack(at address) error {
 		return err
 	}
 	if p.address = &at; p.verifyAll() != nil {
-		return fmt.Errorf("chunk %X %w", at.hash, errMiswritten)
+		return fmt.Errorf("chunk %X: %w", at.hash, errChangedInMemory)
+	}
+	if p.isIndex() && s.release != nil {
+		s.chunks.cache.add(entry{label: at.as(asPage), page: p})
 	}
 	return nil
 }
@@ -141,27 +133,26 @@ func (s saver) addData(e *dataEncoder, t subtree, parentHeight int8, sources *[]
 type indexEncoder struct {
 	rootHeight int8
 	wire       []byte
-	hashes     []Hash // of the inner nodes
 	children   []subtree
 	firstKeys  [][]byte
 }
 
-func (s saver) encodeIndex(root subtree) ([]byte, []Hash, error) {
+func (s saver) encodeIndex(root subtree) ([]byte, error) {
 	e := indexEncoder{
-		rootHeight: root.height(), wire: make([]byte, 0, maxTips*128), hashes: make([]Hash, 0, maxTips),
+		rootHeight: root.height(), wire: make([]byte, 0, maxTips*128),
 		children: make([]subtree, 0, maxTips), firstKeys: make([][]byte, 0, maxTips),
 	}
 	if err := s.addIndex(&e, root, nil); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	below, err := s.saveAll(e.children)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for i, child := range below {
 		e.wire = appendChild(e.wire, child, e.firstKeys[i])
 	}
-	return e.wire, e.hashes, nil
+	return e.wire, nil
 }
 
 func (s saver) addIndex(e *indexEncoder, t subtree, firstKey []byte) error {
@@ -169,11 +160,7 @@ func (s saver) addIndex(e *indexEncoder, t subtree, firstKey []byte) error {
 	if err != nil {
 		return err
 	}
-	hash, err := t.hash()
-	if err != nil {
-		return err
-	}
-	e.wire, e.hashes = appendNumber(appendNumber(appendNumber(e.wire, t.height()), t.size()), f.version), append(e.hashes, hash)
+	e.wire = appendNumber(appendNumber(appendNumber(e.wire, t.height()), t.size()), f.version)
 	if !atBottom(t.height(), e.rootHeight) {
 		if err := s.addIndex(e, f.left, firstKey); err != nil {
 			return err

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"cmp"
 	"syscall"
 	"testing"
 
@@ -32,6 +33,38 @@ func TestACommitWhoseSyncFailedIsSavedByTheNextStart(t *testing.T) {
 	saved := commitBlock(t, db, 4, 50, 5)
 	require.NoError(t, db.Close())
 	require.NoError(t, holds(openInMemory(t, dir.afterPowerLoss(newRandom(1)), Options{}), saved))
+}
+
+// What a patch is made of may have been in memory for any time, and may be copied by a later write.
+func TestNoPatchKeepsABitThatChangedInMemory(t *testing.T) {
+	t.Parallel()
+	for _, writesAgain := range []bool{false, true} {
+		for spoilt, more := 0, true; more; spoilt += 7 {
+			dir := newMemoryFolder()
+			db := noisyStore(t, dir, maxTips, Options{})
+			require.NoError(t, db.Tree("a").Set(numberedKey(1), []byte("in the former patch")))
+			must(db.Commit())
+			require.NoError(t, db.Checkpoint())
+			require.NoError(t, db.Tree("a").Set(numberedKey(40), []byte("in the paths")))
+			saved := must(db.Commit())
+
+			a := db.latest().Tree("a").root.place.Load().amendment
+			if more = spoilt+7 < len(a.paths)+len(a.of.outline); spoilt < len(a.paths) {
+				a.paths[spoilt] ^= 2
+			} else {
+				a.of.outline[spoilt-len(a.paths)] ^= 2
+			}
+			var failure error
+			if writesAgain {
+				if failure = db.Tree("a").Set(numberedKey(40), []byte("later")); failure == nil {
+					saved = must(db.Commit())
+				}
+			}
+			require.ErrorIs(t, cmp.Or(failure, db.Checkpoint()), errChangedInMemory)
+			require.NoError(t, db.Close())
+			require.NoError(t, holds(openInMemory(t, dir, Options{}), saved))
+		}
+	}
 }
 
 // A new key makes its chunk anew, and a new value for an old key makes a patch.
