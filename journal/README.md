@@ -343,6 +343,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [Where the time goes, and the tracer that says so](where-the-time-goes.md)
 - [What wallets really send](what-wallets-send.md)
 - [A payment on the wire](on-the-wire.md)
+- [After the proposal: trees, execution and results](after-the-proposal.md)
 - [C91. A courier with one stuck endpoint says nothing (open)](bug-C91-one-stuck-endpoint.md)
 - [V177. `tx` did not find what had just got code 0](bug-V177-not-found-after-code-0.md)
 - [An Ethereum hash waits for its block](an-ethereum-hash-waits-for-its-block.md)

@@ -8,6 +8,8 @@ Found by the internal review of the known bugs, in [the journal](store-patches.m
 
 **Fix.** Each chunk and patch is read back and hashed before any checkpoint names it. A mismatch ends the store's commits, and the next start goes on from the log, with no peer.
 
+Patches are no longer read back: [checksums in memory](after-the-proposal.md#checkpoints) find the same fault at a fifth of the cost.
+
 **Test.** `TestNoCheckpointKeepsAValueThatChangedInMemory` failed before.
 
 **Cost.** Every changed chunk is unpacked and hashed, in the background. In `BenchmarkSteadyState/skewed`, with 500,000 accounts, checkpoints rose from 7 to 19 µs of CPU a payment, and the whole store from 46 to 58. That is one run of each, side by side, on four crowded cores. A restore or conversion hashes its chunks again too, which was not timed.

@@ -18,6 +18,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/module"
 	"github.com/cosmos/cosmos-sdk/version"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
@@ -104,7 +105,8 @@ func (v *Variant) wire(logger log.Logger, db dbm.DB, options servertypes.AppOpti
 			app.ordinary.AddPayment(records.Payment(app.keys[recordstypes.ModuleName]))
 			app.ordinary.ExemptPayments() // the checks are of relays
 			app.ordinary.Install(app.BaseApp, app.TxConfig, app.AccountKeeper, options,
-				&recordstypes.MsgPay{}, &recordstypes.MsgAmend{}, &banktypes.MsgSend{}, &transfertypes.MsgTransfer{})
+				&recordstypes.MsgPay{}, &recordstypes.MsgAmend{}, &banktypes.MsgSend{}, &banktypes.MsgMultiSend{},
+				&distrtypes.MsgSetWithdrawAddress{}, &transfertypes.MsgTransfer{})
 		} else { // a variant may have an ante handler of its own
 			fastexec.Install(app.BaseApp, app.TxConfig, app.AccountKeeper)
 		}

@@ -21,8 +21,8 @@ func checkState(app *baseapp.BaseApp) any {
 	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface()
 }
 
-// AtTx tells a context that it is for the first message of one of the block's transactions. From SDK 0.54 on, a new account's number depends on that.
-func AtTx(ctx sdk.Context, _ int) sdk.Context { return ctx }
+// AtMessage tells a context which message of which of the block's transactions it is for. From SDK 0.54 on, a new account's number depends on that.
+func AtMessage(ctx sdk.Context, _, _ int) sdk.Context { return ctx }
 
 // MeterBlocks turns on the meter of a block's gas, which is off by default from SDK 0.54 on.
 func MeterBlocks(*baseapp.BaseApp) {}

@@ -34,8 +34,10 @@ func checkState(app *baseapp.BaseApp) any {
 	return (*state.Manager)(field.UnsafePointer()).GetState(sdk.ExecModeCheck)
 }
 
-// AtTx tells a context that it is for the first message of one of the block's transactions. From SDK 0.54 on, a new account's number depends on that.
-func AtTx(ctx sdk.Context, index int) sdk.Context { return ctx.WithTxIndex(index).WithMsgIndex(0) }
+// AtMessage tells a context which message of which of the block's transactions it is for. A new account's number depends on that.
+func AtMessage(ctx sdk.Context, tx, message int) sdk.Context {
+	return ctx.WithTxIndex(tx).WithMsgIndex(message)
+}
 
 // MeterBlocks turns on the meter of a block's gas, which is off by default from SDK 0.54 on.
 func MeterBlocks(app *baseapp.BaseApp) { app.SetDisableBlockGasMeter(false) }

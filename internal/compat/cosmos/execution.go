@@ -10,6 +10,7 @@ import (
 	"cosmossdk.io/x/tx/signing/direct"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	authkeeper "github.com/cosmos/cosmos-sdk/x/auth/keeper"
 	"github.com/cosmos/cosmos-sdk/x/bank"
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
@@ -39,6 +40,17 @@ func IsBankModuleOf(module any, keeper bankkeeper.BaseKeeper) bool {
 	its, _ := SendRestriction(base) // which all copies of a keeper share
 	wanted, err := SendRestriction(keeper)
 	return err == nil && its == wanted
+}
+
+// AccountsOf returns the keeper with which a bank opens accounts, or nil unless that is x/auth's own.
+func AccountsOf(bank bankkeeper.BaseKeeper) banktypes.AccountKeeper {
+	if held, err := private.Field[banktypes.AccountKeeper](&bank.BaseSendKeeper, "ak"); err == nil {
+		switch (*held).(type) {
+		case authkeeper.AccountKeeper, *authkeeper.AccountKeeper:
+			return *held
+		}
+	}
+	return nil
 }
 
 // IsBanksOwnSend reports whether MsgSend is routed to the SDK's handler through no code but the SDK's. A Configurator can put an application's own in between.

@@ -8,8 +8,10 @@ import (
 
 	storetypes "cosmossdk.io/store/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/node/internal/mempool/typed"
 )
 
@@ -68,6 +70,21 @@ func (l *ledger) getAccount(a *account, times int) { l.chargeReads(times, len(a.
 func (l *ledger) hasAccount(address typed.Address) bool {
 	l.charge(l.prices.HasCost, 1)
 	return l.account(address).size > 0
+}
+
+// openAccount leaves that to the keeper, since each release of the SDK numbers accounts in its own way. The keeper
+// touches no key that the ledger has changed.
+func (l *ledger) openAccount(keeper banktypes.AccountKeeper, address typed.Address, txIndex int) bool {
+	if keeper == nil {
+		return false
+	}
+	l.opening = l.ctx.MultiStore().CacheMultiStore()
+	meter := storetypes.NewInfiniteGasMeter()
+	ctx := cosmos.AtMessage(l.ctx, txIndex, 0).WithMultiStore(l.opening).WithGasMeter(meter)
+	keeper.SetAccount(ctx, keeper.NewAccountWithAddress(ctx, address[:]))
+	l.charge(meter.GasConsumed(), 1)
+	delete(l.accounts, address)
+	return true
 }
 
 // setAccount follows the keeper's, which reads the old account to take it out of the index, and sees that the new one's place there is free.

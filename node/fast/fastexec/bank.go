@@ -125,9 +125,14 @@ func (l *ledger) change(b *balance, operate func(z, x, y *uint256.Int) (*uint256
 
 // send follows the keeper's SendCoins. It is false if that would fail, or would open an account.
 func (l *ledger) send(from, to typed.Address, coin *typed.Coin) bool {
+	return l.move(from, to, coin) && l.hasAccount(to)
+}
+
+// move is SendCoins as far as the balances go.
+func (l *ledger) move(from, to typed.Address, coin *typed.Coin) bool {
 	sender, d := l.account(from), l.denom(coin.Denom)
 	l.getAccount(sender, 1) // for coins that are locked
-	return sender.isPlain() && d.valid && l.hasAccount(to) &&
+	return sender.isPlain() && d.valid &&
 		l.change(l.getBalance(from, d), (*uint256.Int).SubOverflow, &coin.Amount) &&
 		l.change(l.getBalance(to, d), (*uint256.Int).AddOverflow, &coin.Amount)
 }

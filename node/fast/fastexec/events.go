@@ -15,7 +15,7 @@ type events struct {
 	list       []abci.Event
 	attributes []abci.EventAttribute // those of the next event, with room for the rest
 	indexed    indexed
-	ofMessage  bool // from here on
+	msgIndex   string // of the message in hand; empty for the ante handler
 }
 
 // indexed has the attributes that app.toml wants indexed, as "type.key". If it is empty all are, and if it is nil none are.
@@ -27,8 +27,8 @@ func (e *events) add(kind string, pairs ...string) {
 	for i := 0; i < len(pairs); i += 2 {
 		all = append(all, abci.EventAttribute{Key: pairs[i], Value: pairs[i+1]})
 	}
-	if e.ofMessage {
-		all = append(all, abci.EventAttribute{Key: "msg_index", Value: "0"})
+	if e.msgIndex != "" {
+		all = append(all, abci.EventAttribute{Key: "msg_index", Value: e.msgIndex})
 	}
 	for i := range all {
 		all[i].Index = e.indexed != nil && (len(e.indexed) == 0 || e.indexed[kind+"."+all[i].Key])
@@ -44,9 +44,9 @@ func (e *events) transfer(sender, recipient, amount string) {
 	e.add(sdk.EventTypeMessage, banktypes.AttributeKeySender, sender)
 }
 
-// message adds what BaseApp makes of those that a transaction's one message has emitted.
-func (e *events) message(k *kind, signer string, emitted []abci.Event) {
-	e.ofMessage = true
+// message adds what BaseApp makes of those that one of a transaction's messages has emitted.
+func (e *events) message(k *kind, index int, signer string, emitted []abci.Event) {
+	e.msgIndex = strconv.Itoa(index)
 	heading := []string{sdk.AttributeKeyAction, k.url, sdk.AttributeKeySender, signer, sdk.AttributeKeyModule, k.module}
 	if k.module == "" || slices.ContainsFunc(emitted, namesModule) {
 		heading = heading[:4]
@@ -94,7 +94,7 @@ func (e *express) foresee(tx *signedTx, asPayment bool) *outcome {
 	o.events.add(sdk.EventTypeTx, sdk.AttributeKeyAccountSequence, text[:claimEnd])
 	o.events.add(sdk.EventTypeTx, sdk.AttributeKeySignature, text[claimEnd:signatureEnd])
 	if asPayment {
-		o.events.message(tx.kind, o.signer, nil)
+		o.events.message(tx.kind, 0, o.signer, nil)
 		o.events.transfer(o.signer, text[coinEnd:], text[feeEnd:coinEnd])
 	}
 	return o

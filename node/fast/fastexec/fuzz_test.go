@@ -1,6 +1,7 @@
 package fastexec_test
 
 import (
+	"bytes"
 	"math"
 	"math/rand/v2"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	"github.com/cosmos/gogoproto/proto"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
@@ -84,17 +86,21 @@ func plainEnvelope(from, sequence uint64) *envelope {
 
 func (e *envelope) signedBy(t *testing.T, from uint64) []byte { return e.carrying(t, from, &e.pay) }
 
-func (e *envelope) carrying(t *testing.T, from uint64, message sdk.Msg) []byte {
-	return e.sealed(t, from, packed(message))
+func (e *envelope) carrying(t *testing.T, from uint64, messages ...sdk.Msg) []byte {
+	var all []*codectypes.Any
+	for _, message := range messages {
+		all = append(all, packed(message))
+	}
+	return e.sealed(t, from, all...)
 }
 
-func (e *envelope) sealed(t *testing.T, from uint64, message *codectypes.Any) []byte {
+func (e *envelope) sealed(t *testing.T, from uint64, messages ...*codectypes.Any) []byte {
 	encode := func(message proto.Message) []byte {
 		encoded, err := proto.Marshal(message)
 		require.NoError(t, err)
 		return encoded
 	}
-	e.body.Messages = []*codectypes.Any{message}
+	e.body.Messages = messages
 	body, auth := encode(&e.body), encode(&txtypes.AuthInfo{SignerInfos: []*txtypes.SignerInfo{&e.signer}, Fee: &e.fee})
 	if e.garble != nil {
 		e.garble(body, auth)
@@ -139,7 +145,13 @@ func (e *envelope) restated(draws *rand.Rand) sdk.Msg {
 	if draws.IntN(100) == 0 {
 		transfer.Token.Amount = transfertypes.UnboundedSpendLimit() // which the handler replaces in the message itself
 	}
+	if draws.IntN(4) == 0 { // who has no account until it is paid
+		pay.Recipient = sdk.AccAddress(bytes.Repeat([]byte{byte(draws.IntN(100))}, 20)).String()
+	}
+	each := sdk.Coins{pay.Amount}
 	return pick[sdk.Msg](draws, &pay, transfer,
+		&banktypes.MsgMultiSend{Inputs: []banktypes.Input{{Address: pay.Sender, Coins: each}}, Outputs: []banktypes.Output{{Address: pay.Recipient, Coins: each}}},
+		&distrtypes.MsgSetWithdrawAddress{DelegatorAddress: pay.Sender, WithdrawAddress: pay.Recipient},
 		&banktypes.MsgSend{FromAddress: pay.Sender, ToAddress: pay.Recipient, Amount: sdk.Coins{pay.Amount}},
 		&records.MsgAmend{Sender: pay.Sender, Id: draws.Uint64N(40), Note: pay.Recipient})
 }
@@ -179,7 +191,11 @@ func FuzzBlocksAfterSeveralRounds(f *testing.F) {
 				} else {
 					sequences[from]++
 				}
-				tx := e.carrying(t, from, e.restated(draws))
+				messages := []sdk.Msg{e.restated(draws)}
+				for draws.IntN(4) == 0 {
+					messages = append(messages, e.restated(draws))
+				}
+				tx := e.carrying(t, from, messages...)
 				txs = append(txs, pick(draws, [][]byte{tx, tx}, [][]byte{nil, tx}, [][]byte{tx}, [][]byte{tx}, [][]byte{tx})...)
 			}
 			for range draws.IntN(4) {

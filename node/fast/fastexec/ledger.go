@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	storetypes "cosmossdk.io/store/types"
+	"github.com/cosmos/cosmos-sdk/telemetry"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/node/internal/mempool/typed"
@@ -29,7 +30,8 @@ type ledger struct {
 	gas     uint64
 	signers []former[account]
 	amounts []former[balance]
-	writes  []write // to other stores, which get them when it is kept
+	writes  []write                    // to other stores, which get them when it is kept
+	opening storetypes.CacheMultiStore // has the account that it has opened, if any
 }
 
 // former is what something was before it was changed.
@@ -62,6 +64,10 @@ func (l *ledger) keep() {
 	for _, w := range l.writes {
 		l.ctx.MultiStore().GetKVStore(w.store).Set(w.key, w.value)
 	}
+	if l.opening != nil {
+		l.opening.Write()
+		telemetry.IncrCounter(1, "new", "account")
+	}
 	l.forget()
 }
 
@@ -73,7 +79,7 @@ func (l *ledger) drop() {
 }
 
 func (l *ledger) forget() {
-	l.gas, l.signers, l.amounts, l.writes = 0, l.signers[:0], l.amounts[:0], l.writes[:0]
+	l.gas, l.signers, l.amounts, l.writes, l.opening = 0, l.signers[:0], l.amounts[:0], l.writes[:0], nil
 }
 
 // flush writes each key that the SDK would have, even if its value is as it was, since that changes a tree's hash.

@@ -52,8 +52,8 @@ func (o *Ordinary) AddPayment(payment Payment) { o.payments = append(o.payments,
 // any, the pool otherwise has to admit every transaction by the SDK's decoder and ante handler.
 func (o *Ordinary) ExemptPayments() { o.uncheckedPayments = true }
 
-// Install is called in place of the package's [Install]. A transaction that has one of these messages and nothing else then goes past BaseApp.
-// If the message is no payment, its own handler still executes it. If that fails it is run again, so list only cheap messages,
+// Install is called in place of the package's [Install]. A transaction that has only these messages then goes past BaseApp.
+// Unless it is a single payment, their own handlers still execute them. If one fails the transaction is run again, so list only cheap messages,
 // that always have a signer and never change the consensus parameters.
 //
 // That is not done in an application that has a post handler or a mempool, since both would expect to see the transaction.

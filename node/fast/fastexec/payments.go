@@ -41,12 +41,12 @@ type kind struct {
 	responseURL string
 }
 
-// signedTx has one message, which is of a listed kind, and which only the transaction's signer has to sign.
+// signedTx has messages of listed kinds, which only the transaction's signer has to sign.
 type signedTx struct {
 	typed.Tx
 	name   []byte // the signer's address, spelt out
 	number uint64 // of the account for which the signature is good
-	kind   *kind
+	kind   *kind  // of the first message
 
 	// The rest is set for a payment.
 	paid Paid
@@ -70,8 +70,11 @@ func (r *rules) readPayment(tx *signedTx, message typed.Fields) bool {
 func (tx *signedTx) paysOwnFee() bool { return tx.Payer == nil || string(tx.Payer) == string(tx.name) }
 
 // pay follows a payment's handler, and returns the transaction's data. It returns nil if the handler would fail, unless for want of gas.
-func (r *rules) pay(l *ledger, tx *signedTx) (data []byte) {
-	if r.blocked[string(tx.paid.Recipient)] || !l.isSendable(r.bank, tx.coin.Denom) || !l.send(tx.Signer, tx.to, &tx.coin) {
+func (r *rules) pay(l *ledger, tx *signedTx, index int) (data []byte) {
+	if r.blocked[string(tx.paid.Recipient)] || !l.isSendable(r.bank, tx.coin.Denom) || !l.move(tx.Signer, tx.to, &tx.coin) {
+		return nil
+	}
+	if !l.hasAccount(tx.to) && !l.openAccount(r.accounts, tx.to, index) {
 		return nil
 	}
 	var response []byte

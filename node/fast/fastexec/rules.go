@@ -20,6 +20,7 @@ type rules struct {
 	kinds    map[string]*kind
 	spelling spelling
 	bank     bankkeeper.SendKeeper
+	accounts banktypes.AccountKeeper // nil if only a handler may open one
 	blocked  map[string]bool
 }
 
@@ -52,7 +53,10 @@ func (e *express) findRules(listed []sdk.Msg) *rules {
 	if !e.ante.takesDirect || !e.spellsAsTheSDK(e.ante.addresses) || !e.spellsAsTheSDK(e.codec.InterfaceRegistry().SigningContext().AddressCodec()) {
 		return nil
 	}
-	r := &rules{kinds: map[string]*kind{}, spelling: newSpelling(sdk.GetConfig()), bank: e.ante.bank, blocked: e.ante.bank.GetBlockedAddresses()}
+	r := &rules{
+		kinds: map[string]*kind{}, spelling: newSpelling(sdk.GetConfig()),
+		bank: e.ante.bank, accounts: cosmos.AccountsOf(e.ante.bank), blocked: e.ante.bank.GetBlockedAddresses(),
+	}
 	for _, message := range listed {
 		url := sdk.MsgTypeURL(message)
 		r.kinds[url] = &kind{url: url, module: sdk.GetModuleNameFromTypeURL(url)}
@@ -88,14 +92,17 @@ func (e *express) isSignedBySender(url string, payment Payment) bool {
 	return err == nil && len(signers) == 1 && bytes.Equal(signers[0], e.collector[:]) && e.app.MsgServiceRouter().HandlerByTypeURL(url) != nil
 }
 
-// kindOf returns a transaction's message. The kind is nil unless that is listed, and the only one.
-func (r *rules) kindOf(tx *typed.Tx) (k *kind, message typed.Fields) {
-	count := 0
+// kindOf returns that of a transaction's first message, or nil unless each is of a listed kind. It returns the message too, if there is no other.
+func (r *rules) kindOf(tx *typed.Tx) (first *kind, only typed.Fields) {
 	for url, value := range tx.Messages() {
-		if count++; count > 1 {
+		switch k := r.kinds[string(url)]; {
+		case k == nil:
 			return nil, nil
+		case first == nil:
+			first, only = k, value
+		default:
+			only = nil
 		}
-		k, message = r.kinds[string(url)], value
 	}
-	return k, message
+	return first, only
 }

@@ -147,6 +147,23 @@ func TestUsualPaymentsNeedNoHandlerAndNoCheckTx(t *testing.T) {
 	require.Len(t, watchHandlers(w)(txs...), len(txs))
 }
 
+func TestAPaymentOpensItsRecipientsAccountOnTheLedger(t *testing.T) {
+	for _, chunked := range []bool{false, true} {
+		w := settings{blockGas: -1, chunked: chunked}.twins(t)
+		decide, sequence := watchHandlers(w), uint64(0)
+		to := func(newcomer byte, gas int64) []byte {
+			e := plainEnvelope(1, sequence)
+			sequence++
+			e.fee.Amount, e.fee.GasLimit, e.pay.Recipient = nil, uint64(gas), sdk.AccAddress(bytes.Repeat([]byte{newcomer}, 20)).String()
+			return e.carrying(t, 1, e.send())
+		}
+		const ample = 1_000_000
+		require.Equal(t, []int{0, 1, 2, 3}, decide(to(1, ample), to(1, ample), to(2, ample), to(3, ample)))
+		used := w.results[3].GasUsed
+		require.Equal(t, []int{1, 2, 4}, decide(to(4, used-1), to(5, used), to(4, used), to(6, used-1), to(4, used)))
+	}
+}
+
 // Each is signed by its sender, who may write a message in any way. The SDK takes some of them.
 func TestOnlyACanonicalMessageGoesOnTheLedger(t *testing.T) {
 	w := newTwins(t)
