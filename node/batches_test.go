@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
@@ -185,9 +184,6 @@ func TestAFastNodeCountsWhatAnEarlierPaymentsFeeTakes(t *testing.T) {
 func TestASocketsCallsAreAnsweredWithinAMinuteWhileAMempoolDrainsSlowly(t *testing.T) {
 	t.Parallel()
 	t.Run("cometbft", func(t *testing.T) {
-		if knownbug.Open(t, "V113", "each waits in its turn") {
-			return
-		}
 		nodes := newNetwork(t, 1, 1)
 		stockMempool(nodes...)
 		for _, p := range nodes {

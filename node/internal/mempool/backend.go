@@ -21,8 +21,11 @@ const LongestWait = 8 * time.Second
 // and may drop any: the front end offers it again while its client waits. It is safe for concurrent use.
 type Backend interface {
 	// Admit returns nil if the transaction now waits here, whether or not it did before. After an error it has been neither
-	// kept nor shown to a peer. Any number may call at once, so this is where they take turns.
+	// kept nor shown to a peer. Any number may call at once, so this is where they take turns. It never waits for room.
 	Admit(ctx context.Context, offer Offer) error
+	// Backlog says how many payments wait here or have yet to be taken in from peers, and for how many more of clients' there is room.
+	// It must be cheap.
+	Backlog() (waiting, room int)
 	// Holds reports whether a transaction waits here. It must be cheap.
 	Holds(key cmttypes.TxKey) bool
 }
@@ -36,29 +39,15 @@ type Offer struct {
 	From fair.Client
 	// Since is when the request arrived, and so the same for all of a batch. The oldest is served first.
 	Since time.Time
-	// Patient lets the backend wait for room, or for the signer's earlier transactions, for [LongestWait].
+	// Patient lets the backend wait for the signer's earlier transactions, for [LongestWait].
 	// Otherwise it waits only for its turn.
 	Patient bool
 	// StepAside is called, on the caller's goroutine, as the wait for earlier transactions begins. It may be nil.
-	// Not so for room, or one connection could have thousands of places in that line.
 	StepAside func()
-	// Rest are those after it in its request. FullBatch is set if that has as many as the RPC allows.
-	Rest      cmttypes.Txs
-	FullBatch bool
-	// Place is shared by all of a request. It may be nil if that has no other transaction.
-	Place *Place
+	// Rest are those after it in its request.
+	Rest cmttypes.Txs
 	// Leftover is set if an earlier process admitted it. Its encoding may then be padded.
 	Leftover bool
-}
-
-// A Place is a request's, in a backend's lines.
-type Place struct {
-	// Rank is the time by which it takes its turns. The backend sets that at the first transaction, which may have been sent before.
-	Rank time.Time
-	// Lost is set once one of its transactions has been turned away, for want of room or of its predecessor.
-	Lost bool
-	// Early is how long it has waited for predecessors. That is its sender's doing, and no sign of a queue.
-	Early time.Duration
 }
 
 // Hash is that of the transaction.
@@ -67,11 +56,6 @@ func (o *Offer) Hash() cmttypes.TxKey {
 		o.Key = o.Tx.Key()
 	}
 	return o.Key
-}
-
-// KeepsItsPlace reports whether an offer was turned away only for want of room, or after it had waited for its predecessor to the end.
-func (o *Offer) KeepsItsPlace(refusal error) bool {
-	return errors.Is(refusal, ErrFull) || errors.Is(refusal, ErrAhead) && time.Since(o.Since) >= LongestWait
 }
 
 // A Claim is a signer's sequence.

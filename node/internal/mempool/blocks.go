@@ -3,6 +3,7 @@ package mempool
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -17,6 +18,7 @@ const runsKept = 150_000
 // Blocks is the application as CometBFT calls it. It notes which transactions each block has run.
 type Blocks struct {
 	abci.Application
+	txs atomic.Int64 // how many all blocks have had
 
 	mu      sync.Mutex
 	heights *recent.Map[cmttypes.TxKey, int64]
@@ -46,6 +48,7 @@ func (b *Blocks) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlo
 	if err != nil || len(res.TxResults) != len(keys) {
 		return res, err
 	}
+	b.txs.Add(int64(len(keys)))
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i, result := range res.TxResults {

@@ -39,10 +39,8 @@ type Request struct {
 	Since, Renewed time.Time
 	// Patient is [Offer.Patient].
 	Patient bool
-	// So are these.
-	Rest      cmttypes.Txs
-	FullBatch bool
-	Place     *Place
+	// Rest is [Offer.Rest].
+	Rest cmttypes.Txs
 }
 
 // An Answer has a code.
@@ -55,7 +53,7 @@ type Answer struct {
 // begin returns once a transaction is in the backend, or has been refused, so that the client's next can follow it.
 // answer must be called once, and waits for the rest.
 func (f *Front) begin(ctx context.Context, r Request) (answer func() (*Answer, error), refusal error) {
-	b := &broadcast{Front: f, Request: r}
+	b := &broadcast{Front: f, Request: r, passage: &passage{txs: cmttypes.Txs{r.Tx}}}
 	bounded, cancel := untilTooLate(ctx, r.Since)
 	defer cancel()
 	b.begin(bounded, f.open(r.Mode))
@@ -64,6 +62,7 @@ func (f *Front) begin(ctx context.Context, r Request) (answer func() (*Answer, e
 
 // begin is told why the node is not open, if it is not.
 func (b *broadcast) begin(ctx context.Context, closed error) {
+	defer b.passage.next()
 	b.unanswered.Add(1)
 	if b.refusal, b.unread = closed, closed != nil; b.unread {
 		return
@@ -109,7 +108,7 @@ func (b *broadcast) patience() time.Duration {
 
 // isPlainlyTurnedAway spares an overloaded node a [Front.verdict], which would decode all that it has no room for.
 func (b *broadcast) isPlainlyTurnedAway() bool {
-	return isTurnedAway(b.refusal) && b.Ledger.mayPlainlyRun(b.Tx, b.Tip.Last().Height)
+	return b.refusal == errFlooded || isTurnedAway(b.refusal) && b.Ledger.mayPlainlyRun(b.Tx, b.Tip.Last().Height) //nolint:errorlint // it is never wrapped
 }
 
 // turnedAway is the very error of the call before, if that was for the same cause, so that a batch's is worded once.
@@ -138,7 +137,8 @@ func (f *Front) open(mode Mode) error {
 type broadcast struct {
 	*Front
 	Request
-	key cmttypes.TxKey
+	key     cmttypes.TxKey
+	passage *passage
 	// refusal is the backend's or, if the transaction is unread, the front end's own.
 	refusal error
 	unread  bool

@@ -46,10 +46,9 @@ func TestABatchGoesToTheBackOnceTheApplicationHasRefusedPartOfIt(t *testing.T) {
 		for _, tx := range []string{"a", "no room", "unfunded", "b", "c"} {
 			batch = append(batch, Request{Tx: cmttypes.Tx(tx)})
 		}
-		place := f.beginCalls(t.Context(), batch)[0].Place
+		f.beginCalls(t.Context(), batch)
 		refused := began.Add(3 * time.Second)
 		require.Equal(t, []time.Time{began, began, began, refused, refused}, backend.ranks)
-		require.Equal(t, refused, place.Rank)
 	})
 }
 

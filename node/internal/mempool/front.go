@@ -11,6 +11,8 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/mempool/door"
+	"example.org/changeover/node/internal/mempool/turns"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/node/internal/txindex"
@@ -51,9 +53,9 @@ type Config struct {
 
 	// Dir may have transactions that the last stop, or an earlier version, left.
 	Dir string
-	// FullBatch is how many calls a request has if its client may have had more to send.
-	FullBatch int
-	Log       log.Logger
+	// AnyOrder is set if the backend takes a transaction that comes before its predecessor.
+	AnyOrder bool
+	Log      log.Logger
 }
 
 // Front answers every broadcast.
@@ -70,9 +72,13 @@ type Front struct {
 	// searches shares the index among the addresses whose refusals are being looked into, which cost a stranger nothing.
 	searches *fair.Turns
 	// calls is room for those who wait by gRPC and REST.
-	calls    *fair.Pool
-	refusals ration
-	headway  headway
+	calls *fair.Pool
+
+	door     *door.Door
+	strained func() bool
+	// roomLine has those that wait for a full backend, and promised counts those that have left it and are not yet filed.
+	roomLine *turns.Line
+	promised atomic.Int64
 
 	waiting  waiting
 	caughtUp atomic.Bool // at any time since the start
@@ -86,6 +92,11 @@ type Front struct {
 // New reads what the last stop, or an earlier version, left.
 func New(config Config) (*Front, error) {
 	f := &Front{Config: config, searches: fair.NewTurns(searchesAtOnce, time.Hour), calls: fair.NewPool(callsBytes)}
+	f.roomLine, f.strained = turns.NewLine(1), fair.Strained
+	f.door = door.New(func() int {
+		waiting, _ := f.Backend.Backlog()
+		return waiting
+	})
 	if err := f.leftovers.open(config.Dir, config.Ledger); err != nil {
 		return nil, fmt.Errorf("read the transactions that an earlier version accepted: %w", err)
 	}
@@ -110,6 +121,7 @@ func (f *Front) Run(ctx context.Context) {
 	var draining sync.WaitGroup
 	defer draining.Wait()
 	draining.Go(func() { f.drainLeftovers(ctx) })
+	draining.Go(func() { f.watchBlocks(ctx) })
 	defer f.endRound()
 	defer f.part()
 	for parting := f.parted.Done(); ctx.Err() == nil; {

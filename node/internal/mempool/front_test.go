@@ -32,6 +32,8 @@ func (b *choosy) Admit(_ context.Context, offer Offer) error {
 	return err
 }
 
+func (*choosy) Backlog() (waiting, room int) { return 0, 1 }
+
 func (b *choosy) Holds(key cmttypes.TxKey) bool {
 	_, held := b.held.Load(key)
 	return held

@@ -5,60 +5,39 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	cmttypes "github.com/cometbft/cometbft/types"
+
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/mempool/door"
 	"example.org/changeover/node/internal/rpc"
 )
 
-const (
-	// An address is turned away a thousand times a second, and may save up some seconds of that.
-	refusalEvery, refusalsSaved = time.Millisecond, 5 * time.Second
-	// reofferEvery is for what a backend turns away without having it wait.
-	reofferEvery = 250 * time.Millisecond
+// roomPoll is how often the first in line looks whether a full backend has room.
+const roomPoll = 10 * time.Millisecond
+
+var (
+	errOverloaded = fmt.Errorf("%w: more transactions wait than the chain can commit soon", ErrFull)
+	errFlooded    = fmt.Errorf("%w; this node is too busy to look whether an old block has run it", errOverloaded)
+	errNoTurn     = fmt.Errorf("%w: too many transactions wait to be checked", ErrFull)
+	errOthersWait = fmt.Errorf("%w: others have been waiting longer for what there is", ErrFull)
 )
 
-// ration counts how often each address has been turned away.
-//
-// A client that sends again at once is refused its whole backlog, over and over. However little one refusal costs, that grows until
-// it takes the node's cores, and so the backlog grows faster. See journal/a-bounded-queue.md.
-type ration struct {
-	mu    sync.Mutex
-	spent map[fair.Client]time.Time // until when
-	swept time.Time
+// A passage is one request's way through the door. The door is asked at the first transaction that is new to the node.
+type passage struct {
+	// txs are those of the request that have yet to be offered.
+	txs     cmttypes.Txs
+	asked   bool
+	ticket  door.Ticket
+	refusal error
 }
 
-// take reports whether an address may be refused so many times now.
-func (r *ration) take(client fair.Client, refusals int) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	now := time.Now()
-	if r.spent == nil {
-		r.spent = map[fair.Client]time.Time{}
-	} else if now.Sub(r.swept) > refusalsSaved {
-		maps.DeleteFunc(r.spent, func(_ fair.Client, until time.Time) bool { return until.Before(now) })
-		r.swept = now
-	}
-	used := max(0, r.spent[client].Sub(now))
-	if used < refusalsSaved {
-		r.spent[client] = now.Add(used + time.Duration(refusals)*refusalEvery)
-	}
-	return used < refusalsSaved
-}
-
-// headway is when a request last got in, in Unix nanoseconds, by the second in which it was first sent.
-type headway [256]atomic.Int64
-
-func (h *headway) of(rank time.Time) *atomic.Int64 { return &h[uint8(rank.Unix())] }
-
-// hasReached reports whether requests of some age, or a little older, are getting in just now.
-func (h *headway) hasReached(rank time.Time) bool {
-	const lately = 2 * time.Second
-	return time.Since(time.Unix(0, max(h.of(rank).Load(), h.of(rank.Add(-time.Second)).Load()))) < lately
+// next is called after each transaction.
+func (p *passage) next() {
+	p.txs = p.txs[1:]
+	p.ticket.Filed()
 }
 
 // untilTooLate ends a request's wait for a backend's checks, which have no bound of their own, in time for its answer.
@@ -66,41 +45,120 @@ func untilTooLate(ctx context.Context, since time.Time) (context.Context, contex
 	return wait.Until(ctx, since.Add(rpc.LongestHold-verdictPatience))
 }
 
-var errNoTurn = fmt.Errorf("%w: too many transactions wait to be checked", ErrFull)
-
-// offer is [Backend.Admit], again and again for as long as a refusal would do harm. That costs nothing for the rest of the batch.
+// offer gives a transaction to the backend, if the door lets it in. Relaying, governance and heartbeats pass the door by.
 func (b *broadcast) offer(ctx context.Context) error {
-	if b.Place == nil {
-		b.Place = new(Place)
+	offer := Offer{Tx: b.Tx, Key: b.key, From: b.From, Since: cmp.Or(b.Renewed, b.Since), Patient: b.Patient, Rest: b.Rest, StepAside: b.stepAside}
+	isProtocol := IsAllProtocol(b.Tx)
+	if !isProtocol && b.knock(ctx) != nil {
+		return b.passage.refusal
 	}
-	offer := Offer{Tx: b.Tx, Key: b.key, From: b.From, Patient: b.Patient, Rest: b.Rest, FullBatch: b.FullBatch, Place: b.Place}
-	offer.StepAside = b.stepAside
-	lastOffer := b.Since.Add(b.patience() - LongestWait)
-	for first := true; ; first = false {
-		offer.Since = cmp.Or(b.Renewed, b.Since)
-		err := b.Backend.Admit(ctx, offer)
-		if err == nil {
-			b.headway.of(b.Place.Rank).Store(time.Now().UnixNano())
-		} else if errors.Is(err, context.DeadlineExceeded) {
-			return errNoTurn
+	var cameEarly *bool
+	if b.passage.ticket.Timed {
+		cameEarly = new(bool)
+		offer.StepAside = before(offer.StepAside, func() { *cameEarly = true })
+	}
+	err := errOthersWait
+	if isProtocol || b.roomLine.Len() == 0 {
+		err = b.Backend.Admit(ctx, offer)
+	}
+	if errors.Is(err, ErrFull) && offer.Patient {
+		err = b.awaitRoom(ctx, offer, err)
+	}
+	if err == nil && cameEarly != nil && !*cameEarly && !isProtocol {
+		b.passage.ticket.Time(b.key)
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		return errNoTurn
+	}
+	return err
+}
+
+// knock asks the door once for the whole request.
+func (b *broadcast) knock(ctx context.Context) error {
+	p := b.passage
+	if p.asked {
+		return p.refusal
+	}
+	var admitted bool
+	p.asked = true
+	if p.ticket, admitted = b.door.Enter(b.From, p.txs, time.Now()); admitted {
+		return nil
+	}
+	how := b.door.Refuse(b.From, len(p.txs), time.Now())
+	if p.refusal = errFlooded; how.LookUp {
+		p.refusal = errOverloaded
+	}
+	if how.Rest > 0 && b.strained() {
+		rpc.StepAside(ctx)
+		wait.Sleep(ctx, how.Rest)
+	}
+	return p.refusal
+}
+
+// awaitRoom keeps a transaction in line, unread, while the backend is at its configured size. The door has counted it, so
+// the wait is short unless the chain stands still. refusal is returned if no room comes, or if it was not for want of that.
+func (b *broadcast) awaitRoom(ctx context.Context, offer Offer, refusal error) error {
+	if !errors.Is(refusal, errOthersWait) && b.hasRoom() {
+		return refusal
+	}
+	began := time.Now()
+	defer func() { rpc.NoteAWait(ctx, began, errors.Is(refusal, ErrFull)) }()
+	brief, cancel := context.WithDeadline(ctx, offer.Since.Add(LongestWait))
+	defer cancel()
+	for {
+		leave, err := b.roomLine.Enter(brief, offer.Since)
+		for err == nil && !b.hasRoom() && wait.Sleep(brief, roomPoll) {
+			continue
 		}
-		if !offer.Patient || !offer.KeepsItsPlace(err) || !b.staysInLine(offer.Since, lastOffer) {
-			return err
+		if brief.Err() != nil {
+			leave()
+			return refusal
 		}
-		if !first && !wait.Sleep(ctx, reofferEvery-time.Since(offer.Since)) || ctx.Err() != nil || b.stopping.Load() {
-			return err
-		}
-		if b.Renewed = time.Now(); b.Renewed.After(lastOffer) {
-			b.Renewed = lastOffer
+		if refusal = b.takeRoom(ctx, offer, leave); !errors.Is(refusal, ErrFull) || b.hasRoom() {
+			return refusal
 		}
 	}
 }
 
-// staysInLine is true for an address that has had its ration, and for a request that runs out of time at the front of the queue.
-// All behind that would wait for its return, and run out of time in their turn, so that a busy account's queue would never shorten.
-func (b *broadcast) staysInLine(offered, lastOffer time.Time) bool {
-	if time.Since(offered) >= LongestWait && offered.Before(lastOffer) && b.headway.hasReached(b.Place.Rank) {
-		return true
+// takeRoom keeps the next in line waiting only for a backend that needs transactions in their order.
+func (b *broadcast) takeRoom(ctx context.Context, offer Offer, leave func()) error {
+	defer leave()
+	b.promised.Add(1)
+	filed := sync.OnceFunc(func() { b.promised.Add(-1) })
+	defer filed()
+	if offer.StepAside = before(offer.StepAside, filed); b.AnyOrder {
+		leave()
 	}
-	return time.Now().Before(lastOffer) && !b.refusals.take(b.From, 1+len(b.Rest))
+	return b.Backend.Admit(ctx, offer)
+}
+
+func (f *Front) hasRoom() bool {
+	_, room := f.Backend.Backlog()
+	return room > int(f.promised.Load())
+}
+
+// before returns a function that calls first, and then another, which may be nil.
+func before(then, first func()) func() {
+	return func() {
+		if first(); then != nil {
+			then()
+		}
+	}
+}
+
+// watchBlocks tells the door of each, until ctx ends.
+func (f *Front) watchBlocks(ctx context.Context) {
+	for told, txs := f.Tip.Last().Height, f.Blocks.txs.Load(); f.Tip.Await(ctx, told+1) == nil; {
+		earlier := txs
+		told, txs = f.Tip.Last().Height, f.Blocks.txs.Load()
+		f.door.Committed(int(txs-earlier), func(key cmttypes.TxKey) door.Fate {
+			held := f.Backend.Holds(key) // first, since a block takes it from the backend after it has run it
+			switch height := f.Blocks.ranAt(key); {
+			case height > 0 && height <= told:
+				return door.Ran
+			case height > 0 || held:
+				return door.Waits
+			}
+			return door.Dropped
+		}, time.Now())
+	}
 }

@@ -1,9 +1,9 @@
 package mempool
 
 import (
-	"cmp"
 	"context"
-	"slices"
+	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,111 +11,150 @@ import (
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/rpc"
 )
 
-// fullUntil turns everything away at once, until some time.
-type fullUntil struct {
+// sized has so much waiting, and room for so many more. A check takes a millisecond.
+type sized struct {
 	Backend
-	until  time.Time
-	offers int
+	waiting, room atomic.Int64
+
+	mu    sync.Mutex
+	taken []string
 }
 
-func (f *fullUntil) Admit(ctx context.Context, offer Offer) error {
-	if f.offers++; time.Now().Before(f.until) {
+func (s *sized) Backlog() (waiting, room int) { return int(s.waiting.Load()), int(s.room.Load()) }
+
+func (s *sized) Admit(ctx context.Context, offer Offer) error {
+	if len(offer.Tx) > 1000 || s.room.Load() == 0 && !IsAllProtocol(offer.Tx) {
 		return ErrFull
 	}
-	return f.Backend.Admit(ctx, offer)
-}
-
-func TestOnlyAnAddressThatHasHadItsRationOfRefusalsIsKeptWaiting(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, flood, other := afterBlock(t, nil), fair.ClientAt("192.0.2.1:1"), fair.ClientAt("192.0.2.2:1")
-		backend := &fullUntil{Backend: f.Backend, until: time.Now().Add(time.Hour)}
-		f.Backend = backend
-		send := func(from fair.Client, batch int, patient bool, want error) time.Duration {
-			r := Request{Tx: cmttypes.Tx("a"), From: from, Since: time.Now(), Patient: patient, Rest: slices.Repeat(cmttypes.Txs{nil}, batch-1)}
-			_, refusal := f.begin(t.Context(), r)
-			require.Equal(t, want, refusal)
-			return time.Since(r.Since)
-		}
-		for range 50 {
-			require.Zero(t, send(flood, 100, true, ErrFull))
-		}
-		var took time.Duration
-		for range 100 {
-			took += send(flood, 100, true, ErrFull)
-		}
-		require.InDelta(t, 10*time.Second, took, float64(reofferEvery))
-
-		send(flood, 100_000, true, ErrFull)
-		require.Zero(t, send(other, 100, true, ErrFull))
-		require.Zero(t, send(flood, 100, false, ErrFull), "what may not wait")
-		backend.offers = 0
-		require.InDelta(t, f.Wait-LongestWait, send(flood, 100, true, ErrFull), float64(reofferEvery))
-		require.Less(t, backend.offers, int(f.Wait/reofferEvery))
-		backend.until = time.Now().Add(time.Second)
-		require.Equal(t, time.Second, send(flood, 100, true, nil), "it is still in line")
-	})
-}
-
-// Or else the front of the queue would be refused as soon as it had to wait, and all behind it would wait for its return.
-func TestTheRestOfABatchThatWasKeptWaitingMayWaitToo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, opens := afterBlock(t, nil), time.Now().Add(2*LongestWait)
-		admitted := &ranking{Backend: f.Backend}
-		f.Backend, f.Waiters = &fullUntil{Backend: admitted, until: opens}, rpc.NewWaiters(100)
-		f.refusals.take(fair.Client{}, 100_000)
-		f.beginCalls(t.Context(), []Request{{Tx: cmttypes.Tx("a")}, {Tx: cmttypes.Tx("b")}})
-		require.Equal(t, []time.Time{opens, opens}, admitted.ranks)
-	})
-}
-
-// oneAccount takes transactions in the order of their only byte.
-type oneAccount struct {
-	Backend
-	next atomic.Int64
-}
-
-func (a *oneAccount) Admit(_ context.Context, offer Offer) error {
-	for offer.Place.Rank = cmp.Or(offer.Place.Rank, a.firstSent(offer.Tx)); !a.next.CompareAndSwap(int64(offer.Tx[0]), int64(offer.Tx[0])+1); {
-		if time.Sleep(time.Millisecond); time.Since(offer.Since) >= LongestWait {
-			return ErrAhead
-		}
+	time.Sleep(time.Millisecond)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.taken = append(s.taken, string(offer.Tx)); !IsAllProtocol(offer.Tx) {
+		s.room.Add(-1)
 	}
-	return nil
+	return s.Backend.Admit(ctx, offer)
 }
 
-// firstSent is ten a second, on synctest's clock.
-func (*oneAccount) firstSent(tx cmttypes.Tx) time.Time {
-	return time.Date(2000, 1, 1, 0, 1, 0, int(tx[0])*1e8, time.UTC)
+func frontOfSized(t *testing.T, waiting, room int64) (*Front, *sized) {
+	f := afterBlock(t, nil)
+	s := &sized{Backend: f.Backend}
+	s.waiting.Store(waiting)
+	s.room.Store(room)
+	f.Backend, f.Waiters, f.strained = s, rpc.NewWaiters(0), func() bool { return false }
+	return f, s
 }
 
-func TestABusyAccountThatHasFallenBehindCatchesUp(t *testing.T) {
+// offerAll returns the refusals of one request.
+func (f *Front) offerAll(ctx context.Context, txs ...string) (refusals []error) {
+	var batch []Request
+	for _, tx := range txs {
+		batch = append(batch, Request{Tx: cmttypes.Tx(tx)})
+	}
+	for _, b := range f.beginCalls(ctx, batch) {
+		refusals = append(refusals, b.refusal)
+	}
+	return refusals
+}
+
+func aVote(memo string) string {
+	body, _ := (&txtypes.TxBody{Messages: []*codectypes.Any{{TypeUrl: "/cosmos.gov.v1.MsgVote"}}, Memo: memo}).Marshal()
+	tx, _ := (&txtypes.TxRaw{BodyBytes: body}).Marshal()
+	return string(tx)
+}
+
+func TestWhatTheDoorRefusesReachesNoBackendAndWhatIsHeldOrKeepsTheChainRunningPasses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := afterBlock(t, nil)
-		account := &oneAccount{Backend: f.Backend}
-		f.Backend = account
-		var wallet sync.WaitGroup
-		for i := range byte(200) {
-			wallet.Go(func() {
-				tx := cmttypes.Tx{i}
-				if time.Sleep(time.Until(account.firstSent(tx))); i == 0 {
-					time.Sleep(LongestWait + time.Second)
-				}
-				for ; ; time.Sleep(time.Second / 2) {
-					if _, refusal := f.begin(t.Context(), Request{Tx: tx, Since: time.Now(), Patient: true}); refusal == nil {
-						return
-					}
+		f, s := frontOfSized(t, 0, 100)
+		require.Equal(t, []error{nil}, f.offerAll(t.Context(), "held"))
+		s.waiting.Store(1_000_000)
+		time.Sleep(time.Second)
+		began := time.Now()
+		require.Equal(t, []error{errOverloaded, nil, errOverloaded}, f.offerAll(t.Context(), "new", "held", "/cosmos.gov. in a memo"))
+		require.Zero(t, time.Since(began))
+		require.Equal(t, []error{errOverloaded, nil}, f.offerAll(t.Context(), "new", aVote("")))
+		require.Equal(t, []string{"held", aVote("")}, s.taken)
+	})
+}
+
+func TestTheDoorCountsWhatWaitsForItsCheckUntilThatEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, s := frontOfSized(t, 0, 100)
+		f.Backend = neverInTurn{s}
+		crowd, hangUp := context.WithCancel(t.Context())
+		go f.offerAll(crowd, make([]string, 10_000)...)
+		time.Sleep(time.Second)
+		f.Backend = s
+		require.Equal(t, []error{errOverloaded}, f.offerAll(t.Context(), "late"))
+		s.room.Store(0)
+		hangUp()
+		time.Sleep(time.Second)
+		s.room.Store(1)
+		require.Equal(t, []error{nil}, f.offerAll(t.Context(), "late"))
+	})
+}
+
+func TestAFloodOfRefusalsIsAnsweredWithinASecondAndSaysWhatWasNotLookedUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := frontOfSized(t, 1_000_000, 100)
+		f.strained = func() bool { return true }
+		tx, began := larkspurtest.Payment(t, people, 1, 0, 0), time.Now()
+		var flood sync.WaitGroup
+		var unlooked atomic.Int64
+		for range 3000 {
+			flood.Go(func() {
+				answer, _ := f.begin(t.Context(), Request{Tx: tx, Since: time.Now()})
+				if _, err := answer(); err != nil && errors.Is(err, errFlooded) {
+					unlooked.Add(1)
 				}
 			})
 		}
-		wallet.Wait()
-		require.Zero(t, time.Since(account.firstSent(cmttypes.Tx{199})), "the wait of the last")
+		flood.Wait()
+		require.InDelta(t, 2000, unlooked.Load(), 2)
+		require.Equal(t, time.Second/4, time.Since(began))
+	})
+}
+
+func TestRoomInAFullBackendGoesToTheOldestRequest(t *testing.T) {
+	for _, anyOrder := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f, s := frontOfSized(t, 0, 0)
+			f.AnyOrder = anyOrder
+			var clients sync.WaitGroup
+			refusals, began := make([][]error, 5), time.Now()
+			for i := range refusals {
+				clients.Go(func() { refusals[i] = f.offerAll(t.Context(), fmt.Sprint(i)) })
+				time.Sleep(time.Millisecond)
+			}
+			require.Equal(t, []error{nil}, f.offerAll(t.Context(), aVote("")), "governance does not wait in that line")
+			s.room.Store(3)
+			clients.Wait()
+			require.ElementsMatch(t, []string{aVote(""), "0", "1", "2"}, s.taken)
+			require.ErrorIs(t, refusals[3][0], ErrFull)
+			require.InDelta(t, LongestWait, time.Since(began), float64(roomPoll))
+			require.Zero(t, f.roomLine.Len())
+			require.Zero(t, f.promised.Load())
+		})
+	}
+}
+
+func TestWhatHasNoRoomForItsOwnSakeHoldsUpNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, s := frontOfSized(t, 0, 0)
+		bulky, began := make(chan []error), time.Now()
+		go func() { bulky <- f.offerAll(t.Context(), string(make([]byte, 2000))) }()
+		time.AfterFunc(time.Second, func() { s.room.Store(1) })
+		time.Sleep(time.Millisecond)
+		require.Equal(t, []error{nil}, f.offerAll(t.Context(), "small"))
+		require.ErrorIs(t, (<-bulky)[0], ErrFull)
+		require.Less(t, time.Since(began), 2*time.Second)
 	})
 }
 

@@ -145,7 +145,7 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 	}
 	var renewed time.Time
 	var closed error
-	var place Place
+	way := &passage{txs: txs}
 	foreseer, _ := f.Backend.(Foreseer)
 	for i, r := range requests {
 		b := &broadcasts[i]
@@ -158,10 +158,10 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 			closed = f.open(r.Mode)
 		}
 		r.From, r.Since, r.Renewed, r.Patient = rpc.ClientOf(ctx), since, renewed, patient && r.Mode != Async
-		r.Rest, r.FullBatch, r.Place = txs[i+1:], len(requests) >= max(2, f.FullBatch), &place
-		b.Front, b.Request, b.stepAside = f, r, stepAside
+		r.Rest = txs[i+1:]
+		b.Front, b.Request, b.stepAside, b.passage = f, r, stepAside, way
 		b.begin(ctx, closed)
-		if renewed = b.Renewed; b.refusal == nil {
+		if b.refusal == nil {
 			if foreseer != nil && len(r.Rest) > 1 { // only now, so that a batch that is turned away costs nothing
 				foreseer.Foresee(r.Rest[1:])
 				foreseer = nil
@@ -170,13 +170,8 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 		}
 		patient = false // one that was turned away may be the predecessor of a later one
 
-		if isTurnedAway(b.refusal) {
-			if place.Lost = true; errors.Is(b.refusal, ErrFull) && time.Since(since) >= LongestWait {
-				rpc.NoteAVainWait(ctx)
-			}
-		} else if errors.As(b.refusal, new(Refusal)) { // junk costs its sender nothing, so it keeps no place in line
+		if errors.As(b.refusal, new(Refusal)) { // junk costs its sender nothing, so it keeps no place in line
 			renewed = time.Now()
-			place.Rank = renewed
 		}
 	}
 	return broadcasts

@@ -35,13 +35,12 @@ var Channels = []byte{byte(Urgent), byte(Bulk)}
 // An ID numbers a protocol.
 type ID byte
 
-// The protocols. A number is never used for another: version 0.3.0 had 5 and 6 for the custody of transactions, and 20 for quotes of prices.
+// The protocols. A number is never used for another: version 0.3.0 had 5 and 6 for the custody of transactions, 7 for their ages, and 20 for quotes of prices.
 const (
 	LastBlockReceipts ID = 1
 	SwarmPort         ID = 2
 	Pings             ID = 3
 	Outcomes          ID = 4
-	Ages              ID = 7
 	Pulses            ID = 12
 	greetings         ID = 13
 	bundles           ID = 14

@@ -68,15 +68,35 @@ func keepsNoConnection(request context.Context) bool {
 	return ok && b.isAside && request.Value(socketKey{}) != nil
 }
 
-// NoteAVainWait is for a call that has held up its websocket, if it has one, until it could wait no longer.
-func NoteAVainWait(request context.Context) {
-	if p, ok := request.Value(socketKey{}).(*socket); ok {
-		p.vainWait.Store(new(time.Now()))
+// NoteAWait is for a call that has held up its websocket, if it has one, since some time. The wait was vain if the call got no room.
+// So is one that ends a long, unbroken run of waits: the socket's later calls may have been waiting through all of those, unread.
+func NoteAWait(request context.Context, began time.Time, vain bool) {
+	p, ok := request.Value(socketKey{}).(*socket)
+	if !ok {
+		return
 	}
+	now := time.Now()
+	if last := p.waits.Load(); last != nil && began.Sub(last.ended) < afterAWait {
+		began = last.began
+	}
+	p.waits.Store(&waits{began, now, vain || now.Sub(began) >= longestRun})
 }
 
-// FollowsAVainWait is true of the socket's calls for a second after that. They have waited too, unread.
+// waits are a websocket's last, unbroken run of them.
+type waits struct {
+	began, ended time.Time
+	vain         bool
+}
+
+// The calls that a socket brings within afterAWait had been sent during the wait.
+const afterAWait, longestRun = time.Second, 16 * time.Second
+
+// FollowsAVainWait is true of the socket's calls for a second after a vain wait. They have waited too, unread.
 func FollowsAVainWait(request context.Context) bool {
 	p, ok := request.Value(socketKey{}).(*socket)
-	return ok && p.vainWait.Load() != nil && time.Since(*p.vainWait.Load()) < time.Second
+	if !ok {
+		return false
+	}
+	last := p.waits.Load()
+	return last != nil && last.vain && time.Since(last.ended) < afterAWait
 }

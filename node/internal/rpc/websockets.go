@@ -46,7 +46,7 @@ type socket struct {
 	gone          context.CancelFunc
 	writing       sync.Mutex
 	unanswered    wait.Count
-	vainWait      atomic.Pointer[time.Time] // when the last ended
+	waits         atomic.Pointer[waits]
 }
 
 func (s *Server) websockets(routes Routes) http.HandlerFunc {

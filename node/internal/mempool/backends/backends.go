@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,7 +43,6 @@ type Backend interface {
 	Check(tx cmttypes.Tx) error
 	// Open reports whether it has a state to check transactions against.
 	Open() bool
-	Door() *turns.Door
 	Reactor() p2p.Reactor
 	// Stepped is told of each step that consensus enters.
 	Stepped(*comet.RoundState)
@@ -91,14 +91,12 @@ type Mempool struct {
 	// QueryTurn is called before each query of a client's, and done after it.
 	QueryTurn func(path string) (done func())
 
-	lock     *turns.App // nil if App is a SharedApp
-	turn     sync.Mutex // keeps all but one caller of AppTurn from waiting for that, ahead of a block
-	connect  func(*comet.Node, *rpccore.Environment) (Backend, error)
-	front    *mempool.Front
-	leaving  mempool.Drain
-	peers    comet.Switch
-	agesPath string
-	metrics  *cmtmempool.Metrics
+	lock    *turns.App // nil if App is a SharedApp
+	turn    sync.Mutex // keeps all but one caller of AppTurn from waiting for that, ahead of a block
+	connect func(*comet.Node, *rpccore.Environment) (Backend, error)
+	front   *mempool.Front
+	leaving mempool.Drain
+	metrics *cmtmempool.Metrics
 }
 
 // Choose comes before CometBFT is built, and changes its copy of the settings. called is built, as CometBFT would call it.
@@ -220,7 +218,7 @@ func (m *Mempool) Connections(app abci.Application) proxy.ClientCreator {
 
 // Connect comes once CometBFT is built around app, and before it starts.
 func (m *Mempool) Connect(cmt *comet.Node, env *rpccore.Environment, app abci.Application, data *datadir.Data) (err error) {
-	m.peers, m.agesPath = cmt.Switch(), data.Path(datadir.Ages)
+	_ = os.Remove(data.Path(datadir.Ages)) // nothing reads it, so it may stay
 	if m.lock == nil {
 		env.ProxyAppQuery = directQuery{env.ProxyAppQuery, app}
 	}
@@ -234,8 +232,6 @@ func (m *Mempool) Connect(cmt *comet.Node, env *rpccore.Environment, app abci.Ap
 func (m *Mempool) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { m.Door().Keep(ctx, m.agesPath) })
-	tasks.Go(func() { m.Door().Tell(ctx, func() []p2p.Peer { return comet.Peers(m.peers) }) })
 	tasks.Go(func() { m.report(ctx) })
 	m.Backend.Run(ctx)
 }

@@ -1,8 +1,6 @@
 package pool
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -11,7 +9,6 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/node/internal/mempool"
-	"example.org/changeover/node/internal/mempool/turns"
 )
 
 const (
@@ -52,66 +49,6 @@ const (
 	// asQuestion is from a client that only wants to know what the answer would be.
 	asQuestion
 )
-
-// submit admits a client's transaction. After any error but ErrSeen, that has been neither kept nor shown to anyone.
-func (p *Pool) submit(ctx context.Context, offer mempool.Offer) error {
-	if p.Knows(ID(offer.Hash())) {
-		return mempool.ErrSeen
-	}
-	if offer.Since = cmp.Or(offer.Since, time.Now()); offer.Place == nil {
-		offer.Place = new(mempool.Place)
-	}
-	if p.sheds(&offer) {
-		return errOverloaded
-	}
-	asked := offer.Since
-	c, waited, err := p.admitInTurn(ctx, offer)
-	if waited { // and its predecessor may be in line still, here or elsewhere, so the blocks so far say nothing of its sequence
-		asked = time.Now()
-	}
-	if errors.As(err, new(gap)) {
-		err = p.awaitTurn(ctx, c, err, &offer, asked)
-	}
-	if p.door.Checked(&offer, err); err == nil {
-		p.lag.note(time.Since(offer.Since)-offer.Place.Early, time.Since(cmp.Or(offer.Place.Rank, offer.Since))-offer.Place.Early)
-	}
-	return err
-}
-
-// admitInTurn also reports whether the transaction has been in line for room.
-func (p *Pool) admitInTurn(ctx context.Context, offer mempool.Offer) (_ *candidate, waited bool, err error) {
-	line, pass, from := p.wallets, turns.Pass{}, fromClient
-	if offer.Leftover {
-		from = fromNode
-	}
-	if mempool.MayBeProtocol(offer.Tx) {
-		line, pass = p.relayers, p.door.PassFor(&offer)
-	} else if pass, err = p.awaitRoom(ctx, offer, from); err != nil {
-		return nil, true, err
-	}
-	defer pass.Leave()
-	if err := p.refuseUnread(offer.Tx, from); err != nil {
-		return nil, pass.Waited, err
-	}
-	var deadline time.Time
-	if line == p.wallets && p.lag.isWorkingOff() { // otherwise a long wait is for a slow block, and no reason to refuse
-		deadline = offer.Since.Add(mempool.LongestWait)
-	}
-	leave, placed := line.EnterBy(ctx, pass.Rank, deadline)
-	if !placed {
-		return nil, pass.Waited, cmp.Or(ctx.Err(), errOverloaded)
-	}
-	defer leave()
-	c, err := p.prepare(incoming{id: ID(offer.Key), tx: offer.Tx}, from, inFull)
-	if err != nil {
-		return nil, pass.Waited, err
-	}
-	if c.rank = pass.Rank; !p.queuesUp(c) {
-		return c, pass.Waited, p.admit(c)
-	}
-	leave()
-	return c, pass.Waited, p.awaitCheck(ctx, c)
-}
 
 // admitAtOnce is for a transaction that waits for nothing but the application's lock.
 func (p *Pool) admitAtOnce(tx []byte, from origin) error {

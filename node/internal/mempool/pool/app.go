@@ -86,7 +86,7 @@ func (a *App) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.Respon
 		return nil, err
 	}
 	a.pool.SetValidators(len(a.block.DecidedLastCommit.Votes)) // which lists the absent too
-	return res, a.pool.moveOn(a.block.Height, a.block.Time, &block{txs: a.block.Txs, results: a.results.TxResults, took: a.took})
+	return res, a.pool.moveOn(a.block.Height, a.block.Time, &block{txs: a.block.Txs, results: a.results.TxResults})
 }
 
 func (a *App) commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {

@@ -15,7 +15,6 @@ import (
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/mempool"
-	"example.org/changeover/node/internal/mempool/turns"
 	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/x/changeover/types"
 )
@@ -93,9 +92,6 @@ func (b *Backend) HandOn() {
 
 // Run lasts from CometBFT's start until ctx ends.
 func (b *Backend) Run(ctx context.Context) { b.pool.Tend(ctx) }
-
-// Door is where clients wait for room.
-func (b *Backend) Door() *turns.Door { return b.pool.door }
 
 // Reactor takes the place of CometBFT's.
 func (b *Backend) Reactor() p2p.Reactor { return b.gossip }

@@ -254,7 +254,7 @@ func (r *Reactor) file(p *peer, in *inbox, l inboxTx, verdict error) {
 }
 
 func (r *Reactor) retry() {
-	_, halfFull := r.pool.fullness()
+	halfFull := r.pool.isHalfFull()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.peers {

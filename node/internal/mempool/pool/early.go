@@ -168,22 +168,21 @@ func (p *Pool) dismiss(l *lobby) {
 	}
 }
 
-// awaitTurn has a client wait for its transaction's predecessors. refusal is a [gap], and asked is since when blocks should have had them.
-func (p *Pool) awaitTurn(ctx context.Context, c *candidate, refusal error, offer *mempool.Offer, asked time.Time) error {
+// awaitTurn has a client wait for its transaction's predecessors. refusal is a [gap].
+func (p *Pool) awaitTurn(ctx context.Context, c *candidate, refusal error, offer *mempool.Offer) error {
 	in, deadline := incoming{id: c.id, tx: c.tx}, offer.Since.Add(mempool.LongestWait)
 	for {
 		g, early := errors.AsType[gap](refusal)
 		switch isOver := !time.Now().Before(deadline); {
-		case !early || isOver && p.isNever(g, c.seen, asked):
+		case !early || isOver && p.isNever(g, c.seen, offer.Since):
 			return refusal
 		case isOver || ctx.Err() != nil || !offer.Patient || p.hasPredecessor(offer.Rest, g.claimed):
 			return mempool.ErrAhead
 		case c.from == fromClient:
 			c.from = afterGap
 		}
-		began := time.Now()
 		refusal = p.awaitParked(ctx, c, g, offer.StepAside, deadline)
-		if offer.Place.Early += time.Since(began); ctx.Err() != nil && errors.Is(refusal, errItsTurn) {
+		if ctx.Err() != nil && errors.Is(refusal, errItsTurn) {
 			return mempool.ErrAhead
 		} else if errors.Is(refusal, errItsTurn) {
 			if c, refusal = p.prepare(in, c.from, inFull); refusal == nil {
@@ -230,8 +229,7 @@ func (v *view) wellAfter(asked time.Time) bool {
 	return v.since.Sub(asked) > gapWait && v.ctx.BlockTime().After(asked)
 }
 
-// mayBeHeldUp reports whether overload could explain a missing predecessor: the peers have yet to bring it, or it waits for room or for its check.
+// mayBeHeldUp reports whether overload could explain a missing predecessor: the peers have yet to bring it, or it waits for room.
 func (p *Pool) mayBeHeldUp(g gap) bool {
-	_, halfFull := p.fullness()
-	return p.peers.backlogged() || g.class == payments && (halfFull || p.lag.isWorkingOff())
+	return p.peers.backlogged() || g.class == payments && p.isHalfFull()
 }

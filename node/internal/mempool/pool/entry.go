@@ -31,7 +31,9 @@ const (
 const recvPacketURL = "MsgRecvPacket"
 
 // isBulky is true of a transaction that is several times as large as a payment needs to be.
-func isBulky(tx []byte) bool { return len(tx) > 1<<10 }
+func isBulky(tx []byte) bool { return len(tx) > bulkyBytes }
+
+const bulkyBytes = 1 << 10
 
 // claim is a sequence number that a transaction would use up.
 type claim struct {

@@ -106,3 +106,16 @@ func (r *Reactor) backlogged() bool {
 	defer r.mu.Unlock()
 	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.listed && len(p.offered)+len(p.asked) >= maxAsked/2 })
 }
+
+// backlog is about how many transactions the listed peers hold that this node has yet to take in. They may all offer the same.
+func (r *Reactor) backlog() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	offered, coming := 0, 0
+	for _, p := range r.peers {
+		if p.listed {
+			offered, coming = max(offered, len(p.offered)), coming+len(p.asked)+len(p.inbox.unread)
+		}
+	}
+	return offered + coming
+}

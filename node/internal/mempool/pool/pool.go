@@ -50,7 +50,6 @@ type Pool struct {
 	// Only a few of the clients' transactions are worked on at once. Go shares the cores equally among goroutines, and one
 	// executes the blocks, so a crowd would leave that next to nothing. Relayers do not wait behind wallets.
 	wallets, relayers *turns.Line
-	door              *turns.Door
 	available         chan struct{} // holds a token if consensus has yet to hear that something waits
 	foreseen          chan cmttypes.Txs
 	executing         chan cmttypes.Txs
@@ -61,12 +60,10 @@ type Pool struct {
 	unordered         copies.Admitted
 	peers             network
 	validators        atomic.Int64 // see SetValidators
-	lag               lag
 	throttle          throttle.Throttle
 
 	mu      sync.Mutex
 	queue   *queue
-	pace    pace
 	refused map[ID]bool // of the listed peers' transactions, since the last block
 	unmet   [][]byte    // were in blocks, but never here; see catchUp
 	// early are ahead of their turn, by the claim that is. watched is set while a timer looks for gaps that last.
@@ -109,7 +106,7 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) *Pool {
 		ledger: newLedger(app, cdc), limits: limits,
 		// Half of the cores are left for blocks.
 		checkSlots: make([]checkSlot, int(payments)+max(1, runtime.GOMAXPROCS(0)/2)),
-		wallets:    turns.NewLine(max(2, runtime.GOMAXPROCS(0)/2)), relayers: turns.NewLine(2), door: turns.NewDoor(),
+		wallets:    turns.NewLine(max(2, runtime.GOMAXPROCS(0)/2)), relayers: turns.NewLine(2),
 		available: make(chan struct{}, 1),
 		foreseen:  make(chan cmttypes.Txs, foreseenBatches),
 		executing: make(chan cmttypes.Txs, 1),

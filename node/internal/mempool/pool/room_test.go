@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -11,104 +10,79 @@ import (
 	"example.org/changeover/node/internal/mempool/turns"
 )
 
-// fullChain has no room for a client's payment until a block takes some of the stream that it returns.
-func fullChain(t *testing.T) (*chain, [][]byte) {
+// chainOfTen has room for nine of its clients' payments.
+func chainOfTen(t *testing.T) *chain {
 	limits := testLimits
 	limits.Txs = 10
-	c, txs := newChain(t, limits), stream(t, 9)
+	return newChain(t, limits)
+}
+
+func TestAFullPoolRefusesAPaymentUnreadAndStillTakesWhatNeedsNoRoom(t *testing.T) {
+	c, txs := chainOfTen(t), stream(t, 9)
 	c.submit(txs...)
-	return c, txs
-}
-
-// queueing returns once a client's transaction waits for room, or has had its answer.
-func (c *chain) queueing(ctx context.Context, tx []byte, asked time.Time) <-chan error {
-	before := c.door.Len()
-	return c.sending(ctx, tx, asked, func() bool { return c.door.Len() > before })
-}
-
-func TestAClientWaitsForTheRoomThatABlockMakes(t *testing.T) {
-	c, txs := fullChain(t)
-	patient := time.Now().Add(patience)
-	first, second := c.queueing(t.Context(), pay(t, 2, 0), patient), c.queueing(t.Context(), pay(t, 3, 0), patient)
-	require.ErrorIs(t, <-c.queueing(t.Context(), txs[0], patient), mempool.ErrSeen, "what is sent again needs no room")
-	require.NoError(t, <-c.queueing(t.Context(), vote(t, 4, 0), patient), "nor does governance")
-	require.Empty(t, first)
-
-	c.commit(txs[:2]...)
-	require.NoError(t, <-first)
-	require.NoError(t, <-second)
-	require.Zero(t, c.door.Len(), "the line is free again")
-}
-
-func TestRoomGoesToTheOldestRequest(t *testing.T) {
-	c, txs := fullChain(t)
-	patient := time.Now().Add(patience)
-	ctx, hangUp := context.WithCancel(t.Context())
-	atTheDoor := c.queueing(ctx, pay(t, 2, 0), patient)
-	newer, older := c.queueing(t.Context(), pay(t, 3, 0), patient), c.queueing(t.Context(), pay(t, 4, 0), patient.Add(-time.Second))
-	hangUp()
-	require.ErrorIs(t, <-atTheDoor, mempool.ErrFull)
-	c.commit(txs[0])
-	require.NoError(t, <-older)
-	require.Empty(t, newer)
-	require.NoError(t, c.hear(pay(t, 5, 0), inFull))
-}
-
-func TestASequenceIsNotCalledWrongWhileItsPredecessorIsInLine(t *testing.T) {
-	c, txs := fullChain(t)
-	answer := c.queueing(t.Context(), pay(t, 2, 1), time.Now().Add(-gapWait))
-	c.commit(txs...)
-	require.Eventually(t, func() bool { return len(answer) > 0 || c.isEarly() }, patience, time.Millisecond)
-	require.Empty(t, answer, "it did not wait for its predecessor")
-	c.submit(pay(t, 2, 0))
-	require.NoError(t, <-answer)
-}
-
-func TestAClientThatFindsNoRoomInTimeIsRefusedUnread(t *testing.T) {
-	c, _ := fullChain(t)
-	ctx, hangUp := context.WithCancel(t.Context())
-	first := c.queueing(ctx, pay(t, 2, 0), time.Now().Add(patience))
-	require.ErrorIs(t, <-c.queueing(t.Context(), []byte("nonsense"), time.Now().Add(-mempool.LongestWait)), mempool.ErrFull)
-	_, err := c.awaitRoom(t.Context(), mempool.Offer{Tx: pay(t, 3, 0), Since: time.Now().Add(-mempool.LongestWait), Patient: true}, fromClient)
-	require.ErrorIs(t, err, mempool.ErrFull, "by its own deadline, and not the whole call's")
-	hangUp()
-	require.ErrorIs(t, <-first, mempool.ErrFull)
-
+	require.ErrorIs(t, c.Submit([]byte("nonsense")), mempool.ErrFull)
+	require.ErrorIs(t, c.Submit(txs[0]), mempool.ErrSeen, "what is sent again needs no room")
+	require.NoError(t, c.Submit(vote(t, 4, 0)), "nor does governance")
 	require.NoError(t, c.hear(pay(t, 2, 0), inFull), "the last tenth is the peers'")
 	require.ErrorIs(t, c.hear([]byte("nonsense"), inFull), mempool.ErrFull)
+	require.NoError(t, c.Pool.submit(t.Context(), mempool.Offer{Tx: pay(t, 3, 0), Leftover: true}))
 }
 
-func TestABulkyTransactionCannotHoldUpTheLine(t *testing.T) {
-	c, _ := fullChain(t)
-	bulky := make([]byte, 2<<10)
-	pass, err := c.awaitRoom(t.Context(), mempool.Offer{Tx: bulky, Patient: true}, fromClient)
-	require.NoError(t, err)
-	require.False(t, pass.Waited, "it took a place in the line")
-	require.ErrorIs(t, c.Submit(bulky), mempool.ErrFull)
-}
-
-func TestClientsLeaveTheSecondHalfOfThePoolToPeersThatAreAhead(t *testing.T) {
-	limits := testLimits
-	limits.Txs = 10
-	c, tx := newChain(t, limits), pay(t, 2, 0)
-	r, txs := NewReactor(c.Pool, Gossip{}), stream(t, 5)
-	r.peers = []*peer{{listed: true, offered: make([]ID, maxAsked), inbox: newInbox(true)}}
+func TestTheBacklogCountsWhatListedPeersHoldAndLeavesThemTheSecondHalfOfThePool(t *testing.T) {
+	c, txs := chainOfTen(t), stream(t, 6)
+	b := &Backend{pool: c.Pool, gossip: NewReactor(c.Pool, Gossip{})}
+	backlog := func() []int {
+		waiting, room := b.Backlog()
+		return []int{waiting, room}
+	}
 	c.submit(txs[:4]...)
-	require.NotEqual(t, turns.NoRoom, c.roomFor(tx))
-	c.submit(txs[4])
-	require.Equal(t, turns.NoRoom, c.roomFor(tx))
-	r.peers[0].listed = false
-	require.NotEqual(t, turns.NoRoom, c.roomFor(tx), "a stranger's offers hold nobody up")
+	b.gossip.peers = []*peer{{listed: true, offered: make([]ID, 100)}}
+	require.Equal(t, []int{104, 5}, backlog())
+	b.gossip.peers = nil
+	c.submit(txs[4:]...)
+	b.gossip.peers = []*peer{{listed: true, offered: make([]ID, 100)}}
+	require.Equal(t, []int{106, 0}, backlog())
+	b.gossip.peers[0].listed = false
+	require.Equal(t, []int{6, 3}, backlog(), "a stranger's offers hold nobody up")
+}
+
+func TestAPaymentThatOvertookItsPredecessorNeedNotWinRoomTwice(t *testing.T) {
+	limits := testLimits
+	limits.Txs = 20
+	c, txs := newChain(t, limits), stream(t, 19)
+	c.submit(txs[:17]...)
+	last := c.submitting(txs[18], time.Now().Add(patience))
+	c.submit(txs[17])
+	require.NoError(t, <-last)
+}
+
+func TestABusyAccountKeepsItsShareOfAFullPool(t *testing.T) {
+	b, left, most := newBacklog(), amount{1, 1 << 20}, amount{80_000, 1 << 30}
+	next := &entry{class: payments, claims: []claim{{account: "busy"}}}
+	for range most.count / busyShare {
+		b.send("busy", 1)
+	}
+	require.False(t, b.hogs(next, left, most))
+	b.send("busy", 1)
+	require.True(t, b.hogs(next, left, most))
 }
 
 func TestASequenceIsNotCalledWrongWhileItsPredecessorMayBeWaitingForRoom(t *testing.T) {
-	limits := testLimits
-	limits.Txs = 10
-	c, txs, ahead := newChain(t, limits), stream(t, 5), pay(t, 2, 1)
+	c, txs, ahead := chainOfTen(t), stream(t, 5), pay(t, 2, 1)
 	longAgo := time.Now().Add(-mempool.LongestWait)
 	c.submit(txs[:4]...)
 	require.ErrorContains(t, c.submitSince(t.Context(), ahead, longAgo), "account sequence mismatch")
 	c.submit(txs[4])
 	require.Equal(t, mempool.ErrAhead, c.submitSince(t.Context(), ahead, longAgo))
 	require.ErrorContains(t, c.submitSince(t.Context(), vote(t, 2, 1), longAgo), "account sequence mismatch", "a relayer needs to hear it")
+}
+
+func TestRelayersDoNotWaitBehindWalletsAndNeitherIsRefusedForItsWait(t *testing.T) {
+	c, came := newChain(t, testLimits), time.Now().Add(-mempool.LongestWait)
+	c.wallets = turns.NewLine(1)
+	leave, _ := c.wallets.Enter(t.Context(), came)
+	behindABlock := c.sending(t.Context(), pay(t, 1, 0), came, func() bool { return c.wallets.Len() > 1 })
+	require.NoError(t, c.submitSince(t.Context(), vote(t, 2, 0), came))
+	leave()
+	require.NoError(t, <-behindABlock)
 }

@@ -18,8 +18,6 @@ type block struct {
 	view    *view
 	txs     [][]byte
 	results []*abci.ExecTxResult
-	// interval is since the block before, or 0 if that is not known. Its execution took part of that.
-	interval, took time.Duration
 }
 
 func (b *block) bytes() (sum int64) {
@@ -44,9 +42,7 @@ func (p *Pool) moveOn(height int64, blockTime time.Time, b *block) (err error) {
 	defer p.settling.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if before := p.view.Swap(b.view); before != nil {
-		b.interval = b.view.since.Sub(before.since)
-	}
+	p.view.Store(b.view)
 	p.unsettled = b
 	p.unsettledBytes.Store(b.bytes())
 	wait.Ring(p.committed)
@@ -77,7 +73,6 @@ func (p *Pool) settle() {
 	}
 	p.settleEntries(b.view, outcomes)
 	p.unsettledBytes.Store(0)
-	p.pace.note(b, p.limits.BlockBytes)
 	p.notified = false
 	p.notify()
 }

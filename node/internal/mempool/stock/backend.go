@@ -5,6 +5,7 @@
 package stock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,10 +57,9 @@ type Backend struct {
 	// order has transactions enter one at a time. CometBFT checks each under the application's lock and lists it after letting go.
 	// So two of one account could change places, the later would fail in its block, and all that follow it would be refused.
 	order *turns.Line
-	// Clients have one place in the line for that between them, so that a crowd does not hold up the peers. So have strangers.
-	clients, strangers *turns.Line
-	door               *turns.Door
-	recalls            sync.Map // of *mempool.Recall, by connection
+	// Clients have one place in the line for that between them, so that a crowd does not hold up the peers. So have relayers, and strangers.
+	clients, relayers, strangers *turns.Line
+	recalls                      sync.Map // of *mempool.Recall, by connection
 
 	mu sync.Mutex
 	// ahead has the sizes of those that have taken the protocol's reserve.
@@ -71,7 +71,7 @@ type Backend struct {
 func New(built any, app abci.Application, config Config) (*Backend, abci.Application) {
 	b := &Backend{
 		config: config, limits: *config.Mempool, ahead: map[cmttypes.TxKey]int64{},
-		order: turns.NewLine(1), clients: turns.NewLine(1), strangers: turns.NewLine(1), door: turns.NewDoor(),
+		order: turns.NewLine(1), clients: turns.NewLine(1), relayers: turns.NewLine(1), strangers: turns.NewLine(1),
 	}
 	reserve := b.reserve()
 	config.Mempool.Size += reserve.count
@@ -95,7 +95,7 @@ func (b *Backend) connect(list *cmtmempool.CListMempool, gossip *cmtmempool.Reac
 }
 
 // Admit is [mempool.Backend]'s.
-func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) (err error) {
+func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) error {
 	switch {
 	case !b.Open():
 		return mempool.ErrClosed
@@ -104,18 +104,13 @@ func (b *Backend) Admit(ctx context.Context, offer mempool.Offer) (err error) {
 	case !offer.Leftover && copies.IsPadded(offer.Tx): // which fast nodes would never propose
 		return copies.ErrPadded
 	}
-	pass, reached := turns.Pass{}, true
-	if len(offer.Tx) > b.limits.MaxTxBytes || b.goesAhead(offer.Tx) {
-		pass = b.door.PassFor(&offer)
-	} else {
-		pass, reached = b.door.Await(ctx, offer, func() turns.Room { return b.roomFor(offer.Tx) }, nil)
-	}
-	if !reached {
+	line := b.clients
+	if b.goesAhead(offer.Tx) {
+		line = b.relayers
+	} else if len(offer.Tx) <= b.limits.MaxTxBytes && !types.IsHeartbeatTx(offer.Tx) && !b.hasRoom(offer.Tx) {
 		return b.errFull()
 	}
-	defer pass.Leave()
-	defer func() { b.door.Checked(&offer, err) }()
-	leave, err := b.clients.Enter(ctx, pass.Rank)
+	leave, err := line.Enter(ctx, cmp.Or(offer.Since, time.Now()))
 	if err != nil {
 		return err
 	}
@@ -214,9 +209,6 @@ func (b *Backend) Check(tx cmttypes.Tx) error {
 
 // Open is false until a block is committed: till then the SDK has no more of a header than a height and a time.
 func (b *Backend) Open() bool { return !b.config.Tip.Last().Committed.IsZero() }
-
-// Door is where clients wait for room.
-func (b *Backend) Door() *turns.Door { return b.door }
 
 // Reactor takes the place of CometBFT's.
 func (b *Backend) Reactor() p2p.Reactor { return b.reactor }

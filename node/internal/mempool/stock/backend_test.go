@@ -61,7 +61,6 @@ type node struct {
 	*Backend
 	t       *testing.T
 	counted countingApp
-	clients sync.WaitGroup
 }
 
 func newNode(t *testing.T, size int, settings ...func(*cmtconfig.MempoolConfig)) *node {
@@ -152,30 +151,15 @@ func TestEachRefusalIsOfItsKind(t *testing.T) {
 	require.NoError(t, b.offer(string(original)))
 }
 
-func TestRoomGoesToTheOldestRequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newNode(t, 40)
-		b.counted.takes = time.Millisecond
-		b.request(numbered("earlier", 40)...)
-		var busiest []string
-		b.clients.Go(func() { busiest = b.request(numbered("busy", 100)...) })
-		time.Sleep(time.Millisecond)
-		for _, tx := range numbered("light", 100) {
-			b.clients.Go(func() { b.request(tx) })
-		}
-		time.Sleep(time.Second)
-		b.makeRoom(40)
-		b.clients.Wait()
-		require.GreaterOrEqual(t, len(busiest), 39)
-	})
-}
-
 func TestForgedPaymentsKeepNobodyFromAMempoolThatHasRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newNode(t, 100)
 		b.counted.takes = time.Millisecond
 		b.request(numbered("earlier", 100)...)
-		stop := b.keepOn(20, func() { b.request(numbered("forged", 100)...) })
+		stop := b.keepOn(20, func() {
+			b.request(numbered("forged", 100)...)
+			time.Sleep(time.Millisecond) // or the clock would stand while they are refused at once
+		})
 		time.Sleep(5 * time.Second)
 		b.makeRoom(30)
 		time.Sleep(5 * time.Second)
@@ -285,33 +269,4 @@ func TestAVoteGetsThroughAFullMempool(t *testing.T) {
 	b.forget()
 	require.NoError(t, b.offer("another payment"))
 	require.NoError(t, b.offer(ofMessages("second", vote)))
-}
-
-// bySocket offers each transaction once the last has had its answer, or has stepped aside.
-func (b *node) bySocket(txs []string) {
-	for _, tx := range txs {
-		aside, stepAside := context.WithCancel(b.t.Context())
-		b.clients.Go(func() {
-			defer stepAside()
-			_ = b.Admit(b.t.Context(), mempool.Offer{Tx: cmttypes.Tx(tx), Since: time.Now(), Patient: true, StepAside: stepAside})
-		})
-		<-aside.Done()
-	}
-}
-
-func TestASocketHasOnePlaceInTheLineForRoomAndKeepsItsOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b, sent := newNode(t, 20), append(numbered("next", 10), ofMessages("", "/cosmos.gov.v1.MsgVote"))
-		b.request(numbered("earlier", 20)...)
-		b.clients.Go(func() { b.bySocket(sent) })
-		time.Sleep(time.Second)
-		places := b.door.Len()
-		b.makeRoom(20)
-		b.clients.Wait()
-		require.Equal(t, 1, places)
-		require.Equal(t, len(sent), b.Size())
-		for i, tx := range b.ReapMaxTxs(-1) {
-			require.EqualValues(t, sent[i], tx)
-		}
-	})
 }

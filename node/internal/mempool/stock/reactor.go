@@ -14,7 +14,6 @@ import (
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/mempool"
-	"example.org/changeover/node/internal/mempool/turns"
 	"example.org/changeover/node/internal/mux"
 	"example.org/changeover/x/changeover/types"
 )
@@ -89,7 +88,7 @@ func (b *Backend) recall() {
 	for key, recall := range b.recalls.Range {
 		if peer := key.(p2p.Peer); !peer.IsRunning() {
 			b.recalls.Delete(key)
-		} else if recall.(*mempool.Recall).Due() && b.roomFor(nil) == turns.MuchRoom && peer.Get(senderKey).(sender).others.isIdle() {
+		} else if recall.(*mempool.Recall).Due() && !b.isHalfFull() && peer.Get(senderKey).(sender).others.isIdle() {
 			b.peers.StopPeerGracefully(peer)
 		}
 	}

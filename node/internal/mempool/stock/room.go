@@ -4,7 +4,6 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/mempool"
-	"example.org/changeover/node/internal/mempool/turns"
 )
 
 const reserveShare = 10
@@ -19,15 +18,15 @@ func (b *Backend) reserve() amount {
 	return amount{1 + b.limits.Size/reserveShare, max(b.limits.MaxTxsBytes/reserveShare, int64(b.limits.MaxTxBytes))}
 }
 
-func (b *Backend) roomFor(tx cmttypes.Tx) turns.Room {
-	switch {
-	case !b.hasRoom(tx):
-		return turns.NoRoom
-	case b.Size() >= b.limits.Size/2 || b.SizeBytes() >= b.limits.MaxTxsBytes/2:
-		return turns.SomeRoom
-	default:
-		return turns.MuchRoom
-	}
+// Backlog is [mempool.Backend]'s. Peers' transactions wait in their own mempools, which the door allows for.
+func (b *Backend) Backlog() (waiting, room int) {
+	const paymentBytes = 1 << 10
+	waiting, bytesLeft := b.Size(), b.limits.MaxTxsBytes-b.SizeBytes()
+	return waiting, max(0, min(b.limits.Size-waiting, int(bytesLeft/min(paymentBytes, max(1, b.limits.MaxTxsBytes/2)))))
+}
+
+func (b *Backend) isHalfFull() bool {
+	return b.Size() >= b.limits.Size/2 || b.SizeBytes() >= b.limits.MaxTxsBytes/2
 }
 
 func (b *Backend) hasRoom(tx cmttypes.Tx) bool {

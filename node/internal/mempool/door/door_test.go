@@ -1,0 +1,291 @@
+package door
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/fair"
+)
+
+// payment has only what the door reads.
+func payment(account int, sequence uint64) cmttypes.Tx {
+	key := &codectypes.Any{TypeUrl: "key", Value: binary.AppendUvarint(nil, uint64(account))}
+	mode := &txtypes.ModeInfo{Sum: &txtypes.ModeInfo_Single_{Single: &txtypes.ModeInfo_Single{Mode: 1}}}
+	auth, _ := (&txtypes.AuthInfo{SignerInfos: []*txtypes.SignerInfo{{PublicKey: key, ModeInfo: mode, Sequence: sequence}}}).Marshal()
+	tx, _ := (&txtypes.TxRaw{BodyBytes: []byte("body"), AuthInfoBytes: auth}).Marshal()
+	return tx
+}
+
+func address(i int) fair.Client {
+	return fair.ClientAt(fmt.Sprintf("10.%d.%d.%d:1", byte(i>>16), byte(i>>8), byte(i)))
+}
+
+// A source offers payments at a steady rate, in batches of a size. Its zero value has an account for each, and one address.
+type source struct {
+	rate               float64
+	batch              int
+	client, oneAccount int
+
+	owed    float64
+	refused int
+	waits   []time.Duration // of those that blocks have run
+}
+
+type waiting struct {
+	from *source
+	came time.Time
+	key  cmttypes.TxKey
+}
+
+// A chain runs blocks on a clock of its own. Each has the oldest of what waited when the last ended.
+type chain struct {
+	*Door
+	now      time.Time
+	capacity float64
+	interval time.Duration
+	// unseen is the part of the queue that this node cannot count, and stuck what it counts though no block wants it.
+	unseen float64
+	stuck  int
+	stands bool
+
+	draws     *rand.Rand
+	waiting   []waiting
+	proposed  int
+	lastBlock time.Time
+	numbered  uint64
+}
+
+func newChain(capacity float64, interval time.Duration) *chain {
+	c := &chain{now: time.Now(), capacity: capacity, interval: interval, draws: rand.New(rand.NewPCG(1, 2))}
+	c.Door, c.lastBlock = New(func() int { return c.stuck + int(float64(len(c.waiting))*(1-c.unseen)) }), c.now
+	return c
+}
+
+// run counts afresh what becomes of the sources' payments. It returns the share of its capacity that the chain used.
+func (c *chain) run(span time.Duration, sources ...*source) (used float64) {
+	const tick = 5 * time.Millisecond
+	for _, s := range sources {
+		s.refused, s.waits = 0, nil
+	}
+	for range span / tick {
+		c.now = c.now.Add(tick)
+		for _, i := range c.draws.Perm(len(sources)) {
+			s := sources[i]
+			for s.owed += s.rate * tick.Seconds(); s.owed >= float64(max(1, s.batch)); s.owed -= float64(max(1, s.batch)) {
+				c.offer(s)
+			}
+		}
+		if !c.stands && c.now.Sub(c.lastBlock) >= c.interval {
+			used += float64(c.commit()) / (c.capacity * span.Seconds())
+		}
+	}
+	return used
+}
+
+func (c *chain) offer(s *source) {
+	txs := make(cmttypes.Txs, max(1, s.batch))
+	for i := range txs {
+		c.numbered++
+		txs[i] = payment(cmp.Or(s.oneAccount, int(c.numbered)+1000), 0)
+	}
+	ticket, admitted := c.Enter(address(s.client), txs, c.now)
+	if !admitted {
+		s.refused += len(txs)
+		return
+	}
+	for i := range txs {
+		w := waiting{from: s, came: c.now}
+		binary.BigEndian.PutUint64(w.key[:], c.numbered-uint64(i))
+		if c.waiting = append(c.waiting, w); ticket.Timed {
+			ticket.Time(w.key)
+		}
+		ticket.Filed()
+	}
+}
+
+func (c *chain) commit() int {
+	ran := map[cmttypes.TxKey]Fate{}
+	for _, w := range c.waiting[:c.proposed] {
+		ran[w.key], w.from.waits = Ran, append(w.from.waits, c.now.Sub(w.came))
+	}
+	c.waiting, c.lastBlock = c.waiting[c.proposed:], c.now
+	c.Committed(len(ran), func(key cmttypes.TxKey) Fate { return ran[key] }, c.now)
+	c.proposed = min(len(c.waiting), int(c.capacity*c.interval.Seconds()))
+	return len(ran)
+}
+
+func (c *chain) stand(span time.Duration, sources ...*source) {
+	c.stands = true
+	c.run(span, sources...)
+	c.stands = false
+}
+
+var paces = map[string]func() *chain{
+	"quick blocks": func() *chain { return newChain(2000, 250*time.Millisecond) },
+	"slow blocks":  func() *chain { return newChain(1500, time.Second) },
+}
+
+func TestOverloadKeepsTheChainBusyAndTheWaitBoundedAndEndsAtOnce(t *testing.T) {
+	for name, newChain := range paces {
+		for _, times := range []float64{1.2, 2, 10} {
+			t.Run(fmt.Sprint(name, times), func(t *testing.T) {
+				c := newChain()
+				usual := &source{rate: c.capacity / 4}
+				flood := &source{rate: c.capacity * times, batch: 10}
+				c.run(10*time.Second, usual)
+				require.Greater(t, c.run(30*time.Second, flood), 0.92)
+				require.NotZero(t, flood.refused)
+				require.Less(t, slices.Max(flood.waits), 5*time.Second)
+				require.Greater(t, c.run(10*time.Second, flood), 0.98)
+				require.Less(t, slices.Max(flood.waits), c.gauge.target+c.interval+time.Second/2)
+
+				c.run(time.Second, usual)
+				c.run(3*time.Second, usual)
+				require.Zero(t, usual.refused)
+			})
+		}
+	}
+}
+
+func TestNothingIsRefusedBelowCapacity(t *testing.T) {
+	for name, newChain := range paces {
+		t.Run(name, func(t *testing.T) {
+			c := newChain()
+			s := &source{rate: 1}
+			for _, share := range []float64{0.001, 0.95, 0.1, 0.5, 0.98} {
+				s.rate = share * c.capacity
+				c.run(10*time.Second, s)
+				require.Zero(t, s.refused, share)
+			}
+			s.rate = 2 * c.capacity
+			c.run(time.Second, s)
+			require.Zero(t, s.refused, "a short peak")
+		})
+	}
+}
+
+func TestAGapIsNoOverload(t *testing.T) {
+	for _, gap := range []time.Duration{3 * time.Second, 10 * time.Second, time.Minute} {
+		c := newChain(4000, 250*time.Millisecond)
+		s := &source{rate: 0.7 * c.capacity, batch: 10}
+		c.run(10*time.Second, s)
+		c.stand(gap, s)
+		require.Zero(t, s.refused, "in a gap of %s", gap)
+		c.run(3*gap, s)
+		require.Zero(t, s.refused, "after a gap of %s", gap)
+
+		s.rate = 3 * c.capacity
+		c.run(20*time.Second, s)
+		require.Less(t, slices.Max(s.waits), 5*time.Second, "a gap of %s excuses nothing later", gap)
+	}
+}
+
+func TestAnOverloadedNodeTakesNoMoreInAGap(t *testing.T) {
+	c := newChain(2000, 250*time.Millisecond)
+	s := &source{rate: 4 * c.capacity, batch: 10}
+	c.run(10*time.Second, s)
+	c.stand(2*time.Second, s)
+	require.Greater(t, c.run(10*time.Second, s), 0.95)
+	require.Less(t, slices.Max(s.waits), 5*time.Second)
+}
+
+// As a new validator is, when wallets turn to it at a handoff.
+func TestANodeThatHasHadNoClientsGoesByItsBlocks(t *testing.T) {
+	now, held := time.Now(), 4000
+	d := New(func() int { return held })
+	for range 20 {
+		now = now.Add(time.Second / 2)
+		d.Committed(4000, nil, now)
+	}
+	held = 16_000
+	_, admitted := d.Enter(address(1), cmttypes.Txs{payment(1, 0)}, now)
+	require.True(t, admitted)
+	held = 40_000
+	_, admitted = d.Enter(address(1), cmttypes.Txs{payment(2, 0)}, now.Add(lookEvery))
+	require.False(t, admitted)
+}
+
+func TestTheDoorAllowsForWhatItCannotCountAndForWhatNoBlockWants(t *testing.T) {
+	c := newChain(2000, 250*time.Millisecond)
+	s := &source{rate: 4 * c.capacity, batch: 10}
+	c.unseen = 0.5
+	c.run(20*time.Second, s)
+	c.run(10*time.Second, s)
+	require.Less(t, slices.Max(s.waits), 2*c.gauge.target, "which it would take if the door went by its count")
+
+	c = newChain(2000, 250*time.Millisecond)
+	s.rate = c.capacity / 2
+	for c.stuck = 1000; c.stuck < 50_000; c.stuck += 1000 {
+		c.run(time.Second/2, s)
+		require.Zero(t, s.refused, "with %d stuck", c.stuck)
+	}
+}
+
+func TestAFloodIsRefusedAndNotThoseBesideIt(t *testing.T) {
+	for name, flood := range map[string]*source{"from another address": {client: 1}, "from one account behind the same proxy": {oneAccount: 1}} {
+		t.Run(name, func(t *testing.T) {
+			c, others := newChain(2000, 250*time.Millisecond), &source{rate: 200}
+			flood.rate, flood.batch = 10*c.capacity, 10
+			c.run(5*time.Second, flood, others)
+			require.Greater(t, c.run(10*time.Second, flood, others), 0.98)
+			require.Zero(t, others.refused)
+		})
+	}
+}
+
+func TestTwoFloodsGetAboutEqualShares(t *testing.T) {
+	c := newChain(2000, 250*time.Millisecond)
+	large, small := &source{rate: 10 * c.capacity, batch: 10, client: 1}, &source{rate: c.capacity, batch: 10, client: 2}
+	c.run(10*time.Second, large, small)
+	c.run(10*time.Second, large, small)
+	require.InDelta(t, 1, float64(len(small.waits))/float64(len(large.waits)), 0.3)
+}
+
+func TestWhatFollowsARefusedTransactionIsRefusedUntilThatComesAgain(t *testing.T) {
+	now, held := time.Now(), 1_000_000
+	d := New(func() int { return held })
+	enters := func(client, account int, sequence uint64) bool {
+		now = now.Add(lookEvery)
+		ticket, admitted := d.Enter(address(client), cmttypes.Txs{payment(account, sequence)}, now)
+		ticket.Filed()
+		return admitted
+	}
+	require.False(t, enters(1, 1, 7))
+	require.False(t, enters(1, 2, 7))
+	held = 0
+	require.False(t, enters(1, 1, 8))
+	require.True(t, enters(2, 1, 8), "nobody elsewhere can have an account refused")
+	require.True(t, enters(1, 1, 7))
+	require.True(t, enters(1, 1, 8))
+	now = now.Add(refusalKept)
+	require.True(t, enters(1, 2, 8), "another node may have taken its predecessor")
+}
+
+func TestOnlyAnAddressThatIsRefusedVeryOftenIsMadeToRest(t *testing.T) {
+	d, now := New(nil), time.Now()
+	require.Equal(t, Refusal{LookUp: true}, d.Refuse(address(1), 10, now))
+	for range 10_000 {
+		d.Refuse(address(1), 10, now)
+	}
+	require.Equal(t, Refusal{Rest: longestRest}, d.Refuse(address(1), 10, now))
+	require.Zero(t, d.Refuse(address(2), 10, now).Rest)
+	require.Equal(t, Refusal{LookUp: true}, d.Refuse(address(1), 10, now.Add(rationSaved)))
+}
+
+func BenchmarkRefusal(b *testing.B) {
+	d, now, txs := New(func() int { return 1_000_000 }), time.Now(), cmttypes.Txs{payment(1, 1)}
+	for b.Loop() {
+		d.Enter(fair.Client{}, txs, now)
+		d.Refuse(fair.Client{}, 1, now)
+	}
+}
