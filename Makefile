@@ -9,7 +9,7 @@ MODULES := . operator lab lab/wasmchain examples/adopter examples/evm examples/i
 each = failed=; for module in $(MODULES); do (cd $$module && $(1)) || failed="$$failed $$module"; done; \
 	[ -z "$$failed" ] || { echo "Failed in:$$failed"; exit 1; }
 
-.PHONY: build bench bench-payments baseline demo test costs unit race adopter adoption wasmd wasmd-test e2e faults power links review planted browser alerts interop pricefeed guides hermes verifiers spec lint types tidy proto release clean
+.PHONY: build bench bench-payments overload soak baseline demo test costs unit race adopter adoption wasmd wasmd-test e2e faults power links review planted browser alerts interop pricefeed guides hermes verifiers spec lint types tidy proto release clean
 .PHONY: follow evm-test build-operator build-lab build-wasm chromium curl jq
 
 # Go decides for itself which of our own binaries are stale.
@@ -41,6 +41,16 @@ bench: build
 # The table in docs/figures.md: this version, the first working one and stock ICS, three times each.
 baseline: bench
 	lab/bench/baseline/compare.sh out/baseline
+
+# Twice and ten times the capacity, on both kinds of node. It needs 11 cores. FLAGS are for each rehearsal.
+overload: build
+	for node in fast standard; do for times in 2 10; do rm -rf out/overload/$$node-$$times; \
+		bin/changeover rehearse lab/scenarios/overload.toml --out out/overload/$$node-$$times --set chain.node=$$node --set load.overload.times=$$times $(FLAGS) || failed=1; \
+	done; done; test -z "$$failed"
+
+# An hour under load, with memory over time in its report.
+soak: build
+	bin/changeover rehearse lab/scenarios/soak.toml --out out/soak $(FLAGS)
 
 # What a payment costs this version, f060093 and a stock node of the newest SDK.
 bench-payments: sdk55

@@ -22,6 +22,8 @@ func (a *auditor) codeIsFinal() {
 				a.missingf("the reply to %s", payment)
 			case sent.Count == 1 && sent.Code != 0 && !a.mayHaveLied(sent.Node) && !a.mayBeStock(sent.Node):
 				a.failf("%s was sent once and refused with code %d, yet took effect at height %d", payment, sent.Code, heights[0])
+			case payment.Fixed && sent.NoRoom && !a.mayHaveLied(sent.Node):
+				a.failf("%s was sent once and refused for want of room, yet took effect at height %d", payment, heights[0])
 			}
 		}
 	}

@@ -143,6 +143,7 @@ func (c *conductor) handOverUnderLoad(ctx context.Context, consumer string) erro
 		c.life.Go(churning, c.uploads.Continually)
 	}
 
+	began := time.Now()
 	if err := wait.For(ctx, c.Scenario.Load.Before); err != nil {
 		return err
 	}
@@ -158,6 +159,9 @@ func (c *conductor) handOverUnderLoad(ctx context.Context, consumer string) erro
 	err = c.awaitOutcome(ctx)
 	halt()
 	if <-halted; err != nil {
+		return err
+	}
+	if err := wait.For(ctx, c.Scenario.Load.Overload.Lasts()-time.Since(began)); err != nil {
 		return err
 	}
 	if err := loadEnded.state(ctx, c.cluster, time.Now()); err != nil {

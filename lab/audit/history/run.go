@@ -28,6 +28,7 @@ type Run struct {
 	Legs      []*Leg      // those whose plan was approved
 	Faults    []*Fault    // the Manifest's, and then one for each loss of a machine
 	Outages   []Outage
+	Overload  *record.Overload // nil unless the scenario has one
 	Setbacks  map[string]*Setback
 	Attacks   map[string]int // how often strangers delivered each that they tried, by name
 
@@ -176,6 +177,8 @@ func (r *Run) add(e record.Entry) {
 		r.Traces[e.Node] = append(r.Traces[e.Node], e.Trace.Marks)
 	case e.Attack != nil:
 		r.Attacks[e.Attack.Name] += e.Attack.Delivered
+	case e.Overload != nil:
+		r.Overload = e.Overload
 	case e.Panics != nil:
 		r.Panics = append(r.Panics, e)
 	}

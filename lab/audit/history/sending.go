@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -15,6 +16,7 @@ type Sendings struct {
 	Count       int
 	First, Last time.Time // when it was sent
 	Code        uint32    // of the reply to the first
+	NoRoom      bool      // was the reply to the first
 	Node        string    // that was asked first
 	Yes         *Source   // the first reply that accepted it, or nil
 }
@@ -23,6 +25,7 @@ func (s *Sendings) add(e record.Entry) {
 	attempt := e.Attempt
 	if s.Count++; s.Count == 1 || attempt.Sent.Before(s.First) {
 		s.First, s.Code, s.Node = attempt.Sent, attempt.Code, e.Node
+		s.NoRoom = attempt.Code == 0 && strings.Contains(attempt.Log, "has not kept the transaction: the mempool has no room")
 	}
 	s.Last = Latest(s.Last, attempt.Sent)
 	if attempt.Reply == record.Accepted && (s.Yes == nil || e.At.Before(s.Yes.At)) {

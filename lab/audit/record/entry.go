@@ -39,6 +39,9 @@ type Entry struct {
 	Panics *Panics
 	Attack *Attack
 
+	// What a crowd offered, and how soon that was refused.
+	Overload *Overload
+
 	// Where the time went. No check rests on these.
 	Trace    *Trace
 	Activity *Activity

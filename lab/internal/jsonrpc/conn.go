@@ -23,7 +23,16 @@ type Conn struct {
 
 // Dial connects to a host:port, until ctx ends.
 func Dial(ctx context.Context, address string) (*Conn, error) {
-	socket, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	return DialFrom(ctx, nil, address)
+}
+
+// DialFrom also chooses its own address, unless that is nil.
+func DialFrom(ctx context.Context, from net.IP, address string) (*Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1}
+	if from != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: from}
+	}
+	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

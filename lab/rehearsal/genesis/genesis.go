@@ -37,7 +37,7 @@ type Builder struct {
 
 // Population is the users and payment records that the chain starts with.
 func Population(s scenario.Scenario) population.Population {
-	people := population.New(uint64(s.Seed), uint64(s.Chain.Accounts)+s.Load.FixedWallets(), uint64(s.Chain.StateBytes))
+	people := population.New(uint64(s.Seed), uint64(s.Chain.Accounts)+s.Load.FixedWallets()+uint64(s.Load.Overload.Wallets), uint64(s.Chain.StateBytes))
 	if s.Daemon != nil {
 		people.Records = 0
 	}

@@ -72,6 +72,10 @@ func (c *chain) await(s *signing) {
 		tx.Replaces = first.hash
 	}
 	c.record.Write(record.Entry{Chain: c.ID, Tx: tx})
+	c.expect(s)
+}
+
+func (c *chain) expect(s *signing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.awaited[s.hash] = s

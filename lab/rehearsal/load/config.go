@@ -38,13 +38,14 @@ type Config struct {
 	Uploader string  `json:"uploader"`
 	Daemon   *Daemon `json:"daemon"` // nil unless the chain is a team's own
 
-	Rate       float64 `json:"rate"` // of all shards together
-	Skew       float64 `json:"skew"`
-	CrossChain float64 `json:"cross_chain"`
-	Cold       float64 `json:"cold"`
-	Varied     bool    `json:"varied"` // the population sends what package varied draws
-	Burst      Burst   `json:"burst"`
-	Fixed      Fixed   `json:"fixed"`
+	Rate       float64  `json:"rate"` // of all shards together
+	Skew       float64  `json:"skew"`
+	CrossChain float64  `json:"cross_chain"`
+	Cold       float64  `json:"cold"`
+	Varied     bool     `json:"varied"` // the population sends what package varied draws
+	Burst      Burst    `json:"burst"`
+	Fixed      Fixed    `json:"fixed"`
+	Overload   Overload `json:"overload"`
 	// Each packet's timeout is drawn uniformly between these two.
 	MinPacketTimeout time.Duration `json:"min_packet_timeout"`
 	MaxPacketTimeout time.Duration `json:"max_packet_timeout"`

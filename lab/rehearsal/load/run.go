@@ -65,6 +65,7 @@ func (c *client) run(ctx context.Context) {
 		signed := newPresigner(ctx, c)
 		background.Go(func() { signed.supply(sending, lots) })
 	}
+	crowd := newCrowd(c)
 	background.Go(func() { c.reportProgress(sending) })
 	if c.cfg.StartFile != "" {
 		awaitFile(ctx, c.cfg.StartFile)
@@ -74,6 +75,9 @@ func (c *client) run(ctx context.Context) {
 	var offerers sync.WaitGroup
 	if c.cfg.Rate > 0 {
 		offerers.Go(func() { c.offerSchedule(offering, sending, lots) })
+	}
+	if crowd != nil {
+		offerers.Go(func() { crowd.run(offering, sending) })
 	}
 	if c.cfg.Shard < len(c.cfg.Links) {
 		offerers.Go(func() { c.probe(offering, sending) })

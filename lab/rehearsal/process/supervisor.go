@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -25,6 +26,8 @@ type Command struct {
 	Env  []string // on top of the supervisor's own
 	// Dir, if set, shuts the process in: it works there, and has of the supervisor's environment only what [Inherited] lists.
 	Dir string
+	// Cores, if any, are the only ones that it runs on. That needs taskset.
+	Cores []uint64
 }
 
 // Inherited is as much of this process's environment as any program may need in order to run. A daemon takes
@@ -98,6 +101,10 @@ func (s *Supervisor) Start(c Command) error {
 	defer log.Close()
 
 	cmd := exec.Command(c.Path, c.Args...)
+	if len(c.Cores) > 0 {
+		list := strings.ReplaceAll(strings.Trim(fmt.Sprint(c.Cores), "[]"), " ", ",")
+		cmd = exec.Command("taskset", append([]string{"-c", list, c.Path}, c.Args...)...)
+	}
 	cmd.Env = append(os.Environ(), c.Env...)
 	if c.Dir != "" {
 		cmd.Dir, cmd.Env = c.Dir, append(Inherited(), c.Env...)

@@ -105,7 +105,7 @@ func (pr *Programs) loadConfig(p *layout.Process) load.Config {
 		Name:             p.Name,
 		RecordDir:        pr.RecordDir(),
 		StartFile:        pr.LoadStartFile(),
-		Expected:         s.Load.Before + usualHandoff + time.Duration(s.Chain.StateBytes/usualSyncRate)*time.Second + s.Load.After,
+		Expected:         s.Load.Before + s.Load.Overload.For + usualHandoff + time.Duration(s.Chain.StateBytes/usualSyncRate)*time.Second + s.Load.After,
 		StopFile:         pr.LoadStopFile(),
 		ProgressFile:     pr.LoadProgressFile(p),
 		Seed:             people.Seed,
@@ -121,6 +121,7 @@ func (pr *Programs) loadConfig(p *layout.Process) load.Config {
 		Varied:           s.Load.Varied,
 		Burst:            load.Burst(s.Load.Burst),
 		Fixed:            fixedWallets(s, pr.Layout.Chain, pr.GoneDir()),
+		Overload:         load.Overload{Overload: s.Load.Overload, First: uint64(s.Chain.Accounts) + s.Load.FixedWallets()},
 		MinPacketTimeout: s.Links.PacketTimeout.Min,
 		MaxPacketTimeout: s.Links.PacketTimeout.Max,
 	}

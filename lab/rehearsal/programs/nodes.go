@@ -67,6 +67,9 @@ func (pr *Programs) nodeCommand(p *layout.Process, binary string) process.Comman
 // few a block is executed in turns with the collector, a checkpoint and the RPC, while the machine's cores are idle.
 func (pr *Programs) chainNodeThreads() int {
 	const heavyLoad = 1000 // payments a second
+	if own := pr.Scenario.Chain.Cores; own > 0 {
+		return max(2, own) // as Go chooses under a quota
+	}
 	cores, most := int(pr.Host.Has.Cores), 4
 	if pr.Scenario.Load.Rate >= heavyLoad {
 		most = min(max(most, cores), 8)

@@ -50,6 +50,14 @@ func (pr *Programs) Trust(root TrustRoot) { pr.trusted.Store(&root) }
 
 // Command writes the configuration of a process, and says how to run it now.
 func (pr *Programs) Command(p *layout.Process) (process.Command, error) {
+	command, err := pr.commandOf(p)
+	if err == nil {
+		command.Cores, err = pr.coresOf(p)
+	}
+	return command, err
+}
+
+func (pr *Programs) commandOf(p *layout.Process) (process.Command, error) {
 	switch p.Role {
 	case layout.OldNode, layout.NewNode, layout.Sentry, layout.FullNode:
 		if pr.rival != nil {

@@ -17,6 +17,8 @@ type Cost struct {
 	CoresMedian *float64   `json:"validator_cores_median"` // under load, while it was in the set
 	RSSBytesMax int64      `json:"validator_rss_bytes_max"`
 	PerPayment  PerPayment `json:"us_per_payment"`
+	// Resident has, for each of the chain's nodes and each courier, its most in each twelfth of the load.
+	Resident map[string][]int64 `json:"resident_bytes"`
 }
 
 // RoleCost is what the processes of one role used under load.
@@ -88,7 +90,7 @@ func (s samples) peakRSS() (peak int64) {
 }
 
 func cost(run *history.Run) Cost {
-	c := Cost{PerPayment: perPayment(run)}
+	c := Cost{PerPayment: perPayment(run), Resident: memoryOverTime(run)}
 	var all []float64
 	usage := usageByProcess(run)
 	for _, node := range run.Manifest.Nodes {

@@ -1,8 +1,10 @@
 package report
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/changeover/lab/audit/history"
@@ -34,4 +36,38 @@ func residentAt(usage map[string]samples, moment time.Time) map[string]int64 {
 		}
 	}
 	return resident
+}
+
+// memoryParts is into how many the load's time is divided.
+const memoryParts = 12
+
+// memoryOverTime has the most that each process of the product had resident in each part of the load's time, or 0 if it was not running.
+func memoryOverTime(run *history.Run) map[string][]int64 {
+	load := history.Span{From: run.Marked(record.LoadBegan), To: history.Earliest(run.Marked(record.LoadEnded), run.End())}
+	memory := map[string][]int64{}
+	for name, s := range usageOfProduct(run) {
+		memory[name] = make([]int64, memoryParts)
+		for _, e := range s {
+			if load.Holds(e.At) && load.Length() > 0 {
+				part := min(memoryParts-1, memoryParts*e.At.Sub(load.From)/load.Length())
+				memory[name][part] = max(memory[name][part], e.Usage.ResidentBytes)
+			}
+		}
+	}
+	return memory
+}
+
+// memoryInWords is for a load that lasted long enough to show whether memory levels off.
+func (c Cost) memoryInWords() []Fact {
+	largest := make([]string, memoryParts)
+	for part := range largest {
+		var most int64
+		for _, parts := range c.Resident {
+			most = max(most, parts[part])
+		}
+		if largest[part] = fmt.Sprint(most / 1e6); most == 0 {
+			return nil
+		}
+	}
+	return []Fact{{"Memory", "the largest process had " + strings.Join(largest, ", ") + " MB, in each twelfth of the load"}}
 }

@@ -48,6 +48,8 @@ type Report struct {
 
 	Contracts *Contracts `json:"contracts,omitempty"` // only of the CosmWasm chain
 
+	Overload *Overload `json:"overload,omitempty"` // only if the scenario has one
+
 	Comebacks Comebacks `json:"comebacks"`
 	Panics    Panics    `json:"panics"`
 	Diagnosis Diagnosis `json:"diagnosis"`
@@ -136,6 +138,7 @@ func New(run *history.Run, verdict *audit.Verdict) *Report {
 		Verdict:  verdict,
 
 		Contracts: contracts(run),
+		Overload:  overload(run),
 		Comebacks: comebacks(run),
 		Panics:    panics(run),
 		Diagnosis: diagnosis(run),

@@ -70,7 +70,7 @@ func (r *Report) Facts() []Fact {
 		{"Cost", fmt.Sprintf("%s cores and at most %s of memory a validator; %d processes", figure("%.2f", r.Cost.CoresMedian), size(r.Cost.RSSBytesMax), r.Size.Processes)},
 		{"Audited", fmt.Sprintf("%s blocks (%s replayed), %s transactions, %s packets, %d clients",
 			count(checked.Blocks), count(checked.Replayed), count(checked.Payments), count(checked.Packets), checked.Clients)},
-	}, r.perPaymentInWords(), r.stealInWords(), r.Contracts.inWords(), r.daemonInWords(), r.attacksInWords())
+	}, r.perPaymentInWords(), r.Cost.memoryInWords(), r.Overload.inWords(), r.stealInWords(), r.Contracts.inWords(), r.daemonInWords(), r.attacksInWords())
 }
 
 func (f Fixed) inWords() string {

@@ -87,6 +87,7 @@ func readChain(t *table) Chain {
 		Mempool:       get(t, "mempool", Pool, oneOf(Pool, StockMempool)),
 		App:           get(t, "app", Larkspur, oneOf(Larkspur, Wasm)),
 		StockNodes:    get(t, "stock_nodes", 0, asCount),
+		Cores:         get(t, "cores", 0, asCount),
 		Sentries:      get(t, "sentries", 0, asCount),
 		StockSentries: get(t, "stock_sentries", false, asBool),
 		Seeds:         get(t, "seeds", 0, asCount),
@@ -198,6 +199,9 @@ func readLoad(t *table) Load {
 			Every: get(burst, "every", 2*time.Minute, positiveDuration),
 		}
 	}
+	if overload := t.table("overload"); t.has("overload") {
+		load.readOverload(overload)
+	}
 	return load
 }
 
@@ -221,6 +225,7 @@ func (s Scenario) check() error {
 		"links.v2: %d is more than the %d linked chains", s.Links.V2, s.Links.Chains)
 	refuse(s.Load.Burst.For > s.Load.Burst.Every,
 		"load.burst: a burst of %s does not fit into every %s", s.Load.Burst.For, s.Load.Burst.Every)
+	refuse(s.Load.Overload.Times > 0 && s.Load.Rate == 0, "load.overload: needs a load.rate, whose waits show when all is normal again")
 	var templated float64
 	for i, message := range s.Load.Messages {
 		templated += message.Share

@@ -55,7 +55,9 @@ type Chain struct {
 	Mempool    MempoolKind
 	App        App
 	StockNodes int
-	Sentries   int // full nodes in front of each validator
+	// Cores is how many each of its nodes has to itself, or 0 if all processes share all.
+	Cores    int
+	Sentries int // full nodes in front of each validator
 	// FullNode adds a stock node that is in no set, prunes nothing, and is there from genesis to the end. It gains no speed: late
 	// relayers need it once stock nodes have pruned. It is off since our nodes keep an archive. See journal/stock-start.md.
 	FullNode bool
@@ -210,6 +212,7 @@ type Load struct {
 	Varied     bool    // fees, memos, recipients, denominations and messages differ as real wallets' do
 	Messages   []Message
 	Burst      Burst
+	Overload   Overload
 	Before     time.Duration
 	After      time.Duration
 }
@@ -294,7 +297,7 @@ func (s Scenario) defaultLimit() time.Duration {
 	)
 	blocks := func(n int64) time.Duration { return time.Duration(n) * (2*s.Chain.BlockTime + blockOverhead) }
 
-	limit := setUpAndDrain + s.Load.After + blocks(s.Behind())
+	limit := setUpAndDrain + s.Load.After + s.Load.Overload.For + blocks(s.Behind())
 	fetching := time.Duration(s.Chain.StateBytes/bytesPerSecond) * time.Second
 	limit += time.Duration(len(s.Plan.Route)) * (s.Load.Before + fetching + s.Plan.Patience + s.Plan.ShedAfter + blocks(100))
 	limit += time.Duration(s.Links.Chains) * 2 * time.Second
