@@ -344,6 +344,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [What wallets really send](what-wallets-send.md)
 - [A payment on the wire](on-the-wire.md)
 - [After the proposal: trees, execution and results](after-the-proposal.md)
+- [One door](one-door.md): refusing overload early
 - [C91. A courier with one stuck endpoint says nothing (open)](bug-C91-one-stuck-endpoint.md)
 - [V177. `tx` did not find what had just got code 0](bug-V177-not-found-after-code-0.md)
 - [An Ethereum hash waits for its block](an-ethereum-hash-waits-for-its-block.md)
@@ -1084,7 +1085,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V110. A batch was sorted by first signers only](bug-V110-a-batch-sorted-by-first-signers.md)
 - [V111. A fast node gave code 0 to a payment whose fee could not be paid](bug-V111-a-fee-that-cannot-be-paid.md)
 - [V112. A batch's predecessor overtakes its own funding](bug-V112-a-predecessor-overtakes-its-funding.md)
-- [V113. A websocket's broadcasts wait for minutes in a slow queue (open)](bug-V113-a-socket-in-a-slow-queue.md)
+- [V113. A websocket's broadcasts wait for minutes in a slow queue](bug-V113-a-socket-in-a-slow-queue.md)
 - [V114. A fast node's async code 0 is lost with its two holders](bug-V114-a-fast-nodes-async-code-0.md)
 - [D2. `make planted` failed on `late-code`](bug-D2-a-pin-raced-the-joiners.md)
 - [V140. The latest block's receipts had the next block's logs](bug-V140-the-next-blocks-logs.md)

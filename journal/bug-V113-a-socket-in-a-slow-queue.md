@@ -1,4 +1,7 @@
-# V113. A websocket's broadcasts wait for minutes in a slow queue (open)
+# V113. A websocket's broadcasts wait for minutes in a slow queue
+
+**Fixed** as proposed below. A socket's unbroken run of waits for room counts as a vain wait after 16 s, so the calls behind it are answered at once. Its test is unmarked.
+A mempool of the usual size no longer fills under overload, since [the door](one-door.md) refuses first.
 
 **Found by** the internal test of the fixes for transactions, 9 January.
 

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/node/internal/mempool/door"
 	"example.org/changeover/node/internal/rpc"
 )
 
@@ -119,6 +120,31 @@ func TestAFloodOfRefusalsIsAnsweredWithinASecondAndSaysWhatWasNotLookedUp(t *tes
 		flood.Wait()
 		require.InDelta(t, 2000, unlooked.Load(), 2)
 		require.Equal(t, time.Second/4, time.Since(began))
+	})
+}
+
+// parking has each transaction wait for its predecessor.
+type parking struct{ Backend }
+
+func (p parking) Admit(ctx context.Context, offer Offer) error {
+	offer.StepAside()
+	return p.Backend.Admit(ctx, offer)
+}
+
+// Or else a client could have others refused by holding back its own transactions.
+func TestAWaitForAPredecessorIsNotTimed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, s := frontOfSized(t, 0, 100)
+		f.offerAll(t.Context(), "in turn")
+		time.Sleep(time.Second)
+		f.Backend = parking{s}
+		f.offerAll(t.Context(), "early")
+		var timed []cmttypes.TxKey
+		f.door.Committed(0, func(key cmttypes.TxKey) door.Fate {
+			timed = append(timed, key)
+			return door.Ran
+		}, time.Now())
+		require.Equal(t, []cmttypes.TxKey{cmttypes.Tx("in turn").Key()}, timed)
 	})
 }
 
