@@ -65,8 +65,8 @@ func (f *Front) offerAll(ctx context.Context, txs ...string) (refusals []error) 
 	return refusals
 }
 
-func aVote(memo string) string {
-	body, _ := (&txtypes.TxBody{Messages: []*codectypes.Any{{TypeUrl: "/cosmos.gov.v1.MsgVote"}}, Memo: memo}).Marshal()
+func aVote() string {
+	body, _ := (&txtypes.TxBody{Messages: []*codectypes.Any{{TypeUrl: "/cosmos.gov.v1.MsgVote"}}}).Marshal()
 	tx, _ := (&txtypes.TxRaw{BodyBytes: body}).Marshal()
 	return string(tx)
 }
@@ -80,8 +80,8 @@ func TestWhatTheDoorRefusesReachesNoBackendAndWhatIsHeldOrKeepsTheChainRunningPa
 		began := time.Now()
 		require.Equal(t, []error{errOverloaded, nil, errOverloaded}, f.offerAll(t.Context(), "new", "held", "/cosmos.gov. in a memo"))
 		require.Zero(t, time.Since(began))
-		require.Equal(t, []error{errOverloaded, nil}, f.offerAll(t.Context(), "new", aVote("")))
-		require.Equal(t, []string{"held", aVote("")}, s.taken)
+		require.Equal(t, []error{errOverloaded, nil}, f.offerAll(t.Context(), "new", aVote()))
+		require.Equal(t, []string{"held", aVote()}, s.taken)
 	})
 }
 
@@ -159,10 +159,10 @@ func TestRoomInAFullBackendGoesToTheOldestRequest(t *testing.T) {
 				clients.Go(func() { refusals[i] = f.offerAll(t.Context(), fmt.Sprint(i)) })
 				time.Sleep(time.Millisecond)
 			}
-			require.Equal(t, []error{nil}, f.offerAll(t.Context(), aVote("")), "governance does not wait in that line")
+			require.Equal(t, []error{nil}, f.offerAll(t.Context(), aVote()), "governance does not wait in that line")
 			s.room.Store(3)
 			clients.Wait()
-			require.ElementsMatch(t, []string{aVote(""), "0", "1", "2"}, s.taken)
+			require.ElementsMatch(t, []string{aVote(), "0", "1", "2"}, s.taken)
 			require.ErrorIs(t, refusals[3][0], ErrFull)
 			require.InDelta(t, LongestWait, time.Since(began), float64(roomPoll))
 			require.Zero(t, f.roomLine.Len())

@@ -96,8 +96,8 @@ func (s *shares) signerOf(client uint64, tx cmttypes.Tx) (account, sequence uint
 	const body, authInfo, signerInfo, publicKey, modeInfo, sequenceField = 1, 2, 1, 1, 2, 3
 	envelope := typed.Fields(tx)
 	envelope.Bytes(body)
-	auth := typed.Fields(envelope.Bytes(authInfo))
-	signer := typed.Fields(auth.Bytes(signerInfo))
+	auth := envelope.Bytes(authInfo)
+	signer := auth.Bytes(signerInfo)
 	key := signer.Bytes(publicKey)
 	if signer.Bytes(modeInfo); len(key) > 0 && len(signer) > 0 && signer[0] == sequenceField<<3 {
 		sequence, _ = protowire.ConsumeVarint(signer[1:])
