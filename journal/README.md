@@ -355,6 +355,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [A node that cannot check its clock goes by the latest that it has heard](the-latest-clock.md)
 - [The tests that went with their mechanisms](tests-that-went-with-their-mechanisms.md), an internal review
 - [H8. Three checks that failed a correct product on a starved host](bug-H8-three-checks-on-a-starved-host.md)
+- [Checking a state that is too large to replay](a-sample-of-the-state.md)
 
 ## Bugs
 

@@ -150,7 +150,7 @@ func (m populator) balanceLeaves(everyone census, balance sdk.Coin) multistore.L
 
 func (m populator) recordLeaves(people population.Population, everyone census, first uint64, denom string) multistore.Leaf {
 	return func(i uint64) (key, value []byte) {
-		record := people.Record(i, everyone.names, denom)
+		record := people.Record(i, func(user uint64) string { return everyone.names[user] }, denom)
 		record.Id += first
 		return records.Key(record.Id), must(record.Marshal())
 	}

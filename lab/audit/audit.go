@@ -160,14 +160,21 @@ func (a *auditor) tipAtEndOfLoad(chain *history.Chain) int64 {
 	return chain.TipAt(history.Earliest(a.Marked(record.LoadEnded), a.End()))
 }
 
-// finalState returns a proven value from after the end of load, and fails the check if there is none.
-func (a *auditor) finalState(chain *history.Chain, key history.Key, what any) *history.Answer {
+// provenAfterLoad returns a proven value from after the end of load, or nil.
+func (a *auditor) provenAfterLoad(chain *history.Chain, key history.Key) *history.Answer {
 	provableLag := int64(1) // no node can prove its last block
 	if a.Halted(chain) {
 		provableLag += 2 // those that had the last two may be gone
 	}
-	answer := chain.LastProven(key)
-	if answer != nil && answer.Response.Height >= a.tipAtEndOfLoad(chain)-provableLag {
+	if answer := chain.LastProven(key); answer != nil && answer.Response.Height >= a.tipAtEndOfLoad(chain)-provableLag {
+		return answer
+	}
+	return nil
+}
+
+// finalState does the same, and fails the check if there is none.
+func (a *auditor) finalState(chain *history.Chain, key history.Key, what any) *history.Answer {
+	if answer := a.provenAfterLoad(chain, key); answer != nil {
 		return answer
 	}
 	if a.canBeAsked(chain) {

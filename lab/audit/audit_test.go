@@ -77,7 +77,7 @@ func requireEachToFail(t *testing.T, read func() (*specimen, error), doctorings 
 func TestEveryCheckIsShownToFail(t *testing.T) {
 	for _, group := range groups() {
 		for _, check := range group.Checks {
-			require.True(t, slices.ContainsFunc(slices.Concat(doctorings(), routeDoctorings, rescueDoctorings, contractDoctorings, followingDoctorings), func(d doctoring) bool { return d.check == check.ID }), check.ID)
+			require.True(t, slices.ContainsFunc(slices.Concat(doctorings(), routeDoctorings, rescueDoctorings, contractDoctorings, followingDoctorings, sampleDoctorings), func(d doctoring) bool { return d.check == check.ID }), check.ID)
 		}
 	}
 }

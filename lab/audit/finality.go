@@ -30,6 +30,7 @@ func finality() Group {
 		{ID: "1.9", Title: "A replay on stock IAVL agrees", run: (*auditor).replayAgrees},
 		{ID: "1.10", Title: "No honest key signs twice", run: (*auditor).noDoubleSign},
 		{ID: "1.11", Title: "A final refusal is final", run: (*auditor).refusalIsFinal},
+		{ID: "1.12", Title: "A sample of the state is what the blocks leave", run: (*auditor).sampleAddsUp},
 	}}
 }
 

@@ -65,6 +65,9 @@ func (w *manifest) write() error {
 	if s.Load.Varied {
 		m.Chain.SecondDenom = varied.Denom
 	}
+	if m.Sample, err = genesis.Sample(s, m.Chain.Denom); err != nil {
+		return err
+	}
 	describeDaemon(m, s)
 	for _, link := range l.Links {
 		m.Linked = append(m.Linked, manifestChain(link))

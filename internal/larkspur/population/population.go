@@ -74,16 +74,16 @@ func AccountNumber(i uint64) uint64 { return firstAccountNumber + i }
 // Leaves counts what the population adds to the state. An account is itself and its balance, and an index of each.
 func (p Population) Leaves() uint64 { return 4*p.Accounts + p.Records }
 
-// Record returns record id, given every account's address.
-func (p Population) Record(id uint64, addresses []string, denom string) types.Record {
+// Record returns record id, given how to spell an account's address.
+func (p Population) Record(id uint64, address func(account uint64) string, denom string) types.Record {
 	parties := rand.NewPCG(p.Seed, id/instalments)
 	source := rand.NewChaCha8(p.derive("record", id))
 	var invoice [invoiceBytes]byte
 	_, _ = source.Read(invoice[:]) // never fails
 	return types.Record{
 		Id:        id,
-		Sender:    addresses[parties.Uint64()%p.Accounts],
-		Recipient: addresses[parties.Uint64()%p.Accounts],
+		Sender:    address(parties.Uint64() % p.Accounts),
+		Recipient: address(parties.Uint64() % p.Accounts),
 		Amount:    sdk.Coin{Denom: denom, Amount: math.NewIntFromUint64(1 + source.Uint64()%1_000_000)},
 		Details:   base32.StdEncoding.AppendEncode(nil, invoice[:]),
 	}

@@ -23,7 +23,7 @@ func TestRecordsShrinkByNearlyHalfAndNoMore(t *testing.T) {
 		_, names := people.Addresses()
 		var state []byte
 		for id := range uint64(5000) {
-			record := people.Record(id, names, "ulark")
+			record := people.Record(id, func(user uint64) string { return names[user] }, "ulark")
 			value, err := record.Marshal()
 			require.NoError(t, err)
 			state = append(binary.BigEndian.AppendUint64(append(state, 1), id), value...)

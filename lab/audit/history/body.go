@@ -33,6 +33,7 @@ type Body struct {
 	LastCommit  *Commit  // nil in the first block
 	Signers     []Signer // the last commit's places, in order
 	Supply      []SupplyChange
+	Ledger      Ledger
 	ResultsHash []byte
 	EventsHash  [sha256.Size]byte
 	Raw         []byte // the whole block, if it is to be replayed
@@ -73,6 +74,9 @@ func (c *Chain) digestBlock(source Source, kept *record.Block) (filing, error) {
 		return nil, fmt.Errorf("block %d without a result for each transaction", block.Height)
 	}
 	body := newBody(source, block, &results)
+	if c == c.run.Main && c.run.Manifest.Sample != nil {
+		body.Ledger = newLedger(c.run.sampled, block.Txs, &results)
+	}
 	if c == c.run.Main && c.run.Replayable {
 		body.Raw = kept.Block
 	}

@@ -45,6 +45,7 @@ type Run struct {
 	sent      map[record.Hash]*sentTx
 	edits     map[string][]edit // on the hub, by operator
 	dishonest map[string]bool
+	sampled   map[string]bool     // the accounts, by name
 	voters    map[string]bool     // the nodes that are no sentries
 	sentries  map[string][]string // by the node that they stand in front of
 }
@@ -104,6 +105,7 @@ func newRun(manifest *record.Manifest) (*Run, error) {
 		keys:     verify.Keyring{},
 		sets:     map[string]*verify.Set{},
 		sent:     map[record.Hash]*sentTx{},
+		sampled:  map[string]bool{},
 		voters:   map[string]bool{},
 		sentries: map[string][]string{},
 	}
@@ -121,6 +123,11 @@ func newRun(manifest *record.Manifest) (*Run, error) {
 		}
 		if r.voters[node.Name] = node.SentryOf == ""; node.SentryOf != "" {
 			r.sentries[node.SentryOf] = append(r.sentries[node.SentryOf], node.Name)
+		}
+	}
+	if manifest.Sample != nil {
+		for _, account := range manifest.Sample.Accounts {
+			r.sampled[account.Name] = true
 		}
 	}
 	for _, planned := range manifest.Faults {

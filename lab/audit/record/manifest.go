@@ -39,6 +39,7 @@ type Manifest struct {
 	Linked []Chain `json:"linked"`
 
 	Daemon *Daemon `json:"daemon,omitempty"` // nil unless the chain is a team's own
+	Sample *Sample `json:"sample,omitempty"` // nil unless it is Larkspur
 
 	Route       []Leg          `json:"route"`
 	Nodes       []Node         `json:"nodes"`

@@ -51,6 +51,7 @@ func interview(ctx context.Context, writer *record.Writer, node record.Node, add
 	w.silent = persist(ctx, func() error { return w.askStatus(ctx) }) != nil
 	askEach(ctx, w, asked.Kept[node.Name], w.askBlock) // first, since the oldest is soon pruned
 	askEach(ctx, w, asked.Keys, w.askKey)
+	askEach(ctx, w, asked.Sampled[node.Name], w.askKey)
 	askEach(ctx, w, asked.Contracts, w.askCount)
 	askEach(ctx, w, asked.Calls, w.askBlock)
 	askEach(ctx, w, asked.Blocks, w.askBlock)

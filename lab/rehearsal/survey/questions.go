@@ -19,6 +19,8 @@ const (
 	sampleTxs      = 200
 	// sampleKept is of all nodes together, since each answer is a whole block. Every node is asked for its oldest.
 	sampleKept = 128
+	// sampleProofs is of all nodes together too. Each entry of the manifest's sample is asked for at least once.
+	sampleProofs = 200
 )
 
 // Questions are what to ask each node of one chain.
@@ -28,6 +30,7 @@ type Questions struct {
 	Blocks  []int64            // that it should have pruned
 	Kept    map[string][]int64 // by node: blocks that it once had, and must not have pruned
 	Txs     []record.Hash
+	Sampled map[string][]history.Key // by node: its share of the manifest's sample
 
 	Contracts []string // to run
 	Calls     []int64  // blocks whose results include those of calls
@@ -58,7 +61,26 @@ func Prepare(dir string, run *history.Run) (map[string]*Questions, error) {
 	main.Keys = append(append(main.Keys, balances...), history.HubShareKey(run.Main.FeeDenom))
 	main.Headers, main.Blocks, main.Txs = crossingHeights(run), prunedHeights(run), savedTxs(run)
 	main.Kept, main.Contracts, main.Calls = keptHeights(run), audit.ContractsToRun(run), lastCalls(run)
+	main.Sampled = shareSample(run)
 	return asked, err
+}
+
+// shareSample spreads the sample over the nodes, after the load. The chain has signed the root, so any node's proof will do.
+func shareSample(run *history.Run) map[string][]history.Key {
+	nodes := slices.DeleteFunc(slices.Clone(run.Manifest.Nodes), func(node record.Node) bool {
+		return node.Chain != run.Main.ID || !run.AtTip(node.Name, run.Last)
+	})
+	if len(nodes) == 0 || run.Marked(record.LoadEnded).Equal(history.Never) {
+		return nil
+	}
+	shares, keys := map[string][]history.Key{}, history.SampleKeys(run.Manifest)
+	for i, key := range keys {
+		for again := range min(max(1, sampleProofs/len(keys)), len(nodes)) {
+			name := nodes[(i+again)%len(nodes)].Name
+			shares[name] = append(shares[name], key)
+		}
+	}
+	return shares
 }
 
 func linkKeys(chain *history.Chain) []history.Key {
