@@ -54,6 +54,9 @@ type entry struct {
 	delivers bool
 	// heavy may have to wait long for a block; see [blockLimits.isHeavy].
 	heavy bool
+	// funders are earlier entries that may pay what it spends. They have yet to be found if seeksFunders is set.
+	funders      []*entry
+	seeksFunders bool
 	// local is set if a client of this node sent it.
 	local bool
 
@@ -117,6 +120,7 @@ func describe(in incoming, tx sdk.Tx) (*entry, error) {
 	for _, message := range tx.GetMsgs() {
 		url := sdk.MsgTypeURL(message)
 		e.delivers = e.delivers || strings.HasSuffix(url, recvPacketURL)
+		e.seeksFunders = e.seeksFunders || spends(url)
 		if !mempool.IsProtocol(url) {
 			e.class = payments
 		}

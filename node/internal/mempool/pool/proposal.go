@@ -67,6 +67,7 @@ type turn struct {
 // Anyone can send a protocol transaction, so they cannot have it all while payments wait.
 func (q *queue) propose(r blockLimits) [][]byte {
 	q.proposals++
+	q.findFunders()
 	r.enough = int(min(int64(r.enough), r.bytes))
 	p := &proposal{queue: q, blockLimits: r}
 	if r.gas > 0 {
@@ -207,7 +208,7 @@ func (t *turn) take(e *entry) bool {
 			}
 		}
 	}
-	return t.size < t.limit && (t.takes != whatFits || t.size+t.weight(e) <= t.limit) && t.add(e)
+	return t.takeFunders(e) && t.size < t.limit && (t.takes != whatFits || t.size+t.weight(e) <= t.limit) && t.add(e)
 }
 
 // add puts an entry in the block, if it is each of its signers' next and the chain's limits allow.

@@ -1,0 +1,39 @@
+package pool
+
+import (
+	"slices"
+	"testing"
+
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/larkspur/larkspurtest"
+)
+
+func TestInABacklogADepositDoesNotPassThePaymentThatFundsIt(t *testing.T) {
+	for name, before := range map[string]uint64{"the payment can be brought forward": 1, "it is far down a busy account's line": 40} {
+		t.Run(name, func(t *testing.T) {
+			limits := testLimits
+			limits.BlockBytes = 10 * len(pay(t, 1, 1))
+			c := newChain(t, limits)
+			for from := uint64(10); from < 40; from++ {
+				c.submit(pay(t, from, 0))
+			}
+			c.submit(stream(t, before)...)
+			funding := larkspurtest.Tx(t, people, 1, before, banktypes.NewMsgSend(people.Address(1), people.Address(2), coins(1000)))
+			deposit := larkspurtest.Tx(t, people, 2, 0, govtypes.NewMsgDeposit(people.Address(2), 1, coins(people.Balance+1)))
+			later := larkspurtest.Tx(t, people, 1, before+1, banktypes.NewMsgSend(people.Address(1), people.Address(2), coins(1)))
+			c.submit(funding, deposit, later)
+			var order [][]byte
+			for blocks := 0; c.holds(IDOf(deposit)); blocks++ {
+				require.LessOrEqual(t, blocks, int(before-1), "it waits for nothing else")
+				block := c.proposal()
+				order = append(order, block...)
+				c.commit(block...)
+			}
+			at := slices.IndexFunc(order, func(tx []byte) bool { return slices.Equal(tx, deposit) })
+			require.True(t, slices.ContainsFunc(order[:at], func(tx []byte) bool { return slices.Equal(tx, funding) }))
+		})
+	}
+}
