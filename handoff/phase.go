@@ -115,7 +115,12 @@ func (p Progress) Advance(rules Rules, view View) Progress {
 	return p
 }
 
-// Settle ends the old stake's liability, once a whole unbonding period has passed.
+// OverlapIsUp reports whether the old validators have signed for as long as the plan asks.
+func (p Progress) OverlapIsUp(rules Rules, now time.Time) bool {
+	return p.Phase == Switched && now.Sub(p.SwitchTime) >= rules.Overlap
+}
+
+// Settle ends the old stake's liability, once a whole unbonding period has passed. The caller adds the length of any overlap.
 func (p Progress) Settle(now time.Time, unbonding time.Duration) Progress {
 	if p.Phase == Switched && now.Sub(p.SwitchTime) >= unbonding {
 		p.Phase = Settled

@@ -30,6 +30,13 @@ type Rules struct {
 	MaxHold time.Duration
 	// Grace is how long after the switch a late validator is not reported as down.
 	Grace time.Duration
+	// Overlap, unless it is zero, is how long after the switch the old validators go on signing: see [Overlap].
+	//
+	// It lets light clients cross with no courier. It is off since it needs two-thirds of the old power to keep its nodes running, and adds
+	// their votes to every block. Turn it on if a counterparty takes headers only from its own relayers. See journal/overlap.md.
+	Overlap time.Duration
+	// OverlapPay is their share of the fees and inflation meanwhile.
+	OverlapPay Fraction
 }
 
 const (
@@ -41,7 +48,7 @@ const (
 	maxHeartbeatLife = 10 * time.Minute
 )
 
-// WithDefaults fills in every rule that was left at zero, but for ShedAfter, whose default that is.
+// WithDefaults fills in every rule that was left at zero, but for ShedAfter and Overlap, whose default that is.
 func (r Rules) WithDefaults() Rules {
 	return Rules{
 		Margin:        cmp.Or(r.Margin, Fraction{95, 100}),
@@ -55,6 +62,8 @@ func (r Rules) WithDefaults() Rules {
 		ShedCap:            cmp.Or(r.ShedCap, Fraction{1, 3}),
 		MaxHold:            cmp.Or(r.MaxHold, time.Hour),
 		Grace:              cmp.Or(r.Grace, time.Hour),
+		Overlap:            r.Overlap,
+		OverlapPay:         cmp.Or(r.OverlapPay, Fraction{1, 20}),
 	}
 }
 
@@ -69,6 +78,10 @@ func (r Rules) Validate() error {
 		return fmt.Errorf("arming blocks is %d, but must be from %d to %d", r.ArmingBlocks, minArmingBlocks, maxArmingBlocks)
 	case r.HeartbeatLife < time.Second || r.HeartbeatLife > maxHeartbeatLife:
 		return fmt.Errorf("heartbeat life is %s, but must be from 1s to %s", r.HeartbeatLife, maxHeartbeatLife)
+	case r.Overlap < 0 || r.Overlap > maxOverlap:
+		return fmt.Errorf("overlap is %s, but must be from 0s to %s", r.Overlap, maxOverlap)
+	case !r.OverlapPay.IsShare():
+		return fmt.Errorf("overlap pay is %s, but must be from 0 to 1", r.OverlapPay)
 	case r.MaxAbsentProposers < 0:
 		return fmt.Errorf("max absent proposers is %d, but must not be negative", r.MaxAbsentProposers)
 	case min(r.Patience, r.ShedAfter, r.MaxHold, r.Grace) < 0:

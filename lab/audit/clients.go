@@ -392,7 +392,7 @@ func (a *auditor) servesTheCrossing(node record.Node) bool {
 	late := func(source history.Source) bool { return source.Node == node.Name && source.At.After(a.End()) }
 	servesSet := func(height int64) bool {
 		return slices.ContainsFunc(a.Main.SetsSeen, func(seen history.SetSeen) bool {
-			return late(seen.Source) && seen.Height == height && seen.Set == a.Main.SetAt(height)
+			return late(seen.Source) && seen.Height == height && seen.Set == a.Main.SeatedAt(height)
 		})
 	}
 	for _, leg := range a.Handoffs() {

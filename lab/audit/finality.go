@@ -173,7 +173,7 @@ func (a *auditor) precommittedByRetired(chain *history.Chain, height int64, t ta
 	if chain != a.Main || isBlock(chain, height, []byte(t.block)) {
 		return nil
 	}
-	seated := func(address verify.Address) bool { return t.has(address) && chain.SetAt(height).Has(address) }
+	seated := func(address verify.Address) bool { return t.has(address) && chain.SeatedAt(height).Has(address) }
 	for _, leg := range a.Handoffs() {
 		if old := leg.Handoff.Set; height > leg.Handoff.Height && old.Quorum(t.has) && !old.Quorum(seated) {
 			return leg
@@ -252,7 +252,7 @@ func (a *auditor) strayIsNotHonest(chain *history.Chain, claim *history.Claim) {
 func (a *auditor) setsChain() {
 	for _, chain := range a.Chains {
 		for _, block := range chain.Blocks {
-			if string(block.ValidatorsHash) != block.Set.Hash {
+			if string(block.ValidatorsHash) != block.Seated.Hash {
 				a.failf("%s block %d names another set than its parent committed to", chain.ID, block.Height)
 			}
 			if block.NextSet == nil && block.Seen.Before(a.End()) {
@@ -261,7 +261,7 @@ func (a *auditor) setsChain() {
 		}
 		for _, seen := range chain.SetsSeen {
 			node, honest := a.honestServer(seen.Source)
-			if set := chain.SetAt(seen.Height); honest && set != nil && set != seen.Set {
+			if set := chain.SeatedAt(seen.Height); honest && set != nil && set != seen.Set {
 				a.failf("%s served the wrong set for %s height %d", node, chain.ID, seen.Height)
 			}
 		}
@@ -279,6 +279,7 @@ func (a *auditor) setsChain() {
 // set its parent named, at the powers of that height.
 func (a *auditor) authorityEndsAtL() {
 	a.earlySeatsWereHeard()
+	a.overlapsKeepTheirBounds()
 	last := a.Main.Tip()
 	if handoffs := a.Handoffs(); len(handoffs) > 0 {
 		last = handoffs[0].Handoff.Height

@@ -190,10 +190,10 @@ func (a *auditor) finalizeRequest(verified *history.Block) (*abci.RequestFinaliz
 	}
 	votes := abci.CommitInfo{Round: block.LastCommit.Round}
 	if parent := a.Main.Block(block.Height - 1); parent != nil {
-		if len(block.LastCommit.Signatures) != len(parent.Set.Members) {
+		if len(block.LastCommit.Signatures) != len(parent.Seated.Members) {
 			return nil, errors.New("its last commit is not the size of its parent's set")
 		}
-		for i, member := range parent.Set.Members {
+		for i, member := range parent.Seated.Members {
 			address := verify.AddressOf(member.PubKey)
 			votes.Votes = append(votes.Votes, abci.VoteInfo{
 				Validator:   abci.Validator{Address: address[:], Power: member.Power},

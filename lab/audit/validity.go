@@ -46,18 +46,18 @@ func validBlock(block, parent *history.Block) error {
 		return nil
 	}
 	commit, signers := block.Body.LastCommit, block.Body.Signers
-	if !bytes.Equal(commit.BlockHash, parent.Hash) || len(signers) != len(parent.Set.Members) || !parent.Set.Quorum(commit.Precommits.ForBlock) {
+	if !bytes.Equal(commit.BlockHash, parent.Hash) || len(signers) != len(parent.Seated.Members) || !parent.Seated.Quorum(commit.Precommits.ForBlock) {
 		return errors.New("lacks a commit for its parent from a quorum of that set")
 	}
 	for i, signer := range signers {
 		_, valid := commit.Precommits[signer.Address]
-		if absent := signer.Address == (verify.Address{}); !absent && (!valid || signer.Address != verify.AddressOf(parent.Set.Members[i].PubKey)) {
+		if absent := signer.Address == (verify.Address{}); !absent && (!valid || signer.Address != verify.AddressOf(parent.Seated.Members[i].PubKey)) {
 			return fmt.Errorf("has a false signature in place %d of its last commit", i)
 		}
 	}
 	// CometBFT takes the median of the votes for the block, and accepts that of its older releases, which count nil votes too.
-	forBlock := cmttime.WeightedMedian(weighTimes(signers, parent.Set, commit.Precommits.ForBlock))
-	ofAll := cmttime.WeightedMedianLegacy(weighTimes(signers, parent.Set, parent.Set.Has))
+	forBlock := cmttime.WeightedMedian(weighTimes(signers, parent.Seated, commit.Precommits.ForBlock))
+	ofAll := cmttime.WeightedMedianLegacy(weighTimes(signers, parent.Seated, parent.Seated.Has))
 	if !block.Time.Equal(forBlock) && !block.Time.Equal(ofAll) {
 		return fmt.Errorf("is dated %s, and not by its last commit", block.Time.Format(time.RFC3339Nano))
 	}
@@ -79,12 +79,12 @@ func validEvidence(chain *history.Chain, holder *history.Block, evidence cmttype
 		return errors.New("does not have the height and time of an earlier block")
 	}
 	keys := verify.Keyring{}
-	keys.Add(offence.Set)
+	keys.Add(offence.Seated)
 	switch evidence := evidence.(type) {
 	case *cmttypes.DuplicateVoteEvidence:
-		return validDuplicateVote(keys.Checker(chain.ID), offence.Set, evidence)
+		return validDuplicateVote(keys.Checker(chain.ID), offence.Seated, evidence)
 	case *cmttypes.LightClientAttackEvidence:
-		return validAttack(chain, keys.Checker(chain.ID), offence.Set, evidence)
+		return validAttack(chain, keys.Checker(chain.ID), offence.Seated, evidence)
 	default:
 		return errors.New("is of no known kind")
 	}

@@ -53,6 +53,7 @@ func (w *manifest) write() error {
 		Patience:       s.Plan.Patience,
 		ShedAfter:      s.Plan.ShedAfter,
 		OnlyNotices:    s.Plan.ShedAfter == 0,
+		Overlap:        s.Plan.Overlap,
 		KeepBlocks:     s.Chain.KeepBlocks,
 		SnapshotBlocks: retention.SnapshotInterval * retention.Snapshots,
 		HeldBlocks:     int64(heldFor / s.Chain.BlockTime),

@@ -41,11 +41,12 @@ type Chain struct {
 // A Block has a commit from a quorum of the set that its parent named.
 type Block struct {
 	*cmttypes.Header
-	Hash    []byte
-	Set     *verify.Set
-	NextSet *verify.Set // nil if the record lacks it
-	Seen    time.Time   // when a client first saw this height, or a later one
-	Body    *Body       // nil if the record has none that matches the headers
+	Hash []byte
+	// Seated and NextSeated are the sets that the header names. Set and NextSet are the same, without any overlap.
+	Seated, Set         *verify.Set
+	NextSeated, NextSet *verify.Set // nil if the record lacks them
+	Seen                time.Time   // when a client first saw this height, or a later one
+	Body                *Body       // nil if the record has none that matches the headers
 
 	withoutEarly *verify.Set // nil unless NextSet has early seats
 }
@@ -120,6 +121,7 @@ func (c *Chain) followFromGenesis() {
 		}
 		block := &Block{Header: claim.Header, Hash: claim.Hash, Set: set, Seen: claim.firstSeen()}
 		block.NextSet = c.run.Set(block.NextValidatorsHash)
+		block.Seated, block.NextSeated = block.Set, block.NextSet
 		c.Blocks = append(c.Blocks, block)
 		set = block.NextSet
 	}
@@ -230,6 +232,11 @@ func (c *Chain) Changes() []*Block {
 		}
 	}
 	return changes
+}
+
+// SignedTwice reports whether a block up to a height has evidence against a key.
+func (c *Chain) SignedTwice(address verify.Address, by int64) bool {
+	return slices.ContainsFunc(c.Between(0, by), func(b *Block) bool { return b.Body != nil && slices.Contains(b.Body.Offenders, address) })
 }
 
 // EverValidates reports whether a node's key is in any of the chain's sets.

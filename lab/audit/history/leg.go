@@ -67,6 +67,7 @@ func (l *Leg) NewSet() *verify.Set {
 }
 
 func (r *Run) traceLegs() {
+	r.takeOutOverlaps()
 	for _, e := range r.Marks {
 		if e.Mark.Kind == record.PlanRenewed && len(r.Legs) > 0 {
 			leg := r.Legs[len(r.Legs)-1]

@@ -271,7 +271,7 @@ func (s *seats) differences(seated, due verify.Shares, except []verify.Address, 
 
 // forfeited reports whether a key had signed twice, or had lately missed half of the commits in the time of a step.
 func (s *seats) forfeited(address verify.Address, by *Block) bool {
-	if slices.ContainsFunc(s.Main.Between(0, by.Height), func(b *Block) bool { return b.Body != nil && slices.Contains(b.Body.Offenders, address) }) {
+	if s.Main.SignedTwice(address, by.Height) {
 		return true
 	}
 	for _, end := range slices.Backward(s.Main.Between(s.first.Height, by.Height-1)) {

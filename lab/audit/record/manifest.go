@@ -62,6 +62,7 @@ type Manifest struct {
 	Patience       time.Duration `json:"patience"`
 	ShedAfter      time.Duration `json:"shed_after,omitempty"`   // up to version 0.3.0 it was 10 s, and not recorded
 	OnlyNotices    bool          `json:"only_notices,omitempty"` // the plans have no shed_after
+	Overlap        time.Duration `json:"overlap,omitempty"`
 	StateBytes     int64         `json:"state_bytes"`
 	StateLeaves    int64         `json:"state_leaves"`
 	Machines       int           `json:"machines"`

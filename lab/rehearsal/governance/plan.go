@@ -64,6 +64,7 @@ func (g *Governance) proposal(ctx context.Context, status *types.QueryStatusResp
 	plan, err := types.NewPlan(g.planTerms(leg, consumer), types.Rules{
 		Patience:  max(g.Scenario.Plan.Patience, time.Nanosecond), // zero would mean the default
 		ShedAfter: g.Scenario.Plan.ShedAfter,
+		Overlap:   &g.Scenario.Plan.Overlap,
 	})
 	if err != nil {
 		return nil, err

@@ -126,6 +126,7 @@ func readPlan(t *table) Plan {
 		Lists:     get(t, "lists", 0, asCount),
 		Patience:  get(t, "patience", 2*time.Minute, asDuration),
 		ShedAfter: get(t, "shed_after", 0, asDuration),
+		Overlap:   get(t, "overlap", 0, asDuration),
 	}
 }
 

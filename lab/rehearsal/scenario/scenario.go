@@ -131,6 +131,7 @@ type Plan struct {
 	Lists     int      // how many crews take turns at being the list; 0 gives each list a fresh one
 	Patience  time.Duration
 	ShedAfter time.Duration // as in the plan's rules: with zero, only a notice sheds
+	Overlap   time.Duration // as in the plan's rules: with zero, there is none
 }
 
 // UsualDowntime is that of the hub and the linked chains, and by default of the chain too.

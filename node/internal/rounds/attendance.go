@@ -7,6 +7,7 @@ import (
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/threshold"
@@ -102,8 +103,11 @@ func (r *Rounds) isSilent(validator cmttypes.Address, state *comet.RoundState) b
 func (r *Rounds) lacksPrecommits(state *comet.RoundState) bool {
 	cast := state.LastCommit.BitArray()
 	for index := range cast.Size() {
-		validator := state.LastValidators.Validators[index].Address
-		if _, votes := r.votes[string(validator)]; votes && !cast.GetIndex(index) && state.Validators.HasAddress(validator) {
+		validator := state.LastValidators.Validators[index]
+		if handoff.Negligible(validator.VotingPower, state.LastValidators.TotalVotingPower()) {
+			continue
+		}
+		if _, votes := r.votes[string(validator.Address)]; votes && !cast.GetIndex(index) && state.Validators.HasAddress(validator.Address) {
 			return true
 		}
 	}

@@ -13,7 +13,7 @@ const slowSet = 48
 // IsBystander reports whether the chain waits for a validator, and has no need of it in the next two blocks.
 // There may be twice as many of those as of validators, and each message costs far more than what is in it. So they gossip at leisure.
 func IsBystander(status types.QueryValidatorStatusResponse, self handoff.Address) bool {
-	if !status.Awaited {
+	if !status.Awaited || status.Overlapping {
 		return false
 	}
 	isSelf := func(v types.Validator) bool { return types.MemberOf(v.PubKey, v.Power).Address == self }

@@ -103,6 +103,8 @@ func Leave(ctx context.Context, config *cmtconfig.Config, client Client, log Log
 		switch {
 		case status.MayLeave:
 			return "The new set has committed a block.", nil
+		case status.Overlapping && status.NoticeHeight == 0:
+			return "The new set has committed a block. Until the overlap ends, linked chains may still need this validator's votes, and it is paid for them.", nil
 		case free < blocksFree:
 		case status.GaveNotice:
 			return "The chain has its notice, and can do without it.", nil

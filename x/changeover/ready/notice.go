@@ -93,7 +93,7 @@ func (s *Sender) stayer(limit *time.Timer) func(Tip, Status) bool {
 func awaitsNewSet(status Status, address crypto.Address) bool {
 	swapped := status.ChangingHands && !status.Pending
 	stays := status.Awaited || types.SetOf(status.Active).Has(types.AddressOf(address))
-	return swapped && !stays && !status.MayLeave
+	return swapped && !stays && !status.MayLeave && !status.Overlapping
 }
 
 func (s *Sender) giveNotice(ctx context.Context, isNeeded func(Tip, Status) bool) error {

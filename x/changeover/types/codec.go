@@ -11,7 +11,7 @@ import (
 // RegisterInterfaces makes the module's messages known, and the terms that need no other module.
 func RegisterInterfaces(registry codectypes.InterfaceRegistry) {
 	registry.RegisterInterface("changeover.v1.Terms", (*Terms)(nil), &StakingTerms{}, &ListTerms{}, &ModuleTerms{})
-	registry.RegisterImplementations((*sdk.Msg)(nil), &MsgPlan{}, &MsgCancel{}, &MsgHeartbeat{}, &MsgLease{}, &MsgRotateKey{}, &MsgKeepHandoff{})
+	registry.RegisterImplementations((*sdk.Msg)(nil), &MsgPlan{}, &MsgCancel{}, &MsgEndOverlap{}, &MsgHeartbeat{}, &MsgLease{}, &MsgRotateKey{}, &MsgKeepHandoff{})
 	msgservice.RegisterMsgServiceDesc(registry, &_Msg_serviceDesc)
 }
 
@@ -23,6 +23,7 @@ func RegisterLegacyAminoCodec(cdc *codec.LegacyAmino) {
 	cdc.RegisterConcrete(&ModuleTerms{}, "changeover/ModuleTerms", nil)
 	legacy.RegisterAminoMsg(cdc, &MsgPlan{}, "changeover/MsgPlan")
 	legacy.RegisterAminoMsg(cdc, &MsgCancel{}, "changeover/MsgCancel")
+	legacy.RegisterAminoMsg(cdc, &MsgEndOverlap{}, "changeover/MsgEndOverlap")
 	legacy.RegisterAminoMsg(cdc, &MsgRotateKey{}, "changeover/MsgRotateKey")
 	legacy.RegisterAminoMsg(cdc, &MsgKeepHandoff{}, "changeover/MsgKeepHandoff")
 }

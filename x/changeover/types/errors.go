@@ -13,6 +13,7 @@ var (
 	ErrUnusableSet    = errors.Register(ModuleName, 5, "unusable validator set")
 	ErrNoSetYet       = errors.Register(ModuleName, 6, "the source offers no set yet")
 	ErrStale          = errors.Register(ModuleName, 7, "the proposal is stale, and must be drafted again")
+	ErrNoOverlap      = errors.Register(ModuleName, 8, "no such overlap is running")
 
 	ErrMalformedHeartbeat = errors.Register(ModuleName, 10, "malformed heartbeat")
 	ErrForeignHeartbeat   = errors.Register(ModuleName, 11, "heartbeat is not for this plan or not from an awaited validator")

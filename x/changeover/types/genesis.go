@@ -22,11 +22,11 @@ func (g GenesisState) Validate() error {
 	if len(g.Changeovers) == 0 && len(g.ActiveSet.Validators) == 0 {
 		return nil
 	}
-	if err := SetOf(g.ActiveSet.Validators).Validate(); err != nil {
+	if err := cmp.Or(SetOf(g.ActiveSet.Validators).Validate(), g.ActiveSet.Own().Validate()); err != nil {
 		return ErrUnusableSet.Wrapf("active validators: %s", err)
 	}
 	if unseated := SetOf(g.ActiveSet.Unseated); len(unseated) > 0 {
-		if err := cmp.Or(unseated.Validate(), SetOf(g.ActiveSet.Validators).Plus(unseated).Validate()); err != nil {
+		if err := cmp.Or(unseated.Validate(), g.ActiveSet.Own().Plus(unseated).Validate()); err != nil {
 			return ErrUnusableSet.Wrapf("unseated validators: %s", err)
 		}
 	}

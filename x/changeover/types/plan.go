@@ -1,6 +1,8 @@
 package types
 
 import (
+	"time"
+
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 
 	"example.org/changeover/handoff"
@@ -48,6 +50,10 @@ func (m *MsgPlan) ValidateBasic() error { return m.Plan.Validate() }
 
 // Handoff gives the rules in force, with defaults filled in.
 func (r Rules) Handoff() handoff.Rules {
+	var overlap time.Duration
+	if r.Overlap != nil {
+		overlap = *r.Overlap
+	}
 	return handoff.Rules{
 		Margin:             handoff.Fraction(r.Margin),
 		Patience:           r.Patience,
@@ -58,13 +64,15 @@ func (r Rules) Handoff() handoff.Rules {
 		ShedCap:            handoff.Fraction(r.ShedCap),
 		MaxHold:            r.MaxHold,
 		Grace:              r.Grace,
+		Overlap:            overlap,
+		OverlapPay:         handoff.Fraction{Numerator: r.OverlapPay.GetNumerator(), Denominator: r.OverlapPay.GetDenominator()},
 	}.WithDefaults()
 }
 
 // WithDefaults spells the defaults out, so that a stored plan says what holds.
 func (r Rules) WithDefaults() Rules {
 	full := r.Handoff()
-	return Rules{
+	spelt := Rules{
 		Margin:             Fraction(full.Margin),
 		Patience:           full.Patience,
 		ArmingBlocks:       full.ArmingBlocks,
@@ -75,6 +83,10 @@ func (r Rules) WithDefaults() Rules {
 		MaxHold:            full.MaxHold,
 		Grace:              full.Grace,
 	}
+	if full.Overlap != 0 {
+		spelt.Overlap, spelt.OverlapPay = r.Overlap, new(Fraction(full.OverlapPay))
+	}
+	return spelt
 }
 
 // UnpackInterfaces resolves the plan's terms.

@@ -31,6 +31,8 @@ type decision struct {
 	set    handoff.Set
 	shed   handoff.AddressSet
 	swap   bool
+	// swapping is set while the gate is armed, and at the swap. An overlap makes way, so that its seats are not ahead of the new set's proposers.
+	swapping bool
 	// whole is the set as it would be if nobody were shed.
 	whole handoff.Set
 	// early have seats for one block, beside set.
@@ -106,6 +108,16 @@ func (s situation) given() handoff.Set {
 	return types.SetOf(s.activeSet.Validators)
 }
 
+// givenOwn is that set without any overlap.
+func (s situation) givenOwn() handoff.Set { return s.given().WithoutOverlap(s.givenScale()) }
+
+func (s situation) givenScale() int64 {
+	if s.activeSet.Unsent {
+		return s.activeSet.OutgoingScale
+	}
+	return s.activeSet.Scale
+}
+
 // checkGiven holds a set against the header of the block after the one that gave it. CometBFT halts
 // on an update that removes a validator which it lacks, and never removes one that the module lacks.
 func checkGiven(ctx sdk.Context, given handoff.Set) error {
@@ -161,16 +173,23 @@ func (s situation) holdRules(height int64) (_ handoff.Rules, holds bool) {
 // activate carries a decision out.
 func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.ValidatorUpdate, error) {
 	given := s.given()
-	seated, scaled := d.set.WithEarly(d.early)
+	overlapped, scale, err := k.withOverlap(ctx, s, d)
+	if err != nil {
+		return nil, err
+	}
+	seated, scaled := overlapped.WithEarly(d.early)
 	changes := given.ChangesTo(seated)
 	activeSet := s.activeSetAfter(given, seated, d, now(ctx))
 	activeSet.LastSigners, activeSet.ScaledTotals = s.lastSigners(ctx), s.activeSet.ScaledTotals
+	if scale > 1 {
+		activeSet.Scale = scale
+	}
 	if scaled && !slices.Contains(activeSet.ScaledTotals, seated.Total()) {
 		activeSet.ScaledTotals = append(activeSet.ScaledTotals, seated.Total())
 	}
 	// A swap may change nothing for CometBFT, and its source must hear of it all the same. Early seats are none of its business,
 	// and nor is shedding during a hold: it would take its update to have been applied. It hears of that when the hold ends.
-	if d.swap || d.held == nil && (s.activeSet.HeldSince != nil || !slices.Equal(withoutEarly(given, s.activeSet, s.latest), d.set)) {
+	if d.swap || d.held == nil && (s.activeSet.HeldSince != nil || !slices.Equal(withoutEarly(s.givenOwn(), s.activeSet, s.latest), d.set)) {
 		if err := d.source.Activated(ctx, d.set); err != nil {
 			return nil, err
 		}
@@ -179,10 +198,11 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 	if err := k.keepRoom(ctx, max(len(s.activeSet.Outgoing), len(s.activeSet.Validators), len(seated))); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(k.followPriorities(ctx, given, seated, changes), k.recordChange(ctx, given, seated)); err != nil {
+	if err := errors.Join(k.followPriorities(ctx, given, seated, changes), k.recordChange(ctx, given, seated),
+		k.noteScale(ctx, ctx.BlockHeight()+updateDelay, scale, s.givenScale())); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(k.noteSeats(ctx, given, changes, d), k.seatInfos(ctx, s, d)); err != nil {
+	if err := errors.Join(k.noteSeats(ctx, s.givenOwn(), changes, d), k.seatInfos(ctx, s, d)); err != nil {
 		return nil, err
 	}
 	if err := announce(ctx, s, d); err != nil {
@@ -196,7 +216,6 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 			return nil, err
 		}
 	}
-	var err error
 	if activeSet.Alarm, err = soundAlarm(ctx, d, s.activeSet.Alarm); err != nil {
 		return nil, err
 	}
@@ -220,7 +239,7 @@ func (s situation) activeSetAfter(given, seated handoff.Set, d decision, now han
 		Absent:     types.StoredAbsentees(d.absentees),
 	}
 	if !slices.Equal(given, seated) {
-		activeSet.Outgoing = types.ValidatorsOf(given)
+		activeSet.Outgoing, activeSet.OutgoingScale = types.ValidatorsOf(given), s.givenScale()
 	}
 	if d.held != nil {
 		activeSet.HeldSince, activeSet.HeldFrom = cmp.Or(s.activeSet.HeldSince, &now.Time), cmp.Or(s.activeSet.HeldFrom, now.Height)

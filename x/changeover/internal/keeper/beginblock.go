@@ -20,6 +20,9 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 	if err != nil {
 		return err
 	}
+	if ctx, err = k.withoutOverlapVotes(ctx, history); err != nil {
+		return err
+	}
 	if ctx, err = k.withoutEarlyVotes(ctx); err != nil {
 		return err
 	}

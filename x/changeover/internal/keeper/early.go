@@ -43,7 +43,8 @@ func (s situation) earlyAfter(d decision, height int64) handoff.AddressSet {
 	if s.latest.Phase.Swapped() && height > s.latest.HandoffHeight {
 		return nil
 	}
-	return d.early.Apply(earlyIn(s.given(), s.activeSet)).Apply(earlyIn(types.SetOf(s.activeSet.Outgoing), s.activeSet)).Addresses()
+	outgoing := types.SetOf(s.activeSet.Outgoing).WithoutOverlap(s.activeSet.OutgoingScale)
+	return d.early.Apply(earlyIn(s.givenOwn(), s.activeSet)).Apply(earlyIn(outgoing, s.activeSet)).Addresses()
 }
 
 // withoutEarlyVotes hides those from the source that is in power, which has never heard of them, and must neither pay nor punish them.

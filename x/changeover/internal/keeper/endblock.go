@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"errors"
 	"reflect"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -16,7 +17,7 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 	if err := k.takeAttendance(ctx); err != nil {
 		return nil, err
 	}
-	if err := k.rotateKeys(ctx); err != nil {
+	if err := errors.Join(k.rotateKeys(ctx), k.expireOverlap(ctx)); err != nil {
 		return nil, err
 	}
 	s, err := k.situation(ctx)
@@ -46,23 +47,23 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 		}
 	}
 	progress := s.latest.Progress().Advance(s.latest.Rules(), view)
-	if err := k.advance(ctx, s.latest, progress, view); err != nil {
+	if err := k.advance(ctx, s, progress, view); err != nil {
 		return nil, err
 	}
 	switch {
 	case s.latest.Phase.Pending() && progress.Phase.Swapped():
 		// The whole set, even a member that the last one had shed: the gate has counted that one as absent.
-		return k.activate(ctx, s, decision{source: s.sourceKind, set: view.New, swap: true})
+		return k.activate(ctx, s, decision{source: s.sourceKind, set: view.New, swap: true, swapping: true})
 	case ctx.BlockHeight() == progress.Handoff && len(progress.PassedOver) > 0:
 		return k.activate(ctx, s, decision{source: s.incumbent, set: s.active.Without(progress.PassedOver), whole: s.active, shed: progress.PassedOver})
 	}
 	d := s.follow(view, votersWhere(ctx, present).Addresses())
-	d.early = progress.Early.Without(d.set.Addresses())
+	d.early, d.swapping = progress.Early.Without(d.set.Addresses()), progress.Phase == handoff.Armed
 	return k.activate(ctx, s, d)
 }
 
-func (k *Keeper) advance(ctx sdk.Context, was types.Changeover, progress handoff.Progress, view handoff.View) error {
-	next := was.WithProgress(progress)
+func (k *Keeper) advance(ctx sdk.Context, s situation, progress handoff.Progress, view handoff.View) error {
+	was, next := s.latest, s.latest.WithProgress(progress)
 	switch {
 	case was.Phase.Pending() && next.Phase.Swapped():
 		next.LateValidators = types.AddressesOf(view.New.Without(view.Heartbeats.Ready()).Addresses())
@@ -74,6 +75,9 @@ func (k *Keeper) advance(ctx sdk.Context, was types.Changeover, progress handoff
 			return err
 		}
 		next.Liability = max(next.Liability, unbonding)
+		if next.Overlap, err = k.beginOverlap(ctx, s, progress.Handoff); err != nil {
+			return err
+		}
 	case was.Phase == types.PhaseCommitted && view.Now.Height == was.HandoffHeight:
 		next.HandoffHash = ctx.HeaderHash()
 	case reflect.DeepEqual(progress, was.Progress()):
@@ -88,14 +92,18 @@ func (k *Keeper) settle(ctx sdk.Context, changeovers uint64) error {
 		return nil
 	}
 	changeover, err := k.changeovers.Get(ctx, 1+uint64(ctx.BlockHeight())%changeovers)
-	if err != nil || changeover.Phase != types.PhaseSwitched {
+	if err != nil || changeover.Phase != types.PhaseSwitched || changeover.Overlap.Running() {
 		return err
 	}
 	unbonding, err := k.unbondingTime(ctx)
 	if err != nil {
 		return err
 	}
-	if progress := changeover.Progress().Settle(ctx.BlockTime(), max(unbonding, changeover.Liability)); progress.Phase == handoff.Settled {
+	liability := max(unbonding, changeover.Liability)
+	if overlap := changeover.Overlap; overlap != nil {
+		liability += max(0, overlap.Ended.Sub(changeover.SwitchTime))
+	}
+	if progress := changeover.Progress().Settle(ctx.BlockTime(), liability); progress.Phase == handoff.Settled {
 		return k.save(ctx, changeover.Phase, changeover.WithProgress(progress))
 	}
 	return nil

@@ -35,10 +35,13 @@ func (k *Keeper) handleEvidence(ctx sdk.Context) error {
 		offence := offenceOf(block.GetEvidence().Get(i))
 		early := offence.Power == earlyPower
 		offence.Power = unscaled(offence.Power, offence.TotalPower, activeSet)
+		if offence, err = k.withoutOverlap(ctx, offence); err != nil {
+			return err
+		}
 		failure := k.punish(ctx, offence)
 		if failure != nil {
 			logger(ctx).Error("misbehaviour could not be punished", "validator", sdk.ConsAddress(offence.Address), "height", offence.At.Height, "err", failure)
-		} else if !early { // the source in power has never heard of an early seat, and ignores it
+		} else if !early { // the source has never heard of an early seat, and may have forgotten an overlap's
 			continue
 		}
 		if err := errors.Join(k.payroll.Convict(voters.WithEvidence(ctx, reported{offence})), k.putOff(ctx, offence, failure)); err != nil {

@@ -35,7 +35,7 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	}
 	for _, changeover := range genesis.Changeovers {
 		if changeover.Phase.Swapped() {
-			changeover.HandoffHeight = handoffAfterRestart(changeover, activeSet, max(ctx.BlockHeight(), 1))
+			changeover = withHandoffAt(changeover, handoffAfterRestart(changeover, activeSet, max(ctx.BlockHeight(), 1)))
 		}
 		if err := k.changeovers.Set(ctx, changeover.Id, changeover); err != nil {
 			return nil, err
@@ -72,6 +72,9 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	} else if err := k.startPriorities(ctx, first); err != nil {
 		return nil, err
 	}
+	if err := k.noteScale(ctx, max(ctx.BlockHeight(), 1), nextScale(activeSet), 1); err != nil {
+		return nil, err
+	}
 	version := max(genesis.Version, 1) // an export of version 1 has none
 	return types.UpdatesOf(first), errors.Join(k.activeSet.Set(ctx, activeSet), k.migrateFrom(ctx, version), k.CheckSources(ctx))
 }
@@ -94,6 +97,25 @@ func nextSigners(activeSet types.ActiveSet) []types.Validator {
 		return activeSet.Outgoing
 	}
 	return activeSet.Validators
+}
+
+// nextScale is that of [nextSigners].
+func nextScale(activeSet types.ActiveSet) int64 {
+	if len(activeSet.Outgoing) > 0 {
+		return activeSet.OutgoingScale
+	}
+	return activeSet.Scale
+}
+
+// withHandoffAt moves L, and the overlap's seats with it.
+func withHandoffAt(changeover types.Changeover, height int64) types.Changeover {
+	for i, seat := range changeover.Overlap.GetSeats() {
+		if seat.HandoffHeight >= min(changeover.HandoffHeight, height) {
+			changeover.Overlap.Seats[i].HandoffHeight = height
+		}
+	}
+	changeover.HandoffHeight = height
+	return changeover
 }
 
 // handoffAfterRestart is L, for a chain whose first block has the given height.
@@ -166,7 +188,7 @@ func (k *Keeper) setToExport(ctx sdk.Context) (types.ActiveSet, error) {
 	}
 	shed := types.AddressSetOf(activeSet.Shed)
 	wanted := staked.Without(shed)
-	seated := types.SetOf(activeSet.Validators)
+	seated := activeSet.Own()
 	unchanged := slices.Equal(handoff.Shedding{Offered: staked, Shed: shed}.Seats(history.Latest().Rules(), seated, shed), seated) ||
 		bytes.Equal(activeSet.HeldHash, types.HashOf(staked))
 	if usable := wanted.Validate() == nil; unchanged || !usable {

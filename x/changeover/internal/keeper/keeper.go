@@ -103,6 +103,9 @@ type Keeper struct {
 	// These two are for light clients, and are not exported: a new genesis has other headers.
 	setChanges     collections.Map[int64, types.SetChange] // by the first height that the new set signs
 	handoffHeaders collections.Map[int64, []byte]
+	// scales has each change of an overlap's scale, by the first height that has it. It is not exported either.
+	scales          collections.Map[int64, int64]
+	overlapSilences blockInfos
 	// firstSource is the module in power before the first handoff. Nothing is stored for staking.
 	firstSource collections.Item[string]
 	txRules     collections.Item[bool] // stored only while true
@@ -155,11 +158,13 @@ func New(cfg Config) *Keeper {
 			collections.Uint64Key, codec.CollValue[types.ProposerPriorities](cfg.Codec)),
 		unpunished: collections.NewMap(schema, collections.NewPrefix(33), "unpunished",
 			collections.TripleKeyCodec(collections.Int64Key, collections.BytesKey, collections.Int64Key), codec.CollValue[types.Offence](cfg.Codec)),
-		txRules:        collections.NewItem(schema, collections.NewPrefix(62), "tx_rules", collections.BoolValue),
-		setChanges:     collections.NewMap(schema, collections.NewPrefix(90), "set_changes", collections.Int64Key, codec.CollValue[types.SetChange](cfg.Codec)),
-		handoffHeaders: collections.NewMap(schema, collections.NewPrefix(91), "handoff_headers", collections.Int64Key, collections.BytesValue),
-		firstSource:    collections.NewItem(schema, collections.NewPrefix(60), "first_source", collections.StringValue),
-		migratedAt:     collections.NewItem(schema, collections.NewPrefix(types.MigratedAtKey), "migrated_at", collections.Uint64Value),
+		txRules:         collections.NewItem(schema, collections.NewPrefix(62), "tx_rules", collections.BoolValue),
+		setChanges:      collections.NewMap(schema, collections.NewPrefix(90), "set_changes", collections.Int64Key, codec.CollValue[types.SetChange](cfg.Codec)),
+		handoffHeaders:  collections.NewMap(schema, collections.NewPrefix(91), "handoff_headers", collections.Int64Key, collections.BytesValue),
+		scales:          collections.NewMap(schema, collections.NewPrefix(92), "scales", collections.Int64Key, collections.Int64Value),
+		overlapSilences: collections.NewMap(schema, collections.NewPrefix(93), "overlap_silences", collections.BytesKey, blockInfo),
+		firstSource:     collections.NewItem(schema, collections.NewPrefix(60), "first_source", collections.StringValue),
+		migratedAt:      collections.NewItem(schema, collections.NewPrefix(types.MigratedAtKey), "migrated_at", collections.Uint64Value),
 	}
 }
 

@@ -67,7 +67,7 @@ func (k *Keeper) earlierNotices(ctx sdk.Context, s situation) (handoff.AddressSe
 
 // mustStay reports whether the chain could stall if a validator stopped now, but not once it had signed a few more blocks.
 func (k *Keeper) mustStay(ctx sdk.Context, s situation, address handoff.Address) (bool, error) {
-	next, shed := types.SetOf(nextSigners(s.activeSet)), types.AddressSetOf(s.activeSet.Shed)
+	next, shed := types.SetOf(nextSigners(s.activeSet)).WithoutOverlap(nextScale(s.activeSet)), types.AddressSetOf(s.activeSet.Shed)
 	if !next.Has(address) {
 		return false, nil
 	}

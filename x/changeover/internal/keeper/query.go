@@ -64,6 +64,14 @@ func (q queries) Status(goCtx context.Context, _ *types.QueryStatusRequest) (*ty
 		rules, _ := s.holdRules(view.Now.Height)
 		answer.HeldUntil = new(rules.HeldUntil(s.current.set.Without(shed), types.AbsenteesOf(s.activeSet.Absent)))
 	}
+	if answer.Overlap, err = q.describeOverlap(ctx, s, view); err != nil {
+		return nil, err
+	}
+	if s.inPower.Overlap.Running() {
+		if answer.OverlapPlanId = s.inPower.Id; s.inPower.Phase == types.PhaseSwitched {
+			answer.OverlapUntil = new(s.inPower.SwitchTime.Add(s.inPower.Rules().Overlap))
+		}
+	}
 	switch {
 	case s.latest.Phase.Pending():
 		answer.Gate, answer.Next = gate(s, view), describe(view.New, view)
@@ -83,7 +91,11 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 		return nil, err
 	}
 	validatorStatus := &types.QueryValidatorStatusResponse{PlanId: s.latest.Id, MayLeave: s.mayLeave(address, ctx.BlockHeight())}
-	if validatorStatus.Active = s.activeSet.Validators; s.latest.Phase == types.PhaseArmed {
+	validatorStatus.Overlapping = s.overlapping(address) && ctx.BlockHeight() > s.inPower.HandoffHeight
+	if validatorStatus.Active = s.activeSet.Validators; s.activeSet.Scale > 1 {
+		validatorStatus.Active = types.ValidatorsOf(s.active)
+	}
+	if s.latest.Phase == types.PhaseArmed {
 		validatorStatus.Armed = types.ValidatorsOf(s.planned.set)
 	}
 	validatorStatus.Pending, validatorStatus.ChangingHands = s.latest.Phase.Pending(), changingHands(s.latest, ctx.BlockTime())

@@ -82,5 +82,5 @@ func (k *Keeper) listInPower(ctx sdk.Context) (list.Seats, error) {
 		return list.Seats{}, err
 	}
 	activeSet, err := k.activeSet.Get(ctx)
-	return list.Seats{Terms: terms, Seated: types.SetOf(activeSet.Validators), Trusted: max(liability.unbonding, inPower.Liability)}, err
+	return list.Seats{Terms: terms, Seated: activeSet.Own(), Trusted: max(liability.unbonding, inPower.Liability)}, err
 }

@@ -39,7 +39,7 @@ func (k *Keeper) Seats(ctx sdk.Context) ([]Seat, types.Terms, error) {
 		first = inPower.HandoffHeight + 1
 	}
 	var seats []Seat
-	for _, m := range withoutEarly(types.SetOf(activeSet.Validators), activeSet, history.Latest()) {
+	for _, m := range withoutEarly(activeSet.Own(), activeSet, history.Latest()) {
 		record, err := k.uptime.Of(ctx, m.Address)
 		if err != nil {
 			return nil, nil, err

@@ -14,9 +14,10 @@ const updateDelay = sdk.ValidatorUpdateDelay + 1
 type situation struct {
 	history   types.History // since whoever signs this block took over
 	latest    types.Changeover
+	inPower   types.Changeover // whose set CometBFT was last given, if any
 	startedOn string
 	activeSet types.ActiveSet
-	active    handoff.Set        // without early seats
+	active    handoff.Set        // without early seats, or an overlap
 	notices   handoff.AddressSet // whose notice stands
 
 	// undated marks a chain's first block. Its time is the genesis file's, which an export leaves as it was when the
@@ -47,7 +48,8 @@ func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
 	}
 	s.notices = handoff.Heartbeats(notices).Ready()
 	s.undated = len(ctx.VoteInfos()) == 0
-	s.latest, s.active = s.history.Latest(), withoutEarly(types.SetOf(s.activeSet.Validators), s.activeSet, s.history.Latest())
+	s.latest, s.active = s.history.Latest(), withoutEarly(s.activeSet.Own(), s.activeSet, s.history.Latest())
+	s.inPower, _ = s.history.InPowerAt(ctx.BlockHeight() + updateDelay)
 
 	if s.incumbent, err = k.sourceAt(ctx, s.history, ctx.BlockHeight()+updateDelay); err != nil {
 		return s, err
@@ -64,7 +66,7 @@ func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
 
 // view adds what the chain has heard from validators, for the rules to decide on.
 func (k *Keeper) view(ctx sdk.Context, s situation) (view handoff.View, err error) {
-	view = handoff.View{Now: now(ctx), Old: types.SetOf(s.activeSet.Validators), New: s.planned.set}
+	view = handoff.View{Now: now(ctx), Old: s.activeSet.Own(), New: s.planned.set}
 	if view.Heartbeats, err = readBlockInfos(ctx, k.heartbeats); err != nil {
 		return view, err
 	}
@@ -103,8 +105,17 @@ func (s situation) mayLeave(address handoff.Address, height int64) bool {
 		}
 	}
 	_, changedHands := s.history.InPowerAt(height)
-	return changedHands && s.planned.lack == nil &&
+	return changedHands && s.planned.lack == nil && !s.overlapping(address) &&
 		!s.active.Has(address) && !s.current.wants(address) && !s.planned.wants(address)
+}
+
+// overlapping reports whether only an overlap has a seat for a validator.
+func (s situation) overlapping(address handoff.Address) bool {
+	if !s.inPower.Overlap.Running() || s.active.Has(address) {
+		return false
+	}
+	_, seated := s.inPower.Overlap.Find(address)
+	return seated
 }
 
 func now(ctx sdk.Context) handoff.BlockInfo {

@@ -129,11 +129,19 @@ func (s source) PayBonus(ctx sdk.Context, amount sdk.Coins, _ handoff.Set) (sdk.
 	if err != nil {
 		return nil, err
 	}
+	record, err := s.recordFor(ctx, s.terms)
+	if err != nil {
+		return nil, err
+	}
+	denoms, account := params.PaidDenoms(), authtypes.NewModuleAddress(types.ProviderRewardsAccount)
+	if record.Offboarding != nil { // it is for an overlap, and another provider may be in power
+		denoms, account = record.Offboarding.Denoms, payoutAccount(record)
+	}
 	var bonus sdk.Coins
 	for _, coin := range amount {
-		if slices.Contains(params.PaidDenoms(), coin.Denom) {
+		if slices.Contains(denoms, coin.Denom) {
 			bonus = bonus.Add(coin)
 		}
 	}
-	return sdk.NewDecCoinsFromCoins(bonus...), s.community.Distribution.DistributeFromFeePool(ctx, bonus, authtypes.NewModuleAddress(types.ProviderRewardsAccount))
+	return sdk.NewDecCoinsFromCoins(bonus...), s.community.Distribution.DistributeFromFeePool(ctx, bonus, account)
 }

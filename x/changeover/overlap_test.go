@@ -1,0 +1,180 @@
+package changeover_test
+
+import (
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/x/changeover/types"
+)
+
+const overlapTime = time.Hour
+
+var withOverlap = types.Rules{Overlap: new(overlapTime)}
+
+// overlapping has come as far as the first block with votes of the old seats.
+func overlapping(t *testing.T, next powers) *chain {
+	c := newChain(t, oldSet)
+	c.do(plan(t, listOf(next), withOverlap))
+	c.startBeating(next)
+	c.until(types.PhaseSwitched)
+	c.blocks(2)
+	return c
+}
+
+// beside is a set of these powers, scaled, with old seats.
+func (p powers) beside(scale int64, old ...powers) powers {
+	all := powers{}
+	for _, set := range old {
+		for name := range set {
+			all[name] = 1
+		}
+	}
+	for name, power := range p {
+		all[name] = power * scale
+	}
+	return all
+}
+
+const scaleOf100 = 10_000_000_000
+
+func TestAnOverlapSeatsTheOldSetAfterTheFirstBlockAndUntilItsTimeIsUp(t *testing.T) {
+	for name, next := range map[string]powers{"two sets": newSet, "a validator in both": {"old4": 60, "new1": 40}} {
+		t.Run(name, func(t *testing.T) {
+			c := overlapping(t, next)
+			changeover := c.status().Changeover
+			c.requireSet(changeover.HandoffHeight, oldSet)
+			c.requireSet(changeover.HandoffHeight+1, next)
+			c.requireSet(changeover.HandoffHeight+2, next.beside(scaleOf100, oldSet))
+			require.Len(t, c.status().Active, len(next))
+			require.Equal(t, changeover.SwitchTime.Add(overlapTime), *c.status().OverlapUntil)
+
+			c.now = changeover.SwitchTime.Add(overlapTime - 2*time.Second)
+			c.block()
+			c.requireActive(next.beside(scaleOf100, oldSet))
+			require.True(t, c.validatorStatus("old1").Overlapping)
+			require.False(t, c.validatorStatus("old1").MayLeave)
+			require.False(t, c.validatorStatus("old1").MustStay)
+			c.block()
+			c.requireActive(next)
+			require.False(t, c.validatorStatus("old1").MayLeave, "it signs one more block")
+			c.blocks(2)
+			require.True(t, c.validatorStatus("old1").MayLeave)
+			require.Empty(t, c.status().Overlap)
+
+			c.now = changeover.SwitchTime.Add(overlapTime + unbonding - 2*time.Second)
+			c.block()
+			require.Equal(t, types.PhaseSwitched, c.phase())
+			c.block()
+			require.Equal(t, types.PhaseSettled, c.phase())
+		})
+	}
+}
+
+func TestOldSeatsArePaidOnlyWhileTheySignAndNeverJailed(t *testing.T) {
+	c := overlapping(t, newSet)
+	c.down["old3"] = true
+	c.blocks(2)
+	signing, absent := c.rewards("old2"), c.rewards("old3") // of equal stake
+	c.blocks(2 * downtimeWindow)
+	require.True(t, c.rewards("old2").Sub(signing).GT(c.rewards("old3").Sub(absent)))
+	require.False(t, c.validator("old3").Jailed)
+	require.Len(t, c.status().Overlap, len(oldSet))
+	for _, m := range c.status().Overlap {
+		require.Equal(t, m.Address != consAddress("old3").String(), m.Ready)
+	}
+	for name := range oldSet {
+		c.down[name] = true
+	}
+	c.blocks(3)
+	c.requireActive(newSet.beside(scaleOf100, oldSet))
+}
+
+func TestAnOldSeatThatDoubleSignsLosesWhatItWouldHaveAtL(t *testing.T) {
+	for name, wait := range map[string]time.Duration{"at once": 0, "after the overlap": overlapTime} {
+		t.Run(name, func(t *testing.T) {
+			c := overlapping(t, newSet)
+			c.do(stakingtypes.NewMsgUndelegate(account("old2").String(), operator("old2").String(), stake(25)))
+			c.blocks(5)
+			height, at := c.height, c.now
+			c.now = c.now.Add(wait)
+			c.blocks(3)
+			c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old1", 1, height, at)
+			c.accuse(abci.MisbehaviorType_LIGHT_CLIENT_ATTACK, "old2", 1, height, at)
+			c.block()
+
+			require.Equal(t, stake(30).Amount.MulRaw(95).QuoRaw(100), c.validator("old1").Tokens)
+			fleeing, err := c.app.StakingKeeper.GetUnbondingDelegation(c.state(), account("old2"), operator("old2"))
+			require.NoError(t, err)
+			require.Equal(t, stake(25).Amount.MulRaw(95).QuoRaw(100), fleeing.Entries[0].Balance)
+			require.False(t, c.sets[c.height+2].HasAddress(consAddress("old1")))
+		})
+	}
+}
+
+func TestAStakerInPowerIsSlashedOnItsOwnPowerDuringAnOverlap(t *testing.T) {
+	c := switched(t, newSet)
+	c.do(plan(t, &types.StakingTerms{}, withOverlap))
+	c.startBeating(oldSet)
+	c.block()
+	c.until(types.PhaseSwitched)
+	c.blocks(3)
+	c.requireActive(oldSet.beside(scaleOf100, newSet))
+	c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old1", 30*scaleOf100, c.height, c.now)
+	c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "new1", 1, c.height, c.now)
+	c.blocks(2)
+	require.Equal(t, stake(30).Amount.MulRaw(95).QuoRaw(100), c.validator("old1").Tokens)
+	c.requireActive(powers{"old2": 25, "old3": 25, "old4": 20}.beside(10*scaleOf100, powers{"new2": 1, "new3": 1, "new4": 1}))
+}
+
+func TestGovernanceEndsAnOverlap(t *testing.T) {
+	c := overlapping(t, newSet)
+	require.Error(t, c.try(&types.MsgEndOverlap{Authority: account("user").String(), PlanId: 1}))
+	require.ErrorIs(t, c.try(&types.MsgEndOverlap{Authority: governance, PlanId: 2}), types.ErrNoOverlap)
+	c.do(&types.MsgEndOverlap{Authority: governance, PlanId: 1})
+	c.block()
+	c.requireActive(newSet)
+	require.ErrorIs(t, c.try(&types.MsgEndOverlap{Authority: governance, PlanId: 1}), types.ErrNoOverlap)
+}
+
+func TestASecondHandoffTakesOverTheSeatsOfARunningOverlap(t *testing.T) {
+	third := powers{"old1": 50, "third": 50}
+	for name, rules := range map[string]types.Rules{"with an overlap": withOverlap, "without": {}} {
+		t.Run(name, func(t *testing.T) {
+			c := overlapping(t, newSet)
+			c.do(plan(t, listOf(third), rules))
+			c.startBeating(third)
+			for c.block(); c.phase() != types.PhaseSwitched; {
+				c.block()
+				require.False(t, rules.Overlap != nil && c.validatorStatus("old2").MayLeave)
+			}
+			c.blocks(2)
+			handoff := c.status().Changeover.HandoffHeight
+			c.requireSet(handoff, newSet)
+			c.requireSet(handoff+1, third)
+			if rules.Overlap == nil {
+				c.requireActive(third)
+				return
+			}
+			c.requireActive(third.beside(scaleOf100, oldSet, newSet))
+			c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old2", 1, c.height, c.now)
+			c.block()
+			require.Equal(t, stake(25).Amount.MulRaw(95).QuoRaw(100), c.validator("old2").Tokens)
+		})
+	}
+}
+
+func TestOldSeatsMakeNoQuorumWithExactlyTwoThirds(t *testing.T) {
+	c := overlapping(t, powers{"new1": 1, "new2": 1, "new3": 1})
+	set := c.sets[c.height]
+	require.Equal(t, 3+len(oldSet)+1, set.Size())
+	var twoAndTheOld int64
+	for name := range (powers{"new1": 1, "new2": 1}).beside(1, oldSet) {
+		_, v := set.GetByAddress(consAddress(name))
+		twoAndTheOld += v.VotingPower
+	}
+	require.LessOrEqual(t, 3*twoAndTheOld, 2*set.TotalVotingPower())
+}
