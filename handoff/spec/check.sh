@@ -36,6 +36,11 @@ properties=(
   "follow out_until_heard HEARD_SINCE MAY_YET_LAND"
   "follow the_cap_is_kept CAPPED BY_OPERATOR"
   "follow only_removed_moves TAKE_NOTHING"
+  "overlap the_same_quorums SCALED COUNTERWEIGHT"
+  "overlap no_old_seat_proposes SIT_OUT"
+  "overlap first_set_is_exact EXACT_FIRST"
+  "overlap clients_can_skip STAY_IN_OVERLAP CARRY_OVER"
+  "overlap the_old_stake_answers SETTLE_AFTER_END"
 )
 
 # Prints "holds" only if the search was whole, and "fails" only if it was the property that did.
@@ -70,7 +75,7 @@ if [ $# -eq 3 ]; then
   exit
 fi
 
-for model in changeover route activeset hold follow; do
+for model in changeover route activeset hold follow overlap; do
   expect "all of $model.pml" holds "in every run"
 done
 for line in "${properties[@]}"; do

@@ -21,7 +21,7 @@ func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names
 	latest := status.Changeover
 	p := &Picture{
 		Height: status.Height, Phase: handoff.Phase(latest.Phase), Alarm: status.Alarm,
-		ShedPower: status.ShedPower, ShedAllowance: latest.ShedAllowance,
+		ShedPower: status.ShedPower, ShedAllowance: latest.ShedAllowance, Overlap: names.overlapOf(status),
 		Handoffs: []int64{}, Links: []Link{}, Nodes: []Node{}, Unread: []string{},
 	}
 	if p.Phase != handoff.Idle {

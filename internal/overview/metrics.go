@@ -32,6 +32,9 @@ func (m Metrics) Collect(out chan<- prometheus.Metric) {
 		g.Flag("gate_open", "1 if the swap may go ahead.", p.Gate.Open)
 		g.power("waiting", p.New)
 	}
+	if p.Overlap != nil {
+		g.power("overlap", p.Overlap.Old)
+	}
 	g.Flag("update_held", "1 if an update of the set is held for lack of a live quorum.", p.Held != nil)
 	g.Flag("source_alarm", "1 if the source in power is lost or silent.", p.Alarm != "")
 	for _, link := range p.Links {

@@ -31,6 +31,8 @@ type Picture struct {
 	// New is the set that waits and, from the swap on, the one that signs.
 	New  Set   `json:"new"`
 	Held *Held `json:"held"`
+	// Overlap is nil unless one is running.
+	Overlap *Overlap `json:"overlap,omitempty"`
 	// ShedPower is the power of those who are shed. No more are shed beyond the allowance, but it can grow past it.
 	ShedPower     int64 `json:"shed_power"`
 	ShedAllowance int64 `json:"shed_allowance"`
@@ -59,6 +61,7 @@ type Plan struct {
 	Follow   *followtypes.Terms `json:"follow,omitempty"`
 	Words    string             `json:"-"` // what matters most of those terms
 	Bonus    string             `json:"bonus"`
+	Overlap  time.Duration      `json:"overlap_ns,omitempty"`
 	Approved time.Time          `json:"approved"`
 	// Handoff is L: expected while armed, and certain from then on.
 	Handoff  int64     `json:"handoff_height,omitempty"`
@@ -95,7 +98,7 @@ var sourceName = regexp.MustCompile(`(\w+)\.v\d+\.Terms$|(\w+)Terms$`)
 
 // PlanOf describes a plan. Package gather adds its terms.
 func PlanOf(plan types.Plan) *Plan {
-	described := &Plan{Bonus: plan.HandoffBonus.String()}
+	described := &Plan{Bonus: plan.HandoffBonus.String(), Overlap: plan.Rules.Handoff().Overlap}
 	if name := sourceName.FindStringSubmatch(plan.Source.GetTypeUrl()); name != nil {
 		described.Source = strings.ToLower(name[1] + name[2])
 	}

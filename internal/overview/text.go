@@ -25,6 +25,9 @@ func (p *Picture) Print(w io.Writer, most int) {
 	absent("Not ready", p.New, Missing)
 	absent("Silent", p.Signing(), Silent)
 	absent("Shed", p.Signing(), Shed)
+	if p.Overlap != nil && p.Phase != handoff.Committed {
+		absent("Silent in the overlap", p.Overlap.Old, Silent)
+	}
 	if p.Held != nil {
 		absent("Holding the update up", p.Held.Set, Missing)
 	}
@@ -68,6 +71,10 @@ func (p *Picture) printSummary(w io.Writer) {
 			label = "New set"
 		}
 		line(label, "%s", p.signingWords())
+	}
+	if p.Overlap != nil && p.Phase != handoff.Committed {
+		line("Overlap", "%s", p.overlapWords())
+		line("Crossed", "%s", p.crossingWords())
 	}
 	if held := p.Held; held != nil {
 		line("Held", "an update of which %s is ready; it waits until over two-thirds is", held.Ready())

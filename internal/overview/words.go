@@ -30,6 +30,9 @@ func (p *Picture) Headline() string {
 	case handoff.Committed:
 		return fmt.Sprintf("The swap is committed. The old set signs its last block, %s.", Count(p.Plan.Handoff))
 	case handoff.Switched:
+		if p.Overlap != nil {
+			return fmt.Sprintf("The chain changed hands at block %s. Old validators should go on signing until the overlap ends.", Count(p.Plan.Handoff))
+		}
 		return fmt.Sprintf("The chain changed hands at block %s. Old validators who are not in the new set may leave.", Count(p.Plan.Handoff))
 	case handoff.Settled:
 		return fmt.Sprintf("The chain changed hands at block %s, and the old stake no longer answers for it.", Count(p.Plan.Handoff))

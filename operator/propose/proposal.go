@@ -128,6 +128,10 @@ func summarise(chain string, c Choices, plan types.Plan) string {
 		text += fmt.Sprintf(" Present or new validators that are only silent for %s may be left out too (shed_after). Whoever can silence that many for so long "+
 			"then needs %.1f%% of the power to fork the chain, and not a third.", overview.Span(rules.ShedAfter), 100*forking)
 	}
+	if rules.Overlap > 0 {
+		text += fmt.Sprintf(" For %s after the swap the present validators go on signing, with no say in consensus, so that linked chains can follow. "+
+			"They get %s of the fees and inflation meanwhile, and their stake answers for that much longer.", overview.Span(rules.Overlap), rules.OverlapPay)
+	}
 	if !plan.HandoffBonus.IsZero() {
 		text += fmt.Sprintf(" Those who sign the handoff share %s from the community pool.", plan.HandoffBonus)
 	}
@@ -166,6 +170,23 @@ func Cancel(ctx context.Context, network gather.Network) ([]byte, error) {
 	}
 	return write(ctx, network, "Cancel the changeover", fmt.Sprintf("This withdraws plan %d, unless the swap comes first. The present validators carry on.", p.Plan.ID),
 		&types.MsgCancel{Authority: authority, PlanId: p.Plan.ID}, nil)
+}
+
+// EndOverlap drafts the proposal that unseats the old validators before their time is up.
+func EndOverlap(ctx context.Context, network gather.Network) ([]byte, error) {
+	p, err := gather.New(network).Glance(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if p.Overlap == nil {
+		return nil, fmt.Errorf("no overlap is running on %s: see `changeover status`", p.Chain)
+	}
+	authority, err := network.Governance(ctx)
+	if err != nil {
+		return nil, err
+	}
+	summary := fmt.Sprintf("This ends the overlap of plan %d. A light client that has not crossed the handoff by then needs the handoff header.", p.Overlap.PlanID)
+	return write(ctx, network, "End the overlap", summary, &types.MsgEndOverlap{Authority: authority, PlanId: p.Overlap.PlanID}, nil)
 }
 
 func write(ctx context.Context, network gather.Network, title, summary string, msg sdk.Msg, foreign json.RawMessage) ([]byte, error) {

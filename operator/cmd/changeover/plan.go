@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/spf13/cobra"
@@ -24,11 +25,13 @@ import (
 // planFlags are the flags of "propose plan".
 type planFlags struct {
 	propose.Choices
-	sources planSources
-	owners  map[string]string // the source whose flag each is
-	source  string
-	pay     types.Fraction
-	given   func(flag string) bool
+	sources    planSources
+	owners     map[string]string // the source whose flag each is
+	source     string
+	pay        types.Fraction
+	overlap    time.Duration
+	overlapPay types.Fraction
+	given      func(flag string) bool
 
 	roster roster.Roster // once read
 }
@@ -66,6 +69,11 @@ func (f *planFlags) check(cmd *cobra.Command) error {
 	}
 	if f.Rules.Patience == 0 {
 		return errors.New("--patience: in a plan, zero stands for the default: give at least 1s")
+	}
+	if f.overlap != 0 {
+		f.Rules.Overlap, f.Rules.OverlapPay = &f.overlap, &f.overlapPay
+	} else if f.given("overlap-pay") {
+		return errors.New("--overlap-pay is for a plan with an overlap: give --overlap too")
 	}
 	return f.Rules.Handoff().Validate()
 }
@@ -128,6 +136,9 @@ if another plan takes effect before it. The checks go to standard error; with a 
 	flags.DurationVar(&f.Rules.Patience, "patience", f.Rules.Patience, "below the margin, how long ready power must reach no new high")
 	flags.DurationVar(&f.Rules.ShedAfter, "shed-after", f.Rules.ShedAfter, "also shed validators that are silent for this long, which makes a fork cheaper (default: only a notice sheds)")
 	flags.Var((*fraction)(&f.Rules.ShedCap), "shed-cap", "the most power that may be shed; 0/1 sheds nobody")
+	flags.DurationVar(&f.overlap, "overlap", 0, "how long the old validators go on signing, so that light clients need no courier, such as 72h (default: none)")
+	f.overlapPay = types.Fraction(f.Rules.Handoff().OverlapPay)
+	flags.Var((*fraction)(&f.overlapPay), "overlap-pay", "their share of the fees and inflation meanwhile")
 	flags.Var((*coins)(&f.Bonus), "bonus", "shared among those who sign the handoff, out of the community pool")
 	flags.BoolVar(&f.Replace, "replace", false, "cancel the pending plan in the same proposal")
 	flags.StringVar(&f.Title, "title", "", "replaces the title")

@@ -44,7 +44,7 @@ chain's own command line takes. Nothing is signed or sent.
   providerd tx provider update-consumer launch.json --from owner`,
 	}
 	where.addTo(cmd)
-	cmd.AddCommand(consumerCommand(&where), planCommand(&where), launchCommand(&where), cancelCommand(&where), checkCommand(&where))
+	cmd.AddCommand(consumerCommand(&where), planCommand(&where), launchCommand(&where), cancelCommand(&where), endOverlapCommand(&where), checkCommand(&where))
 	return cmdline.Group(cmd)
 }
 
@@ -120,6 +120,18 @@ func launchCommand(where *networkFlags) *cobra.Command {
 	cmd.Flags().StringVar(&consumer, "consumer", "", "the `ID` that the provider assigned")
 	cmd.Flags().DurationVar(&in, "in", 0, "how long from now (default: as soon as it is sent)")
 	return cmd
+}
+
+func endOverlapCommand(where *networkFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "end-overlap",
+		Short:   "Draft the proposal that ends the running overlap early",
+		Example: `  changeover propose end-overlap --node https://rpc.larkspur.example > end.json`,
+		Args:    cobra.NoArgs,
+		RunE: drafting(where, "on the chain, `tx gov submit-proposal FILE`.", func(ctx context.Context, network gather.Network) ([]byte, error) {
+			return cmdline.OrBadInput(propose.EndOverlap(ctx, network))
+		}),
+	}
 }
 
 func cancelCommand(where *networkFlags) *cobra.Command {

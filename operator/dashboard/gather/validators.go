@@ -42,7 +42,7 @@ func (g *Gatherer) readRetired(ctx context.Context, status *types.QueryStatusRes
 
 // readNames looks for validators' names in the chain's staking module, and with each plan's source.
 func (g *Gatherer) readNames(ctx context.Context, status *types.QueryStatusResponse) {
-	if g.names.Cover(status.Active, status.Next, g.retired) || time.Since(g.namedAt) < renameEvery && g.namedFor == len(status.Next) {
+	if g.names.Cover(status.Active, status.Next, status.Overlap, g.retired) || time.Since(g.namedAt) < renameEvery && g.namedFor == len(status.Next) {
 		return
 	}
 	g.namedAt, g.namedFor, g.unnamed = time.Now(), len(status.Next), nil

@@ -92,6 +92,7 @@ type Sender struct {
 	noticeEnded chan struct{} // closed once a stop makes no more calls to the node
 	leaving     atomic.Bool   // from then on a heartbeat would undo the notice
 	arriving    atomic.Bool   // a heartbeat is on its way that will undo an earlier stop's notice, or may gain a seat
+	overlapping atomic.Bool
 
 	mu    sync.Mutex
 	grant *types.HeartbeatKeyGrant // the latest, if the key is with a remote signer
@@ -135,6 +136,9 @@ func (s *Sender) act(ctx context.Context, now Tip) error {
 	}
 	if s.cfg.Observe != nil {
 		s.cfg.Observe(now, status)
+	}
+	if was := s.overlapping.Swap(status.Overlapping); status.Overlapping && !was {
+		s.cfg.Log.Info("Keep this validator running until the overlap ends: the chain runs without it, but linked chains may need its votes", "height", now.Height)
 	}
 	switch {
 	case s.leaving.Load():

@@ -48,15 +48,15 @@ func (s Stock) Run(stop context.Context) error {
 	if err := s.giveKey(&cfg, node); err != nil {
 		return err
 	}
-	var mayLeave bool
+	var mayLeave, overlapped bool
 	cfg.Observe = func(now Tip, status Status) {
 		if status.Pending || status.Awaited || status.ChangingHands {
 			node.sample(now.Height)
 		}
-		if status.MayLeave && status.ChangingHands && now.Following && !mayLeave {
+		if status.MayLeave && (status.ChangingHands || overlapped) && now.Following && !mayLeave {
 			s.Log.Info("This validator may leave: the new set has committed a block", "height", now.Height)
 		}
-		mayLeave = status.MayLeave
+		mayLeave, overlapped = status.MayLeave, overlapped || status.Overlapping
 	}
 	sender := New(cfg)
 	sender.request = request
