@@ -1,6 +1,7 @@
 package changeover_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -177,4 +178,95 @@ func TestOldSeatsMakeNoQuorumWithExactlyTwoThirds(t *testing.T) {
 		twoAndTheOld += v.VotingPower
 	}
 	require.LessOrEqual(t, 3*twoAndTheOld, 2*set.TotalVotingPower())
+}
+
+func TestAnOverlapOutlivesAnExportAtAnyOfItsBlocks(t *testing.T) {
+	for after := range 5 { // from H
+		for _, fromOne := range []bool{false, true} {
+			t.Run(fmt.Sprint(after, fromOne), func(t *testing.T) {
+				c := newChain(t, oldSet)
+				c.do(plan(t, listOf(newSet), withOverlap))
+				c.startBeating(newSet)
+				c.until(types.PhaseCommitted)
+				c.blocks(after)
+				first := c.height + 1
+				if fromOne {
+					first = 1
+				}
+				next := c.reborn(first)
+				next.requireSet(first, map[int]powers{0: oldSet, 1: newSet, 2: newSet.beside(scaleOf100, oldSet)}[min(after, 2)])
+				next.blocks(6)
+				next.requireActive(newSet.beside(scaleOf100, oldSet))
+				next.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old1", 1, next.height, next.now)
+				next.block()
+				require.Equal(t, stake(30).Amount.MulRaw(95).QuoRaw(100), next.validator("old1").Tokens)
+
+				next.now = next.now.Add(overlapTime)
+				next.block()
+				last := next.reborn(next.height + 1) // whose first set still has the seats
+				last.blocks(4)
+				last.requireActive(newSet)
+				require.True(t, last.validatorStatus("old2").MayLeave)
+			})
+		}
+	}
+}
+
+func TestAListedKeyIsRotatedDuringAnOverlap(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.do(plan(t, paidList(listedSet), withOverlap))
+	c.startBeating(listedSet)
+	c.until(types.PhaseSwitched)
+	c.blocks(2)
+	scale := c.sets[c.height].TotalVotingPower() / listedSet.set().TotalVotingPower()
+	c.rotateListed("listed1", "listed1", "fresh")
+	c.blocks(2)
+	require.True(t, c.sets[c.height].HasAddress(consAddress("old1")))
+	require.False(t, c.sets[c.height].HasAddress(consAddress("listed1")))
+	require.Equal(t, listedSet["listed1"], c.signer("fresh").Power)
+	_, fresh := c.sets[c.height].GetByAddress(consAddress("fresh"))
+	require.InEpsilon(t, listedSet["listed1"]*scale, fresh.VotingPower, 1e-6)
+}
+
+func TestAProviderHearsNothingOfAnOverlap(t *testing.T) {
+	h := awaitingReadiness(t, newSet, withOverlap)
+	h.startBeating(newSet)
+	h.until(types.PhaseSwitched)
+	for name := range oldSet {
+		h.down[name] = true
+	}
+	h.blocks(3 * downtimeWindow)
+	require.Zero(t, h.reportsSent())
+	h.update(powers{"new4": 0, "new1": 50})
+	h.requireActive(powers{"new1": 50, "new2": 30, "new3": 20}.beside(scaleOf100))
+	h.block()
+	h.requireActive(powers{"new1": 50, "new2": 30, "new3": 20}.beside(scaleOf100, oldSet))
+
+	h.down["new3"] = true
+	h.blocks(2 * downtimeWindow)
+	require.EqualValues(t, 1, h.reportsSent())
+}
+
+func TestAProviderThatIsLeftIsPaidForItsValidatorsOverlap(t *testing.T) {
+	h := switched(t, newSet)
+	h.do(plan(t, listOf(listedSet), withOverlap))
+	h.startBeating(listedSet)
+	h.block()
+	h.until(types.PhaseSwitched)
+	h.down["new1"] = true
+	h.blocks(10)
+	paid := h.balance(escrow)
+	h.blocks(3 * downtimeWindow)
+	require.Greater(t, h.balance(escrow), paid)
+	require.Zero(t, h.reportsSent())
+}
+
+func TestAnOverlapChangesNoKeyOfATypeThatTheChainNoLongerAllows(t *testing.T) {
+	c := overlapping(t, newSet)
+	params := c.state().ConsensusParams()
+	params.Validator.PubKeyTypes = []string{"secp256k1"}
+	require.NoError(t, c.app.StoreConsensusParams(c.state(), params))
+	c.now = c.now.Add(overlapTime)
+	c.blocks(3)
+	c.requireActive(newSet.beside(scaleOf100, oldSet)) // CometBFT would halt on any update of these keys
 }

@@ -32,7 +32,7 @@ func (a *API) Routes() rpc.Routes {
 	}
 	routes.Stock["status"] = rpcserver.NewRPCFunc(a.status, "")
 	routes.Stock["abci_query"] = rpcserver.NewRPCFunc(query, "path,data,height,prove")
-	routes.Stock["header"], routes.Stock["commit"] = rpc.BlockRoute(env, env.Header), rpc.BlockRoute(env, env.Commit)
+	routes.Stock["header"], routes.Stock["commit"] = rpc.BlockRoute(env, env.Header), rpc.CommitRoute(env, env.Commit)
 	routes.Stock["block"], routes.Stock["block_results"] = rpc.BlockRoute(env, env.Block), rpc.BlockRoute(env, env.BlockResults)
 	routes.Stock["blockchain"], routes.Stock["validators"] = rpc.BlockchainRoute(env, env.BlockchainInfo), rpc.ValidatorsRoute(env)
 	routes.Stock["consensus_params"] = rpcserver.NewRPCFunc(a.consensusParams, "height", rpcserver.Cacheable("height"))

@@ -27,7 +27,7 @@ func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment, inde
 	searches := txindex.Routes{Searcher: deepSearcher{index, env.TxIndexer.Get, a}, Blocks: hollowBlocks{deep.BlockStore, a}}
 	h := handlers{archive: a, stock: env, deep: &deep, searches: searches}
 
-	routes["commit"] = rpc.BlockRoute(env, h.commit)
+	routes["commit"] = rpc.CommitRoute(env, h.commit)
 	routes["header"] = rpc.BlockRoute(env, h.header)
 	routes["validators"] = rpc.ValidatorsRoute(&deep)
 	routes["blockchain"] = rpc.BlockchainRoute(env, h.blockchain)

@@ -128,6 +128,6 @@ func (r reported) Type() comet.MisbehaviorType { return comet.MisbehaviorType(r.
 func (r reported) Validator() comet.Validator  { return r }
 func (r reported) Address() []byte             { return r.offence.Address }
 func (r reported) Power() int64                { return r.offence.Power }
-func (r reported) Height() int64               { return r.offence.At.Height }
+func (r reported) Height() int64               { return max(r.offence.At.Height, 1) } // x/evidence would not import its record of a height from before genesis
 func (r reported) Time() time.Time             { return r.offence.At.Time }
 func (r reported) TotalVotingPower() int64     { return r.offence.TotalPower }
