@@ -238,6 +238,7 @@ func TestAProviderHearsNothingOfAnOverlap(t *testing.T) {
 	h.blocks(3 * downtimeWindow)
 	require.Zero(t, h.reportsSent())
 	h.update(powers{"new4": 0, "new1": 50})
+	h.block()
 	h.requireActive(powers{"new1": 50, "new2": 30, "new3": 20}.beside(scaleOf100))
 	h.block()
 	h.requireActive(powers{"new1": 50, "new2": 30, "new3": 20}.beside(scaleOf100, oldSet))

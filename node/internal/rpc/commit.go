@@ -37,7 +37,7 @@ func CommitRoute(env *rpccore.Environment, handle BlockHandler[coretypes.ResultC
 		Aside(call.Context(), func() {
 			for waits := true; waits; waits = waits && wait.Sleep(call.Context(), lateVotesPoll) {
 				state := consensus.GetRoundState()
-				waits = awaitsOldSeats(result.Height, before, state)
+				waits = awaitsOldSeats(result.Height, before, state, time.Now())
 				result.Commit = withLateVotes(result.Commit, state)
 			}
 		})
@@ -69,8 +69,8 @@ func withLateVotes(commit *cmttypes.Commit, state *comet.RoundState) *cmttypes.C
 }
 
 // awaitsOldSeats reports whether an old seat that was in the commit before may yet be added to that of a height.
-func awaitsOldSeats(height int64, before []cmttypes.CommitSig, state *comet.RoundState) bool {
-	since := time.Since(state.CommitTime)
+func awaitsOldSeats(height int64, before []cmttypes.CommitSig, state *comet.RoundState, now time.Time) bool {
+	since := now.Sub(state.CommitTime)
 	if state.Height != height+1 || state.Step != comet.RoundStepNewHeight || state.LastCommit == nil || since < 0 || since > lateVotesWait {
 		return false
 	}
