@@ -21,6 +21,8 @@ func fitToDaemon(ctx context.Context, s scenario.Scenario, options Options, narr
 	switch {
 	case options.Daemon == "" && options.State != "":
 		return s, errors.New("--state needs --daemon: the binary that runs on that data")
+	case options.State == "" && options.Upgrade != "":
+		return s, errors.New("--upgrade needs --state: the data from before that upgrade")
 	case options.Daemon != "" && s.Load.Varied:
 		return s, errors.New("load.varied is for the example chains: with --daemon, give your users' messages in load.messages")
 	case options.Daemon == "" && (len(s.Load.Messages) > 0 || s.Chain.GasPrice.Denom != "" || s.Chain.VoteExtensions):
@@ -34,7 +36,7 @@ func fitToDaemon(ctx context.Context, s scenario.Scenario, options Options, narr
 		return s, fmt.Errorf("%s holds an earlier rehearsal: remove it, or name another folder", options.Out)
 	}
 	return daemon.Fit(ctx, s, daemon.Options{
-		Path: options.Daemon, State: options.State, Out: options.Out,
+		Path: options.Daemon, State: options.State, Upgrade: options.Upgrade, Out: options.Out,
 		Lab: filepath.Join(options.BinDir, "changeover-lab"), Say: narrator.Say,
 	})
 }

@@ -34,8 +34,9 @@ type Options struct {
 	Progress   io.Writer // for people to read; may be nil
 	Profile    []string  // the processes of which to keep CPU profiles
 
-	Daemon string // a team's own binary, to run in the place of the example chain
-	State  string // the home of a stopped node of that daemon's chain, from a copy of whose data to start
+	Daemon  string // a team's own binary, to run in the place of the example chain
+	State   string // the home of a stopped node of that daemon's chain, from a copy of whose data to start
+	Upgrade string // the software upgrade by which that daemon takes the data over, if it is of an earlier binary
 
 	Rival Rival // nil for our own way of changing hands
 

@@ -23,13 +23,14 @@ func rehearseCommand() *cobra.Command {
 	when := replayFlag("auto")
 	var settings []string
 	cmd := &cobra.Command{
-		Use:   "rehearse (SCENARIO.toml | --random SEED) --out DIR [--daemon PATH [--state HOME]] [--set KEY=VALUE]... [--hosts HOSTS --host NAME]",
+		Use:   "rehearse (SCENARIO.toml | --random SEED) --out DIR [--daemon PATH [--state HOME [--upgrade NAME]]] [--set KEY=VALUE]... [--hosts HOSTS --host NAME]",
 		Short: "Run a changeover on real processes, under load and faults, and audit it",
 		Long: `Run a changeover on real processes, under load and faults, and audit it.
 
 With --daemon the chain is your own, from a fresh genesis. With --state too, it
 starts from a copy of a stopped node's data, under another chain id and with
-fresh keys. HOME is only read. See docs/guides/rehearsing-your-chain.md.
+fresh keys. HOME is only read. If the chain has yet to adopt changeover, name the
+upgrade that does so as --upgrade. See docs/guides/rehearsing-your-chain.md.
 
 On many machines, give each the same line but for --host. HOSTS has a line for
 each: name, address, cores, GB of memory, GB of disk. The first gets the report.
@@ -71,6 +72,7 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 	cmd.Flags().StringVar(&options.NodeBinDir, "binaries", "", "run the nodes from the binaries in this `DIR`, such as another version's bin")
 	cmd.Flags().StringVar(&options.Daemon, "daemon", "", "rehearse your own chain's binary, at this `PATH`")
 	cmd.Flags().StringVar(&options.State, "state", "", "with --daemon, start from a copy of the data in a stopped node's `HOME`")
+	cmd.Flags().StringVar(&options.Upgrade, "upgrade", "", "with --state, have the daemon first apply the software upgrade of this `NAME` to that data")
 	cmd.Flags().StringVar(&hostsFile, "hosts", "", "a `FILE` that lists the machines")
 	cmd.Flags().StringVar(&options.Host, "host", "", "the `NAME` of this machine in that list")
 	cmd.Flags().Var((*commas.List)(&options.Profile), "profile", "keep CPU profiles of these `PROCESSES`, such as old3,new7,load0")

@@ -29,9 +29,11 @@ const (
 type Options struct {
 	Path  string
 	State string // a stopped node's home, which is only read; empty for a fresh genesis
-	Out   string // the run's folder
-	Lab   string // the laboratory's own binary
-	Say   func(format string, args ...any)
+	// Upgrade, if set, names the software upgrade that the daemon applies to State in the fork's first block.
+	Upgrade string
+	Out     string // the run's folder
+	Lab     string // the laboratory's own binary
+	Say     func(format string, args ...any)
 }
 
 // fitting is the work of one call of Fit.

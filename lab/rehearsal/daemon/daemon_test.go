@@ -51,6 +51,14 @@ func TestWhatAScenarioSetsOutToTestIsNeverDropped(t *testing.T) {
 	}
 }
 
+func TestDataFromBeforeAnUpgradeNeedsOnlyToBeOfThatChain(t *testing.T) {
+	before := fork.State{Stores: []string{"bank", "upgrade"}, Operator: "op1x", PastUpgrades: []string{"v2"}}
+	require.NoError(t, upgradable(before, bare, "changeover"))
+	require.ErrorContains(t, upgradable(before, bare, "v2"), "has passed")
+	require.ErrorContains(t, upgradable(fork.State{Stores: before.Stores, Operator: "cosmosvaloper1x"}, bare, "changeover"), "another chain's")
+	require.ErrorContains(t, upgradable(fork.State{Operator: "op1x"}, bare, "changeover"), "no x/upgrade")
+}
+
 func TestDataOfAnotherVersionIsNamedAsSuch(t *testing.T) {
 	same := fork.State{Stores: bare.Stores, Operator: "op1x", Modules: map[string]uint64{"gov": 5, "removed long ago": 1}}
 	require.NoError(t, sameVersion(same, bare))

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	upgradetypes "cosmossdk.io/x/upgrade/types"
 	"github.com/dustin/go-humanize"
 
 	"example.org/changeover/internal/rehearsable"
@@ -41,7 +42,11 @@ func (f *fitting) startFromCopy(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--state: %w", err)
 	}
-	if err := sameVersion(state, f.able); err != nil {
+	if f.Upgrade != "" {
+		if err := upgradable(state, f.able, f.Upgrade); err != nil {
+			return fmt.Errorf("--upgrade: %s cannot upgrade the data in %s: %w", f.bin.name(), f.State, err)
+		}
+	} else if err := sameVersion(state, f.able); err != nil {
 		return fmt.Errorf("--state: the data in %s is of another version than %s: %w", f.State, f.bin.name(), err)
 	}
 
@@ -62,22 +67,43 @@ func (f *fitting) startFromCopy(ctx context.Context) error {
 	if len(state.Inherited) > 0 {
 		note(&f.s, "No node has the events of the real chain's packets. New ones ask for them for %s, where a real one would for five minutes.", home.ForkPatience)
 	}
-	if state.Upgrade != "" {
+	if f.Upgrade != "" {
+		note(&f.s, "The fork's first block, %d, applies the upgrade %q.", d.FirstHeight, f.Upgrade)
+	}
+	if state.Upgrade != "" && state.Upgrade != f.Upgrade {
 		note(&f.s, "The upgrade %q, which the real chain has scheduled, is called off.", state.Upgrade)
 	}
 	return nil
 }
 
-// sameVersion compares what the data and the daemon say of themselves. A difference that neither tells of shows in the trial.
-func sameVersion(state fork.State, able rehearsable.Description) error {
-	if !slices.Contains(state.Stores, types.StoreKey) {
-		return errors.New("it is from before the chain adopted changeover. Take the data of a node that has passed that upgrade")
-	}
+func sameChain(state fork.State, able rehearsable.Description) error {
 	if state.Chunked && !able.ChunkedStore {
 		return errors.New("it is in the chunked store, which the daemon was built without")
 	}
 	if !strings.HasPrefix(state.Operator, able.Prefixes.Validator+"1") {
 		return fmt.Errorf("it is another chain's: it has the validator %s, and the daemon's begin with %s1", state.Operator, able.Prefixes.Validator)
+	}
+	return nil
+}
+
+// upgradable leaves it to the trial to show that the daemon has that upgrade, and that it works.
+func upgradable(state fork.State, able rehearsable.Description, name string) error {
+	switch {
+	case !slices.Contains(state.Stores, upgradetypes.StoreKey):
+		return errors.New("the chain has no x/upgrade")
+	case slices.Contains(state.PastUpgrades, name):
+		return fmt.Errorf("the chain has passed %q already: leave --upgrade out", name)
+	}
+	return sameChain(state, able)
+}
+
+// sameVersion compares what the data and the daemon say of themselves. A difference that neither tells of shows in the trial.
+func sameVersion(state fork.State, able rehearsable.Description) error {
+	if !slices.Contains(state.Stores, types.StoreKey) {
+		return errors.New("it is from before the chain adopted changeover. Name the upgrade that adopts it as --upgrade")
+	}
+	if err := sameChain(state, able); err != nil {
+		return err
 	}
 	var differences []string
 	for _, store := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.Stores, able.Stores)))) {
@@ -93,7 +119,7 @@ func sameVersion(state fork.State, able rehearsable.Description) error {
 		}
 	}
 	if len(differences) > 0 {
-		return fmt.Errorf("%s. Give the binary that the node last ran", strings.Join(differences, "; "))
+		return fmt.Errorf("%s. Give the binary that the node last ran, or name the upgrade between them as --upgrade", strings.Join(differences, "; "))
 	}
 	return nil
 }
@@ -120,7 +146,7 @@ func (f *fitting) rewrite(ctx context.Context, s scenario.Scenario, dir string) 
 		return err
 	}
 	order := filepath.Join(f.bin.scratch, "rewrite.json")
-	text, err := json.Marshal(fork.Order{Dir: dir, Founding: founding, VoteExtensions: s.Chain.VoteExtensions})
+	text, err := json.Marshal(fork.Order{Dir: dir, Founding: founding, Upgrade: f.Upgrade, VoteExtensions: s.Chain.VoteExtensions})
 	if err := errors.Join(err, os.WriteFile(order, text, 0o600)); err != nil {
 		return err
 	}

@@ -135,6 +135,9 @@ func (f *fitting) found(ctx context.Context, s scenario.Scenario) (*trial, error
 	failure := "cannot start from its own default genesis"
 	if forked := s.Daemon.Fork; forked != nil {
 		failure = fmt.Sprintf("cannot run on the data in %s, which may be of another version", f.State)
+		if f.Upgrade != "" {
+			failure = fmt.Sprintf("cannot apply the upgrade %q to the data in %s. It needs a handler and a store loader of that name", f.Upgrade, f.State)
+		}
 		if err := fork.Clone(forked.Dir, home.dir); err != nil {
 			return nil, err
 		}

@@ -2,9 +2,12 @@ package fork
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -46,7 +49,8 @@ import (
 type Order struct {
 	Dir            string // a copy, and never a node's home
 	Founding       genesis.Founding
-	VoteExtensions bool // turn them on, if the real chain has not
+	VoteExtensions bool   // turn them on, if the real chain has not
+	Upgrade        string // if set, the software upgrade that is due in the fork's first block
 }
 
 // Rewrite commits the founding to a copied state, as one more height. The same order on the same state gives the same
@@ -73,7 +77,7 @@ func Rewrite(_ context.Context, order Order) error {
 		}
 	}
 	r := newRewriting(s, order)
-	for _, step := range []func() error{r.setRules, r.fund, r.jailValidators, r.addValidators, r.forgetChangeovers} {
+	for _, step := range []func() error{r.setRules, r.scheduleUpgrade, r.fund, r.jailValidators, r.addValidators, r.forgetChangeovers} {
 		if err := step(); err != nil {
 			return errors.Join(err, s.Close())
 		}
@@ -160,13 +164,24 @@ func (r *rewriting) setRules() error {
 	if consensus.ABCI.VoteExtensionsEnableHeight > 0 || r.VoteExtensions {
 		consensus.ABCI.VoteExtensionsEnableHeight = r.Founding.FirstHeight
 	}
-	if key := r.keys[upgradetypes.StoreKey]; key != nil {
-		r.ctx.KVStore(key).Delete(upgradetypes.PlanKey())
-	}
 	return errors.Join(
 		r.overlay(stakingtypes.StoreKey, stakingtypes.ParamsKey, &staking), r.write(slashingtypes.StoreKey, slashingtypes.ParamsKey, &slashing),
 		r.write(govtypes.StoreKey, govtypes.ParamsKey, &voting), r.write(consensustypes.StoreKey, consensusKey, new(consensus.ToProto())),
 	)
+}
+
+// scheduleUpgrade calls off the real chain's. For the order's, it leaves the state and the home as the earlier binary would when it stops.
+func (r *rewriting) scheduleUpgrade() error {
+	if r.Upgrade == "" {
+		if key := r.keys[upgradetypes.StoreKey]; key != nil {
+			r.ctx.KVStore(key).Delete(upgradetypes.PlanKey())
+		}
+		return nil
+	}
+	plan := upgradetypes.Plan{Name: r.Upgrade, Height: r.Founding.FirstHeight}
+	text, err := json.Marshal(plan)
+	return errors.Join(err, r.write(upgradetypes.StoreKey, upgradetypes.PlanKey(), &plan),
+		os.WriteFile(filepath.Join(r.Dir, "data", upgradetypes.UpgradeInfoFilename), text, 0o600))
 }
 
 // fund makes the rehearsal's accounts, with new coins. No real account is touched.
@@ -247,6 +262,9 @@ func (r *rewriting) addValidator(v genesis.Validator) error {
 // forgetChangeovers leaves the module as it is just after a chain has adopted it. Whoever
 // the real chain has been handed to, or is about to be, is not here to sign.
 func (r *rewriting) forgetChangeovers() error {
+	if r.keys[types.StoreKey] == nil { // the upgrade will add it
+		return nil
+	}
 	for _, store := range []string{types.StoreKey, providertypes.StoreKey, ccv.ModuleName} {
 		for _, key := range slices.Sorted(maps.Keys(r.entries(store, nil))) {
 			r.ctx.KVStore(r.keys[store]).Delete([]byte(key))

@@ -140,18 +140,19 @@ func (s *stores) entries(store string, under []byte) map[string][]byte {
 
 // State is what a copy holds.
 type State struct {
-	Height      int64
-	AppHash     []byte
-	Chunked     bool
-	Stores      []string
-	Modules     map[string]uint64 // their consensus versions, if the chain has x/upgrade
-	BondDenom   string
-	Operator    string // the address of any one validator
-	NextAccount uint64 // the number of the rehearsal's first account
-	Consensus   cmttypes.ConsensusParams
-	Changeovers int    // that have been planned
-	Upgrade     string // the name of one that is scheduled
-	Inherited   []record.Inherited
+	Height       int64
+	AppHash      []byte
+	Chunked      bool
+	Stores       []string
+	Modules      map[string]uint64 // their consensus versions, if the chain has x/upgrade
+	BondDenom    string
+	Operator     string // the address of any one validator
+	NextAccount  uint64 // the number of the rehearsal's first account
+	Consensus    cmttypes.ConsensusParams
+	Changeovers  int    // that have been planned
+	Upgrade      string // the name of one that is scheduled
+	PastUpgrades []string
+	Inherited    []record.Inherited
 }
 
 // Inspect reads the copy at dir.
@@ -161,7 +162,7 @@ func Inspect(dir string) (state State, err error) {
 			err = fmt.Errorf("%v", cause)
 		}
 		if err != nil {
-			err = fmt.Errorf("the data is damaged, or is not that of a chain on Cosmos SDK 0.53 to 0.55: %w", err)
+			err = fmt.Errorf("the data is damaged, or is not that of a chain on Cosmos SDK 0.50 to 0.55: %w", err)
 		}
 	}()
 	s, err := open(dir)
@@ -191,6 +192,10 @@ func Inspect(dir string) (state State, err error) {
 	}
 	for module, version := range s.entries(upgradetypes.StoreKey, []byte{upgradetypes.VersionMapByte}) {
 		state.Modules[module] = sdk.BigEndianToUint64(version)
+	}
+	const heightBytes = 8 // which come before the name
+	for key := range s.entries(upgradetypes.StoreKey, []byte{upgradetypes.DoneByte}) {
+		state.PastUpgrades = append(state.PastUpgrades, key[min(heightBytes, len(key)):])
 	}
 	return state, nil
 }
