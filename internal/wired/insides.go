@@ -27,8 +27,6 @@ type Guard = func(baseapp.MsgServiceHandler) baseapp.MsgServiceHandler
 var Insides interface {
 	// Handlers are those that the application has set by now.
 	Handlers(*baseapp.BaseApp) (_ Handlers, extendsVotes bool, _ error)
-	// Overlooked names a handler that the application has set, and that is not among those that it has declared.
-	Overlooked(_ *baseapp.BaseApp, declared Handlers) (name string, _ error)
 	// Guard wraps a message's route.
 	Guard(_ *baseapp.BaseApp, typeURL string, _ Guard) error
 	// ReplaceQueries changes a service that is registered already.

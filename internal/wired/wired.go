@@ -33,9 +33,6 @@ type Parts struct {
 	// AnteJudgesProposals is set once its ProcessProposal has been seen to run the ante handler.
 	AnteJudgesProposals bool
 
-	// Before is a copy of BaseApp with the handlers that it had before the wiring set any. It is nil if [Insides] has checked those.
-	Before *baseapp.BaseApp
-
 	Dropped   *Dropped
 	VoterKeys *VoterKeys
 	// Staked says that staking is a source. Currents has the set of each other module that is one, and Incumbent names any that the chain starts on.

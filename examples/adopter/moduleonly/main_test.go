@@ -9,7 +9,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/baseapp"
-	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/mempool"
 	"github.com/cosmos/cosmos-sdk/types/module"
@@ -63,31 +62,51 @@ func TestLoadSaysWhatItHasNotBeenGiven(t *testing.T) {
 }
 
 func TestAHandlerOfProposalsThatIsNotDeclaredIsFound(t *testing.T) {
-	withPrices := func(declared bool) servertypes.AppCreator {
-		return app.Release{Open: edited(func(a *app.App, c *wiring.Config) {
+	withPrices := func(declared bool) func(app.Environment) (*app.App, error) {
+		return edited(func(a *app.App, c *wiring.Config) {
 			prepare := func(_ sdk.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 				return &abci.ResponsePrepareProposal{Txs: slices.Insert(req.Txs, 0, []byte("prices"))}, nil
 			}
 			if a.SetPrepareProposal(prepare); declared {
 				c.Handlers.PrepareProposal = prepare
 			}
-		})}.NewApp
+		})
 	}
-	changeovertest.Run(t, withPrices(true))
-	require.ErrorContains(t, changeovertest.Check(t.TempDir(), withPrices(false)), "give it as Config.Handlers.PrepareProposal")
+	changeovertest.Run(t, app.Release{Open: withPrices(true)}.NewApp)
+	_, err := withPrices(false)(environment(t))
+	require.ErrorContains(t, err, "give it as Config.Handlers.PrepareProposal")
 }
 
 func TestAJudgeOfProposalsThatIsNotDeclaredIsFound(t *testing.T) {
-	strict := func(declared bool) servertypes.AppCreator {
-		return app.Release{Open: edited(func(a *app.App, c *wiring.Config) {
+	strict := func(declared bool) func(app.Environment) (*app.App, error) {
+		return edited(func(a *app.App, c *wiring.Config) {
 			process := baseapp.NewDefaultProposalHandler(mempool.DefaultPriorityMempool(), a.BaseApp).ProcessProposalHandler()
 			if a.SetProcessProposal(process); declared {
 				c.Handlers.ProcessProposal = process
 			}
-		})}.NewApp
+		})
 	}
-	changeovertest.Run(t, strict(true))
-	require.ErrorContains(t, changeovertest.Check(t.TempDir(), strict(false)), "give it as Config.Handlers.ProcessProposal")
+	changeovertest.Run(t, app.Release{Open: strict(true)}.NewApp)
+	_, err := strict(false)(environment(t))
+	require.ErrorContains(t, err, "give it as Config.Handlers.ProcessProposal")
+}
+
+func TestLoadRefusesToReplaceAHandlerThatOnlyFilters(t *testing.T) {
+	for name, prepare := range map[string]func(*baseapp.BaseApp) sdk.PrepareProposalHandler{
+		"a filter": func(*baseapp.BaseApp) sdk.PrepareProposalHandler {
+			return func(_ sdk.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+				return &abci.ResponsePrepareProposal{Txs: slices.DeleteFunc(req.Txs, func(tx []byte) bool { return len(tx) > 1<<20 })}, nil
+			}
+		},
+		"the SDK's, with a selector": func(app *baseapp.BaseApp) sdk.PrepareProposalHandler {
+			proposals := baseapp.NewDefaultProposalHandler(app.Mempool(), app)
+			proposals.SetTxSelector(baseapp.NewDefaultTxSelector())
+			return proposals.PrepareProposalHandler()
+		},
+	} {
+		_, err := edited(func(a *app.App, _ *wiring.Config) { a.SetPrepareProposal(prepare(a.BaseApp)) })(environment(t))
+		require.ErrorContains(t, err, "give it as Config.Handlers.PrepareProposal", name)
+	}
 }
 
 func TestAChainThatExecutesOptimisticallyConforms(t *testing.T) {

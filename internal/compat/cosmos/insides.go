@@ -3,8 +3,6 @@ package cosmos
 import (
 	"errors"
 	"reflect"
-	"runtime"
-	"strings"
 
 	storetypes "cosmossdk.io/store/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
@@ -29,29 +27,6 @@ func (insides) Handlers(app *baseapp.BaseApp) (wired.Handlers, bool, error) {
 			"or, if it is built with depinject, use the module's config in place of Install")
 	}
 	return wired.Handlers{PrepareProposal: own.Prepare, ProcessProposal: own.Process, CheckTx: own.CheckTx, Post: own.Post}, own.ExtendsVotes(), err
-}
-
-func (i insides) Overlooked(app *baseapp.BaseApp, declared wired.Handlers) (string, error) {
-	set, _, err := i.Handlers(app)
-	switch {
-	case err != nil:
-		return "", err
-	case isBaseApps(declared.PrepareProposal) && !isBaseApps(set.PrepareProposal):
-		return "PrepareProposal", nil
-	case isBaseApps(declared.ProcessProposal) && !isBaseApps(set.ProcessProposal):
-		return "ProcessProposal", nil
-	case declared.CheckTx == nil && set.CheckTx != nil:
-		return "CheckTx", nil
-	case declared.Post == nil && set.Post != nil:
-		return "Post", nil
-	}
-	return "", nil
-}
-
-// isBaseApps goes by the name of the function that made a handler, since the compiler may copy it into each caller.
-func isBaseApps(handler any) bool {
-	name := runtime.FuncForPC(reflect.ValueOf(handler).Pointer()).Name()
-	return strings.Contains(name, "(*DefaultProposalHandler).") || strings.Contains(name, ".NoOpProcessProposal.")
 }
 
 func (insides) Guard(app *baseapp.BaseApp, typeURL string, guard wired.Guard) error {

@@ -73,9 +73,6 @@ func (c *chain) propose(txs []waiting) (*abci.RequestFinalizeBlock, error) {
 	if c.complaints.mention("failed to prepare proposal", "panic recovered in PrepareProposal") {
 		return nil, errors.New("PrepareProposal failed: " + votersAdvice)
 	}
-	if err := c.checkDeclared(*offer, proposal); err != nil {
-		return nil, err
-	}
 	block := &abci.RequestFinalizeBlock{
 		Height: height, Time: offer.Time, Txs: proposal.Txs, Hash: cmttypes.Tx(fmt.Append(nil, "block ", height)).Hash(),
 		ProposerAddress: offer.ProposerAddress, NextValidatorsHash: offer.NextValidatorsHash, Misbehavior: c.evidence,
@@ -87,9 +84,6 @@ func (c *chain) propose(txs []waiting) (*abci.RequestFinalizeBlock, error) {
 }
 
 func (c *chain) process(block *abci.RequestFinalizeBlock) error {
-	if err := c.checkJudgeDeclared(block); err != nil {
-		return err
-	}
 	verdict, err := c.app.ProcessProposal(&abci.RequestProcessProposal{
 		Height: block.Height, Time: block.Time, Txs: block.Txs, Hash: block.Hash, Misbehavior: block.Misbehavior,
 		ProposerAddress: block.ProposerAddress, NextValidatorsHash: block.NextValidatorsHash, ProposedLastCommit: block.DecidedLastCommit,
