@@ -34,7 +34,7 @@ func (r Rules) Expired(named, now BlockInfo) bool {
 }
 
 // NoticeLapsed reports whether one who still signs has come back from a notice that names this moment, with no heartbeat to say so.
-// A node that is stopping may sign for 40 s more, and its silence takes a few blocks to show.
+// The silence of a node that has stopped takes a few blocks to show. One that has to stay for longer gives notice again.
 func (r Rules) NoticeLapsed(named, now BlockInfo) bool {
 	return window{2 * heartbeatLifeBlocks, max(r.HeartbeatLife, time.Minute)}.passed(named, now)
 }

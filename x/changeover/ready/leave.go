@@ -81,6 +81,9 @@ func Leave(ctx context.Context, config *cmtconfig.Config, client Client, log Log
 		if err != nil {
 			continue // our own nodes refuse while they are unsure of the tip
 		}
+		if status.GaveNotice { // it may lapse during a long wait, and is then given again
+			unanswered = 0
+		}
 		var waiting string
 		switch {
 		case status.NoticeHeight != 0:

@@ -106,7 +106,7 @@ func (s *Sender) giveNotice(ctx context.Context, isNeeded func(Tip, Status) bool
 		status, err := s.status(ctx)
 		needed := isNeeded(now, status)
 		switch {
-		case released && !needed: // it asks again, since the block that it stayed for may have been H
+		case released && !needed && status.NoticeHeight == 0: // it asks again, since the block that it stayed for may have been H
 			return nil
 		case err != nil:
 			return err
@@ -121,6 +121,8 @@ func (s *Sender) giveNotice(ctx context.Context, isNeeded func(Tip, Status) bool
 		case status.NoticeHeight == 0:
 			return nil
 		default:
+			// A notice lapses during a long stay. Other leavers then count on this validator again, so it must not go before a new one stands.
+			taken = false
 			// A refusal may pass: just after a plan's approval, the chain has yet to record a height that a notice can name.
 			if sent, refusal = true, s.sendNotice(now.Height, status); errors.Is(refusal, errRival) {
 				return refusal

@@ -144,6 +144,34 @@ func TestAStopGivesNoticeForTheSeatThatItsHeartbeatIsAboutToGain(t *testing.T) {
 	requireNoticeAfterHeartbeat(t, types.QueryValidatorStatusResponse{HeartbeatHeight: 8}) // for a held update
 }
 
+// Two stay, and both notices lapse. Each then seems free, since the chain counts on the other.
+func TestAStopWhoseNoticeHasLapsedStaysUntilANewOneStands(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pace = 15 * time.Second
+		n := &node{next: make(chan struct{}), status: Status{NoticeHeight: 8}, now: Tip{Height: 10, Following: true, Pace: pace}, neededTo: 27}
+		signalled, stop := context.WithCancel(t.Context())
+		running, cancel := senderOf(n).AfterNotice(signalled, func() {})
+		defer cancel()
+		go n.makeBlocks(running)
+		stop()
+
+		time.Sleep(16*pace + pace/2)
+		n.mu.Lock()
+		n.status, n.notices, n.dropping = Status{NoticeHeight: 26}, 0, true
+		n.mu.Unlock()
+		time.Sleep(2 * pace)
+		require.NoError(t, running.Err(), "it left with no notice standing")
+
+		n.mu.Lock() // both new notices land
+		n.dropping, n.neededTo = false, 40
+		n.mu.Unlock()
+		time.Sleep(10 * pace)
+		require.NoError(t, running.Err(), "it left while it was needed")
+		time.Sleep(10 * pace)
+		require.Error(t, running.Err())
+	})
+}
+
 func TestANodeThatCarriesTheLastBlockStaysUntilTheNewSetHasCommittedOne(t *testing.T) {
 	for carries, stays := range map[bool]bool{true: true, false: false} {
 		synctest.Test(t, func(t *testing.T) {
