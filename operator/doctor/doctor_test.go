@@ -172,6 +172,7 @@ var cases = []ruleCase{
 	{"proposal", Sound, "", func(f *Facts) { f.Draft = &Draft{Authority: "gov", Cancels: true} }},
 	{"stock", Sound, "", func(f *Facts) { f.Node.Stock, f.Node.Archive, f.Node.TrustServers = true, false, 0 }},
 	{"stock", Problem, "connects by noise", func(f *Facts) { f.Node.Stock, f.Node.Settings.SignerAddress = true, "noise://id@host:1" }},
+	{"stock", Warning, "keeps no room for heartbeats in its mempool", func(f *Facts) { f.Node.Stock, f.Node.NoRoom = true, true }},
 	{"stock", Warning, "does not recheck", func(f *Facts) { f.Node.Stock, f.Node.Settings.NoRecheck = true, true }},
 	{"stock", Warning, "keeps blocks for about 2d", func(f *Facts) {
 		f.Node.Stock, f.Node.Settings.MinRetainBlocks, f.Node.BlockInterval = true, 48, time.Hour

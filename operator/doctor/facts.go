@@ -123,5 +123,6 @@ type Node struct {
 	ServersByVariable    bool // config.toml says that a variable gives them
 	DataBytes, FreeBytes int64
 	Settings             StockSettings
+	NoRoom               bool          // a stock node has said that it keeps none for heartbeats
 	BlockInterval        time.Duration // the mean, over the blocks that a stock node has
 }

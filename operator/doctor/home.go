@@ -21,6 +21,7 @@ import (
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/textfile"
 	"example.org/changeover/operator/dashboard/gather"
+	sender "example.org/changeover/x/changeover/ready"
 )
 
 // Home is a node's folder, and those of its settings that matter here. No key in it is read.
@@ -101,6 +102,12 @@ func (h *Home) read(ctx context.Context, p *overview.Picture) (*Node, error) {
 	if err == nil && n.Stock && status.SyncInfo.LatestBlockHeight > status.SyncInfo.EarliestBlockHeight {
 		has := status.SyncInfo
 		n.BlockInterval = has.LatestBlockTime.Sub(has.EarliestBlockTime) / time.Duration(has.LatestBlockHeight-has.EarliestBlockHeight)
+	}
+	if err == nil && n.Stock {
+		room, err := ibcclient.Call(ctx, own, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultABCIQuery, error) {
+			return rpc.ABCIQuery(ctx, sender.RoomQuery, nil)
+		})
+		n.NoRoom = err == nil && !room.Response.IsOK()
 	}
 	// A node that has no state yet answers neither question in full.
 	if signing := p.Signing().Validators; err == nil && len(status.ValidatorInfo.Address) > 0 && len(signing) > 0 {

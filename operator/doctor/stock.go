@@ -31,6 +31,10 @@ func stockSettings(f *Facts, found *findings) {
 		found.add(Warning, "Its mempool does not recheck, so it keeps no room for heartbeats when it is full.").
 			mend("Set recheck = true under [mempool] in config.toml.")
 	}
+	if f.Node.NoRoom {
+		found.add(Warning, "It keeps no room for heartbeats in its mempool, so a lasting backlog would keep the gate shut.").
+			mend("Have the daemon use daemon.WithRoom, and set type = \"flood\" under [mempool] in config.toml. Until then, have all validators raise minimum-gas-prices while mempools are full.")
+	}
 	if kept, prunes := f.blocksKeptFor(); prunes && kept < f.longestTrust() {
 		found.add(Warning, "It keeps blocks for about %s, and a counterparty may need the handoff's header for %s.", overview.Span(kept), overview.Span(f.longestTrust())).
 			mend("Set min-retain-blocks = 0 in app.toml on some node that stays, and name that among the endpoints of couriers and relayers.")

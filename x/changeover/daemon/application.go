@@ -50,6 +50,13 @@ func (a application) CheckTx(req *abci.RequestCheckTx) (*abci.ResponseCheckTx, e
 	return res, err
 }
 
+func (a application) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	if req.Path == ready.RoomQuery && a.room.most != (size{}) {
+		return &abci.ResponseQuery{}, nil
+	}
+	return a.Application.Query(ctx, req)
+}
+
 func (a application) PrepareProposal(req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	return a.lane.PrepareProposal(context.Background(), req)
 }

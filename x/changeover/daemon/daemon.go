@@ -3,11 +3,16 @@
 package daemon
 
 import (
+	"reflect"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/spf13/cobra"
+	"github.com/spf13/viper"
 
 	"example.org/changeover/internal/commands"
+	"example.org/changeover/x/changeover/ready"
 )
 
 // AddCommands takes the place of [server.AddCommandsWithStartCmdOptions].
@@ -21,6 +26,27 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 		root.AddCommand(command)
 	}
 	root.AddCommand(Commands(newApp, options.AddFlags)...)
+}
+
+// WithRoom is for the creator that a daemon gives to a start command of its own. Heartbeats then get through a full mempool, and into the next proposal.
+// What it makes is only a [servertypes.Application], so that command cannot take it for the application's own type.
+func WithRoom(newApp servertypes.AppCreator) servertypes.AppCreator {
+	return around(newApp, func(app servertypes.Application, options servertypes.AppOptions) servertypes.Application {
+		config := cmtconfig.DefaultConfig()
+		if settings, isViper := options.(*viper.Viper); !isViper || settings.Unmarshal(config) != nil {
+			panic("daemon.WithRoom cannot read config.toml from the application's options: give the creator the server context's Viper")
+		}
+		return newApplication(app, config, &ready.Watch{})
+	})
+}
+
+// around works for every release of the SDK, whose creators differ in all but their last argument.
+func around(newApp servertypes.AppCreator, wrap func(servertypes.Application, servertypes.AppOptions) servertypes.Application) servertypes.AppCreator {
+	create := reflect.ValueOf(newApp)
+	return reflect.MakeFunc(create.Type(), func(args []reflect.Value) []reflect.Value {
+		app, options := create.Call(args)[0].Interface().(servertypes.Application), args[len(args)-1].Interface().(servertypes.AppOptions)
+		return []reflect.Value{reflect.ValueOf(wrap(app, options))}
+	}).Interface().(servertypes.AppCreator)
 }
 
 // Commands are those besides start, for a daemon that has a start command of its own. Its validators run `changeover heartbeats` beside it.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"reflect"
 
 	"github.com/cometbft/cometbft/rpc/client/local"
 	"github.com/cosmos/cosmos-sdk/client"
@@ -70,16 +69,8 @@ type start struct {
 
 func (s *start) log() ready.Logger { return s.Logger.With("module", "changeover") }
 
-func (s *start) wrap(app servertypes.Application) servertypes.Application {
+func (s *start) wrap(app servertypes.Application, _ servertypes.AppOptions) servertypes.Application {
 	return newApplication(app, s.Config, &s.watch)
-}
-
-// around works for every release of the SDK, whose creators differ in their arguments.
-func around(newApp servertypes.AppCreator, wrap func(servertypes.Application) servertypes.Application) servertypes.AppCreator {
-	create := reflect.ValueOf(newApp)
-	return reflect.MakeFunc(create.Type(), func(args []reflect.Value) []reflect.Value {
-		return []reflect.Value{reflect.ValueOf(wrap(create.Call(args)[0].Interface().(servertypes.Application)))}
-	}).Interface().(servertypes.AppCreator)
 }
 
 // startRelay takes over priv_validator_laddr, and has CometBFT listen on a socket that only this user can reach.

@@ -23,6 +23,9 @@ import (
 // ToleranceKey names a setting of config.toml that older releases of CometBFT lack.
 const ToleranceKey = "consensus.block_time_tolerance"
 
+// RoomQuery is the path of an ABCI query that succeeds only on a stock node that keeps room for heartbeats in its mempool.
+const RoomQuery = "/changeover/room"
+
 // Stock is a node on the SDK's own start command, for which a sender runs in its process or beside it.
 type Stock struct {
 	// Config is the node's config.toml. Tolerance is its [ToleranceKey], or zero.
