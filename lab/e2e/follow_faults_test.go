@@ -87,7 +87,14 @@ func TestAFollowedChainsValidatorsOptInByTheirCommandsWithNoCourier(t *testing.T
 		require.Contains(t, optIn(1, i, file), "edit-validator --details '"+tags[i]+"'")
 		edit := staking.NewMsgEditValidator(hub.OperatorAddress(validator), staking.Description{Moniker: validator.Name, Details: tags[i]}, nil, nil)
 		require.NoError(t, n.Chains.AsHubOperator(ctx, validator, edit))
-		optIn(0, i, file)
+		if i == 0 {
+			optIn(0, i, file)
+		} else { // as with a daemon that lacks that command
+			draft := team.run(0, "opt-in", file, "--node", n.Layout.Chain.Gateway.RPC, "--provider-rpc", hub.Gateway.RPC, "--payer", n.Layout.Chain.Spell(payer.PubKey().Address().Bytes()))
+			require.NoError(t, os.WriteFile(filepath.Join(team.dir, "opt-in.json"), []byte(draft), 0o600))
+			daemon(0, i, "tx", "changeover", "enact", "opt-in.json", "--node", "tcp://"+n.Layout.Chain.Gateway.RPC,
+				"--chain-id", n.Layout.Chain.ID, "--from", "payer", "--keyring-backend", "test", "--gas-prices", n.Layout.Chain.GasPrice(), "--yes")
+		}
 		for known := false; !known; {
 			require.NoError(t, wait.For(ctx, 100*time.Millisecond))
 			answer, err := followtypes.NewQueryClient(n.Chains.Chain).Following(ctx, &followtypes.QueryFollowingRequest{})

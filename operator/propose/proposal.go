@@ -19,6 +19,8 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/bech32"
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	tendermint "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 
 	"example.org/changeover/internal/overview"
@@ -42,8 +44,21 @@ var messageCodec = sync.OnceValue(func() *codec.ProtoCodec {
 	providertypes.RegisterInterfaces(registry)
 	followtypes.RegisterInterfaces(registry)
 	consensustypes.RegisterInterfaces(registry)
+	clienttypes.RegisterInterfaces(registry)
+	tendermint.RegisterInterfaces(registry)
 	return codec.NewProtoCodec(registry)
 })
+
+// Draft is the file that `tx changeover enact` takes, for messages that need no vote.
+func Draft(msgs ...sdk.Msg) (_ []byte, err error) {
+	encoded := make([]json.RawMessage, len(msgs))
+	for i, msg := range msgs {
+		if encoded[i], err = messageCodec().MarshalInterfaceJSON(msg); err != nil {
+			return nil, err
+		}
+	}
+	return json.Marshal(map[string]any{"messages": encoded})
+}
 
 // Choices are what a chain team decides about its plan.
 type Choices struct {

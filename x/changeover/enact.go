@@ -12,11 +12,11 @@ import (
 	"example.org/changeover/internal/textfile"
 )
 
-// enactCommand is for a chain whose authority is a key or a multisig, and not governance.
+// enactCommand is for a chain whose authority is a key or a multisig, and not governance, and for an opt-in.
 func enactCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "enact DRAFT",
-		Short:   "Send what `changeover propose` has drafted, with no vote, as the chain's authority",
+		Short:   "Send what `changeover` has drafted, with no vote: an opt-in, or a proposal as the chain's authority",
 		Example: "enact plan.json --from authority",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -36,6 +36,7 @@ func rootCommand() *cobra.Command {
 		courierCommand(),
 		heartbeatsCommand(),
 		leaveCommand(),
+		optInCommand(),
 		exportCommand(),
 		versionCommand(),
 		labCommand("rehearse", "Run a changeover on real processes, under load and faults, and audit it"),
