@@ -122,15 +122,18 @@ sdk54 sdk55: sdk%:
 sdk54-test sdk55-test: %-test:
 	@$(CI) $*
 
-# wasmd 0.54, on SDK 0.50, adopts the module, changes hands on its own start, and upgrades to wasmd 0.60.
-.PHONY: sdk50 sdk50-test
-sdk50:
+# wasmd 0.54, on SDK 0.50, before and after it adopts the module, and wasmd 0.60, on SDK 0.53. All keep their own start.
+.PHONY: sdk50 wasmd54 wasmd60 sdk50-test
+sdk50: wasmd54 wasmd60
+wasmd54:
 	examples/wasmd/build.sh bin/sdk50 0.54
+wasmd60:
 	examples/wasmd/build.sh bin/sdk50/next 0.60
 
-sdk50-test: build sdk50 lab/interop/node_modules
-	$(E2E) -tags e2e,slow -run SDK50 ./e2e ./e2e/wasmd
-	CHANGEOVER_DAEMON=$(CURDIR)/bin/sdk50/after node --test lab/interop/cosmjs.test.js
+# CI's tests of those, and rehearsals under more load.
+sdk50-test:
+	$(MAKE) test SUITES="sdk50 interop" RUN='SDK50|stock.test.js'
+	$(E2E) -tags e2e,slow -run WasmdOnSDK50 ./e2e
 
 # An unmodified Ethereum client across a handoff, on SDK 0.53 and 0.54, and how it fails without the library's shims.
 evm-test: build-operator examples/evm/client/node_modules

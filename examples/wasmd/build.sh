@@ -7,10 +7,10 @@ set -eu
 here=$(cd "$(dirname "$0")" && pwd)
 mkdir -p "$1"
 out=$(cd "$1" && pwd)
-# The same folder each time, so that Go's cache is of use.
-source=$out/source
+# The same folders each time, so that Go's cache is of use. The underscore keeps them out of the library's ./... while they are half written.
+source=$out/_source
 WASMD=github.com/CosmWasm/wasmd@v0.61.15 patch=changeover.patch library=$here/../..
-trap 'rm -rf "$source" "$out/library"' EXIT
+trap 'rm -rf "$source" "$out/_library"' EXIT
 release=${2:-0.61}
 case $release in
 0.54) WASMD=github.com/CosmWasm/wasmd@v0.54.0 patch=module.patch family=module50 ;;
@@ -18,18 +18,21 @@ case $release in
 0.70) WASMD=github.com/CosmWasm/wasmd@v0.70.4 patch=changeover-0.70.patch family=54 ;;
 esac
 if [ -n "${family:-}" ]; then
-	library=$out/library
+	library=$out/_library
 	"$here/../../families/generate" "$family" "$library"
 fi
 rm -rf "$source"
 cp -R "$(cd / && go mod download "$WASMD" && go list -m -f '{{.Dir}}' "$WASMD")" "$source"
 chmod -R u+w "$source"
 cd "$source"
-[ "$patch" = module.patch ] || cp x/wasm/keeper/testdata/queue.wasm x/wasm/keeper/testdata/hackatom.wasm x/wasm/keeper/testdata/burner.wasm "$out" # for the test
+# For the tests.
+contracts="queue hackatom burner"
+[ "$patch" != module.patch ] || contracts=cyberpunk
+for contract in $contracts; do cp "x/wasm/keeper/testdata/$contract.wasm" "$out"; done
 
 build() {
 	go build -mod=mod -buildvcs=false -o "$out/$1" \
-		-ldflags "-X github.com/cosmos/cosmos-sdk/version.AppName=wasmd -X github.com/cosmos/cosmos-sdk/version.Version=$1" ./cmd/wasmd
+		-ldflags "-w -X github.com/cosmos/cosmos-sdk/version.AppName=wasmd -X github.com/cosmos/cosmos-sdk/version.Version=$1" ./cmd/wasmd
 }
 
 # The version of this JSON library that earlier releases name does not compile with Go 1.26.
@@ -38,6 +41,7 @@ build() {
 [ "$release" != 0.54 ] || go mod edit -require github.com/cosmos/ibc-go/v8@v8.8.0 -replace cosmossdk.io/client/v2=cosmossdk.io/client/v2@v2.0.0-beta.1
 [ "$release" = 0.60 ] || build before # that one is only upgraded to
 
+"$here/../../.ci/need.sh" patch patch
 patch -p1 <"$here/$patch"
 go mod edit -require example.org/changeover@v0.0.0 -replace "example.org/changeover=$library"
 build after

@@ -69,6 +69,9 @@ var suites = map[string]func(p *plan) []*job{
 		files, _ := filepath.Glob(filepath.Join(p.root, "lab", "interop", "*.test.js"))
 		for _, file := range files {
 			needs := p.make("build", "hermes", "verifiers", "lab/interop/node_modules")
+			if filepath.Base(file) == "stock.test.js" {
+				needs = p.make("build", "hermes", "wasmd54", "wasmd60", "lab/interop/node_modules")
+			}
 			jobs = append(jobs, p.command(key{"interop", "lab/interop", filepath.Base(file)}, needs, "node", "--test", file)...)
 		}
 		return jobs
@@ -80,6 +83,10 @@ var suites = map[string]func(p *plan) []*job{
 			}
 		}
 		return jobs
+	},
+	"sdk50": func(p *plan) []*job {
+		return p.goTests(goSuite{name: "sdk50", module: "lab", packages: "./e2e/wasmd", flags: []string{"-tags=slow"}, named: "SDK50",
+			networks: true, needs: p.make("build", "wasmd54", "wasmd60")})
 	},
 	"sdk54":  func(p *plan) []*job { return p.wholeFamily("sdk54") },
 	"sdk55":  func(p *plan) []*job { return p.wholeFamily("sdk55") },

@@ -3,29 +3,11 @@
 package e2e
 
 import (
-	"debug/buildinfo"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
-
-// wasmd50 is wasmd 0.54, before or after its patch. "make sdk50" builds both.
-func wasmd50(which string) string { return filepath.Join(binDir, "sdk50", which) }
-
-func TestAdoptingOnSDK50RaisesNeitherTheSDKNorCometBFT(t *testing.T) {
-	for _, which := range []string{"before", "after"} {
-		built, err := buildinfo.ReadFile(wasmd50(which))
-		require.NoError(t, err)
-		versions := map[string]string{}
-		for _, module := range built.Deps {
-			versions[module.Path] = module.Version
-		}
-		require.Subset(t, versions, map[string]string{
-			"github.com/cosmos/cosmos-sdk": "v0.50.11", "github.com/cometbft/cometbft": "v0.38.15", "github.com/cosmos/ibc-go/v8": "v8.8.0",
-		}, which)
-	}
-}
 
 func TestWasmdOnSDK50ChangesHandsOnItsOwnStart(t *testing.T) {
 	for name, scenario := range map[string]string{
@@ -44,7 +26,7 @@ func TestWasmdOnSDK50ChangesHandsOnItsOwnStart(t *testing.T) {
 			t.Parallel()
 			r := rehearseWith(t, binDir, scenarioFile(t, `
 				chain = { validators = 2, accounts = 200, block_time = "500ms" }
-				load = { rate = 10, before = "10s", after = "10s" }`+scenario), "--daemon", wasmd50("after"))
+				load = { rate = 10, before = "10s", after = "10s" }`+scenario), "--daemon", filepath.Join(binDir, "sdk50", "after"))
 			require.Zero(t, r.Exit)
 			require.Equal(t, "switched", r.Outcome)
 			require.True(t, r.Audit.Passed)

@@ -4,22 +4,7 @@ import { test } from "node:test";
 import { assertIsDeliverTxSuccess, coin } from "@cosmjs/stargate";
 
 import { guest, rehearse, stranger } from "./rehearsal.js";
-
-const gasMargin = 1.6;
-
-function transfer(from, to, sender, receiver) {
-  const { port, channel } = from.channels.find((c) => c.counterparty_chain === to.id && c.port === "transfer");
-  const inAnHour = BigInt(Date.now() + 3_600_000) * 1_000_000n;
-  return {
-    typeUrl: "/ibc.applications.transfer.v1.MsgTransfer",
-    value: { sourcePort: port, sourceChannel: channel, token: coin(1, from.denom), sender, receiver, timeoutTimestamp: inAnHour },
-  };
-}
-
-async function vouchers(client, address) {
-  const held = (await client.getAllBalances(address)).filter(({ denom }) => denom.startsWith("ibc/"));
-  return held.reduce((sum, { amount }) => sum + Number(amount), 0);
-}
+import { gasMargin, transfer, vouchers } from "./transfers.js";
 
 // One connection, one wallet and no retries: whatever CosmJS throws fails the test.
 test("CosmJS pays and transfers across a handoff", async (t) => {

@@ -38,7 +38,7 @@ json = '''{"@type": "/cosmwasm.wasm.v1.MsgExecuteContract", "sender": "{sender}"
 
 func TestWasmdIsRehearsedFromAFreshGenesis(t *testing.T) {
 	t.Parallel()
-	rehearse(t, writeFile(t, scenario))
+	rehearse(t, after, writeFile(t, scenario))
 }
 
 // rehearseItsState starts from the data of a validator that joined by the swarm.
@@ -47,13 +47,13 @@ func (s *story) rehearseItsState(t *testing.T) {
 	for _, n := range s.all() {
 		n.stop()
 	}
-	result := rehearse(t, writeFile(t, scenario+calls, s.queue), "--state", s.entry.config.RootDir)
+	result := rehearse(t, after, writeFile(t, scenario+calls, s.queue), "--state", s.entry.config.RootDir)
 	require.GreaterOrEqual(t, result.Daemon.ForkHeight, reached)
 }
 
-func rehearse(t *testing.T, file string, args ...string) (result report.Report) {
+func rehearse(t *testing.T, daemon, file string, args ...string) (result report.Report) {
 	out := t.ArtifactDir()
-	run := exec.CommandContext(t.Context(), filepath.Join(binDir, "changeover"), slices.Concat([]string{"rehearse", file, "--out", out, "--daemon", after}, args)...)
+	run := exec.CommandContext(t.Context(), filepath.Join(binDir, "changeover"), slices.Concat([]string{"rehearse", file, "--out", out, "--daemon", daemon}, args)...)
 	run.Stdout, run.Stderr = t.Output(), t.Output()
 	require.NoError(t, run.Run())
 	text, err := os.ReadFile(filepath.Join(out, "report.json"))

@@ -3,8 +3,10 @@
 package wasmd
 
 import (
+	"debug/buildinfo"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -19,6 +21,56 @@ var (
 	adopted50  = filepath.Join(binDir, "sdk50", "after")
 	adopted53  = filepath.Join(binDir, "sdk50", "next", "after")
 )
+
+func TestAdoptingOnSDK50RaisesNeitherTheSDKNorCometBFT(t *testing.T) {
+	for _, which := range []string{released50, adopted50} {
+		built, err := buildinfo.ReadFile(which)
+		require.NoError(t, err)
+		versions := map[string]string{}
+		for _, module := range built.Deps {
+			versions[module.Path] = module.Version
+		}
+		require.Subset(t, versions, map[string]string{
+			"github.com/cosmos/cosmos-sdk": "v0.50.11", "github.com/cometbft/cometbft": "v0.38.15", "github.com/cosmos/ibc-go/v8": "v8.8.0",
+		}, which)
+	}
+}
+
+func TestWasmdOnSDK50IsRehearsedFromBeforeItAdopts(t *testing.T) {
+	t.Parallel()
+	s := &story{}
+	s.found(t, released50)
+	code := s.send(t, "wasm", "store", filepath.Join(binDir, "sdk50", "cyberpunk.wasm"))["code_id"]
+	file := writeFile(t, `
+		chain = { validators = 2, accounts = 200, block_time = "500ms" }
+		hub = { validators = 2, churn = "0s" }
+		links.chains = 0
+		[load]
+		rate = 5
+		before = "3s"
+		after = "5s"
+		[[load.messages]]
+		share = 0.5
+		json = '''{"@type": "/cosmwasm.wasm.v1.MsgExecuteContract", "sender": "{sender}", "contract": %q, "msg": {"noop": {}}}'''`, s.instantiate(t, code, "{}"))
+	reached := s.entry.height()
+	for _, n := range s.old {
+		n.stop()
+	}
+	home := s.entry.config.RootDir
+	for reason, flags := range map[string][]string{
+		"Name the upgrade that adopts it as --upgrade": nil,
+		`cannot apply the upgrade "misspelt"`:          {"--upgrade", "misspelt"},
+	} {
+		args := append([]string{"rehearse", file, "--out", t.TempDir(), "--daemon", adopted50, "--state", home}, flags...)
+		said, err := exec.CommandContext(t.Context(), filepath.Join(binDir, "changeover"), args...).CombinedOutput()
+		require.EqualError(t, err, "exit status 2", string(said))
+		require.Contains(t, string(said), reason)
+	}
+
+	result := rehearse(t, adopted50, file, "--state", home, "--upgrade", "changeover")
+	require.GreaterOrEqual(t, result.Daemon.ForkHeight, reached)
+	require.Greater(t, *result.HandoffHeight, result.Daemon.ForkHeight)
+}
 
 func TestWasmdOnSDK50AdoptsTheModuleChangesHandsAndUpgradesWithAPlanPending(t *testing.T) {
 	t.Parallel()

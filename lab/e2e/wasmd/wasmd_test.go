@@ -47,12 +47,13 @@ func TestWasmdAdoptsTheModuleAndChangesHands(t *testing.T) {
 }
 
 type story struct {
-	old, new []*node
-	user     *node // whose keyring has the key that holds most of the stake
-	entry    *node // to which transactions are sent
-	gov      string
-	queue    string // the pinned contract, which keeps a list of numbers
-	queued   int
+	old, new  []*node
+	proposals uint64
+	user      *node // whose keyring has the key that holds most of the stake
+	entry     *node // to which transactions are sent
+	gov       string
+	queue     string // the pinned contract, which keeps a list of numbers
+	queued    int
 }
 
 func (s *story) all() []*node { return slices.Concat(s.old, s.new) }
@@ -74,7 +75,7 @@ func (s *story) found(t *testing.T, daemon string) {
 	s.gov, err = bech32.ConvertAndEncode("wasm", authtypes.NewModuleAddress("gov"))
 	require.NoError(t, err)
 
-	s.user.edit("genesis.json", `"voting_period": "172800s"`, `"voting_period": "15s"`, `"expedited_voting_period": "86400s"`, `"expedited_voting_period": "1s"`,
+	s.user.edit("genesis.json", `"voting_period": "172800s"`, `"voting_period": "3s"`, `"expedited_voting_period": "86400s"`, `"expedited_voting_period": "1s"`,
 		`"max_age_duration": "172800000000000"`, `"max_age_duration": "1814400000000000"`)
 	for _, n := range s.old {
 		n.run(append([]string{"keys", "add", "operator"}, asOperator...)...)
@@ -100,11 +101,15 @@ func (s *story) shareGenesis(t *testing.T) {
 	require.NoError(t, os.WriteFile(s.old[1].config.GenesisFile(), genesis, 0o600))
 }
 
+func (s *story) tx(args ...string) string {
+	return s.user.run(slices.Concat([]string{"tx"}, args, asOperator,
+		[]string{"--from", "operator", "--chain-id", chainID, "--node", s.entry.config.RPC.ListenAddress, "--gas", "20000000", "--yes", "-o", "json"})...)
+}
+
 // send waits for a transaction to succeed, and returns its events' attributes.
 func (s *story) send(t *testing.T, args ...string) map[string]string {
 	t.Helper()
-	output := s.user.run(slices.Concat([]string{"tx"}, args, asOperator,
-		[]string{"--from", "operator", "--chain-id", chainID, "--node", s.entry.config.RPC.ListenAddress, "--gas", "20000000", "--yes", "-o", "json"})...)
+	output := s.tx(args...)
 	var sent struct {
 		TxHash string
 		Code   int
@@ -131,17 +136,24 @@ func (s *story) send(t *testing.T, args ...string) map[string]string {
 	return attributes
 }
 
-// pass has governance send a message.
+// pass has governance send a message. The vote is in the proposal's own transaction, so that it is never too late.
 func (s *story) pass(t *testing.T, kind, fields string) {
 	t.Helper()
-	id := s.send(t, "gov", "submit-proposal", writeFile(t,
-		`{"title": "A title", "summary": "A summary", "deposit": "10000000stake", "messages": [{"@type": %q, "authority": %q, %s}]}`, kind, s.gov, fields))["proposal_id"]
-	s.send(t, "gov", "vote", id, "yes")
-	number, err := strconv.ParseUint(id, 10, 64)
+	var draft map[string]any
+	require.NoError(t, json.Unmarshal([]byte(s.tx("gov", "submit-proposal", "--generate-only", writeFile(t,
+		`{"title": "A title", "summary": "A summary", "deposit": "10000000stake", "messages": [{"@type": %q, "authority": %q, %s}]}`, kind, s.gov, fields))), &draft))
+	s.proposals++
+	body := draft["body"].(map[string]any)
+	proposal := body["messages"].([]any)[0].(map[string]any)
+	body["messages"] = []any{proposal, map[string]any{
+		"@type": "/cosmos.gov.v1.MsgVote", "proposal_id": fmt.Sprint(s.proposals), "voter": proposal["proposer"], "option": "VOTE_OPTION_YES",
+	}}
+	unsigned, err := json.Marshal(draft)
 	require.NoError(t, err)
+	s.send(t, "broadcast", writeFile(t, "%s", s.tx("sign", writeFile(t, "%s", unsigned))))
 	var answer govtypes.QueryProposalResponse
 	s.entry.await("end the vote", func() bool {
-		return s.entry.ask("/cosmos.gov.v1.Query/Proposal", &govtypes.QueryProposalRequest{ProposalId: number}, &answer) &&
+		return s.entry.ask("/cosmos.gov.v1.Query/Proposal", &govtypes.QueryProposalRequest{ProposalId: s.proposals}, &answer) &&
 			answer.Proposal.Status != govtypes.StatusVotingPeriod
 	})
 	require.Equal(t, govtypes.StatusPassed, answer.Proposal.Status, answer.Proposal.FailedReason)
@@ -165,7 +177,7 @@ func (s *story) pinAContract(t *testing.T) {
 }
 
 func (s *story) passUpgrade(t *testing.T, name string) (height int64) {
-	height = s.entry.height() + 90 // a vote lasts for at most 50 blocks
+	height = s.entry.height() + 90 // a vote lasts for at most 10 blocks, and sending it may be slow
 	s.pass(t, "/cosmos.upgrade.v1beta1.MsgSoftwareUpgrade", fmt.Sprintf(`"plan": {"name": %q, "height": "%d"}`, name, height))
 	return height
 }
