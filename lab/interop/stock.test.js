@@ -11,10 +11,12 @@ import { channelTo, gasMargin, transfer, vouchers } from "./transfers.js";
 // "make sdk50" builds both. Each is CosmWasm's own daemon with the module, on the SDK's own start command.
 const daemons = { "0.50": "bin/sdk50/after", 0.53: "bin/sdk50/next/after" };
 
-/** Whether a chain has seen its first so many packets acknowledged, which deletes their commitments. */
-async function acknowledged(from, to, count) {
+const sequenceOf = ({ events }) => Number(events.find(({ type }) => type === "send_packet").attributes.find(({ key }) => key === "packet_sequence").value);
+
+/** Whether a chain has seen every packet up to a sequence acknowledged, which deletes their commitments. The rehearsal's probes are among them. */
+async function acknowledged(from, to, last) {
   const { port, channel } = channelTo(from, to);
-  for (let sequence = count; sequence > 0; sequence--) {
+  for (let sequence = last; sequence > 0; sequence--) {
     const key = Buffer.from(`commitments/ports/${port}/channels/${channel}/sequences/${sequence}`).toString("hex");
     const { result } = await (await fetch(`${from.rpc}/abci_query?path="/store/ibc/key"&data=0x${key}`)).json();
     assert.equal(result.response.code, 0, result.response.log);
@@ -40,19 +42,21 @@ for (const [sdk, daemon] of Object.entries(daemons)) {
       const inbound = there.client.signAndBroadcast(there.address, [transfer(link, chain, there.address, payee.address)], gasMargin);
       const payment = { typeUrl: "/cosmos.bank.v1beta1.MsgSend", value: { fromAddress: here.address, toAddress: payee.address, amount: [coin(1, chain.denom)] } };
       const outbound = here.client.signAndBroadcast(here.address, [payment, transfer(chain, link, here.address, farPayee.address)], gasMargin);
-      (await Promise.all([inbound, outbound])).forEach(assertIsDeliverTxSuccess);
+      const results = await Promise.all([inbound, outbound]);
+      results.forEach(assertIsDeliverTxSuccess);
       sent++;
+      return results.map(sequenceOf);
     }
     const arrived = () => Promise.all([vouchers(here.client, payee.address), vouchers(there.client, farPayee.address)]);
-    const settled = async (count) => (await acknowledged(chain, link, count)) && acknowledged(link, chain, count);
 
     await round();
     await until("the handoff", async () => (await round(), switched()));
     const before = sent;
     await round();
-    await round();
+    const [lastIn, lastOut] = await round();
     const crossing = sent;
-    await until("every packet from around the handoff was acknowledged", async () => (await round(), settled(crossing)));
+    const settled = async () => (await acknowledged(link, chain, lastIn)) && acknowledged(chain, link, lastOut);
+    await until("every packet from around the handoff was acknowledged", async () => (await round(), settled()));
 
     for (const count of await arrived()) assert.ok(crossing <= count && count <= sent, `${count} arrived, of ${crossing} settled and ${sent} sent`);
     assert.equal((await here.client.getBalance(payee.address, chain.denom)).amount, String(sent));

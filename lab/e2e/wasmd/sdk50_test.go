@@ -51,7 +51,7 @@ func TestWasmdOnSDK50IsRehearsedFromBeforeItAdopts(t *testing.T) {
 		after = "5s"
 		[[load.messages]]
 		share = 0.5
-		json = '''{"@type": "/cosmwasm.wasm.v1.MsgExecuteContract", "sender": "{sender}", "contract": %q, "msg": {"noop": {}}}'''`, s.instantiate(t, code, "{}"))
+		json = '''{"@type": "/cosmwasm.wasm.v1.MsgExecuteContract", "sender": "{sender}", "contract": %q, "msg": {"mirror_env": {}}}'''`, s.instantiate(t, code, "{}"))
 	reached := s.entry.height()
 	for _, n := range s.old {
 		n.stop()
