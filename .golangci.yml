@@ -16,7 +16,7 @@ linters:
         handoff:
           files: ["${config-path}/handoff/**", "!$test"]
           list-mode: strict
-          allow: [bytes$, cmp$, errors$, fmt$, maps$, math$, math/big$, slices$, strconv$, time$]
+          allow: [bytes$, cmp$, errors$, example.org/changeover/handoff$, fmt$, maps$, math$, math/big$, slices$, strconv$, time$]
         # The module and the sender of heartbeats run on any fork. They use only these of ours, which are held to the same, and so never link the node, the store or internal/compat.
         module:
           files:

@@ -17,5 +17,5 @@
 //
 // Read gate.go first, and then phase.go. docs/how-it-works.md tells the whole story.
 // overlap.go keeps the old set signing for a while, for the sake of light clients.
-// following.go stands apart: it moves the seats of a chain that follows another.
+// Package following stands apart: it moves the seats of a chain that follows another.
 package handoff

@@ -9,25 +9,26 @@ import (
 	"pgregory.net/rapid"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/handoff/following"
 )
 
 const step = 20 // blocks, at one a second
 
-var following = handoff.Following{
+var followingRules = following.Rules{
 	Cap: handoff.Fraction{Numerator: 1, Denominator: 4}, DailyTurnover: handoff.Fraction{Numerator: 1, Denominator: 4},
 	MinValidators: 4, Delay: time.Minute, Step: step * time.Second,
 }
 
 // follower runs the rules block by block. Whoever is not absent is ready and live.
 type follower struct {
-	handoff.Seats
-	handoff.Roll
+	following.Seats
+	following.Roll
 }
 
 func newFollower(candidates handoff.Set) *follower {
 	return &follower{
-		handoff.Seats{Set: candidates.Capped(following.Cap), Stepped: epoch, Judged: at(0)},
-		handoff.Roll{Now: at(0), Candidates: candidates},
+		following.Seats{Set: following.Capped(candidates, followingRules.Cap), Stepped: epoch, Judged: at(0)},
+		following.Roll{Now: at(0), Candidates: candidates},
 	}
 }
 
@@ -36,7 +37,7 @@ func (f *follower) blocks(count int, absent ...int) {
 		f.Now, f.Absent = at(f.Now.Height+1), addresses(absent...)
 		f.Live = addresses(slices.DeleteFunc(span(0, 12), func(n int) bool { return slices.Contains(absent, n) })...)
 		f.Ready, f.Earliest = f.Live, f.Now.Time
-		f.Seats = f.Next(following, f.Roll)
+		f.Seats = f.Next(followingRules, f.Roll)
 	}
 }
 
@@ -56,13 +57,13 @@ func canSkip(trusted, later handoff.Set) bool {
 
 func TestAClientThatIsADayBehindCanAlwaysSkip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		rules := following
+		rules := followingRules
 		rules.MinValidators = rapid.IntRange(1, 5).Draw(t, "fewest")
 		rules.Cap.Denominator = int64(rules.MinValidators)
 		rules.DailyTurnover.Denominator = rapid.Int64Range(3, 5).Draw(t, "turnover")
 		all := addresses(span(0, 12)...)
-		roll := handoff.Roll{Now: at(0), Candidates: drawWeights(t, rules.MinValidators), Ready: all, Live: all}
-		seats := handoff.Seats{Set: roll.Candidates.Capped(rules.Cap), Stepped: epoch, Judged: at(0)}
+		roll := following.Roll{Now: at(0), Candidates: drawWeights(t, rules.MinValidators), Ready: all, Live: all}
+		seats := following.Seats{Set: following.Capped(roll.Candidates, rules.Cap), Stepped: epoch, Judged: at(0)}
 		type ended struct {
 			set handoff.Set
 			at  time.Time
@@ -76,8 +77,8 @@ func TestAClientThatIsADayBehindCanAlwaysSkip(t *testing.T) {
 				past = append(past, ended{seats.Set, roll.Now.Time})
 				seats = seats.Next(rules, roll)
 				for _, trusted := range past {
-					if roll.Now.Time.Sub(trusted.at) <= handoff.StepsPerDay*rules.Step {
-						require.LessOrEqual(t, moved(trusted.set, seats.Set), rules.DailyTurnover.Of(handoff.WholePower))
+					if roll.Now.Time.Sub(trusted.at) <= following.StepsPerDay*rules.Step {
+						require.LessOrEqual(t, moved(trusted.set, seats.Set), rules.DailyTurnover.Of(following.WholePower))
 						require.True(t, canSkip(trusted.set, seats.Set))
 					}
 				}
@@ -90,12 +91,12 @@ func TestAWholeNewSetTakesFourDaysAndAClientThreeDaysBehindCannotSkip(t *testing
 	f := newFollower(set(1, 1, 1, 1))
 	first := f.Set
 	f.Candidates = set(1, 1, 1, 1, 1, 1, 1, 1).Without(first.Addresses())
-	f.blocks(3 * handoff.StepsPerDay * step)
+	f.blocks(3 * following.StepsPerDay * step)
 	require.False(t, canSkip(first, f.Set))
 	f.blocks(27 * step)
 	require.Len(t, f.Set, 8)
 	f.blocks(step)
-	require.Equal(t, f.Candidates.Capped(following.Cap), f.Set)
+	require.Equal(t, following.Capped(f.Candidates, followingRules.Cap), f.Set)
 }
 
 func TestANewcomerIsSeatedOnlyOnceItIsReady(t *testing.T) {
@@ -155,7 +156,7 @@ func TestLeaversStayWhileTooFewWouldBeLeft(t *testing.T) {
 	f.blocks(30*step, 4)
 	require.Equal(t, first, f.Set)
 	f.blocks(25 * step)
-	require.Equal(t, f.Candidates.Capped(following.Cap), f.Set)
+	require.Equal(t, following.Capped(f.Candidates, followingRules.Cap), f.Set)
 }
 
 func TestNoChangeIsMadeThatLacksALiveQuorum(t *testing.T) {
@@ -188,7 +189,7 @@ func TestAStepIsCountedFromTheEndOfAHold(t *testing.T) {
 }
 
 func TestAHaltOfThisChainIsNoTimeToReportAForgery(t *testing.T) {
-	require.False(t, following.Waited(at(0), handoff.BlockInfo{Height: 1, Time: epoch.Add(time.Hour)}))
-	require.False(t, following.Waited(at(0), at(59)))
-	require.True(t, following.Waited(at(0), at(60)))
+	require.False(t, followingRules.Waited(at(0), handoff.BlockInfo{Height: 1, Time: epoch.Add(time.Hour)}))
+	require.False(t, followingRules.Waited(at(0), at(59)))
+	require.True(t, followingRules.Waited(at(0), at(60)))
 }

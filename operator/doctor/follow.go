@@ -10,6 +10,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/handoff/following"
 	"example.org/changeover/internal/followed"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
@@ -154,7 +155,7 @@ func followPace(f *Facts, found *findings) {
 	}
 	if terms.Step < usual.Step {
 		found.add(Warning, "Seats move every %s, so a linked chain's client is sure to keep up in one update only if it is less than %s behind.",
-			overview.Span(terms.Step), overview.Span(handoff.StepsPerDay*terms.Step)).
+			overview.Span(terms.Step), overview.Span(following.StepsPerDay*terms.Step)).
 			mend("Outside a rehearsal, leave --step at %s or more.", overview.Span(usual.Step))
 	}
 }

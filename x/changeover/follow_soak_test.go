@@ -14,7 +14,7 @@ import (
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/handoff"
+	"example.org/changeover/handoff/following"
 )
 
 // canSpare reports whether each set that is yet to sign would have its quorum without one more key.
@@ -57,12 +57,12 @@ func (f *followedChain) requireLawfulChange() {
 			lost += max(0, old.VotingPower-stays.VotingPower)
 		}
 	}
-	require.EqualValues(f, handoff.WholePower, after.TotalVotingPower())
+	require.EqualValues(f, following.WholePower, after.TotalVotingPower())
 	had, has := byOperator(before), byOperator(after)
-	most := max(slices.Max(slices.Collect(maps.Values(had))), handoff.WholePower/int64(min(4, len(has))))
+	most := max(slices.Max(slices.Collect(maps.Values(had))), following.WholePower/int64(min(4, len(has))))
 	require.LessOrEqual(f, after.Validators[0].VotingPower, most)
 	require.LessOrEqual(f, slices.Max(slices.Collect(maps.Values(has))), most+1, "two seats are rounded apart")
-	if lost+removed > handoff.WholePower/100 {
+	if lost+removed > following.WholePower/100 {
 		require.Zero(f, lost, "only a removal moves more than a step, and it takes nothing from those who stay")
 	}
 }

@@ -10,7 +10,7 @@ import (
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/handoff"
+	"example.org/changeover/handoff/following"
 	"example.org/changeover/internal/knownbug"
 	followtypes "example.org/changeover/x/changeover/follow/types"
 	"example.org/changeover/x/changeover/types"
@@ -34,7 +34,7 @@ func (f *followedChain) outlastUnbonding() {
 }
 
 func TestStrangersCannotClaimTheKeysOfAProviderThatHasLeftItsStaking(t *testing.T) {
-	for name, deserved := range map[string]int64{"afterwards": 0, "with a coin each, beforehand": handoff.WholePower * 3 / 4 / 304} {
+	for name, deserved := range map[string]int64{"afterwards": 0, "with a coin each, beforehand": following.WholePower * 3 / 4 / 304} {
 		t.Run(name, func(t *testing.T) {
 			f := followingFounders(t)
 			heirs := powers{"w": 1, "x": 1, "y": 1, "z": 1}
@@ -114,7 +114,7 @@ func TestAStrangerKeepsNoClaimToAKeyThatChangedHandsWhileNoSetCounted(t *testing
 			f.do(f.setProof())
 			f.run("thief")
 			f.steps(40)
-			require.InDelta(t, handoff.WholePower*3/4/301, f.seat("thief"), 1, "what its coin had in the last good set")
+			require.InDelta(t, following.WholePower*3/4/301, f.seat("thief"), 1, "what its coin had in the last good set")
 
 			for _, optIn := range f.followed()[0].OptIns {
 				require.True(t, optIn.Outdated)
@@ -220,7 +220,7 @@ func TestAnOperatorWithTwoKeysGainsNoMoreByARemovalThanWithOne(t *testing.T) {
 	for f.stop("e"); f.seat("e") > 0; {
 		f.block()
 	}
-	require.EqualValues(t, handoff.WholePower/4, f.seat("a")+f.seat("a2"))
+	require.EqualValues(t, following.WholePower/4, f.seat("a")+f.seat("a2"))
 }
 
 // The list's powers add up to the provider's stake, as they do if they were copied from it.
@@ -248,7 +248,7 @@ func TestStrangersCannotClaimKeysThatHaveMorePowerThanTheirStake(t *testing.T) {
 			}
 			f.steps(40)
 			for key := range heirs {
-				require.Less(t, f.seat("thief/"+key), int64(handoff.WholePower/400), "which is more than a coin is due")
+				require.Less(t, f.seat("thief/"+key), int64(following.WholePower/400), "which is more than a coin is due")
 			}
 			require.Contains(t, f.status().Alarm, "still counts")
 		})

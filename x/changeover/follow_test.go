@@ -24,7 +24,7 @@ import (
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/handoff"
+	"example.org/changeover/handoff/following"
 	"example.org/changeover/internal/compat/cosmos"
 	followtypes "example.org/changeover/x/changeover/follow/types"
 	"example.org/changeover/x/changeover/types"
@@ -206,7 +206,7 @@ func (f *followedChain) requireSeats(want powers) {
 	f.Helper()
 	got := powers{}
 	for key := range want {
-		got[key] = 100 * f.seat(key) / handoff.WholePower
+		got[key] = 100 * f.seat(key) / following.WholePower
 	}
 	require.Equal(f, want, got)
 	require.Equal(f, len(want), f.sets[f.height+2].Size())
@@ -306,7 +306,7 @@ func TestSeatsFollowStakeAndOptInsOneStepAtATime(t *testing.T) {
 	f.requireSeats(founded)
 
 	f.steps(1)
-	require.EqualValues(t, handoff.WholePower/100, f.seat("f"))
+	require.EqualValues(t, following.WholePower/100, f.seat("f"))
 	f.steps(23)
 	require.False(t, f.validatorStatus("e").MayLeave)
 	f.steps(1)
@@ -328,7 +328,7 @@ func TestAnAbsentFollowerLosesItsSeatAndRegainsItByAHeartbeat(t *testing.T) {
 
 	f.run("a")
 	f.blocks(followStep)
-	require.EqualValues(t, handoff.WholePower/100, f.seat("a"))
+	require.EqualValues(t, following.WholePower/100, f.seat("a"))
 	require.Empty(t, f.status().Alarm)
 }
 

@@ -16,7 +16,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/module"
 	"github.com/grpc-ecosystem/grpc-gateway/runtime"
 
-	follow "example.org/changeover/x/changeover/follow/types"
+	follow "example.org/changeover/x/changeover/follow/terms"
 	"example.org/changeover/x/changeover/internal/keeper"
 	"example.org/changeover/x/changeover/provider/terms"
 	"example.org/changeover/x/changeover/types"

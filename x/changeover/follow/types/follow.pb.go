@@ -6,8 +6,6 @@ package types
 import (
 	types "example.org/changeover/x/changeover/types"
 	fmt "fmt"
-	_ "github.com/cosmos/cosmos-proto"
-	_ "github.com/cosmos/cosmos-sdk/types/tx/amino"
 	_ "github.com/cosmos/gogoproto/gogoproto"
 	proto "github.com/cosmos/gogoproto/proto"
 	github_com_cosmos_gogoproto_types "github.com/cosmos/gogoproto/types"
@@ -30,151 +28,6 @@ var _ = time.Kitchen
 // A compilation error at this line likely means your copy of the
 // proto package needs to be updated.
 const _ = proto.GoGoProtoPackageIsVersion3 // please upgrade the proto package
-
-// Terms name another chain, the provider, whose validators may opt in to sign this one. None of their stake there is at risk.
-type Terms struct {
-	// This chain's 07-tendermint client of the provider, against which everything is proven.
-	ClientId string `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
-	// The provider's chain id. No proof is taken while the client has another.
-	ChainId string `protobuf:"bytes,2,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
-	// The share of the provider's power that must be seated: for the swap, and afterwards to keep the alarm off. No default.
-	MinOptedIn types.Fraction `protobuf:"bytes,3,opt,name=min_opted_in,json=minOptedIn,proto3" json:"min_opted_in"`
-	// The fewest validators to swap to, or for a proof to leave. At least 1/power_cap, which is the default.
-	MinValidators int64 `protobuf:"varint,4,opt,name=min_validators,json=minValidators,proto3" json:"min_validators,omitempty"`
-	// The largest share that one seat may have. Default 1/5.
-	PowerCap types.Fraction `protobuf:"bytes,5,opt,name=power_cap,json=powerCap,proto3" json:"power_cap"`
-	// If there are any, only these operators are seated.
-	Allow []string `protobuf:"bytes,6,rep,name=allow,proto3" json:"allow,omitempty"`
-	// These operators are never seated.
-	Deny []string `protobuf:"bytes,7,rep,name=deny,proto3" json:"deny,omitempty"`
-	// How long a proof waits before it counts, so that a forged header can be reported. Default 1h.
-	Delay time.Duration `protobuf:"bytes,8,opt,name=delay,proto3,stdduration" json:"delay"`
-	// The most power that may move in a day, which is 24 steps. Default 1/4; at most 1/3.
-	DailyTurnover types.Fraction `protobuf:"bytes,9,opt,name=daily_turnover,json=dailyTurnover,proto3" json:"daily_turnover"`
-	// How old the newest proof of the provider's set may be before the alarm is raised. Default 24h.
-	MaxSilence time.Duration `protobuf:"bytes,10,opt,name=max_silence,json=maxSilence,proto3,stdduration" json:"max_silence"`
-	// The share of each block's fees and inflation that its signers' payees get, by power. Default none.
-	Pay types.Fraction `protobuf:"bytes,11,opt,name=pay,proto3" json:"pay"`
-	// How often seats move and absences are judged. Default 1h. A shorter one shortens the day, and is for rehearsals.
-	Step time.Duration `protobuf:"bytes,12,opt,name=step,proto3,stdduration" json:"step"`
-}
-
-func (m *Terms) Reset()         { *m = Terms{} }
-func (m *Terms) String() string { return proto.CompactTextString(m) }
-func (*Terms) ProtoMessage()    {}
-func (*Terms) Descriptor() ([]byte, []int) {
-	return fileDescriptor_06696d5ce2f70553, []int{0}
-}
-func (m *Terms) XXX_Unmarshal(b []byte) error {
-	return m.Unmarshal(b)
-}
-func (m *Terms) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
-	if deterministic {
-		return xxx_messageInfo_Terms.Marshal(b, m, deterministic)
-	} else {
-		b = b[:cap(b)]
-		n, err := m.MarshalToSizedBuffer(b)
-		if err != nil {
-			return nil, err
-		}
-		return b[:n], nil
-	}
-}
-func (m *Terms) XXX_Merge(src proto.Message) {
-	xxx_messageInfo_Terms.Merge(m, src)
-}
-func (m *Terms) XXX_Size() int {
-	return m.Size()
-}
-func (m *Terms) XXX_DiscardUnknown() {
-	xxx_messageInfo_Terms.DiscardUnknown(m)
-}
-
-var xxx_messageInfo_Terms proto.InternalMessageInfo
-
-func (m *Terms) GetClientId() string {
-	if m != nil {
-		return m.ClientId
-	}
-	return ""
-}
-
-func (m *Terms) GetChainId() string {
-	if m != nil {
-		return m.ChainId
-	}
-	return ""
-}
-
-func (m *Terms) GetMinOptedIn() types.Fraction {
-	if m != nil {
-		return m.MinOptedIn
-	}
-	return types.Fraction{}
-}
-
-func (m *Terms) GetMinValidators() int64 {
-	if m != nil {
-		return m.MinValidators
-	}
-	return 0
-}
-
-func (m *Terms) GetPowerCap() types.Fraction {
-	if m != nil {
-		return m.PowerCap
-	}
-	return types.Fraction{}
-}
-
-func (m *Terms) GetAllow() []string {
-	if m != nil {
-		return m.Allow
-	}
-	return nil
-}
-
-func (m *Terms) GetDeny() []string {
-	if m != nil {
-		return m.Deny
-	}
-	return nil
-}
-
-func (m *Terms) GetDelay() time.Duration {
-	if m != nil {
-		return m.Delay
-	}
-	return 0
-}
-
-func (m *Terms) GetDailyTurnover() types.Fraction {
-	if m != nil {
-		return m.DailyTurnover
-	}
-	return types.Fraction{}
-}
-
-func (m *Terms) GetMaxSilence() time.Duration {
-	if m != nil {
-		return m.MaxSilence
-	}
-	return 0
-}
-
-func (m *Terms) GetPay() types.Fraction {
-	if m != nil {
-		return m.Pay
-	}
-	return types.Fraction{}
-}
-
-func (m *Terms) GetStep() time.Duration {
-	if m != nil {
-		return m.Step
-	}
-	return 0
-}
 
 // Provider is what has been proven of a chain's validator set, through one client.
 type Provider struct {
@@ -200,7 +53,7 @@ func (m *Provider) Reset()         { *m = Provider{} }
 func (m *Provider) String() string { return proto.CompactTextString(m) }
 func (*Provider) ProtoMessage()    {}
 func (*Provider) Descriptor() ([]byte, []int) {
-	return fileDescriptor_06696d5ce2f70553, []int{1}
+	return fileDescriptor_06696d5ce2f70553, []int{0}
 }
 func (m *Provider) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -310,7 +163,7 @@ func (m *ProvenSet) Reset()         { *m = ProvenSet{} }
 func (m *ProvenSet) String() string { return proto.CompactTextString(m) }
 func (*ProvenSet) ProtoMessage()    {}
 func (*ProvenSet) Descriptor() ([]byte, []int) {
-	return fileDescriptor_06696d5ce2f70553, []int{2}
+	return fileDescriptor_06696d5ce2f70553, []int{1}
 }
 func (m *ProvenSet) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -393,7 +246,7 @@ func (m *ProvenMember) Reset()         { *m = ProvenMember{} }
 func (m *ProvenMember) String() string { return proto.CompactTextString(m) }
 func (*ProvenMember) ProtoMessage()    {}
 func (*ProvenMember) Descriptor() ([]byte, []int) {
-	return fileDescriptor_06696d5ce2f70553, []int{3}
+	return fileDescriptor_06696d5ce2f70553, []int{2}
 }
 func (m *ProvenMember) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -461,7 +314,7 @@ func (m *Entry) Reset()         { *m = Entry{} }
 func (m *Entry) String() string { return proto.CompactTextString(m) }
 func (*Entry) ProtoMessage()    {}
 func (*Entry) Descriptor() ([]byte, []int) {
-	return fileDescriptor_06696d5ce2f70553, []int{4}
+	return fileDescriptor_06696d5ce2f70553, []int{3}
 }
 func (m *Entry) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -563,7 +416,7 @@ func (m *EventSetProven) Reset()         { *m = EventSetProven{} }
 func (m *EventSetProven) String() string { return proto.CompactTextString(m) }
 func (*EventSetProven) ProtoMessage()    {}
 func (*EventSetProven) Descriptor() ([]byte, []int) {
-	return fileDescriptor_06696d5ce2f70553, []int{5}
+	return fileDescriptor_06696d5ce2f70553, []int{4}
 }
 func (m *EventSetProven) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -616,7 +469,7 @@ func (m *EventSetApplied) Reset()         { *m = EventSetApplied{} }
 func (m *EventSetApplied) String() string { return proto.CompactTextString(m) }
 func (*EventSetApplied) ProtoMessage()    {}
 func (*EventSetApplied) Descriptor() ([]byte, []int) {
-	return fileDescriptor_06696d5ce2f70553, []int{6}
+	return fileDescriptor_06696d5ce2f70553, []int{5}
 }
 func (m *EventSetApplied) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -672,7 +525,7 @@ func (m *EventOptInProven) Reset()         { *m = EventOptInProven{} }
 func (m *EventOptInProven) String() string { return proto.CompactTextString(m) }
 func (*EventOptInProven) ProtoMessage()    {}
 func (*EventOptInProven) Descriptor() ([]byte, []int) {
-	return fileDescriptor_06696d5ce2f70553, []int{7}
+	return fileDescriptor_06696d5ce2f70553, []int{6}
 }
 func (m *EventOptInProven) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -739,7 +592,7 @@ func (m *EventProofsDiscarded) Reset()         { *m = EventProofsDiscarded{} }
 func (m *EventProofsDiscarded) String() string { return proto.CompactTextString(m) }
 func (*EventProofsDiscarded) ProtoMessage()    {}
 func (*EventProofsDiscarded) Descriptor() ([]byte, []int) {
-	return fileDescriptor_06696d5ce2f70553, []int{8}
+	return fileDescriptor_06696d5ce2f70553, []int{7}
 }
 func (m *EventProofsDiscarded) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -791,7 +644,7 @@ func (m *EventUnseated) Reset()         { *m = EventUnseated{} }
 func (m *EventUnseated) String() string { return proto.CompactTextString(m) }
 func (*EventUnseated) ProtoMessage()    {}
 func (*EventUnseated) Descriptor() ([]byte, []int) {
-	return fileDescriptor_06696d5ce2f70553, []int{9}
+	return fileDescriptor_06696d5ce2f70553, []int{8}
 }
 func (m *EventUnseated) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -837,7 +690,7 @@ func (m *EventBarred) Reset()         { *m = EventBarred{} }
 func (m *EventBarred) String() string { return proto.CompactTextString(m) }
 func (*EventBarred) ProtoMessage()    {}
 func (*EventBarred) Descriptor() ([]byte, []int) {
-	return fileDescriptor_06696d5ce2f70553, []int{10}
+	return fileDescriptor_06696d5ce2f70553, []int{9}
 }
 func (m *EventBarred) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -881,7 +734,6 @@ func (m *EventBarred) GetAddress() string {
 }
 
 func init() {
-	proto.RegisterType((*Terms)(nil), "changeover.follow.v1.Terms")
 	proto.RegisterType((*Provider)(nil), "changeover.follow.v1.Provider")
 	proto.RegisterType((*ProvenSet)(nil), "changeover.follow.v1.ProvenSet")
 	proto.RegisterType((*ProvenMember)(nil), "changeover.follow.v1.ProvenMember")
@@ -897,196 +749,57 @@ func init() {
 func init() { proto.RegisterFile("changeover/follow/v1/follow.proto", fileDescriptor_06696d5ce2f70553) }
 
 var fileDescriptor_06696d5ce2f70553 = []byte{
-	// 1025 bytes of a gzipped FileDescriptorProto
-	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0x9c, 0x56, 0x4f, 0x6f, 0x1b, 0x45,
-	0x14, 0x8f, 0xbd, 0xfe, 0xb3, 0x1e, 0x27, 0x69, 0x19, 0xac, 0x76, 0x13, 0x84, 0x13, 0x2c, 0x21,
-	0x05, 0x24, 0x6c, 0x12, 0x24, 0x4a, 0x7b, 0xa9, 0xea, 0x24, 0x55, 0x4d, 0x41, 0x89, 0x36, 0x81,
-	0x03, 0x97, 0xd5, 0x78, 0xf7, 0xd9, 0x1e, 0x65, 0x77, 0x66, 0x35, 0x3b, 0xeb, 0x64, 0x3f, 0x02,
-	0x9c, 0x7a, 0xe4, 0x63, 0x70, 0xe0, 0xc0, 0x9d, 0x4b, 0xc5, 0xa9, 0x47, 0x4e, 0x80, 0x92, 0x03,
-	0x77, 0x3e, 0x01, 0x9a, 0xd9, 0xd9, 0xd8, 0x4e, 0xab, 0xd6, 0xed, 0x65, 0x35, 0x6f, 0xde, 0xfb,
-	0xbd, 0xf7, 0xe6, 0xfd, 0x7e, 0x33, 0x5a, 0xf4, 0x91, 0x3f, 0x21, 0x6c, 0x0c, 0x7c, 0x0a, 0xa2,
-	0x37, 0xe2, 0x61, 0xc8, 0xcf, 0x7b, 0xd3, 0x5d, 0xb3, 0xea, 0xc6, 0x82, 0x4b, 0x8e, 0x5b, 0xb3,
-	0x90, 0xae, 0x71, 0x4c, 0x77, 0x37, 0xdf, 0x23, 0x11, 0x65, 0xbc, 0xa7, 0xbf, 0x79, 0xe0, 0x66,
-	0x7b, 0x2e, 0xd7, 0x74, 0xb7, 0x37, 0x07, 0xcb, 0xfd, 0x1b, 0x3e, 0x4f, 0x22, 0x9e, 0x78, 0xda,
-	0xea, 0xe5, 0x86, 0x71, 0xb5, 0xc6, 0x7c, 0xcc, 0xf3, 0x7d, 0xb5, 0x2a, 0x12, 0x8e, 0x39, 0x1f,
-	0x87, 0xd0, 0xd3, 0xd6, 0x30, 0x1d, 0xf5, 0x82, 0x54, 0x10, 0x49, 0x39, 0x33, 0xfe, 0xad, 0x9b,
-	0x7e, 0x49, 0x23, 0x48, 0x24, 0x89, 0xe2, 0x3c, 0xa0, 0xf3, 0x5f, 0x05, 0x55, 0x4f, 0x41, 0x44,
-	0x09, 0xfe, 0x00, 0x35, 0xfc, 0x90, 0x02, 0x93, 0x1e, 0x0d, 0x9c, 0xd2, 0x76, 0x69, 0xa7, 0xe1,
-	0xda, 0xf9, 0xc6, 0x20, 0xc0, 0x1b, 0xc8, 0xf6, 0x27, 0x84, 0x32, 0xe5, 0x2b, 0x6b, 0x5f, 0x5d,
-	0xdb, 0x83, 0x00, 0x3f, 0x44, 0xab, 0x11, 0x65, 0x1e, 0x8f, 0x25, 0x04, 0x1e, 0x65, 0x8e, 0xb5,
-	0x5d, 0xda, 0x69, 0xee, 0xdd, 0xed, 0xce, 0x1d, 0x6e, 0xba, 0xdb, 0x7d, 0x2c, 0x88, 0xaf, 0xfa,
-	0xea, 0x57, 0x9e, 0xff, 0xb5, 0xb5, 0xe2, 0xa2, 0x88, 0xb2, 0x23, 0x85, 0x18, 0x30, 0xfc, 0x31,
-	0x5a, 0x57, 0x09, 0xa6, 0x24, 0xa4, 0x01, 0x91, 0x5c, 0x24, 0x4e, 0x65, 0xbb, 0xb4, 0x63, 0xb9,
-	0x6b, 0x11, 0x65, 0xdf, 0x5f, 0x6f, 0xe2, 0x07, 0xa8, 0x11, 0xf3, 0x73, 0x10, 0x9e, 0x4f, 0x62,
-	0xa7, 0xba, 0x4c, 0x11, 0x5b, 0xc7, 0xef, 0x93, 0x18, 0xb7, 0x50, 0x95, 0x28, 0x5a, 0x9c, 0xda,
-	0xb6, 0xb5, 0xd3, 0x70, 0x73, 0x03, 0x63, 0x54, 0x09, 0x80, 0x65, 0x4e, 0x5d, 0x6f, 0xea, 0x35,
-	0xbe, 0x8f, 0xaa, 0x01, 0x84, 0x24, 0x73, 0x6c, 0x5d, 0x61, 0xa3, 0x9b, 0x0f, 0xb0, 0x5b, 0x0c,
-	0xb0, 0x7b, 0x60, 0x06, 0xdc, 0xb7, 0x55, 0x8d, 0x9f, 0xff, 0xde, 0x2a, 0xb9, 0x39, 0x02, 0x1f,
-	0xa0, 0xf5, 0x80, 0xd0, 0x30, 0xf3, 0x64, 0x2a, 0x98, 0x6a, 0xc9, 0x69, 0x2c, 0xd3, 0xe5, 0x9a,
-	0x06, 0x9d, 0x1a, 0x0c, 0x3e, 0x40, 0xcd, 0x88, 0x5c, 0x78, 0x09, 0x0d, 0x81, 0xf9, 0xe0, 0xa0,
-	0xe5, 0xdb, 0x40, 0x11, 0xb9, 0x38, 0xc9, 0x61, 0xb8, 0x87, 0xac, 0x98, 0x64, 0x4e, 0x73, 0x99,
-	0x06, 0x54, 0x24, 0xbe, 0x87, 0x2a, 0x89, 0x84, 0xd8, 0x59, 0x5d, 0xbe, 0x9e, 0x06, 0x3c, 0xd8,
-	0xfb, 0xe3, 0xd7, 0xcf, 0xde, 0x5f, 0xcc, 0xaf, 0xf5, 0xf4, 0xd3, 0xbf, 0xbf, 0x7c, 0x7a, 0x67,
-	0x4e, 0xee, 0x8f, 0xf5, 0xbd, 0xd0, 0xae, 0xce, 0x6f, 0x16, 0xb2, 0x8f, 0x05, 0x9f, 0xd2, 0x00,
-	0xc4, 0x3b, 0xeb, 0xee, 0x10, 0x35, 0x63, 0xc1, 0xa7, 0xe0, 0x91, 0x91, 0x04, 0x61, 0x64, 0xb7,
-	0xf9, 0x52, 0xe3, 0xa7, 0x85, 0xe0, 0xf3, 0xce, 0x9f, 0xe9, 0x49, 0x69, 0xe0, 0x23, 0x85, 0xc3,
-	0x1f, 0x22, 0xa5, 0x45, 0x6f, 0x02, 0x74, 0x3c, 0x91, 0x5a, 0x79, 0x15, 0xb7, 0x11, 0x51, 0xf6,
-	0x44, 0x6f, 0xe0, 0x5d, 0x64, 0x25, 0x20, 0x8d, 0xde, 0xb6, 0xba, 0xaf, 0xba, 0xe8, 0x5d, 0x75,
-	0x14, 0x60, 0x27, 0x20, 0x5d, 0x15, 0x8b, 0xef, 0xa3, 0xfa, 0x39, 0xa1, 0x92, 0xb2, 0xb1, 0x53,
-	0x5b, 0x0e, 0x56, 0xc4, 0x2b, 0xa8, 0x80, 0x51, 0x9a, 0x40, 0xe0, 0xd4, 0x97, 0x84, 0x9a, 0x78,
-	0x7c, 0x17, 0xd5, 0xfd, 0x54, 0x7a, 0x7c, 0x34, 0xd2, 0xd2, 0xb5, 0xdd, 0x9a, 0x9f, 0xca, 0xa3,
-	0xd1, 0x08, 0x7f, 0x83, 0x6e, 0x49, 0x91, 0x26, 0x2a, 0xbf, 0x17, 0x83, 0xa0, 0x3c, 0x30, 0xba,
-	0x5c, 0x8a, 0xe4, 0xf5, 0x02, 0x7b, 0xac, 0xa1, 0x9d, 0x1f, 0xcb, 0xa8, 0x71, 0x5d, 0x1d, 0xdf,
-	0x41, 0x35, 0x33, 0xb8, 0x92, 0x1e, 0x9c, 0xb1, 0xf0, 0x57, 0xa8, 0xa2, 0x1e, 0x1a, 0x4d, 0xd9,
-	0xb2, 0xa4, 0x68, 0x84, 0xba, 0x93, 0x13, 0x92, 0x4c, 0x34, 0x9d, 0xab, 0xae, 0x5e, 0xe3, 0x3e,
-	0xaa, 0x47, 0x10, 0x0d, 0x41, 0xbf, 0x0c, 0xd6, 0x4e, 0x73, 0xaf, 0xf3, 0xba, 0xa9, 0x7c, 0xab,
-	0x43, 0x8d, 0xb6, 0x0b, 0x20, 0xfe, 0x12, 0xd5, 0x34, 0xe9, 0xcc, 0x50, 0xe9, 0xdc, 0xb8, 0x13,
-	0xfd, 0x90, 0xfb, 0x67, 0x03, 0x36, 0xe2, 0x06, 0x68, 0xa2, 0xf1, 0x26, 0xb2, 0x53, 0x96, 0x48,
-	0x72, 0x06, 0x81, 0x66, 0xd3, 0x76, 0xaf, 0xed, 0xce, 0x43, 0xb4, 0x3a, 0x5f, 0x52, 0x89, 0xf5,
-	0x0c, 0x32, 0x4f, 0xf7, 0x5f, 0xd2, 0xfd, 0xd7, 0xcf, 0x20, 0x7b, 0xa2, 0x8e, 0xd0, 0x42, 0x55,
-	0xfd, 0x18, 0xe9, 0x89, 0x58, 0x6e, 0x6e, 0x74, 0x7e, 0x2f, 0xa3, 0xea, 0x21, 0x93, 0x22, 0x53,
-	0x65, 0x78, 0x0c, 0x42, 0xbd, 0x74, 0xc5, 0x1d, 0x28, 0x6c, 0x7c, 0x1b, 0x59, 0x92, 0x8c, 0x8d,
-	0xfc, 0xd5, 0x12, 0xdf, 0x43, 0xf5, 0x38, 0x1d, 0x7a, 0x67, 0x90, 0x19, 0xd9, 0xdf, 0x3c, 0xcd,
-	0x71, 0x3a, 0x0c, 0xa9, 0xff, 0x14, 0xb2, 0xeb, 0xd3, 0xa4, 0xc3, 0xa7, 0x90, 0x2d, 0x74, 0x58,
-	0x59, 0xec, 0x70, 0x46, 0x65, 0x75, 0x81, 0xca, 0xd9, 0xe0, 0x6a, 0x6f, 0x35, 0x38, 0x67, 0x51,
-	0xca, 0xf6, 0x4c, 0xa9, 0x85, 0x38, 0xec, 0xb7, 0x16, 0x47, 0x0b, 0x55, 0xf5, 0xe8, 0xb5, 0x80,
-	0x2d, 0x37, 0x37, 0x3a, 0xfb, 0x68, 0xfd, 0x70, 0x0a, 0x4c, 0x9e, 0x80, 0xcc, 0xe9, 0x58, 0x78,
-	0x35, 0x4a, 0x8b, 0xaf, 0xc6, 0xec, 0x98, 0xe5, 0xf9, 0x63, 0x76, 0x0e, 0xd0, 0xad, 0x22, 0xc9,
-	0xa3, 0x38, 0x0e, 0x29, 0x04, 0xef, 0x92, 0x25, 0x41, 0xb7, 0x75, 0x96, 0xa3, 0x58, 0x0e, 0xd8,
-	0x9b, 0x9b, 0x99, 0x67, 0xbd, 0xfc, 0x6a, 0xd6, 0xad, 0x19, 0xeb, 0xb3, 0xa2, 0x95, 0x85, 0xa2,
-	0x03, 0xd4, 0xd2, 0x45, 0x8f, 0x05, 0xe7, 0xa3, 0xe4, 0x80, 0x26, 0x3e, 0x11, 0xc1, 0x1b, 0xfb,
-	0x17, 0x40, 0x12, 0xce, 0x4c, 0x59, 0x63, 0x75, 0x3e, 0x41, 0x6b, 0x3a, 0xd5, 0x77, 0x2c, 0x01,
-	0x22, 0x21, 0x50, 0x2c, 0x92, 0x20, 0x10, 0x90, 0x24, 0x45, 0x0a, 0x63, 0x76, 0xf6, 0x51, 0x53,
-	0x87, 0xf6, 0x89, 0x10, 0x10, 0xbc, 0x56, 0xc0, 0x73, 0x49, 0xca, 0x0b, 0x49, 0xfa, 0x5f, 0x3f,
-	0xbf, 0x6c, 0x97, 0x5e, 0x5c, 0xb6, 0x4b, 0xff, 0x5c, 0xb6, 0x4b, 0xcf, 0xae, 0xda, 0x2b, 0x2f,
-	0xae, 0xda, 0x2b, 0x7f, 0x5e, 0xb5, 0x57, 0x7e, 0xf8, 0x1c, 0x2e, 0x48, 0x14, 0x87, 0xd0, 0xe5,
-	0x62, 0x3c, 0xf7, 0x9f, 0xd4, 0xbb, 0xe8, 0xbd, 0xfc, 0x3b, 0x26, 0xb3, 0x18, 0x92, 0x61, 0x4d,
-	0x0b, 0xe8, 0x8b, 0xff, 0x03, 0x00, 0x00, 0xff, 0xff, 0xe6, 0x8a, 0xf5, 0xde, 0xb0, 0x09, 0x00,
-	0x00,
-}
-
-func (m *Terms) Marshal() (dAtA []byte, err error) {
-	size := m.Size()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBuffer(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Terms) MarshalTo(dAtA []byte) (int, error) {
-	size := m.Size()
-	return m.MarshalToSizedBuffer(dAtA[:size])
-}
-
-func (m *Terms) MarshalToSizedBuffer(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	n1, err1 := github_com_cosmos_gogoproto_types.StdDurationMarshalTo(m.Step, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdDuration(m.Step):])
-	if err1 != nil {
-		return 0, err1
-	}
-	i -= n1
-	i = encodeVarintFollow(dAtA, i, uint64(n1))
-	i--
-	dAtA[i] = 0x62
-	{
-		size, err := m.Pay.MarshalToSizedBuffer(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = encodeVarintFollow(dAtA, i, uint64(size))
-	}
-	i--
-	dAtA[i] = 0x5a
-	n3, err3 := github_com_cosmos_gogoproto_types.StdDurationMarshalTo(m.MaxSilence, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdDuration(m.MaxSilence):])
-	if err3 != nil {
-		return 0, err3
-	}
-	i -= n3
-	i = encodeVarintFollow(dAtA, i, uint64(n3))
-	i--
-	dAtA[i] = 0x52
-	{
-		size, err := m.DailyTurnover.MarshalToSizedBuffer(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = encodeVarintFollow(dAtA, i, uint64(size))
-	}
-	i--
-	dAtA[i] = 0x4a
-	n5, err5 := github_com_cosmos_gogoproto_types.StdDurationMarshalTo(m.Delay, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdDuration(m.Delay):])
-	if err5 != nil {
-		return 0, err5
-	}
-	i -= n5
-	i = encodeVarintFollow(dAtA, i, uint64(n5))
-	i--
-	dAtA[i] = 0x42
-	if len(m.Deny) > 0 {
-		for iNdEx := len(m.Deny) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Deny[iNdEx])
-			copy(dAtA[i:], m.Deny[iNdEx])
-			i = encodeVarintFollow(dAtA, i, uint64(len(m.Deny[iNdEx])))
-			i--
-			dAtA[i] = 0x3a
-		}
-	}
-	if len(m.Allow) > 0 {
-		for iNdEx := len(m.Allow) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Allow[iNdEx])
-			copy(dAtA[i:], m.Allow[iNdEx])
-			i = encodeVarintFollow(dAtA, i, uint64(len(m.Allow[iNdEx])))
-			i--
-			dAtA[i] = 0x32
-		}
-	}
-	{
-		size, err := m.PowerCap.MarshalToSizedBuffer(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = encodeVarintFollow(dAtA, i, uint64(size))
-	}
-	i--
-	dAtA[i] = 0x2a
-	if m.MinValidators != 0 {
-		i = encodeVarintFollow(dAtA, i, uint64(m.MinValidators))
-		i--
-		dAtA[i] = 0x20
-	}
-	{
-		size, err := m.MinOptedIn.MarshalToSizedBuffer(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = encodeVarintFollow(dAtA, i, uint64(size))
-	}
-	i--
-	dAtA[i] = 0x1a
-	if len(m.ChainId) > 0 {
-		i -= len(m.ChainId)
-		copy(dAtA[i:], m.ChainId)
-		i = encodeVarintFollow(dAtA, i, uint64(len(m.ChainId)))
-		i--
-		dAtA[i] = 0x12
-	}
-	if len(m.ClientId) > 0 {
-		i -= len(m.ClientId)
-		copy(dAtA[i:], m.ClientId)
-		i = encodeVarintFollow(dAtA, i, uint64(len(m.ClientId)))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
+	// 790 bytes of a gzipped FileDescriptorProto
+	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0x9c, 0x55, 0x3d, 0x8f, 0xdb, 0x46,
+	0x10, 0x3d, 0x8a, 0x94, 0x44, 0xed, 0x39, 0xb6, 0xb1, 0x10, 0x12, 0x5a, 0x41, 0x28, 0x85, 0x95,
+	0xd2, 0x90, 0x91, 0x03, 0xe4, 0xa3, 0x0a, 0x2c, 0xdf, 0x01, 0x56, 0x9c, 0xc0, 0x02, 0x9d, 0x34,
+	0x69, 0x84, 0x15, 0x39, 0xa4, 0x08, 0x51, 0xbb, 0xc4, 0x72, 0xc9, 0xb3, 0x7e, 0x42, 0x3a, 0x97,
+	0xf9, 0x29, 0xe9, 0xd3, 0xb8, 0x74, 0x99, 0x2a, 0x09, 0xee, 0xfe, 0x48, 0xc0, 0xd5, 0xf2, 0x44,
+	0xda, 0x86, 0x7d, 0x97, 0x6e, 0x67, 0x77, 0xde, 0x9b, 0x99, 0xf7, 0x46, 0x22, 0xfa, 0x3c, 0xd8,
+	0x10, 0x1a, 0x03, 0x2b, 0x81, 0x7b, 0x11, 0x4b, 0x53, 0x76, 0xe1, 0x95, 0x33, 0x75, 0x72, 0x33,
+	0xce, 0x04, 0xc3, 0xc3, 0x63, 0x8a, 0xab, 0x1e, 0xca, 0xd9, 0xc8, 0x6e, 0x00, 0xcb, 0x99, 0xd7,
+	0xc8, 0x91, 0xa8, 0xd1, 0x30, 0x66, 0x31, 0x93, 0x47, 0xaf, 0x3a, 0xa9, 0x5b, 0x3b, 0x66, 0x2c,
+	0x4e, 0xc1, 0x93, 0xd1, 0xba, 0x88, 0xbc, 0xb0, 0xe0, 0x44, 0x24, 0x8c, 0xaa, 0xf7, 0xf1, 0x9b,
+	0xef, 0x22, 0xd9, 0x41, 0x2e, 0xc8, 0x2e, 0x3b, 0x24, 0x38, 0x7f, 0xe8, 0xc8, 0x5c, 0x72, 0x56,
+	0x26, 0x21, 0x70, 0xfc, 0x29, 0x1a, 0x04, 0x69, 0x02, 0x54, 0xac, 0x92, 0xd0, 0xd2, 0x26, 0xda,
+	0x74, 0xe0, 0x9b, 0x87, 0x8b, 0x45, 0x88, 0x1f, 0x20, 0x33, 0xd8, 0x90, 0x84, 0x56, 0x6f, 0x1d,
+	0xf9, 0xd6, 0x97, 0xf1, 0x22, 0xc4, 0xe7, 0xe8, 0x34, 0xe3, 0xac, 0x84, 0x15, 0x89, 0x04, 0x70,
+	0x4b, 0x9f, 0x68, 0xd3, 0xd3, 0x87, 0x23, 0xf7, 0x50, 0xdb, 0xad, 0x6b, 0xbb, 0x3f, 0xd7, 0xb5,
+	0xe7, 0xe6, 0xab, 0xbf, 0xc7, 0x27, 0x2f, 0xff, 0x19, 0x6b, 0x3e, 0x92, 0xc0, 0x47, 0x15, 0x0e,
+	0x7f, 0x86, 0xd0, 0x2e, 0xa1, 0xab, 0x0d, 0x24, 0xf1, 0x46, 0x58, 0xc6, 0x44, 0x9b, 0x1a, 0xfe,
+	0x60, 0x97, 0xd0, 0x27, 0xf2, 0x02, 0xcf, 0x90, 0x9e, 0x83, 0xb0, 0xba, 0x92, 0x7d, 0xec, 0xbe,
+	0x4b, 0x45, 0xb7, 0x1a, 0x05, 0xe8, 0x73, 0x10, 0x7e, 0x95, 0x8b, 0xbf, 0x43, 0xfd, 0x0b, 0x92,
+	0x88, 0x84, 0xc6, 0x56, 0xef, 0x66, 0xb0, 0x3a, 0xbf, 0x82, 0x72, 0x88, 0x8a, 0x1c, 0x42, 0xab,
+	0x7f, 0x43, 0xa8, 0xca, 0xc7, 0x9f, 0xa0, 0x7e, 0x50, 0x88, 0x15, 0x8b, 0x22, 0xcb, 0x9c, 0x68,
+	0x53, 0xd3, 0xef, 0x05, 0x85, 0x78, 0x16, 0x45, 0xf8, 0x47, 0x74, 0x4f, 0xf0, 0x22, 0xaf, 0xf8,
+	0x57, 0x19, 0xf0, 0x84, 0x85, 0xd6, 0x40, 0x72, 0x3f, 0x78, 0x4b, 0xab, 0x33, 0xe5, 0xe3, 0x41,
+	0xaa, 0xdf, 0x2b, 0xa9, 0xee, 0xd6, 0xd8, 0xa5, 0x84, 0x3a, 0xbf, 0x75, 0xd0, 0xe0, 0xba, 0x3a,
+	0xfe, 0x18, 0xf5, 0x94, 0x70, 0x9a, 0x14, 0x4e, 0x45, 0xf8, 0x5b, 0x64, 0x54, 0x9e, 0x4b, 0xcb,
+	0x6e, 0x6a, 0x8a, 0x44, 0x60, 0x8c, 0x8c, 0x0d, 0xc9, 0x37, 0xd2, 0xce, 0x3b, 0xbe, 0x3c, 0xe3,
+	0x39, 0xea, 0xef, 0x60, 0xb7, 0x06, 0x9e, 0x5b, 0xc6, 0x44, 0x9f, 0x9e, 0x3e, 0x74, 0xde, 0xa7,
+	0xca, 0x4f, 0x32, 0x75, 0x6e, 0x54, 0xc4, 0x7e, 0x0d, 0xc4, 0x5f, 0xa3, 0x9e, 0x34, 0x9d, 0x2a,
+	0x2b, 0xad, 0x26, 0x45, 0x39, 0x73, 0xe7, 0x29, 0x0b, 0xb6, 0x0b, 0x1a, 0x31, 0x05, 0x54, 0xd9,
+	0x78, 0x84, 0xcc, 0x82, 0xe6, 0x82, 0x6c, 0x21, 0x94, 0x6e, 0x9a, 0xfe, 0x75, 0xec, 0x7c, 0x8f,
+	0xee, 0x34, 0x4b, 0x56, 0xcb, 0xba, 0x85, 0xfd, 0x4a, 0xf6, 0xaf, 0xc9, 0xfe, 0xfb, 0x5b, 0xd8,
+	0x3f, 0xa9, 0x46, 0x18, 0xa2, 0x6e, 0xc6, 0x2e, 0x80, 0x4b, 0x45, 0x74, 0xff, 0x10, 0x38, 0x7f,
+	0x76, 0x50, 0xf7, 0x9c, 0x0a, 0xbe, 0xaf, 0xca, 0xb0, 0x0c, 0x38, 0x11, 0x8c, 0xd7, 0xbf, 0x81,
+	0x3a, 0xc6, 0xf7, 0x91, 0x2e, 0x48, 0xac, 0xd6, 0xbf, 0x3a, 0xe2, 0x6f, 0x50, 0x3f, 0x2b, 0xd6,
+	0xab, 0x2d, 0xec, 0xd5, 0xda, 0xbf, 0x39, 0xcd, 0xb2, 0x58, 0xa7, 0x49, 0xf0, 0x14, 0xf6, 0xd7,
+	0xd3, 0x14, 0xeb, 0xa7, 0xb0, 0x6f, 0x75, 0x68, 0xb4, 0x3b, 0x3c, 0x5a, 0xd9, 0x6d, 0x59, 0x79,
+	0x14, 0xae, 0x77, 0x2b, 0xe1, 0xac, 0xf6, 0x2a, 0x9b, 0xc7, 0x4d, 0xad, 0x97, 0xc3, 0xbc, 0xf5,
+	0x72, 0x0c, 0x51, 0x57, 0x4a, 0x2f, 0x17, 0x58, 0xf7, 0x0f, 0x81, 0xf3, 0x18, 0xdd, 0x3d, 0x2f,
+	0x81, 0x8a, 0xe7, 0x20, 0x0e, 0x76, 0xb4, 0xfe, 0x35, 0xb4, 0xf6, 0xbf, 0xc6, 0x71, 0xcc, 0x4e,
+	0x73, 0x4c, 0xe7, 0x0c, 0xdd, 0xab, 0x49, 0x1e, 0x65, 0x59, 0x9a, 0x40, 0xf8, 0x7f, 0x58, 0x72,
+	0x74, 0x5f, 0xb2, 0x3c, 0xcb, 0xc4, 0x82, 0x7e, 0xb8, 0x99, 0xa6, 0xeb, 0x9d, 0x77, 0xbb, 0xae,
+	0x1f, 0x5d, 0x3f, 0x16, 0x35, 0x5a, 0x45, 0x17, 0x68, 0x28, 0x8b, 0x2e, 0x39, 0x63, 0x51, 0x7e,
+	0x96, 0xe4, 0x01, 0xe1, 0xe1, 0x07, 0xfb, 0xe7, 0x40, 0x72, 0x46, 0x55, 0x59, 0x15, 0x39, 0x5f,
+	0xa0, 0x8f, 0x24, 0xd5, 0x2f, 0x34, 0x07, 0x22, 0x20, 0xac, 0x5c, 0x24, 0x61, 0xc8, 0x21, 0xcf,
+	0x6b, 0x0a, 0x15, 0x3a, 0x8f, 0xd1, 0xa9, 0x4c, 0x9d, 0x13, 0xce, 0x21, 0x7c, 0xef, 0x02, 0x37,
+	0x48, 0x3a, 0x2d, 0x92, 0xf9, 0x0f, 0xaf, 0x2e, 0x6d, 0xed, 0xf5, 0xa5, 0xad, 0xfd, 0x7b, 0x69,
+	0x6b, 0x2f, 0xaf, 0xec, 0x93, 0xd7, 0x57, 0xf6, 0xc9, 0x5f, 0x57, 0xf6, 0xc9, 0xaf, 0x5f, 0xc2,
+	0x0b, 0xb2, 0xcb, 0x52, 0x70, 0x19, 0x8f, 0x1b, 0xdf, 0x25, 0xef, 0x85, 0xf7, 0xf6, 0xb7, 0x4e,
+	0xec, 0x33, 0xc8, 0xd7, 0x3d, 0xb9, 0x40, 0x5f, 0xfd, 0x17, 0x00, 0x00, 0xff, 0xff, 0x9e, 0x1c,
+	0x2b, 0xfc, 0x0d, 0x07, 0x00, 0x00,
 }
 
 func (m *Provider) Marshal() (dAtA []byte, err error) {
@@ -1109,12 +822,12 @@ func (m *Provider) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	_ = i
 	var l int
 	_ = l
-	n8, err8 := github_com_cosmos_gogoproto_types.StdDurationMarshalTo(m.TrustingPeriod, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdDuration(m.TrustingPeriod):])
-	if err8 != nil {
-		return 0, err8
+	n1, err1 := github_com_cosmos_gogoproto_types.StdDurationMarshalTo(m.TrustingPeriod, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdDuration(m.TrustingPeriod):])
+	if err1 != nil {
+		return 0, err1
 	}
-	i -= n8
-	i = encodeVarintFollow(dAtA, i, uint64(n8))
+	i -= n1
+	i = encodeVarintFollow(dAtA, i, uint64(n1))
 	i--
 	dAtA[i] = 0x4a
 	if m.CutOff {
@@ -1168,12 +881,12 @@ func (m *Provider) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	n12, err12 := github_com_cosmos_gogoproto_types.StdTimeMarshalTo(m.ProveAfter, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdTime(m.ProveAfter):])
-	if err12 != nil {
-		return 0, err12
+	n5, err5 := github_com_cosmos_gogoproto_types.StdTimeMarshalTo(m.ProveAfter, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdTime(m.ProveAfter):])
+	if err5 != nil {
+		return 0, err5
 	}
-	i -= n12
-	i = encodeVarintFollow(dAtA, i, uint64(n12))
+	i -= n5
+	i = encodeVarintFollow(dAtA, i, uint64(n5))
 	i--
 	dAtA[i] = 0x1a
 	if len(m.ChainId) > 0 {
@@ -1254,12 +967,12 @@ func (m *ProvenSet) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	n14, err14 := github_com_cosmos_gogoproto_types.StdTimeMarshalTo(m.Time, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdTime(m.Time):])
-	if err14 != nil {
-		return 0, err14
+	n7, err7 := github_com_cosmos_gogoproto_types.StdTimeMarshalTo(m.Time, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdTime(m.Time):])
+	if err7 != nil {
+		return 0, err7
 	}
-	i -= n14
-	i = encodeVarintFollow(dAtA, i, uint64(n14))
+	i -= n7
+	i = encodeVarintFollow(dAtA, i, uint64(n7))
 	i--
 	dAtA[i] = 0x12
 	if m.Height != 0 {
@@ -1330,12 +1043,12 @@ func (m *Entry) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	n15, err15 := github_com_cosmos_gogoproto_types.StdTimeMarshalTo(m.Time, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdTime(m.Time):])
-	if err15 != nil {
-		return 0, err15
+	n8, err8 := github_com_cosmos_gogoproto_types.StdTimeMarshalTo(m.Time, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdTime(m.Time):])
+	if err8 != nil {
+		return 0, err8
 	}
-	i -= n15
-	i = encodeVarintFollow(dAtA, i, uint64(n15))
+	i -= n8
+	i = encodeVarintFollow(dAtA, i, uint64(n8))
 	i--
 	dAtA[i] = 0x42
 	if m.Refused {
@@ -1631,52 +1344,6 @@ func encodeVarintFollow(dAtA []byte, offset int, v uint64) int {
 	dAtA[offset] = uint8(v)
 	return base
 }
-func (m *Terms) Size() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.ClientId)
-	if l > 0 {
-		n += 1 + l + sovFollow(uint64(l))
-	}
-	l = len(m.ChainId)
-	if l > 0 {
-		n += 1 + l + sovFollow(uint64(l))
-	}
-	l = m.MinOptedIn.Size()
-	n += 1 + l + sovFollow(uint64(l))
-	if m.MinValidators != 0 {
-		n += 1 + sovFollow(uint64(m.MinValidators))
-	}
-	l = m.PowerCap.Size()
-	n += 1 + l + sovFollow(uint64(l))
-	if len(m.Allow) > 0 {
-		for _, s := range m.Allow {
-			l = len(s)
-			n += 1 + l + sovFollow(uint64(l))
-		}
-	}
-	if len(m.Deny) > 0 {
-		for _, s := range m.Deny {
-			l = len(s)
-			n += 1 + l + sovFollow(uint64(l))
-		}
-	}
-	l = github_com_cosmos_gogoproto_types.SizeOfStdDuration(m.Delay)
-	n += 1 + l + sovFollow(uint64(l))
-	l = m.DailyTurnover.Size()
-	n += 1 + l + sovFollow(uint64(l))
-	l = github_com_cosmos_gogoproto_types.SizeOfStdDuration(m.MaxSilence)
-	n += 1 + l + sovFollow(uint64(l))
-	l = m.Pay.Size()
-	n += 1 + l + sovFollow(uint64(l))
-	l = github_com_cosmos_gogoproto_types.SizeOfStdDuration(m.Step)
-	n += 1 + l + sovFollow(uint64(l))
-	return n
-}
-
 func (m *Provider) Size() (n int) {
 	if m == nil {
 		return 0
@@ -1905,434 +1572,6 @@ func sovFollow(x uint64) (n int) {
 }
 func sozFollow(x uint64) (n int) {
 	return sovFollow(uint64((x << 1) ^ uint64((int64(x) >> 63))))
-}
-func (m *Terms) Unmarshal(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return ErrIntOverflowFollow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Terms: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Terms: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClientId", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowFollow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return ErrInvalidLengthFollow
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return ErrInvalidLengthFollow
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ClientId = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChainId", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowFollow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return ErrInvalidLengthFollow
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return ErrInvalidLengthFollow
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ChainId = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinOptedIn", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowFollow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return ErrInvalidLengthFollow
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return ErrInvalidLengthFollow
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if err := m.MinOptedIn.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinValidators", wireType)
-			}
-			m.MinValidators = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowFollow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinValidators |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PowerCap", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowFollow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return ErrInvalidLengthFollow
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return ErrInvalidLengthFollow
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if err := m.PowerCap.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Allow", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowFollow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return ErrInvalidLengthFollow
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return ErrInvalidLengthFollow
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Allow = append(m.Allow, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Deny", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowFollow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return ErrInvalidLengthFollow
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return ErrInvalidLengthFollow
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Deny = append(m.Deny, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 8:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Delay", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowFollow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return ErrInvalidLengthFollow
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return ErrInvalidLengthFollow
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if err := github_com_cosmos_gogoproto_types.StdDurationUnmarshal(&m.Delay, dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DailyTurnover", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowFollow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return ErrInvalidLengthFollow
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return ErrInvalidLengthFollow
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if err := m.DailyTurnover.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 10:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxSilence", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowFollow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return ErrInvalidLengthFollow
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return ErrInvalidLengthFollow
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if err := github_com_cosmos_gogoproto_types.StdDurationUnmarshal(&m.MaxSilence, dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pay", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowFollow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return ErrInvalidLengthFollow
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return ErrInvalidLengthFollow
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if err := m.Pay.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 12:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Step", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowFollow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return ErrInvalidLengthFollow
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return ErrInvalidLengthFollow
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if err := github_com_cosmos_gogoproto_types.StdDurationUnmarshal(&m.Step, dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := skipFollow(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return ErrInvalidLengthFollow
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
 }
 func (m *Provider) Unmarshal(dAtA []byte) error {
 	l := len(dAtA)

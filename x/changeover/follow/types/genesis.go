@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.org/changeover/handoff"
+	"example.org/changeover/handoff/following"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -69,8 +69,8 @@ func (g GenesisState) validateSeating(s Seating) error {
 		return fmt.Errorf("there are no proofs of %s by %s", s.Terms.ChainId, s.Terms.ClientId)
 	case s.InPower && g.Pace == nil:
 		return errors.New("it is in power, and there is no pace")
-	case s.InPower && (seats.Validate() != nil || seats.Total() != handoff.WholePower):
-		return fmt.Errorf("its seats must be a set whose powers add up to %d", handoff.WholePower)
+	case s.InPower && (seats.Validate() != nil || seats.Total() != following.WholePower):
+		return fmt.Errorf("its seats must be a set whose powers add up to %d", following.WholePower)
 	}
 	return nil
 }

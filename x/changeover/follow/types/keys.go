@@ -2,12 +2,7 @@
 // None of that chain's stake is at risk for what they sign here.
 package types
 
-import (
-	"fmt"
-
-	"github.com/cosmos/cosmos-sdk/types/address"
-	"github.com/cosmos/cosmos-sdk/types/bech32"
-)
+import "example.org/changeover/x/changeover/follow/terms"
 
 const (
 	// ModuleName is the module's name in genesis files and on the command line. Its state is in x/changeover's store.
@@ -22,13 +17,7 @@ const (
 )
 
 // OperatorBytes reads an operator's address, whatever the provider's prefix.
-func OperatorBytes(operator string) ([]byte, error) {
-	_, raw, err := bech32.DecodeAndConvert(operator)
-	if err != nil || len(raw) == 0 || len(raw) > address.MaxAddrLen {
-		return nil, fmt.Errorf("%q is not an operator's address", operator)
-	}
-	return raw, nil
-}
+func OperatorBytes(operator string) ([]byte, error) { return terms.OperatorBytes(operator) }
 
 // RecordKey is where the provider's staking module keeps an operator's validator.
 func RecordKey(operator string) ([]byte, error) { return operatorKey(recordPrefix, operator) }

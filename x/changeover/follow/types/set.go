@@ -14,11 +14,12 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/follow/terms"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
-// MaxMembers is the largest set that can be followed. It bounds the work of a block.
-const MaxMembers = 1000
+// MaxMembers is the largest set that can be followed.
+const MaxMembers = terms.MaxMembers
 
 // MaxListingBytes bounds a listing that the chain keeps.
 const MaxListingBytes = 2048

@@ -10,6 +10,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/handoff/following"
 	"example.org/changeover/x/changeover/follow/types"
 	changeover "example.org/changeover/x/changeover/types"
 )
@@ -61,13 +62,13 @@ func (k *Keeper) seat(ctx sdk.Context, s types.Seating, p *proofs, attendance ch
 		roll := rollOf(ctx, attendance, candidates, barred)
 		// A set from before the client was cut off may be the forgery that did it, so no step is taken towards one.
 		roll.Held = roll.Held || p.CutOff || p.Set != nil && !p.Set.Proven.Time.After(p.ProveAfter)
-		roll.Superseded = p.setIsRipe(ctx, s.Terms.Rules())
+		roll.Superseded = p.setIsRipe(ctx, types.RulesOf(s.Terms))
 		if seats, err = k.move(ctx, s.Terms, seats, roll, unproven); err != nil {
 			return err
 		}
 	} else {
 		// A swap goes straight to the target: linked chains are brought its header.
-		if seats = candidates.Only(attendance.Ready).Capped(s.Terms.Rules().Cap); int64(len(seats)) > s.PeakReady {
+		if seats = following.Capped(candidates.Only(attendance.Ready), types.RulesOf(s.Terms).Cap); int64(len(seats)) > s.PeakReady {
 			s.PeakReady, s.PeakTime = int64(len(seats)), ctx.BlockTime()
 		}
 	}
@@ -106,7 +107,7 @@ func (p *proofs) nominate(s *types.Seating) {
 	s.Expected = changeover.ValidatorsOf(handoff.Set(nil).Apply(listed).Without(candidates.Addresses()))
 }
 
-func rollOf(ctx sdk.Context, attendance changeover.Attendance, candidates handoff.Set, barred handoff.AddressSet) handoff.Roll {
+func rollOf(ctx sdk.Context, attendance changeover.Attendance, candidates handoff.Set, barred handoff.AddressSet) following.Roll {
 	absent := handoff.AddressSet{}
 	for _, vote := range ctx.VoteInfos() {
 		if vote.BlockIdFlag == cmtproto.BlockIDFlagAbsent {
@@ -117,14 +118,14 @@ func rollOf(ctx sdk.Context, attendance changeover.Attendance, candidates handof
 	if attendance.Planned == nil {
 		maps.Copy(absent, attendance.Shed)
 	}
-	return handoff.Roll{
+	return following.Roll{
 		Now: now(ctx), Candidates: candidates, Absent: absent, Barred: barred, Shed: attendance.Shed, Held: attendance.Held,
 		Ready: attendance.Ready, Heartbeats: attendance.Heartbeats, Earliest: attendance.Earliest, Live: attendance.Live,
 	}
 }
 
 // move gives the seats in power after this block.
-func (k *Keeper) move(ctx sdk.Context, terms types.Terms, seats handoff.Set, roll handoff.Roll, awaitsStakes bool) (handoff.Set, error) {
+func (k *Keeper) move(ctx sdk.Context, terms types.Terms, seats handoff.Set, roll following.Roll, awaitsStakes bool) (handoff.Set, error) {
 	was, err := k.pace.Get(ctx)
 	if err != nil {
 		return nil, err
@@ -136,7 +137,7 @@ func (k *Keeper) move(ctx sdk.Context, terms types.Terms, seats handoff.Set, rol
 	}
 	// Each set may await stakes anew, so the step's own wait is bounded too.
 	roll.Superseded = roll.Superseded || awaitsStakes && ctx.BlockTime().Sub(was.Stepped)-terms.Step < terms.MaxHeaderAge()
-	next := was.Seats(seats).Next(terms.Rules(), roll)
+	next := was.Seats(seats).Next(types.RulesOf(terms), roll)
 	for _, m := range seats {
 		if _, absent := next.Suspended[m.Address]; absent && !next.Set.Has(m.Address) {
 			err = errors.Join(err, ctx.EventManager().EmitTypedEvent(&types.EventUnseated{Address: sdk.ConsAddress(m.Address[:]).String()}))

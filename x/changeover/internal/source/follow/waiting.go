@@ -11,6 +11,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/handoff/following"
 	"example.org/changeover/x/changeover/follow/types"
 )
 
@@ -55,7 +56,7 @@ func (k *Keeper) endWaits(ctx sdk.Context, p *proofs, seatings []types.Seating) 
 	} else if cutOff {
 		return nil
 	}
-	rules := seatings[0].Terms.Rules()
+	rules := types.RulesOf(seatings[0].Terms)
 	var ripe, unripe []types.Entry
 	var due, fresh bool
 	for _, entry := range p.waiting {
@@ -90,7 +91,7 @@ func (k *Keeper) endWaits(ctx sdk.Context, p *proofs, seatings []types.Seating) 
 	return errors.Join(err, k.saveApplied(ctx, p, before, ripe, refused))
 }
 
-func (p *proofs) setIsRipe(ctx sdk.Context, rules handoff.Following) bool {
+func (p *proofs) setIsRipe(ctx sdk.Context, rules following.Rules) bool {
 	return p.Waiting != nil && rules.Waited(handoff.BlockInfo(p.Waiting.Proven), now(ctx))
 }
 

@@ -1,8 +1,10 @@
-package handoff
+package following
 
 import (
 	"cmp"
 	"slices"
+
+	"example.org/changeover/handoff"
 )
 
 // WholePower is the total of a capped set. With one total for all such sets, a power is a share, and what moves between two is exact.
@@ -11,27 +13,27 @@ const WholePower = 720_720_000
 
 // Capped gives each member its share of [WholePower], but none more than the limit: the excess goes to the others, by power.
 // If they are too few for that, the limit is an equal share. One whose share rounds to nothing is left out.
-func (s Set) Capped(limit Fraction) Set {
+func Capped(s handoff.Set, limit handoff.Fraction) handoff.Set {
 	if len(s) == 0 {
 		return nil
 	}
 	most := max(limit.Of(WholePower), (WholePower-1)/int64(len(s))+1)
-	rest := Set(slices.SortedStableFunc(slices.Values(s), func(a, b Member) int { return cmp.Compare(b.Power, a.Power) }))
+	rest := handoff.Set(slices.SortedStableFunc(slices.Values(s), func(a, b handoff.Member) int { return cmp.Compare(b.Power, a.Power) }))
 	left, weight := int64(WholePower), s.Total()
-	var seats []Member
-	for (Fraction{rest[0].Power, weight}).Compare(Fraction{most, left}) > 0 {
+	var seats []handoff.Member
+	for (handoff.Fraction{Numerator: rest[0].Power, Denominator: weight}).Compare(handoff.Fraction{Numerator: most, Denominator: left}) > 0 {
 		seat := rest[0]
 		left, weight, rest = left-most, weight-seat.Power, rest[1:]
 		seat.Power = most
 		seats = append(seats, seat)
 	}
-	return Set(nil).Apply(append(seats, apportion(left, rest)...))
+	return handoff.Set(nil).Apply(append(seats, apportion(left, rest)...))
 }
 
 // refilled brings what is left of a capped set back to [WholePower]. It takes nothing from any seat, even one that is above
 // the limit since there were too few, so no more power moves than was removed. One that is changing keys has one limit for all its seats.
-func (s Set) refilled(limit Fraction, operatorOf func(Address) string) Set {
-	seatsOf := map[string]Set{}
+func refilled(s handoff.Set, limit handoff.Fraction, operatorOf func(handoff.Address) string) handoff.Set {
+	seatsOf := map[string]handoff.Set{}
 	for _, m := range s {
 		operator := string(m.Address[:])
 		if operatorOf != nil {
@@ -39,20 +41,20 @@ func (s Set) refilled(limit Fraction, operatorOf func(Address) string) Set {
 		}
 		seatsOf[operator] = append(seatsOf[operator], m)
 	}
-	var operators, seats []Member
+	var operators, seats []handoff.Member
 	most := limit.Of(WholePower)
 	for operator, own := range seatsOf {
-		operators, most = append(operators, Member{Address: own[0].Address, Key: operator, Power: own.Total()}), max(most, own.Total())
+		operators, most = append(operators, handoff.Member{Address: own[0].Address, Key: operator, Power: own.Total()}), max(most, own.Total())
 	}
-	for _, operator := range NewSet(operators...).Capped(Fraction{most, WholePower}) {
+	for _, operator := range Capped(handoff.NewSet(operators...), handoff.Fraction{Numerator: most, Denominator: WholePower}) {
 		seats = append(seats, apportion(operator.Power, seatsOf[operator.Key])...)
 	}
-	return NewSet(seats...)
+	return handoff.NewSet(seats...)
 }
 
 // Toward moves at most that much power on the straight way to a target with the same total.
-func (s Set) Toward(target Set, most int64) Set {
-	var gains, losses Set
+func Toward(s handoff.Set, target handoff.Set, most int64) handoff.Set {
+	var gains, losses handoff.Set
 	for _, m := range s.ChangesTo(target) {
 		old, _ := s.Find(m.Address)
 		if m.Power -= old.Power; m.Power > 0 {
@@ -76,12 +78,12 @@ func (s Set) Toward(target Set, most int64) Set {
 }
 
 // apportion shares all of an amount by power. It rounds running totals, so no part is out by a whole unit.
-func apportion(amount int64, among []Member) []Member {
-	parts, total := slices.Clone(among), Set(among).Total()
+func apportion(amount int64, among []handoff.Member) []handoff.Member {
+	parts, total := slices.Clone(among), handoff.Set(among).Total()
 	var weight, given int64
 	for i, m := range among {
 		weight += m.Power
-		parts[i].Power = Fraction{weight, total}.Of(amount) - given
+		parts[i].Power = handoff.Fraction{Numerator: weight, Denominator: total}.Of(amount) - given
 		given += parts[i].Power
 	}
 	return parts
