@@ -351,6 +351,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [No standby with a local key](no-standby-with-a-local-key.md)
 - [Code 0 means committed](code-0-means-committed.md) (V55, V58, V75, V172, V173)
 - [Changing hands on the SDK's own start command](stock-start.md)
+- [Rehearsing from before a chain adopts](rehearsing-before-adoption.md)
 - [Only a quorum's word makes a state the latest](a-quorum-for-the-latest.md)
 - [A node that cannot check its clock goes by the latest that it has heard](the-latest-clock.md)
 - [The tests that went with their mechanisms](tests-that-went-with-their-mechanisms.md), an internal review

@@ -11,4 +11,10 @@ That recurs in each turn of the set, until they come or their source removes the
 
 **Left to try.** [Two designs](shedding-on-notice.md#breaking-up-a-run-with-no-cost-in-safety) would break such runs up.
 
+**Looked at again, for stock nodes, and not built.** The gate has only two moves, and each breaks a promise. So a fix must be in the seating, and must change the set after L+1, which 5.2 forbids. Three more designs were worked through on paper:
+
+- *Take each absent validator out for one block, two blocks apart.* CometBFT files a returning key behind all others, so their turns spread. But each such block has a lower threshold for a fork, the run may come before the 2n blocks are over, and unequal powers shuffle into new runs.
+- *Seat present newcomers early by default.* That is safe, and protects only the first three heights.
+- *Shorter timers in the daemon.* CometBFT reads them with no lock, so they can only be set at the start. Without their rise from round to round, 15 in a row still take 60 s.
+
 **Test.** `TestAbsentProposersThatTheGateLetsThroughDisruptForAMinuteAtMost` is marked for "after its patience".

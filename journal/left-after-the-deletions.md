@@ -10,20 +10,15 @@ This lists, as of 10 January 2027, what the work since 0.3.0 left undone or untr
 | A list's adopter links 14,000 of our lines | [16,007](public-wiring.md#the-size), before the module kept past sets |
 | The four promises on stock nodes | M110 and C91 break two of them. |
 | A stock handoff costs one block at most | [Only `demo.toml`](stock-start.md#rehearsals) met that. Three other scenarios passed at a light load alone. |
-| Hermes crosses a handoff on SDK 0.50 | Its one run failed, on three cores with no full node: 48 of 462 packets stayed pending, and 4 payments were refused for an unknown cause. `make sdk50-test` is not in CI. |
 | Wallets show the true yield | They can ask for it. [An unmodified one](stale-proposals.md) still shows too much. |
 | No slower than 0.3.0 | [Not shown.](where-the-time-goes.md) The host withheld more from the new code's runs, and nothing after 9cabf143 was timed. |
 
 ## Stock nodes
 
-- With only the side program, heartbeats get no room in a full mempool.
-- A stock daemon has no `opt-in`, so a courier must prove that. A `noise://` signer gets no heartbeats, and the doctor says so.
+- A `noise://` signer gets no heartbeats, and the doctor says so.
 - Only couriers send `MsgKeepHandoff`. No whole rehearsal has crossed on pruned nodes with no full node.
-- `rehearse --daemon` with a stock binary passed once by hand. `--state` with one was not run, and a team cannot yet rehearse from before it adopts.
-- A chain that links no `node`, sets its own proposal handler and still passes `DefaultHandlers` loses that handler. The conformance test misses it if the handler only filters.
 - SDK 0.54 and 0.55 have no release that asks for low versions. That needs a folder like `families/module53` for each.
 - The lab restarts a stock joiner that exits during a partition, whatever the cause, so it could hide a crash of the sender.
-- The stay with 15 s blocks has only unit tests. It has no limit now, while `NoticeLapsed` was sized for a stay of 40 s, and nobody has checked the two together.
 
 ## Proposals
 

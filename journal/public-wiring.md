@@ -33,7 +33,17 @@ None of these was built.
 Every chain of 0.3.0 imports `node`, which reads private fields anyway. So `internal/compat` offers the wiring what the application has left out, through `wired.Insides`, which is nil in any other program.
 That also serves applications whose constructor we cannot edit, such as Interchain Security's. It cannot make two builds of one application disagree: where it fills something in, the other build is refused, and it refuses a handler that is set and not declared.
 
-Without the node, nothing can see that `DefaultHandlers` is a lie. Conformance asks a copy of BaseApp from before `Load` for a proposal, and for its verdict on junk. It so finds a handler that adds transactions, or judges them. It does not find one that only filters them, and a chain that skips the test is not told at all.
+## A handler that is set and not declared
+
+Without the node, nothing at first could see that `DefaultHandlers` was a lie. Conformance asked a copy of BaseApp for a proposal, and for its verdict on junk (419817b1). It missed a handler that only filters, and a chain that skipped the test was not told at all.
+
+| Option | Why not, or why |
+|---|---|
+| Call the copy of BaseApp in place of the handler | Nothing would be replaced. But the copy has its own state for proposals, and cannot be told that it has less gas. |
+| A marker handler, set by BaseApp's first option, and a trial proposal to see whether it is still there | It is wholly public. It costs each adopter a second line, in the right place, and can run only once the state is loaded. |
+| **Look in BaseApp for a value of the handler's public type, and read which function made it** | It is the one look at private state that is left. It names no field, so it passes on the renamed copies, and it can only refuse a start. A fork that keeps its handlers behind a pointer goes unchecked. |
+
+The third took the place of both the conformance check and the node's own. It also finds the SDK's default with a selector of the application's, because the compiler copies that closure into the function that asks for it. A build with inlining off misses that one case.
 
 ## A wrong guess
 
@@ -66,8 +76,13 @@ The response was then a placeholder with no fields. From 0.53 on, the command li
 
 Rehearsing it found two things in the lab. Its links open without the proofs that ibc-go wanted before 8.5, so the test's wasmd has 8.8. And the audit took a client's id from a response that is empty in v8.
 
-**Hermes has not passed on 0.50.** It ran once, in `lab/interop`'s scenario, with 19 processes on three cores and no full node. The chain changed hands and both links followed, but 48 of 462 packets were still pending after the drain, and the audit failed.
-Hermes's log said that a height was `not available`, which is what a stock chain's full node is for. Four payments were refused too, which was not looked into.
+**Hermes failed its first run on 0.50,** with 19 processes on three cores and no full node: 48 of 462 packets stayed pending, and four payments were refused. Neither cause was the SDK's release.
+
+- New nodes lack the headers that Hermes's clients trust. With a full node the same scenario passed on three cores, with 346 packets. Hermes was by then 15 blocks behind, as in [K13](bug-K13-hermes-alone.md).
+- That run had eight refusals, in two blocks, and the record shows two of one sender's transactions swapped in each: 160 before 159, and 36 before 35. CometBFT 0.38 checks a transaction under the application's lock, and files it after letting go, so two peers' goroutines can pass each other.
+  That is by reading its source. The later ones then fail in the block at no charge. The wallets sent them again, and all were saved. The second block was seven after L, and any stock chain can do this, so nothing was changed.
+
+CI's test has one link and one wallet that sets the pace, and waits until its packets are acknowledged. It has no audit, since that has deadlines. Its first form counted sequences from 1, and forgot the rehearsal's probes on the same channel.
 
 ## The size
 

@@ -39,10 +39,15 @@ validator proposes nothing, so its heartbeat must cross full mempools to reach o
 The application learns the mempool's size by counting what it accepts, from one commit to the next, since CometBFT rechecks all of it after each block.
 Tracking each transaction would be exact with recheck off too, but one that CometBFT dropped unseen would take a place for good. The count can only err low.
 
+A side program is outside the application, and can do none of this. So a daemon with its own `start` wraps its creator in `daemon.WithRoom`. The wiring could not, since it is not told the mempool's size. The wrapper answers one query, by which the doctor knows of it.
+
 ## Leaving
 
 A stop used to stay 40 s at most, which blocks of 15 s outlasted: two clean stops of four then stalled the chain. It now stays
 for as long as the chain says `must_stay` and blocks come, and logs an error if it gives up in a stall. The stop's total limit of 110 s went with that.
+
+That let a stay outlast its notice, which lapses after 16 blocks and a minute if its sender still signs. Two that stayed could lapse together, each then seem free, and both stop before their new notices landed.
+A stop now ends only while a notice stands, or none is taken. `TestAStopWhoseNoticeHasLapsedStaysUntilANewOneStands` shows it with blocks of 15 s. A longer lapse would have changed consensus, and only moved the bound.
 
 A stock set can commit L before the new set has it. So an outgoing stock node stays from the swap until `may_leave`, with no limit: a stall is just when it is needed.
 
