@@ -41,7 +41,7 @@ Without the node, nothing at first could see that `DefaultHandlers` was a lie. C
 |---|---|
 | Call the copy of BaseApp in place of the handler | Nothing would be replaced. But the copy has its own state for proposals, and cannot be told that it has less gas. |
 | A marker handler, set by BaseApp's first option, and a trial proposal to see whether it is still there | It is wholly public. It costs each adopter a second line, in the right place, and can run only once the state is loaded. |
-| **Look in BaseApp for a value of the handler's public type, and read which function made it** | It is the one look at private state that is left. It names no field, so it passes on the renamed copies, and it can only refuse a start. A fork that keeps its handlers behind a pointer goes unchecked. |
+| **Look in BaseApp for a value of the handler's public type, and compare its code with a new BaseApp's** | It is the one look at private state that is left. It names no field, so it passes on the renamed copies, and it can only refuse a start. A fork that keeps its handlers behind a pointer goes unchecked. |
 
 The third took the place of both the conformance check and the node's own. It also finds the SDK's default with a selector of the application's, because the compiler copies that closure into the function that asks for it. A build with inlining off misses that one case.
 

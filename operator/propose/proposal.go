@@ -19,9 +19,9 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/bech32"
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
+	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	tendermint "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
-	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
