@@ -147,8 +147,12 @@ func (n *node) stop() {
 
 func (n *node) await(what string, done func() bool) {
 	n.t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(100 * time.Millisecond) {
-		require.Empty(n.t, n.exited, "%s exited before it came to %s", n.name, what)
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		exited := len(n.exited) > 0 // first, since its last words may be what is awaited
+		if done() {
+			return
+		}
+		require.False(n.t, exited, "%s exited before it came to %s", n.name, what)
 		require.True(n.t, time.Now().Before(deadline), "%s never came to %s", n.name, what)
 	}
 }

@@ -52,7 +52,7 @@ func TestWasmdOnSDK50IsRehearsedFromBeforeItAdopts(t *testing.T) {
 		[[load.messages]]
 		share = 0.5
 		json = '''{"@type": "/cosmwasm.wasm.v1.MsgExecuteContract", "sender": "{sender}", "contract": %q, "msg": {"mirror_env": {}}}'''`, s.instantiate(t, code, "{}"))
-	reached := s.entry.height()
+	reached := s.entry.height() - 1 // the last may be stored, and not yet executed
 	for _, n := range s.old {
 		n.stop()
 	}
