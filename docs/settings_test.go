@@ -31,7 +31,7 @@ var settings = []struct {
 	{"The plan", "proto/changeover/v1/*.proto", []string{"Plan", "StakingTerms"}},
 	{"Rules", "proto/changeover/v1/*.proto", []string{"Rules"}},
 	{"A list", "proto/changeover/v1/*.proto", []string{"ListTerms", "ListedValidator"}},
-	{"A followed chain", "proto/changeover/follow/v1/*.proto", []string{"Terms"}},
+	{"A followed chain", "proto/changeover/follow/v1/terms/*.proto", []string{"Terms"}},
 	{"A provider", "proto/changeover/provider/v1/terms/*.proto", []string{"Terms"}},
 	{"Another module", "proto/changeover/v1/*.proto", []string{"ModuleTerms"}},
 	{"The module, with depinject", "proto/changeover/module/v1/*.proto", []string{"ModuleConfig"}},
