@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/base64"
 	"net"
@@ -57,6 +58,15 @@ func (c *Conn) Broadcast(deadline time.Time, hasty bool, txs ...[]byte) ([]byte,
 	if _, err := c.socket.Write(c.request); err != nil {
 		return nil, err
 	}
+	if _, err := c.replies.Peek(1); err != nil {
+		return nil, err
+	}
+	come, _ := c.replies.Peek(c.replies.Buffered())
+	if body := plainBody(come); body != nil {
+		_, err := c.replies.Discard(len(come))
+		c.spent = false
+		return body, err
+	}
 	response, err := http.ReadResponse(c.replies, nil)
 	if err != nil {
 		return nil, err
@@ -65,6 +75,17 @@ func (c *Conn) Broadcast(deadline time.Time, hasty bool, txs ...[]byte) ([]byte,
 	c.body, err = readBody(c.body, response)
 	c.spent = err != nil || response.Close
 	return c.body, err
+}
+
+// plainBody returns nil unless a text is exactly one reply, of the kind that nearly all are. That spares net/http's map of headers.
+func plainBody(text []byte) []byte {
+	head, body, _ := bytes.Cut(text, []byte("\r\n\r\n"))
+	_, length, _ := bytes.Cut(head, []byte("\r\nContent-Length: "))
+	length, _, _ = bytes.Cut(length, []byte("\r\n"))
+	if !bytes.HasPrefix(head, []byte("HTTP/1.1 200 ")) || bytes.Contains(head, []byte("\r\nConnection:")) || string(length) != strconv.Itoa(len(body)) {
+		return nil
+	}
+	return body
 }
 
 // Spent reports whether the connection can carry no more requests.

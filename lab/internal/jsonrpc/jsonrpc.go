@@ -88,8 +88,17 @@ func (c Client) Batch(ctx context.Context, method string, each ...Params) ([]rpc
 	return ParseReplies(body, len(calls))
 }
 
+// IsAccepted is true of code 0 as CometBFT spells it, which needs no decoder. False says nothing.
+func IsAccepted(result []byte) bool {
+	const head, tail, hashDigits = `{"code":0,"data":"","log":"","codespace":"","hash":"`, `"}`, 64
+	return len(result) == len(head)+hashDigits+len(tail) && bytes.HasPrefix(result, []byte(head)) && bytes.HasSuffix(result, []byte(tail))
+}
+
 // ParseReplies reads the answer to so many calls.
 func ParseReplies(body []byte, calls int) ([]rpctypes.RPCResponse, error) {
+	if result, ok := bytes.CutPrefix(body, []byte(`{"jsonrpc":"2.0","id":0,"result":`)); ok && calls == 1 && len(result) > 0 && IsAccepted(result[:len(result)-1]) {
+		return []rpctypes.RPCResponse{{Result: bytes.Clone(result[:len(result)-1])}}, nil
+	}
 	type reply struct { // CometBFT's own type would read it all twice more
 		Result json.RawMessage
 		Error  *rpctypes.RPCError

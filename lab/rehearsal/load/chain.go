@@ -35,32 +35,35 @@ type chain struct {
 
 	mu      sync.Mutex
 	awaited map[record.Hash]*signing
-	seen    position      // the last block read, and a node that has it
-	moved   chan struct{} // closed when seen changes
+	read    atomic.Pointer[readPoint] // changed under mu. Thousands of wallets look at it after each block.
+}
+
+type readPoint struct {
+	seen  position      // the last block read, and a node that has it
+	moved chan struct{} // closed when that changes
 }
 
 func newChain(cfg Chain, m *means) *chain {
-	return &chain{
+	c := &chain{
 		Chain: cfg, means: m, endpoint: newEndpoint("", cfg.RPC), roads: roads{open: map[string]*road{}},
 		searches: make(chan struct{}, m.crowds*searchesPerCrowd), silences: silences{crowds: m.crowds},
-		awaited: map[record.Hash]*signing{}, moved: make(chan struct{}),
+		awaited: map[record.Hash]*signing{},
 	}
+	c.read.Store(&readPoint{moved: make(chan struct{})})
+	return c
 }
 
 // position returns how far the client has read, and a channel that is closed when that changes.
 func (c *chain) position() (position, <-chan struct{}) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.seen, c.moved
+	read := c.read.Load()
+	return read.seen, read.moved
 }
 
 func (c *chain) advance(to position) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if to != c.seen {
-		c.seen = to
-		close(c.moved)
-		c.moved = make(chan struct{})
+	if to != c.read.Load().seen {
+		close(c.read.Swap(&readPoint{to, make(chan struct{})}).moved)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/internal/jsonrpc"
 )
 
 // catchingUp begins the answer of a node that is behind, or cannot reach the validators. Either way it is to be sent again.
@@ -30,6 +31,9 @@ func readReply(reply rpctypes.RPCResponse) record.Attempt {
 			attempt.Reply, attempt.Deferred = record.NoReply, true
 		}
 		return attempt
+	}
+	if jsonrpc.IsAccepted(reply.Result) {
+		return record.Attempt{Reply: record.Accepted}
 	}
 	var r result
 	if err := sonic.Unmarshal(reply.Result, &r); err != nil {

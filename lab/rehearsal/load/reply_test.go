@@ -2,6 +2,7 @@ package load
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,6 +22,9 @@ func TestRepliesAreReadForWhatTheyMean(t *testing.T) {
 		`{"id":0,"result":{"code":5,"codespace":"sdk","log":"insufficient funds"}}`:                                      record.Refused,
 		`{"id":0,"error":{"code":-32603,"data":"catching up: this node is at height 3"}}`:                                record.NoReply,
 		`{"id":0}`: record.NoReply,
+
+		`{"jsonrpc":"2.0","id":0,"result":{"code":0,"data":"","log":"","codespace":"","hash":"` + strings.Repeat("A", 64) + `"}}`: record.Accepted,
+		`{"jsonrpc":"2.0","id":0,"result":{"code":5,"data":"","log":"","codespace":"","hash":"` + strings.Repeat("A", 64) + `"}}`: record.Refused,
 	} {
 		replies, err := jsonrpc.ParseReplies([]byte(body), 1)
 		require.NoError(t, err)

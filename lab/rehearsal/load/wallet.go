@@ -44,11 +44,12 @@ func (w *wallet) offer(ctx context.Context, running *sync.WaitGroup, i intent) {
 	defer w.mu.Unlock()
 	w.unsigned = append(w.unsigned, i)
 	w.signAll()
-	if !w.running {
-		w.running = true
-		running.Go(func() { w.run(ctx) })
+	if w.running {
+		wait.Ring(w.wake)
+		return
 	}
-	wait.Ring(w.wake)
+	w.running = true
+	running.Go(func() { w.run(ctx) })
 }
 
 func (w *wallet) signAll() {
