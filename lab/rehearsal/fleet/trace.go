@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"example.org/changeover/internal/trace"
@@ -46,9 +47,9 @@ func (f *Fleet) recordTrace(p *layout.Process) {
 	}
 }
 
-// SampleActivity records what the threads of this host's nodes of the chain are doing, until ctx ends.
+// SampleActivity records what the threads of this host's nodes of the chain, and its load clients, are doing, until ctx ends.
 func (f *Fleet) SampleActivity(ctx context.Context) error {
-	nodes := f.Own(f.Layout.Chain.Nodes)
+	nodes := f.Own(slices.Concat(f.Layout.Chain.Nodes, f.Layout.Role(layout.Load)))
 	if !f.Scenario.Trace || len(nodes) == 0 {
 		return nil
 	}

@@ -8,12 +8,14 @@ import (
 	"example.org/changeover/lab/audit/record"
 )
 
-// Activities is what the chain's nodes did under load, while they ran. Each is null if the run was not traced.
+// Activities is what the chain's nodes and its wallets did under load, while they ran. Each is null if the run was not traced.
 type Activities struct {
 	// Joining is of each joiner until it was ready, or 90% of them were.
 	Joining *Activity `json:"joining"`
 	// Validating is of each validator while it was in the set.
 	Validating *Activity `json:"validating"`
+	// Wallets is of each load client. One that wants a core for much of its time adds to the waits.
+	Wallets *Activity `json:"wallets"`
 }
 
 // Activity is the mean of some nodes.
@@ -45,9 +47,11 @@ func activities(run *history.Run) Activities {
 	for _, node := range run.Manifest.Nodes {
 		inTheSet[node.Name] = validating(run, node)
 	}
+	load := underLoad(run)
 	return Activities{
 		Joining:    activity(run.Activity, func(node string, t time.Time) bool { return joining[node].holds(t) }),
 		Validating: activity(run.Activity, func(node string, t time.Time) bool { return inTheSet[node] != nil && inTheSet[node](t) }),
+		Wallets:    activity(run.Activity, func(name string, t time.Time) bool { return inTheSet[name] == nil && load.Holds(t) }), // nothing else is looked at
 	}
 }
 
@@ -77,10 +81,10 @@ func activity(stretches []record.Entry, counts func(node string, t time.Time) bo
 func (a Activities) table() Table {
 	table := Table{{"A node's time (threads)", "computing", "in the kernel", "wanting a core", "on disk", "waiting"}}
 	both := func(share, threads float64) string { return fmt.Sprintf("%s (%.2f)", percent(share), threads) }
-	for i, of := range []*Activity{a.Joining, a.Validating} {
+	for i, of := range []*Activity{a.Joining, a.Validating, a.Wallets} {
 		if of != nil {
 			table = append(table, []string{
-				[]string{"joining", "validating"}[i], both(of.Time.Computing, of.Threads.Computing), both(of.Time.Kernel, of.Threads.Kernel),
+				[]string{"joining", "validating", "the wallets"}[i], both(of.Time.Computing, of.Threads.Computing), both(of.Time.Kernel, of.Threads.Kernel),
 				both(of.Time.Queued, of.Threads.Queued), both(of.Time.Disk, of.Threads.Disk), percent(of.Waiting),
 			})
 		}

@@ -29,7 +29,12 @@ type Wallets struct {
 	Delay  *Wait `json:"own_delay_s"`
 	Late   int   `json:"late"`   // payments that they held up by more than history.Punctual
 	Queued int   `json:"queued"` // payments that waited for a connection
+	// Short is when those late ones were saved, from and to, in seconds of load.
+	Short [][2]float64 `json:"short_s"`
 }
+
+// shortGap is the least time without a late payment that ends a shortage.
+const shortGap = 5 * time.Second
 
 // perPayment returns microseconds, over the stretches that count.
 func (s samples) perPayment(saves []time.Time, counts func(time.Time) bool) (micros float64, known bool) {
@@ -103,13 +108,14 @@ func validating(run *history.Run, node record.Node) func(time.Time) bool {
 
 func wallets(run *history.Run) (w Wallets) {
 	var delays []time.Duration
+	began := underLoad(run).From
 	for _, e := range run.Saved {
 		payment := e.Saved
 		if payment.Late > 0 {
 			delays = append(delays, payment.Late)
 		}
 		if payment.Late > history.Punctual {
-			w.Late++
+			w.noteLate(e.At.Sub(began))
 		}
 		if payment.Queued {
 			w.Queued++
@@ -119,6 +125,27 @@ func wallets(run *history.Run) (w Wallets) {
 		w.Delay = &Wait{*quantile(delays, 0.5), *quantile(delays, 0.99), *quantile(delays, 1)}
 	}
 	return w
+}
+
+// noteLate is told of payments in the order of their saving.
+func (w *Wallets) noteLate(saved time.Duration) {
+	w.Late++
+	if last := len(w.Short) - 1; last >= 0 && saved.Seconds()-w.Short[last][1] < shortGap.Seconds() {
+		w.Short[last][1] = math.Ceil(saved.Seconds())
+	} else {
+		w.Short = append(w.Short, [2]float64{math.Floor(saved.Seconds()), math.Ceil(saved.Seconds())})
+	}
+}
+
+func (w *Wallets) shortages() string {
+	if len(w.Short) == 0 {
+		return ""
+	}
+	var spans []string
+	for _, short := range w.Short {
+		spans = append(spans, fmt.Sprintf("%.0f–%.0f s", short[0], short[1]))
+	}
+	return "; they were short of CPU at " + some(spans) + " of the load"
 }
 
 func (r *Report) perPaymentInWords() (facts []Fact) {
@@ -134,7 +161,7 @@ func (r *Report) perPaymentInWords() (facts []Fact) {
 	}
 	if w := r.Wallets; w.Delay != nil {
 		facts = append(facts, Fact{"Wallets", fmt.Sprintf("they themselves added at most %s to a wait", span(&w.Delay.Max)) +
-			ifAny(w.Late, "payments were late for it") + ifAny(w.Queued, "waited for a connection")})
+			ifAny(w.Late, "payments were late for it") + ifAny(w.Queued, "waited for a connection") + w.shortages()})
 	}
 	return facts
 }

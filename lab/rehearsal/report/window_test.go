@@ -29,3 +29,14 @@ func TestWindows(t *testing.T) {
 		require.Equal(t, c.want, [4]float64{*got.Before, *got.Sync, *got.Switch, *got.After}, name)
 	}
 }
+
+func TestTheWalletsShortagesAreToldApart(t *testing.T) {
+	var w Wallets
+	require.Empty(t, w.shortages())
+	for _, saved := range []time.Duration{10_200, 12_000, 14_500, 60_100} {
+		w.noteLate(saved * time.Millisecond)
+	}
+	require.Equal(t, 4, w.Late)
+	require.Equal(t, [][2]float64{{10, 15}, {60, 61}}, w.Short)
+	require.Contains(t, w.shortages(), "short of CPU at 10–15 s")
+}
