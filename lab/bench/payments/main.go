@@ -24,6 +24,7 @@ import (
 type options struct {
 	kind, dir, profiles string
 	program, against    string
+	by                  string
 	validators, cores   int
 	app, comet          map[string]string
 
@@ -66,6 +67,7 @@ func main() {
 	flags.IntVar(&o.rate, "rate", 0, "payments offered in a second; by default as many as the network takes")
 	flags.IntVar(&o.peak, "peak", 0, "payments offered in a second for one minute, after ten seconds of --rate")
 	flags.IntVar(&o.batch, "batch", 100, "the most calls in one request; with --varied, 1")
+	flags.StringVar(&o.by, "by", "", "send by rest, grpc, websocket, or redial for a new connection to the RPC each time; needs --validators 1 --batch 1")
 	flags.Float64Var(&o.join, "join", 0, "once this share of the payments is committed, time a node that joins on cores of its own")
 	flags.BoolVar(&o.queries, "queries", false, "afterwards, time queries of each kind by RPC, gRPC and REST")
 	flags.StringVar(&o.against, "against", "", "with --queries, first give this program the same payments, and then ask the two in turn")
@@ -88,6 +90,8 @@ func (o options) run(ctx context.Context) error {
 		return errors.New("--validators, --cores and --batch are at least 1, --accounts at least 2, and no count is negative")
 	case o.join < 0 || o.join > 1:
 		return errors.New("--join is a share, from 0 to 1")
+	case o.by != "" && (ways[o.by] == nil || o.validators > 1 || o.batch > 1 || kind.inOrder):
+		return errors.New("--by is rest, grpc, websocket or redial, and needs --validators 1, --batch 1 and a node of ours")
 	case o.against != "" && !o.queries:
 		return errors.New("--against needs --queries")
 	case o.peak > 0 && (o.rate == 0 || o.payments == 0):
@@ -143,6 +147,12 @@ func (o options) carry(ctx context.Context, nodes *network, load *traffic, txs [
 		return err
 	}
 	sender := newSender(ledger, nodes.rpcs, o.batch, kinds[o.kind].inOrder)
+	if o.by != "" {
+		var err error
+		if sender.by, err = ways[o.by](ctx, nodes); err != nil {
+			return err
+		}
+	}
 	go sender.offer(ctx, load, schedule{o.rate, o.peak})
 	var joiner errgroup.Group
 	if o.join > 0 {

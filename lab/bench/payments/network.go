@@ -85,7 +85,8 @@ func startNetwork(ctx context.Context, o options, people population.Population, 
 		if i == 0 {
 			comet["rpc.pprof_laddr"] = n.profiler
 		}
-		if i == 0 && o.queries {
+		if i == 0 && (o.queries || o.by != "") {
+			app["api.max-open-connections"] = 50_000
 			app["grpc.enable"], app["api.enable"], app["api.address"], app["min-retain-blocks"] = true, true, "tcp://"+n.rest, 0
 		}
 		if err := n.start(ctx, o.program, name, i, comet, app); err != nil {

@@ -28,6 +28,7 @@ type sender struct {
 	nodes   []rpc
 	batch   int
 	inOrder bool
+	by      way // nil for the RPC
 
 	mu       sync.Mutex
 	refusals int
@@ -99,7 +100,7 @@ func (s *sender) drive(ctx context.Context, lane <-chan [][]byte, node rpc) {
 
 func (s *sender) deliver(ctx context.Context, node rpc, txs [][]byte) {
 	for len(txs) > 0 {
-		refused, why := node.broadcast(ctx, txs, s.inOrder)
+		refused, why := s.broadcast(ctx, node, txs)
 		if len(refused) == 0 || !wait.Sleep(ctx, retryAfter) {
 			return
 		}
@@ -108,6 +109,16 @@ func (s *sender) deliver(ctx context.Context, node rpc, txs [][]byte) {
 		s.mu.Unlock()
 		txs = slices.DeleteFunc(refused, s.ledger.isCommitted)
 	}
+}
+
+func (s *sender) broadcast(ctx context.Context, node rpc, txs [][]byte) (refused [][]byte, why error) {
+	if s.by == nil {
+		return node.broadcast(ctx, txs, s.inOrder)
+	}
+	if why = s.by(ctx, txs[0]); why != nil {
+		refused = txs
+	}
+	return refused, why
 }
 
 func (s *sender) String() string {
