@@ -174,11 +174,18 @@ func (r *Reactor) talk(p *peer) {
 			due, withNews = nil, true
 		}
 		if message, more := r.compose(p, withNews); message != nil {
-			if r.send(p, message); !more { // a message costs both ends as much as ten payments in it
-				time.Sleep(r.gossip.Interval / 4)
+			if r.send(p, message); !more {
+				r.awaitBeat()
 			}
 		}
 	}
+}
+
+// awaitBeat lets more gather, since a message costs both ends as much as ten payments in it. All peers' goroutines
+// wake at the same moments, and so share one waking of the process. See journal/on-the-wire.md.
+func (r *Reactor) awaitBeat() {
+	beat := max(1, r.gossip.Interval/2)
+	time.Sleep(beat - time.Duration(time.Now().UnixNano())%beat)
 }
 
 // send gives up on a message that takes too long to go. The peer is then offered all that waits, as a new one is.

@@ -29,7 +29,7 @@ const (
 
 // Gossip says how a pool talks to its peers.
 type Gossip struct {
-	// Interval is how long news is gathered before it is told. No peer is sent over four messages in that time, unless they are full.
+	// Interval is how long news is gathered before it is told. No peer is sent over two messages in that time, unless they are full.
 	Interval time.Duration
 	// Silent keeps the pool from passing anything on but heartbeats.
 	Silent bool
