@@ -36,7 +36,9 @@ func (a *API) overGRPC(ctx context.Context, method string, decode func(any) erro
 	if ctx = tip.Patient(ctx); method == ABCIQuery { // which names its height within
 		return a.interceptGRPC(ctx, method, decode, sdk)
 	}
-	growStack(0)
+	if method != BroadcastTx { // thousands of which wait at once, and none reaches the SDK
+		growStack(0)
+	}
 	named := heightNamed(ctx)
 	err = a.gate(ctx, method, named, func(height int64) (err error) {
 		if height != named {

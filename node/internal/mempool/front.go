@@ -72,7 +72,8 @@ type Front struct {
 	// searches shares the index among the addresses whose refusals are being looked into, which cost a stranger nothing.
 	searches *fair.Turns
 	// calls is room for those who wait by gRPC and REST.
-	calls *fair.Pool
+	calls    *fair.Pool
+	patterns sync.Map // of code 0 by REST
 
 	door     *door.Door
 	strained func() bool

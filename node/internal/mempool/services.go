@@ -3,15 +3,12 @@ package mempool
 import (
 	"context"
 	"errors"
-	"io"
-	"net/http"
 	"regexp"
 	"strconv"
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
-	gateway "github.com/grpc-ecosystem/grpc-gateway/runtime"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
@@ -21,8 +18,6 @@ import (
 )
 
 const (
-	restPath = "/cosmos/tx/v1beta1/txs"
-
 	// callsBytes is room for all who wait by gRPC and REST: some 8,000. A call is counted as its goroutine and so many copies of its text.
 	callsBytes, goroutineBytes, copiesOfACall = 256 << 20, 32 << 10, 3
 )
@@ -36,26 +31,6 @@ func (f *Front) ServeGRPC(ctx context.Context, request *txtypes.BroadcastTxReque
 		address = caller.Addr.String()
 	}
 	return f.answerService(ctx, address, request)
-}
-
-// ServeREST takes broadcasts aside, and reads and answers them as routes would. The SDK's server has limited their size.
-func (f *Front) ServeREST(routes *gateway.ServeMux, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method != http.MethodPost || r.URL.Path != restPath {
-			next.ServeHTTP(w, r)
-			return
-		}
-		ctx := gateway.NewServerMetadataContext(r.Context(), gateway.ServerMetadata{})
-		in, out := gateway.MarshalerForRequest(routes, r)
-		var request txtypes.BroadcastTxRequest
-		if err := in.NewDecoder(r.Body).Decode(&request); err != nil && !errors.Is(err, io.EOF) {
-			gateway.HTTPError(ctx, routes, out, w, r, status.Error(codes.InvalidArgument, err.Error()))
-		} else if response, err := f.answerService(ctx, r.RemoteAddr, &request); err != nil {
-			gateway.HTTPError(ctx, routes, out, w, r, err)
-		} else {
-			gateway.ForwardResponseMessage(ctx, routes, out, w, r, response, routes.GetForwardResponseOptions()...)
-		}
-	})
 }
 
 func (f *Front) answerService(ctx context.Context, address string, request *txtypes.BroadcastTxRequest) (*txtypes.BroadcastTxResponse, error) {

@@ -24,6 +24,16 @@ func parse(body []byte, most int) []rpctypes.RPCRequest {
 	return anyCalls(body, most)
 }
 
+// loneCall takes no batch.
+func loneCall(text []byte) (call rpctypes.RPCRequest, err error) {
+	rest := plain(text)
+	if call, ok := rest.call(); ok && rest.ended() {
+		return call, nil
+	}
+	err = json.Unmarshal(text, &call)
+	return call, err
+}
+
 func anyCalls(body []byte, most int) (calls []rpctypes.RPCRequest) {
 	sent := make([]sentCall, 1)
 	var into any = &sent[0]
@@ -53,7 +63,7 @@ func anyCalls(body []byte, most int) (calls []rpctypes.RPCRequest) {
 // Params decodes a call's parameters as CometBFT would, whether they were given by name or by position.
 // The names are listed with commas, and each has a pointer to a zero value, which is left so if it was not given.
 func Params(call rpctypes.RPCRequest, names string, values ...any) (ok bool) {
-	byName := plainMembers(plain(call.Params))
+	byName := PlainMembers(call.Params)
 	var given []json.RawMessage
 	if byName != nil || json.Unmarshal(call.Params, &byName) == nil {
 		for name := range strings.SplitSeq(names, ",") {

@@ -133,9 +133,9 @@ func plainCalls(body plain) (calls []rpctypes.RPCRequest) {
 	return nil
 }
 
-// plainMembers returns nil unless a text is one plain object.
-func plainMembers(text plain) map[string]json.RawMessage {
-	members := map[string]json.RawMessage{}
+// PlainMembers returns nil unless a text is one plain object.
+func PlainMembers(object []byte) map[string]json.RawMessage {
+	text, members := plain(object), map[string]json.RawMessage{}
 	if text.object(func(name []byte) bool {
 		value := text.scalar()
 		members[string(name)] = value

@@ -27,7 +27,7 @@ func FuzzAPlainRequestIsReadAsAnyOtherIs(f *testing.F) {
 		if calls := plainCalls(plain(body)); calls != nil {
 			require.Equal(t, anyCalls([]byte(body), 0), calls)
 		}
-		if members := plainMembers(plain(body)); members != nil {
+		if members := PlainMembers(plain(body)); members != nil {
 			var want map[string]json.RawMessage
 			require.NoError(t, json.Unmarshal([]byte(body), &want))
 			require.Equal(t, want, members)

@@ -3,7 +3,6 @@ package rpc
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -134,7 +133,7 @@ func (p *socket) take(message []byte, next func() (io.Reader, error)) {
 	var call rpctypes.RPCRequest
 	unreadable := checkShape(message, 0)
 	if unreadable == nil {
-		unreadable = json.Unmarshal(message, &call)
+		call, unreadable = loneCall(message)
 	}
 	if v == nil && slices.Contains(bulkyMethods, call.Method) {
 		v = p.newVisit()
