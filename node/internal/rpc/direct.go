@@ -38,7 +38,7 @@ func (l *directListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &directConn{Conn: conn, listener: l}, nil
+	return &directConn{Conn: conn, listener: l, between: true}, nil
 }
 
 // directConn is read by one goroutine at a time.
@@ -47,6 +47,8 @@ type directConn struct {
 	listener *directListener
 	between  bool   // two requests
 	early    []byte // of the next request, which came during the last
+	// due is when a request that follows broadcasts must be whole. net/http would time its first from the connection's start.
+	due time.Time
 
 	// These are for all of its broadcasts, and are made at the first.
 	ctx     context.Context
@@ -69,8 +71,7 @@ func (s *shares) withConn(ctx context.Context, conn net.Conn) context.Context {
 	return ctx
 }
 
-// noteState is for [http.Server.ConnState]. A connection's first request is left to net/http, which times that from the
-// connection's start: after ten seconds of plain broadcasts, it would refuse the first request that it got.
+// noteState is for [http.Server.ConnState].
 func noteState(conn net.Conn, state http.ConnState) {
 	if direct, ok := conn.(*directConn); ok && state == http.StateIdle {
 		direct.between = true
@@ -81,6 +82,10 @@ func noteState(conn net.Conn, state http.ConnState) {
 func (c *directConn) SetWriteDeadline(deadline time.Time) error {
 	if c.between && !deadline.IsZero() {
 		c.between = false
+	}
+	if !c.due.IsZero() {
+		_ = c.SetReadDeadline(c.due) // if it is closed, the next read says so
+		c.due = time.Time{}
 	}
 	return c.Conn.SetWriteDeadline(deadline)
 }
@@ -94,9 +99,12 @@ func (c *directConn) Read(into []byte) (int, error) {
 	if err != nil || len(into) != httpBufferBytes || !c.serve(into[:n]) {
 		return n, err
 	}
+	// net/http may have seen no request yet. It would then wait for this connection at a stop.
+	defer context.AfterFunc(c.listener.server.draining, func() { _ = c.Close() })()
 	for {
 		if n, err = c.readAfterAnswer(into); err != nil || !c.serve(into[:n]) {
-			_ = c.SetReadDeadline(c.idleUntil()) // if it is closed, the next read says so
+			c.due = time.Now().Add(c.listener.timeouts.ReadTimeout)
+			_ = c.SetReadDeadline(c.due) // if it is closed, the next read says so
 			return n, err
 		}
 	}
@@ -114,7 +122,7 @@ func (c *directConn) readAfterAnswer(into []byte) (int, error) {
 		if !timedOut || len(c.owed) == 0 {
 			c.owed <- struct{}{}
 			<-c.owed
-			until = c.idleUntil()
+			until = c.answered.Add(c.listener.timeouts.ReadTimeout)
 		}
 		if !timedOut || time.Until(until) <= 0 {
 			return n, err
@@ -122,8 +130,6 @@ func (c *directConn) readAfterAnswer(into []byte) (int, error) {
 		_ = c.SetReadDeadline(until) // it is moved only when it has passed, which spares each request a timer
 	}
 }
-
-func (c *directConn) idleUntil() time.Time { return c.answered.Add(c.listener.timeouts.ReadTimeout) }
 
 func (c *directConn) read(into []byte) (int, error) {
 	if n := copy(into, c.early); n > 0 {

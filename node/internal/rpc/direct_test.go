@@ -59,7 +59,7 @@ func newCaller(t testing.TB, meet func(ctx context.Context, params string)) call
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	c := caller{t, conn, bufio.NewReader(conn)}
-	for tries := 0; !direct.Load(); tries++ { // the first is net/http's, which may then still be reading
+	for tries := 0; !direct.Load(); tries++ { // if one comes in pieces, net/http takes it
 		require.Less(t, tries, 1000)
 		time.Sleep(time.Duration(min(tries, 10)) * time.Millisecond)
 		c.send(posted("broadcast_tx_sync", "opening", ""))

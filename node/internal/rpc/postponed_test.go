@@ -38,15 +38,12 @@ func postponing(t *testing.T) (caller, *Server, <-chan heldCall) {
 		return []rpctypes.RPCResponse{{ID: calls[0].ID, Result: calls[0].Params}}
 	}}}, cmtlog.NewNopLogger())
 	web, accepted := &http.Server{Handler: server, ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, ConnState: noteState}, newPipes()
+	server.web = web
 	go func() { _ = web.Serve(&directListener{accepted, server, web}) }()
 	t.Cleanup(func() { _ = web.Close() })
 	conn, err := accepted.dial(t.Context(), "", "")
 	require.NoError(t, err)
-	c := caller{t, conn, bufio.NewReader(conn)}
-	c.send(posted("broadcast_tx_sync", "opening", ""))
-	c.receive()
-	synctest.Wait()
-	return c, server, held
+	return caller{t, conn, bufio.NewReader(conn)}, server, held
 }
 
 func TestAPostponedCallOutlastsTheIdleTimeWhichThenRunsFromItsAnswer(t *testing.T) {
@@ -116,4 +113,25 @@ func TestAClientThatDoesNotReadHoldsUpNoAnswerer(t *testing.T) {
 	_, _, body := caller{t, client, bufio.NewReader(client)}.receive()
 	require.True(t, body == `{"jsonrpc":"2.0","id":7,"result":`+long+"}", "the answer is not whole")
 	server.Wait()
+}
+
+func TestAConnectionThatHasSentOnlyBroadcastsHoldsUpNoStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, server, held := postponing(t)
+		c.send(posted("broadcast_tx_sync", "later", ""))
+		call, stopped := <-held, make(chan struct{})
+		go func() {
+			server.Shutdown(t.Context())
+			close(stopped)
+		}()
+		time.Sleep(time.Second)
+		call.Answer(yes)
+		require.Contains(t, fmt.Sprint(c.receive()), "yes")
+		time.Sleep(time.Second)
+		select {
+		case <-stopped:
+		default:
+			t.Error("the stop waits for an idle connection")
+		}
+	})
 }

@@ -66,6 +66,8 @@ type Server struct {
 	listeners []*fair.Listener
 	open      context.Context // until the stop
 	end       context.CancelFunc
+	draining  context.Context // until the calls that were under way then have their answers
+	drained   context.CancelFunc
 	underway  wait.Count
 	sockets   atomic.Uint64 // how many there have been
 }
@@ -74,6 +76,7 @@ type Server struct {
 func NewServer(config *cmtconfig.RPCConfig, routes Routes, logger cmtlog.Logger) *Server {
 	s := &Server{config: config, log: logger.With("module", "rpc-server"), shares: newShares(config), inProcess: newPipes()}
 	s.open, s.end = context.WithCancel(context.Background())
+	s.draining, s.drained = context.WithCancel(context.Background())
 	s.Serve(routes)
 	return s
 }

@@ -19,6 +19,7 @@ var ErrStopping = fmt.Errorf("%w: this node is stopping", tip.ErrCatchingUp)
 func (s *Server) Shutdown(ctx context.Context) {
 	s.end()
 	s.underway.Await(ctx) // first, since net/http takes a connection that answers by itself for idle
+	s.drained()
 	_ = s.web.Shutdown(ctx)
 	s.hangUp()
 }
