@@ -48,7 +48,7 @@ Only the store and the huge pages were run by themselves. The others are their f
 | Trees are written and hashed during the votes | No CPU. It takes 14 to 18 µs a payment, by the store's benchmark, out of the time from a decision to its answers. A block that is not chosen wastes it. |
 
 **Why not an HTTP server of our own, or a handover to `net/http`?** The first must get all of HTTP right. With the second, a wallet's first query would lose its connection the quick way for good.
-The connection takes only a request that is whole in one read, and asks nothing unusual. It sees that its client has gone only after a second. It is not used with TLS, nor, since [a review](internal-review-22-votes.md), for a connection's first request.
+The connection takes only a request that is whole in one read, and asks nothing unusual. It sees that its client has gone only after a second. It is not used with TLS. From [a review](internal-review-22-votes.md) until [later work](on-the-wire.md), it did not take a connection's first request.
 
 ## Wrong guesses, and what was not built
 

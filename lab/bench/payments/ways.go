@@ -109,7 +109,7 @@ func byWebsocket(ctx context.Context, n *network) (way, error) {
 			return ctx.Err()
 		case reply := <-answered:
 			if !jsonrpc.IsAccepted(reply.Result) {
-				return fmt.Errorf("%s%v", reply.Result, reply.Error)
+				return fmt.Errorf("%s%s", reply.Result, fmt.Sprint(reply.Error))
 			}
 			return nil
 		}

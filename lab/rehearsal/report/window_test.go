@@ -33,8 +33,8 @@ func TestWindows(t *testing.T) {
 func TestTheWalletsShortagesAreToldApart(t *testing.T) {
 	var w Wallets
 	require.Empty(t, w.shortages())
-	for _, saved := range []time.Duration{10_200, 12_000, 14_500, 60_100} {
-		w.noteLate(saved * time.Millisecond)
+	for _, saved := range []int{10_200, 12_000, 14_500, 60_100} {
+		w.noteLate(time.Duration(saved) * time.Millisecond)
 	}
 	require.Equal(t, 4, w.Late)
 	require.Equal(t, [][2]float64{{10, 15}, {60, 61}}, w.Short)
