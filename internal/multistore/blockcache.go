@@ -14,16 +14,14 @@ import (
 // newBlockCache returns the SDK's cache over anything but a tree.
 func newBlockCache(parent types.KVStore) types.CacheKVStore {
 	if store, ok := parent.(*kvStore); ok {
-		return &blockCache{parent: store, writesAtFirst: store.writes.Load(), places: map[string]int32{}}
+		return &blockCache{parent: store, places: map[string]int32{}}
 	}
 	return cachekv.NewStore(parent)
 }
 
 // blockCache behaves as the SDK's cache does. But it hands a tree all its writes at once, and can have it work on them beforehand.
 type blockCache struct {
-	parent        *kvStore
-	ahead         readAhead
-	writesAtFirst uint64
+	parent *kvStore
 
 	mu     sync.Mutex
 	places map[string]int32
@@ -63,11 +61,21 @@ func (c *blockCache) Get(key []byte) []byte {
 	if place, found := c.places[string(key)]; found {
 		return c.cells[place].value
 	}
-	value, known := c.readEarlier(key)
-	if !known {
-		value = c.parent.Get(key)
-	}
+	value := c.parent.Get(key)
 	c.add(key, value)
+	return value
+}
+
+// ReadAhead returns a key's value in the tree, whatever has been written to the cache, and makes the next read of it quick.
+// Any number of goroutines may call it at once. If it fails it panics, but does not stop the node: the block will meet the same.
+func (c *blockCache) ReadAhead(key []byte) []byte {
+	if c.parent.reader == nil {
+		return nil
+	}
+	value, err := c.parent.reader.Get(key)
+	if err != nil {
+		panic(err)
+	}
 	return value
 }
 

@@ -78,6 +78,7 @@ type DB struct {
 	failure        error // after a write has failed, what the disk holds is known only to the next Open
 
 	rebuilt rebuiltViews
+	reads   recentReads
 }
 
 // Open creates a store, or recovers one to its last commit. It fails with ErrDamaged or ErrImporting if it cannot.

@@ -56,7 +56,7 @@ func (r *Reader) Size() int64 { return sizeOf(r.root) }
 func (r *Reader) Get(key []byte) ([]byte, error) {
 	for {
 		began := r.db.forwardings.Load()
-		value, err := r.db.chunks.get(r.root, key)
+		value, err := r.db.reads.get(r.db.chunks, r.root, key)
 		if again, err := r.judge(err, began); !again {
 			return value, err
 		}
