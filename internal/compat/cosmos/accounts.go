@@ -10,6 +10,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/internal/compat/internal/private"
 )
@@ -19,6 +20,9 @@ const (
 	moduleAccountURL = "/cosmos.auth.v1beta1.ModuleAccount"
 	plainKeyURL      = "/cosmos.crypto.secp256k1.PubKey"
 )
+
+// packedKeyPrefix is all of a plain key's Any but the key itself.
+var packedKeyPrefix = []byte("\x0a\x1f" + plainKeyURL + "\x12\x23\x0a\x21")
 
 var cachedValue, _ = reflect.TypeFor[codectypes.Any]().FieldByName("cachedValue")
 
@@ -42,7 +46,7 @@ func UnpackAccountsDirectly(cdc codec.Codec) bool {
 func unpacksAlike(registry codectypes.InterfaceRegistry) bool {
 	key := codectypes.UnsafePackAny(&secp256k1.PubKey{Key: make([]byte, secp256k1.PubKeySize)})
 	base := &authtypes.BaseAccount{Address: "address", PubKey: key, AccountNumber: 1, Sequence: 2}
-	for _, sample := range []sdk.AccountI{base, &authtypes.ModuleAccount{BaseAccount: base, Name: "name"}} {
+	for _, sample := range []sdk.AccountI{base, &authtypes.ModuleAccount{BaseAccount: &authtypes.BaseAccount{Address: "address"}, Name: "name"}} {
 		packed := codectypes.UnsafePackAny(sample)
 		ours, theirs := &codectypes.Any{TypeUrl: packed.TypeUrl, Value: packed.Value}, &codectypes.Any{TypeUrl: packed.TypeUrl, Value: packed.Value}
 		if registry.UnpackAny(theirs, new(sdk.AccountI)) != nil || unpackAccount(ours) == nil || !reflect.DeepEqual(ours, theirs) {
@@ -74,12 +78,12 @@ func unpackAccount(packed *codectypes.Any) (account sdk.AccountI) {
 	again := room[:len(packed.Value)]
 	switch packed.TypeUrl {
 	case baseAccountURL:
-		if a := new(authtypes.BaseAccount); a.Unmarshal(packed.Value) == nil && unpackKey(a.PubKey) && a.Size() == len(again) {
+		if a := readBaseAccount(packed.Value); a != nil && a.Size() == len(again) {
 			account = a
 			_, _ = a.MarshalToSizedBuffer(again)
 		}
 	case moduleAccountURL:
-		if a := new(authtypes.ModuleAccount); a.Unmarshal(packed.Value) == nil && a.BaseAccount != nil && unpackKey(a.PubKey) && a.Size() == len(again) {
+		if a := new(authtypes.ModuleAccount); a.Unmarshal(packed.Value) == nil && a.BaseAccount != nil && a.PubKey == nil && a.Size() == len(again) {
 			account = a
 			_, _ = a.MarshalToSizedBuffer(again)
 		}
@@ -91,15 +95,43 @@ func unpackAccount(packed *codectypes.Any) (account sdk.AccountI) {
 	return account
 }
 
-func unpackKey(packed *codectypes.Any) bool {
-	if packed == nil {
-		return true
+// readBaseAccount makes two objects where the generated code and the registry make eight.
+// It takes no care over a malformed account, which would not encode back to itself.
+func readBaseAccount(encoded []byte) *authtypes.BaseAccount {
+	whole := &struct {
+		authtypes.BaseAccount
+		packedKey codectypes.Any
+		key       secp256k1.PubKey
+		encoded   [2 + secp256k1.PubKeySize]byte
+		raw       [secp256k1.PubKeySize]byte
+	}{}
+	for len(encoded) > 0 {
+		number, _, size := protowire.ConsumeField(encoded)
+		if size < 1 {
+			return nil
+		}
+		field, _ := protowire.ConsumeBytes(encoded[1:size])
+		switch number {
+		case 1:
+			whole.Address = string(field)
+		case 2:
+			key, isPlain := bytes.CutPrefix(field, packedKeyPrefix)
+			if !isPlain || len(key) != secp256k1.PubKeySize {
+				return nil
+			}
+			copy(whole.raw[:], key)
+			copy(whole.encoded[:], field[len(field)-len(whole.encoded):])
+			whole.key.Key, whole.PubKey = whole.raw[:], &whole.packedKey
+			whole.packedKey = codectypes.Any{TypeUrl: plainKeyURL, Value: whole.encoded[:]}
+			cache(whole.PubKey, &whole.key)
+		case 3:
+			whole.AccountNumber, _ = protowire.ConsumeVarint(encoded[1:])
+		case 4:
+			whole.Sequence, _ = protowire.ConsumeVarint(encoded[1:])
+		}
+		encoded = encoded[size:]
 	}
-	key, plain := bytes.CutPrefix(packed.Value, []byte{1<<3 | 2, secp256k1.PubKeySize})
-	if plain = plain && len(key) == secp256k1.PubKeySize && packed.TypeUrl == plainKeyURL; plain {
-		cache(packed, &secp256k1.PubKey{Key: bytes.Clone(key)})
-	}
-	return plain
+	return &whole.BaseAccount
 }
 
 func cache(packed *codectypes.Any, value any) {
