@@ -3,6 +3,7 @@ package heap
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -74,5 +75,13 @@ func grow(ctx context.Context, limit, storeBytes int64, status func() nodestatus
 	defer filling.Store(false)
 	for wait.Sleep(ctx, time.Second) && !slices.Contains([]nodestatus.Stage{nodestatus.Uncounted, nodestatus.Ready}, status().Stage) {
 		continue
+	}
+}
+
+// Go records a stack for each 512 kB that is allocated. The SDK's stacks are deep, so that took 1.5% of a block's time.
+func init() {
+	const usual = 512 << 10
+	if runtime.MemProfileRate == usual {
+		runtime.MemProfileRate = 8 * usual
 	}
 }
