@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"strings"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/proxy"
@@ -12,6 +13,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
+	"example.org/changeover/internal/multistore"
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/unverified"
@@ -54,7 +56,8 @@ func (f *follower) ownQueries() api.OwnQueries {
 func (f *follower) plugInLocks(a *api.API, app servertypes.Application) {
 	if built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp }); ok && f.parts.Parallel == nil {
 		a.Extend(api.Extension{Env: func(env *rpccore.Environment) {
-			env.ProxyAppQuery = besideBlocks{env.ProxyAppQuery, f.called, built.GetBaseApp().GRPCQueryRouter()}
+			_, chunked := app.CommitMultiStore().(*multistore.Store)
+			env.ProxyAppQuery = besideBlocks{env.ProxyAppQuery, f.called, built.GetBaseApp().GRPCQueryRouter(), chunked}
 		}})
 		api.Intercept(a, api.Simulate, a.SimulateBetweenBlocks)
 	}
@@ -92,15 +95,19 @@ func (q queryInTurn) Query(ctx context.Context, req *abci.RequestQuery) (*abci.R
 }
 
 // besideBlocks answers a service's query without the lock that blocks need, as gRPC does. It reads a committed version.
+// So does a query of the chunked store, such as a relayer makes for each packet's proof.
 type besideBlocks struct {
 	proxy.AppConnQuery
 	app      abci.Application
 	services *baseapp.GRPCQueryRouter
+	chunked  bool
 }
 
 func (b besideBlocks) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
-	if b.services.Route(req.Path) == nil || req.Path == api.Simulate || req.Path == api.ABCIQuery {
-		return b.AppConnQuery.Query(ctx, req)
+	ofService := b.services.Route(req.Path) != nil && req.Path != api.Simulate && req.Path != api.ABCIQuery
+	ofStore := b.chunked && strings.HasPrefix(strings.TrimPrefix(req.Path, "/"), baseapp.QueryPathStore+"/")
+	if ofService || ofStore {
+		return b.app.Query(ctx, req)
 	}
-	return b.app.Query(ctx, req)
+	return b.AppConnQuery.Query(ctx, req)
 }
