@@ -19,12 +19,21 @@ var errBomb = errors.New("expands too far")
 
 func mayExpand(from int, to int64) bool { return to <= max(freeExpansion, int64(from)*maxExpansion) }
 
-var (
-	compressors = sync.Pool{New: func() any {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
+// smallBodyBytes holds a chunk of accounts, balances or an index. Huffman tables would take four fifths of the time to compress
+// one, and would save nothing of balances and an eighth of accounts. See journal/after-the-proposal.md.
+const smallBodyBytes = 8 << 10
+
+func newCompressors(entropy zstd.EOption) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), entropy,
 			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<17)))
 	}}
-	decompressors = sync.Pool{New: func() any {
+}
+
+var (
+	smallCompressors = newCompressors(zstd.WithNoEntropyCompression(true))
+	largeCompressors = newCompressors(zstd.WithAllLitEntropyCompression(true))
+	decompressors    = sync.Pool{New: func() any {
 		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true)))
 	}}
 )
@@ -38,6 +47,10 @@ func must[T any](value T, err error) T {
 
 // appendCompressed adds the body's length and a zstd frame, or 0 and the body itself.
 func appendCompressed(b, body []byte) []byte {
+	compressors := largeCompressors
+	if len(body) <= smallBodyBytes {
+		compressors = smallCompressors
+	}
 	compressor := compressors.Get().(*zstd.Encoder)
 	defer compressors.Put(compressor)
 	header := appendNumber(append(make([]byte, 0, len(b)+len(body)+32), b...), len(body))
