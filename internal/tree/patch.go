@@ -103,7 +103,7 @@ type savedAmendment struct {
 
 // add saves an amendment. Its root is complete after write.
 //
-// A patch is not read back, which would take unpacking and hashing its whole chunk. It is made of
+// A patch is not verified as a chunk is, which would take unpacking and hashing all of its base. It is made of
 // only the paths and the former outline, and each of those has had a checksum ever since it was hashed.
 func (ps *patches) add(a *amendment, root *chunkRoot) error {
 	s, err := a.paths.unpack()

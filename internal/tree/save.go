@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -67,15 +66,15 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 	if root.extent, err = s.chunks.write(chunk); err != nil {
 		return root, err
 	}
-	return root, s.readBack(root.address)
+	return root, s.verify(root.address, chunk)
 }
 
-// readBack hashes a chunk that has just been written, while the log can still make it again. Its checksum is of whatever was in
+// verify hashes a chunk that has just been written, while the log can still make it again. Its checksum is of whatever was in
 // memory, and plain reads check only that.
-func (s saver) readBack(at address) error {
+func (s saver) verify(at address, chunk []byte) error {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	p, err := s.chunks.decodeIn(w, at.location)
+	p, err := s.chunks.decodeOver(w, at.location, chunk)
 	if err != nil {
 		return err
 	}
@@ -181,35 +180,43 @@ func (s saver) addIndex(e *indexEncoder, t subtree, firstKey []byte) error {
 // saveAll shares out only the chunks just above the data, so that the workers do not multiply with each level.
 func (s saver) saveAll(subtrees []subtree) ([]chunkRoot, error) {
 	roots := make([]chunkRoot, len(subtrees))
-	var group errgroup.Group
-	var err error
-	small := patches{saver: s}
-	running, finished := 0, make(chan struct{}, len(subtrees))
+	small, shared := patches{saver: s}, make(chan int, len(subtrees))
 	for i, t := range subtrees {
 		if _, ok := stored(t); !ok && s.workers != nil && level(t.height()) == 1 {
-			if running++; running > s.workers() {
-				<-finished
-				running--
-			}
-			group.Go(func() (err error) {
-				if s.begin != nil {
-					s.begin()
-				}
-				began := time.Now()
-				if roots[i], err = s.save(t); s.rest != nil {
-					s.rest(began)
-				}
-				finished <- struct{}{}
-				return err
-			})
-		} else if err = s.patchOrSave(&small, t, &roots[i]); err != nil {
-			break
+			shared <- i
+		} else if err := s.patchOrSave(&small, t, &roots[i]); err != nil {
+			return nil, err
 		}
 	}
-	if err := cmp.Or(group.Wait(), err); err != nil {
-		return nil, err
+	if close(shared); len(shared) > 0 {
+		var group errgroup.Group
+		for range min(s.workers(), len(shared)) {
+			group.Go(func() error { return s.work(shared, subtrees, roots) })
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
 	}
 	return roots, small.write()
+}
+
+// work rests only after some milliseconds, since a core's caches are cold after each rest.
+func (s saver) work(shared <-chan int, subtrees []subtree, roots []chunkRoot) (err error) {
+	const shortestStep = 4 * time.Millisecond
+	if s.begin != nil {
+		s.begin()
+	}
+	began := time.Now()
+	for i := range shared {
+		if roots[i], err = s.save(subtrees[i]); err != nil {
+			return err
+		}
+		if s.rest != nil && (time.Since(began) > shortestStep || len(shared) == 0) {
+			s.rest(began)
+			began = time.Now()
+		}
+	}
+	return nil
 }
 
 func (s saver) patchOrSave(small *patches, t subtree, root *chunkRoot) (err error) {
