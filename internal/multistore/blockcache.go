@@ -131,6 +131,16 @@ func (c *blockCache) prepare() {
 	}
 }
 
+// preparedWrite also reports whether the cache has no other. A store that has failed must give no app hash: see [Store.fail].
+func (c *blockCache) preparedWrite() (_ *tree.Prepared, whole bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if owner := c.parent.owner; owner == nil || owner.failure.Load() != nil {
+		return nil, false
+	}
+	return c.prepared, c.prepared != nil || !slices.ContainsFunc(c.cells, func(c cell) bool { return c.written })
+}
+
 func (c *blockCache) Write() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -2,6 +2,7 @@ package tree
 
 // Prepared is a write that has been worked out and hashed, and that the tree does not have yet.
 type Prepared struct {
+	tree     *Tree
 	held     tenure
 	from, to *node
 	cost     memoryCost
@@ -12,7 +13,7 @@ type Prepared struct {
 // nil if the tree has been written to in this version, or if it fails: Write will then meet the same.
 func (t *Tree) Prepare(edits []Edit) *Prepared {
 	t.mu.RLock()
-	p := &Prepared{held: t.tenure, from: t.root}
+	p := &Prepared{tree: t, held: t.tenure, from: t.root}
 	e, untouched := editor{chunks: t.db.chunks, version: t.editor.version, run: directly}, t.isUntouched()
 	t.mu.RUnlock()
 	if !untouched {
@@ -29,6 +30,18 @@ func (t *Tree) Prepare(edits []Edit) *Prepared {
 	p.cost = e.cost
 	forest{t.name: p.to}.seal(p.cost)
 	return p
+}
+
+// Foresee returns what [DB.Working] would, once some writes had been adopted. There must be one at least.
+func Foresee(writes []*Prepared) Manifest {
+	db := writes[0].tree.db
+	db.writing.Lock()
+	defer db.writing.Unlock()
+	d := db.draft()
+	for _, p := range writes {
+		d.forest[p.tree.name] = p.to
+	}
+	return d.forest.manifest(d.version)
 }
 
 func (t *Tree) isUntouched() bool {

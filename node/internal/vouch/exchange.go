@@ -26,15 +26,23 @@ const (
 
 var protocol = mux.Protocol[*Report]{ID: mux.Outcomes, Lane: mux.Urgent, MaxBytes: 60 << 10, New: func() *Report { return new(Report) }}
 
-// peer is what has passed on one connection.
+// A link has what has passed on one connection, for two heights in a row.
+type link [2]peer
+
+func (l *link) at(height int64) *peer { return &l[height&1] }
+
+// reached is the last block that the peer has executed.
+func (l *link) reached() int64 { return max(l[0].last.Height, l[1].last.Height) }
+
+// peer is what has passed on one connection about one height.
 type peer struct {
 	// last is its latest report, without the signatures. They wait in the inbox until the node has executed that block too.
 	last   Report
 	inbox  []Signature
 	filled int
 
-	// sent is what it has been sent of the block at height told.
-	told     int64
+	// sent is what it has been sent for the outcome told.
+	told     []byte
 	toldDone bool
 	sent     bits
 }
@@ -45,7 +53,7 @@ func (w *Witness) Handler() mux.Handler { return protocol.Handler(w.receive) }
 func (w *Witness) receive(from p2p.Peer, report *Report) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p := w.peer(from)
+	p := w.link(from).at(report.Height)
 	if report.Height != p.last.Height || !bytes.Equal(report.Outcome, p.last.Outcome) {
 		p.inbox, p.filled = nil, 0
 	}
@@ -58,17 +66,17 @@ func (w *Witness) receive(from p2p.Peer, report *Report) error {
 	return nil
 }
 
-func (w *Witness) peer(connection p2p.Peer) *peer {
+func (w *Witness) link(connection p2p.Peer) *link {
 	if w.peers[connection] == nil {
-		w.peers[connection] = new(peer)
+		w.peers[connection] = new(link)
 	}
 	return w.peers[connection]
 }
 
-// gather reports whether it has just completed the quorum. It verifies with no lock held, since votes come behind reports.
-func (w *Witness) gather(count *tally) bool {
+// gather verifies with no lock held, since votes come behind reports.
+func (w *Witness) gather(count *tally) {
 	if count.done() {
-		return false
+		return
 	}
 	w.sign(count)
 	for from, signatures := range w.takeInboxes(count) {
@@ -79,15 +87,14 @@ func (w *Witness) gather(count *tally) bool {
 			}
 		}
 	}
-	return count.done()
 }
 
 func (w *Witness) takeInboxes(count *tally) map[p2p.Peer][]Signature {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	taken := map[p2p.Peer][]Signature{}
-	for connection, p := range w.peers {
-		if len(p.inbox) > 0 && p.agrees(count) {
+	for connection, l := range w.peers {
+		if p := l.at(count.height); len(p.inbox) > 0 && p.agrees(count) {
 			taken[connection], p.inbox, p.filled = p.inbox, nil, 0
 		}
 	}
@@ -99,31 +106,35 @@ func (p *peer) agrees(count *tally) bool {
 }
 
 // tell sends each peer what is new to it.
-func (w *Witness) tell(count *tally) {
+func (w *Witness) tell(counts []*tally) {
 	connections := comet.Peers(w.network)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	maps.DeleteFunc(w.peers, func(connection p2p.Peer, _ *peer) bool { return !connection.IsRunning() })
+	maps.DeleteFunc(w.peers, func(connection p2p.Peer, _ *link) bool { return !connection.IsRunning() })
 	for _, connection := range connections {
 		if !mux.Speaks(connection) {
 			continue
 		}
-		open := count.done() || w.configured(connection.ID()) || time.Since(count.opened) >= strangersAfter
-		p := w.peer(connection)
-		for report := p.next(count, open); report != nil && protocol.TrySend(connection, report); report = p.next(count, open) {
-			p.noteSent(report)
+		l := w.link(connection)
+		for _, count := range counts {
+			open := count.done() || w.configured(connection.ID()) || time.Since(count.opened) >= strangersAfter
+			for report := l.next(count, open); report != nil && protocol.TrySend(connection, report); report = l.next(count, open) {
+				l.noteSent(report)
+			}
 		}
 	}
 }
 
 // next returns nil if there is nothing to say. Signatures go to a peer that is executing the block, or has done so with the same outcome.
-func (p *peer) next(count *tally, open bool) *Report {
-	if p.told != count.height {
+func (l *link) next(count *tally, open bool) *Report {
+	p := l.at(count.height)
+	told := bytes.Equal(p.told, count.outcome)
+	if !told {
 		p.sent, p.toldDone = nil, false
 	}
 	report := &Report{Height: count.height, Outcome: count.outcome, Done: count.done()}
 	agrees := p.agrees(count)
-	wants := agrees && !p.last.Done || p.last.Height == count.height-1
+	wants := agrees && !p.last.Done || l.reached() == count.height-1
 	if open && wants {
 		report.Has = slices.Clone(count.has)
 		for i, signature := range count.signatures {
@@ -132,14 +143,15 @@ func (p *peer) next(count *tally, open bool) *Report {
 			}
 		}
 	}
-	if p.told == count.height && len(report.Signatures) == 0 && (p.toldDone == report.Done || !wants) {
+	if told && len(report.Signatures) == 0 && (p.toldDone == report.Done || !wants) {
 		return nil
 	}
 	return report
 }
 
-func (p *peer) noteSent(report *Report) {
-	p.told, p.toldDone = report.Height, report.Done
+func (l *link) noteSent(report *Report) {
+	p := l.at(report.Height)
+	p.told, p.toldDone = report.Outcome, report.Done
 	for _, signature := range report.Signatures {
 		p.sent.set(int(signature.Index))
 	}

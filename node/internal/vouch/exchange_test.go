@@ -30,6 +30,12 @@ func newSet(t *testing.T, size int) (*cmttypes.ValidatorSet, []Signature) {
 	return set, signatures
 }
 
+func reporting(last Report) *link {
+	l := new(link)
+	l.at(last.Height).last = last
+	return l
+}
+
 func TestATallyNeedsOverTwoThirdsOnItsOwnOutcome(t *testing.T) {
 	set, signed := newSet(t, 3)
 	require.Error(t, newTally("chain", 5, []byte("another outcome"), set).add(signed[0]))
@@ -49,20 +55,20 @@ func TestATallyNeedsOverTwoThirdsOnItsOwnOutcome(t *testing.T) {
 func TestASignatureCrossesALinkOnceAndALargeSetNeedsFewMessages(t *testing.T) {
 	const size = 180
 	set, signed := newSet(t, size)
-	type link struct{ from, to int }
-	links := map[link]*peer{}
+	type way struct{ from, to int }
+	links := map[way]*link{}
 	var counts []*tally
 	for i := range size {
 		counts = append(counts, newTally("chain", 5, outcome, set))
 		require.NoError(t, counts[i].add(signed[i]))
 		for _, step := range []int{1, 3, 9, 27, 81} {
-			links[link{i, (i + step) % size}] = &peer{last: Report{Height: 4}}
-			links[link{(i + step) % size, i}] = &peer{last: Report{Height: 4}}
+			links[way{i, (i + step) % size}] = reporting(Report{Height: 4})
+			links[way{(i + step) % size, i}] = reporting(Report{Height: 4})
 		}
 	}
-	messages, signatures := map[link]int{}, map[link]int{}
+	messages, signatures := map[way]int{}, map[way]int{}
 	for {
-		flying := map[link]*Report{}
+		flying := map[way]*Report{}
 		for l, p := range links {
 			if report := p.next(counts[l.from], true); report != nil {
 				p.noteSent(report)
@@ -73,7 +79,7 @@ func TestASignatureCrossesALinkOnceAndALargeSetNeedsFewMessages(t *testing.T) {
 			break
 		}
 		for l, report := range flying {
-			links[link{l.to, l.from}].last = *report
+			links[way{l.to, l.from}].at(5).last = *report
 			for _, signature := range report.Signatures {
 				require.NoError(t, counts[l.to].add(signature))
 			}
@@ -102,7 +108,7 @@ func TestSignaturesGoOnlyToAPeerThatCanUseThem(t *testing.T) {
 		"it disagrees":              {Report{Height: 5}, true, false},
 		"it is far behind":          {Report{Height: 3}, true, false},
 	} {
-		p := &peer{last: c.last}
+		p := reporting(c.last)
 		report := p.next(count, c.open)
 		require.Equal(t, c.use, len(report.Signatures) > 0, name)
 		require.True(t, c.open || len(report.Has) == 0, name)
@@ -116,5 +122,5 @@ func TestAPeerCannotFillTheMemoryWithReports(t *testing.T) {
 	for range 1000 {
 		require.NoError(t, w.receive(from, &Report{Height: 5, Signatures: make([]Signature, 1000)}))
 	}
-	require.LessOrEqual(t, len(w.peers[from].inbox), inboxBytes/64)
+	require.LessOrEqual(t, len(w.peers[from].at(5).inbox), inboxBytes/64)
 }

@@ -13,14 +13,20 @@ import (
 // An execution is what the node made of a block.
 type execution struct {
 	height      int64
+	block       []byte // its hash
 	appHash     []byte
 	resultsHash func() []byte
 	validators  []abci.ValidatorUpdate
 	params      *cmtproto.ConsensusParams
 }
 
-// text is what validators sign. before is the block's own parameters. A block that changes neither those nor
-// the validators has no lines for them, since 0.2.0 signs none. The order of updates is no part of consensus.
+// signed names the block in its text, since a validator may sign for a proposal that is not then decided.
+func (e *execution) signed(text []byte) []byte {
+	return fmt.Appendf(slices.Clip(text), "block hash %X\n", e.block)
+}
+
+// text is what the block came to. before is the block's own parameters. A block that changes neither those nor
+// the validators has no lines for them, as in the notes that 0.2.0 left. The order of updates is no part of consensus.
 func (e *execution) text(chainID string, before cmttypes.ConsensusParams) []byte {
 	text := fmt.Appendf(nil, "changeover outcome\nchain %s\nblock %d\napp hash %X\nresults %X\n", chainID, e.height, e.appHash, e.resultsHash())
 	var updates []string

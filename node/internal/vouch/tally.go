@@ -20,6 +20,9 @@ type tally struct {
 	text, outcome []byte
 	validators    *cmttypes.ValidatorSet
 	opened        time.Time
+	// of is the latest execution that came to this outcome, and note is what [File] says of that.
+	of   *execution
+	note [sha256.Size]byte
 
 	signatures []Signature // by index
 	has        bits

@@ -2,6 +2,7 @@
 //
 // Votes sign a block, and not what comes of it. That is in the next header, a whole block later, or never if the chain stalls.
 // So each validator also signs the outcome as soon as it has executed the block. Whichever quorum comes first will do.
+// Where blocks are executed while they are voted on, those signatures travel beside the votes, and cost no delay of their own.
 package vouch
 
 import (
@@ -9,6 +10,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,11 +50,12 @@ type Witness struct {
 	self    cmttypes.Address
 	attest  Attest
 
-	executed atomic.Pointer[execution]
-	news     chan struct{}
+	// executed is the last decided block, and foreseen the first proposal that was executed at the latest height.
+	executed, foreseen atomic.Pointer[execution]
+	news               chan struct{}
 
 	mu    sync.Mutex
-	peers map[p2p.Peer]*peer
+	peers map[p2p.Peer]*link
 }
 
 // Attest signs as the node's consensus key.
@@ -60,7 +63,7 @@ type Attest = func(text []byte) (changeover.Attestation, error)
 
 // New keeps its note in file.
 func New(chainID string, chain *tip.Tip, file string, configured func(p2p.ID) bool) *Witness {
-	return &Witness{chainID: chainID, tip: chain, file: file, configured: configured, news: make(chan struct{}, 1), peers: map[p2p.Peer]*peer{}}
+	return &Witness{chainID: chainID, tip: chain, file: file, configured: configured, news: make(chan struct{}, 1), peers: map[p2p.Peer]*link{}}
 }
 
 // Observe must be the outermost wrapper of the application, so that it sees what CometBFT does.
@@ -82,13 +85,24 @@ func (o observed) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBl
 	}
 	txResults := res.TxResults // the store clears an empty one meanwhile
 	resultsHash := sync.OnceValue(func() []byte { return cmttypes.NewResults(txResults).Hash() })
-	w.executed.Store(&execution{req.Height, res.AppHash, resultsHash, res.ValidatorUpdates, res.ConsensusParamUpdates})
+	w.executed.Store(&execution{req.Height, req.Hash, res.AppHash, resultsHash, res.ValidatorUpdates, res.ConsensusParamUpdates})
 	w.tip.Executed(req.Height)
 	wait.Ring(w.news)
 	return res, nil
 }
 
-// Executed is the last block whose outcome the node may have signed, or 0.
+// Foresee takes what a proposal would come to. Signatures on that count only if the block is then decided, and comes to the very same.
+// It takes one proposal for each height, since peers do not send a signature twice.
+func (w *Witness) Foresee(req *abci.RequestFinalizeBlock, res *abci.ResponseFinalizeBlock) {
+	if last := w.foreseen.Load(); len(res.AppHash) == 0 || last != nil && last.height == req.Height {
+		return
+	}
+	results := cmttypes.NewResults(res.TxResults) // a copy, since the application has not finished with them
+	w.foreseen.Store(&execution{req.Height, req.Hash, res.AppHash, results.Hash, res.ValidatorUpdates, res.ConsensusParamUpdates})
+	wait.Ring(w.news)
+}
+
+// Executed is the last decided block whose outcome the node may have signed, or 0.
 func (w *Witness) Executed() int64 {
 	if last := w.executed.Load(); last != nil {
 		return last.height
@@ -108,7 +122,7 @@ func (w *Witness) Attach(node *comet.Node, states comet.StateStore, self cmttype
 	if err != nil {
 		results, _ = w.states.LoadFinalizeBlockResponse(state.LastBlockHeight)
 	}
-	last := &execution{state.LastBlockHeight, state.AppHash, func() []byte { return state.LastResultsHash }, results.GetValidatorUpdates(), results.GetConsensusParamUpdates()}
+	last := &execution{state.LastBlockHeight, state.LastBlockID.Hash, state.AppHash, func() []byte { return state.LastResultsHash }, results.GetValidatorUpdates(), results.GetConsensusParamUpdates()}
 	w.executed.Store(last)
 	w.tip.Executing(last.height)
 	noted, _ := os.ReadFile(w.file)
@@ -124,26 +138,26 @@ func (w *Witness) Attach(node *comet.Node, states comet.StateStore, self cmttype
 func (w *Witness) Run(ctx context.Context) {
 	note, _ := os.OpenFile(w.file, os.O_WRONLY|os.O_CREATE, 0o600) // a nil file only fails each write
 	defer note.Close()
-	var count *tally
+	var counts tallies
+	var vouched *execution
 	var tellAt time.Time
 	for {
-		if last := w.executed.Load(); last != nil && (count == nil || count.height != last.height) {
-			count = w.open(last)
-		}
-		if count != nil && w.gather(count) {
-			w.tip.Vouch(count.height)
-			_, _ = note.WriteAt(count.outcome, 0)
+		counts = w.review(counts)
+		if last := counts.decided; last != nil && last.done() && last.of != vouched {
+			w.tip.Vouch(last.height)
+			_, _ = note.WriteAt(last.note[:], 0)
+			vouched = last.of
 		}
 		again := retry
-		switch {
-		case count == nil:
+		switch open := counts.all(); {
+		case len(open) == 0:
 		case time.Now().Before(tellAt):
 			again = time.Until(tellAt)
 		default:
-			if w.tell(count); count.done() {
+			if w.tell(open); !slices.ContainsFunc(open, func(count *tally) bool { return !count.done() }) {
 				again = idle
 			}
-			tellAt = time.Now().Add(max(pause, 2*mux.Gathering(count.validators.Size(), w.tip.StandsBy())))
+			tellAt = time.Now().Add(max(pause, 2*mux.Gathering(open[0].validators.Size(), w.tip.StandsBy())))
 		}
 		select {
 		case <-w.news:
@@ -154,16 +168,54 @@ func (w *Witness) Run(ctx context.Context) {
 	}
 }
 
-// open returns nil if the node has already gone on from that block.
-func (w *Witness) open(last *execution) *tally {
-	switch state, err := w.states.Load(); {
-	case err != nil || state.LastBlockHeight > last.height:
-		return nil
-	case state.LastBlockHeight == last.height:
-		return newTally(w.chainID, last.height, w.text(last), state.LastValidators)
-	default: // CometBFT saves its state after the commit
-		return newTally(w.chainID, last.height, w.text(last), state.Validators)
+// tallies are those of the last decided block and of a proposal for the next. Either may be nil.
+// The first is still needed once the second has begun, since that proposal may never be decided.
+type tallies struct{ decided, proposed *tally }
+
+func (t tallies) all() []*tally {
+	return slices.DeleteFunc([]*tally{t.decided, t.proposed}, func(count *tally) bool { return count == nil })
+}
+
+// review brings the tallies up to what the node has executed, and what peers have sent.
+func (w *Witness) review(t tallies) tallies {
+	decided, proposed := w.executed.Load(), w.foreseen.Load()
+	if decided == nil {
+		return t
 	}
+	if t.proposed != nil && t.proposed.height == decided.height {
+		t = tallies{decided: t.proposed}
+	}
+	if t.decided = w.tallyOf(decided, t.decided); proposed != nil && proposed.height == decided.height+1 {
+		t.proposed = w.tallyOf(proposed, t.proposed)
+	} else {
+		t.proposed = nil
+	}
+	for _, count := range t.all() {
+		w.gather(count)
+	}
+	return t
+}
+
+// tallyOf goes on with a former tally if that is of the same outcome. It returns nil if the node has already gone on from the block.
+func (w *Witness) tallyOf(e *execution, former *tally) *tally {
+	if former != nil && former.of == e {
+		return former
+	}
+	state, err := w.states.Load()
+	if err != nil || state.LastBlockHeight > e.height {
+		return nil
+	}
+	validators := state.Validators // CometBFT saves its state after the commit
+	if state.LastBlockHeight == e.height {
+		validators = state.LastValidators
+	}
+	text := w.text(e)
+	count := newTally(w.chainID, e.height, e.signed(text), validators)
+	if former != nil && bytes.Equal(former.outcome, count.outcome) {
+		count = former
+	}
+	count.of, count.note = e, sha256.Sum256(text)
+	return count
 }
 
 func (w *Witness) text(e *execution) []byte {
