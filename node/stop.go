@@ -22,12 +22,13 @@ var errUncleanStop = errors.New("gave up waiting for a clean stop")
 
 // stop is the whole order of a clean stop, but that its callers then close the stores. No client can hold up a step for long.
 // The node follows the chain until the tasks end, so that blocks can answer and take what it has accepted.
-func (f *follower) stop(servers *api.Servers, endTasks func()) (failure error) {
+func (f *follower) stop(served *api.API, servers *api.Servers, endTasks func()) (failure error) {
 	progress := func() { wait.Ring(f.StillParting) }
 	for _, step := range []struct {
 		name string
 		take func()
 	}{
+		{"let clients move to other nodes", func() { served.SendClientsAway(); f.front.Linger() }},
 		{"refuse broadcasts", f.front.StopTaking},
 		{"send peers the mempool", f.mempool.HandOn},
 		{"answer waiting broadcasts", f.front.AnswerAll},

@@ -5,6 +5,7 @@ package api
 
 import (
 	"net/http"
+	"sync/atomic"
 
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
@@ -24,6 +25,7 @@ type API struct {
 	// services is what the SDK's services ask.
 	services client.Context
 
+	leaving      atomic.Bool
 	limits       *limits
 	extensions   []Extension
 	interceptors map[string][]interceptor // by method, outermost first

@@ -71,6 +71,9 @@ func (a *API) environment() *rpccore.Environment {
 	return &env
 }
 
+// SendClientsAway has /status say catching_up from now on, since that is what load balancers go by. All else is served as before.
+func (a *API) SendClientsAway() { a.leaving.Store(true) }
+
 // status has a catching_up that can be believed. Its latest block is the one that is vouched for, since clients go on to ask
 // at that height. But a node that has halted names the block at which it did, which is what tools wait for before an upgrade.
 func (a *API) status(call *rpctypes.Context) (*coretypes.ResultStatus, error) {
@@ -87,6 +90,7 @@ func (a *API) status(call *rpctypes.Context) (*coretypes.ResultStatus, error) {
 	}
 	sync := &status.SyncInfo
 	sync.CatchingUp = behind != nil && !now.HaltedWithChain() // Hermes takes the upgrade's header from no node that is catching up
+	sync.CatchingUp = sync.CatchingUp || a.leaving.Load()
 	if vouched := a.tip.Vouched(); sync.LatestBlockHeight > vouched && !now.Halted {
 		if meta := a.env.BlockStore.LoadBlockMeta(vouched); meta == nil { // the node's first block is on its way
 			sync.CatchingUp = true
