@@ -2,9 +2,12 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -42,4 +45,24 @@ func TestANodeThatIsStoppedAnswersTheWalletsThatAreWaiting(t *testing.T) {
 		require.ErrorContains(t, err, "catching up", "if its block is late, the wallet is told so")
 	}
 	t.Fatal("the node never waited for a block")
+}
+
+func TestANodeTellsLoadBalancersOfItsStopBeforeItRefusesAWallet(t *testing.T) {
+	p := newNetwork(t, 1, 0)[0]
+	p.config.Consensus.TimeoutCommit = 1500 * time.Millisecond
+	start(p)
+	p.awaitReady(2)
+	var wallets sync.WaitGroup
+	defer wallets.Wait()
+	for account := range uint64(10) {
+		wallets.Go(func() {
+			time.Sleep(time.Duration(account) * 400 * time.Millisecond) // so that some come at each step of the stop
+			if _, err := p.BroadcastTxSync(t.Context(), payment(t, account)); err != nil && strings.Contains(err.Error(), "is stopping") {
+				status, err := p.Status(t.Context())
+				assert.True(t, err != nil || status.SyncInfo.CatchingUp, "a load balancer would go on sending wallets here")
+			}
+		})
+	}
+	p.stop()
+	require.NotEmpty(t, p.logLines("let clients move"))
 }

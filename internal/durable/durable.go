@@ -70,6 +70,14 @@ func supplant(path string, old fs.FileInfo, draft *os.File, content io.Reader) e
 
 // WriteNew is [WriteFile] for content that tells of its own file. That is made first, under the name of a draft.
 func WriteNew(path string, content func(draft string) []byte) error {
+	if err := Draft(path, content); err != nil {
+		return err
+	}
+	return Publish(path)
+}
+
+// Draft is the first half of [WriteNew]. It takes one sync, and leaves the file as it was.
+func Draft(path string, content func(draft string) []byte) error {
 	draft := path + ".new"
 	_ = os.Remove(draft) // which a crash may have left
 	file, err := os.OpenFile(filepath.Clean(draft), os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_SYNC, 0o600)
@@ -77,11 +85,16 @@ func WriteNew(path string, content func(draft string) []byte) error {
 		return err
 	}
 	_, err = file.Write(content(draft))
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = os.Rename(draft, path)
-	}
-	if err != nil {
+	if err = errors.Join(err, file.Close()); err != nil {
 		_ = os.Remove(draft)
+	}
+	return err
+}
+
+// Publish is the second half.
+func Publish(path string) error {
+	if err := os.Rename(path+".new", path); err != nil {
+		_ = os.Remove(path + ".new")
 		return err
 	}
 	return Sync(filepath.Dir(path))

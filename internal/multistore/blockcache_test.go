@@ -1,6 +1,7 @@
 package multistore
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -68,4 +69,29 @@ func listed(entries types.Iterator) (all [][]byte) {
 		all = append(all, entries.Key(), entries.Value())
 	}
 	return all
+}
+
+func TestABlockHasAnEarlyHashOnlyIfAllOfItIsPreparedAndTheStoreIsSound(t *testing.T) {
+	store, err := Open(t.TempDir(), Options{})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	a, b := types.NewKVStoreKey("a"), types.NewKVStoreKey("b")
+	store.MountStoreWithDB(a, types.StoreTypeIAVL, nil)
+	store.MountStoreWithDB(b, types.StoreTypeIAVL, nil)
+	require.NoError(t, store.LoadLatestVersion())
+	store.Commit()
+
+	block := store.CacheMultiStore().(*branch)
+	block.GetKVStore(a).Set([]byte("key"), []byte("value"))
+	block.Prepare()
+	block.GetKVStore(b).Set([]byte("key"), []byte("value"))
+	require.Nil(t, block.PreparedHash())
+	block.Prepare()
+	early := block.PreparedHash()
+
+	store.failure.Store(new(errors.New("a read has failed")))
+	require.Nil(t, block.PreparedHash())
+	store.failure.Store(nil)
+	block.Write()
+	require.Equal(t, store.WorkingHash(), early)
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/spf13/viper"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
@@ -239,4 +240,20 @@ func TestAnExecutionThatIsThrownAwayDoesNotUseUpTheCheckForADowngrade(t *testing
 	w.propose(nonsense)
 	_, err := w.quick.FinalizeBlock(w.block(payments(t, 0)))
 	require.ErrorContains(t, err, "upgrade handler is missing")
+}
+
+// Validators sign that while the votes are under way. Were it to differ, every answer would wait for one more exchange.
+func TestAProposalsOutcomeIsKnownBeforeItIsDecided(t *testing.T) {
+	w := settings{blockGas: -1, chunked: true}.twins(t)
+	hashes := make(chan [2][]byte, 1)
+	require.NoError(t, cosmos.AfterOptimistic(w.quick.BaseApp, func(_ *abci.RequestFinalizeBlock, res *abci.ResponseFinalizeBlock) {
+		hashes <- [2][]byte{res.AppHash, cmttypes.NewResults(res.TxResults).Hash()}
+	}))
+	for sequence := range uint64(3) {
+		txs := slices.Concat(payments(t, sequence), forgeries(t, 30, 0))
+		w.propose(txs)
+		foreseen := <-hashes
+		w.decide(txs)
+		require.Equal(t, [2][]byte{w.stock.LastCommitID().Hash, cmttypes.NewResults(w.results).Hash()}, foreseen)
+	}
 }

@@ -58,7 +58,7 @@ func Attach(state *comet.Consensus, timers *cmtconfig.ConsensusConfig, blocks co
 	}
 	r, stock := newRounds(self, timers, blocks, pulses), comet.NewTimeoutTicker()
 	state.SetTimeoutTicker(newTicker(stock.ScheduleTimeout, r.news, func() {
-		*log = quickLog{*log, r.Own}
+		*log = &quickLog{WAL: *log, own: r.Own}
 		r.startAt(state.GetRoundState().Height)
 	}, func(w waiting) ending { return r.end(w, state.GetRoundState()) }))
 	return r, comet.Overhear(state, "rounds", r.stepped, r.Saw)

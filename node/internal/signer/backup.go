@@ -33,6 +33,9 @@ type signStateBackup struct {
 	loadCommit   func(height int64) *types.ExtendedCommit // nil until the guard is attached
 	remote       bool                                     // the signer would remember a signature that this machine had lost
 
+	// drafted is the content of a draft that is on the disk, and draftOf the signature that it adds.
+	drafted, draftOf []byte
+
 	// copied says that the file is not the one that was written, as after a restore of the whole home. It may then be as old as the rest.
 	copied bool
 	// damaged says that part of the file is. The rest shows what the key has signed, and not that it has signed nothing else.
@@ -89,7 +92,10 @@ func (k *signStateBackup) keep(p proof) error {
 		return nil
 	}
 	k.last[p.At.Step-1] = p
-	err := k.write()
+	if !bytes.Equal(k.draftOf, p.Signature) {
+		k.drafted = nil
+	}
+	err := k.publish()
 	if err == nil {
 		return nil
 	}
@@ -100,21 +106,53 @@ func (k *signStateBackup) keep(p proof) error {
 	return err
 }
 
-// write makes a new file each time, which names its own [stamp]. So older content is known for a copy even if it is written over
+// draftWith does half of the work of keeping a signature, while the sign state is saved. Nothing reads a draft, so the backup is still never ahead of that.
+func (k *signStateBackup) draftWith(p proof, e extension) {
+	if k.path == "" || p.At.Step == 0 {
+		return
+	}
+	next := *k
+	if next.last[p.At.Step-1] = p; p.At.Step == stepPrecommit {
+		next.extension = e
+	}
+	k.drafted, _ = next.draft() // or else it is tried again
+	k.draftOf = p.Signature
+}
+
+// draft makes a new file each time, which names its own [stamp]. So older content is known for a copy even if it is written over
 // this file, and no write can be torn. It is synced, since the policy takes the lack of a precommit here to mean the lack of a lock.
-func (k *signStateBackup) write() error {
+func (k *signStateBackup) draft() ([]byte, error) {
 	var encoded bytes.Buffer
-	former, _ := os.OpenFile(k.path, os.O_WRONLY|os.O_SYNC, 0)
-	defer former.Close()
-	err := durable.WriteNew(k.path, func(draft string) []byte {
+	err := durable.Draft(k.path, func(draft string) []byte {
 		own := stampOf(draft)
 		for _, value := range []any{k.last, own.born, own.changed, k.commit, k.extension} {
 			_ = json.NewEncoder(&encoded).Encode(value) // only numbers, bytes and a time
 		}
 		return encoded.Bytes()
 	})
-	if err == nil && hasName(former) {
-		_, _ = former.Write(encoded.Bytes()) // or a hard link to it would pass for the true one, if it were put back
+	if err != nil {
+		return nil, err
+	}
+	return encoded.Bytes(), nil
+}
+
+func (k *signStateBackup) write() error {
+	k.drafted = nil
+	return k.publish()
+}
+
+// publish makes a draft first, unless there is one.
+func (k *signStateBackup) publish() (err error) {
+	encoded := k.drafted
+	if k.drafted, k.draftOf = nil, nil; encoded == nil {
+		if encoded, err = k.draft(); err != nil {
+			return err
+		}
+	}
+	former, _ := os.OpenFile(k.path, os.O_WRONLY|os.O_SYNC, 0)
+	defer former.Close()
+	if err = durable.Publish(k.path); err == nil && hasName(former) {
+		_, _ = former.Write(encoded) // or a hard link to it would pass for the true one, if it were put back
 	}
 	return err
 }

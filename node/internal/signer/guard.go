@@ -66,7 +66,8 @@ type Config struct {
 	// stored and not executed, which is all that a halt under an earlier binary may have left. Either may be zero.
 	UpgradeHeight, Unexecuted int64
 
-	disk *reader
+	disk     *reader
+	recorder *recorded // within Signer, or nil
 	// loggedLock, if set, returns the key's last precommit for a block in the consensus log.
 	loggedLock func() proof
 }
@@ -135,6 +136,9 @@ func New(cfg Config) (*Guard, error) {
 	cfg.disk = cmp.Or(cfg.disk, new(reader))
 	g := &Guard{chainID: cfg.ChainID, reach: cfg.Reach, confirms: cfg.Confirms, policy: j, keyIsInUse: make(chan struct{}), signStateBackup: readBackup(cfg.disk, cfg.BackupFile, cfg.ChainID, pub)}
 	g.signer = timed{cfg.Signer, &g.owedSince}
+	if cfg.recorder != nil {
+		cfg.recorder.beside = g.signStateBackup.draftWith
+	}
 	g.warrantFile, j.voice.warrant = cfg.WarrantFile, readWarrant(cfg.WarrantFile, &j.voice)
 	g.prevoted, g.lockFiles = prevotedFolderBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
 	g.signStateBackup.remote = cfg.CallKey == nil || !cfg.CallKey.PubKey().Equals(pub)
@@ -220,6 +224,7 @@ func (g *Guard) SignVote(chainID string, vote *cmtproto.Vote) error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	defer g.prevoted.await()
 	g.look()
 	asked, err := *vote, g.policy.permit(votePosition(vote))
 	if err == nil && g.lock.forbids(vote) {

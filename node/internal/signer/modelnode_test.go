@@ -103,7 +103,8 @@ func (n *modelNode) start() {
 		cfg.Confirms = func() bool { return signer.last.At == n.guard.policy.remembered }
 		cfg.HasSigned = func(last proof) bool { return slices.Equal(signer.last.Signature, last.Signature) }
 	}
-	cfg.Signer = &recorded{PrivValidator: watched{signer, n}, path: state}
+	cfg.recorder = &recorded{PrivValidator: watched{signer, n}, path: state}
+	cfg.Signer = cfg.recorder
 	for _, peer := range n.nodes {
 		if peer.key != n.key {
 			cfg.Neighbours = append(cfg.Neighbours, peer.name)

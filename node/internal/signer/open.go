@@ -56,10 +56,10 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 	disk := new(reader)
 	logged := sync.OnceValues(func() (proof, proof) { return lastLogged(disk, cfg.Consensus.WalFile(), chainID, pub) })
 	unlogged := func() bool { signed, _ := logged(); return signed.At == Position{} }
-	signer = &recorded{PrivValidator: signer, path: statePath}
+	recorder := &recorded{PrivValidator: signer, path: statePath}
 	kept, former := foldersOf(cfg)
 	return Config{
-		ChainID: chainID, Signer: &synced{PrivValidator: signer, config: cfg}, LastSigned: last.At, SignStateFile: statePath, CallKey: callKey,
+		ChainID: chainID, Signer: &synced{PrivValidator: recorder, config: cfg}, recorder: recorder, LastSigned: last.At, SignStateFile: statePath, CallKey: callKey,
 		Adopting: adopting(cfg) && !unlogged(), Unlogged: unlogged, VotedSince: voted, HasSigned: signed, Confirms: confirms,
 		Launched: launched, Machine: thisMachine(), disk: disk, loggedLock: func() proof { _, locked := logged(); return locked },
 		Home: homeOf(cfg.NodeKeyFile(), nodeKey.PrivKey), P2P: homeNamed(nodeKey.PrivKey, "anywhere"),

@@ -29,6 +29,8 @@ type prevotedFolder struct {
 	round Position // the last that this life kept
 	// spare is the room that it leaves on its disk, for the files beside it on which safety rests.
 	spare int64
+	// syncing is closed once the last file is synced. It is nil before the first.
+	syncing chan struct{}
 }
 
 func prevotedFolderBeside(backupFile string) prevotedFolder {
@@ -43,7 +45,11 @@ func blockFileName(height int64, id types.BlockID) string {
 }
 
 // keep comes before the key signs a vote, and may be called only while consensus waits for that.
+// A first prevote locks nothing, so its block may be synced beside the sign state: the caller awaits that before the vote leaves.
 func (f *prevotedFolder) keep(state *comet.RoundState, vote *cmtproto.Vote) {
+	if vote.Type != cmtproto.PrevoteType || vote.Round > 0 {
+		defer f.await()
+	}
 	f.keepRound(state)
 	id, err := types.BlockIDFromProto(&vote.BlockID)
 	if f.path == "" || err != nil || !id.IsComplete() {
@@ -103,6 +109,7 @@ func (f *prevotedFolder) keepLast(c *chain, ours func(types.Address) bool) {
 		name := blockFileName(height, commit.BlockID)
 		_ = os.Truncate(filepath.Join(f.path, name), parts.ByteSize()) // a damaged copy may be longer
 		f.write(name, parts.GetReader(), parts.ByteSize())
+		f.await()
 	}
 }
 
@@ -112,17 +119,34 @@ func (f *prevotedFolder) writeVotes(name string, votes []*cmtproto.Vote) {
 		_, _ = protoio.NewDelimitedWriter(&encoded).WriteMsg(vote)
 	}
 	f.write(name, &encoded, int64(encoded.Len()))
+	f.await()
 }
 
-// write does not truncate, so that a crash cannot spoil what an earlier life wrote under that name.
+// write does not truncate, so that a crash cannot spoil what an earlier life wrote under that name. It only begins the syncs.
 func (f *prevotedFolder) write(name string, content io.Reader, size int64) {
+	f.await()
 	_ = durable.MkdirAll(f.path)
 	if free, err := volume.Free(f.path); err == nil && free-size < f.spare {
 		return
 	}
 	if file, err := os.OpenFile(filepath.Join(f.path, name), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		_, _ = io.Copy(file, content)
-		_, _, _ = file.Sync(), file.Close(), durable.Sync(f.path)
+		synced := make(chan struct{})
+		f.syncing = synced
+		go func() {
+			var both sync.WaitGroup
+			both.Go(func() { _, _ = file.Sync(), file.Close() })
+			_ = durable.Sync(f.path)
+			both.Wait()
+			close(synced)
+		}()
+	}
+}
+
+// await returns once all that has been written is synced.
+func (f *prevotedFolder) await() {
+	if f.syncing != nil {
+		<-f.syncing
 	}
 }
 

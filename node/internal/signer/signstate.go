@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/cometbft/cometbft/crypto"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
@@ -63,20 +64,32 @@ type recorded struct {
 	types.PrivValidator
 	path string
 	made os.FileInfo // the file that this process last made there
+	// beside, if set, is given each signature while that is being saved.
+	beside func(proof, extension)
 }
 
 func (r *recorded) SignVote(chainID string, vote *cmtproto.Vote) error {
 	if err := r.PrivValidator.SignVote(chainID, vote); err != nil {
 		return err
 	}
-	return r.save(voteProof(chainID, vote))
+	return r.saveBeside(voteProof(chainID, vote), extension{vote.Extension, vote.ExtensionSignature})
 }
 
 func (r *recorded) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
 	if err := r.PrivValidator.SignProposal(chainID, proposal); err != nil {
 		return err
 	}
-	return r.save(proposalProof(chainID, proposal))
+	return r.saveBeside(proposalProof(chainID, proposal), extension{})
+}
+
+// saveBeside waits for two syncs in the time of one. A first signature, which makes the file, is saved alone.
+func (r *recorded) saveBeside(last proof, e extension) error {
+	if r.beside != nil && r.made != nil {
+		var other sync.WaitGroup
+		defer other.Wait()
+		other.Go(func() { r.beside(last, e) })
+	}
+	return r.save(last)
 }
 
 // save takes one sync if it can overwrite the file's only sector, and two if it must make a new file.
