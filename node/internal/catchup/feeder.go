@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// feedAhead is how many blocks are fetched before their turn.
-	feedAhead = 4
+	// feedAhead is how many blocks are fetched before their turn, and so the most that a round trip brings.
+	feedAhead = 8
 	// refetchAfter is how long a block may fail to come, or to be committed, before another peer is asked for it.
 	refetchAfter = 2 * time.Second
 )
@@ -28,8 +28,8 @@ const (
 // A feeder helps a node that is a few blocks behind, and no longer in block sync.
 //
 // Consensus fetches a commit, then its block, then executes it, and only then speaks of the next. Far from its peers that takes
-// longer than the chain does. The feeder fetches the next blocks meanwhile, by block sync's messages and from listed peers
-// alone. It gives each to consensus as that peer's votes and parts, so they are checked as any others are.
+// longer than the chain does. The feeder fetches the next blocks meanwhile, by block sync's messages. It gives each to consensus
+// as its peer's votes and parts, so they are checked as any others are. Consensus's own fetching goes on, so a peer that withholds costs nothing more.
 type feeder struct {
 	mu      sync.Mutex
 	orders  map[int64]*order
@@ -39,21 +39,60 @@ type feeder struct {
 // An order is the request for one block.
 type order struct {
 	from     p2p.Peer
+	listed   bool      // or else it is a stranger
 	moved    time.Time // when it was sent, answered or fed
 	response *blocksyncproto.BlockResponse
 	fed      bool
 }
 
-// Feed lasts until ctx ends. nextCommit returns what is closed at the node's next, and receive is that of its consensus reactor.
-func (r *Reactor) Feed(ctx context.Context, view func() View, nextCommit func() <-chan struct{}, receive func(p2p.Envelope)) {
+// Consensus is what a feeder gives blocks to.
+type Consensus struct {
+	// Receive is that of the node's reactor.
+	Receive    func(p2p.Envelope)
+	RoundState func() *comet.RoundState
+}
+
+// A delivery is a block and its commit, which may have come from another peer. Each peer answers for what it sent.
+type delivery struct {
+	order
+	commit     *cmttypes.ExtendedCommit
+	commitFrom p2p.Peer
+}
+
+func (c Consensus) feed(ctx context.Context, d *delivery) {
+	for _, vote := range votesOf(d.commit, d.commitFrom) {
+		c.Receive(vote)
+	}
+	parts := partsOf(d.response.Block, d.commit, d.from)
+	if !d.listed && len(parts) > 0 {
+		c.awaitDecision(ctx, d.commit)
+	}
+	for _, part := range parts {
+		c.Receive(part)
+	}
+}
+
+// awaitDecision comes before a stranger's block, since package screen admits no part of one that consensus does not know.
+func (c Consensus) awaitDecision(ctx context.Context, commit *cmttypes.ExtendedCommit) {
+	ctx, cancel := context.WithTimeout(ctx, refetchAfter/2)
+	defer cancel()
+	for more := true; more; more = wait.Sleep(ctx, time.Millisecond) {
+		if state := c.RoundState(); state.Height > commit.Height || state.ProposalBlockParts.HasHeader(commit.BlockID.PartSetHeader) {
+			return
+		}
+	}
+}
+
+// Feed lasts until ctx ends. nextCommit returns what is closed at the node's next.
+func (r *Reactor) Feed(ctx context.Context, view func() View, nextCommit func() <-chan struct{}, to Consensus) {
 	rounds := time.NewTicker(round)
 	defer rounds.Stop()
 	for {
 		committed := nextCommit()
 		if v := view(); !v.BlockSyncing {
 			r.feeder.order(v, r.suppliers())
-			for _, e := range r.feeder.next(v) {
-				receive(e)
+			if next := r.feeder.next(v); next != nil {
+				to.feed(ctx, next)
 			}
 		}
 		select {
@@ -66,7 +105,7 @@ func (r *Reactor) Feed(ctx context.Context, view func() View, nextCommit func() 
 	}
 }
 
-// supplier is a listed peer, with the blocks that it claims.
+// supplier is a listed peer, or a stranger that has proven a height, with the blocks that it claims.
 type supplier struct {
 	Report
 	peer  p2p.Peer
@@ -77,7 +116,7 @@ func (r *Reactor) suppliers() (suppliers []supplier) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for peer, state := range r.peers {
-		if claim := state.report; claim.Listed {
+		if claim := state.report; claim.Listed || state.delivered {
 			if live, ok := peer.Get(cmttypes.PeerStateKey).(*comet.PeerState); ok { // which is newer than any report
 				claim.Height = max(claim.Height, live.GetHeight()-1)
 			}
@@ -93,7 +132,7 @@ func (r *Reactor) supplies(peer p2p.Peer) bool {
 	return r.peers[peer] != nil && r.peers[peer].supplies.Load()
 }
 
-// order asks for the blocks that will be needed soon.
+// order asks for the blocks that will be needed soon. It asks strangers only if no listed peer follows the chain.
 // One block ahead is no reason to begin, since its commit comes only in the next.
 func (f *feeder) order(v View, suppliers []supplier) {
 	f.mu.Lock()
@@ -103,6 +142,9 @@ func (f *feeder) order(v View, suppliers []supplier) {
 		first++
 	}
 	maps.DeleteFunc(f.orders, func(height int64, _ *order) bool { return height < first })
+	if slices.ContainsFunc(suppliers, func(s supplier) bool { return s.Listed && s.has(v.Height) }) {
+		suppliers = slices.DeleteFunc(suppliers, func(s supplier) bool { return !s.Listed })
+	}
 	if !slices.ContainsFunc(suppliers, func(s supplier) bool { return s.has(first + 1) }) {
 		return
 	}
@@ -118,24 +160,24 @@ func (f *feeder) order(v View, suppliers []supplier) {
 		if len(holders) > 0 {
 			s := holders[rand.N(len(holders))]
 			s.state.supplies.Store(true)
-			f.orders[height] = &order{from: s.peer, moved: v.Now}
+			f.orders[height] = &order{from: s.peer, listed: s.Listed, moved: v.Now}
 			s.peer.TrySend(p2p.Envelope{ChannelID: comet.BlockSyncChannel, Message: &blocksyncproto.BlockRequest{Height: height}})
 		}
 	}
 }
 
-// take keeps a block if it is still wanted, whichever supplier was last asked for it.
-func (f *feeder) take(from p2p.Peer, height int64, response *blocksyncproto.BlockResponse) {
+// take keeps a block if it is still wanted, from a listed peer or from the stranger that was last asked for it.
+func (f *feeder) take(from p2p.Peer, listed bool, height int64, response *blocksyncproto.BlockResponse) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if o := f.orders[height]; o != nil && o.response == nil {
-		o.from, o.response, o.moved = from, response, time.Now()
+	if o := f.orders[height]; o != nil && o.response == nil && (listed || from == o.from) {
+		o.from, o.listed, o.response, o.moved = from, listed, response, time.Now()
 		wait.Ring(f.arrived)
 	}
 }
 
-// next returns, once, the messages that bring consensus its next block.
-func (f *feeder) next(v View) []p2p.Envelope {
+// next returns, once, the node's next block with its commit.
+func (f *feeder) next(v View) *delivery {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	o, child := f.orders[v.Height+1], f.orders[v.Height+2]
@@ -149,7 +191,10 @@ func (f *feeder) next(v View) []p2p.Envelope {
 	if o.fed, o.moved = true, v.Now; err != nil || commit.Height != v.Height+1 {
 		return nil
 	}
-	return append(votesOf(commit, o.from), partsOf(o.response.Block, commit, o.from)...)
+	if o.response.ExtCommit != nil {
+		return &delivery{*o, commit, o.from}
+	}
+	return &delivery{*o, commit, child.from}
 }
 
 // commitOf returns nil while it has yet to come. With vote extensions it comes with the block, and without them in the next.

@@ -151,7 +151,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 		case r.closeProbe(e.Src, height):
 			r.judgeProbe(e.Src, height, message.Block.LastCommit)
 		case r.supplies(e.Src):
-			r.feeder.take(e.Src, height, message)
+			r.feeder.take(e.Src, r.isListed(e.Src), height, message)
 		default:
 			if r.OnBlock != nil {
 				r.OnBlock(message.Block)

@@ -34,8 +34,9 @@ func (t *Tip) Run(ctx context.Context) {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	view := func() catchup.View { return t.Now().View }
+	consensus := catchup.Consensus{Receive: j.Consensus, RoundState: j.Rounds.GetRoundState}
 	helpers.Go(func() { j.Peers.Run(ctx, view) })
-	helpers.Go(func() { j.Peers.Feed(ctx, view, t.Next, j.Consensus) })
+	helpers.Go(func() { j.Peers.Feed(ctx, view, t.Next, consensus) })
 	for i, server := range j.Servers {
 		dated := server.Dated(t.clock.Expect(strconv.Itoa(i))) // two may have one name
 		helpers.Go(func() { t.askServer(pace.As(ctx, pace.Polling), j, i, dated) })
