@@ -65,7 +65,7 @@ func (t *Tip) Attach(sources Sources) {
 func (t *Tip) Now() Snapshot {
 	at := t.last.Load()
 	last := at.Block
-	now := Snapshot{Block: last, Vouched: at.vouched(), Halted: at.halted, Late: true, Overdue: true}
+	now := Snapshot{Block: last, Vouched: at.vouched(), Halted: at.halted, Late: true, Overdue: true, promptly: at.signed > 0 && at.signed >= last.Height-1}
 	j := t.judge.Load()
 	if j == nil {
 		return now

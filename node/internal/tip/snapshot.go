@@ -42,6 +42,8 @@ type Snapshot struct {
 	View catchup.View
 
 	inHand time.Time
+	// promptly is set if validators sign outcomes, so that a block need not wait for the next to vouch for it.
+	promptly bool
 }
 
 // Require returns an error that begins with [ErrCatchingUp], unless the node has that standing.
@@ -63,7 +65,10 @@ func (s Snapshot) Stalled() bool { return s.Standing >= Following && s.View.Seem
 func (s Snapshot) Stuck() bool { return s.Overdue && s.superseded() }
 
 // superseded reports whether the chain left the vouched state too long ago, however lately the node has learned of that.
-func (s Snapshot) superseded() bool { return s.Vouched < s.Height && s.View.Slow() }
+// It did so as the last block was decided. Only where the next must vouch for that is the time between the two allowed as well.
+func (s Snapshot) superseded() bool {
+	return s.Vouched < s.Height && (s.View.Slow() || s.promptly && s.View.Now.Sub(s.View.BlockTime) > catchup.BlockSlack)
+}
 
 // Latest returns the height whose state may be called the latest. Its error begins with [ErrCatchingUp].
 func (s Snapshot) Latest() (int64, error) {

@@ -47,3 +47,24 @@ func TestTheStateBeforeAnOldBlockIsNotTheLatestWhileThatAwaitsItsQuorum(t *testi
 	s.View.Now = now.Add(longestCommit)
 	require.False(t, s.settling())
 }
+
+// The node was cut off between a block's commit and the signatures on its outcome.
+func TestTheStateBeforeABlockIsTheLatestForThreeSecondsUnlessOnlyTheNextCanVouch(t *testing.T) {
+	for _, c := range []struct {
+		signed bool
+		age    time.Duration
+		latest bool
+	}{{true, 2900 * time.Millisecond, true}, {true, 3100 * time.Millisecond, false}, {false, 3600 * time.Millisecond, true}, {false, 3800 * time.Millisecond, false}} {
+		chain := New(3)
+		for height := int64(4); height <= 5; height++ {
+			chain.Executing(height)
+			if chain.Commit(Block{Height: height}); c.signed && height == 4 {
+				chain.Vouch(height)
+			}
+		}
+		s, now := chain.Now(), time.Now()
+		s.Standing, s.View.Now, s.View.BlockTime, s.View.Pace = Current, now, now.Add(-c.age), 700*time.Millisecond
+		_, err := s.Latest()
+		require.Equal(t, c.latest, err == nil, "%+v", c)
+	}
+}

@@ -33,6 +33,7 @@ type Tip struct {
 type position struct {
 	Block
 	agreed int64 // no block above it is vouched for
+	signed int64 // the last that was vouched for by signatures on its outcome
 	begun  int64 // the last block that the application was given, unless it refused that
 	ended  int64 // the last that it has executed
 	halted bool

@@ -39,7 +39,7 @@ func (t *Tip) Begun() int64 {
 
 // Vouch says that a quorum has signed what the node made of a block. It may come before the commit.
 func (t *Tip) Vouch(height int64) {
-	t.move(func(p *position) { p.agreed = max(p.agreed, height) })
+	t.move(func(p *position) { p.agreed, p.signed = max(p.agreed, height), max(p.signed, height) })
 }
 
 // Executed says that the application has a block's outcome, which it has yet to commit.
