@@ -32,7 +32,7 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 		"queue-at-the-gate":      {"100% ready: transactions are queueing"},
 		"neighbours":             nil, // or else the gate stays shut
 		"passed-over":            nil,
-		"overlap":                {"verified new evidence of byzantine behavior", "slashing and jailing validator"},
+		"overlap":                {"verified new evidence of byzantine behavior", "validator slashed by slash factor"},
 		"overlaps":               {"the overlap has ended"},
 		"jailed":                 nil, // or else the old set stalls
 		"stale-set":              nil,

@@ -16,6 +16,7 @@ import (
 	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/internal/ibcclient"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
@@ -69,6 +70,17 @@ func consumerAt(incumbent string, history []types.Changeover, height int64) (id 
 		id = terms.ConsumerId
 	}
 	return id, ok
+}
+
+// answersAsOf is the height whose source answers for an offence. For an old seat in an overlap, that is its own handoff.
+func answersAsOf(history types.History, evidence cmttypes.Evidence) int64 {
+	if votes, twice := evidence.(*cmttypes.DuplicateVoteEvidence); twice && handoff.Negligible(votes.ValidatorPower, votes.TotalVotingPower) {
+		inPower, _ := history.InPowerAt(votes.Height())
+		if seat, seated := inPower.Overlap.Find(types.AddressOf(votes.VoteA.ValidatorAddress)); seated {
+			return seat.HandoffHeight
+		}
+	}
+	return evidence.Height()
 }
 
 // key is the same for infractions of which the provider needs only one.

@@ -161,7 +161,7 @@ func (w *witness) hear(ctx context.Context, chain *ibcclient.Chain, header *cmtt
 		return err
 	}
 	for _, evidence := range found {
-		if consumerID, ok := consumerAt(w.incumbent, w.history, evidence.Height()); ok {
+		if consumerID, ok := consumerAt(w.incumbent, w.history, answersAsOf(w.history, evidence)); ok {
 			w.accuse(infraction{evidence, consumerID})
 		}
 	}

@@ -142,13 +142,15 @@ func key(f *Facts, found *findings) {
 }
 
 func leave(f *Facts, found *findings) {
-	if !f.Node.MayLeave && f.Overlap != nil && !f.Overlap.Until.IsZero() {
+	switch {
+	case f.Node.MayLeave:
+	case f.Overlap != nil && !f.Overlap.Until.IsZero():
 		found.add(Warning, "Not yet: the chain runs without it, but linked chains may need its votes until the overlap ends, in %s.", overview.Span(max(0, f.Overlap.Until.Sub(f.BlockTime)))).
 			mend("Keep it running, for which it is paid. Then guard or destroy its key: the stake answers for it for %s more.", overview.Span(f.Unbonding))
-	} else if !f.Node.MayLeave && f.Node.Stock {
+	case f.Node.Stock:
 		found.add(Warning, "Not yet: until the new set has made a block, the old set's last one may be on its disks alone.").
 			mend("Keep it running, or run `changeover leave` before you stop it. Then guard or destroy its key: the stake answers for it for %s more.", overview.Span(f.Unbonding))
-	} else if !f.Node.MayLeave {
+	default:
 		found.add(Warning, "Not yet: the chain needs it until the new set has made a block and its mempool has drained.").
 			mend("Keep it running until its log says that it may leave. Then guard or destroy its key: the stake answers for it for %s more.", overview.Span(f.Unbonding))
 	}

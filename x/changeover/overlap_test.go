@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/x/changeover/types"
+	"example.org/changeover/x/changeover/wiring"
 )
 
 const overlapTime = time.Hour
@@ -270,4 +271,18 @@ func TestAnOverlapChangesNoKeyOfATypeThatTheChainNoLongerAllows(t *testing.T) {
 	c.now = c.now.Add(overlapTime)
 	c.blocks(3)
 	c.requireActive(newSet.beside(scaleOf100, oldSet)) // CometBFT would halt on any update of these keys
+}
+
+func TestAModuleThatLooksVotersUpFindsTheOldSeatsBesideStakers(t *testing.T) {
+	c := switched(t, newSet)
+	c.do(plan(t, &types.StakingTerms{}, withOverlap))
+	c.startBeating(oldSet)
+	c.block()
+	c.until(types.PhaseSwitched)
+	c.blocks(3)
+	validators := &wiring.Validators{Keeper: c.app.StakingKeeper}
+	validators.Follow(c.app.Changeover)
+	ctx := c.state().WithVoteInfos(c.votes(c.height - 1))
+	require.True(t, must(validators.GetValidatorByConsAddr(ctx, consAddress("new1"))).Tokens.IsZero())
+	require.Equal(t, stake(30).Amount, must(validators.GetValidatorByConsAddr(ctx, consAddress("old1"))).Tokens)
 }

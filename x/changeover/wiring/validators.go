@@ -1,12 +1,15 @@
 package wiring
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"cosmossdk.io/math"
 	storetypes "cosmossdk.io/store/types"
+	abci "github.com/cometbft/cometbft/abci/types"
 	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	cryptocodec "github.com/cosmos/cosmos-sdk/crypto/codec"
@@ -93,7 +96,12 @@ func (v *Validators) GetValidatorByConsAddr(ctx context.Context, address sdk.Con
 		terms = s.last
 	}
 	if isStaking(terms) {
-		return v.Keeper.GetValidatorByConsAddr(ctx, address)
+		validator, err := v.Keeper.GetValidatorByConsAddr(ctx, address)
+		isVoter := func(vote abci.VoteInfo) bool { return bytes.Equal(vote.Validator.Address, address) }
+		if errors.Is(err, stakingtypes.ErrNoValidatorFound) && v.changeover != nil && slices.ContainsFunc(s.ctx.VoteInfos(), isVoter) {
+			return v.standIn(s.ctx, address, 0, nil) // it has an early seat, or one in an overlap
+		}
+		return validator, err
 	}
 	who, err := v.changeover.keeper.Identities(s.ctx, terms)
 	if err != nil {
