@@ -342,6 +342,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [Shedding only on notice](shedding-on-notice.md)
 - [Where the time goes, and the tracer that says so](where-the-time-goes.md)
 - [What wallets really send](what-wallets-send.md)
+- [A shorter path: vouching beside the votes, fewer syncs, and leaving](a-shorter-path.md)
 - [A payment on the wire](on-the-wire.md)
 - [After the proposal: trees, execution and results](after-the-proposal.md)
 - [One door](one-door.md): refusing overload early
