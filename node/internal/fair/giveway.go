@@ -2,8 +2,11 @@ package fair
 
 import (
 	"context"
+	"errors"
 	"net"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -49,19 +52,56 @@ type givingWay struct {
 	client Client
 	open   context.Context
 	hangUp func()
+	// broadcasting is set from a read that looks like a broadcast until the answer.
+	broadcasting atomic.Bool
+
+	mu       sync.Mutex
+	deadline time.Time // for reading
 }
 
 func newGivingWay(socket net.Conn, client Client) net.Conn {
 	open, hangUp := context.WithCancel(context.Background())
-	return &givingWay{socket, client, open, hangUp}
+	return &givingWay{Conn: socket, client: client, open: open, hangUp: hangUp}
 }
 
 func (c *givingWay) Read(into []byte) (int, error) {
 	n, err := c.Conn.Read(into)
-	if n > 0 && giveWay(c.open, turnstile, c.client, callCost+time.Duration(n)*byteCost) != nil {
+	if n == 0 || !Strained() {
+		return n, err
+	}
+	cost := callCost + time.Duration(n)*byteCost
+	if c.broadcasting.Load() || looksLikeABroadcast(into[:n]) {
+		if c.broadcasting.Store(true); broadcasts.lend(c.client, cost) {
+			return n, err
+		}
+	}
+	began := time.Now()
+	if giveWay(c.open, turnstile, c.client, cost) != nil {
 		return 0, net.ErrClosed
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.deadline.After(began) { // the client is not to blame for that wait
+		c.deadline = c.deadline.Add(time.Since(began))
+		_ = c.Conn.SetReadDeadline(c.deadline) // if it is closed, the next read says so
+	}
 	return n, err
+}
+
+func (c *givingWay) Write(text []byte) (int, error) {
+	c.broadcasting.Store(false)
+	return c.Conn.Write(text)
+}
+
+func (c *givingWay) SetReadDeadline(deadline time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.deadline = deadline
+	return c.Conn.SetReadDeadline(deadline)
+}
+
+func (c *givingWay) SetDeadline(deadline time.Time) error {
+	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
 }
 
 func (c *givingWay) Close() error {

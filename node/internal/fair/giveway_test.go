@@ -76,3 +76,62 @@ func TestConnectionsWaitAtTheTurnstileByAddress(t *testing.T) {
 		return waiting[ClientAt("192.0.2.1:1")] == 3 && waiting[ClientAt("192.0.2.2:1")] == 1
 	}, 30*time.Second, time.Millisecond)
 }
+
+// held returns a public connection whose turnstile lets nobody through until leave is called, and the client's end.
+func held(t *testing.T, ip string) (server, client net.Conn, leave func()) {
+	strain(t)
+	leave, err := turnstile.Await(t.Context(), Client{})
+	require.NoError(t, err)
+	t.Cleanup(leave)
+	server, client = net.Pipe()
+	server = newGivingWay(server, ClientAt(ip+":1"))
+	t.Cleanup(func() { _ = server.Close() })
+	return server, client, leave
+}
+
+func waitsAtTheTurnstile(ip string) (waits bool) {
+	turnstile.change(func() { waits = len(turnstile.waiting[ClientAt(ip+":1")]) > 0 })
+	return waits
+}
+
+func TestBroadcastsPassTheTurnstileWhileTheyReachTheDoor(t *testing.T) {
+	const ip, size = "192.0.2.7", 50_000
+	server, client, _ := held(t, ip)
+	request := append([]byte(`{"method":"broadcast_tx_sync"`), make([]byte, size)...)
+	read := func() error {
+		go func() { _, _ = client.Write(request) }()
+		_, err := server.Read(make([]byte, len(request)))
+		return err
+	}
+	for range 2 * allowanceSaved / allowanceIn / (size * byteCost) {
+		require.NoError(t, read())
+		NoteBroadcast(ClientAt(ip+":1"), size/2)
+	}
+	broadcasts = NewAllowances()
+	t.Cleanup(func() { broadcasts = NewAllowances() })
+	for range (allowanceSaved + longestDebt) / allowanceIn / junkCost {
+		NoteJunk(ClientAt(ip + ":1"))
+	}
+	done := make(chan error)
+	go func() { done <- read() }()
+	require.Eventually(t, func() bool { return waitsAtTheTurnstile(ip) }, time.Minute, time.Millisecond)
+	require.NoError(t, server.Close())
+	require.Error(t, <-done)
+}
+
+func TestAWaitAtTheTurnstileDoesNotCountAgainstTheClient(t *testing.T) {
+	const ip = "192.0.2.8"
+	server, client, leave := held(t, ip)
+	deadline := time.Now().Add(time.Hour)
+	require.NoError(t, server.SetReadDeadline(deadline))
+	go func() { _, _ = client.Write([]byte{1}) }()
+	go func() {
+		for !waitsAtTheTurnstile(ip) {
+			time.Sleep(time.Millisecond)
+		}
+		leave()
+	}()
+	_, err := server.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.Greater(t, server.(*givingWay).deadline, deadline)
+}

@@ -11,6 +11,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/mempool/door"
 	"example.org/changeover/node/internal/rpc"
 )
@@ -64,6 +65,9 @@ func (b *broadcast) offer(ctx context.Context) error {
 	if errors.Is(err, ErrFull) && offer.Patient {
 		err = b.awaitRoom(ctx, offer, err)
 	}
+	if err != nil && !errors.Is(err, ErrFull) {
+		fair.NoteJunk(b.From)
+	}
 	if err == nil && cameEarly != nil && !*cameEarly && !isProtocol {
 		b.passage.ticket.Time(b.key)
 	} else if errors.Is(err, context.DeadlineExceeded) {
@@ -79,6 +83,11 @@ func (b *broadcast) knock(ctx context.Context) error {
 		return p.refusal
 	}
 	var admitted bool
+	var bytes int
+	for _, tx := range p.txs {
+		bytes += len(tx)
+	}
+	fair.NoteBroadcast(b.From, bytes)
 	p.asked = true
 	if p.ticket, admitted = b.door.Enter(b.From, p.txs, time.Now()); admitted {
 		return nil

@@ -125,12 +125,13 @@ func Choose(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built server
 	}
 }
 
-func limitsOf(config *cmtconfig.MempoolConfig, blockBytes int) pool.Limits {
-	return pool.Limits{Txs: config.Size, Bytes: int(config.MaxTxsBytes), TxBytes: config.MaxTxBytes, BlockBytes: blockBytes}
+func limitsOf(config *cmtconfig.Config, blockBytes int) pool.Limits {
+	own := config.Mempool
+	return pool.Limits{Txs: own.Size, Bytes: int(own.MaxTxsBytes), TxBytes: own.MaxTxBytes, BlockBytes: blockBytes, BlockPause: config.Consensus.TimeoutCommit}
 }
 
 func serialPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, base *baseapp.BaseApp, called abci.Application) *Mempool {
-	p, lock := pool.New(base, h.ClientCtx.Codec, limitsOf(config.Mempool, cmttypes.MaxBlockSizeBytes)), turns.NewApp()
+	p, lock := pool.New(base, h.ClientCtx.Codec, limitsOf(config, cmttypes.MaxBlockSizeBytes)), turns.NewApp()
 	p.TakeTurns(lock, h.ClientCtx.TxConfig.TxDecoder(), config.Mempool.Recheck)
 	app := pool.SerialApp{App: p.Wrap(called)}
 	return &Mempool{App: app, Services: app, QueryTurn: lock.Query, lock: lock, connect: connectPool(h, chain, config, p, true)}
@@ -138,7 +139,7 @@ func serialPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, base *ba
 
 func parallelPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, base *baseapp.BaseApp, called abci.Application, parallel *Parallel) *Mempool {
 	config.Consensus.CreateEmptyBlocks, config.Consensus.CreateEmptyBlocksInterval = true, 0 // the fast node's timers count on them
-	limits := limitsOf(config.Mempool, parallel.BlockBytes)
+	limits := limitsOf(config, parallel.BlockBytes)
 	limits.NoPadding = true
 	p := pool.New(base, parallel.Accounts, limits)
 	app := parallel.Share(p.Wrap(called), base, p)
@@ -183,7 +184,7 @@ func lately(is func() bool) func() bool {
 func stockMempool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, built servertypes.Application, called abci.Application) *Mempool {
 	lock := turns.NewApp()
 	backend, app := stock.New(built, called, stock.Config{
-		Mempool: config.Mempool, Lock: lock, Tip: chain, Listed: h.Listed,
+		Mempool: config.Mempool, BlockPause: config.Consensus.TimeoutCommit, Lock: lock, Tip: chain, Listed: h.Listed,
 		Claims: func(tx []byte) []mempool.Claim { return pool.Claims(h.ClientCtx.TxConfig.TxDecoder(), tx) },
 	})
 	connect := func(cmt *comet.Node, env *rpccore.Environment) (Backend, error) {

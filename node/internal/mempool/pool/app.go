@@ -81,10 +81,12 @@ func (a *App) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock)
 
 // Commit moves the pool on to the block's state.
 func (a *App) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	began := time.Now()
 	res, err := a.commit(ctx, req)
 	if err != nil {
 		return nil, err
 	}
+	a.pool.throttle.Ran(a.block.Txs, a.took+time.Since(began), a.pool.limits.BlockPause)
 	a.pool.SetValidators(len(a.block.DecidedLastCommit.Votes)) // which lists the absent too
 	return res, a.pool.moveOn(a.block.Height, a.block.Time, &block{txs: a.block.Txs, results: a.results.TxResults})
 }

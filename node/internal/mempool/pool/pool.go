@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
@@ -29,6 +30,8 @@ type Limits struct {
 	TxBytes    int
 	// BlockBytes is the size at which a proposal is full, whatever the chain would allow.
 	BlockBytes int
+	// BlockPause is timeout_commit, which a block's execution may fill.
+	BlockPause time.Duration
 	// NoPadding refuses even a peer's transaction whose envelope has bytes that the decoder skips. The signature does not
 	// cover them, so anyone could make such a copy of another's, which would use up its sequence under another hash.
 	NoPadding bool

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -27,6 +28,9 @@ type checkedApp struct {
 	doubted  sync.Map // of the keys whose next recheck is to be in full
 	throttle throttle.Throttle
 	rejected int64 // the last height at which the application rejected a proposal
+	// executed is the last block, and took is how long that took.
+	executed    [][]byte
+	took, pause time.Duration
 }
 
 // doubt has each of the transactions checked after the next block as if it were new, which is how a peer that lacks it checks it.

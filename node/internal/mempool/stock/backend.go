@@ -36,6 +36,8 @@ type Config struct {
 	Mempool *cmtconfig.MempoolConfig
 	Lock    *turns.App
 	Tip     *tip.Tip
+	// BlockPause is timeout_commit, which a block's execution may fill.
+	BlockPause time.Duration
 	// Listed reports whether the operator has named a peer.
 	Listed func(p2p.ID) bool
 	// Claims returns the sequences that a transaction would use.
@@ -77,7 +79,7 @@ func New(built any, app abci.Application, config Config) (*Backend, abci.Applica
 	config.Mempool.Size += reserve.count
 	config.Mempool.MaxTxsBytes += reserve.bytes
 	config.Mempool.KeepInvalidTxsInCache = false // what is refused now may be sent again, and must then be checked again
-	b.app = &checkedApp{Application: app, built: built, claims: config.Claims}
+	b.app = &checkedApp{Application: app, built: built, claims: config.Claims, pause: config.BlockPause}
 	b.lane = ready.NewLane(b.app)
 	return b, b.lane
 }

@@ -1,8 +1,9 @@
-// Package throttle makes proposals smaller while round after round is lost. Links that could not carry a block in its round cannot carry
+// Package throttle limits proposals to what runs in a block's time, and makes them smaller while round after round is lost. Links that could not carry a block in its round cannot carry
 // as much in the next, behind what is left of the first. Only how soon a block comes rests on this.
 package throttle
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 
@@ -22,7 +23,8 @@ const (
 
 // A Throttle limits nothing while it is zero.
 type Throttle struct {
-	limit atomic.Int64 // 0 for none
+	limit, byTime atomic.Int64 // each is 0 for none
+	runTimes      runTimes
 
 	// Only consensus uses these. proposed is the size of the round's proposal, or 0. lost counts those of the height.
 	height, until int64
@@ -33,10 +35,7 @@ type Throttle struct {
 
 // Limit is the size at which a proposal is full. Its last transaction may take it past that.
 func (t *Throttle) Limit() int {
-	if limit := t.limit.Load(); limit > 0 {
-		return int(limit)
-	}
-	return math.MaxInt
+	return int(min(cmp.Or(t.limit.Load(), math.MaxInt), cmp.Or(t.byTime.Load(), math.MaxInt)))
 }
 
 // Stepped is told of each step that consensus enters. A round whose proposer is absent counts for nothing, and nor does one with a small block.
