@@ -42,7 +42,7 @@ bench: build
 baseline: bench
 	lab/bench/baseline/compare.sh out/baseline
 
-# Twice and ten times the capacity, on both kinds of node. It needs 11 cores. FLAGS are for each rehearsal.
+# Twice and ten times the capacity, on both kinds of node. It needs 14 cores. FLAGS are for each rehearsal.
 overload: build
 	for node in fast standard; do for times in 2 10; do rm -rf out/overload/$$node-$$times; \
 		bin/changeover rehearse lab/scenarios/overload.toml --out out/overload/$$node-$$times --set chain.node=$$node --set load.overload.times=$$times $(FLAGS) || failed=1; \

@@ -47,6 +47,32 @@ func (m metered) Write(packets []byte) (int, error) {
 	return n, err
 }
 
+// Unfinished returns a function that says how much memory a peer's unfinished messages take. It also lets go of the buffers of
+// large ones that have ended, which CometBFT would keep. Only the read of a [Meter] may call it. It is nil if the peer is not one of CometBFT's own.
+func Unfinished(peer p2p.Peer) func() (bytes int) {
+	const worthKeeping = 256 << 10
+	channels, err := private.Field[[]*p2pconn.Channel](peer, "mconn", "channels")
+	if err != nil {
+		return nil
+	}
+	buffers := make([]*[]byte, len(*channels))
+	for i, channel := range *channels {
+		if buffers[i], err = private.Field[[]byte](channel, "recving"); err != nil {
+			return nil
+		}
+	}
+	return func() (bytes int) {
+		for _, buffer := range buffers {
+			if len(*buffer) == 0 && cap(*buffer) > worthKeeping {
+				*buffer = nil
+			} else if cap(*buffer) > worthKeeping {
+				bytes += cap(*buffer)
+			}
+		}
+		return bytes
+	}
+}
+
 // FilterConnections has a switch that is not running yet ask about each connection, also one that it has dialled, before it shakes hands.
 func FilterConnections(sw *p2p.Switch, admit func(net.Conn) error) error {
 	transport, err := private.Field[p2p.Transport](sw, "transport")

@@ -16,20 +16,24 @@ import (
 
 type meterer struct {
 	batcher
-	frames, writes *atomic.Int64
+	frames, writes, unfinished *atomic.Int64
 }
 
 func (m *meterer) InitPeer(peer p2p.Peer) p2p.Peer {
-	m.batched <- BatchFrames(peer) && Meter(peer, func() { m.frames.Add(1) }, func() { m.writes.Add(1) })
+	unfinished := Unfinished(peer)
+	m.batched <- BatchFrames(peer) && Meter(peer, func() {
+		m.frames.Add(1)
+		m.unfinished.Add(int64(min(1, unfinished())))
+	}, func() { m.writes.Add(1) })
 	return peer
 }
 
 func TestAMeterSeesEachFrameAndKeepsNoneBack(t *testing.T) {
 	settings, metered, messages := config.DefaultP2PConfig(), make(chan bool, 2), make(chan []byte, 1)
 	settings.AllowDuplicateIP = true
-	var frames, writes atomic.Int64
+	var frames, writes, unfinished atomic.Int64
 	switches := p2p.MakeConnectedSwitches(settings, 2, func(_ int, sw *p2p.Switch) *p2p.Switch {
-		m := &meterer{batcher{batched: metered, messages: messages}, &frames, &writes}
+		m := &meterer{batcher{batched: metered, messages: messages}, &frames, &writes, &unfinished}
 		m.BaseReactor = *p2p.NewBaseReactor("meterer", m)
 		sw.AddReactor("meterer", m)
 		return sw
@@ -49,6 +53,7 @@ func TestAMeterSeesEachFrameAndKeepsNoneBack(t *testing.T) {
 	}
 	require.InDelta(t, 450, frames.Load(), 160, "one or two for each kilobyte")
 	require.Positive(t, writes.Load())
+	require.Positive(t, unfinished.Load(), "the large message was counted as it came")
 }
 
 func TestAFilterIsAskedBeforeAnyHandshake(t *testing.T) {

@@ -68,7 +68,7 @@ func (pr *Programs) nodeCommand(p *layout.Process, binary string) process.Comman
 func (pr *Programs) chainNodeThreads() int {
 	const heavyLoad = 1000 // payments a second
 	if own := pr.Scenario.Chain.Cores; own > 0 {
-		return max(2, own) // as Go chooses under a quota
+		return own
 	}
 	cores, most := int(pr.Host.Has.Cores), 4
 	if pr.Scenario.Load.Rate >= heavyLoad {

@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc"
 	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/fair"
 )
 
@@ -114,9 +113,6 @@ func TestOnlyLargeBroadcastsTakeTurns(t *testing.T) {
 }
 
 func TestTheSDKsSearchesBuildTheirPagesAFewAtATime(t *testing.T) {
-	if knownbug.Open(t, "S33", "all are built at once") {
-		return
-	}
 	request, err := (&txtypes.GetTxsEventRequest{Query: "message.module='bank'", Limit: 100}).Marshal()
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) { require.Less(t, atOnce(t, GetTxsEvent, request), 40, "all are built at once") })

@@ -23,9 +23,9 @@ import (
 const (
 	decodedPerByte = 32
 	// A query that is larger than smallRequest, or asks for more than smallPage, runs as one of largeAtOnce. One above largeRequest runs alone.
-	smallRequest, largeRequest = 16 << 10, 1 << 20
-	smallPage, largestPage     = 1000, 50_000
-	largeAtOnce                = 4
+	smallRequest, largeRequest  = 16 << 10, 1 << 20
+	smallPage, largestPage      = 1000, 50_000
+	largeAtOnce, searchesAtOnce = 4, 6
 	// longestTurn keeps a query that is stuck from holding up the others.
 	longestTurn = time.Minute
 	// broadcastTurn is shorter, since a broadcast may wait for one that is behind it.
@@ -43,12 +43,16 @@ var errPageTooLarge = status.Errorf(codes.InvalidArgument, "the answer has more 
 // limits bound a query of the SDK's, whether that comes by gRPC, by REST or as an ABCI query.
 type limits struct {
 	large, largest *fair.Turns
-	broadcasts     *fair.Turns
-	pagings        sync.Map // by method, of those that exist
+	// A search's request is small, but its page may have 32 MB.
+	broadcasts, searches *fair.Turns
+	pagings              sync.Map // by method, of those that exist
 }
 
 func newLimits() *limits {
-	return &limits{large: fair.NewTurns(largeAtOnce, longestTurn), largest: fair.NewTurns(1, longestTurn), broadcasts: fair.NewTurns(largeAtOnce, broadcastTurn)}
+	return &limits{
+		large: fair.NewTurns(largeAtOnce, longestTurn), largest: fair.NewTurns(1, longestTurn),
+		broadcasts: fair.NewTurns(largeAtOnce, broadcastTurn), searches: fair.NewTurns(searchesAtOnce, longestTurn),
+	}
 }
 
 // awaitBroadcast gives a turn to one of over largeRequest by gRPC, whose work goes on when its connection has lost its room. open lasts until the stop.
@@ -74,10 +78,12 @@ func (l *limits) within(ctx context.Context, client fair.Client, method string, 
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "the request is malformed: %v", err)
 	}
-	if limit > smallPage || len(request) > smallRequest {
+	if isLarge := limit > smallPage || len(request) > smallRequest; isLarge || method == GetTxsEvent {
 		turns := l.large
 		if len(request) > largeRequest {
 			turns = l.largest
+		} else if !isLarge {
+			turns = l.searches
 		}
 		yielding, end, err := rpc.AwaitTurn(ctx, turns, client)
 		if err != nil {

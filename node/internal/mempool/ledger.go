@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	"golang.org/x/sync/semaphore"
 
 	"example.org/changeover/internal/family"
 	"example.org/changeover/node/internal/mempool/typed"
@@ -23,11 +25,16 @@ import (
 // readsPerBranch bounds what a branch of the state caches while no block comes.
 const readsPerBranch = 1024
 
+// A transaction can decode to twenty times its size or more. So those of over unweighedBytes are decoded only decodingBytes at a time.
+const unweighedBytes, decodingBytes = 16 << 10, 8 << 20
+
 // Ledger reads from committed state whether a transaction can still run. It takes no lock of the application's.
 type Ledger struct {
 	decode sdk.TxDecoder
 	codec  codec.Codec
 	store  storetypes.MultiStore
+	// decoding is room for large transactions, by their bytes.
+	decoding *semaphore.Weighted
 
 	mu       sync.Mutex
 	accounts storetypes.KVStore // at height
@@ -37,7 +44,17 @@ type Ledger struct {
 
 // NewLedger takes the application's committed store.
 func NewLedger(decode sdk.TxDecoder, cdc codec.Codec, store storetypes.MultiStore) *Ledger {
-	return &Ledger{decode: decode, codec: cdc, store: store}
+	return &Ledger{decode: decode, codec: cdc, store: store, decoding: semaphore.NewWeighted(decodingBytes)}
+}
+
+// awaitDecoding comes before a client's transaction is decoded, and done once the result has been let go of.
+func (l *Ledger) awaitDecoding(tx []byte) (done func()) {
+	if len(tx) <= unweighedBytes {
+		return func() {}
+	}
+	size := int64(min(len(tx), decodingBytes))
+	_ = l.decoding.Acquire(context.Background(), size) // which cannot end
+	return func() { l.decoding.Release(size) }
 }
 
 // terms are what decides whether a transaction can still run.
@@ -75,6 +92,7 @@ func ValidateMessages(tx sdk.Tx) error {
 }
 
 func (l *Ledger) termsOf(encoded []byte) (t terms) {
+	defer l.awaitDecoding(encoded)()
 	defer func() { _ = recover() }() // as the SDK's decoder and getters may, at a stranger's bytes
 	decoded, err := l.decode(encoded)
 	if err != nil {
@@ -104,6 +122,7 @@ func (l *Ledger) termsOf(encoded []byte) (t terms) {
 
 // gasWantedBy is 0 for what cannot be read.
 func (l *Ledger) gasWantedBy(encoded []byte) int64 {
+	defer l.awaitDecoding(encoded)()
 	defer func() { _ = recover() }()
 	decoded, _ := l.decode(encoded)
 	if tx, ok := decoded.(sdk.FeeTx); ok {

@@ -27,12 +27,15 @@ func MayBeProtocol(tx []byte) bool {
 }
 
 // IsAllProtocol is true of a transaction that has such messages, and no other.
-func IsAllProtocol(tx []byte) bool {
+func IsAllProtocol(tx []byte) bool { return hasOnly(tx, IsProtocol) }
+
+// hasOnly is true of a transaction that has messages of some types, and no other. It decodes nothing.
+func hasOnly(tx []byte, isOfType func(messageURL string) bool) bool {
 	text, _ := protowire.ConsumeBytes(lastField(tx, bodyField))
 	body, count := typed.Fields(text), 0
 	for message := body.Bytes(messagesField); message != nil; message = body.Bytes(messagesField) {
 		url, _ := protowire.ConsumeString(lastField(message, urlField))
-		if count++; !IsProtocol(url) {
+		if count++; !isOfType(url) {
 			return false
 		}
 	}

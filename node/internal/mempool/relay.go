@@ -3,9 +3,6 @@ package mempool
 import (
 	"bytes"
 	"slices"
-
-	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
-	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 )
 
 const ibcCore = "/ibc.core."
@@ -20,11 +17,5 @@ var relayURLs = []string{
 // isRelay is true of a transaction that has such messages, and no other. It gets code 0 at admission: its loss loses nothing, and
 // Hermes has one thread for each chain, which a wait for the block would stop. See journal/code-0-means-committed.md.
 func isRelay(tx []byte) bool {
-	var raw txtypes.TxRaw
-	var body txtypes.TxBody
-	if !bytes.Contains(tx, []byte(ibcCore)) || raw.Unmarshal(tx) != nil || body.Unmarshal(raw.BodyBytes) != nil {
-		return false
-	}
-	isOther := func(message *codectypes.Any) bool { return !slices.Contains(relayURLs, message.TypeUrl) }
-	return len(body.Messages) > 0 && !slices.ContainsFunc(body.Messages, isOther)
+	return bytes.Contains(tx, []byte(ibcCore)) && hasOnly(tx, func(url string) bool { return slices.Contains(relayURLs, url) })
 }

@@ -91,6 +91,7 @@ func hasEnvelope(tx cmttypes.Tx) bool {
 // isMalformed needs the application to have said so too, since its BaseApp may have a decoder that reads more.
 func (f *Front) isMalformed(tx cmttypes.Tx, refusal Refusal) bool {
 	defer f.AppTurn()()
+	defer f.Ledger.awaitDecoding(tx)()
 	codespace, code, _ := errorsmod.ABCIInfo(FlawOf(f.Ledger.decode, tx), false)
 	return codespace == refusal.Codespace && code == refusal.Code
 }

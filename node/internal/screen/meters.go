@@ -18,7 +18,7 @@ var errBusy = errors.New("the node is short of CPU, and this address has had its
 // Meters bounds all the work that is done for strangers: unlisted peers that have dialled in from public addresses.
 // It returns the reactor to add to the switch in place of the mux, which readies each connection first.
 func Meters(sw *p2p.Switch, mux p2p.Reactor, listed func(p2p.ID) bool) (p2p.Reactor, error) {
-	m := &meters{Reactor: mux, listed: listed, allowances: fair.NewAllowances()}
+	m := &meters{Reactor: mux, listed: listed, allowances: fair.NewAllowances(), room: fair.NewPool(unfinishedBytes), drop: sw.StopPeerGracefully}
 	return m, comet.FilterConnections(sw, func(conn net.Conn) error {
 		own, _ := netip.ParseAddrPort(conn.LocalAddr().String())
 		from := fair.ClientAt(conn.RemoteAddr().String())
@@ -34,6 +34,8 @@ type meters struct {
 	p2p.Reactor
 	listed     func(p2p.ID) bool
 	allowances *fair.Allowances
+	room       *fair.Pool // for unfinished messages
+	drop       func(p2p.Peer)
 	shunner    fair.Shunner
 	friends    sync.Map // the addresses that listed peers have had, since a handshake comes before any id
 }
@@ -42,10 +44,19 @@ func (m *meters) InitPeer(peer p2p.Peer) p2p.Peer {
 	peer = m.Reactor.InitPeer(peer)
 	if from := fair.ClientAt(peer.RemoteAddr().String()); m.listed(peer.ID()) {
 		m.friends.Store(from, true)
-	} else if from.Public() && !peer.IsOutbound() {
-		meter := m.allowances.Meter(untilQuit{context.Background(), peer.Quit()}, from)
-		peer.Set(fair.MeterKey, meter)
-		comet.Meter(peer, meter.Read, meter.Wrote)
+	} else if from.Public() {
+		var meter *fair.Meter
+		open := untilQuit{context.Background(), peer.Quit()}
+		if !peer.IsOutbound() {
+			meter = m.allowances.Meter(open, from)
+			peer.Set(fair.MeterKey, meter)
+		}
+		held, unfinished := newHolding(open, m.room, from, func() { go m.drop(peer) }), comet.Unfinished(peer)
+		comet.Meter(peer, func() {
+			if meter.Read(); unfinished != nil {
+				held.resize(unfinished())
+			}
+		}, meter.Wrote)
 	}
 	return peer
 }
