@@ -20,9 +20,9 @@ const (
 	// notKept is in every answer that says that the call has shown its bytes to nobody.
 	notKept = "has not kept the transaction"
 	// mostRequests keeps the crowd within the process's descriptors. What falls due beyond that is counted as unsent.
-	mostRequests = 6000
+	mostRequests = 4000
 	// crowdPause is how long a wallet waits before it sends again what may have been admitted.
-	crowdPause = 250 * time.Millisecond
+	crowdPause = time.Second
 )
 
 // Overload describes a crowd that comes on top of the load. Its zero value is none.
@@ -148,6 +148,7 @@ func (c *crowd) offer(ctx context.Context, due time.Time, answered func(refused 
 func (c *crowd) send(ctx context.Context, batch []*crowdWallet, due time.Time) (refused bool) {
 	node, attempts := c.attempt(ctx, batch)
 	waited, refusals := time.Since(due), 0
+	var open []*crowdWallet
 	for i, w := range batch {
 		if attempts[i].Code == 0 && strings.Contains(attempts[i].Log, notKept) {
 			w.refusal, w.refusedBy, refusals = attempts[i], node, refusals+1
@@ -158,25 +159,28 @@ func (c *crowd) send(ctx context.Context, batch []*crowdWallet, due time.Time) (
 		if c.client.home.attempted(w.next, node, attempts[i]); gotThrough(attempts[i].Reply) {
 			c.prepare(w)
 		} else {
-			c.requests.Go(func() { c.insist(ctx, w) })
+			open = append(open, w)
 		}
 	}
 	c.count(func(counts *record.Overload) { counts.AddRefusals(refusals, waited) })
+	c.insist(ctx, open)
 	return refusals > 0
 }
 
-// insist is for a payment whose outcome is open. Its wallet sends it until it is committed.
-func (c *crowd) insist(ctx context.Context, w *crowdWallet) {
-	for w.next.payment.savedAt.Load() == 0 {
-		if !wait.Sleep(ctx, crowdPause) {
-			return
+// insist is for payments whose outcome is open. Their wallets send them until they are committed.
+func (c *crowd) insist(ctx context.Context, open []*crowdWallet) {
+	for len(open) > 0 && wait.Sleep(ctx, crowdPause) {
+		node, attempts := c.attempt(ctx, open)
+		var left []*crowdWallet
+		for i, w := range open {
+			if c.client.home.attempted(w.next, node, attempts[i]); attempts[i].Reply == record.Accepted || w.next.payment.savedAt.Load() > 0 {
+				c.prepare(w)
+			} else {
+				left = append(left, w)
+			}
 		}
-		node, attempts := c.attempt(ctx, []*crowdWallet{w})
-		if c.client.home.attempted(w.next, node, attempts[0]); attempts[0].Reply == record.Accepted {
-			break
-		}
+		open = left
 	}
-	c.prepare(w)
 }
 
 func (c *crowd) attempt(ctx context.Context, batch []*crowdWallet) (node string, attempts []record.Attempt) {

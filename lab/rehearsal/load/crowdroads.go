@@ -3,7 +3,6 @@ package load
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -17,9 +16,10 @@ type crowdRoads struct {
 	// addresses is how many the crowd has that count as public, or 0 if it has the machine's own.
 	addresses int
 
-	mu   sync.Mutex
-	idle map[string][]idleConn // by node and address, the longest idle first
-	turn int
+	mu    sync.Mutex
+	idle  map[string][]idleConn // by node and address, the longest idle first
+	turn  int
+	swept time.Time
 }
 
 type idleConn struct {
@@ -33,7 +33,7 @@ func (rs *crowdRoads) broadcast(ctx context.Context, txs [][]byte, read func(ans
 	if via == nil {
 		return "", errOutOfService
 	}
-	key := fmt.Sprint(via.node, via.number, from)
+	key := via.node + string(from)
 	conn, err := rs.take(key), via.there()
 	if conn == nil && err == nil {
 		conn, err = jsonrpc.DialFrom(ctx, from, rs.chain.Nodes[via.node])
@@ -67,12 +67,11 @@ func (rs *crowdRoads) next() (via *road, from net.IP) {
 func (rs *crowdRoads) take(key string) *jsonrpc.Conn {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	idle := rs.idle[key]
-	for len(idle) > 0 && time.Since(idle[0].since) > idleTimeout {
-		idle[0].Close()
-		idle = idle[1:]
+	if time.Since(rs.swept) > time.Second {
+		rs.sweep(idleTimeout)
 	}
-	if rs.idle[key] = idle; len(idle) == 0 {
+	idle := rs.idle[key]
+	if len(idle) == 0 {
 		return nil
 	}
 	rs.idle[key] = idle[:len(idle)-1]
@@ -80,22 +79,29 @@ func (rs *crowdRoads) take(key string) *jsonrpc.Conn {
 }
 
 func (rs *crowdRoads) release(key string, conn *jsonrpc.Conn) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
 	if conn.Spent() {
 		conn.Close()
 		return
 	}
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
 	rs.idle[key] = append(rs.idle[key], idleConn{conn, time.Now()})
 }
 
 func (rs *crowdRoads) close() {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	for _, idle := range rs.idle {
-		for _, conn := range idle {
-			conn.Close()
+	rs.sweep(0)
+}
+
+// sweep closes the connections that have been idle for so long.
+func (rs *crowdRoads) sweep(longest time.Duration) {
+	rs.swept = time.Now()
+	for key, idle := range rs.idle {
+		for len(idle) > 0 && time.Since(idle[0].since) >= longest {
+			idle[0].Close()
+			idle = idle[1:]
 		}
+		rs.idle[key] = idle
 	}
-	clear(rs.idle)
 }

@@ -34,10 +34,12 @@ const (
 // other nodes' clients, and for what it counts but no block wants. While the chain has time to spare, that rate is only the load.
 type gauge struct {
 	target time.Duration
-	// intervals are those of the last blocks that came without overload, and usual is their median.
+	// intervals are those of the last blocks that came with no long queue, and usual is their median.
 	intervals []time.Duration
 	usual     time.Duration
 	lastBlock time.Time
+	// pressed is set if the last block left a long queue, whichever nodes had let that in.
+	pressed bool
 
 	samples []sample // that wait
 	sampled time.Time
@@ -81,7 +83,7 @@ func (g *gauge) rate() float64 {
 // waitBehind is how long a transaction would wait behind so many, but for gaps.
 func (g *gauge) waitBehind(queue int, now time.Time, overloaded bool) time.Duration {
 	least := untriedQueue
-	if isSlow := g.weight >= fewSamples && g.ahead >= triedQueue*g.weight && g.waited >= g.target.Seconds()*g.weight*2/3; isSlow {
+	if g.isSlow() {
 		least = shortestQueue
 	}
 	rate := max(g.rate(), float64(least)/(g.target+leeway).Seconds())
@@ -89,9 +91,14 @@ func (g *gauge) waitBehind(queue int, now time.Time, overloaded bool) time.Durat
 	return time.Duration(max(0, counted) / rate * float64(time.Second))
 }
 
-// gap is for how long the chain has stood. An overloaded node excuses none, since its own load may be the cause.
+// isSlow reports whether samples have lately waited for most of the target, behind a real queue.
+func (g *gauge) isSlow() bool {
+	return g.weight >= fewSamples && g.ahead >= triedQueue*g.weight && g.waited >= g.target.Seconds()*g.weight*2/3
+}
+
+// gap is for how long the chain has stood. None is excused under a long queue, since the load may be the cause.
 func (g *gauge) gap(now time.Time, overloaded bool) time.Duration {
-	if overloaded {
+	if overloaded || g.pressed {
 		return 0
 	}
 	return max(0, now.Sub(g.lastBlock)-2*g.usual-gapSlack)
@@ -107,9 +114,10 @@ func (g *gauge) wantsSample(now time.Time) bool {
 
 func (g *gauge) note(b block, queue int, overloaded bool) {
 	interval, gap := b.at.Sub(g.lastBlock), g.gap(b.at, overloaded)
-	if g.lastBlock = b.at; !overloaded {
+	if g.lastBlock = b.at; !overloaded && !g.pressed {
 		g.noteInterval(interval)
 	}
+	defer func() { g.pressed = g.isSlow() && g.excused == 0 || g.waitBehind(queue-b.txs, b.at, true) >= g.target }()
 	if gap > 0 {
 		g.excused = min(float64(queue), g.excused+gapGrowth*g.rate()*gap.Seconds())
 		g.samples = nil

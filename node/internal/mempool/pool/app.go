@@ -69,6 +69,7 @@ func (a *App) ProcessProposal(ctx context.Context, req *abci.RequestProcessPropo
 
 // FinalizeBlock keeps the results until the commit.
 func (a *App) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (_ *abci.ResponseFinalizeBlock, err error) {
+	defer a.pool.makeWay()()
 	defer a.pool.ledger.iavl.write()()
 	defer a.pool.blockDecoder.begin(req.Txs)()
 	a.pool.foreseeBlock(req.Txs)
@@ -92,6 +93,7 @@ func (a *App) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.Respon
 }
 
 func (a *App) commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	defer a.pool.makeWay()()
 	defer a.pool.ledger.iavl.write()()
 	return a.Application.Commit(ctx, req)
 }

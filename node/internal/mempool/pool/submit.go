@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"time"
 
 	"example.org/changeover/node/internal/mempool"
@@ -21,6 +22,9 @@ func (p *Pool) submit(ctx context.Context, offer mempool.Offer) error {
 	}
 	return err
 }
+
+// makeWay leaves wallets half of the cores while consensus waits for the application, and so none of a single one.
+func (p *Pool) makeWay() (done func()) { return p.wallets.Narrow(runtime.GOMAXPROCS(0) / 2) }
 
 // admitInTurn reads a transaction once one of the few places for that is free.
 func (p *Pool) admitInTurn(ctx context.Context, offer *mempool.Offer) (*candidate, error) {

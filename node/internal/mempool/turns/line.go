@@ -78,13 +78,30 @@ func (l *Line) giveUp(w *waiter) bool {
 	return at >= 0
 }
 
+// Narrow leaves so many places, until widen is called. Those who have one keep it.
+func (l *Line) Narrow(places int) (widen func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	taken := max(0, l.places-places)
+	l.places, l.free = l.places-taken, l.free-taken
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.places += taken
+		l.give(taken)
+	}
+}
+
 func (l *Line) leave() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.waiting) == 0 {
-		l.free++
-		return
+	l.give(1)
+}
+
+// give is called under the lock.
+func (l *Line) give(places int) {
+	for l.free += places; l.free > 0 && len(l.waiting) > 0; l.free-- {
+		close(l.waiting[0].placed)
+		l.waiting[0], l.waiting = nil, l.waiting[1:]
 	}
-	close(l.waiting[0].placed)
-	l.waiting[0], l.waiting = nil, l.waiting[1:]
 }

@@ -62,3 +62,27 @@ func TestQueriesLeaveChecksHalfOfTheTimeButOnlyWhileThereAreAny(t *testing.T) {
 		})
 	}
 }
+
+func TestANarrowedLineLetsFewerInUntilItIsWidened(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line, leavers := NewLine(2), make(chan func(), 4)
+		enter := func() {
+			leave, _ := line.Enter(t.Context(), time.Now())
+			leavers <- leave
+		}
+		enter()
+		widen := line.Narrow(0)
+		for range 3 {
+			go enter()
+		}
+		(<-leavers)()
+		synctest.Wait()
+		require.Empty(t, leavers)
+		widen()
+		synctest.Wait()
+		require.Len(t, leavers, 2)
+		(<-leavers)()
+		synctest.Wait()
+		require.Len(t, leavers, 2)
+	})
+}
