@@ -20,8 +20,8 @@ import (
 const roomPoll = 10 * time.Millisecond
 
 var (
-	errOverloaded = fmt.Errorf("%w: more transactions wait than the chain can commit soon", ErrFull)
-	errFlooded    = fmt.Errorf("%w; this node is too busy to look whether an old block has run it", errOverloaded)
+	errOverloaded = fmt.Errorf("%w: the chain is overloaded", ErrFull)
+	errFlooded    = fmt.Errorf("%w, and old blocks were not searched for it", errOverloaded)
 	errNoTurn     = fmt.Errorf("%w: too many transactions wait to be checked", ErrFull)
 	errOthersWait = fmt.Errorf("%w: others have been waiting longer for what there is", ErrFull)
 )
@@ -29,7 +29,9 @@ var (
 // A passage is one request's way through the door. The door is asked at the first transaction that is new to the node.
 type passage struct {
 	// txs are those of the request that have yet to be offered.
-	txs     cmttypes.Txs
+	txs cmttypes.Txs
+	// crowded is set if its address has too few connections left for a refusal to keep one.
+	crowded bool
 	asked   bool
 	ticket  door.Ticket
 	refusal error
@@ -92,11 +94,11 @@ func (b *broadcast) knock(ctx context.Context) error {
 	if p.ticket, admitted = b.door.Enter(b.From, p.txs, time.Now()); admitted {
 		return nil
 	}
-	how := b.door.Refuse(b.From, len(p.txs), time.Now())
+	how := b.door.Refuse(b.From, len(p.txs), b.strained(), time.Now())
 	if p.refusal = errFlooded; how.LookUp {
 		p.refusal = errOverloaded
 	}
-	if how.Rest > 0 && b.strained() {
+	if how.Rest > 0 && !p.crowded {
 		rpc.StepAside(ctx)
 		wait.Sleep(ctx, how.Rest)
 	}

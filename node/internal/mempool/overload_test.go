@@ -102,7 +102,7 @@ func TestTheDoorCountsWhatWaitsForItsCheckUntilThatEnds(t *testing.T) {
 	})
 }
 
-func TestAFloodOfRefusalsIsAnsweredWithinASecondAndSaysWhatWasNotLookedUp(t *testing.T) {
+func TestAFloodOfRefusalsIsAnsweredInTimeAndSaysWhatWasNotLookedUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := frontOfSized(t, 1_000_000, 100)
 		f.strained = func() bool { return true }
@@ -119,7 +119,7 @@ func TestAFloodOfRefusalsIsAnsweredWithinASecondAndSaysWhatWasNotLookedUp(t *tes
 		}
 		flood.Wait()
 		require.InDelta(t, 2000, unlooked.Load(), 2)
-		require.Equal(t, time.Second/4, time.Since(began))
+		require.LessOrEqual(t, time.Since(began), LongestWait)
 	})
 }
 

@@ -134,7 +134,8 @@ func encodeAccepted(key cmttypes.TxKey) []byte {
 
 // beginCalls admits one request's transactions in the order that they were sent. Each answer must be waited for.
 func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast {
-	since, full, patient := time.Now(), f.Waiters.Full(ctx), !f.Waiters.Crowded(ctx) && !rpc.FollowsAVainWait(ctx)
+	since, crowded := time.Now(), f.Waiters.Crowded(ctx)
+	full, patient := crowded && f.Waiters.Full(ctx), !crowded && !rpc.FollowsAVainWait(ctx)
 	ctx, cancel := untilTooLate(ctx, since)
 	defer cancel()
 	stepAside, leave := f.Waiters.EnterUntilAside(ctx)
@@ -145,16 +146,16 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 	}
 	var renewed time.Time
 	var closed error
-	way := &passage{txs: txs}
+	way := &passage{txs: txs, crowded: crowded}
 	foreseer, _ := f.Backend.(Foreseer)
 	for i, r := range requests {
 		b := &broadcasts[i]
 		if i > 0 {
 			b.before = &broadcasts[i-1]
 		}
-		if full {
+		if full && !isRelay(r.Tx) { // which waits for no block
 			closed = errTooManyWaiters
-		} else if i == 0 || r.Mode != b.before.Mode || f.stopping.Load() {
+		} else if i == 0 || full || r.Mode != b.before.Mode || f.stopping.Load() {
 			closed = f.open(r.Mode)
 		}
 		r.From, r.Since, r.Renewed, r.Patient = rpc.ClientOf(ctx), since, renewed, patient && r.Mode != Async

@@ -6,6 +6,7 @@
 package door
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,7 @@ const (
 // A Door is safe for concurrent use.
 type Door struct {
 	backlog func() int
+	cores   int
 	// unfiled counts what has been let in, and still waits for room, for its check or for a predecessor.
 	unfiled atomic.Int64
 
@@ -41,7 +43,7 @@ type Door struct {
 
 // New returns an open door. backlog says how many payments the backend holds, or has yet to take in from peers.
 func New(backlog func() int) *Door {
-	return &Door{backlog: backlog, gauge: newGauge(time.Now()), shares: newShares(), rations: rations{clients: new([slots]int64)}}
+	return &Door{backlog: backlog, cores: runtime.GOMAXPROCS(0), gauge: newGauge(time.Now()), shares: newShares(), rations: rations{clients: new([slots]int64)}}
 }
 
 // A Ticket lets in one request's transactions. The zero ticket is for those that the door does not count.

@@ -271,21 +271,28 @@ func TestWhatFollowsARefusedTransactionIsRefusedUntilThatComesAgain(t *testing.T
 	require.True(t, enters(1, 2, 8), "another node may have taken its predecessor")
 }
 
-func TestOnlyAnAddressThatIsRefusedVeryOftenIsMadeToRest(t *testing.T) {
+func TestRefusalsAreHeldBackOnlyBeyondTheirShareOfTheCoresAndLongOnlyFromAFlood(t *testing.T) {
 	d, now := New(nil), time.Now()
-	require.Equal(t, Refusal{LookUp: true}, d.Refuse(address(1), 10, now))
+	d.cores = 1
 	for range 10_000 {
-		d.Refuse(address(1), 10, now)
+		require.Zero(t, d.Refuse(address(1), 10, false, now).Rest, "there are cores to spare")
 	}
-	require.Equal(t, Refusal{Rest: longestRest}, d.Refuse(address(1), 10, now))
-	require.Zero(t, d.Refuse(address(2), 10, now).Rest)
-	require.Equal(t, Refusal{LookUp: true}, d.Refuse(address(1), 10, now.Add(rationSaved)))
+	for range 10_000 {
+		now = now.Add(2 * time.Millisecond)
+		require.Zero(t, d.Refuse(address(1), 10, true, now).Rest)
+	}
+	for range 10_000 {
+		d.Refuse(address(1), 10, true, now)
+	}
+	require.Equal(t, Refusal{Rest: longestRest}, d.Refuse(address(1), 10, true, now))
+	require.Equal(t, briefRest, d.Refuse(address(2), 10, true, now).Rest)
+	require.Equal(t, Refusal{LookUp: true}, d.Refuse(address(1), 10, true, now.Add(longestRest)))
 }
 
 func BenchmarkRefusal(b *testing.B) {
 	d, now, txs := New(func() int { return 1_000_000 }), time.Now(), cmttypes.Txs{payment(1, 1)}
 	for b.Loop() {
 		d.Enter(fair.Client{}, txs, now)
-		d.Refuse(fair.Client{}, 1, now)
+		d.Refuse(fair.Client{}, 1, true, now)
 	}
 }

@@ -8,43 +8,52 @@ import (
 )
 
 const (
-	// A refusal is taken to cost so much for its request, and for each of its transactions.
-	requestCost, txCost = 50 * time.Microsecond, 2 * time.Microsecond
-	// An address may use one part in coreShare of a core on refusals, and may save up rationSaved of that.
-	coreShare, rationSaved = 20, time.Second
-	// longestRest is how long a refusal is held back beyond that. It holds each connection to four requests a second.
-	longestRest = 250 * time.Millisecond
-	// The state is read for one refused transaction in each lookupEvery, over all addresses.
+	// A refusal is taken to cost so much for its request, and for each of its transactions. Most of that is HTTP's and the kernel's.
+	requestCost, txCost = 100 * time.Microsecond, 5 * time.Microsecond
+	// Refusals may use one part in coresShare of the cores, and may save up rationSaved of that.
+	coresShare, rationSaved = 10, time.Second
+	// An address floods the node if its own refusals use more than one part in floodShare of a core.
+	floodShare = 200
+	// Beyond the ration, a flood's answers are held back for up to longestRest, and others' for up to briefRest.
+	longestRest, briefRest = 8 * time.Second, 250 * time.Millisecond
+	// The state is read for one refused transaction in each lookupEvery.
 	lookupEvery = time.Millisecond
 )
 
-// rations bound what refusals cost. A client that sends again at once is refused over and over, and however little
-// one refusal costs, that would take the node's cores. Each is in Unix nanoseconds, until when it is spent.
+// rations bound what refusals cost. However little one costs, enough of them take the node's cores, and only a late answer slows their sender.
+// Each is in Unix nanoseconds, until when it is spent.
 type rations struct {
-	clients *[slots]int64
-	lookups int64
+	clients      *[slots]int64
+	all, lookups int64
 }
 
 // A Refusal says how to answer a request that the door has refused.
 type Refusal struct {
-	// Rest is how long to hold the answer back, if the node is short of cores.
+	// Rest is how long to hold the answer back.
 	Rest time.Duration
 	// LookUp is set if the node can afford to see whether the transactions ran long ago.
 	LookUp bool
 }
 
-// Refuse charges a refusal to its address.
-func (d *Door) Refuse(from fair.Client, txs int, now time.Time) Refusal {
+// Refuse charges a refusal to the rations. Only a node that is short of cores holds any answer back.
+func (d *Door) Refuse(from fair.Client, txs int, strained bool, now time.Time) (r Refusal) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	client := &d.rations.clients[maphash.Comparable(d.shares.seed, from)%slots]
-	rest := spend(client, coreShare*(requestCost+time.Duration(txs)*txCost), now)
-	return Refusal{Rest: rest, LookUp: spend(&d.rations.lookups, time.Duration(txs)*lookupEvery, now) == 0}
+	r.LookUp = spend(&d.rations.lookups, time.Duration(txs)*lookupEvery, lookupEvery, now) == 0
+	if !strained {
+		return r
+	}
+	cost, client := requestCost+time.Duration(txs)*txCost, &d.rations.clients[maphash.Comparable(d.shares.seed, from)%slots]
+	r.Rest = spend(&d.rations.all, cost*coresShare/time.Duration(d.cores), longestRest, now)
+	if floods := spend(client, cost*floodShare, longestRest, now) > 0; !floods {
+		r.Rest = min(r.Rest, briefRest)
+	}
+	return r
 }
 
-// spend returns by how much a ration was overdrawn before.
-func spend(until *int64, span time.Duration, now time.Time) (debt time.Duration) {
+// spend returns by how much a ration was overdrawn before, which is at most mostDebt.
+func spend(until *int64, span, mostDebt time.Duration, now time.Time) (debt time.Duration) {
 	used := max(0, time.Duration(*until-now.UnixNano()))
-	*until = now.Add(min(used+span, rationSaved+longestRest)).UnixNano()
-	return min(max(0, used-rationSaved), longestRest)
+	*until = now.Add(min(used+span, rationSaved+mostDebt)).UnixNano()
+	return max(0, used-rationSaved)
 }
