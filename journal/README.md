@@ -918,7 +918,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [S30. Unread answers of gRPC reflection, and small ones, had no bound](bug-S30-unread-grpc-answers.md)
 - [S31. Large calls by websocket, and large broadcasts by gRPC, ran all at once](bug-S31-large-websocket-messages.md)
 - [S32. Go's memory limit left no slack below the manual's figure](bug-S32-no-slack-below-the-manuals-memory.md)
-- [S33. Three kinds of work have no total of memory (open)](bug-S33-work-with-no-total.md)
+- [S33. Three kinds of work have no total of memory](bug-S33-work-with-no-total.md)
 - [S34. On SDK 0.55, a stranger's block could have 61 MB whatever the chain's limit](bug-S34-a-larger-floor-on-sdk-55.md)
 - [G67. A set that was away for five minutes needs the override](bug-G67-a-long-outage-needs-the-override.md)
 - [G68. An upgrade from 0.2.0 in a container can stall](bug-G68-an-upgrade-in-containers.md)

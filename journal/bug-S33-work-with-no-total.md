@@ -1,4 +1,10 @@
-# S33. Three kinds of work have no total of memory (open)
+# S33. Three kinds of work have no total of memory
+
+**Fixed,** by the three fixes in the table below. Each has a test of its bound. The 40 clients were not run again, so no new figure of memory was taken.
+
+- The front end decodes transactions of over 16 KB 8 MB at a time (`TestLargeTransactionsAreDecodedAFewAtATime`), and tells a relay without decoding it.
+- The SDK's searches run six at a time. Their test is unmarked.
+- Public peers that are not configured share 256 MB for unfinished messages, and the buffer of a large message is let go when it ends (`TestStrangersUnfinishedMessagesHaveATotal`). A peer at a private address is not counted.
 
 **Found by** the internal test of memory bounds, 9 January (bounds5/3, 4 and 5).
 
