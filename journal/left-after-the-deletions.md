@@ -7,7 +7,7 @@ This lists, as of 10 January 2027, what the work since 0.3.0 left undone or untr
 | Target | Where it stands |
 |---|---|
 | `node/` 4,000 lines shorter by deleting mechanisms | It is about 3,450 shorter, and about 1,050 of those only moved to the module's layer. Deleting the local standby saved nothing, since `take-key` and its refusal cost as much. |
-| A list's adopter links 14,000 of our lines | [16,007](public-wiring.md#the-size), before the module kept past sets |
+| A list's adopter links 14,000 of our lines | [16,330](public-wiring.md#the-size), with the overlap |
 | The four promises on stock nodes | M110 and C91 break two of them. |
 | A stock handoff costs one block at most | [Only `demo.toml`](stock-start.md#rehearsals) met that. Three other scenarios passed at a light load alone. |
 | Wallets show the true yield | They can ask for it. [An unmodified one](stale-proposals.md) still shows too much. |

@@ -88,3 +88,16 @@ CI's test has one link and one wallet that sets the pace, and waits until its pa
 
 The goal was 14,000 handwritten lines for a list's adopter. It is about 16,000 with comments and blank lines, and 12,700 without. The wiring alone linked 12,195 at 7b375c02.
 It has lost `internal/compat` since, and gained the sender and its commands, slashing's records for every source, and the guards on stale proposals.
+
+Following's messages and the rules of its seats were linked only so that a past plan's terms could be read. Setting them apart took out about 540 lines. The overlap and the rest of that day's work added about 600, which made 16,330, or 13,014 without comments and blank lines.
+
+What could still go behind a seam would not reach the goal either, so it was left.
+
+| It could go | Lines | What that would cost |
+|---|---|---|
+| The two rules for transactions | 300 | A chain that has stored them as on could be built without them, and would need one more refusal. |
+| `wiring.Validators` | 190 | An import |
+| The cache of heartbeats' signatures | 200 | Speed, or a second cache beside the node's |
+| Depinject, and other modules as sources | 440 | 0.3.0's documented names |
+
+The rest is what a list's adopter runs: the keeper, slashing's records, rotation, the relay for remote signers, and `rehearsal`.
