@@ -52,6 +52,8 @@ func newNode(t *testing.T, name, daemon string) *node {
 	network := n.config.P2P
 	network.ListenAddress, network.PexReactor, network.AllowDuplicateIP, network.AddrBookStrict = testport.Reserve(t), false, true, false
 	n.config.Consensus.TimeoutCommit = 300 * time.Millisecond
+	// CometBFT's own waits suit blocks of 5 s. With them, a node that leaves block sync early gains nothing on a chain this quick.
+	n.config.Consensus.PeerGossipSleepDuration, network.FlushThrottleTimeout = 10*time.Millisecond, 2*time.Millisecond
 	cmtconfig.WriteConfigFile(n.path("config", "config.toml"), n.config)
 	n.peer = n.run("comet", "show-node-id") + "@" + network.ListenAddress
 	var err error
