@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
@@ -28,10 +29,17 @@ var ways = map[string]func(ctx context.Context, n *network) (way, error){
 }
 
 func byRedialling(_ context.Context, n *network) (way, error) {
-	node := rpc{jsonrpc.Client{HTTP: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, Address: n.rpcs[0].Address}}
 	return func(ctx context.Context, tx []byte) error {
-		_, why := node.broadcast(ctx, [][]byte{tx}, false)
-		return why
+		conn, err := jsonrpc.Dial(ctx, n.rpcs[0].Address)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		answer, err := conn.Broadcast(time.Time{}, false, tx)
+		if err == nil && !bytes.Contains(answer, []byte(`"result":{"code":0,`)) {
+			err = fmt.Errorf("%s", answer)
+		}
+		return err
 	}, nil
 }
 
