@@ -15,23 +15,37 @@ import (
 // step is small, because Go clears the whole of an allocation if any of it was in use before.
 const step = 32 << 20
 
+func policyIs(name string) bool {
+	policy, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
+	return bytes.Contains(policy, []byte("["+name+"]"))
+}
+
 // AskForHugePages moves the heap into them, and has it grow in them, up to limit bytes. It does nothing unless the
 // system gives them on request: otherwise it gives them unasked, or not at all.
 func AskForHugePages(limit int64) {
-	if policy, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); bytes.Contains(policy, []byte("[madvise]")) {
-		start, end := heapSoFar()
+	if policyIs("madvise") {
+		// New objects come from this mapping. Go uses its lowest addresses first, so it would stay the busiest part.
+		start, end := mappingOf(make([]byte, 1<<17)) // too large for a stack
 		advise(limit - read("/memory/classes/total:bytes") + read("/memory/classes/heap/released:bytes"))
 		debug.FreeOSMemory()
 		collapse(start, end)
 	}
 }
 
-// heapSoFar returns the mapping that new objects come from. Go uses its lowest addresses first, so it would stay the busiest part.
-func heapSoFar() (start, end uintptr) {
-	sample := reflect.ValueOf(make([]byte, 1<<17)).Pointer() // too large for a stack
+// MoveProgramToHugePages is for the program's code, which stays in the page cache. A request runs through hundreds
+// of its small pages, and finds few of them in the TLB. See journal/on-the-wire.md.
+func MoveProgramToHugePages() {
+	if !policyIs("never") {
+		collapse(mappingOf(MoveProgramToHugePages))
+	}
+}
+
+// mappingOf takes a pointer, a slice or a function.
+func mappingOf(object any) (start, end uintptr) {
+	address := reflect.ValueOf(object).Pointer()
 	mappings, _ := os.ReadFile("/proc/self/maps")
 	for line := range strings.Lines(string(mappings)) {
-		if _, err := fmt.Sscanf(line, "%x-%x", &start, &end); err == nil && start <= sample && sample < end {
+		if _, err := fmt.Sscanf(line, "%x-%x", &start, &end); err == nil && start <= address && address < end {
 			return start, end
 		}
 	}
@@ -40,9 +54,9 @@ func heapSoFar() (start, end uintptr) {
 
 // collapse has Linux 6.1 copy small pages into huge ones now. An earlier one does it in time.
 func collapse(start, end uintptr) {
-	for ; start < end; start += step {
+	for ; start < end; start += step - start%step {
 		for _, advice := range []uintptr{unix.MADV_HUGEPAGE, unix.MADV_COLLAPSE} {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, min(step, end-start), advice) // it is only advice
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, min(step-start%step, end-start), advice) // it is only advice
 		}
 	}
 }

@@ -7,3 +7,6 @@ func Total() int64 { return 0 }
 
 // AskForHugePages does nothing on this system.
 func AskForHugePages(int64) {}
+
+// MoveProgramToHugePages does nothing here.
+func MoveProgramToHugePages() {}

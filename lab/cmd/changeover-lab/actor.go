@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/memory"
 	"example.org/changeover/lab/rehearsal/fork"
 	"example.org/changeover/lab/rehearsal/gateway"
 	"example.org/changeover/lab/rehearsal/load"
@@ -69,6 +70,7 @@ func actorCommand() *cobra.Command {
 				server := &http.Server{Addr: profiler, Handler: http.HandlerFunc(pprof.Profile), ReadHeaderTimeout: time.Minute}
 				go func() { _ = server.ListenAndServe() }() // the actor can do without it
 			}
+			go memory.MoveProgramToHugePages()
 			err = run(cmd.Context(), config)
 			if cmd.Context().Err() != nil && errors.Is(err, context.Canceled) {
 				return nil

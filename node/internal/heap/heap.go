@@ -21,6 +21,7 @@ const largeHeap = 400 << 20
 
 // Tune lasts until ctx ends.
 func Tune(ctx context.Context, h *home.Home, status func() nodestatus.Status) {
+	go memory.MoveProgramToHugePages()
 	if h.Settings.Store == home.ChunkedStore {
 		asked := debug.SetMemoryLimit(-1) // GOMEMLIMIT is a ceiling, and no reason to use more
 		limit := min(asked, softLimit(h.Settings.StoreOptions().MemoryBytes))
