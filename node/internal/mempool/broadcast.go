@@ -209,6 +209,8 @@ func (b *broadcast) refuse(ctx context.Context, cause error) (*Answer, error) {
 		return nil, cause
 	case b.Blocks.ranAt(b.key) > 0: // and its result is wanted
 		return nil, errUnsearched
+	case isTurnedAway(cause) && b.Backend.Holds(b.key): // by way of a peer, since this call was refused
+		return nil, errNoBlock
 	case b.Backend.Holds(b.key): // from an earlier call
 		return nil, explained{errDropped, cause}
 	default:

@@ -21,6 +21,8 @@ const (
 	overloadLasts = 2 * time.Second
 	// leeway is how much longer than the target a queue may be before the first refusal, and for a client that has had little.
 	leeway = 1500 * time.Millisecond
+	// A door that has nothing timed lets in a transaction in each trialEvery. Otherwise a queue that no block wants would shut it for good.
+	trialEvery = 50 * time.Millisecond
 	// lookEvery is how often the backend is asked what it holds.
 	lookEvery = 5 * time.Millisecond
 )
@@ -34,11 +36,11 @@ type Door struct {
 
 	mu sync.Mutex
 	// queue is all that waited at the last look, and all that has been let in since.
-	queue           int
-	looked, refused time.Time
-	gauge           gauge
-	shares          shares
-	rations         rations
+	queue                      int
+	looked, refused, nextTrial time.Time
+	gauge                      gauge
+	shares                     shares
+	rations                    rations
 }
 
 // New returns an open door. backlog says how many payments the backend holds, or has yet to take in from peers.
@@ -60,9 +62,7 @@ type Ticket struct {
 func (d *Door) Enter(from fair.Client, txs cmttypes.Txs, now time.Time) (_ Ticket, admitted bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if now.Sub(d.looked) >= lookEvery {
-		d.queue, d.looked = d.backlog()+int(d.unfiled.Load()), now
-	}
+	d.look(now)
 	overloaded := d.isOverloaded(now)
 	wait, longest := d.gauge.waitBehind(d.queue, now, overloaded), d.gauge.target+leeway
 	if overloaded {
@@ -71,7 +71,10 @@ func (d *Door) Enter(from fair.Client, txs cmttypes.Txs, now time.Time) (_ Ticke
 		}
 		longest -= time.Duration(d.shares.weight(from, txs) * float64(leeway))
 	}
-	if wait >= longest {
+	isTrial := wait >= longest && d.gauge.wantsTrial(now) && now.After(d.nextTrial)
+	if isTrial {
+		d.nextTrial = now.Add(time.Duration(len(txs)) * trialEvery)
+	} else if wait >= longest {
 		d.refused = now
 		d.shares.noteRefusal(from, txs, now)
 		return Ticket{}, false
@@ -79,10 +82,16 @@ func (d *Door) Enter(from fair.Client, txs cmttypes.Txs, now time.Time) (_ Ticke
 	if overloaded || wait > d.gauge.target/2 { // so a node with time to spare does not look at accounts
 		d.shares.count(from, txs)
 	}
-	ticket := Ticket{door: d, came: now, ahead: d.queue + len(txs)/2, Timed: d.gauge.wantsSample(now)}
+	ticket := Ticket{door: d, came: now, ahead: d.queue + len(txs)/2, Timed: d.gauge.wantsSample(now) || isTrial}
 	d.queue += len(txs)
 	d.unfiled.Add(int64(len(txs)))
 	return ticket, true
+}
+
+func (d *Door) look(now time.Time) {
+	if now.Sub(d.looked) >= lookEvery {
+		d.queue, d.looked = d.backlog()+int(d.unfiled.Load()), now
+	}
 }
 
 func (d *Door) isOverloaded(now time.Time) bool { return now.Sub(d.refused) < overloadLasts }
@@ -116,6 +125,8 @@ const (
 func (d *Door) Committed(txs int, fateOf func(cmttypes.TxKey) Fate, now time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.gauge.note(block{txs, now, fateOf}, d.queue, d.isOverloaded(now))
+	before := d.queue // which has the block's own, if there are clients
+	d.look(now)
+	d.gauge.note(block{txs, now, fateOf}, max(before, d.queue), d.isOverloaded(now))
 	d.shares.fade(now, d.gauge.target)
 }

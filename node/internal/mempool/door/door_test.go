@@ -231,6 +231,31 @@ func TestTheDoorAllowsForWhatItCannotCountAndForWhatNoBlockWants(t *testing.T) {
 	}
 }
 
+func TestAQueueThatNoBlockWantsDoesNotShutTheDoorOfAQuietChain(t *testing.T) {
+	c := newChain(2000, 250*time.Millisecond)
+	s := &source{rate: 0.1}
+	c.stuck = 50_000
+	c.run(10*time.Second, s)
+	c.run(time.Minute, s)
+	require.Zero(t, s.refused)
+	s.rate = 1000
+	c.run(time.Second, s)
+	c.run(10*time.Second, s)
+	require.Zero(t, s.refused)
+}
+
+// As after a handoff to slower machines, which have caught up at a great rate.
+func TestAChainThatSlowsDownSoonTakesLess(t *testing.T) {
+	c := newChain(3000, 500*time.Millisecond)
+	s := &source{rate: 2000, batch: 10}
+	c.run(10*time.Second, s)
+	c.capacity = 400
+	c.run(3*time.Second, s)
+	c.run(20*time.Second, s)
+	c.run(20*time.Second, s)
+	require.Less(t, slices.Max(s.waits), 3*time.Second)
+}
+
 func TestAFloodIsRefusedAndNotThoseBesideIt(t *testing.T) {
 	for name, flood := range map[string]*source{"from another address": {client: 1}, "from one account behind the same proxy": {oneAccount: 1}} {
 		t.Run(name, func(t *testing.T) {

@@ -17,10 +17,11 @@ const (
 	// A quiet chain has not shown what it can do, so it takes untriedQueue at once. That is the default size of CometBFT's mempool.
 	// One that has been slow with at least triedQueue waiting still takes shortestQueue.
 	untriedQueue, triedQueue, shortestQueue = 5000, 250, 1000
+	standingBlocks                          = 2
 
 	sampleEvery, mostSamples = 5 * time.Millisecond, 2048
 	// What blocks have shown counts for half after halfLife, and for nothing once the samples weigh less than fewSamples.
-	halfLife, fewSamples = time.Second, 2
+	halfLife, fewSamples = time.Second, 0.5
 
 	// A gap begins when a block is overdue by its usual interval, and by gapSlack.
 	gapSlack = 500 * time.Millisecond
@@ -38,6 +39,8 @@ type gauge struct {
 	intervals []time.Duration
 	usual     time.Duration
 	lastBlock time.Time
+	// queued is what waited at the last block, besides its own. leftBehind counts the blocks in a row that ran much less than that.
+	queued, leftBehind int
 	// pressed is set if the last block left a long queue, whichever nodes had let that in.
 	pressed bool
 
@@ -83,7 +86,7 @@ func (g *gauge) rate() float64 {
 // waitBehind is how long a transaction would wait behind so many, but for gaps.
 func (g *gauge) waitBehind(queue int, now time.Time, overloaded bool) time.Duration {
 	least := untriedQueue
-	if g.isSlow() {
+	if g.isSlow() || g.isStanding() {
 		least = shortestQueue
 	}
 	rate := max(g.rate(), float64(least)/(g.target+leeway).Seconds())
@@ -96,12 +99,20 @@ func (g *gauge) isSlow() bool {
 	return g.weight >= fewSamples && g.ahead >= triedQueue*g.weight && g.waited >= g.target.Seconds()*g.weight*2/3
 }
 
+// isStanding reports whether block after block has left a real queue behind. That shows sooner than any wait, and while the door lets in no samples.
+func (g *gauge) isStanding() bool { return g.leftBehind >= standingBlocks }
+
 // gap is for how long the chain has stood. None is excused under a long queue, since the load may be the cause.
 func (g *gauge) gap(now time.Time, overloaded bool) time.Duration {
 	if overloaded || g.pressed {
 		return 0
 	}
 	return max(0, now.Sub(g.lastBlock)-2*g.usual-gapSlack)
+}
+
+// wantsTrial is true while blocks come, and show nothing of how long a transaction waits.
+func (g *gauge) wantsTrial(now time.Time) bool {
+	return g.weight < fewSamples && g.isStanding() && now.Sub(g.lastBlock) < g.target && len(g.samples) < mostSamples
 }
 
 func (g *gauge) wantsSample(now time.Time) bool {
@@ -117,7 +128,13 @@ func (g *gauge) note(b block, queue int, overloaded bool) {
 	if g.lastBlock = b.at; !overloaded && !g.pressed {
 		g.noteInterval(interval)
 	}
-	defer func() { g.pressed = g.isSlow() && g.excused == 0 || g.waitBehind(queue-b.txs, b.at, true) >= g.target }()
+	if g.leftBehind++; g.queued-b.txs < shortestQueue {
+		g.leftBehind = 0
+	}
+	g.queued = queue - b.txs
+	defer func() {
+		g.pressed = (g.isSlow() || g.isStanding()) && g.excused == 0 || g.waitBehind(g.queued, b.at, true) >= g.target
+	}()
 	if gap > 0 {
 		g.excused = min(float64(queue), g.excused+gapGrowth*g.rate()*gap.Seconds())
 		g.samples = nil
