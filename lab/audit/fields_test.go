@@ -84,13 +84,21 @@ func TestADoctoringThatNoRehearsalCouldWriteIsNoticed(t *testing.T) {
 
 // unseen is what no specimen need have, with what makes a rehearsal write it. None of it can fail a check.
 var unseen = map[string]string{
-	"Entry.Loss":      "a run on several machines that loses one",
-	"Loss.Host":       "the same",
-	"Loss.Processes":  "the same",
-	"Loss.Ended":      "the same, and finds it again",
-	"Followed.Error":  "a watcher that wakes while no node answers",
-	"Saved.Queued":    "a node that holds thousands of requests at once",
-	"Attempt.Reply=3": "a payment that is refused when it is sent again",
+	"Entry.Loss":        "a run on several machines that loses one",
+	"Loss.Host":         "the same",
+	"Loss.Processes":    "the same",
+	"Loss.Ended":        "the same, and finds it again",
+	"Entry.Overload":    "a scenario with load.overload, whose record has tens of megabytes",
+	"Overload.From":     "the same",
+	"Overload.To":       "the same",
+	"Overload.Capacity": "the same",
+	"Overload.Rate":     "the same",
+	"Overload.Offered":  "the same",
+	"Overload.Unsent":   "the same",
+	"Overload.Refusals": "the same",
+	"Followed.Error":    "a watcher that wakes while no node answers",
+	"Saved.Queued":      "a node that holds thousands of requests at once",
+	"Attempt.Reply=3":   "a payment that is refused when it is sent again",
 }
 
 // fieldsOf names every field of a type of the record, and of those that it holds.
