@@ -73,7 +73,7 @@ var openDoctorings = []doctoring{
 		payment, sent := s.payment()
 		sent.Tx = &record.Tx{Bytes: sent.Tx.Bytes, Due: sent.Tx.Due, Fixed: true}
 		s.drop(func(e record.Entry) bool { return e.Attempt != nil && e.Attempt.Tx == payment.Hashes[0] })
-		refusal := record.Attempt{Tx: payment.Hashes[0], Sent: payment.Due, Reply: record.Refused, Log: "this node has not kept the transaction: the mempool has no room"}
+		refusal := record.Attempt{Tx: payment.Hashes[0], Sent: payment.Due, Deferred: true, Log: "catching up, or cut off, so this node has not kept the transaction: the mempool has no room"}
 		s.add(record.Entry{At: payment.Due, Chain: payment.Chain.ID, Node: "new0", Attempt: &refusal})
 	}},
 	{"a fixed wallet's reply unrecorded", "6.5", "lacks the reply", nil, func(s *specimen) {
