@@ -21,8 +21,10 @@ type candidate struct {
 	// vouched needs no ante handler: only its sequence, the funds for its fee, and room. Any other has been decoded.
 	vouched bool
 	whole   sdk.Tx
-	// verified is set if it has an ordinary signature, which is good. validated is set once its messages' own checks have passed.
-	verified, validated bool
+	// validated is set once its messages' own checks have passed.
+	validated bool
+	// mayQueue is set if it may be checked in another's time: that is cheap, and only its signer can have made it. Or a listed peer has sent it.
+	mayQueue bool
 
 	// These are its signers' sequences, and the balances that pay its fees, in the view that it has seen.
 	seen  *view
@@ -40,9 +42,6 @@ type candidate struct {
 	// tell is given the verdict, under no lock, unless the candidate has been withdrawn.
 	tell func(error)
 }
-
-// isBrief is true if its check is cheap, and nobody but its signer can have made it. So it may be checked in another's time.
-func (c *candidate) isBrief() bool { return c.verified && c.class == payments && !isBulky(c.tx) }
 
 func claimOf(tx *typed.Tx) claim { return claim{string(tx.Signer[:]), tx.Sequence} }
 
@@ -71,11 +70,12 @@ func (p *Pool) prepare(in incoming, from origin, how depth) (*candidate, error) 
 		return nil, Invalid{err}
 	}
 	isSigners := ordinary && slices.Equal(c.claims, []claim{claimOf(&envelope)})
-	c.verified = isSigners && v.isSigned(&envelope)
+	verified := isSigners && v.isSigned(&envelope)
+	c.mayQueue = verified && c.class == payments && !isBulky(in.tx)
 	switch {
-	case c.verified && p.app != nil:
+	case verified && p.app != nil:
 		v.warm(&envelope)
-	case c.verified && mayVouch && checker != nil && c.class == payments:
+	case verified && mayVouch && checker != nil && c.class == payments:
 		c.vouch(v, checker, in, &envelope)
 	case !isSigners && mayVouch && checker == nil && from == fromPeer && v.isSigned(&envelope):
 		// On trust it would get in under its key's account. A check would stop at the other's sequence, which is held against nobody.

@@ -187,7 +187,8 @@ func (r *Reactor) admit(p *peer, l inboxTx, how depth) error {
 	if err != nil {
 		return err
 	}
-	if p.listed && l.leftAt.IsZero() && r.pool.queuesUp(c) {
+	if p.listed && l.leftAt.IsZero() && r.pool.app != nil && !l.isHeartbeat {
+		c.mayQueue = true // whatever it is, or it would pass those before it, which may fund it
 		if err = r.pool.refuseEarly(c); err == nil {
 			r.leave(p, l, c)
 			r.pool.enqueue(c)

@@ -50,7 +50,7 @@ func (p *Pool) isBusyWith(l *lobby, bytes int) bool {
 func (p *Pool) park(c *candidate, awaits claim) (parked bool) {
 	r := run{pool: p}
 	defer r.end()
-	if c.awaits = awaits; !c.isBrief() {
+	if c.awaits = awaits; !c.mayQueue {
 		c.whole = nil // it will be read again
 	}
 	p.mu.Lock()
@@ -95,7 +95,7 @@ func (p *Pool) unpark(awaited claim, which func(*candidate) bool) (taken []*cand
 // resume is called under the lock, when a claim's turn has come or gone.
 func (r *run) resume(awaited claim) {
 	for _, c := range r.pool.unpark(awaited, func(*candidate) bool { return true }) {
-		if !c.vouched && c.isBrief() {
+		if !c.vouched && c.mayQueue {
 			r.pool.join(c)
 		} else {
 			r.due = append(r.due, c)

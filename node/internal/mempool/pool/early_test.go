@@ -6,8 +6,10 @@ import (
 	"time"
 
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/node/internal/mempool"
 )
 
@@ -67,4 +69,13 @@ func TestWhatAPeerLeavesEarlyIsBoundedAndGoesWithTimeOrWithThePeer(t *testing.T)
 	require.False(t, leave(txs[1], time.Now()))
 	require.Empty(t, c.early)
 	require.Zero(t, room.bytes)
+}
+
+func TestWhatExpiresWhileItIsEarlyIsNotFiled(t *testing.T) {
+	c := newChain(t, testLimits)
+	verdict := c.parked(larkspurtest.Edited(t, people, 1, pay(t, 1, 1), func(body *txtypes.TxBody, _ *txtypes.AuthInfo) { body.TimeoutHeight = 2 }))
+	c.commit()
+	c.submit(pay(t, 1, 0))
+	require.ErrorIs(t, <-verdict, errItsTurn)
+	require.Len(t, c.Txs(), 1)
 }

@@ -37,9 +37,9 @@ type run struct {
 // end files what is due, and tells the peers and those who wait. The caller holds no lock.
 func (r *run) end() {
 	for i := 0; i < len(r.due); i++ {
-		c := r.due[i]
-		if c.verdict = errItsTurn; c.vouched {
-			c.verdict = r.file(c, r.pool.view.Load())
+		c, v := r.due[i], r.pool.view.Load()
+		if c.verdict = errItsTurn; c.vouched && !mempool.HasExpired(c.tx, v.height()+1, v.ctx.BlockTime()) {
+			c.verdict = r.file(c, v)
 		}
 		r.ended = append(r.ended, c)
 	}

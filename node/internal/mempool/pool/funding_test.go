@@ -2,8 +2,11 @@ package pool
 
 import (
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/cometbft/cometbft/p2p"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 	"github.com/stretchr/testify/require"
@@ -36,4 +39,23 @@ func TestInABacklogADepositDoesNotPassThePaymentThatFundsIt(t *testing.T) {
 			require.True(t, slices.ContainsFunc(order[:at], func(tx []byte) bool { return slices.Equal(tx, funding) }))
 		})
 	}
+}
+
+func TestAPeersDepositDoesNotPassThePaymentsThatWaitForTheApplication(t *testing.T) {
+	m := newMemberOf(t, newSerialChain(t, true, unchanged))
+	m.submit(pay(t, 1, 0))
+	txs := [][]byte{pay(t, 3, 0), pay(t, 1, 1), vote(t, 1, 2), pay(t, 4, 0), vote(t, 2, 0)}
+	peer := newMembers(t, 1)[0]
+	line(m, peer)
+	endBlock := sync.OnceFunc(m.Pool.app.Check())
+	defer endBlock()
+	m.Receive(p2p.Envelope{Src: m.Switch.Peers().Get(peer.Switch.NodeInfo().ID()), Message: &Message{Txs: txs}})
+	require.Eventually(t, func() bool {
+		m.Pool.mu.Lock()
+		defer m.Pool.mu.Unlock()
+		return m.queued+len(m.early) == len(txs)
+	}, patience, time.Millisecond)
+	endBlock()
+	require.Eventually(t, func() bool { return len(m.Txs()) > len(txs) }, patience, time.Millisecond)
+	require.Equal(t, txs, m.Txs()[1:])
 }

@@ -65,7 +65,11 @@ func (m *member) lists(id p2p.ID) bool {
 }
 
 func newMemberWith(t testing.TB, limits Limits) *member {
-	m := &member{chain: newChain(t, limits)}
+	return newMemberOf(t, newChain(t, limits))
+}
+
+func newMemberOf(t testing.TB, c *chain) *member {
+	m := &member{chain: c}
 	m.Reactor = NewReactor(m.Pool, Gossip{Interval: 5 * time.Millisecond, Ready: func() bool { return !m.behind.Load() }, Listed: m.lists})
 	start(t, m)
 	return m

@@ -26,7 +26,7 @@ type checkSlot struct {
 	view   *view
 	branch storetypes.CacheMultiStore
 
-	// line is brief candidates, oldest first. One goroutine checks them, with no wait between for another to be woken.
+	// line is oldest first. One goroutine checks them, with no wait between for another to be woken.
 	// Both are under the pool's lock.
 	line   []*candidate
 	served bool
@@ -123,7 +123,7 @@ func (p *Pool) try(d *checkSlot, c *candidate) (storetypes.CacheMultiStore, erro
 }
 
 // queuesUp reports whether a candidate is to go to its slot's line, so that others are read while a block has the application.
-func (p *Pool) queuesUp(c *candidate) bool { return p.app != nil && c.isBrief() }
+func (p *Pool) queuesUp(c *candidate) bool { return p.app != nil && c.mayQueue }
 
 // awaitCheck is [Pool.admit] by way of the line.
 func (p *Pool) awaitCheck(ctx context.Context, c *candidate) error {
