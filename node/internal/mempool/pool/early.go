@@ -103,37 +103,17 @@ func (r *run) resume(awaited claim) {
 	}
 }
 
-// resumeAfterBlock sees to those whose predecessors were in a block, and never here. It drops what peers have left for too long.
-func (p *Pool) resumeAfterBlock() {
-	v, bases := p.view.Load(), map[string]uint64{}
-	p.mu.Lock()
-	for awaited := range p.early {
-		bases[awaited.account] = 0
-	}
-	p.mu.Unlock()
-	for account := range bases {
-		bases[account] = v.sequence(account)
-	}
-	r, oldest := run{pool: p}, time.Now().Add(-gapLife)
-	defer r.end()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for awaited := range p.early {
-		if awaited.sequence <= bases[awaited.account] {
-			r.resume(awaited)
-		} else {
-			p.unpark(awaited, func(c *candidate) bool { return c.lobby != nil && c.rank.Before(oldest) })
-		}
-	}
-}
-
-// watchGaps has the peers asked for what they have left out, once for each gap that lasts.
+// watchGaps has the peers asked for what they have left out, once for each gap that lasts. It drops what they have left for too long.
 func (p *Pool) watchGaps() {
-	lacks, oldest := false, time.Now().Add(-overtaken)
+	lacks, lasting, oldest := false, time.Now().Add(-overtaken), p.view.Load().since.Add(-gapLife)
+	isStale := func(c *candidate) bool { return c.lobby != nil && c.rank.Before(oldest) }
 	p.mu.Lock()
 	for awaited, waiting := range p.early {
-		if c := waiting[0]; !c.lacked && !c.rank.After(oldest) && p.early[claim{awaited.account, awaited.sequence - 1}] == nil {
+		if c := waiting[0]; !c.lacked && !c.rank.After(lasting) && p.early[claim{awaited.account, awaited.sequence - 1}] == nil {
 			c.lacked, lacks = true, true
+		}
+		if slices.ContainsFunc(waiting, isStale) {
+			p.unpark(awaited, isStale)
 		}
 	}
 	if p.watched = len(p.early) > 0; p.watched {

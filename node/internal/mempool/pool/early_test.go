@@ -44,11 +44,12 @@ func TestABlockBringsTheTurnOfWhatIsEarlyAndShowsWhatItCanPay(t *testing.T) {
 	require.ErrorIs(t, <-included, mempool.ErrSeen)
 	require.NoError(t, <-next)
 	require.ErrorIs(t, <-unfunded, sdkerrors.ErrInsufficientFunds)
-	require.Empty(t, c.early)
+	require.Zero(t, c.countEarly())
 }
 
 func TestWhatAPeerLeavesEarlyIsBoundedAndGoesWithTimeOrWithThePeer(t *testing.T) {
 	c, txs := newChain(t, testLimits), stream(t, 40)
+	began := time.Now()
 	room := &lobby{capacity: 10 * (candidateBytes + len(txs[1]))}
 	leave := func(tx []byte, at time.Time) bool {
 		early, err := c.prepare(incomingOf(tx), fromPeer, inFull)
@@ -57,17 +58,20 @@ func TestWhatAPeerLeavesEarlyIsBoundedAndGoesWithTimeOrWithThePeer(t *testing.T)
 		return c.park(early, early.claims[0])
 	}
 	for range 20 {
-		require.True(t, leave(txs[1], time.Now().Add(-2*gapLife)), "each takes the place of the last")
+		require.True(t, leave(txs[1], began), "each takes the place of the last")
 	}
 	for _, tx := range txs[2:] {
-		leave(tx, time.Now().Add(time.Hour))
+		leave(tx, began.Add(time.Hour))
 	}
-	require.Len(t, c.early, 11)
-	c.commit()
-	require.Len(t, c.early, 10)
+	require.Equal(t, 11, c.countEarly())
+	later := *c.view.Load()
+	later.since = began.Add(2 * gapLife)
+	c.view.Store(&later)
+	c.watchGaps()
+	require.Equal(t, 10, c.countEarly())
 	c.dismiss(room)
-	require.False(t, leave(txs[1], time.Now()))
-	require.Empty(t, c.early)
+	require.False(t, leave(txs[1], began))
+	require.Zero(t, c.countEarly())
 	require.Zero(t, room.bytes)
 }
 

@@ -34,10 +34,12 @@ func (c *chain) submitting(tx []byte, asked time.Time) <-chan error {
 	return c.sending(c.t.Context(), tx, asked, c.isEarly)
 }
 
-func (c *chain) isEarly() bool {
+func (c *chain) isEarly() bool { return c.countEarly() > 0 }
+
+func (c *chain) countEarly() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.early) > 0
+	return len(c.early)
 }
 
 // sending returns once a client's transaction waits, or has had its answer.
@@ -56,7 +58,7 @@ func TestAClientThatIsAheadOfItsTurnWaitsForItsPredecessor(t *testing.T) {
 	require.NoError(t, c.hear(txs[1], inFull))
 	require.NoError(t, <-answer)
 	require.Equal(t, txs, c.proposal())
-	require.Empty(t, c.early)
+	require.Zero(t, c.countEarly())
 }
 
 func TestTheExpectedSequenceIsNamedOnlyByANodeThatGetsBlocks(t *testing.T) {

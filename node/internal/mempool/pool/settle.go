@@ -67,7 +67,7 @@ func (p *Pool) settle() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, id := range ids {
-		if outcomes[i] = (outcome{b.txs[i], p.queue.byID[id], b.results[i]}); outcomes[i].entry == nil && len(p.queue.byID) > 0 {
+		if outcomes[i] = (outcome{b.txs[i], p.queue.byID[id], b.results[i]}); outcomes[i].entry == nil && len(p.queue.byID)+len(p.early) > 0 {
 			p.unmet = append(p.unmet, b.txs[i])
 		}
 	}

@@ -41,8 +41,11 @@ func (p *Pool) Tend(ctx context.Context) {
 
 // catchUp drops what has lost its sequence to a transaction that was never here, so that a proposal need not
 // look up each of its thousands of accounts. If a module has moved a sequence, [Pool.settle] or [Pool.Vet] finds out.
+// It also files what was waiting for such a transaction.
 func (p *Pool) catchUp() {
 	p.settle()
+	r := run{pool: p}
+	defer r.end()
 	p.catchingUp.Lock()
 	defer p.catchingUp.Unlock()
 	p.mu.Lock()
@@ -50,17 +53,22 @@ func (p *Pool) catchUp() {
 	p.unmet = nil
 	p.mu.Unlock()
 	for _, tx := range unmet {
-		if claims := p.ledger.claimsIn(tx); p.hasLane(claims) {
+		if claims := p.ledger.claimsIn(tx); r.noteUnmet(claims) {
 			p.advance(v, claims)
 		}
 	}
 }
 
-// hasLane reports whether some entry is of the account of one of the claims.
-func (p *Pool) hasLane(claims []claim) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.ContainsFunc(claims, func(c claim) bool { return p.queue.lanes[c.account] != nil })
+// noteUnmet resumes those to whom a transaction's claims matter, and reports whether they may to some entry.
+func (r *run) noteUnmet(claims []claim) (hasLane bool) {
+	r.pool.mu.Lock()
+	defer r.pool.mu.Unlock()
+	for _, c := range claims {
+		r.resume(c)
+		r.resume(claim{c.account, c.sequence + 1})
+		hasLane = hasLane || r.pool.queue.lanes[c.account] != nil
+	}
+	return hasLane
 }
 
 func (p *Pool) advance(v *view, claims []claim) {
@@ -71,6 +79,12 @@ func (p *Pool) advance(v *view, claims []claim) {
 }
 
 func (p *Pool) tend() {
+	p.settle()
+	p.mu.Lock()
+	p.refused = map[ID]bool{}
+	p.queue.tidy()
+	p.mu.Unlock()
+	p.peers.retry()
 	p.catchUp()
 	for c := range payments {
 		d := p.slotOf(c, "")
@@ -78,12 +92,6 @@ func (p *Pool) tend() {
 		p.refresh(d, c)
 		unlock()
 	}
-	p.mu.Lock()
-	p.refused = map[ID]bool{}
-	p.queue.tidy()
-	p.mu.Unlock()
-	p.peers.retry()
-	p.resumeAfterBlock()
 	p.sweep(p.view.Load())
 	p.recheckAll()
 }
