@@ -10,7 +10,7 @@
 
 Every `Unmarshal` in the library was then listed. `ModeInfo` is the only recursive type that we found in them, but it has a second edge. `GetSignaturesV2` copies a multisig's signature at each level, and the decoder allows 5,000 levels. Five places of ours called it on transactions that the SDK would fail sooner, such as for having no gas. They now go by `cosmos.SignaturesOf` or `CheckNesting`, which stop at 16 levels. No key can be that deep, since the SDK unpacks ten.
 
-**Tests.** `TestSkimmingReadsNoJunkThatTheSDKWouldRefuseUnread`, which overflowed the stack before. `TestOnlyTheFeeIsReadForATransactionsGas`, `TestADeeplyNestedSignatureIsNotRead`.
+**Tests.** `TestNoJunkIsReadThatTheSDKWouldRefuseUnread`, which overflowed the stack before. `TestOnlyTheFeeIsReadForATransactionsGas`, `TestADeeplyNestedSignatureIsNotRead`.
 
 **Cost.** Such large transactions take the SDK's decoder.
 

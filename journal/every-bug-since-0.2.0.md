@@ -143,7 +143,7 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [K16. Strangers overwhelm sentries that are short of cores](bug-K16-strangers-on-few-cores.md) |  | **open** | `TestSentriesOnFewCoresPassOnVotesAndPaymentsAmongStrangers` and 4 more |
 | [M12. The gate stays shut if the first proposers are absent and the old set's power is under 100](bug-M12-a-small-set-cannot-hand-over.md) | known/M12 | fixed | `TestAnOldSetOfLittlePowerHandsOverThoughTheFirstProposersAreAbsent` and 2 more |
 | [M12. Dead members of both sets keep the gate shut once the cap is used up](bug-M12-dead-in-both-sets.md) |  | **open** | `TestDeadMembersOfBothSetsDoNotKeepTheGateShutOnceTheCapIsUsed` |
-| [M18. One proposal crashed every node of ours](bug-M18-nested-junk.md) | inputs/1 | fixed | `TestSkimmingReadsNoJunkThatTheSDKWouldRefuseUnread` and 2 more |
+| [M18. One proposal crashed every node of ours](bug-M18-nested-junk.md) | inputs/1 | fixed | `TestNoJunkIsReadThatTheSDKWouldRefuseUnread` and 2 more |
 | [M19. One valid payment split nodes by their `max-txs`](bug-M19-a-mempool-decides-a-result.md) | transactions/7 | fixed | `TestNoSettingOrKindOfNodeDecidesAResult` |
 | [M20. BlockSTM split a chain in three ways](bug-M20-blockstm.md) | adopters/1 | fixed | `TestNoSettingOrKindOfNodeDecidesAResult` |
 | [M21. A fast node's payments were missing from the block's gas](bug-M21-the-blocks-gas.md) | adopters/2 | fixed | `TestNoSettingOrKindOfNodeDecidesAResult` |

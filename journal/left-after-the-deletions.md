@@ -31,7 +31,6 @@ This lists, as of 10 January 2027, what the work since 0.3.0 left undone or untr
 ## Nodes
 
 - [N5's remainder](what-no-node-can-do.md) is unavoidable only once five-ninths of the power has left. Shedding only what the quorum lacks would close the rest, and leave no slack for a crash.
-- In a backlog, a transaction of governance or relaying can still get an earlier block than the payment that funds it.
 - `take-key` beside a holder that runs, partitioned, in a stall can double-sign, and has no test.
 - The audit's check 6.6 does not require the block to come before code 0. [The independent check](internal-review-29.md) did.
 - The long checks were not run: `make faults`, `links`, `power`, `follow`, `wasmd-test`, `incumbents-test` and each SDK's whole suite. Nor were most of the older reviews' scripts. Parts of `make planted` and `evm-test` were.
