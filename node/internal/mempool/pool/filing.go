@@ -104,7 +104,7 @@ func (p *Pool) refuseEarly(c *candidate) error {
 	c.look(p.view.Load())
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if l := p.queue.lanes[c.claims[0].account]; l != nil && p.isOnlyEarly(l, c.claims[0]) && c.bases[0] <= l.next() {
+	if l := p.queue.lanes[c.claims[0].account]; l != nil && len(l.entries) > 0 && p.isNearAhead(c.claims[0], l.next()) && c.bases[0] <= l.next() {
 		return gap{expected: l.next(), claimed: c.claims[0], class: c.class}
 	}
 	return nil

@@ -1,10 +1,14 @@
 package pool
 
 import (
+	"errors"
+	"hash/maphash"
 	"slices"
+	"strings"
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/wait"
@@ -57,27 +61,43 @@ func (p *Pool) decode(in incoming) (e *entry, tx sdk.Tx, validated bool, err err
 	return e, tx, true, err
 }
 
-// isOnlyEarly reports whether a claim is a little way beyond others that count up.
-func (p *Pool) isOnlyEarly(l *lane, c claim) bool {
-	return len(l.entries) > 0 && c.sequence > l.next() && c.sequence-l.next() < uint64(p.limits.Txs)
+// isNearAhead reports whether a claim is a little way beyond an account's next sequence.
+func (p *Pool) isNearAhead(c claim, next uint64) bool {
+	return c.sequence > next && c.sequence-next < uint64(p.limits.Txs)
 }
 
 // ignoresSequences reports whether the application accepts a transaction that is not the next of its signers, as one does that
 // takes a time for a nonce. Its slot is locked.
-func (p *Pool) ignoresSequences(d *checkSlot, e *entry, tx sdk.Tx, bases []uint64) bool {
+//
+// To ask costs a whole check. So one that is a little ahead is taken to be early if it follows others that count up,
+// or if the application has minded the sequence of one with such messages since the last block.
+func (p *Pool) ignoresSequences(d *checkSlot, c *candidate) bool {
 	if p.app == nil {
 		return false
 	}
-	asIfNext := &entry{tx: e.tx}
-	onlyEarly := false
+	var kind strings.Builder
+	for _, message := range c.whole.GetMsgs() {
+		kind.WriteString(sdk.MsgTypeURL(message))
+	}
+	asIfNext, ahead, follows := &entry{tx: c.tx}, false, false
 	p.mu.Lock()
-	for i, c := range e.claims {
-		l := p.queue.lane(c.account, bases[i])
-		asIfNext.claims = append(asIfNext.claims, claim{c.account, l.next()})
-		onlyEarly = onlyEarly || p.isOnlyEarly(l, c)
+	for i, claimed := range c.claims {
+		l := p.queue.lane(claimed.account, c.bases[i])
+		asIfNext.claims = append(asIfNext.claims, claim{claimed.account, l.next()})
+		if p.isNearAhead(claimed, l.next()) {
+			ahead, follows = true, follows || len(l.entries) > 0
+		}
 	}
 	p.mu.Unlock()
-	return !onlyEarly && !slices.Equal(asIfNext.claims, e.claims) && d.view.check(d.branch.CacheMultiStore(), asIfNext, tx, inFull) == nil
+	key := maphash.String(p.seed, kind.String())
+	if follows || ahead && d.sequenced[key] || slices.Equal(asIfNext.claims, c.claims) {
+		return false
+	}
+	err := d.view.check(d.branch.CacheMultiStore(), asIfNext, c.whole, inFull)
+	if ahead && errors.Is(err, sdkerrors.ErrWrongSequence) {
+		d.sequenced[key] = true
+	}
+	return err == nil
 }
 
 // recheck checks on a slot's state those entries that have not been yet, each after what its signers sent before it.

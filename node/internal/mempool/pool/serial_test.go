@@ -253,3 +253,19 @@ func TestWhatRunsWithoutUsingItsSequenceDoesNotBlockTheAccount(t *testing.T) {
 	require.Zero(t, c.commit(c.proposal()...))
 	require.Empty(t, c.Txs())
 }
+
+func TestTheApplicationIsAskedOnceABlockWhetherItMindsAKindsSequences(t *testing.T) {
+	checks := 0
+	c := newSerialChain(t, true, func(_ *larkspur.App, ctx sdk.Context, tx sdk.Tx, next func(sdk.Context) (sdk.Context, error)) (sdk.Context, error) {
+		if _, free := tx.GetMsgs()[0].(*govtypes.MsgVote); free {
+			return ctx, nil
+		}
+		checks++
+		return next(ctx)
+	})
+	for from := range uint64(5) {
+		require.ErrorIs(t, c.hear(pay(t, 1+from, 1), inFull), mempool.ErrAhead)
+	}
+	require.Equal(t, 1, checks)
+	require.NoError(t, c.hear(vote(t, 1, 1), inFull), "another kind")
+}

@@ -25,6 +25,8 @@ type checkSlot struct {
 	mu     sync.Mutex
 	view   *view
 	branch storetypes.CacheMultiStore
+	// sequenced has hashes of lists of messages' types: see [Pool.ignoresSequences].
+	sequenced map[uint64]bool
 
 	// line is oldest first. One goroutine checks them, with no wait between for another to be woken.
 	// Both are under the pool's lock.
@@ -85,7 +87,7 @@ func (r *run) check(d *checkSlot, c *candidate) error {
 	p.mu.Lock()
 	err := p.refusePlace(c)
 	p.mu.Unlock()
-	if errors.Is(err, sdkerrors.ErrWrongSequence) && p.ignoresSequences(d, c.entry, c.whole, c.bases) {
+	if errors.Is(err, sdkerrors.ErrWrongSequence) && p.ignoresSequences(d, c) {
 		c.class, c.claims, c.opaque, c.bases = unordered, nil, true, nil
 	} else if err != nil {
 		return err

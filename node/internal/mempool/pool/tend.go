@@ -104,7 +104,7 @@ func (p *Pool) refresh(d *checkSlot, c class) {
 		return
 	}
 	p.settle()
-	d.view, d.branch = v, v.branch()
+	d.view, d.branch, d.sequenced = v, v.branch(), map[uint64]bool{}
 	if p.app != nil && c != heartbeats {
 		p.recheck(d, p.oldest(protocolTxs, -1)...)
 		p.recheck(d, p.oldest(unordered, -1)...)
