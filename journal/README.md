@@ -345,6 +345,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [A shorter path: vouching beside the votes, fewer syncs, and leaving](a-shorter-path.md)
 - [A payment on the wire](on-the-wire.md)
 - [After the proposal: trees, execution and results](after-the-proposal.md)
+- [One pipeline for admission](one-pipeline.md)
 - [One door](one-door.md): refusing overload early
 - [C91. A courier with one stuck endpoint says nothing (open)](bug-C91-one-stuck-endpoint.md)
 - [V177. `tx` did not find what had just got code 0](bug-V177-not-found-after-code-0.md)

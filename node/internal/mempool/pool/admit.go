@@ -99,7 +99,7 @@ func (p *Pool) screen(in incoming, from origin) error {
 
 // largestTx is what CometBFT lets a proposer take, and no less: other kinds of node say yes to all of that.
 func (p *Pool) largestTx(v *view) int {
-	block := v.blockLimits().bytes
+	block := v.limits.bytes
 	if block <= 0 {
 		block = cmttypes.MaxBlockSizeBytes
 	}

@@ -92,7 +92,7 @@ func (p *Pool) refusePlace(c *candidate) error {
 	if err := p.queue.owed.refuse(c.fees, c.funds); err != nil {
 		return Invalid{err}
 	}
-	c.heavy = c.seen.blockLimits().isHeavy(c.entry)
+	c.heavy = c.seen.limits.isHeavy(c.entry)
 	return p.checkCapacity(c.entry, c.from)
 }
 

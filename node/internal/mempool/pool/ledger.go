@@ -78,6 +78,8 @@ type view struct {
 	*ledger
 	ctx   sdk.Context // on a store that is never written to
 	since time.Time   // by this machine's clock
+	// limits are the chain's. To ask ctx for them would copy it, and grow the stack of each client's goroutine.
+	limits blockLimits
 	// typed returns nil unless the application has one.
 	typed func() typed.Checker
 }
@@ -91,7 +93,11 @@ func (l *ledger) viewAt(height int64, blockTime time.Time) (*view, error) {
 	// After a start the SDK's own context may be at height 0, where it calls every signature false.
 	ctx := l.app.GetContextForCheckTx(nil).WithMultiStore(l.iavl.guard(store)).WithBlockHeight(height).WithBlockTime(blockTime)
 	ctx = ctx.WithHeaderInfo(header.Info{ChainID: ctx.ChainID(), Height: height, Time: blockTime})
-	return &view{l, ctx, time.Now(), sync.OnceValue(func() typed.Checker { return typed.At(l.app, ctx) })}, nil
+	limits := blockLimits{bytes: -1, gas: -1, height: height}
+	if block := ctx.ConsensusParams().Block; block != nil {
+		limits.bytes, limits.gas = block.MaxBytes, block.MaxGas
+	}
+	return &view{l, ctx, time.Now(), limits, sync.OnceValue(func() typed.Checker { return typed.At(l.app, ctx) })}, nil
 }
 
 // dated returns the same state at a later time.
@@ -101,20 +107,12 @@ func (v *view) dated(later time.Time) *view {
 	}
 	info := v.ctx.HeaderInfo()
 	info.Time = later
-	return &view{v.ledger, v.ctx.WithBlockTime(later).WithHeaderInfo(info), v.since, v.typed}
+	return &view{v.ledger, v.ctx.WithBlockTime(later).WithHeaderInfo(info), v.since, v.limits, v.typed}
 }
 
-func (v *view) height() int64 { return v.ctx.BlockHeight() }
+func (v *view) height() int64 { return v.limits.height }
 
 func (v *view) branch() storetypes.CacheMultiStore { return v.ctx.MultiStore().CacheMultiStore() }
-
-// blockLimits returns the chain's limits on a block.
-func (v *view) blockLimits() blockLimits {
-	if block := v.ctx.ConsensusParams().Block; block != nil {
-		return blockLimits{bytes: block.MaxBytes, gas: block.MaxGas}
-	}
-	return blockLimits{bytes: -1, gas: -1}
-}
 
 func accountKey(address string) []byte {
 	return slices.Concat(authtypes.AddressStoreKeyPrefix.Bytes(), []byte(address))

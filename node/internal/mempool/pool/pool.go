@@ -148,7 +148,7 @@ func (p *Pool) Propose(maxBytes int64, double bool) [][]byte {
 		return nil
 	}
 	p.catchUp()
-	r := blockLimits{bytes: maxBytes, gas: v.blockLimits().gas, enough: p.limits.BlockBytes, height: v.height()}
+	r := blockLimits{bytes: maxBytes, gas: v.limits.gas, enough: p.limits.BlockBytes, height: v.height()}
 	if double {
 		r.enough *= 2
 	}

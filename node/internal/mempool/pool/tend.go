@@ -181,7 +181,7 @@ func (p *Pool) dropExpired(proposal [][]byte, height int64, blockTime time.Time)
 
 // fitsABlock is false once governance has lowered the chain's limits, or the set has grown, too far for an entry.
 func (p *Pool) fitsABlock(v *view, e *entry) bool {
-	gas := v.blockLimits().gas
+	gas := v.limits.gas
 	return len(e.tx) <= p.largestTx(v) && (gas <= 0 || e.gas <= uint64(gas))
 }
 
