@@ -94,6 +94,23 @@ Each ran once with `chain.node = "stock"`, on a machine that other work shared. 
 
 So only the demo's slowest payment was within a block of the slowest before. The others were not traced.
 
+They ran again later, once each, on three crowded cores, with the light load. "Wanting" is the share of a validator's threads' time that was spent waiting for a core. A small set has two old and two new validators, and blocks of 1 s.
+
+| Scenario | Steal, and wanting | Slowest before | Across | Blocks | Audit |
+|---|---|---|---|---|---|
+| `demo.toml`, small, one link, no full node | 10%, 35% | 1.16 s | 1.24 s | 1.0 s | Passed |
+| The same with three and three, of all three kinds | 4%, 29% | 1.12 s | 1.45 s | 1.0 s | Passed |
+| `there-and-back.toml`, small, with a relayer 20 blocks behind | 26%, 50% | 1.37 s | 1.62 s | 1.0 s | Passed |
+| The same, with no full node | 17%, 42% | 1.17 s | 1.45 s | 1.0 s | Failed 5.4: no node served the way across all three handoffs |
+| `demo.toml` | 8%, 72% | 1.81 s | 4.86 s | 1.1 s | Passed |
+| The same with all three kinds, one link, no full node | 11%, 59% | 1.43 s | 3.90 s | 1.0 s | Passed |
+| `there-and-back.toml` | 8%, 84% | 1.54 s | 9.72 s | 0.4 s | Passed |
+| `attrition.toml`, one link | 6%, 81% | 5.33 s | 8.79 s | 0.8 s | Passed |
+| `late-links.toml`, with two watchers, and relayers 400 blocks behind | 15%, 84% | 4.06 s | 5.66 s | 0.3 s | Passed |
+
+So the handoff cost less than a block wherever the cores carried the nodes, and more wherever they did not. In both full-sized demos the slowest payment came before L, while the joiners shared those cores.
+Most of the slow ones were in a block after about 1.6 s, and their wallets saw that one to two seconds later.
+
 What failed on the way:
 
 - On four crowded cores the demo broke promise 4 twice, with waits of 49 and 83 s, and `there-and-back.toml` at its full load was abandoned. In the
