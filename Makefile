@@ -10,7 +10,7 @@ each = failed=; for module in $(MODULES); do (cd $$module && $(1)) || failed="$$
 	[ -z "$$failed" ] || { echo "Failed in:$$failed"; exit 1; }
 
 .PHONY: build bench bench-payments overload soak baseline demo test costs unit race adopter adoption wasmd wasmd-test e2e faults power links review planted browser alerts interop pricefeed guides hermes verifiers spec lint types tidy proto release clean
-.PHONY: follow evm-test build-operator build-lab build-wasm chromium curl jq
+.PHONY: follow evm-test wasm-client-test build-operator build-lab build-wasm chromium curl jq
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd build-operator build-lab build-wasm
@@ -202,6 +202,14 @@ hermes: .tools/hermes
 	.ci/cached.sh $@ "$(HERMES_VERSION) $$(sha256sum <lab/interop/install-hermes.sh)" sh -ec '\
 		.ci/need.sh cargo cargo; .ci/need.sh g++ c++; .ci/need.sh python3-pip pip3; \
 		lab/interop/install-hermes.sh .tools'
+
+# A courier and the export take a real 08-wasm client across. The script says which Rust it needs.
+wasm-client-test: .tools/tendermint-client.wasm
+	go test -C lab/interop/wasmclient ./...
+
+.tools/tendermint-client.wasm: lab/interop/wasmclient/build-contract.sh
+	.ci/need.sh binaryen wasm-opt
+	$< $@
 
 # The light clients of tendermint-rs and ibc-rs.
 verifiers: .tools/verifiers

@@ -50,9 +50,26 @@ Neither needed any change to the node or the export. The one failure on the way 
 On real processes, a client for IBC v2 that allowed one other relayer was still below L 60 blocks later, while the courier had taken its neighbour across. The command that the doctor printed,
 run against a new node, gave the message that freed it.
 
+## L+1, stock tools and 08-wasm
+
+An internal review read more relayers' source, and found that our own guide would have let a client expire. IBC Eureka's relayer looks for a block's proposer in the *next* set, so after a total swap it can load L neither as a target nor as the trusted block. We left every client exactly there.
+Couriers and the export now go one header further. That is still by reading: no Eureka relayer was run.
+
+| Option for the courier | Verdict |
+|---|---|
+| **L at once, and L+1 if the client is still at L** | Chosen. On a link with traffic a relayer has moved it by then. An idle one costs a second update, which never draws on the reserve. |
+| Wait for L+1, and send both in one transaction | One fee fewer, but a new set that is slow to start would hold back L. |
+| Always the tip, in place of L+1 | It would do for Eureka, and is what a pruned stock node gets. But it is another header for each courier, so rivals' updates would not be the same. |
+
+The export's updates were protobuf, and `tx ibc client update` reads JSON, so no command could submit them. Each now has both, and a third form for 08-wasm.
+
+**A real 08-wasm client could be built after all,** from the crate `ibc-client-tendermint-cw` 0.57.0 and ibc-go's module at 10.5.0. Two tries failed first: Rust 1.81 had no wasm target to be had here, and wasmvm 2.2.4 refused what 1.86 wrote (`reference-types not enabled`) until `wasm-opt` had encoded it again.
+The contract keeps the usual states in an `Any` inside the wrapper's bytes, so serving it takes one unwrapping and one wrapping. With those, our handshakes, the courier's update and its rescue of a packet all passed against it, first time. The wrappers are read by their fields' numbers, since the module that defines them links the virtual machine.
+
 ## What is left
 
-- No wasm contract, prover or Namada chain has been run. In tests, the client of another type is a solo machine.
+- No prover or Namada chain has been run. The wasm client ran on ibc-go's test chains, and not in a rehearsal or in CI.
 - The doctor cannot tell when a client of another type has crossed, so its warning stays.
 - If our own client is of another type, the doctor does not know which chain it follows, and reads nothing there.
 - A courier goes on trying a client that refuses it. That costs no fees, since it simulates first.
+- A courier is built on CometBFT 0.38, so it cannot follow a chain that has a `secp256k1eth` validator.

@@ -20,7 +20,7 @@ import (
 	"example.org/changeover/internal/admit"
 )
 
-// Client is a Tendermint light client on some host chain, as it was when it was read.
+// Client is a Tendermint light client on some host chain, as it was when it was read. It may be one inside an 08-wasm client.
 type Client struct {
 	ID        string
 	State     *ibctm.ClientState
@@ -190,7 +190,11 @@ func (h Hop) Update(clientID, signer string) (sdk.Msg, error) {
 	if err != nil {
 		return nil, err
 	}
-	return clienttypes.NewMsgUpdateClient(clientID, header, signer)
+	msg, err := clienttypes.NewMsgUpdateClient(clientID, header, signer)
+	if err == nil && IsWasm(clientID) {
+		msg.ClientMessage, err = wrapForWasm(msg.ClientMessage)
+	}
+	return msg, err
 }
 
 // ClientOptions are a new client's trust parameters. Each zero value means its default.
@@ -229,6 +233,7 @@ func CreateClient(ctx context.Context, host Submitter, source *Chain, options Cl
 }
 
 func unpack(packed *codectypes.Any, into proto.Message) error {
+	packed = unwrapWasm(packed)
 	if want := "/" + proto.MessageName(into); packed.GetTypeUrl() != want {
 		return fmt.Errorf("got %q, want %q", packed.GetTypeUrl(), want)
 	}

@@ -33,21 +33,23 @@ func (c *Chain) ClientsOf(ctx context.Context, chainID string) ([]string, error)
 	lookups.SetLimit(parallelLookups)
 	for number := 0; number < count && reading.Err() == nil; number++ {
 		lookups.Go(func() error {
-			follows, err := c.followedBy(reading, tendermintClient(number))
-			if follows == chainID {
-				ids[number] = tendermintClient(number)
+			for _, clientType := range []string{exported.Tendermint, wasmClientType} {
+				id := clienttypes.FormatClientIdentifier(clientType, uint64(number))
+				follows, err := c.followedBy(reading, id)
+				if follows == chainID {
+					ids[number] = id
+				}
+				if follows != "" || err != nil {
+					return err
+				}
 			}
-			return err
+			return nil
 		})
 	}
 	if err := cmp.Or(lookups.Wait(), ctx.Err()); err != nil {
 		return nil, fmt.Errorf("not all of the %d clients on %s could be read: %w", count, c.id, err)
 	}
 	return slices.DeleteFunc(ids, func(id string) bool { return id == "" }), nil
-}
-
-func tendermintClient(number int) string {
-	return clienttypes.FormatClientIdentifier(exported.Tendermint, uint64(number))
 }
 
 // clientCount includes clients of every type, since they share one numbering. Anyone can add more, so only the oldest are counted.

@@ -62,6 +62,19 @@ type Hop struct {
 	To   *cmttypes.LightBlock
 }
 
+// Beyond is the block that takes a client past a handoff's. That is the next one or, if the source has pruned it, the tip.
+// A relayer that looks for a block's proposer in the next set, as IBC Eureka's does, can do nothing with a client that is left at a handoff.
+func Beyond(ctx context.Context, source Source, handoff int64, tip *cmttypes.LightBlock) (*cmttypes.LightBlock, error) {
+	if tip.Height == handoff+1 {
+		return tip, nil
+	}
+	block, err := source.LightBlock(ctx, handoff+1)
+	if lacksHeight(err) {
+		return tip, nil
+	}
+	return block, err
+}
+
 // FindPath returns the hops that take a client to target, the last of which ends there. Each goes
 // as far as it can, so across a total change of validators the path is the handoff block and target.
 func FindPath(ctx context.Context, source Source, from Trust, target *cmttypes.LightBlock, style Style) ([]Hop, error) {

@@ -16,7 +16,7 @@ type Link struct {
 	TheirID    string    `json:"their_client_id"` // as our chain records it
 	Theirs     *Client   `json:"their_client"`    // of ours; nil if it was not read
 	Watched    bool      `json:"watched"`         // an endpoint of that chain is known
-	// WasmHeight is how far their client has come, if it is a wasm client and was read. Nothing else can be known of one.
+	// WasmHeight is how far their client has come, if it is a wasm client of which nothing else can be read.
 	WasmHeight int64 `json:"their_wasm_height,omitempty"`
 }
 
@@ -26,11 +26,13 @@ func (l Link) IsV2() bool { return l.Connection == "" }
 // Route names the link among those to its chain: by its connection or, for IBC v2, by our client.
 func (l Link) Route() string { return cmp.Or(l.Connection, l.Ours.ID+" (v2)") }
 
-// IsTendermint reports whether a client is of the one type that can be read and updated here. Its id begins with its type.
+// IsTendermint reports whether a client is of ibc-go's own type. Its id begins with its type.
 func IsTendermint(clientID string) bool { return strings.HasPrefix(clientID, "07-tendermint-") }
 
-// IsForeign reports whether a client at either end is of another type.
-func (l Link) IsForeign() bool { return !IsTendermint(l.Ours.ID) || !IsTendermint(l.TheirID) }
+// IsForeign reports whether a client at either end is of another type. Theirs is not if it was read as a Tendermint client inside a wasm one.
+func (l Link) IsForeign() bool {
+	return !IsTendermint(l.Ours.ID) || !IsTendermint(l.TheirID) && l.Theirs == nil
+}
 
 // Lacks gives the first handoff header that their client was seen to be below.
 func (l Link) Lacks(p *Picture) (height int64, found bool) {

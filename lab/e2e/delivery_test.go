@@ -80,10 +80,16 @@ relayers = [{ count = 1 }]`)
 	command := strings.Fields(regexp.MustCompile("`changeover (.*)`").FindStringSubmatch(errand)[1])
 	team.deliver(link.V2.B, team.run(0, append(command, "--node", n.Layout.Process("new0").RPC)...))
 	team.await(func(p *overview.Picture) bool { return stateOf(p, link.V2.A.ClientID+" (v2)") == overview.Following })
+	for _, id := range []string{link.V2.B.ClientID, link.B.ClientID} { // by the export, and by the courier
+		require.Eventually(t, func() bool {
+			client, err := link.B.Chain.Client(ctx, id)
+			return err == nil && client.Height() > after.Plan.Handoff
+		}, 2*time.Minute, 100*time.Millisecond, "%s was left at L", id)
+	}
 	require.Equal(t, doctor.Skipped, team.check("crossed", "--config", "funded.toml").Verdict, "the third client cannot be seen")
 
 	team.refused("no handoff at 2", "export", "--config", "funded.toml", "--height", "2")
-	team.refused("does not need the handoff", "export", "--config", "funded.toml", "--trusted-height", fmt.Sprint(after.Plan.Handoff))
+	team.refused("does not need the handoff", "export", "--config", "funded.toml", "--trusted-height", fmt.Sprint(after.Plan.Handoff+1))
 }
 
 // check is one of the doctor's.

@@ -42,14 +42,15 @@ test("verifiers in Rust cross a handoff, from a node that joined after it and ha
   for (const [name, verdicts] of Object.entries({ "tendermint-light-client": light, "ibc-client-tendermint": ibc })) {
     await t.test(`${name} refuses a skip over L, and crosses by the export`, () => {
       assert.match(verdicts.skip.refused, /(not enough trust|insufficient validator overlap).* tallied=0 /);
-      assert.deepEqual(verdicts.export, { accepted: [handoff, tip] });
+      assert.deepEqual(verdicts.export, { accepted: [handoff, handoff + 1, tip] });
     });
   }
   await t.test("tendermint-light-client finds L by itself", () => {
     assert.ok(light.bisect.accepted?.includes(handoff) && light.bisect.accepted.includes(tip), JSON.stringify(light.bisect));
   });
   await t.test("both refuse an export whose new set is not the one that L names", async () => {
-    const { light, ibc } = await offer({ ...exported, next_validator_set: exported.validator_set });
+    const next_validator_set = exported.validator_set;
+    const { light, ibc } = await offer({ ...exported, next_validator_set, next_block: { ...exported.next_block, next_validator_set } });
     assert.match(light.export.refused, /next validator/i);
     assert.match(ibc.export.refused, /validator.*hash/i);
   });

@@ -2,6 +2,7 @@ package courier
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -16,6 +17,8 @@ const (
 	needNothing need = ""
 	// needHandoff: the client is below a handoff header, which it cannot get past without.
 	needHandoff need = "handoff"
+	// needBeyond: the client is at a handoff header, from which not every relayer can go on.
+	needBeyond need = "beyond"
 	// needBridge: so much has changed since the client's height that it would refuse the tip.
 	needBridge need = "churn"
 	// needRefresh: nobody has updated the client for so long that it is heading for expiry.
@@ -72,6 +75,8 @@ func decide(s standing, v view, now time.Time, maxAge time.Duration) (need, *cmt
 	// While the chain is stalled its tip ages too, and may no longer be worth buying.
 	case now.Sub(trusted) >= maxAge && v.tip.Time.Sub(trusted) >= maxAge/10:
 		return needRefresh, v.tip
+	case slices.ContainsFunc(v.handoffs, func(h *cmttypes.LightBlock) bool { return h.Height == s.trust.Height }):
+		return needBeyond, v.tip
 	case s.canSkipTo(v.tip):
 		return needNothing, nil
 	}

@@ -51,7 +51,9 @@ func TestDecide(t *testing.T) {
 
 		{name: "L is the tip", client: old.trustedAt(10, oneThird), view: after(view{tip: handoff}, handoff), need: needHandoff, target: 50},
 		{name: "L is long past", client: old.trustedAt(49, oneThird), view: after(tip(provider, 700), handoff), need: needHandoff, target: 50},
-		{name: "L has landed", client: provider.trustedAt(50, oneThird), view: after(tip(provider, 400), handoff)},
+		{name: "L has landed, and is the tip", client: provider.trustedAt(50, oneThird), view: after(view{tip: handoff}, handoff)},
+		{name: "L has landed", client: provider.trustedAt(50, oneThird), view: after(tip(provider, 400), handoff), need: needBeyond, target: 400},
+		{name: "L+1 has landed", client: provider.trustedAt(51, oneThird), view: after(tip(provider, 400), handoff)},
 		{name: "a relayer crossed by itself", client: provider.trustedAt(55, oneThird), view: after(tip(provider, 60), handoff)},
 		{name: "the first of two handoffs", client: old.trustedAt(10, oneThird), view: after(tip(old, 90), handoff, back), need: needHandoff, target: 50},
 		{name: "the second of two handoffs", client: provider.trustedAt(50, oneThird), view: after(tip(old, 90), handoff, back), need: needHandoff, target: 70},

@@ -158,7 +158,8 @@ func (k *clientUpdater) tend(ctx context.Context, v view) error {
 		return err
 	}
 	err = k.update(ctx, need, path, func(trial ibcclient.Trial) error { return chargeUpdate(trial, k.common, commonlyBelieved) })
-	if errors.Is(err, relay.ErrOverBudget) || errors.Is(err, errTooDear) {
+	// Most relayers can go on from the handoff header, so the next is not worth the reserve.
+	if unpaid := errors.Is(err, relay.ErrOverBudget) || errors.Is(err, errTooDear); unpaid && need != needBeyond {
 		return k.resort(ctx, err)
 	}
 	return err
@@ -205,6 +206,12 @@ type path struct {
 func (k *clientUpdater) findPath(ctx context.Context, need need, target *cmttypes.LightBlock) (found path, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	if need == needBeyond {
+		var err error
+		if target, err = ibcclient.Beyond(ctx, k.feed.chain, k.standing.trust.Height, target); err != nil {
+			return path{}, err
+		}
+	}
 	if need.endsAtTip() { // any other header stays the same, so the host's clock catches up with it
 		newest, err := k.standing.client.WithinDrift(ctx, k.feed.chain, target, k.reading.hostTime)
 		if err != nil {

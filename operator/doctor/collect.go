@@ -65,6 +65,7 @@ func Collect(ctx context.Context, p Target) (_ *Facts, err error) {
 		}
 	}
 	f.readEVM(ctx, p.Chain)
+	f.readContracts(ctx, p.Chain)
 	f.Holders = readHolders(ctx, picture, p.Servers)
 	if p.Courier != nil {
 		if f.Couriers, err = p.Courier.CheckFunds(ctx); err != nil {

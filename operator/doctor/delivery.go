@@ -7,25 +7,29 @@ import (
 	"strings"
 	"time"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/courier"
 )
 
-// delivery names the links to which somebody other than a courier must bring the handoff header.
-// No such link is a problem, since anyone can open such a link, and no one here can mend it.
+// delivery says of every link who must bring it the handoff header, and by when.
+// No link is a problem, since anyone can open one, and no one here can mend it.
 func delivery(f *Facts, found *findings) {
 	for _, link := range f.Links {
 		subject := link.Chain + ", on " + link.Route()
 		switch theirs := link.Theirs; {
-		case !overview.IsTendermint(link.TheirID):
+		case theirs == nil && ibcclient.IsWasm(link.TheirID):
+			found.add(Warning, "%s: its client of this chain, %s, is not a Tendermint client, nor was it seen to hold one. A courier cannot update it, nor see when it expires.", subject, link.TheirID).
+				mend("If that is a Cosmos SDK chain, name an endpoint of it: a courier serves ibc-rs's contract. Otherwise whoever relays to it must deliver %s", f.errand(link))
+		case theirs == nil && !overview.IsTendermint(link.TheirID):
 			found.add(Warning, "%s: its client of this chain, %s, is not a Tendermint client. A courier cannot update it, nor see when it expires.", subject, link.TheirID).
-				mend("If it verifies this chain's headers, as wasm and proof-based clients do, whoever relays to it must deliver %s", f.errand(link))
+				mend("If it verifies this chain's headers, as IBC Eureka's do on Ethereum and Solana, whoever may submit to it must deliver %s", f.errand(link))
 		case !overview.IsTendermint(link.Ours.ID):
 			found.add(Warning, "%s: our client of it, %s, is not a Tendermint client, so there is no telling whether a courier can reach its %s.", subject, link.Ours.ID, link.TheirID).
 				mend("Unless it is a Cosmos SDK chain that a courier has as a [[link]], whoever relays to it must deliver %s", f.errand(link))
 		case theirs == nil:
 		case f.courierMayUpdate(link):
-			f.noteUnkept(found, subject, link)
+			f.noteKeeper(found, subject, link)
 		case theirs.Barred:
 			found.add(Warning, "%s: it no longer allows Tendermint clients, so nobody can update its %s.", subject, theirs.ID).
 				mend("Its governance must put 07-tendermint back in allowed_clients, and then a relayer must deliver %s", f.errand(link))
@@ -38,11 +42,16 @@ func delivery(f *Facts, found *findings) {
 	f.skipUnseen(found, "On these, who may update the client was not seen", func(link overview.Link) bool { return !link.IsForeign() })
 }
 
-// noteUnkept names a live client that the courier which was given may update, but would not.
-func (f *Facts) noteUnkept(found *findings, subject string, link overview.Link) {
+// noteKeeper is for a client that a courier may update. It warns if the one that was given would not.
+func (f *Facts) noteKeeper(found *findings, subject string, link overview.Link) {
 	kept, served := f.Named[link.Chain]
 	switch theirs := link.Theirs; {
-	case f.Named == nil || served && len(kept) == 0 || slices.Contains(kept, theirs.ID) || theirs.Frozen || !theirs.Expires.After(f.Taken):
+	case theirs.Frozen || !theirs.Expires.After(f.Taken):
+		found.note("%s: nobody can update its %s until that has been recovered.", subject, theirs.ID)
+	case f.Named == nil || served && len(kept) == 0:
+		found.note("%s: any courier may update its %s, and one must before %s.", subject, theirs.ID, f.expiryOf(theirs))
+	case slices.Contains(kept, theirs.ID):
+		found.note("%s: this courier keeps its %s.", subject, theirs.ID)
 	case !served:
 		found.add(Warning, "%s: this courier does not serve that chain.", subject).
 			mend("Add it as a [[link]]. Otherwise someone else must deliver %s", f.errand(link))
@@ -64,18 +73,22 @@ func (f *Facts) courierMayUpdate(link overview.Link) bool {
 func (f *Facts) errand(link overview.Link) string {
 	const meanwhile = "Without it, nothing that this chain sends after the handoff can arrive there."
 	if link.Theirs == nil {
-		return fmt.Sprintf("each handoff header before the client expires. That is one trusting period after its last update: ask them, and expect under %s. %s `changeover export` prints the header.",
+		return fmt.Sprintf("each handoff header, and the one after it, before the client expires. That is one trusting period after its last update: ask them, and expect under %s. %s `changeover export` prints both.",
 			overview.Span(f.Unbonding), meanwhile)
 	}
 	if !link.Theirs.Expires.After(f.Taken) || link.Theirs.Frozen {
 		return "each handoff header, once the client has been recovered."
 	}
-	expiry := fmt.Sprintf("%s (in %s)", link.Theirs.Expires.UTC().Format(time.RFC3339), overview.Span(link.Theirs.Expires.Sub(f.Taken)))
+	expiry := f.expiryOf(link.Theirs)
 	if height, lacks := link.Lacks(f.Picture); lacks {
 		return fmt.Sprintf("the handoff header, %d, by %s, when the client expires. %s `changeover export --height %d --trusted-height %d` prints it.",
 			height, expiry, meanwhile, height, link.Theirs.Height)
 	}
 	return fmt.Sprintf("the next handoff header before the client expires, which with no other update is at %s. %s `changeover export` will print it.", expiry, meanwhile)
+}
+
+func (f *Facts) expiryOf(client *overview.Client) string {
+	return fmt.Sprintf("%s (in %s)", client.Expires.UTC().Format(time.RFC3339), overview.Span(client.Expires.Sub(f.Taken)))
 }
 
 // skipUnseen keeps a rule from passing on links whose far end was not read, of those that concern it.
@@ -84,7 +97,7 @@ func (f *Facts) skipUnseen(found *findings, what string, concerns func(overview.
 		return link.Theirs == nil && link.State != overview.Expired && link.State != overview.Frozen && concerns(link)
 	})
 	if len(unseen) > 0 {
-		found.add(Skipped, "%s: %s.", what, overview.Some(unseen, listed)).
+		found.add(Skipped, "%s: %s.", what, strings.Join(unseen, ", ")).
 			mend("Name an endpoint of each. Where there is no Cosmos SDK chain with a Tendermint client to ask, ask its relayers, who must deliver the header themselves (`changeover export`).")
 	}
 }

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -24,6 +25,23 @@ func TestThoseWhoMustDeliverAreToldWhatAndByWhen(t *testing.T) {
 	switched(facts)
 	require.Contains(t, printed(facts), "the handoff header, 90, by 2030-01-11T00:00:00Z (in 10d)")
 	require.Contains(t, printed(facts), "`changeover export --height 90 --trusted-height 80`")
+}
+
+func TestEveryLinkIsNamed(t *testing.T) {
+	facts := armed()
+	model := facts.Links[0]
+	facts.Links = nil
+	for i := range 3 * listed {
+		link := model
+		if link.Chain = fmt.Sprintf("chain%d-1", i); i%2 == 0 {
+			link.Theirs = nil
+		}
+		facts.Links = append(facts.Links, link)
+	}
+	for _, link := range facts.Links {
+		require.Contains(t, printed(facts), link.Chain)
+	}
+	require.Contains(t, printed(facts), "any courier may update its 07-tendermint-2, and one must before 2030-01-11T00:00:00Z")
 }
 
 func TestALinkIsNotSaidToHaveCrossedUnlessItWasSeenTo(t *testing.T) {

@@ -35,6 +35,7 @@ type Check struct {
 	Title    string    `json:"title"`
 	Verdict  Verdict   `json:"verdict"` // the gravest of its findings'
 	Findings []Finding `json:"findings"`
+	Notes    []string  `json:"notes,omitempty"` // on what is sound
 }
 
 // A Diagnosis is every check that applied.
@@ -67,6 +68,9 @@ func (f *findings) add(verdict Verdict, format string, args ...any) *Finding {
 	return &(*f)[len(*f)-1]
 }
 
+// note says something of what is sound. It needs no remedy.
+func (f *findings) note(format string, args ...any) { f.add(Sound, format, args...) }
+
 func (f *Finding) mend(format string, args ...any) {
 	f.Mend = overview.Plain(fmt.Sprintf(format, args...))
 }
@@ -80,7 +84,14 @@ func Examine(facts *Facts) Diagnosis {
 		}
 		found := findings{}
 		rule.check(facts, &found)
-		check := Check{ID: rule.id, Title: rule.title, Verdict: Sound, Findings: found}
+		check := Check{ID: rule.id, Title: rule.title, Verdict: Sound, Findings: []Finding{}}
+		for _, finding := range found {
+			if finding.Verdict == Sound {
+				check.Notes = append(check.Notes, finding.What)
+			} else {
+				check.Findings = append(check.Findings, finding)
+			}
+		}
 		for _, verdict := range []Verdict{Skipped, Warning, Problem} {
 			if slices.ContainsFunc(found, func(f Finding) bool { return f.Verdict == verdict }) {
 				check.Verdict = verdict
@@ -108,6 +119,9 @@ func (d Diagnosis) Print(w io.Writer) {
 		fmt.Fprintf(w, "%s %s\n", signs[check.Verdict], check.Title)
 		for _, finding := range check.Findings {
 			fmt.Fprintf(w, "    %s\n    → %s\n", finding.What, finding.Mend)
+		}
+		for _, note := range check.Notes {
+			fmt.Fprintf(w, "    %s\n", note)
 		}
 	}
 	fmt.Fprintf(w, "\n%d checks: %d sound, %d with problems, %d with warnings, %d skipped.\n",

@@ -70,6 +70,10 @@ func switched(f *Facts) {
 	f.Old, f.New = set("old", overview.Retired), set("new", signing, signing, signing, signing)
 }
 
+func allowingKeys(keyTypes ...string) func(*Facts) {
+	return func(f *Facts) { f.Consensus.Validator = &cmtproto.ValidatorParams{PubKeyTypes: keyTypes} }
+}
+
 func drafted(f *Facts) {
 	f.Phase, f.Gate, f.Plan, f.New, f.Node = handoff.Idle, nil, nil, overview.Set{}, nil
 	f.Draft, f.Provider.Consumer.Phase = &Draft{Plan: f.Subject, Authority: "gov"}, "registered"
@@ -242,6 +246,11 @@ var cases = []ruleCase{
 		f.Links[0].Theirs.Relayers, f.Signers = []string{"alder", "birch"}, map[string]string{"sorrel-4": "birch"}
 	}},
 	{"delivery", Skipped, "not seen: sorrel-4", func(f *Facts) { f.Links[0].Theirs = nil }},
+	{"delivery", Sound, "", func(f *Facts) { f.Links[0].TheirID, f.Links[0].Theirs.ID = "08-wasm-3", "08-wasm-3" }},
+	{"unseen", Skipped, "runs contracts", func(f *Facts) { f.RunsContracts = true }},
+	{"verifiable", Warning, "allows secp256k1eth", allowingKeys("ed25519", "secp256k1eth")},
+	{"verifiable", Sound, "", allowingKeys("ed25519", "secp256k1")},
+	{"verifiable", Warning, "could cut off: sorrel-4", func(f *Facts) { allowingKeys("secp256k1")(f); f.Links[0].TheirID = "08-wasm-3" }},
 	{"reach", Warning, "sorrel-4", func(f *Facts) { f.Links[0].State = overview.Unreachable }},
 	{"reach", Warning, "No endpoint", func(f *Facts) { f.Links[0].State = overview.Unwatched }},
 	{"funds", Problem, "On sorrel-4", func(f *Facts) { f.Couriers["sorrel-4"] = sdkerrors.ErrInsufficientFunds }},

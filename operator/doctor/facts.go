@@ -31,6 +31,7 @@ type Facts struct {
 	NoPool, NoGov  bool   // the chain lacks x/distribution, or x/gov
 	Governance     string // the address that may plan
 	EVMNeedsStake  bool   // it has an EVM, which looks the proposer up in x/staking
+	RunsContracts  bool
 
 	Provider  *Provider               // nil unless the subject names a provider, and its address is known
 	Follow    *Follow                 // nil unless the subject follows another chain

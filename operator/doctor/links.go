@@ -17,6 +17,8 @@ var linkRules = []rule{
 	{"trusting", "Every trusting period that was read is shorter than unbonding", (*Facts).hasLinks, trusting},
 	{"crossed", "Every linked chain has the handoff header", func(f *Facts) bool { return f.hasLinks() && len(f.Handoffs) > 0 }, crossed},
 	{"delivery", "A courier may update every linked chain's client", (*Facts).hasLinks, delivery},
+	{"unseen", "Every link can be seen", func(f *Facts) bool { return f.RunsContracts }, unseen},
+	{"verifiable", "Every linked chain can verify the keys that consensus allows", func(f *Facts) bool { return f.hasLinks() || f.RunsContracts }, verifiable},
 	{"reach", "Every linked chain that can be read was asked", (*Facts).hasLinks, reach},
 	{"funds", "The courier can pay on every chain", (*Facts).hasLinks, funds},
 	{"courier", "The courier names its clients, and can look up its transactions", func(f *Facts) bool { return f.Named != nil }, courierSetup},

@@ -25,15 +25,16 @@ type Handoff struct {
 	SignedHeader *cmttypes.SignedHeader `json:"signed_header"`
 	Old          *cmttypes.ValidatorSet `json:"validator_set"`
 	New          *cmttypes.ValidatorSet `json:"next_validator_set"`
-	// Updates take one client to the handoff, in order.
+	// Next is the new set's first block, unless the chain has yet to make it or the endpoint has pruned it.
+	Next *Next `json:"next_block,omitempty"`
+	// Updates take one client past the handoff, in order.
 	Updates []Update `json:"updates,omitempty"`
 }
 
-// An Update is a client message.
-type Update struct {
-	TrustedHeight int64  `json:"trusted_height"`
-	Height        int64  `json:"height"`
-	Header        []byte `json:"header"` // an ibc.lightclients.tendermint.v1.Header, in protobuf
+// Next is a block that the new set has signed.
+type Next struct {
+	SignedHeader *cmttypes.SignedHeader `json:"signed_header"`
+	Set          *cmttypes.ValidatorSet `json:"next_validator_set"`
 }
 
 // FetchLatest is [Fetch] of the last of some handoffs that changed a key or a power.
@@ -62,9 +63,39 @@ func Fetch(ctx context.Context, source ibcclient.Source, height int64) (*Handoff
 	return &Handoff{Hash: block.Hash(), SignedHeader: block.SignedHeader, Old: block.ValidatorSet, New: next}, checkEverySignature(block)
 }
 
-// AddUpdates finds the way for a client whose newest height is trusted. One update does, unless
-// the set has changed too much since then.
-func (h *Handoff) AddUpdates(ctx context.Context, source ibcclient.Source, trusted int64, level cmtmath.Fraction) error {
+// Complete adds the block after the handoff, if that can be had. Then, for a client whose newest height is trusted, it adds
+// the updates to the handoff and [ibcclient.Beyond]. Two do, unless the set has changed too much since then. Zero means no client.
+func (h *Handoff) Complete(ctx context.Context, source ibcclient.Source, tip *cmttypes.LightBlock, trusted int64, level cmtmath.Fraction) error {
+	last := &cmttypes.LightBlock{SignedHeader: h.SignedHeader, ValidatorSet: h.Old}
+	if trusted > 0 && trusted < last.Height {
+		if err := h.addUpdates(ctx, source, trusted, level, last); err != nil {
+			return err
+		}
+	}
+	if tip.Height <= last.Height {
+		return nil
+	}
+	beyond, err := ibcclient.Beyond(ctx, source, last.Height, tip)
+	if err != nil {
+		return err
+	}
+	if beyond.Height == last.Height+1 {
+		if !bytes.Equal(beyond.ValidatorsHash, last.NextValidatorsHash) {
+			return fmt.Errorf("block %d is not of the set that the handoff names", beyond.Height)
+		}
+		set, err := source.Validators(ctx, beyond.Height+1, beyond.NextValidatorsHash)
+		if err = errors.Join(err, checkEverySignature(beyond)); err != nil {
+			return err
+		}
+		h.Next = &Next{beyond.SignedHeader, set}
+	}
+	if trusted == 0 {
+		return nil
+	}
+	return h.addUpdates(ctx, source, last.Height, level, beyond)
+}
+
+func (h *Handoff) addUpdates(ctx context.Context, source ibcclient.Source, trusted int64, level cmtmath.Fraction, target *cmttypes.LightBlock) error {
 	start, err := source.LightBlock(ctx, trusted)
 	if err != nil {
 		return err
@@ -73,7 +104,6 @@ func (h *Handoff) AddUpdates(ctx context.Context, source ibcclient.Source, trust
 	if err != nil {
 		return err
 	}
-	target := &cmttypes.LightBlock{SignedHeader: h.SignedHeader, ValidatorSet: h.Old}
 	path, err := ibcclient.FindPath(ctx, source, ibcclient.Trust{Height: trusted, Next: next, Level: level}, target, ibcclient.Bisect)
 	if err != nil {
 		return err
@@ -86,18 +116,6 @@ func (h *Handoff) AddUpdates(ctx context.Context, source ibcclient.Source, trust
 		h.Updates = append(h.Updates, update)
 	}
 	return nil
-}
-
-func updateFor(hop ibcclient.Hop) (Update, error) {
-	if err := checkEverySignature(hop.To); err != nil {
-		return Update{}, err
-	}
-	header, err := hop.Header()
-	if err != nil {
-		return Update{}, err
-	}
-	encoded, err := header.Marshal()
-	return Update{TrustedHeight: hop.From.Height, Height: hop.To.Height, Header: encoded}, err
 }
 
 // checkEverySignature goes beyond the quorum at which a source stops, since another's verifier may not stop there.

@@ -2,12 +2,14 @@ package export
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"testing"
 
 	"github.com/cometbft/cometbft/light"
 	cmttypes "github.com/cometbft/cometbft/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
-	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
+	"github.com/cosmos/ibc-go/v10/modules/core/exported"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
@@ -22,21 +24,65 @@ func TestTheUpdatesTakeAClientAcrossAnEarlierChangeOfSetToo(t *testing.T) {
 
 	handoff, err := Fetch(t.Context(), p.A, second)
 	require.NoError(t, err)
-	require.NoError(t, handoff.AddUpdates(t.Context(), p.A, client.Height(), light.DefaultTrustLevel))
+	tip, err := p.A.Tip(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, handoff.Complete(t.Context(), p.A, tip, client.Height(), light.DefaultTrustLevel))
+	require.Equal(t, second+1, handoff.Next.SignedHeader.Height)
+	text, err := handoff.JSON()
+	require.NoError(t, err)
+	var file struct {
+		Updates []struct {
+			Height     int64 `json:"height,string"`
+			Header     []byte
+			Tendermint json.RawMessage
+		}
+	}
+	require.NoError(t, json.Unmarshal(text, &file))
 
 	var heights []int64
-	for _, update := range handoff.Updates {
-		var header ibctm.Header
-		require.NoError(t, header.Unmarshal(update.Header))
-		msg, err := clienttypes.NewMsgUpdateClient(client.ID, &header, p.Link.B.Sender.Address())
+	for _, update := range file.Updates {
+		var message exported.ClientMessage // as `tx ibc client update` reads it
+		require.NoError(t, p.B.App.AppCodec().UnmarshalInterfaceJSON(update.Tendermint, &message))
+		msg, err := clienttypes.NewMsgUpdateClient(client.ID, message, p.Link.B.Sender.Address())
 		require.NoError(t, err)
+		require.Equal(t, update.Header, msg.ClientMessage.Value)
 		_, err = p.Link.B.Sender.Submit(t.Context(), msg)
 		require.NoError(t, err)
 		heights = append(heights, update.Height)
 	}
-	require.Equal(t, []int64{first, second}, heights)
+	require.Equal(t, []int64{first, second, second + 1}, heights)
 	p.Link.Style = ibcclient.Skip
 	require.NoError(t, p.Link.ToB().UpdateClient(t.Context()))
+}
+
+// pruned lacks one header, as a stock node lacks all old ones but the handoff's.
+type pruned struct {
+	ibcclient.Source
+	height int64
+}
+
+func (p pruned) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
+	if height == p.height {
+		return nil, fmt.Errorf("height %d is not available, lowest height is %d", height, height+1)
+	}
+	return p.Source.LightBlock(ctx, height)
+}
+
+func TestAClientThatWasLeftAtTheHandoffIsTakenBeyondIt(t *testing.T) {
+	chain := ibcclienttest.Start(t, "larkspur-1")
+	height := chain.SwapValidators()
+	chain.WaitBlocks(2)
+	tip, err := chain.Tip(t.Context())
+	require.NoError(t, err)
+
+	for want, source := range map[int64]ibcclient.Source{height + 1: chain, tip.Height: pruned{chain, height + 1}} {
+		handoff, err := Fetch(t.Context(), source, height)
+		require.NoError(t, err)
+		require.NoError(t, handoff.Complete(t.Context(), source, tip, height, light.DefaultTrustLevel))
+		require.Len(t, handoff.Updates, 1)
+		require.Equal(t, [2]int64{height, want}, [2]int64{handoff.Updates[0].TrustedHeight, handoff.Updates[0].Height})
+		require.Equal(t, want == height+1, handoff.Next != nil)
+	}
 }
 
 // A list that is amended for its pay alone has a handoff too, which any client can skip.

@@ -24,7 +24,7 @@ var advice = []struct {
 	{"from", regexp.MustCompile(`chain ID required|signature verification failed`), "give --chain-id the chain's id, which `larkspurd status` shows"},
 	{"from", regexp.MustCompile(`was \(?.*, need |minimum deposit is too small`), "give --deposit what `larkspurd query gov params` asks for"},
 	{"height", regexp.MustCompile(`whether the chain has stalled`), "give --height that height"},
-	{"node", regexp.MustCompile(`post failed|request failed|error in json rpc client|error unmarshalling`), "give --node the RPC address of a running node, such as tcp://localhost:26657"},
+	{"node", regexp.MustCompile(`post failed|request failed|error in json rpc client|error unmarshalling( result)?:`), "give --node the RPC address of a running node, such as tcp://localhost:26657"},
 	{"node", regexp.MustCompile(`unknown query path|unable to resolve type URL`), "give --node a node of this chain"},
 }
 

@@ -31,7 +31,10 @@ func exportCommand() *cobra.Command {
 No light client can pass a handoff without it. Every signature is checked, and both sets against the
 header. Any node that keeps the archive has them, whatever it has pruned.
 
-With --trusted-height it also prints the IBC client messages that take a client from there to that header.
+It also prints the new set's first header, since some relayers cannot go on from the old set's last.
+
+With --trusted-height it prints the IBC client messages that take a client from there to both, each also as
+JSON for "tx ibc client update": "tendermint" for a 07-tendermint client, and "wasm" for an 08-wasm one.
 
 ` + networkHelp,
 		Example: `  changeover export --node https://rpc.larkspur.example > handoff.json
@@ -86,12 +89,17 @@ func (f *exportFlags) fetch(ctx context.Context) (*export.Handoff, error) {
 		return nil, fmt.Errorf("no key or power changed at %v, so no client needs a header from there: update it as usual", heights)
 	case err != nil:
 		return nil, cannotExport(err)
-	case f.trusted < 0 || f.trusted >= handoff.SignedHeader.Height:
-		return nil, fmt.Errorf("--trusted-height: a client at %d does not need the handoff at %d: give a height below that", f.trusted, handoff.SignedHeader.Height)
-	case f.trusted > 0:
-		if err := handoff.AddUpdates(ctx, network.Chain, f.trusted, level); err != nil {
-			return nil, cannotExport(err)
-		}
+	case f.trusted < 0 || f.trusted > handoff.SignedHeader.Height:
+		return nil, fmt.Errorf("--trusted-height: a client at %d does not need the handoff at %d: give that height or a lower one", f.trusted, handoff.SignedHeader.Height)
+	case f.trusted == 0 && handoff.SignedHeader.ChainID != network.Chain.ID(): // the block after it may be of the new id, and so of no use
+		return handoff, nil
+	}
+	tip, err := network.Chain.Tip(ctx)
+	if err == nil {
+		err = handoff.Complete(ctx, network.Chain, tip, f.trusted, level)
+	}
+	if err != nil {
+		return nil, cannotExport(err)
 	}
 	return handoff, nil
 }

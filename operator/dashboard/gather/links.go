@@ -93,11 +93,12 @@ func (g *Gatherer) readLink(ctx context.Context, r route) (overview.Link, error)
 			return link, errOneSided
 		}
 	}
-	if link.IsForeign() {
-		link.WasmHeight, _ = peer.WasmHeight(ctx, r.theirs) // one of any other type is reported as not seen
+	if link.IsForeign() && !ibcclient.IsWasm(r.theirs) {
 		return link, nil
 	}
-	if link.Theirs, err = g.readTheirs(ctx, peer, r.theirs); err != nil {
+	if link.Theirs, err = g.readTheirs(ctx, peer, r.theirs); link.IsForeign() {
+		link.WasmHeight, _ = peer.WasmHeight(ctx, r.theirs) // if that fails too, it is reported as not seen
+	} else if err != nil {
 		link.Detail = Brief(err)
 	}
 	return link, nil

@@ -24,7 +24,7 @@ pub fn skip(trusted: &LightBlock, tip: &LightBlock) -> Result<Vec<u64>> {
     Ok(vec![host.update(header)?])
 }
 
-/// Offers the exported messages, byte for byte, and then the tip on the word of the exported new set.
+/// Offers the exported messages, byte for byte, and then the tip on the word of the last exported set.
 pub fn cross(trusted: &LightBlock, export: &Export, tip: &LightBlock) -> Result<Vec<u64>> {
     let mut host = Host::trusting(trusted)?;
     let mut accepted = Vec::new();
@@ -33,8 +33,8 @@ pub fn cross(trusted: &LightBlock, export: &Export, tip: &LightBlock) -> Result<
         let value = BASE64_STANDARD.decode(&update.header)?;
         accepted.push(host.update(Any { type_url, value }.try_into()?)?);
     }
-    let handoff = export.signed_header.header.height;
-    accepted.push(host.update(host.header_for(tip, handoff, &export.next_validator_set)?)?);
+    let next = &export.next_block;
+    accepted.push(host.update(host.header_for(tip, next.signed_header.header.height, &next.next_validator_set)?)?);
     Ok(accepted)
 }
 

@@ -13,7 +13,7 @@ pub fn skip(trusted: &LightBlock, tip: &LightBlock) -> Result<Vec<u64>> {
     Ok(vec![step(trusted, tip)?])
 }
 
-/// Offers the exported header, and then the tip.
+/// Offers the exported headers, and then the tip.
 pub fn cross(trusted: &LightBlock, export: &Export, tip: &LightBlock) -> Result<Vec<u64>> {
     let handoff = LightBlock::new(
         export.signed_header.clone(),
@@ -21,7 +21,13 @@ pub fn cross(trusted: &LightBlock, export: &Export, tip: &LightBlock) -> Result<
         export.next_validator_set.clone(),
         trusted.provider,
     );
-    Ok(vec![step(trusted, &handoff)?, step(&handoff, tip)?])
+    let next = LightBlock::new(
+        export.next_block.signed_header.clone(),
+        export.next_validator_set.clone(),
+        export.next_block.next_validator_set.clone(),
+        trusted.provider,
+    );
+    Ok(vec![step(trusted, &handoff)?, step(&handoff, &next)?, step(&next, tip)?])
 }
 
 /// Leaves the client to find its own way, from whatever heights it cares to ask the node for.

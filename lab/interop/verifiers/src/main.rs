@@ -27,7 +27,14 @@ struct Export {
     signed_header: SignedHeader,
     validator_set: validator::Set,
     next_validator_set: validator::Set,
+    next_block: Next,
     updates: Vec<Update>,
+}
+
+#[derive(Deserialize)]
+struct Next {
+    signed_header: SignedHeader,
+    next_validator_set: validator::Set,
 }
 
 #[derive(Deserialize)]
