@@ -348,6 +348,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [One pipeline for admission](one-pipeline.md)
 - [One door](one-door.md): refusing overload early
 - [C91. A courier with one stuck endpoint says nothing (open)](bug-C91-one-stuck-endpoint.md)
+- [C91. A courier with one stuck endpoint says nothing](bug-C91-one-stuck-endpoint.md)
 - [V177. `tx` did not find what had just got code 0](bug-V177-not-found-after-code-0.md)
 - [An Ethereum hash waits for its block](an-ethereum-hash-waits-for-its-block.md)
 - [No standby with a local key](no-standby-with-a-local-key.md)

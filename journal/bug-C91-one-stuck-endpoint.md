@@ -1,4 +1,6 @@
-# C91. A courier with one stuck endpoint says nothing (open)
+# C91. A courier with one stuck endpoint says nothing
+
+**Fixed: it now raises `unreachable`,** names the packet, and says to restart that node or name another. It still cannot deliver through such a node, and nor can any relayer.
 
 **Found** by the check of promises, 10 January 2027, on a chain of unmodified nodes. After all its validators were killed and restarted, 48 packets were unsettled 230 blocks later. Nothing was lost. It needs no plan, and it once followed a 10 s partition of the endpoint alone. Restarting the endpoint cleared it in 29 s.
 
@@ -6,6 +8,8 @@
 
 With a second endpoint the courier moves on, which `TestARelayerLeavesAnEndpointThatFindsEverythingRedundant` shows on a mock. With one it cannot deliver at all, since that node refuses a redundant relay. What is ours is the silence.
 
-**To try.** Report a risk once the same packet has been redundant for many blocks. Counting passes that lose to a rival would raise it falsely in any long backlog, so it must go by packet. The doctor could also ask for a second endpoint where the first is unmodified.
+**Fix.** For each lane and kind of message, the relayer watches one that it has left to a rival. If that is still owed, and is found redundant again 20 of the destination's blocks later, every pass reports it until it is settled. Counting passes that lose to a rival would raise it falsely in any long backlog, and a report from only those passes that try would flap, since a courier rests between its claims.
 
-`TestARelayerWithOnlySuchAnEndpointDeliversOrSaysWhyNot` is marked.
+**Cost.** A rival's transaction that waits 20 blocks in a full mempool is reported too, which is true enough.
+
+`TestARelayerWithOnlySuchAnEndpointDeliversOrSaysWhyNot` was marked, and passes.

@@ -8,7 +8,7 @@ This lists, as of 10 January 2027, what the work since 0.3.0 left undone or untr
 |---|---|
 | `node/` 4,000 lines shorter by deleting mechanisms | It is about 3,450 shorter, and about 1,050 of those only moved to the module's layer. Deleting the local standby saved nothing, since `take-key` and its refusal cost as much. |
 | A list's adopter links 14,000 of our lines | [16,330](public-wiring.md#the-size), with the overlap |
-| The four promises on stock nodes | M110 and C91 break two of them. |
+| The four promises on stock nodes | M110 breaks one. Behind [one stuck endpoint](bug-C91-one-stuck-endpoint.md) packets still wait, though the courier now says so. |
 | A stock handoff costs one block at most | [Met](stock-start.md#rehearsals) by `demo.toml`, and by small forms of a mixed set and of `there-and-back.toml`. `attrition.toml` and `late-links.toml` have run only on too few cores, and missed it. |
 | Wallets show the true yield | They can ask for it. [An unmodified one](stale-proposals.md) still shows too much. |
 | No slower than 0.3.0 | [Not shown.](where-the-time-goes.md) The host withheld more from the new code's runs, and nothing after 9cabf143 was timed. |

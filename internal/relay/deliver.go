@@ -30,12 +30,12 @@ type provenMsg struct {
 // outcome is what came of some transactions. They may have delivered some messages, and failed others.
 type outcome struct {
 	delivered []pendingMsg
-	lost      int // messages that a rival had in hand
+	lost      []pendingMsg // messages that a rival had in hand
 	err       error
 }
 
 func (o outcome) and(other outcome) outcome {
-	return outcome{append(o.delivered, other.delivered...), o.lost + other.lost, errors.Join(o.err, other.err)}
+	return outcome{append(o.delivered, other.delivered...), append(o.lost, other.lost...), errors.Join(o.err, other.err)}
 }
 
 // deliver proves the pending messages and submits them, in as many transactions as they need. Each is sent

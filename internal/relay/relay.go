@@ -85,6 +85,7 @@ type relayer struct {
 
 	vigils  map[string]*vigil // by the id of To's end; none without a patience
 	spent   spentLanes
+	stuck   stuck
 	budget  Budget                        // nil for no limit
 	shunned *lru.Cache[string, time.Time] // senders, and until when
 }
@@ -109,7 +110,7 @@ func (c *relayer) run(ctx context.Context) {
 			return
 		}
 		if c.options.Report != nil {
-			c.options.Report(c.Direction, delivered, cmp.Or(err, c.stillOwed()))
+			c.options.Report(c.Direction, delivered, cmp.Or(err, c.stuck.err(), c.stillOwed()))
 		}
 		if err != nil && time.Since(complained) > quietFailures {
 			c.log.Warn("cannot relay everything", "error", err)
@@ -162,7 +163,8 @@ func (c *relayer) pass(ctx context.Context) (height int64, delivered int, err er
 		}
 	}
 	c.adjustWindow(o)
-	if err = errors.Join(unplanned, o.err); !endsTurn(err) && o.lost > 0 && len(o.delivered) == 0 { // such an error has the caller do so
+	c.stuck.lost(o.lost)
+	if err = errors.Join(unplanned, o.err); !endsTurn(err) && len(o.lost) > 0 && len(o.delivered) == 0 { // such an error has the caller do so
 		c.To.Chain.Rotate() // the rival's transaction may be in this endpoint's mempool alone, and never reach a block
 	}
 	return header.Height, len(o.delivered), err
@@ -170,7 +172,7 @@ func (c *relayer) pass(ctx context.Context) (height int64, delivered int, err er
 
 // adjustWindow sends more at once while To takes it promptly, and less when it is slow or a rival gets there first.
 func (c *relayer) adjustWindow(o outcome) {
-	if len(o.delivered) > o.lost && c.lastTransit() < expiryMargin {
+	if len(o.delivered) > len(o.lost) && c.lastTransit() < expiryMargin {
 		c.window = min(2*c.window, maxWindow)
 	} else {
 		c.window = max(c.window/2, 1)

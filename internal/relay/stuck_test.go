@@ -23,7 +23,6 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/relay"
 )
 
@@ -56,9 +55,6 @@ func TestARelayerLeavesSuchAnEndpointThoughAMessageFailsAsWell(t *testing.T) {
 
 func TestARelayerWithOnlySuchAnEndpointDeliversOrSaysWhyNot(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "C91", "it says nothing") {
-		return
-	}
 	p, _ := stuckAtFirstEndpoint(t)
 	chain, err := ibcclient.Dial(p.B.ID(), stuckBefore(t, p.B.RPC))
 	require.NoError(t, err)
@@ -66,19 +62,16 @@ func TestARelayerWithOnlySuchAnEndpointDeliversOrSaysWhyNot(t *testing.T) {
 	p.Link.B.Sender, err = ibcclient.NewAccount(chain, ibcclienttest.Key(0), ibcclient.AccountOptions{})
 	require.NoError(t, err)
 
-	var passes, told atomic.Int64
+	began := p.B.WaitBlocks(1)
+	var told atomic.Bool
 	p.Relay(p.Link, relay.Options{Report: func(direction ibcclient.Direction, delivered int, err error) {
-		if direction.To.Chain != chain {
-			return
-		}
-		if passes.Add(1); delivered > 0 || errors.Is(err, channeltypes.ErrRedundantTx) {
-			told.Add(1)
+		if direction.To.Chain == chain && (delivered > 0 || errors.Is(err, channeltypes.ErrRedundantTx)) {
+			height, _ := p.B.Height(context.WithoutCancel(t.Context()))
+			assert.GreaterOrEqual(t, height, began+20, "a rival may just be slow")
+			told.Store(true)
 		}
 	}})
-	for told.Load() == 0 && passes.Load() < 20 {
-		p.B.WaitBlocks(1)
-	}
-	require.NotZero(t, told.Load(), "it says nothing")
+	require.Eventually(t, told.Load, ibcclienttest.Patience, ibcclienttest.BlockTime, "it says nothing")
 }
 
 // stuckAtFirstEndpoint sends three packets to a chain that has two endpoints.

@@ -52,7 +52,9 @@ func (c *relayer) submit(ctx context.Context, turn turn, updates []sdk.Msg, batc
 			}
 			return o
 		case errors.Is(err, channeltypes.ErrRedundantTx): // a rival has it in hand
-			o.lost = len(batch)
+			for _, p := range batch {
+				o.lost = append(o.lost, p.pendingMsg)
+			}
 			return o
 		case errors.Is(err, errPartlyRedundant): // the review has marked which
 		case hasExpired(err) && c.holdBackExpiring(ctx, batch):

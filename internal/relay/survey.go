@@ -43,7 +43,14 @@ func (c *relayer) pendingMsgs(ctx context.Context, header *cmttypes.Header) ([]p
 	lanes = c.spent.leaveOut(lanes, s.began)
 	c.keepVigils(lanes)
 	perLane, failures := make([][]pendingMsg, len(lanes)), make([]error, len(lanes))
-	inParallel(len(lanes), func(i int) { perLane[i], failures[i] = c.planLane(ctx, s, lanes[i]) })
+	backlogs := make([]backlog, len(lanes))
+	inParallel(len(lanes), func(i int) {
+		listedBy := c.To.Chain.Preferred()
+		if backlogs[i], failures[i] = readBacklog(ctx, s.provable, c.To.Chain, lanes[i]); failures[i] == nil {
+			perLane[i], failures[i] = c.planLane(ctx, s, backlogs[i], listedBy)
+		}
+	})
+	c.stuck.surveyed(backlogs, s.to)
 	return fairBatch(perLane, c.window*c.options.MaxBatch, c.window*maxBatchBytes), errors.Join(failures...)
 }
 
@@ -84,12 +91,9 @@ func (c *relayer) keepVigils(lanes []lane) {
 	c.vigils = kept
 }
 
-func (c *relayer) planLane(ctx context.Context, s survey, l lane) ([]pendingMsg, error) {
-	listedBy := c.To.Chain.Preferred()
-	b, err := readBacklog(ctx, s.provable, c.To.Chain, l)
-	if err != nil {
-		return nil, err
-	}
+// planLane is told which of To's endpoints listed the backlog.
+func (c *relayer) planLane(ctx context.Context, s survey, b backlog, listedBy uint32) (_ []pendingMsg, err error) {
+	l := b.lane
 	if b.spent() {
 		c.spent.add(l, s.began)
 	}
