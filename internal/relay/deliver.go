@@ -49,12 +49,17 @@ func (c *relayer) deliver(ctx context.Context, plannedAt int64, pendingMsgs []pe
 	if err != nil {
 		return outcome{err: err}
 	}
-	c.sample.drop()
+	groups := [][]pendingMsg{pendingMsgs}
+	if c.options.Pipeline == 0 || len(updates) != 1 {
+		c.sample.drop()
+	} else if ordered, rest := byOrder(pendingMsgs); len(rest) >= largeBatch {
+		groups = [][]pendingMsg{ordered, rest} // one ordered message would have all the rest simulated, and their events read
+	}
 	var sending sync.WaitGroup
 	var mu sync.Mutex
 	var stalled *time.Timer // from the first failure on
 	upcoming := firstTurn()
-	for batch := range c.batches(ctx, prover{c.From.Chain, at, c.To.Sender.Address()}, updates, pendingMsgs) {
+	for batch := range c.batches(ctx, prover{c.From.Chain, at, c.To.Sender.Address()}, updates, groups) {
 		if len(updates) > 1 && !slices.ContainsFunc(batch, func(p provenMsg) bool { return p.err == nil }) {
 			// The search for a path may itself have outlasted the tip's state. Keep what it found.
 			err = ibcclient.SubmitUpdates(ctx, c.To.Sender, updates)
@@ -83,25 +88,38 @@ func (c *relayer) deliver(ctx context.Context, plannedAt int64, pendingMsgs []pe
 	return all.and(outcome{err: err})
 }
 
-// batches proves messages as they are wanted, and cuts them into transactions.
-func (c *relayer) batches(ctx context.Context, prover prover, updates []sdk.Msg, pendingMsgs []pendingMsg) iter.Seq[[]provenMsg] {
-	return func(yield func([]provenMsg) bool) {
-		var unproven []pendingMsg
-		for _, m := range pendingMsgs {
-			if !m.alone {
-				unproven = append(unproven, m)
-			} else if !yield(prover.complete(ctx, []pendingMsg{m})) {
-				return
-			}
+func byOrder(msgs []pendingMsg) (ordered, rest []pendingMsg) {
+	for _, m := range msgs {
+		if m.lane.ordered {
+			ordered = append(ordered, m)
+		} else {
+			rest = append(rest, m)
 		}
-		var ready []provenMsg
-		for len(unproven)+len(ready) > 0 && ctx.Err() == nil {
-			more := min(len(unproven), c.options.MaxBatch-len(ready))
-			ready = slices.Concat(ready, prover.complete(ctx, unproven[:more]))
-			batch := fitting(updates, ready, c.room.bytes())
-			ready, unproven = independent(ready[len(batch):]), independent(unproven[more:])
-			if !yield(batch) {
-				return
+	}
+	return ordered, rest
+}
+
+// batches proves messages as they are wanted, and cuts each group into transactions.
+func (c *relayer) batches(ctx context.Context, prover prover, updates []sdk.Msg, groups [][]pendingMsg) iter.Seq[[]provenMsg] {
+	return func(yield func([]provenMsg) bool) {
+		for _, pendingMsgs := range groups {
+			var unproven []pendingMsg
+			for _, m := range pendingMsgs {
+				if !m.alone {
+					unproven = append(unproven, m)
+				} else if !yield(prover.complete(ctx, []pendingMsg{m})) {
+					return
+				}
+			}
+			var ready []provenMsg
+			for len(unproven)+len(ready) > 0 && ctx.Err() == nil {
+				more := min(len(unproven), c.options.MaxBatch-len(ready))
+				ready = slices.Concat(ready, prover.complete(ctx, unproven[:more]))
+				batch := fitting(updates, ready, c.room.bytes())
+				ready, unproven = independent(ready[len(batch):]), independent(unproven[more:])
+				if !yield(batch) {
+					return
+				}
 			}
 		}
 	}
