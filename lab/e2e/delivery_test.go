@@ -52,14 +52,15 @@ relayers = [{ count = 1 }]`)
 	restricted := fmt.Sprintf("link0-1, on %s (v2): its client of this chain, %s, takes updates only from %s.", link.V2.A.ClientID, link.V2.B.ClientID, relayer.Address())
 
 	found := team.check("delivery", "--config", "funded.toml").Findings
-	require.Len(t, found, 2)
+	require.Len(t, found, 3)
 	require.Equal(t, restricted, found[0].What)
 	require.Contains(t, found[0].Mend, "add "+courier)
 	require.Contains(t, found[1].What, foreign+", is not a Tendermint client")
+	require.Contains(t, found[2].Mend, "--overlap")
 
 	// Our own chain knows a client's type, but not who may update it.
 	alone := team.check("delivery", "--node", n.Layout.Chain.Gateway.RPC).Findings
-	require.Len(t, alone, 2)
+	require.Len(t, alone, 3)
 	require.Equal(t, found[1], alone[0])
 	require.Contains(t, alone[1].What, "was not seen: link0-1")
 

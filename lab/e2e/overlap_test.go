@@ -25,3 +25,22 @@ func TestALinkWithNoCourierSkipsTheHandoffInAnOverlap(t *testing.T) {
 	require.Equal(t, 1, r.Links.Following)
 	require.Equal(t, r.Payments.Offered, r.Payments.Saved)
 }
+
+// It is as small as a chain can be, since the blocks are the whole cost.
+func TestARelayerThatWakes5000BlocksLateSkipsTheHandoffInAnOverlap(t *testing.T) {
+	t.Parallel()
+	r := rehearse(t, scenarioFile(t, `
+		limit = "30m"
+		chain = { validators = 1, accounts = 1000, state = "1MB", block_time = "20ms" }
+		hub = { validators = 1, churn = "0s" }
+		plan = { route = ["list"], overlap = "1h" }
+		links = { chains = 1, ordered = 0, trust_level = "2/3", packet_timeout = "1h" }
+		couriers.count = 0
+		relayers = [{ count = 1, style = "skip", behind = 5000 }]
+		load = { rate = 2, before = "3s", after = "3s" }`))
+	require.Zero(t, r.Exit)
+	require.Equal(t, "switched", r.Outcome)
+	require.GreaterOrEqual(t, r.Links.MaxLagBlocks, int64(5000))
+	require.Equal(t, 1, r.Links.Following)
+	require.Zero(t, r.Packets.Pending)
+}

@@ -1,10 +1,11 @@
 // Runs a rehearsal, and looks at it only as an outsider can: through endpoints.json and the RPC.
-import { spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { createWriteStream } from "node:fs";
-import { mkdir, readFile, rm } from "node:fs/promises";
+import { mkdir, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 
 import { DirectSecp256k1HdWallet } from "@cosmjs/proto-signing";
 import { GasPrice, SigningStargateClient } from "@cosmjs/stargate";
@@ -65,6 +66,18 @@ export async function start(t, scenario, out, flags = []) {
 async function signers(chain) {
   const { result } = await (await fetch(`${chain.rpc}/commit`)).json();
   return result.signed_header.commit.signatures.map((s) => s.validator_address).filter(Boolean);
+}
+
+/** Runs one of the project's programs, which prints JSON. */
+export const run = async (path, ...args) => JSON.parse((await promisify(execFile)(join(root, path), args.map(String))).stdout);
+
+export const ask = async (node, route) => (await fetch(`${node.rpc}/${route}`)).json();
+
+/** Has the verifiers in Rust, which trust a commit, judge an export and a node's tip. */
+export async function verify(node, trusted, out, exported) {
+  const file = join(out, "handoff.json");
+  await writeFile(file, JSON.stringify(exported));
+  return run(".tools/verifiers", node.rpc, trusted.height, trusted.block_id.hash, file);
 }
 
 export const gasPrice = (chain) => `${chain.gas_price}${chain.denom}`;

@@ -1,14 +1,8 @@
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
-import { writeFile } from "node:fs/promises";
-import { join } from "node:path";
 import { test } from "node:test";
-import { promisify } from "node:util";
 
-import { rehearse, root } from "./rehearsal.js";
+import { ask, rehearse, run, verify } from "./rehearsal.js";
 
-const run = async (path, ...args) => JSON.parse((await promisify(execFile)(join(root, path), args.map(String))).stdout);
-const ask = async (node, route) => (await fetch(`${node.rpc}/${route}`)).json();
 /** A route's result, or nothing if the node is down. */
 const probe = (node, route) => ask(node, route).then(({ result }) => result, () => undefined);
 
@@ -25,18 +19,15 @@ async function awaitRejoining(node, handoff, until) {
 
 test("verifiers in Rust cross a handoff, from a node that joined after it and has pruned", async (t) => {
   const { out, chain, log, until } = await rehearse(t, "verifiers");
-  const { height: trusted, block_id } = (await ask(chain, "commit")).result.signed_header.commit;
+  const { commit } = (await ask(chain, "commit")).result.signed_header;
+  const trusted = commit.height;
   const [, wiped] = await until("a node was wiped", async () => /fault ends: wipe .*\[(\w+)\]/.exec(await log()));
   const [handoff] = (await run("bin/changeover", "status", "--json", "--node", chain.rpc)).handoffs;
   const node = chain.nodes.find(({ name }) => name === wiped);
   const joinedAt = await awaitRejoining(node, handoff, until);
 
   const exported = await run("bin/changeover", "export", "--node", node.rpc, "--trusted-height", trusted);
-  async function offer(contents) {
-    const file = join(out, "handoff.json");
-    await writeFile(file, JSON.stringify(contents));
-    return run(".tools/verifiers", node.rpc, trusted, block_id.hash, file);
-  }
+  const offer = (contents) => verify(node, commit, out, contents);
   const { tip, light, ibc } = await offer(exported);
 
   for (const [name, verdicts] of Object.entries({ "tendermint-light-client": light, "ibc-client-tendermint": ibc })) {

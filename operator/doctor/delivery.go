@@ -40,6 +40,36 @@ func delivery(f *Facts, found *findings) {
 		}
 	}
 	f.skipUnseen(found, "On these, who may update the client was not seen", func(link overview.Link) bool { return !link.IsForeign() })
+	f.adviseOverlap(found)
+}
+
+// adviseOverlap is for a handoff that is still to come, whether or not it has been planned.
+func (f *Facts) adviseOverlap(found *findings) {
+	unserved := strings.Join(f.chainsWhere(f.lacksCourier), ", ")
+	switch {
+	case unserved == "" || f.Subject != nil && !f.ahead():
+	case f.plansOverlap():
+		found.note("The plan's overlap lets the relayers of %s skip the handoff, if they update those clients within %s of it. That does not help IBC Eureka on Solana.",
+			unserved, overview.Span(f.Subject.Overlap))
+	default:
+		found.add(Warning, "No courier serves these, and with no overlap a relayer that offers only the newest header will stick there: %s.", unserved).
+			mend("Draft the plan with --overlap, for longer than their relayers leave those clients idle.")
+	}
+}
+
+func (f *Facts) plansOverlap() bool { return f.Subject != nil && f.Subject.Overlap > 0 }
+
+// lacksCourier reports whether a link is known to have none. It is false of a client that nobody can update.
+func (f *Facts) lacksCourier(link overview.Link) bool {
+	kept, served := f.Named[link.Chain]
+	passedOver := f.Named != nil && (!served || len(kept) > 0 && !slices.Contains(kept, link.TheirID))
+	switch theirs := link.Theirs; {
+	case link.State == overview.Expired || link.State == overview.Frozen || theirs != nil && theirs.Barred:
+		return false
+	case theirs == nil:
+		return link.IsForeign() || passedOver
+	}
+	return passedOver || !f.courierMayUpdate(link)
 }
 
 // noteKeeper is for a client that a courier may update. It warns if the one that was given would not.

@@ -27,6 +27,29 @@ func TestThoseWhoMustDeliverAreToldWhatAndByWhen(t *testing.T) {
 	require.Contains(t, printed(facts), "`changeover export --height 90 --trusted-height 80`")
 }
 
+func TestAnOverlapIsAdvisedForALinkThatNoCourierServes(t *testing.T) {
+	const advice = "Draft the plan with --overlap"
+	require.NotContains(t, printed(armed()), advice)
+	for name, unserve := range map[string]func(*Facts){
+		"a contract":     func(f *Facts) { f.Links[0].TheirID, f.Links[0].Theirs = "larkspur-0", nil },
+		"restricted":     func(f *Facts) { f.Links[0].Theirs.Relayers = []string{"alder"} },
+		"not configured": func(f *Facts) { f.Named, f.Links[0].Theirs = map[string][]string{}, nil },
+		"not named":      func(f *Facts) { f.Named = map[string][]string{"sorrel-4": {"07-tendermint-9"}} },
+	} {
+		facts := armed()
+		unserve(facts)
+		require.Contains(t, printed(facts), advice, name)
+
+		facts.Subject.Overlap = 3 * day
+		require.NotContains(t, printed(facts), advice, name)
+		require.Contains(t, printed(facts), "relayers of sorrel-4 skip the handoff, if they update those clients within 3d", name)
+
+		facts.Subject.Overlap = 0
+		switched(facts)
+		require.NotContains(t, printed(facts), advice, name)
+	}
+}
+
 func TestEveryLinkIsNamed(t *testing.T) {
 	facts := armed()
 	model := facts.Links[0]

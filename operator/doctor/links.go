@@ -56,7 +56,10 @@ func crossed(f *Facts, found *findings) {
 		_, lacks := link.Lacks(f.Picture)
 		return lacks
 	})
-	if len(behind) > 0 {
+	if len(behind) > 0 && f.Overlap != nil && !f.Overlap.Until.IsZero() {
+		found.add(Warning, "These have yet to pass it: %s.", overview.Some(behind, listed)).
+			mend("Have their relayers update those clients before the overlap ends, in %s, or run a courier.", overview.Span(max(0, f.Overlap.Until.Sub(f.BlockTime))))
+	} else if len(behind) > 0 {
 		found.add(Warning, "These lack it, and relayers that only offer the newest header are stuck there: %s.", overview.Some(behind, listed)).
 			mend("Run a funded courier that has each as a [[link]]. The next check says where that is not enough.")
 	}
@@ -98,7 +101,7 @@ func courierSetup(f *Facts, found *findings) {
 }
 
 func funds(f *Facts, found *findings) {
-	if f.Couriers == nil && f.hasOwn() && f.ahead() && !f.hasNode() { // with no provider, it is easy to think that none is needed
+	if f.Couriers == nil && f.hasOwn() && f.ahead() && !f.hasNode() && !f.plansOverlap() { // with no provider, it is easy to think that none is needed
 		found.add(Warning, "No courier is known, and linked chains cannot skip the handoff. It can follow the vote within a minute.").
 			mend("See that one runs before the vote ends. If it is yours, name the chains with its --config.")
 	} else if f.Couriers == nil {

@@ -23,7 +23,7 @@ func (f *Facts) readContracts(ctx context.Context, chain *ibcclient.Chain) {
 // unseen says that the doctor finds links only in ibc-go's state.
 func unseen(f *Facts, found *findings) {
 	found.add(Skipped, "This chain runs contracts. A link that one keeps, as Union's does, is not in ibc-go's state, so no check here covers it.").
-		mend("Ask the teams of the chain's bridges. Whoever may update such a client must deliver %s", f.errand(overview.Link{}))
+		mend("Ask the teams of the chain's bridges. If there is one, draft the plan with --overlap. Otherwise whoever may update such a client must deliver %s", f.errand(overview.Link{}))
 }
 
 // verifiable goes by the types that consensus allows, since any validator may bring a key of one.
