@@ -26,18 +26,20 @@ func TestALinkWithNoCourierSkipsTheHandoffInAnOverlap(t *testing.T) {
 	require.Equal(t, r.Payments.Offered, r.Payments.Saved)
 }
 
-// It is as small as a chain can be, since the blocks are the whole cost.
+// The chain is small, since its blocks are the whole cost. It slows down before the relayer wakes, so that
+// the old validator is at the tip by then, however far it has trailed on a busy host.
 func TestARelayerThatWakes5000BlocksLateSkipsTheHandoffInAnOverlap(t *testing.T) {
 	t.Parallel()
 	r := rehearse(t, scenarioFile(t, `
 		limit = "30m"
 		chain = { validators = 1, accounts = 1000, state = "1MB", block_time = "20ms" }
-		hub = { validators = 1, churn = "0s" }
+		hub = { validators = 2, power = "equal", churn = "0s" }
 		plan = { route = ["list"], overlap = "1h" }
 		links = { chains = 1, ordered = 0, trust_level = "2/3", packet_timeout = "1h" }
 		couriers.count = 0
 		relayers = [{ count = 1, style = "skip", behind = 5000 }]
-		load = { rate = 2, before = "3s", after = "3s" }`))
+		load = { rate = 2, before = "3s", after = "3s" }
+		faults = [{ at = "handoff+4900blocks", do = "slow", who = "new:all", amount = "50ms" }]`))
 	require.Zero(t, r.Exit)
 	require.Equal(t, "switched", r.Outcome)
 	require.GreaterOrEqual(t, r.Links.MaxLagBlocks, int64(5000))

@@ -29,12 +29,12 @@ export function changeover(t, log, ...args) {
   return exited;
 }
 
-/** Starts the rehearsal of interop/scenarios/NAME.toml, and resolves once its network is up. */
-export async function rehearse(t, name) {
-  const out = join(root, "out", "interop", name);
+/** Starts the rehearsal of interop/scenarios/NAME.toml, with any keys set otherwise, and resolves once its network is up. */
+export async function rehearse(t, name, { folder = name, set = /** @type {string[]} */ ([]) } = {}) {
+  const out = join(root, "out", "interop", folder);
   await rm(out, { recursive: true, force: true });
   const flags = [...(kind ? ["--set", `chain.node=${kind}`] : []), ...(daemon ? ["--daemon", daemon, "--set", "chain.full_node=true"] : [])];
-  return start(t, join(import.meta.dirname, "scenarios", `${name}.toml`), out, flags);
+  return start(t, join(import.meta.dirname, "scenarios", `${name}.toml`), out, [...flags, ...set.flatMap((key) => ["--set", key])]);
 }
 
 /** Starts any rehearsal, in a folder that no other has used. */
