@@ -49,17 +49,14 @@ func (c *relayer) deliver(ctx context.Context, plannedAt int64, pendingMsgs []pe
 	if err != nil {
 		return outcome{err: err}
 	}
-	groups := [][]pendingMsg{pendingMsgs}
-	if c.options.Pipeline == 0 || len(updates) != 1 {
+	if len(updates) != 1 { // a sample serves later passes only if each has one header
 		c.sample.drop()
-	} else if ordered, rest := byOrder(pendingMsgs); len(rest) >= largeBatch {
-		groups = [][]pendingMsg{ordered, rest} // one ordered message would have all the rest simulated, and their events read
 	}
 	var sending sync.WaitGroup
 	var mu sync.Mutex
 	var stalled *time.Timer // from the first failure on
 	upcoming := firstTurn()
-	for batch := range c.batches(ctx, prover{c.From.Chain, at, c.To.Sender.Address()}, updates, groups) {
+	for batch := range c.batches(ctx, prover{c.From.Chain, at, c.To.Sender.Address()}, updates, c.groups(pendingMsgs)) {
 		if len(updates) > 1 && !slices.ContainsFunc(batch, func(p provenMsg) bool { return p.err == nil }) {
 			// The search for a path may itself have outlasted the tip's state. Keep what it found.
 			err = ibcclient.SubmitUpdates(ctx, c.To.Sender, updates)
@@ -84,11 +81,16 @@ func (c *relayer) deliver(ctx context.Context, plannedAt int64, pendingMsgs []pe
 			all = all.and(o)
 		})
 	}
-	sending.Wait()
+	if sending.Wait(); len(updates) != 1 {
+		c.sample.drop()
+	}
 	return all.and(outcome{err: err})
 }
 
-func byOrder(msgs []pendingMsg) (ordered, rest []pendingMsg) {
+// groups keeps ordered lanes out of a large batch, for one of their messages would have all of it simulated, and all its events read.
+// That costs another copy of the header, so it is not done under a budget.
+func (c *relayer) groups(msgs []pendingMsg) [][]pendingMsg {
+	var ordered, rest []pendingMsg
 	for _, m := range msgs {
 		if m.lane.ordered {
 			ordered = append(ordered, m)
@@ -96,7 +98,10 @@ func byOrder(msgs []pendingMsg) (ordered, rest []pendingMsg) {
 			rest = append(rest, m)
 		}
 	}
-	return ordered, rest
+	if c.budget != nil || len(rest) < largeBatch {
+		return [][]pendingMsg{msgs}
+	}
+	return [][]pendingMsg{ordered, rest}
 }
 
 // batches proves messages as they are wanted, and cuts each group into transactions.

@@ -108,6 +108,27 @@ func TestADestinationIsAskedForNoEventsAndFewSimulations(t *testing.T) {
 	})
 }
 
+func TestOneSimulationServesLaterPasses(t *testing.T) {
+	t.Parallel()
+	p, channel := startOpen(t)
+	p.B.ServeGRPC()
+	var simulations atomic.Int64
+	through(t, &p.Link.B, p.B, func(question, answer []byte) []byte {
+		if has(question, "Service/Simulate") {
+			simulations.Add(1)
+		}
+		return answer
+	})
+	p.Relay(p.Link, relay.Options{})
+	alice := p.A.NewAccount()
+	for _, count := range []int{2 * batch, batch, 3 * batch} {
+		sendEach(t, p.A, alice, channel.A, count, func(int, *transfertypes.MsgTransfer) {})
+		p.A.WaitCleared(channel.A)
+	}
+	require.EqualValues(t, 6*batch, p.B.Balance(newcomer(0), ibcclienttest.Voucher(channel.B)))
+	require.EqualValues(t, 1, simulations.Load())
+}
+
 // The batch that is simulated is the cheapest: its recipient has an account, and holds the voucher.
 func TestDeliveriesToNewAccountsHaveGasEnough(t *testing.T) {
 	t.Parallel()

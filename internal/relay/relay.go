@@ -45,10 +45,6 @@ type Options struct {
 	Patience time.Duration
 	// LookEvery has it look for work at this pace, however fast blocks come. Default: at every block, or a few times in a patience.
 	LookEvery time.Duration
-	// Pipeline begins another pass whenever the newest has been under way for this long, and lets one simulation serve several
-	// passes. Give it the chains' block time, and no Patience. It evens out the blocks of a busy link, but costs a header for each pass
-	// and can pay for a rival's messages, so couriers leave it off: see journal/asking-less-of-linked-chains.md. Default: one pass at a time.
-	Pipeline time.Duration
 	// Budgets limit what it pays on each chain, by the chain's id. Default: no limit.
 	Budgets map[string]Budget
 	// Memories hold each chain's events, by its id. Runs that share one share its bounds. Default: one of its own.
@@ -59,29 +55,18 @@ type Options struct {
 	Begin func(context.Context, ibcclient.Direction) (context.Context, context.CancelFunc)
 	// Log hears of deliveries and failures. Default: silence.
 	Log *slog.Logger
-	// Report, if set, hears the outcome of every pass, from several goroutines. That may be [ErrPutOff].
+	// Report, if set, hears the outcome of every pass, from two goroutines. That may be [ErrPutOff].
 	Report func(direction ibcclient.Direction, delivered int, err error)
 }
 
 // Run carries packets, acknowledgements and timeouts both ways, on every channel of the link's
 // connection or between its pair of clients, until ctx ends. Failures are retried.
 func Run(ctx context.Context, link *ibcclient.Link, options Options) {
-	var all sync.WaitGroup
-	start := func(d ibcclient.Direction, fromEvents, toEvents *eventCache) {
-		passes, gas, depth := &pipeline{every: options.Pipeline, claims: map[claim]time.Time{}}, new(sample), 1
-		if options.Pipeline > 0 {
-			depth = pipelineDepth
-		}
-		for i := range depth {
-			c := newRelayer(d, options, fromEvents, toEvents)
-			c.passes, c.sample, c.spare = passes, gas, i > 0
-			all.Go(func() { c.run(ctx) })
-		}
-	}
+	var both sync.WaitGroup
 	a, b := newEventCache(link.A.Chain, options), newEventCache(link.B.Chain, options)
-	start(link.ToB(), a, b)
-	start(link.ToA(), b, a)
-	all.Wait()
+	both.Go(func() { newRelayer(link.ToB(), options, a, b).run(ctx) })
+	both.Go(func() { newRelayer(link.ToA(), options, b, a).run(ctx) })
+	both.Wait()
 }
 
 // relayer relays in one direction.
@@ -96,9 +81,7 @@ type relayer struct {
 	putOff    atomic.Bool  // the last pass found a message owed that has failed before
 	window    int          // how many batches a pass may have under way
 	room      room
-	passes    *pipeline
-	spare     bool
-	sample    *sample // never taken under a budget, which is charged by what each simulation shows
+	sample    sample // never taken under a budget, which is charged by what each simulation shows
 
 	vigils  map[string]*vigil // by the id of To's end; none without a patience
 	spent   spentLanes
@@ -114,17 +97,15 @@ func newRelayer(d ibcclient.Direction, options Options, fromEvents, toEvents *ev
 	return &relayer{
 		Direction: d, options: options, fromEvents: fromEvents, toEvents: toEvents,
 		log:    cmp.Or(options.Log, slog.New(slog.DiscardHandler)).With("from", d.From.Chain.ID(), "to", d.To.Chain.ID()),
-		sample: new(sample), window: firstWindow, budget: options.Budgets[d.To.Chain.ID()], shunned: shunned,
+		window: firstWindow, budget: options.Budgets[d.To.Chain.ID()], shunned: shunned,
 	}
 }
 
 func (c *relayer) run(ctx context.Context) {
 	var complained time.Time
 	for {
-		end := c.passes.begin(ctx, c.spare)
 		began := time.Now()
 		height, delivered, err := c.pass(ctx)
-		end()
 		if ctx.Err() != nil {
 			return
 		}
@@ -167,19 +148,13 @@ func (c *relayer) pass(ctx context.Context) (height int64, delivered int, err er
 		ctx, end = c.options.Begin(ctx, c.Direction)
 		defer end()
 	}
-	began := time.Now()
 	header, err := c.From.Chain.Latest(ctx)
 	if err != nil {
 		return 0, 0, err
 	}
-	planned, unplanned := c.pendingMsgs(ctx, header)
-	pendingMsgs, release := c.passes.take(began, planned, len(planned) > pipelineDepth*c.options.MaxBatch)
-	defer release()
-	if len(planned) == 0 && !c.spare {
-		unplanned = errors.Join(unplanned, c.refresh(ctx, header))
-	}
+	pendingMsgs, unplanned := c.pendingMsgs(ctx, header)
 	if len(pendingMsgs) == 0 {
-		return header.Height, 0, unplanned
+		return header.Height, 0, errors.Join(unplanned, c.refresh(ctx, header))
 	}
 	o := c.deliver(ctx, header.Height, pendingMsgs)
 	for _, m := range o.delivered {

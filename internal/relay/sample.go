@@ -15,7 +15,7 @@ const (
 	// batchesPerSample is how many go without a simulation after one that had it. A rival that turns up is noticed no later.
 	batchesPerSample = 7
 	// largestScale is how much more than its sample a batch may have, of bytes or of any sort of message.
-	largestScale = 1.25
+	largestScale = 2
 	// misledFor is how long every batch is simulated once a sample has given too little gas, which costs a fee.
 	misledFor = 10 * time.Minute
 )
@@ -42,7 +42,7 @@ func countAlike(batch []provenMsg) map[likeness]int {
 	return counts
 }
 
-// sample is the last batch that a pass has simulated. It gives the gas for those like it, since a stock node does nothing else while it simulates.
+// sample is the last large batch that was simulated. It gives the gas for those like it, since a stock node does nothing else while it simulates.
 type sample struct {
 	mu     sync.Mutex
 	counts map[likeness]int
@@ -56,7 +56,11 @@ type sample struct {
 func (s *sample) take(batch []provenMsg, trial ibcclient.Trial) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.counts, s.bytes, s.gas, s.uses = countAlike(batch), sizeOf(trial.Msgs), trial.GasLimit, batchesPerSample
+	counts := countAlike(batch)
+	if counts == nil && len(trial.Redundant) == 0 {
+		return
+	}
+	s.counts, s.bytes, s.gas, s.uses = counts, sizeOf(trial.Msgs), trial.GasLimit, batchesPerSample
 	if len(trial.Redundant) > 0 || trial.GasLimit > allowance(len(trial.Msgs)-len(batch), len(batch)) || time.Since(s.misled) < misledFor {
 		s.uses = 0
 	}
@@ -70,11 +74,11 @@ func (s *sample) gasFor(batch []provenMsg, bytes int) uint64 {
 	if s.uses == 0 || counts == nil {
 		return 0
 	}
-	scale := float64(bytes) / float64(s.bytes)
+	scale := max(float64(bytes)/float64(s.bytes), 1) // a smaller batch gets no less, since its headers count for more
 	for like, count := range counts {
 		scale = max(scale, float64(count)/float64(s.counts[like])) // infinite if the sample had none
 	}
-	if scale > largestScale || scale < 1/largestScale { // in a smaller one the headers count for more
+	if scale > largestScale {
 		return 0
 	}
 	s.uses--

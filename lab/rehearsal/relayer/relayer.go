@@ -23,9 +23,7 @@ import (
 const (
 	// refreshAfter keeps clients fresh on a quiet link, as a real relayer does over days.
 	refreshAfter = 10 * time.Second
-	// pipelineEvery is a linked chain's block time.
-	pipelineEvery = time.Second
-	watchEvery    = 200 * time.Millisecond
+	watchEvery   = 200 * time.Millisecond
 )
 
 // Run relays until ctx ends.
@@ -156,7 +154,7 @@ func (r *relayer) relay(ctx context.Context) error {
 // relayOn attaches a link to a connection or a client, and relays on it until ctx ends.
 func (r *relayer) relayOn(ctx context.Context, link *ibcclient.Link, attach func(*ibcclient.Link, context.Context, string) error, id string) {
 	if waitUntil(ctx, func(ctx context.Context) bool { return attach(link, ctx, id) == nil }) {
-		relay.Run(ctx, link, relay.Options{Refresh: refreshAfter, Pipeline: pipelineEvery, Log: r.log})
+		relay.Run(ctx, link, relay.Options{Refresh: refreshAfter, Log: r.log})
 	}
 }
 
