@@ -54,13 +54,24 @@ func (c *chain) prefetch(ctx context.Context, stop <-chan struct{}) <-chan chan 
 			arriving := make(chan *fullBlock, 1)
 			select {
 			case window <- arriving:
-				go func() { arriving <- c.fetchBlock(ctx, height) }()
+				go func() {
+					c.giveWay(ctx)
+					arriving <- c.fetchBlock(ctx, height)
+				}()
 			case <-ctx.Done():
 				return
 			}
 		}
 	}()
 	return window
+}
+
+// giveWay lets a stock chain's wallets read a new block first. Its node has one thread, and writing a block's events is the most that
+// it does, so a second reader at that moment doubles their wait. The record still has when the block was announced.
+func (c *chain) giveWay(ctx context.Context) {
+	if !c.ChangesHands {
+		wait.Sleep(ctx, c.BlockTime/2)
+	}
 }
 
 // await waits for a height to be announced. It reports false if stop is closed before that.
