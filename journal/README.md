@@ -343,6 +343,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [Where the time goes, and the tracer that says so](where-the-time-goes.md)
 - [What wallets really send](what-wallets-send.md)
 - [A shorter path: vouching beside the votes, fewer syncs, and leaving](a-shorter-path.md)
+- [Asking less of linked chains](asking-less-of-linked-chains.md)
 - [A payment on the wire](on-the-wire.md)
 - [After the proposal: trees, execution and results](after-the-proposal.md)
 - [One pipeline for admission](one-pipeline.md)
