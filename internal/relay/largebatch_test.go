@@ -26,8 +26,8 @@ import (
 
 const batch = 20
 
-// through has an end reach its chain by an endpoint that sees each answer, and may change it, and then by any others.
-func through(t *testing.T, end *ibcclient.End, chain *ibcclienttest.Chain, change func(question, answer []byte) []byte, others ...string) {
+// through has an end reach its chain by an endpoint that sees each answer, and may change it.
+func through(t *testing.T, end *ibcclient.End, chain *ibcclienttest.Chain, change func(question, answer []byte) []byte) {
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		question, _ := io.ReadAll(r.Body)
 		response, err := http.Post("http://"+chain.RPC, "application/json", bytes.NewReader(question))
@@ -40,7 +40,7 @@ func through(t *testing.T, end *ibcclient.End, chain *ibcclienttest.Chain, chang
 	}))
 	t.Cleanup(proxy.Close)
 	var err error
-	end.Chain, err = ibcclient.Dial(chain.ID(), append([]string{proxy.URL}, others...)...)
+	end.Chain, err = ibcclient.Dial(chain.ID(), proxy.URL)
 	require.NoError(t, err)
 	end.Sender, err = ibcclient.NewAccount(end.Chain, ibcclienttest.Key(0), ibcclient.AccountOptions{})
 	require.NoError(t, err)
