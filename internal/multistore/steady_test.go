@@ -290,7 +290,7 @@ func (l *ledger) pay(sender, recipient uint64) {
 		l.accesses = append(l.accesses, access{l.bank, key, nil}, access{l.bank, key, base32.HexEncoding.AppendEncode(nil, noise(party+l.count, 8))[:13]})
 	}
 	if l.count%100 < *newcomers {
-		opened := append(address(l.count * 7_654_321 % *accounts)[:5], noise(^l.count, 16)...)
+		opened := slices.Concat(address(l.count * 7_654_321 % *accounts)[:5], noise(^l.count, 16))
 		l.accesses = append(l.accesses, access{l.auth, opened, account(l.count, 0)}, access{l.auth, numberKey(*accounts + l.count), opened},
 			access{l.bank, slices.Concat(opened, []byte("\x14ulark")), []byte("100")}, access{l.bank, slices.Concat([]byte("\x03ulark\x00"), opened), []byte{}})
 	}
