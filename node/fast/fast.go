@@ -11,7 +11,6 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	"github.com/spf13/cast"
 
-	"example.org/changeover/node/fast/fastexec"
 	"example.org/changeover/node/internal/mempool/backends"
 	"example.org/changeover/node/internal/mempool/pool"
 	"example.org/changeover/node/internal/seam"
@@ -32,7 +31,7 @@ func Parts(setup seam.Setup) (seam.Parts, error) {
 	if config.Mempool {
 		parts.ShareWait = config.ShareWait
 		parts.Parallel = &backends.Parallel{
-			BlockBytes: config.BlockBytes, Accounts: fastexec.AccountCodec(setup.Codec),
+			BlockBytes: config.BlockBytes,
 			Share: func(app abci.Application, base *baseapp.BaseApp, p *pool.Pool) backends.SharedApp {
 				demand = p.Demand
 				return share(app, base, p)

@@ -17,6 +17,11 @@ import (
 
 // This file has all that the ledger knows of x/auth: how it stores an account, and what its ante handler does.
 
+const (
+	baseAccountURL   = typed.BaseAccountURL
+	moduleAccountURL = "/cosmos.auth.v1beta1.ModuleAccount"
+)
+
 type account struct {
 	key  []byte // in the store
 	size int    // of its value there; 0 if there is none
@@ -115,8 +120,10 @@ func (l *ledger) readTerms() *terms {
 	if l.terms == nil {
 		encoded := l.auth.Get(authtypes.ParamsKey)
 		t := &terms{paramsSize: len(authtypes.ParamsKey) + len(encoded), collector: l.account(l.collector)}
-		collector := moduleAccount(typed.Unpack(l.auth.Get(t.collector.key), moduleAccountURL))
-		t.usual = t.Unmarshal(encoded) == nil && t.TxSigLimit > 0 && collector != nil && collector.Address == l.collectorName()
+		var collector authtypes.ModuleAccount
+		hasCollector := collector.Unmarshal(typed.Unpack(l.auth.Get(t.collector.key), moduleAccountURL)) == nil &&
+			collector.BaseAccount != nil && collector.PubKey == nil && collector.Address == l.collectorName()
+		t.usual = t.Unmarshal(encoded) == nil && t.TxSigLimit > 0 && hasCollector
 		l.terms = t
 	}
 	return l.terms

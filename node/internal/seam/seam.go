@@ -9,7 +9,6 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/p2p"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
-	"github.com/cosmos/cosmos-sdk/codec"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/internal/compat/comet"
@@ -28,7 +27,6 @@ type Setup struct {
 	Settings servertypes.AppOptions
 	// Comet is a copy of config.toml, which CometBFT will be given. What is replaced is turned off here.
 	Comet *cmtconfig.Config
-	Codec codec.Codec
 	Data  *datadir.Data
 	Tip   *tip.Tip
 	// Listed reports whether the operator has named a peer in config.toml.

@@ -18,7 +18,6 @@ import (
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
-	"github.com/cosmos/cosmos-sdk/codec"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/internal/compat/comet"
@@ -74,8 +73,6 @@ type SharedApp interface {
 type Parallel struct {
 	// BlockBytes is the size at which a proposal is full.
 	BlockBytes int
-	// Accounts is the codec with which those are read.
-	Accounts codec.Codec
 	// Share puts its own locks in the place of the application's.
 	Share func(abci.Application, *baseapp.BaseApp, *pool.Pool) SharedApp
 }
@@ -141,7 +138,7 @@ func parallelPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, base *
 	config.Consensus.CreateEmptyBlocks, config.Consensus.CreateEmptyBlocksInterval = true, 0 // the fast node's timers count on them
 	limits := limitsOf(config, parallel.BlockBytes)
 	limits.NoPadding = true
-	p := pool.New(base, parallel.Accounts, limits)
+	p := pool.New(base, h.ClientCtx.Codec, limits)
 	app := parallel.Share(p.Wrap(called), base, p)
 	return &Mempool{App: app, Services: app, QueryTurn: app.QueryTurn, connect: connectPool(h, chain, config, p, false)}
 }
