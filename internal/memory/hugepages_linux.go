@@ -22,14 +22,35 @@ func policyIs(name string) bool {
 
 // AskForHugePages moves the heap into them, and has it grow in them, up to limit bytes. It does nothing unless the
 // system gives them on request: otherwise it gives them unasked, or not at all.
-func AskForHugePages(limit int64) {
-	if policyIs("madvise") {
-		// New objects come from this mapping. Go uses its lowest addresses first, so it would stay the busiest part.
-		start, end := mappingOf(make([]byte, 1<<17)) // too large for a stack
-		advise(limit - read("/memory/classes/total:bytes") + read("/memory/classes/heap/released:bytes"))
-		debug.FreeOSMemory()
-		collapse(start, end)
+func AskForHugePages(limit int64) HugeHeap {
+	if !policyIs("madvise") {
+		return 0
 	}
+	// New objects come from this mapping. Go uses its lowest addresses first, so it would stay the busiest part.
+	start, end := mappingOf(make([]byte, 1<<17)) // too large for a stack
+	advise(limit - read("/memory/classes/total:bytes") + read("/memory/classes/heap/released:bytes"))
+	debug.FreeOSMemory()
+	collapse(start, end)
+	return HugeHeap(start)
+}
+
+// TouchAhead has Linux 5.14 supply now, on this thread, the fresh pages that the next bytes to be allocated will need. It changes no byte.
+func (h HugeHeap) TouchAhead(allocating int64) {
+	const hugePage = 2 << 20 // one at a time, since no mapping can change meanwhile
+	extent, more := growth(allocating)
+	for at := (uintptr(h) + uintptr(extent)) &^ (hugePage - 1); h != 0 && more > 0; at, more = at+hugePage, more-hugePage {
+		if _, _, failure := unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_POPULATE_WRITE); failure != 0 {
+			return
+		}
+	}
+}
+
+// growth returns how much of the heap's addresses is in use or free, and how much more it needs to allocate so many bytes.
+// It needs no more than it would before the next collection.
+func growth(allocating int64) (extent, more int64) {
+	objects, free := read("/memory/classes/heap/objects:bytes"), read("/memory/classes/heap/free:bytes")
+	extent = objects + free + read("/memory/classes/heap/unused:bytes") + read("/memory/classes/heap/stacks:bytes")
+	return extent, min(allocating, read("/gc/heap/goal:bytes")-objects) - free
 }
 
 // MoveProgramToHugePages is for the program's code, which stays in the page cache. A request runs through hundreds

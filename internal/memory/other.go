@@ -6,7 +6,10 @@ package memory
 func Total() int64 { return 0 }
 
 // AskForHugePages does nothing on this system.
-func AskForHugePages(int64) {}
+func AskForHugePages(int64) HugeHeap { return 0 }
+
+// TouchAhead does nothing on this system.
+func (HugeHeap) TouchAhead(int64) {}
 
 // MoveProgramToHugePages does nothing here.
 func MoveProgramToHugePages() {}

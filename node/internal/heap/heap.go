@@ -68,7 +68,8 @@ func grow(ctx context.Context, limit, storeBytes int64, status func() nodestatus
 			return
 		}
 	}
-	memory.AskForHugePages(min(limit, spare))
+	huge := memory.AskForHugePages(min(limit, spare))
+	following.Go(func() { touchAhead(ctx, huge) })
 	if !growsEarly() {
 		return
 	}
@@ -76,6 +77,17 @@ func grow(ctx context.Context, limit, storeBytes int64, status func() nodestatus
 	defer filling.Store(false)
 	for wait.Sleep(ctx, time.Second) && !slices.Contains([]nodestatus.Stage{nodestatus.Uncounted, nodestatus.Ready}, status().Stage) {
 		continue
+	}
+}
+
+// touchAhead takes the first touch of fresh memory off the thread that executes a block. A payment on a standard node
+// allocates 70 kB under the application's lock, and a virtual machine may take 2.5 µs for each that is fresh.
+func touchAhead(ctx context.Context, huge memory.HugeHeap) {
+	const samplesAhead = 3
+	for before := memory.Allocated(); wait.Sleep(ctx, sampleEvery); {
+		now := memory.Allocated()
+		huge.TouchAhead(samplesAhead * (now - before))
+		before = memory.Allocated()
 	}
 }
 
