@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -134,6 +135,15 @@ func (db *DB) recover() error {
 		return damaged("there is a log, but no checkpoint")
 	}
 	return db.chunks.keepOnly(nil)
+}
+
+// StoredBytes is about the size of the store in a folder, or 0 if there is none.
+func StoredBytes(path string) int64 {
+	info, err := os.Stat(filepath.Join(path, chunksName))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
 }
 
 // IsEmpty reports whether dir is known to hold no version, without opening it. An unfinished import is none.

@@ -12,11 +12,13 @@ import (
 
 	"example.org/changeover/internal/memory"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/internal/tree"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
 )
 
-// largeHeap is of live objects. In a smaller heap, huge pages would mostly waste memory.
+// largeHeap is of live objects, or of a state that load would soon bring into memory. In a smaller heap, huge pages would mostly waste memory.
 const largeHeap = 400 << 20
 
 // Tune lasts until ctx ends.
@@ -26,7 +28,7 @@ func Tune(ctx context.Context, h *home.Home, status func() nodestatus.Status) {
 		asked := debug.SetMemoryLimit(-1) // GOMEMLIMIT is a ceiling, and no reason to use more
 		limit := min(asked, softLimit(h.Settings.StoreOptions().MemoryBytes))
 		debug.SetMemoryLimit(limit)
-		grow(ctx, limit, h.Settings.StoreOptions().MemoryBytes, status)
+		grow(ctx, h, limit, status)
 		return
 	}
 	// Until the first block, stock IAVL has the whole of the genesis state in memory.
@@ -46,11 +48,11 @@ func softLimit(storeBytes int64) int64 {
 	return process - program - process/20
 }
 
-// grow asks for huge pages once the heap is large, or is about to be.
+// grow asks for huge pages once the heap is large, or is about to be. To ask under load would copy the heap, and give back its room for garbage.
 //
 // The first touch of a gigabyte can cost a virtual machine seconds. A node that fetches a large state had better pay that
 // while it waits for the network than while it chases the tip. So until then it lets its garbage fill all that it may use.
-func grow(ctx context.Context, limit, storeBytes int64, status func() nodestatus.Status) {
+func grow(ctx context.Context, h *home.Home, limit int64, status func() nodestatus.Status) {
 	var filling atomic.Bool
 	var following sync.WaitGroup
 	defer following.Wait()
@@ -61,12 +63,13 @@ func grow(ctx context.Context, limit, storeBytes int64, status func() nodestatus
 		if now.Stage == nodestatus.Joining { // to which it never returns
 			now = status()
 		}
-		return now.Stage == nodestatus.Joining && now.StateBytesTotal > storeBytes && limit <= spare
+		return now.Stage == nodestatus.Joining && now.StateBytesTotal > h.Settings.StoreOptions().MemoryBytes && limit <= spare
 	}
-	for memory.LiveHeap() < largeHeap && !growsEarly() {
+	for large := false; !large; {
 		if !wait.Sleep(ctx, sampleEvery) {
 			return
 		}
+		large = max(memory.LiveHeap(), tree.StoredBytes(h.Data.Path(datadir.Chunked))) >= largeHeap || growsEarly()
 	}
 	huge := memory.AskForHugePages(min(limit, spare))
 	following.Go(func() { touchAhead(ctx, huge) })
