@@ -23,6 +23,7 @@ const (
 // A lobby bounds what one peer has left with the pool. None of that is passed on, or takes any room but this. It is under the pool's lock.
 type lobby struct {
 	bytes, capacity int
+	life            time.Duration // of what is parked
 	closed          bool
 }
 
@@ -105,8 +106,8 @@ func (r *run) resume(awaited claim) {
 
 // watchGaps has the peers asked for what they have left out, once for each gap that lasts. It drops what they have left for too long.
 func (p *Pool) watchGaps() {
-	lacks, lasting, oldest := false, time.Now().Add(-overtaken), p.view.Load().since.Add(-gapLife)
-	isStale := func(c *candidate) bool { return c.lobby != nil && c.rank.Before(oldest) }
+	lacks, lasting, lastBlock := false, time.Now().Add(-overtaken), p.view.Load().since
+	isStale := func(c *candidate) bool { return c.lobby != nil && lastBlock.Sub(c.rank) > c.lobby.life }
 	p.mu.Lock()
 	for awaited, waiting := range p.early {
 		if c := waiting[0]; !c.lacked && !c.rank.After(lasting) && p.early[claim{awaited.account, awaited.sequence - 1}] == nil {
@@ -129,7 +130,7 @@ func (p *Pool) withdraw(c *candidate) bool {
 	isIt := func(other *candidate) bool { return other == c }
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.unpark(c.awaits, isIt) != nil || c.slot != nil && p.dequeue(c.slot, isIt)
+	return p.unpark(c.awaits, isIt) != nil || c.slot != nil && c.slot.dequeue(isIt)
 }
 
 // dismiss drops all that a peer has left.
@@ -144,7 +145,7 @@ func (p *Pool) dismiss(l *lobby) {
 		p.unpark(awaited, isIts)
 	}
 	for i := range p.checkSlots {
-		p.dequeue(&p.checkSlots[i], isIts)
+		p.checkSlots[i].dequeue(isIts)
 	}
 }
 

@@ -50,7 +50,7 @@ func TestABlockBringsTheTurnOfWhatIsEarlyAndShowsWhatItCanPay(t *testing.T) {
 func TestWhatAPeerLeavesEarlyIsBoundedAndGoesWithTimeOrWithThePeer(t *testing.T) {
 	c, txs := newChain(t, testLimits), stream(t, 40)
 	began := time.Now()
-	room := &lobby{capacity: 10 * (candidateBytes + len(txs[1]))}
+	room := &lobby{capacity: 10 * (candidateBytes + len(txs[1])), life: gapLife}
 	leave := func(tx []byte, at time.Time) bool {
 		early, err := c.prepare(incomingOf(tx), fromPeer, inFull)
 		require.NoError(t, err)

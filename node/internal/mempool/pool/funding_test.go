@@ -53,7 +53,7 @@ func TestAPeersDepositDoesNotPassThePaymentsThatWaitForTheApplication(t *testing
 	require.Eventually(t, func() bool {
 		m.Pool.mu.Lock()
 		defer m.Pool.mu.Unlock()
-		return m.queued+len(m.early) == len(txs)
+		return len(m.slotOf(payments, "").line)+len(m.early) == len(txs)
 	}, patience, time.Millisecond)
 	endBlock()
 	require.Eventually(t, func() bool { return len(m.Txs()) > len(txs) }, patience, time.Millisecond)

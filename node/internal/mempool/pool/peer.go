@@ -86,7 +86,7 @@ func newPeer(connection p2p.Peer, listed bool, limits Limits) *peer {
 		allowance: rate.NewLimiter(strangerRate, 3*limits.Txs+8*messageItems), // at first it announces all that it holds
 		now:       make(chan struct{}, 1), soon: make(chan struct{}, 1), mail: make(chan struct{}, 1), left: make(chan struct{}),
 	}
-	p.lobby.capacity = p.inbox.capacity
+	p.lobby = lobby{capacity: p.inbox.capacity, life: gapLife}
 	p.leave = sync.OnceFunc(func() { close(p.left) })
 	return p
 }

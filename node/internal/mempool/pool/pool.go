@@ -72,8 +72,8 @@ type Pool struct {
 	// early are ahead of their turn, by the claim that is. watched is set while a timer looks for gaps that last.
 	early   map[claim][]*candidate
 	watched bool
-	// queued is how many are in the check slots' lines, and served how many of those lines are not at rest.
-	queued, served int
+	// served is how many of the check slots' lines are not at rest.
+	served int
 	// notified is set once consensus has been told, since the last block, that something waits.
 	notified bool
 

@@ -158,7 +158,7 @@ func (p *Pool) join(c *candidate) {
 	c.slot = d
 	d.line = slices.Insert(d.line, sort.Search(len(d.line), func(i int) bool { return d.line[i].rank.After(c.rank) }), c)
 	c.lobby.count(c, 1)
-	if p.queued++; !d.served {
+	if !d.served {
 		d.served = true
 		p.served++
 		go p.serve(d)
@@ -207,15 +207,13 @@ func (p *Pool) next(d *checkSlot) (c *candidate) {
 	}
 	c, d.line[0], d.line = d.line[0], nil, d.line[1:]
 	c.lobby.count(c, -1)
-	p.queued--
 	return c
 }
 
-// dequeue takes candidates out of a line, under the lock, and reports whether there were any.
-func (p *Pool) dequeue(d *checkSlot, which func(*candidate) bool) bool {
+// dequeue takes candidates out of the line, under the pool's lock, and reports whether there were any.
+func (d *checkSlot) dequeue(which func(*candidate) bool) bool {
 	before := len(d.line)
 	d.line = slices.DeleteFunc(d.line, which)
-	p.queued -= before - len(d.line)
 	return len(d.line) < before
 }
 

@@ -66,7 +66,7 @@ func TestWhatComesDuringABlockIsReadMeanwhileAndCheckedOldestFirst(t *testing.T)
 		require.Eventually(t, func() bool {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			return c.queued == count
+			return len(c.slotOf(payments, "").line) == count
 		}, time.Minute, time.Millisecond)
 	}
 	for i := range count {
