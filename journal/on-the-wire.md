@@ -57,6 +57,9 @@ Queries seemed 8% slower than 0.3.0's, in both orders, and evenly in every funct
 A third, fresh from `make build` on ext4, had none either. With both in small pages, the median ratio was 0.95. The node now asks for them itself, by `MADV_COLLAPSE`. That takes 0.1 s, and a few MB of the page cache. The program's tables would take 55 MB more, and gained nothing in queries.
 **Compare two programs only from one kind of file system,** and look at `FilePmdMapped`.
 
+With both on ext4, `bench-payments --queries` gave 668eb5b3's 28 kinds of call a median of 0.97 of 0.3.0's time, and 0.99 in the other order.
+A search by sequence over REST took 1.28 times as long in the first order, as it had in an earlier run, and 0.99 in the other. We did not find why.
+
 ## What 0.3.0 added to 0.2.0
 
 Side by side, with 2% of other messages at 1,200 a second, they cost 493 and 551 µs. **Nothing of it was on the wire:** HTTP, gossip, p2p and the scheduler came to 135 and 128.
