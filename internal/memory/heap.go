@@ -11,14 +11,6 @@ func LiveHeap() int64 { return read("/gc/heap/live:bytes") }
 // Allocated is all that the process has taken from the heap since it started.
 func Allocated() int64 { return read("/gc/heap/allocs:bytes") }
 
-// Collections counts those that have ended.
-func Collections() int64 { return read("/gc/cycles/total:gc-cycles") }
-
-// HeldHeap is how large the heap can be without fresh memory from the system.
-func HeldHeap() int64 {
-	return read("/memory/classes/heap/objects:bytes") + read("/memory/classes/heap/free:bytes")
-}
-
 func read(metric string) int64 {
 	samples := []metrics.Sample{{Name: metric}}
 	metrics.Read(samples)

@@ -33,14 +33,9 @@ func followLoad(ctx context.Context, filling *atomic.Bool) {
 	}
 	set, rate := 100, 100*ratePerPercent
 	debug.SetGCPercent(set)
-	var collections, held int64
 	for before, then := memory.Allocated(), time.Now(); wait.Sleep(ctx, sampleEvery); before, then = memory.Allocated(), time.Now() {
 		rate = fading*rate + (1-fading)*float64(memory.Allocated()-before)/time.Since(then).Seconds()
-		if now := memory.Collections(); now != collections {
-			collections, held = now, memory.HeldHeap()
-		}
-		live := memory.LiveHeap()
-		due := min(percent(rate, live), affordable(held, live))
+		due := percent(rate, memory.LiveHeap())
 		if filling.Load() {
 			due = -1
 		}
@@ -53,11 +48,4 @@ func followLoad(ctx context.Context, filling *atomic.Bool) {
 
 func percent(rate float64, live int64) int {
 	return int(min(max(idlePercent, rate/ratePerPercent), busyPercent+100*busyRoom/float64(max(1, live))))
-}
-
-// affordable is the most room that one collection may leave, in percent. On a virtual machine fresh memory
-// can cost several collections a gigabyte, and a heap that took all its room at once would pay that as a peak begins.
-func affordable(held, live int64) int {
-	step := live/4 + busyRoom/2
-	return int(max(idlePercent, 100*(held+step-live)/max(1, live)))
 }

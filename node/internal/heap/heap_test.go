@@ -31,16 +31,6 @@ func TestRoomForGarbageFollowsTheRateOfAllocationWithinBounds(t *testing.T) {
 	require.Equal(t, 210, percent(500e6, large))
 }
 
-func TestRoomForGarbageGrowsByAStepAtEachCollection(t *testing.T) {
-	const live = 1280 << 20
-	var rooms []int
-	for held := int64(live); len(rooms) < 6; {
-		room := min(percent(500e6, live), affordable(held, live))
-		rooms, held = append(rooms, room), live+live*int64(room)/100
-	}
-	require.Equal(t, []int{idlePercent, 115, 150, 185, 220, 220}, rooms)
-}
-
 func TestGosLimitLeavesSlackBelowTheManualsFigure(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
