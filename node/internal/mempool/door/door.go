@@ -67,9 +67,10 @@ func (d *Door) Enter(from fair.Client, txs cmttypes.Txs, now time.Time) (_ Ticke
 	wait, longest := d.gauge.waitBehind(d.queue, now, overloaded), d.gauge.target+leeway
 	if overloaded {
 		if d.shares.followsARefusal(from, txs[0], now) {
+			d.shares.noteRefusal(from, txs, now)
 			return Ticket{}, false
 		}
-		longest -= time.Duration(d.shares.weight(from, txs) * float64(leeway))
+		longest -= time.Duration(d.shares.weight(from, txs, now) * float64(leeway))
 	}
 	isTrial := wait >= longest && d.gauge.wantsTrial(now) && now.After(d.nextTrial)
 	if isTrial {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -95,13 +96,17 @@ func (c *chain) run(span time.Duration, sources ...*source) (used float64) {
 func (c *chain) offer(s *source) {
 	txs := make(cmttypes.Txs, max(1, s.batch))
 	for i := range txs {
-		c.numbered++
-		txs[i] = payment(cmp.Or(s.oneAccount, int(c.numbered)+1000), 0)
+		txs[i] = payment(cmp.Or(s.oneAccount, int(c.numbered)+i+1000), 0)
 	}
+	c.send(s, txs)
+}
+
+func (c *chain) send(s *source, txs cmttypes.Txs) bool {
+	c.numbered += uint64(len(txs))
 	ticket, admitted := c.Enter(address(s.client), txs, c.now)
 	if !admitted {
 		s.refused += len(txs)
-		return
+		return false
 	}
 	for i := range txs {
 		w := waiting{from: s, came: c.now}
@@ -111,6 +116,7 @@ func (c *chain) offer(s *source) {
 		}
 		ticket.Filed()
 	}
+	return true
 }
 
 func (c *chain) commit() int {
@@ -319,5 +325,59 @@ func BenchmarkRefusal(b *testing.B) {
 	for b.Loop() {
 		d.Enter(fair.Client{}, txs, now)
 		d.Refuse(fair.Client{}, 1, true, now)
+	}
+}
+
+// A resender is a wallet that sends its payments in order, and after a refusal begins again with that one, a little later.
+type resender struct {
+	source
+	due      []time.Time // of those that have not been let in
+	sequence uint64
+	resumes  time.Time
+}
+
+// resend returns the longest that any payment waited to be let in. The accounts' rates fall as under Zipf's law, and are so many times the capacity for a while.
+func (c *chain) resend(times float64, span time.Duration) (longest time.Duration) {
+	const accounts, shown, tick = 300, 100, 20 * time.Millisecond
+	wallets, sum := make([]resender, accounts), 0.0
+	for i := range wallets {
+		sum += math.Pow(float64(i+1), -1.1)
+		wallets[i].owed = c.draws.Float64()
+	}
+	for end, waiting := c.now.Add(span), 1; c.now.Before(end) || waiting > 0; c.run(tick) {
+		waiting = 0
+		for _, i := range c.draws.Perm(accounts) {
+			w, rate := &wallets[i], c.capacity*math.Pow(float64(i+1), -1.1)/sum
+			if c.now.Before(end) {
+				rate *= times
+			} else {
+				rate *= 0.8
+			}
+			for w.owed += rate * tick.Seconds(); w.owed >= 1; w.owed-- {
+				w.due = append(w.due, c.now)
+			}
+			for len(w.due) > 0 && !c.now.Before(w.resumes) {
+				if c.send(&w.source, cmttypes.Txs{payment(i, w.sequence)}) {
+					longest, w.due, w.sequence = max(longest, c.now.Sub(w.due[0])), w.due[1:], w.sequence+1
+					continue
+				}
+				for later := range uint64(min(shown, len(w.due)) - 1) {
+					c.Enter(address(0), cmttypes.Txs{payment(i, w.sequence+1+later)}, c.now)
+				}
+				w.resumes = c.now.Add(time.Second/2 + time.Duration(c.draws.Int64N(int64(time.Second/2))))
+			}
+			waiting += len(w.due)
+		}
+	}
+	return longest
+}
+
+func TestWalletsThatSendAgainGetInNearlyInTheOrderInWhichTheyFirstSent(t *testing.T) {
+	for _, capacity := range []float64{200, 2000} {
+		c := newChain(capacity, time.Second)
+		// In perfect order, the last of the excess would wait 15 s.
+		longest := c.resend(1.5, 30*time.Second)
+		t.Log(capacity, longest)
+		require.Less(t, longest, 25*time.Second)
 	}
 }

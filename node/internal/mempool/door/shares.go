@@ -14,10 +14,11 @@ import (
 const (
 	// slots bounds the tables, however many clients and accounts there are. Those that share a slot are counted together.
 	slots = 1 << 16
-	// accountWeight is the part of a request's weight that goes by its accounts. The rest goes by its address.
-	accountWeight = 0.25
-	// refusalKept is how long an account's later transactions are refused with one, unless that is sent again.
-	refusalKept = time.Second
+	// An account hogs the door as its part of all that is let in grows from busyAccount to hog. Under Zipf 1.1 the busiest sends an eighth.
+	busyAccount, hog = 0.25, 0.4
+	// A new transaction of any other account weighs newcomer, and nothing once it has been sent again and again for oldAge.
+	// Without that, chance would leave a few waiting for as long as a backlog lasts. See journal/bug-V13-full-mempools.md.
+	newcomer, oldAge = 0.8, 45 * time.Second
 )
 
 // shares are what each address, and each account at that address, has lately had. Whoever has had less may join a longer queue.
@@ -36,12 +37,6 @@ type tally struct {
 	sum, squares float64
 }
 
-// A refusal is the lowest sequence of an account that has been turned away.
-type refusal struct {
-	account, sequence uint64
-	until             int64 // in Unix nanoseconds
-}
-
 func newShares() shares {
 	return shares{
 		seed:    maphash.MakeSeed(),
@@ -49,14 +44,21 @@ func newShares() shares {
 	}
 }
 
-// weight is about 0 for a request of those who have had least, and 1 for one of those who have had most.
-func (s *shares) weight(from fair.Client, txs cmttypes.Txs) float64 {
-	client, accounts := maphash.Comparable(s.seed, from), 0.0
+// weight is from 0 to 1. Half of it goes by what the address has had, and half by the transactions' accounts and ages.
+func (s *shares) weight(from fair.Client, txs cmttypes.Txs, now time.Time) float64 {
+	client, sum := maphash.Comparable(s.seed, from), 0.0
 	for _, tx := range txs {
-		account, _ := s.signerOf(client, tx)
-		accounts += s.accounts.weight(account, 1)
+		account, sequence := s.signerOf(client, tx)
+		hogs := (s.accounts.share(account) - busyAccount) / (hog - busyAccount)
+		young := newcomer * (1 - float64(s.refusals[account%slots].age(account, sequence, s.paceOf(account), now))/float64(oldAge))
+		sum += min(1, max(0, hogs, young))
 	}
-	return (1-accountWeight)*s.clients.weight(client, len(txs)) + accountWeight*accounts/float64(len(txs))
+	return (s.clients.weight(client, len(txs)) + sum/float64(len(txs))) / 2
+}
+
+// paceOf is the interval at which an account's transactions have lately got in. A count stands for about leastTarget.
+func (s *shares) paceOf(account uint64) time.Duration {
+	return min(slowestPace, leastTarget/time.Duration(1+s.accounts.counts[account%slots]))
 }
 
 func (s *shares) count(from fair.Client, txs cmttypes.Txs) {
@@ -65,9 +67,7 @@ func (s *shares) count(from fair.Client, txs cmttypes.Txs) {
 	for _, tx := range txs {
 		account, sequence := s.signerOf(client, tx)
 		s.accounts.add(account, 1)
-		if r := &s.refusals[account%slots]; r.account == account && r.sequence >= sequence {
-			*r = refusal{}
-		}
+		s.refusals[account%slots].noteEntry(account, sequence)
 	}
 }
 
@@ -75,9 +75,7 @@ func (s *shares) noteRefusal(from fair.Client, txs cmttypes.Txs, now time.Time) 
 	client := maphash.Comparable(s.seed, from)
 	for _, tx := range txs {
 		account, sequence := s.signerOf(client, tx)
-		if r := &s.refusals[account%slots]; !r.precedes(account, sequence, now) {
-			*r = refusal{account, sequence, now.Add(refusalKept).UnixNano()}
-		}
+		s.refusals[account%slots].note(account, sequence, s.paceOf(account), now)
 	}
 }
 
@@ -85,10 +83,6 @@ func (s *shares) noteRefusal(from fair.Client, txs cmttypes.Txs, now time.Time) 
 func (s *shares) followsARefusal(from fair.Client, tx cmttypes.Tx, now time.Time) bool {
 	account, sequence := s.signerOf(maphash.Comparable(s.seed, from), tx)
 	return s.refusals[account%slots].precedes(account, sequence, now)
-}
-
-func (r *refusal) precedes(account, sequence uint64, now time.Time) bool {
-	return r.account == account && r.sequence < sequence && now.UnixNano() < r.until
 }
 
 // signerOf reads the first signer's key and sequence. All of a client's that name no key count as one account, with no sequence.
@@ -120,6 +114,8 @@ func (t *tally) weight(key uint64, more int) float64 {
 	}
 	return min(1, (float64(t.counts[key%slots])+float64(more))*t.sum/t.squares)
 }
+
+func (t *tally) share(key uint64) float64 { return float64(t.counts[key%slots]) / max(1, t.sum) }
 
 func (t *tally) add(key uint64, more float64) {
 	had := float64(t.counts[key%slots])
