@@ -1,7 +1,6 @@
 package door
 
 import (
-	"hash/maphash"
 	"time"
 
 	"example.org/changeover/node/internal/fair"
@@ -43,7 +42,7 @@ func (d *Door) Refuse(from fair.Client, txs int, strained bool, now time.Time) (
 	if !strained {
 		return r
 	}
-	cost, client := requestCost+time.Duration(txs)*txCost, &d.rations.clients[maphash.Comparable(d.shares.seed, from)%slots]
+	cost, client := requestCost+time.Duration(txs)*txCost, &d.rations.clients[d.shares.keyOf(from)%slots]
 	r.Rest = spend(&d.rations.all, cost*coresShare/time.Duration(d.cores), longestRest, now)
 	if floods := spend(client, cost*floodShare, longestRest, now) > 0; !floods {
 		r.Rest = min(r.Rest, briefRest)

@@ -1,9 +1,11 @@
 package door
 
 import (
-	"hash/maphash"
+	"math/rand/v2"
+	"net/netip"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -25,7 +27,7 @@ const (
 //
 // Nothing has been verified yet. So an account is counted apart at each address, and nobody elsewhere can use up its share.
 type shares struct {
-	seed              maphash.Seed
+	seed              uint64
 	clients, accounts tally
 	refusals          *[slots]refusal
 	faded             time.Time
@@ -39,18 +41,18 @@ type tally struct {
 
 func newShares() shares {
 	return shares{
-		seed:    maphash.MakeSeed(),
+		seed:    rand.Uint64(),
 		clients: tally{counts: new([slots]float32)}, accounts: tally{counts: new([slots]float32)}, refusals: new([slots]refusal),
 	}
 }
 
 // weight is from 0 to 1. Half of it goes by what the address has had, and half by the transactions' accounts and ages.
 func (s *shares) weight(from fair.Client, txs cmttypes.Txs, now time.Time) float64 {
-	client, sum := maphash.Comparable(s.seed, from), 0.0
+	client, sum := s.keyOf(from), 0.0
 	for _, tx := range txs {
 		account, sequence := s.signerOf(client, tx)
 		hogs := (s.accounts.share(account) - busyAccount) / (hog - busyAccount)
-		young := newcomer * (1 - float64(s.refusals[account%slots].age(account, sequence, s.paceOf(account), now))/float64(oldAge))
+		young := newcomer * (1 - float64(s.refusalOf(account).age(account, sequence, s.paceOf(account), now))/float64(oldAge))
 		sum += min(1, max(0, hogs, young))
 	}
 	return (s.clients.weight(client, len(txs)) + sum/float64(len(txs))) / 2
@@ -62,27 +64,53 @@ func (s *shares) paceOf(account uint64) time.Duration {
 }
 
 func (s *shares) count(from fair.Client, txs cmttypes.Txs) {
-	client := maphash.Comparable(s.seed, from)
+	client := s.keyOf(from)
 	s.clients.add(client, float64(len(txs)))
 	for _, tx := range txs {
 		account, sequence := s.signerOf(client, tx)
 		s.accounts.add(account, 1)
-		s.refusals[account%slots].noteEntry(account, sequence)
+		s.refusalOf(account).noteEntry(account, sequence)
 	}
 }
 
 func (s *shares) noteRefusal(from fair.Client, txs cmttypes.Txs, now time.Time) {
-	client := maphash.Comparable(s.seed, from)
+	client := s.keyOf(from)
 	for _, tx := range txs {
 		account, sequence := s.signerOf(client, tx)
-		s.refusals[account%slots].note(account, sequence, s.paceOf(account), now)
+		s.refusalOf(account).note(account, sequence, s.paceOf(account), now)
 	}
 }
 
 // followsARefusal is true of a transaction that would only wait in vain for its predecessor.
 func (s *shares) followsARefusal(from fair.Client, tx cmttypes.Tx, now time.Time) bool {
-	account, sequence := s.signerOf(maphash.Comparable(s.seed, from), tx)
-	return s.refusals[account%slots].precedes(account, sequence, now)
+	account, sequence := s.signerOf(s.keyOf(from), tx)
+	return s.refusalOf(account).precedes(account, sequence, now)
+}
+
+// refusalOf returns an account's record or, if it has none, the one that it would replace.
+func (s *shares) refusalOf(account uint64) (r *refusal) {
+	const ways = 4
+	for i := range uint64(ways) {
+		switch next := &s.refusals[(account+i)%slots]; {
+		case next.account == account:
+			return next
+		case r == nil || next.latest < r.latest:
+			r = next
+		}
+	}
+	return r
+}
+
+func (s *shares) keyOf(from fair.Client) uint64 {
+	address := netip.Prefix(from).Addr().As16()
+	return hash(s.seed, address[:])
+}
+
+func hash(seed uint64, bytes []byte) uint64 {
+	var digest xxhash.Digest
+	digest.ResetWithSeed(seed)
+	_, _ = digest.Write(bytes) // which cannot fail
+	return digest.Sum64()
 }
 
 // signerOf reads the first signer's key and sequence. All of a client's that name no key count as one account, with no sequence.
@@ -96,7 +124,7 @@ func (s *shares) signerOf(client uint64, tx cmttypes.Tx) (account, sequence uint
 	if signer.Bytes(modeInfo); len(key) > 0 && len(signer) > 0 && signer[0] == sequenceField<<3 {
 		sequence, _ = protowire.ConsumeVarint(signer[1:])
 	}
-	return client ^ maphash.Bytes(s.seed, key), sequence
+	return hash(client, key), sequence
 }
 
 func (s *shares) fade(now time.Time, halfLife time.Duration) {
