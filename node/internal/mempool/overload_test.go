@@ -20,7 +20,7 @@ import (
 	"example.org/changeover/node/internal/rpc"
 )
 
-// sized has so much waiting, and room for so many more. A check takes a millisecond.
+// sized has so much waiting, and room for so many more. A check takes a millisecond, and that of no bytes never ends.
 type sized struct {
 	Backend
 	waiting, room atomic.Int64
@@ -32,7 +32,9 @@ type sized struct {
 func (s *sized) Backlog() (waiting, room int) { return int(s.waiting.Load()), int(s.room.Load()) }
 
 func (s *sized) Admit(ctx context.Context, offer Offer) error {
-	if len(offer.Tx) > 1000 || s.room.Load() == 0 && !IsAllProtocol(offer.Tx) {
+	if len(offer.Tx) == 0 {
+		return neverInTurn{}.Admit(ctx, offer)
+	} else if len(offer.Tx) > 1000 || s.room.Load() == 0 && !IsAllProtocol(offer.Tx) {
 		return ErrFull
 	}
 	time.Sleep(time.Millisecond)
@@ -87,17 +89,13 @@ func TestWhatTheDoorRefusesReachesNoBackendAndWhatIsHeldOrKeepsTheChainRunningPa
 
 func TestTheDoorCountsWhatWaitsForItsCheckUntilThatEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, s := frontOfSized(t, 0, 100)
-		f.Backend = neverInTurn{s}
+		f, _ := frontOfSized(t, 0, 100)
 		crowd, hangUp := context.WithCancel(t.Context())
 		go f.offerAll(crowd, make([]string, 10_000)...)
 		time.Sleep(time.Second)
-		f.Backend = s
 		require.Equal(t, []error{errOverloaded}, f.offerAll(t.Context(), "late"))
-		s.room.Store(0)
 		hangUp()
 		time.Sleep(time.Second)
-		s.room.Store(1)
 		require.Equal(t, []error{nil}, f.offerAll(t.Context(), "late"))
 	})
 }
