@@ -44,13 +44,38 @@ A peer may leave as many bytes with the pool as its inbox holds, and a decoded t
 On real nodes, `bench-payments --varied --rate 1500` on two validators of two cores cost 782 µs before (14% steal) and 585 after (7%), once each. The slowest waited 3.2 s and 0.8.
 The pool then had 124 µs of that: 72 for the signature, 12 for reading the trees, 5 for decoding other messages, 4 for settling, and the rest in small parts, with gossip.
 
+On a quiet machine, 0.3.0 and 1cd40c69 ran in turn, three times. That commit also has the door, and the first changes to HTTP.
+
+| Load | Slowest, s: 0.3.0 | 1cd40c69 | µs: 0.3.0 | 1cd40c69 |
+|---|---|---|---|---|
+| Two cores, 1,500 a second with a minute at 3,000 | 11.2, 2.0, 1.2 | **0.60, 0.44, 0.52** | 471, 364, 347 | 281, 288, 282 |
+| `default-rate.toml` at 2,500 a second | 40, 8.7, 4.0 | **9.3, 3.8, 38.4** | 940, 801, 768 | 775, 666, 871 |
+
+On the crowded machine the first of those loads cost 423 and 390 µs, and 413 and 443 with `--varied`, at 1 to 12% steal. So variety costs 1.0 to 1.15 times.
+But the slowest there waited 9.8 and 12.3 s, and 2.6 and 10.2 s with `--varied`. Waits were mostly under a second, with one slump in a run.
+In a fifth run, which was watched, the slump came as the host withheld 40% and each node's memory grew from 0.6 GB to 3. Its slowest waited 28 s.
+
+## The standard node misses 2,500 a second
+
+It sits at the edge of its capacity, with one core busy under the application's lock. In its best run a block came each second, and took 775 ms to execute and save, 130 for the votes, and about 90 to propose.
+In a profile of two overloaded validators, a payment had the lock for about 230 µs in its block, 105 in its check, and 60 in rechecks. Two thirds of the rechecks were in the proposal, on every block's path.
+All but a tenth of a check is the application's own ante handler. None of these ways to run that less was built:
+
+| Design | By arithmetic | Why not |
+|---|---|---|
+| File a listed peer's payments unchecked, and check them only when proposing | 12% less time under the lock with two validators, and 19% with four | The proposal gets 3% slower, and far more so if the handler verifies signatures again. The block's path is as near its limit as the lock is. |
+| Check on the block's state as soon as it is executed, while its results are saved | Most rechecks go, and 9% of a block's time | That state is not committed, and an application may change it, or its own memory, at the commit. |
+| Put off checks while a proposal is voted on | Most rechecks go | The lock is idle during the votes, and a check in the proposal costs more than a recheck. |
+| Recheck only each account's first | A few percent | It is not what `recheck = true` promises. |
+| Check beside the block | All of it | That is the fast node. The standard one promises one call at a time. |
+
 ## What failed, and wrong guesses
 
 - **A peer's vote passed its payments.** At first only small, verified payments joined the line, and the rest were checked at once. So a deposit could again pass its funding ([V172](bug-V172-a-batch-spends-before-its-funding.md)). A reading of the code found it, and no test had.
 - **After each block the pool read the account of all that was parked.** Strangers could have made that 100,000 reads. It now goes by the block's own claims.
+- **An early transaction of an account with nothing waiting cost a whole check** on the standard node, to see whether the application minds sequences. That was 8% of the time under the lock in overload. It is now asked once a block for each kind. The gain was not timed.
 - **Tables for busy keys.** With a table of a key's multiples, a signature needs some 50 to 60 additions of points and no doubling. With gnark-crypto 0.18 an addition took 0.36 µs and the inversion 3.7, so that would be 22 to 27 µs, against libsecp256k1's 43.
   For two thirds of the payments it saves 10 to 13 µs on average. It needs 150 kB or more for each key, a new dependency, and a verifier of our own on which consensus would rest. It was not built.
-- **Putting off checks while a proposal is voted on,** to spare their recheck. On the standard node about half of the transactions are checked twice, for 4 to 8% of its CPU. But the lock is idle during the votes, and the time after the commit is on every payment's path. It was not built.
 - **That the pool would end much shorter.** Six files went, but parking needs bounds, withdrawal and expiry, which were spread over the peers' inboxes before. Its size is about as it was. The rest of it is gossip, proposals, settling and rechecks.
 
 ## A deposit and its funding

@@ -125,12 +125,24 @@ func (p *Pool) watchGaps() {
 	}
 }
 
-// withdraw takes a client's candidate back. It is false once its verdict is on the way.
-func (p *Pool) withdraw(c *candidate) bool {
+// leave has a client wait for the verdict on a candidate that put leaves with the pool. If its time ends first, that is withdrawn.
+func (p *Pool) leave(ctx context.Context, c *candidate, late <-chan time.Time, put func()) (withdrawn bool, _ error) {
+	verdict := make(chan error, 1)
+	c.tell = func(err error) { verdict <- err }
+	put()
+	select {
+	case err := <-verdict:
+		return false, err
+	case <-late:
+	case <-ctx.Done():
+	}
 	isIt := func(other *candidate) bool { return other == c }
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.unpark(c.awaits, isIt) != nil || c.slot != nil && c.slot.dequeue(isIt)
+	withdrawn = p.unpark(c.awaits, isIt) != nil || c.slot != nil && c.slot.dequeue(isIt)
+	if p.mu.Unlock(); withdrawn {
+		return true, nil
+	}
+	return false, <-verdict // which is on its way
 }
 
 // dismiss drops all that a peer has left.
@@ -162,35 +174,19 @@ func (p *Pool) awaitTurn(ctx context.Context, c *candidate, refusal error, offer
 		case c.from == fromClient:
 			c.from = afterGap
 		}
-		refusal = p.awaitParked(ctx, c, g, offer.StepAside, deadline)
-		if ctx.Err() != nil && errors.Is(refusal, errItsTurn) {
-			return mempool.ErrAhead
-		} else if errors.Is(refusal, errItsTurn) {
-			if c, refusal = p.prepare(in, c.from, inFull); refusal == nil {
-				c.rank, refusal = offer.Since, p.admit(c)
+		withdrawn, verdict := p.leave(ctx, c, time.After(time.Until(deadline)), func() {
+			if p.park(c, g.claimed); offer.StepAside != nil {
+				offer.StepAside()
 			}
+		})
+		if !withdrawn && !errors.Is(verdict, errItsTurn) {
+			refusal = verdict
+		} else if ctx.Err() != nil {
+			return mempool.ErrAhead
+		} else if c, refusal = p.prepare(in, c.from, inFull); refusal == nil { // also once its time is up, to learn what is expected
+			c.rank, refusal = offer.Since, p.admit(c)
 		}
 	}
-}
-
-// awaitParked returns errItsTurn if the client is to offer the transaction again, which it also does when its time is up.
-func (p *Pool) awaitParked(ctx context.Context, c *candidate, g gap, stepAside func(), deadline time.Time) error {
-	verdict, timer := make(chan error, 1), time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-	c.tell = func(err error) { verdict <- err }
-	if p.park(c, g.claimed); stepAside != nil {
-		stepAside()
-	}
-	select {
-	case err := <-verdict:
-		return err
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	if p.withdraw(c) {
-		return errItsTurn
-	}
-	return <-verdict
 }
 
 // hasPredecessor reports whether the rest of a batch has a transaction that must come before a claim. No wait would bring that one.

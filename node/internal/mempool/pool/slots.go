@@ -132,18 +132,10 @@ func (p *Pool) awaitCheck(ctx context.Context, c *candidate) error {
 	if err := p.refuseEarly(c); err != nil {
 		return err
 	}
-	verdict := make(chan error, 1)
-	c.tell = func(err error) { verdict <- err }
-	p.enqueue(c)
-	select {
-	case err := <-verdict:
-		return err
-	case <-ctx.Done():
+	if withdrawn, verdict := p.leave(ctx, c, nil, func() { p.enqueue(c) }); !withdrawn {
+		return verdict
 	}
-	if p.withdraw(c) {
-		return ctx.Err()
-	}
-	return <-verdict
+	return ctx.Err()
 }
 
 func (p *Pool) enqueue(c *candidate) {
