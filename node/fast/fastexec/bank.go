@@ -27,11 +27,15 @@ type denom struct {
 	gas             uint64
 }
 
+func isValidDenom(name []byte) bool {
+	return sdk.ValidateDenom(string(name)) == nil && utf8.Valid(name) && bytes.IndexByte(name, 0) < 0 // which ends it in the index of holders
+}
+
 func (l *ledger) denom(name []byte) *denom {
 	d := l.denoms[string(name)]
 	if d == nil {
 		d = &denom{name: string(name), index: uint32(len(l.denoms))}
-		d.valid = sdk.ValidateDenom(d.name) == nil && utf8.Valid(name) && bytes.IndexByte(name, 0) < 0 // which ends it in the index of holders
+		d.valid = isValidDenom(name)
 		l.denoms[d.name] = d
 	}
 	return d

@@ -78,7 +78,7 @@ func (c *checker) onlyPays(tx *signedTx) bool {
 		if tx.kind = c.rules.kinds[string(url)]; tx.kind == nil || !c.rules.readPayment(tx, message) {
 			return false
 		}
-		if !bytes.Equal(tx.coin.Denom, tx.Fee.Denom) && sdk.ValidateDenom(string(tx.coin.Denom)) != nil { // the fee's is validated later
+		if !bytes.Equal(tx.coin.Denom, tx.Fee.Denom) && !isValidDenom(tx.coin.Denom) { // the fee's is validated later
 			return false
 		}
 	}

@@ -35,7 +35,7 @@ type candidate struct {
 
 	rank    time.Time  // the oldest is checked first
 	awaits  claim      // if it is early
-	lacked  bool       // set once the peers have been asked for its predecessor
+	lacked  time.Time  // when the peers were last asked for its predecessor
 	slot    *checkSlot // in whose line it has been
 	lobby   *lobby     // nil for a client's, which waits with its request
 	verdict error

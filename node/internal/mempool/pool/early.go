@@ -104,14 +104,15 @@ func (r *run) resume(awaited claim) {
 	}
 }
 
-// watchGaps has the peers asked for what they have left out, once for each gap that lasts. It drops what they have left for too long.
+// watchGaps has the peers asked for what they have left out, while a gap lasts. It drops what they have left for too long.
 func (p *Pool) watchGaps() {
-	lacks, lasting, lastBlock := false, time.Now().Add(-overtaken), p.view.Load().since
+	lacks, now, lastBlock := false, time.Now(), p.view.Load().since
 	isStale := func(c *candidate) bool { return c.lobby != nil && lastBlock.Sub(c.rank) > c.lobby.life }
 	p.mu.Lock()
 	for awaited, waiting := range p.early {
-		if c := waiting[0]; !c.lacked && !c.rank.After(lasting) && p.early[claim{awaited.account, awaited.sequence - 1}] == nil {
-			c.lacked, lacks = true, true
+		c := waiting[0]
+		if isDue := now.Sub(c.rank) >= overtaken && now.Sub(c.lacked) >= answerTime; isDue && p.early[claim{awaited.account, awaited.sequence - 1}] == nil {
+			c.lacked, lacks = now, true
 		}
 		if slices.ContainsFunc(waiting, isStale) {
 			p.unpark(awaited, isStale)

@@ -18,7 +18,7 @@ type fee struct {
 // feesOf is for a transaction that the ante handler has accepted, so that a granter has agreed to pay.
 func feesOf(tx sdk.Tx) (fees []fee) {
 	paying, ok := tx.(sdk.FeeTx)
-	if !ok {
+	if !ok || len(paying.GetFee()) == 0 { // as a heartbeat's is, which has no payer
 		return nil
 	}
 	payer := paying.FeeGranter()
