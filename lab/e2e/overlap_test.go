@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Two nodes of each kind. Three equal newcomers need the counterweight.
+// Two nodes of each kind. Three equal newcomers need the counterweight. At this trust level a starved old validator holds nothing up.
 func TestALinkWithNoCourierSkipsTheHandoffInAnOverlap(t *testing.T) {
 	t.Parallel()
 	r := rehearse(t, scenarioFile(t, `
 		chain = { validators = 3, power = "equal", accounts = 1000, state = "1MB", block_time = "500ms", node = "all" }
 		hub = { validators = 3, power = "equal" }
 		plan = { route = ["list"], overlap = "1h" }
-		links = { chains = 1, trust_level = "2/3" }
+		links = { chains = 1, trust_level = "1/3" }
 		couriers.count = 0
 		relayers = [{ count = 1, style = "skip" }]
 		load = { rate = 10, before = "3s", after = "10s" }`))
