@@ -24,7 +24,7 @@ The overlap is added to a set on its way to CometBFT, and taken out of the votes
 
 ## The newest commit lacks distant votes
 
-With the old validators 100 ms away, 28 of the first 32 blocks' commits had all of them, and **the link stuck all the same.** For the newest block, `/commit` gives the precommits on which the node decided, and a distant seat's is never among those.
+With the old validators 100 ms away, 29 of the first 32 blocks' commits had all of them, and **the link stuck all the same.** For the newest block, `/commit` gives the precommits on which the node decided, and a distant seat's is never among those.
 Our nodes now add those that have come since, and wait up to half a second after the decision for seats that were in the commit before ([`CommitRoute`](../node/internal/rpc/commit.go)). The same scenario then crossed in 2.2 s. No block waits: the fast proposer's wait for late precommits leaves these seats out.
 
 A stock node has no such hook. By reading, a relayer that offers only its newest header sticks there if the old validators are all further away than the new quorum. That was not run, and the guide gives the way round.
@@ -44,7 +44,7 @@ Single runs on three shared cores. "Enough" is the share of commits after L+2 wi
 
 **The stock runs failed the audit,** in 2.7 and 5.4: with no full node and no courier, every node had pruned L by the end. At 50 payments a second, ten stock nodes saturated the three cores before the swap.
 
-In [`overlap.toml`](../lab/scenarios/overlap.toml) one old validator signed twice, and 5% of its stake was burnt. All were then killed. The longest gap between blocks in that run was 0.99 s, and after the kill's window no payment waited over 0.95 s, against 0.99 s before the plan.
+In [`overlap.toml`](../lab/scenarios/overlap.toml) one old validator signed twice, and 5% of its stake was burnt. All were then killed. No gap between blocks in that run was over 0.99 s, and its slowest payment, at 1.57 s, came before the kill.
 [`overlaps.toml`](../lab/scenarios/overlaps.toml) passed four handoffs, through every source, each within the last one's overlap.
 
 ## The cost, and the default
