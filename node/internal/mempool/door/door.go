@@ -81,7 +81,7 @@ func (d *Door) Enter(from fair.Client, txs cmttypes.Txs, now time.Time) (_ Ticke
 		return Ticket{}, false
 	}
 	if overloaded || wait > d.gauge.target/2 { // so a node with time to spare does not look at accounts
-		d.shares.count(from, txs)
+		d.shares.count(from, txs, now)
 	}
 	ticket := Ticket{door: d, came: now, ahead: d.queue + len(txs)/2, Timed: d.gauge.wantsSample(now) || isTrial}
 	d.queue += len(txs)

@@ -380,10 +380,9 @@ func (c *chain) resend(times float64, span time.Duration) (longest time.Duration
 }
 
 func TestWalletsThatSendAgainAreNotLeftToTheEndOfABacklog(t *testing.T) {
-	for _, capacity := range []float64{200, 2000} {
-		c := newChain(capacity, time.Second)
-		// In perfect order the last of the excess would wait 15 s, and in the worst 75 s.
+	for _, c := range []*chain{newChain(200, time.Second), newChain(2000, time.Second/4)} {
+		// In perfect order the last of the excess would wait 15 s. Without ages it waits 38 s or more.
 		longest := c.resend(1.5, 30*time.Second)
-		require.Less(t, longest, 40*time.Second)
+		require.Less(t, longest, 30*time.Second)
 	}
 }

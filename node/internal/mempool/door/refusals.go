@@ -1,6 +1,9 @@
 package door
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// refusalKept is how long an account's later transactions are refused with one, unless that is sent again.
@@ -19,7 +22,10 @@ type refusal struct {
 	lowest mark
 	// first and top are the ends of the run of sequences that have been refused, each with when it was first sent.
 	first, top mark
-	latest     int64
+	// latest is when it was last refused, and resumed when it was first let in after that, or 0.
+	latest, resumed int64
+	// wasDeep is for the time before the last that the wallet began again.
+	wasDeep bool
 }
 
 // A mark is a sequence, and a time in Unix nanoseconds.
@@ -41,30 +47,35 @@ func (r *refusal) age(account, sequence uint64, pace time.Duration, now time.Tim
 		return 0
 	case sequence <= r.top.sequence:
 		sent = r.first.at + int64(float64(r.top.at-r.first.at)*float64(sequence-r.first.sequence)/float64(max(1, run)))
-	case run >= deepBacklog:
-		sent = r.top.at + int64(min(sequence-r.top.sequence, 1<<20))*int64(pace)
+	case r.wasDeep || r.isDeep(): // which grows no older while the account is let in
+		sent = r.top.at + (now.UnixNano() - cmp.Or(r.resumed, now.UnixNano())) + int64(min(sequence-r.top.sequence, 1<<20))*int64(pace)
 	default:
 		return 0
 	}
 	return time.Duration(max(0, now.UnixNano()-sent))
 }
 
+func (r *refusal) isDeep() bool { return r.top.sequence >= r.lowest.sequence+deepBacklog }
+
 func (r *refusal) note(account, sequence uint64, pace time.Duration, now time.Time) {
 	follows, age := r.precedes(account, sequence, now), r.age(account, sequence, pace, now)
 	sent := mark{sequence, now.Add(-age).UnixNano()}
 	if !follows {
-		r.lowest = mark{sequence, now.UnixNano()}
+		r.wasDeep, r.lowest = age > 0 && r.isDeep(), mark{sequence, now.UnixNano()}
 	}
 	if !follows && age == 0 {
 		r.account, r.first, r.top = account, sent, sent
 	} else if sequence > r.top.sequence {
 		r.top = sent
 	}
-	r.latest = now.UnixNano()
+	r.latest, r.resumed = now.UnixNano(), 0
 }
 
-func (r *refusal) noteEntry(account, sequence uint64) {
-	if r.account == account && r.lowest.sequence >= sequence {
+func (r *refusal) noteEntry(account, sequence uint64, now time.Time) {
+	if r.account != account {
+		return
+	}
+	if r.resumed = cmp.Or(r.resumed, now.UnixNano()); r.lowest.sequence >= sequence {
 		r.lowest.at = 0
 	}
 }

@@ -17,10 +17,12 @@ const (
 	// slots bounds the tables, however many clients and accounts there are. Those that share a slot are counted together.
 	slots = 1 << 16
 	// An account hogs the door as its part of all that is let in grows from busyAccount to hog. Under Zipf 1.1 the busiest sends an eighth.
-	busyAccount, hog = 0.25, 0.4
-	// A new transaction of any other account weighs newcomer, and nothing once it has been sent again and again for oldAge.
-	// Without that, chance would leave a few waiting for as long as a backlog lasts. See journal/bug-V13-full-mempools.md.
-	newcomer, oldAge = 0.8, 45 * time.Second
+	busyAccount, hog = 0.3, 0.5
+	// A hog's transaction weighs 1, a new one of any other account newcomer, and the oldest that is being sent again veteran.
+	// Without ages, chance would leave a few waiting for as long as a backlog lasts. See journal/one-door.md.
+	newcomer, veteran = 0.86, 0.3
+	// The oldest counts as no younger and no older than these.
+	leastOld, mostOld = 5 * time.Second, time.Minute
 )
 
 // shares are what each address, and each account at that address, has lately had. Whoever has had less may join a longer queue.
@@ -30,7 +32,9 @@ type shares struct {
 	seed              uint64
 	clients, accounts tally
 	refusals          *[slots]refusal
-	faded             time.Time
+	// oldest is the greatest age that has lately been seen.
+	oldest time.Duration
+	faded  time.Time
 }
 
 // A tally has the sum of its counts, and of their squares.
@@ -46,16 +50,18 @@ func newShares() shares {
 	}
 }
 
-// weight is from 0 to 1. Half of it goes by what the address has had, and half by the transactions' accounts and ages.
+// weight is from 0 to 1. It is small for an address that has had little, and otherwise goes by the transactions' accounts and ages.
 func (s *shares) weight(from fair.Client, txs cmttypes.Txs, now time.Time) float64 {
 	client, sum := s.keyOf(from), 0.0
 	for _, tx := range txs {
 		account, sequence := s.signerOf(client, tx)
-		hogs := (s.accounts.share(account) - busyAccount) / (hog - busyAccount)
-		young := newcomer * (1 - float64(s.refusalOf(account).age(account, sequence, s.paceOf(account), now))/float64(oldAge))
-		sum += min(1, max(0, hogs, young))
+		age := min(mostOld, s.refusalOf(account).age(account, sequence, s.paceOf(account), now))
+		s.oldest = max(s.oldest, age, leastOld)
+		byAge := newcomer - (newcomer-veteran)*float64(age)/float64(s.oldest)
+		hogs := min(1, max(0, (s.accounts.share(account)-busyAccount)/(hog-busyAccount)))
+		sum += byAge + hogs*(1-byAge)
 	}
-	return (s.clients.weight(client, len(txs)) + sum/float64(len(txs))) / 2
+	return s.clients.weight(client, len(txs)) * sum / float64(len(txs))
 }
 
 // paceOf is the interval at which an account's transactions have lately got in. A count stands for about leastTarget.
@@ -63,13 +69,13 @@ func (s *shares) paceOf(account uint64) time.Duration {
 	return min(slowestPace, leastTarget/time.Duration(1+s.accounts.counts[account%slots]))
 }
 
-func (s *shares) count(from fair.Client, txs cmttypes.Txs) {
+func (s *shares) count(from fair.Client, txs cmttypes.Txs, now time.Time) {
 	client := s.keyOf(from)
 	s.clients.add(client, float64(len(txs)))
 	for _, tx := range txs {
 		account, sequence := s.signerOf(client, tx)
 		s.accounts.add(account, 1)
-		s.refusalOf(account).noteEntry(account, sequence)
+		s.refusalOf(account).noteEntry(account, sequence, now)
 	}
 }
 
@@ -129,7 +135,7 @@ func (s *shares) signerOf(client uint64, tx cmttypes.Tx) (account, sequence uint
 
 func (s *shares) fade(now time.Time, halfLife time.Duration) {
 	if now.Sub(s.faded) >= halfLife {
-		s.faded = now
+		s.faded, s.oldest = now, s.oldest/5*4
 		s.clients.halve()
 		s.accounts.halve()
 	}
