@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/gogoproto/grpc"
 	gogotypes "github.com/cosmos/gogoproto/types"
 
 	"example.org/changeover/internal/ibcclient"
@@ -14,7 +15,7 @@ import (
 )
 
 // readContracts asks for the parameters of each module that runs contracts. One that fails otherwise than by being absent may be there.
-func (f *Facts) readContracts(ctx context.Context, chain *ibcclient.Chain) {
+func (f *Facts) readContracts(ctx context.Context, chain grpc.ClientConn) {
 	f.RunsContracts = slices.ContainsFunc([]string{"cosmwasm.wasm.v1", "cosmos.evm.vm.v1", "ethermint.evm.v1", "injective.evm.v1"}, func(module string) bool {
 		return !gather.NotServed(chain.Invoke(ctx, "/"+module+".Query/Params", &gogotypes.Empty{}, &gogotypes.Empty{}))
 	})
