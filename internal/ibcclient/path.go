@@ -62,17 +62,15 @@ type Hop struct {
 	To   *cmttypes.LightBlock
 }
 
-// Beyond is the block that takes a client past a handoff's. That is the next one or, if the source has pruned it, the tip.
+// Beyond is the block that takes a client past a handoff's. That is the next one or, if the source cannot give it, the tip.
 // A relayer that looks for a block's proposer in the next set, as IBC Eureka's does, can do nothing with a client that is left at a handoff.
-func Beyond(ctx context.Context, source Source, handoff int64, tip *cmttypes.LightBlock) (*cmttypes.LightBlock, error) {
-	if tip.Height == handoff+1 {
-		return tip, nil
+func Beyond(ctx context.Context, source Source, handoff int64, tip *cmttypes.LightBlock) *cmttypes.LightBlock {
+	if tip.Height > handoff+1 {
+		if block, err := source.LightBlock(ctx, handoff+1); err == nil {
+			return block
+		}
 	}
-	block, err := source.LightBlock(ctx, handoff+1)
-	if lacksHeight(err) {
-		return tip, nil
-	}
-	return block, err
+	return tip
 }
 
 // FindPath returns the hops that take a client to target, the last of which ends there. Each goes

@@ -207,10 +207,7 @@ func (k *clientUpdater) findPath(ctx context.Context, need need, target *cmttype
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	if need == needBeyond {
-		var err error
-		if target, err = ibcclient.Beyond(ctx, k.feed.chain, k.standing.trust.Height, target); err != nil {
-			return path{}, err
-		}
+		target = ibcclient.Beyond(ctx, k.feed.chain, k.standing.trust.Height, target)
 	}
 	if need.endsAtTip() { // any other header stays the same, so the host's clock catches up with it
 		newest, err := k.standing.client.WithinDrift(ctx, k.feed.chain, target, k.reading.hostTime)

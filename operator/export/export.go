@@ -19,6 +19,9 @@ import (
 // ErrNoChange is for a header that any client can skip.
 var ErrNoChange = errors.New("the header changes no validator")
 
+// ErrNotBeyond is of an export that is sound as far as the handoff, and lacks only what comes after.
+var ErrNotBeyond = errors.New("the export stops at the handoff")
+
 // A Handoff is the last header that an old set signed, with its commit and both sets.
 type Handoff struct {
 	Hash         cmtbytes.HexBytes      `json:"hash"`
@@ -72,13 +75,18 @@ func (h *Handoff) Complete(ctx context.Context, source ibcclient.Source, tip *cm
 			return err
 		}
 	}
+	if err := h.addBeyond(ctx, source, tip, trusted > 0, level); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotBeyond, err)
+	}
+	return nil
+}
+
+func (h *Handoff) addBeyond(ctx context.Context, source ibcclient.Source, tip *cmttypes.LightBlock, forClient bool, level cmtmath.Fraction) error {
+	last := h.SignedHeader
 	if tip.Height <= last.Height {
-		return nil
+		return errors.New("the new set has yet to make a block")
 	}
-	beyond, err := ibcclient.Beyond(ctx, source, last.Height, tip)
-	if err != nil {
-		return err
-	}
+	beyond := ibcclient.Beyond(ctx, source, last.Height, tip)
 	if beyond.Height == last.Height+1 {
 		if !bytes.Equal(beyond.ValidatorsHash, last.NextValidatorsHash) {
 			return fmt.Errorf("block %d is not of the set that the handoff names", beyond.Height)
@@ -89,7 +97,7 @@ func (h *Handoff) Complete(ctx context.Context, source ibcclient.Source, tip *cm
 		}
 		h.Next = &Next{beyond.SignedHeader, set}
 	}
-	if trusted == 0 {
+	if !forClient {
 		return nil
 	}
 	return h.addUpdates(ctx, source, last.Height, level, beyond)

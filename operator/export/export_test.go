@@ -63,7 +63,7 @@ type pruned struct {
 
 func (p pruned) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
 	if height == p.height {
-		return nil, fmt.Errorf("height %d is not available, lowest height is %d", height, height+1)
+		return nil, fmt.Errorf("no header at %d", height)
 	}
 	return p.Source.LightBlock(ctx, height)
 }
@@ -83,6 +83,19 @@ func TestAClientThatWasLeftAtTheHandoffIsTakenBeyondIt(t *testing.T) {
 		require.Equal(t, [2]int64{height, want}, [2]int64{handoff.Updates[0].TrustedHeight, handoff.Updates[0].Height})
 		require.Equal(t, want == height+1, handoff.Next != nil)
 	}
+}
+
+func TestTheHandoffIsExportedThoughTheNewSetHasMadeNoBlock(t *testing.T) {
+	chain := ibcclienttest.Start(t, "larkspur-1")
+	height := chain.SwapValidators()
+	last, err := chain.LightBlock(t.Context(), height)
+	require.NoError(t, err)
+
+	handoff, err := Fetch(t.Context(), chain, height)
+	require.NoError(t, err)
+	require.ErrorIs(t, handoff.Complete(t.Context(), chain, last, height-2, light.DefaultTrustLevel), ErrNotBeyond)
+	require.Len(t, handoff.Updates, 1)
+	require.Nil(t, handoff.Next)
 }
 
 // A list that is amended for its pay alone has a handoff too, which any client can skip.

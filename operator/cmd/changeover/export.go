@@ -42,7 +42,9 @@ JSON for "tx ibc client update": "tendermint" for a 07-tendermint client, and "w
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			handoff, err := f.fetch(cmd.Context())
-			if err != nil {
+			if errors.Is(err, export.ErrNotBeyond) && handoff != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %s. Most relayers can go on from there, but IBC Eureka's cannot.\n", gather.Brief(err))
+			} else if err != nil {
 				return cmdline.BadInput(err)
 			}
 			text, err := handoff.JSON()
@@ -98,10 +100,10 @@ func (f *exportFlags) fetch(ctx context.Context) (*export.Handoff, error) {
 	if err == nil {
 		err = handoff.Complete(ctx, network.Chain, tip, f.trusted, level)
 	}
-	if err != nil {
+	if stillOfUse := errors.Is(err, export.ErrNotBeyond) && f.trusted < handoff.SignedHeader.Height; err != nil && !stillOfUse {
 		return nil, cannotExport(err)
 	}
-	return handoff, nil
+	return handoff, err
 }
 
 func cannotExport(err error) error {
