@@ -66,6 +66,12 @@ The export's updates were protobuf, and `tx ibc client update` reads JSON, so no
 **A real 08-wasm client could be built after all,** from the crate `ibc-client-tendermint-cw` 0.57.0 and ibc-go's module at 10.5.0. Two tries failed first: Rust 1.81 had no wasm target to be had here, and wasmvm 2.2.4 refused what 1.86 wrote (`reference-types not enabled`) until `wasm-opt` had encoded it again.
 The contract keeps the usual states in an `Any` inside the wrapper's bytes, so serving it takes one unwrapping and one wrapping. With those, our handshakes, the courier's update and its rescue of a packet all passed against it, first time. The wrappers are read by their fields' numbers, since the module that defines them links the virtual machine.
 
+## Crossing by an overlap
+
+With no courier, both verifiers went from height 2 to the tip in one step, in a set that had the seat which nobody holds. A relayer that only skips woke 5,269 blocks late, and crossed at once. That test takes 275 to 410 s on three crowded cores.
+
+**The test of Hermes with `trusted_node = true` passes, and proves little.** Its control, with no overlap, passed too. The link had a packet in nearly every block, so one of Hermes's updates was L itself. Hermes must sleep through the handoff, by `behind = 10` in `lab/interop/scenarios/overlap.toml`, and the control must then fail. That has not been run.
+
 ## What is left
 
 - No prover or Namada chain has been run. The wasm client ran on ibc-go's test chains, and not in a rehearsal or in CI.
