@@ -14,8 +14,9 @@ const foreseenBatches = 16
 // Foresee implements [mempool.Foreseer]. One goroutine admits a batch in order, and the application would stand idle while it verified each.
 func (b *Backend) Foresee(txs cmttypes.Txs) { b.pool.foresee(b.pool.foreseen, txs) }
 
-// foreseeBlock is for the transactions that were never here. That is all of them on a node that is catching up, and many on one that
-// is overloaded. It does nothing on stock IAVL, which cannot be read while a block is executed.
+// foreseeBlock verifies the transactions that were never here, which is all of them on a node that is catching up. It reads ahead for
+// the others too, since behind a backlog they were checked on an earlier state.
+// It does nothing on stock IAVL, which cannot be read while a block is executed.
 func (p *Pool) foreseeBlock(txs [][]byte) {
 	if p.app != nil && p.ledger.iavl == nil && len(txs) > 1 {
 		p.foresee(p.executing, cmttypes.ToTxs(txs[1:]))
@@ -43,7 +44,12 @@ func (p *Pool) verifyAhead(ctx context.Context, lists chan cmttypes.Txs) {
 		}
 		isBlock, v := lists == p.executing, p.view.Load()
 		for _, tx := range txs {
-			if ctx.Err() != nil || isBlock && p.view.Load() != v || !p.verify(tx) && !isBlock {
+			if ctx.Err() != nil || isBlock && p.view.Load() != v {
+				break
+			}
+			if isBlock {
+				p.verify(tx)
+			} else if !p.Knows(IDOf(tx)) && !p.verify(tx) {
 				break
 			}
 		}
@@ -52,9 +58,6 @@ func (p *Pool) verifyAhead(ctx context.Context, lists chan cmttypes.Txs) {
 
 // verify is false only of a bad signature.
 func (p *Pool) verify(tx []byte) bool {
-	if p.Knows(IDOf(tx)) {
-		return true
-	}
 	envelope, ordinary := typed.Read(tx)
 	v := p.view.Load()
 	if ordinary && v.isSigned(&envelope) {
