@@ -1,5 +1,7 @@
 # A bounded queue
 
+[One door](one-door.md) has replaced this design.
+
 **The problem.** To survive [twice the load](twice-the-load.md), a node held what was sent again for up to 45 s, and its line for checks had no limit at all.
 We wanted every refusal to be prompt and cheap, nine tenths of the best rate meanwhile, and the usual waits within 30 s of the queue's end. The last had never been measured.
 

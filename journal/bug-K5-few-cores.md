@@ -38,4 +38,6 @@ In one run of 6d815db, on as many cores, it waited 154 s, 10,178 of 14,922 packe
 **Since [the pool](one-pool.md) became the default,** a batch keeps its place in line, relayers do not wait behind wallets, queries have half of the application's time, and a broadcast whose client has gone leaves the line.
 A payment costs as much CPU as before, so the load is still more than five cores can do. The test has not been run since.
 
+[The door](one-door.md) now refuses the excess at once, never refuses a relay, and bounds blocks by their time to run. That answers the third cause. It makes no capacity: wallets that send again still wait for as long as the backlog lasts. **The test has not been run with it,** so the row stays.
+
 At 832b862c the scenario passed its one run on 5 cores, so the mark failed `make links`. Whether the code or a faster machine did that was not found out. On 3 cores that other work shared, payments waited over ten minutes, and the run was stopped. The row and the test stay as they were.

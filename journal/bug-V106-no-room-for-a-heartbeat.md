@@ -8,6 +8,8 @@
 
 **Not built.** An unmodified node passes nothing else on from a node outside the set. To send the heartbeat to `rpc_servers` instead would show those the address of a validator that has sentries to hide it.
 
+[The door](one-door.md) does not help. It keeps our own nodes' queues short, but this sentry is full of what no validator will take, and neither a peer nor a block can empty it.
+
 **The marked test** is `TestAHeartbeatGetsPastAnUnmodifiedSentryWhoseMempoolStaysFull`.
 It once passed, and did so again in 1 of 40 runs. It had counted the sentry's transactions, and one of the three was the validator's claim to its lease, which a block then took. It now waits for the three payments themselves.
 On crowded cores 3 of 30 runs timed out instead, with the new validator still `catching up`. The likely cause is that the sentry could not keep up with blocks 50 ms apart: in later runs it was up to 37 behind. They are now 500 ms apart.

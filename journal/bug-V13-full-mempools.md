@@ -154,9 +154,18 @@ The fast node's rule was not used, since that can double what a chain mints, for
 
 In the second the handoff came sooner, so its load was a seventh less. Unit tests shared the cores for part of each. The two changes were not run apart, but the order's share fell from 29 s to 7.
 
+## With one door
+
+[The door](one-door.md) replaced the line and the shared ages of the fourth attempt. Each row is one run of the slow test's command, on five crowded cores. 0.3.0 was not run beside them.
+
+| The door | Slowest, s | In perfect order | Whose |
+|---|---|---|---|
+| No ages, and busy accounts weighed down | **62, and failed 4.1** | 36 | Five payments of light accounts |
+| Ages on a fixed scale | **64, and failed 4.1** | 28 | The busiest account's. No other waited over 48 s. |
+
 ## Tests
 
-`door_test.go`, in `node/internal/mempool/turns`, has a test for each step of the fourth attempt. The tests of the second, named below, went with the code that they tested.
+`TestWalletsThatSendAgainAreNotLeftToTheEndOfABacklog`, in `node/internal/mempool/door`, tests the order. The tests of the second and fourth attempts went with the code that they tested.
 
 `TestARefusalForWantOfRoomKeepsExpiringPacketsOutOfTheNextBatch` in `internal/relay`, and those of `topup_test.go` and `batches_test.go` in `node`, were each seen to fail with their part of the second attempt taken out.
 
