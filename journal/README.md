@@ -45,7 +45,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 **Speed and links.** [The figures](../docs/figures.md) has the runs.
 
 - **[The harder target is missed](the-harder-target.md):** the slowest payment waits 8.1 s on large machines, where 5 is wanted, and 19 to 29 s on small ones, where 10 is.
-- Clients now [wait in line](waiting-in-line.md) at a full mempool, but at twice its load a chain commits [85 to 95% of its best](a-bounded-queue.md). Standard nodes wait out the whole turn of a proposer that equivocates.
+- An overloaded node now [refuses at one door](one-door.md). Far beyond its capacity it cannot both answer at once and keep its rate. Standard nodes wait out the whole turn of a proposer that equivocates.
 - A node that keeps history, as it does unless `min-retain-blocks` is set, [must execute every block that it missed](joining-far-apart.md#a-restart), and gains little on a chain at its limit.
 - `rough.toml` fails on one 8-core machine, which it saturates. It [passes on 32 cores](both-kinds-checked.md) with either kind of node. One random seed in 151 failed likewise on 4 cores, and seeds with strangers need 8.
 - [Seed 320 with standard nodes](failed-rehearsals.md#seed-320-on-four-cores) failed on 4 cores, which were too few to clear the backlog of a 20 s outage: a payment waited 65 s. On 32 it waits 33 s. It has not been run on 4 since.

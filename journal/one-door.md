@@ -78,6 +78,8 @@ The slowest admitted payments came at the handoff or as a joiner became ready, w
 
 In the last run one packet of 537 was refunded. Its wallet shared the flood's address, was refused for longer than the packet's 45 s, and had fixed that deadline when it signed. No other run refunded any.
 
+The stress test's script, two validators on one core with 3,000 public connections, no longer shows its fault. Every call had code 0 or `no room` within 13 s. That was a copy whose client ran at the nodes' priority.
+
 ## What is left
 
 - An untried chain takes 5,000 transactions at once. At 700 a second that is 7 s, once, as an overload begins.
