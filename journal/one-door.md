@@ -82,6 +82,7 @@ The stress test's script, two validators on one core with 3,000 public connectio
 
 ## What is left
 
-- An untried chain takes 5,000 transactions at once. At 700 a second that is 7 s, once, as an overload begins.
+- An untried chain takes 5,000 transactions at once. At 700 a second that is 7 s, once, as an overload begins. A larger burst is refused in part, even if it would have been quick.
+  The script's control lost 473 of 5,916 that way, so a fast node now takes up to 15,000.
 - Behind one address, a node cannot tell a flood of many accounts from other wallets.
 - The gate waits up to `patience` for mempools that hold over three seconds' work. The door usually keeps them below that, but not by design.

@@ -25,7 +25,7 @@ func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
 		Index: f.index, IndexesAll: f.Genesis.InitialHeight == 1 && (len(events) == 0 || slices.Contains(events, "tx.signature")),
 		AppTurn: f.mempool.AppTurn, Waiters: f.waiters, OwnCheck: f.wired.HandlesCheckTx, OutwaitsLag: f.parts.Parallel == nil,
 		Wait: cmp.Or(f.parts.ShareWait, rpc.LongestHold), CommitWait: f.Comet.RPC.TimeoutBroadcastTxCommit,
-		Dir: f.Data.Path(), AnyOrder: f.mempool.TakesAnyOrder(), Log: f.Log,
+		Dir: f.Data.Path(), Fast: f.parts.Parallel != nil, AnyOrder: f.mempool.TakesAnyOrder(), Log: f.Log,
 	}
 	if config.AnswersAtCheck = f.Settings.BroadcastWaitsFor == "check"; f.Settings.BroadcastWaitsFor == "" {
 		config.AnswersAtCheck = f.parts.Parallel != nil && f.parts.ShareWait == 0

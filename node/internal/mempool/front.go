@@ -53,6 +53,8 @@ type Config struct {
 
 	// Dir may have transactions that the last stop, or an earlier version, left.
 	Dir string
+	// Fast is set if checks run beside each other, and beside blocks.
+	Fast bool
 	// AnyOrder is set if the backend takes a transaction that comes before its predecessor.
 	AnyOrder bool
 	Log      log.Logger
@@ -97,7 +99,7 @@ func New(config Config) (*Front, error) {
 	f.door = door.New(func() int {
 		waiting, _ := f.Backend.Backlog()
 		return waiting
-	})
+	}, config.Fast)
 	if err := f.leftovers.open(config.Dir, config.Ledger); err != nil {
 		return nil, fmt.Errorf("read the transactions that an earlier version accepted: %w", err)
 	}

@@ -44,8 +44,12 @@ type Door struct {
 }
 
 // New returns an open door. backlog says how many payments the backend holds, or has yet to take in from peers.
-func New(backlog func() int) *Door {
-	return &Door{backlog: backlog, cores: runtime.GOMAXPROCS(0), gauge: newGauge(time.Now()), shares: newShares(), rations: rations{clients: new([slots]int64)}}
+func New(backlog func() int, fast bool) *Door {
+	cores, fastCores := runtime.GOMAXPROCS(0), 0
+	if fast {
+		fastCores = cores
+	}
+	return &Door{backlog: backlog, cores: cores, gauge: newGauge(fastCores, time.Now()), shares: newShares(), rations: rations{clients: new([slots]int64)}}
 }
 
 // A Ticket lets in one request's transactions. The zero ticket is for those that the door does not count.

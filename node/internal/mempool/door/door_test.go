@@ -29,7 +29,7 @@ func payment(account int, sequence uint64) cmttypes.Tx {
 
 // seeded has the same accounts share a slot in every run.
 func seeded(backlog func() int) *Door {
-	d := New(backlog)
+	d := New(backlog, false)
 	d.shares.seed = 1
 	return d
 }
@@ -184,6 +184,13 @@ func TestNothingIsRefusedBelowCapacity(t *testing.T) {
 			c.run(time.Second, s)
 			require.Zero(t, s.refused, "a short peak")
 		})
+	}
+}
+
+func TestAQuietFastNodeTakesALargerBurst(t *testing.T) {
+	for _, fast := range []bool{false, true} {
+		_, admitted := New(func() int { return 6000 }, fast).Enter(address(1), cmttypes.Txs{payment(1, 0)}, time.Now())
+		require.Equal(t, fast, admitted)
 	}
 }
 

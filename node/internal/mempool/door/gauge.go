@@ -15,8 +15,10 @@ const (
 	longestBlock = 10 * time.Second
 
 	// A quiet chain has not shown what it can do, so it takes untriedQueue at once. That is the default size of CometBFT's mempool.
+	// A fast node takes untriedPerCore for each of two cores, which it commits in about as long.
 	// One that has been slow with at least triedQueue waiting still takes shortestQueue.
 	untriedQueue, triedQueue, shortestQueue = 5000, 250, 1000
+	untriedPerCore                          = 7500
 	standingBlocks                          = 2
 
 	sampleEvery, mostSamples = 5 * time.Millisecond, 2048
@@ -34,7 +36,8 @@ const (
 // It divides what was ahead of a transaction by how long that waited. So it allows for the queues that this node cannot see, such as
 // other nodes' clients, and for what it counts but no block wants. While the chain has time to spare, that rate is only the load.
 type gauge struct {
-	target time.Duration
+	target  time.Duration
+	untried int
 	// intervals are those of the last blocks that came with no long queue, and usual is their median.
 	intervals []time.Duration
 	usual     time.Duration
@@ -66,8 +69,8 @@ type block struct {
 	fateOf func(cmttypes.TxKey) Fate
 }
 
-func newGauge(now time.Time) gauge {
-	g := gauge{lastBlock: now}
+func newGauge(fastCores int, now time.Time) gauge {
+	g := gauge{untried: max(untriedQueue, min(fastCores, 2)*untriedPerCore), lastBlock: now}
 	g.noteInterval(time.Second)
 	return g
 }
@@ -85,7 +88,7 @@ func (g *gauge) rate() float64 {
 
 // waitBehind is how long a transaction would wait behind so many, but for gaps.
 func (g *gauge) waitBehind(queue int, now time.Time, overloaded bool) time.Duration {
-	least := untriedQueue
+	least := g.untried
 	if g.isSlow() || g.isStanding() {
 		least = shortestQueue
 	}
