@@ -115,8 +115,7 @@ found() {
 
 start_chain() {
 	local name peers=() nodes=("${olds[@]}" rpc rpc2) edit
-	local -A vote=([provider]=20s [follow]=15s [linked]=15s [alone]=20s [stock]=15s)
-	edit=".app_state.gov.params += {voting_period: \"${vote[$kind]}\", expedited_voting_period: \"10s\"}"
+	edit='.app_state.gov.params += {voting_period: "30s", expedited_voting_period: "10s"}'
 	[ "$kind" != alone ] || edit+=' | .consensus.params.abci.vote_extensions_enable_height = "1"'
 	found larkspurd .larkspur larkspur-1 ulark "$edit" "$1" "${olds[@]}"
 	for name in rpc rpc2; do
