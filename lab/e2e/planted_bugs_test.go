@@ -54,10 +54,11 @@ var bugs = []bug{
 	{
 		scenario: "refused-but-kept",
 		file:     "node/internal/mempool/routes.go",
-		sound:    "		case b.Mode != Commit && answer.Check.IsOK():",
-		wrong: `		case b.key[0] >= 240: // one in sixteen
-			answers[i] = rpc.Answer(call, &coretypes.ResultBroadcastTx{Code: 32, Hash: b.key[:]}, nil)
-		case b.Mode != Commit && answer.Check.IsOK():`,
+		sound:    "func (b *broadcast) accepted(call rpctypes.RPCRequest) rpctypes.RPCResponse {",
+		wrong: `func (b *broadcast) accepted(call rpctypes.RPCRequest) rpctypes.RPCResponse {
+	if b.key[0] >= 240 { // one in sixteen
+		return rpc.Answer(call, &coretypes.ResultBroadcastTx{Code: 32, Hash: b.key[:]}, nil)
+	}`,
 		caughtBy: "6.5",
 	},
 	{
