@@ -70,7 +70,7 @@ The contract keeps the usual states in an `Any` inside the wrapper's bytes, so s
 
 With no courier, both verifiers went from height 2 to the tip in one step, in a set that had the seat which nobody holds. A relayer that only skips woke 5,269 blocks late, and crossed at once. That test takes 275 to 410 s on three crowded cores.
 
-**The test of Hermes with `trusted_node = true` passes, and proves little.** Its control, with no overlap, passed too. The link had a packet in nearly every block, so one of Hermes's updates was L itself. Hermes must sleep through the handoff, by `behind = 10` in `lab/interop/scenarios/overlap.toml`, and the control must then fail. That has not been run.
+**The first test of Hermes with `trusted_node = true` proved little.** Its control, with no overlap, passed too. The link had a packet in nearly every block, so one of Hermes's updates was L itself. Hermes now sleeps through the handoff, by `behind = 10`. It crosses with the overlap, and the control fails checks 2.1, 2.8, 2.9, 3.2 and 3.8 (one run each).
 
 ## What is left
 
