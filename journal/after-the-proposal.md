@@ -3,7 +3,7 @@
 **Problem.** Of 490 µs for a payment in `surge.toml`, 174 went on what follows a proposal: trees 65, execution with IBC 64, the collector 24, and the index, LevelDB and checkpoints 21.
 We wanted half of that, a varied load at 1.25 times the plain one, and a standard node that carries 2,500 a second.
 
-**The half was missed.** Checkpoints fell to a third or less, and execution by a third. Reading and writing trees did not fall.
+**The half was missed.** Checkpoints fell to about a third. Reading and writing trees did not fall, and the rest fell little.
 
 All figures are from five cores of a crowded virtual machine, where the same code's cost moves by half within minutes. So runs were side by side on the same cores, and each figure is one run.
 Even so, three programs that hardly differed gave 99, 85 and 85 µs. Small changes were compared within one process, by drawing a variant for each block.
@@ -12,10 +12,17 @@ Even so, three programs that hardly differed gave 99, 85 and 85 µs. Small chang
 
 `bench-payments --validators 1 --gb 1 --rate 3000 --payments 240000 --config consensus.timeout_commit=500ms`, which makes blocks of about 700. These are µs in the profile, at 19% steal.
 
-| | Signature | Checkpoints | Writing trees | Reading them | Execution | Collector | Index, LevelDB and results | The whole node |
-|---|---|---|---|---|---|---|---|---|
-| 0.3.0 | 74 | 64 | 63 | 30 | 29 | 23 | 36 | 434 |
-| 6ec49701 | 73 | 22 | 62 | 30 | 19 | 36 | 30 | 388 |
+| Pair | | Signature | Checkpoints | Writing trees | Reading them | Execution | Collector | Index, LevelDB and results | The whole node |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0.3.0 | 74 | 64 | 63 | 30 | 29 | 23 | 36 | 434 |
+| | 6ec49701, whose heap grew by steps | 73 | 22 | 62 | 30 | 19 | 36 | 30 | 388 |
+| 2 | 0.3.0 | 73 | 49 | 64 | 29 | 30 | 20 | 39 | 471 |
+| | **30d5da4d** | 75 | **19** | 60 | 30 | **20** | 20 | 31 | **384** |
+
+In the second pair those parts came to 231 µs and then 180. The later program spent about 20 more on touching memory ahead, in this first minute.
+0.3.0 paid for that within the other columns, so it may be all of the gain in execution and in the index. The whole node includes changes to admission and HTTP.
+
+**A varied load cost 1.31 times a plain one,** 550 µs against 420, side by side at 6ec49701 with a request for each payment. Of the 130, checkpoints were 45, the collector 36, execution 16 and writing trees 14.
 
 ## The roofline
 

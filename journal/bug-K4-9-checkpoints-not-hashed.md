@@ -8,7 +8,7 @@ Found by the internal review of the known bugs, in [the journal](store-patches.m
 
 **Fix.** Each chunk and patch is read back and hashed before any checkpoint names it. A mismatch ends the store's commits, and the next start goes on from the log, with no peer.
 
-Patches are no longer read back: [checksums in memory](after-the-proposal.md#checkpoints) find the same fault at a fifth of the cost.
+Patches are no longer read back: [checksums in memory](after-the-proposal.md#checkpoints) find the same fault at a small part of the cost.
 
 **Test.** `TestNoCheckpointKeepsAValueThatChangedInMemory` failed before.
 
