@@ -155,8 +155,9 @@ follow: build
 	$(E2E) -tags e2e,slow -run AFollowedChain ./e2e
 
 # Links whose relayers sleep, fail or race: couriers rescue their packets, and a great backlog is cleared in time.
-links: build
+links: build hermes
 	$(E2E) -tags e2e,slow -run Relayer ./e2e
+	$(E2E) -tags e2e,slow -run QuickChainByItself ./rehearsal/relayer
 	go test -C operator -count=1 -timeout 30m -parallel 8 -tags slow -run PoorEndpoints ./courier
 
 # An outside client checks the promises beside each scenario, with each kind of node. See lab/review/README.md.

@@ -349,8 +349,8 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [After the proposal: trees, execution and results](after-the-proposal.md)
 - [One pipeline for admission](one-pipeline.md)
 - [One door](one-door.md): refusing overload early
-- [C91. A courier with one stuck endpoint says nothing (open)](bug-C91-one-stuck-endpoint.md)
-- [C91. A courier with one stuck endpoint says nothing](bug-C91-one-stuck-endpoint.md)
+- [C91. A courier with one stuck endpoint leaves packets waiting (open)](bug-C91-one-stuck-endpoint.md)
+- [V178. The latest state is older if the chain speeds up (open)](bug-V178-a-chain-that-speeds-up.md)
 - [V177. `tx` did not find what had just got code 0](bug-V177-not-found-after-code-0.md)
 - [An Ethereum hash waits for its block](an-ethereum-hash-waits-for-its-block.md)
 - [No standby with a local key](no-standby-with-a-local-key.md)
@@ -360,6 +360,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [Only a quorum's word makes a state the latest](a-quorum-for-the-latest.md)
 - [A node that cannot check its clock goes by the latest that it has heard](the-latest-clock.md)
 - [The tests that went with their mechanisms](tests-that-went-with-their-mechanisms.md), an internal review
+- [Internal review 31: the tests that changed with the door, the pipeline and the overlap](internal-review-31.md)
 - [H8. Three checks that failed a correct product on a starved host](bug-H8-three-checks-on-a-starved-host.md)
 - [Checking a state that is too large to replay](a-sample-of-the-state.md)
 
@@ -735,7 +736,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K10. A standard node once stood still for 30 s in block sync](bug-K10-block-sync-stands-still.md)
 - [K11. Full blocks left no room for heartbeats](bug-K11-full-blocks.md)
 - [K12. Nothing checked that `Ordinary.Install` comes last](bug-K12-ordinary-last.md)
-- [K13. Hermes alone left acknowledgements undelivered](bug-K13-hermes-alone.md)
+- [K13. Hermes alone left acknowledgements undelivered (open)](bug-K13-hermes-alone.md)
 - [K14. Tests had been made milder (open)](bug-K14-milder-tests.md)
 - [K15. A great backlog can outlast the drain (open)](bug-K15-backlog.md)
 - [K15 again: a backlog on four cores](a-backlog-on-four-cores.md)

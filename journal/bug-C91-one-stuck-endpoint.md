@@ -1,6 +1,6 @@
-# C91. A courier with one stuck endpoint says nothing
+# C91. A courier with one stuck endpoint leaves packets waiting (open)
 
-**Fixed: it now raises `unreachable`,** names the packet, and says to restart that node or name another. It still cannot deliver through such a node, and nor can any relayer.
+**Narrowed: it now raises `unreachable`,** names the packet, and says to restart that node or name another. It still cannot deliver through such a node, and nor can any relayer.
 
 **Found** by the check of promises, 10 January 2027, on a chain of unmodified nodes. After all its validators were killed and restarted, 48 packets were unsettled 230 blocks later. Nothing was lost. It needs no plan, and it once followed a 10 s partition of the endpoint alone. Restarting the endpoint cleared it in 29 s.
 
@@ -12,4 +12,4 @@ With a second endpoint the courier moves on, which `TestARelayerLeavesAnEndpoint
 
 **Cost.** A rival's transaction that waits 20 blocks in a full mempool is reported too, which is true enough.
 
-`TestARelayerWithOnlySuchAnEndpointDeliversOrSaysWhyNot` was marked, and passes.
+`TestARelayerWithOnlySuchAnEndpointDeliversOrSaysWhyNot` was marked, and passes. `TestARelayerWithOnlySuchAnEndpointDelivers` is marked for the wait.

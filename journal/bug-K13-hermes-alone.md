@@ -1,6 +1,6 @@
-# K13. Hermes alone left acknowledgements undelivered
+# K13. Hermes alone left acknowledgements undelivered (open)
 
-**Closed by a configuration,** which [the manual](../docs/reference/interop.md#configuring-hermes) prescribes and rehearsals use. The flaw is Hermes's, and one with its default settings still has it, on any chain.
+**Open under default settings,** where `TestHermesKeepsUpWithAQuickChainByItself` is marked, and `make links` runs it. **A configuration avoids it,** which [the manual](../docs/reference/interop.md#configuring-hermes) prescribes and rehearsals use. The flaw is Hermes's, and one with its default settings still has it, on any chain.
 
 ## The root
 

@@ -23,6 +23,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/relay"
 )
 
@@ -55,6 +56,19 @@ func TestARelayerLeavesSuchAnEndpointThoughAMessageFailsAsWell(t *testing.T) {
 
 func TestARelayerWithOnlySuchAnEndpointDeliversOrSaysWhyNot(t *testing.T) {
 	t.Parallel()
+	relayBehindOneStuckEndpoint(t)
+}
+
+func TestARelayerWithOnlySuchAnEndpointDelivers(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "C91", "the packets still wait") {
+		return
+	}
+	require.True(t, relayBehindOneStuckEndpoint(t), "the packets still wait")
+}
+
+// relayBehindOneStuckEndpoint returns once the relayer has reported a delivery, or why there is none.
+func relayBehindOneStuckEndpoint(t *testing.T) (hasDelivered bool) {
 	p, _ := stuckAtFirstEndpoint(t)
 	chain, err := ibcclient.Dial(p.B.ID(), stuckBefore(t, p.B.RPC))
 	require.NoError(t, err)
@@ -63,15 +77,17 @@ func TestARelayerWithOnlySuchAnEndpointDeliversOrSaysWhyNot(t *testing.T) {
 	require.NoError(t, err)
 
 	began := p.B.WaitBlocks(1)
-	var told atomic.Bool
+	var told, arrived atomic.Bool
 	p.Relay(p.Link, relay.Options{Report: func(direction ibcclient.Direction, delivered int, err error) {
 		if direction.To.Chain == chain && (delivered > 0 || errors.Is(err, channeltypes.ErrRedundantTx)) {
 			height, _ := p.B.Height(context.WithoutCancel(t.Context()))
 			assert.GreaterOrEqual(t, height, began+20, "a rival may just be slow")
+			arrived.CompareAndSwap(false, delivered > 0)
 			told.Store(true)
 		}
 	}})
 	require.Eventually(t, told.Load, ibcclienttest.Patience, ibcclienttest.BlockTime, "it says nothing")
+	return arrived.Load()
 }
 
 // stuckAtFirstEndpoint sends three packets to a chain that has two endpoints.

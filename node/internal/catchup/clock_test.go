@@ -433,3 +433,13 @@ func TestASteadyDelayIsSeenThroughASlowClockThoughAllServersAreDown(t *testing.T
 	}
 	require.True(t, f.follows(2), "the link is quick")
 }
+
+// The next block comes after a fifth of the usual pause, as in a burst on fast nodes, and the node is cut off before it.
+func TestTheLatestStateIsAtMostThreeSecondsOldThoughTheChainSpeedsUp(t *testing.T) {
+	if knownbug.Open(t, "V178", "it calls an old state the latest") {
+		return
+	}
+	f := follower{pause: time.Second, prompt: true}
+	require.True(t, f.follows(20))
+	require.False(t, f.answersAfter(f.pause/5+BlockSlack+time.Millisecond), "it calls an old state the latest")
+}

@@ -14,6 +14,7 @@ import (
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/node/internal/mempool/typed"
 )
 
 // kinds are account 1's messages, by whether the ante handler must see them.
@@ -83,5 +84,7 @@ func TestNoJunkIsReadThatTheSDKWouldRefuseUnread(t *testing.T) {
 		"empty messages": larkspurtest.Copied(t, pay(t, 1, 0), func(raw *txtypes.TxRaw) { raw.BodyBytes = bytes.Repeat([]byte{0x0a, 0}, 1_000_000) }),
 	} {
 		require.Less(t, testing.AllocsPerRun(1, func() { c.verify(tx) }), 10_000.0, name)
+		_, ordinary := typed.Read(tx)
+		require.False(t, ordinary, name)
 	}
 }
