@@ -42,7 +42,7 @@ Single runs on three shared cores. "Enough" is the share of commits after L+2 wi
 | Four old, 100 ms away, fast nodes at 150 payments a second and a block each 0.28 s | 1 of 1 | 157 of 157 | 3% |
 | The same at 600 a second, which saturated the cores and failed the audit's 60 s | 1 of 1, after 56 s | 87 of 147 | 2% |
 
-**The stock runs failed the audit,** in 2.7 and 5.4: with no full node and no courier, every node had pruned L by the end. At 50 payments a second, ten stock nodes saturated the three cores before the swap.
+**The stock runs failed the audit,** in 2.7 and 5.4: with no full node and no courier, every node had pruned L by the end. A third, with the full node that such a chain is told to keep, passed. At 50 payments a second, ten stock nodes saturated the three cores before the swap.
 
 In [`overlap.toml`](../lab/scenarios/overlap.toml) one old validator signed twice, and 5% of its stake was burnt. All were then killed. No gap between blocks in that run was over 0.99 s, and its slowest payment, at 1.57 s, came before the kill.
 [`overlaps.toml`](../lab/scenarios/overlaps.toml) passed four handoffs, through every source, each within the last one's overlap.
