@@ -1,4 +1,6 @@
-# V13. Payments wait over 60 s behind full mempools, on standard nodes
+# V13. Payments wait over 60 s behind full mempools, on standard nodes (open)
+
+**Open again** since [one door](#with-one-door) replaced the shared ages. Its test has failed in all three runs with that, and is marked.
 
 **How it showed.** [The check from outside](internal-review-13.md) ran `full-mempools.toml`, whose bursts outrun its 80 KB blocks while nodes fail. The slowest payment waited 100 to 108 s at c0eb883,
 and 44 to 53 s at cd80966. No payment was lost, and no answer was wrong.
@@ -162,6 +164,10 @@ In the second the handoff came sooner, so its load was a seventh less. Unit test
 |---|---|---|---|
 | No ages, and busy accounts weighed down | **62, and failed 4.1** | 36 | Five payments of light accounts |
 | Ages on a fixed scale | **64, and failed 4.1** | 28 | The busiest account's. No other waited over 48 s. |
+| Ages beside the oldest, as now; 22% steal, and the wallets were late too | **84, and failed 4.1** | 41 | Middling and light accounts' |
+
+So the order costs 26 to 43 s, where the shared ages once cost 7. The door's model showed a gain from each step, and these runs do not: it has one node, and no crash.
+**A fix to try** is to share the door's ages among configured peers, and keep them over a restart, as 419817b1 did.
 
 ## Tests
 

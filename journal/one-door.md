@@ -42,7 +42,7 @@ For the last, the model has 300 wallets that send again in order, at 1.5 times t
 | Ages beside the oldest, as now | 25 | 22 |
 
 Two wrong guesses cost time there. A quicker pace for a backlog's rest only moved the wait to others. And outliers of 70 s were two accounts that shared a slot, and wiped each other's age.
-Ages stay on one node, and a restart loses them. That is the price of deleting their gossip and their file: see [V13](bug-V13-full-mempools.md#with-one-door).
+Ages stay on one node, and a restart loses them. **That has opened [V13](bug-V13-full-mempools.md#with-one-door) again,** and is the price of deleting their gossip and their file.
 
 ## The roofline of a refusal
 

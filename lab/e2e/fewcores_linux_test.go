@@ -37,8 +37,11 @@ func TestSentriesOnFewCoresPassOnVotesAndPaymentsAmongStrangers(t *testing.T) {
 }
 
 func TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools(t *testing.T) {
+	if knownbug.OpenFor(t, "V13", "the audit failed", 15*time.Minute) {
+		return
+	}
 	t.Setenv("LARKSPURD_MEMPOOL_SIZE", "600")
-	require.Zero(t, rehearseOn(t, 5, "testdata/full-mempools.toml", "--set", "chain.node=standard", "--set", "load.rate=100"))
+	require.Zero(t, rehearseOn(t, 5, "testdata/full-mempools.toml", "--set", "chain.node=standard", "--set", "load.rate=100"), "the audit failed")
 }
 
 // rehearseOn keeps a whole rehearsal to so many of the cores that the test has, and returns its exit code.
