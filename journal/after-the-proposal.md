@@ -19,10 +19,14 @@ Even so, three programs that hardly differed gave 99, 85 and 85 µs. Small chang
 | 2 | 0.3.0 | 73 | 49 | 64 | 29 | 30 | 20 | 39 | 471 |
 | | **30d5da4d** | 75 | **19** | 60 | 30 | **20** | 20 | 31 | **384** |
 
-In the second pair those parts came to 231 µs and then 180. The later program spent about 20 more on touching memory ahead, in this first minute.
+In the second pair those parts came to 231 µs and then 180. The later program spent 25 more on touching memory ahead, in this first minute.
 0.3.0 paid for that within the other columns, so it may be all of the gain in execution and in the index. The whole node includes changes to admission and HTTP.
 
 **A varied load cost 1.31 times a plain one,** 550 µs against 420, side by side at 6ec49701 with a request for each payment. Of the 130, checkpoints were 45, the collector 36, execution 16 and writing trees 14.
+
+**Queries,** by `--queries --against` on 200,000 accounts at 2,000 a second, in one run: 25 kinds of 28 took 0.74 to 0.98 of 0.3.0's time. Two searches and `block_results` took 1.2 to 1.3, which we did not trace.
+That run's 11 s of load cost 373 µs a payment against 0.3.0's 315, one after the other. That was not traced either.
+An earlier run had no `--rate`, and so gave the later program blocks about three times as large. Whatever reads a block took up to 2.6 times as long.
 
 ## The roofline
 
