@@ -1,6 +1,6 @@
 # Internal review 31: the tests that changed with the door, the pipeline and the overlap
 
-A reader who wrote none of it compared the tests, scenarios, marks, audit and manual with those of 419817b1, on 10 January 2027. It was a reading of the diff. Only the tests named under "Not accepted" were run.
+A reader who wrote none of it compared the tests, scenarios, marks, audit and manual with those of 419817b1, on 10 January 2027. It was a reading of the diff. Only the tests that it added or changed, and Hermes's on a quick chain, were run.
 
 ## Not accepted, and mended
 
@@ -14,7 +14,7 @@ A reader who wrote none of it compared the tests, scenarios, marks, audit and ma
 
 ## Not accepted, and left
 
-- **[V13](bug-V13-full-mempools.md#with-one-door)'s slow test failed both of its first runs with the door,** at 62 and 64 s against 60. The test is unchanged. The ages that peers shared were deleted with their tests, and so was the promise that a refused transaction keeps its place at any node. It has no row, because only a run on the final code can say whether a mark would hold.
+- **[V13](bug-V13-full-mempools.md#with-one-door) is open again.** Its slow test failed all three runs with the door, at 62, 64 and 84 s against 60. Its limits are unchanged, and it now has a row and a mark. The ages that peers shared were deleted with their tests, and so was the promise that a refused transaction keeps its place at any node. Like K5's and K15's, the mark holds for any failure of the rehearsal, so it would hide a wrong answer too.
 - **The door's model of wallets that send again** was given a limit of 25 s, then 40, then 30, with a fixed seed for its hash, and quicker blocks in one case. It is a new test, and still fails without ages, but it does not show the order that V13's tests did.
 - **[S33](bug-S33-work-with-no-total.md)** has a test of each of its three bounds, and stays closed. Nobody has run the 40 clients again, or looked whether REST still answers 503 during large searches. Peers at private addresses have no total.
 
@@ -26,7 +26,9 @@ A reader who wrote none of it compared the tests, scenarios, marks, audit and ma
 - **V113** is closed by its unchanged test. **K5 and V106** keep their rows and marks. No existing scenario's file changed.
 - **The signing guard's tests** lost nothing, and its model now runs the draft too. Its page says more exactly which block ends a long absence, which G67's row covers.
 - **The wasmd tests' gossip timers** were shortened after a failure between two unmodified nodes, whose timers did not fit blocks of 300 ms. No deadline or assertion changed. The timers apply to our node in those tests too, so they no longer show it catching up with CometBFT's own.
-- **`TestHermesKeepsUpWithAQuickChain`** waits two minutes at its end, where it waited 30 s. The bug left 11 packets unsettled after 150 s, so it is still caught.
+- **`TestHermesKeepsUpWithAQuickChain`** waits two minutes at its end, where it waited 30 s. The bug left 11 packets unsettled after 150 s, so it is still caught. Three runs on crowded cores took 14 to 16 s, so the former limit is met too.
+- **The practice networks** vote for 30 s, and not 15 or 20, after the guides' test failed on a starved host. That test has no fault, and its assertions stand.
+- The planted false refusal moved with its code, and 6.5 must still catch it.
 - The pool's tests that went with skimming, runs, the warm stack and the pace, and the two tests in H8 that lost their timing.
 
 ## Changes that their authors had not listed
