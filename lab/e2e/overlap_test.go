@@ -8,7 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Two nodes of each kind. Three equal newcomers need the counterweight. At this trust level a starved old validator holds nothing up.
+// The relayer sleeps through L, which it might otherwise hit by luck. There are two nodes of each kind.
+// Three equal newcomers need the counterweight. At this trust level a starved old validator holds nothing up.
 func TestALinkWithNoCourierSkipsTheHandoffInAnOverlap(t *testing.T) {
 	t.Parallel()
 	r := rehearse(t, scenarioFile(t, `
@@ -17,7 +18,7 @@ func TestALinkWithNoCourierSkipsTheHandoffInAnOverlap(t *testing.T) {
 		plan = { route = ["list"], overlap = "1h" }
 		links = { chains = 1, trust_level = "1/3" }
 		couriers.count = 0
-		relayers = [{ count = 1, style = "skip" }]
+		relayers = [{ count = 1, style = "skip", links = 1, behind = 5 }]
 		load = { rate = 10, before = "3s", after = "10s" }`))
 	require.Zero(t, r.Exit)
 	require.Equal(t, "switched", r.Outcome)
