@@ -36,7 +36,7 @@ const (
 	Chunked      = "chunked.db" // the state, unless it is in stock IAVL
 	Snapshots    = "snapshots"
 	AcceptedTxs  = "accepted-txs"  // which versions 0.2.0 and 0.3.0 left
-	Ages         = "waiting-since" // which version 0.3.0 left
+	Ages         = "waiting-since" // of the accounts that an overloaded node has refused
 	SavedMempool = "saved-mempool" // from a clean stop until the next start has offered it
 	PendingTxs   = "pending-txs"   // version 0.1.0 left these two in its place
 	CarriedTxs   = "carried-txs"

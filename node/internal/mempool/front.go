@@ -3,6 +3,7 @@ package mempool
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"cosmossdk.io/log"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/mempool/door"
 	"example.org/changeover/node/internal/mempool/turns"
@@ -100,6 +102,7 @@ func New(config Config) (*Front, error) {
 		waiting, _ := f.Backend.Backlog()
 		return waiting
 	}, config.Fast)
+	f.door.Recall(f.agesPath(), time.Now())
 	if err := f.leftovers.open(config.Dir, config.Ledger); err != nil {
 		return nil, fmt.Errorf("read the transactions that an earlier version accepted: %w", err)
 	}
@@ -125,6 +128,7 @@ func (f *Front) Run(ctx context.Context) {
 	defer draining.Wait()
 	draining.Go(func() { f.drainLeftovers(ctx) })
 	draining.Go(func() { f.watchBlocks(ctx) })
+	draining.Go(func() { f.door.Keep(ctx, f.agesPath()) })
 	defer f.endRound()
 	defer f.part()
 	for parting := f.parted.Done(); ctx.Err() == nil; {
@@ -142,6 +146,8 @@ func (f *Front) Run(ctx context.Context) {
 		}
 	}
 }
+
+func (f *Front) agesPath() string { return filepath.Join(f.Dir, datadir.Ages) }
 
 // vouched is the last block whose state may be served. It has the time of the very last, which is no result of execution.
 func (f *Front) vouched() tip.Block {

@@ -32,6 +32,7 @@ type shares struct {
 	seed              uint64
 	clients, accounts tally
 	refusals          *[slots]refusal
+	latest            int64 // of those
 	// oldest is the greatest age that has lately been seen.
 	oldest time.Duration
 	faded  time.Time
@@ -81,6 +82,7 @@ func (s *shares) count(from fair.Client, txs cmttypes.Txs, now time.Time) {
 
 func (s *shares) noteRefusal(from fair.Client, txs cmttypes.Txs, now time.Time) {
 	client := s.keyOf(from)
+	s.latest = now.UnixNano()
 	for _, tx := range txs {
 		account, sequence := s.signerOf(client, tx)
 		s.refusalOf(account).note(account, sequence, s.paceOf(account), now)
