@@ -27,7 +27,7 @@ The overlap is added to a set on its way to CometBFT, and taken out of the votes
 With the old validators 100 ms away, 29 of the first 32 blocks' commits had all of them, and **the link stuck all the same.** For the newest block, `/commit` gives the precommits on which the node decided, and a distant seat's is never among those.
 Our nodes now add those that have come since, and wait up to half a second after the decision for seats that were in the commit before ([`CommitRoute`](../node/internal/rpc/commit.go)). The same scenario then crossed in 2.2 s. No block waits: the fast proposer's wait for late precommits leaves these seats out.
 
-A stock node has no such hook. By reading, a relayer that offers only its newest header sticks there if the old validators are all further away than the new quorum. That was not run, and the guide gives the way round.
+A stock node has no such hook. A relayer that offers only its newest header can stick there if the old validators are all further away than the new quorum. With all five 100 ms away, one link of three stuck, in one run at 20 payments a second. The guide gives the way round, which was not run.
 
 ## Measured
 
@@ -43,6 +43,7 @@ Single runs on three shared cores. "Enough" is the share of commits after L+2 wi
 | The same at 600 a second, which saturated the cores and failed the audit's 60 s | 1 of 1, after 56 s | 87 of 147 | 2% |
 
 **The stock runs failed the audit,** in 2.7 and 5.4: with no full node and no courier, every node had pruned L by the end. A third, with the full node that such a chain is told to keep, passed. At 50 payments a second, ten stock nodes saturated the three cores before the swap.
+With `chain.full_node = true`, and otherwise as written, it passed on 20 cores at 17% steal: all three links crossed, and no packet was refunded.
 
 In [`overlap.toml`](../lab/scenarios/overlap.toml) one old validator signed twice, and 5% of its stake was burnt. All were then killed. No gap between blocks in that run was over 0.99 s, and its slowest payment, at 1.57 s, came before the kill.
 [`overlaps.toml`](../lab/scenarios/overlaps.toml) passed four handoffs, through every source, each within the last one's overlap.

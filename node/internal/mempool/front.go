@@ -3,7 +3,6 @@ package mempool
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"cosmossdk.io/log"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/mempool/door"
 	"example.org/changeover/node/internal/mempool/turns"
@@ -128,7 +126,6 @@ func (f *Front) Run(ctx context.Context) {
 	defer draining.Wait()
 	draining.Go(func() { f.drainLeftovers(ctx) })
 	draining.Go(func() { f.watchBlocks(ctx) })
-	draining.Go(func() { f.door.Keep(ctx, f.agesPath()) })
 	defer f.endRound()
 	defer f.part()
 	for parting := f.parted.Done(); ctx.Err() == nil; {
@@ -146,8 +143,6 @@ func (f *Front) Run(ctx context.Context) {
 		}
 	}
 }
-
-func (f *Front) agesPath() string { return filepath.Join(f.Dir, datadir.Ages) }
 
 // vouched is the last block whose state may be served. It has the time of the very last, which is no result of execution.
 func (f *Front) vouched() tip.Block {

@@ -41,6 +41,7 @@ const (
 	SwarmPort         ID = 2
 	Pings             ID = 3
 	Outcomes          ID = 4
+	Ages              ID = 8
 	Pulses            ID = 12
 	greetings         ID = 13
 	bundles           ID = 14

@@ -1,6 +1,8 @@
 package door
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -55,11 +57,11 @@ func newShares() shares {
 func (s *shares) weight(from fair.Client, txs cmttypes.Txs, now time.Time) float64 {
 	client, sum := s.keyOf(from), 0.0
 	for _, tx := range txs {
-		account, sequence := s.signerOf(client, tx)
+		account, sequence := signerOf(from, tx)
 		age := min(mostOld, s.refusalOf(account).age(account, sequence, s.paceOf(account), now))
 		s.oldest = max(s.oldest, age, leastOld)
 		byAge := newcomer - (newcomer-veteran)*float64(age)/float64(s.oldest)
-		hogs := min(1, max(0, (s.accounts.share(account)-busyAccount)/(hog-busyAccount)))
+		hogs := min(1, max(0, (s.accounts.share(s.slotOf(account))-busyAccount)/(hog-busyAccount)))
 		sum += byAge + hogs*(1-byAge)
 	}
 	return s.clients.weight(client, len(txs)) * sum / float64(len(txs))
@@ -67,39 +69,39 @@ func (s *shares) weight(from fair.Client, txs cmttypes.Txs, now time.Time) float
 
 // paceOf is the interval at which an account's transactions have lately got in. A count stands for about leastTarget.
 func (s *shares) paceOf(account uint64) time.Duration {
-	return min(slowestPace, leastTarget/time.Duration(1+s.accounts.counts[account%slots]))
+	return min(slowestPace, leastTarget/time.Duration(1+s.accounts.counts[s.slotOf(account)]))
 }
 
 func (s *shares) count(from fair.Client, txs cmttypes.Txs, now time.Time) {
 	client := s.keyOf(from)
 	s.clients.add(client, float64(len(txs)))
 	for _, tx := range txs {
-		account, sequence := s.signerOf(client, tx)
-		s.accounts.add(account, 1)
+		account, sequence := signerOf(from, tx)
+		s.accounts.add(s.slotOf(account), 1)
 		s.refusalOf(account).noteEntry(account, sequence, now)
 	}
 }
 
 func (s *shares) noteRefusal(from fair.Client, txs cmttypes.Txs, now time.Time) {
-	client := s.keyOf(from)
-	s.latest = now.UnixNano()
+	s.latest = max(s.latest, now.UnixNano())
 	for _, tx := range txs {
-		account, sequence := s.signerOf(client, tx)
+		account, sequence := signerOf(from, tx)
 		s.refusalOf(account).note(account, sequence, s.paceOf(account), now)
 	}
 }
 
 // followsARefusal is true of a transaction that would only wait in vain for its predecessor.
 func (s *shares) followsARefusal(from fair.Client, tx cmttypes.Tx, now time.Time) bool {
-	account, sequence := s.signerOf(s.keyOf(from), tx)
+	account, sequence := signerOf(from, tx)
 	return s.refusalOf(account).precedes(account, sequence, now)
 }
 
 // refusalOf returns an account's record or, if it has none, the one that it would replace.
 func (s *shares) refusalOf(account uint64) (r *refusal) {
 	const ways = 4
+	slot := s.slotOf(account)
 	for i := range uint64(ways) {
-		switch next := &s.refusals[(account+i)%slots]; {
+		switch next := &s.refusals[(slot+i)%slots]; {
 		case next.account == account:
 			return next
 		case r == nil || next.latest < r.latest:
@@ -114,6 +116,13 @@ func (s *shares) keyOf(from fair.Client) uint64 {
 	return hash(s.seed, address[:])
 }
 
+// slotOf depends on the seed, so that nobody can choose an account's neighbours.
+func (s *shares) slotOf(account uint64) uint64 {
+	var encoded [8]byte
+	binary.BigEndian.PutUint64(encoded[:], account)
+	return hash(s.seed, encoded[:]) % slots
+}
+
 func hash(seed uint64, bytes []byte) uint64 {
 	var digest xxhash.Digest
 	digest.ResetWithSeed(seed)
@@ -122,7 +131,8 @@ func hash(seed uint64, bytes []byte) uint64 {
 }
 
 // signerOf reads the first signer's key and sequence. All of a client's that name no key count as one account, with no sequence.
-func (s *shares) signerOf(client uint64, tx cmttypes.Tx) (account, sequence uint64) {
+// The account's number is the same on every node, and nobody can make up a key that has another's.
+func signerOf(from fair.Client, tx cmttypes.Tx) (account, sequence uint64) {
 	const body, authInfo, signerInfo, publicKey, modeInfo, sequenceField = 1, 2, 1, 1, 2, 3
 	envelope := typed.Fields(tx)
 	envelope.Bytes(body)
@@ -132,7 +142,10 @@ func (s *shares) signerOf(client uint64, tx cmttypes.Tx) (account, sequence uint
 	if signer.Bytes(modeInfo); len(key) > 0 && len(signer) > 0 && signer[0] == sequenceField<<3 {
 		sequence, _ = protowire.ConsumeVarint(signer[1:])
 	}
-	return hash(client, key), sequence
+	var room [128]byte
+	address := netip.Prefix(from).Addr().As16()
+	sum := sha256.Sum256(append(append(room[:0], address[:]...), key...))
+	return binary.BigEndian.Uint64(sum[:]), sequence
 }
 
 func (s *shares) fade(now time.Time, halfLife time.Duration) {
