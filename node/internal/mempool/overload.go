@@ -16,12 +16,8 @@ import (
 	"example.org/changeover/node/internal/rpc"
 )
 
-const (
-	// roomPoll is how often the first in line looks whether a full backend has room.
-	roomPoll = 10 * time.Millisecond
-	// A transaction that fails after longWait was waiting for room or a predecessor, and will be sent again.
-	longWait = time.Second
-)
+// roomPoll is how often the first in line looks whether a full backend has room.
+const roomPoll = 10 * time.Millisecond
 
 var (
 	errOverloaded = fmt.Errorf("%w: the chain is overloaded", ErrFull)
@@ -73,9 +69,6 @@ func (b *broadcast) offer(ctx context.Context) error {
 	}
 	if err != nil && !errors.Is(err, ErrFull) {
 		fair.NoteJunk(b.From)
-	}
-	if err != nil && !isProtocol && time.Since(b.Since) > longWait {
-		b.door.WaitedInVain(b.From, b.Tx, b.Since)
 	}
 	if err == nil && cameEarly != nil && !*cameEarly && !isProtocol {
 		b.passage.ticket.Time(b.key)

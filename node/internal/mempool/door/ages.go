@@ -77,13 +77,7 @@ func (d *Door) learn(encoded []byte, skew int64, now time.Time) error {
 		if ours.account == r.Account {
 			sequence = max(sequence, ours.lowest.sequence)
 		}
-		age := theirs.age(r.Account, sequence, pace, now)
-		if refused := time.Unix(0, theirs.latest); age > leastOld && now.Sub(refused) < overloadLasts { // so this door gives way too
-			if d.shares.oldest = max(d.shares.oldest, min(age, mostOld)); refused.After(d.refused) {
-				d.refused = refused
-			}
-		}
-		if age > ours.age(r.Account, sequence, pace, now)+worthLearning {
+		if theirs.age(r.Account, sequence, pace, now) > ours.age(r.Account, sequence, pace, now)+worthLearning {
 			*ours, d.shares.latest = theirs, max(d.shares.latest, theirs.latest)
 		}
 	}

@@ -74,8 +74,7 @@ func (d *Door) Enter(from fair.Client, txs cmttypes.Txs, now time.Time) (_ Ticke
 			d.shares.noteRefusal(from, txs, now)
 			return Ticket{}, false
 		}
-		weight := d.shares.weight(from, txs, now)
-		longest -= time.Duration(weight*float64(leeway) + d.shares.givesWay(weight)*float64(d.gauge.target))
+		longest -= time.Duration(d.shares.weight(from, txs, now) * float64(leeway))
 	}
 	isTrial := wait >= longest && d.gauge.wantsTrial(now) && now.After(d.nextTrial)
 	if isTrial {
@@ -92,13 +91,6 @@ func (d *Door) Enter(from fair.Client, txs cmttypes.Txs, now time.Time) (_ Ticke
 	d.queue += len(txs)
 	d.unfiled.Add(int64(len(txs)))
 	return ticket, true
-}
-
-// WaitedInVain dates a transaction that was let in, and then found no room or no predecessor, from when it came.
-func (d *Door) WaitedInVain(from fair.Client, tx cmttypes.Tx, came time.Time) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.shares.noteRefusal(from, cmttypes.Txs{tx}, came)
 }
 
 func (d *Door) look(now time.Time) {

@@ -25,8 +25,6 @@ const (
 	newcomer, veteran = 0.86, 0.3
 	// The oldest counts as no younger and no older than these.
 	leastOld, mostOld = 5 * time.Second, time.Minute
-	// As the oldest grows from leastOld to pressingOld, the heaviest weight comes to lose mostGiven of the target as well.
-	pressingOld, mostGiven = 20 * time.Second, 0.75
 )
 
 // shares are what each address, and each account at that address, has lately had. Whoever has had less may join a longer queue.
@@ -67,13 +65,6 @@ func (s *shares) weight(from fair.Client, txs cmttypes.Txs, now time.Time) float
 		sum += byAge + hogs*(1-byAge)
 	}
 	return s.clients.weight(client, len(txs)) * sum / float64(len(txs))
-}
-
-// givesWay is the part of the target that a weight leaves to older transactions. Nodes judge the same queue differently,
-// so without it the one that is most lenient would fill the queue with new ones, while another went on refusing the oldest.
-func (s *shares) givesWay(weight float64) float64 {
-	pressure := min(1, max(0, float64(s.oldest-leastOld)/float64(pressingOld-leastOld)))
-	return mostGiven * pressure * max(0, weight-veteran) / (1 - veteran)
 }
 
 // paceOf is the interval at which an account's transactions have lately got in. A count stands for about leastTarget.
