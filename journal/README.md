@@ -538,7 +538,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V10. A delay that never varied was taken for a clock that is ahead](bug-V10-steady-delay.md)
 - [V11. A slow clock hides a steady delay (fixed but for a limit)](bug-V11-slow-clock-and-delay.md)
 - [V12. A block was overdue by the node's own setting, and not by the chain's pace](bug-V12-the-nodes-own-pause.md)
-- [V13. Payments wait over 60 s behind full mempools, on standard nodes (open)](bug-V13-full-mempools.md)
+- [V13. Payments wait over 60 s behind full mempools, on standard nodes](bug-V13-full-mempools.md)
 - [V14. A search by hash is empty between a commit and its indexing](bug-V14-empty-before-the-index.md)
 - [V15. Nodes that were each other's servers kept a lead that was gone](bug-V15-each-others-time.md)
 - [N3. Any peer could tell which node is a validator's](bug-N3-distances.md)

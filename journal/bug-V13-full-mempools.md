@@ -1,6 +1,6 @@
-# V13. Payments wait over 60 s behind full mempools, on standard nodes (open)
+# V13. Payments wait over 60 s behind full mempools, on standard nodes
 
-**Open again** since [one door](#with-one-door) replaced the shared ages. Its test has failed in all three runs with that, and is marked.
+**Fixed, narrowly:** its last four runs took 55 to 57 s of the 60. [One door](#with-one-door) had opened it again.
 
 **How it showed.** [The check from outside](internal-review-13.md) ran `full-mempools.toml`, whose bursts outrun its 80 KB blocks while nodes fail. The slowest payment waited 100 to 108 s at c0eb883,
 and 44 to 53 s at cd80966. No payment was lost, and no answer was wrong.
@@ -167,7 +167,18 @@ In the second the handoff came sooner, so its load was a seventh less. Unit test
 | Ages beside the oldest, as now; 22% steal, and the wallets were late too | **84, and failed 4.1** | 41 | Middling and light accounts' |
 
 So the order costs 26 to 43 s, where the shared ages once cost 7. The door's model showed a gain from each step, and these runs do not: it has one node, and no crash.
-**A fix to try** is to share the door's ages among configured peers, and keep them over a restart, as 419817b1 did.
+
+The door's ages are now saved each second, and told to configured peers. These ran side by side, on five cores each:
+
+| | Slowest, s | Steal |
+|---|---|---|
+| 419817b1, before the door | 48, and passed | 6% |
+| The ages are saved, and not told | **64 and 90, and failed** | 10%, 5% |
+| **Saved and told, as now** | 56 and 57, and passed | 11% |
+| And new transactions give way to the oldest that any peer refuses, and a wait in vain counts as age. The commit before its revert has this. | 55 and 56, and passed | 9% |
+
+The first guess was that the crash mattered most, so that saving would do. The record of a failed run showed a wallet refused 80 times by one node, while the others let newer payments in: nodes judge the same queue differently.
+The last row was built for that. It gained nothing that two runs can show, so it was taken out. The door is still about 8 s worse here than the line that it replaced.
 
 ## Tests
 

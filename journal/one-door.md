@@ -17,7 +17,7 @@ We wanted, at twice and ten times the capacity: 85% of it committed, 5 s for wha
 | What gathers while no block comes is excused | Below capacity, nothing should be refused for a fault or a handoff | Not under a long queue, since a slow block looks the same |
 | Tables of a fixed size, with no entry to release | Memory does not grow with clients or accounts | |
 
-`lag.go`, `pace.go`, the old door, and the ages' gossip and file are deleted. 419817b1 has them. A line for room is left, in the front end, for a mempool that reaches its `size` first.
+`lag.go`, `pace.go`, and the old door are deleted. 419817b1 has them. A line for room is left, in the front end, for a mempool that reaches its `size` first.
 
 **Blocks come first** in three ways. The queue is bounded. A proposal holds what the node has lately run in a block's time. And while consensus waits for the application, wallets' checks get half of the cores. The last two came in with other changes, so **their own gains were not measured.**
 
@@ -42,7 +42,7 @@ For the last, the model has 300 wallets that send again in order, at 1.5 times t
 | Ages beside the oldest, as now | 25 | 22 |
 
 Two wrong guesses cost time there. A quicker pace for a backlog's rest only moved the wait to others. And outliers of 70 s were two accounts that shared a slot, and wiped each other's age.
-Ages stay on one node, and a restart loses them. **That has opened [V13](bug-V13-full-mempools.md#with-one-door) again,** and is the price of deleting their gossip and their file.
+At first ages stayed on one node, and a restart lost them. That opened [V13](bug-V13-full-mempools.md#with-one-door) again, so they are saved and told to peers once more.
 
 ## The roofline of a refusal
 

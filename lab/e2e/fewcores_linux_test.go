@@ -37,9 +37,6 @@ func TestSentriesOnFewCoresPassOnVotesAndPaymentsAmongStrangers(t *testing.T) {
 }
 
 func TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools(t *testing.T) {
-	if knownbug.OpenFor(t, "V13", "the audit failed", 15*time.Minute) {
-		return
-	}
 	t.Setenv("LARKSPURD_MEMPOOL_SIZE", "600")
 	require.Zero(t, rehearseOn(t, 5, "testdata/full-mempools.toml", "--set", "chain.node=standard", "--set", "load.rate=100"), "the audit failed")
 }
