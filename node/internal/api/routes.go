@@ -18,6 +18,8 @@ import (
 // Routes are CometBFT's own behind the gate, with what the extensions add.
 func (a *API) Routes() rpc.Routes {
 	env := a.environment()
+	blocks := &largeBlocks{Blocks: env.BlockStore}
+	env.BlockStore = blocks
 	// CometBFT's handler drops the call's context, without which one that is held would keep its turn.
 	query := func(call *rpctypes.Context, path string, data cmtbytes.HexBytes, height int64, prove bool) (*coretypes.ResultABCIQuery, error) {
 		res, err := env.ProxyAppQuery.Query(call.Context(), &abci.RequestQuery{Path: path, Data: data, Height: height, Prove: prove})
@@ -36,8 +38,10 @@ func (a *API) Routes() rpc.Routes {
 	routes.Stock["block"], routes.Stock["block_results"] = rpc.BlockRoute(env, env.Block), rpc.BlockRoute(env, env.BlockResults)
 	routes.Stock["blockchain"], routes.Stock["validators"] = rpc.BlockchainRoute(env, env.BlockchainInfo), rpc.ValidatorsRoute(env)
 	routes.Stock["consensus_params"] = rpcserver.NewRPCFunc(a.consensusParams, "height", rpcserver.Cacheable("height"))
+	tx := blocks.txRoute(env)
+	routes.Stock["tx"] = rpcserver.NewRPCFunc(tx, "hash,prove", rpcserver.Cacheable())
 	// The lookups answer a lone call sooner. Any other, such as one in a batch, still goes to the same handler in the routes.
-	routes.Lookups = &rpc.Lookups{ABCIQuery: query, Tx: env.Tx, Block: rpc.OnceStored(env, env.Block)}
+	routes.Lookups = &rpc.Lookups{ABCIQuery: query, Tx: tx, Block: rpc.OnceStored(env, env.Block)}
 	routes.Shortcuts = []rpc.Shortcut{routes.Lookups.Answer, a.holdBlockResults}
 	for _, extension := range a.extensions {
 		if extension.Routes != nil {
