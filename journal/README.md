@@ -364,6 +364,7 @@ The bugs that are open are under [known issues](../README.md#known-issues), each
 - [Internal review 31: the tests that changed with the door, the pipeline and the overlap](internal-review-31.md)
 - [H8. Three checks that failed a correct product on a starved host](bug-H8-three-checks-on-a-starved-host.md)
 - [Checking a state that is too large to replay](a-sample-of-the-state.md)
+- [Headroom: the timings after the pipeline and the door](headroom.md)
 - [V179. A large block's lookups starved the node](bug-V179-a-blocks-lookups.md)
 
 ## Bugs

@@ -10,4 +10,6 @@ To let a home with the holder's p2p key pass for the holder was weighed. It woul
 **What changed.** The way out is now [one command](no-standby-with-a-local-key.md), which the node's last words name. Unlike the override it keeps the rules for lost sign state. The price is that such a validator needs it on a moving chain too, where it used to take over by itself.
 A validator on a remote signer needs neither, since its signer shows whose it is.
 
+The review's script now fails in its set-up, where it asks the returned node for its height. That fits a node that has stopped to ask for `take-key`; its log was not read.
+
 **Tests.** `TestAValidatorOnANewDiskEndsAStallByItself` is marked. `TestAValidatorOnANewDiskEndsAStallOnceItTakesItsKey` and `TestASecondHomeSignsNothingInAStallUntilItTakesTheKey` are of the way out. A rehearsal's `wipe` with `whole = true` loses a home, and runs the command, as in `TestAValidatorThatTakesItsKeyOnANewDiskEndsAStall`.

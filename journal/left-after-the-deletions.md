@@ -11,7 +11,9 @@ This lists, as of 10 January 2027, what the work since 0.3.0 left undone or untr
 | The four promises on stock nodes | M110 breaks one. Behind [one stuck endpoint](bug-C91-one-stuck-endpoint.md) packets still wait, though the courier now says so. |
 | A stock handoff costs one block at most | [Met](stock-start.md#rehearsals) by `demo.toml`, and by small forms of a mixed set and of `there-and-back.toml`. `attrition.toml` and `late-links.toml` have run only on too few cores, and missed it. |
 | Wallets show the true yield | They can ask for it. [An unmodified one](stale-proposals.md) still shows too much. |
-| No slower than 0.3.0 | [Not shown.](where-the-time-goes.md) The host withheld more from the new code's runs, and nothing after 9cabf143 was timed. |
+| Half the CPU, the standard node at 2,500 a second, and the bounds under overload | [Missed](headroom.md#what-stands-in-the-way) |
+| An overlap works on every kind of node, 100 ms away | [Not on stock nodes.](overlap.md#the-newest-commit-lacks-distant-votes) The slowest payment with 80 beside 180 has not been measured. |
+| A newcomer adopts the module in wasmd by the guide | Not tried |
 
 ## Stock nodes
 
@@ -30,6 +32,11 @@ This lists, as of 10 January 2027, what the work since 0.3.0 left undone or untr
 
 ## Nodes
 
+- A standard node twice said `no room` under a light load, in the moment in which it became ready after a state sync. [The cause was not found.](internal-review-30.md) Its pool counts what peers have offered and it has not yet looked at, which may be it.
+- Two kinds of search and `block_results` took 1.2 to 1.3 times 0.3.0's time [in one run](after-the-proposal.md), and that was not traced.
+- S33 is closed on unit tests. Its 40 clients were not run again.
+- The marks of K5 and K15 accept any failure of their rehearsals, so they would hide a wrong answer.
+- Generating a state takes about 17 core-seconds a GB, and its profile is flat: zstd 24%, making the records 18%, reading chunks back 17%. To get a large run's start under three minutes, start the old validators' machines first.
 - [N5's remainder](what-no-node-can-do.md) is unavoidable only once five-ninths of the power has left. Shedding only what the quorum lacks would close the rest, and leave no slack for a crash.
 - `take-key` beside a holder that runs, partitioned, in a stall can double-sign, and has no test.
 - The audit's check 6.6 does not require the block to come before code 0. [The independent check](internal-review-29.md) did.

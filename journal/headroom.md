@@ -1,0 +1,81 @@
+# Headroom: the timings after the pipeline and the door
+
+The aims were half of 0.3.0's CPU for a payment, a varied load at little more than the plain one, and no collapse under overload.
+The changes have their own entries, with what each gained alone: [admission](one-pipeline.md), [the door](one-door.md), [the wire](on-the-wire.md), [after the proposal](after-the-proposal.md) and [the path](a-shorter-path.md).
+This has the runs of them together, on a machine of 32 AMD EPYC cores that ran nothing else, in turn with the older version. Every run is listed. **They are of different commits,** since the work went on meanwhile.
+
+## `surge.toml` with a varied load
+
+`changeover rehearse lab/scenarios/surge.toml --set load.varied=true --replay never`. 0.3.0's lab has no such load, so the older version is 419817b1. The host withheld under 0.5%. Every audit passed, and no payment was refused.
+
+| Version | The chain's own slowest: before, syncing, switch, after | Slowest of all | µs a payment | The machine was busy |
+|---|---|---|---|---|
+| 419817b1 | 1.4, 24.5, **32.8**, 9.5 | 32.8 | 779 | 70% |
+| bf8d91c6 | 0.9, 1.1, **1.4**, 1.1 | 3.4 | 462 | 45% |
+| 419817b1 | 1.1, 7.8, **12.9**, 3.8 | 12.9 | 674 | 60% |
+| bf8d91c6 | 0.8, 0.9, **1.7**, 1.1 | 2.9 | 462 | 45% |
+| 419817b1 | 1.3, 7.3, **17.7**, 10.7 | 17.7 | 737 | 64% |
+| bf8d91c6 | 0.8, **1.5**, 1.3, 1.2 | 2.9 | 456 | 45% |
+
+The slowest of all is a transfer on a linked, stock chain. The new lab asks less of those chains than the old, which is no gain of the nodes'.
+
+Where bf8d91c6's payments waited, in ms, in its three runs. The least that a typical one could take is 200, and [the slowest 270](where-the-time-goes.md#beside-the-limit).
+
+| Stage | Typical | The slowest 1% | The slowest |
+|---|---|---|---|
+| In the wallet | 2 / 2 / 2 | 2 / 2 / 2 | 1 / 2 / 4 |
+| Wallet to node | 0 / 0 / 1 | 2 / 2 / 2 | **811 / 916** / 371 |
+| Admission | 0 / 0 / 0 | 0 / 1 / 0 | 0 / 0 / 0 |
+| Gossip | 47 / 50 / 48 | 62 / 60 / 61 | 0 / 0 / 67 |
+| Wait for a proposal | **145 / 146 / 147** | **433 / 414 / 430** | 144 / 447 / **505** |
+| Propagation | 76 / 76 / 77 | 83 / 93 / 91 | 138 / 63 / 87 |
+| Prevote | 85 / 84 / 87 | 132 / 138 / 125 | 61 / 137 / 83 |
+| Precommit | 58 / 58 / 58 | 64 / 70 / 66 | 121 / 51 / 58 |
+| Execution, beyond the votes | 19 / 20 / 21 | 36 / 34 / 62 | 20 / 19 / 48 |
+| Vouching | 6 / 7 / 7 | 62 / 68 / 53 | 3 / 1 / 117 |
+| Answer | 72 / 72 / 72 | 96 / 87 / 110 | 66 / 68 / 132 |
+| **All** | **511 / 515 / 520** | **975 / 968 / 1,004** | **1,366 / 1,704 / 1,470** |
+
+In 419817b1 the slowest 1% spent 7.5 to 27 s in the wallet, on the way in and in admission. That is gone. The very slowest still spends most of a second reaching a node, which is [probably the lab's wallet](a-shorter-path.md) keeping to one that has left.
+
+## Two cores, and the standard node
+
+These ran at the same time on separate cores, with 1cd40c69 as the new version. That has the pipeline and the first door, and few of the later changes to the store and the standard node.
+
+The first is `bench-payments --accounts 200000 --gb 0.1 --seed 5 --cores 2 --batch 1 --others 0.03 --config consensus.timeout_commit=400ms --rate 1500 --peak 3000 --payments 210000`.
+The second is `default-rate.toml` with `--set load.rate=2500`, on 16 cores.
+
+| Version | Steal, CPU s | Two cores: slowest, s | µs | Refusals | Standard: slowest, s | µs | Refused | Audit |
+|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 5 | 11.2 | 471 | 1,082 | 40.3 | 940 | 59,972 | Failed: 2,392 packets were refunded |
+| 1cd40c69 | 6 | **0.60** | 281 | 0 | 9.3 | 775 | 13,672 | Passed |
+| 0.3.0 | 6 | 1.99 | 364 | 0 | 8.7 | 801 | 184 | Passed |
+| 1cd40c69 | 0 | **0.44** | 288 | 0 | 3.8 | 666 | 1 | Passed |
+| 0.3.0 | 39 | 1.22 | 347 | 0 | 4.0 | 768 | 0 | Passed |
+| 1cd40c69 | 167 | **0.52** | 282 | 0 | 38.4 | 871 | 80,793 | Passed |
+
+**Two cores meet the aim of 2 s. The standard node misses 3 s.** At 2,500 a second it is at the edge of its capacity with two cores busy, since the application's lock is the limit. A typical payment waited 775 ms for execution alone in its best run.
+The 38 s was the first door starving busy accounts, which [has been changed](one-door.md) and not timed again.
+
+## Overload
+
+`overload.toml` at bf8d91c6, one run each, with no steal. Nodes have two cores. The handoff came during each overload, and no packet was refunded. No older version ran beside these.
+
+| Node | Offered, times the capacity | Committed | Admitted: 99%, slowest, s | Refusal: 99%, slowest, s | Normal after, s | Most memory |
+|---|---|---|---|---|---|---|
+| Fast | 2.0 of 11,069 | **87%** | 5.1, 5.6 | 0.19, **0.33** | **1.1** | 4.9 GB |
+| Fast | 3.4 of 9,972, where 10 was meant, so its audit failed | **88%** | 5.6, 6.3 | 2.0, 2.3 | **1.8** | 4.6 GB |
+| Standard | 9.6 of 3,312 | 66% | 6.1, 6.3 | 2.5, 2.7 | **2.4** | 3.0 GB |
+| Needed | | 85% | 5 | 1 | 10 | |
+
+The standard node at twice its capacity was not run here. Memory was level in the last third of each run, which is no soak.
+
+## What stands in the way
+
+- **CPU.** It is spread over many parts. The trees wait for memory in some thirty places, and each wallet's request costs its system calls.
+- **The standard node's lock,** under which a payment is checked, checked again and executed. [Five designs](one-pipeline.md) are weighed, and none is built.
+- **The admitted wait under overload.** The door holds its queue at 2 to 3.5 s, and in the smaller runs the handoff or a joiner then slowed the blocks under what it had let in.
+- **Refusals at ten times the capacity** cost more than the payments, [by their roofline](one-door.md#the-roofline-of-a-refusal).
+- **Linked chains' nodes** have one thread each in the lab, and are near its limit at the peaks.
+
+`surge.toml` on 20 cores and the soak of an hour have not been run.
