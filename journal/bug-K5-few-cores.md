@@ -41,3 +41,10 @@ A payment costs as much CPU as before, so the load is still more than five cores
 [The door](one-door.md) now refuses the excess at once, never refuses a relay, and bounds blocks by their time to run. That answers the third cause. It makes no capacity: wallets that send again still wait for as long as the backlog lasts. **The test has not been run with it,** so the row stays.
 
 At 832b862c the scenario passed its one run on 5 cores, so the mark failed `make links`. Whether the code or a faster machine did that was not found out. On 3 cores that other work shared, payments waited over ten minutes, and the run was stopped. The row and the test stay as they were.
+
+## Beside a fast proposer
+
+[The check of promises](internal-review-30.md#the-repeat) flooded nodes of one core, with a fast node as the old set. A standard joiner took about 7,000 payments, while it fell further and further behind the blocks that it had to execute.
+It held those calls for 20 to 60 s, until their clients gave up. The payment that was traced was in no block until it was sent to another node. A proposer sizes a block by its own time to run it, which does not help a slower node.
+
+**A fix to try.** A standard node outwaits its lag, so that a wallet outlasts a brief partition. One that is behind while blocks still reach it could send its clients elsewhere at once, as a fast node does. Why it did not pass those payments on was not traced.

@@ -55,3 +55,9 @@ Both failed runs wrongly, and were mended. No second reader has checked these ch
 
 Stock nodes; handoffs to a hub or a followed chain; ordered channels and IBC v2; light clients across an overlap, and its pay, punishment and end; shedding; remote signers; dishonest validators; pruning and replay; the EVM; large states and sets.
 No disk lost unsynced writes, and the homes were in memory, so **the order of the signer's syncs is untested:** `kill -9` leaves the page cache whole. The door's aim of a 2 s wait was not judged: in the floods the median was 2.2 to 4.7 s, with resending.
+
+## The repeat
+
+All six scenes ran again at 848cb904, with fresh seeds and 10 to 31% steal, after [the lookups were mended](bug-V179-a-blocks-lookups.md). **It did not pass.** Five scenes held, the lookups among them, and the false refusal did not recur. No fork, loss or wrong answer was found.
+
+In the flood, 4,587 payments waited over 60 s. The one that was traced took 79 s. That is [K5](bug-K5-few-cores.md#beside-a-fast-proposer): a standard node of one core fell behind a fast proposer, and held its clients' calls until they gave up. The chain did not stall, and every node caught up.
