@@ -4,6 +4,34 @@ The aims were half of 0.3.0's CPU for a payment, a varied load at little more th
 The changes have their own entries, with what each gained alone: [admission](one-pipeline.md), [the door](one-door.md), [the wire](on-the-wire.md), [after the proposal](after-the-proposal.md) and [the path](a-shorter-path.md).
 This has the runs of them together, on a machine of 32 AMD EPYC cores that ran nothing else, in turn with the older version. Every run is listed. **They are of different commits,** since the work went on meanwhile.
 
+## `surge.toml`
+
+`changeover rehearse lab/scenarios/surge.toml --replay never`, each version under its own lab. This is 4 validators handing over to 4 on one machine, and not the full size. Every audit passed, and no payment was refused.
+
+| Version | Steal, CPU s | Slowest: before, syncing, switch, after | The same, of the chain's own | µs a payment |
+|---|---|---|---|---|
+| 0.3.0 | 70 | 2.2, **4.1**, 4.0, 1.9 | | 565 |
+| 99527130 | 8 | 1.6, 1.2, 1.6, **2.8** | 0.6, 0.6, **1.6**, 1.3 | 360 |
+| 0.3.0 | 4 | 2.4, 1.6, 2.5, **2.5** | | 499 |
+| 99527130 | 14 | 1.7, **2.1**, 1.8, 1.7 | 0.7, **2.1**, 1.6, 1.5 | 366 |
+| 0.3.0 | 107 | 2.5, 2.3, 2.9, **3.1** | | 553 |
+| 99527130 | 13 | 1.6, **3.1**, 1.9, 2.1 | 0.7, **3.1**, 1.9, 1.2 | 371 |
+
+**A payment costs 0.66 of 0.3.0's by the medians, and 0.73 of its one quiet run. Half was needed.** The floor is 65 µs. The slowest wait is within 0.3.0's range, so no gain is shown there. It met the needed 3 s in two runs of three, and the chain's own 2 s in one.
+
+| 99527130's three runs | |
+|---|---|
+| A payment: typical; the slowest 1%, ms | 512 / 497 / 528; 996 / 1,470 / 2,415 |
+| Of the slowest 1%, the wait for a proposal | 448 / 709 / **1,302** |
+| Joiners had their state: half; the last, s from the plan | 37 / 36 / 44; 38 / 43 / 47. The limit with the cap on uploads is 17. |
+| They were ready: half; the last | 39 / 37 / 46; 41 / 45 / 50 |
+| A validator: computing, in the kernel, wanting a core, on disk, waiting | 52%, 9%, 21%, 1 to 2%, 16 to 18% |
+| A joiner | 37 to 41%, 10 to 22%, 15 to 17%, 1 to 7%, 25 to 32% |
+
+In the two slower runs the slowest payment came while the joiners synced, and waited 1.4 and 2.1 s for a proposal. **Why was not traced.** An old validator leaves in that stage, and proposals are now bounded by their time to run, so those are the first places to look.
+
+On 20 cores of another machine, at 59dbf220 and 2% steal, one run's slowest took 3.3 s, and the chain's own 1.9 s, at 431 µs. That meets the needed 5 s.
+
 ## `surge.toml` with a varied load
 
 `changeover rehearse lab/scenarios/surge.toml --set load.varied=true --replay never`. 0.3.0's lab has no such load, so the older version is 419817b1. The host withheld under 0.5%. Every audit passed, and no payment was refused.
@@ -17,6 +45,7 @@ This has the runs of them together, on a machine of 32 AMD EPYC cores that ran n
 | 419817b1 | 1.3, 7.3, **17.7**, 10.7 | 17.7 | 737 | 64% |
 | bf8d91c6 | 0.8, **1.5**, 1.3, 1.2 | 2.9 | 456 | 45% |
 
+That is 1.26 times the plain load's CPU, where 1.25 was needed, though the two are of different commits and machines.
 The slowest of all is a transfer on a linked, stock chain. The new lab asks less of those chains than the old, which is no gain of the nodes'.
 
 Where bf8d91c6's payments waited, in ms, in its three runs. The least that a typical one could take is 200, and [the slowest 270](where-the-time-goes.md#beside-the-limit).
@@ -55,7 +84,8 @@ The second is `default-rate.toml` with `--set load.rate=2500`, on 16 cores.
 | 1cd40c69 | 167 | **0.52** | 282 | 0 | 38.4 | 871 | 80,793 | Passed |
 
 **Two cores meet the aim of 2 s. The standard node misses 3 s.** At 2,500 a second it is at the edge of its capacity with two cores busy, since the application's lock is the limit. A typical payment waited 775 ms for execution alone in its best run.
-The 38 s was the first door starving busy accounts, which [has been changed](one-door.md) and not timed again.
+The 38 s was the first door starving busy accounts, which [has been changed](one-door.md).
+One later run, of 59dbf220, met a host that withheld 36% of the CPU. The load was then far above the capacity: 279,716 of 373,989 payments were refused at first, **the slowest waited 167 s, and the audit failed.** That is [K5](bug-K5-few-cores.md). 507 failed in their blocks, for a cause that was not read.
 
 ## Overload
 
@@ -68,7 +98,7 @@ The 38 s was the first door starving busy accounts, which [has been changed](one
 | Standard | 9.6 of 3,312 | 66% | 6.1, 6.3 | 2.5, 2.7 | **2.4** | 3.0 GB |
 | Needed | | 85% | 5 | 1 | 10 | |
 
-The standard node at twice its capacity was not run here. Memory was level in the last third of each run, which is no soak.
+On the crowded host, at 27% steal, standard nodes of 59dbf220 at twice a capacity of 1,691 committed 86%. A refusal took 0.21 s at most, but what they admitted waited up to 14.7 s. Memory was level in the last third of each run, which is no soak.
 
 ## What stands in the way
 
@@ -78,4 +108,4 @@ The standard node at twice its capacity was not run here. Memory was level in th
 - **Refusals at ten times the capacity** cost more than the payments, [by their roofline](one-door.md#the-roofline-of-a-refusal).
 - **Linked chains' nodes** have one thread each in the lab, and are near its limit at the peaks.
 
-`surge.toml` on 20 cores and the soak of an hour have not been run.
+The soak of an hour has not been run.
