@@ -31,3 +31,5 @@ A standard node remembers a signature's digest for each of the last 100,000 tran
 
 **Still open.** A copy can add a public key that its original left out, for which the SDK's own decorator reads the account again. It can also differ in what amino JSON rewrites, such as white space in a contract's JSON, which the contract then pays to parse, or zeros before a decimal. Only the first was run.
 No count of bytes reaches gas that the chain's own code uses. To refuse such forms would refuse honest wallets, and to leave the sequence unused after a failure for gas would let anyone run messages for nothing. `TestACopyThatAddsTheKeyCostsNoMoreGas` is marked.
+
+**With `TxRules`,** which a chain may now choose, it happens only if the original omits its key, or has a decimal or a contract's JSON.

@@ -35,3 +35,5 @@ Found by the internal test of transactions, January 2027 (transactions/known-V26
 **Cost.** A proposer walks the fields of each transaction's body. A lookup of such an Ethereum failure gives an error for good.
 
 **Still open.** An unmodified or dishonest proposer can still run a transaction out of turn, and an Ethereum one can fail in its turn and keep its nonce. `block_results` then shows the code, since the next header has its hash. To reject such blocks would split our validators from unmodified ones, and to use up the sequence would let a proposer erase any transaction. `TestBlockResultsHaveNoCodeForBytesThatRunLater` is marked.
+
+**With `TxRules`,** which a chain may now choose, it happens only after an unmodified or dishonest proposer, or on an EVM.

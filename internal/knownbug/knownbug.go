@@ -25,8 +25,8 @@ const (
 	usualLimit = 3 * time.Minute
 )
 
-// Open says that the test shows the bug that the README's known issues list under this id, by a failure whose output matches a
-// regular expression. It comes first in the test:
+// Open says that the test shows the bug that README.md or docs/known-issues.md lists under this id, by a failure whose output
+// matches a regular expression. It comes first in the test:
 //
 //	if knownbug.Open(t, "G7", "the payment was lost") {
 //		return
@@ -63,7 +63,7 @@ func judge(output []byte, ended error, failure *regexp.Regexp) error {
 	case failure.MatchString(""):
 		return errors.New("the mark would hold for any failure")
 	case ended == nil:
-		return errors.New("the test passed: if the bug is fixed, remove the mark, and its line in the README")
+		return errors.New("the test passed: if the bug is fixed, remove the mark, and its row in README.md or docs/known-issues.md")
 	case !errors.As(ended, new(*exec.ExitError)):
 		return fmt.Errorf("the test did not run to its end: %w", ended)
 	case !failure.Match(output):
