@@ -8,7 +8,6 @@ import (
 
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 
-	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/internal/jsonrpc"
 )
@@ -33,8 +32,8 @@ func isClosed(c <-chan struct{}) bool {
 	}
 }
 
-// broadcast starts a request, and records what comes of each payment. If one does not get through, it rings failed, which may be nil.
-func (c *chain) broadcast(node string, batch []*payment, hasty bool, failed chan<- struct{}) *flight {
+// broadcast starts a request, and records what comes of each payment. If one does not get through, it calls failed.
+func (c *chain) broadcast(node string, batch []*payment, hasty bool, failed func(*flight)) *flight {
 	f, via, started := &flight{node: node, batch: batch, landed: make(chan struct{})}, c.roads.to(node), time.Now()
 	c.flying.Add(1)
 	fly := func(over *connection, waited bool) {
@@ -56,7 +55,7 @@ func (c *chain) broadcast(node string, batch []*payment, hasty bool, failed chan
 		}
 		f.replies = c.hear(node, sent, signings, replies, err)
 		if close(f.landed); slices.ContainsFunc(f.replies, func(r record.Reply) bool { return !gotThrough(r) }) {
-			wait.Ring(failed)
+			failed(f)
 		}
 	}
 	if via == nil {

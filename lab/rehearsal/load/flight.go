@@ -1,8 +1,10 @@
 package load
 
 import (
+	"slices"
 	"time"
 
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/audit/record"
 )
 
@@ -61,13 +63,26 @@ func (s *stream) send(count int, hasty bool) *flight {
 			p.late.Add(int64(min(now.Sub(p.offered), now.Sub(s.hindered))))
 		}
 	}
-	f := s.chain.broadcast(s.node, batch, hasty, s.wake)
+	f := s.chain.broadcast(s.node, batch, hasty, s.noteFailure)
 	s.flights, s.held = append(s.flights, f), s.held+count
 	return f
 }
 
+// noteFailure is called on the flight's own goroutine.
+func (s *stream) noteFailure(f *flight) {
+	if !f.abandoned.Load() && slices.Contains(f.replies, record.NoReply) {
+		s.unanswered.Store(f)
+	}
+	wait.Ring(s.wake)
+}
+
 // land reads the answers that have come, and waits until only so many flights are left. It reports whether all got through.
+//
+// Refusals are read in order, so that a wallet sends nothing again that a full node has kept. That a node has gone is heeded at once.
 func (s *stream) land(left int) bool {
+	if f := s.unanswered.Swap(nil); f != nil && !f.abandoned.Load() {
+		return s.giveUpOn(f.node)
+	}
 	for len(s.flights) > left || len(s.flights) > 0 && s.flights[0].hasLanded() {
 		f := s.flights[0]
 		if s.flights = s.flights[1:]; !f.hasLanded() {
@@ -76,9 +91,7 @@ func (s *stream) land(left int) bool {
 		}
 		for i, reply := range f.replies {
 			if !gotThrough(reply) {
-				s.chain.entrances.drop(f.node)
-				s.startAgain()
-				return false
+				return s.giveUpOn(f.node)
 			}
 			if reply == record.Accepted || f.batch[i].delivery.at.IsZero() {
 				s.confirm(f.batch[i]) // finding it still queued is no reason to wait for it afresh
@@ -87,6 +100,12 @@ func (s *stream) land(left int) bool {
 		}
 	}
 	return true
+}
+
+func (s *stream) giveUpOn(node string) (gotThrough bool) {
+	s.chain.entrances.drop(node)
+	s.startAgain()
+	return false
 }
 
 // startAgain counts on nothing that has been sent.

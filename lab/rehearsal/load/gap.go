@@ -94,7 +94,7 @@ func (c *chain) offerAround(p *payment, from position) string {
 			break
 		}
 		if other.height >= from.height {
-			f := c.broadcast(other.node, []*payment{p}, false, nil)
+			f := c.broadcast(other.node, []*payment{p}, false, func(*flight) {})
 			if <-f.landed; f.replies[0] == record.Accepted {
 				return other.node
 			}

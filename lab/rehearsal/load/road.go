@@ -29,6 +29,7 @@ type road struct {
 	blocks      endpoint // apart, or reading a block could wait its turn, and count in the payments' waits
 	connections *connections
 	anyOrder    atomic.Bool
+	fit         atomic.Bool // the node is more than a last resort
 }
 
 // there and back take as long as a message would to the node, and from it.
@@ -108,6 +109,9 @@ func (c *chain) layRoads(ctx context.Context, service gateway.Service) {
 			rs.open[node] = r
 		}
 		rs.open[node].anyOrder.Store(anyOrder)
+		if fit := slices.Contains(service.Fit, node); rs.open[node].fit.Swap(fit) && !fit {
+			c.entrances.drop(node)
+		}
 	}
 }
 

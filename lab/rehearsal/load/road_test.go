@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/rehearsal/gateway"
 	"example.org/changeover/lab/rehearsal/internal/testnet"
 	"example.org/changeover/lab/rehearsal/wire"
 )
@@ -94,4 +95,35 @@ func TestRequestsBeyondTheConnectionsWaitInOrder(t *testing.T) {
 	for i := range 10 {
 		require.Equal(t, turn{i, true}, <-turns)
 	}
+}
+
+// twoRoads is a chain whose nodes take any order, and a wallet with a payment that waits for its block at the first.
+func twoRoads(t *testing.T) *stream {
+	c := newChain(Chain{AnyOrder: []string{"leaving", "staying"}}, &means{crowds: 1})
+	c.layRoads(t.Context(), gateway.Service{Terms: map[string]int{"leaving": 1, "staying": 2}, Fit: []string{"leaving", "staying"}})
+	c.advance(position{"staying", 1})
+	c.entrances.add(position{"leaving", 1}, time.Now())
+	return &stream{chain: c, node: "leaving", held: 1, flights: []*flight{{node: "leaving", landed: make(chan struct{})}}}
+}
+
+func TestAWalletHeedsAtOnceThatItsNodeHasGoneButReadsRefusalsInOrder(t *testing.T) {
+	for reply, startsAgain := range map[record.Reply]bool{record.NoReply: true, record.Refused: false} {
+		s := twoRoads(t)
+		later := &flight{node: s.node, landed: make(chan struct{}), replies: []record.Reply{reply}}
+		s.flights = append(s.flights, later)
+		close(later.landed)
+		s.noteFailure(later)
+		require.Equal(t, !startsAgain, s.land(mostFlights))
+	}
+}
+
+func TestAWalletsNextPaymentsGoWhereTheGatewayPrefers(t *testing.T) {
+	s := twoRoads(t)
+	s.followBalancer()
+	require.Equal(t, "leaving", s.node)
+
+	s.chain.layRoads(t.Context(), gateway.Service{Terms: map[string]int{"leaving": 1, "staying": 2}, Fit: []string{"staying"}})
+	s.followBalancer()
+	require.Equal(t, "staying", s.node)
+	require.Len(t, s.flights, 1, "what the first node has kept is not sent again")
 }

@@ -2,6 +2,7 @@ package load
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,6 +22,8 @@ type stream struct {
 	wake      chan struct{} // is rung when a flight fails
 	contacted time.Time     // when the node last answered
 	hindered  time.Time     // until when a node last kept it from sending
+
+	unanswered atomic.Pointer[flight] // one that found its node gone, or stopping
 }
 
 func (s *stream) dropSaved() {
@@ -43,6 +46,7 @@ func (s *stream) push(seen position) bool {
 		s.startAgain()
 		s.node = s.chooseNode()
 	} else {
+		s.followBalancer()
 		s.mendGap(seen)
 	}
 	if s.node == "" || s.held < len(s.pending) && !s.chain.silences.mayAsk(s.node, time.Now()) {
@@ -53,6 +57,18 @@ func (s *stream) push(seen position) bool {
 		return s.sendAtOnce()
 	}
 	return s.sendInOrder()
+}
+
+// followBalancer sends the next payments to another node once the gateway prefers others, as a load balancer would.
+// The earlier ones stay where they are, so both nodes must take any order.
+func (s *stream) followBalancer() {
+	roads := &s.chain.roads
+	if r := roads.to(s.node); r == nil || r.fit.Load() || !r.anyOrder.Load() {
+		return
+	}
+	if other := roads.to(s.chooseNode()); other != nil && other.fit.Load() && other.anyOrder.Load() {
+		s.node = other.node
+	}
 }
 
 // bounced reports whether a block has turned a payment away. Every node has then dropped it, and all that came after it.
