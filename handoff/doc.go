@@ -15,7 +15,7 @@
 // the old set makes blocks, waiting costs users nothing, so every doubt is
 // settled by waiting.
 //
-// Read gate.go first, and then phase.go. docs/how-it-works.md tells the whole story.
+// Read gate.go first, and then phase.go. docs/how-it-works.md tells the story, and README.md has every rule.
 // overlap.go keeps the old set signing for a while, for the sake of light clients.
 // Package following stands apart: it moves the seats of a chain that follows another.
 package handoff

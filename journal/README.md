@@ -334,6 +334,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 ### Since 0.3.0
 
 - [The thirtieth internal review: the promises, after the new admission, the door and the overlap](internal-review-30.md)
+- [The manual, rewritten](the-manual.md)
 - [An overlap, so that light clients can skip the handoff](overlap.md)
 - [What is left after the deletions and the stock mode](left-after-the-deletions.md)
 - [What no node can do: an internal review](what-no-node-can-do.md) (K7, G49, N5, V26, J32, J18, V130, N9, N8, F23)

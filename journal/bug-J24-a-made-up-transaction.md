@@ -6,7 +6,7 @@ It could also put the send in any true transaction that had succeeded, or among 
 **Cause.** No hash covers events, and the node kept what a peer said about a send's place unless it could refute it.
 
 **Fix.** It keeps a place only if it can prove it: headers prove the transaction and its result, and in those a message names the channel and its response the sequence.
-Of any other send it keeps the packet alone, and asks its other peers for a place. `tx_search` shows that in [a stand-in](../docs/reference/archive.md#a-packet-whose-place-is-not-proven), in which a peer chooses nothing.
+Of any other send it keeps the packet alone, and asks its other peers for a place. `tx_search` shows that in [a stand-in](../node/internal/archive/README.md#packets-whose-transaction-is-not-proven), in which a peer chooses nothing.
 
 **What was not done.** An older header can be proven only by every header since. Peers have dropped those, and if they kept them, one packet that nobody clears would make every archive grow for ever.
 The stand-in's transaction is not empty, because CosmJS refuses that, by its source. `@confio/relayer`'s search for sent packets was run against a joiner once, on CosmJS 0.32 and 0.39, and returned the send from its stand-in.

@@ -138,4 +138,4 @@ A faulty validator can complete a commit in private, show it to validators that 
 
 To let them join later rounds was weighed. The commit may be all that shows a restored validator that it has lost a life, in which it may have voted in those rounds.
 
-**Open** if no waiting node has the block; if precommits need extensions, which a commit lacks; and at L, where consensus must get its precommits [only through the hold](../docs/reference/node.md#at-the-handoff). `TestARestartedValidatorJoinsALaterRoundIfAProvenBlockNeverComes` stays marked.
+**Open** if no waiting node has the block; if precommits need extensions, which a commit lacks; and at L, where consensus must get its precommits [only through the hold](../node/README.md#at-the-handoff). `TestARestartedValidatorJoinsALaterRoundIfAProvenBlockNeverComes` stays marked.

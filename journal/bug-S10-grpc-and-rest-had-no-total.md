@@ -4,7 +4,7 @@
 
 **Cause.** The SDK bounds one message. It obeys any `pagination.limit`, and gRPC takes any number of calls.
 
-**Fix.** REST takes the RPC's room. gRPC has its own, for requests that are coming in, queries that run, and answers that are unread. Large queries take turns, by every interface. A page has at most 50,000 items. [The manual](../docs/reference/limits.md) has the figures.
+**Fix.** REST takes the RPC's room. gRPC has its own, for requests that are coming in, queries that run, and answers that are unread. Large queries take turns, by every interface. A page has at most 50,000 items. [The manual](../node/limits.md) has the figures.
 
 | Option | Why not |
 |---|---|

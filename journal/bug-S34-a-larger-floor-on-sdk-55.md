@@ -2,7 +2,7 @@
 
 **Found by** `make sdk55-test`, among [the long checks](internal-review-27.md#the-long-checks) of 9 January.
 
-**How it showed.** A stranger's block of 32 MB was received whole, where [the limit](../docs/reference/limits.md) was 29 MB.
+**How it showed.** A stranger's block of 32 MB was received whole, where [the limit](../node/limits.md) was 29 MB.
 
 **Cause.** [S6's bound](bug-S6-one-block-takes-gigabytes.md) was in force, but its floor was CometBFT's default `max_bytes`. CometBFT 0.40 raised that from 21 MB to 53, to hold 10,000 post-quantum signatures.
 

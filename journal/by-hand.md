@@ -22,7 +22,7 @@ opened the gate started its node 16 s before the old ones were told that they mi
 | By hand | In a stall, status lists everyone as signing, since it goes by the last block. | Not mended. The guide says where to look. |
 
 Then one validator of the three was killed and its disk wiped, all but the key. It joined the stalled chain, and its
-guard refused to sign, as it should with a third of the power in doubt. [The documented way out](../docs/reference/signing-guard.md#when-a-third-or-more-has-forgotten) worked as written.
+guard refused to sign, as it should with a third of the power in doubt. [The documented way out](../docs/reference/signing-guard.md#when-a-third-has-lost-its-sign-state) worked as written.
 
 Giving up has a cost: a node whose RPC servers are down for 20 s as it first starts now exits. A supervisor starts it again, and
 a person sees why. Rehearsals have no supervisor, and pass `--wait=0`.

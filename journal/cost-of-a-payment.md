@@ -1,7 +1,7 @@
 # What a payment costs, and its floor
 
 **The problem.** A chain near its capacity cannot clear the backlog that a fault leaves. At f060093 a payment cost a fast node about 580 µs on this machine, against a floor of about 65: 45 to 53 for the signature, 6 to 10 for hashing the tree's paths, and under 1 each for parsing and applying.
-The aims were 200 µs and 14,000 a second on four cores, and for the standard node 1,000 µs and 2,500. [The figures](../docs/figures.md#the-cost-of-a-payment) has the result.
+The aims were 200 µs and 14,000 a second on four cores, and for the standard node 1,000 µs and 2,500. [The figures](../docs/figures.md#the-cost-of-a-transaction) has the result.
 
 ## What each change gained by itself
 
@@ -52,5 +52,5 @@ These are of 56412970, three times in turn with the others, on a quiet machine t
 The fast node is 29 times the stock one or more, and the standard node about four times. **On IAVL it is only 1.6 to 1.8 times, where we wanted two.** The stock node was sent 30,000 payments just after it had built its state, and was not
 tried without BlockSTM at this size. On a small state it had carried 1,074 a second, so its figure here may flatter us. At 30 GB a payment cost 1.8 to 2.0 times as much as at 1 GB, where we wanted 1.5.
 
-At b09710fa, after [the store's amendments](store-amendments.md) and the rest, [that ratio is 1.1 to 1.2](../docs/figures.md#the-cost-of-a-payment), in runs that may hold no checkpoint. With checkpoints, at 20 million accounts and 4.5 GB, it was 1.46.
+At b09710fa, after [the store's amendments](store-amendments.md) and the rest, [that ratio is 1.1 to 1.2](../docs/figures.md#the-cost-of-a-transaction), in runs that may hold no checkpoint. With checkpoints, at 20 million accounts and 4.5 GB, it was 1.46.
 With a request for each payment, two runs of three cost twice what the third did, and only those two had refusals. We have not traced that.

@@ -1,6 +1,6 @@
 # Figures of earlier versions
 
-These runs were made before 0.3.0, on fast nodes unless a section says otherwise. [The figures](../docs/figures.md) has the current ones.
+These runs were made before 0.4.0, on fast nodes unless a section says otherwise. [The figures](../docs/figures.md) has the current ones.
 
 ## Across continents
 
@@ -96,3 +96,84 @@ These are by [`make bench-payments`'s method](../lab/bench/payments/README.md): 
 | **Standard,** on the chunked store | 4 | **2,519 / 2,676 / 2,518** | **841 / 823 / 869** |
 | Fast, at f060093 | 4 | 5,275 / 5,711 / 5,670 | 598 / 585 / 592 |
 | Standard, at f060093 | 4 | 978 / 971 / 944 | 2,032 / 1,897 / 1,902 |
+
+## Between 0.3.0 and 0.4.0
+
+This is the page of figures as it stood at 76aa2890, before it was cut to the current ones.
+
+### A failure at peak traffic
+
+These ran by `changeover rehearse` on one 32-core machine, three times in turn with the earlier version that is named. The waits are of wallets that send again when they get no answer.
+
+| Scenario | The slowest payment, s | Aim | Also |
+|---|---|---|---|
+| [`surge.toml`](../lab/scenarios/surge.toml): 4 hand over to 4, at 4,000 a second with peaks of 8,000, 100 ms or more apart. One new validator hangs for 50 s from the handoff. At 99527130. | **2.81 / 2.09 / 3.05** | 3 | Without the linked chains' own transfers, it was 1.59 / 2.09 / 3.05. The typical payment waited 0.5 s, and cost a validator 360 / 366 / 371 µs. Wallets that keep to one node and never resend get errors when that node hangs or leaves: a tenth of their payments did on 0.3.0. |
+| The same, on 0.3.0 | 4.06 / 2.54 / 3.11 | | A payment cost 565 / 499 / 553 µs. The host withheld about 1% of the CPU from the first and third runs, and a tenth of that from the others. |
+| [`peak-small.toml`](../lab/scenarios/peak-small.toml), on 16 cores, at e23b7cda | 2.04 / 1.73 / 2.02 | 1.5 | The median was 0.47 s. f060093 was at 11.1 / 2.2 / 2.4 when stopped after 200 s. |
+| [`default-rate.toml`](../lab/scenarios/default-rate.toml): standard nodes on the chunked store at 1,500 a second, on 16 cores, at 6f29f4d1 | **1.66 / 1.57 / 1.60** | 3 | The median was 0.93 s. 0.2.0 took 1.86 / 1.62 / 1.56. Wallets that never resend got 31 / 9 / 7 errors in 10,000 payments, against its 0 / 7 / 0. |
+| [`crowd.toml`](../lab/scenarios/crowd.toml): 80 hand over to 180, at 50 a second. One run, of 609a374e alone. | 11.3 | 6 | The machine is short of CPU. Each of the 180 took 0.12 cores and 385 MB once the load had ended. [The journal](heartbeats-and-bystanders.md) has the rest. |
+
+**Those loads are of equal payments.** With [fees, memos and denominations that differ](../lab/scenarios/README.md#a-varied-load), at bf8d91c6, the slowest of the chain's own payments in `surge.toml` waited **1.4 / 1.7 / 1.5 s,** and a payment cost 462 / 462 / 456 µs. The slowest on any linked chain waited 3.4 / 2.9 / 2.9 s.
+
+In the table's runs of this version, wallets that resend had every payment committed, and no packet was refunded. All passed the audit. The first three scenarios ran without its replay.
+
+### Near and above capacity
+
+These ran on the same kind of machine. [The journal](headroom.md) has the commands, the older version's runs, and where the time goes.
+
+| Load | Result |
+|---|---|
+| Two fast validators of two cores, at 1,500 a second with a minute at 3,000. At 1cd40c69. | The slowest payment waited **0.60 / 0.44 / 0.52 s.** On 0.3.0 it waited 11.2 / 2.0 / 1.2 s. |
+| `default-rate.toml` at 2,500 a second, which is about the standard node's capacity. At 1cd40c69. | 9.3 / 3.8 / 38.4 s, and up to a quarter of the payments were refused at first. With 36% of the CPU withheld by the host, one run took 167 s. |
+| [`overload.toml`](../lab/scenarios/overload.toml): twice the capacity of fast nodes, across a handoff. At bf8d91c6. | They committed 87% of their capacity. What they admitted waited 5.6 s at most, and a refusal 0.33 s. |
+| The same, with ten times the capacity of standard nodes | 66%, 6.3 s and 2.7 s |
+
+### On many machines
+
+These are single runs on shared virtual machines, whose hosts at times withheld a third of the CPU. No transaction was refused or lost. All but the last passed the audit, with no packet refunded. The audit does not replay a state of 30 GB.
+[The journal](the-harder-target.md) has the reports, the bottlenecks, and the runs that failed.
+
+| Scenario | Machines | The slowest across the handoff, s | In the whole run | Aim | Two-thirds ready |
+|---|---|---|---|---|---|
+| [`consortium.toml`](../lab/scenarios/consortium.toml): 20 hand over to 24, with 30 GB, at 4,000 a second with peaks of 8,000, 100 to 240 ms apart. A quarter of the new power is cut off for a minute. At 6fd644ef. | 49, of 8 cores | **5.4** | **8.1** | 5 | 251 s |
+| [`small-machines.toml`](../lab/bench/scale/small-machines.toml): 6 hand over to 8, with 30 GB, at 1,500 a second with peaks of 3,000, 100 ms apart. At a5597305, and at 6fd644ef. | 16; a validator has 2 cores | 15.5; 18.8 | **18.6; 29.1** | 10 | 343 s; 388 s |
+| `crowd.toml`, 100 ms apart: at 50 a second (6aee823a), and at 400 (a5597305) | 16, of 8 cores | 3.6; 4.3 | **3.6; 4.3** | 6 | 12 s; 13 s |
+| [`larkspur.toml`](../lab/scenarios/larkspur.toml): 80 hand over to 180, with 30 GB and 40 counterparties, at 1,500 a second, 100 ms apart. A tenth of the new power is killed. At 6fd644ef. | 290; a validator has 2 cores | **6.8** | **6.8** | 10 | 323 s |
+
+The last failed its audit because its own wallets were late with 1,049 transactions, where 1,000 are allowed. In it 18,820 of 61,195 packets were refunded, since the scenario leaves four counterparties with no relayer and no rescue.
+
+**Two cores carry 1,500 a second with 30 GB, but fall behind at 3,000.** In the runs with 30 GB a transaction cost a validator about 570 µs, since it also served wallets, relayers and joiners.
+
+### The cost of a payment
+
+These are by [`make bench-payments`'s method](../lab/bench/payments/README.md): two validators of four cores, 2 million accounts, uneven traffic in batches. They are of 6f29f4d1, in turn with 0.2.0, on half of a 32-core AMD EPYC machine whose other half ran `default-rate.toml`.
+
+| Node | Payments a second | µs of CPU for each |
+|---|---|---|
+| **Fast** | **22,073 / 22,498 / 20,396** | **163 / 167 / 180** |
+| Fast, on 0.2.0 | 16,816 / 22,125 / 22,357 | 220 / 167 / 163 |
+| **Standard,** on the chunked store | **2,812 / 2,662 / 2,528** | **767 / 788 / 830** |
+| Standard, on 0.2.0 | 2,736 / 2,590 / 2,965 | 761 / 824 / 697 |
+
+The rest of this section is of b09710fa, as are [the runs on other numbers of cores, and with other loads](earlier-figures.md).
+
+A fast node took at most 5.1 to 5.3 GB of memory, or 5.4 with 30 GB of state, and a standard node 3.1. A run is short, so it may include no checkpoint.
+By RPC, `tx`, `commit` and a search by sequence are [4 to 9% slower](joining-on-two-cores.md) than at f060093. A standard node on stock IAVL commits about 900 a second, and a stock node of SDK 0.55 about 550. [The journal](cost-of-a-payment.md) has those runs, and the floor.
+
+### Against the ICS changeover
+
+Interchain Security has its own way to turn a sovereign chain into a consumer, at an upgrade height. This is one [small scenario](../lab/bench/baseline/scenario.toml) that stock software carries with ease:
+4 validators hand over to 5, with 100 MB of state, 50 transactions a second and 3 counterparties. A cell has three runs, or one figure if they agree. It was measured on an earlier version, and `make baseline` repeats it.
+
+| | Slowest transaction, s | Transactions refused | Counterparties cut off | Time to ready, s | Manual steps (at the handoff) |
+|---|---|---|---|---|---|
+| **changeover** | **1.4 / 1.8 / 1.3** | **0** | **0** | **8.5 / 7.0 / 7.2** | **15 (0)** |
+| [Its first working version](first-working-version.md) | 2.4 / 3.5 / 3.3 | 0 | 0 | 43.0 / 37.0 / 35.5 | 15 (0) |
+| ICS, expert, new set early | 5.3 / 3.4 / 4.7 | 0 / 1 / 0 | 0 | 16.8 / 16.5 / 14.8 | 37 (13) |
+| ICS, expert, new set late | 8.1 / 7.5 / 8.4 | 0 / 0 / 1 | 0 | 14.8 / 13.8 / 14.8 | 37 (13) |
+| ICS, by the book, early | 16.0 / 14.9 / 16.7 | 374 / 567 / 409 | 1 | 19.0 / 18.2 / 16.0 | 34 (10) |
+| ICS, by the book, late | 27.0 / 23.0 / 22.6 | 898 / 670 / 754 | 1 | 18.8 / 16.8 / 16.0 | 34 (10) |
+
+*By the book* keeps the filter that ICS's example applications put on transactions. An *expert* removes it, and submits the
+handoff header to each counterparty. A script takes ICS's steps within 20 ms. Our rows leave out the earlier upgrade that adopts
+the module, which halts the chain once. [The journal](baseline.md) has the rest.

@@ -47,4 +47,4 @@ The machine also ran 26 processes, and read the record for the audit almost with
 | Answer with a proof at a later height | It would not verify against the header that Hermes sends with it. |
 
 So the scenario, the rehearsal's settings and the audit are unchanged, and the scenario can fail this way again on a slow machine.
-[The limits of Hermes](../docs/reference/interop.md#where-hermes-alone-is-not-enough) now tell its operators.
+[The limits of Hermes](../lab/interop/results.md#where-hermes-alone-is-not-enough) now tell its operators.

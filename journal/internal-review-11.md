@@ -7,7 +7,7 @@ the store, joining, the standard node's rechecks and the relayer. **Eight runs o
 
 ## What is promised, and what checks it
 
-Numbers are those of [the promises](../docs/reference/promises.md). The rest are from [the fast node's page](../docs/reference/fast-node.md). [What you are trusting](../docs/trust.md) adds assumptions, and the changes touch none.
+Numbers are those of [the promises](../lab/audit/checks.md). The rest are from [the fast node's page](../docs/reference/fast-node.md). [What you are trusting](../docs/trust.md) adds assumptions, and the changes touch none.
 
 | Promise | What could have broken it | The recorder's rules | Covered? |
 |---|---|---|---|

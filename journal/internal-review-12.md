@@ -6,7 +6,7 @@ No run showed a fork, a double vote, a wrong balance or a packet settled twice, 
 
 ## What is promised, and what checked it
 
-Numbers are those of [the promises](../docs/reference/promises.md). The recorder's rules are in its README.
+Numbers are those of [the promises](../lab/audit/checks.md). The recorder's rules are in its README.
 
 | Promise | From | Checked by | Result |
 |---|---|---|---|
@@ -15,7 +15,7 @@ Numbers are those of [the promises](../docs/reference/promises.md). The recorder
 | Killing, pausing, cutting off or restarting a node costs time, but never a right answer | 1.8, 1.9, 6.5 | `true-state`, `same-results`, `same-events`, `at-most-once`, `refusal-is-final` | Kept |
 | No key signs twice, even after its disk is lost | 1.10, [the guard](../docs/reference/signing-guard.md) | The audit alone | Kept |
 | A node with an old or empty disk catches up before it votes or answers | 5.1 | `catches-up`; the audit | Kept |
-| A node that is behind says so, and asks its `rpc_servers` for proof | [The node](../docs/reference/node.md#how-it-knows-that-it-is-behind) | `fresh-state` | **Finding 4** |
+| A node that is behind says so, and asks its `rpc_servers` for proof | [The node](../node/internal/catchup/README.md) | `fresh-state` | **Finding 4** |
 | A node has all that execution reads, such as contracts' code | 6.4 | The audit's calls of contracts | **Finding 1** |
 | A node may lose power at any moment of joining, and none is left behind for good | 6.1, [joining](../docs/reference/joining.md) | Cuts during the fetch, and just after it | **Finding 2** |
 | A fast node's yes is saved without being sent again | 6.6, [the fast node](../docs/reference/fast-node.md) | `yes-is-saved`, `good-is-accepted` | Kept |
@@ -68,7 +68,7 @@ In run 5 our script froze the old set before the load began, and left it for fou
 ## Findings
 
 1. **A loss of power took the code of contracts that blocks had stored.** wasmvm never syncs it. Each of four validators lost nine or ten files, found that at its start, and waited for a sound peer, of which there was none.
-   Now the node syncs what has changed in its [`extension-folders`](../docs/reference/joining.md#a-loss-of-power) before each commit (e8e6a99). Syncing the whole file system would have waited for every checkpoint and log, and
+   Now the node syncs what has changed in its [`extension-folders`](../node/internal/statesync/README.md#a-loss-of-power) before each commit (e8e6a99). Syncing the whole file system would have waited for every checkpoint and log, and
    a wrapper around the VM would have been one more thing for each chain to wire. The price is a setting, and 53 ms a block to look over 10,000 files.
 2. **A node that lost power just after joining panicked at every start.** CometBFT syncs the fetched state, but not its commit. All four new nodes were lost at once, and only an operator could have mended them.
    The commit is now synced, and a node that lacks it joins again (d701adc).

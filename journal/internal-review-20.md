@@ -5,7 +5,7 @@ A reviewer who wrote none of the product recorded what clients sent and got back
 
 ## What broke: a range that reaches past the node's last block
 
-[Transactions](../docs/reference/transactions.md#searching-by-event) says that a search gives the answer of a node that has every block, or fails, and that it waits for a later block that the query names.
+[Transactions](../node/internal/api/README.md#searching-by-event) says that a search gives the answer of a node that has every block, or fails, and that it waits for a later block that the query names.
 A node waits only for blocks that it has stored. If the range ends above those, it answers at once with what it has, and no error.
 
 - **In the 3 s after it is cut off, a node answers short for blocks that other nodes have shown.** That happened 14 times in five runs, on both kinds of node. One found 144 of the 224 payments in blocks 83 to 86, and one 0 of 19.

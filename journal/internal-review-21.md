@@ -33,7 +33,7 @@ It judged 26,573 lookups, 1,480 searches of a range and 23,178 queries. The stal
 |---|---|
 | Held | Code 0 survives one node's being wiped, skipping blocks or vanishing, and the killing of a whole set that comes back (6.6). A code is final, and what was "not kept" never ran (6.5, 1.11). Results, events, lookups, searches, balances and sequences were true, whole and fresh (1.7, 1.9, 5.1). No saved payment waited 60 s (4.1). The audit's checks 1.1 to 6.9, as far as these scenarios reach them. |
 | Broke, and mended | Damaged data is mended with no operator |
-| Only touched | Proposers died and paused with no fork or double vote, but the waits in [Rounds](../docs/reference/rounds.md) were not timed. The store was killed, crashed, rolled back and damaged, but held only 5 MB. |
+| Only touched | Proposers died and paused with no fork or double vote, but the waits in [Rounds](../node/internal/rounds/README.md) were not timed. The store was killed, crashed, rolled back and damaged, but held only 5 MB. |
 | Unchecked | Faults at thousands of payments a second, and so the 45 s holds and 10,000 connections. Power cuts, CometBFT's mempool, stock nodes, sentries, seeds, liars, strangers, remote signers, contracts, the EVM, SDK 0.54 and 0.55, old homes, and more than one machine. Unordered, multisig and amino transactions. |
 
 ## A damaged `format.json` stopped a node for good
@@ -47,7 +47,7 @@ A whole copy that names a later format is still obeyed. The mark has no checksum
 `bad-disks` keeps 25 blocks, which fast nodes now make in 7 s. The checker reads blocks one at a time, from any node, dead ones included. It was 9.2 s behind at block 147, and never read another.
 So it reported 2,423 lost transactions, 200 unsettled packets, 210 wrong balances and too little evidence.
 All 3,739 transactions that it had a yes for are in the blocks that the rehearsal's observer recorded. **Its balances and packets after block 147 were not judged by other means.** The run was not repeated.
-Any indexer that follows a pruning fast node has the same need: [keep more blocks](../docs/reference/rounds.md#the-pause-between-blocks).
+Any indexer that follows a pruning fast node has the same need: [keep more blocks](../node/internal/rounds/README.md#the-pause-between-blocks).
 
 ## `orphans` is not explained
 

@@ -23,7 +23,7 @@ A change to how settings are saved (be838b45), which touches `internal/durable`,
 
 ## The promises
 
-Numbers are those of [the promises](../docs/reference/promises.md).
+Numbers are those of [the promises](../lab/audit/checks.md).
 
 | | Promises |
 |---|---|

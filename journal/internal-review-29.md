@@ -1,6 +1,6 @@
 # The twenty-ninth internal review: the promises, after code 0 came to mean committed
 
-10 January 2027. A tester that had written none of the code recorded what clients sent and got back while nodes failed, and judged the record against [the promises](../docs/reference/promises.md) and [transactions](../docs/reference/transactions.md).
+10 January 2027. A tester that had written none of the code recorded what clients sent and got back while nodes failed, and judged the record against [the promises](../lab/audit/checks.md) and [transactions](../docs/reference/transactions.md).
 Eleven runs were of 4250c7f0, and five of 75055da9. **No fork, double-sign or loss was found. One answer was wrong, and on stock nodes packets could stay unsettled.** No fix below had been tried by this review when it was written.
 
 ## What broke

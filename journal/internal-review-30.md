@@ -1,6 +1,6 @@
 # The thirtieth internal review: the promises, after the new admission, the door and the overlap
 
-10 January 2027. A tester that had written none of the code recorded what clients sent and got back while nodes failed, and judged the record against [the promises](../docs/reference/promises.md), [transactions](../docs/reference/transactions.md), [the mempool](../docs/reference/mempool.md) and [the signing guard](../docs/reference/signing-guard.md).
+10 January 2027. A tester that had written none of the code recorded what clients sent and got back while nodes failed, and judged the record against [the promises](../lab/audit/checks.md), [transactions](../docs/reference/transactions.md), [the mempool](../node/internal/mempool/README.md) and [the signing guard](../docs/reference/signing-guard.md).
 Five runs were of 0350494d, and eight of 4facc07f, with 5 to 23% steal. **No fork, double-sign, loss or wrong balance was found. The 60 s bound broke once, because lookups starved three nodes, and two refusals were untrue.** This review fixed neither.
 
 ## What broke

@@ -28,7 +28,7 @@ Then the power was cut, on the whole set at once, so that no peer could hide a l
 
 | Promise | From | Checked by |
 |---|---|---|
-| Saved is final; one block a height; no honest double vote; true balances and proofs | [Promises](../docs/reference/promises.md), 1 | The checker and the audit |
+| Saved is final; one block a height; no honest double vote; true balances and proofs | [Promises](../lab/audit/checks.md), 1 | The checker and the audit |
 | Light clients follow; the hub's order is kept | 2 and 5 | The audit alone |
 | A packet settles once, and in time | 3 | Both; only the audit sees that none is left pending |
 | No wait over 60 s; a stall ends by itself; the handoff happens | 4 | Both |

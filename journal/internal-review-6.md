@@ -1,6 +1,6 @@
 # A sixth review: both kinds of node, attacked as a stranger
 
-An internal review, by someone who had written none of the code. It took [the table of peers' messages](../docs/reference/peer-messages.md) as a list of claims,
+An internal review, by someone who had written none of the code. It took [the table of peers' messages](../node/messages.md) as a list of claims,
 read the code behind each row, and looked for what [the rehearsal's attacks](../lab/rehearsal/stranger/README.md) had missed. The reviewer also wrote the fixes, and nobody else has reviewed those.
 
 No way was found to crash a node, to make a key sign twice, or to have a false state accepted. What broke was the last part of the rule: a stranger could get in an honest peer's way.

@@ -5,7 +5,7 @@ and the fast node's relay, timers and skimming. The reviewer also wrote the fixe
 
 ## What is promised, and what checks it
 
-Each scenario is in [`lab/review/scenarios`](../lab/review/scenarios). Both the audit and [the outside recorder](../lab/review/README.md) judge every run. Numbers are those of [the promises](../docs/reference/promises.md).
+Each scenario is in [`lab/review/scenarios`](../lab/review/scenarios). Both the audit and [the outside recorder](../lab/review/README.md) judge every run. Numbers are those of [the promises](../lab/audit/checks.md).
 
 | Promise | Scenario | The recorder's rules | Left to the audit |
 |---|---|---|---|

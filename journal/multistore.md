@@ -38,7 +38,7 @@ It costs a lock, because simulations branch off the mempool's state while it is 
 `store_test.go` gives both multistores the same random blocks, and demands equal reads, hashes, proofs, listeners' output
 and snapshots, byte for byte, across restarts, upgrades and rollbacks. It found one difference: for an empty store, stock
 returns a proof with neither neighbour, which cannot verify. We return an error. The other differences are
-deliberate, and are in [docs/store.md](../docs/reference/store.md).
+deliberate, and are in [docs/store.md](../store/README.md).
 
 ## Converting
 

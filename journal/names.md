@@ -6,7 +6,7 @@ chain and also the chain's record of its hub; a `Delegation` had nothing to do w
 release, so they were changed before it. Field numbers and the bytes that keys sign are as they were, which is why a heartbeat's signed
 text still says `delegation`. Type URLs, one store's name, JSON fields and flags did change, so nothing made before this entry works with what came after.
 
-Older entries keep the old words. [The glossary](../docs/glossary.md) defines those that are left.
+Older entries keep the old words. [A later pass](the-manual.md) replaced most of those that were left.
 
 | Was | Is |
 |---|---|

@@ -4,7 +4,7 @@
 Each piece mended one symptom, and the fast node's pool had solved the same things in another way. But that pool could not be the default. It called the ante handler on many goroutines, did not recheck payments,
 forced empty blocks, and took most of a listed peer's payments on their signature alone.
 
-**What was built** (f76df7ae). The pool has two ways to run, and the default treats the application as CometBFT's mempool would. [The manual](../docs/reference/mempool.md) says how it behaves.
+**What was built** (f76df7ae). The pool has two ways to run, and the default treats the application as CometBFT's mempool would. [The manual](../node/internal/mempool/README.md) says how it behaves.
 
 ## The lock
 

@@ -46,4 +46,4 @@ Excusing such proofs would have let a node deny any key near an empty value. Ins
 has ICS-23 check all the rest as before. It accepts all 20. Twelve false absences, doctored into a record beside empty values, each fail check 5.1.
 
 The courier had the same trap. On a hub that has never launched a consumer, opt-ins can follow the missing launch, and they are empty. It would have
-reported a bad proof where it should say "not launched". [Who else can meet it](../docs/reference/store.md#absence-beside-an-empty-value).
+reported a bad proof where it should say "not launched". [Who else can meet it](../store/README.md#absence-beside-an-empty-value).

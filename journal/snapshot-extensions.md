@@ -14,7 +14,7 @@ The node must not know about wasm. All that it has of an extension is the SDK's 
 
 `SnapshotExtension` has to know what to write out, and a sound one learns that from the state: x/wasm goes through the code ids, and wasmvm refuses a file that does not match its checksum. So running it
 on the verified state, and throwing the payloads away, is a check against the state. One function then serves after the swarm, after a snapshot, at each start and in the scrub.
-[The reference](../docs/reference/joining.md#what-the-check-proves) says what that proves of less careful extensions.
+[The reference](../node/internal/statesync/README.md#what-the-check-proves) says what that proves of less careful extensions.
 
 - **Comparing what comes out with what the peer sent** was the first idea, and was dropped unbuilt. A liar's payloads come out as they went in, so it catches no lie that matters. And it would
   refuse honest peers whose gzip differs, or whose extension writes in no fixed order.

@@ -35,7 +35,7 @@ One run each, on the same four cores, with 100,000 accounts, offered 17,000 a se
 
 Offered 17,600 a second for a whole minute, the later code committed 89% of its best while that lasted, and 92% until all was done, after 131 s. Its worst five seconds were at 61%, and the slowest wait was 85 s.
 
-**What counts as overload.** A node that is short of cores never fills its pool: the queue is in the requests. So there are two signs, [both in the manual](../docs/reference/mempool.md#while-it-is-full).
+**What counts as overload.** A node that is short of cores never fills its pool: the queue is in the requests. So there are two signs, [both in the manual](../node/internal/mempool/README.md#while-the-mempool-is-full).
 The length of the line for checks was tried as one, and dropped: it missed batches that wait for each other, and junk can lengthen it for nothing, as in [F20](bug-F20-the-door.md).
 The chain's recent rate would not do either, since on a quiet chain it is only what was asked.
 

@@ -1,7 +1,7 @@
 # Rehearsing a daemon that we have never seen
 
 The problem: a rehearsal ran only Larkspur, which the laboratory links and knows by heart. A team could practise the size of its changeover, but
-not find out whether its own application survives one. [The guide](../docs/guides/rehearsing-your-chain.md) says what `--daemon` and `--state` do. This is why.
+not find out whether its own application survives one. [The guide](../docs/guides/rehearsing.md#with-your-own-chain) says what `--daemon` and `--state` do. This is why.
 The runs below are single ones, on a 32-core machine that was busy with other rehearsals.
 
 ## Learning about the daemon

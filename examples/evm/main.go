@@ -1,6 +1,6 @@
 // Evm is a chain on cosmos/evm, with that module's mempool and JSON-RPC, which can change hands.
 //
-// Each line that is there for changeover says so. docs/adopting.md explains them.
+// Each line that is there for changeover says so. README.md explains them.
 package main
 
 import (

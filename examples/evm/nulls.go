@@ -127,7 +127,7 @@ func (n nulls) ask(ctx context.Context, probe probe, method string, args ...any)
 	}
 }
 
-// says goes by the words that docs/reference/transactions.md lists.
+// says goes by the words that node/internal/api/README.md lists.
 func says(err error, words string) bool { return err != nil && strings.Contains(err.Error(), words) }
 
 func (n nulls) tx(hash common.Hash) probe {

@@ -2,5 +2,5 @@
 // disk. Nodes that use it and nodes on stock IAVL share one chain.
 //
 // The trees are in package tree. This package is what the SDK sees of them: a chain passes store.Option to
-// baseapp, and is otherwise unchanged. docs/reference/store.md lists where it differs from the stock multistore.
+// baseapp, and is otherwise unchanged. store/README.md lists where it differs from the stock multistore.
 package multistore

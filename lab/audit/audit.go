@@ -1,4 +1,4 @@
-// Package audit checks a rehearsal's record against the promises in docs/reference/promises.md.
+// Package audit checks a rehearsal's record against the promises in lab/audit/checks.md.
 //
 // It trusts the genesis sets and the rehearsal's clock, and verifies the rest: a block counts once
 // a quorum has signed it, a result once the next header covers it, and state once a proof leads to
@@ -32,7 +32,7 @@ type Group struct {
 	Checks []Check
 }
 
-// A Check is one numbered item of docs/reference/promises.md, or a condition of the rehearsal itself.
+// A Check is one numbered item of lab/audit/checks.md, or a condition of the rehearsal itself.
 type Check struct {
 	ID, Title string
 	Failures  int

@@ -19,7 +19,7 @@ type bug struct {
 	scenario     string
 	file         string
 	sound, wrong string
-	caughtBy     string // a check of docs/reference/promises.md
+	caughtBy     string // a check of lab/audit/checks.md
 	daemon       string // where the nodes' program is built, if it is not larkspurd
 }
 

@@ -1,4 +1,4 @@
-# Prometheus alert rules for a changeover. docs/reference/tools.md says where each metric comes from.
+# Prometheus alert rules for a changeover. README.md says where each metric comes from.
 groups:
   # From any node, or from `changeover serve`. Many may report one chain, so each rule takes the one that is furthest on.
   - name: changeover-chain

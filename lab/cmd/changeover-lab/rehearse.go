@@ -30,7 +30,7 @@ func rehearseCommand() *cobra.Command {
 With --daemon the chain is your own, from a fresh genesis. With --state too, it
 starts from a copy of a stopped node's data, under another chain id and with
 fresh keys. HOME is only read. If the chain has yet to adopt changeover, name the
-upgrade that does so as --upgrade. See docs/guides/rehearsing-your-chain.md.
+upgrade that does so as --upgrade. See docs/guides/rehearsing.md.
 
 On many machines, give each the same line but for --host. HOSTS has a line for
 each: name, address, cores, GB of memory, GB of disk. The first gets the report.

@@ -58,7 +58,7 @@ func Serve(h *home.Home, status func() nodestatus.Status, view func() *View) (st
 	return func() { server.Close() }, nil
 }
 
-// metrics are worked out when they are asked for. docs/reference/tools.md lists them.
+// metrics are worked out when they are asked for. operator/monitoring/README.md lists them.
 type metrics struct {
 	chain  string
 	status func() nodestatus.Status

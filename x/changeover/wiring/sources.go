@@ -14,7 +14,7 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// Extension is a kind of source that an application adds. See docs/reference/sources.md.
+// Extension is a kind of source that an application adds. See sources.md.
 type Extension interface {
 	// Stores names those that it needs, which are mounted, and put in Config.Keys, before Install is called.
 	Stores() []string

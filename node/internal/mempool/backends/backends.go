@@ -1,4 +1,4 @@
-// Package backends chooses what holds a node's transactions, and so how its application is locked. See docs/reference/node.md.
+// Package backends chooses what holds a node's transactions, and so how its application is locked. See ../README.md.
 package backends
 
 import (
