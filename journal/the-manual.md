@@ -62,6 +62,10 @@ Paths in the first column are under `docs/`.
 | `reference/interop.md` | Hermes's settings | [The results](../lab/interop/results.md) |
 | `reference/sources.md` | Nothing | [`wiring/sources.md`](../x/changeover/wiring/sources.md) |
 
+## How we looked for lost facts
+
+A script listed each name in backticks, and each sentence of the old pages, that had no close match in any current page outside the journal. We read its list, about 200 sentences, most of them merely reworded, and put back about 45 facts. It cannot see a condition that was lost from a sentence which otherwise survived.
+
 ## What was dropped as no longer true
 
 - That a broadcast's code 0 means committed on every node. The guide for exchanges said so without exception, and it is not so on a stock node.
