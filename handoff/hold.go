@@ -44,6 +44,12 @@ func Hold(next Set, live AddressSet, before Absentees, now time.Time) Absentees 
 	return absentees
 }
 
+// CanSpare reports whether a validator may resign: the set without it is one that [Hold] would apply.
+func (s Set) CanSpare(address Address, live AddressSet) bool {
+	rest := s.Without(AddressSet{address: true})
+	return len(rest) > 0 && rest.HasQuorum(live)
+}
+
 // HeldUntil is when a quorum of the set will be live or have had its time. It is zero if one is live.
 func (r Rules) HeldUntil(next Set, absentees Absentees) (until time.Time) {
 	longestFirst := slices.SortedFunc(slices.Values(next), func(a, b Member) int {

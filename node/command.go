@@ -29,7 +29,8 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 	startNode := func(serverCtx *server.Context, clientCtx client.Context) error {
 		return exitIfKeyIsInUse(start(serverCtx, clientCtx, newApp, options))
 	}
-	root.AddCommand(cli.Join(defaultHome, options.built(), newApp, options.AddFlags, startNode), commands.Listing(admit.Dial), commands.Leave(), cli.OptIn(), commands.Rotation(signer.AttestByWarrant), signer.OverrideCommand(), signer.TakeKeyCommand())
+	root.AddCommand(cli.Join(defaultHome, options.built(), newApp, options.AddFlags, startNode), commands.Listing(admit.Dial), commands.Leave(), cli.OptIn(), signer.OverrideCommand(), signer.TakeKeyCommand())
+	root.AddCommand(commands.Consents(signer.AttestByWarrant)...)
 	newAppOffline := newApp // the node opens its own store, to hear of damage
 	if options.ChunkedStore {
 		root.AddCommand(cli.ConvertStore(appstore.ReadOptions))
@@ -64,7 +65,7 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 			cli.NoteResets(command)
 		case "rollback":
 			cli.GuardRollback(command, newAppOffline)
-		case "start", "join", "listing", "opt-in", "rotation", "leave", "take-key", "convert-store":
+		case "start", "join", "listing", "opt-in", "rotation", "edit-validator", "resign", "leave", "take-key", "convert-store":
 			takeSettingsHoweverSaved(command, defaultHome)
 		}
 	}

@@ -38,7 +38,7 @@ buf generate proto --template '{"version": "v2", "plugins": [
   {"local": "protoc-gen-grpc-gateway", "out": "go", "opt": "allow_colon_final_segments=true"},
   {"local": "protoc-gen-swagger", "out": "swagger", "opt": "fqn_for_swagger_name=true,simple_operation_ids=true"}]}'
 # Go registers a package's descriptors in the order of its files' names, and each must come after those that it imports.
-for name in payroll signers; do
+for name in payroll profile signers; do
   mv go/example.org/changeover/x/changeover/types/{,changeover_}$name.pb.go
 done
 cp -R go/example.org/changeover/. "$root"

@@ -1,4 +1,4 @@
-// Package commands is those that a daemon has with any kind of node: listing, rotation, leave and rehearsal.
+// Package commands is those that a daemon has with any kind of node: listing, rotation, edit-validator, resign, leave and rehearsal.
 package commands
 
 import (

@@ -30,6 +30,7 @@ func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
 			{RpcMethod: "Signers", Short: "List who signs the blocks, with each one's power, payee, missed blocks and earnings"},
 			{RpcMethod: "StakersShare", Short: "Show the share of the inflation that the signers' pay leaves to the stakers"},
 			{RpcMethod: "KeyRotations", Short: "List the listed keys that have been replaced"},
+			{RpcMethod: "Profiles", Short: "List what validators have changed of their own listings, and who has resigned"},
 			{RpcMethod: "History", Short: "List every changeover"},
 			{
 				RpcMethod: "PastValidators", Use: "past-validators [height] [validators-hash]", Short: "Show the validator set of a past height",

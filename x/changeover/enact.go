@@ -12,11 +12,11 @@ import (
 	"example.org/changeover/internal/textfile"
 )
 
-// enactCommand is for a chain whose authority is a key or a multisig, and not governance, and for an opt-in.
+// enactCommand is for a chain whose authority is a key or a multisig, and not governance, and for what a validator asks for itself.
 func enactCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "enact DRAFT",
-		Short:   "Send what `changeover` has drafted, with no vote: an opt-in, or a proposal as the chain's authority",
+		Short:   "Send a draft with no vote: a validator's edit, resignation or opt-in, or a proposal as the chain's authority",
 		Example: "enact plan.json --from authority",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -26,7 +26,7 @@ func enactCommand() *cobra.Command {
 			}
 			msgs, err := readDraft(clientCtx, args[0])
 			if err != nil {
-				return fmt.Errorf("%w: name a file that `changeover propose` has drafted, or one such as {\"messages\": [...]}", err)
+				return fmt.Errorf("%w: name a file that `changeover propose`, `edit-validator` or `resign` has drafted, or one such as {\"messages\": [...]}", err)
 			}
 			return send(cmd, clientCtx, msgs...)
 		},

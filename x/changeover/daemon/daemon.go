@@ -1,5 +1,5 @@
 // Package daemon lets a chain change hands on the SDK's own start command. It adds the sender of heartbeats and notices
-// to that, and the commands listing, rotation, leave and rehearsal. See docs/guides/stock-nodes.md.
+// to that, and the commands listing, rotation, edit-validator, resign, leave and rehearsal. See docs/guides/stock-nodes.md.
 package daemon
 
 import (
@@ -52,5 +52,5 @@ func around(newApp servertypes.AppCreator, wrap func(servertypes.Application, se
 // Commands are those besides start, for a daemon that has a start command of its own. Its validators run `changeover heartbeats` beside it.
 // addFlags, which may be nil, adds the flags of start that the application reads.
 func Commands(newApp servertypes.AppCreator, addFlags func(*cobra.Command)) []*cobra.Command {
-	return []*cobra.Command{commands.Listing(nil), commands.Rotation(nil), commands.Leave(), commands.Rehearsal(newApp, addFlags, nil)}
+	return append(commands.Consents(nil), commands.Listing(nil), commands.Leave(), commands.Rehearsal(newApp, addFlags, nil))
 }

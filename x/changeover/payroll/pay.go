@@ -3,6 +3,7 @@ package payroll
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"cosmossdk.io/math"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -13,6 +14,10 @@ import (
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/types"
 )
+
+// EventPaid is the type of the block event for each transfer to a payee. Its attributes are payee, validator and amount.
+// It is not a typed event, whose values a search would have to give in JSON's quotes.
+const EventPaid = "signer_paid"
 
 var feeCollector = authtypes.NewModuleAddress(authtypes.FeeCollectorName)
 
@@ -83,7 +88,7 @@ func (p *Payroll) share(ctx sdk.Context, amount sdk.Coins, roll types.Roll, abse
 			continue
 		}
 		err := p.update(ctx, earner, func(earnings *types.Earnings) {
-			total = total.Add(p.pay(ctx, earner.Payee, due, earnings, send)...)
+			total = total.Add(p.pay(ctx, earner, due, earnings, send)...)
 		})
 		if err != nil {
 			return nil, err
@@ -101,10 +106,15 @@ func (p *Payroll) from(account sdk.AccAddress) sender {
 }
 
 // pay lets one who cannot be paid go without, so that it holds up neither the others nor the block.
-func (p *Payroll) pay(ctx sdk.Context, payee string, due sdk.Coins, earnings *types.Earnings, send sender) (paid sdk.Coins) {
+func (p *Payroll) pay(ctx sdk.Context, earner types.Earner, due sdk.Coins, earnings *types.Earnings, send sender) (paid sdk.Coins) {
+	payee := strings.ToLower(earner.Payee) // as an indexer will be asked for it
 	err := p.CheckPayee(payee)
 	if err == nil {
 		paid, err = tryEach(ctx, send, due, sdk.MustAccAddressFromBech32(payee))
+	}
+	if !paid.IsZero() {
+		ctx.EventManager().EmitEvent(sdk.NewEvent(EventPaid, sdk.NewAttribute("payee", payee),
+			sdk.NewAttribute("validator", sdk.ConsAddress(earner.Address).String()), sdk.NewAttribute(sdk.AttributeKeyAmount, paid.String())))
 	}
 	if err != nil {
 		ctx.Logger().Error("a validator could not be paid", "module", "x/"+types.ModuleName, "payee", payee, "err", err)

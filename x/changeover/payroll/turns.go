@@ -28,7 +28,7 @@ func (p *Payroll) accrue(ctx sdk.Context, pot sdk.Coins, roll types.Roll, absent
 	if err != nil {
 		return false, err
 	}
-	continues := same(stored, roll) && len(accrual.Pot) <= maxDenoms
+	continues := sameShares(stored, roll) && len(accrual.Pot) <= maxDenoms
 	if !continues {
 		if err := p.Settle(ctx); err != nil {
 			return false, err
@@ -60,7 +60,7 @@ func (p *Payroll) accrue(ctx sdk.Context, pot sdk.Coins, roll types.Roll, absent
 		err = errors.Join(err, p.payTurn(ctx, roll.Earners[accrual.Next], roll, &accrual))
 		accrual.Next = (accrual.Next + 1) % uint32(len(roll.Earners))
 	}
-	if !continues {
+	if !continues || !slices.EqualFunc(stored.Earners, roll.Earners, func(a, b types.Earner) bool { return a.Payee == b.Payee }) {
 		err = errors.Join(err, p.roll.Set(ctx, roll))
 	}
 	return true, errors.Join(err, p.accrual.Set(ctx, accrual))
@@ -72,7 +72,7 @@ func (p *Payroll) payTurn(ctx sdk.Context, earner types.Earner, roll types.Roll,
 	if err != nil || due.IsZero() {
 		return err
 	}
-	paid := p.pay(ctx, earner.Payee, due, &earnings, p.from(Account))
+	paid := p.pay(ctx, earner, due, &earnings, p.from(Account))
 	accrual.Held = accrual.Held.Sub(paid.Min(accrual.Held)...)
 	earnings.Address, earnings.Settled = earner.Address, accrual.Pot
 	return p.earnings.Set(ctx, earner.Address, earnings)
@@ -124,8 +124,9 @@ func (p *Payroll) accrued(ctx sdk.Context) (types.Roll, types.Accrual, error) {
 	return roll, accrual, errors.Join(rollErr, err)
 }
 
-func same(a, b types.Roll) bool {
+// sameShares disregards payees. A validator can change its own in every block, which must not have everyone paid.
+func sameShares(a, b types.Roll) bool {
 	return a.TotalPower == b.TotalPower && slices.EqualFunc(a.Earners, b.Earners, func(a, b types.Earner) bool {
-		return bytes.Equal(a.Address, b.Address) && a.Power == b.Power && a.Payee == b.Payee
+		return bytes.Equal(a.Address, b.Address) && a.Power == b.Power
 	})
 }

@@ -2,6 +2,7 @@ package types
 
 import (
 	"errors"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto"
 )
@@ -16,6 +17,14 @@ type Attestation struct {
 }
 
 var errNotAttested = errors.New("neither the validator nor its grantee signed that")
+
+// ConsentLife is for how long a remote signer's grantee can consent for it. A node renews its warrant every hour, and a retired one cannot.
+const ConsentLife = 24 * time.Hour
+
+// Lapsed reports whether it has a grant that is too old for a consent.
+func (a Attestation) Lapsed(now time.Time) bool {
+	return a.Grant != nil && now.Sub(a.Grant.Time).Abs() > ConsentLife
+}
 
 // Verify checks it against the validator's consensus key.
 func (a Attestation) Verify(chainID string, validator crypto.PubKey, text []byte) (err error) {

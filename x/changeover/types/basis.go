@@ -9,7 +9,7 @@ import (
 )
 
 // Basis names the latest plan whose swap has been made. It covers only what governance has decided:
-// rotations and convictions are stored apart from any plan, and hold for every plan.
+// rotations, convictions, profiles and resignations are stored apart from any plan, and hold for every plan.
 func (h History) Basis() Basis {
 	inPower, changedHands := h.InPowerAt(math.MaxInt64)
 	if !changedHands {

@@ -24,7 +24,8 @@ var (
 
 	ErrLease = errors.Register(ModuleName, 20, "the claim to a lease is refused")
 
-	ErrRotation = errors.Register(ModuleName, 40, "the key cannot be rotated")
+	ErrRotation  = errors.Register(ModuleName, 40, "the key cannot be rotated")
+	ErrOwnChange = errors.Register(ModuleName, 41, "the validator's request is refused")
 
 	ErrHandoffHeader = errors.Register(ModuleName, 50, "the header is refused")
 	ErrNotKept       = errors.RegisterWithGRPCCode(ModuleName, 51, codes.NotFound, "the chain does not keep that")

@@ -16,8 +16,14 @@ func (g GenesisState) Validate() error {
 	if err := History(g.Changeovers).Validate(); err != nil {
 		return err
 	}
-	if err := errors.Join(g.Payroll.Validate(), validateRecords(g.Signers, g.MissedPages), g.SigningInfos.validate(), validateRotations(g.Rotations)); err != nil {
+	if err := errors.Join(g.Payroll.Validate(), validateRecords(g.Signers, g.MissedPages), g.SigningInfos.validate(),
+		validateRotations(g.Rotations), validateProfiles(g.Profiles, g.Resignations)); err != nil {
 		return fmt.Errorf("the signers' records: %w", err)
+	}
+	if g.Queued != nil {
+		if err := g.Queued.Plan.Validate(); err != nil {
+			return fmt.Errorf("the queued changeover: %w", err)
+		}
 	}
 	if len(g.Changeovers) == 0 && len(g.ActiveSet.Validators) == 0 {
 		return nil
@@ -35,5 +41,10 @@ func (g GenesisState) Validate() error {
 
 // UnpackInterfaces resolves every plan's terms.
 func (g GenesisState) UnpackInterfaces(unpacker codectypes.AnyUnpacker) error {
+	if g.Queued != nil {
+		if err := g.Queued.UnpackInterfaces(unpacker); err != nil {
+			return err
+		}
+	}
 	return History(g.Changeovers).UnpackInterfaces(unpacker)
 }

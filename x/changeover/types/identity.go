@@ -28,4 +28,5 @@ type Identity struct {
 	Payee string
 	// Operator is its address in x/staking, on this chain or on the one that is followed.
 	Operator string
+	Details  Details
 }

@@ -35,6 +35,9 @@ func (p Plan) Validate() error {
 	if err := terms.Validate(); err != nil {
 		return ErrInvalidPlan.Wrapf("source: %s", err)
 	}
+	if _, changes := terms.(*ListChanges); changes && p.Size() != (&Plan{Source: p.Source}).Size() {
+		return ErrInvalidPlan.Wrap("changes to a list keep the rest of its plan: set nothing else, or give the whole list")
+	}
 	if err := p.Rules.Handoff().Validate(); err != nil {
 		return ErrInvalidPlan.Wrap(err.Error())
 	}

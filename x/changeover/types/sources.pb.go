@@ -162,6 +162,139 @@ func (m *ListTerms) GetPay() Fraction {
 	return Fraction{}
 }
 
+// ListChanges change single members of the newest list, whether that is in power or pending. The chain makes a plan with ListTerms
+// of them, which keeps that list's pay and rules. So their own plan has no rules and no bonus, and several can be in the vote together.
+type ListChanges struct {
+	// The plan that spelt out the whole list. The changes are stale once any plan but other changes has come after it.
+	ListId uint64            `protobuf:"varint,1,opt,name=list_id,json=listId,proto3" json:"list_id,omitempty"`
+	Add    []ListedValidator `protobuf:"bytes,2,rep,name=add,proto3" json:"add"`
+	Powers []PowerChange     `protobuf:"bytes,3,rep,name=powers,proto3" json:"powers"`
+	// Any key that each has had.
+	Drop []PublicKey `protobuf:"bytes,4,rep,name=drop,proto3" json:"drop"`
+}
+
+func (m *ListChanges) Reset()         { *m = ListChanges{} }
+func (m *ListChanges) String() string { return proto.CompactTextString(m) }
+func (*ListChanges) ProtoMessage()    {}
+func (*ListChanges) Descriptor() ([]byte, []int) {
+	return fileDescriptor_e205d47a0ea1b426, []int{3}
+}
+func (m *ListChanges) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *ListChanges) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_ListChanges.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *ListChanges) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_ListChanges.Merge(m, src)
+}
+func (m *ListChanges) XXX_Size() int {
+	return m.Size()
+}
+func (m *ListChanges) XXX_DiscardUnknown() {
+	xxx_messageInfo_ListChanges.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_ListChanges proto.InternalMessageInfo
+
+func (m *ListChanges) GetListId() uint64 {
+	if m != nil {
+		return m.ListId
+	}
+	return 0
+}
+
+func (m *ListChanges) GetAdd() []ListedValidator {
+	if m != nil {
+		return m.Add
+	}
+	return nil
+}
+
+func (m *ListChanges) GetPowers() []PowerChange {
+	if m != nil {
+		return m.Powers
+	}
+	return nil
+}
+
+func (m *ListChanges) GetDrop() []PublicKey {
+	if m != nil {
+		return m.Drop
+	}
+	return nil
+}
+
+// PowerChange is stale unless the member's power is still what it changes from.
+type PowerChange struct {
+	PubKey PublicKey `protobuf:"bytes,1,opt,name=pub_key,json=pubKey,proto3" json:"pub_key"`
+	From   int64     `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To     int64     `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+}
+
+func (m *PowerChange) Reset()         { *m = PowerChange{} }
+func (m *PowerChange) String() string { return proto.CompactTextString(m) }
+func (*PowerChange) ProtoMessage()    {}
+func (*PowerChange) Descriptor() ([]byte, []int) {
+	return fileDescriptor_e205d47a0ea1b426, []int{4}
+}
+func (m *PowerChange) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *PowerChange) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_PowerChange.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *PowerChange) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_PowerChange.Merge(m, src)
+}
+func (m *PowerChange) XXX_Size() int {
+	return m.Size()
+}
+func (m *PowerChange) XXX_DiscardUnknown() {
+	xxx_messageInfo_PowerChange.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_PowerChange proto.InternalMessageInfo
+
+func (m *PowerChange) GetPubKey() PublicKey {
+	if m != nil {
+		return m.PubKey
+	}
+	return PublicKey{}
+}
+
+func (m *PowerChange) GetFrom() int64 {
+	if m != nil {
+		return m.From
+	}
+	return 0
+}
+
+func (m *PowerChange) GetTo() int64 {
+	if m != nil {
+		return m.To
+	}
+	return 0
+}
+
 // ListedValidator is a validator on a list.
 type ListedValidator struct {
 	PubKey PublicKey `protobuf:"bytes,1,opt,name=pub_key,json=pubKey,proto3" json:"pub_key"`
@@ -176,7 +309,7 @@ func (m *ListedValidator) Reset()         { *m = ListedValidator{} }
 func (m *ListedValidator) String() string { return proto.CompactTextString(m) }
 func (*ListedValidator) ProtoMessage()    {}
 func (*ListedValidator) Descriptor() ([]byte, []int) {
-	return fileDescriptor_e205d47a0ea1b426, []int{3}
+	return fileDescriptor_e205d47a0ea1b426, []int{5}
 }
 func (m *ListedValidator) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -237,41 +370,50 @@ func init() {
 	proto.RegisterType((*StakingTerms)(nil), "changeover.v1.StakingTerms")
 	proto.RegisterType((*ModuleTerms)(nil), "changeover.v1.ModuleTerms")
 	proto.RegisterType((*ListTerms)(nil), "changeover.v1.ListTerms")
+	proto.RegisterType((*ListChanges)(nil), "changeover.v1.ListChanges")
+	proto.RegisterType((*PowerChange)(nil), "changeover.v1.PowerChange")
 	proto.RegisterType((*ListedValidator)(nil), "changeover.v1.ListedValidator")
 }
 
 func init() { proto.RegisterFile("changeover/v1/sources.proto", fileDescriptor_e205d47a0ea1b426) }
 
 var fileDescriptor_e205d47a0ea1b426 = []byte{
-	// 443 bytes of a gzipped FileDescriptorProto
-	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0x7c, 0x52, 0xcf, 0x6e, 0xd3, 0x30,
-	0x1c, 0xae, 0x69, 0x57, 0x54, 0x17, 0x84, 0x30, 0xd5, 0x16, 0x86, 0x64, 0xaa, 0x9e, 0xca, 0xa4,
-	0x25, 0xac, 0x3b, 0x20, 0xf5, 0x46, 0x27, 0x21, 0xa1, 0x81, 0x84, 0x32, 0x84, 0x04, 0x97, 0xc9,
-	0x4d, 0x7e, 0x0a, 0xd1, 0x92, 0xd8, 0xb2, 0x93, 0xb0, 0xbc, 0x02, 0x27, 0x1e, 0x82, 0x03, 0xc7,
-	0x1d, 0x76, 0xe1, 0x0d, 0x26, 0x4e, 0x13, 0x27, 0x4e, 0x08, 0xb5, 0x87, 0xbd, 0x06, 0x8a, 0x1d,
-	0x98, 0xdb, 0xc3, 0x2e, 0x96, 0x3f, 0x7f, 0x7f, 0x7e, 0x9f, 0x6c, 0xe3, 0x47, 0xc1, 0x47, 0x96,
-	0x45, 0xc0, 0x4b, 0x90, 0x5e, 0xb9, 0xe7, 0x29, 0x5e, 0xc8, 0x00, 0x94, 0x2b, 0x24, 0xcf, 0x39,
-	0xb9, 0x7b, 0x4d, 0xba, 0xe5, 0xde, 0xf6, 0x7d, 0x96, 0xc6, 0x19, 0xf7, 0xf4, 0x6a, 0x14, 0xdb,
-	0x74, 0xd5, 0x6e, 0xe9, 0x0d, 0xff, 0x30, 0xe0, 0x2a, 0xe5, 0xea, 0x58, 0x23, 0xcf, 0x80, 0x86,
-	0x1a, 0x44, 0x3c, 0xe2, 0xe6, 0xbc, 0xde, 0x99, 0xd3, 0xd1, 0x01, 0xbe, 0x73, 0x94, 0xb3, 0x93,
-	0x38, 0x8b, 0xde, 0x82, 0x4c, 0xd5, 0x74, 0xff, 0xc7, 0xf9, 0xee, 0x83, 0x95, 0x1a, 0xae, 0x26,
-	0x3e, 0x5f, 0x9d, 0xed, 0x6c, 0x59, 0xc3, 0x6d, 0xd3, 0xe8, 0x3d, 0xee, 0xbf, 0xe6, 0x61, 0x91,
-	0x80, 0x86, 0x64, 0x13, 0x77, 0x53, 0x0d, 0x1d, 0x34, 0x44, 0xe3, 0x9e, 0xdf, 0xa0, 0xe9, 0xe4,
-	0x86, 0xec, 0x4d, 0x2b, 0xdb, 0xca, 0x1a, 0x7d, 0x47, 0xb8, 0xf7, 0x2a, 0x56, 0xb9, 0x49, 0x7e,
-	0x89, 0x71, 0xc9, 0x92, 0x38, 0x64, 0x39, 0x97, 0xca, 0x41, 0xc3, 0xf6, 0xb8, 0x3f, 0xa1, 0xee,
-	0x6a, 0x64, 0xad, 0x86, 0xf0, 0xdd, 0x3f, 0xd9, 0xac, 0x77, 0xf1, 0xfb, 0x71, 0xeb, 0xdb, 0xd5,
-	0xd9, 0x0e, 0xf2, 0x2d, 0x33, 0xf1, 0x70, 0x5b, 0xb0, 0xca, 0xb9, 0x35, 0x44, 0xe3, 0xfe, 0x64,
-	0x6b, 0x2d, 0xe3, 0x85, 0x64, 0x41, 0x1e, 0xf3, 0x6c, 0xd6, 0xa9, 0xcd, 0x7e, 0xad, 0x9c, 0x3e,
-	0xbd, 0xa1, 0xfd, 0xc0, 0x6a, 0xff, 0xbf, 0xed, 0xe8, 0x2b, 0xc2, 0xf7, 0xd6, 0xda, 0x90, 0x67,
-	0xf8, 0xb6, 0x28, 0xe6, 0xc7, 0x27, 0x50, 0xe9, 0xcb, 0xe9, 0x4f, 0x9c, 0xb5, 0xd1, 0x6f, 0x8a,
-	0x79, 0x12, 0x07, 0x87, 0x50, 0x35, 0xb3, 0xbb, 0xa2, 0x98, 0x1f, 0x42, 0x45, 0x06, 0x78, 0x43,
-	0xf0, 0x4f, 0x20, 0x75, 0xe3, 0xb6, 0x6f, 0x00, 0x71, 0xf1, 0x86, 0x60, 0x15, 0x80, 0xd3, 0xae,
-	0x6f, 0x7a, 0xe6, 0xfc, 0x3c, 0xdf, 0x1d, 0x34, 0xaf, 0xfe, 0x3c, 0x0c, 0x25, 0x28, 0x75, 0x94,
-	0xcb, 0x38, 0x8b, 0x7c, 0x23, 0x23, 0x04, 0x77, 0x32, 0x96, 0x82, 0xd3, 0xd1, 0x0f, 0xa3, 0xf7,
-	0xb3, 0x83, 0x8b, 0x05, 0x45, 0x97, 0x0b, 0x8a, 0xfe, 0x2c, 0x28, 0xfa, 0xb2, 0xa4, 0xad, 0xcb,
-	0x25, 0x6d, 0xfd, 0x5a, 0xd2, 0xd6, 0x87, 0x27, 0x70, 0xca, 0x52, 0x91, 0x80, 0xcb, 0x65, 0x64,
-	0xfd, 0x35, 0xef, 0xd4, 0x06, 0x79, 0x25, 0x40, 0xcd, 0xbb, 0xfa, 0x3b, 0xed, 0xff, 0x0d, 0x00,
-	0x00, 0xff, 0xff, 0xb6, 0x0f, 0x43, 0xb3, 0xe0, 0x02, 0x00, 0x00,
+	// 546 bytes of a gzipped FileDescriptorProto
+	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0x9c, 0x53, 0xbf, 0x6f, 0xd3, 0x40,
+	0x14, 0x8e, 0x63, 0x37, 0x55, 0x5e, 0xf8, 0x21, 0x8e, 0xa8, 0x35, 0x41, 0x32, 0x91, 0xa7, 0x50,
+	0xa9, 0x36, 0x4d, 0x25, 0x40, 0xd9, 0x48, 0x24, 0xa4, 0xaa, 0x20, 0x21, 0x17, 0x21, 0xc1, 0x12,
+	0x5d, 0x72, 0x87, 0x31, 0x8d, 0x7d, 0xd6, 0xdd, 0x25, 0xd4, 0x1b, 0x33, 0x13, 0x7f, 0x04, 0x03,
+	0x63, 0x87, 0x2e, 0xfc, 0x07, 0x15, 0x53, 0xc5, 0xc4, 0x84, 0x50, 0x32, 0xf4, 0xdf, 0x40, 0x3e,
+	0x1b, 0xb8, 0x64, 0x28, 0x15, 0x8b, 0x75, 0xdf, 0xbd, 0xef, 0x7b, 0xdf, 0xe7, 0x77, 0x7a, 0x70,
+	0x7b, 0xfc, 0x06, 0x27, 0x21, 0x65, 0x33, 0xca, 0xfd, 0xd9, 0x8e, 0x2f, 0xd8, 0x94, 0x8f, 0xa9,
+	0xf0, 0x52, 0xce, 0x24, 0x43, 0x57, 0xff, 0x16, 0xbd, 0xd9, 0x4e, 0xeb, 0x06, 0x8e, 0xa3, 0x84,
+	0xf9, 0xea, 0x5b, 0x30, 0x5a, 0xce, 0xb2, 0x5c, 0xe3, 0x17, 0xf5, 0x5b, 0x63, 0x26, 0x62, 0x26,
+	0x86, 0x0a, 0xf9, 0x05, 0x28, 0x4b, 0xcd, 0x90, 0x85, 0xac, 0xb8, 0xcf, 0x4f, 0xc5, 0xad, 0x3b,
+	0x80, 0x2b, 0x07, 0x12, 0x1f, 0x46, 0x49, 0xf8, 0x9c, 0xf2, 0x58, 0xf4, 0x76, 0xbf, 0x9e, 0x6c,
+	0xdf, 0x5c, 0x8a, 0xe1, 0xa9, 0xc2, 0x87, 0xf3, 0xe3, 0xad, 0x4d, 0xcd, 0x5c, 0x17, 0xb9, 0x2f,
+	0xa1, 0xf1, 0x94, 0x91, 0xe9, 0x84, 0x2a, 0x88, 0x36, 0xa0, 0x16, 0x2b, 0x68, 0x1b, 0x6d, 0xa3,
+	0x53, 0x0f, 0x4a, 0xd4, 0xeb, 0x5e, 0xd0, 0x7b, 0x43, 0xeb, 0xad, 0xf5, 0x72, 0xbf, 0x18, 0x50,
+	0x7f, 0x12, 0x09, 0x59, 0x74, 0xde, 0x03, 0x98, 0xe1, 0x49, 0x44, 0xb0, 0x64, 0x5c, 0xd8, 0x46,
+	0xdb, 0xec, 0x34, 0xba, 0x8e, 0xb7, 0xdc, 0x32, 0x67, 0x53, 0xf2, 0xe2, 0x37, 0xad, 0x5f, 0x3f,
+	0xfd, 0x71, 0xa7, 0xf2, 0xf9, 0xfc, 0x78, 0xcb, 0x08, 0x34, 0x31, 0xf2, 0xc1, 0x4c, 0x71, 0x66,
+	0x57, 0xdb, 0x46, 0xa7, 0xd1, 0xdd, 0x5c, 0xe9, 0xf1, 0x98, 0xe3, 0xb1, 0x8c, 0x58, 0xd2, 0xb7,
+	0x72, 0x71, 0x90, 0x33, 0x7b, 0xf7, 0x2e, 0x48, 0xdf, 0xd4, 0xd2, 0xff, 0x49, 0xeb, 0xbe, 0xaf,
+	0x42, 0x23, 0x47, 0x03, 0x55, 0x14, 0x68, 0x13, 0xd6, 0x27, 0x91, 0x90, 0xc3, 0x88, 0xa8, 0xc1,
+	0x58, 0x41, 0x2d, 0x87, 0x7b, 0x04, 0xdd, 0x07, 0x13, 0x13, 0x62, 0x57, 0x2f, 0xf5, 0x3f, 0x65,
+	0x24, 0x4c, 0x08, 0x7a, 0x08, 0xb5, 0x94, 0xbd, 0xa3, 0x5c, 0xd8, 0xa6, 0x92, 0xb6, 0x56, 0xa4,
+	0xcf, 0xf2, 0x62, 0xe1, 0x5e, 0xca, 0x4a, 0x3e, 0xea, 0x82, 0x45, 0x38, 0x4b, 0x6d, 0x4b, 0xe9,
+	0xec, 0x55, 0xdd, 0x74, 0x34, 0x89, 0xc6, 0xfb, 0x34, 0x2b, 0x55, 0x8a, 0x7b, 0xe9, 0xe7, 0xd3,
+	0x7e, 0xd9, 0x7d, 0x0b, 0x0d, 0x2d, 0x04, 0x7a, 0x00, 0xeb, 0xe9, 0x74, 0x34, 0x3c, 0xa4, 0x99,
+	0x9a, 0xc0, 0xbf, 0x9d, 0x6b, 0xe9, 0x74, 0xb4, 0x4f, 0x33, 0x84, 0xc0, 0x7a, 0xcd, 0x59, 0xac,
+	0x9e, 0xcb, 0x0c, 0xd4, 0x19, 0x5d, 0x83, 0xaa, 0x64, 0xb6, 0xa9, 0x6e, 0xaa, 0x92, 0xb9, 0x9f,
+	0x0c, 0xb8, 0xbe, 0x32, 0xac, 0xff, 0x37, 0x6c, 0xc2, 0x9a, 0x1a, 0x55, 0xe9, 0x58, 0x00, 0xe4,
+	0xc1, 0x5a, 0x8a, 0x33, 0x4a, 0x95, 0x6b, 0xbd, 0x6f, 0x7f, 0x3b, 0xd9, 0x6e, 0x96, 0x4b, 0xf6,
+	0x88, 0x10, 0x4e, 0x85, 0x38, 0x90, 0x3c, 0x4a, 0xc2, 0xa0, 0xa0, 0xe5, 0xb1, 0x13, 0x1c, 0x53,
+	0xdb, 0x52, 0x7b, 0xa0, 0xce, 0xfd, 0xc1, 0xe9, 0xdc, 0x31, 0xce, 0xe6, 0x8e, 0xf1, 0x73, 0xee,
+	0x18, 0x1f, 0x17, 0x4e, 0xe5, 0x6c, 0xe1, 0x54, 0xbe, 0x2f, 0x9c, 0xca, 0xab, 0xbb, 0xf4, 0x08,
+	0xc7, 0xe9, 0x84, 0x7a, 0x8c, 0x87, 0xda, 0x6a, 0xfb, 0x47, 0x3a, 0x90, 0x59, 0x4a, 0xc5, 0xa8,
+	0xa6, 0xb6, 0x77, 0xf7, 0x57, 0x00, 0x00, 0x00, 0xff, 0xff, 0xf4, 0x05, 0x71, 0xb8, 0x4f, 0x04,
+	0x00, 0x00,
 }
 
 func (m *StakingTerms) Marshal() (dAtA []byte, err error) {
@@ -374,6 +516,119 @@ func (m *ListTerms) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ListChanges) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ListChanges) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *ListChanges) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.Drop) > 0 {
+		for iNdEx := len(m.Drop) - 1; iNdEx >= 0; iNdEx-- {
+			{
+				size, err := m.Drop[iNdEx].MarshalToSizedBuffer(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = encodeVarintSources(dAtA, i, uint64(size))
+			}
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if len(m.Powers) > 0 {
+		for iNdEx := len(m.Powers) - 1; iNdEx >= 0; iNdEx-- {
+			{
+				size, err := m.Powers[iNdEx].MarshalToSizedBuffer(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = encodeVarintSources(dAtA, i, uint64(size))
+			}
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if len(m.Add) > 0 {
+		for iNdEx := len(m.Add) - 1; iNdEx >= 0; iNdEx-- {
+			{
+				size, err := m.Add[iNdEx].MarshalToSizedBuffer(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = encodeVarintSources(dAtA, i, uint64(size))
+			}
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if m.ListId != 0 {
+		i = encodeVarintSources(dAtA, i, uint64(m.ListId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PowerChange) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PowerChange) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *PowerChange) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.To != 0 {
+		i = encodeVarintSources(dAtA, i, uint64(m.To))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.From != 0 {
+		i = encodeVarintSources(dAtA, i, uint64(m.From))
+		i--
+		dAtA[i] = 0x10
+	}
+	{
+		size, err := m.PubKey.MarshalToSizedBuffer(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = encodeVarintSources(dAtA, i, uint64(size))
+	}
+	i--
+	dAtA[i] = 0xa
+	return len(dAtA) - i, nil
+}
+
 func (m *ListedValidator) Marshal() (dAtA []byte, err error) {
 	size := m.Size()
 	dAtA = make([]byte, size)
@@ -473,6 +728,53 @@ func (m *ListTerms) Size() (n int) {
 	}
 	l = m.Pay.Size()
 	n += 1 + l + sovSources(uint64(l))
+	return n
+}
+
+func (m *ListChanges) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ListId != 0 {
+		n += 1 + sovSources(uint64(m.ListId))
+	}
+	if len(m.Add) > 0 {
+		for _, e := range m.Add {
+			l = e.Size()
+			n += 1 + l + sovSources(uint64(l))
+		}
+	}
+	if len(m.Powers) > 0 {
+		for _, e := range m.Powers {
+			l = e.Size()
+			n += 1 + l + sovSources(uint64(l))
+		}
+	}
+	if len(m.Drop) > 0 {
+		for _, e := range m.Drop {
+			l = e.Size()
+			n += 1 + l + sovSources(uint64(l))
+		}
+	}
+	return n
+}
+
+func (m *PowerChange) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = m.PubKey.Size()
+	n += 1 + l + sovSources(uint64(l))
+	if m.From != 0 {
+		n += 1 + sovSources(uint64(m.From))
+	}
+	if m.To != 0 {
+		n += 1 + sovSources(uint64(m.To))
+	}
 	return n
 }
 
@@ -732,6 +1034,298 @@ func (m *ListTerms) Unmarshal(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipSources(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthSources
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ListChanges) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowSources
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ListChanges: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ListChanges: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListId", wireType)
+			}
+			m.ListId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSources
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Add", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSources
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthSources
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthSources
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Add = append(m.Add, ListedValidator{})
+			if err := m.Add[len(m.Add)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Powers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSources
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthSources
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthSources
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Powers = append(m.Powers, PowerChange{})
+			if err := m.Powers[len(m.Powers)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Drop", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSources
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthSources
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthSources
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Drop = append(m.Drop, PublicKey{})
+			if err := m.Drop[len(m.Drop)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipSources(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthSources
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PowerChange) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowSources
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PowerChange: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PowerChange: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PubKey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSources
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthSources
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthSources
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if err := m.PubKey.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field From", wireType)
+			}
+			m.From = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSources
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.From |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field To", wireType)
+			}
+			m.To = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowSources
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.To |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := skipSources(dAtA[iNdEx:])

@@ -663,6 +663,284 @@ func (m *MsgRotateKeyResponse) XXX_DiscardUnknown() {
 
 var xxx_messageInfo_MsgRotateKeyResponse proto.InternalMessageInfo
 
+// Consent is a consensus key's signature of the message that holds it.
+type Consent struct {
+	// That key's address, in bech32.
+	Validator string `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
+	// It lasts for a day from then.
+	Time time.Time `protobuf:"bytes,2,opt,name=time,proto3,stdtime" json:"time"`
+	// By the key or its grantee, over the chain's id and the message without these last two fields.
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Set if the key is with a remote signer.
+	Grant *HeartbeatKeyGrant `protobuf:"bytes,4,opt,name=grant,proto3" json:"grant,omitempty"`
+}
+
+func (m *Consent) Reset()         { *m = Consent{} }
+func (m *Consent) String() string { return proto.CompactTextString(m) }
+func (*Consent) ProtoMessage()    {}
+func (*Consent) Descriptor() ([]byte, []int) {
+	return fileDescriptor_cc392e65d8f3234b, []int{11}
+}
+func (m *Consent) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *Consent) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_Consent.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *Consent) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_Consent.Merge(m, src)
+}
+func (m *Consent) XXX_Size() int {
+	return m.Size()
+}
+func (m *Consent) XXX_DiscardUnknown() {
+	xxx_messageInfo_Consent.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_Consent proto.InternalMessageInfo
+
+func (m *Consent) GetValidator() string {
+	if m != nil {
+		return m.Validator
+	}
+	return ""
+}
+
+func (m *Consent) GetTime() time.Time {
+	if m != nil {
+		return m.Time
+	}
+	return time.Time{}
+}
+
+func (m *Consent) GetSignature() []byte {
+	if m != nil {
+		return m.Signature
+	}
+	return nil
+}
+
+func (m *Consent) GetGrant() *HeartbeatKeyGrant {
+	if m != nil {
+		return m.Grant
+	}
+	return nil
+}
+
+// MsgEditValidator needs two signatures: the present payee's on the transaction, and the consensus key's here.
+// For a validator that has no payee, anyone may send it, and it cannot name one.
+type MsgEditValidator struct {
+	Sender  string  `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Consent Consent `protobuf:"bytes,2,opt,name=consent,proto3" json:"consent"`
+	// Either stays as it is if it is empty.
+	Name  string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Payee string `protobuf:"bytes,4,opt,name=payee,proto3" json:"payee,omitempty"`
+	// If set, each field is replaced, unless it is "[do-not-modify]".
+	Details *Details `protobuf:"bytes,5,opt,name=details,proto3" json:"details,omitempty"`
+}
+
+func (m *MsgEditValidator) Reset()         { *m = MsgEditValidator{} }
+func (m *MsgEditValidator) String() string { return proto.CompactTextString(m) }
+func (*MsgEditValidator) ProtoMessage()    {}
+func (*MsgEditValidator) Descriptor() ([]byte, []int) {
+	return fileDescriptor_cc392e65d8f3234b, []int{12}
+}
+func (m *MsgEditValidator) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *MsgEditValidator) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_MsgEditValidator.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *MsgEditValidator) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_MsgEditValidator.Merge(m, src)
+}
+func (m *MsgEditValidator) XXX_Size() int {
+	return m.Size()
+}
+func (m *MsgEditValidator) XXX_DiscardUnknown() {
+	xxx_messageInfo_MsgEditValidator.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_MsgEditValidator proto.InternalMessageInfo
+
+func (m *MsgEditValidator) GetSender() string {
+	if m != nil {
+		return m.Sender
+	}
+	return ""
+}
+
+func (m *MsgEditValidator) GetConsent() Consent {
+	if m != nil {
+		return m.Consent
+	}
+	return Consent{}
+}
+
+func (m *MsgEditValidator) GetName() string {
+	if m != nil {
+		return m.Name
+	}
+	return ""
+}
+
+func (m *MsgEditValidator) GetPayee() string {
+	if m != nil {
+		return m.Payee
+	}
+	return ""
+}
+
+func (m *MsgEditValidator) GetDetails() *Details {
+	if m != nil {
+		return m.Details
+	}
+	return nil
+}
+
+type MsgEditValidatorResponse struct {
+}
+
+func (m *MsgEditValidatorResponse) Reset()         { *m = MsgEditValidatorResponse{} }
+func (m *MsgEditValidatorResponse) String() string { return proto.CompactTextString(m) }
+func (*MsgEditValidatorResponse) ProtoMessage()    {}
+func (*MsgEditValidatorResponse) Descriptor() ([]byte, []int) {
+	return fileDescriptor_cc392e65d8f3234b, []int{13}
+}
+func (m *MsgEditValidatorResponse) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *MsgEditValidatorResponse) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_MsgEditValidatorResponse.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *MsgEditValidatorResponse) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_MsgEditValidatorResponse.Merge(m, src)
+}
+func (m *MsgEditValidatorResponse) XXX_Size() int {
+	return m.Size()
+}
+func (m *MsgEditValidatorResponse) XXX_DiscardUnknown() {
+	xxx_messageInfo_MsgEditValidatorResponse.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_MsgEditValidatorResponse proto.InternalMessageInfo
+
+// MsgResign needs the same signatures as MsgEditValidator.
+type MsgResign struct {
+	Sender  string  `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Consent Consent `protobuf:"bytes,2,opt,name=consent,proto3" json:"consent"`
+}
+
+func (m *MsgResign) Reset()         { *m = MsgResign{} }
+func (m *MsgResign) String() string { return proto.CompactTextString(m) }
+func (*MsgResign) ProtoMessage()    {}
+func (*MsgResign) Descriptor() ([]byte, []int) {
+	return fileDescriptor_cc392e65d8f3234b, []int{14}
+}
+func (m *MsgResign) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *MsgResign) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_MsgResign.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *MsgResign) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_MsgResign.Merge(m, src)
+}
+func (m *MsgResign) XXX_Size() int {
+	return m.Size()
+}
+func (m *MsgResign) XXX_DiscardUnknown() {
+	xxx_messageInfo_MsgResign.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_MsgResign proto.InternalMessageInfo
+
+func (m *MsgResign) GetSender() string {
+	if m != nil {
+		return m.Sender
+	}
+	return ""
+}
+
+func (m *MsgResign) GetConsent() Consent {
+	if m != nil {
+		return m.Consent
+	}
+	return Consent{}
+}
+
+type MsgResignResponse struct {
+}
+
+func (m *MsgResignResponse) Reset()         { *m = MsgResignResponse{} }
+func (m *MsgResignResponse) String() string { return proto.CompactTextString(m) }
+func (*MsgResignResponse) ProtoMessage()    {}
+func (*MsgResignResponse) Descriptor() ([]byte, []int) {
+	return fileDescriptor_cc392e65d8f3234b, []int{15}
+}
+func (m *MsgResignResponse) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *MsgResignResponse) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_MsgResignResponse.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *MsgResignResponse) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_MsgResignResponse.Merge(m, src)
+}
+func (m *MsgResignResponse) XXX_Size() int {
+	return m.Size()
+}
+func (m *MsgResignResponse) XXX_DiscardUnknown() {
+	xxx_messageInfo_MsgResignResponse.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_MsgResignResponse proto.InternalMessageInfo
+
 type MsgKeepHandoff struct {
 	Signer string `protobuf:"bytes,1,opt,name=signer,proto3" json:"signer,omitempty"`
 	// A tendermint.types.SignedHeader, as the chain's own CometBFT encodes it.
@@ -673,7 +951,7 @@ func (m *MsgKeepHandoff) Reset()         { *m = MsgKeepHandoff{} }
 func (m *MsgKeepHandoff) String() string { return proto.CompactTextString(m) }
 func (*MsgKeepHandoff) ProtoMessage()    {}
 func (*MsgKeepHandoff) Descriptor() ([]byte, []int) {
-	return fileDescriptor_cc392e65d8f3234b, []int{11}
+	return fileDescriptor_cc392e65d8f3234b, []int{16}
 }
 func (m *MsgKeepHandoff) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -723,7 +1001,7 @@ func (m *MsgKeepHandoffResponse) Reset()         { *m = MsgKeepHandoffResponse{}
 func (m *MsgKeepHandoffResponse) String() string { return proto.CompactTextString(m) }
 func (*MsgKeepHandoffResponse) ProtoMessage()    {}
 func (*MsgKeepHandoffResponse) Descriptor() ([]byte, []int) {
-	return fileDescriptor_cc392e65d8f3234b, []int{12}
+	return fileDescriptor_cc392e65d8f3234b, []int{17}
 }
 func (m *MsgKeepHandoffResponse) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -764,6 +1042,11 @@ func init() {
 	proto.RegisterType((*MsgHeartbeatResponse)(nil), "changeover.v1.MsgHeartbeatResponse")
 	proto.RegisterType((*MsgRotateKey)(nil), "changeover.v1.MsgRotateKey")
 	proto.RegisterType((*MsgRotateKeyResponse)(nil), "changeover.v1.MsgRotateKeyResponse")
+	proto.RegisterType((*Consent)(nil), "changeover.v1.Consent")
+	proto.RegisterType((*MsgEditValidator)(nil), "changeover.v1.MsgEditValidator")
+	proto.RegisterType((*MsgEditValidatorResponse)(nil), "changeover.v1.MsgEditValidatorResponse")
+	proto.RegisterType((*MsgResign)(nil), "changeover.v1.MsgResign")
+	proto.RegisterType((*MsgResignResponse)(nil), "changeover.v1.MsgResignResponse")
 	proto.RegisterType((*MsgKeepHandoff)(nil), "changeover.v1.MsgKeepHandoff")
 	proto.RegisterType((*MsgKeepHandoffResponse)(nil), "changeover.v1.MsgKeepHandoffResponse")
 }
@@ -771,70 +1054,82 @@ func init() {
 func init() { proto.RegisterFile("changeover/v1/tx.proto", fileDescriptor_cc392e65d8f3234b) }
 
 var fileDescriptor_cc392e65d8f3234b = []byte{
-	// 1007 bytes of a gzipped FileDescriptorProto
-	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0xac, 0x56, 0x4f, 0x6f, 0x1b, 0x45,
-	0x14, 0xcf, 0x3a, 0x6b, 0x3b, 0x9e, 0xba, 0x85, 0x4c, 0x8d, 0xbd, 0xd9, 0x16, 0xc7, 0xb8, 0x14,
-	0x52, 0x23, 0x6c, 0x1a, 0xa4, 0x0a, 0x19, 0x09, 0x29, 0x6e, 0x0b, 0x41, 0xa9, 0x45, 0xb5, 0x45,
-	0x1c, 0xb8, 0x58, 0x63, 0xef, 0xcb, 0x78, 0xd5, 0xf5, 0xce, 0x6a, 0x67, 0x63, 0xc5, 0x37, 0x84,
-	0xc4, 0x05, 0x09, 0xa9, 0x42, 0x42, 0x42, 0x7c, 0x02, 0x8e, 0x39, 0x70, 0xe4, 0x03, 0xe4, 0x58,
-	0x71, 0xe2, 0x04, 0x28, 0x39, 0xe4, 0x33, 0x70, 0x43, 0x33, 0x3b, 0x5e, 0xef, 0x7a, 0xf3, 0x47,
-	0x20, 0x2e, 0xd6, 0xbc, 0xf7, 0x7b, 0x6f, 0xe6, 0x37, 0xbf, 0x37, 0xef, 0x79, 0x51, 0x75, 0x34,
-	0x26, 0x1e, 0x05, 0x36, 0x85, 0xa0, 0x33, 0xbd, 0xdf, 0x09, 0x0f, 0xdb, 0x7e, 0xc0, 0x42, 0x86,
-	0xaf, 0x2f, 0xfc, 0xed, 0xe9, 0x7d, 0x73, 0x9d, 0x4c, 0x1c, 0x8f, 0x75, 0xe4, 0x6f, 0x14, 0x61,
-	0xd6, 0xd3, 0x99, 0x89, 0xf8, 0x08, 0xdf, 0x48, 0xe3, 0x2e, 0x10, 0x0e, 0x0a, 0xba, 0xb5, 0x04,
-	0x39, 0x3c, 0x74, 0x3c, 0xaa, 0xc0, 0xda, 0x88, 0xf1, 0x09, 0xe3, 0x9d, 0x09, 0xa7, 0x02, 0x9c,
-	0x70, 0x1a, 0x6f, 0x28, 0x81, 0x81, 0xb4, 0x3a, 0x91, 0xa1, 0xa0, 0x0a, 0x65, 0x94, 0x45, 0x7e,
-	0xb1, 0x9a, 0x33, 0xa4, 0x8c, 0x51, 0x17, 0x3a, 0xd2, 0x1a, 0x1e, 0xec, 0x77, 0xec, 0x83, 0x80,
-	0x84, 0x0e, 0xf3, 0x14, 0xbe, 0xb9, 0x8c, 0x87, 0xce, 0x04, 0x78, 0x48, 0x26, 0x7e, 0x14, 0xd0,
-	0xfc, 0x35, 0x87, 0x8a, 0x7d, 0x4e, 0x9f, 0xba, 0xc4, 0xc3, 0x0f, 0x50, 0x89, 0x1c, 0x84, 0x63,
-	0x16, 0x38, 0xe1, 0xcc, 0xd0, 0x1a, 0xda, 0x56, 0xa9, 0x67, 0xfc, 0xf6, 0xcb, 0xbb, 0x15, 0xc5,
-	0x63, 0xc7, 0xb6, 0x03, 0xe0, 0xfc, 0x59, 0x18, 0x38, 0x1e, 0xb5, 0x16, 0xa1, 0x78, 0x1b, 0xe9,
-	0xbe, 0x4b, 0x3c, 0x23, 0xd7, 0xd0, 0xb6, 0xae, 0x6d, 0xdf, 0x6c, 0xa7, 0x74, 0x6d, 0x8b, 0xad,
-	0x7b, 0xa5, 0xe3, 0x3f, 0x36, 0x57, 0x7e, 0x3e, 0x3b, 0x6a, 0x69, 0x96, 0x8c, 0xc5, 0x2d, 0x94,
-	0x1f, 0x12, 0xee, 0x70, 0x63, 0x55, 0x26, 0x55, 0x96, 0x92, 0x7a, 0x02, 0xb3, 0xa2, 0x10, 0x6c,
-	0xa2, 0xb5, 0x00, 0x7c, 0x97, 0x8c, 0x80, 0x1b, 0x7a, 0x43, 0xdb, 0xd2, 0xad, 0xd8, 0xc6, 0x5f,
-	0xa0, 0x5a, 0x40, 0x1c, 0x0e, 0x03, 0x98, 0x3a, 0x36, 0x78, 0x23, 0x18, 0x10, 0x0a, 0x83, 0xfd,
-	0x80, 0x4d, 0x8c, 0xbc, 0xdc, 0x79, 0xa3, 0x1d, 0x49, 0xd0, 0x9e, 0x4b, 0xd0, 0x7e, 0xa4, 0x24,
-	0xea, 0xe9, 0x3f, 0xfe, 0xb9, 0xa9, 0x59, 0x15, 0x99, 0xff, 0x58, 0xa5, 0xef, 0x50, 0xf8, 0x38,
-	0x60, 0x93, 0xee, 0xdd, 0xaf, 0xcf, 0x8e, 0x5a, 0x8b, 0x3b, 0x7e, 0x7b, 0x76, 0xd4, 0xc2, 0x89,
-	0x92, 0x2a, 0xc9, 0x9a, 0x6f, 0xa0, 0x57, 0xd4, 0xd2, 0x02, 0xee, 0x33, 0x8f, 0x03, 0xbe, 0x81,
-	0x72, 0x8e, 0x2d, 0xe5, 0xd3, 0xad, 0x9c, 0x63, 0x37, 0xbf, 0xd1, 0x50, 0xa9, 0xcf, 0xe9, 0x43,
-	0xe2, 0x8d, 0xc0, 0xfd, 0xcf, 0x1a, 0xd7, 0x50, 0x51, 0xe8, 0x36, 0x70, 0x6c, 0x29, 0xb3, 0x6e,
-	0x15, 0x84, 0xf9, 0xa9, 0xdd, 0x7d, 0x3b, 0x4b, 0xb4, 0x92, 0x26, 0x1a, 0x9d, 0xdc, 0xbc, 0x89,
-	0xd6, 0x63, 0x63, 0x4e, 0xb6, 0xf9, 0x9d, 0x86, 0xae, 0xf7, 0x39, 0x7d, 0xec, 0xd9, 0x9f, 0x4d,
-	0x21, 0x70, 0x89, 0xff, 0xff, 0x13, 0x7c, 0x27, 0x4b, 0xd0, 0x48, 0x13, 0x5c, 0x9c, 0xde, 0xac,
-	0xa1, 0xd7, 0x52, 0x8e, 0x98, 0xe8, 0x71, 0x0e, 0x95, 0xfb, 0x9c, 0xee, 0x02, 0x09, 0xc2, 0x21,
-	0x90, 0x50, 0xf0, 0x9c, 0x12, 0xd7, 0xb1, 0x49, 0xc8, 0x82, 0xab, 0x79, 0xc6, 0xa1, 0x17, 0xf2,
-	0xc4, 0x55, 0x54, 0x18, 0x83, 0x43, 0xc7, 0xa1, 0x7c, 0x92, 0xab, 0x96, 0xb2, 0xf0, 0x06, 0x5a,
-	0x23, 0xbe, 0x3f, 0x18, 0x13, 0x3e, 0x96, 0xaf, 0xaf, 0x6c, 0x15, 0x89, 0xef, 0xef, 0x12, 0x3e,
-	0xc6, 0xb7, 0x51, 0x89, 0x3b, 0xd4, 0x23, 0xe1, 0x41, 0x00, 0xf2, 0xb9, 0x95, 0xad, 0x85, 0x03,
-	0x3f, 0x40, 0x79, 0x1a, 0x10, 0x2f, 0x34, 0x0a, 0xf2, 0x21, 0x36, 0x96, 0x9e, 0x78, 0x7c, 0x95,
-	0x3d, 0x98, 0x7d, 0x22, 0xe2, 0xac, 0x28, 0x1c, 0x1b, 0xa8, 0x38, 0x24, 0xa3, 0xe7, 0x2e, 0xa3,
-	0x46, 0xb1, 0xa1, 0x6d, 0xad, 0x59, 0x73, 0x53, 0x20, 0x2e, 0x90, 0xa9, 0xe3, 0x51, 0x63, 0x2d,
-	0x42, 0x94, 0xd9, 0x6d, 0x49, 0x91, 0xe3, 0x5b, 0x0a, 0x91, 0x6b, 0x69, 0x91, 0xe3, 0xe3, 0x9a,
-	0x3f, 0x68, 0x68, 0x3d, 0x73, 0x38, 0x7e, 0x15, 0xad, 0x3e, 0x87, 0xa8, 0xe2, 0x65, 0x4b, 0x2c,
-	0x13, 0x82, 0xe4, 0x52, 0x82, 0x7c, 0x80, 0x74, 0x31, 0x45, 0x54, 0xe7, 0x9a, 0x99, 0xfe, 0xfa,
-	0x7c, 0x3e, 0x62, 0x7a, 0x6b, 0xa2, 0xeb, 0x5f, 0x88, 0x26, 0x93, 0x19, 0x69, 0xbd, 0xf4, 0x25,
-	0xbd, 0x9a, 0x55, 0x54, 0x49, 0xf2, 0x8c, 0x4b, 0xff, 0xb7, 0x26, 0x4b, 0x6f, 0xb1, 0x90, 0x84,
-	0xb0, 0x07, 0x33, 0xdc, 0x46, 0x79, 0x9f, 0xcc, 0x00, 0xae, 0x2c, 0x7b, 0x14, 0x86, 0x3f, 0x44,
-	0x45, 0x35, 0x7f, 0xd5, 0x88, 0xaa, 0x2e, 0x95, 0xe2, 0x49, 0x84, 0x26, 0xa7, 0xd4, 0x3c, 0x23,
-	0xcd, 0x79, 0xf5, 0xc2, 0x1a, 0xeb, 0xff, 0xaa, 0xc6, 0xdd, 0xb7, 0x44, 0xbd, 0x22, 0x7a, 0xe7,
-	0xd4, 0x2a, 0xbe, 0xaa, 0xd2, 0x24, 0xb6, 0x63, 0x4d, 0xbe, 0xd7, 0xd0, 0x8d, 0x3e, 0xa7, 0x7b,
-	0x00, 0xfe, 0x2e, 0xf1, 0x6c, 0xb6, 0xbf, 0x8f, 0xdf, 0x43, 0x05, 0xc1, 0x0b, 0xae, 0xee, 0x06,
-	0x15, 0x87, 0xef, 0xa0, 0xeb, 0x72, 0x65, 0x0f, 0xc6, 0x40, 0x6c, 0x08, 0xa4, 0x3a, 0x65, 0xab,
-	0x1c, 0x39, 0x77, 0xa5, 0xaf, 0x7b, 0x4f, 0x30, 0x55, 0x19, 0x82, 0xea, 0x46, 0x9a, 0x6a, 0x82,
-	0x41, 0xd3, 0x40, 0xd5, 0xb4, 0x67, 0x4e, 0x77, 0xfb, 0x27, 0x1d, 0xad, 0xf6, 0x39, 0xc5, 0x1f,
-	0x21, 0x5d, 0xfe, 0xd3, 0x2c, 0x17, 0x40, 0xcd, 0x50, 0xb3, 0x7e, 0xbe, 0x3f, 0x9e, 0xad, 0x8f,
-	0x50, 0x41, 0xcd, 0x51, 0x23, 0x1b, 0x19, 0x21, 0x66, 0xe3, 0x22, 0x24, 0xde, 0xe5, 0x29, 0x42,
-	0x89, 0x81, 0x77, 0x3b, 0x1b, 0xbf, 0x40, 0xcd, 0x37, 0x2f, 0x43, 0xe3, 0x1d, 0xfb, 0xa8, 0xb4,
-	0x98, 0x4c, 0xb7, 0xb2, 0x29, 0x31, 0x68, 0xde, 0xb9, 0x04, 0x8c, 0xb7, 0xdb, 0x41, 0xf9, 0x27,
-	0xe2, 0x5b, 0x02, 0xd7, 0xb2, 0xd1, 0x12, 0x30, 0x37, 0x2f, 0x00, 0x92, 0x8c, 0x16, 0x0d, 0x73,
-	0x0e, 0xa3, 0x18, 0x3c, 0x8f, 0x51, 0xe6, 0xbd, 0xe1, 0x67, 0xe8, 0x5a, 0xf2, 0xad, 0xbd, 0x9e,
-	0xcd, 0x49, 0xc0, 0xe6, 0xdd, 0x4b, 0xe1, 0xf9, 0xa6, 0x66, 0xfe, 0x2b, 0xd1, 0x6a, 0xbd, 0x87,
-	0xc7, 0x27, 0x75, 0xed, 0xe5, 0x49, 0x5d, 0xfb, 0xeb, 0xa4, 0xae, 0xbd, 0x38, 0xad, 0xaf, 0xbc,
-	0x3c, 0xad, 0xaf, 0xfc, 0x7e, 0x5a, 0x5f, 0xf9, 0xf2, 0x1e, 0x1c, 0x92, 0x89, 0xef, 0x42, 0x9b,
-	0x05, 0x34, 0xf1, 0xf5, 0xd5, 0x39, 0x4c, 0x1a, 0xe1, 0xcc, 0x07, 0x3e, 0x2c, 0xc8, 0xf1, 0xf3,
-	0xfe, 0x3f, 0x01, 0x00, 0x00, 0xff, 0xff, 0xed, 0x20, 0x7a, 0x49, 0xed, 0x09, 0x00, 0x00,
+	// 1189 bytes of a gzipped FileDescriptorProto
+	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0xbc, 0x57, 0xcf, 0x6f, 0x1b, 0x45,
+	0x14, 0xce, 0x3a, 0x6b, 0x3b, 0x7e, 0x4d, 0x4a, 0x3b, 0x35, 0xf1, 0x66, 0x5b, 0x1c, 0xe3, 0xb6,
+	0x34, 0x0d, 0xc2, 0x6e, 0x8b, 0x54, 0x21, 0x23, 0x90, 0xe2, 0xa4, 0x10, 0x94, 0x5a, 0x54, 0x5b,
+	0x54, 0x09, 0x2e, 0xd6, 0xc4, 0x3b, 0x19, 0xaf, 0xba, 0xde, 0x5d, 0xed, 0x6c, 0xac, 0xe4, 0x86,
+	0x90, 0xb8, 0x20, 0x21, 0x55, 0x48, 0x48, 0x1c, 0x39, 0x70, 0xe0, 0x98, 0x03, 0x37, 0xfa, 0x07,
+	0xe4, 0x58, 0x71, 0xe2, 0x04, 0x28, 0x39, 0xe4, 0x6f, 0xe0, 0x86, 0xe6, 0x87, 0xd7, 0xbb, 0x6b,
+	0x27, 0x29, 0xa8, 0xe2, 0x12, 0xcd, 0x9b, 0xef, 0xbd, 0xd9, 0x6f, 0xbe, 0x6f, 0xe6, 0x8d, 0x03,
+	0x8b, 0xbd, 0x3e, 0xf6, 0x28, 0xf1, 0x87, 0x24, 0x6c, 0x0e, 0xef, 0x36, 0xa3, 0xbd, 0x46, 0x10,
+	0xfa, 0x91, 0x8f, 0x16, 0xc6, 0xf3, 0x8d, 0xe1, 0x5d, 0xf3, 0x32, 0x1e, 0x38, 0x9e, 0xdf, 0x14,
+	0x7f, 0x65, 0x86, 0x59, 0x4d, 0x57, 0x26, 0xf2, 0x25, 0xbe, 0x94, 0xc6, 0x5d, 0x82, 0x19, 0x51,
+	0xd0, 0xd5, 0x0c, 0xe4, 0xb0, 0xc8, 0xf1, 0xe8, 0x74, 0x30, 0x08, 0xfd, 0x1d, 0xc7, 0x1d, 0x55,
+	0x56, 0x7a, 0x3e, 0x1b, 0xf8, 0xac, 0x39, 0x60, 0x94, 0x83, 0x03, 0x46, 0xe3, 0xaf, 0x09, 0xa0,
+	0x2b, 0xa2, 0xa6, 0x0c, 0x14, 0x54, 0xa6, 0x3e, 0xf5, 0xe5, 0x3c, 0x1f, 0x8d, 0xe8, 0x53, 0xdf,
+	0xa7, 0x2e, 0x69, 0x8a, 0x68, 0x7b, 0x77, 0xa7, 0x69, 0xef, 0x86, 0x38, 0x72, 0x7c, 0x4f, 0xe1,
+	0xcb, 0x59, 0x3c, 0x72, 0x06, 0x84, 0x45, 0x78, 0x10, 0xc8, 0x84, 0xfa, 0xf3, 0x1c, 0x14, 0x3b,
+	0x8c, 0x3e, 0x72, 0xb1, 0x87, 0xee, 0x43, 0x09, 0xef, 0x46, 0x7d, 0x3f, 0x74, 0xa2, 0x7d, 0x43,
+	0xab, 0x69, 0x2b, 0xa5, 0xb6, 0xf1, 0xdb, 0x2f, 0xef, 0x94, 0x15, 0x8f, 0x35, 0xdb, 0x0e, 0x09,
+	0x63, 0x8f, 0xa3, 0xd0, 0xf1, 0xa8, 0x35, 0x4e, 0x45, 0xf7, 0x40, 0x0f, 0x5c, 0xec, 0x19, 0xb9,
+	0x9a, 0xb6, 0x72, 0xe1, 0xde, 0x95, 0x46, 0x4a, 0xf4, 0x06, 0x5f, 0xba, 0x5d, 0x3a, 0xfc, 0x63,
+	0x79, 0xe6, 0xe7, 0x93, 0x83, 0x55, 0xcd, 0x12, 0xb9, 0x68, 0x15, 0xf2, 0xdb, 0x98, 0x39, 0xcc,
+	0x98, 0x15, 0x45, 0xe5, 0x4c, 0x51, 0x9b, 0x63, 0x96, 0x4c, 0x41, 0x26, 0xcc, 0x85, 0x24, 0x70,
+	0x71, 0x8f, 0x30, 0x43, 0xaf, 0x69, 0x2b, 0xba, 0x15, 0xc7, 0xe8, 0x09, 0x54, 0x42, 0xec, 0x30,
+	0xd2, 0x25, 0x43, 0xc7, 0x26, 0x5e, 0x8f, 0x74, 0x31, 0x25, 0xdd, 0x9d, 0xd0, 0x1f, 0x18, 0x79,
+	0xb1, 0xf2, 0x52, 0x43, 0x4a, 0xd0, 0x18, 0x49, 0xd0, 0xd8, 0x50, 0x12, 0xb5, 0xf5, 0x1f, 0xfe,
+	0x5c, 0xd6, 0xac, 0xb2, 0xa8, 0x7f, 0xa0, 0xca, 0xd7, 0x28, 0xf9, 0x28, 0xf4, 0x07, 0xad, 0x9b,
+	0x5f, 0x9d, 0x1c, 0xac, 0x8e, 0xf7, 0xf8, 0xcd, 0xc9, 0xc1, 0x2a, 0x4a, 0x58, 0xaa, 0x24, 0xab,
+	0xbf, 0x09, 0xaf, 0xa9, 0xa1, 0x45, 0x58, 0xe0, 0x7b, 0x8c, 0xa0, 0x8b, 0x90, 0x73, 0x6c, 0x21,
+	0x9f, 0x6e, 0xe5, 0x1c, 0xbb, 0xfe, 0xb5, 0x06, 0xa5, 0x0e, 0xa3, 0xeb, 0xd8, 0xeb, 0x11, 0xf7,
+	0x3f, 0x6b, 0x5c, 0x81, 0x22, 0xd7, 0xad, 0xeb, 0xd8, 0x42, 0x66, 0xdd, 0x2a, 0xf0, 0xf0, 0x13,
+	0xbb, 0x75, 0x6b, 0x92, 0x68, 0x39, 0x4d, 0x54, 0x7e, 0xb9, 0x7e, 0x05, 0x2e, 0xc7, 0xc1, 0x88,
+	0x6c, 0xfd, 0x5b, 0x0d, 0x16, 0x3a, 0x8c, 0x3e, 0xf0, 0xec, 0x4f, 0x87, 0x24, 0x74, 0x71, 0xf0,
+	0xea, 0x09, 0xbe, 0x3d, 0x49, 0xd0, 0x48, 0x13, 0x1c, 0x7f, 0xbd, 0x5e, 0x81, 0xd7, 0x53, 0x13,
+	0x31, 0xd1, 0xc3, 0x1c, 0xcc, 0x77, 0x18, 0xdd, 0x24, 0x38, 0x8c, 0xb6, 0x09, 0x8e, 0x38, 0xcf,
+	0x21, 0x76, 0x1d, 0x1b, 0x47, 0x7e, 0x78, 0x3e, 0xcf, 0x38, 0xf5, 0x54, 0x9e, 0x68, 0x11, 0x0a,
+	0x7d, 0xe2, 0xd0, 0x7e, 0x24, 0x8e, 0xe4, 0xac, 0xa5, 0x22, 0xb4, 0x04, 0x73, 0x38, 0x08, 0xba,
+	0x7d, 0xcc, 0xfa, 0xe2, 0xf4, 0xcd, 0x5b, 0x45, 0x1c, 0x04, 0x9b, 0x98, 0xf5, 0xd1, 0x35, 0x28,
+	0x31, 0x87, 0x7a, 0x38, 0xda, 0x0d, 0x89, 0x38, 0x6e, 0xf3, 0xd6, 0x78, 0x02, 0xdd, 0x87, 0x3c,
+	0x0d, 0xb1, 0x17, 0x19, 0x05, 0x71, 0x10, 0x6b, 0x99, 0x23, 0x1e, 0x6f, 0x65, 0x8b, 0xec, 0x7f,
+	0xcc, 0xf3, 0x2c, 0x99, 0x8e, 0x0c, 0x28, 0x6e, 0xe3, 0xde, 0x53, 0xd7, 0xa7, 0x46, 0xb1, 0xa6,
+	0xad, 0xcc, 0x59, 0xa3, 0x90, 0x23, 0x2e, 0xc1, 0x43, 0xc7, 0xa3, 0xc6, 0x9c, 0x44, 0x54, 0xd8,
+	0x5a, 0x15, 0x22, 0xc7, 0xbb, 0xe4, 0x22, 0x57, 0xd2, 0x22, 0xc7, 0x9f, 0xab, 0x7f, 0xaf, 0xc1,
+	0xe5, 0x89, 0x8f, 0xa3, 0x4b, 0x30, 0xfb, 0x94, 0x48, 0xc7, 0xe7, 0x2d, 0x3e, 0x4c, 0x08, 0x92,
+	0x4b, 0x09, 0xf2, 0x1e, 0xe8, 0xbc, 0x8b, 0xa8, 0x9b, 0x6b, 0x4e, 0xdc, 0xaf, 0xcf, 0x46, 0x2d,
+	0xa6, 0x3d, 0xc7, 0x6f, 0xfd, 0x33, 0x7e, 0xc9, 0x44, 0x45, 0x5a, 0x2f, 0x3d, 0xa3, 0x57, 0x7d,
+	0x11, 0xca, 0x49, 0x9e, 0xb1, 0xf5, 0x7f, 0x6b, 0xc2, 0x7a, 0xcb, 0x8f, 0x70, 0x44, 0xb6, 0xc8,
+	0x3e, 0x6a, 0x40, 0x3e, 0xc0, 0xfb, 0x84, 0x9c, 0x6b, 0xbb, 0x4c, 0x43, 0xef, 0x43, 0x51, 0x35,
+	0x67, 0xd5, 0xa2, 0x16, 0x33, 0x56, 0x3c, 0x94, 0x68, 0xb2, 0x4b, 0x8d, 0x2a, 0xd2, 0x9c, 0x67,
+	0x4f, 0xf5, 0x58, 0xff, 0x57, 0x1e, 0xb7, 0xde, 0xe2, 0x7e, 0x49, 0x7a, 0x53, 0xbc, 0x8a, 0xb7,
+	0xaa, 0x34, 0x89, 0xe3, 0x58, 0x93, 0xe7, 0x1a, 0x14, 0xd7, 0xf9, 0xc8, 0x8b, 0x38, 0xc3, 0xcc,
+	0x4d, 0x48, 0x9e, 0xf7, 0x0f, 0x94, 0x5b, 0xb9, 0x73, 0xdd, 0x5a, 0x18, 0xb9, 0xa5, 0xfa, 0xf4,
+	0xa4, 0x65, 0xaf, 0x6a, 0xfb, 0xf5, 0x9f, 0x72, 0x70, 0x89, 0xdf, 0x73, 0xdb, 0x89, 0x9e, 0xc4,
+	0x4c, 0xef, 0x40, 0x81, 0x11, 0xcf, 0x26, 0xe7, 0x5f, 0x67, 0x95, 0xc7, 0x8d, 0xed, 0x49, 0x11,
+	0x4e, 0x31, 0x56, 0x49, 0x94, 0x32, 0x56, 0x55, 0x20, 0x04, 0xba, 0x87, 0xd5, 0x31, 0x2e, 0x59,
+	0x62, 0x3c, 0x3e, 0x59, 0xfa, 0xcb, 0x9d, 0xac, 0x3b, 0x50, 0xb4, 0x49, 0x84, 0x1d, 0x97, 0xa9,
+	0xd7, 0x26, 0x4b, 0x60, 0x43, 0xa2, 0xd6, 0x28, 0x4d, 0x76, 0x43, 0xc5, 0x9f, 0x3b, 0x7f, 0x35,
+	0xd3, 0x0a, 0x93, 0x8a, 0xd4, 0x4d, 0x30, 0xb2, 0x73, 0xf1, 0x09, 0xf8, 0x51, 0x3e, 0x2b, 0x16,
+	0xe1, 0x6e, 0xfc, 0xcf, 0xda, 0xb5, 0x6e, 0x64, 0x76, 0x91, 0x79, 0x71, 0x24, 0x29, 0xf5, 0xe2,
+	0xc8, 0x20, 0xe6, 0xfd, 0x9d, 0x06, 0x17, 0x3b, 0x8c, 0x6e, 0x11, 0x12, 0x6c, 0x62, 0xcf, 0xf6,
+	0x77, 0x76, 0x04, 0x79, 0x87, 0x7a, 0x2f, 0x45, 0x5e, 0xe4, 0xa1, 0xeb, 0xb0, 0x20, 0x46, 0x76,
+	0xb7, 0x4f, 0x30, 0xdf, 0x75, 0x4e, 0x9c, 0xcc, 0x79, 0x39, 0xb9, 0x29, 0xe6, 0x5a, 0xb7, 0x25,
+	0x49, 0x51, 0xc1, 0x49, 0x2e, 0xa5, 0x49, 0x26, 0x18, 0xd4, 0x0d, 0x58, 0x4c, 0xcf, 0x8c, 0xe8,
+	0xde, 0xfb, 0x35, 0x0f, 0xb3, 0x1d, 0x46, 0xd1, 0x87, 0xa0, 0x8b, 0xdf, 0x48, 0x59, 0x95, 0xd4,
+	0xeb, 0x6f, 0x56, 0xa7, 0xcf, 0xc7, 0xbf, 0x0a, 0x36, 0xa0, 0xa0, 0x7e, 0x01, 0x18, 0x93, 0x99,
+	0x12, 0x31, 0x6b, 0xa7, 0x21, 0xf1, 0x2a, 0x8f, 0x00, 0x12, 0x4f, 0xf5, 0xb5, 0xc9, 0xfc, 0x31,
+	0x6a, 0xde, 0x38, 0x0b, 0x8d, 0x57, 0xec, 0x40, 0x69, 0xfc, 0xa6, 0x5e, 0x9d, 0x2c, 0x89, 0x41,
+	0xf3, 0xfa, 0x19, 0x60, 0xbc, 0xdc, 0x1a, 0xe4, 0x1f, 0xf2, 0x9f, 0xc8, 0xa8, 0x32, 0x99, 0x2d,
+	0x00, 0x73, 0xf9, 0x14, 0x20, 0xc9, 0x68, 0xdc, 0xea, 0xa7, 0x30, 0x8a, 0xc1, 0x69, 0x8c, 0x26,
+	0x3a, 0x25, 0xfa, 0x1c, 0x16, 0xd2, 0x6d, 0x66, 0x0a, 0x81, 0x54, 0x82, 0x79, 0xeb, 0x9c, 0x84,
+	0xa4, 0xa7, 0xea, 0xfa, 0x4d, 0xf1, 0x54, 0x22, 0xd3, 0x3c, 0x4d, 0x5f, 0x08, 0xf4, 0x18, 0x2e,
+	0x24, 0x2f, 0xc3, 0x1b, 0x93, 0x05, 0x09, 0xd8, 0xbc, 0x79, 0x26, 0x3c, 0x5a, 0xd4, 0xcc, 0x7f,
+	0xc9, 0x2f, 0x6c, 0x7b, 0xfd, 0xf0, 0xa8, 0xaa, 0xbd, 0x38, 0xaa, 0x6a, 0x7f, 0x1d, 0x55, 0xb5,
+	0x67, 0xc7, 0xd5, 0x99, 0x17, 0xc7, 0xd5, 0x99, 0xdf, 0x8f, 0xab, 0x33, 0x5f, 0xdc, 0x26, 0x7b,
+	0x78, 0x10, 0xb8, 0xa4, 0xe1, 0x87, 0x34, 0xf1, 0x5f, 0x4f, 0x73, 0x2f, 0x19, 0x44, 0xfb, 0x01,
+	0x61, 0xdb, 0x05, 0xf1, 0x56, 0xbc, 0xfb, 0x4f, 0x00, 0x00, 0x00, 0xff, 0xff, 0xba, 0x24, 0xee,
+	0x6f, 0x65, 0x0d, 0x00, 0x00,
 }
 
 // Reference imports to suppress errors if they are not otherwise used.
@@ -861,6 +1156,10 @@ type MsgClient interface {
 	Lease(ctx context.Context, in *MsgLease, opts ...grpc.CallOption) (*MsgLeaseResponse, error)
 	// RotateKey gives a listed validator's seat to its new key, as soon as that sends a heartbeat.
 	RotateKey(ctx context.Context, in *MsgRotateKey, opts ...grpc.CallOption) (*MsgRotateKeyResponse, error)
+	// EditValidator changes a listed or following validator's name, details or payee.
+	EditValidator(ctx context.Context, in *MsgEditValidator, opts ...grpc.CallOption) (*MsgEditValidatorResponse, error)
+	// Resign takes a listed or following validator out of the set, as soon as the chain can do without it.
+	Resign(ctx context.Context, in *MsgResign, opts ...grpc.CallOption) (*MsgResignResponse, error)
 	// KeepHandoff stores a handoff's header with its commit. Anyone may send it.
 	KeepHandoff(ctx context.Context, in *MsgKeepHandoff, opts ...grpc.CallOption) (*MsgKeepHandoffResponse, error)
 }
@@ -927,6 +1226,24 @@ func (c *msgClient) RotateKey(ctx context.Context, in *MsgRotateKey, opts ...grp
 	return out, nil
 }
 
+func (c *msgClient) EditValidator(ctx context.Context, in *MsgEditValidator, opts ...grpc.CallOption) (*MsgEditValidatorResponse, error) {
+	out := new(MsgEditValidatorResponse)
+	err := c.cc.Invoke(ctx, "/changeover.v1.Msg/EditValidator", in, out, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *msgClient) Resign(ctx context.Context, in *MsgResign, opts ...grpc.CallOption) (*MsgResignResponse, error) {
+	out := new(MsgResignResponse)
+	err := c.cc.Invoke(ctx, "/changeover.v1.Msg/Resign", in, out, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *msgClient) KeepHandoff(ctx context.Context, in *MsgKeepHandoff, opts ...grpc.CallOption) (*MsgKeepHandoffResponse, error) {
 	out := new(MsgKeepHandoffResponse)
 	err := c.cc.Invoke(ctx, "/changeover.v1.Msg/KeepHandoff", in, out, opts...)
@@ -950,6 +1267,10 @@ type MsgServer interface {
 	Lease(context.Context, *MsgLease) (*MsgLeaseResponse, error)
 	// RotateKey gives a listed validator's seat to its new key, as soon as that sends a heartbeat.
 	RotateKey(context.Context, *MsgRotateKey) (*MsgRotateKeyResponse, error)
+	// EditValidator changes a listed or following validator's name, details or payee.
+	EditValidator(context.Context, *MsgEditValidator) (*MsgEditValidatorResponse, error)
+	// Resign takes a listed or following validator out of the set, as soon as the chain can do without it.
+	Resign(context.Context, *MsgResign) (*MsgResignResponse, error)
 	// KeepHandoff stores a handoff's header with its commit. Anyone may send it.
 	KeepHandoff(context.Context, *MsgKeepHandoff) (*MsgKeepHandoffResponse, error)
 }
@@ -975,6 +1296,12 @@ func (*UnimplementedMsgServer) Lease(ctx context.Context, req *MsgLease) (*MsgLe
 }
 func (*UnimplementedMsgServer) RotateKey(ctx context.Context, req *MsgRotateKey) (*MsgRotateKeyResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method RotateKey not implemented")
+}
+func (*UnimplementedMsgServer) EditValidator(ctx context.Context, req *MsgEditValidator) (*MsgEditValidatorResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method EditValidator not implemented")
+}
+func (*UnimplementedMsgServer) Resign(ctx context.Context, req *MsgResign) (*MsgResignResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method Resign not implemented")
 }
 func (*UnimplementedMsgServer) KeepHandoff(ctx context.Context, req *MsgKeepHandoff) (*MsgKeepHandoffResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method KeepHandoff not implemented")
@@ -1092,6 +1419,42 @@ func _Msg_RotateKey_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Msg_EditValidator_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MsgEditValidator)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MsgServer).EditValidator(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: "/changeover.v1.Msg/EditValidator",
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MsgServer).EditValidator(ctx, req.(*MsgEditValidator))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Msg_Resign_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MsgResign)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MsgServer).Resign(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: "/changeover.v1.Msg/Resign",
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MsgServer).Resign(ctx, req.(*MsgResign))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Msg_KeepHandoff_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(MsgKeepHandoff)
 	if err := dec(in); err != nil {
@@ -1138,6 +1501,14 @@ var _Msg_serviceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RotateKey",
 			Handler:    _Msg_RotateKey_Handler,
+		},
+		{
+			MethodName: "EditValidator",
+			Handler:    _Msg_EditValidator_Handler,
+		},
+		{
+			MethodName: "Resign",
+			Handler:    _Msg_Resign_Handler,
 		},
 		{
 			MethodName: "KeepHandoff",
@@ -1600,6 +1971,215 @@ func (m *MsgRotateKeyResponse) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Consent) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Consent) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *Consent) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.Grant != nil {
+		{
+			size, err := m.Grant.MarshalToSizedBuffer(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = encodeVarintTx(dAtA, i, uint64(size))
+		}
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.Signature) > 0 {
+		i -= len(m.Signature)
+		copy(dAtA[i:], m.Signature)
+		i = encodeVarintTx(dAtA, i, uint64(len(m.Signature)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	n9, err9 := github_com_cosmos_gogoproto_types.StdTimeMarshalTo(m.Time, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdTime(m.Time):])
+	if err9 != nil {
+		return 0, err9
+	}
+	i -= n9
+	i = encodeVarintTx(dAtA, i, uint64(n9))
+	i--
+	dAtA[i] = 0x12
+	if len(m.Validator) > 0 {
+		i -= len(m.Validator)
+		copy(dAtA[i:], m.Validator)
+		i = encodeVarintTx(dAtA, i, uint64(len(m.Validator)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *MsgEditValidator) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *MsgEditValidator) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *MsgEditValidator) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.Details != nil {
+		{
+			size, err := m.Details.MarshalToSizedBuffer(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = encodeVarintTx(dAtA, i, uint64(size))
+		}
+		i--
+		dAtA[i] = 0x2a
+	}
+	if len(m.Payee) > 0 {
+		i -= len(m.Payee)
+		copy(dAtA[i:], m.Payee)
+		i = encodeVarintTx(dAtA, i, uint64(len(m.Payee)))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = encodeVarintTx(dAtA, i, uint64(len(m.Name)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	{
+		size, err := m.Consent.MarshalToSizedBuffer(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = encodeVarintTx(dAtA, i, uint64(size))
+	}
+	i--
+	dAtA[i] = 0x12
+	if len(m.Sender) > 0 {
+		i -= len(m.Sender)
+		copy(dAtA[i:], m.Sender)
+		i = encodeVarintTx(dAtA, i, uint64(len(m.Sender)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *MsgEditValidatorResponse) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *MsgEditValidatorResponse) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *MsgEditValidatorResponse) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	return len(dAtA) - i, nil
+}
+
+func (m *MsgResign) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *MsgResign) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *MsgResign) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	{
+		size, err := m.Consent.MarshalToSizedBuffer(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = encodeVarintTx(dAtA, i, uint64(size))
+	}
+	i--
+	dAtA[i] = 0x12
+	if len(m.Sender) > 0 {
+		i -= len(m.Sender)
+		copy(dAtA[i:], m.Sender)
+		i = encodeVarintTx(dAtA, i, uint64(len(m.Sender)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *MsgResignResponse) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *MsgResignResponse) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *MsgResignResponse) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	return len(dAtA) - i, nil
+}
+
 func (m *MsgKeepHandoff) Marshal() (dAtA []byte, err error) {
 	size := m.Size()
 	dAtA = make([]byte, size)
@@ -1851,6 +2431,89 @@ func (m *MsgRotateKey) Size() (n int) {
 }
 
 func (m *MsgRotateKeyResponse) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	return n
+}
+
+func (m *Consent) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Validator)
+	if l > 0 {
+		n += 1 + l + sovTx(uint64(l))
+	}
+	l = github_com_cosmos_gogoproto_types.SizeOfStdTime(m.Time)
+	n += 1 + l + sovTx(uint64(l))
+	l = len(m.Signature)
+	if l > 0 {
+		n += 1 + l + sovTx(uint64(l))
+	}
+	if m.Grant != nil {
+		l = m.Grant.Size()
+		n += 1 + l + sovTx(uint64(l))
+	}
+	return n
+}
+
+func (m *MsgEditValidator) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Sender)
+	if l > 0 {
+		n += 1 + l + sovTx(uint64(l))
+	}
+	l = m.Consent.Size()
+	n += 1 + l + sovTx(uint64(l))
+	l = len(m.Name)
+	if l > 0 {
+		n += 1 + l + sovTx(uint64(l))
+	}
+	l = len(m.Payee)
+	if l > 0 {
+		n += 1 + l + sovTx(uint64(l))
+	}
+	if m.Details != nil {
+		l = m.Details.Size()
+		n += 1 + l + sovTx(uint64(l))
+	}
+	return n
+}
+
+func (m *MsgEditValidatorResponse) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	return n
+}
+
+func (m *MsgResign) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Sender)
+	if l > 0 {
+		n += 1 + l + sovTx(uint64(l))
+	}
+	l = m.Consent.Size()
+	n += 1 + l + sovTx(uint64(l))
+	return n
+}
+
+func (m *MsgResignResponse) Size() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3164,6 +3827,621 @@ func (m *MsgRotateKeyResponse) Unmarshal(dAtA []byte) error {
 		}
 		if fieldNum <= 0 {
 			return fmt.Errorf("proto: MsgRotateKeyResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		default:
+			iNdEx = preIndex
+			skippy, err := skipTx(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthTx
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Consent) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowTx
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Consent: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Consent: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Validator", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Validator = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Time", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if err := github_com_cosmos_gogoproto_types.StdTimeUnmarshal(&m.Time, dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signature", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Signature = append(m.Signature[:0], dAtA[iNdEx:postIndex]...)
+			if m.Signature == nil {
+				m.Signature = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Grant", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Grant == nil {
+				m.Grant = &HeartbeatKeyGrant{}
+			}
+			if err := m.Grant.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipTx(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthTx
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MsgEditValidator) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowTx
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MsgEditValidator: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MsgEditValidator: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sender", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Sender = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Consent", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if err := m.Consent.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Name = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Payee", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Payee = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Details", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Details == nil {
+				m.Details = &Details{}
+			}
+			if err := m.Details.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipTx(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthTx
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MsgEditValidatorResponse) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowTx
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MsgEditValidatorResponse: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MsgEditValidatorResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		default:
+			iNdEx = preIndex
+			skippy, err := skipTx(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthTx
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MsgResign) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowTx
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MsgResign: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MsgResign: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sender", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Sender = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Consent", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if err := m.Consent.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipTx(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthTx
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MsgResignResponse) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowTx
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MsgResignResponse: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MsgResignResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		default:

@@ -16,6 +16,9 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 	if err := k.Migrate(ctx); err != nil {
 		return err
 	}
+	if err := k.beginQueued(ctx); err != nil {
+		return err
+	}
 	history, err := k.historySince(ctx, ctx.BlockHeight()-1)
 	if err != nil {
 		return err

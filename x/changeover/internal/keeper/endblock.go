@@ -3,6 +3,7 @@ package keeper
 import (
 	"errors"
 	"reflect"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -57,8 +58,12 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 	case ctx.BlockHeight() == progress.Handoff && len(progress.PassedOver) > 0:
 		return k.activate(ctx, s, decision{source: s.incumbent, set: s.active.Without(progress.PassedOver), whole: s.active, shed: progress.PassedOver})
 	}
-	d := s.follow(view, votersWhere(ctx, present).Addresses())
+	signed := votersWhere(ctx, present).Addresses()
+	d := s.follow(view, signed)
 	d.early, d.swapping = progress.Early.Without(d.set.Addresses()), progress.Phase == handoff.Armed
+	if err := k.weighResignations(ctx, s, d, s.live(view, signed)); err != nil {
+		return nil, err
+	}
 	return k.activate(ctx, s, d)
 }
 
@@ -99,12 +104,20 @@ func (k *Keeper) settle(ctx sdk.Context, changeovers uint64) error {
 	if err != nil {
 		return err
 	}
-	liability := max(unbonding, changeover.Liability)
-	if overlap := changeover.Overlap; overlap != nil {
-		liability += max(0, overlap.Ended.Sub(changeover.SwitchTime))
-	}
-	if progress := changeover.Progress().Settle(ctx.BlockTime(), liability); progress.Phase == handoff.Settled {
+	if progress := changeover.Progress().Settle(ctx.BlockTime(), settlesAfter(changeover, unbonding)); progress.Phase == handoff.Settled {
 		return k.save(ctx, changeover.Phase, changeover.WithProgress(progress))
 	}
 	return nil
+}
+
+// settlesAfter is for how long after its switch a changeover's old stake answers.
+func settlesAfter(changeover types.Changeover, unbonding time.Duration) time.Duration {
+	liability := max(unbonding, changeover.Liability)
+	switch overlap := changeover.Overlap; {
+	case overlap.Running():
+		return liability + changeover.Rules().Overlap
+	case overlap != nil:
+		return liability + max(0, overlap.Ended.Sub(changeover.SwitchTime))
+	}
+	return liability
 }

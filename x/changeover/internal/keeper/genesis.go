@@ -41,6 +41,11 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 			return nil, err
 		}
 	}
+	if genesis.Queued != nil {
+		if err := k.queued.Set(ctx, *genesis.Queued); err != nil {
+			return nil, err
+		}
+	}
 	for _, offence := range genesis.Unpunished {
 		offence.At.Height = min(offence.At.Height, max(ctx.BlockHeight(), 1)-1) // as each L is, if heights begin again
 		if err := k.keepOffence(ctx, offence); err != nil {
@@ -144,6 +149,9 @@ func (k *Keeper) ExportGenesis(ctx sdk.Context) (types.GenesisState, error) {
 		return types.GenesisState{}, err
 	}
 	genesis := types.GenesisState{Changeovers: history, Incumbent: startedOn, ActiveSet: activeSet}
+	if genesis.Queued, err = k.readQueued(ctx); err != nil {
+		return types.GenesisState{}, err
+	}
 	if genesis.TxRules, err = k.TxRules(ctx); err != nil {
 		return types.GenesisState{}, err
 	}

@@ -85,6 +85,7 @@ type Keeper struct {
 
 	changeovers collections.Map[uint64, types.Changeover]
 	outlines    collections.Map[uint64, types.Changeover] // the same, read only in part
+	queued      collections.Item[types.Changeover]
 	activeSet   collections.Item[types.ActiveSet]
 	appHashes   collections.Map[int64, types.RecentAppHash]
 	heartbeats  collections.Map[[]byte, types.BlockInfo]
@@ -158,6 +159,7 @@ func New(cfg Config) *Keeper {
 			collections.Uint64Key, codec.CollValue[types.ProposerPriorities](cfg.Codec)),
 		unpunished: collections.NewMap(schema, collections.NewPrefix(33), "unpunished",
 			collections.TripleKeyCodec(collections.Int64Key, collections.BytesKey, collections.Int64Key), codec.CollValue[types.Offence](cfg.Codec)),
+		queued:          collections.NewItem(schema, collections.NewPrefix(56), "queued", codec.CollValue[types.Changeover](cfg.Codec)),
 		txRules:         collections.NewItem(schema, collections.NewPrefix(62), "tx_rules", collections.BoolValue),
 		setChanges:      collections.NewMap(schema, collections.NewPrefix(90), "set_changes", collections.Int64Key, codec.CollValue[types.SetChange](cfg.Codec)),
 		handoffHeaders:  collections.NewMap(schema, collections.NewPrefix(91), "handoff_headers", collections.Int64Key, collections.BytesValue),

@@ -45,6 +45,9 @@ func (k *Keeper) exportSigners(ctx sdk.Context, genesis types.GenesisState) (_ t
 	if genesis.Rotations, err = k.lists.Export(ctx); err != nil {
 		return genesis, err
 	}
+	if genesis.Profiles, genesis.Resignations, err = k.lists.Profiles.Export(ctx); err != nil {
+		return genesis, err
+	}
 	if ctx, err = k.withInfos(ctx); err != nil {
 		return genesis, err
 	}
@@ -64,7 +67,8 @@ func (k *Keeper) exportSigners(ctx sdk.Context, genesis types.GenesisState) (_ t
 
 func (k *Keeper) importSigners(ctx sdk.Context, genesis types.GenesisState) error {
 	fromOne := ctx.BlockHeight() <= 1
-	err := errors.Join(k.payroll.Import(ctx, genesis.Payroll), k.lists.Import(ctx, genesis.Rotations), k.uptime.Import(ctx, genesis, fromOne))
+	err := errors.Join(k.payroll.Import(ctx, genesis.Payroll), k.lists.Import(ctx, genesis.Rotations),
+		k.lists.Profiles.Import(ctx, genesis.Profiles, genesis.Resignations), k.uptime.Import(ctx, genesis, fromOne))
 	if err != nil || k.infos == nil {
 		return err
 	}

@@ -55,6 +55,10 @@ func (q queries) Status(goCtx context.Context, _ *types.QueryStatusRequest) (*ty
 		if changeover.Phase.Swapped() {
 			answer.Handoffs++
 		}
+		settles := changeover.SwitchTime.Add(settlesAfter(changeover, answer.UnbondingTime))
+		if changeover.Phase == types.PhaseSwitched && (answer.Settles == nil || settles.After(*answer.Settles)) {
+			answer.Settles = &settles
+		}
 	}
 	shed := types.AddressSetOf(s.activeSet.Shed)
 	for _, m := range s.lastApplied().Only(shed).Apply(s.current.set.Only(shed)) {
@@ -109,6 +113,11 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 	if validatorStatus.MustStay, err = q.mustStay(ctx, s, address); err != nil {
 		return nil, err
 	}
+	silent, err := q.silences.Has(ctx, address[:])
+	if err != nil {
+		return nil, err
+	}
+	validatorStatus.Signing = s.active.Has(address) && !silent
 	if validatorStatus.Counted, err = q.heartbeats.Has(ctx, address[:]); err != nil {
 		return nil, err
 	}

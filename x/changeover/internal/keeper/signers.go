@@ -88,14 +88,15 @@ func (q queries) Signers(goCtx context.Context, _ *types.QuerySignersRequest) (*
 	owed, owedErr := q.payroll.Owed(ctx)
 	keys, keysErr := q.lists.Predecessors(ctx)
 	requests, requestsErr := q.lists.Requests(ctx)
-	if err := errors.Join(whoErr, owedErr, keysErr, requestsErr); err != nil {
+	resignations, resignationsErr := q.resignationsUnder(ctx, source)
+	if err := errors.Join(whoErr, owedErr, keysErr, requestsErr, resignationsErr); err != nil {
 		return nil, err
 	}
 	answer := &types.QuerySignersResponse{Height: ctx.BlockHeight(), Source: sdk.MsgTypeURL(terms)}
 	for _, seat := range seats {
 		identity := who[seat.Address]
 		signer := types.Signer{
-			Name: identity.Name, Payee: identity.Payee, Operator: identity.Operator,
+			Name: identity.Name, Payee: identity.Payee, Operator: identity.Operator, Details: identity.Details, Resignation: resignations[seat.Address].State(),
 			Address: consAddress(seat.Address), PubKey: types.KeyOf(seat.Member), Power: seat.Power, SeatedSince: seat.Since, SilentSince: seat.SilentSince,
 		}
 		if paymaster, pays := source.(types.Paymaster); pays {
@@ -136,12 +137,14 @@ func (q queries) addWork(ctx sdk.Context, signer *types.Signer, key handoff.Addr
 
 // introduce names the members of a status, and counts as ready those who sign.
 func (q queries) introduce(ctx sdk.Context, s situation, status *types.QueryStatusResponse) error {
-	seats, _, err := q.Seats(ctx)
-	if err != nil {
+	seats, _, seatsErr := q.Seats(ctx)
+	resignations, err := q.resignationsUnder(ctx, s.incumbent)
+	if err = errors.Join(err, seatsErr); err != nil {
 		return err
 	}
 	for i, seat := range seats { // both are the active set, in order
 		status.Active[i].Ready = status.Active[i].Ready || seat.SilentSince == 0 && seat.Since < ctx.BlockHeight()
+		status.Active[i].Resignation = resignations[seat.Address].State()
 	}
 	next := s.incumbent
 	if s.latest.Phase.Pending() {

@@ -54,7 +54,13 @@ func (k *Keeper) count(ctx sdk.Context, entry types.Entry) error {
 	}))
 }
 
+// identities has what validators have changed since their listings.
 func (k *Keeper) identities(ctx sdk.Context, addresses handoff.AddressSet) (changeover.Identities, error) {
+	who, err := k.listed(ctx, addresses)
+	return who, errors.Join(err, k.profiles.Overlay(ctx, who))
+}
+
+func (k *Keeper) listed(ctx sdk.Context, addresses handoff.AddressSet) (changeover.Identities, error) {
 	identities := make(changeover.Identities, len(addresses))
 	for _, address := range addresses.Sorted() {
 		binding, err := find(ctx, k.bindings, address[:])
@@ -72,13 +78,23 @@ func (k *Keeper) identities(ctx sdk.Context, addresses handoff.AddressSet) (chan
 type bars struct {
 	keys      handoff.AddressSet
 	operators map[account]bool
+	// resigned keys count for no candidate either. Their operators may list others.
+	resigned handoff.AddressSet
+}
+
+// exclude reports whether an entry makes no candidate.
+func (b bars) exclude(entry types.Entry) bool {
+	return b.operators[accountOf(entry.Operator)] || len(b.resigned) > 0 && b.resigned[addressOf(entry.PubKey)]
 }
 
 func (k *Keeper) bars(ctx sdk.Context) (b bars, err error) {
 	if b.keys, err = k.payroll.Convicted(ctx); err != nil {
 		return b, err
 	}
-	offenders, err := k.identities(ctx, b.keys)
+	if b.resigned, err = k.profiles.Resigned(ctx); err != nil {
+		return b, err
+	}
+	offenders, err := k.listed(ctx, b.keys)
 	b.operators = map[account]bool{}
 	for _, offender := range offenders {
 		b.operators[accountOf(offender.Operator)] = true
@@ -93,7 +109,7 @@ func (k *Keeper) barredAmong(ctx sdk.Context, addresses handoff.AddressSet) (han
 	if err != nil || len(bars.operators) == 0 {
 		return barred, err
 	}
-	identities, err := k.identities(ctx, addresses)
+	identities, err := k.listed(ctx, addresses)
 	for address, identity := range identities {
 		if bars.operators[accountOf(identity.Operator)] {
 			barred[address] = true

@@ -37,7 +37,7 @@ func (f floor) count(entries map[string]types.Entry, set *types.ProvenSet) (c co
 // add passes over an entry whose key has outgrown its stake, since that may be a stranger's.
 func (f floor) add(c counts, entry types.Entry, powers map[string]int64, by int64) counts {
 	power := powers[string(entry.KeyHash)]
-	if entry.Tag == "" || power == 0 || entry.Weight(power) < power || f.bars.operators[accountOf(entry.Operator)] {
+	if entry.Tag == "" || power == 0 || entry.Weight(power) < power || f.bars.exclude(entry) {
 		return c
 	}
 	for i, admits := range f.admits {
@@ -75,7 +75,7 @@ func (f floor) share(seating types.Seating, entries map[string]types.Entry, set 
 	admits, powers, share := seating.Terms.Admission(), set.Powers(), handoff.Fraction{Denominator: set.Total()}
 	backed := map[string]int64{} // by key, so that none counts twice
 	for _, entry := range entries {
-		if key := string(entry.KeyHash); admits(entry.Operator) && !f.bars.operators[accountOf(entry.Operator)] {
+		if key := string(entry.KeyHash); admits(entry.Operator) && !f.bars.exclude(entry) {
 			backed[key] = max(backed[key], entry.Weight(powers[key]))
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/follow/types"
+	"example.org/changeover/x/changeover/internal/profiles"
 	"example.org/changeover/x/changeover/payroll"
 	changeover "example.org/changeover/x/changeover/types"
 )
@@ -31,9 +32,10 @@ type Config struct {
 
 // Keeper holds what the chain knows of those that it follows.
 type Keeper struct {
-	codec   codec.BinaryCodec
-	clients Clients
-	payroll *payroll.Payroll
+	codec    codec.BinaryCodec
+	clients  Clients
+	payroll  *payroll.Payroll
+	profiles profiles.Store
 
 	// These last while a plan that is pending or in power needs them.
 	providers        collections.Map[string, types.Provider]
@@ -54,7 +56,7 @@ func New(cfg Config) *Keeper {
 	schema := collections.NewSchemaBuilder(cfg.Store)
 	entryKey, entry := collections.PairKeyCodec(collections.StringKey, collections.StringKey), codec.CollValue[types.Entry](cfg.Codec)
 	return &Keeper{
-		codec: cfg.Codec, clients: cfg.Clients, payroll: cfg.Payroll,
+		codec: cfg.Codec, clients: cfg.Clients, payroll: cfg.Payroll, profiles: profiles.New(cfg.Codec, cfg.Store),
 
 		providers: collections.NewMap(schema, collections.NewPrefix(70), "providers", collections.StringKey, codec.CollValue[types.Provider](cfg.Codec)),
 		entries:   collections.NewMap(schema, collections.NewPrefix(71), "entries", entryKey, entry),

@@ -62,6 +62,8 @@ func (k *Keeper) describe(ctx sdk.Context, s types.Seating) (f types.Following, 
 		switch {
 		case bars.operators[accountOf(operator)]:
 			o.Standing = types.StandingBarred
+		case bars.resigned[addressOf(o.Listing.PubKey)]:
+			o.Standing = types.StandingResigned
 		case !admits(operator):
 			o.Standing = types.StandingDenied
 		case o.ProviderPower == 0:

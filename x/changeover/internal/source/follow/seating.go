@@ -54,11 +54,12 @@ func (k *Keeper) seat(ctx sdk.Context, s types.Seating, p *proofs, attendance ch
 	if err != nil {
 		return err
 	}
+	resigned, resignedErr := k.profiles.Resigned(ctx)
 	unproven, err := k.awaitsStakes(ctx, p, s.Terms)
-	if err != nil {
+	if err = errors.Join(err, resignedErr); err != nil {
 		return err
 	}
-	if candidates = candidates.Without(barred); s.InPower {
+	if candidates = candidates.Without(barred).Without(resigned); s.InPower {
 		roll := rollOf(ctx, attendance, candidates, barred)
 		// A set from before the client was cut off may be the forgery that did it, so no step is taken towards one.
 		roll.Held = roll.Held || p.CutOff || p.Set != nil && !p.Set.Proven.Time.After(p.ProveAfter)

@@ -2,12 +2,14 @@ package follow
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/follow/types"
+	"example.org/changeover/x/changeover/internal/profiles"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -20,6 +22,7 @@ type source struct {
 var (
 	_ changeover.Recruiter = source{}
 	_ changeover.Namer     = source{}
+	_ profiles.Source      = source{}
 )
 
 // seating fails no block if there is none, as when a genesis file has lost this module's section.
@@ -62,9 +65,29 @@ func (s source) Candidates(ctx sdk.Context) (handoff.Set, error) {
 		}
 		wanted = slices.DeleteFunc(wanted, func(v changeover.Validator) bool { return seated[string(types.BareKey(v.PubKey))] })
 	}
-	candidates := changeover.SetOf(wanted)
-	barred, err := s.barredAmong(ctx, candidates.Addresses())
-	return candidates.Without(barred), err
+	return s.willing(ctx, changeover.SetOf(wanted))
+}
+
+// willing leaves out those who are barred, or have resigned.
+func (s source) willing(ctx sdk.Context, candidates handoff.Set) (handoff.Set, error) {
+	barred, barredErr := s.barredAmong(ctx, candidates.Addresses())
+	resigned, err := s.profiles.Resigned(ctx)
+	return candidates.Without(barred).Without(resigned), errors.Join(barredErr, err)
+}
+
+func (s source) Listed(ctx sdk.Context, address handoff.Address) (changeover.Identity, bool, error) {
+	who, err := s.listed(ctx, handoff.AddressSet{address: true})
+	return who[address], len(who) > 0, err
+}
+
+// Needs keeps a resignation to the floor of an opt-out, below which no step is taken.
+func (s source) Needs(ctx sdk.Context, address handoff.Address) (string, error) {
+	seating, seatingErr := s.seating(ctx)
+	candidates, err := s.willing(ctx, changeover.SetOf(seating.Candidates))
+	if least := seating.Terms.MinValidators; candidates.Has(address) && int64(len(candidates)) <= least {
+		return fmt.Sprintf("the plan asks for %d validators, so another must opt in first", least), errors.Join(seatingErr, err)
+	}
+	return "", errors.Join(seatingErr, err)
 }
 
 // Activated puts the seating in power, at the swap.

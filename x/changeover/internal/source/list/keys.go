@@ -1,18 +1,20 @@
 package list
 
 import (
+	"cmp"
 	"errors"
 
 	"cosmossdk.io/collections"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/profiles"
 	"example.org/changeover/x/changeover/types"
 )
 
 // Rotations are those that have been made. They hold for all lists, so an amendment that was drafted earlier cannot bring a stolen key back.
 func (d SourceKind) Rotations(ctx sdk.Context) ([]types.KeyRotation, error) {
-	return all(ctx, d.rotated)
+	return profiles.Values(ctx, d.rotated)
 }
 
 // Predecessors has, for each key that a rotation brought in, the one that it replaced.
@@ -135,6 +137,26 @@ func (k keys) set(terms *types.ListTerms) handoff.Set {
 	return handoff.NewSet(members...)
 }
 
+// listed is what the plan says of each member, by its newest key.
+func (k keys) listed(terms *types.ListTerms) types.Identities {
+	who := make(types.Identities, len(terms.Validators))
+	for _, listed := range terms.Validators {
+		who[k.newest(listed.Member()).Address] = types.Identity{Name: listed.Name, Payee: listed.Payee}
+	}
+	return who
+}
+
+// Amend makes the plan that follows the newest one.
+func (d SourceKind) Amend(ctx sdk.Context, newest types.Changeover, changes *types.ListChanges) (types.Plan, error) {
+	keys, unread := d.keysOf(ctx, &types.ListTerms{})
+	plan, err := changes.Apply(newest, func(address handoff.Address) handoff.Address {
+		first, err := d.FirstKey(ctx, address)
+		unread = errors.Join(unread, err)
+		return keys.newest(handoff.Member{Address: first}).Address
+	})
+	return plan, cmp.Or(unread, err)
+}
+
 // heirsOf gives the newest key of each. A member answers for what its former keys signed.
 func (k keys) heirsOf(addresses handoff.AddressSet) handoff.AddressSet {
 	heirs := handoff.AddressSet{}
@@ -161,12 +183,4 @@ func (d SourceKind) Import(ctx sdk.Context, rotations []types.KeyRotation) (err 
 		err = errors.Join(err, into.Set(ctx, rotation.OldAddress, rotation))
 	}
 	return errors.Join(err, d.Index(ctx))
-}
-
-func all(ctx sdk.Context, stored collections.Map[[]byte, types.KeyRotation]) ([]types.KeyRotation, error) {
-	rotations, err := stored.Iterate(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	return rotations.Values()
 }

@@ -1,6 +1,6 @@
 // Package list is the source whose set governance spells out in the plan.
 //
-// The set is the plan's, with each key that has been rotated replaced by its newest, and less any member that has signed twice.
+// The set is the plan's, with each key that has been rotated replaced by its newest, and less any member that has signed twice or resigned.
 package list
 
 import (
@@ -12,13 +12,15 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/profiles"
 	"example.org/changeover/x/changeover/payroll"
 	"example.org/changeover/x/changeover/types"
 )
 
 // SourceKind lets a plan name a list.
 type SourceKind struct {
-	Payroll *payroll.Payroll
+	Payroll  *payroll.Payroll
+	Profiles profiles.Store
 
 	// Both are by the old key's address.
 	rotated, requested collections.Map[[]byte, types.KeyRotation]
@@ -32,6 +34,7 @@ func New(cdc codec.BinaryCodec, store store.KVStoreService, pay *payroll.Payroll
 	schema, rotation := collections.NewSchemaBuilder(store), codec.CollValue[types.KeyRotation](cdc)
 	return SourceKind{
 		Payroll:   pay,
+		Profiles:  profiles.New(cdc, store),
 		rotated:   collections.NewMap(schema, collections.NewPrefix(46), "rotated_keys", collections.BytesKey, rotation),
 		requested: collections.NewMap(schema, collections.NewPrefix(47), "requested_rotations", collections.BytesKey, rotation),
 
@@ -40,7 +43,10 @@ func New(cdc codec.BinaryCodec, store store.KVStoreService, pay *payroll.Payroll
 	}
 }
 
-var _ types.SourceKind = SourceKind{}
+var (
+	_ types.SourceKind = SourceKind{}
+	_ profiles.Source  = source{}
+)
 
 // Terms is how a plan names a list.
 func (SourceKind) Terms() types.Terms { return &types.ListTerms{} }
@@ -79,9 +85,18 @@ func (s source) Offer(ctx sdk.Context) (handoff.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys, err := s.keysOf(ctx, s.terms, convicted.Sorted()...)
-	return keys.set(s.terms).Without(keys.heirsOf(convicted)), err
+	keys, keysErr := s.keysOf(ctx, s.terms, convicted.Sorted()...)
+	resigned, err := s.Profiles.Resigned(ctx)
+	return keys.set(s.terms).Without(keys.heirsOf(convicted)).Without(resigned), errors.Join(keysErr, err)
 }
+
+func (s source) Listed(ctx sdk.Context, address handoff.Address) (types.Identity, bool, error) {
+	keys, err := s.keysOf(ctx, s.terms)
+	listed, known := keys.listed(s.terms)[address]
+	return listed, known, err
+}
+
+func (source) Needs(sdk.Context, handoff.Address) (string, error) { return "", nil }
 
 // Candidates are the keys that wait to take a member's seat.
 func (s source) Candidates(ctx sdk.Context) (handoff.Set, error) {
@@ -96,11 +111,10 @@ func (s source) Candidates(ctx sdk.Context) (handoff.Set, error) {
 // Identities has each member's previous key too, and any earlier one that still votes: the last votes come after the rotation.
 func (s source) Identities(ctx sdk.Context) (types.Identities, error) {
 	keys, err := s.keysOf(ctx, s.terms)
-	who := make(types.Identities, len(s.terms.Validators))
-	for _, listed := range s.terms.Validators {
-		address, identity := keys.newest(listed.Member()).Address, types.Identity{Name: listed.Name, Payee: listed.Payee}
-		who[address] = identity
-		if rotation, rotated := keys[address]; rotated {
+	who := keys.listed(s.terms)
+	err = errors.Join(err, s.Profiles.Overlay(ctx, who))
+	for _, rotation := range keys {
+		if identity, listed := who[rotation.New()]; listed {
 			who[rotation.Old()] = identity
 		}
 	}

@@ -9,14 +9,13 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/profiles"
 	"example.org/changeover/x/changeover/types"
 )
 
 const (
 	// rotationPause is the least time between two rotations of a member. Each is kept for good.
 	rotationPause = 24 * time.Hour
-	// warrantLife is for how long a remote signer's grantee can consent for it. A node renews its warrant every hour, and a retired one cannot.
-	warrantLife = 24 * time.Hour
 	// consentGas pays for two signatures, at x/auth's default price for the dearer kind.
 	consentGas = 2000
 )
@@ -31,7 +30,7 @@ type Seats struct {
 
 // Requests are the rotations that wait for their new keys to be running.
 func (d SourceKind) Requests(ctx sdk.Context) ([]types.KeyRotation, error) {
-	return all(ctx, d.requested)
+	return profiles.Values(ctx, d.requested)
 }
 
 // Request takes the place of any earlier one by the same member.
@@ -39,20 +38,20 @@ func (d SourceKind) Request(ctx sdk.Context, seats Seats, msg *types.MsgRotateKe
 	if msg.Listing.ChainId != ctx.ChainID() {
 		return types.ErrRotation.Wrapf("the new key's listing is for the chain %q", msg.Listing.ChainId)
 	}
-	if msg.Grant != nil && ctx.BlockTime().Sub(msg.Grant.Time).Abs() > warrantLife {
+	if (types.Attestation{Grant: msg.Grant}).Lapsed(ctx.BlockTime()) {
 		return types.ErrRotation.Wrap("its warrant is not dated within a day of now: run `rotation` again, on the node that signs")
 	}
 	ctx.GasMeter().ConsumeGas(consentGas, "listing")
 	if err := msg.Listing.Verify(); err != nil {
 		return types.ErrRotation.Wrapf("the new key's listing: %s", err)
 	}
-	keys, err := d.keysOf(ctx, seats.Terms)
+	member, err := d.consenter(ctx, seats.Terms, msg)
 	if err != nil {
 		return err
 	}
-	member, err := consenter(ctx, seats.Terms, keys, msg)
-	if err != nil {
-		return err
+	// Or it could take a newcomer's name and payee, and then claim the listing that the newcomer has published.
+	if profile, err := d.Profiles.Profiles.Get(ctx, member.Address[:]); err == nil && msg.Listing.Proof.Time.Before(profile.Edited.Truncate(time.Second)) {
+		return types.ErrRotation.Wrap("the new key's listing is older than the validator's last edit: run `listing` again")
 	}
 	request := types.KeyRotation{OldAddress: member.Address[:], NewKey: msg.Listing.PubKey}
 	if err := d.check(ctx, seats, request); err != nil {
@@ -62,22 +61,29 @@ func (d SourceKind) Request(ctx sdk.Context, seats Seats, msg *types.MsgRotateKe
 }
 
 // consenter finds the member that a message is from. A payee may have several.
-func consenter(ctx sdk.Context, terms *types.ListTerms, keys keys, msg *types.MsgRotateKey) (handoff.Member, error) {
-	for _, listed := range terms.Validators {
+func (d SourceKind) consenter(ctx sdk.Context, terms *types.ListTerms, msg *types.MsgRotateKey) (handoff.Member, error) {
+	keys, err := d.keysOf(ctx, terms)
+	who := keys.listed(terms)
+	if err = errors.Join(err, d.Profiles.Overlay(ctx, who)); err != nil {
+		return handoff.Member{}, err
+	}
+	refusal := types.ErrRotation.Wrapf("it is not signed by the present key of a validator whose payee is %s. A listing must name the present payee, which `edit-validator` changes", msg.Payee)
+	for _, member := range keys.set(terms) {
+		listed := who[member.Address]
 		if !strings.EqualFold(listed.Payee, msg.Payee) {
 			continue
 		}
 		ctx.GasMeter().ConsumeGas(consentGas, "consent")
-		member := keys.newest(listed.Member())
 		if key, err := types.KeyOf(member).Parse(); err != nil || !msg.ConsentedBy(key) {
 			continue
 		}
-		if listed.Name != "" && listed.Name != msg.Listing.Name {
-			return member, types.ErrRotation.Wrapf("the new key's listing has the name %q, and the list has %q", msg.Listing.Name, listed.Name)
+		if listed.Name == "" || listed.Name == msg.Listing.Name {
+			return member, nil
 		}
-		return member, nil
+		// Any member may name this payee, and some Ed25519 keys verify what they never signed. So the search goes on.
+		refusal = types.ErrRotation.Wrapf("the new key's listing has the name %q, and the list has %q", msg.Listing.Name, listed.Name)
 	}
-	return handoff.Member{}, types.ErrRotation.Wrapf("it is not signed by the present key of a validator whose payee is %s", msg.Payee)
+	return handoff.Member{}, refusal
 }
 
 // Rotate carries a request out, or drops it if that is no longer allowed.
@@ -86,7 +92,7 @@ func (d SourceKind) Rotate(ctx sdk.Context, seats Seats, request types.KeyRotati
 		return d.Drop(ctx, request, err)
 	}
 	request.Time = new(ctx.BlockTime())
-	return errors.Join(d.record(ctx, request), d.close(ctx, request, ""))
+	return errors.Join(d.record(ctx, request), d.Profiles.Move(ctx, request.Old(), request.New()), d.close(ctx, request, ""))
 }
 
 // Drop ends a request for a reason that is a [types.ErrRotation]. It returns any other.
@@ -109,8 +115,9 @@ func (d SourceKind) check(ctx sdk.Context, seats Seats, request types.KeyRotatio
 	if err != nil {
 		return err
 	}
-	others, err := d.Requests(ctx)
-	if err != nil {
+	others, othersErr := d.Requests(ctx)
+	resignations, err := d.Profiles.All(ctx)
+	if err = errors.Join(err, othersErr); err != nil {
 		return err
 	}
 	old, next := request.Old(), request.New()
@@ -118,16 +125,21 @@ func (d SourceKind) check(ctx sdk.Context, seats Seats, request types.KeyRotatio
 	if err != nil {
 		return err
 	}
-	listed := keys.set(seats.Terms)
+	listed := slices.DeleteFunc(keys.set(seats.Terms), func(m handoff.Member) bool { // no client trusts a set that has it
+		at := resignations[m.Address].Time
+		return at != nil && ctx.BlockTime().Sub(*at) >= seats.Trusted
+	})
 	rotatedWithin := func(address handoff.Address, span time.Duration) bool {
 		at := keys[address].Time
 		return at != nil && ctx.BlockTime().Sub(*at) < span
 	}
 	wanted := slices.ContainsFunc(others, func(other types.KeyRotation) bool { return other.New() == next && other.Old() != old })
 	switch {
+	case resignations[old].Time != nil:
+		return types.ErrRotation.Wrap("its validator has resigned")
 	case keys.heirsOf(convicted)[old] || !listed.Has(old):
 		return types.ErrRotation.Wrap("its validator is struck off the list")
-	case wanted || listed.Has(next) || convicted[next] || keys[next].Time != nil:
+	case wanted || listed.Has(next) || convicted[next] || keys[next].Time != nil || resignations[next].Address != nil:
 		return types.ErrRotation.Wrap("the new key is in use, or has been: make another")
 	case rotatedWithin(old, rotationPause):
 		return types.ErrRotation.Wrapf("it is less than a day old: try again after %s", keys[old].Time.Add(rotationPause).Format(time.RFC3339))

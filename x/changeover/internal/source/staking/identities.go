@@ -33,7 +33,11 @@ func (s *Source) identify(ctx sdk.Context, operator sdk.ValAddress, who types.Id
 		return err
 	}
 	payee, err := s.Distribution.GetDelegatorWithdrawAddr(ctx, sdk.AccAddress(operator))
-	who[types.AddressOf(address)] = types.Identity{Name: validator.GetMoniker(), Payee: payee.String(), Operator: validator.OperatorAddress}
+	d := validator.Description
+	who[types.AddressOf(address)] = types.Identity{
+		Name: d.Moniker, Payee: payee.String(), Operator: validator.OperatorAddress,
+		Details: types.Details{Identity: d.Identity, Website: d.Website, SecurityContact: d.SecurityContact, Details: d.Details},
+	}
 	return err
 }
 
