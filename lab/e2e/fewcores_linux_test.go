@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"os/exec"
 	"strconv"
 	"strings"
@@ -13,36 +14,58 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/lab/audit"
 )
 
 // These are not parallel, so that nothing else is on their cores.
 
 func TestStandardNodesOnFewCoresStarveNoSenderAndNoRelayer(t *testing.T) {
-	if knownbug.OpenFor(t, "K5", "the audit failed", 15*time.Minute) {
+	if knownbug.OpenFor(t, "K5", onlyLate, 15*time.Minute) {
 		return
 	}
-	require.Zero(t, rehearseOn(t, 5, "../scenarios/no-refunds.toml", "--set", "chain.node=standard"), "the audit failed")
+	requirePassed(t, rehearseOn(t, 5, "../scenarios/no-refunds.toml", "--set", "chain.node=standard"), map[string]string{
+		"2.9": "no packet went from", "3.2": unsettled, "3.8": "was not received, though it had a working relayer",
+		"4.1": `saved at height \d+, waited`, "4.3": "was not over", "6.9": "a courier was at work",
+	})
 }
 
 func TestALateRelayerOnFewCoresSettlesAGreatBacklog(t *testing.T) {
-	if knownbug.OpenFor(t, "K15", "the audit failed", 15*time.Minute) {
+	if knownbug.OpenFor(t, "K15", onlyLate, 15*time.Minute) {
 		return
 	}
-	require.Zero(t, rehearseOn(t, 5, "../scenarios/backlog.toml"), "the audit failed")
+	requirePassed(t, rehearseOn(t, 5, "../scenarios/backlog.toml"), map[string]string{"3.2": unsettled})
 }
 
 func TestSentriesOnFewCoresPassOnVotesAndPaymentsAmongStrangers(t *testing.T) {
-	require.Zero(t, rehearseOn(t, 4, "../scenarios/strangers.toml"))
-	require.Zero(t, rehearseOn(t, 4, "../scenarios/strangers-full-volume.toml"))
+	require.Zero(t, rehearseOn(t, 4, "../scenarios/strangers.toml").Exit)
+	require.Zero(t, rehearseOn(t, 4, "../scenarios/strangers-full-volume.toml").Exit)
 }
 
 func TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools(t *testing.T) {
 	t.Setenv("LARKSPURD_MEMPOOL_SIZE", "600")
-	require.Zero(t, rehearseOn(t, 5, "testdata/full-mempools.toml", "--set", "chain.node=standard", "--set", "load.rate=100"), "the audit failed")
+	require.Zero(t, rehearseOn(t, 5, "testdata/full-mempools.toml", "--set", "chain.node=standard", "--set", "load.rate=100").Exit, "the audit failed")
 }
 
-// rehearseOn keeps a whole rehearsal to so many of the cores that the test has, and returns its exit code.
-func rehearseOn(t *testing.T, cores int, args ...string) int {
+const onlyLate, unsettled = "the audit failed, and only for what came late", "by the end of the drain"
+
+// requirePassed fails with onlyLate if all the evidence against a run is of the kinds that lateness has, by check. A known bug's mark holds for no other failure.
+func requirePassed(t *testing.T, r result, lateness map[string]string) {
+	t.Helper()
+	require.Equal(t, "switched", r.Outcome)
+	require.Zero(t, r.Payments.Lost, "payments were lost")
+	require.Zero(t, r.Packets.Rejected, "packets were rejected")
+	for _, encoded := range r.Audit.Violations {
+		var violation audit.Violation
+		require.NoError(t, json.Unmarshal(encoded, &violation))
+		require.Contains(t, lateness, violation.Check, violation.Evidence)
+		require.Regexp(t, lateness[violation.Check]+`|^and \d+ more$`, violation.Evidence)
+	}
+	require.Empty(t, r.Audit.Violations, onlyLate)
+	require.Zero(t, r.Exit)
+}
+
+// rehearseOn keeps a whole rehearsal to so many of the cores that the test has.
+func rehearseOn(t *testing.T, cores int, args ...string) result {
 	t.Helper()
 	var allowed unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
@@ -54,7 +77,8 @@ func rehearseOn(t *testing.T, cores int, args ...string) int {
 	}
 	taskset, err := exec.LookPath("taskset")
 	require.NoError(t, err)
-	run := tool(t, append([]string{"rehearse", "--out", outDir(t)}, args...)...)
+	dir := outDir(t)
+	run := tool(t, append([]string{"rehearse", "--out", dir}, args...)...)
 	run.Path, run.Args = taskset, append([]string{taskset, "-c", strings.Join(chosen, ",")}, run.Args...)
-	return exitCode(t, run)
+	return resultOf(t, run, dir)
 }

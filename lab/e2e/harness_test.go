@@ -105,7 +105,7 @@ type result struct {
 		V2Packets        int      `json:"v2_packets"`
 	}
 	Contracts struct{ Uploaded, Calls, Failed int }
-	Packets   struct{ Sent, Received, Refunded, Pending, Rescued int }
+	Packets   struct{ Sent, Received, Refunded, Rejected, Pending, Rescued int }
 }
 
 // rehearse runs a scenario file through the command line.
@@ -117,10 +117,16 @@ func rehearse(t *testing.T, path string) result {
 // rehearseWith does so with the binaries in a folder.
 func rehearseWith(t *testing.T, bin, path string, flags ...string) result {
 	t.Helper()
-	r := result{Dir: outDir(t)}
-	run := tool(t, append([]string{"rehearse", path, "--out", r.Dir}, flags...)...)
+	dir := outDir(t)
+	run := tool(t, append([]string{"rehearse", path, "--out", dir}, flags...)...)
 	run.Path = filepath.Join(bin, "changeover")
-	r.Exit = exitCode(t, run)
+	return resultOf(t, run, dir)
+}
+
+// resultOf runs a rehearsal that writes to dir.
+func resultOf(t *testing.T, run *exec.Cmd, dir string) result {
+	t.Helper()
+	r := result{Dir: dir, Exit: exitCode(t, run)}
 	report, err := os.ReadFile(filepath.Join(r.Dir, "report.json"))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(report, &r))
