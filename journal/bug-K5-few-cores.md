@@ -47,4 +47,20 @@ At 832b862c the scenario passed its one run on 5 cores, so the mark failed `make
 [The check of promises](internal-review-30.md#the-repeat) flooded nodes of one core, with a fast node as the old set. A standard joiner took about 7,000 payments, while it fell further and further behind the blocks that it had to execute.
 It held those calls for 20 to 60 s, until their clients gave up. The payment that was traced was in no block until it was sent to another node. A proposer sizes a block by its own time to run it, which does not help a slower node.
 
-**A fix to try.** A standard node outwaits its lag, so that a wallet outlasts a brief partition. One that is behind while blocks still reach it could send its clients elsewhere at once, as a fast node does. Why it did not pass those payments on was not traced.
+**Cause.** A standard node took broadcasts however far behind it was, so that a wallet would outlast a brief partition. It did not tell a partition from a lag. By the code, three things then kept a payment:
+
+- It was never checked. A node that lags has a block in its application all the time, and on one core wallets get no turn meanwhile. That wait was bounded only by the minute for an answer. What is unchecked is shown to no peer.
+- If it was admitted and committed, its code 0 waited until this node had executed that block.
+- If a proposer had dropped it, it was not offered again, since a node that is behind reminded its peers of nothing.
+
+**Fix.** A node *lags* if it is behind though it has just committed a block, or executes one while a later one is proven. It then refuses new broadcasts at once, until it has caught up.
+If that takes over 8 s, every call that waits is answered `catching up`, on a fast node too. It goes on offering peers what its own clients sent. A node that gets no blocks holds calls as before.
+
+| Also weighed | Why not |
+|---|---|
+| Answer the waiting calls at once too | Every partition ends in a moment's lag, so no call would outlast one. |
+| Answer them only if the node is not gaining | One that gains by a hundredth would hold them for the whole minute. |
+| Refuse from 3 s behind, and not from 8 | Its clients would move to the next node at each slow block, and slow that one too. |
+
+`TestAStandardNodeThatCannotKeepUpSendsClientsElsewhereAndPassesOnWhatItTook` has a node take 2.5 s for each block of 1 s. Before the fix it refused nothing until it restarted itself, over a minute later. Now the whole test takes 17 s.
+`lag_test.go` in `node/internal/mempool` tests the calls that wait, and that one outlasts a partition.

@@ -32,10 +32,8 @@ This lists, as of 10 January 2027, what the work since 0.3.0 left undone or untr
 
 ## Nodes
 
-- A standard node twice said `no room` under a light load, in the moment in which it became ready after a state sync. [The cause was not found.](internal-review-30.md) Its pool counts what peers have offered and it has not yet looked at, which may be it.
 - Two kinds of search and `block_results` took 1.2 to 1.3 times 0.3.0's time [in one run](after-the-proposal.md), and that was not traced.
 - S33 is closed on unit tests. Its 40 clients were not run again.
-- The marks of K5 and K15 accept any failure of their rehearsals, so they would hide a wrong answer.
 - Generating a state takes about 17 core-seconds a GB, and its profile is flat: zstd 24%, making the records 18%, reading chunks back 17%. To get a large run's start under three minutes, start the old validators' machines first.
 - [N5's remainder](what-no-node-can-do.md) is unavoidable only once five-ninths of the power has left. Shedding only what the quorum lacks would close the rest, and leave no slack for a crash.
 - `take-key` beside a holder that runs, partitioned, in a stall can double-sign, and has no test.

@@ -127,7 +127,7 @@ func (f *Front) open(mode Mode) error {
 	switch {
 	case f.stopping.Load():
 		return errStopping
-	case waitsLong && f.OutwaitsLag && f.caughtUp.Load():
+	case waitsLong && f.OutwaitsPartition && f.lag.keptUp.Load():
 		return nil
 	}
 	return f.behind()

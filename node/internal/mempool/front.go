@@ -45,9 +45,9 @@ type Config struct {
 	// It is off because that code 0 promises nothing. Turn it on only for clients that look up each transaction, and send
 	// again what is lost. See journal/code-0-means-committed.md.
 	AnswersAtCheck bool
-	// OutwaitsLag has a node that falls behind go on taking broadcasts, so that a wallet with no other node outlasts a brief partition.
-	// Otherwise it sends them elsewhere at once, as suits a node that lags from load.
-	OutwaitsLag bool
+	// OutwaitsPartition has a node that gets no blocks go on taking broadcasts, so that a wallet with no other node outlasts a brief partition.
+	// Otherwise it sends them elsewhere at once, as every node does that gets blocks and cannot keep up with them.
+	OutwaitsPartition bool
 	// Wait and CommitWait bound broadcast_tx_sync and broadcast_tx_commit.
 	Wait, CommitWait time.Duration
 
@@ -84,7 +84,7 @@ type Front struct {
 	promised atomic.Int64
 
 	waiting  waiting
-	caughtUp atomic.Bool // at any time since the start
+	lag      lag
 	stopping atomic.Bool
 	// unanswered counts the broadcasts that have begun. Once parted has ended, none waits.
 	unanswered atomic.Int64
@@ -117,6 +117,8 @@ func New(config Config) (*Front, error) {
 		return err
 	}
 	f.parted, f.part = context.WithCancel(context.Background())
+	f.lag.lags = func() bool { return f.Tip.Now().Lags() }
+	f.lag.dismiss(f.parted)
 	return f, nil
 }
 
@@ -131,9 +133,8 @@ func (f *Front) Run(ctx context.Context) {
 	for parting := f.parted.Done(); ctx.Err() == nil; {
 		// A block answers nobody until it is vouched for. To wake thousands at its commit would only hold up the next proposal.
 		vouched := f.Tip.NextVouched()
-		if f.endRound(); !f.caughtUp.Load() {
-			f.caughtUp.Store(f.behind() == nil)
-		}
+		f.watchLag()
+		f.endRound()
 		select {
 		case <-vouched:
 		case <-time.After(min(max(idleRound, time.Duration(f.unanswered.Load())*restPerWaiter), longestRound)):

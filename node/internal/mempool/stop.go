@@ -39,7 +39,7 @@ func (f *Front) awaitAnswers(longest time.Duration, mayCome func() bool) {
 	}
 }
 
-// untilParted returns the context for a client's request. Whatever that waits for, [Front.AnswerAll] ends the wait.
+// untilParted returns the context for a client's request. Whatever that waits for, [Front.AnswerAll] ends the wait, and so does a lasting lag.
 func (f *Front) untilParted(request context.Context) (context.Context, context.CancelFunc) {
-	return wait.Either(request, f.parted)
+	return wait.Either(request, *f.lag.holding.Load())
 }

@@ -78,6 +78,7 @@ func (p *peer) hasLeft() bool {
 func (r *Reactor) checkNext(p *peer) bool {
 	if !r.gossip.Ready() {
 		p.turns.yield(r.strangers)
+		r.wasBehind.Store(new(time.Now()))
 		time.Sleep(idlePoll)
 		if p.idled += idlePoll; p.idled > staleAfter {
 			r.dropStale(p)

@@ -108,13 +108,17 @@ func (r *Reactor) backlogged() bool {
 }
 
 // backlog is about how many transactions the listed peers hold that this node has yet to take in. They may all offer the same.
+// What gathered while the node was behind is no backlog: blocks have run nearly all of it, as the node is about to find.
 func (r *Reactor) backlog() int {
+	if last := r.wasBehind.Load(); last != nil && time.Since(*last) < staleAfter {
+		return 0
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	offered, coming := 0, 0
 	for _, p := range r.peers {
 		if p.listed {
-			offered, coming = max(offered, len(p.offered)), coming+len(p.asked)+len(p.inbox.unread)
+			offered, coming = max(offered, len(p.offered)), coming+len(p.asked) // which has its inbox too
 		}
 	}
 	return offered + coming

@@ -93,3 +93,30 @@ func TestANodeThatIsLongBehindKeepsOnlyTheNewestOfWhatPeersSend(t *testing.T) {
 		return len(unread) == maxAsked && len(late.fetching) == maxAsked && unread[maxAsked-1].id == IDOf(newest)
 	}, patience, 10*time.Millisecond)
 }
+
+func TestWhatGatheredWhileTheNodeWasBehindIsNoBacklog(t *testing.T) {
+	members := newMembers(t, 2)
+	late := members[0]
+	late.behind.Store(true)
+	line(members...)
+	backend := &Backend{pool: late.Pool, gossip: late.Reactor}
+	_, empty := backend.Backlog()
+	late.Receive(p2p.Envelope{Src: comet.Peers(late.Switch)[0], Message: &Message{Txs: forgeries(t, maxAsked), Have: []ID{idNumbered(1)}}})
+	require.Eventually(t, func() bool {
+		waiting, room := backend.Backlog()
+		return waiting == 0 && room == empty
+	}, patience, time.Millisecond)
+}
+
+func TestANodeThatIsBehindOffersAgainOnlyWhatItsOwnClientsSent(t *testing.T) {
+	c, txs := newChain(t, testLimits), stream(t, 2)
+	r, proposer := NewReactor(c.Pool, Gossip{Ready: func() bool { return false }}), &peer{pulls: true}
+	c.submit(txs[0])
+	require.NoError(t, c.hear(txs[1], inFull))
+	r.peers = []*peer{proposer}
+	for range passedOver {
+		c.commit()
+	}
+	message, _ := r.compose(proposer, true)
+	require.Equal(t, &Message{Have: []ID{IDOf(txs[0])}}, message)
+}

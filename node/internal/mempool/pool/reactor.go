@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/mempool"
@@ -53,6 +54,8 @@ type Reactor struct {
 	penance chan struct{}
 	// strangersHeartbeat is held while one is checked.
 	strangersHeartbeat sync.Mutex
+	// wasBehind is when a peer's transactions last had to wait for the node to catch up, or nil.
+	wasBehind atomic.Pointer[time.Time]
 
 	mu    sync.Mutex // of the peers too; taken before the pool's
 	peers []*peer
@@ -228,9 +231,12 @@ func (r *Reactor) spread(e *entry) {
 	}
 }
 
-// remind offers entries again, unless it is only this node's old blocks that have passed them over.
+// remind offers entries again. If it is only this node's old blocks that have passed them over, it leaves out those that peers brought.
 func (r *Reactor) remind(entries []*entry) {
-	if len(entries) == 0 || !r.gossip.Ready() {
+	if len(entries) > 0 && !r.gossip.Ready() {
+		entries = slices.DeleteFunc(entries, func(e *entry) bool { return !e.local })
+	}
+	if len(entries) == 0 {
 		return
 	}
 	r.mu.Lock()
