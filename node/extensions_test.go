@@ -80,7 +80,7 @@ func TestAJoinerTakesNoExtensionFromAStranger(t *testing.T) {
 	joiner.config.P2P.PersistentPeers = "" // the validator dials it
 	joiner.trust(validator)
 	start(joiner)
-	joiner.awaitLog("never taken from a stranger")
+	joiner.awaitLog("never taken from an untrusted peer")
 	require.NotEmpty(t, joiner.logLines("Replayed changesets"))
 	require.NoFileExists(t, joiner.contractFile(1))
 	require.Equal(t, nodestatus.Joining, joiner.status().Stage)

@@ -272,9 +272,9 @@ func TestAJoinerHandsOnNoGenesisFileThatItHasFetched(t *testing.T) {
 	joiner.joinThrough(validator, snapshotEvery, frontOf(t, func(string, int64) *process { return validator }, editGenesis("genesis_time", "2001-01-01T00:00:00Z")))
 	joiner.awaitReady(2 * snapshotEvery)
 	_, err := joiner.Genesis(t.Context())
-	require.ErrorContains(t, err, "cannot vouch")
+	require.ErrorContains(t, err, "cannot verify a genesis file")
 	_, err = joiner.GenesisChunked(t.Context(), 0)
-	require.ErrorContains(t, err, "cannot vouch")
+	require.ErrorContains(t, err, "cannot verify a genesis file")
 
 	second.joinThrough(validator, snapshotEvery, "http://"+joiner.rpc)
 	second.awaitReady(validator.status().Height)

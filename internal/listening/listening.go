@@ -120,7 +120,7 @@ func Find(home string, settings *cmtconfig.RPCConfig) (rpc RPC, err error) {
 	rpc, running := Announced(home)
 	if !running {
 		if rpc, err = Of(settings); err != nil {
-			return rpc, fmt.Errorf("%w: mend that setting in its config.toml, or run this as the node's own user", err)
+			return rpc, fmt.Errorf("%w: fix that setting in its config.toml, or run this as the node's own user", err)
 		}
 	}
 	if rpc.Address == "" {

@@ -19,13 +19,13 @@ import (
 
 func finality() Group {
 	return Group{"Saved means final, and each height has one block", []Check{
-		{ID: "1.1", Title: "A saved transaction is in the block named", run: (*auditor).savedIsInItsBlock},
+		{ID: "1.1", Title: "A transaction that was reported committed is in the block named", run: (*auditor).savedIsInItsBlock},
 		{ID: "1.2", Title: "Every commit is a quorum", run: (*auditor).commitsAreQuorums},
 		{ID: "1.3", Title: "No height has two blocks", run: (*auditor).noFork},
 		{ID: "1.4", Title: "The blocks form one chain, with no gaps", run: (*auditor).blocksChain},
 		{ID: "1.5", Title: "Each set is the one its parent named, and at L the source's", run: (*auditor).setsChain},
 		{ID: "1.6", Title: "The old set's authority ends at L", run: (*auditor).authorityEndsAtL},
-		{ID: "1.7", Title: "What was saved stays saved", run: func(a *auditor) { a.savedStaysSaved(); a.resultsStayTheSame() }},
+		{ID: "1.7", Title: "What was committed stays committed", run: func(a *auditor) { a.savedStaysSaved(); a.resultsStayTheSame() }},
 		{ID: "1.8", Title: "A transaction takes effect at most once", run: (*auditor).effectAtMostOnce},
 		{ID: "1.9", Title: "A replay on stock IAVL agrees", run: (*auditor).replayAgrees},
 		{ID: "1.10", Title: "No honest key signs twice", run: (*auditor).noDoubleSign},

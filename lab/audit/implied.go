@@ -13,10 +13,10 @@ func implied() Group {
 	return Group{"The new set is the source's, and stands alone", []Check{
 		{ID: "5.1", Title: "Honest nodes speak only from verified state", run: (*auditor).speakFromVerifiedState},
 		{ID: "5.2", Title: "The source's updates take effect in order, once", run: (*auditor).updatesKeepOrder},
-		{ID: "5.3", Title: "The set keeps up with the hub", run: (*auditor).setIsFresh},
+		{ID: "5.3", Title: "The set keeps up with its source", run: (*auditor).setIsFresh},
 		{ID: "5.4", Title: "Nothing depends on an old node after L+1", run: (*auditor).newSetStandsAlone},
-		{ID: "5.5", Title: "A hub that is left is paid, and its channel closed", run: func(a *auditor) { a.hubsAreLeft(); a.hubsArePaid() }},
-		{ID: "5.6", Title: "Each seat is what the followed chain's own record gives", run: (*auditor).seatsAreDue},
+		{ID: "5.5", Title: "A provider that is left is paid, and its channel closed", run: func(a *auditor) { a.hubsAreLeft(); a.hubsArePaid() }},
+		{ID: "5.6", Title: "Each voting power is what the followed chain's own record gives", run: (*auditor).seatsAreDue},
 		{ID: "5.7", Title: "A fork of the followed chain is reported within the delay", run: (*auditor).forkIsReported},
 	}}
 }

@@ -14,12 +14,12 @@ const quiet = 10 * time.Second
 
 func waits() Group {
 	return Group{"At most 60 seconds, and a stall rather than a fork", []Check{
-		{ID: "4.1", Title: "Every transaction is saved within 60 s", run: func(a *auditor) { a.savedInTime(); a.paymentsSucceed() }},
+		{ID: "4.1", Title: "Every transaction is committed within 60 s", run: func(a *auditor) { a.savedInTime(); a.paymentsSucceed() }},
 		{ID: "4.2", Title: "Nothing pending at R is left behind", run: (*auditor).nothingLeftBehind},
 		{ID: "4.3", Title: "All disruption fits one 60 s window", run: (*auditor).disruptionFitsOneWindow},
 		{ID: "4.4", Title: "With both sets ready, the handoff happens", run: (*auditor).handoffHappens},
 		{ID: "4.5", Title: "No handoff, and no block above it, without a quorum", run: (*auditor).noThresholdIsLowered},
-		{ID: "4.6", Title: "Nothing is reported saved during a stall", run: (*auditor).nothingSavedInAStall},
+		{ID: "4.6", Title: "Nothing is reported committed during a stall", run: (*auditor).nothingSavedInAStall},
 		{ID: "4.7", Title: "A stall ends by itself within 60 s of the quorum's return", run: (*auditor).stallsEnd},
 	}}
 }

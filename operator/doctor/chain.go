@@ -18,7 +18,7 @@ var chainRules = []rule{
 	{"read", "Everything could be read", func(f *Facts) bool { return len(f.Unread) > 0 }, unread},
 	{"blocks", "The chain is making blocks", always, blocks},
 	{"margin", "No silence has brought the set near a stall", func(f *Facts) bool { return f.Stalled() == 0 }, margin},
-	{"shed", "No more power is shed than the plan allows", func(f *Facts) bool { return f.ShedPower > 0 }, shed},
+	{"shed", "No more voting power is removed from the active set than the plan allows", func(f *Facts) bool { return f.ShedPower > 0 }, shed},
 	{"evidence", "Evidence lasts as long as the old stake answers for it", func(f *Facts) bool { return f.Phase != handoff.Settled || f.Draft != nil }, evidence},
 	{"room", "Blocks have room for the new set", (*Facts).knowsRoom, room},
 	{"history", "The old blocks outlast the old set", (*Facts).knowsHolders, history},
@@ -64,7 +64,7 @@ func margin(f *Facts, found *findings) {
 
 func shed(f *Facts, found *findings) {
 	if set := f.Signing(); f.ShedPower > f.ShedAllowance {
-		found.add(Warning, "Shed validators hold %s of power, which is more than the plan's %s and secures nothing. No more are shed unless the chain would otherwise stall. Shed: %s.",
+		found.add(Warning, "Validators that are removed from the active set hold %s of voting power, which is more than the plan's %s and secures nothing. No more are removed unless the chain would otherwise stall. Removed: %s.",
 			overview.Count(f.ShedPower), overview.Count(f.ShedAllowance), named(set, set.Those(overview.Shed))).
 			mend("Ask them to start their nodes, or their delegators to move to validators who sign.")
 	}
@@ -205,6 +205,6 @@ func held(f *Facts, found *findings) {
 			absent = " Not ready: " + named(h.Set, missing) + "."
 		}
 		found.add(problemIf(!f.ahead()), "An update lacks a live quorum, so the chain runs on an outdated set.%s", absent).
-			mend("Ask the validators that it seats to start their nodes.")
+			mend("Ask the validators in that update to start their nodes.")
 	}
 }

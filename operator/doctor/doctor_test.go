@@ -294,7 +294,7 @@ var cases = []ruleCase{
 		f.Node.Withholding, f.Node.Cause, f.Node.Override = "long away", "long_absence", "9/0/0"
 	}},
 	{"key", Problem, "not signing", func(f *Facts) { switched(f); f.New.Validators[0].State = silent }},
-	{"key", Problem, "shed", func(f *Facts) { switched(f); f.New.Validators[0].State = overview.Shed }},
+	{"key", Problem, "removed from the active set", func(f *Facts) { switched(f); f.New.Validators[0].State = overview.Shed }},
 	{"leave", Warning, "Not yet", func(f *Facts) { f.Node.Validator, f.Node.Peers = "old0-key", []string{"old1"} }},
 	{"leave", Sound, "", func(f *Facts) { switched(f); f.Node.Validator, f.Node.MayLeave = "old0-key", true }},
 }

@@ -154,7 +154,7 @@ func followPace(f *Facts, found *findings) {
 			mend("Outside a rehearsal, leave --delay at %s or more.", overview.Span(usual.Delay))
 	}
 	if terms.Step < usual.Step {
-		found.add(Warning, "Seats move every %s, so a linked chain's client is sure to keep up in one update only if it is less than %s behind.",
+		found.add(Warning, "Voting power moves every %s, so a linked chain's client is sure to keep up in one update only if it is less than %s behind.",
 			overview.Span(terms.Step), overview.Span(following.StepsPerDay*terms.Step)).
 			mend("Outside a rehearsal, leave --step at %s or more.", overview.Span(usual.Step))
 	}
@@ -189,8 +189,8 @@ func followSeats(f *Facts, found *findings) {
 			names = append(names, fmt.Sprintf("%s (%s)", o.Name, overview.Percent(chain.Share(o.Power))))
 		}
 		if len(names) > 0 {
-			found.add(Warning, "These validators of %s have opted in, and have no seat: %s.", chain.Chain, overview.Some(names, listed)).
-				mend("Ask them to start their nodes, and to run `changeover doctor --home`. Each is seated at the next step for which it is ready.")
+			found.add(Warning, "These validators of %s have opted in, and have no voting power: %s.", chain.Chain, overview.Some(names, listed)).
+				mend("Ask them to start their nodes, and to run `changeover doctor --home`. Each enters the active set at the next step for which it is ready.")
 		}
 	}
 }

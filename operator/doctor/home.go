@@ -45,7 +45,7 @@ func ReadHome(dir string) (*Home, error) {
 			return nil, fmt.Errorf("%w: name the folder that the node is given as its --home", err)
 		}
 		if err := settings.MergeConfig(bytes.NewReader(text)); err != nil {
-			return nil, fmt.Errorf("%s: %w: mend the file, since the node cannot read it either", path, err)
+			return nil, fmt.Errorf("%s: %w: fix the file, since the node cannot read it either", path, err)
 		}
 	}
 	var read struct {
@@ -62,7 +62,7 @@ func ReadHome(dir string) (*Home, error) {
 	read.DBDir, read.RPC, read.Changeover.Archive = "data", cmtconfig.DefaultRPCConfig(), true
 	read.Mempool.Recheck = true
 	if err := settings.Unmarshal(&read); err != nil {
-		return nil, fmt.Errorf("%w: mend the setting, since the node cannot read it either", err)
+		return nil, fmt.Errorf("%w: fix the setting, since the node cannot read it either", err)
 	}
 	servers := commas.Split(strings.Join(read.StateSync.Servers, ","))
 	home := &Home{trustServers: admit.NamedServers(servers), byVariable: slices.Contains(servers, admit.ServerOfAVariable), archive: read.Changeover.Archive}

@@ -57,7 +57,7 @@ func published(f *Facts, found *findings) {
 		return
 	}
 	if len(f.Own.Outdated) > 0 {
-		found.add(Warning, "These have rotated their keys since they published their listings, and the chain seats the new ones: %s.", overview.Some(f.Own.Outdated, listed)).
+		found.add(Warning, "These have rotated their keys since they published their listings, and the chain uses the new ones: %s.", overview.Some(f.Own.Outdated, listed)).
 			mend("Ask them to publish their new keys' listings in place of the old.")
 	}
 	unplanned := map[handoff.Address]types.ListedValidator{}
@@ -108,7 +108,7 @@ func listedKeys(f *Facts, found *findings) {
 			found.add(Problem, "The key of %s is not of a type that this chain allows, which are %v. The plan would fail after its vote.", f.nameOf(v), f.Own.KeyTypes).
 				mend("Have it publish a listing for a key of such a type.")
 		case f.Own.DoubleSigners[address]:
-			found.add(problemIf(f.Draft != nil), "The key of %s has signed twice, and is struck off every list for good.", f.nameOf(v)).
+			found.add(problemIf(f.Draft != nil), "The key of %s has double-signed, and is barred from every list for good.", f.nameOf(v)).
 				mend("Draft a list without it, or with a new key in its place.")
 		case signs && f.Draft != nil && (f.InPower != overview.List || signer.Name != overview.Plain(f.nameOf(v))):
 			inUse = append(inUse, fmt.Sprintf("%s (now %s)", f.nameOf(v), signer.Name))

@@ -10,7 +10,7 @@ import (
 
 var nodeRules = []rule{
 	{"node", "The node is running, and has caught up", (*Facts).hasNode, running},
-	{"settings", "The node keeps an archive, and can mend itself", (*Facts).hasOurNode, settings},
+	{"settings", "The node keeps an archive, and can repair itself", (*Facts).hasOurNode, settings},
 	{"stock", "The stock node's settings suit a handoff", (*Facts).hasStockNode, stockSettings},
 	{"disk", "The node's disk has room", (*Facts).hasNode, disk},
 	{"peers", "The node has peers that will outlast the old set", func(f *Facts) bool { return f.hasNode() && f.Node.Peers != nil }, peers},
@@ -103,11 +103,11 @@ func key(f *Facts, found *findings) {
 	optIn, optedIn := f.OptInOf(address)
 	switch {
 	case !isOld && !isNew && (optIn.State == overview.Denied || optIn.State == overview.Barred):
-		found.add(Problem, "It has opted in, but its operator is %s, and gets no seat.", optIn.State).
+		found.add(Problem, "It has opted in, but its operator is %s, and gets no voting power.", optIn.State).
 			mend("Only another plan can change whom the terms allow. One who has signed twice is barred for good.")
 	case !isOld && !isNew && f.Own != nil && f.Own.DoubleSigners[address]:
-		found.add(Problem, "Its key, %s, has signed twice, or has replaced one that did. It is struck off for good.", address).
-			mend("Find out which second node had the key. Then make a new key, and ask to be seated with that.")
+		found.add(Problem, "Its key, %s, has double-signed, or has replaced one that did. It is barred for good.", address).
+			mend("Find out which second node had the key. Then make a new key, and ask to be added with that.")
 	case !isOld && !isNew && !optedIn:
 		found.add(Warning, "Its key, %s, is in neither set.", address).
 			mend("If it is meant to validate, give the new set's source this node's key (`comet show-validator`): by opting in with it on a provider, publishing its listing, or creating a validator with it.")
@@ -116,7 +116,7 @@ func key(f *Facts, found *findings) {
 			mend("Nothing, if you meant that. It takes over by itself if the other stops while blocks come.")
 	case f.Node.Cause == "cannot_sign":
 		found.add(Problem, "It sends no votes or heartbeats: %s.", f.Node.Withholding).
-			mend("Mend its signer or its disk. If config has become read-only for good, restart the node.")
+			mend("Fix its signer or its disk. If config has become read-only for good, restart the node.")
 	case f.Node.Cause == "long_absence" && f.Node.Override != "":
 		found.add(Problem, "Its signing guard is withholding signatures: %s.", f.Node.Withholding).
 			mend("If this disk was not restored, and no node has a later block, run the chain's binary here with `unsafe-override-signing-guard %s` and this node's --home.", f.Node.Override)
@@ -133,7 +133,7 @@ func key(f *Facts, found *findings) {
 		found.add(Problem, "The node says that it is ready, but the chain has no live heartbeat from %s.", next.Name).
 			mend("If that lasts for more than a few blocks, look in its log for the word heartbeat, and check its signer.")
 	case old.State == overview.Shed || next.State == overview.Shed:
-		found.add(Problem, "It has been shed, for stopping or for silence, and earns nothing.").
+		found.add(Problem, "It has been removed from the active set, for stopping or for silence, and earns nothing.").
 			mend("Let the node catch up: one heartbeat brings it back.")
 	case old.State == overview.Silent || next.State == overview.Silent:
 		found.add(Problem, "It is not signing blocks.").

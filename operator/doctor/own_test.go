@@ -104,7 +104,7 @@ var ownCases = []ruleCase{
 	{"published", Problem, `leaves out the key that "new4"`, toList(func(f *Facts, l list) { f.Subject.List.Validators = l[:4] })},
 	{"published", Problem, "no plan that names a list", toStaking(func(f *Facts) { f.Published = list{listedValidator("new0")} })},
 	{"listed-keys", Problem, "new2 is not of a type", asPublished(func(l list) { l[2].PubKey = types.PublicKey{Secp256K1: make([]byte, 33)} })},
-	{"listed-keys", Problem, "new2 has signed twice", toList(func(f *Facts, l list) { f.Own.DoubleSigners[f.addressOf(l[2].PubKey)] = true })},
+	{"listed-keys", Problem, "new2 has double-signed", toList(func(f *Facts, l list) { f.Own.DoubleSigners[f.addressOf(l[2].PubKey)] = true })},
 	{"listed-keys", Warning, "new2 (now old1)", toList(func(f *Facts, l list) { f.Old.Validators[1].Address = f.addressOf(l[2].PubKey) })},
 	{"listed-keys", Sound, "", toList(func(f *Facts, l list) {
 		f.Old.Validators[1].Name, f.Old.Validators[1].Address = "new2", f.addressOf(l[2].PubKey)
@@ -122,8 +122,8 @@ var ownCases = []ruleCase{
 		}
 	})},
 	{"published", Sound, "", afterRotation(func(f *Facts) { f.Published[1].PubKey = listedValidator("fresh").PubKey })},
-	{"published", Warning, "seats the new ones: new1", afterRotation(func(*Facts) {})},
-	{"listed-keys", Problem, "new1 has signed twice", afterRotation(func(f *Facts) {
+	{"published", Warning, "uses the new ones: new1", afterRotation(func(*Facts) {})},
+	{"listed-keys", Problem, "new1 has double-signed", afterRotation(func(f *Facts) {
 		f.Own.DoubleSigners[f.addressOf(f.Published[1].PubKey)] = true
 		f.Published[1].PubKey = listedValidator("fresh").PubKey
 	})},
@@ -149,7 +149,7 @@ var ownCases = []ruleCase{
 	{"anchor", Problem, "false chain", toStaking(func(f *Facts) { f.Own.AnchorErr = gather.ErrDisagree })},
 	{"anchor", Warning, "unbonds in 3d", toStaking(func(f *Facts) { f.Unbonding, f.Links = 3*day, nil })},
 	{"funds", Warning, "No courier is known", toStaking(func(f *Facts) { f.Couriers = nil })},
-	{"key", Problem, "struck off", func(f *Facts) {
+	{"key", Problem, "barred for good", func(f *Facts) {
 		f.Node.Validator, f.Own = "cheat", &Own{Unstaked: true, DoubleSigners: map[string]bool{"cheat": true}}
 	}},
 	{"proposal", Warning, "MsgExec", func(f *Facts) { drafted(f); f.Draft.Others = []string{"MsgExec"} }},

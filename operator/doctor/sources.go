@@ -45,7 +45,7 @@ type ownKind struct{}
 func (ownKind) rules() []rule   { return nil }
 func (ownKind) size(*Facts) int { return 0 }
 func (ownKind) remedy() string {
-	return "Mend what it says. If that cannot be done, move on with `changeover propose plan --list ROSTER`."
+	return "Fix what the alarm names. If that cannot be done, move on with `changeover propose plan --list ROSTER`."
 }
 
 func (ownKind) collect(ctx context.Context, f *Facts, network gather.Network) error {

@@ -41,7 +41,7 @@ func verifiable(f *Facts, found *findings) {
 				mend("Have governance take it out of pub_key_types, once no validator has one.")
 		case len(strict) > 0:
 			found.add(Warning, "pub_key_types allows secp256k1, and the clients of IBC Eureka, Union and Picasso verify only ed25519. One such validator could cut off: %s.", strings.Join(strict, ", ")).
-				mend("Ask what those verify. Seat only ed25519 keys, and have governance take secp256k1 out of pub_key_types.")
+				mend("Ask what those verify. Admit only ed25519 keys, and have governance take secp256k1 out of pub_key_types.")
 		}
 	}
 }

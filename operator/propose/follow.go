@@ -28,10 +28,10 @@ func (c *Choices) ToFollow(ctx context.Context, network gather.Network, chosen f
 		who = fmt.Sprintf("all but the %d that the plan names may", len(terms.Deny))
 	}
 	c.Terms = &terms
-	c.To = fmt.Sprintf("the validators of %s who opt in (%s). They %s. Their seats follow their stake there with no further vote, as %s proves it, up to %s each",
+	c.To = fmt.Sprintf("the validators of %s who opt in (%s). They %s. Their voting powers follow their stake there with no further vote, as %s proves it, up to %s each",
 		terms.ChainId, who, paid(terms.Pay), terms.ClientId, handoff.Fraction(terms.PowerCap))
 	c.When = fmt.Sprintf("%d of them are running, with %s of its power, and either nearly all are or no more have come for %s",
 		terms.MinValidators, handoff.Fraction(terms.MinOptedIn), overview.Span(c.Rules.Handoff().Patience))
-	c.Caveat = fmt.Sprintf("None of the stake on %s is at risk: a validator that misbehaves here loses only its pay and its seat.", terms.ChainId)
+	c.Caveat = fmt.Sprintf("None of the stake on %s is at risk: a validator that misbehaves here loses only its pay and its voting power.", terms.ChainId)
 	return nil
 }

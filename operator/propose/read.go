@@ -33,7 +33,7 @@ func Read(text []byte) (*doctor.Draft, error) {
 	for i, raw := range file.Messages {
 		msg, err := pack(raw)
 		if err != nil {
-			return nil, fmt.Errorf("message %d: %w: mend it, or %s", i+1, err, draftAnother)
+			return nil, fmt.Errorf("message %d: %w: fix it, or %s", i+1, err, draftAnother)
 		}
 		msgs = append(msgs, msg)
 	}
@@ -80,7 +80,7 @@ func draftOf(msgs []*codectypes.Any) (*doctor.Draft, error) {
 	draft := &doctor.Draft{}
 	for i, packed := range msgs {
 		if err := note(draft, packed); err != nil {
-			return nil, fmt.Errorf("message %d: %w: mend it, or %s", i+1, err, draftAnother)
+			return nil, fmt.Errorf("message %d: %w: fix it, or %s", i+1, err, draftAnother)
 		}
 	}
 	if draft.Plan == nil {

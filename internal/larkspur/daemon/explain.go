@@ -33,7 +33,7 @@ func explain(cmd *cobra.Command, err error) string {
 	text := strings.TrimSpace(sourceLine.ReplaceAllString(err.Error(), ""))
 	for _, a := range advice {
 		if a.said.MatchString(text) && (a.flag == "" || cmd.Flag(a.flag) != nil) {
-			return fmt.Sprintf("%s\nTo mend it, %s.", text, strings.ReplaceAll(a.todo, "%s", cmd.CommandPath()))
+			return fmt.Sprintf("%s\nTo fix it, %s.", text, strings.ReplaceAll(a.todo, "%s", cmd.CommandPath()))
 		}
 	}
 	return text

@@ -64,7 +64,7 @@ func (r *Report) tiles() []web.Tile {
 	return []web.Tile{
 		wait,
 		{Label: "From the handoff to the next block", Value: span(r.BlockGap.Handoff), Note: "blocks came every " + span(r.BlockGap.BeforeMedian)},
-		{Label: "Payments saved", Value: count(paid.Saved), Note: fmt.Sprintf("of %s; %s refused, %s lost", count(paid.Offered), count(paid.Refused), count(paid.Lost)), Tone: web.GoodIf(paid.Lost == 0, web.Bad)},
+		{Label: "Payments committed", Value: count(paid.Saved), Note: fmt.Sprintf("of %s; %s refused, %s lost", count(paid.Offered), count(paid.Refused), count(paid.Lost)), Tone: web.GoodIf(paid.Lost == 0, web.Bad)},
 		{Label: "Links following", Value: fmt.Sprintf("%d of %d", links.Following, links.Total), Note: recovered, Tone: web.GoodIf(links.Following == links.Total, web.Bad)},
 	}
 }

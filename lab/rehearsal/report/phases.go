@@ -108,7 +108,7 @@ func (r *Report) phaseTable() Table {
 	if len(r.Legs) == 0 {
 		return nil
 	}
-	table := Table{{"Joiners, from the plan", "half", "90%", "the last", "which"}}
+	table := Table{{"Joining nodes, from the plan", "half", "90%", "the last", "which"}}
 	for _, p := range r.Legs[0].Phases {
 		last := p.LastNode
 		if len(p.LastFaults) > 0 {

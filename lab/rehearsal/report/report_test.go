@@ -126,7 +126,7 @@ func TestTheSlowestWaitSaysWhatItLeavesOut(t *testing.T) {
 			delete(unsaved, e.Saved.Tx)
 		}
 	}
-	require.Contains(t, fmt.Sprint(r.Facts()), fmt.Sprintf("their slowest took %s, %d were never saved", span(seconds(slowest)), len(unsaved)))
+	require.Contains(t, fmt.Sprint(r.Facts()), fmt.Sprintf("their slowest took %s, %d were never committed", span(seconds(slowest)), len(unsaved)))
 }
 
 func TestAnErrorForAPaymentThatIsThenSavedIsCounted(t *testing.T) {

@@ -55,9 +55,9 @@ func (r *Report) Headline() string {
 func (r *Report) Facts() []Fact {
 	p, gap, checked := r.Payments, r.BlockGap, r.Audit.Checked
 	return slices.Concat(r.legsInWords(), []Fact{
-		{"Payments", fmt.Sprintf("%s offered, %s saved, %s refused, %s lost", count(p.Offered), count(p.Saved), count(p.Refused), count(p.Lost)) +
+		{"Payments", fmt.Sprintf("%s offered, %s committed, %s refused, %s lost", count(p.Offered), count(p.Saved), count(p.Refused), count(p.Lost)) +
 			ifAny(p.Deferred, "told to send again") + ifAny(p.Unanswered, "sent again for want of an answer") +
-			ifAny(p.Pending, "held by a stall") + ifAny(p.Failed, "failed in their block") + ifAny(p.Resent, "sent again after a yes") + p.Fixed.inWords()},
+			ifAny(p.Pending, "held by a stall") + ifAny(p.Failed, "failed in their block") + ifAny(p.Resent, "sent again after code 0") + p.Fixed.inWords()},
 		{"Slowest", r.slowestInWords() + p.leftOutInWords()},
 		{"Blocks", fmt.Sprintf("every %s before and %s after; %s from L to L+1; %s at worst",
 			span(gap.BeforeMedian), span(gap.AfterMedian), span(gap.Handoff), span(gap.Max)) + gap.attackInWords()},
@@ -77,7 +77,7 @@ func (f Fixed) inWords() string {
 	if f.Sent == 0 {
 		return ""
 	}
-	return fmt.Sprintf(". Wallets that never resend: %s sent, %s refused, %s errors (%s saved all the same), %s accepted but lost",
+	return fmt.Sprintf(". Wallets that never resend: %s sent, %s refused, %s errors (%s committed all the same), %s accepted but lost",
 		count(f.Sent), count(f.Refused), count(f.Errors), count(f.ErrorsButSaved), count(f.AcceptedButLost))
 }
 
@@ -85,7 +85,7 @@ func (p Payments) leftOutInWords() string {
 	if p.Fixed.Sent == 0 {
 		return ""
 	}
-	return ". These waits leave out wallets that never resend: their slowest took " + span(p.SlowestFixed) + ifAny(p.Fixed.unsaved(), "were never saved")
+	return ". These waits leave out wallets that never resend: their slowest took " + span(p.SlowestFixed) + ifAny(p.Fixed.unsaved(), "were never committed")
 }
 
 func (g BlockGap) attackInWords() string {
@@ -150,7 +150,7 @@ func (r *Report) WaitTable() Table {
 	rate, wait, own := r.Payments.Rate, r.Payments.Wait, r.Payments.OwnWait
 	rates := []*float64{rate.Before, rate.Sync, rate.Switch, rate.After}
 	names := []string{"before the plan", "while syncing", "across the switch", "after it"}
-	table := Table{{"A payment's wait", "median", "p99", "slowest", "on this chain", "saved/s"}}
+	table := Table{{"A payment's wait", "median", "p99", "slowest", "on this chain", "committed/s"}}
 	owns := []*Wait{own.Before, own.Sync, own.Switch, own.After}
 	for i, w := range []*Wait{wait.Before, wait.Sync, wait.Switch, wait.After} {
 		if w == nil {

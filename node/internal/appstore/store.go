@@ -119,7 +119,7 @@ func (s *Store) buildApp(db dbm.DB) (servertypes.Application, error) {
 // newAppOn first mends the files of any wasmvm, which the last process or subprocess may have been writing when it ended.
 func (s *Store) newAppOn(db dbm.DB) (servertypes.Application, error) {
 	if err := wasmfiles.Mend(s.Comet.RootDir); err != nil {
-		return nil, fmt.Errorf("mend wasmvm's files: %w", err)
+		return nil, fmt.Errorf("repair wasmvm's files: %w", err)
 	}
 	return cosmos.Create(s.newApp, s.ServerCtx.Logger, db, s.ServerCtx.Viper), nil
 }

@@ -153,7 +153,7 @@ func (a *Archive) MendProposers(states comet.StateStore) error {
 		return err
 	}
 	if err := a.store.mend(&state, &mended); err != nil { // The node has jumped or gone back. A false order will be found out again.
-		a.logger.Error("Cannot mend the order of proposers", "err", err)
+		a.logger.Error("Cannot correct the order of proposers", "err", err)
 	} else if err := states.Bootstrap(state); err != nil {
 		return err
 	}

@@ -29,5 +29,5 @@ func Refusal(err error) error {
 	if !errors.As(err, new(datadir.Damage)) {
 		return err
 	}
-	return fmt.Errorf("the node's data is damaged, so nothing was done: %w. Use another node's data or a backup, or let this node mend itself from its peers", err)
+	return fmt.Errorf("the node's data is damaged, so nothing was done: %w. Use another node's data or a backup, or let this node repair itself from its peers", err)
 }

@@ -11,7 +11,7 @@ import (
 	"example.org/changeover/internal/compat/comet"
 )
 
-// Overhear returns a logger for CometBFT that restarts the node once the consensus log cannot be written. That log keeps
+// Overhear returns a logger for CometBFT that restarts the node once the consensus WAL cannot be written. That log keeps
 // its first error for good, so a disk that was full for a moment would stop every later vote, and CometBFT only says so.
 // One failed sync costs the vote that it came before, for which a chain may then wait for ever.
 func (r *Recovery) Overhear(logger cmtlog.Logger) cmtlog.Logger { return overheard{logger, r} }
@@ -28,7 +28,7 @@ func (o overheard) With(keyvals ...any) cmtlog.Logger {
 func (o overheard) Error(message string, keyvals ...any) {
 	o.Logger.Error(message, keyvals...)
 	if message == comet.WALFailure || slices.ContainsFunc(keyvals, o.isFailedSync) {
-		o.recovery.Restart("the consensus log cannot be written")
+		o.recovery.Restart("the consensus WAL cannot be written")
 	}
 }
 

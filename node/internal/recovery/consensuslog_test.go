@@ -33,7 +33,7 @@ func TestAConsensusLogThatCannotBeWrittenCallsForARestart(t *testing.T) {
 		_ = wal.Write(consensus.EndHeightMessage{}) // into its buffer, since CometBFT 0.40 flushes no idle log
 		select {
 		case reason := <-r.Restarts():
-			require.Contains(t, reason, "consensus log")
+			require.Contains(t, reason, "consensus WAL")
 			return
 		case <-deadline:
 			t.Fatal("it has asked for no restart")

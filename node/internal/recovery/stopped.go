@@ -27,7 +27,7 @@ func (r *Recovery) ConsensusStopped(height int64) {
 		stops = 0
 	}
 	if stops++; stops >= mostStops {
-		r.quit(fmt.Errorf("consensus has stopped %d times at height %d: mend the failure that the log gives, and start the node again", stops, height))
+		r.quit(fmt.Errorf("consensus has stopped %d times at height %d: fix the failure that the log gives, and start the node again", stops, height))
 		return
 	}
 	subprocess.HandOver(stopsNote, fmt.Append(nil, height, stops))

@@ -164,7 +164,7 @@ func (s swarmStore) keepCopy() error {
 	}
 	if !s.needsCopy() {
 		if err := s.Data.MakeSpare(2); err != nil {
-			s.Log.Error("The store is being mended without a copy", "why", err)
+			s.Log.Error("The store is being repaired without a copy", "why", err)
 		}
 		return s.Data.SetSpareAside()
 	}

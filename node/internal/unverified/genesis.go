@@ -14,7 +14,7 @@ import (
 
 // No hash covers a genesis file, so one that join has fetched is neither handed on nor kept anywhere else.
 
-var errUnverified = errors.New("this node joined from a later state, and cannot vouch for a genesis file: ask a node that has the chain's own")
+var errUnverified = errors.New("this node joined from a later state, and cannot verify a genesis file: ask a node that has the chain's own")
 
 // RefuseGenesis replaces the routes that give the file.
 func RefuseGenesis(routes rpccore.RoutesMap) {

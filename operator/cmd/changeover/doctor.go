@@ -20,7 +20,7 @@ func doctorCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "doctor",
-		Short: "Check what would go wrong, and say how to mend it",
+		Short: "Check what would go wrong, and say how to fix it",
 		Long: `Check the chain, its plan, the plan's source and every link for what would go wrong, and say how to mend each.
 With --config it also checks the courier's funds. With --home it also checks a node, old or new: its
 settings, disk, peers and key. It changes nothing.
@@ -75,7 +75,7 @@ func examine(ctx context.Context, target doctor.Target, out io.Writer, asJSON bo
 		diagnosis.Print(out)
 	}
 	if err == nil && diagnosis.Count(doctor.Problem) > 0 {
-		err = errors.New("mend the problems above, and check again")
+		err = errors.New("fix the problems above, and check again")
 	}
 	return err
 }

@@ -113,7 +113,7 @@ func launchCommand(where *networkFlags) *cobra.Command {
 			}
 			p, err := gather.New(network).Glance(ctx)
 			if err == nil && (!p.Phase.Pending() || p.Plan.Provider == nil || p.Plan.Provider.Consumer != consumer) {
-				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: no plan for consumer %s has passed yet. Launch after it has, or a stranger has until then to take the channel.\n", consumer)
+				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: no plan for consumer %s has passed yet. Launch after it has, or anyone has until then to hijack the provider channel.\n", consumer)
 			}
 			return text, err
 		})

@@ -53,7 +53,7 @@ func (c *chain) begin(staked []validator) error {
 	}
 	started, err := c.app.InitChain(&abci.RequestInitChain{ChainId: c.chainID, Time: timeOf(0), InitialHeight: 1, ConsensusParams: &c.params, AppStateBytes: encoded})
 	if err != nil {
-		return fmt.Errorf("the genesis was refused: %w: the options Genesis and Stakers can mend it", err)
+		return fmt.Errorf("the genesis was refused: %w: the options Genesis and Stakers can fix it", err)
 	}
 	first, err := cmttypes.PB2TM.ValidatorUpdates(started.Validators)
 	if err != nil {

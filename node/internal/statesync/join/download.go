@@ -29,7 +29,7 @@ const (
 var (
 	errNoHolder = errors.New("no peer has it any more")
 	errStuck    = errors.New("its peers have stopped sending")
-	errTurnOver = errors.New("only strangers have it, and it is now another peer's turn")
+	errTurnOver = errors.New("only untrusted peers have it, and it is now another peer's turn")
 	errNoRoom   = errors.New("it has taken half of the disk's free space, which leaves none to import it")
 )
 

@@ -12,7 +12,7 @@ import (
 )
 
 func onlyFromListed(extensions []string) string {
-	return fmt.Sprintf("the application has the snapshot extensions %q, which are never taken from a stranger: add to persistent_peers "+
+	return fmt.Sprintf("the application has the snapshot extensions %q, which are never taken from an untrusted peer: add to persistent_peers "+
 		"a node that has snapshot-interval set in its app.toml, or, if this node is on the chunked store, one that is too", extensions)
 }
 

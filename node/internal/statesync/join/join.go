@@ -276,7 +276,7 @@ func (j *joiner) fromSwarm(ctx context.Context) (Result, error) {
 	arrived := time.Now()
 	result, err := j.light.vouch(ctx, reached.Version)
 	if err != nil {
-		return Result{}, fmt.Errorf("the light client cannot vouch for height %d: %w", reached.Version, err)
+		return Result{}, fmt.Errorf("the light client cannot verify height %d: %w", reached.Version, err)
 	}
 	if !bytes.Equal(result.State.AppHash, reached.AppHash()) {
 		return Result{}, errors.Join(fmt.Errorf("the node's state at height %d is not the chain's", reached.Version), j.swarm.Abandon())
@@ -302,7 +302,7 @@ func (j *joiner) fromSnapshot(ctx context.Context) (Result, error) {
 func (j *joiner) takeSnapshot(ctx context.Context, offer offer) (Result, error) {
 	result, err := j.light.vouch(ctx, int64(offer.Height))
 	if err != nil {
-		return Result{}, fmt.Errorf("the light client cannot vouch for its height: %w", err)
+		return Result{}, fmt.Errorf("the light client cannot verify its height: %w", err)
 	}
 	j.Log.Info("Fetching a snapshot", "height", offer.Height, "chunks", offer.Chunks)
 	began := time.Now()

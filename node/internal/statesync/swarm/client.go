@@ -21,8 +21,8 @@ import (
 var (
 	// ErrNothingOffered means that no peer has a checkpoint that would help.
 	ErrNothingOffered = errors.New("no peer offers a checkpoint")
-	// ErrEmptyOffer means that only strangers offered a checkpoint, and that none of it came.
-	ErrEmptyOffer = errors.New("only strangers offer a checkpoint")
+	// ErrEmptyOffer means that only untrusted peers offered a checkpoint, and that none of it came.
+	ErrEmptyOffer = errors.New("only untrusted peers offer a checkpoint")
 	// ErrNoSpace means that the disk cannot take the state.
 	ErrNoSpace = errors.New("there is no room for the state")
 )
@@ -288,7 +288,7 @@ func (c *Client) checkSpace(ctx context.Context, checkpoint int64) error {
 	for _, p := range claimants {
 		c.peers.strike(p.address)
 	}
-	return fmt.Errorf("on the word of one peer, or of strangers, %s", err.Error())
+	return fmt.Errorf("on the word of one peer, or of untrusted peers, %s", err.Error())
 }
 
 func leastStruck(peers []peer) []peer {
