@@ -38,7 +38,7 @@ func loadApp(logger log.Logger, db dbm.DB, options servertypes.AppOptions) serve
 func build(logger log.Logger, db dbm.DB, options servertypes.AppOptions) *app {
 	a := &app{}
 	var builder *runtime.AppBuilder
-	must(depinject.Inject(depinject.Configs(appConfig(), depinject.Supply(logger, options)), &builder, &a.staking, &a.changeover))
+	must(depinject.Inject(depinject.Configs(appConfig(), wiring.ProvideElectorate(), depinject.Supply(logger, options)), &builder, &a.staking, &a.changeover))
 	baseOptions := append(server.DefaultBaseappOptions(options), baseapp.SetOptimisticExecution())
 	if most := cast.ToInt(options.Get(server.FlagMempoolMaxTxs)); most >= 0 {
 		settings := mempool.DefaultPriorityNonceMempoolConfig()

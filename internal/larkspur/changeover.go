@@ -24,7 +24,7 @@ func (app *App) installChangeover(configurator module.Configurator, txRules bool
 		Staking: app.StakingKeeper, Distribution: &app.DistrKeeper, Slashing: &app.SlashingKeeper,
 		Evidence: app.EvidenceKeeper, Consensus: &app.ConsensusKeeper, Accounts: &app.AccountKeeper, Bank: app.BankKeeper,
 
-		Provider: app.provider(), Sources: []wiring.Extension{withfollow.Source(app.IBCKeeper)}, TxRules: &txRules,
+		Provider: app.provider(), Sources: []wiring.Extension{withfollow.Source(app.IBCKeeper)}, TxRules: &txRules, Electorate: app.electorate,
 	})
 	if err != nil {
 		return err

@@ -31,7 +31,7 @@ func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
 			{RpcMethod: "StakersShare", Short: "Show the share of the inflation that the signers' pay leaves to the stakers"},
 			{RpcMethod: "KeyRotations", Short: "List the listed keys that have been replaced"},
 			{RpcMethod: "Profiles", Short: "List what validators have changed of their own listings, and who has resigned"},
-			{RpcMethod: "History", Short: "List every changeover"},
+			{RpcMethod: "History", Short: "List every changeover, or a page of them"},
 			{
 				RpcMethod: "PastValidators", Use: "past-validators [height] [validators-hash]", Short: "Show the validator set of a past height",
 				PositionalArgs: []*autocliv1.PositionalArgDescriptor{{ProtoField: "height"}, {ProtoField: "validators_hash"}},

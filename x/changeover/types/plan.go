@@ -44,7 +44,7 @@ func (p Plan) Validate() error {
 	if err := p.HandoffBonus.Validate(); err != nil {
 		return ErrInvalidPlan.Wrapf("handoff bonus: %s", err)
 	}
-	return nil
+	return p.validateVotes(terms)
 }
 
 // ValidateBasic lets governance refuse a malformed plan when it is proposed,

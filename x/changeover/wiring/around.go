@@ -105,7 +105,7 @@ func (t turns) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 	if err != nil {
 		return nil, err
 	}
-	ended, err := manager.EndBlock(ctx)
+	ended, err := manager.EndBlock(watchTallies(ctx))
 	emit(ctx, ended.Events)
 	return ended.ValidatorUpdates, err
 }

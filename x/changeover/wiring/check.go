@@ -16,7 +16,7 @@ import (
 
 // check refuses an application that is not ready for [Install].
 func (cfg Config) check() error {
-	optional := []string{"Provider", "Upgrade", "Muted", "Authority", "Incumbent", "Treasury", "Sources", "KeyRevoked", "Handlers", "TxRules"}
+	optional := []string{"Provider", "Upgrade", "Muted", "Authority", "Incumbent", "Treasury", "Sources", "KeyRevoked", "Handlers", "TxRules", "Electorate"}
 	if cfg.Staking == nil {
 		optional = append(optional, "Staking", "Distribution", "Slashing", "Evidence")
 	} else if err := cfg.checkModules(); err != nil { // first, since a chain that lacks a module has no keeper to set

@@ -54,6 +54,7 @@ type ModuleInputs struct {
 	Accounts     authkeeper.AccountKeeper
 	Bank         bankkeeper.Keeper
 	Upgrade      *upgradekeeper.Keeper `optional:"true"`
+	Electorate   *Electorate           `optional:"true"`
 }
 
 // ModuleOutputs are what the module gives depinject.
@@ -79,7 +80,7 @@ func ProvideModule(in ModuleInputs) (ModuleOutputs, error) {
 		Codec: in.Codec, Amino: in.Amino, Basics: in.Basics, Muted: in.Config.Muted,
 		Staking: in.Staking, Distribution: provided(in.Distribution), Slashing: provided(in.Slashing),
 		Evidence: provided(in.Evidence), Consensus: &in.Consensus, Accounts: &in.Accounts, Bank: in.Bank,
-		Authority: in.Config.Authority, Treasury: in.Config.Treasury,
+		Authority: in.Config.Authority, Treasury: in.Config.Treasury, Electorate: in.Electorate,
 	}
 	if cfg.Staking != nil && (cfg.Distribution == nil || cfg.Slashing == nil || cfg.Evidence == nil) {
 		return ModuleOutputs{}, wrong(errors.New("the application has x/staking, and lacks x/distribution, x/slashing or x/evidence: add that to its config"))

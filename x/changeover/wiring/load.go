@@ -77,7 +77,7 @@ func (c *Changeover) wire() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(c.guardParameters(), c.guard(c.refuseUnknownVoters, &types.MsgPlan{})); err != nil {
+	if err := errors.Join(c.guardParameters(), c.guard(c.refuseUnknownVoters, &types.MsgPlan{}), c.guard(refuseUncountedVotes, &types.MsgPlan{})); err != nil {
 		return err
 	}
 	if err := errors.Join(c.findVoters(), c.answerForSigners()); err != nil {

@@ -77,6 +77,8 @@ type Config struct {
 	Provider Extension
 	// Upgrade, if set, is how a chain that is already running takes the module in.
 	Upgrade *Upgrade
+	// Electorate, if set, lets a plan give the signers votes in governance. x/gov must have been given the same one.
+	Electorate *Electorate
 	// Muted names any modules besides staking whose EndBlock can return validator updates. Theirs are dropped,
 	// as staking's are, so each must return none, or only those that staking has recorded.
 	Muted []string
@@ -169,6 +171,7 @@ func newChangeover(cfg Config, key *storetypes.KVStoreKey) *Changeover {
 	parts.Lists = list.New(cfg.Codec, store, c.payroll)
 	parts.SourceKinds = append(parts.SourceKinds, parts.Lists)
 	c.keeper = keeper.New(parts)
+	cfg.Electorate.follow(c.keeper)
 	return c
 }
 

@@ -2,9 +2,11 @@ package keeper
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"cosmossdk.io/collections"
+	"github.com/cosmos/cosmos-sdk/types/query"
 
 	"example.org/changeover/x/changeover/types"
 )
@@ -17,6 +19,22 @@ func (k *Keeper) History(ctx context.Context) (types.History, error) {
 		return nil, err
 	}
 	return all.Values()
+}
+
+// History gives everything unless a page is asked for, as it did before it had pages.
+func (q queries) History(ctx context.Context, request *types.QueryHistoryRequest) (*types.QueryHistoryResponse, error) {
+	recent, err := q.historySince(ctx, math.MaxInt64)
+	if err != nil {
+		return nil, err
+	}
+	answer := &types.QueryHistoryResponse{Basis: new(recent.Basis())}
+	if page := request.GetPagination(); page == nil || page.Size() == 0 {
+		answer.Changeovers, err = q.Keeper.History(ctx)
+		return answer, err
+	}
+	answer.Changeovers, answer.Pagination, err = query.CollectionPaginate(ctx, q.changeovers, request.Pagination,
+		func(_ uint64, changeover types.Changeover) (types.Changeover, error) { return changeover, nil })
+	return answer, err
 }
 
 // historySince is enough of the history to say who is in power at a height, or at any later one.

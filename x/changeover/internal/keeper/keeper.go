@@ -74,6 +74,7 @@ type Keeper struct {
 	community       *community.Pool
 	unbondingTime   func(sdk.Context) (time.Duration, error)
 	startsOn        string
+	signersMayVote  bool
 	payroll         *payroll.Payroll
 	lists           list.SourceKind
 	uptime          uptime.Records

@@ -82,7 +82,7 @@ func (q queries) Status(goCtx context.Context, _ *types.QueryStatusRequest) (*ty
 	case s.activeSet.HeldSince != nil:
 		answer.Next = describe(s.current.set, view)
 	}
-	return answer, q.introduce(ctx, s, answer)
+	return answer, errors.Join(q.introduce(ctx, s, answer), q.describeVotes(ctx, answer))
 }
 
 func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryValidatorStatusRequest) (*types.QueryValidatorStatusResponse, error) {
@@ -143,11 +143,6 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 // changingHands lasts for a minute after L+1, since that is when old validators switch their nodes off together.
 func changingHands(c types.Changeover, now time.Time) bool {
 	return c.Phase == types.PhaseArmed || c.Phase == types.PhaseCommitted || c.Phase == types.PhaseSwitched && now.Sub(c.SwitchTime) < time.Minute
-}
-
-func (q queries) History(ctx context.Context, _ *types.QueryHistoryRequest) (*types.QueryHistoryResponse, error) {
-	history, err := q.Keeper.History(ctx)
-	return &types.QueryHistoryResponse{Changeovers: history, Basis: new(history.Basis())}, err
 }
 
 // read sees the state as the end of the queried block saw it.
