@@ -46,6 +46,9 @@ type Picture struct {
 	// Followed are the chains whose validators the plan in power follows, and a pending one.
 	Followed []Followed `json:"followed,omitempty"`
 
+	// Governance is nil while staking is in power, and on a chain that lacks x/gov or x/staking.
+	Governance *Governance `json:"governance,omitempty"`
+
 	Links []Link `json:"links"`
 	Nodes []Node `json:"nodes"`
 	// Unread says what is left out because it could not be had.
@@ -54,15 +57,16 @@ type Picture struct {
 
 // A Plan is what governance approved.
 type Plan struct {
-	ID       uint64             `json:"id"`
-	Source   string             `json:"source"` // of the new set, such as "provider"
-	Provider *ProviderTerms     `json:"provider,omitempty"`
-	List     *types.ListTerms   `json:"list,omitempty"`
-	Follow   *followtypes.Terms `json:"follow,omitempty"`
-	Words    string             `json:"-"` // what matters most of those terms
-	Bonus    string             `json:"bonus"`
-	Overlap  time.Duration      `json:"overlap_ns,omitempty"`
-	Approved time.Time          `json:"approved"`
+	ID           uint64             `json:"id"`
+	Source       string             `json:"source"` // of the new set, such as "provider"
+	Provider     *ProviderTerms     `json:"provider,omitempty"`
+	List         *types.ListTerms   `json:"list,omitempty"`
+	Follow       *followtypes.Terms `json:"follow,omitempty"`
+	Words        string             `json:"-"` // what matters most of those terms
+	Bonus        string             `json:"bonus"`
+	Overlap      time.Duration      `json:"overlap_ns,omitempty"`
+	SignersVotes string             `json:"signers_votes,omitempty"`
+	Approved     time.Time          `json:"approved"`
 	// Handoff is L: expected while armed, and certain from then on.
 	Handoff  int64     `json:"handoff_height,omitempty"`
 	Switched time.Time `json:"switched,omitzero"`
@@ -75,6 +79,7 @@ type ProviderTerms struct {
 	Connection      string   `json:"connection_id"`
 	TransferChannel string   `json:"transfer_channel_id"`
 	RewardDenoms    []string `json:"reward_denoms"`
+	FeeShare        float64  `json:"fee_share"`
 }
 
 // The sources that the tools know.
@@ -98,7 +103,7 @@ var sourceName = regexp.MustCompile(`(\w+)\.v\d+\.Terms$|(\w+)Terms$`)
 
 // PlanOf describes a plan. Package gather adds its terms.
 func PlanOf(plan types.Plan) *Plan {
-	described := &Plan{Bonus: plan.HandoffBonus.String(), Overlap: plan.Rules.Handoff().Overlap}
+	described := &Plan{Bonus: plan.HandoffBonus.String(), Overlap: plan.Rules.Handoff().Overlap, SignersVotes: plan.SignersVotes}
 	if name := sourceName.FindStringSubmatch(plan.Source.GetTypeUrl()); name != nil {
 		described.Source = strings.ToLower(name[1] + name[2])
 	}

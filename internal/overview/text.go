@@ -79,6 +79,15 @@ func (p *Picture) printSummary(w io.Writer) {
 	if held := p.Held; held != nil {
 		line("Held", "an update of which %s is ready; it waits until over two-thirds is", held.Ready())
 	}
+	if g := p.Governance; g != nil {
+		line("Governance", "%s", g.Words())
+		for _, risk := range g.Warnings {
+			line("WARNING", "%s", risk)
+		}
+		if len(g.Warnings) > 0 {
+			line("", "%s", g.Remedy())
+		}
+	}
 }
 
 // signingWords goes by committed blocks, of which a stall has none.

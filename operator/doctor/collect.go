@@ -45,7 +45,7 @@ func Collect(ctx context.Context, p Target) (_ *Facts, err error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Facts{Picture: picture, Draft: p.Draft, Published: p.Roster.Validators(), PublishedAsEqual: p.Roster.IsFolder()}
+	f := &Facts{Picture: picture, Incumbent: gatherer.PlanInPower(), Draft: p.Draft, Published: p.Roster.Validators(), PublishedAsEqual: p.Roster.IsFolder()}
 	if err := f.readChain(ctx, p.Network); err != nil {
 		return nil, fmt.Errorf("cannot read the parameters of %s (%s): try again, or name another node", f.Chain, gather.Brief(err))
 	}
@@ -55,6 +55,10 @@ func Collect(ctx context.Context, p Target) (_ *Facts, err error) {
 	if p.Draft != nil {
 		f.Subject, f.EvidenceWindow = p.Draft.Plan, cmp.Or(p.Draft.EvidenceWindow, f.EvidenceWindow)
 		f.EvidenceWindow, _ = p.Draft.Msg.EvidenceAgeAfter(f.EvidenceWindow, f.Unbonding) // a rule reports why it would not be raised
+		var unread error
+		if f.Electorate, unread = gather.ReadGovernance(ctx, p.Chain); unread != nil {
+			f.Unread = append(f.Unread, "governance: "+gather.Brief(unread))
+		}
 		if err := f.readOtherVotes(ctx, p.Chain); err != nil {
 			return nil, fmt.Errorf("cannot read the plans and proposals of %s (%s): try again, or name another node", f.Chain, gather.Brief(err))
 		}

@@ -48,7 +48,7 @@ type rule struct {
 }
 
 func rules() []rule {
-	return slices.Concat(chainRules, evmRules, sourceRules(), ownRules, linkRules, nodeRules)
+	return slices.Concat(chainRules, evmRules, sourceRules(), ownRules, governanceRules, linkRules, nodeRules)
 }
 
 func always(*Facts) bool { return true }

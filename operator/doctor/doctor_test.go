@@ -314,7 +314,7 @@ func TestAStalledSetIsNotSaidToHavePowerToSpare(t *testing.T) {
 
 func TestEachRuleFindsItsOwnTroubleAndNoOther(t *testing.T) {
 	fired := map[string]bool{}
-	for _, c := range slices.Concat(cases, ownCases, followCases) {
+	for _, c := range slices.Concat(cases, ownCases, followCases, governanceCases) {
 		t.Run(c.rule+" "+c.says, func(t *testing.T) {
 			facts := armed()
 			c.change(facts)

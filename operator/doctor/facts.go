@@ -19,10 +19,14 @@ type Facts struct {
 	*overview.Picture
 	// Subject is the plan in question: a draft, or else the latest that was not cancelled. It may be nil.
 	Subject *overview.Plan
-	Draft   *Draft
-	Gov     gov.Params   // if the draft is still to be submitted
-	Basis   *types.Basis // the plan in power, if there is a draft; nil on 0.3.0
-	Rivals  []uint64     // other undecided proposals that plan or cancel, if there is a draft
+	// Incumbent is the plan in power, or nil.
+	Incumbent *overview.Plan
+	// Electorate is who votes, if there is a draft. It is nil on a chain that lacks x/gov or x/staking.
+	Electorate *overview.Governance
+	Draft      *Draft
+	Gov        gov.Params   // if the draft is still to be submitted
+	Basis      *types.Basis // the plan in power, if there is a draft; nil on 0.3.0
+	Rivals     []uint64     // other undecided proposals that plan or cancel, if there is a draft
 
 	Unbonding      time.Duration
 	EvidenceWindow time.Duration            // as it will be, if the draft changes it

@@ -34,6 +34,7 @@ type Own struct {
 	Bonded        sdk.Coin
 	Supply        math.Int
 	Mints         bool
+	Minted        math.Int          // in a year, if it mints
 	KeyTypes      []string          // that consensus allows
 	DoubleSigners map[string]bool   // by consensus address
 	Modules       map[string]string // the names of module accounts, by address
@@ -115,7 +116,9 @@ func (o *Own) readMint(ctx context.Context, chain *ibcclient.Chain) error {
 	if err == nil && answer.AnnualProvisions.IsNil() {
 		return gather.Garbled("what is minted")
 	}
-	o.Mints = err == nil && answer.AnnualProvisions.IsPositive()
+	if o.Mints = err == nil && answer.AnnualProvisions.IsPositive(); o.Mints {
+		o.Minted = answer.AnnualProvisions.TruncateInt()
+	}
 	return err
 }
 

@@ -30,12 +30,13 @@ var stakingRules = []rule{
 func (f *Facts) hasOwn() bool    { return f.Own != nil }
 func (f *Facts) toStaking() bool { return f.hasOwn() && f.Subject.Source == overview.Staking }
 
-// littleBonded is the share of the supply below which a third of the stake is cheap: it costs under a twentieth of the coins.
-const littleBonded = 0.1
-
 func stake(f *Facts, found *findings) {
 	if f.Own.Unstaked {
 		found.add(Problem, "The chain has no staking module.").mend("Name a list, or first add staking in an upgrade.")
+		return
+	}
+	if signersVote := f.Subject.Votes().IsPositive(); signersVote && f.Incumbent.Votes().IsPositive() {
+		found.note("The signers have votes too, so governance does not rest on the stake alone.")
 		return
 	}
 	if len(f.Own.Stakers.Validators) == 0 {
@@ -44,7 +45,7 @@ func stake(f *Facts, found *findings) {
 		return
 	}
 	bonded := f.Own.Bonded
-	if share, _ := math.LegacyNewDecFromInt(bonded.Amount).QuoInt(math.MaxInt(f.Own.Supply, bonded.Amount)).Float64(); share < littleBonded {
+	if share, _ := math.LegacyNewDecFromInt(bonded.Amount).QuoInt(math.MaxInt(f.Own.Supply, bonded.Amount)).Float64(); share < overview.LittleBonded {
 		found.add(Warning, "Only %s of the supply is bonded. Whoever bonds half as much again, %s%s, has about a third of the stake: enough to veto any proposal, and to stall a set from staking.",
 			overview.Percent(share), bonded.Amount.QuoRaw(2), bonded.Denom).
 			mend("Ask holders to delegate. Stakers govern the chain whoever signs its blocks.")

@@ -70,6 +70,8 @@ type Choices struct {
 	Rules   types.Rules
 	Bonus   sdk.Coins
 	Replace bool // cancel the plan that is pending
+	// SignersVote is the share of today's votes in governance that the signers get. Unless it is set, they keep what they have.
+	SignersVote types.Fraction
 	// Title and Summary replace those that would be written.
 	Title, Summary string
 
@@ -88,6 +90,10 @@ func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error
 		return nil, err
 	}
 	plan.HandoffBonus = c.Bonus
+	governs, err := c.chooseVotes(ctx, network, &plan)
+	if err != nil {
+		return nil, err
+	}
 	authority, err := network.Governance(ctx)
 	if err != nil {
 		return nil, err
@@ -106,19 +112,20 @@ func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error
 		msg.Replaces = latest.Id
 	}
 	title := cmp.Or(c.Title, fmt.Sprintf("Hand %s over to a new validator set", network.Chain.ID()))
-	summary := append([]string{summarise(network.Chain.ID(), c, plan)}, c.effects(msg)...)
+	summary := append([]string{summarise(network.Chain.ID(), c, plan)}, c.effects(msg, governs)...)
 	return write(ctx, network, title, strings.Join(summary, " "), msg, c.Foreign)
 }
 
 // effects end the summary, even one that the team has written.
-func (c *Choices) effects(msg *types.MsgPlan) (sentences []string) {
+func (c *Choices) effects(msg *types.MsgPlan, governs string) (sentences []string) {
 	if msg.RaiseEvidenceAgeFrom != nil {
 		sentences = append(sentences, "The evidence window is raised to the unbonding period, so that the old stake answers for its keys until it unbonds.")
 	}
 	if msg.Replaces != 0 {
 		sentences = append(sentences, fmt.Sprintf("Plan %d, which is pending, is cancelled.", msg.Replaces))
 	}
-	sentences = append(sentences, "This proposal fails if another plan takes effect first.", c.yieldChange(), c.Caveat, whatChanges(c.changes))
+	yield := overview.YieldChange(gather.PlanOf(c.inPower()), gather.PlanOf(msg.Plan))
+	sentences = append(sentences, "This proposal fails if another plan takes effect first.", governs, yield, c.Caveat, whatChanges(c.changes))
 	return slices.DeleteFunc(sentences, func(sentence string) bool { return sentence == "" })
 }
 

@@ -67,6 +67,9 @@ func (f *planFlags) check(cmd *cobra.Command) error {
 	if allow := cmd.Flag("allow"); allow.Changed && allow.Value.String() == "" {
 		return errors.New("--allow names nobody, and in a plan that stands for anybody: name operators, give --allow any, or leave it out")
 	}
+	if vote := f.SignersVote; vote.Numerator < 0 || vote.Numerator >= max(vote.Denominator, 1) {
+		return errors.New("--signers-vote: stakers always keep some votes: give a share from 0 to under 100%")
+	}
 	if f.Rules.Patience == 0 {
 		return errors.New("--patience: in a plan, zero stands for the default: give at least 1s")
 	}
@@ -132,6 +135,7 @@ if another plan takes effect before it. The checks go to standard error; with a 
 		own.Flags().VisitAll(func(flag *pflag.Flag) { f.owners[flag.Name] = name })
 		flags.AddFlagSet(own.Flags())
 	}
+	flags.Var((*fraction)(&f.SignersVote), "signers-vote", "the signers' share of today's votes in governance, on a list or to follow; 0 for none (default: none, but an amendment keeps their votes)")
 	flags.Var((*fraction)(&f.Rules.Margin), "margin", "the ready share at which the gate opens without waiting")
 	flags.DurationVar(&f.Rules.Patience, "patience", f.Rules.Patience, "below the margin, how long ready power must reach no new high")
 	flags.DurationVar(&f.Rules.ShedAfter, "shed-after", f.Rules.ShedAfter, "also shed validators that are silent for this long, which makes a fork cheaper (default: only a notice sheds)")
@@ -145,25 +149,6 @@ if another plan takes effect before it. The checks go to standard error; with a 
 	flags.StringVar(&f.Summary, "summary", "", "replaces the summary")
 	cmdline.Must(cmd.RegisterFlagCompletionFunc("to", cobra.FixedCompletions(f.sources.names(), cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
-}
-
-// fraction is a flag such as 95/100.
-type fraction types.Fraction
-
-func (*fraction) Type() string { return "N/D" }
-
-func (f *fraction) String() string {
-	if f.Denominator == 0 {
-		return ""
-	}
-	return fmt.Sprintf("%d/%d", f.Numerator, f.Denominator)
-}
-
-func (f *fraction) Set(text string) error {
-	if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &f.Numerator, &f.Denominator); err != nil || f.Denominator <= 0 {
-		return errors.New("write a fraction, such as 9/10")
-	}
-	return nil
 }
 
 // coins is a flag such as 1000ulark.

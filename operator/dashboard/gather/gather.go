@@ -63,10 +63,18 @@ func (g *Gatherer) Take(ctx context.Context) (*overview.Picture, error) {
 	if err != nil {
 		return nil, err
 	}
-	var both sync.WaitGroup
-	both.Go(func() { p.Nodes = AskNodes(ctx, g.Nodes) })
-	both.Go(func() { g.addLinks(ctx, p) })
-	both.Wait()
+	var parts sync.WaitGroup
+	var ungoverned error
+	parts.Go(func() { p.Nodes = AskNodes(ctx, g.Nodes) })
+	parts.Go(func() { g.addLinks(ctx, p) })
+	if p.InPower != overview.Staking {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		p.Governance, ungoverned = ReadGovernance(ctx, g.Chain)
+	}
+	if parts.Wait(); ungoverned != nil {
+		p.Unread = append(p.Unread, "governance: "+Brief(ungoverned))
+	}
 	return p, nil
 }
 

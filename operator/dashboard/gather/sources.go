@@ -75,6 +75,7 @@ func (providerSource) describe(plan types.Plan, described *overview.Plan) {
 	if terms, isProvider := providertypes.TermsOf(plan); isProvider {
 		described.Words, described.Provider = "provider, as consumer "+terms.ConsumerId, &overview.ProviderTerms{
 			Consumer: terms.ConsumerId, Connection: terms.ConnectionId, TransferChannel: terms.TransferChannelId, RewardDenoms: terms.RewardDenoms,
+			FeeShare: float64(terms.Share().Numerator) / float64(max(1, terms.Share().Denominator)),
 		}
 	}
 }

@@ -17,13 +17,18 @@ func (p Plan) Votes() math.Int {
 	return math.ZeroInt()
 }
 
+// HasPayees reports whether the terms pay their validators by the payroll, which gives each an account on this chain.
+func HasPayees(terms Terms) bool {
+	_, pays := terms.(interface{ GetPay() Fraction })
+	return pays
+}
+
 func (p Plan) validateVotes(terms Terms) error {
-	_, hasPayees := terms.(interface{ GetPay() Fraction })
 	switch {
 	case p.SignersVotes == "":
 	case !votesPattern.MatchString(p.SignersVotes):
 		return ErrInvalidPlan.Wrapf("signers_votes is %q: write a positive whole number of at most 30 digits, or leave it out", p.SignersVotes)
-	case !hasPayees:
+	case !HasPayees(terms):
 		return ErrInvalidPlan.Wrapf("the validators of %s have no payees to vote for them: leave signers_votes out", KindOf(terms))
 	}
 	return nil
