@@ -38,8 +38,9 @@ func TestARunOnManyMachinesOutlivesOne(t *testing.T) {
 	var list strings.Builder
 	subnet := fmt.Sprintf("127.%d.%d", 1+rand.IntN(250), rand.IntN(250))
 	for i := range 5 {
-		fmt.Fprintf(&list, "m%d %s.%d 4 16 24\n", i, subnet, i+1)
+		fmt.Fprintf(&list, "\nm%d %s.%d 4 16 24", i, subnet, i+1)
 	}
+	list.WriteString(" late")
 	if probe, err := net.Listen("tcp", subnet+".1:0"); err != nil {
 		t.Skip("this system has only one loopback address:", err)
 	} else {
@@ -47,17 +48,25 @@ func TestARunOnManyMachinesOutlivesOne(t *testing.T) {
 	}
 	hostsFile, file, out := scenarioFile(t, list.String()), scenarioFile(t, spreadOut), outDir(t)
 	machines := map[string]*exec.Cmd{}
-	for i := 4; i >= 0; i-- { // the first is the last to start
+	start := func(i int) {
 		name := "m" + strconv.Itoa(i)
 		machines[name] = tool(t, "rehearse", file, "--out", filepath.Join(out, name), "--hosts", hostsFile, "--host", name)
 		require.NoError(t, machines[name].Start())
 	}
-
 	first := filepath.Join(out, "m0")
-	require.Eventually(t, func() bool {
-		said, _ := os.ReadFile(filepath.Join(first, "logs", "run.log"))
-		return strings.Contains(string(said), "approved the plan") || strings.Contains(string(said), "has failed")
-	}, 10*time.Minute, 100*time.Millisecond)
+	awaitSaying := func(words string) {
+		require.Eventually(t, func() bool {
+			said, _ := os.ReadFile(filepath.Join(first, "logs", "run.log"))
+			return strings.Contains(string(said), words) || strings.Contains(string(said), "has failed")
+		}, 10*time.Minute, 100*time.Millisecond)
+	}
+	for i := 3; i >= 0; i-- { // the first is the last to start, but for the late one
+		start(i)
+	}
+	awaitSaying("chains founded: still waiting for m4")
+	start(4)
+	awaitSaying("approved the plan")
+
 	hosts, err := layout.ParseHosts(list.String())
 	require.NoError(t, err)
 	s, err := scenario.Parse(spreadOut)

@@ -230,11 +230,11 @@ func (b *Board) Missing(stage string) []string {
 // ErrDismissed is what a machine is told if it comes too late.
 var ErrDismissed = errors.New("the run has begun without this machine")
 
-// Dismiss lists the members that are lost or have never been heard from, and turns them away from now on.
-func (b *Board) Dismiss() (absent []string) {
+// Dismiss lists those of some members that are lost or have never been heard from, and turns them away from now on.
+func (b *Board) Dismiss(hosts []string) (absent []string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, host := range b.Hosts {
+	for _, host := range hosts {
 		if m := b.presence[host]; m.lost || m.heard.IsZero() {
 			m.lost, m.dismissed, absent = true, true, append(absent, host)
 		}

@@ -67,13 +67,13 @@ func TestAStageIsReachedOnlyAfterAllThatWasRecordedBeforeIt(t *testing.T) {
 	copied, err := os.ReadFile(filepath.Join(f.board.Dir, "record", "x.rec"))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(content, copied))
-	require.Equal(t, []string{"a"}, f.board.Dismiss())
+	require.Equal(t, []string{"a"}, f.board.Dismiss(f.board.Hosts))
 	require.Empty(t, f.board.Missing("done"))
 }
 
 func TestAMemberThatComesAfterTheRollIsTurnedAway(t *testing.T) {
 	f := open(t)
-	require.Equal(t, []string{"a", "b"}, f.board.Dismiss())
+	require.Equal(t, []string{"a", "b"}, f.board.Dismiss(f.board.Hosts))
 	_, orphaned := f.join("b", "terms")
 	require.ErrorContains(t, <-orphaned, ErrDismissed.Error())
 	require.False(t, f.board.Unbroken("b"))

@@ -25,10 +25,12 @@ type Host struct {
 	Address   string // a name or a number
 	FirstPort int
 	Has       Need
+	// Late lets the others begin to generate the state before this one has started. Its share is its own even if it never does.
+	Late bool
 }
 
 // ParseHosts reads a line for each machine: name, address, cores, GB of memory
-// and GB of disk. An address may end in the first port to use.
+// and GB of disk, and perhaps the word "late". An address may end in the first port to use.
 func ParseHosts(text string) ([]Host, error) {
 	var hosts []Host
 	taken := map[string]bool{}
@@ -41,6 +43,9 @@ func ParseHosts(text string) ([]Host, error) {
 		host, err := parseHost(fields)
 		if err == nil && (taken[host.Name] || taken[host.port(0)]) {
 			err = errors.New("an earlier line has that name or address")
+		}
+		if err == nil && host.Late && len(hosts) == 0 {
+			err = errors.New("the first machine directs the run, and so cannot be late")
 		}
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", at, err)
@@ -55,10 +60,11 @@ func ParseHosts(text string) ([]Host, error) {
 }
 
 func parseHost(fields []string) (Host, error) {
-	if len(fields) != 5 {
-		return Host{}, errors.New("want a name, an address, cores, GB of memory and GB of disk")
+	late := len(fields) == 6 && fields[5] == "late"
+	if len(fields) != 5 && !late {
+		return Host{}, errors.New(`want a name, an address, cores, GB of memory and GB of disk, and then nothing or "late"`)
 	}
-	host := Host{Name: fields[0], Address: fields[1], FirstPort: defaultFirstPort}
+	host := Host{Name: fields[0], Address: fields[1], FirstPort: defaultFirstPort, Late: late}
 	if strings.ContainsAny(host.Name, `/\`) {
 		return Host{}, fmt.Errorf("%q cannot be part of a file's name", host.Name)
 	}
@@ -70,7 +76,7 @@ func parseHost(fields []string) (Host, error) {
 		host.Address, host.FirstPort = address, int(first)
 	}
 	var sizes [3]float64
-	for i, field := range fields[2:] {
+	for i, field := range fields[2:5] {
 		size, err := strconv.ParseFloat(field, 64)
 		if err != nil || !(size > 0) {
 			return Host{}, fmt.Errorf("want a number above zero, got %q", field)

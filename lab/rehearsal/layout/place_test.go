@@ -79,7 +79,7 @@ func TestHostsListenEverywhereUnlessOnLoopback(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "0.0.0.0:7003", hosts[0].Bind(hosts[0].port(3)))
 	require.Equal(t, "127.0.0.2:9003", hosts[1].Bind(hosts[1].port(3)))
-	for _, bad := range []string{"", "a b 1 1", "a b 1 1 none", "a b 0 1 1", "a b 1 1 1\na c 1 1 1", "a b 1 1 1\nc b 1 1 1", "../a b 1 1 1"} {
+	for _, bad := range []string{"", "a b 1 1", "a b 1 1 none", "a b 0 1 1", "a b 1 1 1\na c 1 1 1", "a b 1 1 1\nc b 1 1 1", "../a b 1 1 1", "a b 1 1 1 late", "a b 1 1 1\nc d 1 1 1 early"} {
 		_, err := ParseHosts(bad)
 		require.Error(t, err, bad)
 	}
