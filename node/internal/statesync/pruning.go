@@ -22,6 +22,8 @@ const (
 	needLife = 15 * time.Second
 	// mostPruned bounds the pause of the commit that ends a long hold.
 	mostPruned = 256
+	// A node that is leftBehind blocks below a peer may have been the one that was cut off.
+	leftBehind = 10
 )
 
 // pruningLimit keeps blocks from being pruned while a peer still needs them.
@@ -95,6 +97,22 @@ func (h *pruningLimit) lose(peer p2p.ID, reason error, now time.Time) {
 	h.cutOff[peer] = errors.Is(reason, tip.ErrSilent)
 }
 
+// doubtSilences stops counting peers as cut off if the chain has gone on without this node, whose last block is given.
+// They may have left meanwhile, as old validators do at a handoff. If not, the nodes that kept up hold their blocks.
+func (h *pruningLimit) doubtSilences(height int64, peers []catchup.Report, now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !slices.ContainsFunc(peers, func(r catchup.Report) bool { return h.listed(r.Peer) && r.Height >= height+leftBehind }) {
+		return
+	}
+	for peer, known := range h.needs {
+		if h.cutOff[peer] {
+			h.note(peer, need{known.height, now})
+		}
+	}
+	clear(h.cutOff)
+}
+
 // hear notes a message of state sync. A peer that has asked for a chunk is taken
 // to be busy with that snapshot for as long as it goes on asking what there is.
 func (h *pruningLimit) hear(peer p2p.ID, message any, now time.Time) {
@@ -157,7 +175,9 @@ func (k *Keeper) reports() []catchup.Report {
 // limitPruning has the node keep what its peers need, and returns the reactor that learns what that is.
 func (k *Keeper) limitPruning() p2p.Reactor {
 	k.App.Retain = func(wanted int64) int64 {
-		return k.hold.retain(wanted, k.Node.BlockStore().Base(), k.reports(), time.Now())
+		blocks, peers, now := k.Node.BlockStore(), k.reports(), time.Now()
+		k.hold.doubtSilences(blocks.Height(), peers, now)
+		return k.hold.retain(wanted, blocks.Base(), peers, now)
 	}
 	return snapshotServer{comet.Reactor(k.Node.Switch(), "STATESYNC").(*statesync.Reactor), k.hold}
 }

@@ -58,6 +58,18 @@ func TestBlocksAreHeldForAPeerThatIsCutOffForHalfAMinute(t *testing.T) {
 	}
 }
 
+func TestANodeThatWasItselfCutOffHoldsNoBlocksForPeersThatLeftMeanwhile(t *testing.T) {
+	for height, kept := range map[int64]int64{171: 170, 260: 200} {
+		hold, now := newPruningLimit(func(p2p.ID) bool { return true }, time.Hour), time.Unix(1_000_000, 0)
+		hold.retain(150, 150, []catchup.Report{{Peer: "old", Height: 169, Asked: now}}, now)
+		hold.lose("old", tip.ErrSilent, now)
+		now = now.Add(time.Minute)
+		hold.doubtSilences(170, []catchup.Report{{Peer: "new", Height: height, Asked: now}}, now)
+		require.EqualValues(t, 170, hold.retain(200, 150, nil, now.Add(time.Second)), "it has time to call")
+		require.Equal(t, kept, hold.retain(200, 150, nil, now.Add(2*needLife)), "with the chain at %d", height)
+	}
+}
+
 // Both ends dial when a partition heals, and one of the two connections is closed.
 func TestBlocksAreStillHeldIfAReturningPeersFirstConnectionEnds(t *testing.T) {
 	hold, now := newPruningLimit(func(p2p.ID) bool { return true }, time.Hour), time.Unix(1_000_000, 0)
