@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.org/changeover/lab/audit/history"
+	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/rehearsal/survey"
 )
 
@@ -25,7 +26,8 @@ func (c *conductor) survey(ctx context.Context, s stage[time.Time], run *history
 
 func questionsKey(s stage[time.Time], chain string) string { return string(s) + "/" + chain }
 
-// readRecord reads all that the hosts had recorded when it was called.
+// readRecord reads what the hosts had recorded when it was called, and no more. A large record takes a minute
+// to read, and the files that are read last would otherwise show a later time than the others.
 func (c *conductor) readRecord(ctx context.Context) (*history.Run, error) {
 	const inFlight = 200 * time.Millisecond
 	since := time.Now().Add(inFlight)
@@ -33,7 +35,17 @@ func (c *conductor) readRecord(ctx context.Context) (*history.Run, error) {
 		return nil, err
 	}
 	defer func() { c.Narrator.Note("the record was read in %.1fs", time.Since(since).Seconds()) }()
-	return history.Load(c.RecordDir())
+	manifest, err := record.ReadManifest(c.RecordDir())
+	if err != nil {
+		return nil, err
+	}
+	return history.Build(manifest, func(yield func(record.Entry, error) bool) {
+		for entry, err := range record.Entries(c.RecordDir()) {
+			if (err != nil || !entry.At.After(since)) && !yield(entry, err) {
+				return
+			}
+		}
+	})
 }
 
 // spotCheck keeps asking the chain's nodes what a user would, until ctx ends.
