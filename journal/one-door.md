@@ -86,3 +86,20 @@ The stress test's script, two validators on one core with 3,000 public connectio
   The script's control lost 473 of 5,916 that way, so a fast node now takes up to 15,000.
 - Behind one address, a node cannot tell a flood of many accounts from other wallets.
 - The gate waits up to `patience` for mempools that hold over three seconds' work. The door usually keeps them below that, but not by design.
+
+## Slow rounds are no overload
+
+[At full size](at-full-size-again.md) the door of 76aa2890 refused 443,184 payments in one run, while blocks of 235 to 900 payments went by. No run on one machine had shown it. There were two causes.
+
+1. **Gossip looked like a standing queue.** A block "left a queue behind" if 1,000 payments that waited before it were not in it. At 4,000 a second, that is what is on its way to a proposer 250 ms off. So the door took a healthy chain for a pressed one, excused no gap, and never learnt a slower pace of blocks. The threshold is now what the chain commits in 750 ms, and a slow sample alone no longer counts as pressure.
+2. **A limit in seconds starves slow blocks.** With a quarter of the power cut off, blocks took 1 to 3 s, so two seconds of payments did not fill the two blocks that are always under way. Blocks shrank, the measured rate fell, and the limit with it. The queue may now hold two and a half of the largest of the last eight blocks, up to three times the limit in seconds.
+
+The door's model now has gossip, and the gaps between blocks of that run, with a capacity of 10,000 a second under a load of 4,000 and 8,000.
+
+| Door | Of about 600,000 payments |
+|---|---|
+| 76aa2890 | 581,990 were refused |
+| The first change alone | Most blocks met refusals, and some were empty |
+| Both | 27,300 were refused, all as the load doubled during the longest gap, of 3.1 s. None is if that gap is 2.7 s, as in the test. |
+
+The price is under a true overload, where full blocks that take over 0.8 s now lengthen the admitted wait to two and a half of them.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -65,6 +66,8 @@ type chain struct {
 	unseen float64
 	stuck  int
 	stands bool
+	// gossip is how long a payment takes to reach the proposer.
+	gossip time.Duration
 
 	draws     *rand.Rand
 	waiting   []waiting
@@ -133,7 +136,8 @@ func (c *chain) commit() int {
 	}
 	c.waiting, c.lastBlock = c.waiting[c.proposed:], c.now
 	c.Committed(len(ran), func(key cmttypes.TxKey) Fate { return ran[key] }, c.now)
-	c.proposed = min(len(c.waiting), int(c.capacity*c.interval.Seconds()))
+	arrived := sort.Search(len(c.waiting), func(i int) bool { return c.now.Sub(c.waiting[i].came) < c.gossip })
+	c.proposed = min(arrived, int(c.capacity*c.interval.Seconds()))
 	return len(ran)
 }
 
@@ -217,6 +221,21 @@ func TestAnOverloadedNodeTakesNoMoreInAGap(t *testing.T) {
 	c.stand(2*time.Second, s)
 	require.Greater(t, c.run(10*time.Second, s), 0.95)
 	require.Less(t, slices.Max(s.waits), 5*time.Second)
+}
+
+// As when a quarter of the power is cut off, and the quorum needs the slowest machines. Blocks are slow, and none is full.
+func TestSlowRoundsAreNoOverload(t *testing.T) {
+	c := newChain(10_000, 400*time.Millisecond)
+	s := &source{batch: 10}
+	c.gossip = 300 * time.Millisecond
+	c.run(20*time.Second, &source{rate: 4000, batch: 10})
+	for range 6 {
+		for i, ms := range []time.Duration{1500, 1000, 3100, 1500, 800, 1300, 900, 1900, 1500, 2700, 1000, 1600} {
+			c.interval, s.rate = ms*time.Millisecond, []float64{4000, 4000, 8000}[i/4]
+			c.run(c.interval, s)
+			require.Zero(t, s.refused)
+		}
+	}
 }
 
 // As a new validator is, when wallets turn to it at a handoff.

@@ -11,6 +11,8 @@ import (
 const (
 	// The target is the wait at which an overloaded node holds its queue. With less, blocks would not be full.
 	leastTarget, targetBlocks = 2 * time.Second, 2.5
+	// While blocks are slow, targetBlocks of the largest of the last sizesKept may wait, though that is up to mostStretch times the target.
+	sizesKept, mostStretch = 8, 3
 	// longestBlock keeps a chain that makes no empty blocks from taking its idleness for its pace.
 	longestBlock = 10 * time.Second
 
@@ -20,6 +22,8 @@ const (
 	untriedQueue, triedQueue, shortestQueue = 5000, 250, 1000
 	untriedPerCore                          = 7500
 	standingBlocks                          = 2
+	// A transaction may need reach to get to a distant proposer, so what came later than that was not left behind.
+	reach = 750 * time.Millisecond
 
 	sampleEvery, mostSamples = 5 * time.Millisecond, 2048
 	// What blocks have shown counts for half after halfLife, and for nothing once the samples weigh less than fewSamples.
@@ -42,6 +46,8 @@ type gauge struct {
 	intervals []time.Duration
 	usual     time.Duration
 	lastBlock time.Time
+	// sizes are those of the last blocks, in transactions.
+	sizes []int
 	// queued is what waited at the last block, besides its own. leftBehind counts the blocks in a row that ran much less than that.
 	queued, leftBehind int
 	// pressed is set if the last block left a long queue, whichever nodes had let that in.
@@ -70,15 +76,18 @@ type block struct {
 }
 
 func newGauge(fastCores int, now time.Time) gauge {
-	g := gauge{untried: max(untriedQueue, min(fastCores, 2)*untriedPerCore), lastBlock: now}
+	g := gauge{untried: max(untriedQueue, min(fastCores, 2)*untriedPerCore), lastBlock: now, sizes: []int{0}}
 	g.noteInterval(time.Second)
 	return g
 }
 
+// committed is what blocks have lately run in a second.
+func (g *gauge) committed() float64 { return g.txs / max(g.seconds, 0.001) }
+
 // rate is in transactions a second. Samples understate it if they all come just after a block, when little is ahead of them.
 // So it is at least what blocks have run, unless the samples waited longer than that would explain.
 func (g *gauge) rate() float64 {
-	committed := g.txs / max(g.seconds, 0.001)
+	committed := g.committed()
 	if g.weight < fewSamples {
 		return committed
 	}
@@ -92,9 +101,15 @@ func (g *gauge) waitBehind(queue int, now time.Time, overloaded bool) time.Durat
 	if g.isSlow() || g.isStanding() {
 		least = shortestQueue
 	}
-	rate := max(g.rate(), float64(least)/(g.target+leeway).Seconds())
+	rate := max(g.rate(), g.rateByBlocks(), float64(least)/(g.target+leeway).Seconds())
 	counted := float64(queue) - g.excused - gapGrowth*g.rate()*g.gap(now, overloaded).Seconds()
 	return time.Duration(max(0, counted) / rate * float64(time.Second))
+}
+
+// rateByBlocks is the rate at which the target would hold what is under way in any case: a block that is being decided, and the next.
+// If failed rounds or a slow validator make blocks late, a shorter queue would only make them smaller, and the chain slower still.
+func (g *gauge) rateByBlocks() float64 {
+	return min(targetBlocks*float64(slices.Max(g.sizes))/g.target.Seconds(), mostStretch*g.committed())
 }
 
 // isSlow reports whether samples have lately waited for most of the target, behind a real queue.
@@ -131,12 +146,12 @@ func (g *gauge) note(b block, queue int, overloaded bool) {
 	if g.lastBlock = b.at; !overloaded && !g.pressed {
 		g.noteInterval(interval)
 	}
-	if g.leftBehind++; g.queued-b.txs < shortestQueue {
+	if g.leftBehind++; g.queued-b.txs < max(shortestQueue, int(g.committed()*reach.Seconds())) {
 		g.leftBehind = 0
 	}
-	g.queued = queue - b.txs
+	g.queued, g.sizes = queue-b.txs, append(g.sizes[max(0, len(g.sizes)-sizesKept+1):], b.txs)
 	defer func() {
-		g.pressed = (g.isSlow() || g.isStanding()) && g.excused == 0 || g.waitBehind(g.queued, b.at, true) >= g.target
+		g.pressed = g.isStanding() && g.excused == 0 || g.waitBehind(g.queued, b.at, true) >= g.target
 	}()
 	if gap > 0 {
 		g.excused = min(float64(queue), g.excused+gapGrowth*g.rate()*gap.Seconds())
