@@ -96,7 +96,7 @@ The stress test's script, two validators on one core with 3,000 public connectio
 
 The door's model now has gossip, and the gaps between blocks of that run, with a capacity of 10,000 a second under a load of 4,000 and 8,000.
 
-| Door | Of about 600,000 payments |
+| Door | Of 624,000 payments |
 |---|---|
 | 76aa2890 | 581,990 were refused |
 | The first change alone | Most blocks met refusals, and some were empty |
