@@ -28,6 +28,7 @@ func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
 		RpcCommandOptions: []*autocliv1.RpcCommandOptions{
 			{RpcMethod: "Status", Short: "Show the latest changeover, its gate and both sets"},
 			{RpcMethod: "Signers", Short: "List who signs the blocks, with each one's power, payee, missed blocks and earnings"},
+			{RpcMethod: "FormerSigners", Short: "List the keys that have been removed from the active set, with their names"},
 			{RpcMethod: "StakersShare", Short: "Show the share of the inflation that the signers' pay leaves to the stakers"},
 			{RpcMethod: "KeyRotations", Short: "List the listed keys that have been replaced"},
 			{RpcMethod: "Profiles", Short: "List what validators have changed of their own listings, and who has resigned"},

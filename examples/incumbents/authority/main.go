@@ -31,6 +31,7 @@ import (
 	"incumbents/authority/rota"
 	"incumbents/daemon"
 
+	"example.org/changeover/x/changeover/types"
 	"example.org/changeover/x/changeover/wiring"
 )
 
@@ -50,12 +51,25 @@ func open(logger log.Logger, db dbm.DB, settings servertypes.AppOptions, options
 }
 
 func poaSource(chain daemon.Chain) *wiring.ModuleSource {
+	module := chain.Modules.Modules[poa.ModuleName].(poa.Module)
 	return &wiring.ModuleSource{
 		Name:       poa.ModuleName,
-		Current:    chain.Modules.Modules[poa.ModuleName].(poa.Module).Validators,
+		Current:    module.Validators,
+		Identities: namesIn(module),
 		Liability:  func(sdk.Context) (time.Duration, error) { return unbondingPeriod, nil },
 		Voters:     []string{poa.ModuleName},
 		LeavesFees: true,
+	}
+}
+
+// namesIn lets explorers show who signs.
+func namesIn(module poa.Module) func(sdk.Context) (types.Identities, error) {
+	return func(ctx sdk.Context) (types.Identities, error) {
+		who := types.Identities{}
+		return who, module.Names.Walk(ctx, nil, func(address []byte, name string) (stop bool, _ error) {
+			who[types.AddressOf(address)] = types.Identity{Name: name}
+			return false, nil
+		})
 	}
 }
 

@@ -30,6 +30,8 @@ type ModuleSource struct {
 	Name string
 	// Current is the set that all its updates so far add up to. It may read only the chain's state.
 	Current func(sdk.Context) ([]abci.ValidatorUpdate, error)
+	// Identities, if set, names its validators for explorers, and any that it has removed in this block. It too may read only the chain's state.
+	Identities func(sdk.Context) (types.Identities, error)
 	// Liability is how long its validators answer for what they sign: the unbonding period of this chain's light clients.
 	Liability func(sdk.Context) (time.Duration, error)
 	// Voters names the modules whose BeginBlock pays or punishes its validators, perhaps itself.
@@ -63,7 +65,7 @@ func (m *ModuleSource) Check(cfg Config) error {
 
 // Install leaves the module's turns to Load.
 func (m *ModuleSource) Install(_ Config, c *Changeover) types.SourceKind {
-	source := &module.Source{Name: m.Name, Current: m.Current, Retire: m.Retire, InPower: c.keeper.TermsInPower}
+	source := &module.Source{Name: m.Name, Current: m.Current, Names: m.Identities, Retire: m.Retire, InPower: c.keeper.TermsInPower}
 	if m.LeavesFees {
 		source.PayRest = c.payRest
 	}

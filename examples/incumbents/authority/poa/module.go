@@ -32,6 +32,7 @@ const ModuleName = "poa"
 type Validator struct {
 	Key   []byte `json:"key"`
 	Power uint32 `json:"power"`
+	Name  string `json:"name,omitempty"`
 }
 
 // Module is its own keeper. All its collections are by consensus address.
@@ -40,6 +41,7 @@ type Module struct {
 	validators collections.Map[[]byte, abci.ValidatorUpdate] // also those who have lost their power
 	changed    collections.KeySet[[]byte]                    // in this block
 	signed     collections.Map[[]byte, int64]
+	Names      collections.Map[[]byte, string] // from the genesis file
 }
 
 // New makes the module.
@@ -50,6 +52,7 @@ func New(cdc codec.BinaryCodec, store store.KVStoreService, authority string) Mo
 		validators: collections.NewMap(schema, collections.NewPrefix(1), "validators", collections.BytesKey, codec.CollValue[abci.ValidatorUpdate](cdc)),
 		changed:    collections.NewKeySet(schema, collections.NewPrefix(2), "changed", collections.BytesKey),
 		signed:     collections.NewMap(schema, collections.NewPrefix(3), "signed", collections.BytesKey, collections.Int64Value),
+		Names:      collections.NewMap(schema, collections.NewPrefix(4), "names", collections.BytesKey, collections.StringValue),
 	}
 }
 
@@ -69,7 +72,7 @@ func (m Module) SetPower(ctx context.Context, msg *MsgSetPower) (*MsgSetPowerRes
 	if msg.Authority != m.authority {
 		return nil, sdkerrors.ErrUnauthorized.Wrapf("only %s sets the validators", m.authority)
 	}
-	return &MsgSetPowerResponse{}, m.set(ctx, Validator{msg.Key, msg.Power})
+	return &MsgSetPowerResponse{}, m.set(ctx, Validator{Key: msg.Key, Power: msg.Power})
 }
 
 func (m Module) set(ctx context.Context, v Validator) error {
@@ -133,6 +136,7 @@ func (m Module) InitGenesis(ctx sdk.Context, _ codec.JSONCodec, raw json.RawMess
 	must(json.Unmarshal(raw, &validators))
 	for _, v := range validators {
 		must(m.set(ctx, v))
+		must(m.Names.Set(ctx, ed25519.PubKey(v.Key).Address(), v.Name))
 	}
 	updates, err := m.EndBlock(ctx)
 	must(err)
@@ -145,7 +149,8 @@ func (m Module) ExportGenesis(ctx sdk.Context, _ codec.JSONCodec) json.RawMessag
 	must(err)
 	validators := []Validator{}
 	for _, v := range seated {
-		validators = append(validators, Validator{v.PubKey.GetEd25519(), uint32(v.Power)})
+		name, _ := m.Names.Get(ctx, ed25519.PubKey(v.PubKey.GetEd25519()).Address()) // a later one has none
+		validators = append(validators, Validator{v.PubKey.GetEd25519(), uint32(v.Power), name})
 	}
 	raw, err := json.Marshal(validators)
 	must(err)

@@ -202,7 +202,7 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 		k.noteScale(ctx, ctx.BlockHeight()+updateDelay, scale, s.givenScale())); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(k.noteSeats(ctx, s.givenOwn(), changes, d), k.seatInfos(ctx, s, d)); err != nil {
+	if err := errors.Join(k.noteSeats(ctx, s.givenOwn(), changes, d), k.seatInfos(ctx, s, d), k.rememberLeavers(ctx, s, d)); err != nil {
 		return nil, err
 	}
 	if err := announce(ctx, s, d); err != nil {

@@ -102,6 +102,7 @@ type Keeper struct {
 	unheard     collections.Map[[]byte, types.BlockInfo]
 	priorities  collections.Map[uint64, types.ProposerPriorities] // by height
 	unpunished  collections.Map[offenceKey, types.Offence]
+	former      collections.Map[[]byte, types.FormerSigner]
 	// These two are for light clients, and are not exported: a new genesis has other headers.
 	setChanges     collections.Map[int64, types.SetChange] // by the first height that the new set signs
 	handoffHeaders collections.Map[int64, []byte]
@@ -162,6 +163,7 @@ func New(cfg Config) *Keeper {
 			collections.TripleKeyCodec(collections.Int64Key, collections.BytesKey, collections.Int64Key), codec.CollValue[types.Offence](cfg.Codec)),
 		queued:          collections.NewItem(schema, collections.NewPrefix(56), "queued", codec.CollValue[types.Changeover](cfg.Codec)),
 		txRules:         collections.NewItem(schema, collections.NewPrefix(62), "tx_rules", collections.BoolValue),
+		former:          collections.NewMap(schema, collections.NewPrefix(94), "former_signers", collections.BytesKey, codec.CollValue[types.FormerSigner](cfg.Codec)),
 		setChanges:      collections.NewMap(schema, collections.NewPrefix(90), "set_changes", collections.Int64Key, codec.CollValue[types.SetChange](cfg.Codec)),
 		handoffHeaders:  collections.NewMap(schema, collections.NewPrefix(91), "handoff_headers", collections.Int64Key, collections.BytesValue),
 		scales:          collections.NewMap(schema, collections.NewPrefix(92), "scales", collections.Int64Key, collections.Int64Value),

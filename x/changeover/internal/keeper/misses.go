@@ -48,6 +48,9 @@ func (k *Keeper) exportSigners(ctx sdk.Context, genesis types.GenesisState) (_ t
 	if genesis.Profiles, genesis.Resignations, err = k.lists.Profiles.Export(ctx); err != nil {
 		return genesis, err
 	}
+	if genesis.FormerSigners, err = k.formerSigners(ctx); err != nil {
+		return genesis, err
+	}
 	if ctx, err = k.withInfos(ctx); err != nil {
 		return genesis, err
 	}
@@ -68,7 +71,7 @@ func (k *Keeper) exportSigners(ctx sdk.Context, genesis types.GenesisState) (_ t
 func (k *Keeper) importSigners(ctx sdk.Context, genesis types.GenesisState) error {
 	fromOne := ctx.BlockHeight() <= 1
 	err := errors.Join(k.payroll.Import(ctx, genesis.Payroll), k.lists.Import(ctx, genesis.Rotations),
-		k.lists.Profiles.Import(ctx, genesis.Profiles, genesis.Resignations), k.uptime.Import(ctx, genesis, fromOne))
+		k.lists.Profiles.Import(ctx, genesis.Profiles, genesis.Resignations), k.uptime.Import(ctx, genesis, fromOne), k.rememberFormer(ctx, genesis.FormerSigners...))
 	if err != nil || k.infos == nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 type Source struct {
 	Name    string
 	Current func(sdk.Context) ([]abci.ValidatorUpdate, error)
+	Names   func(sdk.Context) (types.Identities, error) // may be nil
 	Voters  []voters.Voter
 	Retire  func(sdk.Context) error // may be nil
 	PayRest func(sdk.Context) error // nil if the module deals with the fees
@@ -75,6 +76,14 @@ func (s *Source) EndBlock(ctx sdk.Context, inPower types.Terms) error {
 func (s *Source) Offer(ctx sdk.Context) (handoff.Set, error) {
 	current, err := s.Current(ctx)
 	return handoff.Set{}.Apply(types.ChangesOf(current)), err
+}
+
+// Identities are the module's, if it has any.
+func (s *Source) Identities(ctx sdk.Context) (types.Identities, error) {
+	if s.Names == nil {
+		return nil, nil
+	}
+	return s.Names(ctx)
 }
 
 // HandleLastCommit shows the votes of those whom the module still has. A held update can keep others seated until it has forgotten them.
