@@ -183,7 +183,7 @@ curl jq:
 # Shows that each alert rule fires when it should, and not otherwise, and that the dashboard's queries are sound.
 alerts: jq
 	.ci/need.sh prometheus promtool
-	promtool test rules operator/monitoring/alerts_test.yml
+	promtool test rules operator/monitoring/*_test.yml
 	jq '{groups: [{name: "dashboard", rules: [.panels[] | {record: "panel\(.id)", expr: (.targets[]?.expr | sub("[$$]__rate_interval"; "1m"))}]}]}' \
 		operator/monitoring/dashboard.json | promtool check rules --lint=none /dev/stdin | grep 'SUCCESS: [1-9]'
 

@@ -59,6 +59,7 @@ start_chains() {
 	for name in "${nodes[@]}"; do
 		peers+=("$(on "$name" larkspurd init "$name" --chain-id larkspur-1 2>&1 | jq -r .node_id)@$(address "$name"):26656")
 	done
+	echo "export LARKSPURD_API_ENABLE=true" >>"$dir/rpc/env"
 	tell_all "CHAIN_PEERS=${peers[-2]},${peers[-1]}"
 	for name in "${nodes[@]}"; do
 		sed -i -e "s/^persistent_peers = .*/persistent_peers = \"$(IFS=, && echo "${peers[*]}")\"/" -e 's/^pprof_laddr = .*/pprof_laddr = ""/' \
@@ -71,7 +72,8 @@ start_chains() {
 
 	if [ "$kind" = authority ]; then
 		tell_all LINKS=
-		edit "$genesis" --slurpfile keys <(cat "$dir"/old?/.larkspur/config/priv_validator_key.json) '.app_state.poa = [{key: $keys[].pub_key.value, power: 10}]'
+		edit "$genesis" --slurpfile keys <(cat "$dir"/old?/.larkspur/config/priv_validator_key.json) \
+			'.app_state.poa = [$keys | to_entries[] | {key: .value.pub_key.value, power: 10, name: "old\(.key + 1)"}]'
 	else
 		launch_consumer "$genesis"
 	fi

@@ -61,7 +61,7 @@ make_machine() {
 		export PROVIDER_RPC=http://$(provider_address $provider):26657 LINK_RPC=http://$(address link):26657
 		export MY_HOST=$ip OTHER_RPC=http://$(address rpc2):26657 LINKS="--link \$LINK_RPC"
 		export PUBLIC="$dir/public" LISTINGS="\${PRACTICE_SITE:-$dir/public}"
-		export ROSTER="\$LISTINGS/roster.txt" CHAIN_REST=http://$(address rpc):1317 CHAIN_GRPC=$(address rpc):9090
+		export ROSTER="\$LISTINGS/roster.txt" CHAIN_REST=http://$(address rpc):1317 CHAIN_GRPC=$(address rpc):9090 VIEW=$(address team):3004
 		# What client.toml would say.
 		export LARKSPURD_CHAIN_ID=larkspur-1 LARKSPURD_NODE=tcp://$(address rpc):26657 LARKSPURD_KEYRING_BACKEND=test
 		# What a machine of its own would not need.
@@ -241,7 +241,7 @@ install_tools() {
 	if [ "$kind" = alone ]; then
 		cp "$root/bin/pricefeed" "$dir/bin/larkspurd" # the SDK names its variables after the file, and would follow a link
 	elif [ "$kind" = stock ]; then
-		cp "$root/bin/larkspurd-stock" "$dir/bin/larkspurd"
+		cp "${PRACTICE_STOCK:-$root/bin/larkspurd-stock}" "$dir/bin/larkspurd"
 	else
 		ln -s "$root"/bin/{larkspurd,linkd} "$root/.tools/hermes" "$dir/bin/"
 		ln -s "$root/bin/interchain-security-pd" "$dir/bin/providerd"

@@ -69,3 +69,12 @@ func Hostname(address string) string {
 	}
 	return server.Hostname()
 }
+
+// URL is an address with its credentials, for a caller that passes requests on as they are.
+func URL(address string) (*url.URL, error) {
+	server, err := parse(address)
+	if err == nil && server.Scheme == unixScheme {
+		return nil, errors.New("the address is of a unix socket: give one on TCP")
+	}
+	return server, err
+}

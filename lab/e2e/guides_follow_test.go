@@ -14,6 +14,7 @@ import (
 func toFollowAChain(t *testing.T, guides guides, p *practice) {
 	olds, news := []string{"old1", "old2", "old3"}, []string{"new1", "new2", "new3"}
 
+	p.startView(guides, "Run the view")
 	p.do(guides.take("courier.md", "1. Configure"), "courier")
 	p.do(guides.take("courier.md", "With a provider"), "courier")
 	p.leaveRunning(guides.take("courier.md", "2. Run"), "courier")
@@ -38,5 +39,6 @@ func toFollowAChain(t *testing.T, guides guides, p *practice) {
 
 	p.do(guides.take("follow.md", "4. Opt out"), "new3")
 	require.Contains(t, p.do(watch, "team"), "2 of 2 opt-ins seated, with 66.6% of its power")
+	p.requireShown(1, "new1", "new2")
 	p.do(guides.take("practice.md", "Send a packet across"), "relayer2")
 }

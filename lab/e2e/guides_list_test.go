@@ -34,6 +34,7 @@ var (
 // toAListWithLinks has a counterparty follow three handoffs: to a list, to an amended one, and back to staking.
 func toAListWithLinks(t *testing.T, g guides, p *practice) {
 	p.serveListings()
+	p.startView(g, "Run the view")
 	p.do(g.take("courier.md", "1. Configure"), "courier")
 	p.leaveRunning(g.take("courier.md", "2. Run"), "courier")
 	p.do(g.take("list.md", "1. Make a key"), append(firstList, "new5")...)
@@ -47,6 +48,7 @@ func toAListWithLinks(t *testing.T, g guides, p *practice) {
 
 	resume := p.pause("new3") // so that no block is made without the member that rotates
 	p.askWhoSigns(g, "new3")
+	p.watchOneValidator(g, "new3")
 	p.rotateUnderLoad(g, "new4")
 	resume()
 
@@ -58,6 +60,7 @@ func toAListWithLinks(t *testing.T, g guides, p *practice) {
 	p.do(g.take("old-validator.md", "3. Leave"), "spare")
 
 	p.returnToStaking(g, 3, "new1", "new2", "new3")
+	p.requireShown(1, "old1", "new1", "new2", "new3")
 	p.await("the link to follow", func(s *overview.Picture) bool { return len(s.Links) == 1 && s.Links[0].State == overview.Following })
 	p.do(g.take("practice.md", "Send a packet across"), "relayer2")
 	require.Contains(t, p.do(g.take("courier.md", "3. Check the links"), "courier"), "following")
@@ -65,6 +68,7 @@ func toAListWithLinks(t *testing.T, g guides, p *practice) {
 
 // toAListAlone has blocks of 4 s, no IBC, another address prefix, and a remote signer. A stranger to the list bonds on the way back.
 func toAListAlone(t *testing.T, g guides, p *practice) {
+	p.startView(g, "Run the view")
 	p.do(g.take("list.md", "1. Make a key"), firstList...)
 	p.serveKey(p.takeKey("new4"))
 	p.do(g.take("list.md", "2. Publish your listing"), firstList...)
@@ -76,6 +80,7 @@ func toAListAlone(t *testing.T, g guides, p *practice) {
 	require.Contains(t, p.do(`cat $PUBLIC/new4.json`, "team"), `"payee": "fern1`)
 	p.do(`echo export LARKSPURD_SIGN_MODE=amino-json >> env`, "new4") // as a Ledger signs
 	p.rotateUnderLoad(g, "new4")
+	p.requireShown(1, firstList...)
 	p.returnToStaking(g, 2, "new1", "new2", "new5")
 }
 

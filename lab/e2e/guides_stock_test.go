@@ -15,6 +15,7 @@ import (
 // toAListOnStockNodes has no node of ours. The list has each kind of sender, with each kind of key, and all must be ready.
 func toAListOnStockNodes(t *testing.T, g guides, p *practice) {
 	const page = "stock-nodes.md"
+	p.startView(g, "Run the view")
 	p.do(g.take("list.md", "1. Make a key"), firstList...)
 	p.serveKey(p.takeKey("new2"))
 	p.do(g.take("list.md", "2. Publish your listing"), firstList...)
@@ -43,6 +44,7 @@ func toAListOnStockNodes(t *testing.T, g guides, p *practice) {
 	p.script("down", p.dir, "old1", "old2")
 	p.awaitHandoff(1, firstList...)
 	p.await("all to sign", func(s *overview.Picture) bool { return len(s.Signing().Those(overview.Signing)) == len(firstList) })
+	p.requireShown(1, firstList...)
 
 	// A machine with no node stands in for that of new1, stopped, with a remote signer.
 	p.do(`larkspurd init new1 2> /dev/null; unset LARKSPURD_CHAIN_ID; cp $GENESIS .larkspur/config/

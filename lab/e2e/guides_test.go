@@ -57,6 +57,7 @@ func TestTheGuidesLeadThroughAChangeover(t *testing.T) {
 func toAProvider(t *testing.T, guides guides, p *practice) {
 	olds, news := []string{"old1", "old2", "old3"}, []string{"new1", "new2", "new3"}
 
+	p.startView(guides, "With a provider")
 	p.do(guides.take("chain-team.md", "1. Check"), "team")
 	p.announce("CONSUMER", p.do(guides.take("chain-team.md", "2. Register with the provider"), "team"))
 	p.do(guides.take("new-validator.md", "1. Make a key, and opt in"), news...)
@@ -87,6 +88,7 @@ func toAProvider(t *testing.T, guides guides, p *practice) {
 	})
 	require.Equal(t, handoff.Switched, left.Phase)
 	require.ElementsMatch(t, news, names(left.Signing().Validators))
+	p.requireShown(1, news...)
 
 	p.do(guides.take("practice.md", "Send a packet across"), "relayer2")
 	require.Contains(t, p.do(guides.take("chain-team.md", "5. Watch"), "team"), "switched")
@@ -206,7 +208,7 @@ type practice struct {
 	running map[string]int
 }
 
-func startPractice(t *testing.T, network string) *practice {
+func startPractice(t *testing.T, network string, env ...string) *practice {
 	// It uses the usual ports, on loopback addresses of its own. No other test holds this lease, and so these addresses.
 	lease, err := machine.LeasePorts("127.0.0.1", 1)
 	require.NoError(t, err)
@@ -216,7 +218,7 @@ func startPractice(t *testing.T, network string) *practice {
 	if network == "provider" || network == "follow" {
 		p.chains += " --provider $PROVIDER_RPC"
 	}
-	p.env = append(os.Environ(), fmt.Sprint("PRACTICE_NET=127.77.", lease.First/256))
+	p.env = append(slices.Concat(os.Environ(), env), fmt.Sprint("PRACTICE_NET=127.77.", lease.First/256))
 	limited, release := context.WithTimeout(t.Context(), 10*time.Minute)
 	t.Cleanup(release)
 	p.ctx, p.fail = context.WithCancelCause(limited)

@@ -5,6 +5,7 @@ package e2e
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,9 @@ func TestIncumbentDemocracyConsumerReturnsToStaking(t *testing.T) {
 	p.do(`larkspurd tx gov vote 1 yes --from operator --yes --output json | jq -e '.code == 0'`, representatives...)
 	p.changeBinaries(`UPGRADE .*changeover.* NEEDED`)
 	users.adopted.Store(true)
+	p.startView(g, "With a provider")
+	adopted, _ := strconv.ParseInt(p.value("$HEIGHT"), 10, 64)
+	p.requireShown(adopted, founders...)
 
 	// The provider still has its say.
 	p.do(`providerd tx provider opt-out 0 --from operator --yes --output json | jq -e '.code == 0'`, "old3")
@@ -51,6 +55,7 @@ func TestIncumbentDemocracyConsumerReturnsToStaking(t *testing.T) {
 	require.Equal(t, overview.Staking, p.awaitHandoff(1, representatives...).InPower)
 	p.dismissFounders(g)
 	p.do(g.take("staking.md", "The team: watch"), "team")
+	p.requireShown(adopted, representatives...)
 
 	p.until(`larkspurd query ibc channel end consumer channel-0 --prove=false | grep STATE_CLOSED`)
 	p.until(balanceOf("cons_to_send_to_provider") + ` == 0'`)
@@ -87,6 +92,8 @@ func TestIncumbentAuthorityHandsOverToItsOwnSourceAndBack(t *testing.T) {
 	users := p.startPaying("cosmos", "")
 	users.adopted.Store(true)
 	require.Equal(t, "x/poa", p.await("the chain", func(s *overview.Picture) bool { return len(s.Unread) == 0 }).InPower)
+	p.startView(g, "Run the view")
+	p.requireShown(1, founders...)
 
 	p.enlist(g)
 	for command, said := range map[string]string{
@@ -108,6 +115,7 @@ func TestIncumbentAuthorityHandsOverToItsOwnSourceAndBack(t *testing.T) {
 		p.await(leader+" to lead", func(s *overview.Picture) bool { return s.Signing().Validators[0].Name == leader })
 	}
 	p.do(`changeover doctor --node $CHAIN_RPC --node $OTHER_RPC`, "team")
+	p.requireShown(1, firstList...)
 
 	p.do(g.step(enactAModule), "team")
 	p.await("the second handoff", func(s *overview.Picture) bool { return s.InPower == "x/poa" && s.Height > s.Handoffs[1]+3 })

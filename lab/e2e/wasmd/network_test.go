@@ -41,8 +41,10 @@ type node struct {
 	daemon string
 	config *cmtconfig.Config
 	peer   string // its address, as others list it
-	cmd    *exec.Cmd
-	exited chan struct{} // holds a token once the process has ended
+	// rest and grpc are empty unless it serves those.
+	rest, grpc string
+	cmd        *exec.Cmd
+	exited     chan struct{} // holds a token once the process has ended
 }
 
 func newNode(t *testing.T, name, daemon string) *node {
@@ -123,7 +125,11 @@ func (n *node) start(peers []*node, args ...string) {
 	log, err := os.OpenFile(n.path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(n.t, err)
 	defer log.Close()
-	n.cmd = n.command(slices.Concat(args, []string{"--log_no_color", "--grpc.enable=false", "--p2p.persistent_peers", strings.Join(listed, ",")})...)
+	servers := []string{"--grpc.enable=false"}
+	if n.rest != "" {
+		servers = []string{"--grpc.address", n.grpc, "--api.enable", "--api.address", "tcp://" + n.rest}
+	}
+	n.cmd = n.command(slices.Concat(args, servers, []string{"--log_no_color", "--p2p.persistent_peers", strings.Join(listed, ",")})...)
 	n.cmd.Stdout, n.cmd.Stderr = log, log
 	require.NoError(n.t, n.cmd.Start())
 	n.exited = make(chan struct{}, 1)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/testport"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -81,6 +82,7 @@ func TestWasmdOnSDK50AdoptsTheModuleChangesHandsAndUpgradesWithAPlanPending(t *t
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(listed.config.GenesisFile(), genesis, 0o600))
 	s.new = []*node{listed}
+	listed.rest, listed.grpc = testport.Reserve(t), testport.Reserve(t)
 	listed.start(s.all(), "start")
 
 	t.Log("it takes the module in one upgrade, and hands over to a list")
@@ -91,6 +93,8 @@ func TestWasmdOnSDK50AdoptsTheModuleChangesHandsAndUpgradesWithAPlanPending(t *t
 	s.entry = listed
 	s.awaitPhase(1, types.PhaseSwitched)
 	s.requireSigners(t, 1)
+	view := listed.startView()
+	requireNamed(t, view)
 
 	t.Log("a plan to go back waits for the stakers, while the chain upgrades to SDK 0.53")
 	for _, n := range s.old {
@@ -110,6 +114,7 @@ func TestWasmdOnSDK50AdoptsTheModuleChangesHandsAndUpgradesWithAPlanPending(t *t
 	s.swap("v0.60", adopted53, s.old...)
 	s.awaitPhase(2, types.PhaseSwitched)
 	s.requireSigners(t, 2)
+	requireNamed(t, view)
 }
 
 func (s *story) awaitPhase(plan uint64, phase types.Phase) {

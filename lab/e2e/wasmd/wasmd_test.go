@@ -244,7 +244,7 @@ func (s *story) planList(t *testing.T) {
 		var key struct{ Key string }
 		require.NoError(t, json.Unmarshal([]byte(n.run("comet", "show-validator")), &key))
 		payee := s.user.run(append([]string{"keys", "show", "operator", "-a"}, asOperator...)...)
-		members = append(members, fmt.Sprintf(`{"pub_key": {"ed25519": %q}, "power": "1", "payee": %q}`, key.Key, payee))
+		members = append(members, fmt.Sprintf(`{"pub_key": {"ed25519": %q}, "power": "1", "payee": %q, "name": %q}`, key.Key, payee, n.name))
 	}
 	s.pass(t, "/changeover.v1.MsgPlan", fmt.Sprintf(
 		`"plan": {"source": {"@type": "/changeover.v1.ListTerms", "validators": [%s], "pay": {"numerator": "1", "denominator": "10"}}}`, strings.Join(members, ",")))

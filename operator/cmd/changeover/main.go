@@ -33,6 +33,7 @@ func rootCommand() *cobra.Command {
 		trustCommand(),
 		peersCommand(),
 		serveCommand(),
+		viewCommand(),
 		courierCommand(),
 		heartbeatsCommand(),
 		leaveCommand(),
