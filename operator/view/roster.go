@@ -117,7 +117,8 @@ func (d drafter) addSigner(signer types.Signer) (err error) {
 }
 
 func descriptionOf(signer types.Signer) stakingtypes.Description {
-	return stakingtypes.Description{Moniker: signer.Name}
+	own := signer.Details
+	return stakingtypes.NewDescription(signer.Name, own.Identity, own.Website, own.SecurityContact, own.Details)
 }
 
 func (d drafter) addFormer(former types.FormerSigner) error {
