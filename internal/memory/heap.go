@@ -8,6 +8,11 @@ type HugeHeap uintptr
 // LiveHeap is what the last collection found in use.
 func LiveHeap() int64 { return read("/gc/heap/live:bytes") }
 
+// Held is what Go has of the system's memory, and so what its limit counts.
+func Held() int64 {
+	return read("/memory/classes/total:bytes") - read("/memory/classes/heap/released:bytes")
+}
+
 // Allocated is all that the process has taken from the heap since it started.
 func Allocated() int64 { return read("/gc/heap/allocs:bytes") }
 

@@ -28,7 +28,7 @@ func AskForHugePages(limit int64) HugeHeap {
 	}
 	// New objects come from this mapping. Go uses its lowest addresses first, so it would stay the busiest part.
 	start, end := mappingOf(make([]byte, 1<<17)) // too large for a stack
-	advise(limit - read("/memory/classes/total:bytes") + read("/memory/classes/heap/released:bytes"))
+	advise(limit - Held())
 	debug.FreeOSMemory()
 	collapse(start, end)
 	return HugeHeap(start)

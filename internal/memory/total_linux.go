@@ -20,6 +20,15 @@ func Total() int64 {
 	return slices.Min(append(groupLimits("/sys/fs/cgroup", string(groups)), int64(machine.Totalram)*int64(machine.Unit)))
 }
 
+// Available is what the machine could give to processes without paging, or 0 if that is unknown.
+func Available() (bytes int64) {
+	text, _ := os.ReadFile("/proc/meminfo")
+	_, line, _ := strings.Cut(string(text), "MemAvailable:")
+	kilobytes, _, _ := strings.Cut(strings.TrimSpace(line), " ")
+	bytes, _ = strconv.ParseInt(kilobytes, 10, 64)
+	return bytes << 10
+}
+
 // groupLimits reads those of the groups and of all above them, in either version of cgroups.
 func groupLimits(root, groups string) (limits []int64) {
 	for line := range strings.Lines(groups) {

@@ -25,10 +25,10 @@ const largeHeap = 400 << 20
 func Tune(ctx context.Context, h *home.Home, status func() nodestatus.Status) {
 	go memory.MoveProgramToHugePages()
 	if h.Settings.Store == home.ChunkedStore {
-		asked := debug.SetMemoryLimit(-1) // GOMEMLIMIT is a ceiling, and no reason to use more
-		limit := min(asked, softLimit(h.Settings.StoreOptions().MemoryBytes))
-		debug.SetMemoryLimit(limit)
-		grow(ctx, h, limit, status)
+		least := softLimit(h.Settings.StoreOptions().MemoryBytes)
+		bounds := newLimits(least, memory.Total(), debug.SetMemoryLimit(-1))
+		debug.SetMemoryLimit(bounds.least)
+		grow(ctx, h, bounds, status)
 		return
 	}
 	// Until the first block, stock IAVL has the whole of the genesis state in memory.
@@ -41,18 +41,11 @@ func Tune(ctx context.Context, h *home.Home, status func() nodestatus.Status) {
 	}
 }
 
-// softLimit is below what the manual gives the process. Go counts none of the program's own pages, and passes its limit while it collects.
-func softLimit(storeBytes int64) int64 {
-	const forTheRest, program = 1400 << 20, 128 << 20
-	process := forTheRest + 5*storeBytes/2
-	return process - program - process/20
-}
-
 // grow asks for huge pages once the heap is large, or is about to be. To ask under load would copy the heap, and give back its room for garbage.
 //
 // The first touch of a gigabyte can cost a virtual machine seconds. A node that fetches a large state had better pay that
 // while it waits for the network than while it chases the tip. So until then it lets its garbage fill all that it may use.
-func grow(ctx context.Context, h *home.Home, limit int64, status func() nodestatus.Status) {
+func grow(ctx context.Context, h *home.Home, bounds limits, status func() nodestatus.Status) {
 	var filling atomic.Bool
 	var following sync.WaitGroup
 	defer following.Wait()
@@ -63,7 +56,7 @@ func grow(ctx context.Context, h *home.Home, limit int64, status func() nodestat
 		if now.Stage == nodestatus.Joining { // to which it never returns
 			now = status()
 		}
-		return now.Stage == nodestatus.Joining && now.StateBytesTotal > h.Settings.StoreOptions().MemoryBytes && limit <= spare
+		return now.Stage == nodestatus.Joining && now.StateBytesTotal > h.Settings.StoreOptions().MemoryBytes && bounds.least <= spare
 	}
 	for large := false; !large; {
 		if !wait.Sleep(ctx, sampleEvery) {
@@ -71,7 +64,10 @@ func grow(ctx context.Context, h *home.Home, limit int64, status func() nodestat
 		}
 		large = max(memory.LiveHeap(), tree.StoredBytes(h.Data.Path(datadir.Chunked))) >= largeHeap || growsEarly()
 	}
-	huge := memory.AskForHugePages(min(limit, spare))
+	debug.SetMemoryLimit(bounds.most) // or to map what lies beyond the limit would bring a collection at each step
+	huge := memory.AskForHugePages(min(bounds.most, spare))
+	debug.SetMemoryLimit(bounds.least)
+	following.Go(func() { bounds.follow(ctx) })
 	following.Go(func() { touchAhead(ctx, huge) })
 	if !growsEarly() {
 		return

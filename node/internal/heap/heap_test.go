@@ -40,3 +40,22 @@ func TestGosLimitLeavesSlackBelowTheManualsFigure(t *testing.T) {
 	const manual, beyondTheLimit = 5240 << 20, 150 << 20 // as measured of a process
 	require.Less(t, debug.SetMemoryLimit(-1), int64(manual-2*beyondTheLimit))
 }
+
+func TestANodeBorrowsOnlyMemoryThatItsMachineCanSpare(t *testing.T) {
+	const gb, least = 1 << 30, 5 << 30
+	for name, c := range map[string]struct{ machine, asked, live, available, want int64 }{
+		"a small heap":                  {32 * gb, math.MaxInt64, gb, 26 * gb, least},
+		"a large heap":                  {32 * gb, math.MaxInt64, 3 * gb, 26 * gb, 9*gb + busyRoom},
+		"no more than a third":          {24 * gb, math.MaxInt64, 4 * gb, 18 * gb, 8 * gb},
+		"a huge machine":                {256 * gb, math.MaxInt64, 9 * gb, 200 * gb, 5 * least / 2},
+		"a small machine, or its group": {8 * gb, math.MaxInt64, 3 * gb, 100 * gb, least},
+		"an unknown machine":            {0, math.MaxInt64, 3 * gb, 0, least},
+		"busy neighbours":               {32 * gb, math.MaxInt64, 3 * gb, 9 * gb, 7 * gb},
+		"a full machine":                {32 * gb, math.MaxInt64, 3 * gb, gb, least},
+		"GOMEMLIMIT":                    {32 * gb, 6 * gb, 3 * gb, 26 * gb, 6 * gb},
+		"a low GOMEMLIMIT":              {32 * gb, 4 * gb, 3 * gb, 26 * gb, 4 * gb},
+	} {
+		const held = 6 * gb
+		require.Equal(t, c.want, newLimits(least, c.machine, c.asked).due(c.live, held, c.available), name)
+	}
+}
