@@ -87,7 +87,7 @@ func (e *editor) amendAt(n *node, at *place, edits []Edit, updated []bool) (*nod
 
 	a := &amendment{stub: &node{hash: s.seal(0), hashed: true, height: n.height, size: n.size}, of: of}
 	a.paths, a.place.amendment = bytes.Clone(s.pack()), a
-	a.stub.place.Store(&a.place)
+	a.stub.place.unshared = &a.place
 	if e.cost.grown += a.ownBytes(); at.amendment != nil {
 		e.cost.grown -= at.amendment.ownBytes()
 		if at.amendment.of.until.Load() != e.version { // or else no version has it

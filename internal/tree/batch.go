@@ -78,7 +78,7 @@ func (e *editor) update(n *node, edits []Edit, updated []bool) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	cut := sort.Search(len(edits), func(i int) bool { return !n.hasOnLeft(edits[i].Key) })
+	cut := sort.Search(len(edits), func(i int) bool { return !n.hasOnLeft(edits[i].Key, prefixOf(edits[i].Key)) })
 	if min(cut, len(edits)-cut) >= editsPerFork {
 		left, right, err = e.updateBoth(left, right, edits, updated, cut)
 	} else if left, err = e.update(left, edits[:cut], updated[:cut]); err == nil {

@@ -91,15 +91,27 @@ func (c *checkpoint) walk(store *chunks, visit func(chunkRoot) (descend bool)) (
 	return err
 }
 
-// eachChunk calls do for every chunk, on this many goroutines, until it fails.
+// eachChunk calls do for every chunk, on this many goroutines, until it fails. They last, so each grows its stack only once.
 func (c *checkpoint) eachChunk(store *chunks, workers int, do func(chunkRoot) error) error {
 	group, failed := errgroup.WithContext(context.Background())
-	group.SetLimit(workers)
+	due := make(chan chunkRoot, maxTips)
+	for range workers {
+		group.Go(func() error {
+			for chunk := range due {
+				if err := do(chunk); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
 	err := c.walk(store, func(chunk chunkRoot) bool {
-		if failed.Err() == nil {
-			group.Go(func() error { return do(chunk) })
+		select {
+		case due <- chunk:
+		case <-failed.Done():
 		}
 		return failed.Err() == nil
 	})
+	close(due)
 	return cmp.Or(group.Wait(), err)
 }

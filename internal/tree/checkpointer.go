@@ -228,8 +228,8 @@ func (db *DB) saveCheckpoint(view *View, s saver) error {
 		if r.root == nil {
 			continue
 		}
-		roots, err := s.saveAll([]subtree{{node: r.root}})
-		if err != nil {
+		roots := make([]chunkRoot, 1)
+		if err := s.saveAll([]subtree{{node: r.root}}, roots); err != nil {
 			return err
 		}
 		c.trees[i].root = roots[0]

@@ -214,21 +214,47 @@ func (b *body) decode(room, chunk []byte) error {
 		return err
 	}
 	slots := slices.Grow(b.slots[:0], 2*leaves-1)[:2*leaves-1]
-	keyEnds, valueEnds := slices.Grow(b.keys.ends[:0], leaves), slices.Grow(b.values.ends[:0], leaves)
-	d := decoder{rest: unpacked}
-	var keyBytes, valueBytes int64
-	for i := range slots {
-		if 2*len(keyEnds) > i { // the tree is complete already
-			return errMalformed
+	keyEnds, valueEnds := slices.Grow(b.keys.ends[:0], leaves)[:leaves], slices.Grow(b.values.ends[:0], leaves)[:leaves]
+	keyBytes, valueBytes, rest, ok := decodeShape(unpacked, slots, keyEnds, valueEnds)
+	if !ok {
+		return errMalformed
+	}
+	d := decoder{rest: rest}
+	b.slots, b.keys, b.values = slots, column{d.take(keyBytes), keyEnds}, column{d.take(valueBytes), valueEnds}
+	d.require(slots[0].height == height)
+	return d.end()
+}
+
+// decodeShape fills in the three lists. It runs for each key that is read of a chunk, so it does without a [decoder].
+func decodeShape(b []byte, slots []slot, keyEnds, valueEnds []uint32) (keyBytes, valueBytes int64, rest []byte, ok bool) {
+	at, leaves := 0, 0
+	number := func() (n uint64) {
+		for shift := uint(0); at < len(b) && (shift < 63 || b[at] == 0); shift += 7 {
+			c := b[at]
+			if at, n = at+1, n|uint64(c&0x7f)<<(shift&63); c < 0x80 {
+				return n
+			}
 		}
-		tag := d.number()
-		if slots[i] = (slot{version: tag / 2, first: uint16(len(keyEnds))}); tag%2 == 0 {
-			keyBytes, valueBytes = keyBytes+int64(d.uint32()), valueBytes+int64(d.uint32())
-			keyEnds, valueEnds, slots[i].tips = append(keyEnds, uint32(keyBytes)), append(valueEnds, uint32(valueBytes)), 1
+		at = len(b) + 1
+		return 0
+	}
+	for i := range slots {
+		if 2*leaves > i || leaves >= len(keyEnds) { // the tree is complete already
+			return 0, 0, nil, false
+		}
+		tag := number()
+		if slots[i] = (slot{version: int64(tag / 2), first: uint16(leaves), tips: uint16(^tag & 1)}); tag%2 == 0 {
+			key, value := number(), number()
+			if key|value > math.MaxUint32 {
+				return 0, 0, nil, false
+			}
+			keyBytes, valueBytes = keyBytes+int64(key), valueBytes+int64(value)
+			keyEnds[leaves], valueEnds[leaves] = uint32(keyBytes), uint32(valueBytes)
+			leaves++
 		}
 	}
-	if len(keyEnds) != leaves {
-		return errMalformed
+	if at > len(b) || leaves != len(keyEnds) {
+		return 0, 0, nil, false
 	}
 	for i := len(slots) - 1; i >= 0; i-- {
 		if s := &slots[i]; s.tips == 0 {
@@ -237,9 +263,7 @@ func (b *body) decode(room, chunk []byte) error {
 			s.tips, s.height = left.tips+right.tips, max(left.height, right.height)+1
 		}
 	}
-	b.slots, b.keys, b.values = slots, column{d.take(keyBytes), keyEnds}, column{d.take(valueBytes), valueEnds}
-	d.require(slots[0].height == height)
-	return d.end()
+	return keyBytes, valueBytes, b[at:], true
 }
 
 func decodeIndex(d *decoder) *page {

@@ -45,7 +45,7 @@ func (e *editor) set(n *node, key, value []byte) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if n.hasOnLeft(key) {
+	if n.hasOnLeft(key, prefixOf(key)) {
 		left, err = e.set(left, key, value)
 	} else {
 		right, err = e.set(right, key, value)
@@ -87,7 +87,7 @@ func (e *editor) remove(n *node, key []byte) (removal, error) {
 	if err != nil {
 		return removal{}, err
 	}
-	if n.hasOnLeft(key) {
+	if n.hasOnLeft(key, prefixOf(key)) {
 		r, err := e.remove(left, key)
 		if err != nil || !r.found {
 			return r, err
@@ -198,7 +198,7 @@ func (e *editor) expand(n *node, at *place) error {
 		n.setKey(bytes.Clone(p.separator(at.slot)))
 		n.version = p.version(at.slot)
 	}
-	n.left.Store(left)
-	n.right.Store(right)
+	n.left.Swap(left)
+	n.right.Swap(right)
 	return nil
 }

@@ -167,6 +167,9 @@ func (r *reading) claimedHash(i uint16) Hash {
 
 // getSaved returns a key's value in a data chunk, or nil.
 func (c *chunks) getSaved(at *address, key []byte) ([]byte, error) {
+	if !at.isPatch() { // so it has no paths, and needs no outline
+		return c.lookUp(at, nil, key)
+	}
 	lately, outline := c.excerpt(at)
 	if value := lately.get(key); value != nil {
 		return value, nil

@@ -21,7 +21,10 @@ func appendHash(b []byte, h *Hash) []byte { return append(append(b, sha256.Size)
 
 func leafHash(version int64, key, value []byte) Hash {
 	var space [192]byte
-	valueHash := sha256.Sum256(value)
+	valueHash := emptyHash
+	if len(value) > 0 { // those of the bank's index have none
+		valueHash = sha256.Sum256(value)
+	}
 	return sha256.Sum256(appendHash(appendField(appendHeader(space[:0], 0, 1, version), key), &valueHash))
 }
 

@@ -5,23 +5,35 @@ import (
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 )
 
 // A node is a part of a tree that is held in memory. Until it is hashed it belongs to the working version, which changes
 // it in place. From then on what it stands for is fixed and versions share it, but an inner node can still pass between two
 // forms, under the eyes of readers: linked to its children, or a stub that only knows its place in a chunk.
+//
+// It takes two lines of the processor's cache. A walk needs only the first, and a parent that is hashed only the second.
 type node struct {
-	left, right atomic.Pointer[node]  // nil in a leaf and in a stub
-	prefix      uint64                // of an inner node's key, which spares most walks from fetching that
-	place       atomic.Pointer[place] // nil until a chunk or a page holds the node
-	data        []byte                // a leaf's key and value, or the first key on the right; unset in a stub never yet linked
-	version     int64                 // unset with data
-	size        int64
-	hash        Hash
-	keyLength   uint32
-	height      int8
-	hashed      bool
+	left, right shared[node] // nil in a leaf and in a stub
+	prefix      prefix       // of an inner node's key, which spares most walks from fetching that
+	data        []byte       // a leaf's key and value, or the first key on the right; unset in a stub never yet linked
+
+	place     shared[place] // nil until a chunk or a page holds the node
+	version   int64         // unset with data
+	size      int64
+	hash      Hash
+	keyLength uint32
+	height    int8
+	hashed    bool
 }
+
+// shared is an [atomic.Pointer] that its owner may set plainly until others can see it. An atomic store waits for all the
+// processor's earlier stores, and those to a new node are to memory that is in no cache.
+type shared[T any] struct{ unshared *T }
+
+func (s *shared[T]) word() *unsafe.Pointer { return (*unsafe.Pointer)(unsafe.Pointer(&s.unshared)) }
+func (s *shared[T]) Load() *T              { return (*T)(atomic.LoadPointer(s.word())) }
+func (s *shared[T]) Swap(to *T) *T         { return (*T)(atomic.SwapPointer(s.word(), unsafe.Pointer(to))) }
 
 // A place is a slot of a chunk on disk, or of a page or an amendment that no checkpoint has yet. All the places in a chunk share its address.
 type place struct {
@@ -41,7 +53,7 @@ func (at place) kept() place {
 
 // What the allocator spends on each.
 const (
-	nodeBytes    = 112
+	nodeBytes    = 128
 	placeBytes   = 32
 	pageBytes    = 80
 	addressBytes = 96
@@ -77,7 +89,7 @@ func newStub(hash Hash, height int8, size int64, at place) *node {
 		s = new(stub)
 	}
 	s.hash, s.hashed, s.height, s.size, s.at = hash, true, height, size, at
-	s.place.Store(&s.at)
+	s.place.unshared = &s.at
 	return &s.node
 }
 
@@ -88,31 +100,31 @@ func (n *node) setKey(key []byte) {
 	n.data, n.keyLength, n.prefix = key, uint32(len(key)), prefixOf(key)
 }
 
-// prefixOf orders keys as their first eight bytes do.
-func prefixOf(key []byte) uint64 {
-	if len(key) >= 8 {
-		return binary.BigEndian.Uint64(key)
-	}
-	var padded [8]byte
+// A prefix orders keys as their first bytes do. The keys of the SDK's indexes have over eight in common.
+type prefix struct{ first, second, third uint64 }
+
+func prefixOf(key []byte) prefix {
+	var padded [24]byte
 	copy(padded[:], key)
-	return binary.BigEndian.Uint64(padded[:])
+	return prefix{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:]), binary.BigEndian.Uint64(padded[16:])}
 }
 
-// hasOnLeft reports where a key belongs under an inner node.
-func (n *node) hasOnLeft(key []byte) bool {
-	if prefix := prefixOf(key); prefix != n.prefix {
-		return prefix < n.prefix
+// hasOnLeft reports where a key, which has that prefix, belongs under an inner node.
+func (n *node) hasOnLeft(key []byte, p prefix) bool {
+	switch own := &n.prefix; {
+	case p.first != own.first:
+		return p.first < own.first
+	case p.second != own.second:
+		return p.second < own.second
+	case p.third != own.third:
+		return p.third < own.third
 	}
 	return bytes.Compare(key, n.key()) < 0
 }
 
+// link is for a node of the working version.
 func (n *node) link(left, right *node) {
-	if n.left.Load() != left { // A store is far dearer than a load.
-		n.left.Store(left)
-	}
-	if n.right.Load() != right {
-		n.right.Store(right)
-	}
+	n.left.unshared, n.right.unshared = left, right
 	n.height, n.size = max(left.height, right.height)+1, left.size+right.size
 }
 
@@ -124,11 +136,11 @@ func (n *node) linked() (left, right *node, ok bool) {
 
 // toward follows links to the leaf or the stub under which the key belongs.
 func (n *node) toward(key []byte) *node {
-	for {
+	for p := prefixOf(key); ; {
 		switch left, right, ok := n.linked(); {
 		case !ok:
 			return n
-		case n.hasOnLeft(key):
+		case n.hasOnLeft(key, p):
 			n = left
 		default:
 			n = right
@@ -138,7 +150,7 @@ func (n *node) toward(key []byte) *node {
 
 // unlink makes n a stub, and returns the children that it had.
 func (n *node) unlink(at place) (left, right *node) {
-	n.place.Store(&at)
+	n.place.Swap(&at)
 	return n.left.Swap(nil), n.right.Swap(nil)
 }
 

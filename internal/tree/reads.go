@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
 	"sync/atomic"
 )
@@ -25,7 +26,7 @@ func (r *recentReads) get(c *chunks, root *node, key []byte) ([]byte, error) {
 	if root == nil || !root.hashed {
 		return c.get(root, key)
 	}
-	place := &r[(maphash.Bytes(readsSeed, key)^prefixOf(root.hash[:]))%uint64(len(r))]
+	place := &r[(maphash.Bytes(readsSeed, key)^binary.BigEndian.Uint64(root.hash[:]))%uint64(len(r))]
 	if known := place.Load(); known != nil && known.root == root.hash && bytes.Equal(known.data[:known.keyEnd], key) {
 		if !known.found {
 			return nil, nil

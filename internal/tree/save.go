@@ -53,7 +53,9 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 	var chunk []byte
 	var err error
 	if root.height > span {
-		chunk, err = s.encodeIndex(t)
+		e := indexEncoders.Get().(*indexEncoder)
+		defer e.release()
+		chunk, err = s.encodeIndex(e, t)
 	} else {
 		chunk, err = s.encodeData(t)
 	}
@@ -134,18 +136,25 @@ type indexEncoder struct {
 	wire       []byte
 	children   []subtree
 	firstKeys  [][]byte
+	below      [maxTips]chunkRoot
 }
 
-func (s saver) encodeIndex(root subtree) ([]byte, error) {
-	e := indexEncoder{
-		rootHeight: root.height(), wire: make([]byte, 0, maxTips*128),
-		children: make([]subtree, 0, maxTips), firstKeys: make([][]byte, 0, maxTips),
-	}
-	if err := s.addIndex(&e, root, nil); err != nil {
+var indexEncoders = sync.Pool{New: func() any { return new(indexEncoder) }}
+
+func (e *indexEncoder) release() {
+	clear(e.children)
+	clear(e.firstKeys)
+	e.wire, e.children, e.firstKeys = e.wire[:0], e.children[:0], e.firstKeys[:0]
+	indexEncoders.Put(e)
+}
+
+func (s saver) encodeIndex(e *indexEncoder, root subtree) ([]byte, error) {
+	e.rootHeight = root.height()
+	if err := s.addIndex(e, root, nil); err != nil {
 		return nil, err
 	}
-	below, err := s.saveAll(e.children)
-	if err != nil {
+	below := e.below[:len(e.children)]
+	if err := s.saveAll(e.children, below); err != nil {
 		return nil, err
 	}
 	for i, child := range below {
@@ -178,14 +187,13 @@ func (s saver) addIndex(e *indexEncoder, t subtree, firstKey []byte) error {
 }
 
 // saveAll shares out only the chunks just above the data, so that the workers do not multiply with each level.
-func (s saver) saveAll(subtrees []subtree) ([]chunkRoot, error) {
-	roots := make([]chunkRoot, len(subtrees))
+func (s saver) saveAll(subtrees []subtree, roots []chunkRoot) error {
 	small, shared := patches{saver: s}, make(chan int, len(subtrees))
 	for i, t := range subtrees {
 		if _, ok := stored(t); !ok && s.workers != nil && level(t.height()) == 1 {
 			shared <- i
 		} else if err := s.patchOrSave(&small, t, &roots[i]); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if close(shared); len(shared) > 0 {
@@ -194,10 +202,10 @@ func (s saver) saveAll(subtrees []subtree) ([]chunkRoot, error) {
 			group.Go(func() error { return s.work(shared, subtrees, roots) })
 		}
 		if err := group.Wait(); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return roots, small.write()
+	return small.write()
 }
 
 // work rests only after some milliseconds, since a core's caches are cold after each rest.

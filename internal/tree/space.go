@@ -126,7 +126,7 @@ func (s *space) give(g stretch) {
 
 // spaceAround returns the room that these stretches leave. It sorts them, and they may repeat.
 func spaceAround(alive []stretch) *space {
-	slices.SortFunc(alive, byOffset)
+	sortByOffset(alive)
 	s := &space{}
 	for _, e := range alive {
 		s.give(stretch{s.end, e.offset - s.end})
@@ -136,4 +136,29 @@ func spaceAround(alive []stretch) *space {
 		slices.Reverse(class) // Early gaps are taken first, which lets the file shrink.
 	}
 	return s
+}
+
+// sortByOffset is a radix sort. A large store has millions of stretches, and to compare them took a third of a sweep.
+func sortByOffset(all []stretch) {
+	const digitBits = 11
+	var used int64
+	for _, s := range all {
+		used |= s.offset
+	}
+	from, to := all, make([]stretch, len(all))
+	for shift := 0; used>>shift > 0; shift, from, to = shift+digitBits, to, from {
+		var next [1<<digitBits + 1]int
+		for _, s := range from {
+			next[s.offset>>shift&(1<<digitBits-1)+1]++
+		}
+		for digit := 1; digit < len(next); digit++ {
+			next[digit] += next[digit-1]
+		}
+		for _, s := range from {
+			place := &next[s.offset>>shift&(1<<digitBits-1)]
+			to[*place] = s
+			*place++
+		}
+	}
+	copy(all, from)
 }

@@ -34,3 +34,17 @@ func TestGrowingChunksDoNotFragmentTheFile(t *testing.T) {
 	}
 	require.Less(t, s.freeBytes, s.end/25)
 }
+
+func TestStretchesAreSortedByOffsetsOfAnyLength(t *testing.T) {
+	t.Parallel()
+	random := newRandom(1)
+	for bits := range 63 {
+		all := make([]stretch, 10*bits)
+		for i := range all {
+			all[i] = stretch{random.Int64N(1 << bits), int64(i)}
+		}
+		want := slices.SortedStableFunc(slices.Values(all), byOffset)
+		sortByOffset(all)
+		require.True(t, slices.Equal(want, all), bits)
+	}
+}
