@@ -69,8 +69,12 @@ var needsEscape = func() (table [256]byte) {
 // spellString leaves all escaping to encoding/json.
 func spellString[S string | []byte](text []byte, s S) []byte {
 	var escapes byte
-	for i := range len(s) {
-		escapes |= needsEscape[s[i]]
+	unseen := s
+	for ; len(unseen) >= 4; unseen = unseen[4:] {
+		escapes |= needsEscape[unseen[0]] | needsEscape[unseen[1]] | needsEscape[unseen[2]] | needsEscape[unseen[3]]
+	}
+	for i := range len(unseen) {
+		escapes |= needsEscape[unseen[i]]
 	}
 	if escapes != 0 {
 		escaped, _ := json.Marshal(string(s)) // no string fails

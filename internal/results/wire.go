@@ -74,7 +74,11 @@ func (e Event) Attributes() iter.Seq[Attribute] {
 	const attribute = 2
 	return func(yield func(Attribute) bool) {
 		for unread := []byte(e); len(unread) > 0; {
-			number, value, rest := CutField(unread)
+			number := protowire.Number(attribute)
+			value, rest := cutShort(unread, attribute)
+			if value == nil {
+				number, value, rest = CutField(unread)
+			}
 			if unread = rest; number == attribute && !yield(attributeIn(value)) {
 				return
 			}
@@ -84,6 +88,11 @@ func (e Event) Attributes() iter.Seq[Attribute] {
 
 func attributeIn(unread []byte) (a Attribute) {
 	const key, value, index = 1, 2, 3
+	if a.Key, unread = cutShort(unread, key); len(unread) > 0 { // as nearly all are encoded
+		if a.Value, unread = cutShort(unread, value); string(unread) == "\x18\x01" {
+			return Attribute{a.Key, a.Value, true}
+		}
+	}
 	for len(unread) > 0 {
 		number, field, rest := CutField(unread)
 		switch unread = rest; number {
@@ -96,6 +105,14 @@ func attributeIn(unread []byte) (a Attribute) {
 		}
 	}
 	return a
+}
+
+// cutShort takes nothing, unless a message begins with that field and it has under 128 bytes.
+func cutShort(message []byte, number byte) (value, rest []byte) {
+	if len(message) < 2 || message[0] != number<<3|byte(protowire.BytesType) || message[1] >= 0x80 || int(message[1]) > len(message)-2 {
+		return nil, message
+	}
+	return message[2 : 2+message[1]], message[2+message[1]:]
 }
 
 func numberIn(field []byte) uint64 {

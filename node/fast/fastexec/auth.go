@@ -43,17 +43,17 @@ func (a *account) isPlain() bool { return a.name != nil }
 
 // sizes are those of the BaseAccount, and of the Any around it.
 func (a *account) sizes() (base, packed int) {
-	base = sizeOfBytes(len(a.name)) + sizeOfBytes(len(a.packedKey)) + sizeOfUint(a.number) + sizeOfUint(a.sequence)
-	return base, sizeOfBytes(len(baseAccountURL)) + sizeOfBytes(base)
+	base = typed.SizeOfBytes(len(a.name)) + typed.SizeOfBytes(len(a.packedKey)) + typed.SizeOfUint(a.number) + typed.SizeOfUint(a.sequence)
+	return base, typed.SizeOfBytes(len(baseAccountURL)) + typed.SizeOfBytes(base)
 }
 
 // store also writes the index by number.
 func (a *account) store(auth storetypes.KVStore) {
 	base, packed := a.sizes()
-	encoded := appendBytes(make([]byte, 0, packed), 1, baseAccountURL)
+	encoded := typed.AppendBytes(make([]byte, 0, packed), 1, baseAccountURL)
 	encoded = protowire.AppendVarint(protowire.AppendTag(encoded, 2, protowire.BytesType), uint64(base))
-	encoded = appendBytes(appendBytes(encoded, 1, a.name), 2, a.packedKey)
-	auth.Set(a.key, appendUint(appendUint(encoded, 3, a.number), 4, a.sequence))
+	encoded = typed.AppendBytes(typed.AppendBytes(encoded, 1, a.name), 2, a.packedKey)
+	auth.Set(a.key, typed.AppendUint(typed.AppendUint(encoded, 3, a.number), 4, a.sequence))
 	auth.Set(binary.BigEndian.AppendUint64(slices.Clip(authtypes.AccountNumberStoreKeyPrefix), a.number), a.address())
 }
 

@@ -86,6 +86,6 @@ func (r *rules) pay(l *ledger, tx *signedTx, index int) (data []byte) {
 		}
 	}
 	var room [128]byte
-	packed := appendBytes(appendBytes(room[:0], 1, tx.kind.responseURL), 2, response)
-	return appendBytes(make([]byte, 0, sizeOfBytes(len(packed))), 2, packed) // a TxMsgData
+	packed := typed.AppendBytes(typed.AppendBytes(room[:0], 1, tx.kind.responseURL), 2, response)
+	return typed.AppendBytes(make([]byte, 0, typed.SizeOfBytes(len(packed))), 2, packed) // a TxMsgData
 }

@@ -87,7 +87,7 @@ func (e *express) decodesAsTheSDK() bool {
 // isSignedBySender reports whether the application handles a message, and takes its first field for its one signer.
 // It is false if what is attached is a string, which the SDK would refuse unless it were UTF-8.
 func (e *express) isSignedBySender(url string, payment Payment) bool {
-	sample := appendBytes(appendBytes(nil, 1, e.collectorName()), 4, "\xff"[:min(1, max(0, payment.MaxAttached))])
+	sample := typed.AppendBytes(typed.AppendBytes(nil, 1, e.collectorName()), 4, "\xff"[:min(1, max(0, payment.MaxAttached))])
 	signers, _, err := e.codec.GetMsgAnySigners(&codectypes.Any{TypeUrl: url, Value: sample})
 	return err == nil && len(signers) == 1 && bytes.Equal(signers[0], e.collector[:]) && e.app.MsgServiceRouter().HandlerByTypeURL(url) != nil
 }

@@ -12,6 +12,7 @@ import (
 	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // ErrCopied takes the place of "wrong sequence", on which a wallet would pay again.
@@ -34,11 +35,32 @@ const (
 
 // Signatures has one for each key that has signed for the first signer. A copy's first is always among them.
 func Signatures(tx []byte) [][]byte {
+	if signature := loneSignature(tx); signature != nil {
+		return [][]byte{signature}
+	}
 	var raw txtypes.TxRaw
 	if raw.Unmarshal(tx) != nil || len(raw.Signatures) == 0 {
 		return [][]byte{tx}
 	}
 	return appendSignatures(nil, raw.Signatures[0], deepestMultisig)
+}
+
+// loneSignature copies nothing. It returns nil unless a transaction is a body, an AuthInfo and one plain signature, in that order.
+func loneSignature(tx []byte) (field []byte) {
+	for number := range protowire.Number(3) {
+		if len(tx) == 0 || uint64(tx[0]) != protowire.EncodeTag(number+1, protowire.BytesType) {
+			return nil
+		}
+		var size int
+		if field, size = protowire.ConsumeBytes(tx[1:]); size < 0 {
+			return nil
+		}
+		tx = tx[1+size:]
+	}
+	if len(tx) > 0 || len(field) > longestPlainSignature {
+		return nil
+	}
+	return field
 }
 
 // appendSignatures looks within a multisig's signature, since anyone can spell that list otherwise, or shorten it to the threshold.

@@ -25,7 +25,7 @@ func plainPost(text []byte) (body []byte) {
 			return nil
 		}
 	}
-	if !ok || hosts != 1 || lengths != 1 || string(length) != strconv.Itoa(len(rest)-2) {
+	if !ok || hosts != 1 || lengths != 1 || !bytes.Equal(length, strconv.AppendInt(make([]byte, 0, 20), int64(len(rest)-2), 10)) {
 		return nil
 	}
 	return rest[2:]

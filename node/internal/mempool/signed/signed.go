@@ -2,6 +2,7 @@
 package signed
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"hash/maphash"
 	"sync/atomic"
@@ -29,16 +30,18 @@ func Verify(key, message, signature []byte) bool {
 	if good.Has(claim) {
 		return true
 	}
-	if !ethcrypto.VerifySignature(uncompressed(key), digest[:], signature) {
+	if !ethcrypto.VerifySignature(uncompressed(key), bytes.Clone(digest[:]), signature) { // only that copy goes on the heap
 		return false
 	}
 	good.Add(claim)
 	return true
 }
 
+// A point is a key, and what is derived from it.
 type point struct {
-	compressed   string
-	uncompressed []byte
+	compressed   [secp256k1.PubKeySize]byte
+	uncompressed [2*secp256k1.PubKeySize - 1]byte
+	address      [20]byte
 }
 
 // points has the keys of busy accounts, each in the place that its hash gives. To uncompress one is an eighth of verifying a signature.
@@ -47,17 +50,35 @@ var (
 	pointsSeed = maphash.MakeSeed()
 )
 
+// pointOf returns nil if the key is not in its place.
+func pointOf(key []byte) (*point, *atomic.Pointer[point]) {
+	place := &points[maphash.Bytes(pointsSeed, key)%uint64(len(points))]
+	if known := place.Load(); known != nil && bytes.Equal(known.compressed[:], key) {
+		return known, place
+	}
+	return nil, place
+}
+
+// Address is that of a compressed key's account.
+func Address(key []byte) [20]byte {
+	if known, _ := pointOf(key); known != nil {
+		return known.address
+	}
+	return [20]byte((&secp256k1.PubKey{Key: key}).Address())
+}
+
 // uncompressed returns nil, for which no signature is good, if a key is not on the curve.
 func uncompressed(key []byte) []byte {
-	place := &points[maphash.Bytes(pointsSeed, key)%uint64(len(points))]
-	if known := place.Load(); known != nil && known.compressed == string(key) {
-		return known.uncompressed
+	known, place := pointOf(key)
+	if known == nil {
+		public, err := ethcrypto.DecompressPubkey(key)
+		if err != nil {
+			return nil
+		}
+		known = &point{address: Address(key)}
+		copy(known.compressed[:], key)
+		copy(known.uncompressed[:], ethcrypto.FromECDSAPub(public))
+		place.Store(known)
 	}
-	public, err := ethcrypto.DecompressPubkey(key)
-	if err != nil {
-		return nil
-	}
-	fresh := &point{string(key), ethcrypto.FromECDSAPub(public)}
-	place.Store(fresh)
-	return fresh.uncompressed
+	return known.uncompressed[:]
 }

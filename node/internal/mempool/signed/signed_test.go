@@ -22,6 +22,9 @@ func TestKeysThatShareAPlaceAreToldApart(t *testing.T) {
 	require.NoError(t, err)
 	for range 2 {
 		require.True(t, Verify(first.PubKey().Bytes(), message, signature))
+		for _, key := range []*secp256k1.PrivKey{first, second} {
+			require.Equal(t, [20]byte(key.PubKey().Address()), Address(key.PubKey().Bytes()))
+		}
 		require.False(t, Verify(second.PubKey().Bytes(), message, signature))
 		require.False(t, Verify(bytes.Repeat([]byte{0xff}, secp256k1.PubKeySize), message, signature))
 	}

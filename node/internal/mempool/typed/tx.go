@@ -9,7 +9,6 @@ import (
 	"math"
 
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
-	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	"example.org/changeover/node/internal/mempool/signed"
 )
@@ -60,7 +59,7 @@ func Read(encoded []byte) (tx Tx, ok bool) {
 	if len(raw) > 0 || len(tx.Signature) != signatureSize || !tx.parseBody(tx.body) || !tx.parseAuth(tx.auth) {
 		return Tx{}, false
 	}
-	tx.Signer = Address((&secp256k1.PubKey{Key: tx.Key}).Address())
+	tx.Signer = signed.Address(tx.Key)
 	return tx, true
 }
 
@@ -105,6 +104,7 @@ func (tx *Tx) Messages() iter.Seq2[[]byte, Fields] {
 
 // IsSigned reports whether the signature is good for Key, on a chain, for an account of that number. A good one is verified only once.
 func (tx *Tx) IsSigned(chainID string, number uint64) bool {
-	document, err := (&txtypes.SignDoc{BodyBytes: tx.body, AuthInfoBytes: tx.auth, ChainId: chainID, AccountNumber: number}).Marshal()
-	return err == nil && signed.Verify(tx.Key, document, tx.Signature)
+	var room [1 << 10]byte
+	document := AppendBytes(AppendBytes(AppendBytes(room[:0], 1, tx.body), 2, tx.auth), 3, chainID) // a SignDoc
+	return signed.Verify(tx.Key, AppendUint(document, 4, number), tx.Signature)
 }

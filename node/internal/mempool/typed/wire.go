@@ -18,6 +18,11 @@ func (f *Fields) Uint(field protowire.Number) uint64 {
 
 // Bytes reads bytes, a string or a message, without copying.
 func (f *Fields) Bytes(field protowire.Number) Fields {
+	if b := *f; len(b) > 1 && b[0] == byte(field)<<3|byte(protowire.BytesType) && b[1]-1 < 0x7f && int(b[1]) <= len(b)-2 { // as nearly all are
+		end := 2 + int(b[1])
+		*f = b[end:]
+		return b[2:end:end]
+	}
 	size, rest := f.head(field, protowire.BytesType)
 	if size == 0 || size > uint64(len(rest)) {
 		return nil
