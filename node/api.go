@@ -61,9 +61,9 @@ func (f *follower) plugInLocks(a *api.API, app servertypes.Application) {
 		}})
 		api.Intercept(a, api.Simulate, a.SimulateBetweenBlocks)
 	}
-	a.Extend(api.Extension{Env: func(env *rpccore.Environment) {
-		env.ProxyAppQuery = queryInTurn{env.ProxyAppQuery, f.mempool.QueryTurn}
-	}})
+	if turn := f.mempool.QueryTurn; turn != nil {
+		a.Extend(api.Extension{Env: func(env *rpccore.Environment) { env.ProxyAppQuery = queryInTurn{env.ProxyAppQuery, turn} }})
+	}
 	if f.mempool.Services == nil {
 		return
 	}

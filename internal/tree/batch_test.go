@@ -56,6 +56,6 @@ func FuzzBatchesAgainstStockIAVL(f *testing.F) {
 			}
 			tw.compareView(must(tw.db.View(tw.readableVersion())))
 		}
-		require.NoError(t, tw.db.Scrub(t.Context()))
+		require.NoError(t, tw.db.Scrub(t.Context(), func() {}))
 	})
 }

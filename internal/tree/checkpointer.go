@@ -188,13 +188,9 @@ func (db *DB) restCheckpointer(began time.Time) {
 	atLeisure := c.awaited == 0 && !c.hasty && c.due == nil && c.unsaved() < db.options.unsavedBytes()*7/8
 	db.mu.Unlock()
 	if atLeisure {
-		restAfter(began, 2)
+		const longestRest = 100 * time.Millisecond // a slow disk has left the cores idle already
+		time.Sleep(min(2*time.Since(began), longestRest))
 	}
-}
-
-func restAfter(workBegan time.Time, times int) {
-	const longestRest = 100 * time.Millisecond // a slow disk has left the cores idle already
-	time.Sleep(min(time.Duration(times)*time.Since(workBegan), longestRest))
 }
 
 func (db *DB) checkpointAndPrune(view *View) error {

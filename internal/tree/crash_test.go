@@ -194,7 +194,7 @@ func TestAFlippedBitAnywhereIsDamageAndNeverAWrongAnswer(t *testing.T) {
 				if err := holds(db, last); err != nil {
 					require.ErrorIs(t, err, ErrDamaged)
 				}
-				err = db.Scrub(t.Context())
+				err = db.Scrub(t.Context(), func() {})
 				require.NoError(t, db.Close())
 			}
 			require.ErrorIs(t, err, ErrDamaged, "byte %d of %s", at, name)

@@ -268,7 +268,7 @@ func FuzzAgainstStockIAVL(f *testing.F) {
 		for range 40 {
 			tw.step()
 		}
-		require.NoError(t, tw.db.Scrub(t.Context()))
+		require.NoError(t, tw.db.Scrub(t.Context(), func() {}))
 	})
 }
 
@@ -304,7 +304,7 @@ func TestBuildEqualsAscendingInsertion(t *testing.T) {
 		require.NoError(t, db.AddTree("a").Build(count, numberedLeaves))
 		require.NoError(t, db.Tree("a").Set(numberedKey(count/2), []byte("set after the build")))
 		require.Equal(t, Hash(stock.WorkingHash()), must(db.Commit()).Roots[0].Hash, "%d leaves", count)
-		require.NoError(t, openInMemory(t, dir, Options{}).Scrub(t.Context()))
+		require.NoError(t, openInMemory(t, dir, Options{}).Scrub(t.Context(), func() {}))
 	}
 }
 

@@ -49,7 +49,7 @@ func TestTheFilesOfEarlierReleasesOpenWhole(t *testing.T) {
 		require.NoError(t, db.Close())
 		db = must(Open(filepath.Join(dir, "store"), formerOptions))
 		require.NoError(t, holds(db, twin.Latest()))
-		require.NoError(t, db.Scrub(t.Context()))
+		require.NoError(t, db.Scrub(t.Context(), func() {}))
 		require.NotEmpty(t, patchesOf(t, db))
 		require.NoError(t, db.Close())
 	}

@@ -107,7 +107,7 @@ func TestImportServesOnwardResumesAndCatchesUp(t *testing.T) {
 		require.NoError(t, db.Apply(must(source.Changeset(m.Version)), m.AppHash()))
 	}
 	require.NoError(t, db.Checkpoint())
-	require.NoError(t, db.Scrub(t.Context()))
+	require.NoError(t, db.Scrub(t.Context(), func() {}))
 }
 
 func TestANewTargetKeepsTheChunksThatDidNotChange(t *testing.T) {
@@ -133,7 +133,7 @@ func TestADamagedStoreFetchesOnlyWhatItLost(t *testing.T) {
 		}
 		return true
 	}))
-	require.ErrorIs(t, openInMemory(t, image, Options{}).Scrub(t.Context()), ErrDamaged)
+	require.ErrorIs(t, openInMemory(t, image, Options{}).Scrub(t.Context(), func() {}), ErrDamaged)
 
 	im := importerFor(t, image, pin.Manifest())
 	require.Less(t, fetch(t, im, pin, all), 25)

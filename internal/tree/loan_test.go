@@ -45,7 +45,7 @@ func TestWhatIsWrittenDuringACheckpointRestsOnNoFreedChunk(t *testing.T) {
 				due += 1 + random.Int64N(2)
 			}
 		}
-		require.NoError(t, db.Scrub(t.Context()))
+		require.NoError(t, db.Scrub(t.Context(), func() {}))
 		require.NoError(t, holds(openInMemory(t, dir, Options{}), db.Latest()))
 	}
 }

@@ -52,7 +52,7 @@ func TestPatchesOutlastRollbacksPruningAndPowerLossBesideAPeer(t *testing.T) {
 				require.NoError(t, db.Close())
 				dir, db = image, openInMemory(t, image, options)
 			}
-			require.NoError(t, errors.Join(holds(db, twin.Latest()), db.Scrub(t.Context())))
+			require.NoError(t, errors.Join(holds(db, twin.Latest()), db.Scrub(t.Context(), func() {})))
 		}
 		require.NoError(t, db.Checkpoint())
 		require.NotEmpty(t, patchesOf(t, db))

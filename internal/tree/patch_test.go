@@ -101,7 +101,7 @@ func TestABusyPageIsNeverPatchedOverAFreedBase(t *testing.T) {
 		if must(db.Commit()); i > 0 {
 			require.NoError(t, db.checkpointAndPrune(before))
 		}
-		require.NoError(t, db.Scrub(t.Context()))
+		require.NoError(t, db.Scrub(t.Context(), func() {}))
 	}
 	require.NoError(t, holds(openInMemory(t, dir, Options{}), db.Latest()))
 }

@@ -105,8 +105,8 @@ func (p *Pin) Bytes() (int64, error) {
 	return c.bytes, nil
 }
 
-// Scrub reads and hashes all that a restart would need: the last checkpoint and the log after it. A [pacer] slows it.
-func (db *DB) Scrub(ctx context.Context) error {
+// Scrub reads and hashes all that a restart would need: the last checkpoint and the log after it. It calls rest between its steps.
+func (db *DB) Scrub(ctx context.Context, rest func()) error {
 	db.mu.Lock()
 	if len(db.checkpoints) == 0 {
 		db.mu.Unlock()
@@ -125,12 +125,13 @@ func (db *DB) Scrub(ctx context.Context) error {
 		if _, err := db.Changeset(version); err != nil {
 			return err
 		}
+		rest()
 	}
 	const stepBytes = 512 << 10 // a few milliseconds, for which a block may have to wait
-	w, read, pace := new(workspace), int64(0), newPacer()
+	w, read := new(workspace), int64(0)
 	return db.report(p.base.eachChunk(db.chunks, 1, func(chunk chunkRoot) error {
 		if read += chunk.bytes(); read > stepBytes {
-			pace.rest(ctx.Done())
+			rest()
 			read = 0
 		}
 		page, err := db.chunks.decodeIn(w, chunk.location)

@@ -72,6 +72,6 @@ func FuzzABlockThatLosesLeavesNoTrace(f *testing.F) {
 				tw.compareView(must(tw.db.View(version)))
 			}
 		}
-		require.NoError(t, tw.db.Scrub(t.Context()))
+		require.NoError(t, tw.db.Scrub(t.Context(), func() {}))
 	})
 }

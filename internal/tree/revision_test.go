@@ -131,6 +131,6 @@ func FuzzNewValuesAgainstStockIAVL(f *testing.F) {
 			require.NoError(t, err)
 			tw.compareView(view)
 		}
-		require.NoError(t, tw.db.Scrub(t.Context()))
+		require.NoError(t, tw.db.Scrub(t.Context(), func() {}))
 	})
 }

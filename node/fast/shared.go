@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"runtime"
-	"strings"
 	"sync"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -33,18 +32,14 @@ type sharedApp struct {
 	committed sync.RWMutex
 	// replacing guards which states BaseApp has in hand, which a query looks at as it begins.
 	replacing sync.RWMutex
-	// queries and simulations hold a token for each that is running, to leave blocks a core.
-	queries, simulations chan struct{}
+	// simulations holds a token for each that is running, to leave blocks a core.
+	simulations chan struct{}
 
 	accepted []byte // the hash of the last proposal, if BaseApp has readied a state for it
 }
 
 func share(app abci.Application, base *baseapp.BaseApp, pool *mempool.Pool) *sharedApp {
-	cores := runtime.GOMAXPROCS(0)
-	return &sharedApp{
-		Application: app, base: base, pool: pool,
-		queries: make(chan struct{}, max(2, cores-1)), simulations: make(chan struct{}, max(1, cores/2)),
-	}
+	return &sharedApp{Application: app, base: base, pool: pool, simulations: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
 }
 
 func (a *sharedApp) ProcessProposal(ctx context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
@@ -116,13 +111,4 @@ func (a *sharedApp) DirectQuery(path string, data []byte) (done func()) {
 		read()
 		a.committed.RUnlock()
 	}
-}
-
-// QueryTurn has a client's query wait for a core. Those that wait for something else take none.
-func (a *sharedApp) QueryTurn(path string) (done func()) {
-	if path == mempool.SimulatePath || strings.HasPrefix(path, "/cosmos.tx.") || strings.HasPrefix(path, "/cosmos.base.") {
-		return func() {}
-	}
-	a.queries <- struct{}{}
-	return func() { <-a.queries }
 }

@@ -114,7 +114,10 @@ func (g gatedQuery) Query(ctx context.Context, req *abci.RequestQuery) (res *abc
 		pinned := *req
 		pinned.Height = height
 		res, err = g.api.overABCI(ctx, &pinned, func(ctx context.Context, req *abci.RequestQuery) (res *abci.ResponseQuery, err error) {
-			asQuery(ctx, req.Path, func() { res, err = g.AppConnQuery.Query(ctx, req) })
+			err = asQuery(ctx, req.Path, func() (err error) {
+				res, err = g.AppConnQuery.Query(ctx, req)
+				return err
+			})
 			return res, err
 		})
 		return err

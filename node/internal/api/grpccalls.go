@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/background"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/rpc"
 )
@@ -52,7 +53,10 @@ func (g gatedRegistrar) gated(method string, own grpc.MethodHandler) grpc.Method
 		}
 		reply, err := g.inRoom(ctx, method, request.bytes, func(ctx context.Context, request []byte) ([]byte, error) {
 			reply, err := g.api.overGRPC(ctx, method, g.decoder(request), func(ctx context.Context, decode func(any) error) (reply any, err error) {
-				asQuery(ctx, method, func() { reply, err = own(service, ctx, decode, next) })
+				err = asQuery(ctx, method, func() (err error) {
+					reply, err = own(service, ctx, decode, next)
+					return err
+				})
 				return reply, err
 			})
 			if err != nil {
@@ -104,7 +108,7 @@ func (g gatedRegistrar) inRoom(call context.Context, method string, request []by
 		return nil, errBusy
 	}
 	defer room.Leave()
-	bytes, err := g.api.limits.within(ctx, client, method, request, answer)
+	bytes, err := g.api.limits.within(background.With(ctx, &background.Turn{Client: client}), client, method, request, answer)
 	switch {
 	case g.open.Err() != nil:
 		return nil, rpc.ErrStopping

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.org/changeover/internal/compat/cosmos"
+	"example.org/changeover/node/internal/background"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 )
@@ -83,7 +84,7 @@ func (f failedQuery) GRPCStatus() *status.Status {
 type abciHandler = func(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, error)
 
 func (a *API) overABCI(ctx context.Context, req *abci.RequestQuery, query abciHandler) (res *abci.ResponseQuery, err error) {
-	ctx = context.WithValue(ctx, overABCIKey{}, true)
+	ctx = background.With(context.WithValue(ctx, overABCIKey{}, true), &background.Turn{Client: background.ABCI})
 	defer cosmos.NoteCaller(ctx, req)()
 	_, err = a.limits.within(ctx, rpc.ClientOf(ctx), req.Path, req.Data, func(ctx context.Context, data []byte) (_ []byte, err error) {
 		req.Data = data

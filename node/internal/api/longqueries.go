@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"time"
 
 	storetypes "cosmossdk.io/store/types"
@@ -13,14 +12,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/background"
 )
 
 // A short query can have the SDK go through a whole store, as it does to count the items of a list.
 const (
 	longestQuery, longestUnderLock = time.Minute, 5 * time.Second
-	// A query by gRPC that has run for a slice goes on only in turns of that length.
-	slice = 100 * time.Millisecond
 	// chargesAtATime is how often a query's gas meter looks at the clock.
 	chargesAtATime = 256
 )
@@ -32,7 +29,6 @@ func BoundQueries(router *baseapp.GRPCQueryRouter, locked bool) error {
 }
 
 func boundQuery(locked bool) cosmos.QueryHook {
-	turns := fair.NewTurns(max(1, runtime.GOMAXPROCS(0)/2), 10*slice)
 	return func(_ string, query sdk.Context, answer func(sdk.Context) error) (err error) {
 		caller := cosmos.CallerOf(query)
 		if caller == nil {
@@ -40,14 +36,12 @@ func boundQuery(locked bool) cosmos.QueryHook {
 		} else if caller.Value(ownKey{}) != nil {
 			return answer(query.WithGasMeter(storetypes.NewInfiniteGasMeter()))
 		}
-		w := &watch{GasMeter: query.GasMeter(), caller: caller, began: time.Now(), longest: longestQuery, sliceEnds: slice, endTurn: func() {}}
-		if !OverABCI(caller) { // which has the RPC's turns
-			w.turns = turns
-		} else if locked {
+		w := &watch{GasMeter: query.GasMeter(), caller: caller, began: time.Now(), longest: longestQuery}
+		if locked && OverABCI(caller) {
 			w.longest = longestUnderLock
 		}
 		defer func() {
-			if w.endTurn(); w.cutShort != nil {
+			if w.cutShort != nil {
 				_ = recover()
 			}
 			err = cmp.Or(w.cutShort, err) // even if a module has recovered, and gone on with what it had
@@ -64,10 +58,6 @@ type watch struct {
 	longest  time.Duration
 	charges  int
 	cutShort error
-
-	turns     *fair.Turns // may be nil
-	sliceEnds time.Duration
-	endTurn   func()
 }
 
 func (w *watch) ConsumeGas(amount storetypes.Gas, descriptor string) {
@@ -81,17 +71,8 @@ func (w *watch) ConsumeGas(amount storetypes.Gas, descriptor string) {
 }
 
 func (w *watch) mayGoOn() error {
-	switch ran := time.Since(w.began); {
-	case ran > w.longest:
+	if time.Since(w.began) > w.longest {
 		return status.Errorf(codes.ResourceExhausted, "the query has run for over %v: set pagination.limit, and go by pagination.key with no offset or count_total", w.longest)
-	case ran > w.sliceEnds && w.turns != nil:
-		w.endTurn()
-		client, _ := callerOf(w.caller)
-		end, err := w.turns.Await(w.caller, client)
-		if err != nil {
-			return err
-		}
-		w.endTurn, w.sliceEnds = end, time.Since(w.began)+slice
 	}
-	return w.caller.Err()
+	return background.GiveWay(w.caller)
 }

@@ -44,10 +44,10 @@ func (a *Observed) LoadSnapshotChunk(_ context.Context, req *abci.RequestLoadSna
 }
 
 // ScrubSnapshots reads every chunk, and removes the snapshots that are damaged.
-func (a *Observed) ScrubSnapshots(ctx context.Context) {
+func (a *Observed) ScrubSnapshots(ctx context.Context, rest func()) {
 	for _, snapshot := range a.Held() {
 		for index := uint32(0); ctx.Err() == nil && a.soundChunk(snapshot, index) != nil; index++ {
-			continue
+			rest()
 		}
 	}
 }

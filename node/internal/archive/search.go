@@ -16,6 +16,7 @@ import (
 	cmt "github.com/cometbft/cometbft/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 
+	"example.org/changeover/node/internal/background"
 	"example.org/changeover/node/internal/txindex"
 )
 
@@ -90,7 +91,7 @@ func (s *store) search(ctx context.Context, plan txindex.Plan, like PacketID, in
 		if len(found) > maxMatches {
 			return fmt.Errorf("more than %d results: name a channel and a sequence", maxMatches)
 		}
-		return ctx.Err()
+		return background.GiveWay(ctx)
 	})
 	return found, err
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	cometdb "github.com/cometbft/cometbft-db"
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -16,15 +15,12 @@ import (
 	"github.com/syndtr/goleveldb/leveldb"
 	"github.com/syndtr/goleveldb/leveldb/opt"
 	"github.com/syndtr/goleveldb/leveldb/util"
-
-	"example.org/changeover/internal/wait"
 )
 
 const (
 	applicationDB = "application"
-	// The scrub reads this much at a time, and then rests for longer than it read.
+	// The scrub reads this much at a time.
 	scrubStepBytes = 4 << 20
-	scrubRest      = 3
 )
 
 // database is what the wrappers of both kinds of database share.
@@ -116,17 +112,16 @@ func (d *Data) closeDatabases() {
 }
 
 // Scrub reads every open LevelDB from end to end, using at most a quarter of a core.
-func (d *Data) Scrub(ctx context.Context) {
+func (d *Data) Scrub(ctx context.Context, rest func()) {
 	for _, db := range d.databases() {
 		level, ok := db.inner.(interface{ DB() *leveldb.DB })
 		var from []byte
 		for more := ok; more; {
-			began := time.Now()
 			var err error
 			if from, more, err = scrubStep(level.DB(), from); db.reportDamage(err) != nil {
 				break
 			}
-			if !wait.Sleep(ctx, scrubRest*time.Since(began)) {
+			if rest(); ctx.Err() != nil {
 				return
 			}
 		}

@@ -113,7 +113,7 @@ func TestTheScrubFindsWhatNothingReads(t *testing.T) {
 	_, err = data.AppDB(appdb.GoLevelDBBackend)
 	require.NoError(t, err)
 	require.NoError(t, found)
-	data.Scrub(t.Context())
+	data.Scrub(t.Context(), func() {})
 	require.ErrorContains(t, found, "application.db")
 }
 

@@ -13,6 +13,7 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 
+	"example.org/changeover/node/internal/background"
 	"example.org/changeover/node/internal/fair"
 )
 
@@ -39,7 +40,7 @@ type shares struct {
 	websockets *fair.Pool
 	buffers    *fair.Pool
 	aside      *fair.Pool
-	// Turns leave consensus half of the cores: Go shares them equally among goroutines, however many clients start.
+	// Turns bound the calls that are under way. Package background shares the cores among those.
 	// Calls to the application have their own, since they also wait for it to finish a block.
 	reads, queries *fair.Turns
 	// public is for the calls of all public addresses together, in place of turns. It may be nil.
@@ -66,7 +67,7 @@ func (s *shares) serve(w http.ResponseWriter, r *http.Request, maxBodyBytes int6
 	conn.PauseMeter()
 	defer conn.Meter(s.buffers, weighHead)
 	defer conn.Idle()
-	v := &visit{ResponseWriter: w, shares: s, conn: conn, endTurn: func() {}}
+	v := s.newVisit(w, conn)
 	defer v.end()
 
 	size := min(r.ContentLength, maxBodyBytes)
@@ -79,7 +80,7 @@ func (s *shares) serve(w http.ResponseWriter, r *http.Request, maxBodyBytes int6
 		refuseRequest(w, errBusy)
 	default:
 		v.awaitClient()
-		r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
+		r = r.WithContext(v.in(r.Context()))
 		if size < 0 {
 			r.Body = &unmeasured{ReadCloser: r.Body, visit: v, paid: fair.UnmeteredBytes}
 		}
@@ -129,11 +130,23 @@ type visit struct {
 	shares  *shares
 	conn    *fair.Conn
 	leases  []*fair.Lease
-	cost    cost // of the call in hand
+	cost    cost            // of the call in hand
+	core    background.Turn // the RPC has shared its turns among clients already, and so counts as one
 	endTurn func()
 }
 
+func (s *shares) newVisit(w http.ResponseWriter, conn *fair.Conn) *visit {
+	return &visit{ResponseWriter: w, shares: s, conn: conn, endTurn: func() {}}
+}
+
 type visitKey struct{}
+
+func (v *visit) in(request context.Context) context.Context {
+	if v != nil {
+		request = background.With(request, &v.core)
+	}
+	return context.WithValue(request, visitKey{}, v)
+}
 
 // visitOf returns nil for a call from within the process, or a small one over a websocket that is not public.
 func visitOf(request context.Context) *visit {
@@ -176,10 +189,11 @@ func (v *visit) work(ctx context.Context, on cost) bool {
 		await = v.shares.queries.Await
 	}
 	end, err := await(ctx, v.conn.Client())
-	if err == nil {
-		v.endTurn = end
+	if err != nil {
+		return false
 	}
-	return err == nil
+	v.endTurn = func() { v.core.End(); end() }
+	return on == query || v.core.Take(ctx) == nil // a query takes its own, once it has passed the gate
 }
 
 // Write ends the turn, since an answer is whole before any of it is sent.

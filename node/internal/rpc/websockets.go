@@ -138,7 +138,7 @@ func (p *socket) take(message []byte, next func() (io.Reader, error)) {
 	if v == nil && slices.Contains(bulkyMethods, call.Method) {
 		v = p.newVisit()
 	}
-	ctx, end := context.WithValue(p.open, visitKey{}, v), func() {}
+	ctx, end := v.in(p.open), func() {}
 	if v != nil {
 		end = v.end
 	}
@@ -174,7 +174,7 @@ func (p *socket) newVisit() *visit {
 	if conn == nil {
 		return nil
 	}
-	return &visit{shares: p.server.shares, conn: conn, endTurn: func() {}}
+	return p.server.shares.newVisit(nil, conn)
 }
 
 // answer returns nothing for a notification, or if the client has gone.

@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/statesync"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/background"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/statesync/join"
 )
@@ -18,11 +19,13 @@ import (
 func (k *Keeper) scrub(ctx context.Context) {
 	for verified := k.arrival.verified; ; verified = false {
 		k.withMender(ctx, func() {
-			if k.App.Chunked != nil && !verified {
-				_ = k.App.Chunked.DB().Scrub(ctx) // it reports damage to onDamage
-			}
-			k.Data.Scrub(ctx)
-			k.App.ScrubSnapshots(ctx)
+			background.Chore(ctx, func(rest func()) {
+				if k.App.Chunked != nil && !verified {
+					_ = k.App.Chunked.DB().Scrub(ctx, rest) // it reports damage to onDamage
+				}
+				k.Data.Scrub(ctx, rest)
+				k.App.ScrubSnapshots(ctx, rest)
+			})
 		})
 		if !wait.Sleep(ctx, k.Settings.ScrubInterval) {
 			return

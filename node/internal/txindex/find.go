@@ -10,6 +10,8 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/background"
 )
 
 // Tx implements [Index]. It waits for nothing, since it may be called under the application's lock.
@@ -194,7 +196,7 @@ func (x *Log) visit(ctx context.Context, places []place, visit func(place, page)
 		} else if errors.Is(err, errNoPage) && x.isGone(at) {
 			err = nil
 		}
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		if err = cmp.Or(err, background.GiveWay(ctx)); err != nil {
 			return err
 		}
 	}

@@ -65,8 +65,6 @@ type Services interface {
 type SharedApp interface {
 	abci.Application
 	Services
-	// QueryTurn is called before each query of a client's, and done after it.
-	QueryTurn(path string) (done func())
 }
 
 // Parallel is the fast node's use of the pool: checks run beside each other, and beside blocks.
@@ -85,7 +83,7 @@ type Mempool struct {
 	App abci.Application
 	// Services is nil if those calls need nothing.
 	Services Services
-	// QueryTurn is called before each query of a client's, and done after it.
+	// QueryTurn is called before each query of a client's, and done after it. It is nil if App is a SharedApp.
 	QueryTurn func(path string) (done func())
 
 	lock    *turns.App // nil if App is a SharedApp
@@ -140,7 +138,7 @@ func parallelPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, base *
 	limits.NoPadding = true
 	p := pool.New(base, h.ClientCtx.Codec, limits)
 	app := parallel.Share(p.Wrap(called), base, p)
-	return &Mempool{App: app, Services: app, QueryTurn: app.QueryTurn, connect: connectPool(h, chain, config, p, false)}
+	return &Mempool{App: app, Services: app, connect: connectPool(h, chain, config, p, false)}
 }
 
 func connectPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, p *pool.Pool, uniform bool) func(*comet.Node, *rpccore.Environment) (Backend, error) {

@@ -17,6 +17,7 @@ import (
 
 	"example.org/changeover/internal/tree"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/background"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/serving"
 )
@@ -173,11 +174,19 @@ func (s *Server) manifest(_ *caller, checkpoint int64, _ []byte, send func([]byt
 	return send(manifest)
 }
 
-func (s *Server) chunks(_ *caller, checkpoint int64, request []byte, send func([]byte) error) error {
+func (s *Server) chunks(to *caller, checkpoint int64, request []byte, send func([]byte) error) error {
 	ids, err := splitHashes(request)
 	var chunk []byte
+	var turn *background.Turn
+	if s.validating.Load() { // others have no blocks to make, and many reads at once get more from a disk
+		turn = &background.Turn{Client: background.Joiners}
+	}
 	for i := 0; i < len(ids) && err == nil; i++ {
-		if chunk, err = s.shelf.appendChunk(chunk[:0], checkpoint, ids[i], time.Now()); err == nil {
+		if err := turn.Take(to.request.Context()); err != nil {
+			return err
+		}
+		chunk, err = s.shelf.appendChunk(chunk[:0], checkpoint, ids[i], time.Now())
+		if turn.End(); err == nil {
 			err = send(chunk)
 		}
 	}
