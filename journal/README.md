@@ -333,6 +333,8 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 
 ### Since 0.3.0
 
+- [Blocks come first](blocks-come-first.md)
+- [A proposer that is behind, or leaving](a-proposer-that-is-behind.md)
 - [Who governs after a handoff](who-governs.md)
 - [The target at full size, after the pipeline and the door](at-full-size-again.md)
 - [A view for explorers](a-view-for-explorers.md)

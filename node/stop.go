@@ -6,8 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/api"
+	"example.org/changeover/node/internal/rounds"
 )
 
 const (
@@ -22,7 +24,8 @@ var errUncleanStop = errors.New("gave up waiting for a clean stop")
 
 // stop is the whole order of a clean stop, but that its callers then close the stores. No client can hold up a step for long.
 // The node follows the chain until the tasks end, so that blocks can answer and take what it has accepted.
-func (f *follower) stop(served *api.API, servers *api.Servers, endTasks func()) (failure error) {
+// It pulses and vouches for as long as it votes: a vote that comes after its pulse has stopped earns its next turn a whole timeout.
+func (f *follower) stop(served *api.API, servers *api.Servers, endTasks, endVoting func()) (failure error) {
 	progress := func() { wait.Ring(f.StillParting) }
 	for _, step := range []struct {
 		name string
@@ -34,9 +37,10 @@ func (f *follower) stop(served *api.API, servers *api.Servers, endTasks func()) 
 		{"answer waiting broadcasts", f.front.AnswerAll},
 		{"close the servers", func() { f.closeServers(servers) }},
 		{"wait for running calls", func() { f.rpc.Wait(); failure = servers.Wait() }},
+		{"propose, if its turn is near", f.takeLastTurn},
 		{"end the tasks", endTasks},
 		{"save the mempool", func() { f.front.Save(f.mempool) }},
-		{"stop CometBFT", func() { failure = errors.Join(failure, f.stopComet()) }},
+		{"stop CometBFT", func() { endVoting(); failure = errors.Join(failure, f.stopComet()) }},
 	} {
 		f.Log.Info("Stopping", "step", step.name)
 		progress()
@@ -53,6 +57,11 @@ func (f *follower) closeServers(servers *api.Servers) {
 	closing.Go(func() { f.rpc.Shutdown(ctx) })
 	closing.Go(func() { servers.Shutdown(ctx) })
 	closing.Wait()
+}
+
+func (f *follower) takeLastTurn() {
+	blocksCome := func() bool { return !f.tip.Now().Late }
+	rounds.TakeLastTurn(f.env.PubKey.Address(), f.env.ConsensusState.(*comet.Consensus).GetRoundState, blocksCome)
 }
 
 func (f *follower) stopComet() error {

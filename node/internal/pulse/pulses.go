@@ -76,6 +76,8 @@ type Life struct {
 	Until time.Time
 	// Promised is set if another should have come by then, by a way that no stranger can close.
 	Promised bool
+	// Height is the first block that it had not executed by then. It is 0 unless its pulses are steady.
+	Height int64
 }
 
 // Life never waits for more than one signature's check.
@@ -86,7 +88,7 @@ func (p *Pulses) Life(address cmttypes.Address) Life {
 	case v == nil || v.heard.IsZero():
 		return Life{}
 	case v.last.Steady:
-		return Life{v.heard.Add(max(leastSilence, 2*v.gap)), !v.last.ByStranger}
+		return Life{v.heard.Add(max(leastSilence, 2*v.gap)), !v.last.ByStranger, v.last.Height}
 	default:
 		return Life{Until: v.heard.Add(2 * lateBeat)}
 	}

@@ -20,7 +20,7 @@ const (
 	present presence = iota
 	// doubtful has missed one height, or has just joined the set, or its pulse has stopped since its last vote was due.
 	doubtful
-	// absent has missed two heights, or a round since it joined. An offender counts as absent too.
+	// absent has missed two heights, or a round since it joined. An offender counts as absent too, and so does a proposer that is far behind.
 	absent
 	// silent has broken its promise of a pulse, and has missed a vote or never cast one.
 	silent
@@ -38,7 +38,9 @@ func (r *Rounds) Saw(vote *cmttypes.Vote) {
 	if voter := string(vote.ValidatorAddress); vote.Height >= r.votes[voter].height {
 		r.votes[voter] = lastVote{vote.Height, time.Now()}
 	}
-	wait.Ring(r.news)
+	if vote.BlockID.IsZero() || vote.Height < r.height { // a timely vote for a block shortens no wait
+		wait.Ring(r.news)
+	}
 }
 
 func (r *Rounds) forgetVotes() {

@@ -1,4 +1,4 @@
-// Package rounds times CometBFT's consensus. It waits for no proposer that is dead, and for no round that is lost. It waits longer
+// Package rounds times CometBFT's consensus. It waits for no proposer that is dead or far behind, and for no round that is lost. It waits longer
 // while the node is slow, and pauses less while the chain is busy. Any timing is safe: only how soon a block comes rests on this.
 // See journal/never-wait-for-the-dead.md.
 package rounds
@@ -22,6 +22,8 @@ type Rounds struct {
 	Demand func() float64
 	// Waiting, if set, counts the transactions in the mempool. It is used only without Demand.
 	Waiting func() int
+	// Vouched returns the last block that a quorum has executed, as far as the node knows.
+	Vouched func() int64
 	// Own is shown each of the node's own messages, before consensus takes it in.
 	Own func(*consensusproto.Message)
 
@@ -38,13 +40,14 @@ type Rounds struct {
 	height int64
 	votes  map[string]lastVote // by address
 	pace   pace
+	ready  quorumReady
 	// commits is how long the node took to save and execute each of its last blocks.
 	commits [4]time.Duration
 }
 
 func newRounds(self cmttypes.Address, timers *cmtconfig.ConsensusConfig, blocks wholeBlocks, pulses func(cmttypes.Address) pulse.Life) *Rounds {
 	return &Rounds{
-		Own:  func(*consensusproto.Message) {},
+		Own: func(*consensusproto.Message) {}, Vouched: func() int64 { return 0 },
 		self: self, timers: timers, blocks: blocks, pulses: pulses, offenders: newOffenders(blocks), news: make(chan struct{}, 1),
 		votes: map[string]lastVote{}, pace: pace{usual: timers.TimeoutCommit, reserve: fullReserve},
 	}

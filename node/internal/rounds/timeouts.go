@@ -34,11 +34,17 @@ func (r *Rounds) end(w waiting, state *comet.RoundState) ending {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	is, until := r.presence(proposer, state)
-	if state.Proposal != nil && !r.offenders.has(proposer) {
+	due, at := r.pace.due(state.CommitTime, usual, demand), w.began.Add(w.Duration)
+	pulsing := !until.IsZero()
+	switch outrun, again := r.outruns(state.Validators.GetProposer(), state, due); {
+	case state.Proposal != nil && !r.offenders.has(proposer):
 		is = present
+	case outrun:
+		is = max(is, absent)
+	case !again.IsZero():
+		until = earlier(again, until)
 	}
 	lost := (w.Round < firstRounds || is != present) && r.isLost(state)
-	due, at := r.pace.due(state.CommitTime, usual, demand), w.began.Add(w.Duration)
 	if r.Demand != nil { // which may grow meanwhile
 		due = earlier(due, time.Now().Add(r.pace.least()/4))
 	}
@@ -57,7 +63,7 @@ func (r *Rounds) end(w waiting, state *comet.RoundState) ending {
 	case w.Step == comet.RoundStepNewHeight: // it need not hurry, since it prevotes as soon as it has a block
 		at = earlier(at, until)
 	case w.Step == comet.RoundStepPropose:
-		at = earlier(r.patience(w, state, is, !until.IsZero(), due), until)
+		at = earlier(r.patience(w, state, is, pulsing, due), until)
 	}
 	if w.Step == comet.RoundStepPrecommitWait && due.After(at) && bytes.Equal(state.Validators.CopyIncrementProposerPriority(1).GetProposer().Address, r.self) {
 		at = due // what is left of the pause
