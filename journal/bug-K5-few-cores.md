@@ -53,7 +53,7 @@ It held those calls for 20 to 60 s, until their clients gave up. The payment tha
 - If it was admitted and committed, its code 0 waited until this node had executed that block.
 - If a proposer had dropped it, it was not offered again, since a node that is behind reminded its peers of nothing.
 
-**Fix.** A node *lags* if it is behind though it has just committed a block, or executes one while a later one is proven. It then refuses new broadcasts at once, until it has caught up.
+**Fix.** A node *lags* if signatures prove it behind, though it is executing a block or has just committed one. The first version asked for no proof, and so took a partition just after a late block for a lag. It then refuses new broadcasts at once.
 If that takes over 8 s, every call that waits is answered `catching up`, on a fast node too. It goes on offering peers what its own clients sent. A node that gets no blocks holds calls as before.
 
 | Also weighed | Why not |

@@ -127,7 +127,7 @@ func (f *Front) open(mode Mode) error {
 	switch {
 	case f.stopping.Load():
 		return errStopping
-	case waitsLong && f.OutwaitsPartition && f.lag.keptUp.Load():
+	case waitsLong && f.OutwaitsPartition && f.lag.caughtUp.Load() && !f.lag.lagging.Load():
 		return nil
 	}
 	return f.behind()

@@ -13,8 +13,8 @@ const longestLag = LongestWait
 // ever later to execute, and their checks for the application, which those keep busy. See journal/bug-K5-few-cores.md.
 type lag struct {
 	lags func() bool
-	// keptUp is set once the node has been near the tip, until it lags.
-	keptUp atomic.Bool
+	// caughtUp is set once the node has been near the tip, and lagging while it lags.
+	caughtUp, lagging atomic.Bool
 	// holding ends the waits of the broadcasts that have begun.
 	holding atomic.Pointer[context.Context]
 
@@ -24,13 +24,13 @@ type lag struct {
 }
 
 func (f *Front) watchLag() {
-	switch l := &f.lag; {
-	case f.behind() == nil:
-		l.keptUp.Store(true)
+	l, isNear := &f.lag, f.behind() == nil
+	switch l.lagging.Store(!isNear && l.lags()); {
+	case isNear:
+		l.caughtUp.Store(true)
 		l.since = time.Time{}
-	case !l.lags():
+	case !l.lagging.Load():
 	case l.since.IsZero():
-		l.keptUp.Store(false)
 		l.since = time.Now()
 	case time.Since(l.since) >= longestLag:
 		l.dismiss(f.parted)

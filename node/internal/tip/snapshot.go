@@ -61,10 +61,10 @@ func (s Snapshot) Require(standing Standing) error {
 // Stalled reports whether a third of the power says that the chain waits at the node's height. That bears no liar, so no answer may rest on it.
 func (s Snapshot) Stalled() bool { return s.Standing >= Following && s.View.SeemsStalled() }
 
-// Lags reports whether the node is behind though blocks reach it, as when it executes them more slowly than they are made.
+// Lags reports whether the node is proven behind though blocks reach it, as when it executes them more slowly than they are made.
 func (s Snapshot) Lags() bool {
-	getsBlocks := s.View.Now.Sub(s.Committed) < catchup.BlockSlack || s.View.Executing && s.View.Proven > s.Height+1
-	return s.Standing < Following && getsBlocks
+	getsBlocks := s.View.Executing || s.View.Now.Sub(s.Committed) < catchup.BlockSlack
+	return s.Standing < Following && s.View.Proven > s.Height+1 && getsBlocks
 }
 
 // Stuck reports whether the last block is not vouched for, though the next should long have come.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/node/internal/catchup"
 )
 
 // Tools take the height in that error for the chain's last, and ask there.
@@ -67,4 +68,16 @@ func TestTheStateBeforeABlockIsTheLatestForThreeSecondsUnlessOnlyTheNextCanVouch
 		_, err := s.Latest()
 		require.Equal(t, c.latest, err == nil, "%+v", c)
 	}
+}
+
+func TestANodeLagsOnlyIfItIsProvenBehindWhileBlocksCome(t *testing.T) {
+	now := time.Now()
+	lags := func(proven int64, sinceCommit time.Duration, executing bool) bool {
+		return Snapshot{Block: Block{Height: 10, Committed: now.Add(-sinceCommit)}, View: catchup.View{Now: now, Proven: proven, Executing: executing}}.Lags()
+	}
+	require.True(t, lags(20, time.Second, false))
+	require.True(t, lags(20, time.Minute, true))
+	require.False(t, lags(20, time.Minute, false), "it is cut off, and a server has told it")
+	require.False(t, lags(11, time.Second, false), "it has lost its peers just after a late block")
+	require.False(t, lags(11, time.Minute, true), "the whole chain is slow to execute a block")
 }
