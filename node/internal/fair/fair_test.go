@@ -149,3 +149,14 @@ func TestAnyNumberOfClientsHaveOneBudget(t *testing.T) {
 		time.Sleep(longestRest)
 	})
 }
+
+func BenchmarkAFullPoolRefuses(b *testing.B) {
+	const leases = 10_000
+	pool, proxy := NewPool(leases), ClientAt("127.0.0.1:1")
+	for range leases {
+		pool.Take(proxy, 1, nil)
+	}
+	for b.Loop() {
+		pool.Take(proxy, 1, nil)
+	}
+}

@@ -18,6 +18,9 @@ type stall struct {
 // one that is far away has a slow request. Neither has several that are stuck in the middle.
 var stalls = []stall{{lasting: 100 * time.Millisecond, leases: 3}, {lasting: time.Second, leases: 1, idleToo: true}}
 
+// calmLasts spares a pool that is full of busy leases a look at each of them for every newcomer. It is short beside any stall.
+const calmLasts = 5 * time.Millisecond
+
 // enough is how many leases a public client can win from others while the process is [Strained]. A crowd would otherwise keep it busy with displacing each other.
 const enough = 8
 
@@ -30,6 +33,8 @@ type Pool struct {
 	mu      sync.Mutex
 	used    int64
 	holders map[Client]holder
+	// calm is when a look at every lease last found none stalled, by whether that was only at the public's.
+	calm map[bool]time.Time
 }
 
 type holder struct {
@@ -55,7 +60,7 @@ type wait struct {
 
 // NewPool returns an empty pool.
 func NewPool(capacity int64) *Pool {
-	return &Pool{capacity: capacity, holders: map[Client]holder{}}
+	return &Pool{capacity: capacity, holders: map[Client]holder{}, calm: map[bool]time.Time{}}
 }
 
 // Take returns nil if there is no room that the client has a claim to. If the lease is later
@@ -103,12 +108,15 @@ func (r *Pool) leastEntitled(newcomer *Lease) *Lease {
 	if givesWay {
 		rivals = public
 	}
-	for _, among := range [][]holder{public, rivals} { // on a slow node any busy client seems to stall
-		for _, kind := range stalls {
-			if loser := mostStalled(among, kind, newcomer.taken); loser != nil {
-				return loser
+	if newcomer.taken.Sub(r.calm[givesWay]) >= calmLasts {
+		for _, among := range [][]holder{public, rivals} { // on a slow node any busy client seems to stall
+			for _, kind := range stalls {
+				if loser := mostStalled(among, kind, newcomer.taken); loser != nil {
+					return loser
+				}
 			}
 		}
+		r.calm[givesWay] = newcomer.taken
 	}
 	return greediest(rivals, own.size+newcomer.size)
 }
