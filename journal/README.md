@@ -371,6 +371,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 - [H8. Three checks that failed a correct product on a starved host](bug-H8-three-checks-on-a-starved-host.md)
 - [Checking a state that is too large to replay](a-sample-of-the-state.md)
 - [Headroom: the timings after the pipeline and the door](headroom.md)
+- [The standard node: checks by precedent](checks-by-precedent.md)
 - [V190. A node that has just caught up says `no room` under a light load](bug-V190-no-room-after-catching-up.md)
 - [V179. A large block's lookups starved the node](bug-V179-a-blocks-lookups.md)
 

@@ -59,7 +59,7 @@ In a fifth run, which was watched, the slump came as the host withheld 40% and e
 
 It sits at the edge of its capacity, with one core busy under the application's lock. In its best run a block came each second, and took 775 ms to execute and save, 130 for the votes, and about 90 to propose.
 In a profile of two overloaded validators, a payment had the lock for about 230 µs in its block, 105 in its check, and 60 in rechecks. Two thirds of the rechecks were in the proposal, on every block's path.
-All but a tenth of a check is the application's own ante handler. None of these ways to run that less was built:
+All but a tenth of a check is the application's own ante handler. None of these ways to run that less was built, and [a later design](checks-by-precedent.md) made it cheaper instead:
 
 | Design | By arithmetic | Why not |
 |---|---|---|

@@ -25,10 +25,15 @@ type AroundStock interface{ Stock() sdk.AnteHandler }
 // The handler makes every check that it did, and still chooses the key and the bytes that must be signed. Only the arithmetic is spared,
 // so the application's authors need vouch for nothing. See journal/signatures-once.md.
 func VerifyOnce(handler sdk.AnteHandler) bool {
+	return cosmos.WrapSigners(Within(handler), func(own ante.AccountKeeper) ante.AccountKeeper { return quickKeeper{own} })
+}
+
+// Within returns the SDK's handler if an application's is one of ours around that, and otherwise the application's.
+func Within(handler sdk.AnteHandler) sdk.AnteHandler {
 	if around, ok := wired.LabelOf(handler).(AroundStock); ok {
-		handler = around.Stock()
+		return around.Stock()
 	}
-	return cosmos.WrapSigners(handler, func(own ante.AccountKeeper) ante.AccountKeeper { return quickKeeper{own} })
+	return handler
 }
 
 type quickKeeper struct{ ante.AccountKeeper }
