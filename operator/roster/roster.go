@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -19,6 +20,7 @@ import (
 	"example.org/changeover/internal/listing"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/textfile"
+	"example.org/changeover/internal/topology"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -170,6 +172,26 @@ func (r Roster) Peers() (peers []string) {
 		}
 	}
 	return peers
+}
+
+// PeersFor are the addresses that one validator should list. Each of those lists it too, if it goes by the same roster.
+func (r Roster) PeersFor(name string) (peers []string, _ error) {
+	self := slices.IndexFunc(r, func(m Member) bool { return seen(m.Name) == seen(name) })
+	if self < 0 {
+		return nil, fmt.Errorf("no listing has the name %q", name)
+	}
+	reachable := slices.DeleteFunc(slices.Clone(r), func(m Member) bool { return m.Peer == "" })
+	if r[self].Peer == "" { // nobody can list it, so it takes no place in the others' topology
+		reachable = append(reachable, r[self])
+	}
+	validators := make([]topology.Validator, len(reachable))
+	for i, m := range reachable {
+		validators[i] = topology.Validator{Name: m.Name + m.Key.String(), Power: m.Power}
+	}
+	for _, peer := range topology.Peers(validators)[slices.Index(reachable, r[self])] {
+		peers = append(peers, reachable[peer].Peer)
+	}
+	return peers, nil
 }
 
 // Print shows where each listing came from, which is all that says whose it is.

@@ -78,7 +78,7 @@ func (l *Layout) connectCrews(reigns []int) {
 			continue
 		}
 		nodes := fronts(l.Crew(reign))
-		l.mesh(nodes)
+		mesh(nodes)
 		for _, founders := range earlier {
 			bridge(nodes, founders)
 		}

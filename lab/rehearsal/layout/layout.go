@@ -134,7 +134,7 @@ func (l *Layout) addStockChain(id, denom string, role Role, prefix string, power
 	for i, power := range powers {
 		l.addNode(&chain, &Process{Name: name(prefix, i), Role: role, Index: i, Power: power, GenesisPower: power})
 	}
-	l.mesh(chain.Nodes)
+	mesh(chain.Nodes)
 	l.addGateway(&chain)
 	return chain
 }

@@ -3,13 +3,12 @@ package layout
 import (
 	"math/rand/v2"
 	"slices"
+
+	"example.org/changeover/internal/topology"
 )
 
-const (
-	// fullMesh is the largest group whose members are all peers of each other.
-	fullMesh = 9
-	rings    = 3
-)
+// fullMesh is the largest whose members are all peers of each other.
+const fullMesh = 9
 
 // connect makes two nodes peers. Each dials the other, so that whichever
 // comes back after a fault need not wait to be called.
@@ -19,36 +18,15 @@ func connect(a, b *Process) {
 	}
 }
 
-// mesh joins a group. A node's traffic grows with its peers, so in a large
-// group it has six: its neighbours on three rings. The first is in order of
-// power, so that the loss of any range of ranks leaves the rest joined. The others
-// are drawn, which makes the graph about as narrow as any with six.
-func (l *Layout) mesh(nodes []*Process) {
-	if len(nodes) <= fullMesh {
-		for i, node := range nodes {
-			for _, other := range nodes[i+1:] {
-				connect(node, other)
-			}
-		}
-		return
+// mesh joins a group as `changeover peers --for` does. A sentry ranks by its validator's power.
+func mesh(nodes []*Process) {
+	validators := make([]topology.Validator, len(nodes))
+	for i, node := range nodes {
+		validators[i] = topology.Validator{Name: node.Name, Power: node.Principal().Power}
 	}
-	draws, ring := l.Draws("peers/"+nodes[0].Name), slices.Clone(nodes)
-	next := func(i int) *Process { return ring[(i+1)%len(ring)] }
-	repeatsAnEdge := func() bool {
-		for i, node := range ring {
-			if slices.Contains(node.Peers, next(i)) {
-				return true
-			}
-		}
-		return false
-	}
-	for range rings {
-		const tries = 10_000 // about one order in sixty repeats none
-		for try := 0; try < tries && repeatsAnEdge(); try++ {
-			shuffle(draws, ring)
-		}
-		for i, node := range ring {
-			connect(node, next(i))
+	for i, peers := range topology.Peers(validators) {
+		for _, peer := range slices.Sorted(slices.Values(peers)) {
+			connect(nodes[i], nodes[peer])
 		}
 	}
 }

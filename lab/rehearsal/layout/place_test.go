@@ -57,9 +57,14 @@ func TestAShareThatDoesNotFitIsRefused(t *testing.T) {
 func TestPeersAreFewAndNear(t *testing.T) {
 	l := lay(t, large, local)
 	for _, nodes := range [][]*Process{l.Chain.Nodes, l.Role(OldNode), l.Role(NewNode), l.Hub.Nodes} {
+		var peers int
 		for _, node := range nodes {
-			require.GreaterOrEqual(t, len(node.Peers), 6)
-			require.LessOrEqual(t, len(node.Peers), 9)
+			peers += len(node.Peers)
+		}
+		require.LessOrEqual(t, peers, 10*len(nodes))
+		for _, node := range nodes {
+			require.GreaterOrEqual(t, len(node.Peers), 4)
+			require.LessOrEqual(t, len(node.Peers), 22)
 			hops := map[*Process]int{node: 0}
 			for queue := []*Process{node}; len(queue) > 0; queue = queue[1:] {
 				for _, peer := range queue[0].Peers {

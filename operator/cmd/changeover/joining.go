@@ -54,11 +54,19 @@ every one of them has it.`,
 func peersCommand() *cobra.Command {
 	var where networkFlags
 	var optedIn bool
+	var validator string
 	cmd := &cobra.Command{
-		Use:     "peers (ROSTER | --opted-in)",
-		Short:   "Print the peer addresses that validators have given in their listings",
-		Long:    "Print the peer addresses in a roster's listings, as join's --peers and persistent_peers take them.\n\n" + rosterHelp,
-		Example: `  changeover peers https://larkspur.example/roster.txt --node https://rpc.larkspur.example`,
+		Use:   "peers (ROSTER | --opted-in)",
+		Short: "Print the peer addresses that validators have given in their listings",
+		Long: `Print the peer addresses in a roster's listings, as join's --peers and persistent_peers take them.
+
+With --for, print only those that one validator should list: up to nine validators all list each other, and in a
+larger set most list about six and the nine largest up to 19,
+so that those are one hop apart. Votes are relayed fastest between nodes that list each other, so
+run it again if the roster changes.
+
+` + rosterHelp,
+		Example: `  changeover peers https://larkspur.example/roster.txt --for alder --node https://rpc.larkspur.example`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			if optedIn {
 				return cobra.NoArgs(cmd, args)
@@ -79,11 +87,18 @@ func peersCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), strings.Join(published.Peers(), ","))
+			peers := published.Peers()
+			if cmd.Flags().Changed("for") {
+				if peers, err = published.PeersFor(validator); err != nil {
+					return cmdline.BadInput(fmt.Errorf("--for: %w: give the name in your own listing, or leave the flag out", err))
+				}
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), strings.Join(peers, ","))
 			return err
 		},
 	}
 	where.addTo(cmd)
+	cmd.Flags().StringVar(&validator, "for", "", "print only the peers of the validator whose listing has this `NAME`")
 	cmd.Flags().BoolVar(&optedIn, "opted-in", false, "take the listings with which a followed chain's validators have opted in")
 	return cmd
 }
@@ -100,7 +115,9 @@ func readOptIns(ctx context.Context, network gather.Network) (published roster.R
 	}
 	for _, optIn := range plans[len(plans)-1].OptIns {
 		if optIn.Listing.Validate() == nil && optIn.Listing.Verify() == nil {
-			published = append(published, roster.Member{Listing: &listing.Listing{Peer: optIn.Listing.Peer}})
+			published = append(published, roster.Member{
+				Power: optIn.ProviderPower, Listing: &listing.Listing{Name: optIn.Listing.Name, Key: optIn.Listing.PubKey, Peer: optIn.Listing.Peer},
+			})
 		}
 	}
 	return published, nil
