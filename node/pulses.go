@@ -16,6 +16,11 @@ func (f *follower) keepPulses(ctx context.Context) {
 	})
 }
 
+func (f *follower) isMinor() bool {
+	state, err := f.env.StateStore.Load()
+	return err == nil && !state.IsEmpty() && pulse.IsMinor(f.env.PubKey.Address(), state.NextValidators)
+}
+
 // armedSet lets the new validators be heard before CometBFT knows of them, so that one that dies just before its first turn is missed.
 func (f *follower) armedSet() *cmttypes.ValidatorSet {
 	var members []*cmttypes.Validator

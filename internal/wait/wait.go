@@ -20,6 +20,14 @@ func For(ctx context.Context, d time.Duration) error {
 // Sleep is [For] for a loop that only asks whether to go on.
 func Sleep(ctx context.Context, d time.Duration) bool { return For(ctx, d) == nil }
 
+// UntilBeat is the time to the next multiple of a period. Loops that go by it wake together, and waking a process costs more than most of them do.
+func UntilBeat(period time.Duration) time.Duration {
+	return period - time.Duration(time.Now().UnixNano())%period
+}
+
+// Beat is [Sleep] until the next multiple of a period, for a loop that polls. It may return at once.
+func Beat(ctx context.Context, period time.Duration) bool { return Sleep(ctx, UntilBeat(period)) }
+
 // Ring wakes whoever waits on a channel with room for one token, now or when it next looks. It never blocks.
 func Ring(bell chan<- struct{}) {
 	select {

@@ -47,10 +47,10 @@ func (k *filler) run(ctx context.Context) {
 	k.began = time.Now()
 	for ctx.Err() == nil {
 		advanced, err := k.step(ctx)
-		pause := idlePause
+		pause := wait.UntilBeat(idlePause)
 		if err != nil && ctx.Err() == nil {
 			k.logger.Error("Cannot keep the archive; will try again", "err", err)
-			pause *= 10
+			pause = 10 * idlePause
 		} else if advanced {
 			continue
 		}

@@ -85,8 +85,6 @@ func (c Consensus) awaitDecision(ctx context.Context, commit *cmttypes.ExtendedC
 
 // Feed lasts until ctx ends. nextCommit returns what is closed at the node's next.
 func (r *Reactor) Feed(ctx context.Context, view func() View, nextCommit func() <-chan struct{}, to Consensus) {
-	rounds := time.NewTicker(round)
-	defer rounds.Stop()
 	for {
 		committed := nextCommit()
 		if v := view(); !v.BlockSyncing {
@@ -100,7 +98,7 @@ func (r *Reactor) Feed(ctx context.Context, view func() View, nextCommit func() 
 			return
 		case <-committed:
 		case <-r.feeder.arrived:
-		case <-rounds.C:
+		case <-time.After(wait.UntilBeat(round)):
 		}
 	}
 }

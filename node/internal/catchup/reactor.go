@@ -86,7 +86,7 @@ func (r *Reactor) Run(ctx context.Context, view func() View) {
 	var releasing sync.WaitGroup
 	defer releasing.Wait()
 	releasing.Go(func() { r.releaseEarlyBlocks(ctx) })
-	for rounds := 0; wait.Sleep(ctx, round); rounds++ {
+	for rounds := 0; wait.Beat(ctx, round); rounds++ {
 		v := view()
 		if rounds%int(time.Second/round) == 0 {
 			r.seatValidators()

@@ -105,6 +105,12 @@ func (v View) behind() bool { return v.Proven > v.Height+1 }
 // needsNoWitness reports whether the node can tell a delay from a slow clock by itself: by the kernel's word, or by a round trip to the validators.
 func (v View) needsNoWitness() bool { return v.Synchronised || isNear(v.ThirdMeasured, v.Now) }
 
+// TellsTimeAlone reports whether the node needs no witness, and finds that blocks come in time by its own clock.
+func (v View) TellsTimeAlone() bool {
+	inTime := v.Lead.Abs() < inStep && v.SteadilyLate == 0 && v.blockAge() < -askAhead
+	return inTime && v.needsNoWitness()
+}
+
 // outdated needs no clock but the node's steady one.
 func (v View) outdated() bool {
 	return !v.LackingSince.IsZero() && v.Now.Sub(v.LackingSince) > BlockSlack

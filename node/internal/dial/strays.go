@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
+
+	"example.org/changeover/internal/wait"
 )
 
 // StraysName is what a switch calls the reactor that [Strays] returns.
@@ -32,7 +34,7 @@ func (s *strays) AddPeer(peer p2p.Peer) {
 			select {
 			case <-peer.Quit():
 				return
-			case <-time.After(interval):
+			case <-time.After(wait.UntilBeat(interval)):
 			}
 			if s.Switch.Peers().Get(peer.ID()) != peer {
 				s.Switch.StopPeerForError(peer, errStray)

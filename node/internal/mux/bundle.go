@@ -145,17 +145,21 @@ func greeted(by p2p.Peer, handled []byte) {
 	}
 }
 
+// unbundle keeps the order of each protocol's messages.
 func (m *Mux) unbundle(from p2p.Peer, bundle []byte) error {
+	messages := map[ID][][]byte{}
 	for count := 0; len(bundle) > 0; count++ {
 		size, read := binary.Uvarint(bundle)
 		if count == maxBundled || read <= 0 || size == 0 || size > uint64(len(bundle)-read) || ID(bundle[read]) == bundles {
 			return errBadBundle
 		}
-		end := read + int(size)
-		if err := m.handle(from, Urgent, bundle[read:end]); err != nil {
+		id, end := ID(bundle[read]), read+int(size)
+		messages[id], bundle = append(messages[id], bundle[read+1:end]), bundle[end:]
+	}
+	for id, encoded := range messages {
+		if err := m.handle(from, Urgent, id, encoded...); err != nil {
 			return err
 		}
-		bundle = bundle[end:]
 	}
 	return nil
 }

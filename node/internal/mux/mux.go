@@ -6,6 +6,7 @@ package mux
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
@@ -83,25 +84,33 @@ type Handler struct {
 	id       ID
 	lane     Lane
 	maxBytes int
-	receive  func(from p2p.Peer, encoded []byte) error
-	then     func()
-}
-
-// Then has a function called after whatever a peer sends in the handler's lane, and so after all of a bundle.
-func (h Handler) Then(then func()) Handler {
-	h.then = then
-	return h
+	receive  func(from p2p.Peer, encoded [][]byte) error
 }
 
 // Handler has receive called with each message. That must not wait, since the peer's votes come on the same goroutine.
 // If it returns an error, the peer is dropped.
 func (p Protocol[M]) Handler(receive func(from p2p.Peer, message M) error) Handler {
-	return Handler{id: p.ID, lane: p.Lane, maxBytes: p.MaxBytes, receive: func(from p2p.Peer, encoded []byte) error {
-		message := p.New()
-		if err := proto.Unmarshal(encoded, message); err != nil {
-			return err
+	return p.BundleHandler(func(from p2p.Peer, messages []M) error {
+		for _, message := range messages {
+			if err := receive(from, message); err != nil {
+				return err
+			}
 		}
-		return receive(from, message)
+		return nil
+	})
+}
+
+// BundleHandler is [Protocol.Handler] for one that takes all that came together.
+func (p Protocol[M]) BundleHandler(receive func(from p2p.Peer, messages []M) error) Handler {
+	return Handler{id: p.ID, lane: p.Lane, maxBytes: p.MaxBytes, receive: func(from p2p.Peer, encoded [][]byte) error {
+		messages := make([]M, len(encoded))
+		for i := range messages {
+			messages[i] = p.New()
+			if err := proto.Unmarshal(encoded[i], messages[i]); err != nil {
+				return err
+			}
+		}
+		return receive(from, messages)
 	}}
 }
 
@@ -109,7 +118,6 @@ func (p Protocol[M]) Handler(receive func(from p2p.Peer, message M) error) Handl
 type Mux struct {
 	p2p.BaseReactor
 	handlers map[ID]Handler
-	closing  []Handler // those with a then
 }
 
 // New takes every handler, before the reactor is added to a switch.
@@ -119,9 +127,7 @@ func New(handlers ...Handler) *Mux {
 		if _, taken := m.handlers[h.id]; taken || h.maxBytes > h.lane.maxBytes() {
 			panic(fmt.Sprintf("protocol %d is handled twice, or its messages are too large for its lane", h.id))
 		}
-		if m.handlers[h.id] = h; h.then != nil {
-			m.closing = append(m.closing, h)
-		}
+		m.handlers[h.id] = h
 	}
 	m.BaseReactor = *p2p.NewBaseReactor("Mux", m)
 	return m
@@ -158,11 +164,6 @@ func (m *Mux) Receive(e p2p.Envelope) {
 	if err := m.dispatch(e); err != nil {
 		m.Switch.StopPeerForError(e.Src, err)
 	}
-	for _, h := range m.closing {
-		if h.lane == Lane(e.ChannelID) {
-			h.then()
-		}
-	}
 }
 
 func (m *Mux) dispatch(e p2p.Envelope) error {
@@ -173,19 +174,18 @@ func (m *Mux) dispatch(e p2p.Envelope) error {
 	if ID(framed.Value[0]) == bundles && Lane(e.ChannelID) == Urgent {
 		return m.unbundle(e.Src, framed.Value[1:])
 	}
-	return m.handle(e.Src, Lane(e.ChannelID), framed.Value)
+	return m.handle(e.Src, Lane(e.ChannelID), ID(framed.Value[0]), framed.Value[1:])
 }
 
-func (m *Mux) handle(from p2p.Peer, lane Lane, message []byte) error {
-	id, encoded := ID(message[0]), message[1:]
+func (m *Mux) handle(from p2p.Peer, lane Lane, id ID, encoded ...[]byte) error {
 	h, handled := m.handlers[id]
 	switch {
 	case id == greetings:
-		greeted(from, encoded)
+		greeted(from, encoded[0])
 		return nil
 	case !handled:
 		return nil
-	case lane != h.lane || len(encoded) > h.maxBytes:
+	case lane != h.lane || slices.ContainsFunc(encoded, func(message []byte) bool { return len(message) > h.maxBytes }):
 		return fmt.Errorf("a message of protocol %d is in the wrong lane, or too large", id)
 	}
 	return h.receive(from, encoded)

@@ -12,11 +12,19 @@ import (
 var protocol = mux.Protocol[*Pulse]{ID: mux.Pulses, Lane: mux.Urgent, MaxBytes: 1024, New: func() *Pulse { return new(Pulse) }}
 
 // Handler takes peers' pulses.
-func (p *Pulses) Handler() mux.Handler { return protocol.Handler(p.receive) }
+func (p *Pulses) Handler() mux.Handler { return protocol.BundleHandler(p.receive) }
 
-func (p *Pulses) receive(from p2p.Peer, m *Pulse) error {
-	m.ByStranger = m.ByStranger || !p.listed(from.ID())
-	return p.spread(m, from)
+func (p *Pulses) receive(from p2p.Peer, pulses []*Pulse) error {
+	if p.listed(from.ID()) {
+		p.learn(pulses)
+	}
+	for _, m := range pulses {
+		m.ByStranger = m.ByStranger || !p.listed(from.ID())
+		if err := p.spread(m, from); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // spread sends news to every other listed peer, so one that withholds it changes nothing while there is any other way.

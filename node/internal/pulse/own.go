@@ -12,6 +12,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/topology"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/mux"
 	"example.org/changeover/node/internal/tip"
@@ -92,6 +93,13 @@ func (p *Pulses) Run(ctx context.Context, n Node) {
 	}
 }
 
+// IsMinor reports whether a validator of a large set is neither needed for a quorum of the largest, nor on the way between others, nor soon to propose.
+func IsMinor(self cmttypes.Address, set *cmttypes.ValidatorSet) bool {
+	n := Node{Self: self}
+	rank, _ := set.GetByAddress(self)
+	return rank >= topology.Backbone && n.isInReserve(set) && !n.proposesSoon(set)
+}
+
 func (n Node) proposesSoon(set *cmttypes.ValidatorSet) bool {
 	if !set.HasAddress(n.Self) {
 		return false
@@ -145,7 +153,7 @@ func (p *Pulses) beat(ctx context.Context, n Node, own *atomic.Pointer[role], se
 				}
 				promised, sent = now.soonDue, time.Now()
 			}
-			if !wait.Sleep(ctx, beat-time.Duration(time.Now().UnixNano())%beat) { // all beat together, so that their pulses share messages
+			if !wait.Beat(ctx, beat) { // all beat together, so that their pulses share messages
 				return
 			}
 		}

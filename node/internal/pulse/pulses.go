@@ -19,6 +19,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/time/rate"
 
+	"example.org/changeover/internal/verified"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -41,7 +42,8 @@ type Pulses struct {
 	peers   func() []p2p.Peer
 	listed  func(p2p.ID) bool
 	// patience is the duration for which a pulse waits for others to travel with.
-	patience atomic.Int64
+	patience   atomic.Int64
+	signatures verified.Signatures
 
 	mu         sync.Mutex
 	height     int64 // of the node's next block
@@ -67,7 +69,7 @@ func nameOf(address cmttypes.Address) string { return string(crypto.AddressHash(
 
 // New knows no validators until [Pulses.Run].
 func New(chainID string, peers func() []p2p.Peer, listed func(p2p.ID) bool) *Pulses {
-	return &Pulses{chainID: chainID, peers: peers, listed: listed, heights: map[int64]*height{}}
+	return &Pulses{chainID: chainID, peers: peers, listed: listed, signatures: verified.NewSignatures(), heights: map[int64]*height{}}
 }
 
 // Life is what a validator's pulses say of it. The zero value says nothing.
@@ -80,7 +82,7 @@ type Life struct {
 	Height int64
 }
 
-// Life never waits for more than one signature's check.
+// Life never waits for more than one bundle's check.
 func (p *Pulses) Life(address cmttypes.Address) Life {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -136,19 +138,40 @@ func (m *Pulse) text(chainID string) []byte {
 		chainID, m.Validator, m.Time, m.Height, m.Steady, m.Undecided)
 }
 
+// learn verifies together those that will be news, which costs half as much.
+func (p *Pulses) learn(pulses []*Pulse) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var claims []verified.Signed
+	for _, m := range pulses {
+		if v := p.heeded(m, time.Now()); v != nil && m.Grant == nil && m.replaces(&v.last) {
+			claims = append(claims, verified.Signed{Key: v.key, Text: m.text(p.chainID), Signature: m.Signature})
+		}
+	}
+	p.signatures.Learn(claims)
+}
+
+// heeded returns a pulse's validator, or nil if the pulse is of no use.
+func (p *Pulses) heeded(m *Pulse, now time.Time) *validator {
+	v := p.validators[string(m.Validator)]
+	if v == nil || m.Height < p.height-maxLag || now.Sub(time.Unix(0, m.Time)).Abs() > maxSkew || v.unheeded && !m.Undecided {
+		return nil
+	}
+	return v
+}
+
 // take returns what to pass on, or nil if a pulse is no news. It returns an error for a forgery, which no honest node passes on.
 func (p *Pulses) take(m *Pulse) (news *Pulse, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	v, now := p.validators[string(m.Validator)], time.Now()
-	switch {
-	case v == nil || m.Height < p.height-maxLag || now.Sub(time.Unix(0, m.Time)).Abs() > maxSkew:
-	case v.unheeded && !m.Undecided:
+	now := time.Now()
+	switch v := p.heeded(m, now); {
+	case v == nil:
 	case v.last.ByStranger && !m.ByStranger && bytes.Equal(m.Signature, v.last.Signature):
 		v.last.ByStranger = false
 		news = new(v.last)
 	case m.replaces(&v.last) && v.limit.TokensAt(now) >= 1:
-		if err := v.verify(p.chainID, m); err != nil {
+		if err := v.verify(p.chainID, p.signatures.Key(v.key), m); err != nil {
 			return nil, err
 		}
 		if v.limit.AllowN(now, 1); v.last.Steady {
@@ -172,8 +195,8 @@ func (m *Pulse) replaces(last *Pulse) bool {
 }
 
 // verify checks a grant only the first time.
-func (v *validator) verify(chainID string, m *Pulse) error {
-	key, signed := v.key, changeover.Attestation{Signature: m.Signature, Grant: m.Grant}
+func (v *validator) verify(chainID string, key crypto.PubKey, m *Pulse) error {
+	signed := changeover.Attestation{Signature: m.Signature, Grant: m.Grant}
 	if known := v.last.Grant; known != nil && m.Grant != nil && known.Height == m.Grant.Height && bytes.Equal(known.Key, m.Grant.Key) {
 		key, signed.Grant, m.Grant = ed25519.PubKey(known.Key), nil, known
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
+
+	signatures "example.org/changeover/internal/verified"
 )
 
 // A statement is a set of things that a validator says of itself in a quorum probe.
@@ -92,6 +94,20 @@ func (c call) notedSignBytes(chainID string) []byte {
 	return fmt.Appendf(c.signBytes(chainID), "noted %q\n", c.Noted)
 }
 
+// knownCalls lets a tick's calls be verified together. While a block is late, every validator makes one each second.
+var knownCalls = signatures.NewSignatures()
+
+func learnCalls(chainID string, offers map[address][]offer[call]) {
+	var claims []signatures.Signed
+	for _, offered := range offers {
+		c := offered[0].signed
+		if signer, err := c.Key.decode(); err == nil && c.Warrant == nil {
+			claims = append(claims, signatures.Signed{Key: signer, Text: c.signBytes(chainID), Signature: c.Signature})
+		}
+	}
+	knownCalls.Learn(claims)
+}
+
 func (c call) verify(chainID string) error {
 	signer, err := c.Key.decode()
 	if err == nil && c.Warrant != nil {
@@ -100,7 +116,7 @@ func (c call) verify(chainID string) error {
 	if err != nil {
 		return err
 	}
-	if !signer.VerifySignature(c.signBytes(chainID), c.Signature) || c.Noted != "" && !signer.VerifySignature(c.notedSignBytes(chainID), c.NotedSignature) {
+	if !knownCalls.Key(signer).VerifySignature(c.signBytes(chainID), c.Signature) || c.Noted != "" && !signer.VerifySignature(c.notedSignBytes(chainID), c.NotedSignature) {
 		return errors.New("wrong signature")
 	}
 	return nil

@@ -82,6 +82,7 @@ func (r probeTable) hear(chainID string, heard map[string]bulletin, wanted func(
 			}
 		}
 	}
+	learnCalls(chainID, offers)
 	for from, offered := range offers {
 		newest := func(a, b call) int {
 			return cmp.Or(b.authority().compare(a.authority()), cmp.Compare(b.Time, a.Time), cmp.Compare(b.Noted, a.Noted))

@@ -32,7 +32,7 @@ func (k *Keeper) watchForMismatch(ctx context.Context) {
 	var height int64
 	var state comet.State
 	var serversDue time.Time
-	for wait.Sleep(ctx, 100*time.Millisecond) {
+	for wait.Beat(ctx, 100*time.Millisecond) {
 		if now := k.Tip.Last().Height; now != height || k.Node.BlockStore().Height() > now {
 			height, serversDue = now, time.Now().Add(rpcTimeout)
 			continue

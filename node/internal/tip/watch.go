@@ -19,6 +19,8 @@ import (
 const (
 	pollInterval = time.Second
 	rpcTimeout   = 5 * time.Second
+	// idleServerInterval is for a node that needs neither proof nor the time. A whole set may name the same few servers, and each answer may be a commit.
+	idleServerInterval = 20 * time.Second
 	// silentSeconds is how long a peer may send not one byte, though it is asked
 	// something every second. CometBFT would keep such a connection for over a
 	// minute and a half, and meanwhile refuse the peer's new one as a duplicate.
@@ -55,9 +57,16 @@ func (t *Tip) Run(ctx context.Context) {
 // They also tell the time, which a node needs unless its own clock is synchronised.
 func (t *Tip) askServer(ctx context.Context, j *judge, i int, server *remote.Server) {
 	var last time.Time
-	for more := true; more; more = wait.Sleep(ctx, pollInterval/10) {
-		view, since := t.Now().View, time.Since(last)
-		if view.WantsProof() && since >= pollInterval || !view.BlockSyncing && since >= 2*pollInterval {
+	for more := true; more; more = wait.Beat(ctx, pollInterval/10) {
+		since := time.Since(last)
+		if since < pollInterval {
+			continue
+		}
+		view, routine := t.Now().View, 2*pollInterval
+		if view.TellsTimeAlone() {
+			routine = idleServerInterval
+		}
+		if view.WantsProof() || !view.BlockSyncing && since >= routine {
 			j.seekProof(ctx, server, view)
 			j.survey.note(i, view.Height)
 			last = time.Now()

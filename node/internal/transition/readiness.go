@@ -40,8 +40,8 @@ type Executed interface {
 type Mempool interface {
 	SubmitHeartbeat(tx []byte) error
 	Size() int
-	// Follow is shown what the chain says after each block.
-	Follow(types.QueryValidatorStatusResponse)
+	// StandBy is told after each block whether the node is a bystander.
+	StandBy(bool)
 	// Drained reports whether all that it held when it was first released has gone.
 	Drained(released bool) bool
 }
@@ -77,6 +77,8 @@ type Config struct {
 	Mempool  Mempool
 	Guard    Guard
 	Archive  Archive // nil if it is turned off
+	// IsMinor reports whether the node is a small validator of a large set, whose turn to propose is not near.
+	IsMinor func() bool
 	// Watch is shown each block by the application.
 	Watch *ready.Watch
 	// ClaimReady, if set and while it returns true, stands in for the node's own judgement. Only rehearsals set it.
@@ -116,8 +118,9 @@ func (r *Readiness) Armed() []types.Validator {
 
 func (r *Readiness) observe(now ready.Tip, status types.QueryValidatorStatusResponse) {
 	r.armed.Store(status.Armed)
-	r.cfg.Tip.StandBy(tip.IsBystander(status, types.AddressOf(r.cfg.Address)))
-	r.cfg.Mempool.Follow(status) // even on a node that is behind: it may find itself at the tip with no further block, in a stall
+	standsBy := tip.IsBystander(status, types.AddressOf(r.cfg.Address), r.cfg.IsMinor())
+	r.cfg.Tip.StandBy(standsBy)
+	r.cfg.Mempool.StandBy(standsBy) // even on a node that is behind: it may find itself at the tip with no further block, in a stall
 	if now.Following {
 		r.noteRelease(now.Height, status)
 	}

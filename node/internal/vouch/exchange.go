@@ -2,6 +2,7 @@ package vouch
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -79,26 +80,40 @@ func (w *Witness) gather(count *tally) {
 		return
 	}
 	w.sign(count)
-	for from, signatures := range w.takeInboxes(count) {
-		for _, signature := range signatures {
-			if err := count.add(signature); err != nil {
-				w.network.StopPeerForError(from, err)
-				break
-			}
+	offers, liars := w.takeInboxes(count), map[p2p.Peer]bool{}
+	slices.SortFunc(offers, func(a, b offer) int { return cmp.Compare(a.Index, b.Index) })
+	count.learn(offers)
+	for _, o := range offers {
+		if liars[o.from] {
+			continue
+		}
+		if err := count.add(o.Signature); err != nil {
+			w.network.StopPeerForError(o.from, err)
+			liars[o.from] = true
 		}
 	}
 }
 
-func (w *Witness) takeInboxes(count *tally) map[p2p.Peer][]Signature {
+// An offer is a signature as a peer sent it.
+type offer struct {
+	Signature
+	from p2p.Peer
+}
+
+func (w *Witness) takeInboxes(count *tally) (offers []offer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	taken := map[p2p.Peer][]Signature{}
 	for connection, l := range w.peers {
-		if p := l.at(count.height); len(p.inbox) > 0 && p.agrees(count) {
-			taken[connection], p.inbox, p.filled = p.inbox, nil, 0
+		if p := l.at(count.height); p.agrees(count) {
+			for _, signature := range p.inbox {
+				if !count.has.get(int(signature.Index)) {
+					offers = append(offers, offer{signature, connection})
+				}
+			}
+			p.inbox, p.filled = nil, 0
 		}
 	}
-	return taken
+	return offers
 }
 
 func (p *peer) agrees(count *tally) bool {

@@ -7,6 +7,7 @@ import (
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/verified"
 	"example.org/changeover/node/internal/threshold"
 	changeover "example.org/changeover/x/changeover/types"
 )
@@ -27,19 +28,38 @@ type tally struct {
 	signatures []Signature // by index
 	has        bits
 	power      int64
+	known      verified.Signatures
 }
 
 func newTally(chainID string, height int64, text []byte, validators *cmttypes.ValidatorSet) *tally {
 	outcome := sha256.Sum256(text)
 	return &tally{
 		chainID: chainID, height: height, text: text, outcome: outcome[:], validators: validators,
-		opened: time.Now(), signatures: make([]Signature, validators.Size()),
+		opened: time.Now(), signatures: make([]Signature, validators.Size()), known: verified.NewSignatures(),
 	}
 }
 
 // done is true with over two-thirds of the power, as a header needs, and so bears liars with under a third.
 // With less, validators whose binaries differ could each have their own outcome served, though the chain will keep only one.
 func (t *tally) done() bool { return threshold.Quorum(t.power, t.validators.TotalVotingPower()) }
+
+// learn verifies together as many as would complete the quorum. They are in the order of the set, so the largest validators' come first.
+func (t *tally) learn(offers []offer) {
+	var claims []verified.Signed
+	power, last := t.power, -1
+	for _, o := range offers {
+		index := int(o.Index)
+		if index >= len(t.signatures) || threshold.Quorum(power, t.validators.TotalVotingPower()) {
+			break
+		}
+		if validator := t.validators.Validators[index]; index != last && !t.has.get(index) {
+			if power, last = power+validator.VotingPower, index; o.Grant == nil {
+				claims = append(claims, verified.Signed{Key: validator.PubKey, Text: t.text, Signature: o.Signature.Signature})
+			}
+		}
+	}
+	t.known.Learn(claims)
+}
 
 // add verifies only what it still needs.
 func (t *tally) add(s Signature) error {
@@ -51,7 +71,7 @@ func (t *tally) add(s Signature) error {
 		return nil
 	}
 	validator := t.validators.Validators[index]
-	if err := (changeover.Attestation{Signature: s.Signature, Grant: s.Grant}).Verify(t.chainID, validator.PubKey, t.text); err != nil {
+	if err := (changeover.Attestation{Signature: s.Signature, Grant: s.Grant}).Verify(t.chainID, t.known.Key(validator.PubKey), t.text); err != nil {
 		return err
 	}
 	t.signatures[index], t.power = s, t.power+validator.VotingPower

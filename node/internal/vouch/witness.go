@@ -154,10 +154,13 @@ func (w *Witness) Run(ctx context.Context) {
 		case time.Now().Before(tellAt):
 			again = time.Until(tellAt)
 		default:
-			if w.tell(open); !slices.ContainsFunc(open, func(count *tally) bool { return !count.done() }) {
+			if w.tell(open); !slices.ContainsFunc(open, isShort) {
 				again = idle
 			}
 			tellAt = time.Now().Add(max(pause, 2*mux.Gathering(open[0].validators.Size(), w.tip.StandsBy())))
+		}
+		if i := slices.IndexFunc(counts.all(), isShort); i >= 0 { // so that the next are verified together
+			wait.Sleep(ctx, mux.Gathering(counts.all()[i].validators.Size(), false))
 		}
 		select {
 		case <-w.news:
@@ -167,6 +170,8 @@ func (w *Witness) Run(ctx context.Context) {
 		}
 	}
 }
+
+func isShort(count *tally) bool { return !count.done() }
 
 // tallies are those of the last decided block and of a proposal for the next. Either may be nil.
 // The first is still needed once the second has begun, since that proposal may never be decided.

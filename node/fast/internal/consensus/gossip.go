@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
+
+	"example.org/changeover/internal/wait"
 )
 
 // napTime is the longest that CometBFT's gossip is left asleep, in case something has changed unnoticed.
-const napTime = 250 * time.Millisecond
+const napTime = 200 * time.Millisecond
 
 // gossiping is a peer as CometBFT's gossip has it. That looks for something to send after every
 // peer_gossip_sleep_duration, on two goroutines for each peer, and each time first asks whether the peer runs.
@@ -63,7 +65,7 @@ func (a *activity) await(quit <-chan struct{}) {
 	select {
 	case <-next:
 	case <-quit:
-	case <-time.After(napTime - time.Duration(time.Now().UnixNano())%napTime): // all wake together
+	case <-time.After(wait.UntilBeat(napTime)):
 	}
 }
 

@@ -52,9 +52,10 @@ type heard struct {
 	certain    atomic.Bool            // they are no guess
 	params     cmttypes.ConsensusParams
 	// round is the last that consensus began. Nothing is kept of those after the next, since a validator can sign for any.
-	round  int32
-	votes  map[voteID]*vote
-	blocks map[int32]*block
+	round    int32
+	votes    map[voteID]*vote
+	blocks   map[int32]*block
+	prevotes map[int32]*prevotes
 	// early are the votes that came before consensus was at this height. It drops those, and would get them again a round trip later.
 	early []p2p.Envelope
 }
@@ -104,7 +105,7 @@ func (r *relay) learn(chain comet.State) {
 	for i, validators := range sets {
 		height := next + int64(i)
 		if h := r.heights[height]; h == nil || !slices.EqualFunc(h.validators.Validators, validators.Validators, sameSeat) {
-			r.heights[height] = &heard{validators: validators, votes: map[voteID]*vote{}, blocks: map[int32]*block{}}
+			r.heights[height] = &heard{validators: validators, votes: map[voteID]*vote{}, blocks: map[int32]*block{}, prevotes: map[int32]*prevotes{}}
 		}
 		r.heights[height].params = chain.ConsensusParams
 		if i < named {

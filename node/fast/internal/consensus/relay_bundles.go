@@ -50,7 +50,15 @@ func (p *peer) post(bundled p2p.Envelope) bool {
 
 // Handlers take the votes that come in bundles.
 func (r *Reactor) Handlers() []mux.Handler {
-	return []mux.Handler{bundledVotes.Handler(r.receiveBundled).Then(r.relay.hurry)}
+	return []mux.Handler{bundledVotes.BundleHandler(func(from p2p.Peer, votes []*gogotypes.BytesValue) error {
+		defer r.relay.hurry()
+		for _, vote := range votes {
+			if err := r.receiveBundled(from, vote); err != nil {
+				return err
+			}
+		}
+		return nil
+	})}
 }
 
 // receiveBundled treats a vote that the relay does not take as one that came by itself.
@@ -137,10 +145,7 @@ func (r *relay) keepChecking(quit <-chan struct{}, standsBy func() bool) {
 // check passes on those of the gathered votes that are signed, and returns the size of their set.
 // Consensus gets the others too, since the relay only guesses at the validators of later heights.
 func (r *relay) check() (validators int) {
-	r.mu.Lock()
-	votes := r.gathered
-	r.gathered = nil
-	r.mu.Unlock()
+	votes := r.takeGathered()
 	claims := make([]verified.Signed, len(votes))
 	for i, v := range votes {
 		claims[i] = verified.Signed{Key: v.validator().PubKey, Text: cmttypes.VoteSignBytes(r.chainID, v.message.Vote), Signature: v.Signature}

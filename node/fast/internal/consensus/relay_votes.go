@@ -96,7 +96,7 @@ func (r *relay) pass(v *vote, peers []*peer) (isNew bool) {
 	r.mu.Lock()
 	if isNew = v.at.votes[v.id()] == nil; isNew {
 		v.at.votes[v.id()], r.copies[string(v.encoded)], v.passed = v, v, true
-		if v.from != nil && v.Height > r.height {
+		if r.tally(v); v.from != nil && v.Height > r.height {
 			v.at.early = append(v.at.early, v.envelope())
 		}
 	}

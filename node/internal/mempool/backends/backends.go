@@ -30,7 +30,6 @@ import (
 	"example.org/changeover/node/internal/mempool/stock"
 	"example.org/changeover/node/internal/mempool/turns"
 	"example.org/changeover/node/internal/tip"
-	"example.org/changeover/x/changeover/types"
 )
 
 // Backend is either of them, as the whole node uses it.
@@ -48,8 +47,8 @@ type Backend interface {
 	// Run lasts from CometBFT's start until ctx ends.
 	Run(ctx context.Context)
 	SubmitHeartbeat(tx []byte) error
-	// Follow is told after each block what the chain says of this validator and its set.
-	Follow(types.QueryValidatorStatusResponse)
+	// StandBy is told after each block whether the node is a bystander.
+	StandBy(bool)
 	// HandOn gives peers what they may lack, before a clean stop.
 	HandOn()
 }
@@ -152,7 +151,7 @@ func connectPool(h *home.Home, chain *tip.Tip, config *cmtconfig.Config, p *pool
 			return nil, err
 		}
 		isFollowing := lately(func() bool { return chain.Now().Standing >= tip.Following })
-		return pool.Connect(p, state, env.PubKey.Address(), pool.Gossip{
+		return pool.Connect(p, state, pool.Gossip{
 			Interval: min(max(config.Consensus.TimeoutCommit/12, 2*time.Millisecond), 40*time.Millisecond),
 			Silent:   !config.Mempool.Broadcast,
 			Uniform:  uniform,

@@ -11,12 +11,9 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/handoff"
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/mempool"
-	"example.org/changeover/node/internal/tip"
-	"example.org/changeover/x/changeover/types"
 )
 
 // partingTimeout bounds how long a node that is stopping sends its peers what it holds.
@@ -27,12 +24,11 @@ type Backend struct {
 	*cmtmempool.NopMempool
 	pool   *Pool
 	gossip *Reactor
-	self   handoff.Address
 }
 
-// Connect starts a pool on the state that CometBFT has, for the node with a consensus address.
-func Connect(p *Pool, state comet.State, self cmttypes.Address, gossip Gossip) (*Backend, error) {
-	b := &Backend{pool: p, gossip: NewReactor(p, gossip), self: types.AddressOf(self)}
+// Connect starts a pool on the state that CometBFT has.
+func Connect(p *Pool, state comet.State, gossip Gossip) (*Backend, error) {
+	b := &Backend{pool: p, gossip: NewReactor(p, gossip)}
 	if state.LastBlockHeight == 0 {
 		return b, nil
 	}
@@ -78,10 +74,8 @@ func (b *Backend) SubmitHeartbeat(tx []byte) error {
 	return nil
 }
 
-// Follow is told after each block what the chain says of this validator and its set.
-func (b *Backend) Follow(status types.QueryValidatorStatusResponse) {
-	b.gossip.StandBy(tip.IsBystander(status, b.self))
-}
+// StandBy is told after each block whether the node is a bystander.
+func (b *Backend) StandBy(is bool) { b.gossip.StandBy(is) }
 
 // HandOn gives peers what this node's clients have left with it, before a clean stop.
 func (b *Backend) HandOn() {

@@ -14,7 +14,7 @@ const (
 	clientsLinger = 10 * time.Second
 )
 
-// StandBy says whether the node is waiting to become a validator, and is not needed yet. Unless it has clients, it is
+// StandBy says whether the node is a validator of which the next blocks have no need. Unless it has clients, it is
 // then a bystander: it needs every transaction, but none at once.
 // There may be twice as many of those as of validators, and each message costs far more than what is in it.
 func (r *Reactor) StandBy(awaited bool) {

@@ -221,5 +221,5 @@ func (b *Backend) Stepped(state *comet.RoundState) { b.app.throttle.Stepped(stat
 // SubmitHeartbeat waits in no line, and needs no room.
 func (b *Backend) SubmitHeartbeat(tx []byte) error { return b.reactor.Submit(tx) }
 
-// Follow has no use for what the chain says of this validator.
-func (*Backend) Follow(types.QueryValidatorStatusResponse) {}
+// StandBy changes nothing in CometBFT's gossip.
+func (*Backend) StandBy(bool) {}

@@ -84,7 +84,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 	server := &http.Server{Handler: serving.HTTP(handler), ReadTimeout: s.silence, IdleTimeout: s.silence, MaxHeaderBytes: 4 << 10, ConnContext: fair.WithConn}
 	go func() {
 		var y yield
-		for wait.Sleep(ctx, 200*time.Millisecond) {
+		for wait.Beat(ctx, 200*time.Millisecond) {
 			s.shelf.expire(time.Now())
 			s.setPace(&y)
 		}
