@@ -19,6 +19,8 @@ import (
 
 // API is put together before it serves, and does not change afterwards.
 type API struct {
+	lastStatus lastStatus
+
 	home *home.Home
 	tip  *tip.Tip
 	env  *rpccore.Environment

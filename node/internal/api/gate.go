@@ -113,19 +113,21 @@ func (g gatedQuery) Query(ctx context.Context, req *abci.RequestQuery) (res *abc
 	err = g.api.gate(ctx, req.Path, req.Height, func(height int64) (err error) {
 		pinned := *req
 		pinned.Height = height
-		res, err = g.api.overABCI(ctx, &pinned, func(ctx context.Context, req *abci.RequestQuery) (res *abci.ResponseQuery, err error) {
-			err = asQuery(ctx, req.Path, func() (err error) {
-				res, err = g.AppConnQuery.Query(ctx, req)
-				return err
-			})
-			return res, err
-		})
+		res, err = g.api.lastStatus.answer(&pinned, func() (*abci.ResponseQuery, error) { return g.api.overABCI(ctx, &pinned, g.ask) })
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	return res, nil
+}
+
+func (g gatedQuery) ask(ctx context.Context, req *abci.RequestQuery) (res *abci.ResponseQuery, err error) {
+	err = asQuery(ctx, req.Path, func() (err error) {
+		res, err = g.AppConnQuery.Query(ctx, req)
+		return err
+	})
+	return res, err
 }
 
 // Info names the block that is vouched for, since Hermes goes on to ask at that height.
