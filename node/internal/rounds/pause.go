@@ -7,7 +7,7 @@ const (
 	quickest = 210 * time.Millisecond
 	// A block costs every node a millisecond for each validator. So each beyond smallSet keeps blocks further apart, up to half of the usual time.
 	smallSet, perValidator = 16, 15 * time.Millisecond
-	// busy is the demand at which no pause is left. It is some 30 payments.
+	// busy is the demand at which no pause is left. It is some 30 payments, and grows with a set beyond smallSet, as a block's own cost does.
 	busy = 0.1
 	// fullReserve is how far a busy chain may get ahead of one that makes blocks twice as often as its operators chose.
 	fullReserve = 10 * time.Minute
@@ -57,7 +57,8 @@ func (p *pace) least() time.Duration {
 
 // due shortens the pause after a commit in proportion to demand.
 func (p *pace) due(committed, usual time.Time, demand float64) time.Time {
-	shortened := usual.Add(-time.Duration(min(1, demand/busy) * float64(min(p.usual, usual.Sub(committed)))))
+	worthABlock := busy * max(1, float64(p.validators)/smallSet)
+	shortened := usual.Add(-time.Duration(min(1, demand/worthABlock) * float64(min(p.usual, usual.Sub(committed)))))
 	return earlier(usual, later(shortened, p.proposed.Add(p.least())))
 }
 

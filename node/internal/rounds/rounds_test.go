@@ -240,6 +240,15 @@ func TestALargeSetsBlocksStayFurtherApartUpToHalfOfTheUsualTime(t *testing.T) {
 	}
 }
 
+func TestALargeSetHurriesOnlyForAsMuchAsOutweighsItsBlock(t *testing.T) {
+	large, committed := &pace{usual: time.Second, reserve: fullReserve, validators: 10 * smallSet}, time.Now()
+	pause := func(demand float64) float64 {
+		return large.due(committed, committed.Add(time.Second), demand).Sub(committed).Seconds()
+	}
+	require.InDelta(t, 0.9, pause(busy), 1e-6)
+	require.Zero(t, pause(10*busy))
+}
+
 func TestADeadProposerDoesNotHurryAnIdleChain(t *testing.T) {
 	sit(t, 4, func(s *sitting) {
 		s.nextRound()
