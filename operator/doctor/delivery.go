@@ -51,6 +51,7 @@ func (f *Facts) adviseOverlap(found *findings) {
 	case f.plansOverlap():
 		found.note("The plan's overlap lets the relayers of %s skip the handoff, if they update those clients within %s of it. That does not help IBC Eureka on Solana.",
 			unserved, overview.Span(f.Subject.Overlap))
+		found.note("Those relayers should read from a standard or a fast node, or aim one block back. A stock node's newest commit lacks the votes that came after it decided, as distant old validators' do.")
 	default:
 		found.add(Warning, "No courier serves these, and with no overlap a relayer that offers only the newest header will stick there: %s.", unserved).
 			mend("Draft the plan with --overlap, for longer than their relayers leave those clients idle.")

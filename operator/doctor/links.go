@@ -58,7 +58,7 @@ func crossed(f *Facts, found *findings) {
 	})
 	if len(behind) > 0 && f.Overlap != nil && !f.Overlap.Until.IsZero() {
 		found.add(Warning, "These have yet to pass it: %s.", overview.Some(behind, listed)).
-			mend("Have their relayers update those clients before the overlap ends, in %s, or run a courier.", overview.Span(max(0, f.Overlap.Until.Sub(f.BlockTime))))
+			mend("Have their relayers update those clients before the overlap ends, in %s, or run a courier. A relayer that keeps failing may be reading a stock node's newest commit: have it aim one block back, or read from a standard or a fast node.", overview.Span(max(0, f.Overlap.Until.Sub(f.BlockTime))))
 	} else if len(behind) > 0 {
 		found.add(Warning, "These lack it, and relayers that only offer the newest header are stuck there: %s.", overview.Some(behind, listed)).
 			mend("Run a funded courier that has each as a [[link]]. The next check says where that is not enough.")
