@@ -44,10 +44,19 @@ func Hold(next Set, live AddressSet, before Absentees, now time.Time) Absentees 
 	return absentees
 }
 
-// CanSpare reports whether a validator may resign: the set without it is one that [Hold] would apply.
-func (s Set) CanSpare(address Address, live AddressSet) bool {
-	rest := s.Without(AddressSet{address: true})
-	return len(rest) > 0 && rest.HasQuorum(live)
+// Needed lists the members who may not resign, since the set without any one of them is empty, or one that [Hold] would not apply.
+func (s Set) Needed(live AddressSet) AddressSet {
+	needed, total, present := AddressSet{}, s.Total(), s.Only(live).Total()
+	for _, m := range s {
+		rest := present
+		if live[m.Address] {
+			rest -= m.Power
+		}
+		if rest < quorumOf(total-m.Power) {
+			needed[m.Address] = true
+		}
+	}
+	return needed
 }
 
 // HeldUntil is when a quorum of the set will be live or have had its time. It is zero if one is live.

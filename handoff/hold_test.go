@@ -32,3 +32,18 @@ func TestSilenceOutweighsAnEarlierHeartbeat(t *testing.T) {
 	}
 	require.Equal(t, addresses(0, 1, 3), view.Live(addresses(0)))
 }
+
+func TestAResignationWaitsExactlyIfItsUpdateWouldBeHeld(t *testing.T) {
+	for _, whole := range []handoff.Set{set(1), set(1, 1, 1, 1), set(5, 1, 1), set(3, 3, 2, 1, 1, 1)} {
+		for present := range 1 << len(whole) {
+			live := handoff.AddressSet{}
+			for n := range whole {
+				live[address(n)] = present>>n&1 == 1
+			}
+			for n := range whole {
+				rest := whole.Without(addresses(n))
+				require.Equal(t, len(rest) == 0 || len(handoff.Hold(rest, live, nil, epoch)) > 0, whole.Needed(live)[address(n)], "%v, %b, %d", whole, present, n)
+			}
+		}
+	}
+}

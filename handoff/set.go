@@ -115,7 +115,9 @@ func (s Set) HasQuorum(addresses AddressSet) bool {
 }
 
 // Quorum is the least power that is more than two-thirds of the set's.
-func (s Set) Quorum() int64 { return 2*s.Total()/3 + 1 }
+func (s Set) Quorum() int64 { return quorumOf(s.Total()) }
+
+func quorumOf(total int64) int64 { return 2*total/3 + 1 }
 
 // Addresses lists the members.
 func (s Set) Addresses() AddressSet {

@@ -335,6 +335,8 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 
 - [Blocks come first](blocks-come-first.md)
 - [A proposer that is behind, or leaving](a-proposer-that-is-behind.md)
+- [Validators run their own affairs](own-affairs.md)
+- [One member at a time](one-member-at-a-time.md)
 - [Who governs after a handoff](who-governs.md)
 - [The target at full size, after the pipeline and the door](at-full-size-again.md)
 - [A view for explorers](a-view-for-explorers.md)

@@ -3,14 +3,18 @@ package overview
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/types"
 )
 
-// silentAfter is how many commits in a row a validator must miss to be called silent. Any
-// validator misses one now and then, since a commit does not wait for all.
-const silentAfter = 3
+// Any validator misses a commit now and then, since a commit does not wait for all. It is called silent once it has missed
+// silentAfter more in a row, or has gone on missing them for silentFor.
+const (
+	silentAfter = 3
+	silentFor   = 3 * time.Second
+)
 
 // Names gives validators' names by their consensus addresses, in bech32.
 type Names map[string]string
@@ -24,6 +28,9 @@ func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names
 		ShedPower: status.ShedPower, ShedAllowance: latest.ShedAllowance, Overlap: names.overlapOf(status),
 		Handoffs: []int64{}, Links: []Link{}, Nodes: []Node{}, Unread: []string{},
 	}
+	if status.Settles != nil {
+		p.Settles = *status.Settles
+	}
 	if p.Phase != handoff.Idle {
 		p.Plan = PlanOf(latest.Plan)
 		p.Plan.ID, p.Plan.Approved = latest.Id, latest.Planned.Time
@@ -31,7 +38,7 @@ func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names
 	}
 
 	active := names.describe(status.Active, func(m types.Member) Standing {
-		if m.SilentSince > 0 && status.Height-m.SilentSince >= silentAfter {
+		if m.SilentSince > 0 && status.Height-m.SilentSince >= silentAfter || m.SilentFor != nil && *m.SilentFor >= silentFor {
 			return Silent
 		}
 		return Signing
@@ -86,7 +93,9 @@ func always(standing Standing) func(types.Member) Standing {
 func (n Names) describe(members []types.Member, standing func(types.Member) Standing) []Validator {
 	validators := make([]Validator, len(members))
 	for i, m := range members {
-		validators[i] = Validator{Name: cmp.Or(n[m.Address], m.Address), Address: m.Address, Power: m.Power, State: standing(m)}
+		validators[i] = Validator{
+			Name: cmp.Or(Plain(m.Name), n[m.Address], m.Address), Address: m.Address, Power: m.Power, State: standing(m), Resignation: Plain(m.Resignation),
+		}
 	}
 	return validators
 }

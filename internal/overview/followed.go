@@ -39,6 +39,7 @@ const (
 	Delayed   OptInState = "waiting"   // its proof does not count yet
 	Denied    OptInState = "denied"    // the terms do not allow it
 	Barred    OptInState = "barred"    // it has signed twice
+	Resigned  OptInState = "resigned"
 )
 
 // Share is some power as a part of that chain's.

@@ -40,6 +40,10 @@ type Picture struct {
 	Alarm string `json:"alarm,omitempty"`
 	// InPower is the source of the set that CometBFT was last given.
 	InPower string `json:"source_in_power"`
+	// Settles is when no old stake will answer for any handoff so far. It is zero if that is so already.
+	Settles time.Time `json:"settles,omitzero"`
+	// ByVotes is set in a stall, if the standings of those who sign are by a node's votes for the next block.
+	ByVotes bool `json:"by_votes,omitempty"`
 	// Handoffs is L of each swap there has been, oldest first.
 	Handoffs []int64 `json:"handoffs"`
 
@@ -193,11 +197,26 @@ func (p *Picture) Synced() (share float64) {
 }
 
 // Signing is the set that the chain depends on now.
-func (p *Picture) Signing() Set {
+func (p *Picture) Signing() Set { return *p.signing() }
+
+func (p *Picture) signing() *Set {
 	if p.Phase == handoff.Switched || p.Phase == handoff.Settled || p.Phase == handoff.Committed && p.Height >= p.Plan.Handoff {
-		return p.New
+		return &p.New
 	}
-	return p.Old
+	return &p.Old
+}
+
+// Stall calls those of that set silent who are not voting on the next block, and no others.
+func (p *Picture) Stall(voting func(address string) bool) {
+	validators := p.signing().Validators
+	for i, v := range validators {
+		if voting(v.Address) {
+			validators[i].State = Signing
+		} else if v.State != Shed {
+			validators[i].State = Silent
+		}
+	}
+	*p.signing(), p.ByVotes = NewSet(validators), true
 }
 
 // stallAfter is how long a chain may go without a block before it is said to have stalled.

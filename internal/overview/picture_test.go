@@ -80,9 +80,9 @@ func TestAfterTheSwapTheSeatedSetIsTheNewOne(t *testing.T) {
 		Next:       []types.Member{{Address: "newer", Power: 9}},
 		HeldUntil:  new(now.Add(time.Hour)),
 	}, []types.Member{{Address: "old", Power: 1}}, nil)
-	require.Equal(t, []Validator{{"old", "old", 1, Retired}}, p.Old.Validators)
-	require.Equal(t, []Validator{{"new", "new", 5, Signing}}, p.Signing().Validators)
-	require.Equal(t, []Validator{{"newer", "newer", 9, Missing}}, p.Held.Set.Validators)
+	require.Equal(t, []Validator{{Name: "old", Address: "old", Power: 1, State: Retired}}, p.Old.Validators)
+	require.Equal(t, []Validator{{Name: "new", Address: "new", Power: 5, State: Signing}}, p.Signing().Validators)
+	require.Equal(t, []Validator{{Name: "newer", Address: "newer", Power: 9, State: Missing}}, p.Held.Set.Validators)
 	require.Equal(t, now.Add(time.Hour), p.Held.Until)
 }
 
@@ -125,4 +125,15 @@ func TestALinkIsJudgedByItsGravestTrouble(t *testing.T) {
 
 func TestAShareIsNeverRoundedUpToAThreshold(t *testing.T) {
 	require.Equal(t, []string{"66.6%", "99.9%", "100%", "29%"}, []string{Percent(2.0 / 3), Percent(0.9999), Percent(1), Percent(0.29)})
+}
+
+func TestEveryoneWhoIsSilentIsNamedHoweverSlowTheBlocks(t *testing.T) {
+	status := &types.QueryStatusResponse{Height: 9, Active: []types.Member{{Address: "late", Power: 1, SilentSince: 9, SilentFor: new(time.Duration)}}}
+	for _, name := range strings.Fields("a b c d e f g h i j k l") {
+		status.Active = append(status.Active, types.Member{Address: name, Name: "gone-" + name, Power: 1, SilentSince: 8, SilentFor: new(6 * time.Second)})
+	}
+	var screen strings.Builder
+	Draw(status, nil, Names{"a": "its former name"}).Print(&screen, 10)
+	require.Contains(t, screen.String(), "Silent (12)")
+	require.Equal(t, 12, strings.Count(screen.String(), "gone-"))
 }

@@ -19,6 +19,8 @@ type Validator struct {
 	Address string   `json:"address"` // of its consensus key, in bech32
 	Power   int64    `json:"power"`
 	State   Standing `json:"state"`
+	// Resignation is empty unless it has resigned. It is then "accepted", or why that waits.
+	Resignation string `json:"resignation,omitempty"`
 }
 
 // Standing is what the chain has lately heard from a validator.

@@ -3,6 +3,7 @@ package overview
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -10,26 +11,29 @@ import (
 	"example.org/changeover/handoff"
 )
 
-// Print writes the picture for a terminal. Each list is cut at most lines.
+// Print writes the picture for a terminal. Each list is cut at most lines, but for that of the silent.
 func (p *Picture) Print(w io.Writer, most int) {
 	fmt.Fprintf(w, "%s at height %s: %s\n%s\n\n", Plain(p.Chain), Count(p.Height), p.Phase, Plain(p.Headline()))
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	p.printSummary(table)
 	table.Flush()
 
-	absent := func(title string, set Set, standing Standing) {
+	absent := func(title string, set Set, standing Standing, most int) {
 		section(w, title, set.Those(standing), most, func(v Validator) []string {
 			return []string{v.Name, Percent(set.Share(v.Power)), v.Address}
 		})
 	}
-	absent("Not ready", p.New, Missing)
-	absent("Silent", p.Signing(), Silent)
-	absent("Shed", p.Signing(), Shed)
+	absent("Not ready", p.New, Missing, most)
+	absent("Silent", p.Signing(), Silent, math.MaxInt)
+	absent("Shed", p.Signing(), Shed, most)
+	section(w, "Resigning", slices.DeleteFunc(slices.Clone(p.Signing().Validators), func(v Validator) bool { return v.Resignation == "" }), most, func(v Validator) []string {
+		return []string{v.Name, v.Resignation}
+	})
 	if p.Overlap != nil && p.Phase != handoff.Committed {
-		absent("Silent in the overlap", p.Overlap.Old, Silent)
+		absent("Silent in the overlap", p.Overlap.Old, Silent, most)
 	}
 	if p.Held != nil {
-		absent("Holding the update up", p.Held.Set, Missing)
+		absent("Holding the update up", p.Held.Set, Missing, most)
 	}
 	for _, followed := range p.Followed {
 		section(w, "Opted in on "+followed.Chain+", with no seat", followed.Unseated(), most, func(o OptIn) []string {
@@ -50,6 +54,9 @@ func (p *Picture) printSummary(w io.Writer) {
 	}
 	if plan := p.Plan; plan != nil {
 		line("Plan", "%d, approved %s ago; source: %s", plan.ID, Span(max(0, p.Taken.Sub(plan.Approved))), plan.Terms())
+	}
+	if !p.Settles.IsZero() {
+		line("Settles", "in %s, on %s; the unbonding period cannot be shortened until then", Span(max(0, p.Settles.Sub(p.BlockTime))), p.Settles.UTC().Format("2 Jan 2006 at 15:04 UTC"))
 	}
 	for _, followed := range p.Followed {
 		line("Following", "%s: %s", followed.Chain, followed.Words(p.BlockTime))
@@ -92,11 +99,13 @@ func (p *Picture) printSummary(w io.Writer) {
 
 // signingWords goes by committed blocks, of which a stall has none.
 func (p *Picture) signingWords() string {
-	if p.Stalled() > 0 {
-		return "no block tells who is signing now: see a node's /consensus_state"
-	}
 	set := p.Signing()
 	signing := set.Those(Signing)
+	if p.ByVotes {
+		return fmt.Sprintf("%s: the node has votes on the next block from %d of %d", bar(set.Share(set.Present)), len(signing), len(set.Validators))
+	} else if p.Stalled() > 0 {
+		return "no block tells who is signing now: see a node's /consensus_state"
+	}
 	words := fmt.Sprintf("%s: %d of %d signing", bar(set.Share(set.Present)), len(signing), len(set.Validators))
 	switch count := set.Expendable(); {
 	case count > 0:

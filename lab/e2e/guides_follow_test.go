@@ -40,5 +40,8 @@ func toFollowAChain(t *testing.T, guides guides, p *practice) {
 	p.do(guides.take("follow.md", "4. Opt out"), "new3")
 	require.Contains(t, p.do(watch, "team"), "2 of 2 opt-ins seated, with 66.6% of its power")
 	p.requireShown(1, "new1", "new2")
+	p.rename(guides, "new1", "Elm & Sons")
+	p.do(asSigner("new2")+guides.take(membership, "Resign"), "new2")
+	p.awaitWaitingResignation("new2", "the plan asks for 2 validators")
 	p.do(guides.take("practice.md", "Send a packet across"), "relayer2")
 }

@@ -31,7 +31,7 @@ var (
 	firstList = []string{"new1", "new2", "new3", "new4"}
 )
 
-// toAListWithLinks has a counterparty follow three handoffs: to a list, to an amended one, and back to staking.
+// toAListWithLinks has a counterparty follow each handoff: to a list, to amended ones, and back to staking.
 func toAListWithLinks(t *testing.T, g guides, p *practice) {
 	p.serveListings()
 	p.startView(g, "Run the view")
@@ -53,13 +53,17 @@ func toAListWithLinks(t *testing.T, g guides, p *practice) {
 	resume()
 
 	amended := p.do(g.take("list.md", "Amend the list"), "team")
-	require.Regexp(t, `(?s)What changes:\n  "new5" joins[^\n]*\n  "new4" leaves\n\n.*who share 1/5 .*"new5" joins.*; "new4" leaves\.`, amended)
+	require.Regexp(t, `(?s)What changes:\n  "new5" joins[^\n]*\n  "new4" leaves\n\n.*\nWhat changes: "new5" joins.*; "new4" leaves\. .*who share 1/5 `, amended)
 	p.leaveRunning(g.take("list.md", "3. Join"), "new5")
 	p.passList(g)
 	p.awaitHandoff(2, "new1", "new2", "new3", "new5")
 	p.do(g.take("old-validator.md", "3. Leave"), "spare")
 
-	p.returnToStaking(g, 3, "new1", "new2", "new3")
+	p.rename(g, "new5", "Elm & Sons")
+	handoffs := len(p.replaceMember(g, "Elm & Sons", "new4", firstList...).Handoffs)
+	p.resignBeside(g, "new3", "new1")
+
+	p.returnToStaking(g, handoffs+1, "new1", "new2", "new3")
 	p.requireShown(1, "old1", "new1", "new2", "new3")
 	p.await("the link to follow", func(s *overview.Picture) bool { return len(s.Links) == 1 && s.Links[0].State == overview.Following })
 	p.do(g.take("practice.md", "Send a packet across"), "relayer2")
@@ -79,6 +83,7 @@ func toAListAlone(t *testing.T, g guides, p *practice) {
 	p.retireFounders(g)
 	require.Contains(t, p.do(`cat $PUBLIC/new4.json`, "team"), `"payee": "fern1`)
 	p.do(`echo export LARKSPURD_SIGN_MODE=amino-json >> env`, "new4") // as a Ledger signs
+	p.do(asSigner("new4")+"NEW_NAME=new4 NEW_PAYEE=$PAYEE\n"+g.take(membership, "Change your name, details or payee"), "new4")
 	p.rotateUnderLoad(g, "new4")
 	p.requireShown(1, firstList...)
 	p.returnToStaking(g, 2, "new1", "new2", "new5")

@@ -16,9 +16,9 @@ import (
 func toAListOnStockNodes(t *testing.T, g guides, p *practice) {
 	const page = "stock-nodes.md"
 	p.startView(g, "Run the view")
-	p.do(g.take("list.md", "1. Make a key"), firstList...)
+	p.do(g.take("list.md", "1. Make a key"), append(firstList, "new5")...)
 	p.serveKey(p.takeKey("new2"))
-	p.do(g.take("list.md", "2. Publish your listing"), firstList...)
+	p.do(g.take("list.md", "2. Publish your listing"), append(firstList, "new5")...)
 	p.do(g.take("list.md", "1. Write the roster"), "team")
 	p.do(`echo export LARKSPURD_HEARTBEATS=false >> env`, "new3", "new4")
 	key, _ := p.takeKey("new4")
@@ -46,6 +46,9 @@ func toAListOnStockNodes(t *testing.T, g guides, p *practice) {
 	p.await("all to sign", func(s *overview.Picture) bool { return len(s.Signing().Those(overview.Signing)) == len(firstList) })
 	p.requireShown(1, firstList...)
 
+	p.leaveRunning(g.take(page, "A new validator"), "new5")
+	p.rename(g, "new3", "Elm & Sons")
+
 	// A machine with no node stands in for that of new1, stopped, with a remote signer.
 	p.do(`larkspurd init new1 2> /dev/null; unset LARKSPURD_CHAIN_ID; cp $GENESIS .larkspur/config/
 		sed -i 's/^chain-id = .*/chain-id = ""/' .larkspur/config/client.toml
@@ -54,4 +57,9 @@ func toAListOnStockNodes(t *testing.T, g guides, p *practice) {
 	p.serveKey(p.takeKey("spare"))
 	p.do(`larkspurd rotation $PUBLIC/new1.next --trusted-rpc $CHAIN_RPC > ../new1/rotation.json`, "spare")
 	p.do(`larkspurd tx changeover rotate-key rotation.json --from operator --yes | larkspurd query wait-tx --output json | jq -e '.code == 0'`, "new1")
+	p.do(asSigner("new1")+`larkspurd edit-validator --validator $VALIDATOR --sender $PAYEE --details "Since 2019" --trusted-rpc $CHAIN_RPC > ../new1/edit.json`, "spare")
+	p.do(`larkspurd tx changeover enact edit.json --from operator --yes | larkspurd query wait-tx --output json | jq -e '.code == 0'`, "new1")
+
+	p.replaceMember(g, "Elm & Sons", "new5", "new1", "new2", "new4", "new5")
+	p.resignBeside(g, "new5", "new1")
 }

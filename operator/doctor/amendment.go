@@ -20,9 +20,10 @@ import (
 type Lists struct {
 	History types.History
 	Basis   *types.Basis // nil on 0.3.0
-	// InPower has each member's newest key. It is nil if another source is in power.
+	// InPower has each member's newest key, name and payee. It is nil if another source is in power.
 	InPower   *types.ListTerms
 	Rotations []types.KeyRotation
+	Own       *types.QueryProfilesResponse // nil on 0.3.0
 }
 
 // ReadLists asks a chain.
@@ -32,8 +33,12 @@ func ReadLists(ctx context.Context, chain *ibcclient.Chain) (Lists, error) {
 	if err != nil && !errors.Is(err, sdkerrors.ErrUnknownRequest) { // an earlier release has none
 		return Lists{}, err
 	}
+	own, err := client.Profiles(ctx, &types.QueryProfilesRequest{})
+	if err != nil && !errors.Is(err, sdkerrors.ErrUnknownRequest) {
+		return Lists{}, err
+	}
 	history, err := client.History(ctx, &types.QueryHistoryRequest{})
-	lists := Lists{History: history.GetChangeovers(), Basis: history.GetBasis(), Rotations: rotated.GetRotations()}
+	lists := Lists{History: history.GetChangeovers(), Basis: history.GetBasis(), Rotations: rotated.GetRotations(), Own: own}
 	for _, changeover := range lists.History {
 		if changeover.Phase.Swapped() {
 			lists.InPower, _ = types.ListOf(changeover.Plan)
@@ -61,13 +66,19 @@ func (l Lists) newestKeys() map[handoff.Address]types.PublicKey {
 	return next
 }
 
-// renew gives validators the keys that the chain would seat, and names those that it has changed.
+// renew gives validators the keys, names and payees that the chain would go by, and names those whose keys it has changed.
 func (l Lists) renew(validators []types.ListedValidator) (renewed []string) {
-	newest := l.newestKeys()
+	newest, profiles := l.newestKeys(), map[string]types.Profile{}
+	for _, profile := range l.Own.GetProfiles() {
+		profiles[string(profile.Address)] = profile
+	}
 	for i, v := range validators {
 		if key, rotated := newest[v.Member().Address]; rotated {
 			validators[i].PubKey, renewed = key, append(renewed, v.Name)
 		}
+		address := validators[i].Member().Address
+		own := profiles[string(address[:])].Over(types.Identity{Name: v.Name, Payee: v.Payee})
+		validators[i].Name, validators[i].Payee = own.Name, own.Payee
 	}
 	return renewed
 }
@@ -92,7 +103,7 @@ func (l Lists) Changes(next *types.ListTerms) (changes []string) {
 		present, incoming = matchBy(identify, present, incoming, func(was, now types.ListedValidator) { compare(was, now, say) })
 	}
 	for _, v := range incoming {
-		say("%s joins, with power %d, the key %X and the payee %s", label(v), v.Power, v.Member().Address, cmp.Or(v.Payee, "none"))
+		say("%s", joins(v))
 	}
 	for _, v := range present {
 		say("%s leaves", label(v))
@@ -164,8 +175,14 @@ func (f *Facts) readLists(ctx context.Context, chain *ibcclient.Chain) error {
 }
 
 func (f *Facts) applyLists(lists Lists) {
-	if f.Own.Outdated = lists.renew(f.Published); f.ahead() {
+	if f.Own.Outdated = lists.renew(f.Published); f.changes() != nil {
+		f.Own.Changes = lists.Describe(f.changes())
+	} else if f.ahead() {
 		f.Own.Changes = lists.Changes(f.Subject.List)
+	}
+	f.Own.Resigned = map[string]bool{}
+	for _, resignation := range lists.Own.GetResignations() {
+		f.Own.Resigned[f.addressed(types.AddressOf(resignation.Address))] = resignation.Time != nil
 	}
 	if lists.renew(f.Subject.List.GetValidators()); f.Plan != nil {
 		lists.renew(f.Plan.List.GetValidators())

@@ -122,6 +122,9 @@ func proposal(f *Facts, found *findings) {
 			mend("Read them, or put them in a proposal of their own.")
 	}
 	switch {
+	case f.Draft.Changes != nil && f.Draft.Cancels:
+		found.add(Problem, "It cancels a plan, which changes to a list have no need to.").mend("Draft it again with `changeover propose plan`.")
+	case f.Draft.Changes != nil: // the chain adds them to a plan that is under way
 	case f.Phase.Pending() && !f.Draft.Cancels:
 		found.add(Problem, "Plan %d is still pending.", f.Plan.ID).
 			mend("Cancel it in the same proposal, with `changeover propose plan --replace`.")

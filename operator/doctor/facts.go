@@ -27,6 +27,7 @@ type Facts struct {
 	Gov        gov.Params   // if the draft is still to be submitted
 	Basis      *types.Basis // the plan in power, if there is a draft; nil on 0.3.0
 	Rivals     []uint64     // other undecided proposals that plan or cancel, if there is a draft
+	Refusal    error        // why the chain would refuse the draft's changes to a list
 
 	Unbonding      time.Duration
 	EvidenceWindow time.Duration            // as it will be, if the draft changes it
@@ -63,6 +64,7 @@ type Draft struct {
 	Params         []*consensustypes.MsgUpdateParams // that come before the plan
 	CancelsID      uint64                            // the id of that plan, or zero for any
 	Msg            *types.MsgPlan                    // with a stand-in for foreign terms
+	Changes        *types.ListChanges                // its terms, if they change single members
 	Encoded        []byte                            // that message, by which the draft is told from other proposals
 	Others         []string                          // the types of its messages that are no part of a changeover
 }

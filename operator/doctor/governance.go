@@ -8,8 +8,13 @@ import (
 
 // governanceRules tell the voters what a draft does to their votes and their rewards, whatever its summary says.
 var governanceRules = []rule{
-	{"governance", "Governance outlasts the old validators", func(f *Facts) bool { return f.Draft != nil && f.Electorate != nil }, governance},
-	{"yield", "Stakers keep their yield", func(f *Facts) bool { return f.Draft != nil && f.Electorate != nil }, yield},
+	{"governance", "Governance outlasts the old validators", (*Facts).mayChangeGovernance, governance},
+	{"yield", "Stakers keep their yield", (*Facts).mayChangeGovernance, yield},
+}
+
+// Changes to single members keep the votes and the pay as they are.
+func (f *Facts) mayChangeGovernance() bool {
+	return f.Draft != nil && f.Electorate != nil && f.changes() == nil
 }
 
 func governance(f *Facts, found *findings) {

@@ -13,7 +13,9 @@ import (
 )
 
 var listRules = []rule{
-	{"published", "The plan's list is the roster's, as its validators published it", func(f *Facts) bool { return f.Published != nil || f.toList() && f.Draft != nil }, published},
+	{"published", "The plan's list is the roster's, as its validators published it", func(f *Facts) bool {
+		return f.Published != nil || f.toList() && f.Draft != nil && len(f.proposed()) > 0
+	}, published},
 	{"listed-keys", "Every listed key can sign", (*Facts).toList, listedKeys},
 	{"list-spread", "No listed validator can stall the chain alone", (*Facts).toList, listSpread},
 	{"list-pay", "The listed validators are paid", (*Facts).toList, listPay},
@@ -27,11 +29,11 @@ func (f *Facts) nameOf(v types.ListedValidator) string { return cmp.Or(v.Name, f
 // payeeOf is written as the chain writes addresses. Bech32 allows capitals too, for the same account.
 func payeeOf(v types.ListedValidator) string { return strings.ToLower(v.Payee) }
 
-// offered leaves out those who are struck off.
+// offered leaves out those who are struck off, or have resigned.
 func (f *Facts) offered(listed []types.ListedValidator) overview.Set {
 	var validators []overview.Validator
 	for _, v := range listed {
-		if !f.Own.DoubleSigners[f.addressOf(v.PubKey)] {
+		if address := f.addressOf(v.PubKey); !f.Own.DoubleSigners[address] && !f.Own.Resigned[address] {
 			validators = append(validators, overview.Validator{Name: f.nameOf(v), Power: v.Power})
 		}
 	}
@@ -68,13 +70,16 @@ func published(f *Facts, found *findings) {
 		}
 		unplanned[v.Member().Address] = v
 	}
-	for _, planned := range f.Subject.List.Validators {
+	for _, planned := range f.proposed() {
 		if theirs, known := unplanned[planned.Member().Address]; !known {
 			found.add(Problem, "The plan gives %q a key that is in no listing of the roster.", f.nameOf(planned)).mend("%s", remedy)
 		} else if ours := particulars(planned); ours != particulars(theirs) {
 			found.add(Problem, "The plan has %s, where the roster has %s.", ours, particulars(theirs)).mend("%s", remedy)
 		}
 		delete(unplanned, planned.Member().Address)
+	}
+	if f.changes() != nil { // the roster may have other votes' changes too
+		return
 	}
 	for _, address := range slices.SortedFunc(maps.Keys(unplanned), handoff.Address.Compare) {
 		found.add(Problem, "The plan leaves out the key that %q has published.", unplanned[address].Name).mend("%s", remedy)
@@ -100,7 +105,7 @@ func listedKeys(f *Facts, found *findings) {
 	for _, signer := range f.Signing().Validators {
 		signers[signer.Address] = signer
 	}
-	for _, v := range f.Subject.List.Validators {
+	for _, v := range f.proposed() {
 		address := f.addressOf(v.PubKey)
 		signer, signs := signers[address]
 		switch key, err := v.PubKey.Parse(); {
@@ -110,6 +115,9 @@ func listedKeys(f *Facts, found *findings) {
 		case f.Own.DoubleSigners[address]:
 			found.add(problemIf(f.Draft != nil), "The key of %s has double-signed, and is barred from every list for good.", f.nameOf(v)).
 				mend("Draft a list without it, or with a new key in its place.")
+		case f.Own.Resigned[address]:
+			found.add(problemIf(f.changes() != nil), "%s has resigned, and its key is never seated again.", f.nameOf(v)).
+				mend("Take it off the list, with `changeover propose plan --drop`, or list a new key.")
 		case signs && f.Draft != nil && (f.InPower != overview.List || signer.Name != overview.Plain(f.nameOf(v))):
 			inUse = append(inUse, fmt.Sprintf("%s (now %s)", f.nameOf(v), signer.Name))
 		}

@@ -105,6 +105,8 @@ func key(f *Facts, found *findings) {
 	case !isOld && !isNew && (optIn.State == overview.Denied || optIn.State == overview.Barred):
 		found.add(Problem, "It has opted in, but its operator is %s, and gets no voting power.", optIn.State).
 			mend("Only another plan can change whom the terms allow. One who has signed twice is barred for good.")
+	case !isOld && !isNew && (optIn.State == overview.Resigned || f.Own != nil && f.Own.Resigned[address]):
+		found.add(Warning, "Its key, %s, has resigned, and is in no later set.", address).mend("Stop the node. To come back, make a new key.")
 	case !isOld && !isNew && f.Own != nil && f.Own.DoubleSigners[address]:
 		found.add(Problem, "Its key, %s, has double-signed, or has replaced one that did. It is barred for good.", address).
 			mend("Find out which second node had the key. Then make a new key, and ask to be added with that.")

@@ -37,6 +37,7 @@ type Own struct {
 	Minted        math.Int          // in a year, if it mints
 	KeyTypes      []string          // that consensus allows
 	DoubleSigners map[string]bool   // by consensus address
+	Resigned      map[string]bool   // likewise
 	Modules       map[string]string // the names of module accounts, by address
 	Changes       []string          // that the subject makes to the list in power
 	Outdated      []string          // the names of the roster's listings whose keys have been rotated

@@ -25,8 +25,14 @@ func (f *Facts) readOtherVotes(ctx context.Context, chain *ibcclient.Chain) erro
 		return err
 	}
 	f.Basis = history.Basis
+	agrees := func(*codectypes.Any) bool { return false }
+	if f.changes() != nil {
+		if agrees, err = f.readChanges(ctx, chain); err != nil {
+			return err
+		}
+	}
 	isRival := func(msg *codectypes.Any) bool {
-		return msg.GetTypeUrl() == sdk.MsgTypeURL(&types.MsgPlan{}) || f.Draft.Cancels && msg.GetTypeUrl() == sdk.MsgTypeURL(&types.MsgCancel{})
+		return msg.GetTypeUrl() == sdk.MsgTypeURL(&types.MsgPlan{}) && !agrees(msg) || f.Draft.Cancels && msg.GetTypeUrl() == sdk.MsgTypeURL(&types.MsgCancel{})
 	}
 	isDraft := func(msg *codectypes.Any) bool { return bytes.Equal(msg.GetValue(), f.Draft.Encoded) }
 	proposals, err := ibcclient.AllPages(func(page *query.PageRequest) ([]*gov.Proposal, *query.PageResponse, error) {
@@ -51,10 +57,10 @@ func stale(f *Facts, found *findings) {
 	if f.Basis != nil {
 		err = errors.Join(msg.Basis.CheckCurrent(*f.Basis), err)
 	}
-	switch {
+	switch err = errors.Join(err, f.Refusal); {
 	case err != nil:
 		found.add(Problem, "The chain would refuse it after its vote: %s.", gather.Brief(err)).mend(redraft)
-	case msg.Basis == nil && f.Basis != nil:
+	case msg.Basis == nil && f.Basis != nil && f.changes() == nil:
 		found.add(Warning, "It names no basis, so it would override any plan that takes effect before it.").mend(redraft)
 	}
 	if len(f.Draft.Params) > 0 {

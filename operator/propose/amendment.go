@@ -71,12 +71,16 @@ func (c *Choices) withLastingRules() types.Rules {
 func (c *Choices) ToList(chain string, published roster.Roster, pay types.Fraction) {
 	terms, to := ListTerms(published, cmp.Or(pay, c.standing.InPower.GetPay()))
 	c.Terms, c.To = terms, to
-	if c.changes = c.standing.Changes(terms); len(c.changes) > 0 {
+	if c.changes = inSummary(c.standing.Changes(terms)); len(c.changes) > 0 {
 		c.Title = cmp.Or(c.Title, "Amend the list of validators of "+chain)
 	}
-	if more := len(c.changes) - changesInSummary; more > 0 {
-		c.changes = append(c.changes[:changesInSummary], fmt.Sprintf("and %d more, which `changeover propose check` shows", more))
+}
+
+func inSummary(changes []string) []string {
+	if more := len(changes) - changesInSummary; more > 0 {
+		return append(changes[:changesInSummary], fmt.Sprintf("and %d more, which `changeover propose check` shows", more))
 	}
+	return changes
 }
 
 // Amends has the summary name each field in which the chosen terms differ from those in power, which are of the same type.

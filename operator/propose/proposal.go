@@ -99,6 +99,10 @@ func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error
 		return nil, err
 	}
 	msg := &types.MsgPlan{Authority: authority, Plan: plan, Basis: c.standing.Basis}
+	_, byMember := c.Terms.(*types.ListChanges)
+	if byMember { // the chain fills in the rest, and each change names its own basis
+		msg.Plan, msg.Basis = types.Plan{Source: plan.Source}, nil
+	}
 	if err := validate(msg); err != nil {
 		return nil, fmt.Errorf("%w: change the flag or the file that it comes from", err)
 	}
@@ -111,22 +115,28 @@ func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error
 		}
 		msg.Replaces = latest.Id
 	}
-	title := cmp.Or(c.Title, fmt.Sprintf("Hand %s over to a new validator set", network.Chain.ID()))
-	summary := append([]string{summarise(network.Chain.ID(), c, plan)}, c.effects(msg, governs)...)
-	return write(ctx, network, title, strings.Join(summary, " "), msg, c.Foreign)
+	title := fmt.Sprintf("Hand %s over to a new validator set", network.Chain.ID())
+	if len(c.changes) > 0 {
+		title = "Change the terms on which " + network.Chain.ID() + " has its validators"
+	}
+	summary := []string{whatChanges(c.changes), c.Summary, membersSummary}
+	if !byMember {
+		yield := overview.YieldChange(gather.PlanOf(c.inPower()), gather.PlanOf(msg.Plan))
+		summary = []string{summary[0], summarise(network.Chain.ID(), c, plan), "This proposal fails if another plan takes effect first.", governs, yield, c.Caveat}
+	}
+	summary = slices.DeleteFunc(append(summary, effects(msg)...), func(sentence string) bool { return sentence == "" })
+	return write(ctx, network, cmp.Or(c.Title, title), strings.Join(summary, " "), msg, c.Foreign)
 }
 
 // effects end the summary, even one that the team has written.
-func (c *Choices) effects(msg *types.MsgPlan, governs string) (sentences []string) {
+func effects(msg *types.MsgPlan) (sentences []string) {
 	if msg.RaiseEvidenceAgeFrom != nil {
 		sentences = append(sentences, "The evidence window is raised to the unbonding period, so that the old stake answers for its keys until it unbonds.")
 	}
 	if msg.Replaces != 0 {
 		sentences = append(sentences, fmt.Sprintf("Plan %d, which is pending, is cancelled.", msg.Replaces))
 	}
-	yield := overview.YieldChange(gather.PlanOf(c.inPower()), gather.PlanOf(msg.Plan))
-	sentences = append(sentences, "This proposal fails if another plan takes effect first.", governs, yield, c.Caveat, whatChanges(c.changes))
-	return slices.DeleteFunc(sentences, func(sentence string) bool { return sentence == "" })
+	return sentences
 }
 
 // validate checks a plan as its chain would. The SDK reads addresses by a prefix that is global to the process.

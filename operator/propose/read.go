@@ -13,6 +13,7 @@ import (
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
 	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 
+	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/doctor"
 	"example.org/changeover/x/changeover/types"
@@ -105,6 +106,9 @@ func note(draft *doctor.Draft, packed *codectypes.Any) error {
 		named.Source = cmp.Or(foreign, named.Source)
 		draft.Plan, draft.Authority, draft.Foreign = gather.PlanOf(named), plan.Authority, foreign.GetTypeUrl()
 		draft.Msg, draft.Encoded = plan, packed.Value
+		if draft.Changes = doctor.ChangesOf(named); draft.Changes != nil {
+			draft.Plan.Source, draft.Plan.Words = overview.List, fmt.Sprint("changes to the list of plan ", draft.Changes.ListId)
+		}
 		if plan.Replaces != 0 {
 			if draft.Cancels {
 				return errors.New("it replaces a plan that an earlier message has cancelled")

@@ -50,6 +50,18 @@ func Read(ctx context.Context, location, chain string) (Roster, error) {
 	if len(r) == 0 {
 		return nil, fmt.Errorf("%s names no listing", nameOf(location))
 	}
+	return r.load(ctx, chain)
+}
+
+// Of reads listings from files or URLs. They have no power yet.
+func Of(ctx context.Context, locations []string, chain string) (r Roster, _ error) {
+	for _, location := range locations {
+		r = append(r, Member{From: shown(location), location: location})
+	}
+	return r.load(ctx, chain)
+}
+
+func (r Roster) load(ctx context.Context, chain string) (Roster, error) {
 	failures := make([]error, len(r))
 	var group errgroup.Group
 	group.SetLimit(atOnce)
@@ -127,8 +139,8 @@ func (m *Member) fetch(ctx context.Context, chain string) error {
 	return err
 }
 
-// seen is what a reader notices of a name: neither case, nor the width of a space, nor characters that have no shape of their own.
-func seen(name string) string {
+// Seen is what a reader notices of a name: neither case, nor the width of a space, nor characters that have no shape of their own.
+func Seen(name string) string {
 	return overview.Plain(strings.Map(func(r rune) rune {
 		if unicode.In(r, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point) {
 			return -1
@@ -141,7 +153,7 @@ func seen(name string) string {
 func (r Roster) checkDistinct() (twice error) {
 	first := map[string]string{}
 	for _, m := range r {
-		for _, own := range [][2]string{{"key", m.Key.String()}, {"name", seen(m.Name)}} {
+		for _, own := range [][2]string{{"key", m.Key.String()}, {"name", Seen(m.Name)}} {
 			what, value := own[0], own[0]+own[1]
 			if other, taken := first[value]; taken {
 				twice = errors.Join(twice, fmt.Errorf("%s: it has the same %s as %s", overview.Plain(m.From), what, overview.Plain(other)))

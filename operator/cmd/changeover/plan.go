@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,10 +32,12 @@ type planFlags struct {
 	pay        types.Fraction
 	overlap    time.Duration
 	overlapPay types.Fraction
-	given      func(flag string) bool
+	set        []string // the flags that were given, but for those that name the network
 
 	roster roster.Roster // once read
 }
+
+func (f *planFlags) given(flag string) bool { return slices.Contains(f.set, flag) }
 
 // sourceOn is the source that --to names, or else the one that the other flags are for.
 func (f *planFlags) sourceOn(network gather.Network) (string, error) {
@@ -49,7 +52,11 @@ func (f *planFlags) sourceOn(network gather.Network) (string, error) {
 }
 
 func (f *planFlags) check(cmd *cobra.Command) error {
-	f.given = cmd.Flags().Changed
+	cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			f.set = append(f.set, flag.Name)
+		}
+	})
 	if f.source != "" && f.sources[f.source] == nil {
 		return fmt.Errorf("--to: %q is no source of validators: give one of %s", f.source, strings.Join(f.sources.names(), ", "))
 	}
@@ -88,10 +95,12 @@ func planCommand(where *networkFlags) *cobra.Command {
 		Short: "Draft the governance proposal, and check it",
 		Long: `Draft the governance proposal, and check it as "changeover doctor" would. If the evidence window is too short
 for a plan, the plan raises it. A plan for the source in power keeps each term that no flag sets. The proposal fails
-if another plan takes effect before it. The checks go to standard error; with a problem, the exit code is 1.
+if another plan takes effect before it. But --add, --drop and --power change only the members that they name, and
+several such proposals can be in the vote together. The checks go to standard error; with a problem, the exit code is 1.
 
 ` + rosterHelp,
 		Example: `  changeover propose plan --list roster.txt --pay 1/5 > plan.json
+  changeover propose plan --add https://birch.example/listing.json --drop Alder --power Cedar=20 > plan.json
   changeover propose plan --to staking > plan.json
   changeover propose plan --config courier.toml --to follow --min-opted-in 1/2 --pay 1/10 > plan.json
   changeover propose plan --config courier.toml --consumer 7 --bonus 1000000000ulark > plan.json`,

@@ -14,6 +14,7 @@ import (
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/propose"
+	"example.org/changeover/operator/roster"
 	followtypes "example.org/changeover/x/changeover/follow/types"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
@@ -62,20 +63,41 @@ func (toStaking) draft(_ context.Context, _ gather.Network, f *planFlags) error 
 	return nil
 }
 
-type toList struct{ roster string }
+type toList struct {
+	roster  string
+	add     []string
+	members propose.Members
+}
 
 func (l *toList) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&l.roster, "list", "", "the `ROSTER` of a list's validators: a file, a URL or a folder")
+	cmd.Flags().StringArrayVar(&l.add, "add", nil, "add the validator with this `LISTING`, a file or a URL, to the present list")
+	cmd.Flags().StringArrayVar(&l.members.Drop, "drop", nil, "take the `MEMBER` with this name or consensus address off the present list")
+	cmd.Flags().StringArrayVar(&l.members.Powers, "power", nil, "`MEMBER=POWER` gives a member or a newcomer that voting power (default for a newcomer: that which all members have)")
 }
 
-func (l *toList) check(*planFlags) error {
-	if l.roster == "" {
+func (l *toList) byMember() bool { return len(l.add)+len(l.members.Drop)+len(l.members.Powers) > 0 }
+
+func (l *toList) check(f *planFlags) error {
+	if !l.byMember() && l.roster == "" {
 		return errors.New("no roster is named: give --list ROSTER")
+	}
+	for _, flag := range f.set {
+		if l.byMember() && !slices.Contains([]string{"add", "drop", "power", "to", "title", "summary"}, flag) {
+			return fmt.Errorf("--add, --drop and --power change nothing else: leave --%s out, or give it with the whole --list alone", flag)
+		}
 	}
 	return nil
 }
 
 func (l *toList) draft(ctx context.Context, network gather.Network, f *planFlags) (err error) {
+	if l.byMember() {
+		if f.roster, err = roster.Of(ctx, l.add, network.Chain.ID()); err != nil {
+			return fmt.Errorf("--add: %w", err)
+		}
+		l.members.Add = f.roster
+		return f.ToMembers(network.Chain.ID(), l.members)
+	}
 	if f.roster, err = readRoster(ctx, network, l.roster); err != nil {
 		return err
 	}

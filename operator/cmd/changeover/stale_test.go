@@ -15,7 +15,7 @@ import (
 )
 
 // historyOf has a plan for each of the terms, all of which have taken effect.
-func historyOf(t *testing.T, rules types.Rules, terms ...types.Terms) *types.QueryHistoryResponse {
+func historyOf(t testing.TB, rules types.Rules, terms ...types.Terms) *types.QueryHistoryResponse {
 	var history types.History
 	for i, each := range terms {
 		plan, err := types.NewPlan(each, rules)

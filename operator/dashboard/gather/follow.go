@@ -38,7 +38,7 @@ func (followSource) names(ctx context.Context, n Network, _ *overview.Plan, visi
 
 var optInStates = map[followtypes.Standing]overview.OptInState{
 	followtypes.StandingWaiting: overview.Delayed, followtypes.StandingCandidate: overview.Candidate, followtypes.StandingSeated: overview.Seated,
-	followtypes.StandingDenied: overview.Denied, followtypes.StandingBarred: overview.Barred,
+	followtypes.StandingDenied: overview.Denied, followtypes.StandingBarred: overview.Barred, followtypes.StandingResigned: overview.Resigned,
 }
 
 func (followSource) watch(ctx context.Context, n Network, p *overview.Picture) error {

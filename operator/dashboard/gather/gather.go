@@ -107,6 +107,9 @@ func (g *Gatherer) Glance(ctx context.Context) (_ *overview.Picture, err error) 
 	if past != nil {
 		p.Unread = append(p.Unread, "past handoffs: "+Brief(past))
 	}
+	if p.Stalled() > 0 {
+		g.readStall(ctx, p)
+	}
 	watched := []string{p.InPower}
 	if p.Phase.Pending() && p.Plan.Source != p.InPower {
 		watched = append(watched, p.Plan.Source)

@@ -61,7 +61,7 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 	signed := votersWhere(ctx, present).Addresses()
 	d := s.follow(view, signed)
 	d.early, d.swapping = progress.Early.Without(d.set.Addresses()), progress.Phase == handoff.Armed
-	if err := k.weighResignations(ctx, s, d, s.live(view, signed)); err != nil {
+	if err := k.weighResignations(ctx, s, d, view, signed); err != nil {
 		return nil, err
 	}
 	return k.activate(ctx, s, d)

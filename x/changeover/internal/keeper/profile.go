@@ -126,17 +126,16 @@ func (k *Keeper) Resign(goCtx context.Context, msg *types.MsgResign) (*types.Msg
 }
 
 // weighResignations accepts one at most, so that the next is weighed against an offer without it.
-func (k *Keeper) weighResignations(ctx sdk.Context, s situation, d decision, live handoff.AddressSet) error {
+func (k *Keeper) weighResignations(ctx sdk.Context, s situation, d decision, view handoff.View, signed handoff.AddressSet) error {
 	all, err := profiles.Values(ctx, k.lists.Profiles.Resignations)
-	if err != nil || s.undated {
+	waiting := slices.DeleteFunc(all, func(r types.Resignation) bool { return r.Time != nil })
+	if err != nil || len(waiting) == 0 || s.undated {
 		return err
 	}
-	for _, resignation := range all {
-		if resignation.Time != nil {
-			continue
-		}
+	needed := s.current.set.Without(d.shed).Needed(s.live(view, signed))
+	for _, resignation := range waiting {
 		address := types.AddressOf(resignation.Address)
-		waits, err := s.reasonToStay(ctx, d, address, live)
+		waits, err := s.reasonToStay(ctx, d, address, needed[address])
 		if err != nil {
 			return err
 		} else if waits != "" && waits == resignation.Waits {
@@ -155,14 +154,14 @@ func (k *Keeper) weighResignations(ctx sdk.Context, s situation, d decision, liv
 }
 
 // reasonToStay is empty if the chain can do without a validator.
-func (s situation) reasonToStay(ctx sdk.Context, d decision, address handoff.Address, live handoff.AddressSet) (string, error) {
+func (s situation) reasonToStay(ctx sdk.Context, d decision, address handoff.Address, needed bool) (string, error) {
 	own, allows := s.incumbent.(profiles.Source)
 	switch {
 	case !allows:
 		return "", nil
 	case d.swapping || newSetUnseen(s.history, ctx.BlockHeight()):
 		return waitsForASwap, nil
-	case !s.current.set.Without(d.shed).CanSpare(address, live):
+	case needed || len(s.current.set) == 0:
 		return waitsForAQuorum, nil
 	}
 	return own.Needs(ctx, address)

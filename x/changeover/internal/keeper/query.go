@@ -187,6 +187,9 @@ func describe(set handoff.Set, view handoff.View) []types.Member {
 			Ready:       ready[m.Address],
 			SilentSince: view.Silences[m.Address].Height,
 		}
+		if since, silent := view.Silences[m.Address]; silent {
+			members[i].SilentFor = new(view.Now.Time.Sub(since.Time))
+		}
 	}
 	return members
 }
