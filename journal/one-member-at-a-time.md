@@ -14,6 +14,7 @@
 Only the last was built. The changes are one more type of terms, so the proposal is still one `MsgPlan`, and the history has only whole lists. No other part of the module, and no courier, knows of them.
 
 No plan can begin in the three blocks of a swap. Two votes that end a minute apart can meet just that, so the resulting plan is checked at once, stored, and begun in the block after the switch. A test passes the second change 0 to 17 blocks after the first.
+A test that draws votes, edits, resignations and crashes at random found a gap in 2 seeds of 40. A change that came after the switch, but before the module had begun the next block, left the stored plan behind, and a third change then built on that. Only an upgrade or another module can plan there. Every plan now begins the stored one first.
 
 ## When it is stale
 

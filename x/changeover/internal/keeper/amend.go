@@ -42,7 +42,7 @@ func (k *Keeper) amend(ctx sdk.Context, changes *types.ListChanges) (id uint64, 
 	return changeover.Id, k.begin(ctx, changeover)
 }
 
-// beginQueued runs before a block's transactions and votes, so no other plan comes between.
+// beginQueued runs as each block begins, and before each plan, so no other comes between.
 func (k *Keeper) beginQueued(ctx sdk.Context) error {
 	queued, err := k.readQueued(ctx)
 	if err != nil || queued == nil {
