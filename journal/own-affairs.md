@@ -60,4 +60,17 @@ Only the kind of vote that the node waits for counts: one that prevoted and then
 
 ## Cost
 
-COST
+From `BenchmarkOwnAffairs`, in which every member has a new name, a new payee and the longest details, and `BenchmarkChangesByTheMember`. Each is one run on two cores of a busy machine, with 1% steal.
+An earlier run, beside four networks, took up to 2.3 times as long. The allocations show the growth better than the times.
+
+| | 200 validators | 2,000 | Allocations grow by |
+|---|---|---|---|
+| `Profiles` | 2 ms | 19 ms | 8.0 |
+| `Signers` | 17 | 115 | 8.1 |
+| `Status` | 8 | 62 | 9.4 |
+| `MsgEditValidator` | 3 | 24 | 9.0 |
+| `MsgResign` | 1 | 10 | 8.6 |
+| A plan with `ListChanges` | 9 | 61 | 9.2 |
+| `propose plan --add --drop --power`, with its checks, on a stand-in for the module | 48 | 175 | |
+
+Those profiles add 15% to the allocations of the module's part of a block. The events take [a block of 180](paying-in-turn.md) from 55 events to 63. It used 10 to 13 ms of CPU in three runs, where that entry has 7 to 12. The two were not timed side by side.

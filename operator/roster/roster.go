@@ -188,7 +188,7 @@ func (r Roster) Peers() (peers []string) {
 
 // PeersFor are the addresses that one validator should list. Each of those lists it too, if it goes by the same roster.
 func (r Roster) PeersFor(name string) (peers []string, _ error) {
-	self := slices.IndexFunc(r, func(m Member) bool { return seen(m.Name) == seen(name) })
+	self := slices.IndexFunc(r, func(m Member) bool { return Seen(m.Name) == Seen(name) })
 	if self < 0 {
 		return nil, fmt.Errorf("no listing has the name %q", name)
 	}
