@@ -337,6 +337,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 - [A proposer that is behind, or leaving](a-proposer-that-is-behind.md)
 - [Validators run their own affairs](own-affairs.md)
 - [One member at a time](one-member-at-a-time.md)
+- [Adopting the module in wasmd by the manual](wasmd-by-the-manual.md)
 - [Who governs after a handoff](who-governs.md)
 - [The target at full size, after the pipeline and the door](at-full-size-again.md)
 - [A view for explorers](a-view-for-explorers.md)

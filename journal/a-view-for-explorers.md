@@ -51,7 +51,17 @@ To refuse every broadcast would be simpler, but ping.pub sends votes and transfe
 
 ## What it costs
 
-It is being measured.
+`go test -C lab ./viewcheck -run '^$' -bench . -benchtime 10x` has the real application, its state in memory, with as many validators staked as there are on the list. Node, view and client shared two cores, with 0.5% steal. The first query of a height includes the node's work, and later ones cost the node one small query for the height.
+
+| Milliseconds, by REST | 200: first | 200: again | 2,000: first | 2,000: again |
+|---|---|---|---|---|
+| All bonded validators | 59 | 21 | 580 | 205 |
+| One validator | 37 | 1.5 | 344 | 1.8 |
+| All signing infos | 43 | 8 | 404 | 68 |
+| One commission | 43 | 1.4 | 317 | 1.6 |
+| Metrics of all | 58 | 13 | 425 | 142 |
+
+Ten times the validators cost 7 to 11 times as much. An earlier run, on cores shared with tests, had 839 ms for the slowest. A query for one validator pays for the whole roster, which keeps each answer to one code path. A view that is asked at every block therefore adds about 40 ms of queries to each block of a node with 200 validators, and a stock node runs those under the lock that consensus needs. So put it in front of a full node, and not a validator.
 
 ## How it is tested
 

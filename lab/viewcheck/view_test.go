@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -139,6 +141,9 @@ func TestAListedValidatorHasItsPowerUptimeAndPay(t *testing.T) {
 		fmt.Sprintf(`active{chain_id="larkspur-1",validator=%q} 0`, valconsOf("stranger")),
 	} {
 		require.Contains(t, metrics, "changeover_signer_"+line+"\n")
+	}
+	for _, name := range regexp.MustCompile(`changeover_signer_\w+`).FindAllString(string(must(os.ReadFile("../../operator/monitoring/validator.yml"))), -1) {
+		require.Contains(t, metrics, "\n"+name+"{", "an alert needs it")
 	}
 }
 
