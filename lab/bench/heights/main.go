@@ -30,11 +30,26 @@ const (
 )
 
 type height struct {
-	proposer string
-	proposed time.Time
-	txs      int
-	steps    map[string]*[trace.Vouched + 1][]time.Time // by node
-	slowest  *payment
+	proposals []*proposal
+	decided   time.Time                                  // first
+	steps     map[string]*[trace.Vouched + 1][]time.Time // by node
+	slowest   *payment
+}
+
+type proposal struct {
+	by  string
+	at  time.Time
+	txs int
+}
+
+// proposal is the last before the decision, since a node that wakes may propose long after. It is nil if none was traced.
+func (h *height) proposal() (last *proposal) {
+	for _, p := range h.proposals {
+		if p.at.Before(h.decided) && (last == nil || p.at.After(last.at)) {
+			last = p
+		}
+	}
+	return last
 }
 
 type payment struct {
@@ -55,7 +70,7 @@ type run struct {
 	chain     string
 	start     time.Time
 	heights   map[int64]*height
-	proposing map[string]*height // by node, the last
+	proposing map[string]*proposal // by node, the last
 	pooled    map[uint64]time.Time
 	payments  map[record.Hash]*payment
 	faults    []record.Entry
@@ -70,7 +85,7 @@ func main() {
 		log.Fatal(err)
 	}
 	r := run{
-		chain: manifest.Chain.ID, heights: map[int64]*height{}, proposing: map[string]*height{},
+		chain: manifest.Chain.ID, heights: map[int64]*height{}, proposing: map[string]*proposal{},
 		pooled: map[uint64]time.Time{}, payments: map[record.Hash]*payment{},
 	}
 	for e, err := range record.Entries(os.Args[1]) {
@@ -119,20 +134,22 @@ func (r *run) mark(node string, mark trace.Mark) {
 	at := time.Unix(0, int64(mark.At))
 	switch {
 	case mark.Kind == trace.Pooled:
-		if h := r.proposing[node]; h != nil && h.proposer == node {
-			r.pooled[mark.Subject], h.txs = at, h.txs+1
+		if p := r.proposing[node]; p != nil {
+			r.pooled[mark.Subject], p.txs = at, p.txs+1
 		}
 	case mark.Kind == trace.Proposing:
 		h := r.at(int64(mark.Subject))
-		if r.proposing[node] = h; at.After(h.proposed) {
-			h.proposer, h.proposed, h.txs = node, at, 0
-		}
+		r.proposing[node] = &proposal{by: node, at: at}
+		h.proposals = append(h.proposals, r.proposing[node])
 	case mark.Kind > trace.Proposing && mark.Kind <= trace.Vouched:
 		h := r.at(int64(mark.Subject))
 		if h.steps[node] == nil {
 			h.steps[node] = new([trace.Vouched + 1][]time.Time)
 		}
 		h.steps[node][mark.Kind] = append(h.steps[node][mark.Kind], at)
+		if mark.Kind == trace.Decided && (h.decided.IsZero() || at.Before(h.decided)) {
+			h.decided = at
+		}
 	}
 }
 
@@ -148,9 +165,9 @@ func (r *run) print() error {
 		lines = append(lines, line{e.At, fmt.Sprintf("fault %d on %v, ended: %t", e.Fault.Index+1, e.Fault.Nodes, e.Fault.Ended)})
 	}
 	for number, h := range r.heights {
-		if h.proposer != "" {
-			summary := fmt.Sprintf("height %d by %s, %d txs, slowest %d", number, h.proposer, h.txs, h.slowest.wait().Milliseconds())
-			lines = append(lines, line{h.proposed, summary + h.describeSteps() + r.describe(h.slowest)})
+		if p := h.proposal(); p != nil {
+			summary := fmt.Sprintf("height %d by %s, %d txs, slowest %d", number, p.by, p.txs, h.slowest.wait().Milliseconds())
+			lines = append(lines, line{p.at, summary + h.describeSteps(p.at) + r.describe(h.slowest)})
 		}
 	}
 	slices.SortFunc(lines, func(a, b line) int { return a.at.Compare(b.at) })
@@ -162,18 +179,18 @@ func (r *run) print() error {
 	return out.Flush()
 }
 
-func (h *height) describeSteps() string {
+func (h *height) describeSteps(proposed time.Time) string {
 	var text strings.Builder
 	for _, node := range slices.Sorted(maps.Keys(h.steps)) {
 		steps := h.steps[node]
-		if voted := steps[trace.Precommitted]; len(voted) == 0 || voted[0].Sub(h.proposed) > catchingUp {
+		if voted := steps[trace.Precommitted]; len(voted) == 0 || voted[0].Sub(proposed) > catchingUp {
 			continue
 		}
 		text.WriteString(" | " + node)
 		for _, step := range steps[trace.Received:] {
 			var times []string
 			for _, at := range step {
-				times = append(times, fmt.Sprint(at.Sub(h.proposed).Milliseconds()))
+				times = append(times, fmt.Sprint(at.Sub(proposed).Milliseconds()))
 			}
 			text.WriteString(" " + cmp.Or(strings.Join(times, "/"), "-"))
 		}

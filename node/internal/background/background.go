@@ -24,14 +24,17 @@ const (
 )
 
 // cores is one for the process, as Go's queue for them is.
-var cores = newShare(runtime.GOMAXPROCS(0))
+var cores = newShare(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
 
 type share struct {
+	count  int
 	turns  *fair.Turns
 	blocks atomic.Int64 // how many pieces of work that a block waits for are under way
 }
 
-func newShare(cores int) *share { return &share{turns: fair.NewTurns(max(1, cores-1), longestTurn)} }
+func newShare(count int) *share {
+	return &share{count: count, turns: fair.NewTurns(max(1, count-1), longestTurn)}
+}
 
 // MakeWay comes before work that a block waits for, and done after it.
 func MakeWay() (done func()) {

@@ -2,7 +2,6 @@ package background
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,7 +16,6 @@ import (
 
 // onCores runs a test on a clock of its own, where to sleep stands for using a core.
 func onCores(t *testing.T, count int, test func(*testing.T)) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(count))
 	defer func(process *share) { cores = process }(cores)
 	cores = newShare(count)
 	synctest.Test(t, test)

@@ -2,7 +2,6 @@ package background
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"example.org/changeover/internal/wait"
@@ -14,7 +13,7 @@ func Chore(ctx context.Context, work func(rest func())) {
 	const longestRest = 100 * time.Millisecond // a slow disk has left the cores idle already
 	turn := Turn{Client: chores}
 	defer turn.End()
-	rests, began := max(2, 12/runtime.GOMAXPROCS(0)-1), time.Now()
+	rests, began := max(2, 12/cores.count-1), time.Now()
 	work(func() {
 		turn.End()
 		ended := time.Now()

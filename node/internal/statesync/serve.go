@@ -65,18 +65,15 @@ func (h swarmHost) Header(height int64) *cmttypes.Header {
 	return k.Header(height)
 }
 
-// Validating gives peers next to nothing while the node is behind, and less while blocks are late. Not so in a stall, which only their joining may end.
+// Validating gives peers next to nothing while the node is behind.
 func (h swarmHost) Validating() (validating bool, spare float64) {
 	k := h.keeper.Load()
 	if k == nil || !k.Env.ConsensusState.GetState().Validators.HasAddress(k.Env.PubKey.Address()) {
 		return false, 0
 	}
 	spare = float64(h.Settings.SwarmValidatorMB) * 1e6
-	switch view := k.Tip.Now().View; {
-	case view.Proven > view.Height+2:
+	if view := k.Tip.Now().View; view.Proven > view.Height+2 {
 		spare /= 8
-	case view.Slow() && !view.Quiet():
-		spare /= 4
 	}
 	return true, spare
 }
