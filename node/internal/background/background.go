@@ -58,9 +58,9 @@ type Turn struct {
 	end   func() // nil unless it is taken
 }
 
-// Take fails only if ctx ends first.
+// Take waits unless the turn is taken, and not used up. It fails only if ctx ends first.
 func (t *Turn) Take(ctx context.Context) error {
-	if t == nil {
+	if taken, usedUp := t.state(); t == nil || taken && !usedUp {
 		return nil
 	}
 	t.End()
@@ -88,10 +88,13 @@ func (t *Turn) End() {
 	t.end = nil
 }
 
-func (t *Turn) isUsedUp() bool {
+func (t *Turn) state() (taken, usedUp bool) {
+	if t == nil {
+		return false, false
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.end != nil && time.Since(t.began) >= slice
+	return t.end != nil, time.Since(t.began) >= slice
 }
 
 type turnKey struct{}
@@ -109,7 +112,8 @@ func TurnOf(ctx context.Context) *Turn {
 
 // GiveWay is ctx.Err for long work to call between its steps, where it holds no lock that a block needs. It waits if the work has used up its turn.
 func GiveWay(ctx context.Context) error {
-	if turn := TurnOf(ctx); turn != nil && turn.isUsedUp() {
+	turn := TurnOf(ctx)
+	if taken, usedUp := turn.state(); taken && usedUp {
 		_ = turn.Take(ctx) // which fails with ctx's error
 	}
 	return ctx.Err()

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.org/changeover/node/internal/background"
 	"example.org/changeover/node/internal/fair"
 )
 
@@ -36,6 +37,8 @@ type caller struct {
 
 	conn   *fair.Conn  // nil unless the request came through Serve
 	upload *fair.Lease // nil until it has one
+	// turn is for reading chunks, and ends with each write. It may be nil.
+	turn *background.Turn
 }
 
 func (s *Server) receive(w http.ResponseWriter, r *http.Request) *caller {
@@ -60,6 +63,7 @@ func (c *caller) beginUpload() bool {
 }
 
 func (c *caller) leave() {
+	c.turn.End()
 	if c.mark((*fair.Lease).AwaitClient); c.upload != nil {
 		c.upload.Leave()
 	}
@@ -102,6 +106,7 @@ func (c *caller) pace(bytes int) error {
 }
 
 func (c *caller) Write(content []byte) (written int, err error) {
+	c.turn.End()
 	for written < len(content) && err == nil {
 		segment := content[written:min(len(content), written+segmentBytes)]
 		if err := c.pace(len(segment)); err != nil {

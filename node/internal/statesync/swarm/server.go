@@ -177,16 +177,14 @@ func (s *Server) manifest(_ *caller, checkpoint int64, _ []byte, send func([]byt
 func (s *Server) chunks(to *caller, checkpoint int64, request []byte, send func([]byte) error) error {
 	ids, err := splitHashes(request)
 	var chunk []byte
-	var turn *background.Turn
 	if s.validating.Load() { // others have no blocks to make, and many reads at once get more from a disk
-		turn = &background.Turn{Client: background.Joiners}
+		to.turn = &background.Turn{Client: background.Joiners}
 	}
 	for i := 0; i < len(ids) && err == nil; i++ {
-		if err := turn.Take(to.request.Context()); err != nil {
+		if err := to.turn.Take(to.request.Context()); err != nil {
 			return err
 		}
-		chunk, err = s.shelf.appendChunk(chunk[:0], checkpoint, ids[i], time.Now())
-		if turn.End(); err == nil {
+		if chunk, err = s.shelf.appendChunk(chunk[:0], checkpoint, ids[i], time.Now()); err == nil {
 			err = send(chunk)
 		}
 	}
