@@ -86,7 +86,7 @@ var looksLikeKey = regexp.MustCompile(`^\s*((0x)?[[:xdigit:]]{64}|([a-z]+\s+){11
 
 func parseConfig(path string, text []byte) (cfg Config, _ error) {
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&cfg); err != nil {
-		return Config{}, fmt.Errorf("%s: %w", path, explainTOML(err))
+		return Config{}, fmt.Errorf("%s: %w", path, explainTOML(text, err))
 	}
 	cfg.SpendingFile = cmp.Or(cfg.SpendingFile, strings.TrimSuffix(filepath.Base(path), ".toml")+".spending.json")
 	anchorPaths(filepath.Dir(path), &cfg.SpendingFile)
@@ -232,19 +232,4 @@ func anchorPaths(dir string, paths ...*string) {
 			*path = filepath.Join(dir, *path)
 		}
 	}
-}
-
-// explainTOML names the line and key at fault, which the library's short message leaves out.
-func explainTOML(err error) error {
-	var unknown *toml.StrictMissingError
-	if errors.As(err, &unknown) && len(unknown.Errors) > 0 {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown key %s", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	var malformed *toml.DecodeError
-	if errors.As(err, &malformed) {
-		line, _ := malformed.Position()
-		return fmt.Errorf("line %d: %w", line, err)
-	}
-	return err
 }

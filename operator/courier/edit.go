@@ -32,7 +32,7 @@ func (e *tableEdit) addClient(to ChainConfig, id string) {
 func editFile(path string, text []byte, edits []tableEdit) error {
 	var wanted, got Config
 	if err := toml.Unmarshal(text, &wanted); err != nil {
-		return explainTOML(err)
+		return explainTOML(text, err)
 	}
 	tables, edited := findTables(text), text
 	var splices []splice

@@ -38,6 +38,9 @@ type Member struct {
 
 	location string
 	inFolder bool
+	// line is its place in the roster, and advice says how that line may have been misread. They serve only if the listing cannot be opened.
+	line   int
+	advice string
 }
 
 // Read takes a folder of listings, which get equal power, or a file or URL with a line for each
@@ -77,6 +80,9 @@ func (r Roster) load(ctx context.Context, chain string) (Roster, error) {
 	if err := errors.Join(failures...); err != nil {
 		return nil, err
 	}
+	for i := range r {
+		r[i].line, r[i].advice = 0, ""
+	}
 	if err := r.checkDistinct(); err != nil {
 		return nil, err
 	}
@@ -108,7 +114,7 @@ func readLines(ctx context.Context, location string) (r Roster, _ error) {
 	}
 	for at, line := range textfile.Lines(string(text)) {
 		number := strings.Fields(line)[0]
-		name := strings.TrimSpace(line[len(number):])
+		name := unquoted(strings.TrimSpace(line[len(number):]))
 		power, err := strconv.ParseInt(number, 10, 64)
 		if errors.Is(err, strconv.ErrRange) && power > 0 {
 			return nil, fmt.Errorf("%s, line %d: the power %s is too great: only the ratios matter, so divide them all", nameOf(location), at, number)
@@ -119,7 +125,7 @@ func readLines(ctx context.Context, location string) (r Roster, _ error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s, line %d: %w", nameOf(location), at, err)
 		}
-		member := Member{Power: power, From: shown(from), location: from}
+		member := Member{Power: power, From: shown(from), location: from, line: at, advice: adviceOn(name)}
 		if isURL(location) && !isURL(name) { // it inherits the roster's path
 			file, _, _ := strings.Cut(name, "?")
 			member.From = nameOf(location) + "/…/" + file
@@ -129,9 +135,27 @@ func readLines(ctx context.Context, location string) (r Roster, _ error) {
 	return r, nil
 }
 
+var quoted = regexp.MustCompile(`^["'“‘](.+)["'”’]$`)
+
+func unquoted(name string) string { return quoted.ReplaceAllString(name, "$1") }
+
+// adviceOn is for a name with a space, which is allowed, and is more often a mistake.
+func adviceOn(name string) string {
+	switch words := strings.Fields(name); {
+	case len(words) < 2:
+		return ""
+	case strings.Trim(words[0], "0123456789") == "":
+		return ": write the power with no spaces, as in `1500 alder.json`"
+	default:
+		return ": a line has only a power and a listing, so put a # before anything else, such as a name"
+	}
+}
+
 func (m *Member) fetch(ctx context.Context, chain string) error {
 	file, err := open(ctx, m.location)
-	if err != nil {
+	if err != nil && m.line > 0 {
+		return fmt.Errorf("%w, on line %d of the roster%s", err, m.line, m.advice)
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()

@@ -76,6 +76,9 @@ func TestARosterWithABadListingIsRefused(t *testing.T) {
 		"1 same-name.json":                "same-name.json: it has the same name as",
 		"1 foreign.json":                  `foreign.json: it is for the chain "sorrel-1"`,
 		"1 absent.json":                   "status 404",
+		"1 500 good/birch.json":           "on line 2 of the roster: write the power with no spaces",
+		"1 good/birch.json Birch":         "on line 2 of the roster: a line has only a power and a listing",
+		`1 "good/alder.json"`:             "the same key as",
 		"1 moved.json":                    "only https",
 		"1 http://birch.example/b.json":   "only https",
 		"1 " + dir + "/good/birch.json":   "status 404", // and not this machine's file
