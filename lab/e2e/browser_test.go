@@ -18,18 +18,21 @@ import (
 	"testing"
 	"time"
 
+	sdkmath "cosmossdk.io/math"
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/cdproto/log"
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/operator/dashboard/web"
+	"example.org/changeover/x/changeover/types"
 )
 
 // With SCREENSHOTS set to a folder, these tests leave pictures there for a person to look at.
@@ -52,7 +55,7 @@ who = "old:all"`), "--out", out)
 	served := openPage(t, startAndFindAddress(t, tool(t, "serve", "--rehearsal", out, "--listen", "localhost:0")))
 
 	rehearsal.await(`text("#headline").includes("The gate needs more than two-thirds") && count(".new .members [data-state=ready]") == 3`)
-	rehearsal.holds(`text(".new .members li").includes("hub1") && text(".new .members li").includes("missing")`)
+	rehearsal.holds(`text(".new .members li").includes("new1") && text(".new .members li").includes("missing")`)
 	rehearsal.holds(`count(".old .members li") == 4 && count("#nodes li") == 5 && count("#links li") == 3`)
 	rehearsal.photograph("live-waiting")
 	requireSwitched := func(page *tab, name string) {
@@ -75,6 +78,31 @@ who = "old:all"`), "--out", out)
 	report.requireZoom()
 	report.requireNoComplaint()
 	require.Len(t, report.requests, 1, "it must need no other file")
+}
+
+func TestABrowserShowsAListsMissedBlocksAndPay(t *testing.T) {
+	t.Parallel()
+	out := outDir(t)
+	run := tool(t, "rehearse", scenarioFile(t, `
+chain = { validators = 1, state = "1MB", accounts = 100 }
+hub = { validators = 4, power = "equal" }
+links.chains = 0
+plan.route = ["list"]
+load = { rate = 5, cross_chain = 0, before = "1s", after = "1h" }
+[[faults]]
+at = "handoff+3s"
+do = "kill"
+who = "new:rank:4"`), "--out", out)
+	startAndFindAddress(t, run)
+	t.Cleanup(func() { _ = run.Wait() })
+	page := openPage(t, startAndFindAddress(t, tool(t, "serve", "--rehearsal", out, "--listen", "localhost:0")))
+
+	const figure = `const figure = (row, column) => parseInt(all("#signers tbody tr")[row]?.cells[column].textContent.replaceAll(",", ""));`
+	page.await(figure + `count("#signers tbody tr") == 4 && text("#signers tbody td") == "new3silent" && figure(0, 2) >= 8`)
+	page.holds(figure + `[1, 2, 3].every((row) => figure(row, 2) < figure(0, 2) && figure(row, 3) > (figure(0, 3) || 0))`)
+	page.holds(`/Settles in20d 23h/.test(text("#tiles")) && text("#tiles").includes("no IBC connection is open")`)
+	page.photograph("served-list")
+	page.requireNoComplaint()
 }
 
 // The picture is made up, since 180 validators do not fit on one machine. All that draws it is real.
@@ -103,7 +131,9 @@ func TestABrowserShows180Validators(t *testing.T) {
 		p.Links = append(p.Links, overview.Link{Chain: fmt.Sprintf("link%d-1", i), Ours: client, Theirs: &client, TheirID: client.ID, Watched: true}.Judged(p))
 	}
 
-	large := openView(t, hostile, web.ViewOf(p))
+	view := web.ViewOf(p)
+	view.Signers = web.SignersOf(p, []types.Signer{{Name: hostile, Address: "unknown", Power: 1, Paid: sdk.Coins{{Denom: hostile, Amount: sdkmath.NewInt(1e18)}}}})
+	large := openView(t, hostile, view)
 	large.await(`count(".new .members li") == 180 && count(".old .power span") == 80 && count("#links li") == 40`)
 	large.holds(`count("img") == 0 && text(".new .members li").startsWith("hub5") && text("#links li").includes("link7-1")`)
 	large.holds(fmt.Sprintf(`Math.abs(width(".new .power [data-state=ready]") / width(".new .power") - %f) < 0.005`, p.New.Share(p.New.Present)))
@@ -126,6 +156,13 @@ func TestABrowserShowsLinesThatCoincide(t *testing.T) {
 	steady.photograph("steady")
 	steady.await(`Plots.charts.every(painted)`)
 	steady.requireNoComplaint()
+
+	// With only heartbeats there is no wait to plot, and links that are not yet read are not said to be none.
+	view.Plots.Slowest, view.Plots.Typical = web.Series{}, web.Series{}
+	idle := openView(t, "idle", view)
+	idle.await(`count("#plots .card:not([hidden])") == 3 && Plots.charts.slice(1).every(painted) && !text("#tiles").includes("0 of 0")`)
+	idle.photograph("idle")
+	idle.requireNoComplaint()
 }
 
 func openView(t *testing.T, title string, view web.View) *tab {

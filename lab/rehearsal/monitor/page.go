@@ -9,6 +9,7 @@ import (
 	"example.org/changeover/lab/rehearsal/load"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/dashboard/web"
+	"example.org/changeover/x/changeover/types"
 )
 
 // ServePage shows the run in a browser, until ctx ends. It has connections of its own, and is no
@@ -28,6 +29,8 @@ func (m *Monitor) ServePage(ctx context.Context) error {
 	}
 	for _, node := range m.Layout.Chain.Nodes {
 		if node.Joins() && node.Shields == nil {
+			// As the report calls it, and not by its operator's name on the hub.
+			network.Known = append(network.Known, types.ListedValidator{Name: node.Name, PubKey: types.PublicKey{Ed25519: node.ConsensusKey().PubKey().Bytes()}})
 			network.Nodes = append(network.Nodes, gather.Node{Name: node.Name, RPC: node.RPC})
 		}
 	}

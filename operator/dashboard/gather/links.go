@@ -44,7 +44,7 @@ func (g *Gatherer) addLinks(ctx context.Context, p *overview.Picture) {
 }
 
 func (g *Gatherer) readRoutes(ctx context.Context) error {
-	if time.Since(g.routedAt) < rerouteEvery {
+	if len(g.routes) > 0 && time.Since(g.routedAt) < rerouteEvery {
 		return nil
 	}
 	connections, err := g.Chain.OpenConnections(ctx)

@@ -11,6 +11,7 @@ import (
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/x/changeover/types"
 )
 
 // Network is where to ask. Only Chain is needed.
@@ -20,6 +21,8 @@ type Network struct {
 	Provider *ibcclient.Chain
 	Links    []*ibcclient.Chain
 	Nodes    []Node // whose progress is of interest
+	// Known are validators whose names the caller knows better than any chain.
+	Known []types.ListedValidator
 }
 
 // Node is a node's name, and the address of its RPC.

@@ -15,6 +15,7 @@ import (
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/operator/dashboard/gather"
+	"example.org/changeover/x/changeover/types"
 )
 
 const (
@@ -35,7 +36,8 @@ type Live struct {
 
 	mu      sync.Mutex
 	glance  *overview.Picture
-	detail  *overview.Picture // for its links and nodes
+	detail  *overview.Picture // for its links, nodes and governance
+	signers []types.Signer
 	failure error
 	plots   Plots
 	asked   time.Time
@@ -89,8 +91,9 @@ func (l *Live) picture() *overview.Picture {
 		return nil
 	}
 	p := *l.glance
-	if l.detail != nil {
-		p.Nodes, p.Unread = l.detail.Nodes, l.detail.Unread
+	if p.Links = nil; l.detail != nil {
+		p.Links = []overview.Link{}
+		p.Nodes, p.Unread, p.Governance = l.detail.Nodes, l.detail.Unread, l.detail.Governance
 		for _, link := range l.detail.Links {
 			p.Links = append(p.Links, link.Judged(&p))
 		}
@@ -104,7 +107,7 @@ func (l *Live) view() ([]byte, error) {
 	view := View{Title: l.Network.Chain.ID(), Headline: "Asking the chain…"}
 	if p := l.picture(); p != nil {
 		view = ViewOf(p)
-		view.Plots = &l.plots
+		view.Plots, view.Signers = &l.plots, SignersOf(p, l.signers)
 	}
 	if l.failure != nil {
 		view.Badge, view.Tone, view.Notices = "Out of date", Bad, append(view.Notices, l.failure.Error())
@@ -148,7 +151,7 @@ func (l *Live) followDetail(ctx context.Context) {
 		l.mu.Lock()
 		unwatched := l.Thrifty && time.Since(l.asked) > attentionSpan
 		if unwatched {
-			l.detail = nil
+			l.detail, l.signers = nil, nil
 		}
 		l.mu.Unlock()
 		if pause = detailEvery / 10; unwatched {
@@ -156,8 +159,12 @@ func (l *Live) followDetail(ctx context.Context) {
 		}
 		pause = detailEvery
 		if p, err := gatherer.Take(ctx); err == nil {
+			answer, err := types.NewQueryClient(l.Network.Chain).Signers(ctx, &types.QuerySignersRequest{})
+			if err != nil {
+				p.Unread = append(p.Unread, "the signers' missed blocks and pay: "+gather.Brief(err))
+			}
 			l.mu.Lock()
-			if l.detail = p; len(p.Nodes) > 0 {
+			if l.detail, l.signers = p, answer.GetSigners(); len(p.Nodes) > 0 {
 				l.plots.Synced.Add(p.Taken, 100*p.Synced())
 			}
 			l.mu.Unlock()

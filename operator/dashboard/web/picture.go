@@ -35,6 +35,12 @@ func ViewOf(p *overview.Picture) View {
 			view.Notices = append(view.Notices, "Opted in, with no seat: "+overview.Some(unseated, 6)+".")
 		}
 	}
+	if g := p.Governance; g != nil {
+		view.Tiles = append(view.Tiles, Tile{"Signers' votes", overview.Percent(g.SignersShare()), g.Words(), GoodIf(len(g.Warnings) == 0, Busy)})
+		if len(g.Warnings) > 0 {
+			view.Notices = append(view.Notices, strings.Join(g.Warnings, " ")+" "+g.Remedy())
+		}
+	}
 	if held := p.Held; held != nil {
 		view.Notices = append(view.Notices, fmt.Sprintf("An update of the set is held, since %s of it is ready. It waits until over two-thirds is.", held.Ready()))
 	}
@@ -80,6 +86,8 @@ func heightTile(p *overview.Picture) Tile {
 
 func gateTile(p *overview.Picture) Tile {
 	switch {
+	case p.Phase == handoff.Settled:
+		return Tile{"The changeover", "Settled", "the old stake no longer answers for it", Good}
 	case p.Phase.Swapped():
 		return Tile{"The gate", "Passed", "there is no way back but another plan", Good}
 	case p.Gate == nil:
@@ -103,7 +111,14 @@ func marginTile(p *overview.Picture) Tile {
 	return Tile{"Power to spare", overview.Percent(spare), note, GoodIf(!set.Thin(), Bad)}
 }
 
+// linksTile takes nil for links that are not yet read.
 func linksTile(p *overview.Picture) Tile {
+	switch {
+	case p.Links == nil:
+		return Tile{"Links following", "–", "asking the chain", Plain}
+	case len(p.Links) == 0:
+		return Tile{"Links following", "None", "no IBC connection is open", Plain}
+	}
 	following := 0
 	for _, link := range p.Links {
 		if link.State == overview.Following {

@@ -12,6 +12,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/x/changeover/types"
 )
 
 // A pulse is a chain's blocks and its mempool, as anyone can see them.
@@ -64,6 +65,9 @@ func (p *pulse) waits(ctx context.Context) (typical, slowest time.Duration, paid
 	now, before := time.Now(), p.queued
 	p.queued = map[cmttypes.TxKey]time.Time{}
 	for _, tx := range head.Txs {
+		if nobodyWaits := types.IsHeartbeatTx(tx) || types.LeaseClaimIn(tx) != nil; nobodyWaits {
+			continue
+		}
 		p.queued[tx.Key()] = now
 		if first, seen := before[tx.Key()]; seen {
 			p.queued[tx.Key()] = first

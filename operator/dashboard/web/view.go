@@ -16,6 +16,7 @@ type View struct {
 	Notices   []string   `json:"notices"`
 	Steps     []Step     `json:"steps"`
 	Tiles     []Tile     `json:"tiles"`
+	Signers   []Signer   `json:"signers"`
 	Plots     *Plots     `json:"plots"`
 	Handovers []Handover `json:"handovers"`
 	Nodes     []Chip     `json:"nodes"`

@@ -56,6 +56,14 @@ function chips(section, items, word) {
       el("b", { className: "name" }, chip.name), el("em", {}, chip.state), el("small", {}, chip.detail)));
 }
 
+function signers(section, rows) {
+  section.hidden = !rows?.length;
+  fill(section.querySelector("tbody"), rows, (v) =>
+    el("tr", { state: v.state, title: v.address },
+      el("td", {}, el("span", { className: "name" }, v.name), v.state === "silent" ? el("em", {}, "silent") : ""),
+      ...[v.power, v.missed, v.paid, v.owed].map((figure) => el("td", {}, figure))));
+}
+
 function announce(badge, tone, notices) {
   Object.assign(byId("badge"), { textContent: badge, className: tone });
   fill(byId("notices"), notices, (text) => el("p", {}, text));
@@ -70,6 +78,7 @@ function render(view) {
   fill(byId("tiles"), view.tiles, (tile) =>
     el("div", { className: `card ${tile.tone}` }, el("span", {}, tile.label), el("b", {}, tile.value), el("span", {}, tile.note)));
   fill(byId("handovers"), view.handovers, (pair) => [side(pair.old, "old"), side(pair.new, "new")]);
+  signers(byId("signers"), view.signers);
   chips(byId("links"), view.links, "following");
   chips(byId("nodes"), view.nodes, "ready");
   if (view.plots) Plots.draw(view.plots, byId("plots"));

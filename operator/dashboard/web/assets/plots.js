@@ -103,6 +103,7 @@ const Plots = (() => {
   function create(chart, into) {
     const card = into.appendChild(document.createElement("section"));
     card.className = "card";
+    chart.card = card;
     const heading = card.appendChild(document.createElement("h2"));
     heading.textContent = chart.title;
     if (chart.labelled) heading.appendChild(document.createElement("small")).textContent = plots.wait_note;
@@ -140,6 +141,8 @@ const Plots = (() => {
   }
 
   function redraw() {
+    // A chain whose only transactions are heartbeats has no waits to show.
+    charts[0].card.hidden = !plots.slowest.t?.length;
     for (const chart of charts) {
       chart.plot.setData(uPlot.join(chart.lines.map(([key]) => [(plots[key].t ?? []).map(x), plots[key].v ?? []])));
     }
