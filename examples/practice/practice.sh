@@ -4,7 +4,7 @@
 set -euo pipefail
 
 usage() {
-	echo "usage: $0 up DIR provider|follow|linked|alone|stock|consumer|democracy|authority | down DIR [MACHINE...]" >&2
+	echo "usage: $0 up DIR provider|follow|linked|expiring|alone|stock|consumer|democracy|authority | down DIR [MACHINE...]" >&2
 	exit 2
 }
 fail() {
@@ -149,7 +149,7 @@ start_provider() {
 }
 
 start_link() {
-	found linkd .simapp sorrel-1 usor . "$1" link
+	found linkd .simapp sorrel-1 usor '.app_state.gov.params += {voting_period: "30s", expedited_voting_period: "10s"}' "$1" link
 	start_stock link linkd .simapp "$(address link)" ""
 }
 
@@ -209,10 +209,11 @@ start_relayer() {
 	for chain in larkspur-1 "$2"; do on "$1" hermes keys add --chain "$chain" --key-file relayer.json; done
 	await_blocks "$3"
 	# A provider punishes only those forgeries that its client would take, and Hermes's default is 2/3.
-	local ours theirs connection level=2/3
+	local ours theirs connection level=2/3 period=14days
+	[ "$kind" != expiring ] || period=120s # so that its recovery can be practised
 	[ "$2" != meridian-1 ] || level=1/3
 	ours=$(created "$1" 07-tendermint client --host-chain larkspur-1 --reference-chain "$2")
-	theirs=$(created "$1" 07-tendermint client --host-chain "$2" --reference-chain larkspur-1 --trust-threshold $level)
+	theirs=$(created "$1" 07-tendermint client --host-chain "$2" --reference-chain larkspur-1 --trust-threshold $level --trusting-period $period)
 	connection=$(created "$1" connection connection --a-chain larkspur-1 --a-client "$ours" --b-client "$theirs")
 	on "$1" hermes create channel --a-chain larkspur-1 --a-connection "$connection" --a-port transfer --b-port transfer
 	spawn "$1" hermes start
@@ -245,6 +246,9 @@ install_tools() {
 	else
 		ln -s "$root"/bin/{larkspurd,linkd} "$root/.tools/hermes" "$dir/bin/"
 		ln -s "$root/bin/interchain-security-pd" "$dir/bin/providerd"
+		# linkd reads no client.toml.
+		printf '#!/bin/sh\nexec linkd "$@" --node "$LINK_RPC" --chain-id sorrel-1 --keyring-backend test\n' >"$dir/bin/counterpartyd"
+		chmod +x "$dir/bin/counterpartyd"
 	fi
 }
 
@@ -275,7 +279,7 @@ start_chains() {
 
 up() {
 	local name
-	[[ $kind =~ ^(provider|follow|linked|alone|stock|consumer|democracy|authority)$ ]] || usage
+	[[ $kind =~ ^(provider|follow|linked|expiring|alone|stock|consumer|democracy|authority)$ ]] || usage
 	[ ! -e "$dir" ] || fail "$dir exists: run $0 down $dir, and remove it"
 	! curl -s "http://$(address rpc):26657" >/dev/null || fail "a network is up at $net.x: take it down, or set PRACTICE_NET=127.0.78"
 	# shellcheck source=incumbents.sh

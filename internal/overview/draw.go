@@ -35,6 +35,7 @@ func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names
 		p.Plan = PlanOf(latest.Plan)
 		p.Plan.ID, p.Plan.Approved = latest.Id, latest.Planned.Time
 		p.Plan.Handoff, p.Plan.Switched = latest.HandoffHeight, latest.SwitchTime
+		p.Plan.Restart = IsRestart(latest)
 	}
 
 	active := names.describe(status.Active, func(m types.Member) Standing {

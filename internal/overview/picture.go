@@ -44,7 +44,7 @@ type Picture struct {
 	Settles time.Time `json:"settles,omitzero"`
 	// ByVotes is set in a stall, if the standings of those who sign are by a node's votes for the next block.
 	ByVotes bool `json:"by_votes,omitempty"`
-	// Handoffs is L of each swap there has been, oldest first.
+	// Handoffs is L of each swap there has been, oldest first. A restart on other validators has none.
 	Handoffs []int64 `json:"handoffs"`
 
 	// Followed are the chains whose validators the plan in power follows, and a pending one.
@@ -74,6 +74,12 @@ type Plan struct {
 	// Handoff is L: expected while armed, and certain from then on.
 	Handoff  int64     `json:"handoff_height,omitempty"`
 	Switched time.Time `json:"switched,omitzero"`
+	Restart  bool      `json:"restart,omitempty"` // as by [IsRestart]
+}
+
+// IsRestart reports whether `changeover recover` wrote a changeover into a genesis file. No header hands over to its set.
+func IsRestart(c types.Changeover) bool {
+	return c.Phase == types.PhaseSettled && len(c.HandoffHash) == 0 && c.Planned.Height >= c.HandoffHeight
 }
 
 // ProviderTerms say where on a provider the new set comes from. They are not the module's own type, so that
@@ -219,12 +225,12 @@ func (p *Picture) Stall(voting func(address string) bool) {
 	*p.signing(), p.ByVotes = NewSet(validators), true
 }
 
-// stallAfter is how long a chain may go without a block before it is said to have stalled.
-const stallAfter = 30 * time.Second
+// StallAfter is how long a chain may go without a block before it is said to have stalled.
+const StallAfter = 30 * time.Second
 
 // Stalled is how long the chain has made no block, or zero if that is not yet remarkable.
 func (p *Picture) Stalled() time.Duration {
-	if age := p.Taken.Sub(p.BlockTime); age > stallAfter {
+	if age := p.Taken.Sub(p.BlockTime); age > StallAfter {
 		return age
 	}
 	return 0

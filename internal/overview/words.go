@@ -35,6 +35,9 @@ func (p *Picture) Headline() string {
 		}
 		return fmt.Sprintf("The chain changed hands at block %s. Old validators who are not in the new set may leave.", Count(p.Plan.Handoff))
 	case handoff.Settled:
+		if p.Plan.Restart {
+			return fmt.Sprintf("The chain was restarted on these validators, from an export of block %s.", Count(p.Plan.Handoff))
+		}
 		return fmt.Sprintf("The chain changed hands at block %s, and the old stake no longer answers for it.", Count(p.Plan.Handoff))
 	case handoff.Cancelled:
 		return "The plan was cancelled. The same validators carry on."

@@ -3,23 +3,24 @@ package overview
 import (
 	"fmt"
 	"strings"
+
+	"example.org/changeover/x/changeover/types"
 )
 
-// LeftToStakers is the least share of the fees and inflation that the signers' pay leaves. A nil plan pays nothing.
-// The pay of a signer that misses a block, or names no payee, goes to the stakers too.
-func (p *Plan) LeftToStakers() float64 {
-	if p == nil {
-		return 1
+// Pay is the signers' share of the fees and inflation. A nil plan pays nothing.
+func (p *Plan) Pay() types.Fraction {
+	switch {
+	case p == nil:
+		return types.Fraction{}
+	case p.Follow != nil:
+		return p.Follow.Pay
 	}
-	pay := p.List.GetPay()
-	if p.Follow != nil {
-		pay = p.Follow.Pay
-	}
-	return 1 - asFloat(pay.Numerator, pay.Denominator)
+	return p.List.GetPay()
 }
 
-func asFloat(numerator, denominator int64) float64 {
-	return float64(numerator) / float64(max(1, denominator))
+// LeftToStakers is the least share that the pay leaves: that of a signer which misses a block, or names no payee, goes to the stakers too.
+func (p *Plan) LeftToStakers() float64 {
+	return 1 - float64(p.Pay().Numerator)/float64(max(1, p.Pay().Denominator))
 }
 
 // YieldChange tells the stakers what a plan does to their rewards, or is empty if it does nothing.

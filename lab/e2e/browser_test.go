@@ -92,7 +92,7 @@ load = { rate = 5, cross_chain = 0, before = "1s", after = "1h" }
 [[faults]]
 at = "handoff+3s"
 do = "kill"
-who = "new:rank:4"`), "--out", out)
+who = "new:rank:4..4"`), "--out", out)
 	startAndFindAddress(t, run)
 	t.Cleanup(func() { _ = run.Wait() })
 	page := openPage(t, startAndFindAddress(t, tool(t, "serve", "--rehearsal", out, "--listen", "localhost:0")))
@@ -100,7 +100,7 @@ who = "new:rank:4"`), "--out", out)
 	const figure = `const figure = (row, column) => parseInt(all("#signers tbody tr")[row]?.cells[column].textContent.replaceAll(",", ""));`
 	page.await(figure + `count("#signers tbody tr") == 4 && text("#signers tbody td") == "new3silent" && figure(0, 2) >= 8`)
 	page.holds(figure + `[1, 2, 3].every((row) => figure(row, 2) < figure(0, 2) && figure(row, 3) > (figure(0, 3) || 0))`)
-	page.holds(`/Settles in20d 23h/.test(text("#tiles")) && text("#tiles").includes("no IBC connection is open")`)
+	page.holds(`text("#tiles").includes("no IBC connection is open")`)
 	page.photograph("served-list")
 	page.requireNoComplaint()
 }

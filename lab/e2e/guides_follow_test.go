@@ -44,4 +44,5 @@ func toFollowAChain(t *testing.T, guides guides, p *practice) {
 	p.do(asSigner("new2")+guides.take(membership, "Resign"), "new2")
 	p.awaitWaitingResignation("new2", "the plan asks for 2 validators")
 	p.do(guides.take("practice.md", "Send a packet across"), "relayer2")
+	p.tryRecovery(guides)
 }

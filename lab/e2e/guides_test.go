@@ -39,6 +39,7 @@ func TestTheGuidesLeadThroughAChangeover(t *testing.T) {
 	t.Parallel()
 	all := readGuides(t)
 	stories := map[string]func(*testing.T, guides, *practice){"provider": toAProvider, "follow": toFollowAChain, "linked": toAListWithLinks, "alone": toAListAlone, "stock": toAListOnStockNodes}
+	stories["stock-afterwards"], stories["expiring"] = afterwardsOnStockNodes, afterwardsWithALink
 	var told atomic.Int32
 	t.Cleanup(func() {
 		if int(told.Load()) == len(stories) {
@@ -48,7 +49,7 @@ func TestTheGuidesLeadThroughAChangeover(t *testing.T) {
 	for network, story := range stories {
 		t.Run(network, func(t *testing.T) {
 			t.Parallel()
-			story(t, guides{t, all.commands, all.taken}, startPractice(t, network))
+			story(t, guides{t, all.commands, all.taken}, startPractice(t, strings.TrimSuffix(network, "-afterwards")))
 			told.Add(1)
 		})
 	}
@@ -96,6 +97,7 @@ func toAProvider(t *testing.T, guides guides, p *practice) {
 	p.do(guides.take("courier.md", "3. Check the links"), "courier")
 	require.Contains(t, p.do(guides.take("delivering-the-header.md", "Find those links, before the vote"), "courier"), "✓ A courier may update")
 	p.do("TRUSTED=2\n"+guides.take("delivering-the-header.md", "Export the header")+"jq -e '.updates[0].header' handoff.json", "team")
+	p.tryRecovery(guides)
 }
 
 // makeMistakes gives larkspurd's own commands wrong addresses, files, flags and keys.

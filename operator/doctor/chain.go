@@ -27,7 +27,7 @@ var chainRules = []rule{
 	{"stale", "The proposal undoes no other vote", func(f *Facts) bool { return f.Draft != nil && f.Draft.Msg != nil }, stale},
 	{"bonus", "The community pool can pay the handoff bonus", func(f *Facts) bool { return f.ahead() && f.Subject.Bonus != "" }, bonus},
 	{"gate", "The new set is ready", func(f *Facts) bool { return f.Gate != nil && f.Draft == nil }, gate},
-	{"source", "The source in power keeps the set current", func(f *Facts) bool { return len(f.Handoffs) > 0 || f.Alarm != "" }, source},
+	{"source", "The source in power keeps the set current", func(f *Facts) bool { return f.Incumbent != nil || len(f.Handoffs) > 0 || f.Alarm != "" }, source},
 	{"held", "No update of the set is held back", func(f *Facts) bool { return f.Phase.Swapped() && f.Alarm == "" || f.Held != nil }, held},
 }
 

@@ -19,6 +19,8 @@ import (
 	simtestutil "github.com/cosmos/cosmos-sdk/testutil/sims"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	genutilcli "github.com/cosmos/cosmos-sdk/x/genutil/client/cli"
+	govcli "github.com/cosmos/cosmos-sdk/x/gov/client/cli"
+	ibccli "github.com/cosmos/ibc-go/v10/modules/core/client/cli"
 	"github.com/cosmos/ibc-go/v10/testing/simapp"
 	"github.com/spf13/cobra"
 )
@@ -46,7 +48,10 @@ func main() {
 			return server.InterceptConfigsPreRunHandler(cmd, "", nil, cmtcfg.DefaultConfig())
 		},
 	}
+	tx := &cobra.Command{Use: "tx", Short: "Recover a light client, and vote on that"}
+	tx.AddCommand(ibccli.GetTxCmd(), govcli.NewTxCmd(nil))
 	root.AddCommand(
+		tx,
 		genutilcli.InitCmd(app.BasicModuleManager, simapp.DefaultNodeHome),
 		genutilcli.Commands(app.TxConfig(), app.BasicModuleManager, simapp.DefaultNodeHome),
 		keys.Commands(),

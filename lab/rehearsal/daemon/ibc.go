@@ -27,7 +27,7 @@ func (t *trial) fitLinks(ctx context.Context, s *scenario.Scenario) error {
 		return nil
 	}
 	var transfers transfertypes.QueryParamsResponse
-	if err := t.query(ctx, "/ibc.applications.transfer.v1.Query/Params", &transfertypes.QueryParamsRequest{}, &transfers); err != nil {
+	if err := t.Ask(ctx, "/ibc.applications.transfer.v1.Query/Params", &transfertypes.QueryParamsRequest{}, &transfers); err != nil {
 		return fmt.Errorf("the chain's parameters for IBC transfers: %w", err)
 	}
 	if !transfers.Params.GetSendEnabled() || !transfers.Params.GetReceiveEnabled() {
@@ -52,15 +52,15 @@ func (t *trial) hasInterchainAccounts(ctx context.Context) bool {
 	var controller icacontroller.QueryParamsResponse
 	var host icahost.QueryParamsResponse
 	err := errors.Join(
-		t.query(ctx, fmt.Sprintf(service, "controller"), &icacontroller.QueryParamsRequest{}, &controller),
-		t.query(ctx, fmt.Sprintf(service, "host"), &icahost.QueryParamsRequest{}, &host))
+		t.Ask(ctx, fmt.Sprintf(service, "controller"), &icacontroller.QueryParamsRequest{}, &controller),
+		t.Ask(ctx, fmt.Sprintf(service, "host"), &icahost.QueryParamsRequest{}, &host))
 	return err == nil && controller.Params.GetControllerEnabled() && host.Params.GetHostEnabled() &&
 		icahost.ContainsMsgType(host.Params.GetAllowMessages(), &distrtypes.MsgSetWithdrawAddress{})
 }
 
 // transferOverV2 simulates one transaction that makes a client of an invented chain, pairs it, and sends a coin.
 func (t *trial) transferOverV2(ctx context.Context, price float64) error {
-	next, err := t.queryBytes(ctx, "/store/"+exported.StoreKey+"/key", []byte(clienttypes.KeyNextClientSequence))
+	next, err := t.AskBytes(ctx, "/store/"+exported.StoreKey+"/key", []byte(clienttypes.KeyNextClientSequence))
 	if err != nil {
 		return err
 	}

@@ -11,11 +11,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"example.org/changeover/internal/rehearsable"
-	"example.org/changeover/lab/rehearsal/process"
+	"example.org/changeover/operator/served"
 )
 
 // answerLimit is ample for a command that opens no state.
@@ -79,11 +78,8 @@ func (h scratchHome) write(name string, content []byte) error {
 	return errors.Join(os.MkdirAll(filepath.Dir(h.file(name)), 0o700), os.WriteFile(h.file(name), content, 0o600))
 }
 
-// command keeps the daemon from its default home, which may be a real node's: many write there whatever --home says.
 func (h scratchHome) command(ctx context.Context, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, h.path, append(args, "--home", h.dir)...)
-	cmd.Dir, cmd.Env, cmd.WaitDelay = h.dir, append(process.Inherited(), "HOME="+h.dir, "TMPDIR="+h.dir), time.Second
-	return cmd
+	return served.Command(ctx, h.path, h.dir, args...)
 }
 
 // ask has the daemon do one of package rehearsable's verbs, and reads its answer.
@@ -99,20 +95,6 @@ func (h scratchHome) ask(ctx context.Context, verb string, answer any) error {
 		return fmt.Errorf("%s was built without changeover, or with an older version: it has no command %q. "+
 			"Call wiring.Install in its application and node.AddCommands in its daemon, as docs/adopting.md says", h.name(), rehearsable.Command)
 	default:
-		return fmt.Errorf("%s %s %s: %w\n%s", h.name(), rehearsable.Command, verb, err, gist(output))
+		return fmt.Errorf("%s %s %s: %w\n%s", h.name(), rehearsable.Command, verb, err, served.Gist(output))
 	}
-}
-
-// gist leaves out a command's usage and a panic's stack, which would bury the reason.
-func gist(output []byte) string {
-	const most = 8
-	text, _, _ := strings.Cut(string(output), "\ngoroutine ")
-	var lines []string
-	for line := range strings.Lines(text) {
-		isUsage := strings.HasPrefix(line, " ") || strings.HasPrefix(line, "\t") || strings.HasSuffix(line, "Flags:\n") || line == "Usage:\n"
-		if line = strings.TrimSpace(line); line != "" && !isUsage {
-			lines = append(lines, fmt.Sprintf("    %.400s", line))
-		}
-	}
-	return strings.Join(lines[max(0, len(lines)-most):], "\n")
 }

@@ -9,6 +9,7 @@ import (
 
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/rehearsal/fork"
+	"example.org/changeover/operator/served"
 )
 
 // A Replica runs a team's application for the audit, which replays the chain's blocks on it.
@@ -16,7 +17,7 @@ type Replica struct {
 	ctx    context.Context
 	binary program
 	forked string // the state to start from, if there is one
-	app    *app
+	app    *served.App
 }
 
 // NewReplica is for the run in out. If that was of a team's own daemon, it refuses any other binary.
@@ -55,7 +56,7 @@ func (r *Replica) Start(chainID string) (abci.Application, error) {
 // Close leaves no process or file behind.
 func (r *Replica) Close() {
 	if r.app != nil {
-		r.app.close()
+		r.app.Close()
 	}
 	r.binary.close()
 }

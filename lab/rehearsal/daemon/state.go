@@ -24,6 +24,7 @@ import (
 	"example.org/changeover/lab/rehearsal/home"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/scenario"
+	"example.org/changeover/operator/served"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -151,7 +152,7 @@ func (f *fitting) rewrite(ctx context.Context, s scenario.Scenario, dir string) 
 		return err
 	}
 	if output, err := exec.CommandContext(ctx, f.Lab, "actor", "fork", order).CombinedOutput(); err != nil {
-		return fmt.Errorf("--state: replacing the validators in the copy: %w\n%s", err, gist(output))
+		return fmt.Errorf("--state: replacing the validators in the copy: %w\n%s", err, served.Gist(output))
 	}
 	state, err := fork.Inspect(dir)
 	s.Daemon.Fork.AppHash, s.Daemon.Consensus = state.AppHash, state.Consensus

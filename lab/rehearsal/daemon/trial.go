@@ -26,6 +26,7 @@ import (
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/load"
 	"example.org/changeover/lab/rehearsal/scenario"
+	"example.org/changeover/operator/served"
 )
 
 const (
@@ -86,7 +87,8 @@ func withDenoms(denoms []string, text string) []string {
 
 // A trial is the chain after a first block that no node has seen.
 type trial struct {
-	*app
+	*served.App
+	home      scratchHome
 	chain     layout.Chain
 	users     population.Population
 	firstUser uint64
@@ -104,7 +106,7 @@ func (f *fitting) try(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(t.home.dir)
-	defer t.close()
+	defer t.Close()
 
 	d := f.s.Daemon
 	if d.GasPrice, err = t.price(ctx, f.s.Chain.GasPrice); err != nil {
@@ -154,10 +156,10 @@ func (f *fitting) found(ctx context.Context, s scenario.Scenario) (*trial, error
 	if err != nil {
 		return nil, fmt.Errorf("%s %s: %w", f.bin.name(), failure, err)
 	}
-	t := &trial{app: app, chain: b.Layout.Chain, users: genesis.Population(s), firstUser: s.Daemon.FirstUser}
+	t := &trial{App: app, home: home, chain: b.Layout.Chain, users: genesis.Population(s), firstUser: s.Daemon.FirstUser}
 	if err := t.firstBlock(ctx, file); err != nil {
-		t.close()
-		return nil, fmt.Errorf("%s %s: %w", f.bin.name(), failure, t.explain(err))
+		t.Close()
+		return nil, fmt.Errorf("%s %s: %w", f.bin.name(), failure, t.Explain(err))
 	}
 	return t, nil
 }
@@ -205,7 +207,7 @@ func (t *trial) offer(ctx context.Context, user uint64, price float64) error {
 	}
 	answer, err := t.CheckTx(ctx, &abci.RequestCheckTx{Tx: tx})
 	if err != nil {
-		return t.explain(err)
+		return t.Explain(err)
 	} else if !answer.IsOK() {
 		return refusal{answer.Log}
 	}
@@ -255,7 +257,7 @@ func (t *trial) ampleGas(ctx context.Context, price float64, msgs ...sdk.Msg) (u
 	if err != nil {
 		return 0, err
 	}
-	answer, err := t.queryBytes(ctx, "/app/simulate", tx)
+	answer, err := t.AskBytes(ctx, "/app/simulate", tx)
 	if err != nil {
 		return 0, err
 	}

@@ -20,6 +20,7 @@ import (
 	"example.org/changeover/lab/rehearsal/programs"
 	"example.org/changeover/lab/rehearsal/scenario"
 	"example.org/changeover/lab/rehearsal/votelog"
+	"example.org/changeover/operator/served"
 )
 
 // Fleet is this host's processes.
@@ -75,7 +76,7 @@ func (f *Fleet) TakeKey(p *layout.Process) error {
 		return fmt.Errorf("configuring %s: %w", p.Name, err)
 	}
 	command := exec.Command(node.Path, "take-key", "--home", f.Home(p))
-	command.Dir, command.Env = node.Dir, slices.Concat(process.Inherited(), node.Env, []string{"HOME=" + f.Home(p)})
+	command.Dir, command.Env = node.Dir, slices.Concat(served.Inherited(), node.Env, []string{"HOME=" + f.Home(p)})
 	if said, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("take-key on %s: %w: %s", p.Name, err, said)
 	}

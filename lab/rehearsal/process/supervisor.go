@@ -16,6 +16,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"example.org/changeover/operator/served"
 )
 
 // Command says how to run a named process.
@@ -28,17 +30,6 @@ type Command struct {
 	Dir string
 	// Cores, if any, are the only ones that it runs on. That needs taskset.
 	Cores []uint64
-}
-
-// Inherited is as much of this process's environment as any program may need in order to run. A daemon takes
-// settings from the rest, and on a validator's machine those may name its real home or its real peers.
-func Inherited() (env []string) {
-	for _, name := range []string{"PATH", "LD_LIBRARY_PATH", "DYLD_LIBRARY_PATH"} {
-		if value, set := os.LookupEnv(name); set {
-			env = append(env, name+"="+value)
-		}
-	}
-	return env
 }
 
 // Supervisor owns a set of named processes. It is safe for concurrent use.
@@ -107,7 +98,7 @@ func (s *Supervisor) Start(c Command) error {
 	}
 	cmd.Env = append(os.Environ(), c.Env...)
 	if c.Dir != "" {
-		cmd.Dir, cmd.Env = c.Dir, append(Inherited(), c.Env...)
+		cmd.Dir, cmd.Env = c.Dir, append(served.Inherited(), c.Env...)
 	}
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: s.reaper.Process.Pid}

@@ -39,6 +39,7 @@ func rootCommand() *cobra.Command {
 		leaveCommand(),
 		optInCommand(),
 		exportCommand(),
+		recoverCommand(),
 		versionCommand(),
 		labCommand("rehearse", "Run a changeover on real processes, under load and faults, and audit it"),
 		labCommand("audit", "Check a rehearsal's saved record against the promises, with nothing running"),

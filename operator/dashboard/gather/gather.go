@@ -144,7 +144,10 @@ func (g *Gatherer) readHandoffs(ctx context.Context, latest types.Changeover) er
 	for _, past := range history.Changeovers {
 		plan := PlanOf(past.Plan)
 		if past.Phase.Swapped() {
-			g.handoffs, g.inPower = append(g.handoffs, past.HandoffHeight), plan
+			g.inPower = plan
+		}
+		if past.Phase.Swapped() && !overview.IsRestart(past) {
+			g.handoffs = append(g.handoffs, past.HandoffHeight)
 		}
 		g.plans = append(g.plans, plan)
 	}

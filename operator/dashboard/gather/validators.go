@@ -28,7 +28,9 @@ func (g *Gatherer) readRetired(ctx context.Context, status *types.QueryStatusRes
 	if !status.Changeover.Phase.Swapped() || g.retiredAt == handoff {
 		return nil
 	}
-	g.retired = nil
+	if g.retired = nil; overview.IsRestart(status.Changeover) {
+		return nil
+	}
 	block, err := g.Chain.WithFormerIDs().LightBlock(ctx, min(handoff, status.Height))
 	if err != nil {
 		return err
@@ -69,6 +71,9 @@ func (g *Gatherer) readNames(ctx context.Context, status *types.QueryStatusRespo
 		if g.names[m.Address] == "" && m.Name != "" {
 			name(m.PubKey, m.Name)
 		}
+	}
+	for _, v := range g.Known {
+		name(v.PubKey, v.Name)
 	}
 }
 

@@ -1,0 +1,219 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/x/changeover/types"
+)
+
+const exportedHeight = 100
+
+var stalledAt = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func listedAs(name string) types.ListedValidator {
+	key := ed25519.GenPrivKeyFromSecret([]byte(name)).PubKey()
+	return types.ListedValidator{Name: name, Power: 10, PubKey: types.PublicKey{Ed25519: key.Bytes()}, Payee: sdk.AccAddress(key.Address()).String()}
+}
+
+func numbered(prefix string, count int) (names []string) {
+	for i := range count {
+		names = append(names, fmt.Sprint(prefix, i))
+	}
+	return names
+}
+
+func listPlan(t testing.TB, names ...string) (types.Plan, []types.Validator) {
+	list := &types.ListTerms{Pay: types.Fraction{Numerator: 1, Denominator: 5}}
+	for _, name := range names {
+		list.Validators = append(list.Validators, listedAs(name))
+	}
+	plan, err := types.NewPlan(list, types.Rules{}.WithDefaults())
+	require.NoError(t, err)
+	return plan, types.ValidatorsOf(list.Set())
+}
+
+// exportOf is that of a chain on a list, with some change. The guides' tests have real ones, but cannot stall a chain in each of these states.
+func exportOf(t testing.TB, names []string, change func(*types.GenesisState)) string {
+	plan, set := listPlan(t, names...)
+	plan.SignersVotes = "77"
+	state := types.GenesisState{Version: types.ConsensusVersion, ActiveSet: types.ActiveSet{Validators: set}, Changeovers: []types.Changeover{
+		{Id: 1, Plan: plan, Phase: types.PhaseSwitched, HandoffHeight: 50, HandoffHash: make([]byte, 32), SwitchTime: stalledAt},
+	}}
+	change(&state)
+	sections := larkspur.DefaultGenesis()
+	sections[types.ModuleName] = larkspur.Encoding().Codec.MustMarshalJSON(&state)
+	appState, err := json.Marshal(sections)
+	require.NoError(t, err)
+	export := genutiltypes.NewAppGenesisWithVersion("larkspur-1", appState)
+	export.InitialHeight, export.Consensus.Params = exportedHeight+1, cmttypes.DefaultConsensusParams()
+	if set = state.ActiveSet.Outgoing; set == nil {
+		set = state.ActiveSet.Validators
+	}
+	for _, v := range set {
+		key, err := v.PubKey.Parse()
+		require.NoError(t, err)
+		export.Consensus.Validators = append(export.Consensus.Validators, cmttypes.GenesisValidator{Address: key.Address(), PubKey: key, Power: v.Power})
+	}
+	path := filepath.Join(t.TempDir(), "export.json")
+	require.NoError(t, export.SaveAs(path))
+	return path
+}
+
+// stalledNode answers only /status.
+func stalledNode(t testing.TB) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var call struct{ ID json.RawMessage }
+		_ = json.NewDecoder(r.Body).Decode(&call)
+		fmt.Fprintf(w, `{"jsonrpc": "2.0", "id": %s, "result": {"node_info": {"network": "larkspur-1"}, "sync_info": {"latest_block_height": "%d", "latest_block_time": %q}}}`,
+			call.ID, exportedHeight, stalledAt.Format(time.RFC3339))
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func runRecover(t testing.TB, export, node string, flags ...string) (file []byte, said string, _ error) {
+	cmd := exec.CommandContext(t.Context(), filepath.Join(binDir, "changeover"), append([]string{
+		"recover", export, "--daemon", filepath.Join(binDir, "larkspurd-stock"), "--chain-id", "larkspur-2", "--genesis-time", "2020-01-02T00:00:00Z", "--node", node,
+	}, flags...)...)
+	var complaints strings.Builder
+	cmd.Stderr = &complaints
+	file, err := cmd.Output()
+	return file, complaints.String(), err
+}
+
+func TestARecoveryLeavesNoWayBackForTheLost(t *testing.T) {
+	t.Parallel()
+	node, names := stalledNode(t), numbered("v", 4)
+	next, nextSet := listPlan(t, numbered("next", 4)...)
+	for name, c := range map[string]struct {
+		keep   string
+		change func(*types.GenesisState)
+		phases []types.Phase
+	}{
+		"at rest": {"v0,v1", func(*types.GenesisState) {}, []types.Phase{types.PhaseSwitched}},
+		"with a plan pending": {"v0,v1", func(g *types.GenesisState) {
+			g.Changeovers = append(g.Changeovers, types.Changeover{Id: 2, Plan: next, Phase: types.PhaseArmed, HandoffHeight: exportedHeight + 4})
+		}, []types.Phase{types.PhaseSwitched, types.PhaseCancelled}},
+		"amid a swap": {"next0,next1", func(g *types.GenesisState) {
+			next := next
+			next.SignersVotes = "77"
+			g.Changeovers = append(g.Changeovers, types.Changeover{Id: 2, Plan: next, Phase: types.PhaseCommitted, HandoffHeight: exportedHeight + 1})
+			g.ActiveSet = types.ActiveSet{Validators: nextSet, Outgoing: g.ActiveSet.Validators}
+		}, []types.Phase{types.PhaseSwitched, types.PhaseCancelled}},
+		"in an overlap": {"v0,v1", func(g *types.GenesisState) {
+			old := listedAs("old").PubKey
+			g.Changeovers[0].Plan.Rules.Overlap = new(720 * time.Hour)
+			g.Changeovers[0].Overlap = &types.Overlap{Seats: []types.OverlapSeat{{PubKey: old, Power: 5, HandoffHeight: 50}}}
+			for i := range g.ActiveSet.Validators {
+				g.ActiveSet.Validators[i].Power *= 1000
+			}
+			g.ActiveSet.Scale, g.ActiveSet.Validators = 1000, types.ValidatorsOf(types.SetOf(append(g.ActiveSet.Validators, types.Validator{PubKey: old, Power: 1})))
+		}, []types.Phase{types.PhaseSwitched}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file, said, err := runRecover(t, exportOf(t, names, c.change), node, "--keep", c.keep, "--old-chain-may-resume")
+			require.NoError(t, err, said)
+			genesis, err := genutiltypes.AppGenesisFromReader(bytes.NewReader(file))
+			require.NoError(t, err)
+			require.NoError(t, genesis.ValidateAndComplete())
+			require.Equal(t, []any{"larkspur-2", int64(exportedHeight + 1), stalledAt.Add(24 * time.Hour)}, []any{genesis.ChainID, genesis.InitialHeight, genesis.GenesisTime})
+			var sections map[string]json.RawMessage
+			var state types.GenesisState
+			require.NoError(t, json.Unmarshal(genesis.AppState, &sections))
+			larkspur.Encoding().Codec.MustUnmarshalJSON(sections[types.ModuleName], &state)
+
+			want, set := listPlan(t, strings.Split(c.keep, ",")...)
+			require.Equal(t, set, state.ActiveSet.Validators)
+			require.Len(t, state.Changeovers, len(c.phases)+1)
+			for i, phase := range c.phases {
+				require.Equal(t, phase, state.Changeovers[i].Phase)
+				require.False(t, state.Changeovers[i].Overlap.Running())
+			}
+			plan := types.History(state.Changeovers).Latest().Plan
+			list, _ := types.ListOf(plan)
+			wanted, _ := types.ListOf(want)
+			require.ElementsMatch(t, wanted.Validators, list.Validators)
+			require.Equal(t, []any{wanted.Pay, "77"}, []any{list.Pay, plan.SignersVotes})
+		})
+	}
+}
+
+func TestARecoveryTakesANewListUnlessTheChainWouldNotKeepIt(t *testing.T) {
+	t.Parallel()
+	node, folder := stalledNode(t), t.TempDir()
+	var firstKey types.PublicKey
+	for _, name := range numbered("fresh", 2) {
+		home := t.TempDir()
+		var text []byte
+		for _, args := range [][]string{{"init", name}, {"listing", "--chain-id", "larkspur-2"}} {
+			var err error
+			cmd := exec.CommandContext(t.Context(), filepath.Join(binDir, "larkspurd-stock"), append(args, "--home", home, "--chain-id", "larkspur-2")...)
+			cmd.Env = []string{"HOME=" + home}
+			text, err = cmd.Output()
+			require.NoError(t, err)
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(folder, name+".json"), text, 0o600))
+		var listing types.Listing
+		larkspur.Encoding().Codec.MustUnmarshalJSON(text, &listing)
+		firstKey = listing.PubKey
+	}
+	export := exportOf(t, numbered("v", 4), func(*types.GenesisState) {})
+	file, said, err := runRecover(t, export, node, "--list", folder)
+	require.Error(t, err)
+	require.Empty(t, file)
+	require.Contains(t, said, "have 100% of the voting power. If they come back they can resume larkspur-1 alone")
+
+	_, said, err = runRecover(t, export, node, "--list", folder, "--old-chain-may-resume", "--pay", "30%")
+	require.NoError(t, err, said)
+	require.Regexp(t, `(?s)fresh0 +50%.*fresh1 +50%.*They share 30% .*WARNING: the keys that are left out`, said)
+
+	convicted := exportOf(t, numbered("v", 4), func(g *types.GenesisState) {
+		address := types.MemberOf(firstKey, 1).Address
+		g.Payroll.Convicted = [][]byte{address[:]}
+	})
+	file, said, err = runRecover(t, convicted, node, "--list", folder, "--old-chain-may-resume")
+	require.Error(t, err)
+	require.Empty(t, file)
+	require.Contains(t, said, "the chain would remove fresh1 at once")
+}
+
+func TestARecoveryShowsWhyTheDaemonDoesNotStart(t *testing.T) {
+	t.Parallel()
+	export := exportOf(t, numbered("v", 4), func(g *types.GenesisState) { g.Version = 99 })
+	file, said, err := runRecover(t, export, stalledNode(t), "--keep", "v0,v1")
+	require.Error(t, err)
+	require.Empty(t, file)
+	require.Regexp(t, `(?s)cannot start on the export as it is.*it is of version 99`, said)
+}
+
+func BenchmarkRecover(b *testing.B) {
+	for _, count := range []int{4, 200, 2000} {
+		names := numbered("v", count)
+		export, node := exportOf(b, names, func(*types.GenesisState) {}), stalledNode(b)
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			for b.Loop() {
+				_, said, err := runRecover(b, export, node, "--keep", strings.Join(names[:count/2], ","))
+				require.NoError(b, err, said)
+			}
+		})
+	}
+}

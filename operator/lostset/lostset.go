@@ -1,0 +1,255 @@
+// Package lostset turns the export of a chain whose validators are lost for good into a genesis file for others.
+//
+// No quorum signs that change, so nothing but people's agreement makes it valid. What can be checked is that it loses no
+// committed block, that nobody signs twice for it, and that it starts. journal/a-lost-set.md has the reasons.
+package lostset
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/bech32"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/internal/overview"
+	"example.org/changeover/operator/dashboard/gather"
+	"example.org/changeover/x/changeover/types"
+)
+
+// trialBlocks takes a trial past the first block that has a commit, and past the first set that the module could have changed.
+const trialBlocks = 3
+
+// Choices are what the survivors agree on. The same export and choices give the same file.
+type Choices struct {
+	ChainID string
+	Start   time.Time
+	// Keep has the survivors' names or consensus addresses. Otherwise List is the new set.
+	Keep []string
+	List []types.ListedValidator
+	// Pay, unless it is set, stays as it is.
+	Pay types.Fraction
+	// OldChainMayResume accepts that the keys which are left out could go on with the old chain by themselves.
+	OldChainMayResume bool
+}
+
+// A Restart is a genesis file that has been tried.
+type Restart struct {
+	File []byte
+
+	from      *Genesis
+	choices   Choices
+	list      *types.ListTerms
+	votes     string
+	lostShare float64
+	mayResume bool
+	clients   []Client
+}
+
+// Make checks the choices against the old chain's nodes and counterparties, and tries the file on the daemon, whose path is absolute.
+func Make(ctx context.Context, network gather.Network, daemon string, export *Genesis, c Choices) (*Restart, error) {
+	if err := CheckID(export.ChainID, c.ChainID); err != nil {
+		return nil, err
+	}
+	asItIs, asMade := begin(ctx, daemon, export.ChainID), begin(ctx, daemon, c.ChainID)
+	defer asItIs.end()
+	defer asMade.end()
+	stopped, err := lastBlock(ctx, network.Chain, export)
+	if err != nil {
+		return nil, err
+	}
+	// A block that is dated earlier could receive a packet which a counterparty has refunded as timed out.
+	if earliest := stopped.Add(overview.StallAfter); c.Start.Before(earliest) {
+		return nil, fmt.Errorf("--genesis-time: the chain's clock must not go back: give %s or later", earliest.Add(time.Second).UTC().Format(time.RFC3339))
+	}
+	r := &Restart{from: export, choices: c}
+	if r.clients, err = clients(ctx, network, export); err != nil {
+		return nil, err
+	}
+	old, err := asItIs.try(ctx, export, c.Start, 1)
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot start on the export as it is: %w\nname the daemon that wrote it", daemon, err)
+	}
+	plan, err := r.plan(old)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkQuorums(types.SetOf(validatorsOf(old.signers.Signers))); err != nil {
+		return nil, err
+	}
+	if r.File, err = export.rewrite(c.ChainID, c.Start.UTC(), plan, r.list); err != nil {
+		return nil, err
+	}
+	return r, r.check(ctx, asMade)
+}
+
+// CheckID insists on another id. The survivors have voted at the next height under the old one, so
+// to vote there again would be a double-sign, and the lost could finish another block with their first votes.
+func CheckID(old, next string) error {
+	switch revision := clienttypes.ParseChainID(old); {
+	case next == old:
+		return fmt.Errorf("--chain-id: under %s the survivors could double-sign, and the lost could fork the chain if they come back: give a new id", overview.Plain(old))
+	case next == "" || len(next) > cmttypes.MaxChainIDLen || next != overview.Plain(next):
+		return fmt.Errorf("--chain-id: give an id of 1 to %d bytes, on one line", cmttypes.MaxChainIDLen)
+	case clienttypes.ParseChainID(next) < revision:
+		return fmt.Errorf("--chain-id: IBC's heights would go back, and no counterparty could recover its client: end the id with -%d", revision+1)
+	}
+	return nil
+}
+
+// plan keeps the rules, the pay and the signers' votes of the one in power.
+func (r *Restart) plan(old *outcome) (plan types.Plan, err error) {
+	r.list = &types.ListTerms{Validators: r.choices.List, Pay: r.choices.Pay}
+	if len(r.choices.Keep) > 0 {
+		if r.list.Validators, err = survivors(old.signers.Signers, r.choices.Keep); err != nil {
+			return plan, err
+		}
+	}
+	if r.list.Pay.Denominator == 0 {
+		r.list.Pay = gather.PlanOf(old.inPower).Pay()
+	}
+	rules := old.inPower.Rules
+	rules.Overlap, rules.OverlapPay = nil, nil
+	if plan, err = types.NewPlan(r.list, rules.WithDefaults()); err != nil {
+		return plan, err
+	}
+	plan.SignersVotes, r.votes = old.inPower.SignersVotes, old.inPower.SignersVotes
+	if prefix, _, err := bech32.DecodeAndConvert(old.status.Authority); err == nil { // the SDK reads addresses by a prefix that is global to the process
+		sdk.GetConfig().SetBech32PrefixForAccount(prefix, prefix+sdk.PrefixPublic)
+	}
+	return plan, plan.Validate()
+}
+
+// survivors keeps the signers' order, so that the order of the names makes no difference to the file.
+func survivors(signers []types.Signer, wanted []string) (kept []types.ListedValidator, _ error) {
+	known, chosen := map[string][]int{}, make([]bool, len(signers))
+	var names []string
+	for i, signer := range signers {
+		known[signer.Address] = append(known[signer.Address], i)
+		if signer.Name != "" && signer.Name != signer.Address {
+			known[signer.Name] = append(known[signer.Name], i)
+		}
+		names = append(names, overview.Plain(cmp.Or(signer.Name, signer.Address)))
+	}
+	for _, name := range wanted {
+		matches := known[name]
+		if i := slices.IndexFunc(matches, func(i int) bool { return signers[i].Address == name }); i >= 0 { // another may have taken it as a name
+			matches = matches[i : i+1]
+		}
+		switch len(matches) {
+		case 0:
+			return nil, fmt.Errorf("--keep: %q is not in the active set, which has %s: give names or consensus addresses, or --list for newcomers", name, overview.Some(names, 20))
+		case 1:
+			chosen[matches[0]] = true
+		default:
+			return nil, fmt.Errorf("--keep: %d validators call themselves %q: give the consensus address, which its node's `comet show-address` prints", len(matches), name)
+		}
+	}
+	for i, signer := range signers {
+		if chosen[i] {
+			kept = append(kept, types.ListedValidator{PubKey: signer.PubKey, Power: signer.Power, Payee: signer.Payee, Name: fitted(signer.Name)})
+		}
+	}
+	return kept, nil
+}
+
+// fitted cuts a name from another source to what a list takes.
+func fitted(name string) string {
+	return strings.ToValidUTF8(name[:min(len(name), types.MaxNameBytes)], "")
+}
+
+func validatorsOf(signers []types.Signer) (validators []types.Validator) {
+	for _, signer := range signers {
+		validators = append(validators, types.Validator{PubKey: signer.PubKey, Power: signer.Power})
+	}
+	return validators
+}
+
+// checkQuorums goes by the set that was to sign the next block. The active set differs from it if the chain stopped amid a change.
+func (r *Restart) checkQuorums(active handoff.Set) error {
+	kept, next := r.list.Set().Addresses(), r.from.signers()
+	keptSuffice := func(set handoff.Set) bool { return set.Only(kept).Total() >= set.Quorum() }
+	lost := next.Without(kept).Total()
+	r.lostShare, r.mayResume = float64(lost)/float64(next.Total()), lost >= next.Quorum()
+	switch {
+	case keptSuffice(next) && keptSuffice(active):
+		return errors.New("these validators have more than two-thirds of the voting power, so the chain needs no new genesis file: start their nodes, and replace the others by a proposal")
+	case r.mayResume && !r.choices.OldChainMayResume:
+		return fmt.Errorf("the keys that are left out have %s of the voting power. If they come back they can resume %s alone, and every coin would be on two chains: "+
+			"keep validators with a third of the power, or tell exchanges and counterparties to drop the old id, and give --old-chain-may-resume", overview.Percent(r.lostShare), overview.Plain(r.from.ChainID))
+	}
+	return nil
+}
+
+// check reads the file afresh, and requires the module to want the very set that CometBFT starts on.
+func (r *Restart) check(ctx context.Context, fresh *trial) error {
+	made, err := Read(r.File)
+	if err != nil {
+		return err
+	}
+	found, err := fresh.try(ctx, made, r.choices.Start, trialBlocks)
+	if err != nil {
+		return fmt.Errorf("the new genesis file does not start: %w", err)
+	}
+	wanted, offered := r.list.Set(), types.SetOf(validatorsOf(found.signers.Signers))
+	if found.status.HeldSince != nil {
+		var held []handoff.Member
+		for _, m := range found.status.Next {
+			held = append(held, types.MemberOf(m.PubKey, m.Power))
+		}
+		offered = handoff.NewSet(held...)
+	}
+	var unseated []string
+	for _, listed := range r.list.Validators {
+		if !offered.Has(listed.Member().Address) {
+			unseated = append(unseated, overview.Plain(listed.Name))
+		}
+	}
+	switch {
+	case len(unseated) > 0:
+		return fmt.Errorf("the chain would remove %s at once, since a key that has double-signed, resigned or been rotated away stays out: list other keys", overview.Some(unseated, 20))
+	case found.status.Alarm != "" || !slices.Equal(wanted, offered):
+		return fmt.Errorf("the chain would not keep this set (%s): list other keys", cmp.Or(overview.Plain(found.status.Alarm), "it changes in the first blocks"))
+	}
+	return nil
+}
+
+// Print says what the file does, and what is left to do.
+func (r *Restart) Print(out io.Writer) {
+	old, set := overview.Plain(r.from.ChainID), r.list.Set()
+	fmt.Fprintf(out, "%s continues %s after block %s. The daemon has started on it, and executed %d blocks.\n\n", r.choices.ChainID, old, overview.Count(r.from.Height), trialBlocks)
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "Name\tPower\tKey\tPayee")
+	total := float64(set.Total())
+	for _, v := range r.list.Validators {
+		fmt.Fprintf(table, "%s\t%s\t%X\t%s\n", overview.Plain(v.Name), overview.Percent(float64(v.Power)/total), v.Member().Address, v.Payee)
+	}
+	_ = table.Flush() // as for any other line on a terminal
+	fmt.Fprintf(out, "\nThey share %s of the fees and inflation.", overview.Percent(1-(&overview.Plan{List: r.list}).LeftToStakers()))
+	if r.votes != "" {
+		fmt.Fprint(out, " They have the signers' votes in governance.")
+	}
+	if r.mayResume {
+		fmt.Fprintf(out, "\nWARNING: the keys that are left out have %s of the voting power, and can resume %s alone.\n", overview.Percent(r.lostShare), old)
+	} else {
+		fmt.Fprintf(out, "\nThe keys that are left out have %s of the voting power, and cannot resume %s unless a survivor signs for it again.\n", overview.Percent(r.lostShare), old)
+	}
+	for _, client := range r.clients {
+		if client.Expires.IsZero() {
+			fmt.Fprintf(out, "WARNING: %s on %s was not read, and may have a later block. Give --link with a node of that chain.\n", client.ID, client.Chain)
+		} else {
+			fmt.Fprintf(out, "%s on %s expires at %s, and can be recovered from then on.\n", client.ID, client.Chain, client.Expires.UTC().Format(time.RFC3339))
+		}
+	}
+	fmt.Fprintf(out, "SHA-256 %x\n", sha256.Sum256(r.File))
+}
