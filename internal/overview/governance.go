@@ -58,9 +58,21 @@ func (g *Governance) Votes() math.Int { return g.Bonded.Add(g.SignersVotes) }
 // SignersShare is their part of the votes.
 func (g *Governance) SignersShare() float64 { return Ratio(g.SignersVotes, g.Votes()) }
 
+func (g *Governance) signersMakeQuorum() bool {
+	return g.SignersVotes.IsPositive() && g.SignersShare() >= g.Quorum
+}
+
+// ofSupply does not round a little down to nothing.
+func (g *Governance) ofSupply(amount math.Int) string {
+	if share := Ratio(amount, g.Supply); share >= 0.001 || amount.IsZero() {
+		return Percent(share)
+	}
+	return "under 0.1%"
+}
+
 // Words says who governs.
 func (g *Governance) Words() string {
-	bonded := Percent(Ratio(g.Bonded, g.Supply)) + " of the supply is bonded"
+	bonded := g.ofSupply(g.Bonded) + " of the supply is bonded"
 	if g.SignersVotes.IsZero() {
 		return "only stakers vote; " + bonded
 	}
@@ -73,10 +85,10 @@ func (g *Governance) Risks() (risks []string) {
 	if g.Votes().IsZero() {
 		return []string{"No stake is bonded, so no proposal can pass, and whoever bonds first governs alone."}
 	}
-	if share := Ratio(g.Votes(), g.Supply); share < LittleBonded {
-		add("Only %s of the supply has a vote, so governance is cheap to take over.", Percent(share))
+	if Ratio(g.Votes(), g.Supply) < LittleBonded {
+		add("Governance is cheap to take over, since all the votes come to %s of the supply.", g.ofSupply(g.Votes()))
 	}
-	if g.SignersShare() >= g.Quorum && g.SignersVotes.IsPositive() {
+	if g.signersMakeQuorum() {
 		return risks
 	}
 	if leaving := Ratio(g.NotBonded, g.Bonded.Add(g.NotBonded)); leaving >= muchLeaving {
@@ -88,10 +100,10 @@ func (g *Governance) Risks() (risks []string) {
 	return risks
 }
 
-// Remedy is what to do about those risks.
-func (g *Governance) Remedy() string {
+// Remedy is what to do about those risks, while a source is in power.
+func (g *Governance) Remedy(source string) string {
 	const stakers = "Ask holders to delegate to a bonded validator, and to vote."
-	if !g.SignersMayVote {
+	if hasPayees := source == List || source == Follow; !hasPayees || !g.SignersMayVote || g.signersMakeQuorum() {
 		return stakers
 	}
 	return stakers + " Or give the signers votes: `changeover propose plan --signers-vote 40%`."

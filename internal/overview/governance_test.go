@@ -18,7 +18,7 @@ func TestGovernanceIsWarnedOfWhileAProposalCanStillPass(t *testing.T) {
 		{600, 50, 0, 400, ""},
 		{480, 120, 0, 400, "20% of the stake has no vote"},
 		{600, 0, 0, 240, "Proposal 7 drew 40% of today's votes, and the quorum is 33.4%."},
-		{99, 0, 0, 99, "Only 9.9% of the supply has a vote"},
+		{99, 0, 0, 99, "all the votes come to 9.9% of the supply"},
 		{0, 600, 0, 0, "no proposal can pass"},
 		{0, 600, 400, 0, ""},
 		{600, 0, 400, 0, ""},

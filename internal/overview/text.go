@@ -92,7 +92,7 @@ func (p *Picture) printSummary(w io.Writer) {
 			line("WARNING", "%s", risk)
 		}
 		if len(g.Warnings) > 0 {
-			line("", "%s", g.Remedy())
+			line("", "%s", g.Remedy(p.InPower))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"fmt"
 
 	"example.org/changeover/internal/overview"
@@ -34,7 +35,18 @@ func governance(f *Facts, found *findings) {
 			mend("See that enough stake is bonded, and votes.")
 	case f.Subject.Source != overview.Staking:
 		found.add(Warning, "Only stakers will vote, and staking's validators will have no blocks to sign. If they stop voting, proposals may miss the quorum of %s. If they unbond, their delegators lose their votes.",
-			overview.Percent(g.Quorum)).mend("%s", g.Remedy())
+			overview.Percent(g.Quorum)).mend("%s", cmp.Or(votesRemedy(f), "Ask delegators to vote by themselves, and to move when their validator leaves."))
+	}
+}
+
+func votesRemedy(f *Facts) string {
+	switch hasPayees := f.Subject.Source == overview.List || f.Subject.Source == overview.Follow; {
+	case !hasPayees:
+		return ""
+	case f.Electorate.SignersMayVote:
+		return "To give the signers votes too, draft it with --signers-vote 40%: see docs/guides/delegators.md."
+	default:
+		return "Ask delegators to vote by themselves, or add wiring.Electorate in an upgrade, so that a plan can give the signers votes."
 	}
 }
 

@@ -36,10 +36,7 @@ func ViewOf(p *overview.Picture) View {
 		}
 	}
 	if g := p.Governance; g != nil {
-		view.Tiles = append(view.Tiles, Tile{"Signers' votes", overview.Percent(g.SignersShare()), g.Words(), GoodIf(len(g.Warnings) == 0, Busy)})
-		if len(g.Warnings) > 0 {
-			view.Notices = append(view.Notices, strings.Join(g.Warnings, " ")+" "+g.Remedy())
-		}
+		view.Tiles = append(view.Tiles, governanceTile(g))
 	}
 	if held := p.Held; held != nil {
 		view.Notices = append(view.Notices, fmt.Sprintf("An update of the set is held, since %s of it is ready. It waits until over two-thirds is.", held.Ready()))
@@ -109,6 +106,17 @@ func marginTile(p *overview.Picture) Tile {
 	}
 	spare := set.Share(max(0, set.Spare()))
 	return Tile{"Power to spare", overview.Percent(spare), note, GoodIf(!set.Thin(), Bad)}
+}
+
+func governanceTile(g *overview.Governance) Tile {
+	tile := Tile{"Who governs", "Stakers", g.Words(), Good}
+	if g.SignersVotes.IsPositive() {
+		tile.Value = overview.Percent(g.SignersShare()) + " signers"
+	}
+	if len(g.Warnings) > 0 {
+		tile.Note, tile.Tone = strings.Join(g.Warnings, " "), Busy
+	}
+	return tile
 }
 
 // linksTile takes nil for links that are not yet read.
