@@ -93,15 +93,15 @@ load = { rate = 5, cross_chain = 0, before = "1s", after = "1h" }
 at = "handoff+3s"
 do = "kill"
 who = "new:rank:4..4"`), "--out", out)
-	startAndFindAddress(t, run)
+	address := startAndFindAddress(t, run)
 	t.Cleanup(func() { _ = run.Wait() })
-	page := openPage(t, startAndFindAddress(t, tool(t, "serve", "--rehearsal", out, "--listen", "localhost:0")))
+	page := openPage(t, address)
 
 	const figure = `const figure = (row, column) => parseInt(all("#signers tbody tr")[row]?.cells[column].textContent.replaceAll(",", ""));`
 	page.await(figure + `count("#signers tbody tr") == 4 && text("#signers tbody td") == "new3silent" && figure(0, 2) >= 8`)
 	page.holds(figure + `[1, 2, 3].every((row) => figure(row, 2) < figure(0, 2) && figure(row, 3) > (figure(0, 3) || 0))`)
-	page.holds(`text("#tiles").includes("no IBC connection is open")`)
-	page.photograph("served-list")
+	page.holds(`text("#tiles").includes("Who governsStakers")`)
+	page.photograph("live-list")
 	page.requireNoComplaint()
 }
 
