@@ -118,7 +118,7 @@ func (g *Governance) planTerms(leg int, consumer string) types.Terms {
 		list := &types.ListTerms{Pay: types.Fraction{Numerator: 1, Denominator: 4}}
 		for _, node := range g.Layout.Crew(leg + 1) {
 			key := types.PublicKey{Ed25519: node.ConsensusKey().PubKey().Bytes()}
-			list.Validators = append(list.Validators, types.ListedValidator{PubKey: key, Power: node.Power, Payee: g.Layout.Chain.Spell(layout.Address(node.AccountKey()))})
+			list.Validators = append(list.Validators, types.ListedValidator{Name: node.Name, PubKey: key, Power: node.Power, Payee: g.Layout.Chain.Spell(layout.Address(node.AccountKey()))})
 		}
 		return list
 	default:
