@@ -100,7 +100,7 @@ who = "new:rank:4..4"`), "--out", out)
 	const figure = `const figure = (row, column) => parseInt(all("#signers tbody tr")[row]?.cells[column].textContent.replaceAll(",", ""));`
 	page.await(figure + `count("#signers tbody tr") == 4 && text("#signers tbody td") == "new3silent" && figure(0, 2) >= 8`)
 	page.holds(figure + `[1, 2, 3].every((row) => figure(row, 2) < figure(0, 2) && figure(row, 3) > (figure(0, 3) || 0))`)
-	page.holds(`text("#tiles").includes("Who governsStakers")`)
+	page.holds(`/Settles in(20d 23h|21d)/.test(text("#tiles")) && text("#tiles").includes("Who governsStakers")`)
 	page.photograph("live-list")
 	page.requireNoComplaint()
 }

@@ -83,6 +83,8 @@ func heightTile(p *overview.Picture) Tile {
 
 func gateTile(p *overview.Picture) Tile {
 	switch {
+	case p.Gate == nil && !p.Settles.IsZero():
+		return Tile{"Settles in", overview.Span(max(0, p.Settles.Sub(p.BlockTime))), "on " + p.Settles.UTC().Format("2 January, 15:04 MST") + "; until then the old set answers for what it signed", Good}
 	case p.Phase == handoff.Settled:
 		return Tile{"The changeover", "Settled", "the old stake no longer answers for it", Good}
 	case p.Phase.Swapped():
@@ -96,7 +98,9 @@ func gateTile(p *overview.Picture) Tile {
 }
 
 func marginTile(p *overview.Picture) Tile {
-	if p.Stalled() > 0 {
+	if set := p.Signing(); p.ByVotes {
+		return Tile{"Power that votes", overview.Percent(set.Share(set.Present)), "on the next block, which needs more than two-thirds", Bad}
+	} else if p.Stalled() > 0 {
 		return Tile{"Power to spare", "–", "no block tells who is signing now", Bad}
 	}
 	set := p.Signing()

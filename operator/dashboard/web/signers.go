@@ -15,6 +15,7 @@ type Signer struct {
 	Name    string            `json:"name"`
 	Address string            `json:"address"`
 	State   overview.Standing `json:"state"`
+	Note    string            `json:"note"` // beside the name
 	Power   string            `json:"power"`
 	Missed  string            `json:"missed"`
 	Paid    string            `json:"paid"`
@@ -40,7 +41,11 @@ func SignersOf(p *overview.Picture, signers []types.Signer) (rows []Signer) {
 			Name: overview.Plain(cmp.Or(v.Name, signer.Name, signer.Address)), Address: signer.Address, State: v.State,
 			Power: overview.Percent(float64(signer.Power) / max(1, total)), Missed: overview.Count(signer.MissedBlocks), Paid: coins(signer.Paid), Owed: coins(signer.Owed),
 		}
+		if signer.Resignation != "" {
+			row.Note = "resigning"
+		}
 		if v.State == overview.Silent {
+			row.Note = string(overview.Silent)
 			rows = append(rows, row)
 		} else {
 			well = append(well, row)

@@ -60,7 +60,7 @@ function signers(section, rows) {
   section.hidden = !rows?.length;
   fill(section.querySelector("tbody"), rows, (v) =>
     el("tr", { state: v.state, title: v.address },
-      el("td", {}, el("span", { className: "name" }, v.name), v.state === "silent" ? el("em", {}, "silent") : ""),
+      el("td", {}, el("span", { className: "name" }, v.name), el("em", {}, v.note)),
       ...[v.power, v.missed, v.paid, v.owed].map((figure) => el("td", {}, figure))));
 }
 
