@@ -68,12 +68,12 @@ Shares of a node's time, in percent, from the kernel's counters and from looking
 ### Why the last were last
 
 **The chain ran at the pace of its slowest machines.** With six of 24 validators cut off, the quorum is 17 of the other 18. Five of those 18 were losing 30 to 55% of their CPU, and used all that they were left. The others were 25 to 50% busy, and waited for them.
-So for that minute the chain committed about 4,600 payments a second, under a load that averages 5,200. Four things made a shortage of an eighth into waits of 83 s.
+So for that minute the chain committed about 4,100 payments a second, under a load that averages 5,200. Four things made a shortage of a fifth into waits of 83 s.
 
 | Cause | How we knew |
 |---|---|
 | **The collector took 30% of the CPU,** and allocation, sweeping and barriers 14% more. The heap sat at its limit of 5 GB, on machines of 32. | Profiles of three new validators across the switch. With 2 GB of state the collector takes 5%, so no run on one machine had shown it. |
-| **The door refused while blocks had room,** and so kept them small. Each refusal holds up all of that account's later payments, and the busiest account sends a ninth of the load. | Blocks of 235, 316 and 787 payments went by while over 50,000 waited in wallets. [Its two faults](one-door.md#slow-rounds-are-no-overload) show in its model. |
+| **The door refused while blocks had room,** and so kept them small. Each refusal holds up all of that account's later payments, and the busiest account sends a ninth of the load. | Blocks of 235, 316 and 787 payments went by while 30,000 to 110,000 were due. [Its two faults](one-door.md#slow-rounds-are-no-overload) show in its model. |
 | **Proposers that were alive but late** cost the whole `timeout_propose`. | Seven blocks took 3.1 to 4.5 s. A silent proposer costs a few hundred ms. |
 | **Blocks and payments went several hops,** through those slow machines, since each validator had about six peers. | Propagation took 136 ms before the plan, where one hop is 50, and 712 across the switch. |
 

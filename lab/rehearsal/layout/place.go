@@ -20,6 +20,7 @@ type share struct {
 	used       Need
 	ports      int
 	chainNodes int
+	loadCores  float64
 	validators bool // it has a node of some chain
 	services   bool // it has a process that the run cannot do without
 }
@@ -38,10 +39,19 @@ func (h *share) strain(n Need) float64 { return (h.used.Cores + n.Cores) / h.Has
 // included, and validators keep off those: so any validator's machine can be
 // lost without the record, the load or an endpoint. All else goes where there
 // is most room.
+//
+// If there are hosts to spare, the load clients choose even earlier, since a
+// run fails if they are late. The chain's nodes are then left alone on theirs.
 func (l *Layout) place(s scenario.Scenario) {
 	first := l.shares[0]
 	first.services, first.used = true, conductorNeed(s, l)
 	freeOfServices := func(h *share) bool { return !h.services }
+	leastStrained := func(a, b *share, n Need) int { return cmp.Compare(a.strain(n), b.strain(n)) }
+	forOtherChains := freeOfServices
+	if clients := l.Role(Load); l.canSpare(len(clients)) {
+		l.put(s, clients, freeOfServices, leastStrained)
+		forOtherChains = func(h *share) bool { return !h.services && h.chainNodes == 0 }
+	}
 
 	l.put(s, l.Chain.Nodes, freeOfServices, func(a, b *share, n Need) int {
 		// A node has no use for more than a few cores, so it leaves a larger host to the services if it can.
@@ -66,16 +76,27 @@ func (l *Layout) place(s scenario.Scenario) {
 		}
 		return cmp.Compare(lateness(a), lateness(b))
 	})
-	leastStrained := func(a, b *share, n Need) int { return cmp.Compare(a.strain(n), b.strain(n)) }
-	// What the chain's nodes cost is being measured, so their hosts count as twice as busy.
+	// What the chain's nodes cost is being measured, and the wallets must not be late, so their hosts count as twice as busy.
 	sparingTheChain := func(a, b *share, n Need) int {
-		weight := func(h *share) float64 { return h.strain(n) * float64(1+min(1, h.chainNodes)) }
+		weight := func(h *share) float64 {
+			if h.chainNodes > 0 || h.loadCores > 0 {
+				return 2 * h.strain(n)
+			}
+			return h.strain(n)
+		}
 		return cmp.Or(cmp.Compare(weight(a), weight(b)), leastStrained(a, b, n))
 	}
-	l.put(s, slices.Concat(l.Role(HubNode), l.linkPrimaries(), l.Role(LinkNode)), freeOfServices, sparingTheChain)
+	l.put(s, slices.Concat(l.Role(HubNode), l.linkPrimaries(), l.Role(LinkNode)), forOtherChains, sparingTheChain)
 	l.put(s, slices.Concat(l.Role(Courier), l.Role(Relayer, Watcher)), func(*share) bool { return true }, sparingTheChain)
 	// To other machines a stranger has its host's address, and nodes may hold that against whoever shares it.
 	l.put(s, l.Role(Stranger), func(h *share) bool { return !h.services && h.chainNodes == 0 }, sparingTheChain)
+}
+
+// canSpare reports whether the chain's nodes can do without the largest few hosts, and still each have one that is no smaller than the least.
+func (l *Layout) canSpare(few int) bool {
+	others := slices.SortedFunc(slices.Values(l.shares[1:]), func(a, b *share) int { return cmp.Compare(b.Has.Cores, a.Has.Cores) })
+	last := len(l.Chain.Nodes) - 1
+	return last+few < len(others) && others[last+few].Has.Cores == others[last].Has.Cores
 }
 
 // put places each process that has no host yet on the best of the preferred
@@ -100,6 +121,9 @@ func (l *Layout) put(s scenario.Scenario, processes []*Process, preferred func(*
 		})
 		p.Host, p.placed, best.used = best.Host, true, best.used.plus(need)
 		best.validators, best.services = best.validators || p.IsNode(), best.services || p.IsService()
+		if p.Role == Load {
+			best.loadCores += need.Cores
+		}
 		if p.IsNode() && p.Chain == l.Chain.ID {
 			best.chainNodes++
 		}
@@ -118,6 +142,9 @@ func (l *Layout) Fits() error {
 	for _, h := range l.shares {
 		lacks(h, "memory", h.used.MemoryBytes, h.Has.MemoryBytes)
 		lacks(h, "disk", h.used.DiskBytes, h.Has.DiskBytes)
+		if len(l.shares) > 1 && h.loadCores > h.Has.Cores {
+			errs = append(errs, fmt.Errorf("too few cores: %s would need about %.1f for its wallets to keep up, and has %g", h.Name, h.loadCores, h.Has.Cores))
+		}
 		if h.FirstPort <= lastPort && h.FirstPort+h.ports-1 > lastPort {
 			errs = append(errs, fmt.Errorf("too few ports: %s would need %d from %d, and may not pass %d", h.Name, h.ports, h.FirstPort, lastPort))
 		}

@@ -49,6 +49,18 @@ func TestALargeNetworkIsPlacedByWhatEachHostHas(t *testing.T) {
 	}
 }
 
+func TestTheLoadGetsTheLargeMachineAndEachSmallOneHasOnlyItsValidator(t *testing.T) {
+	const small = "chain.validators = 6\nhub.validators = 8\nlinks.chains = 6\nload.rate = 3000"
+	l := lay(t, small, fleet(t, [2]int{2, 8}, [2]int{14, 2})...)
+	require.NoError(t, l.Fits())
+	require.EqualValues(t, 8, l.Role(Load)[0].Host.Has.Cores)
+	for _, node := range l.Chain.Nodes {
+		require.EqualValues(t, 2, node.Host.Has.Cores)
+		require.Len(t, On(node.Host.Name, l.Processes), 1, node.Name)
+	}
+	require.ErrorContains(t, lay(t, small, fleet(t, [2]int{16, 2})...).Fits(), "too few cores")
+}
+
 func TestAShareThatDoesNotFitIsRefused(t *testing.T) {
 	require.ErrorContains(t, lay(t, large, fleet(t, [2]int{3, 1})...).Fits(), "too little memory")
 	require.ErrorContains(t, lay(t, "chain.state = '50GB'", fleet(t, [2]int{20, 400})...).Fits(), "too little disk")

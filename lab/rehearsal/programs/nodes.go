@@ -41,6 +41,9 @@ func (pr *Programs) memoryShare(node *layout.Process) int64 {
 	if node.StockStore {
 		least = 650e6
 	}
+	if len(pr.Hosts) > 1 && len(pr.Own(pr.Layout.Processes)) == 1 { // so it sizes its heap as it would for an operator
+		return int64(pr.Host.Has.MemoryBytes)
+	}
 	share := min(pr.freeMemory, pr.Host.Has.MemoryBytes) * forTheChain / float64(max(1, len(pr.Own(pr.Layout.Chain.Nodes))))
 	return int64(max(share, least+layout.StateHeap(pr.Scenario, node)))
 }
