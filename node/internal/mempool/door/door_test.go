@@ -230,8 +230,8 @@ func TestSlowRoundsAreNoOverload(t *testing.T) {
 	c.gossip = 300 * time.Millisecond
 	c.run(20*time.Second, &source{rate: 4000, batch: 10})
 	for range 6 {
-		for i, ms := range []time.Duration{1500, 1000, 3100, 1500, 800, 1300, 900, 1900, 1500, 2700, 1000, 1600} {
-			c.interval, s.rate = ms*time.Millisecond, []float64{4000, 4000, 8000}[i/4]
+		for i, ms := range []int{1500, 1000, 3100, 1500, 800, 1300, 900, 1900, 1500, 2700, 1000, 1600} {
+			c.interval, s.rate = time.Duration(ms)*time.Millisecond, []float64{4000, 4000, 8000}[i/4]
 			c.run(c.interval, s)
 			require.Zero(t, s.refused)
 		}
