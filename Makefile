@@ -249,10 +249,15 @@ tidy: examples/incumbents/ics
 proto:
 	proto/generate.sh
 
-.PHONY: install uninstall library release-test
+.PHONY: install install-lab uninstall library release-test
 PREFIX ?= $(HOME)/.local
+DESTINATION = "$(DESTDIR)$(patsubst ~/%,$(HOME)/%,$(PREFIX))"
 install uninstall:
-	release/$@ "$(DESTDIR)$(patsubst ~/%,$(HOME)/%,$(PREFIX))"
+	release/$@ $(DESTINATION)
+
+# The tool, and the seven programs that "changeover rehearse" needs.
+install-lab:
+	release/install $(DESTINATION) lab
 
 # The library for each SDK, as a folder that "go get" can take it from.
 library:

@@ -2,7 +2,7 @@
 FROM golang:1.26-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN make install PREFIX=/usr/local DESTDIR=/image
+RUN make install-lab PREFIX=/usr/local DESTDIR=/image
 
 FROM debian:bookworm-slim
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/

@@ -78,9 +78,10 @@ func TestTheChainChangesHands(t *testing.T) {
 	demo, err := os.ReadFile("../scenarios/demo.toml")
 	require.NoError(t, err)
 	require.Contains(t, string(demo), "shared = 0")
+	require.Contains(t, string(demo), `route = ["list"]`)
 	for name, edit := range map[string]*strings.Replacer{
 		"demo":                         strings.NewReplacer(),
-		"shared keys and a stock node": strings.NewReplacer("shared = 0", "shared = 2", "[chain]", "[chain]\nstock_nodes = 1"),
+		"shared keys and a stock node": strings.NewReplacer(`route = ["list"]`, `route = ["hub"]`, "shared = 0", "shared = 2", "[chain]", "[chain]\nstock_nodes = 1"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -40,7 +40,7 @@ Exit 1: it did not, or is not.
 Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 		Example: `  changeover rehearse lab/scenarios/demo.toml --out out/demo
   changeover rehearse --random 7 --out out/random
-  changeover rehearse lab/scenarios/demo.toml --out out/slow --set hub.epoch=600 --set chain.block_time=5s
+  changeover rehearse lab/scenarios/demo.toml --out out/slow --set 'plan.route=["hub"]' --set chain.block_time=5s
   changeover rehearse lab/scenarios/demo.toml --out out/mine --daemon build/appd --state ~/.app`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -1,19 +1,24 @@
 package scenario
 
 import (
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestTheDemoIsTheDefault(t *testing.T) {
-	demo, err := Read("../../scenarios/demo.toml")
+func TestTheDemoIsTheDefaultButForItsRoute(t *testing.T) {
+	text, err := os.ReadFile("../../scenarios/demo.toml")
+	require.NoError(t, err)
+	require.Contains(t, string(text), `route = ["list"]`)
+	demo, err := Parse(strings.Replace(string(text), `route = ["list"]`, "", 1))
 	require.NoError(t, err)
 	empty, err := Parse("")
 	require.NoError(t, err)
-	demo.Source = ""
+	demo.Source = empty.Source
 	require.Equal(t, demo, empty)
 }
 

@@ -64,5 +64,6 @@ func findLab() (string, error) {
 			return path, nil
 		}
 	}
-	return "", fmt.Errorf("this command needs the program %s, which is neither in %s nor on the PATH: `make build` puts it in bin/", labProgram, filepath.Dir(self))
+	return "", fmt.Errorf("this command needs the program %s, which is neither in %s nor on the PATH, since `make install` builds only the tool: "+
+		"run `make install-lab` in a clone, or use the bin/changeover of `make build` or of a release's archive", labProgram, filepath.Dir(self))
 }

@@ -46,6 +46,7 @@ func TestTheLaboratoryTakesTheProcessOver(t *testing.T) {
 	output, ended := run("rehearse demo.toml --out out")
 	require.Equal(t, cmdline.ExitBadInput, ended.ExitCode())
 	require.Contains(t, output, "needs the program changeover-lab")
+	require.Contains(t, output, "run `make install-lab`")
 
 	require.NoError(t, os.WriteFile(filepath.Join(dir, labProgram), []byte("#!/bin/sh\necho $$ \"$@\"\nexit 7"), 0o700))
 	for typed, passed := range map[string]string{
