@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -205,15 +206,23 @@ func TestARecoveryShowsWhyTheDaemonDoesNotStart(t *testing.T) {
 	require.Regexp(t, `(?s)cannot start on the export as it is.*it is of version 99`, said)
 }
 
+func childrensCPU(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_CHILDREN, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 func BenchmarkRecover(b *testing.B) {
 	for _, count := range []int{4, 200, 2000} {
 		names := numbered("v", count)
 		export, node := exportOf(b, names, func(*types.GenesisState) {}), stalledNode(b)
 		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			before := childrensCPU(b)
 			for b.Loop() {
 				_, said, err := runRecover(b, export, node, "--keep", strings.Join(names[:count/2], ","))
 				require.NoError(b, err, said)
 			}
+			b.ReportMetric((childrensCPU(b)-before).Seconds()/float64(b.N), "CPU-s/op")
 		})
 	}
 }
