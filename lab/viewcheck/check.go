@@ -24,6 +24,7 @@ type block struct {
 		Header struct {
 			Height   int64  `json:"height,string"`
 			Proposer []byte `json:"proposer_address"`
+			Set      string `json:"validators_hash"`
 		}
 		LastCommit struct {
 			Signatures []struct {
@@ -117,8 +118,13 @@ func (c checker) checkProposers(ctx context.Context, page Page, first int64) err
 			return fmt.Errorf("at height %d, the proposer of block %d, %s, has no name", c.height, height, proposerOf(height))
 		}
 	}
+	setOf := func(height int64) string { return c.blocks[height].Block.Header.Set }
+	var active []Row
 	for height := c.height; height >= first; height-- {
-		active, err := PingPub{c.view, height}.validators(ctx, "BONDED", 500)
+		var err error
+		if changeIsNear := setOf(height) != setOf(height+1) || setOf(height) != setOf(height+2); changeIsNear {
+			active, err = PingPub{c.view, height}.validators(ctx, "BONDED", 500)
+		}
 		switch {
 		case err != nil && height < c.height && strings.Contains(err.Error(), "no such version"):
 			return nil
