@@ -85,7 +85,7 @@ func (e *editor) amendAt(n *node, at *place, edits []Edit, updated []bool) (*nod
 		return n, nil
 	}
 
-	a := &amendment{stub: &node{hash: s.seal(0), hashed: true, height: n.height, size: n.size}, of: of}
+	a := &amendment{stub: &node{hash: s.seal(0), hashed: true, keyless: true, height: n.height, size: n.size}, of: of}
 	a.paths, a.place.amendment = bytes.Clone(s.pack()), a
 	a.stub.place.unshared = &a.place
 	if e.cost.grown += a.ownBytes(); at.amendment != nil {

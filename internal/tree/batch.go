@@ -78,6 +78,7 @@ func (e *editor) update(n *node, edits []Edit, updated []bool) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
+	height, size := above(left, right) // now, so that the two waits for memory overlap
 	cut := sort.Search(len(edits), func(i int) bool { return !n.hasOnLeft(edits[i].Key, prefixOf(edits[i].Key)) })
 	if min(cut, len(edits)-cut) >= editsPerFork {
 		left, right, err = e.updateBoth(left, right, edits, updated, cut)
@@ -87,7 +88,9 @@ func (e *editor) update(n *node, edits []Edit, updated []bool) (*node, error) {
 	if err != nil || !slices.Contains(updated, true) {
 		return n, err
 	}
-	if n = e.relink(n, left, right); !slices.Contains(updated, false) {
+	n = e.renew(n)
+	n.left.unshared, n.right.unshared, n.height, n.size = left, right, height, size
+	if !slices.Contains(updated, false) {
 		n.seal(0) // while this core has it at hand
 	}
 	return n, nil

@@ -3,6 +3,7 @@ package tree
 import (
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,6 +19,9 @@ type checkpointer struct {
 	grown, grownAtRequest, grownAtSave int64
 	// carried is the part of the checkpoint under way that later versions have built on, and that it therefore cannot free.
 	carried int64
+
+	// indexBytes is how much index the last checkpoint wrote, which the next will write again however soon it comes.
+	indexBytes int64
 
 	swept   bool
 	sweepAt int64 // once so many bytes have been written
@@ -40,12 +44,19 @@ func (db *DB) wantsCheckpoint(d draft) bool {
 // most of the same chunks again. db.mu is held.
 func (db *DB) wantsExtraCheckpoint(version, rate int64) bool {
 	const lookAhead = 20
-	c, limit, interval := &db.checkpointer, db.options.unsavedBytes(), db.options.CheckpointInterval
+	c, limit, interval := &db.checkpointer, db.worthKeepingBytes(), db.options.CheckpointInterval
 	waiting := c.unsaved()
 	if c.running {
 		waiting = c.grown - c.grownAtRequest
 	}
 	return c.due == nil && waiting > limit/2 && waiting+rate*min(lookAhead, interval-version%interval) > limit*7/8
+}
+
+// worthKeepingBytes is how much change is cheaper to keep than to save. It is millions of small objects, and each collection of garbage
+// visits them all. Against that stands the index, which each checkpoint writes. See journal/profiled-again.md. db.mu is held.
+func (db *DB) worthKeepingBytes() int64 {
+	const least, perIndexByte = 512 << 20, 24
+	return min(db.options.unsavedBytes(), max(least+db.options.lent(), perIndexByte*db.checkpointer.indexBytes))
 }
 
 // fitCache is called when what is unsaved has changed. db.mu is held.
@@ -185,7 +196,7 @@ func (db *DB) checkpointWorkers() int {
 func (db *DB) restCheckpointer(began time.Time) {
 	db.mu.Lock()
 	c := &db.checkpointer
-	atLeisure := c.awaited == 0 && !c.hasty && c.due == nil && c.unsaved() < db.options.unsavedBytes()*7/8
+	atLeisure := c.awaited == 0 && !c.hasty && c.due == nil && c.unsaved() < min(db.options.unsavedBytes()*7/8, db.worthKeepingBytes()*5/4)
 	db.mu.Unlock()
 	if atLeisure {
 		const longestRest = 100 * time.Millisecond // a slow disk has left the cores idle already
@@ -201,9 +212,13 @@ func (db *DB) checkpointAndPrune(view *View) error {
 	}
 	s := saver{chunks: db.chunks, workers: db.checkpointWorkers, begin: db.beginCheckpointWork, rest: db.restCheckpointer, stop: db.closing}
 	s.release, s.stale = func(a *amendment) { db.release(a, view.version) }, slices.Max(db.CheckpointVersions())
+	s.indexBytes = new(atomic.Int64)
 	if err := db.saveCheckpoint(view, s); err != nil {
 		return err
 	}
+	db.mu.Lock()
+	db.checkpointer.indexBytes = s.indexBytes.Load()
+	db.mu.Unlock()
 	if !db.committed.Load() { // A command that only reads may not have been told how much the node keeps.
 		return nil
 	}

@@ -18,3 +18,18 @@ func TestAnExtraCheckpointIsMadeOnlyIfTheNextWouldComeTooLate(t *testing.T) {
 		require.Equal(t, c.wanted, db.wantsExtraCheckpoint(c.version, limit*c.rate/100), "%+v", c)
 	}
 }
+
+func TestChangesAreSavedSoonerWhereTheIndexIsSmall(t *testing.T) {
+	t.Parallel()
+	db := &DB{options: Options{}.withDefaults(), checkpoints: []*checkpoint{{version: 200}}}
+	db.checkpointer.grown = 460 << 20
+	for indexMB, wanted := range map[int64]bool{11: true, 90: false} { // of 2 and 20 million accounts
+		db.checkpointer.indexBytes = indexMB << 20
+		require.Equal(t, wanted, db.wantsExtraCheckpoint(230, 8<<20), indexMB)
+	}
+
+	db = builtStore(t, 128*maxTips)
+	overwriteEvery(t, db, 61)
+	require.NoError(t, db.Checkpoint())
+	require.Greater(t, db.checkpointer.indexBytes, int64(128*len(Hash{})))
+}

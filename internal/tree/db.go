@@ -25,6 +25,8 @@ type Options struct {
 	KeepRecent int64
 	// KeepChangesets is how long they stay for peers after the store has no more use for them, within keptLogBytes.
 	KeepChangesets time.Duration
+	// Lent, if set, says how much the cache and the changes may have just now on top of MemoryBytes.
+	Lent func() int64
 	// OnDamage is told of any damage that is found, in the background too. It must not wait for the store.
 	OnDamage func(error)
 }
@@ -35,12 +37,19 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-func (o Options) unsavedBytes() int64 { return o.MemoryBytes * 3 / 4 }
+func (o Options) lent() int64 {
+	if o.Lent == nil {
+		return 0
+	}
+	return o.Lent()
+}
+
+func (o Options) unsavedBytes() int64 { return (o.MemoryBytes + o.lent()) * 3 / 4 }
 func (o Options) historyBytes() int64 { return o.MemoryBytes / 8 }
 
 // cacheBytes gives way to unsaved changes.
 func (o Options) cacheBytes(unsaved int64) int64 {
-	return min(o.MemoryBytes*5/8, o.MemoryBytes-o.historyBytes()-min(unsaved, o.unsavedBytes()))
+	return o.lent() + min(o.MemoryBytes*5/8, o.MemoryBytes-o.historyBytes()-min(unsaved, o.unsavedBytes()))
 }
 
 // report passes an error on, and tells OnDamage if it is damage.

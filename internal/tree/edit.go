@@ -58,11 +58,11 @@ func (e *editor) set(n *node, key, value []byte) (*node, error) {
 
 func (e *editor) setAtLeaf(old, leaf *node) *node {
 	if old != nil && bytes.Equal(leaf.key(), old.key()) {
-		e.cost.grown += int64(max(0, len(leaf.data)-len(old.data)))
-		e.cost.replaced += nodeBytes + int64(len(old.data))
+		e.cost.grown += max(0, int64(leaf.dataLength)-int64(old.dataLength))
+		e.cost.replaced += nodeBytes + int64(old.dataLength)
 		return leaf
 	}
-	e.cost.grown += 2*nodeBytes + int64(len(leaf.data))
+	e.cost.grown += 2*nodeBytes + int64(leaf.dataLength)
 	switch {
 	case old == nil:
 		return leaf
@@ -146,13 +146,19 @@ func (e *editor) balance(n, left, right *node) (*node, error) {
 	return e.relink(n, left, right), nil
 }
 
-// relink returns n in the working version, with these children. It copies n if n may be shared.
-func (e *editor) relink(n, left, right *node) *node {
+// renew returns n in the working version, yet to be linked. It copies n if n may be shared.
+func (e *editor) renew(n *node) *node {
 	if n.hashed {
 		e.cost.replaced += nodeBytes
 		n = &node{data: n.data, keyLength: n.keyLength, prefix: n.prefix}
 	}
 	n.version = e.version
+	return n
+}
+
+// relink returns n in the working version, with these children.
+func (e *editor) relink(n, left, right *node) *node {
+	n = e.renew(n)
 	n.link(left, right)
 	return n
 }
@@ -181,7 +187,7 @@ func (e *editor) expand(n *node, at *place) error {
 		return err
 	}
 	left, right := p.node(at.slot+1), p.node(p.slots[at.slot].right)
-	e.cost.grown += 2*(nodeBytes+placeBytes) + int64(len(left.data)+len(right.data)+len(p.separator(at.slot)))
+	e.cost.grown += 2*(nodeBytes+placeBytes) + int64(left.dataLength) + int64(right.dataLength) + int64(len(p.separator(at.slot)))
 	if p.isIndex() && p.slots[at.slot+1].right == 0 {
 		e.cost.grown += 2 * addressBytes
 	}
@@ -194,9 +200,9 @@ func (e *editor) expand(n *node, at *place) error {
 	if n.place.Load() != at {
 		return nil
 	}
-	if n.data == nil {
-		n.setKey(bytes.Clone(p.separator(at.slot)))
-		n.version = p.version(at.slot)
+	if n.keyless {
+		n.setKey(p.separator(at.slot))
+		n.version, n.keyless = p.version(at.slot), false
 	}
 	n.left.Swap(left)
 	n.right.Swap(right)

@@ -3,12 +3,14 @@ package tree
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // history keeps the latest versions in memory, where they share all but their changes.
 type history struct {
 	views []*View // ascending, with gaps only after a restart
 	costs []int64
+	added []time.Time
 	bytes int64
 }
 
@@ -24,12 +26,15 @@ func (h *history) add(view *View, cost, limitBytes int64) {
 	const perTree = 128
 	cost += int64(len(view.trees)) * perTree
 	h.views, h.costs, h.bytes = append(h.views, view), append(h.costs, cost), h.bytes+cost
+	h.added = append(h.added, time.Now())
 	h.trim(limitBytes)
 }
 
+// trim leaves only a quarter of the limit to versions that are too old for a relayer. They are a million objects for the collector.
 func (h *history) trim(limitBytes int64) {
-	const most = 1000
-	for len(h.views) > most || len(h.views) > 2 && h.bytes > limitBytes {
+	const most, recent, lately = 1000, 24, 20 * time.Second
+	isStale := func() bool { return len(h.views) > recent && h.bytes > limitBytes/4 && time.Since(h.added[1]) > lately }
+	for len(h.views) > most || len(h.views) > 2 && h.bytes > limitBytes || isStale() {
 		h.dropBefore(h.views[1].version)
 	}
 }
@@ -50,7 +55,7 @@ func (h *history) dropBefore(version int64) {
 	for h.views[0].version < version {
 		h.bytes -= h.costs[0]
 		h.views[0] = nil
-		h.views, h.costs = h.views[1:], h.costs[1:]
+		h.views, h.costs, h.added = h.views[1:], h.costs[1:], h.added[1:]
 	}
 }
 

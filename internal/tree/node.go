@@ -13,18 +13,21 @@ import (
 // forms, under the eyes of readers: linked to its children, or a stub that only knows its place in a chunk.
 //
 // It takes two lines of the processor's cache. A walk needs only the first, and a parent that is hashed only the second.
+// There are millions, and each pointer costs the garbage collector a wait for memory. So keys and values lie within them if they can.
 type node struct {
 	left, right shared[node] // nil in a leaf and in a stub
-	prefix      prefix       // of an inner node's key, which spares most walks from fetching that
-	data        []byte       // a leaf's key and value, or the first key on the right; unset in a stub never yet linked
+	prefix      prefix       // of an inner node's key, which is the first on its right; most keys are no longer
+	data        *byte        // a leaf's key and value, or an inner node's key if that is longer
 
-	place     shared[place] // nil until a chunk or a page holds the node
-	version   int64         // unset with data
-	size      int64
-	hash      Hash
-	keyLength uint32
-	height    int8
-	hashed    bool
+	keyLength, dataLength uint32
+
+	place   shared[place] // nil until a chunk or a page holds the node
+	version int64
+	size    int64
+	hash    Hash
+	height  int8
+	hashed  bool
+	keyless bool // and without its version, as a stub is until it is first linked
 }
 
 // shared is an [atomic.Pointer] that its owner may set plainly until others can see it. An atomic store waits for all the
@@ -59,10 +62,33 @@ const (
 	addressBytes = 96
 )
 
-func newLeaf(key, value []byte, version int64) *node {
-	data := make([]byte, len(key)+len(value))
-	copy(data[copy(data, key):], value)
-	return &node{data: data, keyLength: uint32(len(key)), version: version, size: 1}
+// newLeaf makes one object, unless the key and the value are long.
+func newLeaf(key, value []byte, version int64) (n *node) {
+	switch length := len(key) + len(value); {
+	case length <= 48:
+		n = withRoom[[48]byte]()
+	case length <= 128:
+		n = withRoom[[128]byte]()
+	case length <= 256:
+		n = withRoom[[256]byte]()
+	case length <= 384:
+		n = withRoom[[384]byte]()
+	default:
+		n = &node{data: unsafe.SliceData(make([]byte, length))}
+	}
+	n.keyLength, n.dataLength, n.version, n.size = uint32(len(key)), uint32(len(key)+len(value)), version, 1
+	copy(n.key(), key)
+	copy(n.value(), value)
+	return n
+}
+
+func withRoom[Bytes any]() *node {
+	both := new(struct {
+		node
+		room Bytes
+	})
+	both.data = (*byte)(unsafe.Pointer(&both.room))
+	return &both.node
 }
 
 func newInner(key []byte, left, right *node, version int64) *node {
@@ -88,36 +114,41 @@ func newStub(hash Hash, height int8, size int64, at place) *node {
 	} else {
 		s = new(stub)
 	}
-	s.hash, s.hashed, s.height, s.size, s.at = hash, true, height, size, at
+	s.hash, s.hashed, s.keyless, s.height, s.size, s.at = hash, true, true, height, size, at
 	s.place.unshared = &s.at
 	return &s.node
 }
 
-func (n *node) key() []byte   { return n.data[:n.keyLength:n.keyLength] }
-func (n *node) value() []byte { return n.data[n.keyLength:] }
-
-func (n *node) setKey(key []byte) {
-	n.data, n.keyLength, n.prefix = key, uint32(len(key)), prefixOf(key)
+func (n *node) key() []byte {
+	if n.data == nil {
+		return n.prefix[:n.keyLength:n.keyLength]
+	}
+	return unsafe.Slice(n.data, n.keyLength)
 }
 
-// A prefix orders keys as their first bytes do. The keys of the SDK's indexes have over eight in common.
-type prefix struct{ first, second, third uint64 }
+func (n *node) value() []byte { return unsafe.Slice(n.data, n.dataLength)[n.keyLength:] }
 
-func prefixOf(key []byte) prefix {
-	var padded [24]byte
-	copy(padded[:], key)
-	return prefix{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:]), binary.BigEndian.Uint64(padded[16:])}
+// setKey gives an inner node a copy.
+func (n *node) setKey(key []byte) {
+	if n.prefix, n.data, n.keyLength = prefixOf(key), nil, uint32(len(key)); len(key) > len(n.prefix) {
+		n.data = unsafe.SliceData(bytes.Clone(key))
+	}
+}
+
+// A prefix is a key's first bytes, and then zeros. The keys of the SDK's indexes have over eight in common.
+type prefix [32]byte
+
+func prefixOf(key []byte) (p prefix) {
+	copy(p[:], key)
+	return p
 }
 
 // hasOnLeft reports where a key, which has that prefix, belongs under an inner node.
 func (n *node) hasOnLeft(key []byte, p prefix) bool {
-	switch own := &n.prefix; {
-	case p.first != own.first:
-		return p.first < own.first
-	case p.second != own.second:
-		return p.second < own.second
-	case p.third != own.third:
-		return p.third < own.third
+	for at := 0; at < len(p); at += 8 {
+		if theirs, own := binary.BigEndian.Uint64(p[at:]), binary.BigEndian.Uint64(n.prefix[at:]); theirs != own {
+			return theirs < own
+		}
 	}
 	return bytes.Compare(key, n.key()) < 0
 }
@@ -125,7 +156,11 @@ func (n *node) hasOnLeft(key []byte, p prefix) bool {
 // link is for a node of the working version.
 func (n *node) link(left, right *node) {
 	n.left.unshared, n.right.unshared = left, right
-	n.height, n.size = max(left.height, right.height)+1, left.size+right.size
+	n.height, n.size = above(left, right)
+}
+
+func above(left, right *node) (height int8, size int64) {
+	return max(left.height, right.height) + 1, left.size + right.size
 }
 
 // linked returns the children, unless n is a leaf or a stub.

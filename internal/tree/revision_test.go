@@ -3,7 +3,10 @@ package tree
 import (
 	"bytes"
 	"fmt"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -95,6 +98,24 @@ func TestTheCacheGivesWayToUnsavedChanges(t *testing.T) {
 	require.NoError(t, holds(db, m))
 }
 
+func TestTheCacheGivesBackWhatItWasLent(t *testing.T) {
+	t.Parallel()
+	const keys = 2048 * maxTips
+	var lent atomic.Int64
+	lent.Store(64 << 20)
+	options := Options{MemoryBytes: 1 << 20, Lent: lent.Load}
+	db := openInMemory(t, newMemoryFolder(), options)
+	require.NoError(t, db.AddTree("a").Build(keys, numberedLeaves))
+	must(db.Commit())
+	for i := int64(0); i < keys; i += maxTips {
+		must(db.Tree("a").Get(numberedKey(i)))
+	}
+	require.Greater(t, db.Stats().CacheBytes, 2*options.MemoryBytes)
+	lent.Store(0)
+	must(db.Commit())
+	require.Less(t, db.Stats().CacheBytes, options.MemoryBytes)
+}
+
 // The differential fuzzer adds and removes keys so often that few of its pages are written to twice.
 func FuzzNewValuesAgainstStockIAVL(f *testing.F) {
 	for seed := range uint64(20) {
@@ -133,4 +154,40 @@ func FuzzNewValuesAgainstStockIAVL(f *testing.F) {
 		}
 		require.NoError(t, tw.db.Scrub(t.Context(), func() {}))
 	})
+}
+
+func TestOldVersionsKeepLessMemoryThanRecentOnes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const limit, cost = 200 << 20, 1 << 20
+		var h history
+		viewsAfter := func(blocks int, each time.Duration, bytes int64) int {
+			for range blocks {
+				time.Sleep(each)
+				h.add(&View{version: h.latest().version + 1}, bytes, limit)
+			}
+			return len(h.views)
+		}
+		require.Equal(t, 200, viewsAfter(300, 10*time.Millisecond, cost), "all that fit")
+		require.Equal(t, 82, viewsAfter(300, 250*time.Millisecond, cost), "the last 20 s")
+		require.Equal(t, 50, viewsAfter(300, time.Second, cost), "a quarter of the limit")
+		require.Equal(t, 24, viewsAfter(300, time.Minute, 4*cost), "the last blocks, however slow")
+	})
+}
+
+func TestKeysAndValuesOfEveryLengthAreKeptWhole(t *testing.T) {
+	t.Parallel()
+	tw := newTwins(t, 1)
+	tw.addTree("a")
+	for length := range 420 {
+		key := append(make([]byte, length%70), byte(length%3))
+		tw.set("a", key, randomBytes(tw.random, length))
+		leaf := newLeaf(key, randomBytes(newRandom(1), length), 1)
+		require.Equal(t, [][]byte{key, randomBytes(newRandom(1), length)}, [][]byte{leaf.key(), leaf.value()})
+		if length%50 == 0 {
+			tw.commit()
+			require.NoError(t, tw.db.Checkpoint())
+		}
+	}
+	tw.commit()
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +24,8 @@ type saver struct {
 	release func(*amendment)
 	// stop, when closed, makes the saver give up.
 	stop <-chan struct{}
+	// indexBytes, if set, counts those that are written.
+	indexBytes *atomic.Int64
 	// stale is the version of the checkpoint before. The cache is given the paths that have been written since.
 	stale int64
 }
@@ -55,7 +58,9 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 	if root.height > span {
 		e := indexEncoders.Get().(*indexEncoder)
 		defer e.release()
-		chunk, err = s.encodeIndex(e, t)
+		if chunk, err = s.encodeIndex(e, t); s.indexBytes != nil {
+			s.indexBytes.Add(int64(len(chunk)))
+		}
 	} else {
 		chunk, err = s.encodeData(t)
 	}
