@@ -1,6 +1,12 @@
 package memory
 
-import "runtime/metrics"
+import (
+	"runtime/metrics"
+	"sync/atomic"
+)
+
+// ForCaches is how many bytes the process's caches may have beyond their settings, since the machine can spare them for now.
+var ForCaches atomic.Int64
 
 // HugeHeap is the address of a heap that grows in huge pages, or 0.
 type HugeHeap uintptr

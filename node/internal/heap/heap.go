@@ -50,24 +50,25 @@ func grow(ctx context.Context, h *home.Home, bounds limits, status func() nodest
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { followLoad(ctx, &filling) })
-	spare := memory.Total() / 2
+	spare, storeBytes := memory.Total()/2, h.Settings.StoreOptions().MemoryBytes
+	stateBytes := func() int64 { return tree.StoredBytes(h.Data.Path(datadir.Chunked)) }
 	now := nodestatus.Status{Stage: nodestatus.Joining}
 	growsEarly := func() bool {
 		if now.Stage == nodestatus.Joining { // to which it never returns
 			now = status()
 		}
-		return now.Stage == nodestatus.Joining && now.StateBytesTotal > h.Settings.StoreOptions().MemoryBytes && bounds.least <= spare
+		return now.Stage == nodestatus.Joining && now.StateBytesTotal > storeBytes && bounds.least <= spare
 	}
 	for large := false; !large; {
 		if !wait.Sleep(ctx, sampleEvery) {
 			return
 		}
-		large = max(memory.LiveHeap(), tree.StoredBytes(h.Data.Path(datadir.Chunked))) >= largeHeap || growsEarly()
+		large = max(memory.LiveHeap(), stateBytes()) >= largeHeap || growsEarly()
 	}
 	debug.SetMemoryLimit(bounds.most) // or to map what lies beyond the limit would bring a collection at each step
-	huge := memory.AskForHugePages(min(bounds.most, spare))
+	huge := memory.AskForHugePages(min(bounds.most, 3*spare/2))
 	debug.SetMemoryLimit(bounds.least)
-	following.Go(func() { bounds.follow(ctx) })
+	following.Go(func() { bounds.follow(ctx, storeBytes, stateBytes) })
 	following.Go(func() { touchAhead(ctx, huge) })
 	if !growsEarly() {
 		return

@@ -44,18 +44,27 @@ func TestGosLimitLeavesSlackBelowTheManualsFigure(t *testing.T) {
 func TestANodeBorrowsOnlyMemoryThatItsMachineCanSpare(t *testing.T) {
 	const gb, least = 1 << 30, 5 << 30
 	for name, c := range map[string]struct{ machine, asked, live, available, want int64 }{
-		"a small heap":                  {32 * gb, math.MaxInt64, gb, 26 * gb, least},
-		"a large heap":                  {32 * gb, math.MaxInt64, 3 * gb, 26 * gb, 9*gb + busyRoom},
-		"no more than a third":          {24 * gb, math.MaxInt64, 4 * gb, 18 * gb, 8 * gb},
-		"a huge machine":                {256 * gb, math.MaxInt64, 9 * gb, 200 * gb, 5 * least / 2},
-		"a small machine, or its group": {8 * gb, math.MaxInt64, 3 * gb, 100 * gb, least},
-		"an unknown machine":            {0, math.MaxInt64, 3 * gb, 0, least},
-		"busy neighbours":               {32 * gb, math.MaxInt64, 3 * gb, 9 * gb, 7 * gb},
-		"a full machine":                {32 * gb, math.MaxInt64, 3 * gb, gb, least},
-		"GOMEMLIMIT":                    {32 * gb, 6 * gb, 3 * gb, 26 * gb, 6 * gb},
-		"a low GOMEMLIMIT":              {32 * gb, 4 * gb, 3 * gb, 26 * gb, 4 * gb},
+		"a small heap":                 {32 * gb, math.MaxInt64, gb, 26 * gb, least},
+		"a large heap":                 {32 * gb, math.MaxInt64, 3 * gb, 26 * gb, 9*gb + busyRoom},
+		"a machine of 8 GB":            {8 * gb, math.MaxInt64, 3 * gb, 3 * gb, 6 * gb},
+		"a huge machine":               {256 * gb, math.MaxInt64, 9 * gb, 200 * gb, 5 * least / 2},
+		"a cap at the manual's figure": {6 * gb, math.MaxInt64, 3 * gb, gb, least},
+		"an unknown machine":           {0, math.MaxInt64, 3 * gb, 0, least},
+		"busy neighbours":              {32 * gb, math.MaxInt64, 3 * gb, 9 * gb, 7 * gb},
+		"a full machine":               {32 * gb, math.MaxInt64, 3 * gb, gb, least},
+		"GOMEMLIMIT":                   {32 * gb, 6 * gb, 3 * gb, 26 * gb, 6 * gb},
+		"a low GOMEMLIMIT":             {32 * gb, 4 * gb, 3 * gb, 26 * gb, 4 * gb},
 	} {
 		const held = 6 * gb
-		require.Equal(t, c.want, newLimits(least, c.machine, c.asked).due(c.live, held, c.available), name)
+		bounds := newLimits(least, c.machine, c.asked)
+		require.Equal(t, c.want, bounds.due(c.live, bounds.allowed(held, c.available)), name)
 	}
+}
+
+func TestOnlyALargeStateOnARoomyMachineHasALargerCache(t *testing.T) {
+	const gb, least, store = 1 << 30, 5 << 30, 3 << 29
+	bounds := newLimits(least, 30*gb, math.MaxInt64)
+	require.EqualValues(t, 5*gb/4, bounds.forCaches(bounds.allowed(6*gb, 20*gb), store, 20*gb))
+	require.Zero(t, bounds.forCaches(bounds.allowed(6*gb, 20*gb), store, 2*gb))
+	require.Zero(t, bounds.forCaches(bounds.allowed(6*gb, 8*gb), store, 20*gb))
 }

@@ -21,19 +21,30 @@ type limits struct{ least, most, machine int64 }
 
 // newLimits takes the operator's GOMEMLIMIT for a ceiling, and no reason to use more.
 func newLimits(least, machine, asked int64) limits {
-	return limits{min(least, asked), min(max(least, machine/3), 5*least/2, asked), machine}
+	return limits{min(least, asked), min(max(least, machine*3/4), 5*least/2, asked), machine}
 }
 
-// due leaves as much room for garbage as a busy node's GOGC would. What it borrows leaves a quarter of the machine to others, and is given back if they need it.
-func (l limits) due(live, held, available int64) int64 {
-	wanted, spare := live+live*busyPercent/100+busyRoom, held+available-l.machine/4
-	return max(l.least, min(l.most, wanted, spare))
+// allowed leaves a quarter of the machine to others. So what has been borrowed is given back if they need it.
+func (l limits) allowed(held, available int64) int64 {
+	return max(l.least, min(l.most, held+available-l.machine/4))
+}
+
+// due leaves as much room for garbage as a busy node's GOGC would.
+func (l limits) due(live, allowed int64) int64 {
+	return max(l.least, min(allowed, live+live*busyPercent/100+busyRoom))
+}
+
+// forCaches is for a state that is much larger than the store's own memory. Room for garbage comes first.
+func (l limits) forCaches(allowed, storeBytes, stateBytes int64) int64 {
+	return max(0, min((allowed-3*l.least/2)/4, stateBytes-2*storeBytes))
 }
 
 // follow lasts until ctx ends.
-func (l limits) follow(ctx context.Context) {
+func (l limits) follow(ctx context.Context, storeBytes int64, stateBytes func() int64) {
 	for set := l.least; l.most > l.least && wait.Sleep(ctx, sampleEvery); {
-		if due := l.due(memory.LiveHeap(), memory.Held(), memory.Available()); 32*max(due-set, set-due) > set { // each change stops the world
+		allowed := l.allowed(memory.Held(), memory.Available())
+		memory.ForCaches.Store(l.forCaches(allowed, storeBytes, stateBytes()))
+		if due := l.due(memory.LiveHeap(), allowed); 32*max(due-set, set-due) > set { // each change stops the world
 			set = due
 			debug.SetMemoryLimit(set)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/viper"
 
 	"example.org/changeover/internal/commas"
+	"example.org/changeover/internal/memory"
 	"example.org/changeover/internal/tree"
 )
 
@@ -113,7 +114,7 @@ const (
 
 // StoreOptions are those of the chunked store.
 func (c Settings) StoreOptions() tree.Options {
-	return tree.Options{MemoryBytes: c.StoreMemoryMB << 20, CheckpointInterval: c.CheckpointInterval, KeepChangesets: c.KeepChangesets}
+	return tree.Options{MemoryBytes: c.StoreMemoryMB << 20, CheckpointInterval: c.CheckpointInterval, KeepChangesets: c.KeepChangesets, Lent: memory.ForCaches.Load}
 }
 
 // Settings is the [changeover] section of app.toml.
