@@ -23,7 +23,7 @@ func (f *follower) plugInLookups(a *api.API) {
 		Env:    f.finder.Serve,
 		Params: f.shelf.ConsensusParams,
 		Routes: func(routes *rpc.Routes, env *rpccore.Environment) {
-			routes.Shortcuts = append(routes.Shortcuts, outcome.ShareReplies(f.env.BlockStore, f.results, f.tip.Vouched))
+			routes.Shortcuts = append(routes.Shortcuts, outcome.ShareReplies(f.events.Remembered(f.env.BlockStore), f.results, f.tip.Vouched))
 			routes.Subscribing, routes.AdmitSubscriber = f.events.Subscribing, f.events.AdmitSubscriber
 			f.shelf.Serve(routes.Stock, env)
 			history.ServeByHash(routes.Stock, env, f.tip, f.Genesis.InitialHeight, f.archive.HandoffHeader)

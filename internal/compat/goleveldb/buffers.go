@@ -46,30 +46,35 @@ func sizeBuffers(on storage.Storage, options *opt.Options) (*sizingBuffers, *opt
 func (s *sizingBuffers) attach(db *leveldb.DB) error {
 	pool, noPool := private.Field[chan *memdb.DB](db, "memPool")
 	order, noOrder := private.Field[comparer.BasicComparer](db, "mem", "DB", "cmp")
-	if err := errors.Join(noPool, noOrder); err != nil {
+	usual, noUsual := private.Field[int](db, "s", "o", "Options", "WriteBuffer")
+	if err := errors.Join(noPool, noOrder, noUsual); err != nil {
 		return err
 	}
-	s.pool, s.order = *pool, *order
+	s.pool, s.order, *usual = *pool, *order, s.largest // only a buffer of that size is used again
 	return nil
 }
 
 func (s *sizingBuffers) Create(file storage.FileDesc) (storage.Writer, error) {
 	if file.Type == storage.TypeJournal && s.pool != nil {
 		wanted := float64(s.size) * float64(bufferLife) / float64(max(1, time.Since(s.since)))
-		if s.size, s.since = int(min(max(wanted, leastBuffer), float64(s.largest))), time.Now(); s.size > leastBuffer {
-			s.offer(memdb.New(s.order, s.size))
-		}
+		s.size, s.since = int(min(max(wanted, leastBuffer), float64(s.largest))), time.Now()
+		s.offer()
 	}
 	return s.Storage.Create(file)
 }
 
-func (s *sizingBuffers) offer(buffer *memdb.DB) {
+func (s *sizingBuffers) offer() {
 	defer func() { _ = recover() }() // a database that is closing closes its pool, without waiting for the writer
-	for {
-		select {
-		case s.pool <- buffer:
-			return
-		case <-s.pool: // a small spare
-		}
+	var buffer *memdb.DB
+	select {
+	case buffer = <-s.pool:
+	default:
+	}
+	if buffer == nil || buffer.Capacity() != s.size {
+		buffer = memdb.New(s.order, s.size)
+	}
+	select {
+	case s.pool <- buffer:
+	default: // one of the largest has just come back
 	}
 }

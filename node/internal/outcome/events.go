@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
@@ -35,6 +36,8 @@ type Events struct {
 	tip   *tip.Tip
 	queue chan cmttypes.EventDataNewBlock
 	lost  int64 // a block whose events cannot be published, or 0
+	// latest has the last few blocks, each in the place that its height gives.
+	latest [4]atomic.Pointer[cmttypes.Block]
 }
 
 // NewEvents returns a publisher for CometBFT's executor, which lasts as long as CometBFT's bus. If an indexer is fed from that bus,
@@ -106,11 +109,31 @@ func (e *Events) AdmitSubscriber() error {
 
 // PublishEventNewBlock takes a block's first event for all of them.
 func (e *Events) PublishEventNewBlock(block cmttypes.EventDataNewBlock) error {
+	e.placeOf(block.Block.Height).Store(block.Block)
 	select {
 	case e.queue <- block:
 	case <-e.Bus.Quit():
 	}
 	return e.BlockEventPublisher.PublishEventNewBlock(block)
+}
+
+func (e *Events) placeOf(height int64) *atomic.Pointer[cmttypes.Block] {
+	return &e.latest[uint64(height)%uint64(len(e.latest))]
+}
+
+// Remembered returns a store that does not read, decode and hash again a block that has just been published.
+func (e *Events) Remembered(stored comet.Blocks) comet.Blocks { return remembered{stored, e} }
+
+type remembered struct {
+	comet.Blocks
+	events *Events
+}
+
+func (r remembered) LoadBlock(height int64) *cmttypes.Block {
+	if block := r.events.placeOf(height).Load(); block != nil && block.Height == height {
+		return block
+	}
+	return r.Blocks.LoadBlock(height)
 }
 
 func (e *Events) run() {
