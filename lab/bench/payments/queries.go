@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -71,13 +72,12 @@ func timeQueries(ctx context.Context, networks []*network, load *traffic, txs []
 	return nil
 }
 
-func median(times []time.Duration) time.Duration {
-	return slices.Sorted(slices.Values(times))[len(times)/2]
-}
+func median[T cmp.Ordered](all []T) T { return slices.Sorted(slices.Values(all))[len(all)/2] }
 
 // drawQueries returns a query of each kind for each of many payments, from all through the run.
 func (n *network) drawQueries(ctx context.Context, conn *grpc.ClientConn, load *traffic, txs [][]byte) (all [][]query, _ error) {
 	random := rand.New(rand.NewPCG(load.people.Seed, 1))
+	var sizes []int
 	for range mostAsks {
 		at := random.IntN(len(txs))
 		hash, sender := sha256.Sum256(txs[at]), load.orders[at].sender
@@ -89,11 +89,19 @@ func (n *network) drawQueries(ctx context.Context, conn *grpc.ClientConn, load *
 		if err == nil {
 			s.next, err = unsigned(sender, load.sequences[sender], gasLimit, fee, load.messages(order{sender: sender, amount: 1})).Sign(load.people.Key(sender))
 		}
+		var block struct {
+			Total int `json:"total_count,string"`
+		}
+		if err == nil && len(sizes) < fewestAsks {
+			_, err = n.rpcs[0].Call(ctx, "tx_search", jsonrpc.Params{"query": fmt.Sprint("tx.height=", s.height), "per_page": "1"}, &block)
+			sizes = append(sizes, block.Total)
+		}
 		if err != nil {
 			return nil, err
 		}
 		all = append(all, n.queries(ctx, conn, load, s))
 	}
+	fmt.Printf("the median block that is asked about has %d transactions\n", median(sizes)) // whatever reads one takes time in proportion
 	return all, nil
 }
 
