@@ -132,3 +132,14 @@ func TestASharedReplyIsTheOneThatEachWouldHaveHad(t *testing.T) {
 	}
 	require.Equal(t, before+1, blocks.loaded.Load())
 }
+
+func TestOnlyTheBlockThatWasAskedForIsRemembered(t *testing.T) {
+	events, stored := &Events{}, &someBlocks{}
+	published := &cmttypes.Block{Header: cmttypes.Header{Height: 5}}
+	events.placeOf(5).Store(published)
+	blocks := events.Remembered(stored)
+	require.Same(t, published, blocks.LoadBlock(5))
+	for _, height := range []int64{4, 5 + int64(len(events.latest))} {
+		require.Equal(t, stored.LoadBlock(height), blocks.LoadBlock(height))
+	}
+}
