@@ -34,7 +34,8 @@ Later ones get those writes, that gas and those events. No rule for gas is writt
 
 `TestEveryVerdictGasEventAndWriteIsTheSDKs` sends 3,000 drawn transactions, good and bad, through a handler with and without it, and compares every error, the gas, each event and both stores.
 
-**Against the swings,** a proposer now checks what is still in line before it proposes, for up to 200 ms or until a block's worth waits.
+**Against the swings,** a proposer's pause now lasts for up to 250 ms after its last block, while transactions are in line for their checks.
+At first it checked them within `PrepareProposal` (f633ab84). That ended the swings too, but under consensus's lock, so that a saturated validator [never read its peers](bug-V191-deaf-while-executing.md).
 
 ## What it gained
 

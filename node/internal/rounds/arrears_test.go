@@ -62,3 +62,13 @@ func TestAChainThatStaysFullMakesUpNoMoreThanItLost(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandardProposerChecksForAMomentAfterABlockThatHasFilledThePause(t *testing.T) {
+	for checksTake, want := range map[time.Duration]time.Duration{0: 0, 100 * ms: 100 * ms, time.Minute: 250 * ms} {
+		sit(t, 2, func(s *sitting) {
+			began := time.Now()
+			s.self, s.Waiting, s.Checking = s.address(0), func() int { return 0 }, func() bool { return time.Since(began) < checksTake }
+			require.Equal(t, want, s.waits(cstypes.RoundStepNewHeight, 0))
+		})
+	}
+}

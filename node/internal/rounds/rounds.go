@@ -22,6 +22,8 @@ type Rounds struct {
 	Demand func() float64
 	// Waiting, if set, counts the transactions in the mempool. It is used only without Demand.
 	Waiting func() int
+	// Checking reports whether transactions are in line for the application. It too is used only without Demand.
+	Checking func() bool
 	// Vouched returns the last block that a quorum has executed, as far as the node knows.
 	Vouched func() int64
 	// Own is shown each of the node's own messages, before consensus takes it in.
@@ -47,7 +49,7 @@ type Rounds struct {
 
 func newRounds(self cmttypes.Address, timers *cmtconfig.ConsensusConfig, blocks wholeBlocks, pulses func(cmttypes.Address) pulse.Life) *Rounds {
 	return &Rounds{
-		Own: func(*consensusproto.Message) {}, Vouched: func() int64 { return 0 },
+		Own: func(*consensusproto.Message) {}, Vouched: func() int64 { return 0 }, Checking: func() bool { return false },
 		self: self, timers: timers, blocks: blocks, pulses: pulses, offenders: newOffenders(blocks), news: make(chan struct{}, 1),
 		votes: map[string]lastVote{}, pace: pace{usual: timers.TimeoutCommit, reserve: fullReserve},
 	}

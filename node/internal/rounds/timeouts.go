@@ -29,7 +29,7 @@ func (r *Rounds) end(w waiting, state *comet.RoundState) ending {
 	if r.Demand != nil {
 		demand = r.Demand()
 	} else if r.Waiting != nil && state.Step == comet.RoundStepNewHeight && bytes.Equal(proposer, r.self) {
-		usual = r.makingUp(state)
+		usual = later(r.makingUp(state), r.afterChecks(w))
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -69,6 +69,16 @@ func (r *Rounds) end(w waiting, state *comet.RoundState) ending {
 		at = due // what is left of the pause
 	}
 	return ending{w.Step, at}
+}
+
+// afterChecks has a standard proposer go on checking for a moment, if its last block has left little of the pause for that. The next
+// would otherwise be small, and the one after it longer still. See journal/checks-by-precedent.md.
+func (r *Rounds) afterChecks(w waiting) time.Time {
+	const longest, poll = 250 * time.Millisecond, 5 * time.Millisecond
+	if !r.Checking() {
+		return time.Time{}
+	}
+	return earlier(time.Now().Add(poll), w.began.Add(longest))
 }
 
 // steadied puts CometBFT's times on the steady clock. They go by the wall clock, so if that is set back they lie in

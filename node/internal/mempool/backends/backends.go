@@ -193,6 +193,12 @@ func (m *Mempool) TakesAnyOrder() bool {
 	return isPool
 }
 
+// Checking reports whether transactions are in line for the application.
+func (m *Mempool) Checking() bool {
+	backend, isPool := m.Backend.(*pool.Backend)
+	return isPool && backend.Checking()
+}
+
 // AppTurn comes before the front end calls the application's own code, and done after it.
 func (m *Mempool) AppTurn() (done func()) {
 	if m.lock == nil {

@@ -66,6 +66,13 @@ func refusalOf(err error) error {
 // Holds is [mempool.Backend]'s.
 func (b *Backend) Holds(key cmttypes.TxKey) bool { return b.pool.get(ID(key)) != nil }
 
+// Checking reports whether transactions are being read, or are in line for the application.
+func (b *Backend) Checking() bool {
+	b.pool.mu.Lock()
+	defer b.pool.mu.Unlock()
+	return b.pool.served > 0 || b.pool.wallets.Len() > 0
+}
+
 // SubmitHeartbeat waits in no line.
 func (b *Backend) SubmitHeartbeat(tx []byte) error {
 	if err := b.pool.admitAtOnce(tx, fromNode); !errors.Is(err, mempool.ErrSeen) {

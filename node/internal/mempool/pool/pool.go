@@ -153,7 +153,6 @@ func (p *Pool) Propose(maxBytes int64, double bool) [][]byte {
 		r.enough *= 2
 	}
 	r.enough = min(r.enough, p.throttle.Limit())
-	p.checkAhead(int(min(int64(r.enough), maxBytes)))
 	return p.recheckProposal(func() [][]byte {
 		p.mu.Lock()
 		defer p.mu.Unlock()

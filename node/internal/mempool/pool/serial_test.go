@@ -269,20 +269,3 @@ func TestTheApplicationIsAskedOnceABlockWhetherItMindsAKindsSequences(t *testing
 	require.Equal(t, 1, checks)
 	require.NoError(t, c.hear(vote(t, 1, 1), inFull), "another kind")
 }
-
-// After a long block the pause is over, and the proposer has the application before anything that came meanwhile.
-func TestAProposalHasWhatIsStillInLineForItsCheck(t *testing.T) {
-	c, txs := newSerialChain(t, true, unchanged), [][]byte{pay(t, 1, 0), pay(t, 2, 0)}
-	var clients sync.WaitGroup
-	defer clients.Wait()
-	defer c.Pool.app.Check()()
-	for _, tx := range txs {
-		clients.Go(func() { require.NoError(t, c.Submit(tx)) })
-	}
-	require.Eventually(t, func() bool {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		return len(c.slotOf(payments, "").line) == len(txs)
-	}, patience, time.Millisecond)
-	require.ElementsMatch(t, txs, c.proposal())
-}

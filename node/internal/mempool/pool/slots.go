@@ -17,12 +17,8 @@ import (
 	"example.org/changeover/node/internal/serving"
 )
 
-const (
-	// longestTurn is how long a slot's line keeps the slot, and the application's lock, at a time.
-	longestTurn = 4 * time.Millisecond
-	// longestCheckAhead is how long a proposal waits for that line. It is a small part of timeout_propose.
-	longestCheckAhead = 200 * time.Millisecond
-)
+// longestTurn is how long a slot's line keeps the slot, and the application's lock, at a time.
+const longestTurn = 4 * time.Millisecond
 
 // checkSlot runs the ante handler for one transaction at a time, each on the effects of those before it since the last block.
 type checkSlot struct {
@@ -166,35 +162,16 @@ func (p *Pool) serve(d *checkSlot) {
 	growStack()
 	for more := true; more; {
 		r, unlock := run{pool: p}, p.lock(d)
-		r.takeTurn(d)
-		more = !p.rests(d)
+		for began := time.Now(); more && time.Since(began) < longestTurn; {
+			c := p.next(d)
+			if more = c != nil; more {
+				serving.As(serving.Request, func() { c.verdict = r.checkForAnother(d, c) })
+				r.ended = append(r.ended, c)
+			}
+		}
 		unlock()
 		r.end()
 	}
-}
-
-// checkAhead has a proposer, which has the application's lock, check what is in line until so many bytes wait. A long block leaves little of the
-// pause for that. The next would be small, and the one after it longer still. See journal/checks-by-precedent.md.
-func (p *Pool) checkAhead(enough int) {
-	for began, more := time.Now(), p.app != nil; more && time.Since(began) < longestCheckAhead; {
-		r := run{pool: p}
-		_, bytes := p.Size()
-		more = bytes < enough && r.takeTurn(p.slotOf(payments, ""))
-		r.end()
-	}
-}
-
-// takeTurn checks the front of a line, and reports whether there may be more.
-func (r *run) takeTurn(d *checkSlot) (more bool) {
-	for began := time.Now(); time.Since(began) < longestTurn; {
-		c := r.pool.next(d)
-		if c == nil {
-			return false
-		}
-		serving.As(serving.Request, func() { c.verdict = r.checkForAnother(d, c) })
-		r.ended = append(r.ended, c)
-	}
-	return true
 }
 
 // checkForAnother lets a panic end only that transaction, as it would on its client's own goroutine.
@@ -211,21 +188,13 @@ func growStack() {
 	runtime.KeepAlive(&room)
 }
 
-// rests reports whether a line is empty, which then needs a new server.
-func (p *Pool) rests(d *checkSlot) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if d.served = len(d.line) > 0; !d.served {
-		p.served--
-	}
-	return !d.served
-}
-
-// next returns nil if the line is empty.
+// next returns nil if the line is empty, which then needs a new server.
 func (p *Pool) next(d *checkSlot) (c *candidate) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(d.line) == 0 {
+		d.served = false
+		p.served--
 		return nil
 	}
 	c, d.line[0], d.line = d.line[0], nil, d.line[1:]
