@@ -376,6 +376,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 - [Checking a state that is too large to replay](a-sample-of-the-state.md)
 - [Headroom: the timings after the pipeline and the door](headroom.md)
 - [The standard node: checks by precedent](checks-by-precedent.md)
+- [V191. A standard node reads no peer while it executes a block](bug-V191-deaf-while-executing.md)
 - [V190. A node that has just caught up says `no room` under a light load](bug-V190-no-room-after-catching-up.md)
 - [V179. A large block's lookups starved the node](bug-V179-a-blocks-lookups.md)
 

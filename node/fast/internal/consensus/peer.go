@@ -12,9 +12,9 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/gogoproto/proto"
-	"golang.org/x/sync/semaphore"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/inflow"
 )
 
 const (
@@ -30,10 +30,8 @@ type peer struct {
 	listed   bool // by the operator, so no stranger
 	sending  func(*peer, proto.Message) (push bool)
 	own      atomic.Pointer[cmtproto.Proposal] // the last of this node's proposals that the peer was sent
-	queue    chan p2p.Envelope
-	room     *semaphore.Weighted // in the queue, in bytes
-	helping  atomic.Bool         // a commit is being sent to it
-	insisted atomic.Int64        // messages that wait for room
+	queue    *inflow.Queue
+	insisted atomic.Int64 // messages that wait for room
 	activity activity
 
 	mu      sync.Mutex

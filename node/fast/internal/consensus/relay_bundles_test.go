@@ -6,24 +6,24 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/crypto/tmhash"
-	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	gogotypes "github.com/cosmos/gogoproto/types"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
+
+	"example.org/changeover/node/internal/inflow"
 )
 
 // bundled delivers a vote, and reports whether it was left to its peer's queue.
 func (r *relaying) bundled(message *consensusproto.Vote, from int) (queued bool) {
 	p := r.peers[from]
-	p.queue, p.room = make(chan p2p.Envelope, 1), semaphore.NewWeighted(queuedBytes)
+	p.queue = inflow.NewQueue(p.Peer)
 	p.Set(peerKey, p)
 	encoded, err := message.Vote.Marshal()
 	require.NoError(r.t, err)
 	require.NoError(r.t, (&Reactor{relay: r.relay}).receiveBundled(p.Peer, &gogotypes.BytesValue{Value: encoded}))
-	return len(p.queue) > 0
+	return p.queue.Len() > 0
 }
 
 func (r *relaying) count(message *consensusproto.Vote) bool {

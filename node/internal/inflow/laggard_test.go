@@ -1,4 +1,4 @@
-package consensus
+package inflow
 
 import (
 	"testing"
@@ -6,6 +6,8 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/mock"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
@@ -24,13 +26,24 @@ func (signedUpTo) LoadBlockCommit(height int64) *cmttypes.Commit {
 	return &cmttypes.Commit{Height: height, BlockID: theBlock, Signatures: []cmttypes.CommitSig{signed, signed, cmttypes.NewCommitSigAbsent(), signed}}
 }
 
+// A wire keeps what a peer is sent.
+type wire struct {
+	*mock.Peer
+	sent []any
+}
+
+func (w *wire) Send(e p2p.Envelope) bool {
+	w.sent = append(w.sent, e.Message)
+	return true
+}
+
 func TestAPeerThatIsBehindIsSentEachCommitOnceWithoutConsensus(t *testing.T) {
-	l := laggards{signedUpTo(10), 1}
-	p, w := newPeer(true)
-	p.Set(cmttypes.PeerStateKey, consensus.NewPeerState(p))
+	l, w := Laggards{signedUpTo(10), 1}, &wire{Peer: mock.NewPeer(nil)}
+	w.Set(cmttypes.PeerStateKey, consensus.NewPeerState(w))
+	q := NewQueue(w)
 	says := func(height int64, step cstypes.RoundStepType) bool {
-		helped := l.helps(p, &consensusproto.NewRoundStep{Height: height, Step: uint32(step)})
-		require.Eventually(t, func() bool { return !p.helping.Load() }, time.Minute, time.Millisecond)
+		helped := l.Helps(q, p2p.Envelope{ChannelID: consensus.StateChannel, Message: &consensusproto.NewRoundStep{Height: height, Step: uint32(step)}})
+		require.Eventually(t, func() bool { return !q.helping.Load() }, time.Minute, time.Millisecond)
 		return helped
 	}
 
