@@ -28,7 +28,7 @@ func afterwardsOnStockNodes(t *testing.T, g guides, p *practice) {
 	p.publishAndJoin(g, g.take("stock-nodes.md", "A new validator"))
 	delegate := `larkspurd tx staking delegate $(HOME=../old1 larkspurd keys show operator --bech val --address) 1000000ulark --from operator --gas 400000 --yes`
 	p.do(delegate+committed, "new5")
-	p.passList(g)
+	p.pass(g, g.take("list.md", "2. Propose"), founders...)
 	p.awaitHandoff(1, firstList...)
 	p.script(append([]string{"down", p.dir}, founders...)...)
 	require.Contains(t, p.do(g.take(delegatorsPage, "Your yield"), "new5"), "0.8")
@@ -40,10 +40,8 @@ func afterwardsOnStockNodes(t *testing.T, g guides, p *practice) {
 		`+strings.TrimSpace(g.take(delegatorsPage, "If your validator leaves"))+committed, "new5")
 
 	_, submit, _ := strings.Cut(g.take("list.md", "2. Propose"), "\n")
-	drafted := p.do(g.take(delegatorsPage, "For the team: give the signers votes")+submit, "team")
+	drafted := p.pass(g, g.take(delegatorsPage, "For the team: give the signers votes")+submit, "old2", "old3")
 	require.Regexp(t, `It changes who governs.*40% of all today`, drafted)
-	p.announce("PROPOSAL", drafted)
-	p.do(g.take("old-validator.md", "1. Read, and vote"), "old2", "old3")
 	p.awaitHandoff(2, firstList...)
 	p.unbondFounders(g, "old2", "old3")
 
@@ -54,13 +52,11 @@ func afterwardsOnStockNodes(t *testing.T, g guides, p *practice) {
 // afterwardsWithALink gives the signers votes from the start, and takes a counterparty across the restart.
 func afterwardsWithALink(t *testing.T, g guides, p *practice) {
 	p.publishAndJoin(g, g.take("list.md", "3. Join"))
-	drafted := p.do(strings.Replace(g.take("list.md", "2. Propose"), "--pay 1/5", "--pay 20% --signers-vote 0.4", 1), "team")
-	require.Regexp(t, `Every staker's yield falls by up to 20%. At today's inflation.* it goes from [\d.]+% to [\d.]+% a year`, drafted)
-	p.announce("PROPOSAL", drafted)
-	p.do(g.take("old-validator.md", "1. Read, and vote"), founders...)
 	sendAcross := g.take("practice.md", "Send a packet across")
 	p.do(sendAcross, "relayer2")
 	p.script("down", p.dir, "relayer2") // so that the client has expired by the time that it is to be recovered
+	drafted := p.pass(g, strings.Replace(g.take("list.md", "2. Propose"), "--pay 1/5", "--pay 20% --signers-vote 0.4", 1), founders...)
+	require.Regexp(t, `Every staker's yield falls by up to 20%. At today's inflation.* it goes from [\d.]+% to [\d.]+% a year`, drafted)
 	p.awaitHandoff(1, firstList...)
 	p.script(append([]string{"down", p.dir}, founders...)...)
 	p.unbondFounders(g, founders...)
@@ -72,18 +68,25 @@ func afterwardsWithALink(t *testing.T, g guides, p *practice) {
 		`+g.take(lostSetPage, "4. Make a substitute client"), "relayer2")
 	substitute := regexp.MustCompile(`(?s)SUCCESS CreateClient.*?(07-tendermint-\d+)`).FindStringSubmatch(created)
 	require.NotNil(t, substitute)
-	p.do(fmt.Sprintf(`until [[ $(curl -s $LINK_RPC/status | jq -r .result.sync_info.latest_block_time) > %s ]]; do sleep 1; done
-		OLD_CLIENT=%s NEW_CLIENT=%s DEPOSIT=10000000usor
-		%s until counterpartyd tx gov vote 1 yes --from operator --gas auto --gas-adjustment 2 --yes | jq -e '.code == 0'; do sleep 1; done`,
-		client[2], client[1], substitute[1], g.take(lostSetPage, "5. Recover the client")), "link")
-	p.amendBySigners(g)
-	p.await("the link to follow", func(s *overview.Picture) bool { return len(s.Links) == 1 && s.Links[0].Theirs != nil })
+	proposeRecovery := func(proposal int) {
+		p.do(fmt.Sprintf(`until [[ $(curl -s $LINK_RPC/status | jq -r .result.sync_info.latest_block_time) > %s ]]; do sleep 1; done
+			OLD_CLIENT=%s NEW_CLIENT=%s DEPOSIT=10000000usor
+			%s for _ in {1..30}; do counterpartyd tx gov vote %d yes --from operator --gas auto --gas-adjustment 2 --yes | jq -e '.code == 0' && break; sleep 1; done`,
+			client[2], client[1], substitute[1], g.take(lostSetPage, "5. Recover the client"), proposal), "link")
+	}
+	proposeRecovery(1)
+	p.amendBySigners(g) // which takes a voting period too
+	for proposal := 2; p.await("the link", func(s *overview.Picture) bool { return len(s.Links) == 1 }).Links[0].Theirs == nil; proposal++ {
+		proposeRecovery(proposal) // the vote came too late
+		p.do("sleep 32", "link")
+	}
 	p.spawn("hermes start", "relayer2")
 	p.do(strings.NewReplacer("larkspur-1", "larkspur-2", "grep '42", "grep '84").Replace(sendAcross), "relayer2") // the same voucher
 	p.do(strings.Replace(g.take("courier.md", "1. Configure"), "larkspur-1", "larkspur-2", 1), "courier")
 }
 
 func (p *practice) publishAndJoin(g guides, join string) {
+	p.retryRefusals()
 	p.do(g.take("list.md", "1. Make a key")+g.take("list.md", "2. Publish your listing"), firstList...)
 	p.do(g.take("list.md", "1. Write the roster"), "team")
 	p.spawn(join, firstList...)
@@ -155,9 +158,8 @@ func (p *practice) tryRecovery(g guides) {
 func (p *practice) amendBySigners(g guides) {
 	handoffs := len(p.await("the chain", func(*overview.Picture) bool { return true }).Handoffs)
 	p.do(`larkspurd listing --payee $(larkspurd keys show operator --address) > $PUBLIC/$NAME.json`, survivors...)
-	p.announce("PROPOSAL", p.do(`sed -i '/new[34]/d' $PUBLIC/roster.txt
-		`+strings.Replace(g.take("list.md", "2. Propose"), "1/5", "0.3", 1), "team"))
-	p.do(g.take("old-validator.md", "1. Read, and vote"), survivors...)
+	p.do(`sed -i '/new[34]/d' $PUBLIC/roster.txt`, "team")
+	p.pass(g, strings.Replace(g.take("list.md", "2. Propose"), "1/5", "0.3", 1), survivors...)
 	require.Contains(p.t, p.awaitHandoff(handoffs+1, survivors...).Plan.List.Pay.String(), "numerator:3")
 	p.do(`until curl -s $MY_RPC/status > status.json; do sleep 1; done
 		jq -e --argjson first $(jq -r .initial_height ../new1/genesis.json) '.result | .node_info.network == "larkspur-1" and (.sync_info.latest_block_height | tonumber) < $first' status.json`, lost...)

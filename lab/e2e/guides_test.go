@@ -208,6 +208,8 @@ type practice struct {
 	chains string
 	// running has the process group that each machine was last left with.
 	running map[string]int
+	// prelude comes before the commands that do runs.
+	prelude string
 }
 
 func startPractice(t *testing.T, network string, env ...string) *practice {
@@ -252,7 +254,7 @@ func (p *practice) do(commands string, machines ...string) string {
 	outputs := make([][]byte, len(machines))
 	for i, name := range machines {
 		group.Go(func() (err error) {
-			outputs[i], err = p.shell(commands, name).CombinedOutput()
+			outputs[i], err = p.shell(p.prelude+commands, name).CombinedOutput()
 			return err
 		})
 	}
