@@ -45,6 +45,9 @@ Three things are left to people.
 `genesis validate` looks at each module alone. The command instead runs the daemon's `rehearsal serve`, which every adopter has, and gives it `InitChain` and three blocks over ABCI, with no key.
 `start --with-comet=false` would do on a stock daemon, but our nodes refuse it. The state travels in one ABCI message, so an export must be under 2 GB.
 
+`BenchmarkRecover` times the whole command on a state that has nothing but the list, five times each on six busy cores with no steal. It took 0.69 s for 4 validators, 0.71 s for 200, and 1.73 s for 2,000.
+On two busy cores, 200 took 1.75 s. Most of it is the start of two daemons, so they start together. A real state adds two imports of it.
+
 ## Tests
 
 `TestTheGuidesLeadThroughAChangeover` kills two of four listed validators, on stock nodes and on ours, and follows [the guide](../docs/guides/lost-set.md). The lost then come back with their keys and data, and make no block.

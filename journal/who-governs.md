@@ -53,6 +53,10 @@ One shared entry to which every payee delegates has no such collisions, but woul
 `status` warns if a fifth of the stake is not bonded, if the last proposal drew under 1.25 times the quorum, or if under a tenth of the supply has a vote. Those come from x/staking's and x/gov's own queries, so the module stores nothing for them.
 Stake that drains slowly trips only the last. Validators that have stopped voting show only at the first proposal that they miss.
 
+## Other releases of the SDK
+
+`electorate_test.go` passes on 0.53, 0.54 and 0.55. On 0.50.11 a program that is not kept ran x/gov's own tally through the electorate, with no stake bonded: one signer of four missed the quorum, and three passed. No test in CI does that on 0.50.
+
 ## Figures
 
 `BenchmarkSignersVotes`, five runs each on two cores of a busy machine. Every signer has voted.
