@@ -63,7 +63,7 @@ func cutHashesHeader(stored []byte) (groupHashes, wire []byte) {
 
 // dataEncoder collects a data chunk's nodes, parents first.
 type dataEncoder struct {
-	groupHashes, shape, keys, values []byte
+	groupHashes, shape, keys, values, chunk []byte
 }
 
 func (e *dataEncoder) inner(version int64) { e.shape = appendNumber(e.shape, 2*version+1) }
@@ -73,11 +73,11 @@ func (e *dataEncoder) leaf(key, value []byte, version int64) {
 	e.keys, e.values = append(e.keys, key...), append(e.values, value...)
 }
 
-// finish returns the chunk, and readies e for another.
+// finish returns the chunk, which lasts until e makes another.
 func (e *dataEncoder) finish(height int8, leaves int64) []byte {
-	defer e.reset()
 	e.shape = append(append(e.shape, e.keys...), e.values...)
-	return appendCompressed(appendNumber(appendNumber(hashesHeader(e.groupHashes), height), leaves), e.shape)
+	e.chunk = appendCompressed(appendNumber(appendNumber(append(e.chunk[:0], hashesHeader(e.groupHashes)...), height), leaves), e.shape)
+	return e.chunk
 }
 
 func (e *dataEncoder) reset() {
@@ -87,7 +87,8 @@ func (e *dataEncoder) reset() {
 // decodeWire reads a chunk as peers send it.
 func decodeWire(chunk []byte) (*page, error) {
 	if !isIndexChunk(chunk) {
-		return decodeData(nil, chunk)
+		p := &page{body: &body{}}
+		return p, p.decode(nil, chunk)
 	}
 	d := decoder{rest: chunk}
 	return decodeIndex(&d), d.end()
@@ -108,10 +109,11 @@ func (p *page) appendUncompressed(b []byte) []byte {
 	return appendAll(b, []byte{byte(p.slots[0].height), byte(p.slots[0].tips), 0}, e.shape, e.keys, e.values)
 }
 
-// decodeStoredData takes a nil patch for none.
-func decodeStoredData(w *workspace, whole, patch []byte) (*page, error) {
+// decodeStoredData takes a nil patch for none. It uses the body again.
+func decodeStoredData(w *workspace, into *body, whole, patch []byte) (*page, error) {
 	groupHashes, wire := cutHashesHeader(whole)
-	p, err := decodeData(w.unpacked[:], wire)
+	p := &page{body: into}
+	err := p.decode(w.unpacked[:], wire)
 	if err == nil && patch != nil {
 		if groupHashes, err = p.readPatch(patch, w.revisions[:]); err == nil {
 			p.merge()
@@ -195,11 +197,6 @@ func decodeExtent(d *decoder) extent {
 	e := extent{offset: d.number(), length: d.uint32(), checksum: d.uint32(), tailOffset: d.number(), tailLength: d.uint32()}
 	d.require(e.tailLength <= e.length)
 	return e
-}
-
-func decodeData(room, chunk []byte) (*page, error) {
-	p := &page{body: &body{}}
-	return p, p.decode(room, chunk)
 }
 
 // decode reads a data chunk into a body, whose lists it uses again.

@@ -81,8 +81,12 @@ func (w *workspace) decodeWire(chunk []byte) (*page, error) {
 	if isIndexChunk(chunk) {
 		return decodeWire(chunk)
 	}
+	return &page{body: w.freshBody()}, w.body.decode(w.unpacked[:], chunk)
+}
+
+func (w *workspace) freshBody() *body {
 	w.body.hashing = hashing{hashes: w.body.hashes[:0]}
-	return &page{body: &w.body}, w.body.decode(w.unpacked[:], chunk)
+	return &w.body
 }
 
 // decode reads a page past the cache.
@@ -90,7 +94,7 @@ func (c *chunks) decode(at address) (*page, error) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	_, base := c.cache.get(at.as(asBase))
-	p, err := c.decodeOver(w, at.location, base)
+	p, err := c.decodeOver(w, new(body), at.location, base)
 	if err != nil {
 		return nil, err
 	}
@@ -104,10 +108,12 @@ func (c *chunks) decode(at address) (*page, error) {
 }
 
 // decodeIn returns a page that, unless it is of the index, may point into the workspace.
-func (c *chunks) decodeIn(w *workspace, at location) (*page, error) { return c.decodeOver(w, at, nil) }
+func (c *chunks) decodeIn(w *workspace, at location) (*page, error) {
+	return c.decodeOver(w, w.freshBody(), at, nil)
+}
 
 // decodeOver is decodeIn for a chunk whose base may be at hand.
-func (c *chunks) decodeOver(w *workspace, at location, whole []byte) (p *page, err error) {
+func (c *chunks) decodeOver(w *workspace, into *body, at location, whole []byte) (p *page, err error) {
 	var patch []byte
 	if whole == nil {
 		whole, err = c.readInto(w.whole[:], at.whole())
@@ -121,7 +127,7 @@ func (c *chunks) decodeOver(w *workspace, at location, whole []byte) (p *page, e
 	if isIndexChunk(whole) {
 		p, err = decodeStoredIndex(whole)
 	} else {
-		p, err = decodeStoredData(w, whole, patch)
+		p, err = decodeStoredData(w, into, whole, patch)
 	}
 	if err != nil {
 		return nil, damaged("the chunk at byte %d: %w", at.offset, err)

@@ -3,6 +3,7 @@ package tree
 import (
 	"errors"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -53,7 +54,7 @@ func appendCompressed(b, body []byte) []byte {
 	}
 	compressor := compressors.Get().(*zstd.Encoder)
 	defer compressors.Put(compressor)
-	header := appendNumber(append(make([]byte, 0, len(b)+len(body)+32), b...), len(body))
+	header := appendNumber(slices.Grow(b, len(body)+32), len(body))
 	packed := compressor.EncodeAll(body, header)
 	if frame := len(packed) - len(header); frame < len(body) && mayExpand(frame, int64(len(body))) {
 		return packed

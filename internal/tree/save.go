@@ -62,7 +62,9 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 			s.indexBytes.Add(int64(len(chunk)))
 		}
 	} else {
-		chunk, err = s.encodeData(t)
+		e := dataEncoders.Get().(*dataEncoder)
+		defer dataEncoders.Put(e)
+		chunk, err = s.encodeData(e, t)
 	}
 	if err != nil {
 		return root, err
@@ -81,7 +83,7 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 func (s saver) verify(at address, chunk []byte) error {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	p, err := s.chunks.decodeOver(w, at.location, chunk)
+	p, err := s.chunks.decodeOver(w, w.freshBody(), at.location, chunk)
 	if err != nil {
 		return err
 	}
@@ -94,8 +96,8 @@ func (s saver) verify(at address, chunk []byte) error {
 	return nil
 }
 
-func (s saver) encodeData(root subtree) ([]byte, error) {
-	e := dataEncoders.Get().(*dataEncoder)
+func (s saver) encodeData(e *dataEncoder, root subtree) ([]byte, error) {
+	defer e.reset()
 	var sources []*page
 	if err := s.addData(e, root, 0, &sources); err != nil {
 		return nil, err
@@ -104,7 +106,6 @@ func (s saver) encodeData(root subtree) ([]byte, error) {
 	for _, old := range sources {
 		s.chunks.cache.remove(old.address.as(asPage))
 	}
-	defer dataEncoders.Put(e)
 	return e.finish(root.height(), root.size()), nil
 }
 
