@@ -62,6 +62,19 @@ Paths in the first column are under `docs/`.
 | `reference/interop.md` | Hermes's settings | [The results](../lab/interop/results.md) |
 | `reference/sources.md` | Nothing | [`wiring/sources.md`](../x/changeover/wiring/sources.md) |
 
+## The result
+
+By `wc -w`, the README and `docs/` went from 53,000 words to 20,800. Four new guides and the release's other features then brought them to about 23,200. The README went from 2,900 words to 1,200.
+
+About 60 strings in the doctor, errors, logs, the report and the audit's titles took the new words. These did not:
+
+- Text that clients are told to match, such as `may have been saved`.
+- The module's errors, and `status`'s `Shed` and `seated`, which repeat names in the API. The manual explains both words.
+- The laboratory's `payment`, `hub` and `link`, which are keys of scenarios and reports.
+- [`node/messages.md`](../node/messages.md), [`internal/compat`](../internal/compat/README.md), the audit's pages and the changelog's earlier releases, which are still in the packed style.
+
+**No outsider has read the result.** The manual was tried once, by [adopting wasmd with it](wasmd-by-the-manual.md), which found five things missing. One was a hint that the rewrite had moved out of the manual, and without which the build failed.
+
 ## How we looked for lost facts
 
 A script listed each name in backticks, and each sentence of the old pages, that had no close match in any current page outside the journal. We read its list, about 200 sentences, most of them merely reworded, and put back about 45 facts. It cannot see a condition that was lost from a sentence which otherwise survived.
