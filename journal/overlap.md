@@ -59,9 +59,19 @@ In [`overlap.toml`](../lab/scenarios/overlap.toml) one old validator signed twic
 | Checking its precommits one by one | 11.3 to 13.3 ms | 11.3 to 19.1 ms, mostly 15 |
 
 The batch grows by more than its 44%, which we have not explained. By arithmetic, a node spends about 15 ms more on a block: 160 more votes at 60 µs, and the commit. It stores 8.4 KB more, which is 0.7 GB a day at a block a second. It also gossips 44% more votes, and each relayer's header grows alike.
-**The slowest payment with 80 beside 180 was not measured.** With five beside five it was 1.43 s across the switch without an overlap, and 2.75 s with one, but the host withheld 11% and 24%, so that ranks nothing.
 
-**The default is off.** The cost in time is small, but the overlap pays 5% of the chain's income, keeps old keys online, multiplies every power that explorers show, and puts off `may_leave`, on which 0.3.0's guides wait. A chain whose links a courier serves gains nothing for that.
+These are `crowd.toml` with `--set 'faults[3].at=handoff+55s'`, so that 64 old validators keep running, with and without `plan.overlap=10m`. They ran in turn on 32 cores with no steal, on 01dc699f with the changes of f12481d9 and b9d77973. All passed.
+
+| | Without | With |
+|---|---|---|
+| The slowest payment, s | 14.9 / 9.9 / 7.5 | 13.9 / 8.3 / 13.7 |
+| The median across the switch | 3.7 / 3.2 / 3.1 | 6.1 / 3.4 / 4.9 |
+| Between blocks after the switch | 1.96 / 1.72 / 1.75 | 2.39 / 1.96 / 2.35 |
+| A block, less 420 bytes for each transaction, KB | 19.5 / 19.5 / 20.6 | 26.7 / 24.9 / 27.6 |
+
+So where CPU is short, a block takes a quarter longer. The slowest payment varies too much to rank the two.
+
+**The default is off.** A large set pays for it in time. The overlap also pays 5% of the chain's income, keeps old keys online, multiplies every power that explorers show, and puts off `may_leave`, on which 0.3.0's guides wait. A chain whose links a courier serves gains nothing for that.
 Where it is needed, it should outlast the slowest relayer's interval between updates, and is of no use beyond the trusting period.
 
 ## What it does not do

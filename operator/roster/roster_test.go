@@ -2,10 +2,12 @@ package roster
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -66,6 +68,28 @@ func TestARosterIsAFileAURLOrAFolder(t *testing.T) {
 		require.Equal(t, powers, []int64{listed[0].Power, listed[1].Power})
 		require.Equal(t, []string{peer}, r.Peers())
 	}
+}
+
+func TestEachValidatorIsGivenAFewPeersThatAreGivenItToo(t *testing.T) {
+	var r Roster
+	for i := range 60 {
+		name := fmt.Sprint("V", i)
+		r = append(r, Member{Power: int64(1 + i%7), Listing: &listing.Listing{Name: name, Peer: name}})
+	}
+	r[3].Peer = ""
+	for _, m := range r {
+		peers, err := r.PeersFor(strings.ToLower(m.Name))
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, len(peers), 3)
+		require.Less(t, len(peers), 20)
+		for _, peer := range peers {
+			theirs, err := r.PeersFor(peer)
+			require.NoError(t, err)
+			require.Equal(t, m.Peer != "", slices.Contains(theirs, m.Name))
+		}
+	}
+	_, err := r.PeersFor("nobody")
+	require.ErrorContains(t, err, `no listing has the name "nobody"`)
 }
 
 func TestARosterWithABadListingIsRefused(t *testing.T) {
