@@ -40,7 +40,7 @@ linters:
             - example.org/changeover/internal/textfile$
             - example.org/changeover/internal/verified$
             - example.org/changeover/internal/wait$
-            - example.org/changeover/internal/wired$
+            - example.org/changeover/internal/wired
           deny:
             - {pkg: example.org/changeover, desc: "the module uses only public interfaces, and nothing of the node's"}
             - {pkg: unsafe, desc: the module uses only public interfaces}

@@ -11,6 +11,7 @@ import (
 	sdkapi "github.com/cosmos/cosmos-sdk/server/api"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
+	"example.org/changeover/internal/wired/backgroundpool"
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/rpc"
@@ -64,7 +65,7 @@ func (f *follower) plugInBroadcasts(a *api.API) {
 
 // mempoolTeller returns a task that tells the application's own mempool of commits, if it needs that. It comes before CometBFT starts.
 func (f *follower) mempoolTeller() func(context.Context) {
-	notify, told := f.wired.MempoolNotifier(), f.tip.Last().Height
+	notify, told := backgroundpool.Notifier(f.wired.Mempool), f.tip.Last().Height
 	return func(ctx context.Context) {
 		for notify != nil && f.tip.Await(ctx, told+1) == nil {
 			told = f.tip.Last().Height

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/x/changeover/types"
-	"example.org/changeover/x/changeover/wiring"
+	"example.org/changeover/x/changeover/wiring/lookups"
 )
 
 const overlapTime = time.Hour
@@ -280,7 +280,7 @@ func TestAModuleThatLooksVotersUpFindsTheOldSeatsBesideStakers(t *testing.T) {
 	c.block()
 	c.until(types.PhaseSwitched)
 	c.blocks(3)
-	validators := &wiring.Validators{Keeper: c.app.StakingKeeper}
+	validators := &lookups.Validators{Keeper: c.app.StakingKeeper}
 	validators.Follow(c.app.Changeover)
 	ctx := c.state().WithVoteInfos(c.votes(c.height - 1))
 	require.True(t, must(validators.GetValidatorByConsAddr(ctx, consAddress("new1"))).Tokens.IsZero())

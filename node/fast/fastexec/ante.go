@@ -11,7 +11,7 @@ import (
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/wired/labelled"
 )
 
 // Ante returns the SDK's own ante handler, which is the only one that [Ordinary] stands in for: no probe could tell what
@@ -24,7 +24,7 @@ func Ante(
 		return nil, err
 	}
 	a := &stockAnte{stock, sdk.ChainAnteDecorators(checks...), bank, plainness(bank), accounts.AddressCodec(), cosmos.HasStockDirectMode(modes)}
-	return wired.Label(a.handle, a), nil
+	return labelled.As(a.handle, a), nil
 }
 
 type stockAnte struct {
@@ -50,7 +50,7 @@ func (a *stockAnte) handle(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Conte
 
 // anteBehind returns nil unless a handler is one of [Ante]'s, with nothing around it.
 func anteBehind(handler sdk.AnteHandler) *stockAnte {
-	a, _ := wired.LabelOf(handler).(*stockAnte)
+	a, _ := labelled.Of(handler).(*stockAnte)
 	return a
 }
 

@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/background"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/lazy"
 	"example.org/changeover/node/internal/rpc"
 )
 
@@ -100,7 +100,7 @@ func (g gatedRegistrar) inRoom(call context.Context, method string, request []by
 	if g.open.Err() != nil {
 		return nil, rpc.ErrStopping
 	}
-	ctx, cancel := wait.Either(call, g.open)
+	ctx, cancel := lazy.Either(call, g.open)
 	defer cancel()
 	client, _ := callerOf(call)
 	room := g.room.Take(client, int64(callBytes+len(request)+decodedPerByte*min(len(request), smallRequest)), cancel)

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"example.org/changeover/internal/undecoded"
-	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/lazy"
 	"example.org/changeover/node/internal/rpc"
 )
 
@@ -60,7 +60,7 @@ func (l *limits) awaitBroadcast(call, open context.Context, size int) (end func(
 	if size <= largeRequest {
 		return func() {}, nil
 	}
-	ctx, cancel := wait.Either(call, open)
+	ctx, cancel := lazy.Either(call, open)
 	defer cancel()
 	client, _ := callerOf(call)
 	if end, err = l.broadcasts.Await(ctx, client); err != nil && open.Err() != nil {

@@ -10,9 +10,9 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/trace"
-	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/lazy"
 )
 
 // Mode is how long a client would wait.
@@ -89,7 +89,7 @@ func (b *broadcast) answer(ctx context.Context) (*Answer, error) {
 	case height == 0 && b.isPlainlyTurnedAway():
 		return nil, b.turnedAway()
 	}
-	ctx, cancel := wait.Until(ctx, b.Since.Add(b.patience()))
+	ctx, cancel := lazy.Until(ctx, b.Since.Add(b.patience()))
 	defer cancel()
 	answer, err := b.await(ctx)
 	if b.Mode == Commit && errors.Is(err, errNoBlock) {

@@ -12,6 +12,7 @@ import (
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/lazy"
 	"example.org/changeover/node/internal/mempool/door"
 	"example.org/changeover/node/internal/rpc"
 )
@@ -45,7 +46,7 @@ func (p *passage) next() {
 
 // untilTooLate ends a request's wait for a backend's checks, which have no bound of their own, in time for its answer.
 func untilTooLate(ctx context.Context, since time.Time) (context.Context, context.CancelFunc) {
-	return wait.Until(ctx, since.Add(rpc.LongestHold-verdictPatience))
+	return lazy.Until(ctx, since.Add(rpc.LongestHold-verdictPatience))
 }
 
 // offer gives a transaction to the backend, if the door lets it in. Relaying, governance and heartbeats pass the door by.

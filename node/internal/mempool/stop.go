@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/lazy"
 	"example.org/changeover/node/internal/tip"
 )
 
@@ -41,5 +41,5 @@ func (f *Front) awaitAnswers(longest time.Duration, mayCome func() bool) {
 
 // untilParted returns the context for a client's request. Whatever that waits for, [Front.AnswerAll] ends the wait, and so does a lasting lag.
 func (f *Front) untilParted(request context.Context) (context.Context, context.CancelFunc) {
-	return wait.Either(request, *f.lag.holding.Load())
+	return lazy.Either(request, *f.lag.holding.Load())
 }

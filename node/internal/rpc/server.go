@@ -21,8 +21,8 @@ import (
 
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/commas"
-	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/lazy"
 	"example.org/changeover/node/internal/serving"
 )
 
@@ -68,7 +68,7 @@ type Server struct {
 	end       context.CancelFunc
 	draining  context.Context // until the calls that were under way then have their answers
 	drained   context.CancelFunc
-	underway  wait.Count
+	underway  lazy.Count
 	sockets   atomic.Uint64 // how many there have been
 }
 

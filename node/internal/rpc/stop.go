@@ -7,7 +7,7 @@ import (
 
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 
-	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/lazy"
 	"example.org/changeover/node/internal/tip"
 )
 
@@ -44,7 +44,7 @@ func (s *Server) hangUp() {
 func (d dispatcher) unlessStopped(w http.ResponseWriter, r *http.Request, calls []rpctypes.RPCRequest, answer http.HandlerFunc) {
 	timely := &beforeStop{ResponseWriter: w, open: d.open}
 	if d.open.Err() == nil {
-		ctx, cancel := wait.Either(r.Context(), d.open)
+		ctx, cancel := lazy.Either(r.Context(), d.open)
 		defer cancel()
 		answer(timely, r.WithContext(ctx))
 	}

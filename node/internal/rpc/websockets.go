@@ -19,6 +19,7 @@ import (
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/lazy"
 )
 
 // These are as in CometBFT.
@@ -44,7 +45,7 @@ type socket struct {
 	open          context.Context
 	gone          context.CancelFunc
 	writing       sync.Mutex
-	unanswered    wait.Count
+	unanswered    lazy.Count
 	waits         atomic.Pointer[waits]
 }
 

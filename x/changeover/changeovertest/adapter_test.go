@@ -20,15 +20,15 @@ import (
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/x/changeover/changeovertest"
-	"example.org/changeover/x/changeover/wiring"
+	"example.org/changeover/x/changeover/wiring/lookups"
 )
 
 type proposers interface {
 	GetValidatorByConsAddr(context.Context, sdk.ConsAddress) (stakingtypes.Validator, error)
 }
 
-func adapterOf(app *larkspur.App) *wiring.Validators {
-	validators := &wiring.Validators{Keeper: app.StakingKeeper}
+func adapterOf(app *larkspur.App) *lookups.Validators {
+	validators := &lookups.Validators{Keeper: app.StakingKeeper}
 	validators.Follow(app.Changeover)
 	return validators
 }
@@ -50,7 +50,7 @@ func TestAFeeMarketThatLooksTheProposerUpIsFoundAndMended(t *testing.T) {
 	}
 	err := changeovertest.Check(t.TempDir(), edited(t, feeMarket(func(app *larkspur.App) proposers { return app.StakingKeeper }), nothing))
 	require.ErrorContains(t, err, "asked x/staking for a listed validator")
-	require.ErrorContains(t, err, "a wiring.Validators")
+	require.ErrorContains(t, err, "a lookups.Validators")
 	require.Positive(t, tipped[""])
 
 	clear(tipped)

@@ -15,7 +15,7 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-const votersAdvice = "if it looks voters or the proposer up in x/staking, use Changeover.ValidatorStore instead, or for tips, rewards and weights, a wiring.Validators"
+const votersAdvice = "if it looks voters or the proposer up in x/staking, use Changeover.ValidatorStore instead, or for tips, rewards and weights, a lookups.Validators"
 
 // makeBlock takes the application through one height.
 func (c *chain) makeBlock() error {

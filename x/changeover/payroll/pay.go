@@ -12,6 +12,7 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -146,7 +147,7 @@ func try(ctx sdk.Context, send sender, amount sdk.Coins, to sdk.AccAddress) erro
 }
 
 func (p *Payroll) update(ctx sdk.Context, earner types.Earner, change func(*types.Earnings)) error {
-	earnings, err := orZero(p.earnings.Get(ctx, earner.Address))
+	earnings, err := stored.OrZero(p.earnings.Get(ctx, earner.Address))
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -65,15 +66,13 @@ func (p *Payroll) Export(ctx sdk.Context) (state types.PayrollState, err error) 
 	if state.Roll, state.Accrual, err = p.accrued(ctx); err != nil {
 		return state, err
 	}
-	err = errors.Join(
-		p.convicted.Walk(ctx, nil, func(address []byte) (stop bool, _ error) {
-			state.Convicted = append(state.Convicted, address)
-			return false, nil
-		}),
-		p.earnings.Walk(ctx, nil, func(_ []byte, earnings types.Earnings) (stop bool, _ error) {
-			state.Earnings = append(state.Earnings, earnings)
-			return false, nil
-		}))
+	if state.Earnings, err = stored.Values(ctx, p.earnings); err != nil {
+		return state, err
+	}
+	err = p.convicted.Walk(ctx, nil, func(address []byte) (stop bool, _ error) {
+		state.Convicted = append(state.Convicted, address)
+		return false, nil
+	})
 	return state, err
 }
 
@@ -89,11 +88,4 @@ func (p *Payroll) Import(ctx sdk.Context, state types.PayrollState) (err error) 
 		return err
 	}
 	return errors.Join(err, p.roll.Set(ctx, state.Roll), p.accrual.Set(ctx, state.Accrual))
-}
-
-func orZero[T any](value T, err error) (T, error) {
-	if errors.Is(err, collections.ErrNotFound) {
-		err = nil
-	}
-	return value, err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/address"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -24,11 +25,11 @@ var Account = sdk.AccAddress(address.Module(types.ModuleName + "/payroll"))
 // accrue sets a block's pay aside, and pays those whose turn it is. It writes nothing for anyone else who was there.
 // It reports false if that pay is to be shared at once.
 func (p *Payroll) accrue(ctx sdk.Context, pot sdk.Coins, roll types.Roll, absent handoff.AddressSet) (bool, error) {
-	stored, accrual, err := p.accrued(ctx)
+	was, accrual, err := p.accrued(ctx)
 	if err != nil {
 		return false, err
 	}
-	continues := sameShares(stored, roll) && len(accrual.Pot) <= maxDenoms
+	continues := sameShares(was, roll) && len(accrual.Pot) <= maxDenoms
 	if !continues {
 		if err := p.Settle(ctx); err != nil {
 			return false, err
@@ -60,14 +61,14 @@ func (p *Payroll) accrue(ctx sdk.Context, pot sdk.Coins, roll types.Roll, absent
 		err = errors.Join(err, p.payTurn(ctx, roll.Earners[accrual.Next], roll, &accrual))
 		accrual.Next = (accrual.Next + 1) % uint32(len(roll.Earners))
 	}
-	if !continues || !slices.EqualFunc(stored.Earners, roll.Earners, func(a, b types.Earner) bool { return a.Payee == b.Payee }) {
+	if !continues || !slices.EqualFunc(was.Earners, roll.Earners, func(a, b types.Earner) bool { return a.Payee == b.Payee }) {
 		err = errors.Join(err, p.roll.Set(ctx, roll))
 	}
 	return true, errors.Join(err, p.accrual.Set(ctx, accrual))
 }
 
 func (p *Payroll) payTurn(ctx sdk.Context, earner types.Earner, roll types.Roll, accrual *types.Accrual) error {
-	earnings, err := orZero(p.earnings.Get(ctx, earner.Address))
+	earnings, err := stored.OrZero(p.earnings.Get(ctx, earner.Address))
 	due := roll.Owed(earner, *accrual, earnings)
 	if err != nil || due.IsZero() {
 		return err
@@ -97,7 +98,7 @@ func (p *Payroll) Settle(ctx sdk.Context) error {
 
 // Paid is all that has been paid for a key's work.
 func (p *Payroll) Paid(ctx sdk.Context, validator handoff.Address) (sdk.Coins, error) {
-	earnings, err := orZero(p.earnings.Get(ctx, validator[:]))
+	earnings, err := stored.OrZero(p.earnings.Get(ctx, validator[:]))
 	return earnings.Paid, err
 }
 
@@ -109,7 +110,7 @@ func (p *Payroll) Owed(ctx sdk.Context) (map[handoff.Address]sdk.Coins, error) {
 	}
 	owed := map[handoff.Address]sdk.Coins{}
 	for _, earner := range roll.Earners {
-		earnings, err := orZero(p.earnings.Get(ctx, earner.Address))
+		earnings, err := stored.OrZero(p.earnings.Get(ctx, earner.Address))
 		if err != nil {
 			return nil, err
 		}
@@ -119,8 +120,8 @@ func (p *Payroll) Owed(ctx sdk.Context) (map[handoff.Address]sdk.Coins, error) {
 }
 
 func (p *Payroll) accrued(ctx sdk.Context) (types.Roll, types.Accrual, error) {
-	roll, rollErr := orZero(p.roll.Get(ctx))
-	accrual, err := orZero(p.accrual.Get(ctx))
+	roll, rollErr := stored.OrZero(p.roll.Get(ctx))
+	accrual, err := stored.OrZero(p.accrual.Get(ctx))
 	return roll, accrual, errors.Join(rollErr, err)
 }
 

@@ -56,7 +56,7 @@ func (e *Electorate) signersVotes(goCtx context.Context) (keeper.Votes, error) {
 	if e.changeover == nil {
 		return nil, nil
 	}
-	defer ifBeforeModule(ctx, func() {})
+	defer keeper.IfBeforeModule(ctx, func() {})
 	return e.changeover.SignersVotes(ctx.WithGasMeter(storetypes.NewInfiniteGasMeter()))
 }
 

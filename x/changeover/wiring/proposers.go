@@ -59,7 +59,7 @@ func (p *Proposers) GetValidatorByConsAddr(ctx context.Context, proposer sdk.Con
 
 // payeeOf asks the source in power, unless that is staking. It costs no gas, or a plan would raise that of transactions that were signed before it.
 func (p *Proposers) payeeOf(ctx sdk.Context, proposer sdk.ConsAddress) (staked bool, payee string, _ error) {
-	defer ifBeforeModule(ctx, func() { staked = true })
+	defer keeper.IfBeforeModule(ctx, func() { staked = true })
 	ctx = ctx.WithGasMeter(storetypes.NewInfiniteGasMeter())
 	terms, err := p.changeover.TermsInPower(ctx)
 	if _, staked = terms.(*types.StakingTerms); staked || err != nil {

@@ -8,6 +8,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/keeper"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -16,6 +17,20 @@ import (
 func (c *Changeover) ValidatorStore() baseapp.ValidatorStore {
 	c.voterKeys.Given.Store(true)
 	return validatorStore{c}
+}
+
+// Signers is what package lookups needs. Its fields may change in any release.
+type Signers struct {
+	Keeper *keeper.Keeper
+	Config *Config
+	Store  baseapp.ValidatorStore
+	// Key is the store's lookup, but does not count as a use of it.
+	Key func(context.Context, sdk.ConsAddress) (cmtcrypto.PublicKey, error)
+}
+
+// Signers counts as asking for the [Changeover.ValidatorStore].
+func (c *Changeover) Signers() *Signers {
+	return &Signers{c.keeper, &c.cfg, c.ValidatorStore(), validatorStore{c}.key}
 }
 
 const haltsOnVoters = "would halt after the switch if it looked their voters up in x/staking: " +

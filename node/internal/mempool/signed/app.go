@@ -13,7 +13,7 @@ import (
 	"github.com/cosmos/gogoproto/proto"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/wired/labelled"
 )
 
 // AroundStock is the label of an ante handler of ours that calls the SDK's.
@@ -30,7 +30,7 @@ func VerifyOnce(handler sdk.AnteHandler) bool {
 
 // Within returns the SDK's handler if an application's is one of ours around that, and otherwise the application's.
 func Within(handler sdk.AnteHandler) sdk.AnteHandler {
-	if around, ok := wired.LabelOf(handler).(AroundStock); ok {
+	if around, ok := labelled.Of(handler).(AroundStock); ok {
 		return around.Stock()
 	}
 	return handler

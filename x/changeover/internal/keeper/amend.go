@@ -4,9 +4,9 @@ import (
 	"errors"
 	"math"
 
-	"cosmossdk.io/collections"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -14,7 +14,7 @@ import (
 // change waits for another's newcomer. In the few blocks of a swap no plan can begin, so the changes are queued until it is over.
 func (k *Keeper) amend(ctx sdk.Context, changes *types.ListChanges) (id uint64, _ error) {
 	history, historyErr := k.historySince(ctx, math.MaxInt64)
-	queued, err := k.readQueued(ctx)
+	queued, err := stored.OrNil(k.queued.Get(ctx))
 	if err = errors.Join(err, historyErr); err != nil {
 		return 0, err
 	}
@@ -44,7 +44,7 @@ func (k *Keeper) amend(ctx sdk.Context, changes *types.ListChanges) (id uint64, 
 
 // beginQueued runs as each block begins, and before each plan, so no other comes between.
 func (k *Keeper) beginQueued(ctx sdk.Context) error {
-	queued, err := k.readQueued(ctx)
+	queued, err := stored.OrNil(k.queued.Get(ctx))
 	if err != nil || queued == nil {
 		return err
 	}
@@ -56,14 +56,4 @@ func (k *Keeper) beginQueued(ctx sdk.Context) error {
 		err = k.begin(ctx, *queued)
 	}
 	return errors.Join(err, k.queued.Remove(ctx))
-}
-
-func (k *Keeper) readQueued(ctx sdk.Context) (queued *types.Changeover, _ error) {
-	stored, err := k.queued.Get(ctx)
-	if err == nil {
-		queued = &stored
-	} else if !errors.Is(err, collections.ErrNotFound) {
-		return nil, err
-	}
-	return queued, nil
 }

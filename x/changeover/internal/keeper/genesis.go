@@ -6,12 +6,12 @@ import (
 	"math"
 	"slices"
 
-	"cosmossdk.io/collections"
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -149,21 +149,17 @@ func (k *Keeper) ExportGenesis(ctx sdk.Context) (types.GenesisState, error) {
 		return types.GenesisState{}, err
 	}
 	genesis := types.GenesisState{Changeovers: history, Incumbent: startedOn, ActiveSet: activeSet}
-	if genesis.Queued, err = k.readQueued(ctx); err != nil {
+	if genesis.Queued, err = stored.OrNil(k.queued.Get(ctx)); err != nil {
 		return types.GenesisState{}, err
 	}
 	if genesis.TxRules, err = k.TxRules(ctx); err != nil {
 		return types.GenesisState{}, err
 	}
 	// The state's own, since an export runs no migration.
-	if genesis.Version, err = k.version.Get(ctx); err != nil && !errors.Is(err, collections.ErrNotFound) {
+	if genesis.Version, err = stored.OrZero(k.version.Get(ctx)); err != nil {
 		return types.GenesisState{}, err
 	}
-	err = k.unpunished.Walk(ctx, nil, func(_ offenceKey, offence types.Offence) (stop bool, _ error) {
-		genesis.Unpunished = append(genesis.Unpunished, offence)
-		return false, nil
-	})
-	if err != nil {
+	if genesis.Unpunished, err = stored.Values(ctx, k.unpunished); err != nil {
 		return types.GenesisState{}, err
 	}
 	notices, err := readBlockInfos(ctx, k.notices)

@@ -8,6 +8,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -69,9 +70,5 @@ func (k *Keeper) checkClaimOutlivesNoUpgrade(ctx sdk.Context, claim *types.MsgLe
 
 // leaseOf returns the zero lease if the key has none.
 func (k *Keeper) leaseOf(ctx sdk.Context, address handoff.Address) (types.Lease, error) {
-	lease, err := k.leases.Get(ctx, address[:])
-	if errors.Is(err, collections.ErrNotFound) {
-		return types.Lease{}, nil
-	}
-	return lease, err
+	return stored.OrZero(k.leases.Get(ctx, address[:]))
 }

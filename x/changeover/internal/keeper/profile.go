@@ -8,12 +8,12 @@ import (
 	"strings"
 	"time"
 
-	"cosmossdk.io/collections"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/internal/profiles"
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -62,7 +62,7 @@ func (k *Keeper) authorise(ctx sdk.Context, sender string, msg types.Consented) 
 	if !wanted || !known {
 		return r, types.ErrOwnChange.Wrapf("%s is not the present key of a validator, or has resigned or been struck off", consent.Validator)
 	}
-	if r.profile, err = k.lists.Profiles.Profiles.Get(ctx, address[:]); err != nil && !errors.Is(err, collections.ErrNotFound) {
+	if r.profile, err = stored.OrZero(k.lists.Profiles.Profiles.Get(ctx, address[:])); err != nil {
 		return r, err
 	}
 	r.listed, r.profile.Address = listed, address[:]
@@ -127,7 +127,7 @@ func (k *Keeper) Resign(goCtx context.Context, msg *types.MsgResign) (*types.Msg
 
 // weighResignations accepts one at most, so that the next is weighed against an offer without it.
 func (k *Keeper) weighResignations(ctx sdk.Context, s situation, d decision, view handoff.View, signed handoff.AddressSet) error {
-	all, err := profiles.Values(ctx, k.lists.Profiles.Resignations)
+	all, err := stored.Values(ctx, k.lists.Profiles.Resignations)
 	waiting := slices.DeleteFunc(all, func(r types.Resignation) bool { return r.Time != nil })
 	if err != nil || len(waiting) == 0 || s.undated {
 		return err

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"slices"
 
-	"cosmossdk.io/collections"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -126,10 +126,7 @@ func (q queries) Signers(goCtx context.Context, _ *types.QuerySignersRequest) (*
 func (q queries) addWork(ctx sdk.Context, signer *types.Signer, key handoff.Address, owed sdk.Coins) error {
 	record, recordErr := q.uptime.Of(ctx, key)
 	paid, paidErr := q.payroll.Paid(ctx, key)
-	silence, err := q.silences.Get(ctx, key[:])
-	if errors.Is(err, collections.ErrNotFound) {
-		err = nil
-	}
+	silence, err := stored.OrZero(q.silences.Get(ctx, key[:]))
 	signer.MissedBlocks += record.Missed + Seat{SilentSince: silence.Height}.silentFor(ctx.BlockHeight())
 	signer.Paid, signer.Owed = signer.Paid.Add(paid...), signer.Owed.Add(owed...)
 	return errors.Join(recordErr, paidErr, err)

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"cosmossdk.io/collections"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -26,11 +26,7 @@ func (k *Keeper) StartOn(module string) { k.startsOn = module }
 
 // startedOn is that name.
 func (k *Keeper) startedOn(ctx sdk.Context) (string, error) {
-	module, err := k.firstSource.Get(ctx)
-	if errors.Is(err, collections.ErrNotFound) {
-		return "", nil
-	}
-	return module, err
+	return stored.OrZero(k.firstSource.Get(ctx))
 }
 
 // CheckSources refuses a state that needs a kind of source which the application lacks: that of the last block's signers, or of a later plan.

@@ -11,6 +11,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -85,18 +86,9 @@ func move[V any](ctx sdk.Context, records collections.Map[[]byte, V], old, next 
 
 // Export lists both, by address.
 func (s Store) Export(ctx sdk.Context) ([]types.Profile, []types.Resignation, error) {
-	profiles, profilesErr := Values(ctx, s.Profiles)
-	resignations, err := Values(ctx, s.Resignations)
+	profiles, profilesErr := stored.Values(ctx, s.Profiles)
+	resignations, err := stored.Values(ctx, s.Resignations)
 	return profiles, resignations, errors.Join(profilesErr, err)
-}
-
-// Values lists a map's, by key.
-func Values[V any](ctx sdk.Context, stored collections.Map[[]byte, V]) ([]V, error) {
-	all, err := stored.Iterate(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	return all.Values()
 }
 
 // Import is the inverse of [Store.Export].

@@ -14,6 +14,7 @@ import (
 	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -58,10 +59,7 @@ type past struct {
 }
 
 func (n *Infos) pastUpTo(ctx sdk.Context, height int64, silences Silences) (past, error) {
-	counted, err := n.counted.Get(ctx)
-	if errors.Is(err, collections.ErrNotFound) {
-		err = nil
-	}
+	counted, err := stored.OrZero(n.counted.Get(ctx))
 	return past{counted, height, silences}, err
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/follow/types"
+	"example.org/changeover/x/changeover/internal/stored"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -23,7 +24,7 @@ func addressOf(key changeover.PublicKey) handoff.Address { return changeover.Mem
 // bind keeps a listing that has been checked, if its operator may have that key.
 func (k *Keeper) bind(ctx sdk.Context, provider types.Provider, listing changeover.Listing) error {
 	address := addressOf(listing.PubKey)
-	bound, err := find(ctx, k.bindings, address[:])
+	bound, err := stored.OrNil(k.bindings.Get(ctx, address[:]))
 	if err != nil {
 		return err
 	}
@@ -63,7 +64,7 @@ func (k *Keeper) identities(ctx sdk.Context, addresses handoff.AddressSet) (chan
 func (k *Keeper) listed(ctx sdk.Context, addresses handoff.AddressSet) (changeover.Identities, error) {
 	identities := make(changeover.Identities, len(addresses))
 	for _, address := range addresses.Sorted() {
-		binding, err := find(ctx, k.bindings, address[:])
+		binding, err := stored.OrNil(k.bindings.Get(ctx, address[:]))
 		if err != nil {
 			return nil, err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"example.org/changeover/internal/proofspecs"
 	"example.org/changeover/x/changeover/follow/types"
+	"example.org/changeover/x/changeover/internal/stored"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -119,7 +120,7 @@ func (k *Keeper) header(ctx sdk.Context, clientID string, height uint64) (h head
 func (k *Keeper) termsNaming(ctx sdk.Context, clientID string) (types.Terms, error) {
 	refusal := types.ErrNotFollowed.Wrap(clientID)
 	for _, inPower := range []bool{true, false} {
-		seating, err := find(ctx, k.seatings, inPower)
+		seating, err := stored.OrNil(k.seatings.Get(ctx, inPower))
 		if err != nil {
 			return types.Terms{}, err
 		}

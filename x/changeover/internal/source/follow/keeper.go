@@ -6,7 +6,6 @@
 package follow
 
 import (
-	"errors"
 	"strconv"
 
 	"cosmossdk.io/collections"
@@ -17,6 +16,7 @@ import (
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/follow/types"
 	"example.org/changeover/x/changeover/internal/profiles"
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/payroll"
 	changeover "example.org/changeover/x/changeover/types"
 )
@@ -79,7 +79,7 @@ func providerOf(terms types.Terms) string { return providerID(terms.ClientId, te
 // allSeatings has the one in power first.
 func (k *Keeper) allSeatings(ctx sdk.Context) (all []types.Seating, _ error) {
 	for _, inPower := range []bool{true, false} {
-		seating, err := find(ctx, k.seatings, inPower)
+		seating, err := stored.OrNil(k.seatings.Get(ctx, inPower))
 		if err != nil {
 			return nil, err
 		}
@@ -100,17 +100,6 @@ func values[K, V any](ctx sdk.Context, stored collections.Map[K, V], within coll
 		return nil, err
 	}
 	return iterator.Values()
-}
-
-// find gives nil for a key that has no value.
-func find[K, V any](ctx sdk.Context, stored collections.Map[K, V], key K) (found *V, _ error) {
-	value, err := stored.Get(ctx, key)
-	if err == nil {
-		found = &value
-	} else if !errors.Is(err, collections.ErrNotFound) {
-		return nil, err
-	}
-	return found, nil
 }
 
 func now(ctx sdk.Context) handoff.BlockInfo {

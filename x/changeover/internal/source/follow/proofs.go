@@ -17,6 +17,7 @@ import (
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/follow/types"
+	"example.org/changeover/x/changeover/internal/stored"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -76,8 +77,8 @@ func (k *Keeper) ProveOptIn(goCtx context.Context, msg *types.MsgProveOptIn) (*t
 		return nil, types.ErrFalseProof.Wrap(err.Error())
 	}
 	key := collections.Join(h.id, record.OperatorAddress)
-	waiting, waitingErr := find(ctx, k.waiting, key)
-	current, err := find(ctx, k.entries, key)
+	waiting, waitingErr := stored.OrNil(k.waiting.Get(ctx, key))
+	current, err := stored.OrNil(k.entries.Get(ctx, key))
 	if err = errors.Join(err, waitingErr); err != nil {
 		return nil, err
 	}

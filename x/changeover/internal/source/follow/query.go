@@ -10,6 +10,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/x/changeover/follow/types"
+	"example.org/changeover/x/changeover/internal/stored"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -80,6 +81,6 @@ func (k *Keeper) describe(ctx sdk.Context, s types.Seating) (f types.Following, 
 
 // Listing gives any listing that was ever proven.
 func (k *Keeper) Listing(ctx context.Context, request *types.QueryListingRequest) (*types.QueryListingResponse, error) {
-	listing, err := find(sdk.UnwrapSDKContext(ctx), k.listings, request.GetTag())
+	listing, err := stored.OrNil(k.listings.Get(sdk.UnwrapSDKContext(ctx), request.GetTag()))
 	return &types.QueryListingResponse{Listing: listing}, err
 }

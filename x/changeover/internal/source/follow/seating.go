@@ -12,6 +12,7 @@ import (
 	"example.org/changeover/handoff"
 	"example.org/changeover/handoff/following"
 	"example.org/changeover/x/changeover/follow/types"
+	"example.org/changeover/x/changeover/internal/stored"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -132,7 +133,7 @@ func (k *Keeper) move(ctx sdk.Context, terms types.Terms, seats handoff.Set, rol
 		return nil, err
 	}
 	roll.OperatorOf = func(seat handoff.Address) string {
-		binding, unread := find(ctx, k.bindings, seat[:])
+		binding, unread := stored.OrNil(k.bindings.Get(ctx, seat[:]))
 		err = errors.Join(err, unread)
 		return string(accountOf(binding.GetOperator()))
 	}

@@ -8,13 +8,13 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/x/changeover/internal/profiles"
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
 // Rotations are those that have been made. They hold for all lists, so an amendment that was drafted earlier cannot bring a stolen key back.
 func (d SourceKind) Rotations(ctx sdk.Context) ([]types.KeyRotation, error) {
-	return profiles.Values(ctx, d.rotated)
+	return stored.Values(ctx, d.rotated)
 }
 
 // Predecessors has, for each key that a rotation brought in, the one that it replaced.

@@ -9,7 +9,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/x/changeover/internal/profiles"
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -30,7 +30,7 @@ type Seats struct {
 
 // Requests are the rotations that wait for their new keys to be running.
 func (d SourceKind) Requests(ctx sdk.Context) ([]types.KeyRotation, error) {
-	return profiles.Values(ctx, d.requested)
+	return stored.Values(ctx, d.requested)
 }
 
 // Request takes the place of any earlier one by the same member.

@@ -1,4 +1,5 @@
-package wiring
+// Package lookups is for an application with a module that looks its signers up in x/staking. Any other need not link it.
+package lookups
 
 import (
 	"bytes"
@@ -19,7 +20,9 @@ import (
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/internal/family"
+	"example.org/changeover/x/changeover/internal/keeper"
 	"example.org/changeover/x/changeover/types"
+	"example.org/changeover/x/changeover/wiring"
 )
 
 // Validators takes the place of the staking keeper in a module that pays tips or rewards to those who sign, or weighs their votes, as a
@@ -33,14 +36,11 @@ type Validators struct {
 	// Unpaid is the operator of a validator that names no payee, as a provider's do. The default is the module's authority, which is usually governance.
 	Unpaid sdk.AccAddress
 
-	changeover *Changeover // nil until Follow
+	changeover *wiring.Signers // nil until Follow
 }
 
 // Follow has it answer for whichever source is in power.
-func (v *Validators) Follow(c *Changeover) {
-	v.changeover = c
-	c.voterKeys.Given.Store(true)
-}
+func (v *Validators) Follow(c *wiring.Changeover) { v.changeover = c.Signers() }
 
 // signers are the voters of the last commit, and the sources of that block and of this one. In a query they are the active set.
 type signers struct {
@@ -60,19 +60,19 @@ func (v *Validators) signers(goCtx context.Context) (s signers, err error) {
 	if v.changeover == nil {
 		return staked, nil
 	}
-	defer ifBeforeModule(ctx, func() { s = staked })
-	keeper := v.changeover.keeper
+	defer keeper.IfBeforeModule(ctx, func() { s = staked })
+	module := v.changeover.Keeper
 	s.ctx = ctx
-	if s.now, err = keeper.TermsInPower(ctx); err != nil {
+	if s.now, err = module.TermsInPower(ctx); err != nil {
 		return s, err
 	}
 	if len(ctx.VoteInfos()) == 0 {
 		if s.last = s.now; !isStaking(s.now) {
-			s.voters, err = keeper.Signing(ctx)
+			s.voters, err = module.Signing(ctx)
 		}
 		return s, err
 	}
-	if s.last, err = keeper.TermsInPower(ctx.WithBlockHeight(ctx.BlockHeight() - 1)); err != nil || isStaking(s.last) && isStaking(s.now) {
+	if s.last, err = module.TermsInPower(ctx.WithBlockHeight(ctx.BlockHeight() - 1)); err != nil || isStaking(s.last) && isStaking(s.now) {
 		return s, err
 	}
 	var members []handoff.Member
@@ -103,7 +103,7 @@ func (v *Validators) GetValidatorByConsAddr(ctx context.Context, address sdk.Con
 		}
 		return validator, err
 	}
-	who, err := v.changeover.keeper.Identities(s.ctx, terms)
+	who, err := v.changeover.Keeper.Identities(s.ctx, terms)
 	if err != nil {
 		return stakingtypes.Validator{}, err
 	}
@@ -112,7 +112,7 @@ func (v *Validators) GetValidatorByConsAddr(ctx context.Context, address sdk.Con
 
 func (v *Validators) standIn(ctx sdk.Context, address sdk.ConsAddress, power int64, who types.Identities) (stakingtypes.Validator, error) {
 	c, identity := v.changeover, who[types.AddressOf(address)]
-	cometKey, err := validatorStore{c}.key(ctx, address)
+	cometKey, err := c.Key(ctx, address)
 	if err != nil {
 		return stakingtypes.Validator{}, stakingtypes.ErrNoValidatorFound
 	}
@@ -122,11 +122,11 @@ func (v *Validators) standIn(ctx sdk.Context, address sdk.ConsAddress, power int
 	}
 	payee := v.Unpaid
 	if identity.Payee != "" || payee == nil {
-		if payee, err = c.cfg.Accounts.AddressCodec().StringToBytes(cmp.Or(identity.Payee, family.Authority(ctx, c.cfg.Authority))); err != nil {
+		if payee, err = c.Config.Accounts.AddressCodec().StringToBytes(cmp.Or(identity.Payee, family.Authority(ctx, c.Config.Authority))); err != nil {
 			return stakingtypes.Validator{}, err
 		}
 	}
-	operator, err := c.cfg.Codec.InterfaceRegistry().SigningContext().ValidatorAddressCodec().BytesToString(payee)
+	operator, err := c.Config.Codec.InterfaceRegistry().SigningContext().ValidatorAddressCodec().BytesToString(payee)
 	tokens := sdk.TokensFromConsensusPower(power, sdk.DefaultPowerReduction)
 	return stakingtypes.Validator{
 		OperatorAddress: operator, ConsensusPubkey: codectypes.UnsafePackAny(key), Status: stakingtypes.Bonded,
@@ -140,12 +140,12 @@ func (v *Validators) ValidatorByConsAddr(ctx context.Context, address sdk.ConsAd
 	return v.GetValidatorByConsAddr(ctx, address)
 }
 
-// GetPubKeyByConsAddr makes it a [Changeover.ValidatorStore].
+// GetPubKeyByConsAddr makes it a [wiring.Changeover.ValidatorStore].
 func (v *Validators) GetPubKeyByConsAddr(ctx context.Context, address sdk.ConsAddress) (cmtcrypto.PublicKey, error) {
 	if v.changeover == nil {
 		return v.Keeper.GetPubKeyByConsAddr(ctx, address)
 	}
-	return validatorStore{v.changeover}.GetPubKeyByConsAddr(ctx, address)
+	return v.changeover.Store.GetPubKeyByConsAddr(ctx, address)
 }
 
 // GetBondedValidatorsByPower lists the voters of the last commit, the largest first.
@@ -157,7 +157,7 @@ func (v *Validators) GetBondedValidatorsByPower(ctx context.Context) ([]stakingt
 	if isStaking(s.last) {
 		return v.Keeper.GetBondedValidatorsByPower(ctx)
 	}
-	who, err := v.changeover.keeper.Identities(s.ctx, s.last)
+	who, err := v.changeover.Keeper.Identities(s.ctx, s.last)
 	if err != nil {
 		return nil, err
 	}

@@ -1,9 +1,11 @@
-package wait
+package lazy
 
 import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"example.org/changeover/internal/wait"
 )
 
 // A Count is of work that is under way. Unlike a [sync.WaitGroup], it may be entered while it is awaited. The zero value is ready for use.
@@ -17,7 +19,7 @@ func (c *Count) Leave() { c.underway.Add(-1) }
 
 // Await returns once it has seen none under way, or ctx has ended.
 func (c *Count) Await(ctx context.Context) {
-	for c.underway.Load() > 0 && Sleep(ctx, 2*time.Millisecond) {
+	for c.underway.Load() > 0 && wait.Sleep(ctx, 2*time.Millisecond) {
 		continue
 	}
 }

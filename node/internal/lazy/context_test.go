@@ -1,4 +1,4 @@
-package wait_test
+package lazy_test
 
 import (
 	"context"
@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/lazy"
 )
 
 func TestAContextEndsForEachCauseWhetherOrNotItWasAwaited(t *testing.T) {
@@ -21,9 +21,9 @@ func TestAContextEndsForEachCauseWhetherOrNotItWasAwaited(t *testing.T) {
 				defer endParent(nil)
 				other, endOther := context.WithCancel(t.Context())
 				defer endOther()
-				either, release := wait.Either(parent, other)
+				either, release := lazy.Either(parent, other)
 				defer release()
-				ctx, cancel := wait.Until(either, time.Now().Add(time.Minute))
+				ctx, cancel := lazy.Until(either, time.Now().Add(time.Minute))
 				defer cancel()
 				if awaited {
 					child, cancel := context.WithCancel(ctx)

@@ -1,4 +1,5 @@
-package wired
+// Package labelled lets the node recognise an ante handler of its own.
+package labelled
 
 import (
 	"reflect"
@@ -6,13 +7,13 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 )
 
-// Label returns an ante handler that does what the given one does, and that [LabelOf] can tell from any other.
-func Label(handler sdk.AnteHandler, label any) sdk.AnteHandler {
+// As returns an ante handler that does what the given one does, and that [Of] can tell from any other.
+func As(handler sdk.AnteHandler, label any) sdk.AnteHandler {
 	return (&labelled{handler, label}).handle
 }
 
-// LabelOf returns nil unless a handler is one of [Label]'s, with nothing around it. It calls no other.
-func LabelOf(handler sdk.AnteHandler) any {
+// Of returns nil unless a handler is one of [As]'s, with nothing around it. It calls no other.
+func Of(handler sdk.AnteHandler) any {
 	asked := &labelProbe{}
 	if reflect.ValueOf(handler).Pointer() == reflect.ValueOf(new(labelled).handle).Pointer() {
 		_, _ = handler(sdk.Context{}, asked, false)

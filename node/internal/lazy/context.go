@@ -1,4 +1,5 @@
-package wait
+// Package lazy has what a server does for each request, at no cost until somebody waits.
+package lazy
 
 import (
 	"context"
@@ -8,18 +9,18 @@ import (
 
 // Either returns a context like ctx, which also ends soon after the other has.
 func Either(ctx, other context.Context) (context.Context, context.CancelFunc) {
-	l := &lazy{parent: ctx, other: other}
+	l := &lazyContext{parent: ctx, other: other}
 	return l, l.cancel
 }
 
 // Until is [context.WithDeadline] for work that seldom waits.
 func Until(ctx context.Context, deadline time.Time) (context.Context, context.CancelFunc) {
-	l := &lazy{parent: ctx, other: context.Background(), deadline: deadline}
+	l := &lazyContext{parent: ctx, other: context.Background(), deadline: deadline}
 	return l, l.cancel
 }
 
-// A lazy context has no channel, timer or place in another's list until somebody waits for it. Most requests never do.
-type lazy struct {
+// A lazyContext has no channel, timer or place in another's list until somebody waits for it. Most requests never do.
+type lazyContext struct {
 	parent, other context.Context
 	deadline      time.Time // zero if it has none of its own
 
@@ -30,20 +31,20 @@ type lazy struct {
 	forget   func() bool
 }
 
-func (l *lazy) Deadline() (time.Time, bool) {
+func (l *lazyContext) Deadline() (time.Time, bool) {
 	if inherited, has := l.parent.Deadline(); l.deadline.IsZero() || has && inherited.Before(l.deadline) {
 		return inherited, has
 	}
 	return l.deadline, true
 }
 
-func (l *lazy) Done() <-chan struct{} {
+func (l *lazyContext) Done() <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.start().Done()
 }
 
-func (l *lazy) Err() error {
+func (l *lazyContext) Err() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.started == nil && !l.hasEnded() {
@@ -52,11 +53,11 @@ func (l *lazy) Err() error {
 	return l.start().Err()
 }
 
-func (l *lazy) hasEnded() bool {
+func (l *lazyContext) hasEnded() bool {
 	return l.canceled || l.parent.Err() != nil || l.other.Err() != nil || !l.deadline.IsZero() && time.Until(l.deadline) <= 0
 }
 
-func (l *lazy) Value(key any) any {
+func (l *lazyContext) Value(key any) any {
 	l.mu.Lock()
 	from := l.parent
 	if l.started != nil {
@@ -66,7 +67,7 @@ func (l *lazy) Value(key any) any {
 	return from.Value(key)
 }
 
-func (l *lazy) start() context.Context {
+func (l *lazyContext) start() context.Context {
 	if l.started != nil {
 		return l.started
 	}
@@ -82,7 +83,7 @@ func (l *lazy) start() context.Context {
 	return l.started
 }
 
-func (l *lazy) cancel() {
+func (l *lazyContext) cancel() {
 	l.mu.Lock()
 	l.canceled = true
 	end, forget := l.end, l.forget
