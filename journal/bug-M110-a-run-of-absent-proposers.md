@@ -17,4 +17,17 @@ That recurs in each turn of the set, until they come or their source removes the
 - *Seat present newcomers early by default.* That is safe, and protects only the first three heights.
 - *Shorter timers in the daemon.* CometBFT reads them with no lock, so they can only be set at the start. Without their rise from round to round, 15 in a row still take 60 s.
 
+**A design that works in a simulation, and is not built.** Seat the *absent* early, with a power of 1 beside the scaled old set: four of them and one who is present in each block before the swap.
+CometBFT gives each block's newcomers a priority of their own, and keeps their order through the swap. L+1 has the exact set, nobody is shed, and the old quorum hardly moves. So "a fix must change the set after L+1" was wrong.
+
+These are the longest runs in 900 turns of CometBFT's own `ValidatorSet`, with 180 newcomers of which the first by address are absent. The program was not kept.
+
+| Absent in a row | Early blocks | Equal powers of 1, 10 or 1,000, after 80 old validators | After 4 | Skewed powers, the largest absent |
+|---|---|---|---|---|
+| 8 | 2 | 4 | 4 | 5 |
+| 15 | 4 | 4 | 4 | 5 |
+| 40 | 10 | 4 | 4, but 8 with powers of 1 | 16 to 21 |
+
+It needs early seats that last for several blocks, where the module, the audit and the model know of one. The gate would have to work out priorities, to know when that is enough.
+
 **Test.** `TestAbsentProposersThatTheGateLetsThroughDisruptForAMinuteAtMost` is marked for "after its patience".

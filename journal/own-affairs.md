@@ -61,7 +61,7 @@ Only the kind of vote that the node waits for counts: one that prevoted and then
 ## Cost
 
 From `BenchmarkOwnAffairs`, in which every member has a new name, a new payee and the longest details, and `BenchmarkChangesByTheMember`. Each is one run on two cores of a busy machine, with 1% steal.
-An earlier run, beside four networks, took up to 2.3 times as long. The allocations show the growth better than the times.
+An earlier run, beside four networks, took up to 2.4 times as long. The allocations show the growth better than the times.
 
 | | 200 validators | 2,000 | Allocations grow by |
 |---|---|---|---|

@@ -34,17 +34,20 @@ func (p *practice) rename(g guides, machine, name string) {
 
 // replaceMember has two proposals in the vote together, on a list of four whose members have a power of 10.
 func (p *practice) replaceMember(g guides, leaver, newcomer string, after ...string) *overview.Picture {
-	drafted := p.do(fmt.Sprintf("NEWCOMER=$LISTINGS/%s.json LEAVER='%s'\n%s", newcomer, leaver, g.take(membership, "The chain's team")), "team")
-	ids := regexp.MustCompile(`id is (\d+)`).FindAllStringSubmatch(drafted, -1)
-	require.Len(p.t, ids, 2)
-	checked := p.do(fmt.Sprintf(`echo "10 $LISTINGS/%s.json" > newcomers.txt; changeover propose check %s --node $CHAIN_RPC --list newcomers.txt`, newcomer, ids[0][1]), "team")
+	// The drafts are checked before the vote begins, which lasts only 30 s.
+	draft, submit, _ := strings.Cut(g.take(membership, "The chain's team"), "for plan in")
+	p.do(fmt.Sprintf("NEWCOMER=$LISTINGS/%s.json LEAVER='%s'\n%s", newcomer, leaver, draft), "team")
+	checked := p.do(`echo "10 $LISTINGS/`+newcomer+`.json" > newcomers.txt; changeover propose check add.json --node $CHAIN_RPC --list newcomers.txt`, "team")
 	require.Contains(p.t, checked, `"`+newcomer+`" joins`)
 	require.Contains(p.t, checked, "✓ The plan's list is the roster's")
-	require.NotContains(p.t, checked, "The vote is open on")
-	for _, id := range ids {
-		p.announce("PROPOSAL", id[0])
-		p.do(g.take("old-validator.md", "1. Read, and vote"), founders...)
-	}
+
+	ids := regexp.MustCompile(`id is (\d+)`).FindAllStringSubmatch(p.do("for plan in"+submit, "team"), -1)
+	require.Len(p.t, ids, 2)
+	// One transaction has both votes, so it succeeds only if both proposals are in the vote together.
+	p.do(`for id in `+ids[0][1]+" "+ids[1][1]+`; do larkspurd tx gov vote $id yes --from operator --generate-only; done |
+		jq -s '.[0].body.messages += .[1].body.messages | .[0]' > votes.json
+		larkspurd tx sign votes.json --from operator --output-document signed.json
+		larkspurd tx broadcast signed.json | larkspurd query wait-tx --output json | jq -e '.code == 0'`, founders...)
 	picture := p.await("both changes", func(s *overview.Picture) bool {
 		return s.Phase == handoff.Switched && slices.Equal(slices.Sorted(slices.Values(names(s.Signing().Those(overview.Signing)))), after)
 	})

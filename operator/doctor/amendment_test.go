@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/x/changeover/types"
@@ -36,4 +37,27 @@ func TestEveryChangeToAListIsShown(t *testing.T) {
 		require.Equal(t, want, fmt.Sprint(lists.Changes(next)))
 	}
 	require.Empty(t, Lists{}.Changes(terms()), "no list is in power")
+}
+
+func TestChangesAreRivalsOnlyIfOneWouldMakeTheOtherStale(t *testing.T) {
+	unpaid := func(name string) types.ListedValidator {
+		return types.ListedValidator{PubKey: listedValidator(name).PubKey, Power: 10}
+	}
+	plan, err := types.NewPlan(&types.ListTerms{Validators: list{unpaid("a"), unpaid("b"), unpaid("c")}}, types.Rules{})
+	require.NoError(t, err)
+	lists := Lists{History: types.History{{Id: 1, Plan: plan, Phase: types.PhaseSwitched}}, Rotations: rotated("c", "c2")}
+	dropping := func(name string) *types.ListChanges {
+		return &types.ListChanges{ListId: 1, Drop: []types.PublicKey{listedValidator(name).PubKey}}
+	}
+	agrees := func(other types.Terms) bool {
+		plan, err := types.NewPlan(other, types.Rules{})
+		require.NoError(t, err)
+		packed, err := codectypes.NewAnyWithValue(&types.MsgPlan{Plan: plan})
+		require.NoError(t, err)
+		return lists.agree(dropping("c"), packed)
+	}
+	require.True(t, agrees(dropping("a")))
+	require.False(t, agrees(dropping("c2")))
+	require.False(t, agrees(&types.ListChanges{ListId: 1, Powers: []types.PowerChange{{PubKey: listedValidator("c").PubKey, From: 10, To: 11}}}))
+	require.False(t, agrees(&types.StakingTerms{}))
 }

@@ -103,15 +103,18 @@ func (f *Facts) readChanges(ctx context.Context, chain *ibcclient.Chain) (agrees
 	if plan, f.Refusal = lists.After(f.changes()); f.Refusal == nil {
 		f.Subject = gather.PlanOf(plan)
 	}
-	return func(packed *codectypes.Any) bool {
-		var msg types.MsgPlan
-		if msg.Unmarshal(packed.GetValue()) != nil || ChangesOf(msg.Plan) == nil {
-			return false
-		}
-		_, ifFirst := lists.After(f.changes(), ChangesOf(msg.Plan))
-		_, ifLast := lists.After(ChangesOf(msg.Plan), f.changes())
-		return ifFirst == nil && ifLast == nil
-	}, nil
+	return func(other *codectypes.Any) bool { return lists.agree(f.changes(), other) }, nil
+}
+
+// agree reports whether changes and another MsgPlan would both pass, in either order.
+func (l Lists) agree(changes *types.ListChanges, other *codectypes.Any) bool {
+	var msg types.MsgPlan
+	if msg.Unmarshal(other.GetValue()) != nil || ChangesOf(msg.Plan) == nil {
+		return false
+	}
+	_, ifFirst := l.After(changes, ChangesOf(msg.Plan))
+	_, ifLast := l.After(ChangesOf(msg.Plan), changes)
+	return ifFirst == nil && ifLast == nil
 }
 
 // proposed are the members for which a draft answers: its newcomers, if it only changes a list, and otherwise all.
