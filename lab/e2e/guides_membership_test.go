@@ -23,6 +23,7 @@ func asSigner(name string) string {
 
 // rename gives a machine's validator a new name and a new payee, which is paid from then on.
 func (p *practice) rename(g guides, machine, name string) {
+	p.retryRefusals()
 	const payee = "$(larkspurd keys show cold --address)"
 	p.do(`larkspurd keys add cold > /dev/null 2>&1`, machine)
 	p.do(asSigner(machine)+"NEW_NAME='"+name+"' NEW_PAYEE="+payee+"\n"+g.take(membership, "Change your name, details or payee"), machine)
