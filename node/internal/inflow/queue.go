@@ -12,6 +12,8 @@ import (
 
 	"github.com/cometbft/cometbft/p2p"
 	"golang.org/x/sync/semaphore"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 // A peer's messages may wait for consensus up to these bounds. Then the peer waits.
@@ -58,10 +60,10 @@ func (q *Queue) Put(e p2p.Envelope) {
 func sizeOf(e p2p.Envelope) int64 { return int64(e.Message.(interface{ Size() int }).Size()) }
 
 // Deliver lasts until the peer leaves. It drops one whose message makes handle panic, as the connection does for any reactor.
-func (q *Queue) Deliver(peers *p2p.Switch, handle func(p2p.Envelope)) {
+func (q *Queue) Deliver(peers comet.Switch, handle func(p2p.Envelope)) {
 	defer func() {
 		if problem := recover(); problem != nil {
-			peers.Logger.Error("The consensus reactor panicked", "err", problem, "stack", string(debug.Stack()))
+			comet.Own(peers).Logger.Error("The consensus reactor panicked", "err", problem, "stack", string(debug.Stack()))
 			peers.StopPeerForError(q.peer, fmt.Errorf("recovered from panic: %v", problem))
 		}
 	}()
