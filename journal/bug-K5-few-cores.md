@@ -64,3 +64,17 @@ If that takes over 8 s, every call that waits is answered `catching up`, on a fa
 
 `TestAStandardNodeThatCannotKeepUpSendsClientsElsewhereAndPassesOnWhatItTook` has a node take 2.5 s for each block of 1 s. Before the fix it refused nothing until it restarted itself, over a minute later. Now the whole test takes 17 s.
 `lag_test.go` in `node/internal/mempool` tests the calls that wait, and that one outlasts a partition.
+
+**What is left of K5** is more load than the cores can do. `overload.toml` with a fast validator and a standard joiner, of one core each and at 19% steal, still failed 4.1: 182 violations, and a slowest wait of 77 s.
+Of the slow payments that were traced, none was held by the joiner. They shared the flood's address, and the only validator turned them away for as long as the flood lasted.
+That validator also made many blocks of about 100 while a typical payment waited 5.7 s for admission. Why admission gets so little of a lone core was not traced.
+
+## Payments that fail in their blocks
+
+[One overloaded run](headroom.md#two-cores-and-the-standard-node) had 507 of those, and its record is gone. Its slowest waited 167 s, and its packets had two minutes to live.
+The run above had packets of 8 s, and 104 failures. 74 were transfers with ibc-go's `timeout elapsed`, each after a wait of over 13 s. The other 30 were calls of an interchain account, whose ordered channel a timeout had closed. No plain payment failed.
+So those failures are what such a wait must come to, and no fault of their own.
+
+## The marks
+
+K5's and K15's marks held for any failure of the audit. They now hold only if the chain changed hands, nothing was lost or rejected, and all the evidence is of lateness.

@@ -103,3 +103,33 @@ The door's model now has gossip, and the gaps between blocks of that run, with a
 | Both | 27,300 were refused, all as the load doubled during the longest gap, of 3.1 s. None is if that gap is 2.7 s, as in the test. |
 
 The price is under a true overload, where full blocks that take over 0.8 s now lengthen the admitted wait to two and a half of them.
+
+## Full blocks on a standard node
+
+That price proved high on a standard node, whose blocks are slow whenever they are full. Its largest recent block is one that overran, by up to a half, so the queue held five to six seconds of work.
+From when its blocks leave a standing queue until the overload ends, it now goes by their median. A fast node does not, since that could not be tried at full size.
+
+| In the model: blocks of 1 to 1.9 s, at 2.3 times the capacity | Committed | Median wait, s | Slowest |
+|---|---|---|---|
+| By the largest block | 98% | 5.1 | 8.5 |
+| No allowance for blocks while a queue stands | 88% | 3.5 | 8.3 |
+| By the median while a queue stands | 97% | 3.8 | 7.1 |
+| By the median always. This refused 5,090 in the test of slow rounds. | 94% | 3.1 | 5.0 |
+| **By the median until the overload ends** | 96% | 3.1 | 5.0 |
+
+The second and third flap: a shorter queue no longer stands, and the limit jumps back.
+
+These are `overload.toml` with one old and one new standard node of two cores, on six cores that other work shared. Each is one run, and the capacity was measured in it unless it says otherwise.
+
+| Code | Times the capacity | Committed | Admitted: median, slowest, s | Slowest refusal, s | Normal after, s | Handoff in the overload | Steal |
+|---|---|---|---|---|---|---|---|
+| a780b7ec, with checks by precedent | 2 of 3,091 | 77% | 5.7, 11.2 | 0.34 | 4.4 | No | 0% |
+| With the pause for checks, and the second row above | 2 of the same, given | 64% | 4.2, 9.1 | 0.76 | 4.5 | No | 0% |
+| 6c864ddf, which [reads peers during a block](bug-V191-deaf-while-executing.md) | 2 of 1,790 | 73% | 6.3, 13.3 | 0.43 | 4.9 | Yes | 0% |
+| **By the median, as now** | 2 of 2,651 | 78% | 5.0, 11.0 | 0.60 | 4.6 | Yes | 5% |
+| With checks by precedent and 76aa2890's door, on one core each | 5.1 of 1,311, where 10 was meant | 62% | 3.6, 16.5 | 8.3 | Not in the run | Yes | 3% |
+
+**85% and 5 s were missed in every run.** The first, second and fourth failed their audits; where the reason was read, it was that the lab's own wallets were late. The load average was over 200 in the third and fourth.
+In the fourth, the slowest 1% spent 4 s between one node's mempool and the proposer's, whose line for checks they had to go through as well. Fast nodes were not run again.
+
+Refusals were about a sixth of the one-core node's profile, spread over HTTP, parsing and the answer, with no part worth cutting alone. A full `fair.Pool` read every lease for each newcomer, which took 67 µs with 10,000. It now does so every 5 ms at most, and takes 1.3.

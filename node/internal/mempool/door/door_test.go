@@ -412,3 +412,21 @@ func TestWalletsThatSendAgainAreNotLeftToTheEndOfABacklog(t *testing.T) {
 		require.Less(t, longest, 30*time.Second)
 	}
 }
+
+// As on a standard node, whose blocks fill the time that they may take to execute.
+func TestFullBlocksThatAreSlowDoNotLengthenTheQueue(t *testing.T) {
+	c := newChain(1500, 440*time.Millisecond)
+	flood := &source{rate: 3500, batch: 10}
+	c.run(20*time.Second, &source{rate: 40})
+	var waits []time.Duration
+	for range 8 {
+		for _, ms := range []int{1300, 1100, 1900, 1200, 1400, 1000} {
+			c.interval = time.Duration(ms) * time.Millisecond
+			c.run(c.interval, flood)
+			waits = append(waits, flood.waits...)
+		}
+	}
+	slices.Sort(waits)
+	require.Less(t, waits[len(waits)-1], 6*time.Second)
+	require.Greater(t, float64(len(waits)), 0.9*c.capacity*8*7.9, "of what the chain could have run")
+}

@@ -42,6 +42,7 @@ const (
 type gauge struct {
 	target  time.Duration
 	untried int
+	fast    bool
 	// intervals are those of the last blocks that came with no long queue, and usual is their median.
 	intervals []time.Duration
 	usual     time.Duration
@@ -50,6 +51,8 @@ type gauge struct {
 	sizes []int
 	// queued is what waited at the last block, besides its own. leftBehind counts the blocks in a row that ran much less than that.
 	queued, leftBehind int
+	// full is set from when blocks leave a standing queue until the overload ends.
+	full bool
 	// pressed is set if the last block left a long queue, whichever nodes had let that in.
 	pressed bool
 
@@ -76,7 +79,7 @@ type block struct {
 }
 
 func newGauge(fastCores int, now time.Time) gauge {
-	g := gauge{untried: max(untriedQueue, min(fastCores, 2)*untriedPerCore), lastBlock: now, sizes: []int{0}}
+	g := gauge{untried: max(untriedQueue, min(fastCores, 2)*untriedPerCore), fast: fastCores > 0, lastBlock: now, sizes: []int{0}}
 	g.noteInterval(time.Second)
 	return g
 }
@@ -108,8 +111,13 @@ func (g *gauge) waitBehind(queue int, now time.Time, overloaded bool) time.Durat
 
 // rateByBlocks is the rate at which the target would hold what is under way in any case: a block that is being decided, and the next.
 // If failed rounds or a slow validator make blocks late, a shorter queue would only make them smaller, and the chain slower still.
+// A standard node's blocks are also slow whenever they are full, and the largest is then only one that overran. So it then goes by the median.
 func (g *gauge) rateByBlocks() float64 {
-	return min(targetBlocks*float64(slices.Max(g.sizes))/g.target.Seconds(), mostStretch*g.committed())
+	size := slices.Max(g.sizes)
+	if !g.fast && g.full {
+		size = slices.Sorted(slices.Values(g.sizes))[len(g.sizes)/2]
+	}
+	return min(targetBlocks*float64(size)/g.target.Seconds(), mostStretch*g.committed())
 }
 
 // isSlow reports whether samples have lately waited for most of the target, behind a real queue.
@@ -149,6 +157,7 @@ func (g *gauge) note(b block, queue int, overloaded bool) {
 	if g.leftBehind++; g.queued-b.txs < max(shortestQueue, int(g.committed()*reach.Seconds())) {
 		g.leftBehind = 0
 	}
+	g.full = g.isStanding() || g.full && overloaded
 	g.queued, g.sizes = queue-b.txs, append(g.sizes[max(0, len(g.sizes)-sizesKept+1):], b.txs)
 	defer func() {
 		g.pressed = g.isStanding() && g.excused == 0 || g.waitBehind(g.queued, b.at, true) >= g.target
