@@ -27,7 +27,19 @@ The overlap is added to a set on its way to CometBFT, and taken out of the votes
 With the old validators 100 ms away, 29 of the first 32 blocks' commits had all of them, and **the link stuck all the same.** For the newest block, `/commit` gives the precommits on which the node decided, and a distant seat's is never among those.
 Our nodes now add those that have come since, and wait up to half a second after the decision for seats that were in the commit before ([`CommitRoute`](../node/internal/rpc/commit.go)). The same scenario then crossed in 2.2 s. No block waits: the fast proposer's wait for late precommits leaves these seats out.
 
-A stock node has no such hook. A relayer that offers only its newest header can stick there if the old validators are all further away than the new quorum. With all five 100 ms away, one link of three stuck, in one run at 20 payments a second. The guide gives the way round, which was not run.
+A stock node has no such hook. A relayer that offers only its newest header can stick there if the old validators are all further away than the new quorum. With all five 100 ms away, one link of three stuck, in one run at 20 payments a second.
+In another, on crowded cores, we read 43 commits from a new validator's stock node. **While each was the newest it had none of the five old precommits, and a block later it had all five.** No relayer was run that aims a block back.
+
+We found no sound remedy in the module or the daemon:
+
+| Option | Against it |
+|---|---|
+| Add the late votes to the stored commit | CometBFT saves it at the vote that completes the quorum, before it calls the application. The SDK's `start` gives nobody the block store or the RPC's routes. |
+| Have the new validators precommit later | Every block would wait for the old seats, which the overlap promises not to do. Between a quorum of prevotes and the precommit, the application is called only on chains with vote extensions. |
+| Give the old seats enough power to be needed | They could then stall the chain. |
+| Have the daemon stand in front of `rpc.laddr`, as it does of a remote signer | It can be done with public interfaces, but only from the start, so for every stock node at all times. CometBFT would lose its clients' addresses, by which it keeps subscriptions. |
+
+So the doctor and the guide say to aim one block back, or to read from a standard or a fast node. A proxy that only such relayers use, and that holds `/commit` until the next block, would serve a chain that has neither. It was not built.
 
 ## Measured
 
