@@ -63,6 +63,7 @@ We counted hops in a model, for 180 validators with crowd's powers. A block is a
 
 The last is a bare ring if the largest 45 are lost. A mesh of the whole quorum would take three hops, but its proposer would upload 40 copies of each block from two cores.
 The nine largest now have three times the peers, and a client of a small validator gains less than the table says. **Neither was measured under a heavy load.**
+With 56 validators 100 ms apart, all were in each of 24 commits that we read, so the small ones' leisure cost them no uptime. Those runs' cores were too crowded to compare waits: the slowest took 4.4 and 21.5 s before, and 14.5 and 10.5 after.
 A provider's validators publish no listings, so their team must make a roster for this. A set that changes must run the command again.
 
 ## Wrong guesses
