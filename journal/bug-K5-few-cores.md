@@ -69,6 +69,8 @@ If that takes over 8 s, every call that waits is answered `catching up`, on a fa
 Of the slow payments that were traced, none was held by the joiner. They shared the flood's address, and the only validator turned them away for as long as the flood lasted.
 That validator also made many blocks of about 100 while a typical payment waited 5.7 s for admission. Why admission gets so little of a lone core was not traced.
 
+The marked test's scenario ran once with all of that day's changes, on five crowded cores at 7% steal. Its slowest payment waited 20 s, where earlier runs on as many had 132 to 230 s. But 333 packets with time to spare were refunded, so 3.8 and 6.9 failed, and the mark stays.
+
 ## Payments that fail in their blocks
 
 [One overloaded run](headroom.md#two-cores-and-the-standard-node) had 507 of those, and its record is gone. Its slowest waited 167 s, and its packets had two minutes to live.

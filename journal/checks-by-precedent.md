@@ -46,3 +46,6 @@ At first it checked them within `PrepareProposal` (f633ab84). That ended the swi
 | All its time under the lock, in the same unit | 4.5 | 3.1 |
 
 The last two rows are from the profiles of `bench-payments --node standard --validators 1 --cores 4 --batch 10 --accounts 200000 --gb 0.1`, one run each, at 4% and 15% steal. A signature took about 75 µs on that crowded machine.
+
+**No gain in throughput was shown.** That benchmark committed 2,235 a second before, at 4% steal, and 2,144 and 2,306 with these changes, at 15 to 16%.
+`default-rate.toml` at 2,500 a second needs 16 cores, and has not been run with them.

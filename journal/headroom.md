@@ -108,4 +108,19 @@ On the crowded host, at 27% steal, standard nodes of 59dbf220 at twice a capacit
 - **Refusals at ten times the capacity** cost more than the payments, [by their roofline](one-door.md#the-roofline-of-a-refusal).
 - **Linked chains' nodes** have one thread each in the lab, and are near its limit at the peaks.
 
-The soak of an hour has not been run.
+The standard node's checks have since [become cheaper](checks-by-precedent.md), and [its overload](one-door.md#full-blocks-on-a-standard-node) was run again.
+
+## The soak
+
+`soak.toml` ran once, for its hour, at 100 payments a second in place of 300, with all 15 processes on two cores. The nodes were 76aa2890's, with that day's first changes to the mempool. **It does not show that memory levels off.**
+
+| The four nodes, least to most | At 19 minutes | 28 | 43 | 59 |
+|---|---|---|---|---|
+| Live heap, MB | 380 to 452 | 443 to 577 | 495 to 600 | 483 to 581 |
+| Goroutines | 159 to 231 | 157 to 198 | 161 to 244 | 157 to 280 |
+
+The live heap was level in the second half. What still grew on the two nodes that were compared was the store's cache and the sets of recent transactions, which hold up to 300,000 each and had only just filled.
+But resident memory rose in steps, from 0.7 to 1.1 GB in the first five minutes to 1.3 to 2.2 in the last, with a peak of 2.4. A busy node lets its garbage grow to twice its live heap and 256 MB more, which would explain 2 GB.
+The steps came about when other work took its cores, and it had a backlog to clear. That is a guess from their times. Run it on cores of its own, at its full rate.
+
+Its audit failed: one payment waited 60.3 s, in a minute in which the machine's load average was over 500. The worst ten seconds had 89% steal. No payment was lost, and no packet refunded.
