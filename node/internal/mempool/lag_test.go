@@ -53,6 +53,14 @@ func (l *laggard) send(t *testing.T, tx cmttypes.Tx) chan error {
 	return answered
 }
 
+func TestAFollowerThatIsTwoBlocksBehindBlamesItselfForARefusal(t *testing.T) {
+	for proven, adrift := range map[int64]bool{10: false, 11: false, 12: true} {
+		now := tip.Snapshot{Block: tip.Block{Height: 10}, Standing: tip.Following}
+		now.View.Proven = proven
+		require.Equal(t, adrift, isAdrift(now), "with %d proven", proven)
+	}
+}
+
 func TestANodeThatCannotKeepUpSendsItsClientsElsewhere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLaggard(t)

@@ -54,12 +54,17 @@ var (
 	errAdrift  = fmt.Errorf("%w, or cut off, so %w", tip.ErrCatchingUp, errNotKept)
 )
 
+// isAdrift reports whether a refusal says little of the chain. A node that is two blocks behind counts as waiting what those have run.
+func isAdrift(now tip.Snapshot) bool {
+	return now.Overdue || now.Standing < tip.Following || now.View.Proven > now.Height+1
+}
+
 // notKept is the answer for a transaction that may be valid elsewhere, or later.
 func (f *Front) notKept(cause error) error {
 	if refusal, refused := errors.AsType[Refusal](cause); refused && f.OwnCheck && refusal.Codespace == errorsmod.UndefinedCodespace {
 		return explained{errMaybeKept, cause} // as an EVM's mempool does with a nonce that is ahead, or what it has already
 	}
-	if now := f.Tip.Now(); now.Overdue || now.Standing < tip.Following || errors.Is(cause, ErrAhead) || errors.Is(cause, ErrClosed) {
+	if isAdrift(f.Tip.Now()) || errors.Is(cause, ErrAhead) || errors.Is(cause, ErrClosed) {
 		return explained{errAdrift, cause}
 	} else if refusal, refused := errors.AsType[Refusal](cause); refused {
 		return explained{fmt.Errorf("%w, which the application refuses for now (%s %d)", errNotKept, refusal.Codespace, refusal.Code), cause}
