@@ -79,12 +79,13 @@ func exportOf(t testing.TB, names []string, change func(*types.GenesisState)) st
 	return path
 }
 
-// stalledNode answers only /status.
+// stalledNode answers only /status and /header.
 func stalledNode(t testing.TB) string {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var call struct{ ID json.RawMessage }
 		_ = json.NewDecoder(r.Body).Decode(&call)
-		fmt.Fprintf(w, `{"jsonrpc": "2.0", "id": %s, "result": {"node_info": {"network": "larkspur-1"}, "sync_info": {"latest_block_height": "%d", "latest_block_time": %q}}}`,
+		fmt.Fprintf(w, `{"jsonrpc": "2.0", "id": %s, "result": {"node_info": {"network": "larkspur-1"}, "sync_info": {"latest_block_height": "%d", "latest_block_time": %q},
+			"header": {"version": {"block": "11"}, "validators_hash": "%064[2]d", "proposer_address": "%040[2]d", "chain_id": "larkspur-1", "height": "%[2]d", "time": %[3]q}}}`,
 			call.ID, exportedHeight, stalledAt.Format(time.RFC3339))
 	}))
 	t.Cleanup(server.Close)

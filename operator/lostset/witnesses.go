@@ -7,6 +7,7 @@ import (
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/internal/ibcclient"
@@ -15,19 +16,20 @@ import (
 )
 
 // lastBlock asks every node, and gives the time of the export's last block if the chain has stopped there.
+// It does not go by /status, in which our nodes name the block before their last until a quorum has signed that one's results.
 func lastBlock(ctx context.Context, chain *ibcclient.Chain, g *Genesis) (time.Time, error) {
-	tips := make([]coretypes.SyncInfo, chain.Endpoints())
+	tips := make([]*cmttypes.Header, chain.Endpoints())
 	var asking errgroup.Group
 	for i := range tips {
 		asking.Go(func() error {
-			status, err := ibcclient.Call(chain.Only(ctx, i), chain, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultStatus, error) { return rpc.Status(ctx) })
+			last, err := ibcclient.Call(chain.Only(ctx, i), chain, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultHeader, error) { return rpc.Header(ctx, nil) })
 			switch name := chain.EndpointName(i); {
 			case err != nil:
 				return fmt.Errorf("%s does not answer (%s), and may have a later block: start it, or leave it out", name, gather.Brief(err))
-			case status.NodeInfo.Network != g.ChainID:
-				return fmt.Errorf("%s is a node of %s, and the export is of %s: name that chain's nodes", name, overview.Plain(status.NodeInfo.Network), overview.Plain(g.ChainID))
+			case last.Header.ChainID != g.ChainID:
+				return fmt.Errorf("%s is a node of %s, and the export is of %s: name that chain's nodes", name, overview.Plain(last.Header.ChainID), overview.Plain(g.ChainID))
 			}
-			tips[i] = status.SyncInfo
+			tips[i] = last.Header
 			return nil
 		})
 	}
@@ -36,20 +38,20 @@ func lastBlock(ctx context.Context, chain *ibcclient.Chain, g *Genesis) (time.Ti
 	}
 	newest := 0
 	for i, tip := range tips {
-		if tip.LatestBlockHeight > tips[newest].LatestBlockHeight {
+		if tip.Height > tips[newest].Height {
 			newest = i
 		}
 	}
 	switch name, tip := chain.EndpointName(newest), tips[newest]; {
-	case tip.LatestBlockHeight < g.Height:
+	case tip.Height < g.Height:
 		return time.Time{}, fmt.Errorf("no node that was named has block %d, at which the export ends: name one that does", g.Height)
-	case time.Since(tip.LatestBlockTime) <= overview.StallAfter:
+	case time.Since(tip.Time) <= overview.StallAfter:
 		return time.Time{}, fmt.Errorf("the chain has not stalled, since %s has a block from %s ago: replace validators by a proposal while it runs",
-			name, overview.Span(max(0, time.Since(tip.LatestBlockTime))))
-	case tip.LatestBlockHeight > g.Height:
-		return time.Time{}, fmt.Errorf("%s has block %d, and the export ends at %d, so committed transactions would be lost: export from that node", name, tip.LatestBlockHeight, g.Height)
+			name, overview.Span(max(0, time.Since(tip.Time))))
+	case tip.Height > g.Height:
+		return time.Time{}, fmt.Errorf("%s has block %d, and the export ends at %d, so committed transactions would be lost: export from that node", name, tip.Height, g.Height)
 	default:
-		return tip.LatestBlockTime, nil
+		return tip.Time, nil
 	}
 }
 

@@ -18,13 +18,14 @@ import (
 	"example.org/changeover/internal/textfile/textfiletest"
 )
 
-// nodeAt answers only /status.
+// nodeAt answers only /status and /header. As one of ours may in a stall, it names the block before its last in the first.
 func nodeAt(t *testing.T, chain string, height int64, age time.Duration) string {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var call struct{ ID json.RawMessage }
 		_ = json.NewDecoder(r.Body).Decode(&call)
-		fmt.Fprintf(w, `{"jsonrpc": "2.0", "id": %s, "result": {"node_info": {"network": %q}, "sync_info": {"latest_block_height": "%d", "latest_block_time": %q}}}`,
-			call.ID, chain, height, time.Now().Add(-age).UTC().Format(time.RFC3339))
+		fmt.Fprintf(w, `{"jsonrpc": "2.0", "id": %s, "result": {"node_info": {"network": %q}, "sync_info": {"latest_block_height": "%d", "latest_block_time": %q},
+			"header": {"version": {"block": "11"}, "validators_hash": "%064[5]d", "proposer_address": "%040[5]d", "chain_id": %[2]q, "height": "%[5]d", "time": %[4]q}}}`,
+			call.ID, chain, height-1, time.Now().Add(-age).UTC().Format(time.RFC3339), height)
 	}))
 	t.Cleanup(server.Close)
 	return server.URL
