@@ -382,6 +382,8 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 - [V191. A standard node reads no peer while it executes a block](bug-V191-deaf-while-executing.md)
 - [V190. A node that has just caught up says `no room` under a light load](bug-V190-no-room-after-catching-up.md)
 - [V179. A large block's lookups starved the node](bug-V179-a-blocks-lookups.md)
+- [V206. `recover` overlooked a node's last block](bug-V206-recover-overlooked-the-last-block.md)
+- [M130. A backdated edit could claim a newcomer's listing](bug-M130-a-backdated-edit.md)
 
 ## Bugs
 

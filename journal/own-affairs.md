@@ -23,7 +23,7 @@ So a consent has a time, lasts for a day, and must be later than the last edit. 
 Letting validators choose their payees and names opened two holes in rotation. Both were found by reading, before anything ran.
 
 - A rotation finds its member by trying the keys of all who have that payee, and gave up at the first whose name differed. Ed25519 keys of small order verify signatures that they never made, so a member with one could name a victim's payee, and block its rotations. The search now goes on.
-- A member could take a newcomer's name and payee. With a thief of that payee's key, it could then rotate to the newcomer's published listing, and spoil the plan that adds it. A listing must now be newer than the member's last edit. Whoever knows both before the newcomer publishes can still do it, at the price of its own seat.
+- A member could take a newcomer's name and payee. With a thief of that payee's key, it could then rotate to the newcomer's published listing, and spoil the plan that adds it. A listing must now be newer than [the block of the member's last edit](bug-M130-a-backdated-edit.md). Whoever knows both before the newcomer publishes can still do it, at the price of its own seat.
 
 ## What a later plan does to an edit
 

@@ -230,6 +230,18 @@ func TestARotationGoesByTheEditedListingAndKeepsIt(t *testing.T) {
 	require.Equal(t, earned(c.signer("listed2")), earned(c.signer("fresh")))
 }
 
+func TestABackdatedEditClaimsNoListingThatWasPublishedBeforeIt(t *testing.T) {
+	c := onAList(t, listedSet)
+	published := listRotation("listed1", "listed1", "newcomer", func(l *types.Listing) {
+		l.Name, l.Payee, l.Proof.Time = "Alder", account("cold").String(), c.now.Add(-time.Minute)
+	})
+	edit := &types.MsgEditValidator{Sender: account("listed1").String(), Name: "Alder", Payee: account("cold").String()}
+	edit.Consent = types.Consent{Validator: consAddress("listed1").String(), Time: c.now.Add(-time.Hour)}
+	edit.Consent.Signature = must(consensusKey("listed1").Sign(edit.Text(chainID)))
+	c.do(edit)
+	require.ErrorContains(t, c.try(published), "older than the validator's last edit")
+}
+
 func TestAListedValidatorResignsAndNoPlanBringsItBack(t *testing.T) {
 	set := listedSet.and("listed5")
 	c := onAList(t, set)

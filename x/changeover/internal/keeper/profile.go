@@ -108,7 +108,8 @@ func (k *Keeper) EditValidator(goCtx context.Context, msg *types.MsgEditValidato
 	}
 	r.profile.Name.Set(msg.Name, r.listed.Name)
 	r.profile.Payee.Set(strings.ToLower(msg.Payee), strings.ToLower(r.listed.Payee))
-	r.profile.Details, r.profile.Edited = r.profile.Details.Update(msg.Details), msg.Consent.Time
+	r.profile.Details = r.profile.Details.Update(msg.Details)
+	r.profile.Edited, r.profile.Applied = msg.Consent.Time, ctx.BlockTime()
 	return &types.MsgEditValidatorResponse{}, k.lists.Profiles.Profiles.Set(ctx, r.profile.Address, r.profile)
 }
 

@@ -50,7 +50,7 @@ func (d SourceKind) Request(ctx sdk.Context, seats Seats, msg *types.MsgRotateKe
 		return err
 	}
 	// Or it could take a newcomer's name and payee, and then claim the listing that the newcomer has published.
-	if profile, err := d.Profiles.Profiles.Get(ctx, member.Address[:]); err == nil && msg.Listing.Proof.Time.Before(profile.Edited.Truncate(time.Second)) {
+	if profile, err := d.Profiles.Profiles.Get(ctx, member.Address[:]); err == nil && msg.Listing.Proof.Time.Before(profile.Applied.Truncate(time.Second)) {
 		return types.ErrRotation.Wrap("the new key's listing is older than the validator's last edit: run `listing` again")
 	}
 	request := types.KeyRotation{OldAddress: member.Address[:], NewKey: msg.Listing.PubKey}
