@@ -375,6 +375,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 - [A node that cannot check its clock goes by the latest that it has heard](the-latest-clock.md)
 - [The tests that went with their mechanisms](tests-that-went-with-their-mechanisms.md), an internal review
 - [Internal review 31: the tests that changed with the door, the pipeline and the overlap](internal-review-31.md)
+- [Internal review 33: the tests, the safety and the manual, after validators got their own messages](internal-review-33.md)
 - [H8. Three checks that failed a correct product on a starved host](bug-H8-three-checks-on-a-starved-host.md)
 - [Checking a state that is too large to replay](a-sample-of-the-state.md)
 - [Headroom: the timings after the pipeline and the door](headroom.md)
@@ -384,6 +385,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 - [V179. A large block's lookups starved the node](bug-V179-a-blocks-lookups.md)
 - [V206. `recover` overlooked a node's last block](bug-V206-recover-overlooked-the-last-block.md)
 - [M130. A backdated edit could claim a newcomer's listing](bug-M130-a-backdated-edit.md)
+- [V207. A standard node's query waited for a turn while it held the application's lock](bug-V207-a-query-gave-way-under-the-lock.md)
 
 ## Bugs
 

@@ -37,7 +37,7 @@ func boundQuery(locked bool) cosmos.QueryHook {
 			return answer(query.WithGasMeter(storetypes.NewInfiniteGasMeter()))
 		}
 		w := &watch{GasMeter: query.GasMeter(), caller: caller, began: time.Now(), longest: longestQuery}
-		if locked && OverABCI(caller) {
+		if w.holdsLock = locked && OverABCI(caller); w.holdsLock {
 			w.longest = longestUnderLock
 		}
 		defer func() {
@@ -58,6 +58,8 @@ type watch struct {
 	longest  time.Duration
 	charges  int
 	cutShort error
+
+	holdsLock bool // the application's, which a block may be waiting for
 }
 
 func (w *watch) ConsumeGas(amount storetypes.Gas, descriptor string) {
@@ -73,6 +75,9 @@ func (w *watch) ConsumeGas(amount storetypes.Gas, descriptor string) {
 func (w *watch) mayGoOn() error {
 	if time.Since(w.began) > w.longest {
 		return status.Errorf(codes.ResourceExhausted, "the query has run for over %v: set pagination.limit, and go by pagination.key with no offset or count_total", w.longest)
+	}
+	if w.holdsLock {
+		return w.caller.Err()
 	}
 	return background.GiveWay(w.caller)
 }

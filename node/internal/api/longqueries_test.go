@@ -2,6 +2,9 @@ package api
 
 import (
 	"context"
+	"fmt"
+	"runtime"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +16,9 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/background"
+	"example.org/changeover/node/internal/fair"
 )
 
 // slowBank takes an hour over its store, and answers with what it has if it is interrupted.
@@ -56,4 +62,36 @@ func TestAQueryEndsWhenItsClientHasGoneOrItHasRunTooLong(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAQueryThatHoldsUpBlocksWaitsForNoTurn(t *testing.T) {
+	router := baseapp.NewGRPCQueryRouter()
+	router.SetInterfaceRegistry(codectypes.NewInterfaceRegistry())
+	banktypes.RegisterQueryServer(router, slowBank{})
+	require.NoError(t, BoundQueries(router, true))
+	synctest.Test(t, func(t *testing.T) {
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		caller, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		began, query := time.Now(), sdk.Context{}.WithContext(t.Context()).WithIsCheckTx(true).WithGasMeter(storetypes.NewInfiniteGasMeter())
+		_, _ = New(nil, nil, nil).overABCI(caller, &abci.RequestQuery{Path: "/cosmos.bank.v1beta1.Query/TotalSupply"},
+			func(ctx context.Context, req *abci.RequestQuery) (res *abci.ResponseQuery, err error) {
+				err = asQuery(ctx, req.Path, func() (err error) {
+					for i := range runtime.NumCPU() {
+						flood.Go(func() {
+							turn := background.Turn{Client: fair.ClientAt(fmt.Sprintf("10.0.%d.%d:1", i/256, i%256))}
+							for caller.Err() == nil && turn.Take(caller) == nil {
+								time.Sleep(7 * time.Millisecond)
+							}
+							turn.End()
+						})
+					}
+					res, err = router.Route(req.Path)(query, req)
+					return err
+				})
+				return res, err
+			})
+		require.Equal(t, 4*chargesAtATime*time.Millisecond, time.Since(began), "it works until it sees that its client has gone")
+	})
 }
