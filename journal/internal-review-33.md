@@ -50,7 +50,7 @@ These new tests could fail by chance on a starved machine, the likeliest first.
 
 ## The manual, as an outsider
 
-Before any code, the reviewer read the README and twelve pages of `docs/`, and took this from them.
+Before any code, the reviewer read the README and eleven pages of `docs/`, and took this from them.
 
 1. changeover is a library with which a Cosmos SDK chain swaps its validators for others, with no halt, once over two-thirds of those have shown that they are ready.
 2. Each counterparty's light client must then get the old set's last header, from a relayer or a courier.

@@ -22,7 +22,9 @@ func lastBlock(ctx context.Context, chain *ibcclient.Chain, g *Genesis) (time.Ti
 	var asking errgroup.Group
 	for i := range tips {
 		asking.Go(func() error {
-			last, err := ibcclient.Call(chain.Only(ctx, i), chain, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultHeader, error) { return rpc.Header(ctx, nil) })
+			last, err := ibcclient.Call(chain.Only(ctx, i), chain, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultHeader, error) {
+				return rpc.Header(ctx, nil)
+			})
 			switch name := chain.EndpointName(i); {
 			case err != nil:
 				return fmt.Errorf("%s does not answer (%s), and may have a later block: start it, or leave it out", name, gather.Brief(err))
