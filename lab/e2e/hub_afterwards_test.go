@@ -62,12 +62,17 @@ func (s *hubStory) skipLinkNeedsACourier(t *testing.T) {
 	})
 	s.await(t, "the link has the handoff header", func() (bool, error) { return s.holdsHandoff(link.B) })
 	s.await(t, "the link's relayer has delivered", delivered)
-	s.await(t, "the courier has paid once", func() (bool, error) {
-		paid := 0
+	// It sends the next header too, unless the relayer has already taken the client further.
+	s.await(t, "the courier has paid once for each header", func() (bool, error) {
+		next, err := link.B.Chain.ClientAsOf(s.ctx, link.B.ClientID, s.handoff+1)
+		if err != nil {
+			return false, err
+		}
+		paid, headers := 0, int(1+next.Height()-s.handoff)
 		for _, line := range c.Status() {
 			paid += line.Paid
 		}
-		return paid == 1, nil
+		return paid == headers, nil
 	})
 }
 
