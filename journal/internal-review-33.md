@@ -1,6 +1,6 @@
 # Internal review 33: the tests, the safety and the manual, after validators got their own messages
 
-The reviewer wrote none of the code that it read: the changes from 76aa2890 to 721f8ef1. It worked by reading, and ran only single tests. It ran no rehearsal and no guide, and repeated no figure.
+The reviewer wrote none of the code that it read: the changes from 76aa2890 to 0faec112. It worked by reading, and ran only single tests. It ran no rehearsal and no guide, and repeated no figure.
 It then wrote the three fixes below, which have had no second reader.
 
 ## Found
@@ -21,11 +21,12 @@ It then wrote the three fixes below, which have had no second reader.
 - **Batches** only fill a set of signatures that are known to be true, by the same rules as one check. Anything else is checked alone, so a batch can refuse nothing.
 - **A prevote that is set aside** counts for nothing, and a forged one displaces no true one. **Passing over a proposer** changes only timing, and only on its own signed pulses.
 - **The store.** No cached page points into an encoder that is used again. A version that leaves memory sooner is replayed.
+- **A node that is two blocks behind** now says `catching up` for what it does not keep (aed9ad65). It refuses the same transactions, and still gives them no code.
 - **`doubtSilences`** heeds only configured peers, and at worst makes a peer fetch the state.
 - **The door's shared ages** decide only the order, come only from configured peers, and are bounded. An account is counted by its address too, so a wallet that comes from another address starts afresh.
 - **`largeblocks.go`** goes by the block's id, looks each time whether the block is still stored, and keeps no failed read.
 
-Not read: `changeover view`, the dashboard, the doctor's and `propose`'s new rules, and the heap's limit.
+Not read: `changeover view`, the dashboard, and the doctor's and `propose`'s new rules.
 
 Two things are by design, and the security model has neither. Resignations do not wait for light clients, so many in a row make a relayer need headers from in between.
 And under following, each key that edits or resigns leaves a record for good, which every block reads. One operator can add more by opting in again and again. That was not measured.
@@ -39,7 +40,8 @@ No promise lost its test. No `knownbug` mark was removed. Those of K5 and K15 ar
 | `TestPeersAreFewAndNear` allows 4 to 22 peers, and no longer 6 to 9. | It is looser, since it describes another network. The bound on hops stays, and `internal/topology` tests the loss of a third. Every scenario with a group of over nine now runs on that network, [as the journal says](the-square-of-the-set.md). |
 | The test of the scrub's pacer went with it. | Its successor tests the new rule as exactly. |
 | The lab's wallets leave a node that the gateway no longer prefers. | That shortens the slowest wait across a switch, with no gain of the nodes'. [The journal says so](blocks-come-first.md#the-labs-wallets). |
-| The guides repeat a command on `catching up`, and a proposal if a vote failed. | No assertion changed, and a proposal that is rejected with every vote cast still fails the test. But they no longer notice a node that refuses for long. An idle chain's RPC nodes were once seen to, for 24 s on a starved machine, and the cause was not established. A repeated `tx` is signed afresh, so it could pay twice. |
+| The guides repeat a command on `catching up`, and a proposal if a vote failed. | No assertion changed, and a proposal that is rejected with every vote cast still fails the test. But they no longer notice a node that refuses for long. An idle chain's RPC nodes were once seen to, for 24 s on a starved machine. Another review found that they really were 5 s behind. A repeated `tx` is signed afresh, so it could pay twice. |
+| The hub's story counts a courier's payments by the headers that the client holds, L and perhaps L+1 (0faec112). | It is as strict. The count is still exact, and only the courier can have sent L+1, since the relayer offers the tip, 40 blocks on. The old count of one held only between the two payments. |
 
 These new tests could fail by chance on a starved machine, the likeliest first.
 
