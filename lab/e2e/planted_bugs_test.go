@@ -34,8 +34,8 @@ var bugs = []bug{
 	{
 		scenario: "exactly-two-thirds",
 		file:     "handoff/set.go",
-		sound:    "2*s.Total()/3 + 1",
-		wrong:    "(2*s.Total() + 2) / 3",
+		sound:    "2*total/3 + 1",
+		wrong:    "(2*total + 2) / 3",
 		caughtBy: "4.5",
 	},
 	{
