@@ -375,6 +375,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 - [A node that cannot check its clock goes by the latest that it has heard](the-latest-clock.md)
 - [The tests that went with their mechanisms](tests-that-went-with-their-mechanisms.md), an internal review
 - [Internal review 31: the tests that changed with the door, the pipeline and the overlap](internal-review-31.md)
+- [Internal review 32: the promises, before 0.4.0](internal-review-32.md)
 - [Internal review 33: the tests, the safety and the manual, after validators got their own messages](internal-review-33.md)
 - [H8. Three checks that failed a correct product on a starved host](bug-H8-three-checks-on-a-starved-host.md)
 - [Checking a state that is too large to replay](a-sample-of-the-state.md)
