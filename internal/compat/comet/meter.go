@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"net"
+	"syscall"
 
 	"github.com/cometbft/cometbft/p2p"
 	p2pconn "github.com/cometbft/cometbft/p2p/conn"
@@ -84,6 +85,17 @@ func FilterConnections(sw *p2p.Switch, admit func(net.Conn) error) error {
 		*filters = append(*filters, func(_ p2p.ConnSet, conn net.Conn, _ []net.IP) error { return admit(conn) })
 	}
 	return err
+}
+
+// SocketOf returns the socket of a connection that a filter is asked about, or nil.
+func SocketOf(conn net.Conn) (socket syscall.RawConn) {
+	if unlimited, err := private.Field[net.Conn](conn, "Conn"); err == nil {
+		conn = *unlimited
+	}
+	if own, is := conn.(syscall.Conn); is {
+		socket, _ = own.SyscallConn() // nil if it has failed
+	}
+	return socket
 }
 
 // ListenerOf returns the socket on which a switch is listening, or nil.

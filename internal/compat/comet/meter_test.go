@@ -74,6 +74,23 @@ func TestAFilterIsAskedBeforeAnyHandshake(t *testing.T) {
 	require.Equal(t, address, <-asked)
 }
 
+func TestAConnectionsSocketIsFoundBehindTheLimitOnConnections(t *testing.T) {
+	for _, limit := range []int{0, 40} {
+		transport := p2p.NewMultiplexTransport(p2p.DefaultNodeInfo{}, p2p.NodeKey{PrivKey: ed25519.GenPrivKey()}, p2p.MConnConfig(config.DefaultP2PConfig()))
+		p2p.MultiplexTransportMaxIncomingConnections(limit)(transport)
+		sw, found := p2p.NewSwitch(config.DefaultP2PConfig(), transport), make(chan bool, 1)
+		require.NoError(t, FilterConnections(sw, func(conn net.Conn) error {
+			found <- SocketOf(conn) != nil
+			return errors.New("busy")
+		}))
+		require.NoError(t, transport.Listen(p2p.NetAddress{IP: net.IPv4(127, 0, 0, 1)}))
+		conn, err := net.Dial("tcp", ListenerOf(sw).Addr().String())
+		require.NoError(t, err)
+		require.True(t, <-found)
+		require.NoError(t, errors.Join(conn.Close(), transport.Close()))
+	}
+}
+
 func TestASwitchsOwnSocketIsFoundBehindItsLimitOnConnections(t *testing.T) {
 	for _, limit := range []int{0, 40} {
 		transport := p2p.NewMultiplexTransport(p2p.DefaultNodeInfo{}, p2p.NodeKey{}, p2p.MConnConfig(config.DefaultP2PConfig()))

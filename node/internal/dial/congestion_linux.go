@@ -1,0 +1,20 @@
+package dial
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// preferBBR leaves alone any algorithm but the usual defaults, since an operator has chosen that. The socket may be nil.
+func preferBBR(socket syscall.RawConn) (err error) {
+	if socket == nil {
+		return nil
+	}
+	_ = socket.Control(func(fd uintptr) { // which fails only if it has been closed
+		if name, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "cubic" || name == "reno" {
+			err = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		}
+	})
+	return err
+}
