@@ -7,13 +7,13 @@ This lists, as of 10 January 2027, what the work since 0.3.0 left undone or untr
 | Target | Where it stands |
 |---|---|
 | `node/` 4,000 lines shorter by deleting mechanisms | It is about 3,450 shorter, and about 1,050 of those only moved to the module's layer. Deleting the local standby saved nothing, since `take-key` and its refusal cost as much. |
-| A list's adopter links 14,000 of our lines | [16,330](public-wiring.md#the-size), with the overlap |
+| A list's adopter links 14,000 of our lines | [17,220](public-wiring.md#the-size) |
 | The four promises on stock nodes | M110 breaks one. Behind [one stuck endpoint](bug-C91-one-stuck-endpoint.md) packets still wait, though the courier now says so. |
 | A stock handoff costs one block at most | [Met](stock-start.md#rehearsals) by `demo.toml`, and by small forms of a mixed set and of `there-and-back.toml`. `attrition.toml` and `late-links.toml` have run only on too few cores, and missed it. |
 | Wallets show the true yield | They can ask for it. [An unmodified one](stale-proposals.md) still shows too much. |
-| Half the CPU, the standard node at 2,500 a second, and the bounds under overload | [Missed](headroom.md#what-stands-in-the-way) |
-| An overlap works on every kind of node, 100 ms away | [Not on stock nodes.](overlap.md#the-newest-commit-lacks-distant-votes) The slowest payment with 80 beside 180 has not been measured. |
-| A newcomer adopts the module in wasmd by the guide | Not tried |
+| Half the CPU, and the bounds under overload | [Missed](profiled-again.md) |
+| The slowest payment on many machines, and with 260 validators on one | [Missed](at-full-size-again.md#after-the-mends) |
+| An overlap works on every kind of node, 100 ms away | [Not on stock nodes.](overlap.md#the-newest-commit-lacks-distant-votes) |
 
 ## Stock nodes
 

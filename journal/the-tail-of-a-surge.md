@@ -38,5 +38,5 @@ The rehearsal's tunnels and proxies come on top. In `consortium.toml` a joiner's
 
 ## Loss on the wire
 
-This is arithmetic, and was not run. With one packet of 1,500 bytes lost in a thousand and round trips of 100 ms, Linux's usual CUBIC carries about 0.6 MB/s on a connection. A block of 1 MB would take 2 s, and a peak's payments alone are 2.5 MB/s.
+This is arithmetic, which [a run](at-full-size-again.md#tcp) later bore out. With one packet of 1,500 bytes lost in a thousand and round trips of 100 ms, Linux's usual CUBIC carries about 0.6 MB/s on a connection. A block of 1 MB would take 2 s, and a peak's payments alone are 2.5 MB/s.
 BBR does not slow down for such loss, and has no slow start after idling. It is the default of the kernel on which we measured, so these runs flatter a host that has CUBIC. A process may choose only what its administrator has allowed, so this is a setting for operators.
