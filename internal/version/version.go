@@ -2,4 +2,4 @@
 package version
 
 // Number is in the source, and not given to the linker, so that a chain's own build reports it too.
-const Number = "0.3.0"
+const Number = "0.4.0"
