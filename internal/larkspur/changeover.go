@@ -30,8 +30,8 @@ func (app *App) installChangeover(configurator module.Configurator, txRules bool
 		return err
 	}
 	_ = app.Changeover.ValidatorStore() // a network may turn vote extensions on, and Larkspur's are empty
-	// x/upgrade stops a program that lacks the last upgrade that was applied. The third is for a network that comes from an earlier SDK.
-	for _, name := range []string{UpgradeName, "v0.2.0", cosmos.Family} {
+	// x/upgrade stops a program that lacks the last upgrade that was applied. The last name is for a network that comes from an earlier SDK.
+	for _, name := range []string{UpgradeName, "v0.3.0", "v0.2.0", cosmos.Family} {
 		app.UpgradeKeeper.SetUpgradeHandler(name, func(ctx context.Context, _ upgradetypes.Plan, from module.VersionMap) (module.VersionMap, error) {
 			return app.Modules.RunMigrations(ctx, configurator, from)
 		})
