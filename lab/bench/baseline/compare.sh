@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Rehearses one scenario with this version, the first working one and four stock changeovers, round
-# after round, and prints the table. It adds to whatever rounds OUT holds. "make baseline" runs it.
+# Rehearses one scenario with this version, on its fast nodes and on the chain's own start, with the first
+# working version, and with four stock changeovers, round after round, and prints the table.
+# It adds to whatever rounds OUT holds. "make baseline" runs it.
 #
 #   compare.sh OUT [ROUNDS]
 #
@@ -38,11 +39,12 @@ stock=$root/bin/bench-baseline early=(--notice 90) late=(--notice 10)
 for ((round = 1; rounds > 0; round++)); do
 	[[ -e $out/1-this-version/$round ]] && continue
 	run 1-this-version "$root/bin/changeover"
-	run 2-first-version "$first/bin/changeover"
-	run 5-stock-by-the-book-early "$stock" --filter "${early[@]}"
-	run 6-stock-by-the-book-late "$stock" --filter "${late[@]}"
-	run 3-stock-expert-early "$stock" --header "${early[@]}"
-	run 4-stock-expert-late "$stock" --header "${late[@]}"
+	run 2-own-start "$root/bin/changeover" --set chain.node=stock
+	run 3-first-version "$first/bin/changeover"
+	run 6-stock-by-the-book-early "$stock" --filter "${early[@]}"
+	run 7-stock-by-the-book-late "$stock" --filter "${late[@]}"
+	run 4-stock-expert-early "$stock" --header "${early[@]}"
+	run 5-stock-expert-late "$stock" --header "${late[@]}"
 	wait
 	rounds=$((rounds - 1))
 done

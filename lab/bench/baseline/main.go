@@ -27,12 +27,13 @@ func main() {
 func rehearseCommand() *cobra.Command {
 	var v variant
 	var out string
+	var settings []string
 	cmd := &cobra.Command{
 		Use:   "rehearse SCENARIO.toml --out DIR",
 		Short: "Play a scenario with the stock changeover, and audit it",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			s, err := scenario.Read(args[0])
+			s, err := scenario.Read(args[0], settings...)
 			if err != nil {
 				return err
 			}
@@ -44,6 +45,7 @@ func rehearseCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&out, "out", "", "a folder for the record, the logs and the report")
+	cmd.Flags().StringArrayVar(&settings, "set", nil, "change one of the scenario's keys: `KEY=VALUE`; may be repeated")
 	cmd.Flags().BoolVar(&v.filter, "filter", false, "keep the filter of ICS's example applications")
 	cmd.Flags().BoolVar(&v.header, "header", false, "submit the handoff header to each linked chain")
 	cmd.Flags().Int64Var(&v.notice, "notice", 90, "`BLOCKS` from the proposal to the upgrade")

@@ -23,6 +23,7 @@ type result struct {
 	BlockGap report.BlockGap `json:"block_gap_s"`
 	Links    report.Links
 	Sync     report.Sync
+	Machines []report.Machine // the first version has none
 	notes    notes
 }
 
@@ -32,6 +33,7 @@ var columns = []struct {
 }{
 	{"Slowest payment, s", func(r result) string { w := r.Payments.Wait; return slowest(w.Before, w.Sync, w.Switch, w.After) }},
 	{"Slowest before the plan, s", func(r result) string { return slowest(r.Payments.Wait.Before) }},
+	{"Usual block, s", func(r result) string { return seconds(r.BlockGap.BeforeMedian) }},
 	{"Longest block, s", func(r result) string { return seconds(r.BlockGap.Max) }},
 	{"Refused", func(r result) string { return fmt.Sprint(r.Payments.Refused) }},
 	{"Lost", func(r result) string { return fmt.Sprint(r.Payments.Lost) }},
@@ -42,6 +44,7 @@ var columns = []struct {
 		return fmt.Sprintf("%d (%d)", total(r.notes.Steps.Ahead)+urgent, urgent)
 	}},
 	{"Checks failed", failedChecks},
+	{"Steal", steal},
 }
 
 // printTable has a row for each contender. A cell has every round's figure in turn, or one if they all agree.
@@ -121,6 +124,13 @@ func seconds(s *float64) string {
 		return "none"
 	}
 	return fmt.Sprintf("%.1f", *s)
+}
+
+func steal(r result) string {
+	if len(r.Machines) == 0 {
+		return "unknown"
+	}
+	return fmt.Sprintf("%.0f%%", 100*r.Machines[0].Steal)
 }
 
 func failedChecks(r result) string {
