@@ -344,6 +344,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 - [Who governs after a handoff](who-governs.md)
 - [A set that is lost for good](a-lost-set.md)
 - [The target at full size, after the pipeline and the door](at-full-size-again.md)
+- [Larkspur at its peaks](larkspur-at-its-peaks.md)
 - [A view for explorers](a-view-for-explorers.md)
 - [The thirtieth internal review: the promises, after the new admission, the door and the overlap](internal-review-30.md)
 - [The manual, rewritten](the-manual.md)
