@@ -21,26 +21,17 @@ linters:
         module:
           files:
             - "${config-path}/x/**"
-            - "${config-path}/internal/{absence,commands,commas,family,keyfile,listening,listing,proofspecs,recent,rehearsable,textfile,verified,wait,wired}/**"
+            - "${config-path}/internal/{module,commas,recent,textfile,wait}/**"
             - "!$test"
           list-mode: lax
           allow:
             - example.org/changeover/handoff
             - example.org/changeover/x
-            - example.org/changeover/internal/absence$
-            - example.org/changeover/internal/commands$
+            - example.org/changeover/internal/module/
             - example.org/changeover/internal/commas$
-            - example.org/changeover/internal/family$
-            - example.org/changeover/internal/keyfile$
-            - example.org/changeover/internal/listening$
-            - example.org/changeover/internal/listing$
-            - example.org/changeover/internal/proofspecs$
             - example.org/changeover/internal/recent$
-            - example.org/changeover/internal/rehearsable$
             - example.org/changeover/internal/textfile$
-            - example.org/changeover/internal/verified$
             - example.org/changeover/internal/wait$
-            - example.org/changeover/internal/wired
           deny:
             - {pkg: example.org/changeover, desc: "the module uses only public interfaces, and nothing of the node's"}
             - {pkg: unsafe, desc: the module uses only public interfaces}
@@ -53,9 +44,9 @@ linters:
             - {pkg: example.org/changeover/store, desc: imports run one way}
         # The store is of use to any chain.
         store:
-          files: ["${config-path}/store/**", "${config-path}/internal/multistore/**", "${config-path}/internal/tree/**", "!$test"]
+          files: ["${config-path}/store/**", "${config-path}/internal/fast/**", "!$test"]
           list-mode: lax
-          allow: [example.org/changeover/internal/multistore, example.org/changeover/internal/tree, example.org/changeover/internal/priority, example.org/changeover/internal/durable, example.org/changeover/internal/compat/cosmos]
+          allow: [example.org/changeover/internal/fast/, example.org/changeover/internal/priority, example.org/changeover/internal/durable, example.org/changeover/internal/compat/cosmos]
           deny:
             - {pkg: example.org/changeover, desc: the store knows nothing of changeovers}
         # A daemon that does not ask for the fast node must not link it.
@@ -125,7 +116,7 @@ linters:
         checkers:
           files: ["${config-path}/lab/audit/**", "${config-path}/lab/review/**"]
           list-mode: lax
-          allow: [example.org/changeover/lab/audit, example.org/changeover/lab/review, example.org/changeover/internal/knownbug]
+          allow: [example.org/changeover/lab/audit, example.org/changeover/lab/review, example.org/changeover/internal/testing/knownbug]
           deny:
             - {pkg: example.org/changeover, desc: a check must not share a mistake with what it checks}
         # Nothing that a user runs holds the test chain.
@@ -134,7 +125,7 @@ linters:
           deny:
             - {pkg: example.org/changeover/internal/larkspur, desc: only for tests and lab/}
             - {pkg: example.org/changeover/node/nodetest, desc: only for tests and lab/}
-            - {pkg: example.org/changeover/internal/knownbug, desc: only for tests}
+            - {pkg: example.org/changeover/internal/testing/knownbug, desc: only for tests}
     forbidigo:
       analyze-types: true
       forbid:

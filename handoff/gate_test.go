@@ -10,7 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/testing/knownbug"
 )
 
 func TestGate(t *testing.T) {

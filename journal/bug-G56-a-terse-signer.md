@@ -8,6 +8,6 @@ Found by the internal test of users' setups, January 2027, as user/1.
 
 **Fix.** `signer/remote.go` gives the client a copy, and takes back only what consensus would.
 
-**Tests.** `TestATerseAnswerIsRecordedAsAsked` fails without it. Every test's remote signer now comes from `internal/testsigner`, which mixes both kinds of answer in one run. Running each test twice would have doubled their time.
+**Tests.** `TestATerseAnswerIsRecordedAsAsked` fails without it. Every test's remote signer now comes from `internal/testing/testsigner`, which mixes both kinds of answer in one run. Running each test twice would have doubled their time.
 
 **Cost.** None but [G57](bug-G57-an-unverified-answer.md)'s.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the block's two commits were counted before it was decoded, and CometBFT gathers up to 100 MB from any peer.
 
-**Fix.** Every list is counted (`catchup/bounds.go`), by the code that the archive had, which is now `internal/undecoded`. The evidence channel had the same flaw at 1 MB, and is counted too.
+**Fix.** Every list is counted (`catchup/bounds.go`), by the code that the archive had, which is now `node/internal/undecoded`. The evidence channel had the same flaw at 1 MB, and is counted too.
 A stranger's connection gives up at the chain's `max_bytes` and 8 MB. A check in the filter would come too late, since 40 peers would by then hold 4 GB.
 The limit is never below the default of 21 MB, and configured peers have none but CometBFT's, because a node that is behind does not know the chain's latest `max_bytes`.
 

@@ -184,7 +184,7 @@ The last row was built for that. It gained nothing that two runs can show, so it
 
 `TestWalletsThatSendAgainAreNotLeftToTheEndOfABacklog`, in `node/internal/mempool/door`, tests the order. The tests of the second and fourth attempts went with the code that they tested.
 
-`TestARefusalForWantOfRoomKeepsExpiringPacketsOutOfTheNextBatch` in `internal/relay`, and those of `topup_test.go` and `batches_test.go` in `node`, were each seen to fail with their part of the second attempt taken out.
+`TestARefusalForWantOfRoomKeepsExpiringPacketsOutOfTheNextBatch` in `internal/tool/relay`, and those of `topup_test.go` and `batches_test.go` in `node`, were each seen to fail with their part of the second attempt taken out.
 
-`TestAPacketThatWouldExpireInAFullMempoolIsNotSentWithOthers` and `TestTwoBatchesFitABlockThatHasRefusedOne` in `internal/relay` were each seen to fail with their fix taken out.
+`TestAPacketThatWouldExpireInAFullMempoolIsNotSentWithOthers` and `TestTwoBatchesFitABlockThatHasRefusedOne` in `internal/tool/relay` were each seen to fail with their fix taken out.
 `TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools`, in `lab/e2e` under the tag `slow`, runs the scenario at 100 payments a second. Its command has passed once, as above. `arrears_test.go`, in `node/internal/rounds`, tests the fix.

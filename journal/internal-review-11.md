@@ -85,7 +85,7 @@ Each was read against its earlier form, and then run with bugs planted in the co
 
 ## The check repeated, after the last two changes
 
-A second reviewer, who had written none of it, read and ran 4d22892. That has the mend above, and bd26283, which leaves `internal/tree` exactly as it was before e1c2917.
+A second reviewer, who had written none of it, read and ran 4d22892. That has the mend above, and bd26283, which leaves `internal/fast/tree` exactly as it was before e1c2917.
 **All ten runs passed the recorder and the audit. The mend had a cost that no rule catches: after a long hold at the handoff, every node refused at once for about 2 s.** That is [mended in a99be37](#after-a99be37).
 
 Each was run once, at most three at a time and `busy` alone, on the same machine, with a load that reached 68.

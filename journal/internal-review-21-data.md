@@ -19,7 +19,7 @@ Both are mended, each with a test in `node/internal/txindex` that failed before.
 - **Once the chunked store has a new checkpoint,** f060093 exits with `the store was written by a later release`. This binary then gave all the earlier answers, on both kinds.
 - **`cometbft reindex-event`** ran on a cleanly stopped standard home of 17 blocks, and its payment's keys were then in `tx_index.db`. No stock node was started on it.
   It needs the blocks and their results, so a stock binary never gets what only `index.db` has.
-- **Batches, patches, rollbacks, pruning and power loss together,** beside a peer that reads changesets, against a twin that takes edits one by one: `internal/tree/mixed_test.go`, 45 runs.
+- **Batches, patches, rollbacks, pruning and power loss together,** beside a peer that reads changesets, against a twin that takes edits one by one: `internal/fast/tree/mixed_test.go`, 45 runs.
 
 That test's first form failed on its second run with `the chunk file has 596661 bytes of 599907`. The fault was the test's: it copied the disk without the lock that `afterPowerLoss` asks for, so the copy had files of two times.
 With 20 ms of delay put inside the copy, it failed three runs of three without the lock, and passed three of three with it. Seeds and workload were not changed. Nobody else has checked that change.

@@ -118,7 +118,7 @@ One blemish: 832 lookups by REST or gRPC got CometBFT's bare `height N is not av
 | Change | Verdict |
 |---|---|
 | `TestAPeerCannotRevive...` (1a628973) | As strict. Only the setting up changed. The payment must still fail in a block, and gossip is on again before the stranger sends it. |
-| The lock in `internal/tree/mixed_test.go` | As strict. `afterPowerLoss` requires it. The copy can still fall within a checkpoint, and what is unsynced is still torn. The form without it was never committed. |
+| The lock in `internal/fast/tree/mixed_test.go` | As strict. `afterPowerLoss` requires it. The copy can still fall within a checkpoint, and what is unsynced is still torn. The form without it was never committed. |
 | `relayer.Rested` (8286e787) | Stricter. It adds a time to the old count of blocks, so a relayer can only sleep longer. A plan that has not switched has no switch time, and adds no sleep. |
 | `TestOneKeyOfANewTypeDoesNotFreezeTheSet` | Stricter about freezing: it requires the exact set, no alarm and a later handoff. It no longer requires the key to be seated, [by design](families.md#new-types-of-key). |
 | `TestAnIncomingValidatorRotates...`, `TestFailuresThatPayNothing...`, `...LinksNothingOfTheFastOne` | Stricter |

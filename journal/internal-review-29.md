@@ -15,7 +15,7 @@ Eleven runs were of 4250c7f0, and five of 75055da9. **No fork, double-sign or lo
 
 Hermes and the courier shared one stock endpoint. A restarted SDK node refuses transactions until its first block (`signature verification failed`), and CometBFT offers each to a peer only once.
 So after all validators had restarted, Hermes's next transaction stayed in the endpoint's mempool, with every later one behind it. That much needs no plan, and none of our code.
-The courier should then have rescued the packets. But its simulation sees the rival's waiting transactions, and `relayer.review` in `internal/relay` gave way to them with no time limit. That is from reading the code, and fits what the smallest run showed:
+The courier should then have rescued the packets. But its simulation sees the rival's waiting transactions, and `relayer.review` in `internal/tool/relay` gave way to them with no time limit. That is from reading the code, and fits what the smallest run showed:
 
 | Two validators, restarted together | Result |
 |---|---|

@@ -92,7 +92,7 @@ It has lost `internal/compat` since, and gained the sender and its commands, sla
 Following's messages and the rules of its seats were linked only so that a past plan's terms could be read. Setting them apart took out about 540 lines. The overlap and the rest of that day's work added about 600, which made 16,330, or 13,014 without comments and blank lines.
 
 Validators' own affairs, changes by the member, the signers' votes and the former signers' names then brought it to 17,591. Three steps took out 371, which leaves 17,220, or 13,748 without comments and blank lines.
-The adapter for oracles went to `wiring/lookups`, what only the node uses left `internal/wait` and `internal/wired`, and one package replaced four copies of the helpers for collections. The last gave only about 20.
+The adapter for oracles went to `wiring/lookups`, what only the node uses left `internal/wait` and `internal/module/wired`, and one package replaced four copies of the helpers for collections. The last gave only about 20.
 A search for functions that no linked file calls found little else, and most of it is API. The count is of the files of `go list -deps` for `wiring` and `daemon`, less generated code.
 
 What could still go behind a seam would not reach the goal either, so it was left.

@@ -18,7 +18,7 @@ All figures are from one 32-core machine that was busy with other networks, at t
 | Carry only if nobody has settled anything for 5 s | A stranger holds it off for ever, by relaying a packet of its own now and then. |
 | **That last rule, and also whatever has waited six times as long, or a third of its life** | Chosen. |
 
-The three that were rejected were not built. The rule is `vigil` in `internal/relay/patience.go`, which reads only the lists of pending sequences and the destination's clock. A packet's contents are not searched for
+The three that were rejected were not built. The rule is `vigil` in `internal/tool/relay/patience.go`, which reads only the lists of pending sequences and the destination's clock. A packet's contents are not searched for
 until it has waited, so a healthy link costs no searches. A block counts as at most a second, since five seconds is less than one block of most real chains.
 
 A courier that has taken a channel over still leaves each message alone for 2.5 s. Otherwise it could always beat a relayer that had come back, never see it at work, and pay for ever.

@@ -6,13 +6,13 @@
 turned its path through a chunk into a dozen nodes, each with its place and key, and they stayed until the next checkpoint. The collector marked nine
 million objects every few seconds. The chunk stayed in the cache as well, so the same state was held twice, and neither half had room.
 
-**Choice.** Most writes give a new value to a key that exists, which leaves the tree's shape alone. Such a write now makes [another page](../internal/tree/revision.go), which shares the body of the last
+**Choice.** Most writes give a new value to a key that exists, which leaves the tree's shape alone. Such a write now makes [another page](../internal/fast/tree/revision.go), which shares the body of the last
 and lists the slots that differ. The page leaves the cache while it is unsaved, and goes back after the checkpoint. The cache gives way to unsaved changes,
 so the two share one bound. New keys, removals and pages over 128 kB take the old way. Nothing changes on disk or on the wire.
 
 ## Figures
 
-`BenchmarkSteadyState` in `internal/multistore` makes 240 blocks of 4,000 payments, with 75 kB of garbage for each payment standing for the rest of the node.
+`BenchmarkSteadyState` in `internal/fast/multistore` makes 240 blocks of 4,000 payments, with 75 kB of garbage for each payment standing for the rest of the node.
 Old and new ran at the same time, with `GOMAXPROCS=4`, on a machine that was busy with other work. So the times on the clock mean little, and these are CPU times.
 They include making that garbage, which is about 18 µs. Each cell is old, then new, and no run is left out.
 

@@ -17,10 +17,10 @@ does give is that the next dependency of the laboratory or the tool cannot reach
   that a chain does not get. `examples/adopter` had one, and now depends on the library as [the guide](../docs/adopting.md) says.
   The cost is that `./...` stops at each module's edge, which the Makefile hides.
 
-**The fault hooks** are in `internal/nodehooks`, and travel in the context of the command that starts the node. We considered two other ways, and built neither.
+**The fault hooks** are in `internal/standard/nodehooks`, and travel in the context of the command that starts the node. We considered two other ways, and built neither.
 A field of `node.Options` with an internal type can still be filled in by a chain, one member at a time. A public package for tests could be imported by anyone.
 `node/nodetest` remains, with no hook in it: the laboratory forges the archive's messages, whose types are in `node/internal`. The types that
-pass between the standard and the fast node went to `node/internal/seam`, and `store` is now two functions over `internal/multistore`.
+pass between the standard and the fast node went to `node/internal/seam`, and `store` is now two functions over `internal/fast/multistore`.
 
 **The linter's rules** are in `.golangci.yml`. Each of the eight was seen to refuse an import that was planted for it.
 

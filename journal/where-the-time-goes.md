@@ -25,7 +25,7 @@ So the lab reads the kernel's counters, and looks at the state of each node's th
 
 ### What it costs
 
-Off, a mark is two atomic loads: 4 to 5 ns. On, it is 58 to 111 ns (`go test -bench . ./internal/trace`, on a crowded machine). A payment makes three in the whole network, against 500 µs on each node.
+Off, a mark is two atomic loads: 4 to 5 ns. On, it is 58 to 111 ns (`go test -bench . ./internal/standard/trace`, on a crowded machine). A payment makes three in the whole network, against 500 µs on each node.
 On real nodes the difference is within the noise: two pairs cost 296 and 317 µs with it off, and 324 and 315 on, with the same waits. Two pairs cannot exclude a few percent.
 Those were `CHANGEOVER_TRACE=FILE bin/bench-payments --accounts 200000 --gb 0.1 --cores 8 --rate 4000 --payments 60000 --batch 1`, with no steal. The cost of looking at threads was not measured by itself.
 So rehearsals trace by default, and `trace = false` turns that off. No other node traces.

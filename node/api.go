@@ -13,7 +13,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
-	"example.org/changeover/internal/multistore"
+	"example.org/changeover/internal/fast/multistore"
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/unverified"

@@ -24,8 +24,8 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
-	"example.org/changeover/internal/nodehooks"
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/standard/nodehooks"
+	"example.org/changeover/internal/testing/testport"
 	"example.org/changeover/node"
 )
 

@@ -11,7 +11,7 @@ import (
 	sdkapi "github.com/cosmos/cosmos-sdk/server/api"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
-	"example.org/changeover/internal/wired/backgroundpool"
+	"example.org/changeover/internal/module/wired/backgroundpool"
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/rpc"

@@ -27,8 +27,8 @@ import (
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/internal/nodehooks"
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/standard/nodehooks"
+	"example.org/changeover/internal/testing/testport"
 	changeovertypes "example.org/changeover/x/changeover/types"
 )
 

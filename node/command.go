@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/internal/admit"
-	"example.org/changeover/internal/commands"
+	"example.org/changeover/internal/module/commands"
 	"example.org/changeover/internal/version"
 	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/cli"

@@ -17,7 +17,7 @@ import (
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/standard/nodehooks"
 )
 
 // diesOnceCommitted crashes when the application has committed a block that has a transaction, before CometBFT saves its state.

@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 

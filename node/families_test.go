@@ -15,7 +15,7 @@ import (
 	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/releases"
+	"example.org/changeover/internal/testing/releases"
 )
 
 func TestANetworkUpgradesToSDK54WithAPlanPendingAndChangesHands(t *testing.T) { upgradeTo(t, "sdk54") }

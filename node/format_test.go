@@ -16,10 +16,10 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/larkspur"
-	"example.org/changeover/internal/releases"
+	"example.org/changeover/internal/testing/releases"
 	"example.org/changeover/node"
+	"example.org/changeover/node/internal/checkedjson"
 	"example.org/changeover/node/nodetest"
 )
 

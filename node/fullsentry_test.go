@@ -9,8 +9,8 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 

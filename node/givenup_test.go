@@ -15,9 +15,9 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/standard/nodehooks"
 	"example.org/changeover/node"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/statesync/swarm"

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/listing"
+	"example.org/changeover/internal/module/listing"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/textfile/textfiletest"
 	"example.org/changeover/node/internal/configfile"

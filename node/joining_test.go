@@ -31,8 +31,8 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
-	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/internal/standard/nodehooks"
 	"example.org/changeover/node/internal/configfile"
 )
 

@@ -20,7 +20,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/standard/nodehooks"
 )
 
 // contested is the height at which honest validators are slow, each in its own way. None signs anything false.

@@ -31,7 +31,7 @@ import (
 	"example.org/changeover/internal/larkspur/stock"
 	records "example.org/changeover/internal/larkspur/x/records/types"
 	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
 	"example.org/changeover/node"
 )
 

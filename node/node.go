@@ -8,9 +8,9 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/listening"
+	"example.org/changeover/internal/module/listening"
 	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/internal/trace"
+	"example.org/changeover/internal/standard/trace"
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/heap"

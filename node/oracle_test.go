@@ -19,7 +19,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
 )
 
 // A question has one true answer, however far the chain goes on. REST passes its questions on to gRPC.

@@ -14,9 +14,9 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/standard/nodehooks"
+	"example.org/changeover/internal/testing/knownbug"
 	changeovertypes "example.org/changeover/x/changeover/types"
 )
 

@@ -15,7 +15,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/standard/nodehooks"
 	"example.org/changeover/node"
 	"example.org/changeover/node/internal/datadir"
 )

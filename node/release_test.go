@@ -16,7 +16,7 @@ import (
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/internal/releases"
+	"example.org/changeover/internal/testing/releases"
 	"example.org/changeover/node/nodetest"
 	"example.org/changeover/x/changeover/types"
 )

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur"
-	"example.org/changeover/internal/releases"
+	"example.org/changeover/internal/testing/releases"
 	"example.org/changeover/x/changeover/payroll"
 	"example.org/changeover/x/changeover/types"
 )

@@ -21,7 +21,7 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/node/internal/signer"
 )
 

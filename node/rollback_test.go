@@ -23,7 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/standard/nodehooks"
 	"example.org/changeover/node"
 	"example.org/changeover/node/internal/cli"
 	"example.org/changeover/x/changeover/types"

@@ -28,7 +28,7 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
-	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/standard/nodehooks"
 )
 
 // slowPayments takes half a second over a block that has a transaction, which is stored by then.

@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/internal/standard/nodehooks"
 	"example.org/changeover/node/internal/statesync/swarm"
 )
 

@@ -10,7 +10,7 @@ import (
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/standard/nodehooks"
 )
 
 // laboured is a daemon that takes longer over one block than a block stays recent.

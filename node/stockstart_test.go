@@ -21,8 +21,8 @@ import (
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	records "example.org/changeover/internal/larkspur/x/records/types"
-	"example.org/changeover/internal/testport"
-	"example.org/changeover/internal/testsigner"
+	"example.org/changeover/internal/testing/testport"
+	"example.org/changeover/internal/testing/testsigner"
 	"example.org/changeover/x/changeover/types"
 )
 

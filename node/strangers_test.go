@@ -18,8 +18,8 @@ import (
 	"github.com/cometbft/cometbft/version"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/internal/standard/nodehooks"
 	"example.org/changeover/internal/wait"
 )
 

@@ -7,7 +7,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/trace"
+	"example.org/changeover/internal/standard/trace"
 )
 
 // traced marks the proposals that the application is asked to build and to check.

@@ -18,8 +18,8 @@ import (
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/internal/testport"
-	"example.org/changeover/internal/testsigner"
+	"example.org/changeover/internal/testing/testport"
+	"example.org/changeover/internal/testing/testsigner"
 	"example.org/changeover/x/changeover/types"
 )
 

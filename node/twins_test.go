@@ -21,9 +21,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/nodehooks"
-	"example.org/changeover/internal/testport"
-	"example.org/changeover/internal/testsigner"
+	"example.org/changeover/internal/standard/nodehooks"
+	"example.org/changeover/internal/testing/testport"
+	"example.org/changeover/internal/testing/testsigner"
 	"example.org/changeover/x/changeover/types"
 )
 

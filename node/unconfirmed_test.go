@@ -19,10 +19,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/standard/nodehooks"
+	"example.org/changeover/internal/testing/knownbug"
 )
 
 // kingmaker seats a validator in a block that has a payment. Its state and results are true.

@@ -13,8 +13,8 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/releases"
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/releases"
+	"example.org/changeover/internal/testing/testport"
 	"example.org/changeover/node"
 	"example.org/changeover/node/internal/configfile"
 	"example.org/changeover/node/internal/subprocess"

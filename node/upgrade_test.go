@@ -29,10 +29,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast"
 )

@@ -6,7 +6,7 @@
 // A chain passes [Option] to baseapp and sets [example.org/changeover/node.Options.ChunkedStore].
 // Each operator then chooses a store in app.toml.
 //
-// The code is in internal/multistore, which is what the SDK sees, and internal/tree, which is what the disk sees.
+// The code is in internal/fast/multistore, which is what the SDK sees, and internal/fast/tree, which is what the disk sees.
 package store
 
 import (
@@ -14,7 +14,7 @@ import (
 
 	"github.com/cosmos/cosmos-sdk/baseapp"
 
-	"example.org/changeover/internal/multistore"
+	"example.org/changeover/internal/fast/multistore"
 )
 
 // Option makes an application use the chunked store that db carries, where db is what the SDK gave the

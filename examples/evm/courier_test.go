@@ -11,8 +11,8 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/ethkey"
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/tool/ethkey"
 )
 
 const clientID = "07-tendermint-0"

@@ -24,7 +24,7 @@ import (
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
 )
 
 const (

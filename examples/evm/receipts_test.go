@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/testing/knownbug"
 )
 
 func TestTheReceiptOfAPaymentThatWaitsIsNull(t *testing.T) {

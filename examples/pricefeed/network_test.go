@@ -20,8 +20,8 @@ import (
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/testport"
-	"example.org/changeover/internal/testsigner"
+	"example.org/changeover/internal/testing/testport"
+	"example.org/changeover/internal/testing/testsigner"
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast"
 )

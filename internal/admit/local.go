@@ -3,7 +3,7 @@ package admit
 import (
 	"sync"
 
-	"example.org/changeover/internal/listening"
+	"example.org/changeover/internal/module/listening"
 )
 
 // local has a transport for each address that [Local] was given.

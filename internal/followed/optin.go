@@ -15,7 +15,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/listing"
+	"example.org/changeover/internal/module/listing"
 	followtypes "example.org/changeover/x/changeover/follow/types"
 	"example.org/changeover/x/changeover/types"
 )

@@ -17,7 +17,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
 )
 
 // liar forwards to an honest endpoint, and rewrites its answers.

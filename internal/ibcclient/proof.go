@@ -8,7 +8,7 @@ import (
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
 
-	"example.org/changeover/internal/absence"
+	"example.org/changeover/internal/module/absence"
 )
 
 // Proven is a key's value, or its absence, with the proof that an IBC light client wants.

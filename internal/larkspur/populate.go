@@ -22,10 +22,10 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
+	"example.org/changeover/internal/fast/multistore"
 	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/internal/larkspur/x/records"
 	recordstypes "example.org/changeover/internal/larkspur/x/records/types"
-	"example.org/changeover/internal/multistore"
 )
 
 // populator is a module with no state of its own. At genesis it expands the

@@ -13,11 +13,11 @@ import (
 	"cosmossdk.io/math"
 	"cosmossdk.io/store/rootmulti"
 
+	"example.org/changeover/internal/fast/multistore"
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
-	"example.org/changeover/internal/multistore"
-	"example.org/changeover/internal/tree"
 )
 
 func TestBothStoresReachTheSameAppHashFromOneGenesis(t *testing.T) {

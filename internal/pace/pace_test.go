@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/pace"
+	"example.org/changeover/internal/testing/knownbug"
 )
 
 const roundTrip = 10 * time.Millisecond

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/record"
 )

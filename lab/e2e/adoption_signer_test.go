@@ -21,8 +21,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/testport"
-	"example.org/changeover/internal/testsigner"
+	"example.org/changeover/internal/testing/testport"
+	"example.org/changeover/internal/testing/testsigner"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/x/changeover/types"
 )

@@ -15,7 +15,7 @@ import (
 	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/releases"
+	"example.org/changeover/internal/testing/releases"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/operator/courier"
 	"example.org/changeover/x/changeover/types"

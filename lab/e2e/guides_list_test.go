@@ -22,8 +22,8 @@ import (
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/internal/overview"
-	"example.org/changeover/internal/testport"
-	"example.org/changeover/internal/testsigner"
+	"example.org/changeover/internal/testing/testport"
+	"example.org/changeover/internal/testing/testsigner"
 )
 
 var (

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/overview"
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
 )
 
 // toAListOnStockNodes has no node of ours. The list has each kind of sender, with each kind of key, and all must be ready.

@@ -96,7 +96,7 @@ func (b *broadcast) answer(ctx context.Context) (*Answer, error) {
 	},
 	{
 		scenario: "no-rescue",
-		file:     "internal/relay/patience.go",
+		file:     "internal/tool/relay/patience.go",
 		sound:    "		if due {",
 		wrong:    "		if due && m.kind != acknowledge {",
 		caughtBy: "6.9",

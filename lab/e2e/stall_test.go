@@ -14,7 +14,7 @@ import (
 	"example.org/changeover/handoff"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/overview"
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/operator/doctor"
 )

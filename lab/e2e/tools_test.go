@@ -28,9 +28,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/internal/listing"
+	"example.org/changeover/internal/module/listing"
 	"example.org/changeover/internal/overview"
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/rehearsal"
 	"example.org/changeover/lab/rehearsal/chains"

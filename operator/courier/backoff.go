@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/tool/relay"
 	"example.org/changeover/internal/wait"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/tool/relay"
 )
 
 const (

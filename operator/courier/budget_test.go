@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/tool/relay"
 	"example.org/changeover/x/changeover/types"
 )
 

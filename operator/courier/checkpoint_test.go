@@ -12,7 +12,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/testing/knownbug"
 )
 
 func TestACheckpointLapsesWithItsChainsUnbondingPeriod(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/tool/relay"
 )
 
 // Options are what a program that embeds a courier may change. Each zero value means its default.

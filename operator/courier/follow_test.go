@@ -22,7 +22,7 @@ import (
 	"example.org/changeover/internal/followed"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/listing"
+	"example.org/changeover/internal/module/listing"
 	followtypes "example.org/changeover/x/changeover/follow/types"
 )
 

@@ -12,8 +12,8 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/go-bip39"
 
-	"example.org/changeover/internal/ethkey"
 	"example.org/changeover/internal/textfile"
+	"example.org/changeover/internal/tool/ethkey"
 )
 
 const cosmosKeys = "cosmos"

@@ -21,7 +21,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/tool/relay"
 )
 
 // The first endpoint has had the common budget spent, and its own, before the handoff. It goes on showing the client as it once was.

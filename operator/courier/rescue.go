@@ -10,7 +10,7 @@ import (
 	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/tool/relay"
 	"example.org/changeover/internal/wait"
 )
 

@@ -8,7 +8,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/tool/relay"
 )
 
 // Cause is why something is at risk, in a word that an alert can match.

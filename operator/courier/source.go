@@ -6,7 +6,7 @@ import (
 
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
-	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/tool/relay"
 )
 
 // A source is a way for the chain to take its validators from the provider. The duties of all of them always run, and each

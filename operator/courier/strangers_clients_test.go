@@ -24,8 +24,8 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/knownbug"
-	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/testing/knownbug"
+	"example.org/changeover/internal/tool/relay"
 )
 
 // pairMany pairs clients for IBC v2, with one transaction on each chain. Both must have just one client so far.

@@ -12,7 +12,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/pace"
-	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/tool/relay"
 	"example.org/changeover/internal/wait"
 )
 

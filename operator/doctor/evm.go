@@ -7,7 +7,7 @@ import (
 	gogotypes "github.com/cosmos/gogoproto/types"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/wired"
 )
 
 // evmRules are for a daemon that was built with an earlier release of the library. This one refuses to load such an application.

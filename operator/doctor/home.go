@@ -17,7 +17,7 @@ import (
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/listening"
+	"example.org/changeover/internal/module/listening"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/textfile"
 	"example.org/changeover/operator/dashboard/gather"

@@ -16,7 +16,7 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/listening"
+	"example.org/changeover/internal/module/listening"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
 )

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/changeover/internal/listing"
+	"example.org/changeover/internal/module/listing"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/textfile"
 )

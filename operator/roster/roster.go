@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/internal/admit"
-	"example.org/changeover/internal/listing"
+	"example.org/changeover/internal/module/listing"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/textfile"
 	"example.org/changeover/internal/topology"

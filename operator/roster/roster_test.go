@@ -15,7 +15,7 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/listing"
+	"example.org/changeover/internal/module/listing"
 	"example.org/changeover/internal/textfile/textfiletest"
 )
 

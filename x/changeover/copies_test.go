@@ -17,8 +17,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 

@@ -7,7 +7,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/testing/knownbug"
 	"example.org/changeover/x/changeover/types"
 )
 

@@ -4,7 +4,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/internal/private"
-	"example.org/changeover/internal/verified"
+	"example.org/changeover/internal/module/verified"
 )
 
 func keysOf(s verified.Signatures, set *types.ValidatorSet) *types.ValidatorSet {

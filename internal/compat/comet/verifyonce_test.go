@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/verified"
+	"example.org/changeover/internal/module/verified"
 )
 
 func TestConsensusThatVerifiesOnceSavesPlainKeysAndRefusesAForgedCommit(t *testing.T) {

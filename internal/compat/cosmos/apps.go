@@ -5,7 +5,7 @@ import (
 	dbm "github.com/cosmos/cosmos-db"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
-	"example.org/changeover/internal/family"
+	"example.org/changeover/internal/module/family"
 )
 
 // NewApp is the SDK's AppCreator, without the writer for traces that 0.53 passes.

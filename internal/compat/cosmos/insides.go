@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"example.org/changeover/internal/compat/internal/private"
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/wired"
 )
 
 func init() { wired.Insides = insides{} }

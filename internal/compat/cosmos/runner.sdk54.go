@@ -14,7 +14,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/internal/compat/internal/private"
-	"example.org/changeover/internal/family"
+	"example.org/changeover/internal/module/family"
 )
 
 // RunsInOrder reports whether BaseApp executes a block's transactions one after another.

@@ -34,7 +34,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
 	"example.org/changeover/x/changeover/types"
 )
 

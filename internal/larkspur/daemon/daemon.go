@@ -29,7 +29,7 @@ import (
 
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/larkspur"
-	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/standard/nodehooks"
 	"example.org/changeover/internal/version"
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast"

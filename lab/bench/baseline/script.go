@@ -23,7 +23,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/larkspur"
-	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/tool/relay"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/bench/baseline/stock"
 	"example.org/changeover/lab/rehearsal"

@@ -19,7 +19,7 @@ import (
 	"strings"
 	"time"
 
-	"example.org/changeover/internal/trace"
+	"example.org/changeover/internal/standard/trace"
 	"example.org/changeover/lab/audit/record"
 )
 

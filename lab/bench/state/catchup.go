@@ -21,10 +21,10 @@ import (
 	"github.com/spf13/viper"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/changeover/internal/fast/multistore"
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/internal/multistore"
-	"example.org/changeover/internal/tree"
 	"example.org/changeover/lab/bench/internal/homes"
 )
 

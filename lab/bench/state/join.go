@@ -21,9 +21,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"example.org/changeover/internal/multistore"
+	"example.org/changeover/internal/fast/multistore"
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/internal/tree"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/nodetest"
 )

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/cmdline"
-	"example.org/changeover/internal/memory"
+	"example.org/changeover/internal/standard/memory"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/lab/rehearsal/fork"
 	"example.org/changeover/lab/rehearsal/gateway"
 	"example.org/changeover/lab/rehearsal/load"

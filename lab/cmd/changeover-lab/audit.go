@@ -12,7 +12,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/rehearsal/daemon"

@@ -6,7 +6,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/tool/cmdline"
 )
 
 func main() {

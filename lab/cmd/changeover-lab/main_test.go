@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/cmdline/cmdlinetest"
+	"example.org/changeover/internal/tool/cmdline/cmdlinetest"
 )
 
 func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/internal/textfile"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/lab/rehearsal"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/scenario"

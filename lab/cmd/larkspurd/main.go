@@ -3,7 +3,7 @@ package main
 
 import (
 	"example.org/changeover/internal/larkspur/daemon"
-	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/standard/nodehooks"
 	"example.org/changeover/node"
 )
 

@@ -21,7 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
 	"example.org/changeover/x/changeover/types"
 )
 

@@ -9,7 +9,7 @@ import (
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 
-	"example.org/changeover/internal/rehearsable"
+	"example.org/changeover/internal/module/rehearsable"
 	"example.org/changeover/lab/rehearsal/scenario"
 	followtypes "example.org/changeover/x/changeover/follow/types"
 	providertypes "example.org/changeover/x/changeover/provider/types"

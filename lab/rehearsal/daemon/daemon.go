@@ -14,7 +14,7 @@ import (
 
 	"cosmossdk.io/math"
 
-	"example.org/changeover/internal/rehearsable"
+	"example.org/changeover/internal/module/rehearsable"
 	"example.org/changeover/lab/rehearsal/fork"
 	"example.org/changeover/lab/rehearsal/scenario"
 )

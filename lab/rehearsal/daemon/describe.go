@@ -14,7 +14,7 @@ import (
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 	"github.com/pelletier/go-toml/v2"
 
-	"example.org/changeover/internal/rehearsable"
+	"example.org/changeover/internal/module/rehearsable"
 	"example.org/changeover/lab/rehearsal/load"
 	"example.org/changeover/lab/rehearsal/scenario"
 )

@@ -13,7 +13,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"example.org/changeover/internal/rehearsable"
+	"example.org/changeover/internal/module/rehearsable"
 	"example.org/changeover/operator/served"
 )
 

@@ -18,7 +18,7 @@ import (
 	upgradetypes "cosmossdk.io/x/upgrade/types"
 	"github.com/dustin/go-humanize"
 
-	"example.org/changeover/internal/rehearsable"
+	"example.org/changeover/internal/module/rehearsable"
 	"example.org/changeover/lab/rehearsal/fork"
 	"example.org/changeover/lab/rehearsal/genesis"
 	"example.org/changeover/lab/rehearsal/home"

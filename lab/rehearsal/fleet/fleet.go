@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.org/changeover/internal/trace"
+	"example.org/changeover/internal/standard/trace"
 	"example.org/changeover/lab/rehearsal/crash"
 	"example.org/changeover/lab/rehearsal/internal/site"
 	"example.org/changeover/lab/rehearsal/layout"

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"example.org/changeover/internal/trace"
+	"example.org/changeover/internal/standard/trace"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/rehearsal/layout"

@@ -38,7 +38,7 @@ import (
 	"github.com/cosmos/gogoproto/proto"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/internal/multistore"
+	"example.org/changeover/internal/fast/multistore"
 	"example.org/changeover/lab/rehearsal/genesis"
 	"example.org/changeover/x/changeover/provider/ccv"
 	providertypes "example.org/changeover/x/changeover/provider/types"

@@ -23,8 +23,8 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/cosmos/gogoproto/proto"
 
-	"example.org/changeover/internal/multistore"
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/multistore"
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/x/changeover/types"
 )

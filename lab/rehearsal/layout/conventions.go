@@ -9,7 +9,7 @@ import (
 	sdkmath "cosmossdk.io/math"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
-	"example.org/changeover/internal/rehearsable"
+	"example.org/changeover/internal/module/rehearsable"
 	"example.org/changeover/lab/rehearsal/scenario"
 )
 

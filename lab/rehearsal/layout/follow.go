@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.org/changeover/internal/listing"
+	"example.org/changeover/internal/module/listing"
 	"example.org/changeover/lab/rehearsal/scenario"
 	"example.org/changeover/x/changeover/types"
 )

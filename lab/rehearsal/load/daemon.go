@@ -9,7 +9,7 @@ import (
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 
 	"example.org/changeover/internal/larkspur/population"
-	"example.org/changeover/internal/rehearsable"
+	"example.org/changeover/internal/module/rehearsable"
 	"example.org/changeover/lab/rehearsal/scenario"
 )
 

@@ -8,7 +8,7 @@ import (
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/rehearsable"
+	"example.org/changeover/internal/module/rehearsable"
 )
 
 func TestAFilledTemplateIsWhatTheDaemonWouldHaveEncoded(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/rehearsal/internal/testnet"
 )

@@ -13,7 +13,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/testing/knownbug"
 )
 
 // This is TestHermesKeepsUpWithAQuickChain with Hermes's own clear_interval, and no timer beside it.

@@ -21,8 +21,8 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/relay"
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
+	"example.org/changeover/internal/tool/relay"
 	"example.org/changeover/lab/rehearsal/scenario"
 )
 

@@ -13,7 +13,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/tool/relay"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/rehearsal/behaviour"

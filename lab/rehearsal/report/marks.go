@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"example.org/changeover/internal/trace"
+	"example.org/changeover/internal/standard/trace"
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/verify"
 )

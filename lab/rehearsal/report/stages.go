@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.org/changeover/internal/trace"
+	"example.org/changeover/internal/standard/trace"
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/record"
 )

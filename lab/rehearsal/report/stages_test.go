@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/trace"
+	"example.org/changeover/internal/standard/trace"
 	"example.org/changeover/lab/audit"
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/record"

@@ -17,7 +17,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
-	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/standard/nodehooks"
 	"example.org/changeover/lab/rehearsal/behaviour"
 )
 

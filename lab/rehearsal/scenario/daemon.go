@@ -4,7 +4,7 @@ import (
 	"cosmossdk.io/math"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/internal/rehearsable"
+	"example.org/changeover/internal/module/rehearsable"
 	"example.org/changeover/lab/audit/record"
 )
 

@@ -20,7 +20,7 @@ import (
 	"github.com/cometbft/cometbft/version"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
 	"example.org/changeover/lab/rehearsal/behaviour"
 	"example.org/changeover/lab/rehearsal/internal/testnet"
 )

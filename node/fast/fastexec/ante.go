@@ -11,7 +11,7 @@ import (
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/wired/labelled"
+	"example.org/changeover/internal/module/wired/labelled"
 )
 
 // Ante returns the SDK's own ante handler, which is the only one that [Ordinary] stands in for: no probe could tell what

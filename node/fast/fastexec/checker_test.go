@@ -17,7 +17,7 @@ import (
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/wired"
 	"example.org/changeover/node/fast/fastexec"
 	"example.org/changeover/node/internal/mempool/typed"
 )

@@ -11,7 +11,7 @@ import (
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/wired"
 	"example.org/changeover/node/internal/mempool/typed"
 )
 

@@ -19,7 +19,7 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	records "example.org/changeover/internal/larkspur/x/records/types"
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/wired"
 	"example.org/changeover/node/fast/fastexec"
 )
 

@@ -15,8 +15,8 @@ import (
 	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
 	"github.com/cometbft/cometbft/light"
 
-	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/node/internal/checkedjson"
 )
 
 // Anchor is what the file holds.

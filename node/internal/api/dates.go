@@ -12,7 +12,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/multistore"
+	"example.org/changeover/internal/fast/multistore"
 	"example.org/changeover/node/internal/querytime"
 )
 

@@ -13,10 +13,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"example.org/changeover/internal/undecoded"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/lazy"
 	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/undecoded"
 )
 
 // A request can decode to many times its size, and a short one can ask for the whole state in one page.

@@ -15,8 +15,8 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
-	"example.org/changeover/internal/multistore"
-	"example.org/changeover/internal/wasmfiles"
+	"example.org/changeover/internal/fast/multistore"
+	"example.org/changeover/internal/standard/wasmfiles"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/statesync/extension"
 	"example.org/changeover/node/internal/tip"

@@ -12,7 +12,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/internal/durable"
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/x/changeover/types"
 )
 

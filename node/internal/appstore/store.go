@@ -16,10 +16,10 @@ import (
 	"github.com/spf13/viper"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/multistore"
-	"example.org/changeover/internal/tree"
-	"example.org/changeover/internal/wasmfiles"
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/fast/multistore"
+	"example.org/changeover/internal/fast/tree"
+	"example.org/changeover/internal/module/wired"
+	"example.org/changeover/internal/standard/wasmfiles"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
 )

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/multistore"
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/multistore"
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/node/internal/home"
 )
 

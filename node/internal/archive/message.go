@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"example.org/changeover/internal/undecoded"
+	"example.org/changeover/node/internal/undecoded"
 )
 
 const (

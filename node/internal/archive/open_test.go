@@ -9,7 +9,7 @@ import (
 	cmt "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/testing/knownbug"
 )
 
 // The chain's state has no priorities, as after an adoption. The joiner is left as servers that all lie would leave it.

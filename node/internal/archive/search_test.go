@@ -11,7 +11,7 @@ import (
 	cmt "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/testing/knownbug"
 )
 
 // hermesQuery is the form in which Hermes asks for one packet.

@@ -7,7 +7,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/undecoded"
+	"example.org/changeover/node/internal/undecoded"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/viper"
 
-	"example.org/changeover/internal/multistore"
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/multistore"
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/volume"
 	"example.org/changeover/node/internal/configfile"
 	"example.org/changeover/node/internal/datadir"

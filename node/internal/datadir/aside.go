@@ -14,7 +14,7 @@ import (
 	"github.com/syndtr/goleveldb/leveldb/opt"
 
 	"example.org/changeover/internal/durable"
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/tree"
 )
 
 // ErrShelfTaken means that another folder must be chosen.

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/node/internal/checkedjson"
 )
 
 // A disk that is not mounted looks like data that is lost. A node that repaired that would give up the sound rest, and have

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"example.org/changeover/internal/checkedjson"
+	"example.org/changeover/node/internal/checkedjson"
 )
 
 // The formats of a home. Both releases that called themselves 0.1.0 wrote the first, and left no mark.

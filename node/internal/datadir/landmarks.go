@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"example.org/changeover/internal/durable"
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/tree"
 )
 
 // A label outlasts a copy into its folder, and a database has none when it is condemned. But every backup has a file that the node

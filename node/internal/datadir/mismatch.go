@@ -7,7 +7,7 @@ import (
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/internal/checkedjson"
+	"example.org/changeover/node/internal/checkedjson"
 )
 
 // NoteMismatch writes [Mismatch].

@@ -6,8 +6,8 @@ import (
 	"os"
 	"strconv"
 
-	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/node/internal/checkedjson"
 )
 
 // While a node skips ahead, the chunked store moves on and the other databases stay. This file has the version at which they parted.

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 
 	"example.org/changeover/internal/durable"
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/tree"
 )
 
 // A checkpoint is fetched into the chunked store itself, which unmakes the state that was there. So a store that may be wanted

@@ -5,8 +5,8 @@ import (
 	"os"
 	"slices"
 
-	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/node/internal/checkedjson"
 )
 
 // A node may give up sound data for a verified state, and then fail to make that its own. The mark

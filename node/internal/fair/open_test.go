@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/testing/knownbug"
 )
 
 func TestOneTrueVoteBuysAStrangerNoFlood(t *testing.T) {

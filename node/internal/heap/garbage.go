@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.org/changeover/internal/memory"
+	"example.org/changeover/internal/standard/memory"
 	"example.org/changeover/internal/wait"
 )
 

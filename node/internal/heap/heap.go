@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.org/changeover/internal/memory"
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/standard/memory"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"

@@ -4,7 +4,7 @@ import (
 	"context"
 	"runtime/debug"
 
-	"example.org/changeover/internal/memory"
+	"example.org/changeover/internal/standard/memory"
 	"example.org/changeover/internal/wait"
 )
 

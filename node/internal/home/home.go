@@ -16,7 +16,7 @@ import (
 	serverlog "github.com/cosmos/cosmos-sdk/server/log"
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 
-	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/standard/nodehooks"
 	"example.org/changeover/node/internal/anchor"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/dial"

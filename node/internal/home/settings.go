@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/viper"
 
 	"example.org/changeover/internal/commas"
-	"example.org/changeover/internal/memory"
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/tree"
+	"example.org/changeover/internal/standard/memory"
 )
 
 // ConfigTemplate is the node's section of app.toml, to follow the SDK's template.

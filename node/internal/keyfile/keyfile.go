@@ -12,7 +12,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 
 	"example.org/changeover/internal/durable"
-	"example.org/changeover/internal/keyfile"
+	"example.org/changeover/internal/module/keyfile"
 	"example.org/changeover/internal/textfile"
 	"example.org/changeover/node/internal/subprocess"
 )

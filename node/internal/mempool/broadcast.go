@@ -9,7 +9,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/internal/trace"
+	"example.org/changeover/internal/standard/trace"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/lazy"

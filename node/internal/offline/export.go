@@ -12,7 +12,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/multistore"
+	"example.org/changeover/internal/fast/multistore"
 	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/catchup"
 	"example.org/changeover/node/internal/cli"

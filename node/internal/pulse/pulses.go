@@ -19,7 +19,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/time/rate"
 
-	"example.org/changeover/internal/verified"
+	"example.org/changeover/internal/module/verified"
 	changeover "example.org/changeover/x/changeover/types"
 )
 

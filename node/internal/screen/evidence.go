@@ -5,7 +5,7 @@ import (
 
 	"github.com/cometbft/cometbft/p2p"
 
-	"example.org/changeover/internal/undecoded"
+	"example.org/changeover/node/internal/undecoded"
 )
 
 // Evidence has the lists of a message to CometBFT's evidence reactor counted before they are decoded.

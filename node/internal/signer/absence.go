@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/node/internal/checkedjson"
 	"example.org/changeover/node/internal/threshold"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cometbft/cometbft/crypto"
 
-	signatures "example.org/changeover/internal/verified"
+	signatures "example.org/changeover/internal/module/verified"
 )
 
 // A statement is a set of things that a validator says of itself in a quorum probe.

@@ -16,7 +16,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/testsigner"
+	"example.org/changeover/internal/testing/testsigner"
 	"example.org/changeover/node/internal/signer"
 )
 

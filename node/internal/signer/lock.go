@@ -10,8 +10,8 @@ import (
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
-	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/node/internal/checkedjson"
 )
 
 // A lock is what a key's last precommit for a block binds it to: at that height it prevotes for that block alone, until

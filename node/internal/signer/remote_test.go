@@ -12,7 +12,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/testsigner"
+	"example.org/changeover/internal/testing/testsigner"
 )
 
 // openOn opens a new home whose remote signer serves a key.

@@ -15,9 +15,9 @@ import (
 	gogotypes "github.com/cosmos/gogoproto/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/internal/testsigner"
+	"example.org/changeover/internal/testing/knownbug"
+	"example.org/changeover/internal/testing/testsigner"
 	"example.org/changeover/node/internal/signer"
 )
 

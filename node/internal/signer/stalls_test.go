@@ -11,7 +11,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/testing/knownbug"
 )
 
 // Its signer precommitted in this round for a machine that is lost, and that vote reached nobody.

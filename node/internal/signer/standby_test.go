@@ -10,7 +10,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/testing/knownbug"
 )
 
 // Two nodes share a remote signer. The standby has had the later warrant, a peer has heard that, and the standby has gone.

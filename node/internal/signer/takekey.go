@@ -7,8 +7,8 @@ import (
 
 	cmtcfg "github.com/cometbft/cometbft/config"
 
-	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/node/internal/checkedjson"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/keyfile"
 	changeover "example.org/changeover/x/changeover/types"

@@ -12,8 +12,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/testport"
-	"example.org/changeover/internal/testsigner"
+	"example.org/changeover/internal/testing/testport"
+	"example.org/changeover/internal/testing/testsigner"
 )
 
 // tmkmsAfter is a signer with tmkms's rules, whose last signature is a vote that it gave to another node.

@@ -12,8 +12,8 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/internal/standard/wasmfiles"
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/internal/wasmfiles"
 	"example.org/changeover/node/internal/application"
 	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/datadir"

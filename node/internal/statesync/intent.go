@@ -1,8 +1,8 @@
 package statesync
 
 import (
-	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/node/internal/checkedjson"
 	"example.org/changeover/node/internal/home"
 )
 

@@ -9,10 +9,10 @@ import (
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/catchup"
+	"example.org/changeover/node/internal/checkedjson"
 	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/subprocess"
 )

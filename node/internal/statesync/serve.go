@@ -16,7 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/home"

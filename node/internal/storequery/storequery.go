@@ -19,7 +19,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/cosmos/iavl"
 
-	"example.org/changeover/internal/multistore"
+	"example.org/changeover/internal/fast/multistore"
 )
 
 // ABCI returns an application as CometBFT calls it.

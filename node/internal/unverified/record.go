@@ -14,9 +14,9 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 
-	"example.org/changeover/internal/checkedjson"
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/node/internal/checkedjson"
 )
 
 // anyGenesis stands for a hash that has been lost.

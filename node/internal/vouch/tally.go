@@ -7,7 +7,7 @@ import (
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/internal/verified"
+	"example.org/changeover/internal/module/verified"
 	"example.org/changeover/node/internal/threshold"
 	changeover "example.org/changeover/x/changeover/types"
 )

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/operator/courier"
 )
 

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
 )
 
 // toolProcess runs the test binary as the tool, so that all that it prints is seen.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/tool/cmdline"
 )
 
 func TestAnEndpointWithNoIndexIsAFindingAndARisk(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/cometbft/cometbft/light"
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/export"
 )

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/viper"
 
 	"example.org/changeover/internal/admit"
-	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/textfile"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/x/changeover/ready"
 )
 

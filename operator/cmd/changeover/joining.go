@@ -10,9 +10,9 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/cmdline"
-	"example.org/changeover/internal/listing"
+	"example.org/changeover/internal/module/listing"
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/roster"
 	followtypes "example.org/changeover/x/changeover/follow/types"

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/tool/cmdline"
 )
 
 // labProgram holds the code that lies and attacks on purpose. This program holds a courier's keys,

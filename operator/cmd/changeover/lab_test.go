@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/tool/cmdline"
 )
 
 func TestTheToolLinksNothingThatInjectsFaults(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/tool/cmdline"
 )
 
 func main() {

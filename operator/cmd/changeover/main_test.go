@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/cmdline"
-	"example.org/changeover/internal/cmdline/cmdlinetest"
+	"example.org/changeover/internal/tool/cmdline"
+	"example.org/changeover/internal/tool/cmdline/cmdlinetest"
 )
 
 // Mistakes that only a live chain can reveal are in lab/e2e/tools_test.go.

@@ -10,9 +10,9 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/listing"
+	"example.org/changeover/internal/module/listing"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/x/changeover/types"
 )
 

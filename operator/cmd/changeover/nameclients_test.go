@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/testport"
+	"example.org/changeover/internal/testing/testport"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/operator/courier"
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/internal/admit"
-	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/operator/courier"
 	"example.org/changeover/operator/dashboard/gather"
 )

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/internal/admit"
-	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/followed"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/propose"
 )

@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/doctor"
 	"example.org/changeover/operator/propose"

@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/internal/textfile"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/doctor"
 	"example.org/changeover/operator/propose"

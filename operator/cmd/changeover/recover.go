@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/internal/textfile"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/operator/lostset"
 	"example.org/changeover/operator/roster"
 )

@@ -12,10 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
 	"example.org/changeover/internal/textfile/textfiletest"
+	"example.org/changeover/internal/tool/cmdline"
 )
 
 // nodeAt answers only /status and /header. As one of ours may in a stall, it names the block before its last in the first.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/internal/tool/cmdline"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/operator/dashboard/gather"
 )

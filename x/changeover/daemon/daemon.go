@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/viper"
 
-	"example.org/changeover/internal/commands"
+	"example.org/changeover/internal/module/commands"
 	"example.org/changeover/x/changeover/ready"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"example.org/changeover/internal/listening"
+	"example.org/changeover/internal/module/listening"
 	"example.org/changeover/x/changeover/ready"
 )
 

@@ -15,8 +15,8 @@ import (
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
-	"example.org/changeover/internal/keyfile"
-	"example.org/changeover/internal/listening"
+	"example.org/changeover/internal/module/keyfile"
+	"example.org/changeover/internal/module/listening"
 	"example.org/changeover/internal/wait"
 )
 

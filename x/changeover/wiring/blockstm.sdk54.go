@@ -10,8 +10,8 @@ import (
 	"github.com/cosmos/cosmos-sdk/baseapp/txnrunner"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
-	"example.org/changeover/internal/family"
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/family"
+	"example.org/changeover/internal/module/wired"
 )
 
 // blockSTM keeps a runner that lacks the module's stores from committing a block. It would take them for the first store that it has.

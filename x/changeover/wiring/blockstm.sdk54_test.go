@@ -14,7 +14,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/wired"
 	"example.org/changeover/x/changeover/changeovertest"
 )
 

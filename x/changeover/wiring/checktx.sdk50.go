@@ -5,7 +5,7 @@ package wiring
 import (
 	"github.com/cosmos/cosmos-sdk/baseapp"
 
-	"example.org/changeover/internal/family"
+	"example.org/changeover/internal/module/family"
 )
 
 // routeChecks has nothing to do on SDK 0.50, which has no handler of CheckTx.

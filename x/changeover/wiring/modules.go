@@ -14,7 +14,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/module"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/wired"
 	"example.org/changeover/x/changeover"
 	"example.org/changeover/x/changeover/types"
 )

@@ -10,7 +10,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/types/mempool"
 
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/wired"
 )
 
 // overlooked names a handler that the application has set and has not declared, and which Load would replace. Our nodes must be told of the others too.

@@ -10,7 +10,7 @@ import (
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
-	"example.org/changeover/internal/family"
+	"example.org/changeover/internal/module/family"
 )
 
 // guardParameters keeps the old stake liable, and keeps out keys that cannot be seated.

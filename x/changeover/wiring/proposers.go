@@ -14,7 +14,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	gogotypes "github.com/cosmos/gogoproto/types"
 
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/wired"
 	"example.org/changeover/x/changeover/internal/keeper"
 	"example.org/changeover/x/changeover/types"
 )

@@ -14,7 +14,7 @@ import (
 	gogogrpc "github.com/cosmos/gogoproto/grpc"
 	"google.golang.org/grpc"
 
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/wired"
 )
 
 // hookable are the services that the module guards or answers for. Every other is registered as it is.

@@ -27,7 +27,7 @@ import (
 	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/wired"
 	"example.org/changeover/x/changeover/internal/community"
 	"example.org/changeover/x/changeover/internal/keeper"
 	"example.org/changeover/x/changeover/internal/source/list"

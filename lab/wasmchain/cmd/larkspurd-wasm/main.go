@@ -12,7 +12,7 @@ import (
 
 	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/internal/larkspur/stock"
-	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/standard/nodehooks"
 	"example.org/changeover/lab/rehearsal/behaviour"
 	"example.org/changeover/lab/rehearsal/rogue"
 	"example.org/changeover/lab/wasmchain"

@@ -12,7 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/verified"
+	"example.org/changeover/internal/module/verified"
 	"example.org/changeover/internal/wait"
 )
 

@@ -10,7 +10,7 @@ import (
 	gogotypes "github.com/cosmos/gogoproto/types"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/verified"
+	"example.org/changeover/internal/module/verified"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/mux"
 )

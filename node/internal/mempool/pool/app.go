@@ -9,7 +9,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/wired"
 )
 
 const (

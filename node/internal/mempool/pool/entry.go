@@ -8,8 +8,8 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 
-	"example.org/changeover/internal/family"
-	"example.org/changeover/internal/trace"
+	"example.org/changeover/internal/module/family"
+	"example.org/changeover/internal/standard/trace"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/x/changeover/types"
 )

@@ -7,7 +7,7 @@ import (
 	"cosmossdk.io/store/rootmulti"
 	storetypes "cosmossdk.io/store/types"
 
-	"example.org/changeover/internal/multistore"
+	"example.org/changeover/internal/fast/multistore"
 )
 
 // iavlLock keeps readers of committed versions out of stock IAVL while a block is written to it, since that

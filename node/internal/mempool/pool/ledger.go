@@ -20,7 +20,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/wired"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/signed"
 	"example.org/changeover/node/internal/mempool/typed"

@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"example.org/changeover/internal/trace"
+	"example.org/changeover/internal/standard/trace"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/holiman/uint256"
 
-	"example.org/changeover/internal/trace"
+	"example.org/changeover/internal/standard/trace"
 )
 
 // queue is what the pool holds, by arrival and by account. It has no lock, clock or application.

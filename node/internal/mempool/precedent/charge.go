@@ -15,7 +15,7 @@ import (
 	"github.com/holiman/uint256"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"example.org/changeover/internal/family"
+	"example.org/changeover/internal/module/family"
 	"example.org/changeover/node/internal/mempool/typed"
 )
 

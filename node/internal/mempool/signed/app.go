@@ -13,7 +13,7 @@ import (
 	"github.com/cosmos/gogoproto/proto"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/wired/labelled"
+	"example.org/changeover/internal/module/wired/labelled"
 )
 
 // AroundStock is the label of an ante handler of ours that calls the SDK's.

@@ -14,7 +14,7 @@ import (
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/wired"
+	"example.org/changeover/internal/module/wired"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/mempool/appside"
 	"example.org/changeover/node/internal/mempool/throttle"

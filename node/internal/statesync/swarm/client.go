@@ -14,7 +14,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/wait"
 )
 

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/priority"
-	"example.org/changeover/internal/tree"
 	"example.org/changeover/node/internal/statesync/swarm/schedule"
 )
 

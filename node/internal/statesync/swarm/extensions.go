@@ -7,7 +7,7 @@ import (
 
 	"github.com/cometbft/cometbft/crypto"
 
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/statesync/extension"
 )

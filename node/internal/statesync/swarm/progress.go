@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/tree"
 )
 
 // Progress is how far a client has come. The zero value is ready for use, from any goroutine.

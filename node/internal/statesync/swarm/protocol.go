@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strconv"
 
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/tree"
 )
 
 // What a server answers. Each path is followed by a height, and each answer is a run of frames.

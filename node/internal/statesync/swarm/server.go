@@ -15,7 +15,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/time/rate"
 
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/background"
 	"example.org/changeover/node/internal/fair"

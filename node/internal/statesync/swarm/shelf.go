@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/tree"
 )
 
 const (

@@ -24,7 +24,7 @@ import (
 	"github.com/cometbft/cometbft/version"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/wait"
 )
 

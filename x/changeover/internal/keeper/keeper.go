@@ -20,7 +20,7 @@ import (
 	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/internal/verified"
+	"example.org/changeover/internal/module/verified"
 	"example.org/changeover/x/changeover/internal/community"
 	"example.org/changeover/x/changeover/internal/source/list"
 	"example.org/changeover/x/changeover/internal/uptime"

@@ -9,7 +9,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
 
-	"example.org/changeover/internal/family"
+	"example.org/changeover/internal/module/family"
 	"example.org/changeover/x/changeover/types"
 )
 

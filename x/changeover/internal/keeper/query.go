@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/internal/family"
+	"example.org/changeover/internal/module/family"
 	"example.org/changeover/x/changeover/types"
 )
 

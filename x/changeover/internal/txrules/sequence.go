@@ -14,7 +14,7 @@ import (
 	authtx "github.com/cosmos/cosmos-sdk/x/auth/tx"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
-	"example.org/changeover/internal/family"
+	"example.org/changeover/internal/module/family"
 )
 
 // sequences uses up those of a transaction that the chain's ante handler has failed.

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
 
-	"example.org/changeover/internal/family"
+	"example.org/changeover/internal/module/family"
 )
 
 // textual is SIGN_MODE_TEXTUAL, whose name SDK 0.55 has dropped.

@@ -19,7 +19,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/internal/family"
+	"example.org/changeover/internal/module/family"
 	"example.org/changeover/x/changeover/internal/keeper"
 	"example.org/changeover/x/changeover/types"
 	"example.org/changeover/x/changeover/wiring"

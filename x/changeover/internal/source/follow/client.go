@@ -9,7 +9,7 @@ import (
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 
-	"example.org/changeover/internal/proofspecs"
+	"example.org/changeover/internal/module/proofspecs"
 	"example.org/changeover/x/changeover/follow/types"
 	"example.org/changeover/x/changeover/internal/stored"
 	changeover "example.org/changeover/x/changeover/types"

@@ -13,7 +13,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/msgservice"
 	"github.com/grpc-ecosystem/grpc-gateway/runtime"
 
-	"example.org/changeover/internal/family"
+	"example.org/changeover/internal/module/family"
 	"example.org/changeover/x/changeover/provider/ccv"
 	"example.org/changeover/x/changeover/provider/ccv/consumer"
 )

@@ -11,7 +11,7 @@ import (
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 
-	"example.org/changeover/internal/proofspecs"
+	"example.org/changeover/internal/module/proofspecs"
 	"example.org/changeover/x/changeover/provider/types"
 	changeover "example.org/changeover/x/changeover/types"
 )

@@ -8,7 +8,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
 	"example.org/changeover/handoff"
-	"example.org/changeover/internal/family"
+	"example.org/changeover/internal/module/family"
 )
 
 // PayBonus shares an amount from the community pool among signers by power, as

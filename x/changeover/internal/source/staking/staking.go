@@ -22,7 +22,7 @@ import (
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
-	"example.org/changeover/internal/family"
+	"example.org/changeover/internal/module/family"
 	"example.org/changeover/x/changeover/internal/community"
 	"example.org/changeover/x/changeover/internal/voters"
 	"example.org/changeover/x/changeover/types"
