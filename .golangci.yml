@@ -46,7 +46,7 @@ linters:
         store:
           files: ["${config-path}/store/**", "${config-path}/internal/fast/**", "!$test"]
           list-mode: lax
-          allow: [example.org/changeover/internal/fast/, example.org/changeover/internal/priority, example.org/changeover/internal/durable, example.org/changeover/internal/compat/cosmos]
+          allow: [example.org/changeover/internal/fast/, example.org/changeover/internal/branch, example.org/changeover/internal/chunkdir, example.org/changeover/internal/subspace, example.org/changeover/internal/priority, example.org/changeover/internal/durable, example.org/changeover/internal/compat/cosmos]
           deny:
             - {pkg: example.org/changeover, desc: the store knows nothing of changeovers}
         # A daemon that does not ask for the fast node must not link it.
@@ -54,6 +54,13 @@ linters:
           files: ["${config-path}/node/**", "!${config-path}/node/fast/**", "!$test"]
           deny:
             - {pkg: example.org/changeover/node/fast, desc: the fast node plugs in through node/internal/seam}
+        # Nor must it link the chunked store or the swarm.
+        not-chunked:
+          files: ["${config-path}/node/**", "!${config-path}/node/{fast,chunkedstore,nodetest,internal/statesync/swarm}/**", "!$test"]
+          deny:
+            - {pkg: example.org/changeover/internal/fast/, desc: use node/internal/storeseam}
+            - {pkg: example.org/changeover/node/chunkedstore, desc: use node/internal/storeseam}
+            - {pkg: example.org/changeover/node/internal/statesync/swarm$, desc: use swarmseam}
         # The root of node only wires its parts together.
         parts:
           files: ["${config-path}/node/internal/**", "!$test"]

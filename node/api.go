@@ -13,9 +13,9 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
-	"example.org/changeover/internal/fast/multistore"
 	"example.org/changeover/node/internal/api"
 	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/storeseam"
 	"example.org/changeover/node/internal/unverified"
 )
 
@@ -56,7 +56,7 @@ func (f *follower) ownQueries() api.OwnQueries {
 func (f *follower) plugInLocks(a *api.API, app servertypes.Application) {
 	if built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp }); ok && f.parts.Parallel == nil {
 		a.Extend(api.Extension{Env: func(env *rpccore.Environment) {
-			_, chunked := app.CommitMultiStore().(*multistore.Store)
+			_, chunked := app.CommitMultiStore().(storeseam.Store)
 			env.ProxyAppQuery = besideBlocks{env.ProxyAppQuery, f.called, built.GetBaseApp().GRPCQueryRouter(), chunked}
 		}})
 		api.Intercept(a, api.Simulate, a.SimulateBetweenBlocks)

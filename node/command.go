@@ -21,10 +21,11 @@ import (
 	"example.org/changeover/node/internal/offline"
 	"example.org/changeover/node/internal/recovery"
 	"example.org/changeover/node/internal/signer"
+	"example.org/changeover/node/internal/storeseam"
 	"example.org/changeover/node/internal/subprocess"
 )
 
-// AddCommands adds the SDK's server commands to root, with a start that runs our node.
+// AddCommands adds the SDK's server commands to root, with a start that runs our node. It panics if options ask for a store that the daemon does not link.
 func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.AppCreator, export servertypes.AppExporter, options Options) {
 	startNode := func(serverCtx *server.Context, clientCtx client.Context) error {
 		return exitIfKeyIsInUse(start(serverCtx, clientCtx, newApp, options))
@@ -33,7 +34,10 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 	root.AddCommand(commands.Consents(signer.AttestByWarrant)...)
 	newAppOffline := newApp // the node opens its own store, to hear of damage
 	if options.ChunkedStore {
-		root.AddCommand(cli.ConvertStore(appstore.ReadOptions))
+		if storeseam.Linked == nil {
+			panic(storeseam.ErrNotLinked) // so that it shows at the program's first run, whatever the command, and before any home is opened
+		}
+		root.AddCommand(storeseam.Linked.ConvertCommand())
 		newAppOffline, export = WithStore(newApp), appstore.ExportWithStore(export)
 	}
 	newAppOffline, export = offline.App(newAppOffline), offline.Export(export)

@@ -86,7 +86,9 @@ func TestAStandardNodeLinksNothingOfTheFastOne(t *testing.T) {
 		imports, err := exec.CommandContext(t.Context(), "go", "list", "-C", dir, "-deps", daemon).Output()
 		require.NoError(t, err)
 		require.Contains(t, string(imports), "example.org/changeover/node/internal/heartbeat\n")
-		require.NotContains(t, string(imports), "example.org/changeover/node/fast")
+		for _, fast := range []string{"node/fast", "node/chunkedstore", "internal/fast/", "store\n", "node/internal/statesync/swarm\n", "node/internal/statesync/swarm/"} {
+			require.NotContains(t, string(imports), "example.org/changeover/"+fast, dir)
+		}
 	}
 }
 

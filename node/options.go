@@ -15,7 +15,8 @@ import (
 // Options say what a daemon was built with. The zero value is a standard node on stock IAVL.
 type Options struct {
 	// ChunkedStore says that the application passes [example.org/changeover/store.Option] to baseapp.
-	// Without it the node runs on stock IAVL, whatever app.toml says.
+	// Without it the node runs on stock IAVL, whatever app.toml says. The daemon must also import
+	// [example.org/changeover/node/chunkedstore], or package fast, which links that store's code.
 	//
 	// It gains quick joining: with 2 GB, a verified state in 10 to 12 s, where stock export and restore took 187 to 217 s.
 	// It is off because only the program knows whether its application passes that option, and the SDK's store is less to

@@ -3,8 +3,8 @@
 // from many peers at once, since each chunk verifies alone. Nodes that use it and nodes on stock IAVL
 // share one chain, and a changeover needs neither in particular.
 //
-// A chain passes [Option] to baseapp and sets [example.org/changeover/node.Options.ChunkedStore].
-// Each operator then chooses a store in app.toml.
+// A chain passes [Option] to baseapp, sets [example.org/changeover/node.Options.ChunkedStore], and imports
+// [example.org/changeover/node/chunkedstore]. Each operator then chooses a store in app.toml.
 //
 // The code is in internal/fast/multistore, which is what the SDK sees, and internal/fast/tree, which is what the disk sees.
 package store

@@ -11,6 +11,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	"github.com/spf13/cast"
 
+	_ "example.org/changeover/node/chunkedstore" // so that a fast daemon needs only node.Options.ChunkedStore
 	"example.org/changeover/node/internal/mempool/backends"
 	"example.org/changeover/node/internal/mempool/pool"
 	"example.org/changeover/node/internal/seam"

@@ -175,7 +175,11 @@ func (c *blockCache) order(start, end []byte) *cachekv.Store {
 	c.unordered = slices.DeleteFunc(c.unordered, func(place int32) bool {
 		cell := &c.cells[place]
 		if c.iterators > often || cell.key >= string(start) && (len(end) == 0 || cell.key < string(end)) {
-			entry{[]byte(cell.key), cell.value}.to(c.ordered)
+			if cell.value == nil {
+				c.ordered.Delete([]byte(cell.key))
+			} else {
+				c.ordered.Set([]byte(cell.key), cell.value)
+			}
 			cell.unordered = false
 		}
 		return !cell.unordered

@@ -81,7 +81,7 @@ func TestABlockHasAnEarlyHashOnlyIfAllOfItIsPreparedAndTheStoreIsSound(t *testin
 	require.NoError(t, store.LoadLatestVersion())
 	store.Commit()
 
-	block := store.CacheMultiStore().(*branch)
+	block := store.CacheMultiStore().(blockBranch)
 	block.GetKVStore(a).Set([]byte("key"), []byte("value"))
 	block.Prepare()
 	block.GetKVStore(b).Set([]byte("key"), []byte("value"))

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAFailedWriteToOneTreeReachesTheCaller(t *testing.T) {
-	committed := &branch{trees: true, parent: func(types.StoreKey) types.KVStore { return &kvStore{} }}
+	committed := newBlockBranch(func(types.StoreKey) types.KVStore { return &kvStore{} }, nil)
 	committed.GetKVStore(types.NewKVStoreKey("untouched"))
 	committed.GetKVStore(types.NewKVStoreKey("written")).Set([]byte("key"), []byte("value"))
 	require.PanicsWithValue(t, errCommitted, committed.Write)

@@ -21,8 +21,6 @@ type tracing struct {
 // newObjectStore is nil, since this SDK has none.
 func newObjectStore(types.StoreType) types.CommitStore { return nil }
 
-func objectsOf(types.MultiStore) func(types.StoreKey) types.Store { return nil }
-
 // SetTracer has every read and write logged.
 func (s *Store) SetTracer(to io.Writer) types.MultiStore {
 	s.tracer = to
@@ -58,7 +56,7 @@ func (o *observers) traced(store types.KVStore) types.KVStore {
 
 func (s *Store) branch(now *loaded, parent func(types.StoreKey) types.KVStore) types.CacheMultiStore {
 	if !s.TracingEnabled() {
-		return &branch{parent: parent, trees: true}
+		return newBlockBranch(parent, nil)
 	}
 	// Tracing is slow in any case, and the SDK's own branch knows how.
 	stores := map[types.StoreKey]types.CacheWrapper{}
@@ -68,27 +66,12 @@ func (s *Store) branch(now *loaded, parent func(types.StoreKey) types.KVStore) t
 	return cachemulti.NewStore(dbm.NewMemDB(), stores, nil, s.tracer, s.tracingContext())
 }
 
-func (*branch) TracingEnabled() bool { return false }
-
-func (b *branch) CacheWrapWithTrace(io.Writer, types.TraceContext) types.CacheWrap {
-	return b.CacheWrap()
-}
-
-// SetTracer returns the branch as it is: tracing is turned on for the whole multistore, or not at all.
-func (b *branch) SetTracer(io.Writer) types.MultiStore { return b }
-
-func (b *branch) SetTracingContext(types.TraceContext) types.MultiStore { return b }
-
 func (k *kvStore) CacheWrapWithTrace(to io.Writer, context types.TraceContext) types.CacheWrap {
 	return cachekv.NewStore(tracekv.NewStore(k, to, context))
 }
 
 func (c *blockCache) CacheWrapWithTrace(to io.Writer, context types.TraceContext) types.CacheWrap {
 	return cachekv.NewStore(tracekv.NewStore(c, to, context))
-}
-
-func (o *overlay) CacheWrapWithTrace(to io.Writer, context types.TraceContext) types.CacheWrap {
-	return cachekv.NewStore(tracekv.NewStore(o, to, context))
 }
 
 // CacheWrapWithTrace is CacheMultiStore, as in the stock multistore.

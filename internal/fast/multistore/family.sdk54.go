@@ -13,7 +13,7 @@ type tracing struct{}
 func (tracing) traced(store types.KVStore) types.KVStore { return store }
 
 func (s *Store) branch(now *loaded, parent func(types.StoreKey) types.KVStore) types.CacheMultiStore {
-	return &branch{parent: parent, trees: true, objectParent: now.object}
+	return newBlockBranch(parent, now.object)
 }
 
 // newObjectStore is nil for a store of any other kind.
@@ -32,18 +32,5 @@ func (s *Store) GetObjKVStore(key types.StoreKey) types.ObjKVStore {
 	return s.loaded.Load().object(key).(types.ObjKVStore)
 }
 
-func (b *branch) GetObjKVStore(key types.StoreKey) types.ObjKVStore {
-	return b.object(key).(types.ObjKVStore)
-}
-
 // object is nil unless the key is of a store of objects.
 func (l *loaded) object(key types.StoreKey) types.Store { return l.objects[key] }
-
-func objectsOf(version types.MultiStore) func(types.StoreKey) types.Store {
-	return func(key types.StoreKey) types.Store {
-		if _, ofObjects := key.(*types.ObjectStoreKey); ofObjects {
-			return version.GetStore(key)
-		}
-		return nil
-	}
-}

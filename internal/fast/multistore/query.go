@@ -6,12 +6,12 @@ import (
 
 	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
 	ics23 "github.com/cosmos/ics23/go"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	errorsmod "cosmossdk.io/errors"
 	"cosmossdk.io/store/types"
 
 	"example.org/changeover/internal/fast/tree"
+	"example.org/changeover/internal/subspace"
 )
 
 // Query answers /STORE/key, with a proof of presence or absence if asked, and /STORE/subspace.
@@ -46,7 +46,7 @@ func (s *Store) query(request *types.RequestQuery) (response *types.ResponseQuer
 		return nil, errorsmod.Wrapf(types.ErrUnknownRequest, "no such store: %s", name)
 	}
 	if question == "subspace" {
-		response.Value, err = Subspace(committed.Iterator(request.Data, types.PrefixEndBytes(request.Data), true))
+		response.Value, err = subspace.Encode(committed.Iterator(request.Data, types.PrefixEndBytes(request.Data), true))
 		return response, err
 	}
 	if response.Value, err = committed.Get(request.Data); err != nil || !request.Prove {
@@ -94,25 +94,4 @@ func commitInfo(manifest tree.Manifest) types.CommitInfo {
 		info.StoreInfos = append(info.StoreInfos, types.StoreInfo{Name: root.Name, CommitId: types.CommitID{Version: manifest.Version, Hash: root.Hash[:]}})
 	}
 	return info
-}
-
-// subspaceBytes bounds the memory of an answer that has no pages and no gas, and the time for which it keeps a block waiting.
-const subspaceBytes = 8 << 20
-
-// Subspace returns all of an iterator's entries as the message Pairs, whose type the SDK does not export, or fails if they are too many. It closes the iterator.
-func Subspace(entries types.Iterator) ([]byte, error) {
-	field := func(to []byte, number protowire.Number, content []byte) []byte {
-		if len(content) == 0 {
-			return to
-		}
-		return protowire.AppendBytes(protowire.AppendTag(to, number, protowire.BytesType), content)
-	}
-	pairs := []byte{}
-	defer entries.Close()
-	for ; entries.Valid(); entries.Next() {
-		if pairs = field(pairs, 1, field(field(nil, 1, entries.Key()), 2, entries.Value())); len(pairs) > subspaceBytes {
-			return nil, errorsmod.Wrapf(types.ErrInvalidRequest, "there are more than %d MB under this prefix: ask for longer prefixes, or use the module's query, which has pages", subspaceBytes>>20)
-		}
-	}
-	return pairs, entries.Error()
 }

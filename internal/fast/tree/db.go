@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -145,26 +142,6 @@ func (db *DB) recover() error {
 	}
 	return db.chunks.keepOnly(nil)
 }
-
-// StoredBytes is about the size of the store in a folder, or 0 if there is none.
-func StoredBytes(path string) int64 {
-	info, err := os.Stat(filepath.Join(path, chunksName))
-	if err != nil {
-		return 0
-	}
-	return info.Size()
-}
-
-// IsEmpty reports whether dir is known to hold no version, without opening it. An unfinished import is none.
-func IsEmpty(dir string) bool {
-	entries, err := os.ReadDir(dir)
-	return err == nil && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		return IsCheckpoint(entry.Name()) || strings.HasPrefix(entry.Name(), logPrefix)
-	})
-}
-
-// IsCheckpoint tells by its name a file of which every store with a version has one.
-func IsCheckpoint(name string) bool { return strings.HasPrefix(name, checkpointPrefix) }
 
 // viewsAfterRestart is how many of the last versions are hashed as the log is replayed, and so are ready for queries.
 const viewsAfterRestart = 8

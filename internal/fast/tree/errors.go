@@ -3,11 +3,13 @@ package tree
 import (
 	"errors"
 	"fmt"
+
+	"example.org/changeover/internal/chunkdir"
 )
 
 var (
 	// ErrDamaged means that bytes on this node's own disk are missing or wrong.
-	ErrDamaged = errors.New("the store is damaged")
+	ErrDamaged = chunkdir.ErrDamaged
 	// ErrForged means that data from outside is wrong. None of it was kept.
 	ErrForged = errors.New("forged state")
 	// ErrNoVersion means that a version was pruned or rolled back, or is not committed yet.
@@ -15,7 +17,7 @@ var (
 	// ErrNoChunk means that a chunk is not here.
 	ErrNoChunk = errors.New("no such chunk")
 	// ErrImporting means that the folder holds an unfinished import.
-	ErrImporting = errors.New("the store is still being imported")
+	ErrImporting = chunkdir.ErrImporting
 
 	// errChangedInMemory is no damage: the next start goes on from the checkpoint before.
 	errChangedInMemory = errors.New("a part of the state has changed since it was hashed: check this machine's memory")

@@ -12,14 +12,15 @@ import (
 	"strings"
 	"syscall"
 
+	"example.org/changeover/internal/chunkdir"
 	"example.org/changeover/internal/durable"
 )
 
 // The files of a store. A prefix is followed by a version.
 const (
-	chunksName       = "chunks"
-	checkpointPrefix = "checkpoint-"
-	logPrefix        = "log-"
+	chunksName       = chunkdir.ChunksName
+	checkpointPrefix = chunkdir.CheckpointPrefix
+	logPrefix        = chunkdir.LogPrefix
 	receiptsName     = "import"
 	targetName       = "import-target"
 	draftName        = "draft"

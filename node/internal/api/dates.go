@@ -12,8 +12,8 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/fast/multistore"
 	"example.org/changeover/node/internal/querytime"
+	"example.org/changeover/node/internal/storeseam"
 )
 
 // DateQueries gives every query the header of its block. header returns that of an old block, or nil. It comes after [API.RegisterServices].
@@ -48,7 +48,7 @@ func (a *API) dateCheckState(app *baseapp.BaseApp) error {
 
 // datePastQueries mends the header that BaseApp gives a query at a height, which is the newest block's with only the height changed.
 func (a *API) datePastQueries(app *baseapp.BaseApp, headerAt func(int64) *cmttypes.Header) error {
-	_, chunked := app.CommitMultiStore().(*multistore.Store)
+	_, chunked := app.CommitMultiStore().(storeseam.Store)
 	router := app.GRPCQueryRouter()
 	fromState := querytime.FromState(router)
 	var recent [8]atomic.Pointer[cmttypes.Header] // so that most queries need not read the disk

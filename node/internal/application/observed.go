@@ -15,10 +15,10 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
-	"example.org/changeover/internal/fast/multistore"
 	"example.org/changeover/internal/standard/wasmfiles"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/statesync/extension"
+	"example.org/changeover/node/internal/storeseam"
 	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/x/changeover/ready"
 )
@@ -30,7 +30,7 @@ const rememberedHashes = 256
 // came to, and lets no damaged chunk of a snapshot out.
 type Observed struct {
 	abci.Application
-	Chunked   *multistore.Store // nil on stock IAVL
+	Chunked   storeseam.Store // nil on stock IAVL
 	Store     storetypes.MultiStore
 	Snapshots *snapshots.Manager
 	data      *datadir.Data
@@ -62,7 +62,7 @@ type Observed struct {
 
 // Observe wraps called, which is app as CometBFT is to call it, and tells chain of each commit.
 func Observe(app servertypes.Application, called abci.Application, chain *tip.Tip, data *datadir.Data, logger log.Logger) *Observed {
-	chunked, _ := app.CommitMultiStore().(*multistore.Store)
+	chunked, _ := app.CommitMultiStore().(storeseam.Store)
 	a := &Observed{
 		Chunked:     chunked,
 		Application: called,

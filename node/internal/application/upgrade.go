@@ -12,41 +12,32 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/internal/durable"
-	"example.org/changeover/internal/fast/tree"
+	"example.org/changeover/node/internal/storeseam"
 	"example.org/changeover/x/changeover/types"
 )
 
 // A supervisor such as cosmovisor changes the binary when x/upgrade writes upgrade-info.json, in the block of an upgrade.
 // A node that fetches a later state never executes that block.
 
-// lastUpgrade takes those keys, from the last. It returns the zero plan if there are none.
-func lastUpgrade(done interface {
-	Valid() bool
-	Key() []byte
-},
-) upgradetypes.Plan {
-	const nameAt = 1 + 8
-	if !done.Valid() || len(done.Key()) <= nameAt {
-		return upgradetypes.Plan{}
-	}
-	return upgradetypes.Plan{Name: string(done.Key()[nameAt:]), Height: int64(binary.BigEndian.Uint64(done.Key()[1:]))}
-}
-
 // x/upgrade notes each upgrade that is done under a key with this prefix, then its height (8 bytes), and then its name.
 var doneUpgrades = []byte{upgradetypes.DoneByte}
 
-// CheckNoUpgradeSince is for a node that can execute the blocks instead, and so halt for an upgrade as any other does.
-func CheckNoUpgradeSince(db *tree.DB, height int64) error {
-	upgrades := db.Tree(upgradetypes.StoreKey)
-	if upgrades == nil {
-		return nil
+// doneUpgrade reads such a key. It returns the zero plan for nil.
+func doneUpgrade(key []byte) upgradetypes.Plan {
+	const nameAt = 1 + 8
+	if len(key) <= nameAt {
+		return upgradetypes.Plan{}
 	}
-	done := upgrades.Iterator(doneUpgrades, storetypes.PrefixEndBytes(doneUpgrades), false)
-	defer done.Close()
-	if last := lastUpgrade(done); last.Height > height {
+	return upgradetypes.Plan{Name: string(key[nameAt:]), Height: int64(binary.BigEndian.Uint64(key[1:]))}
+}
+
+// CheckNoUpgradeSince is for a node that can execute the blocks instead, and so halt for an upgrade as any other does.
+func CheckNoUpgradeSince(chunked storeseam.Store, height int64) error {
+	key, err := chunked.LastSavedKey(upgradetypes.StoreKey, doneUpgrades)
+	if last := doneUpgrade(key); last.Height > height {
 		return fmt.Errorf("the chain had the upgrade %q at height %d", last.Name, last.Height)
 	}
-	return done.Error()
+	return err
 }
 
 // storeNamed returns nil if there is none. It must not be read while a block is being executed.
@@ -67,7 +58,10 @@ func (a *Observed) lastUpgrade() upgradetypes.Plan {
 	}
 	done := storetypes.KVStoreReversePrefixIterator(store, doneUpgrades)
 	defer done.Close()
-	return lastUpgrade(done)
+	if !done.Valid() {
+		return upgradetypes.Plan{}
+	}
+	return doneUpgrade(done.Key())
 }
 
 // noteUpgrade also sees a change of binaries at a halt-height, if that has migrated the module.

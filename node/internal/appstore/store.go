@@ -15,32 +15,26 @@ import (
 	"github.com/spf13/cast"
 	"github.com/spf13/viper"
 
+	"example.org/changeover/internal/chunkdir"
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/fast/multistore"
-	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/module/wired"
 	"example.org/changeover/internal/standard/wasmfiles"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/storeseam"
 )
 
 // Store opens and closes a node's state. It is not safe for concurrent use.
 type Store struct {
 	*home.Home
 	newApp  servertypes.AppCreator
-	chunked *multistore.Store // nil unless it is open
-	offer   func(*tree.DB)
+	chunked storeseam.Store // nil unless it is open
+	offer   func(storeseam.Store)
 }
 
 // New takes what to tell of the chunked store as that is opened. It is told nil before that is closed.
-func New(h *home.Home, newApp servertypes.AppCreator, offer func(*tree.DB)) *Store {
+func New(h *home.Home, newApp servertypes.AppCreator, offer func(storeseam.Store)) *Store {
 	return &Store{Home: h, newApp: newApp, offer: offer}
-}
-
-// ReadOptions reads those of the chunked store from app.toml.
-func ReadOptions(settings *viper.Viper) (tree.Options, error) {
-	config, err := home.ReadSettings(settings)
-	return config.StoreOptions(), err
 }
 
 // DropUnfinishedCommit lets stock IAVL execute a block again, after a commit, a rollback or a restore that was cut short. The chunked store commits all of a block or none.
@@ -97,7 +91,7 @@ func (s *Store) OpenApp() (servertypes.Application, error) {
 		return nil, err
 	}
 	db, err = Choose(db, s.Settings, s.Data.Path(datadir.Chunked), s.OpenChunked)
-	if errors.Is(err, tree.ErrDamaged) || errors.Is(err, tree.ErrImporting) {
+	if errors.Is(err, chunkdir.ErrDamaged) || errors.Is(err, chunkdir.ErrImporting) {
 		s.Recovery.OnDamage(err)
 	} else if err != nil {
 		return nil, err
@@ -110,7 +104,7 @@ func (s *Store) buildApp(db dbm.DB) (servertypes.Application, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, chunked := app.CommitMultiStore().(*multistore.Store); s.Settings.Store == home.ChunkedStore && !chunked {
+	if _, chunked := app.CommitMultiStore().(storeseam.Store); s.Settings.Store == home.ChunkedStore && !chunked {
 		return nil, errors.Join(errors.New("node.Options.ChunkedStore is set, but the application does not pass store.Option to baseapp"), app.Close())
 	}
 	return app, nil
@@ -125,21 +119,20 @@ func (s *Store) newAppOn(db dbm.DB) (servertypes.Application, error) {
 }
 
 // OpenChunked opens the chunked store, unless it is open, and offers it to peers.
-func (s *Store) OpenChunked() (_ *multistore.Store, err error) {
+func (s *Store) OpenChunked() (_ storeseam.Store, err error) {
 	if s.chunked == nil {
 		if err := s.Data.LabelStore(); err != nil {
 			return nil, err
 		}
-		options := s.Settings.StoreOptions()
-		options.OnDamage = func(err error) {
+		onDamage := func(err error) {
 			if damage := (datadir.Damage{Entry: datadir.Chunked, Err: err}); !s.Data.FailsOnlyAQuery(damage) { // the store passes on every error
 				s.Data.ActOn(damage)
 			}
 		}
-		if s.chunked, err = multistore.Open(s.Data.Path(datadir.Chunked), options); err != nil {
+		if s.chunked, err = storeseam.Open(s.Data.Path(datadir.Chunked), s.Settings, onDamage); err != nil {
 			return nil, err
 		}
-		s.offer(s.chunked.DB())
+		s.offer(s.chunked)
 	}
 	return s.chunked, nil
 }
@@ -157,7 +150,7 @@ func (s *Store) CloseChunked() error {
 
 // Choose returns db, with the chunked store beside it if that is configured. It refuses to
 // start on an empty store while the state is in the other, which would look like a lost disk.
-func Choose(db dbm.DB, config home.Settings, dir string, open func() (*multistore.Store, error)) (dbm.DB, error) {
+func Choose(db dbm.DB, config home.Settings, dir string, open func() (storeseam.Store, error)) (dbm.DB, error) {
 	hasStock := rootmulti.GetLatestVersion(db) > 0
 	if config.Store == home.StockStore {
 		if _, err := os.Stat(dir); err == nil && !hasStock {
@@ -208,7 +201,7 @@ func storeForCommand(db dbm.DB, options servertypes.AppOptions) (dbm.DB, error) 
 		return nil, err
 	}
 	dir := filepath.Join(cast.ToString(options.Get(flags.FlagHome)), "data", datadir.Chunked)
-	return Choose(db, config, dir, func() (*multistore.Store, error) { return multistore.Open(dir, config.StoreOptions()) })
+	return Choose(db, config, dir, func() (storeseam.Store, error) { return storeseam.Open(dir, config, nil) })
 }
 
 // CheckWiring refuses an application with which the node would run, and never be ready.

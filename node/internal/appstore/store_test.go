@@ -12,11 +12,12 @@ import (
 	"example.org/changeover/internal/fast/multistore"
 	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/storeseam"
 )
 
 func TestANodeDoesNotStartEmptyBesideItsState(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "chunked")
-	open := func() (*multistore.Store, error) { return multistore.Open(dir, tree.Options{}) }
+	open := func() (storeseam.Store, error) { return multistore.Open(dir, tree.Options{}) }
 	db, err := Choose(dbm.NewMemDB(), home.Settings{Store: home.ChunkedStore}, dir, open)
 	require.NoError(t, err)
 	require.NoError(t, db.Close())

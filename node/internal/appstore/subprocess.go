@@ -12,11 +12,10 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/internal/compat/cosmos"
-	"example.org/changeover/internal/fast/multistore"
-	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/statesync/extension"
+	"example.org/changeover/node/internal/storeseam"
 	"example.org/changeover/node/internal/subprocess"
 )
 
@@ -56,7 +55,7 @@ func FindLack(ctx context.Context) (string, error) { return findLack.Send(ctx, n
 
 // RunSubprocess is the whole life of a process that the node has started for one of these.
 func RunSubprocess(h *home.Home, newApp servertypes.AppCreator) error {
-	return New(h, newApp, func(*tree.DB) {}).serve()
+	return New(h, newApp, func(storeseam.Store) {}).serve()
 }
 
 func (s *Store) serve() error {
@@ -156,7 +155,7 @@ func (s *Store) buildAppThenLoad() (servertypes.Application, error) {
 	if err := os.RemoveAll(empty); err != nil {
 		return nil, err
 	}
-	store, err := multistore.Open(empty, multistore.Options{})
+	store, err := storeseam.Open(empty, home.Settings{}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +163,7 @@ func (s *Store) buildAppThenLoad() (servertypes.Application, error) {
 	if err != nil {
 		return nil, err
 	}
-	return app, store.Reopen(s.Data.Path(datadir.Chunked), s.Settings.StoreOptions())
+	return app, storeseam.Linked.Reopen(store, s.Data.Path(datadir.Chunked), s.Settings)
 }
 
 // RestoreExtensions closes the store, gives the application the payloads, and has it check them against the state.

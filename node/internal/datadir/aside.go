@@ -13,8 +13,8 @@ import (
 	appdb "github.com/cosmos/cosmos-db"
 	"github.com/syndtr/goleveldb/leveldb/opt"
 
+	"example.org/changeover/internal/chunkdir"
 	"example.org/changeover/internal/durable"
-	"example.org/changeover/internal/fast/tree"
 )
 
 // ErrShelfTaken means that another folder must be chosen.
@@ -126,7 +126,7 @@ func (d *Data) DropShelf(folder string) (err error) {
 
 // ShelfHasState is false only if it is sure that a folder of History has no version of the application's state.
 func (d *Data) ShelfHasState(folder string, backend appdb.BackendType) bool {
-	if d.Has(History, folder, Chunked) && !tree.IsEmpty(d.Path(History, folder, Chunked)) {
+	if d.Has(History, folder, Chunked) && !chunkdir.IsEmpty(d.Path(History, folder, Chunked)) {
 		return true
 	}
 	if !d.Has(History, folder, Application) {

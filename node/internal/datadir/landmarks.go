@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"example.org/changeover/internal/chunkdir"
 	"example.org/changeover/internal/durable"
-	"example.org/changeover/internal/fast/tree"
 )
 
 // A label outlasts a copy into its folder, and a database has none when it is condemned. But every backup has a file that the node
@@ -20,7 +20,7 @@ func (d *Data) landmarks(entries ...string) (lines []byte) {
 	for _, entry := range entries {
 		files, _ := os.ReadDir(d.Path(entry))
 		for _, file := range files {
-			if name := file.Name(); name == "CURRENT" || tree.IsCheckpoint(name) {
+			if name := file.Name(); name == "CURRENT" || chunkdir.IsCheckpoint(name) {
 				if info, err := file.Info(); err == nil {
 					lines = fmt.Appendf(lines, "%s/%s %d\n", entry, name, info.ModTime().UnixNano())
 				}

@@ -10,8 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"example.org/changeover/internal/chunkdir"
 	"example.org/changeover/internal/durable"
-	"example.org/changeover/internal/fast/tree"
 )
 
 // A checkpoint is fetched into the chunked store itself, which unmakes the state that was there. So a store that may be wanted
@@ -27,7 +27,7 @@ const (
 
 // NeedsSpare reports whether the store holds a state, of which there is no copy yet.
 func (d *Data) NeedsSpare() bool {
-	return d.Has(Chunked) && !tree.IsEmpty(d.Path(Chunked)) && !d.Has(spare)
+	return d.Has(Chunked) && !chunkdir.IsEmpty(d.Path(Chunked)) && !d.Has(spare)
 }
 
 // MakeSpare makes that copy. The store must be closed. There must be room for so many times its size.

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.org/changeover/internal/fast/tree"
+	"example.org/changeover/internal/chunkdir"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/standard/memory"
 	"example.org/changeover/internal/wait"
@@ -25,7 +25,7 @@ const largeHeap = 400 << 20
 func Tune(ctx context.Context, h *home.Home, status func() nodestatus.Status) {
 	go memory.MoveProgramToHugePages()
 	if h.Settings.Store == home.ChunkedStore {
-		least := softLimit(h.Settings.StoreOptions().MemoryBytes)
+		least := softLimit(h.Settings.StoreMemoryBytes())
 		bounds := newLimits(least, memory.Total(), debug.SetMemoryLimit(-1))
 		debug.SetMemoryLimit(bounds.least)
 		grow(ctx, h, bounds, status)
@@ -50,8 +50,8 @@ func grow(ctx context.Context, h *home.Home, bounds limits, status func() nodest
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { followLoad(ctx, &filling) })
-	spare, storeBytes := memory.Total()/2, h.Settings.StoreOptions().MemoryBytes
-	stateBytes := func() int64 { return tree.StoredBytes(h.Data.Path(datadir.Chunked)) }
+	spare, storeBytes := memory.Total()/2, h.Settings.StoreMemoryBytes()
+	stateBytes := func() int64 { return chunkdir.StoredBytes(h.Data.Path(datadir.Chunked)) }
 	now := nodestatus.Status{Stage: nodestatus.Joining}
 	growsEarly := func() bool {
 		if now.Stage == nodestatus.Joining { // to which it never returns

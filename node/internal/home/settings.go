@@ -9,8 +9,6 @@ import (
 	"github.com/spf13/viper"
 
 	"example.org/changeover/internal/commas"
-	"example.org/changeover/internal/fast/tree"
-	"example.org/changeover/internal/standard/memory"
 )
 
 // ConfigTemplate is the node's section of app.toml, to follow the SDK's template.
@@ -112,10 +110,8 @@ const (
 	StockMempool MempoolKind = "cometbft"
 )
 
-// StoreOptions are those of the chunked store.
-func (c Settings) StoreOptions() tree.Options {
-	return tree.Options{MemoryBytes: c.StoreMemoryMB << 20, CheckpointInterval: c.CheckpointInterval, KeepChangesets: c.KeepChangesets, Lent: memory.ForCaches.Load}
-}
+// StoreMemoryBytes is what the chunked store may keep in memory.
+func (c Settings) StoreMemoryBytes() int64 { return c.StoreMemoryMB << 20 }
 
 // Settings is the [changeover] section of app.toml.
 type Settings struct {

@@ -12,12 +12,12 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/fast/multistore"
 	"example.org/changeover/node/internal/appstore"
 	"example.org/changeover/node/internal/catchup"
 	"example.org/changeover/node/internal/cli"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/home"
+	"example.org/changeover/node/internal/storeseam"
 )
 
 // A start replays the blocks that the state lacks, and replaces a state that is condemned or refuted. An export does neither, so it refuses.
@@ -87,10 +87,10 @@ func (r invocation) latestHeight(config home.Settings) (int64, error) {
 		return 0, err
 	}
 	defer stock.Close()
-	var chunked *multistore.Store
+	var chunked storeseam.Store
 	dir := r.data.Path(datadir.Chunked)
-	if _, err := appstore.Choose(stock, config, dir, func() (_ *multistore.Store, err error) {
-		chunked, err = multistore.Open(dir, config.StoreOptions())
+	if _, err := appstore.Choose(stock, config, dir, func() (_ storeseam.Store, err error) {
+		chunked, err = storeseam.Open(dir, config, nil)
 		return chunked, err
 	}); err != nil {
 		return 0, err

@@ -19,7 +19,6 @@ import (
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/statesync/extension"
 	"example.org/changeover/node/internal/statesync/join"
-	"example.org/changeover/node/internal/statesync/swarm"
 )
 
 // nameExtensions builds the application in a subprocess, unless that is known already.
@@ -166,7 +165,7 @@ func (k *Keeper) supplyExtensions(ctx context.Context) {
 	if len(extensions) == 0 || k.swarmPort == 0 {
 		return
 	}
-	height := func() int64 { return swarm.InventoryHeight(k.Tip.Last().Height) }
+	height := func() int64 { return k.swarm.InventoryHeight(k.Tip.Last().Height) }
 	supplier := extension.NewSupplier(extensions, extension.Folder(k.Data.Path(datadir.Outgoing)), height, k.Log)
 	k.swarm.OfferExtensions(supplier, k.Key.PrivKey)
 	supplier.Run(ctx)

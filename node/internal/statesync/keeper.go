@@ -13,7 +13,7 @@ import (
 	"example.org/changeover/node/internal/application"
 	"example.org/changeover/node/internal/archive"
 	"example.org/changeover/node/internal/catchup"
-	"example.org/changeover/node/internal/statesync/swarm"
+	"example.org/changeover/node/internal/statesync/swarmseam"
 	"example.org/changeover/node/internal/tip"
 )
 
@@ -33,14 +33,14 @@ type Parts struct {
 type Keeper struct {
 	*Syncer
 	Parts
-	announcer *swarm.Announcer
+	announcer *swarmseam.Announcer
 	started   time.Time
 }
 
 // Keep comes once CometBFT is built, and before it starts. It also returns the reactors to add to it.
 func (s *Syncer) Keep(parts Parts) (*Keeper, map[string]p2p.Reactor) {
-	k := &Keeper{Syncer: s, Parts: parts, announcer: swarm.NewAnnouncer(s.swarmPort), started: time.Now()}
-	return k, map[string]p2p.Reactor{"STATESYNC": k.limitPruning(), swarm.ReactorName: k.announcer}
+	k := &Keeper{Syncer: s, Parts: parts, announcer: swarmseam.NewAnnouncer(s.swarmPort), started: time.Now()}
+	return k, map[string]p2p.Reactor{"STATESYNC": k.limitPruning(), swarmseam.ReactorName: k.announcer}
 }
 
 // Run is for once CometBFT has started, until ctx ends.

@@ -8,7 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/statesync/swarm"
+	"example.org/changeover/node/internal/statesync/swarmseam"
 )
 
 const progressInterval = 2 * time.Second
@@ -31,7 +31,7 @@ func (s *Syncer) narrateJoining(ctx context.Context) {
 	}
 }
 
-func describeProgress(r swarm.Reading, bytesPerSecond float64) string {
+func describeProgress(r swarmseam.Reading, bytesPerSecond float64) string {
 	speed := humanize.Bytes(uint64(bytesPerSecond)) + "/s"
 	switch {
 	case r.Held < r.Total:

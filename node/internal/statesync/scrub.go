@@ -21,7 +21,7 @@ func (k *Keeper) scrub(ctx context.Context) {
 		k.withMender(ctx, func() {
 			background.Chore(ctx, func(rest func()) {
 				if k.App.Chunked != nil && !verified {
-					_ = k.App.Chunked.DB().Scrub(ctx, rest) // it reports damage to onDamage
+					_ = k.App.Chunked.Scrub(ctx, rest) // it reports damage to onDamage
 				}
 				k.Data.Scrub(ctx, rest)
 				k.App.ScrubSnapshots(ctx, rest)

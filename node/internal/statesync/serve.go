@@ -2,7 +2,6 @@ package statesync
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -15,12 +14,13 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/dustin/go-humanize"
 
+	"example.org/changeover/internal/chunkdir"
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/node/internal/datadir"
 	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/home"
-	"example.org/changeover/node/internal/statesync/swarm"
+	"example.org/changeover/node/internal/statesync/swarmseam"
+	"example.org/changeover/node/internal/storeseam"
 )
 
 // serveSwarm gives peers whatever state the node has, from now until ctx ends.
@@ -111,40 +111,32 @@ func (h swarmHost) Friend(at netip.Addr) bool {
 // swarmStore is the chunked store's folder as a swarm client sees it.
 type swarmStore struct{ *Syncer }
 
-func (s swarmStore) Open() (*tree.DB, error) {
+func (s swarmStore) Open() (storeseam.Store, error) {
 	if s.Data.StoreIsSuspect() {
-		return nil, tree.ErrDamaged
+		return nil, chunkdir.ErrDamaged
 	}
-	chunked, err := s.store.OpenChunked()
-	if err != nil {
-		return nil, err
-	}
-	return chunked.DB(), nil
+	return s.store.OpenChunked()
 }
 
-func (s swarmStore) Import() (*tree.Importer, error) {
+func (s swarmStore) BeginImport() (string, home.Settings, error) {
 	if err := s.store.CloseChunked(); err != nil {
 		s.Log.Error("Cannot close the state that is being given up", "err", err)
 	}
 	if err := s.Data.KeepDoubtedStore(); err != nil {
-		return nil, err
+		return "", s.Settings, err
 	}
 	if err := s.keepCopy(); err != nil {
-		return nil, err
+		return "", s.Settings, err
 	}
-	if err := s.Data.LabelStore(); err != nil {
-		return nil, err
-	}
-	importer, err := tree.OpenImporter(s.Data.Path(datadir.Chunked))
-	if err != nil {
-		return nil, err
-	}
-	if err := s.Data.ClearStoreOfSuspicion(); err != nil { // all that is left of it has been verified
-		return nil, errors.Join(err, importer.Close())
+	return s.Data.Path(datadir.Chunked), s.Settings, s.Data.LabelStore()
+}
+
+func (s swarmStore) Salvaged() error {
+	if err := s.Data.ClearStoreOfSuspicion(); err != nil {
+		return err
 	}
 	s.arrival.verified = true
-	importer.KeepPages(s.Settings.StoreOptions())
-	return importer, nil
+	return nil
 }
 
 // hasFormerState reports whether the store has a state of which there is no copy, as opposed to one that is being fetched.
@@ -191,7 +183,7 @@ func (s swarmStore) CheckSpace(bytes int64) error {
 		}
 	}
 	if err == nil && space < need {
-		return fmt.Errorf("%w: it needs %s, and %s has %s", swarm.ErrNoSpace, humanize.Bytes(uint64(need)), s.Data.Path(), humanize.Bytes(uint64(space)))
+		return fmt.Errorf("%w: it needs %s, and %s has %s", swarmseam.ErrNoSpace, humanize.Bytes(uint64(need)), s.Data.Path(), humanize.Bytes(uint64(space)))
 	}
 	return err
 }

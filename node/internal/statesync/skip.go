@@ -55,7 +55,7 @@ func (d *driver) skip(ctx context.Context, by means) error {
 		if err != nil {
 			return err // it will be met again, where damage is dealt with
 		}
-		d.from = chunked.DB().Latest().Version
+		d.from = chunked.SavedVersion()
 		if err := d.Data.BeginSkip(d.from); err != nil {
 			return err
 		}
@@ -101,7 +101,7 @@ func (d *driver) checkReached(by means) error {
 	if err != nil {
 		return err
 	}
-	return application.CheckNoUpgradeSince(chunked.DB(), d.from)
+	return application.CheckNoUpgradeSince(chunked, d.from)
 }
 
 // undoSkip takes the store back to the node's blocks, if a skip has failed or was interrupted. The
@@ -129,12 +129,12 @@ func (s *Syncer) takeStoreBack(version int64) error {
 		return nil
 	}
 	chunked, err := s.store.OpenChunked()
-	if err != nil || chunked.DB().Latest().Version <= version {
+	if err != nil || chunked.SavedVersion() <= version {
 		return err
 	}
-	s.swarm.Offer(nil) // peers' leases would keep the later checkpoints
-	defer s.swarm.Offer(chunked.DB())
-	return chunked.DB().Rollback(version)
+	s.offer(nil) // peers' leases would keep the later checkpoints
+	defer s.offer(chunked)
+	return chunked.TakeBackTo(version)
 }
 
 // checkSkip fails if the operator's settings rule out skipping from the blocks that the node holds to the tip.

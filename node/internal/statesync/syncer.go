@@ -20,17 +20,18 @@ import (
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/migrate"
 	"example.org/changeover/node/internal/proposers"
-	"example.org/changeover/node/internal/statesync/swarm"
+	"example.org/changeover/node/internal/statesync/swarmseam"
+	"example.org/changeover/node/internal/storeseam"
 )
 
 // Syncer lasts for the whole of a process, with state or without.
 type Syncer struct {
 	*home.Home
 	store     *appstore.Store
-	swarm     *swarm.Server
-	swarmPort int // zero if it is not served
+	swarm     swarmseam.Server // nil on stock IAVL
+	swarmPort int              // zero if it is not served
 	hold      *pruningLimit
-	fetched   swarm.Progress
+	fetched   swarmseam.Progress
 	intent    intent
 	arrival   arrival
 	// extensions is nil until the application has been built, here or in a subprocess.
@@ -52,16 +53,29 @@ type arrival struct {
 // New opens nothing.
 func New(h *home.Home, newApp servertypes.AppCreator) *Syncer {
 	s := &Syncer{Home: h, hold: newPruningLimit(h.Listed, h.Settings.HoldBlocks)}
-	s.swarm = swarm.NewServer(h.Genesis.ChainID, swarmHost{s}, h.Settings.HoldBlocks)
-	s.store = appstore.New(h, newApp, s.swarm.Offer)
+	if h.Settings.Store == home.ChunkedStore {
+		s.swarm = swarmseam.NewServer(h.Genesis.ChainID, swarmHost{s}, h.Settings.HoldBlocks)
+	}
+	s.store = appstore.New(h, newApp, s.offer)
 	return s
 }
 
 // Fetched is how far any download has come.
-func (s *Syncer) Fetched() swarm.Reading { return s.fetched.Read() }
+func (s *Syncer) Fetched() swarmseam.Reading { return s.fetched.Read() }
 
 // Served is the bytes of state that the swarm's server has given to peers.
-func (s *Syncer) Served() int64 { return s.swarm.Served() }
+func (s *Syncer) Served() int64 {
+	if s.swarm == nil {
+		return 0
+	}
+	return s.swarm.Served()
+}
+
+func (s *Syncer) offer(chunked storeseam.Store) {
+	if s.swarm != nil {
+		s.swarm.Offer(chunked)
+	}
+}
 
 // JoinedNearTip reports whether this process has fetched a state that was only a few blocks old.
 func (s *Syncer) JoinedNearTip() bool { return s.arrival.nearTip }
@@ -137,7 +151,7 @@ func (s *Syncer) open(ctx context.Context, follow func(servertypes.Application) 
 	}
 	s.Data.KeepOpen()
 	defer app.Close()
-	defer s.swarm.Offer(nil) // the store closes with the application
+	defer s.offer(nil) // the store closes with the application
 	if err := appstore.CheckWiring(app); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/cosmos/iavl"
 
-	"example.org/changeover/internal/fast/multistore"
+	"example.org/changeover/internal/subspace"
 )
 
 // ABCI returns an application as CometBFT calls it.
@@ -100,7 +100,7 @@ func read(tree *iavlstore.Store, req *storetypes.RequestQuery) (res *abci.Respon
 	}
 	found := &storetypes.ResponseQuery{Key: req.Data, Height: req.Height}
 	if req.Path == "/subspace" && len(req.Data) > 0 { // which the SDK would read whole, however large
-		found.Value, err = multistore.Subspace(storetypes.KVStorePrefixIterator(version, req.Data))
+		found.Value, err = subspace.Encode(storetypes.KVStorePrefixIterator(version, req.Data))
 	} else {
 		found, err = version.Query(req)
 	}

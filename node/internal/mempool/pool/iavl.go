@@ -7,7 +7,7 @@ import (
 	"cosmossdk.io/store/rootmulti"
 	storetypes "cosmossdk.io/store/types"
 
-	"example.org/changeover/internal/fast/multistore"
+	"example.org/changeover/internal/branch"
 )
 
 // iavlLock keeps readers of committed versions out of stock IAVL while a block is written to it, since that
@@ -44,7 +44,7 @@ func (l *iavlLock) guard(version storetypes.MultiStore) storetypes.MultiStore {
 		return version
 	}
 	var stores sync.Map
-	return multistore.ReadThrough(version, func(key storetypes.StoreKey) storetypes.KVStore {
+	return branch.ReadThrough(version, func(key storetypes.StoreKey) storetypes.KVStore {
 		store, ok := stores.Load(key)
 		if !ok {
 			store, _ = stores.LoadOrStore(key, guardedStore{version.GetKVStore(key), l, new(sync.Map)})

@@ -26,7 +26,7 @@ import (
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/statesync/extension"
-	"example.org/changeover/node/internal/statesync/swarm"
+	"example.org/changeover/node/internal/statesync/swarmseam"
 )
 
 const (
@@ -80,18 +80,18 @@ type Config struct {
 	Dir string
 	// Import loads a verified snapshot into the application, from a file for each chunk. If it fails, another is tried.
 	Import   func(ctx context.Context, snapshot snapshottypes.Snapshot, chunks []string) error
-	Progress *swarm.Progress
+	Progress *swarmseam.Progress
 	Log      log.Logger
 }
 
 // Swarm is a node's part in the swarm.
 type Swarm struct {
-	Store  swarm.Store
-	Server *swarm.Server
+	Store  swarmseam.Folder
+	Server swarmseam.Server
 	Port   int
 	// Peers are the servers to use. Without any, those of CometBFT's peers are.
 	Peers []string
-	// Restore is as in swarm.Extensions.
+	// Restore is as in swarmseam.Extensions.
 	Restore func(context.Context, extension.Inventory, extension.Folder) error
 }
 
@@ -107,7 +107,7 @@ type joiner struct {
 	Config
 	light     *lightClient
 	snapshots *reactor
-	swarm     *swarm.Client // may be nil
+	swarm     swarmseam.Client // may be nil
 
 	lacksInventory bool // was why the swarm last failed
 }
@@ -119,9 +119,9 @@ func Run(ctx context.Context, config Config) (_ Result, err error) {
 		light:     config.lightClient(),
 		snapshots: newReactor(config),
 	}
-	announcer := swarm.NewAnnouncer(0)
+	announcer := swarmseam.NewAnnouncer(0)
 	if config.Swarm != nil {
-		announcer = swarm.NewAnnouncer(config.Swarm.Port)
+		announcer = swarmseam.NewAnnouncer(config.Swarm.Port)
 	}
 	disconnect, err := connect(ctx, config, j.snapshots, announcer)
 	if err != nil {
@@ -166,7 +166,7 @@ func (c Config) lightClient() *lightClient {
 	return &lightClient{genesis: c.Genesis, servers: c.Comet.StateSync.RPCServers, trust: c.Trust}
 }
 
-func (c Config) swarmPeers(announcer *swarm.Announcer) (all, listed func() []string) {
+func (c Config) swarmPeers(announcer *swarmseam.Announcer) (all, listed func() []string) {
 	if len(c.Swarm.Peers) > 0 {
 		named := func() []string { return slices.Clone(c.Swarm.Peers) }
 		return named, named
@@ -174,7 +174,7 @@ func (c Config) swarmPeers(announcer *swarm.Announcer) (all, listed func() []str
 	return announcer.Addresses, func() []string { return announcer.AddressesOf(c.Listed) }
 }
 
-func (j *joiner) enterSwarm(announcer *swarm.Announcer) (*swarm.Client, error) {
+func (j *joiner) enterSwarm(announcer *swarmseam.Announcer) (swarmseam.Client, error) {
 	peers, listed := j.swarmPeers(announcer)
 	var listedAt func(p2p.ID, string) bool
 	if len(j.Swarm.Peers) == 0 {
@@ -182,12 +182,12 @@ func (j *joiner) enterSwarm(announcer *swarm.Announcer) (*swarm.Client, error) {
 			return j.Listed(id) && slices.Contains(announcer.AddressesOf(func(peer p2p.ID) bool { return peer == id }), address)
 		}
 	}
-	return swarm.NewClient(swarm.Config{
+	return j.Swarm.Server.NewClient(swarmseam.Search{
 		Chain: j.Genesis.ChainID, Self: string(j.NodeKey.ID()), Peers: peers, Listed: listed, Tip: j.light.tip, Header: j.light.header,
-		UnverifiedHeaders: j.light.unverifiedHeaders, Store: j.Swarm.Store, Server: j.Swarm.Server, Progress: j.Progress, Log: j.Log,
+		UnverifiedHeaders: j.light.unverifiedHeaders, Progress: j.Progress, Log: j.Log,
 		ChangesetsOnly: j.ChangesetsOnly, ListedAt: listedAt,
-		Extensions: swarm.Extensions{Names: j.Extensions, Folder: extension.Folder(filepath.Join(j.Dir, "extensions")), Restore: j.Swarm.Restore},
-	})
+		Extensions: swarmseam.Extensions{Names: j.Extensions, Folder: extension.Folder(filepath.Join(j.Dir, "extensions")), Restore: j.Swarm.Restore},
+	}, j.Swarm.Store)
 }
 
 func (j *joiner) persist(ctx context.Context) (Result, error) {
@@ -199,10 +199,10 @@ func (j *joiner) persist(ctx context.Context) (Result, error) {
 		if now := j.Progress.Read(); now.Received > before.Received && now.Held > mostHeld && now.Held < now.Total {
 			began, attempts, mostHeld = time.Now(), 0, now.Held // A large checkpoint may take many attempts, and going back loses what has come.
 		}
-		if !errors.Is(err, swarm.ErrNothingOffered) && !errors.Is(err, swarm.ErrEmptyOffer) {
+		if !errors.Is(err, swarmseam.ErrNothingOffered) && !errors.Is(err, swarmseam.ErrEmptyOffer) {
 			barrenSince = time.Now()
 		} else if j.swarm == nil || time.Since(barrenSince) > swarmPatience {
-			if imported, failure := j.fromSnapshot(ctx); !errors.Is(failure, swarm.ErrNothingOffered) {
+			if imported, failure := j.fromSnapshot(ctx); !errors.Is(failure, swarmseam.ErrNothingOffered) {
 				result, err = imported, failure
 			}
 		}
@@ -214,12 +214,12 @@ func (j *joiner) persist(ctx context.Context) (Result, error) {
 			return result, nil
 		case attempts >= holderAttempts && time.Since(began) > holderPatience && j.held() > 0:
 			return Result{}, err
-		case errors.Is(err, swarm.ErrNoSpace) && j.Patience == 0 && j.Progress.Read().Received == 0:
+		case errors.Is(err, swarmseam.ErrNoSpace) && j.Patience == 0 && j.Progress.Read().Received == 0:
 			return Result{}, err // Nothing is lost by stopping, and somebody is likely to be watching.
 		case j.Patience > 0 && time.Since(barrenSince) > j.Patience:
 			return Result{}, ErrNothingOffered
 		case errors.Is(err, errTooNew) && time.Since(complained) <= complainInterval:
-		case errors.Is(err, swarm.ErrNothingOffered):
+		case errors.Is(err, swarmseam.ErrNothingOffered):
 			if time.Since(complained) > complainInterval {
 				complained = time.Now()
 				j.complainOfNothing()
@@ -240,7 +240,7 @@ func (j *joiner) tryChangesets(ctx context.Context) (Result, error) {
 		if err == nil || failed {
 			return result, err
 		}
-		failed = !errors.Is(err, swarm.ErrNothingOffered) || time.Since(began) > swarmPatience
+		failed = !errors.Is(err, swarmseam.ErrNothingOffered) || time.Since(began) > swarmPatience
 	}
 	return Result{}, ctx.Err()
 }
@@ -259,27 +259,27 @@ func (j *joiner) complainOfNothing() {
 
 func (j *joiner) fromSwarm(ctx context.Context) (Result, error) {
 	if j.swarm == nil {
-		return Result{}, swarm.ErrNothingOffered
+		return Result{}, swarmseam.ErrNothingOffered
 	}
 	if err := j.checkChainIsPastLowest(ctx, j.light); err != nil {
 		return Result{}, err
 	}
-	reached, err := j.swarm.Sync(ctx)
+	height, appHash, err := j.swarm.Sync(ctx)
 	// The first time, it may follow a long download, and patience is to begin only now.
 	again := j.lacksInventory
-	if j.lacksInventory = errors.Is(err, swarm.ErrNoInventory); j.lacksInventory && again {
-		return Result{}, swarm.ErrNothingOffered
+	if j.lacksInventory = errors.Is(err, swarmseam.ErrNoInventory); j.lacksInventory && again {
+		return Result{}, swarmseam.ErrNothingOffered
 	}
 	if err != nil {
 		return Result{}, err
 	}
 	arrived := time.Now()
-	result, err := j.light.vouch(ctx, reached.Version)
+	result, err := j.light.vouch(ctx, height)
 	if err != nil {
-		return Result{}, fmt.Errorf("the light client cannot verify height %d: %w", reached.Version, err)
+		return Result{}, fmt.Errorf("the light client cannot verify height %d: %w", height, err)
 	}
-	if !bytes.Equal(result.State.AppHash, reached.AppHash()) {
-		return Result{}, errors.Join(fmt.Errorf("the node's state at height %d is not the chain's", reached.Version), j.swarm.Abandon())
+	if !bytes.Equal(result.State.AppHash, appHash) {
+		return Result{}, errors.Join(fmt.Errorf("the node's state at height %d is not the chain's", height), j.swarm.Abandon())
 	}
 	result.NearTip = time.Since(arrived) < serverTimeout // or the chain has moved on while a server was waited for
 	return result, nil
@@ -288,7 +288,7 @@ func (j *joiner) fromSwarm(ctx context.Context) (Result, error) {
 func (j *joiner) fromSnapshot(ctx context.Context) (Result, error) {
 	offer, ok := j.snapshots.offers.best(time.Now())
 	if !ok {
-		return Result{}, swarm.ErrNothingOffered
+		return Result{}, swarmseam.ErrNothingOffered
 	}
 	result, err := j.takeSnapshot(ctx, offer)
 	if err != nil {

@@ -15,12 +15,12 @@ import (
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/mux"
-	"example.org/changeover/node/internal/statesync/swarm"
+	"example.org/changeover/node/internal/statesync/swarmseam"
 )
 
 // connect joins the chain's network under the node's own name and address, as a
 // peer that speaks of nothing but state.
-func connect(ctx context.Context, config Config, snapshots *reactor, announcer *swarm.Announcer) (disconnect func(), err error) {
+func connect(ctx context.Context, config Config, snapshots *reactor, announcer *swarmseam.Announcer) (disconnect func(), err error) {
 	settings := config.Comet.P2P
 	address, err := p2p.NewNetAddressString(p2p.IDAddressString(config.NodeKey.ID(), settings.ListenAddress))
 	if err != nil {
@@ -34,8 +34,8 @@ func connect(ctx context.Context, config Config, snapshots *reactor, announcer *
 	sw.SetNodeInfo(info)
 	sw.SetNodeKey(config.NodeKey)
 	sw.AddReactor("STATESYNC", snapshots)
-	sw.AddReactor(swarm.ReactorName, announcer)
-	sw.AddReactor(mux.ReactorName, mux.New(swarm.Announcements()))
+	sw.AddReactor(swarmseam.ReactorName, announcer)
+	sw.AddReactor(mux.ReactorName, mux.New(swarmseam.Announcements()))
 	sw.AddReactor(dial.StraysName, dial.Strays())
 	if settings.PexReactor {
 		book := pex.NewAddrBook(settings.AddrBookFile(), settings.AddrBookStrict)

@@ -9,7 +9,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/errgroup"
 
-	"example.org/changeover/node/internal/statesync/swarm"
+	"example.org/changeover/node/internal/statesync/swarmseam"
 )
 
 // scoutPatience is how long a node that has a state waits for a peer's word, before it starts as it is.
@@ -18,7 +18,7 @@ const scoutPatience = 2500 * time.Millisecond
 // Scout finds out whether a node whose state is of some height could skip at least so many blocks by changesets. If so it
 // returns the verified tip. Only a listed peer's word counts, since a false one costs time. Scout changes nothing.
 func Scout(ctx context.Context, config Config, height, blocks int64) (tip *cmttypes.Header, err error) {
-	announcer := swarm.NewAnnouncer(config.Swarm.Port)
+	announcer := swarmseam.NewAnnouncer(config.Swarm.Port)
 	disconnect, err := connect(ctx, config, newReactor(config), announcer)
 	if err != nil {
 		return nil, err
@@ -28,7 +28,7 @@ func Scout(ctx context.Context, config Config, height, blocks int64) (tip *cmtty
 	asking.Go(func() error {
 		ctx, cancel := context.WithTimeout(ctx, scoutPatience)
 		defer cancel()
-		if _, listed := config.swarmPeers(announcer); !swarm.AwaitChangesets(ctx, config.Genesis.ChainID, listed, height, blocks) {
+		if _, listed := config.swarmPeers(announcer); !config.Swarm.Server.AwaitChangesets(ctx, config.Genesis.ChainID, listed, height, blocks) {
 			return errors.New("no listed peer has that many changesets")
 		}
 		return nil

@@ -16,7 +16,7 @@ import (
 
 	"example.org/changeover/internal/volume"
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/statesync/swarm"
+	"example.org/changeover/node/internal/statesync/swarmseam"
 )
 
 const chunk = "chunk"
@@ -46,7 +46,7 @@ func (h *holder) TrySend(e p2p.Envelope) bool {
 // newJoiner has one listed peer, and one stranger.
 func newJoiner(t *testing.T) (config Config, listed, stranger *holder) {
 	listed, stranger = &holder{Peer: mock.NewPeer(nil)}, &holder{Peer: mock.NewPeer(nil)}
-	config = Config{Comet: cmtconfig.DefaultConfig(), Progress: new(swarm.Progress)}
+	config = Config{Comet: cmtconfig.DefaultConfig(), Progress: new(swarmseam.Progress)}
 	config.Listed = func(peer p2p.ID) bool { return peer == listed.ID() }
 	r := newReactor(config)
 	r.SetSwitch(p2p.NewSwitch(config.Comet.P2P, nil))

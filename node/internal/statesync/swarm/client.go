@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,21 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cometbft/cometbft/libs/log"
-	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/wait"
-)
-
-var (
-	// ErrNothingOffered means that no peer has a checkpoint that would help.
-	ErrNothingOffered = errors.New("no peer offers a checkpoint")
-	// ErrEmptyOffer means that only untrusted peers offered a checkpoint, and that none of it came.
-	ErrEmptyOffer = errors.New("only untrusted peers offer a checkpoint")
-	// ErrNoSpace means that the disk cannot take the state.
-	ErrNoSpace = errors.New("there is no room for the state")
+	"example.org/changeover/node/internal/statesync/swarmseam"
 )
 
 // Store is the folder that a client fills. It may hold an old state, a damaged one, or an unfinished import.
@@ -37,36 +28,19 @@ type Store interface {
 	CheckSpace(bytes int64) error
 }
 
-// Config says where a client finds state, whom it trusts, and where the state goes.
+// Config is a search, and where the state goes.
 type Config struct {
-	Chain string
-	Self  string // the node's id, by which peers tell its needs from others'
-	// Peers gives the addresses of other nodes' servers, and Listed those among them that the operator has named.
-	Peers, Listed func() []string
-	// ListedAt reports whether an id is that of a listed peer whose server is at an address. It is nil if the operator has named addresses alone.
-	ListedAt func(id p2p.ID, address string) bool
-	// Tip and Header return headers that a light client has verified.
-	Tip    func(context.Context) (*cmttypes.Header, error)
-	Header func(ctx context.Context, height int64) (*cmttypes.Header, error)
-	// UnverifiedHeaders returns what that light client's servers have of so many headers, from a height downwards.
-	UnverifiedHeaders func(ctx context.Context, top, count int64) []*cmttypes.Header
-
+	swarmseam.Search
 	Store Store
-	// ChangesetsOnly keeps the client from giving up the store's state for a checkpoint.
-	ChangesetsOnly bool
-	// Extensions has no names if the application has none.
-	Extensions Extensions
 	// Server hands on what the client fetches.
-	Server   *Server
-	Progress *Progress
-	Log      log.Logger
+	Server *Server
 }
 
 // Client brings a store to the tip of its chain.
 type Client struct {
 	config   Config
 	peers    *peers
-	progress *Progress
+	progress *swarmseam.Progress
 	stop     func()
 	started  time.Time
 
@@ -120,13 +94,13 @@ func (c *Client) Abandon() error {
 
 // Sync makes one attempt, and returns the state that it reached. A later attempt goes on from wherever this one failed.
 func (c *Client) Sync(ctx context.Context) (tree.Manifest, error) {
-	peers, received := c.peers.council(), c.progress.received.Load()
+	peers, received := c.peers.council(), c.progress.Read().Received
 	if !slices.ContainsFunc(peers, peer.offers) {
-		return tree.Manifest{}, ErrNothingOffered
+		return tree.Manifest{}, swarmseam.ErrNothingOffered
 	}
 	reached, err := c.syncFrom(ctx, peers)
-	if err != nil && c.progress.received.Load() == received && !slices.ContainsFunc(peers, isListedAndOffers) {
-		err = fmt.Errorf("%w: %w", ErrEmptyOffer, err)
+	if err != nil && c.progress.Read().Received == received && !slices.ContainsFunc(peers, isListedAndOffers) {
+		err = fmt.Errorf("%w: %w", swarmseam.ErrEmptyOffer, err)
 	}
 	if err != nil || len(c.config.Extensions.Names) == 0 {
 		return reached, err
@@ -135,6 +109,14 @@ func (c *Client) Sync(ctx context.Context) (tree.Manifest, error) {
 		return tree.Manifest{}, err
 	}
 	return c.db.Latest(), nil
+}
+
+func (c *Client) reportFetching(held tree.Progress, claimed int64, peers int) {
+	total := max(cmp.Or(claimed, c.progress.Read().Total), held.Bytes+1)
+	if held.Done {
+		total = held.Bytes
+	}
+	c.progress.Report(held.Bytes, total, peers)
 }
 
 // Offered reports whether [Client.Sync] has a checkpoint to try.
@@ -182,7 +164,7 @@ func (c *Client) fetchCheckpoint(ctx context.Context, above int64) error {
 	if err := c.beginImport(); err != nil {
 		return err
 	}
-	began, received := time.Now(), c.progress.received.Load()
+	began, received := time.Now(), c.progress.Read().Received
 	if err := c.importer.Target(manifest); err != nil {
 		return err
 	}
@@ -191,7 +173,7 @@ func (c *Client) fetchCheckpoint(ctx context.Context, above int64) error {
 		return fmt.Errorf("checkpoint %d: %w", manifest.Version, err)
 	}
 	held := c.importer.Progress()
-	c.progress.fetching(held, 0, len(c.peers.usable()))
+	c.reportFetching(held, 0, len(c.peers.usable()))
 
 	importer := c.importer
 	c.config.Server.Offer(nil)
@@ -206,7 +188,7 @@ func (c *Client) fetchCheckpoint(ctx context.Context, above int64) error {
 	c.db.Inherit(importer)
 	c.config.Server.Offer(c.db)
 	c.config.Log.Info("Fetched a verified checkpoint", "height", manifest.Version, "bytes", held.Bytes,
-		"received", c.progress.received.Load()-received, "took", time.Since(began).String())
+		"received", c.progress.Read().Received-received, "took", time.Since(began).String())
 	return nil
 }
 
@@ -230,7 +212,7 @@ func (c *Client) chooseManifest(ctx context.Context, above int64) (tree.Manifest
 	}
 	height := choose(upTo(c.peers.council(), tip.Height-headersAhead), c.begun, above)
 	if height == 0 {
-		return tree.Manifest{}, ErrNothingOffered
+		return tree.Manifest{}, swarmseam.ErrNothingOffered
 	}
 	c.begun = height
 	c.peers.want(height)
@@ -282,7 +264,7 @@ func (c *Client) checkSpace(ctx context.Context, checkpoint int64) error {
 	}
 	claimants := slices.DeleteFunc(sized, func(p peer) bool { return p.Bytes < size })
 	alone := len(claimants) == 1 && (len(c.peers.usable()) > 1 || time.Since(c.started) < pollTimeout)
-	if !errors.Is(err, ErrNoSpace) || !alone && slices.ContainsFunc(claimants, func(p peer) bool { return p.listed }) {
+	if !errors.Is(err, swarmseam.ErrNoSpace) || !alone && slices.ContainsFunc(claimants, func(p peer) bool { return p.listed }) {
 		return err
 	}
 	for _, p := range claimants {

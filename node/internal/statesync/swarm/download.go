@@ -87,7 +87,7 @@ func (c *Client) work(ctx context.Context, checkpoint int64, j job) error {
 	defer tick.Stop()
 
 	plan.Hear(c.sources(j))
-	arrived := c.progress.received.Load()
+	arrived := c.progress.Read().Received
 	for claimed, advanced := time.Now(), time.Now(); plan.Missing() > 0; {
 		for request, ok := plan.Next(time.Now()); ok; request, ok = plan.Next(time.Now()) {
 			requests.Go(func() {
@@ -119,7 +119,7 @@ func (c *Client) work(ctx context.Context, checkpoint int64, j job) error {
 			if plan.Hear(c.sources(j)); plan.Obtainable() {
 				claimed = now
 			}
-			if received := c.progress.received.Load(); received > arrived {
+			if received := c.progress.Read().Received; received > arrived {
 				arrived, advanced = received, now
 			}
 			if err := c.reconsider(checkpoint, now.Sub(claimed), now.Sub(advanced)); err != nil {
@@ -146,7 +146,7 @@ func (c *Client) sources(j job) (sources []schedule.Source) {
 // reconsider returns why the node should turn to another checkpoint, if it should.
 func (c *Client) reconsider(checkpoint int64, unclaimed, idle time.Duration) error {
 	peers, held := c.peers.council(), c.importer.Progress()
-	c.progress.fetching(held, claimedSize(peers, checkpoint), len(c.peers.usable()))
+	c.reportFetching(held, claimedSize(peers, checkpoint), len(c.peers.usable()))
 	switch {
 	case unclaimed > orphanLimit:
 		return errOrphaned

@@ -15,14 +15,6 @@ import (
 // InventoryHeight is the highest from which a peer could start, even if the chain has stalled at this node's latest.
 func InventoryHeight(latest int64) int64 { return latest - headersAhead }
 
-// Extensions are what a client needs in order to fetch the application's snapshot extensions.
-type Extensions struct {
-	Names  []string
-	Folder extension.Folder
-	// Restore closes the store, gives the application the payloads in the folder, and has it check them against the state.
-	Restore func(context.Context, extension.Inventory, extension.Folder) error
-}
-
 // supply is a supplier, and the node's key, which signs its inventories.
 type supply struct {
 	*extension.Supplier

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node/internal/statesync/extension"
+	"example.org/changeover/node/internal/statesync/swarmseam"
 )
 
 // notes is an extension that needs one payload, and whose check knows the note "false" for what it is.
@@ -75,7 +76,7 @@ func (c *chain) joinWithNotes(peers ...*member) string {
 func (m *member) joinWithNotes(peers ...*member) (restored string) {
 	joiner, c := m, m.chain
 	set := extension.Set{"notes": notes{always(""), &restored}}
-	joiner.needs = Extensions{Names: set.Names(), Folder: extension.Folder(c.t.TempDir()),
+	joiner.needs = swarmseam.Extensions{Names: set.Names(), Folder: extension.Folder(c.t.TempDir()),
 		Restore: func(_ context.Context, inventory extension.Inventory, from extension.Folder) error {
 			require.Equal(c.t, inventory.Height, joiner.db.Latest().Version)
 			joiner.closeStore()
@@ -185,7 +186,7 @@ func TestAnInventoryCountsOnlyIfTheListedPeerHasSignedIt(t *testing.T) {
 	inventory := extension.Inventory{Height: 23}
 	text, err := sealInventory(testChain, inventory, listed.nodeKey())
 	require.NoError(t, err)
-	client := &Client{config: Config{Chain: testChain, ListedAt: joiner.listedAt}}
+	client := &Client{config: Config{Search: swarmseam.Search{Chain: testChain, ListedAt: joiner.listedAt}}}
 	err = client.checkSeal(listed.address, text, inventory)
 	require.NoError(t, err)
 	inventory.Height++

@@ -10,6 +10,7 @@ import (
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/statesync/extension"
+	"example.org/changeover/node/internal/statesync/swarmseam"
 )
 
 // No signed hash covers an extension, and the application takes its payloads in before it can check them. So which
@@ -19,9 +20,6 @@ const (
 	// inventoryLimit is how long a peer may say that it is making one.
 	inventoryLimit = 30 * time.Minute
 )
-
-// ErrNoInventory means that the node has the multistore, and no listed peer to give it the rest.
-var ErrNoInventory = errors.New("no listed peer offers the snapshot extensions in the swarm")
 
 // A givenInventory is from the peer at an address, which is empty if none was given.
 type givenInventory struct {
@@ -46,7 +44,7 @@ func (c *Client) fetchInventory(ctx context.Context) (givenInventory, error) {
 		}
 		peers = peers[equals:]
 	}
-	return givenInventory{}, cmp.Or(ctx.Err(), ErrNoInventory)
+	return givenInventory{}, cmp.Or(ctx.Err(), swarmseam.ErrNoInventory)
 }
 
 func (c *Client) firstInventory(ctx context.Context, peers []peer, atLeast int64) (first givenInventory) {

@@ -94,7 +94,7 @@ func (c *Client) applyUpTo(ctx context.Context, last int64, hashes *appHashes) e
 					return storeError{err}
 				}
 				height++
-				c.progress.replaying(len(changeset), last-height)
+				c.progress.Replaying(len(changeset), last-height)
 				if height == last {
 					return errEnough
 				}

@@ -7,12 +7,10 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/netip"
 	"strconv"
 	"sync/atomic"
 	"time"
 
-	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/time/rate"
 
 	"example.org/changeover/internal/fast/tree"
@@ -20,6 +18,7 @@ import (
 	"example.org/changeover/node/internal/background"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/serving"
+	"example.org/changeover/node/internal/statesync/swarmseam"
 )
 
 const (
@@ -30,24 +29,10 @@ const (
 	silenceLimit = 15 * time.Second
 )
 
-// Host is the node that a server is part of.
-type Host interface {
-	// Header returns nil for one that the node lacks.
-	Header(height int64) *cmttypes.Header
-	// Validating reports whether the node is making blocks, and how many bytes a second it can then spare.
-	Validating() (validating bool, spare float64)
-	// LastBlock returns the node's height, and when it committed that block.
-	LastBlock() (height int64, committed time.Time)
-	// Hold asks for the blocks from a height to be kept for a peer. Its name is only the word of whoever is at that address.
-	Hold(peer string, at netip.Addr, from int64)
-	// Friend reports whether a peer that the operator has listed is at an address. Anyone else is a stranger.
-	Friend(netip.Addr) bool
-}
-
 // Server gives peers whatever state the node has.
 type Server struct {
 	chain      string
-	host       Host
+	host       swarmseam.Host
 	silence    time.Duration // silenceLimit
 	shelf      shelf
 	extensions atomic.Pointer[supply]
@@ -60,7 +45,7 @@ type Server struct {
 }
 
 // NewServer returns a server that has nothing to give yet. It keeps a checkpoint for a peer for at most holdLimit.
-func NewServer(chain string, host Host, holdLimit time.Duration) *Server {
+func NewServer(chain string, host swarmseam.Host, holdLimit time.Duration) *Server {
 	return &Server{
 		chain:     chain,
 		silence:   silenceLimit,

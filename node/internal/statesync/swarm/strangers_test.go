@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/statesync/swarmseam"
 )
 
 // occupy opens connections that each say something and then neither write nor read.
@@ -138,7 +139,7 @@ func TestAStrangerCannotStopAJoinerWithACheckpointThatCannotBeChecked(t *testing
 				}
 			})
 			addresses := []string{honest.address, stranger.address}
-			client, err := NewClient(Config{
+			client, err := NewClient(Config{Store: joiner, Server: joiner.Server, Search: swarmseam.Search{
 				Chain: testChain, Peers: func() []string { return slices.Clone(addresses) }, Listed: func() []string { return nil }, Tip: c.tip,
 				Header: func(_ context.Context, height int64) (*cmttypes.Header, error) {
 					if header := c.Header(height); header != nil {
@@ -146,8 +147,8 @@ func TestAStrangerCannotStopAJoinerWithACheckpointThatCannotBeChecked(t *testing
 					}
 					return nil, errors.New("light block not found")
 				},
-				Store: joiner, Server: joiner.Server, Progress: joiner.progress, Log: log.NewNopLogger(), UnverifiedHeaders: c.unverifiedHeaders,
-			})
+				Progress: joiner.progress, Log: log.NewNopLogger(), UnverifiedHeaders: c.unverifiedHeaders,
+			}})
 			require.NoError(t, err)
 			defer client.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

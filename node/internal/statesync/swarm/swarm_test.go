@@ -16,6 +16,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/statesync/swarmseam"
 )
 
 // on meddles with requests for one path.
@@ -238,7 +240,7 @@ func TestNothingIsFetchedOrGivenUpWithoutRoom(t *testing.T) {
 	source, joiner := c.validator(nil), c.member(false)
 	joiner.room = 1000
 	_, err := joiner.join(t.Context(), source, c.validator(nil))
-	require.ErrorIs(t, err, ErrNoSpace)
+	require.ErrorIs(t, err, swarmseam.ErrNoSpace)
 	require.Zero(t, source.Served())
 }
 

@@ -26,6 +26,7 @@ import (
 
 	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/statesync/swarmseam"
 )
 
 const (
@@ -130,10 +131,10 @@ type member struct {
 	dir      string
 	db       *tree.DB
 	room     int64
-	progress *Progress
+	progress *swarmseam.Progress
 	stranger bool // those who join have not listed it
 	sawLie   atomic.Bool
-	needs    Extensions
+	needs    swarmseam.Extensions
 	listedAt func(p2p.ID, string) bool
 	// meddle, if set, answers in place of the honest handler.
 	meddle atomic.Pointer[meddler]
@@ -144,7 +145,7 @@ type meddler func(w http.ResponseWriter, r *http.Request, honest http.Handler)
 func (c *chain) member(validating bool) *member {
 	listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
-	m := &member{Server: NewServer(testChain, host{c, validating}, time.Hour), chain: c, address: listener.Addr().String(), dir: c.t.TempDir(), room: 1e9, progress: &Progress{}}
+	m := &member{Server: NewServer(testChain, host{c, validating}, time.Hour), chain: c, address: listener.Addr().String(), dir: c.t.TempDir(), room: 1e9, progress: &swarmseam.Progress{}}
 	m.validating.Store(validating)
 	m.silence = cmp.Or(c.silence, m.silence)
 	honest := m.Handler()
@@ -181,7 +182,7 @@ func (m *member) Import() (*tree.Importer, error) {
 
 func (m *member) CheckSpace(bytes int64) error {
 	if bytes > m.room {
-		return ErrNoSpace
+		return swarmseam.ErrNoSpace
 	}
 	return nil
 }
@@ -211,14 +212,14 @@ func (m *member) join(ctx context.Context, peers ...*member) (*Client, error) {
 		}
 	}
 	m.closeStore()
-	m.progress.received.Store(0)
+	m.progress.Receive(-int(m.progress.Read().Received))
 	m.progress.Report(0, 0, 0)
-	client, err := NewClient(Config{
+	client, err := NewClient(Config{Store: m, Server: m.Server, Search: swarmseam.Search{
 		Chain: testChain, Peers: func() []string { return slices.Clone(addresses) }, Listed: func() []string { return listed }, Tip: m.chain.tip,
-		Header: func(_ context.Context, height int64) (*cmttypes.Header, error) { return m.chain.Header(height), nil },
-		Store:  m, Server: m.Server, Progress: m.progress, Log: log.NewTMLogger(m), Extensions: m.needs,
+		Header:   func(_ context.Context, height int64) (*cmttypes.Header, error) { return m.chain.Header(height), nil },
+		Progress: m.progress, Log: log.NewTMLogger(m), Extensions: m.needs,
 		UnverifiedHeaders: m.chain.unverifiedHeaders, ListedAt: m.listedAt,
-	})
+	}})
 	if err != nil {
 		return nil, err
 	}
@@ -229,7 +230,7 @@ func (m *member) join(ctx context.Context, peers ...*member) (*Client, error) {
 		continue
 	}
 	for ; ctx.Err() == nil; wait.Sleep(ctx, 20*time.Millisecond) {
-		if _, err = client.Sync(ctx); err == nil || err == ErrNoSpace { //nolint:errorlint // it is our own
+		if _, err = client.Sync(ctx); err == nil || err == swarmseam.ErrNoSpace { //nolint:errorlint // it is our own
 			return client, err
 		}
 	}

@@ -1,4 +1,4 @@
-package multistore
+package branch
 
 import (
 	"bytes"

@@ -1,4 +1,4 @@
-package multistore
+package branch
 
 import (
 	"math/rand/v2"
@@ -9,6 +9,7 @@ import (
 
 	"cosmossdk.io/store/cachekv"
 	"cosmossdk.io/store/dbadapter"
+	"cosmossdk.io/store/types"
 )
 
 func TestAnOverlayBehavesAsTheSDKsCache(t *testing.T) {
@@ -41,4 +42,12 @@ func TestAnOverlayBehavesAsTheSDKsCache(t *testing.T) {
 		require.Equal(t, listed(stockParent.Iterator(nil, nil)), listed(ourParent.Iterator(nil, nil)))
 		require.Equal(t, listed(stock.Iterator(nil, nil)), listed(ours.Iterator(nil, nil)))
 	}
+}
+
+func listed(entries types.Iterator) (all [][]byte) {
+	defer entries.Close()
+	for ; entries.Valid(); entries.Next() {
+		all = append(all, entries.Key(), entries.Value())
+	}
+	return all
 }

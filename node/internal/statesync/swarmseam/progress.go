@@ -1,11 +1,8 @@
-package swarm
+package swarmseam
 
 import (
-	"cmp"
 	"sync"
 	"sync/atomic"
-
-	"example.org/changeover/internal/fast/tree"
 )
 
 // Progress is how far a client has come. The zero value is ready for use, from any goroutine.
@@ -45,15 +42,8 @@ func (p *Progress) Report(held, total int64, peers int) {
 	p.now = Reading{Held: held, Total: total, Peers: peers}
 }
 
-func (p *Progress) fetching(held tree.Progress, claimed int64, peers int) {
-	total := max(cmp.Or(claimed, p.Read().Total), held.Bytes+1)
-	if held.Done {
-		total = held.Bytes
-	}
-	p.Report(held.Bytes, total, peers)
-}
-
-func (p *Progress) replaying(received int, blocksLeft int64) {
+// Replaying counts a changeset that has come.
+func (p *Progress) Replaying(received int, blocksLeft int64) {
 	p.Receive(received)
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -1,4 +1,4 @@
-package cli
+package chunkedstore
 
 import (
 	"bytes"
@@ -15,17 +15,18 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"github.com/spf13/viper"
 
 	"example.org/changeover/internal/fast/multistore"
 	"example.org/changeover/internal/fast/tree"
 	"example.org/changeover/internal/volume"
+	"example.org/changeover/node/internal/cli"
 	"example.org/changeover/node/internal/configfile"
 	"example.org/changeover/node/internal/datadir"
+	"example.org/changeover/node/internal/home"
 )
 
-// ConvertStore returns the command convert-store. options reads those of the chunked store from app.toml.
-func ConvertStore(options func(*viper.Viper) (tree.Options, error)) *cobra.Command {
+// ConvertCommand returns the command convert-store.
+func (driver) ConvertCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "convert-store",
 		Short: "Move a stopped node's state from stock IAVL to the chunked store",
@@ -37,11 +38,11 @@ so the command can be interrupted at any point, and run again.`,
 			ctx, release := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 			defer release()
 			serverCtx := server.GetServerContextFromCmd(cmd)
-			options, err := options(serverCtx.Viper)
+			settings, err := home.ReadSettings(serverCtx.Viper)
 			if err != nil {
 				return err
 			}
-			return convertStore(ctx, serverCtx, options, cmd.OutOrStdout())
+			return convertStore(ctx, serverCtx, storeOptions(settings), cmd.OutOrStdout())
 		},
 	}
 }
@@ -55,7 +56,7 @@ func convertStore(ctx context.Context, serverCtx *server.Context, options tree.O
 		return fmt.Errorf("%s has no state in stock IAVL: name the --home of a node that has, and is stopped", data.Path())
 	}
 	defer data.Close()
-	if err := LockAndCheck(serverCtx, data, datadir.Application); err != nil {
+	if err := cli.LockAndCheck(serverCtx, data, datadir.Application); err != nil {
 		return err
 	}
 	db, err := data.AppDB(server.GetAppDBBackend(serverCtx.Viper))
