@@ -336,6 +336,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 - [The square of the set](the-square-of-the-set.md)
 - [The tail of a surge, and what joiners wait for](the-tail-of-a-surge.md)
 - [Profiled again: the collector at full size, and a flat rest](profiled-again.md)
+- [Old versions, tree by tree](old-versions-by-tree.md)
 - [Blocks come first](blocks-come-first.md)
 - [A proposer that is behind, or leaving](a-proposer-that-is-behind.md)
 - [Validators run their own affairs](own-affairs.md)

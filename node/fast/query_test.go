@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/viper"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/fast/multistore"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
@@ -78,9 +79,28 @@ func TestTheServiceABCIQueryWaitsForACommit(t *testing.T) {
 	}
 }
 
+func TestAQueryOfTheChunkedStoreHoldsUpNoCommit(t *testing.T) {
+	store, err := multistore.Open(t.TempDir(), multistore.Options{})
+	require.NoError(t, err)
+	db := store.Beside(dbm.NewMemDB())
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	_, shared := newSharedOn(t, larkspur.Plain, db)
+
+	defer shared.DirectQuery("/store/ibc/key", []byte{1})()
+	require.True(t, shared.committed.TryLock())
+	defer shared.committed.Unlock()
+	res, err := shared.Query(t.Context(), &abci.RequestQuery{Path: "/store/acc/key", Data: []byte{1}})
+	require.NoError(t, err)
+	require.Zero(t, res.Code, res.Log)
+}
+
 // newShared has committed its first block.
 func newShared(t *testing.T, variant *larkspur.Variant) (*larkspur.App, *sharedApp) {
-	app, err := variant.New(log.NewNopLogger(), dbm.NewMemDB(), viper.New(), baseapp.SetChainID(larkspurtest.ChainID))
+	return newSharedOn(t, variant, dbm.NewMemDB())
+}
+
+func newSharedOn(t *testing.T, variant *larkspur.Variant, db dbm.DB) (*larkspur.App, *sharedApp) {
+	app, err := variant.New(log.NewNopLogger(), db, viper.New(), multistore.Option(db), baseapp.SetChainID(larkspurtest.ChainID))
 	require.NoError(t, err)
 	genesis := larkspurtest.Genesis(t, population.New(1, 3, 0), ed25519.GenPrivKey().PubKey())
 	_, err = app.InitChain(&abci.RequestInitChain{

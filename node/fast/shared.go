@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"runtime"
+	"strings"
 	"sync"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -12,6 +13,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
+	"example.org/changeover/internal/fast/multistore"
 	mempool "example.org/changeover/node/internal/mempool/pool"
 )
 
@@ -28,7 +30,7 @@ type sharedApp struct {
 	working sync.RWMutex
 	// beginning is held by a simulation until it has, and is taken before working.
 	beginning sync.Mutex
-	// committed guards the list of versions, in which proofs are looked up.
+	// committed guards the stock store's list of versions, in which proofs are looked up.
 	committed sync.RWMutex
 	// replacing guards which states BaseApp has in hand, which a query looks at as it begins.
 	replacing sync.RWMutex
@@ -104,6 +106,10 @@ func (a *sharedApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.Re
 func (a *sharedApp) DirectQuery(path string, data []byte) (done func()) {
 	if tx, simulates := mempool.Simulated(path, data); simulates {
 		return a.Simulation(tx)
+	}
+	// The chunked store needs none, and may take seconds to replay an old version.
+	if _, chunked := a.base.CommitMultiStore().(*multistore.Store); chunked && strings.HasPrefix(path, "/store/") {
+		return func() {}
 	}
 	a.committed.RLock()
 	read := a.pool.Reading()

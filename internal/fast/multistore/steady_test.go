@@ -36,6 +36,7 @@ var (
 	newcomers        = flag.Uint64("newcomers", 0, "in a hundred of its payments are to a new account")
 	pace             = flag.Duration("pace", 0, "between its blocks; with none, they wait for each checkpoint, so that its CPU is counted apart")
 	serveMB          = flag.Int("serve", 0, "MB of chunks to read each second meanwhile, as for a joiner")
+	behind           = flag.Int64("behind", 0, "have a twentieth of payments send a packet, and after each block prove one at up to so many blocks before")
 	follow           = flag.Bool("follow", false, "then have a joiner copy a checkpoint and replay the changesets after it")
 )
 
@@ -85,6 +86,7 @@ func benchmarkSteadyState(b *testing.B, draw func() uint64) {
 	each(t.reading.Microseconds(), "read-µs")
 	each(t.writing.Microseconds(), "write-µs")
 	each(t.committing.Microseconds(), "commit-µs")
+	each(t.proving.Microseconds(), "prove-µs")
 	each(int64(after.TotalAlloc-before.TotalAlloc), "B")
 	each(int64(after.Mallocs-before.Mallocs), "allocs")
 	each(stats.CacheMisses-statsBefore.CacheMisses, "misses")
@@ -101,11 +103,11 @@ func benchmarkSteadyState(b *testing.B, draw func() uint64) {
 }
 
 type tally struct {
-	drawing, checkpointing       time.Duration // of CPU
-	reading, writing, committing time.Duration
-	slowestCommit                time.Duration
-	blocks                       []time.Duration
-	live                         int64
+	drawing, checkpointing                time.Duration // of CPU
+	reading, writing, committing, proving time.Duration
+	slowestCommit                         time.Duration
+	blocks                                []time.Duration
+	live                                  int64
 }
 
 func (l *ledger) runBlock(b *testing.B, draw func() uint64, t *tally, awaitCheckpoint bool) {
@@ -135,6 +137,11 @@ func (l *ledger) runBlock(b *testing.B, draw func() uint64, t *tally, awaitCheck
 	l.Commit()
 	t.slowestCommit = max(t.slowestCommit, took(&t.committing))
 	t.blocks, t.live = append(t.blocks, time.Since(began)), max(t.live, heap.LiveHeap())
+	if *behind > 0 && l.LatestVersion() > warmUpBlocks {
+		_, err := l.Query(&types.RequestQuery{Path: "/ibc/key", Data: packetKey(l.count), Height: l.LatestVersion() - 1 - rand.Int64N(*behind), Prove: true})
+		require.NoError(b, err)
+		took(&t.proving)
+	}
 	// The store would soon begin one out of turn.
 	const muchUnsaved = 800 << 20
 	if awaitCheckpoint && (l.LatestVersion()%interval == 0 || l.DB().Stats().UnsavedBytes > muchUnsaved) {
@@ -231,10 +238,10 @@ type access struct {
 // A ledger has the keys that a payment touches in Larkspur, with values of their sizes.
 type ledger struct {
 	*multistore.Store
-	auth, bank, records types.StoreKey
-	count               uint64
-	hashes              map[int64][]byte
-	accesses            []access // of the next block
+	auth, bank, records, ibc types.StoreKey
+	count                    uint64
+	hashes                   map[int64][]byte
+	accesses                 []access // of the next block
 }
 
 func newLedger(b *testing.B) *ledger {
@@ -242,7 +249,7 @@ func newLedger(b *testing.B) *ledger {
 	require.NoError(b, err)
 	l := &ledger{
 		Store: store, hashes: map[int64][]byte{},
-		auth: types.NewKVStoreKey("auth"), bank: types.NewKVStoreKey("bank"), records: types.NewKVStoreKey("records"),
+		auth: types.NewKVStoreKey("auth"), bank: types.NewKVStoreKey("bank"), records: types.NewKVStoreKey("records"), ibc: types.NewKVStoreKey("ibc"),
 	}
 	b.Cleanup(func() {
 		if l.Store != nil {
@@ -250,7 +257,7 @@ func newLedger(b *testing.B) *ledger {
 		}
 	})
 	l.SetPruning(pruningtypes.NewCustomPruningOptions(100, 10))
-	for _, key := range []types.StoreKey{l.auth, l.bank, l.records} {
+	for _, key := range []types.StoreKey{l.auth, l.bank, l.records, l.ibc} {
 		l.MountStoreWithDB(key, types.StoreTypeIAVL, nil)
 	}
 	require.NoError(b, l.LoadLatestVersion())
@@ -294,8 +301,15 @@ func (l *ledger) pay(sender, recipient uint64) {
 		l.accesses = append(l.accesses, access{l.auth, opened, account(l.count, 0)}, access{l.auth, numberKey(*accounts + l.count), opened},
 			access{l.bank, slices.Concat(opened, []byte("\x14ulark")), []byte("100")}, access{l.bank, slices.Concat([]byte("\x03ulark\x00"), opened), []byte{}})
 	}
+	if *behind > 0 && l.count%20 == 0 {
+		l.accesses = append(l.accesses, access{l.ibc, packetKey(l.count), noise(l.count, 32)})
+	}
 	key, value := record(l.count, sender, recipient)
 	l.accesses = append(l.accesses, access{l.records, key, value})
+}
+
+func packetKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte("commitments/ports/transfer/channels/channel-0/sequences/"), number)
 }
 
 func record(number, sender, recipient uint64) (key, value []byte) {

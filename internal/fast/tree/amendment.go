@@ -5,10 +5,11 @@ import "bytes"
 // Most writes give a new value to a key that exists, which leaves the tree's shape alone. Such a write makes no nodes within a data chunk.
 // It makes an amendment: a stub for the whole chunk, with the paths that have been written. All else is as in a chunk on the disk.
 type amendment struct {
-	stub  *node
-	place place
-	paths paths
-	of    *loan
+	stub    *node
+	place   place
+	paths   paths
+	of      *loan
+	version int64
 }
 
 const (
@@ -85,12 +86,12 @@ func (e *editor) amendAt(n *node, at *place, edits []Edit, updated []bool) (*nod
 		return n, nil
 	}
 
-	a := &amendment{stub: &node{hash: s.seal(0), hashed: true, keyless: true, height: n.height, size: n.size}, of: of}
+	a := &amendment{stub: &node{hash: s.seal(0), hashed: true, keyless: true, height: n.height, size: n.size}, of: of, version: e.version}
 	a.paths, a.place.amendment = bytes.Clone(s.pack()), a
 	a.stub.place.unshared = &a.place
 	if e.cost.grown += a.ownBytes(); at.amendment != nil {
 		e.cost.grown -= at.amendment.ownBytes()
-		if at.amendment.of.until.Load() != e.version { // or else no version has it
+		if at.amendment.version != e.version { // or else no version has it
 			e.cost.replaced += at.amendment.ownBytes()
 		}
 	}

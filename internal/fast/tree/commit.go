@@ -117,7 +117,7 @@ func (db *DB) draft() draft {
 	defer trees.unlock()
 	for _, t := range trees {
 		d.forest[t.name], d.broken = t.root, errors.Join(d.broken, t.broken)
-		d.cost.add(t.editor.cost)
+		d.cost.addTree(t.name, t.editor.cost)
 		if t.fresh {
 			d.changes = append(d.changes, treeChange{t.name, planted, t.edits})
 		} else if len(t.edits) > 0 {
@@ -178,7 +178,7 @@ func (db *DB) commitFirst(d draft) error {
 	}
 	db.unbrokenFrom.Store(d.version)
 	db.mu.Lock()
-	db.history.add(view, 0, db.options.historyBytes())
+	db.history.add(view, nil, db.options.historyBytes())
 	db.mu.Unlock()
 	db.resetTrees()
 	return nil
@@ -200,7 +200,7 @@ func (db *DB) commit(d draft, changeset []byte) error {
 func (db *DB) publish(d draft) {
 	view := d.forest.view(d.version, db.tenure(d.version))
 	db.mu.Lock()
-	db.history.add(view, d.cost.replaced, db.options.historyBytes())
+	db.history.add(view, d.cost.byTree, db.options.historyBytes())
 	db.history.dropBefore(db.earliest())
 	db.checkpointer.grown += d.cost.grown
 	db.fitCache()

@@ -155,7 +155,7 @@ func (db *DB) resume() error {
 	}
 	db.mu.Lock()
 	db.history, db.checkpointer = history{}, checkpointer{}
-	db.history.add(f.view(base.version, db.tenure(base.version)), 0, db.options.historyBytes())
+	db.history.add(f.view(base.version, db.tenure(base.version)), nil, db.options.historyBytes())
 	db.mu.Unlock()
 	db.resetTrees()
 	db.chunks.loans.outlasting(maxVersion) // any are of versions that have been rolled back
@@ -166,7 +166,7 @@ func (db *DB) resume() error {
 			pending.grown > db.options.unsavedBytes()/2
 		var cost memoryCost
 		db.chunks.loans.take(func() []*loan {
-			cost, err = f.replay(db, version, seal)
+			cost, err = f.replay(db, scope{}, version, seal)
 			return cost.loans
 		})
 		if errors.Is(err, ErrNoVersion) {

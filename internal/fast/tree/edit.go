@@ -13,10 +13,13 @@ type editor struct {
 
 // memoryCost is what changes have allocated, in bytes.
 type memoryCost struct {
-	grown    int64   // held until a checkpoint has saved it
-	replaced int64   // held as long as the version before is
-	loans    []*loan // that are new, and not listed yet
+	grown    int64               // held until a checkpoint has saved it
+	replaced int64               // held as long as the version before is
+	loans    []*loan             // that are new, and not listed yet
+	byTree   map[string]treeCost // only in a forest's
 }
+
+type treeCost struct{ grown, replaced int64 }
 
 // edit sets a key, or removes it if the value is nil, and returns the new root. After an error, the nodes that were not
 // sealed may be half changed.

@@ -23,6 +23,19 @@ func (c memoryCost) total() int64 { return c.grown + c.replaced }
 
 func (c *memoryCost) add(other memoryCost) {
 	c.grown, c.replaced, c.loans = c.grown+other.grown, c.replaced+other.replaced, append(c.loans, other.loans...)
+	for name, more := range other.byTree {
+		if c.byTree == nil {
+			c.byTree = map[string]treeCost{}
+		}
+		c.byTree[name] = treeCost{c.byTree[name].grown + more.grown, c.byTree[name].replaced + more.replaced}
+	}
+}
+
+func (c *memoryCost) addTree(name string, its memoryCost) {
+	if its.grown != 0 || its.replaced != 0 {
+		its.byTree = map[string]treeCost{name: {its.grown, its.replaced}}
+	}
+	c.add(its)
 }
 
 // seal hashes all trees, side by side if that much has changed.
@@ -84,7 +97,7 @@ func (f forest) apply(store *chunks, c changeset, run func(work func())) (cost m
 		return cost, err
 	}
 	for i, change := range c.trees {
-		cost.add(editors[i].cost)
+		cost.addTree(change.name, editors[i].cost)
 		if f[change.name] = roots[i]; change.fate == felled {
 			delete(f, change.name)
 		}
@@ -121,7 +134,7 @@ func (e *editor) writeEncoded(root *node, encoded []byte) (*node, error) {
 }
 
 // replay applies a version from our own log. Hashing is most of the work, and is needed only where a version will be used.
-func (f forest) replay(db *DB, version int64, seal bool) (memoryCost, error) {
+func (f forest) replay(db *DB, of scope, version int64, seal bool) (memoryCost, error) {
 	encoded, err := db.log.read(version)
 	if err != nil {
 		return memoryCost{}, err
@@ -129,6 +142,7 @@ func (f forest) replay(db *DB, version int64, seal bool) (memoryCost, error) {
 	var cost memoryCost
 	c, err := decodeChangeset(encoded)
 	if err == nil {
+		c.trees = slices.DeleteFunc(c.trees, func(t treeChange) bool { return of.excludes(t.name) })
 		cost, err = f.apply(db.chunks, c, directly)
 	}
 	if errors.Is(err, errMalformed) {
@@ -137,7 +151,8 @@ func (f forest) replay(db *DB, version int64, seal bool) (memoryCost, error) {
 	if err != nil || !seal {
 		return cost, err
 	}
-	if f.seal(cost); !bytes.Equal(f.manifest(version).AppHash(), c.appHash) {
+	f.seal(cost)
+	if of.name == "" && !bytes.Equal(f.manifest(version).AppHash(), c.appHash) || of.name != "" && hashOf(f[of.name]) != of.hash {
 		return cost, damaged("the log leads to the wrong hash at version %d", version)
 	}
 	return cost, nil

@@ -1,18 +1,33 @@
 package tree
 
 import (
+	"cmp"
 	"slices"
-	"sync"
 	"time"
 )
 
 // history keeps the latest versions in memory, where they share all but their changes.
+//
+// When it is full, the tree that holds most gives up its oldest version. So payments, which fill it in a few blocks, do
+// not push out the versions of the small trees that relayers ask for. See journal/old-versions-by-tree.md.
 type history struct {
 	views []*View // ascending, with gaps only after a restart
-	costs []int64
 	added []time.Time
+	trees map[string]*treeHistory
 	bytes int64
+
+	// lastCost is counted once another version has come. Until then nothing could free it.
+	lastCost map[string]treeCost
 }
+
+type treeHistory struct {
+	holdings []holding // ascending
+	bytes    int64
+	grown    int64 // lately
+}
+
+// A holding is memory that is free once no version up to this one has the tree.
+type holding struct{ version, bytes int64 }
 
 func (h *history) latest() *View {
 	if len(h.views) == 0 {
@@ -21,49 +36,123 @@ func (h *history) latest() *View {
 	return h.views[len(h.views)-1]
 }
 
-// add always keeps the version before too: a proof is asked for at the height before its header.
-func (h *history) add(view *View, cost, limitBytes int64) {
-	const perTree = 128
-	cost += int64(len(view.trees)) * perTree
-	h.views, h.costs, h.bytes = append(h.views, view), append(h.costs, cost), h.bytes+cost
-	h.added = append(h.added, time.Now())
+// add always keeps the version before whole too: a proof is asked for at the height before its header.
+func (h *history) add(view *View, cost map[string]treeCost, limitBytes int64) {
+	for name, c := range h.lastCost {
+		if len(h.views) >= 2 {
+			h.hold(name, holding{h.views[len(h.views)-2].version, c.replaced})
+		}
+	}
+	for name, c := range cost {
+		h.tree(name).grown += c.grown
+	}
+	h.views, h.added, h.lastCost = append(h.views, view), append(h.added, time.Now()), cost
 	h.trim(limitBytes)
 }
 
-// trim leaves only a quarter of the limit to versions that are too old for a relayer. They are a million objects for the collector.
+func (h *history) tree(name string) *treeHistory {
+	if h.trees == nil {
+		h.trees = map[string]*treeHistory{}
+	}
+	if h.trees[name] == nil {
+		h.trees[name] = &treeHistory{}
+	}
+	return h.trees[name]
+}
+
+func (h *history) hold(name string, more holding) {
+	if more.bytes <= 0 {
+		return
+	}
+	t := h.tree(name)
+	i, _ := slices.BinarySearchFunc(t.holdings, more.version, func(at holding, version int64) int { return cmp.Compare(at.version, version) })
+	t.holdings, t.bytes, h.bytes = slices.Insert(t.holdings, i, more), t.bytes+more.bytes, h.bytes+more.bytes
+}
+
+// trim leaves a tree only an eighth of the limit for versions that are too old for a relayer. They are a million objects for the collector.
 func (h *history) trim(limitBytes int64) {
 	const most, recent, lately = 1000, 24, 20 * time.Second
-	isStale := func() bool { return len(h.views) > recent && h.bytes > limitBytes/4 && time.Since(h.added[1]) > lately }
-	for len(h.views) > most || len(h.views) > 2 && h.bytes > limitBytes || isStale() {
-		h.dropBefore(h.views[1].version)
+	if len(h.views) > most {
+		h.dropBefore(h.views[len(h.views)-most].version)
+	}
+	isStale := func(version int64) bool {
+		next := h.index(version) + 1
+		return len(h.views)-next >= recent && time.Since(h.added[next]) > lately
+	}
+	for name, t := range h.trees {
+		for t.bytes > limitBytes/8 && isStale(t.holdings[0].version) {
+			h.evict(name)
+		}
+	}
+	for h.bytes > limitBytes {
+		h.evict(h.largest())
 	}
 }
 
-// charge counts what a checkpoint has freed against the versions before it, which may hold all of that still. It spares the
-// last few: relayers ask for those, and on a busy chain it takes many seconds to replay one.
+func (h *history) largest() (name string) {
+	most := int64(0)
+	for other, t := range h.trees {
+		if t.bytes > most {
+			name, most = other, t.bytes
+		}
+	}
+	return name
+}
+
+// evict frees a tree's oldest holding.
+func (h *history) evict(name string) {
+	for i := h.index(h.release(h.trees[name])); i >= 0; i-- {
+		if r := h.views[i].Tree(name); r != nil && r.evicted != nil {
+			return
+		} else if r != nil {
+			h.views[i] = h.views[i].without(r)
+		}
+	}
+}
+
+func (h *history) release(t *treeHistory) (version int64) {
+	oldest := t.holdings[0]
+	t.holdings, t.bytes, h.bytes = t.holdings[1:], t.bytes-oldest.bytes, h.bytes-oldest.bytes
+	return oldest.version
+}
+
+// charge counts what a checkpoint has freed against the versions before it, which may hold all of that still. Each tree bears
+// as much as it has lately grown. It spares the last few: relayers ask for those, and on a busy chain it takes many seconds to replay one.
 func (h *history) charge(checkpoint, freedBytes int64) {
 	const spared = 8
-	for i := len(h.views) - 1 - spared; i >= 0; i-- {
-		if h.views[i].version < checkpoint {
-			h.costs[i], h.bytes = h.costs[i]+freedBytes, h.bytes+freedBytes
-			return
+	last, grown := min(len(h.views)-1-spared, h.index(checkpoint)-1), int64(0)
+	for _, t := range h.trees {
+		grown += max(0, t.grown)
+	}
+	for name, t := range h.trees {
+		if last >= 0 && t.grown > 0 {
+			h.hold(name, holding{h.views[last].version, int64(float64(freedBytes) * float64(t.grown) / float64(grown))})
 		}
+		t.grown /= 4
 	}
 }
 
 func (h *history) dropBefore(version int64) {
 	for h.views[0].version < version {
-		h.bytes -= h.costs[0]
 		h.views[0] = nil
-		h.views, h.costs, h.added = h.views[1:], h.costs[1:], h.added[1:]
+		h.views, h.added = h.views[1:], h.added[1:]
+	}
+	for _, t := range h.trees {
+		for len(t.holdings) > 0 && t.holdings[0].version < version {
+			h.release(t)
+		}
 	}
 }
 
+// index is that of the first view at or after a version.
+func (h *history) index(version int64) int {
+	i, _ := slices.BinarySearchFunc(h.views, version, func(v *View, version int64) int { return cmp.Compare(v.version, version) })
+	return i
+}
+
 func (h *history) find(version int64) *View {
-	for _, view := range slices.Backward(h.views) {
-		if view.version == version {
-			return view
-		}
+	if i := h.index(version); i < len(h.views) && h.views[i].version == version {
+		return h.views[i]
 	}
 	return nil
 }
@@ -91,7 +180,8 @@ func (db *DB) readableBase(version int64) (*checkpoint, error) {
 	return db.checkpoints[base], nil
 }
 
-// View returns a committed version. One that is no longer in memory is replayed from the checkpoint before it.
+// View returns a committed version. What is no longer in memory is replayed from the checkpoint before it:
+// each tree when it is first read, or all at once if not even their hashes have been kept.
 func (db *DB) View(version int64) (*View, error) {
 	db.mu.Lock()
 	base, err := db.readableBase(version)
@@ -101,90 +191,11 @@ func (db *DB) View(version int64) (*View, error) {
 		return nil, err
 	}
 	if view != nil {
-		return view, nil
+		return view.restorable(), nil
 	}
 	held.version = base.version
-	if view, err = db.rebuilt.get(base, version, held); err != nil && held.expired() {
+	if view, err = db.rebuilt.get(base, scope{}, version, held); err != nil && held.expired() {
 		return db.View(version)
 	}
 	return view, db.report(err)
-}
-
-// rebuiltViews replays one old version at a time, so that queries for many cannot take all cores or all memory.
-type rebuiltViews struct {
-	replaying sync.Mutex
-	mu        sync.Mutex
-	recent    []rebuiltView // most recently made last
-}
-
-type rebuiltView struct {
-	*View
-	held  tenure
-	bytes int64
-}
-
-// nearest returns the last view on the way from the tenure's checkpoint to the version.
-func (r *rebuiltViews) nearest(version int64, held tenure) (best rebuiltView) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, v := range r.recent {
-		if v.held == held && v.version <= version && (best.View == nil || v.version > best.version) {
-			best = v
-		}
-	}
-	return best
-}
-
-func (r *rebuiltViews) get(base *checkpoint, version int64, held tenure) (*View, error) {
-	if v := r.nearest(version, held); v.View != nil && v.version == version {
-		return v.View, nil
-	}
-	r.replaying.Lock()
-	defer r.replaying.Unlock()
-	v, err := rebuild(base, r.nearest(version, held), version, held)
-	if err != nil {
-		return nil, err
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	const most = 8
-	r.recent = append(r.recent, v)
-	for len(r.recent) > most || len(r.recent) > 1 && r.bytes() > held.db.options.historyBytes() {
-		r.recent = slices.Delete(r.recent, 0, 1)
-	}
-	return v.View, nil
-}
-
-func (r *rebuiltViews) bytes() (total int64) {
-	for _, v := range r.recent {
-		total += v.bytes
-	}
-	return total
-}
-
-// dropExpired lets go of views that nobody can ask for any more.
-func (r *rebuiltViews) dropExpired() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.recent = slices.DeleteFunc(r.recent, func(v rebuiltView) bool { return v.held.expired() })
-}
-
-// rebuild replays up to a version: from an earlier view if there is one, or else from the checkpoint.
-func rebuild(base *checkpoint, from rebuiltView, version int64, held tenure) (rebuiltView, error) {
-	if from.View == nil {
-		f, err := base.forest(held.db.chunks)
-		if err != nil {
-			return rebuiltView{}, err
-		}
-		from.View = f.view(base.version, held)
-	}
-	f, bytes := from.forest(), from.bytes
-	for next := from.version + 1; next <= version; next++ {
-		cost, err := f.replay(held.db, next, next == version)
-		if err != nil {
-			return rebuiltView{}, err
-		}
-		bytes += cost.total()
-	}
-	return rebuiltView{f.view(version, held), held, bytes}, nil
 }

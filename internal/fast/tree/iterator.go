@@ -22,8 +22,9 @@ type Iterator struct {
 
 // Iterator starts at the first key of the range, or the last. A nil bound is none.
 func (r *Reader) Iterator(start, end []byte, ascending bool) *Iterator {
-	it := &Iterator{reader: r, start: start, end: end, ascending: ascending, from: start, to: end}
-	if r.root != nil {
+	r, err := r.restored()
+	it := &Iterator{reader: r, start: start, end: end, ascending: ascending, from: start, to: end, err: err}
+	if err == nil && r.root != nil {
 		it.begin()
 		it.Next()
 	}

@@ -24,7 +24,7 @@ func (db *DB) Pin(version int64) (*Pin, error) {
 		return nil, err
 	}
 	// Recent versions in memory come to point into later checkpoints, which a pin does not hold. So it has nodes of its own.
-	v, err := rebuild(p.base, rebuiltView{}, version, tenure{db: db, version: version, pin: p})
+	v, err := rebuild(p.base, scope{}, rebuiltView{}, version, tenure{db: db, version: version, pin: p})
 	if err != nil {
 		p.Release()
 		return nil, db.report(err)

@@ -11,6 +11,10 @@ import (
 
 // Prove proves that the key is present, or that it is absent. As in IAVL, an empty tree can prove nothing.
 func (r *Reader) Prove(key []byte) (*ics23.CommitmentProof, error) {
+	r, err := r.restored()
+	if err != nil {
+		return nil, err
+	}
 	if r.root == nil {
 		return nil, errors.New("an empty tree has no proofs")
 	}

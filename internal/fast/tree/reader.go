@@ -15,8 +15,9 @@ type View struct {
 
 // Reader reads one tree of a View. The slices that it returns must not be changed.
 type Reader struct {
-	name string
-	root *node
+	name    string
+	root    *node
+	evicted *evicted // in place of the root
 	tenure
 }
 
@@ -47,13 +48,27 @@ func (v *View) Tree(name string) *Reader {
 }
 
 // Hash is the tree's IAVL hash.
-func (r *Reader) Hash() Hash { return hashOf(r.root) }
+func (r *Reader) Hash() Hash {
+	if r.evicted != nil {
+		return r.evicted.hash
+	}
+	return hashOf(r.root)
+}
 
 // Size is the number of keys.
-func (r *Reader) Size() int64 { return sizeOf(r.root) }
+func (r *Reader) Size() int64 {
+	if r.evicted != nil {
+		return r.evicted.size
+	}
+	return sizeOf(r.root)
+}
 
 // Get returns nil if the key is absent.
 func (r *Reader) Get(key []byte) ([]byte, error) {
+	r, err := r.restored()
+	if err != nil {
+		return nil, err
+	}
 	for {
 		began := r.db.forwardings.Load()
 		value, err := r.db.reads.get(r.db.chunks, r.root, key)
@@ -86,8 +101,9 @@ func (t tenure) expired() bool {
 
 // Export yields every node in IAVL's order. It may take long, so use the reader of a Pin.
 func (r *Reader) Export(yield func(ExportNode) error) error {
-	if r.root == nil {
-		return nil
+	r, err := r.restored()
+	if err != nil || r.root == nil {
+		return err
 	}
 	for done := int64(0); ; {
 		began := r.db.forwardings.Load()

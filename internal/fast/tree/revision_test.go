@@ -74,7 +74,7 @@ func TestOldVersionsAreChargedWhatACheckpointFrees(t *testing.T) {
 	stats := db.Stats()
 	db.options.MemoryBytes = 8 * (stats.HistoryBytes + stats.UnsavedBytes/2)
 	require.NoError(t, db.Checkpoint())
-	require.Len(t, db.history.views, 8, "the others would keep pages in memory that the cache has let go")
+	require.Equal(t, 8, db.history.inMemory("a"), "the others would keep pages in memory that the cache has let go")
 }
 
 func TestTheCacheGivesWayToUnsavedChanges(t *testing.T) {
@@ -164,13 +164,13 @@ func TestOldVersionsKeepLessMemoryThanRecentOnes(t *testing.T) {
 		viewsAfter := func(blocks int, each time.Duration, bytes int64) int {
 			for range blocks {
 				time.Sleep(each)
-				h.add(&View{version: h.latest().version + 1}, bytes, limit)
+				h.add(forest{"a": nil}.view(h.latest().version+1, tenure{}), map[string]treeCost{"a": {replaced: bytes}}, limit)
 			}
-			return len(h.views)
+			return h.inMemory("a")
 		}
-		require.Equal(t, 200, viewsAfter(300, 10*time.Millisecond, cost), "all that fit")
+		require.Equal(t, 2+200, viewsAfter(300, 10*time.Millisecond, cost), "all that fit")
 		require.Equal(t, 82, viewsAfter(300, 250*time.Millisecond, cost), "the last 20 s")
-		require.Equal(t, 50, viewsAfter(300, time.Second, cost), "a quarter of the limit")
+		require.Equal(t, 2+25, viewsAfter(300, time.Second, cost), "an eighth of the limit")
 		require.Equal(t, 24, viewsAfter(300, time.Minute, 4*cost), "the last blocks, however slow")
 	})
 }

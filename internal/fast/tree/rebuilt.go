@@ -1,0 +1,96 @@
+package tree
+
+import (
+	"maps"
+	"slices"
+	"sync"
+)
+
+// rebuiltViews replays one old version at a time, so that queries for many cannot take all cores or all memory.
+type rebuiltViews struct {
+	replaying sync.Mutex
+	mu        sync.Mutex
+	recent    []rebuiltView // most recently made last
+}
+
+// A scope is one tree and the hash that it must come to. The zero value is all trees, which the log's app hash checks.
+type scope struct {
+	name string
+	hash Hash
+}
+
+func (s scope) excludes(name string) bool { return s.name != "" && s.name != name }
+
+type rebuiltView struct {
+	*View
+	only  string // the scope's name
+	held  tenure
+	bytes int64
+}
+
+// nearest returns the last view on the way from the tenure's checkpoint to the version.
+func (r *rebuiltViews) nearest(only string, version int64, held tenure) (best rebuiltView) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, v := range r.recent {
+		if v.held == held && v.only == only && v.version <= version && (best.View == nil || v.version > best.version) {
+			best = v
+		}
+	}
+	return best
+}
+
+func (r *rebuiltViews) get(base *checkpoint, of scope, version int64, held tenure) (*View, error) {
+	if v := r.nearest(of.name, version, held); v.View != nil && v.version == version {
+		return v.View, nil
+	}
+	r.replaying.Lock()
+	defer r.replaying.Unlock()
+	v, err := rebuild(base, of, r.nearest(of.name, version, held), version, held)
+	if err != nil {
+		return nil, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	const most = 8
+	r.recent = append(r.recent, v)
+	for len(r.recent) > most || len(r.recent) > 1 && r.bytes() > held.db.options.historyBytes() {
+		r.recent = slices.Delete(r.recent, 0, 1)
+	}
+	return v.View, nil
+}
+
+func (r *rebuiltViews) bytes() (total int64) {
+	for _, v := range r.recent {
+		total += v.bytes
+	}
+	return total
+}
+
+// dropExpired lets go of views that nobody can ask for any more.
+func (r *rebuiltViews) dropExpired() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.recent = slices.DeleteFunc(r.recent, func(v rebuiltView) bool { return v.held.expired() })
+}
+
+// rebuild replays up to a version: from an earlier view if there is one, or else from the checkpoint.
+func rebuild(base *checkpoint, of scope, from rebuiltView, version int64, held tenure) (rebuiltView, error) {
+	if from.View == nil {
+		f, err := base.forest(held.db.chunks)
+		if err != nil {
+			return rebuiltView{}, err
+		}
+		maps.DeleteFunc(f, func(name string, _ *node) bool { return of.excludes(name) })
+		from.View = f.view(base.version, held)
+	}
+	f, bytes := from.forest(), from.bytes
+	for next := from.version + 1; next <= version; next++ {
+		cost, err := f.replay(held.db, of, next, next == version)
+		if err != nil {
+			return rebuiltView{}, err
+		}
+		bytes += cost.total()
+	}
+	return rebuiltView{f.view(version, held), of.name, held, bytes}, nil
+}
