@@ -14,8 +14,10 @@ import (
 	"github.com/cosmos/cosmos-sdk/telemetry"
 	"github.com/gorilla/handlers"
 	"github.com/improbable-eng/grpc-web/go/grpcweb"
+	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/changeover/node/internal/congestion"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/rpc"
 )
@@ -81,9 +83,13 @@ func (a *API) startREST(group *errgroup.Group, routes *sdkapi.Server, beside *rp
 
 // listenForREST leaves callers beyond the limit in the kernel's queue, as the SDK does. A wallet that is hung up on cannot tell whether it has paid.
 func listenForREST(config serverconfig.APIConfig) (*fair.Listener, error) {
-	socket, err := rpcserver.Listen(config.Address, int(config.MaxOpenConnections))
+	socket, err := rpcserver.Listen(config.Address, 0)
 	if err != nil {
 		return nil, err
+	}
+	if most := int(config.MaxOpenConnections); most > 0 {
+		congestion.Accepting(socket) // which the limit hides
+		socket = netutil.LimitListener(socket, most)
 	}
 	return fair.Listen(socket, 0), nil
 }

@@ -8,14 +8,14 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/node/internal/congestion"
 )
 
-// BearLoss has every connection of a switch that is not running yet use BBR, where the system's default would slow down for each lost packet.
-// With round trips of 100 ms and one packet in a thousand lost, CUBIC carries an eighth of a busy chain's load. See journal/at-full-size-again.md.
+// BearLoss has every connection of a switch that is not running yet use BBR, and warns once if the system refuses.
 func BearLoss(sw *p2p.Switch, logger log.Logger) error {
 	var warning sync.Once
 	return comet.FilterConnections(sw, func(conn net.Conn) error {
-		if err := preferBBR(comet.SocketOf(conn)); err != nil {
+		if err := congestion.PreferBBR(comet.SocketOf(conn)); err != nil {
 			warning.Do(func() {
 				logger.Warn("Cannot use BBR, so lost packets will slow distant peers: set the sysctl net.ipv4.tcp_congestion_control to bbr", "err", err)
 			})

@@ -6,11 +6,14 @@ import (
 	"math"
 	"net"
 	"syscall"
+
+	"example.org/changeover/node/internal/congestion"
 )
 
 // Listen shares so many connections among clients, or any number for 0. Unlike a listener that stops accepting
 // when it is full, it always hears a newcomer out, and hangs up on whoever has the least claim to stay.
 func Listen(inner net.Listener, connections int) *Listener {
+	congestion.Accepting(inner)
 	if connections <= 0 {
 		connections = math.MaxInt32
 	}

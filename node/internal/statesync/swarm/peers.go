@@ -11,6 +11,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"github.com/cometbft/cometbft/libs/log"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/congestion"
 )
 
 const (
@@ -71,6 +73,7 @@ func newPeers(chain, self string, logger log.Logger) *peers {
 		chain: chain, log: logger, known: map[string]*peer{}, interest: interest{Node: self}, largeFrame: make(chan struct{}, 1),
 		http: &http.Client{
 			Transport: &http.Transport{
+				DialContext:         (&net.Dialer{Control: congestion.Dialling}).DialContext,
 				MaxIdleConnsPerHost: 6, IdleConnTimeout: silenceLimit / 2, DisableCompression: true, MaxResponseHeaderBytes: 4 << 10,
 			},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

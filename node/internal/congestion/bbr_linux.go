@@ -1,4 +1,4 @@
-package dial
+package congestion
 
 import (
 	"syscall"
@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// preferBBR leaves alone any algorithm but the usual defaults, since an operator has chosen that. The socket may be nil.
-func preferBBR(socket syscall.RawConn) (err error) {
+// PreferBBR leaves alone any algorithm but the usual defaults, since an operator has chosen that. The socket may be nil.
+func PreferBBR(socket syscall.RawConn) (err error) {
 	if socket == nil {
 		return nil
 	}

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package dial
-
-import "syscall"
-
-func preferBBR(syscall.RawConn) error { return nil }
