@@ -20,6 +20,8 @@ const (
 	// A request is for about requestBytes, to judge by the pieces so far, or a distant peer would spend its time waiting for the next.
 	requestBytes = 4e6
 	mostPieces   = 8
+	// While the relays have plenty of pieces that are still to be asked for, a node that is not asking for them is at its own limit, or theirs.
+	plenty = window * mostPieces
 	// A request is overdue, and its peer slow, once it has taken slowFactor times
 	// as long as the best peer takes, but no sooner than leastPatience.
 	slowFactor    = 8
@@ -137,12 +139,15 @@ func (s *Schedule) Next(now time.Time) (Request, bool) {
 		return request, true
 	}
 
-	relays := 0
+	relays, wanted := 0, s.wanted.Len()
 	for _, p := range s.peers {
 		if !p.validator && !p.onTrial && p.holds.Len() > 0 && p.failures < failuresBorne && p.pace <= patience {
 			s.wanted.removeAll(p.holds)
 			relays++
 		}
+	}
+	if wanted-s.wanted.Len() >= plenty {
+		return Request{}, false
 	}
 	// A few validators' uploads bound the whole swarm. With one request from each joiner, they would be idle half the time.
 	if toValidators >= max(perPeer, window-perPeer*relays) {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/topology"
 )
 
 var fullSize = flag.Bool("full-size", false, "simulate 16 GB, and not 1")
@@ -261,4 +263,29 @@ func fullSet(pieces int) Set {
 		s.Add(piece)
 	}
 	return s
+}
+
+// This is larkspur-peak.toml: each joiner has one validator, the peers that the guides give it, and two cores that bound its download.
+func TestJoinersThatAreKeptBusyByEachOtherSpareTheValidators(t *testing.T) {
+	w := newWorld(80, 180, 1)
+	if w.roundTrip = 110 * time.Millisecond; !*fullSize {
+		w.resize(1500, 1.5e6)
+	}
+	validators := make([]topology.Validator, len(w.joiners))
+	for i, m := range w.joiners {
+		validators[i] = topology.Validator{Name: m.name, Power: int64(-i)}
+	}
+	for i, peers := range topology.Peers(validators) {
+		m := w.joiners[i]
+		m.peers, m.up = []*machine{w.old[i%len(w.old)]}, 3*m.down
+		for _, peer := range peers {
+			m.peers = append(m.peers, w.joiners[peer])
+		}
+	}
+	for _, m := range w.old {
+		m.up = 20e6
+	}
+	slowdown, share := w.run(t)
+	require.Less(t, slowdown, 1.25)
+	require.Less(t, share, 0.04)
 }
