@@ -125,7 +125,10 @@ func (d *driver) joinConfig(trust light.TrustOptions) join.Config {
 		Log:      d.CometLog.With("module", "join"),
 	}
 	if d.Settings.Store == home.ChunkedStore {
-		config.Swarm = &join.Swarm{Store: swarmStore{d.Syncer}, Server: d.swarm, Port: d.swarmPort, Peers: d.Settings.SwarmPeers, Restore: d.store.RestoreExtensions}
+		config.Swarm = &join.Swarm{
+			Store: swarmStore{d.Syncer}, Server: d.swarm, Port: d.swarmPort, Peers: d.Settings.SwarmPeers,
+			Interval: d.Settings.CheckpointInterval, Restore: d.store.RestoreExtensions,
+		}
 	}
 	return config
 }

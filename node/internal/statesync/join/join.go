@@ -91,6 +91,8 @@ type Swarm struct {
 	Port   int
 	// Peers are the servers to use. Without any, those of CometBFT's peers are.
 	Peers []string
+	// Interval is as in swarmseam.Search.
+	Interval int64
 	// Restore is as in swarmseam.Extensions.
 	Restore func(context.Context, extension.Inventory, extension.Folder) error
 }
@@ -185,7 +187,7 @@ func (j *joiner) enterSwarm(announcer *swarmseam.Announcer) (swarmseam.Client, e
 	return j.Swarm.Server.NewClient(swarmseam.Search{
 		Chain: j.Genesis.ChainID, Self: string(j.NodeKey.ID()), Peers: peers, Listed: listed, Tip: j.light.tip, Header: j.light.header,
 		UnverifiedHeaders: j.light.unverifiedHeaders, Progress: j.Progress, Log: j.Log,
-		ChangesetsOnly: j.ChangesetsOnly, ListedAt: listedAt,
+		ChangesetsOnly: j.ChangesetsOnly, ListedAt: listedAt, Interval: j.Swarm.Interval,
 		Extensions: swarmseam.Extensions{Names: j.Extensions, Folder: extension.Folder(filepath.Join(j.Dir, "extensions")), Restore: j.Swarm.Restore},
 	}, j.Swarm.Store)
 }

@@ -12,7 +12,10 @@ import (
 // Nodes can help each other only if they fetch the same one, so each goes along with its neighbours,
 // and where they differ, with the newer. But first come those that several peers have whole,
 // and before that, those of peers that have not let the node down.
-func choose(peers []peer, mine, above int64) int64 {
+//
+// Every node saves one at each multiple of an interval, and others whenever its own memory fills. A node that began one of those
+// would fetch it all from a single peer, so it takes one only for want of the former. The interval is zero if there is none.
+func choose(peers []peer, mine, above, interval int64) int64 {
 	type candidate struct {
 		height           int64
 		strikes, holders int
@@ -47,8 +50,10 @@ func choose(peers []peer, mine, above int64) int64 {
 		return 0
 	}
 	common := func(c *candidate) bool { return 2*c.holders > mostHolders }
+	regular := func(c *candidate) bool { return interval > 0 && (c.height%interval == 0 || c.height == 1) } // which is the genesis
 	return slices.MaxFunc(candidates, func(a, b *candidate) int {
-		return cmp.Or(cmp.Compare(b.strikes, a.strikes), compareBools(common(a), common(b)), compareBools(a.begun, b.begun), cmp.Compare(a.height, b.height))
+		return cmp.Or(cmp.Compare(b.strikes, a.strikes), compareBools(common(a), common(b)), compareBools(a.begun, b.begun),
+			compareBools(regular(a), regular(b)), cmp.Compare(a.height, b.height))
 	}).height
 }
 

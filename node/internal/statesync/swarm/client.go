@@ -136,7 +136,7 @@ func (c *Client) syncFrom(ctx context.Context, peers []peer) (tree.Manifest, err
 	if c.db != nil {
 		above = c.db.Latest().Version
 	}
-	newer := choose(peers, 0, above)
+	newer := choose(peers, 0, above, c.config.Interval)
 	logged := slices.ContainsFunc(peers, func(p peer) bool { return p.Oldest > 0 && p.Oldest <= above })
 	if c.db != nil && (newer == 0 || logged && newer-above < maxReplay) {
 		switch err := c.replay(ctx); {
@@ -210,7 +210,7 @@ func (c *Client) chooseManifest(ctx context.Context, above int64) (tree.Manifest
 	if err != nil {
 		return tree.Manifest{}, fmt.Errorf("the light client: %w", err)
 	}
-	height := choose(upTo(c.peers.council(), tip.Height-headersAhead), c.begun, above)
+	height := choose(upTo(c.peers.council(), tip.Height-headersAhead), c.begun, above, c.config.Interval)
 	if height == 0 {
 		return tree.Manifest{}, swarmseam.ErrNothingOffered
 	}

@@ -159,7 +159,7 @@ func (c *Client) reconsider(checkpoint int64, unclaimed, idle time.Duration) err
 		return errStuck
 	}
 	// Turning costs the chunks that changed in between, so it pays only early on.
-	if better := choose(peers, checkpoint, 0); better > max(checkpoint, c.followed) && 2*held.Chunks < held.TotalChunks &&
+	if better := choose(peers, checkpoint, 0, c.config.Interval); better > max(checkpoint, c.followed) && 2*held.Chunks < held.TotalChunks &&
 		slices.ContainsFunc(peers, func(p peer) bool { return p.Fetching == better }) {
 		c.followed = better
 		return errOutvoted

@@ -269,6 +269,9 @@ func TestChoose(t *testing.T) {
 		"the newest":                    {[]peer{old, old}, 0, 0, 200},
 		"none that helps":               {[]peer{old, old}, 0, 200, 0},
 		"not one peer's extra":          {[]peer{old, old, whole(0, 200, 250, 250, 250)}, 0, 0, 200},
+		"one that every node saves":     {[]peer{whole(0, 100, 137, 200, 241)}, 0, 0, 200},
+		"as it does the genesis":        {[]peer{whole(0, 1, 37, 81)}, 0, 0, 1},
+		"or else another":               {[]peer{whole(0, 200, 241, 277)}, 0, 200, 277},
 		"the one begun":                 {[]peer{old, old}, 100, 0, 100},
 		"the neighbours'":               {[]peer{old, fetching(100)}, 0, 0, 100},
 		"the newer of two begun":        {[]peer{old, fetching(200)}, 100, 0, 200},
@@ -276,7 +279,7 @@ func TestChoose(t *testing.T) {
 		"unless nobody has any":         {[]peer{fetching(300)}, 0, 0, 300},
 		"not of peers that have failed": {[]peer{old, whole(1, 300), whole(1, 300), fetching(300)}, 300, 0, 200},
 	} {
-		require.Equal(t, c.want, choose(c.peers, c.mine, c.above), name)
+		require.Equal(t, c.want, choose(c.peers, c.mine, c.above, 100), name)
 	}
 }
 
@@ -316,7 +319,7 @@ func FuzzAnswers(f *testing.F) {
 		}
 		if said, err := parseStatus(frame, testChain); err == nil {
 			peers := []peer{{status: said}}
-			checkpoint := choose(upTo(peers, 100), 0, 0)
+			checkpoint := choose(upTo(peers, 100), 0, 0, 0)
 			require.LessOrEqual(t, checkpoint, int64(100))
 			require.GreaterOrEqual(t, claimedSize(peers, 0), int64(0))
 			for piece := range 100 {

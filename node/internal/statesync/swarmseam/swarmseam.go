@@ -97,6 +97,8 @@ type Search struct {
 	// UnverifiedHeaders returns what that light client's servers have of so many headers, from a height downwards.
 	UnverifiedHeaders func(ctx context.Context, top, count int64) []*cmttypes.Header
 
+	// Interval is the number of blocks between the checkpoints that every node is taken to save.
+	Interval int64
 	// ChangesetsOnly keeps the client from giving up the store's state for a checkpoint.
 	ChangesetsOnly bool
 	// Extensions has no names if the application has none.
