@@ -347,80 +347,21 @@ func (im *Importer) Progress() Progress {
 	return Progress{Chunks: total - wanted, TotalChunks: total, Bytes: im.heldBytes, Done: im.laidOut && wanted == 0}
 }
 
-func verifyChunk(w *workspace, id Hash, chunk []byte) (*page, error) {
-	p, err := w.decodeWire(chunk)
-	if err != nil {
-		return nil, forged("chunk %X: %w", id, err)
-	}
-	if p.rootHash() != id {
-		return nil, forged("chunk %X has another hash", id)
-	}
-	if err := p.checkOrder(); err != nil {
-		return nil, forged("chunk %X: %w", id, err)
-	}
-	return p, nil
-}
-
-// Add verifies a chunk, and stores it if it is wanted. It returns ErrForged, and keeps nothing, if the chunk is not what
-// its name says. Verifying takes a core, so call it from several goroutines.
-func (im *Importer) Add(id Hash, chunk []byte) error {
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
-	p, err := verifyChunk(w, id, chunk)
-	if err != nil {
-		return err
-	}
-	indexComplete, err := im.store(w, id, chunk, p, im.keeps(chunk))
-	if err != nil || !indexComplete {
-		return err
-	}
-	return im.exclusively(im.layOut)
-}
-
-func (im *Importer) store(w *workspace, id Hash, chunk []byte, p *page, keep bool) (indexComplete bool, err error) {
-	im.storing.RLock()
-	defer im.storing.RUnlock()
-	if im.closed {
-		return false, errClosed
-	}
-	im.mu.Lock()
-	wanted := im.wanted[id]
-	im.mu.Unlock()
-	if !wanted {
-		return false, nil
-	}
-	at, err := im.chunks.write(storedForm(w.whole[:], chunk, p))
-	if err != nil {
-		return false, err
-	}
-	if keep {
-		im.chunks.cache.add(entry{label: label{extent: at, form: asBase}, bytes: p.asBase()})
-	}
-
-	im.mu.Lock()
-	if im.wanted[id] {
-		r := receiptFor(p, location{extent: at})
-		delete(im.wanted, id)
-		im.held[id], im.heldBytes, im.unbooked = r, im.heldBytes+int64(at.length), appendReceipt(im.unbooked, id, r)
-		if p.isIndex() {
-			err = im.discoverBelow(id, p)
-		}
-	}
-	indexComplete = !im.laidOut && len(im.wanted) == 0
-	var receipts []byte
-	if time.Since(im.bookedAt) > bookEvery {
-		receipts, im.unbooked, im.bookedAt = im.unbooked, nil, time.Now()
-	}
-	im.mu.Unlock()
-
-	if err == nil && len(receipts) > 0 {
-		err = im.book.append(receipts)
-	}
-	return indexComplete, err
-}
-
 // bookEvery is about how much fetching a crash can waste.
 const bookEvery = time.Second
+
+// Prefetch has the disk begin to read chunks that are about to be served.
+func (im *Importer) Prefetch(ids []Hash) {
+	stretches := make([]stretch, 0, len(ids))
+	im.mu.Lock()
+	for _, id := range ids {
+		if r, ok := im.held[id]; ok {
+			stretches = r.appendTo(stretches)
+		}
+	}
+	im.mu.Unlock()
+	prefetch(im.chunks.file, stretches)
+}
 
 // AppendChunk adds to b a chunk that the importer holds, to serve it onward.
 func (im *Importer) AppendChunk(b []byte, id Hash) ([]byte, error) {

@@ -82,6 +82,19 @@ func (p *Pin) explain(err error) error {
 	return p.db.report(err)
 }
 
+// Prefetch has the disk begin to read chunks that are about to be served. It leaves any failure for AppendChunk to find.
+func (p *Pin) Prefetch(ids []Hash) {
+	c, err := p.openCatalog()
+	stretches := make([]stretch, 0, len(ids))
+	for i := 0; i < len(ids) && err == nil; i++ {
+		var at address
+		if at, err = c.find(p.base.trees, ids[i]); err == nil {
+			stretches = at.appendTo(stretches)
+		}
+	}
+	prefetch(p.db.chunks.file, stretches)
+}
+
 // AppendChunk adds to b a chunk of a pinned checkpoint, as Importer.Add takes it.
 func (p *Pin) AppendChunk(b []byte, id Hash) ([]byte, error) {
 	c, err := p.openCatalog()

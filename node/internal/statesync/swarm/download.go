@@ -177,10 +177,16 @@ func claimedSize(peers []peer, checkpoint int64) int64 {
 }
 
 // fetchChunks succeeds only if the peer gives every one.
-func (c *Client) fetchChunks(ctx context.Context, address string, checkpoint int64, ids []tree.Hash) (bytes int64, _ error) {
+func (c *Client) fetchChunks(ctx context.Context, address string, checkpoint int64, ids []tree.Hash) (bytes int64, failure error) {
+	delivery := c.importer.Deliver()
+	defer func() {
+		if err := delivery.Flush(); err != nil {
+			failure = storeError{err}
+		}
+	}()
 	for ids := range slices.Chunk(ids, maxChunksAsked) {
 		err := c.peers.ask(ctx, address, PathChunks, checkpoint, joinHashes(ids), func(chunk []byte) error {
-			if err := c.importer.Add(ids[0], chunk); errors.Is(err, tree.ErrForged) {
+			if err := delivery.Add(ids[0], chunk); errors.Is(err, tree.ErrForged) {
 				return fmt.Errorf("a chunk: %w: %w", errLie, err)
 			} else if err != nil {
 				return storeError{err}

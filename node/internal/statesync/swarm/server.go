@@ -25,6 +25,8 @@ const (
 	maxConnections = 512
 	maxUploads     = 64
 	segmentBytes   = 128 << 10
+	// prefetchChunks is a piece, whose chunks lie near each other on the disk.
+	prefetchChunks = 128
 	// silenceLimit ends a request, on either side, in which no byte has moved for so long.
 	silenceLimit = 15 * time.Second
 )
@@ -168,6 +170,9 @@ func (s *Server) chunks(to *caller, checkpoint int64, request []byte, send func(
 	for i := 0; i < len(ids) && err == nil; i++ {
 		if err := to.turn.Take(to.request.Context()); err != nil {
 			return err
+		}
+		if i%prefetchChunks == 0 {
+			s.shelf.prefetch(checkpoint, ids[i:min(i+prefetchChunks, len(ids))], time.Now())
 		}
 		if chunk, err = s.shelf.appendChunk(chunk[:0], checkpoint, ids[i], time.Now()); err == nil {
 			err = send(chunk)

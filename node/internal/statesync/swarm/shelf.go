@@ -162,6 +162,16 @@ func (s *shelf) manifest(checkpoint int64, now time.Time) ([]byte, error) {
 	return nil, errNotHeld
 }
 
+func (s *shelf) prefetch(checkpoint int64, ids []tree.Hash, now time.Time) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.importer != nil {
+		s.importer.Prefetch(ids)
+	} else if pin := s.renew(checkpoint, now, false); pin != nil {
+		pin.Prefetch(ids)
+	}
+}
+
 func (s *shelf) appendChunk(b []byte, checkpoint int64, id tree.Hash, now time.Time) ([]byte, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
