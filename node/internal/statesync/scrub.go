@@ -21,7 +21,7 @@ func (k *Keeper) scrub(ctx context.Context) {
 		k.withMender(ctx, func() {
 			background.Chore(ctx, func(rest func()) {
 				if k.App.Chunked != nil && !verified {
-					_ = k.App.Chunked.Scrub(ctx, rest) // it reports damage to onDamage
+					_ = k.App.Chunked.Scrub(ctx, behindJoiners(ctx, k.Served, rest)) // it reports damage to onDamage
 				}
 				k.Data.Scrub(ctx, rest)
 				k.App.ScrubSnapshots(ctx, rest)
@@ -30,6 +30,20 @@ func (k *Keeper) scrub(ctx context.Context) {
 		if !wait.Sleep(ctx, k.Settings.ScrubInterval) {
 			return
 		}
+	}
+}
+
+// behindJoiners has a scrub also rest while the node is serving state. The two would share a small machine's cores and disk, and only one
+// is awaited. That has a limit, since anyone may ask for state, and a scrub keeps a checkpoint from being pruned.
+func behindJoiners(ctx context.Context, served func() int64, rest func()) func() {
+	const pause, mostPauses, servingBytes = 10 * time.Second, 90, 1 << 20
+	before, pauses := served(), 0
+	return func() {
+		for ; pauses < mostPauses && served()-before >= servingBytes; pauses++ {
+			before = served()
+			wait.Sleep(ctx, pause)
+		}
+		rest()
 	}
 }
 
