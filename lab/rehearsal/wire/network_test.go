@@ -106,6 +106,23 @@ func TestADelayAppliesOnlyToWhatTheProcessSends(t *testing.T) {
 	requireSilent(t, a)
 }
 
+func TestLongStreamsArriveIntactThroughADelay(t *testing.T) {
+	n := newNetwork(t)
+	n.Delay(time.Millisecond, "a")
+	var ends []net.Conn
+	var streams [][]byte
+	for range 4 {
+		a, b := connect(t, n, "a", "b")
+		data := make([]byte, 3*segmentsInFlight*segmentBytes+1)
+		_, _ = rand.Read(data)
+		send(a, data)
+		ends, streams = append(ends, b), append(streams, data)
+	}
+	for i, b := range ends {
+		requireArrives(t, b, streams[i])
+	}
+}
+
 func TestACapCoversAllConnectionsTogether(t *testing.T) {
 	n := newNetwork(t)
 	toB, b := connect(t, n, "a", "b")

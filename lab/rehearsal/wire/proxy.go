@@ -13,8 +13,11 @@ import (
 )
 
 const (
-	// segmentBytes is the most that is read, delayed and charged to a cap as one piece.
+	// segmentBytes is the most that is delayed and charged to a cap as one piece.
 	segmentBytes = 32 << 10
+	// bulkSegments are read at once from a sender that has so much waiting, and written at once if all are due.
+	// A proxy shares its process's cores, and a joiner's whole state passes through it.
+	bulkSegments = 8
 	// segmentsInFlight bounds what a proxy holds for one direction. Beyond it the sender blocks,
 	// as it would on a full TCP window.
 	segmentsInFlight = 256
@@ -25,7 +28,12 @@ const (
 type segment struct {
 	data []byte
 	due  time.Time
+	ends *bulk // is free once this segment has been written; may be nil
 }
+
+type bulk [bulkSegments * segmentBytes]byte
+
+var bulks = sync.Pool{New: func() any { return new(bulk) }}
 
 // A connector serves one connection. Its context ends when it returns, or hangs up.
 type connector func(ctx context.Context, hangUp func(), dialler net.Conn)
@@ -92,12 +100,16 @@ func dialAs(dialler net.Conn, target string) *net.Dialer {
 func (n *Network) take(ctx context.Context, sender string, from net.Conn, segments chan<- segment) {
 	defer close(segments)
 	buffer := make([]byte, segmentBytes)
-	for {
-		size, err := from.Read(buffer)
-		if size > 0 {
-			due := time.Now().Add(n.conditions.Load().delay(sender))
+	for busy := false; ; {
+		data, ends, err := read(from, buffer, busy)
+		due := time.Now().Add(n.conditions.Load().delay(sender))
+		for busy = len(data) >= segmentBytes; len(data) > 0; {
+			s := segment{data: data[:min(len(data), segmentBytes)], due: due}
+			if data = data[len(s.data):]; len(data) == 0 {
+				s.ends = ends
+			}
 			select {
-			case segments <- segment{data: bytes.Clone(buffer[:size]), due: due}:
+			case segments <- s:
 			case <-ctx.Done():
 				return
 			}
@@ -108,17 +120,42 @@ func (n *Network) take(ctx context.Context, sender string, from net.Conn, segmen
 	}
 }
 
+// read returns bytes that are the caller's to keep, and the bulk that they lie in, if any.
+func read(from net.Conn, buffer []byte, busy bool) ([]byte, *bulk, error) {
+	if !busy {
+		size, err := from.Read(buffer)
+		return bytes.Clone(buffer[:size]), nil, err
+	}
+	room := bulks.Get().(*bulk)
+	size, err := from.Read(room[:])
+	if size < segmentBytes {
+		defer bulks.Put(room)
+		return bytes.Clone(room[:size]), nil, err
+	}
+	return room[:size], room, err
+}
+
 // deliver passes segments on as the faults allow, and then the end of the stream, which a
 // partition holds back like anything else.
 func (n *Network) deliver(ctx context.Context, sender, receiver string, segments <-chan segment, to net.Conn) error {
-	for s := range segments {
+	var gathered []segment
+	for s, open := <-segments; open; {
 		wait.Sleep(ctx, time.Until(s.due))
 		n.awaitBandwidth(ctx, sender, receiver, len(s.data))
 		if !n.awaitPath(ctx, sender, receiver) {
 			return ctx.Err()
 		}
-		if _, err := to.Write(s.data); err != nil {
+		gathered, s = append(gathered[:0], s), segment{}
+		for s.data == nil && len(gathered) < bulkSegments && len(segments) > 0 && len(n.conditions.Load().caps(sender, receiver)) == 0 {
+			if s = <-segments; time.Until(s.due) <= 0 {
+				gathered, s = append(gathered, s), segment{}
+			}
+		}
+		if err := write(to, gathered); err != nil {
 			return err
+		}
+		if clear(gathered); s.data == nil {
+			s, open = <-segments
 		}
 	}
 	if !n.awaitPath(ctx, sender, receiver) {
@@ -128,6 +165,20 @@ func (n *Network) deliver(ctx context.Context, sender, receiver string, segments
 		return tcp.CloseWrite()
 	}
 	return to.Close()
+}
+
+func write(to net.Conn, segments []segment) error {
+	buffers := make(net.Buffers, len(segments))
+	for i, s := range segments {
+		buffers[i] = s.data
+	}
+	_, err := buffers.WriteTo(to)
+	for _, s := range segments {
+		if s.ends != nil {
+			bulks.Put(s.ends)
+		}
+	}
+	return err
 }
 
 // awaitBandwidth waits out the caps between two processes, unless they are lifted meanwhile.
