@@ -13,7 +13,7 @@ import (
 )
 
 // connect returns the two ends of a connection that from dialled through the network.
-func connect(t *testing.T, n *Network, from, to string) (dialler, target net.Conn) {
+func connect(t testing.TB, n *Network, from, to string) (dialler, target net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
