@@ -127,7 +127,10 @@ func (im *Importer) store(p *parcel) (indexComplete bool, err error) {
 		r.extent = extents[i]
 		delete(im.wanted, a.id)
 		im.held[a.id], im.heldBytes, im.unbooked = r, im.heldBytes+r.bytes(), appendReceipt(im.unbooked, a.id, r)
-		if a.index != nil {
+		for _, piece := range im.awaiting[a.id] {
+			im.review(piece)
+		}
+		if delete(im.awaiting, a.id); a.index != nil {
 			err = im.discoverBelow(a.id, a.index)
 		}
 	}

@@ -41,6 +41,19 @@ func TestADeliveryKeepsWhatIsTrueAndStillWantedSideBySide(t *testing.T) {
 	require.NoError(t, finish(t, im, dir).Scrub(t.Context(), func() {}))
 }
 
+func TestAPieceIsCompleteOnceItLacksNothingInWhateverOrderChunksCome(t *testing.T) {
+	t.Parallel()
+	_, pin := servedState(t, newMemoryFolder(), 20_000)
+	im := importerFor(t, newMemoryFolder(), pin.Manifest())
+	for fetch(t, im, pin, 1) > 0 {
+		have := im.Have()
+		for piece := range im.Pieces() {
+			require.Equal(t, len(im.Missing(piece)) == 0, have[piece/8]&(1<<(piece%8)) != 0)
+		}
+	}
+	require.Greater(t, im.Pieces(), 2)
+}
+
 func TestNearbyStretchesArePrefetchedAsOne(t *testing.T) {
 	require.Equal(t, []stretch{{0, 9000}, {1 << 20, 500}}, runsOf([]stretch{{1 << 20, 500}, {8000, 1000}, {0, 4000}, {100, 10}}))
 }

@@ -35,8 +35,9 @@ type Importer struct {
 	index     map[Hash]bool // the target's index chunks that are held
 	data      []Hash        // the target's data chunks in order
 	laidOut   bool
-	complete  []bool // pieces known to be complete
-	unbooked  []byte // receipts
+	have      []byte         // a bit for each piece that is complete
+	awaiting  map[Hash][]int // the other pieces, by the last chunk that each lacks
+	unbooked  []byte         // receipts
 	bookedAt  time.Time
 }
 
@@ -61,7 +62,7 @@ func openImporter(dir folder) (*Importer, error) {
 	if err != nil {
 		return nil, errors.Join(err, dir.close())
 	}
-	im := &Importer{dir: dir, chunks: store, book: &receiptBook{dir: dir, chunks: store}}
+	im := &Importer{dir: dir, chunks: store, book: &receiptBook{dir: dir, chunks: store}, have: []byte{0}}
 	if err := im.resume(); err != nil {
 		return nil, errors.Join(err, im.Close())
 	}
@@ -172,7 +173,7 @@ func (im *Importer) Target(trusted Manifest) error {
 
 func (im *Importer) aimAt(target Manifest) error {
 	im.target, im.wanted, im.index = target, map[Hash]bool{}, map[Hash]bool{}
-	im.data, im.complete, im.laidOut = nil, nil, false
+	im.data, im.have, im.awaiting, im.laidOut = nil, []byte{0}, nil, false
 	for _, root := range target.Roots {
 		if root.Hash == emptyHash {
 			continue
@@ -249,7 +250,6 @@ func (im *Importer) layOut() error {
 		}
 	}
 	im.data, im.laidOut = data, true
-	im.complete = make([]bool, im.pieces())
 	needed := make(map[Hash]receipt, len(data)+len(im.index))
 	for _, id := range slices.AppendSeq(slices.Clip(data), maps.Keys(im.index)) {
 		if r, ok := im.held[id]; ok {
@@ -257,6 +257,11 @@ func (im *Importer) layOut() error {
 		} else {
 			im.wanted[id] = true
 		}
+	}
+	im.have, im.awaiting = make([]byte, (im.pieces()+7)/8), map[Hash][]int{}
+	im.have[0] = 1
+	for piece := 1; piece < im.pieces(); piece++ {
+		im.review(piece)
 	}
 	im.held, im.unbooked = needed, nil
 	if err := im.book.rewrite(im.held); err != nil {
@@ -326,14 +331,18 @@ func (im *Importer) Missing(piece int) (missing []Hash) {
 func (im *Importer) Have() []byte {
 	im.mu.Lock()
 	defer im.mu.Unlock()
-	have := make([]byte, (im.pieces()+7)/8)
-	for i := range im.complete {
-		if im.complete[i] || i == 0 || !slices.ContainsFunc(im.chunksOf(i), func(id Hash) bool { return im.wanted[id] }) {
-			im.complete[i] = true
-			have[i/8] |= 1 << (i % 8)
+	return slices.Clone(im.have)
+}
+
+// review finds a piece complete, or else what it is to await. Each peer asks for the bits several times a second, and there are thousands.
+func (im *Importer) review(piece int) {
+	for _, id := range slices.Backward(im.chunksOf(piece)) {
+		if im.wanted[id] {
+			im.awaiting[id] = append(im.awaiting[id], piece)
+			return
 		}
 	}
-	return have
+	im.have[piece/8] |= 1 << (piece % 8)
 }
 
 // Progress counts the target's chunks.
