@@ -334,6 +334,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 ### Since 0.3.0
 
 - [The square of the set](the-square-of-the-set.md)
+- [Serving and joining at scale](serving-and-joining-at-scale.md)
 - [The tail of a surge, and what joiners wait for](the-tail-of-a-surge.md)
 - [Profiled again: the collector at full size, and a flat rest](profiled-again.md)
 - [Old versions, tree by tree](old-versions-by-tree.md)

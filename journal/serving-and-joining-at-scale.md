@@ -1,0 +1,50 @@
+# Serving and joining at scale
+
+**The problem.** On machines of two cores, [30 GB took nine minutes to fetch](at-full-size-again.md#two-cores), the old validators read 20 to 95 MB/s meanwhile, and the slowest payment tripled. The next run was to have 80 old validators and 180 joiners.
+One machine holds a tenth of that state for five nodes, and all of it stays in the page cache. So we profiled that, simulated the schedule at full size, and read the code for what grows. **None of these changes was measured by itself at 30 GB.**
+
+## Where the time goes
+
+A rehearsal of 2 + 3 validators with 3 GB (1.6 GB stored), 400 payments a second and delays of 50 ms ran on six cores at 0% steal, under `perf`. A joiner took about 15 core-seconds for a gigabyte.
+
+| A joiner | % | An old validator | % |
+|---|---|---|---|
+| Unpacking, two-thirds of it Huffman's | 27 | **The scrub that follows each start** | **26** |
+| Hashing | 26 | Serving 20 MB/s | 8 |
+| Writing, of which 7 is the first touch of fresh memory | 20 | | |
+| Reading sockets, and serving others | 10 | | |
+
+So 17 GB is about 260 core-seconds, or 130 s on two cores, before the network's own cost.
+
+**The nine minutes were probably the validators' yielding, and not the joiners' CPU.** Six validators that [yield](joining-far-apart.md#yielding) all the way upload 30 MB/s, at which one copy takes 567 s. That run left no report to confirm it. Eighty would still upload 400 MB/s.
+
+## What changed
+
+| Change | Why | Its own gain |
+|---|---|---|
+| **A joiner prefers a checkpoint at a multiple of the interval.** | Nodes also save one [when their memory fills](profiled-again.md), at heights of their own. In a large set a joiner has one old peer, chose that peer's newest, and follows its neighbours only to one that its own peer has. It would have fetched everything from one validator. | Found by reading. By arithmetic, 14 minutes or more become the swarm's time. |
+| **A validator is not asked while relays have 128 pieces to give.** | A joiner with five neighbours has room for 16 requests, and they take 15. So one was always open to its validator. | In the simulation of 80 and 180 with 16 GB, the validators' share fell from 4.8 to 2.4%, and the last joiner took 355 s and not 349. Half of what is left is the probe every 5 s. With a few validators nothing changed. |
+| **The scrub pauses while the node serves state,** for up to 15 minutes. | At 30 GB it lasts through the whole handoff, and reads the store through a small page cache. | The 26% above. On two cores it is a sixth of one. It flatters the ratio of waits during the sync to those before, in which it still runs. |
+| **A request's chunks are written side by side,** a megabyte at a time. | Sixteen requests were interleaved chunk by chunk, so a piece lay in 128 places. | Writing fell from 13% of the joiner to 5, leaving out fresh memory, which rose from 7 to 11. |
+| **A server tells the kernel what a piece needs,** in a few runs. | From single reads the kernel guesses, and these machines let it read 8 MB ahead. | Not measured: it shows only once the state is larger than memory. |
+| **The list of complete pieces is kept up to date.** | Each poll looked up a chunk of every missing piece, under the importer's lock. | 2.4 ms a poll with 1.5 million chunks. The largest validators have 16 peers, so that was 15% of a core at first. |
+| **The lab's proxies** read and write up to 256 kB at once, in buffers that they use again. | A joiner's state passes through one on its own cores. | 1.9, 2.1 and 2.2 core-seconds a gigabyte became 1.5, 1.6 and 1.8, with both ends (`BenchmarkAJoinersStreams`). This is the instrument's gain, and no node's. |
+
+With all but the list of pieces, the same rehearsal's joiner used 15.9 s where it had used 16.4, and an old validator 12.1 where it had used 17.7, in 30 s of fetching. That is one run each. The fetch took 45 s in both, since two validators' uploads bound it.
+
+## Read, and found sound
+
+- **What is kept.** A poll renews a lease on the checkpoint and on every changeset after it, whatever `keep_blocks` is. A joiner needs blocks only from the end of its replay.
+- **Rarest first** is still not needed. A validator is asked only for pieces that no neighbour has, at random.
+- **A joiner takes no gossip while it fetches or replays.** Its switch has no mempool and no consensus until then.
+
+## Left
+
+- A joiner whose only old peer lacks its neighbours' checkpoint still fetches from that peer alone. That takes a start long after the others', or a validator that needs over an interval to save one.
+- The largest validators have the most peers, so they upload the most, though they are the ones that the gate waits for.
+- Half of the hashing is the standard library's handling of short messages. Two hashes at once, in assembly, might save a seventh of a joiner's time. We did not want new cryptographic code just before a release.
+
+## BBR on the other sockets
+
+Only the peers' connections [asked for BBR](at-full-size-again.md#tcp). Now every listener for clients and joiners does, and its connections inherit that, as do the swarm's dials. A node's calls to its `rpc_servers` do not, since only the sender's choice counts, and they send little. It was not run on a network that loses packets.
+A second reading of the earlier change found no fault.
