@@ -26,7 +26,7 @@ func TestTypesOfKeyThatALinkedChainCannotVerifyAreRefused(t *testing.T) {
 		})
 	}
 	for _, name := range []string{"ml_dsa_65", "bls12_381", "secp256k1eth"} {
-		require.ErrorContains(t, propose("ed25519", name), `cannot all verify a key of type "`+name)
+		require.ErrorContains(t, propose("ed25519", name), `not every IBC counterparty can verify a key of type "`+name)
 		c.allowKeyTypes("ed25519", name)
 		err := c.try(plan(t, &types.StakingTerms{}, types.Rules{}))
 		require.ErrorIs(t, err, types.ErrInvalidPlan)

@@ -78,7 +78,7 @@ func TestAListedKeyIsRotatedOnceTheNewOneRuns(t *testing.T) {
 }
 
 func TestAListedKeyIsNotRotatedByAThiefOrByMistake(t *testing.T) {
-	require.ErrorContains(t, newChain(t, oldSet).try(listRotation("old1", "old1", "fresh")), "no list is in power")
+	require.ErrorContains(t, newChain(t, oldSet).try(listRotation("old1", "old1", "fresh")), "the active set does not come from a list")
 
 	c := onAList(t, listedSet)
 	forged, redirected := listRotation("listed1", "listed1", "fresh"), listRotation("listed1", "listed1", "other")
@@ -134,7 +134,7 @@ func TestAListedKeyThatWasRotatedStillAnswersForWhatItSigned(t *testing.T) {
 	c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "listed1", 1, offence, c.now)
 	c.blocks(2)
 	c.requireActive(powers{"listed2": 1, "listed3": 1, "listed4": 1})
-	require.ErrorContains(t, c.try(listRotation("fresh", "fresh", "third")), "struck off")
+	require.ErrorContains(t, c.try(listRotation("fresh", "fresh", "third")), "removed from the list")
 }
 
 func TestAListedKeysRequestEndsWithItsConvictionOrItsList(t *testing.T) {

@@ -124,7 +124,7 @@ func TestAProfileKeepsABoundedPast(t *testing.T) {
 
 func TestNobodyEditsOrResignsForAnother(t *testing.T) {
 	staked := newChain(t, oldSet)
-	require.ErrorContains(t, staked.try(staked.resignation("old1")), "neither listed nor following")
+	require.ErrorContains(t, staked.try(staked.resignation("old1")), "neither from a list nor from a followed chain")
 
 	c := onAList(t, listedSet.and("listed5").and("listed6"))
 	c.rotateListed("listed5", "listed5", "fresh")

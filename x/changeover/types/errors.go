@@ -11,7 +11,7 @@ var (
 	ErrPlanUnderWay   = errors.Register(ModuleName, 3, "a changeover is already under way")
 	ErrNothingPending = errors.Register(ModuleName, 4, "no plan is pending")
 	ErrUnusableSet    = errors.Register(ModuleName, 5, "unusable validator set")
-	ErrNoSetYet       = errors.Register(ModuleName, 6, "the source offers no set yet")
+	ErrNoSetYet       = errors.Register(ModuleName, 6, "the source has no validator set yet")
 	ErrStale          = errors.Register(ModuleName, 7, "the proposal is stale, and must be drafted again")
 	ErrNoOverlap      = errors.Register(ModuleName, 8, "no such overlap is running")
 

@@ -33,7 +33,7 @@ func (g GenesisState) Validate() error {
 	}
 	if unseated := SetOf(g.ActiveSet.Unseated); len(unseated) > 0 {
 		if err := cmp.Or(unseated.Validate(), g.ActiveSet.Own().Plus(unseated).Validate()); err != nil {
-			return ErrUnusableSet.Wrapf("unseated validators: %s", err)
+			return ErrUnusableSet.Wrapf("removed (unseated) validators: %s", err)
 		}
 	}
 	return nil

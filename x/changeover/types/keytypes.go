@@ -11,7 +11,7 @@ import (
 func CheckKeyType(names ...string) error {
 	for _, name := range names {
 		if name != cmttypes.ABCIPubKeyTypeEd25519 && name != cmttypes.ABCIPubKeyTypeSecp256k1 {
-			return fmt.Errorf("linked chains cannot all verify a key of type %q, so x/changeover seats only ed25519 and secp256k1", name)
+			return fmt.Errorf("not every IBC counterparty can verify a key of type %q, so x/changeover accepts only ed25519 and secp256k1", name)
 		}
 	}
 	return nil

@@ -35,12 +35,12 @@ func (s PayrollState) Validate() error {
 	left := s.Roll.TotalPower
 	for _, earner := range s.Roll.Earners {
 		if earner.Power <= 0 || earner.Power > left || earner.Payee == "" {
-			return fmt.Errorf("earner %X needs a payee, and a positive power within the roll's total", earner.Address)
+			return fmt.Errorf("earner %X needs a payee, and a positive power within the payroll's total", earner.Address)
 		}
 		left -= earner.Power
 	}
 	if int(s.Accrual.Next) >= max(len(s.Roll.Earners), 1) {
-		return fmt.Errorf("earner %d is next, and the roll has %d", s.Accrual.Next, len(s.Roll.Earners))
+		return fmt.Errorf("earner %d is next, and the payroll has %d", s.Accrual.Next, len(s.Roll.Earners))
 	}
 	return err
 }

@@ -73,9 +73,9 @@ func (c *Changeover) checkBlocks() error {
 		return errors.New("the upgrade would never run: call SetPreBlocker before Load, with x/upgrade among the pre-blockers")
 	case c.cfg.Staking == nil:
 	case !slices.Contains(m.OrderBeginBlockers, distrtypes.ModuleName):
-		return errors.New("x/distribution has no turn in a block: keep it in SetOrderBeginBlockers")
+		return errors.New("x/distribution's BeginBlock never runs: keep it in SetOrderBeginBlockers")
 	case !slices.Contains(m.OrderEndBlockers, stakingtypes.ModuleName) && len(c.cfg.Muted) == 0:
-		return errors.New("x/staking has no turn in a block: keep it in SetOrderEndBlockers, or name the module that stands in for it in Config.Muted")
+		return errors.New("x/staking's EndBlock never runs: keep it in SetOrderEndBlockers, or name the module that stands in for it in Config.Muted")
 	}
 	known := slices.Concat(c.added, c.cfg.Muted, []string{stakingtypes.ModuleName})
 	for _, source := range c.modules {

@@ -34,7 +34,7 @@ func (c *Changeover) findVoters() error {
 		for _, name := range m.Voters {
 			begins, ok := modules[name].(appmodule.HasBeginBlocker)
 			if !ok || !slices.Contains(c.cfg.Modules.OrderBeginBlockers, name) {
-				return fmt.Errorf("the module %s begins no block: keep it in SetOrderBeginBlockers, or take it out of the Voters of %q", name, m.Name)
+				return fmt.Errorf("the BeginBlock of the module %s never runs: keep it in SetOrderBeginBlockers, or take it out of the Voters of %q", name, m.Name)
 			}
 			if name == evidencetypes.ModuleName && c.ownStaking != nil && slices.Contains(m.Voters, slashingtypes.ModuleName) {
 				begins = staking.SharedEvidence{HasBeginBlocker: begins, Source: c.ownStaking, Late: m.source.OutOfPower}

@@ -4,7 +4,7 @@ import "cosmossdk.io/errors"
 
 // The module's errors.
 var (
-	ErrNotFollowed    = errors.Register(ModuleName, 2, "no plan that is pending or in power follows that client")
+	ErrNotFollowed    = errors.Register(ModuleName, 2, "no pending or current plan follows that client")
 	ErrCutOff         = errors.Register(ModuleName, 3, "the client of the provider cannot be used")
 	ErrFalseProof     = errors.Register(ModuleName, 4, "the proof does not hold against this chain's client of the provider")
 	ErrStaleProof     = errors.Register(ModuleName, 5, "the proof needs a newer header")

@@ -22,7 +22,7 @@ func (g GenesisState) Validate() error {
 	}
 	for i, seating := range g.Seatings {
 		if i > 1 || i == 1 && seating.InPower == g.Seatings[0].InPower {
-			return errors.New("only one seating may be in power, and one planned")
+			return errors.New("only one seating may be active, and one planned")
 		}
 		if err := g.validateSeating(seating); err != nil {
 			return fmt.Errorf("seating %d: %w", i+1, err)
@@ -68,9 +68,9 @@ func (g GenesisState) validateSeating(s Seating) error {
 	}):
 		return fmt.Errorf("there are no proofs of %s by %s", s.Terms.ChainId, s.Terms.ClientId)
 	case s.InPower && g.Pace == nil:
-		return errors.New("it is in power, and there is no pace")
+		return errors.New("it is the active set, and the genesis file has no pace")
 	case s.InPower && (seats.Validate() != nil || seats.Total() != following.WholePower):
-		return fmt.Errorf("its seats must be a set whose powers add up to %d", following.WholePower)
+		return fmt.Errorf("its seats must be a validator set whose voting powers add up to %d", following.WholePower)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ import (
 // Why an update is held, besides its source having no usable set.
 var (
 	errNewSetNotRunning = errors.New("the new set has not been seen to sign yet")
-	errNoLiveQuorum     = errors.New("no more than two-thirds of its power is known to be live")
+	errNoLiveQuorum     = errors.New("no more than two-thirds of its voting power is known to be online")
 	errHeldTooLong      = errors.New("an update has been held for longer than max_hold, since it would stall the chain")
 	errOtherSet         = types.ErrUnusableSet.Wrap("CometBFT has another set than x/changeover gave it, so any update could halt the chain: " +
 		"the application must return staking's recorded powers, or its incumbent's Current, before it adopts the module, and only the module's updates after")
@@ -130,7 +130,7 @@ func checkGiven(ctx sdk.Context, given handoff.Set) error {
 
 func (s situation) reasonToHold(wanted handoff.Set, view handoff.View, signed handoff.AddressSet) (handoff.Absentees, error) {
 	if err := wanted.Validate(); err != nil {
-		return nil, types.ErrUnusableSet.Wrapf("without those who are shed, %s", err)
+		return nil, types.ErrUnusableSet.Wrapf("without the validators that were removed (shed), %s", err)
 	}
 	rules, holds := s.holdRules(view.Now.Height)
 	if !holds || slices.Equal(wanted, s.active) {
@@ -150,7 +150,7 @@ func (s situation) reasonToHold(wanted handoff.Set, view handoff.View, signed ha
 		return absentees, errNoLiveQuorum
 	}
 	largest := slices.MaxFunc(wanted.Without(s.live(view, signed)), func(a, b handoff.Member) int { return cmp.Compare(a.Power, b.Power) })
-	return absentees, fmt.Errorf("%w: the largest validator that is not heard from is %s", errHeldTooLong, consAddress(largest.Address))
+	return absentees, fmt.Errorf("%w: the largest validator that is not known to be online is %s", errHeldTooLong, consAddress(largest.Address))
 }
 
 // newSetUnseen reports whether a swap's set has yet to be seen signing. The votes on L+1 reach the application in block L+2.

@@ -42,7 +42,7 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 		return nil, err
 	}
 	if heartbeat.PlanId != latest.Id {
-		return nil, types.ErrForeignHeartbeat.Wrapf("it names plan %d, and the latest is %d", heartbeat.PlanId, latest.Id)
+		return nil, types.ErrForeignHeartbeat.Wrapf("the heartbeat names plan %d, and the latest plan is %d", heartbeat.PlanId, latest.Id)
 	}
 	recent, err := checkDue(ctx, latest, address, heartbeat.Height)
 	if err != nil {
@@ -63,7 +63,7 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 func (k *Keeper) awaitedKey(ctx sdk.Context, address handoff.Address) (types.PublicKey, error) {
 	key, err := k.awaited.Get(ctx, address[:])
 	if errors.Is(err, collections.ErrNotFound) {
-		err = types.ErrForeignHeartbeat.Wrapf("none is wanted from %s", consAddress(address))
+		err = types.ErrForeignHeartbeat.Wrapf("the chain expects no heartbeat from %s", consAddress(address))
 	}
 	return key, err
 }
@@ -83,7 +83,7 @@ func (k *Keeper) checkDue(ctx sdk.Context, latest types.Changeover, address hand
 		return recent, nil
 	}
 	if err == nil && !latest.Rules().HeartbeatDue(handoff.BlockInfo(last), handoff.BlockInfo(recent.Block), latest.ArmedHeight) {
-		err = types.ErrEarlyHeartbeat.Wrapf("it names %d, and the last named %d", height, last.Height)
+		err = types.ErrEarlyHeartbeat.Wrapf("it names height %d, and the validator's last heartbeat named %d", height, last.Height)
 	}
 	return recent, err
 }
@@ -91,7 +91,7 @@ func (k *Keeper) checkDue(ctx sdk.Context, latest types.Changeover, address hand
 func (k *Keeper) recentAppHash(ctx sdk.Context, height int64) (types.RecentAppHash, error) {
 	recent, err := k.appHashes.Get(ctx, height)
 	if errors.Is(err, collections.ErrNotFound) {
-		err = types.ErrStaleHeartbeat.Wrapf("it names %d, and the chain is at %d", height, ctx.BlockHeight())
+		err = types.ErrStaleHeartbeat.Wrapf("it names height %d, and the chain is at %d", height, ctx.BlockHeight())
 	}
 	return recent, err
 }

@@ -42,7 +42,7 @@ func (k *Keeper) liability(ctx sdk.Context) (l liability, err error) {
 func (l liability) check(validators int) error {
 	switch needed := types.EvidenceRoom(validators); {
 	case l.evidenceAge < l.unbonding:
-		return fmt.Errorf("evidence expires after %s, but the old set must answer for %s: first raise the consensus parameter evidence.max_age_duration",
+		return fmt.Errorf("evidence expires after %s, but the old validators must stay slashable for %s: first raise the consensus parameter evidence.max_age_duration",
 			l.evidenceAge, l.unbonding)
 	case l.evidenceRoom < needed:
 		return fmt.Errorf("a block takes %d bytes of evidence, and that of a forged header can have %d: first raise the consensus parameter evidence.max_bytes",

@@ -37,7 +37,7 @@ func (k *Keeper) checkNoticeDue(ctx sdk.Context, latest types.Changeover, addres
 	case err != nil:
 		return recent, err
 	case stands:
-		return recent, types.ErrEarlyHeartbeat.Wrap("it has given notice already")
+		return recent, types.ErrEarlyHeartbeat.Wrap("the validator has given notice already")
 	}
 	switch last, err := k.heartbeats.Get(ctx, address[:]); {
 	case errors.Is(err, collections.ErrNotFound) && latest.Phase.Pending():
@@ -45,7 +45,7 @@ func (k *Keeper) checkNoticeDue(ctx sdk.Context, latest types.Changeover, addres
 	case errors.Is(err, collections.ErrNotFound):
 		return recent, types.ErrForeignHeartbeat.Wrap("with no plan pending, a notice is taken only to withdraw a heartbeat")
 	case err == nil && height < last.Height:
-		return recent, types.ErrStaleHeartbeat.Wrapf("the notice names %d, and a heartbeat has named %d", height, last.Height)
+		return recent, types.ErrStaleHeartbeat.Wrapf("the notice names height %d, and a heartbeat has named %d", height, last.Height)
 	default:
 		return recent, err
 	}

@@ -51,7 +51,7 @@ func (k *Keeper) authorise(ctx sdk.Context, sender string, msg types.Consented) 
 	}
 	own, allows := r.source.(profiles.Source)
 	if !allows {
-		return r, types.ErrOwnChange.Wrap("the validators in power are neither listed nor following: use their own module's commands")
+		return r, types.ErrOwnChange.Wrap("the active set comes neither from a list nor from a followed chain: use their own module's commands")
 	}
 	offered, offerErr := offerOf(ctx, r.source)
 	listed, known, err := own.Listed(ctx, address)
@@ -60,7 +60,7 @@ func (k *Keeper) authorise(ctx sdk.Context, sender string, msg types.Consented) 
 	}
 	member, wanted := offered.candidates.Apply(offered.set).Find(address)
 	if !wanted || !known {
-		return r, types.ErrOwnChange.Wrapf("%s is not the present key of a validator, or has resigned or been struck off", consent.Validator)
+		return r, types.ErrOwnChange.Wrapf("%s is not the present key of a validator, or has resigned or been removed", consent.Validator)
 	}
 	if r.profile, err = stored.OrZero(k.lists.Profiles.Profiles.Get(ctx, address[:])); err != nil {
 		return r, err

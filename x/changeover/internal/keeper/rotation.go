@@ -72,7 +72,7 @@ func (k *Keeper) listInPower(ctx sdk.Context) (list.Seats, error) {
 	inPower, _ := history.InPowerAt(ctx.BlockHeight())
 	terms, isList := types.ListOf(inPower.Plan)
 	if !isList {
-		return list.Seats{}, types.ErrRotation.Wrap("no list is in power")
+		return list.Seats{}, types.ErrRotation.Wrap("the active set does not come from a list")
 	}
 	if latest := history.Latest(); underWay(latest) {
 		return list.Seats{}, types.ErrRotation.Wrapf("plan %d is under way: ask again when it has switched, or is cancelled", latest.Id)

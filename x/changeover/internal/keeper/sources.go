@@ -40,7 +40,7 @@ func (k *Keeper) CheckSources(ctx sdk.Context) error {
 			continue
 		}
 		if _, err := k.sourceOf(changeover.Plan); err != nil {
-			return fmt.Errorf("plan %d is in power or under way: %w", changeover.Id, err)
+			return fmt.Errorf("plan %d supplies the active set, or is under way: %w", changeover.Id, err)
 		}
 	}
 	if begun, err := k.activeSet.Has(ctx); err != nil || !begun { // as just before the upgrade that adds the module

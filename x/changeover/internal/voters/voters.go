@@ -35,7 +35,7 @@ func Begin(ctx sdk.Context) sdk.Context {
 func shownIn(ctx sdk.Context) (shown, error) {
 	s, begun := ctx.Value(shownKey{}).(shown)
 	if !begun {
-		return s, fmt.Errorf("block %d began without its voters' turns", ctx.BlockHeight())
+		return s, fmt.Errorf("block %d began without the BeginBlock of the modules that read its votes", ctx.BlockHeight())
 	}
 	return s, nil
 }

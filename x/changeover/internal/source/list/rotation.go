@@ -138,7 +138,7 @@ func (d SourceKind) check(ctx sdk.Context, seats Seats, request types.KeyRotatio
 	case resignations[old].Time != nil:
 		return types.ErrRotation.Wrap("its validator has resigned")
 	case keys.heirsOf(convicted)[old] || !listed.Has(old):
-		return types.ErrRotation.Wrap("its validator is struck off the list")
+		return types.ErrRotation.Wrap("its validator has been removed from the list")
 	case wanted || listed.Has(next) || convicted[next] || keys[next].Time != nil || resignations[next].Address != nil:
 		return types.ErrRotation.Wrap("the new key is in use, or has been: make another")
 	case rotatedWithin(old, rotationPause):
@@ -159,7 +159,7 @@ func (d SourceKind) check(ctx sdk.Context, seats Seats, request types.KeyRotatio
 		}
 	}
 	if unknown > listed.Total() {
-		return types.ErrRotation.Wrapf("more than a third of the list's power would have changed within %s, and linked chains might not follow: wait, or amend the list", seats.Trusted)
+		return types.ErrRotation.Wrapf("more than a third of the list's power would have changed within %s, and counterparties' light clients might not follow: wait, or amend the list", seats.Trusted)
 	}
 	return nil
 }
