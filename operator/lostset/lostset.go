@@ -40,6 +40,8 @@ type Choices struct {
 	// Pay, unless it is set, stays as it is.
 	Pay types.Fraction
 	// OldChainMayResume accepts that the keys which are left out could go on with the old chain by themselves.
+	// It lets a chain restart with under a third of its former voting power. It is off because every coin could then be on two chains.
+	// Turn it on once exchanges and counterparties have dropped the old id. See journal/a-lost-set.md.
 	OldChainMayResume bool
 }
 

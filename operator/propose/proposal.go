@@ -71,6 +71,10 @@ type Choices struct {
 	Bonus   sdk.Coins
 	Replace bool // cancel the plan that is pending
 	// SignersVote is the share of today's votes in governance that the signers get. Unless it is set, they keep what they have.
+	//
+	// It lets proposals pass after the old validators have unbonded or stopped voting. It is off because it changes who governs, and
+	// signers with a third of the votes can veto their own replacement. Turn it on if the stakers may not make a quorum after the
+	// handoff. See journal/who-governs.md.
 	SignersVote types.Fraction
 	// Title and Summary replace those that would be written.
 	Title, Summary string

@@ -1,7 +1,7 @@
 // Package trace notes when a node's transactions and blocks pass each stage, so that a rehearsal can say where payments waited.
 //
-// It is off unless the environment names a file in [Variable]. Only a rehearsal reads that file, which grows by about
-// 50 bytes for each transaction, so set it only there. See journal/where-the-time-goes.md.
+// It gains no speed, and is off unless the environment names a file in [Variable]. Only a rehearsal reads that file, which
+// grows by about 50 bytes for each transaction, so set it only there. See journal/where-the-time-goes.md.
 package trace
 
 import (

@@ -26,6 +26,8 @@ type Host struct {
 	FirstPort int
 	Has       Need
 	// Late lets the others begin to generate the state before this one has started. Its share is its own even if it never does.
+	// It saves paying for the machine meanwhile. It is off because no spare can replace a late machine. Turn it on for rented
+	// machines, other than the first and the old validators', if the state is large. See journal/at-full-size-again.md.
 	Late bool
 }
 

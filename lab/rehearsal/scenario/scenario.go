@@ -189,7 +189,8 @@ type RelayerGroup struct {
 	Style  Style
 	Links  int   // chains that each serves; 0 for all
 	Behind int64 // sleeps from the plan's approval until so many blocks after the last L
-	// TrustedNode has Hermes take its nodes' word, and so offer only the newest header.
+	// TrustedNode has Hermes take its nodes' word, and so offer only the newest header. It gains a test of a relayer that
+	// never looks for L. It is off, as in Hermes. Turn it on to rehearse an overlap. See journal/clients-beyond-couriers.md.
 	TrustedNode bool
 }
 
@@ -210,12 +211,15 @@ type Load struct {
 	CrossChain float64
 	Cold       float64
 	Fixed      float64 // the share sent by wallets that use one node, and never resend
-	Varied     bool    // fees, memos, recipients, denominations and messages differ as real wallets' do
-	Messages   []Message
-	Burst      Burst
-	Overload   Overload
-	Before     time.Duration
-	After      time.Duration
+	// Varied has fees, memos, recipients, denominations and messages differ as real wallets' do. It gains no speed, but shows what
+	// real traffic costs. It is off so that older scenarios keep their traffic, and a team's daemon may forbid its messages.
+	// Turn it on to size the nodes of a chain. See journal/what-wallets-send.md.
+	Varied   bool
+	Messages []Message
+	Burst    Burst
+	Overload Overload
+	Before   time.Duration
+	After    time.Duration
 }
 
 // FixedWallets is how many accounts send the fixed share, on top of the chain's. Each makes one

@@ -78,6 +78,8 @@ type Config struct {
 	// Upgrade, if set, is how a chain that is already running takes the module in.
 	Upgrade *Upgrade
 	// Electorate, if set, lets a plan give the signers votes in governance. x/gov must have been given the same one.
+	// It is unset by default because only the application builds x/gov's keeper. Set it if a plan may name a list or a followed
+	// chain, whose stakers may stop voting. It changes no tally until a plan sets signers_votes (journal/who-governs.md).
 	Electorate *Electorate
 	// Muted names any modules besides staking whose EndBlock can return validator updates. Theirs are dropped,
 	// as staking's are, so each must return none, or only those that staking has recorded.
