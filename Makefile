@@ -270,8 +270,10 @@ release:
 	release/build dist $(PLATFORMS)
 
 # Runs the demo from the archive and from an install of HEAD, and builds a chain against each library. PARTS names fewer.
+# Then networks of earlier releases, with those releases' own settings, change to this version.
 release-test: release
 	release/test dist $(PARTS)
+	go test -count=1 -tags slow -run AReleasesOwnSettings ./node
 
 clean:
 	rm -rf bin dist out
