@@ -17,6 +17,9 @@ type Pin struct {
 	released atomic.Bool
 }
 
+// CheckpointInterval is as in [Options].
+func (db *DB) CheckpointInterval() int64 { return db.options.CheckpointInterval }
+
 // Pin holds a checkpoint, or any version that View can give.
 func (db *DB) Pin(version int64) (*Pin, error) {
 	p, err := db.pinBase(version)

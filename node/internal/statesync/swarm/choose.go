@@ -50,11 +50,15 @@ func choose(peers []peer, mine, above, interval int64) int64 {
 		return 0
 	}
 	common := func(c *candidate) bool { return 2*c.holders > mostHolders }
-	regular := func(c *candidate) bool { return interval > 0 && (c.height%interval == 0 || c.height == 1) } // which is the genesis
 	return slices.MaxFunc(candidates, func(a, b *candidate) int {
 		return cmp.Or(cmp.Compare(b.strikes, a.strikes), compareBools(common(a), common(b)), compareBools(a.begun, b.begun),
-			compareBools(regular(a), regular(b)), cmp.Compare(a.height, b.height))
+			compareBools(isRegular(a.height, interval), isRegular(b.height, interval)), cmp.Compare(a.height, b.height))
 	}).height
+}
+
+// isRegular reports whether every node saves a checkpoint at a height, as it does of the genesis.
+func isRegular(height, interval int64) bool {
+	return interval > 0 && (height%interval == 0 || height == 1)
 }
 
 // byRecord puts first the peers that have proven themselves, and among those the listed ones.

@@ -116,6 +116,20 @@ func inDate(db *tree.DB) []int64 {
 	return heights
 }
 
+// newest cuts a list down to what a status has room for beside the leases. It keeps the last regular one, however many have followed.
+func newest(heights []int64, interval int64) []int64 {
+	first := max(0, len(heights)-(maxCheckpoints-2*maxLeases))
+	for i, height := range slices.Backward(heights) {
+		if isRegular(height, interval) {
+			if i < first {
+				heights[first] = height
+			}
+			break
+		}
+	}
+	return heights[first:]
+}
+
 // status describes the shelf to a peer that is after a checkpoint.
 func (s *shelf) status(checkpoint int64, now time.Time, friend bool) status {
 	s.mu.RLock()
@@ -132,8 +146,7 @@ func (s *shelf) status(checkpoint int64, now time.Time, friend bool) status {
 		return status{}
 	}
 	// The newest, and those that are kept for peers, which a newcomer should fetch along with them.
-	all := inDate(s.db)
-	listed := all[max(0, len(all)-(maxCheckpoints-2*maxLeases)):]
+	listed := newest(inDate(s.db), s.db.CheckpointInterval())
 	s.leasing.Lock()
 	for height, l := range s.leases {
 		if l.pin != nil && !slices.Contains(listed, height) && len(listed) < maxCheckpoints {

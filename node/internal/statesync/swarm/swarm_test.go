@@ -256,6 +256,12 @@ func TestOnePeerCannotSayThatThereIsNoRoom(t *testing.T) {
 	require.EqualValues(t, 10, c.member(false).mustJoin(claim(20, 1<<59), claim(10, 1e6)).begun)
 }
 
+func TestAStatusNamesTheLastRegularCheckpoint(t *testing.T) {
+	require.Equal(t, []int64{100, 103, 104, 105, 106, 107, 108, 109}, newest([]int64{1, 100, 101, 102, 103, 104, 105, 106, 107, 108, 109}, 100))
+	require.Equal(t, []int64{97, 98, 99, 100, 101, 102, 103, 104}, newest([]int64{1, 96, 97, 98, 99, 100, 101, 102, 103, 104}, 100))
+	require.Equal(t, []int64{37}, newest([]int64{37}, 100))
+}
+
 func TestChoose(t *testing.T) {
 	whole := func(strikes int, heights ...int64) peer {
 		return peer{status: status{Checkpoints: heights}, strikes: strikes}
