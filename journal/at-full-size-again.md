@@ -117,7 +117,7 @@ So the collector was one cause, and not the only one. With it mended, a varied p
 We do not know whether the earlier checkpoints gain or lose there.
 
 **The plain run is far worse than those of [6fd644ef](the-harder-target.md#small-machines), which took 18.6 and 29.1 s,** on other machines. So something since then may have made it worse, and `larkspur-peak.toml` has the same validators and load.
-The lead is in the joiner. Its live heap was 3.9 GB, of which 1.7 GB had been allocated under the tree's `amendAt`, and it spent only 1% of its time on checkpoints. So its amendments seem to pile up unsaved, and each block pays for them. That was not traced.
+The lead is in the joiner. Its live heap was 3.9 GB, of which 1.7 GB had been allocated under the tree's `amendAt`, and it spent only 1% of its time on checkpoints. So its amendments seem to pile up unsaved, and each block pays for them. That was not traced at the time, and [the guess was probably wrong](old-versions-by-tree.md).
 
 ## TCP
 

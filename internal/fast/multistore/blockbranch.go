@@ -20,7 +20,7 @@ func newBlockBranch(stores func(types.StoreKey) types.KVStore, objects func(type
 type blockCacher struct{}
 
 func (blockCacher) Cache(parent types.KVStore) types.CacheKVStore { return newBlockCache(parent) }
-func (blockCacher) Write(caches []types.CacheKVStore) { sideBySide(caches, types.CacheKVStore.Write) }
+func (blockCacher) Write(caches []types.CacheKVStore)             { sideBySide(caches, types.CacheKVStore.Write) }
 
 // Prepare has the trees work out and hash what Write would do now, and changes nothing. Write then has next to nothing
 // left to do, for each store that has not been written to since. It is for a block that is executed while it is voted on.
@@ -67,4 +67,3 @@ func sideBySide(caches []types.CacheKVStore, do func(types.CacheKVStore)) {
 		}
 	}
 }
-

@@ -37,6 +37,7 @@ var (
 	pace             = flag.Duration("pace", 0, "between its blocks; with none, they wait for each checkpoint, so that its CPU is counted apart")
 	serveMB          = flag.Int("serve", 0, "MB of chunks to read each second meanwhile, as for a joiner")
 	behind           = flag.Int64("behind", 0, "have a twentieth of payments send a packet, and after each block prove one at up to so many blocks before")
+	proven           = flag.String("proven", "ibc", "the store in which that proof is asked for")
 	follow           = flag.Bool("follow", false, "then have a joiner copy a checkpoint and replay the changesets after it")
 )
 
@@ -138,7 +139,7 @@ func (l *ledger) runBlock(b *testing.B, draw func() uint64, t *tally, awaitCheck
 	t.slowestCommit = max(t.slowestCommit, took(&t.committing))
 	t.blocks, t.live = append(t.blocks, time.Since(began)), max(t.live, heap.LiveHeap())
 	if *behind > 0 && l.LatestVersion() > warmUpBlocks {
-		_, err := l.Query(&types.RequestQuery{Path: "/ibc/key", Data: packetKey(l.count), Height: l.LatestVersion() - 1 - rand.Int64N(*behind), Prove: true})
+		_, err := l.Query(&types.RequestQuery{Path: "/" + *proven + "/key", Data: packetKey(l.count), Height: l.LatestVersion() - 1 - rand.Int64N(*behind), Prove: true})
 		require.NoError(b, err)
 		took(&t.proving)
 	}

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -100,4 +101,26 @@ func TestAWriteThatWasPreparedInVainHidesNoCostOfTheNext(t *testing.T) {
 	edits := []Edit{{numberedKey(0), []byte("new")}, {numberedKey(122), []byte("new")}}
 	first, second := db.Tree("a").Prepare(edits), db.Tree("a").Prepare(edits)
 	require.Equal(t, first.cost.replaced, second.cost.replaced)
+}
+
+func TestTheLastReplayOfEachTreeIsKept(t *testing.T) {
+	t.Parallel()
+	const limit, large = 100, 101
+	var r rebuiltViews
+	keptAfter := func(only string, bytes int64) (kept []string) {
+		r.add(rebuiltView{only: only, bytes: bytes}, limit)
+		for _, v := range r.recent {
+			kept = append(kept, v.only)
+		}
+		return kept
+	}
+	require.Equal(t, []string{"acc"}, keptAfter("acc", large))
+	require.Equal(t, []string{"acc", "bank"}, keptAfter("bank", large))
+	require.Equal(t, []string{"bank", "acc"}, keptAfter("acc", large))
+	for range 20 {
+		keptAfter("ibc", 1)
+	}
+	require.Equal(t, slices.Concat([]string{"bank", "acc"}, slices.Repeat([]string{"ibc"}, 8)), keptAfter("ibc", 1))
+	require.Equal(t, slices.Concat(slices.Repeat([]string{"ibc"}, 7), []string{""}), keptAfter("", large), "all trees")
+	require.Equal(t, []string{"ibc", "bank"}, keptAfter("bank", large))
 }

@@ -50,21 +50,29 @@ func (r *rebuiltViews) get(base *checkpoint, of scope, version int64, held tenur
 	if err != nil {
 		return nil, err
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	const most = 8
-	r.recent = append(r.recent, v)
-	for len(r.recent) > most || len(r.recent) > 1 && r.bytes() > held.db.options.historyBytes() {
-		r.recent = slices.Delete(r.recent, 0, 1)
-	}
+	r.add(v, held.db.options.historyBytes())
 	return v.View, nil
 }
 
-func (r *rebuiltViews) bytes() (total int64) {
-	for _, v := range r.recent {
-		total += v.bytes
+// add keeps the last view of each tree, whatever its size: the next query at that version will read the same trees.
+func (r *rebuiltViews) add(v rebuiltView, limitBytes int64) {
+	const most = 8
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.recent = append(r.recent, v)
+	count, bytes := 0, int64(0)
+	for i, older := range slices.Backward(r.recent) {
+		if !slices.ContainsFunc(r.recent[i+1:], older.overlaps) {
+			continue
+		}
+		if count, bytes = count+1, bytes+older.bytes; count >= most || bytes > limitBytes {
+			r.recent = slices.Delete(r.recent, i, i+1)
+		}
 	}
-	return total
+}
+
+func (v rebuiltView) overlaps(other rebuiltView) bool {
+	return v.only == other.only || v.only == "" || other.only == ""
 }
 
 // dropExpired lets go of views that nobody can ask for any more.
