@@ -367,7 +367,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 - [One pipeline for admission](one-pipeline.md)
 - [One door](one-door.md): refusing overload early
 - [C91. A courier with one stuck endpoint leaves packets waiting (open)](bug-C91-one-stuck-endpoint.md)
-- [V178. The latest state is older if the chain speeds up (open)](bug-V178-a-chain-that-speeds-up.md)
+- [V178. The latest state was older if the chain sped up](bug-V178-a-chain-that-speeds-up.md)
 - [V177. `tx` did not find what had just got code 0](bug-V177-not-found-after-code-0.md)
 - [An Ethereum hash waits for its block](an-ethereum-hash-waits-for-its-block.md)
 - [No standby with a local key](no-standby-with-a-local-key.md)

@@ -83,7 +83,7 @@ It now asks strangers that have proven a height, if no listed peer follows the c
 [A review](internal-review-29.md) saw that, with `timeout_commit` at 700 ms. We went by the code, and not by its record. That has two ways to 3 s plus the chain's pace.
 
 - **A node that had committed a block, and lacked the signatures on it,** served the one before until the *next* was 3 s overdue. That is needed only where the next block must vouch. Otherwise it now stops 3 s after the decision.
-- **The next block may come sooner than the pace says,** as in a burst on fast nodes. No node can know that. Taking the difference off the 3 s would use up the margin for a clock that is 2 s fast, and could not cover a chain of slow blocks at all. That is open, as [V178](bug-V178-a-chain-that-speeds-up.md).
+- **The next block may come sooner than the pace says,** as in a burst on fast nodes. No node can know that. Taking the difference off the 3 s would use up the margin for a clock that is 2 s fast, and could not cover a chain of slow blocks at all. That became [V178](bug-V178-a-chain-that-speeds-up.md), and was mended by waiting.
 
 ## What is left, and why
 

@@ -50,6 +50,24 @@ func TestACutOffNodeStopsAnsweringWhereAStockNodeGoesOn(t *testing.T) {
 	require.True(t, answers(stock))
 }
 
+// For all that the node knows, the chain made its next block at once. A slow machine only makes the state older.
+func TestACutOffNodeServesNoStateThatMayBeOverThreeSecondsOld(t *testing.T) {
+	for _, kind := range []string{"honest", stockDaemon} {
+		t.Run(kind, func(t *testing.T) {
+			nodes := newNetwork(t, 1, 1)
+			validator, follower := nodes[0], nodes[1]
+			validator.kind, validator.config.Consensus.TimeoutCommit, follower.config.Consensus.TimeoutCommit = kind, 3*time.Second, 3*time.Second
+			start(nodes...)
+			follower.awaitReady(3)
+			next := follower.status().Height + 1
+			follower.await("answer at the next block", func() bool { return follower.status().Height >= next && follower.answersAsLatest() })
+			validator.kill()
+			time.Sleep(3500 * time.Millisecond)
+			require.False(t, follower.answersAsLatest())
+		})
+	}
+}
+
 // Its one peer is no further on than it is, so nobody claims that it is behind.
 func TestAValidatorCutOffWithItsSentryLearnsThatFromItsRPCServers(t *testing.T) {
 	nodes := newNetwork(t, 4, 2)

@@ -12,7 +12,7 @@ func (n *node) status() nodestatus.Status {
 	if f := n.following.Load(); f != nil {
 		status.Stage = f.stage()
 		now := f.tip.Now()
-		status.Vouched, status.Height, status.Stalled = now.Vouched, now.Height, now.Stalled()
+		status.Vouched, status.Height, status.Stalled = now.Vouched, now.Height, now.Stalled() && now.Late
 		status.StateBytesServed += f.app.BytesServed.Load()
 		status.AnyOrder = f.mempool.TakesAnyOrder()
 		status.MayLeave = f.readiness.MayLeave()

@@ -50,12 +50,12 @@ func (a *API) gate(ctx context.Context, method string, height int64, answer func
 	case simulates(method):
 		return a.FromNewest(ctx, func() error { return answer(height) })
 	case slices.ContainsFunc(heightless, func(service string) bool { return strings.HasPrefix(method, service) }), height < 0:
-		if err := a.settled(ctx).Require(tip.Current); err != nil {
+		if err := a.fresh(ctx).Require(tip.Current); err != nil {
 			return err
 		}
 		return answer(height)
 	case height == 0:
-		now := a.settled(ctx)
+		now := a.fresh(ctx)
 		if height, err = now.Latest(); err != nil {
 			return err
 		} else if height < a.home.Genesis.InitialHeight { // there is no state before the first block's
@@ -75,6 +75,9 @@ func (a *API) gate(ctx context.Context, method string, height int64, answer func
 
 // settled waits out a slow commit, while other clients' calls go on.
 func (a *API) settled(ctx context.Context) tip.Snapshot { return a.tip.Settled(ctx, rpc.Aside) }
+
+// fresh also waits for proof that the chain has not just gone on.
+func (a *API) fresh(ctx context.Context) tip.Snapshot { return a.tip.Fresh(ctx, rpc.Aside) }
 
 func (a *API) holdIfBegun(ctx context.Context, height int64) error {
 	if height > a.tip.Begun() {

@@ -24,7 +24,11 @@ func simulates(method string) bool {
 // FromNewest is the gate for what must run on the newest state, or it would tell a wallet an old sequence.
 // The answer waits until that state is vouched for, which behind unmodified nodes takes the next block.
 func (a *API) FromNewest(ctx context.Context, answer func() error) error {
-	if _, err := a.settled(ctx).Latest(); err != nil {
+	now := a.settled(ctx)
+	if now.Unproven() && now.Vouched == now.Height { // or else the answer waits for the next block in any case
+		now = a.fresh(ctx)
+	}
+	if _, err := now.Latest(); err != nil {
 		return err
 	}
 	failure := answer()

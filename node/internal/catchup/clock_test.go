@@ -63,11 +63,15 @@ func (f *follower) gets(late time.Duration) bool {
 	return new(Tracker).CaughtUp(f.view)
 }
 
-// answersAfter reports whether the node would still answer if no block came for so long.
+// answersAfter reports whether the node would still be at the tip if no block came for so long.
 func (f *follower) answersAfter(silence time.Duration) bool {
+	return new(Tracker).CaughtUp(f.after(silence))
+}
+
+func (f *follower) after(silence time.Duration) View {
 	v := f.view
 	v.Now = v.Now.Add(silence)
-	return new(Tracker).CaughtUp(f.Complete(v, nil))
+	return f.Complete(v, nil)
 }
 
 func (f *follower) follows(blocks int) (answers bool) {
@@ -434,12 +438,15 @@ func TestASteadyDelayIsSeenThroughASlowClockThoughAllServersAreDown(t *testing.T
 	require.True(t, f.follows(2), "the link is quick")
 }
 
-// The next block comes after a fifth of the usual pause, as in a burst on fast nodes, and the node is cut off before it.
+// The next block may come at once, as in a burst on fast nodes, and the node is cut off before it.
 func TestTheLatestStateIsAtMostThreeSecondsOldThoughTheChainSpeedsUp(t *testing.T) {
-	if knownbug.Open(t, "V178", "it calls an old state the latest") {
-		return
+	for _, pause := range []time.Duration{time.Second, 6 * time.Second, time.Minute} {
+		f := follower{pause: pause, prompt: true}
+		require.True(t, f.follows(20))
+		require.True(t, f.after(BlockSlack).Fresh())
+		silent := f.after(BlockSlack + time.Millisecond)
+		require.False(t, silent.Fresh(), "it calls an old state the latest")
+		silent.Undecided = true
+		require.True(t, silent.Fresh())
 	}
-	f := follower{pause: time.Second, prompt: true}
-	require.True(t, f.follows(20))
-	require.False(t, f.answersAfter(f.pause/5+BlockSlack+time.Millisecond), "it calls an old state the latest")
 }

@@ -14,6 +14,7 @@ import (
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/topology"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/catchup"
 	"example.org/changeover/node/internal/mux"
 	"example.org/changeover/node/internal/tip"
 	changeover "example.org/changeover/x/changeover/types"
@@ -168,13 +169,13 @@ type progress struct {
 }
 
 // isLate is true from a second after the next block is due, so that pulses are with every node before its last block is too old to go by.
-// After a slow block it is true at once, since that one may be too old as it comes.
+// After a slow block it is true at once, since that one may be too old as it comes. A block is that old after [catchup.BlockSlack], however long the pause.
 func (p *progress) isLate(executed int64, at tip.Snapshot) bool {
 	if executed != p.executed {
 		*p = progress{executed, time.Now(), time.Since(p.since)}
 	}
 	due := min(at.View.BlockInterval, cmp.Or(at.View.Pace, at.View.BlockInterval))
-	return max(p.took, time.Since(p.since)) >= due+time.Second
+	return p.took >= due+time.Second || time.Since(p.since) >= min(due+time.Second, catchup.BlockSlack-time.Second)
 }
 
 // pulse returns nil if the node would sign no proposal. The time is read first, so that whatever follows was true then too.

@@ -336,3 +336,19 @@ func BenchmarkAPulse(b *testing.B) {
 		})
 	}
 }
+
+func TestValidatorsSpeakBeforeTheLastBlockIsTooOldHoweverLongThePause(t *testing.T) {
+	for pause, silentFor := range map[time.Duration]time.Duration{200 * time.Millisecond: 1200 * time.Millisecond, time.Second: 2 * time.Second, 6 * time.Second: 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var at tip.Snapshot
+			at.View.BlockInterval = pause
+			blocks := progress{executed: 1, since: time.Now()}
+			time.Sleep(pause)
+			require.False(t, blocks.isLate(2, at), pause)
+			time.Sleep(silentFor - time.Millisecond)
+			require.False(t, blocks.isLate(2, at), pause)
+			time.Sleep(time.Millisecond)
+			require.True(t, blocks.isLate(2, at), pause)
+		})
+	}
+}

@@ -52,18 +52,40 @@ func (s Snapshot) settling() bool {
 
 // Settled is [Tip.Now], once that is no longer settling. It waits within aside. Its caller must hold none of the application's locks.
 func (t *Tip) Settled(ctx context.Context, aside func(ctx context.Context, wait func())) Snapshot {
+	return outwait(ctx, aside, t.Now, Snapshot.settling)
+}
+
+// Fresh is [Tip.Settled] for an answer from the latest state. It also waits while that is [Snapshot.Unproven], and is not [Current] if it stays so.
+func (t *Tip) Fresh(ctx context.Context, aside func(ctx context.Context, wait func())) Snapshot {
+	return fresh(ctx, aside, t.Now)
+}
+
+func fresh(ctx context.Context, aside func(ctx context.Context, wait func()), judge func() Snapshot) Snapshot {
+	now := outwait(ctx, aside, judge, func(s Snapshot) bool { return s.settling() || s.Unproven() })
+	if now.Unproven() {
+		now.Standing = Following
+	}
+	return now
+}
+
+// outwait returns the first snapshot that is not passing, or the last that there was time for.
+func outwait(ctx context.Context, aside func(ctx context.Context, wait func()), judge func() Snapshot, passing func(Snapshot) bool) Snapshot {
 	const poll = 50 * time.Millisecond
-	if now := t.Now(); !now.settling() {
+	now := judge()
+	if !passing(now) {
 		return now
 	}
 	aside(ctx, func() {
 		ctx, cancel := Waiting(ctx, longestCommit+wordAfter)
 		defer cancel()
-		for more := true; more; {
-			more = wait.Sleep(ctx, poll) && t.Now().settling()
+		for passing(now) && wait.Sleep(ctx, poll) {
+			now = judge()
 		}
 	})
-	return t.Now()
+	if now.Standing < Current {
+		return judge() // the caller has since waited for its turn
+	}
+	return now
 }
 
 // inHand is when the node was first seen with a block that it had yet to commit.

@@ -73,7 +73,15 @@ func (s Snapshot) Stuck() bool { return s.Overdue && s.superseded() }
 // superseded reports whether the chain left the vouched state too long ago, however lately the node has learned of that.
 // It did so as the last block was decided. Only where the next must vouch for that is the time between the two allowed as well.
 func (s Snapshot) superseded() bool {
-	return s.Vouched < s.Height && (s.View.Slow() || s.promptly && s.View.Now.Sub(s.View.BlockTime) > catchup.BlockSlack)
+	return s.Vouched < s.Height && (s.View.Slow() || s.promptly && !s.View.JustDecided())
+}
+
+// Unproven reports whether only the chain's pace says that the vouched state was the latest [catchup.BlockSlack] ago. The chain may have sped up.
+func (s Snapshot) Unproven() bool {
+	if s.Vouched < s.Height {
+		return s.Standing == Current && !s.View.JustDecided()
+	}
+	return s.Standing == Current && !s.View.Fresh()
 }
 
 // Latest returns the height whose state may be called the latest. Its error begins with [ErrCatchingUp].

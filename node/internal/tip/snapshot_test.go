@@ -1,7 +1,9 @@
 package tip
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -80,4 +82,39 @@ func TestANodeLagsOnlyIfItIsProvenBehindWhileBlocksCome(t *testing.T) {
 	require.False(t, lags(20, time.Minute, false), "it is cut off, and a server has told it")
 	require.False(t, lags(11, time.Second, false), "it has lost its peers just after a late block")
 	require.False(t, lags(11, time.Minute, true), "the whole chain is slow to execute a block")
+}
+
+// Blocks take 6 s. The last came 4 s ago, so the next is not due, but it may have been made.
+func TestAnAnswerFromTheLatestStateWaitsForProofThatTheChainHasNotSpedUp(t *testing.T) {
+	nextBlock := func(s *Snapshot) { s.Height, s.Vouched, s.View.BlockTime = s.Height+1, s.Vouched+1, s.View.Now }
+	pulses := func(s *Snapshot) { s.View.Undecided = true }
+	for name, c := range map[string]struct {
+		vouched, latest int64
+		inASecond       func(*Snapshot)
+	}{
+		"the next block comes":                        {5, 6, nextBlock},
+		"a quorum says that there is none":            {5, 5, pulses},
+		"nothing comes":                               {5, 0, func(*Snapshot) {}},
+		"the next block vouches for the last":         {4, 5, nextBlock},
+		"a quorum's word leaves the last unconfirmed": {4, 0, pulses},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			latest, err := fresh(t.Context(), func(_ context.Context, wait func()) { wait() }, func() Snapshot {
+				s := Snapshot{Block: Block{Height: 5}, Vouched: c.vouched, Standing: Current}
+				s.View = catchup.View{Now: time.Now(), Height: 5, BlockTime: began.Add(-4 * time.Second), Pace: 6 * time.Second}
+				if time.Since(began) >= time.Second {
+					c.inASecond(&s)
+				}
+				return s
+			}).Latest()
+			if c.latest == 0 {
+				require.ErrorIs(t, err, ErrCatchingUp, name)
+				return
+			}
+			require.NoError(t, err, name)
+			require.Equal(t, c.latest, latest, name)
+			require.Equal(t, time.Second, time.Since(began), name)
+		})
+	}
 }

@@ -21,8 +21,8 @@ const nearBlocks = 1000
 // admit lets a search go on once the index has every block that the client can have heard of from this node.
 func (f *Finder) admit(ctx context.Context, sought Span) error {
 	now := f.Tip.Now()
-	if now.Reaches(sought.Last) != nil && !rpc.InProcess(ctx) {
-		now = f.Tip.Settled(ctx, rpc.Aside)
+	if sought.Last > now.Vouched && !rpc.InProcess(ctx) {
+		now = f.Tip.Fresh(ctx, rpc.Aside)
 	}
 	if err := now.Reaches(sought.Last); err != nil {
 		return err
@@ -82,7 +82,7 @@ func (f *Finder) admitInProcess(ctx context.Context, text string) (behind refusa
 		return refusal{err, true}, nil //nolint:nilerr // the archive may have it
 	}
 	if p.within.Last > f.Tip.Vouched() {
-		if err := f.Tip.Settled(ctx, rpc.Aside).Reaches(p.within.Last); err != nil {
+		if err := f.Tip.Fresh(ctx, rpc.Aside).Reaches(p.within.Last); err != nil {
 			return refusal{err, byHash || p.NamesOne()}, nil
 		}
 	}
