@@ -63,7 +63,7 @@ func Make(ctx context.Context, network gather.Network, daemon string, export *Ge
 	if err := CheckID(export.ChainID, c.ChainID); err != nil {
 		return nil, err
 	}
-	asItIs, asMade := begin(ctx, daemon, export.ChainID), begin(ctx, daemon, c.ChainID)
+	asItIs, asMade := begin(ctx, daemon, export.ChainID, export), begin(ctx, daemon, c.ChainID, export)
 	defer asItIs.end()
 	defer asMade.end()
 	stopped, err := lastBlock(ctx, network.Chain, export)

@@ -34,8 +34,15 @@ type trial struct {
 	abandon context.CancelFunc
 }
 
-// begin returns at once, since a daemon takes longer to start than all else that there is to do.
-func begin(ctx context.Context, daemon, chainID string) *trial {
+// smallExport is the most bytes of state whose trials can spare five times their heap.
+const smallExport = 4 << 20
+
+// begin returns at once, since a daemon takes longer to start than all else that there is to do. A third of that is the collector's work.
+func begin(ctx context.Context, daemon, chainID string, export *Genesis) *trial {
+	var env []string
+	if len(export.whole["app_state"]) <= smallExport {
+		env = []string{"GOGC=400"}
+	}
 	t := &trial{}
 	ctx, t.abandon = context.WithCancel(ctx)
 	t.started = sync.OnceValues(func() (_ *served.App, err error) {
@@ -45,7 +52,7 @@ func begin(ctx context.Context, daemon, chainID string) *trial {
 		if err := os.WriteFile(filepath.Join(t.home, rehearsable.ScratchFile), nil, 0o600); err != nil {
 			return nil, err
 		}
-		return served.Start(ctx, daemon, t.home, chainID)
+		return served.Start(ctx, daemon, t.home, chainID, env...)
 	})
 	go t.started() //nolint:errcheck // try and end ask for the outcome
 	return t

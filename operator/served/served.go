@@ -49,8 +49,8 @@ type App struct {
 	kill     context.CancelFunc
 }
 
-// Start runs the application on whatever state the home has. That must have a [rehearsable.ScratchFile].
-func Start(ctx context.Context, daemon, home, chainID string) (*App, error) {
+// Start runs the application on whatever state the home has. That must have a [rehearsable.ScratchFile]. env is added to its environment.
+func Start(ctx context.Context, daemon, home, chainID string, env ...string) (*App, error) {
 	log, err := os.Create(filepath.Join(home, logFile))
 	if err != nil {
 		return nil, err
@@ -60,7 +60,7 @@ func Start(ctx context.Context, daemon, home, chainID string) (*App, error) {
 	a := &App{home: home, ended: make(chan struct{})}
 	ctx, a.kill = context.WithCancel(ctx)
 	cmd := Command(ctx, daemon, home, rehearsable.Command, rehearsable.Serve, "--chain-id", chainID, "--log_no_color", "--log_level=error")
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Env, env...), log, log
 	if a.lifeline, err = cmd.StdinPipe(); err == nil {
 		err = cmd.Start()
 	}

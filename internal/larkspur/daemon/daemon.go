@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/spf13/cobra"
@@ -29,6 +30,7 @@ import (
 
 	"example.org/changeover/internal/compat/cosmos"
 	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/module/rehearsable"
 	"example.org/changeover/internal/standard/nodehooks"
 	"example.org/changeover/internal/version"
 	"example.org/changeover/node"
@@ -105,7 +107,7 @@ func CommandWith(chain *larkspur.Variant, addServer func(root *cobra.Command, ho
 		txCommand(),
 	)
 	addServer(root, home)
-	if isNode := len(os.Args) > 1 && (os.Args[1] == "start" || os.Args[1] == "join"); isNode {
+	if runsApp := len(os.Args) > 1 && slices.Contains([]string{"start", "join", rehearsable.Command}, os.Args[1]); runsApp {
 		return root // the modules' commands would take half of its start, and a sixth of its heap
 	}
 	if err := chain.AutoCLI(clientCtx).EnhanceRootCommand(root); err != nil {
