@@ -45,8 +45,26 @@ Three things are left to people.
 `genesis validate` looks at each module alone. The command instead runs the daemon's `rehearsal serve`, which every adopter has, and gives it `InitChain` and three blocks over ABCI, with no key.
 `start --with-comet=false` would do on a stock daemon, but our nodes refuse it. The state travels in one ABCI message, so an export must be under 2 GB.
 
-`BenchmarkRecover` times the whole command on a state that has nothing but the list, five times each on six busy cores with no steal. It took 0.69 s for 4 validators, 0.71 s for 200, and 1.73 s for 2,000.
-On two busy cores, 200 took 1.75 s. Most of it is the start of two daemons, so they start together. A real state adds two imports of it.
+### Its speed
+
+`BenchmarkRecover` times the whole command on a state that has nothing but the list. With 200 validators it took 1.75 s on two busy cores. Most of that is the start of two daemons, so they start together, and the validators' own part is about a tenth.
+Each row below is three runs of five commands, taken in turn on two cores of a crowded machine, with no steal.
+
+| With 200 validators | CPU seconds | Seconds |
+|---|---|---|
+| Before | 1.44 to 2.06 | 1.18 to 1.54 |
+| Only an ABCI client of our own | 1.29 to 1.38 | 1.07 to 1.21 |
+| Only `GOGC=400` for the daemons, if the export is under 4 MB | 1.33 to 1.72 | 1.08 to 1.28 |
+| Only a Larkspur that builds no module's commands for `rehearsal` | 1.32 to 1.87 | 1.04 to 1.36 |
+| The first two, which serve any chain's daemon | 0.91 to 1.16 | 0.69 to 0.98 |
+| **All three** | **0.80 to 0.94** | **0.64 to 0.87** |
+
+With all three, 4 validators take 0.73 to 0.85 CPU seconds, and 2,000 take 1.48 to 1.75. The time on the clock is whatever the cores' other work makes it: 4 validators once took 1.7 s. A real state adds two imports of it.
+
+The client was a surprise. A run that was held open for a profile used a whole core while it slept. CometBFT's socket client starts a timer of 20 ns, and one that fires before it is stopped repeats until somebody reads it. We made a client for each try to connect, and nobody reads a failed one's.
+Our first fix made only one client. A test then hung for good: the daemon had refused the genesis and hung up, and by its source that client can lose a call that it is given as it stops. Ours writes a call and reads its answer. Rehearsals of a team's daemon use it too.
+
+About a quarter of a daemon's work is the SDK's merging of protobuf descriptors, once for each `BaseApp` that is built. That was left alone.
 
 ## Tests
 

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"time"
 
-	abciclient "github.com/cometbft/cometbft/abci/client"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/gogoproto/proto"
 
@@ -42,7 +42,7 @@ func Command(ctx context.Context, daemon, home string, args ...string) *exec.Cmd
 
 // An App is a daemon's application, in a process of its own.
 type App struct {
-	abciclient.Client
+	*client
 	home     string
 	lifeline io.Closer // the process ends when this is closed, however we end
 	ended    chan struct{}
@@ -88,9 +88,9 @@ func (a *App) connect(alive context.Context) error {
 	if err := os.Symlink(filepath.Join(a.home, rehearsable.SocketFile), link); err != nil {
 		return err
 	}
-	for wait.Sleep(alive, 20*time.Millisecond) {
-		if client := abciclient.NewSocketClient("unix://"+link, true); client.Start() == nil {
-			a.Client = client
+	for wait.Sleep(alive, 10*time.Millisecond) {
+		if conn, err := new(net.Dialer).DialContext(alive, "unix", link); err == nil {
+			a.client = newClient(conn)
 			return nil
 		}
 	}
@@ -99,8 +99,8 @@ func (a *App) connect(alive context.Context) error {
 
 // Close ends the process.
 func (a *App) Close() {
-	if a.Client != nil {
-		_ = a.Stop()
+	if a.client != nil {
+		_ = a.conn.Close()
 	}
 	a.kill()
 	<-a.ended
