@@ -24,7 +24,17 @@ A failure of the node is never passed through. That would be the easy fallback, 
 | Have the view remember | A view that starts after the handoff knows nothing, and two views would differ. |
 | **The module records a key and name when it removes them** | Chosen: one write for each removal, and about 90 lines. x/staking's own removals are left to it. |
 
-ping.pub names a proposer only among the bonded, as they were when the page was loaded. So the view keeps a key bonded until it has signed its last block, two after x/staking would drop it, and through an overlap. **Two cases stay unnamed in ping.pub's list of blocks,** as on any chain whose set changes: a page that was open across the handoff, and a fork that preloads 50 old blocks just after it. To show former signers as bonded would mend the second, and bring back the red rows.
+ping.pub names a proposer only among the bonded, as they were when the page was loaded. So the view keeps a key bonded until it has signed its last block, two after x/staking would drop it, and through an overlap. **Two cases stay unnamed in ping.pub's list of blocks,** as on any chain whose set changes: a page that was open across the handoff, and a fork that preloads 50 old blocks just after it.
+
+We looked for a cure again before 0.4.0, in ping.pub's `useStakingStore` and `useFormatter`. Its list of blocks takes names from one answer, the bonded validators, which it fetches when the page is loaded.
+
+| Case | Why the view cannot mend it |
+|---|---|
+| The page was loaded before the handoff | The answer has been given. It would have had to name validators that a later vote chooses, so no server can. To list a pending plan's validators as bonded would help only pages that were loaded since, and would show as signers some who may never be. |
+| A fork lists old blocks | The answer would have to call former signers bonded. The same answer makes the page of uptime, and tenderduty reads the same status. Both would report missed blocks of a validator that has no turn to sign, which is the fault that the view is there to end. |
+| Either, by the block | A header has only its proposer's address. To change that would falsify the block. |
+
+So a page names every proposer from its loading until a new key enters the set, and a reload names the rest from then on. Every older proposer has its name among the inactive validators. `viewcheck.Check` requires both, for each block.
 
 A provider sends no names, so the view asks it. A key that was replaced there over an unbonding period before the view started shows as its address.
 
