@@ -15,8 +15,11 @@ func clientOf(t *testing.T, then func(net.Conn)) *client {
 	ours, theirs := net.Pipe()
 	t.Cleanup(func() { _ = theirs.Close() })
 	go func() {
-		for requests := bufio.NewReader(theirs); abci.ReadMessage(requests, &abci.Request{}) == nil && abci.ReadMessage(requests, &abci.Request{}) == nil; {
-			then(theirs)
+		var request abci.Request
+		for requests := bufio.NewReader(theirs); abci.ReadMessage(requests, &request) == nil; {
+			if request.GetFlush() != nil {
+				then(theirs)
+			}
 		}
 	}()
 	return newClient(ours)

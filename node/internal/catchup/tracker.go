@@ -127,7 +127,9 @@ func (v View) Quiet() bool { return v.blockAge() > quietAfter }
 func (v View) Slow() bool { return v.blockAge() > 0 }
 
 // JustDecided reports whether the last block was decided at most [BlockSlack] ago. No later one was decided before it, whatever the chain's pace.
-func (v View) JustDecided() bool { return !v.BlockTime.IsZero() && v.Now.Sub(v.BlockTime) <= BlockSlack }
+func (v View) JustDecided() bool {
+	return !v.BlockTime.IsZero() && v.Now.Sub(v.BlockTime) <= BlockSlack
+}
 
 // Fresh reports whether signatures show that the chain had no later block [BlockSlack] ago.
 // A node can be [Current] without that, since the chain's pace makes a later block unlikely.
