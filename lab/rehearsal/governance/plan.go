@@ -61,11 +61,14 @@ func (g *Governance) proposal(ctx context.Context, status *types.QueryStatusResp
 	if g.hooks.Instead != nil {
 		return g.hooks.Instead(ctx, consumer)
 	}
-	plan, err := types.NewPlan(g.planTerms(leg, consumer), types.Rules{
+	rules := types.Rules{
 		Patience:  max(g.Scenario.Plan.Patience, time.Nanosecond), // zero would mean the default
 		ShedAfter: g.Scenario.Plan.ShedAfter,
-		Overlap:   &g.Scenario.Plan.Overlap,
-	})
+	}
+	if overlap := g.Scenario.Plan.Overlap; overlap != 0 {
+		rules.Overlap = &overlap // nodes of 0.3.0 refuse the field, even at zero
+	}
+	plan, err := types.NewPlan(g.planTerms(leg, consumer), rules)
 	if err != nil {
 		return nil, err
 	}
