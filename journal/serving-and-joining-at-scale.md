@@ -26,11 +26,26 @@ So 17 GB is about 260 core-seconds, or 130 s on two cores, before the network's 
 | **A validator is not asked while relays have 128 pieces to give.** | A joiner with five neighbours has room for 16 requests, and they take 15. So one was always open to its validator. | In the simulation of 80 and 180 with 16 GB, the validators' share fell from 4.8 to 2.4%, and the last joiner took 355 s and not 349. Half of what is left is the probe every 5 s. With a few validators nothing changed. |
 | **The scrub pauses while the node serves state,** for up to 15 minutes. | At 30 GB it lasts through the whole handoff, and reads the store through a small page cache. | The 26% above. On two cores it is a sixth of one. It flatters the ratio of waits during the sync to those before, in which it still runs. |
 | **A request's chunks are written side by side,** a megabyte at a time. | Sixteen requests were interleaved chunk by chunk, so a piece lay in 128 places. | Writing fell from 13% of the joiner to 5, leaving out fresh memory, which rose from 7 to 11. |
-| **A server tells the kernel what a piece needs,** in a few runs. | From single reads the kernel guesses, and these machines let it read 8 MB ahead. | Not measured: it shows only once the state is larger than memory. |
+| **A server tells the kernel what a piece needs,** in a few runs. | From single reads the kernel guesses, and these machines let it read 8 MB ahead. | [See below.](#serving-from-the-disk) |
 | **The list of complete pieces is kept up to date.** | Each poll looked up a chunk of every missing piece, under the importer's lock. | 2.4 ms a poll with 1.5 million chunks. The largest validators have 16 peers, so that was 15% of a core at first. |
 | **The lab's proxies** read and write up to 256 kB at once, in buffers that they use again. | A joiner's state passes through one on its own cores. | 1.9, 2.1 and 2.2 core-seconds a gigabyte became 1.5, 1.6 and 1.8, with both ends (`BenchmarkAJoinersStreams`). This is the instrument's gain, and no node's. |
 
 With all but the list of pieces, the same rehearsal's joiner used 15.9 s where it had used 16.4, and an old validator 12.1 where it had used 17.7, in 30 s of fetching. That is one run each. The fetch took 45 s in both, since two validators' uploads bound it.
+
+### Serving from the disk
+
+A throwaway test served 100 random pieces of a store of 1 GB on two cores, and emptied the page cache after every ten. Each row is two runs.
+
+| The server | Bytes read for one sent | Core-seconds a GB | Seconds a GB |
+|---|---|---|---|
+| A validator, before | **4.2, 3.8** | 1.1, 0.9 | 2.8, 2.2 |
+| Telling the kernel | **1.5, 1.4** | 1.0, 1.0 | 1.4, 1.3 |
+| A joiner, before | 3.6, 3.7 | **3.0, 2.4** | 7.2, 6.2 |
+| Only telling the kernel | 1.6, 1.6 | 1.1, 1.0 | 1.3, 1.2 |
+| Only writing side by side | 3.3, 3.2 | 0.6, 0.6 | 1.7, 1.5 |
+| Both | 1.0, 1.0 | **0.8, 0.8** | 1.1, 1.1 |
+
+So read-ahead, with the scrub, would account for the 95 MB/s that validators read to send 20.
 
 ### Checkpoints out of turn
 
