@@ -16,6 +16,8 @@ A rehearsal of 2 + 3 validators with 3 GB (1.6 GB stored), 400 payments a second
 
 So 17 GB is about 260 core-seconds, or 130 s on two cores, before the network's own cost.
 
+Replaying is the smaller part. In `bench-payments --validators 1 --cores 2 --gb 2 --rate 2000 --join 0.05`, a joiner applied about a minute's blocks in 7.3 s, and was ready 2 s later. Three tenths of that CPU was the first touch of memory.
+
 **The nine minutes were probably the validators' yielding, and not the joiners' CPU.** Six validators that [yield](joining-far-apart.md#yielding) all the way upload 30 MB/s, at which one copy takes 567 s. That run left no report to confirm it. Eighty would still upload 400 MB/s.
 
 ## What changed
