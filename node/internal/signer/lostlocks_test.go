@@ -67,7 +67,7 @@ func (n *node) startDelayed(proposalTime time.Duration, delays delay) {
 	n.guard, err = signer.New(protected)
 	require.NoError(n.t, err)
 	n.comet, err = cmtnode.NewNode(cfg, n.guard, n.nodeKey, proxy.NewLocalClientCreator(kvstore.NewInMemoryApplication()),
-		func() (*types.GenesisDoc, error) { return n.genesis, nil }, cmtcfg.DefaultDBProvider,
+		func() (*types.GenesisDoc, error) { return n.genesis, nil }, openStore,
 		cmtnode.DefaultMetricsProvider(cfg.Instrumentation), logger)
 	require.NoError(n.t, err)
 	require.NoError(n.t, n.guard.Attach(n.comet))
