@@ -121,8 +121,9 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 		return n.awaitStop(ended)
 	case reason := <-n.Recovery.Restarts():
 		n.Log.Info("Restarting", "reason", reason)
+		n.saveMempool()
+		signal.Reset(os.Interrupt, syscall.SIGTERM) // the next program would not learn of one that this had caught
 		if signalled.Err() == nil {
-			n.saveMempool()
 			return recovery.ReplaceProcess()
 		}
 	}

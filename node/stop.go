@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"os"
+	"runtime/pprof"
 	"sync"
 	"time"
 
@@ -14,8 +16,8 @@ import (
 
 const (
 	// stepTimeout bounds each step of a stop, and begins anew whenever one gets further, or the chain still needs this validator.
-	// Giving up is no worse than a crash.
-	stepTimeout = 10 * time.Second
+	// Giving up is no worse than a crash. It is counted in ticks, so that a process that is paused does not use it up.
+	stepTimeout, stopTick = 10 * time.Second, 100 * time.Millisecond
 	// closingTime is how long clients have to read their last answers.
 	closingTime = 2 * time.Second
 )
@@ -88,7 +90,8 @@ func (n *node) saveMempool() {
 
 // awaitStop fails only if the stop was not clean. What is interrupted by one, such as a join, may end with any error.
 func (n *node) awaitStop(ended <-chan error) error {
-	for {
+	ticks := time.Tick(stopTick)
+	for waited := time.Duration(0); waited < stepTimeout; {
 		select {
 		case err := <-ended:
 			n.Log.Info("Stopped", "err", err)
@@ -96,10 +99,12 @@ func (n *node) awaitStop(ended <-chan error) error {
 		case err := <-n.Recovery.Quits():
 			return err
 		case <-n.StillParting:
-			continue
-		case <-time.After(stepTimeout):
+			waited = 0
+		case <-ticks:
+			waited += stopTick
 		}
-		n.Log.Error("Gave up waiting for a clean stop")
-		return errUncleanStop
 	}
+	n.Log.Error("Gave up waiting for a clean stop")
+	_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1) // nothing else shows what the step waits for
+	return errUncleanStop
 }

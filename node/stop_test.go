@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -30,10 +31,20 @@ import (
 	"example.org/changeover/node"
 )
 
-const hasAStuckServer = "has a server that never ends"
+const (
+	hasAStuckServer = "has a server that never ends"
+	hasASlowServer  = "has a server that ends once its home has a file"
+)
 
 func init() {
 	options[hasAStuckServer] = node.Options{PostSetup: func(*server.Context, client.Context, context.Context, *errgroup.Group) error { select {} }}
+	options[hasASlowServer] = node.Options{PostSetup: func(serverCtx *server.Context, _ client.Context, _ context.Context, _ *errgroup.Group) error {
+		for ; ; time.Sleep(500 * time.Millisecond) {
+			if _, err := os.Stat(filepath.Join(serverCtx.Config.RootDir, "end")); err == nil {
+				return nil
+			}
+		}
+	}}
 }
 
 // serveREST comes after any other change to app.toml.
@@ -196,4 +207,19 @@ func TestANodeThatGivesUpOnACleanStopHasHandedOnAndSaysSoByItsExit(t *testing.T)
 	require.Error(t, <-p.exited)
 	require.NotEmpty(t, p.logLines("send peers the mempool"))
 	require.NotEmpty(t, p.logLines("gave up waiting for a clean stop"))
+}
+
+func TestAPauseDuringAStopDoesNotMakeItUnclean(t *testing.T) {
+	p := newNetwork(t, 1, 0)[0]
+	p.kind = hasASlowServer
+	start(p)
+	p.awaitReady(2)
+	p.signal(syscall.SIGTERM)
+	p.awaitLog("wait for running calls")
+	p.signal(syscall.SIGSTOP)
+	time.Sleep(11 * time.Second) // longer than a step may take
+	require.NoError(t, os.WriteFile(p.path("end"), nil, 0o600))
+	p.signal(syscall.SIGCONT)
+	p.cmd = nil
+	require.NoError(t, <-p.exited)
 }
