@@ -87,6 +87,7 @@ type process struct {
 	joinFlags     []string // if any, it is started by join
 	cmd           *exec.Cmd
 	exited        chan error
+	paused        bool
 }
 
 // newNetwork lays out nodes that are all each other's peers, and starts none.
@@ -176,11 +177,23 @@ func (p *process) launch(cmd *exec.Cmd) {
 	cmd.Stdout, cmd.Stderr = log, log
 	require.NoError(p.t, cmd.Start())
 	require.NoError(p.t, log.Close())
-	p.cmd, p.exited = cmd, make(chan error, 1)
+	p.cmd, p.exited, p.paused = cmd, make(chan error, 1), false
 	go func(exited chan<- error) { exited <- cmd.Wait() }(p.exited)
 }
 
-func (p *process) signal(signal syscall.Signal) { require.NoError(p.t, p.cmd.Process.Signal(signal)) }
+// signal returns from a SIGSTOP once the process stands still. Until the one thread that takes the signal gets a core, the others run on.
+func (p *process) signal(signal syscall.Signal) {
+	require.NoError(p.t, p.cmd.Process.Signal(signal))
+	if signal == syscall.SIGCONT {
+		p.paused = false
+	} else if signal == syscall.SIGSTOP && !p.paused {
+		p.paused = true
+		var status syscall.WaitStatus
+		_, err := syscall.Wait4(p.cmd.Process.Pid, &status, syscall.WUNTRACED, nil)
+		require.NoError(p.t, err)
+		require.True(p.t, status.Stopped(), "%s has exited", p.rpc)
+	}
+}
 
 func (p *process) kill() {
 	if p.cmd != nil {
@@ -193,7 +206,10 @@ func (p *process) kill() {
 func (p *process) stop() {
 	p.signal(syscall.SIGTERM)
 	p.cmd = nil
-	require.NoError(p.t, <-p.exited)
+	if err := <-p.exited; err != nil {
+		log, _ := os.ReadFile(p.path("log"))
+		p.t.Fatalf("%s did not stop cleanly: %v. Its log ends:\n%s", p.rpc, err, log[max(0, len(log)-100_000):])
+	}
 }
 
 // trust sets a node up to join by snapshot, as an operator would.

@@ -136,9 +136,9 @@ func TestAStandardNodeListsAnAccountsPaymentsInOrder(t *testing.T) {
 		entry.config.Mempool.Broadcast, entry.cores = false, 4
 		start(nodes...)
 		entry.awaitReady(3)
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
-		defer cancel()
 		for account := range uint64(10) {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
 			var txs cmttypes.Txs
 			for sequence := range uint64(payments) {
 				txs = append(txs, larkspurtest.Payment(t, people, 1+account, 0, sequence))
