@@ -33,3 +33,14 @@ The race is rare: 1,200 starts of four nodes did not show it.
 
 - **SIGSTOP takes effect later than `kill` returns.** One thread must take the signal first, and on crowded cores the others run on meanwhile. Some forty places took the node for paused at once. They now wait until the kernel says so.
 - **`TestAStandardNodeListsAnAccountsPaymentsInOrder`** gave ten rounds, with their restarts, the two minutes that any one wait has. It usually takes one minute, and failed four runs of four on crowded cores. The limit is there to end a round that can never finish, so each round now has it.
+- **The SDK's own `start` can panic as it stops,** with `leveldb: closed`, if a snapshot is under way. Ours [was mended](bug-T28-stopped-during-a-snapshot.md), and the audit holds no such panic against a stock node, but the tests' `stop` demanded exit code 0 of every kind. With a snapshot every ten blocks, that failed `TestAStockValidatorThatIsNeededSignsUntilItIsShed` once.
+  A stock node is now excused that one panic, if its stop had come to the stores and no code of ours is in the stack. To wait for the snapshot would have left CometBFT's gossip more time to meet a closed store.
+
+## A sweep with pauses
+
+Every test of `node` ran once, nine at a time on four cores beside builds, and each was paused at random for up to a second. Five more failed, all among the heaviest, when the cores were asked for about six times what they have.
+In four, a joiner could not keep up with the chain. In `TestValidatorsThatCrashKeepTheirLocksOrDoNotVote`, a block took 2 s in place of 0.3, and the set-up's first round decided nothing. Two of them start 10 and 20 processes at once, and now reserve more cores in `lab/ci/costs.tsv`.
+
+**Left.** CometBFT's `Connect2Switches` panics if its handshake takes a second, and six packages' tests use it. That happened once in some 350 paused runs of such packages and others.
+
+**A false lead.** Three tests first failed because the sweep's own SIGCONT woke nodes that they had paused.

@@ -166,8 +166,7 @@ func TestAnOutgoingStockValidatorStaysUntilTheNewSetHasItsLastBlock(t *testing.T
 
 	heir.signal(syscall.SIGCONT)
 	heir.awaitHeight(handoff + 3)
-	old.cmd = nil
-	require.NoError(t, <-old.exited)
+	old.awaitCleanExit()
 }
 
 // Our nodes gossip transactions to a peer that has no state yet, and any client can send it one.

@@ -220,6 +220,5 @@ func TestAPauseDuringAStopDoesNotMakeItUnclean(t *testing.T) {
 	time.Sleep(11 * time.Second) // longer than a step may take
 	require.NoError(t, os.WriteFile(p.path("end"), nil, 0o600))
 	p.signal(syscall.SIGCONT)
-	p.cmd = nil
-	require.NoError(t, <-p.exited)
+	p.awaitCleanExit()
 }
