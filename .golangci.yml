@@ -75,6 +75,10 @@ linters:
             - {pkg: example.org/changeover/node/internal/offline, desc: it is at the edge}
             - {pkg: example.org/changeover/node/internal/metrics, desc: it is at the edge}
             - {pkg: example.org/changeover/node/internal/seam, desc: it is at the edge}
+        # Routes are in api. The index imports rpc only to give up a call's turn while it waits.
+        no-routes:
+          files: ["${config-path}/node/internal/{archive,history,outcome}/**", "!$test"]
+          deny: [{pkg: example.org/changeover/node/internal/rpc, desc: "a store gives answers, and api routes them"}]
         # A worker is imported by itself and the edge. The files of snapshot extensions are the stores' too.
         not-mempool:
           files: ["${config-path}/node/internal/**", "!${config-path}/node/internal/{mempool,api,cli,offline,metrics,seam}/**", "!$test"]

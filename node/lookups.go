@@ -5,14 +5,11 @@ import (
 	"context"
 
 	rpccore "github.com/cometbft/cometbft/rpc/core"
-	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"example.org/changeover/node/internal/api"
-	"example.org/changeover/node/internal/history"
-	"example.org/changeover/node/internal/outcome"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/txindex"
 )
@@ -23,10 +20,10 @@ func (f *follower) plugInLookups(a *api.API) {
 		Env:    f.finder.Serve,
 		Params: f.shelf.ConsensusParams,
 		Routes: func(routes *rpc.Routes, env *rpccore.Environment) {
-			routes.Shortcuts = append(routes.Shortcuts, outcome.ShareReplies(f.events.Remembered(f.env.BlockStore), f.results, f.tip.Vouched))
+			routes.Shortcuts = append(routes.Shortcuts, api.ShareReplies(f.events.Remembered(f.env.BlockStore), f.results, f.tip.Vouched))
 			routes.Subscribing, routes.AdmitSubscriber = f.events.Subscribing, f.events.AdmitSubscriber
-			f.shelf.Serve(routes.Stock, env)
-			history.ServeByHash(routes.Stock, env, f.tip, f.Genesis.InitialHeight, f.archive.HandoffHeader)
+			api.ServeShelf(routes.Stock, env, f.shelf)
+			api.ServeByHash(routes.Stock, env, f.tip, f.Genesis.InitialHeight, f.archive.HandoffHeader)
 			f.serveSearches(routes, env)
 		},
 	})
@@ -50,11 +47,12 @@ func (f *follower) plugInLookups(a *api.API) {
 
 func (f *follower) serveSearches(routes *rpc.Routes, env *rpccore.Environment) {
 	if f.archive != nil {
-		routes.Lookups.TxSearch = f.archive.Serve(routes.Stock, env, f.finder)
+		answers := f.archive.Answers(env, f.finder)
+		api.ServeArchive(routes.Stock, env, answers)
+		routes.Lookups.TxSearch = answers.TxSearch
 		return
 	}
 	searches := txindex.Routes{Searcher: f.finder, Blocks: env.BlockStore}
-	routes.Stock["block_search"] = rpcserver.NewRPCFunc(searches.BlockSearch, "query,page,per_page,order_by")
-	routes.Stock["tx_search"] = rpcserver.NewRPCFunc(searches.TxSearch, "query,prove,page,per_page,order_by")
+	api.ServeSearches(routes.Stock, searches)
 	routes.Lookups.TxSearch = searches.TxSearch
 }

@@ -58,8 +58,12 @@ func (k *filler) keepHandoff(ctx context.Context, handoff Handoff) error {
 	return durable.WriteFile(path, content)
 }
 
-// copiedHandoff serves a copy by its hash, whatever height the state now gives it.
-func (a *Archive) copiedHandoff(_ *rpctypes.Context, hash cmtbytes.HexBytes) (*admit.Handoff, error) {
+// Handoff serves a copy by its hash, whatever height the state now gives it.
+func (h Answers) Handoff(_ *rpctypes.Context, hash cmtbytes.HexBytes) (*admit.Handoff, error) {
+	return h.archive.copiedHandoff(hash)
+}
+
+func (a *Archive) copiedHandoff(hash cmtbytes.HexBytes) (*admit.Handoff, error) {
 	copies, _ := os.ReadDir(a.config.HandoffCopies) // there is no folder before the first handoff
 	for _, file := range copies {
 		if !strings.HasSuffix(file.Name(), "-"+hash.String()+".bin") {
@@ -78,7 +82,7 @@ func (a *Archive) HandoffHeader(hash []byte) *cmt.Header {
 	if a == nil {
 		return nil
 	}
-	handoff, err := a.copiedHandoff(nil, hash)
+	handoff, err := a.copiedHandoff(hash)
 	if err != nil {
 		return nil
 	}

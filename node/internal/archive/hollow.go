@@ -28,9 +28,9 @@ func (s hollowBlocks) LoadBlock(height int64) *cmt.Block {
 	return nil
 }
 
-// blockResults gives the packet events of a pruned block that sent packets outside its transactions.
+// BlockResults gives the packet events of a pruned block that sent packets outside its transactions.
 // Any other pruned height stays an error, lest it be taken for a block in which nothing happened.
-func (h handlers) blockResults(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlockResults, error) {
+func (h Answers) BlockResults(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlockResults, error) {
 	results, err := h.archive.config.BlockResults(h.stock, height)
 	if err == nil || height == nil || *height >= h.archive.Extent().Executed {
 		return results, err

@@ -25,6 +25,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/testing/testport"
+	"example.org/changeover/node/internal/api"
 )
 
 const testChainID = "test-1"
@@ -121,7 +122,7 @@ func (n *testNode) start(peers ...*testNode) *testNode {
 	n.env = must(n.ConfigureRPC())
 	routes, mux := n.env.GetRoutes(), http.NewServeMux()
 	if !n.off {
-		n.archive.Serve(routes, n.env, testIndex{n.env, n.indexedAfter + 1})
+		api.ServeArchive(routes, n.env, n.archive.Answers(n.env, testIndex{n.env, n.indexedAfter + 1}))
 	}
 	rpcserver.RegisterRPCFuncs(mux, routes, logger)
 	server := httptest.NewServer(mux)

@@ -81,8 +81,8 @@ func standIn(at place, events []abci.Event) *abci.TxResult {
 	return &abci.TxResult{Height: at.height, Index: at.index, Tx: []byte{0}, Result: abci.ExecTxResult{Log: standInLog, Events: events}}
 }
 
-// txSearch gives a stand-in a hash of zeros, which is no transaction's, and no proof.
-func (h handlers) txSearch(ctx *rpctypes.Context, query string, prove bool, page, perPage *int, orderBy string) (*coretypes.ResultTxSearch, error) {
+// TxSearch gives a stand-in a hash of zeros, which is no transaction's, and no proof.
+func (h Answers) TxSearch(ctx *rpctypes.Context, query string, prove bool, page, perPage *int, orderBy string) (*coretypes.ResultTxSearch, error) {
 	found, err := h.searches.TxSearch(noteHermes(ctx), query, prove, page, perPage, orderBy)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,8 @@ import (
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/compat/comet"
 )
 
 func TestTransactionsArePublishedUnlessEverySubscriptionIsKnownToBeForSomethingElse(t *testing.T) {
@@ -38,5 +40,23 @@ func TestTransactionsArePublishedUnlessEverySubscriptionIsKnownToBeForSomethingE
 		require.True(t, l.wantTxs(), name)
 		require.NoError(t, bus.UnsubscribeAll(t.Context(), "other"))
 		require.False(t, l.wantTxs(), name)
+	}
+}
+
+// everyBlock has an empty one at each height.
+type everyBlock struct{ comet.Blocks }
+
+func (everyBlock) LoadBlock(height int64) *cmttypes.Block {
+	return &cmttypes.Block{Header: cmttypes.Header{Height: height}}
+}
+
+func TestOnlyTheBlockThatWasAskedForIsRemembered(t *testing.T) {
+	events, stored := &Events{}, everyBlock{}
+	published := &cmttypes.Block{Header: cmttypes.Header{Height: 5}}
+	events.placeOf(5).Store(published)
+	blocks := events.Remembered(stored)
+	require.Same(t, published, blocks.LoadBlock(5))
+	for _, height := range []int64{4, 5 + int64(len(events.latest))} {
+		require.Equal(t, stored.LoadBlock(height), blocks.LoadBlock(height))
 	}
 }

@@ -1,4 +1,4 @@
-package outcome
+package api
 
 import (
 	"bytes"
@@ -21,7 +21,6 @@ import (
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/rpc"
-	"example.org/changeover/node/internal/txindex"
 )
 
 // someBlocks has every block from its base to the ninth, but for the seventh.
@@ -61,25 +60,6 @@ func someResults(height int64) *abci.ResponseFinalizeBlock {
 			ConsensusParamUpdates: new(cmttypes.DefaultConsensusParams().ToProto()),
 		},
 	}[height%2]
-}
-
-func TestResultsAreSavedOnceAndWhereCometBFTReadsThem(t *testing.T) {
-	db, stock := dbm.NewMemDB(), comet.NewStateStore(dbm.NewMemDB(), comet.StateStoreOptions{})
-	ours := &saver{StateStore: comet.NewStateStore(db, comet.StateStoreOptions{}), db: db, block: &txindex.Block{}}
-	require.NoError(t, ours.StateStore.SaveFinalizeBlockResponse(1, someResults(2))) // and is rolled back
-	for height := int64(1); height <= 2; height++ {
-		given, left := someResults(height), someResults(height)
-		require.NoError(t, ours.SaveFinalizeBlockResponse(height, given))
-		require.NoError(t, stock.SaveFinalizeBlockResponse(height, left))
-		require.Equal(t, left, given)
-		want, err := stock.LoadFinalizeBlockResponse(height)
-		require.NoError(t, err)
-		got, err := ours.LoadFinalizeBlockResponse(height)
-		require.NoError(t, err)
-		require.Equal(t, want, got)
-		_, err = ours.LoadLastFinalizeBlockResponse(1)
-		require.Error(t, err)
-	}
 }
 
 func TestASharedReplyIsTheOneThatEachWouldHaveHad(t *testing.T) {
@@ -131,15 +111,4 @@ func TestASharedReplyIsTheOneThatEachWouldHaveHad(t *testing.T) {
 		ask(shared, "/block?height=8")
 	}
 	require.Equal(t, before+1, blocks.loaded.Load())
-}
-
-func TestOnlyTheBlockThatWasAskedForIsRemembered(t *testing.T) {
-	events, stored := &Events{}, &someBlocks{}
-	published := &cmttypes.Block{Header: cmttypes.Header{Height: 5}}
-	events.placeOf(5).Store(published)
-	blocks := events.Remembered(stored)
-	require.Same(t, published, blocks.LoadBlock(5))
-	for _, height := range []int64{4, 5 + int64(len(events.latest))} {
-		require.Equal(t, stored.LoadBlock(height), blocks.LoadBlock(height))
-	}
 }

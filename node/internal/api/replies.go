@@ -1,4 +1,4 @@
-package outcome
+package api
 
 import (
 	"context"

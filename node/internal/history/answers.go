@@ -7,21 +7,14 @@ import (
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
-
-	"example.org/changeover/node/internal/rpc"
 )
 
-// Serve has /block and /block_results look on the shelf for a height that the node's own stores lack.
-func (s *Shelf) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) {
-	routes["block"] = rpc.BlockRoute(env, func(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlock, error) {
-		return orShelved(s, env, height, (*rpccore.Environment).Block, func(_ *folder, found *coretypes.ResultBlock) bool { return found.Block != nil })
-	})
-	routes["block_results"] = rpc.BlockRoute(env, func(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlockResults, error) {
-		return s.BlockResults(env, height)
-	})
+// Block looks on the shelf for a height that the node's own stores lack.
+func (s *Shelf) Block(env *rpccore.Environment, height *int64) (*coretypes.ResultBlock, error) {
+	return orShelved(s, env, height, (*rpccore.Environment).Block, func(_ *folder, found *coretypes.ResultBlock) bool { return found.Block != nil })
 }
 
-// BlockResults is that route, for whoever replaces it in turn.
+// BlockResults does likewise.
 func (s *Shelf) BlockResults(env *rpccore.Environment, height *int64) (*coretypes.ResultBlockResults, error) {
 	return orShelved(s, env, height, (*rpccore.Environment).BlockResults, s.vouchedFor)
 }
