@@ -28,9 +28,6 @@ func Reactor(sw Switch, name string) p2p.Reactor {
 	return reactor
 }
 
-// Broadcast does not wait.
-func Broadcast(sw Switch, e p2p.Envelope) { sw.BroadcastAsync(e) }
-
 // NewBlockSync makes a reactor that serves peers, and syncs if it is told to.
 func NewBlockSync(state sm.State, executor *sm.BlockExecutor, blocks *store.BlockStore, syncs bool, metrics *blocksync.Metrics, joinedAt int64) *blocksync.Reactor {
 	return blocksync.NewReactor(syncs, false, state, executor, blocks, nil, joinedAt, metrics)

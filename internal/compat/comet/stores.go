@@ -4,9 +4,7 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/state/indexer"
 	blockindexer "github.com/cometbft/cometbft/state/indexer/block"
-	blocknull "github.com/cometbft/cometbft/state/indexer/block/null"
 	"github.com/cometbft/cometbft/state/txindex"
-	txnull "github.com/cometbft/cometbft/state/txindex/null"
 	"github.com/cometbft/cometbft/store"
 )
 
@@ -31,12 +29,10 @@ var (
 	MedianTime          = sm.MedianTime
 )
 
-// The indexes of transactions and blocks. The null ones find nothing.
+// The indexes of transactions and blocks.
 type (
-	TxIndexer        = txindex.TxIndexer
-	BlockIndexer     = indexer.BlockIndexer
-	NullTxIndexer    = txnull.TxIndex
-	NullBlockIndexer = blocknull.BlockerIndexer
+	TxIndexer    = txindex.TxIndexer
+	BlockIndexer = indexer.BlockIndexer
 )
 
 // IndexerFromConfig opens the indexes that config.toml names, and NewBatch makes one block's entries for them.
