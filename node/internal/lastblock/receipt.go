@@ -2,12 +2,12 @@ package lastblock
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/node/internal/envelope"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -29,9 +29,8 @@ type Guard interface {
 
 var errForgedReceipt = errors.New("no validator of the next set signed the receipt")
 
-// signBytes is text, so it can never be taken for a vote.
 func (r *Receipt) signBytes(chainID string) []byte {
-	return fmt.Appendf(nil, "changeover receipt\nchain %s\nhas block %d\n", chainID, r.Height)
+	return envelope.Receipt.Textf(chainID, "has block %d\n", r.Height)
 }
 
 func (s Signer) receipt(chainID string, height int64, next *cmttypes.ValidatorSet) (receipt *Receipt, err error) {
@@ -49,5 +48,5 @@ func (r *Receipt) verify(chainID string, next *cmttypes.ValidatorSet) error {
 	if validator == nil {
 		return errForgedReceipt
 	}
-	return types.Attestation{Signature: r.Signature, Grant: r.Grant}.Verify(chainID, validator.PubKey, r.signBytes(chainID))
+	return envelope.Envelope{From: validator.PubKey, Text: r.signBytes(chainID), Signature: r.Signature, Delegation: envelope.ByGrant(chainID, r.Grant)}.Verify()
 }

@@ -7,20 +7,17 @@ package pulse
 
 import (
 	"bytes"
-	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
-	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/time/rate"
 
-	"example.org/changeover/internal/module/verified"
-	changeover "example.org/changeover/x/changeover/types"
+	"example.org/changeover/node/internal/envelope"
 )
 
 const (
@@ -43,7 +40,7 @@ type Pulses struct {
 	listed  func(p2p.ID) bool
 	// patience is the duration for which a pulse waits for others to travel with.
 	patience   atomic.Int64
-	signatures verified.Signatures
+	signatures envelope.Verifier
 
 	mu         sync.Mutex
 	height     int64 // of the node's next block
@@ -69,7 +66,7 @@ func nameOf(address cmttypes.Address) string { return string(crypto.AddressHash(
 
 // New knows no validators until [Pulses.Run].
 func New(chainID string, peers func() []p2p.Peer, listed func(p2p.ID) bool) *Pulses {
-	return &Pulses{chainID: chainID, peers: peers, listed: listed, signatures: verified.NewSignatures(), heights: map[int64]*height{}}
+	return &Pulses{chainID: chainID, peers: peers, listed: listed, signatures: envelope.NewVerifier(), heights: map[int64]*height{}}
 }
 
 // Life is what a validator's pulses say of it. The zero value says nothing.
@@ -132,20 +129,23 @@ func (p *Pulses) heed(wanted func(cmttypes.Address) bool) {
 	}
 }
 
-// text can't be taken for a vote's or a proposal's, which begin with their length and then a field's tag.
 func (m *Pulse) text(chainID string) []byte {
-	return fmt.Appendf(nil, "changeover pulse\nchain %q\nvalidator %X\ntime %d\nheight %d\nsteady %t\nundecided %t\n",
-		chainID, m.Validator, m.Time, m.Height, m.Steady, m.Undecided)
+	return envelope.Pulse.Textf(chainID, "validator %X\ntime %d\nheight %d\nsteady %t\nundecided %t\n",
+		m.Validator, m.Time, m.Height, m.Steady, m.Undecided)
+}
+
+func (m *Pulse) envelope(chainID string, from crypto.PubKey) envelope.Envelope {
+	return envelope.Envelope{From: from, Text: m.text(chainID), Signature: m.Signature, Delegation: envelope.ByGrant(chainID, m.Grant)}
 }
 
 // learn verifies together those that will be news, which costs half as much.
 func (p *Pulses) learn(pulses []*Pulse) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var claims []verified.Signed
+	var claims []envelope.Envelope
 	for _, m := range pulses {
-		if v := p.heeded(m, time.Now()); v != nil && m.Grant == nil && m.replaces(&v.last) {
-			claims = append(claims, verified.Signed{Key: v.key, Text: m.text(p.chainID), Signature: m.Signature})
+		if v := p.heeded(m, time.Now()); v != nil && m.replaces(&v.last) {
+			claims = append(claims, m.envelope(p.chainID, v.key))
 		}
 	}
 	p.signatures.Learn(claims)
@@ -171,7 +171,7 @@ func (p *Pulses) take(m *Pulse) (news *Pulse, err error) {
 		v.last.ByStranger = false
 		news = new(v.last)
 	case m.replaces(&v.last) && v.limit.TokensAt(now) >= 1:
-		if err := v.verify(p.chainID, p.signatures.Key(v.key), m); err != nil {
+		if err := p.signatures.Verify(m.envelope(p.chainID, v.key)); err != nil {
 			return nil, err
 		}
 		if v.limit.AllowN(now, 1); v.last.Steady {
@@ -192,13 +192,4 @@ func (m *Pulse) replaces(last *Pulse) bool {
 		return true
 	}
 	return m.Time > last.Time && (m.Grant == nil || last.Grant != nil || m.Grant.Height >= last.Height-1)
-}
-
-// verify checks a grant only the first time.
-func (v *validator) verify(chainID string, key crypto.PubKey, m *Pulse) error {
-	signed := changeover.Attestation{Signature: m.Signature, Grant: m.Grant}
-	if known := v.last.Grant; known != nil && m.Grant != nil && known.Height == m.Grant.Height && bytes.Equal(known.Key, m.Grant.Key) {
-		key, signed.Grant, m.Grant = ed25519.PubKey(known.Key), nil, known
-	}
-	return signed.Verify(chainID, key, m.text(chainID))
 }

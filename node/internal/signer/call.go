@@ -2,7 +2,6 @@ package signer
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -10,7 +9,7 @@ import (
 
 	"github.com/cometbft/cometbft/crypto"
 
-	signatures "example.org/changeover/internal/module/verified"
+	"example.org/changeover/node/internal/envelope"
 )
 
 // A statement is a set of things that a validator says of itself in a quorum probe.
@@ -84,10 +83,8 @@ func (c call) authority() Position {
 	return c.Warrant.at()
 }
 
-// signBytes can't be taken for a vote's or a proposal's, which begin with their length and then a field's tag.
 func (c call) signBytes(chainID string) []byte {
-	return fmt.Appendf(nil, "changeover roll call\nchain %q\nkey %X\nheight %d\nsays %d\ntime %d\nheard %d\n",
-		chainID, c.Key, c.Height, c.Says, c.Time, c.Heard)
+	return envelope.RollCall.Textf(chainID, "key %X\nheight %d\nsays %d\ntime %d\nheard %d\n", c.Key, c.Height, c.Says, c.Time, c.Heard)
 }
 
 func (c call) notedSignBytes(chainID string) []byte {
@@ -95,31 +92,37 @@ func (c call) notedSignBytes(chainID string) []byte {
 }
 
 // knownCalls lets a tick's calls be verified together. While a block is late, every validator makes one each second.
-var knownCalls = signatures.NewSignatures()
+var knownCalls = envelope.NewVerifier()
 
 func learnCalls(chainID string, offers map[address][]offer[call]) {
-	var claims []signatures.Signed
+	var claims []envelope.Envelope
 	for _, offered := range offers {
-		c := offered[0].signed
-		if signer, err := c.Key.decode(); err == nil && c.Warrant == nil {
-			claims = append(claims, signatures.Signed{Key: signer, Text: c.signBytes(chainID), Signature: c.Signature})
+		if claim, err := offered[0].signed.envelope(chainID); err == nil {
+			claims = append(claims, claim)
 		}
 	}
 	knownCalls.Learn(claims)
 }
 
-func (c call) verify(chainID string) error {
-	signer, err := c.Key.decode()
-	if err == nil && c.Warrant != nil {
-		signer, err = c.Warrant.holder(chainID, signer)
+func (c call) envelope(chainID string) (envelope.Envelope, error) {
+	from, err := c.Key.decode()
+	claim := envelope.Envelope{From: from, Text: c.signBytes(chainID), Signature: c.Signature}
+	if c.Warrant != nil {
+		claim.Delegation = func(validator crypto.PubKey) (crypto.PubKey, error) { return c.Warrant.holder(chainID, validator) }
 	}
+	return claim, err
+}
+
+func (c call) verify(chainID string) error {
+	claim, err := c.envelope(chainID)
 	if err != nil {
 		return err
 	}
-	if !knownCalls.Key(signer).VerifySignature(c.signBytes(chainID), c.Signature) || c.Noted != "" && !signer.VerifySignature(c.notedSignBytes(chainID), c.NotedSignature) {
-		return errors.New("wrong signature")
+	if err := knownCalls.Verify(claim); err != nil || c.Noted == "" {
+		return err
 	}
-	return nil
+	claim.Text, claim.Signature = c.notedSignBytes(chainID), c.NotedSignature
+	return knownCalls.Verify(claim)
 }
 
 // A voice makes one validator's calls.

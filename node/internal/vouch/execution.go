@@ -8,6 +8,8 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/envelope"
 )
 
 // An execution is what the node made of a block.
@@ -28,7 +30,7 @@ func (e *execution) signed(text []byte) []byte {
 // text is what the block came to. before is the block's own parameters. A block that changes neither those nor
 // the validators has no lines for them, as in the notes that 0.2.0 left. The order of updates is no part of consensus.
 func (e *execution) text(chainID string, before cmttypes.ConsensusParams) []byte {
-	text := fmt.Appendf(nil, "changeover outcome\nchain %s\nblock %d\napp hash %X\nresults %X\n", chainID, e.height, e.appHash, e.resultsHash())
+	text := envelope.Outcome.Textf(chainID, "block %d\napp hash %X\nresults %X\n", e.height, e.appHash, e.resultsHash())
 	var updates []string
 	for _, update := range e.validators {
 		encoded, _ := update.Marshal() // it cannot fail

@@ -7,9 +7,8 @@ import (
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/internal/module/verified"
+	"example.org/changeover/node/internal/envelope"
 	"example.org/changeover/node/internal/threshold"
-	changeover "example.org/changeover/x/changeover/types"
 )
 
 var errNoSuchValidator = errors.New("an outcome is signed by a validator that its block does not have")
@@ -28,14 +27,14 @@ type tally struct {
 	signatures []Signature // by index
 	has        bits
 	power      int64
-	known      verified.Signatures
+	known      envelope.Verifier
 }
 
 func newTally(chainID string, height int64, text []byte, validators *cmttypes.ValidatorSet) *tally {
 	outcome := sha256.Sum256(text)
 	return &tally{
 		chainID: chainID, height: height, text: text, outcome: outcome[:], validators: validators,
-		opened: time.Now(), signatures: make([]Signature, validators.Size()), known: verified.NewSignatures(),
+		opened: time.Now(), signatures: make([]Signature, validators.Size()), known: envelope.NewVerifier(),
 	}
 }
 
@@ -45,7 +44,7 @@ func (t *tally) done() bool { return threshold.Quorum(t.power, t.validators.Tota
 
 // learn verifies together as many as would complete the quorum. They are in the order of the set, so the largest validators' come first.
 func (t *tally) learn(offers []offer) {
-	var claims []verified.Signed
+	var claims []envelope.Envelope
 	power, last := t.power, -1
 	for _, o := range offers {
 		index := int(o.Index)
@@ -53,12 +52,16 @@ func (t *tally) learn(offers []offer) {
 			break
 		}
 		if validator := t.validators.Validators[index]; index != last && !t.has.get(index) {
-			if power, last = power+validator.VotingPower, index; o.Grant == nil {
-				claims = append(claims, verified.Signed{Key: validator.PubKey, Text: t.text, Signature: o.Signature.Signature})
-			}
+			power, last = power+validator.VotingPower, index
+			claims = append(claims, t.envelope(o.Signature))
 		}
 	}
 	t.known.Learn(claims)
+}
+
+// envelope takes a signature whose index is in the set.
+func (t *tally) envelope(s Signature) envelope.Envelope {
+	return envelope.Envelope{From: t.validators.Validators[s.Index].PubKey, Text: t.text, Signature: s.Signature, Delegation: envelope.ByGrant(t.chainID, s.Grant)}
 }
 
 // add verifies only what it still needs.
@@ -71,7 +74,7 @@ func (t *tally) add(s Signature) error {
 		return nil
 	}
 	validator := t.validators.Validators[index]
-	if err := (changeover.Attestation{Signature: s.Signature, Grant: s.Grant}).Verify(t.chainID, t.known.Key(validator.PubKey), t.text); err != nil {
+	if err := t.known.Verify(t.envelope(s)); err != nil {
 		return err
 	}
 	t.signatures[index], t.power = s, t.power+validator.VotingPower

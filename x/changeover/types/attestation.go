@@ -26,17 +26,24 @@ func (a Attestation) Lapsed(now time.Time) bool {
 	return a.Grant != nil && now.Sub(a.Grant.Time).Abs() > ConsentLife
 }
 
-// Verify checks it against the validator's consensus key.
-func (a Attestation) Verify(chainID string, validator crypto.PubKey, text []byte) (err error) {
-	if a.Grant != nil {
-		if !a.Grant.wellFormed() {
-			return errNotAttested
-		}
-		if validator, err = a.Grant.Grantee(validator, chainID, a.Grant.Height); err != nil {
-			return err
-		}
+// Signer returns the key that must have signed: the validator's own, or its grantee.
+func (a Attestation) Signer(chainID string, validator crypto.PubKey) (crypto.PubKey, error) {
+	if a.Grant == nil {
+		return validator, nil
 	}
-	if !validator.VerifySignature(text, a.Signature) {
+	if !a.Grant.wellFormed() {
+		return nil, errNotAttested
+	}
+	return a.Grant.Grantee(validator, chainID, a.Grant.Height)
+}
+
+// Verify checks it against the validator's consensus key.
+func (a Attestation) Verify(chainID string, validator crypto.PubKey, text []byte) error {
+	signer, err := a.Signer(chainID, validator)
+	if err != nil {
+		return err
+	}
+	if !signer.VerifySignature(text, a.Signature) {
 		return errNotAttested
 	}
 	return nil

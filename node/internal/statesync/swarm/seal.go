@@ -3,12 +3,12 @@ package swarm
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p"
 
+	"example.org/changeover/node/internal/envelope"
 	"example.org/changeover/node/internal/statesync/extension"
 )
 
@@ -24,7 +24,7 @@ type seal struct {
 
 func sealedBytes(chain string, inventory extension.Inventory) ([]byte, error) {
 	text, err := json.Marshal(inventory)
-	return fmt.Appendf(nil, "changeover/swarm/inventory %q %s", chain, text), err
+	return envelope.Inventory.Textf(chain, "%s", text), err
 }
 
 func sealInventory(chain string, inventory extension.Inventory, key crypto.PrivKey) ([]byte, error) {
@@ -52,7 +52,8 @@ func (c *Client) checkSeal(address string, text []byte, inventory extension.Inve
 	if err != nil || json.Unmarshal(text, &s) != nil || len(s.NodeKey) != ed25519.PubKeySize {
 		return errUnsealed
 	}
-	if key := ed25519.PubKey(s.NodeKey); !key.VerifySignature(message, s.Signature) || !c.config.ListedAt(p2p.PubKeyToID(key), address) {
+	sealed := envelope.Envelope{From: ed25519.PubKey(s.NodeKey), Text: message, Signature: s.Signature}
+	if sealed.Verify() != nil || !c.config.ListedAt(p2p.PubKeyToID(sealed.From), address) {
 		return errUnsealed
 	}
 	return nil
