@@ -333,6 +333,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 
 ### Since 0.3.0
 
+- [Three layers that the folders show](three-layers.md)
 - [The square of the set](the-square-of-the-set.md)
 - [Serving and joining at scale](serving-and-joining-at-scale.md)
 - [The tail of a surge, and what joiners wait for](the-tail-of-a-surge.md)
