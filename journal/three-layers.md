@@ -49,7 +49,7 @@ It rose. The seams added 342 lines, and the routes and the envelope about 135. W
 
 | Where we looked | What could go |
 |---|---|
-| `deadcode`, from every program of the laboratory and the tool, and a search for names that occur once | Three names, 7 lines. The other finds are used by tests or by chains. |
+| `deadcode`, from every program of the laboratory and the tool, and a search for names that occur once | Three names, 10 lines. The other finds are used by tests or by chains. |
 | A clone detector, on handwritten code, from five lines up | Nothing in its first 40 of 291 pairs. Most are lists of imports or constants. The largest true one is 11 lines, for two versions of IBC. |
 | Code for earlier releases | It reads the data that they left, which every later release must open. One exception, of a few lines, lets through a ping of 0.1.0. |
 

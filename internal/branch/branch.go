@@ -57,6 +57,7 @@ func ReadThrough(version types.MultiStore, stores func(types.StoreKey) types.KVS
 	return &Branch{parent: stores, bare: true, objectParent: objectsOf(version)}
 }
 
+// GetKVStore makes the cache of a store at its first use.
 func (b *Branch) GetKVStore(key types.StoreKey) types.KVStore {
 	if b.bare {
 		return b.parent(key)
@@ -94,10 +95,12 @@ func (b *Branch) Write() {
 	}
 }
 
+// CacheMultiStore returns a branch of the branch.
 func (b *Branch) CacheMultiStore() types.CacheMultiStore {
 	return &Branch{parent: b.GetKVStore, objectParent: b.object}
 }
 
+// CacheMultiStoreWithVersion always fails.
 func (*Branch) CacheMultiStoreWithVersion(int64) (types.CacheMultiStore, error) {
 	return nil, errors.New("a branch has no versions")
 }
@@ -121,6 +124,7 @@ func (b *Branch) object(key types.StoreKey) types.Store {
 	return b.objects[key].(types.Store)
 }
 
+// GetStore also gives a store of objects.
 func (b *Branch) GetStore(key types.StoreKey) types.Store {
 	if objects := b.object(key); objects != nil {
 		return objects
@@ -128,6 +132,11 @@ func (b *Branch) GetStore(key types.StoreKey) types.Store {
 	return b.GetKVStore(key)
 }
 
+// GetStoreType implements types.Store.
 func (*Branch) GetStoreType() types.StoreType { return types.StoreTypeMulti }
-func (*Branch) LatestVersion() int64          { panic("a branch has no versions") }
-func (b *Branch) CacheWrap() types.CacheWrap  { return b.CacheMultiStore() }
+
+// LatestVersion panics, since a branch has no versions.
+func (*Branch) LatestVersion() int64 { panic("a branch has no versions") }
+
+// CacheWrap is CacheMultiStore.
+func (b *Branch) CacheWrap() types.CacheWrap { return b.CacheMultiStore() }

@@ -4,6 +4,7 @@ package branch
 
 import "cosmossdk.io/store/types"
 
+// GetObjKVStore returns a branch of a store of objects.
 func (b *Branch) GetObjKVStore(key types.StoreKey) types.ObjKVStore {
 	return b.object(key).(types.ObjKVStore)
 }
