@@ -384,6 +384,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 - [H8. Three checks that failed a correct product on a starved host](bug-H8-three-checks-on-a-starved-host.md)
 - [H9. Tests that could fail a correct product on a noisy host](bug-H9-tests-on-a-noisy-host.md)
 - [V211 and V212. A stop that gave up too soon, and one that was lost](bug-V211-a-pause-during-a-stop.md)
+- [V213. A joiner could show in placeholders the packets that it could have placed](bug-V213-packets-before-the-first-block.md)
 - [Checking a state that is too large to replay](a-sample-of-the-state.md)
 - [Headroom: the timings after the pipeline and the door](headroom.md)
 - [The standard node: checks by precedent](checks-by-precedent.md)

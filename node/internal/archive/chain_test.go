@@ -97,6 +97,7 @@ type chainApp struct {
 	failCommit   atomic.Bool
 	priorities   map[int64]*types.ProposerPriorities
 	listingTakes time.Duration // to list the channels
+	beforeBlock  func()        // may be nil
 
 	mutex     sync.Mutex
 	committed []chainState // the last is the latest
@@ -123,6 +124,9 @@ func (app *chainApp) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInf
 }
 
 func (app *chainApp) FinalizeBlock(_ context.Context, block *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	if app.beforeBlock != nil {
+		app.beforeBlock()
+	}
 	state := app.state()
 	state.height, state.punished = block.Height, state.punished+len(block.Misbehavior)
 	state.commitments = maps.Collect(maps.All(state.commitments))

@@ -259,3 +259,21 @@ func TestAnArchiveIsFilledFromTheRPCOfANodeThatHasJoined(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, found, 2)
 }
+
+// A joiner's run of headers begins anew with its first block, and without headers it could prove no transaction.
+func TestAJoinerWhoseFirstBlockIsSlowStillPlacesItsPackets(t *testing.T) {
+	old := newChain(t, time.Hour).start()
+	send := testPacket(false, 1)
+	sentAt := old.submit([]byte("send 1"))
+	joiner := old.snapshot()
+	joiner.app.listingTakes = 2 * time.Second
+	joiner.app.beforeBlock = sync.OnceFunc(func() {
+		for !joiner.archive.Extent().PrioritiesDerived && t.Context().Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+	})
+	found, err := serverAt(joiner.start(old).complete().rpc.Remote()).search(t.Context(), map[PacketID][]byte{send.ID: send.commitment()}, 1)
+	require.NoError(t, err)
+	require.Contains(t, found, sentAt)
+}

@@ -96,8 +96,9 @@ func (k *filler) step(ctx context.Context) (advanced bool, err error) {
 		return true, err
 	case !extent.PrioritiesDerived:
 		return true, k.derivePriorities(ctx, extent)
-	case !extent.packetsAreWhole() && k.comet.blocks.LoadBlockMeta(extent.Executed) != nil:
-		return k.fillPackets(ctx, extent) // A snapshot's last results are proven by the block after it.
+	case !extent.packetsAreWhole() && k.comet.blocks.LoadBlockMeta(extent.Executed) != nil && k.comet.blocks.LoadBlockMeta(state.LastBlockHeight) != nil:
+		// A snapshot's last results are proven by the block after it. That must have been executed too, since the run of light blocks then begins anew.
+		return k.fillPackets(ctx, extent)
 	case extent.packetsAreWhole() && time.Now().After(k.gapsRestUntil):
 		return false, errors.Join(k.fillGaps(ctx, extent), k.watchProposers(ctx, extent, state))
 	default:
