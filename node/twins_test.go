@@ -183,10 +183,10 @@ func (p *process) awaitKeyInUse() {
 	case <-time.After(patience):
 		p.t.Fatalf("%s runs on beside the node that has its key: %+v", p.rpc, p.status())
 	}
+	status := p.cmd.ProcessState.ExitCode()
+	p.cmd = nil // or else a failure below would wait for it to exit again
 	unit, err := os.ReadFile("../deploy/node.service")
 	require.NoError(p.t, err)
-	status := p.cmd.ProcessState.ExitCode()
-	p.cmd = nil
 	require.Contains(p.t, string(unit), fmt.Sprintf("\nRestartPreventExitStatus=%d\n", status))
 	require.NotEmpty(p.t, p.logLines(fmt.Sprintf("take-key --home '%s'", p.config.RootDir)))
 	require.NoError(p.t, os.Remove(p.path("log")))
