@@ -39,8 +39,12 @@ The race is rare: 1,200 starts of four nodes did not show it.
 ## A sweep with pauses
 
 Every test of `node` ran once, nine at a time on four cores beside builds, and each was paused at random for up to a second. Five more failed, all among the heaviest, when the cores were asked for about six times what they have.
-In four, a joiner could not keep up with the chain. In `TestValidatorsThatCrashKeepTheirLocksOrDoNotVote`, a block took 2 s in place of 0.3, and the set-up's first round decided nothing. Two of them start 10 and 20 processes at once, and now reserve more cores in `lab/ci/costs.tsv`.
+In four, a joiner could not keep up with the chain. In `TestValidatorsThatCrashKeepTheirLocksOrDoNotVote`, a block took 2 s in place of 0.3, and the set-up's first round decided nothing. Alone on those cores, and still paused, each passed. Two of them start 10 and 20 processes at once, and now reserve more cores in `lab/ci/costs.tsv`.
 
-**Left.** CometBFT's `Connect2Switches` panics if its handshake takes a second, and six packages' tests use it. That happened once in some 350 paused runs of such packages and others.
+The same sweep of the archive's tests found [V213](bug-V213-packets-before-the-first-block.md).
+
+**Left.** `TestALateClientCrossesAHandoffThatEveryStockNodeHasPruned` was seen to fail once at a load of 200, and passed 24 paused runs of 24. Both of its nodes are stock, so neither closes a stray connection. Its cause is not known.
+
+CometBFT's `Connect2Switches` panics if its handshake takes a second, and six packages' tests use it. That happened once in some 350 paused runs of such packages and others.
 
 **A false lead.** Three tests first failed because the sweep's own SIGCONT woke nodes that they had paused.
