@@ -132,8 +132,8 @@ func TestACrowdOfCostlyCallsRunsAFewAtATimeAndAnotherClientGoesFirst(t *testing.
 
 func TestAnswersThatNobodyReadsAreDroppedToMakeRoom(t *testing.T) {
 	const answerBytes = 16 << 20
-	s := newSite(t, func() string { return strings.Repeat("x", answerBytes) })
-	s.server.shares.buffers = fair.NewPool(5 * answerBytes / 2)
+	s := newSite(t, func() string { return strings.Repeat("x", answerBytes) },
+		func(server *Server) { server.shares.buffers = fair.NewPool(5 * answerBytes / 2) })
 	var unread []net.Conn
 	for range 2 {
 		conn := s.say(stranger, "GET /block HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n")
