@@ -334,6 +334,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 ### Since 0.3.0
 
 - [Three layers that the folders show](three-layers.md)
+- [The long checks for 0.4.0](the-long-checks-for-0.4.0.md)
 - [The square of the set](the-square-of-the-set.md)
 - [Serving and joining at scale](serving-and-joining-at-scale.md)
 - [The tail of a surge, and what joiners wait for](the-tail-of-a-surge.md)
@@ -770,7 +771,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K12. Nothing checked that `Ordinary.Install` comes last](bug-K12-ordinary-last.md)
 - [K13. Hermes alone left acknowledgements undelivered (open)](bug-K13-hermes-alone.md)
 - [K14. Tests had been made milder (open)](bug-K14-milder-tests.md)
-- [K15. A great backlog can outlast the drain (open)](bug-K15-backlog.md)
+- [K15. A great backlog can outlast the drain](bug-K15-backlog.md)
 - [K15 again: a backlog on four cores](a-backlog-on-four-cores.md)
 - [K16. Strangers overwhelm sentries that are short of cores](bug-K16-strangers-on-few-cores.md)
 - [Two flaws of following that the model showed](bug-follow-what-time-outdates.md)

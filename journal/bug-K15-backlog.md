@@ -1,4 +1,4 @@
-# K15. A great backlog can outlast the drain (open)
+# K15. A great backlog can outlast the drain
 
 **How it showed.** At cd80966, in `make links` with two networks on 14 cores, 618 of `backlog.toml`'s 27,767 packets were settled only after the drain.
 At c0eb883 the scenario passed its one run, alone on 7 cores. At 156772d, alone on 5, it left 5,013 of 27,585.
@@ -28,3 +28,6 @@ The relayer has since learnt to [ask less of the chain](asking-less-of-a-link.md
 **Test.** `TestALateRelayerOnFewCoresSettlesAGreatBacklog`, in `lab/e2e` under the tag `slow`, is marked as a known bug. It now has 5 cores, on which the run failed, in place of 7.
 
 At 832b862c the scenario passed its one run on 5 cores, so the mark failed `make links`. On 2 cores that other work shared it failed, but so did its own wallets. One pass does not show a fix, so the row and the test stay.
+
+**The mark and the row are gone,** since [the long checks for 0.4.0](the-long-checks-for-0.4.0.md). Every failure on five cores came before the relayer and the rehearsal were mended. Since then the scenario has passed there at 3efb17a6, 832b862c and 7b312950, and never failed.
+The test is now an ordinary one, with the same cores and limits. The stock chain's lock still bounds the pace, so a larger backlog or slower cores would outlast two minutes.

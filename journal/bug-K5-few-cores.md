@@ -80,3 +80,6 @@ So those failures are what such a wait must come to, and no fault of their own.
 ## The marks
 
 K5's and K15's marks held for any failure of the audit. They now hold only if the chain changed hands, nothing was lost or rejected, and all the evidence is of lateness.
+
+K5's mark still depended on the machine: on five cores its run passed at 3efb17a6 and 832b862c, and failed at 7b312950. There the slowest payment waited 15 s, but 158 packets with time to spare were refunded.
+So a run that passes is now followed by one on four cores, and then three. The mark holds at the first that fails, if only for lateness.

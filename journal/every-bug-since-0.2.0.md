@@ -139,7 +139,7 @@ Rows and leads that have no entry are in [the twenty-sixth internal review](inte
 | [K7. A set that was restored whole, and cut off, forked](bug-K7-restored-whole.md) | signing/K7, signing2/4 | **open** | `TestASetRestoredFromCopiesOfItsHomesDoesNotSignTwice` and 18 more |
 | [K8. Behind stock nodes, a stall can need an operator](bug-K8-stock-sentries.md) |  | **open** | `TestAWipedValidatorBehindStockSentriesHelpsToEndAStall` |
 | [K13. Hermes alone left acknowledgements undelivered](bug-K13-hermes-alone.md) |  | **open** | `TestHermesKeepsUpWithAQuickChain` and 1 more |
-| [K15. A great backlog can outlast the drain](bug-K15-backlog.md) |  | **open** | `TestALateRelayerOnFewCoresSettlesAGreatBacklog` |
+| [K15. A great backlog can outlast the drain](bug-K15-backlog.md) |  | unmarked in 0.4.0 | `TestALateRelayerOnFewCoresSettlesAGreatBacklog` |
 | [K16. Strangers overwhelm sentries that are short of cores](bug-K16-strangers-on-few-cores.md) |  | **open** | `TestSentriesOnFewCoresPassOnVotesAndPaymentsAmongStrangers` and 4 more |
 | [M12. The gate stays shut if the first proposers are absent and the old set's power is under 100](bug-M12-a-small-set-cannot-hand-over.md) | known/M12 | fixed | `TestAnOldSetOfLittlePowerHandsOverThoughTheFirstProposersAreAbsent` and 2 more |
 | [M12. Dead members of both sets keep the gate shut once the cap is used up](bug-M12-dead-in-both-sets.md) |  | **open** | `TestDeadMembersOfBothSetsDoNotKeepTheGateShutOnceTheCapIsUsed` |

@@ -19,21 +19,21 @@ import (
 
 // These are not parallel, so that nothing else is on their cores.
 
+// Five fast cores can carry this load, which says nothing of the bug. So each run that passes is followed by one on a core fewer.
 func TestStandardNodesOnFewCoresStarveNoSenderAndNoRelayer(t *testing.T) {
-	if knownbug.OpenFor(t, "K5", onlyLate, 15*time.Minute) {
+	if knownbug.OpenFor(t, "K5", onlyLate, 30*time.Minute) {
 		return
 	}
-	requirePassed(t, rehearseOn(t, 5, "../scenarios/no-refunds.toml", "--set", "chain.node=standard"), map[string]string{
-		"2.9": "no packet went from", "3.2": unsettled, "3.8": "was not received, though it had a working relayer",
-		"4.1": `saved at height \d+, waited`, "4.3": "was not over", "6.9": "a courier was at work",
-	})
+	for _, cores := range []int{5, 4, 3} {
+		requirePassed(t, rehearseOn(t, cores, "../scenarios/no-refunds.toml", "--set", "chain.node=standard"), map[string]string{
+			"2.9": "no packet went from", "3.2": "by the end of the drain", "3.8": "was not received, though it had a working relayer",
+			"4.1": `saved at height \d+, waited`, "4.3": "was not over", "6.9": "a courier was at work",
+		})
+	}
 }
 
 func TestALateRelayerOnFewCoresSettlesAGreatBacklog(t *testing.T) {
-	if knownbug.OpenFor(t, "K15", onlyLate, 15*time.Minute) {
-		return
-	}
-	requirePassed(t, rehearseOn(t, 5, "../scenarios/backlog.toml"), map[string]string{"3.2": unsettled})
+	requirePassed(t, rehearseOn(t, 5, "../scenarios/backlog.toml"), nil)
 }
 
 func TestSentriesOnFewCoresPassOnVotesAndPaymentsAmongStrangers(t *testing.T) {
@@ -46,7 +46,7 @@ func TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools(t *testin
 	require.Zero(t, rehearseOn(t, 5, "testdata/full-mempools.toml", "--set", "chain.node=standard", "--set", "load.rate=100").Exit, "the audit failed")
 }
 
-const onlyLate, unsettled = "the audit failed, and only for what came late", "by the end of the drain"
+const onlyLate = "the audit failed, and only for what came late"
 
 // requirePassed fails with onlyLate if all the evidence against a run is of the kinds that lateness has, by check. A known bug's mark holds for no other failure.
 func requirePassed(t *testing.T, r result, lateness map[string]string) {
