@@ -24,6 +24,7 @@ import (
 	cmt "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/testing/testport"
 	"example.org/changeover/node/internal/api"
 )
@@ -116,6 +117,7 @@ func (n *testNode) start(peers ...*testNode) *testNode {
 	}
 	n.Node = must(cmtnode.NewNode(config, n.key, n.nodeKey, app, func() (*cmt.GenesisDoc, error) { return n.genesis, nil },
 		databases, cmtnode.DefaultMetricsProvider(config.Instrumentation), logger, cmtnode.CustomReactors(reactors)))
+	require.NoError(n.t, comet.SteadyBlockSync(comet.Reactor(n.Switch(), "BLOCKSYNC").(*comet.BlockSyncReactor))) // as the node does
 	require.NoError(n.t, n.Start())
 	n.t.Cleanup(n.stop)
 
