@@ -333,6 +333,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 
 ### Since 0.3.0
 
+- [The checks before release 0.4.0](release-0.4.0.md)
 - [Three layers that the folders show](three-layers.md)
 - [The long checks for 0.4.0](the-long-checks-for-0.4.0.md)
 - [The square of the set](the-square-of-the-set.md)

@@ -71,7 +71,7 @@ About 60 strings in the doctor, errors, logs, the report and the audit's titles 
 - Text that clients are told to match, such as `may have been saved`.
 - The module's errors, and `status`'s `Shed` and `seated`, which repeat names in the API. The manual explains both words.
 - The laboratory's `payment`, `hub` and `link`, which are keys of scenarios and reports.
-- [`node/messages.md`](../node/messages.md), [`internal/compat`](../internal/compat/README.md), the audit's pages and the changelog's earlier releases, which are still in the packed style.
+- [`node/messages.md`](../node/messages.md), [`internal/compat`](../internal/compat/README.md), the audit's pages and the changelog's earlier releases, which are still in the packed style. The first two, the audit's README and the worst of the module's errors were [reworded later](release-0.4.0.md#wording).
 
 **No outsider has read the result.** The manual was tried once, by [adopting wasmd with it](wasmd-by-the-manual.md), which found five things missing. One was a hint that the rewrite had moved out of the manual, and without which the build failed.
 
