@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"slices"
+	"sort"
 
-	sdkmath "cosmossdk.io/math"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
@@ -48,20 +49,29 @@ func (a *auditor) sampleAddsUp() {
 
 func (a *auditor) accountAddsUp(account record.SampledAccount, books *books) {
 	for _, denom := range history.SampledDenoms(a.Manifest) {
-		for _, answer := range books.answers(history.BalanceKey(account.Address, denom)) {
-			height := answer.Response.Height
-			if due := account.Coins.AmountOf(denom).Add(books.gain(account.Name, denom, height)); !due.Equal(amountIn(answer)) {
-				a.failf("%s has %s%s at height %d, where the blocks leave it %s", account.Name, amountIn(answer), denom, height, due)
+		due := account.Coins.AmountOf(denom)
+		for answer, postings := range books.statements(account.Name, history.BalanceKey(account.Address, denom)) {
+			for _, posting := range postings {
+				due = due.Add(posting.Got.AmountOf(denom)).Sub(posting.Spent.AmountOf(denom))
+			}
+			if !due.Equal(amountIn(answer)) {
+				a.failf("%s has %s%s at height %d, where the blocks leave it %s", account.Name, amountIn(answer), denom, answer.Response.Height, due)
 			}
 		}
 	}
-	for _, answer := range books.answers(history.AccountKey(account.Address)) {
+	var due uint64
+	for answer, postings := range books.statements(account.Name, history.AccountKey(account.Address)) {
+		for _, posting := range postings {
+			if posting.TakesSequence {
+				due++
+			}
+		}
 		var packed codectypes.Any
 		var stored authtypes.BaseAccount
 		height := answer.Response.Height
 		if packed.Unmarshal(answer.Response.Value) != nil || stored.Unmarshal(packed.Value) != nil {
 			a.failf("the account of %s does not decode at height %d", account.Name, height)
-		} else if due := books.sequence(account.Name, height); stored.Sequence != due {
+		} else if stored.Sequence != due {
 			a.failf("%s has sequence %d at height %d, where the blocks leave it %d", account.Name, stored.Sequence, height, due)
 		}
 	}
@@ -120,25 +130,16 @@ func (b *books) answers(key history.Key) []*history.Answer {
 	return slices.CompactFunc(reached, func(x, y *history.Answer) bool { return x.Response.Height == y.Response.Height })
 }
 
-func (b *books) upTo(account string, height int64) []datedPosting {
-	postings := b.postings[account]
-	end, _ := slices.BinarySearchFunc(postings, height+1, func(p datedPosting, height int64) int { return int(p.height - height) })
-	return postings[:end]
-}
-
-func (b *books) gain(account, denom string, height int64) sdkmath.Int {
-	sum := sdkmath.ZeroInt()
-	for _, posting := range b.upTo(account, height) {
-		sum = sum.Add(posting.Got.AmountOf(denom)).Sub(posting.Spent.AmountOf(denom))
-	}
-	return sum
-}
-
-func (b *books) sequence(account string, height int64) (taken uint64) {
-	for _, posting := range b.upTo(account, height) {
-		if posting.TakesSequence {
-			taken++
+// statements pairs each answer about an account's key with the account's postings since the answer before.
+func (b *books) statements(account string, key history.Key) iter.Seq2[*history.Answer, []datedPosting] {
+	return func(yield func(*history.Answer, []datedPosting) bool) {
+		postings := b.postings[account]
+		for _, answer := range b.answers(key) {
+			end := sort.Search(len(postings), func(i int) bool { return postings[i].height > answer.Response.Height })
+			if !yield(answer, postings[:end]) {
+				return
+			}
+			postings = postings[end:]
 		}
 	}
-	return taken
 }
