@@ -261,6 +261,7 @@ func TestALateClientCrossesAHandoffThatEveryStockNodeHasPruned(t *testing.T) {
 	beginWithAPlan(t, nodes, 1, []types.ListedValidator{heir.listing(10)}, types.Rules{})
 	stockStart(nodes...)
 	heir.keepBlocks, heir.snapshotEvery = 50, 50
+	old.config.Consensus.TimeoutCommit = 500 * time.Millisecond // or on a busy host it outruns the heir, and the gate rightly stays shut
 	start(nodes...)
 	handoff := heir.awaitSwitch()
 	first, err := old.Header(t.Context(), new(int64(1)))
