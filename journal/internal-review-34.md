@@ -1,6 +1,6 @@
 # Internal review 34: the last changes before 0.4.0
 
-The reviewer wrote none of the code that it read: the changes from e742b485 to a8a1899f, the audit's running sums, and the three fixes of [the review before](internal-review-33.md).
+The reviewer wrote none of the code that it read: the changes from e742b485 to b6a1f89d, and the three fixes of [the review before](internal-review-33.md).
 It worked by reading, and ran one trial of the store. It ran no rehearsal and no guide, and repeated no figure.
 
 ## The manual, as an outsider
@@ -60,3 +60,7 @@ No promise lost its test.
 | The audit keeps running sums for its sample. | As strict. Answers are sorted by height, and postings are added before an answer can fail to decode. |
 | The test of BBR moved, and two tests of `outcome` moved. | The first now covers both ends, and `SocketOf` keeps a test of its own. The others are the same. |
 | The lab's proxy reads eight segments at once. | Delays and caps are the same. Up to eight segments that were due may now pass as a partition begins, where one could. |
+| [K15](bug-K15-backlog.md) lost its mark and its row. | The test is stricter, since it must now pass. But no fix came with that, and its cause stands: three runs on fast cores passed. The limit is now on the courier's page. |
+| K5's marked test goes on to four cores and then three, until a run fails. | It shows the bug on any machine, and still bears only lateness. It can no longer tell that five cores have been mended. |
+| A late client's test slows its old validator to 500 ms a block, after failing on a busy host. | **Milder in its set-up.** The assertions are the same, and none is about the gate or the pace. |
+| The archive's test nodes get the node's guard against a panic of CometBFT 0.40. Two tests reorder their set-up. | As strict |
