@@ -4,7 +4,7 @@
 
 CI leaves out the long `make` targets, and none had run since 0.3.0. The store, the module's state and the layout of the packages had all changed since then.
 
-All of these ran on one virtual machine of 32 cores, on 10 to 14 cores that other work kept full. The host withheld no CPU. So the wall times say little, and the CPU times are high if anything. Other changes were landing meanwhile, so each row names its commit.
+All of these ran on one virtual machine of 32 cores, on 4 to 14 cores that other work kept full. The host withheld no CPU, except 3% in the second run of `make incumbents-test` and 1% in `make sdk54-test`. So the wall times say little, and the CPU times are high if anything. Other changes were landing meanwhile, so each row names its commit.
 
 ## Old data
 
@@ -40,12 +40,24 @@ Reading them showed four gaps.
 | `make evm-test`, on SDK 0.53 and 0.54 | 070e7655 | Passed |
 | `make wasmd-test`, on wasmd 0.61 | 070e7655 | Passed |
 | `make sdk55-test` | 2de99209 | **2,380 passed and 4 failed,** all four through the tests' own set-up, below. An earlier start was interrupted after one test, to give it more cores. |
-| `make release-test` | 5fc7caab | The archive, and `make install` and `make install-lab` from a clone, passed. The libraries had not finished. |
-| `make incumbents-test`, `make sdk50-test`, `make sdk54-test` | | **Not finished** |
+| `make release-test` | 5fc7caab | Passed: the archive, `make install` and `make install-lab` from a clone, each library, and the swap of binaries. The time of `make install-lab` from an empty cache was not measured by itself. |
+| `make sdk50-test` | 5fc7caab | Passed |
+| `make sdk54-test` | 2de99209 | **Not finished,** for want of cores. Its five upgrades and rehearsals passed, and 69 of about 2,350 unit tests. None failed before it was interrupted. CI runs its short form. |
+| `make incumbents-test` | 5fc7caab | **Failed both times that it ran,** below. Each of its three tests passed in one of those runs, or in CI at bebf6c9f. |
 
 **Two tests of local keys failed on SDK 0.55.** They read `deploy/node.service`, which the generated tree lacked, and their cleanup then waited for ever for a process that had exited. The tree now has the file, and the helper notes the exit first. No assertion changed. Both passed once they had the file.
 
 **Two tests of the archive crashed on SDK 0.55,** in CometBFT 0.40's [known panic in block sync](families.md). The node guards against that with `comet.SteadyBlockSync`, but those tests build CometBFT themselves, and did not. They now do, which changes nothing on earlier SDKs. Each then passed 10 times of 10. The tests of `signer` and `lastblock` build CometBFT in the same way, and did not crash.
+
+### The failures of `make incumbents-test`
+
+None of these is mended.
+
+| Run | Test | Cause |
+|---|---|---|
+| First | `TestIncumbentDemocracyConsumerReturnsToStaking` | The view's address was in use. **Interrupting the test runner leaves a practice network's nodes running,** and the interrupted start of `make sdk55-test` had left five processes. We ended those, and ran the target again. |
+| Second | The same | Before the adoption, one node of ICS's unmodified democracy consumer computed another `LastResultsHash` than the other four, and stopped. So it never reached the upgrade. That binary has none of our code. We did not find why it differed. CI runs this test, so it can fail there in the same way. |
+| Second | `TestIncumbentConsumerLeavesAProviderThatIsGone` | The handoff completed, but Hermes relayed no transfer. On crowded cores it was still starting when the test stopped the chain's nodes, logged `failed to subscribe to events`, and never tried again. The test should wait for Hermes first. We did not check that the packets were still pending. |
 
 ## Wording
 
