@@ -384,6 +384,7 @@ The bugs that are open are in [the README](../README.md#known-issues) and [the k
 - [Internal review 32: the promises, before 0.4.0](internal-review-32.md)
 - [Internal review 33: the tests, the safety and the manual, after validators got their own messages](internal-review-33.md)
 - [Internal review 34: the last changes before 0.4.0](internal-review-34.md)
+- [Internal review 35: the promises, after the last fixes of 0.4.0](internal-review-35.md)
 - [H8. Three checks that failed a correct product on a starved host](bug-H8-three-checks-on-a-starved-host.md)
 - [H9. Tests that could fail a correct product on a noisy host](bug-H9-tests-on-a-noisy-host.md)
 - [V211 and V212. A stop that gave up too soon, and one that was lost](bug-V211-a-pause-during-a-stop.md)
