@@ -43,7 +43,7 @@ In four, a joiner could not keep up with the chain. In `TestValidatorsThatCrashK
 
 The same sweep of the archive's tests found [V213](bug-V213-packets-before-the-first-block.md).
 
-**Left.** `TestALateClientCrossesAHandoffThatEveryStockNodeHasPruned` was seen to fail once at a load of 200, and passed 24 paused runs of 24. Both of its nodes are stock, so neither closes a stray connection. Its cause is not known.
+**Left.** `TestALateClientCrossesAHandoffThatEveryStockNodeHasPruned` was seen to fail once at a load of 200, and passed 24 paused runs of 24. Both of its nodes are stock, so neither closes a stray connection. [Its cause was found later](the-long-checks-for-0.4.0.md#what-the-race-detector-found).
 
 CometBFT's `Connect2Switches` panics if its handshake takes a second, and six packages' tests use it. That happened once in some 350 paused runs of such packages and others.
 

@@ -29,5 +29,6 @@ The relayer has since learnt to [ask less of the chain](asking-less-of-a-link.md
 
 At 832b862c the scenario passed its one run on 5 cores, so the mark failed `make links`. On 2 cores that other work shared it failed, but so did its own wallets. One pass does not show a fix, so the row and the test stay.
 
-**The mark and the row are gone,** since [the long checks for 0.4.0](the-long-checks-for-0.4.0.md). Every failure on five cores came before the relayer and the rehearsal were mended. Since then the scenario has passed there at 3efb17a6, 832b862c and 7b312950, and never failed.
+**The mark and the row are gone,** since [the long checks for 0.4.0](the-long-checks-for-0.4.0.md). Every failure on five cores came before the relayer and the rehearsal were mended. Since then the scenario has passed there at 3efb17a6, 832b862c and 7b312950.
 The test is now an ordinary one, with the same cores and limits. The stock chain's lock still bounds the pace, so a larger backlog or slower cores would outlast two minutes.
+One run at a5f6d7c8 did, with 2.6 cores of a crowded machine. [K5](bug-K5-few-cores.md)'s row now speaks for that too.
