@@ -156,7 +156,7 @@ The slowest of all meets the needed 3 s in every run. The chain's own misses 2 s
 
 All these runs took 566 core-hours. A run of `consortium.toml` takes 140 to 175, of which a quarter is generating the state. Its audit needs only the first machine, and took 2.5 minutes in the first run and about 10 in the others. We suspect the sample's books, which add up an account's postings again for each proof.
 
-For 1,000 machines, `larkspur-peak.toml` lays out on two of 8 cores, 260 of 2, and 738 of 1, which is 1,274 cores, or 21 core-hours a minute. List one large machine first and then the old validators' 80, and mark the rest as `late`. That has run only on loopback addresses.
+For 1,000 machines, `larkspur-peak.toml` lays out on two of 8 cores, 260 of 2, and 738 of 1, which is 1,274 cores, or 21 core-hours a minute. List one large machine first and then the old validators' 80, and mark the rest as `late`. [The next run](larkspur-at-its-peaks.md) did so on 290.
 
 At ten times the load, a validator would need 44 cores at a peak, and a block of half a second would be 13 MB. So the limits would be the one thread that executes a block, and then the network. At ten times the state, a joiner's 100 MB/s would take half an hour.
 
