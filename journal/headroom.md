@@ -32,6 +32,22 @@ In the two slower runs the slowest payment came while the joiners synced, and wa
 
 On 20 cores of another machine, at 59dbf220 and 2% steal, one run's slowest took 3.3 s, and the chain's own 1.9 s, at 431 µs. That meets the needed 5 s.
 
+### For 0.4.0
+
+The same command ran at bebf6c9f, in turn with 0.3.0. Every audit passed, no payment was refused, and no packet was refunded.
+
+| Version | Steal, CPU s | Slowest: before, syncing, switch, after | The same, of the chain's own | µs a payment | Two-thirds ready, s |
+|---|---|---|---|---|---|
+| 0.3.0 | 12 | 2.1, 1.9, 2.3, **2.7** | | 525 | 51 |
+| bebf6c9f | 11 | 1.5, 1.7, **1.9**, 1.9 | 0.7, 1.2, **1.9**, 1.3 | 343 | 47 |
+| 0.3.0 | 8 | 2.1, 1.7, 2.3, **2.4** | | 517 | 47 |
+| bebf6c9f | 6 | 1.8, 1.2, 1.7, **1.8** | 0.7, 0.8, **1.2**, 1.1 | 355 | 42 |
+| 0.3.0 | 108 | 2.2, 3.1, **7.5**, 2.0 | | 540 | 57 |
+| bebf6c9f | 14 | 1.6, 1.2, **2.0**, 1.7 | 0.6, 0.6, 1.1, **1.2** | 364 | 40 |
+
+**All three runs meet the needed 3 s, and the chain's own 2 s. A payment costs 0.68 of 0.3.0's, where half was needed.** A hundred seconds of steal is 1% of a run's CPU.
+[The varied load](#the-varied-load-for-040) costs 1.21 times as much by the medians, though it ran a little earlier, on another commit and machine.
+
 ## `surge.toml` with a varied load
 
 `changeover rehearse lab/scenarios/surge.toml --set load.varied=true --replay never`. 0.3.0's lab has no such load, so the older version is 419817b1. The host withheld under 0.5%. Every audit passed, and no payment was refused.
@@ -67,6 +83,19 @@ Where bf8d91c6's payments waited, in ms, in its three runs. The least that a typ
 
 In 419817b1 the slowest 1% spent 7.5 to 27 s in the wallet, on the way in and in admission. That is gone. The very slowest still spends most of a second reaching a node, which is [probably the lab's wallet](a-shorter-path.md) keeping to one that has left.
 
+### The varied load, for 0.4.0
+
+The same command ran three times at 2de99209, with no older version beside it. Every audit passed, and no packet was refunded. The machine was 41% busy.
+
+| Steal; in the worst ten seconds | The chain's own slowest: before, syncing, switch, after | Slowest of all | µs a payment | Refused at first |
+|---|---|---|---|---|
+| 0.1%; 0.2% | 0.8, 0.8, **1.3**, 1.1 | 2.0 | 410 | 0 |
+| 0.5%; 4.4% | 1.3, **5.5**, 1.9, 1.6 | 7.0 | 428 | 0 |
+| 16%; 38% | 5.7, **8.7**, 4.4, 1.8 | 8.7 | 434 | 2,119 |
+
+**The second run was slow on a quiet host.** Its slowest payment spent 4.3 of its 5.5 s in the wallet, while the joiners synced. Linked chains were slow then too, and the cores waited for the disk 2.9% of the time, against 1.0% in the first run.
+That suggests a stall of the whole machine, and does not prove one.
+
 ## Two cores, and the standard node
 
 These ran at the same time on separate cores, with 1cd40c69 as the new version. That has the pipeline and the first door, and few of the later changes to the store and the standard node.
@@ -99,6 +128,37 @@ One later run, of 59dbf220, met a host that withheld 36% of the CPU. The load wa
 | Needed | | 85% | 5 | 1 | 10 | |
 
 On the crowded host, at 27% steal, standard nodes of 59dbf220 at twice a capacity of 1,691 committed 86%. A refusal took 0.21 s at most, but what they admitted waited up to 14.7 s. Memory was level in the last third of each run, which is no soak.
+
+## Overload, again: the admitted wait has doubled
+
+`taskset -c CORES changeover rehearse lab/scenarios/overload.toml --replay never --set chain.node=NODE --set load.overload.times=N`, at b43c4f15.
+A fast and a standard network ran side by side, on 16 cores each. Ten times ran only twice, for lack of time. No payment was lost.
+
+| Node; times meant | Steal | Offered, times the capacity | Committed | Admitted: median, 99%, slowest, s | Refusal: 99%, slowest, s | Normal after, s | Most memory | Refunded | Audit |
+|---|---|---|---|---|---|---|---|---|---|
+| Fast; 2 | 0.2% | 1.3 of 7,473 | 89% | 5.2, 10.7, 11.3 | 0.24, 0.41 | 2.9 | 5.0 GB | 0 | Passed, but the handoff was not within the overload |
+| | 0% | 1.3 of 10,388 | 89% | 4.6, 8.2, 9.1 | 0.20, 0.34 | 4.5 | 5.5 GB | 0 | Passed |
+| | 1.8% | 1.2 of 8,033 | 89% | 5.0, 11.2, 12.1 | 0.21, 0.42 | 2.5 | 5.1 GB | 0 | Passed |
+| Fast; 10 | 0.1% | 2.2 of 7,987 | 99% | 5.4, 8.3, 9.0 | 1.0, 1.2 | 3.6 | 5.1 GB | 0 | Passed |
+| | 12% | 1.4 of 11,221 | 57% | 5.5, 16.4, 18.9 | 0.93, 1.2 | 11.4 | 5.1 GB | 0 | Failed: the wallets were late |
+| Standard; 2 | 0.2% | 2.0 of 2,137 | 101% | 5.1, 10.3, 11.3 | 0.08, 0.22 | 4.1 | 3.6 GB | 0 | Passed |
+| | 0% | 2.0 of 3,307 | 78% | 5.1, 9.6, 11.6 | 0.07, 0.15 | 2.6 | 3.6 GB | 0 | Passed |
+| | 2.0% | 2.0 of 2,582 | 86% | 4.7, 7.5, 10.3 | 0.06, 0.14 | 2.7 | 3.6 GB | 0 | Passed |
+| Standard; 10 | 0.2% | 9.9 of 2,367 | 85% | 6.0, 9.4, 9.7 | 2.6, 2.7 | 2.8 | 3.8 GB | **3** | **Failed 4.1: 60.1 s** |
+| | 14% | 7.2 of 3,643 | 45% | 7.8, 21.3, 23.9 | 5.1, 5.5 | 11.7 | 3.9 GB | **12** | **Failed 4.1: 61.8 s** |
+
+**No run meets the 5 s for what is admitted.** The measured capacity varied by half from run to run, so the shares are rough. The waits of 60 s are the first that the audit named, and were not traced.
+The crowd could not send fast nodes what was meant. It has 60,000 wallets, and most of them were probably waiting for a block.
+
+To tell the code from the shared machine, the older and the newer version then ran side by side, once, on fast nodes at twice the capacity, with no steal. Both audits passed. In neither did the handoff come within the overload.
+
+| Version | Offered, times the capacity | Committed | Admitted: median, 99%, slowest, s | Refusal: slowest, s | Normal after, s |
+|---|---|---|---|---|---|
+| bf8d91c6 | 2.0 of 8,163 | 99% | 2.2, 4.3, **4.7** | 0.46 | 0.9 |
+| 2de99209 | 1.5 of 8,285 | 104% | 4.0, 7.9, **8.6** | 0.25 | 2.9 |
+
+**So it is the code.** The suspect, by reading and not by bisection, is b8b2926e. It lets the door's queue stretch to three times its target while blocks are slow, so that distant validators refuse nothing below their capacity.
+dd7a8ef6 narrowed that for standard nodes alone. This was found too late to mend for 0.4.0.
 
 ## What stands in the way
 
