@@ -17,11 +17,12 @@ The tests of each target were started one by one from a queue, several at a time
 | `make power SEEDS=20` | b43c4f15 | The 20 seeds passed. The run was stopped in its other test, of a starting node, which then passed whole at a5f6d7c8. |
 | The race detector on `node/...` | b43c4f15 | 57 packages passed, and [two failed](#what-the-race-detector-found). `signer`, `archive` and `lastblock` were **not run.** |
 | The race detector on `node` | b43c4f15 | **Only the 51 tests of 396** that are new since 0.3.0. 44 passed, and [seven failed](#what-the-race-detector-found). |
-| 20 fresh seeds, 10004001 to 10004020 | a5f6d7c8 | **Four were run,** and passed: 01 and 19 on fast nodes, 08 on mixed and 17 on standard. The slowest wait was 11.9 s. They were chosen to fit four cores, so none has strangers, sentries or CosmWasm. |
+| 20 fresh seeds, 10004001 to 10004020 | a5f6d7c8, 47693a79 | All passed, each at its first try. 01, 08, 17 and 19 ran on four cores at the first commit, and the rest on eight each at the second. The slowest wait from a switch on was 23.2 s. |
 
 ## Without an overlap
 
 The link whose relayer slept through the handoff stuck below L, and failed 2.1, 2.8, 2.9, 3.2 and 3.8. The other two relayers were awake, and offered nearly every header, so both happened to offer L itself.
+On standard and stock nodes, at 47693a79, two of the three links followed too, and the audit failed.
 So only the sleeping relayer's link shows, in every run, that the overlap is needed.
 
 ## Five that failed on crowded cores
