@@ -1,7 +1,6 @@
 package docs_test
 
 import (
-	"fmt"
 	"io/fs"
 	"os"
 	"regexp"
@@ -23,7 +22,7 @@ var markedLimits = []string{"J19", "K1", "K14"}
 
 func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
 	tree := os.DirFS("..")
-	issues := slices.Concat(issuesIn(t, "README.md"), issuesIn(t, "docs/known-issues.md"))
+	issues := idsIn(prose(t, tree, "README.md"), knownIssue)
 
 	var tests strings.Builder
 	require.NoError(t, fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
@@ -40,17 +39,6 @@ func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
 	_, limits, _ := strings.Cut(prose(t, tree, "docs/trust.md"), "\n## Limits of the fault model\n")
 	require.Subset(t, idsIn(limits, limit), markedLimits)
 	require.ElementsMatch(t, append(issues, markedLimits...), idsIn(tests.String(), knownBug))
-}
-
-func TestTheReadmeCountsTheKnownIssuesThatItLeavesOut(t *testing.T) {
-	count := fmt.Sprintf("[Another %d open bugs](docs/known-issues.md)", len(issuesIn(t, "docs/known-issues.md")))
-	require.True(t, strings.Contains(prose(t, os.DirFS(".."), "README.md"), count), "README.md should say %s", count)
-}
-
-// issuesIn returns the ids of a page's rows of open bugs.
-func issuesIn(t *testing.T, page string) []string {
-	t.Helper()
-	return idsIn(prose(t, os.DirFS(".."), page), knownIssue)
 }
 
 func idsIn(text string, pattern *regexp.Regexp) (ids []string) {

@@ -27,7 +27,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 
 ## Known and still open
 
-The bugs that are open are in [the README](../README.md#known-issues) and [the known issues](../docs/known-issues.md), each with a test. What follows is the limits around them, and what has not been tried.
+The bugs that are open are in [the README](../README.md#known-issues), each with a test. What follows is the limits around them, and what has not been tried.
 
 **Other people's chains.** [Adopting](../docs/adopting.md#what-is-not-supported) has the details of the first three.
 

@@ -101,7 +101,7 @@ And in three such runs with stalls, one to three of the load's transactions fail
 
 ## The promises
 
-Numbers are those of [the promises](../lab/audit/checks.md). "Held" means that no run broke it. These runs do not aim at [the bugs that are still open](../docs/known-issues.md), and say nothing against them.
+Numbers are those of [the promises](../lab/audit/checks.md). "Held" means that no run broke it. These runs do not aim at [the bugs that are still open](../README.md#known-issues), and say nothing against them.
 
 | | |
 |---|---|

@@ -41,7 +41,7 @@ Paths in the first column are under `docs/`.
 
 | Page | What stayed | What moved, and where |
 |---|---|---|
-| The README's known issues | Forks, losses and wrong answers | The other rows are in [`known-issues.md`](../docs/known-issues.md). The finer conditions of each row are in its journal entry. |
+| The README's known issues | Forks, losses and wrong answers | The other rows are in `docs/known-issues.md`. The finer conditions of each row are in its journal entry. |
 | `how-it-works.md`, `trust.md` | The concepts and the assumptions | The gate, absent proposers, removal, holds and the overlap: [`handoff`](../handoff/README.md). The provider's newest set: [`provider`](../x/changeover/internal/source/provider/README.md). |
 | `adopting.md` | The steps of every chain, and the table of kinds of node | Versions and special cases: [`wiring`](../x/changeover/wiring/README.md). The EVM: [its example](../examples/evm/README.md). What has been run, and the fifteen chains: [`examples`](../examples/README.md). |
 | `figures.md` | The current figures | The whole former page: [earlier figures](earlier-figures.md#between-030-and-040) |

@@ -25,7 +25,7 @@ const (
 	usualLimit = 3 * time.Minute
 )
 
-// Open says that the test shows the bug that README.md or docs/known-issues.md lists under this id, by a failure whose output
+// Open says that the test shows the bug that README.md lists under this id, by a failure whose output
 // matches a regular expression. It comes first in the test:
 //
 //	if knownbug.Open(t, "G7", "the payment was lost") {
@@ -63,7 +63,7 @@ func judge(output []byte, ended error, failure *regexp.Regexp) error {
 	case failure.MatchString(""):
 		return errors.New("the mark would hold for any failure")
 	case ended == nil:
-		return errors.New("the test passed: if the bug is fixed, remove the mark, and its row in README.md or docs/known-issues.md")
+		return errors.New("the test passed: if the bug is fixed, remove the mark, and its row in README.md")
 	case !errors.As(ended, new(*exec.ExitError)):
 		return fmt.Errorf("the test did not run to its end: %w", ended)
 	case !failure.Match(output):
