@@ -10,7 +10,7 @@ const (
 	// StoreKey names the module's store.
 	StoreKey = ModuleName
 	// ConsensusVersion rises with each release that computes other app hashes than the last.
-	ConsensusVersion = 4
+	ConsensusVersion = 5
 	// ChangeoversPrefix begins the key of each changeover in that store.
 	ChangeoversPrefix = 1
 )
