@@ -13,6 +13,7 @@ import (
 	"example.org/changeover/handoff"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -26,8 +27,13 @@ type Lists struct {
 	Own       *types.QueryProfilesResponse // nil on 0.3.0
 }
 
-// ReadLists asks a chain.
+// ReadLists asks a chain. From then on, payees are read with that chain's prefix.
 func ReadLists(ctx context.Context, chain *ibcclient.Chain) (Lists, error) {
+	authority, err := gather.Network{Chain: chain}.Governance(ctx)
+	if err != nil {
+		return Lists{}, err
+	}
+	gather.UsePrefixOf(authority)
 	client := types.NewQueryClient(chain)
 	rotated, err := client.KeyRotations(ctx, &types.QueryKeyRotationsRequest{})
 	if err != nil && !errors.Is(err, sdkerrors.ErrUnknownRequest) { // an earlier release has none

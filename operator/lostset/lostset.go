@@ -17,8 +17,6 @@ import (
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
-	sdk "github.com/cosmos/cosmos-sdk/types"
-	"github.com/cosmos/cosmos-sdk/types/bech32"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 
 	"example.org/changeover/handoff"
@@ -126,9 +124,7 @@ func (r *Restart) plan(old *outcome) (plan types.Plan, err error) {
 		return plan, err
 	}
 	plan.SignersVotes, r.votes = old.inPower.SignersVotes, old.inPower.SignersVotes
-	if prefix, _, err := bech32.DecodeAndConvert(old.status.Authority); err == nil { // the SDK reads addresses by a prefix that is global to the process
-		sdk.GetConfig().SetBech32PrefixForAccount(prefix, prefix+sdk.PrefixPublic)
-	}
+	gather.UsePrefixOf(old.status.Authority)
 	return plan, plan.Validate()
 }
 

@@ -17,7 +17,6 @@ import (
 	"github.com/cosmos/cosmos-sdk/codec"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	"github.com/cosmos/cosmos-sdk/types/bech32"
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
 	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
@@ -143,11 +142,9 @@ func effects(msg *types.MsgPlan) (sentences []string) {
 	return sentences
 }
 
-// validate checks a plan as its chain would. The SDK reads addresses by a prefix that is global to the process.
+// validate checks a plan as its chain would.
 func validate(msg *types.MsgPlan) error {
-	if prefix, _, err := bech32.DecodeAndConvert(msg.Authority); err == nil {
-		sdk.GetConfig().SetBech32PrefixForAccount(prefix, prefix+sdk.PrefixPublic)
-	}
+	gather.UsePrefixOf(msg.Authority)
 	return msg.ValidateBasic()
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/bech32"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
@@ -35,6 +36,13 @@ func (n Network) Unbonding(ctx context.Context) (time.Duration, error) {
 	}
 	staking, err := Staking(ctx, n.Chain)
 	return staking.UnbondingTime, err
+}
+
+// UsePrefixOf has the module's types read addresses with the prefix of this one. They go by the SDK's, which is global to the process.
+func UsePrefixOf(address string) {
+	if prefix, _, err := bech32.DecodeAndConvert(address); err == nil && prefix != sdk.GetConfig().GetBech32AccountAddrPrefix() {
+		sdk.GetConfig().SetBech32PrefixForAccount(prefix, prefix+sdk.PrefixPublic)
+	}
 }
 
 // Governance is the address that may plan a changeover. In an earlier release, which does not say, it is x/gov's.
