@@ -6,8 +6,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,6 +21,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/module/listing"
+	"example.org/changeover/operator/lostset/lostsettest"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -79,17 +79,15 @@ func exportOf(t testing.TB, names []string, change func(*types.GenesisState)) st
 	return path
 }
 
-// stalledNode answers only /status and /header.
-func stalledNode(t testing.TB) string {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var call struct{ ID json.RawMessage }
-		_ = json.NewDecoder(r.Body).Decode(&call)
-		fmt.Fprintf(w, `{"jsonrpc": "2.0", "id": %s, "result": {"node_info": {"network": "larkspur-1"}, "sync_info": {"latest_block_height": "%d", "latest_block_time": %q},
-			"header": {"version": {"block": "11"}, "validators_hash": "%064[2]d", "proposer_address": "%040[2]d", "chain_id": "larkspur-1", "height": "%[2]d", "time": %[3]q}}}`,
-			call.ID, exportedHeight, stalledAt.Format(time.RFC3339))
-	}))
-	t.Cleanup(server.Close)
-	return server.URL
+// nodeOf is one of the chain that an export is of.
+func nodeOf(t testing.TB, export string) lostsettest.Node {
+	genesis, err := genutiltypes.AppGenesisFromFile(export)
+	require.NoError(t, err)
+	node := lostsettest.Node{Chain: genesis.ChainID, Height: exportedHeight, Time: stalledAt}
+	for _, v := range genesis.Consensus.Validators {
+		node.Next = append(node.Next, cmttypes.NewValidator(v.PubKey, v.Power))
+	}
+	return node
 }
 
 func runRecover(t testing.TB, export, node string, flags ...string) (file []byte, said string, _ error) {
@@ -104,7 +102,7 @@ func runRecover(t testing.TB, export, node string, flags ...string) (file []byte
 
 func TestARecoveryLeavesNoWayBackForTheLost(t *testing.T) {
 	t.Parallel()
-	node, names := stalledNode(t), numbered("v", 4)
+	names := numbered("v", 4)
 	next, nextSet := listPlan(t, numbered("next", 4)...)
 	for name, c := range map[string]struct {
 		keep   string
@@ -132,7 +130,8 @@ func TestARecoveryLeavesNoWayBackForTheLost(t *testing.T) {
 		}, []types.Phase{types.PhaseSwitched}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			file, said, err := runRecover(t, exportOf(t, names, c.change), node, "--keep", c.keep, "--old-chain-may-resume")
+			export := exportOf(t, names, c.change)
+			file, said, err := runRecover(t, export, nodeOf(t, export).Serve(t), "--keep", c.keep, "--old-chain-may-resume")
 			require.NoError(t, err, said)
 			genesis, err := genutiltypes.AppGenesisFromReader(bytes.NewReader(file))
 			require.NoError(t, err)
@@ -161,7 +160,7 @@ func TestARecoveryLeavesNoWayBackForTheLost(t *testing.T) {
 
 func TestARecoveryTakesANewListUnlessTheChainWouldNotKeepIt(t *testing.T) {
 	t.Parallel()
-	node, folder := stalledNode(t), t.TempDir()
+	folder := t.TempDir()
 	var firstKey types.PublicKey
 	for _, name := range numbered("fresh", 2) {
 		home := t.TempDir()
@@ -179,6 +178,7 @@ func TestARecoveryTakesANewListUnlessTheChainWouldNotKeepIt(t *testing.T) {
 		firstKey = listing.PubKey
 	}
 	export := exportOf(t, numbered("v", 4), func(*types.GenesisState) {})
+	node := nodeOf(t, export).Serve(t)
 	file, said, err := runRecover(t, export, node, "--list", folder)
 	require.Error(t, err)
 	require.Empty(t, file)
@@ -198,10 +198,43 @@ func TestARecoveryTakesANewListUnlessTheChainWouldNotKeepIt(t *testing.T) {
 	require.Contains(t, said, "the chain would remove fresh1 at once")
 }
 
+// rosterOf has listings of those keys for the new id.
+func rosterOf(t *testing.T, names ...string) string {
+	folder := t.TempDir()
+	for _, name := range names {
+		entry := listing.Listing{Chain: "larkspur-2", Name: name, Payee: listedAs(name).Payee}
+		require.NoError(t, entry.Sign(listing.LocalKey{PrivKey: ed25519.GenPrivKeyFromSecret([]byte(name))}, 1, time.Now()))
+		text, err := json.Marshal(entry)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(folder, name+".json"), text, 0o600))
+	}
+	return folder
+}
+
+// The old set may have signed its last block already, and the new set needs nobody else from then on.
+func TestARecoveryAmidASwapIsRefusedIfTheNewSetCouldResume(t *testing.T) {
+	t.Parallel()
+	names := numbered("v", 3)
+	next, nextSet := listPlan(t, numbered("next", 4)...)
+	export := exportOf(t, names, func(g *types.GenesisState) {
+		g.Changeovers = append(g.Changeovers, types.Changeover{Id: 2, Plan: next, Phase: types.PhaseCommitted, HandoffHeight: exportedHeight + 1})
+		g.ActiveSet = types.ActiveSet{Validators: nextSet, Outgoing: g.ActiveSet.Validators}
+	})
+	node, roster := nodeOf(t, export).Serve(t), rosterOf(t, names...)
+	file, said, err := runRecover(t, export, node, "--list", roster)
+	require.Error(t, err, said)
+	require.Empty(t, file)
+	require.Contains(t, said, "have 100% of the voting power. If they come back they can resume larkspur-1 alone")
+
+	_, said, err = runRecover(t, export, node, "--list", roster, "--old-chain-may-resume")
+	require.NoError(t, err, said)
+	require.Regexp(t, `(?s)WARNING: the keys that are left out have 100%.*may have committed block 101 among themselves`, said)
+}
+
 func TestARecoveryShowsWhyTheDaemonDoesNotStart(t *testing.T) {
 	t.Parallel()
 	export := exportOf(t, numbered("v", 4), func(g *types.GenesisState) { g.Version = 99 })
-	file, said, err := runRecover(t, export, stalledNode(t), "--keep", "v0,v1")
+	file, said, err := runRecover(t, export, nodeOf(t, export).Serve(t), "--keep", "v0,v1")
 	require.Error(t, err)
 	require.Empty(t, file)
 	require.Regexp(t, `(?s)cannot start on the export as it is.*it is of version 99`, said)
@@ -216,7 +249,8 @@ func childrensCPU(b *testing.B) time.Duration {
 func BenchmarkRecover(b *testing.B) {
 	for _, count := range []int{4, 200, 2000} {
 		names := numbered("v", count)
-		export, node := exportOf(b, names, func(*types.GenesisState) {}), stalledNode(b)
+		export := exportOf(b, names, func(*types.GenesisState) {})
+		node := nodeOf(b, export).Serve(b)
 		b.Run(fmt.Sprint(count), func(b *testing.B) {
 			before := childrensCPU(b)
 			for b.Loop() {

@@ -10,6 +10,7 @@ import (
 
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/gogoproto/jsonpb"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/types"
@@ -73,70 +74,24 @@ func Read(text []byte) (*Genesis, error) {
 	return g, nil
 }
 
-// signers is the set that was to sign the next block.
-func (g *Genesis) signers() handoff.Set {
-	var members []handoff.Member
+// signers is the set that it gives for the next block.
+func (g *Genesis) signers() (*cmttypes.ValidatorSet, error) {
+	var validators []*cmttypes.Validator
 	for _, v := range g.validators {
-		if v.PubKey != nil {
-			members = append(members, handoff.Member{Address: types.AddressOf(v.PubKey.Address()), Power: v.Power})
+		if v.PubKey == nil {
+			return nil, errors.New("a validator has no key")
 		}
+		validators = append(validators, cmttypes.NewValidator(v.PubKey, v.Power))
 	}
-	return handoff.NewSet(members...)
+	set := &cmttypes.ValidatorSet{}
+	return set, set.UpdateWithChangeSet(validators)
 }
 
-// A link is an open connection, or a pair of clients for IBC v2.
-type link struct{ chain, theirClient string }
-
-// links lists those whose other end is a chain that has a Tendermint client here.
-func (g *Genesis) links() (links []link, _ error) {
-	type counterparty struct {
-		ClientID string `json:"client_id"`
+// activeSet is the set that CometBFT was last given, which was to sign the block after the next.
+func (g *Genesis) activeSet() (handoff.Set, error) {
+	var active types.ActiveSet
+	if err := (&jsonpb.Unmarshaler{AllowUnknownFields: true}).Unmarshal(bytes.NewReader(g.ours["active_set"]), &active); err != nil {
+		return nil, fmt.Errorf("the export's active set cannot be read: %w", err)
 	}
-	var ibc struct {
-		Client struct {
-			Clients []struct {
-				ID    string `json:"client_id"`
-				State struct {
-					ChainID string `json:"chain_id"`
-				} `json:"client_state"`
-			}
-		} `json:"client_genesis"`
-		Connection struct {
-			Connections []struct {
-				ID           string `json:"client_id"`
-				State        string
-				Counterparty counterparty
-			}
-		} `json:"connection_genesis"`
-		V2 struct {
-			Infos []struct {
-				ID   string       `json:"client_id"`
-				Info counterparty `json:"counterparty_info"`
-			} `json:"counterparty_infos"`
-		} `json:"client_v2_genesis"`
-	}
-	if g.state["ibc"] == nil {
-		return nil, nil
-	}
-	if err := g.state.get("ibc", &ibc); err != nil {
-		return nil, err
-	}
-	chains, seen := map[string]string{}, map[link]bool{}
-	for _, client := range ibc.Client.Clients {
-		chains[client.ID] = client.State.ChainID
-	}
-	add := func(ours string, theirs counterparty) {
-		if l := (link{chains[ours], theirs.ClientID}); l.chain != "" && !seen[l] {
-			links, seen[l] = append(links, l), true
-		}
-	}
-	for _, connection := range ibc.Connection.Connections {
-		if connection.State == "STATE_OPEN" {
-			add(connection.ID, connection.Counterparty)
-		}
-	}
-	for _, pair := range ibc.V2.Infos {
-		add(pair.ID, pair.Info)
-	}
-	return links, nil
+	return types.SetOf(active.Validators), nil
 }

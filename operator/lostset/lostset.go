@@ -41,6 +41,9 @@ type Choices struct {
 	// It lets a chain restart with under a third of its former voting power. It is off because every coin could then be on two chains.
 	// Turn it on once exchanges and counterparties have dropped the old id. See journal/a-lost-set.md.
 	OldChainMayResume bool
+	// SkipLinks are not checked for a later block. Each is a chain's id, or that and the id of a client on it, as in sorrel-1/07-tendermint-3.
+	// It gets past chains that are gone, and strangers' false clients. None is skipped unasked, since a live one could pay twice.
+	SkipLinks []string
 }
 
 // A Restart is a genesis file that has been tried.
@@ -53,7 +56,7 @@ type Restart struct {
 	votes     string
 	lostShare float64
 	mayResume bool
-	clients   []Client
+	links     counterparties
 }
 
 // Make checks the choices against the old chain's nodes and counterparties, and tries the file on the daemon, whose path is absolute.
@@ -64,16 +67,16 @@ func Make(ctx context.Context, network gather.Network, daemon string, export *Ge
 	asItIs, asMade := begin(ctx, daemon, export.ChainID, export), begin(ctx, daemon, c.ChainID, export)
 	defer asItIs.end()
 	defer asMade.end()
-	stopped, err := lastBlock(ctx, network.Chain, export)
+	stalled, err := findStall(ctx, network.Chain, export)
 	if err != nil {
 		return nil, err
 	}
 	// A block that is dated earlier could receive a packet which a counterparty has refunded as timed out.
-	if earliest := stopped.Add(overview.StallAfter); c.Start.Before(earliest) {
+	if earliest := stalled.since.Add(overview.StallAfter); c.Start.Before(earliest) {
 		return nil, fmt.Errorf("--genesis-time: the chain's clock must not go back: give %s or later", earliest.Add(time.Second).UTC().Format(time.RFC3339))
 	}
 	r := &Restart{from: export, choices: c}
-	if r.clients, err = clients(ctx, network, export); err != nil {
+	if r.links, err = checkLinks(ctx, network, export, c.SkipLinks); err != nil {
 		return nil, err
 	}
 	old, err := asItIs.try(ctx, export, c.Start, 1)
@@ -84,7 +87,7 @@ func Make(ctx context.Context, network gather.Network, daemon string, export *Ge
 	if err != nil {
 		return nil, err
 	}
-	if err := r.checkQuorums(types.SetOf(validatorsOf(old.signers.Signers))); err != nil {
+	if err := r.checkQuorums(stalled.next); err != nil {
 		return nil, err
 	}
 	if r.File, err = export.rewrite(c.ChainID, c.Start.UTC(), plan, r.list); err != nil {
@@ -173,14 +176,21 @@ func validatorsOf(signers []types.Signer) (validators []types.Validator) {
 	return validators
 }
 
-// checkQuorums goes by the set that was to sign the next block. The active set differs from it if the chain stopped amid a change.
-func (r *Restart) checkQuorums(active handoff.Set) error {
-	kept, next := r.list.Set().Addresses(), r.from.signers()
-	keptSuffice := func(set handoff.Set) bool { return set.Only(kept).Total() >= set.Quorum() }
-	lost := next.Without(kept).Total()
-	r.lostShare, r.mayResume = float64(lost)/float64(next.Total()), lost >= next.Quorum()
+// checkQuorums goes by the sets that were to sign the next two blocks, which differ if the chain stopped amid a change.
+// The survivors may have signed the first already. They cannot have signed the second, and no other set is seated without it.
+func (r *Restart) checkQuorums(next handoff.Set) error {
+	afterNext, err := r.from.activeSet()
+	if err != nil {
+		return err
+	}
+	kept, keptSuffice := r.list.Set().Addresses(), true
+	for _, set := range []handoff.Set{next, afterNext} {
+		lost := set.Without(kept).Total()
+		r.lostShare, r.mayResume = max(r.lostShare, float64(lost)/float64(set.Total())), r.mayResume || lost >= set.Quorum()
+		keptSuffice = keptSuffice && set.Total()-lost >= set.Quorum()
+	}
 	switch {
-	case keptSuffice(next) && keptSuffice(active):
+	case keptSuffice:
 		return errors.New("these validators have more than two-thirds of the voting power, so the chain needs no new genesis file: start their nodes, and replace the others by a proposal")
 	case r.mayResume && !r.choices.OldChainMayResume:
 		return fmt.Errorf("the keys that are left out have %s of the voting power. If they come back they can resume %s alone, and every coin would be on two chains: "+
@@ -242,12 +252,8 @@ func (r *Restart) Print(out io.Writer) {
 	} else {
 		fmt.Fprintf(out, "\nThe keys that are left out have %s of the voting power, and cannot resume %s unless a survivor signs for it again.\n", overview.Percent(r.lostShare), old)
 	}
-	for _, client := range r.clients {
-		if client.Expires.IsZero() {
-			fmt.Fprintf(out, "WARNING: %s on %s was not read, and may have a later block. Give --link with a node of that chain.\n", client.ID, client.Chain)
-		} else {
-			fmt.Fprintf(out, "%s on %s expires at %s, and can be recovered from then on.\n", client.ID, client.Chain, client.Expires.UTC().Format(time.RFC3339))
-		}
-	}
+	fmt.Fprintf(out, "They may have committed block %s among themselves. No check can show that, and its transactions would be lost: tell exchanges to trust no block of %s after %s.\n",
+		overview.Count(r.from.Height+1), old, overview.Count(r.from.Height))
+	r.links.print(out)
 	fmt.Fprintf(out, "SHA-256 %x\n", sha256.Sum256(r.File))
 }

@@ -81,12 +81,8 @@ func (t *trial) try(ctx context.Context, g *Genesis, start time.Time, blocks int
 }
 
 func run(ctx context.Context, app *served.App, g *Genesis, start time.Time, blocks int64) (*outcome, error) {
-	set := &cmttypes.ValidatorSet{}
-	var validators []*cmttypes.Validator
-	for _, v := range g.validators {
-		validators = append(validators, cmttypes.NewValidator(v.PubKey, v.Power))
-	}
-	if err := errors.Join(g.params.ValidateBasic(), set.UpdateWithChangeSet(validators)); err != nil {
+	set, err := g.signers()
+	if err := errors.Join(g.params.ValidateBasic(), err); err != nil {
 		return nil, err
 	}
 	if _, err := app.InitChain(ctx, &abci.RequestInitChain{
@@ -114,7 +110,7 @@ func run(ctx context.Context, app *served.App, g *Genesis, start time.Time, bloc
 	const service = "/changeover.v1.Query/"
 	var found outcome
 	var history types.QueryHistoryResponse
-	err := errors.Join(app.Ask(ctx, service+"Status", &types.QueryStatusRequest{}, &found.status),
+	err = errors.Join(app.Ask(ctx, service+"Status", &types.QueryStatusRequest{}, &found.status),
 		app.Ask(ctx, service+"Signers", &types.QuerySignersRequest{}, &found.signers),
 		app.Ask(ctx, service+"History", &types.QueryHistoryRequest{}, &history))
 	inPower, _ := types.History(history.Changeovers).InPowerAt(math.MaxInt64)

@@ -33,7 +33,8 @@ use it only if a third of the voting power will never come back. The same export
 
 It refuses the old chain id, a chain that runs or could, and an export that lacks a block which any named node or
 counterparty has. It then starts the daemon on the file in a scratch folder, with no key, and executes three blocks.
-Name every node of the old chain that is still up, and a node of every counterparty.
+Name every node of the old chain that is still up, and a node of every counterparty: it refuses a link that it cannot check.
+A last block that only the lost validators saw is beyond any check.
 
 ` + networkHelp,
 		Example: `  changeover recover export.json --daemon larkspurd --chain-id larkspur-2 --genesis-time 2030-01-01T15:00:00Z --keep Alder,Birch --config courier.toml > genesis.json`,
@@ -59,6 +60,7 @@ Name every node of the old chain that is still up, and a node of every counterpa
 	flags.StringVar(&f.list, "list", "", "instead, the `ROSTER` of a new list, whose listings are for the new id")
 	flags.Var((*fraction)(&f.Pay), "pay", "the signers' share of the fees and inflation (default: as in the plan in power)")
 	flags.BoolVar(&f.OldChainMayResume, "old-chain-may-resume", false, "accept that the keys which are left out have a quorum on the old chain")
+	flags.Var((*commas.List)(&f.SkipLinks), "skip-link", "dead or false `LINKS` that are not to be checked, each a chain's id or CHAIN/CLIENT")
 	return cmd
 }
 
