@@ -153,5 +153,6 @@ func TestBlocksMissedUnderStakingDoNotCountUnderAProvider(t *testing.T) {
 	h.down["old4"] = true
 	h.startBeating(next)
 	h.until(types.PhaseSwitched)
-	require.Zero(t, must(h.app.SlashingKeeper.GetValidatorSigningInfo(h.state(), consAddress("old4"))).MissedBlocksCounter)
+	require.Zero(t, h.askSigningInfo("old4").MissedBlocksCounter)
+	require.Positive(t, must(h.app.SlashingKeeper.GetValidatorSigningInfo(h.state(), consAddress("old4"))).MissedBlocksCounter)
 }

@@ -82,3 +82,14 @@ type SourceKind interface {
 	// may be another source kind's: duties can outlast a time in power.
 	EndBlock(ctx sdk.Context, inPower Terms) error
 }
+
+// SigningInfoKeeper is a [SourceKind] that counts its validators' votes in a store of its own.
+type SigningInfoKeeper interface {
+	// ShowSigningInfos writes them to x/slashing's store, in a query's context: all, or only that of one address. Out of power, it replaces none.
+	ShowSigningInfos(ctx sdk.Context, only sdk.ConsAddress, inPower bool) error
+}
+
+// Migrator is a [SourceKind] whose state changes with the module's [ConsensusVersion].
+type Migrator interface {
+	MigrateFrom4(ctx sdk.Context) error
+}

@@ -64,8 +64,8 @@ func (m *ModuleSource) Check(cfg Config) error {
 }
 
 // Install leaves the module's turns to Load.
-func (m *ModuleSource) Install(_ Config, c *Changeover) types.SourceKind {
-	source := &module.Source{Name: m.Name, Current: m.Current, Names: m.Identities, Retire: m.Retire, InPower: c.keeper.TermsInPower}
+func (m *ModuleSource) Install(cfg Config, c *Changeover) types.SourceKind {
+	source := &module.Source{Name: m.Name, Current: m.Current, Names: m.Identities, Retire: m.Retire, Slashing: cfg.Slashing, InPower: c.keeper.TermsInPower}
 	if m.LeavesFees {
 		source.PayRest = c.payRest
 	}

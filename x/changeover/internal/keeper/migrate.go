@@ -54,8 +54,18 @@ func (k *Keeper) migrations() map[uint64][]func(sdk.Context) error {
 		// A followed chain's entries have no proven stake, so they are outdated, and couriers prove them again.
 		2: {k.lists.Index, k.doubtUnseated},
 		3: {k.rebuildInfos, k.keepTxRules, k.rememberListed},
-		4: {},
+		4: {k.migrateSources},
 	}
+}
+
+// migrateSources is a step to version 5.
+func (k *Keeper) migrateSources(ctx sdk.Context) (err error) {
+	for _, kind := range k.sourceKinds {
+		if own, migrates := kind.(types.Migrator); migrates {
+			err = errors.Join(err, own.MigrateFrom4(ctx))
+		}
+	}
+	return err
 }
 
 // doubtUnseated marks a set from which version 2 has shed, until the next block that holds no update. That version counted

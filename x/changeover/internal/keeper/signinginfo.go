@@ -58,7 +58,16 @@ func (k *Keeper) showInfos(ctx sdk.Context, only sdk.ConsAddress) (_ sdk.Context
 	if err != nil {
 		return ctx, false, err
 	}
+	terms, err := k.termsAt(ctx, history, ctx.BlockHeight()+updateDelay)
+	if err != nil {
+		return ctx, false, err
+	}
 	ctx, err = k.infos.Shown(ctx, only, silences, countedBySlashing(source))
+	for _, kind := range k.sourceKinds {
+		if own, keeps := kind.(types.SigningInfoKeeper); keeps {
+			err = errors.Join(err, own.ShowSigningInfos(ctx, only, types.SameKind(kind.Terms(), terms)))
+		}
+	}
 	return ctx, true, err
 }
 
@@ -113,6 +122,9 @@ func (k *Keeper) seatInfos(ctx sdk.Context, s situation, d decision) (err error)
 	}
 	before := s.active.Addresses()
 	maps.Copy(before, types.AddressSetOf(s.activeSet.Shed))
+	if _, apart := s.incumbent.(types.SigningInfoKeeper); apart { // there is nothing for those who stay to inherit
+		clear(before)
+	}
 	for _, newcomer := range d.set.Without(before) {
 		err = errors.Join(err, k.infos.Seat(ctx, newcomer.Address, before))
 	}

@@ -24,12 +24,10 @@ import (
 // x/slashing writes every info in every block. Here an info is brought up to date only when its validator enters or leaves
 // the commits, ends a silence or is convicted, or when the window changes.
 type Infos struct {
-	slashing slashingkeeper.Keeper
-	firstKey func(sdk.Context, handoff.Address) (handoff.Address, error)
+	ledger // by each validator's first key
 
-	infos   collections.Map[[]byte, types.SigningInfo] // by the validator's first key
-	bitmaps bitmaps
-	counted collections.Item[types.CountedCommit]
+	firstKey func(sdk.Context, handoff.Address) (handoff.Address, error)
+	counted  collections.Item[types.CountedCommit]
 }
 
 // Silences say which block first noted the absence of each key that the last counted commit lacks.
@@ -41,12 +39,9 @@ func NewInfos(
 ) *Infos {
 	schema := collections.NewSchemaBuilder(store)
 	return &Infos{
-		slashing: slashing,
+		ledger:   newLedger(cdc, store, slashing),
 		firstKey: firstKey,
-		infos:    collections.NewMap(schema, collections.NewPrefix(50), "signing_infos", collections.BytesKey, codec.CollValue[types.SigningInfo](cdc)),
-		bitmaps: bitmaps{collections.NewMap(schema, collections.NewPrefix(51), "missed_bitmaps",
-			collections.PairKeyCodec(collections.BytesKey, collections.Int64Key), codec.CollValue[types.MissedPage](cdc))},
-		counted: collections.NewItem(schema, collections.NewPrefix(52), "counted_commit", codec.CollValue[types.CountedCommit](cdc)),
+		counted:  collections.NewItem(schema, collections.NewPrefix(52), "counted_commit", codec.CollValue[types.CountedCommit](cdc)),
 	}
 }
 
@@ -191,40 +186,6 @@ func (n *Infos) catchUp(ctx sdk.Context, info *types.SigningInfo, soFar past) er
 	return errors.Join(n.countRun(ctx, info, signedThrough, false, soFar.Window), n.countRun(ctx, info, soFar.height, true, soFar.Window))
 }
 
-// countRun does at once what x/slashing does for each commit of a run that was all signed or all missed.
-func (n *Infos) countRun(ctx sdk.Context, info *types.SigningInfo, through int64, missed bool, window int64) (err error) {
-	commits := through - info.CountedThrough
-	if commits <= 0 || window <= 0 {
-		return nil
-	}
-	first, length := info.IndexOffset%window, min(commits, window)
-	info.IndexOffset, info.CountedThrough = info.IndexOffset+commits, through
-	if !missed && info.MissedBlocksCounter == 0 {
-		return nil
-	}
-	if err := n.keepWithin(ctx, info, window); err != nil {
-		return err
-	}
-	beforeWrapping := min(length, window-first)
-	for _, places := range [][2]int64{{first, first + beforeWrapping}, {0, length - beforeWrapping}} {
-		change, err := n.bitmaps.fill(ctx, info.Validator, places[0], places[1], missed)
-		if err != nil {
-			return err
-		}
-		info.MissedBlocksCounter += change
-	}
-	return n.keepWithin(ctx, info, window)
-}
-
-// keepWithin is for a window that has shrunk. x/slashing goes on counting the misses beyond its end, until it jails the validator and
-// clears them. It always does that once they outnumber the window. Nobody is jailed here, so they are dropped at that point.
-func (n *Infos) keepWithin(ctx sdk.Context, info *types.SigningInfo, window int64) (err error) {
-	if info.MissedBlocksCounter > window {
-		info.MissedBlocksCounter, err = n.bitmaps.trim(ctx, info.Validator, window)
-	}
-	return err
-}
-
 // current lists the infos as of the context's block. It writes to the bitmaps and not to the infos, so the context must be thrown away.
 func (n *Infos) current(ctx sdk.Context, which collections.Ranger[[]byte], silences Silences) ([]types.SigningInfo, error) {
 	soFar, err := n.pastUpTo(ctx, ctx.BlockHeight()-1, silences)
@@ -238,14 +199,6 @@ func (n *Infos) current(ctx sdk.Context, which collections.Ranger[[]byte], silen
 	return infos, err
 }
 
-func (n *Infos) list(ctx sdk.Context, which collections.Ranger[[]byte]) ([]types.SigningInfo, error) {
-	stored, err := n.infos.Iterate(ctx, which)
-	if err != nil {
-		return nil, err
-	}
-	return stored.Values()
-}
-
 // Export stops every count, since the first block of the next chain has no commit.
 func (n *Infos) Export(ctx sdk.Context, silences Silences) (all types.SigningInfos, err error) {
 	ctx, _ = ctx.CacheContext()
@@ -255,23 +208,5 @@ func (n *Infos) Export(ctx sdk.Context, silences Silences) (all types.SigningInf
 	for i := range all.Infos {
 		all.Infos[i].Voter, all.Infos[i].CountedThrough = nil, 0
 	}
-	err = n.bitmaps.Walk(ctx, nil, func(_ collections.Pair[[]byte, int64], page types.MissedPage) (stop bool, _ error) {
-		all.Bitmaps = append(all.Bitmaps, page)
-		return false, nil
-	})
-	return all, err
-}
-
-// Import is the inverse of [Infos.Export]. If the chain counts its heights from one again, start heights become zero, as x/slashing's do in such an export.
-func (n *Infos) Import(ctx sdk.Context, all types.SigningInfos, fromOne bool) (err error) {
-	for _, info := range all.Infos {
-		if info.Voter = nil; fromOne {
-			info.StartHeight = 0
-		}
-		err = errors.Join(err, n.infos.Set(ctx, info.Validator, info))
-	}
-	for _, page := range all.Bitmaps {
-		err = errors.Join(err, n.bitmaps.Set(ctx, collections.Join(page.Address, page.Number), page))
-	}
-	return err
+	return n.export(ctx, all.Infos)
 }

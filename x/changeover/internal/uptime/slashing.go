@@ -5,11 +5,10 @@ import (
 	"time"
 
 	"cosmossdk.io/collections"
+	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
-	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 
-	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -33,8 +32,7 @@ func (n *Infos) Shown(ctx sdk.Context, only sdk.ConsAddress, silences Silences, 
 		if slashingCounts && n.slashing.HasValidatorSigningInfo(ctx, info.Address) {
 			continue
 		}
-		shown := slashingtypes.NewValidatorSigningInfo(info.Address, info.StartHeight, info.IndexOffset, info.JailedUntil, info.Tombstoned, info.MissedBlocksCounter)
-		err = errors.Join(err, n.slashing.SetValidatorSigningInfo(ctx, info.Address, shown))
+		err = errors.Join(err, n.show(ctx, info))
 	}
 	return ctx, err
 }
@@ -55,40 +53,12 @@ func (n *Infos) TakeOver(ctx sdk.Context) error {
 	return err
 }
 
-// inherit begins an info, as a copy of x/slashing's if that has one of the key.
-func (n *Infos) inherit(ctx sdk.Context, validator []byte, address handoff.Address) (types.SigningInfo, error) {
-	info := types.SigningInfo{Validator: validator, Address: address[:], JailedUntil: neverJailed}
-	if !n.slashing.HasValidatorSigningInfo(ctx, address[:]) {
-		return info, nil
-	}
-	own, err := n.slashing.GetValidatorSigningInfo(ctx, address[:])
-	info.StartHeight, info.IndexOffset, info.JailedUntil, info.Tombstoned = own.StartHeight, own.IndexOffset, own.JailedUntil, own.Tombstoned
-	if info.MissedBlocksCounter = own.MissedBlocksCounter; err != nil || own.MissedBlocksCounter == 0 {
-		return info, err
-	}
-	return info, n.inheritBitmap(ctx, info)
-}
-
-// inheritBitmap reads x/slashing's only where a miss may be, since each place costs a read. x/slashing's iterator
-// numbers its chunks as if none were lacking, so that tells where in a chunk a miss is, but not in which.
-func (n *Infos) inheritBitmap(ctx sdk.Context, info types.SigningInfo) error {
-	const chunk = slashingtypes.MissedBlockBitmapChunkSize
-	var missedAt [chunk]bool
-	err := n.slashing.IterateMissedBlockBitmap(ctx, info.Address, func(index int64, missed bool) (stop bool) {
-		missedAt[index%chunk] = missedAt[index%chunk] || missed
-		return false
-	})
-	if err != nil {
-		return err
-	}
-	window, err := n.slashing.SignedBlocksWindow(ctx)
-	for place := int64(0); err == nil && place < min(window, info.IndexOffset); place++ {
-		if !missedAt[place%chunk] {
-			continue
-		}
-		var missed bool
-		if missed, err = n.slashing.GetMissedBlockBitmapValue(ctx, info.Address, place); missed {
-			_, err = n.bitmaps.fill(ctx, info.Validator, place, place+1, true)
+// StartMissing gives x/slashing an info of each voter that has none, since it fails the block on such a vote.
+// Staking's hooks move an info when its key is rotated, and where they are not wired, make none for the new key.
+func StartMissing(ctx sdk.Context, slashing slashingkeeper.Keeper, votes []abci.VoteInfo) (err error) {
+	for _, vote := range votes {
+		if !slashing.HasValidatorSigningInfo(ctx, vote.Validator.Address) {
+			err = errors.Join(err, slashing.Hooks().AfterValidatorBonded(ctx, vote.Validator.Address, nil))
 		}
 	}
 	return err

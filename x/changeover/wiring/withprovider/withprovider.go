@@ -84,6 +84,7 @@ func (p *Provider) Install(cfg wiring.Config, c *wiring.Changeover) types.Source
 		Bank:         cfg.Bank,
 		Staking:      cfg.Staking,
 		Distribution: *cfg.Distribution,
+		Slashing:     *cfg.Slashing,
 		IBC:          p.IBC,
 		Transfer:     p.Transfer,
 	})

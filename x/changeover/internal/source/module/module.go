@@ -9,22 +9,25 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/uptime"
 	"example.org/changeover/x/changeover/internal/voters"
 	"example.org/changeover/x/changeover/types"
 )
 
 // Source is one module. wiring.ModuleSource tells of its fields.
 type Source struct {
-	Name    string
-	Current func(sdk.Context) ([]abci.ValidatorUpdate, error)
-	Names   func(sdk.Context) (types.Identities, error) // may be nil
-	Voters  []voters.Voter
-	Retire  func(sdk.Context) error // may be nil
-	PayRest func(sdk.Context) error // nil if the module deals with the fees
-	InPower func(sdk.Context) (types.Terms, error)
+	Name     string
+	Current  func(sdk.Context) ([]abci.ValidatorUpdate, error)
+	Names    func(sdk.Context) (types.Identities, error) // may be nil
+	Voters   []voters.Voter
+	Retire   func(sdk.Context) error // may be nil
+	PayRest  func(sdk.Context) error // nil if the module deals with the fees
+	Slashing *slashingkeeper.Keeper  // may be nil
+	InPower  func(sdk.Context) (types.Terms, error)
 }
 
 var _ types.SourceKind = (*Source)(nil)
@@ -93,6 +96,11 @@ func (s *Source) HandleLastCommit(ctx sdk.Context, commit types.LastCommit) erro
 		return err
 	}
 	votes := slices.DeleteFunc(commit.Unexcused(ctx).VoteInfos(), func(vote abci.VoteInfo) bool { return !known.Has(types.AddressOf(vote.Validator.Address)) })
+	if s.Slashing != nil && s.CountedBySlashing() {
+		if err := uptime.StartMissing(ctx, *s.Slashing, votes); err != nil {
+			return err
+		}
+	}
 	for _, voter := range s.Voters {
 		if err := voter.ShowVotes(ctx.WithVoteInfos(votes)); err != nil {
 			return err

@@ -15,12 +15,12 @@ import (
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
 	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
-	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	ibckeeper "github.com/cosmos/ibc-go/v10/modules/core/keeper"
 
 	"example.org/changeover/x/changeover/internal/community"
+	"example.org/changeover/x/changeover/internal/uptime"
 	"example.org/changeover/x/changeover/provider/ccv"
 	"example.org/changeover/x/changeover/provider/types"
 )
@@ -36,7 +36,7 @@ const (
 // Config is what the keeper needs from its application.
 type Config struct {
 	Codec codec.Codec
-	// Keys must hold this module's store key, the consumer's and that of slashing.
+	// Keys must hold this module's store key, and the consumer's.
 	Keys map[string]*storetypes.KVStoreKey
 	// Authority may change the consumer's parameters: the address of governance.
 	Authority string
@@ -45,6 +45,7 @@ type Config struct {
 	Bank         bankkeeper.Keeper
 	Staking      *stakingkeeper.Keeper
 	Distribution distrkeeper.Keeper
+	Slashing     slashingkeeper.Keeper
 	IBC          *ibckeeper.Keeper
 	Transfer     transfertypes.MsgServer
 }
@@ -60,15 +61,14 @@ type Keeper struct {
 	transfer  transfertypes.MsgServer
 	ibc       *ibckeeper.Keeper
 	consumer  consumerStore
-	// downtime shares its store with the chain's slashing keeper, so monitors
-	// find every validator's signing info in the usual place.
-	downtime slashingkeeper.Keeper
+	slashing  slashingkeeper.Keeper
+	downtime  uptime.Counter
 
 	records collections.Map[uint64, types.ConsumerRecord]
 	hijacks collections.Map[string, types.Hijack] // by channel
 	// spent has the consumers that were given up after they had had their channel.
 	spent collections.Map[string, types.Terms]
-	// startHeights is when each active validator's absences began to count.
+	// startHeights is empty from version 5 of x/changeover on.
 	startHeights collections.Map[[]byte, int64]
 	sent         collections.Map[packetKey, types.SentPacket]
 	// unannounced says that those came from a genesis file, and no block has had their events since.
@@ -77,8 +77,9 @@ type Keeper struct {
 
 // New makes a keeper.
 func New(cfg Config) *Keeper {
-	schema := collections.NewSchemaBuilder(runtime.NewKVStoreService(cfg.Keys[types.StoreKey]))
-	k := &Keeper{
+	store := runtime.NewKVStoreService(cfg.Keys[types.StoreKey])
+	schema := collections.NewSchemaBuilder(store)
+	return &Keeper{
 		codec:     cfg.Codec,
 		authority: cfg.Authority,
 		staking:   cfg.Staking,
@@ -88,6 +89,8 @@ func New(cfg Config) *Keeper {
 		transfer:  cfg.Transfer,
 		ibc:       cfg.IBC,
 		consumer:  newConsumerStore(cfg.Codec, cfg.Keys[ccv.ModuleName]),
+		slashing:  cfg.Slashing,
+		downtime:  uptime.NewCounter(cfg.Codec, store, cfg.Slashing),
 
 		records: collections.NewMap(schema, collections.NewPrefix(1), "records", collections.Uint64Key, codec.CollValue[types.ConsumerRecord](cfg.Codec)),
 		hijacks: collections.NewMap(schema, collections.NewPrefix(2), "hijacks",
@@ -98,7 +101,4 @@ func New(cfg Config) *Keeper {
 			collections.TripleKeyCodec(collections.StringKey, collections.StringKey, collections.Uint64Key), codec.CollValue[types.SentPacket](cfg.Codec)),
 		unannounced: collections.NewItem(schema, collections.NewPrefix(6), "unannounced", collections.BoolValue),
 	}
-	k.downtime = slashingkeeper.NewKeeper(cfg.Codec, nil, runtime.NewKVStoreService(cfg.Keys[slashingtypes.StoreKey]),
-		downtimeReporter{cfg.Staking, k}, cfg.Authority)
-	return k
 }

@@ -1,7 +1,6 @@
 package provider
 
 import (
-	"errors"
 	"slices"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -131,7 +130,7 @@ func (k *Keeper) EndBlock(ctx sdk.Context, inPower changeover.Terms) error {
 			err = k.serve(ctx, record, *terms)
 		case record.Stage == types.StageServing:
 			if !providerInPower {
-				if err := errors.Join(k.listValidators(ctx, nil), k.forgetAbsences(ctx)); err != nil {
+				if err := k.listValidators(ctx, nil); err != nil {
 					return err
 				}
 			}

@@ -79,6 +79,9 @@ func (m AppModule) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.Ra
 		must(m.Keeper.spent.Set(ctx, consumerKey(terms), terms))
 	}
 	must(m.Keeper.importInFlight(ctx, genesis))
+	if genesis.SigningInfos != nil {
+		must(m.Keeper.downtime.Import(ctx, *genesis.SigningInfos, ctx.BlockHeight() <= 1))
+	}
 	// Make the accounts now. A payment to either address would otherwise put an
 	// ordinary account there, and the first block after the switch would panic on it.
 	m.Keeper.claimAccount(ctx, types.LocalRewardsAccount)
@@ -102,6 +105,9 @@ func (m AppModule) ExportGenesis(ctx sdk.Context, cdc codec.JSONCodec) json.RawM
 	state, err := m.Keeper.export(ctx)
 	must(err)
 	must(m.Keeper.exportInFlight(ctx, &state))
+	if counted := got(m.Keeper.downtime.Export(ctx)); len(counted.Infos) > 0 {
+		state.SigningInfos = &counted
+	}
 	return cdc.MustMarshalJSON(&state)
 }
 

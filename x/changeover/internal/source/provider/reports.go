@@ -15,7 +15,7 @@ import (
 	"example.org/changeover/x/changeover/provider/types"
 )
 
-// queueReport notes a validator's downtime. x/slashing then passes over it until the provider has dealt with the report.
+// queueReport notes a validator's downtime. Its votes are then not counted until the provider has dealt with the report.
 func (k *Keeper) queueReport(ctx sdk.Context, report ccv.Report) error {
 	place, err := k.consumer.nextReport.Next(ctx)
 	if err != nil {

@@ -58,7 +58,7 @@ func (k *Keeper) beginServing(ctx sdk.Context, record types.ConsumerRecord) (par
 	params = withRewards(params, record.Terms)
 	return params, errors.Join(
 		k.forgetReports(ctx),
-		k.forgetAbsences(ctx),
+		k.downtime.Forgive(ctx), // no provider may punish what was missed under another
 		k.consumer.params.Set(ctx, params),
 		k.consumer.port.Set(ctx, Port),
 		k.consumer.client.Set(ctx, record.ClientId),

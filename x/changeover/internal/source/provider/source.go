@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -111,7 +112,8 @@ func (s source) withAbsences(ctx sdk.Context, gone handoff.AddressSet) (sdk.Cont
 		voters[changeover.AddressOf(vote.Validator.Address)] = true
 	}
 	for _, m := range changeover.SetOf(record.Validators).Only(gone).Without(voters) {
-		if s.downtime.HasValidatorSigningInfo(ctx, m.Address[:]) { // or another source has shed it, and this one has never seated it
+		started, unread := s.downtime.Has(ctx, m.Address)
+		if err = errors.Join(err, unread); started { // or another source has shed it, and this one has never seated it
 			votes = append(votes, abci.VoteInfo{Validator: abci.Validator{Address: m.Address[:], Power: m.Power}, BlockIdFlag: cmtproto.BlockIDFlagAbsent})
 		}
 	}

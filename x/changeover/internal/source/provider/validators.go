@@ -49,11 +49,11 @@ func (k *Keeper) relist(ctx sdk.Context, change abci.ValidatorUpdate) error {
 	}
 	address := sdk.ConsAddress(key.Address())
 	if change.Power == 0 {
-		return errors.Join(k.consumer.validators.Remove(ctx, address), k.startHeights.Remove(ctx, address))
+		return k.consumer.validators.Remove(ctx, address)
 	}
 	known, err := k.consumer.validators.Has(ctx, address)
 	if err == nil && !known {
-		err = errors.Join(k.downtime.Hooks().AfterValidatorBonded(ctx, address, nil), k.consumer.reported.Remove(ctx, address))
+		err = errors.Join(k.downtime.Start(ctx, address), k.consumer.reported.Remove(ctx, address))
 	}
 	if err != nil {
 		return err

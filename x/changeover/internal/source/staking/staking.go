@@ -15,7 +15,6 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
-	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	"github.com/cosmos/cosmos-sdk/x/slashing"
 	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
@@ -24,6 +23,7 @@ import (
 
 	"example.org/changeover/internal/module/family"
 	"example.org/changeover/x/changeover/internal/community"
+	"example.org/changeover/x/changeover/internal/uptime"
 	"example.org/changeover/x/changeover/internal/voters"
 	"example.org/changeover/x/changeover/types"
 )
@@ -84,15 +84,20 @@ func (s *Source) HandleLastCommit(ctx sdk.Context, commit types.LastCommit) erro
 	if err := s.distribute(ctx.WithVoteInfos(paid)); err != nil {
 		return err
 	}
+	if err := uptime.StartMissing(ctx, s.Slashing, counted); err != nil {
+		return err
+	}
 	trial, keep := ctx.WithVoteInfos(counted).CacheContext()
-	err := s.punishDowntime(trial)
-	if errors.Is(err, sdkerrors.ErrInsufficientFunds) { // that would fail the block, and only a chain that runs can mend it
+	switch err := s.punishDowntime(trial); { // an error would fail the block, and only a chain that runs can mend its cause
+	case errors.Is(err, sdkerrors.ErrInsufficientFunds):
 		ctx.Logger().Error("downtime is not punished while staking's pool is short: set bond_denom back, or fund the pool in an upgrade",
 			"module", "x/"+types.ModuleName, "err", err)
-		return nil
+	case err != nil:
+		ctx.Logger().Error("downtime could not be counted or punished", "module", "x/"+types.ModuleName, "err", err)
+	default:
+		keep()
 	}
-	keep()
-	return err
+	return nil
 }
 
 func (s *Source) punishDowntime(ctx sdk.Context) error {
@@ -100,29 +105,6 @@ func (s *Source) punishDowntime(ctx sdk.Context) error {
 		return own.ShowVotes(ctx)
 	}
 	return slashing.BeginBlocker(ctx, s.Slashing)
-}
-
-// PayStakers shares the fees by stake, for a block that others signed.
-func (s *Source) PayStakers(ctx sdk.Context) error {
-	bonded, err := s.bonded(ctx)
-	if err != nil {
-		return err
-	}
-	votes := make([]abci.VoteInfo, len(bonded))
-	for i, m := range bonded {
-		votes[i].Validator = abci.Validator{Address: m.key.Address(), Power: m.power}
-	}
-	return s.distribute(ctx.WithVoteInfos(votes))
-}
-
-func (s *Source) distribute(ctx sdk.Context) error {
-	if err := s.Treasury.Collect(ctx); err != nil {
-		return err
-	}
-	if own, wrapped := s.Wrapped[distrtypes.ModuleName]; wrapped {
-		return own.ShowVotes(ctx)
-	}
-	return family.Distribute(ctx, s.Distribution)
 }
 
 // HandleEvidence slashes, jails and tombstones.
