@@ -3,6 +3,7 @@ package payroll
 import (
 	"strconv"
 
+	"cosmossdk.io/collections"
 	"cosmossdk.io/core/comet"
 	"cosmossdk.io/x/evidence/exported"
 	evidencetypes "cosmossdk.io/x/evidence/types"
@@ -11,6 +12,7 @@ import (
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/stored"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -40,6 +42,17 @@ func (p *Payroll) Convict(ctx sdk.Context) error {
 		}
 	}
 	return nil
+}
+
+// Bar puts a key on record, and tells nobody.
+func (p *Payroll) Bar(ctx sdk.Context, offender handoff.Address) error {
+	return p.convicted.Set(ctx, offender[:])
+}
+
+// ConvictedAmong picks from some keys. Its work does not grow with the number of offenders.
+func (p *Payroll) ConvictedAmong(ctx sdk.Context, keys handoff.AddressSet) (handoff.AddressSet, error) {
+	convicted := handoff.AddressSet{}
+	return convicted, stored.Among(ctx, collections.Map[[]byte, collections.NoValue](p.convicted), keys, func(key handoff.Address, _ collections.NoValue) { convicted[key] = true })
 }
 
 // announce emits the two events by which indexers learn that x/slashing has punished a double sign.

@@ -1,7 +1,7 @@
 // Package payroll pays and punishes validators that have no stake on the chain, and records what they earn.
 //
 // A source gets the chain's one [Payroll] from wiring.Changeover.Payroll. It calls PayLastCommit from its HandleLastCommit,
-// Convict from its HandleEvidence and PayBonus from its own, and leaves the Convicted out of its Offer.
+// and PayBonus from its own, and leaves the convicted out of its Offer. The module convicts every offender, whatever its source does.
 package payroll
 
 import (

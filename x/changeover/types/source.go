@@ -93,3 +93,9 @@ type SigningInfoKeeper interface {
 type Migrator interface {
 	MigrateFrom4(ctx sdk.Context) error
 }
+
+// Staked is a [Source] that slashes stake on this chain, by an offence's power.
+type Staked interface {
+	// LiablePower is that of the stake which can still answer for a key's offence at a height. It is at least 1.
+	LiablePower(ctx sdk.Context, address sdk.ConsAddress, height int64) (int64, error)
+}

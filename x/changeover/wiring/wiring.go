@@ -173,6 +173,9 @@ func newChangeover(cfg Config, key *storetypes.KVStoreKey) *Changeover {
 	parts.Lists = list.New(cfg.Codec, store, c.payroll)
 	parts.SourceKinds = append(parts.SourceKinds, parts.Lists)
 	c.keeper = keeper.New(parts)
+	if c.ownStaking != nil {
+		c.ownStaking.Barred = c.keeper.Barred
+	}
 	cfg.Electorate.follow(c.keeper)
 	return c
 }

@@ -32,9 +32,6 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 	if err := k.handleLastCommit(ctx, history); err != nil {
 		return err
 	}
-	if err := k.handleEvidence(ctx); err != nil {
-		return err
-	}
 	if err := errors.Join(k.countMisses(ctx), k.countVotes(ctx, history)); err != nil {
 		return err
 	}
@@ -42,7 +39,7 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 	if err := errors.Join(k.discountHalt(ctx), noteSilences(ctx, k.silences, votersWhere(ctx, absent).Addresses())); err != nil {
 		return err
 	}
-	if err := k.tombstoneOffenders(ctx); err != nil {
+	if err := k.handleEvidence(ctx); err != nil {
 		return err
 	}
 	if len(history) == 0 && len(votersWhere(ctx, absent)) == 0 { // nothing needs the times of blocks

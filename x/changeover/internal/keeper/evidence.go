@@ -17,8 +17,7 @@ import (
 // offenceKey is the height of the last attempt to punish an offence, its offender, and its own height.
 type offenceKey = collections.Triple[int64, []byte, int64]
 
-// handleEvidence punishes the block's offences. CometBFT reports each only once, so one whose punishment fails is
-// kept and tried again. Its key is convicted meanwhile, which takes it off any list.
+// handleEvidence deals with the block's offences. It comes after the last commit is counted.
 func (k *Keeper) handleEvidence(ctx sdk.Context) error {
 	block := ctx.CometInfo()
 	if block == nil {
@@ -28,27 +27,33 @@ func (k *Keeper) handleEvidence(ctx sdk.Context) error {
 		return err
 	}
 	for i := range block.GetEvidence().Len() {
-		activeSet, err := k.activeSet.Get(ctx)
-		if err != nil {
-			return err
-		}
-		offence := offenceOf(block.GetEvidence().Get(i))
-		early := offence.Power == earlyPower
-		offence.Power = unscaled(offence.Power, offence.TotalPower, activeSet)
-		if offence, err = k.withoutOverlap(ctx, offence); err != nil {
-			return err
-		}
-		failure := k.punish(ctx, offence)
-		if failure != nil {
-			logger(ctx).Error("misbehaviour could not be punished", "validator", sdk.ConsAddress(offence.Address), "height", offence.At.Height, "err", failure)
-		} else if !early { // the source has never heard of an early seat, and may have forgotten an overlap's
-			continue
-		}
-		if err := errors.Join(k.payroll.Convict(voters.WithEvidence(ctx, reported{offence})), k.putOff(ctx, offence, failure)); err != nil {
+		if err := k.convict(ctx, offenceOf(block.GetEvidence().Get(i))); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// convict is the one way in for an offence, as CometBFT would report it. Its source punishes it, and whatever that does,
+// the key is barred for good. An offence is reported only once, so one whose punishment fails is kept and tried again.
+func (k *Keeper) convict(ctx sdk.Context, offence types.Offence) error {
+	activeSet, err := k.activeSet.Get(ctx)
+	if err != nil {
+		return err
+	}
+	offence.Power = unscaled(offence.Power, offence.TotalPower, activeSet)
+	if offence, err = k.withoutOverlap(ctx, offence); err != nil {
+		return err
+	}
+	failure := k.punish(ctx, offence)
+	if failure != nil {
+		logger(ctx).Error("misbehaviour could not be punished", "validator", sdk.ConsAddress(offence.Address), "height", offence.At.Height, "err", failure)
+	}
+	offender := types.AddressOf(offence.Address)
+	if !voters.WillSee(ctx, offence.Address) { // or that module announces it, in its own turn
+		err = k.payroll.Convict(voters.WithEvidence(ctx, reported{offence}))
+	}
+	return errors.Join(err, k.payroll.Bar(ctx, offender), k.tombstone(ctx, offender), k.putOff(ctx, offence, failure))
 }
 
 // retryPunishment takes one offence in each block, in turn, since an offender can make any number.
@@ -100,12 +105,19 @@ func (k *Keeper) punish(ctx sdk.Context, offence types.Offence) (err error) {
 	if err != nil {
 		return err
 	}
-	source, err := k.sourceAt(ctx, history, offence.At.Height)
+	source, err := k.sourceNamed(ctx, offence.Source, offence.At.Height)
 	if err != nil {
 		return err
 	}
 	if offence.At.Height, err = k.stakedAs(ctx, history, offence.At.Height); err != nil {
 		return err
+	}
+	if staked, isStaked := source.(types.Staked); isStaked && len(history) > 0 {
+		liable, err := staked.LiablePower(ctx, offence.Address, reported{offence}.Height())
+		if err != nil {
+			return err
+		}
+		offence.Power = min(offence.Power, liable)
 	}
 	trial, keep := voters.WithEvidence(ctx, reported{offence}).CacheContext()
 	if err = source.HandleEvidence(trial); err == nil {

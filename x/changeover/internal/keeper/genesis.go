@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -33,6 +34,7 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	if activeSet.HeldFrom >= max(ctx.BlockHeight(), 1) { // the chain counts its heights from one again, and so does staking
 		activeSet.HeldFrom = beforeGenesis
 	}
+	nameSources(genesis)
 	for _, changeover := range genesis.Changeovers {
 		if changeover.Phase.Swapped() {
 			changeover = withHandoffAt(changeover, handoffAfterRestart(changeover, activeSet, max(ctx.BlockHeight(), 1)))
@@ -110,6 +112,22 @@ func nextScale(activeSet types.ActiveSet) int64 {
 		return activeSet.OutgoingScale
 	}
 	return activeSet.Scale
+}
+
+// nameSources notes who answers for each seat and offence, before their heights are moved.
+func nameSources(genesis types.GenesisState) {
+	name := func(source **types.SourceRef, height int64) {
+		inPower, _ := types.History(genesis.Changeovers).InPowerAt(height)
+		*source = cmp.Or(*source, &types.SourceRef{PlanId: inPower.Id})
+	}
+	for _, changeover := range genesis.Changeovers {
+		for i, seat := range changeover.Overlap.GetSeats() {
+			name(&changeover.Overlap.Seats[i].Source, seat.HandoffHeight)
+		}
+	}
+	for i, offence := range genesis.Unpunished {
+		name(&genesis.Unpunished[i].Source, offence.At.Height)
+	}
 }
 
 // withHandoffAt moves L, and the overlap's seats with it.

@@ -138,11 +138,7 @@ func (k *Keeper) withoutOverlapVotes(ctx sdk.Context, history types.History) (sd
 // paySeat gives the plan's share of a block's fees and inflation to an old validator, as its own source would give it a bonus.
 func (k *Keeper) paySeat(ctx sdk.Context, changeover types.Changeover, signer handoff.Member) error {
 	seat, _ := changeover.Overlap.Find(signer.Address)
-	history, err := k.historySince(ctx, seat.HandoffHeight)
-	if err != nil {
-		return err
-	}
-	source, err := k.sourceAt(ctx, history, seat.HandoffHeight)
+	source, err := k.sourceNamed(ctx, seat.Source, seat.HandoffHeight)
 	if err != nil || k.community == nil {
 		return err
 	}
@@ -170,7 +166,8 @@ func (k *Keeper) withoutOverlap(ctx sdk.Context, offence types.Offence) (types.O
 	history, err := k.historySince(ctx, offence.At.Height)
 	inPower, _ := history.InPowerAt(offence.At.Height)
 	if seat, found := inPower.Overlap.Find(types.AddressOf(offence.Address)); found {
-		offence.Power, offence.At.Height, offence.TotalPower = seat.Power, seat.HandoffHeight, inPower.Overlap.Set().Total()
+		offence.Power, offence.TotalPower = seat.Power, inPower.Overlap.Set().Total()
+		offence.At.Height, offence.Source = seat.HandoffHeight, seat.Source
 	}
 	return offence, err
 }

@@ -93,23 +93,13 @@ func (k *Keeper) countVotes(ctx sdk.Context, history types.History) error {
 	return k.infos.Count(ctx, voters, votersWhere(ctx, absent), silences)
 }
 
-// tombstoneOffenders is for those in the block's evidence that have been convicted.
-func (k *Keeper) tombstoneOffenders(ctx sdk.Context) error {
-	block := ctx.CometInfo()
-	if k.infos == nil || block == nil || block.GetEvidence().Len() == 0 {
-		return nil
-	}
-	convicted, err := k.payroll.Convicted(ctx)
-	if err != nil {
+// tombstone marks an offender's signing info.
+func (k *Keeper) tombstone(ctx sdk.Context, offender handoff.Address) error {
+	silences, err := readBlockInfos(ctx, k.silences)
+	if err != nil || k.infos == nil {
 		return err
 	}
-	silences, err := readBlockInfos(ctx, k.silences)
-	for i := range block.GetEvidence().Len() {
-		if offender := types.AddressOf(block.GetEvidence().Get(i).Validator().Address()); convicted[offender] {
-			err = errors.Join(err, k.infos.Tombstone(ctx, offender, silences))
-		}
-	}
-	return err
+	return k.infos.Tombstone(ctx, offender, silences)
 }
 
 // seatInfos starts the infos of a decision's newcomers. One that is shed and comes back is none: under staking it would have stayed bonded.

@@ -78,6 +78,32 @@ func (k *Keeper) sourceAt(ctx sdk.Context, history types.History, height int64) 
 	return k.sourceOn(terms)
 }
 
+// sourceNamed goes by the height if there is no name.
+func (k *Keeper) sourceNamed(ctx sdk.Context, name *types.SourceRef, height int64) (types.Source, error) {
+	if name.GetPlanId() > 0 {
+		changeover, err := k.changeovers.Get(ctx, name.PlanId)
+		if err != nil {
+			return nil, err
+		}
+		return k.sourceOf(changeover.Plan)
+	} else if name != nil {
+		return k.sourceAt(ctx, nil, height)
+	}
+	history, err := k.historySince(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	return k.sourceAt(ctx, history, height)
+}
+
+// Barred picks the convicted from a set that staking would offer. Until there is a plan, staking's own verdicts are all that count.
+func (k *Keeper) Barred(ctx sdk.Context, set handoff.Set) (handoff.AddressSet, error) {
+	if planned, err := k.changeovers.Has(ctx, 1); err != nil || !planned {
+		return nil, err
+	}
+	return k.payroll.ConvictedAmong(ctx, set.Addresses())
+}
+
 func (k *Keeper) termsAt(ctx sdk.Context, history types.History, height int64) (types.Terms, error) {
 	if changeover, found := history.InPowerAt(height); found {
 		return changeover.Plan.Terms()

@@ -115,6 +115,9 @@ func (c Counter) Show(ctx sdk.Context, only sdk.ConsAddress, current bool) error
 	}
 	infos, err := c.list(ctx, which)
 	for _, info := range infos {
+		if c.slashing.IsTombstoned(ctx, info.Address) {
+			tombstone(&info)
+		}
 		if current || !c.slashing.HasValidatorSigningInfo(ctx, info.Address) {
 			err = errors.Join(err, c.show(ctx, info))
 		}

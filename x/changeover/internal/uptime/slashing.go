@@ -16,7 +16,7 @@ import (
 var neverJailed = time.Unix(0, 0).UTC()
 
 // Shown is a context for x/slashing's own query server, which must be thrown away afterwards. In it, x/slashing's store has these infos too:
-// all, or only that of one address. So its errors, order and pages are x/slashing's. While it counts the signers itself, what it has stored is left alone.
+// all, or only that of one address. So its errors, order and pages are x/slashing's. While it counts the signers itself, what it has stored gets only the tombstones.
 func (n *Infos) Shown(ctx sdk.Context, only sdk.ConsAddress, silences Silences, slashingCounts bool) (sdk.Context, error) {
 	ctx, _ = ctx.CacheContext()
 	var which collections.Ranger[[]byte]
@@ -29,10 +29,13 @@ func (n *Infos) Shown(ctx sdk.Context, only sdk.ConsAddress, silences Silences, 
 	}
 	infos, err := n.current(ctx, which, silences)
 	for _, info := range infos {
-		if slashingCounts && n.slashing.HasValidatorSigningInfo(ctx, info.Address) {
-			continue
+		own, lacking := n.slashing.GetValidatorSigningInfo(ctx, info.Address)
+		if !slashingCounts || lacking != nil {
+			err = errors.Join(err, n.show(ctx, info))
+		} else if info.Tombstoned {
+			own.Tombstoned, own.JailedUntil = true, info.JailedUntil
+			err = errors.Join(err, n.slashing.SetValidatorSigningInfo(ctx, info.Address, own))
 		}
-		err = errors.Join(err, n.show(ctx, info))
 	}
 	return ctx, err
 }

@@ -4,8 +4,10 @@
 package voters
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"cosmossdk.io/core/appmodule"
 	"cosmossdk.io/core/comet"
@@ -70,6 +72,17 @@ func (v Voter) ShowEvidence(ctx sdk.Context) (err error) {
 	}
 	s.offences[v.Name] = offences
 	return nil
+}
+
+// WillSee reports whether a module has been shown an offence of this validator, for its turn in the block.
+func WillSee(ctx sdk.Context, offender []byte) bool {
+	s, _ := ctx.Value(shownKey{}).(shown)
+	for _, offences := range s.offences {
+		if slices.ContainsFunc(offences, func(e comet.Evidence) bool { return bytes.Equal(e.Validator().Address(), offender) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // BeginBlock is the module's turn.

@@ -133,7 +133,7 @@ func (s source) PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set)
 	return s.payroll.PayBonus(ctx, amount, signers, who)
 }
 
-// HandleEvidence convicts the key, which bars its operator too. Nothing is sent to the provider, and nothing is slashed there.
+// HandleEvidence announces that the operator is barred with its key. Nothing is sent to the provider, and nothing is slashed there.
 func (s source) HandleEvidence(ctx sdk.Context) error {
 	offenders := handoff.AddressSet{}
 	for i, offences := 0, ctx.CometInfo().GetEvidence(); i < offences.Len(); i++ {
@@ -145,5 +145,5 @@ func (s source) HandleEvidence(ctx sdk.Context) error {
 			err = errors.Join(err, ctx.EventManager().EmitTypedEvent(&types.EventBarred{Operator: offender.Operator, Address: sdk.ConsAddress(address[:]).String()}))
 		}
 	}
-	return errors.Join(err, s.payroll.Convict(ctx))
+	return err
 }

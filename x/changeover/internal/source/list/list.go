@@ -149,7 +149,8 @@ func (s source) PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set)
 	return s.Payroll.PayBonus(ctx, amount, signers, who)
 }
 
-func (s source) HandleEvidence(ctx sdk.Context) error { return s.Payroll.Convict(ctx) }
+// HandleEvidence has no stake to slash. The module convicts the offender, which takes it off the list.
+func (source) HandleEvidence(sdk.Context) error { return nil }
 
 func (source) CheckNewest(sdk.Context) error            { return nil }
 func (source) Activated(sdk.Context, handoff.Set) error { return nil }

@@ -2,6 +2,7 @@ package staking
 
 import (
 	"errors"
+	"maps"
 
 	cryptocodec "github.com/cosmos/cosmos-sdk/crypto/codec"
 	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
@@ -15,7 +16,7 @@ import (
 // A validator that is left out is logged at this many blocks.
 const complaintInterval = 100
 
-// Offer is the set that staking itself would have returned to CometBFT. A key that [types.CheckKeyType] refuses
+// Offer is the set that staking itself would have returned to CometBFT, less the convicted. A key that [types.CheckKeyType] refuses
 // has come in by no message, and is left out: to hold the whole set for it would keep the jailed and the unbonded in power.
 func (s *Source) Offer(ctx sdk.Context) (handoff.Set, error) {
 	bonded, err := s.bonded(ctx)
@@ -43,7 +44,12 @@ func (s *Source) Offer(ctx sdk.Context) (handoff.Set, error) {
 		}
 		members = append(members, types.MemberOf(types.KeyFromComet(key), validator.power))
 	}
-	return handoff.NewSet(members...), nil
+	set := handoff.NewSet(members...)
+	barred, err := s.Barred(ctx, set)
+	if s.SharesSlashing { // [Source.Activated] jails those for good
+		maps.DeleteFunc(barred, func(address handoff.Address, _ bool) bool { return s.Slashing.IsTombstoned(ctx, address[:]) })
+	}
+	return set.Without(barred), err
 }
 
 // A staker is a validator as staking has recorded it.

@@ -21,6 +21,7 @@ import (
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/internal/module/family"
 	"example.org/changeover/x/changeover/internal/community"
 	"example.org/changeover/x/changeover/internal/uptime"
@@ -40,6 +41,8 @@ type Source struct {
 	Wrapped map[string]voters.Voter
 	// SharesSlashing says that another source has x/slashing among its voters.
 	SharesSlashing bool
+	// Barred picks the keys that have signed twice. Staking knows nothing of those that did so under another source.
+	Barred func(sdk.Context, handoff.Set) (handoff.AddressSet, error)
 }
 
 var _ types.SourceKind = (*Source)(nil)
