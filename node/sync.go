@@ -22,7 +22,7 @@ func WithStore(newApp servertypes.AppCreator) servertypes.AppCreator {
 
 // keepState returns the reactors by which the node gives its state to peers.
 func (f *follower) keepState() (reactors map[string]p2p.Reactor) {
-	f.keeper, reactors = f.sync.Keep(statesync.Parts{Tip: f.tip, App: f.app, Node: f.cmt, Env: f.env, Peers: f.peers, Archive: f.archive, Header: f.header})
+	f.keeper, reactors = f.sync.Keep(statesync.Parts{Tip: f.tip, App: f.app, Node: f.cmt, Env: f.env, Peers: f.peers, Header: f.header})
 	return reactors
 }
 

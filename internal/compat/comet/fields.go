@@ -10,3 +10,8 @@ func ExecutorOf(consensus *Consensus) (*BlockExecutor, error) {
 	}
 	return *executor, nil
 }
+
+// EvidencePoolOf returns where that executor keeps the pool that it asks about each block. Block sync shares it.
+func EvidencePoolOf(consensus *Consensus) (*EvidencePool, error) {
+	return private.Field[EvidencePool](consensus, "blockExec", "evpool")
+}

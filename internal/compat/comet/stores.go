@@ -16,6 +16,7 @@ type (
 	BlockStore        = store.BlockStore
 	Blocks            = sm.BlockStore
 	BlockExecutor     = sm.BlockExecutor
+	EvidencePool      = sm.EvidencePool
 	ErrNoResults      = sm.ErrNoABCIResponsesForHeight
 )
 

@@ -55,9 +55,8 @@ type Archive struct {
 	comet   cometStores
 	reactor *reactor
 
-	lackedHistory atomic.Bool
-	setChanged    atomic.Int64 // the last block recorded that names another set than its own, as a handoff block does
-	waitsAt       atomic.Int32 // see ringRemoves
+	setChanged atomic.Int64 // the last block recorded that names another set than its own, as a handoff block does
+	waitsAt    atomic.Int32 // see ringRemoves
 }
 
 // Open opens the archive that db holds. The caller closes db, once the node has stopped.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
 	cmtcfg "github.com/cometbft/cometbft/config"
@@ -112,9 +111,6 @@ func (db evidenceDB) Has(key []byte) (bool, error) {
 	if n, _ := fmt.Sscanf(string(key), "\x00%X/%X", &offence, &hash); n != 2 {
 		return false, nil
 	}
-	if err := db.archive.awaitHistory(offence); err != nil {
-		return false, err
-	}
 	committedAt, err := db.archive.store.evidenceCommittedAt(offence, hash)
 	if err != nil {
 		return false, unlessNotHeld(err)
@@ -123,32 +119,6 @@ func (db evidenceDB) Has(key []byte) (bool, error) {
 	state, err := db.archive.comet.states.Load()
 	return err == nil && committedAt <= state.LastBlockHeight, err
 }
-
-// awaitHistory holds block sync back until the archive has reached the height of an offence.
-// Otherwise the node would take the block for invalid, and ban the peer that sent it.
-//
-// Consensus cannot be held back like this: while it stands still it stops reading from its peers,
-// and the archive's answers arrive on the same connections. See [Archive.LackedHistory].
-func (a *Archive) awaitHistory(offence int64) error {
-	for ; ; time.Sleep(idlePause) {
-		state, err := a.comet.states.Load()
-		if err != nil {
-			return err
-		}
-		extent := a.Extent()
-		if extent.Executed >= state.LastBlockHeight && (extent.Lowest <= offence || extent.BlocksComplete) {
-			return nil
-		}
-		if !a.reactor.blockSyncing() {
-			a.lackedHistory.Store(true)
-			return nil
-		}
-	}
-}
-
-// LackedHistory reports whether evidence has been refused that was older than the archive then was.
-// If the chain committed it, consensus has stopped, and can start again once the blocks are complete.
-func (a *Archive) LackedHistory() bool { return a.lackedHistory.Load() }
 
 func unlessNotHeld(err error) error {
 	if errors.Is(err, errNotHeld) {

@@ -92,19 +92,3 @@ func TestAJoinerServesEvidenceFromBeforeItJoined(t *testing.T) {
 	}
 	require.Equal(t, 2, pieces)
 }
-
-func TestAJoinerGetsPastEvidenceInItsVeryFirstBlock(t *testing.T) {
-	old := newChain(t, time.Hour).start()
-	old.reach(5)
-	require.NoError(t, old.EvidencePool().AddEvidence(old.doubleSign(2)))
-	old.awaitPunishments(1)
-	before := old.height()
-	for old.app.stateAt(before).punished > 0 {
-		before--
-	}
-	joiner := newTestNode(t, old.genesis)
-	joiner.restoreFrom(old, before)
-	old.reach(before + 10) // far enough for block sync
-	joiner.start(old).awaitPunishments(1)
-	joiner.complete()
-}

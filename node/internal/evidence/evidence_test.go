@@ -9,6 +9,8 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtevidence "github.com/cometbft/cometbft/evidence"
 	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/mock"
 	sm "github.com/cometbft/cometbft/state"
 	cmtstore "github.com/cometbft/cometbft/store"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -24,7 +26,8 @@ func must[T any](value T, err error) T {
 
 // testNode is CometBFT's stores and pool, on a chain of one validator.
 type testNode struct {
-	*cmtevidence.Pool
+	*Pool
+	stock  *cmtevidence.Pool
 	t      *testing.T
 	key    cmttypes.MockPV
 	dbs    map[string]dbm.DB
@@ -36,7 +39,7 @@ type testNode struct {
 
 func newTestNode(t *testing.T) *testNode {
 	n := &testNode{t: t, key: cmttypes.NewMockPV(), dbs: map[string]dbm.DB{
-		"blockstore": dbm.NewMemDB(), "state": dbm.NewMemDB(), "evidence": &volatileDB{DB: dbm.NewMemDB()},
+		"blockstore": dbm.NewMemDB(), "state": &watchedDB{DB: dbm.NewMemDB()}, "evidence": &volatileDB{DB: dbm.NewMemDB()},
 	}}
 	n.states, n.blocks = sm.NewStore(n.dbs["state"], sm.StoreOptions{}), cmtstore.NewBlockStore(n.dbs["blockstore"])
 	n.state = must(sm.MakeGenesisState(&cmttypes.GenesisDoc{
@@ -53,10 +56,11 @@ func newTestNode(t *testing.T) *testNode {
 // start opens the databases in CometBFT's order.
 func (n *testNode) start() {
 	var open cmtconfig.DBProvider
-	n.app, open = Wrap(abci.NewBaseApplication(), func(ctx *cmtconfig.DBContext) (dbm.DB, error) { return n.dbs[ctx.ID], nil }, log.NewNopLogger())
+	n.Pool, open = Open(func(ctx *cmtconfig.DBContext) (dbm.DB, error) { return n.dbs[ctx.ID], nil }, log.NewNopLogger())
 	must(open(&cmtconfig.DBContext{ID: "blockstore"}))
 	must(open(&cmtconfig.DBContext{ID: "state"}))
-	n.Pool = must(cmtevidence.NewPool(must(open(&cmtconfig.DBContext{ID: "evidence"})), n.states, n.blocks))
+	n.stock = must(cmtevidence.NewPool(must(open(&cmtconfig.DBContext{ID: "evidence"})), n.states, n.blocks))
+	n.EvidencePool, n.app = n.stock, n.Abstain(abci.NewBaseApplication())
 }
 
 // replay adds a block as CometBFT does after a crash, unknown to the pool.
@@ -91,6 +95,14 @@ func (n *testNode) reported(height int64) cmttypes.Evidence {
 	return evidence
 }
 
+// gossip fails the test if the sender is dropped.
+func (n *testNode) gossip(list ...cmttypes.Evidence) {
+	message := must((&cmttypes.EvidenceData{Evidence: list}).ToProto())
+	require.NotPanics(n.t, func() { // the reactor has no switch to drop it from
+		n.Reactor(cmtevidence.NewReactor(n.stock)).Receive(p2p.Envelope{Src: mock.NewPeer(nil), Message: message})
+	})
+}
+
 func (n *testNode) toPropose() []cmttypes.Evidence {
 	evidence, _ := n.PendingEvidence(-1)
 	return evidence
@@ -100,7 +112,8 @@ func (n *testNode) requireCommitted(evidence cmttypes.Evidence) {
 	n.t.Helper()
 	require.NoError(n.t, n.AddEvidence(evidence))
 	require.Empty(n.t, n.toPropose())
-	require.ErrorContains(n.t, n.CheckEvidence(cmttypes.EvidenceList{evidence}), "already committed")
+	require.ErrorContains(n.t, n.stock.CheckEvidence(cmttypes.EvidenceList{evidence}), "already committed")
+	require.False(n.t, n.prevotes(evidence))
 }
 
 func (n *testNode) prevotes(evidence ...cmttypes.Evidence) bool {
@@ -111,7 +124,8 @@ func (n *testNode) prevotes(evidence ...cmttypes.Evidence) bool {
 // volatileDB knows what a power cut would undo: every write since the last that was synced.
 type volatileDB struct {
 	dbm.DB
-	undo []func()
+	undo  []func()
+	syncs int
 }
 
 func (db *volatileDB) remember(key []byte) {
@@ -125,7 +139,20 @@ func (db *volatileDB) remember(key []byte) {
 
 func (db *volatileDB) Set(key, value []byte) error     { db.remember(key); return db.DB.Set(key, value) }
 func (db *volatileDB) Delete(key []byte) error         { db.remember(key); return db.DB.Delete(key) }
-func (db *volatileDB) SetSync(key, value []byte) error { db.undo = nil; return db.DB.Set(key, value) }
+func (db *volatileDB) SetSync(key, value []byte) error { db.sync(); return db.DB.Set(key, value) }
+func (db *volatileDB) NewBatch() dbm.Batch             { return volatileBatch{db.DB.NewBatch(), db} }
+func (db *volatileDB) sync()                           { db.undo, db.syncs = nil, db.syncs+1 }
+
+type volatileBatch struct {
+	dbm.Batch
+	db *volatileDB
+}
+
+func (b volatileBatch) Set(key, value []byte) error {
+	b.db.remember(key)
+	return b.Batch.Set(key, value)
+}
+func (b volatileBatch) WriteSync() error { b.db.sync(); return b.Batch.WriteSync() }
 
 func (db *volatileDB) cutPower() {
 	for ; len(db.undo) > 0; db.undo = db.undo[:len(db.undo)-1] {
@@ -189,7 +216,8 @@ func TestANodeWithoutTheHeaderAbstainsAndFollows(t *testing.T) {
 	old, recent := n.doubleSign(1), n.doubleSign(3)
 	require.NoError(t, n.dbs["blockstore"].Delete([]byte("H:1"))) // as after a state sync
 
-	require.NoError(t, n.AddEvidence(old), "its sender is not to be dropped")
+	n.gossip(old)
+	require.ErrorContains(t, n.AddEvidence(old), "don't have header")
 	require.Empty(t, n.toPropose())
 	require.True(t, n.prevotes(recent), "a peer's old evidence must not keep it from voting for other evidence")
 	require.False(t, n.prevotes(old))

@@ -11,7 +11,6 @@ import (
 
 	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/node/internal/application"
-	"example.org/changeover/node/internal/archive"
 	"example.org/changeover/node/internal/catchup"
 	"example.org/changeover/node/internal/statesync/swarmseam"
 	"example.org/changeover/node/internal/tip"
@@ -19,12 +18,12 @@ import (
 
 // Parts are what a [Keeper] watches.
 type Parts struct {
-	Tip     *tip.Tip
-	App     *application.Observed
-	Node    *comet.Node
-	Env     *rpccore.Environment
-	Peers   *catchup.Reactor
-	Archive *archive.Archive // nil if it is turned off
+	Tip   *tip.Tip
+	App   *application.Observed
+	Node  *comet.Node
+	Env   *rpccore.Environment
+	Peers *catchup.Reactor
+
 	// Header returns one that the node has stored or verified, or nil.
 	Header func(height int64) *cmttypes.Header
 }

@@ -25,9 +25,6 @@ func (k *Keeper) reviveConsensus(ctx context.Context) {
 	if refused := k.Node.BlockStore().LoadBlockMeta(next); refused != nil && k.Tip.Now().Halted && k.isPlannedHalt(k.App, next, refused.Header.Time) {
 		return // As on a stock node, peers may need that block, and relayers its header.
 	}
-	if k.Archive != nil && k.Archive.LackedHistory() {
-		k.awaitArchive(ctx)
-	}
 	if state, err := k.Env.StateStore.Load(); err == nil && state.LastBlockHeight > 0 {
 		if header := k.mismatchInConsensus(state); header != nil {
 			k.restartForMismatch(header, state)
@@ -42,19 +39,4 @@ func (k *Keeper) reviveConsensus(ctx context.Context) {
 // isPlannedHalt reports whether the application was meant to refuse its next block.
 func (s *Syncer) isPlannedHalt(app *application.Observed, height int64, at time.Time) bool {
 	return app.PlannedUpgrade() == height || checkNoHaltBy(s.Home, height, at) != nil
-}
-
-// awaitArchive is for a node whose consensus may have stopped at evidence of an attack on light clients, which the archive
-// could not yet vouch for. Package evidence sees to any other. A restart would meet the same block no wiser.
-func (k *Keeper) awaitArchive(ctx context.Context) {
-	k.Log.Error("Consensus stopped at evidence that is older than the archive: the node will restart when that is filled in")
-	// Its queue would fill, and block the connections on which the archive's answers come.
-	if err := k.Node.ConsensusReactor().Stop(); err != nil {
-		k.Log.Error("Cannot stop the consensus reactor", "err", err)
-	}
-	for wait.Sleep(ctx, time.Second) {
-		if extent := k.Archive.Extent(); extent.BlocksComplete && extent.Executed >= k.Tip.Last().Height {
-			return
-		}
-	}
 }
