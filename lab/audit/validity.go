@@ -34,6 +34,11 @@ func (a *auditor) blocksAreValid() {
 				}
 				committed[hash] = block.Height
 			}
+			for _, report := range block.Body.Reports {
+				if err := validReport(chain, *report); err != nil {
+					a.failf("%s block %d accepts a report that %v", chain.ID, block.Height, err)
+				}
+			}
 		}
 	}
 }
@@ -88,6 +93,18 @@ func validEvidence(chain *history.Chain, holder *history.Block, evidence cmttype
 	default:
 		return errors.New("is of no known kind")
 	}
+}
+
+// validReport fills in what a report leaves out of a piece of evidence.
+func validReport(chain *history.Chain, report cmttypes.DuplicateVoteEvidence) error {
+	offence := chain.Block(report.Height())
+	if offence == nil {
+		return errors.New("names no block")
+	}
+	report.TotalVotingPower, report.ValidatorPower = offence.Seated.Total, offence.Seated.Power[verify.Address(report.VoteA.ValidatorAddress)]
+	keys := verify.Keyring{}
+	keys.Add(offence.Seated)
+	return validDuplicateVote(keys.Checker(chain.ID), offence.Seated, &report)
 }
 
 func validDuplicateVote(checker verify.Checker, set *verify.Set, evidence *cmttypes.DuplicateVoteEvidence) error {

@@ -79,6 +79,9 @@ func evidence(f *Facts, found *findings) {
 
 func evidenceRoom(f *Facts, found *findings) {
 	params, set := f.Consensus.Evidence, f.Signing()
+	if f.Phase == handoff.Armed || f.Phase == handoff.Committed { // the module has set the limit to zero, until L
+		params = nil
+	}
 	for _, msg := range f.Draft.Params {
 		params = msg.Evidence
 	}

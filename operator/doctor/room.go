@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -25,7 +26,7 @@ func room(f *Facts, found *findings) {
 	if then.Bytes > now.Bytes {
 		raised = append(raised, fmt.Sprintf("block.max_bytes from %d to %d", now.Bytes, then.Bytes))
 	}
-	if then.EvidenceBytes > now.EvidenceBytes {
+	if then.EvidenceBytes > now.EvidenceBytes && (f.Phase != handoff.Armed && f.Phase != handoff.Committed) { // then it is zero, until L
 		raised = append(raised, fmt.Sprintf("evidence.max_bytes from %d to %d", now.EvidenceBytes, then.EvidenceBytes))
 	}
 	if len(raised) > 0 {

@@ -67,8 +67,8 @@ func (AppModule) GetTxCmd() *cobra.Command {
 		Example: `cancel --title "Stay as we are" --summary "..." --deposit 10000000stake --from me`,
 		Args:    cobra.NoArgs,
 	})
-	module := &cobra.Command{Use: types.ModuleName, Short: "Propose a changeover or its end, or rotate a listed key", RunE: client.ValidateCmd}
-	module.AddCommand(plan, cancel, enactCommand(), rotateKeyCommand())
+	module := &cobra.Command{Use: types.ModuleName, Short: "Propose a changeover or its end, rotate a listed key, or report misbehaviour", RunE: client.ValidateCmd}
+	module.AddCommand(plan, cancel, enactCommand(), rotateKeyCommand(), reportCommand())
 	return module
 }
 

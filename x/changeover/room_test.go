@@ -44,7 +44,11 @@ func (c *chain) requireRoom() {
 	var room int64
 	require.NotPanics(c, func() { room = cmttypes.MaxDataBytes(params.Block.MaxBytes, params.Evidence.MaxBytes, signers) }, "at height %d", c.height+1)
 	require.GreaterOrEqual(c, room, int64(16_000), "bytes for transactions")
-	require.GreaterOrEqual(c, params.Evidence.MaxBytes, types.EvidenceRoom(signers))
+	if latest := c.status().Changeover; latest.Phase == types.PhaseArmed || latest.Phase == types.PhaseCommitted && c.height < latest.HandoffHeight {
+		require.Zero(c, params.Evidence.MaxBytes)
+	} else {
+		require.GreaterOrEqual(c, params.Evidence.MaxBytes, types.EvidenceRoom(signers))
+	}
 	require.True(c, params.Block.MaxGas == -1 || params.Block.MaxGas >= 1_000_000, "%d gas", params.Block.MaxGas)
 }
 

@@ -30,8 +30,9 @@ type Body struct {
 	Arms        bool             // or that it arms the gate
 	Offenders   []verify.Address // against whom it holds evidence
 	Evidence    cmttypes.EvidenceList
-	LastCommit  *Commit  // nil in the first block
-	Signers     []Signer // the last commit's places, in order
+	Reports     []*cmttypes.DuplicateVoteEvidence // which the chain accepted in transactions
+	LastCommit  *Commit                           // nil in the first block
+	Signers     []Signer                          // the last commit's places, in order
 	Supply      []SupplyChange
 	Ledger      Ledger
 	ResultsHash []byte
@@ -92,6 +93,9 @@ func (c *Chain) digestBlock(source Source, kept *record.Block) (filing, error) {
 			body.LastCommit = c.addCommit(lastCommit, source)
 		}
 		c.addEvidence(body.Evidence)
+		for _, report := range body.Reports {
+			c.addVotes(report.VoteA.ToProto(), report.VoteB.ToProto())
+		}
 		c.run.hearRelayers(body)
 	}, nil
 }
@@ -124,6 +128,7 @@ func newBody(source Source, block *cmttypes.Block, results *abci.ResponseFinaliz
 		result := results.TxResults[i]
 		body.Txs = append(body.Txs, Tx{Hash: record.HashOf(tx), Code: result.Code, Messages: readMessages(tx, result)})
 	}
+	body.Reports = reportsIn(body.Txs)
 	for _, offence := range block.Evidence.Evidence.ToABCI() {
 		if address := offence.Validator.Address; len(address) == len(verify.Address{}) {
 			body.Offenders = append(body.Offenders, verify.Address(address))

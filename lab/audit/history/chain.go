@@ -236,7 +236,7 @@ func (c *Chain) Changes() []*Block {
 
 // SignedTwice reports whether a block up to a height has evidence against a key.
 func (c *Chain) SignedTwice(address verify.Address, by int64) bool {
-	return slices.ContainsFunc(c.Between(0, by), func(b *Block) bool { return b.Body != nil && slices.Contains(b.Body.Offenders, address) })
+	return slices.ContainsFunc(c.Between(0, by), func(b *Block) bool { return slices.Contains(c.offendersOf(b), address) })
 }
 
 // EverValidates reports whether a node's key is in any of the chain's sets.

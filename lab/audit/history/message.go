@@ -42,6 +42,7 @@ type decoder interface{ Unmarshal([]byte) error }
 
 var messageTypes = map[string]func() decoder{
 	"/changeover.v1.MsgHeartbeat":                                   func() decoder { return &Heartbeat{} },
+	"/changeover.v1.MsgDoubleVote":                                  func() decoder { return &doubleVote{} },
 	"/changeover.provider.v1.MsgProveLaunch":                        func() decoder { return &hubProof{} },
 	"/changeover.provider.v1.MsgProveChannel":                       func() decoder { return &hubProof{} },
 	"/changeover.provider.v1.MsgProveNewest":                        func() decoder { return &queueProof{} },

@@ -65,11 +65,12 @@ func (r *Run) traceListSets(leg *Leg) error {
 	}
 	members := slices.Clone(leg.List)
 	for _, block := range r.Main.Blocks {
-		if block.Body == nil || len(block.Body.Offenders) == 0 {
+		offenders := r.Main.offendersOf(block)
+		if len(offenders) == 0 {
 			continue
 		}
 		members = slices.DeleteFunc(members, func(m record.Validator) bool {
-			return slices.Contains(block.Body.Offenders, verify.AddressOf(m.PubKey))
+			return slices.Contains(offenders, verify.AddressOf(m.PubKey))
 		})
 		if len(members) == 0 {
 			break // the chain keeps its last set

@@ -83,7 +83,7 @@ type abstainer struct {
 func (a abstainer) ProcessProposal(ctx context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	if objection := a.pool.objection.Swap(nil); objection != nil && *objection != nil {
 		a.pool.log.Info("Not voting for a proposal, because of its evidence", "height", req.Height, "reason", *objection)
-		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil //nolint:nilerr // an error would stop consensus
 	}
 	return a.Application.ProcessProposal(ctx, req)
 }

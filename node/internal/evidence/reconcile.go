@@ -25,7 +25,7 @@ func (p *poolDB) reconcile() (err error) {
 	if err != nil {
 		return err
 	}
-	kept, err := p.DB.Has(keptKey)
+	kept, err := p.Has(keptKey)
 	if err != nil {
 		return err
 	}

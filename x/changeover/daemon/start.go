@@ -34,6 +34,7 @@ func StartCommand(newApp servertypes.AppCreator, defaultHome string, options ser
 		if s.sends {
 			tasks.Go(func() error { s.send(ctx, clientCtx); return nil }) // the SDK stops CometBFT only after its tasks
 		}
+		tasks.Go(func() error { s.reportDoubleVotes(ctx, clientCtx); return nil })
 		if own == nil {
 			return nil
 		}
@@ -44,6 +45,7 @@ func StartCommand(newApp servertypes.AppCreator, defaultHome string, options ser
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		s.Context = server.GetServerContextFromCmd(cmd)
+		s.Logger = s.doubleVotes.overhear(s.Logger)
 		s.sends, _ = cmd.Flags().GetBool(heartbeatsFlag)
 		withComet, _ := cmd.Flags().GetBool("with-comet")
 		s.sends = s.sends && withComet && !s.Viper.GetBool("grpc-only")
@@ -60,9 +62,10 @@ func StartCommand(newApp servertypes.AppCreator, defaultHome string, options ser
 // start is one run of that command.
 type start struct {
 	*server.Context
-	sends bool
-	relay *ready.Relay
-	watch ready.Watch
+	sends       bool
+	relay       *ready.Relay
+	watch       ready.Watch
+	doubleVotes doubleVotes
 	// withdraw takes back the announcement of where the RPC listens.
 	withdraw func()
 }
@@ -108,16 +111,18 @@ func (s *start) startRelay() (stop func(), err error) {
 func (s *start) send(stop context.Context, clientCtx client.Context) {
 	node := ready.Stock{Config: s.Config, Tolerance: s.Viper.GetDuration(ready.ToleranceKey), Relay: s.relay, Watch: &s.watch, Log: s.log()}
 	var err error
-	// The SDK gives its own node only if gRPC or REST is on. Otherwise this is the node in client.toml, which may be anyone's.
-	if own, isOwn := clientCtx.Client.(*local.Local); isOwn {
-		node.Client = own
-	} else {
-		node.Client, err = ready.Dial(s.Config)
-	}
-	if err == nil {
+	if node.Client, err = s.ownNode(clientCtx); err == nil {
 		err = node.Run(stop)
 	}
 	if err != nil {
 		s.log().Error("This validator can send no heartbeats or notice", "err", err)
 	}
+}
+
+// ownNode is the SDK's client only if gRPC or REST is on. Otherwise that is the node in client.toml, which may be anyone's.
+func (s *start) ownNode(clientCtx client.Context) (ready.Client, error) {
+	if own, isOwn := clientCtx.Client.(*local.Local); isOwn {
+		return own, nil
+	}
+	return ready.Dial(s.Config)
 }

@@ -12,7 +12,7 @@ import (
 func RegisterInterfaces(registry codectypes.InterfaceRegistry) {
 	registry.RegisterInterface("changeover.v1.Terms", (*Terms)(nil), &StakingTerms{}, &ListTerms{}, &ListChanges{}, &ModuleTerms{})
 	registry.RegisterImplementations((*sdk.Msg)(nil), &MsgPlan{}, &MsgCancel{}, &MsgEndOverlap{}, &MsgHeartbeat{}, &MsgLease{}, &MsgRotateKey{},
-		&MsgEditValidator{}, &MsgResign{}, &MsgKeepHandoff{})
+		&MsgEditValidator{}, &MsgResign{}, &MsgKeepHandoff{}, &MsgDoubleVote{}, &MsgForgedHeader{})
 	msgservice.RegisterMsgServiceDesc(registry, &_Msg_serviceDesc)
 }
 
@@ -30,4 +30,5 @@ func RegisterLegacyAminoCodec(cdc *codec.LegacyAmino) {
 	legacy.RegisterAminoMsg(cdc, &MsgEditValidator{}, "changeover/MsgEditValidator")
 	legacy.RegisterAminoMsg(cdc, &MsgResign{}, "changeover/MsgResign")
 	legacy.RegisterAminoMsg(cdc, &MsgKeepHandoff{}, "changeover/MsgKeepHandoff")
+	legacy.RegisterAminoMsg(cdc, &MsgForgedHeader{}, "changeover/MsgForgedHeader")
 }

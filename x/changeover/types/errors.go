@@ -24,6 +24,8 @@ var (
 
 	ErrLease = errors.Register(ModuleName, 20, "the claim to a lease is refused")
 
+	ErrEvidence = errors.Register(ModuleName, 30, "the evidence is refused")
+
 	ErrRotation  = errors.Register(ModuleName, 40, "the key cannot be rotated")
 	ErrOwnChange = errors.Register(ModuleName, 41, "the validator's request is refused")
 

@@ -20,6 +20,9 @@ func (g GenesisState) Validate() error {
 		validateRotations(g.Rotations), validateProfiles(g.Profiles, g.Resignations)); err != nil {
 		return fmt.Errorf("the signers' records: %w", err)
 	}
+	if g.EvidenceLimit.GetOwn() < 0 {
+		return fmt.Errorf("a limit on evidence of %d bytes", g.EvidenceLimit.Own)
+	}
 	if g.Queued != nil {
 		if err := g.Queued.Plan.Validate(); err != nil {
 			return fmt.Errorf("the queued changeover: %w", err)

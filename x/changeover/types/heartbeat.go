@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/cometbft/cometbft/crypto"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
@@ -95,23 +96,23 @@ func FreeTx(msg sdk.Msg) ([]byte, error) {
 	return tx.Marshal()
 }
 
-// IsFree reports whether a transaction's messages are a heartbeat or a claim to a lease, and nothing else. Those have no account and no fee.
+// IsFree reports whether a transaction's messages are a heartbeat, a claim to a lease or a report of a double vote, and nothing else. Those have no account and no fee.
 func IsFree(messages []sdk.Msg) bool {
 	if len(messages) != 1 {
 		return false
 	}
 	switch messages[0].(type) {
-	case *MsgHeartbeat, *MsgLease:
+	case *MsgHeartbeat, *MsgLease, *MsgDoubleVote:
 		return true
 	}
 	return false
 }
 
-// IsHeartbeatTx is [IsFree] for a transaction's bytes, valid or not. A claim to a lease is treated as a heartbeat all the way to a block.
+// IsHeartbeatTx is [IsFree] for a transaction's bytes, valid or not. The other two are treated as heartbeats all the way to a block.
 func IsHeartbeatTx(tx []byte) bool {
 	const longest, prefix = 1000, "/changeover.v1.Msg"
 	var raw txtypes.TxRaw
 	var body txtypes.TxBody
 	return len(tx) <= longest && bytes.Contains(tx, []byte(prefix)) && raw.Unmarshal(tx) == nil && body.Unmarshal(raw.BodyBytes) == nil &&
-		len(body.Messages) == 1 && (body.Messages[0].TypeUrl == prefix+"Heartbeat" || body.Messages[0].TypeUrl == prefix+"Lease")
+		len(body.Messages) == 1 && slices.Contains([]string{prefix + "Heartbeat", prefix + "Lease", prefix + "DoubleVote"}, body.Messages[0].TypeUrl)
 }

@@ -27,7 +27,7 @@ var _ = time.Kitchen
 // proto package needs to be updated.
 const _ = proto.GoGoProtoPackageIsVersion3 // please upgrade the proto package
 
-// SetChange undoes one change of the validator set.
+// SetChange undoes one change of the validator set. Every 1,024th height has one, even if nothing changed.
 type SetChange struct {
 	// Of the block that made the change.
 	Time time.Time `protobuf:"bytes,1,opt,name=time,proto3,stdtime" json:"time"`

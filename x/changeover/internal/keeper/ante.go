@@ -10,7 +10,7 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// Ante lets heartbeats and claims to leases in with no account and no fee. Every other
+// Ante lets heartbeats, claims to leases and reports of double votes in with no account and no fee. Every other
 // transaction goes to the ordinary handler, in every phase.
 func (k *Keeper) Ante(ordinary sdk.AnteHandler) sdk.AnteHandler {
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
@@ -44,6 +44,8 @@ func (k *Keeper) anteFree(ctx sdk.Context, msg sdk.Msg) (sdk.Context, error) {
 		_, err = k.Heartbeat(ctx, msg)
 	case *types.MsgLease:
 		_, err = k.Lease(ctx, msg)
+	case *types.MsgDoubleVote:
+		_, err = k.DoubleVote(ctx, msg)
 	}
 	return ctx, err
 }

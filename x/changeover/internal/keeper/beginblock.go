@@ -16,7 +16,7 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 	if err := k.Migrate(ctx); err != nil {
 		return err
 	}
-	if err := k.beginQueued(ctx); err != nil {
+	if err := errors.Join(k.restoreEvidenceLimit(ctx), k.beginQueued(ctx)); err != nil {
 		return err
 	}
 	history, err := k.historySince(ctx, ctx.BlockHeight()-1)

@@ -15,6 +15,14 @@ import (
 // EndBlock advances the changeover, and returns the chain's validator updates.
 // It must run after governance and staking, which both change what it reads.
 func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
+	updates, err := k.decideUpdates(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return updates, k.limitEvidence(ctx)
+}
+
+func (k *Keeper) decideUpdates(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 	if err := k.takeAttendance(ctx); err != nil {
 		return nil, err
 	}

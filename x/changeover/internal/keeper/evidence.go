@@ -19,15 +19,18 @@ type offenceKey = collections.Triple[int64, []byte, int64]
 
 // handleEvidence deals with the block's offences. It comes after the last commit is counted.
 func (k *Keeper) handleEvidence(ctx sdk.Context) error {
-	block := ctx.CometInfo()
-	if block == nil {
+	if ctx.CometInfo() == nil {
 		return nil
 	}
 	if err := k.retryPunishment(ctx); err != nil {
 		return err
 	}
-	for i := range block.GetEvidence().Len() {
-		if err := k.convict(ctx, offenceOf(block.GetEvidence().Get(i))); err != nil {
+	offences, err := k.gatherOffences(ctx)
+	if err != nil {
+		return err
+	}
+	for _, offence := range offences {
+		if err := k.convict(ctx, offence); err != nil {
 			return err
 		}
 	}
@@ -70,8 +73,7 @@ func (k *Keeper) retryPunishment(ctx sdk.Context) error {
 	if err := k.unpunished.Remove(ctx, key); err != nil {
 		return err
 	}
-	limits := ctx.ConsensusParams().Evidence
-	if ctx.BlockTime().Sub(next.At.Time) > limits.GetMaxAgeDuration() && ctx.BlockHeight()-next.At.Height > limits.GetMaxAgeNumBlocks() {
+	if hasExpired(ctx, next.At) {
 		logger(ctx).Error("the evidence of misbehaviour has expired unpunished", "validator", sdk.ConsAddress(next.Address), "height", next.At.Height)
 		return nil
 	}

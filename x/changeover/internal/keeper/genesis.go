@@ -55,6 +55,10 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 		}
 	}
 
+	if err := k.importEvidence(ctx, genesis); err != nil {
+		return nil, err
+	}
+
 	if len(activeSet.Validators) == 0 {
 		genesis.Incumbent = k.startsOn
 		offered, err := k.offerOn(ctx, types.IncumbentTerms(genesis.Incumbent))
@@ -125,8 +129,10 @@ func nameSources(genesis types.GenesisState) {
 			name(&changeover.Overlap.Seats[i].Source, seat.HandoffHeight)
 		}
 	}
-	for i, offence := range genesis.Unpunished {
-		name(&genesis.Unpunished[i].Source, offence.At.Height)
+	for _, offences := range [][]types.Offence{genesis.Unpunished, genesis.Reports} {
+		for i, offence := range offences {
+			name(&offences[i].Source, offence.At.Height)
+		}
 	}
 }
 
@@ -178,6 +184,9 @@ func (k *Keeper) ExportGenesis(ctx sdk.Context) (types.GenesisState, error) {
 		return types.GenesisState{}, err
 	}
 	if genesis.Unpunished, err = stored.Values(ctx, k.unpunished); err != nil {
+		return types.GenesisState{}, err
+	}
+	if err := k.exportEvidence(ctx, &genesis); err != nil {
 		return types.GenesisState{}, err
 	}
 	notices, err := readBlockInfos(ctx, k.notices)

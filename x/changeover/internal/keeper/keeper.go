@@ -78,7 +78,8 @@ type Keeper struct {
 	payroll         *payroll.Payroll
 	lists           list.SourceKind
 	uptime          uptime.Records
-	infos           *uptime.Infos // nil without x/slashing
+	slashing        *slashingkeeper.Keeper // nil without x/slashing
+	infos           *uptime.Infos          // nil without x/slashing
 	sourceKinds     []types.SourceKind
 	nextUpgrade     func(sdk.Context) (int64, error)
 	// signatures spares a heartbeat's a check after each block that it waits for, and another in its own. It changes no outcome.
@@ -106,6 +107,11 @@ type Keeper struct {
 	// These two are for light clients, and are not exported: a new genesis has other headers.
 	setChanges     collections.Map[int64, types.SetChange] // by the first height that the new set signs
 	handoffHeaders collections.Map[int64, []byte]
+	// These are for evidence in transactions, of which a new genesis takes none from before its firstHeight.
+	reports       collections.Map[charge, types.Offence]
+	answered      collections.Map[charge, int64] // up to this height
+	firstHeight   collections.Item[int64]
+	evidenceLimit collections.Item[types.EvidenceLimit]
 	// scales has each change of an overlap's scale, by the first height that has it. It is not exported either.
 	scales          collections.Map[int64, int64]
 	overlapSilences blockInfos
@@ -118,6 +124,7 @@ type Keeper struct {
 func New(cfg Config) *Keeper {
 	schema := collections.NewSchemaBuilder(cfg.Store)
 	blockInfo := codec.CollValue[types.BlockInfo](cfg.Codec)
+	charges := collections.PairKeyCodec(collections.BytesKey, collections.Uint64Key)
 	var infos *uptime.Infos
 	if cfg.Slashing != nil {
 		infos = uptime.NewInfos(cfg.Codec, cfg.Store, *cfg.Slashing, cfg.Lists.FirstKey)
@@ -133,6 +140,7 @@ func New(cfg Config) *Keeper {
 		payroll:         cfg.Payroll,
 		lists:           cfg.Lists,
 		uptime:          uptime.New(cfg.Codec, cfg.Store),
+		slashing:        cfg.Slashing,
 		infos:           infos,
 		nextUpgrade:     cfg.NextUpgrade,
 		signatures:      verified.NewSignatures(),
@@ -166,6 +174,10 @@ func New(cfg Config) *Keeper {
 		former:          collections.NewMap(schema, collections.NewPrefix(94), "former_signers", collections.BytesKey, codec.CollValue[types.FormerSigner](cfg.Codec)),
 		setChanges:      collections.NewMap(schema, collections.NewPrefix(90), "set_changes", collections.Int64Key, codec.CollValue[types.SetChange](cfg.Codec)),
 		handoffHeaders:  collections.NewMap(schema, collections.NewPrefix(91), "handoff_headers", collections.Int64Key, collections.BytesValue),
+		reports:         collections.NewMap(schema, collections.NewPrefix(120), "reports", charges, codec.CollValue[types.Offence](cfg.Codec)),
+		answered:        collections.NewMap(schema, collections.NewPrefix(121), "answered", charges, collections.Int64Value),
+		firstHeight:     collections.NewItem(schema, collections.NewPrefix(122), "first_height", collections.Int64Value),
+		evidenceLimit:   collections.NewItem(schema, collections.NewPrefix(123), "evidence_limit", codec.CollValue[types.EvidenceLimit](cfg.Codec)),
 		scales:          collections.NewMap(schema, collections.NewPrefix(92), "scales", collections.Int64Key, collections.Int64Value),
 		overlapSilences: collections.NewMap(schema, collections.NewPrefix(93), "overlap_silences", collections.BytesKey, blockInfo),
 		firstSource:     collections.NewItem(schema, collections.NewPrefix(60), "first_source", collections.StringValue),

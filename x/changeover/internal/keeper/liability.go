@@ -33,7 +33,7 @@ func (k *Keeper) liability(ctx sdk.Context) (l liability, err error) {
 	} else if l.denom, l.stranded, err = k.ownStaking.Coin(ctx); err != nil {
 		return l, err
 	}
-	params, err := k.consensusParams.Get(ctx)
+	params, err := k.ownParams(ctx)
 	l.evidenceAge, l.evidenceRoom = params.Evidence.GetMaxAgeDuration(), params.Evidence.GetMaxBytes()
 	return l, err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"maps"
 	"slices"
+	"time"
 
 	"cosmossdk.io/collections"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -21,18 +22,18 @@ import (
 
 const (
 	// wholeEvery bounds what a query undoes: the first change in each span of so many heights is stored with the whole set.
+	// Each span begins with a record, even if nothing changed, so the module knows the time of a past height to within a span.
 	wholeEvery = 1024
 	// prunedAtOnce is more than the one change that a block adds.
 	prunedAtOnce = 2
 )
 
-// recordChange is told the set that signs the next block, and its changes for the one after. A block with none costs it nothing.
+// recordChange is told the set that signs the next block, and its changes for the one after.
 func (k *Keeper) recordChange(ctx sdk.Context, given, next handoff.Set) error {
-	undo := next.ChangesTo(given)
-	if len(undo) == 0 {
+	undo, height := next.ChangesTo(given), ctx.BlockHeight()+updateDelay
+	if len(undo) == 0 && height%wholeEvery != 0 {
 		return nil
 	}
-	height := ctx.BlockHeight() + updateDelay
 	change := types.SetChange{Time: ctx.BlockTime(), Before: types.ValidatorsOf(given), Whole: true}
 	err := k.setChanges.Walk(ctx, new(collections.Range[int64]).StartInclusive(height-height%wholeEvery), func(int64, types.SetChange) (bool, error) {
 		change.Before, change.Whole = types.ValidatorsOf(undo), false
@@ -70,6 +71,34 @@ func (k *Keeper) pruneChanges(ctx sdk.Context) error {
 
 // pastSet returns the set of a height only if it has the given hash. So a height from before the oldest change that is kept has no wrong answer.
 func (k *Keeper) pastSet(ctx sdk.Context, height int64, hash []byte) (handoff.Set, error) {
+	set, err := k.setAt(ctx, height)
+	if err == nil && (len(set) == 0 || !bytes.Equal(types.HashOf(set), hash)) {
+		return nil, types.ErrNotKept.Wrapf("no set with the hash %X at height %d", hash, height)
+	}
+	return set, err
+}
+
+// hasRecordBy reports whether [Keeper.setAt] is certain of a height.
+func (k *Keeper) hasRecordBy(ctx sdk.Context, height int64) (has bool, _ error) {
+	err := k.setChanges.Walk(ctx, new(collections.Range[int64]).EndInclusive(height), func(int64, types.SetChange) (bool, error) {
+		has = true
+		return true, nil
+	})
+	return has, err
+}
+
+// timeAfter is the earliest time on record that a block was not later than. It is near if no more than a span lies between them.
+func (k *Keeper) timeAfter(ctx sdk.Context, height int64) (_ time.Time, near bool, _ error) {
+	later := now(ctx)
+	err := k.setChanges.Walk(ctx, new(collections.Range[int64]).StartInclusive(height+updateDelay), func(from int64, change types.SetChange) (bool, error) {
+		later.Height, later.Time = from-updateDelay, change.Time
+		return true, nil
+	})
+	return later.Time, later.Height-height <= wholeEvery, err
+}
+
+// setAt gives the oldest set that it knows for a height before that.
+func (k *Keeper) setAt(ctx sdk.Context, height int64) (handoff.Set, error) {
 	var later []types.SetChange
 	err := k.setChanges.Walk(ctx, new(collections.Range[int64]).StartExclusive(height), func(_ int64, change types.SetChange) (bool, error) {
 		later = append(later, change)
@@ -96,11 +125,7 @@ func (k *Keeper) pastSet(ctx sdk.Context, height int64, hash []byte) (handoff.Se
 			}
 		}
 	}
-	set := handoff.NewSet(slices.DeleteFunc(slices.Collect(maps.Values(members)), func(m handoff.Member) bool { return m.Power == 0 })...)
-	if len(set) == 0 || !bytes.Equal(types.HashOf(set), hash) {
-		return nil, types.ErrNotKept.Wrapf("no set with the hash %X at height %d", hash, height)
-	}
-	return set, nil
+	return handoff.NewSet(slices.DeleteFunc(slices.Collect(maps.Values(members)), func(m handoff.Member) bool { return m.Power == 0 })...), nil
 }
 
 func (q queries) PastValidators(ctx context.Context, request *types.QueryPastValidatorsRequest) (*types.QueryPastValidatorsResponse, error) {

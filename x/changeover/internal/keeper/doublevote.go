@@ -1,0 +1,82 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+
+	"cosmossdk.io/core/comet"
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/stored"
+	"example.org/changeover/x/changeover/types"
+)
+
+// DoubleVote reports two conflicting votes. It is free, so whatever a stranger can send is refused before a past set is worked out.
+func (k *Keeper) DoubleVote(goCtx context.Context, msg *types.MsgDoubleVote) (*types.MsgDoubleVoteResponse, error) {
+	ctx := sdk.UnwrapSDKContext(goCtx)
+	a, b, err := msg.Votes()
+	if err != nil {
+		return nil, err
+	}
+	offender := types.AddressOf(a.ValidatorAddress)
+	key, err := k.keyOfAnySigner(ctx, offender)
+	if err != nil {
+		return nil, err
+	}
+	for _, vote := range []*cmttypes.Vote{a, b} {
+		if !key.VerifySignature(cmttypes.VoteSignBytes(ctx.ChainID(), vote.ToProto()), vote.Signature) {
+			return nil, types.ErrEvidence.Wrapf("%s did not sign both votes for this chain", consAddress(offender))
+		}
+	}
+	signed := a.Timestamp
+	if b.Timestamp.After(signed) {
+		signed = b.Timestamp
+	}
+	at, err := k.dateOffence(ctx, a.Height, signed)
+	if err != nil {
+		return nil, err
+	}
+	c, err := k.chargeOf(ctx, offender[:], at.Height)
+	if err != nil {
+		return nil, err
+	}
+	if news, err := k.isNews(ctx, c, at.Height); !news || err != nil {
+		return nil, cmp.Or(err, errNoNews)
+	}
+	set, err := k.setAt(ctx, at.Height)
+	if err != nil {
+		return nil, err
+	}
+	if !set.Has(offender) {
+		return nil, types.ErrEvidence.Wrapf("%s was no validator at height %d", consAddress(offender), at.Height)
+	}
+	return &types.MsgDoubleVoteResponse{}, k.report(ctx, comet.DuplicateVote, at, set, handoff.AddressSet{offender: true})
+}
+
+type verifier interface {
+	VerifySignature(message, signature []byte) bool
+}
+
+// keyOfAnySigner finds the key of a validator, past or present. Those that left while staking was in power are known to x/slashing alone.
+func (k *Keeper) keyOfAnySigner(ctx sdk.Context, address handoff.Address) (verifier, error) {
+	if former, err := stored.OrNil(k.former.Get(ctx, address[:])); err != nil {
+		return nil, err
+	} else if former != nil {
+		return former.PubKey.Parse()
+	}
+	if k.slashing != nil && k.slashing.HasValidatorSigningInfo(ctx, address[:]) {
+		if key, err := k.slashing.GetPubkey(ctx, address[:]); err == nil {
+			return key, nil
+		}
+	}
+	activeSet, err := k.activeSet.Get(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range types.SetOf(activeSet.Validators).Only(handoff.AddressSet{address: true}) {
+		return types.KeyOf(m).Parse()
+	}
+	return nil, types.ErrEvidence.Wrapf("the chain knows no validator %s", consAddress(address))
+}
