@@ -24,7 +24,7 @@ func (f *follower) openFront(blocks *mempool.Blocks) (err error) {
 	config := mempool.Config{
 		Backend: f.mempool.Backend, Blocks: blocks, Ledger: mempool.NewLedger(f.ClientCtx.TxConfig.TxDecoder(), f.ClientCtx.Codec, f.app.Store), Tip: f.tip,
 		Index: f.index, IndexesAll: f.Genesis.InitialHeight == 1 && (len(events) == 0 || slices.Contains(events, "tx.signature")),
-		AppTurn: f.mempool.AppTurn, Waiters: f.waiters, OwnCheck: f.wired.HandlesCheckTx, OutwaitsPartition: f.parts.Parallel == nil,
+		AppTurn: f.mempool.AppTurn, OwnCheck: f.wired.HandlesCheckTx, OutwaitsPartition: f.parts.Parallel == nil,
 		Wait: cmp.Or(f.parts.ShareWait, rpc.LongestHold), CommitWait: f.Comet.RPC.TimeoutBroadcastTxCommit,
 		Dir: f.Data.Path(), Fast: f.parts.Parallel != nil, AnyOrder: f.mempool.TakesAnyOrder(), Log: f.Log,
 	}

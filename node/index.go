@@ -56,7 +56,7 @@ func (f *follower) openOutcomes() error {
 		}
 	}
 	*f.finder = txindex.Finder{
-		Index: f.index, Tip: f.tip, Blocks: f.env.BlockStore, InitialHeight: f.Genesis.InitialHeight, Mempool: doubts{f}, Waiters: f.waiters,
+		Index: f.index, Tip: f.tip, Blocks: f.env.BlockStore, InitialHeight: f.Genesis.InitialHeight, Mempool: doubts{f},
 	}
 	stateDB, err := f.database("state")
 	if err != nil {

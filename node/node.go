@@ -31,6 +31,7 @@ type node struct {
 
 func newNode(h *home.Home, newApp servertypes.AppCreator, options Options) *node {
 	n := &node{Home: h, options: options, sync: statesync.New(h, newApp)}
+	fitConnections(h)
 	n.rpc = rpc.NewServer(n.Comet.RPC, api.JoiningRoutes(h, n.status), n.CometLog)
 	if n.Settings.RPCPublicShare > 0 {
 		n.rpc.LimitPublic(n.Settings.RPCPublicShare)
@@ -78,7 +79,7 @@ func (n *node) run(ctx context.Context) error {
 func (n *node) follow(ctx context.Context, app servertypes.Application) error {
 	f := &follower{
 		Home: n.Home, options: n.options, rpc: n.rpc, sync: n.sync,
-		started: time.Now(), reached: n.Anchor.Read().Height, waiters: rpc.NewWaiters(n.Comet.RPC.MaxOpenConnections),
+		started: time.Now(), reached: n.Anchor.Read().Height,
 	}
 	return f.run(ctx, app, func(routes rpc.Routes) {
 		n.following.Store(f)

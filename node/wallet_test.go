@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -32,7 +31,6 @@ import (
 	"example.org/changeover/node/fast"
 	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/txindex"
-	"example.org/changeover/x/changeover/types"
 )
 
 // giveUpSoon has a node hold back the answer to a broadcast for only three seconds.
@@ -177,39 +175,6 @@ func TestAPeerWithAHigherGasPriceFailsNoBroadcast(t *testing.T) {
 	time.Sleep(time.Second / 2)
 	nodes[0].signal(syscall.SIGCONT)
 	require.Zero(t, verdict().Code)
-}
-
-func TestANodeWithNoRoomForAnotherWaitingClientRefusesBeforeItKeeps(t *testing.T) {
-	const connections, seats = 60, 50
-	nodes := newNetwork(t, 1, 2)
-	validator, entry := nodes[0], nodes[1]
-	entry.config.RPC.MaxOpenConnections = connections
-	start(nodes...)
-	entry.awaitReady(3)
-	nodes[2].awaitReady(3)
-	validator.signal(syscall.SIGSTOP)
-	kept := func() int {
-		waiting, err := entry.UnconfirmedTxs(t.Context(), new(2*seats))
-		require.NoError(t, err)
-		// The validator may have been paused with its claim to the lease still on the way to a block.
-		return len(slices.DeleteFunc(waiting.Txs, func(tx cmttypes.Tx) bool { return types.IsHeartbeatTx(tx) }))
-	}
-	var verdicts []func() *coretypes.ResultBroadcastTx
-	for account := range uint64(seats) {
-		tx := payment(t, account+1)
-		_, verdict := asking(t, func() (*coretypes.ResultBroadcastTx, error) { return entry.BroadcastTxSync(t.Context(), tx) })
-		verdicts = append(verdicts, verdict)
-	}
-	entry.await("keep them all", func() bool { return kept() == seats })
-	time.Sleep(100 * time.Millisecond) // the last is kept a moment before it takes its seat
-	_, err := entry.BroadcastTxSync(t.Context(), payment(t, seats+1))
-	require.ErrorContains(t, err, "has not kept")
-	require.Equal(t, seats, kept())
-
-	validator.signal(syscall.SIGCONT)
-	for _, verdict := range verdicts {
-		require.Zero(t, verdict().Code)
-	}
 }
 
 // Hermes reads its sequence afresh if a simulation calls it wrong in any words but the SDK's for one that is too high.

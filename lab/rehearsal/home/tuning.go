@@ -80,7 +80,7 @@ func (p Public) MostConnections() int { return cmp.Or(p.RPCConnections, 10_000) 
 // usual limits, so that they can reach them with few connections, unless honest clients need more. On one machine
 // those all have one address, and a node owes an address no more than an equal share.
 func PublicFor(s scenario.Scenario) Public {
-	const connectionsPerStranger, usualConnections, usualWebsockets, honestWebsockets = 3, 900, 100, 12
+	const connectionsPerStranger, usualConnections, usualWebsockets, honestWebsockets = 3, 899, 100, 12 // our node takes 900 for no setting
 	strangers := s.Strangers.Count
 	if strangers == 0 {
 		return Public{}

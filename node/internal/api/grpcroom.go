@@ -72,7 +72,7 @@ func (arrivals) HandleConn(context.Context, stats.ConnStats)                    
 func (arrivals) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
 	if caller, known := peer.FromContext(ctx); known {
 		if address, metered := caller.Addr.(addressOf); metered { // or else it has come whole, by gRPC-web
-			return context.WithValue(ctx, arrivalKey{}, &arrival{conn: address.conn})
+			return context.WithValue(fair.WithConn(ctx, address.conn.Conn), arrivalKey{}, &arrival{conn: address.conn})
 		}
 	}
 	return ctx

@@ -9,15 +9,12 @@ import (
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	"github.com/cosmos/cosmos-sdk/client"
 	sdkapi "github.com/cosmos/cosmos-sdk/server/api"
-	serverconfig "github.com/cosmos/cosmos-sdk/server/config"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/cosmos/cosmos-sdk/telemetry"
 	"github.com/gorilla/handlers"
 	"github.com/improbable-eng/grpc-web/go/grpcweb"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
-	"example.org/changeover/node/internal/congestion"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/rpc"
 )
@@ -65,11 +62,11 @@ func (a *API) startREST(group *errgroup.Group, routes *sdkapi.Server, beside *rp
 		handler = handlers.CORS(handlers.AllowedHeaders([]string{"Content-Type"}))(handler)
 	}
 
-	listener, err := listenForREST(config)
+	socket, err := rpcserver.Listen(config.Address, 0)
 	if err != nil {
 		return nil, err
 	}
-	s := &restServer{beside.Beside(handler, int64(config.RPCMaxBodyBytes), isJSON), listener}
+	s := &restServer{beside.Beside(handler, int64(config.RPCMaxBodyBytes), isJSON), fair.Listen(socket, int(config.MaxOpenConnections))}
 	s.web.ReadTimeout, s.web.WriteTimeout = time.Duration(config.RPCReadTimeout)*time.Second, time.Duration(config.RPCWriteTimeout)*time.Second
 	a.home.Log.Info("Serving REST", "address", config.Address)
 	group.Go(func() error {
@@ -79,19 +76,6 @@ func (a *API) startREST(group *errgroup.Group, routes *sdkapi.Server, beside *rp
 		return nil
 	})
 	return s, nil
-}
-
-// listenForREST leaves callers beyond the limit in the kernel's queue, as the SDK does. A wallet that is hung up on cannot tell whether it has paid.
-func listenForREST(config serverconfig.APIConfig) (*fair.Listener, error) {
-	socket, err := rpcserver.Listen(config.Address, 0)
-	if err != nil {
-		return nil, err
-	}
-	if most := int(config.MaxOpenConnections); most > 0 {
-		congestion.Accepting(socket) // which the limit hides
-		socket = netutil.LimitListener(socket, most)
-	}
-	return fair.Listen(socket, 0), nil
 }
 
 func (s *restServer) shutdown(ctx context.Context) {

@@ -4,7 +4,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	cometdb "github.com/cometbft/cometbft-db"
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -21,6 +20,7 @@ func levelDBOptions(bufferBytes int) *opt.Options {
 	return &opt.Options{
 		DisableSeeksCompaction: true,
 		Filter:                 filter.NewBloomFilter(bloomBitsPerKey),
+		OpenFilesCacheCapacity: allowedFiles().tables(),
 		WriteBuffer:            bufferBytes,
 		BlockCacheCapacity:     2 * bufferBytes,
 	}
@@ -60,7 +60,7 @@ func openAppDB(backend appdb.BackendType, dir string) (io.Closer, error) {
 // appDBOptions keep every table open, and its index and filter in memory, as far as the limits allow. A tree reads from all
 // tables at random, and a read that must first load those costs several times as much. See journal/store-stock-iavl.md.
 func appDBOptions(path string) *opt.Options {
-	const bytesPerCachedByte, largestCache, mostFiles = 25, 512 * opt.MiB, 1 << 14
+	const bytesPerCachedByte, largestCache = 25, 512 * opt.MiB
 	options := levelDBOptions(32 * opt.MiB)
 	var size int64
 	entries, _ := os.ReadDir(path) // a new database has no folder yet
@@ -70,8 +70,6 @@ func appDBOptions(path string) *opt.Options {
 		}
 	}
 	options.BlockCacheCapacity = max(options.BlockCacheCapacity, int(min(size/bytesPerCachedByte, largestCache)))
-	var files syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // if it fails, the usual number stands
-	options.OpenFilesCacheCapacity = max(opt.DefaultOpenFilesCacheCapacity, int(min(files.Cur/8, mostFiles)))
+	options.OpenFilesCacheCapacity = allowedFiles().appTables()
 	return options
 }

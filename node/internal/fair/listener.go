@@ -5,10 +5,23 @@ import (
 	"crypto/tls"
 	"math"
 	"net"
+	"sync/atomic"
 	"syscall"
 
 	"example.org/changeover/node/internal/congestion"
 )
+
+// ofProcess is what all listeners share, as they do the process's open files. It is nil until [LimitConnections].
+var ofProcess atomic.Pointer[limit]
+
+type limit struct{ pool, seats *Pool }
+
+func newLimit(connections int64) limit {
+	return limit{NewPool(connections), NewPool(seatsOf(connections))}
+}
+
+// LimitConnections holds all later listeners together to so many. One of them may use whatever the others do not.
+func LimitConnections(inAll int) { ofProcess.Store(new(newLimit(int64(inAll)))) }
 
 // Listen shares so many connections among clients, or any number for 0. Unlike a listener that stops accepting
 // when it is full, it always hears a newcomer out, and hangs up on whoever has the least claim to stay.
@@ -17,13 +30,18 @@ func Listen(inner net.Listener, connections int) *Listener {
 	if connections <= 0 {
 		connections = math.MaxInt32
 	}
-	return &Listener{Listener: inner, pool: NewPool(int64(connections))}
+	l := &Listener{Listener: inner, limit: newLimit(int64(connections))}
+	if all := ofProcess.Load(); all != nil {
+		l.limit = newLimit(min(int64(connections), all.pool.capacity))
+		l.pool.outer, l.seats.outer = all.pool, all.seats
+	}
+	return l
 }
 
 // A Listener accepts connections of the type [*Conn].
 type Listener struct {
 	net.Listener
-	pool    *Pool
+	limit
 	shunner Shunner
 }
 
@@ -47,7 +65,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		hangUp := func() { _ = socket.Close() }
 		if lease := l.pool.Take(client, 1, hangUp); lease != nil {
 			lease.AwaitClient()
-			return &Conn{Conn: socket, Lease: lease}, nil
+			return &Conn{Conn: socket, Lease: lease, listener: l}, nil
 		}
 		if hangUp(); client.Public() && Strained() {
 			l.shunner.Shun(l.Listener, client)
@@ -59,7 +77,10 @@ func (l *Listener) Accept() (net.Conn, error) {
 type Conn struct {
 	net.Conn
 	*Lease
-	intake intake
+	listener *Listener
+	intake   intake
+	seat     seat
+	lasting  bool
 }
 
 // Close also ends its leases.

@@ -21,20 +21,33 @@ var stalls = []stall{{lasting: 100 * time.Millisecond, leases: 3}, {lasting: tim
 // calmLasts spares a pool that is full of busy leases a look at each of them for every newcomer. It is short beside any stall.
 const calmLasts = 5 * time.Millisecond
 
+// crowdFrom is how many holders, or leases of the newcomer's own, make even a look at each of those costly.
+const crowdFrom = 256
+
 // enough is how many leases a public client can win from others while the process is [Strained]. A crowd would otherwise keep it busy with displacing each other.
 const enough = 8
 
 // A Pool has a fixed amount of something, such as connections or bytes. When it is full, a newcomer displaces the client
 // that is keeping the most waiting, or else the one that has the most, if that is more than the newcomer would have.
 // The public's stalls count first, and while the process is [Strained] the public displaces only the public.
+// Failing those, it displaces what is idle: only its own, if it has enough. A private client that has little displaces any of a public crowd.
 type Pool struct {
 	capacity int64
+	// outer, if set, is one that several pools share. Each lease has its like there.
+	outer *Pool
 
 	mu      sync.Mutex
 	used    int64
 	holders map[Client]holder
 	// calm is when a look at every lease last found none stalled, by whether that was only at the public's.
 	calm map[bool]time.Time
+	// refused is the last refusal, by whether that was of the public. For calmLasts it stands for all who would have as much.
+	refused map[bool]refusal
+}
+
+type refusal struct {
+	when time.Time
+	size int64
 }
 
 type holder struct {
@@ -45,6 +58,7 @@ type holder struct {
 // A Lease is one client's hold on part of a pool.
 type Lease struct {
 	pool    *Pool
+	outer   *Lease // nil unless its pool has one
 	client  Client
 	size    int64
 	index   int // among its holder's
@@ -60,18 +74,25 @@ type wait struct {
 
 // NewPool returns an empty pool.
 func NewPool(capacity int64) *Pool {
-	return &Pool{capacity: capacity, holders: map[Client]holder{}, calm: map[bool]time.Time{}}
+	return &Pool{capacity: capacity, holders: map[Client]holder{}, calm: map[bool]time.Time{}, refused: map[bool]refusal{}}
 }
 
 // Take returns nil if there is no room that the client has a claim to. If the lease is later
 // given to another, evict is called, and must free what the lease stood for without blocking.
 func (r *Pool) Take(client Client, size int64, evict func()) *Lease {
 	lease := &Lease{pool: r, client: client, size: min(size, r.capacity), taken: time.Now(), evict: evict}
+	if r.outer != nil {
+		if lease.outer = r.outer.Take(client, size, evict); lease.outer == nil {
+			return nil
+		}
+	}
 	evicted, leased := r.lease(lease)
 	for _, loser := range evicted {
 		loser.evict()
+		loser.Leave()
 	}
 	if !leased {
+		lease.Leave()
 		return nil
 	}
 	return lease
@@ -95,8 +116,9 @@ func (r *Pool) lease(newcomer *Lease) (evicted []*Lease, leased bool) {
 }
 
 func (r *Pool) leastEntitled(newcomer *Lease) *Lease {
-	own, givesWay := r.holders[newcomer.client], newcomer.client.Public() && Strained()
-	if givesWay && len(own.leases) >= enough {
+	own, isPublic := r.holders[newcomer.client], newcomer.client.Public()
+	givesWay, wanted, last := isPublic && Strained(), own.size+newcomer.size, r.refused[isPublic]
+	if givesWay && len(own.leases) >= enough || len(r.holders)+len(own.leases) > crowdFrom && wanted >= last.size && newcomer.taken.Sub(last.when) < calmLasts {
 		return nil
 	}
 	var rivals, public []holder
@@ -118,7 +140,30 @@ func (r *Pool) leastEntitled(newcomer *Lease) *Lease {
 		}
 		r.calm[givesWay] = newcomer.taken
 	}
-	return greediest(rivals, own.size+newcomer.size)
+	loser := greediest(rivals, wanted)
+	if loser == nil && len(own.leases) >= enough {
+		loser = longestIdle([]holder{own})
+	} else if loser == nil {
+		if loser = longestIdle(rivals); loser == nil && !isPublic && len(public) > enough {
+			loser = greediest(public, 0)
+		}
+	}
+	if loser == nil {
+		r.refused[isPublic] = refusal{newcomer.taken, wanted}
+	}
+	return loser
+}
+
+func longestIdle(rivals []holder) (loser *Lease) {
+	var since time.Time
+	for _, h := range rivals {
+		for _, lease := range h.leases {
+			if w := lease.waiting.Load(); w != nil && w.idle && (loser == nil || w.since.Before(since)) {
+				loser, since = lease, w.since
+			}
+		}
+	}
+	return loser
 }
 
 // mostStalled is the lease that has waited longest, of the client that has the most in stalled leases.
@@ -160,6 +205,12 @@ func greediest(rivals []holder, above int64) *Lease {
 	return slices.MaxFunc(leases, func(a, b *Lease) int { return a.taken.Compare(b.taken) })
 }
 
+func (r *Pool) heldBy(client Client) int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.holders[client].size
+}
+
 func (r *Pool) evictAll() {
 	var all []*Lease
 	r.mu.Lock()
@@ -185,18 +236,26 @@ func (r *Pool) remove(lease *Lease) {
 	}
 }
 
-// Leave gives the lease up. It may be called again, and after an eviction.
+// Leave gives the lease up. It may be called again, after an eviction, and on nil.
 func (s *Lease) Leave() {
-	s.pool.mu.Lock()
-	defer s.pool.mu.Unlock()
-	s.pool.remove(s)
+	for ; s != nil; s = s.outer {
+		s.pool.mu.Lock()
+		s.pool.remove(s)
+		s.pool.mu.Unlock()
+	}
 }
 
 // AwaitClient says that from now on the server is only waiting for the client to send or to read.
-func (s *Lease) AwaitClient() { s.waiting.Store(&wait{since: time.Now()}) }
+func (s *Lease) AwaitClient() { s.await(&wait{since: time.Now()}) }
 
 // Idle says that the client has had all that it asked for, and may ask again.
-func (s *Lease) Idle() { s.waiting.Store(&wait{since: time.Now(), idle: true}) }
+func (s *Lease) Idle() { s.await(&wait{since: time.Now(), idle: true}) }
 
 // Serve says that the server is at work for the client, as it is when a lease has just been taken.
-func (s *Lease) Serve() { s.waiting.Store(nil) }
+func (s *Lease) Serve() { s.await(nil) }
+
+func (s *Lease) await(w *wait) {
+	for ; s != nil; s = s.outer {
+		s.waiting.Store(w)
+	}
+}

@@ -41,7 +41,11 @@ type Request struct {
 	Patient bool
 	// Rest is [Offer.Rest].
 	Rest cmttypes.Txs
+	// Seat ends when it may no longer wait for a block: see [fair.TakeSeat]. If it is nil, it always may.
+	Seat context.Context
 }
+
+func (r *Request) isSeated() bool { return r.Seat == nil || r.Seat.Err() == nil }
 
 // An Answer has a code.
 type Answer struct {
@@ -53,7 +57,7 @@ type Answer struct {
 // begin returns once a transaction is in the backend, or has been refused, so that the client's next can follow it.
 // answer must be called once, and waits for the rest.
 func (f *Front) begin(ctx context.Context, r Request) (answer func() (*Answer, error), refusal error) {
-	b := &broadcast{Front: f, Request: r, passage: &passage{txs: cmttypes.Txs{r.Tx}}}
+	b := &broadcast{Front: f, Request: r, passage: &passage{txs: cmttypes.Txs{r.Tx}, crowded: !r.isSeated()}}
 	bounded, cancel := untilTooLate(ctx, r.Since)
 	defer cancel()
 	b.begin(bounded, f.open(r.Mode))
@@ -184,7 +188,9 @@ func (b *broadcast) await(ctx context.Context) (*Answer, error) {
 				return answer, err
 			}
 		}
-		if !b.awaitNews(ctx, round) {
+		if !b.isSeated() {
+			return nil, errNoSeat
+		} else if !b.awaitNews(ctx, round) {
 			return nil, errNoBlock
 		}
 	}

@@ -21,7 +21,6 @@ import (
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/node/internal/fair"
-	"example.org/changeover/node/internal/rpc"
 )
 
 // ranking notes by what time each offer takes its turn. A check lasts a second.
@@ -41,7 +40,7 @@ func TestABatchGoesToTheBackOnceTheApplicationHasRefusedPartOfIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, began := afterBlock(t, nil), time.Now()
 		backend := &ranking{Backend: f.Backend}
-		f.Backend, f.Waiters = backend, rpc.NewWaiters(100)
+		f.Backend = backend
 		var batch []Request
 		for _, tx := range []string{"a", "no room", "unfunded", "b", "c"} {
 			batch = append(batch, Request{Tx: cmttypes.Tx(tx)})

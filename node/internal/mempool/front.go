@@ -13,7 +13,6 @@ import (
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/mempool/door"
 	"example.org/changeover/node/internal/mempool/turns"
-	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 	"example.org/changeover/node/internal/txindex"
 )
@@ -37,7 +36,6 @@ type Config struct {
 	Index txindex.Index
 	// IndexesAll is false if the chain began from an export, or the operator has left signatures out of the index.
 	IndexesAll bool
-	Waiters    *rpc.Waiters
 	// OwnCheck is set if the application has a CheckTxHandler, which can keep a transaction and yet refuse it.
 	OwnCheck bool
 
@@ -73,9 +71,9 @@ type Front struct {
 	behind func() error
 	// searches shares the index among the addresses whose refusals are being looked into, which cost a stranger nothing.
 	searches *fair.Turns
-	// calls is room for those who wait by gRPC and REST.
-	calls    *fair.Pool
-	patterns sync.Map // of code 0 by REST
+	// calls is room for the broadcasts by gRPC and REST, and waits for those of them that wait for the chain.
+	calls, waits *fair.Pool
+	patterns     sync.Map // of code 0 by REST
 
 	door     *door.Door
 	strained func() bool
@@ -94,7 +92,7 @@ type Front struct {
 
 // New reads what the last stop, or an earlier version, left.
 func New(config Config) (*Front, error) {
-	f := &Front{Config: config, searches: fair.NewTurns(searchesAtOnce, time.Hour), calls: fair.NewPool(callsBytes)}
+	f := &Front{Config: config, searches: fair.NewTurns(searchesAtOnce, time.Hour), calls: fair.NewPool(callsBytes), waits: fair.NewPool(waitsBytes)}
 	f.roomLine, f.strained = turns.NewLine(1), fair.Strained
 	f.door = door.New(func() int {
 		waiting, _ := f.Backend.Backlog()

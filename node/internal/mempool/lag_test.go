@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 )
 
@@ -22,7 +21,7 @@ type laggard struct {
 
 func newLaggard(t *testing.T) *laggard {
 	l := &laggard{Front: afterBlock(t, nil)}
-	l.OutwaitsPartition, l.Waiters, l.lag.lags = true, rpc.NewWaiters(100), l.getsBlocks.Load
+	l.OutwaitsPartition, l.lag.lags = true, l.getsBlocks.Load
 	l.behind = func() error {
 		if l.isBehind.Load() {
 			return tip.ErrCatchingUp
@@ -44,7 +43,7 @@ func (l *laggard) becomes(behind, getsBlocks bool, lasting time.Duration) {
 func (l *laggard) send(t *testing.T, tx cmttypes.Tx) chan error {
 	answered := make(chan error, 1)
 	go func() {
-		ctx, cancel := l.untilParted(t.Context())
+		ctx, _, cancel := l.receive(t.Context())
 		defer cancel()
 		_, err := l.beginCalls(ctx, []Request{{Tx: tx}})[0].answerCall(ctx)
 		answered <- err

@@ -31,7 +31,7 @@ var (
 type passage struct {
 	// txs are those of the request that have yet to be offered.
 	txs cmttypes.Txs
-	// crowded is set if its address has too few connections left for a refusal to keep one.
+	// crowded is set if too few connections are left for a refusal to keep one.
 	crowded bool
 	asked   bool
 	ticket  door.Ticket

@@ -17,7 +17,6 @@ import (
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/node/internal/mempool/door"
-	"example.org/changeover/node/internal/rpc"
 )
 
 // sized has so much waiting, and room for so many more. A check takes a millisecond, and that of no bytes never ends.
@@ -51,7 +50,7 @@ func frontOfSized(t *testing.T, waiting, room int64) (*Front, *sized) {
 	s := &sized{Backend: f.Backend}
 	s.waiting.Store(waiting)
 	s.room.Store(room)
-	f.Backend, f.Waiters, f.strained = s, rpc.NewWaiters(0), func() bool { return false }
+	f.Backend, f.strained = s, func() bool { return false }
 	return f, s
 }
 

@@ -18,6 +18,8 @@ import (
 var (
 	errNoBlock = fmt.Errorf("%w, or cut off, or the chain is slow: no block is known to have the transaction yet. "+
 		"It waits here and may still take effect; send the same bytes to another node too", tip.ErrCatchingUp)
+	errNoSeat = fmt.Errorf("%w, or crowded: too many clients are waiting for a block, so this call does not. "+
+		"The transaction waits here and may still take effect; look it up, or send the same bytes again", tip.ErrCatchingUp)
 	errNoCommit = errors.New("timed out waiting for tx to be included in a block")
 	errOnlyKept = fmt.Errorf("%w: it is in no block yet, and may still take effect", cmtmempool.ErrTxInCache)
 	errDropped  = errors.New("this node has dropped the transaction, which a block made invalid while it waited. " +

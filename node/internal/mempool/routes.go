@@ -14,6 +14,7 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 )
@@ -34,9 +35,9 @@ func (f *Front) Serve(routes *rpc.Routes) {
 
 func route[Result any](f *Front, mode Mode) *rpcserver.RPCFunc {
 	return rpcserver.NewRPCFunc(func(call *rpctypes.Context, tx cmttypes.Tx) (result Result, _ error) {
-		ctx, cancel := f.untilParted(call.Context())
-		defer cancel()
-		b := &f.beginCalls(ctx, []Request{{Tx: tx, Mode: mode}})[0]
+		ctx, seat, end := f.receive(call.Context())
+		defer end()
+		b := &f.beginCalls(ctx, []Request{{Tx: tx, Mode: mode, Seat: seat}})[0]
 		answer, err := b.answerCall(ctx)
 		if err == nil {
 			result, _ = answer.result(b.Request).(Result)
@@ -57,12 +58,20 @@ func (f *Front) answerCalls(ctx context.Context, calls []rpctypes.RPCRequest) (a
 			r.Mode = Hasty
 		}
 	}
-	ctx, cancel := f.untilParted(ctx)
+	ctx, seat, end := f.receive(ctx)
+	for i := range requests {
+		requests[i].Seat = seat
+	}
+	postponed := false
+	defer func() {
+		if !postponed {
+			end()
+		}
+	}()
 	broadcasts := f.beginCalls(ctx, requests)
-	if broadcasts[0].answerLater(ctx, cancel, rpctypes.RPCRequest{ID: calls[0].ID}) {
+	if postponed = broadcasts[0].answerLater(ctx, end, rpctypes.RPCRequest{ID: calls[0].ID}); postponed {
 		return rpc.Later
 	}
-	defer cancel()
 	answers = make([]rpctypes.RPCResponse, len(calls))
 	for i, call := range calls {
 		answers[i] = broadcasts[i].respond(ctx, call)
@@ -70,29 +79,21 @@ func (f *Front) answerCalls(ctx context.Context, calls []rpctypes.RPCRequest) (a
 	return answers
 }
 
-// answerLater reports whether it has taken over a call, and the cancelling of its context.
-func (b *broadcast) answerLater(ctx context.Context, cancel func(), call rpctypes.RPCRequest) (postponed bool) {
+// answerLater reports whether it has taken over a call, and the ending of its request.
+func (b *broadcast) answerLater(ctx context.Context, end func(), call rpctypes.RPCRequest) (postponed bool) {
 	client, can := rpc.Postponable(ctx)
-	if !can {
-		return false
-	}
-	leave := b.Waiters.Enter(ctx)
-	postponed = b.postpone(ctx, func(ran bool) {
-		if leave(); !ran {
+	return can && b.postpone(ctx, func(ran bool) {
+		if !ran {
 			client.AnswerBy(call, func() rpctypes.RPCResponse {
-				defer cancel()
+				defer end()
 				return b.respond(ctx, call)
 			})
 			return
 		}
+		end()
 		client.Answer(b.accepted(call))
 		b.unanswered.Add(-1)
-		cancel()
 	})
-	if !postponed {
-		leave()
-	}
-	return postponed
 }
 
 func (b *broadcast) respond(ctx context.Context, call rpctypes.RPCRequest) rpctypes.RPCResponse {
@@ -134,12 +135,10 @@ func encodeAccepted(key cmttypes.TxKey) []byte {
 
 // beginCalls admits one request's transactions in the order that they were sent. Each answer must be waited for.
 func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast {
-	since, crowded := time.Now(), f.Waiters.Crowded(ctx)
-	full, patient := crowded && f.Waiters.Full(ctx), !crowded && !rpc.FollowsAVainWait(ctx)
+	since, crowded := time.Now(), !requests[0].isSeated() || fair.Crowded(ctx)
+	patient, stepAside := !crowded && !rpc.FollowsAVainWait(ctx), func() { rpc.StepAside(ctx) }
 	ctx, cancel := untilTooLate(ctx, since)
 	defer cancel()
-	stepAside, leave := f.Waiters.EnterUntilAside(ctx)
-	defer leave()
 	broadcasts, txs := make([]broadcast, len(requests)), make(cmttypes.Txs, len(requests))
 	for i, r := range requests {
 		txs[i] = r.Tx
@@ -153,9 +152,7 @@ func (f *Front) beginCalls(ctx context.Context, requests []Request) []broadcast 
 		if i > 0 {
 			b.before = &broadcasts[i-1]
 		}
-		if full && !isRelay(r.Tx) { // which waits for no block
-			closed = errTooManyWaiters
-		} else if i == 0 || full || r.Mode != b.before.Mode || f.stopping.Load() {
+		if i == 0 || r.Mode != b.before.Mode || f.stopping.Load() {
 			closed = f.open(r.Mode)
 		}
 		r.From, r.Since, r.Renewed, r.Patient = rpc.ClientOf(ctx), since, renewed, patient && r.Mode != Async
@@ -182,7 +179,6 @@ func (b *broadcast) answerCall(ctx context.Context) (*Answer, error) {
 	if b.refusal == nil {
 		rpc.StepAside(ctx)
 	}
-	defer b.Waiters.Enter(ctx)()
 	return b.answer(ctx)
 }
 

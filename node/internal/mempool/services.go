@@ -14,12 +14,15 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/lazy"
 	"example.org/changeover/node/internal/tip"
 )
 
 const (
-	// callsBytes is room for all who wait by gRPC and REST: some 8,000. A call is counted as its goroutine and so many copies of its text.
-	callsBytes, goroutineBytes, copiesOfACall = 256 << 20, 32 << 10, 3
+	// waitsBytes is room for all who wait by gRPC and REST: some 8,000. callsBytes also has room for those who are answered at admission.
+	waitsBytes, callsBytes = 256 << 20, 320 << 20
+	// A call is counted as its goroutine and so many copies of its text.
+	goroutineBytes, copiesOfACall = 32 << 10, 3
 )
 
 var serviceModes = map[txtypes.BroadcastMode]Mode{txtypes.BroadcastMode_BROADCAST_MODE_SYNC: Sync, txtypes.BroadcastMode_BROADCAST_MODE_ASYNC: Async}
@@ -40,14 +43,23 @@ func (f *Front) answerService(ctx context.Context, address string, request *txty
 	} else if !known {
 		return nil, status.Errorf(codes.InvalidArgument, "unsupported return type %s; supported types: sync, async", request.Mode)
 	}
-	ctx, cancel := f.untilParted(ctx)
+	ctx, seat, end := f.receive(ctx)
+	defer end()
+	ctx, cancel := lazy.Either(ctx, context.Background())
 	defer cancel()
-	r := Request{Tx: request.TxBytes, From: fair.ClientAt(address), Mode: mode, Since: time.Now(), Patient: mode != Async}
-	room := f.calls.Take(r.From, int64(goroutineBytes+copiesOfACall*len(r.Tx)), cancel)
+	r := Request{Tx: request.TxBytes, From: fair.ClientAt(address), Mode: mode, Since: time.Now(), Seat: seat}
+	size := int64(goroutineBytes + copiesOfACall*len(r.Tx))
+	room := f.calls.Take(r.From, size, cancel)
 	if room == nil {
 		return nil, status.Error(codes.Unavailable, f.notRead(r.Tx, errTooManyWaiters).Error())
 	}
 	defer room.Leave()
+	if r.isSeated() {
+		kept, leave := f.waits.Hold(r.From, size)
+		defer leave()
+		r.Seat, _ = lazy.Either(seat, kept) // nobody waits for it
+	}
+	r.Patient = mode != Async && r.isSeated()
 	await, _ := f.begin(ctx, r)
 	switch answer, err := await(); {
 	case err == nil:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/lazy"
 	"example.org/changeover/node/internal/tip"
 )
@@ -39,7 +40,9 @@ func (f *Front) awaitAnswers(longest time.Duration, mayCome func() bool) {
 	}
 }
 
-// untilParted returns the context for a client's request. Whatever that waits for, [Front.AnswerAll] ends the wait, and so does a lasting lag.
-func (f *Front) untilParted(request context.Context) (context.Context, context.CancelFunc) {
-	return lazy.Either(request, *f.lag.holding.Load())
+// receive returns the context and the seat for a client's request. Whatever that waits for, [Front.AnswerAll] ends the wait, and so does a lasting lag.
+func (f *Front) receive(request context.Context) (ctx, seat context.Context, end func()) {
+	ctx, cancel := lazy.Either(request, *f.lag.holding.Load())
+	seat, leave := fair.TakeSeat(request)
+	return ctx, seat, func() { cancel(); leave() }
 }

@@ -61,7 +61,7 @@ func (f *Front) endRound() {
 
 // onlyWaits is true of a transaction that no block has run, if nothing need be done for it before some time.
 func (b *broadcast) onlyWaits(ctx context.Context, until time.Time) bool {
-	return b.Backend.Holds(b.key) && ctx.Err() == nil && until.Sub(b.Since) < b.patience()
+	return b.Backend.Holds(b.key) && ctx.Err() == nil && b.isSeated() && until.Sub(b.Since) < b.patience()
 }
 
 // awaitNews returns false if ctx ends first.

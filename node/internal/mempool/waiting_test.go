@@ -9,7 +9,6 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 )
 
@@ -32,12 +31,11 @@ func TestAPostponedBroadcastIsWokenOnceAndOnlyByNewsOfIt(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f, woken := newFront(t, t.TempDir()), make(chan bool, 2)
-			f.Waiters = rpc.NewWaiters(100)
 			runInBubble(t, f)
 			synctest.Wait()
 			request, hangUp := context.WithCancel(t.Context())
 			defer hangUp()
-			ctx, cancel := f.untilParted(request)
+			ctx, _, cancel := f.receive(request)
 			defer cancel()
 			require.True(t, f.beginCalls(ctx, []Request{{Tx: tx}})[0].postpone(ctx, func(ran bool) { woken <- ran }))
 			time.Sleep(10*time.Second + time.Millisecond)
@@ -53,7 +51,6 @@ func TestAPostponedBroadcastIsWokenOnceAndOnlyByNewsOfIt(t *testing.T) {
 
 func TestABroadcastThatHasItsAnswerIsNotPostponed(t *testing.T) {
 	f := newFront(t, t.TempDir())
-	f.Waiters = rpc.NewWaiters(100)
 	f.Blocks.heights.Put(cmttypes.Tx("ran").Key(), 1)
 	for _, r := range []Request{{Tx: []byte("ran")}, {Tx: []byte("unfunded")}, {Tx: []byte("a"), Mode: Hasty}} {
 		require.False(t, f.beginCalls(t.Context(), []Request{r})[0].postpone(t.Context(), nil), "%s", r.Tx)

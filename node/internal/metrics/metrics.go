@@ -18,6 +18,7 @@ import (
 
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/home"
 	"example.org/changeover/node/internal/signer"
 	"example.org/changeover/node/internal/tip"
@@ -54,7 +55,7 @@ func Serve(h *home.Home, status func() nodestatus.Status, view func() *View) (st
 	handler := promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, own}, promhttp.HandlerOpts{})
 	server := &http.Server{Handler: handler, ReadTimeout: 10 * time.Second, MaxHeaderBytes: 32 << 10}
 	server.SetKeepAlivesEnabled(false) // an idle scraper must not hold one of the few connections
-	go func() { _ = server.Serve(listener) }()
+	go func() { _ = server.Serve(fair.Listen(listener, 0)) }()
 	return func() { server.Close() }, nil
 }
 

@@ -19,12 +19,7 @@ const (
 	goroutineBytes, copiesOfACall = 32 << 10, 6
 )
 
-// A begun call has a goroutine of its own.
-type begun struct {
-	stepAside func()
-	isAside   bool
-}
-
+// begunKey is for how a call that has a goroutine of its own steps aside.
 type begunKey struct{}
 
 // begin starts a call of so many bytes, and returns once that has ended or stepped aside. In that case it returns what is closed when it ends.
@@ -33,17 +28,15 @@ func (s *shares) begin(ctx context.Context, size int, call func(context.Context)
 	ctx, cancel := context.WithCancel(ctx)
 	aside, ended := make(chan struct{}), make(chan struct{})
 	var lease *fair.Lease
-	b := &begun{}
-	b.stepAside = sync.OnceFunc(func() {
+	stepAside := sync.OnceFunc(func() {
 		if lease = s.aside.Take(ClientOf(ctx), int64(goroutineBytes+copiesOfACall*size), cancel); lease != nil {
-			b.isAside = true
 			close(aside)
 		}
 	})
 	go func() {
 		defer close(ended)
 		defer cancel()
-		if call(context.WithValue(ctx, begunKey{}, b)); lease != nil {
+		if call(context.WithValue(ctx, begunKey{}, stepAside)); lease != nil {
 			lease.Leave()
 		}
 	}()
@@ -57,15 +50,9 @@ func (s *shares) begin(ctx context.Context, size int, call func(context.Context)
 
 // StepAside lets the client's next call begin, while this one only waits for its answer. If there is no room, that waits too.
 func StepAside(request context.Context) {
-	if b, ok := request.Value(begunKey{}).(*begun); ok {
-		b.stepAside()
+	if stepAside, ok := request.Value(begunKey{}).(func()); ok {
+		stepAside()
 	}
-}
-
-// keepsNoConnection is true of a websocket's call that has stepped aside.
-func keepsNoConnection(request context.Context) bool {
-	b, ok := request.Value(begunKey{}).(*begun)
-	return ok && b.isAside && request.Value(socketKey{}) != nil
 }
 
 // NoteAWait is for a call that has held up its websocket, if it has one, since some time. The wait was vain if the call got no room.

@@ -74,6 +74,7 @@ func (s *shares) serve(w http.ResponseWriter, r *http.Request, maxBodyBytes int6
 	switch {
 	case r.URL.Path == websocketPath && v.take(s.websockets, 1):
 		conn.Serve()
+		conn.Last()
 		s.awaitMessage(r.Context())
 		next.ServeHTTP(w, r)
 	case r.URL.Path == websocketPath, size >= fair.UnmeteredBytes && !v.take(s.buffers, size):
@@ -122,6 +123,14 @@ func (*shares) serveMessage(socket context.Context) {
 	if conn := fair.ConnOf(socket); conn != nil {
 		conn.PauseMeter()
 	}
+}
+
+// ClientOf takes all calls from within the process for one client's.
+func ClientOf(request context.Context) (client fair.Client) {
+	if conn := fair.ConnOf(request); conn != nil {
+		client = conn.Client()
+	}
+	return client
 }
 
 // A visit is one request from the network, and what it holds.

@@ -9,7 +9,6 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/compat/comet"
-	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 )
 
@@ -31,7 +30,6 @@ type Finder struct {
 	Blocks        comet.Blocks
 	InitialHeight int64
 	Mempool       Mempool
-	Waiters       *rpc.Waiters
 }
 
 // Serve has /tx ask the finder. Searches go by [Routes].

@@ -9,6 +9,8 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/lazy"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/tip"
 )
@@ -99,15 +101,19 @@ func (f *Finder) lookUpVouched(ctx context.Context, hash []byte) Lookup {
 func (f *Finder) lookUpSurely(ctx context.Context, hash []byte) Lookup {
 	if rpc.InProcess(ctx) { // it has waited in SearchInProcess
 		return f.LookUp(ctx, hash)
-	} else if f.Waiters.Crowded(ctx) {
+	}
+	seat, leave := fair.TakeSeat(ctx)
+	defer leave()
+	if seat.Err() != nil || fair.Crowded(ctx) {
 		return f.lookUpSoon(ctx, hash)
 	}
 	shown := f.Blocks.Height()
-	defer f.Waiters.Enter(ctx)()
 	rpc.EndTurn(ctx)
 	var result Lookup
 	searchedAt := int64(-1)
-	if f.await(ctx, rpc.LongestHold, func() bool {
+	waiting, cancel := lazy.Either(ctx, seat)
+	defer cancel()
+	if f.await(waiting, rpc.LongestHold, func() bool {
 		// A crowd may be waiting, so each does next to nothing until there is news.
 		// A block that has only just come may be an old one, from a neighbour that is cut off too.
 		searchable := f.searchable()
@@ -118,6 +124,8 @@ func (f *Finder) lookUpSurely(ctx context.Context, hash []byte) Lookup {
 		return result.Found != nil || sure && !result.Pending()
 	}) {
 		return result
+	} else if seat.Err() != nil {
+		return f.lookUpSoon(ctx, hash)
 	}
 	return f.LookUp(ctx, hash)
 }
