@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"slices"
 	"syscall"
@@ -109,4 +110,21 @@ func TestInAStallWalletsBeyondTheSeatsAreKeptAndToldSoAndQueriesGetIn(t *testing
 			}
 		})
 	}
+}
+
+func TestRESTNeedsNoConnectionFromTheNodeToItself(t *testing.T) {
+	p := newNetwork(t, 1, 0)[0]
+	rest := p.serveREST()
+	start(p)
+	require.Zero(t, p.codeByREST(rest, payment(t, 1)))
+	p.await("answer by REST", func() bool {
+		return get(t.Context(), fromWallet(0), "http://"+rest+"/cosmos/bank/v1beta1/supply") == nil
+	})
+	sockets, err := os.ReadFile(fmt.Sprintf("/proc/%d/net/tcp", p.cmd.Process.Pid))
+	if err != nil {
+		t.Skip("this system does not list its sockets there")
+	}
+	const established = " 01 "
+	require.NotContains(t, string(sockets), fmt.Sprintf("0100007F:%04X", netip.MustParseAddrPort(p.grpc).Port())+established,
+		"a client that the node hangs up on would take all others with it")
 }

@@ -20,6 +20,5 @@ func (f *follower) openEvents() error {
 	}
 	f.events.Resume(states, blocks)
 	executor.SetEventBus(f.events)
-	f.env.EventBus = f.events.Bus
 	return nil
 }

@@ -21,7 +21,7 @@ func (f *follower) plugInLookups(a *api.API) {
 		Params: f.shelf.ConsensusParams,
 		Routes: func(routes *rpc.Routes, env *rpccore.Environment) {
 			routes.Shortcuts = append(routes.Shortcuts, api.ShareReplies(f.events.Remembered(f.env.BlockStore), f.results, f.tip.Vouched))
-			routes.Subscribing, routes.AdmitSubscriber = f.events.Subscribing, f.events.AdmitSubscriber
+			routes.Events, routes.AdmitSubscriber = &f.events.Feed, f.events.AdmitSubscriber
 			api.ServeShelf(routes.Stock, env, f.shelf)
 			api.ServeByHash(routes.Stock, env, f.tip, f.Genesis.InitialHeight, f.archive.HandoffHeader)
 			f.serveSearches(routes, env)

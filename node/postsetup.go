@@ -46,7 +46,7 @@ func (f *follower) postSetup(app servertypes.Application) api.PostSetup {
 			}
 			return nil
 		})
-		self := rpc.Subscribing{Client: ownClient{clientCtx.Client.(rpcclient.Client), f}, Bus: f.env.EventBus, Fail: fail}
+		self := rpc.Subscribing{Client: ownClient{clientCtx.Client.(rpcclient.Client), f}, Feed: &f.events.Feed, Fail: fail}
 		offer := func(tx []byte) error { return f.mempool.Admit(ctx, mempool.Offer{Tx: tx, Since: time.Now()}) }
 		running := Running{
 			App: app, Offer: offer,

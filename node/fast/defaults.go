@@ -24,7 +24,7 @@ func CometConfig() *cmtconfig.Config {
 	// A minute of a very busy chain, and room for a path of headers of a large set.
 	config.Mempool.Size, config.Mempool.MaxTxsBytes, config.Mempool.MaxTxBytes = 100_000, 128<<20, 4<<20
 	config.RPC.MaxBodyBytes, config.RPC.MaxRequestBatchSize = 8<<20, 100
-	// A broadcast keeps its connection until its block, and one address, such as a proxy's, may have half of them waiting.
+	// A broadcast keeps its connection until its block, and five sixths of them may wait.
 	config.RPC.MaxOpenConnections = 10_000
 	return config
 }

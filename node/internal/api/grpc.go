@@ -33,53 +33,55 @@ const (
 
 type grpcServer struct {
 	*grpc.Server
-	listener *fair.Listener
+	listener *fair.Listener // nil if gRPC is turned off
+	own      *ownCalls
 	// refuse ends every call but a broadcast, now and from now on.
 	refuse context.CancelFunc
 }
 
-// startGRPC returns a context whose queries go to the server, as REST's must.
-func (a *API) startGRPC(group *errgroup.Group, clientCtx client.Context, app servertypes.Application) (*grpcServer, client.Context, error) {
+// newGRPC returns a context whose queries go to the server. REST's do so even if nobody else can reach it, and so meet the same limits.
+func (a *API) newGRPC(clientCtx client.Context, app servertypes.Application) (*grpcServer, client.Context, error) {
 	config, messages := a.home.SDK.GRPC, codec.NewProtoCodec(clientCtx.InterfaceRegistry).GRPCCodec()
 	sent := cmp.Or(config.MaxSendMsgSize, serverconfig.DefaultGRPCMaxSendMsgSize)
 	received := cmp.Or(config.MaxRecvMsgSize, serverconfig.DefaultGRPCMaxRecvMsgSize)
-	self, err := grpc.NewClient(config.Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
+	own := &ownCalls{methods: map[string]ownMethod{}, messages: messages, largest: received, networked: config.Enable}
+	self, err := grpc.NewClient(config.Address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(own.invoke),
 		grpc.WithDefaultCallOptions(grpc.ForceCodec(messages), grpc.MaxCallRecvMsgSize(received), grpc.MaxCallSendMsgSize(sent)))
 	if err != nil {
 		return nil, clientCtx, err
 	}
-	if clientCtx = clientCtx.WithGRPCClient(self); len(config.HistoricalGRPCAddressBlockRange) > 0 {
+	if config.Enable && len(config.HistoricalGRPCAddressBlockRange) > 0 {
 		// The SDK connects to those only as it builds a server, which takes no options.
-		if _, clientCtx, err = servergrpc.NewGRPCServerAndContext(clientCtx, app, config, a.home.ServerCtx.Logger); err != nil {
+		if _, clientCtx, err = servergrpc.NewGRPCServerAndContext(clientCtx.WithGRPCClient(self), app, config, a.home.ServerCtx.Logger); err != nil {
 			return nil, clientCtx, err
 		}
 	}
 
 	calls := fair.NewPool(callsBytes)
 	answers := unread{small: fair.NewPool(smallAnswersBytes), large: calls}
-	server := grpc.NewServer(append(slices.Concat(cosmos.GRPCTelemetry(), answers.interceptors(messages)),
+	server := grpc.NewServer(append(slices.Concat(cosmos.GRPCTelemetry(), answers.interceptors(messages, a.limits.lookups)),
 		grpc.ForceServerCodecV2(encodedCodec{messages}), grpc.MaxSendMsgSize(sent), grpc.MaxRecvMsgSize(received),
 		grpc.MaxHeaderListSize(headBytes), grpc.ConnectionTimeout(handshakeTime), grpc.StatsHandler(arrivals{}))...)
 	open, refuse := context.WithCancel(context.Background())
-	s := &grpcServer{Server: server, refuse: refuse}
-	app.RegisterGRPCServerWithSkipCheckHeader(gatedRegistrar{server, a, messages, open, calls, answers}, config.SkipCheckHeader)
-	if err := describe(server, clientCtx); err != nil {
-		return nil, clientCtx, err
-	}
+	app.RegisterGRPCServerWithSkipCheckHeader(gatedRegistrar{server, a, messages, open, calls, answers, own}, config.SkipCheckHeader)
+	return &grpcServer{Server: server, own: own, refuse: refuse}, clientCtx.WithGRPCClient(self), describe(server, clientCtx)
+}
 
-	socket, err := net.Listen("tcp", config.Address)
+func (a *API) startGRPC(group *errgroup.Group, s *grpcServer) error {
+	address := a.home.SDK.GRPC.Address
+	socket, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, clientCtx, fmt.Errorf("app.toml, [grpc]: %w", err)
+		return fmt.Errorf("app.toml, [grpc]: %w", err)
 	}
 	s.listener = fair.Listen(socket, grpcConnections)
-	a.home.Log.Info("Serving gRPC", "address", config.Address)
+	a.home.Log.Info("Serving gRPC", "address", address)
 	group.Go(func() error {
-		if err := server.Serve(meteredListener{s.listener, fair.NewPool(max(arrivingBytes, 2*int64(received)))}); !errors.Is(err, grpc.ErrServerStopped) {
+		if err := s.Serve(meteredListener{s.listener, fair.NewPool(max(arrivingBytes, 2*int64(s.own.largest)))}); !errors.Is(err, grpc.ErrServerStopped) {
 			return err
 		}
 		return nil
 	})
-	return s, clientCtx, nil
+	return nil
 }
 
 // describe adds both of the SDK's reflection services.
@@ -99,6 +101,7 @@ func (s *grpcServer) shutdown(ctx context.Context) {
 		defer drained()
 		s.GracefulStop()
 	}()
-	<-ctx.Done()
-	s.listener.HangUp()
+	if <-ctx.Done(); s.listener != nil {
+		s.listener.HangUp()
+	}
 }

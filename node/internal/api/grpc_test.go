@@ -52,9 +52,9 @@ func (lookups) GetTx(_ context.Context, request *txtypes.GetTxRequest) (*txtypes
 func serveLookups(t *testing.T) func(wrap func(net.Conn) net.Conn) *grpc.ClientConn {
 	messages := codec.NewProtoCodec(codectypes.NewInterfaceRegistry()).GRPCCodec()
 	answers := unread{fair.NewPool(testRoom), fair.NewPool(testRoom)}
-	server := grpc.NewServer(append(answers.interceptors(messages), grpc.ForceServerCodecV2(encodedCodec{messages}), grpc.StatsHandler(arrivals{}))...)
+	server := grpc.NewServer(append(answers.interceptors(messages, newLimits().lookups), grpc.ForceServerCodecV2(encodedCodec{messages}), grpc.StatsHandler(arrivals{}))...)
 	gogoreflection.Register(server)
-	txtypes.RegisterServiceServer(gatedRegistrar{server, New(&home.Home{Log: log.NewNopLogger()}, nil, nil), messages, t.Context(), answers.large, answers}, lookups{})
+	txtypes.RegisterServiceServer(gatedRegistrar{server, New(&home.Home{Log: log.NewNopLogger()}, nil, nil), messages, t.Context(), answers.large, answers, &ownCalls{methods: map[string]ownMethod{}}}, lookups{})
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() { _ = server.Serve(meteredListener{fair.Listen(socket, 0), fair.NewPool(testRoom)}) }()
@@ -179,7 +179,7 @@ func TestAQueryForEverythingIsAnsweredWholeOrRefused(t *testing.T) {
 func TestLargeRequestsAreDecodedAFewAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clients = 40
-		for size, atOnce := range map[int]int64{smallRequest: clients, largeRequest: largeAtOnce, largeRequest + 1: 1} {
+		for size, atOnce := range map[int]int64{smallRequest: largeAtOnce, largeRequest: largeAtOnce, largeRequest + 1: 1} {
 			a, data, done := New(nil, nil, nil), make([]byte, size), make(chan struct{})
 			var running atomic.Int64
 			for range clients {

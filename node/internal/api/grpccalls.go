@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"example.org/changeover/node/internal/background"
@@ -28,13 +27,16 @@ type gatedRegistrar struct {
 	open     context.Context // until the stop
 	room     *fair.Pool
 	unread   unread
+	own      *ownCalls
 }
 
 func (g gatedRegistrar) RegisterService(service *grpc.ServiceDesc, implementation any) {
 	gated := *service
 	gated.Methods = slices.Clone(service.Methods)
 	for i, method := range service.Methods {
-		gated.Methods[i].Handler = g.gated("/"+service.ServiceName+"/"+method.MethodName, method.Handler)
+		name := "/" + service.ServiceName + "/" + method.MethodName
+		gated.Methods[i].Handler = g.gated(name, method.Handler)
+		g.own.methods[name] = ownMethod{implementation, gated.Methods[i].Handler}
 	}
 	g.server.RegisterService(&gated, implementation)
 }
@@ -122,14 +124,10 @@ func (g gatedRegistrar) inRoom(call context.Context, method string, request []by
 	return g.unread.queue(call, bytes)
 }
 
-// callerOf gives no way to hang up on gRPC-web, whose answers take room as REST's do.
+// callerOf gives no way to hang up on a caller within the process.
 func callerOf(call context.Context) (client fair.Client, hangUp func()) {
-	caller, known := peer.FromContext(call)
-	if !known || caller.Addr == nil {
-		return client, nil
+	if conn := fair.ConnOf(call); conn != nil {
+		return conn.Client(), func() { _ = conn.Close() }
 	}
-	if address, metered := caller.Addr.(addressOf); metered {
-		hangUp = func() { _ = address.conn.Close() }
-	}
-	return fair.ClientAt(caller.Addr.String()), hangUp
+	return client, nil
 }

@@ -19,16 +19,17 @@ type unread struct{ small, large *fair.Pool }
 
 func (u unread) queue(call context.Context, bytes []byte) (*encoded, error) {
 	client, hangUp := callerOf(call)
-	arrived, metered := call.Value(arrivalKey{}).(*arrival)
-	reply := &encoded{bytes: bytes}
-	if !metered {
+	reply, head, room := &encoded{bytes: bytes}, streamBytes, u.small
+	if hangUp == nil || call.Value(ownCallKey{}) != nil { // whose answer is taken at once
 		return reply, nil
 	}
-	room := u.small
+	if arrived, metered := call.Value(arrivalKey{}).(*arrival); metered { // or else it has come by gRPC-web
+		head = arrived.head
+	}
 	if len(bytes) >= fair.UnmeteredBytes {
 		room = u.large
 	}
-	if reply.room = room.Take(client, int64(arrived.head+len(bytes)), hangUp); reply.room == nil {
+	if reply.room = room.Take(client, int64(head+len(bytes)), hangUp); reply.room == nil {
 		return nil, errBusy
 	}
 	for mem.IsBelowBufferPoolingThreshold(cap(reply.bytes)) { // gRPC would not say when it had sent it
@@ -40,8 +41,14 @@ func (u unread) queue(call context.Context, bytes []byte) (*encoded, error) {
 }
 
 // interceptors are for the reflection services, which register only with a server itself, and so behind no [gatedRegistrar].
-func (u unread) interceptors(messages encoding.Codec) []grpc.ServerOption {
+func (u unread) interceptors(messages encoding.Codec, turns *fair.Turns) []grpc.ServerOption {
 	queue := func(call context.Context, message any) (*encoded, error) {
+		client, _ := callerOf(call)
+		end, err := turns.Await(call, client)
+		if err != nil {
+			return nil, err
+		}
+		defer end()
 		bytes, err := messages.Marshal(message)
 		if err != nil {
 			return nil, err

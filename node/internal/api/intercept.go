@@ -65,7 +65,7 @@ func intercept(ctx context.Context, chain []interceptor, request any, sdk answer
 
 type overABCIKey struct{}
 
-// OverABCI reports whether an intercepted call came as an ABCI query, as CosmJS's do, and REST's if gRPC is off. Its next then takes the application's locks itself.
+// OverABCI reports whether an intercepted call came as an ABCI query, as CosmJS's do. Its next then takes the application's locks itself.
 func OverABCI(call context.Context) bool { return call.Value(overABCIKey{}) != nil }
 
 // failedQuery is the application's refusal, as an interceptor sees it.

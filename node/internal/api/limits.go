@@ -28,6 +28,8 @@ const (
 	largeAtOnce, searchesAtOnce = 4, 6
 	// longestTurn keeps a query that is stuck from holding up the others.
 	longestTurn = time.Minute
+	// An address may have queriesOfOne running. All may have twice that, and up to mostQueries with those that have outlasted a briefTurn.
+	queriesOfOne, mostQueries, briefTurn = 16, 256, time.Second
 	// broadcastTurn is shorter, since a broadcast may wait for one that is behind it.
 	broadcastTurn = 10 * time.Second
 
@@ -45,13 +47,22 @@ type limits struct {
 	large, largest *fair.Turns
 	// A search's request is small, but its page may have 32 MB.
 	broadcasts, searches *fair.Turns
-	pagings              sync.Map // by method, of those that exist
+	// One of the lookups decodes a transaction with its events, or a block. Simulations wait for the application's lock.
+	lookups, simulations *fair.Turns
+	// Queries of the state may be slow, and share the cores in slices. So do REST's routes that are the application's own.
+	queries, routes *fair.Turns
+	pagings         sync.Map // by method, of those that exist
 }
 
 func newLimits() *limits {
+	few := func() *fair.Turns {
+		return fair.NewTurns(2*largeAtOnce, longestTurn).AtMost(largeAtOnce, 2*largeAtOnce)
+	}
+	many := func() *fair.Turns { return fair.NewTurns(2*queriesOfOne, briefTurn).AtMost(queriesOfOne, mostQueries) }
 	return &limits{
 		large: fair.NewTurns(largeAtOnce, longestTurn), largest: fair.NewTurns(1, longestTurn),
 		broadcasts: fair.NewTurns(largeAtOnce, broadcastTurn), searches: fair.NewTurns(searchesAtOnce, longestTurn),
+		lookups: few(), simulations: few(), queries: many(), routes: many(),
 	}
 }
 
@@ -71,33 +82,45 @@ func (l *limits) awaitBroadcast(call, open context.Context, size int) (end func(
 
 type encodedHandler func(ctx context.Context, request []byte) (reply []byte, _ error)
 
-// within takes any limit for a page, since relayers ask for everything. It fails if there is too much, and never gives a part for the whole.
+// within gives every call a turn, which covers its work and its encoding, and so bounds the memory of all.
+// It takes any limit for a page, since relayers ask for everything. It fails if there is too much, and never gives a part for the whole.
 func (l *limits) within(ctx context.Context, client fair.Client, method string, request []byte, answer encodedHandler) ([]byte, error) {
 	paging := l.pagingOf(method)
 	limit, err := paging.limitIn(request)
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "the request is malformed: %v", err)
 	}
-	if isLarge := limit > smallPage || len(request) > smallRequest; isLarge || method == GetTxsEvent {
-		turns := l.large
-		if len(request) > largeRequest {
-			turns = l.largest
-		} else if !isLarge {
-			turns = l.searches
-		}
-		yielding, end, err := rpc.AwaitTurn(ctx, turns, client)
-		if err != nil {
-			return nil, err
-		}
-		defer end()
-		if len(request) <= smallRequest { // only its turn bounds what a larger one has decoded to
-			ctx = yielding
-		}
+	rpc.KeepTurn(ctx, func() {}) // it waits for one with none
+	yielding, end, err := rpc.AwaitTurn(ctx, l.turnsFor(method, len(request), limit), client)
+	if err != nil {
+		return nil, err
+	}
+	defer rpc.KeepTurn(ctx, end)
+	if len(request) <= smallRequest { // only its turn bounds what a larger one has decoded to
+		ctx = yielding
 	}
 	if limit <= largestPage || method == blockWithTxs {
 		return answer(ctx, request)
 	}
 	return paging.longList(ctx, request, limit, answer)
+}
+
+// turnsFor leaves no method out. Each kind has its own, so that a crowd of one kind holds up no other.
+func (l *limits) turnsFor(method string, size int, page uint64) *fair.Turns {
+	switch {
+	case size > largeRequest:
+		return l.largest
+	case size > smallRequest || page > smallPage:
+		return l.large
+	case method == GetTxsEvent:
+		return l.searches
+	case simulates(method) || method == ABCIQuery:
+		return l.simulations
+	case isRelayed(method):
+		return l.lookups
+	default:
+		return l.queries
+	}
 }
 
 // paging has the fields in which a method's request and reply speak of pages. They are 0 if it has none.

@@ -24,10 +24,9 @@ type restServer struct {
 	listener *fair.Listener
 }
 
-// restRoutes is given nil if gRPC is turned off.
 func (a *API) restRoutes(clientCtx client.Context, app servertypes.Application, behind *grpcServer, metrics *telemetry.Metrics) *sdkapi.Server {
 	routes := sdkapi.New(clientCtx, a.home.ServerCtx.Logger.With("module", "api-server"), nil)
-	if behind != nil {
+	if a.home.SDK.GRPC.Enable {
 		routes.GRPCSrv = behind.Server
 	}
 	for _, extension := range a.extensions {
@@ -57,7 +56,7 @@ func (a *API) startREST(group *errgroup.Group, routes *sdkapi.Server, beside *rp
 			forBrowsers.ServeHTTP(w, r)
 		}
 	})
-	var handler http.Handler = routes.Router
+	handler := a.limits.inTurn(routes.Router, isJSON)
 	if config.EnableUnsafeCORS {
 		handler = handlers.CORS(handlers.AllowedHeaders([]string{"Content-Type"}))(handler)
 	}
@@ -76,6 +75,21 @@ func (a *API) startREST(group *errgroup.Group, routes *sdkapi.Server, beside *rp
 		return nil
 	})
 	return s, nil
+}
+
+// inTurn stands before all of REST's routes, whoever has registered them. One that asks the SDK's services exchanges this turn for theirs.
+// A broadcast has room in the mempool instead, and gRPC-web is no more than gRPC.
+func (l *limits) inTurn(routes http.Handler, isJSON func(*http.Request) bool) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isBroadcast := r.Method == http.MethodPost && r.URL.Path == "/cosmos/tx/v1beta1/txs"; !isBroadcast && isJSON(r) {
+			end, err := l.routes.Await(r.Context(), rpc.ClientOf(r.Context()))
+			if err != nil { // the client has gone
+				return
+			}
+			rpc.KeepTurn(r.Context(), end)
+		}
+		routes.ServeHTTP(w, r)
+	})
 }
 
 func (s *restServer) shutdown(ctx context.Context) {

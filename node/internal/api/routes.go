@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"math"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
@@ -28,7 +27,7 @@ func (a *API) Routes() rpc.Routes {
 		}
 		return &coretypes.ResultABCIQuery{Response: *res}, nil
 	}
-	routes := rpc.Routes{Stock: env.GetRoutes(), Events: env.EventBus, Time: a.tip.ValidatorsTime}
+	routes := rpc.Routes{Stock: env.GetRoutes(), Time: a.tip.ValidatorsTime}
 	if a.home.Comet.RPC.Unsafe {
 		env.AddUnsafeRoutes(routes.Stock)
 	}
@@ -69,9 +68,6 @@ func (a *API) environment() *rpccore.Environment {
 	}
 	env.StateStore = gatedResults{env.StateStore, a}
 	env.ProxyAppQuery = gatedQuery{env.ProxyAppQuery, a}
-	if env.Config.MaxSubscriptionClients > 0 {
-		env.Config.MaxSubscriptionClients = math.MaxInt // the server shares that many websockets out, and first come would be first served here
-	}
 	return &env
 }
 

@@ -20,8 +20,8 @@ type Servers struct {
 	group   *errgroup.Group
 	running context.Context
 	end     context.CancelFunc
-	grpc    *grpcServer // nil if it is turned off
-	rest    *restServer // likewise
+	grpc    *grpcServer // nil if it and REST are turned off
+	rest    *restServer // nil if it is turned off
 }
 
 // StartSDK serves gRPC and REST, as far as app.toml enables them, until [Servers.Shutdown]. postSetup may be nil.
@@ -30,11 +30,15 @@ func (a *API) StartSDK(clientCtx client.Context, app servertypes.Application, be
 	s := &Servers{end: end}
 	s.group, s.running = errgroup.WithContext(ctx)
 	var err error
-	if a.home.SDK.GRPC.Enable {
-		s.grpc, clientCtx, err = a.startGRPC(s.group, clientCtx, app)
+	config, throughGRPC := a.home.SDK, clientCtx
+	if config.GRPC.Enable || config.API.Enable {
+		s.grpc, throughGRPC, err = a.newGRPC(clientCtx, app)
 	}
-	if err == nil && a.home.SDK.API.Enable {
-		s.rest, err = a.startREST(s.group, a.restRoutes(clientCtx, app, s.grpc, metrics), beside)
+	if err == nil && config.GRPC.Enable {
+		clientCtx, err = throughGRPC, a.startGRPC(s.group, s.grpc)
+	}
+	if err == nil && config.API.Enable {
+		s.rest, err = a.startREST(s.group, a.restRoutes(throughGRPC, app, s.grpc, metrics), beside)
 	}
 	if err != nil {
 		s.group.Go(func() error { return err })
@@ -60,4 +64,10 @@ func (s *Servers) Shutdown(ctx context.Context) {
 }
 
 // Wait returns once all have ended, with the first failure. It comes after [Servers.Shutdown].
-func (s *Servers) Wait() error { return s.group.Wait() }
+func (s *Servers) Wait() error {
+	err := s.group.Wait()
+	if s.grpc != nil {
+		s.grpc.own.underway.Await(context.Background())
+	}
+	return err
+}

@@ -7,6 +7,7 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/libs/pubsub"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
@@ -39,6 +40,36 @@ func listen(t *testing.T, bus *cmttypes.EventBus, name string) func() []string {
 	}
 }
 
+// subscribe is as listen, for a client.
+func subscribe(t *testing.T, events *Events, name string) func() []string {
+	subscription, err := events.Feed.Subscribe(name, query.MustCompile("tm.event EXISTS"), 1<<20)
+	require.NoError(t, err)
+	return func() (kinds []string) {
+		for synctest.Wait(); subscription.Behind() > 0; {
+			event, _ := subscription.Next()
+			kinds = append(kinds, event.Attributes()[cmttypes.EventTypeKey]...)
+		}
+		return kinds
+	}
+}
+
+func TestASubscriberThatNeverReadsHoldsUpNoBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		events, own := atBlock5(t, false)
+		events.tip.Vouch(5)
+		stuck, err := events.Feed.Subscribe("stuck", query.MustCompile("tx.height > 9"), 1<<20)
+		require.NoError(t, err)
+		for range 100 * blocksQueued {
+			require.NoError(t, own.PublishEventVote(cmttypes.EventDataVote{}))
+			require.NoError(t, events.PublishEventNewBlock(cmttypes.EventDataNewBlock{
+				Block:               &cmttypes.Block{Header: cmttypes.Header{Height: 5}, Data: cmttypes.Data{Txs: cmttypes.Txs{make([]byte, 10<<10)}}},
+				ResultFinalizeBlock: abci.ResponseFinalizeBlock{TxResults: []*abci.ExecTxResult{{}}},
+			}))
+		}
+		require.ErrorIs(t, stuck.Await(), pubsub.ErrOutOfCapacity)
+	})
+}
+
 func TestWhoeverSubscribesBeforeABlockIsVouchedForHearsAllOfItThen(t *testing.T) {
 	block := cmttypes.EventDataNewBlock{
 		Block: &cmttypes.Block{Header: cmttypes.Header{Height: 5}, Data: cmttypes.Data{Txs: cmttypes.Txs{{1}, {2}}}},
@@ -51,7 +82,7 @@ func TestWhoeverSubscribesBeforeABlockIsVouchedForHearsAllOfItThen(t *testing.T)
 		t.Run(fmt.Sprint("with an indexer: ", feedsIndexer), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				events, own := atBlock5(t, feedsIndexer)
-				early, indexer := listen(t, events.Bus, "early"), listen(t, own, "indexer")
+				early, indexer := subscribe(t, events, "early"), listen(t, own, "indexer")
 				require.NoError(t, events.PublishEventNewBlock(block))
 				require.NoError(t, events.PublishEventTx(cmttypes.EventDataTx{}))
 				require.NoError(t, own.PublishEventVote(cmttypes.EventDataVote{}))
@@ -60,7 +91,7 @@ func TestWhoeverSubscribesBeforeABlockIsVouchedForHearsAllOfItThen(t *testing.T)
 					require.Equal(t, []string{"NewBlock", "Tx", "Vote"}, indexer())
 				}
 
-				late := listen(t, events.Bus, "late")
+				late := subscribe(t, events, "late")
 				events.tip.Vouch(5)
 				all := []string{"NewBlock", "NewBlockHeader", "NewBlockEvents", "NewEvidence", "Tx", "Tx", "ValidatorSetUpdates"}
 				require.Equal(t, all, early())

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -195,6 +196,7 @@ func (d dispatcher) write(w http.ResponseWriter, r *http.Request, answers []rpct
 			w.Header().Set("Content-Encoding", "gzip")
 			pieces = d.compressor.gzip(pieces[0], pieces[1], pieces[2])
 		}
+		defer visitOf(r.Context()).inPieces(slices.MaxFunc(pieces, func(a, b []byte) int { return len(a) - len(b) }))()
 		_, _ = pieces.WriteTo(w) // a client that has gone is nobody's loss
 		return
 	}

@@ -9,11 +9,12 @@ import (
 	pubsubquery "github.com/cometbft/cometbft/libs/pubsub/query"
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
-	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/feed"
 )
 
-// mostUnread is how far a subscriber within the process may fall behind.
-const mostUnread = 16 * burstEvents
+// mostUnread is how many bytes a subscriber within the process may fall behind.
+const mostUnread = 4 * burstBytes
 
 // ErrUnread is why a [Subscribing] client gives up.
 var ErrUnread = errors.New("one of the chain's own servers is too far behind with the events that it subscribed to")
@@ -22,7 +23,7 @@ var ErrUnread = errors.New("one of the chain's own servers is too far behind wit
 // Like a websocket, it hears of a block once that is vouched for.
 type Subscribing struct {
 	rpcclient.Client
-	Bus *cmttypes.EventBus
+	Feed *feed.Feed
 	// Fail must stop the subscriber. Such a server never subscribes again, so its clients would take a gap in its events for the truth.
 	Fail func(error)
 }
@@ -40,12 +41,12 @@ func (Subscribing) IsRunning() bool { return true }
 func (Subscribing) SetLogger(cmtlog.Logger) {}
 
 // Subscribe leaves no event out, whatever the capacity. As with CometBFT's clients, the channel is never closed.
-func (s Subscribing) Subscribe(ctx context.Context, subscriber, query string, _ ...int) (<-chan coretypes.ResultEvent, error) {
+func (s Subscribing) Subscribe(_ context.Context, subscriber, query string, _ ...int) (<-chan coretypes.ResultEvent, error) {
 	wanted, err := pubsubquery.New(query)
 	if err != nil {
 		return nil, err
 	}
-	subscription, err := s.Bus.SubscribeUnbuffered(ctx, subscriber, wanted)
+	subscription, err := s.Feed.Subscribe(subscriber, wanted, mostUnread)
 	if err != nil {
 		return nil, err
 	}
@@ -54,41 +55,30 @@ func (s Subscribing) Subscribe(ctx context.Context, subscriber, query string, _ 
 	return out, nil
 }
 
-// relay is always ready for the bus, which would otherwise hold up blocks.
-func (s Subscribing) relay(from cmttypes.Subscription, query string, to chan<- coretypes.ResultEvent) {
-	var queue []pubsub.Message
-	for {
-		var reader chan<- coretypes.ResultEvent
-		var next coretypes.ResultEvent
-		if len(queue) > 0 {
-			reader, next = to, coretypes.ResultEvent{Query: query, Data: queue[0].Data(), Events: queue[0].Events()}
-		}
-		select {
-		case <-from.Canceled():
-			return
-		case reader <- next:
-			queue[0], queue = pubsub.Message{}, queue[1:]
-		case event := <-from.Out():
-			if len(queue) == mostUnread {
-				queue, to = nil, nil
-				s.Fail(ErrUnread)
-			} else if to != nil {
-				queue = append(queue, event)
+func (s Subscribing) relay(from *feed.Subscription, query string, to chan<- coretypes.ResultEvent) {
+	for from.Await() == nil {
+		if event, _ := from.Next(); event != nil {
+			select {
+			case to <- coretypes.ResultEvent{Query: query, Data: event.Data, Events: event.Attributes()}:
+			case <-from.Context().Done():
 			}
 		}
+	}
+	if errors.Is(from.Err(), pubsub.ErrOutOfCapacity) {
+		s.Fail(ErrUnread)
 	}
 }
 
 // Unsubscribe ends one subscription.
-func (s Subscribing) Unsubscribe(ctx context.Context, subscriber, query string) error {
+func (s Subscribing) Unsubscribe(_ context.Context, subscriber, query string) error {
 	wanted, err := pubsubquery.New(query)
 	if err != nil {
 		return err
 	}
-	return s.Bus.Unsubscribe(ctx, subscriber, wanted)
+	return s.Feed.Unsubscribe(subscriber, wanted)
 }
 
 // UnsubscribeAll ends all of a subscriber's.
-func (s Subscribing) UnsubscribeAll(ctx context.Context, subscriber string) error {
-	return s.Bus.UnsubscribeAll(ctx, subscriber)
+func (s Subscribing) UnsubscribeAll(_ context.Context, subscriber string) error {
+	return s.Feed.Unsubscribe(subscriber, nil)
 }

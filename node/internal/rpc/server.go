@@ -16,12 +16,12 @@ import (
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
-	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/rs/cors"
 
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/feed"
 	"example.org/changeover/node/internal/lazy"
 	"example.org/changeover/node/internal/serving"
 )
@@ -42,11 +42,9 @@ type Routes struct {
 	// Lookups, if set, are what the first shortcut calls. Whoever replaces one of their routes replaces it here too.
 	Lookups *Lookups
 	// Events feeds the websocket. Without it there is none.
-	Events *cmttypes.EventBus
+	Events *feed.Feed
 	// AdmitSubscriber, if set, may refuse a subscription.
 	AdmitSubscriber func() error
-	// Subscribing, if set, is called before a client that has no budget subscribes, and done afterwards.
-	Subscribing func(client, query string) (done func())
 	// Time, if set, is told with each answer.
 	Time func() time.Time
 }
@@ -60,7 +58,6 @@ type Server struct {
 	direct    atomic.Pointer[directRoutes]
 	lookups   atomic.Pointer[Lookups]
 	shares    *shares
-	speller   speller
 	inProcess *pipes
 	web       *http.Server
 	listeners []*fair.Listener

@@ -24,8 +24,6 @@ const (
 	largeBytes = 256 << 10
 	// bufferedBytes bounds the heads, bodies and websocket messages that are coming in or being answered, and the large answers that are waiting to be read.
 	bufferedBytes = 256 << 20
-	// hurriedRead is how long a client has to read an answer for which there is no room.
-	hurriedRead = 5 * time.Second
 	// longestTurn keeps a call that is stuck from holding up the others.
 	longestTurn = 2 * time.Second
 	// fewCalls is the longest batch of light calls that needs no turn.
@@ -40,6 +38,7 @@ type shares struct {
 	websockets *fair.Pool
 	buffers    *fair.Pool
 	aside      *fair.Pool
+	hurried    *hurried
 	// Turns bound the calls that are under way. Package background shares the cores among those.
 	// Calls to the application have their own, since they also wait for it to finish a block.
 	reads, queries *fair.Turns
@@ -51,6 +50,7 @@ func newShares(config *cmtconfig.RPCConfig) *shares {
 	return &shares{
 		websockets: fair.NewPool(int64(max(1, config.MaxSubscriptionClients))),
 		buffers:    fair.NewPool(max(bufferedBytes, config.MaxBodyBytes)),
+		hurried:    newHurried(hurriedBytes),
 		aside:      fair.NewPool(asideBytes),
 		reads:      fair.NewTurns(max(1, runtime.GOMAXPROCS(0)/2), longestTurn),
 		queries:    fair.NewTurns(max(2, runtime.GOMAXPROCS(0)/2), longestTurn),
@@ -142,6 +142,7 @@ type visit struct {
 	cost    cost            // of the call in hand
 	core    background.Turn // the RPC has shared its turns among clients already, and so counts as one
 	endTurn func()
+	hasRoom bool // for all that it is writing
 }
 
 func (s *shares) newVisit(w http.ResponseWriter, conn *fair.Conn) *visit {
@@ -207,24 +208,22 @@ func (v *visit) work(ctx context.Context, on cost) bool {
 
 // Write ends the turn, since an answer is whole before any of it is sent.
 func (v *visit) Write(answer []byte) (int, error) {
+	if !v.hasRoom {
+		defer v.shares.untilRead(v.conn, answer)()
+	}
 	v.endTurn()
 	v.awaitClient()
-	defer v.shares.untilRead(v.conn, len(answer))()
 	return v.ResponseWriter.Write(answer)
 }
 
-// untilRead takes room for a large answer while it is being sent. conn is nil within the process.
-func (s *shares) untilRead(conn *fair.Conn, size int) (sent func()) {
-	if size < largeBytes || conn == nil {
+// inPieces is for an answer whose first piece would end the turn before the large one had its room.
+func (v *visit) inPieces(large []byte) (sent func()) {
+	if v == nil || v.ResponseWriter == nil { // a websocket's is put together first
 		return func() {}
 	}
-	hangUp := func() { _ = conn.Close() }
-	if lease := s.buffers.Take(conn.Client(), int64(size), hangUp); lease != nil {
-		lease.AwaitClient()
-		return lease.Leave
-	}
-	late := time.AfterFunc(hurriedRead, hangUp)
-	return func() { late.Stop() }
+	leave := v.shares.untilRead(v.conn, large)
+	v.hasRoom = true
+	return func() { leave(); v.hasRoom = false }
 }
 
 func (v *visit) hangUp() { _ = v.conn.Close() }

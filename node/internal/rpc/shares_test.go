@@ -26,6 +26,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/feed"
 )
 
 const wallet, stranger = "127.0.0.1", "127.1.0.1"
@@ -34,7 +35,7 @@ const wallet, stranger = "127.0.0.1", "127.1.0.1"
 type site struct {
 	t       *testing.T
 	server  *Server
-	events  *cmttypes.EventBus
+	events  *feed.Feed
 	address string
 }
 
@@ -52,8 +53,7 @@ func newSite(t *testing.T, costly func() string, prepare ...func(*Server)) site 
 	if costly != nil {
 		config.MaxOpenConnections = 0
 	}
-	events := cmttypes.NewEventBus()
-	require.NoError(t, events.Start())
+	events := &feed.Feed{}
 	routes := Routes{Stock: rpccore.RoutesMap{"health": route(func() string { return "well" }), "block": route(costly)}, Events: events}
 	server := NewServer(config, routes, cmtlog.NewNopLogger())
 	for _, step := range prepare {
@@ -204,7 +204,7 @@ func TestAPublicSubscriberGetsItsEventsOnlyAsTheBudgetAllows(t *testing.T) {
 
 	end, err := s.server.shares.public.Await(t.Context(), fair.Client{})
 	require.NoError(t, err)
-	require.NoError(t, s.events.PublishEventTx(cmttypes.EventDataTx{TxResult: abci.TxResult{Height: 42, Tx: []byte("paid")}}))
+	s.events.Publish(cmttypes.EventTx, cmttypes.EventDataTx{TxResult: abci.TxResult{Height: 42, Tx: []byte("paid")}})
 	require.Never(t, func() bool { return len(heard) > 0 }, 100*time.Millisecond, 10*time.Millisecond)
 	end()
 	event := <-heard

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,9 +12,10 @@ import (
 	pubsubquery "github.com/cometbft/cometbft/libs/pubsub/query"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
-	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/node/internal/background"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/feed"
 )
 
 // These are as in CometBFT.
@@ -24,30 +24,30 @@ const (
 	eventTimeout  = 10 * time.Second
 )
 
-// A block's events come all at once, faster than they can be encoded, and CometBFT's buffer is for 200.
-// So a client may be behind by a full block's, but not for long, since events take memory.
 const (
-	burstEvents = 1 << 14
-	burstTime   = 10 * time.Second
+	// A block's events come all at once, faster than they can be encoded, and CometBFT's buffer is for 200.
+	// So a client may be further behind for burstTime, by up to burstBytes of blocks and results.
+	burstTime, burstBytes = 10 * time.Second, 64 << 20
+	// matchingTime is how long a subscription goes on with its events in one turn.
+	matchingTime = 2 * time.Millisecond
 )
 
-// subscriptions answers "subscribe". CometBFT's handler keeps a context for every event that it has sent, until the
-// subscription ends, so a relayer that stays connected would fill the node's memory.
+// subscriptions are one websocket's.
 type subscriptions struct {
-	config  *cmtconfig.RPCConfig
-	bus     *cmttypes.EventBus
-	speller *speller
-	// subscriber names one websocket. Its address would not: all that come by a Unix socket have the same.
+	config *cmtconfig.RPCConfig
+	feed   *feed.Feed
+	// subscriber names the websocket. Its address would not: all that come by a Unix socket have the same.
 	subscriber string
-	// budget is for public addresses, and nil for the operator's own. CometBFT encodes every event at once, afresh
-	// for each subscriber, and a large block takes seconds. Here each of the public's waits for its turn.
+	client     fair.Client
+	// budget is for public addresses, and nil for the operator's own.
 	budget *fair.Budget
+	// send writes the pieces of one message.
+	send func(pieces ...[]byte) error
 }
 
-func (s subscriptions) subscribe(call *rpctypes.Context, text string) (*coretypes.ResultSubscribe, error) {
-	config, subscriber := s.config, s.subscriber
+func (s subscriptions) subscribe(call rpctypes.RPCRequest, text string) (*coretypes.ResultSubscribe, error) {
 	switch {
-	case config.MaxSubscriptionClients == 0 || s.bus.NumClientSubscriptions(subscriber) >= config.MaxSubscriptionsPerClient:
+	case s.config.MaxSubscriptionClients == 0 || s.feed.Subscriptions(s.subscriber) >= s.config.MaxSubscriptionsPerClient:
 		return nil, errors.New("the node takes no more subscriptions on this connection")
 	case len(text) > maxQueryBytes:
 		return nil, fmt.Errorf("the query is longer than %d bytes", maxQueryBytes)
@@ -56,71 +56,68 @@ func (s subscriptions) subscribe(call *rpctypes.Context, text string) (*coretype
 	if err != nil {
 		return nil, fmt.Errorf("the query cannot be parsed: %w", err)
 	}
-	open := call.Context()
-	subscription, err := s.bus.Subscribe(open, subscriber, wanted, config.SubscriptionBufferSize+burstEvents)
+	subscription, err := s.feed.Subscribe(s.subscriber, wanted, burstBytes)
 	if err != nil {
 		return nil, err
 	}
+	query, _ := json.Marshal(text) // no string fails
+	head, id := slices.Concat(appendHead(nil, call.ID), []byte(`{"query":`), query), call.ID
 	go func() {
-		if err := s.forward(open, call, text, subscription); err != nil {
-			_ = s.bus.Unsubscribe(context.Background(), subscriber, wanted) // the bus may have done so
-			// With no time limit, or a connection that outlasted it would stay open and silent.
-			_ = call.WSConn.WriteRPCResponse(open, rpctypes.RPCServerError(call.JSONReq.ID, fmt.Errorf("subscription was canceled (reason: %w)", err)))
+		subscription.End(s.forward(subscription, head))
+		if err := subscription.Err(); !errors.Is(err, pubsub.ErrUnsubscribed) {
+			_ = s.send(encodeAnswer(rpctypes.RPCServerError(id, fmt.Errorf("subscription was canceled (reason: %w)", err)))) // or else it hangs up
 		}
 	}()
 	return &coretypes.ResultSubscribe{}, nil
 }
 
-// forward returns nil if it was the client that ended the subscription. It never goes on past an event that it could not send.
-func (s subscriptions) forward(open context.Context, call *rpctypes.Context, text string, subscription cmttypes.Subscription) error {
+// forward never goes on past an event that it could not send.
+func (s subscriptions) forward(subscription *feed.Subscription, head []byte) (err error) {
 	var behindSince time.Time
-	for coming := subscription.Out(); subscription.Err() == nil; {
-		select {
-		case <-open.Done():
-			return open.Err()
-		case <-subscription.Canceled():
-			if subscription.Err() == nil {
-				return errors.New("the node is stopping")
-			}
-		case event := <-coming:
-			switch {
-			case len(coming) <= s.config.SubscriptionBufferSize:
-				behindSince = time.Time{}
-			case behindSince.IsZero():
-				behindSince = time.Now()
-			case time.Since(behindSince) > burstTime:
-				return pubsub.ErrOutOfCapacity
-			}
-			if err := s.send(open, call, text, event); err != nil {
-				return err
-			}
+	for texts := [][]byte(nil); err == nil; {
+		switch {
+		case subscription.Behind()+len(texts) <= s.config.SubscriptionBufferSize:
+			behindSince = time.Time{}
+		case behindSince.IsZero():
+			behindSince = time.Now()
+		case time.Since(behindSince) > burstTime:
+			return pubsub.ErrOutOfCapacity
+		}
+		if len(texts) == 0 {
+			texts, err = s.match(subscription)
+		} else if err = subscription.Err(); err == nil {
+			err, texts[0], texts = s.send(head, texts[0], []byte("}")), nil, texts[1:]
 		}
 	}
-	if errors.Is(subscription.Err(), pubsub.ErrUnsubscribed) {
-		return nil
-	}
-	return subscription.Err()
+	return err
 }
 
-func (s subscriptions) encode(open context.Context, call *rpctypes.Context, text string, event pubsub.Message) (rpctypes.RPCResponse, error) {
+// match waits for events, and then for a turn, in which it goes through some. It returns the texts of those that are wanted.
+func (s subscriptions) match(subscription *feed.Subscription) (texts [][]byte, _ error) {
+	if err := subscription.Await(); err != nil {
+		return nil, err
+	}
 	if s.budget != nil {
-		end, err := s.budget.Await(open, fair.ClientAt(call.RemoteAddr()))
+		end, err := s.budget.Await(subscription.Context(), s.client)
 		if err != nil {
-			return rpctypes.RPCResponse{}, err
+			return nil, err
 		}
 		defer end()
 	}
-	rest, err := s.speller.spell(event)
-	query, _ := json.Marshal(text) // no string fails
-	return rpctypes.RPCResponse{JSONRPC: "2.0", ID: call.JSONReq.ID, Result: slices.Concat([]byte(`{"query":`), query, rest)}, err
-}
-
-func (s subscriptions) send(open context.Context, call *rpctypes.Context, text string, event pubsub.Message) error {
-	answer, err := s.encode(open, call, text, event)
-	if err != nil {
-		return err
+	core := background.Turn{Client: s.client}
+	if err := core.Take(subscription.Context()); err != nil {
+		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(open, eventTimeout)
-	defer cancel()
-	return call.WSConn.WriteRPCResponse(ctx, answer)
+	defer core.End()
+	for began, more := time.Now(), true; more; more = more && time.Since(began) < matchingTime {
+		var event *feed.Event
+		if event, more = subscription.Next(); event != nil {
+			text, err := event.Text()
+			if err != nil {
+				return nil, err
+			}
+			texts = append(texts, text)
+		}
+	}
+	return texts, nil
 }

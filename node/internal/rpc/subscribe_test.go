@@ -2,9 +2,11 @@ package rpc
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,7 +14,6 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
-	rpccore "github.com/cometbft/cometbft/rpc/core"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/gorilla/websocket"
@@ -20,13 +21,12 @@ import (
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/feed"
 )
 
 // subscribeToTxs returns a function that requires the next message to be no error.
 func (s site) subscribeToTxs() (hear func()) {
 	t := s.t
-	stock := &rpccore.Environment{EventBus: s.events, Config: *s.server.config, Logger: s.server.log}
-	s.server.Serve(Routes{Stock: stock.GetRoutes(), Events: s.events})
 	socket, response, err := (&websocket.Dialer{NetDialContext: s.dialer(wallet)}).Dial("ws://"+s.address+websocketPath, nil)
 	require.NoError(t, errors.Join(err, response.Body.Close()))
 	t.Cleanup(func() { _ = socket.Close() })
@@ -45,7 +45,7 @@ func TestAnEventThatHasBeenSentTakesNoMemory(t *testing.T) {
 	hear := s.subscribeToTxs()
 	heapAfter := func(events int) int {
 		for range events {
-			require.NoError(t, s.events.PublishEventTx(cmttypes.EventDataTx{}))
+			s.events.Publish(cmttypes.EventTx, cmttypes.EventDataTx{})
 			hear()
 		}
 		var memory runtime.MemStats
@@ -66,31 +66,30 @@ func TestASubscriberHearsEveryTransactionOfAFullBlock(t *testing.T) {
 	payment := cmttypes.EventDataTx{TxResult: abci.TxResult{Tx: make([]byte, 300)}}
 	payment.Result.Log = strings.Repeat("x", 8<<10)
 	for range txs {
-		require.NoError(t, s.events.PublishEventTx(payment))
+		s.events.Publish(cmttypes.EventTx, payment)
 	}
 	for range txs {
 		hear()
 	}
 }
 
-// slowSocket takes a while over each message, and gives up when it is told to.
+// slowSocket takes a while over each message, and gives up on an event that takes too long.
 type slowSocket struct {
-	rpctypes.WSRPCConnection
 	open  context.Context
 	takes []time.Duration // the last is for all the rest
 	sent  chan rpctypes.RPCResponse
 }
 
-func (*slowSocket) GetRemoteAddr() string      { return wallet }
-func (s *slowSocket) Context() context.Context { return s.open }
-
-func (s *slowSocket) WriteRPCResponse(ctx context.Context, answer rpctypes.RPCResponse) error {
+func (s *slowSocket) send(pieces ...[]byte) error {
 	takes := s.takes[0]
 	if len(s.takes) > 1 {
 		s.takes = s.takes[1:]
 	}
-	err := wait.For(ctx, takes)
-	if err == nil {
+	var answer rpctypes.RPCResponse
+	err := errors.Join(json.Unmarshal(slices.Concat(pieces...), &answer), wait.For(s.open, takes))
+	if err == nil && takes > eventTimeout && answer.Error == nil {
+		err = context.DeadlineExceeded
+	} else if err == nil {
 		s.sent <- answer
 	}
 	return err
@@ -107,15 +106,14 @@ func TestASubscriberThatMissesEventsIsTold(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				bus := cmttypes.NewEventBus()
-				require.NoError(t, bus.Start())
-				defer func() { require.NoError(t, bus.Stop()) }()
+				bus := &feed.Feed{}
+				defer bus.Unsubscribe("", nil) //nolint:errcheck // it may have ended
 				socket := &slowSocket{open: t.Context(), takes: c.takes, sent: make(chan rpctypes.RPCResponse, c.events+1)}
-				call := &rpctypes.Context{JSONReq: &rpctypes.RPCRequest{ID: rpctypes.JSONRPCIntID(7)}, WSConn: socket}
-				_, err := subscriptions{config: cmtconfig.DefaultRPCConfig(), bus: bus, speller: &speller{}}.subscribe(call, "tm.event='Tx'")
+				call := rpctypes.RPCRequest{ID: rpctypes.JSONRPCIntID(7)}
+				_, err := subscriptions{config: cmtconfig.DefaultRPCConfig(), feed: bus, send: socket.send}.subscribe(call, "tm.event='Tx'")
 				require.NoError(t, err)
 				for range c.events {
-					require.NoError(t, bus.PublishEventTx(cmttypes.EventDataTx{}))
+					bus.Publish(cmttypes.EventTx, cmttypes.EventDataTx{})
 				}
 				time.Sleep(time.Hour)
 				require.NotEmpty(t, socket.sent)
@@ -133,15 +131,14 @@ func TestASubscriberThatMissesEventsIsTold(t *testing.T) {
 func TestAPublicSubscriberLosesNoneOfABlocksEvents(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const txs = 1000
-		bus := cmttypes.NewEventBus()
-		require.NoError(t, bus.Start())
-		defer func() { require.NoError(t, bus.Stop()) }()
+		bus := &feed.Feed{}
+		defer bus.Unsubscribe("", nil) //nolint:errcheck // it may have ended
 		socket := &slowSocket{open: t.Context(), takes: []time.Duration{time.Second, 0}, sent: make(chan rpctypes.RPCResponse, txs)}
-		call := &rpctypes.Context{JSONReq: &rpctypes.RPCRequest{ID: rpctypes.JSONRPCIntID(7)}, WSConn: socket}
-		_, err := subscriptions{config: cmtconfig.DefaultRPCConfig(), bus: bus, speller: &speller{}, budget: fair.NewBudget(1)}.subscribe(call, "tm.event EXISTS")
+		call := rpctypes.RPCRequest{ID: rpctypes.JSONRPCIntID(7)}
+		_, err := subscriptions{config: cmtconfig.DefaultRPCConfig(), feed: bus, send: socket.send, budget: fair.NewBudget(1)}.subscribe(call, "tm.event EXISTS")
 		require.NoError(t, err)
 		for range txs {
-			require.NoError(t, bus.PublishEventTx(cmttypes.EventDataTx{TxResult: abci.TxResult{Height: 5}}))
+			bus.Publish(cmttypes.EventTx, cmttypes.EventDataTx{TxResult: abci.TxResult{Height: 5}})
 		}
 		for range txs {
 			require.Nil(t, (<-socket.sent).Error)
@@ -162,8 +159,8 @@ func TestOnAUnixSocketEachWebsocketHasItsOwnSubscriptions(t *testing.T) {
 	}
 	staying, leaving := subscribe(), subscribe()
 	require.NoError(t, leaving.Close())
-	require.Eventually(t, func() bool { return s.events.NumClients() < 2 }, 20*time.Second, time.Millisecond)
-	require.NoError(t, s.events.PublishEventTx(cmttypes.EventDataTx{}))
+	require.Eventually(t, func() bool { return s.events.Subscribers() < 2 }, 20*time.Second, time.Millisecond)
+	s.events.Publish(cmttypes.EventTx, cmttypes.EventDataTx{})
 	_, event, err := staying.ReadMessage()
 	require.NoError(t, err)
 	require.Contains(t, string(event), "tendermint/event/Tx")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -53,8 +54,9 @@ func (s *Server) websockets(routes Routes) http.HandlerFunc {
 	upgrader := websocket.Upgrader{CheckOrigin: func(*http.Request) bool { return true }} // as in CometBFT
 	return func(w http.ResponseWriter, r *http.Request) {
 		name := fmt.Sprint("websocket ", s.sockets.Add(1))
-		p := &socket{server: s, routes: &routes, subscriptions: subscriptions{config: s.config, bus: routes.Events, speller: &s.speller, subscriber: name}}
-		if ClientOf(r.Context()).Public() {
+		p := &socket{server: s, routes: &routes}
+		p.subscriptions = subscriptions{config: s.config, feed: routes.Events, subscriber: name, client: ClientOf(r.Context()), send: p.write}
+		if p.subscriptions.client.Public() {
 			p.subscriptions.budget = s.shares.public
 		}
 		var err error
@@ -71,7 +73,7 @@ func (p *socket) serve(ctx context.Context) {
 	defer func() {
 		cancel()
 		_ = conn.Close()
-		_ = p.subscriptions.bus.UnsubscribeAll(context.Background(), p.subscriptions.subscriber) // fails if it never subscribed
+		_ = p.routes.Events.Unsubscribe(p.subscriptions.subscriber, nil) // fails if it never subscribed
 	}()
 	defer context.AfterFunc(p.server.open, p.part)()
 	go func() {
@@ -146,13 +148,16 @@ func (p *socket) take(message []byte, next func() (io.Reader, error)) {
 	p.unanswered.Enter()
 	respond := func(ctx context.Context) {
 		defer p.unanswered.Leave()
-		answer := func() []byte {
+		answer, sent := func() (answer []byte, sent func()) {
 			defer end()
 			if unreadable != nil {
-				return encodeAnswer(rpctypes.RPCParseError(unreadable))
+				answer = encodeAnswer(rpctypes.RPCParseError(unreadable))
+			} else {
+				answer = p.answer(ctx, call, message)
 			}
-			return p.answer(ctx, call, message)
+			return answer, p.server.shares.untilRead(fair.ConnOf(p.open), answer)
 		}()
+		defer sent()
 		if len(answer) > 0 {
 			_ = p.write(answer) // if it fails, so does the next read
 		}
@@ -167,7 +172,7 @@ func (p *socket) take(message []byte, next func() (io.Reader, error)) {
 }
 
 // bulkyMethods can have answers of many megabytes, so even a private websocket's take turns.
-var bulkyMethods = []string{"block", "block_by_hash", "block_results", "block_search", "tx_search", "unconfirmed_txs"}
+var bulkyMethods = []string{"block", "block_by_hash", "block_results", "block_search", "genesis", "genesis_chunked", "tx", "tx_search", "unconfirmed_txs"}
 
 // newVisit returns nil within the process.
 func (p *socket) newVisit() *visit {
@@ -191,17 +196,17 @@ func (p *socket) answer(ctx context.Context, call rpctypes.RPCRequest, message [
 	if err != nil {
 		return encodeAnswer(Answer(call, nil, err))
 	}
-	request.RemoteAddr = p.GetRemoteAddr()
+	request.RemoteAddr = p.conn.RemoteAddr().String()
 	var answer bytes.Buffer
 	(*p.server.handler.Load()).ServeHTTP(element{&answer, http.Header{}}, request)
 	return answer.Bytes()
 }
 
 func (p *socket) changeSubscriptions(call rpctypes.RPCRequest) (any, error) {
-	bus, subscriber, text := p.subscriptions.bus, p.subscriptions.subscriber, ""
+	events, subscriber, text := p.routes.Events, p.subscriptions.subscriber, ""
 	switch {
 	case call.Method == "unsubscribe_all":
-		return &coretypes.ResultUnsubscribe{}, bus.UnsubscribeAll(p.open, subscriber)
+		return &coretypes.ResultUnsubscribe{}, events.Unsubscribe(subscriber, nil)
 	case !Params(call, "query", &text):
 		return nil, errors.New("the call takes one parameter, a query")
 	case call.Method == "subscribe":
@@ -210,10 +215,7 @@ func (p *socket) changeSubscriptions(call rpctypes.RPCRequest) (any, error) {
 				return nil, err
 			}
 		}
-		if p.routes.Subscribing != nil && p.subscriptions.budget == nil {
-			defer p.routes.Subscribing(subscriber, text)()
-		}
-		return p.subscriptions.subscribe(&rpctypes.Context{JSONReq: &call, WSConn: p}, text)
+		return p.subscriptions.subscribe(call, text)
 	case len(text) > 4*maxQueryBytes: // it may be spaced otherwise than its subscription's
 		return nil, errors.New("the query is longer than any subscription's")
 	}
@@ -221,19 +223,31 @@ func (p *socket) changeSubscriptions(call rpctypes.RPCRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &coretypes.ResultUnsubscribe{}, bus.Unsubscribe(p.open, subscriber, wanted)
+	return &coretypes.ResultUnsubscribe{}, events.Unsubscribe(subscriber, wanted)
 }
 
 func encodeAnswer(answer rpctypes.RPCResponse) []byte {
 	return appendAnswer(make([]byte, 0, 64+len(answer.Result)), answer)
 }
 
-// write hangs up on a client that does not read in time.
-func (p *socket) write(message []byte) error {
-	defer p.server.shares.untilRead(fair.ConnOf(p.open), len(message))()
+// write sends the pieces of one message, and hangs up on a client that does not read in time.
+// It copies no large one, since hundreds of subscriptions may be sending the same.
+func (p *socket) write(pieces ...[]byte) (err error) {
 	p.writing.Lock()
 	defer p.writing.Unlock()
-	err := errors.Join(p.conn.SetWriteDeadline(time.Now().Add(eventTimeout)), p.conn.WriteMessage(websocket.TextMessage, message))
+	_ = p.conn.SetWriteDeadline(time.Now().Add(eventTimeout)) // which only notes it
+	switch {
+	case len(pieces) == 1:
+		err = p.conn.WriteMessage(websocket.TextMessage, pieces[0])
+	case !slices.ContainsFunc(pieces, func(piece []byte) bool { return len(piece) >= largeBytes }):
+		err = p.conn.WriteMessage(websocket.TextMessage, slices.Concat(pieces...))
+	default:
+		var message io.WriteCloser
+		if message, err = p.conn.NextWriter(websocket.TextMessage); err == nil {
+			_, err = (*net.Buffers)(&pieces).WriteTo(message)
+			err = errors.Join(err, message.Close())
+		}
+	}
 	if err != nil {
 		_ = p.conn.Close()
 	}
@@ -244,17 +258,4 @@ func (p *socket) write(message []byte) error {
 func (p *socket) awaitWrites() {
 	p.writing.Lock()
 	defer p.writing.Unlock()
-}
-
-// The rest implements [rpctypes.WSRPCConnection], for the socket's subscriptions.
-
-func (p *socket) GetRemoteAddr() string    { return p.conn.RemoteAddr().String() }
-func (p *socket) Context() context.Context { return p.open }
-
-func (p *socket) WriteRPCResponse(_ context.Context, answer rpctypes.RPCResponse) error {
-	return p.write(encodeAnswer(answer))
-}
-
-func (p *socket) TryWriteRPCResponse(answer rpctypes.RPCResponse) bool {
-	return p.write(encodeAnswer(answer)) == nil
 }
