@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"net"
 	"time"
 
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/node/internal/api"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/mempool"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/txindex"
@@ -26,6 +28,8 @@ type Running struct {
 	Offer func(tx []byte) error
 	// AwaitBlocks returns once the node serves every block that it has now. The application's mempool lets go of a block's transactions before that.
 	AwaitBlocks func(context.Context) error
+	// Share counts a server's connections among the node's clients', which together must leave it files to open.
+	Share func(net.Listener) net.Listener
 }
 
 type runningKey struct{}
@@ -49,7 +53,7 @@ func (f *follower) postSetup(app servertypes.Application) api.PostSetup {
 		self := rpc.Subscribing{Client: ownClient{clientCtx.Client.(rpcclient.Client), f}, Feed: &f.events.Feed, Fail: fail}
 		offer := func(tx []byte) error { return f.mempool.Admit(ctx, mempool.Offer{Tx: tx, Since: time.Now()}) }
 		running := Running{
-			App: app, Offer: offer,
+			App: app, Offer: offer, Share: func(own net.Listener) net.Listener { return fair.Listen(own, 0) },
 			AwaitBlocks: func(ctx context.Context) error { return f.tip.AwaitVouched(ctx, f.env.BlockStore.Height()) },
 		}
 		return f.options.PostSetup(serverCtx, clientCtx.WithClient(self), context.WithValue(ctx, runningKey{}, running), servers)

@@ -14,18 +14,27 @@ import (
 
 	evmserver "github.com/cosmos/evm/server"
 	evmconfig "github.com/cosmos/evm/server/config"
+	"golang.org/x/sync/semaphore"
+
+	"example.org/changeover/node"
 )
 
 // This file is for changeover. cosmos/evm's server runs a batch's calls one by one, and each transaction waits for its block.
 // So a batch would take a block for each, and never end if its nonces were out of order. Here they wait together.
 
-const largestBody = 5 << 20 // as in go-ethereum
+const (
+	largestBody = 5 << 20 // as in go-ethereum
+	// mostUnderWay leaves room for sends to be admitted, however many are waiting.
+	mostUnderWay = mostWaiting + 256
+)
 
 // batches stands before cosmos/evm's HTTP handler.
 type batches struct {
 	stock http.Handler
 	// limit is the most calls that a batch may have, or 0.
 	limit int
+	// underWay bounds the goroutines that all batches start for their sends.
+	underWay *semaphore.Weighted
 }
 
 // serveHTTP runs until ctx ends. It takes the place of cosmos/evm's server, and has its settings.
@@ -38,7 +47,7 @@ func serveHTTP(ctx context.Context, config *evmconfig.Config, stock *http.Server
 		Handler: handler, ReadHeaderTimeout: stock.ReadHeaderTimeout, ReadTimeout: stock.ReadTimeout, WriteTimeout: stock.WriteTimeout, IdleTimeout: stock.IdleTimeout,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(node.RunningIn(ctx).Share(listener)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -94,7 +103,13 @@ func (b batches) runApart(r *http.Request, calls []json.RawMessage) (parts []*re
 		}
 		part := newResponse()
 		parts = append(parts, part)
-		sending.Go(func() { run(part, call) })
+		if b.underWay.Acquire(r.Context(), 1) != nil { // the client has gone
+			break
+		}
+		sending.Go(func() {
+			defer b.underWay.Release(1)
+			run(part, call)
+		})
 	}
 	if sending.Wait(); len(others) > 0 {
 		part := newResponse()

@@ -22,6 +22,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"example.org/changeover/node"
 )
@@ -47,9 +48,13 @@ func serveJSONRPC(serverCtx *server.Context, clientCtx client.Context, ctx conte
 		node: clientCtx.Client.(rpcclient.Client), accounts: authtypes.NewQueryClient(clientCtx), pool: a.pool,
 		pendingAt: a.pendingAt, awaitBlocks: running.AwaitBlocks,
 	}
-	mempool, clientCtx := a.forJSONRPC(ctx, sender{app: a, heightOf: eth.heightOf, node: running}, clientCtx)
+	sends := sender{app: a, heightOf: eth.heightOf, node: running, waiting: newWaiting()}
+	mempool, clientCtx := a.forJSONRPC(ctx, sends, clientCtx)
 	if !config.JSONRPC.Enable {
 		return nil
+	}
+	for _, tend := range []func([]*waiter, uint64){sends.wakeUsed, sends.offerRunnable} { // the second may take long
+		servers.Go(func() error { sends.afterEachBlock(ctx, tend); return nil })
 	}
 	keepsResults := !serverCtx.Config.Storage.DiscardABCIResponses && serverCtx.Config.TxIndex.Indexer == "kv"
 	checked := &checkedAPIs{namespaces: config.JSONRPC.API, eth: eth, keepsResults: keepsResults}
@@ -68,7 +73,7 @@ func serveJSONRPC(serverCtx *server.Context, clientCtx client.Context, ctx conte
 	} else if err := stock.Close(); err != nil {
 		return err
 	}
-	calls := batches{stock.Handler, config.JSONRPC.BatchRequestLimit}
+	calls := batches{stock.Handler, config.JSONRPC.BatchRequestLimit, semaphore.NewWeighted(mostUnderWay)}
 	servers.Go(func() error { return serveHTTP(ctx, &config, stock, calls) })
 	sockets := evmrpc.NewWebsocketsServer(clientCtx, serverCtx.Logger, checked.rings.events, &config).(http.Handler)
 	go func() {

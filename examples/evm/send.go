@@ -30,6 +30,7 @@ type sender struct {
 	// heightOf returns 0 if no block has a transaction.
 	heightOf func(context.Context, common.Hash) (int64, error)
 	node     node.Running
+	waiting  *waiting
 }
 
 // send returns nil only once a block has the transaction. admit gives it to the pool.
@@ -42,16 +43,12 @@ func (s sender) send(ctx context.Context, msg *vmtypes.MsgEthereumTx, admit func
 	hash := msg.Hash()
 	refusal := admit()
 	s.app.pendingAt(hash) // which notes it
-	waits := refusal == nil || s.app.pool.Has(hash)
-	for height, first := s.app.pending.height(), true; !s.isNonceUsed(msg); first = false {
-		if !waits {
+	if refusal != nil && !s.app.pool.Has(hash) {
+		if !s.isNonceUsed(msg) {
 			return refusal
-		} else if !first {
-			s.offerAgain(msg)
 		}
-		if height = s.nextBlock(ctx, height); ctx.Err() != nil {
-			return s.undecided(msg)
-		}
+	} else if !s.awaitNonce(ctx, msg) {
+		return s.undecided(msg)
 	}
 	if s.node.AwaitBlocks(ctx) != nil {
 		return s.undecided(msg)
@@ -63,6 +60,71 @@ func (s sender) send(ctx context.Context, msg *vmtypes.MsgEthereumTx, admit func
 		return fmt.Errorf("nonce %d is used, but this node cannot tell whether by %s: %w", msg.AsTransaction().Nonce(), hash, err)
 	default:
 		return fmt.Errorf("nonce too low: another transaction has used nonce %d, so %s will never run", msg.AsTransaction().Nonce(), hash)
+	}
+}
+
+// awaitNonce reports whether a block has used it. It returns at once if too many sends are waiting.
+func (s sender) awaitNonce(ctx context.Context, msg *vmtypes.MsgEthereumTx) bool {
+	one := s.waiting.enter(msg) // before the look, so that no block passes unnoticed
+	defer s.waiting.leave(one)
+	if s.isNonceUsed(msg) {
+		return true
+	}
+	select {
+	case <-one.woken:
+	case <-ctx.Done():
+	}
+	return s.isNonceUsed(msg)
+}
+
+// afterEachBlock gives tend each account's waiting sends and its next nonce, until ctx ends.
+func (s sender) afterEachBlock(ctx context.Context, tend func(sends []*waiter, next uint64)) {
+	for tended := s.app.pending.height(); ctx.Err() == nil; time.Sleep(blockPoll) {
+		if height := s.app.pending.height(); height > tended {
+			if s.tendAll(tend) == nil {
+				tended = height
+			}
+		}
+	}
+}
+
+func (s sender) tendAll(tend func(sends []*waiter, next uint64)) (err error) {
+	defer func() {
+		if failure := recover(); failure != nil { // as at a version that is pruned meanwhile
+			err = fmt.Errorf("%v", failure)
+		}
+	}()
+	for account, sends := range s.waiting.byAccount() {
+		state, err := s.app.latestState()
+		if err != nil {
+			return err
+		}
+		tend(sends, s.app.evm.GetNonce(state, account))
+	}
+	return nil
+}
+
+func (s sender) wakeUsed(sends []*waiter, next uint64) {
+	for _, one := range sends {
+		if one.nonce < next {
+			s.waiting.leave(one)
+		}
+	}
+}
+
+// offerRunnable goes in order, and stops at the first gap, so that what cannot run costs nothing.
+func (s sender) offerRunnable(sends []*waiter, next uint64) {
+	offered, reach := map[common.Hash]bool{}, next
+	for _, one := range sends {
+		if one.nonce > reach {
+			reach = s.app.pool.nextNonce(one.account, reach)
+		}
+		if one.nonce > reach {
+			return
+		} else if hash := one.msg.Hash(); one.nonce >= next && !offered[hash] {
+			offered[hash], reach = true, max(reach, one.nonce+1)
+			s.offerAgain(one.msg)
+		}
 	}
 }
 
@@ -79,14 +141,6 @@ func (s sender) offerAgain(msg *vmtypes.MsgEthereumTx) {
 func (s sender) isNonceUsed(msg *vmtypes.MsgEthereumTx) bool {
 	state, err := s.app.latestState()
 	return err == nil && s.app.evm.GetNonce(state, msg.GetSender()) > msg.AsTransaction().Nonce()
-}
-
-// nextBlock returns a later height, unless ctx ends first.
-func (s sender) nextBlock(ctx context.Context, after int64) int64 {
-	for ctx.Err() == nil && s.app.pending.height() <= after {
-		time.Sleep(blockPoll)
-	}
-	return s.app.pending.height()
 }
 
 var errUndecided = errors.New("no block has the transaction yet, and it may still run: send the same bytes again, or look up its hash")

@@ -12,6 +12,8 @@ import (
 	"github.com/gorilla/websocket"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/test/bufconn"
+
+	"example.org/changeover/node"
 )
 
 const (
@@ -38,12 +40,18 @@ func serveWebSocket(ctx context.Context, config *evmconfig.Config, stock http.Ha
 
 	routes := http.NewServeMux()
 	routes.Handle("/{$}", relay)
-	outer := &http.Server{Addr: config.JSONRPC.WsAddress, Handler: routes, ReadHeaderTimeout: config.JSONRPC.HTTPTimeout}
+	listener, err := net.Listen("tcp", config.JSONRPC.WsAddress)
+	if err != nil {
+		return err
+	}
+	listener = node.RunningIn(ctx).Share(listener)
+	defer listener.Close()
+	outer := &http.Server{Handler: routes, ReadHeaderTimeout: config.JSONRPC.HTTPTimeout}
 	defer context.AfterFunc(ctx, func() { _ = outer.Close() })()
 	if config.TLS.CertificatePath == "" || config.TLS.KeyPath == "" {
-		err = outer.ListenAndServe()
+		err = outer.Serve(listener)
 	} else {
-		err = outer.ListenAndServeTLS(config.TLS.CertificatePath, config.TLS.KeyPath)
+		err = outer.ServeTLS(listener, config.TLS.CertificatePath, config.TLS.KeyPath)
 	}
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
