@@ -2,8 +2,10 @@ package lastblock
 
 import (
 	"bytes"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/libs/protoio"
@@ -18,10 +20,11 @@ import (
 
 const copyName = "last_block.bin"
 
-// A blockCopy is a held block's quorum and parts. A next validator's word says that it has them on disk, and
-// the block store takes only what is committed. So it keeps them in a file, as the messages that would bring them.
+// A blockCopy is the precommits that a node holds, and their block once it has a quorum and all the parts. The consensus log lacks them,
+// the block store takes only what is committed, and their signers may be gone. So they are kept in a file, as the messages that would bring them.
 type blockCopy struct {
 	height   int64
+	whole    bool // it has a quorum and its block, which is what a next validator's word says
 	messages []*consensusproto.Message
 	commit   *cmttypes.ExtendedCommit // for the signing guard, which outlives the file. It has only those who voted for the block.
 }
@@ -39,27 +42,35 @@ func (c *blockCopy) transactions() ([][]byte, error) {
 	return block.Data.Txs, err
 }
 
-// copy returns nil until the hold has the whole block. It has one round's votes: a later life has room for only a few far rounds.
+// copy returns nil if nothing is held. Once a round has a quorum it has only that round's votes, since a later life has room for only a few far rounds.
 func (h *hold) copy(state *comet.RoundState) *blockCopy {
-	if !h.hasBlock() {
-		return nil
-	}
 	c := &blockCopy{height: h.height()}
-	for _, b := range h.ballots {
-		block, decided := b.decided(state)
-		if !decided || !h.parts.HasHeader(block.PartSetHeader) {
-			continue
+	for _, round := range slices.Sorted(maps.Keys(h.ballots)) {
+		b := h.ballots[round]
+		if block, decided := b.decided(state); decided && h.parts.HasHeader(block.PartSetHeader) {
+			return h.copyDecided(b, block, state)
 		}
-		c.commit = &cmttypes.ExtendedCommit{Height: c.height, Round: b.round, BlockID: block}
-		for _, vote := range b.all(state) {
-			if vote.BlockID.Equals(block) {
+		if len(b.held)+len(b.rivals) > 0 {
+			for _, vote := range b.all(state) {
 				c.addVote(vote)
-				c.commit.ExtendedSignatures = append(c.commit.ExtendedSignatures, vote.ExtendedCommitSig())
 			}
 		}
-		break
 	}
-	for i := range int(h.parts.Total()) {
+	if len(c.messages) == 0 {
+		return nil
+	}
+	return c
+}
+
+func (h *hold) copyDecided(b *ballot, block cmttypes.BlockID, state *comet.RoundState) *blockCopy {
+	c := &blockCopy{height: h.height(), whole: h.hasBlock(), commit: &cmttypes.ExtendedCommit{Height: h.height(), Round: b.round, BlockID: block}}
+	for _, vote := range b.all(state) {
+		if vote.BlockID.Equals(block) {
+			c.addVote(vote)
+			c.commit.ExtendedSignatures = append(c.commit.ExtendedSignatures, vote.ExtendedCommitSig())
+		}
+	}
+	for i := 0; c.whole && i < int(h.parts.Total()); i++ {
 		c.addPart(h.parts.GetPart(i))
 	}
 	return c
@@ -101,6 +112,58 @@ func readCopy(path string) (votes []*cmttypes.Vote, parts []*consensusproto.Bloc
 		}
 	}
 }
+
+// keepCopy saves what a hold has whenever that changes, until the copy is whole or the hold ends.
+func (r *Reactor) keepCopy(h *hold) {
+	for pause, more := briskly, true; more && r.sleep(pause); {
+		var err error
+		if more, err = r.saveCopy(h); err != nil {
+			r.Logger.Error("Cannot save the validator set's last block", "err", err)
+			pause = atLeisure
+		}
+	}
+}
+
+// saveCopy reports whether there may be more to save.
+func (r *Reactor) saveCopy(h *hold) (more bool, err error) {
+	r.copying.Lock()
+	defer r.copying.Unlock()
+	saved := r.saved.Load()
+	if saved.isWholeAt(h.height()) {
+		return false, nil
+	}
+	c, holding := r.copyOf(h)
+	if c == nil || saved != nil && saved.height == c.height && slices.EqualFunc(saved.messages, c.messages, sameVote) {
+		return holding, nil
+	}
+	if err = c.write(r.copyFile); err == nil {
+		r.saved.Store(c)
+	}
+	return true, err
+}
+
+// copyOf returns nil until the hold has what an earlier life saved, which may be more.
+func (r *Reactor) copyOf(h *hold) (c *blockCopy, holding bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	state := r.consensus.GetRoundState()
+	if r.hold != h || state.Height != h.height() {
+		return nil, false
+	}
+	if !h.recalled {
+		if _, err := os.Stat(r.copyFile); err == nil {
+			return nil, true
+		}
+	}
+	h.gather(state)
+	return h.copy(state), true
+}
+
+func sameVote(a, b *consensusproto.Message) bool {
+	return bytes.Equal(a.GetVote().GetVote().GetSignature(), b.GetVote().GetVote().GetSignature())
+}
+
+func (c *blockCopy) isWholeAt(height int64) bool { return c != nil && c.whole && c.height == height }
 
 // recall gives a hold the copy that an earlier life left, once consensus has replayed its log.
 func (r *Reactor) recall(h *hold) {

@@ -2,7 +2,7 @@
 //
 // Otherwise that block's quorum could be known only to nodes that are about to go, and go with them: a committed
 // block that nobody can commit again, and the end of the chain. So every node, a next validator's too, holds back the
-// precommits that would complete the quorum, and passes them on to its peers, with the block. It counts them once next validators
+// precommits that would complete the quorum, saves them, and passes them on to its peers, with the block. It counts them once next validators
 // with a third of the power have each signed a [Receipt] for the block, or a vote at the next height. There is no time limit, since
 // without the next set the chain can go no further anyway. Nothing else that a peer says ends the hold.
 //

@@ -57,6 +57,8 @@ type hold struct {
 	ballots map[int32]*ballot
 	ahead   map[int32]int // rounds that each validator has opened early
 	since   time.Time     // when the first vote was held
+	// recalled is set once it has been given what an earlier life saved.
+	recalled bool
 
 	block      cmttypes.BlockID  // once it has a quorum
 	parts      *cmttypes.PartSet // of that block

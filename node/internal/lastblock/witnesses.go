@@ -30,6 +30,8 @@ type witnesses struct {
 type voteSlot struct {
 	validator int32
 	kind      cmtproto.SignedMsgType
+	// Anyone can strip a precommit of its extension, and only the block before says for sure whether it needs one.
+	extended bool
 }
 
 func newWitnesses(chainID string, height int64, next *cmttypes.ValidatorSet) *witnesses {
@@ -76,8 +78,11 @@ func (w *witnesses) takeReceipt(receipt *Receipt) error {
 func (w *witnesses) takeVote(vote *cmttypes.Vote, sent p2p.Envelope) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	slot := voteSlot{vote.ValidatorIndex, vote.Type}
-	if vote.Height == w.height+1 && !w.voted[slot] && isSigned(vote, w.chainID, w.next) {
+	slot := voteSlot{vote.ValidatorIndex, vote.Type, len(vote.ExtensionSignature) > 0}
+	if vote.Height != w.height+1 || w.voted[slot] || !isSigned(vote, w.chainID, w.next) {
+		return
+	}
+	if !slot.extended || vote.VerifyExtension(w.chainID, w.next.Validators[vote.ValidatorIndex].PubKey) == nil {
 		w.votes = append(w.votes, sentVote{vote, sent})
 		w.voted[slot], w.known[string(vote.ValidatorAddress)] = true, true
 	}
@@ -87,7 +92,8 @@ func (w *witnesses) takeVote(vote *cmttypes.Vote, sent p2p.Envelope) {
 func (w *witnesses) hasVoted(index int32) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.voted[voteSlot{index, cmtproto.PrevoteType}] || w.voted[voteSlot{index, cmtproto.PrecommitType}]
+	return w.voted[voteSlot{index, cmtproto.PrevoteType, false}] || w.voted[voteSlot{index, cmtproto.PrecommitType, false}] ||
+		w.voted[voteSlot{index, cmtproto.PrecommitType, true}]
 }
 
 // word returns what there is to pass on. Neither list is ever changed in place.

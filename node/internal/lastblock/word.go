@@ -14,7 +14,6 @@ import (
 // giveWord is a next validator's part. It signs a receipt as soon as the block is on disk, which is before it is executed.
 // No receipt crosses a stock node, so if the hold lasts it signs a vote too.
 func (r *Reactor) giveWord(w *witnesses) {
-	go r.awaitCommit(w.height)
 	if !r.awaitOnDisk(w.height) {
 		return
 	}
@@ -52,19 +51,8 @@ func (r *Reactor) awaitCommit(height int64) {
 
 // awaitOnDisk reports whether the reactor is still running once the block is in the block store, or its copy is written.
 func (r *Reactor) awaitOnDisk(height int64) bool {
-	for r.blocks.Height() < height {
-		pause := briskly
-		if c := r.whole.Load(); c != nil && c.height == height {
-			r.copying.Lock()
-			err := c.write(r.copyFile)
-			r.copying.Unlock()
-			if err == nil {
-				return true
-			}
-			r.Logger.Error("Cannot save the last validator set's last block", "err", err)
-			pause = atLeisure
-		}
-		if !r.sleep(pause) {
+	for r.blocks.Height() < height && !r.saved.Load().isWholeAt(height) {
+		if !r.sleep(briskly) {
 			return false
 		}
 	}
@@ -95,8 +83,8 @@ func (r *Reactor) voteAhead(w *witnesses) (done bool) {
 	signed := &cmtproto.Vote{
 		Type: cmtproto.PrevoteType, Height: w.height + 1, Timestamp: time.Now().UTC(), ValidatorAddress: r.signer.Address, ValidatorIndex: index,
 	}
-	block := r.whole.Load()
-	if block == nil || block.height != w.height { // the hold has just ended
+	block := r.saved.Load()
+	if !block.isWholeAt(w.height) { // the hold has just ended
 		return false
 	}
 	txs, err := block.transactions()
