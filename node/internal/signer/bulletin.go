@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	changeover "example.org/changeover/x/changeover/types"
 )
 
 // A bulletin is what a node tells one peer. Each replaces the last, so nothing
@@ -78,6 +80,9 @@ func decodeBulletin(encoded []byte) (bulletin, error) {
 			return bulletin{}, fmt.Errorf("malformed call: %w", err)
 		}
 		b.Calls[i].from = addressOf(pub)
+		if w := c.Warrant; w != nil && w.Round == changeover.GrantRound {
+			w.Round = 0 // the same signature fits both
+		}
 	}
 	return b, nil
 }

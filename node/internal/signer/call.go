@@ -48,8 +48,6 @@ type call struct {
 
 	Warrant   *warrant `json:"warrant,omitempty"` // names the key that signed, if that is not Key
 	Signature []byte   `json:"signature"`
-	// Lapsed is not signed. Such a call counts for nothing, and is passed on so that its validator learns why it is not heard.
-	Lapsed bool `json:"lapsed,omitempty"`
 
 	from address // Key's
 }
@@ -138,8 +136,13 @@ type voice struct {
 	noted    string   // see [call.Noted]
 
 	last   call
-	lastAt int     // a tick
-	times  []int64 // of its last calls, in order
+	lastAt int      // a tick
+	said   []saying // its calls at its last height, and some before, in order
+}
+
+type saying struct {
+	time int64
+	says statement
 }
 
 func newestCall(a, b call) int { return cmp.Compare(b.Time, a.Time) }
@@ -149,10 +152,20 @@ func (v *voice) latestWarrant() Position {
 	return slices.MaxFunc([]Position{v.warrant.at(), v.rival}, Position.compare)
 }
 
+// made is true of this process's own call at its last height, whoever has brought it back. Another's may have the same time: see [voice.resume].
+func (v *voice) made(c call) bool {
+	i, own := v.find(c)
+	return own && v.said[i].says == c.Says
+}
+
 // disowns is true of a call by its key that another process has made since this one began to call.
 func (v *voice) disowns(c call) bool {
-	i, own := slices.BinarySearch(v.times, c.Time)
+	i, own := v.find(c)
 	return i > 0 && !own
+}
+
+func (v *voice) find(c call) (int, bool) {
+	return slices.BinarySearchFunc(v.said, c.Time, func(own saying, at int64) int { return cmp.Compare(own.time, at) })
 }
 
 // mute is true of a remote signer until it has given a warrant.
@@ -199,7 +212,10 @@ func (v *voice) say(says statement, now view, heard int64, tick int) (call, bool
 	if err != nil {
 		return call{}, false
 	}
-	const timesKept = 64
-	v.last, v.lastAt, v.times = c, tick, append(v.times[max(0, len(v.times)+1-timesKept):], c.Time)
+	if c.Height != v.last.Height {
+		const earlierKept = 64
+		v.said = v.said[max(0, len(v.said)-earlierKept):]
+	}
+	v.last, v.lastAt, v.said = c, tick, append(v.said, saying{c.Time, says})
 	return c, true
 }

@@ -86,8 +86,7 @@ func (j *policy) digest(b bulletin, ticks int) bulletin {
 	slices.Sort(callers)
 	for _, from := range callers {
 		e := j.probeTable[from]
-		e.Lapsed = e.lapsed(j.age)
-		recent := j.age < e.heardAt+ticks || e.Lapsed
+		recent := j.age < e.heardAt+ticks || e.lapsed(j.age)
 		if recent && len(b.Calls) < maxListed {
 			b.Calls = append(b.Calls, e.call)
 		}

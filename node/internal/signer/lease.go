@@ -234,7 +234,7 @@ func (j *policy) assertsLease(v view) bool {
 	return l.self != nil && v.Late && j.votes(v) && (j.standing != doubting || l.Since != 0 && !l.foreign())
 }
 
-// hearRival takes such a word. One from a process in doubt counts only against a foreign one, so it is never this process's own.
+// hearRival takes such a word. One from a process in doubt counts only against a foreign one.
 // Two that are in doubt and have the same right are twins, as a holder and its clone are, or any two before the key's first lease.
 func (j *policy) hearRival(v view, heard map[string]bulletin, liars map[string]error) {
 	l := &j.lease
@@ -252,7 +252,8 @@ func (j *policy) hearRival(v view, heard map[string]bulletin, liars map[string]e
 		}
 		return bestTrue(offers, newestCall, func(c call) error { return c.verify(j.voice.chainID) }, liars)
 	}
-	if c, found := latest(l.rivalTime, func(c call) bool { return c.Says&leased != 0 && (l.foreign() || !c.withholds()) }); found {
+	isRivals := func(c call) bool { return c.Says&leased != 0 && (l.foreign() || !c.withholds()) && !j.voice.made(c) }
+	if c, found := latest(l.rivalTime, isRivals); found {
 		l.rivalTime, l.rivalAt = c.Time, j.age
 	}
 	isTwins := func(c call) bool {

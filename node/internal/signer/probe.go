@@ -24,7 +24,7 @@ type probeTable map[address]entry
 type entry struct {
 	call
 	heardAt       int      // a tick
-	recalledUntil int      // the tick until which it is passed on as [call.Lapsed]
+	recalledUntil int      // the tick until which it is passed on though it has lapsed, so that its validator learns why it is not heard
 	warranted     Position // of the validator's latest warrant
 	ownTime       int64    // of the latest call by its own key
 	// noting is the last call that came with its [call.Noted]. Anyone can strip one of that, and be the first to pass it on.
@@ -48,9 +48,7 @@ func (e entry) yieldsTo(c call, tick int) bool {
 }
 
 func (e entry) replacedBy(c call, tick int) entry {
-	if c.Lapsed {
-		c.Lapsed, e.recalledUntil, tick = false, tick+newsTicks, tick-callTicks
-	} else if c.Noted != "" {
+	if c.Noted != "" {
 		e.noting = c
 	}
 	if e.call, e.heardAt = c, tick; c.Warrant == nil {
@@ -65,7 +63,7 @@ func (e entry) lapsed(tick int) bool { return tick >= e.heardAt+callTicks }
 
 // hides reports whether a call that has lapsed keeps its validator's question from being heard: it has a later warrant, or was dated ahead.
 func (e entry) hides(c call, now time.Time, tick int) bool {
-	return c.Says&asking != 0 && !c.Lapsed && e.lapsed(tick) && (c.Warrant != nil && e.warranted.after(c.Warrant.at()) || e.Time > max(c.Time, now.UnixNano()))
+	return c.Says&asking != 0 && e.lapsed(tick) && (c.Warrant != nil && e.warranted.after(c.Warrant.at()) || e.Time > max(c.Time, now.UnixNano()))
 }
 
 // hear takes the calls that are new, of the validators that it may.

@@ -32,4 +32,8 @@ func TestADialledStrangerWithoutAGuardDoesNotPutAnEndToTheRollCall(t *testing.T)
 	require.False(t, unguarded(connect(true), stranger))
 	require.True(t, unguarded(validator, stockSentry))
 	require.True(t, unguarded(stranger), "no call can leave this node at all")
+
+	unasked := connect(true)
+	unasked.(*mock.Peer).Outbound = false
+	require.True(t, unguarded(stranger, unasked), "anyone can come and say that it has a guard")
 }

@@ -1,6 +1,10 @@
 package signer
 
-import "github.com/cometbft/cometbft/crypto"
+import (
+	"github.com/cometbft/cometbft/crypto"
+
+	changeover "example.org/changeover/x/changeover/types"
+)
 
 // A witness knows the last signature of every validator that is asking: from its
 // own ledger, or second-hand. So one up-to-date node is enough to warn all those
@@ -17,7 +21,8 @@ type testimony struct {
 	since int // a tick
 }
 
-// hear takes in the peers' sightings of the keys that we want to hear of.
+// hear takes in the peers' sightings of the keys that we want to hear of. Only what was signed in consensus counts. A key
+// also signs proposals that stand for something else, of which no sign state need know, and anyone can read those in a mempool.
 func (w *witness) hear(heard map[string]bulletin, wanted map[key]crypto.PubKey, tick int, liars map[string]error) {
 	offers := map[key][]offer[proof]{}
 	known := make(map[key]Position, len(wanted))
@@ -26,7 +31,7 @@ func (w *witness) hear(heard map[string]bulletin, wanted map[key]crypto.PubKey, 
 	}
 	for peer, b := range heard {
 		for _, s := range b.Sightings {
-			if at, isWanted := known[s.Key]; isWanted && s.Proof.At.after(at) {
+			if at, isWanted := known[s.Key]; isWanted && s.Proof.At.after(at) && !changeover.IsStandIn(s.Proof.proposal()) {
 				offers[s.Key] = append(offers[s.Key], offer[proof]{peer, s.Proof})
 			}
 		}

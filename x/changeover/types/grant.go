@@ -1,6 +1,7 @@
 package types
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"math"
@@ -36,6 +37,12 @@ func harmlessProposal(text []byte, height int64, at time.Time) *cmtproto.Proposa
 		Type: cmtproto.ProposalType, Height: height, Round: GrantRound, PolRound: -1, Timestamp: at,
 		BlockID: cmtproto.BlockID{Hash: hash[:], PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash[:]}},
 	}
+}
+
+// IsStandIn reports whether a proposal stands for a grant or a claim to a lease, and not for a block. No block has the hash of its own parts.
+func IsStandIn(proposal *cmtproto.Proposal) bool {
+	id := proposal.GetBlockID()
+	return len(id.Hash) > 0 && bytes.Equal(id.Hash, id.PartSetHeader.Hash)
 }
 
 // Grantee returns the key that may sign a validator's heartbeats, in a block of the given height.
