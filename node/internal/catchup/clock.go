@@ -52,6 +52,8 @@ type Clock struct {
 	synced bool // the last came by block sync
 	lead   time.Duration
 	set    bool
+	// soonestEver is how late the soonest block would be by the wall clock as it is now, which had been stepped so far.
+	soonestEver, stepped time.Duration
 	// unheard is set if the last block would have set the clock, had the node's own vote come back in it.
 	unheard bool
 	gaps    gaps
@@ -102,6 +104,7 @@ func (c *Clock) hiddenDelay(v View) (hidden time.Duration) {
 func (c *Clock) Complete(v View, arrival func() (Arrival, bool)) View {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.noteStep(v.Stepped)
 	if v.Height > c.height {
 		if block, known := arrival(); known {
 			c.note(v, block)
@@ -129,6 +132,13 @@ func (c *Clock) Recall(last int64, held func(height int64) (Arrival, bool)) {
 		if block, known := held(height); known {
 			c.gaps.note(block)
 		}
+	}
+}
+
+// noteStep keeps a clock that is set back from making old blocks seem on time. A step that only undoes a fast clock changes nothing.
+func (c *Clock) noteStep(stepped time.Duration) {
+	if c.soonestEver, c.stepped = c.soonestEver+stepped-c.stepped, stepped; c.soonestEver < 0 && c.height > 0 {
+		c.lead, c.soonestEver = c.lead-c.soonestEver, 0
 	}
 }
 
@@ -162,6 +172,9 @@ func (c *Clock) note(v View, block Arrival) {
 	}
 	if c.lateness(block) < oddlyLate {
 		c.unexplained = 0
+	}
+	if late := max(0, c.lateness(block)); c.height == 0 || late < c.soonestEver {
+		c.soonestEver = late
 	}
 	c.height, c.last, c.synced = v.Height, block, v.BlockSyncing
 }

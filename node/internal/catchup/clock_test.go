@@ -26,6 +26,7 @@ type follower struct {
 	pause, set    time.Duration // between blocks, on the chain and by the node's setting; a second if zero
 	synchronised  bool          // by its kernel's word
 	seated        bool          // it is a validator with under a third of the power, whose vote is in the next block if it comes within the pause
+	stepped       time.Duration // see [View.Stepped]
 	height        int64
 	made, decided time.Time // the last block, by the node's clock and by the validators'
 }
@@ -42,7 +43,7 @@ func (f *follower) gets(late time.Duration) bool {
 		block.Decided = block.Proposed.Add(time.Millisecond)
 	}
 	f.decided = block.Decided
-	v := View{Now: block.Committed, Synchronised: f.synchronised, Height: f.height, BlockInterval: cmp.Or(f.set, time.Second)}
+	v := View{Now: block.Committed, Synchronised: f.synchronised, Stepped: f.stepped, Height: f.height, BlockInterval: cmp.Or(f.set, time.Second)}
 	v.Peers = []Report{{Height: f.height, Listed: true, Asked: v.Now}}
 	if !f.serverless {
 		f.Expect("true")(v.Now, v.Now, v.Now.Add(f.skew))
@@ -448,5 +449,32 @@ func TestTheLatestStateIsAtMostThreeSecondsOldThoughTheChainSpeedsUp(t *testing.
 		require.False(t, silent.Fresh(), "it calls an old state the latest")
 		silent.Undecided = true
 		require.True(t, silent.Fresh())
+	}
+}
+
+// step sets the node's wall clock, which the view notices.
+func (f *follower) step(by time.Duration) {
+	f.made, f.skew, f.stepped = f.made.Add(by), f.skew-by, f.stepped+by
+}
+
+func TestOldBlocksAreNotRecentThoughTheClockWasSetBackDuringTheCut(t *testing.T) {
+	f := follower{toAThird: true, synchronised: true}
+	require.True(t, f.follows(15))
+	f.step(-time.Minute)
+	for late := 12; late > 4; late-- {
+		require.False(t, f.gets(time.Duration(late)*time.Second), "%d s late", late)
+	}
+	require.True(t, f.follows(2))
+}
+
+func TestANodeAnswersAtOnceWhenItsFastClockIsSetRight(t *testing.T) {
+	for name, f := range map[string]*follower{"it was fast from the start": {skew: -time.Minute}, "it had jumped": {}} {
+		if f.follows(3); f.skew == 0 {
+			f.step(time.Minute)
+		}
+		require.False(t, f.follows(3), name)
+		f.step(-time.Minute)
+		require.True(t, f.follows(2), name)
+		require.Zero(t, f.view.Lead, name)
 	}
 }

@@ -63,6 +63,8 @@ type View struct {
 	Stalled bool
 	// Synchronised is set if the kernel says that its clock is.
 	Synchronised bool
+	// Stepped is how much further the wall clock has gone than the steady one, since the node started.
+	Stepped time.Duration
 
 	// These are what [Clock.Complete] adds.
 

@@ -126,10 +126,14 @@ func (g *Guard) noticeGap() {
 	}
 }
 
-// startedAt is when the process started, or last came back from a gap.
-func (g *Guard) startedAt(started time.Time) time.Time {
+// startedAt is when the process started, or last came back from a gap. If that lies ahead, the clock has been set back since,
+// and nothing would count as signed after it. What is signed from now on does.
+func (g *Guard) startedAt(started, now time.Time) time.Time {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if now = now.Round(0); cmp.Or(g.woke, started).Sub(now) > time.Second {
+		g.woke = now
+	}
 	return cmp.Or(g.woke, started)
 }
 

@@ -201,8 +201,12 @@ func (v *voice) say(says statement, now view, heard int64, tick int) (call, bool
 	if unchanged || v.mute() {
 		return call{}, false
 	}
+	date := max(now.Now.UnixNano(), v.last.Time+1)
+	if date >= now.Now.Add(maxSkew).UnixNano() { // the clock has been set right. No peer took the last call, or would take one after it.
+		date = now.Now.UnixNano()
+	}
 	c := call{
-		Key: v.self, Height: now.Height, Says: says, Time: max(now.Now.UnixNano(), v.last.Time+1), Heard: heard,
+		Key: v.self, Height: now.Height, Says: says, Time: date, Heard: heard,
 		Noted: v.noted, Warrant: v.warrant, from: addressOf(v.pub),
 	}
 	var err error
@@ -216,6 +220,7 @@ func (v *voice) say(says statement, now view, heard int64, tick int) (call, bool
 		const earlierKept = 64
 		v.said = v.said[max(0, len(v.said)-earlierKept):]
 	}
-	v.last, v.lastAt, v.said = c, tick, append(v.said, saying{c.Time, says})
+	place, _ := v.find(c)
+	v.last, v.lastAt, v.said = c, tick, slices.Insert(v.said, place, saying{c.Time, says})
 	return c, true
 }

@@ -50,3 +50,22 @@ func TestSettingTheClockBackDoesNotKeepAHeightFromBeingLate(t *testing.T) {
 		}
 	}
 }
+
+// The node started, and called, while its clock was two hours fast.
+func TestAValidatorSignsInAStallOnceItsClockHasBeenSetRight(t *testing.T) {
+	h, peer := newTenant(t, thisHome, keyNumber(0)), newSentry(t, 1, view{Height: 100, Following: true})
+	right := h.view.Now
+	h.view.Now = right.Add(2 * time.Hour)
+	h.restart()
+	h.pass(1)
+
+	h.view.Now = right
+	h.view.Started = h.guard.startedAt(h.view.Started, h.view.Now)
+	h.stall()
+	require.NoError(t, h.vote(), "it hears nobody")
+
+	peer.view.Now, peer.view.Validators = h.view.Now, h.view.Validators
+	peer.stranger = func() bulletin { return bulletin{Calls: []call{h.voice.last}} }
+	peer.pass(1)
+	require.Contains(t, peer.probeTable.who(present, time.Time{}, peer.age), h.address, "nobody hears it")
+}

@@ -193,7 +193,7 @@ func (n *modelNode) tick() {
 }
 
 func (n *modelNode) view() view {
-	height, started := n.height(), n.guard.startedAt(timeAt(n.started).Add(time.Microsecond))
+	height, started := n.height(), n.guard.startedAt(timeAt(n.started).Add(time.Microsecond), n.clock())
 	v := view{
 		Now: n.clock(), Started: started, Height: height, Validators: n.setAt(height), Next: n.setAt(height + 1),
 		Following: true, Moved: n.last().time.After(started), Genesis: height == 1, NewSet: height > 1 && height == n.lastOld+1,

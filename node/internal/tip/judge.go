@@ -42,17 +42,18 @@ type Sources struct {
 
 type judge struct {
 	Sources
-	clock   *catchup.Clock
-	verdict atomic.Pointer[catchup.Verdict] // the last
-	survey  *survey
-	inHand  atomic.Pointer[inHand]
+	attached time.Time
+	clock    *catchup.Clock
+	verdict  atomic.Pointer[catchup.Verdict] // the last
+	survey   *survey
+	inHand   atomic.Pointer[inHand]
 	// synchronised is renewed by [Tip.Run], so that no query makes a system call.
 	synchronised atomic.Bool
 }
 
 // Attach gives the tip its sources. Until then the node is [Behind].
 func (t *Tip) Attach(sources Sources) {
-	j := &judge{Sources: sources, clock: &t.clock, survey: newSurvey(len(sources.Servers))}
+	j := &judge{Sources: sources, attached: time.Now(), clock: &t.clock, survey: newSurvey(len(sources.Servers))}
 	if j.Synchronised == nil {
 		j.Synchronised = kernelIsSynchronised
 	}
@@ -85,8 +86,10 @@ func (t *Tip) Now() Snapshot {
 func (s Snapshot) due() time.Time { return s.Committed.Add(max(s.View.Pace, s.View.BlockInterval)) }
 
 func (j *judge) view(last Block) catchup.View {
+	now := time.Now()
 	view := catchup.View{
-		Now:           time.Now(),
+		Now:           now,
+		Stepped:       now.Round(0).Sub(j.attached.Round(0)) - now.Sub(j.attached),
 		Self:          j.Self,
 		Height:        last.Height,
 		Reached:       j.Reached,
