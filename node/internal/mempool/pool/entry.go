@@ -54,9 +54,8 @@ type entry struct {
 	delivers bool
 	// heavy may have to wait long for a block; see [blockLimits.isHeavy].
 	heavy bool
-	// funders are earlier entries that may pay what it spends. They have yet to be found if seeksFunders is set.
-	funders      []*entry
-	seeksFunders bool
+	// unorderedSigners are those of one that has no claims.
+	unorderedSigners [][]byte
 	// local is set if a client of this node sent it.
 	local bool
 
@@ -120,7 +119,6 @@ func describe(in incoming, tx sdk.Tx) (*entry, error) {
 	for _, message := range tx.GetMsgs() {
 		url := sdk.MsgTypeURL(message)
 		e.delivers = e.delivers || strings.HasSuffix(url, recvPacketURL)
-		e.seeksFunders = e.seeksFunders || spends(url)
 		if !mempool.IsProtocol(url) {
 			e.class = payments
 		}
@@ -129,6 +127,9 @@ func describe(in incoming, tx sdk.Tx) (*entry, error) {
 	if e.claims, err = claimsOf(tx); len(e.claims) == 0 {
 		free, can := tx.(sdk.TxWithUnordered)
 		e.class, e.opaque = unordered, !can || !free.GetUnordered()
+		if signed, ok := tx.(authsigning.SigVerifiableTx); ok && !e.opaque {
+			e.unorderedSigners, err = signed.GetSigners()
+		}
 	}
 	return e, err
 }

@@ -3,16 +3,12 @@ package pool
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/cometbft/cometbft/p2p"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/compat/comet"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/node/internal/mempool"
 )
@@ -151,19 +147,6 @@ func TestOneAccountCannotFillThePool(t *testing.T) {
 	c.submit(stream(t, 100)...)
 }
 
-func TestAPeerIsSentPaymentsBeforeBulkyTransactions(t *testing.T) {
-	members, txs := newMembers(t, 2), [][]byte{bulky(t, 2), bulky(t, 3), pay(t, 1, 0)}
-	holder, asker := members[0], members[1]
-	holder.submit(txs...)
-	asker.behind.Store(true)
-	connect(holder.Switch, asker.Switch)
-	want := &Message{Want: []ID{IDOf(txs[0]), IDOf(txs[1]), IDOf(txs[2])}}
-	holder.Receive(p2p.Envelope{Src: comet.Peers(holder.Switch)[0], Message: want})
-	require.Eventually(t, func() bool { return asker.received.Load() == 3 }, patience, time.Millisecond)
-	asker.behind.Store(false)
-	asker.await(slices.Concat(txs[2:], txs[:2]))
-}
-
 func BenchmarkAProposalFromAFullPool(b *testing.B) {
 	q, sent := newQueue(noneUsed), map[string]uint64{}
 	for id := range 90_000 {
@@ -173,5 +156,20 @@ func BenchmarkAProposalFromAFullPool(b *testing.B) {
 	}
 	for b.Loop() {
 		q.propose(blockLimits{bytes: 20 << 20, gas: -1, enough: 3_000_000})
+	}
+}
+
+// BenchmarkAProposalThatPassesABacklog has most of a block go out of its turn, so that the state is read for each.
+func BenchmarkAProposalThatPassesABacklog(b *testing.B) {
+	limits := Limits{Txs: 100_000, Bytes: 100 << 20, TxBytes: 100_000, BlockBytes: 2000 * len(pay(b, 1, 1))}
+	c := newChain(b, limits)
+	c.submit(stream(b, 4000)...)
+	for sequence := range uint64(50) {
+		for from := uint64(2); from < 42; from++ {
+			c.submit(pay(b, from, sequence))
+		}
+	}
+	for b.Loop() {
+		c.proposal()
 	}
 }

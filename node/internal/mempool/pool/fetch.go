@@ -14,61 +14,45 @@ const (
 	answerTime, lateBy = time.Second, 50 * time.Millisecond
 )
 
-// spare is an offer that is put off, because another peer is bringing the same transaction.
-type spare struct {
-	id           ID
-	since, until time.Time
+// putOff says since when so many of a peer's offers have waited. They wait together, so that no number of them lengthens that.
+type putOff struct {
+	offers int
+	since  time.Time
 }
 
-// putOff is until when a peer's offer waits for another peer's delivery. The longest time runs from the offer, so
+// awaits reports whether a peer's first offer waits for another peer's delivery. The longest time runs from when it was put off, so
 // no number of strangers can lengthen it, by taking turns or by delivering into a queue of their own junk.
-func putOff(s *spare, offering, other *peer, now time.Time) time.Time {
-	switch {
-	case other == nil || other == offering, offering.listed && !other.listed:
-		return now
-	case !other.listed:
-		return s.since.Add(answerTime / 4)
+func (p *peer) awaits(other *peer, now time.Time) bool {
+	if other == nil || other == p || p.listed && !other.listed {
+		return false
 	}
-	asked := cmp.Or(other.asked[s.id], now) // if it has come, it is looked for again after its check
-	late, longest := asked.Add(min(2*other.answers+lateBy, answerTime)), s.since.Add(3*answerTime)
-	if late.After(longest) {
-		return longest
+	if p.putOff.offers == 0 {
+		p.putOff = putOff{len(p.offered), now}
 	}
-	return late
+	waited := now.Sub(p.putOff.since)
+	if !other.listed {
+		return waited < answerTime/4
+	}
+	asked := cmp.Or(other.asked[p.offered[0]], now) // if it has come, it is looked for again after its check
+	return waited < 3*answerTime && now.Sub(asked) < min(2*other.answers+lateBy, answerTime)
 }
 
-// want chooses what to ask of a peer. Now and then it looks again at what it has put off, or asked before.
+// want chooses what to ask of a peer. It stops at an offer that another peer is bringing, which the later ones would otherwise pass.
+// Now and then it looks again at what it has asked before.
 func (r *Reactor) want(p *peer, review bool) (wanted []ID) {
 	now := time.Now()
-	hasRoom := func() bool { return len(p.asked) < maxAsked && p.inbox.isHalfEmpty() }
-	// consider reports whether it is done with an offer.
-	consider := func(s *spare) bool {
-		other := r.fetching[s.id]
-		if s.until = putOff(s, p, other, now); now.Before(s.until) {
-			return false
-		}
-		if _, asked := p.asked[s.id]; !asked && !r.pool.Knows(s.id) && !r.pool.refusedLately(s.id) {
-			if p.listed { // it is this one's turn now
-				delete(r.fetching, s.id)
-			}
-			r.expect(s.id, p, now)
-			wanted = append(wanted, s.id)
-		}
-		return true
-	}
 	if review {
 		r.expire(p, now)
-		kept := p.spare[:0]
-		for _, s := range p.spare {
-			if now.Before(s.until) || !hasRoom() || !consider(&s) {
-				kept = append(kept, s)
-			}
-		}
-		p.spare = kept
 	}
-	for ; len(p.offered) > 0 && hasRoom() && len(p.spare) < 4*maxAsked; p.offered = p.offered[1:] {
-		if s := (spare{id: p.offered[0], since: now}); !consider(&s) {
-			p.spare = append(p.spare, s)
+	for len(p.offered) > 0 && len(p.asked) < maxAsked && p.inbox.isHalfEmpty() && !p.awaits(r.fetching[p.offered[0]], now) {
+		id := p.offered[0]
+		p.offered, p.putOff.offers = p.offered[1:], max(0, min(p.putOff.offers, len(p.offered))-1)
+		if _, asked := p.asked[id]; !asked && !r.pool.Knows(id) && !r.pool.refusedLately(id) {
+			if p.listed { // it is this one's turn now
+				delete(r.fetching, id)
+			}
+			r.expect(id, p, now)
+			wanted = append(wanted, id)
 		}
 	}
 	return wanted
@@ -118,8 +102,18 @@ func (r *Reactor) backlog() int {
 	offered, coming := 0, 0
 	for _, p := range r.peers {
 		if p.listed {
-			offered, coming = max(offered, len(p.offered)), coming+len(p.asked) // which has its inbox too
+			offered, coming = max(offered, r.unasked(p)), coming+len(p.asked) // which has its inbox too
 		}
 	}
 	return offered + coming
+}
+
+// unasked is about how many of a peer's offers no other peer is bringing.
+func (r *Reactor) unasked(p *peer) int {
+	if len(p.offered) > 0 {
+		if other := r.fetching[p.offered[0]]; other != nil && other != p && other.listed {
+			return max(0, len(p.offered)-len(other.asked))
+		}
+	}
+	return len(p.offered)
 }

@@ -21,9 +21,22 @@ func (p *Pool) admit(c *candidate) error {
 		err = r.checkInPerson(c)
 	}
 	if err == nil && c.from != asQuestion {
-		p.peers.spread(c.entry)
+		p.spread()
 	}
 	return err
+}
+
+// spread tells the peers of what has been filed, in that order, whichever goroutines filed it.
+func (p *Pool) spread() {
+	p.spreading.Lock()
+	defer p.spreading.Unlock()
+	p.mu.Lock()
+	entries := p.unspread
+	p.unspread = nil
+	p.mu.Unlock()
+	for _, e := range entries {
+		p.peers.spread(e)
+	}
 }
 
 // A run is what one goroutine files in a row. A busy account's transactions come in any order,
@@ -43,10 +56,10 @@ func (r *run) end() {
 		}
 		r.ended = append(r.ended, c)
 	}
+	if len(r.ended) > 0 {
+		r.pool.spread()
+	}
 	for _, c := range r.ended {
-		if c.verdict == nil {
-			r.pool.peers.spread(c.entry)
-		}
 		c.tell(c.verdict)
 	}
 }
@@ -62,6 +75,7 @@ func (r *run) file(c *candidate, v *view) error {
 	}
 	c.local, c.height, c.checked = c.from != fromPeer, v.height(), v.height()
 	p.queue.add(c.entry)
+	p.unspread = append(p.unspread, c.entry)
 	p.notify()
 	if c.class == unordered {
 		p.unordered.Add(c.tx)

@@ -1,48 +1,92 @@
 package pool
 
 import (
-	"bytes"
-	"slices"
-	"strings"
+	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/holiman/uint256"
+
+	"example.org/changeover/node/internal/mempool/typed"
 )
 
-// spends is true of those of the protocol's messages that take coins from their signer. The rest need only a fee, which the state must cover.
-func spends(messageURL string) bool {
-	return slices.ContainsFunc([]string{".MsgSubmitProposal", ".MsgDeposit", ".MsgSendPacket"}, func(name string) bool { return strings.HasSuffix(messageURL, name) })
-}
+// Any earlier transaction may bring the coins that a later one spends, and that one would lose its fee if it came first. So a block
+// takes a transaction out of its turn only if the committed state pays for it. See journal/out-of-turn.md.
 
-// findFunders tells each new protocol transaction that spends which earlier ones name its signer, and so may pay it.
-// In a backlog it would otherwise pass them, fail, and lose its fee. One look through the queue serves all.
-func (q *queue) findFunders() {
-	spenders := map[string][]*entry{} // by their first signer's address, in order of arrival
-	for _, e := range q.arrived[protocolTxs] {
-		if e.seeksFunders && !e.gone {
-			name := sdk.AccAddress(e.claims[0].account).String()
-			spenders[name], e.seeksFunders = append(spenders[name], e), false
+// mayGo is that rule. A turn that goes by age brings an entry's turn about, if it has the room.
+func (t *turn) mayGo(e *entry) bool {
+	if e.class == heartbeats || t.oldestLeft() == e || t.isPaid(e) {
+		return true
+	}
+	for t.takes == byAge && t.take(t.oldestLeft()) {
+		if t.oldestLeft() == e {
+			return t.size < t.limit
 		}
 	}
-	if len(spenders) == 0 {
-		return
-	}
-	prefix := []byte(sdk.GetConfig().GetBech32AccountAddrPrefix() + "1")
-	for _, e := range slices.Concat(q.arrived[unordered], q.arrived[payments]) {
-		for at := 0; !e.gone; at++ {
-			skipped := bytes.Index(e.tx[at+1:], prefix)
-			if at += skipped; skipped < 0 {
-				break
-			}
-			size, text := int(e.tx[at]), e.tx[at+1:] // protobuf puts a string's length before it
-			later := spenders[string(text[:min(size, len(text))])]
-			if first, _ := slices.BinarySearchFunc(later, e, byArrival); first < len(later) {
-				later[first].funders = append(later[first].funders, e) // the account's next come after that one
-			}
+	t.unpaid += t.weight(e)
+	return false
+}
+
+// oldestLeft returns the entry whose turn it is: the block has all that came before it.
+func (p *proposal) oldestLeft() (oldest *entry) {
+	for c := protocolTxs; c < classes; c++ {
+		left := p.left[c]
+		for len(left) > 0 && (left[0].gone || left[0].takenBy == p.queue.proposals) {
+			left = left[1:]
 		}
+		if p.left[c] = left; len(left) > 0 && (oldest == nil || left[0].arrival < oldest.arrival) {
+			oldest = left[0]
+		}
+	}
+	return oldest
+}
+
+// isPaid reports whether each signer's funds cover what an entry takes, beside all that the block has taken from them so far.
+func (p *proposal) isPaid(e *entry) bool {
+	takes := takingsOf(e.tx)
+	if takes.unknown || e.opaque {
+		return false
+	} else if len(takes.coins) == 0 {
+		return true // its check has found the fee
+	}
+	for ; p.counted < len(p.chosen); p.counted++ {
+		p.spent.charge(p.chosen[p.counted], takingsOf(p.chosen[p.counted].tx))
+	}
+	for purse, amount := range takes.from(e) {
+		if spent, funds := p.spent[purse], p.blockLimits.funds(purse); addUpTo(&amount, &spent).Gt(&funds) {
+			return false
+		}
+	}
+	return true
+}
+
+func (d debts) charge(e *entry, takes takings) {
+	for purse, amount := range takes.from(e) {
+		spent := d[purse]
+		d[purse] = *addUpTo(&spent, &amount)
 	}
 }
 
-// takeFunders reports whether the block now has all that may pay for an entry.
-func (t *turn) takeFunders(e *entry) bool {
-	return !slices.ContainsFunc(e.funders, func(f *entry) bool { return !f.gone && f.takenBy != t.queue.proposals && !t.take(f) })
+// addUpTo stops at the largest number.
+func addUpTo(sum, more *uint256.Int) *uint256.Int {
+	if _, overflow := sum.AddOverflow(sum, more); overflow {
+		sum.SetAllOne()
+	}
+	return sum
+}
+
+// spendable is 0 if it cannot be read.
+func (v *view) spendable(of purse) (amount uint256.Int) {
+	defer func() { _ = recover() }() // the state may have been pruned meanwhile
+	held, store := v.balance(of), v.ctx.MultiStore()
+	if held.Eq(new(uint256.Int).SetAllOne()) {
+		return amount
+	}
+	if _, plain := typed.ParseAccount(store.GetKVStore(v.accounts).Get(accountKey(of.account))); !plain {
+		if vesting, ok := v.account(store, of.account).(interface{ LockedCoins(time.Time) sdk.Coins }); ok {
+			if _, short := held.SubOverflow(&held, uint256.MustFromBig(vesting.LockedCoins(v.ctx.BlockTime()).AmountOf(of.denom).BigInt())); short {
+				return amount
+			}
+		}
+	}
+	return held
 }

@@ -50,12 +50,11 @@ type peer struct {
 	news, pushes   []*entry // to tell it of, and to send it unasked
 	owedHeartbeats []ID     // to send it unasked, since it may be too busy with this node's other offers to ask
 	owed           []ID     // to send it next
-	owedBulky      []ID     // and after those
 	// credit is how many more bytes it may be sent: twice those that it was offered.
 	credit int
 
 	offered  []ID             // by it, and not yet looked at
-	spare    []spare          // offered by it, and asked of another
+	putOff   putOff           // the first of those, while another peer brings it
 	asked    map[ID]time.Time // of it, and when; the time is zero while the answer waits for its check
 	reviewed time.Time
 	answers  time.Duration // how long it has lately taken to
@@ -208,7 +207,7 @@ func (r *Reactor) send(p *peer, message *Message) {
 // compose returns nil if there is nothing to say. more is set if the peer is owed what did not fit.
 func (r *Reactor) compose(p *peer, withNews bool) (_ *Message, more bool) {
 	r.mu.Lock()
-	fetches := len(p.offered)+len(p.spare)+len(p.asked) > 0
+	fetches := len(p.offered)+len(p.asked) > 0
 	r.mu.Unlock()
 	fetches = fetches && r.gossip.Ready()
 	r.mu.Lock()
@@ -232,7 +231,7 @@ func (r *Reactor) compose(p *peer, withNews bool) (_ *Message, more bool) {
 	if p.isOwed() {
 		p.hurry()
 	}
-	if p.isOwed() || len(p.news)+len(p.offered)+len(p.spare)+len(p.asked) > 0 {
+	if p.isOwed() || len(p.news)+len(p.offered)+len(p.asked) > 0 {
 		wait.Ring(p.soon)
 	}
 	bystander := p.pulls && r.isBystander()
@@ -243,7 +242,7 @@ func (r *Reactor) compose(p *peer, withNews bool) (_ *Message, more bool) {
 	return message, p.isOwed()
 }
 
-// pay starts a message with what a peer is owed. Bulky transactions wait until nothing else does.
+// pay starts a message with what a peer is owed. Each list keeps its order, since one transaction may spend what an earlier one pays.
 func (r *Reactor) pay(p *peer) *Message {
 	message, size := &Message{}, 0
 	for p.pushes = r.pool.keepWaiting(p.pushes); len(p.pushes) > 0 && size < messageBytes && len(message.Txs) < messageItems; p.pushes = p.pushes[1:] {
@@ -251,15 +250,12 @@ func (r *Reactor) pay(p *peer) *Message {
 		message.Pushed, message.PushedTo = message.Pushed+1, r.audience
 	}
 	size /= 2 // so that what it has asked for, and heartbeats, do not wait behind all of those
-	for _, list := range []*[]ID{&p.owedHeartbeats, &p.owed, &p.owedBulky} {
+	for _, list := range []*[]ID{&p.owedHeartbeats, &p.owed} {
 		for ; len(*list) > 0 && size < messageBytes && len(message.Txs)+len(message.Lack) < messageItems; *list = (*list)[1:] {
 			id := (*list)[0]
-			switch e := r.pool.get(id); {
-			case e == nil || len(e.tx) > p.credit || !r.gossip.Uniform && len(e.tx) > p.largestTx():
+			if e := r.pool.get(id); e == nil || len(e.tx) > p.credit || !r.suits(p, e) {
 				message.Lack = append(message.Lack, id)
-			case list == &p.owed && p.pulls && e.class == payments && isBulky(e.tx):
-				p.owedBulky = appendUpTo(p.owedBulky, r.pool.limits.Txs, id)
-			default:
+			} else {
 				message.Txs, size, p.credit = append(message.Txs, e.tx), size+len(e.tx), p.credit-len(e.tx)
 				p.lacking = p.lacking || !e.local && e.told.has(p)
 			}
@@ -268,17 +264,12 @@ func (r *Reactor) pay(p *peer) *Message {
 	return message
 }
 
-// largestTx is what the peer is sure to read.
-func (p *peer) largestTx() int {
-	if p.floods {
-		return stockTxBytes
-	}
-	return fastTxBytes
+// suits reports whether a peer is sure to read an entry of that size.
+func (r *Reactor) suits(p *peer, e *entry) bool {
+	return r.gossip.Uniform || len(e.tx) <= stockTxBytes || p.pulls && len(e.tx) <= fastTxBytes
 }
 
-func (p *peer) isOwed() bool {
-	return len(p.pushes)+len(p.owedHeartbeats)+len(p.owed)+len(p.owedBulky) > 0
-}
+func (p *peer) isOwed() bool { return len(p.pushes)+len(p.owedHeartbeats)+len(p.owed) > 0 }
 
 // takeSome takes from the front of a list as many as go in a message.
 func takeSome(list *[]*entry) []*entry {

@@ -69,6 +69,8 @@ type Pool struct {
 	queue   *queue
 	refused map[ID]bool // of the listed peers' transactions, since the last block
 	unmet   [][]byte    // were in blocks, but never here; see catchUp
+	// unspread have been filed, and the peers have yet to be told.
+	unspread []*entry
 	// early are ahead of their turn, by the claim that is. watched is set while a timer looks for gaps that last.
 	early   map[claim][]*candidate
 	watched bool
@@ -77,6 +79,7 @@ type Pool struct {
 	// notified is set once consensus has been told, since the last block, that something waits.
 	notified bool
 
+	spreading            sync.Mutex // taken before any other
 	catchingUp, settling sync.Mutex // taken before mu
 	unsettled            *block     // under settling
 	unsettledBytes       atomic.Int64
@@ -148,7 +151,7 @@ func (p *Pool) Propose(maxBytes int64, double bool) [][]byte {
 		return nil
 	}
 	p.catchUp()
-	r := blockLimits{bytes: maxBytes, gas: v.limits.gas, enough: p.limits.BlockBytes, height: v.height()}
+	r := blockLimits{bytes: maxBytes, gas: v.limits.gas, enough: p.limits.BlockBytes, height: v.height(), funds: v.spendable}
 	if double {
 		r.enough *= 2
 	}

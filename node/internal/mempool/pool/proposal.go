@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/holiman/uint256"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/internal/standard/trace"
@@ -26,6 +27,8 @@ type blockLimits struct {
 	enough int
 	// height is that of the last block.
 	height int64
+	// funds are what an account may spend after that block.
+	funds func(purse) uint256.Int
 }
 
 // isHeavy reports whether block after block may pass an entry over: it asks for much of what the chain allows, or is larger than
@@ -42,6 +45,11 @@ type proposal struct {
 	size   int
 	perGas float64
 	chosen []*entry
+	// left has each class's entries, from about the first that has not been chosen.
+	left [classes][]*entry
+	// spent is what so many of the chosen take. They are counted only once an entry would go out of its turn.
+	spent   debts
+	counted int
 }
 
 // takes says what a turn may add while it is short of its limit.
@@ -49,6 +57,8 @@ type takes int
 
 const (
 	anything takes = iota
+	// byAge takes anything, and whatever must come before it, of any class.
+	byAge
 	nothingBulky
 	// whatFits does not go past the limit.
 	whatFits
@@ -61,15 +71,15 @@ type turn struct {
 	takes   takes
 	pass    uint64
 	misfits int
+	unpaid  int // the weight of those that had to wait for their turns
 }
 
 // propose chooses a block's transactions. Classes take turns, each until the block is so full.
 // Anyone can send a protocol transaction, so they cannot have it all while payments wait.
 func (q *queue) propose(r blockLimits) [][]byte {
 	q.proposals++
-	q.findFunders()
 	r.enough = int(min(int64(r.enough), r.bytes))
-	p := &proposal{queue: q, blockLimits: r}
+	p := &proposal{queue: q, blockLimits: r, left: q.arrived, spent: debts{}}
 	if r.gas > 0 {
 		p.perGas = float64(r.enough) / float64(r.gas)
 	}
@@ -78,8 +88,8 @@ func (q *queue) propose(r blockLimits) [][]byte {
 	p.oldestFirst(protocolTxs, r.enough/2, whatFits)
 	p.oldestFirst(unordered, r.enough/4*3, whatFits)
 	p.sharePayments(max(r.enough-p.size, r.enough/4))
-	p.oldestFirst(protocolTxs, r.enough, anything)
-	p.oldestFirst(unordered, r.enough, anything)
+	p.oldestFirst(protocolTxs, r.enough, byAge)
+	p.oldestFirst(unordered, r.enough, byAge)
 	return p.inOrder()
 }
 
@@ -149,7 +159,7 @@ func (p *proposal) sharePayments(weight int) {
 		p.lightestFirst(start + fit/2)
 		p.oldestFirst(payments, start+fit/4*3, nothingBulky)
 	}
-	p.oldestFirst(payments, start+weight, anything)
+	p.oldestFirst(payments, start+weight, byAge)
 }
 
 func (p *proposal) oldestFirst(c class, limit int, what takes) {
@@ -193,7 +203,9 @@ func (p *proposal) lightestFirst(limit int) {
 	}
 }
 
-func (t *turn) isOver() bool { return t.size >= t.limit || t.misfits > maxMisfits }
+func (t *turn) isOver() bool {
+	return t.size >= t.limit || t.misfits > maxMisfits || t.unpaid > t.blockLimits.enough
+}
 
 // take adds an entry, after any of its signers' that must come before it. It reports whether it did.
 func (t *turn) take(e *entry) bool {
@@ -208,10 +220,10 @@ func (t *turn) take(e *entry) bool {
 			}
 		}
 	}
-	return t.takeFunders(e) && t.size < t.limit && (t.takes != whatFits || t.size+t.weight(e) <= t.limit) && t.add(e)
+	return t.size < t.limit && (t.takes != whatFits || t.size+t.weight(e) <= t.limit) && t.add(e)
 }
 
-// add puts an entry in the block, if it is each of its signers' next and the chain's limits allow.
+// add is the only way into the block. An entry must be each of its signers' next, be in its turn or paid for, and fit the chain's limits.
 func (t *turn) add(e *entry) bool {
 	this := t.queue.proposals
 	if e.takenBy == this || e.after != nil && !e.after.gone && e.after.takenBy != this {
@@ -222,12 +234,10 @@ func (t *turn) add(e *entry) bool {
 			return false
 		}
 	}
-	size := int64(sizeInBlock(len(e.tx)))
-	if size > t.blockLimits.bytes || t.blockLimits.gas >= 0 && e.gas > uint64(t.blockLimits.gas) {
-		t.misfits++
+	if !t.fits(e) || !t.mayGo(e) || !t.fits(e) { // what came before it may have taken the room
 		return false
 	}
-	if t.blockLimits.bytes -= size; t.blockLimits.gas >= 0 {
+	if t.blockLimits.bytes -= int64(sizeInBlock(len(e.tx))); t.blockLimits.gas >= 0 {
 		t.blockLimits.gas -= int64(e.gas)
 	}
 	for signer, c := range e.claims {
@@ -236,6 +246,14 @@ func (t *turn) add(e *entry) bool {
 	}
 	e.takenBy = this
 	t.chosen, t.size = append(t.chosen, e), t.size+t.weight(e)
+	return true
+}
+
+func (t *turn) fits(e *entry) bool {
+	if int64(sizeInBlock(len(e.tx))) > t.blockLimits.bytes || t.blockLimits.gas >= 0 && e.gas > uint64(t.blockLimits.gas) {
+		t.misfits++
+		return false
+	}
 	return true
 }
 

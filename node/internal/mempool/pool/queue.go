@@ -167,7 +167,7 @@ func (q *queue) remove(entries ...*entry) {
 				entries, l.entries = l.take(entries, l.entries[kept:]), l.entries[:kept]
 			}
 		}
-		e.gone, e.after, e.funders = true, nil, nil
+		e.gone, e.after = true, nil
 		e.decoded.Store(nil)
 		delete(q.byID, e.id)
 		q.held[e.class].count--

@@ -219,11 +219,7 @@ func (r *Reactor) spread(e *entry) {
 		switch {
 		case !e.told.has(p):
 			r.offer(p, []*entry{e})
-		case pushes && isBulky(e.tx): // which waits its turn, and may be too large for some
-			r.offer(p, []*entry{e})
-			p.owed = appendUpTo(p.owed, r.pool.limits.Txs, e.id)
-			p.hurry()
-		case pushes:
+		case pushes && r.suits(p, e):
 			r.allow(p, e)
 			p.pushes = appendUpTo(p.pushes, r.pool.limits.Txs, e)
 			p.hurry()

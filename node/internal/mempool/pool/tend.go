@@ -144,6 +144,7 @@ func (p *Pool) sweep(v *view) {
 			}
 		}
 	}
+	slices.SortFunc(passed, byArrival)
 	p.peers.remind(passed)
 }
 
