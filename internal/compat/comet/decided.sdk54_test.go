@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/compat/comet"
+	"example.org/changeover/internal/module/decided"
 )
 
 type committedTo struct {
@@ -43,13 +44,13 @@ func TestADecidedBlockWhoseTimeIsByAnotherRuleIsAppliedOnce(t *testing.T) {
 	require.NoError(t, err)
 
 	for _, app := range []*committedTo{{height: height - 1}, {height: height}} {
-		disk := map[string]dbm.DB{"state": dbm.NewMemDB(), "blockstore": dbm.NewMemDB()}
+		disk := map[string]dbm.DB{"state": dbm.NewMemDB(), "blockstore": dbm.NewMemDB(), "evidence": dbm.NewMemDB()}
 		states := comet.NewStateStore(disk["state"], comet.StateStoreOptions{})
 		require.NoError(t, states.Bootstrap(state))
 		require.NoError(t, states.SaveFinalizeBlockResponse(app.height, &abci.ResponseFinalizeBlock{AppHash: []byte{1}}))
 		comet.NewBlockStore(disk["blockstore"]).SaveBlock(block, parts, &cmttypes.Commit{Height: height})
 		for range 2 {
-			_, err := comet.ApplyDecidedBlock(t.Context(), source.Config(), app, func(c *cmtconfig.DBContext) (dbm.DB, error) { return disk[c.ID], nil })
+			_, err := decided.Apply(t.Context(), source.Config(), app, func(c *cmtconfig.DBContext) (dbm.DB, error) { return disk[c.ID], nil })
 			require.NoError(t, err)
 			after, err := states.Load()
 			require.NoError(t, err)

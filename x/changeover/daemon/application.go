@@ -22,8 +22,7 @@ type application struct {
 	lane  *ready.Lane
 	room  *room
 	watch *ready.Watch
-	// syncing is set from the start of a state sync until the next commit. The SDK would check a transaction on the empty state, its
-	// inter-block cache would remember that what was read is absent, and the first block would fail. Our nodes gossip to such peers.
+	// syncing is set from the start of a state sync until the next commit. The SDK would check a transaction on the empty state, and call it invalid.
 	syncing *atomic.Bool
 }
 

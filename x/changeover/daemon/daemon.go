@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/viper"
 
 	"example.org/changeover/internal/module/commands"
+	"example.org/changeover/internal/module/decided"
 	"example.org/changeover/x/changeover/ready"
 )
 
@@ -33,8 +34,14 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 func WithRoom(newApp servertypes.AppCreator) servertypes.AppCreator {
 	return around(newApp, func(app servertypes.Application, options servertypes.AppOptions) servertypes.Application {
 		config := cmtconfig.DefaultConfig()
-		if settings, isViper := options.(*viper.Viper); !isViper || settings.Unmarshal(config) != nil {
+		settings, isViper := options.(*viper.Viper)
+		if !isViper || settings.Unmarshal(config) != nil {
 			panic("daemon.WithRoom cannot read config.toml from the application's options: give the creator the server context's Viper")
+		}
+		if config.RootDir != "" {
+			if err := applyDecided(app, config, settings); err != nil {
+				panic(err)
+			}
 		}
 		return newApplication(app, config, &ready.Watch{})
 	})
@@ -52,5 +59,9 @@ func around(newApp servertypes.AppCreator, wrap func(servertypes.Application, se
 // Commands are those besides start, for a daemon that has a start command of its own. Its validators run `changeover heartbeats` beside it.
 // addFlags, which may be nil, adds the flags of start that the application reads.
 func Commands(newApp servertypes.AppCreator, addFlags func(*cobra.Command)) []*cobra.Command {
-	return append(commands.Consents(nil), commands.Listing(nil), commands.Leave(), commands.Rehearsal(newApp, addFlags, nil))
+	all := append(commands.Consents(nil), commands.Listing(nil), commands.Leave(), commands.Rehearsal(newApp, addFlags, nil))
+	if decided.MayBeRefused {
+		all = append(all, applyCommand(newApp, addFlags))
+	}
+	return all
 }

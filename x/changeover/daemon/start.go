@@ -11,6 +11,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/spf13/cobra"
+	"github.com/spf13/viper"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/internal/module/listening"
@@ -47,8 +48,7 @@ func StartCommand(newApp servertypes.AppCreator, defaultHome string, options ser
 		s.Context = server.GetServerContextFromCmd(cmd)
 		s.Logger = s.doubleVotes.overhear(s.Logger)
 		s.sends, _ = cmd.Flags().GetBool(heartbeatsFlag)
-		withComet, _ := cmd.Flags().GetBool("with-comet")
-		s.sends = s.sends && withComet && !s.Viper.GetBool("grpc-only")
+		s.sends = s.sends && runsComet(s.Viper)
 		stopRelay, err := s.startRelay()
 		if err != nil {
 			return err
@@ -57,6 +57,10 @@ func StartCommand(newApp servertypes.AppCreator, defaultHome string, options ser
 		return run(cmd, args)
 	}
 	return cmd
+}
+
+func runsComet(settings *viper.Viper) bool {
+	return (!settings.IsSet("with-comet") || settings.GetBool("with-comet")) && !settings.GetBool("grpc-only")
 }
 
 // start is one run of that command.
@@ -73,6 +77,9 @@ type start struct {
 func (s *start) log() ready.Logger { return s.Logger.With("module", "changeover") }
 
 func (s *start) wrap(app servertypes.Application, _ servertypes.AppOptions) servertypes.Application {
+	if err := applyDecided(app, s.Config, s.Viper); err != nil {
+		s.log().Error("CometBFT may refuse the block at which the node stopped", "err", err)
+	}
 	return newApplication(app, s.Config, &s.watch)
 }
 

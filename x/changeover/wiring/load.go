@@ -31,6 +31,7 @@ func (c *Changeover) Load() error {
 	lacks := func(store string) bool { return strings.Contains(err.Error(), "version of store "+store+" mismatch") }
 	switch {
 	case err == nil:
+		dropCacheAtRestore(c.cfg.App.CommitMultiStore())
 		return errors.Join(c.checkSources(), c.checkEVM())
 	case !slices.ContainsFunc(c.Stores(), lacks):
 		return err
