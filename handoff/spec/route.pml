@@ -95,7 +95,7 @@ inline endBlock() {
 		channelOpen = channelOpen || (s) == PROVIDER && (RULE(NEW_CONSUMER) || handoffs == 0); \
 		beating = (RULE(FRESH_HEARTBEATS) -> 0 : beating); phase = AwaitingReadiness; planned = s; plans++ }
 
-/* ---- Nodes: situation.mayLeave ---- */
+/* ---- Nodes: Keeper.describeLeaving ---- */
 
 #define Needed(s) (InPowerAt(tip) == (s) || InPowerAt(tip + 1) == (s) || Incumbent == (s) || \
 	RULE(STAY_IF_PLANNED) && phase == AwaitingReadiness && planned == (s))

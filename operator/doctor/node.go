@@ -112,7 +112,7 @@ func key(f *Facts, found *findings) {
 			mend("Find out which second node had the key. Then make a new key, and ask to be added with that.")
 	case !isOld && !isNew && !optedIn:
 		found.add(Warning, "Its key, %s, is in neither set.", address).
-			mend("If it is meant to validate, give the new set's source this node's key (`comet show-validator`): by opting in with it on a provider, publishing its listing, or creating a validator with it.")
+			mend("If it is meant to validate, give the new set's source this node's key (`validator_info` in its `status`): by opting in with it on a provider, publishing its listing, or creating a validator with it.")
 	case f.Node.Standby:
 		found.add(Warning, "This node is a standby: another holds its key's lease, and is running.").
 			mend("Nothing, if you meant that. It takes over by itself if the other stops while blocks come.")

@@ -128,7 +128,7 @@ func (r *Readiness) observe(now ready.Tip, status types.QueryValidatorStatusResp
 
 func (r *Readiness) noteRelease(height int64, status types.QueryValidatorStatusResponse) {
 	mayLeave := r.cfg.Mempool.Drained(status.MayLeave)
-	if was := r.mayLeave.Swap(mayLeave); mayLeave && !was {
+	if was := r.mayLeave.Swap(mayLeave); mayLeave && !was && !status.Barred {
 		r.cfg.Log.Info("This validator may leave: the new set has committed a block, and what this node had accepted by then is saved", "height", height)
 	}
 }

@@ -34,6 +34,20 @@ func (r leaveRequest) read() string {
 	return string(text)
 }
 
+// make sets the mode whatever the umask is, since the sender may run as another user.
+func (r leaveRequest) make() error {
+	file, err := os.CreateTemp(filepath.Dir(r.path), filepath.Base(r.path))
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.WriteString(rand.Text())
+	if err := errors.Join(err, file.Chmod(0o644), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), r.path)
+}
+
 func (r leaveRequest) stands() bool {
 	if r.path == "" {
 		return false
@@ -57,7 +71,7 @@ func Leave(ctx context.Context, config *cmtconfig.Config, client Client, log Log
 		return "", errors.New("the node is catching up, so it is signing nothing, and can give no notice")
 	}
 	request := newLeaveRequest(config.RootDir)
-	if err := os.WriteFile(request.path, []byte(rand.Text()), 0o644); err != nil { // the sender may run as another user
+	if err := request.make(); err != nil {
 		return "", err
 	}
 	defer func() {
@@ -78,13 +92,21 @@ func Leave(ctx context.Context, config *cmtconfig.Config, client Client, log Log
 		}
 		last = height
 		status, err := statusOf(ctx, node, address)
-		if err != nil {
-			continue // our own nodes refuse while they are unsure of the tip
+		if err != nil { // our own nodes refuse while they are unsure of the tip
+			if free = 0; said != err.Error() {
+				log.Info("Waiting for the node to say what the chain needs", "err", err)
+				said = err.Error()
+			}
+			continue
+		}
+		if status.Unknown {
+			return "", fmt.Errorf("the chain knows no validator with this node's key, %s: run this in the home of the validator's own node", address)
 		}
 		if status.GaveNotice { // it may lapse during a long wait, and is then given again
 			unanswered = 0
 		}
 		var waiting string
+		seated := types.SetOf(status.Active).Has(types.AddressOf(address))
 		switch {
 		case status.NoticeHeight != 0:
 			if unanswered++; unanswered > blocksToAnswer {
@@ -93,6 +115,8 @@ func Leave(ctx context.Context, config *cmtconfig.Config, client Client, log Log
 			waiting = "the notice to reach a block"
 		case status.MustStay:
 			waiting = "the chain to have a quorum without this validator"
+		case status.Needed && (status.GaveNotice || !seated):
+			waiting = "the chain to have a quorum without this validator: too many others have left or are down, so this lasts until they return, or until the handoff"
 		case awaitsNewSet(status, address):
 			waiting = "the new set to commit a block"
 		}
@@ -111,7 +135,7 @@ func Leave(ctx context.Context, config *cmtconfig.Config, client Client, log Log
 		case free < blocksFree:
 		case status.GaveNotice:
 			return "The chain has its notice, and can do without it.", nil
-		case types.SetOf(status.Active).Has(types.AddressOf(address)):
+		case seated:
 			return "", errors.New("this validator is in the active set, and the chain takes no notice from it, since no plan is pending: stopping it is ordinary downtime")
 		default:
 			return "It is not in the active set.", nil

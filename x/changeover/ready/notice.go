@@ -20,12 +20,15 @@ const (
 	noticeBlocks = 3
 	// gossipTime takes its place if the chain has stood still for that long. Peers then have the notice, for whenever it moves.
 	gossipTime = time.Second
-	// A validator that the chain needs stays for as long as blocks come. It gives up if none does in stallTime, nor in the usual time of stallBlocks.
+	// A validator that the chain needs stays for as long as blocks come. It gives up if none does in stallTime plus the usual time of stallBlocks.
 	stallTime   = 40 * time.Second
 	stallBlocks = 4
 )
 
-var errStillNeeded = errors.New("the chain has stalled, and needs this validator: start the node again")
+var (
+	errStillNeeded = errors.New("the chain has stalled, and needs this validator: start the node again")
+	errNoQuorum    = errors.New("too many others have left or are down, so the chain will stall without this validator: start the node again")
+)
 
 // AfterNotice returns the context for the node to run on. Once stop has ended, that ends too: at once if the chain takes
 // no notice from this validator, and otherwise when the chain has its notice and can do without it. Until then the node goes on signing.
@@ -46,7 +49,7 @@ func (s *Sender) AfterNotice(stop context.Context, staying func()) (context.Cont
 			}
 		}()
 		switch err := s.giveNotice(ctx, s.stayer(limit)); {
-		case errors.Is(err, errStillNeeded):
+		case errors.Is(err, errStillNeeded) || errors.Is(err, errNoQuorum):
 			s.cfg.Log.Error("Stopping too soon", "err", err)
 		case err != nil:
 			s.cfg.Log.Error("Stopping with no notice in a block. Unless a peer passes it on, the chain will go on counting on this validator", "err", err)
@@ -81,35 +84,46 @@ func (s *Sender) stayer(limit *time.Timer) func(Tip, Status) bool {
 			return true
 		case status.MustStay:
 			saySigning()
+		case isRelay(status) && status.LeaversStay:
 		case !s.cfg.CarriesLastBlock || !status.ChangingHands:
 			return false
 		}
-		limit.Reset(max(stallTime, stallBlocks*now.Pace))
+		limit.Reset(stallTime + stallBlocks*now.Pace)
 		return status.MustStay
 	}
 }
 
 // awaitsNewSet reports whether the sets have been swapped, a node is not in the new one, and that has yet to commit a block.
 func awaitsNewSet(status Status, address crypto.Address) bool {
-	swapped := status.ChangingHands && !status.Pending
+	swapped := status.ChangingHands && !status.Pending && !status.Switched
 	stays := status.Awaited || types.SetOf(status.Active).Has(types.AddressOf(address))
 	return swapped && !stays && !status.MayLeave && !status.Overlapping
 }
 
 func (s *Sender) giveNotice(ctx context.Context, isNeeded func(Tip, Status) bool) error {
 	var refusal error
+	var relayUntil int64
 	for sent, taken, released := false, false, false; ; {
 		committed, now := s.cfg.Node.Next(), s.cfg.Node.Tip()
 		if !sent && (now.Height == 0 || !now.Following) {
 			return nil
 		}
-		status, err := s.status(ctx)
-		needed := isNeeded(now, status)
-		switch {
-		case released && !needed && status.NoticeHeight == 0: // it asks again, since the block that it stayed for may have been H
-			return nil
-		case err != nil:
+		status, err := s.statusSoon(ctx, now)
+		if err != nil {
 			return err
+		}
+		needed := isNeeded(now, status)
+		if isRelay(status) && (status.LeaversStay || status.Pending && relayUntil == 0) {
+			if relayUntil == 0 {
+				s.cfg.Log.Info("Staying for a few blocks, since a validator that is stopping too may need this node to pass on its notice and its votes")
+			}
+			relayUntil = now.Height + noticeBlocks
+		}
+		switch {
+		case now.Height < relayUntil && !needed && isRelay(status):
+			taken = true // there is none to give
+		case released && !needed && status.NoticeHeight == 0: // it asks again, since the block that it stayed for may have been H
+			return lackOfQuorum(status)
 		case !sent && s.arriving.Load() && (status.GaveNotice || mayGainSeat(status)): // it must give notice once that heartbeat has landed
 		case status.GaveNotice:
 			if !taken {
@@ -136,11 +150,33 @@ func (s *Sender) giveNotice(ctx context.Context, isNeeded func(Tip, Status) bool
 			case needed && !now.Halted:
 				return errStillNeeded
 			case taken:
-				return nil
+				return lackOfQuorum(status)
 			}
 			return cmp.Or(refusal, ctx.Err())
 		}
 	}
+}
+
+// statusSoon tries for as long as a notice may take. A query that fails is no word that the validator can go.
+func (s *Sender) statusSoon(ctx context.Context, now Tip) (Status, error) {
+	for end := time.Now().Add(timeForNotice(now)); ; {
+		status, err := s.status(ctx)
+		if err == nil || time.Now().After(end) || !wait.Sleep(ctx, pollInterval) {
+			return status, err
+		}
+	}
+}
+
+// isRelay reports whether a node has no validator's key. It may be a sentry, which is often stopped together with its validator.
+// Nothing shows whose it is, or even that it is one.
+func isRelay(status Status) bool { return status.Unknown }
+
+// lackOfQuorum is for a stop that no wait would make safe. That may be a restart, or the whole set's stop, so it goes ahead.
+func lackOfQuorum(status Status) error {
+	if status.Needed && status.GaveNotice {
+		return errNoQuorum
+	}
+	return nil
 }
 
 func mayGainSeat(status Status) bool {

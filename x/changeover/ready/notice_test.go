@@ -27,6 +27,9 @@ type node struct {
 	takesFrom  int64
 	neededFrom int64
 	neededTo   int64
+	leaversTo  int64 // until when other validators must stay
+	failsUntil time.Time
+	carries    bool
 	lostRound  time.Duration
 	doubt      error
 	stalled    bool
@@ -58,6 +61,9 @@ func (n *node) Query(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, 
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if time.Now().Before(n.failsUntil) {
+		return nil, errors.New("busy")
+	}
 	value, err := n.status.Marshal()
 	return &abci.ResponseQuery{Value: value}, err
 }
@@ -70,6 +76,7 @@ func (n *node) makeBlocks(ctx context.Context) {
 			n.status = types.QueryValidatorStatusResponse{GaveNotice: true}
 		}
 		n.status.MustStay = n.neededFrom <= n.now.Height && n.now.Height < n.neededTo
+		n.status.LeaversStay = n.now.Height < n.leaversTo
 		close(n.next)
 		n.next = make(chan struct{})
 		n.mu.Unlock()
@@ -87,25 +94,31 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 		sends bool
 		takes time.Duration
 	}{
-		"the chain needs it":      {func(n *node) { n.neededTo = 25 }, true, 16 * time.Second},
-		"for a long time":         {func(n *node) { n.neededTo = 1000 }, true, 991 * time.Second},
-		"in blocks of 15 s":       {func(n *node) { n.now.Pace, n.status.MustStay, n.neededTo = 15*time.Second, true, 13 }, true, time.Minute},
-		"in blocks of a minute":   {func(n *node) { n.now.Pace, n.status.MustStay, n.neededTo = time.Minute, true, 13 }, true, 4 * time.Minute},
-		"needed, but in a stall":  {func(n *node) { n.stalled, n.status.MustStay = true, true }, true, stallTime},
-		"after H, for L":          {func(n *node) { n.status.NoticeHeight, n.status.MustStay, n.neededTo = 0, true, 11 }, false, 2 * time.Second},
-		"its last block is H":     {func(n *node) { n.neededFrom, n.neededTo = 12, 13 }, true, 4 * time.Second},
-		"and its block is slow":   {func(n *node) { n.status.MustStay, n.now.Overdue, n.neededTo = true, true, 13 }, true, 4 * time.Second},
-		"until the chain has it":  {func(*node) {}, true, 2 * time.Second},
-		"blocks take six seconds": {func(n *node) { n.now.Pace = 6 * time.Second }, true, 12 * time.Second},
-		"a proposer is absent":    {func(n *node) { n.now.Overdue, n.now.Committed, n.lostRound = true, time.Now(), 2*time.Second }, true, 4 * time.Second},
-		"needed, but at a halt":   {func(n *node) { n.stalled, n.now.Halted, n.status.MustStay = true, true, true }, true, gossipTime},
-		"the plan is a block old": {func(n *node) { n.takesFrom = 11 }, true, 3 * time.Second},
-		"no plan, or no seat":     {func(n *node) { n.status.NoticeHeight = 0 }, false, 0},
-		"it is behind":            {func(n *node) { n.now.Following = false }, false, 0},
-		"its guard withholds":     {func(n *node) { n.doubt = errors.New("a twin") }, false, 0},
-		"proposers drop it":       {func(n *node) { n.dropping = true }, true, noticeTime},
-		"the chain has halted":    {func(n *node) { n.stalled, n.now.Overdue = true, true }, true, gossipTime},
-		"the application hangs":   {func(n *node) { n.hung = make(chan struct{}) }, false, noticeTime},
+		"the chain needs it":       {func(n *node) { n.neededTo = 25 }, true, 16 * time.Second},
+		"for a long time":          {func(n *node) { n.neededTo = 1000 }, true, 991 * time.Second},
+		"in blocks of 15 s":        {func(n *node) { n.now.Pace, n.status.MustStay, n.neededTo = 15*time.Second, true, 13 }, true, time.Minute},
+		"in blocks of a minute":    {func(n *node) { n.now.Pace, n.status.MustStay, n.neededTo = time.Minute, true, 13 }, true, 4 * time.Minute},
+		"needed, but in a stall":   {func(n *node) { n.stalled, n.status.MustStay = true, true }, true, stallTime},
+		"a stall in blocks of 6 s": {func(n *node) { n.stalled, n.status.MustStay, n.now.Pace = true, true, 6*time.Second }, true, 64 * time.Second},
+		"a query fails at first":   {func(n *node) { n.failsUntil = time.Now().Add(450 * time.Millisecond) }, true, 2 * time.Second},
+		"a sentry, with no plan":   {func(n *node) { n.status = Status{Unknown: true} }, false, 0},
+		"a sentry, during a plan":  {func(n *node) { n.status = Status{Unknown: true, Pending: true} }, false, 3 * time.Second},
+		"and its validator stays":  {func(n *node) { n.status, n.leaversTo = Status{Unknown: true, Pending: true}, 30 }, false, 22 * time.Second},
+		"a sentry, after L+1":      {func(n *node) { n.status, n.carries = Status{Unknown: true, ChangingHands: true, Switched: true}, true }, false, 0},
+		"after H, for L":           {func(n *node) { n.status.NoticeHeight, n.status.MustStay, n.neededTo = 0, true, 11 }, false, 2 * time.Second},
+		"its last block is H":      {func(n *node) { n.neededFrom, n.neededTo = 12, 13 }, true, 4 * time.Second},
+		"and its block is slow":    {func(n *node) { n.status.MustStay, n.now.Overdue, n.neededTo = true, true, 13 }, true, 4 * time.Second},
+		"until the chain has it":   {func(*node) {}, true, 2 * time.Second},
+		"blocks take six seconds":  {func(n *node) { n.now.Pace = 6 * time.Second }, true, 12 * time.Second},
+		"a proposer is absent":     {func(n *node) { n.now.Overdue, n.now.Committed, n.lostRound = true, time.Now(), 2*time.Second }, true, 4 * time.Second},
+		"needed, but at a halt":    {func(n *node) { n.stalled, n.now.Halted, n.status.MustStay = true, true, true }, true, gossipTime},
+		"the plan is a block old":  {func(n *node) { n.takesFrom = 11 }, true, 3 * time.Second},
+		"no plan, or no seat":      {func(n *node) { n.status.NoticeHeight = 0 }, false, 0},
+		"it is behind":             {func(n *node) { n.now.Following = false }, false, 0},
+		"its guard withholds":      {func(n *node) { n.doubt = errors.New("a twin") }, false, 0},
+		"proposers drop it":        {func(n *node) { n.dropping = true }, true, noticeTime},
+		"the chain has halted":     {func(n *node) { n.stalled, n.now.Overdue = true, true }, true, gossipTime},
+		"the application hangs":    {func(n *node) { n.hung = make(chan struct{}) }, false, noticeTime},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -113,6 +126,7 @@ func TestAStopWaitsForItsNoticeAndNoLonger(t *testing.T) {
 				n.now.Height, n.now.Following = 10, true
 				c.setUp(n)
 				r := senderOf(n)
+				r.cfg.CarriesLastBlock = n.carries
 				var stayed atomic.Int64
 				signalled, stop := context.WithCancel(t.Context())
 				running, cancel := r.AfterNotice(signalled, func() { stayed.Add(1) })

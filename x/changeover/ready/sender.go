@@ -26,6 +26,8 @@ type Status = types.QueryValidatorStatusResponse
 // ErrBehind is why a node that has not caught up sends no heartbeat.
 var ErrBehind = errors.New("catching up")
 
+var errAskedToLeave = errors.New("`leave` was run in its home: restart the node to take that back")
+
 // A Tip is where a node is.
 type Tip struct {
 	// Height is that of the last block that the application has committed, at the time Committed.
@@ -93,6 +95,7 @@ type Sender struct {
 	leaving     atomic.Bool   // from then on a heartbeat would undo the notice
 	arriving    atomic.Bool   // a heartbeat is on its way that will undo an earlier stop's notice, or may gain a seat
 	overlapping atomic.Bool
+	barred      atomic.Bool
 
 	mu    sync.Mutex
 	grant *types.HeartbeatKeyGrant // the latest, if the key is with a remote signer
@@ -140,12 +143,18 @@ func (s *Sender) act(ctx context.Context, now Tip) error {
 	if was := s.overlapping.Swap(status.Overlapping); status.Overlapping && !was {
 		s.cfg.Log.Info("Keep this validator running until the overlap ends: the chain runs without it, but linked chains may need its votes", "height", now.Height)
 	}
+	if was := s.barred.Swap(status.Barred); status.Barred && !was {
+		s.cfg.Log.Error("The chain has removed this validator for good, because its key has signed twice: find the second node that has the key", "address", s.cfg.Address.String())
+	}
 	switch {
 	case s.leaving.Load():
 		return nil
 	case s.request.stands() && now.Following && status.NoticeHeight != 0:
 		return s.sendNotice(now.Height, status)
 	case s.request.stands():
+		if !status.Returning { // a plan wants it, and may be a later one than it left
+			s.noteCount(now.Height, status, errAskedToLeave)
+		}
 		return nil
 	}
 	obstacle := ErrBehind
@@ -169,7 +178,7 @@ func (s *Sender) noteCount(height int64, status Status, obstacle error) {
 	case now.Overdue:
 		s.cfg.Log.Error("The chain does not count this validator as ready", "reason", now.Why)
 	case status.Unplanned:
-		s.cfg.Log.Info("The chain does not count this node as a new validator", "reason", now.Why, "address", s.cfg.Address)
+		s.cfg.Log.Info("The chain does not count this node as a new validator", "reason", now.Why, "address", s.cfg.Address.String())
 	case status.Counted:
 		s.cfg.Log.Info("The chain counts this validator as ready")
 	}

@@ -56,7 +56,7 @@ func (s Stock) Run(stop context.Context) error {
 		if status.Pending || status.Awaited || status.ChangingHands {
 			node.sample(now.Height)
 		}
-		if status.MayLeave && (status.ChangingHands || overlapped) && now.Following && !mayLeave {
+		if status.MayLeave && !status.Barred && (status.ChangingHands || overlapped) && now.Following && !mayLeave {
 			s.Log.Info("This validator may leave: the new set has committed a block", "height", now.Height)
 		}
 		mayLeave, overlapped = status.MayLeave, overlapped || status.Overlapping
@@ -64,7 +64,7 @@ func (s Stock) Run(stop context.Context) error {
 	sender := New(cfg)
 	sender.request = request
 	node.poll(stop)
-	s.Log.Info("Sending heartbeats whenever the chain asks for them", "address", cfg.Address)
+	s.Log.Info("Sending heartbeats whenever the chain asks for them", "address", cfg.Address.String())
 	ctx, cancel := sender.AfterNotice(stop, func() {})
 	defer cancel()
 	var calling sync.WaitGroup

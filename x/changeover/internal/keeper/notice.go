@@ -65,37 +65,6 @@ func (k *Keeper) earlierNotices(ctx sdk.Context, s situation) (handoff.AddressSe
 	return earlier, nil
 }
 
-// mustStay reports whether the chain could stall if a validator stopped now, but not once it had signed a few more blocks.
-func (k *Keeper) mustStay(ctx sdk.Context, s situation, address handoff.Address) (bool, error) {
-	next, shed := types.SetOf(nextSigners(s.activeSet)).WithoutOverlap(nextScale(s.activeSet)), types.AddressSetOf(s.activeSet.Shed)
-	if !next.Has(address) {
-		return false, nil
-	}
-	// Leavers keep their seats only because the chain can shed them when the next one goes. So it must first hear of that.
-	unannounced := !s.notices[address] && len(next.Only(s.notices).Without(shed)) > 0
-	if !s.latest.Phase.Pending() { // after H no notice is taken, so nothing shows who else is stopping before L
-		return s.latest.Phase == types.PhaseCommitted && ctx.BlockHeight() < s.latest.HandoffHeight, nil
-	}
-	view, err := k.view(ctx, s)
-	if err != nil {
-		return false, err
-	}
-	view.Leaving[address] = true
-	delete(view.Heartbeats, address)
-	s.undated = false // a query has no votes
-	for _, outlook := range view.Outlooks(shed) {
-		staying := outlook.Staying(next.Apply(s.active))
-		if next.HasQuorum(staying) && s.active.HasQuorum(staying) {
-			return unannounced, nil
-		}
-		// An armed gate is about to free it by the swap, even if no shedding could.
-		if s.latest.Phase == types.PhaseArmed || s.follow(outlook, staying).set.HasQuorum(staying) {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
 // expireNotices keeps that of a validator which is still seated and silent, since the chain may yet need to shed it.
 func (k *Keeper) expireNotices(ctx sdk.Context, rules handoff.Rules) error {
 	silent := votersWhere(ctx, absent).Addresses()

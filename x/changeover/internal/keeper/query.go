@@ -8,6 +8,7 @@ import (
 
 	"cosmossdk.io/collections"
 	errorsmod "cosmossdk.io/errors"
+	storetypes "cosmossdk.io/store/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -94,7 +95,7 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 	if err != nil {
 		return nil, err
 	}
-	validatorStatus := &types.QueryValidatorStatusResponse{PlanId: s.latest.Id, MayLeave: s.mayLeave(address, ctx.BlockHeight())}
+	validatorStatus := &types.QueryValidatorStatusResponse{PlanId: s.latest.Id, Switched: s.latest.Phase.Swapped() && s.latest.Phase != types.PhaseCommitted}
 	validatorStatus.Overlapping = s.overlapping(address) && ctx.BlockHeight() > s.inPower.HandoffHeight
 	if validatorStatus.Active = s.activeSet.Validators; s.activeSet.Scale > 1 {
 		validatorStatus.Active = types.ValidatorsOf(s.active)
@@ -110,9 +111,6 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 	if validatorStatus.GaveNotice, err = q.notices.Has(ctx, address[:]); err != nil {
 		return nil, err
 	}
-	if validatorStatus.MustStay, err = q.mustStay(ctx, s, address); err != nil {
-		return nil, err
-	}
 	silent, err := q.silences.Has(ctx, address[:])
 	if err != nil {
 		return nil, err
@@ -124,6 +122,9 @@ func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryVali
 	if _, err = q.awaitedKey(ctx, address); err == nil {
 		validatorStatus.Awaited = true
 		_, err = q.checkDue(ctx, s.latest, address, height)
+	}
+	if err := q.describeLeaving(ctx, s, address, validatorStatus); err != nil {
+		return nil, err
 	}
 	seatedInAPlan, countedOn := s.latest.Phase.Pending() && s.active.Has(address), validatorStatus.Awaited && validatorStatus.Counted
 	if (seatedInAPlan || countedOn) && !validatorStatus.GaveNotice {
@@ -147,7 +148,12 @@ func changingHands(c types.Changeover, now time.Time) bool {
 
 // read sees the state as the end of the queried block saw it.
 func (q queries) read(goCtx context.Context) (sdk.Context, situation, error) {
-	ctx, err := q.withConsensusParams(sdk.UnwrapSDKContext(goCtx))
+	ctx := sdk.UnwrapSDKContext(goCtx)
+	// The size of the sets bounds this work, as it does that of every block. A node's query-gas-limit must not keep its sender from asking.
+	if len(ctx.TxBytes()) == 0 {
+		ctx = ctx.WithGasMeter(storetypes.NewInfiniteGasMeter())
+	}
+	ctx, err := q.withConsensusParams(ctx)
 	if err != nil {
 		return ctx, situation{}, err
 	}
@@ -200,7 +206,7 @@ func parseAddress(text string) (handoff.Address, error) {
 		raw, err = sdk.ConsAddressFromBech32(text)
 	}
 	if err != nil || len(raw) != len(handoff.Address{}) {
-		return handoff.Address{}, status.Errorf(codes.InvalidArgument, "%q is not a consensus address in bech32 or hex: a node's `comet show-address` prints its own", text)
+		return handoff.Address{}, status.Errorf(codes.InvalidArgument, "%q is not a consensus address in bech32 or hex: a running node's `status` prints its own, and `comet show-address` that of a key file", text)
 	}
 	return handoff.Address(raw), nil
 }

@@ -96,19 +96,6 @@ func (k *Keeper) view(ctx sdk.Context, s situation) (view handoff.View, err erro
 	return view, err
 }
 
-// mayLeave reports whether the chain has changed hands and no longer needs a validator.
-// While a plan's set is unknown, anyone may turn out to be in it.
-func (s situation) mayLeave(address handoff.Address, height int64) bool {
-	for _, departure := range s.activeSet.Departing {
-		if types.AddressOf(departure.Address) == address {
-			return false
-		}
-	}
-	_, changedHands := s.history.InPowerAt(height)
-	return changedHands && s.planned.lack == nil && !s.overlapping(address) &&
-		!s.active.Has(address) && !s.current.wants(address) && !s.planned.wants(address)
-}
-
 // overlapping reports whether only an overlap has a seat for a validator.
 func (s situation) overlapping(address handoff.Address) bool {
 	if !s.inPower.Overlap.Running() || s.active.Has(address) {
