@@ -165,6 +165,8 @@ type Node struct {
 	MayLeave bool   `json:"may_leave"`
 	// Stock is set for one on the SDK's own start command, which says nothing of what follows.
 	Stock bool `json:"stock,omitempty"`
+	// BlockTime is that of a stock node's last block.
+	BlockTime time.Time `json:"-"`
 	// Uncounted says why the chain does not count its key as ready, and Withholding why its signing guard holds back.
 	Uncounted   string `json:"uncounted,omitempty"`
 	Withholding string `json:"withholding,omitempty"`
@@ -180,6 +182,7 @@ const (
 	Unanswered = "unanswered"
 	Joining    = "joining"
 	Uncounted  = "uncounted"
+	NodeBehind = "behind" // a stock node that had caught up, and still says so
 	NodeReady  = "ready"
 )
 

@@ -22,11 +22,11 @@ func (p *plan) wholeFamily(family string) []*job {
 
 // shortFamily is what differs most between SDKs: the contracts, execution, the wiring, keys, and a rehearsal.
 func (p *plan) shortFamily(family string) []*job {
-	const packages = "./internal/compat/... ./internal/fast/multistore ./node/fast/fastexec ./x/changeover/changeovertest ./x/changeover/daemon ./x/changeover/wiring"
+	const packages = "./internal/compat/... ./internal/fast/multistore ./node/fast/fastexec ./x/changeover/changeovertest ./x/changeover/daemon ./x/changeover/ready ./x/changeover/wiring"
 	tree := treeOf(family)
 	return slices.Concat(
 		p.goTests(goSuite{name: "unit", module: tree, packages: packages}),
-		p.goTests(goSuite{name: "keys", module: tree, packages: "./x/changeover", named: "Key"}),
+		p.goTests(goSuite{name: "keys", module: tree, packages: "./x/changeover", named: "Key|AppMempool"}),
 		p.compiles(tree),
 		p.familyNetworks(family, "ChainOn"+strings.ToUpper(family)))
 }

@@ -177,6 +177,16 @@ var cases = []ruleCase{
 	{"stock", Sound, "", func(f *Facts) { f.Node.Stock, f.Node.Archive, f.Node.TrustServers = true, false, 0 }},
 	{"stock", Problem, "connects by noise", func(f *Facts) { f.Node.Stock, f.Node.Settings.SignerAddress = true, "noise://id@host:1" }},
 	{"stock", Warning, "keeps no room for heartbeats in its mempool", func(f *Facts) { f.Node.Stock, f.Node.NoRoom = true, true }},
+	{"stock", Sound, "", func(f *Facts) {
+		f.Node.Stock, f.Node.HasSender, f.Node.Settings.SignerAddress = true, true, "noise://id@host:1"
+	}},
+	{"stock", Sound, "", func(f *Facts) { f.Node.Stock, f.Node.NoRoom, f.Node.Settings.AppMempool = true, true, true }},
+	{"stock", Problem, "passes nothing on", func(f *Facts) { f.Node.Stock, f.Node.Settings.NoBroadcast = true, true }},
+	{"node", Problem, "It has fallen behind", func(f *Facts) { f.Node.Stock, f.Node.Stage = true, overview.NodeBehind }},
+	{"key", Problem, "restart the node", func(f *Facts) {
+		f.Node.Stock, f.Node.HasSender, f.Node.Uncounted = true, true, "it sends no heartbeat: restart the node"
+		f.New = set("new", missing, ready, ready, ready)
+	}},
 	{"stock", Warning, "does not recheck", func(f *Facts) { f.Node.Stock, f.Node.Settings.NoRecheck = true, true }},
 	{"stock", Warning, "keeps blocks for about 2d", func(f *Facts) {
 		f.Node.Stock, f.Node.Settings.MinRetainBlocks, f.Node.BlockInterval = true, 48, time.Hour
@@ -310,6 +320,14 @@ func TestAStalledSetIsNotSaidToHavePowerToSpare(t *testing.T) {
 	for _, check := range Examine(facts) {
 		require.NotEqual(t, "margin", check.ID)
 	}
+}
+
+func TestANewValidatorThatHasFallenBehindIsToldThatThisIsWhy(t *testing.T) {
+	facts, found := armed(), findings{}
+	facts.Node.Stock, facts.Node.Stage, facts.New = true, overview.NodeBehind, set("new", missing, ready, ready, ready)
+	key(facts, &found)
+	require.Len(t, found, 1)
+	require.Contains(t, found[0].What, "because the node has fallen behind")
 }
 
 func TestEachRuleFindsItsOwnTroubleAndNoOther(t *testing.T) {

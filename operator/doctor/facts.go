@@ -131,5 +131,6 @@ type Node struct {
 	DataBytes, FreeBytes int64
 	Settings             StockSettings
 	NoRoom               bool          // a stock node has said that it keeps none for heartbeats
+	HasSender            bool          // a stock node has said that one runs in its process
 	BlockInterval        time.Duration // the mean, over the blocks that a stock node has
 }

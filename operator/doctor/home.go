@@ -55,18 +55,22 @@ func ReadHome(dir string) (*Home, error) {
 			Servers []string `mapstructure:"rpc_servers"`
 		}
 		Changeover struct{ Archive bool }
-		Mempool    struct{ Recheck bool }
-		Signer     string `mapstructure:"priv_validator_laddr"`
-		Retain     int64  `mapstructure:"min-retain-blocks"`
+		Mempool    struct {
+			Type               string
+			Recheck, Broadcast bool
+		}
+		Signer string `mapstructure:"priv_validator_laddr"`
+		Retain int64  `mapstructure:"min-retain-blocks"`
 	}
 	read.DBDir, read.RPC, read.Changeover.Archive = "data", cmtconfig.DefaultRPCConfig(), true
-	read.Mempool.Recheck = true
+	read.Mempool.Recheck, read.Mempool.Broadcast = true, true
 	if err := settings.Unmarshal(&read); err != nil {
 		return nil, fmt.Errorf("%w: fix the setting, since the node cannot read it either", err)
 	}
 	servers := commas.Split(strings.Join(read.StateSync.Servers, ","))
 	home := &Home{trustServers: admit.NamedServers(servers), byVariable: slices.Contains(servers, admit.ServerOfAVariable), archive: read.Changeover.Archive}
-	home.stock = StockSettings{SignerAddress: read.Signer, NoRecheck: !read.Mempool.Recheck, MinRetainBlocks: read.Retain}
+	home.stock = StockSettings{SignerAddress: read.Signer, MinRetainBlocks: read.Retain,
+		NoRecheck: !read.Mempool.Recheck, NoBroadcast: !read.Mempool.Broadcast, AppMempool: read.Mempool.Type == "app"}
 	read.RPC.RootDir = dir
 	rpc, err := listening.Find(dir, read.RPC)
 	if err == nil {
@@ -87,7 +91,7 @@ func ReadHome(dir string) (*Home, error) {
 func (h *Home) Endpoints() []string { return append(append([]string{}, h.trustServers...), h.rpc) }
 
 func (h *Home) read(ctx context.Context, p *overview.Picture) (*Node, error) {
-	n := &Node{Node: gather.AskNodes(ctx, []gather.Node{{RPC: h.rpc}})[0], RPC: h.rpc, Archive: h.archive, TrustServers: len(h.trustServers), ServersByVariable: h.byVariable, Settings: h.stock}
+	n := &Node{Node: gather.Against(p, gather.AskNodes(ctx, []gather.Node{{RPC: h.rpc}})[0]), RPC: h.rpc, Archive: h.archive, TrustServers: len(h.trustServers), ServersByVariable: h.byVariable, Settings: h.stock}
 	if err := n.measure(h.data); err != nil {
 		return nil, err
 	}
@@ -104,10 +108,16 @@ func (h *Home) read(ctx context.Context, p *overview.Picture) (*Node, error) {
 		n.BlockInterval = has.LatestBlockTime.Sub(has.EarliestBlockTime) / time.Duration(has.LatestBlockHeight-has.EarliestBlockHeight)
 	}
 	if err == nil && n.Stock {
-		room, err := ibcclient.Call(ctx, own, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultABCIQuery, error) {
-			return rpc.ABCIQuery(ctx, sender.RoomQuery, nil)
-		})
+		ask := func(path string) (*coretypes.ResultABCIQuery, error) {
+			return ibcclient.Call(ctx, own, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultABCIQuery, error) {
+				return rpc.ABCIQuery(ctx, path, nil)
+			})
+		}
+		room, err := ask(sender.RoomQuery)
 		n.NoRoom = err == nil && !room.Response.IsOK()
+		if said, err := ask(sender.SenderQuery); err == nil && said.Response.IsOK() {
+			n.HasSender, n.Uncounted = true, overview.Plain(string(said.Response.Value))
+		}
 	}
 	// A node that has no state yet answers neither question in full.
 	if signing := p.Signing().Validators; err == nil && len(status.ValidatorInfo.Address) > 0 && len(signing) > 0 {

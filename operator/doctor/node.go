@@ -36,6 +36,9 @@ func running(f *Facts, found *findings) {
 	case overview.Unanswered:
 		found.add(Problem, "Nothing answers as a node at %s.", n.RPC).
 			mend("Start it. If it is running, check rpc.laddr in its config.toml.")
+	case overview.NodeBehind:
+		found.add(Problem, "It has fallen behind, at height %s of %s.", overview.Count(n.Height), overview.Count(f.Height)).
+			mend("Look in its log for CONSENSUS FAILURE, and check that it and its sentries have peers that follow the chain. A restart has it sync blocks again.")
 	case overview.Joining:
 		has := overview.Percent(n.Synced()) + " of the state"
 		if n.Stock {
@@ -112,7 +115,7 @@ func key(f *Facts, found *findings) {
 			mend("Find out which second node had the key. Then make a new key, and ask to be added with that.")
 	case !isOld && !isNew && !optedIn:
 		found.add(Warning, "Its key, %s, is in neither set.", address).
-			mend("If it is meant to validate, give the new set's source this node's key (`validator_info` in its `status`): by opting in with it on a provider, publishing its listing, or creating a validator with it.")
+			mend("If it is meant to validate, give the new set's source this node's key (`validator_info` in its /status): by opting in with it on a provider, publishing its listing, or creating a validator with it.")
 	case f.Node.Standby:
 		found.add(Warning, "This node is a standby: another holds its key's lease, and is running.").
 			mend("Nothing, if you meant that. It takes over by itself if the other stops while blocks come.")
@@ -125,15 +128,17 @@ func key(f *Facts, found *findings) {
 	case f.Node.Override != "":
 		found.add(Problem, "Its signing guard is withholding signatures: %s.", f.Node.Withholding).
 			mend("Unless it was long away, or is a standby, that ends within seconds of a quorum's return. If not, read docs/reference/signing-guard.md. An override would name %s.", f.Node.Override)
-	case f.Node.Uncounted != "" && (f.Node.Stage == overview.Uncounted || next.State == overview.Missing):
+	case f.Node.Uncounted != "" && (f.Node.Stage == overview.Uncounted || next.State == overview.Missing && f.Node.Stage != overview.NodeBehind):
 		found.add(Problem, "The chain does not count it as ready: %s.", f.Node.Uncounted).
 			mend("If that lasts for more than a few blocks, see docs/guides/waiting.md.")
-	case next.State == overview.Missing && f.Node.Stage == overview.NodeReady && f.Node.Stock:
+	case next.State == overview.Missing && f.Node.Stage == overview.NodeReady && f.Node.Stock && !f.Node.HasSender:
 		found.add(Problem, "The node has caught up, but the chain has no live heartbeat from %s.", next.Name).
 			mend("Look in its log for the word heartbeat. If that is not there, the daemon has no sender: run `changeover heartbeats` beside it.")
 	case next.State == overview.Missing && f.Node.Stage == overview.NodeReady:
 		found.add(Problem, "The node says that it is ready, but the chain has no live heartbeat from %s.", next.Name).
 			mend("If that lasts for more than a few blocks, look in its log for the word heartbeat, and check its signer.")
+	case next.State == overview.Missing && f.Node.Stage == overview.NodeBehind:
+		found.add(Problem, "The chain does not count it as ready, because the node has fallen behind.").mend("Have it catch up.")
 	case old.State == overview.Shed || next.State == overview.Shed:
 		found.add(Problem, "It has been removed from the active set, for stopping or for silence, and earns nothing.").
 			mend("Let the node catch up: one heartbeat brings it back.")

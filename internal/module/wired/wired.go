@@ -33,6 +33,9 @@ type Parts struct {
 	// AnteJudgesProposals is set once its ProcessProposal has been seen to run the ante handler.
 	AnteJudgesProposals bool
 
+	// NodeCarries is set by a node that carries heartbeats beside the application's own mempool, which wiring otherwise does.
+	NodeCarries *atomic.Bool
+
 	Dropped   *Dropped
 	VoterKeys *VoterKeys
 	// Staked says that staking is a source. Currents has the set of each other module that is one, and Incumbent names any that the chain starts on.

@@ -27,7 +27,7 @@ func heartbeatsCommand() *cobra.Command {
 		Long: `Sends the heartbeats of a validator whose daemon sends none, for as long as it runs. On SIGTERM it gives notice,
 and exits once the chain can do without the validator. So stop it before the node, as deploy/heartbeats.service does.
 
-With a key file, it reads that and the sign state, and writes nothing.
+With a key file, it reads that and the sign state, and changes neither.
 With a remote signer, have the signer dial --signer-laddr in place of the node. This program passes everything on,
 so the validator signs only while it runs.`,
 		Example: `  changeover heartbeats --home ~/.larkspur

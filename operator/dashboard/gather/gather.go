@@ -65,7 +65,12 @@ func (g *Gatherer) Take(ctx context.Context) (*overview.Picture, error) {
 	}
 	var parts sync.WaitGroup
 	var ungoverned error
-	parts.Go(func() { p.Nodes = AskNodes(ctx, g.Nodes) })
+	parts.Go(func() {
+		p.Nodes = AskNodes(ctx, g.Nodes)
+		for i, n := range p.Nodes {
+			p.Nodes[i] = Against(p, n)
+		}
+	})
 	parts.Go(func() { g.addLinks(ctx, p) })
 	if p.InPower != overview.Staking {
 		ctx, cancel := context.WithTimeout(ctx, patience)

@@ -43,7 +43,7 @@ func WithRoom(newApp servertypes.AppCreator) servertypes.AppCreator {
 				panic(err)
 			}
 		}
-		return newApplication(app, config, &ready.Watch{})
+		return newApplication(app, config, &ready.Watch{}, false)
 	})
 }
 

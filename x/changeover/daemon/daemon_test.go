@@ -39,13 +39,30 @@ func create(newApp servertypes.AppCreator, options servertypes.AppOptions) serve
 	return reflect.ValueOf(newApp).Call(args)[0].Interface().(servertypes.Application)
 }
 
-func TestADaemonsOwnStartCommandKeepsRoomForHeartbeats(t *testing.T) {
+func withRoomAmongTen() servertypes.Application {
 	newApp := reflect.MakeFunc(reflect.TypeFor[servertypes.AppCreator](), func([]reflect.Value) []reflect.Value {
 		return []reflect.Value{reflect.ValueOf(lenient{})}
 	}).Interface().(servertypes.AppCreator)
 	settings := viper.New()
 	settings.Set("mempool.size", 10)
-	app := create(WithRoom(newApp), settings)
+	return create(WithRoom(newApp), settings)
+}
+
+func TestAMempoolThatFillsBeforeAnyPlanKeepsRoomForHeartbeats(t *testing.T) {
+	app := withRoomAmongTen()
+	var taken int
+	for range 10 {
+		res, err := app.CheckTx(&abci.RequestCheckTx{Tx: []byte("a payment"), Type: abci.CheckTxType_New})
+		require.NoError(t, err)
+		if res.IsOK() {
+			taken++
+		}
+	}
+	require.Equal(t, 8, taken)
+}
+
+func TestADaemonsOwnStartCommandKeepsRoomForHeartbeats(t *testing.T) {
+	app := withRoomAmongTen()
 	check := func(tx []byte) uint32 {
 		res, err := app.CheckTx(&abci.RequestCheckTx{Tx: tx, Type: abci.CheckTxType_New})
 		require.NoError(t, err)

@@ -54,6 +54,11 @@ func StartCommand(newApp servertypes.AppCreator, defaultHome string, options ser
 			return err
 		}
 		defer func() { s.withdraw(); stopRelay() }()
+		doneWithKey, err := s.readKeyFiles()
+		if err != nil {
+			return err
+		}
+		defer doneWithKey()
 		return run(cmd, args)
 	}
 	return cmd
@@ -68,6 +73,7 @@ type start struct {
 	*server.Context
 	sends       bool
 	relay       *ready.Relay
+	keys        *ready.KeyFiles
 	watch       ready.Watch
 	doubleVotes doubleVotes
 	// withdraw takes back the announcement of where the RPC listens.
@@ -80,7 +86,7 @@ func (s *start) wrap(app servertypes.Application, _ servertypes.AppOptions) serv
 	if err := applyDecided(app, s.Config, s.Viper); err != nil {
 		s.log().Error("CometBFT may refuse the block at which the node stopped", "err", err)
 	}
-	return newApplication(app, s.Config, &s.watch)
+	return newApplication(app, s.Config, &s.watch, s.sends)
 }
 
 // startRelay takes over priv_validator_laddr, and has CometBFT listen on a socket that only this user can reach.
@@ -104,7 +110,7 @@ func (s *start) startRelay() (stop func(), err error) {
 	if len(dir) > longestSocketDir {
 		err = fmt.Errorf("%s is too long a path for the remote signer's socket: set TMPDIR to a shorter one", dir)
 	} else {
-		s.relay, err = ready.NewRelay(public, s.Config.PrivValidatorListenAddr, s.log())
+		s.relay, err = ready.NewRelayAs(s.Config.NodeKeyFile(), public, s.Config.PrivValidatorListenAddr, s.log())
 	}
 	if err != nil {
 		stop()
@@ -116,12 +122,13 @@ func (s *start) startRelay() (stop func(), err error) {
 
 // send never stops the node: a validator that cannot send heartbeats can still sign.
 func (s *start) send(stop context.Context, clientCtx client.Context) {
-	node := ready.Stock{Config: s.Config, Tolerance: s.Viper.GetDuration(ready.ToleranceKey), Relay: s.relay, Watch: &s.watch, Log: s.log()}
+	node := ready.Stock{Config: s.Config, Tolerance: s.Viper.GetDuration(ready.ToleranceKey), Relay: s.relay, Keys: s.keys, Watch: &s.watch, Log: s.log()}
 	var err error
 	if node.Client, err = s.ownNode(clientCtx); err == nil {
 		err = node.Run(stop)
 	}
 	if err != nil {
+		s.watch.Fail(err)
 		s.log().Error("This validator can send no heartbeats or notice", "err", err)
 	}
 }

@@ -38,12 +38,6 @@ func statusOf(ctx context.Context, app querier, address crypto.Address) (status 
 	return status, err
 }
 
-// PlanIsPending asks an application.
-func PlanIsPending(app abci.Application) bool {
-	status, err := statusOf(context.Background(), app, make(crypto.Address, crypto.AddressSize))
-	return err == nil && status.Pending
-}
-
 func (s *Sender) status(ctx context.Context) (Status, error) {
 	return statusOf(ctx, s.cfg.Node, s.cfg.Address)
 }

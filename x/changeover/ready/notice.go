@@ -103,6 +103,7 @@ func awaitsNewSet(status Status, address crypto.Address) bool {
 func (s *Sender) giveNotice(ctx context.Context, isNeeded func(Tip, Status) bool) error {
 	var refusal error
 	var relayUntil int64
+	began := time.Now()
 	for sent, taken, released := false, false, false; ; {
 		committed, now := s.cfg.Node.Next(), s.cfg.Node.Tip()
 		if !sent && (now.Height == 0 || !now.Following) {
@@ -113,7 +114,8 @@ func (s *Sender) giveNotice(ctx context.Context, isNeeded func(Tip, Status) bool
 			return err
 		}
 		needed := isNeeded(now, status)
-		if isRelay(status) && (status.LeaversStay || status.Pending && relayUntil == 0) {
+		justBegun := relayUntil == 0 || time.Since(began) < gossipTime // a notice takes that long to get here, however fast blocks are
+		if isRelay(status) && (status.LeaversStay || status.Pending && justBegun) {
 			if relayUntil == 0 {
 				s.cfg.Log.Info("Staying for a few blocks, since a validator that is stopping too may need this node to pass on its notice and its votes")
 			}

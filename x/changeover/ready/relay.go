@@ -27,9 +27,14 @@ const (
 	handshakeTime = 10 * time.Second
 	// maxMessageBytes is far more than any vote with its extension.
 	maxMessageBytes = 64 << 20
+	// exchangeTime is CometBFT's for each read and each write. Its connections by noise have no such limit of their own.
+	exchangeTime = 5 * time.Second
 )
 
-var errNoSigner = errors.New("no remote signer is connected to the node")
+var (
+	errNoSigner = errors.New("no remote signer is connected to the node")
+	errNoNoise  = errors.New("only a daemon's own sender takes noise://, from SDK 0.55 on")
+)
 
 // A Relay stands between a node and its remote signer, and passes their messages on byte for byte. It keeps no
 // sign state. Between two heights it asks the signer for a grant: see [types.HeartbeatKeyGrant.Proposal].
@@ -38,6 +43,7 @@ var errNoSigner = errors.New("no remote signer is connected to the node")
 // node signs at, and never asks below it, nor twice at one: tmkms hangs up at the first, and takes the second for a double sign.
 type Relay struct {
 	listen, node string
+	nodeKeyFile  string
 	log          Logger
 
 	mu     sync.Mutex // held for each exchange with the signer
@@ -55,12 +61,17 @@ type grantRequest struct {
 
 // NewRelay takes the address that the signer dials, and the node's priv_validator_laddr. It starts nothing.
 func NewRelay(listen, node string, log Logger) (*Relay, error) {
+	return NewRelayAs("", listen, node, log)
+}
+
+// NewRelayAs is [NewRelay] for one that can stand for the node before a signer that dials by noise://, and knows it by its node key.
+func NewRelayAs(nodeKeyFile, listen, node string, log Logger) (*Relay, error) {
 	for _, address := range []string{listen, node} {
 		if !CanRelay(address) {
 			return nil, fmt.Errorf("%s: a remote signer's address must begin with tcp:// or unix://", address)
 		}
 	}
-	r := &Relay{listen: listen, node: node, log: log}
+	r := &Relay{listen: listen, node: node, nodeKeyFile: nodeKeyFile, log: log}
 	listener, err := r.open()
 	if err != nil {
 		return nil, fmt.Errorf("listening for the remote signer: %w", err)
@@ -71,7 +82,7 @@ func NewRelay(listen, node string, log Logger) (*Relay, error) {
 // CanRelay reports whether a signer's address is of a kind that a [Relay] takes.
 func CanRelay(address string) bool {
 	protocol, _ := cmtnet.ProtocolAndAddress(address)
-	return protocol == "tcp" || protocol == "unix"
+	return protocol == "tcp" || protocol == "unix" || protocol == "noise" && hasNoise
 }
 
 // Run connects the two until ctx ends. If either hangs up, so does the relay on the other, as if nothing stood between them.
@@ -102,6 +113,9 @@ func (r *Relay) dialNode() (*framed, error) {
 
 func (r *Relay) open() (net.Listener, error) {
 	protocol, address := cmtnet.ProtocolAndAddress(r.listen)
+	if protocol == "noise" {
+		return listenByNoise(r.listen, r.nodeKeyFile)
+	}
 	listener, err := net.Listen(protocol, address)
 	switch {
 	case err != nil:
@@ -249,7 +263,7 @@ func (c *framed) write(message []byte) error {
 
 // exchange closes the connection if it fails, or a late answer would be taken for that of the next request.
 func (c *framed) exchange(request []byte) (reply []byte, err error) {
-	if err = c.write(request); err == nil {
+	if err = errors.Join(c.SetDeadline(time.Now().Add(exchangeTime)), c.write(request)); err == nil {
 		reply, err = c.read()
 	}
 	if err != nil {

@@ -3,13 +3,13 @@ package ready
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
+	"io/fs"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	errorsmod "cosmossdk.io/errors"
@@ -26,7 +26,11 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// callTime bounds a call that has no context of its own. A node answers no query while it executes a block.
 	callTime = 30 * time.Second
+	// seenByAppMempool is how CometBFT 0.39 words ErrTxInCache with mempool.type = "app".
+	seenByAppMempool = "tx already seen"
 )
+
+var errReplaced = errors.New("the node has started again with another key or chain: restart this program too")
 
 // A Client is a node's RPC, over HTTP or within its process.
 type Client = rpcclient.Client
@@ -35,8 +39,11 @@ type Client = rpcclient.Client
 type rpcNode struct {
 	client    Client
 	self      *coretypes.ResultStatus // as it was at the start
-	signState string                  // empty with a remote signer
+	keys      *KeyFiles               // nil with a remote signer
+	log       Logger
 	tolerance time.Duration
+
+	replaced bool // only poll touches it
 
 	mu     sync.Mutex
 	tip    Tip
@@ -63,7 +70,16 @@ func (n *rpcNode) poll(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
 	height, err := n.height(ctx)
-	following := err == nil && (n.Tip().Following || n.check(ctx) == nil) // status is slow, and a node that has caught up never says otherwise
+	n.noteCall(err)
+	doubt := err
+	if err == nil && !n.Tip().Following { // status is slow, and a node that has caught up never says otherwise
+		doubt = n.check(ctx)
+	}
+	if errors.Is(doubt, errReplaced) && !n.replaced {
+		n.log.Error("This validator can send no heartbeats or notice", "err", doubt)
+	}
+	following := doubt == nil
+	n.replaced = errors.Is(doubt, errReplaced)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if err != nil {
@@ -80,6 +96,13 @@ func (n *rpcNode) poll(ctx context.Context) {
 	n.next = make(chan struct{})
 }
 
+// noteCall learns of a restart by a refused connection. After any other failure the node may be the same process.
+func (n *rpcNode) noteCall(failure error) {
+	if n.keys != nil {
+		n.keys.noteNode(!errors.Is(failure, syscall.ECONNREFUSED) && !errors.Is(failure, fs.ErrNotExist))
+	}
+}
+
 // check returns nil if the node has caught up, and is still the one that was there at the start.
 func (n *rpcNode) check(ctx context.Context) error {
 	switch now, err := n.client.Status(ctx); {
@@ -88,7 +111,7 @@ func (n *rpcNode) check(ctx context.Context) error {
 	case now.SyncInfo.CatchingUp:
 		return ErrBehind
 	case now.NodeInfo.ID() != n.self.NodeInfo.ID() || now.NodeInfo.Network != n.self.NodeInfo.Network || !bytes.Equal(now.ValidatorInfo.Address, n.self.ValidatorInfo.Address):
-		return errors.New("the node has started again with another key or chain: restart this program too")
+		return errReplaced
 	}
 	return nil
 }
@@ -148,7 +171,11 @@ func (n *rpcNode) Unfit(status Status) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), callTime)
 	defer cancel()
-	if err := errors.Join(n.check(ctx), n.checkSignState(ctx)); err != nil {
+	err := n.check(ctx)
+	if n.keys != nil {
+		err = errors.Join(err, n.keys.check(func() (int64, error) { return n.height(ctx) }))
+	}
+	if err != nil {
 		return err
 	}
 	n.mu.Lock()
@@ -157,27 +184,9 @@ func (n *rpcNode) Unfit(status Status) error {
 		return ErrBehind
 	}
 	// A block bears the time of the commit before its own. This also stops a node that has fallen behind since it caught up.
-	return CheckClock(time.Since(n.blocks[0].Header.Time)-n.tip.Pace, n.tolerance, status.Returning)
-}
-
-// checkSignState refuses one from a later height, as a file that was copied from a testnet has. The key would sign nothing until then.
-func (n *rpcNode) checkSignState(ctx context.Context) error {
-	if n.signState == "" {
-		return nil
-	}
-	var signed struct {
-		Height int64 `json:"height,string"`
-	}
-	text, err := os.ReadFile(n.signState)
-	if err == nil {
-		err = json.Unmarshal(text, &signed)
-	}
-	if err != nil {
-		return fmt.Errorf("reading the sign state: %w", err)
-	}
-	height, err := n.height(ctx)
-	if err == nil && signed.Height > height+1 {
-		err = fmt.Errorf("%s is at height %d, which the node has not reached, so the key would not sign", n.signState, signed.Height)
+	ahead := time.Since(n.blocks[0].Header.Time) - n.tip.Pace
+	if err = CheckClock(ahead, n.tolerance, status.Returning); err != nil && ahead > 0 {
+		return fmt.Errorf("either the node has fallen behind the chain, or %w", err)
 	}
 	return err
 }
@@ -198,7 +207,7 @@ func (n *rpcNode) Submit(tx []byte) error {
 	ctx, cancel := context.WithTimeout(context.Background(), callTime)
 	defer cancel()
 	switch reply, err := n.client.BroadcastTxSync(ctx, tx); {
-	case err != nil && strings.Contains(err.Error(), mempool.ErrTxInCache.Error()): // over HTTP only its words are left
+	case err != nil && (strings.Contains(err.Error(), mempool.ErrTxInCache.Error()) || strings.Contains(err.Error(), seenByAppMempool)): // over HTTP only its words are left
 		return nil
 	case err != nil:
 		return err

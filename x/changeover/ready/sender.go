@@ -135,6 +135,7 @@ func (s *Sender) act(ctx context.Context, now Tip) error {
 	}
 	status, err := s.status(ctx)
 	if err != nil {
+		s.cfg.Watch.Fail(err)
 		return err
 	}
 	if s.cfg.Observe != nil {

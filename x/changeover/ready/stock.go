@@ -1,21 +1,21 @@
 package ready
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	"github.com/cometbft/cometbft/rpc/client/local"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
-	"example.org/changeover/internal/module/keyfile"
 	"example.org/changeover/internal/module/listening"
 	"example.org/changeover/internal/wait"
 )
@@ -26,6 +26,9 @@ const ToleranceKey = "consensus.block_time_tolerance"
 // RoomQuery is the path of an ABCI query that succeeds only on a stock node that keeps room for heartbeats in its mempool.
 const RoomQuery = "/changeover/room"
 
+// SenderQuery is the path of one that succeeds only on a stock node that has a sender in its process. Its value is [Verdict.Why].
+const SenderQuery = "/changeover/sender"
+
 // Stock is a node on the SDK's own start command, for which a sender runs in its process or beside it.
 type Stock struct {
 	// Config is the node's config.toml. Tolerance is its [ToleranceKey], or zero.
@@ -34,6 +37,8 @@ type Stock struct {
 	Client    Client
 	// Relay is nil if the key is in a file. Its caller runs it.
 	Relay *Relay
+	// Keys is set if the key is in a file, and this is the node's own process.
+	Keys  *KeyFiles
 	Watch *Watch
 	Log   Logger
 }
@@ -41,7 +46,13 @@ type Stock struct {
 // Run sends heartbeats until stop ends. Then it gives notice, and returns once the node may be stopped.
 // It waits for a node that does not answer yet, and fails only if the node is not that of the home, or has not its key.
 func (s Stock) Run(stop context.Context) error {
-	node := &rpcNode{client: s.Client, tolerance: cmp.Or(s.Tolerance, time.Minute), next: make(chan struct{})}
+	if s.Relay == nil && s.Keys == nil {
+		s.Keys = readKeyFiles(s.Config)
+	}
+	if !s.Config.Mempool.Broadcast {
+		s.Watch.Unheard = "set broadcast = true under [mempool] in config.toml"
+	}
+	node := &rpcNode{client: s.Client, keys: s.Keys, log: s.Log, tolerance: cmp.Or(s.Tolerance, time.Minute), next: make(chan struct{})}
 	cfg := Config{Node: node, Home: s.Config.RootDir, CarriesLastBlock: true, Watch: s.Watch, Log: s.Log}
 	request := newLeaveRequest(cfg.Home)
 	if node.self, cfg.Prefix = s.await(stop, node); node.self == nil {
@@ -52,7 +63,9 @@ func (s Stock) Run(stop context.Context) error {
 		return err
 	}
 	var mayLeave, overlapped bool
+	var awaited atomic.Bool
 	cfg.Observe = func(now Tip, status Status) {
+		awaited.Store(status.Awaited && now.Following)
 		if status.Pending || status.Awaited || status.ChangingHands {
 			node.sample(now.Height)
 		}
@@ -70,6 +83,7 @@ func (s Stock) Run(stop context.Context) error {
 	var calling sync.WaitGroup
 	calling.Go(func() { node.follow(ctx) })
 	calling.Go(func() { sender.Run(ctx) })
+	calling.Go(func() { s.noteStandstill(ctx, node, &awaited) })
 	<-ctx.Done()
 	// A call within the node's process cannot be given up, and would panic if the node closed its stores under it.
 	ended := make(chan struct{})
@@ -92,33 +106,41 @@ func (s Stock) await(ctx context.Context, node *rpcNode) (self *coretypes.Result
 				return self, accounts.Bech32Prefix
 			}
 		}
+		node.noteCall(err)
 		complain()
 	}
 	return nil, ""
 }
 
 func (s Stock) giveKey(cfg *Config, node *rpcNode) (err error) {
-	if err := checkNodeKey(s.Config.NodeKeyFile(), node.self); err != nil {
-		return err
+	if _, isOwn := s.Client.(*local.Local); !isOwn {
+		if err := checkNodeKey(s.Config.NodeKeyFile(), node.self); err != nil {
+			return err
+		}
 	}
 	if s.Relay != nil { // even if a copy of the key lies here: a heartbeat should show that the signer works
 		cfg.Grant = s.Relay.granter(cfg.ChainID)
 		return nil
 	}
-	node.signState = s.Config.PrivValidatorStateFile()
-	if cfg.Key, err = keyfile.Read(s.Config.PrivValidatorKeyFile()); err != nil {
-		return err
+	cfg.Key, err = s.Keys.keyOf(cfg.Address)
+	return err
+}
+
+// noteStandstill says why a validator is no longer counted when no block comes, since the sender acts only after one.
+func (s Stock) noteStandstill(ctx context.Context, node *rpcNode, awaited *atomic.Bool) {
+	for said := int64(0); wait.Sleep(ctx, time.Second); {
+		if now := node.Tip(); awaited.Load() && now.Height != said && time.Since(now.Committed) > stallTime+stallBlocks*now.Pace {
+			said = now.Height
+			s.Watch.Fail(fmt.Errorf("the node has had no block since %d, so it is cut off or has failed, unless the chain has stalled", now.Height))
+			s.Log.Info("The chain does not count this validator as ready", "reason", s.Watch.Verdict().Why)
+		}
 	}
-	if !bytes.Equal(cfg.Key.PubKey().Address(), cfg.Address) {
-		return fmt.Errorf("the node signs as %s, which is not the key in %s: restart the node if that file is new", cfg.Address, s.Config.PrivValidatorKeyFile())
-	}
-	return nil
 }
 
 // checkNodeKey keeps another node's word from being signed for: its state may be whole when this one's is not,
 // and a height that it has reached may be one at which this key has yet to vote.
 func checkNodeKey(path string, self *coretypes.ResultStatus) error {
-	key, err := keyfile.Read(path)
+	key, err := readKey(path)
 	if err == nil && !strings.EqualFold(key.PubKey().Address().String(), string(self.NodeInfo.ID())) {
 		err = fmt.Errorf("the node that answers is %s, and %s is another's: name this home's own node", self.NodeInfo.ID(), path)
 	}

@@ -1,6 +1,7 @@
 package ready
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"sync"
@@ -23,6 +24,9 @@ type Verdict struct {
 
 // A Watch follows what becomes of a validator's heartbeats. The zero value is ready for use.
 type Watch struct {
+	// Unheard, if set before the first use, is why heartbeats that are sent would reach no block.
+	Unheard string
+
 	mu      sync.Mutex
 	sent    map[string]int64 // transactions, and the height at which each was
 	failure string           // of the last that was in a block
@@ -81,12 +85,19 @@ func (w *Watch) Note(height int64, status Status, obstacle error) Verdict {
 	case w.failure != "":
 		v.Why = w.failure
 	case v.Overdue:
-		v.Why = "it sends heartbeats, and none reaches a block: its peers do not pass them on, or proposers leave them out"
+		v.Why = "it sends heartbeats, and none reaches a block: " + cmp.Or(w.Unheard, "its peers do not pass them on, or proposers leave them out")
 	default:
 		v.Why = "its heartbeat is on its way"
 	}
 	w.verdict = v
 	return v
+}
+
+// Fail takes what keeps the sender from even asking the chain. It stands until the next [Watch.Note].
+func (w *Watch) Fail(obstacle error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.verdict.Why = "it sends no heartbeat: " + obstacle.Error()
 }
 
 // Verdict is as of the last block.

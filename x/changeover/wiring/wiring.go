@@ -116,6 +116,7 @@ type Changeover struct {
 	voterKeys     wired.VoterKeys
 	blockSTM      blockSTM
 	storedTxRules atomic.Bool // as the block began
+	nodeCarries   atomic.Bool // see [wired.Parts]
 	payroll       *payroll.Payroll
 	// beginners and enders are the orders in which [turns] runs modules. The first is nil if the manager does that itself.
 	beginners, enders []string
