@@ -69,6 +69,7 @@ type Plan struct {
 	Words        string             `json:"-"` // what matters most of those terms
 	Bonus        string             `json:"bonus"`
 	Overlap      time.Duration      `json:"overlap_ns,omitempty"`
+	OverlapPay   types.Fraction     `json:"-"`
 	SignersVotes string             `json:"signers_votes,omitempty"`
 	Approved     time.Time          `json:"approved"`
 	// Handoff is L: expected while armed, and certain from then on.
@@ -114,6 +115,7 @@ var sourceName = regexp.MustCompile(`(\w+)\.v\d+\.Terms$|(\w+)Terms$`)
 // PlanOf describes a plan. Package gather adds its terms.
 func PlanOf(plan types.Plan) *Plan {
 	described := &Plan{Bonus: plan.HandoffBonus.String(), Overlap: plan.Rules.Handoff().Overlap, SignersVotes: plan.SignersVotes}
+	described.OverlapPay = types.CutsOf(plan.Rules.Handoff(), nil).Overlap
 	if name := sourceName.FindStringSubmatch(plan.Source.GetTypeUrl()); name != nil {
 		described.Source = strings.ToLower(name[1] + name[2])
 	}

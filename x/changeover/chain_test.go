@@ -80,6 +80,8 @@ type chain struct {
 	sets   map[int64]*cmttypes.ValidatorSet
 	hashes map[int64][]byte
 	events []abci.Event
+	// updated is the last height whose set had an update, and so is stored by CometBFT.
+	updated int64
 
 	// down validators miss commits, and beating ones send the heartbeats that are due.
 	down, beating map[string]bool
@@ -187,6 +189,9 @@ func (c *chain) block(txs ...[]byte) []*abci.ExecTxResult {
 
 	changes, err := cmttypes.PB2TM.ValidatorUpdates(result.ValidatorUpdates)
 	require.NoError(c, err)
+	if len(changes) > 0 {
+		c.updated = c.height + 2
+	}
 	c.sets[c.height+2] = c.sets[c.height+1].Copy()
 	require.NoError(c, c.sets[c.height+2].UpdateWithChangeSet(changes))
 	c.sets[c.height+2].IncrementProposerPriority(1)

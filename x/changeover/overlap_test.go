@@ -6,6 +6,7 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
@@ -285,4 +286,30 @@ func TestAModuleThatLooksVotersUpFindsTheOldSeatsBesideStakers(t *testing.T) {
 	ctx := c.state().WithVoteInfos(c.votes(c.height - 1))
 	require.True(t, must(validators.GetValidatorByConsAddr(ctx, consAddress("new1"))).Tokens.IsZero())
 	require.Equal(t, stake(30).Amount, must(validators.GetValidatorByConsAddr(ctx, consAddress("old1"))).Tokens)
+}
+
+func TestAKeyThatIsRotatedAwayOrResignsGetsNoSeatInTheOverlap(t *testing.T) {
+	c := onAList(t, listedSet.and("leaver"))
+	c.overlapWith(paidList(listedSet.and("stayer")), listedSet.and("stayer"))
+	c.rotateListed("listed1", "listed1", "fresh")
+	c.do(c.resignation("listed2"))
+	c.blocks(8)
+	require.True(t, c.sets[c.height].HasAddress(consAddress("leaver")))
+	for _, name := range []string{"listed1", "listed2"} {
+		require.False(t, c.sets[c.height].HasAddress(consAddress(name)), name)
+		require.True(t, c.validatorStatus(name).MayLeave, name)
+	}
+}
+
+func TestARenameTakesTheGasOfItsSimulationInAnOverlap(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.overlapWith(paidList(listedSet), listedSet)
+	rename := c.newName("listed1", "Alder")
+	gasWith := func(votes []abci.VoteInfo) float64 {
+		return c.gasOf(func(ctx sdk.Context) error {
+			_, err := c.app.MsgServiceRouter().Handler(rename)(ctx.WithVoteInfos(votes), rename)
+			return err
+		})
+	}
+	require.Equal(t, gasWith(nil), gasWith(c.votes(c.height)))
 }

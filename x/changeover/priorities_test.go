@@ -88,6 +88,35 @@ func TestUnknownPrioritiesBecomeKnownWithADisjointSwap(t *testing.T) {
 	c.requireToKnowPriorities()
 }
 
+// A stock node that state-syncs takes them from /validators, which works them out from the last set that CometBFT has stored.
+func TestCometBFTCanWorkThePrioritiesOutThroughoutAnOverlap(t *testing.T) {
+	next := powers{"new1": 30, "new2": 10, "new3": 30, "new4": 30, "new5": 10, "new6": 30, "old4": 10} // which has a late rescaling
+	for _, known := range []bool{true, false} {
+		t.Run(fmt.Sprint("known: ", known), func(t *testing.T) {
+			c := newChain(t, oldSet)
+			for _, key := range c.priorityRecords() {
+				if !known {
+					c.moduleStore().Delete(key)
+				}
+			}
+			c.overlapWith(listOf(next), next)
+			var updates int
+			for range 40 {
+				c.block()
+				height, served := c.height+2, c.sets[c.updated]
+				if height > c.updated {
+					served = served.CopyIncrementProposerPriority(int32(height - c.updated))
+				} else {
+					updates++
+				}
+				require.Equal(t, types.PrioritiesOf(c.sets[height]), types.PrioritiesOf(served), "height %d", height)
+			}
+			require.Equal(t, known, updates < 3, "%d blocks had an update", updates)
+			require.Equal(t, c.sets[c.height-40].Hash(), c.sets[c.height+2].Hash())
+		})
+	}
+}
+
 // A shadow fork puts other validators under a state.
 func TestRecordsOfAnotherSetsPrioritiesAreDropped(t *testing.T) {
 	c := newChain(t, oldSet)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	cryptocodec "github.com/cosmos/cosmos-sdk/crypto/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/x/changeover/internal/profiles"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -96,4 +98,20 @@ func TestAProvidersFormerValidatorsKeepTheirSigningInfos(t *testing.T) {
 	require.Positive(t, h.askSigningInfo("new4").MissedBlocksCounter)
 	require.Equal(t, h.status().Changeover.HandoffHeight-1, h.askSigningInfo("new1").StartHeight)
 	require.Equal(t, types.PhaseSwitched, h.phase())
+}
+
+func TestPastOffendersAndResignationsAddNothingToABlock(t *testing.T) {
+	underEachSource(t, func(t *testing.T, c *chain, _ string) {
+		records := profiles.New(c.app.Codec, c.app.Store(types.StoreKey))
+		blockAfter := func(from, to int) float64 {
+			for i := from; i < to; i++ {
+				key := consAddress(fmt.Sprint("gone", i))
+				require.NoError(t, records.Import(c.state(), []types.Profile{{Address: key}}, []types.Resignation{{Address: key, Time: &c.now}}))
+				c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, fmt.Sprint("offender", i), 1, 1, c.now)
+			}
+			c.blocks(2)
+			return float64(c.ordinaryBlock()())
+		}
+		require.InEpsilon(t, blockAfter(0, 20), blockAfter(20, 200), 0.02)
+	})
 }

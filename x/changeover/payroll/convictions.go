@@ -19,14 +19,12 @@ import (
 // Convict puts the offenders in the context's evidence on record, for good. There is no stake to slash.
 // A tombstone would not do as the record: it would shield any stake behind the same key from evidence of an earlier offence.
 func (p *Payroll) Convict(ctx sdk.Context) error {
-	convicted, err := p.Convicted(ctx)
-	if err != nil {
-		return err
-	}
 	offences := ctx.CometInfo().GetEvidence()
 	for i := range offences.Len() {
 		offender := offences.Get(i).Validator().Address()
-		if convicted[types.AddressOf(offender)] {
+		if known, err := p.knows(ctx, offender); err != nil {
+			return err
+		} else if known {
 			continue
 		}
 		if err := p.convicted.Set(ctx, offender); err != nil {
@@ -42,6 +40,15 @@ func (p *Payroll) Convict(ctx sdk.Context) error {
 		}
 	}
 	return nil
+}
+
+// knows reads x/evidence's records only for a key's first offence.
+func (p *Payroll) knows(ctx sdk.Context, offender []byte) (bool, error) {
+	if barred, err := p.convicted.Has(ctx, offender); err != nil || barred {
+		return barred, err
+	}
+	convicted, err := p.Convicted(ctx)
+	return convicted[types.AddressOf(offender)], err
 }
 
 // Bar puts a key on record, and tells nobody.
@@ -68,7 +75,7 @@ func announce(ctx sdk.Context, offender comet.Validator) {
 	})
 }
 
-// Convicted lists the keys that have signed twice on this chain, under any source.
+// Convicted lists the keys that have signed twice on this chain, under any source. It reads them all, so a block uses [Payroll.ConvictedAmong].
 func (p *Payroll) Convicted(ctx sdk.Context) (handoff.AddressSet, error) {
 	convicted := handoff.AddressSet{}
 	err := p.convicted.Walk(ctx, nil, func(offender []byte) (stop bool, _ error) {

@@ -43,7 +43,7 @@ func (p *Payroll) PayLastCommit(ctx sdk.Context, share types.Fraction, who types
 	var roll types.Roll
 	absent := handoff.AddressSet{}
 	if share.Numerator > 0 && handoff.Fraction(share).IsShare() {
-		pot = types.Portion(p.cfg.Bank.GetAllBalances(ctx, feeCollector), share.Numerator, share.Denominator)
+		pot = share.Of(p.Collected(ctx))
 		for _, vote := range ctx.VoteInfos() {
 			enrol(&roll, vote.Validator.Address, vote.Validator.Power, who)
 			if vote.BlockIdFlag == cmtproto.BlockIDFlagAbsent {
@@ -72,6 +72,19 @@ func (p *Payroll) PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Se
 	}
 	paid, err := p.share(ctx, amount, roll, nil, p.cfg.PayFromPool)
 	return sdk.NewDecCoinsFromCoins(paid...), err
+}
+
+// Collected is what the fee collector holds.
+func (p *Payroll) Collected(ctx sdk.Context) sdk.Coins {
+	return p.cfg.Bank.GetAllBalances(ctx, feeCollector)
+}
+
+// PayFromFees gives one validator an amount from the fee collector, if it has a payee.
+func (p *Payroll) PayFromFees(ctx sdk.Context, amount sdk.Coins, validator handoff.Address, who types.Identities) error {
+	var roll types.Roll
+	enrol(&roll, validator[:], 1, who)
+	_, err := p.share(ctx, amount, roll, nil, p.from(feeCollector))
+	return err
 }
 
 func enrol(roll *types.Roll, address []byte, power int64, who types.Identities) {

@@ -99,3 +99,13 @@ type Staked interface {
 	// LiablePower is that of the stake which can still answer for a key's offence at a height. It is at least 1.
 	LiablePower(ctx sdk.Context, address sdk.ConsAddress, height int64) (int64, error)
 }
+
+// PaidInSome is a [Source] whose validators can be paid only in some denominations.
+type PaidInSome interface {
+	PaidDenoms(ctx sdk.Context) ([]string, error)
+}
+
+// Barrer is a [SourceKind] that bars more than an offender's key. It hears of every conviction, under any source, and perhaps again.
+type Barrer interface {
+	Bar(ctx sdk.Context, offender handoff.Address) error
+}

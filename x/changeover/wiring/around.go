@@ -62,6 +62,9 @@ func (t turns) BeginBlock(ctx sdk.Context) error {
 	if err := t.begin(ctx); err != nil {
 		return err
 	}
+	if err := t.keeper.NoteIncome(ctx); err != nil {
+		return err
+	}
 	return t.settleTxRules(ctx) // after the module's own turn, which migrates its state
 }
 
@@ -105,9 +108,14 @@ func (t turns) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := t.keeper.PayOverlap(ctx); err != nil {
+		return nil, err
+	}
 	ended, err := manager.EndBlock(watchTallies(ctx))
-	emit(ctx, ended.Events)
-	return ended.ValidatorUpdates, err
+	if emit(ctx, ended.Events); err != nil {
+		return nil, err
+	}
+	return ended.ValidatorUpdates, t.keeper.NoteIncome(ctx)
 }
 
 // managerOf is a copy of the application's, with the whole orders. It leaves out the modules that have retired, and passes over their names.

@@ -173,10 +173,7 @@ func (s situation) holdRules(height int64) (_ handoff.Rules, holds bool) {
 // activate carries a decision out.
 func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.ValidatorUpdate, error) {
 	given := s.given()
-	overlapped, scale, err := k.withOverlap(ctx, s, d)
-	if err != nil {
-		return nil, err
-	}
+	overlapped, scale := withOverlap(ctx, s, d)
 	seated, scaled := overlapped.WithEarly(d.early)
 	changes := given.ChangesTo(seated)
 	activeSet := s.activeSetAfter(given, seated, d, now(ctx))
@@ -198,8 +195,10 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 	if err := k.keepRoom(ctx, max(len(s.activeSet.Outgoing), len(s.activeSet.Validators), len(seated))); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(k.followPriorities(ctx, given, seated, changes), k.recordChange(ctx, given, seated),
-		k.noteScale(ctx, ctx.BlockHeight()+updateDelay, scale, s.givenScale())); err != nil {
+	// Where any update could halt CometBFT, none is sent for the priorities' sake.
+	watched := scale > 1 && !errors.Is(s.current.lack, errOtherSet) && types.CheckSet(ctx, seated) == nil
+	repeated, err := k.followPriorities(ctx, given, seated, changes, watched)
+	if err := errors.Join(err, k.recordChange(ctx, given, seated), k.noteScale(ctx, ctx.BlockHeight()+updateDelay, scale, s.givenScale())); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(k.noteSeats(ctx, s.givenOwn(), changes, d), k.seatInfos(ctx, s, d), k.rememberLeavers(ctx, s, d)); err != nil {
@@ -225,7 +224,7 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 			return nil, err
 		}
 	}
-	return types.UpdatesOf(changes), nil
+	return types.UpdatesOf(append(changes, repeated...)), nil
 }
 
 func (s situation) activeSetAfter(given, seated handoff.Set, d decision, now handoff.BlockInfo) types.ActiveSet {

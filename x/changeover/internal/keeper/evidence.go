@@ -56,7 +56,7 @@ func (k *Keeper) convict(ctx sdk.Context, offence types.Offence) error {
 	if !voters.WillSee(ctx, offence.Address) { // or that module announces it, in its own turn
 		err = k.payroll.Convict(voters.WithEvidence(ctx, reported{offence}))
 	}
-	return errors.Join(err, k.payroll.Bar(ctx, offender), k.tombstone(ctx, offender), k.putOff(ctx, offence, failure))
+	return errors.Join(err, k.bar(ctx, offender), k.tombstone(ctx, offender), k.putOff(ctx, offence, failure))
 }
 
 // retryPunishment takes one offence in each block, in turn, since an offender can make any number.

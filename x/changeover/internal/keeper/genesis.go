@@ -26,7 +26,7 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(k.importSigners(ctx, genesis), k.importNotices(ctx, genesis.Leaving), k.SetTxRules(ctx, genesis.TxRules)); err != nil {
+	if err := errors.Join(k.importSigners(ctx, genesis), k.barConvicted(ctx), k.importNotices(ctx, genesis.Leaving), k.SetTxRules(ctx, genesis.TxRules)); err != nil {
 		return nil, err
 	}
 	activeSet := genesis.ActiveSet

@@ -115,6 +115,8 @@ type Keeper struct {
 	// scales has each change of an overlap's scale, by the first height that has it. It is not exported either.
 	scales          collections.Map[int64, int64]
 	overlapSilences blockInfos
+	// cut is what the fee collector holds, by denomination, of which an overlap has had its share.
+	cut collections.Map[string, math.Int]
 	// firstSource is the module in power before the first handoff. Nothing is stored for staking.
 	firstSource collections.Item[string]
 	txRules     collections.Item[bool] // stored only while true
@@ -180,6 +182,7 @@ func New(cfg Config) *Keeper {
 		evidenceLimit:   collections.NewItem(schema, collections.NewPrefix(123), "evidence_limit", codec.CollValue[types.EvidenceLimit](cfg.Codec)),
 		scales:          collections.NewMap(schema, collections.NewPrefix(92), "scales", collections.Int64Key, collections.Int64Value),
 		overlapSilences: collections.NewMap(schema, collections.NewPrefix(93), "overlap_silences", collections.BytesKey, blockInfo),
+		cut:             collections.NewMap(schema, collections.NewPrefix(110), "cut", collections.StringKey, sdk.IntValue),
 		firstSource:     collections.NewItem(schema, collections.NewPrefix(60), "first_source", collections.StringValue),
 		migratedAt:      collections.NewItem(schema, collections.NewPrefix(types.MigratedAtKey), "migrated_at", collections.Uint64Value),
 	}

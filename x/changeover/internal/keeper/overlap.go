@@ -3,12 +3,12 @@ package keeper
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"cosmossdk.io/collections"
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/types"
@@ -70,21 +70,33 @@ func (k *Keeper) beginOverlap(ctx sdk.Context, s situation, handoffHeight int64)
 }
 
 // withOverlap is the set that CometBFT should have for a decision, and the scale of the source's powers in it.
-func (k *Keeper) withOverlap(ctx sdk.Context, s situation, d decision) (_ handoff.Set, scale int64, _ error) {
+func withOverlap(ctx sdk.Context, s situation, d decision) (_ handoff.Set, scale int64) {
 	running := s.inPower.Overlap.Running() && !d.swapping
 	if !running && s.activeSet.Scale <= 1 {
-		return d.set, 1, nil
+		return d.set, 1
 	}
 	if errors.Is(s.current.lack, errOtherSet) || types.CheckSet(ctx, d.set) != nil { // any update could halt CometBFT
-		return types.SetOf(s.activeSet.Validators), s.activeSet.Scale, nil //nolint:nilerr // the alarm says so
+		return types.SetOf(s.activeSet.Validators), s.activeSet.Scale // the alarm says so
 	}
 	if !running {
-		return d.set, 1, nil
+		return d.set, 1
 	}
-	convicted, err := k.payroll.Convicted(ctx)
-	old := slices.DeleteFunc(s.inPower.Overlap.Set().Without(convicted), func(m handoff.Member) bool { return types.CheckSet(ctx, handoff.Set{m}) != nil })
-	set, scale := handoff.Overlap{Old: old, Counterweight: types.CounterweightFor(d.set)}.Beside(d.set, s.givenOwn())
-	return set, scale, err
+	old := slices.DeleteFunc(s.inPower.Overlap.Set().Without(s.unseated), func(m handoff.Member) bool { return types.CheckSet(ctx, handoff.Set{m}) != nil })
+	return handoff.Overlap{Old: old, Counterweight: types.CounterweightFor(d.set)}.Beside(d.set, s.givenOwn())
+}
+
+// unseatedFrom lists the keys that have lost their seats in an overlap: by a conviction, or at their owners' wish, by a rotation or a resignation.
+func (k *Keeper) unseatedFrom(ctx sdk.Context, overlap *types.Overlap) (handoff.AddressSet, error) {
+	if !overlap.Running() {
+		return nil, nil
+	}
+	seats := overlap.Set().Addresses()
+	unseated, convictedErr := k.payroll.ConvictedAmong(ctx, seats)
+	resigned, resignedErr := k.lists.Profiles.Resigned(ctx, seats)
+	rotated, err := k.lists.RotatedAway(ctx, seats)
+	maps.Copy(unseated, resigned)
+	maps.Copy(unseated, rotated)
+	return unseated, errors.Join(convictedErr, resignedErr, err)
 }
 
 // scaleAt is that of the set of a height, and is 1 outside an overlap.
@@ -105,27 +117,21 @@ func (k *Keeper) noteScale(ctx sdk.Context, height, scale, before int64) error {
 	return k.scales.Set(ctx, height, max(scale, 1))
 }
 
+// oldSeat picks the votes of an overlap's seats, in a set that is scaled.
+func oldSeat(vote abci.VoteInfo) bool { return vote.Validator.Power == 1 }
+
 // withoutOverlapVotes pays for the old seats' votes, and then hides them from the source in power, which must neither pay nor report them.
 func (k *Keeper) withoutOverlapVotes(ctx sdk.Context, history types.History) (sdk.Context, error) {
-	inPower, _ := history.InPowerAt(ctx.BlockHeight() - 1)
-	if inPower.Overlap == nil {
+	if inPower, _ := history.InPowerAt(ctx.BlockHeight() - 1); inPower.Overlap == nil {
 		return ctx, nil
 	}
 	scale, err := k.scaleAt(ctx, ctx.BlockHeight()-1)
 	if err != nil || scale == 1 {
 		return ctx, err
 	}
-	isOld := func(vote abci.VoteInfo) bool { return vote.Validator.Power == 1 }
-	if seated := votersWhere(ctx, isOld); len(seated) > 0 {
-		signed := votersWhere(ctx, signedBlock).Addresses()
-		if err := noteSilences(ctx, k.overlapSilences, seated.Without(votersWhere(ctx, present).Addresses()).Addresses()); err != nil {
+	if seated := votersWhere(ctx, oldSeat); len(seated) > 0 {
+		if err := errors.Join(noteSilences(ctx, k.overlapSilences, seated.Without(votersWhere(ctx, present).Addresses()).Addresses()), k.PayOverlap(ctx)); err != nil {
 			return ctx, err
-		}
-		// One seat's turn in each block costs one payment, however many there are.
-		if turn := seated[ctx.BlockHeight()%int64(len(seated))]; signed[turn.Address] {
-			if err := k.paySeat(ctx, inPower, turn); err != nil {
-				logger(ctx).Error("an old validator could not be paid for the overlap", "validator", consAddress(turn.Address), "err", err)
-			}
 		}
 	}
 	votes := slices.DeleteFunc(slices.Clone(ctx.VoteInfos()), func(vote abci.VoteInfo) bool { return vote.Validator.Power < scale })
@@ -133,27 +139,6 @@ func (k *Keeper) withoutOverlapVotes(ctx sdk.Context, history types.History) (sd
 		votes[i].Validator.Power /= scale
 	}
 	return ctx.WithVoteInfos(votes), nil
-}
-
-// paySeat gives the plan's share of a block's fees and inflation to an old validator, as its own source would give it a bonus.
-func (k *Keeper) paySeat(ctx sdk.Context, changeover types.Changeover, signer handoff.Member) error {
-	seat, _ := changeover.Overlap.Find(signer.Address)
-	source, err := k.sourceNamed(ctx, seat.Source, seat.HandoffHeight)
-	if err != nil || k.community == nil {
-		return err
-	}
-	trial, keep := ctx.CacheContext()
-	share := changeover.Rules().OverlapPay
-	fees := k.community.Bank.GetAllBalances(trial, authtypes.NewModuleAddress(authtypes.FeeCollectorName))
-	pay, err := k.community.Fund(trial, authtypes.FeeCollectorName, types.Portion(fees, share.Numerator, share.Denominator))
-	if err != nil || pay.IsZero() {
-		return err
-	}
-	paid, err := source.PayBonus(trial, pay, handoff.Set{signer})
-	if err == nil && !paid.IsZero() {
-		keep()
-	}
-	return err
 }
 
 // withoutOverlap is an offence as the source that answers for it knows its validator. An old seat's is as of its own handoff, with the power that it had there.

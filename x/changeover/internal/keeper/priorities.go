@@ -1,6 +1,8 @@
 package keeper
 
 import (
+	"slices"
+
 	"cosmossdk.io/collections"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -27,31 +29,45 @@ func (k *Keeper) startPriorities(ctx sdk.Context, first handoff.Set) error {
 }
 
 // followPriorities is told the set that signs the next block, and the one that signs after that. Most blocks cost it no read and no write.
-func (k *Keeper) followPriorities(ctx sdk.Context, given, next handoff.Set, changes []handoff.Member) error {
+//
+// It watches an overlap, whose seats wait so far behind that CometBFT may rescale the priorities at any height. CometBFT stores a set only when it
+// is updated, and leaves a later rescaling out when it works the priorities out again, for /validators and so for a stock node that state-syncs.
+// So where there is no change, this gives a member to update with the power that it has: at a rescaling, or always if the priorities are not known.
+func (k *Keeper) followPriorities(ctx sdk.Context, given, next handoff.Set, changes []handoff.Member, watch bool) (repeated []handoff.Member, _ error) {
 	height := ctx.BlockHeight() + updateDelay
-	if len(changes) == 0 && height%types.PrioritiesEvery != 0 {
-		return nil
+	if len(changes) == 0 && height%types.PrioritiesEvery != 0 && !watch {
+		return nil, nil
 	}
 	if len(next.Only(given.Addresses())) == 0 {
 		fresh, err := freshSet(next)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		return k.recordPriorities(ctx, height, fresh)
+		return nil, k.recordPriorities(ctx, height, fresh)
 	}
 	set, err := k.prioritiesAt(ctx, height-1, given)
-	if set == nil {
-		return err
+	if watch && len(changes) == 0 && (set == nil || rescales(set)) {
+		repeated = next[:1]
 	}
-	updates, err := cmttypes.PB2TM.ValidatorUpdates(types.UpdatesOf(changes))
+	if set == nil {
+		return repeated, err
+	}
+	updates, err := cmttypes.PB2TM.ValidatorUpdates(types.UpdatesOf(slices.Concat(changes, repeated)))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := set.UpdateWithChangeSet(updates); err != nil {
-		return err // as CometBFT is about to
+		return nil, err // as CometBFT is about to
 	}
 	set.IncrementProposerPriority(1)
-	return k.recordPriorities(ctx, height, set)
+	return repeated, k.recordPriorities(ctx, height, set)
+}
+
+// rescales reports whether CometBFT rescales these priorities for the next height.
+func rescales(set *cmttypes.ValidatorSet) bool {
+	rescaled := set.Copy()
+	rescaled.RescalePriorities(cmttypes.PriorityWindowSizeFactor * set.TotalVotingPower())
+	return !slices.EqualFunc(set.Validators, rescaled.Validators, func(a, b *cmttypes.Validator) bool { return a.ProposerPriority == b.ProposerPriority })
 }
 
 // prioritiesAt is for a height after the last record. It returns nil if they are not known.

@@ -98,7 +98,7 @@ func (k *Keeper) EditValidator(goCtx context.Context, msg *types.MsgEditValidato
 		return nil, err
 	}
 	if msg.Name != "" && msg.Name != was.Name {
-		who, err := identitiesOf(ctx, r.source)
+		who, err := identitiesOf(ctx.WithVoteInfos(nil), r.source) // as in a simulation, so that it takes the same gas
 		if err != nil {
 			return nil, err
 		}
@@ -120,16 +120,19 @@ func (k *Keeper) Resign(goCtx context.Context, msg *types.MsgResign) (*types.Msg
 	if err != nil {
 		return nil, err
 	}
-	if asked, err := k.lists.Profiles.Resignations.Get(ctx, r.profile.Address); err == nil {
+	address := types.AddressOf(r.profile.Address)
+	earlier, err := k.lists.Profiles.ResignationsOf(ctx, handoff.AddressSet{address: true})
+	if err != nil {
+		return nil, err
+	} else if asked, found := earlier[address]; found {
 		return nil, types.ErrOwnChange.Wrapf("it has resigned already (%s)", asked.State())
 	}
-	return &types.MsgResignResponse{}, k.lists.Profiles.Resignations.Set(ctx, r.profile.Address, types.Resignation{Address: r.profile.Address, Waits: waitsForABlock})
+	return &types.MsgResignResponse{}, k.lists.Profiles.Resign(ctx, types.Resignation{Address: r.profile.Address, Waits: waitsForABlock})
 }
 
 // weighResignations accepts one at most, so that the next is weighed against an offer without it.
 func (k *Keeper) weighResignations(ctx sdk.Context, s situation, d decision, view handoff.View, signed handoff.AddressSet) error {
-	all, err := stored.Values(ctx, k.lists.Profiles.Resignations)
-	waiting := slices.DeleteFunc(all, func(r types.Resignation) bool { return r.Time != nil })
+	waiting, err := k.lists.Profiles.Waiting(ctx)
 	if err != nil || len(waiting) == 0 || s.undated {
 		return err
 	}
@@ -145,7 +148,7 @@ func (k *Keeper) weighResignations(ctx sdk.Context, s situation, d decision, vie
 		if resignation.Waits = waits; waits == "" {
 			resignation.Time = new(ctx.BlockTime())
 		}
-		err = errors.Join(k.lists.Profiles.Resignations.Set(ctx, resignation.Address, resignation),
+		err = errors.Join(k.lists.Profiles.Resign(ctx, resignation),
 			ctx.EventManager().EmitTypedEvent(&types.EventResignation{Address: consAddress(address), Waits: waits}))
 		if err != nil || waits == "" {
 			return err
@@ -169,11 +172,15 @@ func (s situation) reasonToStay(ctx sdk.Context, d decision, address handoff.Add
 }
 
 // resignationsUnder is empty for a source that knows nothing of them.
-func (k *Keeper) resignationsUnder(ctx sdk.Context, source types.Source) (all map[handoff.Address]types.Resignation, _ error) {
+func (k *Keeper) resignationsUnder(ctx sdk.Context, source types.Source, seats []Seat) (all map[handoff.Address]types.Resignation, _ error) {
 	if _, allows := source.(profiles.Source); !allows {
 		return all, nil
 	}
-	return k.lists.Profiles.All(ctx)
+	keys := handoff.AddressSet{}
+	for _, seat := range seats {
+		keys[seat.Address] = true
+	}
+	return k.lists.Profiles.ResignationsOf(ctx, keys)
 }
 
 func (q queries) Profiles(ctx context.Context, _ *types.QueryProfilesRequest) (*types.QueryProfilesResponse, error) {

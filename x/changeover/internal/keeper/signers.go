@@ -88,7 +88,7 @@ func (q queries) Signers(goCtx context.Context, _ *types.QuerySignersRequest) (*
 	owed, owedErr := q.payroll.Owed(ctx)
 	keys, keysErr := q.lists.Predecessors(ctx)
 	requests, requestsErr := q.lists.Requests(ctx)
-	resignations, resignationsErr := q.resignationsUnder(ctx, source)
+	resignations, resignationsErr := q.resignationsUnder(ctx, source, seats)
 	if err := errors.Join(whoErr, owedErr, keysErr, requestsErr, resignationsErr); err != nil {
 		return nil, err
 	}
@@ -135,7 +135,7 @@ func (q queries) addWork(ctx sdk.Context, signer *types.Signer, key handoff.Addr
 // introduce names the members of a status, and counts as ready those who sign.
 func (q queries) introduce(ctx sdk.Context, s situation, status *types.QueryStatusResponse) error {
 	seats, _, seatsErr := q.Seats(ctx)
-	resignations, err := q.resignationsUnder(ctx, s.incumbent)
+	resignations, err := q.resignationsUnder(ctx, s.incumbent, seats)
 	if err = errors.Join(err, seatsErr); err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ type situation struct {
 	activeSet types.ActiveSet
 	active    handoff.Set        // without early seats, or an overlap
 	notices   handoff.AddressSet // whose notice stands
+	unseated  handoff.AddressSet // whom a running overlap no longer seats
 
 	// undated marks a chain's first block. Its time is the genesis file's, which an export leaves as it was when the
 	// chain first began. A wait that was counted from there would be over at the next block.
@@ -50,6 +51,9 @@ func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
 	s.undated = len(ctx.VoteInfos()) == 0
 	s.latest, s.active = s.history.Latest(), withoutEarly(s.activeSet.Own(), s.activeSet, s.history.Latest())
 	s.inPower, _ = s.history.InPowerAt(ctx.BlockHeight() + updateDelay)
+	if s.unseated, err = k.unseatedFrom(ctx, s.inPower.Overlap); err != nil {
+		return s, err
+	}
 
 	if s.incumbent, err = k.sourceAt(ctx, s.history, ctx.BlockHeight()+updateDelay); err != nil {
 		return s, err
@@ -98,7 +102,7 @@ func (k *Keeper) view(ctx sdk.Context, s situation) (view handoff.View, err erro
 
 // overlapping reports whether only an overlap has a seat for a validator.
 func (s situation) overlapping(address handoff.Address) bool {
-	if !s.inPower.Overlap.Running() || s.active.Has(address) {
+	if !s.inPower.Overlap.Running() || s.active.Has(address) || s.unseated[address] {
 		return false
 	}
 	_, seated := s.inPower.Overlap.Find(address)

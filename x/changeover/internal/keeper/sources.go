@@ -96,14 +96,6 @@ func (k *Keeper) sourceNamed(ctx sdk.Context, name *types.SourceRef, height int6
 	return k.sourceAt(ctx, history, height)
 }
 
-// Barred picks the convicted from a set that staking would offer. Until there is a plan, staking's own verdicts are all that count.
-func (k *Keeper) Barred(ctx sdk.Context, set handoff.Set) (handoff.AddressSet, error) {
-	if planned, err := k.changeovers.Has(ctx, 1); err != nil || !planned {
-		return nil, err
-	}
-	return k.payroll.ConvictedAmong(ctx, set.Addresses())
-}
-
 func (k *Keeper) termsAt(ctx sdk.Context, history types.History, height int64) (types.Terms, error) {
 	if changeover, found := history.InPowerAt(height); found {
 		return changeover.Plan.Terms()

@@ -23,10 +23,11 @@ type Source interface {
 	Needs(ctx sdk.Context, address handoff.Address) (string, error)
 }
 
-// Store has both by the validator's newest key.
+// Store has both by the validator's newest key. They stay for good, and a followed chain's operator can add more, so no block reads them all.
 type Store struct {
 	Profiles     collections.Map[[]byte, types.Profile]
-	Resignations collections.Map[[]byte, types.Resignation]
+	resignations collections.Map[[]byte, types.Resignation]
+	waiting      collections.KeySet[[]byte] // among the resignations
 }
 
 // New keeps its state in x/changeover's store, and none in memory.
@@ -34,34 +35,35 @@ func New(cdc codec.BinaryCodec, store store.KVStoreService) Store {
 	schema := collections.NewSchemaBuilder(store)
 	return Store{
 		Profiles:     collections.NewMap(schema, collections.NewPrefix(54), "profiles", collections.BytesKey, codec.CollValue[types.Profile](cdc)),
-		Resignations: collections.NewMap(schema, collections.NewPrefix(55), "resignations", collections.BytesKey, codec.CollValue[types.Resignation](cdc)),
+		waiting:      collections.NewKeySet(schema, collections.NewPrefix(111), "waiting_resignations", collections.BytesKey),
+		resignations: collections.NewMap(schema, collections.NewPrefix(55), "resignations", collections.BytesKey, codec.CollValue[types.Resignation](cdc)),
 	}
 }
 
 // Overlay lays each profile over its validator's listing.
 func (s Store) Overlay(ctx sdk.Context, who types.Identities) error {
-	return s.Profiles.Walk(ctx, nil, func(address []byte, profile types.Profile) (stop bool, _ error) {
-		if listed, known := who[types.AddressOf(address)]; known {
-			who[types.AddressOf(address)] = profile.Over(listed)
-		}
-		return false, nil
-	})
+	keys, found := make(handoff.AddressSet, len(who)), map[handoff.Address]types.Profile{}
+	for key := range who {
+		keys[key] = true
+	}
+	err := stored.Among(ctx, s.Profiles, keys, func(key handoff.Address, profile types.Profile) { found[key] = profile })
+	for key, profile := range found {
+		who[key] = profile.Over(who[key])
+	}
+	return err
 }
 
-// All has every resignation, whether it is accepted or waits.
-func (s Store) All(ctx sdk.Context) (map[handoff.Address]types.Resignation, error) {
-	all := map[handoff.Address]types.Resignation{}
-	return all, s.Resignations.Walk(ctx, nil, func(address []byte, resignation types.Resignation) (stop bool, _ error) {
-		all[types.AddressOf(address)] = resignation
-		return false, nil
-	})
+// ResignationsOf has those of some keys, whether they are accepted or wait.
+func (s Store) ResignationsOf(ctx sdk.Context, keys handoff.AddressSet) (map[handoff.Address]types.Resignation, error) {
+	found := map[handoff.Address]types.Resignation{}
+	return found, stored.Among(ctx, s.resignations, keys, func(key handoff.Address, resignation types.Resignation) { found[key] = resignation })
 }
 
-// Resigned lists the keys whose resignations are accepted.
-func (s Store) Resigned(ctx sdk.Context) (handoff.AddressSet, error) {
-	all, err := s.All(ctx)
+// Resigned picks the keys whose resignations are accepted.
+func (s Store) Resigned(ctx sdk.Context, keys handoff.AddressSet) (handoff.AddressSet, error) {
+	found, err := s.ResignationsOf(ctx, keys)
 	resigned := handoff.AddressSet{}
-	for address, resignation := range all {
+	for address, resignation := range found {
 		if resignation.Time != nil {
 			resigned[address] = true
 		}
@@ -69,25 +71,53 @@ func (s Store) Resigned(ctx sdk.Context) (handoff.AddressSet, error) {
 	return resigned, err
 }
 
-// Move gives a validator's records to its new key.
-func (s Store) Move(ctx sdk.Context, old, next handoff.Address) error {
-	return errors.Join(move(ctx, s.Profiles, old, next, func(p *types.Profile) { p.Address = next[:] }),
-		move(ctx, s.Resignations, old, next, func(r *types.Resignation) { r.Address = next[:] }))
+// Waiting lists the resignations that are not yet accepted.
+func (s Store) Waiting(ctx sdk.Context) (waiting []types.Resignation, _ error) {
+	err := s.waiting.Walk(ctx, nil, func(address []byte) (stop bool, _ error) {
+		resignation, err := s.resignations.Get(ctx, address)
+		waiting = append(waiting, resignation)
+		return false, err
+	})
+	return waiting, err
 }
 
-func move[V any](ctx sdk.Context, records collections.Map[[]byte, V], old, next handoff.Address, readdress func(*V)) error {
-	record, err := records.Get(ctx, old[:])
-	if errors.Is(err, collections.ErrNotFound) {
-		return records.Remove(ctx, next[:]) // of its time under another source
+// Resign stores a resignation.
+func (s Store) Resign(ctx sdk.Context, resignation types.Resignation) error {
+	index := s.waiting.Set
+	if resignation.Time != nil {
+		index = s.waiting.Remove
 	}
-	readdress(&record)
-	return errors.Join(err, records.Remove(ctx, old[:]), records.Set(ctx, next[:], record))
+	return errors.Join(s.resignations.Set(ctx, resignation.Address, resignation), index(ctx, resignation.Address))
+}
+
+// IndexWaiting is the step to version 5.
+func (s Store) IndexWaiting(ctx sdk.Context) error {
+	all, err := stored.Values(ctx, s.resignations)
+	return errors.Join(err, s.Import(ctx, nil, all))
+}
+
+// Move gives a validator's records to its new key, in place of any of that key's time under another source.
+func (s Store) Move(ctx sdk.Context, old, next handoff.Address) error {
+	profile, profileErr := stored.OrNil(s.Profiles.Get(ctx, old[:]))
+	resignation, err := stored.OrNil(s.resignations.Get(ctx, old[:]))
+	for _, key := range [][]byte{old[:], next[:]} {
+		err = errors.Join(err, s.Profiles.Remove(ctx, key), s.resignations.Remove(ctx, key), s.waiting.Remove(ctx, key))
+	}
+	if profile != nil {
+		profile.Address = next[:]
+		err = errors.Join(err, s.Profiles.Set(ctx, next[:], *profile))
+	}
+	if resignation != nil {
+		resignation.Address = next[:]
+		err = errors.Join(err, s.Resign(ctx, *resignation))
+	}
+	return errors.Join(profileErr, err)
 }
 
 // Export lists both, by address.
 func (s Store) Export(ctx sdk.Context) ([]types.Profile, []types.Resignation, error) {
 	profiles, profilesErr := stored.Values(ctx, s.Profiles)
-	resignations, err := stored.Values(ctx, s.Resignations)
+	resignations, err := stored.Values(ctx, s.resignations)
 	return profiles, resignations, errors.Join(profilesErr, err)
 }
 
@@ -97,7 +127,7 @@ func (s Store) Import(ctx sdk.Context, profiles []types.Profile, resignations []
 		err = errors.Join(err, s.Profiles.Set(ctx, profile.Address, profile))
 	}
 	for _, resignation := range resignations {
-		err = errors.Join(err, s.Resignations.Set(ctx, resignation.Address, resignation))
+		err = errors.Join(err, s.Resign(ctx, resignation))
 	}
 	return err
 }

@@ -2,6 +2,8 @@ package follow
 
 import (
 	"errors"
+	"maps"
+	"slices"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
@@ -28,10 +30,11 @@ func (k *Keeper) bind(ctx sdk.Context, provider types.Provider, listing changeov
 	if err != nil {
 		return err
 	}
-	switch bars, err := k.bars(ctx); {
-	case err != nil:
-		return err
-	case bars.keys[address] || bars.operators[accountOf(listing.Operator)]:
+	convicted, convictedErr := k.payroll.ConvictedAmong(ctx, handoff.AddressSet{address: true})
+	switch barred, err := k.barred.Has(ctx, []byte(accountOf(listing.Operator))); {
+	case err != nil || convictedErr != nil:
+		return errors.Join(err, convictedErr)
+	case convicted[address] || barred:
 		return types.ErrInvalidListing.Wrapf("its key, or another of %s, has signed twice on this chain", listing.Operator)
 	case bound != nil && accountOf(bound.Operator) != accountOf(listing.Operator):
 		return types.ErrInvalidListing.Wrapf("its key is bound to %s: make a new one", bound.Operator)
@@ -50,9 +53,14 @@ func (k *Keeper) bind(ctx sdk.Context, provider types.Provider, listing changeov
 func (k *Keeper) count(ctx sdk.Context, entry types.Entry) error {
 	listing, err := k.listings.Get(ctx, entry.Tag)
 	address := addressOf(entry.PubKey)
-	return errors.Join(err, k.bindings.Set(ctx, address[:], types.Binding{
+	convicted, convictedErr := k.payroll.ConvictedAmong(ctx, handoff.AddressSet{address: true})
+	err = errors.Join(err, convictedErr, k.bindings.Set(ctx, address[:], types.Binding{
 		Address: address[:], Operator: entry.Operator, Counted: true, Name: listing.Name, Payee: listing.Payee,
 	}))
+	if err != nil || !convicted[address] {
+		return err
+	}
+	return k.Bar(ctx, address) // it has signed twice under another source, while its entry waited
 }
 
 // identities has what validators have changed since their listings.
@@ -75,9 +83,17 @@ func (k *Keeper) listed(ctx sdk.Context, addresses handoff.AddressSet) (changeov
 	return identities, nil
 }
 
-// bars are the keys that have signed twice, under whatever source, and their operators.
+// Bar bars the operator of a key that has signed twice, under whatever source.
+func (k *Keeper) Bar(ctx sdk.Context, offender handoff.Address) error {
+	binding, err := stored.OrNil(k.bindings.Get(ctx, offender[:]))
+	if !binding.GetCounted() {
+		return err
+	}
+	return k.barred.Set(ctx, []byte(accountOf(binding.Operator)))
+}
+
+// bars are what keeps some entries from counting.
 type bars struct {
-	keys      handoff.AddressSet
 	operators map[account]bool
 	// resigned keys count for no candidate either. Their operators may list others.
 	resigned handoff.AddressSet
@@ -88,31 +104,40 @@ func (b bars) exclude(entry types.Entry) bool {
 	return b.operators[accountOf(entry.Operator)] || len(b.resigned) > 0 && b.resigned[addressOf(entry.PubKey)]
 }
 
-func (k *Keeper) bars(ctx sdk.Context) (b bars, err error) {
-	if b.keys, err = k.payroll.Convicted(ctx); err != nil {
+// barsOn is for the entries that count or wait.
+func (k *Keeper) barsOn(ctx sdk.Context, p *proofs) (b bars, err error) {
+	keys := handoff.AddressSet{}
+	for _, entry := range slices.AppendSeq(slices.Clone(p.waiting), maps.Values(p.entries)) {
+		if entry.Tag != "" {
+			keys[addressOf(entry.PubKey)] = true
+		}
+	}
+	if b.resigned, err = k.profiles.Resigned(ctx, keys); err != nil {
 		return b, err
 	}
-	if b.resigned, err = k.profiles.Resigned(ctx); err != nil {
-		return b, err
-	}
-	offenders, err := k.listed(ctx, b.keys)
-	b.operators = map[account]bool{}
-	for _, offender := range offenders {
-		b.operators[accountOf(offender.Operator)] = true
-	}
+	b.operators, err = k.barredOperators(ctx)
 	return b, err
+}
+
+// barredOperators are few, since each has had a place in a followed chain's active set.
+func (k *Keeper) barredOperators(ctx sdk.Context) (map[account]bool, error) {
+	operators := map[account]bool{}
+	return operators, k.barred.Walk(ctx, nil, func(operator []byte) (stop bool, _ error) {
+		operators[account(operator)] = true
+		return false, nil
+	})
 }
 
 // barredAmong picks the keys whose operators are barred.
 func (k *Keeper) barredAmong(ctx sdk.Context, addresses handoff.AddressSet) (handoff.AddressSet, error) {
 	barred := handoff.AddressSet{}
-	bars, err := k.bars(ctx)
-	if err != nil || len(bars.operators) == 0 {
+	operators, err := k.barredOperators(ctx)
+	if err != nil || len(operators) == 0 {
 		return barred, err
 	}
 	identities, err := k.listed(ctx, addresses)
 	for address, identity := range identities {
-		if bars.operators[accountOf(identity.Operator)] {
+		if operators[accountOf(identity.Operator)] {
 			barred[address] = true
 		}
 	}

@@ -46,6 +46,7 @@ type Keeper struct {
 	// These are for good.
 	bindings collections.Map[[]byte, types.Binding]
 	listings collections.Map[string, changeover.Listing] // by tag
+	barred   collections.KeySet[[]byte]                  // operators, as accounts
 }
 
 // entryMap is by provider and operator.
@@ -64,6 +65,7 @@ func New(cfg Config) *Keeper {
 		seatings:  collections.NewMap(schema, collections.NewPrefix(73), "seatings", collections.BoolKey, codec.CollValue[types.Seating](cfg.Codec)),
 		pace:      collections.NewItem(schema, collections.NewPrefix(74), "pace", codec.CollValue[types.Pace](cfg.Codec)),
 		bindings:  collections.NewMap(schema, collections.NewPrefix(75), "bindings", collections.BytesKey, codec.CollValue[types.Binding](cfg.Codec)),
+		barred:    collections.NewKeySet(schema, collections.NewPrefix(113), "barred_operators", collections.BytesKey),
 		listings:  collections.NewMap(schema, collections.NewPrefix(76), "listings", collections.StringKey, codec.CollValue[changeover.Listing](cfg.Codec)),
 	}
 }

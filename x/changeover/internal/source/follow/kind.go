@@ -11,7 +11,10 @@ import (
 	changeover "example.org/changeover/x/changeover/types"
 )
 
-var _ changeover.SourceKind = (*Keeper)(nil)
+var (
+	_ changeover.SourceKind = (*Keeper)(nil)
+	_ changeover.Barrer     = (*Keeper)(nil)
+)
 
 // Terms is how a plan names a chain to follow.
 func (*Keeper) Terms() changeover.Terms { return &types.Terms{} }

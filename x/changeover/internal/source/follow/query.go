@@ -37,8 +37,14 @@ func (k *Keeper) describe(ctx sdk.Context, s types.Seating) (f types.Following, 
 	if err != nil {
 		return f, err
 	}
-	bars, err := k.bars(ctx)
-	if err = errors.Join(err, k.readEntries(ctx, p)); err != nil {
+	ctx, _ = ctx.CacheContext()
+	convicted, err := k.payroll.Convicted(ctx)
+	for _, offender := range convicted.Sorted() { // in memory, for a height before version 5
+		err = errors.Join(err, k.Bar(ctx, offender))
+	}
+	err = errors.Join(err, k.readEntries(ctx, p))
+	bars, unread := k.barsOn(ctx, p)
+	if err = errors.Join(err, unread); err != nil {
 		return f, err
 	}
 	optIns := map[string]types.OptIn{}

@@ -55,7 +55,7 @@ func (k *Keeper) seat(ctx sdk.Context, s types.Seating, p *proofs, attendance ch
 	if err != nil {
 		return err
 	}
-	resigned, resignedErr := k.profiles.Resigned(ctx)
+	resigned, resignedErr := k.profiles.Resigned(ctx, candidates.Addresses())
 	unproven, err := k.awaitsStakes(ctx, p, s.Terms)
 	if err = errors.Join(err, resignedErr); err != nil {
 		return err

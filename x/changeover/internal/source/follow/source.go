@@ -71,7 +71,7 @@ func (s source) Candidates(ctx sdk.Context) (handoff.Set, error) {
 // willing leaves out those who are barred, or have resigned.
 func (s source) willing(ctx sdk.Context, candidates handoff.Set) (handoff.Set, error) {
 	barred, barredErr := s.barredAmong(ctx, candidates.Addresses())
-	resigned, err := s.profiles.Resigned(ctx)
+	resigned, err := s.profiles.Resigned(ctx, candidates.Addresses())
 	return candidates.Without(barred).Without(resigned), errors.Join(barredErr, err)
 }
 

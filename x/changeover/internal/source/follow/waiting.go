@@ -79,7 +79,7 @@ func (k *Keeper) endWaits(ctx sdk.Context, p *proofs, seatings []types.Seating) 
 	} else if !due && p.Refused == nil {
 		return nil
 	}
-	bars, err := k.bars(ctx)
+	bars, err := k.barsOn(ctx, p)
 	if err != nil {
 		return err
 	}

@@ -84,6 +84,33 @@ func (d SourceKind) StruckOff(ctx sdk.Context) (handoff.AddressSet, error) {
 	return keys.heirsOf(convicted), err
 }
 
+// Bar has a member answer for what its former key has signed.
+func (d SourceKind) Bar(ctx sdk.Context, offender handoff.Address) error {
+	first, firstErr := d.FirstKey(ctx, offender)
+	former, err := d.rotated.Has(ctx, offender[:])
+	if err = errors.Join(err, firstErr); err != nil || !former {
+		return err
+	}
+	return d.struck.Set(ctx, first[:])
+}
+
+// convictedAmong picks the keys that have signed twice, or whose members' former keys have.
+func (d SourceKind) convictedAmong(ctx sdk.Context, rotations keys, among handoff.AddressSet) (handoff.AddressSet, error) {
+	convicted, err := d.Payroll.ConvictedAmong(ctx, among)
+	return convicted, errors.Join(err, d.struck.Walk(ctx, nil, func(first []byte) (stop bool, _ error) {
+		if heir := rotations.newest(handoff.Member{Address: types.AddressOf(first)}).Address; among[heir] {
+			convicted[heir] = true
+		}
+		return false, nil
+	}))
+}
+
+// RotatedAway picks the keys that a rotation has replaced.
+func (d SourceKind) RotatedAway(ctx sdk.Context, among handoff.AddressSet) (handoff.AddressSet, error) {
+	former := handoff.AddressSet{}
+	return former, stored.Among(ctx, d.rotated, among, func(key handoff.Address, _ types.KeyRotation) { former[key] = true })
+}
+
 // FirstKey is the key that a validator had before any rotation.
 func (d SourceKind) FirstKey(ctx sdk.Context, address handoff.Address) (handoff.Address, error) {
 	first, err := d.firstKeys.Get(ctx, address[:])

@@ -27,6 +27,8 @@ type SourceKind struct {
 	// These index the rotated: a member's first key by each later one, and its last rotation by its first key.
 	firstKeys     collections.Map[[]byte, []byte]
 	lastRotations collections.Map[[]byte, types.KeyRotation]
+	// struck has the first key of each member that has signed twice with a key that it has rotated away.
+	struck collections.KeySet[[]byte]
 }
 
 // New keeps its state in x/changeover's store.
@@ -40,11 +42,13 @@ func New(cdc codec.BinaryCodec, store store.KVStoreService, pay *payroll.Payroll
 
 		firstKeys:     collections.NewMap(schema, collections.NewPrefix(48), "first_keys", collections.BytesKey, collections.BytesValue),
 		lastRotations: collections.NewMap(schema, collections.NewPrefix(49), "last_rotations", collections.BytesKey, rotation),
+		struck:        collections.NewKeySet(schema, collections.NewPrefix(112), "struck", collections.BytesKey),
 	}
 }
 
 var (
 	_ types.SourceKind = SourceKind{}
+	_ types.Barrer     = SourceKind{}
 	_ profiles.Source  = source{}
 )
 
@@ -81,13 +85,11 @@ type source struct {
 }
 
 func (s source) Offer(ctx sdk.Context) (handoff.Set, error) {
-	convicted, err := s.Payroll.Convicted(ctx)
-	if err != nil {
-		return nil, err
-	}
-	keys, keysErr := s.keysOf(ctx, s.terms, convicted.Sorted()...)
-	resigned, err := s.Profiles.Resigned(ctx)
-	return keys.set(s.terms).Without(keys.heirsOf(convicted)).Without(resigned), errors.Join(keysErr, err)
+	keys, keysErr := s.keysOf(ctx, s.terms)
+	set := keys.set(s.terms)
+	convicted, convictedErr := s.convictedAmong(ctx, keys, set.Addresses())
+	resigned, err := s.Profiles.Resigned(ctx, set.Addresses())
+	return set.Without(convicted).Without(resigned), errors.Join(keysErr, convictedErr, err)
 }
 
 func (s source) Listed(ctx sdk.Context, address handoff.Address) (types.Identity, bool, error) {

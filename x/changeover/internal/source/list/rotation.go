@@ -111,18 +111,17 @@ func (d SourceKind) close(ctx sdk.Context, request types.KeyRotation, refusal st
 }
 
 func (d SourceKind) check(ctx sdk.Context, seats Seats, request types.KeyRotation) error {
-	convicted, err := d.Payroll.Convicted(ctx)
-	if err != nil {
-		return err
-	}
+	old, next := request.Old(), request.New()
 	others, othersErr := d.Requests(ctx)
-	resignations, err := d.Profiles.All(ctx)
+	keys, err := d.keysOf(ctx, seats.Terms, next)
 	if err = errors.Join(err, othersErr); err != nil {
 		return err
 	}
-	old, next := request.Old(), request.New()
-	keys, err := d.keysOf(ctx, seats.Terms, append(convicted.Sorted(), next)...)
-	if err != nil {
+	concerned := keys.set(seats.Terms).Addresses()
+	concerned[old], concerned[next] = true, true
+	convicted, convictedErr := d.convictedAmong(ctx, keys, handoff.AddressSet{old: true, next: true})
+	resignations, err := d.Profiles.ResignationsOf(ctx, concerned)
+	if err = errors.Join(err, convictedErr); err != nil {
 		return err
 	}
 	listed := slices.DeleteFunc(keys.set(seats.Terms), func(m handoff.Member) bool { // no client trusts a set that has it
@@ -137,7 +136,7 @@ func (d SourceKind) check(ctx sdk.Context, seats Seats, request types.KeyRotatio
 	switch {
 	case resignations[old].Time != nil:
 		return types.ErrRotation.Wrap("its validator has resigned")
-	case keys.heirsOf(convicted)[old] || !listed.Has(old):
+	case convicted[old] || !listed.Has(old):
 		return types.ErrRotation.Wrap("its validator has been removed from the list")
 	case wanted || listed.Has(next) || convicted[next] || keys[next].Time != nil || resignations[next].Address != nil:
 		return types.ErrRotation.Wrap("the new key is in use, or has been: make another")

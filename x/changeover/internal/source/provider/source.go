@@ -127,23 +127,26 @@ func (source) HandleEvidence(sdk.Context) error { return nil }
 // PayBonus adds to the provider's rewards, which it shares by power among all its
 // validators: it has no way to be told who signed.
 func (s source) PayBonus(ctx sdk.Context, amount sdk.Coins, _ handoff.Set) (sdk.DecCoins, error) {
-	params, err := orZero(ctx, s.consumer.params)
+	denoms, account, err := s.rewards(ctx)
 	if err != nil {
 		return nil, err
 	}
-	record, err := s.recordFor(ctx, s.terms)
-	if err != nil {
-		return nil, err
-	}
-	denoms, account := params.PaidDenoms(), authtypes.NewModuleAddress(types.ProviderRewardsAccount)
-	if record.Offboarding != nil { // it is for an overlap, and another provider may be in power
-		denoms, account = record.Offboarding.Denoms, payoutAccount(record)
-	}
-	var bonus sdk.Coins
-	for _, coin := range amount {
-		if slices.Contains(denoms, coin.Denom) {
-			bonus = bonus.Add(coin)
-		}
-	}
+	bonus := slices.DeleteFunc(slices.Clone(amount), func(coin sdk.Coin) bool { return !slices.Contains(denoms, coin.Denom) })
 	return sdk.NewDecCoinsFromCoins(bonus...), s.community.Distribution.DistributeFromFeePool(ctx, bonus, account)
+}
+
+// PaidDenoms are those that the provider takes.
+func (s source) PaidDenoms(ctx sdk.Context) ([]string, error) {
+	denoms, _, err := s.rewards(ctx)
+	return denoms, err
+}
+
+// rewards says in what the provider is paid, and where that waits.
+func (s source) rewards(ctx sdk.Context) (denoms []string, account sdk.AccAddress, _ error) {
+	params, paramsErr := orZero(ctx, s.consumer.params)
+	record, err := s.recordFor(ctx, s.terms)
+	if record.Offboarding != nil { // it is for an overlap, and another provider may be in power
+		return record.Offboarding.Denoms, payoutAccount(record), nil
+	}
+	return params.PaidDenoms(), authtypes.NewModuleAddress(types.ProviderRewardsAccount), errors.Join(paramsErr, err)
 }

@@ -32,6 +32,9 @@ func (s *Source) PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set
 		if err != nil {
 			return nil, err
 		}
+		if validator.Tokens.IsZero() { // the delegators' part would go to the community pool
+			validator.Commission.Rate = math.LegacyOneDec()
+		}
 		share := bonus.MulDecTruncate(math.LegacyNewDec(signer.Power).QuoTruncate(math.LegacyNewDec(total)))
 		if err := s.Distribution.AllocateTokensToValidator(ctx, validator, share); err != nil {
 			return nil, err
