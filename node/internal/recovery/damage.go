@@ -134,7 +134,7 @@ func (r *Recovery) Reconcile(firstHeight, appHeight int64) error {
 	}
 	if found.blocks > 0 {
 		r.checkNeededBlocks(found, blocks)
-		if found.app == found.state+1 {
+		if found.app > found.state {
 			return r.recallResults(states, found.app)
 		}
 		return nil
