@@ -23,16 +23,23 @@ import (
 	"example.org/changeover/internal/textfile"
 )
 
-const chainIDDefault = "by default, that in client.toml, or else in genesis.json"
+const chainIDDefault = "by default, that in client.toml or genesis.json, unless they differ"
 
 // chainOf reads the home's files itself, since not every daemon's root command does.
 func chainOf(cmd *cobra.Command, named string) (string, error) {
 	config := server.GetServerContextFromCmd(cmd).Config
-	id := cmp.Or(named, client.GetClientContextFromCmd(cmd).ChainID, chainOfClient(config.RootDir), chainOfGenesis(config.GenesisFile()))
-	if id == "" {
-		return "", errors.New("name the chain with --chain-id")
+	if named != "" {
+		return named, nil
 	}
-	return id, nil
+	ofClient, ofGenesis := cmp.Or(client.GetClientContextFromCmd(cmd).ChainID, chainOfClient(config.RootDir)), chainOfGenesis(config.GenesisFile())
+	switch id := cmp.Or(ofClient, ofGenesis); {
+	case id == "":
+		return "", errors.New("name the chain with --chain-id")
+	case id != cmp.Or(ofGenesis, id): // as after a restart under a new id
+		return "", fmt.Errorf("client.toml names %q, and genesis.json %q: correct the one that is stale, or give --chain-id", ofClient, ofGenesis)
+	default:
+		return id, nil
+	}
 }
 
 func chainOfClient(home string) string {
